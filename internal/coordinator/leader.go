@@ -1,0 +1,136 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"strake/internal/rpc"
+)
+
+const (
+	// suspectAfter is how long a call may go unanswered before the caller asks
+	// whether someone else leads now.
+	suspectAfter   = 400 * time.Millisecond
+	searchInterval = 100 * time.Millisecond
+	probeTimeout   = time.Second
+)
+
+var askIfLeading = rpc.Procedure[rpc.None, Epoch]{ID: 0x0101, Name: "coordinator.leading"}
+
+var errDeposed = errors.New("another coordinator leads now")
+
+// Leader is an rpc.Caller that reaches whichever coordinator leads.
+type Leader struct {
+	endpoint *rpc.Endpoint
+
+	mu           sync.Mutex
+	coordinators []string
+	known        *sighting
+	searchedAt   time.Time
+}
+
+// sighting is the belief that peer leads. Its context ends when a better one comes.
+type sighting struct {
+	peer   *rpc.Peer // Nil before any leader has been seen.
+	epoch  Epoch
+	ctx    context.Context
+	depose context.CancelFunc
+}
+
+func newSighting(peer *rpc.Peer, epoch Epoch) *sighting {
+	ctx, depose := context.WithCancel(context.Background())
+	return &sighting{peer, epoch, ctx, depose}
+}
+
+// NewLeader looks for the leader among the coordinators at the given addresses.
+func NewLeader(endpoint *rpc.Endpoint, coordinators []string) *Leader {
+	return &Leader{endpoint: endpoint, coordinators: coordinators, known: newSighting(nil, 0)}
+}
+
+// SetCoordinators changes where to look, after a coordinator has been replaced.
+func (l *Leader) SetCoordinators(coordinators []string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.coordinators = coordinators
+}
+
+// Call waits for a leader and delivers the request to it at most once. It
+// gives up with code Unknown if that leader is replaced before it answers.
+func (l *Leader) Call(ctx context.Context, method rpc.Method, head, body []byte) ([]byte, error) {
+	for {
+		known := l.sighting()
+		if known.peer != nil {
+			reply, err := l.attempt(ctx, known, method, head, body)
+			if code := rpc.CodeOf(err); code != rpc.NotLeader && code != rpc.Unreachable {
+				return reply, err
+			}
+		}
+		l.search()
+		select {
+		case <-known.ctx.Done():
+		case <-time.After(searchInterval):
+		case <-ctx.Done():
+			return nil, rpc.Errorf(rpc.Unreachable, "%s: no coordinator leads; is a majority of them running?", method.Name)
+		}
+	}
+}
+
+func (l *Leader) sighting() *sighting {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.known
+}
+
+func (l *Leader) attempt(ctx context.Context, known *sighting, method rpc.Method, head, body []byte) ([]byte, error) {
+	type outcome struct {
+		body []byte
+		err  error
+	}
+	answered := make(chan outcome, 1)
+	known.peer.Send(method, head, body, func(reply rpc.Reply, err error) { answered <- outcome{reply.Keep(), err} })
+	suspicion := time.NewTimer(suspectAfter)
+	defer suspicion.Stop()
+	for {
+		select {
+		case o := <-answered:
+			return o.body, o.err
+		case <-known.ctx.Done():
+			return nil, rpc.Errorf(rpc.Unknown, "%s: %v", method.Name, errDeposed)
+		case <-ctx.Done():
+			return nil, rpc.Errorf(rpc.Unknown, "%s: %v", method.Name, context.Cause(ctx))
+		case <-suspicion.C:
+			// A long poll on a leader that answers other calls is no cause for a search.
+			if known.peer.Silence(method.Lane) >= suspectAfter/2 {
+				l.search()
+			}
+			suspicion.Reset(searchInterval)
+		}
+	}
+}
+
+// search asks every coordinator whether it leads, without waiting for answers.
+func (l *Leader) search() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(l.searchedAt) < searchInterval {
+		return
+	}
+	l.searchedAt = time.Now()
+	for _, addr := range l.coordinators {
+		go l.probe(l.endpoint.Peer(addr))
+	}
+}
+
+func (l *Leader) probe(peer *rpc.Peer) {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	epoch, err := askIfLeading.Call(ctx, peer, rpc.None{})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err == nil && epoch > l.known.epoch {
+		l.known.depose()
+		l.known = newSighting(peer, epoch)
+	}
+}

@@ -1,0 +1,174 @@
+// Package rpc carries requests between nodes.
+//
+// A node has one Endpoint, which both serves and calls. Frames bound for the
+// same peer share a system call, and handlers run without a goroutine of their
+// own unless they ask for one.
+//
+// Invariants:
+//  1. A request is delivered at most once; nothing here retries.
+//  2. Requests sent on one lane to one peer arrive in order, though some may
+//     be lost when a connection breaks.
+//  3. A failure has a code other than Unknown only if the handler gave it or
+//     the request never left.
+//  4. Lanes have separate connections, so control traffic never waits behind data.
+package rpc
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+)
+
+// Lane picks the connection that a method travels on.
+type Lane uint8
+
+// Lanes, from the most urgent to the heaviest.
+const (
+	Control Lane = iota // Heartbeats, leases, fences and the managers' calls.
+	Data                // Small requests and log appends.
+	Bulk                // Tables, blob bodies and repair.
+	laneCount
+)
+
+// Method names something that a peer can be asked to do. IDs are part of the
+// wire format: 0x01xx coordinator, 0x02xx extent node, 0x03xx stream manager,
+// 0x04xx partition server, 0x05xx partition manager, 0x06xx administration.
+type Method struct {
+	ID   uint16
+	Name string
+	Lane Lane
+}
+
+// Handler starts on a request. It runs on the connection's reader and must not
+// block. The body is valid only until it returns, unless kept with Call.Keep.
+type Handler func(call Call, body []byte)
+
+// Endpoint is a node's place on the network.
+type Endpoint struct {
+	addr    string
+	network Network
+	log     *slog.Logger
+	ctx     context.Context // Ends at Close.
+	cancel  context.CancelFunc
+
+	handlers sync.Map // Method ID to Handler.
+	peers    sync.Map // Address to *Peer.
+}
+
+// NewEndpoint makes the endpoint that others know as addr. A program that only
+// calls may leave addr empty.
+func NewEndpoint(addr string, network Network, log *slog.Logger) *Endpoint {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Endpoint{addr: addr, network: network, log: log, ctx: ctx, cancel: cancel}
+}
+
+// Addr is the address that others know this endpoint by.
+func (e *Endpoint) Addr() string { return e.addr }
+
+// Handle serves method with handler, in place of any earlier one. Until then
+// callers are told Unavailable.
+func (e *Endpoint) Handle(method Method, handler Handler) { e.handlers.Store(method.ID, handler) }
+
+// Listen accepts connections on the local address bind until Close.
+func (e *Endpoint) Listen(bind string) error {
+	listener, err := e.network.Listen(bind)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(e.ctx, func() { listener.Close() })
+	go e.accept(listener)
+	return nil
+}
+
+// Close breaks every connection and fails every call in flight.
+func (e *Endpoint) Close() { e.cancel() }
+
+func (e *Endpoint) accept(listener net.Listener) {
+	const pauseAfterError = 50 * time.Millisecond
+	for {
+		conn, err := listener.Accept()
+		if err == nil {
+			go e.serve(conn)
+		} else if Sleep(e.ctx, pauseAfterError) != nil {
+			return
+		}
+	}
+}
+
+// serve answers the requests that arrive on conn until it breaks.
+func (e *Endpoint) serve(conn net.Conn) {
+	defer conn.Close()
+	defer context.AfterFunc(e.ctx, func() { conn.Close() })()
+	if err := greet(conn); err != nil {
+		e.log.Debug("refused a connection", "from", conn.RemoteAddr(), "error", err)
+		return
+	}
+	out := newOutbox()
+	defer out.close()
+	go out.drainTo(conn)
+	_ = readFrames(conn, func(f frame) { // The caller learns of a broken connection by itself.
+		out.awaitRoom()
+		call := Call{out: out, id: f.id, bodyOwned: f.bodyOwned}
+		if f.tag == pingTag {
+			call.Reply(nil, nil)
+			return
+		}
+		e.dispatch(f.tag, call, f.body)
+	})
+}
+
+func (e *Endpoint) dispatch(method uint16, call Call, body []byte) {
+	handler, ok := e.handlers.Load(method)
+	if !ok {
+		call.Fail(Errorf(Unavailable, "%s does not serve method %#04x", e.addr, method))
+		return
+	}
+	handler.(Handler)(call, body)
+}
+
+// Call is one request awaiting its answer. It may be copied, and must be
+// answered exactly once, from any goroutine. Answering may run the caller's
+// callback directly, so hold no lock while doing it.
+type Call struct {
+	out       *outbox
+	id        uint64
+	local     Done // Set in place of out when the caller is this endpoint.
+	bodyOwned bool
+}
+
+// Keep returns the request's body in memory that outlives the handler. The
+// bytes may be shared with the sender and must not be changed.
+func (c Call) Keep(body []byte) []byte { return keep(body, c.bodyOwned) }
+
+// Reply answers with head followed by body. Head is copied; body must never
+// change afterwards.
+func (c Call) Reply(head, body []byte) {
+	if c.local != nil {
+		c.local(Reply{Body: join(head, body), owned: true}, nil)
+		return
+	}
+	c.out.push(c.id, 0, head, body)
+}
+
+// Fail answers with err, keeping its Code.
+func (c Call) Fail(err error) {
+	if c.local != nil {
+		c.local(Reply{}, &Error{CodeOf(err), err.Error()})
+		return
+	}
+	c.out.push(c.id, uint16(CodeOf(err)), []byte(err.Error()), nil)
+}
+
+// Sleep waits for d, or returns ctx's error if that ends first.
+func Sleep(ctx context.Context, d time.Duration) error {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

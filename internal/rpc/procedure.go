@@ -1,0 +1,64 @@
+package rpc
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/wire"
+)
+
+const (
+	maxConcurrentCalls = 8192 // For each procedure.
+	maxProcedureTime   = 10 * time.Minute
+)
+
+// Caller is somewhere to send a request: a Peer, or whoever leads at present.
+type Caller interface {
+	Call(ctx context.Context, method Method, head, body []byte) ([]byte, error)
+}
+
+// Procedure is a Method with typed messages and a handler that may block. It
+// is the usual way to call; hot paths use Send and Handle directly.
+type Procedure[Request, Response any] Method
+
+// None is the message of a procedure that has nothing to say.
+type None struct{}
+
+// Call sends request to callee and waits for the response.
+func (p Procedure[Request, Response]) Call(ctx context.Context, callee Caller, request Request) (Response, error) {
+	var response Response
+	body, err := callee.Call(ctx, Method(p), nil, wire.Marshal(request))
+	if err == nil {
+		err = wire.Unmarshal(body, &response)
+	}
+	return response, err
+}
+
+// Serve answers the procedure on e, each request in a goroutine of its own.
+func (p Procedure[Request, Response]) Serve(e *Endpoint, serve func(context.Context, Request) (Response, error)) {
+	var running atomic.Int64
+	e.Handle(Method(p), func(call Call, body []byte) {
+		if running.Add(1) > maxConcurrentCalls {
+			running.Add(-1)
+			call.Fail(Errorf(Busy, "%s: too many calls at once", p.Name))
+			return
+		}
+		body = call.Keep(body)
+		go func() {
+			defer running.Add(-1)
+			var request Request
+			if err := wire.Unmarshal(body, &request); err != nil {
+				call.Fail(Errorf(Invalid, "%s: %v", p.Name, err))
+				return
+			}
+			ctx, cancel := context.WithTimeout(e.ctx, maxProcedureTime)
+			defer cancel()
+			if response, err := serve(ctx, request); err != nil {
+				call.Fail(err)
+			} else {
+				call.Reply(nil, wire.Marshal(response))
+			}
+		}()
+	})
+}

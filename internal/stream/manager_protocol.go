@@ -1,0 +1,124 @@
+package stream
+
+import (
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+)
+
+// What clients ask of the stream manager. Each is safe to repeat. Those that
+// name a set fail with Fenced if it has a later epoch or no longer exists.
+var (
+	// Acquire raises the set's epoch, fences and seals every open extent that
+	// the set writes, waits out their leases, and returns what the set holds. It
+	// fails with Unavailable while too few replicas answer to choose a length.
+	Acquire = rpc.Procedure[Owner, SetState]{ID: 0x0301, Name: "streams.acquire"}
+
+	// Allocate adds an open extent to the set. It fails with Unavailable when
+	// fewer than three racks are up, and with Full when they have no room.
+	Allocate = rpc.Procedure[AllocateRequest, Extent]{ID: 0x0302, Name: "streams.allocate"}
+
+	// Commit changes the set atomically.
+	Commit = rpc.Procedure[CommitRequest, rpc.None]{ID: 0x0303, Name: "streams.commit"}
+
+	// Confirm succeeds only if the owner's epoch was the set's latest at some
+	// instant during the call. It guards reads when no three replicas can.
+	Confirm = rpc.Procedure[Owner, rpc.None]{ID: 0x0304, Name: "streams.confirm"}
+
+	// Locate describes those of the given extents that exist.
+	Locate = rpc.Procedure[[]ExtentID, []Extent]{ID: 0x0305, Name: "streams.locate"}
+
+	// Hold keeps Blobs extents for another HoldDuration, even if no set lists them.
+	Hold = rpc.Procedure[[]ExtentID, rpc.None]{ID: 0x0306, Name: "streams.hold"}
+
+	// CheckSpace is answered from memory, cheaply enough for every server to poll.
+	CheckSpace = rpc.Procedure[rpc.None, Space]{ID: 0x0308, Name: "streams.space"}
+
+	// Heartbeat is how an extent node joins the cluster and stays in it.
+	Heartbeat = rpc.Procedure[NodeReport, NodeOrders]{ID: 0x0307, Name: "streams.heartbeat"}
+)
+
+const (
+	// HoldDuration is how long a Blobs extent outlives its last listing, its last
+	// Hold, and the start of a manager's term, which knows of no earlier holds.
+	HoldDuration = 15 * time.Second
+
+	// HeartbeatInterval is how often an extent node reports.
+	HeartbeatInterval = 250 * time.Millisecond
+)
+
+// Owner is a claim to a set.
+type Owner struct {
+	Set   SetID
+	Epoch Epoch
+}
+
+// SetState is what a set holds.
+type SetState struct {
+	// Roots has the root last committed. A set that was relinked from others and
+	// has committed none has theirs; a new set has none.
+	Roots   [][]byte
+	Extents []Extent // In order of ID.
+}
+
+// AllocateRequest is the argument of Allocate.
+type AllocateRequest struct {
+	Owner Owner
+	Kind  Kind
+	Token uint64 // A repeat with the same token gets the same extent, within one term.
+
+	// Prefer names nodes to use if they are fit, and Avoid nodes to use only if
+	// there is no other way. With AvoidRacks, the racks of Avoid are shunned too
+	// where that is possible. Prefer wins over both.
+	Prefer     []string
+	Avoid      []string
+	AvoidRacks bool
+}
+
+// CommitRequest is the argument of Commit.
+type CommitRequest struct {
+	Owner Owner
+
+	// Sequence rises with each commit of an epoch. One that is not above the last
+	// applied is a repeat, and succeeds without effect.
+	Sequence uint64
+
+	Root []byte // Replaces the set's roots, unless nil.
+
+	// Seal gives lengths that the writer saw all three replicas acknowledge, and
+	// beyond which it will acknowledge nothing. It has given up its leases on them.
+	// An extent that is sealed already keeps its length.
+	Seal []Seal
+
+	Link []ExtentID // Blobs extents of other sets to list here too; NotFound if one is gone.
+	Drop []ExtentID // Extents to list no longer, whether open or sealed.
+
+	// Release ends the epoch: the owner has stopped serving and the root covers
+	// all its log. Log extents and any that the set still has open are dropped.
+	// Only a released set can be relinked.
+	Release bool
+}
+
+// NodeReport is an extent node's heartbeat.
+type NodeReport struct {
+	Node      coordinator.Member
+	Boot      uint64 // Random, and new at each start: the manager then takes an Inventory.
+	UsedBytes int64
+	FreeBytes int64
+	Failed    bool       // The disk takes no more writes until the node restarts.
+	Damaged   []ExtentID // Replicas found bad, repeated until they are replaced or deleted.
+}
+
+// NodeOrders answers a heartbeat.
+type NodeOrders struct {
+	Manager coordinator.Epoch
+}
+
+// Space says whether the cluster has room for more data.
+type Space struct {
+	// Full means that fewer than three racks have a node above its reserve. Owners
+	// then refuse writes that add data, and the reserve goes to deletes,
+	// checkpoints and compaction.
+	Full bool
+}

@@ -1,0 +1,184 @@
+package stream
+
+import (
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+	"strake/internal/wire"
+)
+
+// What clients ask of extent nodes. Appends and reads each have two methods so
+// that small ones never queue behind large ones; an extent's appends all use one.
+var (
+	// Append takes an AppendHeader followed by whole blocks, and answers with
+	// nothing once they are synced. It fails with Fenced if the replica was
+	// fenced or sealed or the node has restarted since creating it, with NotFound
+	// if there is no replica, and with Stale if Offset is not the replica's end.
+	Append     = rpc.Method{ID: 0x0201, Name: "extent.append", Lane: rpc.Data}
+	AppendBulk = rpc.Method{ID: 0x0202, Name: "extent.append-bulk", Lane: rpc.Bulk}
+
+	// Read takes a ReadRequest and answers with exactly those stored bytes,
+	// unchecked, in memory that the caller may change. It fails with NotFound if
+	// the replica is missing or too short.
+	Read     = rpc.Method{ID: 0x0203, Name: "extent.read", Lane: rpc.Data}
+	ReadBulk = rpc.Method{ID: 0x0204, Name: "extent.read-bulk", Lane: rpc.Bulk}
+
+	// Vouch grants the extent's writer a lease of LeaseDuration. It fails just
+	// as an append would, except that a full disk is no obstacle.
+	Vouch = rpc.Procedure[VouchRequest, rpc.None]{ID: 0x0205, Name: "extent.vouch"}
+
+	// Suspect asks the node to check a replica that gave a reader bad bytes.
+	Suspect = rpc.Procedure[ExtentID, rpc.None]{ID: 0x0206, Name: "extent.suspect"}
+)
+
+// MaxTransferBytes bounds the stored bytes of one append or read.
+const MaxTransferBytes = 16 << 20
+
+// AppendHeader precedes the blocks of an append.
+type AppendHeader struct {
+	Extent ExtentID
+	Offset int64
+}
+
+// AppendTo encodes the header.
+func (h AppendHeader) AppendTo(b []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(b, uint64(h.Extent)), uint64(h.Offset))
+}
+
+// ParseAppend splits a request into its header and its blocks.
+func ParseAppend(body []byte) (AppendHeader, []byte, error) {
+	r := wire.NewReader(body)
+	header := AppendHeader{Extent: ExtentID(r.Uint()), Offset: int64(r.Uint())}
+	blocks := r.Rest()
+	if r.Err() != nil || header.Offset < 0 || len(blocks) > MaxTransferBytes {
+		return AppendHeader{}, nil, rpc.Errorf(rpc.Invalid, "malformed append")
+	}
+	return header, blocks, nil
+}
+
+// ReadRequest asks for stored bytes.
+type ReadRequest struct {
+	Extent         ExtentID
+	Offset, Length int64
+}
+
+// AppendTo encodes the request.
+func (q ReadRequest) AppendTo(b []byte) []byte { return Span(q).AppendTo(b) }
+
+// ParseRead decodes what AppendTo wrote.
+func ParseRead(body []byte) (ReadRequest, error) {
+	r := wire.NewReader(body)
+	q := ReadRequest(ReadSpan(&r))
+	if r.Err() != nil || q.Length < 0 || q.Length > MaxTransferBytes || q.Offset < 0 || q.Offset+q.Length < 0 {
+		return ReadRequest{}, rpc.Errorf(rpc.Invalid, "malformed read")
+	}
+	return q, nil
+}
+
+// VouchRequest asks for a lease, and says how much of the extent is known to
+// be on all three replicas.
+type VouchRequest struct {
+	Extent       ExtentID
+	Acknowledged int64
+}
+
+// What the manager commands of extent nodes. A node answers Fenced to a manager
+// whose epoch is below the highest that it has seen.
+var (
+	// Create durably makes empty replicas. The manager records an extent only
+	// after all three exist, so a missing replica never means an empty one.
+	Create = rpc.Procedure[CreateRequest, rpc.None]{ID: 0x0210, Name: "extent.create"}
+
+	// Fence durably stops appends and leases, and then reports on each replica.
+	Fence = rpc.Procedure[FenceRequest, []FenceReport]{ID: 0x0211, Name: "extent.fence"}
+
+	// Settle tells a node of decisions that are already durable in the manager.
+	Settle = rpc.Procedure[SettleRequest, SettleResponse]{ID: 0x0212, Name: "extent.settle"}
+
+	// Copy makes this node's replica of a sealed extent whole, from the given
+	// sources, and answers once it is synced. What the node had is kept until then.
+	Copy = rpc.Procedure[CopyRequest, rpc.None]{ID: 0x0213, Name: "extent.copy"}
+
+	// Inventory lists every replica on the node.
+	Inventory = rpc.Procedure[rpc.None, []ReplicaState]{ID: 0x0214, Name: "extent.inventory", Lane: rpc.Bulk}
+
+	// Inspect reads replicas from disk and checks every block.
+	Inspect = rpc.Procedure[[]ExtentID, []Inspection]{ID: 0x0215, Name: "extent.inspect", Lane: rpc.Bulk}
+)
+
+// CreateRequest is the argument of Create.
+type CreateRequest struct {
+	Manager coordinator.Epoch
+	Kind    Kind
+	Extents []ExtentID
+}
+
+// FenceRequest is the argument of Fence.
+type FenceRequest struct {
+	Manager coordinator.Epoch
+	Extents []ExtentID
+}
+
+// Standing is how far a fenced replica's length can be trusted.
+type Standing uint8
+
+// The numbers are part of the wire format.
+const (
+	Missing    Standing = 1 // The node has no such replica, which says nothing of its length.
+	Damaged    Standing = 2 // Length is a good prefix, but bytes after it are known to be lost.
+	Restarted  Standing = 3 // The node restarted since creating it, perhaps with an old disk.
+	Continuous Standing = 4 // The node has run since creating it, so it has all that it acknowledged.
+)
+
+// FenceReport describes one fenced replica.
+type FenceReport struct {
+	Extent       ExtentID
+	Standing     Standing
+	Length       int64         // Synced bytes, ending where a payload does.
+	Acknowledged int64         // The most that the writer was heard to say is on all three.
+	LeaseLeft    time.Duration // Of any lease that the node granted, or may have before a restart.
+}
+
+// Seal fixes an extent's length.
+type Seal struct {
+	Extent ExtentID
+	Length int64
+}
+
+// SettleRequest is the argument of Settle. A replica longer than its seal is cut to it.
+type SettleRequest struct {
+	Manager coordinator.Epoch
+	Seal    []Seal
+	Delete  []ExtentID
+}
+
+// SettleResponse names the replicas that could not be sealed because they are
+// missing, short or damaged.
+type SettleResponse struct{ Incomplete []ExtentID }
+
+// CopyRequest is the argument of Copy. Extent.Replicas are the sources.
+type CopyRequest struct {
+	Manager coordinator.Epoch
+	Extent  Extent
+}
+
+// ReplicaState is what a node believes about one replica, without reading it.
+type ReplicaState struct {
+	_        struct{} `cbor:",toarray"`
+	Extent   ExtentID
+	Length   int64
+	Sealed   bool
+	Writable bool // Open, not fenced, and created since the node started.
+	Damaged  bool
+}
+
+// Inspection is what reading one replica found.
+type Inspection struct {
+	Extent  ExtentID
+	Missing bool
+	Corrupt bool
+	Sealed  bool
+	Length  int64
+	Digest  uint32 // CRC-32C of all stored bytes.
+}

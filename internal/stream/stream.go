@@ -1,0 +1,76 @@
+// Package stream defines the stream layer: append-only extents, each on three
+// nodes in three racks. It holds the vocabulary and the protocols; extent is the
+// node that stores replicas, manager decides where they go, and client writes
+// and reads them. Nothing here knows about keys.
+//
+// Invariants:
+//  1. An append is acknowledged only once all three replicas have synced it.
+//  2. An extent has one writer for life, so its replicas are prefixes of one
+//     another. A replica that was fenced or has restarted takes no more appends.
+//  3. A sealed length is chosen once, and covers every acknowledged append.
+//  4. An extent is deleted only when no set lists it and no reader holds it.
+package stream
+
+import (
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/wire"
+)
+
+// Replicas is the number of copies of an extent, each in a rack of its own.
+const Replicas = 3
+
+// LeaseDuration is how long a replica's word that it has not been fenced stays
+// good. A seal waits that out, measured on monotonic clocks.
+const LeaseDuration = 600 * time.Millisecond
+
+// ExtentID names an extent. IDs start at 1 and are never reused.
+type ExtentID uint64
+
+// SetID names a set: the streams of one owner, which change together, and a
+// small opaque root that says what is in them.
+type SetID uint64
+
+// Epoch numbers the owners of a set. Only the highest may change it.
+type Epoch uint64
+
+// Kind says which stream of its set an extent belongs to.
+type Kind uint8
+
+// The numbers are stored.
+const (
+	Log   Kind = 1 // Many small appends, read only at replay, short-lived.
+	Rows  Kind = 2 // One table, written at once.
+	Blobs Kind = 3 // Large values, appended as they come.
+)
+
+// Extent describes an extent as the manager knows it.
+type Extent struct {
+	ID       ExtentID
+	Kind     Kind
+	Replicas []coordinator.Member
+	Sealed   bool
+	Length   int64 // In stored bytes; meaningful once sealed.
+
+	// Doubtful means that the sealed length may reach past the last append that
+	// was acknowledged, so the tail may have fewer than three copies.
+	Doubtful bool
+}
+
+// Span locates the payload of one append.
+type Span struct {
+	Extent ExtentID
+	Offset int64 // Of the append's first block, in stored bytes.
+	Length int64 // Of the payload.
+}
+
+// AppendTo encodes the span.
+func (s Span) AppendTo(b []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(b, uint64(s.Extent)), uint64(s.Offset)), uint64(s.Length))
+}
+
+// ReadSpan decodes what AppendTo wrote.
+func ReadSpan(r *wire.Reader) Span {
+	return Span{Extent: ExtentID(r.Uint()), Offset: int64(r.Uint()), Length: int64(r.Uint())}
+}
