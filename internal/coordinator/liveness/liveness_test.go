@@ -1,0 +1,63 @@
+package liveness
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+var limits = Limits{Tick: time.Second, SuspectAfter: 2 * time.Second, DownAfter: 4 * time.Second, Grace: 3 * time.Second}
+
+func TestStates(t *testing.T) {
+	// A story has a letter for each event: expect, beat, forget, and a dot for a tick.
+	for name, tc := range map[string]struct {
+		story   string
+		want    State
+		changes []State
+		heard   bool
+	}{
+		"a stranger":              {"..", Down, nil, false},
+		"steady":                  {"b.b.b.", Up, nil, true},
+		"late":                    {"b..", Suspect, []State{Suspect}, true},
+		"silent":                  {"b......", Down, []State{Suspect, Down}, true},
+		"back again":              {"b....b.", Up, []State{Suspect, Down}, true},
+		"within grace":            {"e....", Up, nil, false},
+		"never turns up":          {"e.......", Down, []State{Suspect, Down}, false},
+		"a heartbeat ends grace":  {"eb..", Suspect, []State{Suspect}, true},
+		"grace is given but once": {"b.e.", Suspect, []State{Suspect}, true},
+		"forgotten":               {"bf....", Down, nil, false},
+	} {
+		tracker := New[string](limits)
+		var changes []State
+		for _, event := range tc.story {
+			switch event {
+			case 'e':
+				tracker.Expect("n")
+			case 'b':
+				tracker.Beat("n")
+			case 'f':
+				tracker.Forget("n")
+			case '.':
+				for _, change := range tracker.Tick() {
+					changes = append(changes, change.State)
+				}
+			}
+		}
+		if got := tracker.State("n"); got != tc.want || tracker.Heard("n") != tc.heard || !slices.Equal(changes, tc.changes) {
+			t.Errorf("%s: %v after %v, heard %t; want %v after %v, heard %t",
+				name, got, changes, tracker.Heard("n"), tc.want, tc.changes, tc.heard)
+		}
+	}
+}
+
+func TestForgetKeepsTheOthers(t *testing.T) {
+	tracker := New[string](limits)
+	tracker.Beat("a")
+	tracker.Tick()
+	tracker.Beat("b")
+	tracker.Forget("a")
+	tracker.Tick()
+	if got := tracker.Silence("b"); got != time.Second {
+		t.Errorf("b has been silent for %v, want one tick", got)
+	}
+}

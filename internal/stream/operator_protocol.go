@@ -1,0 +1,115 @@
+package stream
+
+import (
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+)
+
+// What operators ask of the stream manager.
+var (
+	// Status is answered from memory, in time that grows with nodes but not extents.
+	Status = rpc.Procedure[rpc.None, ClusterStatus]{ID: 0x0320, Name: "streams.status"}
+
+	// Verify reads every replica on the nodes that are up. What it finds wrong is
+	// then repaired.
+	Verify = rpc.Procedure[rpc.None, Verification]{ID: 0x0321, Name: "streams.verify"}
+
+	// Drain readies nodes for a restart: they get no new extents until they have
+	// restarted or Undrain is called. It fails with Invalid if fewer than three
+	// racks would be left to take writes.
+	Drain = rpc.Procedure[Selection, rpc.None]{ID: 0x0322, Name: "streams.drain"}
+
+	// Undrain takes back a Drain, or a Remove.
+	Undrain = rpc.Procedure[Selection, rpc.None]{ID: 0x0323, Name: "streams.undrain"}
+
+	// Remove starts to move all replicas off nodes, for good. Status shows each as
+	// Leaving, and then as Removed once it may be switched off. It fails with
+	// Invalid if fewer than three racks would remain, if the rest lack room, or if
+	// a node that is down has the only copy of an extent.
+	Remove = rpc.Procedure[Selection, rpc.None]{ID: 0x0324, Name: "streams.remove"}
+
+	// OpenLogs lists the open Log extents that a set writes, oldest first.
+	OpenLogs = rpc.Procedure[SetID, []Extent]{ID: 0x0325, Name: "streams.open-logs"}
+)
+
+// Selection names one node, or else every node of one rack.
+type Selection struct{ Node, Rack string }
+
+// Duty is what the operator wants of a node.
+type Duty uint8
+
+// The numbers are stored.
+const (
+	Serving  Duty = 0
+	Draining Duty = 1 // Keeps its replicas, and gets no more.
+	Leaving  Duty = 2 // Its replicas are being moved elsewhere.
+	Removed  Duty = 3 // Holds nothing that is needed.
+)
+
+func (d Duty) String() string { return [...]string{"serving", "draining", "leaving", "removed"}[d] }
+
+// ClusterStatus is the stream layer's health.
+type ClusterStatus struct {
+	Manager coordinator.Epoch
+	Nodes   []NodeStatus // In order of ID.
+	Extents ExtentCounts
+	Repair  RepairProgress
+	Full    bool    // As in Space.
+	Events  []Event // The latest of this term, oldest first.
+}
+
+// NodeStatus describes one extent node.
+type NodeStatus struct {
+	Node coordinator.Member
+
+	// Up means that the node sends heartbeats and that the manager has compared
+	// its replicas with the record since it last started.
+	Up      bool
+	Silence time.Duration
+	Failed  bool // Its disk takes no more writes.
+	Full    bool // Its free space is below its reserve.
+	Duty    Duty
+
+	UsedBytes, FreeBytes   int64
+	Replicas, OpenReplicas int64
+}
+
+// ExtentCounts sums up the extents.
+type ExtentCounts struct {
+	Total           int64
+	Open            int64
+	UnderReplicated int64 // With fewer than three good copies on nodes that are up.
+	Lost            int64 // With none.
+	Bytes           int64 // Sealed lengths, counting one copy of each.
+}
+
+// RepairProgress describes the copying of replicas.
+type RepairProgress struct {
+	Copying        int64 // Copies in flight, including moves for balance.
+	BytesLeft      int64 // To bring every sealed extent to three copies on nodes that are staying.
+	BytesCopied    int64 // In this term.
+	BytesPerSecond int64 // Lately.
+}
+
+// Event is something that an operator would want to know had happened.
+type Event struct {
+	Time time.Time
+	Text string
+}
+
+// Verification counts extents by what reading their replicas found.
+type Verification struct {
+	Extents          int64
+	UnderReplicated  int64 // A replica is missing, or on a node that is down.
+	SameRack         int64
+	LengthMismatch   int64
+	ChecksumMismatch int64
+	Problems         []string // The first few, in words.
+}
+
+// Clean reports whether nothing was wrong.
+func (v Verification) Clean() bool {
+	return v.UnderReplicated+v.SameRack+v.LengthMismatch+v.ChecksumMismatch == 0
+}
