@@ -1,0 +1,112 @@
+package router
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+)
+
+const (
+	// supersededGrace is how long a write waits for an owner that has been replaced.
+	supersededGrace = 250 * time.Millisecond
+
+	// deadlineGrain is the span of arrivals that share one timer.
+	deadlineGrain = 250 * time.Millisecond
+
+	maxPooledHeadBytes = 16 << 10
+)
+
+var (
+	errNoOwner    = rpc.Errorf(rpc.Unavailable, "no server has been given the range")
+	errSuperseded = rpc.Errorf(rpc.Unknown, "the range's owner was replaced before it answered")
+	errTimedOut   = rpc.Errorf(rpc.Unknown, "the range's owner did not answer in time")
+)
+
+// call is the reusable part of one attempt. One that is given up on is never
+// reused, because its answer may still come.
+type call struct {
+	head     []byte
+	done     rpc.Done
+	answered chan outcome
+}
+
+type outcome struct {
+	answer []byte
+	err    error
+}
+
+func newCall() *call {
+	c := &call{answered: make(chan outcome, 1)}
+	c.done = func(reply rpc.Reply, err error) { c.answered <- outcome{reply.Keep(), err} }
+	return c
+}
+
+// attempt sends a request along route once.
+func (r *Router) attempt(
+	ctx context.Context, expired <-chan struct{}, route *route, command *partition.Command, request partition.Request,
+) ([]byte, error) {
+	if route.peer == nil {
+		return nil, errNoOwner
+	}
+	method := partition.Execute
+	if command.Bulk {
+		method = partition.ExecuteBulk
+	}
+	c := r.calls.Get().(*call)
+	envelope := partition.Envelope{Claim: route.Claim, Op: command.Op, Request: request}
+	c.head = envelope.AppendHead(c.head[:0])
+	route.peer.Send(method, c.head, request.Body, c.done)
+
+	select {
+	case o := <-c.answered:
+		if cap(c.head) <= maxPooledHeadBytes {
+			r.calls.Put(c)
+		}
+		return o.answer, o.err
+	case <-route.superseded:
+		if command.Effect == partition.Reads {
+			return nil, errSuperseded
+		}
+		return c.awaitFormerOwner(ctx)
+	case <-expired:
+	case <-ctx.Done():
+	}
+	return nil, errTimedOut
+}
+
+// awaitFormerOwner gives a write's answer time to arrive. After a planned
+// handover it is already on its way; after a failover it may never come.
+func (c *call) awaitFormerOwner(ctx context.Context) ([]byte, error) {
+	grace := time.NewTimer(supersededGrace)
+	defer grace.Stop()
+	select {
+	case o := <-c.answered:
+		return o.answer, o.err
+	case <-grace.C:
+	case <-ctx.Done():
+	}
+	return nil, errSuperseded
+}
+
+// sharedDeadline gives requests a time limit without giving each a timer.
+type sharedDeadline struct{ current atomic.Pointer[cohort] }
+
+// cohort is the requests that arrived within deadlineGrain of start.
+type cohort struct {
+	start   time.Time
+	expired chan struct{}
+}
+
+// next returns a channel that closes a little under requestTimeout from now.
+func (d *sharedDeadline) next() <-chan struct{} {
+	if c := d.current.Load(); c != nil && time.Since(c.start) < deadlineGrain {
+		return c.expired
+	}
+	c := &cohort{time.Now(), make(chan struct{})}
+	time.AfterFunc(requestTimeout-supersededGrace, func() { close(c.expired) })
+	d.current.Store(c)
+	return c.expired
+}

@@ -1,0 +1,138 @@
+// Package router sends commands to the owners of their keys, by a copy of the
+// range map that it keeps current. It holds a request through a handover, so
+// that a split, a move or a quick failover costs a client time but no error.
+//
+// Invariants:
+//  1. A write is sent again only if every earlier attempt was certainly not applied.
+//  2. A write whose outcome is unknown fails with rpc.Unknown; nothing else does.
+//  3. Execute returns within requestTimeout, whatever has stalled.
+//  4. A stale map costs time, never a wrong answer: owners check each claim.
+package router
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+)
+
+const (
+	// requestTimeout leaves a front-end time to answer within its own ten seconds.
+	requestTimeout = 7 * time.Second
+
+	// A held request tries again when its route changes, or else after a pause
+	// that starts short because a new owner may be just about to hear of its range.
+	firstPause = 2 * time.Millisecond
+	maxPause   = 100 * time.Millisecond
+
+	maxHeldRequests = 16384
+)
+
+// Config is what a Router needs.
+type Config struct {
+	Endpoint *rpc.Endpoint
+	Leader   rpc.Caller // Reaches the partition manager.
+	Log      *slog.Logger
+}
+
+// Router is a partition.Executor for a whole cluster.
+type Router struct {
+	config   Config
+	table    atomic.Pointer[table]
+	deadline sharedDeadline
+	calls    sync.Pool // Of *call.
+
+	held   atomic.Int64
+	resent atomic.Uint64
+}
+
+// Stats counts what a router has had to do.
+type Stats struct {
+	Ranges int    // In its map.
+	Held   int64  // Requests that are waiting to be sent again.
+	Resent uint64 // Attempts after a request's first.
+}
+
+// New returns a router that holds requests until Run has fetched a map.
+func New(config Config) *Router {
+	r := &Router{config: config}
+	r.table.Store(newTable())
+	r.calls.New = func() any { return newCall() }
+	return r
+}
+
+// Ready reports whether the router has a map.
+func (r *Router) Ready() bool { return r.table.Load().version != 0 }
+
+// Stats returns the router's counters.
+func (r *Router) Stats() Stats {
+	return Stats{Ranges: len(r.table.Load().routes), Held: r.held.Load(), Resent: r.resent.Load()}
+}
+
+// Execute implements partition.Executor.
+func (r *Router) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
+	expired := r.deadline.next()
+	pause := firstPause
+	for {
+		route := r.table.Load().find(request.Key)
+		answer, err := r.attempt(ctx, expired, route, command, request)
+		if err == nil {
+			return partition.ParseAnswer(answer)
+		}
+		if !mayResend(command.Effect, rpc.CodeOf(err)) {
+			return nil, err
+		}
+		if err := r.hold(ctx, expired, route, pause, err); err != nil {
+			return nil, err
+		}
+		if pause = min(2*pause, maxPause); route.isSuperseded() {
+			pause = firstPause
+		}
+		r.resent.Add(1)
+	}
+}
+
+// mayResend reports whether a failed attempt is both safe and worth repeating.
+func mayResend(effect partition.Effect, code rpc.Code) bool {
+	switch code {
+	case rpc.NotOwner, rpc.Fenced, rpc.Unreachable, rpc.Unavailable:
+		return true
+	case rpc.Unknown:
+		return effect == partition.Reads
+	}
+	return false
+}
+
+// hold waits until a request that had no effect is worth sending again.
+func (r *Router) hold(ctx context.Context, expired <-chan struct{}, tried *route, pause time.Duration, cause error) error {
+	defer r.held.Add(-1)
+	if r.held.Add(1) > maxHeldRequests {
+		return rpc.Errorf(rpc.Busy, "too many requests are waiting for their ranges: %v", cause)
+	}
+	timer := time.NewTimer(pause)
+	defer timer.Stop()
+	select {
+	case <-tried.superseded:
+	case <-timer.C:
+	case <-expired:
+	case <-ctx.Done():
+	}
+	// With no time left, another attempt could only turn "not applied" into "unknown".
+	if ctx.Err() != nil || isClosed(expired) {
+		return rpc.Errorf(rpc.Unavailable, "the range is not being served: %v", cause)
+	}
+	return nil
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
