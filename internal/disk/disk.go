@@ -1,0 +1,91 @@
+// Package disk is the small part of a file system that a node needs, with a
+// real implementation and one in memory that tests can crash and corrupt.
+//
+// What survives a power cut:
+//  1. A file's bytes and size, once Sync has returned. Until then any of the
+//     sectors written may be old or new, in any combination.
+//  2. A file's name, once SyncDir has returned for its directory. A rename is atomic.
+//  3. Nothing that a failed Sync covered, even if reads still show it.
+package disk
+
+import (
+	"errors"
+	"io"
+	"syscall"
+	"unsafe"
+)
+
+// PageBytes is the alignment that synchronous writes need.
+const PageBytes = 4096
+
+// FS is a directory tree that one process has to itself. Names are relative to
+// its root and use slashes. A missing file gives fs.ErrNotExist.
+type FS interface {
+	// Create makes an empty file in place of any with that name.
+	Create(name string) (File, error)
+
+	// Open opens a file for reading and writing.
+	Open(name string) (File, error)
+
+	// OpenSynchronous opens a file, making it if need be, for writes that are
+	// durable when they return.
+	OpenSynchronous(name string) (SynchronousFile, error)
+
+	// Rename moves a file within its directory, replacing any at the new name.
+	Rename(from, to string) error
+	Remove(name string) error
+
+	// MakeDir durably makes a directory in the root, unless it exists.
+	MakeDir(dir string) error
+
+	// List describes the files in dir, in order of name.
+	List(dir string) ([]Entry, error)
+	SyncDir(dir string) error
+
+	// FreeBytes is the room left for this process to use.
+	FreeBytes() (int64, error)
+
+	// Close gives up the tree, so that another process may have it.
+	Close() error
+}
+
+// Entry describes a file.
+type Entry struct {
+	Name string // Without its directory.
+	Size int64
+}
+
+// File is an open file. All but Close may be called concurrently.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+
+	// ReadCached fills p only if that needs no wait for the disk.
+	ReadCached(p []byte, offset int64) bool
+
+	// StartWriteback sends written bytes towards the disk, so that they do not
+	// pile up for Sync. It promises nothing.
+	StartWriteback(offset, length int64)
+
+	Truncate(size int64) error
+	Sync() error
+}
+
+// SynchronousFile takes writes of whole, aligned pages from AlignedBuffer memory.
+type SynchronousFile interface {
+	io.WriterAt
+	io.Closer
+}
+
+// AlignedBuffer returns zeroed memory that starts on a page boundary.
+func AlignedBuffer(size int) []byte {
+	padded := make([]byte, size+PageBytes)
+	skip := int(-uintptr(unsafe.Pointer(&padded[0])) % PageBytes)
+	return padded[skip : skip+size : skip+size]
+}
+
+// IsFull reports whether err means that there was no room.
+func IsFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
+}

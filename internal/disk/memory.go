@@ -1,0 +1,181 @@
+package disk
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+const defaultCapacityBytes = 1 << 40
+
+// ErrUnmounted is what a process gets from a Memory that has crashed under it.
+var ErrUnmounted = errors.New("the disk is no longer mounted")
+
+// Memory is a simulated disk. Each run of a process mounts it anew; the other
+// methods inject faults, and may be called at any time.
+type Memory struct {
+	mu      sync.Mutex
+	random  *rand.Rand
+	mounted *mount
+
+	dirs         map[string]bool
+	names        map[string]*inode
+	durableNames map[string]*inode
+	unsynced     []nameChange
+
+	capacityBytes int64
+	latency       time.Duration
+	failSyncs     bool
+	crashIn       int // Changes left before a planned crash, or 0.
+}
+
+// nameChange is a create (no from), a remove (no to) or a rename.
+type nameChange struct {
+	dir, from, to string
+	file          *inode
+}
+
+func (c nameChange) applyTo(names map[string]*inode) {
+	if c.from != "" && names[c.from] == c.file {
+		delete(names, c.from)
+	}
+	if c.to != "" {
+		// A file has one name, even if an earlier rename of it was lost.
+		maps.DeleteFunc(names, func(_ string, file *inode) bool { return file == c.file })
+		names[c.to] = c.file
+	}
+}
+
+// NewMemory makes an empty disk whose faults follow from seed.
+func NewMemory(seed uint64) *Memory {
+	m := &Memory{random: rand.New(rand.NewPCG(seed, 0)), capacityBytes: defaultCapacityBytes}
+	m.Restore(Image{})
+	return m
+}
+
+// Mount gives the disk to one process. Closing the result is that process
+// dying with the power still on: unsynced writes stay visible, and at risk.
+func (m *Memory) Mount() (FS, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.mounted != nil {
+		return nil, ErrInUse
+	}
+	m.mounted = &mount{m}
+	return m.mounted, nil
+}
+
+// Crash cuts the power, which unmounts the disk. Whatever was not synced is
+// lost, kept or torn, at random.
+func (m *Memory) Crash() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.crash()
+}
+
+// CrashAfter plans a crash in place of the nth write, sync or change of name from now.
+func (m *Memory) CrashAfter(n int) { m.set(func() { m.crashIn = n }) }
+
+func (m *Memory) crash() {
+	survival := []float64{0, 0.5, 0.9, 1}[m.random.IntN(4)]
+	survives := func() bool { return m.random.Float64() < survival }
+	for _, change := range m.unsynced {
+		if survives() {
+			change.applyTo(m.durableNames)
+		}
+	}
+	m.names, m.unsynced, m.mounted, m.crashIn = maps.Clone(m.durableNames), nil, nil, 0
+	for _, name := range slices.Sorted(maps.Keys(m.names)) {
+		m.names[name].crash(survives)
+	}
+}
+
+// Image is a copy of a disk's files. The zero Image is an empty disk.
+type Image struct {
+	dirs  map[string]bool
+	files map[string]content
+}
+
+// Snapshot copies the files as a process would see them now.
+func (m *Memory) Snapshot() Image {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	image := Image{maps.Clone(m.dirs), map[string]content{}}
+	for name, file := range m.names {
+		image.files[name] = file.visible.clone()
+	}
+	return image
+}
+
+// Restore unmounts the disk and replaces all that it holds.
+func (m *Memory) Restore(image Image) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.dirs, m.names = map[string]bool{".": true}, map[string]*inode{}
+	maps.Copy(m.dirs, image.dirs)
+	for name, content := range image.files {
+		m.names[name] = newInode(content)
+	}
+	m.durableNames, m.unsynced, m.mounted = maps.Clone(m.names), nil, nil
+}
+
+// FlipBit inverts a random bit of a random file, and says where. It passes over
+// pages that hold only zeros, and returns no name if there are no others.
+func (m *Memory) FlipBit() (name string, offset int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	names := slices.Sorted(maps.Keys(m.names))
+	for _, i := range m.random.Perm(len(names)) {
+		file := m.names[names[i]]
+		for _, index := range m.random.Perm(len(file.visible.pages)) {
+			if file.visible.pages[index] != nil {
+				start := int64(index) * PageBytes
+				offset = start + m.random.Int64N(min(PageBytes, file.visible.size-start))
+				file.flip(offset, 1<<m.random.IntN(8))
+				return names[i], offset
+			}
+		}
+	}
+	return "", 0
+}
+
+// FailSyncs makes every sync fail, or work again.
+func (m *Memory) FailSyncs(fail bool) { m.set(func() { m.failSyncs = fail }) }
+
+// SetCapacity bounds the sum of the files' sizes.
+func (m *Memory) SetCapacity(bytes int64) { m.set(func() { m.capacityBytes = bytes }) }
+
+// SetLatency makes each sync, and each read that may block, take this long.
+func (m *Memory) SetLatency(latency time.Duration) { m.set(func() { m.latency = latency }) }
+
+// UsedBytes is the sum of the files' sizes.
+func (m *Memory) UsedBytes() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.usedBytes()
+}
+
+func (m *Memory) usedBytes() (sum int64) {
+	for _, file := range m.names {
+		sum += file.visible.size
+	}
+	return sum
+}
+
+func (m *Memory) freeBytes() int64 { return max(0, m.capacityBytes-m.usedBytes()) }
+
+func (m *Memory) set(assign func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	assign()
+}
+
+func (m *Memory) delay() {
+	m.mu.Lock()
+	latency := m.latency
+	m.mu.Unlock()
+	time.Sleep(latency)
+}

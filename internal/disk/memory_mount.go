@@ -1,0 +1,230 @@
+package disk
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"slices"
+	"syscall"
+)
+
+// mount is one process's view of a Memory.
+type mount struct{ disk *Memory }
+
+// look runs do under the disk's lock, if this process still has the disk.
+func (m *mount) look(do func() error) error {
+	m.disk.mu.Lock()
+	defer m.disk.mu.Unlock()
+	if m.disk.mounted != m {
+		return ErrUnmounted
+	}
+	return do()
+}
+
+// change is look for operations that a planned crash can interrupt.
+func (m *mount) change(do func() error) error {
+	return m.look(func() error {
+		if m.disk.crashIn == 1 {
+			m.disk.crash()
+			return ErrUnmounted
+		}
+		m.disk.crashIn = max(0, m.disk.crashIn-1)
+		return do()
+	})
+}
+
+func (m *mount) changeName(from, to string, file *inode) error {
+	name := cmp.Or(from, to)
+	change := nameChange{path.Dir(name), from, to, file}
+	if file == nil || !m.disk.dirs[change.dir] {
+		return notExist(name)
+	}
+	change.applyTo(m.disk.names)
+	m.disk.unsynced = append(m.disk.unsynced, change)
+	return nil
+}
+
+func notExist(name string) error { return fmt.Errorf("%s: %w", name, fs.ErrNotExist) }
+
+func (m *mount) Create(name string) (File, error) {
+	file := newInode(content{})
+	if err := m.change(func() error { return m.changeName("", name, file) }); err != nil {
+		return nil, err
+	}
+	return &memoryFile{mount: m, inode: file}, nil
+}
+
+func (m *mount) Open(name string) (file File, err error) {
+	err = m.look(func() error {
+		found := m.disk.names[name]
+		if found == nil {
+			return notExist(name)
+		}
+		file = &memoryFile{mount: m, inode: found}
+		return nil
+	})
+	return file, err
+}
+
+func (m *mount) OpenSynchronous(name string) (SynchronousFile, error) {
+	file, err := m.Open(name)
+	if err != nil {
+		if file, err = m.Create(name); err != nil {
+			return nil, err
+		}
+	}
+	return synchronousMemoryFile{file}, nil
+}
+
+func (m *mount) Rename(from, to string) error {
+	return m.change(func() error { return m.changeName(from, to, m.disk.names[from]) })
+}
+
+func (m *mount) Remove(name string) error { return m.Rename(name, "") }
+
+func (m *mount) MakeDir(dir string) error {
+	return m.change(func() error {
+		m.disk.dirs[dir] = true
+		return nil
+	})
+}
+
+func (m *mount) List(dir string) (entries []Entry, err error) {
+	err = m.look(func() error {
+		if !m.disk.dirs[dir] {
+			return notExist(dir)
+		}
+		for name, file := range m.disk.names {
+			if path.Dir(name) == dir {
+				entries = append(entries, Entry{path.Base(name), file.visible.size})
+			}
+		}
+		return nil
+	})
+	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Name, b.Name) })
+	return entries, err
+}
+
+func (m *mount) SyncDir(dir string) error {
+	m.disk.delay()
+	return m.change(func() error {
+		if m.disk.failSyncs {
+			return syscall.EIO
+		}
+		var others []nameChange
+		for _, change := range m.disk.unsynced {
+			if change.dir == dir {
+				change.applyTo(m.disk.durableNames)
+			} else {
+				others = append(others, change)
+			}
+		}
+		m.disk.unsynced = others
+		return nil
+	})
+}
+
+func (m *mount) FreeBytes() (free int64, err error) {
+	err = m.look(func() error {
+		free = m.disk.freeBytes()
+		return nil
+	})
+	return free, err
+}
+
+func (m *mount) Close() error {
+	return m.look(func() error {
+		m.disk.mounted = nil
+		return nil
+	})
+}
+
+type memoryFile struct {
+	mount *mount
+	inode *inode // Nil once closed.
+}
+
+// use runs do, under look or change, unless the file is closed.
+func (f *memoryFile) use(under func(func() error) error, do func() error) error {
+	return under(func() error {
+		if f.inode == nil {
+			return fs.ErrClosed
+		}
+		return do()
+	})
+}
+
+func (f *memoryFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.mount.disk.delay()
+	return f.read(p, offset)
+}
+
+func (f *memoryFile) ReadCached(p []byte, offset int64) bool {
+	_, err := f.read(p, offset)
+	return err == nil
+}
+
+func (f *memoryFile) read(p []byte, offset int64) (n int, err error) {
+	err = f.use(f.mount.look, func() error {
+		if n = f.inode.read(p, offset); n < len(p) {
+			return io.EOF
+		}
+		return nil
+	})
+	return n, err
+}
+
+func (f *memoryFile) WriteAt(p []byte, offset int64) (n int, err error) {
+	err = f.use(f.mount.change, func() error {
+		room := f.inode.visible.size + f.mount.disk.freeBytes() - offset
+		n = int(max(0, min(int64(len(p)), room)))
+		if f.inode.write(p[:n], offset); n < len(p) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	return n, err
+}
+
+func (f *memoryFile) StartWriteback(_, _ int64) {}
+
+func (f *memoryFile) Truncate(size int64) error {
+	return f.use(f.mount.change, func() error {
+		f.inode.truncate(size)
+		return nil
+	})
+}
+
+func (f *memoryFile) Sync() error {
+	f.mount.disk.delay()
+	return f.use(f.mount.change, func() error {
+		if f.mount.disk.failSyncs {
+			f.inode.failSync()
+			return syscall.EIO
+		}
+		f.inode.sync()
+		return nil
+	})
+}
+
+func (f *memoryFile) Close() error {
+	return f.use(f.mount.look, func() error {
+		f.inode = nil
+		return nil
+	})
+}
+
+type synchronousMemoryFile struct{ File }
+
+func (f synchronousMemoryFile) WriteAt(p []byte, offset int64) (int, error) {
+	if len(p)%PageBytes != 0 || offset%PageBytes != 0 {
+		return 0, syscall.EINVAL
+	}
+	n, err := f.File.WriteAt(p, offset)
+	if err != nil {
+		return n, err
+	}
+	return n, f.Sync()
+}

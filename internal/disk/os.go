@@ -1,0 +1,127 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	dirMode  = 0o700
+	fileMode = 0o600
+
+	// A process that was just killed keeps its lock until the kernel has torn it down.
+	lockPatience   = time.Second
+	lockRetryPause = 20 * time.Millisecond
+)
+
+// ErrInUse reports a tree that another process has.
+var ErrInUse = errors.New("in use by another process")
+
+// OS opens the real directory dir, making it if need be, and locks it until Close.
+func OS(dir string) (FS, error) {
+	if err := makeDirDurably(filepath.Clean(dir)); err != nil {
+		return nil, err
+	}
+	root, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := lock(root); err != nil {
+		root.Close()
+		return nil, fmt.Errorf("data directory %s: %w", dir, err)
+	}
+	return osFS{root}, nil
+}
+
+func lock(dir *os.File) error {
+	for waited := time.Duration(0); waited < lockPatience; waited += lockRetryPause {
+		if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
+			return err
+		}
+		time.Sleep(lockRetryPause)
+	}
+	return ErrInUse
+}
+
+func makeDirDurably(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(dir)
+	if err := makeDirDurably(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(dir, dirMode); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncDir(parent)
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+type osFS struct{ root *os.File }
+
+func (o osFS) path(name string) string { return filepath.Join(o.root.Name(), name) }
+
+func (o osFS) Create(name string) (File, error) { return o.open(name, os.O_CREATE|os.O_TRUNC) }
+func (o osFS) Open(name string) (File, error)   { return o.open(name, 0) }
+func (o osFS) Rename(from, to string) error     { return os.Rename(o.path(from), o.path(to)) }
+func (o osFS) Remove(name string) error         { return os.Remove(o.path(name)) }
+func (o osFS) MakeDir(dir string) error         { return makeDirDurably(o.path(dir)) }
+func (o osFS) SyncDir(dir string) error         { return syncDir(o.path(dir)) }
+func (o osFS) Close() error                     { return o.root.Close() }
+
+func (o osFS) OpenSynchronous(name string) (SynchronousFile, error) {
+	return openSynchronous(o.path(name))
+}
+
+func (o osFS) open(name string, flags int) (File, error) {
+	file, err := os.OpenFile(o.path(name), os.O_RDWR|flags, fileMode)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file, int(file.Fd())}, nil
+}
+
+func (o osFS) List(dir string) ([]Entry, error) {
+	found, err := os.ReadDir(o.path(dir))
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]Entry, 0, len(found))
+	for _, entry := range found {
+		info, err := entry.Info()
+		if err != nil {
+			return nil, err
+		}
+		if info.Mode().IsRegular() {
+			entries = append(entries, Entry{entry.Name(), info.Size()})
+		}
+	}
+	return entries, nil
+}
+
+func (o osFS) FreeBytes() (int64, error) {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(o.root.Name(), &stat); err != nil {
+		return 0, &fs.PathError{Op: "statfs", Path: o.root.Name(), Err: err}
+	}
+	return int64(stat.Bavail) * int64(stat.Bsize), nil
+}
+
+type osFile struct {
+	*os.File
+	fd int
+}

@@ -1,0 +1,28 @@
+//go:build !linux
+
+package disk
+
+import "os"
+
+// openSynchronous syncs after each write, because O_DSYNC on macOS leaves the
+// bytes in the drive's cache.
+func openSynchronous(path string) (SynchronousFile, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, fileMode)
+	if err != nil {
+		return nil, err
+	}
+	return syncingFile{file}, nil
+}
+
+type syncingFile struct{ *os.File }
+
+func (f syncingFile) WriteAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.WriteAt(p, offset)
+	if err != nil {
+		return n, err
+	}
+	return n, f.Sync()
+}
+
+func (osFile) ReadCached([]byte, int64) bool { return false }
+func (osFile) StartWriteback(_, _ int64)     {}
