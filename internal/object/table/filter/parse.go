@@ -1,0 +1,188 @@
+package filter
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"strake/internal/object/table/entity"
+)
+
+const (
+	maxDepth       = 200
+	maxComparisons = 1000
+)
+
+// ErrFunction reports a call such as startswith(Name, 'a'). OData has them, but
+// Azure's tables do not.
+var ErrFunction = errors.New("a filter cannot call functions")
+
+var operators = [...]struct {
+	word     string
+	operator operator
+}{
+	{"eq", equal}, {"ge", greater | equal}, {"lt", less}, {"gt", greater}, {"le", less | equal}, {"ne", less | greater},
+}
+
+// Parse reads a filter in UTF-8, which it goes on referring to. A blank one
+// matches everything.
+//
+//	filter     = all {"or" all}
+//	all        = unary {"and" unary}
+//	unary      = "not" unary | "(" filter ")" | comparison
+//	comparison = operand [("eq" | "ne" | "gt" | "ge" | "lt" | "le") operand]
+//	operand    = property | literal
+func Parse(text []byte) (*Filter, error) {
+	p := parser{text: text}
+	if p.skipSpace(); p.at == len(text) {
+		return &Filter{root: constant(true)}, nil
+	}
+	root := p.junction(true)
+	if p.skipSpace(); p.at < len(text) {
+		p.fail("expected 'and', 'or' or the end")
+	}
+	if p.err != nil {
+		return nil, p.err
+	}
+	return &Filter{text: text, root: root, comparisons: p.comparisons}, nil
+}
+
+// parser descends recursively. After its first error it sees only the end of the
+// text, so that every loop ends and callers need not check.
+type parser struct {
+	text        []byte
+	at          int
+	depth       int
+	comparisons int
+	err         error
+}
+
+func (p *parser) fail(reason string) {
+	p.failWith(fmt.Errorf("at position %d of the filter: %s", p.at, reason))
+}
+
+func (p *parser) failWith(err error) {
+	if p.err == nil {
+		p.err, p.at = err, len(p.text)
+	}
+}
+
+// junction reads a chain of "or" if decisive is true, and else one of "and".
+func (p *parser) junction(decisive bool) expression {
+	word, term := "and", p.unary
+	if decisive {
+		word, term = "or", func() expression { return p.junction(false) }
+	}
+	first := term()
+	if !p.takeWord(word) {
+		return first
+	}
+	chain := &junction{decisive, []expression{first, term()}}
+	for p.takeWord(word) {
+		chain.terms = append(chain.terms, term())
+	}
+	return chain
+}
+
+func (p *parser) unary() expression {
+	if p.depth++; p.depth > maxDepth {
+		p.fail("nested too deeply")
+	}
+	defer func() { p.depth-- }()
+	if p.takeWord("not") {
+		return negation{p.unary()}
+	}
+	if !p.take('(') {
+		return p.comparison()
+	}
+	inner := p.junction(true)
+	if !p.take(')') {
+		p.fail("expected ')'")
+	}
+	return inner
+}
+
+func (p *parser) comparison() expression {
+	if p.comparisons++; p.comparisons > maxComparisons {
+		p.fail("too many comparisons")
+	}
+	left := p.operand()
+	for _, candidate := range operators {
+		if !p.takeWord(candidate.word) {
+			continue
+		}
+		right := p.operand()
+		if left.property == nil { // Planning looks for keys on the left.
+			return &comparison{right, left, candidate.operator.mirrored()}
+		}
+		return &comparison{left, right, candidate.operator}
+	}
+	if left.property != nil {
+		return &comparison{left, operand{literal: entity.BooleanValue(true)}, equal}
+	}
+	if left.literal.Type != entity.Boolean {
+		p.fail("expected a comparison")
+	}
+	return constant(left.literal.Int != 0)
+}
+
+func (p *parser) operand() operand {
+	word := p.word()
+	p.at += len(word)
+	switch {
+	case p.sees('\''):
+		return operand{literal: p.quotedLiteral(word)}
+	case len(word) == 0:
+		return operand{literal: p.number()}
+	case isWord(word, "true"), isWord(word, "false"):
+		return operand{literal: entity.BooleanValue(isWord(word, "true"))}
+	case reserved(word):
+		p.fail("expected a property or a literal")
+	case p.sees('('):
+		p.failWith(ErrFunction)
+	}
+	return operand{property: word}
+}
+
+func reserved(word []byte) bool {
+	switch string(word) {
+	case "and", "or", "not", "null", "eq", "ne", "gt", "ge", "lt", "le":
+		return true
+	}
+	return false
+}
+
+func isWord(word []byte, keyword string) bool {
+	return len(word) == len(keyword) && bytes.EqualFold(word, []byte(keyword))
+}
+
+// word returns the identifier that comes next, if any, without consuming it.
+func (p *parser) word() []byte {
+	p.skipSpace()
+	return p.text[p.at:][:entity.NameLength(p.text[p.at:])]
+}
+
+func (p *parser) takeWord(keyword string) bool {
+	seen := isWord(p.word(), keyword)
+	if seen {
+		p.at += len(keyword)
+	}
+	return seen
+}
+
+func (p *parser) sees(c byte) bool { return p.at < len(p.text) && p.text[p.at] == c }
+
+func (p *parser) take(c byte) bool {
+	p.skipSpace()
+	seen := p.sees(c)
+	if seen {
+		p.at++
+	}
+	return seen
+}
+
+func (p *parser) skipSpace() {
+	for p.sees(' ') || p.sees('\t') || p.sees('\r') || p.sees('\n') {
+		p.at++
+	}
+}

@@ -1,0 +1,41 @@
+package table
+
+import (
+	"context"
+
+	"strake/internal/object/table/entity"
+	"strake/internal/partition"
+	"strake/internal/wire"
+)
+
+var errNotFound = &partition.Refusal{Code: NotFound}
+
+// Get returns one entity, with the selected properties, or refuses with NotFound.
+func (t Table) Get(ctx context.Context, partitionKey, rowKey []byte, selection entity.Selection) (entity.Entity, error) {
+	key := t.appendKey(make([]byte, 0, len(t.Prefix)+len(partitionKey)+1+len(rowKey)), partitionKey, rowKey)
+	value, err := t.Executor.Execute(ctx, getCommand, partition.Request{Key: key, Guard: t.Guard, Args: appendSelection(nil, selection)})
+	if err != nil {
+		return entity.Entity{}, err
+	}
+	return entity.Decode(partitionKey, rowKey, value)
+}
+
+func runGet(tx partition.Tx, request partition.Request) ([]byte, error) {
+	args := wire.NewReader(request.Args)
+	selection := readSelection(&args)
+	if err := args.Err(); err != nil {
+		return nil, err
+	}
+	row, found, err := tx.Get(request.Key)
+	if err != nil {
+		return nil, err
+	}
+	if !found {
+		return nil, errNotFound
+	}
+	stored, err := entity.Decode(nil, nil, row.Value)
+	if err != nil {
+		return nil, err
+	}
+	return appendSelected(make([]byte, 0, len(row.Value)), &stored, selection), nil
+}

@@ -1,0 +1,83 @@
+// Package table is what a table's entities mean: the commands that read and
+// change them at their range's owner, and the calls that send those commands.
+//
+// An entity's partition key is the table's prefix followed by its PartitionKey,
+// and its row is its RowKey. Package entity has the stored form, and package
+// filter the query language.
+//
+// Invariants:
+//  1. A write locks only the rows that it names, so writes to one partition key
+//     run side by side. Its changes apply together or not at all.
+//  2. An entity's timestamp, which is its ETag, rises with every write to it.
+//  3. A page takes each partition key from one snapshot.
+//  4. One command does a bounded amount of work, and returns a bounded reply.
+package table
+
+import (
+	"slices"
+
+	"strake/internal/object/table/entity"
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/wire"
+)
+
+// The same work has several commands where its size or its effect may differ.
+var (
+	getCommand        = &partition.Command{Op: 0x20, Name: "table.get", Effect: partition.Reads, Run: runGet}
+	queryCommand      = &partition.Command{Op: 0x21, Name: "table.query", Effect: partition.Reads, Run: runQuery}
+	largeQueryCommand = &partition.Command{Op: 0x22, Name: "table.query-large", Effect: partition.Reads, Bulk: true, Run: runQuery}
+	writeCommand      = &partition.Command{Op: 0x23, Name: "table.write", Effect: partition.Writes, Run: runWrite}
+	largeWriteCommand = &partition.Command{Op: 0x24, Name: "table.write-large", Effect: partition.Writes, Bulk: true, Run: runWrite}
+	deleteCommand     = &partition.Command{Op: 0x25, Name: "table.delete", Effect: partition.Deletes, Run: runWrite}
+)
+
+// Commands returns the commands that a server must know to serve tables.
+func Commands() []*partition.Command {
+	return []*partition.Command{getCommand, queryCommand, largeQueryCommand, writeCommand, largeWriteCommand, deleteCommand}
+}
+
+// The codes with which commands refuse, besides those of entity.Violation. They
+// are Azure's.
+const (
+	NotFound      = "ResourceNotFound"
+	AlreadyExists = "EntityAlreadyExists"
+	ETagMismatch  = "UpdateConditionNotSatisfied"
+)
+
+// Table is one generation of a table, as the catalog describes it.
+type Table struct {
+	Executor partition.Executor
+	Prefix   []byte // Starts each of its keys.
+	Guard    partition.Guard
+}
+
+// Boundary returns the boundary before the entities with the given PartitionKey.
+func (t Table) Boundary(partitionKey []byte) []byte {
+	return keys.AppendEscaped(slices.Clip(t.Prefix), partitionKey)
+}
+
+// appendKey appends an entity's key.
+func (t Table) appendKey(dst, partitionKey, rowKey []byte) []byte {
+	return keys.AppendRow(keys.AppendEscaped(append(dst, t.Prefix...), partitionKey), rowKey)
+}
+
+func appendSelection(dst []byte, selection entity.Selection) []byte {
+	for _, name := range selection {
+		dst = wire.AppendBytes(dst, name)
+	}
+	return dst
+}
+
+// readSelection reads all that is left.
+func readSelection(r *wire.Reader) (selection entity.Selection) {
+	for r.Len() > 0 {
+		selection = append(selection, r.Bytes())
+	}
+	return selection
+}
+
+// appendSelected appends an entity's stored value, less the properties not wanted.
+func appendSelected(dst []byte, e *entity.Entity, wanted entity.Selection) []byte {
+	return entity.Properties(entity.AppendHead(dst, e.Timestamp)).AppendSelected(e.Properties, wanted)
+}
