@@ -32,6 +32,11 @@ var (
 	// Hold keeps Blobs extents for another HoldDuration, even if no set lists them.
 	Hold = rpc.Procedure[[]ExtentID, rpc.None]{ID: 0x0306, Name: "streams.hold"}
 
+	// ShareUsage tells the manager how much of some Blobs extents one set needs,
+	// and answers with how much all the sets that list each need together. A set
+	// that has not said, in this term, counts as needing the whole extent.
+	ShareUsage = rpc.Procedure[UsageRequest, []Usage]{ID: 0x0309, Name: "streams.usage"}
+
 	// CheckSpace is answered from memory, cheaply enough for every server to poll.
 	CheckSpace = rpc.Procedure[rpc.None, Space]{ID: 0x0308, Name: "streams.space"}
 
@@ -98,6 +103,18 @@ type CommitRequest struct {
 	// all its log. Log extents and any that the set still has open are dropped.
 	// Only a released set can be relinked.
 	Release bool
+}
+
+// Usage is how many stored bytes of an extent are still needed.
+type Usage struct {
+	Extent    ExtentID
+	LiveBytes int64
+}
+
+// UsageRequest is the argument of ShareUsage.
+type UsageRequest struct {
+	Set   SetID
+	Usage []Usage
 }
 
 // NodeReport is an extent node's heartbeat.
