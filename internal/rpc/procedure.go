@@ -62,3 +62,9 @@ func (p Procedure[Request, Response]) Serve(e *Endpoint, serve func(context.Cont
 		}()
 	})
 }
+
+// Send is Call for a caller that wants only the outcome, and will not wait for
+// it. Done is treated as in Peer.Send.
+func (p Procedure[Request, Response]) Send(peer *Peer, request Request, done func(error)) {
+	peer.Send(Method(p), wire.Marshal(request), nil, func(_ Reply, err error) { done(err) })
+}

@@ -1,0 +1,189 @@
+package client
+
+import (
+	"context"
+	"sync"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// A blob extent grows to a fraction of what its set already holds: small ones
+// are quick to repair and collect, and large ones keep the metadata small.
+const (
+	minBlobExtentBytes = 32 << 20
+	maxBlobExtentBytes = 512 << 20
+	blobExtentsPerSet  = 32
+)
+
+// BlobWriter appends to a set's blob stream, for many callers at once.
+type BlobWriter struct {
+	set        *Set
+	allocating chan struct{} // Held while asking the manager for an extent.
+
+	mu      sync.Mutex
+	current *blobExtent
+	spare   *location
+	closed  bool
+	// unsealed has current, and earlier extents that appends are still leaving.
+	unsealed map[*blobExtent]bool
+}
+
+type blobExtent struct {
+	*location
+	limit        int64
+	sent         int64
+	acknowledged int64
+	inFlight     int
+}
+
+// OpenBlobs returns the set's one blob writer.
+func (s *Set) OpenBlobs() *BlobWriter {
+	w := &BlobWriter{set: s, allocating: make(chan struct{}, 1), unsealed: map[*blobExtent]bool{}}
+	if len(s.Extents(stream.Blobs)) > 0 {
+		go w.restock()
+	}
+	return w
+}
+
+// Write durably appends payload. An attempt that fails leaves only garbage.
+func (w *BlobWriter) Write(ctx context.Context, payload []byte) (span stream.Span, err error) {
+	blocks := stream.AppendBlocks(nil, payload)
+	for range maxAttempts {
+		extent, offset, sent := w.send(blocks)
+		for extent == nil {
+			if err := w.allocateSpare(ctx); err != nil {
+				return span, err
+			}
+			extent, offset, sent = w.send(blocks)
+		}
+		err = w.set.client.await(ctx, sent)
+		w.settle(extent, offset+int64(len(blocks)), err)
+		if err == nil {
+			w.set.client.counters.blobBytes.Add(int64(len(payload)))
+			return stream.Span{Extent: extent.extent.ID, Offset: offset, Length: int64(len(payload))}, nil
+		}
+	}
+	return span, rpc.Errorf(rpc.Unavailable, "writing a blob: %v", err)
+}
+
+// send returns a nil extent if there is none to write to.
+func (w *BlobWriter) send(blocks []byte) (*blobExtent, int64, bulkAppend) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.current == nil && w.spare != nil {
+		w.current, w.spare = &blobExtent{location: w.spare, limit: w.nextLimit()}, nil
+		w.unsealed[w.current] = true
+		go w.restock()
+	}
+	extent := w.current
+	if extent == nil {
+		return nil, 0, bulkAppend{}
+	}
+	offset := extent.sent
+	extent.sent += int64(len(blocks))
+	extent.inFlight++
+	if extent.sent >= extent.limit {
+		w.current = nil
+	}
+	return extent, offset, sendBulk(extent.location, offset, blocks)
+}
+
+// settle records how an append ended. An extent
+// is sealed by the last append to leave it, so none is acknowledged after the seal.
+func (w *BlobWriter) settle(extent *blobExtent, end int64, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	extent.inFlight--
+	if err == nil {
+		extent.acknowledged = max(extent.acknowledged, end)
+	} else if w.current == extent {
+		w.current = nil
+		if w.spare != nil && !w.set.client.roster.trusts(w.spare) {
+			w.set.Drop(w.spare.extent.ID)
+			w.spare = nil
+		}
+	}
+	if w.current != extent {
+		w.sealIfIdle(extent)
+	}
+}
+
+func (w *BlobWriter) sealIfIdle(extent *blobExtent) {
+	if extent.inFlight == 0 && w.unsealed[extent] {
+		delete(w.unsealed, extent)
+		w.set.seal(extent.extent.ID, extent.acknowledged)
+		signal(w.set.untidy)
+	}
+}
+
+func (w *BlobWriter) nextLimit() int64 {
+	var held int64
+	for _, extent := range w.set.Extents(stream.Blobs) {
+		held += extent.Length
+	}
+	return min(max(held/blobExtentsPerSet, minBlobExtentBytes), maxBlobExtentBytes)
+}
+
+// restock allocates ahead. If it fails, the write that needs an extent tries again.
+func (w *BlobWriter) restock() { _ = w.allocateSpare(w.set.ctx) }
+
+func (w *BlobWriter) allocateSpare(ctx context.Context) error {
+	select {
+	case w.allocating <- struct{}{}:
+		defer func() { <-w.allocating }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	w.mu.Lock()
+	closed, stocked := w.closed, w.spare != nil
+	var standInFor *location
+	if w.current != nil {
+		standInFor = w.current.location
+	}
+	w.mu.Unlock()
+	if closed {
+		return rpc.Errorf(rpc.NotOwner, "set %d is being released", w.set.owner.Set)
+	} else if stocked {
+		return nil
+	}
+	spare, err := w.set.allocate(ctx, stream.Blobs, standInFor)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.closed {
+		w.spare = spare
+	}
+	return err
+}
+
+// Open returns the extent being written and its length so far, or zeros.
+func (w *BlobWriter) Open() (stream.ExtentID, int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.current == nil {
+		return 0, 0
+	}
+	return w.current.extent.ID, w.current.acknowledged
+}
+
+// Roll ends the extent being written, so that it can be collected.
+func (w *BlobWriter) Roll() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if extent := w.current; extent != nil {
+		w.current = nil
+		w.sealIfIdle(extent)
+	}
+}
+
+// Close seals every extent at what has been acknowledged so far. The caller
+// must refer to no span that a Write returns afterwards.
+func (w *BlobWriter) Close() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.closed, w.current, w.spare = true, nil, nil
+	for extent := range w.unsealed {
+		w.set.seal(extent.extent.ID, extent.acknowledged)
+	}
+	clear(w.unsealed)
+}

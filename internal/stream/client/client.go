@@ -1,0 +1,153 @@
+// Package client writes and reads extents.
+//
+// The writer of an extent sends each append to all three replicas itself. After
+// any failure it moves to another extent and never returns to the old one.
+//
+// Invariants:
+//  1. A write is reported durable only after all three replicas acknowledged it.
+//  2. A writer seals an extent only at a length beyond which it has reported
+//     nothing durable, and only after giving up its lease on it.
+//  3. Bytes are returned only after their checksums have passed here.
+package client
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+const (
+	managerTimeout = 3 * time.Second
+	retryPause     = 100 * time.Millisecond
+	upkeepInterval = time.Second
+)
+
+// Config is what a Client needs.
+type Config struct {
+	Self     coordinator.Member
+	Endpoint *rpc.Endpoint
+	Leader   rpc.Caller
+	Log      *slog.Logger
+}
+
+// Stats counts what a client has done since it started.
+type Stats struct {
+	Reads, HedgedReads, ReadBytes int64
+	LogAppends, LogRounds         int64
+	LogSwitches                   int64 // Moves to another extent after a failure.
+
+	// Payload written, before replication.
+	LogBytes, RowBytes, BlobBytes int64
+}
+
+type counters struct {
+	reads, hedgedReads, readBytes      atomic.Int64
+	logAppends, logRounds, logSwitches atomic.Int64
+	logBytes, rowBytes, blobBytes      atomic.Int64
+}
+
+// Client is one process's access to the stream layer.
+type Client struct {
+	config    Config
+	started   time.Time
+	locations locations
+	roster    roster
+	rounds    rounds
+	counters  counters
+	full      atomic.Bool
+
+	mu   sync.Mutex
+	held map[stream.ExtentID]int
+}
+
+// New makes a client, which writes no log until Run is called.
+func New(config Config) *Client {
+	c := &Client{config: config, started: time.Now(), held: map[stream.ExtentID]int{}}
+	c.roster.self = config.Self.ID
+	c.rounds.wake = make(chan struct{}, 1)
+	return c
+}
+
+// Run does the client's background work until ctx ends.
+func (c *Client) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { c.runRounds(ctx) })
+	for rpc.Sleep(ctx, upkeepInterval) == nil {
+		c.upkeep(ctx)
+	}
+}
+
+// upkeep ignores failures, since it comes round again well within HoldDuration.
+func (c *Client) upkeep(ctx context.Context) {
+	c.mu.Lock()
+	held := slices.Collect(maps.Keys(c.held))
+	c.mu.Unlock()
+	if len(held) > 0 {
+		_, _ = askManager(ctx, c, stream.Hold, held)
+	}
+	if space, err := askManager(ctx, c, stream.CheckSpace, rpc.None{}); err == nil {
+		c.full.Store(space.Full)
+	}
+}
+
+// Full reports whether the cluster was lately out of room for new data.
+func (c *Client) Full() bool { return c.full.Load() }
+
+// Hold keeps extents from deletion until release is called or ctx ends. They
+// must have been listed by a set moments ago.
+func (c *Client) Hold(ctx context.Context, extents []stream.ExtentID) (release func()) {
+	adjust := func(by int) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for _, id := range extents {
+			if c.held[id] += by; c.held[id] == 0 {
+				delete(c.held, id)
+			}
+		}
+	}
+	adjust(1)
+	stop := context.AfterFunc(ctx, func() { adjust(-1) })
+	return func() {
+		if stop() {
+			adjust(-1)
+		}
+	}
+}
+
+// Stats returns the client's counters.
+func (c *Client) Stats() Stats {
+	n := &c.counters
+	return Stats{
+		Reads: n.reads.Load(), HedgedReads: n.hedgedReads.Load(), ReadBytes: n.readBytes.Load(),
+		LogAppends: n.logAppends.Load(), LogRounds: n.logRounds.Load(), LogSwitches: n.logSwitches.Load(),
+		LogBytes: n.logBytes.Load(), RowBytes: n.rowBytes.Load(), BlobBytes: n.blobBytes.Load(),
+	}
+}
+
+// uptime is the monotonic clock, as a number that fits an atomic.
+func (c *Client) uptime() time.Duration { return time.Since(c.started) }
+
+func askManager[Request, Response any](
+	ctx context.Context, c *Client, procedure rpc.Procedure[Request, Response], request Request,
+) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, managerTimeout)
+	defer cancel()
+	return procedure.Call(ctx, c.config.Leader, request)
+}
+
+// signal wakes whoever waits on a channel with room for one.
+func signal(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}

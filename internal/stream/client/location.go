@@ -1,0 +1,113 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// maxLocations bounds the cache of where extents are.
+const maxLocations = 1 << 17
+
+type replica struct {
+	node string
+	peer *rpc.Peer
+}
+
+// location is where an extent's replicas were when last heard of. It never changes.
+type location struct {
+	extent   stream.Extent
+	replicas []replica // This node's own comes last, if it has one.
+}
+
+func (l *location) nodes() []string {
+	nodes := make([]string, len(l.replicas))
+	for i, replica := range l.replicas {
+		nodes[i] = replica.node
+	}
+	return nodes
+}
+
+type locations struct {
+	mu   sync.RWMutex
+	byID map[stream.ExtentID]*location
+}
+
+func (ls *locations) get(id stream.ExtentID) *location {
+	ls.mu.RLock()
+	defer ls.mu.RUnlock()
+	return ls.byID[id]
+}
+
+func (ls *locations) put(l *location) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if ls.byID == nil {
+		ls.byID = map[stream.ExtentID]*location{}
+	}
+	if len(ls.byID) >= maxLocations {
+		for anyID := range ls.byID {
+			delete(ls.byID, anyID)
+			break
+		}
+	}
+	ls.byID[l.extent.ID] = l
+}
+
+func (ls *locations) forget(ids []stream.ExtentID) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	for _, id := range ids {
+		delete(ls.byID, id)
+	}
+}
+
+// Learn notes where extents are, so that reading them needs no manager.
+func (c *Client) Learn(extents []stream.Extent) {
+	for _, extent := range extents {
+		if c.locations.get(extent.ID) == nil {
+			c.learn(extent)
+		}
+	}
+}
+
+// Known returns what this client has learned of the extents that spans lie in.
+func (c *Client) Known(spans []stream.Span) []stream.Extent {
+	var extents []stream.Extent
+	seen := map[stream.ExtentID]bool{}
+	for _, span := range spans {
+		if l := c.locations.get(span.Extent); l != nil && !seen[span.Extent] {
+			seen[span.Extent] = true
+			extents = append(extents, l.extent)
+		}
+	}
+	return extents
+}
+
+func (c *Client) learn(extent stream.Extent) *location {
+	l := &location{extent: extent}
+	for _, member := range extent.Replicas {
+		r := replica{member.ID, c.config.Endpoint.Peer(member.Addr)}
+		if r.peer.Local() {
+			l.replicas = append(l.replicas, r)
+		} else {
+			l.replicas = slices.Insert(l.replicas, 0, r)
+		}
+	}
+	c.locations.put(l)
+	return l
+}
+
+func (c *Client) lookUp(ctx context.Context, id stream.ExtentID) (*location, error) {
+	found, err := askManager(ctx, c, stream.Locate, []stream.ExtentID{id})
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "locating extent %d: %v", id, err)
+	}
+	if len(found) == 0 {
+		return nil, rpc.Errorf(rpc.NotFound, "extent %d does not exist", id)
+	}
+	return c.learn(found[0]), nil
+}

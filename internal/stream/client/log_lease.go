@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+const (
+	// The writer counts a lease from before it asked and for less than it was
+	// granted, which covers any plausible difference in clock rates.
+	usableLease = stream.LeaseDuration * 9 / 10
+	renewWithin = usableLease / 2
+
+	confirmTimeout = 300 * time.Millisecond
+	// maxConfirmWait bounds how long a reader waits while nobody can be reached.
+	maxConfirmWait = 2 * time.Second
+)
+
+// lease proves that no later owner has been able to write.
+//
+// A takeover must fence at least one replica of every open extent, and waits out
+// the lease that this replica granted. So a lease from all three replicas of any
+// open extent is enough. It is renewed only while reads ask for it.
+type lease struct {
+	expiry   atomic.Int64 // As Client.uptime.
+	renewing atomic.Bool
+
+	// Guarded by Log.mu.
+	waiters   []func(error)
+	announced int64 // The acknowledged length that the replicas last heard.
+}
+
+// Leased reports whether this process is certainly still the owner. A reader
+// asks after it has read, and falls back on WhenConfirmed.
+func (l *Log) Leased() bool {
+	left := time.Duration(l.lease.expiry.Load()) - l.set.client.uptime()
+	if left > 0 && left < renewWithin {
+		l.startRenewing()
+	}
+	return left > 0
+}
+
+// WhenConfirmed calls done, with nil if this process was still the owner at some
+// instant after the call. Done must not block.
+func (l *Log) WhenConfirmed(done func(error)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lease.waiters = append(l.lease.waiters, done)
+	l.startRenewing()
+}
+
+// announceIdle tells the replicas that they hold nothing unacknowledged, so that
+// a next owner can serve what it replays without first copying it.
+func (l *Log) announceIdle() {
+	if l.lease.announced != l.tail.acknowledged {
+		l.startRenewing()
+	}
+}
+
+func (l *Log) startRenewing() {
+	if l.lease.renewing.CompareAndSwap(false, true) {
+		go l.renew()
+	}
+}
+
+// renew answers those who were waiting before each of its checks began.
+func (l *Log) renew() {
+	for first := true; ; first = false {
+		l.mu.Lock()
+		waiters := l.lease.waiters
+		l.lease.waiters = nil
+		if len(waiters) == 0 && !first {
+			l.lease.renewing.Store(false)
+			l.mu.Unlock()
+			return
+		}
+		l.mu.Unlock()
+
+		var err error
+		if len(waiters) == 0 {
+			l.askReplicas()
+		} else if first || !l.Leased() {
+			err = l.confirm()
+		}
+		for _, done := range waiters {
+			done(err)
+		}
+	}
+}
+
+// confirm asks the replicas, or the manager while no three replicas will do.
+func (l *Log) confirm() error {
+	for deadline := time.Now().Add(maxConfirmWait); time.Now().Before(deadline); {
+		l.mu.Lock()
+		closed, before := l.closed, l.tail
+		l.mu.Unlock()
+		if closed || l.set.ctx.Err() != nil {
+			break
+		}
+		if l.askReplicas() {
+			return nil
+		}
+		l.mu.Lock()
+		switched := l.tail != before
+		l.mu.Unlock()
+		if switched {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(l.set.ctx, confirmTimeout)
+		_, err := stream.Confirm.Call(ctx, l.set.client.config.Leader, l.set.owner)
+		l.set.endIfFenced(err)
+		if err != nil {
+			<-ctx.Done()
+		}
+		cancel()
+		if err == nil {
+			return nil
+		}
+	}
+	return rpc.Errorf(rpc.NotOwner, "cannot confirm that epoch %d still owns set %d", l.set.owner.Epoch, l.set.owner.Set)
+}
+
+// askReplicas reports whether all three replicas of the tail vouched for it.
+func (l *Log) askReplicas() bool {
+	l.mu.Lock()
+	t := l.tail
+	if l.closed || t == nil || t.slow {
+		l.mu.Unlock()
+		return false
+	}
+	request := stream.VouchRequest{Extent: t.extent.ID, Acknowledged: t.acknowledged}
+	l.lease.announced = t.acknowledged
+	l.mu.Unlock()
+
+	askedAt := l.set.client.uptime()
+	vouched, refuser, err := l.gatherVouchers(t, request)
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.closed || l.tail != t:
+	case err != nil:
+		l.fail(t, refuser, err)
+	case vouched != [stream.Replicas]bool{true, true, true}:
+		l.leaveSilent(t, vouched)
+	default:
+		l.lease.expiry.Store(int64(askedAt + usableLease))
+		return true
+	}
+	return false
+}
+
+// gatherVouchers stops at the first refusal, or when the rest are overdue.
+func (l *Log) gatherVouchers(t *tail, request stream.VouchRequest) (vouched [stream.Replicas]bool, refuser int, err error) {
+	type answer struct {
+		replica int
+		err     error
+	}
+	answers := make(chan answer, stream.Replicas)
+	for i, replica := range t.replicas {
+		stream.Vouch.Send(replica.peer, request, func(err error) { answers <- answer{i, err} })
+	}
+	for _, patience := range [stream.Replicas]time.Duration{stalledAfter, stalledAfter, lateAfter} {
+		a, ok := receiveWithin(l.set.ctx, answers, patience)
+		if !ok || a.err != nil {
+			return vouched, a.replica, a.err
+		}
+		vouched[a.replica] = true
+	}
+	return vouched, 0, nil
+}

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/wire"
+)
+
+const replayReadBytes = 4 << 20
+
+// Replay is what earlier owners left in the log.
+type Replay struct {
+	// Records follow on from the one asked for, with no gap and no repeat.
+	Records [][]byte
+
+	// Doubtful means that some may have fewer than three copies. They must be
+	// stored again before anything that depends on them is answered.
+	Doubtful bool
+}
+
+// ReadLog returns the records after the given one. It is for a set that has just
+// been acquired, whose log extents are all sealed.
+func (s *Set) ReadLog(after uint64) (Replay, error) {
+	extents := s.Extents(stream.Log)
+	payloads := make([][][]byte, len(extents))
+	var replay Replay
+	var group errgroup.Group
+	for i, extent := range extents {
+		replay.Doubtful = replay.Doubtful || extent.Doubtful
+		group.Go(func() (err error) {
+			payloads[i], err = s.readPayloads(extent)
+			return err
+		})
+	}
+	err := group.Wait()
+	if err == nil {
+		replay.Records, err = orderRecords(slices.Concat(payloads...), after)
+	}
+	return replay, err
+}
+
+func (s *Set) readPayloads(extent stream.Extent) ([][]byte, error) {
+	var payloads [][]byte
+	var unfinished []byte
+	for offset := int64(0); offset < extent.Length; {
+		request := stream.ReadRequest{Extent: extent.ID, Offset: offset, Length: min(replayReadBytes, extent.Length-offset)}
+		var blocks []byte
+		err := s.client.readStored(s.ctx, request, func(stored []byte) (err error) {
+			blocks, err = wholeBlocks(stored, offset+request.Length == extent.Length)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		offset += int64(len(blocks))
+		for len(blocks) > 0 {
+			part, last, rest, _ := stream.NextBlock(blocks) // wholeBlocks has checked it.
+			if blocks = rest; last && unfinished == nil {
+				payloads = append(payloads, part)
+			} else if unfinished = append(unfinished, part...); last {
+				payloads, unfinished = append(payloads, unfinished), nil
+			}
+		}
+	}
+	if unfinished != nil {
+		return nil, rpc.Errorf(rpc.Corrupt, "log extent %d ends in the middle of an append", extent.ID)
+	}
+	return payloads, nil
+}
+
+// wholeBlocks checks stored, leaving off a last block that the read may have cut short.
+func wholeBlocks(stored []byte, endsExtent bool) ([]byte, error) {
+	rest := stored
+	for len(rest) >= stream.BlockBytes || endsExtent && len(rest) > 0 {
+		var err error
+		if _, _, rest, err = stream.NextBlock(rest); err != nil {
+			return nil, err
+		}
+	}
+	return stored[:len(stored)-len(rest)], nil
+}
+
+// orderRecords turns batches, which may repeat and come in any order, into the
+// records that follow after.
+func orderRecords(payloads [][]byte, after uint64) ([][]byte, error) {
+	type numbered struct {
+		first  uint64
+		reader wire.Reader
+	}
+	batches := make([]numbered, len(payloads))
+	for i, payload := range payloads {
+		r := wire.NewReader(payload)
+		if format := r.Byte(); format != batchFormat {
+			return nil, rpc.Errorf(rpc.Corrupt, "the log has format %d, which this version does not know", format)
+		}
+		first := r.Uint()
+		batches[i] = numbered{first, r}
+	}
+	slices.SortFunc(batches, func(a, b numbered) int { return cmp.Compare(a.first, b.first) })
+
+	var records [][]byte
+	for _, b := range batches {
+		if b.first > after+1 {
+			return nil, rpc.Errorf(rpc.Corrupt, "the log lacks records %d to %d", after+1, b.first-1)
+		}
+		for sequence := b.first; b.reader.Len() > 0; sequence++ {
+			if record := b.reader.Bytes(); sequence > after {
+				records, after = append(records, record), sequence
+			}
+		}
+		if err := b.reader.Err(); err != nil {
+			return nil, rpc.Errorf(rpc.Corrupt, "log record %d: %v", after, err)
+		}
+	}
+	return records, nil
+}

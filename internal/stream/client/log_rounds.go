@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// maxRoundWait is how long a round may hold up the next. Beyond it rounds
+// overlap, so neither a long round trip nor one slow replica sets the pace.
+const maxRoundWait = time.Millisecond
+
+// rounds is the group commit of all a client's logs together. While one round
+// is being synced the next gathers, and it then leaves in a single burst, which
+// the transport turns into one write to each node of the crew.
+type rounds struct {
+	wake chan struct{}
+
+	mu      sync.Mutex
+	waiting []*Log
+}
+
+type round struct {
+	outstanding atomic.Int32
+	finished    chan struct{}
+	scratch     [24]byte
+}
+
+func (r *round) finishOne() {
+	if r.outstanding.Add(-1) == 0 {
+		close(r.finished)
+	}
+}
+
+func (rs *rounds) enter(l *Log) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if rs.waiting = append(rs.waiting, l); len(rs.waiting) == 1 {
+		signal(rs.wake)
+	}
+}
+
+func (c *Client) runRounds(ctx context.Context) {
+	rs := &c.rounds
+	patience := time.NewTimer(maxRoundWait)
+	defer patience.Stop()
+	var logs []*Log
+	for {
+		select {
+		case <-rs.wake:
+		case <-ctx.Done():
+			return
+		}
+		runtime.Gosched() // Commands that are ready to run may yet join this round.
+		rs.mu.Lock()
+		logs, rs.waiting = rs.waiting, logs[:0]
+		rs.mu.Unlock()
+
+		c.counters.logRounds.Add(1)
+		r := &round{finished: make(chan struct{})}
+		r.outstanding.Store(1)
+		for _, l := range logs {
+			l.send(r)
+		}
+		clear(logs)
+		r.finishOne()
+
+		patience.Reset(maxRoundWait)
+		select {
+		case <-r.finished:
+			patience.Stop()
+		case <-patience.C:
+		}
+	}
+}

@@ -1,0 +1,174 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+const (
+	// A read that takes longer than hedgeAfter, plus its bytes at hedgeBytesPerSecond,
+	// is also sent to the next replica.
+	hedgeAfter          = 20 * time.Millisecond
+	hedgeBytesPerSecond = 40 << 20
+	readTimeout         = 5 * time.Second
+
+	bulkReadBytes = 32 << 10
+	// maxReadBlocks bounds one request to a replica.
+	maxReadBlocks = 1024
+)
+
+// Read appends to dst the length bytes at offset in span, from any good replica.
+// With an empty dst it may return other memory, which the caller then owns.
+func (c *Client) Read(ctx context.Context, dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
+	if offset < 0 || length < 0 || length > span.Length-offset {
+		return nil, rpc.Errorf(rpc.Invalid, "cannot read %d bytes at %d of a span of %d", length, offset, span.Length)
+	}
+	for length > 0 {
+		request, skip, take := coveringBlocks(span, offset, length)
+		var payload []byte
+		err := c.readStored(ctx, request, func(stored []byte) (err error) {
+			payload, err = unframe(stored)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		if int64(len(payload)) < skip+take {
+			return nil, rpc.Errorf(rpc.Corrupt, "extent %d does not hold the span %+v", span.Extent, span)
+		}
+		if wanted := payload[skip : skip+take]; cap(dst) == 0 && take == length {
+			dst = wanted
+		} else {
+			dst = append(slices.Grow(dst, int(length)), wanted...)
+		}
+		offset, length = offset+take, length-take
+	}
+	return dst, nil
+}
+
+// coveringBlocks plans the first request of a read: of the payload in the
+// requested blocks, the caller skips some bytes and takes the next.
+func coveringBlocks(span stream.Span, offset, length int64) (request stream.ReadRequest, skip, take int64) {
+	first := offset / stream.BlockPayloadBytes
+	skip = offset % stream.BlockPayloadBytes
+	take = min(length, maxReadBlocks*stream.BlockPayloadBytes-skip)
+	blocks := (skip + take + stream.BlockPayloadBytes - 1) / stream.BlockPayloadBytes
+	start := first * stream.BlockBytes
+	end := min(start+blocks*stream.BlockBytes, stream.StoredBytes(span.Length))
+	return stream.ReadRequest{Extent: span.Extent, Offset: span.Offset + start, Length: end - start}, skip, take
+}
+
+// unframe checks blocks and joins their payloads in place.
+func unframe(stored []byte) ([]byte, error) {
+	payload, _, stored, err := stream.NextBlock(stored)
+	for len(stored) > 0 && err == nil {
+		var part []byte
+		part, _, stored, err = stream.NextBlock(stored)
+		payload = append(payload, part...)
+	}
+	return payload, err
+}
+
+// readStored offers accept the requested bytes from one replica after another,
+// until it is satisfied. If none will do, the extent may have been repaired
+// elsewhere, so it asks the manager and tries once more.
+func (c *Client) readStored(ctx context.Context, request stream.ReadRequest, accept func([]byte) error) error {
+	c.counters.reads.Add(1)
+	c.counters.readBytes.Add(request.Length)
+	if known := c.locations.get(request.Extent); known != nil && c.readFrom(ctx, known, request, accept) == nil {
+		return nil
+	}
+	current, err := c.lookUp(ctx, request.Extent)
+	if err != nil {
+		return err
+	}
+	return c.readFrom(ctx, current, request, accept)
+}
+
+type readResult struct {
+	from   replica
+	stored []byte
+	err    error
+}
+
+func (c *Client) readFrom(ctx context.Context, extent *location, request stream.ReadRequest, accept func([]byte) error) error {
+	method := stream.Read
+	if request.Length >= bulkReadBytes {
+		method = stream.ReadBulk
+	}
+	order := c.readOrder(extent)
+	results := make(chan readResult, len(order))
+	patience := hedgeAfter + time.Duration(request.Length)*time.Second/hedgeBytesPerSecond
+	failure := rpc.Errorf(rpc.Unavailable, "it has no replicas")
+
+	for asked, answered := 0, 0; answered < len(order); {
+		if asked < len(order) {
+			from := order[asked]
+			from.peer.Send(method, request.AppendTo(nil), nil, func(reply rpc.Reply, err error) {
+				results <- readResult{from, reply.Keep(), err}
+			})
+			if asked++; asked == len(order) {
+				patience = readTimeout
+			}
+		}
+		result, ok := receiveWithin(ctx, results, patience)
+		if !ok && (ctx.Err() != nil || asked == len(order)) {
+			return rpc.Errorf(rpc.Unavailable, "reading extent %d: no replica answered in time", request.Extent)
+		} else if !ok {
+			c.counters.hedgedReads.Add(1)
+			c.roster.demote(order[asked-1].node)
+			continue
+		}
+		answered++
+		if failure = result.err; failure != nil {
+			c.roster.demote(result.from.node)
+		} else if failure = accept(result.stored); failure != nil {
+			go c.reportSuspect(result.from, request.Extent)
+		} else {
+			return nil
+		}
+	}
+	return rpc.Errorf(rpc.Unavailable, "reading extent %d: %v", request.Extent, failure)
+}
+
+// readOrder puts this node's replica first, and any that were lately slow last.
+// Among remote replicas it takes turns.
+func (c *Client) readOrder(extent *location) []replica {
+	order := slices.Clone(extent.replicas)
+	slices.Reverse(order)
+	if len(order) > 1 && !order[0].peer.Local() {
+		turn := int(c.counters.reads.Load()) % len(order)
+		order[0], order[turn] = order[turn], order[0]
+	}
+	c.roster.sortDemotedLast(order)
+	return order
+}
+
+func (c *Client) reportSuspect(holder replica, id stream.ExtentID) {
+	c.config.Log.Warn("a replica failed its checksum", "extent", id, "node", holder.node)
+	ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
+	defer cancel()
+	_, _ = stream.Suspect.Call(ctx, holder.peer, id) // If this is lost, the scrub will find it.
+}
+
+// receiveWithin makes no timer if a value is already waiting.
+func receiveWithin[T any](ctx context.Context, values <-chan T, patience time.Duration) (value T, ok bool) {
+	select {
+	case value = <-values:
+		return value, true
+	default:
+	}
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
+	select {
+	case value = <-values:
+		return value, true
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return value, false
+}

@@ -1,0 +1,237 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// Set is this process's ownership of a stream set, for one epoch.
+type Set struct {
+	client *Client
+	owner  stream.Owner
+	ctx    context.Context
+	end    context.CancelCauseFunc
+	untidy chan struct{} // There are seals or drops that should not wait for a commit.
+
+	turn     chan struct{} // Held for the whole of a commit.
+	sequence uint64        // Guarded by turn.
+
+	mu        sync.Mutex
+	listed    map[stream.ExtentID]stream.Extent // As they will be once seals and drops are committed.
+	seals     []stream.Seal
+	drops     []stream.ExtentID
+	lastToken uint64
+}
+
+// Acquire takes a set over, waiting for as long as that takes, and returns it
+// with its roots. The set ends when ctx does, or when a later epoch fences it.
+// A process must not acquire the same set twice at one epoch.
+func (c *Client) Acquire(ctx context.Context, owner stream.Owner) (*Set, [][]byte, error) {
+	s := &Set{
+		client: c, owner: owner, listed: map[stream.ExtentID]stream.Extent{},
+		untidy: make(chan struct{}, 1), turn: make(chan struct{}, 1),
+	}
+	s.ctx, s.end = context.WithCancelCause(ctx)
+	state, err := insist(s, stream.Acquire, owner)
+	if err != nil {
+		s.end(err)
+		return nil, nil, err
+	}
+	for _, extent := range state.Extents {
+		c.learn(extent)
+		s.listed[extent.ID] = extent
+	}
+	go s.tidy()
+	return s, state.Roots, nil
+}
+
+// Context ends when the set does. Its cause says why.
+func (s *Set) Context() context.Context { return s.ctx }
+
+// Extents returns the set's extents of one kind, in order of ID.
+func (s *Set) Extents(kind stream.Kind) []stream.Extent {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var extents []stream.Extent
+	for _, id := range slices.Sorted(maps.Keys(s.listed)) {
+		if s.listed[id].Kind == kind {
+			extents = append(extents, s.listed[id])
+		}
+	}
+	return extents
+}
+
+// Lists reports whether the set keeps the extent alive, and means to go on doing so.
+func (s *Set) Lists(id stream.ExtentID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, ok := s.listed[id]
+	return ok
+}
+
+// Drop stops listing extents that neither the committed root nor any row needs.
+func (s *Set) Drop(ids ...stream.ExtentID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, id := range ids {
+		delete(s.listed, id)
+		s.drops = append(s.drops, id)
+		signal(s.untidy)
+	}
+}
+
+// Commit replaces the root, and atomically drops the extents that only the old
+// root needed. It returns once that is durable, or the set has ended.
+func (s *Set) Commit(root []byte, drop []stream.ExtentID) error {
+	return s.commit(stream.CommitRequest{Root: root, Drop: drop})
+}
+
+// Release is a last Commit, of a root that covers the whole log. The log and
+// any BlobWriter must have been closed.
+func (s *Set) Release(root []byte, drop []stream.ExtentID) error {
+	defer s.end(rpc.Errorf(rpc.NotOwner, "set %d was released", s.owner.Set))
+	return s.commit(stream.CommitRequest{Root: root, Drop: drop, Release: true})
+}
+
+// Link lists Blobs extents of other sets in this one too.
+func (s *Set) Link(ids []stream.ExtentID) error {
+	ids = slices.DeleteFunc(slices.Clone(ids), s.Lists)
+	if len(ids) == 0 {
+		return nil
+	}
+	return s.commit(stream.CommitRequest{Link: ids})
+}
+
+// ShareUsage says how much of some extents this set needs, and returns how much
+// all sets do.
+func (s *Set) ShareUsage(usage []stream.Usage) ([]stream.Usage, error) {
+	return askManager(s.ctx, s.client, stream.ShareUsage, stream.UsageRequest{Set: s.owner.Set, Usage: usage})
+}
+
+// Refresh learns which of the set's open extents others have since sealed.
+func (s *Set) Refresh(ids []stream.ExtentID) error {
+	extents, err := askManager(s.ctx, s.client, stream.Locate, ids)
+	for _, extent := range extents {
+		s.mu.Lock()
+		if _, ok := s.listed[extent.ID]; ok && extent.Sealed {
+			s.listed[extent.ID] = extent
+		}
+		s.mu.Unlock()
+	}
+	return err
+}
+
+// commit sends request together with every seal and drop that is waiting.
+func (s *Set) commit(request stream.CommitRequest) error {
+	select {
+	case s.turn <- struct{}{}:
+		defer func() { <-s.turn }()
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
+	}
+	s.sequence++
+	request.Owner, request.Sequence = s.owner, s.sequence
+
+	s.mu.Lock()
+	seals, drops := len(s.seals), len(s.drops)
+	request.Seal = slices.Clone(s.seals)
+	request.Drop = slices.DeleteFunc(slices.Concat(request.Drop, s.drops), func(id stream.ExtentID) bool {
+		return slices.Contains(request.Link, id)
+	})
+	s.mu.Unlock()
+	if request.Root == nil && seals+drops+len(request.Link) == 0 {
+		return nil
+	}
+	if _, err := insist(s, stream.Commit, request); err != nil {
+		return err
+	}
+	s.client.locations.forget(request.Drop)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.seals = slices.Delete(s.seals, 0, seals)
+	s.drops = slices.DeleteFunc(slices.Delete(s.drops, 0, drops), func(id stream.ExtentID) bool {
+		return slices.Contains(request.Link, id)
+	})
+	for _, id := range request.Drop {
+		delete(s.listed, id)
+	}
+	for _, id := range request.Link {
+		if _, ok := s.listed[id]; !ok {
+			s.listed[id] = stream.Extent{ID: id, Kind: stream.Blobs}
+		}
+	}
+	return nil
+}
+
+func (s *Set) tidy() {
+	for {
+		select {
+		case <-s.untidy:
+			_ = s.commit(stream.CommitRequest{}) // What it carried stays queued.
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+// seal queues an extent's final length for the next commit.
+func (s *Set) seal(id stream.ExtentID, length int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if extent, ok := s.listed[id]; ok {
+		extent.Sealed, extent.Length = true, length
+		s.listed[id] = extent
+		s.seals = append(s.seals, stream.Seal{Extent: id, Length: length})
+	}
+}
+
+// allocate makes one attempt to add an open extent.
+func (s *Set) allocate(ctx context.Context, kind stream.Kind, standInFor *location) (*location, error) {
+	request := s.client.roster.wish(kind, standInFor)
+	s.mu.Lock()
+	s.lastToken++
+	request.Owner, request.Token = s.owner, s.lastToken
+	s.mu.Unlock()
+
+	extent, err := askManager(ctx, s.client, stream.Allocate, request)
+	if rpc.CodeOf(err) == rpc.Unknown && ctx.Err() == nil {
+		// Asking again finds the extent, if there is one. Failing that, it stays
+		// listed and empty until the next owner drops it.
+		extent, err = askManager(ctx, s.client, stream.Allocate, request)
+	}
+	if err != nil {
+		s.endIfFenced(err)
+		return nil, err
+	}
+	s.mu.Lock()
+	s.listed[extent.ID] = extent
+	s.mu.Unlock()
+	return s.client.learn(extent), nil
+}
+
+func (s *Set) endIfFenced(managersAnswer error) {
+	if rpc.CodeOf(managersAnswer) == rpc.Fenced {
+		s.end(managersAnswer)
+	}
+}
+
+// insist repeats a call to the manager until it gets a final answer or the set ends.
+func insist[Request, Response any](s *Set, procedure rpc.Procedure[Request, Response], request Request) (Response, error) {
+	for {
+		response, err := askManager(s.ctx, s.client, procedure, request)
+		switch rpc.CodeOf(err) {
+		case 0, rpc.Fenced, rpc.NotFound, rpc.Invalid:
+			s.endIfFenced(err)
+			return response, err
+		}
+		if rpc.Sleep(s.ctx, retryPause) != nil {
+			return response, rpc.Errorf(rpc.Unknown, "%s: %v (last: %v)", procedure.Name, context.Cause(s.ctx), err)
+		}
+	}
+}
