@@ -1,0 +1,150 @@
+package rest
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+)
+
+// Error is a failure in Azure's terms. Only Code is needed: a service's Codes
+// supply the Status and the Message unless they are set.
+type Error struct {
+	Code    string
+	Status  int
+	Message string
+	Detail  string  // A sentence to follow the message.
+	Fields  []Field // Further elements of an XML error document.
+	Headers []Field
+}
+
+func (e *Error) Error() string { return e.Code + ": " + e.Text() }
+
+// Text is the message and its detail.
+func (e *Error) Text() string {
+	if e.Message == "" || e.Detail == "" {
+		return e.Message + e.Detail
+	}
+	return e.Message + " " + e.Detail
+}
+
+// Fail returns the error with that code. Detail may be empty.
+func Fail(code, detail string) error { return &Error{Code: code, Detail: detail} }
+
+// InvalidHeader refuses a header's value.
+func InvalidHeader(name, value string) error {
+	return &Error{Code: "InvalidHeaderValue", Fields: []Field{{"HeaderName", name}, {"HeaderValue", value}}}
+}
+
+// MissingHeader refuses a request for want of a header.
+func MissingHeader(name string) error {
+	return &Error{Code: "MissingRequiredHeader", Fields: []Field{{"HeaderName", name}}}
+}
+
+// InvalidQuery refuses a query parameter's value.
+func InvalidQuery(name, value string) error {
+	return &Error{Code: "InvalidQueryParameterValue", Fields: []Field{{"QueryParameterName", name}, {"QueryParameterValue", value}}}
+}
+
+// MissingQuery refuses a request for want of a query parameter.
+func MissingQuery(name string) error {
+	return &Error{Code: "MissingRequiredQueryParameter", Fields: []Field{{"QueryParameterName", name}}}
+}
+
+// CodeOf returns the Azure code of an *Error or a *partition.Refusal, or else "".
+func CodeOf(err error) string {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Code
+	}
+	if refusal, ok := errors.AsType[*partition.Refusal](err); ok {
+		return refusal.Code
+	}
+	return ""
+}
+
+// Meaning is the status and the message that go with a code.
+type Meaning struct {
+	Status  int
+	Message string
+}
+
+// Codes are a service's own error codes. They add to the common ones, and override them.
+type Codes map[string]Meaning
+
+// Explain turns any error into what the client is to be told, with every field
+// filled in. The text of an internal error is not disclosed.
+func (c Codes) Explain(err error) Error {
+	e := classify(err)
+	meaning, known := c[e.Code]
+	if !known {
+		meaning, known = commonCodes[e.Code]
+	}
+	if !known && e.Status == 0 {
+		return c.Explain(Fail("InternalError", "The code "+e.Code+" is unknown."))
+	}
+	e.Status, e.Message = cmp.Or(e.Status, meaning.Status), cmp.Or(e.Message, meaning.Message)
+	return e
+}
+
+func classify(err error) Error {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return *e
+	}
+	if refusal, ok := errors.AsType[*partition.Refusal](err); ok {
+		return Error{Code: refusal.Code, Detail: refusal.Detail}
+	}
+	failure, coded := errors.AsType[*rpc.Error](err)
+	switch {
+	case !coded && !errors.Is(err, context.DeadlineExceeded), coded && failure.Code == rpc.Corrupt:
+		return Error{Code: "InternalError"}
+	case !coded, failure.Code == rpc.Unknown:
+		return Error{Code: "OperationTimedOut"}
+	case failure.Code == rpc.Invalid:
+		return Error{Code: "InvalidInput", Detail: failure.Message}
+	case failure.Code == rpc.Full:
+		return Error{Code: "ServerBusy", Message: "The cluster's disks are full. Delete data or add nodes."}
+	}
+	return Error{Code: "ServerBusy"}
+}
+
+// Fail replaces the response with the document for an explained error.
+func (w *Response) Fail(r *Request, e Error) {
+	w.Reset()
+	w.Status = e.Status
+	w.SetHeader("x-ms-error-code", e.Code)
+	for _, h := range e.Headers {
+		w.SetHeader(h.Name, h.Value)
+	}
+	if e.Status == http.StatusServiceUnavailable {
+		w.SetHeader("Retry-After", "1")
+	}
+	if e.Status == http.StatusNotModified {
+		return
+	}
+	message := e.Text() + "\nRequestId:" + r.ID + "\nTime:" + string(AppendISOTime(nil, time.Now()))
+	// The Table service speaks XML for the operations that it shares with the others.
+	if r.Service == Table && r.Query("comp") == "" {
+		w.failInJSON(e.Code, message)
+		return
+	}
+	x := w.XML()
+	x.Open("Error")
+	x.Text("Code", e.Code)
+	x.Text("Message", message)
+	for _, f := range e.Fields {
+		x.Text(f.Name, f.Value)
+	}
+	x.Close("Error")
+}
+
+func (w *Response) failInJSON(code, message string) {
+	quoted, _ := json.Marshal(message) // Any string can be encoded.
+	w.SetHeader("Content-Type", "application/json;odata=minimalmetadata;streaming=true;charset=utf-8")
+	w.Body = append(append(w.Body, `{"odata.error":{"code":"`...), code...)
+	w.Body = append(append(append(w.Body, `","message":{"lang":"en-US","value":`...), quoted...), "}}}"...)
+}

@@ -1,0 +1,116 @@
+package rest
+
+import (
+	"net/url"
+	"strings"
+	"time"
+)
+
+// maxFields bounds a request's headers, and its parameters, since each lookup walks them.
+const maxFields = 2048
+
+// parse fills in what the request's target and its block of headers say.
+func (r *Request) parse(target, headers string) error {
+	if err := r.parseHeaders(headers); err != nil {
+		return err
+	}
+	if version, found := r.LookupHeader("x-ms-version"); found {
+		if !ValidVersion(version) {
+			return InvalidHeader("x-ms-version", version)
+		}
+		r.Version = version
+	}
+	if host := authority(target); host != "" {
+		_, target, _ = strings.Cut(target, "://")
+		target = target[len(host):]
+	}
+	path, query, _ := strings.Cut(target, "?")
+	if err := r.parsePath(path); err != nil {
+		return err
+	}
+	return r.parseQuery(query)
+}
+
+// authority returns the host and port of an absolute URL, or "" for any other target.
+func authority(target string) string {
+	rest, absolute := strings.CutPrefix(target, "http://")
+	if !absolute {
+		rest, absolute = strings.CutPrefix(target, "https://")
+	}
+	if !absolute {
+		return ""
+	}
+	if end := strings.IndexAny(rest, "/?"); end >= 0 {
+		return rest[:end]
+	}
+	return rest
+}
+
+func (r *Request) parseHeaders(block string) error {
+	for block != "" {
+		var line string
+		line, block, _ = strings.Cut(block, "\n")
+		if line = strings.TrimSuffix(line, "\r"); line == "" {
+			break
+		}
+		name, value, found := strings.Cut(line, ":")
+		if !found || name == "" || name[0] <= ' ' || strings.IndexByte(line, '\r') >= 0 || len(r.Headers) == maxFields {
+			return Fail("InvalidInput", "The request's headers are malformed or too many.")
+		}
+		r.Headers = append(r.Headers, Field{name, trimBlanks(value)})
+	}
+	return nil
+}
+
+func trimBlanks(s string) string {
+	for s != "" && (s[0] == ' ' || s[0] == '\t') {
+		s = s[1:]
+	}
+	for s != "" && (s[len(s)-1] == ' ' || s[len(s)-1] == '\t') {
+		s = s[:len(s)-1]
+	}
+	return s
+}
+
+func (r *Request) parsePath(raw string) error {
+	path, err := url.PathUnescape(raw)
+	if err != nil || !strings.HasPrefix(raw, "/") {
+		return Fail("InvalidUri", "")
+	}
+	r.RawPath = raw
+	r.Account, r.Path, _ = strings.Cut(path[1:], "/")
+	r.Account, r.Secondary = strings.CutSuffix(r.Account, secondarySuffix)
+	return nil
+}
+
+func (r *Request) parseQuery(query string) error {
+	for query != "" {
+		var pair string
+		if pair, query, _ = strings.Cut(query, "&"); pair == "" {
+			continue
+		}
+		rawName, rawValue, _ := strings.Cut(pair, "=")
+		name, nameErr := url.QueryUnescape(rawName)
+		value, valueErr := url.QueryUnescape(rawValue)
+		if nameErr != nil || valueErr != nil || len(r.Params) == maxFields {
+			return Fail("InvalidUri", "The query is malformed or has too many parameters.")
+		}
+		r.Params = append(r.Params, Field{strings.ToLower(name), value})
+	}
+	return nil
+}
+
+// ValidVersion reports whether text has the form of a version of the API. Any
+// date will do, so that a new SDK works without a new server.
+func ValidVersion(text string) bool {
+	if len(text) != len(time.DateOnly) {
+		return false
+	}
+	for i := range len(text) {
+		if dash := time.DateOnly[i] == '-'; dash && text[i] != '-' || !dash && (text[i] < '0' || text[i] > '9') {
+			return false
+		}
+	}
+	month, day := text[5:7], text[8:]
+	return "01" <= month && month <= "12" && "01" <= day && day <= "31"
+}

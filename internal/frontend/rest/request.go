@@ -1,0 +1,203 @@
+// Package rest is the HTTP that Azure Storage's three services have in common:
+// requests, responses, error documents and the server that carries them. It is
+// the only package that knows which HTTP library is in use.
+//
+// Invariants:
+//  1. Paths are never cleaned, and header names keep the case they were sent in.
+//  2. A 4xx or a 503 means that the request changed nothing that can be seen.
+//  3. Connections, the time that a client may dawdle, and the bytes buffered for
+//     all requests together are bounded.
+package rest
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/netip"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Kind names one of the services, as it appears in keys and signatures.
+type Kind string
+
+// The services.
+const (
+	Blob  Kind = "blob"
+	Queue Kind = "queue"
+	Table Kind = "table"
+)
+
+// LatestVersion is the x-ms-version assumed of a request that names none.
+const LatestVersion = "2025-11-05"
+
+// secondarySuffix marks the read-only alias that SDKs derive from an account's name.
+const secondarySuffix = "-secondary"
+
+// Field is a header or a query parameter.
+type Field struct{ Name, Value string }
+
+// Request is a parsed request. It is reused once its response has been sent,
+// but its strings, and what ReadBody returns, are good for ever.
+type Request struct {
+	Service Kind
+	Method  string
+	RawPath string // As sent: still escaped, and starting with the account.
+	Account string
+	Path    string // What follows "/account/", unescaped.
+	Version string // Well formed, so versions compare as strings.
+	ID      string // The x-ms-request-id of the response.
+
+	Headers []Field // In the order and the case that they were sent in.
+	Params  []Field // Unescaped, with names in lower case.
+
+	ContentLength int64 // -1 if the body is chunked.
+	Peer          netip.Addr
+	TLS           bool
+	Secondary     bool // Addressed to the account's read-only alias.
+
+	server   *Server
+	parent   *Request // Set in a subrequest.
+	ctx      context.Context
+	body     io.Reader
+	reserved int64
+	applied  bool
+}
+
+// Header returns the first header with that name, in any case, or "".
+func (r *Request) Header(name string) string {
+	value, _ := r.LookupHeader(name)
+	return value
+}
+
+// LookupHeader is like Header, but tells an empty header from a missing one.
+func (r *Request) LookupHeader(name string) (value string, found bool) {
+	for i := range r.Headers {
+		if h := &r.Headers[i]; len(h.Name) == len(name) && strings.EqualFold(h.Name, name) {
+			return h.Value, true
+		}
+	}
+	return "", false
+}
+
+// Query returns the first query parameter with that name, in any case, or "".
+func (r *Request) Query(name string) string {
+	value, _ := r.LookupQuery(name)
+	return value
+}
+
+// LookupQuery is like Query, but tells an empty parameter from a missing one.
+func (r *Request) LookupQuery(name string) (value string, found bool) {
+	for i := range r.Params {
+		if p := &r.Params[i]; len(p.Name) == len(name) && strings.EqualFold(p.Name, name) {
+			return p.Value, true
+		}
+	}
+	return "", false
+}
+
+// QueryInt returns a parameter that must lie in [least, most], or fallback if it is missing.
+func (r *Request) QueryInt(name string, fallback, least, most int64) (int64, error) {
+	text, found := r.LookupQuery(name)
+	if !found {
+		return fallback, nil
+	}
+	n, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return 0, InvalidQuery(name, text)
+	}
+	if n < least || n > most {
+		return 0, &Error{Code: "OutOfRangeQueryParameterValue", Fields: []Field{
+			{"QueryParameterName", name}, {"QueryParameterValue", text},
+			{"MinimumAllowed", strconv.FormatInt(least, 10)}, {"MaximumAllowed", strconv.FormatInt(most, 10)},
+		}}
+	}
+	return n, nil
+}
+
+// Endpoint is the account's URL as the client knows it, without a final slash.
+func (r *Request) Endpoint() string {
+	if r.parent != nil {
+		return r.parent.Endpoint()
+	}
+	scheme := "http://"
+	if r.TLS {
+		scheme = "https://"
+	}
+	return scheme + r.Header("Host") + "/" + r.Account
+}
+
+// Context ends in time for a small request to be answered within ten seconds of
+// its arrival. It costs nothing, since requests that arrive together share one.
+func (r *Request) Context() context.Context { return r.ctx }
+
+// Renew starts the time limit afresh, for a long transfer that is making
+// progress, and returns the new Context. Only the handler's goroutine may call it.
+func (r *Request) Renew() context.Context {
+	r.ctx = r.FreshContext()
+	return r.ctx
+}
+
+// FreshContext returns a context with a full time limit. Any goroutine may call
+// it, until the response has been sent.
+func (r *Request) FreshContext() context.Context { return r.server.deadlines.at(time.Now()) }
+
+// MarkApplied records that the request has had a visible effect. From then on
+// any failure is reported as an unknown outcome.
+func (r *Request) MarkApplied() { r.applied = true }
+
+// Subrequest parses one HTTP message from a batch. It comes from the same peer
+// and lies in the same account, whether or not its path starts with that.
+func (r *Request) Subrequest(message []byte) (*Request, error) {
+	head, body := cutHead(message)
+	line, headers, _ := strings.Cut(string(head), "\n")
+	method, target, _ := strings.Cut(strings.TrimSuffix(line, "\r"), " ")
+	protocol := strings.LastIndex(target, " HTTP/1.")
+	if method == "" || protocol < 0 {
+		return nil, Fail("InvalidInput", "A part of the batch is not an HTTP request.")
+	}
+	sub := r.child(method)
+	if err := sub.parse(target[:protocol], headers); err != nil {
+		return nil, err
+	}
+	if sub.Account != r.Account {
+		path, _ := url.PathUnescape(sub.RawPath[1:]) // It has just been parsed.
+		sub.Account, sub.Path = r.Account, path
+	}
+	if n, err := strconv.Atoi(sub.Header("Content-Length")); err == nil && n >= 0 && n < len(body) {
+		body = body[:n]
+	}
+	sub.body, sub.ContentLength = bytes.NewReader(body), int64(len(body))
+	return sub, nil
+}
+
+// Source returns the GET that the same peer would make of a URL, such as the
+// source of a copy, with only the credentials that the URL itself holds. The
+// URL's host becomes its Host header, and is the caller's to check.
+func (r *Request) Source(address string) (*Request, error) {
+	source := r.child("GET")
+	source.body = bytes.NewReader(nil)
+	source.Headers = []Field{{"Host", authority(address)}}
+	return source, source.parse(address, "")
+}
+
+func (r *Request) child(method string) *Request {
+	return &Request{
+		Service: r.Service, Method: method, Version: r.Version, ID: r.ID,
+		Peer: r.Peer, TLS: r.TLS, server: r.server, parent: r, ctx: r.ctx,
+	}
+}
+
+// cutHead divides a message at its first blank line, if it has one.
+func cutHead(message []byte) (head, body []byte) {
+	for rest := message; len(rest) > 0; {
+		line, after, _ := bytes.Cut(rest, []byte("\n"))
+		if len(line) == 0 || len(line) == 1 && line[0] == '\r' {
+			return message[:len(message)-len(rest)], after
+		}
+		rest = after
+	}
+	return message, nil
+}

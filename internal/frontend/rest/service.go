@@ -1,0 +1,91 @@
+package rest
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"runtime/debug"
+)
+
+// maxClientIDBytes is the longest x-ms-client-request-id that is echoed.
+const maxClientIDBytes = 1024
+
+// Handler answers a request, or returns why not: an *Error, a
+// *partition.Refusal whose code is Azure's, or an error with an rpc.Code.
+type Handler func(w *Response, r *Request) error
+
+// Service is one of the three APIs.
+type Service struct {
+	Kind   Kind
+	Codes  Codes
+	Handle Handler
+
+	// Finish, if set, sees the response to every request that could be parsed,
+	// failures too, and may add headers.
+	Finish func(w *Response, r *Request)
+}
+
+// answer parses a request and fills in its response.
+func (s *Server) answer(service *Service, w *Response, r *Request, target, headers string) {
+	err := r.parse(target, headers)
+	parsed := err == nil
+	if parsed {
+		err = s.handle(service, w, r)
+	}
+	if err != nil {
+		s.fail(service, w, r, err)
+	}
+	w.SetHeader("x-ms-request-id", r.ID)
+	w.SetHeader("x-ms-version", r.Version)
+	if id := r.Header("x-ms-client-request-id"); id != "" && len(id) <= maxClientIDBytes {
+		w.SetHeader("x-ms-client-request-id", id)
+	}
+	if parsed && service.Finish != nil {
+		service.Finish(w, r)
+	}
+}
+
+// handle keeps one request's panic from ending the process: a front-end holds
+// no state that it could have broken.
+func (s *Server) handle(service *Service, w *Response, r *Request) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	return service.Handle(w, r)
+}
+
+func (s *Server) fail(service *Service, w *Response, r *Request, err error) {
+	e := service.Codes.Explain(err)
+	if r.applied && e.Status != http.StatusInternalServerError {
+		e = service.Codes.Explain(Fail("OperationTimedOut", ""))
+	}
+	// The query stays out of the log, since it may hold a signature.
+	if e.Status >= http.StatusInternalServerError && s.logLimit.Allow() {
+		s.log.Warn("request failed", "request_id", r.ID, "service", r.Service, "method", r.Method,
+			"path", r.RawPath, "code", e.Code, "error", err)
+	}
+	w.Fail(r, e)
+}
+
+// appendRequestID appends a GUID that no other request has had.
+func (s *Server) appendRequestID(b []byte) []byte {
+	var id [16]byte
+	binary.BigEndian.PutUint64(id[:], s.instance)
+	binary.BigEndian.PutUint64(id[8:], s.requests.Add(1))
+	return AppendGUID(b, id)
+}
+
+// GUIDBytes is the length of a GUID as text.
+const GUIDBytes = 36
+
+// AppendGUID appends id in the usual five groups of hexadecimal digits.
+func AppendGUID(b []byte, id [16]byte) []byte {
+	b = append(hex.AppendEncode(b, id[:4]), '-')
+	for i := 4; i < 10; i += 2 {
+		b = append(hex.AppendEncode(b, id[i:i+2]), '-')
+	}
+	return hex.AppendEncode(b, id[10:])
+}

@@ -1,0 +1,46 @@
+package rest
+
+import "time"
+
+const (
+	httpTimeLayout = "Mon, 02 Jan 2006 15:04:05 GMT"
+	isoTimeLayout  = "2006-01-02T15:04:05.0000000Z"
+)
+
+// AppendTime appends t as HTTP writes dates. Its year must have four digits.
+func AppendTime(b []byte, t time.Time) []byte {
+	t = t.UTC()
+	year, month, day := t.Date()
+	hour, minute, second := t.Clock()
+	b = append(append(b, t.Weekday().String()[:3]...), ", "...)
+	b = append(appendTwoDigits(b, day), ' ')
+	b = append(append(b, month.String()[:3]...), ' ')
+	b = append(appendTwoDigits(appendTwoDigits(b, year/100), year%100), ' ')
+	b = append(appendTwoDigits(b, hour), ':')
+	b = append(appendTwoDigits(b, minute), ':')
+	return append(appendTwoDigits(b, second), " GMT"...)
+}
+
+func appendTwoDigits(b []byte, n int) []byte { return append(b, byte('0'+n/10), byte('0'+n%10)) }
+
+// ParseTime reads a date as HTTP writes it, or as some clients do.
+func ParseTime(text string) (t time.Time, ok bool) {
+	return parseAny(text, httpTimeLayout, "Mon, 2 Jan 2006 15:04:05 MST", time.RFC1123Z, time.RFC850, time.ANSIC)
+}
+
+// AppendISOTime appends t as ISO 8601, to the 100 ns tick.
+func AppendISOTime(b []byte, t time.Time) []byte { return t.UTC().AppendFormat(b, isoTimeLayout) }
+
+// ParseISOTime reads the forms of ISO 8601 that Azure accepts.
+func ParseISOTime(text string) (t time.Time, ok bool) {
+	return parseAny(text, time.RFC3339, "2006-01-02T15:04Z07:00", time.DateOnly)
+}
+
+func parseAny(text string, layouts ...string) (time.Time, bool) {
+	for _, layout := range layouts {
+		if t, err := time.Parse(layout, text); err == nil {
+			return t.UTC(), true
+		}
+	}
+	return time.Time{}, false
+}

@@ -1,0 +1,134 @@
+package rest
+
+import (
+	"bytes"
+	"encoding/xml"
+	"strconv"
+	"time"
+	"unicode/utf8"
+)
+
+// XML appends a document to a response's Body. Names are written as given.
+type XML struct{ w *Response }
+
+// XML starts an XML body, and sets its Content-Type.
+func (w *Response) XML() XML {
+	w.SetHeader("Content-Type", "application/xml")
+	w.Body = append(w.Body, `<?xml version="1.0" encoding="utf-8"?>`...)
+	return XML{w}
+}
+
+// Open starts an element, whose attributes are given as a name, a value, and so on.
+func (x XML) Open(name string, attributes ...string) {
+	b := append(append(x.w.Body, '<'), name...)
+	for i := 0; i < len(attributes); i += 2 {
+		b = append(append(append(b, ' '), attributes[i]...), `="`...)
+		b = append(AppendEscaped(b, attributes[i+1]), '"')
+	}
+	x.w.Body = append(b, '>')
+}
+
+// Close ends an element.
+func (x XML) Close(name string) {
+	x.w.Body = append(append(append(x.w.Body, "</"...), name...), '>')
+}
+
+// Text writes an element that holds text.
+func (x XML) Text(name, text string, attributes ...string) {
+	x.Open(name, attributes...)
+	x.w.Body = AppendEscaped(x.w.Body, text)
+	x.Close(name)
+}
+
+// Optional is like Text, but writes nothing if text is empty.
+func (x XML) Optional(name, text string) {
+	if text != "" {
+		x.Text(name, text)
+	}
+}
+
+// Bytes is like Text.
+func (x XML) Bytes(name string, text []byte) {
+	x.Open(name)
+	x.w.Body = AppendEscaped(x.w.Body, text)
+	x.Close(name)
+}
+
+// Int writes an element that holds a number.
+func (x XML) Int(name string, n int64) {
+	x.Open(name)
+	x.w.Body = strconv.AppendInt(x.w.Body, n, 10)
+	x.Close(name)
+}
+
+// Bool writes an element that holds true or false.
+func (x XML) Bool(name string, b bool) { x.Text(name, strconv.FormatBool(b)) }
+
+// Time writes an element that holds an HTTP date.
+func (x XML) Time(name string, t time.Time) {
+	x.Open(name)
+	x.w.Body = AppendTime(x.w.Body, t)
+	x.Close(name)
+}
+
+// plainInXML marks the bytes that stand for themselves in any context.
+var plainInXML = func() (plain [256]bool) {
+	for c := ' '; c < utf8.RuneSelf; c++ {
+		plain[c] = c != '<' && c != '>' && c != '&' && c != '"'
+	}
+	plain['\t'], plain['\n'] = true, true
+	return plain
+}()
+
+// AppendEscaped appends text as XML. What XML cannot hold becomes U+FFFD.
+func AppendEscaped[T ~string | ~[]byte](b []byte, text T) []byte {
+	for len(text) > 0 {
+		plain := 0
+		for plain < len(text) && plainInXML[text[plain]] {
+			plain++
+		}
+		if b, text = append(b, text[:plain]...), text[plain:]; len(text) == 0 {
+			break
+		}
+		c, size := utf8.DecodeRuneInString(string(text[:min(len(text), utf8.UTFMax)]))
+		b, text = appendEscapedRune(b, c), text[size:]
+	}
+	return b
+}
+
+func appendEscapedRune(b []byte, c rune) []byte {
+	switch {
+	case c == '<':
+		return append(b, "&lt;"...)
+	case c == '>':
+		return append(b, "&gt;"...)
+	case c == '&':
+		return append(b, "&amp;"...)
+	case c == '"':
+		return append(b, "&quot;"...)
+	case c == '\r':
+		return append(b, "&#xD;"...)
+	case c < ' ' || c == 0xfffe || c == 0xffff:
+		c = utf8.RuneError
+	}
+	return utf8.AppendRune(b, c)
+}
+
+// PlainXML reports whether text is ASCII that reads the same escaped or not.
+func PlainXML(text []byte) bool {
+	for _, c := range text {
+		if !plainInXML[c] {
+			return false
+		}
+	}
+	return true
+}
+
+// DecodeXML fills v from a document, by reflection, or fails with InvalidXmlDocument.
+func DecodeXML(document []byte, v any) error {
+	const byteOrderMark = "\ufeff"
+	if err := xml.Unmarshal(bytes.TrimPrefix(document, []byte(byteOrderMark)), v); err != nil {
+		return Fail("InvalidXmlDocument", "")
+	}
+	return nil
+}

@@ -1,0 +1,203 @@
+package catalog
+
+import (
+	"time"
+
+	"strake/internal/object/access"
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/wire"
+)
+
+// Commands are the catalog's own. Those made by EntryCommand are their services' to list.
+func Commands() []*partition.Command {
+	return []*partition.Command{create, lookUp, list, listDeleted, mark, setAccess, evict, remove}
+}
+
+var (
+	create      = &partition.Command{Op: 0x10, Name: "catalog.create", Effect: partition.Writes, Run: runCreate}
+	lookUp      = &partition.Command{Op: 0x11, Name: "catalog.look-up", Effect: partition.Reads, Run: runLookUp}
+	list        = &partition.Command{Op: 0x12, Name: "catalog.list", Effect: partition.Reads, Bulk: true, Run: runList}
+	listDeleted = &partition.Command{Op: 0x13, Name: "catalog.list-deleted", Effect: partition.Reads, Run: runListDeleted}
+	evict       = &partition.Command{Op: 0x14, Name: "catalog.evict", Effect: partition.Deletes, Run: runEvict}
+	remove      = &partition.Command{Op: 0x15, Name: "catalog.remove", Effect: partition.Deletes, Run: runRemove}
+
+	mark = EntryCommand(0x16, "catalog.mark", partition.Deletes, func(_ partition.Tx, e *Entry, _ []byte) ([]byte, error) {
+		e.Deleting = true
+		return nil, nil
+	})
+	setAccess = EntryCommand(0x17, "catalog.set-access", partition.Writes, func(tx partition.Tx, e *Entry, args []byte) ([]byte, error) {
+		r := wire.NewReader(args)
+		e.Access, e.Modified = access.Read(&r), tx.Now()
+		return nil, r.Err()
+	})
+)
+
+// outcome says what a command on one entry found. Values are part of the wire format.
+type outcome byte
+
+const (
+	done    outcome = 0
+	missing outcome = 1
+	exists  outcome = 2 // So it cannot be created.
+	marked  outcome = 3 // Somebody else's delete must be finished first.
+)
+
+// answer is the reply of a command on one entry.
+type answer struct {
+	outcome outcome
+	version uint64
+	entry   Entry
+	reply   []byte
+}
+
+func (a answer) encode(now time.Time) []byte {
+	b := wire.AppendInt(wire.AppendUint([]byte{byte(a.outcome)}, a.version), now.UnixNano())
+	return append(wire.AppendBytes(b, a.entry.append(nil)), a.reply...)
+}
+
+func parseAnswer(b []byte) (a answer, err error) {
+	r := wire.NewReader(b)
+	a.outcome, a.version = outcome(r.Byte()), r.Uint()
+	asOf := time.Unix(0, r.Int()).UTC()
+	a.entry, err = parseEntry(r.Bytes())
+	a.entry.AsOf, a.reply = asOf, r.Rest()
+	return a, err
+}
+
+// load reads the catalog's version and the entry at key.
+func load(tx partition.Tx, key []byte) (a answer, err error) {
+	row, found, err := tx.Get(sibling(key, versionRow))
+	if err != nil {
+		return a, err
+	}
+	if found {
+		r := wire.NewReader(row.Value)
+		if a.version = r.Uint(); r.Err() != nil {
+			return a, r.Err()
+		}
+	}
+	if row, found, err = tx.Get(key); err != nil || !found {
+		a.outcome = missing
+		return a, err
+	}
+	if a.entry, err = parseEntry(row.Value); a.entry.Deleting {
+		a.outcome = marked
+	}
+	return a, err
+}
+
+func (a *answer) raiseVersion(tx partition.Tx, key []byte) {
+	a.version++
+	tx.Put(sibling(key, versionRow), partition.Row{Value: wire.AppendUint(nil, a.version)})
+}
+
+func runLookUp(tx partition.Tx, request partition.Request) ([]byte, error) {
+	a, err := load(tx, request.Key)
+	return a.encode(tx.Now()), err
+}
+
+func runCreate(tx partition.Tx, request partition.Request) ([]byte, error) {
+	tx.Lock(keys.Boundary(request.Key))
+	a, err := load(tx, request.Key)
+	if err != nil {
+		return nil, err
+	}
+	switch a.outcome {
+	case done:
+		a.outcome = exists
+	case missing:
+		if a.entry, err = parseEntry(request.Args); err != nil {
+			return nil, err
+		}
+		a.raiseVersion(tx, request.Key)
+		a.outcome, a.entry.Generation, a.entry.Modified = done, a.version, tx.Now()
+		tx.Put(request.Key, partition.Row{Value: a.entry.append(nil)})
+	}
+	return a.encode(tx.Now()), nil
+}
+
+// EntryCommand makes a command for Catalog.Run. Change is called under the
+// entry's lock, and only if the entry exists. It may alter the entry's Modified,
+// Access and Properties, or set Deleting; unless it fails, the entry is stored.
+func EntryCommand(op partition.Op, name string, effect partition.Effect,
+	change func(tx partition.Tx, entry *Entry, args []byte) (reply []byte, err error)) *partition.Command {
+	run := func(tx partition.Tx, request partition.Request) ([]byte, error) {
+		tx.Lock(keys.Boundary(request.Key))
+		a, err := load(tx, request.Key)
+		if err != nil || a.outcome != done {
+			return a.encode(tx.Now()), err
+		}
+		if a.reply, err = change(tx, &a.entry, request.Args); err != nil {
+			return nil, err
+		}
+		if a.entry.Deleting {
+			a.raiseVersion(tx, request.Key)
+			tx.Put(deletedKey(request.Key), partition.Row{Value: []byte(a.entry.Name)})
+		}
+		tx.Put(request.Key, partition.Row{Value: a.entry.append(nil)})
+		return a.encode(tx.Now()), nil
+	}
+	return &partition.Command{Op: op, Name: name, Effect: effect, Run: run}
+}
+
+// runEvict shuts stale caches out of one range, and drops the range's share of a
+// deleted name. It replies with where the range ends.
+func runEvict(tx partition.Tx, request partition.Request) ([]byte, error) {
+	r := wire.NewReader(request.Args)
+	floor, prefix := partition.Guard{Scope: r.Text(), Version: r.Uint()}, r.Bytes()
+	if r.Err() != nil {
+		return nil, r.Err()
+	}
+	tx.Lock(prefix)
+	tx.RaiseFloor(floor)
+	tx.Discard(keys.Prefixed(prefix).Intersect(tx.Bounds()))
+	return append([]byte(nil), tx.Bounds().End...), nil
+}
+
+// runRemove ends a delete, unless another has: the name may be in use again by now.
+func runRemove(tx partition.Tx, request partition.Request) ([]byte, error) {
+	tx.Lock(keys.Boundary(request.Key))
+	a, err := load(tx, request.Key)
+	if r := wire.NewReader(request.Args); err == nil && a.outcome == marked && a.entry.Generation == r.Uint() {
+		tx.Delete(request.Key)
+		tx.Delete(deletedKey(request.Key))
+	}
+	return nil, err
+}
+
+const (
+	// maxListBytes ends a page early if its entries are large.
+	maxListBytes = 4 << 20
+	// maxListedDeletes bounds one call's share of the unfinished deletes.
+	maxListedDeletes = 100
+)
+
+// runList replies with the time, the entries from the request's key on, an empty
+// field, and the name that comes next.
+func runList(tx partition.Tx, request partition.Request) ([]byte, error) {
+	r := wire.NewReader(request.Args)
+	prefix, limit := r.Text(), r.Uint()
+	within := keys.Prefixed(sibling(request.Key, entryRows+prefix)).Intersect(keys.Interval{Start: request.Key})
+	reply := wire.AppendInt(nil, tx.Now().UnixNano())
+	if r.Err() != nil || within.Empty() {
+		return wire.AppendBytes(reply, ""), r.Err()
+	}
+	cursor := tx.Scan(within)
+	for ; cursor.Next(); limit-- {
+		if limit == 0 || len(reply) > maxListBytes {
+			_, row := keys.Split(cursor.Key())
+			return append(wire.AppendBytes(reply, ""), row[len(entryRows):]...), nil
+		}
+		reply = wire.AppendBytes(reply, cursor.Row().Value)
+	}
+	return wire.AppendBytes(reply, ""), cursor.Err()
+}
+
+func runListDeleted(tx partition.Tx, request partition.Request) (names []byte, err error) {
+	cursor := tx.Scan(keys.Prefixed(sibling(request.Key, deletedRows)))
+	for n := 0; n < maxListedDeletes && cursor.Next(); n++ {
+		names = wire.AppendBytes(names, cursor.Row().Value)
+	}
+	return names, cursor.Err()
+}

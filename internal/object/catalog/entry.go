@@ -1,0 +1,101 @@
+// Package catalog names an account's tables and containers.
+//
+// One partition key, "account/service", holds a version and an entry for each
+// name. What a name holds lies under "account/service/name/generation/", over any
+// number of ranges. Front-ends cache the generation with the version at which
+// they saw it, and guard each request with that version.
+//
+// A delete marks the entry and raises the version, raises the floor to that
+// version in every range that overlaps the name's keys, and then removes the
+// entry. It takes effect at that last step. Whoever meets a marked entry takes
+// the remaining steps before answering, so a delete outlives whoever began it.
+//
+// Invariants:
+//  1. A generation is never used twice.
+//  2. A name is reported missing only once no range accepts a request that was
+//     guarded by a version at which the name existed.
+//  3. That a name is missing is never cached.
+package catalog
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"strake/internal/object/access"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+	"strake/internal/wire"
+)
+
+// Service is a family of names, and the Azure codes with which it refuses.
+type Service struct{ Name, NotFound, Exists string }
+
+// The services that have a catalog.
+var (
+	Tables     = Service{"table", "TableNotFound", "TableAlreadyExists"}
+	Containers = Service{"blob", "ContainerNotFound", "ContainerAlreadyExists"}
+)
+
+// Entry describes a table or a container.
+type Entry struct {
+	Name       string // As it was created. Names that differ only in case are the same.
+	Generation uint64
+	Modified   time.Time // Unique within the entry, so it can serve as an ETag.
+	Access     access.Rules
+	Properties []byte // The service's own.
+
+	// Deleting, once set by an EntryCommand, deletes the name and all that it holds.
+	Deleting bool
+
+	AsOf time.Time // The cluster's time when the entry was read. It is not stored.
+}
+
+const entryFormat = 1
+
+func (e *Entry) append(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendBytes(append(b, entryFormat), e.Name), e.Generation)
+	b = wire.AppendBool(wire.AppendInt(b, e.Modified.UnixNano()), e.Deleting)
+	return wire.AppendBytes(e.Access.Append(b), e.Properties)
+}
+
+// parseEntry decodes an entry, whose Properties alias b.
+func parseEntry(b []byte) (Entry, error) {
+	r := wire.NewReader(b)
+	if format := r.Byte(); format != entryFormat {
+		return Entry{}, rpc.Errorf(rpc.Corrupt, "a catalog entry has the unknown format %d", format)
+	}
+	e := Entry{Name: r.Text(), Generation: r.Uint(), Modified: time.Unix(0, r.Int()).UTC(), Deleting: r.Bool()}
+	e.Access, e.Properties = access.Read(&r), r.Bytes()
+	return e, r.Err()
+}
+
+// The rows of a catalog's partition.
+const (
+	versionRow  = "v"
+	entryRows   = "n" // And the name in lower case.
+	deletedRows = "d" // And the name: one for each marked entry.
+)
+
+// Scope is the partition key of an account's catalog, and the scope of its guards.
+func (s Service) Scope(account string) string { return account + "/" + s.Name }
+
+// Prefix starts every partition key of one generation of a name. It is escaped
+// already: append the rest with keys.AppendEscaped, which copies it.
+func (s Service) Prefix(account, name string, generation uint64) []byte {
+	prefix := keys.AppendEscaped(nil, s.Scope(account)+"/"+strings.ToLower(name)+"/"+strconv.FormatUint(generation, 10)+"/")
+	return prefix[:len(prefix):len(prefix)]
+}
+
+func (s Service) entryKey(account, name string) []byte {
+	return keys.AppendRow(keys.AppendEscaped(nil, s.Scope(account)), entryRows+strings.ToLower(name))
+}
+
+// sibling returns the key of another row in key's partition.
+func sibling(key []byte, row string) []byte { return keys.AppendRow(keys.Boundary(key), row) }
+
+// deletedKey returns the key that lists an entry as marked.
+func deletedKey(entryKey []byte) []byte {
+	_, row := keys.Split(entryKey)
+	return sibling(entryKey, deletedRows+string(row[len(entryRows):]))
+}
