@@ -1,0 +1,134 @@
+package blob
+
+import (
+	"context"
+	"errors"
+
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+)
+
+// Commands returns every blob command, for a partition server to run.
+func Commands() []*partition.Command {
+	return []*partition.Command{
+		statCommand, readCommand, listCommand,
+		putCommand, uploadCommand, abandonCommand, deleteCommand,
+		reviseCommand, setMetadataCommand, setTagsCommand, setTierCommand, leaseCommand,
+		putBlockCommand, putBlockListCommand, blockListCommand,
+		appendCommand, sealCommand,
+		putPagesCommand, pageRangesCommand,
+		snapshotCommand, copyCommand,
+	}
+}
+
+// Expire removes an abandoned upload, or blocks that were never committed.
+func Expire(tx partition.Tx, key []byte) error {
+	boundary, name := keys.Split(key)
+	b := &rows{tx: tx, boundary: boundary}
+	b.lock()
+	row, found, err := tx.Get(key)
+	if err != nil || !found || row.ExpiresAt.IsZero() || row.ExpiresAt.After(tx.Now()) {
+		return err
+	}
+	if name[0] == stageRow {
+		_, err = b.dropStage()
+		return err
+	}
+	b.delete(key)
+	return nil
+}
+
+// Container runs commands on the blobs of one container. Keys are relative: it
+// puts its own prefix before them, and adds its guard.
+type Container interface {
+	Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error)
+}
+
+// Ref names a blob.
+type Ref struct {
+	Container Container
+	Name      string
+}
+
+// AppendKey appends the boundary of the blob called name to its container's prefix.
+func AppendKey(prefix []byte, name string) []byte { return keys.AppendEscaped(prefix, name) }
+
+func (r Ref) call(ctx context.Context, command *partition.Command, args message, body []byte, reply message) error {
+	key := AppendKey(make([]byte, 0, len(r.Name)), r.Name)
+	answer, err := r.Container.Execute(ctx, command, partition.Request{Key: key, Args: encode(args), Body: body})
+	if err != nil {
+		return err
+	}
+	_, err = decode(answer, reply)
+	return err
+}
+
+func (r Ref) write(ctx context.Context, command *partition.Command, args message, body []byte) (receipt Receipt, err error) {
+	err = r.call(ctx, command, args, body, &receipt)
+	return receipt, err
+}
+
+// maxAttempts bounds the sending of a command that is safe to repeat.
+const maxAttempts = 3
+
+// repeat is call for a command that has the same effect however often it runs,
+// and whose failure would waste a long upload.
+func (r Ref) repeat(ctx context.Context, command *partition.Command, args message, body []byte) (err error) {
+	for range maxAttempts {
+		var refusal *partition.Refusal
+		if err = r.call(ctx, command, args, body, &none{}); err == nil || errors.As(err, &refusal) || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
+}
+
+// pointer is satisfied by *T when that is a message.
+type pointer[T any] interface {
+	*T
+	message
+}
+
+// define completes c with a Run that decodes arguments and encodes the reply.
+// A run that writes must lock the blob.
+func define[A, R any, PA pointer[A], PR pointer[R]](c partition.Command, run func(*rows, *A) (R, error)) *partition.Command {
+	c.Run = func(tx partition.Tx, request partition.Request) ([]byte, error) {
+		var args A
+		b, err := begin(tx, request, c.Effect, PA(&args))
+		if err != nil {
+			return nil, err
+		}
+		reply, err := run(b, &args)
+		switch {
+		case err != nil:
+			return nil, err
+		case b.overdrawn():
+			return nil, errTooFragmented
+		}
+		return encode(PR(&reply)), nil
+	}
+	return &c
+}
+
+func begin(tx partition.Tx, request partition.Request, effect partition.Effect, args message) (*rows, error) {
+	if _, err := decode(request.Args, args); err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "a blob command's arguments are malformed")
+	}
+	b := &rows{tx: tx, boundary: keys.Boundary(request.Key), body: request.Body}
+	if effect == partition.Reads {
+		b.now = TicksOf(tx.Now())
+	}
+	return b, nil
+}
+
+// target picks a blob, or one of its snapshots, if conditions hold.
+type target struct {
+	Conditions
+	snapshot Ticks
+}
+
+func (t *target) code(c *codec) {
+	t.Conditions.code(c)
+	number(c, &t.snapshot)
+}

@@ -1,0 +1,83 @@
+package blob
+
+import (
+	"context"
+
+	"strake/internal/partition"
+)
+
+// Snapshot keeps the blob as it is, with other metadata if any is given.
+func (r Ref) Snapshot(ctx context.Context, metadata []Pair, k Conditions) (Receipt, error) {
+	return r.write(ctx, snapshotCommand, &pairsArgs{k, metadata}, nil)
+}
+
+var snapshotCommand = define(partition.Command{Op: 0x68, Name: "blob.snapshot", Effect: partition.Writes}, snapshot)
+
+func snapshot(b *rows, a *pairsArgs) (Receipt, error) {
+	b.lock()
+	h, err := b.head(0)
+	if err != nil {
+		return Receipt{}, err
+	}
+	if h.Tier == Archive {
+		return Receipt{}, errArchived
+	}
+	if err := a.Check(h.Modified, h.Tags); err != nil {
+		return Receipt{}, err
+	}
+	if err := h.Lease.Admit(a.LeaseID, false, OnBlob, b.now); err != nil {
+		return Receipt{}, err
+	}
+	pieces, err := b.pieces(&h.layout, 0, h.Size)
+	if err != nil {
+		return Receipt{}, err
+	}
+	h.layout, h.Lease = b.newLayout(pieces, h.born), Lease{}
+	if len(a.pairs) > 0 {
+		h.Metadata, h.Modified = a.pairs, b.now
+	}
+	return b.save(h, b.now), nil
+}
+
+type copyArgs struct {
+	Conditions
+	properties Properties
+	pieces     []Piece
+}
+
+func (a *copyArgs) code(c *codec) {
+	a.Conditions.code(c)
+	a.properties.code(c)
+	list(c, &a.pieces, (*Piece).code)
+}
+
+// Copy makes the blob of another's pieces, as Locate returned them. The caller
+// holds their extents meanwhile. The times and the lease in p are ignored.
+func (r Ref) Copy(ctx context.Context, p Properties, pieces []Piece, k Conditions) (Receipt, error) {
+	return r.write(ctx, copyCommand, &copyArgs{k, p, pieces}, nil)
+}
+
+var copyCommand = define(partition.Command{Op: 0x69, Name: "blob.copy", Effect: partition.Writes, Bulk: true}, copyBlob)
+
+func copyBlob(b *rows, a *copyArgs) (Receipt, error) {
+	if spans := spansOf(a.pieces); len(spans) > 0 {
+		if err := b.tx.Adopt(spans); err != nil {
+			return Receipt{}, err
+		}
+	}
+	old, err := b.replaceable(&a.Conditions)
+	if err != nil {
+		return Receipt{}, err
+	}
+	if old != nil && old.Type != a.properties.Type {
+		return Receipt{}, errWrongType
+	}
+	// The source's range has a clock of its own, which may be ahead of ours.
+	for i := range a.pieces {
+		if a.properties.Type == PageBlob {
+			a.pieces[i].written = b.now
+		}
+	}
+	a.properties.Origin.Completed, a.properties.Origin.Size = b.now, a.properties.Size
+	return b.replace(old, a.properties, a.pieces)
+}

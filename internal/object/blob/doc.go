@@ -1,0 +1,23 @@
+// Package blob says what blobs mean, as commands that run at a range's owner.
+// Each file holds a few commands beside the methods of Ref that send them.
+//
+// A blob is one partition key, whose rows sort as a listing shows them:
+//
+//	a <time>            the head of a snapshot
+//	b                   the head of the blob: its properties and its last pieces
+//	c                   the stage: which uncommitted blocks are current
+//	p <layout> <bound>  a segment: earlier pieces of a long blob or snapshot
+//	s <stage> <block>   the pieces of an uncommitted block
+//	u <upload>          the pieces of a long request body, while it arrives
+//
+// Content is a sorted list of pieces, each a window onto a span that never
+// changes. So snapshots, copies and block lists copy pieces, and move no bytes.
+//
+// Invariants:
+//  1. Every write holds the lock on its blob's boundary, and changes the blob
+//     in one command, however many commands brought the bytes.
+//  2. Spans are stored only in Row.Spans, where the collector finds and moves them.
+//  3. A segment belongs to exactly one head, and is removed with it.
+//  4. Rows that no head leads to expire.
+//  5. An ETag is the time of a write, so none repeats.
+package blob

@@ -1,0 +1,137 @@
+package blob
+
+import (
+	"math"
+
+	"strake/internal/partition/keys"
+)
+
+const (
+	endless = math.MaxInt64
+
+	// The most pieces in a head and in a segment. They bound what an append or a
+	// page write rewrites, however long the blob is.
+	maxTailPieces    = 64
+	maxSegmentPieces = 256
+
+	// maxPieces bounds what one command gathers.
+	maxPieces = 1 << 18
+)
+
+// layout finds a head's pieces. Those from tailFrom on are in the head itself,
+// so most blobs are one row. Segments divide the offsets below it among them:
+// each is keyed by its bound, and covers from the bound before. No piece
+// crosses a bound.
+type layout struct {
+	id       Ticks // Of its segments.
+	born     Ticks // When the content was last replaced as a whole. Snapshots inherit it.
+	tailFrom int64
+	tail     []Piece
+}
+
+// newLayout stores pieces. A command makes at most one layout, so its time is the ID.
+func (b *rows) newLayout(pieces []Piece, born Ticks) layout {
+	l := layout{id: b.now, born: born}
+	b.setTail(&l, pieces)
+	return l
+}
+
+func (b *rows) dropLayout(l *layout) error {
+	if l.tailFrom == 0 {
+		return nil
+	}
+	return b.retire(b.key(segmentRow, int64(l.id)))
+}
+
+// setTail makes pieces the layout's last, moving them to segments if there are too many.
+func (b *rows) setTail(l *layout, pieces []Piece) {
+	if l.tail = pieces; len(pieces) > maxTailPieces {
+		l.tail, l.tailFrom = nil, sizeOf(pieces)
+		b.putSegments(l, pieces, l.tailFrom)
+	}
+}
+
+// putSegments stores pieces in segments of about equal size, the last with bound.
+func (b *rows) putSegments(l *layout, pieces []Piece, bound int64) {
+	for left := (len(pieces) + maxSegmentPieces - 1) / maxSegmentPieces; left > 1; left-- {
+		n := len(pieces) / left
+		b.put(b.key(segmentRow, int64(l.id), sizeOf(pieces[:n])), &none{}, pieces[:n], 0)
+		pieces = pieces[n:]
+	}
+	b.put(b.key(segmentRow, int64(l.id), bound), &none{}, pieces, 0)
+}
+
+// eachSegment visits in order the segments that cover from from up to to, and
+// last the tail, with an endless bound, if it does. Visit returns whether to go on.
+func (b *rows) eachSegment(l *layout, from, to int64, visit func(bound int64, pieces []Piece) bool) error {
+	if from < l.tailFrom {
+		cursor := b.tx.Scan(keys.Interval{
+			Start: b.key(segmentRow, int64(l.id), from+1),
+			End:   b.key(segmentRow, int64(l.id), l.tailFrom+1),
+		})
+		for cursor.Next() {
+			pieces, err := parseCurrent(cursor, &none{})
+			if err != nil {
+				return err
+			}
+			if bound := lastNumber(cursor.Key()); !visit(bound, pieces) || bound >= to {
+				return nil
+			}
+		}
+		if err := cursor.Err(); err != nil {
+			return err
+		}
+	}
+	visit(endless, l.tail)
+	return nil
+}
+
+// somePieces returns the content from from up to reached, which is to unless
+// that would take many more than limit pieces.
+func (b *rows) somePieces(l *layout, from, to int64, limit int) (pieces []Piece, reached int64, err error) {
+	err = b.eachSegment(l, from, to, func(bound int64, segment []Piece) bool {
+		pieces, reached = appendWithin(pieces, segment, from, to), min(bound, to)
+		return len(pieces) <= limit
+	})
+	return pieces, reached, err
+}
+
+// pieces returns the content from from up to to.
+func (b *rows) pieces(l *layout, from, to int64) ([]Piece, error) {
+	pieces, reached, err := b.somePieces(l, from, to, maxPieces)
+	if err == nil && reached < to {
+		return nil, errTooFragmented
+	}
+	return pieces, err
+}
+
+// splice replaces the content from from up to to. The caller saves the head.
+func (b *rows) splice(l *layout, from, to int64, with []Piece) error {
+	var kept []Piece
+	var bounds []int64
+	err := b.eachSegment(l, from, to, func(bound int64, segment []Piece) bool {
+		kept, bounds = append(kept, spliced(segment, from, to, nil)...), append(bounds, bound)
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	kept = spliced(kept, from, to, with)
+
+	// The segments that were touched become one, with the last one's bound, which
+	// is then divided if need be. A Put overrides an earlier Delete of its key.
+	if last := len(bounds) - 1; bounds[last] == endless {
+		bounds = bounds[:last]
+		boundary := l.tailFrom
+		b.setTail(l, appendWithin(nil, kept, boundary, endless))
+		kept = appendWithin(nil, kept, 0, boundary)
+	}
+	if len(bounds) > 0 {
+		last := len(bounds) - 1
+		for _, bound := range bounds[:last] {
+			b.delete(b.key(segmentRow, int64(l.id), bound))
+		}
+		b.putSegments(l, kept, bounds[last])
+	}
+	return nil
+}

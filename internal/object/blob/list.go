@@ -1,0 +1,207 @@
+package blob
+
+import (
+	"bytes"
+	"context"
+
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+	"strake/internal/wire"
+)
+
+const (
+	// What one command does of a listing, so that it stays a small request.
+	maxListedRows  = 10_000
+	maxListedBytes = 256 << 10
+
+	usualListedBytes = 4 << 10
+)
+
+// Listing asks for some of a container's blobs, in the order of their names.
+type Listing struct {
+	Prefix    string
+	Delimiter string
+	From      []byte // A Page's Next, or AppendKey(nil, name) to start at a name.
+	Limit     int
+
+	Snapshots   bool
+	Uncommitted bool   // Also blobs that have only uncommitted blocks.
+	Where       string // If not empty, a valid tag search that blobs must satisfy.
+}
+
+func (l *Listing) code(c *codec) {
+	text(c, &l.Prefix)
+	text(c, &l.Delimiter)
+	c.bytes(&l.From)
+	number(c, &l.Limit)
+	c.flag(&l.Snapshots)
+	c.flag(&l.Uncommitted)
+	text(c, &l.Where)
+}
+
+// Entry is a blob, a snapshot, or a prefix that stands for many.
+type Entry struct {
+	Name     []byte
+	IsPrefix bool
+	Snapshot Ticks
+	Status
+}
+
+// An entry on the wire is one of these, a name and, but for a prefix, a
+// snapshot's time and properties. The reply ends with where to go on.
+const (
+	blobEntry   = 1
+	prefixEntry = 2
+	lastEntry   = 3
+)
+
+// List shows visit the entries from l.From on that one range can give in one
+// command, and reuses the Entry. It lowers l.Limit by their number, and moves
+// l.From past them or reports that the listing is done. Once the limit is zero,
+// a further call moves l.From up to the next entry, if there is one.
+func List(ctx context.Context, container Container, l *Listing, visit func(*Entry)) (done bool, err error) {
+	if start := AppendKey(nil, l.Prefix); bytes.Compare(l.From, start) < 0 {
+		l.From = start
+	}
+	reply, err := container.Execute(ctx, listCommand, partition.Request{Key: l.From, Args: encode(l)})
+	if err != nil {
+		return false, err
+	}
+	c := &codec{decoding: true, in: wire.NewReader(reply)}
+	entry := new(Entry)
+	now := Ticks(c.in.Uint())
+	for kind := c.in.Byte(); kind != lastEntry; kind = c.in.Byte() {
+		*entry = Entry{Name: c.in.Bytes(), IsPrefix: kind == prefixEntry, Status: Status{Now: now}}
+		if !entry.IsPrefix {
+			number(c, &entry.Snapshot)
+			entry.Properties.code(c)
+		}
+		if err := c.in.Err(); err != nil {
+			return false, err
+		}
+		visit(entry)
+		l.Limit--
+	}
+	l.From = c.in.Rest()
+	return len(l.From) == 0, nil
+}
+
+var listCommand = &partition.Command{Op: 0x42, Name: "blob.list", Effect: partition.Reads, Run: listBlobs}
+
+// lister walks the rows of one container in one range.
+type lister struct {
+	Listing
+	containerBytes int // The length of the container's prefix.
+	filter         *TagFilter
+	reply          []byte
+	lastHead       []byte // The boundary of the latest blob that was seen to have a head.
+}
+
+func listBlobs(tx partition.Tx, request partition.Request) ([]byte, error) {
+	l := &lister{reply: wire.AppendUint(make([]byte, 0, usualListedBytes), uint64(TicksOf(tx.Now())))}
+	_, err := decode(request.Args, &l.Listing)
+	if err == nil && l.Where != "" {
+		l.filter, err = ParseTagSearch(l.Where)
+	}
+	if err != nil || !bytes.HasSuffix(request.Key, l.From) {
+		return nil, rpc.Errorf(rpc.Invalid, "a listing's arguments are malformed")
+	}
+	l.containerBytes = len(request.Key) - len(l.From)
+	within := keys.Prefixed(AppendKey(bytes.Clone(request.Key[:l.containerBytes]), l.Prefix))
+	within.Start = request.Key
+
+	var next []byte
+	if !within.Empty() {
+		if next, err = l.walk(tx, within); err != nil {
+			return nil, err
+		}
+	}
+	l.reply = append(l.reply, lastEntry)
+	if len(next) > 0 && within.EndsAfter(next) {
+		l.reply = append(l.reply, next[l.containerBytes:]...)
+	}
+	return l.reply, nil
+}
+
+// walk lists rows, and returns the key to go on from, which is empty past the last range.
+func (l *lister) walk(tx partition.Tx, within keys.Interval) (next []byte, err error) {
+	cursor := tx.Scan(within)
+	for seen := 0; cursor.Next(); seen++ {
+		key := cursor.Key()
+		// Stopping between a head and its stage would list the blob twice.
+		if (seen >= maxListedRows || len(l.reply) > maxListedBytes) && !l.follows(key) {
+			return key, nil
+		}
+		snapshot, properties, err := l.shown(key, cursor)
+		switch {
+		case err != nil:
+			return nil, err
+		case properties == nil:
+			continue
+		case l.Limit == 0:
+			return key, nil
+		}
+		l.Limit--
+		if past := l.add(key, snapshot, properties); past != nil {
+			if !within.EndsAfter(past) || !tx.Bounds().EndsAfter(past) {
+				return past, nil
+			}
+			cursor.SkipTo(past)
+		}
+	}
+	return tx.Bounds().End, cursor.Err()
+}
+
+// follows reports whether key belongs to the blob whose head was seen last.
+func (l *lister) follows(key []byte) bool { return bytes.Equal(keys.Boundary(key), l.lastHead) }
+
+// shown returns the encoded properties of the row at key, or nil if the listing
+// leaves it out. It moves the cursor past others that are sure to be left out.
+func (l *lister) shown(key []byte, cursor partition.Cursor) (snapshot Ticks, properties []byte, err error) {
+	boundary, row := keys.Split(key)
+	switch {
+	case row[0] == headRow:
+		l.lastHead = append(l.lastHead[:0], boundary...)
+		properties, err = l.matching(cursor.Row())
+	case row[0] == snapshotRow && l.Snapshots:
+		snapshot = Ticks(lastNumber(key))
+		properties, err = l.matching(cursor.Row())
+	case row[0] == snapshotRow:
+		cursor.SkipTo(keys.AppendRow(boundary, []byte{headRow}))
+	case row[0] == stageRow && l.Uncommitted && !l.follows(key):
+		var s stage
+		_, err = parseRow(cursor.Row(), &s)
+		properties = encode(&Properties{Type: BlockBlob, Created: s.id, Modified: s.modified})
+	default:
+		cursor.SkipTo(keys.AfterPartition(key))
+	}
+	return snapshot, properties, err
+}
+
+// matching returns the encoded properties in a head's row, if they pass the filter.
+func (l *lister) matching(row partition.Row) ([]byte, error) {
+	properties, err := encodedProperties(row)
+	if err != nil || l.filter == nil {
+		return properties, err
+	}
+	var p Properties
+	if _, err := decode(properties, &p); err != nil || !l.filter.Matches(p.Tags) {
+		return nil, err
+	}
+	return properties, nil
+}
+
+// add lists the row at key, or the prefix that stands for it. In that case it
+// returns the first key past the prefix.
+func (l *lister) add(key []byte, snapshot Ticks, properties []byte) (past []byte) {
+	name := keys.Unescape(keys.Boundary(key)[l.containerBytes:])
+	if i := bytes.Index(name[len(l.Prefix):], []byte(l.Delimiter)); i >= 0 && l.Delimiter != "" {
+		prefix := name[:len(l.Prefix)+i+len(l.Delimiter)]
+		l.reply = wire.AppendBytes(append(l.reply, prefixEntry), prefix)
+		return keys.Prefixed(keys.AppendEscaped(bytes.Clone(key[:l.containerBytes]), prefix)).End
+	}
+	l.reply = wire.AppendBytes(append(l.reply, blobEntry), name)
+	l.reply = append(wire.AppendUint(l.reply, uint64(snapshot)), properties...)
+	return nil
+}

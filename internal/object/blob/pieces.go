@@ -1,0 +1,110 @@
+package blob
+
+import (
+	"slices"
+
+	"strake/internal/stream"
+)
+
+// Piece is a run of a blob's bytes. Lists of pieces are sorted and never
+// overlap; only page blobs have gaps, which read as zeros.
+type Piece struct {
+	Offset, Length int64 // Its place in the blob.
+
+	// The bytes are Inline if there are any, and otherwise lie Skip bytes into Span.
+	Inline []byte
+	Span   stream.Span
+	Skip   int64
+
+	blockID []byte // Set on the first piece of each block of a block blob.
+	written Ticks  // In a page blob, when. Spans move, so they cannot tell pages apart.
+}
+
+// End is the offset just past the piece.
+func (p Piece) End() int64 { return p.Offset + p.Length }
+
+// Within returns the part of the piece from from up to to, which must overlap it.
+func (p Piece) Within(from, to int64) Piece {
+	from, to = max(from, p.Offset), min(to, p.End())
+	if cut := from - p.Offset; len(p.Inline) > 0 {
+		p.Inline = p.Inline[cut : cut+to-from]
+	} else {
+		p.Skip += cut
+	}
+	p.Offset, p.Length = from, to-from
+	return p
+}
+
+// codeStored leaves out the span, which a row keeps beside its value.
+func (p *Piece) codeStored(c *codec) {
+	number(c, &p.Offset)
+	number(c, &p.Length)
+	c.bytes(&p.Inline)
+	number(c, &p.Skip)
+	c.bytes(&p.blockID)
+	number(c, &p.written)
+}
+
+func (p *Piece) code(c *codec) {
+	p.codeStored(c)
+	number(c, &p.Span.Extent)
+	number(c, &p.Span.Offset)
+	number(c, &p.Span.Length)
+}
+
+// appendWithin appends the parts of pieces that lie from from up to to.
+func appendWithin(dst, pieces []Piece, from, to int64) []Piece {
+	for _, p := range pieces {
+		if max(p.Offset, from) < min(p.End(), to) {
+			dst = append(dst, p.Within(from, to))
+		}
+	}
+	return dst
+}
+
+// spliced returns pieces with all from from up to to replaced by with.
+func spliced(pieces []Piece, from, to int64, with []Piece) []Piece {
+	result := appendWithin(make([]Piece, 0, len(pieces)+len(with)+1), pieces, 0, from)
+	return appendWithin(append(result, with...), pieces, to, endless)
+}
+
+// appendMoved appends pieces so that the first starts at offset.
+func appendMoved(dst, pieces []Piece, offset int64) []Piece {
+	for _, p := range pieces {
+		p.Offset += offset - pieces[0].Offset
+		dst = append(dst, p)
+	}
+	return dst
+}
+
+// sizeOf is the offset past the last piece.
+func sizeOf(pieces []Piece) int64 {
+	if len(pieces) == 0 {
+		return 0
+	}
+	return pieces[len(pieces)-1].End()
+}
+
+// spansOf returns one span for each piece that is not inline.
+func spansOf(pieces []Piece) []stream.Span {
+	var spans []stream.Span
+	for _, p := range pieces {
+		if len(p.Inline) == 0 {
+			spans = append(slices.Grow(spans, len(pieces)-len(spans)), p.Span)
+		}
+	}
+	return spans
+}
+
+// attachSpans reverses spansOf, and reports whether the spans fit the pieces.
+func attachSpans(pieces []Piece, spans []stream.Span) bool {
+	for i := range pieces {
+		if len(pieces[i].Inline) == 0 {
+			if len(spans) == 0 {
+				return false
+			}
+			pieces[i].Span, spans = spans[0], spans[1:]
+		}
+	}
+	return len(spans) == 0
+}

@@ -1,0 +1,183 @@
+package blob
+
+import (
+	"strconv"
+	"time"
+)
+
+// Ticks is a time in units of 100 ns since 1970. Zero stands for none.
+type Ticks int64
+
+const (
+	ticksPerSecond Ticks = 10_000_000
+	tick                 = time.Second / time.Duration(ticksPerSecond)
+
+	// ticksBefore1970 makes ETags look like Azure's, which count from the year 1.
+	ticksBefore1970 = 62_135_596_800 * ticksPerSecond
+)
+
+// TicksOf converts t, rounding down.
+func TicksOf(t time.Time) Ticks {
+	return Ticks(t.Unix())*ticksPerSecond + Ticks(time.Duration(t.Nanosecond())/tick)
+}
+
+// Time converts t to UTC.
+func (t Ticks) Time() time.Time {
+	return time.Unix(int64(t/ticksPerSecond), int64(t%ticksPerSecond)*int64(tick)).UTC()
+}
+
+// AppendETag appends, without quotes, the ETag of something last changed at t.
+func (t Ticks) AppendETag(dst []byte) []byte {
+	dst = append(dst, "0x"...)
+	digits := len(dst)
+	dst = strconv.AppendUint(dst, uint64(t+ticksBefore1970), 16)
+	for i := digits; i < len(dst); i++ {
+		if dst[i] >= 'a' {
+			dst[i] -= 'a' - 'A'
+		}
+	}
+	return dst
+}
+
+// Type is the way in which a blob is written.
+type Type uint8
+
+// The numbers are stored.
+const (
+	BlockBlob  Type = 1
+	AppendBlob Type = 2
+	PageBlob   Type = 3
+)
+
+// String is Azure's name for the type.
+func (t Type) String() string {
+	switch t {
+	case AppendBlob:
+		return "AppendBlob"
+	case PageBlob:
+		return "PageBlob"
+	}
+	return "BlockBlob"
+}
+
+// Tier is an access tier. It is only a property: all tiers are stored alike.
+type Tier string
+
+// Archive is the one tier that changes behaviour: its blobs cannot be read.
+const Archive Tier = "Archive"
+
+// Pair is an item of metadata, or a tag.
+type Pair struct{ Name, Value string }
+
+func (p *Pair) code(c *codec) {
+	text(c, &p.Name)
+	text(c, &p.Value)
+}
+
+// Headers are the HTTP headers that a blob is served with.
+type Headers struct {
+	ContentType, ContentEncoding, ContentLanguage, ContentDisposition, CacheControl string
+
+	ContentMD5 []byte
+}
+
+func (h *Headers) code(c *codec) {
+	text(c, &h.ContentType)
+	text(c, &h.ContentEncoding)
+	text(c, &h.ContentLanguage)
+	text(c, &h.ContentDisposition)
+	text(c, &h.CacheControl)
+	c.bytes(&h.ContentMD5)
+}
+
+// Attributes are what a client chooses when it creates a blob.
+type Attributes struct {
+	Headers
+	Metadata []Pair
+	Tags     []Pair
+	Tier     Tier // Empty for the account's default.
+}
+
+func (a *Attributes) code(c *codec) {
+	a.Headers.code(c)
+	list(c, &a.Metadata, (*Pair).code)
+	list(c, &a.Tags, (*Pair).code)
+	text(c, &a.Tier)
+}
+
+// Origin records the copy that made a blob. A copy is complete once it exists.
+type Origin struct {
+	ID, Source string // Empty if the blob is no copy.
+	Completed  Ticks
+	Size       int64
+}
+
+func (o *Origin) code(c *codec) {
+	if text(c, &o.ID); o.ID != "" {
+		text(c, &o.Source)
+		number(c, &o.Completed)
+		number(c, &o.Size)
+	}
+}
+
+// Properties are all that is known of a blob or a snapshot, but for its content.
+type Properties struct {
+	Attributes
+	Type        Type
+	Size        int64
+	Created     Ticks
+	Modified    Ticks // Also its ETag.
+	TierChanged Ticks
+	Lease       Lease
+	Origin      Origin
+
+	Blocks   int64 // Of an append blob.
+	Sealed   bool  // Of an append blob.
+	Sequence int64 // Of a page blob.
+}
+
+func (p *Properties) code(c *codec) {
+	p.Attributes.code(c)
+	number(c, &p.Type)
+	number(c, &p.Size)
+	number(c, &p.Created)
+	number(c, &p.Modified)
+	number(c, &p.TierChanged)
+	p.Lease.code(c)
+	p.Origin.code(c)
+	number(c, &p.Blocks)
+	c.flag(&p.Sealed)
+	number(c, &p.Sequence)
+}
+
+// Status is a blob's properties as its owner saw them at one time.
+type Status struct {
+	Properties
+	Now Ticks
+}
+
+func (s *Status) code(c *codec) {
+	s.Properties.code(c)
+	number(c, &s.Now)
+}
+
+// Receipt describes a blob just after a write.
+type Receipt struct {
+	Modified Ticks
+	Size     int64
+	Blocks   int64
+	Sequence int64
+	Snapshot Ticks // The snapshot that was taken, if any.
+	Lease    Lease
+	Now      Ticks
+}
+
+func (r *Receipt) code(c *codec) {
+	number(c, &r.Modified)
+	number(c, &r.Size)
+	number(c, &r.Blocks)
+	number(c, &r.Sequence)
+	number(c, &r.Snapshot)
+	r.Lease.code(c)
+	number(c, &r.Now)
+}

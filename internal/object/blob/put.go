@@ -1,0 +1,144 @@
+package blob
+
+import (
+	"context"
+
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+)
+
+// maxInlineBytes is the largest blob that is kept in its head, which saves it
+// a round of writes to an extent, and each read a trip there.
+const maxInlineBytes = 4 << 10
+
+// Creation describes a new blob.
+type Creation struct {
+	Conditions Conditions
+	Attributes Attributes
+	Type       Type
+	Body       Body  // Of a block blob.
+	Size       int64 // Of a page blob.
+	Sequence   int64 // Of a page blob.
+}
+
+func (a *Creation) code(c *codec) {
+	a.Conditions.code(c)
+	a.Attributes.code(c)
+	number(c, &a.Type)
+	a.Body.code(c)
+	number(c, &a.Size)
+	number(c, &a.Sequence)
+}
+
+// Put creates the blob, or replaces it.
+func (r Ref) Put(ctx context.Context, creation *Creation) (Receipt, error) {
+	return r.write(ctx, putCommand, creation, creation.Body.Last)
+}
+
+var putCommand = define(partition.Command{Op: 0x43, Name: "blob.put", Effect: partition.Writes, Bulk: true}, put)
+
+func put(b *rows, a *Creation) (_ Receipt, err error) {
+	var pieces []Piece
+	if n := len(b.body); a.Body.Uploaded == 0 && 0 < n && n <= maxInlineBytes {
+		pieces = []Piece{{Length: int64(n), Inline: b.body}}
+	} else if pieces, err = b.storeBody(&a.Body); err != nil {
+		return Receipt{}, err
+	}
+	old, err := b.replaceable(&a.Conditions)
+	if err != nil {
+		return Receipt{}, err
+	}
+	if pieces, err = b.claimBody(&a.Body, pieces); err != nil {
+		return Receipt{}, err
+	}
+	p := Properties{Attributes: a.Attributes, Type: a.Type, Size: max(a.Size, sizeOf(pieces)), Sequence: a.Sequence}
+	return b.replace(old, p, pieces)
+}
+
+// Sweep says what deleting a blob does about its snapshots.
+type Sweep uint8
+
+// Sweeps.
+const (
+	BlobAlone     Sweep = iota // Refused if there are snapshots.
+	WithSnapshots              // Deletes all.
+	OnlySnapshots              // Leaves the blob.
+)
+
+type deleteArgs struct {
+	target
+	sweep Sweep
+}
+
+func (a *deleteArgs) code(c *codec) {
+	a.target.code(c)
+	number(c, &a.sweep)
+}
+
+// Delete removes a snapshot or, if that is zero, what sweep says.
+func (r Ref) Delete(ctx context.Context, snapshot Ticks, sweep Sweep, k Conditions) error {
+	return r.call(ctx, deleteCommand, &deleteArgs{target{k, snapshot}, sweep}, nil, &none{})
+}
+
+var deleteCommand = define(partition.Command{Op: 0x46, Name: "blob.delete", Effect: partition.Deletes},
+	func(b *rows, a *deleteArgs) (none, error) { return none{}, b.deleteBlob(a) })
+
+func (b *rows) deleteBlob(a *deleteArgs) error {
+	b.lock()
+	h, err := b.findHead(a.snapshot)
+	switch {
+	case err != nil:
+		return err
+	case h == nil:
+		return b.deleteUncommitted(a)
+	case a.IfNoneMatch == "*":
+		return errUnsatisfiable
+	}
+	if err := a.admitWrite(&h.Properties, b.now); err != nil {
+		return err
+	}
+	if a.snapshot == 0 {
+		if err := b.sweepSnapshots(a.sweep); err != nil || a.sweep == OnlySnapshots {
+			return err
+		}
+		if _, err := b.dropStage(); err != nil {
+			return err
+		}
+	}
+	b.delete(b.headKey(a.snapshot))
+	return b.dropLayout(&h.layout)
+}
+
+// deleteUncommitted deletes a blob that has nothing but uncommitted blocks.
+func (b *rows) deleteUncommitted(a *deleteArgs) error {
+	if a.snapshot != 0 || a.sweep == OnlySnapshots || a.admitCreate(nil, b.now) != nil {
+		return errNotFound
+	}
+	found, err := b.dropStage()
+	if err == nil && !found {
+		return errNotFound
+	}
+	return err
+}
+
+func (b *rows) sweepSnapshots(sweep Sweep) error {
+	var layouts []layout
+	cursor := b.tx.Scan(keys.Prefixed(b.key(snapshotRow)))
+	for cursor.Next() && !b.overdrawn() {
+		if sweep == BlobAlone {
+			return errSnapshots
+		}
+		var h head
+		if _, err := parseRow(cursor.Row(), &h); err != nil {
+			return err
+		}
+		b.delete(cursor.Key())
+		layouts = append(layouts, h.layout)
+	}
+	for i := range layouts {
+		if err := b.dropLayout(&layouts[i]); err != nil {
+			return err
+		}
+	}
+	return cursor.Err()
+}

@@ -1,0 +1,159 @@
+package blob
+
+import (
+	"context"
+
+	"strake/internal/coordinator"
+	"strake/internal/partition"
+	"strake/internal/stream"
+)
+
+const (
+	// The most that an owner reads for its caller. Beyond that it says where to look.
+	maxServedBytes  = 1 << 20
+	maxServedPieces = 8
+)
+
+// Stat returns the properties of a snapshot, or of the blob if that is zero.
+func (r Ref) Stat(ctx context.Context, snapshot Ticks, k Conditions) (status Status, err error) {
+	err = r.call(ctx, statCommand, &target{k, snapshot}, nil, &status)
+	return status, err
+}
+
+var statCommand = define(partition.Command{Op: 0x40, Name: "blob.stat", Effect: partition.Reads},
+	func(b *rows, t *target) (Status, error) {
+		h, err := b.readable(t)
+		if err != nil {
+			return Status{}, err
+		}
+		return Status{h.Properties, b.now}, nil
+	})
+
+// Range is the bytes from From up to but excluding To. The zero Range is all of them.
+type Range struct{ From, To int64 }
+
+func (r *Range) code(c *codec) {
+	number(c, &r.From)
+	number(c, &r.To)
+}
+
+// Len is the number of bytes.
+func (r Range) Len() int64 { return r.To - r.From }
+
+// clip returns the part of r that a blob of size bytes has, if there is any.
+func (r Range) clip(size int64) (Range, bool) {
+	if r == (Range{}) {
+		return Range{0, size}, true
+	}
+	return Range{r.From, min(r.To, size)}, r.From < size
+}
+
+// Content is part of a blob as it was at one instant. Either Data is all of
+// Range, or Pieces and Extents say where to find it. Whoever reads those must
+// hold the extents, and then no later write can disturb it.
+type Content struct {
+	Status
+	Range   Range
+	Pieces  []Piece
+	Extents []stream.Extent
+	Data    []byte
+}
+
+func (t *Content) code(c *codec) {
+	t.Status.code(c)
+	t.Range.code(c)
+	list(c, &t.Pieces, (*Piece).code)
+	list(c, &t.Extents, codeExtent)
+	if c.decoding {
+		t.Data = c.in.Rest()
+	}
+}
+
+func codeExtent(e *stream.Extent, c *codec) {
+	number(c, &e.ID)
+	number(c, &e.Kind)
+	list(c, &e.Replicas, func(m *coordinator.Member, c *codec) {
+		text(c, &m.ID)
+		text(c, &m.Rack)
+		text(c, &m.Addr)
+	})
+	c.flag(&e.Sealed)
+	number(c, &e.Length)
+	c.flag(&e.Doubtful)
+}
+
+// Served reports whether Data holds the content.
+func (t *Content) Served() bool { return int64(len(t.Data)) == t.Range.Len() }
+
+type readArgs struct {
+	target
+	within     Range
+	locateOnly bool
+}
+
+func (a *readArgs) code(c *codec) {
+	a.target.code(c)
+	a.within.code(c)
+	c.flag(&a.locateOnly)
+}
+
+// Read returns part of a snapshot, or of the blob if that is zero.
+func (r Ref) Read(ctx context.Context, snapshot Ticks, within Range, k Conditions) (*Content, error) {
+	content := new(Content)
+	return content, r.call(ctx, readCommand, &readArgs{target: target{k, snapshot}, within: within}, nil, content)
+}
+
+// Locate is a Read of everything that returns pieces however few they are.
+func (r Ref) Locate(ctx context.Context, snapshot Ticks, k Conditions) (*Content, error) {
+	content := new(Content)
+	return content, r.call(ctx, readCommand, &readArgs{target: target{k, snapshot}, locateOnly: true}, nil, content)
+}
+
+var readCommand = &partition.Command{Op: 0x41, Name: "blob.read", Effect: partition.Reads, Bulk: true, Run: read}
+
+func read(tx partition.Tx, request partition.Request) ([]byte, error) {
+	var args readArgs
+	b, err := begin(tx, request, partition.Reads, &args)
+	if err != nil {
+		return nil, err
+	}
+	h, err := b.readable(&args.target)
+	if err != nil {
+		return nil, err
+	}
+	within, ok := args.within.clip(h.Size)
+	switch {
+	case h.Tier == Archive && !args.locateOnly:
+		return nil, errArchived
+	case !ok:
+		return nil, errRange
+	}
+	pieces, err := b.pieces(&h.layout, within.From, within.To)
+	if err != nil {
+		return nil, err
+	}
+	content := Content{Status: Status{h.Properties, b.now}, Range: within}
+	if args.locateOnly || within.Len() > maxServedBytes || len(pieces) > maxServedPieces {
+		content.Pieces, content.Extents = pieces, tx.Locate(spansOf(pieces))
+		return encode(&content), nil
+	}
+	reply := appendEncoded(make([]byte, 0, 2*usualMessageBytes+within.Len()), &content)
+	return AppendBytes(reply, pieces, within, tx.ReadBlob)
+}
+
+// SpanReader appends to dst the length bytes at offset in span.
+type SpanReader func(dst []byte, span stream.Span, offset, length int64) ([]byte, error)
+
+// AppendBytes appends the bytes within a range, which contains all the pieces.
+func AppendBytes(dst []byte, pieces []Piece, within Range, read SpanReader) (_ []byte, err error) {
+	for _, p := range pieces {
+		dst = append(dst, make([]byte, p.Offset-within.From)...)
+		if len(p.Inline) > 0 {
+			dst = append(dst, p.Inline...)
+		} else if dst, err = read(dst, p.Span, p.Skip, p.Length); err != nil {
+			return nil, err
+		}
+		within.From = p.End()
+	}
+	return append(dst, make([]byte, within.Len())...), nil
+}

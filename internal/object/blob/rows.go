@@ -1,0 +1,152 @@
+package blob
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+)
+
+// The first byte of a row's name. They are stored, and listings rely on their order.
+const (
+	snapshotRow = 'a'
+	headRow     = 'b'
+	stageRow    = 'c'
+	segmentRow  = 'p'
+	blockRow    = 's'
+	uploadRow   = 'u'
+)
+
+// formatVersion is the first byte of every row's value.
+const formatVersion = 1
+
+const (
+	// maxSingleDeletes is how many rows are worth deleting one by one.
+	maxSingleDeletes = 128
+
+	// What a row and each of its spans are charged beyond key and value. They are
+	// generous, so that our refusal comes before the partition layer's failure.
+	rowOverheadBytes  = 32
+	spanOverheadBytes = 24
+)
+
+// record is a row's content: some fields, and then pieces.
+type record struct {
+	fields message
+	pieces []Piece
+}
+
+func (r *record) code(c *codec) {
+	r.fields.code(c)
+	list(c, &r.pieces, (*Piece).codeStored)
+}
+
+// payload returns the encoded record in a row.
+func payload(row partition.Row) ([]byte, error) {
+	if len(row.Value) == 0 || row.Value[0] != formatVersion {
+		return nil, rpc.Errorf(rpc.Invalid, "a blob's row is in a format that this version does not know")
+	}
+	return row.Value[1:], nil
+}
+
+// parseRow fills in fields and returns the row's pieces. Both may alias value.
+func parseRow(row partition.Row, fields message) ([]Piece, error) {
+	value, err := payload(row)
+	if err != nil {
+		return nil, err
+	}
+	r := record{fields: fields}
+	if _, err := decode(value, &r); err != nil || !attachSpans(r.pieces, row.Spans) {
+		return nil, rpc.Errorf(rpc.Corrupt, "a blob's row is malformed")
+	}
+	return r.pieces, nil
+}
+
+// parseCurrent is parseRow for a cursor's row, with results that outlive its next move.
+func parseCurrent(cursor partition.Cursor, fields message) ([]Piece, error) {
+	row := cursor.Row()
+	row.Value = bytes.Clone(row.Value)
+	return parseRow(row, fields)
+}
+
+// rows is one command's access to the rows of one blob.
+type rows struct {
+	tx       partition.Tx
+	boundary []byte
+	body     []byte // Of the request.
+	now      Ticks
+	written  int // Bytes, as charged.
+}
+
+// lock excludes other writers of the blob.
+func (b *rows) lock() {
+	b.tx.Lock(b.boundary)
+	b.now = TicksOf(b.tx.Now())
+}
+
+// key names a row by its kind and by numbers, which sort in numeric order.
+func (b *rows) key(kind byte, numbers ...int64) []byte {
+	key := make([]byte, 0, len(b.boundary)+2+8*len(numbers))
+	key = keys.AppendRow(append(key, b.boundary...), []byte{kind})
+	for _, n := range numbers {
+		key = binary.BigEndian.AppendUint64(key, uint64(n))
+	}
+	return key
+}
+
+// lastNumber returns the last of the numbers that key was made with.
+func lastNumber(key []byte) int64 { return int64(binary.BigEndian.Uint64(key[len(key)-8:])) }
+
+func (b *rows) get(key []byte, fields message) (pieces []Piece, found bool, err error) {
+	row, found, err := b.tx.Get(key)
+	if err != nil || !found {
+		return nil, false, err
+	}
+	pieces, err = parseRow(row, fields)
+	return pieces, true, err
+}
+
+// put stores a row, which expires after life unless that is zero.
+func (b *rows) put(key []byte, fields message, pieces []Piece, life time.Duration) {
+	value := append(make([]byte, 0, usualMessageBytes), formatVersion)
+	row := partition.Row{Value: appendEncoded(value, &record{fields, pieces}), Spans: spansOf(pieces)}
+	if life > 0 {
+		row.ExpiresAt = b.now.Time().Add(life)
+	}
+	b.written += len(key) + len(row.Value) + rowOverheadBytes + spanOverheadBytes*len(row.Spans)
+	if !b.overdrawn() {
+		b.tx.Put(key, row)
+	}
+}
+
+func (b *rows) delete(key []byte) {
+	if b.written += len(key) + rowOverheadBytes; !b.overdrawn() {
+		b.tx.Delete(key)
+	}
+}
+
+// overdrawn reports that the command has written more than one command may,
+// and so must be refused.
+func (b *rows) overdrawn() bool { return b.written > partition.MaxWriteBytes }
+
+// retire removes the rows whose keys start with prefix. The prefix must hold an
+// ID that will not be used again.
+func (b *rows) retire(prefix []byte) error {
+	var doomed [][]byte
+	cursor := b.tx.Scan(keys.Prefixed(prefix))
+	for cursor.Next() {
+		if len(doomed) == maxSingleDeletes {
+			b.written += 2*len(prefix) + rowOverheadBytes
+			b.tx.Discard(keys.Prefixed(prefix))
+			return nil
+		}
+		doomed = append(doomed, bytes.Clone(cursor.Key()))
+	}
+	for _, key := range doomed {
+		b.delete(key)
+	}
+	return cursor.Err()
+}

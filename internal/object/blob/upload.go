@@ -1,0 +1,99 @@
+package blob
+
+import (
+	"context"
+	"time"
+
+	"strake/internal/partition"
+)
+
+const (
+	// ChunkBytes is the most of a request body that one command carries.
+	ChunkBytes = partition.MaxBlobBytes
+
+	// uploadLife is how long an upload outlives its latest chunk.
+	uploadLife = 15 * time.Minute
+)
+
+// Body is the bytes of one request. A short one is only Last. Of a long one,
+// the first Uploaded bytes went ahead through Upload, and change nothing until
+// a command claims them.
+type Body struct {
+	UploadID string // Random.
+	Uploaded int64
+	Last     []byte // At most ChunkBytes.
+}
+
+// Len is the length of the whole.
+func (d *Body) Len() int64 { return d.Uploaded + int64(len(d.Last)) }
+
+// code leaves out Last, which travels as the request's Body.
+func (d *Body) code(c *codec) {
+	text(c, &d.UploadID)
+	number(c, &d.Uploaded)
+}
+
+// Upload sends the chunk at offset in a long body. Chunks may go in any order.
+func (r Ref) Upload(ctx context.Context, uploadID string, offset int64, chunk []byte) error {
+	return r.repeat(ctx, uploadCommand, &Body{UploadID: uploadID, Uploaded: offset}, chunk)
+}
+
+var uploadCommand = define(partition.Command{Op: 0x44, Name: "blob.upload", Effect: partition.Writes, Bulk: true},
+	func(b *rows, d *Body) (none, error) {
+		chunk, err := b.storeBody(d)
+		if err != nil {
+			return none{}, err
+		}
+		b.lock()
+		key := b.uploadKey(d)
+		pieces, _, err := b.get(key, &none{})
+		if err == nil {
+			b.put(key, &none{}, spliced(pieces, d.Uploaded, d.Uploaded+int64(len(b.body)), chunk), uploadLife)
+		}
+		return none{}, err
+	})
+
+// Abandon frees an upload's chunks without waiting for them to expire.
+func (r Ref) Abandon(ctx context.Context, uploadID string) error {
+	return r.call(ctx, abandonCommand, &Body{UploadID: uploadID}, nil, &none{})
+}
+
+var abandonCommand = define(partition.Command{Op: 0x45, Name: "blob.abandon", Effect: partition.Deletes},
+	func(b *rows, d *Body) (none, error) {
+		b.lock()
+		b.delete(b.uploadKey(d))
+		return none{}, nil
+	})
+
+func (b *rows) uploadKey(d *Body) []byte { return append(b.key(uploadRow), d.UploadID...) }
+
+// storeBody writes the bytes that came with the command to an extent, before
+// the lock is taken. It returns their piece, if there are any.
+func (b *rows) storeBody(d *Body) ([]Piece, error) {
+	if len(b.body) == 0 {
+		return nil, nil
+	}
+	span, err := b.tx.WriteBlob(b.body)
+	return []Piece{{Offset: d.Uploaded, Length: int64(len(b.body)), Span: span}}, err
+}
+
+// claimBody takes over the chunks that went ahead of last, and returns the whole body.
+func (b *rows) claimBody(d *Body, last []Piece) ([]Piece, error) {
+	if d.Uploaded == 0 {
+		return last, nil
+	}
+	key := b.uploadKey(d)
+	pieces, _, err := b.get(key, &none{})
+	if err != nil {
+		return nil, err
+	}
+	var total int64
+	for _, p := range pieces {
+		total += p.Length
+	}
+	if total != d.Uploaded || sizeOf(pieces) != d.Uploaded {
+		return nil, errUploadLost
+	}
+	b.delete(key)
+	return append(pieces, last...), nil
+}
