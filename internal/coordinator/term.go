@@ -18,6 +18,14 @@ import "context"
 // highest that they have seen.
 type Epoch uint64
 
+// RecoveryStride is how far epochs jump each time an operator forces the
+// coordinators to go on from state that may be stale.
+const RecoveryStride = 1 << 40
+
+// Floor is above every ID and epoch that a manager can have handed out, and then
+// forgotten in a forced recovery. Managers hand out none below it.
+func (e Epoch) Floor() uint64 { return uint64(e) / RecoveryStride * RecoveryStride }
+
 // Op writes one key. A nil Value deletes it.
 type Op struct {
 	Key   string

@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -53,6 +54,7 @@ type Endpoint struct {
 	ctx     context.Context // Ends at Close.
 	cancel  context.CancelFunc
 
+	identity atomic.Pointer[Identity]
 	handlers sync.Map // Method ID to Handler.
 	peers    sync.Map // Address to *Peer.
 }
@@ -101,7 +103,8 @@ func (e *Endpoint) accept(listener net.Listener) {
 func (e *Endpoint) serve(conn net.Conn) {
 	defer conn.Close()
 	defer context.AfterFunc(e.ctx, func() { conn.Close() })()
-	if err := greet(conn); err != nil {
+	caller, err := greet(conn, e.Identity())
+	if err != nil {
 		e.log.Debug("refused a connection", "from", conn.RemoteAddr(), "error", err)
 		return
 	}
@@ -109,6 +112,10 @@ func (e *Endpoint) serve(conn net.Conn) {
 	defer out.close()
 	go out.drainTo(conn)
 	_ = readFrames(conn, func(f frame) { // The caller learns of a broken connection by itself.
+		if e.Identity().admit(caller) != nil { // We have learnt our founding since the greeting.
+			conn.Close()
+			return
+		}
 		out.awaitRoom()
 		call := Call{out: out, id: f.id, bodyOwned: f.bodyOwned}
 		if f.tag == pingTag {

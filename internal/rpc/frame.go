@@ -9,7 +9,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"time"
 )
 
 // A frame is a header (body length, call ID, tag) and a body. A request's tag
@@ -30,30 +29,8 @@ const (
 	// into memory of their own.
 	largeBodyBytes = 32 << 10
 
-	maxOutboxBytes  = 64 << 20
-	greetingTimeout = 3 * time.Second
+	maxOutboxBytes = 64 << 20
 )
-
-// greeting opens every connection in both directions. It ends in the version
-// of the wire format.
-const greeting = "strake/1"
-
-func greet(conn net.Conn) error {
-	if err := conn.SetDeadline(time.Now().Add(greetingTimeout)); err != nil {
-		return err
-	}
-	if _, err := io.WriteString(conn, greeting); err != nil {
-		return err
-	}
-	theirs := make([]byte, len(greeting))
-	if _, err := io.ReadFull(conn, theirs); err != nil {
-		return err
-	}
-	if string(theirs) != greeting {
-		return fmt.Errorf("peer speaks %q, and this node only %q", theirs, greeting)
-	}
-	return conn.SetDeadline(time.Time{})
-}
 
 type frame struct {
 	id        uint64

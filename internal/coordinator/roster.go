@@ -1,0 +1,94 @@
+package coordinator
+
+import (
+	"slices"
+	"sync"
+
+	"strake/internal/rpc"
+)
+
+// Seat is one coordinator's place. A cluster's seats are fixed for life;
+// replacing a coordinator gives its seat new addresses and an empty disk.
+type Seat struct {
+	ID       string `json:"id" toml:"id"`
+	Addr     string `json:"address" toml:"address"`           // Of its rpc endpoint.
+	RaftAddr string `json:"raft_address" toml:"raft_address"` // Where its etcd hears from the others.
+}
+
+// Roster lists the coordinators. Only an operator makes a new one. It spreads by
+// gossip rather than through etcd, because it is needed to find etcd, and when
+// etcd has lost its majority.
+type Roster struct {
+	Version uint64 `json:"version" toml:"version"`
+	Seats   []Seat `json:"seats" toml:"seats"`
+}
+
+// Addrs returns the coordinators' rpc addresses.
+func (r Roster) Addrs() []string {
+	addrs := make([]string, len(r.Seats))
+	for i, seat := range r.Seats {
+		addrs[i] = seat.Addr
+	}
+	return addrs
+}
+
+// Index returns the position of the seat with that ID, or -1.
+func (r Roster) Index(id string) int {
+	return slices.IndexFunc(r.Seats, func(seat Seat) bool { return seat.ID == id })
+}
+
+// Quorum is the least number of seats that make a majority.
+func (r Roster) Quorum() int { return len(r.Seats)/2 + 1 }
+
+// RosterKeeper holds the newest roster that a process has heard of.
+type RosterKeeper struct {
+	mu      sync.Mutex
+	current Roster
+	changed func(Roster)
+}
+
+// NewRosterKeeper starts from initial, and calls changed with each newer roster in turn.
+func NewRosterKeeper(initial Roster, changed func(Roster)) *RosterKeeper {
+	return &RosterKeeper{current: initial, changed: changed}
+}
+
+// Current returns the newest roster, which must not be changed.
+func (k *RosterKeeper) Current() Roster {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.current
+}
+
+// Hear adopts heard if it is newer.
+func (k *RosterKeeper) Hear(heard Roster) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if heard.Version > k.current.Version && len(heard.Seats) == len(k.current.Seats) {
+		k.current = heard
+		k.changed(heard)
+	}
+}
+
+// What anyone may ask of any coordinator, whether or not one leads.
+var (
+	// Hello exchanges rosters, and asks how the coordinator is.
+	Hello = rpc.Procedure[Roster, Condition]{ID: 0x0102, Name: "coordinator.hello"}
+
+	// ForceRecovery lets a waiting coordinator go on from the best log that it can
+	// reach, though that may lack committed changes. The argument numbers the
+	// recovery, and must be above the Recoveries of every coordinator.
+	ForceRecovery = rpc.Procedure[uint64, rpc.None]{ID: 0x0103, Name: "coordinator.force-recovery"}
+)
+
+// Founding asks the leader for the cluster's rpc.Identity.Founding.
+var Founding = rpc.Procedure[rpc.None, uint64]{ID: 0x0104, Name: "coordinator.founding"}
+
+// Condition answers Hello.
+type Condition struct {
+	ID         string
+	Roster     Roster
+	Voting     bool   // It has caught up, votes, and knows of a leader.
+	Leading    bool   // It runs the managers.
+	Waiting    string // Why it is not Voting, in words for an operator.
+	Recoveries uint64 // Forced recoveries that its disk knows of.
+}
