@@ -19,7 +19,8 @@ type Violation string
 
 // Violations.
 const (
-	KeyInvalid            Violation = "OutOfRangeInput"
+	OutOfRange            Violation = "OutOfRangeInput" // A character in a key, or a time.
+	DuplicateProperty     Violation = "DuplicatePropertiesSpecified"
 	PropertyNameInvalid   Violation = "PropertyNameInvalid"
 	PropertyNameTooLong   Violation = "PropertyNameTooLong"
 	PropertyValueTooLarge Violation = "PropertyValueTooLarge"
@@ -37,7 +38,7 @@ func CheckKey(key []byte) error {
 	for i, c := range key {
 		latinControl := c == 0xc2 && key[i+1] <= 0x9f // U+0080 to U+009F.
 		if c < ' ' || c == 0x7f || c == '/' || c == '\\' || c == '#' || c == '?' || latinControl {
-			return KeyInvalid
+			return OutOfRange
 		}
 	}
 	return nil

@@ -1,0 +1,201 @@
+package odata
+
+import (
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+
+	"strake/internal/object/table/entity"
+)
+
+const (
+	typeAnnotation = "@odata.type"
+
+	// maxFields bounds the names in one object, those of nulls included.
+	maxFields = 2 * entity.MaxProperties
+)
+
+// Decoder reads entities. What it returns aliases its input and its own
+// buffers, and is valid until Reset.
+type Decoder struct {
+	scanner    scanner
+	fields     []field
+	binary     []byte
+	properties entity.Properties
+}
+
+// field is a property's value and its annotation, which may come in either order.
+type field struct {
+	name     []byte
+	declared entity.Type // Zero without an annotation.
+	token    token
+}
+
+// Reset makes the decoder's memory free for use again.
+func (d *Decoder) Reset() {
+	clear(d.fields[:cap(d.fields)])
+	d.scanner, d.properties = scanner{decoded: d.scanner.decoded[:0]}, d.properties[:0]
+}
+
+// Entity reads an entity and checks it against Azure's limits. A key that the
+// JSON lacks is nil. The timestamp is the service's to set, and is ignored.
+func (d *Decoder) Entity(body []byte) (e entity.Entity, err error) {
+	d.fields = d.fields[:0]
+	if err := d.scanner.object(body, d.member); err != nil {
+		return e, err
+	}
+	start := len(d.properties)
+	for i := range d.fields {
+		switch f := &d.fields[i]; {
+		case f.token.kind == missingToken, f.token.kind == nullToken, string(f.name) == entity.Timestamp:
+		case string(f.name) == entity.PartitionKey:
+			e.PartitionKey, err = f.key()
+		case string(f.name) == entity.RowKey:
+			e.RowKey, err = f.key()
+		default:
+			err = d.appendProperty(f)
+		}
+		if err != nil {
+			return e, err
+		}
+	}
+	e.Properties = d.properties[start:]
+	return e, e.Check()
+}
+
+// TableName reads the body of a request to create a table. It is nil if absent.
+func (d *Decoder) TableName(body []byte) (name []byte, err error) {
+	err = d.scanner.object(body, func(member []byte, value token) error {
+		if string(member) == TableNameProperty && value.kind == stringToken {
+			name = value.text
+		}
+		return nil
+	})
+	return name, err
+}
+
+func (d *Decoder) member(name []byte, value token) error {
+	annotation := name[len(name):]
+	if at := bytes.IndexByte(name, '@'); at >= 0 {
+		name, annotation = name[:at], name[at:]
+	}
+	if hasPrefix(name, "odata.") || len(annotation) > 0 && string(annotation) != typeAnnotation {
+		return nil // Clients send back the metadata that they were given.
+	}
+	f := d.field(name)
+	switch {
+	case f == nil:
+		return entity.TooManyProperties
+	case len(annotation) == 0 && f.token.kind == missingToken:
+		f.token = value
+	case len(annotation) > 0 && f.declared == 0:
+		var known bool
+		if f.declared, known = entity.TypeNamed(value.text); !known {
+			return errors.New("a property is annotated with an unknown type")
+		}
+	default:
+		return entity.DuplicateProperty
+	}
+	return nil
+}
+
+// field finds or adds the named field, or returns nil if there are too many.
+func (d *Decoder) field(name []byte) *field {
+	for i := len(d.fields) - 1; i >= 0; i-- {
+		if bytes.Equal(d.fields[i].name, name) {
+			return &d.fields[i]
+		}
+	}
+	if len(d.fields) == maxFields {
+		return nil
+	}
+	d.fields = append(d.fields, field{name: name})
+	return &d.fields[len(d.fields)-1]
+}
+
+func (f *field) key() ([]byte, error) {
+	if f.token.kind != stringToken || f.declared != 0 && f.declared != entity.String {
+		return nil, fmt.Errorf("the %s is not a string", f.name)
+	}
+	return f.token.text, entity.CheckKey(f.token.text)
+}
+
+func (d *Decoder) appendProperty(f *field) error {
+	if err := entity.CheckName(f.name); err != nil {
+		return err
+	}
+	declared := f.declared
+	if declared == 0 {
+		declared = f.token.inferredType()
+	}
+	v, ok := d.convert(f.token, declared)
+	switch {
+	case !ok:
+		return fmt.Errorf("the value of %s is not a valid %s", f.name, declared)
+	case declared == entity.DateTime && (entity.Ticks(v.Int) < entity.MinTicks || entity.Ticks(v.Int) > entity.MaxTicks):
+		return entity.OutOfRange
+	}
+	d.properties = d.properties.Append(f.name, v)
+	return v.Check()
+}
+
+func (t token) inferredType() entity.Type {
+	switch t.kind {
+	case stringToken:
+		return entity.String
+	case booleanToken:
+		return entity.Boolean
+	}
+	if bytes.ContainsAny(t.text, ".eE") {
+		return entity.Double
+	}
+	if _, err := strconv.ParseInt(string(t.text), 10, 32); err != nil {
+		return entity.Double
+	}
+	return entity.Int32
+}
+
+// convert reads a token as the given type. Any type may be written as a string.
+func (d *Decoder) convert(t token, to entity.Type) (v entity.Value, ok bool) {
+	var err error
+	v.Type, ok = to, t.kind == stringToken
+	switch to {
+	case entity.String:
+		v.Bytes, v.Verbatim = t.text, t.verbatim
+	case entity.Binary:
+		d.binary, err = base64.StdEncoding.AppendDecode(d.binary[:0], t.text)
+		v.Bytes = d.binary
+	case entity.GUID:
+		var valid bool
+		d.binary, valid = entity.DecodeGUID(d.binary[:0], t.text)
+		v.Bytes, ok = d.binary, ok && valid
+	case entity.DateTime:
+		ticks, valid := entity.ParseTicks(t.text)
+		v.Int, ok = int64(ticks), valid
+	case entity.Boolean:
+		isTrue := equalFold(t.text, "true")
+		v, ok = entity.BooleanValue(isTrue), isTrue || equalFold(t.text, "false")
+	case entity.Int32, entity.Int64:
+		v.Int, err = strconv.ParseInt(string(t.text), 10, 64)
+		ok = to == entity.Int64 || v.Int == int64(int32(v.Int))
+	case entity.Double:
+		return parseDouble(t.text)
+	}
+	return v, ok && err == nil
+}
+
+func parseDouble(text []byte) (entity.Value, bool) {
+	switch string(text) {
+	case "NaN":
+		return entity.DoubleValue(math.NaN()), true
+	case "Infinity", "INF":
+		return entity.DoubleValue(math.Inf(1)), true
+	case "-Infinity", "-INF":
+		return entity.DoubleValue(math.Inf(-1)), true
+	}
+	f, err := strconv.ParseFloat(string(text), 64)
+	return entity.DoubleValue(f), err == nil && numberLength(text) == len(text)
+}
