@@ -1,0 +1,171 @@
+package lsm
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	"strake/internal/partition/keys"
+	"strake/internal/partition/lsm/sstable"
+)
+
+const (
+	// A compaction installs its progress after this many tables, which bounds both
+	// the work that an interruption wastes and the space that is held twice.
+	tablesPerStep = 8
+	// A table below this fraction of the target size is not worth keeping as it is.
+	smallTableDivisor = 4
+)
+
+// Compact does one compaction, if the mode calls for any. An error, or the end of
+// ctx, loses only its latest step. It may overlap Flush, but not itself.
+func (t *Tree) Compact(ctx context.Context, mode Mode) error {
+	if err := t.measure(ctx); err != nil {
+		return err
+	}
+	c := t.planCompaction(mode)
+	for done := len(c.inputs) == 0; !done; {
+		var err error
+		if done, err = c.step(ctx); err != nil {
+			return err
+		}
+	}
+	return t.measure(ctx)
+}
+
+// compaction merges adjacent runs into the oldest of them, from the lowest key to
+// the highest. Below position the newer inputs are empty, so the tree is sound
+// between any two steps, and each step starts afresh from the current view.
+type compaction struct {
+	tree     *Tree
+	inputs   []uint64 // The runs' IDs, newest first.
+	position []byte
+
+	// deadBytes is the garbage that each input has yet to lose. What flushes
+	// charge to it meanwhile is shadowed by runs outside the merge, and stays.
+	deadBytes map[uint64]int64
+}
+
+func (t *Tree) planCompaction(mode Mode) *compaction {
+	v := t.view.Load()
+	p := t.policy.choose(v.shapes, mode)
+	c := &compaction{tree: t, deadBytes: map[uint64]int64{}}
+	for _, r := range v.runs[p.first:p.end] {
+		c.inputs = append(c.inputs, r.id)
+		if p.first == 0 {
+			c.deadBytes[r.id] = r.deadBytes
+		}
+	}
+	return c
+}
+
+func (c *compaction) isInput(r run) bool { return slices.Contains(c.inputs, r.id) }
+
+func (c *compaction) outputID() uint64 { return c.inputs[len(c.inputs)-1] }
+
+func (c *compaction) step(ctx context.Context) (done bool, err error) {
+	j, v, end := c.tree.begin(&c.tree.compaction)
+	defer end()
+	var inputs, older []run
+	var inputBytes int64
+	for _, r := range v.runs {
+		if c.isInput(r) {
+			inputs, inputBytes = append(inputs, r), inputBytes+r.bytes()
+		} else if r.id < c.outputID() {
+			older = append(older, r)
+		}
+	}
+	out := c.tree.newRunWriter(ctx, j, inputBytes)
+	defer out.close()
+	var m merger
+	m.addRuns(ctx, inputs, keys.Interval{Start: c.position}, sstable.Access{Bulk: true})
+	m.seek(c.position)
+	if err := c.merge(ctx, &m, &prober{ctx: ctx, runs: older}, out); err != nil {
+		return false, err
+	}
+	merged := keys.Interval{Start: c.position}
+	if m.valid() {
+		merged.End = bytes.Clone(m.key())
+	}
+	c.install(j, merged, out.windows)
+	c.position = merged.End
+	return !m.valid(), nil
+}
+
+// merge writes one step's worth of tables, and leaves m at the first key that they lack.
+func (c *compaction) merge(ctx context.Context, m *merger, older *prober, out *runWriter) error {
+	var pace pacer
+	for m.valid() && len(out.job.written) < tablesPerStep {
+		cursor := m.heads[0].source.(*runCursor)
+		if w := cursor.windows[0]; cursor.atStart && c.canKeep(w, m, older) {
+			if err := out.endTable(); err != nil {
+				return err
+			}
+			out.windows = append(out.windows, w)
+			m.seek(w.End)
+			continue
+		}
+		key, value := m.key(), m.value()
+		if err := pace.step(ctx, len(value)); err != nil {
+			return err
+		}
+		needed := value != nil
+		if !needed {
+			_, _, needed = older.probe(key)
+		}
+		if needed {
+			if err := out.add(key, value, cursor.Cached()); err != nil {
+				return err
+			}
+		}
+		m.next()
+	}
+	if m.err != nil {
+		return m.err
+	}
+	return out.endTable()
+}
+
+// canKeep reports whether the window that m is about to enter can go to the output
+// as it is: no other input has a row within it, and rewriting would gain nothing.
+func (c *compaction) canKeep(w *window, m *merger, older *prober) bool {
+	if len(m.heads) > 1 && w.EndsAfter(m.heads[1].key) {
+		return false
+	}
+	if w.clipped || w.table.Bytes < c.tree.tableBytes/smallTableDivisor {
+		return false
+	}
+	return !w.table.HasTombstones || slices.ContainsFunc(older.runs, func(r run) bool {
+		return len(r.overlapping(w.Interval)) > 0
+	})
+}
+
+// install replaces what the inputs had in the merged interval.
+func (c *compaction) install(j *job, merged keys.Interval, windows []*window) {
+	t := c.tree
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	output := run{windows: windows}.withoutDiscards(j.discards)
+	current := t.view.Load()
+	runs := slices.Clone(current.runs)
+	at, found := slices.BinarySearchFunc(runs, c.outputID(), func(r run, id uint64) int { return cmp.Compare(id, r.id) })
+	if !found { // It was emptied, by an earlier step or by a discard.
+		runs = slices.Insert(runs, at, run{id: c.outputID()})
+	}
+	for i, r := range runs {
+		if !c.isInput(r) {
+			continue
+		}
+		done, ahead := run{windows: r.overlapping(merged)}, run{windows: from(r.windows, merged.Start)}
+		freed := scale(c.deadBytes[r.id], done.bytes(), ahead.bytes())
+		c.deadBytes[r.id] -= freed
+		r.deadBytes = max(r.deadBytes-freed, 0)
+		if i == at {
+			runs[i] = r.replace(merged, output.windows)
+		} else {
+			runs[i] = r.replace(merged, nil)
+		}
+	}
+	t.publish(current.buffers, runs)
+}

@@ -1,0 +1,82 @@
+package lsm
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"strake/internal/partition/keys"
+	"strake/internal/partition/lsm/sstable"
+)
+
+// A discard hides its keys from scans while it is in a memtable. The flush of that
+// memtable cuts them out of every window, and after that nothing remembers it.
+
+// mask is a list of discarded intervals, by start, for a reader that moves forward.
+type mask []keys.Interval
+
+// maskFor returns the discards up to seq that touch an interval.
+func maskFor(buffers []*buffer, seq uint64, within keys.Interval) (m mask) {
+	for _, b := range buffers {
+		for _, d := range b.pendingDiscards() {
+			if d.seq <= seq && d.Overlaps(within) {
+				m = append(m, d.Interval)
+			}
+		}
+	}
+	slices.SortFunc(m, func(a, b keys.Interval) int { return bytes.Compare(a.Start, b.Start) })
+	return m
+}
+
+// hides reports whether key is discarded, and if so the end of an interval that
+// holds it. The keys of successive calls must not fall.
+func (m *mask) hides(key []byte) (end []byte, hidden bool) {
+	for ; len(*m) > 0; *m = (*m)[1:] {
+		if first := (*m)[0]; first.EndsAfter(key) {
+			return first.End, bytes.Compare(first.Start, key) <= 0
+		}
+	}
+	return nil, false
+}
+
+// discard is an interval to cut out of the runs.
+type discard struct {
+	keys.Interval
+	spared []TableID // Known to hold none of its keys, so not worth another window.
+}
+
+// planDiscards leaves out the intervals that no table has keys in, such as those of
+// short-lived queues. A table that cannot be read is cut, which is always safe.
+func planDiscards(ctx context.Context, intervals mask, runs []run) (discards []discard) {
+	var cursor sstable.Cursor
+	for _, interval := range intervals {
+		d, needed := discard{Interval: interval}, false
+		for _, r := range runs {
+			overlapping := r.overlapping(interval)
+			if len(overlapping) == 1 { // Otherwise cutting adds no window.
+				table := overlapping[0].table
+				cursor.Reset(ctx, table, interval.End, sstable.AccessFor(interval))
+				if !cursor.Seek(interval.Start) && cursor.Err() == nil {
+					d.spared = append(d.spared, table.ID)
+					continue
+				}
+			}
+			needed = needed || len(overlapping) > 0
+		}
+		if needed {
+			discards = append(discards, d)
+		}
+	}
+	return discards
+}
+
+// withoutDiscards returns the run with the discards cut out of it.
+func (r run) withoutDiscards(discards []discard) run {
+	for _, d := range discards {
+		overlapping := r.overlapping(d.Interval)
+		if len(overlapping) > 1 || len(overlapping) == 1 && !slices.Contains(d.spared, overlapping[0].table.ID) {
+			r = r.replace(d.Interval, nil)
+		}
+	}
+	return r
+}

@@ -1,0 +1,114 @@
+package lsm
+
+import (
+	"context"
+	"math"
+	"slices"
+)
+
+// A flush learns how much it overwrites by probing for a sample of its puts: one
+// in putsPerSample, and all the large ones.
+const (
+	putsPerSample      = 7 // Prime, so as not to fall in step with patterns of rows.
+	alwaysSampledBytes = 8 << 10
+)
+
+// Flush writes all frozen memtables, which must be durable, as the newest run.
+// After an error it may be tried again. It may overlap Compact, but not itself.
+func (t *Tree) Flush(ctx context.Context) error {
+	j, v, end := t.begin(&t.flush)
+	defer end()
+	if len(v.frozen()) == 0 {
+		return nil
+	}
+	f := flush{view: v, older: prober{ctx: ctx, runs: v.runs}, killedBytes: make([]int64, len(v.runs))}
+	discarded := maskFor(v.frozen(), math.MaxUint64, t.bounds)
+	f.discards = planDiscards(ctx, discarded, v.runs)
+	f.out = t.newRunWriter(ctx, j, t.Stats().FrozenBytes)
+	defer f.out.close()
+	if err := f.write(ctx, discarded); err != nil {
+		return err
+	}
+	t.installFlush(&f)
+	_ = t.measure(ctx) // The flush stands without it, and the next one measures again.
+	return nil
+}
+
+type flush struct {
+	view        *view
+	out         *runWriter
+	older       prober
+	discards    []discard
+	puts        int
+	killedBytes []int64 // What the new run turns to garbage in each of the view's runs.
+}
+
+func (f *flush) write(ctx context.Context, discarded mask) error {
+	var m merger
+	var pace pacer
+	m.addBuffers(f.view.frozen(), math.MaxUint64)
+	for m.seek(nil); m.valid(); m.next() {
+		key, value := m.key(), m.value()
+		if err := pace.step(ctx, len(value)); err != nil {
+			return err
+		}
+		if _, hidden := discarded.hides(key); hidden {
+			continue
+		}
+		if value != nil {
+			f.samplePut(key, value)
+		} else if !f.needsTombstone(key) {
+			continue
+		}
+		if err := f.out.add(key, value, true); err != nil {
+			return err
+		}
+	}
+	return f.out.endTable()
+}
+
+func (f *flush) samplePut(key, value []byte) {
+	weight := int64(1)
+	if len(value) < alwaysSampledBytes {
+		if f.puts++; f.puts%putsPerSample != 0 {
+			return
+		}
+		weight = putsPerSample
+	}
+	if i, rowBytes, shadows := f.older.probe(key); shadows {
+		f.killedBytes[i] += weight * rowBytes
+	}
+}
+
+// needsTombstone is false for a key that lived and died in memory. The answer
+// outlasts a concurrent compaction, which adds no key to the older runs.
+func (f *flush) needsTombstone(key []byte) bool {
+	i, rowBytes, shadows := f.older.probe(key)
+	if shadows {
+		f.killedBytes[i] += rowBytes + int64(len(key))/2 // The tombstone too, less a shared prefix.
+	}
+	return shadows
+}
+
+func (t *Tree) installFlush(f *flush) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	current := t.view.Load()
+	runs := slices.Clone(current.runs)
+	for i, killed := range f.killedBytes {
+		// If the run has been merged since, its rows are in the next older one.
+		if at := slices.IndexFunc(runs, func(r run) bool { return r.id <= f.view.runs[i].id }); at >= 0 {
+			runs[at].deadBytes += killed
+		}
+	}
+	for i, r := range runs {
+		runs[i] = r.withoutDiscards(f.discards)
+		runs[i].deadBytes = scale(r.deadBytes, runs[i].bytes(), r.bytes())
+	}
+	if t.compaction != nil {
+		t.compaction.discards = append(t.compaction.discards, f.discards...)
+	}
+	t.lastRunID++
+	runs = slices.Insert(runs, 0, run{windows: f.out.windows, id: t.lastRunID})
+	t.publish(slices.Clone(current.buffers[:len(current.buffers)-len(f.view.frozen())]), runs)
+}

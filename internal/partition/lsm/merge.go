@@ -1,0 +1,144 @@
+package lsm
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"strake/internal/partition/keys"
+	"strake/internal/partition/lsm/sstable"
+)
+
+// source is a memtable's or a run's rows, in order. A nil value is a tombstone.
+// It moves only forward, and not at all once it has reported the end.
+type source interface {
+	Seek(key []byte) bool
+	Next() bool
+	Key() []byte
+	Value() []byte
+}
+
+// merger shows the newest version of each key in some sources, tombstones included.
+type merger struct {
+	heads   []head // By key and then age. Exhausted sources are removed.
+	started bool
+	err     error // Set by a source that fails, which ends the merge.
+}
+
+type head struct {
+	source source
+	key    []byte
+	age    int
+}
+
+// addBuffers and addRuns must be called newest first, and before the first seek.
+func (m *merger) addBuffers(buffers []*buffer, seq uint64) {
+	for _, b := range buffers {
+		if b.rows.Bytes() > 0 {
+			m.heads = append(m.heads, head{source: b.rows.Cursor(seq), age: len(m.heads)})
+		}
+	}
+}
+
+func (m *merger) addRuns(ctx context.Context, runs []run, within keys.Interval, access sstable.Access) {
+	for _, r := range runs {
+		if windows := r.overlapping(within); len(windows) > 0 {
+			cursor := &runCursor{ctx: ctx, windows: windows, within: within, access: access, err: &m.err}
+			m.heads = append(m.heads, head{source: cursor, age: len(m.heads)})
+		}
+	}
+}
+
+func (m *merger) valid() bool   { return len(m.heads) > 0 && m.err == nil }
+func (m *merger) key() []byte   { return m.heads[0].key }
+func (m *merger) value() []byte { return m.heads[0].source.Value() }
+
+// seek moves to the first key at or after key, unless it is there already.
+// The key must not be one that a source returned.
+func (m *merger) seek(key []byte) {
+	behind := 0
+	for behind < len(m.heads) && (!m.started || bytes.Compare(m.heads[behind].key, key) < 0) {
+		behind++
+	}
+	m.started = true
+	for i := behind - 1; i >= 0 && m.err == nil; i-- {
+		m.reorder(i, m.heads[i].source.Seek(key))
+	}
+}
+
+// next moves past every version of the current key.
+func (m *merger) next() {
+	versions := 1
+	for versions < len(m.heads) && bytes.Equal(m.heads[versions].key, m.key()) {
+		versions++
+	}
+	for i := versions - 1; i >= 0 && m.err == nil; i-- {
+		m.reorder(i, m.heads[i].source.Next())
+	}
+}
+
+// reorder puts a head that has moved in its place among those after it.
+func (m *merger) reorder(i int, more bool) {
+	if !more {
+		m.heads = slices.Delete(m.heads, i, i+1)
+		return
+	}
+	moved := m.heads[i]
+	moved.key = moved.source.Key()
+	for ; i+1 < len(m.heads); i++ {
+		next := m.heads[i+1]
+		if order := bytes.Compare(moved.key, next.key); order < 0 || order == 0 && moved.age < next.age {
+			break
+		}
+		m.heads[i] = next
+	}
+	m.heads[i] = moved
+}
+
+// runCursor is the source for a run.
+type runCursor struct {
+	sstable.Cursor
+	ctx     context.Context
+	windows []*window // The current one and those after it.
+	within  keys.Interval
+	access  sstable.Access
+	err     *error
+	open    bool // Whether Cursor is in the current window.
+	atStart bool // Whether it is at that window's first row.
+}
+
+func (c *runCursor) Seek(key []byte) bool {
+	if rest := from(c.windows, key); len(rest) < len(c.windows) {
+		c.windows, c.open = rest, false
+	}
+	for len(c.windows) > 0 {
+		w := c.windows[0]
+		if !c.open {
+			c.Reset(c.ctx, w.table, w.Intersect(c.within).End, c.access)
+			c.open = true
+		}
+		if c.atStart = bytes.Compare(key, w.Start) <= 0; c.atStart {
+			key = w.Start
+		}
+		if c.Cursor.Seek(key) {
+			return true
+		}
+		c.leaveWindow()
+	}
+	return false
+}
+
+func (c *runCursor) Next() bool {
+	if c.atStart = false; c.Cursor.Next() {
+		return true
+	}
+	c.leaveWindow()
+	return c.Seek(nil)
+}
+
+func (c *runCursor) leaveWindow() {
+	c.windows, c.open = c.windows[1:], false
+	if err := c.Err(); err != nil {
+		c.windows, *c.err = nil, err
+	}
+}

@@ -1,0 +1,104 @@
+package lsm
+
+import (
+	"bytes"
+	"context"
+	"runtime"
+	"slices"
+
+	"strake/internal/partition/keys"
+)
+
+const (
+	// Up to this size, Middle counts partition keys rather than estimating bytes.
+	exactMiddleBytes = 1 << 20
+	middleSamples    = 512
+)
+
+// Middle returns a boundary above the tree's start that divides its data about
+// evenly, or nil if there is none. Of a few rows it is the middle partition key's.
+// It has rows on both sides, unless they all have one partition key.
+func (t *Tree) Middle(ctx context.Context) ([]byte, error) {
+	s := t.Latest(ctx)
+	defer s.Release()
+	stats := t.Stats()
+	var middle []byte
+	var err error
+	if total := stats.ActiveBytes + stats.FrozenBytes + stats.TableBytes; total > exactMiddleBytes {
+		middle, err = s.middleByBytes(total / middleSamples)
+	}
+	if middle == nil && err == nil {
+		middle, err = s.middleByCount()
+	}
+	if err != nil || bytes.Compare(middle, t.bounds.Start) <= 0 {
+		return nil, err
+	}
+	return middle, nil
+}
+
+// partitions returns the boundaries of up to limit partitions that have rows from start on.
+func (s *Snapshot) partitions(start []byte, limit int) (boundaries [][]byte, err error) {
+	it := s.Scan(keys.Interval{Start: start})
+	for len(boundaries) < limit && it.Next() {
+		boundaries = append(boundaries, bytes.Clone(keys.Boundary(it.Key())))
+		it.SkipTo(keys.AfterPartition(it.Key()))
+	}
+	return boundaries, it.Err()
+}
+
+func (s *Snapshot) middleByCount() ([]byte, error) {
+	const maxCounted = 1 << 17 // More than exactMiddleBytes can hold.
+	boundaries, err := s.partitions(nil, maxCounted)
+	if len(boundaries) == 0 {
+		return nil, err
+	}
+	return boundaries[len(boundaries)/2], err
+}
+
+// middleByBytes returns nil if the estimate leaves no rows on one side.
+func (s *Snapshot) middleByBytes(strideBytes int64) ([]byte, error) {
+	samples, err := s.sampleKeys(strideBytes)
+	if err != nil || len(samples) == 0 {
+		return nil, err
+	}
+	slices.SortFunc(samples, bytes.Compare)
+	first, err := s.partitions(nil, 1)
+	if err != nil || len(first) == 0 {
+		return nil, err
+	}
+	candidates, err := s.partitions(samples[len(samples)/2], 2)
+	for _, candidate := range candidates {
+		if !bytes.Equal(candidate, first[0]) {
+			return candidate, err
+		}
+	}
+	return nil, err
+}
+
+// sampleKeys returns one key for each strideBytes of the memtables and tables, reading only indexes.
+func (s *Snapshot) sampleKeys(strideBytes int64) (samples [][]byte, err error) {
+	var passedBytes int64
+	pass := func(key []byte, size int64) {
+		for passedBytes += size; passedBytes >= strideBytes; passedBytes -= strideBytes {
+			samples = append(samples, bytes.Clone(key))
+		}
+	}
+	var m merger
+	var pace pacer
+	m.addBuffers(s.view.buffers, s.seq)
+	for m.seek(nil); m.valid(); m.next() {
+		pass(m.key(), int64(len(m.key())+len(m.value())))
+		if err := pace.step(s.ctx, 0); err != nil {
+			return nil, err
+		}
+	}
+	for _, r := range s.view.runs {
+		for _, w := range r.windows {
+			if err := w.table.EachBlock(s.ctx, w.Interval, pass); err != nil {
+				return nil, err
+			}
+			runtime.Gosched()
+		}
+	}
+	return samples, nil
+}

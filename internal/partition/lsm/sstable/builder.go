@@ -1,0 +1,147 @@
+package sstable
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+
+	"strake/internal/partition/keys"
+	"strake/internal/partition/lsm/cache"
+	"strake/internal/wire"
+)
+
+const (
+	maxSectionBlocks = 128
+	blocksPerYield   = 32 // About 100 µs of copying into the cache.
+)
+
+// Builder assembles tables in memory, one after another.
+type Builder struct {
+	table         []byte // The finished blocks.
+	sections      []byte // The finished sections, which will follow them.
+	block         blockBuilder
+	blockIndex    indexBuilder
+	directory     indexBuilder
+	hashes        []uint64 // For the open section's filter.
+	sectionRows   int
+	lastKey       []byte
+	hasTombstones bool
+	blockIsWarm   bool
+	warmBlocks    []extent
+}
+
+var builders = sync.Pool{New: func() any { return new(Builder) }}
+
+// NewBuilder returns an empty builder with room for a table of about the given size.
+func NewBuilder(tableBytes int64) *Builder {
+	b := builders.Get().(*Builder)
+	if int64(cap(b.table)) < tableBytes {
+		b.table = make([]byte, 0, tableBytes+tableBytes/8)
+	}
+	return b
+}
+
+// Close gives up the builder's memory, and any table that was not finished.
+func (b *Builder) Close() {
+	b.reset()
+	builders.Put(b)
+}
+
+func (b *Builder) reset() {
+	*b = Builder{table: b.table[:0], sections: b.sections[:0], hashes: b.hashes[:0]}
+}
+
+// Empty reports whether the table has no rows yet.
+func (b *Builder) Empty() bool { return b.block.rows == 0 }
+
+// Bytes is roughly the table's size so far.
+func (b *Builder) Bytes() int64 { return int64(len(b.table) + len(b.sections) + b.block.bytes()) }
+
+// LastKey is the key last added. It is valid until the builder is next used.
+func (b *Builder) LastKey() []byte { return b.lastKey }
+
+// Add appends a row, whose key must be above the last. If warm is true the row is
+// likely to be read soon, and its block will start out in the cache.
+func (b *Builder) Add(key, value []byte, warm bool) {
+	shared := SharedPrefix(b.lastKey, key)
+	if b.Empty() {
+		b.blockIndex.add(bytes.Clone(key), 0)
+	} else if bytes.Compare(key[shared:], b.lastKey[shared:]) <= 0 {
+		panic(fmt.Sprintf("sstable: key %s added after %s", keys.Format(key), keys.Format(b.lastKey)))
+	} else if !b.block.hasRoomFor(value) {
+		b.finishBlock()
+		if len(b.blockIndex.offsets) == maxSectionBlocks {
+			b.finishSection()
+		}
+		b.blockIndex.add(bytes.Clone(key[:shared+1]), len(b.table))
+	}
+	if boundary := keys.Boundary(key); b.sectionRows == 0 || shared <= len(boundary) {
+		b.hashes = append(b.hashes, Hash(boundary))
+	}
+	b.hashes = append(b.hashes, Hash(key))
+	b.sectionRows++
+	b.block.add(b.lastKey, key, value)
+	b.lastKey = append(b.lastKey[:shared], key[shared:]...)
+	b.hasTombstones = b.hasTombstones || value == nil
+	b.blockIsWarm = b.blockIsWarm || warm
+}
+
+func (b *Builder) finishBlock() {
+	start := len(b.table)
+	b.table = b.block.finish(b.table)
+	if b.blockIsWarm {
+		b.warmBlocks = append(b.warmBlocks, extent{int64(start), int64(len(b.table))})
+	}
+	b.blockIsWarm = false
+}
+
+func (b *Builder) finishSection() {
+	b.directory.add(b.blockIndex.separators[0], len(b.sections))
+	b.sections = wire.AppendUint(b.sections, uint64(b.sectionRows))
+	b.sections = wire.AppendUint(b.sections, uint64(filterBytes(len(b.hashes))))
+	b.sections = appendFilter(b.sections, b.hashes)
+	b.sections = b.blockIndex.finish(b.sections, 0, len(b.table))
+	b.hashes, b.sectionRows = b.hashes[:0], 0
+}
+
+// Finish stores the table, which must not be empty, and starts another. The
+// table's directory, sections and warm blocks go straight into the cache.
+func (b *Builder) Finish(ctx context.Context, storage *Storage) (*Table, error) {
+	defer b.reset()
+	b.finishBlock()
+	b.finishSection()
+	dataBytes := len(b.table)
+	b.table = append(b.table, b.sections...)
+	directoryOffset := len(b.table)
+	b.table = b.directory.finish(append(b.table, formatVersion), dataBytes, len(b.sections))
+
+	id, err := storage.Store.Write(ctx, b.table)
+	if err != nil {
+		return nil, fmt.Errorf("writing a table: %w", err)
+	}
+	table := storage.Open(Info{
+		ID:             id,
+		Bytes:          int64(len(b.table)),
+		DirectoryBytes: int64(len(b.table) - directoryOffset),
+		HasTombstones:  b.hasTombstones,
+	})
+	b.fillCache(table)
+	return table, nil
+}
+
+func (b *Builder) fillCache(table *Table) {
+	keep := func(at extent, priority cache.Priority) []byte {
+		return table.keep(at, b.table[at.offset:at.end], priority)
+	}
+	for i, block := range b.warmBlocks {
+		if keep(block, cache.Data); i%blocksPerYield == 0 {
+			runtime.Gosched()
+		}
+	}
+	directory := readDirectory(keep(table.directoryExtent(), cache.Metadata))
+	for i := range directory.len() {
+		keep(directory.piece(i), cache.Metadata)
+	}
+}

@@ -1,0 +1,182 @@
+package sstable
+
+import (
+	"bytes"
+	"context"
+
+	"strake/internal/partition/keys"
+	"strake/internal/partition/lsm/cache"
+)
+
+// Each miss that follows on from the block before reads further ahead than the last.
+const (
+	minReadAheadBytes     = 16 << 10
+	maxReadAheadBytes     = 256 << 10
+	maxBulkReadAheadBytes = 1 << 20
+	// A scan that has come this far is a long one, and would only flush the cache.
+	maxCachedReadAheadBytes = 64 << 10
+)
+
+// Access says how a cursor will be used.
+type Access struct {
+	// Bulk reads far ahead and leaves the cached blocks as they are.
+	Bulk bool
+
+	// OnePartition says that only one partition key's rows are wanted, and
+	// PartitionHash is then the Hash of its boundary.
+	OnePartition  bool
+	PartitionHash uint64
+}
+
+// AccessFor returns the access for a foreground scan of an interval.
+func AccessFor(within keys.Interval) Access {
+	boundary := keys.Boundary(within.Start)
+	rest, hasPrefix := bytes.CutPrefix(within.End, boundary)
+	if hasPrefix && len(rest) > 0 && string(rest) <= "\x01" { // As far as keys.AfterPartition.
+		return Access{OnePartition: true, PartitionHash: Hash(boundary)}
+	}
+	return Access{}
+}
+
+// Cursor walks forward through a table's rows. The zero Cursor needs a Reset.
+type Cursor struct {
+	ctx    context.Context
+	table  *Table
+	end    []byte
+	access Access
+
+	directory     index
+	blocks        index // Of the current section.
+	sectionNumber int
+	blockNumber   int
+	rows          blockReader
+	key, value    []byte
+	cached        bool
+	err           error
+
+	ahead          []byte
+	aheadAt        extent
+	readAheadBytes int64
+}
+
+// Reset points the cursor at the rows of table that are below end, or at all of
+// them if end is empty. It is nowhere until the next Seek.
+func (c *Cursor) Reset(ctx context.Context, table *Table, end []byte, access Access) {
+	*c = Cursor{ctx: ctx, table: table, end: end, access: access, key: c.key[:0], sectionNumber: -1}
+}
+
+// Seek moves to the first row at or after key, which must be above the current
+// row, and reports whether there is one.
+func (c *Cursor) Seek(key []byte) bool {
+	if c.sectionNumber < 0 {
+		if c.directory, c.err = c.table.directory(c.ctx); c.err != nil {
+			return false
+		}
+	}
+	if number := c.directory.find(key); number > c.sectionNumber && !c.enterSection(number) {
+		return false
+	}
+	if number := c.blocks.find(key); number > c.blockNumber {
+		if number > c.blockNumber+1 {
+			c.readAheadBytes = 0
+		}
+		c.blockNumber, c.rows = number-1, blockReader{}
+	}
+	for c.Next() {
+		if bytes.Compare(c.key, key) >= 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Next moves to the next row, and reports whether there is one. Once it or Seek
+// has returned false, the cursor needs a Reset.
+func (c *Cursor) Next() bool {
+	if !c.rows.more() && !c.nextBlock() {
+		return false
+	}
+	shared, suffix, value := c.rows.next()
+	if c.rows.corrupt || shared > uint64(len(c.key)) {
+		c.err = c.table.describe(ErrCorrupt)
+		return false
+	}
+	c.key, c.value = append(c.key[:shared], suffix...), value
+	return len(c.end) == 0 || bytes.Compare(c.key, c.end) < 0
+}
+
+// Key returns the current key, which is valid until the cursor moves.
+func (c *Cursor) Key() []byte { return c.key[:len(c.key):len(c.key)] }
+
+// Value returns the current value.
+func (c *Cursor) Value() []byte { return c.value }
+
+// Cached reports whether the current row was found in the cache.
+func (c *Cursor) Cached() bool { return c.cached }
+
+// Err is what stopped the cursor, if it was not the end.
+func (c *Cursor) Err() error { return c.err }
+
+// enterSection moves to just before the first useful section from number on.
+func (c *Cursor) enterSection(number int) bool {
+	for ; c.directory.reaches(number, c.end); number++ {
+		var s section
+		if s, c.err = c.table.section(c.ctx, &c.directory, number); c.err != nil {
+			return false
+		}
+		if !c.access.OnePartition || s.filter.admits(c.access.PartitionHash) {
+			c.sectionNumber, c.blocks, c.blockNumber, c.rows = number, s.blocks, -1, blockReader{}
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Cursor) nextBlock() bool {
+	if c.blockNumber+1 == c.blocks.len() && !c.enterSection(c.sectionNumber+1) {
+		return false
+	}
+	if c.blockNumber++; !c.blocks.reaches(c.blockNumber, c.end) {
+		return false
+	}
+	var block []byte
+	block, c.err = c.fetch(c.blocks.piece(c.blockNumber))
+	c.rows = readBlock(block)
+	return c.err == nil
+}
+
+func (c *Cursor) fetch(at extent) (block []byte, err error) {
+	if c.access.Bulk {
+		block = c.table.storage.Cache.Peek(c.table.cacheKey(at))
+	} else {
+		block = c.table.storage.Cache.Get(c.table.cacheKey(at))
+	}
+	if c.cached = block != nil; c.cached {
+		return block, nil
+	}
+	if at.offset < c.aheadAt.offset || at.end > c.aheadAt.end {
+		if err := c.readAhead(at); err != nil {
+			return nil, err
+		}
+	}
+	block = c.ahead[at.offset-c.aheadAt.offset : at.end-c.aheadAt.offset]
+	if !c.access.Bulk && c.readAheadBytes <= maxCachedReadAheadBytes {
+		c.table.keep(at, block, cache.Data)
+	}
+	return block, nil
+}
+
+func (c *Cursor) readAhead(at extent) (err error) {
+	limit := c.directory.offset(0) // Where the blocks end.
+	if !c.directory.reaches(c.sectionNumber+1, c.end) && len(c.end) > 0 {
+		limit = c.blocks.piece(c.blocks.find(c.end)).end
+	}
+	c.aheadAt = extent{at.offset, max(at.end, min(at.offset+c.readAheadBytes, limit))}
+	if c.access.Bulk {
+		c.readAheadBytes = min(max(8*c.readAheadBytes, maxReadAheadBytes), maxBulkReadAheadBytes)
+	} else {
+		c.readAheadBytes = min(max(2*c.readAheadBytes, minReadAheadBytes), maxReadAheadBytes)
+	}
+	c.ahead, err = c.table.read(c.ctx, c.aheadAt)
+	return err
+}

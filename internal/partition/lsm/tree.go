@@ -1,0 +1,169 @@
+// Package lsm is one range's storage engine: a log-structured merge tree whose
+// tables live in a Store. It keeps no log and starts no goroutines. Its owner logs
+// the batches, decides when to flush and compact, and saves the checkpoints.
+//
+// Writes go to the active memtable. Frozen memtables are flushed as a run: a
+// sorted list of disjoint windows, each showing part of an immutable table. A
+// split, a merge or a discard only edits windows, and copies no rows.
+//
+// Invariants:
+//  1. Of two versions of a key, the one in the newer memtable or run is newer.
+//  2. Tables hold only durable writes, so every snapshot may see all of them.
+//  3. Views, runs and windows never change once published, except for estimates.
+//  4. A table that anything may still read is listed by every Checkpoint.
+//  5. A Flush or Compact that fails leaves every answer as it was.
+package lsm
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"strake/internal/partition/keys"
+	"strake/internal/partition/lsm/cache"
+	"strake/internal/partition/lsm/sstable"
+)
+
+type (
+	// TableID names a table among those of all ranges, so that ranges which share
+	// a table after a split share its place in the cache too.
+	TableID = sstable.ID
+	// Store keeps tables.
+	Store = sstable.Store
+	// Cache holds blocks, indexes and filters for all the trees of a server.
+	Cache = cache.Cache
+)
+
+// NewCache returns a cache that takes memory as it fills, up to a bound.
+func NewCache(bytes int64) *Cache { return cache.New(bytes) }
+
+// Config describes a tree.
+type Config struct {
+	Store      Store
+	Cache      *Cache
+	Bounds     keys.Interval
+	TableBytes int64 // The size at which a table is ended, which bounds the memory to build it.
+}
+
+// Tree is safe for concurrent use, except as its methods say.
+type Tree struct {
+	bounds     keys.Interval
+	tableBytes int64
+	storage    sstable.Storage
+	policy     policy
+
+	view    atomic.Pointer[view]
+	applied atomic.Uint64
+	durable atomic.Uint64
+	gaps    gapSet
+
+	mu         sync.Mutex // Held to replace the view, and for the fields below.
+	retired    []*layout  // Replaced, but perhaps still being read.
+	lastRunID  uint64
+	flush      *job
+	compaction *job
+}
+
+// Open returns the tree that the manifests describe, clipped to config.Bounds,
+// without any I/O. Their own bounds must be disjoint. With none it is empty.
+func Open(config Config, manifests ...[]byte) (*Tree, error) {
+	if config.TableBytes <= 0 {
+		return nil, fmt.Errorf("table size of %d bytes is not positive", config.TableBytes)
+	}
+	t := &Tree{
+		bounds:     cloneInterval(config.Bounds),
+		tableBytes: config.TableBytes,
+		storage:    sstable.Storage{Store: config.Store, Cache: config.Cache},
+		policy:     defaultPolicy,
+	}
+	runs, err := joinManifests(&t.storage, t.bounds, manifests)
+	if err != nil {
+		return nil, err
+	}
+	t.lastRunID = uint64(len(runs))
+	t.view.Store(&view{buffers: []*buffer{newBuffer()}, layout: newLayout(runs)})
+	return t, nil
+}
+
+// Apply makes all of a batch visible to Latest, or else none of it. Sequence
+// numbers must rise, and calls to Apply and Freeze must not overlap.
+func (t *Tree) Apply(seq uint64, b Batch) error {
+	if applied := t.applied.Load(); seq <= applied {
+		return fmt.Errorf("batch %d does not follow batch %d", seq, applied)
+	}
+	if err := b.check(t.bounds); err != nil {
+		return err
+	}
+	t.view.Load().active().apply(seq, b)
+	t.gaps.fill(b)
+	t.applied.Store(seq)
+	return nil
+}
+
+// SetDurable makes the batches up to seq visible to Durable. It never goes back.
+func (t *Tree) SetDurable(seq uint64) {
+	for old := t.durable.Load(); old < seq && !t.durable.CompareAndSwap(old, seq); {
+		old = t.durable.Load()
+	}
+}
+
+// Freeze sets the active memtable aside for Flush, unless it is empty.
+func (t *Tree) Freeze() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if v := t.view.Load(); v.active().bytes() > 0 {
+		t.view.Store(&view{slices.Concat([]*buffer{newBuffer()}, v.buffers), v.layout})
+	}
+}
+
+// Stats describes a tree's size.
+type Stats struct {
+	ActiveBytes int64 // Memory of the memtable that takes writes.
+	FrozenBytes int64 // Memory of the memtables that await a flush.
+	TableBytes  int64 // An estimate of what the tables hold within the bounds.
+	Runs        int
+}
+
+// Stats is cheap enough to call for every write.
+func (t *Tree) Stats() Stats {
+	v := t.view.Load()
+	stats := Stats{ActiveBytes: v.active().bytes(), TableBytes: v.bytes, Runs: len(v.runs)}
+	for _, b := range v.frozen() {
+		stats.FrozenBytes += b.bytes()
+	}
+	return stats
+}
+
+// Checkpoint describes a tree's tables at one moment.
+type Checkpoint struct {
+	Manifest []byte    // For Open. It covers every Flush that has returned nil.
+	Tables   []TableID // Named by the manifest, in order.
+	Pinned   []TableID // Not named, but in use by a snapshot, a Flush or a Compact.
+}
+
+// Checkpoint returns the current manifest. A table in neither of its lists is
+// garbage, provided that the Flush or Compact that wrote it has returned.
+func (t *Tree) Checkpoint() Checkpoint {
+	t.mu.Lock()
+	current := t.view.Load().layout
+	t.forgetUnread()
+	retired := slices.Clone(t.retired)
+	pinned := slices.Concat(t.flush.tables(), t.compaction.tables())
+	t.mu.Unlock()
+
+	named := sortedSet(current.appendTables(nil))
+	for _, l := range retired {
+		pinned = l.appendTables(pinned)
+	}
+	pinned = slices.DeleteFunc(sortedSet(pinned), func(id TableID) bool {
+		_, isNamed := slices.BinarySearch(named, id)
+		return isNamed
+	})
+	return Checkpoint{encodeManifest(t.bounds, current.runs), named, pinned}
+}
+
+func sortedSet(ids []TableID) []TableID {
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}

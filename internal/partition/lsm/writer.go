@@ -1,0 +1,80 @@
+package lsm
+
+import (
+	"bytes"
+	"context"
+
+	"strake/internal/partition/keys"
+	"strake/internal/partition/lsm/sstable"
+)
+
+// runWriter turns rows, in order, into the windows of a run.
+type runWriter struct {
+	ctx      context.Context
+	tree     *Tree
+	job      *job
+	builder  *sstable.Builder
+	firstKey []byte
+	windows  []*window
+}
+
+func (t *Tree) newRunWriter(ctx context.Context, j *job, expectedBytes int64) *runWriter {
+	return &runWriter{ctx: ctx, tree: t, job: j, builder: sstable.NewBuilder(min(expectedBytes, t.tableBytes))}
+}
+
+func (w *runWriter) close() { w.builder.Close() }
+
+func (w *runWriter) add(key, value []byte, warm bool) error {
+	if w.builder.Empty() {
+		w.firstKey = bytes.Clone(key)
+	}
+	if w.builder.Add(key, value, warm); w.builder.Bytes() < w.tree.tableBytes {
+		return nil
+	}
+	return w.endTable()
+}
+
+// endTable stores the rows that are not yet in a window.
+func (w *runWriter) endTable() error {
+	if w.builder.Empty() {
+		return nil
+	}
+	interval := keys.Interval{Start: w.firstKey, End: successor(w.builder.LastKey())}
+	table, err := w.builder.Finish(w.ctx, &w.tree.storage)
+	if err != nil {
+		return err
+	}
+	w.windows = append(w.windows, newWindow(table, interval, false, table.Bytes, true))
+	w.tree.mu.Lock()
+	defer w.tree.mu.Unlock()
+	w.job.written = append(w.job.written, table.ID)
+	return nil
+}
+
+// prober asks the filters of older runs what a new row would shadow.
+type prober struct {
+	ctx    context.Context
+	runs   []run
+	failed bool // After one error it stops asking: the answers only save space.
+}
+
+// probe returns the newest run that may hold key, and the likely size of the row
+// there. If shadows is false then certainly none does.
+func (p *prober) probe(key []byte) (runIndex int, rowBytes int64, shadows bool) {
+	hash := sstable.Hash(key)
+	for i, r := range p.runs {
+		w := r.windowAt(key)
+		if w == nil {
+			continue
+		}
+		if !p.failed {
+			var err error
+			rowBytes, err = w.table.Probe(p.ctx, key, hash)
+			p.failed = err != nil
+		}
+		if rowBytes > 0 || p.failed {
+			return i, rowBytes, true
+		}
+	}
+	return 0, 0, false
+}
