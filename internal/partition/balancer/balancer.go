@@ -1,0 +1,142 @@
+// Package balancer decides how ranges should split, merge and move so that load
+// is spread over the servers. It does no I/O and reads no clock: each decision
+// is a function of a Snapshot.
+//
+// Everything is measured against a fair share, the cluster's load divided among
+// its servers, so the same rules fit three servers and a thousand.
+//
+// Invariants:
+//  1. A plan names each range at most once, and never one that is Busy.
+//  2. Split points are boundaries, in order, strictly inside their range.
+//  3. A move leaves both of its servers lighter than the heavier one was.
+//  4. In a quiet cluster load causes neither splits nor moves.
+package balancer
+
+import (
+	"time"
+
+	"strake/internal/partition/keys"
+)
+
+// NoServer stands for an owner that is not among a Snapshot's servers.
+const NoServer = -1
+
+// Snapshot is the cluster at one instant.
+type Snapshot struct {
+	Servers int     // How many may be given ranges. They are numbered from 0.
+	Ranges  []Range // In key order.
+}
+
+// Range is what the balancer knows of a range.
+type Range struct {
+	Bounds keys.Interval
+	Server int
+	Busy   bool          // It is changing hands, or is not known to serve.
+	Age    time.Duration // Since it began to serve where it is.
+
+	Demand    Demand
+	Peak      float64  // The most requests a second over the last few minutes.
+	Samples   [][]byte // Boundaries of recent requests, oldest first; nil if not fresh.
+	RowBytes  int64
+	BlobBytes int64
+
+	NoMerge     bool // An operator chose its bounds or its server.
+	NoMove      bool // An operator chose its server.
+	NoSizeSplit bool // It was lately found to have no middle.
+}
+
+// Kind is what an Action does.
+type Kind uint8
+
+// Kinds of action.
+const (
+	Split Kind = iota + 1
+	Merge      // With the next range.
+	Move
+)
+
+// Action is one change to make.
+type Action struct {
+	Kind   Kind
+	Range  int      // An index into Snapshot.Ranges.
+	At     [][]byte // Where to split; nil for the middle of the rows.
+	Parts  []Part   // The ranges that result, in key order.
+	Reason string
+}
+
+// Part is a range that an Action makes.
+type Part struct {
+	Server   int
+	Fraction float64 // The part of the action's demand that it is expected to draw.
+}
+
+// Plan is what to do next.
+type Plan struct {
+	Actions []Action
+
+	// SampleAbove is the demand at which a range is worth sampling, because it may
+	// have to be split. A range need only reach it in one of the two measures.
+	SampleAbove Demand
+}
+
+// Policy holds the choices that trade speed and evenness against churn. Loads
+// are in fair shares.
+type Policy struct {
+	SplitAbove float64 // A range with more load than this is split,
+	PartLoad   float64 // into parts of about this much,
+	MaxParts   int     // but no more than this many at once.
+	MergeBelow float64 // Neighbours whose peaks add up to less are merged.
+	Overloaded float64 // A server with more gives ranges away.
+	Underused  float64 // A server with less is given ranges.
+}
+
+// DefaultPolicy is the one that did best in simulation.
+func DefaultPolicy() Policy {
+	return Policy{SplitAbove: 0.5, PartLoad: 0.25, MaxParts: 48, MergeBelow: 0.15, Overloaded: 1.15, Underused: 0.65}
+}
+
+// Decide returns the next steps towards a balanced cluster, the most urgent first.
+func (p Policy) Decide(snapshot Snapshot) Plan {
+	if snapshot.Servers == 0 {
+		return Plan{SampleAbove: unreachableDemand}
+	}
+	d := &decision{Policy: p, scale: newScale(snapshot), taken: make([]bool, len(snapshot.Ranges))}
+	d.budget = maxRunning(snapshot.Servers)
+	for i, r := range snapshot.Ranges {
+		d.taken[i] = r.Busy || r.Server == NoServer
+		if r.Busy && r.Server != NoServer {
+			d.budget--
+		}
+	}
+	plan := Plan{SampleAbove: unreachableDemand}
+	if !d.quiet && snapshot.Servers > 1 {
+		plan.SampleAbove = d.demandOf(p.SplitAbove)
+		d.splitByLoad()
+		d.moveByLoad()
+	}
+	d.splitBySize()
+	d.mergeCold()
+	plan.Actions = d.actions
+	return plan
+}
+
+// maxRunning bounds the ranges that may be changing at once.
+func maxRunning(servers int) int { return 4 + servers/2 }
+
+// decision is a plan in the making. Its scale shows the loads as they will be.
+type decision struct {
+	Policy
+	*scale
+	taken   []bool // By range: no action may name it.
+	budget  int
+	actions []Action
+}
+
+func (d *decision) add(action Action) {
+	d.actions = append(d.actions, action)
+	d.taken[action.Range] = true
+	if action.Kind == Merge {
+		d.taken[action.Range+1] = true
+	}
+	d.budget--
+}

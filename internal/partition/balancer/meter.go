@@ -1,0 +1,79 @@
+package balancer
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// smoothing is the time constant of a Meter's average.
+	smoothing = 5 * time.Second
+
+	// guessWorth is how much observation a Meter's first value counts for.
+	guessWorth = 250 * time.Millisecond
+
+	// A Meter's peak covers between one and two of these.
+	peakPeriod = 90 * time.Second
+)
+
+// Demand is what is asked of a range in a second.
+type Demand struct {
+	Requests float64
+	Load     float64 // Estimated processor seconds.
+}
+
+// Plus returns the sum of two demands.
+func (d Demand) Plus(other Demand) Demand {
+	return Demand{d.Requests + other.Requests, d.Load + other.Load}
+}
+
+// Times returns the demand scaled by factor.
+func (d Demand) Times(factor float64) Demand { return Demand{d.Requests * factor, d.Load * factor} }
+
+// Reaches reports whether either measure is at least limit's.
+func (d Demand) Reaches(limit Demand) bool {
+	return d.Requests >= limit.Requests || d.Load >= limit.Load
+}
+
+// Meter turns a range's noisy reports into a steady Demand. It averages over
+// seconds, so that chance moves nothing, but follows at once a change that is
+// too large to be chance.
+type Meter struct {
+	average  Demand
+	observed time.Duration // How much the average rests on, up to smoothing.
+
+	peak, earlierPeak float64
+	peakAge           time.Duration
+}
+
+// NewMeter starts from a guess, which the first reports soon replace.
+func NewMeter(guess Demand) Meter { return Meter{average: guess, peak: guess.Requests} }
+
+// Observe takes a report that came elapsed after the one before.
+func (m *Meter) Observe(reported Demand, elapsed time.Duration) {
+	if isStep(m.average, reported) {
+		m.average, m.observed = reported, 0
+	} else {
+		weight := elapsed.Seconds() / (max(m.observed, guessWorth) + elapsed).Seconds()
+		m.average = m.average.Times(1 - weight).Plus(reported.Times(weight))
+		m.observed = min(m.observed+elapsed, smoothing)
+	}
+	if m.peakAge += elapsed; m.peakAge >= peakPeriod {
+		m.earlierPeak, m.peak, m.peakAge = m.peak, 0, 0
+	}
+	m.peak = max(m.peak, m.average.Requests)
+}
+
+// Demand returns the present estimate.
+func (m *Meter) Demand() Demand { return m.average }
+
+// Peak returns the most requests a second that Demand has lately shown.
+func (m *Meter) Peak() float64 { return max(m.peak, m.earlierPeak) }
+
+// isStep reports whether two rates differ by both a large factor and many
+// standard deviations of a second's count of independent requests.
+func isStep(a, b Demand) bool {
+	const factor, deviations = 2, 6
+	low, high := min(a.Requests, b.Requests), max(a.Requests, b.Requests)
+	return high > factor*low && high-low > deviations*math.Sqrt(high)
+}

@@ -1,0 +1,79 @@
+package balancer
+
+import (
+	"fmt"
+	"math"
+	"time"
+)
+
+const (
+	// restTime is how long a range stays put after a handover, and so how long its
+	// load has been measured before it can cause another.
+	restTime = 2 * time.Second
+
+	// minGain is the least by which a move must lighten the heavier of its two
+	// servers, in fair shares.
+	minGain = 0.04
+)
+
+// moveByLoad takes ranges from the heaviest servers to the lightest, for as long
+// as either is well away from its fair share. Between those limits nothing
+// moves, which is what brings a steady cluster to rest.
+func (d *decision) moveByLoad() {
+	movable := make([][]int, len(d.loads))
+	for i, r := range d.ranges {
+		if !d.taken[i] && !r.NoMove && r.Age >= restTime {
+			movable[r.Server] = append(movable[r.Server], i)
+		}
+	}
+	for _, from := range heaviestFirst(upTo(len(d.loads)), d.loads) {
+		for d.budget > 0 && d.loads[from] > 1 && d.relieve(from, movable[from]) {
+		}
+	}
+	d.clearAroundHotKeys(movable)
+}
+
+// relieve moves one of a server's ranges, if that is called for and would help.
+func (d *decision) relieve(from int, ranges []int) bool {
+	to := d.lightest(from)
+	noise := d.noise(1)
+	if d.loads[from] <= d.Overloaded+noise && d.loads[to] >= d.Underused-noise {
+		return false
+	}
+	gap := d.loads[from] - d.loads[to]
+	best, bestGain := -1, minGain+noise/2
+	for _, i := range ranges {
+		if gain := math.Min(d.weights[i], gap-d.weights[i]); gain > bestGain && !d.taken[i] {
+			best, bestGain = i, gain
+		}
+	}
+	if best < 0 {
+		return false
+	}
+	d.move(best, to, fmt.Sprintf("its server has %.2f times a fair share, and another %.2f", d.loads[from], d.loads[to]))
+	return true
+}
+
+// clearAroundHotKeys gives a server to each key that needs one, by moving away
+// every other range there that is in use, however lightly.
+func (d *decision) clearAroundHotKeys(movable [][]int) {
+	for hot, r := range d.ranges {
+		if r.Server == NoServer || d.taken[hot] || d.weights[hot] < 1 || r.Demand.Load < harmfulLoad || !holdsOneKey(r.Bounds) {
+			continue
+		}
+		for _, i := range movable[r.Server] {
+			if i == hot || d.taken[i] || d.budget <= 0 || d.ranges[i].Demand.Requests < 1 {
+				continue
+			}
+			if to := d.lightest(r.Server); d.loads[to]+d.weights[i] < d.weights[hot] {
+				d.move(i, to, "it shares a server with a hot key")
+			}
+		}
+	}
+}
+
+func (d *decision) move(i, to int, reason string) {
+	d.loads[d.ranges[i].Server] -= d.weights[i]
+	d.put(to, d.weights[i])
+	d.add(Action{Kind: Move, Range: i, Parts: []Part{{to, 1}}, Reason: reason})
+}

@@ -1,0 +1,113 @@
+package balancer
+
+import (
+	"fmt"
+	"math"
+	"time"
+)
+
+const (
+	// settleTime is how long a range takes to show its own load after a handover.
+	settleTime = time.Second
+
+	// samplesPerPart keeps the expected error in a part's load under a third.
+	samplesPerPart = 12
+
+	// A key with more than dominantFraction of a range's load leaves little for a
+	// split to spread. It is still cut out when it has harmfulLoad, enough to be
+	// throttled or to delay its neighbours.
+	dominantFraction = 0.9
+	harmfulLoad      = 0.2
+
+	// chaseDelay is how long the neighbour of a key that was cut out waits before
+	// another is cut from it. Such a succession is what keys named by the time give.
+	chaseDelay = 10 * time.Minute
+
+	maxRowBytes  = 2 << 30
+	maxBlobBytes = 64 << 30
+
+	// sizeSettleTime lets the parts of a split shed the data that they share.
+	sizeSettleTime = 2 * time.Minute
+)
+
+func (d *decision) splitByLoad() {
+	var hot []int
+	limit := d.SplitAbove + d.noise(d.SplitAbove)/2
+	for i, r := range d.ranges {
+		if !d.taken[i] && d.weights[i] > limit && r.Age >= settleTime && !holdsOneKey(r.Bounds) {
+			hot = append(hot, i)
+		}
+	}
+	for _, i := range heaviestFirst(hot, d.weights) {
+		if d.budget <= 0 {
+			return
+		}
+		d.considerSplit(i)
+	}
+}
+
+func (d *decision) considerSplit(i int) {
+	r, weight := d.ranges[i], d.weights[i]
+	if len(r.Samples) < 2*samplesPerPart {
+		d.taken[i] = r.Samples == nil // Its samples are on their way, and a move would delay them.
+		return
+	}
+	profile := Tally(r.Samples, r.Bounds)
+	if len(profile) == 0 || drifts(r.Samples) || !d.worthSplitting(i, profile) {
+		return
+	}
+	parts := min(int(math.Ceil(weight/d.PartLoad)), d.MaxParts, len(r.Samples)/samplesPerPart)
+	at, fractions := profile.cut(r.Bounds, parts, max(d.SplitAbove/weight, 1/float64(parts)))
+	if len(at) == 0 {
+		return
+	}
+	d.add(Action{
+		Kind: Split, Range: i, At: at, Parts: d.placeParts(i, fractions),
+		Reason: fmt.Sprintf("it draws %.0f requests/s, %.1f times a server's fair share", r.Demand.Requests, weight),
+	})
+}
+
+// worthSplitting is false for a range whose load is nearly all one harmless key's.
+func (d *decision) worthSplitting(i int, profile Profile) bool {
+	hottest := profile.hottestFraction()
+	if hottest < dominantFraction || (1-hottest)*d.weights[i] >= d.PartLoad {
+		return true
+	}
+	followsHotKey := (i > 0 && holdsOneKey(d.ranges[i-1].Bounds)) ||
+		(i+1 < len(d.ranges) && holdsOneKey(d.ranges[i+1].Bounds))
+	return d.ranges[i].Demand.Load >= harmfulLoad && (!followsHotKey || d.ranges[i].Age >= chaseDelay)
+}
+
+// placeParts finds servers for the parts of a range. Its owner, whose cache is
+// warm, keeps what it has room for.
+func (d *decision) placeParts(i int, fractions []float64) []Part {
+	owner := d.ranges[i].Server
+	d.loads[owner] -= d.weights[i]
+	parts := make([]Part, len(fractions))
+	for _, p := range heaviestFirst(upTo(len(parts)), fractions) {
+		weight := fractions[p] * d.weights[i]
+		server := d.lightest(NoServer)
+		if d.loads[owner]+weight <= 1 || d.loads[owner] <= d.loads[server] {
+			server = owner
+		}
+		d.put(server, weight)
+		parts[p] = Part{server, fractions[p]}
+	}
+	return parts
+}
+
+func (d *decision) splitBySize() {
+	for i, r := range d.ranges {
+		tooLarge := r.RowBytes > maxRowBytes || r.BlobBytes > maxBlobBytes
+		if !tooLarge || d.taken[i] || d.budget <= 0 || r.NoSizeSplit || r.Age < sizeSettleTime || holdsOneKey(r.Bounds) {
+			continue
+		}
+		other := d.lightest(NoServer)
+		d.loads[r.Server] -= d.weights[i] / 2
+		d.put(other, d.weights[i]/2)
+		d.add(Action{
+			Kind: Split, Range: i, Parts: []Part{{r.Server, 0.5}, {other, 0.5}},
+			Reason: fmt.Sprintf("it holds %d MiB of rows and %d MiB of blobs", r.RowBytes>>20, r.BlobBytes>>20),
+		})
+	}
+}

@@ -1,0 +1,108 @@
+package manager
+
+import (
+	"slices"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/partition/balancer"
+)
+
+const (
+	// How long the balancer respects what an operator did.
+	keepShapeFor     = time.Hour
+	keepPlacementFor = 15 * time.Minute
+
+	// calmAfterFailover lets the rates recover from a failover, during which clients
+	// stall and then catch up.
+	calmAfterFailover = 2 * time.Second
+
+	freshSamplesAge = 1500 * time.Millisecond
+	noMiddleMemory  = 10 * time.Minute
+
+	// watchedRanges is how many of the busiest ranges are searched for hot keys.
+	watchedRanges = 16
+)
+
+var eventKinds = map[balancer.Kind]partition.EventKind{
+	balancer.Split: partition.EventSplit,
+	balancer.Merge: partition.EventMerge,
+	balancer.Move:  partition.EventMove,
+}
+
+// balance starts the changes that the balancer asks for.
+func (m *Manager) balance(now time.Time) {
+	m.chooseWatched()
+	var servers []*server
+	if !m.settings.BalancerOff {
+		// A server on probation stays in the picture while it has ranges to be relieved of.
+		owners := m.rangeCounts()
+		servers = m.serversWhere(func(s *server) bool {
+			return m.isTrusted(s, now) || (m.isWilling(s) && s.failures == 0 && owners[s] > 0)
+		})
+	}
+	plan := balancer.DefaultPolicy().Decide(m.snapshot(servers, now))
+	m.sampleAbove = plan.SampleAbove
+	if now.Sub(m.lastFailover) < calmAfterFailover || now.Sub(m.lastOutage) < outageAftermath {
+		return
+	}
+	for _, action := range plan.Actions {
+		c := &change{kind: eventKinds[action.Kind], reason: action.Reason, at: action.At, sources: []*entry{m.ranges[action.Range]}}
+		if action.Kind == balancer.Merge {
+			c.sources = append(c.sources, m.ranges[action.Range+1])
+		}
+		for _, p := range action.Parts {
+			c.parts = append(c.parts, part{servers[p.Server], p.Fraction})
+		}
+		m.start(c)
+	}
+}
+
+// snapshot describes the cluster as if only the given servers were in it.
+func (m *Manager) snapshot(servers []*server, now time.Time) balancer.Snapshot {
+	numbers := make(map[*server]int, len(servers))
+	for i, s := range servers {
+		numbers[s] = i
+	}
+	snapshot := balancer.Snapshot{Servers: len(servers), Ranges: make([]balancer.Range, len(m.ranges))}
+	for i, r := range m.ranges {
+		number, listed := numbers[r.owner]
+		if !listed {
+			number = balancer.NoServer
+		}
+		held := now.Sub(r.assignedAt)
+		snapshot.Ranges[i] = balancer.Range{
+			Bounds: r.Bounds, Server: number, Busy: !r.settled() || now.Before(r.restUntil), Age: now.Sub(r.since),
+			Demand: r.meter.Demand(), Peak: r.meter.Peak(), RowBytes: r.report.RowBytes, BlobBytes: r.report.BlobBytes,
+			NoMerge:     (r.ShapedByHand || r.PlacedByHand) && held < keepShapeFor,
+			NoMove:      r.PlacedByHand && held < keepPlacementFor,
+			NoSizeSplit: now.Sub(r.noMiddleAt) < noMiddleMemory,
+		}
+		if now.Sub(r.sampledAt) < freshSamplesAge {
+			snapshot.Ranges[i].Samples = r.samples
+		} else if now.Sub(r.sampledAt) > hotKeyAge {
+			r.samples = nil
+		}
+	}
+	return snapshot
+}
+
+func (m *Manager) chooseWatched() {
+	m.watchAbove = 0
+	if len(m.ranges) > watchedRanges {
+		loads := make([]float64, len(m.ranges))
+		for i, r := range m.ranges {
+			loads[i] = r.report.Load
+		}
+		slices.Sort(loads)
+		m.watchAbove = loads[len(loads)-1-watchedRanges]
+	}
+}
+
+func (m *Manager) rangeCounts() map[*server]int {
+	counts := make(map[*server]int, len(m.roster))
+	for _, r := range m.ranges {
+		counts[r.owner]++
+	}
+	return counts
+}

@@ -1,0 +1,223 @@
+package manager
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"strake/internal/coordinator"
+	"strake/internal/partition"
+	"strake/internal/partition/balancer"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+const (
+	// prepareTimeout bounds the part of a change during which its ranges still serve.
+	prepareTimeout = 20 * time.Second
+
+	// restAfterFailure keeps a change that cannot be made from being tried constantly.
+	restAfterFailure = 2 * time.Second
+)
+
+// change is a planned move, split or merge. All three turn adjacent ranges into
+// others with the same extent, by the same steps:
+//
+//  1. Prepare: the owners flush while they serve.
+//  2. Release: they stop, and flush what little has come since.
+//  3. Commit: one transaction records the new ranges and their owners.
+//  4. Open: the new owners take over, in parallel.
+//
+// A failure in the first step changes nothing. After any later one the ranges,
+// old or new, are assigned again like any others that nobody serves.
+type change struct {
+	kind    partition.EventKind
+	reason  string
+	byHand  bool
+	sources []*entry
+	at      [][]byte // Where to split; nil for the middle.
+	parts   []part
+
+	// done is closed when the change has been committed, or has failed with err.
+	done chan struct{}
+	err  error
+}
+
+// part is a range that a change makes.
+type part struct {
+	server   *server
+	fraction float64 // Of the sources' demand.
+}
+
+// bounds is the part of the key space that the change concerns.
+func (c *change) bounds() keys.Interval {
+	return keys.Interval{Start: c.sources[0].Bounds.Start, End: c.sources[len(c.sources)-1].Bounds.End}
+}
+
+// target is an owner, and an order about one of its ranges.
+type target struct {
+	peer  *rpc.Peer
+	order partition.Order
+}
+
+// start begins a change whose sources are settled.
+func (m *Manager) start(c *change) {
+	ctx, interrupt := context.WithCancelCause(m.term.Context())
+	c.done = make(chan struct{})
+	targets := make([]target, len(c.sources))
+	for i, r := range c.sources {
+		r.interrupt = interrupt
+		targets[i] = target{m.Endpoint.Peer(r.owner.member.Addr), partition.Order{Manager: m.term.Epoch(), Claim: r.Claim()}}
+	}
+	go func() {
+		defer close(c.done)
+		defer interrupt(nil)
+		c.err = m.carryOut(ctx, c, targets)
+	}()
+}
+
+func (m *Manager) carryOut(ctx context.Context, c *change, targets []target) error {
+	err := m.prepare(ctx, c, targets)
+	stopped := err == nil
+	if stopped {
+		m.locked(func() {
+			for _, r := range c.sources {
+				r.enter(partition.Closing, time.Now())
+			}
+		})
+		err = command(ctx, partition.Release, targets)
+	}
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	defer m.signalProgress()
+	now := time.Now()
+	// A move needs no release: that only spares the new owner a fence and a replay.
+	if stopped && (err == nil || c.kind == partition.EventMove) {
+		err = m.commit(c, now)
+	}
+	if err != nil {
+		m.giveUp(c, stopped, err, now)
+	}
+	return err
+}
+
+func (m *Manager) prepare(ctx context.Context, c *change, targets []target) error {
+	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
+	defer cancel()
+	if c.kind == partition.EventSplit && c.at == nil {
+		middle, err := partition.Middle.Call(ctx, targets[0].peer, targets[0].order)
+		if err != nil {
+			return err
+		}
+		if c.at, err = splitPoints(c.bounds(), [][]byte{middle}); err != nil {
+			return err
+		}
+	}
+	return command(ctx, partition.Checkpoint, targets)
+}
+
+// command gives the same order to each target at once, and waits for them all.
+func command(ctx context.Context, procedure rpc.Procedure[partition.Order, rpc.None], targets []target) error {
+	var group errgroup.Group
+	for _, t := range targets {
+		group.Go(func() error {
+			_, err := procedure.Call(ctx, t.peer, t.order)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (m *Manager) giveUp(c *change, stopped bool, cause error, now time.Time) {
+	m.Log.Warn("gave up a change to the range map", "kind", c.kind, "range", c.sources[0].ID, "error", cause)
+	for _, r := range c.sources {
+		r.interrupt, r.restUntil = nil, now.Add(restAfterFailure)
+		if stopped {
+			r.lost = fmt.Sprintf("a %s failed: %v", c.kind, cause)
+		} else if c.kind == partition.EventSplit && c.at == nil {
+			r.noMiddleAt = now
+		}
+	}
+	m.reconcileSoon()
+}
+
+func (m *Manager) commit(c *change, now time.Time) error {
+	former := c.sources[0].owner
+	for i, p := range c.parts {
+		if !p.server.isUp() {
+			c.parts[i].server = former
+		}
+	}
+	results := c.sources
+	if c.kind == partition.EventMove {
+		results[0].PlacedByHand = c.byHand
+		m.assign(results[0], c.parts[0].server, now)
+	} else {
+		results = m.successors(c)
+		if err := m.replace(c.sources, results); err != nil {
+			return err
+		}
+		m.launch(results, now)
+	}
+	event := partition.Event{Kind: c.kind, Reason: c.reason, Server: former.member.ID}
+	for _, r := range c.sources {
+		event.From = append(event.From, r.ID)
+	}
+	for _, r := range results {
+		event.To = append(event.To, r.Range)
+	}
+	m.record(event)
+	return nil
+}
+
+// successors makes the ranges that a split or a merge results in.
+func (m *Manager) successors(c *change) []*entry {
+	var demand balancer.Demand
+	for _, r := range c.sources {
+		demand = demand.Plus(r.meter.Demand())
+	}
+	whole := c.bounds()
+	edges := append(append([][]byte{whole.Start}, c.at...), whole.End)
+	results := make([]*entry, len(c.parts))
+	for i, p := range c.parts {
+		m.settings.LastID++
+		made := partition.Range{
+			ID: m.settings.LastID, Bounds: keys.Interval{Start: edges[i], End: edges[i+1]}, Owner: p.server.member, Epoch: 1,
+		}
+		results[i] = &entry{
+			record: record{Range: made, ShapedByHand: c.byHand},
+			owner:  p.server, meter: balancer.NewMeter(demand.Times(p.fraction)),
+		}
+	}
+	return results
+}
+
+// replace puts results in place of the released sources, along with their streams.
+func (m *Manager) replace(sources, results []*entry) error {
+	var from []stream.Owner
+	var to []stream.SetID
+	ops := []coordinator.Op{m.settings.put()}
+	for _, r := range sources {
+		from, ops = append(from, stream.Owner{Set: stream.SetID(r.ID), Epoch: r.Epoch}), append(ops, r.delete())
+	}
+	for _, r := range results {
+		to, ops = append(to, stream.SetID(r.ID)), append(ops, r.put())
+	}
+	if err := m.streams.Relink(from, to, ops...); err != nil {
+		return err
+	}
+	for _, r := range m.ranges.Replace(results) {
+		delete(m.byID, r.ID)
+	}
+	for _, r := range results {
+		m.byID[r.ID] = r
+	}
+	if !m.ranges.Covers() {
+		panic(fmt.Sprintf("replacing range %d left a hole or an overlap in the map", sources[0].ID))
+	}
+	return nil
+}

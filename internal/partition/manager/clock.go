@@ -1,0 +1,64 @@
+package manager
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// minVotes is the fewest clocks among which one wrong one is outvoted. A
+	// cluster that has no more after voteTimeout makes do with what it has.
+	minVotes    = 3
+	voteTimeout = 3 * time.Second
+
+	readingsPerVote = 8
+)
+
+// clusterClock tells cluster time from the manager's monotonic clock. An offset
+// is what some wall clock would have read at origin, in Unix nanoseconds.
+type clusterClock struct {
+	origin time.Time
+	offset int64
+	isSet  bool
+}
+
+func (c *clusterClock) offsetOf(wallClock int64, now time.Time) int64 {
+	return wallClock - int64(now.Sub(c.origin))
+}
+
+// at returns the cluster's time, or 0 if that is not yet known.
+func (c *clusterClock) at(now time.Time) int64 {
+	if !c.isSet {
+		return 0
+	}
+	return c.offset + int64(now.Sub(c.origin))
+}
+
+// clockVote is a server's latest few offsets.
+type clockVote struct {
+	readings [readingsPerVote]int64
+	count    int
+}
+
+func (v *clockVote) add(offset int64) {
+	v.readings[v.count%readingsPerVote] = offset
+	v.count++
+}
+
+// offset is the highest reading, since a delayed heartbeat can only give a low one.
+func (v *clockVote) offset() int64 { return slices.Max(v.readings[:min(v.count, readingsPerVote)]) }
+
+// setClock takes the median of this node's clock and those of the servers that are up.
+func (m *Manager) setClock(now time.Time) {
+	votes := []int64{m.clock.offsetOf(m.WallClock().UnixNano(), now)}
+	for _, s := range m.roster {
+		if s.isUp() {
+			votes = append(votes, s.clock.offset())
+		}
+	}
+	enough := len(votes) >= minVotes && 2*len(votes) > len(m.roster)
+	if enough || (!m.clock.isSet && len(votes) > 1 && now.Sub(m.clock.origin) >= voteTimeout) {
+		slices.Sort(votes)
+		m.clock.offset, m.clock.isSet = votes[(len(votes)-1)/2], true
+	}
+}

@@ -1,0 +1,105 @@
+package manager
+
+import (
+	"time"
+
+	"strake/internal/partition"
+)
+
+const (
+	// How long a range may be read-only, or opening or closing, before another
+	// server is tried. Each doubles with the range's recent failures.
+	readOnlyPatience = 2 * time.Second
+	handoverPatience = 5 * time.Second
+	maxPatience      = 2 * time.Minute
+
+	// isolationPatience is how long a manager that hears from almost nobody takes
+	// the fault to be its own, or the servers to be still starting.
+	isolationPatience = 3 * time.Second
+)
+
+// ailment is why a range needs a new assignment. The empty one means that it does not.
+type ailment string
+
+const (
+	neverAssigned  ailment = "it has had no owner"
+	ownerDown      ailment = "its owner is down"
+	ownerRestarted ailment = "its owner has restarted"
+	notReported    ailment = "its owner no longer reports it"
+	cannotWrite    ailment = "its owner cannot write, though others could"
+	handoverStuck  ailment = "its owner is taking too long to open or close it"
+)
+
+// climate is what holds for the whole cluster, and so is no one server's fault.
+type climate struct {
+	now        time.Time
+	lastOutage time.Time // When a range would last have been stuck on any server.
+	isolated   bool      // The manager has lately lost touch with most servers.
+}
+
+// diagnose decides whether a range's present claim should be given up.
+func (r *entry) diagnose(c climate) ailment {
+	switch {
+	case r.owner == nil:
+		return neverAssigned
+	case r.lost != "":
+		return ailment(r.lost)
+	case r.owner.isDown() && c.isolated:
+		return ""
+	case r.owner.isDown():
+		return ownerDown
+	case r.boot != 0 && r.boot != r.owner.boot:
+		return ownerRestarted
+	case r.missing(c.now):
+		return notReported
+	}
+	stuckFor := min(c.now.Sub(r.since), c.now.Sub(c.lastOutage))
+	switch r.state {
+	case partition.ReadOnly:
+		if stuckFor > backOff(readOnlyPatience, r.failures, maxPatience) {
+			return cannotWrite
+		}
+	case partition.Opening, partition.Closing:
+		if stuckFor > backOff(handoverPatience, r.failures, maxPatience) {
+			return handoverStuck
+		}
+	}
+	return ""
+}
+
+// missing reports whether a heartbeat that should list the range has not. The
+// first to arrive after an Open may have been composed before it. The second
+// cannot have been, unless both were queued behind a stall, and then they arrive
+// together with the Open's answer.
+func (r *entry) missing(now time.Time) bool {
+	return !r.busy() && r.owner.beats >= r.seenAtBeat+2 && now.Sub(r.since) >= partition.HeartbeatInterval
+}
+
+// survey works out the climate, and keeps the times that it depends on.
+func (m *Manager) survey(now time.Time) climate {
+	owners, readOnly := map[*server]bool{}, map[*server]bool{}
+	for _, r := range m.ranges {
+		if r.owner != nil {
+			owners[r.owner] = true
+		}
+		if r.state == partition.ReadOnly {
+			readOnly[r.owner] = true
+		}
+	}
+	if !m.streams.Writable() || (len(readOnly) > 1 && 2*len(readOnly) > len(owners)) {
+		m.lastOutage = now
+	}
+	heard, silentOwners := 0, 0
+	for _, s := range m.roster {
+		if s.isUp() {
+			heard++
+		} else if owners[s] {
+			silentOwners++
+		}
+	}
+	inTouch := 2*heard >= silentOwners
+	if inTouch {
+		m.lastContact = now
+	}
+	return climate{now, m.lastOutage, !inTouch && now.Sub(m.lastContact) < isolationPatience}
+}

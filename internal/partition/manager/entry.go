@@ -1,0 +1,103 @@
+package manager
+
+import (
+	"context"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/partition/balancer"
+)
+
+const (
+	// warmUp is how long after an Open the reported rates are ignored: they cover
+	// too short a time, and count the requests that were held for the handover.
+	warmUp = time.Second
+
+	// forgiveAfter is how long a range must serve for its failures to be forgotten.
+	forgiveAfter = 30 * time.Second
+)
+
+// entry is a range as the manager sees it. The manager's lock guards it.
+type entry struct {
+	record
+	owner      *server // Nil before its first assignment.
+	boot       uint64  // The run of the owner that has it; 0 until that is known.
+	assignedAt time.Time
+
+	// interrupt is set while an operation has the range, and makes that give up.
+	interrupt context.CancelCauseFunc
+
+	state partition.RangeState // 0 until an inherited range is first reported.
+	since time.Time            // When it entered that state.
+
+	// seenAtBeat is the owner's count of heartbeats when it last showed that it has
+	// the range, by a report or by answering Open.
+	seenAtBeat uint64
+
+	lost     string // Why the range needs a new epoch, if an operation found that it does.
+	failures int    // Of recent assignments.
+	failedAt time.Time
+
+	report     partition.RangeReport // The latest, without its samples.
+	reportedAt time.Time
+	meter      balancer.Meter
+	samples    [][]byte
+	sampledAt  time.Time
+	restUntil  time.Time // No planned change is tried before this, because one failed.
+	noMiddleAt time.Time // When it last proved to have no middle.
+}
+
+func (r *entry) busy() bool { return r.interrupt != nil }
+
+// settled reports whether the range is served, with nothing under way.
+func (r *entry) settled() bool {
+	return !r.busy() && r.lost == "" && r.state == partition.Serving && r.owner.isUp() && r.boot == r.owner.boot
+}
+
+func (r *entry) enter(state partition.RangeState, now time.Time) {
+	if r.state != state {
+		r.state, r.since = state, now
+	}
+}
+
+// observe takes in what the owner says of the range's current claim.
+func (r *entry) observe(report partition.RangeReport, now time.Time) {
+	r.boot, r.seenAtBeat = r.owner.boot, r.owner.beats
+	if report.Samples != nil {
+		r.samples, r.sampledAt, report.Samples = report.Samples, now, nil
+	}
+	inherited := r.state == 0
+	if r.believes(report.State) {
+		r.enter(report.State, now)
+	}
+	if r.state == partition.Serving && now.Sub(r.since) > forgiveAfter {
+		r.failures = 0
+	}
+	demand := balancer.Demand{Requests: report.RequestsPerSecond, Load: report.Load}
+	if inherited {
+		r.meter = balancer.NewMeter(demand)
+	} else if r.state == partition.Serving && now.Sub(r.since) >= warmUp {
+		r.meter.Observe(demand, now.Sub(r.reportedAt))
+	}
+	r.report, r.reportedAt = report, now
+}
+
+// believes is false for a reported state that the manager's own calls have
+// overtaken. Heartbeats and answers travel on different connections.
+func (r *entry) believes(reported partition.RangeState) bool {
+	switch r.state {
+	case partition.Opening, partition.Closing:
+		return !r.busy()
+	case partition.Serving, partition.ReadOnly:
+		return reported != partition.Opening
+	}
+	return true
+}
+
+func routesOf(ranges []*entry) []partition.Route {
+	routes := make([]partition.Route, len(ranges))
+	for i, r := range ranges {
+		routes[i] = r.Route()
+	}
+	return routes
+}

@@ -1,0 +1,209 @@
+// Package manager keeps the range map: it assigns ranges to servers, replaces
+// owners that fail, carries out splits, merges and moves, and tells routers.
+//
+// It stores no operation in progress. Whatever went wrong, and under whichever
+// manager, a range that its owner does not serve is simply assigned again.
+// Safety never rests on its timing, because each new owner fences the last.
+//
+// Invariants:
+//  1. The ranges cover the key space, in memory and as stored: a split or a merge
+//     is one transaction with the streams that it relinks.
+//  2. A claim is durable before any server or router hears of it, and is offered
+//     to one run of one server, once.
+//  3. A range takes part in one operation at a time.
+//  4. A new term leaves alone every range that is being served.
+package manager
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/coordinator/liveness"
+	"strake/internal/partition"
+	"strake/internal/partition/balancer"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+const (
+	tickInterval    = 100 * time.Millisecond
+	ticksPerBalance = 5
+)
+
+// Config is what a Service needs.
+type Config struct {
+	Endpoint  *rpc.Endpoint
+	WallClock func() time.Time // This node's vote on the time; time.Now if nil.
+	Log       *slog.Logger
+}
+
+// Streams is the stream manager of the same term. Its methods do not block.
+type Streams interface {
+	// Relink replaces released sets by new ones that list all their extents, in one
+	// transaction with the given ops.
+	Relink(from []stream.Owner, to []stream.SetID, also ...coordinator.Op) error
+
+	// Writable reports whether enough racks are up to hold a new extent.
+	Writable() bool
+}
+
+// Service answers for the partition manager on a coordinator, leading or not.
+type Service struct {
+	config Config
+	office coordinator.Office[Manager]
+}
+
+// NewService registers the manager's procedures.
+func NewService(config Config) *Service {
+	if config.WallClock == nil {
+		config.WallClock = time.Now
+	}
+	s := &Service{config: config}
+	endpoint, office := config.Endpoint, &s.office
+	coordinator.Serve(endpoint, office, partition.Heartbeat, (*Manager).heartbeat)
+	coordinator.Serve(endpoint, office, partition.Status, (*Manager).status)
+	coordinator.Serve(endpoint, office, partition.Locate, (*Manager).locate)
+	coordinator.Serve(endpoint, office, partition.Split, (*Manager).split)
+	coordinator.Serve(endpoint, office, partition.Merge, (*Manager).merge)
+	coordinator.Serve(endpoint, office, partition.Move, (*Manager).move)
+	coordinator.Serve(endpoint, office, partition.Drain, (*Manager).drain)
+	coordinator.Serve(endpoint, office, partition.Undrain, (*Manager).undrain)
+	coordinator.Serve(endpoint, office, partition.SetBalancing, (*Manager).setBalancing)
+	endpoint.Handle(partition.WatchMap, func(call rpc.Call, body []byte) {
+		if m := office.Holder(); m != nil {
+			m.routes.watch(call, body)
+		} else {
+			call.Fail(errNotLeading)
+		}
+	})
+	return s
+}
+
+var errNotLeading = rpc.Errorf(rpc.NotLeader, "this coordinator does not lead")
+
+// Manager is the partition manager of one term.
+type Manager struct {
+	Config
+	term    coordinator.Term
+	began   time.Time
+	streams Streams
+	routes  *publisher
+	wake    chan struct{} // Asks for a reconciliation ahead of the next tick.
+
+	mu       sync.Mutex
+	settings settings
+	ranges   partition.Map[*entry]
+	byID     map[partition.RangeID]*entry
+	servers  map[string]*server
+	roster   []*server // The same, by ID.
+	liveness *liveness.Tracker[string]
+	clock    clusterClock
+	events   []partition.Event
+	progress chan struct{} // Closed when something may have changed; nil if nobody waits.
+
+	sampleAbove  balancer.Demand // A range that reaches this is sampled for the balancer,
+	watchAbove   float64         // and one with this much load for the list of hot keys.
+	lastOutage   time.Time       // When ranges last had a reason to be stuck wherever they were.
+	lastContact  time.Time       // When a fair part of the servers was last being heard.
+	lastFailover time.Time
+}
+
+// Start loads the map, takes office, and works until term ends.
+func (s *Service) Start(term coordinator.Term, streams Streams) (*Manager, error) {
+	now := time.Now()
+	m := &Manager{
+		Config: s.config, term: term, began: now, streams: streams,
+		wake:       make(chan struct{}, 1),
+		byID:       map[partition.RangeID]*entry{},
+		servers:    map[string]*server{},
+		liveness:   liveness.New[string](livenessLimits),
+		clock:      clusterClock{origin: now},
+		lastOutage: now, lastContact: now,
+	}
+	if err := m.load(); err != nil {
+		return nil, err
+	}
+	if err := term.Sync(term.Context()); err != nil {
+		return nil, err
+	}
+	m.routes = newPublisher(routesOf(m.ranges))
+	m.balance(now)
+	s.office.Occupy(term, m)
+	go m.run()
+	return m, nil
+}
+
+func (m *Manager) run() {
+	defer m.routes.close()
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for ticks := 0; ; {
+		select {
+		case <-m.term.Context().Done():
+			return
+		case <-m.wake:
+			m.locked(func() { m.reconcile(time.Now()) })
+		case <-ticker.C:
+			ticks++
+			m.locked(func() { m.tick(time.Now(), ticks%ticksPerBalance == 0) })
+			m.routes.expireWatches()
+		}
+	}
+}
+
+func (m *Manager) tick(now time.Time, balance bool) {
+	m.checkServers()
+	m.reconcile(now)
+	if balance || !m.clock.isSet {
+		m.setClock(now)
+	}
+	if balance {
+		m.balance(now)
+	}
+	m.signalProgress()
+}
+
+func (m *Manager) locked(f func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	f()
+}
+
+func (m *Manager) reconcileSoon() {
+	select {
+	case m.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (m *Manager) signalProgress() {
+	if m.progress != nil {
+		close(m.progress)
+		m.progress = nil
+	}
+}
+
+// await calls try under the lock until it is done or fails, or ctx ends. In
+// that case it returns ctx's error.
+func (m *Manager) await(ctx context.Context, try func() (done bool, err error)) error {
+	for {
+		m.mu.Lock()
+		done, err := try()
+		if m.progress == nil {
+			m.progress = make(chan struct{})
+		}
+		progress := m.progress
+		m.mu.Unlock()
+		if done || err != nil {
+			return err
+		}
+		select {
+		case <-progress:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,183 @@
+package manager
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/wire"
+)
+
+const (
+	// watchDuration is how long a router's request is held when nothing changes.
+	watchDuration = 5 * time.Second
+	maxWatches    = 1 << 16
+
+	// maxHistory bounds the changes kept for routers that are behind.
+	maxHistory = 4096
+)
+
+// publisher holds the durable part of the range map, and hands it to routers. It
+// has a lock of its own, so that a thousand of them do not delay heartbeats.
+type publisher struct {
+	mu      sync.Mutex
+	closed  bool
+	routes  partition.Map[partition.Route]
+	claims  map[partition.RangeID]partition.Claim
+	lastID  partition.RangeID
+	version partition.MapVersion
+
+	staged    [][]partition.Route // Submitted but not yet known to be durable, oldest first.
+	published uint64              // How many changes have left staged.
+
+	history []step
+	updates map[partition.MapVersion][]byte // Encoded ways to the current version; 0 has the whole map.
+	watches []watch                         // Oldest first, and all at the current version.
+}
+
+// step is a published change, and the version that it was made to.
+type step struct {
+	from   partition.MapVersion
+	change []partition.Route
+}
+
+type watch struct {
+	call  rpc.Call
+	since time.Time
+}
+
+func newPublisher(routes []partition.Route) *publisher {
+	p := &publisher{claims: map[partition.RangeID]partition.Claim{}, updates: map[partition.MapVersion][]byte{}}
+	p.apply(routes)
+	return p
+}
+
+// stage queues a change that has just been submitted, and returns its number.
+func (p *publisher) stage(change []partition.Route) uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.staged = append(p.staged, change)
+	return p.published + uint64(len(p.staged))
+}
+
+// publish makes public the changes up to the given one, which are durable.
+func (p *publisher) publish(through uint64) {
+	p.mu.Lock()
+	if through <= p.published {
+		p.mu.Unlock()
+		return
+	}
+	before := p.version
+	for ; p.published < through; p.published++ {
+		p.history = append(p.history, step{p.version, p.staged[0]})
+		p.apply(p.staged[0])
+		p.staged = p.staged[1:]
+	}
+	p.history = p.history[max(0, len(p.history)-maxHistory):]
+	clear(p.updates)
+	watches, update := p.watches, p.updateFrom(before)
+	p.watches = nil
+	p.mu.Unlock()
+	for _, w := range watches {
+		w.call.Reply(nil, update)
+	}
+}
+
+func (p *publisher) apply(change []partition.Route) {
+	for _, old := range p.routes.Replace(change) {
+		p.version -= old.Digest()
+		delete(p.claims, old.Claim.Range)
+	}
+	for _, route := range change {
+		p.version += route.Digest()
+		p.claims[route.Claim.Range], p.lastID = route.Claim, max(p.lastID, route.Claim.Range)
+	}
+}
+
+// updateFrom returns the encoded way from a version to the current one.
+func (p *publisher) updateFrom(version partition.MapVersion) []byte {
+	if encoded, ok := p.updates[version]; ok {
+		return encoded
+	}
+	update := partition.MapUpdate{Version: p.version}
+	switch first := slices.IndexFunc(p.history, func(s step) bool { return s.from == version }); {
+	case version == p.version:
+	case first >= 0:
+		for _, s := range p.history[first:] {
+			update.Changes = append(update.Changes, s.change)
+		}
+	case version == 0:
+		update.Changes = [][]partition.Route{p.routes}
+	default:
+		return p.updateFrom(0)
+	}
+	p.updates[version] = update.Encode()
+	return p.updates[version]
+}
+
+// supersedes reports whether a claim has durably ended. One that is newer than
+// this manager knows belongs to a later manager, and has not.
+func (p *publisher) supersedes(claim partition.Claim) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if current, exists := p.claims[claim.Range]; exists {
+		return claim.Epoch < current.Epoch
+	}
+	return claim.Range < p.lastID
+}
+
+// watch answers partition.WatchMap.
+func (p *publisher) watch(call rpc.Call, body []byte) {
+	r := wire.NewReader(body)
+	version := partition.MapVersion(r.Uint())
+	if r.Err() != nil {
+		call.Fail(rpc.Errorf(rpc.Invalid, "%s: %v", partition.WatchMap.Name, r.Err()))
+	} else if update, err := p.updateOrHold(call, version); err != nil {
+		call.Fail(err)
+	} else if update != nil {
+		call.Reply(nil, update)
+	}
+}
+
+func (p *publisher) updateOrHold(call rpc.Call, version partition.MapVersion) ([]byte, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case p.closed:
+		return nil, errNotLeading
+	case version != p.version:
+		return p.updateFrom(version), nil
+	case len(p.watches) >= maxWatches:
+		return nil, rpc.Errorf(rpc.Busy, "too many are watching the range map")
+	}
+	p.watches = append(p.watches, watch{call, time.Now()})
+	return nil, nil
+}
+
+// expireWatches tells routers that have waited long that nothing has changed.
+func (p *publisher) expireWatches() {
+	p.mu.Lock()
+	n := 0
+	for n < len(p.watches) && time.Since(p.watches[n].since) >= watchDuration {
+		n++
+	}
+	expired, update := p.watches[:n], p.updateFrom(p.version)
+	p.watches = p.watches[n:]
+	p.mu.Unlock()
+	for _, w := range expired {
+		w.call.Reply(nil, update)
+	}
+}
+
+// close sends every router to look for the next manager.
+func (p *publisher) close() {
+	p.mu.Lock()
+	watches := p.watches
+	p.watches, p.closed = nil, true
+	p.mu.Unlock()
+	for _, w := range watches {
+		w.call.Fail(errNotLeading)
+	}
+}

@@ -1,0 +1,179 @@
+package manager
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/coordinator/liveness"
+	"strake/internal/partition"
+	"strake/internal/rpc"
+)
+
+var livenessLimits = liveness.Limits{
+	Tick:         tickInterval,
+	SuspectAfter: 600 * time.Millisecond,
+	DownAfter:    1500 * time.Millisecond,
+	Grace:        500 * time.Millisecond,
+}
+
+const (
+	probeTimeout = 200 * time.Millisecond
+
+	// A server that has just come back, or has failed a range, is given ranges only
+	// when no other can take them. The time doubles with each failure in a row.
+	probation    = 5 * time.Second
+	maxProbation = 10 * time.Minute
+
+	// Samples are asked for this often from a range that may need a split, and from
+	// one that is merely among the hottest.
+	splitSampleInterval = 400 * time.Millisecond
+	watchSampleInterval = 2 * time.Second
+)
+
+// server is a partition server as the manager sees it. The manager's lock guards it.
+type server struct {
+	member     coordinator.Member
+	boot       uint64 // 0 until it is first heard.
+	formerBoot uint64
+	beats      uint64
+	health     liveness.State
+	probing    bool
+
+	failures       int
+	probationUntil time.Time
+
+	busy  float64
+	clock clockVote
+}
+
+// isUp reports whether the server is being heard, and not merely expected.
+func (s *server) isUp() bool { return s.health == liveness.Up && s.beats > 0 }
+
+func (s *server) isDown() bool { return s.health == liveness.Down }
+
+// blame puts the server on probation for having failed a range.
+func (s *server) blame(now time.Time) {
+	if now.After(s.probationUntil) || s.failures == 0 {
+		s.probationUntil = now.Add(backOff(probation, s.failures, maxProbation))
+		s.failures++
+	}
+}
+
+// backOff returns first, doubled the given number of times, up to limit.
+func backOff(first time.Duration, doublings int, limit time.Duration) time.Duration {
+	return min(first<<min(doublings, 16), limit)
+}
+
+// serverFor returns the server with member's ID, and expects it if it is new.
+func (m *Manager) serverFor(member coordinator.Member) *server {
+	s := m.servers[member.ID]
+	if s == nil {
+		s = &server{member: member}
+		m.servers[member.ID] = s
+		at, _ := slices.BinarySearchFunc(m.roster, member.ID, func(s *server, id string) int { return strings.Compare(s.member.ID, id) })
+		m.roster = slices.Insert(m.roster, at, s)
+		m.liveness.Expect(member.ID)
+	}
+	return s
+}
+
+func (m *Manager) isDrained(s *server) bool {
+	_, drained := m.settings.Drains[s.member.ID]
+	return drained
+}
+
+func (m *Manager) heartbeat(_ context.Context, report partition.ServerReport) (partition.ServerOrders, error) {
+	if report.Node.ID == "" || report.Node.Addr == "" || report.Boot == 0 {
+		return partition.ServerOrders{}, rpc.Errorf(rpc.Invalid, "a heartbeat must name its server, its address and its boot")
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	s := m.serverFor(report.Node)
+	if report.Boot == s.formerBoot {
+		return partition.ServerOrders{}, rpc.Errorf(rpc.Stale, "server %s has been started again", s.member.ID)
+	}
+	m.hear(s, report, now)
+
+	orders := partition.ServerOrders{Manager: m.term.Epoch(), ClusterTime: m.clock.at(now)}
+	for _, reported := range report.Ranges {
+		if r := m.byID[reported.Claim.Range]; r != nil && r.Claim() == reported.Claim && r.owner == s {
+			r.observe(reported, now)
+			if m.wantsSamples(r, now) {
+				orders.Sample = append(orders.Sample, r.ID)
+			}
+		} else if m.routes.supersedes(reported.Claim) {
+			orders.Abandon = append(orders.Abandon, reported.Claim)
+		}
+	}
+	return orders, nil
+}
+
+func (m *Manager) hear(s *server, report partition.ServerReport, now time.Time) {
+	restarted := s.boot != 0 && s.boot != report.Boot
+	if s.isDown() || restarted {
+		s.failures, s.probationUntil = 0, now.Add(probation)
+		m.record(partition.Event{Kind: partition.EventServerUp, Server: s.member.ID, Reason: "it is sending heartbeats"})
+	}
+	if s.boot != report.Boot {
+		s.formerBoot, s.boot, s.clock = s.boot, report.Boot, clockVote{}
+		m.reconcileSoon()
+	}
+	if until := m.settings.Drains[s.member.ID]; until != 0 && until != s.boot {
+		delete(m.settings.Drains, s.member.ID)
+		m.term.Submit(m.settings.put())
+	}
+	m.liveness.Beat(s.member.ID)
+	s.member, s.health, s.busy = report.Node, liveness.Up, report.Busy
+	s.beats++
+	s.clock.add(m.clock.offsetOf(report.WallClock, now))
+}
+
+func (m *Manager) wantsSamples(r *entry, now time.Time) bool {
+	age := now.Sub(r.sampledAt)
+	if r.meter.Demand().Reaches(m.sampleAbove) {
+		return age >= splitSampleInterval
+	}
+	return r.report.Load > m.watchAbove && age >= watchSampleInterval
+}
+
+// checkServers counts a tick of silence, and probes the servers that are late.
+func (m *Manager) checkServers() {
+	for _, change := range m.liveness.Tick() {
+		if s := m.servers[change.Node]; change.State == liveness.Down {
+			m.declareDown(s, "it has sent no heartbeat for "+livenessLimits.DownAfter.String())
+		} else {
+			s.health = max(s.health, change.State)
+		}
+	}
+	for _, s := range m.roster {
+		if !s.isUp() && !s.isDown() && !s.probing {
+			s.probing = true
+			go m.probe(s, m.Endpoint.Peer(s.member.Addr), s.beats)
+		}
+	}
+}
+
+// probe tells a dead process from a slow one: only the dead refuse connections.
+func (m *Manager) probe(s *server, peer *rpc.Peer, beats uint64) {
+	ctx, cancel := context.WithTimeout(m.term.Context(), probeTimeout)
+	defer cancel()
+	_, err := partition.Describe.Call(ctx, peer, partition.Claim{})
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s.probing = false
+	if rpc.CodeOf(err) == rpc.Unreachable && s.beats == beats {
+		m.declareDown(s, "it is late with its heartbeat and takes no connections")
+		m.reconcileSoon()
+	}
+}
+
+func (m *Manager) declareDown(s *server, reason string) {
+	if !s.isDown() {
+		s.health = liveness.Down
+		m.record(partition.Event{Kind: partition.EventServerDown, Server: s.member.ID, Reason: reason})
+	}
+}

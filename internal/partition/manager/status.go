@@ -1,0 +1,155 @@
+package manager
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/partition/balancer"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+)
+
+const (
+	maxEvents  = 512
+	maxHotKeys = 20
+
+	// A key is listed as hot only if it was sampled this lately, and this often.
+	hotKeyAge        = 5 * time.Second
+	minHotKeySamples = 3
+
+	locatePatience  = 5 * time.Second
+	describeTimeout = time.Second
+)
+
+// record notes an event for operators.
+func (m *Manager) record(event partition.Event) {
+	if event.Time = m.clock.at(time.Now()); event.Time == 0 {
+		event.Time = m.WallClock().UnixNano()
+	}
+	m.events = append(m.events[max(0, len(m.events)+1-maxEvents):], event)
+	attributes := []any{"server", event.Server, "reason", event.Reason}
+	if len(event.To) > 0 {
+		first := event.To[0]
+		attributes = append(attributes, "from", event.From, "ranges", len(event.To), "first", first.ID, "epoch", first.Epoch, "owner", first.Owner.ID)
+	}
+	m.Log.Info("range map: "+string(event.Kind), attributes...)
+}
+
+func (m *Manager) status(ctx context.Context, _ rpc.None) (partition.ClusterStatus, error) {
+	if err := m.awaitRollCall(ctx); err != nil {
+		return partition.ClusterStatus{}, err
+	}
+	return m.Status(), m.term.Sync(ctx)
+}
+
+// Status describes the cluster as this manager sees it, which may be a little
+// ahead of what is durable.
+func (m *Manager) Status() partition.ClusterStatus {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return partition.ClusterStatus{
+		Manager: m.term.Epoch(), Balancing: !m.settings.BalancerOff,
+		Servers: m.describeServers(), Ranges: describeAll(m.ranges), HotKeys: m.hotKeys(time.Now()), Events: slices.Clone(m.events),
+	}
+}
+
+func (m *Manager) describeServers() []partition.ServerStatus {
+	servers := make([]partition.ServerStatus, len(m.roster))
+	described := make(map[*server]*partition.ServerStatus, len(m.roster))
+	for i, s := range m.roster {
+		servers[i] = partition.ServerStatus{Node: s.member, Up: s.beats > 0 && !s.isDown(), Drained: m.isDrained(s), Busy: s.busy}
+		if s.beats > 0 && m.clock.isSet {
+			servers[i].ClockOffset = time.Duration(s.clock.offset() - m.clock.offset)
+		}
+		described[s] = &servers[i]
+	}
+	for _, r := range m.ranges {
+		if status := described[r.owner]; status != nil {
+			status.Ranges++
+			status.RequestsPerSecond += r.report.RequestsPerSecond
+			status.Load += r.report.Load
+		}
+	}
+	return servers
+}
+
+func describeAll(ranges []*entry) []partition.RangeStatus {
+	described := make([]partition.RangeStatus, len(ranges))
+	for i, r := range ranges {
+		described[i] = r.describe()
+	}
+	return described
+}
+
+func (r *entry) describe() partition.RangeStatus {
+	return partition.RangeStatus{
+		Range: r.Range, Condition: r.condition(),
+		RequestsPerSecond: r.report.RequestsPerSecond, BytesPerSecond: r.report.BytesPerSecond, Load: r.report.Load,
+		RowBytes: r.report.RowBytes, BlobBytes: r.report.BlobBytes,
+	}
+}
+
+func (r *entry) condition() partition.Condition {
+	switch {
+	case r.owner == nil || r.lost != "" || r.owner.isDown() || (r.boot != 0 && r.boot != r.owner.boot):
+		return partition.RangeUnassigned
+	case r.state == partition.Serving:
+		return partition.RangeServing
+	case r.state == partition.ReadOnly:
+		return partition.RangeReadOnly
+	case r.state == partition.Closing:
+		return partition.RangeClosing
+	}
+	return partition.RangeOpening
+}
+
+func (m *Manager) hotKeys(now time.Time) []partition.HotKey {
+	var sampled []*entry
+	for _, r := range m.ranges {
+		if now.Sub(r.sampledAt) <= hotKeyAge && r.report.Load > 0 {
+			sampled = append(sampled, r)
+		}
+	}
+	slices.SortStableFunc(sampled, func(a, b *entry) int { return cmp.Compare(b.report.Load, a.report.Load) })
+	var hot []partition.HotKey
+	for _, r := range sampled[:min(len(sampled), 2*watchedRanges)] {
+		for _, key := range balancer.Tally(r.samples, r.Bounds) {
+			if key.Fraction*float64(len(r.samples)) > minHotKeySamples-0.5 {
+				hot = append(hot, partition.HotKey{
+					Boundary: key.Boundary, Range: r.ID,
+					RequestsPerSecond: key.Fraction * r.report.RequestsPerSecond, Load: key.Fraction * r.report.Load,
+				})
+			}
+		}
+	}
+	slices.SortStableFunc(hot, func(a, b partition.HotKey) int { return cmp.Compare(b.Load, a.Load) })
+	return hot[:min(len(hot), maxHotKeys)]
+}
+
+// locate asks a key's owner about its log. If no owner answers in time, it
+// returns what the manager alone knows.
+func (m *Manager) locate(ctx context.Context, key []byte) (partition.Location, error) {
+	patience, cancel := context.WithTimeout(ctx, locatePatience)
+	defer cancel()
+	for {
+		var location partition.Location
+		m.locked(func() { location.Range = m.ranges[m.ranges.Find(keys.Boundary(key))].describe() })
+		if c := location.Range.Condition; c == partition.RangeServing || c == partition.RangeReadOnly {
+			location.LogReplicas = m.logReplicas(patience, location.Range.Range)
+		}
+		if len(location.LogReplicas) > 0 || rpc.Sleep(patience, tickInterval) != nil {
+			return location, m.term.Sync(ctx)
+		}
+	}
+}
+
+// logReplicas returns nil if the owner cannot say.
+func (m *Manager) logReplicas(ctx context.Context, r partition.Range) []string {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	description, _ := partition.Describe.Call(ctx, m.Endpoint.Peer(r.Owner.Addr), r.Claim())
+	return description.LogReplicas
+}

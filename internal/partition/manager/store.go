@@ -1,0 +1,103 @@
+package manager
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/partition"
+	"strake/internal/stream"
+	"strake/internal/wire"
+)
+
+// The manager stores its settings under one key, and each range under another.
+// A value is a format byte and then CBOR.
+const (
+	settingsKey  = "ranges/settings"
+	rangePrefix  = "ranges/map/"
+	storedFormat = 1
+)
+
+// settings is what is stored besides the ranges.
+type settings struct {
+	LastID      partition.RangeID
+	BalancerOff bool
+
+	// Drains has the drained servers, each with the Boot at whose end its drain
+	// lapses, or 0 if it does not.
+	Drains map[string]uint64
+}
+
+// record is what is stored of a range.
+type record struct {
+	partition.Range
+	ShapedByHand bool
+	PlacedByHand bool
+}
+
+func encode(value any) []byte { return append([]byte{storedFormat}, wire.Marshal(value)...) }
+
+func decode(key string, stored []byte, value any) error {
+	if len(stored) == 0 || stored[0] != storedFormat {
+		return fmt.Errorf("%s is in a format that this version does not know", key)
+	}
+	if err := wire.Unmarshal(stored[1:], value); err != nil {
+		return fmt.Errorf("%s: %w", key, err)
+	}
+	return nil
+}
+
+func (s *settings) put() coordinator.Op { return coordinator.Op{Key: settingsKey, Value: encode(s)} }
+
+func (r *record) key() string            { return fmt.Sprintf("%s%016x", rangePrefix, uint64(r.ID)) }
+func (r *record) put() coordinator.Op    { return coordinator.Op{Key: r.key(), Value: encode(r)} }
+func (r *record) delete() coordinator.Op { return coordinator.Op{Key: r.key()} }
+
+// load reads the stored state, or makes a new cluster's.
+func (m *Manager) load() error {
+	m.settings.Drains = map[string]uint64{}
+	err := m.term.Load(settingsKey, func(key string, value []byte) error { return decode(key, value, &m.settings) })
+	if err != nil {
+		return err
+	}
+	if m.settings.LastID == 0 {
+		return m.createFirstRange()
+	}
+	err = m.term.Load(rangePrefix, func(key string, value []byte) error {
+		var stored record
+		if err := decode(key, value, &stored); err != nil {
+			return err
+		}
+		m.inherit(stored)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(m.ranges, func(a, b *entry) int { return bytes.Compare(a.Bounds.Start, b.Bounds.Start) })
+	if !m.ranges.Covers() {
+		return errors.New("the stored range map has a hole or an overlap")
+	}
+	return nil
+}
+
+func (m *Manager) createFirstRange() error {
+	m.settings.LastID = 1
+	first := record{Range: partition.Range{ID: m.settings.LastID}}
+	m.inherit(first)
+	return m.streams.Relink(nil, []stream.SetID{stream.SetID(first.ID)}, first.put(), m.settings.put())
+}
+
+// inherit takes on a range from an earlier term, presuming that it is served.
+func (m *Manager) inherit(stored record) {
+	now := time.Now()
+	r := &entry{record: stored, since: now, assignedAt: now}
+	if stored.Owner.ID != "" {
+		r.owner = m.serverFor(stored.Owner)
+	}
+	m.ranges = append(m.ranges, r)
+	m.byID[r.ID] = r
+}
