@@ -1,0 +1,126 @@
+// Package auth decides who sent a request, and what they may do.
+//
+// Authenticate turns a request into a Grant: from a shared key, from a shared
+// access signature (SAS), or from a container's being public. An operation then
+// states its Need to Grant.Allow.
+//
+// Invariants:
+//  1. A grant is for the account in the request's path, and no other.
+//  2. Whatever a Need does not name is refused to all but the holders of a key.
+//  3. A replaced key or a changed policy stops working within 30 s. A front-end
+//     that cannot find out in that time refuses everybody.
+//  4. Strangers cannot make a cache grow, or flood the owner of what it caches.
+package auth
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"time"
+
+	"strake/internal/frontend/recent"
+	"strake/internal/frontend/rest"
+	"strake/internal/object/access"
+	"strake/internal/object/account"
+	"strake/internal/partition"
+)
+
+// Resource names a container, a table or a queue.
+type Resource struct {
+	Service rest.Kind
+	Account string
+	Name    string // In lower case.
+}
+
+// maxNameBytes is the length of the longest name that a Resource can have.
+const maxNameBytes = 63
+
+// resource copies the names, so that a cache does not keep the request's memory.
+func resource(r *rest.Request, name string) Resource {
+	return Resource{r.Service, strings.Clone(r.Account), strings.Clone(strings.ToLower(name))}
+}
+
+// Config is what an Authorizer needs.
+type Config struct {
+	Executor partition.Executor
+	Accounts []account.Account // Those from the node's configuration.
+
+	// Rules looks up a resource's rules. One that does not exist has none.
+	Rules func(context.Context, Resource) (access.Rules, error)
+
+	WallClock func() time.Time
+	Log       *slog.Logger
+}
+
+// Authorizer authenticates requests, while Run runs.
+type Authorizer struct {
+	directory *directory
+	wallClock func() time.Time
+
+	// Strangers have a cache of their own, so that they cannot crowd out signed requests.
+	policies, public *recent.Cache[Resource, access.Rules]
+}
+
+// New makes an Authorizer.
+func New(config Config) *Authorizer {
+	return &Authorizer{
+		directory: newDirectory(config),
+		wallClock: config.WallClock,
+		policies:  recent.New(config.Rules),
+		public:    recent.New(config.Rules),
+	}
+}
+
+// Run keeps the accounts fresh until ctx ends.
+func (a *Authorizer) Run(ctx context.Context) { a.directory.run(ctx) }
+
+// Ready reports whether the accounts are known.
+func (a *Authorizer) Ready() bool { return a.directory.current.Load().usable() }
+
+// Accounts returns the names of the accounts, as last seen.
+func (a *Authorizer) Accounts() []string { return a.directory.current.Load().names }
+
+// Knows reports whether an account exists, as last seen.
+func (a *Authorizer) Knows(account string) bool {
+	return a.directory.current.Load().accounts[account] != nil
+}
+
+// Forget drops what is cached of the rules of a resource in r's account, after r may have changed them.
+func (a *Authorizer) Forget(r *rest.Request, name string) {
+	changed := resource(r, name)
+	a.policies.Forget(changed)
+	a.public.Forget(changed)
+}
+
+// Authenticate checks the request's credentials. The grant is good for as long as r is.
+func (a *Authorizer) Authenticate(r *rest.Request) (Grant, error) {
+	if authorization := r.Header("Authorization"); authorization != "" {
+		return a.bySharedKey(r, authorization)
+	}
+	if _, signed := r.LookupQuery("sig"); signed {
+		return a.bySignature(r)
+	}
+	return a.anonymously(r)
+}
+
+var errAnonymous = failed("The request has no Authorization header and no signature, and what it asks for is not public.")
+
+func (a *Authorizer) anonymously(r *rest.Request) (Grant, error) {
+	container, _, _ := strings.Cut(r.Path, "/")
+	if r.Service != rest.Blob || container == "" || len(container) > maxNameBytes || !a.Knows(r.Account) {
+		return Grant{}, errAnonymous
+	}
+	rules, err := a.public.Get(r.Context(), resource(r, container))
+	if err != nil {
+		return Grant{}, err
+	}
+	if rules.Public == access.Private {
+		return Grant{}, errAnonymous
+	}
+	return Grant{public: rules.Public, container: container}, nil
+}
+
+// failed refuses credentials. The SDKs look for the reason in an element of its own.
+func failed(reason string) error {
+	return &rest.Error{Code: "AuthenticationFailed", Detail: reason, Fields: []rest.Field{{Name: "AuthenticationErrorDetail", Value: reason}}}
+}

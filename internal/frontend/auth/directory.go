@@ -1,0 +1,141 @@
+package auth
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/object/account"
+	"strake/internal/partition"
+	"strake/internal/rpc"
+)
+
+const (
+	// The accounts are loaded every refreshInterval and trusted for maxAge, which
+	// leaves room for their range to fail over twice.
+	refreshInterval = 3 * time.Second
+	maxAge          = 27 * time.Second
+	loadTimeout     = 2 * time.Second
+
+	// loadPause bounds the loads that wrong names and signatures can cause.
+	loadPause = 50 * time.Millisecond
+)
+
+// directory is a front-end's copy of all the accounts.
+type directory struct {
+	executor   partition.Executor
+	configured []account.Account
+	log        *slog.Logger
+
+	current atomic.Pointer[view]
+	wanted  chan struct{} // Somebody is waiting for a newer view.
+}
+
+// view is the accounts as they were at some time after asked.
+type view struct {
+	asked    time.Time
+	replaced chan struct{}
+
+	snapshot account.Snapshot
+	accounts map[string]*keyring
+	names    []string
+}
+
+type keyring struct {
+	keys         []*key
+	loopbackOnly bool
+}
+
+func newDirectory(config Config) *directory {
+	d := &directory{executor: config.Executor, configured: config.Accounts, log: config.Log, wanted: make(chan struct{}, 1)}
+	d.current.Store(&view{replaced: make(chan struct{})})
+	return d
+}
+
+func (v *view) usable() bool { return v.accounts != nil && time.Since(v.asked) < maxAge }
+
+func (d *directory) run(ctx context.Context) {
+	for failing := false; ; {
+		err := d.load(ctx)
+		if err != nil && !failing && ctx.Err() == nil {
+			d.log.Info("cannot load the accounts at present", "error", err)
+		}
+		if failing = err != nil; rpc.Sleep(ctx, loadPause) != nil {
+			return
+		}
+		if !failing {
+			select {
+			case <-d.wanted:
+			case <-time.After(refreshInterval):
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+func (d *directory) load(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	old := d.current.Load()
+	fresh := &view{asked: time.Now(), replaced: make(chan struct{}), accounts: old.accounts, names: old.names}
+	var err error
+	if fresh.snapshot, err = account.Load(ctx, d.executor, old.snapshot); err != nil {
+		return err
+	}
+	if old.accounts == nil || fresh.snapshot.Version != old.snapshot.Version {
+		fresh.accounts, fresh.names = map[string]*keyring{}, nil
+		for _, a := range fresh.snapshot.Accounts(d.configured) {
+			fresh.accounts[a.Name], fresh.names = newKeyring(a), append(fresh.names, a.Name)
+		}
+	}
+	d.current.Store(fresh)
+	close(old.replaced)
+	return nil
+}
+
+func newKeyring(a account.Account) *keyring {
+	ring := &keyring{loopbackOnly: a.LoopbackOnly}
+	for _, secret := range a.Keys {
+		if len(secret) > 0 {
+			ring.keys = append(ring.keys, newKey(secret))
+		}
+	}
+	return ring
+}
+
+// verify reports whether signed accepts one of the keys of the request's account.
+// Before saying no it looks again, so that a new account or key works at once.
+func (d *directory) verify(r *rest.Request, signed func(*key) bool) (bool, error) {
+	v := d.current.Load()
+	if v.usable() && v.verify(r, signed) {
+		return true, nil
+	}
+	for now := time.Now(); v.asked.Before(now); v = d.current.Load() {
+		select {
+		case d.wanted <- struct{}{}:
+		default:
+		}
+		select {
+		case <-v.replaced:
+		case <-r.Context().Done():
+			return false, rpc.Errorf(rpc.Unavailable, "the accounts cannot be loaded")
+		}
+	}
+	return v.verify(r, signed), nil
+}
+
+func (v *view) verify(r *rest.Request, signed func(*key) bool) bool {
+	ring := v.accounts[r.Account]
+	if ring == nil || ring.loopbackOnly && !r.Peer.IsLoopback() {
+		return false
+	}
+	for _, k := range ring.keys {
+		if signed(k) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,126 @@
+package auth
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf16"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/object/access"
+)
+
+// Level is what an operation addresses, as account signatures spell it.
+type Level byte
+
+// The levels.
+const (
+	OnService   Level = 's'
+	OnContainer Level = 'c' // Or a table or a queue.
+	OnObject    Level = 'o' // A blob, an entity or a message.
+)
+
+// Need is what an operation asks of those who don't sign with a key. The zero
+// Need admits none of them.
+type Need struct {
+	Level   Level
+	Account string        // The permissions of an account signature, any one of which will do.
+	Service string        // Likewise, of a service signature.
+	Public  access.Public // The least level at which anybody may; Private for never.
+}
+
+// Grant is what a request's credentials allow. The zero Grant allows nothing.
+type Grant struct {
+	owner bool
+	token *token
+
+	public    access.Public
+	container string
+}
+
+// Allow refuses an operation that the grant does not cover. Name is the
+// container, table or queue that the operation addresses, if any.
+func (g Grant) Allow(need Need, name string) error {
+	switch {
+	case g.owner:
+		return nil
+	case g.token != nil:
+		return g.token.allow(need, name)
+	case need.Public != access.Private && g.public >= need.Public && name == g.container:
+		return nil
+	}
+	return errAnonymous
+}
+
+func (t *token) allow(need Need, name string) error {
+	enough := need.Service
+	if t.levels != "" {
+		enough = need.Account
+	}
+	switch {
+	case enough == "":
+		return rest.Fail("AuthorizationFailure", "")
+	case t.levels != "" && strings.IndexByte(t.levels, byte(need.Level)) < 0,
+		t.oneObject && need.Level != OnObject:
+		return rest.Fail("AuthorizationResourceTypeMismatch", "")
+	case t.levels == "" && (name == "" || strings.ToLower(name) != t.resource):
+		return rest.Fail("AuthorizationFailure", "The signature is for another resource.")
+	case !strings.ContainsAny(t.permissions, enough):
+		return rest.Fail("AuthorizationPermissionMismatch", "")
+	}
+	return nil
+}
+
+// Has reports whether the grant includes a permission, for an operation that has
+// been allowed and does more for those who have it.
+func (g Grant) Has(permission byte) bool {
+	return g.owner || g.token != nil && strings.IndexByte(g.token.permissions, permission) >= 0
+}
+
+// Override replaces those of a blob's headers for which the signature gives values.
+func (g Grant) Override(w *rest.Response) {
+	if g.token == nil {
+		return
+	}
+	for _, h := range g.token.overrides {
+		w.DeleteHeader(h.Name)
+		w.SetHeader(h.Name, h.Value)
+	}
+}
+
+// KeyRange is the entities that a table's signature covers, both ends included.
+// An empty field is no bound, and a row counts only with its partition.
+type KeyRange struct{ StartPartition, StartRow, EndPartition, EndRow string }
+
+// KeyRange returns the entities that the grant covers.
+func (g Grant) KeyRange() KeyRange {
+	if g.token == nil {
+		return KeyRange{}
+	}
+	return g.token.keys
+}
+
+// AllowKey refuses an entity that lies outside the grant's KeyRange.
+func (g Grant) AllowKey(partition, row string) error {
+	k := g.KeyRange()
+	if compareToBound(partition, row, k.StartPartition, k.StartRow) < 0 || compareToBound(partition, row, k.EndPartition, k.EndRow) > 0 {
+		return rest.Fail("AuthorizationFailure", "The entity lies outside the signature's range of keys.")
+	}
+	return nil
+}
+
+// compareToBound is 0 where there is no bound.
+func compareToBound(partition, row, boundPartition, boundRow string) int {
+	switch {
+	case boundPartition == "":
+		return 0
+	case partition != boundPartition:
+		return compareUTF16(partition, boundPartition)
+	case boundRow == "":
+		return 0
+	}
+	return compareUTF16(row, boundRow)
+}
+
+func compareUTF16(a, b string) int {
+	return slices.Compare(utf16.Encode([]rune(a)), utf16.Encode([]rune(b)))
+}

@@ -1,0 +1,233 @@
+package auth
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/object/access"
+)
+
+// The versions of shared access signatures in which the string to sign changed.
+const (
+	firstVersion           = "2012-02-12"
+	overridesSince         = "2013-08-15"
+	servicePrefixSince     = "2015-02-21"
+	addressesSince         = "2015-04-05" // And account signatures.
+	snapshotsSince         = "2018-11-09"
+	encryptionScopingSince = "2020-12-06"
+)
+
+// token is what a shared access signature allows, once it has been checked.
+type token struct {
+	permissions string
+
+	// An account's signature names levels, and a service's one resource.
+	levels    string
+	resource  string
+	oneObject bool
+
+	keys      KeyRange
+	overrides []rest.Field
+}
+
+// overridable maps the parameters of a blob's signature to the headers that they
+// replace, in the order in which they are signed.
+var overridable = []struct{ parameter, header string }{
+	{"rscc", "Cache-Control"}, {"rscd", "Content-Disposition"}, {"rsce", "Content-Encoding"},
+	{"rscl", "Content-Language"}, {"rsct", "Content-Type"},
+}
+
+func (a *Authorizer) bySignature(r *rest.Request) (Grant, error) {
+	t, lines, err := readToken(r)
+	if err != nil {
+		return Grant{}, err
+	}
+	text := strings.Join(lines, "\n")
+	signature := strings.ReplaceAll(r.Query("sig"), " ", "+") // Some clients leave it unescaped.
+	if ok, err := a.directory.verify(r, func(k *key) bool { return k.signed([]byte(text), signature) }); err != nil {
+		return Grant{}, err
+	} else if !ok {
+		return Grant{}, failed("The signature is not that of any of the account's keys. The string to sign was '" + text + "'.")
+	}
+	terms, err := a.terms(r, t)
+	if err != nil {
+		return Grant{}, err
+	}
+	t.permissions = terms.Permissions
+	if err := checkUse(r, t, terms, a.wallClock()); err != nil {
+		return Grant{}, err
+	}
+	return Grant{token: t}, nil
+}
+
+// readToken returns the token in r's query, and the lines that must have been signed for it.
+func readToken(r *rest.Request) (*token, []string, error) {
+	version := r.Query("sv")
+	switch {
+	case !rest.ValidVersion(version) || version < firstVersion:
+		return nil, nil, failed("The signature's version, sv, is missing or not valid.")
+	case r.Query("skoid") != "":
+		return nil, nil, failed("User delegation signatures are not supported.")
+	case r.Query("ses") != "":
+		return nil, nil, failed("Encryption scopes are not supported.")
+	case r.Query("ss") == "" && r.Query("srt") == "":
+		return readServiceToken(r, version)
+	case r.Query("ss") == "" || r.Query("srt") == "" || r.Query("si") != "" || version < addressesSince:
+		return nil, nil, failed("The fields of the account signature are not well formed.")
+	}
+	lines := append([]string{r.Account}, parameters(r, "sp", "ss", "srt", "st", "se", "sip", "spr", "sv")...)
+	if version >= encryptionScopingSince {
+		lines = append(lines, "")
+	}
+	return &token{levels: r.Query("srt")}, append(lines, ""), nil
+}
+
+func readServiceToken(r *rest.Request, version string) (*token, []string, error) {
+	t := new(token)
+	t.resource, _, _ = strings.Cut(r.Path, "/")
+	if r.Service == rest.Table {
+		t.resource = strings.ToLower(r.Query("tn"))
+	}
+	signedPath := t.resource
+	var tail []string
+	var err error
+	switch r.Service {
+	case rest.Blob:
+		if tail, err = t.readBlobFields(r, version); t.oneObject {
+			signedPath = r.Path
+		}
+	case rest.Table:
+		tail = parameters(r, "spk", "srk", "epk", "erk")
+		t.keys = KeyRange{tail[0], tail[1], tail[2], tail[3]}
+	}
+	signedPath = "/" + r.Account + "/" + signedPath
+	if version >= servicePrefixSince {
+		signedPath = "/" + string(r.Service) + signedPath
+	}
+	lines := append(parameters(r, "sp", "st", "se"), signedPath, r.Query("si"))
+	if version >= addressesSince {
+		lines = append(lines, parameters(r, "sip", "spr")...)
+	}
+	return t, append(append(lines, version), tail...), err
+}
+
+// readBlobFields returns the lines that follow the version in a blob's or a container's signature.
+func (t *token) readBlobFields(r *rest.Request, version string) (lines []string, err error) {
+	kind, snapshot := r.Query("sr"), ""
+	switch {
+	case kind == "bs" && version >= snapshotsSince:
+		snapshot = r.Query("snapshot")
+	case kind != "b" && kind != "c":
+		return nil, failed("The signature's resource, sr, must be c, b or bs.")
+	}
+	t.oneObject = kind != "c"
+	if version >= snapshotsSince {
+		lines = append(lines, kind, snapshot)
+	}
+	if version >= encryptionScopingSince {
+		lines = append(lines, "")
+	}
+	if version >= overridesSince {
+		for _, o := range overridable {
+			value := r.Query(o.parameter)
+			if lines = append(lines, value); value != "" {
+				t.overrides = append(t.overrides, rest.Field{Name: o.header, Value: value})
+			}
+		}
+	}
+	return lines, nil
+}
+
+func parameters(r *rest.Request, names ...string) []string {
+	values := make([]string, len(names))
+	for i, name := range names {
+		values[i] = r.Query(name)
+	}
+	return values
+}
+
+// terms returns a signature's permissions and times, with those of the policy that it names.
+func (a *Authorizer) terms(r *rest.Request, t *token) (access.Policy, error) {
+	start, startOK := optionalTime(r.Query("st"))
+	expiry, expiryOK := optionalTime(r.Query("se"))
+	if !startOK || !expiryOK {
+		return access.Policy{}, failed("The signature's start or expiry is not a time in ISO 8601.")
+	}
+	own := access.Policy{ID: r.Query("si"), Start: start, Expiry: expiry, Permissions: r.Query("sp")}
+	if own.ID == "" {
+		return own, nil
+	}
+	rules, err := a.policies.Get(r.Context(), resource(r, t.resource))
+	if err != nil {
+		return access.Policy{}, err
+	}
+	i := slices.IndexFunc(rules.Policies, func(p access.Policy) bool { return p.ID == own.ID })
+	if i < 0 {
+		return access.Policy{}, failed("The signature names a stored access policy that does not exist.")
+	}
+	return stricter(own, rules.Policies[i]), nil
+}
+
+func optionalTime(text string) (t time.Time, ok bool) {
+	if text == "" {
+		return time.Time{}, true
+	}
+	return rest.ParseISOTime(text)
+}
+
+// stricter takes each term from whichever gives it, and the stricter if both do.
+func stricter(a, b access.Policy) access.Policy {
+	if b.Start.After(a.Start) {
+		a.Start = b.Start
+	}
+	if a.Expiry.IsZero() || !b.Expiry.IsZero() && b.Expiry.Before(a.Expiry) {
+		a.Expiry = b.Expiry
+	}
+	if a.Permissions == "" {
+		a.Permissions = b.Permissions
+	} else if b.Permissions != "" {
+		a.Permissions = string(slices.DeleteFunc([]rune(a.Permissions), func(c rune) bool { return !strings.ContainsRune(b.Permissions, c) }))
+	}
+	return a
+}
+
+// checkUse refuses a signature at the wrong time, or by the wrong way.
+func checkUse(r *rest.Request, t *token, terms access.Policy, now time.Time) error {
+	protocols := r.Query("spr")
+	switch {
+	case terms.Expiry.IsZero():
+		return failed("Neither the signature nor a stored access policy gives an expiry.")
+	case now.Before(terms.Start) || now.After(terms.Expiry):
+		return failed("Signature not valid in the specified time frame.")
+	case t.levels != "" && !strings.Contains(r.Query("ss"), string(r.Service[:1])):
+		return rest.Fail("AuthorizationServiceMismatch", "")
+	case protocols != "" && protocols != "https" && protocols != "https,http" && protocols != "http,https":
+		return failed("The signature's protocol, spr, must be https or https,http.")
+	case protocols == "https" && !r.TLS:
+		return rest.Fail("AuthorizationProtocolMismatch", "")
+	}
+	return checkAddress(r.Query("sip"), r.Peer)
+}
+
+// checkAddress refuses a peer outside allowed: one address, or two with a hyphen between them.
+func checkAddress(allowed string, peer netip.Addr) error {
+	if allowed == "" {
+		return nil
+	}
+	firstText, lastText, isRange := strings.Cut(allowed, "-")
+	if !isRange {
+		lastText = firstText
+	}
+	first, firstErr := netip.ParseAddr(firstText)
+	last, lastErr := netip.ParseAddr(lastText)
+	if firstErr != nil || lastErr != nil {
+		return failed("The signature's addresses, sip, are not well formed.")
+	}
+	if peer.Less(first) || last.Less(peer) {
+		return rest.Fail("AuthorizationSourceIPMismatch", "The request came from "+peer.String()+".")
+	}
+	return nil
+}

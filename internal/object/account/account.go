@@ -1,0 +1,99 @@
+// Package account keeps the storage accounts and their keys.
+//
+// An account comes from the nodes' configuration, or from a row under one
+// partition key of its own. A row may also replace a configured account's keys.
+//
+// Invariants:
+//  1. A name holds no "/", so no account's keys lie among another's.
+//  2. An account is created only where nothing is stored, and only once every
+//     front-end has forgotten an earlier one of that name.
+//  3. The emulator's well-known key is good on loopback only.
+package account
+
+import (
+	"bytes"
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// KeyCount is the number of keys, so that clients can use one while another is replaced.
+const KeyCount = 2
+
+// Account is a name and the keys that may sign for it.
+type Account struct {
+	Name         string
+	Keys         [][]byte // Up to KeyCount. An empty one is not in use.
+	LoopbackOnly bool
+}
+
+const developmentKey = "Eby8vdM02xNOcqFlqUwJPLlmEtlCDXJ1OUzFT50uSRZ6IFsuFq2UVErCz4I6tq/K1SZFPTOtr/KBHBeksoGMGw=="
+
+// Development returns the account that UseDevelopmentStorage=true stands for.
+func Development() Account {
+	key, _ := base64.StdEncoding.DecodeString(developmentKey) // It is a constant.
+	return Account{Name: "devstoreaccount1", Keys: [][]byte{key}, LoopbackOnly: true}
+}
+
+// CheckName refuses a name that Azure would.
+func CheckName(name string) error {
+	const shortest, longest = 3, 24
+	foreign := func(c rune) bool { return (c < 'a' || c > 'z') && (c < '0' || c > '9') }
+	if len(name) < shortest || len(name) > longest || strings.ContainsFunc(name, foreign) {
+		return fmt.Errorf("the account name %q is not %d to %d lower-case letters and digits", name, shortest, longest)
+	}
+	return nil
+}
+
+// record is an account's row.
+type record struct {
+	Name    string
+	Keys    [KeyCount][]byte
+	Amends  bool  // It only replaces some keys of a configured account.
+	Deleted int64 // When, in Unix seconds of the cluster's time; or 0.
+}
+
+// Snapshot is all the rows at one instant.
+type Snapshot struct {
+	Version uint64 // Rises with every change.
+	now     time.Time
+	records []record
+}
+
+// Accounts combines the rows with the configured accounts, in the order of their names.
+func (s Snapshot) Accounts(configured []Account) []Account {
+	var accounts []Account
+	for _, a := range configured {
+		keys := make([][]byte, KeyCount)
+		copy(keys, a.Keys)
+		if r, found := s.find(a.Name); found && r.Amends {
+			for slot, key := range r.Keys {
+				if len(key) > 0 {
+					keys[slot] = key
+				}
+			}
+		}
+		wellKnown := func(key []byte) bool { return bytes.Equal(key, Development().Keys[0]) }
+		accounts = append(accounts, Account{a.Name, keys, a.LoopbackOnly || slices.ContainsFunc(keys, wellKnown)})
+	}
+	for _, r := range s.records {
+		if !r.Amends && r.Deleted == 0 && !includes(configured, r.Name) {
+			accounts = append(accounts, Account{Name: r.Name, Keys: r.Keys[:]})
+		}
+	}
+	slices.SortFunc(accounts, func(a, b Account) int { return strings.Compare(a.Name, b.Name) })
+	return accounts
+}
+
+func (s Snapshot) find(name string) (record, bool) {
+	if i := slices.IndexFunc(s.records, func(r record) bool { return r.Name == name }); i >= 0 {
+		return s.records[i], true
+	}
+	return record{}, false
+}
+
+func includes(accounts []Account, name string) bool {
+	return slices.ContainsFunc(accounts, func(a Account) bool { return a.Name == name })
+}
