@@ -1,0 +1,130 @@
+package manager
+
+import (
+	"context"
+	"slices"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+const (
+	// idBlock is how many extent IDs are reserved at a time. A term that ends
+	// forfeits what is left of its block.
+	idBlock = 4096
+
+	rememberedAllocations = 32 // For each set.
+)
+
+// idSource hands out extent IDs. Only those below a durable reservation reach a
+// node, so a later term cannot use one again.
+type idSource struct {
+	next, reserved, durable stream.ExtentID
+}
+
+// forgottenBelow bounds the IDs of extents whose records may have been lost in a
+// forced recovery of the coordinators. It is 0 if there has been none.
+func (m *Manager) forgottenBelow() stream.ExtentID { return stream.ExtentID(m.term.Epoch().Floor()) }
+
+// allocation lets the repeats of one request share its outcome.
+type allocation struct {
+	token  uint64
+	done   chan struct{}
+	extent *extent // Nil if it failed. Set before done is closed.
+	err    error
+}
+
+func (m *Manager) allocate(ctx context.Context, request stream.AllocateRequest) (described stream.Extent, err error) {
+	if request.Kind < stream.Log || request.Kind > stream.Blobs {
+		return described, rpc.Errorf(rpc.Invalid, "there is no kind of extent numbered %d", request.Kind)
+	}
+	a, first := m.beginAllocation(request)
+	if first {
+		e, err := m.makeExtent(ctx, request)
+		m.locked(func() { a.extent, a.err = e, err })
+		close(a.done)
+	}
+	if a != nil {
+		<-a.done // The first request is bounded by createTimeout.
+	}
+	err = m.decide(ctx, func() error {
+		if _, err := m.owned(request.Owner); err != nil {
+			return err
+		} else if a == nil {
+			return rpc.Errorf(rpc.Stale, "set %d was acquired after this request was made", request.Owner.Set)
+		} else if a.err == nil {
+			described = a.extent.describe()
+		}
+		return a.err
+	})
+	return described, err
+}
+
+// beginAllocation returns nil if the request is not from the set's owner.
+func (m *Manager) beginAllocation(request stream.AllocateRequest) (a *allocation, first bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s, err := m.owned(request.Owner)
+	if err != nil {
+		return nil, false
+	}
+	for _, a := range s.allocations {
+		if a.token == request.Token && a.err == nil && (a.extent == nil || s.wrote(a.extent)) {
+			return a, false
+		}
+	}
+	a = &allocation{token: request.Token, done: make(chan struct{})}
+	if request.Token != 0 {
+		if len(s.allocations) == rememberedAllocations {
+			s.allocations = slices.Delete(s.allocations, 0, 1)
+		}
+		s.allocations = append(s.allocations, a)
+	}
+	return a, true
+}
+
+func (m *Manager) makeExtent(ctx context.Context, request stream.AllocateRequest) (*extent, error) {
+	id, err := m.newID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c := m.beginCreation(id, request)
+	nodes, err := c.run(ctx)
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	defer c.end()
+	if err != nil {
+		return nil, err
+	}
+	// A new owner may have acquired the set meanwhile, and would not fence this extent.
+	s, err := m.owned(request.Owner)
+	if err != nil {
+		return nil, err
+	}
+	e := &extent{id: id, kind: request.Kind, writer: s.id, writerLists: true, nodes: nodes}
+	m.addExtent(e)
+	m.list(s, e)
+	m.term.Submit(e.op())
+	return e, nil
+}
+
+func (m *Manager) newID(ctx context.Context) (stream.ExtentID, error) {
+	m.mu.Lock()
+	id := m.ids.next
+	m.ids.next++
+	if id >= m.ids.reserved {
+		m.ids.reserved = id + idBlock
+		m.term.Submit(idsOp(m.ids.reserved))
+	}
+	reserved, durable := m.ids.reserved, m.ids.durable
+	m.mu.Unlock()
+	if id < durable {
+		return id, nil
+	}
+	if err := m.term.Sync(ctx); err != nil {
+		return 0, err
+	}
+	m.locked(func() { m.ids.durable = max(m.ids.durable, reserved) })
+	return id, nil
+}

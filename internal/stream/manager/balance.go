@@ -1,0 +1,94 @@
+package manager
+
+import (
+	"time"
+
+	"strake/internal/stream"
+)
+
+const (
+	// A node is given other nodes' replicas while it holds less than this part of
+	// its share, and lacks enough bytes for it to matter. The margin keeps the
+	// ordinary ups and downs of compaction from moving anything.
+	needyBelowShare = 0.75
+	minDeficitBytes = 8 << 20
+
+	// minMoveAge spares the extents that are likeliest to be deleted soon.
+	minMoveAge = 30 * time.Second
+
+	balanceDraws = 32 // Extents considered for a needy node in one round.
+)
+
+// aging tells old extents by their IDs, which saves keeping a time for each.
+type aging struct {
+	oldBelow, soonOldBelow stream.ExtentID
+	nextTurn               time.Duration
+}
+
+func (a *aging) advance(now time.Duration, nextID stream.ExtentID) {
+	if now >= a.nextTurn {
+		a.oldBelow, a.soonOldBelow, a.nextTurn = a.soonOldBelow, nextID, now+minMoveAge
+	}
+}
+
+// balance moves replicas, one at a time, to each node that has far less than
+// its share for the size of its disk. It runs only while nothing needs repair.
+func (m *Manager) balance() {
+	if m.counts.UnderReplicated > 0 {
+		return
+	}
+	var stored, capacity float64
+	for _, n := range m.nodes {
+		if n.eligible() {
+			stored, capacity = stored+float64(n.sealedBytes), capacity+float64(n.capacityBytes())
+		}
+	}
+	if capacity == 0 {
+		return
+	}
+	for _, n := range m.nodes {
+		if needy(n, stored/capacity) && n.takesCopies() && n.copiesIn == 0 && objectionTo(n, stream.Blobs, m.now) == 0 {
+			m.moveTo(n, stored/capacity)
+		}
+	}
+}
+
+func needy(n *node, meanFill float64) bool {
+	share, held := meanFill*float64(n.capacityBytes()), float64(n.sealedBytes)
+	return held < needyBelowShare*share && share-held >= minDeficitBytes
+}
+
+// worthMoving holds only if the donor stays the fuller of the two, so that no
+// move can be a reason to move back.
+func worthMoving(bytes int64, donor, target *node, meanFill float64) bool {
+	fill := func(n *node, change int64) float64 { return float64(n.sealedBytes+change) / float64(n.capacityBytes()) }
+	return bytes > 0 && fill(donor, 0) > meanFill && fill(donor, -bytes) >= fill(target, bytes)
+}
+
+func (m *Manager) moveTo(target *node, meanFill float64) {
+	for range balanceDraws {
+		donor := m.nodes[m.random.IntN(len(m.nodes))]
+		if len(donor.replicas) == 0 || donor.copiesOut > 0 {
+			continue
+		}
+		e := donor.replicas[m.random.IntN(len(donor.replicas))]
+		_, resting := m.repair.retryAt[e]
+		lasting := e.sealed && e.kind != stream.Log && e.listings > 0 && e.id < m.repair.aging.oldBelow
+		if lasting && !resting && m.repair.copying[e] == nil && e.secure() &&
+			e.canMove(donor, target) && target.accepts(e) && worthMoving(e.length, donor, target, meanFill) {
+			sources := []*node{donor, e.nodes[(e.slot(donor)+1)%stream.Replicas], e.nodes[(e.slot(donor)+2)%stream.Replicas]}
+			m.startCopy(copyPlan{extent: e, sources: sources, target: target, donor: donor, bytesPerSecond: balanceBytesPerSecond})
+			return
+		}
+	}
+}
+
+// canMove reports whether the replicas would still be in three racks with the donor's on target.
+func (e *extent) canMove(donor, target *node) bool {
+	for _, n := range e.nodes {
+		if n == target || n != donor && n.Rack == target.Rack {
+			return false
+		}
+	}
+	return e.slot(donor) >= 0
+}

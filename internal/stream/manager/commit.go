@@ -1,0 +1,118 @@
+package manager
+
+import (
+	"context"
+	"slices"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// change gathers the records that one atomic change to a set has touched.
+type change struct {
+	set          *set
+	roots, links bool
+	extents      []*extent
+}
+
+func (m *Manager) submit(c change) {
+	ops := []coordinator.Op{c.set.op()}
+	if c.roots {
+		ops = append(ops, c.set.rootsOp())
+	}
+	if c.links {
+		ops = append(ops, c.set.linksOp())
+	}
+	sortExtents(c.extents)
+	for _, e := range slices.Compact(c.extents) {
+		ops = append(ops, e.op())
+	}
+	m.term.Submit(ops...)
+}
+
+func (m *Manager) commit(ctx context.Context, request stream.CommitRequest) (rpc.None, error) {
+	return rpc.None{}, m.decide(ctx, func() error {
+		if request.Sequence == 0 {
+			return rpc.Errorf(rpc.Invalid, "the commits of an epoch are numbered from 1")
+		}
+		if s, err := m.claimed(request.Owner); err != nil || request.Sequence <= s.sequence {
+			return err
+		}
+		s, err := m.owned(request.Owner)
+		if err == nil {
+			err = m.checkCommit(s, request)
+		}
+		if err == nil {
+			m.applyCommit(s, request)
+		}
+		return err
+	})
+}
+
+func (m *Manager) checkCommit(s *set, request stream.CommitRequest) error {
+	for _, seal := range request.Seal {
+		switch e := m.extents[seal.Extent]; {
+		case e == nil: // The owner has dropped it already.
+		case seal.Length < 0 || !e.sealed && e.writer != s.id:
+			return rpc.Errorf(rpc.Invalid, "set %d cannot seal extent %d at %d bytes", s.id, e.id, seal.Length)
+		case e.sealed && seal.Length > e.length:
+			return rpc.Errorf(rpc.Corrupt,
+				"extent %d is sealed at %d bytes, but its writer saw %d acknowledged", e.id, e.length, seal.Length)
+		}
+	}
+	for _, id := range request.Link {
+		if e := m.extents[id]; e == nil {
+			return rpc.Errorf(rpc.NotFound, "extent %d is gone", id)
+		} else if e.kind != stream.Blobs {
+			return rpc.Errorf(rpc.Invalid, "extent %d holds no blobs, so it cannot be linked", id)
+		}
+	}
+	return nil
+}
+
+func (m *Manager) applyCommit(s *set, request stream.CommitRequest) {
+	c := change{set: s}
+	s.sequence, s.released = request.Sequence, request.Release
+	if request.Root != nil {
+		s.roots, c.roots = [][]byte{request.Root}, true
+	}
+	for _, seal := range request.Seal {
+		if e := m.extents[seal.Extent]; e != nil && !e.sealed {
+			m.seal(e, seal.Length, false)
+			c.extents = append(c.extents, e)
+		}
+	}
+	for _, id := range request.Link {
+		c.links = m.list(s, m.extents[id]) || c.links
+	}
+	if len(request.Drop) > 0 || request.Release {
+		slices.Sort(request.Drop)
+		m.drop(&c, func(e *extent) bool {
+			_, named := slices.BinarySearch(request.Drop, e.id)
+			return named || request.Release && (e.kind == stream.Log || !e.sealed && s.wrote(e))
+		})
+	}
+	m.submit(c)
+}
+
+// drop takes the chosen extents out of the set that is being changed.
+func (m *Manager) drop(c *change, chosen func(*extent) bool) {
+	s := c.set
+	s.extents = slices.DeleteFunc(s.extents, func(e *extent) bool {
+		if !chosen(e) {
+			return false
+		}
+		if s.wrote(e) {
+			e.writerLists = false
+			c.extents = append(c.extents, e)
+			m.assess(e)
+		} else {
+			c.links = true
+		}
+		if e.listings--; e.listings == 0 {
+			m.condemn(e)
+		}
+		return true
+	})
+}

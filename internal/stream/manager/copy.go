@@ -1,0 +1,108 @@
+package manager
+
+import (
+	"time"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// A copy keeps its place at its nodes for as long as it would take at one of
+// these rates, which leaves the rest of their disks and links to clients.
+const (
+	repairBytesPerSecond  = 40 << 20
+	balanceBytesPerSecond = 16 << 20
+)
+
+// A copy is given up if it is slower than this.
+const (
+	copyTimeout           = 30 * time.Second
+	slowestBytesPerSecond = 1 << 20
+)
+
+// copyPlan is one replica to make.
+type copyPlan struct {
+	extent         *extent
+	sources        []*node
+	target         *node
+	donor          *node // In a move for balance, the node that is to give up its replica.
+	bytesPerSecond int64
+}
+
+func timeToMove(bytes, bytesPerSecond int64) time.Duration {
+	return time.Duration(float64(bytes) / float64(bytesPerSecond) * float64(time.Second))
+}
+
+// occupy counts the copy against its nodes, or no longer.
+func (p copyPlan) occupy(sign int) {
+	p.target.copiesIn += sign
+	if len(p.sources) > 0 {
+		p.sources[0].copiesOut += sign
+	}
+}
+
+func (m *Manager) startCopy(plan copyPlan) {
+	request := stream.CopyRequest{Manager: m.term.Epoch(), Extent: plan.extent.describe()}
+	request.Extent.Replicas = request.Extent.Replicas[:0]
+	for _, n := range plan.sources {
+		request.Extent.Replicas = append(request.Extent.Replicas, n.Member)
+	}
+	m.repair.copying[plan.extent] = plan.target
+	plan.occupy(+1)
+	go m.copy(plan, plan.target.boot, m.peer(plan.target), request)
+}
+
+func (m *Manager) copy(plan copyPlan, boot uint64, peer *rpc.Peer, request stream.CopyRequest) {
+	ctx, length, began := m.term.Context(), request.Extent.Length, time.Now()
+	if m.term.Sync(ctx) != nil {
+		return // The term is over.
+	}
+	_, err := command(ctx, copyTimeout+timeToMove(length, slowestBytesPerSecond), peer, stream.Copy, request)
+	m.locked(func() {
+		m.finishCopy(plan, err)
+		if plan.target.boot != boot { // It may have come back without the copy.
+			plan.target.inventoryAt = m.now
+		}
+	})
+	if m.term.Sync(ctx) != nil {
+		return
+	}
+	if err == nil && rpc.Sleep(ctx, timeToMove(length, plan.bytesPerSecond)-time.Since(began)) != nil {
+		return
+	}
+	m.locked(func() { plan.occupy(-1) })
+	select {
+	case m.copyEnded <- struct{}{}:
+	default:
+	}
+}
+
+// finishCopy judges a new replica by how things stand now: the node that it was
+// to replace may be back, or the extent deleted.
+func (m *Manager) finishCopy(plan copyPlan, err error) {
+	e, target := plan.extent, plan.target
+	delete(m.repair.copying, e)
+	if e.deleted {
+		target.discard(e.id, false)
+		return
+	}
+	if err != nil {
+		m.log.Info("a copy failed", "extent", e.id, "to", target.ID, "error", err)
+		m.noteFailure(target, err)
+		m.repair.retryAt[e] = m.now + firstCopyRetry<<e.failures
+		e.failures = min(e.failures+1, maxCopyBackoff)
+		return
+	}
+	e.failures = 0
+	m.repair.bytesCopied += e.length
+	switch {
+	case e.slot(target) >= 0:
+		m.replace(e, e.slot(target), target)
+	case m.adopt(e, target):
+	case plan.donor != nil && e.canMove(plan.donor, target):
+		m.replace(e, e.slot(plan.donor), target)
+	default:
+		target.discard(e.id, true)
+		m.assess(e)
+	}
+}

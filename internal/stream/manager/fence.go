@@ -1,0 +1,126 @@
+package manager
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/coordinator/liveness"
+	"strake/internal/stream"
+)
+
+const (
+	fenceTimeout = 5 * time.Second
+
+	// Once every extent can be sealed, the nodes yet to answer get a moment more.
+	// With a certain ruling their answers can only trim an unacknowledged tail.
+	// Without one they are the defence against a second old disk.
+	certainGrace   = 50 * time.Millisecond
+	uncertainGrace = time.Second
+
+	// leaseSlack allows for clocks that run at different rates.
+	leaseSlack = stream.LeaseDuration / 50
+)
+
+// fencing gathers what the replicas of some extents say once they are fenced.
+type fencing struct {
+	evidence  map[stream.ExtentID]*evidence
+	pending   map[string]fenceCall // By node ID.
+	leasesEnd time.Time
+}
+
+type evidence struct {
+	reports []stream.FenceReport
+	from    []string // The node of each report.
+}
+
+type fenceCall struct {
+	node       coordinator.Member
+	extents    []stream.ExtentID
+	responsive bool // It is not known to be stalled or dead.
+}
+
+type fenceAnswer struct {
+	node    string
+	reports []stream.FenceReport
+}
+
+// fence makes one call to each node of the extents, and returns when more
+// answers are not worth the wait.
+func (m *Manager) fence(ctx context.Context, extents []stream.Extent) *fencing {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	f := m.newFencing(extents)
+	answers := make(chan fenceAnswer, len(f.pending))
+	for id, call := range f.pending {
+		go func() {
+			request := stream.FenceRequest{Manager: m.term.Epoch(), Extents: call.extents}
+			reports, err := command(ctx, fenceTimeout, m.endpoint.Peer(call.node.Addr), stream.Fence, request)
+			if err != nil {
+				m.log.Debug("a fence went unanswered", "node", id, "error", err)
+				reports = nil
+			}
+			answers <- fenceAnswer{id, reports}
+		}()
+	}
+	var graceOver <-chan time.Time
+	for shortest := fenceTimeout; len(f.pending) > 0; {
+		select {
+		case answer := <-answers:
+			f.note(answer, time.Now())
+		case <-graceOver:
+			return f
+		}
+		if grace := f.grace(); grace < shortest {
+			shortest, graceOver = grace, time.After(grace)
+		}
+	}
+	return f
+}
+
+func (m *Manager) newFencing(extents []stream.Extent) *fencing {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	f := &fencing{evidence: map[stream.ExtentID]*evidence{}, pending: map[string]fenceCall{}}
+	for _, e := range extents {
+		f.evidence[e.ID] = &evidence{}
+		for _, member := range e.Replicas {
+			if n := m.nodesByID[member.ID]; !n.foreign {
+				f.pending[n.ID] = fenceCall{n.Member, append(f.pending[n.ID].extents, e.ID), n.state == liveness.Up}
+			}
+		}
+	}
+	return f
+}
+
+func (f *fencing) note(answer fenceAnswer, now time.Time) {
+	delete(f.pending, answer.node)
+	for _, report := range answer.reports {
+		e := f.evidence[report.Extent]
+		if e == nil || slices.Contains(e.from, answer.node) {
+			continue
+		}
+		e.reports, e.from = append(e.reports, report), append(e.from, answer.node)
+		if end := now.Add(report.LeaseLeft + leaseSlack); report.LeaseLeft > 0 && end.After(f.leasesEnd) {
+			f.leasesEnd = end
+		}
+	}
+}
+
+// grace is how much longer the calls that are pending deserve.
+func (f *fencing) grace() (grace time.Duration) {
+	for _, call := range f.pending {
+		for _, id := range call.extents {
+			switch r, ok := sealRule(f.evidence[id].reports); {
+			case !ok:
+				return fenceTimeout
+			case !r.certain:
+				grace = uncertainGrace
+			case call.responsive:
+				grace = max(grace, certainGrace)
+			}
+		}
+	}
+	return grace
+}

@@ -1,0 +1,203 @@
+// Package manager is the stream manager. It records which extents each set
+// lists and where their replicas are, chooses sealed lengths, and keeps every
+// extent on three nodes in three racks. No read or append passes through it.
+//
+// All state is in memory under one lock, and each change is submitted to the
+// term under that lock. What can be learned again from the nodes (who is up,
+// which replicas are bad, what is being copied) is not stored, so a new term
+// resumes any seal, repair or deletion by noticing that it is needed.
+//
+// Invariants:
+//  1. No answer and no command rests on a change that is not yet durable.
+//  2. An extent ID is used once, even if its extent is never recorded.
+//  3. A replica is recorded only after it exists, in a rack of its own.
+//  4. A sealed length is recorded once, after the writer's leases have run out.
+//  5. A replica is deleted only when its extent is gone, or when three others
+//     are known to be good.
+//  6. A node holding replicas that this cluster cannot have made gets no commands.
+//  7. Work grows with what changes and with the number of nodes. Only the start
+//     of a term and Verify go through all extents.
+package manager
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/coordinator/liveness"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+const tickInterval = stream.HeartbeatInterval
+
+// Config is what a Service needs.
+type Config struct {
+	Endpoint *rpc.Endpoint
+	Log      *slog.Logger
+}
+
+// Service answers the stream manager's procedures on one coordinator, through
+// any number of terms.
+type Service struct {
+	config Config
+	office coordinator.Office[Manager]
+}
+
+// NewService registers the procedures, which answer NotLeader outside a term.
+func NewService(config Config) *Service {
+	s := &Service{config: config}
+	endpoint, office := config.Endpoint, &s.office
+	coordinator.Serve(endpoint, office, stream.Acquire, (*Manager).acquire)
+	coordinator.Serve(endpoint, office, stream.Allocate, (*Manager).allocate)
+	coordinator.Serve(endpoint, office, stream.Commit, (*Manager).commit)
+	coordinator.Serve(endpoint, office, stream.Confirm, (*Manager).confirm)
+	coordinator.Serve(endpoint, office, stream.Locate, (*Manager).locate)
+	coordinator.Serve(endpoint, office, stream.Hold, (*Manager).hold)
+	coordinator.Serve(endpoint, office, stream.ShareUsage, (*Manager).shareUsage)
+	coordinator.Serve(endpoint, office, stream.CheckSpace, (*Manager).checkSpace)
+	coordinator.Serve(endpoint, office, stream.Heartbeat, (*Manager).heartbeat)
+	coordinator.Serve(endpoint, office, stream.Status, (*Manager).status)
+	coordinator.Serve(endpoint, office, stream.Verify, (*Manager).verify)
+	coordinator.Serve(endpoint, office, stream.Drain, (*Manager).drain)
+	coordinator.Serve(endpoint, office, stream.Undrain, (*Manager).undrain)
+	coordinator.Serve(endpoint, office, stream.Remove, (*Manager).remove)
+	coordinator.Serve(endpoint, office, stream.OpenLogs, (*Manager).openLogs)
+	return s
+}
+
+// Start loads the stored state and takes office. The manager works until the
+// term ends.
+func (s *Service) Start(term coordinator.Term) (*Manager, error) {
+	m := newManager(s.config, term)
+	if err := m.load(); err != nil {
+		return nil, fmt.Errorf("loading the stream manager's state: %w", err)
+	}
+	m.log.Info("the stream manager is in office",
+		"term", term.Epoch(), "nodes", len(m.nodes), "sets", len(m.sets), "extents", len(m.extents))
+	s.office.Occupy(term, m)
+	go m.run()
+	return m, nil
+}
+
+// Manager is the stream manager of one term.
+type Manager struct {
+	term     coordinator.Term
+	endpoint *rpc.Endpoint
+	log      *slog.Logger
+
+	inventorySlots chan struct{}
+	copyEnded      chan struct{}
+
+	mu     sync.Mutex
+	now    time.Duration // Ticks so far: a clock that stops while the manager does.
+	random *rand.Rand
+
+	nodes     []*node
+	nodesByID map[string]*node
+	liveness  *liveness.Tracker[*node]
+	sets      map[stream.SetID]*set
+	extents   map[stream.ExtentID]*extent
+	ids       idSource
+
+	creating   map[stream.ExtentID]bool           // Being made on nodes, and not yet recorded.
+	sealAt     map[*extent]time.Duration          // Open extents that cannot stay so.
+	sealRounds int                                // In flight.
+	collectAt  map[*extent]time.Duration          // Extents that no set lists.
+	usage      map[*extent]map[stream.SetID]int64 // The bytes that each set needs of a shared extent.
+	repair     repairState
+
+	counts stream.ExtentCounts
+	full   bool
+	events []stream.Event
+}
+
+func newManager(config Config, term coordinator.Term) *Manager {
+	return &Manager{
+		term:           term,
+		endpoint:       config.Endpoint,
+		log:            config.Log,
+		inventorySlots: make(chan struct{}, maxInventories),
+		copyEnded:      make(chan struct{}, 1),
+		random:         rand.New(rand.NewPCG(uint64(term.Epoch()), 0)),
+		nodesByID:      map[string]*node{},
+		liveness:       liveness.New[*node](livenessLimits),
+		sets:           map[stream.SetID]*set{},
+		usage:          map[*extent]map[stream.SetID]int64{},
+		creating:       map[stream.ExtentID]bool{},
+		sealAt:         map[*extent]time.Duration{},
+		collectAt:      map[*extent]time.Duration{},
+		repair:         repairState{copying: map[*extent]*node{}, retryAt: map[*extent]time.Duration{}},
+	}
+}
+
+func (m *Manager) run() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-m.term.Context().Done():
+			return
+		case <-ticker.C:
+			m.locked(m.tick)
+		case <-m.copyEnded:
+			m.locked(m.startCopies)
+			_ = rpc.Sleep(m.term.Context(), copyPlanningPause) // The next turn sees the term's end.
+		}
+	}
+}
+
+func (m *Manager) tick() {
+	m.now += tickInterval
+	m.liveness.Tick()
+	for _, n := range m.nodes {
+		m.review(n)
+		m.tend(n)
+	}
+	m.reviewSpace()
+	m.collectGarbage()
+	m.startSeals()
+	m.tickRepair()
+}
+
+func (m *Manager) locked(change func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	change()
+}
+
+// decide runs step under the lock, and returns once all that it saw or changed
+// is durable. That goes for a refusal too: a deposed manager's may be false.
+func (m *Manager) decide(ctx context.Context, step func() error) (err error) {
+	m.locked(func() { err = step() })
+	if syncErr := m.term.Sync(ctx); syncErr != nil {
+		return syncErr
+	}
+	return err
+}
+
+// command calls a node, for no longer than timeout.
+func command[Request, Response any](
+	ctx context.Context, timeout time.Duration, peer *rpc.Peer, procedure rpc.Procedure[Request, Response], request Request,
+) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return procedure.Call(ctx, peer, request)
+}
+
+// due lists up to limit of the extents whose time in schedule has come.
+func (m *Manager) due(schedule map[*extent]time.Duration, limit int) (extents []*extent) {
+	for e, at := range schedule {
+		if at <= m.now {
+			if extents = append(extents, e); len(extents) == limit {
+				break
+			}
+		}
+	}
+	sortExtents(extents)
+	return extents
+}

@@ -1,0 +1,254 @@
+package manager
+
+import (
+	"context"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/coordinator/liveness"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+var livenessLimits = liveness.Limits{
+	Tick:         tickInterval,
+	SuspectAfter: 4 * stream.HeartbeatInterval,
+	DownAfter:    8 * stream.HeartbeatInterval,
+	Grace:        2 * time.Second,
+}
+
+const (
+	// repairDelay is how long a node may be down before its replicas are made
+	// again elsewhere, so that a restart causes no copying.
+	repairDelay = 15 * time.Second
+
+	// shunDuration is how long a node is a second choice after failing a command.
+	shunDuration = time.Second
+
+	maxNodes = 10_000
+
+	// A node's reserve is a share of its disk, up to a limit. It is kept for the
+	// logs and tables that deleting data needs.
+	reserveDivisor  = 10
+	maxReserveBytes = 1 << 30
+
+	// A node with only this fraction of its reserve left is a last resort even for those.
+	exhaustedDivisor = 16
+)
+
+// node is an extent node as the manager knows it.
+type node struct {
+	// These are stored.
+	coordinator.Member
+	number      uint64 // Stands for the node in extent records.
+	duty        stream.Duty
+	drainedBoot uint64 // The run of the node to which Draining applies.
+
+	replicas     []*extent
+	openReplicas int64
+	sealedBytes  int64
+
+	// These come from its last heartbeat, and are zero before the term's first.
+	boot                 uint64
+	usedBytes, freeBytes int64
+	failed               bool
+
+	state        liveness.State
+	condition    condition // Of any replica here that is not known to be broken.
+	absentSince  time.Duration
+	shunnedUntil time.Duration
+	admitted     bool // Its record is durable, so it may be given replicas.
+	foreign      bool // It holds replicas that this cluster cannot have made.
+
+	copiesIn, copiesOut int
+	chores
+}
+
+func newNode(number uint64, member coordinator.Member) *node {
+	n := &node{Member: member, number: number, condition: sound}
+	n.forgetChores()
+	return n
+}
+
+// present reports whether the node can be expected to carry out commands.
+func (n *node) present() bool { return n.reachable() && !n.failed }
+
+// reachable reports whether the node can be expected to serve its replicas.
+func (n *node) reachable() bool { return n.state != liveness.Down && !n.foreign }
+
+// staying reports whether the operator wants the node to keep replicas.
+func (n *node) staying() bool { return n.duty == stream.Serving || n.duty == stream.Draining }
+
+// eligible reports whether the node may be given replicas at all.
+func (n *node) eligible() bool { return n.admitted && n.present() && n.staying() }
+
+func (n *node) capacityBytes() int64 { return n.usedBytes + n.freeBytes }
+func (n *node) reserveBytes() int64  { return min(maxReserveBytes, n.capacityBytes()/reserveDivisor) }
+func (n *node) full() bool           { return n.boot != 0 && n.freeBytes <= n.reserveBytes() }
+func (n *node) exhausted() bool {
+	return n.boot != 0 && n.freeBytes <= n.reserveBytes()/exhaustedDivisor
+}
+
+func (m *Manager) addNode(n *node) {
+	m.nodes = append(m.nodes, n)
+	m.nodesByID[n.ID] = n
+	m.liveness.Expect(n)
+	n.condition = m.conditionOf(n)
+}
+
+func (m *Manager) peer(n *node) *rpc.Peer { return m.endpoint.Peer(n.Addr) }
+
+func (m *Manager) shun(n *node) { n.shunnedUntil = m.now + shunDuration }
+
+func (m *Manager) heartbeat(_ context.Context, report stream.NodeReport) (stream.NodeOrders, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n, err := m.identify(report.Node)
+	if err != nil {
+		return stream.NodeOrders{}, err
+	}
+	m.liveness.Beat(n)
+	if report.Boot != n.boot {
+		m.noteBoot(n, report.Boot)
+	}
+	if report.Failed && !n.failed {
+		m.announce("the disk of node %s has failed; replace it or restart the node", n.ID)
+	}
+	n.usedBytes, n.freeBytes, n.failed = report.UsedBytes, report.FreeBytes, report.Failed
+	m.review(n)
+	for _, id := range report.Damaged {
+		m.markBroken(m.extents[id], n)
+	}
+	if !n.reconciled {
+		m.tend(n)
+	}
+	return stream.NodeOrders{Manager: m.term.Epoch()}, nil
+}
+
+// identify finds the node that a heartbeat is from, which may be new or have moved.
+func (m *Manager) identify(member coordinator.Member) (*node, error) {
+	n := m.nodesByID[member.ID]
+	switch {
+	case member.ID == "" || member.Rack == "" || member.Addr == "":
+		return nil, rpc.Errorf(rpc.Invalid, "a node needs an ID, a rack and an address")
+	case n == nil && len(m.nodes) >= maxNodes:
+		return nil, rpc.Errorf(rpc.Invalid, "the cluster has %d nodes already", maxNodes)
+	case n == nil:
+		var number uint64
+		if len(m.nodes) > 0 {
+			number = m.nodes[len(m.nodes)-1].number + 1
+		}
+		n = newNode(number, member)
+		m.addNode(n)
+	case n.Rack != member.Rack && len(n.replicas) > 0:
+		return nil, rpc.Errorf(rpc.Invalid,
+			"node %s holds replicas for rack %s; remove it before it joins rack %s", n.ID, n.Rack, member.Rack)
+	case n.Member != member:
+		n.Member = member
+		m.store(n)
+	}
+	return n, nil
+}
+
+// store records a change to a node. A stranger's is left for its admission.
+func (m *Manager) store(n *node) {
+	if n.admitted {
+		m.term.Submit(n.op())
+	}
+}
+
+func (m *Manager) noteBoot(n *node, boot uint64) {
+	if n.boot != 0 {
+		m.announce("node %s has restarted", n.ID)
+	}
+	n.boot = boot
+	n.forgetChores()
+	if n.duty == stream.Draining && boot != n.drainedBoot {
+		m.assign(n, stream.Serving)
+	}
+}
+
+// review brings a node's condition, and with it the health of its extents, up
+// to date with what is known of it.
+func (m *Manager) review(n *node) {
+	wasState, wasCondition := n.state, n.condition
+	n.state = m.liveness.State(n)
+	if !n.present() && wasCondition > away {
+		n.absentSince = m.now
+		n.forgetChores()
+	}
+	n.condition = m.conditionOf(n)
+
+	wentOrCame := (wasState == liveness.Down) != (n.state == liveness.Down)
+	switch {
+	case wentOrCame && n.state != liveness.Down:
+		m.announce("node %s is back", n.ID)
+	case wentOrCame && n.duty != stream.Removed:
+		m.announce("node %s in rack %s is down", n.ID, n.Rack)
+	case n.condition == gone && wasCondition != gone && len(n.replicas) > 0:
+		m.announce("repairing the %d replicas of node %s", len(n.replicas), n.ID)
+	}
+	if wentOrCame || n.condition != wasCondition {
+		m.assessReplicas(n)
+	}
+	if emptied := len(n.replicas) == 0; n.duty == stream.Leaving && emptied {
+		m.assign(n, stream.Removed)
+	} else if n.duty == stream.Removed && !emptied { // An allocation or a copy was in flight.
+		m.assign(n, stream.Leaving)
+	}
+}
+
+func (m *Manager) conditionOf(n *node) condition {
+	switch {
+	case n.present() && n.staying():
+		return sound
+	case n.present():
+		return leaving
+	case n.staying() && m.now-n.absentSince < repairDelay:
+		return away
+	}
+	return gone
+}
+
+// countRacks counts the racks that have a node which qualifies, up to as many
+// as an extent needs.
+func (m *Manager) countRacks(qualifies func(*node) bool) int {
+	var found racks
+	for _, n := range m.nodes {
+		if qualifies(n) {
+			if found = found.with(n.Rack); len(found) == stream.Replicas {
+				break
+			}
+		}
+	}
+	return len(found)
+}
+
+// Writable reports whether three racks have a node that can take new extents.
+// It does not block.
+func (m *Manager) Writable() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.countRacks(func(n *node) bool { return n.eligible() && n.state == liveness.Up }) == stream.Replicas
+}
+
+// outOfSpace is false when the trouble is too few racks rather than too little room.
+func (m *Manager) outOfSpace() bool {
+	return m.countRacks(func(n *node) bool { return n.eligible() && !n.full() }) < stream.Replicas &&
+		m.countRacks((*node).eligible) == stream.Replicas
+}
+
+func (m *Manager) reviewSpace() {
+	wasFull := m.full
+	if m.full = m.outOfSpace(); m.full && !wasFull {
+		m.announce("the cluster is full: fewer than three racks have room; delete data or add nodes")
+	} else if wasFull && !m.full {
+		m.announce("the cluster is no longer full")
+	}
+}
+
+func (m *Manager) checkSpace(context.Context, rpc.None) (stream.Space, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return stream.Space{Full: m.full}, nil
+}

@@ -1,0 +1,153 @@
+package manager
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+const maxEvents = 200
+
+// announce tells the operator, in the log and in Status.
+func (m *Manager) announce(format string, args ...any) {
+	text := fmt.Sprintf(format, args...)
+	m.log.Info(text)
+	if len(m.events) == maxEvents {
+		m.events = slices.Delete(m.events, 0, 1)
+	}
+	m.events = append(m.events, stream.Event{Time: time.Now(), Text: text})
+}
+
+func (m *Manager) status(ctx context.Context, _ rpc.None) (status stream.ClusterStatus, err error) {
+	err = m.decide(ctx, func() error {
+		status = stream.ClusterStatus{
+			Manager: m.term.Epoch(), Extents: m.counts, Repair: m.repairProgress(), Full: m.full, Events: slices.Clone(m.events),
+		}
+		for _, n := range m.nodes {
+			status.Nodes = append(status.Nodes, stream.NodeStatus{
+				Node: n.Member, Up: n.present() && n.reconciled, Silence: m.liveness.Silence(n),
+				Failed: n.failed, Full: n.full(), Duty: n.duty, UsedBytes: n.usedBytes, FreeBytes: n.freeBytes,
+				Replicas: int64(len(n.replicas)), OpenReplicas: n.openReplicas,
+			})
+		}
+		return nil
+	})
+	slices.SortFunc(status.Nodes, func(a, b stream.NodeStatus) int { return cmp.Compare(a.Node.ID, b.Node.ID) })
+	return status, err
+}
+
+func (m *Manager) openLogs(ctx context.Context, id stream.SetID) (logs []stream.Extent, err error) {
+	err = m.decide(ctx, func() error {
+		s := m.sets[id]
+		if s == nil {
+			return rpc.Errorf(rpc.NotFound, "set %d does not exist", id)
+		}
+		logs = describeAll(slices.DeleteFunc(s.writing(), func(e *extent) bool { return e.kind != stream.Log }))
+		return nil
+	})
+	return logs, err
+}
+
+func (m *Manager) drain(ctx context.Context, selection stream.Selection) (rpc.None, error) {
+	return m.steer(ctx, selection, stream.Draining, func(nodes []*node) error {
+		for _, n := range nodes {
+			if !n.staying() {
+				return rpc.Errorf(rpc.Invalid, "node %s is %v; undrain it first to keep it", n.ID, n.duty)
+			} else if n.present() && n.boot == 0 {
+				return rpc.Errorf(rpc.Unavailable, "node %s has yet to report to this manager; try again", n.ID)
+			}
+		}
+		return m.checkRacksRemain(nodes)
+	})
+}
+
+func (m *Manager) undrain(ctx context.Context, selection stream.Selection) (rpc.None, error) {
+	return m.steer(ctx, selection, stream.Serving, func([]*node) error { return nil })
+}
+
+func (m *Manager) remove(ctx context.Context, selection stream.Selection) (rpc.None, error) {
+	return m.steer(ctx, selection, stream.Leaving, func(nodes []*node) error {
+		return cmp.Or(m.checkRacksRemain(nodes), checkNothingLost(nodes), m.checkRoomRemains(nodes))
+	})
+}
+
+// steer gives the selected nodes a duty, if check allows it.
+func (m *Manager) steer(ctx context.Context, selection stream.Selection, duty stream.Duty, check func([]*node) error) (rpc.None, error) {
+	return rpc.None{}, m.decide(ctx, func() error {
+		nodes, err := m.selected(selection)
+		if err == nil {
+			err = check(nodes)
+		}
+		if err != nil {
+			return err
+		}
+		for _, n := range nodes {
+			if n.duty != duty && (n.duty != stream.Removed || duty != stream.Leaving) {
+				m.assign(n, duty)
+				m.review(n)
+			}
+		}
+		return nil
+	})
+}
+
+func (m *Manager) selected(selection stream.Selection) (nodes []*node, err error) {
+	if (selection.Node == "") == (selection.Rack == "") {
+		return nil, rpc.Errorf(rpc.Invalid, "name either a node or a rack")
+	}
+	for _, n := range m.nodes {
+		if n.ID == selection.Node || n.Rack == selection.Rack {
+			nodes = append(nodes, n)
+		}
+	}
+	if len(nodes) == 0 {
+		return nil, rpc.Errorf(rpc.NotFound, "there is no extent node in or named %q", selection.Node+selection.Rack)
+	}
+	return nodes, nil
+}
+
+func (m *Manager) assign(n *node, duty stream.Duty) {
+	n.duty, n.drainedBoot = duty, n.boot
+	m.store(n)
+	m.assessReplicas(n)
+	m.announce("node %s is %v", n.ID, duty)
+}
+
+func (m *Manager) checkRacksRemain(without []*node) error {
+	left := m.countRacks(func(n *node) bool { return n.eligible() && n.duty == stream.Serving && !slices.Contains(without, n) })
+	if left < stream.Replicas {
+		return rpc.Errorf(rpc.Invalid, "only %d racks would be left to take writes, and they need three", left)
+	}
+	return nil
+}
+
+func checkNothingLost(nodes []*node) error {
+	for _, n := range nodes {
+		for _, e := range n.replicas {
+			if e.tally.lost && !e.broken[e.slot(n)] {
+				return rpc.Errorf(rpc.Invalid, "node %s may have the last copy of extent %d; bring it back first", n.ID, e.id)
+			}
+		}
+	}
+	return nil
+}
+
+func (m *Manager) checkRoomRemains(without []*node) error {
+	var needed, room int64
+	for _, n := range m.nodes {
+		if !n.staying() || slices.Contains(without, n) {
+			needed += n.sealedBytes
+		} else if n.eligible() {
+			room += max(0, n.freeBytes-n.reserveBytes())
+		}
+	}
+	if needed > room {
+		return rpc.Errorf(rpc.Invalid, "%d MiB would have to move, and the other nodes have room for %d", needed>>20, room>>20)
+	}
+	return nil
+}

@@ -1,0 +1,147 @@
+package manager
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"strake/internal/coordinator/liveness"
+	"strake/internal/stream"
+)
+
+// objection is the sum of the reasons not to put a replica on a node. Each
+// outweighs all those before it together.
+type objection uint8
+
+const (
+	inReserve objection = 1 << iota
+	inAvoidedRack
+	shunned
+	avoided
+	lastResort
+	suspected
+	ruledOut
+)
+
+// objectionTo gives the reasons that hold for any replica of a kind.
+func objectionTo(n *node, kind stream.Kind, now time.Duration) (o objection) {
+	if !n.eligible() || n.full() && kind == stream.Blobs {
+		return ruledOut
+	}
+	if n.state == liveness.Suspect {
+		o |= suspected
+	}
+	if n.duty == stream.Draining || n.exhausted() {
+		o |= lastResort
+	}
+	if now < n.shunnedUntil {
+		o |= shunned
+	}
+	if n.full() {
+		o |= inReserve
+	}
+	return o
+}
+
+const (
+	// sampleDraws is how many nodes pick tries before it looks at them all.
+	sampleDraws = 16
+
+	// idleLoad keeps a node's first few open extents from outweighing its free space.
+	idleLoad = 4
+)
+
+// pick chooses among the nodes with the least objection to them, or returns nil.
+// It takes the lighter of two, which evens out load without sending everything
+// to a node that has just joined.
+func pick(nodes []*node, object func(*node) objection, random *rand.Rand) *node {
+	if len(nodes) > sampleDraws {
+		var first *node
+		for range sampleDraws {
+			if n := nodes[random.IntN(len(nodes))]; object(n) != 0 {
+				continue
+			} else if first != nil {
+				return lighter(first, n)
+			} else {
+				first = n
+			}
+		}
+	}
+	var best []*node
+	least := ruledOut - 1
+	for _, n := range nodes {
+		if o := object(n); o < least {
+			least, best = o, append(best[:0], n)
+		} else if o == least {
+			best = append(best, n)
+		}
+	}
+	if len(best) == 0 {
+		return nil
+	}
+	return lighter(best[random.IntN(len(best))], best[random.IntN(len(best))])
+}
+
+// lighter is the node with fewer replicas being written for each free byte.
+func lighter(a, b *node) *node {
+	loadA := float64(a.openReplicas + int64(a.copiesIn) + idleLoad)
+	loadB := float64(b.openReplicas + int64(b.copiesIn) + idleLoad)
+	if a.freeBytes > 0 && b.freeBytes > 0 { // Neither is yet to be heard from.
+		loadA, loadB = loadA/float64(a.freeBytes), loadB/float64(b.freeBytes)
+	}
+	if loadB < loadA {
+		return b
+	}
+	return a
+}
+
+// racks is a few rack names.
+type racks []string
+
+func (r racks) has(rack string) bool { return slices.Contains(r, rack) }
+
+func (r racks) with(rack string) racks {
+	if r.has(rack) {
+		return r
+	}
+	return append(r, rack)
+}
+
+// wishes is what a writer wants of a new extent's nodes.
+type wishes struct {
+	kind          stream.Kind
+	prefer, avoid []*node
+	avoidRacks    racks
+}
+
+// place chooses nodes for a new extent in as many further racks as taken lacks,
+// or in fewer if it must. It passes over the nodes in tried.
+func place(nodes []*node, w wishes, taken racks, tried []*node, now time.Duration, random *rand.Rand) (chosen []*node) {
+	taken = slices.Clip(taken)
+	unfit := func(n *node) objection {
+		if taken.has(n.Rack) || slices.Contains(tried, n) {
+			return ruledOut
+		}
+		return objectionTo(n, w.kind, now)
+	}
+	unwelcome := func(n *node) objection {
+		o := unfit(n)
+		if slices.Contains(w.avoid, n) {
+			o |= avoided
+		}
+		if w.avoidRacks.has(n.Rack) {
+			o |= inAvoidedRack
+		}
+		return o
+	}
+	for len(taken) < stream.Replicas {
+		var n *node
+		if i := slices.IndexFunc(w.prefer, func(n *node) bool { return unfit(n) <= inReserve }); i >= 0 {
+			n = w.prefer[i]
+		} else if n = pick(nodes, unwelcome, random); n == nil {
+			break
+		}
+		chosen, taken = append(chosen, n), append(taken, n.Rack)
+	}
+	return chosen
+}

@@ -1,0 +1,179 @@
+package manager
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"strake/internal/stream"
+)
+
+const (
+	maxCopiesPerNode = 2 // Into it, and again out of it.
+
+	// A round of planning gives up on a queue after this many extents that cannot
+	// be copied at present, and rounds are at least a pause apart.
+	maxPlanningMisses = 128
+	copyPlanningPause = 10 * time.Millisecond
+
+	firstCopyRetry = 500 * time.Millisecond
+	maxCopyBackoff = 6 // Doublings of firstCopyRetry.
+
+	rateWindow = 5 * time.Second
+)
+
+// repairState is the queue of extents to copy, and the copies in flight.
+type repairState struct {
+	queues  [critical + 1][]*extent
+	copying map[*extent]*node // To that node. One copy of an extent is made at a time.
+	retryAt map[*extent]time.Duration
+
+	bytesLeft, bytesCopied int64
+	bytesAtLastTick        int64
+	bytesPerSecond         float64
+
+	aging aging
+}
+
+// queueRepair leaves any entry in a less urgent queue to be skipped later.
+func (m *Manager) queueRepair(e *extent, u urgency) {
+	if u > e.queued {
+		e.queued = u
+		m.repair.queues[u] = append(m.repair.queues[u], e)
+	}
+}
+
+func (m *Manager) tickRepair() {
+	r := &m.repair
+	rate := float64(r.bytesCopied-r.bytesAtLastTick) / tickInterval.Seconds()
+	r.bytesPerSecond += (rate - r.bytesPerSecond) * tickInterval.Seconds() / rateWindow.Seconds()
+	r.bytesAtLastTick = r.bytesCopied
+	r.aging.advance(m.now, m.ids.next)
+	for _, e := range m.due(r.retryAt, math.MaxInt) {
+		delete(r.retryAt, e)
+		m.assess(e)
+	}
+	m.startCopies()
+}
+
+// startCopies gives work to the nodes that are free for it, most urgent first.
+func (m *Manager) startCopies() {
+	var targets []*node
+	waiting := false
+	for u := critical; u > needless; u-- {
+		if len(m.repair.queues[u]) == 0 {
+			m.repair.queues[u] = nil
+			continue
+		}
+		if !waiting {
+			targets, waiting = slices.DeleteFunc(slices.Clone(m.nodes), func(n *node) bool { return !n.takesCopies() }), true
+		}
+		targets = m.workThrough(u, targets)
+	}
+	if !waiting {
+		m.balance()
+	}
+}
+
+func (n *node) takesCopies() bool {
+	return n.eligible() && n.reconciled && n.copiesIn < maxCopiesPerNode
+}
+
+// workThrough starts copies from one queue, and returns the targets that are still free.
+func (m *Manager) workThrough(u urgency, targets []*node) []*node {
+	queue := &m.repair.queues[u]
+	for left, misses := len(*queue), 0; left > 0 && misses < maxPlanningMisses && len(targets) > 0; left-- {
+		e := (*queue)[0]
+		(*queue)[0], *queue = nil, (*queue)[1:]
+		if e.queued != u {
+			continue
+		}
+		e.queued = needless
+		// Whatever ends one of these states assesses the extent again.
+		_, resting := m.repair.retryAt[e]
+		if e.deleted || resting || m.repair.copying[e] != nil || !e.recoverable() {
+			continue
+		}
+		if current := e.health().urgency(); current != u {
+			m.queueRepair(e, current)
+		} else if plan, ok := m.planRepair(e, targets); !ok {
+			m.queueRepair(e, u)
+			misses++
+		} else if m.startCopy(plan); !plan.target.takesCopies() {
+			targets = slices.DeleteFunc(targets, func(n *node) bool { return n == plan.target })
+		}
+	}
+	return targets
+}
+
+// recoverable reports whether a copy could succeed. Two replicas that are
+// damaged in different places make a whole one.
+func (e *extent) recoverable() bool { return e.readable() || len(e.sources()) >= 2 }
+
+// sources lists the replicas within reach: the whole ones first, and of those the least busy.
+func (e *extent) sources() []*node {
+	sources := slices.DeleteFunc(slices.Clone(e.nodes[:]), func(n *node) bool { return !n.reachable() })
+	rank := func(n *node) int {
+		if e.broken[e.slot(n)] {
+			return math.MaxInt
+		}
+		return int(n.state)*maxCopiesPerNode + n.copiesOut
+	}
+	slices.SortStableFunc(sources, func(a, b *node) int { return cmp.Compare(rank(a), rank(b)) })
+	return sources
+}
+
+func (m *Manager) planRepair(e *extent, targets []*node) (plan copyPlan, ok bool) {
+	h, racks := e.health(), e.racks()
+	plan = copyPlan{extent: e, sources: e.sources(), bytesPerSecond: repairBytesPerSecond}
+	if h.urgency() == critical {
+		plan.bytesPerSecond = math.MaxInt64
+	}
+	if len(plan.sources) > 0 && plan.sources[0].copiesOut >= maxCopiesPerNode {
+		return plan, false
+	}
+	plan.target = pick(targets, func(n *node) objection {
+		if _, useful := h.victim(racks, n.Rack); !useful || !n.accepts(e) {
+			return ruledOut
+		}
+		return objectionTo(n, e.kind, m.now)
+	}, m.random)
+	return plan, plan.target != nil
+}
+
+// accepts reports whether a copy of e would fit on the node, and be safe there.
+func (n *node) accepts(e *extent) bool {
+	_, barred := n.barredUntil[e.id]
+	return !barred && n.freeBytes-e.length > n.reserveBytes()/exhaustedDivisor
+}
+
+// adopt records a whole replica on n, if it is better than one on record.
+func (m *Manager) adopt(e *extent, n *node) bool {
+	slot, ok := e.health().victim(e.racks(), n.Rack)
+	if ok {
+		m.replace(e, slot, n)
+	}
+	return ok
+}
+
+// replace records a whole replica on n in place of another.
+func (m *Manager) replace(e *extent, slot int, n *node) {
+	if old := e.nodes[slot]; old != n {
+		e.detach(slot)
+		old.discard(e.id, !e.broken[slot] && old.reconciled && !old.unsealed[e.id])
+		e.nodes[slot] = n
+		e.attach(slot)
+		m.term.Submit(e.op())
+	}
+	e.broken[slot] = false
+	n.touch(e.id)
+	m.assess(e)
+}
+
+func (m *Manager) repairProgress() stream.RepairProgress {
+	r := &m.repair
+	return stream.RepairProgress{
+		Copying: int64(len(r.copying)), BytesLeft: r.bytesLeft, BytesCopied: r.bytesCopied, BytesPerSecond: int64(r.bytesPerSecond),
+	}
+}

@@ -1,0 +1,129 @@
+package manager
+
+import (
+	"context"
+	"time"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+const (
+	// sealDelay gives the writer of a troubled extent time to close it, which
+	// needs no fence and leaves no doubtful tail. It is also the pause between tries.
+	sealDelay = 2 * time.Second
+
+	maxSealsPerRound = 1024
+	maxSealRounds    = 8
+)
+
+// seal records an open extent's length in memory, and has its nodes told.
+func (m *Manager) seal(e *extent, length int64, doubtful bool) {
+	m.account(e, -1)
+	for _, n := range e.nodes {
+		n.account(e, -1)
+	}
+	e.sealed, e.length, e.doubtful = true, length, doubtful
+	for _, n := range e.nodes {
+		n.account(e, +1)
+		n.settleSeal(e.id)
+	}
+	m.account(e, +1)
+	delete(m.sealAt, e)
+	m.assess(e)
+}
+
+// fenceAndSeal seals as many of the extents as can be, and fails if that is not
+// all. The seals are submitted, and not yet synced.
+func (m *Manager) fenceAndSeal(ctx context.Context, extents []stream.Extent) (err error) {
+	if len(extents) == 0 {
+		return nil
+	}
+	f := m.fence(ctx, extents)
+	// A takeover passes over sealed extents, so no lease may outlive the record of a seal.
+	if rpc.Sleep(ctx, time.Until(f.leasesEnd)) != nil {
+		return rpc.Errorf(rpc.Unavailable, "waiting for leases to run out: %v", context.Cause(ctx))
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, described := range extents {
+		e := m.extents[described.ID]
+		if e == nil || e.sealed { // The first seal stands.
+			continue
+		}
+		evidence := f.evidence[e.id]
+		r, ok := sealRule(evidence.reports)
+		if !ok {
+			e.stuck = e.stuck || len(evidence.reports) > 0
+			m.assess(e)
+			err = rpc.Errorf(rpc.Unavailable,
+				"extent %d cannot be sealed until more of %s, %s and %s answer with the replicas that they had",
+				e.id, e.nodes[0].ID, e.nodes[1].ID, e.nodes[2].ID)
+			continue
+		}
+		m.seal(e, r.length, r.doubtful)
+		m.term.Submit(e.op())
+		for i, report := range evidence.reports {
+			if !covers(report, r.length) {
+				m.markBroken(e, m.nodesByID[evidence.from[i]])
+			}
+		}
+	}
+	return err
+}
+
+// mustClose reports whether an open extent has no future. An idle writer would
+// never notice, and only a sealed extent can be repaired or moved.
+func (e *extent) mustClose() bool {
+	for i, n := range e.nodes {
+		if e.broken[i] || n.condition != sound || n.duty != stream.Serving {
+			return true
+		}
+	}
+	return e.stuck || !e.writerLists
+}
+
+func (m *Manager) scheduleSeal(e *extent) {
+	if !e.mustClose() {
+		delete(m.sealAt, e)
+	} else if _, scheduled := m.sealAt[e]; !scheduled {
+		m.sealAt[e] = m.now + sealDelay
+	}
+}
+
+// startSeals closes the extents whose writers have not.
+func (m *Manager) startSeals() {
+	for m.sealRounds < maxSealRounds {
+		due := m.due(m.sealAt, maxSealsPerRound)
+		if len(due) == 0 {
+			return
+		}
+		for _, e := range due {
+			m.sealAt[e] = m.now + fenceTimeout + sealDelay
+		}
+		m.sealRounds++
+		go m.sealRound(due, describeAll(due))
+	}
+}
+
+func (m *Manager) sealRound(extents []*extent, described []stream.Extent) {
+	ctx := m.term.Context()
+	err := m.term.Sync(ctx)
+	if err == nil {
+		err = m.fenceAndSeal(ctx, described)
+	}
+	if err == nil {
+		err = m.term.Sync(ctx)
+	}
+	if err != nil {
+		m.log.Debug("some open extents could not be sealed", "error", err)
+	}
+	m.locked(func() {
+		m.sealRounds--
+		for _, e := range extents {
+			if _, scheduled := m.sealAt[e]; scheduled {
+				m.sealAt[e] = m.now + sealDelay
+			}
+		}
+	})
+}

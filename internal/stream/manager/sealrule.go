@@ -1,0 +1,60 @@
+package manager
+
+import "strake/internal/stream"
+
+// ruling is a length at which an extent may be sealed.
+type ruling struct {
+	length   int64
+	doubtful bool // The tail may be on fewer than three replicas.
+	certain  bool // It holds however many disks are old.
+}
+
+// sealRule picks an extent's final length from the reports of those replicas
+// that have been fenced, or says that they are not enough.
+//
+// A replica that never restarted holds every acknowledged append, and none can
+// be acknowledged once it is fenced, so the shortest such is safe. One that
+// restarted may have an old disk; of two, the longer covers everything unless
+// both disks are old. A missing or damaged replica has no say. Whatever its
+// standing, a replica that heard of more bytes being acknowledged proves that
+// the others have forgotten some, and then there is nothing to do but wait.
+func sealRule(reports []stream.FenceReport) (r ruling, ok bool) {
+	var continuous, restarted int
+	var shortestContinuous, longestRestarted, acknowledged int64
+	for _, report := range reports {
+		acknowledged = max(acknowledged, report.Acknowledged)
+		switch report.Standing {
+		case stream.Continuous:
+			if continuous++; continuous == 1 || report.Length < shortestContinuous {
+				shortestContinuous = report.Length
+			}
+		case stream.Restarted:
+			restarted++
+			longestRestarted = max(longestRestarted, report.Length)
+		}
+	}
+	switch {
+	case continuous > 0:
+		r = ruling{length: shortestContinuous, certain: true}
+	case restarted >= 2:
+		r = ruling{length: longestRestarted}
+	default:
+		return ruling{}, false
+	}
+	if r.length < acknowledged {
+		return ruling{}, false
+	}
+	copies := 0
+	for _, report := range reports {
+		if covers(report, r.length) {
+			copies++
+		}
+	}
+	r.doubtful = r.length > acknowledged && copies < stream.Replicas
+	return r, true
+}
+
+// covers reports whether a replica is good for an extent sealed at length.
+func covers(report stream.FenceReport, length int64) bool {
+	return report.Standing >= stream.Restarted && report.Length >= length
+}

@@ -1,0 +1,180 @@
+package manager
+
+import (
+	"math"
+	"time"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+const (
+	never = time.Duration(math.MaxInt64)
+
+	settleTimeout     = 30 * time.Second
+	maxSettledPerCall = 1024
+
+	// strayCommandLife is how long a command that went unanswered is thought able
+	// to take effect all the same.
+	strayCommandLife = 30 * time.Second
+)
+
+// chores is what a node has yet to be told or asked. One call is in flight at
+// a time, so an inventory never crosses a deletion. Nothing is queued for a node
+// that is absent: its next inventory shows what it has missed.
+type chores struct {
+	tending     bool
+	inventoryAt time.Duration
+	reconciled  bool // An inventory has been taken since it last started or came back.
+	lapses      int  // Times that reconciled was cleared, to spot one during an inventory.
+
+	unsealed map[stream.ExtentID]bool
+	unwanted map[stream.ExtentID]bool // True if the replica is whole, and so may be adopted.
+
+	// barredUntil names live extents that a deletion may yet reach here, and that
+	// must therefore not be copied here: the new replica would vanish.
+	barredUntil map[stream.ExtentID]time.Duration
+
+	// touched names the extents of which the inventory in flight may be out of
+	// date. It is nil when there is none.
+	touched map[stream.ExtentID]bool
+}
+
+func (n *node) forgetChores() {
+	n.inventoryAt, n.reconciled = 0, false
+	n.lapses++
+	n.unsealed, n.unwanted = map[stream.ExtentID]bool{}, map[stream.ExtentID]bool{}
+}
+
+func (n *node) touch(id stream.ExtentID) {
+	if n.touched != nil {
+		n.touched[id] = true
+	}
+}
+
+func (n *node) settleSeal(id stream.ExtentID) {
+	if n.present() {
+		n.unsealed[id] = true
+	}
+}
+
+// discard notes that the node may have a replica which is not on record.
+func (n *node) discard(id stream.ExtentID, whole bool) {
+	if n.present() {
+		n.unwanted[id] = whole
+	}
+}
+
+// noteFailure follows a command to make a replica, which may turn up later.
+func (m *Manager) noteFailure(n *node, err error) {
+	m.shun(n)
+	if !rpc.NotApplied(err) {
+		n.inventoryAt = min(n.inventoryAt, m.now+strayCommandLife)
+	}
+}
+
+// tend starts the node's next chore, if it has any and is free.
+func (m *Manager) tend(n *node) {
+	if n.tending || !m.liveness.Heard(n) {
+		return
+	}
+	if n.inventoryAt <= m.now && (n.present() || n.foreign) {
+		n.tending = true
+		go m.takeInventory(n)
+		return
+	}
+	if !n.present() || len(n.unsealed)+len(n.unwanted)+len(n.barredUntil) == 0 {
+		return
+	}
+	request := stream.SettleRequest{Manager: m.term.Epoch(), Delete: m.chooseDeletions(n), Seal: m.chooseSeals(n)}
+	if len(request.Seal)+len(request.Delete) > 0 {
+		n.tending = true
+		go m.settle(n, m.peer(n), request)
+	}
+}
+
+func (m *Manager) chooseSeals(n *node) (seals []stream.Seal) {
+	for id := range n.unsealed {
+		if e := m.extents[id]; e == nil || e.slot(n) < 0 {
+			delete(n.unsealed, id)
+		} else if seals = append(seals, stream.Seal{Extent: id, Length: e.length}); len(seals) == maxSettledPerCall {
+			break
+		}
+	}
+	return seals
+}
+
+// chooseDeletions goes through the node's unwanted replicas. One of a live extent
+// is adopted if it is better than one on record, and kept while it might be.
+func (m *Manager) chooseDeletions(n *node) (ids []stream.ExtentID) {
+	for id, until := range n.barredUntil {
+		if until <= m.now {
+			delete(n.barredUntil, id)
+		}
+	}
+	for id, whole := range n.unwanted {
+		_, barred := n.barredUntil[id]
+		switch e := m.extents[id]; {
+		case e == nil:
+			ids = append(ids, id)
+		case e.slot(n) >= 0:
+			delete(n.unwanted, id)
+		case barred || m.repair.copying[e] == n:
+		case !e.sealed || e.secure(): // An open extent was only ever written where it is recorded.
+			ids = append(ids, id)
+			if n.barredUntil == nil {
+				n.barredUntil = map[stream.ExtentID]time.Duration{}
+			}
+			n.barredUntil[id], n.unwanted[id] = never, false
+		case whole && n.staying() && m.adopt(e, n):
+			delete(n.unwanted, id)
+			n.settleSeal(id)
+		}
+		if len(ids) == maxSettledPerCall {
+			break
+		}
+	}
+	return ids
+}
+
+// secure reports whether all three replicas are known, and not just presumed, to be good.
+func (e *extent) secure() bool {
+	for _, n := range e.nodes {
+		if !n.reconciled || n.unsealed[e.id] {
+			return false
+		}
+	}
+	return e.health().copies() == stream.Replicas
+}
+
+func (m *Manager) settle(n *node, peer *rpc.Peer, request stream.SettleRequest) {
+	ctx := m.term.Context()
+	if m.term.Sync(ctx) != nil {
+		return // The term is over.
+	}
+	response, err := command(ctx, settleTimeout, peer, stream.Settle, request)
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n.tending = false
+	for _, id := range request.Delete {
+		if err == nil {
+			delete(n.unwanted, id)
+		}
+		if _, barred := n.barredUntil[id]; barred && rpc.CodeOf(err) == rpc.Unknown {
+			n.barredUntil[id] = m.now + strayCommandLife
+		} else {
+			delete(n.barredUntil, id)
+		}
+	}
+	if err != nil {
+		m.log.Debug("a node could not be told of seals and deletions", "node", n.ID, "error", err)
+		return
+	}
+	for _, seal := range request.Seal {
+		delete(n.unsealed, seal.Extent)
+	}
+	for _, id := range response.Incomplete {
+		m.markBroken(m.extents[id], n)
+	}
+}

@@ -1,0 +1,219 @@
+package manager
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+const (
+	verifyPageExtents = 20_000
+
+	maxInspectExtents = 64
+	maxInspectBytes   = 256 << 20
+	inspectTimeout    = 5 * time.Minute
+
+	// An extent that was caught changing is read again, a few times.
+	maxVerifyRounds = 6
+	verifyPause     = 2 * tickInterval
+
+	maxProblems = 20
+)
+
+// reading is an extent's record and what its replicas were then found to hold.
+type reading struct {
+	record stream.Extent
+	nodes  [stream.Replicas]*node
+	down   [stream.Replicas]bool
+	found  [stream.Replicas]*stream.Inspection // Nil without an answer.
+}
+
+func (m *Manager) verify(ctx context.Context, _ rpc.None) (result stream.Verification, err error) {
+	var ids []stream.ExtentID
+	m.locked(func() { ids = slices.Collect(maps.Keys(m.extents)) })
+	slices.Sort(ids)
+	var again []stream.ExtentID
+	for round := 1; len(ids) > 0; round++ {
+		for page := range slices.Chunk(ids, verifyPageExtents) {
+			var readings []*reading
+			if err := m.decide(ctx, func() error { readings = m.beginReadings(page); return nil }); err != nil {
+				return result, err
+			}
+			m.inspect(ctx, readings)
+			m.locked(func() { again = append(again, m.conclude(readings, round == maxVerifyRounds, &result)...) })
+		}
+		if ids, again = again, nil; len(ids) > 0 && rpc.Sleep(ctx, verifyPause) != nil {
+			break
+		}
+	}
+	if ctx.Err() != nil {
+		return result, rpc.Errorf(rpc.Unavailable, "verification was cut short: %v", context.Cause(ctx))
+	}
+	return result, m.term.Sync(ctx)
+}
+
+func (m *Manager) beginReadings(ids []stream.ExtentID) (readings []*reading) {
+	for _, id := range ids {
+		if e := m.extents[id]; e != nil {
+			r := &reading{record: e.describe(), nodes: e.nodes}
+			for i, n := range e.nodes {
+				r.down[i] = !n.reachable()
+			}
+			readings = append(readings, r)
+		}
+	}
+	return readings
+}
+
+// inspect fills in what the nodes find, with one call in flight to each.
+func (m *Manager) inspect(ctx context.Context, readings []*reading) {
+	work := map[*node][]*reading{}
+	for _, r := range readings {
+		for i, n := range r.nodes {
+			if !r.down[i] {
+				work[n] = append(work[n], r)
+			}
+		}
+	}
+	var group sync.WaitGroup
+	for n, readings := range work {
+		group.Go(func() { m.inspectNode(ctx, n, readings) })
+	}
+	group.Wait()
+}
+
+func (m *Manager) inspectNode(ctx context.Context, n *node, readings []*reading) {
+	var peer *rpc.Peer
+	m.locked(func() { peer = m.peer(n) })
+	for len(readings) > 0 {
+		batch := map[stream.ExtentID]*reading{}
+		for bytes := int64(0); len(readings) > 0 && len(batch) < maxInspectExtents && bytes < maxInspectBytes; readings = readings[1:] {
+			batch[readings[0].record.ID] = readings[0]
+			bytes += readings[0].record.Length
+		}
+		found, err := command(ctx, inspectTimeout, peer, stream.Inspect, slices.Sorted(maps.Keys(batch)))
+		if err != nil {
+			return
+		}
+		for i := range found {
+			if r := batch[found[i].Extent]; r != nil {
+				r.found[slices.Index(r.nodes[:], n)] = &found[i]
+			}
+		}
+	}
+}
+
+// conclude counts the readings that stand, and returns the extents to read again.
+func (m *Manager) conclude(readings []*reading, last bool, result *stream.Verification) (again []stream.ExtentID) {
+	for _, r := range readings {
+		e := m.extents[r.record.ID]
+		if e == nil {
+			continue
+		}
+		flaws := r.flaws()
+		moved := e.nodes != r.nodes
+		if !last && (moved && flaws != [stream.Replicas]flaw{} || passing(flaws)) {
+			again = append(again, e.id)
+			continue
+		}
+		count(result, r, flaws)
+		for i, f := range flaws {
+			if f >= missing {
+				m.markBroken(e, r.nodes[i])
+			} else if f == unsettled {
+				r.nodes[i].settleSeal(e.id)
+			}
+		}
+	}
+	return again
+}
+
+// flaw is what is wrong with a replica.
+type flaw uint8
+
+const (
+	flawless   flaw = iota
+	nodeDown        // It could not be read.
+	unanswered      // Nor could this, but its node is thought to be up.
+	unsettled       // It has the wrong length, and has yet to be sealed or repaired.
+	disputed        // It differs from another, and there is no majority.
+
+	// With these, it needs replacing.
+	missing
+	wrongLength
+	corrupt
+)
+
+func (f flaw) String() string {
+	return [...]string{
+		"is good", "is on a node that is down", "could not be read", "is not at the sealed length", "differs from another replica",
+		"is missing", "has the wrong length", "fails its checksum",
+	}[f]
+}
+
+// passing reports whether there are flaws that may be gone in a moment, and no
+// damage, which would be repaired before a second look and so go unreported.
+func passing(flaws [stream.Replicas]flaw) bool {
+	return slices.Max(flaws[:]) < disputed && (slices.Contains(flaws[:], unanswered) || slices.Contains(flaws[:], unsettled))
+}
+
+// flaws judges each replica. Those of an open extent may differ in length.
+func (r *reading) flaws() (flaws [stream.Replicas]flaw) {
+	votes, voters := map[uint32]int{}, 0
+	for i, found := range r.found {
+		switch {
+		case r.down[i]:
+			flaws[i] = nodeDown
+		case found == nil:
+			flaws[i] = unanswered
+		case found.Missing:
+			flaws[i] = missing
+		case found.Corrupt:
+			flaws[i] = corrupt
+		case !r.record.Sealed:
+		case found.Length != r.record.Length && found.Sealed:
+			flaws[i] = wrongLength
+		case found.Length != r.record.Length:
+			flaws[i] = unsettled
+		default:
+			votes[found.Digest]++
+			voters++
+		}
+	}
+	for i, found := range r.found {
+		if len(votes) > 1 && flaws[i] == flawless && votes[found.Digest] == 1 {
+			if flaws[i] = disputed; len(votes) < voters {
+				flaws[i] = corrupt
+			}
+		}
+	}
+	return flaws
+}
+
+func count(result *stream.Verification, r *reading, flaws [stream.Replicas]flaw) {
+	ifAny := func(kinds ...flaw) int64 {
+		if slices.ContainsFunc(flaws[:], func(f flaw) bool { return slices.Contains(kinds, f) }) {
+			return 1
+		}
+		return 0
+	}
+	result.Extents++
+	result.UnderReplicated += ifAny(nodeDown, unanswered, missing)
+	result.LengthMismatch += ifAny(unsettled, wrongLength)
+	result.ChecksumMismatch += ifAny(disputed, corrupt)
+	var in racks
+	for i, member := range r.record.Replicas {
+		if in = in.with(member.Rack); flaws[i] != flawless && len(result.Problems) < maxProblems {
+			result.Problems = append(result.Problems, fmt.Sprintf("the replica of extent %d on %s %v", r.record.ID, member.ID, flaws[i]))
+		}
+	}
+	if len(in) < stream.Replicas {
+		result.SameRack++
+	}
+}
