@@ -166,6 +166,19 @@ func (w *BlobWriter) Open() (stream.ExtentID, int64) {
 	return w.current.extent.ID, w.current.acknowledged
 }
 
+// Writes reports whether the extent is, or may be about to become, one that this
+// writer appends to.
+func (w *BlobWriter) Writes(id stream.ExtentID) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for extent := range w.unsealed {
+		if extent.extent.ID == id {
+			return true
+		}
+	}
+	return len(w.allocating) > 0 || w.spare != nil && w.spare.extent.ID == id
+}
+
 // Roll ends the extent being written, so that it can be collected.
 func (w *BlobWriter) Roll() {
 	w.mu.Lock()

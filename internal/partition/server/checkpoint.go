@@ -1,0 +1,207 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/partition/lsm"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/wire"
+)
+
+const (
+	// With this many runs, writes wait for compaction rather than slow reads further.
+	maxRuns = 40
+	// maxRetiredLogExtents bounds the extents that failures may leave in a log.
+	maxRetiredLogExtents = 8
+	// settleAfterOpen keeps a new owner from starting long work on a range that is
+	// likely to split or move again.
+	settleAfterOpen = 5 * time.Second
+)
+
+// upkeep is a range's background work.
+type upkeep struct {
+	ctx  context.Context // Ends when the range starts to close.
+	stop context.CancelFunc
+
+	checkpointWanted, compactionWanted, collectionWanted chan struct{}
+
+	flushTurn, compactTurn, collectTurn, rootTurn slots
+
+	flushed   uint64      // The tables cover the log up to here. Guarded by Range.mu.
+	overgrown atomic.Bool // It has maxRuns.
+}
+
+func (u *upkeep) init(ctx context.Context) {
+	u.ctx, u.stop = context.WithCancel(ctx)
+	u.checkpointWanted, u.compactionWanted, u.collectionWanted = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
+	u.flushTurn, u.compactTurn, u.collectTurn, u.rootTurn = newSlots(1), newSlots(1), newSlots(1), newSlots(1)
+}
+
+// await reports false once ctx has ended.
+func await(ctx context.Context, wanted <-chan struct{}) bool {
+	select {
+	case <-wanted:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// promptUpkeep starts whatever is due.
+func (r *Range) promptUpkeep(now time.Duration) {
+	r.mu.Lock()
+	unflushed := r.unflushed
+	collectionDue := r.garbage.due(r.server.clock.at(now), now)
+	r.mu.Unlock()
+
+	if unflushed.stale(now) || r.log.Retired() >= maxRetiredLogExtents {
+		signal(r.upkeep.checkpointWanted)
+	}
+	r.upkeep.overgrown.Store(r.tree.Stats().Runs >= maxRuns)
+	if r.tree.CompactionUrgency(unflushed.idle(now)) > 0 || r.tables.hasLingering() {
+		signal(r.upkeep.compactionWanted)
+	}
+	if collectionDue {
+		signal(r.upkeep.collectionWanted)
+	}
+}
+
+// runCheckpoints returns when the range has ended.
+func (r *Range) runCheckpoints() {
+	// The first one lets go of the log that an earlier owner left.
+	if r.log.Retired() > 0 {
+		signal(r.upkeep.checkpointWanted)
+	}
+	for await(r.ctx, r.upkeep.checkpointWanted) {
+		_ = r.persevere(r.upkeep.ctx, "writing a checkpoint", func() error { // It fails only as the range closes.
+			return r.server.flushing.run(r.upkeep.ctx, r.rollAndCheckpoint)
+		})
+	}
+}
+
+func (r *Range) checkpointNow(context.Context) (rpc.None, error) {
+	err := r.rollAndCheckpoint()
+	if err != nil {
+		signal(r.upkeep.checkpointWanted) // It may have left memtables frozen.
+	}
+	return rpc.None{}, err
+}
+
+// rollAndCheckpoint first moves the log to a new extent, so that all the old ones can go.
+func (r *Range) rollAndCheckpoint() error {
+	return r.upkeep.flushTurn.run(r.upkeep.ctx, func() error {
+		r.mu.Lock()
+		logged := r.unflushed.bytes > 0
+		r.mu.Unlock()
+		if logged {
+			if err := r.log.Roll(r.upkeep.ctx); err != nil {
+				return err
+			}
+		}
+		return r.checkpoint(r.ctx)
+	})
+}
+
+func (r *Range) checkpoint(ctx context.Context) error {
+	if err := r.flush(ctx); err != nil {
+		return err
+	}
+	r.server.counters.checkpoints.Add(1)
+	signal(r.server.surveyNow)
+	return r.commitRoot(ctx, r.set.Commit)
+}
+
+// flush writes every record applied so far to tables.
+func (r *Range) flush(ctx context.Context) error {
+	durable := make(chan error, 1)
+	r.mu.Lock()
+	through := r.applied
+	r.tree.Freeze()
+	r.unflushed.bytes = 0
+	select { // Whatever asked for a checkpoint until now gets this one.
+	case <-r.upkeep.checkpointWanted:
+	default:
+	}
+	// Reads see all that is in tables, so only durable records may go there.
+	if r.durable >= through {
+		durable <- nil
+	} else {
+		r.answers = append(r.answers, answer{&job{finished: func(err error) { durable <- err }}, through, true})
+	}
+	r.mu.Unlock()
+
+	select {
+	case err := <-durable:
+		if err != nil {
+			return err
+		}
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	if err := r.tables.track(ctx, r.tree.Flush); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.upkeep.flushed = through
+	return nil
+}
+
+// commitRoot records the tables as they stand, and drops the tables and log
+// extents that this leaves unneeded. The tables may be ahead of the log position
+// that goes with them, which is harmless: replaying a record twice changes nothing.
+func (r *Range) commitRoot(ctx context.Context, commit func(root []byte, drop []stream.ExtentID) error) error {
+	return r.upkeep.rootTurn.run(ctx, func() error {
+		r.mu.Lock()
+		next := root{
+			Format: format, Logged: r.upkeep.flushed, Clock: ticks(r.clock.Load()),
+			NextExpiry: r.garbage.nextExpiry, Floors: *r.floors.Load(),
+		}
+		r.mu.Unlock()
+		manifest, unneeded := r.tables.reconcile(r.tree)
+		next.Manifest = manifest
+		return commit(wire.Marshal(next), slices.Concat(unneeded, r.log.Unneeded(next.Logged)))
+	})
+}
+
+func (r *Range) runCompactions() {
+	ctx := r.upkeep.ctx
+	if err := r.tree.Warm(ctx); err != nil && ctx.Err() == nil {
+		r.logger.Warn("could not warm the cache", "error", err)
+	}
+	if r.tree.CompactionUrgency(false) < 1 {
+		_ = rpc.Sleep(ctx, settleAfterOpen)
+	}
+	for await(ctx, r.upkeep.compactionWanted) {
+		_ = r.persevere(ctx, "compacting", func() error { // It fails only as the range closes.
+			return r.server.compacting.run(ctx, func() error { return r.compact(ctx, r.compactionMode()) })
+		})
+		if r.tree.CompactionUrgency(false) > 0 {
+			signal(r.upkeep.compactionWanted)
+		}
+	}
+}
+
+func (r *Range) compactionMode() lsm.Mode {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.unflushed.idle(r.server.clock.uptime()) {
+		return lsm.Idle
+	}
+	return lsm.Needed
+}
+
+func (r *Range) compact(ctx context.Context, mode lsm.Mode) error {
+	return r.upkeep.compactTurn.run(ctx, func() error {
+		err := r.tables.track(ctx, func(ctx context.Context) error { return r.tree.Compact(ctx, mode) })
+		if err != nil {
+			return err
+		}
+		r.server.counters.compactions.Add(1)
+		return r.commitRoot(ctx, r.set.Commit)
+	})
+}

@@ -1,0 +1,74 @@
+package server
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// ticks is a time in units of 100 ns since 1970. Zero stands for no time at all.
+type ticks uint64
+
+const (
+	tick           = 100 * time.Nanosecond
+	ticksPerSecond = ticks(time.Second / tick)
+
+	// A reading of cluster time is used only if its round trip was quick, and it
+	// corrects the clock only if that is off by more than the reading may be.
+	maxClockRoundTrip = 250 * time.Millisecond
+	clockTolerance    = 10 * time.Millisecond
+)
+
+func ticksOf(t time.Time) ticks {
+	if t.IsZero() {
+		return 0
+	}
+	return max(1, ticks(max(0, t.Unix()))*ticksPerSecond+ticks(t.Nanosecond())/ticks(tick))
+}
+
+func (t ticks) time() time.Time {
+	if t == 0 {
+		return time.Time{}
+	}
+	return time.Unix(int64(t/ticksPerSecond), int64(t%ticksPerSecond)*int64(tick)).UTC()
+}
+
+// earliest is min, for times that may be absent.
+func earliest(a, b ticks) ticks {
+	if a == 0 || b == 0 {
+		return a + b
+	}
+	return min(a, b)
+}
+
+// clusterClock tells cluster time. It runs on the monotonic clock, so a jump in
+// this node's wall clock has no effect on it.
+type clusterClock struct {
+	started time.Time
+	atStart atomic.Int64 // Cluster time at started, in Unix nanoseconds.
+}
+
+func newClusterClock(wall func() time.Time) *clusterClock {
+	c := &clusterClock{started: time.Now()}
+	c.atStart.Store(wall().UnixNano())
+	return c
+}
+
+func (c *clusterClock) uptime() time.Duration { return time.Since(c.started) }
+
+func (c *clusterClock) now() ticks { return c.at(c.uptime()) }
+
+func (c *clusterClock) at(uptime time.Duration) ticks {
+	return ticks(max(0, c.atStart.Load()+int64(uptime)) / int64(tick))
+}
+
+// correct takes a reading that was asked for at the given uptime and has just come.
+func (c *clusterClock) correct(unixNanos int64, askedAt time.Duration) {
+	roundTrip := c.uptime() - askedAt
+	if unixNanos == 0 || roundTrip > maxClockRoundTrip {
+		return
+	}
+	atStart := unixNanos - int64(askedAt+roundTrip/2)
+	if time.Duration(atStart-c.atStart.Load()).Abs() > clockTolerance+roundTrip {
+		c.atStart.Store(atStart)
+	}
+}

@@ -1,0 +1,113 @@
+package server
+
+import (
+	"slices"
+
+	"strake/internal/partition"
+	"strake/internal/partition/lsm"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/wire"
+)
+
+// format is the version of roots, and so of the records and rows below them.
+const format = 1
+
+// root is a range's checkpoint, kept by the stream manager.
+type root struct {
+	Format     int
+	Manifest   []byte
+	Logged     uint64 // The manifest covers the log up to this record.
+	Clock      ticks  // No write so far has a later time.
+	NextExpiry ticks  // No row expires earlier.
+	Floors     map[string]uint64
+}
+
+// mergeRoots combines the roots that a range inherited.
+func mergeRoots(encoded [][]byte) (merged root, manifests [][]byte, err error) {
+	for _, bytes := range encoded {
+		var part root
+		if err := wire.Unmarshal(bytes, &part); err != nil || part.Format != format {
+			return root{}, nil, rpc.Errorf(rpc.Corrupt, "a checkpoint has format %d, and this version reads only %d", part.Format, format)
+		}
+		manifests = append(manifests, part.Manifest)
+		merged.Logged = max(merged.Logged, part.Logged)
+		merged.Clock = max(merged.Clock, part.Clock)
+		merged.NextExpiry = earliest(merged.NextExpiry, part.NextExpiry)
+		for scope, version := range part.Floors {
+			merged.Floors = floors(merged.Floors).raised(partition.Guard{Scope: scope, Version: version})
+		}
+	}
+	return merged, manifests, nil
+}
+
+// floors holds the least version that a range accepts in each scope. It is never changed.
+type floors map[string]uint64
+
+func (f floors) admits(guard partition.Guard) bool {
+	return guard.Scope == "" || guard.Version >= f[guard.Scope]
+}
+
+func (f floors) raised(floor partition.Guard) floors {
+	raised := floors{floor.Scope: floor.Version}
+	for scope, version := range f {
+		raised[scope] = max(raised[scope], version)
+	}
+	return raised
+}
+
+// record is what one command wrote.
+type record struct {
+	at         ticks
+	nextExpiry ticks
+	floor      partition.Guard // With no Scope if it raised none.
+	batch      lsm.Batch
+}
+
+// appendHead encodes all but the batch, which follows it.
+func (r *record) appendHead(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(b, uint64(r.at)), uint64(r.nextExpiry))
+	return wire.AppendUint(wire.AppendBytes(b, r.floor.Scope), r.floor.Version)
+}
+
+func parseRecord(encoded []byte) (record, error) {
+	r := wire.NewReader(encoded)
+	parsed := record{
+		at: ticks(r.Uint()), nextExpiry: ticks(r.Uint()),
+		floor: partition.Guard{Scope: r.Text(), Version: r.Uint()}, batch: r.Rest(),
+	}
+	return parsed, r.Err()
+}
+
+// A stored row is a number (twice its spans, plus one if it expires), its
+// expiry if any, its spans, and its value.
+func appendRowHead(b []byte, row partition.Row) []byte {
+	shape := 2 * uint64(len(row.Spans))
+	if row.ExpiresAt.IsZero() {
+		b = wire.AppendUint(b, shape)
+	} else {
+		b = wire.AppendUint(wire.AppendUint(b, shape+1), uint64(ticksOf(row.ExpiresAt)))
+	}
+	for _, span := range row.Spans {
+		b = span.AppendTo(b)
+	}
+	return b
+}
+
+func parseRow(stored []byte) (row partition.Row, err error) {
+	r := wire.NewReader(stored)
+	shape := r.Uint()
+	if shape%2 == 1 {
+		row.ExpiresAt = ticks(r.Uint()).time()
+	}
+	if spans := min(shape/2, uint64(len(stored))); spans > 0 {
+		row.Spans = slices.Grow([]stream.Span(nil), int(spans))
+		for range spans {
+			row.Spans = append(row.Spans, stream.ReadSpan(&r))
+		}
+	}
+	if row.Value = r.Rest(); r.Err() != nil {
+		return partition.Row{}, rpc.Errorf(rpc.Corrupt, "a stored row is malformed")
+	}
+	return row, nil
+}

@@ -1,0 +1,65 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+)
+
+const heartbeatTimeout = time.Second
+
+func (s *Server) runHeartbeats() {
+	var sample []partition.RangeID
+	for {
+		askedAt := s.clock.uptime()
+		ctx, cancel := context.WithTimeout(s.ctx, heartbeatTimeout)
+		orders, err := partition.Heartbeat.Call(ctx, s.config.Leader, s.report(sample))
+		cancel()
+		if err == nil && s.heed(orders.Manager) == nil {
+			s.clock.correct(orders.ClusterTime, askedAt)
+			s.abandon(orders.Abandon)
+			s.joined.Store(true)
+			sample = orders.Sample
+		}
+		if rpc.Sleep(s.ctx, askedAt+partition.HeartbeatInterval-s.clock.uptime()) != nil || s.ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+func (s *Server) report(sample []partition.RangeID) partition.ServerReport {
+	report := partition.ServerReport{Node: s.config.Self, Boot: s.boot, WallClock: s.config.WallClock().UnixNano()}
+	if s.config.Busy != nil {
+		report.Busy = s.config.Busy()
+	}
+	for id, r := range s.held() {
+		report.Ranges = append(report.Ranges, r.report(slices.Contains(sample, id)))
+	}
+	return report
+}
+
+func (s *Server) abandon(claims []partition.Claim) {
+	for _, claim := range claims {
+		if r, err := s.find(claim); err == nil {
+			r.end(rpc.Errorf(rpc.NotOwner, "the manager has given it to another"))
+		}
+	}
+}
+
+func (r *Range) report(withSamples bool) partition.RangeReport {
+	report := partition.RangeReport{Claim: r.claim, State: r.state()}
+	if !r.isOpen() {
+		return report
+	}
+	if report.State == partition.Serving && r.log.Stuck() {
+		report.State = partition.ReadOnly
+	}
+	stats := r.tree.Stats()
+	report.RowBytes = stats.TableBytes + stats.ActiveBytes + stats.FrozenBytes
+	report.BlobBytes = r.blobBytes.Load()
+	r.load.fill(&report, r.server.clock.uptime(), withSamples)
+	return report
+}

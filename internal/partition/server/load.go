@@ -1,0 +1,108 @@
+package server
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+)
+
+// What requests cost their owner, roughly. Only the proportions matter: unlike
+// a measurement, this does not change when the server is overloaded.
+const (
+	requestCost  = 20 * time.Microsecond
+	commitCost   = 10 * time.Microsecond
+	rowReadCost  = time.Microsecond
+	rowWriteCost = 3 * time.Microsecond
+	byteCost     = time.Nanosecond
+)
+
+const (
+	loadWindow       = time.Second
+	samplesPerSecond = 400
+	maxSamples       = 512
+	maxSampleAge     = 2 * time.Second
+)
+
+// usage is what one request did.
+type usage struct{ rowsRead, rowsWritten, bytes int }
+
+func (u usage) cost() time.Duration {
+	cost := requestCost + time.Duration(u.rowsRead)*rowReadCost + time.Duration(u.bytes)*byteCost
+	if u.rowsWritten > 0 {
+		cost += commitCost + time.Duration(u.rowsWritten)*rowWriteCost
+	}
+	return cost
+}
+
+// loadTotals are running totals, as they stood at one time.
+type loadTotals struct {
+	at              time.Duration
+	requests, bytes int64
+	cost            time.Duration
+}
+
+type loadSample struct {
+	at       time.Duration
+	boundary []byte
+}
+
+// loadMeter measures a range's load, and samples the keys that cause it.
+type loadMeter struct {
+	mu      sync.Mutex
+	totals  loadTotals
+	history []loadTotals // Oldest first, reaching back about loadWindow.
+
+	samplePitch time.Duration // A key is sampled each time this much cost has built up.
+	unsampled   time.Duration
+	samples     []loadSample // A ring once it is full, with the first at oldest.
+	oldest      int
+}
+
+func (m *loadMeter) start(now time.Duration) {
+	m.history, m.samplePitch = []loadTotals{{at: now}}, requestCost
+}
+
+func (m *loadMeter) charge(key []byte, u usage, now time.Duration) {
+	cost := u.cost()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.totals.requests++
+	m.totals.bytes += int64(u.bytes)
+	m.totals.cost += cost
+	m.unsampled = min(m.unsampled+cost, m.samplePitch*maxSamples/16)
+	for ; m.unsampled >= m.samplePitch; m.unsampled -= m.samplePitch {
+		if len(m.samples) < maxSamples {
+			m.samples = append(m.samples, loadSample{now, bytes.Clone(keys.Boundary(key))})
+			continue
+		}
+		slot := &m.samples[m.oldest]
+		slot.at, slot.boundary = now, append(slot.boundary[:0], keys.Boundary(key)...)
+		m.oldest = (m.oldest + 1) % maxSamples
+	}
+}
+
+func (m *loadMeter) fill(report *partition.RangeReport, now time.Duration, withSamples bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for len(m.history) > 1 && now-m.history[1].at >= loadWindow {
+		m.history = m.history[1:]
+	}
+	then := m.history[0]
+	m.totals.at = now
+	m.history = append(m.history, m.totals)
+
+	seconds := max(now-then.at, partition.HeartbeatInterval/2).Seconds()
+	report.RequestsPerSecond = float64(m.totals.requests-then.requests) / seconds
+	report.BytesPerSecond = float64(m.totals.bytes-then.bytes) / seconds
+	report.Load = (m.totals.cost - then.cost).Seconds() / seconds
+	m.samplePitch = max(requestCost, time.Duration(report.Load*float64(time.Second))/samplesPerSecond)
+
+	for i := 0; withSamples && i < len(m.samples); i++ {
+		if sample := m.samples[(m.oldest+i)%len(m.samples)]; now-sample.at <= maxSampleAge {
+			report.Samples = append(report.Samples, bytes.Clone(sample.boundary))
+		}
+	}
+}

@@ -1,0 +1,230 @@
+// Package server owns ranges: it runs commands on them, logs their writes, and
+// keeps their tables in order. It stores nothing on its own node.
+//
+// Invariants:
+//  1. A range is served only after its stream set has been acquired and its log
+//     replayed, with any doubtful tail stored again on three racks.
+//  2. A write is visible to reads, and answered, only once its record is durable.
+//  3. Every other answer waits until what it saw is durable, and then for proof
+//     that this server still owns the range.
+//  4. A range that has closed answers nothing more, and its claim is never opened
+//     again: nothing queued under one epoch runs under another.
+package server
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/partition"
+	"strake/internal/partition/lsm"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/stream/client"
+)
+
+// Config is what a Server needs.
+type Config struct {
+	Self        coordinator.Member
+	Endpoint    *rpc.Endpoint
+	Leader      rpc.Caller
+	Streams     *client.Client
+	Application partition.Application
+	MemoryBytes int64 // For all its ranges together.
+	WallClock   func() time.Time
+	Log         *slog.Logger
+
+	// Busy, if set, gives the share of its processors that the process has lately used.
+	Busy func() float64
+}
+
+// Server is a partition server.
+type Server struct {
+	config   Config
+	boot     uint64
+	ctx      context.Context // Ends when Run does.
+	stop     context.CancelFunc
+	commands [256]*partition.Command
+	budget   budget
+	clock    *clusterClock
+	cache    *lsm.Cache
+	workers  workers
+	gate     gate
+	counters counters
+	joined   atomic.Bool
+
+	flushing, compacting, collecting slots
+	memtableBytes                    atomic.Int64 // Of all ranges; exact at each survey, and an estimate between.
+	surveyNow                        chan struct{}
+
+	ranges atomic.Pointer[map[partition.RangeID]*Range] // Replaced under mu, never changed.
+
+	mu      sync.Mutex
+	manager coordinator.Epoch
+	opened  map[partition.RangeID]stream.Epoch // The highest epoch ever opened here.
+}
+
+// New makes a server, which takes no range until Run is called.
+func New(config Config) *Server {
+	s := &Server{
+		config: config, boot: rand.Uint64(), budget: divide(config.MemoryBytes), clock: newClusterClock(config.WallClock),
+		flushing: newSlots(maxFlushes), compacting: newSlots(maxCompactions), collecting: newSlots(1),
+		surveyNow: make(chan struct{}, 1), opened: map[partition.RangeID]stream.Epoch{},
+	}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.cache = lsm.NewCache(s.budget.cacheBytes)
+	s.gate.maxBytes = s.budget.requestBytes
+	s.ranges.Store(&map[partition.RangeID]*Range{})
+	for _, command := range config.Application.Commands {
+		if s.commands[command.Op] != nil {
+			panic("server: commands " + command.Name + " and " + s.commands[command.Op].Name + " have the same Op")
+		}
+		s.commands[command.Op] = command
+	}
+	endpoint := config.Endpoint
+	endpoint.Handle(partition.Execute, s.receive)
+	endpoint.Handle(partition.ExecuteBulk, s.receive)
+	partition.Open.Serve(endpoint, s.open)
+	partition.Checkpoint.Serve(endpoint, obey(s, (*Range).checkpointNow))
+	partition.Release.Serve(endpoint, obey(s, (*Range).release))
+	partition.Middle.Serve(endpoint, obey(s, (*Range).middle))
+	partition.Describe.Serve(endpoint, consult(s, (*Range).describe))
+	partition.Collect.Serve(endpoint, consult(s, (*Range).collectNow))
+	return s
+}
+
+// Run serves until ctx ends, and then abandons its ranges as a crash would.
+func (s *Server) Run(ctx context.Context) {
+	defer context.AfterFunc(ctx, s.stop)()
+	var group sync.WaitGroup
+	group.Go(s.runHeartbeats)
+	group.Go(s.runSurveys)
+	group.Wait()
+	s.workers.dismiss()
+}
+
+// Ready reports whether the partition manager has heard from this server.
+func (s *Server) Ready() bool { return s.joined.Load() }
+
+// Now is the cluster's time.
+func (s *Server) Now() time.Time { return s.clock.now().time() }
+
+func (s *Server) held() map[partition.RangeID]*Range { return *s.ranges.Load() }
+
+func (s *Server) find(claim partition.Claim) (*Range, error) {
+	if r := s.held()[claim.Range]; r != nil && r.claim == claim {
+		return r, nil
+	}
+	return nil, rpc.Errorf(rpc.NotOwner, "%s does not hold range %d at epoch %d", s.config.Self.ID, claim.Range, claim.Epoch)
+}
+
+func (s *Server) open(ctx context.Context, request partition.OpenRequest) (rpc.None, error) {
+	if err := s.heed(request.Manager); err != nil {
+		return rpc.None{}, err
+	}
+	if request.Boot != s.boot {
+		return rpc.None{}, rpc.Errorf(rpc.Stale, "%s has restarted", s.config.Self.ID)
+	}
+	s.adopt(request.Range)
+	r, err := s.find(request.Range.Claim())
+	if err == nil {
+		err = r.awaitOpen(ctx)
+	}
+	return rpc.None{}, err
+}
+
+// adopt starts to open a range, unless this claim or a later one has been here before.
+func (s *Server) adopt(assigned partition.Range) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if assigned.Epoch <= s.opened[assigned.ID] {
+		return
+	}
+	s.opened[assigned.ID] = assigned.Epoch
+	ranges := maps.Clone(s.held())
+	if old := ranges[assigned.ID]; old != nil {
+		old.end(rpc.Errorf(rpc.NotOwner, "superseded by epoch %d", assigned.Epoch))
+	}
+	r := newRange(s, assigned)
+	ranges[assigned.ID] = r
+	s.ranges.Store(&ranges)
+	go r.live()
+}
+
+func (s *Server) forget(r *Range) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.held()[r.claim.Range] == r {
+		ranges := maps.Clone(s.held())
+		delete(ranges, r.claim.Range)
+		s.ranges.Store(&ranges)
+	}
+}
+
+// heed refuses a manager that has been replaced.
+func (s *Server) heed(manager coordinator.Epoch) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if manager < s.manager {
+		return rpc.Errorf(rpc.Fenced, "manager epoch %d is behind %d", manager, s.manager)
+	}
+	s.manager = manager
+	return nil
+}
+
+// consult serves a procedure with a method of the range that it names, once that is open.
+func consult[Response any](
+	s *Server, method func(*Range, context.Context) (Response, error),
+) func(context.Context, partition.Claim) (Response, error) {
+	return func(ctx context.Context, claim partition.Claim) (response Response, err error) {
+		r, err := s.find(claim)
+		if err == nil {
+			err = r.awaitOpen(ctx)
+		}
+		if err != nil {
+			return response, err
+		}
+		return method(r, ctx)
+	}
+}
+
+// obey is consult, for orders that only the current manager may give.
+func obey[Response any](
+	s *Server, method func(*Range, context.Context) (Response, error),
+) func(context.Context, partition.Order) (Response, error) {
+	return func(ctx context.Context, order partition.Order) (response Response, err error) {
+		if err := s.heed(order.Manager); err != nil {
+			return response, err
+		}
+		return consult(s, method)(ctx, order.Claim)
+	}
+}
+
+// signal wakes whoever waits on a channel with room for one.
+func signal(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+// slots is a semaphore. Unlike a mutex it may be held across I/O.
+type slots chan struct{}
+
+func newSlots(n int) slots { return make(slots, n) }
+
+// run calls work while holding a slot.
+func (s slots) run(ctx context.Context, work func() error) error {
+	select {
+	case s <- struct{}{}:
+		defer func() { <-s }()
+		return work()
+	case <-ctx.Done():
+		return rpc.Errorf(rpc.Unavailable, "%v", context.Cause(ctx))
+	}
+}

@@ -1,0 +1,90 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"strake/internal/partition/lsm"
+	"strake/internal/stream"
+	"strake/internal/stream/client"
+)
+
+// tableStore keeps a range's tables in its stream set, one to an extent, and
+// works out which of them are no longer needed.
+type tableStore struct {
+	streams *client.Client
+	set     *client.Set
+
+	mu sync.Mutex
+	// settled has the listed tables, less any whose writer is still at work and so
+	// may not yet have told the tree about them.
+	settled map[lsm.TableID]bool
+	// lingering means that some tables may be listed only because reads were using
+	// them, or because an earlier owner left them.
+	lingering bool
+}
+
+func newTableStore(streams *client.Client, set *client.Set) *tableStore {
+	s := &tableStore{streams: streams, set: set, settled: map[lsm.TableID]bool{}}
+	for _, extent := range set.Extents(stream.Rows) {
+		s.settled[lsm.TableID(extent.ID)], s.lingering = true, true
+	}
+	return s
+}
+
+type writtenKey struct{}
+
+// track runs work that writes tables.
+func (s *tableStore) track(ctx context.Context, work func(context.Context) error) error {
+	written := map[lsm.TableID]bool{}
+	err := work(context.WithValue(ctx, writtenKey{}, written))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.Copy(s.settled, written)
+	s.lingering = s.lingering || err != nil
+	return err
+}
+
+func (s *tableStore) Write(ctx context.Context, table []byte) (lsm.TableID, error) {
+	id, err := s.set.WriteTable(ctx, table)
+	if err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		ctx.Value(writtenKey{}).(map[lsm.TableID]bool)[lsm.TableID(id)] = true
+	}
+	return lsm.TableID(id), err
+}
+
+func (s *tableStore) Read(ctx context.Context, id lsm.TableID, tableBytes, offset, length int64) ([]byte, error) {
+	return s.streams.Read(ctx, nil, stream.Span{Extent: stream.ExtentID(id), Length: tableBytes}, offset, length)
+}
+
+func (s *tableStore) hasLingering() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lingering
+}
+
+// reconcile returns the tree's manifest, and the tables that neither it nor any
+// running read needs. The caller drops them in the commit of that manifest.
+func (s *tableStore) reconcile(tree *lsm.Tree) (manifest []byte, unneeded []stream.ExtentID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	checkpoint := tree.Checkpoint()
+	spare := maps.Clone(s.settled)
+	for _, id := range checkpoint.Tables {
+		delete(spare, id)
+	}
+	s.lingering = false
+	for _, id := range slices.Sorted(maps.Keys(spare)) {
+		if slices.Contains(checkpoint.Pinned, id) {
+			s.lingering = true
+		} else {
+			unneeded = append(unneeded, stream.ExtentID(id))
+			delete(s.settled, id)
+		}
+	}
+	return checkpoint.Manifest, unneeded
+}

@@ -1,0 +1,237 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/partition/lsm"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// maxKeptBatchBytes bounds the buffer that a worker keeps between commands.
+const maxKeptBatchBytes = 32 << 10
+
+// tx implements partition.Tx. A worker reuses one for all its jobs.
+type tx struct {
+	turn    chan struct{}
+	scratch []byte
+
+	r     *Range
+	job   *job
+	began time.Duration
+
+	latched  []uint64
+	snapshot lsm.Snapshot
+	viewing  bool   // The snapshot has been taken.
+	seen     uint64 // The last record in it.
+	at       ticks  // Zero until asked for.
+
+	record       record
+	extents      []stream.ExtentID // That the rows it puts refer to.
+	blobsTouched bool              // It may be making garbage of blob data.
+	usage        usage
+	failure      error // A broken rule, or a read that the command must not mistake for an absent row.
+}
+
+func newTx() *tx { return &tx{turn: make(chan struct{}, 1)} }
+
+func (t *tx) begin(j *job, now time.Duration) { t.r, t.job, t.began = j.r, j, now }
+
+func (t *tx) finish() {
+	if len(t.latched) > 0 {
+		t.r.latches.release(t.latched)
+	}
+	if t.viewing {
+		t.snapshot.Release()
+	}
+	batch := t.record.batch[:0]
+	if cap(batch) > maxKeptBatchBytes {
+		batch = nil
+	}
+	*t = tx{turn: t.turn, scratch: t.scratch, latched: t.latched[:0], extents: t.extents[:0], record: record{batch: batch}}
+}
+
+func (t *tx) wrote() bool { return len(t.record.batch) > 0 || t.record.floor.Scope != "" }
+
+func (t *tx) breach(rule string) {
+	if t.failure == nil {
+		t.failure = rpc.Errorf(rpc.Invalid, "%s: %s", t.job.command.Name, rule)
+	}
+}
+
+func (t *tx) Context() context.Context { return t.r.ctx }
+func (t *tx) Bounds() keys.Interval    { return t.r.bounds }
+
+func (t *tx) Lock(names ...[]byte) {
+	if t.viewing {
+		t.breach("Lock must come once, before any read")
+		return
+	}
+	for _, name := range names {
+		t.latched = append(t.latched, xxhash.Sum64(name))
+	}
+	slices.Sort(t.latched)
+	t.latched = slices.Compact(t.latched)
+	for _, name := range t.latched {
+		t.r.latches.acquire(name, t.turn)
+	}
+	t.at = 0
+	t.view()
+}
+
+func (t *tx) view() *lsm.Snapshot {
+	if !t.viewing {
+		if t.job.command.Effect == partition.Reads {
+			t.snapshot = t.r.tree.Durable(t.r.ctx)
+		} else {
+			t.snapshot = t.r.tree.Latest(t.r.ctx)
+		}
+		t.viewing, t.seen = true, t.snapshot.Seq()
+	}
+	return &t.snapshot
+}
+
+func (t *tx) Now() time.Time { return t.now().time() }
+
+// now gives each command that may write a time of its own.
+func (t *tx) now() ticks {
+	for t.at == 0 {
+		last := t.r.clock.Load()
+		at := max(t.r.server.clock.now(), ticks(last)+1)
+		if t.job.command.Effect == partition.Reads || t.r.clock.CompareAndSwap(last, uint64(at)) {
+			t.at = at
+		}
+	}
+	return t.at
+}
+
+func (t *tx) Get(key []byte) (partition.Row, bool, error) {
+	if !t.r.bounds.Contains(key) {
+		t.breach("a key is outside the range")
+		return partition.Row{}, false, t.failure
+	}
+	t.usage.rowsRead++
+	stored, found, err := t.view().Get(key)
+	if err != nil || !found {
+		return partition.Row{}, false, t.note(err)
+	}
+	row, err := t.parse(stored)
+	return row, err == nil, err
+}
+
+func (t *tx) parse(stored []byte) (partition.Row, error) {
+	row, err := parseRow(stored)
+	t.blobsTouched = t.blobsTouched || len(row.Spans) > 0
+	return row, t.note(err)
+}
+
+func (t *tx) note(err error) error {
+	if t.failure == nil {
+		t.failure = err
+	}
+	return err
+}
+
+func (t *tx) Scan(within keys.Interval) partition.Cursor {
+	return &cursor{tx: t, Iterator: t.view().Scan(within.Intersect(t.r.bounds))}
+}
+
+type cursor struct {
+	*lsm.Iterator
+	tx  *tx
+	row partition.Row
+}
+
+func (c *cursor) Next() bool {
+	if !c.Iterator.Next() {
+		_ = c.tx.note(c.Iterator.Err())
+		return false
+	}
+	c.tx.usage.rowsRead++
+	var err error
+	c.row, err = c.tx.parse(c.Value())
+	return err == nil
+}
+
+func (c *cursor) Row() partition.Row { return c.row }
+func (c *cursor) Err() error         { return c.tx.failure }
+
+func (t *tx) Put(key []byte, row partition.Row) {
+	if !t.mayWrite(key) {
+		return
+	}
+	t.scratch = appendRowHead(t.scratch[:0], row)
+	t.record.batch.Put(key, t.scratch, row.Value)
+	t.record.nextExpiry = earliest(t.record.nextExpiry, ticksOf(row.ExpiresAt))
+	for _, span := range row.Spans {
+		if n := len(t.extents); n == 0 || t.extents[n-1] != span.Extent {
+			t.extents = append(t.extents, span.Extent)
+		}
+	}
+	if len(t.record.batch) > partition.MaxWriteBytes {
+		t.breach("it writes too much at once")
+	}
+}
+
+func (t *tx) Delete(key []byte) {
+	if t.mayWrite(key) {
+		t.record.batch.Delete(key)
+	}
+}
+
+func (t *tx) mayWrite(key []byte) bool {
+	t.usage.rowsWritten++
+	if t.job.command.Effect == partition.Reads || !t.r.bounds.Contains(key) {
+		t.breach("it may not write that key")
+	}
+	return t.failure == nil
+}
+
+func (t *tx) Discard(within keys.Interval) {
+	if within = within.Intersect(t.r.bounds); !within.Empty() && t.mayWrite(within.Start) {
+		t.record.batch.Discard(within)
+		t.blobsTouched = true
+	}
+}
+
+func (t *tx) RaiseFloor(floor partition.Guard) {
+	if t.record.floor.Scope != "" {
+		t.breach("it raises two floors")
+	} else if t.mayWrite(t.r.bounds.Start) {
+		t.record.floor = floor
+	}
+}
+
+func (t *tx) WriteBlob(data []byte) (stream.Span, error) {
+	if len(data) > partition.MaxBlobBytes {
+		t.breach("a blob is too large to write at once")
+		return stream.Span{}, t.failure
+	}
+	span, err := t.r.blobs.Write(t.r.ctx, data)
+	t.r.touchBlobs() // Whatever becomes of the command, these bytes may be garbage.
+	return span, err
+}
+
+func (t *tx) ReadBlob(dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
+	return t.r.server.config.Streams.Read(t.r.ctx, dst, span, offset, length)
+}
+
+func (t *tx) Locate(spans []stream.Span) []stream.Extent {
+	return t.r.server.config.Streams.Known(spans)
+}
+
+func (t *tx) Adopt(spans []stream.Span) error {
+	ids := make([]stream.ExtentID, len(spans))
+	for i, span := range spans {
+		ids[i] = span.Extent
+	}
+	slices.Sort(ids)
+	defer t.r.touchBlobs()
+	return t.r.set.Link(slices.Compact(ids))
+}
