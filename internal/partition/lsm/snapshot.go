@@ -60,13 +60,22 @@ func (s *Snapshot) Get(key []byte) (value []byte, found bool, err error) {
 
 // Scan returns an iterator that is just before the first row within an interval.
 func (s *Snapshot) Scan(within keys.Interval) *Iterator {
+	return s.iterate(within, sstable.AccessFor(within))
+}
+
+// Sweep is Scan for background work: it reads far ahead, and caches no blocks.
+func (s *Snapshot) Sweep(within keys.Interval) *Iterator {
+	return s.iterate(within, sstable.Access{Bulk: true})
+}
+
+func (s *Snapshot) iterate(within keys.Interval, access sstable.Access) *Iterator {
 	within = cloneInterval(within.Intersect(s.tree.bounds))
 	it := &Iterator{snapshot: *s, within: within, target: within.Start, mustSeek: true}
 	if !within.Empty() {
 		it.discarded = maskFor(s.view.buffers, s.seq, within)
 		it.merger.heads = make([]head, 0, len(s.view.buffers)+len(s.view.runs))
 		it.merger.addBuffers(s.view.buffers, s.seq)
-		it.merger.addRuns(s.ctx, s.view.runs, within, sstable.AccessFor(within))
+		it.merger.addRuns(s.ctx, s.view.runs, within, access)
 	}
 	return it
 }
