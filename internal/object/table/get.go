@@ -13,7 +13,7 @@ var errNotFound = &partition.Refusal{Code: NotFound}
 // Get returns one entity, with the selected properties, or refuses with NotFound.
 func (t Table) Get(ctx context.Context, partitionKey, rowKey []byte, selection entity.Selection) (entity.Entity, error) {
 	key := t.appendKey(make([]byte, 0, len(t.Prefix)+len(partitionKey)+1+len(rowKey)), partitionKey, rowKey)
-	value, err := t.Executor.Execute(ctx, getCommand, partition.Request{Key: key, Guard: t.Guard, Args: appendSelection(nil, selection)})
+	value, err := t.Executor.Execute(ctx, getCommand, partition.Request{Key: key, Args: appendSelection(nil, selection)})
 	if err != nil {
 		return entity.Entity{}, err
 	}

@@ -8,7 +8,6 @@ import (
 	"strake/internal/object/table/filter"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
-	"strake/internal/rpc"
 	"strake/internal/wire"
 )
 
@@ -36,7 +35,7 @@ type Query struct {
 	Filter    *filter.Filter
 	Selection entity.Selection
 	Within    keys.Interval // Of positions.
-	Limit     int           // From 1 to MaxPageEntities.
+	Limit     int           // At most MaxPageEntities.
 }
 
 // Page is part of a query's result, in key order. It may be short, or even
@@ -53,7 +52,7 @@ type Page struct {
 func (t Table) Query(ctx context.Context, q Query) (Page, error) {
 	start, ok := q.Filter.Plan().Seek(q.Within.Start)
 	if !ok || !q.Within.EndsAfter(start) {
-		start = q.Within.Start // Nothing can match, but an owner must still check the guard.
+		start = q.Within.Start // Nothing can match, but only an owner can show that the table exists.
 	}
 	command := queryCommand
 	if q.Limit >= largeQueryEntities {
@@ -61,10 +60,10 @@ func (t Table) Query(ctx context.Context, q Query) (Page, error) {
 	}
 	var page Page
 	room := scanLimits{q.Limit, maxPageBytes}
-	for asked := range maxRangesPerPage {
-		request := partition.Request{Key: slices.Concat(t.Prefix, start), Guard: t.Guard, Args: q.encode(len(t.Prefix), room)}
+	for range maxRangesPerPage {
+		request := partition.Request{Key: slices.Concat(t.Prefix, start), Args: q.encode(len(t.Prefix), room)}
 		reply, err := t.Executor.Execute(ctx, command, request)
-		if err != nil && asked > 0 && len(page.Entities) > 0 && rpc.CodeOf(err) != rpc.Stale {
+		if err != nil && len(page.Entities) > 0 {
 			break // What has been read is a page, and the client will ask for the rest.
 		} else if err != nil {
 			return Page{}, err

@@ -14,8 +14,10 @@
 package table
 
 import (
-	"slices"
+	"context"
+	"errors"
 
+	"strake/internal/object/catalog"
 	"strake/internal/object/table/entity"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -45,16 +47,27 @@ const (
 	ETagMismatch  = "UpdateConditionNotSatisfied"
 )
 
-// Table is one generation of a table, as the catalog describes it.
+// Table is one generation of a table. Its methods take keys as stored text.
 type Table struct {
 	Executor partition.Executor
 	Prefix   []byte // Starts each of its keys.
-	Guard    partition.Guard
 }
 
-// Boundary returns the boundary before the entities with the given PartitionKey.
-func (t Table) Boundary(partitionKey []byte) []byte {
-	return keys.AppendEscaped(slices.Clip(t.Prefix), partitionKey)
+// At returns the table at a place in the catalog, which guards its commands.
+func At(place *catalog.Place) Table { return Table{place, place.Prefix} }
+
+// Locate returns the boundary before the entities with a PartitionKey, given in
+// UTF-8. It finds their range, and a range can be split at it.
+func Locate(ctx context.Context, executor partition.Executor, account, name, partitionKey string) ([]byte, error) {
+	text, valid := entity.AppendText(nil, []byte(partitionKey))
+	if !valid {
+		return nil, errors.New("the partition key is not valid UTF-8")
+	}
+	place, err := catalog.New(catalog.Tables, executor).Resolve(ctx, account, name)
+	if err != nil {
+		return nil, err
+	}
+	return keys.AppendEscaped(place.Prefix, text), nil
 }
 
 // appendKey appends an entity's key.

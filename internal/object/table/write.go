@@ -86,7 +86,7 @@ func (t Table) Write(ctx context.Context, partitionKey []byte, changes ...Change
 		body = wire.AppendBytes(wire.AppendBytes(body, c.RowKey), c.Properties)
 	}
 	args := wire.AppendUint(body[len(body):], uint64(len(t.Prefix)))
-	reply, err := t.Executor.Execute(ctx, command, partition.Request{Key: key[:len(key):len(key)], Guard: t.Guard, Args: args, Body: body})
+	reply, err := t.Executor.Execute(ctx, command, partition.Request{Key: key[:len(key):len(key)], Args: args, Body: body})
 	if err != nil {
 		return 0, err
 	}

@@ -10,9 +10,9 @@ import (
 // Operation is one HTTP request, on its own or within a batch, with the headers
 // that matter to the Table service.
 type Operation struct {
-	Method, URL                        []byte
-	Accept, Prefer, IfMatch, ContentID []byte
-	Body                               []byte
+	Method, URL                                     []byte
+	Accept, Prefer, IfMatch, IfNoneMatch, ContentID []byte
+	Body                                            []byte
 }
 
 var (
@@ -151,6 +151,8 @@ func (o *Operation) readHeaders(text []byte) (contentType, rest []byte) {
 			o.Prefer = value
 		case equalFold(name, "If-Match"):
 			o.IfMatch = value
+		case equalFold(name, "If-None-Match"):
+			o.IfNoneMatch = value
 		case equalFold(name, "Content-ID"):
 			o.ContentID = value
 		case equalFold(name, "X-HTTP-Method") && string(o.Method) == http.MethodPost:
@@ -185,14 +187,17 @@ func NewBatchWriter(dst []byte, changeSet bool) BatchWriter {
 	return BatchWriter{dst, changeSet}
 }
 
-// Status starts an answer.
-func (w *BatchWriter) Status(status int) {
+// Status starts the answer to the operation with the given Content-ID, if it had one.
+func (w *BatchWriter) Status(status int, contentID []byte) {
 	if w.changeSet {
 		w.text = append(w.text, "--"+changeSetBoundary+"\r\n"...)
 	}
 	w.text = append(w.text, "Content-Type: application/http\r\nContent-Transfer-Encoding: binary\r\n\r\nHTTP/1.1 "...)
 	w.text = append(append(strconv.AppendInt(w.text, int64(status), 10), ' '), http.StatusText(status)...)
-	w.text = append(w.text, "\r\nX-Content-Type-Options: nosniff\r\nCache-Control: no-cache\r\nDataServiceVersion: 3.0;\r\n"...)
+	w.text = append(w.text, "\r\nDataServiceVersion: 3.0;\r\n"...)
+	if len(contentID) > 0 {
+		w.Header("Content-ID", contentID)
+	}
 }
 
 // Header adds a header to the answer.
@@ -200,11 +205,8 @@ func (w *BatchWriter) Header(name string, value []byte) {
 	w.text = append(append(append(append(w.text, name...), ": "...), value...), "\r\n"...)
 }
 
-// Body ends the answer. The content type is empty if there is no body.
-func (w *BatchWriter) Body(contentType string, body []byte) {
-	if contentType != "" {
-		w.text = append(append(append(w.text, "Content-Type: "...), contentType...), "\r\n"...)
-	}
+// Body ends the answer.
+func (w *BatchWriter) Body(body []byte) {
 	w.text = append(append(append(w.text, "\r\n"...), body...), "\r\n"...)
 }
 

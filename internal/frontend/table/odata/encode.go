@@ -80,12 +80,6 @@ func (c *Encoder) AppendTables(dst []byte, names []string) []byte {
 	return append(closeWith(dst, ']'), '}')
 }
 
-// AppendError appends the body of an error.
-func AppendError(dst []byte, code, message string) []byte {
-	dst = append(append(append(dst, `{"odata.error":{"code":"`...), code...), `","message":{"lang":"en-US","value":"`...)
-	return append(appendEscaped(dst, []byte(message)), `"}}}`...)
-}
-
 // closeWith ends a list or an object, in place of its last comma.
 func closeWith(dst []byte, bracket byte) []byte {
 	if dst[len(dst)-1] == ',' {

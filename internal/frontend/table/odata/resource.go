@@ -89,9 +89,24 @@ func parseKeys(scratch, table, keys []byte) (Resource, []byte, error) {
 	return r, scratch, nil
 }
 
-// AppendUnescaped decodes a path. A percent sign that starts no escape stands
+// AppendPath appends the decoded path of an operation's URL, from after the
+// account if it names one. It reports false if that is another account.
+func AppendPath(dst, url []byte, account string) ([]byte, bool) {
+	url, _, _ = bytes.Cut(url, []byte("?"))
+	if _, rest, absolute := bytes.Cut(url, []byte("://")); absolute {
+		_, url, _ = bytes.Cut(rest, []byte("/"))
+	}
+	path := bytes.TrimPrefix(url, []byte("/"))
+	first, rest, nested := bytes.Cut(path, []byte("/"))
+	if nested && bytes.IndexByte(first, '(') < 0 {
+		return appendUnescaped(dst, rest), string(first) == account
+	}
+	return appendUnescaped(dst, path), true
+}
+
+// appendUnescaped decodes a path. A percent sign that starts no escape stands
 // for itself, since some clients leave the paths within a batch unescaped.
-func AppendUnescaped(dst, path []byte) []byte {
+func appendUnescaped(dst, path []byte) []byte {
 	for {
 		plain, rest, found := bytes.Cut(path, []byte("%"))
 		if dst = append(dst, plain...); !found {

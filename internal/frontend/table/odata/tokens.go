@@ -25,7 +25,7 @@ func ParseETag(etag []byte) (entity.Ticks, error) {
 		return 0, errors.New("the value of If-Match is not a valid ETag")
 	}
 	const usualBytes = 64
-	text := AppendUnescaped(make([]byte, 0, usualBytes), etag[len(weak):len(etag)-1])
+	text := appendUnescaped(make([]byte, 0, usualBytes), etag[len(weak):len(etag)-1])
 	text, opened := bytes.CutPrefix(text, []byte("datetime'"))
 	text, closed := bytes.CutSuffix(text, []byte("'"))
 	if timestamp, ok := entity.ParseTicks(text); ok && opened && closed {

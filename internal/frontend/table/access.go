@@ -1,0 +1,70 @@
+package table
+
+import (
+	"strake/internal/frontend/auth"
+	"strake/internal/frontend/rest"
+	"strake/internal/object/table"
+	"strake/internal/object/table/entity"
+	"strake/internal/partition/keys"
+)
+
+// What each operation asks of a shared access signature.
+var (
+	needKey         = auth.Need{}
+	needListTables  = auth.Need{Level: auth.OnContainer, Account: "l"}
+	needCreateTable = auth.Need{Level: auth.OnContainer, Account: "cw"}
+	needDeleteTable = auth.Need{Level: auth.OnContainer, Account: "d"}
+	needRead        = auth.Need{Level: auth.OnObject, Account: "r", Service: "r"}
+	needAdd         = auth.Need{Level: auth.OnObject, Account: "a", Service: "a"}
+	needUpdate      = auth.Need{Level: auth.OnObject, Account: "u", Service: "u"}
+	needDelete      = auth.Need{Level: auth.OnObject, Account: "d", Service: "d"}
+)
+
+// allowChange checks the permissions for a change. An upsert needs two.
+func (c *call) allowChange(name string, partitionKey []byte, change *table.Change) (err error) {
+	switch {
+	case change.Action == table.Delete:
+		err = c.grant.Allow(needDelete, name)
+	case change.Condition == table.IfAbsent:
+		err = c.grant.Allow(needAdd, name)
+	default:
+		if err = c.grant.Allow(needUpdate, name); err == nil && change.Condition == table.Always {
+			err = c.grant.Allow(needAdd, name)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return c.allowKey(partitionKey, change.RowKey)
+}
+
+// allowKey checks that an entity lies within the keys that a signature grants.
+func (c *call) allowKey(partitionKey, rowKey []byte) error {
+	if granted := c.grant.KeyRange(); granted != (auth.KeyRange{}) && !positions(granted).Contains(table.Position(partitionKey, rowKey)) {
+		return rest.Fail("AuthorizationFailure", "The entity is outside the signature's range of keys.")
+	}
+	return nil
+}
+
+// positions returns the part of a table that a signature's range of keys grants.
+// Both of its ends are included, and an empty one is open.
+func positions(granted auth.KeyRange) (within keys.Interval) {
+	if granted.StartPartition != "" {
+		within.Start = table.Position(storedText(granted.StartPartition), storedText(granted.StartRow))
+	}
+	if granted.EndPartition != "" {
+		last := table.Position(storedText(granted.EndPartition), storedText(granted.EndRow))
+		if within.End = append(last, 0); granted.EndRow == "" {
+			within.End = keys.AfterPartition(last)
+		}
+	}
+	return within
+}
+
+// storedText converts a signed key. Bytes that are not UTF-8 become U+FFFD.
+func storedText(key string) (text []byte) {
+	for _, r := range key {
+		text = entity.AppendRune(text, r)
+	}
+	return text
+}

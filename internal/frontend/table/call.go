@@ -1,0 +1,84 @@
+package table
+
+import (
+	"sync"
+
+	"strake/internal/frontend/auth"
+	"strake/internal/frontend/rest"
+	"strake/internal/frontend/table/odata"
+	"strake/internal/object/catalog"
+	"strake/internal/object/table"
+)
+
+const (
+	// maxBodyBytes bounds a request, a batch included.
+	maxBodyBytes = 4 << 20
+
+	// maxPooledBytes is the largest request whose memory is kept for another.
+	maxPooledBytes = 64 << 10
+)
+
+// call is one request being served, and memory that is kept between requests.
+type call struct {
+	catalog *catalog.Catalog
+	grant   auth.Grant
+	w       *rest.Response
+	r       *rest.Request
+
+	encoder    odata.Encoder
+	decoder    odata.Decoder
+	text       []byte // Only grows during a call, so slices of it stay good.
+	scratch    []byte // Any function may overwrite it.
+	operations []odata.Operation
+	writes     []write
+	changes    []table.Change
+}
+
+var calls = sync.Pool{New: func() any { return new(call) }}
+
+func newCall(catalog *catalog.Catalog, grant auth.Grant, w *rest.Response, r *rest.Request) *call {
+	c := calls.Get().(*call)
+	c.catalog, c.grant, c.w, c.r = catalog, grant, w, r
+	if c.text = append(c.text, "http"...); r.TLS {
+		c.text = append(c.text, 's')
+	}
+	c.text = append(append(c.text, "://"...), r.Header("Host")...)
+	c.text = append(append(append(c.text, '/'), r.Account...), '/')
+	c.encoder = odata.Encoder{Root: c.text, Account: r.Account}
+	return c
+}
+
+func (c *call) release() {
+	if c.r.ContentLength < 0 || c.r.ContentLength > maxPooledBytes {
+		return
+	}
+	c.decoder.Reset()
+	clear(c.operations)
+	clear(c.writes)
+	clear(c.changes)
+	*c = call{
+		decoder: c.decoder, text: c.text[:0], scratch: c.scratch,
+		operations: c.operations[:0], writes: c.writes[:0], changes: c.changes[:0],
+	}
+	calls.Put(c)
+}
+
+// bytes returns a copy of s that lasts as long as the call.
+func (c *call) bytes(s string) []byte {
+	start := len(c.text)
+	c.text = append(c.text, s...)
+	return c.text[start:len(c.text):len(c.text)]
+}
+
+// withTable runs use on the named table, and again if that turns out to have
+// been deleted and created anew.
+func (c *call) withTable(name string, use func(table.Table) error) error {
+	return c.catalog.With(c.r.Context(), c.r.Account, name, func(place *catalog.Place) error { return use(table.At(place)) })
+}
+
+// sendJSON makes body, which was appended to the response's, the answer.
+func (c *call) sendJSON(body []byte) {
+	c.w.SetHeader("Content-Type", c.encoder.Level.ContentType())
+	c.w.SetHeader("Cache-Control", "no-cache")
+	c.w.Body = body
+}

@@ -1,0 +1,118 @@
+package table
+
+import (
+	"strconv"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/frontend/table/odata"
+	"strake/internal/object/table"
+	"strake/internal/object/table/entity"
+	"strake/internal/object/table/filter"
+	"strake/internal/partition/keys"
+)
+
+// tableName returns the name of the table that the request's path starts with.
+func (c *call) tableName(resource odata.Resource) string { return c.r.Path[:len(resource.Table)] }
+
+func (c *call) getEntity(resource odata.Resource) error {
+	name := c.tableName(resource)
+	if err := c.grant.Allow(needRead, name); err != nil {
+		return err
+	}
+	if err := c.allowKey(resource.PartitionKey, resource.RowKey); err != nil {
+		return err
+	}
+	selection, err := odata.ParseSelection(c.bytes(c.r.Query("$select")))
+	if err != nil {
+		return invalid(err)
+	}
+	var e entity.Entity
+	err = c.withTable(name, func(t table.Table) (err error) {
+		if c.r.Query("$filter") != "" {
+			e, err = c.getIfMatching(t, resource)
+		} else {
+			e, err = t.Get(c.r.Context(), resource.PartitionKey, resource.RowKey, selection)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	c.scratch = odata.AppendETag(c.scratch[:0], e.Timestamp)
+	c.w.SetBytes("ETag", c.scratch)
+	c.encoder.Table, c.encoder.Selection = resource.Table, selection
+	c.sendJSON(c.encoder.AppendEntity(c.w.Body, &e))
+	return nil
+}
+
+// getIfMatching reads an entity that the client wants only if it passes a filter.
+func (c *call) getIfMatching(t table.Table, resource odata.Resource) (entity.Entity, error) {
+	q, err := c.parseQuery()
+	if err != nil {
+		return entity.Entity{}, err
+	}
+	position := table.Position(resource.PartitionKey, resource.RowKey)
+	q.Within = keys.Interval{Start: position, End: append(position, 0)}
+	page, err := t.Query(c.r.Context(), q)
+	if err != nil {
+		return entity.Entity{}, err
+	}
+	if len(page.Entities) == 0 {
+		return entity.Entity{}, rest.Fail(table.NotFound, "")
+	}
+	return page.Entities[0], nil
+}
+
+func (c *call) queryEntities(resource odata.Resource) error {
+	name := c.tableName(resource)
+	if err := c.grant.Allow(needRead, name); err != nil {
+		return err
+	}
+	q, err := c.parseQuery()
+	if err != nil {
+		return err
+	}
+	from, err := odata.ParsePosition(c.bytes(c.r.Query("NextPartitionKey")), c.bytes(c.r.Query("NextRowKey")))
+	if err != nil {
+		return invalid(err)
+	}
+	q.Within = positions(c.grant.KeyRange()).Intersect(keys.Interval{Start: from})
+	var page table.Page
+	err = c.withTable(name, func(t table.Table) (err error) {
+		page, err = t.Query(c.r.Context(), q)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if page.Next != nil && q.Limit > 0 {
+		partition, row := keys.Split(page.Next)
+		c.setToken("x-ms-continuation-NextPartitionKey", partition)
+		c.setToken("x-ms-continuation-NextRowKey", row)
+	}
+	c.encoder.Table, c.encoder.Selection = resource.Table, q.Selection
+	c.sendJSON(c.encoder.AppendEntities(c.w.Body, page.Entities))
+	return nil
+}
+
+// parseQuery reads $filter, $select and $top.
+func (c *call) parseQuery() (q table.Query, err error) {
+	if q.Filter, err = filter.Parse(c.bytes(c.r.Query("$filter"))); err != nil {
+		return q, invalid(err)
+	}
+	if q.Selection, err = odata.ParseSelection(c.bytes(c.r.Query("$select"))); err != nil {
+		return q, invalid(err)
+	}
+	q.Limit = table.MaxPageEntities
+	if top := c.r.Query("$top"); top != "" {
+		if q.Limit, err = strconv.Atoi(top); err != nil || q.Limit < 0 || q.Limit > table.MaxPageEntities {
+			return q, rest.Fail("InvalidInput", "$top must be a number from 0 to "+strconv.Itoa(table.MaxPageEntities)+".")
+		}
+	}
+	return q, nil
+}
+
+func (c *call) setToken(header string, key []byte) {
+	c.scratch = odata.AppendToken(c.scratch[:0], key)
+	c.w.SetBytes(header, c.scratch)
+}

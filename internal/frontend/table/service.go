@@ -1,0 +1,125 @@
+// Package table serves Azure's Table API: it turns requests into the commands
+// of package object/table, and their replies into responses. Package odata has
+// the wire formats.
+//
+// Invariants:
+//  1. A request is authorized and checked in full before any command is sent.
+//  2. A write, or a whole change set, is one command.
+//  3. A failure within a change set is reported inside a 202 only if it is the
+//     client's own; one that a retry may cure fails the batch itself.
+package table
+
+import (
+	"net/http"
+	"strings"
+
+	"strake/internal/frontend/auth"
+	"strake/internal/frontend/rest"
+	"strake/internal/frontend/table/odata"
+	"strake/internal/object/catalog"
+)
+
+// Config is what the service needs.
+type Config struct {
+	Auth    *auth.Authorizer
+	Catalog *catalog.Catalog // Of tables.
+}
+
+// New returns the Table service.
+func New(config Config) rest.Service {
+	return rest.Service{Kind: rest.Table, Codes: codes, Handle: func(w *rest.Response, r *rest.Request) error {
+		grant, err := config.Auth.Authenticate(r)
+		if err != nil {
+			return err
+		}
+		c := newCall(config.Catalog, grant, w, r)
+		defer c.release()
+		return c.route()
+	}}
+}
+
+// methodMerge is OData's older name for PATCH.
+const methodMerge = "MERGE"
+
+func (c *call) route() error {
+	resource, err := c.parseResource(c.bytes(c.r.Path))
+	if err != nil {
+		return err
+	}
+	if err := c.chooseFormat(); err != nil {
+		return err
+	}
+	method := c.r.Method
+	if tunneled := c.r.Header("X-HTTP-Method"); tunneled != "" && method == http.MethodPost {
+		method = tunneled
+	}
+	if comp, found := c.r.LookupQuery("comp"); found {
+		return c.routeComponent(comp, method, resource)
+	}
+	switch kind := resource.Kind; {
+	case kind == odata.Entity && method == http.MethodGet:
+		return c.getEntity(resource)
+	case kind == odata.Entities && method == http.MethodGet:
+		return c.queryEntities(resource)
+	case kind == odata.Entity, kind == odata.Entities:
+		return c.writeEntity(method, resource)
+	case kind == odata.Batch && method == http.MethodPost:
+		return c.batch()
+	case kind == odata.Tables && method == http.MethodGet:
+		return c.queryTables()
+	case kind == odata.Tables && method == http.MethodPost:
+		return c.createTable()
+	case kind == odata.Table && method == http.MethodGet:
+		return c.getTable(string(resource.Table))
+	case kind == odata.Table && method == http.MethodDelete:
+		return c.deleteTable(string(resource.Table))
+	case kind == odata.Service:
+		return rest.Fail("InvalidUri", "")
+	}
+	return errMethod
+}
+
+func (c *call) routeComponent(comp, method string, resource odata.Resource) error {
+	switch {
+	case comp != "acl" || resource.Kind != odata.Entities:
+		return rest.InvalidQuery("comp", comp)
+	case method == http.MethodGet:
+		return c.getPolicies(string(resource.Table))
+	case method == http.MethodPut:
+		return c.setPolicies(string(resource.Table))
+	}
+	return errMethod
+}
+
+func (c *call) parseResource(path []byte) (resource odata.Resource, err error) {
+	if resource, c.text, err = odata.ParseResource(c.text, path); err != nil {
+		return resource, invalid(err)
+	}
+	if resource.Kind == odata.Table || resource.Kind == odata.Entities || resource.Kind == odata.Entity {
+		err = checkName(resource.Table)
+	}
+	return resource, err
+}
+
+// chooseFormat reads how the client wants to be answered, and refuses the OData
+// options that would be wrong to ignore.
+func (c *call) chooseFormat() error {
+	const atom = "application/atom+xml"
+	format := c.r.Header("Accept")
+	for _, p := range c.r.Params {
+		switch p.Name {
+		case "$format":
+			format = p.Value
+		case "$filter", "$select", "$top":
+		default:
+			if strings.HasPrefix(p.Name, "$") {
+				return rest.Fail("NotImplemented", "The query option "+p.Name+" is not supported.")
+			}
+		}
+	}
+	if format == atom || strings.HasPrefix(c.r.Header("Content-Type"), atom) && c.r.ContentLength != 0 && c.r.Query("comp") == "" {
+		return rest.Fail("AtomFormatNotSupported", "")
+	}
+	c.encoder.Level = odata.LevelOf(c.bytes(format))
+	return nil
+}
