@@ -129,7 +129,7 @@ func (s *Service) Start(term coordinator.Term, streams Streams) (*Manager, error
 	if err := term.Sync(term.Context()); err != nil {
 		return nil, err
 	}
-	m.routes = newPublisher(routesOf(m.ranges))
+	m.routes = newPublisher(routesOf(m.ranges), m.settings.LastID)
 	m.balance(now)
 	s.office.Occupy(term, m)
 	go m.run()

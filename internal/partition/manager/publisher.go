@@ -48,8 +48,8 @@ type watch struct {
 	since time.Time
 }
 
-func newPublisher(routes []partition.Route) *publisher {
-	p := &publisher{claims: map[partition.RangeID]partition.Claim{}, updates: map[partition.MapVersion][]byte{}}
+func newPublisher(routes []partition.Route, lastID partition.RangeID) *publisher {
+	p := &publisher{lastID: lastID, claims: map[partition.RangeID]partition.Claim{}, updates: map[partition.MapVersion][]byte{}}
 	p.apply(routes)
 	return p
 }

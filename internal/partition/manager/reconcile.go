@@ -8,6 +8,7 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/balancer"
 	"strake/internal/rpc"
+	"strake/internal/stream"
 )
 
 const (
@@ -163,7 +164,7 @@ func (m *Manager) evacuate(now time.Time) {
 // assign gives a range to a server under a new epoch.
 func (m *Manager) assign(r *entry, to *server, now time.Time) {
 	r.owner, r.Owner = to, to.member
-	r.Epoch++
+	r.Epoch = max(r.Epoch+1, stream.Epoch(m.term.Epoch().Floor()))
 	m.term.Submit(r.put())
 	m.launch([]*entry{r}, now)
 }

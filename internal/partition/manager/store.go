@@ -63,7 +63,9 @@ func (m *Manager) load() error {
 	if err != nil {
 		return err
 	}
-	if m.settings.LastID == 0 {
+	fresh := m.settings.LastID == 0
+	m.settings.LastID = max(m.settings.LastID, partition.RangeID(m.term.Epoch().Floor()))
+	if fresh {
 		return m.createFirstRange()
 	}
 	err = m.term.Load(rangePrefix, func(key string, value []byte) error {
@@ -85,7 +87,7 @@ func (m *Manager) load() error {
 }
 
 func (m *Manager) createFirstRange() error {
-	m.settings.LastID = 1
+	m.settings.LastID++
 	first := record{Range: partition.Range{ID: m.settings.LastID}}
 	m.inherit(first)
 	return m.streams.Relink(nil, []stream.SetID{stream.SetID(first.ID)}, first.put(), m.settings.put())
