@@ -1,0 +1,133 @@
+package extent
+
+import (
+	"time"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/wire"
+)
+
+var (
+	errBusy        = rpc.Errorf(rpc.Busy, "too much is already waiting for the disk")
+	errFull        = rpc.Errorf(rpc.Full, "the extent node's disk is full")
+	errOpenPayload = rpc.Errorf(rpc.Invalid, "an append must end where a payload does")
+
+	emptyResponse = wire.Marshal(rpc.None{})
+)
+
+// pendingAppend is an append that was admitted and is not yet synced.
+type pendingAppend struct {
+	call         rpc.Call
+	replica      *replica
+	offset, size int64
+	at           int64  // For a log: where in its round's batch the blocks are.
+	blocks       []byte // For a file.
+}
+
+// append runs on the connection's reader, which keeps an extent's appends in order.
+func (n *Node) append(call rpc.Call, body []byte) {
+	header, blocks, err := stream.ParseAppend(body)
+	if err == nil {
+		err = checkPayloads(blocks)
+	}
+	if err == nil {
+		err = n.admit(call, header, blocks)
+	}
+	if err != nil {
+		call.Fail(err)
+	}
+}
+
+func checkPayloads(blocks []byte) error {
+	switch good, whole := goodPrefix(blocks); {
+	case good < len(blocks):
+		return stream.ErrBadBlock
+	case whole < len(blocks):
+		return errOpenPayload
+	}
+	return nil
+}
+
+func (n *Node) admit(call rpc.Call, header stream.AppendHeader, blocks []byte) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	r, err := n.writableLocked(header.Extent)
+	if err != nil {
+		return err
+	}
+	if header.Offset != r.end {
+		return rpc.Errorf(rpc.Stale, "extent %d ends at %d, not %d", r.id, r.end, header.Offset)
+	}
+	a := pendingAppend{call: call, replica: r, offset: r.end, size: int64(len(blocks))}
+	if r.isLog {
+		err = n.queueForJournalLocked(a, blocks)
+	} else {
+		err = n.queueForFileLocked(a, blocks)
+	}
+	if err == nil {
+		r.end += a.size
+		r.inFlight++
+	}
+	return err
+}
+
+func (n *Node) writableLocked(id stream.ExtentID) (*replica, error) {
+	r := n.replicas[id]
+	switch {
+	case r == nil:
+		return nil, notFound(id)
+	case !r.writable:
+		return nil, rpc.Errorf(rpc.Fenced, "extent %d takes no more appends here", id)
+	}
+	return r, n.outOfServiceLocked()
+}
+
+// concludeLocked accounts for appends that were synced, or else failed. A failure
+// must cover every append in flight on their replicas.
+func (n *Node) concludeLocked(appends []pendingAppend, err error) {
+	for _, a := range appends {
+		r := a.replica
+		if err == nil {
+			r.length = a.offset + a.size
+			n.counters.Appends++
+			n.counters.AppendedBytes += a.size
+		} else {
+			r.end = r.length
+		}
+		if r.inFlight--; r.inFlight == 0 && !r.writable {
+			n.drained.Broadcast()
+		}
+	}
+}
+
+func answer(appends []pendingAppend, err error) {
+	for _, a := range appends {
+		if err == nil {
+			a.call.Reply(nil, nil)
+		} else {
+			a.call.Fail(err)
+		}
+	}
+}
+
+// vouch runs on the connection's reader and never waits for the disk.
+func (n *Node) vouch(call rpc.Call, body []byte) {
+	var request stream.VouchRequest
+	if err := wire.Unmarshal(body, &request); err != nil {
+		call.Fail(rpc.Errorf(rpc.Invalid, "%s: %v", stream.Vouch.Name, err))
+		return
+	}
+	n.mu.Lock()
+	r, err := n.writableLocked(request.Extent)
+	if err == nil {
+		r.leaseEnd = time.Now().Add(stream.LeaseDuration)
+		r.acknowledged = max(r.acknowledged, request.Acknowledged)
+	}
+	n.mu.Unlock()
+	if err != nil {
+		call.Fail(err)
+		return
+	}
+	call.Reply(emptyResponse, nil)
+}

@@ -1,0 +1,183 @@
+package extent
+
+import (
+	"errors"
+	"hash/crc32"
+	"maps"
+	"slices"
+	"time"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+const (
+	chunkBytes  = 1 << 20
+	maxSuspects = 1024
+
+	scrubBytesPerSecond = 4 << 20
+	scrubFileCostBytes  = 64 << 10 // What opening a replica counts as.
+	firstScrubAfter     = 30 * time.Second
+	restBetweenScrubs   = time.Minute
+
+	// A log with more pieces than this is busy, and so about to be deleted; reading
+	// it would mean reading most of the journal.
+	maxScrubbedPieces = 1024
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// goodPrefix measures the good blocks at the start of stored, and those of them
+// that make whole payloads.
+func goodPrefix(stored []byte) (good, whole int) {
+	for good < len(stored) {
+		_, last, rest, err := stream.NextBlock(stored[good:])
+		if err != nil {
+			break
+		}
+		if good = len(stored) - len(rest); last {
+			whole = good
+		}
+	}
+	return good, whole
+}
+
+// scan checks the blocks between two payload boundaries. It returns where the
+// last good payload ends, a digest of the good blocks, and what stopped it short.
+func scan(read func(dst []byte, offset int64) error, from, to int64) (end int64, digest uint32, err error) {
+	buffer := make([]byte, min(chunkBytes, to-from))
+	for end = from; from < to; {
+		chunk := buffer[:min(chunkBytes, to-from)]
+		if err := read(chunk, from); err != nil {
+			return end, digest, err
+		}
+		good, whole := goodPrefix(chunk)
+		if good == 0 {
+			break
+		}
+		if whole > 0 {
+			end = from + int64(whole)
+		}
+		digest, from = crc32.Update(digest, castagnoli, chunk[:good]), from+int64(good)
+	}
+	if end < to {
+		return end, digest, stream.ErrBadBlock
+	}
+	return end, digest, nil
+}
+
+// check reads a replica up to its present length, and marks it if it is damaged.
+// With bytesPerSecond above zero, it keeps to that pace.
+func (n *Node) check(id stream.ExtentID, bytesPerSecond int64) (found stream.Inspection, err error) {
+	for range maxMoves {
+		if found, err = n.checkOnce(id, bytesPerSecond); !errors.Is(err, errMoved) {
+			break
+		}
+	}
+	return found, err
+}
+
+func (n *Node) checkOnce(id stream.ExtentID, bytesPerSecond int64) (stream.Inspection, error) {
+	n.mu.Lock()
+	r := n.replicas[id]
+	if r == nil {
+		n.mu.Unlock()
+		return stream.Inspection{Extent: id, Missing: true}, nil
+	}
+	found := stream.Inspection{Extent: id, Sealed: r.sealed, Length: r.length}
+	n.mu.Unlock()
+
+	n.files.reopen(r.file) // An open handle would hide a file that has vanished.
+	end, digest, err := scan(func(dst []byte, offset int64) error {
+		if bytesPerSecond > 0 {
+			n.sleep(time.Duration(int64(len(dst)) * int64(time.Second) / bytesPerSecond))
+		}
+		if n.ctx.Err() != nil {
+			return errClosed
+		}
+		return n.readReplica(r, dst, offset)
+	}, 0, found.Length)
+
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.counters.CheckedBytes += end
+	switch {
+	case r.gone || r.length < found.Length:
+		return found, errMoved
+	case rpc.CodeOf(err) == rpc.Corrupt:
+		n.damageLocked(r, end, err)
+	case err != nil:
+		return found, err
+	}
+	found.Corrupt, found.Digest = r.damaged, digest
+	return found, nil
+}
+
+func (n *Node) inspect(ids []stream.ExtentID) (found []stream.Inspection, err error) {
+	found = make([]stream.Inspection, len(ids))
+	for i, id := range ids {
+		if found[i], err = n.check(id, 0); err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
+}
+
+func (n *Node) suspect(id stream.ExtentID) (rpc.None, error) {
+	n.queueCheck(id)
+	return rpc.None{}, nil
+}
+
+func (n *Node) queueCheck(id stream.ExtentID) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if r := n.replicas[id]; r != nil && !r.suspected && !r.damaged {
+		select {
+		case n.suspects <- r:
+			r.suspected = true
+		default: // The scrub will come to it.
+		}
+	}
+}
+
+func (n *Node) checkSuspects() {
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case r := <-n.suspects:
+			_, _ = n.check(r.id, 0) // If it could not be read at present, the next reader will ask again.
+			n.mu.Lock()
+			r.suspected = false
+			n.mu.Unlock()
+		}
+	}
+}
+
+// scrub reads every replica, slowly and for ever, to find damage before a reader does.
+func (n *Node) scrub() {
+	for rest := firstScrubAfter; n.sleep(rest); rest = restBetweenScrubs {
+		n.mu.Lock()
+		ids := slices.Collect(maps.Keys(n.replicas))
+		n.mu.Unlock()
+		// Each run begins somewhere else, so a node that restarts often still covers everything.
+		slices.Sort(ids)
+		start := n.config.Boot % uint64(max(1, len(ids)))
+		for _, id := range slices.Concat(ids[start:], ids[:start]) {
+			if !n.worthScrubbing(id) {
+				continue
+			}
+			_, _ = n.check(id, scrubBytesPerSecond) // The next pass tries again.
+			if !n.sleep(time.Second * scrubFileCostBytes / scrubBytesPerSecond) {
+				return
+			}
+		}
+	}
+}
+
+func (n *Node) worthScrubbing(id stream.ExtentID) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	r := n.replicas[id]
+	return r != nil && r.length > 0 && !r.damaged && len(r.pieces) <= maxScrubbedPieces
+}

@@ -1,0 +1,112 @@
+package extent
+
+import (
+	"errors"
+
+	"strake/internal/disk"
+	"strake/internal/rpc"
+)
+
+const (
+	maxQueuedFileBytes = 256 << 20
+
+	// The journal's syncs wait behind whatever else the disk was given, so files
+	// are written back as they go, and synced often.
+	writebackBytes   = 1 << 20
+	maxUnsyncedBytes = 4 << 20
+)
+
+func (n *Node) queueForFileLocked(a pendingAppend, blocks []byte) error {
+	switch {
+	case n.freeBytes < n.config.Limits.ReserveBytes+a.size:
+		return errFull
+	case n.queuedFileBytes+a.size > maxQueuedFileBytes:
+		return errBusy
+	}
+	r := a.replica
+	a.blocks = a.call.Keep(blocks)
+	r.queue = append(r.queue, a)
+	n.queuedFileBytes += a.size
+	n.freeBytes -= a.size // An estimate, until the disk is next asked.
+	if r.inFlight == 0 {
+		n.running.Go(func() { n.drainQueue(r) })
+	}
+	return nil
+}
+
+// drainQueue is a replica's one writer, for as long as it has appends in flight.
+func (n *Node) drainQueue(r *replica) {
+	for more := true; more; {
+		n.mu.Lock()
+		count := groupSize(r.queue)
+		group := r.queue[:count]
+		r.queue = append([]pendingAppend(nil), r.queue[count:]...)
+		n.mu.Unlock()
+
+		err := n.files.write(r.file, func(f disk.File) error { return writeGroup(f, group) })
+
+		n.mu.Lock()
+		if err != nil {
+			err = n.fileFailedLocked(r, err)
+			group, r.queue = append(group, r.queue...), nil
+		}
+		n.concludeLocked(group, err)
+		for _, a := range group {
+			n.queuedFileBytes -= a.size
+		}
+		if err == nil {
+			n.setFileBytesLocked(r, r.length)
+			n.counters.FileSyncs++
+		}
+		more = r.inFlight > 0
+		n.mu.Unlock()
+		answer(group, err)
+	}
+}
+
+// groupSize is how many of the waiting appends share the next sync.
+func groupSize(queue []pendingAppend) (count int) {
+	for size := int64(0); count < len(queue) && size < maxUnsyncedBytes; count++ {
+		size += queue[count].size
+	}
+	return count
+}
+
+func writeGroup(f disk.File, group []pendingAppend) error {
+	for _, a := range group {
+		if err := writeSteadily(f, a.blocks, a.offset); err != nil {
+			// Give the room back. Whatever stays is true bytes, and so harmless.
+			_ = f.Truncate(group[0].offset)
+			return err
+		}
+	}
+	return nil
+}
+
+func writeSteadily(f disk.File, p []byte, offset int64) error {
+	for len(p) > 0 {
+		written, err := f.WriteAt(p[:min(len(p), writebackBytes)], offset)
+		if err != nil {
+			return err
+		}
+		if written == writebackBytes {
+			f.StartWriteback(offset, writebackBytes)
+		}
+		p, offset = p[written:], offset+int64(written)
+	}
+	return nil
+}
+
+// fileFailedLocked acts on a failed write to r's file, and says what to tell the writer.
+func (n *Node) fileFailedLocked(r *replica, cause error) error {
+	switch {
+	case errors.Is(cause, errFileGone):
+		return notFound(r.id)
+	case errors.Is(cause, errNotDurable):
+		n.damageLocked(r, r.length, cause)
+		return rpc.Errorf(rpc.Unknown, "extent %d: %v", r.id, cause)
+	case disk.IsFull(cause):
+		return errFull
+	}
+	return rpc.Errorf(rpc.Unavailable, "extent %d: %v", r.id, cause)
+}

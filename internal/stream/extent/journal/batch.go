@@ -1,0 +1,141 @@
+package journal
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"strake/internal/disk"
+)
+
+// A batch starts on a page boundary and is padded to the next, so no write
+// touches a sector of an earlier batch.
+//
+//	batch:  checksum (4) | format (4) | segment's stamp (8) | number (8) | size (4) | records
+//	record: checksum (4) | data's checksum (4) | data's size (4) | type (1) | extent (8) | offset (8) | data
+//
+// A record's checksum continues from its batch's. So nothing left over in a
+// recycled segment passes for a batch, which needs the stamp, or for a record.
+const (
+	format            = 1
+	batchHeaderBytes  = 28
+	recordHeaderBytes = 29
+
+	minBufferBytes = 16 << 10
+	maxKeptBytes   = 1 << 20 // A larger buffer is let go after use.
+)
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	order      = binary.LittleEndian
+)
+
+// Record is one fact about an extent. The journal gives its fields no meaning.
+type Record struct {
+	Type   uint8
+	Extent uint64
+	Offset int64
+	Data   []byte
+}
+
+// Batch gathers records for one write. The zero Batch is empty.
+type Batch struct {
+	buffer []byte // Aligned, with a capacity of whole pages.
+}
+
+// Add copies a record into the batch, and says how far in its data lies.
+func (b *Batch) Add(r Record) (at int64) {
+	b.reserve(recordHeaderBytes + len(r.Data))
+	b.buffer = order.AppendUint64(b.buffer, 0) // The checksums, which seal fills in.
+	b.buffer = append(order.AppendUint32(b.buffer, uint32(len(r.Data))), r.Type)
+	b.buffer = order.AppendUint64(order.AppendUint64(b.buffer, r.Extent), uint64(r.Offset))
+	at = int64(len(b.buffer))
+	b.buffer = append(b.buffer, r.Data...)
+	return at
+}
+
+// Len is the number of bytes gathered.
+func (b *Batch) Len() int { return len(b.buffer) }
+
+// Reset empties the batch.
+func (b *Batch) Reset() {
+	if b.buffer = b.buffer[:0]; cap(b.buffer) > maxKeptBytes {
+		b.buffer = nil
+	}
+}
+
+func (b *Batch) reserve(more int) {
+	used := max(len(b.buffer), batchHeaderBytes)
+	if used+more > cap(b.buffer) {
+		grown := disk.AlignedBuffer(padded(max(used+more, 2*cap(b.buffer), minBufferBytes)))
+		copy(grown, b.buffer)
+		b.buffer = grown
+	}
+	b.buffer = b.buffer[:used]
+}
+
+func padded(size int) int { return (size + disk.PageBytes - 1) / disk.PageBytes * disk.PageBytes }
+
+// seal fills in the header and the checksums, and returns the pages to write.
+func (b *Batch) seal(stamp, number uint64) []byte {
+	b.reserve(0)
+	order.PutUint32(b.buffer[4:], format)
+	order.PutUint64(b.buffer[8:], stamp)
+	order.PutUint64(b.buffer[16:], number)
+	order.PutUint32(b.buffer[24:], uint32(len(b.buffer)))
+	seed := crc32.Checksum(b.buffer[4:batchHeaderBytes], castagnoli)
+	order.PutUint32(b.buffer, seed)
+	for rest := b.buffer[batchHeaderBytes:]; len(rest) > 0; {
+		end := recordHeaderBytes + int(order.Uint32(rest[8:]))
+		order.PutUint32(rest[4:], crc32.Checksum(rest[recordHeaderBytes:end], castagnoli))
+		order.PutUint32(rest, crc32.Update(seed, castagnoli, rest[4:recordHeaderBytes]))
+		rest = rest[end:]
+	}
+	pages := b.buffer[:padded(len(b.buffer))]
+	clear(pages[len(b.buffer):])
+	return pages
+}
+
+type batchHeader struct {
+	seed   uint32
+	number uint64
+	size   int
+}
+
+// parseBatchHeader reports whether page starts a batch of the segment with that stamp.
+func parseBatchHeader(page []byte, stamp uint64) (h batchHeader, ok bool, err error) {
+	if len(page) < batchHeaderBytes || order.Uint64(page[8:]) != stamp ||
+		order.Uint32(page) != crc32.Checksum(page[4:batchHeaderBytes], castagnoli) {
+		return batchHeader{}, false, nil
+	}
+	if found := order.Uint32(page[4:]); found != format {
+		return batchHeader{}, false, fmt.Errorf("%w: it has format %d, and this version reads only %d", ErrFormat, found, format)
+	}
+	h = batchHeader{seed: order.Uint32(page), number: order.Uint64(page[16:]), size: int(order.Uint32(page[24:]))}
+	return h, h.size >= batchHeaderBytes, nil
+}
+
+// parseRecords reads what it can of a batch that starts at the given place, and
+// of which stored may be only a prefix. It reports whether it found every record.
+func parseRecords(h batchHeader, stored []byte, start Place) (entries []Entry, all bool) {
+	at := batchHeaderBytes
+	for at+recordHeaderBytes <= min(h.size, len(stored)) {
+		head := stored[at : at+recordHeaderBytes]
+		size := int(order.Uint32(head[8:]))
+		at += recordHeaderBytes
+		if order.Uint32(head) != crc32.Update(h.seed, castagnoli, head[4:]) || size > h.size-at {
+			return entries, false
+		}
+		entry := Entry{
+			Record: Record{Type: head[12], Extent: order.Uint64(head[13:]), Offset: int64(order.Uint64(head[21:]))},
+			Place:  Place{Segment: start.Segment, At: start.At + int64(at), Size: int64(size)},
+		}
+		if at+size <= len(stored) && order.Uint32(head[4:]) == crc32.Checksum(stored[at:at+size], castagnoli) {
+			entry.Data = stored[at : at+size]
+		} else {
+			entry.Spoiled = true
+		}
+		entries, at = append(entries, entry), at+size
+	}
+	return entries, at == h.size
+}

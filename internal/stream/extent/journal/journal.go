@@ -1,0 +1,174 @@
+// Package journal is an extent node's one sequential log: numbered batches of
+// records, each made durable by a single write, in segment files that are
+// written ahead of need and used again, so that a sync changes no metadata.
+//
+// Invariants:
+//  1. A batch is written only after the one before it is durable, and the number
+//     of a batch that was cut short is used again. So a bad batch is a torn tail,
+//     never acknowledged, unless a higher number follows it.
+//  2. Segments are released oldest first, so a gap in the numbers is a loss.
+//  3. Each use of a segment has a stamp of its own, in its name and its batches.
+package journal
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"strake/internal/disk"
+)
+
+var (
+	// ErrFormat reports a journal from another version of the program.
+	ErrFormat = errors.New("the journal was written by another version")
+
+	// ErrReleased reports a read from a segment that has been released.
+	ErrReleased = errors.New("the journal segment was released")
+
+	// ErrNoSegment reports that the disk had no room for even one segment.
+	ErrNoSegment = errors.New("the journal has no segment to write to")
+)
+
+// Config is the argument of Open.
+type Config struct {
+	FS   disk.FS
+	Boot uint64 // Random, and new at each start.
+
+	// Segments start small, so that a quiet node costs little, and grow under load.
+	MinSegmentBytes, MaxSegmentBytes int64
+}
+
+// Place is where a record's data lies.
+type Place struct {
+	Segment  uint64 // Later segments have higher numbers.
+	At, Size int64
+}
+
+// Journal may be used concurrently, but by one caller of Write and one of Tend.
+type Journal struct {
+	config Config
+	rolled chan struct{}
+
+	nextBatch   uint64 // Write's own.
+	nextSegment uint64 // Tend's own.
+
+	// A segment goes from ready to current to filled to released, and round again.
+	mu           sync.Mutex
+	ready        []*segment
+	current      *segment
+	filled       []*segment
+	released     []*segment
+	rolledAt     time.Time
+	segmentBytes int64 // The size that suits the load.
+}
+
+// Write makes the batch durable, and returns the place of its first byte. After
+// a failure for lack of room it may be called again; after any other, it must not be.
+func (j *Journal) Write(batch *Batch) (Place, error) {
+	s := j.segmentFor(int64(padded(max(1, batch.Len()))))
+	if s == nil {
+		return Place{}, ErrNoSegment
+	}
+	pages := batch.seal(s.stamp, j.nextBatch)
+	if _, err := s.writer.WriteAt(pages, s.used); err != nil {
+		return Place{}, err
+	}
+	place := Place{Segment: s.number, At: s.used, Size: int64(len(pages))}
+	j.nextBatch++
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	s.used += place.Size
+	s.size = max(s.size, s.used)
+	return place, nil
+}
+
+// segmentFor moves on if the batch would not fit. With no segment ready, the
+// current one grows: that is slower than overwriting, but quicker than waiting.
+func (j *Journal) segmentFor(size int64) *segment {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if len(j.ready) == 0 || j.current != nil && j.current.used+size <= j.current.size {
+		return j.current
+	}
+	now := time.Now()
+	if j.current != nil {
+		j.current.filledAt = now
+		j.filled = append(j.filled, j.current)
+		j.segmentBytes = resize(j.segmentBytes, now.Sub(j.rolledAt), j.config)
+	}
+	j.current, j.ready, j.rolledAt = j.ready[0], j.ready[1:], now
+	j.askForTending()
+	return j.current
+}
+
+func (j *Journal) askForTending() {
+	select {
+	case j.rolled <- struct{}{}:
+	default:
+	}
+}
+
+// NeedsTending receives when Tend has work that should not wait for its next turn.
+func (j *Journal) NeedsTending() <-chan struct{} { return j.rolled }
+
+// Segment describes a segment that takes no more batches.
+type Segment struct {
+	Number   uint64
+	Bytes    int64
+	FilledAt time.Time
+}
+
+// Filled lists the segments that could be released, oldest first.
+func (j *Journal) Filled() []Segment {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	list := make([]Segment, len(j.filled))
+	for i, s := range j.filled {
+		list[i] = Segment{s.number, s.size, s.filledAt}
+	}
+	return list
+}
+
+// Release gives up the filled segments whose numbers are below the given one.
+func (j *Journal) Release(below uint64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for len(j.filled) > 0 && j.filled[0].number < below {
+		j.released, j.filled = append(j.released, j.filled[0]), j.filled[1:]
+	}
+	j.askForTending()
+}
+
+// Usage is how much disk the journal takes.
+type Usage struct {
+	Bytes      int64
+	ReadyBytes int64 // Of those, in segments that are waiting to be written.
+}
+
+// Usage measures the journal.
+func (j *Journal) Usage() (u Usage) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, s := range j.all() {
+		u.Bytes += s.size
+	}
+	for _, s := range j.ready {
+		u.ReadyBytes += s.size
+	}
+	return u
+}
+
+// Close closes the files. Nothing else may be running.
+func (j *Journal) Close() {
+	for _, s := range j.all() {
+		s.close()
+	}
+}
+
+func (j *Journal) all() (segments []*segment) {
+	segments = append(append(append(segments, j.released...), j.filled...), j.ready...)
+	if j.current != nil {
+		segments = append(segments, j.current)
+	}
+	return segments
+}

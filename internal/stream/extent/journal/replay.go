@@ -1,0 +1,140 @@
+package journal
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"time"
+
+	"strake/internal/disk"
+)
+
+// Entry is a record found at start. Its Data is valid only during the call.
+type Entry struct {
+	Record
+	Place   Place
+	Spoiled bool // The data failed its checksum and is nil; the other fields are good.
+}
+
+// Replayer is told what a journal holds, in the order it was written.
+type Replayer interface {
+	Replay(Entry)
+
+	// Lost means that durable records are missing here, and nothing says what they were.
+	Lost()
+}
+
+// Open replays the journal, whatever state its files are in. It takes no batch
+// until Tend has made a segment ready.
+func Open(config Config, replayer Replayer) (*Journal, error) {
+	if err := config.FS.MakeDir(dir); err != nil {
+		return nil, err
+	}
+	files, err := config.FS.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	j := &Journal{config: config, rolled: make(chan struct{}, 1), rolledAt: time.Now(), segmentBytes: config.MinSegmentBytes}
+	r := replay{to: replayer}
+	for _, file := range files {
+		if err := j.recover(file, &r); err != nil {
+			j.Close()
+			return nil, fmt.Errorf("%s: %w", path.Join(dir, file.Name), err)
+		}
+	}
+	j.nextBatch = r.next
+	if len(j.filled) > 0 {
+		// A killed process may have left its last batch in the page cache. If the
+		// disk cannot sync, the first write will say so.
+		_ = j.filled[len(j.filled)-1].reader.Sync()
+	}
+	return j, nil
+}
+
+func (j *Journal) recover(file disk.Entry, r *replay) (err error) {
+	s := &segment{name: path.Join(dir, file.Name), size: file.Size / disk.PageBytes * disk.PageBytes, filledAt: time.Now()}
+	if _, err := fmt.Sscanf(file.Name, nameLayout, &s.number, &s.stamp); err != nil {
+		return nil // Not ours.
+	}
+	s.number = max(s.number, j.nextSegment) // Two share a number if an old disk was copied over a newer.
+	j.nextSegment = s.number + 1
+	if s.reader, err = j.config.FS.Open(s.name); err != nil {
+		return err
+	}
+	found, err := r.segment(s, file.Size)
+	if found {
+		j.filled = append(j.filled, s)
+	} else {
+		j.released = append(j.released, s)
+	}
+	return err
+}
+
+// replay tells torn batches from corrupt ones by the numbers that follow them.
+type replay struct {
+	to      Replayer
+	started bool
+	next    uint64 // The number that the next batch should have.
+
+	// The last batch, if it was flawed and nothing yet shows that it was acknowledged.
+	doubted     bool
+	salvage     []Entry
+	salvagedAll bool
+}
+
+// segment looks for a batch at every page, since damage may hide where one ends.
+func (r *replay) segment(s *segment, size int64) (found bool, err error) {
+	in := bufio.NewReaderSize(io.NewSectionReader(s.reader, 0, size), int(min(size, maxRunBytes)))
+	var stored []byte
+	for at := int64(0); at < size; at += int64(len(stored)) {
+		page, _ := in.Peek(batchHeaderBytes) // The read below meets any error again.
+		header, ok, err := parseBatchHeader(page, s.stamp)
+		if err != nil {
+			return found, err
+		}
+		length := int(min(int64(padded(max(1, header.size))), size-at))
+		stored = slices.Grow(stored[:0], length)[:length]
+		if _, err := io.ReadFull(in, stored); err != nil {
+			r.to.Lost()
+			return true, nil
+		}
+		if ok {
+			found = true
+			entries, all := parseRecords(header, stored, Place{Segment: s.number, At: at})
+			r.batch(header.number, entries, all)
+		}
+	}
+	return found, nil
+}
+
+func (r *replay) batch(number uint64, entries []Entry, all bool) {
+	if r.doubted && number > r.next {
+		r.apply(r.salvage, r.salvagedAll)
+		r.next++
+	}
+	if r.started && number > r.next {
+		r.to.Lost()
+	}
+	r.started, r.next = true, max(r.next, number)
+	r.doubted = !all || slices.ContainsFunc(entries, func(e Entry) bool { return e.Spoiled })
+	if !r.doubted {
+		r.apply(entries, true)
+		r.next = max(r.next, number+1)
+		return
+	}
+	for i := range entries {
+		entries[i].Data = slices.Clone(entries[i].Data)
+	}
+	r.salvage, r.salvagedAll = entries, all
+}
+
+func (r *replay) apply(entries []Entry, all bool) {
+	for _, entry := range entries {
+		r.to.Replay(entry)
+	}
+	if !all {
+		r.to.Lost()
+	}
+}

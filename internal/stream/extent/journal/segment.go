@@ -1,0 +1,152 @@
+package journal
+
+import (
+	"fmt"
+	"path"
+	"time"
+
+	"strake/internal/disk"
+)
+
+const (
+	dir        = "journal"
+	nameLayout = "%016x-%016x" // Number and stamp.
+
+	// Segments grow while they fill faster than growWithin, and shrink when one
+	// lasts for quietAfter.
+	growWithin   = 4 * time.Second
+	quietAfter   = 30 * time.Second
+	resizeFactor = 4
+
+	maxReadySegments = 16
+	zeroChunkBytes   = 1 << 20
+
+	// A new segment takes at most this fraction of the free space.
+	freeSpaceDivisor = 8
+)
+
+type segment struct {
+	name          string
+	number, stamp uint64
+	size, used    int64
+	filledAt      time.Time
+	reader        disk.File
+	writer        disk.SynchronousFile // Nil for a segment of an earlier run.
+}
+
+func (s *segment) close() {
+	// Every write was synchronous, so closing has nothing to report.
+	if s.reader != nil {
+		_ = s.reader.Close()
+	}
+	if s.writer != nil {
+		_ = s.writer.Close()
+	}
+}
+
+// resize picks the size of new segments, given how long the last one took to fill.
+func resize(size int64, lasted time.Duration, c Config) int64 {
+	switch {
+	case lasted < growWithin:
+		return min(size*resizeFactor, c.MaxSegmentBytes)
+	case lasted > quietAfter:
+		return max(size/resizeFactor, c.MinSegmentBytes)
+	}
+	return size
+}
+
+// Tend keeps a segment ready for the writer, recycles or removes those that
+// were released, and shrinks a quiet journal. It may be called again after a failure.
+func (j *Journal) Tend(freeBytes int64) error {
+	for {
+		step := j.nextChore(freeBytes)
+		if step == nil {
+			return nil
+		}
+		if err := step(); err != nil {
+			return err
+		}
+	}
+}
+
+func (j *Journal) nextChore(freeBytes int64) func() error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	quiet := time.Since(j.rolledAt) > quietAfter
+	switch {
+	case len(j.released) > 0:
+		s := j.released[0]
+		j.released = j.released[1:]
+		worthKeeping := !quiet && s.size >= j.segmentBytes && len(j.ready) < maxReadySegments
+		if worthKeeping || len(j.ready) == 0 && s.size >= j.config.MinSegmentBytes {
+			return func() error { return j.recycle(s) }
+		}
+		return func() error { return j.remove(s) }
+	case len(j.ready) == 0:
+		affordable := freeBytes / freeSpaceDivisor / disk.PageBytes * disk.PageBytes
+		size := max(j.config.MinSegmentBytes, min(j.segmentBytes, affordable))
+		return func() error { return j.create(size) }
+	case quiet && len(j.ready) > 1:
+		s := j.ready[len(j.ready)-1]
+		j.ready = j.ready[:len(j.ready)-1]
+		return func() error { return j.remove(s) }
+	}
+	return nil
+}
+
+func (j *Journal) newSegment(size int64) *segment {
+	s := &segment{number: j.nextSegment, stamp: j.config.Boot + j.nextSegment, size: size}
+	s.name = path.Join(dir, fmt.Sprintf(nameLayout, s.number, s.stamp))
+	j.nextSegment++
+	return s
+}
+
+func (j *Journal) create(size int64) error {
+	s := j.newSegment(size)
+	zeros := disk.AlignedBuffer(int(min(size, zeroChunkBytes)))
+	err := j.openForWriting(s)
+	for at := int64(0); at < size && err == nil; at += zeroChunkBytes {
+		_, err = s.writer.WriteAt(zeros[:min(size-at, zeroChunkBytes)], at)
+	}
+	return j.makeReady(s, err)
+}
+
+func (j *Journal) recycle(old *segment) error {
+	old.close()
+	s := j.newSegment(old.size)
+	if err := j.config.FS.Rename(old.name, s.name); err != nil {
+		return err
+	}
+	return j.makeReady(s, j.openForWriting(s))
+}
+
+func (j *Journal) openForWriting(s *segment) (err error) {
+	if s.writer, err = j.config.FS.OpenSynchronous(s.name); err == nil {
+		s.reader, err = j.config.FS.Open(s.name)
+	}
+	return err
+}
+
+// makeReady hands s to the writer once its name is durable, unless preparing it failed.
+func (j *Journal) makeReady(s *segment, err error) error {
+	if err == nil {
+		err = j.config.FS.SyncDir(dir)
+	}
+	if err != nil {
+		_ = j.remove(s) // It holds no batch, so the next start can use it if it stays.
+		return err
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.ready = append(j.ready, s)
+	return nil
+}
+
+// remove syncs each time, so that a crash cannot keep an older segment and lose a newer.
+func (j *Journal) remove(s *segment) error {
+	s.close()
+	if err := j.config.FS.Remove(s.name); err != nil {
+		return err
+	}
+	return j.config.FS.SyncDir(dir)
+}

@@ -1,0 +1,184 @@
+package extent
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"sync"
+	"syscall"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/stream/extent/journal"
+)
+
+const (
+	// maxInlineBytes keeps a read from the page cache from holding up its connection.
+	maxInlineBytes = 512 << 10
+
+	smallReadWorkers   = 32
+	bulkReadWorkers    = 8
+	maxQueuedReads     = 8192
+	maxQueuedReadBytes = 512 << 20
+)
+
+// errMoved means that the bytes went elsewhere during a read, which is worth repeating.
+var errMoved = rpc.Errorf(rpc.Unavailable, "the replica changed during the read")
+
+// maxMoves bounds those repeats: bytes can be spilled, and then replaced by a copy.
+const maxMoves = 3
+
+// readPool serves one lane's reads: on the spot if the page cache has the
+// bytes, and otherwise by workers that start as needed and then stay. The
+// node's lock guards it.
+type readPool struct {
+	node        *Node
+	due         sync.Cond
+	queue       []readJob
+	queuedBytes int64
+	idle        int
+	unstarted   int
+}
+
+type readJob struct {
+	call    rpc.Call
+	request stream.ReadRequest
+	dst     []byte // Nil unless the attempt on the spot made one.
+}
+
+func (p *readPool) init(n *Node, workers int) { p.node, p.due.L, p.unstarted = n, &n.mu, workers }
+
+func (p *readPool) serve(call rpc.Call, body []byte) {
+	request, err := stream.ParseRead(body)
+	if err != nil {
+		call.Fail(err)
+		return
+	}
+	job := readJob{call: call, request: request}
+	if f := p.node.startRead(request); f != nil && request.Length <= maxInlineBytes {
+		job.dst = make([]byte, request.Length)
+		if p.node.files.readCached(f, job.dst, request.Offset) {
+			call.Reply(nil, job.dst)
+			return
+		}
+	}
+	if err := p.submit(job); err != nil {
+		call.Fail(err)
+	}
+}
+
+// startRead counts a read, and returns the file that holds all of it, if one does.
+func (n *Node) startRead(q stream.ReadRequest) *file {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.counters.Reads++
+	n.counters.ReadBytes += q.Length
+	if r := n.replicas[q.Extent]; r != nil && q.Offset+q.Length <= r.fileBytes {
+		return r.file
+	}
+	return nil
+}
+
+func (p *readPool) submit(job readJob) error {
+	p.node.mu.Lock()
+	defer p.node.mu.Unlock()
+	switch {
+	case p.node.closed:
+		return errClosed
+	case len(p.queue) >= maxQueuedReads || p.queuedBytes+job.request.Length > maxQueuedReadBytes:
+		return errBusy
+	}
+	p.queue, p.queuedBytes = append(p.queue, job), p.queuedBytes+job.request.Length
+	if len(p.queue) > p.idle && p.unstarted > 0 {
+		p.unstarted--
+		p.node.running.Go(p.work)
+	}
+	p.due.Signal()
+	return nil
+}
+
+func (p *readPool) work() {
+	for job, ok := p.take(); ok; job, ok = p.take() {
+		if stored, err := p.node.read(job.request, job.dst); err != nil {
+			job.call.Fail(err)
+		} else {
+			job.call.Reply(nil, stored)
+		}
+	}
+}
+
+func (p *readPool) take() (job readJob, ok bool) {
+	p.node.mu.Lock()
+	defer p.node.mu.Unlock()
+	p.idle++
+	for len(p.queue) == 0 && !p.node.closed {
+		p.due.Wait()
+	}
+	p.idle--
+	if len(p.queue) == 0 {
+		return readJob{}, false
+	}
+	job, p.queue[0], p.queue = p.queue[0], readJob{}, p.queue[1:]
+	p.queuedBytes -= job.request.Length
+	return job, true
+}
+
+// read waits for the disk. It fills dst, or new memory if that is nil.
+func (n *Node) read(q stream.ReadRequest, dst []byte) (stored []byte, err error) {
+	for range maxMoves {
+		n.mu.Lock()
+		r := n.replicas[q.Extent]
+		found := r != nil && q.Offset+q.Length <= r.length
+		n.mu.Unlock()
+		if !found {
+			return nil, rpc.Errorf(rpc.NotFound, "no replica of extent %d here reaches %d", q.Extent, q.Offset+q.Length)
+		}
+		if dst == nil {
+			dst = make([]byte, q.Length)
+		}
+		if err = n.readReplica(r, dst, q.Offset); rpc.CodeOf(err) == rpc.Corrupt {
+			n.queueCheck(q.Extent)
+		}
+		if !errors.Is(err, errMoved) {
+			break
+		}
+	}
+	return dst, err
+}
+
+// readReplica fails with Corrupt only if the disk has lost the bytes.
+func (n *Node) readReplica(r *replica, dst []byte, offset int64) error {
+	end := offset + int64(len(dst))
+	n.mu.Lock()
+	split, pieces, there := min(max(offset, r.fileBytes), end), r.pieces, !r.gone && end <= r.length
+	n.mu.Unlock()
+	if !there {
+		return errMoved
+	}
+	places, ok := locate(pieces, split, end)
+	if !ok {
+		return rpc.Errorf(rpc.Corrupt, "extent %d has lost bytes between %d and %d", r.id, split, end)
+	}
+	err := n.journal.Read(dst[split-offset:], places)
+	if err == nil && split > offset {
+		err = n.files.read(r.file, dst[:split-offset], offset)
+	}
+	if err == nil {
+		return nil
+	}
+	n.mu.Lock()
+	cut := end > r.length
+	n.mu.Unlock()
+	switch {
+	case cut || errors.Is(err, errFileGone) || errors.Is(err, journal.ErrReleased):
+		return errMoved
+	case isLoss(err):
+		return rpc.Errorf(rpc.Corrupt, "reading extent %d: %v", r.id, err)
+	}
+	return rpc.Errorf(rpc.Unavailable, "reading extent %d: %v", r.id, err)
+}
+
+// isLoss tells missing bytes from passing trouble, such as too many open files.
+func isLoss(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}

@@ -1,0 +1,151 @@
+package extent
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/stream/extent/journal"
+)
+
+// replica is this node's copy of an extent. Its first fileBytes are in its file
+// and the rest in the journal.
+type replica struct {
+	id    stream.ExtentID
+	isLog bool
+	file  *file
+
+	continuous bool // Created since the node started.
+	writable   bool
+	sealed     bool
+	gone       bool // Deleted, or replaced by a copy.
+	suspected  bool
+
+	damaged   bool
+	goodBytes int64 // If damaged: a prefix that is not.
+
+	length    int64 // Synced, and ending where a payload does.
+	fileBytes int64
+	pieces    []piece // In order, and with no gaps unless damaged. Elements never change.
+
+	end      int64 // Length, once the appends in flight are synced.
+	inFlight int
+	queue    []pendingAppend // Waiting to be written to the file.
+
+	acknowledged int64
+	leaseEnd     time.Time
+}
+
+// piece is one append to a log, as it lies in the journal.
+type piece struct {
+	offset int64
+	place  journal.Place
+}
+
+func (p piece) end() int64 { return p.offset + p.place.Size }
+
+// locate finds the journal's copy of bytes from up to to, if pieces has them all.
+func locate(pieces []piece, from, to int64) (places []journal.Place, ok bool) {
+	first := sort.Search(len(pieces), func(i int) bool { return pieces[i].end() > from })
+	for _, p := range pieces[first:] {
+		if from >= to || p.offset > from {
+			break
+		}
+		size := min(to, p.end()) - from
+		places = append(places, journal.Place{Segment: p.place.Segment, At: p.place.At + from - p.offset, Size: size})
+		from += size
+	}
+	return places, from >= to
+}
+
+// countBelow is the number of pieces that start below offset.
+func countBelow(pieces []piece, offset int64) int {
+	return sort.Search(len(pieces), func(i int) bool { return pieces[i].offset >= offset })
+}
+
+func (r *replica) state() stream.ReplicaState {
+	return stream.ReplicaState{Extent: r.id, Length: r.length, Sealed: r.sealed, Writable: r.writable, Damaged: r.damaged}
+}
+
+func (r *replica) standing() (stream.Standing, int64) {
+	switch {
+	case r.damaged:
+		return stream.Damaged, min(r.goodBytes, r.length)
+	case r.continuous:
+		return stream.Continuous, r.length
+	}
+	return stream.Restarted, r.length
+}
+
+func notFound(id stream.ExtentID) error {
+	return rpc.Errorf(rpc.NotFound, "no replica of extent %d is here", id)
+}
+
+// newGenerationLocked returns a number that no file on the disk has in its name.
+func (n *Node) newGenerationLocked() uint64 {
+	n.generation++
+	return n.generation
+}
+
+func (n *Node) addLocked(r *replica) {
+	n.replicas[r.id] = r
+	n.fileBytes += r.fileBytes
+}
+
+// noteLocked has the next round record the replica's present state.
+func (n *Node) noteLocked(r *replica) {
+	n.noted[r.id], n.staleNotes[r.id] = r, true
+}
+
+// forgetLocked has the next round record that the journal knows nothing of the replica.
+func (n *Node) forgetLocked(r *replica) {
+	if n.noted[r.id] == r {
+		delete(n.noted, r.id)
+		n.staleNotes[r.id] = true
+	}
+}
+
+// setFileBytesLocked records that the file durably holds the replica's first size bytes.
+func (n *Node) setFileBytesLocked(r *replica, size int64) {
+	if r.gone {
+		return
+	}
+	n.fileBytes += size - r.fileBytes
+	r.fileBytes = size
+	if moved := countBelow(r.pieces, size); moved > 0 {
+		r.pieces = slices.Clone(r.pieces[moved:])
+	}
+	n.noteLocked(r)
+}
+
+// sealLocked fixes the length of a replica that has at least that much.
+func (n *Node) sealLocked(r *replica, length int64) {
+	r.sealed, r.length = true, length
+	r.pieces = r.pieces[:countBelow(r.pieces, length)]
+	n.setFileBytesLocked(r, min(r.fileBytes, length))
+}
+
+func (n *Node) damageLocked(r *replica, goodBytes int64, cause error) {
+	if r.gone || r.damaged && r.goodBytes <= goodBytes {
+		return
+	}
+	if !r.damaged {
+		n.log.Warn("a replica is damaged, and will be replaced", "extent", r.id, "good_bytes", goodBytes, "error", cause)
+	}
+	r.damaged, r.goodBytes, r.writable = true, goodBytes, false
+	n.damaged[r.id] = true
+	if n.noted[r.id] == r {
+		n.noteLocked(r)
+	}
+}
+
+func (n *Node) removeLocked(r *replica) {
+	r.gone, r.writable, r.pieces = true, false, nil
+	n.fileBytes -= r.fileBytes
+	n.garbage = append(n.garbage, r.file)
+	n.forgetLocked(r)
+	delete(n.replicas, r.id)
+	delete(n.damaged, r.id)
+}
