@@ -1,0 +1,396 @@
+package manager_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/partition/manager"
+	"strake/internal/partition/router"
+	"strake/internal/rpc"
+	"strake/internal/rpc/memnet"
+	"strake/internal/stream"
+)
+
+var (
+	quiet        = slog.New(slog.DiscardHandler)
+	coordinators = []string{"c0", "c1"}
+
+	read  = &partition.Command{Op: 1, Effect: partition.Reads}
+	write = &partition.Command{Op: 2, Effect: partition.Writes}
+)
+
+// cluster is real managers and a real router, in virtual time, over servers that
+// keep no data but check that they are never given a range unsafely.
+type cluster struct {
+	t        *testing.T
+	ctx      context.Context
+	network  *memnet.Network
+	state    coordinator.Memory
+	leaders  []*rpc.Endpoint
+	services []*manager.Service
+	leader   *coordinator.Leader
+	router   *router.Router
+
+	mu         sync.Mutex
+	terms      int
+	endTerm    context.CancelFunc
+	servers    map[string]*server
+	boots      uint64
+	opened     map[partition.Claim]bool
+	holders    map[partition.RangeID]*holding // The latest to open each range that has not been replaced.
+	applied    map[string]int                 // How often each write was applied, by its Args.
+	unwritable bool
+	demand     func(keys.Interval) (requestsPerSecond float64, samples [][]byte)
+	onOrder    func(procedure string, s *server) // Runs before a server obeys.
+}
+
+func simulate(t *testing.T, servers int, test func(c *cluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		c := &cluster{
+			t: t, ctx: ctx, network: memnet.New(), servers: map[string]*server{},
+			opened: map[partition.Claim]bool{}, holders: map[partition.RangeID]*holding{}, applied: map[string]int{},
+		}
+		defer func() {
+			cancel()
+			time.Sleep(time.Minute) // Virtual time stops when this function returns.
+		}()
+		for _, addr := range coordinators {
+			endpoint := c.listen(ctx, addr)
+			c.leaders = append(c.leaders, endpoint)
+			c.services = append(c.services, manager.NewService(manager.Config{Endpoint: endpoint, Log: quiet}))
+		}
+		c.newTerm()
+		for i := range servers {
+			c.startServer(fmt.Sprint("s", i), 0)
+		}
+		client := c.listen(ctx, "client")
+		c.leader = coordinator.NewLeader(client, coordinators)
+		c.router = router.New(router.Config{Endpoint: client, Leader: c.leader, Log: quiet})
+		go c.router.Run(ctx)
+		c.awaitServing()
+		test(c)
+	})
+}
+
+func (c *cluster) listen(ctx context.Context, addr string) *rpc.Endpoint {
+	endpoint := rpc.NewEndpoint(addr, c.network.Host(addr), quiet)
+	if err := endpoint.Listen(addr); err != nil {
+		c.t.Error(err)
+	}
+	context.AfterFunc(ctx, endpoint.Close)
+	return endpoint
+}
+
+func (c *cluster) with(f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f()
+}
+
+// newTerm hands the lead to the other coordinator.
+func (c *cluster) newTerm() {
+	ctx, end := context.WithCancel(c.ctx)
+	var next int
+	c.with(func() { next, c.terms, c.endTerm = c.terms%len(coordinators), c.terms+1, end })
+	term := c.state.Begin(ctx)
+	if _, err := c.services[next].Start(term, streams{c, term}); err != nil {
+		c.t.Error(err)
+	}
+	coordinator.Announce(c.leaders[next], term)
+}
+
+type streams struct {
+	*cluster
+	term coordinator.Term
+}
+
+func (s streams) Writable() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.unwritable
+}
+
+func (s streams) Relink(from []stream.Owner, _ []stream.SetID, also ...coordinator.Op) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, owner := range from {
+		if h := s.holders[partition.RangeID(owner.Set)]; h == nil || h.Epoch != owner.Epoch || !h.released {
+			return rpc.Errorf(rpc.Fenced, "set %d was not released at epoch %d", owner.Set, owner.Epoch)
+		}
+	}
+	s.term.Submit(also...)
+	return nil
+}
+
+func (c *cluster) status() partition.ClusterStatus {
+	for {
+		if status, err := partition.Status.Call(c.ctx, c.leader, rpc.None{}); err == nil {
+			return status
+		}
+	}
+}
+
+func (c *cluster) eventually(within time.Duration, what string, holds func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(within); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.t.Fatalf("after %v it is not so that %s:\n%+v", within, what, c.status())
+		}
+	}
+}
+
+func (c *cluster) awaitServing() {
+	c.t.Helper()
+	c.eventually(10*time.Second, "every range serves", func() bool {
+		return !slices.ContainsFunc(c.status().Ranges, func(r partition.RangeStatus) bool { return r.Condition != partition.RangeServing })
+	})
+}
+
+func (c *cluster) rangeAt(key string) partition.RangeStatus {
+	ranges := partition.Map[partition.RangeStatus](c.status().Ranges)
+	return ranges[ranges.Find([]byte(key))]
+}
+
+func (c *cluster) split(key string, at ...string) ([]partition.RangeStatus, error) {
+	request := partition.SplitRequest{Range: c.rangeAt(key).ID}
+	for _, point := range at {
+		request.At = append(request.At, []byte(point))
+	}
+	return partition.Split.Call(c.ctx, c.leader, request)
+}
+
+func (c *cluster) move(key, to string) ([]partition.RangeStatus, error) {
+	return partition.Move.Call(c.ctx, c.leader, partition.MoveRequest{Range: c.rangeAt(key).ID, To: to})
+}
+
+func (c *cluster) merge(key string) ([]partition.RangeStatus, error) {
+	return partition.Merge.Call(c.ctx, c.leader, c.rangeAt(key).ID)
+}
+
+func (c *cluster) must(ranges []partition.RangeStatus, err error) []partition.RangeStatus {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return ranges
+}
+
+// gap returns how long it takes until key can be written.
+func (c *cluster) gap(key string) time.Duration {
+	began := time.Now()
+	c.eventually(time.Minute, key+" is writable", func() bool {
+		_, err := c.router.Execute(c.ctx, write, partition.Request{Key: []byte(key)})
+		return err == nil
+	})
+	return time.Since(began)
+}
+
+func (c *cluster) claims() (claims []partition.Claim) {
+	for _, r := range c.status().Ranges {
+		claims = append(claims, r.Claim())
+	}
+	return claims
+}
+
+const stepTime = 20 * time.Millisecond // For a server to open, checkpoint or release a range.
+
+type server struct {
+	*cluster
+	self      coordinator.Member
+	boot      uint64
+	clockSkew time.Duration
+	kill      context.CancelFunc
+
+	held        map[partition.Claim]*holding
+	cutFromData bool // It reaches the manager, but no extent node.
+	clusterTime time.Time
+}
+
+type holding struct {
+	partition.Range
+	state    partition.RangeState
+	released bool
+}
+
+func (c *cluster) server(id string) (s *server) {
+	c.with(func() { s = c.servers[id] })
+	return s
+}
+
+func (c *cluster) startServer(id string, clockSkew time.Duration) {
+	ctx, kill := context.WithCancel(c.ctx)
+	s := &server{
+		cluster: c, self: coordinator.Member{ID: id, Rack: id, Addr: id}, clockSkew: clockSkew, kill: kill,
+		held: map[partition.Claim]*holding{},
+	}
+	c.with(func() {
+		c.boots++
+		s.boot, c.servers[id] = c.boots, s
+	})
+	endpoint := c.listen(ctx, id)
+	partition.Open.Serve(endpoint, s.open)
+	partition.Checkpoint.Serve(endpoint, s.checkpoint)
+	partition.Release.Serve(endpoint, s.release)
+	partition.Middle.Serve(endpoint, func(context.Context, partition.Order) ([]byte, error) { return []byte("middle"), nil })
+	partition.Describe.Serve(endpoint, func(context.Context, partition.Claim) (partition.Description, error) {
+		return partition.Description{LogReplicas: []string{"x", "y", "z"}}, nil
+	})
+	endpoint.Handle(partition.Execute, s.execute)
+	go s.sendHeartbeats(ctx, coordinator.NewLeader(endpoint, coordinators))
+}
+
+func (c *cluster) restartServer(id string) {
+	c.server(id).kill()
+	time.Sleep(time.Millisecond)
+	c.startServer(id, 0)
+}
+
+func (s *server) step(ctx context.Context, procedure string) error {
+	var hook func(string, *server)
+	s.with(func() { hook = s.onOrder })
+	if hook != nil {
+		hook(procedure, s)
+	}
+	if err := rpc.Sleep(ctx, stepTime); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unwritable || s.cutFromData {
+		return rpc.Errorf(rpc.Unavailable, "no extent can be written")
+	}
+	return nil
+}
+
+func (s *server) open(ctx context.Context, request partition.OpenRequest) (rpc.None, error) {
+	if request.Boot != s.boot {
+		return rpc.None{}, rpc.Errorf(rpc.Stale, "that was meant for another run")
+	}
+	h := &holding{Range: request.Range, state: partition.Opening}
+	s.with(func() {
+		if s.opened[h.Claim()] {
+			s.t.Errorf("claim %v was offered twice", h.Claim())
+		}
+		s.opened[h.Claim()], s.held[h.Claim()] = true, h
+	})
+	err := s.step(ctx, "open")
+	s.with(func() {
+		if err == nil {
+			err = s.takeOver(h)
+		}
+		if h.state = partition.Serving; err != nil {
+			delete(s.held, h.Claim())
+		}
+	})
+	return rpc.None{}, err
+}
+
+// takeOver fences earlier owners, as the stream layer would.
+func (c *cluster) takeOver(h *holding) error {
+	var replaced []partition.RangeID
+	for id, earlier := range c.holders {
+		switch {
+		case !earlier.Bounds.Overlaps(h.Bounds):
+		case id > h.ID || (id == h.ID && earlier.Epoch >= h.Epoch):
+			return rpc.Errorf(rpc.Fenced, "%v has been superseded", h.Claim())
+		case id != h.ID && !earlier.released:
+			c.t.Errorf("range %d took the keys of range %d, which was never released", h.ID, id)
+		default:
+			replaced = append(replaced, id)
+		}
+	}
+	maps.DeleteFunc(c.holders, func(id partition.RangeID, _ *holding) bool { return slices.Contains(replaced, id) })
+	c.holders[h.ID] = h
+	return nil
+}
+
+func (s *server) checkpoint(ctx context.Context, _ partition.Order) (rpc.None, error) {
+	return rpc.None{}, s.step(ctx, "checkpoint")
+}
+
+func (s *server) release(ctx context.Context, order partition.Order) (rpc.None, error) {
+	var h *holding
+	s.with(func() {
+		if h = s.held[order.Claim]; h != nil {
+			h.state = partition.Closing
+		}
+	})
+	if h == nil {
+		return rpc.None{}, rpc.Errorf(rpc.NotOwner, "no such claim")
+	}
+	err := s.step(ctx, "release")
+	s.with(func() {
+		delete(s.held, order.Claim)
+		h.released = err == nil
+	})
+	return rpc.None{}, err
+}
+
+func (s *server) execute(call rpc.Call, body []byte) {
+	envelope, err := partition.ParseEnvelope(body)
+	s.with(func() {
+		switch h := s.held[envelope.Claim]; {
+		case h == nil || h.state != partition.Serving || s.holders[h.ID] != h:
+			err = rpc.Errorf(rpc.NotOwner, "not here")
+		case !h.Bounds.Contains(envelope.Request.Key):
+			s.t.Errorf("%q was sent to %v", envelope.Request.Key, h.Bounds)
+		case envelope.Op == write.Op && (s.unwritable || s.cutFromData):
+			err = rpc.Errorf(rpc.Unavailable, "read-only")
+		case envelope.Op == write.Op:
+			s.applied[string(envelope.Request.Args)]++
+		}
+	})
+	if err != nil {
+		call.Fail(err)
+		return
+	}
+	time.AfterFunc(time.Millisecond, func() { call.Reply(partition.ReplyHead, []byte(s.self.ID)) })
+}
+
+func (s *server) sendHeartbeats(ctx context.Context, leader rpc.Caller) {
+	var orders partition.ServerOrders
+	for ctx.Err() == nil {
+		attempt, cancel := context.WithTimeout(ctx, time.Second)
+		orders, _ = partition.Heartbeat.Call(attempt, leader, s.report(orders.Sample))
+		cancel()
+		s.with(func() {
+			for _, claim := range orders.Abandon {
+				delete(s.held, claim)
+			}
+			s.clusterTime = time.Unix(0, orders.ClusterTime)
+		})
+		_ = rpc.Sleep(ctx, partition.HeartbeatInterval)
+	}
+}
+
+func (s *server) report(sample []partition.RangeID) partition.ServerReport {
+	const loadPerRequest = 25e-6
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	report := partition.ServerReport{Node: s.self, Boot: s.boot, WallClock: time.Now().Add(s.clockSkew).UnixNano()}
+	for claim, h := range s.held {
+		r := partition.RangeReport{Claim: claim, State: h.state}
+		if h.state == partition.Serving && (s.unwritable || s.cutFromData) {
+			r.State = partition.ReadOnly
+		}
+		if s.demand != nil {
+			r.RequestsPerSecond, r.Samples = s.demand(h.Bounds)
+			if r.Load = r.RequestsPerSecond * loadPerRequest; !slices.Contains(sample, h.ID) {
+				r.Samples = nil
+			}
+		}
+		report.Ranges = append(report.Ranges, r)
+	}
+	return report
+}

@@ -1,0 +1,253 @@
+package manager_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+)
+
+func TestOwnerFailures(t *testing.T) {
+	for name, tc := range map[string]struct {
+		fault  func(c *cluster, owner string)
+		within time.Duration
+	}{
+		"killed":    {func(c *cluster, id string) { c.server(id).kill() }, time.Second},
+		"restarted": {(*cluster).restartServer, 500 * time.Millisecond},
+		"stalled":   {func(c *cluster, id string) { c.network.Isolate(id) }, 2 * time.Second},
+		"let go":    {func(c *cluster, id string) { c.with(func() { clear(c.servers[id].held) }) }, time.Second},
+		"cut off from the extent nodes": {
+			func(c *cluster, id string) { c.with(func() { c.servers[id].cutFromData = true }) }, 3 * time.Second,
+		},
+		"killed with the leader": {
+			func(c *cluster, id string) {
+				c.server(id).kill()
+				c.newTerm()
+			}, time.Second,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 4, func(c *cluster) {
+				time.Sleep(5 * time.Second)
+				before := c.rangeAt("k")
+				tc.fault(c, before.Owner.ID)
+				time.Sleep(time.Millisecond)
+				if gap := c.gap("k"); gap > tc.within {
+					c.t.Errorf("the gap was %v, want at most %v", gap, tc.within)
+				}
+				time.Sleep(10 * time.Second)
+				if after := c.rangeAt("k"); after.Epoch != before.Epoch+1 {
+					c.t.Errorf("the epoch went from %d to %d, want one assignment", before.Epoch, after.Epoch)
+				}
+			})
+		})
+	}
+}
+
+func TestAStalledOwnerIsToldToAbandon(t *testing.T) {
+	simulate(t, 3, func(c *cluster) {
+		owner := c.server(c.rangeAt("k").Owner.ID)
+		c.network.Isolate(owner.self.Addr)
+		time.Sleep(30 * time.Second)
+		c.network.Cut(nil)
+		c.eventually(3*time.Second, "the old owner has let go", func() (empty bool) {
+			c.with(func() { empty = len(owner.held) == 0 })
+			return empty
+		})
+	})
+}
+
+func TestADeadServersRangesAreSpread(t *testing.T) {
+	simulate(t, 4, func(c *cluster) {
+		owner := c.must(c.split("", "b", "c", "d", "e", "f"))[0].Owner.ID
+		c.server(owner).kill()
+		c.gap("a")
+		c.awaitServing()
+		for _, s := range c.status().Servers {
+			if s.Node.ID != owner && s.Ranges != 2 {
+				c.t.Errorf("%s has %d of the six ranges, want 2", s.Node.ID, s.Ranges)
+			}
+		}
+	})
+}
+
+func TestSettledRangesAreLeftAlone(t *testing.T) {
+	for name, disturb := range map[string]func(c *cluster){
+		"new term": (*cluster).newTerm,
+		"no leader for a while": func(c *cluster) {
+			c.with(func() { c.endTerm() })
+			time.Sleep(5 * time.Second)
+			if gap := c.gap("a"); gap > 10*time.Millisecond {
+				c.t.Errorf("without a manager a write took %v", gap)
+			}
+			c.newTerm()
+		},
+		"the leader is cut off": func(c *cluster) {
+			c.network.Cut(func(from, to string) bool { return to == coordinators[0] && from != "s3" })
+			time.Sleep(2500 * time.Millisecond)
+			c.network.Cut(nil)
+		},
+		"late heartbeats": func(c *cluster) {
+			c.network.Isolate("s1")
+			time.Sleep(time.Second)
+			c.network.Cut(nil)
+		},
+		"too few racks": func(c *cluster) {
+			c.with(func() { c.unwritable = true })
+			time.Sleep(time.Minute)
+			if r := c.rangeAt("a"); r.Condition != partition.RangeReadOnly {
+				c.t.Errorf("the range is %s", r.Condition)
+			}
+			c.with(func() { c.unwritable = false })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 4, func(c *cluster) {
+				c.must(c.split("", "b", "c"))
+				for i, key := range []string{"a", "b", "c"} {
+					c.must(c.move(key, fmt.Sprint("s", i)))
+				}
+				before := c.claims()
+				disturb(c)
+				time.Sleep(10 * time.Minute)
+				if after := c.claims(); !slices.Equal(before, after) {
+					c.t.Errorf("the claims went from %v to %v: %+v", before, after, c.status().Events)
+				}
+			})
+		})
+	}
+}
+
+func TestOpensBackOffDuringAnOutage(t *testing.T) {
+	simulate(t, 3, func(c *cluster) {
+		before := c.rangeAt("k")
+		c.with(func() { c.unwritable = true })
+		c.server(before.Owner.ID).kill()
+		time.Sleep(time.Minute)
+		if tries := c.rangeAt("k").Epoch - before.Epoch; tries > 25 {
+			c.t.Errorf("%d assignments in a minute", tries)
+		}
+		c.with(func() { c.unwritable = false })
+		if gap := c.gap("k"); gap > 500*time.Millisecond {
+			c.t.Errorf("recovery took %v", gap)
+		}
+	})
+}
+
+func TestAFailureAtEachStepOfEachChange(t *testing.T) {
+	changes := map[string]func(c *cluster) ([]partition.RangeStatus, error){
+		"split": func(c *cluster) ([]partition.RangeStatus, error) { return c.split("a", "c", "e") },
+		"merge": func(c *cluster) ([]partition.RangeStatus, error) { return c.merge("a") },
+		"move":  func(c *cluster) ([]partition.RangeStatus, error) { return c.move("a", "s2") },
+	}
+	faults := map[string]func(c *cluster, s *server){
+		"server dies":   func(_ *cluster, s *server) { s.kill() },
+		"server stalls": func(c *cluster, s *server) { c.network.Isolate(s.self.Addr) },
+		"manager dies":  func(c *cluster, _ *server) { c.newTerm() },
+	}
+	for changeName, change := range changes {
+		for faultName, fault := range faults {
+			for _, step := range []string{"checkpoint", "release", "open"} {
+				t.Run(changeName+"/"+faultName+"/"+step, func(t *testing.T) {
+					simulate(t, 4, func(c *cluster) {
+						c.must(c.split("", "m"))
+						c.must(c.move("a", "s0"))
+						c.must(c.move("m", "s1"))
+						struck, once := make(chan struct{}), new(sync.Once)
+						c.with(func() {
+							c.onOrder = func(procedure string, s *server) {
+								if procedure == step {
+									once.Do(func() { fault(c, s); close(struck) })
+								}
+							}
+						})
+						go change(c)
+						<-struck
+						time.Sleep(time.Millisecond)
+						if gap := c.gap("a") + c.gap("d") + c.gap("f") + c.gap("z"); gap > 2500*time.Millisecond {
+							c.t.Errorf("the gap was %v", gap)
+						}
+						c.awaitServing()
+					})
+				})
+			}
+		}
+	}
+}
+
+// In a storm of changes and faults, each write must be applied once if it
+// succeeded, never if it was said not to be, and at most once otherwise.
+func TestStorm(t *testing.T) {
+	const servers, writers, duration = 5, 4, time.Minute
+	for seed := range uint64(4) {
+		simulate(t, servers, func(c *cluster) {
+			end := time.Now().Add(duration)
+			var running sync.WaitGroup
+			repeat := func(id int, pause time.Duration, act func(random *rand.Rand, key, server string)) {
+				random := rand.New(rand.NewPCG(seed, uint64(id)))
+				running.Go(func() {
+					for time.Now().Before(end) {
+						act(random, string(rune('a'+random.IntN(26))), fmt.Sprint("s", random.IntN(servers)))
+						time.Sleep(time.Duration(random.Int64N(int64(2 * pause))))
+					}
+				})
+			}
+			outcomes := map[string]error{}
+			for id := range writers {
+				repeat(id, 20*time.Millisecond, func(random *rand.Rand, key, _ string) {
+					name, began := fmt.Sprint(random.Uint64()), time.Now()
+					_, err := c.router.Execute(c.ctx, write, partition.Request{Key: []byte(key), Args: []byte(name)})
+					if took := time.Since(began); took > 7*time.Second {
+						c.t.Errorf("a write took %v", took)
+					}
+					c.with(func() { outcomes[name] = err })
+				})
+			}
+			repeat(writers, 100*time.Millisecond, func(_ *rand.Rand, key, _ string) { _, _ = c.split(key, key) })
+			repeat(writers+1, 200*time.Millisecond, func(_ *rand.Rand, key, _ string) { _, _ = c.merge(key) })
+			repeat(writers+2, 100*time.Millisecond, func(_ *rand.Rand, key, to string) { _, _ = c.move(key, to) })
+			repeat(writers+3, 1500*time.Millisecond, func(random *rand.Rand, _, server string) {
+				[]func(){
+					c.newTerm, func() { c.restartServer(server) }, func() { c.network.Isolate(server) }, func() { c.network.Cut(nil) },
+				}[random.IntN(4)]()
+			})
+			running.Wait()
+			c.network.Cut(nil)
+			time.Sleep(10 * time.Second)
+			c.awaitServing()
+			c.with(func() {
+				for name, err := range outcomes {
+					if n := c.applied[name]; n > 1 || (err == nil && n == 0) || (rpc.NotApplied(err) && n > 0) {
+						c.t.Errorf("seed %d: a write was applied %d times, and its outcome was %v", seed, n, err)
+					}
+				}
+			})
+			for _, r := range c.status().Ranges {
+				if _, err := c.router.Execute(c.ctx, read, partition.Request{Key: r.Bounds.Start}); err != nil {
+					c.t.Errorf("seed %d: %v is not served: %v", seed, r.Bounds, err)
+				}
+			}
+		})
+	}
+}
+
+func TestOneWrongClockChangesNothing(t *testing.T) {
+	simulate(t, 2, func(c *cluster) {
+		c.startServer("fast", time.Hour)
+		c.newTerm()
+		time.Sleep(5 * time.Second)
+		c.with(func() {
+			if lag := time.Since(c.servers["fast"].clusterTime); lag < 0 || lag > partition.HeartbeatInterval {
+				c.t.Errorf("cluster time lags by %v", lag)
+			}
+		})
+		if offset := c.status().Servers[0].ClockOffset; offset != time.Hour {
+			c.t.Errorf("the fast clock is said to be off by %v", offset)
+		}
+	})
+}

@@ -1,0 +1,179 @@
+package manager_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync"
+	"testing"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+)
+
+func layout(ranges []partition.RangeStatus) (text string) {
+	for _, r := range ranges {
+		text += fmt.Sprintf("%v@%s ", r.Bounds, r.Owner.ID)
+	}
+	return text
+}
+
+func TestChangesByHand(t *testing.T) {
+	simulate(t, 3, func(c *cluster) {
+		expect := func(got []partition.RangeStatus, want string) {
+			c.t.Helper()
+			if layout(got) != want {
+				c.t.Errorf("got %s, want %s", layout(got), want)
+			}
+		}
+		expect(c.must(c.move("", "s1")), "[, )@s1 ")
+		expect(c.must(c.split("")), "[, middle)@s1 [middle, )@s1 ")
+		expect(c.must(c.split("a", "f\x00row", "c", "f")), "[, c)@s1 [c, f)@s1 [f, middle)@s1 ")
+		expect(c.must(c.move("f", "s2")), "[f, middle)@s2 ")
+		expect(c.must(c.merge("f")), "[f, )@s2 ")
+
+		c.newTerm()
+		time.Sleep(30 * time.Minute)
+		expect(c.status().Ranges, "[, c)@s1 [c, f)@s1 [f, )@s2 ")
+
+		location, err := partition.Locate.Call(c.ctx, c.leader, []byte("g"))
+		if err != nil || location.Range.Owner.ID != "s2" || len(location.LogReplicas) != 3 {
+			c.t.Errorf("located %+v, %v", location, err)
+		}
+	})
+}
+
+func TestRefusedChanges(t *testing.T) {
+	simulate(t, 3, func(c *cluster) {
+		c.must(c.split("", "n", "t"))
+		c.must(c.move("n", "s0"))
+		c.server("s2").kill()
+		time.Sleep(2 * time.Second)
+		code := func(_ []partition.RangeStatus, err error) rpc.Code { return rpc.CodeOf(err) }
+		before := c.claims()
+		for name, tc := range map[string]struct{ got, want rpc.Code }{
+			"split at the start":       {code(c.split("n", "n")), rpc.Invalid},
+			"split within a partition": {code(c.split("n", "n\x00row")), rpc.Invalid},
+			"split at the end":         {code(c.split("n", "t")), rpc.Invalid},
+			"split with no middle":     {code(c.split("t")), rpc.Invalid},
+			"merge the last":           {code(c.merge("t")), rpc.Invalid},
+			"merge a retired range":    {code(partition.Merge.Call(c.ctx, c.leader, 1)), rpc.NotFound},
+			"move to a stranger":       {code(c.move("n", "s9")), rpc.NotFound},
+			"move to a dead server":    {code(c.move("n", "s2")), rpc.Unavailable},
+		} {
+			if tc.got != tc.want {
+				c.t.Errorf("%s: code %d, want %d", name, tc.got, tc.want)
+			}
+		}
+		if after := c.claims(); !slices.Equal(before, after) {
+			c.t.Errorf("the claims went from %v to %v", before, after)
+		}
+	})
+}
+
+func TestCommandsTakeTurnsAndClientsSeeNoError(t *testing.T) {
+	simulate(t, 3, func(c *cluster) {
+		var moves sync.WaitGroup
+		for _, to := range []string{"s0", "s1", "s2"} {
+			moves.Go(func() {
+				if _, err := c.move("k", to); err != nil {
+					c.t.Error(err)
+				}
+			})
+		}
+		for began := time.Now(); time.Since(began) < time.Second; {
+			if _, err := c.router.Execute(c.ctx, write, partition.Request{Key: []byte("k")}); err != nil {
+				c.t.Error(err)
+			}
+		}
+		moves.Wait()
+	})
+}
+
+func TestDrain(t *testing.T) {
+	simulate(t, 3, func(c *cluster) {
+		drain := func(id string, untilRestart bool) error {
+			_, err := partition.Drain.Call(c.ctx, c.leader, partition.DrainRequest{Server: id, UntilRestart: untilRestart})
+			return err
+		}
+		c.must(c.move("", "s0"))
+		c.must(c.split("", "b", "c", "d", "e", "f", "g", "h", "i"))
+		if err0, err1 := drain("s0", false), drain("s1", true); err0 != nil || err1 != nil {
+			c.t.Fatal(err0, err1)
+		}
+		if status := c.status(); status.Servers[2].Ranges != len(status.Ranges) {
+			c.t.Errorf("after two drains: %s", layout(status.Ranges))
+		}
+		if err := drain("s2", false); rpc.CodeOf(err) != rpc.Unavailable {
+			c.t.Errorf("draining the last server: %v", err)
+		}
+
+		c.newTerm()
+		c.restartServer("s0")
+		c.restartServer("s1")
+		if servers := c.status().Servers; !servers[0].Drained || servers[1].Drained {
+			c.t.Errorf("after restarts: %+v", servers)
+		}
+		if _, err := partition.Undrain.Call(c.ctx, c.leader, "s0"); err != nil {
+			c.t.Error(err)
+		}
+		c.must(c.move("a", "s0"))
+	})
+}
+
+// evenLoad is a demand that falls evenly on many partition keys.
+func evenLoad(requestsPerSecond float64) func(keys.Interval) (float64, [][]byte) {
+	const keyCount, sampleCount = 10000, 512
+	key := func(i int) []byte { return fmt.Appendf(nil, "k%04d", i) }
+	random := rand.New(rand.NewPCG(1, 1))
+	return func(bounds keys.Interval) (float64, [][]byte) {
+		first := sort.Search(keyCount, func(i int) bool { return string(key(i)) >= string(bounds.Start) })
+		end := sort.Search(keyCount, func(i int) bool { return !bounds.EndsAfter(key(i)) })
+		var samples [][]byte
+		for first < end && len(samples) < sampleCount {
+			samples = append(samples, key(first+random.IntN(end-first)))
+		}
+		return requestsPerSecond * float64(end-first) / keyCount, samples
+	}
+}
+
+func TestLoadSpreadsAndRestsAndRangesMergeWhenItEnds(t *testing.T) {
+	const servers, load = 4, 20000
+	simulate(t, servers, func(c *cluster) {
+		setBalancing := func(on bool) {
+			if _, err := partition.SetBalancing.Call(c.ctx, c.leader, on); err != nil {
+				c.t.Fatal(err)
+			}
+		}
+		setBalancing(false)
+		c.newTerm()
+		c.with(func() { c.demand = evenLoad(load) })
+		time.Sleep(10 * time.Second)
+		if ranges := c.status().Ranges; len(ranges) != 1 {
+			c.t.Fatalf("with the balancer off: %s", layout(ranges))
+		}
+
+		setBalancing(true)
+		c.eventually(3*time.Second, "the load is spread", func() bool {
+			return !slices.ContainsFunc(c.status().Servers, func(s partition.ServerStatus) bool {
+				return s.RequestsPerSecond > 1.5*load/servers || s.RequestsPerSecond == 0
+			})
+		})
+		time.Sleep(10 * time.Second)
+		before := c.claims()
+		c.newTerm()
+		time.Sleep(20 * time.Second)
+		if after := c.claims(); !slices.Equal(before, after) {
+			c.t.Errorf("under steady load the claims went from %v to %v", before, after)
+		}
+
+		c.with(func() { c.demand = nil })
+		time.Sleep(30 * time.Minute)
+		if ranges := c.status().Ranges; len(ranges) != 1 {
+			c.t.Errorf("long after the load: %s", layout(ranges))
+		}
+	})
+}
