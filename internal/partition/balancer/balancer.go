@@ -88,11 +88,16 @@ type Policy struct {
 	MergeBelow float64 // Neighbours whose peaks add up to less are merged.
 	Overloaded float64 // A server with more gives ranges away.
 	Underused  float64 // A server with less is given ranges.
+
+	// Inertia widens the limits for a range or a server that has been left alone for
+	// a while. Without it, chance would now and then tip over one that ended up just
+	// inside them.
+	Inertia float64
 }
 
 // DefaultPolicy is the one that did best in simulation.
 func DefaultPolicy() Policy {
-	return Policy{SplitAbove: 0.5, PartLoad: 0.25, MaxParts: 48, MergeBelow: 0.15, Overloaded: 1.15, Underused: 0.65}
+	return Policy{SplitAbove: 0.5, PartLoad: 0.25, MaxParts: 48, MergeBelow: 0.15, Overloaded: 1.12, Underused: 0.7, Inertia: 0.12}
 }
 
 // Decide returns the next steps towards a balanced cluster, the most urgent first.
@@ -122,6 +127,18 @@ func (p Policy) Decide(snapshot Snapshot) Plan {
 
 // maxRunning bounds the ranges that may be changing at once.
 func maxRunning(servers int) int { return 4 + servers/2 }
+
+// inertiaAfter is how long a range must be left alone for Inertia to apply.
+const inertiaAfter = 15 * time.Second
+
+// slack is how far past a limit a weight must be to be acted on, given how long
+// ago its range, or any on its server, last changed hands.
+func (d *decision) slack(limit float64, age time.Duration) float64 {
+	if age < inertiaAfter {
+		return d.noise(limit)
+	}
+	return d.noise(limit) + d.Inertia
+}
 
 // decision is a plan in the making. Its scale shows the loads as they will be.
 type decision struct {

@@ -35,6 +35,9 @@ func (d Demand) Reaches(limit Demand) bool {
 	return d.Requests >= limit.Requests || d.Load >= limit.Load
 }
 
+// over returns how many times unit the demand is, by the measure that gives more.
+func (d Demand) over(unit Demand) float64 { return max(d.Requests/unit.Requests, d.Load/unit.Load) }
+
 // Meter turns a range's noisy reports into a steady Demand. It averages over
 // seconds, so that chance moves nothing, but follows at once a change that is
 // too large to be chance.

@@ -2,7 +2,7 @@ package balancer
 
 import (
 	"fmt"
-	"math"
+	"slices"
 	"time"
 )
 
@@ -21,29 +21,33 @@ const (
 // moves, which is what brings a steady cluster to rest.
 func (d *decision) moveByLoad() {
 	movable := make([][]int, len(d.loads))
+	calm := slices.Repeat([]time.Duration{inertiaAfter}, len(d.loads))
 	for i, r := range d.ranges {
+		if r.Server != NoServer {
+			calm[r.Server] = min(calm[r.Server], r.Age)
+		}
 		if !d.taken[i] && !r.NoMove && r.Age >= restTime {
 			movable[r.Server] = append(movable[r.Server], i)
 		}
 	}
 	for _, from := range heaviestFirst(upTo(len(d.loads)), d.loads) {
-		for d.budget > 0 && d.loads[from] > 1 && d.relieve(from, movable[from]) {
+		for d.budget > 0 && d.loads[from] > 1 && d.relieve(from, movable[from], calm) {
 		}
 	}
 	d.clearAroundHotKeys(movable)
 }
 
 // relieve moves one of a server's ranges, if that is called for and would help.
-func (d *decision) relieve(from int, ranges []int) bool {
+// Calm is how long each server has gone without a new range.
+func (d *decision) relieve(from int, ranges []int, calm []time.Duration) bool {
 	to := d.lightest(from)
-	noise := d.noise(1)
-	if d.loads[from] <= d.Overloaded+noise && d.loads[to] >= d.Underused-noise {
+	if d.loads[from] <= d.Overloaded+d.slack(d.Overloaded, calm[from]) && d.loads[to] >= d.Underused-d.slack(d.Underused, calm[to]) {
 		return false
 	}
 	gap := d.loads[from] - d.loads[to]
-	best, bestGain := -1, minGain+noise/2
+	best, bestGain := -1, minGain+d.slack(1, min(calm[from], calm[to]))/2
 	for _, i := range ranges {
-		if gain := math.Min(d.weights[i], gap-d.weights[i]); gain > bestGain && !d.taken[i] {
+		if gain := min(d.weights[i], gap-d.weights[i]); gain > bestGain && !d.taken[i] {
 			best, bestGain = i, gain
 		}
 	}

@@ -6,14 +6,13 @@ import (
 	"slices"
 )
 
-// A cluster is quiet below both of these, and a fair share is never reckoned
-// smaller than either of the next two, so trivial load is not spread thin.
-const (
-	quietRequestsPerSecond = 500
-	quietLoad              = 0.1
+var (
+	// A cluster is quiet below minActivity, and a fair share is never reckoned below
+	// minShare, so that trivial load is not spread thin.
+	minActivity = Demand{Requests: 500, Load: 0.1}
+	minShare    = Demand{Requests: 50, Load: 0.02}
 
-	minShareRequestsPerSecond = 50
-	minShareLoad              = 0.02
+	unreachableDemand = Demand{math.Inf(1), math.Inf(1)}
 )
 
 // When choosing a server, each range that it has counts as a little load, which
@@ -23,11 +22,9 @@ const (
 	arrivalCost  = 0.03
 )
 
-var unreachableDemand = Demand{math.Inf(1), math.Inf(1)}
-
-// scale weighs ranges and servers in fair shares. A range's weight is the mean
+// scale weighs ranges and servers in fair shares. A range counts for the larger
 // of its share of the requests and its share of the estimated processor time:
-// the estimate is rough, and either alone would let the other pile up.
+// the estimate is rough, and balancing either alone would let the other pile up.
 type scale struct {
 	ranges  []Range
 	quiet   bool
@@ -44,14 +41,14 @@ func newScale(snapshot Snapshot) *scale {
 	}
 	s := &scale{
 		ranges:  snapshot.Ranges,
-		quiet:   total.Requests < quietRequestsPerSecond && total.Load < quietLoad,
-		share:   fairShare(total, snapshot.Servers),
+		quiet:   !total.Reaches(minActivity),
+		share:   fairShare(total, snapshot),
 		weights: make([]float64, len(snapshot.Ranges)),
 		loads:   make([]float64, snapshot.Servers),
 		crowds:  make([]float64, snapshot.Servers),
 	}
 	for i, r := range snapshot.Ranges {
-		s.weights[i] = (r.Demand.Requests/s.share.Requests + r.Demand.Load/s.share.Load) / 2
+		s.weights[i] = r.Demand.over(s.share)
 		if r.Server != NoServer {
 			s.loads[r.Server] += s.weights[i]
 			s.crowds[r.Server] += residentCost
@@ -60,19 +57,25 @@ func newScale(snapshot Snapshot) *scale {
 	return s
 }
 
-func fairShare(total Demand, servers int) Demand {
-	worthwhile := max(total.Requests/minShareRequestsPerSecond, total.Load/minShareLoad)
-	if worthwhile < 1 || total.Requests == 0 || total.Load == 0 {
-		return Demand{max(total.Requests, minShareRequestsPerSecond), max(total.Load, minShareLoad)}
+// fairShare returns the demand that gives the ranges a total weight of one for
+// each server that is worth using.
+func fairShare(total Demand, snapshot Snapshot) Demand {
+	worthUsing := total.over(minShare)
+	if worthUsing < 1 || total.Requests == 0 || total.Load == 0 {
+		return Demand{max(total.Requests, minShare.Requests), max(total.Load, minShare.Load)}
 	}
-	return total.Times(1 / min(float64(servers), worthwhile))
+	var sum float64
+	for _, r := range snapshot.Ranges {
+		sum += r.Demand.over(total)
+	}
+	return total.Times(sum / min(float64(snapshot.Servers), worthUsing))
 }
 
 func (s *scale) demandOf(weight float64) Demand { return s.share.Times(weight) }
 
 // noise is how far chance alone may carry a measured weight from the true one.
 func (s *scale) noise(weight float64) float64 {
-	const deviations = 4
+	const deviations = 3
 	return deviations * math.Sqrt(weight/(s.share.Requests*smoothing.Seconds()))
 }
 

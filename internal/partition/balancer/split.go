@@ -32,9 +32,9 @@ const (
 
 func (d *decision) splitByLoad() {
 	var hot []int
-	limit := d.SplitAbove + d.noise(d.SplitAbove)/2
 	for i, r := range d.ranges {
-		if !d.taken[i] && d.weights[i] > limit && r.Age >= settleTime && !holdsOneKey(r.Bounds) {
+		tooHeavy := d.weights[i] > d.SplitAbove+d.slack(d.SplitAbove, r.Age)
+		if tooHeavy && !d.taken[i] && r.Age >= settleTime && !holdsOneKey(r.Bounds) {
 			hot = append(hot, i)
 		}
 	}
