@@ -96,20 +96,20 @@ func blocksOf(pieces []Piece) []block {
 }
 
 type putBlockArgs struct {
-	id      []byte
-	body    Body
-	leaseID string
+	id   []byte
+	body Body
+	Conditions
 }
 
 func (a *putBlockArgs) code(c *codec) {
 	c.bytes(&a.id)
 	a.body.code(c)
-	text(c, &a.leaseID)
+	a.Conditions.code(c)
 }
 
 // PutBlock stores an uncommitted block. Neither its ID nor its body may be empty.
-func (r Ref) PutBlock(ctx context.Context, id []byte, body Body, leaseID string) error {
-	return r.call(ctx, putBlockCommand, &putBlockArgs{id, body, leaseID}, body.Last, &none{})
+func (r Ref) PutBlock(ctx context.Context, id []byte, body Body, k Conditions) error {
+	return r.call(ctx, putBlockCommand, &putBlockArgs{id, body, k}, body.Last, &none{})
 }
 
 var putBlockCommand = define(partition.Command{Op: 0x50, Name: "blob.put-block", Effect: partition.Writes, Bulk: true},
@@ -120,7 +120,7 @@ func (b *rows) putBlock(a *putBlockArgs) error {
 	if err != nil {
 		return err
 	}
-	if _, err := b.blockBlobReplaceable(&Conditions{LeaseID: a.leaseID}); err != nil {
+	if _, err := b.blockBlobReplaceable(&a.Conditions); err != nil {
 		return err
 	}
 	if pieces, err = b.claimBody(&a.body, pieces); err != nil {

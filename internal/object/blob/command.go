@@ -2,7 +2,6 @@ package blob
 
 import (
 	"context"
-	"errors"
 
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -19,6 +18,7 @@ func Commands() []*partition.Command {
 		appendCommand, sealCommand,
 		putPagesCommand, pageRangesCommand,
 		snapshotCommand, copyCommand,
+		deleteContainerCommand, setContainerMetadataCommand, setContainerAccessCommand, leaseContainerCommand,
 	}
 }
 
@@ -39,24 +39,24 @@ func Expire(tx partition.Tx, key []byte) error {
 	return nil
 }
 
-// Container runs commands on the blobs of one container. Keys are relative: it
-// puts its own prefix before them, and adds its guard.
-type Container interface {
-	Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error)
-}
-
 // Ref names a blob.
 type Ref struct {
 	Container Container
 	Name      string
 }
 
-// AppendKey appends the boundary of the blob called name to its container's prefix.
-func AppendKey(prefix []byte, name string) []byte { return keys.AppendEscaped(prefix, name) }
+// Key returns the boundary of the blob's rows, which need not exist.
+func (r Ref) Key(ctx context.Context) ([]byte, error) {
+	place, err := r.Container.Catalog.Refresh(ctx, r.Container.Account, r.Container.Name)
+	if err != nil {
+		return nil, err
+	}
+	return keys.AppendEscaped(place.Prefix, r.Name), nil
+}
 
 func (r Ref) call(ctx context.Context, command *partition.Command, args message, body []byte, reply message) error {
-	key := AppendKey(make([]byte, 0, len(r.Name)), r.Name)
-	answer, err := r.Container.Execute(ctx, command, partition.Request{Key: key, Args: encode(args), Body: body})
+	key := keys.AppendEscaped(make([]byte, 0, len(r.Name)), r.Name)
+	answer, err := r.Container.execute(ctx, command, partition.Request{Key: key, Args: encode(args), Body: body})
 	if err != nil {
 		return err
 	}
@@ -67,21 +67,6 @@ func (r Ref) call(ctx context.Context, command *partition.Command, args message,
 func (r Ref) write(ctx context.Context, command *partition.Command, args message, body []byte) (receipt Receipt, err error) {
 	err = r.call(ctx, command, args, body, &receipt)
 	return receipt, err
-}
-
-// maxAttempts bounds the sending of a command that is safe to repeat.
-const maxAttempts = 3
-
-// repeat is call for a command that has the same effect however often it runs,
-// and whose failure would waste a long upload.
-func (r Ref) repeat(ctx context.Context, command *partition.Command, args message, body []byte) (err error) {
-	for range maxAttempts {
-		var refusal *partition.Refusal
-		if err = r.call(ctx, command, args, body, &none{}); err == nil || errors.As(err, &refusal) || ctx.Err() != nil {
-			break
-		}
-	}
-	return err
 }
 
 // pointer is satisfied by *T when that is a message.

@@ -36,10 +36,10 @@ func (k *Conditions) admitRead(p *Properties, now Ticks) error {
 		changed := k.IfNoneMatch != "" && !matches(k.IfNoneMatch, p.Modified) ||
 			k.IfModifiedSince.Set && modifiedSince(p.Modified, k.IfModifiedSince)
 		if !changed {
-			return errNotModified
+			return notModified(p.Modified)
 		}
 	}
-	return p.Lease.Admit(k.LeaseID, false, OnBlob, now)
+	return p.Lease.admit(k.LeaseID, false, onBlob, now)
 }
 
 // admitCreate decides whether a new blob may take the place of old, which is
@@ -49,7 +49,7 @@ func (k *Conditions) admitCreate(old *Properties, now Ticks) error {
 	case old == nil && (k.IfMatch != "" || k.IfTags != ""):
 		return errCondition
 	case old == nil:
-		return Lease{}.Admit(k.LeaseID, true, OnBlob, now)
+		return Lease{}.admit(k.LeaseID, true, onBlob, now)
 	case k.CreateOnly:
 		return errOverwrite
 	case k.IfNoneMatch == "*":
@@ -60,15 +60,15 @@ func (k *Conditions) admitCreate(old *Properties, now Ticks) error {
 
 // admitWrite decides whether p may be changed.
 func (k *Conditions) admitWrite(p *Properties, now Ticks) error {
-	if err := k.Check(p.Modified, p.Tags); err != nil {
+	if err := k.check(p.Modified, p.Tags); err != nil {
 		return err
 	}
-	return p.Lease.Admit(k.LeaseID, true, OnBlob, now)
+	return p.Lease.admit(k.LeaseID, true, onBlob, now)
 }
 
-// Check applies the conditions of a write, but for its lease, to something that
+// check applies the conditions of a write, but for its lease, to something that
 // exists. An ETag condition overrides the date condition of the same sense.
-func (k *Conditions) Check(modified Ticks, tags []Pair) error {
+func (k *Conditions) check(modified Ticks, tags []Tag) error {
 	switch {
 	case k.IfMatch != "" && !matches(k.IfMatch, modified),
 		k.IfMatch == "" && k.IfUnmodifiedSince.Set && modifiedSince(modified, k.IfUnmodifiedSince),
@@ -80,7 +80,7 @@ func (k *Conditions) Check(modified Ticks, tags []Pair) error {
 	return nil
 }
 
-func (k *Conditions) tagsHold(tags []Pair) bool {
+func (k *Conditions) tagsHold(tags []Tag) bool {
 	if k.IfTags == "" {
 		return true
 	}

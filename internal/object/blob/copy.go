@@ -7,13 +7,13 @@ import (
 )
 
 // Snapshot keeps the blob as it is, with other metadata if any is given.
-func (r Ref) Snapshot(ctx context.Context, metadata []Pair, k Conditions) (Receipt, error) {
-	return r.write(ctx, snapshotCommand, &pairsArgs{k, metadata}, nil)
+func (r Ref) Snapshot(ctx context.Context, metadata []byte, k Conditions) (Receipt, error) {
+	return r.write(ctx, snapshotCommand, &metadataArgs{k, metadata}, nil)
 }
 
 var snapshotCommand = define(partition.Command{Op: 0x68, Name: "blob.snapshot", Effect: partition.Writes}, snapshot)
 
-func snapshot(b *rows, a *pairsArgs) (Receipt, error) {
+func snapshot(b *rows, a *metadataArgs) (Receipt, error) {
 	b.lock()
 	h, err := b.head(0)
 	if err != nil {
@@ -22,10 +22,10 @@ func snapshot(b *rows, a *pairsArgs) (Receipt, error) {
 	if h.Tier == Archive {
 		return Receipt{}, errArchived
 	}
-	if err := a.Check(h.Modified, h.Tags); err != nil {
+	if err := a.check(h.Modified, h.Tags); err != nil {
 		return Receipt{}, err
 	}
-	if err := h.Lease.Admit(a.LeaseID, false, OnBlob, b.now); err != nil {
+	if err := h.Lease.admit(a.LeaseID, false, onBlob, b.now); err != nil {
 		return Receipt{}, err
 	}
 	pieces, err := b.pieces(&h.layout, 0, h.Size)
@@ -33,8 +33,8 @@ func snapshot(b *rows, a *pairsArgs) (Receipt, error) {
 		return Receipt{}, err
 	}
 	h.layout, h.Lease = b.newLayout(pieces, h.born), Lease{}
-	if len(a.pairs) > 0 {
-		h.Metadata, h.Modified = a.pairs, b.now
+	if len(a.metadata) > 0 {
+		h.Metadata, h.Modified = a.metadata, b.now
 	}
 	return b.save(h, b.now), nil
 }

@@ -26,7 +26,7 @@ func (h *head) code(c *codec) {
 
 // encodedProperties returns the part of a head's row that holds its properties.
 func encodedProperties(row partition.Row) ([]byte, error) {
-	value, err := payload(row)
+	value, err := payload(row.Value)
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +131,7 @@ func (b *rows) saveModified(h *head) Receipt {
 func (b *rows) save(h *head, snapshot Ticks) Receipt {
 	b.put(b.headKey(snapshot), h, h.tail, 0)
 	return Receipt{
-		Modified: h.Modified, Size: h.Size, Blocks: h.Blocks, Sequence: h.Sequence,
+		Type: h.Type, Modified: h.Modified, Size: h.Size, Blocks: h.Blocks, Sequence: h.Sequence,
 		Snapshot: snapshot, Lease: h.Lease, Now: b.now,
 	}
 }

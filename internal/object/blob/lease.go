@@ -53,18 +53,17 @@ func (l Lease) SecondsLeft(now Ticks) int64 {
 	return int64(max(0, l.Until-now+ticksPerSecond-1) / ticksPerSecond)
 }
 
-// Leasable is what a lease is on, as Azure's error codes spell it.
-type Leasable string
+// leasable is what a lease is on, as Azure's error codes spell it.
+type leasable string
 
-// What may be leased.
 const (
-	OnBlob      Leasable = "Blob"
-	OnContainer Leasable = "Container"
+	onBlob      leasable = "Blob"
+	onContainer leasable = "Container"
 )
 
-// Admit checks the lease ID, if any, that a request came with. An exclusive
+// admit checks the lease ID, if any, that a request came with. An exclusive
 // request must have one while the lease is locked.
-func (l Lease) Admit(id string, exclusive bool, on Leasable, now Ticks) error {
+func (l Lease) admit(id string, exclusive bool, on leasable, now Ticks) error {
 	switch state := l.State(now); {
 	case id == "" && exclusive && state.Locked():
 		return errLeaseMissing
@@ -73,9 +72,9 @@ func (l Lease) Admit(id string, exclusive bool, on Leasable, now Ticks) error {
 	case state == Expired && id == l.ID:
 		return errLeaseLost
 	case !state.Locked():
-		return refuse("LeaseNotPresentWith"+string(on)+"Operation", "There is currently no lease on the resource.")
+		return refuse("LeaseNotPresentWith" + string(on) + "Operation")
 	case id != l.ID:
-		return refuse("LeaseIdMismatchWith"+string(on)+"Operation", "The lease ID specified did not match the lease ID for the resource.")
+		return refuse("LeaseIdMismatchWith" + string(on) + "Operation")
 	}
 	return nil
 }
@@ -118,8 +117,8 @@ func (r *LeaseRequest) code(c *codec) {
 	r.BreakPeriod.code(c)
 }
 
-// Apply returns the lease as the request leaves it.
-func (l Lease) Apply(r LeaseRequest, now Ticks) (Lease, error) {
+// apply returns the lease as the request leaves it.
+func (l Lease) apply(r LeaseRequest, now Ticks) (Lease, error) {
 	switch state := l.State(now); r.Action {
 	case Acquire:
 		switch {

@@ -22,7 +22,7 @@ const (
 type Listing struct {
 	Prefix    string
 	Delimiter string
-	From      []byte // A Page's Next, or AppendKey(nil, name) to start at a name.
+	From      []byte // As List left it, or an escaped name to start at.
 	Limit     int
 
 	Snapshots   bool
@@ -48,8 +48,18 @@ type Entry struct {
 	Status
 }
 
+// Progress says why one command's share of a listing ended.
+type Progress uint8
+
+// The numbers are part of the wire format.
+const (
+	Done   Progress = 1 // There are no more entries.
+	Full   Progress = 2 // The limit has been reached, and another entry follows.
+	Paused Progress = 3 // The range ended, or the command had done enough.
+)
+
 // An entry on the wire is one of these, a name and, but for a prefix, a
-// snapshot's time and properties. The reply ends with where to go on.
+// snapshot's time and properties. The last is a Progress and where to go on.
 const (
 	blobEntry   = 1
 	prefixEntry = 2
@@ -58,15 +68,14 @@ const (
 
 // List shows visit the entries from l.From on that one range can give in one
 // command, and reuses the Entry. It lowers l.Limit by their number, and moves
-// l.From past them or reports that the listing is done. Once the limit is zero,
-// a further call moves l.From up to the next entry, if there is one.
-func List(ctx context.Context, container Container, l *Listing, visit func(*Entry)) (done bool, err error) {
-	if start := AppendKey(nil, l.Prefix); bytes.Compare(l.From, start) < 0 {
+// l.From past them, or empties it if the listing is done.
+func (t Container) List(ctx context.Context, l *Listing, visit func(*Entry)) (Progress, error) {
+	if start := keys.AppendEscaped(nil, l.Prefix); bytes.Compare(l.From, start) < 0 {
 		l.From = start
 	}
-	reply, err := container.Execute(ctx, listCommand, partition.Request{Key: l.From, Args: encode(l)})
+	reply, err := t.execute(ctx, listCommand, partition.Request{Key: l.From, Args: encode(l)})
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	c := &codec{decoding: true, in: wire.NewReader(reply)}
 	entry := new(Entry)
@@ -78,13 +87,14 @@ func List(ctx context.Context, container Container, l *Listing, visit func(*Entr
 			entry.Properties.code(c)
 		}
 		if err := c.in.Err(); err != nil {
-			return false, err
+			return 0, err
 		}
 		visit(entry)
 		l.Limit--
 	}
+	progress := Progress(c.in.Byte())
 	l.From = c.in.Rest()
-	return len(l.From) == 0, nil
+	return progress, c.in.Err()
 }
 
 var listCommand = &partition.Command{Op: 0x42, Name: "blob.list", Effect: partition.Reads, Run: listBlobs}
@@ -95,11 +105,12 @@ type lister struct {
 	containerBytes int // The length of the container's prefix.
 	filter         *TagFilter
 	reply          []byte
+	progress       Progress
 	lastHead       []byte // The boundary of the latest blob that was seen to have a head.
 }
 
 func listBlobs(tx partition.Tx, request partition.Request) ([]byte, error) {
-	l := &lister{reply: wire.AppendUint(make([]byte, 0, usualListedBytes), uint64(TicksOf(tx.Now())))}
+	l := &lister{progress: Paused, reply: wire.AppendUint(make([]byte, 0, usualListedBytes), uint64(TicksOf(tx.Now())))}
 	_, err := decode(request.Args, &l.Listing)
 	if err == nil && l.Where != "" {
 		l.filter, err = ParseTagSearch(l.Where)
@@ -108,7 +119,7 @@ func listBlobs(tx partition.Tx, request partition.Request) ([]byte, error) {
 		return nil, rpc.Errorf(rpc.Invalid, "a listing's arguments are malformed")
 	}
 	l.containerBytes = len(request.Key) - len(l.From)
-	within := keys.Prefixed(AppendKey(bytes.Clone(request.Key[:l.containerBytes]), l.Prefix))
+	within := keys.Prefixed(keys.AppendEscaped(bytes.Clone(request.Key[:l.containerBytes]), l.Prefix))
 	within.Start = request.Key
 
 	var next []byte
@@ -117,11 +128,10 @@ func listBlobs(tx partition.Tx, request partition.Request) ([]byte, error) {
 			return nil, err
 		}
 	}
-	l.reply = append(l.reply, lastEntry)
-	if len(next) > 0 && within.EndsAfter(next) {
-		l.reply = append(l.reply, next[l.containerBytes:]...)
+	if len(next) == 0 || !within.EndsAfter(next) {
+		return append(l.reply, lastEntry, byte(Done)), nil
 	}
-	return l.reply, nil
+	return append(append(l.reply, lastEntry, byte(l.progress)), next[l.containerBytes:]...), nil
 }
 
 // walk lists rows, and returns the key to go on from, which is empty past the last range.
@@ -140,6 +150,7 @@ func (l *lister) walk(tx partition.Tx, within keys.Interval) (next []byte, err e
 		case properties == nil:
 			continue
 		case l.Limit == 0:
+			l.progress = Full
 			return key, nil
 		}
 		l.Limit--

@@ -119,7 +119,7 @@ func pageRanges(b *rows, a *pageRangesArgs) (PageList, error) {
 	case h.Type != PageBlob:
 		return PageList{}, errWrongType
 	case !ok:
-		return PageList{}, errRange
+		return PageList{}, invalidRange(h.Size)
 	}
 	base, err := b.baseOfDifference(h, a)
 	if err != nil {

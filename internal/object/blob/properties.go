@@ -66,12 +66,12 @@ type Tier string
 // Archive is the one tier that changes behaviour: its blobs cannot be read.
 const Archive Tier = "Archive"
 
-// Pair is an item of metadata, or a tag.
-type Pair struct{ Name, Value string }
+// Tag is a label by which a blob can be found.
+type Tag struct{ Name, Value string }
 
-func (p *Pair) code(c *codec) {
-	text(c, &p.Name)
-	text(c, &p.Value)
+func (t *Tag) code(c *codec) {
+	text(c, &t.Name)
+	text(c, &t.Value)
 }
 
 // Headers are the HTTP headers that a blob is served with.
@@ -93,15 +93,15 @@ func (h *Headers) code(c *codec) {
 // Attributes are what a client chooses when it creates a blob.
 type Attributes struct {
 	Headers
-	Metadata []Pair
-	Tags     []Pair
+	Metadata []byte // Opaque here.
+	Tags     []Tag
 	Tier     Tier // Empty for the account's default.
 }
 
 func (a *Attributes) code(c *codec) {
 	a.Headers.code(c)
-	list(c, &a.Metadata, (*Pair).code)
-	list(c, &a.Tags, (*Pair).code)
+	c.bytes(&a.Metadata)
+	list(c, &a.Tags, (*Tag).code)
 	text(c, &a.Tier)
 }
 
@@ -163,6 +163,7 @@ func (s *Status) code(c *codec) {
 
 // Receipt describes a blob just after a write.
 type Receipt struct {
+	Type     Type
 	Modified Ticks
 	Size     int64
 	Blocks   int64
@@ -173,6 +174,7 @@ type Receipt struct {
 }
 
 func (r *Receipt) code(c *codec) {
+	number(c, &r.Type)
 	number(c, &r.Modified)
 	number(c, &r.Size)
 	number(c, &r.Blocks)

@@ -126,7 +126,7 @@ func read(tx partition.Tx, request partition.Request) ([]byte, error) {
 	case h.Tier == Archive && !args.locateOnly:
 		return nil, errArchived
 	case !ok:
-		return nil, errRange
+		return nil, invalidRange(h.Size)
 	}
 	pieces, err := b.pieces(&h.layout, within.From, within.To)
 	if err != nil {

@@ -1,45 +1,62 @@
 package blob
 
-import "strake/internal/partition"
+import (
+	"strconv"
 
-// Refusals carry Azure's error codes, so that a front-end adds only the status.
-var (
-	errNotFound      = refuse("BlobNotFound", "The specified blob does not exist.")
-	errAlreadyExists = refuse("BlobAlreadyExists", "The specified blob already exists.")
-	errOverwrite     = refuse("UnauthorizedBlobOverwrite", "This request is not authorized to perform blob overwrites.")
-	errWrongType     = refuse("InvalidBlobType", "The blob type is invalid for this operation.")
-	errArchived      = refuse("BlobArchived", "This operation is not permitted on an archived blob.")
-	errWrongTier     = refuse("InvalidBlobTier", "The specified blob tier is invalid.")
-	errRange         = refuse("InvalidRange", "The range specified is invalid for the current size of the resource.")
-	errSnapshots     = refuse("SnapshotsPresent", "This operation is not permitted because the blob has snapshots.")
-	errTooFragmented = refuse("BlobTooFragmented", "The blob has too many pieces or snapshots for one operation of this kind.")
-	errUploadLost    = refuse("UploadExpired", "The request body arrived too slowly, and was not kept.")
-
-	errCondition     = refuse("ConditionNotMet", "The condition specified using HTTP conditional header(s) is not met.")
-	errNotModified   = refuse("NotModified", "The condition specified using HTTP conditional header(s) is not met.")
-	errUnsatisfiable = refuse("UnsatisfiableCondition", "The request includes an unsatisfiable condition.")
-
-	errBlockList       = refuse("InvalidBlockList", "The specified block list is invalid.")
-	errBlockIDLength   = refuse("InvalidBlobOrBlock", "The specified blob or block content is invalid.")
-	errTooManyBlocks   = refuse("BlockCountExceedsLimit", "The blob has as many blocks as it may.")
-	errSealed          = refuse("BlobIsSealed", "The specified blob is sealed, and its contents can't be modified.")
-	errAppendPosition  = refuse("AppendPositionConditionNotMet", "The append position condition specified was not met.")
-	errMaxSize         = refuse("MaxBlobSizeConditionNotMet", "The max blob size condition specified was not met.")
-	errPageRange       = refuse("InvalidPageRange", "The page range specified is invalid.")
-	errSequence        = refuse("SequenceNumberConditionNotMet", "The sequence number condition specified was not met.")
-	errSequenceTooHigh = refuse("SequenceNumberIncrementTooLarge", "The sequence number increment cannot be performed because it would result in overflow of the sequence number.")
-	errNoPrevious      = refuse("PreviousSnapshotNotFound", "The previous snapshot is not found.")
-	errPreviousNewer   = refuse("PreviousSnapshotCannotBeNewer", "The prevsnapshot query parameter value cannot be newer than snapshot query parameter value.")
-	errOverwritten     = refuse("BlobOverwritten", "The blob has been recreated since the previous snapshot was taken.")
-
-	errLeaseMissing    = refuse("LeaseIdMissing", "There is currently a lease on the resource and no lease ID was specified in the request.")
-	errLeaseLost       = refuse("LeaseLost", "A lease ID was specified, but the lease for the resource has expired.")
-	errLeasePresent    = refuse("LeaseAlreadyPresent", "There is already a lease present.")
-	errLeaseMismatch   = refuse("LeaseIdMismatchWithLeaseOperation", "The lease ID specified did not match the lease ID for the resource.")
-	errLeaseAbsent     = refuse("LeaseNotPresentWithLeaseOperation", "There is currently no lease on the resource.")
-	errBreakingAcquire = refuse("LeaseIsBreakingAndCannotBeAcquired", "There is already a breaking lease, and can't be acquired.")
-	errBreakingChange  = refuse("LeaseIsBreakingAndCannotBeChanged", "The lease ID matched, but the lease is currently in breaking state and cannot be changed.")
-	errBrokenRenew     = refuse("LeaseIsBrokenAndCannotBeRenewed", "The lease ID matched, but the lease has been broken explicitly and cannot be renewed.")
+	"strake/internal/partition"
 )
 
-func refuse(code, detail string) error { return &partition.Refusal{Code: code, Detail: detail} }
+// Refusals carry Azure's error codes, so that a front-end adds only the status and the words.
+var (
+	errNotFound      = refuse("BlobNotFound")
+	errAlreadyExists = refuse("BlobAlreadyExists")
+	errOverwrite     = refuse("UnauthorizedBlobOverwrite")
+	errWrongType     = refuse("InvalidBlobType")
+	errArchived      = refuse("BlobArchived")
+	errWrongTier     = refuse("InvalidBlobTier")
+	errSnapshots     = refuse("SnapshotsPresent")
+	errTooFragmented = refuse("BlobTooFragmented")
+	errUploadLost    = refuse("UploadExpired")
+
+	errCondition     = refuse("ConditionNotMet")
+	errUnsatisfiable = refuse("UnsatisfiableCondition")
+
+	errBlockList       = refuse("InvalidBlockList")
+	errBlockIDLength   = refuse("InvalidBlobOrBlock")
+	errTooManyBlocks   = refuse("BlockCountExceedsLimit")
+	errSealed          = refuse("BlobIsSealed")
+	errAppendPosition  = refuse("AppendPositionConditionNotMet")
+	errMaxSize         = refuse("MaxBlobSizeConditionNotMet")
+	errPageRange       = refuse("InvalidPageRange")
+	errSequence        = refuse("SequenceNumberConditionNotMet")
+	errNotPageBlob     = refuse("InvalidHeaderValue")
+	errSequenceTooHigh = refuse("SequenceNumberIncrementTooLarge")
+	errNoPrevious      = refuse("PreviousSnapshotNotFound")
+	errPreviousNewer   = refuse("PreviousSnapshotCannotBeNewer")
+	errOverwritten     = refuse("BlobOverwritten")
+
+	errLeaseMissing    = refuse("LeaseIdMissing")
+	errLeaseLost       = refuse("LeaseLost")
+	errLeasePresent    = refuse("LeaseAlreadyPresent")
+	errLeaseMismatch   = refuse("LeaseIdMismatchWithLeaseOperation")
+	errLeaseAbsent     = refuse("LeaseNotPresentWithLeaseOperation")
+	errBreakingAcquire = refuse("LeaseIsBreakingAndCannotBeAcquired")
+	errBreakingChange  = refuse("LeaseIsBreakingAndCannotBeChanged")
+	errBrokenRenew     = refuse("LeaseIsBrokenAndCannotBeRenewed")
+)
+
+func refuse(code string) error { return &partition.Refusal{Code: code} }
+
+// Two refusals have a detail, which belongs in a header of the response.
+const (
+	NotModified  = "NotModified"  // The blob's ETag.
+	InvalidRange = "InvalidRange" // The blob's size.
+)
+
+func notModified(modified Ticks) error {
+	return &partition.Refusal{Code: NotModified, Detail: string(modified.AppendETag(nil))}
+}
+
+func invalidRange(size int64) error {
+	return &partition.Refusal{Code: InvalidRange, Detail: strconv.FormatInt(size, 10)}
+}

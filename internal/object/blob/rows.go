@@ -44,17 +44,17 @@ func (r *record) code(c *codec) {
 	list(c, &r.pieces, (*Piece).codeStored)
 }
 
-// payload returns the encoded record in a row.
-func payload(row partition.Row) ([]byte, error) {
-	if len(row.Value) == 0 || row.Value[0] != formatVersion {
-		return nil, rpc.Errorf(rpc.Invalid, "a blob's row is in a format that this version does not know")
+// payload returns what follows a stored value's version.
+func payload(value []byte) ([]byte, error) {
+	if len(value) == 0 || value[0] != formatVersion {
+		return nil, rpc.Errorf(rpc.Corrupt, "a blob or a container is in a format that this version does not know")
 	}
-	return row.Value[1:], nil
+	return value[1:], nil
 }
 
 // parseRow fills in fields and returns the row's pieces. Both may alias value.
 func parseRow(row partition.Row, fields message) ([]Piece, error) {
-	value, err := payload(row)
+	value, err := payload(row.Value)
 	if err != nil {
 		return nil, err
 	}

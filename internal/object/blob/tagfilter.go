@@ -58,19 +58,19 @@ func ParseTagSearch(expression string) (*TagFilter, error) {
 
 // Matches reports whether the expression holds. No comparison holds for a tag
 // that is absent.
-func (f *TagFilter) Matches(tags []Pair) bool { return f.root.holds(tags) }
+func (f *TagFilter) Matches(tags []Tag) bool { return f.root.holds(tags) }
 
 // Mentions reports whether the expression looks at the tag of that name.
 func (f *TagFilter) Mentions(name string) bool { return slices.Contains(f.names, name) }
 
-func (n tagNode) holds(tags []Pair) bool {
+func (n tagNode) holds(tags []Tag) bool {
 	switch n.operator {
 	case "AND":
 		return !slices.ContainsFunc(n.children, func(child tagNode) bool { return !child.holds(tags) })
 	case "OR":
 		return slices.ContainsFunc(n.children, func(child tagNode) bool { return child.holds(tags) })
 	}
-	i := slices.IndexFunc(tags, func(tag Pair) bool { return tag.Name == n.name })
+	i := slices.IndexFunc(tags, func(tag Tag) bool { return tag.Name == n.name })
 	if i < 0 {
 		return false
 	}

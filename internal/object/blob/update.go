@@ -51,7 +51,7 @@ func revise(b *rows, a *Revision) (Receipt, error) {
 		return Receipt{}, err
 	}
 	if h.Type != PageBlob && (a.Size.Set || a.SequenceAction != "") {
-		return Receipt{}, refuse("InvalidHeaderValue", "Only a page blob has a size or a sequence number that can be set.")
+		return Receipt{}, errNotPageBlob
 	}
 	if h.Sequence, err = nextSequence(h.Sequence, a.SequenceAction, a.Sequence); err != nil {
 		return Receipt{}, err
@@ -84,29 +84,28 @@ func nextSequence(current int64, action SequenceAction, given int64) (int64, err
 	return current, nil
 }
 
-// pairsArgs carries metadata or tags.
-type pairsArgs struct {
+type metadataArgs struct {
 	Conditions
-	pairs []Pair
+	metadata []byte
 }
 
-func (a *pairsArgs) code(c *codec) {
+func (a *metadataArgs) code(c *codec) {
 	a.Conditions.code(c)
-	list(c, &a.pairs, (*Pair).code)
+	c.bytes(&a.metadata)
 }
 
 // SetMetadata replaces the blob's metadata.
-func (r Ref) SetMetadata(ctx context.Context, metadata []Pair, k Conditions) (Receipt, error) {
-	return r.write(ctx, setMetadataCommand, &pairsArgs{k, metadata}, nil)
+func (r Ref) SetMetadata(ctx context.Context, metadata []byte, k Conditions) (Receipt, error) {
+	return r.write(ctx, setMetadataCommand, &metadataArgs{k, metadata}, nil)
 }
 
 var setMetadataCommand = define(partition.Command{Op: 0x48, Name: "blob.set-metadata", Effect: partition.Writes},
-	func(b *rows, a *pairsArgs) (Receipt, error) {
+	func(b *rows, a *metadataArgs) (Receipt, error) {
 		h, err := b.writable(&a.Conditions, anyType)
 		if err != nil {
 			return Receipt{}, err
 		}
-		h.Metadata = a.pairs
+		h.Metadata = a.metadata
 		return b.saveModified(h), nil
 	})
 
@@ -114,18 +113,18 @@ var setMetadataCommand = define(partition.Command{Op: 0x48, Name: "blob.set-meta
 // change, and whose change leaves the ETag alone.
 type labelArgs struct {
 	target
-	tags []Pair
+	tags []Tag
 	tier Tier
 }
 
 func (a *labelArgs) code(c *codec) {
 	a.target.code(c)
-	list(c, &a.tags, (*Pair).code)
+	list(c, &a.tags, (*Tag).code)
 	text(c, &a.tier)
 }
 
 // SetTags replaces the tags of a snapshot, or of the blob if that is zero.
-func (r Ref) SetTags(ctx context.Context, snapshot Ticks, tags []Pair, k Conditions) error {
+func (r Ref) SetTags(ctx context.Context, snapshot Ticks, tags []Tag, k Conditions) error {
 	_, err := r.write(ctx, setTagsCommand, &labelArgs{target: target{k, snapshot}, tags: tags}, nil)
 	return err
 }
@@ -197,10 +196,10 @@ var leaseCommand = define(partition.Command{Op: 0x4b, Name: "blob.lease", Effect
 		if err != nil {
 			return Receipt{}, err
 		}
-		if err := a.Check(h.Modified, h.Tags); err != nil {
+		if err := a.check(h.Modified, h.Tags); err != nil {
 			return Receipt{}, err
 		}
-		if h.Lease, err = h.Lease.Apply(a.request, b.now); err != nil {
+		if h.Lease, err = h.Lease.apply(a.request, b.now); err != nil {
 			return Receipt{}, err
 		}
 		return b.save(h, 0), nil

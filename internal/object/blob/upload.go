@@ -2,9 +2,11 @@ package blob
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"strake/internal/partition"
+	"strake/internal/rpc"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 
 	// uploadLife is how long an upload outlives its latest chunk.
 	uploadLife = 15 * time.Minute
+
+	maxChunkAttempts = 3
 )
 
 // Body is the bytes of one request. A short one is only Last. Of a long one,
@@ -33,9 +37,20 @@ func (d *Body) code(c *codec) {
 	number(c, &d.Uploaded)
 }
 
-// Upload sends the chunk at offset in a long body. Chunks may go in any order.
-func (r Ref) Upload(ctx context.Context, uploadID string, offset int64, chunk []byte) error {
-	return r.repeat(ctx, uploadCommand, &Body{UploadID: uploadID, Uploaded: offset}, chunk)
+// Upload sends the chunk at offset in a long body. Chunks may go in any order,
+// and any number of times, so it tries again rather than waste all that has
+// been sent. Each attempt gets a context of its own.
+func (r Ref) Upload(attempt func() context.Context, uploadID string, offset int64, chunk []byte) (err error) {
+	for range maxChunkAttempts {
+		err = r.call(attempt(), uploadCommand, &Body{UploadID: uploadID, Uploaded: offset}, chunk, &none{})
+		if _, refused := errors.AsType[*partition.Refusal](err); err == nil || refused {
+			return err
+		}
+	}
+	if !rpc.NotApplied(err) { // A chunk changes nothing that can be seen, even if it was stored.
+		return rpc.Errorf(rpc.Unavailable, "storing a chunk: %v", err)
+	}
+	return err
 }
 
 var uploadCommand = define(partition.Command{Op: 0x44, Name: "blob.upload", Effect: partition.Writes, Bulk: true},

@@ -1,0 +1,122 @@
+package blob
+
+import (
+	"bytes"
+	"io"
+	"mime/multipart"
+	"net/http"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"strake/internal/frontend/rest"
+)
+
+const (
+	maxBatchBytes    = 4 << 20
+	maxBatchParts    = 256
+	batchConcurrency = 32
+)
+
+// part is one request of a batch.
+type part struct {
+	id      string
+	message []byte
+}
+
+// parseBatch divides a multipart body. SDKs don't always quote a boundary that
+// needs it, so the content type is not parsed strictly.
+func parseBatch(contentType string, body []byte) ([]part, error) {
+	kind, boundary, _ := strings.Cut(contentType, "boundary=")
+	boundary, _, _ = strings.Cut(boundary, ";")
+	if boundary = strings.Trim(boundary, `" `); !rest.HasPrefixFold(kind, "multipart/mixed") || boundary == "" {
+		return nil, rest.InvalidHeader("Content-Type", contentType)
+	}
+	var parts []part
+	for reader := multipart.NewReader(bytes.NewReader(body), boundary); len(parts) <= maxBatchParts; {
+		next, err := reader.NextRawPart()
+		if err == io.EOF && len(parts) > 0 {
+			return parts, nil
+		}
+		var message []byte
+		if err == nil {
+			message, err = io.ReadAll(next)
+		}
+		if err != nil {
+			return nil, rest.Fail("InvalidInput", "The batch is empty or is not well-formed multipart.")
+		}
+		parts = append(parts, part{next.Header.Get("Content-ID"), message})
+	}
+	return nil, rest.Fail("ExceedsMaxBatchRequestCount", "")
+}
+
+// subrequests parses the parts, which must be all deletes or all changes of tier.
+func (c *call) subrequests(parts []part) ([]*rest.Request, error) {
+	requests := make([]*rest.Request, len(parts))
+	for i, p := range parts {
+		r, err := c.r.Subrequest(p.message)
+		if err != nil {
+			return nil, err
+		}
+		requests[i] = r
+		comp := r.Query("comp")
+		batchable := r.Method == http.MethodDelete && comp == "" || r.Method == http.MethodPut && comp == "tier"
+		if !batchable || r.Query("restype") != "" || r.Method != requests[0].Method {
+			return nil, rest.Fail("InvalidInput", "A batch holds either Delete Blob or Set Blob Tier requests.")
+		}
+	}
+	return requests, nil
+}
+
+// batch runs requests that are authorized, and succeed or fail, each by itself.
+func (c *call) batch() error {
+	body, err := c.r.ReadBody(maxBatchBytes)
+	if err != nil {
+		return err
+	}
+	parts, err := parseBatch(c.r.Header("Content-Type"), body)
+	if err != nil {
+		return err
+	}
+	requests, err := c.subrequests(parts)
+	if err != nil {
+		return err
+	}
+	responses := make([]rest.Response, len(requests))
+	var running errgroup.Group
+	running.SetLimit(batchConcurrency)
+	for i, r := range requests {
+		running.Go(func() error {
+			c.servePart(&responses[i], r)
+			return nil
+		})
+	}
+	_ = running.Wait() // Failures are in the responses.
+
+	boundary := "batchresponse_" + c.r.ID
+	c.w.Status = http.StatusAccepted
+	c.w.SetHeader("Content-Type", "multipart/mixed; boundary="+boundary)
+	for i, p := range parts {
+		c.w.Body = append(c.w.Body, "--"+boundary+"\r\nContent-Type: application/http\r\n"...)
+		if p.id != "" {
+			c.w.Body = append(c.w.Body, "Content-ID: "+p.id+"\r\n"...)
+		}
+		c.w.Body = append(responses[i].AppendMessage(append(c.w.Body, "\r\n"...)), "\r\n"...)
+	}
+	c.w.Body = append(c.w.Body, "--"+boundary+"--\r\n"...)
+	return nil
+}
+
+func (c *call) servePart(w *rest.Response, r *rest.Request) {
+	var err error
+	if scope := c.ref.Container.Name; scope != "" && !strings.HasPrefix(r.Path, scope+"/") {
+		err = rest.Fail("InvalidInput", "The blob is not in the container that the batch was sent to.")
+	} else {
+		err = c.serve(w, r)
+	}
+	if err != nil {
+		w.Fail(r, codes.Explain(err))
+	}
+	w.SetHeader("x-ms-request-id", r.ID)
+	w.SetHeader("x-ms-version", r.Version)
+}

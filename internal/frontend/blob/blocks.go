@@ -1,0 +1,174 @@
+package blob
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/xml"
+	"net/http"
+	"strings"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/object/blob"
+)
+
+const (
+	maxBlockBytes     = 4000 << 20
+	maxAppendBytes    = 100 << 20
+	maxBlockListBytes = 8 << 20
+)
+
+func parseBlockID(text string) ([]byte, bool) {
+	id, err := base64.StdEncoding.DecodeString(text)
+	return id, err == nil && 0 < len(id) && len(id) <= blob.MaxBlockIDBytes
+}
+
+// openBlock is openPayload for bytes that must not be none.
+func (c *call) openBlock(limit int64) (*payload, error) {
+	p, err := c.openPayload(limit)
+	if err == nil && p.length == 0 {
+		p.Close()
+		return nil, rest.InvalidHeader("Content-Length", "0")
+	}
+	return p, err
+}
+
+func (c *call) putBlock() error {
+	text, given := c.r.LookupQuery("blockid")
+	if !given {
+		return rest.MissingQuery("blockid")
+	}
+	id, ok := parseBlockID(text)
+	if !ok {
+		return rest.InvalidQuery("blockid", text)
+	}
+	k := blob.Conditions{LeaseID: c.guid("x-ms-lease-id"), CreateOnly: !c.grant.Has('w')}
+	p, err := c.openBlock(maxBlockBytes)
+	if err != nil {
+		return err
+	}
+	defer p.Close()
+	return c.receive(p, func(body blob.Body) error { return c.ref.PutBlock(c.r.Context(), id, body, k) })
+}
+
+var blockSources = map[string]blob.BlockSource{"Committed": blob.Committed, "Uncommitted": blob.Uncommitted, "Latest": blob.Latest}
+
+// parseBlockList keeps the order of the entries, whatever their kinds.
+func parseBlockList(document []byte) ([]blob.BlockChoice, error) {
+	if bytes.Count(document, []byte("<")) > 2*blob.MaxBlocks+3 {
+		return nil, rest.Fail("BlockListTooLong", "") // Before it costs memory.
+	}
+	var list struct {
+		XMLName xml.Name `xml:"BlockList"`
+		Entries []struct {
+			XMLName xml.Name
+			ID      string `xml:",chardata"`
+		} `xml:",any"`
+	}
+	if err := rest.DecodeXML(document, &list); err != nil {
+		return nil, err
+	}
+	if len(list.Entries) > blob.MaxBlocks {
+		return nil, rest.Fail("BlockListTooLong", "")
+	}
+	choices := make([]blob.BlockChoice, len(list.Entries))
+	for i, entry := range list.Entries {
+		from, known := blockSources[entry.XMLName.Local]
+		if !known {
+			return nil, rest.Fail("UnsupportedXmlNode", "")
+		}
+		id, ok := parseBlockID(strings.TrimSpace(entry.ID))
+		if !ok {
+			return nil, rest.Fail("InvalidBlockList", "A block's ID is not valid Base64 of 1 to 64 bytes.")
+		}
+		choices[i] = blob.BlockChoice{ID: id, From: from}
+	}
+	return choices, nil
+}
+
+func (c *call) putBlockList() error {
+	attributes, k := c.attributes(blob.Headers{}), c.writeConditions()
+	document, sums, err := c.document(maxBlockListBytes)
+	if err != nil {
+		return err
+	}
+	choices, err := parseBlockList(document)
+	if err != nil {
+		return err
+	}
+	receipt, err := c.ref.PutBlockList(c.r.Context(), choices, attributes, k)
+	sums.report(c.w)
+	c.w.SetBool("x-ms-request-server-encrypted", false)
+	return c.answer(http.StatusCreated, receipt, err)
+}
+
+var blockListTypes = map[string]blob.BlockSource{"": blob.Committed, "committed": blob.Committed, "uncommitted": blob.Uncommitted, "all": blob.Latest}
+
+func (c *call) getBlockList() error {
+	snapshot, k := c.snapshot("snapshot"), c.conditions()
+	which, known := blockListTypes[strings.ToLower(c.r.Query("blocklisttype"))]
+	if !known {
+		c.reject(rest.InvalidQuery("blocklisttype", c.r.Query("blocklisttype")))
+	}
+	if which&blob.Uncommitted != 0 { // These are never public.
+		c.reject(c.grant.Allow(toBlob("r"), c.ref.Container.Name))
+	}
+	if c.invalid != nil {
+		return c.invalid
+	}
+	list, err := c.ref.BlockList(c.r.Context(), snapshot, which, k)
+	if err != nil {
+		return err
+	}
+	if list.Modified != 0 {
+		setVersion(c.w, list.Modified)
+	}
+	c.w.SetInt("x-ms-blob-content-length", list.Size)
+	x := c.w.XML()
+	x.Open("BlockList")
+	writeBlocks(x, "CommittedBlocks", list.Committed)
+	writeBlocks(x, "UncommittedBlocks", list.Uncommitted)
+	x.Close("BlockList")
+	return nil
+}
+
+func writeBlocks(x rest.XML, element string, blocks []blob.Block) {
+	x.Open(element)
+	for _, block := range blocks {
+		x.Open("Block")
+		x.Text("Name", base64.StdEncoding.EncodeToString(block.ID))
+		x.Int("Size", block.Size)
+		x.Close("Block")
+	}
+	x.Close(element)
+}
+
+const appendPositionHeader = "x-ms-blob-condition-appendpos"
+
+func (c *call) appendBlock() error {
+	appendix := &blob.Appendix{
+		Conditions: c.writeConditions(), Position: c.number(appendPositionHeader), MaxSize: c.number("x-ms-blob-condition-maxsize"),
+	}
+	p, err := c.openBlock(maxAppendBytes)
+	if err != nil {
+		return err
+	}
+	defer p.Close()
+	return c.receive(p, func(body blob.Body) error {
+		appendix.Body = body
+		receipt, err := c.ref.Append(c.r.Context(), appendix)
+		setVersion(c.w, receipt.Modified)
+		c.w.SetInt("x-ms-blob-append-offset", receipt.Size-body.Len())
+		c.w.SetInt("x-ms-blob-committed-block-count", receipt.Blocks)
+		return err
+	})
+}
+
+func (c *call) seal() error {
+	position, k := c.number(appendPositionHeader), c.writeConditions()
+	if c.invalid != nil {
+		return c.invalid
+	}
+	receipt, err := c.ref.Seal(c.r.Context(), position, k)
+	c.w.SetBool("x-ms-blob-sealed", true)
+	return c.answer(http.StatusOK, receipt, err)
+}

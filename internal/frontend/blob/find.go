@@ -1,0 +1,100 @@
+package blob
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/object/blob"
+	"strake/internal/object/catalog"
+)
+
+// containersAtOnce is how many names a search takes from the catalog at a time.
+const containersAtOnce = 100
+
+// search is one page of Find Blobs by Tags. There is no index: owners filter a
+// listing, so results are never stale, and cost as much as listing does.
+type search struct {
+	*call
+	page    page
+	x       rest.XML
+	filter  *blob.TagFilter
+	listing blob.Listing
+}
+
+func (c *call) findBlobs() error {
+	where, given := c.r.LookupQuery("where")
+	if !given {
+		return rest.MissingQuery("where")
+	}
+	filter, err := blob.ParseTagSearch(where)
+	if err != nil {
+		return &rest.Error{Code: "InvalidQueryParameterValue", Detail: "In where: " + err.Error() + "."}
+	}
+	scope := c.ref.Container.Name
+	if scope != "" && filter.Container != "" && filter.Container != scope {
+		return rest.InvalidQuery("where", where)
+	}
+	container, from, _ := bytes.Cut(c.marker(), []byte("/"))
+	s := &search{call: c, page: newPage(), filter: filter, listing: blob.Listing{Where: where, From: from, Limit: c.maxResults()}}
+	if c.invalid != nil {
+		return c.invalid
+	}
+	s.x = c.w.XML()
+	s.x.Open("EnumerationResults", "ServiceEndpoint", c.r.Endpoint()+"/")
+	s.x.Text("Where", where)
+	s.x.Open("Blobs")
+	var next []byte
+	if only := cmp.Or(scope, filter.Container); only != "" {
+		next, err = s.within(only)
+	} else {
+		next, err = s.everywhere(string(container))
+	}
+	if err != nil && (scope != "" || rest.CodeOf(err) != catalog.Containers.NotFound) {
+		return err
+	}
+	s.x.Close("Blobs")
+	writeNextMarker(s.x, next)
+	s.x.Close("EnumerationResults")
+	return nil
+}
+
+// within searches one container, and returns where to go on if the page ends first.
+func (s *search) within(name string) (next []byte, err error) {
+	container := blob.Container{Catalog: s.Catalog, Account: s.r.Account, Name: name}
+	done, err := s.page.fill(s.call, container, &s.listing, func(e *blob.Entry) {
+		s.x.Open("Blob")
+		writeName(s.x, e.Name)
+		s.x.Text("ContainerName", name)
+		writeTags(s.x, slices.DeleteFunc(e.Tags, func(tag blob.Tag) bool { return !s.filter.Mentions(tag.Name) }))
+		s.x.Close("Blob")
+	})
+	if err != nil || done {
+		return nil, err
+	}
+	return append([]byte(name+"/"), s.listing.From...), nil
+}
+
+// everywhere searches the account's containers, starting with first.
+func (s *search) everywhere(first string) (next []byte, err error) {
+	for from := first; ; {
+		entries, more, err := s.Catalog.List(s.r.Context(), s.r.Account, "", from, containersAtOnce)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			if entry.Name != first {
+				if s.listing.From = nil; s.page.over(s.w) {
+					return []byte(entry.Name + "/"), nil
+				}
+			}
+			if next, err := s.within(entry.Name); next != nil || err != nil && rest.CodeOf(err) != catalog.Containers.NotFound {
+				return next, err
+			}
+		}
+		if from = more; more == "" {
+			return nil, nil
+		}
+	}
+}

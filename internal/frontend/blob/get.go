@@ -1,0 +1,137 @@
+package blob
+
+import (
+	"crypto/md5"
+	"io"
+	"net/http"
+	"strconv"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/object/blob"
+)
+
+// maxSummedRangeBytes is the longest range whose checksum may be asked for.
+const maxSummedRangeBytes = 4 << 20
+
+func (c *call) stat() (blob.Status, error) {
+	snapshot, k := c.snapshot("snapshot"), c.conditions()
+	if c.invalid != nil {
+		return blob.Status{}, c.invalid
+	}
+	return c.ref.Stat(c.r.Context(), snapshot, k)
+}
+
+func (c *call) getProperties() error {
+	s, err := c.stat()
+	if err != nil {
+		return err
+	}
+	setProperties(c.w, &s)
+	setDigest(c.w, "Content-MD5", s.ContentMD5)
+	c.w.SetLength(s.Size)
+	c.grant.Override(c.w)
+	return nil
+}
+
+func (c *call) getMetadata() error {
+	s, err := c.stat()
+	if err != nil {
+		return err
+	}
+	setVersion(c.w, s.Modified)
+	c.w.SetMetadata(s.Metadata)
+	return nil
+}
+
+// proof is what a client asks to be given, to check a download by.
+type proof struct{ md5, crc64, structured bool }
+
+func (c *call) proof(within blob.Range) proof {
+	p := proof{c.flag("x-ms-range-get-content-md5"), c.flag("x-ms-range-get-content-crc64"), c.structured()}
+	switch {
+	case p.md5 && p.crc64, p.structured && (p.md5 || p.crc64):
+		c.reject(rest.Fail("BothCrc64AndMd5HeaderPresent", ""))
+	case (p.md5 || p.crc64) && within == blob.Range{}:
+		c.reject(rest.MissingHeader("x-ms-range"))
+	}
+	return p
+}
+
+func (c *call) getBlob() error {
+	if c.r.Method == http.MethodHead {
+		return c.getProperties()
+	}
+	snapshot, within, k := c.snapshot("snapshot"), c.byteRange(), c.conditions()
+	proof := c.proof(within)
+	if c.invalid != nil {
+		return c.invalid
+	}
+	content, err := c.ref.Read(c.r.Context(), snapshot, within, k)
+	if err != nil {
+		return err
+	}
+	setProperties(c.w, &content.Status)
+	if within == (blob.Range{}) {
+		setDigest(c.w, "Content-MD5", content.ContentMD5)
+	} else {
+		c.w.Status = http.StatusPartialContent
+		setContentRange(c.w, content.Range, content.Size)
+		setDigest(c.w, "x-ms-blob-content-md5", content.ContentMD5)
+	}
+	c.grant.Override(c.w)
+	return c.sendContent(content, proof)
+}
+
+func setContentRange(w *rest.Response, within blob.Range, size int64) {
+	var scratch [scratchBytes]byte
+	b := strconv.AppendInt(append(scratch[:0], "bytes "...), within.From, 10)
+	b = strconv.AppendInt(append(b, '-'), within.To-1, 10)
+	w.SetBytes("Content-Range", strconv.AppendInt(append(b, '/'), size, 10))
+}
+
+func (c *call) sendContent(content *blob.Content, p proof) error {
+	length := content.Range.Len()
+	switch {
+	case p.md5 || p.crc64:
+		return c.sendSummed(content, p)
+	case content.Served() && !p.structured:
+		c.w.Send(content.Data)
+		return nil
+	}
+	source, err := c.open(content)
+	if err != nil {
+		return err
+	}
+	if p.structured {
+		c.w.SetHeader(structuredHeader, structuredFormat)
+		c.w.SetInt("x-ms-structured-content-length", length)
+		c.w.Stream(structuredLength(length), &structuredDownload{source, length})
+	} else {
+		c.w.Stream(length, source)
+	}
+	return nil
+}
+
+// sendSummed reads a short range whole, since its checksum goes before it.
+func (c *call) sendSummed(content *blob.Content, p proof) error {
+	if content.Range.Len() > maxSummedRangeBytes {
+		return rest.Fail("OutOfRangeInput", "A checksum can be had for a range of at most 4 MiB.")
+	}
+	source, err := c.open(content)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	data := make([]byte, content.Range.Len())
+	if _, err := io.ReadFull(source, data); err != nil {
+		return err
+	}
+	if p.md5 {
+		sum := md5.Sum(data)
+		setDigest(c.w, "Content-MD5", sum[:])
+	} else {
+		setDigest(c.w, "x-ms-content-crc64", crc64(0).update(data).bytes())
+	}
+	c.w.Send(data)
+	return nil
+}

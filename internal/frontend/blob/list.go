@@ -1,0 +1,165 @@
+package blob
+
+import (
+	"bytes"
+	"encoding/base64"
+	"math"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/object/blob"
+	"strake/internal/partition/keys"
+)
+
+const (
+	maxListResults = 5000
+
+	// A page ends early, with a marker, once it has taken this long or grown this large.
+	maxPageTime  = 3 * time.Second
+	maxPageBytes = 8 << 20
+
+	// markerVersion starts every marker, which is otherwise a position in Base64.
+	markerVersion = "1!"
+)
+
+func (c *call) maxResults() int {
+	n, err := c.r.QueryInt("maxresults", maxListResults, 1, math.MaxInt32)
+	c.reject(err)
+	return int(min(n, maxListResults))
+}
+
+func (c *call) marker() []byte {
+	marker := c.r.Query("marker")
+	if marker == "" {
+		return nil
+	}
+	encoded, ours := strings.CutPrefix(marker, markerVersion)
+	position, err := base64.RawURLEncoding.DecodeString(encoded)
+	if !ours || err != nil {
+		c.reject(rest.InvalidQuery("marker", marker))
+	}
+	return position
+}
+
+func writeNextMarker(x rest.XML, position []byte) {
+	var marker []byte
+	if len(position) > 0 {
+		marker = base64.RawURLEncoding.AppendEncode([]byte(markerVersion), position)
+	}
+	x.Bytes("NextMarker", marker)
+}
+
+// includes returns the values of the include parameter, which must be among known.
+func (c *call) includes(known ...string) []string {
+	var values []string
+	for _, p := range c.r.Params {
+		if p.Name != "include" || p.Value == "" {
+			continue
+		}
+		for value := range strings.SplitSeq(strings.ToLower(p.Value), ",") {
+			if values = append(values, value); !slices.Contains(known, value) {
+				c.reject(rest.InvalidQuery("include", p.Value))
+			}
+		}
+	}
+	return values
+}
+
+// echoParams repeats the parameters that every listing has, if they were given.
+func (c *call) echoParams(x rest.XML) {
+	x.Optional("Prefix", c.r.Query("prefix"))
+	x.Optional("Marker", c.r.Query("marker"))
+	x.Optional("MaxResults", c.r.Query("maxresults"))
+}
+
+// page bounds the work behind one response.
+type page struct{ started time.Time }
+
+func newPage() page { return page{time.Now()} }
+
+func (p page) over(w *rest.Response) bool {
+	return len(w.Body) > maxPageBytes || time.Since(p.started) > maxPageTime
+}
+
+// fill lists across ranges until the listing is done or the page is full. A full
+// page is known to have a successor, so that the last one is seldom empty.
+func (p page) fill(c *call, container blob.Container, l *blob.Listing, visit func(*blob.Entry)) (done bool, err error) {
+	for {
+		progress, err := container.List(c.r.Context(), l, visit)
+		if err != nil || progress != blob.Paused || p.over(c.w) {
+			return progress == blob.Done, err
+		}
+	}
+}
+
+func (c *call) listBlobs() error {
+	// Nothing is ever soft-deleted, versioned or held, so asking for those adds nothing.
+	include := c.includes("snapshots", "metadata", "uncommittedblobs", "copy", "tags",
+		"deleted", "versions", "deletedwithversions", "immutabilitypolicy", "legalhold", "permissions")
+	listing := &blob.Listing{
+		Prefix: c.r.Query("prefix"), Delimiter: c.r.Query("delimiter"), From: c.marker(), Limit: c.maxResults(),
+		Snapshots: slices.Contains(include, "snapshots"), Uncommitted: slices.Contains(include, "uncommittedblobs"),
+	}
+	if start := keys.AppendEscaped(nil, c.r.Query("startfrom")); bytes.Compare(start, listing.From) > 0 {
+		listing.From = start
+	}
+	shown := details{slices.Contains(include, "metadata"), slices.Contains(include, "tags"), slices.Contains(include, "copy")}
+	if shown.tags {
+		c.reject(c.grant.Allow(listTags, c.ref.Container.Name))
+	}
+	if c.r.Query("endbefore") != "" || strings.Contains(c.r.Header("Accept"), "arrow") && !strings.Contains(c.r.Header("Accept"), "xml") {
+		c.reject(unsupported("listings in Apache Arrow's format"))
+	}
+	if c.invalid != nil {
+		return c.invalid
+	}
+	x := c.w.XML()
+	x.Open("EnumerationResults", "ServiceEndpoint", c.r.Endpoint()+"/", "ContainerName", c.ref.Container.Name)
+	c.echoParams(x)
+	x.Optional("Delimiter", listing.Delimiter)
+	x.Open("Blobs")
+	_, err := newPage().fill(c, c.ref.Container, listing, func(e *blob.Entry) { shown.write(x, e) })
+	x.Close("Blobs")
+	writeNextMarker(x, listing.From)
+	x.Close("EnumerationResults")
+	return err
+}
+
+// details are the optional parts of a listed blob.
+type details struct{ metadata, tags, origin bool }
+
+func (d details) write(x rest.XML, e *blob.Entry) {
+	if e.IsPrefix {
+		x.Open("BlobPrefix")
+		writeName(x, e.Name)
+		x.Close("BlobPrefix")
+		return
+	}
+	x.Open("Blob")
+	writeName(x, e.Name)
+	if e.Snapshot != 0 {
+		x.Bytes("Snapshot", rest.AppendISOTime(nil, e.Snapshot.Time()))
+	}
+	writeProperties(x, e, d.origin)
+	if d.metadata {
+		x.Metadata(e.Metadata)
+	}
+	if d.tags && len(e.Tags) > 0 {
+		writeTags(x, e.Tags)
+	}
+	x.Close("Blob")
+}
+
+// writeName escapes, as in a URL, a name that XML cannot hold.
+func writeName(x rest.XML, name []byte) {
+	outsideXML := func(r rune) bool { return r < ' ' && r != '\t' && r != '\n' && r != '\r' || r == 0xfffe || r == 0xffff }
+	if rest.PlainXML(name) || utf8.Valid(name) && !bytes.ContainsFunc(name, outsideXML) {
+		x.Bytes("Name", name)
+	} else {
+		x.Text("Name", strings.ReplaceAll(url.QueryEscape(string(name)), "+", "%20"), "Encoded", "true")
+	}
+}

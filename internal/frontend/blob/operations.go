@@ -1,0 +1,136 @@
+package blob
+
+import (
+	"net/http"
+
+	"strake/internal/frontend/auth"
+	"strake/internal/frontend/rest"
+	"strake/internal/object/access"
+)
+
+// level is the kind of thing that a URL names.
+type level uint8
+
+const (
+	onService level = iota + 1
+	onAccount       // restype=account, at any path.
+	onContainer
+	onBlob
+)
+
+type route struct {
+	level        level
+	method, comp string
+}
+
+type operation struct {
+	run       func(*call) error
+	need      auth.Need
+	snapshots bool // It may be addressed to a snapshot.
+}
+
+// anyPermission admits any signature, for what reveals nothing by itself.
+const anyPermission = "racwdxyltfmeopiu"
+
+// What a request must have been granted. A container's own settings are beyond
+// any signature made for that container.
+var (
+	listContainers  = auth.Need{Level: auth.OnService, Account: "l"}
+	readContainer   = auth.Need{Level: auth.OnContainer, Account: "r", Public: access.PublicContainer}
+	changeContainer = auth.Need{Level: auth.OnContainer, Account: "w"}
+	listTags        = auth.Need{Level: auth.OnContainer, Account: "t", Service: "t"}
+	keyHolder       = auth.Need{}
+
+	readBlob   = auth.Need{Level: auth.OnObject, Account: "r", Service: "r", Public: access.PublicBlobs}
+	createBlob = toBlob("cw")
+	writeBlob  = toBlob("w")
+	tagBlob    = toBlob("t")
+)
+
+func toBlob(permissions string) auth.Need {
+	return auth.Need{Level: auth.OnObject, Account: permissions, Service: permissions}
+}
+
+// operations is the whole API. It is filled in by init, since a batch looks up its parts here.
+var operations map[route]operation
+
+func init() {
+	const get, put, post, del = http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete
+	operations = map[route]operation{
+		{onService, get, "list"}:       {run: (*call).listContainers, need: listContainers},
+		{onService, get, "blobs"}:      {run: (*call).findBlobs, need: auth.Need{Level: auth.OnObject, Account: "f"}},
+		{onService, post, "batch"}:     {run: (*call).batch, need: auth.Need{Level: auth.OnObject, Account: anyPermission}},
+		{onAccount, get, "properties"}: {run: (*call).accountInformation, need: auth.Need{Level: auth.OnService, Account: anyPermission, Service: anyPermission}, snapshots: true},
+
+		{onContainer, put, ""}:         {run: (*call).createContainer, need: auth.Need{Level: auth.OnContainer, Account: "cw"}},
+		{onContainer, del, ""}:         {run: (*call).deleteContainer, need: auth.Need{Level: auth.OnContainer, Account: "d"}},
+		{onContainer, get, ""}:         {run: (*call).getContainerProperties, need: readContainer},
+		{onContainer, get, "metadata"}: {run: (*call).getContainerProperties, need: readContainer},
+		{onContainer, put, "metadata"}: {run: (*call).setContainerMetadata, need: changeContainer},
+		{onContainer, get, "acl"}:      {run: (*call).getContainerACL, need: keyHolder},
+		{onContainer, put, "acl"}:      {run: (*call).setContainerACL, need: keyHolder},
+		{onContainer, put, "lease"}:    {run: (*call).leaseContainer, need: auth.Need{Level: auth.OnContainer, Account: "wd"}},
+		{onContainer, get, "list"}:     {run: (*call).listBlobs, need: auth.Need{Level: auth.OnContainer, Account: "l", Service: "l", Public: access.PublicContainer}},
+		{onContainer, get, "blobs"}:    {run: (*call).findBlobs, need: auth.Need{Level: auth.OnContainer, Account: "f", Service: "f"}},
+		{onContainer, post, "batch"}:   {run: (*call).batch, need: toBlob(anyPermission)},
+
+		{onBlob, get, ""}:            {run: (*call).getBlob, need: readBlob, snapshots: true},
+		{onBlob, put, ""}:            {run: (*call).putOrCopyBlob, need: createBlob},
+		{onBlob, del, ""}:            {run: (*call).deleteBlob, need: toBlob("d"), snapshots: true},
+		{onBlob, put, "properties"}:  {run: (*call).setProperties, need: writeBlob},
+		{onBlob, get, "metadata"}:    {run: (*call).getMetadata, need: readBlob, snapshots: true},
+		{onBlob, put, "metadata"}:    {run: (*call).setMetadata, need: writeBlob},
+		{onBlob, get, "tags"}:        {run: (*call).getTags, need: tagBlob, snapshots: true},
+		{onBlob, put, "tags"}:        {run: (*call).setTags, need: tagBlob, snapshots: true},
+		{onBlob, put, "tier"}:        {run: (*call).setTier, need: writeBlob, snapshots: true},
+		{onBlob, put, "lease"}:       {run: (*call).leaseBlob, need: toBlob("wd")},
+		{onBlob, put, "snapshot"}:    {run: (*call).snapshotBlob, need: createBlob},
+		{onBlob, put, "copy"}:        {run: (*call).abortCopy, need: writeBlob},
+		{onBlob, put, "block"}:       {run: (*call).putBlock, need: createBlob},
+		{onBlob, put, "blocklist"}:   {run: (*call).putBlockList, need: createBlob},
+		{onBlob, get, "blocklist"}:   {run: (*call).getBlockList, need: readBlob, snapshots: true},
+		{onBlob, put, "appendblock"}: {run: (*call).appendBlock, need: toBlob("aw")},
+		{onBlob, put, "seal"}:        {run: (*call).seal, need: writeBlob},
+		{onBlob, put, "page"}:        {run: (*call).putPage, need: writeBlob},
+		{onBlob, get, "pagelist"}:    {run: (*call).getPageRanges, need: readBlob, snapshots: true},
+	}
+}
+
+// unsupportedOperations maps a value of comp to the feature that it belongs to.
+var unsupportedOperations = map[string]string{
+	"undelete":             "soft delete",
+	"rename":               "renaming of containers",
+	"expiry":               "expiry of blobs",
+	"immutabilityPolicies": "immutability policies",
+	"legalhold":            "legal holds",
+	"query":                "queries of a blob's contents",
+	"incrementalcopy":      "incremental copies",
+	"userdelegationkey":    "Entra ID authorization",
+}
+
+func findOperation(at level, r *rest.Request) (operation, error) {
+	wanted := route{at, r.Method, r.Query("comp")}
+	if wanted.method == http.MethodHead {
+		wanted.method = http.MethodGet
+	}
+	if op, found := operations[wanted]; found {
+		return op, nil
+	}
+	if feature, found := unsupportedOperations[wanted.comp]; found {
+		return operation{}, unsupported(feature)
+	}
+	for known := range operations {
+		if known.level == at && known.comp == wanted.comp {
+			return operation{}, rest.Fail("UnsupportedHttpVerb", "")
+		}
+	}
+	return operation{}, rest.InvalidQuery("comp", wanted.comp)
+}
+
+func (c *call) accountInformation() error {
+	// Of Azure's names, this is the one whose "-secondary" alias can be read.
+	c.w.SetHeader("x-ms-sku-name", "Standard_RAGRS")
+	c.w.SetHeader("x-ms-account-kind", "StorageV2")
+	c.w.SetBool("x-ms-is-hns-enabled", false)
+	return nil
+}

@@ -1,0 +1,245 @@
+package blob
+
+import (
+	"cmp"
+	"crypto/md5"
+	"encoding/base64"
+	"math"
+	"strconv"
+	"strings"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/object/blob"
+)
+
+// The methods in this file record a fault in call.invalid, and return a zero value.
+
+const defaultContentType = "application/octet-stream"
+
+func (c *call) reject(err error) {
+	if c.invalid == nil {
+		c.invalid = err
+	}
+}
+
+func (c *call) rejectHeader(name string) { c.reject(rest.InvalidHeader(name, c.r.Header(name))) }
+
+func (c *call) required(name string) string {
+	value := c.r.Header(name)
+	if value == "" {
+		c.reject(rest.MissingHeader(name))
+	}
+	return value
+}
+
+// choice returns the spelling in choices of a header's value, or "" if there is no such header.
+func (c *call) choice(name string, choices ...string) string {
+	value := c.r.Header(name)
+	if value == "" {
+		return ""
+	}
+	for _, choice := range choices {
+		if strings.EqualFold(value, choice) {
+			return choice
+		}
+	}
+	c.rejectHeader(name)
+	return ""
+}
+
+func (c *call) flag(name string) bool { return c.choice(name, "true", "false") == "true" }
+
+// number returns a header that may not be negative.
+func (c *call) number(name string) blob.Optional {
+	value := c.r.Header(name)
+	if value == "" {
+		return blob.Optional{}
+	}
+	n, err := strconv.ParseInt(value, 10, 64)
+	if err != nil || n < 0 {
+		c.rejectHeader(name)
+		return blob.Optional{}
+	}
+	return blob.Optional{Set: true, Value: n}
+}
+
+func (c *call) date(name string) blob.Optional {
+	value := c.r.Header(name)
+	if value == "" {
+		return blob.Optional{}
+	}
+	t, ok := rest.ParseTime(value)
+	if !ok {
+		c.rejectHeader(name)
+	}
+	return blob.Optional{Set: ok, Value: int64(blob.TicksOf(t))}
+}
+
+// digest returns a header that holds a checksum of size bytes, or nil.
+func (c *call) digest(name string, size int) []byte {
+	value := c.r.Header(name)
+	if value == "" {
+		return nil
+	}
+	sum, err := base64.StdEncoding.DecodeString(value)
+	switch {
+	case err == nil && len(sum) == size:
+		return sum
+	case size == md5.Size:
+		c.reject(rest.Fail("InvalidMd5", ""))
+	default:
+		c.rejectHeader(name)
+	}
+	return nil
+}
+
+// guid returns a header that holds a GUID, in lower case and with hyphens.
+func (c *call) guid(name string) string {
+	value := c.r.Header(name)
+	if value == "" {
+		return ""
+	}
+	guid, ok := parseGUID(value)
+	if !ok {
+		c.rejectHeader(name)
+	}
+	return guid
+}
+
+// snapshot returns a parameter that names a snapshot, or zero.
+func (c *call) snapshot(name string) blob.Ticks {
+	value := c.r.Query(name)
+	if value == "" {
+		return 0
+	}
+	t, ok := rest.ParseISOTime(value)
+	if !ok {
+		c.reject(rest.InvalidQuery(name, value))
+	}
+	return max(1, blob.TicksOf(t)) // No snapshot is that old, but zero would mean the blob.
+}
+
+// byteRange returns the zero Range if none was asked for. As HTTP demands, it
+// ignores a Range header that it does not understand.
+func (c *call) byteRange() blob.Range {
+	if c.r.Header("x-ms-range") != "" {
+		return c.rangeHeader("x-ms-range")
+	}
+	within, _ := parseRange(c.r.Header("Range"))
+	return within
+}
+
+func (c *call) rangeHeader(name string) blob.Range {
+	value := c.r.Header(name)
+	within, ok := parseRange(value)
+	if !ok && value != "" {
+		c.rejectHeader(name)
+	}
+	return within
+}
+
+// parseRange reads "bytes=first-last" or "bytes=first-".
+func parseRange(text string) (blob.Range, bool) {
+	text, inBytes := strings.CutPrefix(text, "bytes=")
+	first, last, divided := strings.Cut(text, "-")
+	if !inBytes || !divided {
+		return blob.Range{}, false
+	}
+	const bits = 63
+	from, err := strconv.ParseUint(first, 10, bits)
+	to := uint64(math.MaxInt64)
+	if err == nil && last != "" {
+		to, err = strconv.ParseUint(last, 10, bits)
+		to = min(to+1, math.MaxInt64)
+	}
+	if err != nil || to <= from {
+		return blob.Range{}, false
+	}
+	return blob.Range{From: int64(from), To: int64(to)}, true
+}
+
+// conditionHeaders names the headers that hold one set of conditions.
+type conditionHeaders struct{ match, noneMatch, modifiedSince, unmodifiedSince, tags, lease string }
+
+var (
+	targetConditions = conditionHeaders{
+		"If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", "x-ms-if-tags", "x-ms-lease-id",
+	}
+	sourceConditions = conditionHeaders{
+		"x-ms-source-if-match", "x-ms-source-if-none-match", "x-ms-source-if-modified-since",
+		"x-ms-source-if-unmodified-since", "x-ms-source-if-tags", "x-ms-source-lease-id",
+	}
+	tagConditions = conditionHeaders{
+		"x-ms-blob-if-match", "x-ms-blob-if-none-match", "x-ms-blob-if-modified-since",
+		"x-ms-blob-if-unmodified-since", "x-ms-if-tags", "x-ms-lease-id",
+	}
+)
+
+func (c *call) conditionsIn(names *conditionHeaders) blob.Conditions {
+	k := blob.Conditions{
+		IfMatch: c.r.Header(names.match), IfNoneMatch: c.r.Header(names.noneMatch),
+		IfModifiedSince: c.date(names.modifiedSince), IfUnmodifiedSince: c.date(names.unmodifiedSince),
+		IfTags: c.r.Header(names.tags), LeaseID: c.guid(names.lease),
+	}
+	if k.IfTags != "" {
+		if _, err := blob.ParseTagCondition(k.IfTags); err != nil {
+			c.rejectHeader(names.tags)
+		}
+	}
+	return k
+}
+
+// conditions returns what a read demands. One on tags reveals them, so it
+// needs the permission to read them.
+func (c *call) conditions() blob.Conditions {
+	k := c.conditionsIn(&targetConditions)
+	if k.IfTags != "" {
+		c.reject(c.grant.Allow(tagBlob, c.ref.Container.Name))
+	}
+	return k
+}
+
+// writeConditions returns what a write demands, which may be of one sense only.
+func (c *call) writeConditions() blob.Conditions {
+	k := c.conditions()
+	unchanged, changed := k.IfMatch != "" || k.IfUnmodifiedSince.Set, k.IfNoneMatch != "" || k.IfModifiedSince.Set
+	if unchanged && changed || strings.Contains(k.IfMatch, ",") || strings.Contains(k.IfNoneMatch, ",") {
+		c.reject(rest.Fail("MultipleConditionHeadersNotSupported", ""))
+	}
+	k.CreateOnly = !c.grant.Has('w')
+	return k
+}
+
+func (c *call) metadata() []byte {
+	metadata, err := c.r.Metadata()
+	c.reject(err)
+	return metadata
+}
+
+func (c *call) tier() blob.Tier {
+	return blob.Tier(c.choice("x-ms-access-tier", "Hot", "Cool", "Cold", string(blob.Archive)))
+}
+
+// blobHeaders returns the HTTP headers that the blob is to be served with.
+func (c *call) blobHeaders() blob.Headers {
+	return blob.Headers{
+		ContentType:        c.r.Header("x-ms-blob-content-type"),
+		ContentEncoding:    c.r.Header("x-ms-blob-content-encoding"),
+		ContentLanguage:    c.r.Header("x-ms-blob-content-language"),
+		ContentDisposition: c.r.Header("x-ms-blob-content-disposition"),
+		CacheControl:       c.r.Header("x-ms-blob-cache-control"),
+		ContentMD5:         c.digest("x-ms-blob-content-md5", md5.Size),
+	}
+}
+
+// attributes returns what the request chooses for a new blob. Headers that it
+// leaves out are taken from fallback.
+func (c *call) attributes(fallback blob.Headers) blob.Attributes {
+	h := c.blobHeaders()
+	h.ContentType = cmp.Or(h.ContentType, fallback.ContentType, defaultContentType)
+	h.ContentEncoding = cmp.Or(h.ContentEncoding, fallback.ContentEncoding)
+	h.ContentLanguage = cmp.Or(h.ContentLanguage, fallback.ContentLanguage)
+	h.ContentDisposition = cmp.Or(h.ContentDisposition, fallback.ContentDisposition)
+	h.CacheControl = cmp.Or(h.CacheControl, fallback.CacheControl)
+	return blob.Attributes{Headers: h, Metadata: c.metadata(), Tags: c.tagsHeader(), Tier: c.tier()}
+}

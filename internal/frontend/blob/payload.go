@@ -1,0 +1,169 @@
+package blob
+
+import (
+	"crypto/rand"
+	"io"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/object/blob"
+)
+
+const (
+	// chunksInFlight is how many of an upload's chunks travel while the next arrives.
+	chunksInFlight = 2
+
+	// unreservedBytes is the largest body that is too small to be worth accounting for.
+	unreservedBytes = 16 << 10
+)
+
+// payload is the bytes that a write brings: its body, or part of another blob.
+type payload struct {
+	io.ReadCloser
+	checksums
+	length     int64
+	structured bool
+	source     *blob.Content // Nil for a body.
+}
+
+// openPayload starts on at most limit bytes, once all else in the request has
+// been parsed and found valid. The caller closes the result.
+func (c *call) openPayload(limit int64) (*payload, error) {
+	var p *payload
+	var err error
+	if c.r.Header(sourceHeader) == "" {
+		p, err = c.openBody()
+	} else {
+		p, err = c.openSource()
+	}
+	if err == nil && p.length > limit {
+		p.Close()
+		return nil, &rest.Error{Code: "RequestBodyTooLarge", Fields: []rest.Field{{Name: "MaxLimit", Value: strconv.FormatInt(limit, 10)}}}
+	}
+	return p, err
+}
+
+func (c *call) openBody() (*payload, error) {
+	p := &payload{checksums: c.checksums("Content-MD5", "x-ms-content-crc64"), length: c.r.ContentLength, structured: c.structured()}
+	if p.length < 0 {
+		c.reject(rest.Fail("MissingContentLengthHeader", ""))
+	}
+	body := c.r.Body()
+	if p.structured {
+		c.required("x-ms-structured-content-length")
+		p.length = c.number("x-ms-structured-content-length").Value
+		body = newStructuredReader(body, c.r.ContentLength, p.length)
+	}
+	p.ReadCloser = io.NopCloser(body)
+	return p, c.invalid
+}
+
+// read returns the next n bytes, in memory that is never reused: a command's body must not change.
+func (p *payload) read(n int64) ([]byte, error) {
+	chunk := make([]byte, n)
+	if _, err := io.ReadFull(p, chunk); err != nil {
+		return nil, err
+	}
+	p.add(chunk)
+	return chunk, nil
+}
+
+// readLast is read for the bytes that end the payload, which it then checks.
+func (p *payload) readLast(n int64) ([]byte, error) {
+	chunk, err := p.read(n)
+	if err == nil && p.structured {
+		_, err = io.Copy(io.Discard, p) // The last checksums follow the content.
+	}
+	if err != nil {
+		return nil, err
+	}
+	return chunk, p.verify()
+}
+
+// receive takes in the whole payload and, if it is sound, has commit make it
+// part of the blob. Otherwise nothing has changed.
+func (c *call) receive(p *payload, commit func(blob.Body) error) (err error) {
+	if p.length > unreservedBytes {
+		if err := c.r.Reserve(min(p.length, (chunksInFlight+1)*blob.ChunkBytes)); err != nil {
+			return err
+		}
+	}
+	var body blob.Body
+	if p.length <= blob.ChunkBytes {
+		body.Last, err = p.readLast(p.length)
+	} else {
+		body, err = c.upload(p)
+	}
+	if err == nil {
+		if p.length > unreservedBytes {
+			c.r.Renew()
+		}
+		err = commit(body)
+	}
+	if err != nil {
+		c.abandon(body)
+		return err
+	}
+	c.w.Status = http.StatusCreated
+	c.w.SetBool("x-ms-request-server-encrypted", false)
+	if p.report(c.w); p.structured {
+		c.w.SetHeader(structuredHeader, structuredFormat)
+	}
+	return nil
+}
+
+// upload sends ahead all but the last chunk of a long payload.
+func (c *call) upload(p *payload) (body blob.Body, err error) {
+	id := rand.Text()
+	body.UploadID = id
+	var sending errgroup.Group
+	var failed atomic.Bool
+	sending.SetLimit(chunksInFlight)
+	for ; p.length-body.Uploaded > blob.ChunkBytes && !failed.Load(); body.Uploaded += blob.ChunkBytes {
+		var chunk []byte
+		if chunk, err = p.read(blob.ChunkBytes); err != nil {
+			break
+		}
+		offset := body.Uploaded
+		sending.Go(func() error {
+			err := c.ref.Upload(c.r.FreshContext, id, offset, chunk)
+			failed.CompareAndSwap(false, err != nil)
+			return err
+		})
+	}
+	if err == nil && !failed.Load() {
+		body.Last, err = p.readLast(p.length - body.Uploaded)
+	}
+	if sendErr := sending.Wait(); sendErr != nil {
+		err = sendErr
+	}
+	return body, err
+}
+
+// abandon frees the chunks of a failed upload, without delaying the answer. If
+// that fails too, they expire. It may overtake a commit whose outcome is
+// unknown, which then finds its chunks gone and does nothing.
+func (c *call) abandon(body blob.Body) {
+	if body.Uploaded > 0 {
+		ref, ctx := c.ref, c.r.FreshContext()
+		go func() { _ = ref.Abandon(ctx, body.UploadID) }()
+	}
+}
+
+// document returns a short body that describes a request, once its checksums have been verified.
+func (c *call) document(limit int) ([]byte, checksums, error) {
+	sums := c.checksums("Content-MD5", "x-ms-content-crc64")
+	if c.invalid != nil {
+		return nil, sums, c.invalid
+	}
+	document, err := c.r.ReadBody(limit)
+	if err != nil {
+		return nil, sums, err
+	}
+	sums.add(document)
+	return document, sums, sums.verify()
+}

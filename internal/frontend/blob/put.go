@@ -1,0 +1,107 @@
+package blob
+
+import (
+	"crypto/md5"
+	"net/http"
+	"strconv"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/object/blob"
+)
+
+// maxPutBytes is a little above Azure's 5,000 MiB.
+const maxPutBytes = 5 << 30
+
+func (c *call) putOrCopyBlob() error {
+	if c.r.Header(sourceHeader) != "" && (c.r.Header("x-ms-blob-type") == "" || c.flag("x-ms-requires-sync")) {
+		return c.copyBlob()
+	}
+	c.required("x-ms-blob-type")
+	creation := &blob.Creation{Conditions: c.writeConditions(), Attributes: c.attributes(blob.Headers{
+		ContentType: c.r.Header("Content-Type"), ContentEncoding: c.r.Header("Content-Encoding"),
+		ContentLanguage: c.r.Header("Content-Language"), CacheControl: c.r.Header("Cache-Control"),
+	})}
+	switch c.choice("x-ms-blob-type", "BlockBlob", "AppendBlob", "PageBlob") {
+	case "AppendBlob":
+		creation.Type = blob.AppendBlob
+	case "PageBlob":
+		c.required("x-ms-blob-content-length")
+		creation.Type, creation.Size = blob.PageBlob, c.pageBlobSize().Value
+		creation.Sequence = c.number("x-ms-blob-sequence-number").Value
+	default:
+		return c.putBlockBlob(creation)
+	}
+	return c.putEmptyBlob(creation)
+}
+
+func (c *call) putBlockBlob(creation *blob.Creation) error {
+	creation.Type = blob.BlockBlob
+	p, err := c.openPayload(maxPutBytes)
+	if err != nil {
+		return err
+	}
+	defer p.Close()
+	if p.source != nil {
+		if err := c.inherit(&creation.Attributes, &p.source.Properties); err != nil {
+			return err
+		}
+	}
+	p.md5 = md5.New()
+	return c.receive(p, func(body blob.Body) error {
+		if creation.Body = body; creation.Attributes.ContentMD5 == nil {
+			creation.Attributes.ContentMD5 = p.md5.Sum(nil)
+		}
+		receipt, err := c.ref.Put(c.r.Context(), creation)
+		setVersion(c.w, receipt.Modified)
+		return err
+	})
+}
+
+// putEmptyBlob creates an append blob or a page blob.
+func (c *call) putEmptyBlob(creation *blob.Creation) error {
+	c.noBody()
+	switch {
+	case c.invalid != nil:
+		return c.invalid
+	case creation.Attributes.Tier != "":
+		return rest.Fail("InvalidBlobTier", "Only block blobs have tiers.")
+	case c.r.Header(sourceHeader) != "":
+		return rest.InvalidHeader("x-ms-blob-type", creation.Type.String())
+	}
+	receipt, err := c.ref.Put(c.r.Context(), creation)
+	c.w.SetBool("x-ms-request-server-encrypted", false)
+	return c.answer(http.StatusCreated, receipt, err)
+}
+
+// noBody rejects a request that has one.
+func (c *call) noBody() {
+	if c.r.ContentLength != 0 {
+		c.reject(rest.InvalidHeader("Content-Length", strconv.FormatInt(c.r.ContentLength, 10)))
+	}
+}
+
+// answer reports a write, unless it failed.
+func (c *call) answer(status int, receipt blob.Receipt, err error) error {
+	c.w.Status = status
+	setVersion(c.w, receipt.Modified)
+	return err
+}
+
+func (c *call) deleteBlob() error {
+	snapshot, k, sweep := c.snapshot("snapshot"), c.writeConditions(), blob.BlobAlone
+	switch c.choice("x-ms-delete-snapshots", "include", "only") {
+	case "include":
+		sweep = blob.WithSnapshots
+	case "only":
+		sweep = blob.OnlySnapshots
+	}
+	switch {
+	case c.invalid != nil:
+		return c.invalid
+	case snapshot != 0 && sweep != blob.BlobAlone:
+		return rest.Fail("InvalidOperation", "A snapshot has no snapshots to delete.")
+	}
+	c.w.Status = http.StatusAccepted
+	c.w.SetBool("x-ms-delete-type-permanent", true)
+	return c.ref.Delete(c.r.Context(), snapshot, sweep, k)
+}

@@ -1,0 +1,175 @@
+// Package blob serves Azure's Blob REST API. It parses and authorizes requests,
+// streams and checks their bodies, and leaves every decision about a blob to the
+// commands of package object/blob.
+//
+// Invariants:
+//  1. A request is wholly parsed, and its body checked, before the one command
+//     that gives it effect is sent. That command is never sent again from here.
+//  2. A transfer of any length holds a bounded amount of memory.
+//  3. No request is ever made of a URL that a client supplies.
+//  4. What is not supported is refused, never ignored.
+package blob
+
+import (
+	"context"
+	"strings"
+	"unicode/utf8"
+
+	"strake/internal/frontend/auth"
+	"strake/internal/frontend/rest"
+	"strake/internal/object/blob"
+	"strake/internal/object/catalog"
+	"strake/internal/stream"
+)
+
+// Streams reads long blobs straight from the nodes that store them.
+type Streams interface {
+	Learn(extents []stream.Extent)
+	Hold(ctx context.Context, extents []stream.ExtentID) (release func())
+	Read(ctx context.Context, dst []byte, span stream.Span, offset, length int64) ([]byte, error)
+}
+
+// Config is what the service depends on.
+type Config struct {
+	Auth    *auth.Authorizer
+	Catalog *catalog.Catalog
+	Streams Streams
+
+	// Hosts are the host:port of the cluster's Blob endpoints. The source of a copy
+	// may name any of them, or the one that its request was sent to.
+	Hosts []string
+}
+
+// New returns the Blob service.
+func New(config Config) rest.Service {
+	return rest.Service{Kind: rest.Blob, Codes: codes, Handle: func(w *rest.Response, r *rest.Request) error {
+		return config.serve(w, r)
+	}}
+}
+
+// call is one request being answered.
+type call struct {
+	*Config
+	w     *rest.Response
+	r     *rest.Request
+	grant auth.Grant
+	ref   blob.Ref // Its names are empty above the level that was addressed.
+
+	// invalid is the first fault that was found in the request's headers or
+	// parameters. Handlers parse all that they need, and then look at it once.
+	invalid error
+}
+
+func (s *Config) serve(w *rest.Response, r *rest.Request) (err error) {
+	c := &call{Config: s, w: w, r: r}
+	if c.grant, err = s.Auth.Authenticate(r); err != nil {
+		return err
+	}
+	level, err := c.resolve()
+	if err != nil {
+		return err
+	}
+	op, err := findOperation(level, r)
+	if err != nil {
+		return err
+	}
+	if err := c.grant.Allow(op.need, c.ref.Container.Name); err != nil {
+		return err
+	}
+	if err := refuseUnsupported(r); err != nil {
+		return err
+	}
+	if _, given := r.LookupQuery("snapshot"); given && !op.snapshots {
+		return rest.Fail("InvalidOperation", "A snapshot cannot be changed.")
+	}
+	if err := op.run(c); err != nil {
+		return withHeaders(err)
+	}
+	return nil
+}
+
+const (
+	rootContainer = "$root"
+
+	minContainerName  = 3
+	maxContainerName  = 63
+	maxBlobNameLength = 1024
+)
+
+// resolve finds what the request's path names.
+func (c *call) resolve() (level, error) {
+	container, name, _ := strings.Cut(c.r.Path, "/")
+	restype := c.r.Query("restype")
+	c.ref.Container = blob.Container{Catalog: c.Catalog, Account: c.r.Account, Name: container}
+	switch {
+	case restype == "account":
+		return onAccount, nil
+	case c.r.Path == "":
+		return onService, nil
+	case restype == "container" && name == "":
+		return onContainer, checkContainerName(container)
+	case restype != "":
+		return 0, rest.InvalidQuery("restype", restype)
+	case name == "":
+		container, name = rootContainer, container
+	}
+	c.ref.Container.Name, c.ref.Name = container, name
+	if len(name) > maxBlobNameLength && utf8.RuneCountInString(name) > maxBlobNameLength {
+		return 0, rest.Fail("OutOfRangeInput", "The blob's name is too long.")
+	}
+	return onBlob, checkContainerName(container)
+}
+
+func checkContainerName(name string) error {
+	if name == rootContainer || name == "$web" || name == "$logs" {
+		return nil
+	}
+	if len(name) < minContainerName || len(name) > maxContainerName {
+		return &rest.Error{Code: "OutOfRangeInput", Message: "The specified resource name length is not within the permissible limits."}
+	}
+	for i := range len(name) {
+		c := name[i]
+		joins := c == '-' && 0 < i && i < len(name)-1 && name[i-1] != '-'
+		if !joins && (c < 'a' || c > 'z') && (c < '0' || c > '9') {
+			return rest.Fail("InvalidResourceName", "")
+		}
+	}
+	return nil
+}
+
+// unsupportedHeaders maps the start of a header's name to the feature that it asks for.
+var unsupportedHeaders = []struct{ prefix, feature string }{
+	{"x-ms-encryption-", "customer-provided keys or encryption scopes"},
+	{"x-ms-source-encryption-", "customer-provided keys"},
+	{"x-ms-default-encryption-scope", "encryption scopes"},
+	{"x-ms-immutab", "immutability policies"},
+	{"x-ms-legal-hold", "legal holds"},
+	{"x-ms-expiry-", "expiry of blobs"},
+	{"x-ms-copy-source-authorization", "Entra ID authorization"},
+	{"x-ms-previous-snapshot-url", "managed disks"},
+	{"x-ms-access-tier-if-", "conditions on the time of a change of tier"},
+	{"x-ms-rename-source", "hierarchical namespace"},
+}
+
+var unsupportedParams = map[string]string{
+	"versionid":  "blob versions",
+	"deletetype": "soft delete",
+	"action":     "hierarchical namespace",
+	"resource":   "hierarchical namespace",
+}
+
+func refuseUnsupported(r *rest.Request) error {
+	for _, h := range r.Headers {
+		for _, u := range unsupportedHeaders {
+			if rest.HasPrefixFold(h.Name, u.prefix) && h.Value != "" && h.Value != "false" {
+				return unsupported(u.feature)
+			}
+		}
+	}
+	for _, p := range r.Params {
+		if feature, found := unsupportedParams[p.Name]; found && p.Value != "" {
+			return unsupported(feature)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package blob
+
+import (
+	"encoding/xml"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/object/blob"
+)
+
+const maxTagsDocumentBytes = 64 << 10
+
+func checkTags(tags []blob.Tag) error {
+	if len(tags) > blob.MaxTags {
+		return rest.Fail("TagsTooLarge", "")
+	}
+	for i, tag := range tags {
+		switch {
+		case tag.Name == "":
+			return rest.Fail("EmptyTagName", "")
+		case len(tag.Name) > blob.MaxTagNameBytes || len(tag.Value) > blob.MaxTagValueBytes:
+			return rest.Fail("TagsTooLarge", "")
+		case !blob.ValidTagText(tag.Name) || !blob.ValidTagText(tag.Value):
+			return rest.Fail("InvalidTag", "")
+		case slices.ContainsFunc(tags[:i], func(earlier blob.Tag) bool { return earlier.Name == tag.Name }):
+			return rest.Fail("DuplicateTagNames", "")
+		}
+	}
+	return nil
+}
+
+// parseTagsHeader reads tags that are written like a URL's query.
+func parseTagsHeader(text string) ([]blob.Tag, error) {
+	var tags []blob.Tag
+	for pair := range strings.SplitSeq(text, "&") {
+		rawName, rawValue, _ := strings.Cut(pair, "=")
+		name, nameErr := url.QueryUnescape(rawName)
+		value, valueErr := url.QueryUnescape(rawValue)
+		if nameErr != nil || valueErr != nil {
+			return nil, rest.Fail("InvalidTag", "")
+		}
+		tags = append(tags, blob.Tag{Name: name, Value: value})
+	}
+	return tags, checkTags(tags)
+}
+
+func parseTagsDocument(document []byte) ([]blob.Tag, error) {
+	var set struct {
+		XMLName xml.Name                      `xml:"Tags"`
+		Tags    []struct{ Key, Value string } `xml:"TagSet>Tag"`
+	}
+	if err := rest.DecodeXML(document, &set); err != nil {
+		return nil, err
+	}
+	var tags []blob.Tag
+	for _, tag := range set.Tags {
+		tags = append(tags, blob.Tag{Name: tag.Key, Value: tag.Value})
+	}
+	return tags, checkTags(tags)
+}
+
+func (c *call) tagsHeader() []blob.Tag {
+	text := c.r.Header("x-ms-tags")
+	if text == "" {
+		return nil
+	}
+	c.reject(c.grant.Allow(tagBlob, c.ref.Container.Name))
+	tags, err := parseTagsHeader(text)
+	c.reject(err)
+	return tags
+}
+
+func writeTags(x rest.XML, tags []blob.Tag) {
+	x.Open("Tags")
+	x.Open("TagSet")
+	for _, tag := range tags {
+		x.Open("Tag")
+		x.Text("Key", tag.Name)
+		x.Text("Value", tag.Value)
+		x.Close("Tag")
+	}
+	x.Close("TagSet")
+	x.Close("Tags")
+}
+
+func (c *call) getTags() error {
+	snapshot, k := c.snapshot("snapshot"), c.conditionsIn(&tagConditions)
+	if c.invalid != nil {
+		return c.invalid
+	}
+	s, err := c.ref.Stat(c.r.Context(), snapshot, k)
+	if rest.CodeOf(err) == blob.NotModified {
+		return rest.Fail("ConditionNotMet", "")
+	}
+	writeTags(c.w.XML(), s.Tags)
+	return err
+}
+
+func (c *call) setTags() error {
+	snapshot, k := c.snapshot("snapshot"), c.conditionsIn(&tagConditions)
+	document, _, err := c.document(maxTagsDocumentBytes)
+	if err != nil {
+		return err
+	}
+	tags, err := parseTagsDocument(document)
+	if err != nil {
+		return err
+	}
+	c.w.Status = http.StatusNoContent
+	return c.ref.SetTags(c.r.Context(), snapshot, tags, k)
+}

@@ -1,0 +1,176 @@
+package blob
+
+import (
+	"context"
+	"slices"
+
+	"strake/internal/object/access"
+	"strake/internal/object/catalog"
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/wire"
+)
+
+// Container names a container, whose own properties are an entry in the catalog.
+type Container struct {
+	Catalog       *catalog.Catalog
+	Account, Name string
+}
+
+// execute runs a command whose key is relative to the container's prefix.
+func (t Container) execute(ctx context.Context, command *partition.Command, request partition.Request) (reply []byte, err error) {
+	relative := request.Key
+	err = t.Catalog.With(ctx, t.Account, t.Name, func(place *catalog.Place) (err error) {
+		request.Key = slices.Concat(place.Prefix, relative)
+		reply, err = place.Execute(ctx, command, request)
+		return err
+	})
+	return reply, err
+}
+
+// ContainerStatus is a container's properties as they were at one time.
+type ContainerStatus struct {
+	Name     string
+	Modified Ticks // Also its ETag.
+	Access   access.Rules
+	Metadata []byte
+	Lease    Lease
+	Now      Ticks
+}
+
+// code covers what the catalog has no field for.
+func (s *ContainerStatus) code(c *codec) {
+	c.bytes(&s.Metadata)
+	s.Lease.code(c)
+}
+
+func (s *ContainerStatus) store(entry *catalog.Entry) {
+	entry.Modified, entry.Access, entry.Properties = s.Modified.Time(), s.Access, appendEncoded([]byte{formatVersion}, s)
+}
+
+// StatusOf describes the container that a catalog's entry stands for.
+func StatusOf(entry catalog.Entry) (ContainerStatus, error) {
+	s := ContainerStatus{Name: entry.Name, Modified: TicksOf(entry.Modified), Access: entry.Access, Now: TicksOf(entry.AsOf)}
+	properties, err := payload(entry.Properties)
+	if err == nil {
+		_, err = decode(properties, &s)
+	}
+	return s, err
+}
+
+// Create makes the container.
+func (t Container) Create(ctx context.Context, metadata []byte, public access.Public) (ContainerStatus, error) {
+	entry := catalog.Entry{Name: t.Name}
+	(&ContainerStatus{Metadata: metadata, Access: access.Rules{Public: public}}).store(&entry)
+	entry, err := t.Catalog.Create(ctx, t.Account, entry)
+	if err != nil {
+		return ContainerStatus{}, err
+	}
+	return StatusOf(entry)
+}
+
+// Stat returns the container's properties. A lease ID, if given, must be the current one.
+func (t Container) Stat(ctx context.Context, leaseID string) (ContainerStatus, error) {
+	entry, err := t.Catalog.Get(ctx, t.Account, t.Name)
+	if err != nil {
+		return ContainerStatus{}, err
+	}
+	s, err := StatusOf(entry)
+	if err != nil {
+		return s, err
+	}
+	return s, s.Lease.admit(leaseID, false, onContainer, s.Now)
+}
+
+// containerChange holds the arguments of every command on a container.
+type containerChange struct {
+	Conditions
+	metadata []byte
+	access   access.Rules
+	lease    LeaseRequest
+}
+
+func (a *containerChange) code(c *codec) {
+	a.Conditions.code(c)
+	c.bytes(&a.metadata)
+	a.lease.code(c)
+	if c.decoding {
+		a.access = access.Read(&c.in)
+	} else {
+		c.out = a.access.Append(c.out)
+	}
+}
+
+func (t Container) change(ctx context.Context, command *partition.Command, a *containerChange) (ContainerStatus, error) {
+	entry, _, err := t.Catalog.Run(ctx, t.Account, t.Name, command, encode(a))
+	if err != nil {
+		return ContainerStatus{}, err
+	}
+	return StatusOf(entry)
+}
+
+// defineOnContainer makes a command that runs change if the conditions, but for the lease, hold.
+func defineOnContainer(c partition.Command, change func(*ContainerStatus, *containerChange) (deleted bool, err error)) *partition.Command {
+	return catalog.EntryCommand(c.Op, c.Name, c.Effect, func(tx partition.Tx, entry *catalog.Entry, args []byte) ([]byte, error) {
+		var a containerChange
+		if _, err := decode(args, &a); err != nil {
+			return nil, rpc.Errorf(rpc.Invalid, "%s: %v", c.Name, wire.ErrMalformed)
+		}
+		s, err := StatusOf(*entry)
+		if err != nil {
+			return nil, err
+		}
+		if err := a.check(s.Modified, nil); err != nil {
+			return nil, err
+		}
+		s.Now = TicksOf(tx.Now())
+		entry.Deleting, err = change(&s, &a)
+		s.store(entry)
+		return nil, err
+	})
+}
+
+// Delete removes the container and all its blobs, whatever leases they have.
+func (t Container) Delete(ctx context.Context, k Conditions) error {
+	_, err := t.change(ctx, deleteContainerCommand, &containerChange{Conditions: k})
+	return err
+}
+
+var deleteContainerCommand = defineOnContainer(partition.Command{Op: 0x70, Name: "container.delete", Effect: partition.Deletes},
+	func(s *ContainerStatus, a *containerChange) (bool, error) {
+		return true, s.Lease.admit(a.LeaseID, true, onContainer, s.Now)
+	})
+
+// SetMetadata replaces the container's metadata.
+func (t Container) SetMetadata(ctx context.Context, metadata []byte, k Conditions) (ContainerStatus, error) {
+	return t.change(ctx, setContainerMetadataCommand, &containerChange{Conditions: k, metadata: metadata})
+}
+
+var setContainerMetadataCommand = defineOnContainer(partition.Command{Op: 0x71, Name: "container.set-metadata", Effect: partition.Writes},
+	func(s *ContainerStatus, a *containerChange) (bool, error) {
+		s.Metadata, s.Modified = a.metadata, s.Now
+		return false, s.Lease.admit(a.LeaseID, false, onContainer, s.Now)
+	})
+
+// SetAccess replaces the container's level of public access and its stored policies.
+func (t Container) SetAccess(ctx context.Context, rules access.Rules, k Conditions) (ContainerStatus, error) {
+	return t.change(ctx, setContainerAccessCommand, &containerChange{Conditions: k, access: rules})
+}
+
+// Access can be revoked even on a full cluster.
+var setContainerAccessCommand = defineOnContainer(partition.Command{Op: 0x72, Name: "container.set-access", Effect: partition.Deletes},
+	func(s *ContainerStatus, a *containerChange) (bool, error) {
+		s.Access, s.Modified = a.access, s.Now
+		return false, s.Lease.admit(a.LeaseID, false, onContainer, s.Now)
+	})
+
+// Lease changes the container's lease, and not its ETag.
+func (t Container) Lease(ctx context.Context, request LeaseRequest, k Conditions) (ContainerStatus, error) {
+	return t.change(ctx, leaseContainerCommand, &containerChange{Conditions: k, lease: request})
+}
+
+var leaseContainerCommand = defineOnContainer(partition.Command{Op: 0x73, Name: "container.lease", Effect: partition.Deletes},
+	func(s *ContainerStatus, a *containerChange) (_ bool, err error) {
+		s.Lease, err = s.Lease.apply(a.lease, s.Now)
+		return false, err
+	})
