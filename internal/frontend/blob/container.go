@@ -25,6 +25,7 @@ func (c *call) createContainer() error {
 		return c.invalid
 	}
 	s, err := c.ref.Container.Create(c.r.Context(), metadata, public)
+	c.Auth.Forget(c.r, c.ref.Container.Name)
 	c.w.Status = http.StatusCreated
 	setVersion(c.w, s.Modified)
 	return err
@@ -36,6 +37,7 @@ func (c *call) deleteContainer() error {
 		return c.invalid
 	}
 	c.w.Status = http.StatusAccepted
+	defer c.Auth.Forget(c.r, c.ref.Container.Name)
 	return c.ref.Container.Delete(c.r.Context(), k)
 }
 
@@ -84,6 +86,7 @@ func (c *call) setContainerACL() error {
 		return c.invalid
 	}
 	s, err := c.ref.Container.SetAccess(c.r.Context(), access.Rules{Public: public, Policies: policies}, k)
+	c.Auth.Forget(c.r, c.ref.Container.Name)
 	setVersion(c.w, s.Modified)
 	return err
 }

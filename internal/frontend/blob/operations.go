@@ -27,10 +27,18 @@ type operation struct {
 	run       func(*call) error
 	need      auth.Need
 	snapshots bool // It may be addressed to a snapshot.
+
+	// anySignature replaces need for what reveals and changes nothing by itself.
+	anySignature bool
 }
 
-// anyPermission admits any signature, for what reveals nothing by itself.
-const anyPermission = "racwdxyltfmeopiu"
+// allow refuses an operation that the request's credentials do not cover.
+func (c *call) allow(op operation) error {
+	if op.anySignature && c.r.Query("sig") != "" {
+		return nil // It has been verified.
+	}
+	return c.grant.Allow(op.need, c.ref.Container.Name)
+}
 
 // What a request must have been granted. A container's own settings are beyond
 // any signature made for that container.
@@ -59,8 +67,8 @@ func init() {
 	operations = map[route]operation{
 		{onService, get, "list"}:       {run: (*call).listContainers, need: listContainers},
 		{onService, get, "blobs"}:      {run: (*call).findBlobs, need: auth.Need{Level: auth.OnObject, Account: "f"}},
-		{onService, post, "batch"}:     {run: (*call).batch, need: auth.Need{Level: auth.OnObject, Account: anyPermission}},
-		{onAccount, get, "properties"}: {run: (*call).accountInformation, need: auth.Need{Level: auth.OnService, Account: anyPermission, Service: anyPermission}, snapshots: true},
+		{onService, post, "batch"}:     {run: (*call).batch, anySignature: true},
+		{onAccount, get, "properties"}: {run: (*call).accountInformation, anySignature: true, snapshots: true},
 
 		{onContainer, put, ""}:         {run: (*call).createContainer, need: auth.Need{Level: auth.OnContainer, Account: "cw"}},
 		{onContainer, del, ""}:         {run: (*call).deleteContainer, need: auth.Need{Level: auth.OnContainer, Account: "d"}},
@@ -72,7 +80,7 @@ func init() {
 		{onContainer, put, "lease"}:    {run: (*call).leaseContainer, need: auth.Need{Level: auth.OnContainer, Account: "wd"}},
 		{onContainer, get, "list"}:     {run: (*call).listBlobs, need: auth.Need{Level: auth.OnContainer, Account: "l", Service: "l", Public: access.PublicContainer}},
 		{onContainer, get, "blobs"}:    {run: (*call).findBlobs, need: auth.Need{Level: auth.OnContainer, Account: "f", Service: "f"}},
-		{onContainer, post, "batch"}:   {run: (*call).batch, need: toBlob(anyPermission)},
+		{onContainer, post, "batch"}:   {run: (*call).batch, anySignature: true},
 
 		{onBlob, get, ""}:            {run: (*call).getBlob, need: readBlob, snapshots: true},
 		{onBlob, put, ""}:            {run: (*call).putOrCopyBlob, need: createBlob},

@@ -73,7 +73,7 @@ func (s *Config) serve(w *rest.Response, r *rest.Request) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := c.grant.Allow(op.need, c.ref.Container.Name); err != nil {
+	if err := c.allow(op); err != nil {
 		return err
 	}
 	if err := refuseUnsupported(r); err != nil {

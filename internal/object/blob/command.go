@@ -3,6 +3,7 @@ package blob
 import (
 	"context"
 
+	"strake/internal/object/catalog"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -45,13 +46,13 @@ type Ref struct {
 	Name      string
 }
 
-// Key returns the boundary of the blob's rows, which need not exist.
-func (r Ref) Key(ctx context.Context) ([]byte, error) {
-	place, err := r.Container.Catalog.Refresh(ctx, r.Container.Account, r.Container.Name)
+// Locate returns the boundary of a blob's rows. Only its container need exist.
+func Locate(ctx context.Context, executor partition.Executor, account, container, name string) ([]byte, error) {
+	place, err := catalog.New(catalog.Containers, executor).Refresh(ctx, account, container)
 	if err != nil {
 		return nil, err
 	}
-	return keys.AppendEscaped(place.Prefix, r.Name), nil
+	return keys.AppendEscaped(place.Prefix, name), nil
 }
 
 func (r Ref) call(ctx context.Context, command *partition.Command, args message, body []byte, reply message) error {
