@@ -1,9 +1,7 @@
 package auth
 
 import (
-	"slices"
 	"strings"
-	"unicode/utf16"
 
 	"strake/internal/frontend/rest"
 	"strake/internal/object/access"
@@ -97,30 +95,4 @@ func (g Grant) KeyRange() KeyRange {
 		return KeyRange{}
 	}
 	return g.token.keys
-}
-
-// AllowKey refuses an entity that lies outside the grant's KeyRange.
-func (g Grant) AllowKey(partition, row string) error {
-	k := g.KeyRange()
-	if compareToBound(partition, row, k.StartPartition, k.StartRow) < 0 || compareToBound(partition, row, k.EndPartition, k.EndRow) > 0 {
-		return rest.Fail("AuthorizationFailure", "The entity lies outside the signature's range of keys.")
-	}
-	return nil
-}
-
-// compareToBound is 0 where there is no bound.
-func compareToBound(partition, row, boundPartition, boundRow string) int {
-	switch {
-	case boundPartition == "":
-		return 0
-	case partition != boundPartition:
-		return compareUTF16(partition, boundPartition)
-	case boundRow == "":
-		return 0
-	}
-	return compareUTF16(row, boundRow)
-}
-
-func compareUTF16(a, b string) int {
-	return slices.Compare(utf16.Encode([]rune(a)), utf16.Encode([]rune(b)))
 }

@@ -1,0 +1,124 @@
+// Package properties serves what all three services offer at the level of an
+// account: their properties, their statistics, and the CORS rules among those properties.
+//
+// Settings for logging, metrics and static websites are checked, stored and
+// returned, since tools expect that, but nothing acts on them. Soft delete is
+// refused: pretending to keep deleted data would lose it.
+package properties
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"strake/internal/frontend/auth"
+	"strake/internal/frontend/recent"
+	"strake/internal/frontend/rest"
+	"strake/internal/object/settings"
+	"strake/internal/partition"
+)
+
+const maxDocumentBytes = 64 << 10
+
+// Service serves one service's properties, for all accounts.
+type Service struct {
+	kind      rest.Kind
+	executor  partition.Executor
+	auth      *auth.Authorizer
+	wallClock func() time.Time
+	cors      *recent.Cache[string, []corsRule] // By account.
+}
+
+// New makes a Service.
+func New(kind rest.Kind, executor partition.Executor, authorizer *auth.Authorizer, wallClock func() time.Time) *Service {
+	s := &Service{kind: kind, executor: executor, auth: authorizer, wallClock: wallClock}
+	s.cors = recent.New(s.loadCORS)
+	return s
+}
+
+// Addresses reports whether a request is for Handle to answer.
+func Addresses(r *rest.Request) bool {
+	return r.Method == http.MethodOptions || r.Path == "" && r.Query("restype") == "service"
+}
+
+// Handle answers a preflight, or a request for the properties or the statistics.
+func (s *Service) Handle(w *rest.Response, r *rest.Request) error {
+	if r.Method == http.MethodOptions {
+		return s.preflight(w, r)
+	}
+	grant, err := s.auth.Authenticate(r)
+	if err != nil {
+		return err
+	}
+	var run rest.Handler
+	need := auth.Need{Level: auth.OnService, Account: "r"}
+	switch comp := r.Query("comp"); {
+	case comp == "properties" && r.Method == http.MethodGet:
+		run = s.get
+	case comp == "properties" && r.Method == http.MethodPut:
+		run, need.Account = s.set, "w"
+	case comp == "stats" && r.Method == http.MethodGet:
+		run = s.stats
+	case comp == "userdelegationkey":
+		return rest.Fail("InvalidOperation", "User delegation keys are not supported.")
+	case comp == "properties" || comp == "stats":
+		return rest.Fail("UnsupportedHttpVerb", "")
+	default:
+		return rest.InvalidQuery("comp", comp)
+	}
+	if err := grant.Allow(need, ""); err != nil {
+		return err
+	}
+	return run(w, r)
+}
+
+func (s *Service) load(ctx context.Context, account string) (settings.Sections, error) {
+	return settings.Get(ctx, s.executor, account, string(s.kind))
+}
+
+func (s *Service) get(w *rest.Response, r *rest.Request) error {
+	stored, err := s.load(r.Context(), r.Account)
+	if err != nil {
+		return err
+	}
+	x := w.XML()
+	x.Open("StorageServiceProperties")
+	for _, section := range sections {
+		if text, found := stored[section.name]; found {
+			w.Body = append(w.Body, text...)
+		} else if !section.blobOnly || s.kind == rest.Blob {
+			w.Body = append(w.Body, section.initial...)
+		}
+	}
+	x.Close("StorageServiceProperties")
+	return nil
+}
+
+func (s *Service) set(w *rest.Response, r *rest.Request) error {
+	body, err := r.ReadBody(maxDocumentBytes)
+	if err != nil {
+		return err
+	}
+	changed, err := parseDocument(body, s.kind)
+	if err != nil {
+		return err
+	}
+	w.Status = http.StatusAccepted
+	defer s.cors.Forget(r.Account)
+	return settings.Set(r.Context(), s.executor, r.Account, string(s.kind), changed)
+}
+
+// stats reports on the secondary. It is the same data under another name, so it never lags.
+func (s *Service) stats(w *rest.Response, r *rest.Request) error {
+	if !r.Secondary {
+		return rest.InvalidQuery("comp", "stats")
+	}
+	x := w.XML()
+	x.Open("StorageServiceStats")
+	x.Open("GeoReplication")
+	x.Text("Status", "live")
+	x.Time("LastSyncTime", s.wallClock())
+	x.Close("GeoReplication")
+	x.Close("StorageServiceStats")
+	return nil
+}

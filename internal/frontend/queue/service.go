@@ -1,0 +1,166 @@
+// Package queue is the Queue service's REST API. It checks and translates;
+// what the operations mean is in the object layer's package of the same name.
+//
+// Invariants:
+//  1. Nothing is looked up or changed before the operation's Need has been allowed.
+//  2. Each operation that changes anything is one command.
+package queue
+
+import (
+	"net/http"
+	"strings"
+
+	"strake/internal/frontend/auth"
+	"strake/internal/frontend/rest"
+	"strake/internal/object/queue"
+	"strake/internal/partition"
+)
+
+// Config is what the service needs.
+type Config struct {
+	Executor partition.Executor
+	Auth     *auth.Authorizer
+}
+
+var codes = rest.Codes{
+	"PopReceiptMismatch": {Status: 400, Message: "The specified pop receipt did not match the pop receipt for a dequeued message."},
+	"MessageNotFound":    {Status: 404, Message: "The specified message does not exist."},
+	"QueueNotFound":      {Status: 404, Message: "The specified queue does not exist."},
+	"QueueAlreadyExists": {Status: 409, Message: "The specified queue already exists."},
+}
+
+// New makes the service.
+func New(config Config) rest.Service {
+	s := &service{config.Auth, queue.Client{Executor: config.Executor}}
+	return rest.Service{Kind: rest.Queue, Codes: codes, Handle: s.handle}
+}
+
+type service struct {
+	auth   *auth.Authorizer
+	queues queue.Client
+}
+
+// target is what a path addresses.
+type target struct {
+	level   pathLevel
+	name    queue.Name
+	message string
+}
+
+type pathLevel uint8
+
+const (
+	accountPath  pathLevel = iota // /account
+	queuePath                     // /account/queue
+	messagesPath                  // /account/queue/messages
+	messagePath                   // /account/queue/messages/id
+)
+
+type operation struct {
+	level  pathLevel
+	method string
+	comp   string // Or "peek", for peekonly=true.
+	need   auth.Need
+	run    func(*service, *rest.Response, *rest.Request, target) error
+}
+
+func onQueue(account, service string) auth.Need {
+	return auth.Need{Level: auth.OnContainer, Account: account, Service: service}
+}
+
+func onMessages(account, service string) auth.Need {
+	return auth.Need{Level: auth.OnObject, Account: account, Service: service}
+}
+
+// operations are searched in order, so the common ones come first.
+var operations = []operation{
+	{messagesPath, http.MethodPost, "", onMessages("a", "a"), (*service).putMessage},
+	{messagesPath, http.MethodGet, "", onMessages("p", "p"), (*service).getMessages},
+	{messagePath, http.MethodDelete, "", onMessages("p", "p"), (*service).deleteMessage},
+	{messagePath, http.MethodPut, "", onMessages("u", "u"), (*service).updateMessage},
+	{messagesPath, http.MethodGet, "peek", onMessages("r", "r"), (*service).peekMessages},
+	{messagesPath, http.MethodDelete, "", onMessages("d", ""), (*service).clearMessages},
+	{queuePath, http.MethodPut, "", onQueue("cw", ""), (*service).createQueue},
+	{queuePath, http.MethodDelete, "", onQueue("d", ""), (*service).deleteQueue},
+	{queuePath, http.MethodGet, "metadata", onQueue("r", "r"), (*service).getMetadata},
+	{queuePath, http.MethodHead, "metadata", onQueue("r", "r"), (*service).getMetadata},
+	{queuePath, http.MethodPut, "metadata", onQueue("w", ""), (*service).setMetadata},
+	{queuePath, http.MethodGet, "acl", auth.Need{}, (*service).getACL},
+	{queuePath, http.MethodHead, "acl", auth.Need{}, (*service).getACL},
+	{queuePath, http.MethodPut, "acl", auth.Need{}, (*service).setACL},
+	{accountPath, http.MethodGet, "list", auth.Need{Level: auth.OnService, Account: "l"}, (*service).listQueues},
+}
+
+func (s *service) handle(w *rest.Response, r *rest.Request) error {
+	grant, err := s.auth.Authenticate(r)
+	if err != nil {
+		return err
+	}
+	t, err := parseTarget(r.Account, r.Path)
+	if err != nil {
+		return err
+	}
+	op, err := findOperation(r, t.level)
+	if err != nil {
+		return err
+	}
+	if err := grant.Allow(op.need, t.name.Queue); err != nil {
+		return err
+	}
+	return op.run(s, w, r, t)
+}
+
+func parseTarget(account, path string) (target, error) {
+	if path == "" {
+		return target{name: queue.Name{Account: account}}, nil
+	}
+	name, below, _ := strings.Cut(strings.TrimSuffix(path, "/"), "/")
+	collection, message, _ := strings.Cut(below, "/")
+	t := target{name: queue.Name{Account: account, Queue: name}, message: message}
+	switch {
+	case below == "":
+		t.level = queuePath
+	case collection != "messages" || strings.Contains(message, "/"):
+		return t, rest.Fail("InvalidUri", "")
+	case message == "":
+		t.level = messagesPath
+	default:
+		t.level = messagePath
+	}
+	return t, checkName(name)
+}
+
+func checkName(name string) error {
+	const shortest, longest = 3, 63
+	if len(name) < shortest || len(name) > longest {
+		return &rest.Error{Code: "OutOfRangeInput", Message: "The specified resource name length is not within the permissible limits."}
+	}
+	for i, c := range name {
+		innerHyphen := c == '-' && 0 < i && i < len(name)-1 && name[i-1] != '-'
+		if !innerHyphen && (c < 'a' || c > 'z') && (c < '0' || c > '9') {
+			return rest.Fail("InvalidResourceName", "")
+		}
+	}
+	return nil
+}
+
+func findOperation(r *rest.Request, level pathLevel) (*operation, error) {
+	comp := r.Query("comp")
+	if peekOnly := r.Query("peekonly"); strings.EqualFold(peekOnly, "true") && comp == "" {
+		comp = "peek"
+	} else if peekOnly != "" && !strings.EqualFold(peekOnly, "false") {
+		return nil, rest.InvalidQuery("peekonly", peekOnly)
+	}
+	addressed := false
+	for i := range operations {
+		if op := &operations[i]; op.level == level && op.comp == comp {
+			if addressed = true; op.method == r.Method {
+				return op, nil
+			}
+		}
+	}
+	if addressed {
+		return nil, rest.Fail("UnsupportedHttpVerb", "")
+	}
+	return nil, rest.InvalidQuery("comp", comp)
+}

@@ -1,0 +1,141 @@
+package account
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"strake/internal/object/catalog"
+	"strake/internal/object/queue"
+	"strake/internal/object/settings"
+	"strake/internal/partition"
+)
+
+const (
+	keyBytes    = 64
+	maxRecords  = 10_000 // Every front-end holds them all.
+	maxAttempts = 8
+
+	// quarantine outlasts any front-end's memory of a deleted account's keys, and
+	// the small requests that they let in.
+	quarantine = time.Minute
+)
+
+// Registry makes an operator's changes to the accounts.
+type Registry struct {
+	Executor   partition.Executor
+	Configured []Account
+	Random     io.Reader // The source of keys: crypto/rand's Reader.
+}
+
+// List returns every account.
+func (g Registry) List(ctx context.Context) ([]Account, error) {
+	s, err := Load(ctx, g.Executor, Snapshot{})
+	return s.Accounts(g.Configured), err
+}
+
+// Create makes an account with fresh keys.
+func (g Registry) Create(ctx context.Context, name string) (Account, error) {
+	if err := CheckName(name); err != nil {
+		return Account{}, err
+	}
+	return g.change(ctx, name, func(s Snapshot) (record, error) {
+		old, reused := s.find(name)
+		switch wait := time.Unix(old.Deleted, 0).Add(quarantine).Sub(s.now); {
+		case includes(s.Accounts(g.Configured), name):
+			return record{}, fmt.Errorf("the account %s exists already", name)
+		case wait > 0:
+			return record{}, fmt.Errorf("the account %s has just been deleted; its name is free in %s", name, wait.Round(time.Second))
+		case !reused && len(s.records) >= maxRecords:
+			return record{}, fmt.Errorf("a cluster can have only %d accounts, counting deleted ones", maxRecords)
+		}
+		if err := g.checkEmpty(ctx, name); err != nil {
+			return record{}, fmt.Errorf("an earlier account left data under that name: %w", err)
+		}
+		fresh := record{Name: name}
+		err := errors.Join(g.renew(&fresh, 0), g.renew(&fresh, 1), settings.Clear(ctx, g.Executor, name))
+		return fresh, err
+	})
+}
+
+// Rotate replaces one of an account's keys, counting from 0. The other stays good.
+func (g Registry) Rotate(ctx context.Context, name string, slot int) (Account, error) {
+	if slot < 0 || slot >= KeyCount {
+		return Account{}, fmt.Errorf("an account has only %d keys", KeyCount)
+	}
+	return g.change(ctx, name, func(s Snapshot) (record, error) {
+		if !includes(s.Accounts(g.Configured), name) {
+			return record{}, fmt.Errorf("there is no account %s", name)
+		}
+		r, _ := s.find(name)
+		if includes(g.Configured, name) && !r.Amends {
+			r = record{Name: name, Amends: true}
+		}
+		err := g.renew(&r, slot)
+		return r, err
+	})
+}
+
+// Delete removes an account that holds nothing.
+func (g Registry) Delete(ctx context.Context, name string) error {
+	_, err := g.change(ctx, name, func(s Snapshot) (record, error) {
+		switch {
+		case includes(g.Configured, name):
+			return record{}, fmt.Errorf("the account %s is in the nodes' configuration; remove it there", name)
+		case !includes(s.Accounts(nil), name):
+			return record{}, fmt.Errorf("there is no account %s", name)
+		}
+		return record{Name: name, Deleted: s.now.Unix()}, g.checkEmpty(ctx, name)
+	})
+	return err
+}
+
+// change stores the row that decide makes of the current ones, and returns the account that results.
+func (g Registry) change(ctx context.Context, name string, decide func(Snapshot) (record, error)) (Account, error) {
+	for range maxAttempts {
+		s, err := Load(ctx, g.Executor, Snapshot{})
+		if err != nil {
+			return Account{}, err
+		}
+		r, err := decide(s)
+		if err != nil {
+			return Account{}, err
+		}
+		err = s.store(ctx, g.Executor, r)
+		if _, overtaken := errors.AsType[*partition.Refusal](err); overtaken {
+			continue
+		}
+		for _, a := range (Snapshot{records: []record{r}}).Accounts(g.Configured) {
+			if a.Name == name {
+				return a, err
+			}
+		}
+		return Account{}, err
+	}
+	return Account{}, errors.New("somebody else keeps changing the accounts; try again")
+}
+
+func (g Registry) renew(r *record, slot int) error {
+	r.Keys[slot] = make([]byte, keyBytes)
+	_, err := io.ReadFull(g.Random, r.Keys[slot])
+	return err
+}
+
+func (g Registry) checkEmpty(ctx context.Context, name string) error {
+	for _, service := range []catalog.Service{catalog.Containers, catalog.Tables} {
+		entries, next, err := catalog.New(service, g.Executor).List(ctx, name, "", "", 1)
+		if err != nil {
+			return err
+		}
+		if len(entries) > 0 || next != "" {
+			return fmt.Errorf("the account %s is not empty: its %s service holds data", name, service.Name)
+		}
+	}
+	queues, next, err := queue.Client{Executor: g.Executor}.List(ctx, name, "", "", 1, false)
+	if len(queues) > 0 || next != "" {
+		return fmt.Errorf("the account %s is not empty: it has queues", name)
+	}
+	return err
+}

@@ -1,0 +1,142 @@
+package queue
+
+import (
+	"encoding/binary"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/wire"
+)
+
+var (
+	put    = command(0x37, "queue.put", partition.Writes, runPut)
+	update = command(0x38, "queue.update", partition.Writes, runUpdate)
+	remove = command(0x39, "queue.delete-message", partition.Deletes, runRemove)
+)
+
+// ID names a message: its queue's incarnation, and its number there.
+type ID [16]byte
+
+// Receipt is a pop receipt: when a hold lapses, and when it was issued. For a
+// message in the line they are zero, and when it was put.
+type Receipt [16]byte
+
+// Message is a message as a client sees it.
+type Message struct {
+	ID                         ID
+	Receipt                    Receipt
+	Inserted, Expires, Visible time.Time
+	Dequeues                   int64
+	Text                       []byte
+}
+
+// deliveryBytes bounds what appendDelivery adds besides the text.
+const deliveryBytes = 64
+
+// appendDelivery adds a message to a reply, with the receipt for h.
+func (q *queue) appendDelivery(b []byte, m message, h hold, text []byte) []byte {
+	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, q.idPrefix()), m.number)
+	b = m.expires.append(m.inserted.append(h.issued.append(h.until.append(b))))
+	return wire.AppendBytes(wire.AppendUint(b, h.dequeues), text)
+}
+
+func readDelivery(r *wire.Reader) (m Message) {
+	copy(m.ID[:], r.Fixed(len(m.ID)))
+	copy(m.Receipt[:], r.Fixed(len(m.Receipt)))
+	inserted, until := readTicks(r), ticks(binary.BigEndian.Uint64(m.Receipt[:]))
+	m.Inserted, m.Expires, m.Visible = inserted.time(), readTicks(r).time(), max(inserted, until).time()
+	m.Dequeues, m.Text = int64(r.Uint()), r.Bytes()
+	return m
+}
+
+func runPut(q *queue, args wire.Reader, text []byte) ([]byte, error) {
+	delay, timeToLive := ticks(args.Int()), ticks(args.Int())
+	m := message{inserted: q.now, expires: never, text: text}
+	if timeToLive > 0 {
+		m.expires = q.now + timeToLive
+	}
+	h := hold{issued: q.now, expires: m.expires}
+	if delay > 0 {
+		m.number = q.delayed | delayedBit
+		q.delayed++
+		h.until, h.number = q.now+delay, m.number
+		q.addHold(h)
+	} else {
+		m.number = q.tail
+		q.tail++
+		q.waiting++
+	}
+	q.saveMessage(m)
+	q.saveHeader()
+	return q.appendDelivery(make([]byte, 0, deliveryBytes), m, h, nil), args.Err()
+}
+
+// redeem checks the ID and the receipt that start args, and takes the message out
+// of the line or out of its hold. It returns the hold, whose until is zero for the line.
+func (q *queue) redeem(args *wire.Reader) (hold, error) {
+	prefix, number := uint64(readTicks(args)), uint64(readTicks(args))
+	until, issued := readTicks(args), readTicks(args)
+	if prefix != q.idPrefix() {
+		return hold{}, errNoMessage
+	}
+	if h, found, err := q.getHold(until, number); err != nil {
+		return hold{}, err
+	} else if found && h.issued == issued && q.now < h.expires {
+		q.removeHold(h)
+		return h, nil
+	}
+	switch m, found, err := q.getMessage(number); {
+	case err != nil:
+		return hold{}, err
+	case !found || m.expires <= q.now:
+		return hold{}, errNoMessage
+	case until != 0 || issued != m.inserted || !q.inLine(m):
+		return hold{}, errReceipt
+	default:
+		q.leaveLine(number)
+		return hold{number: number, expires: m.expires}, nil
+	}
+}
+
+func (q *queue) getHold(until ticks, number uint64) (h hold, found bool, err error) {
+	key := q.holdKey(until, number)
+	row, found, err := q.tx.Get(key)
+	if found && err == nil {
+		h, err = parseHold(key, row)
+	}
+	return h, found, err
+}
+
+func runRemove(q *queue, args wire.Reader, _ []byte) ([]byte, error) {
+	h, err := q.redeem(&args)
+	if err != nil {
+		return nil, err
+	}
+	q.tx.Delete(q.messageKey(h.number))
+	q.saveHeader()
+	return nil, args.Err()
+}
+
+func runUpdate(q *queue, args wire.Reader, text []byte) ([]byte, error) {
+	h, err := q.redeem(&args)
+	if err != nil {
+		return nil, err
+	}
+	wasInLine, hideFor, replaceText := h.until == 0, ticks(args.Int()), args.Bool()
+	if h.until, h.issued = q.now+hideFor, q.now; h.until > h.expires {
+		return nil, &partition.Refusal{Code: "InvalidQueryParameterValue", Detail: "The message would expire before visibilitytimeout ends."}
+	}
+	if wasInLine || replaceText {
+		m, err := q.heldMessage(h)
+		if err != nil {
+			return nil, err
+		}
+		if m.bypassed = true; replaceText {
+			m.text = text
+		}
+		q.saveMessage(m)
+	}
+	q.addHold(h)
+	q.saveHeader()
+	return q.appendDelivery(nil, message{number: h.number}, h, nil), args.Err()
+}
