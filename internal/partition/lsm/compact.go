@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm/sstable"
@@ -21,17 +22,10 @@ const (
 // Compact does one compaction, if the mode calls for any. An error, or the end of
 // ctx, loses only its latest step. It may overlap Flush, but not itself.
 func (t *Tree) Compact(ctx context.Context, mode Mode) error {
-	if err := t.measure(ctx); err != nil {
-		return err
-	}
-	c := t.planCompaction(mode)
-	for done := len(c.inputs) == 0; !done; {
-		var err error
-		if done, err = c.step(ctx); err != nil {
-			return err
-		}
-	}
-	return t.measure(ctx)
+	t.measure(ctx)
+	defer t.measure(ctx)
+	v := t.view.Load()
+	return t.newCompaction(v.runs, t.policy.choose(v.shapes, mode)).run(ctx)
 }
 
 // compaction merges adjacent runs into the oldest of them, from the lowest key to
@@ -47,17 +41,37 @@ type compaction struct {
 	deadBytes map[uint64]int64
 }
 
-func (t *Tree) planCompaction(mode Mode) *compaction {
-	v := t.view.Load()
-	p := t.policy.choose(v.shapes, mode)
+func (t *Tree) newCompaction(runs []run, p plan) *compaction {
 	c := &compaction{tree: t, deadBytes: map[uint64]int64{}}
-	for _, r := range v.runs[p.first:p.end] {
+	for _, r := range runs[p.first:p.end] {
 		c.inputs = append(c.inputs, r.id)
 		if p.first == 0 {
 			c.deadBytes[r.id] = r.deadBytes
 		}
 	}
 	return c
+}
+
+func (c *compaction) run(ctx context.Context) error {
+	if len(c.inputs) == 0 {
+		return nil
+	}
+	for {
+		if done, err := c.step(ctx); done || err != nil {
+			return err
+		}
+		if err := c.interlude().run(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// interlude returns a merge of runs that are newer than the inputs, which may be
+// empty. Without it, flushes would pile up for as long as a large merge lasted.
+func (c *compaction) interlude() *compaction {
+	v := c.tree.view.Load()
+	newer := sort.Search(len(v.runs), func(i int) bool { return v.runs[i].id <= c.inputs[0] })
+	return c.tree.newCompaction(v.runs, c.tree.policy.tier(v.shapes[:newer]))
 }
 
 func (c *compaction) isInput(r run) bool { return slices.Contains(c.inputs, r.id) }

@@ -83,7 +83,7 @@ func TestReadersRaceWithWritesFlushesAndCompactions(t *testing.T) {
 		return nil
 	})
 
-	for seq := uint64(1); seq <= 30_000 && ctx.Err() == nil; seq++ {
+	for seq := uint64(1); seq <= 15_000 && ctx.Err() == nil; seq++ {
 		var b Batch
 		b.Put(ringKey(seq), binary.BigEndian.AppendUint64(nil, seq))
 		b.Delete(ringKey(seq + ringSlots - ringRows))

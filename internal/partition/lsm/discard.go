@@ -46,14 +46,14 @@ type discard struct {
 }
 
 // planDiscards leaves out the intervals that no table has keys in, such as those of
-// short-lived queues. A table that cannot be read is cut, which is always safe.
+// short-lived queues. After a failed read it looks no further, as cutting is always safe.
 func planDiscards(ctx context.Context, intervals mask, runs []run) (discards []discard) {
 	var cursor sstable.Cursor
 	for _, interval := range intervals {
 		d, needed := discard{Interval: interval}, false
 		for _, r := range runs {
 			overlapping := r.overlapping(interval)
-			if len(overlapping) == 1 { // Otherwise cutting adds no window.
+			if len(overlapping) == 1 && cursor.Err() == nil { // Across several, cutting adds no window.
 				table := overlapping[0].table
 				cursor.Reset(ctx, table, interval.End, sstable.AccessFor(interval))
 				if !cursor.Seek(interval.Start) && cursor.Err() == nil {

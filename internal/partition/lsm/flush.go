@@ -30,7 +30,7 @@ func (t *Tree) Flush(ctx context.Context) error {
 		return err
 	}
 	t.installFlush(&f)
-	_ = t.measure(ctx) // The flush stands without it, and the next one measures again.
+	t.measure(ctx)
 	return nil
 }
 

@@ -119,20 +119,18 @@ func (r run) shape() runShape {
 	return shape
 }
 
-// measure settles the sizes of newly clipped windows.
-func (t *Tree) measure(ctx context.Context) error {
+// measure settles the sizes of newly clipped windows. Guesses will do, so an
+// error only ends it early, and the next call tries again.
+func (t *Tree) measure(ctx context.Context) {
 	v, _ := t.pin(&t.applied)
 	defer v.unpin()
-	changed := false
+	changed, failed := false, false
 	for _, r := range v.runs {
 		for _, w := range r.windows {
-			if w.measured.Load() {
-				continue
+			if !failed && !w.measured.Load() {
+				failed = w.measure(ctx) != nil
+				changed = changed || !failed
 			}
-			if err := w.measure(ctx); err != nil {
-				return err
-			}
-			changed = true
 		}
 	}
 	if changed {
@@ -141,7 +139,6 @@ func (t *Tree) measure(ctx context.Context) error {
 		current := t.view.Load()
 		t.publish(current.buffers, current.runs)
 	}
-	return nil
 }
 
 // Warm loads indexes and filters, newest first, as far as they fit in half of the cache.
@@ -158,7 +155,8 @@ func (t *Tree) Warm(ctx context.Context) error {
 			budget -= loaded
 		}
 	}
-	return t.measure(ctx)
+	t.measure(ctx)
+	return nil
 }
 
 func cloneInterval(i keys.Interval) keys.Interval {

@@ -202,7 +202,7 @@ func (r *Range) expire(key []byte) error {
 }
 
 func sweep(snapshot *lsm.Snapshot, within keys.Interval, visit func(key []byte, row partition.Row) error) error {
-	rows := snapshot.Scan(within)
+	rows := snapshot.Sweep(within)
 	for rows.Next() {
 		row, err := parseRow(rows.Value())
 		if err == nil {

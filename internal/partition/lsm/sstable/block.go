@@ -16,6 +16,7 @@ import (
 const (
 	targetBlockBytes = 4 << 10
 	maxBlockRows     = 64
+	largeBlockBytes  = 2 * targetBlockBytes // A block beyond this is one large row.
 )
 
 type blockBuilder struct {

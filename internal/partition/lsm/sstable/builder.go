@@ -19,17 +19,17 @@ const (
 
 // Builder assembles tables in memory, one after another.
 type Builder struct {
-	table         []byte // The finished blocks.
-	sections      []byte // The finished sections, which will follow them.
-	block         blockBuilder
-	blockIndex    indexBuilder
-	directory     indexBuilder
-	hashes        []uint64 // For the open section's filter.
-	sectionRows   int
-	lastKey       []byte
-	hasTombstones bool
-	blockIsWarm   bool
-	warmBlocks    []extent
+	table                 []byte // The finished blocks.
+	sections              []byte // The finished sections, which will follow them.
+	block                 blockBuilder
+	blockIndex            indexBuilder
+	directory             indexBuilder
+	hashes                []uint64 // For the open section's filter.
+	smallRows, smallBytes int      // In the open section, outside large blocks.
+	lastKey               []byte
+	hasTombstones         bool
+	blockIsWarm           bool
+	warmBlocks            []extent
 }
 
 var builders = sync.Pool{New: func() any { return new(Builder) }}
@@ -77,11 +77,10 @@ func (b *Builder) Add(key, value []byte, warm bool) {
 		}
 		b.blockIndex.add(bytes.Clone(key[:shared+1]), len(b.table))
 	}
-	if boundary := keys.Boundary(key); b.sectionRows == 0 || shared <= len(boundary) {
+	if boundary := keys.Boundary(key); len(b.hashes) == 0 || shared <= len(boundary) {
 		b.hashes = append(b.hashes, Hash(boundary))
 	}
 	b.hashes = append(b.hashes, Hash(key))
-	b.sectionRows++
 	b.block.add(b.lastKey, key, value)
 	b.lastKey = append(b.lastKey[:shared], key[shared:]...)
 	b.hasTombstones = b.hasTombstones || value == nil
@@ -89,8 +88,11 @@ func (b *Builder) Add(key, value []byte, warm bool) {
 }
 
 func (b *Builder) finishBlock() {
-	start := len(b.table)
+	start, rows := len(b.table), b.block.rows
 	b.table = b.block.finish(b.table)
+	if blockBytes := len(b.table) - start; blockBytes <= largeBlockBytes {
+		b.smallRows, b.smallBytes = b.smallRows+rows, b.smallBytes+blockBytes
+	}
 	if b.blockIsWarm {
 		b.warmBlocks = append(b.warmBlocks, extent{int64(start), int64(len(b.table))})
 	}
@@ -99,11 +101,11 @@ func (b *Builder) finishBlock() {
 
 func (b *Builder) finishSection() {
 	b.directory.add(b.blockIndex.separators[0], len(b.sections))
-	b.sections = wire.AppendUint(b.sections, uint64(b.sectionRows))
+	b.sections = wire.AppendUint(b.sections, uint64(1+b.smallBytes/max(b.smallRows, 1)))
 	b.sections = wire.AppendUint(b.sections, uint64(filterBytes(len(b.hashes))))
 	b.sections = appendFilter(b.sections, b.hashes)
 	b.sections = b.blockIndex.finish(b.sections, 0, len(b.table))
-	b.hashes, b.sectionRows = b.hashes[:0], 0
+	b.hashes, b.smallRows, b.smallBytes = b.hashes[:0], 0, 0
 }
 
 // Finish stores the table, which must not be empty, and starts another. The

@@ -38,7 +38,8 @@ func AccessFor(within keys.Interval) Access {
 	return Access{}
 }
 
-// Cursor walks forward through a table's rows. The zero Cursor needs a Reset.
+// Cursor walks forward through a table's rows. Its keys rise even if the table is
+// damaged, or else it fails, so a merge cannot spread disorder. The zero Cursor needs a Reset.
 type Cursor struct {
 	ctx    context.Context
 	table  *Table
@@ -51,6 +52,7 @@ type Cursor struct {
 	blockNumber   int
 	rows          blockReader
 	key, value    []byte
+	hasKey        bool
 	cached        bool
 	err           error
 
@@ -97,11 +99,11 @@ func (c *Cursor) Next() bool {
 		return false
 	}
 	shared, suffix, value := c.rows.next()
-	if c.rows.corrupt || shared > uint64(len(c.key)) {
+	if c.rows.corrupt || shared > uint64(len(c.key)) || c.hasKey && bytes.Compare(suffix, c.key[shared:]) <= 0 {
 		c.err = c.table.describe(ErrCorrupt)
 		return false
 	}
-	c.key, c.value = append(c.key[:shared], suffix...), value
+	c.key, c.value, c.hasKey = append(c.key[:shared], suffix...), value, true
 	return len(c.end) == 0 || bytes.Compare(c.key, c.end) < 0
 }
 

@@ -113,20 +113,20 @@ func (x *index) reaches(i int, end []byte) bool {
 // section describes a stretch of blocks. Its filter holds their keys and also the
 // boundaries of their partitions, so that a scan of one partition can skip it.
 //
-//	section = number of rows, filter, index
+//	section = mean size of the rows outside large blocks, filter, index
 type section struct {
-	rows   uint64
-	filter filter
-	blocks index
+	rowBytes int64
+	filter   filter
+	blocks   index
 }
 
 func readSection(piece []byte) section {
 	r := wire.NewReader(piece)
-	return section{rows: r.Uint(), filter: r.Bytes(), blocks: readIndex(&r)}
+	return section{rowBytes: int64(r.Uint()), filter: r.Bytes(), blocks: readIndex(&r)}
 }
 
 func (s *section) valid(dataBytes int64) bool {
-	return int64(s.rows) > 0 && len(s.filter) >= filterLineBytes && s.blocks.valid(dataBytes)
+	return s.rowBytes > 0 && len(s.filter) >= filterLineBytes && s.blocks.valid(dataBytes)
 }
 
 func readDirectory(piece []byte) index {

@@ -41,13 +41,16 @@ func (t *Table) Get(ctx context.Context, key []byte, hash uint64) (value []byte,
 }
 
 // Probe consults only the filter. It returns zero if the table certainly lacks
-// key, and otherwise the mean size of the rows around where key would be.
+// key, and otherwise the likely size of its row.
 func (t *Table) Probe(ctx context.Context, key []byte, hash uint64) (rowBytes int64, err error) {
 	s, err := t.sectionFor(ctx, key)
 	if err != nil || !s.filter.admits(hash) {
 		return 0, err
 	}
-	return 1 + (s.blocks.offset(s.blocks.len())-s.blocks.offset(0))/int64(s.rows), nil
+	if blockBytes := s.blocks.piece(s.blocks.find(key)).length(); blockBytes > largeBlockBytes {
+		return blockBytes, nil
+	}
+	return min(s.rowBytes, largeBlockBytes), nil
 }
 
 // EachBlock visits, without reading them, the blocks that may hold keys within an

@@ -1,0 +1,64 @@
+package lsm
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"strake/internal/partition/keys"
+)
+
+// BenchmarkReads has four cached runs and a memtable, each with rows from all over the range.
+func BenchmarkReads(b *testing.B) {
+	const rows, parts = 200_000, 5
+	f := newFixture(b, 1<<30, 8<<20)
+	var present, absent [][]byte
+	for n := range rows {
+		present, absent = append(present, numberedKey(n)), append(absent, append(numberedKey(n), '!'))
+	}
+	for part := range parts {
+		f.flushAll()
+		for n := part; n < rows; n += parts {
+			f.put(present[n], make([]byte, workloadRowBytes))
+		}
+	}
+	for name, read := range map[string]func(n int){
+		"present": func(n int) { f.has(present[n]) },
+		"absent":  func(n int) { f.has(absent[n]) },
+		"scan 20": func(n int) { f.count(keys.Interval{Start: present[n]}, 20) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				read(rand.IntN(rows))
+			}
+		})
+	}
+}
+
+// BenchmarkWrites includes flushes, compactions and the store's own copying.
+func BenchmarkWrites(b *testing.B) {
+	const memtableBytes = 8 << 20
+	value := make([]byte, workloadRowBytes)
+	var batch Batch
+	for name, write := range map[string]func(f *fixture, step int){
+		"random put": func(*fixture, int) { batch.Put(numberedKey(rand.IntN(500_000)), value) },
+		"send, receive and delete": func(f *fixture, step int) {
+			batch.Put(numberedKey(step+1), value)
+			batch.Delete(numberedKey(step))
+			f.count(keys.Interval{}, 1)
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			f := newFixture(b, 256<<20, memtableBytes)
+			for step := 0; b.Loop(); step++ {
+				batch = batch[:0]
+				write(f, step)
+				if f.commit(batch); f.Stats().ActiveBytes > memtableBytes {
+					f.flushAll()
+					f.settle(Needed)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,37 @@
+package lsm
+
+import "testing"
+
+func TestPolicy(t *testing.T) {
+	const mib = 1 << 20
+	sized := func(mebibytes ...int64) (runs []runShape) {
+		for _, size := range mebibytes {
+			runs = append(runs, runShape{bytes: size * mib})
+		}
+		return runs
+	}
+	for name, tc := range map[string]struct {
+		runs       []runShape
+		mode       Mode
+		first, end int
+	}{
+		"empty":                       {nil, Idle, 0, 0},
+		"three alike can wait":        {sized(1, 1, 1, 64), Needed, 0, 0},
+		"four alike merge":            {sized(1, 1, 1, 1, 64), Needed, 0, 4},
+		"two tiers merge at once":     {sized(1, 1, 1, 1, 4, 4, 4, 64), Needed, 0, 7},
+		"too many merge anyway":       {sized(1, 1, 1, 4, 16, 64, 256, 1024, 4096, 16384), Needed, 0, 3},
+		"everything":                  {sized(1, 64), Everything, 0, 2},
+		"modest garbage waits":        {[]runShape{{bytes: 10 * mib}, {bytes: 90 * mib, deadBytes: 10 * mib}}, Needed, 0, 0},
+		"modest garbage goes if idle": {[]runShape{{bytes: 10 * mib}, {bytes: 90 * mib, deadBytes: 10 * mib}}, Idle, 0, 2},
+		"garbage in newer runs spares the oldest": {
+			[]runShape{{bytes: 30 * mib}, {bytes: 30 * mib, deadBytes: 30 * mib}, {bytes: 60 * mib, deadBytes: mib}}, Needed, 0, 2,
+		},
+		"clipped tables are rewritten in place": {[]runShape{{bytes: mib}, {bytes: 4 * mib, clippedBytes: 4 * mib}}, Needed, 1, 2},
+		"so are fragmented ones":                {[]runShape{{bytes: mib}, {bytes: 64 * mib, clippedWindows: 2000}}, Needed, 1, 2},
+	} {
+		got := defaultPolicy.choose(tc.runs, tc.mode)
+		if got.first != tc.first || got.end != tc.end || (got.urgency > 0) != (tc.end > 0) {
+			t.Errorf("%s: got %+v, want runs %d up to %d", name, got, tc.first, tc.end)
+		}
+	}
+}
