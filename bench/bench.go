@@ -1,0 +1,165 @@
+// Package bench is a load generator for any service that speaks Azure Storage's
+// REST API. It shares no code with the server.
+//
+// Invariants:
+//  1. In an open loop a request is timed from when it was due, retries included,
+//     so a generator or a server that falls behind cannot hide it.
+//  2. Every answer is checked against what was written, and a wrong one voids the run.
+//  3. Each run writes fresh, random data under names of its own.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+)
+
+// Frontend is the three base URLs of one front-end.
+type Frontend struct{ Blob, Queue, Table string }
+
+// Options describes a run. The zero value of a field picks its default.
+type Options struct {
+	Account   string
+	Key       []byte
+	Frontends []Frontend
+	TLS       *tls.Config
+
+	Workload string // "depots", "rows", "blobs" or "queues".
+	Seed     uint64 // Names the run's data. Generators that work together share it.
+
+	// Rates are in requests a second, over all generators. Each is one stage, on
+	// the same data. A rate of zero is a closed loop.
+	Rates    []int
+	Clients  int // The most requests in flight.
+	Warmup   time.Duration
+	Duration time.Duration
+
+	// A request is sent to another front-end when an attempt takes this long.
+	AttemptTimeout time.Duration
+
+	// Shard is this generator's number among Shards. They wait for StartAt together.
+	Shard, Shards int
+	StartAt       time.Time
+
+	Surge Surge
+	Shape Shape
+
+	// Presplit, if set, is given names that divide the load into Ranges equal parts.
+	Presplit func(context.Context, Cuts) error
+	Ranges   int
+
+	// ServerUsage, if set, gives the servers' totals so far.
+	ServerUsage func() Usage
+	Progress    io.Writer
+}
+
+// Surge makes one depot, or one partition key, suddenly draw 40% of the requests.
+type Surge struct {
+	Target string        // "", "depot", "key" or "blobs", which is one depot's blob prefix.
+	At     time.Duration // From the start of each stage's timed part.
+	JumpAt time.Duration // If not zero, when it moves to another depot.
+}
+
+// Shape adjusts a workload.
+type Shape struct {
+	Depots     int
+	Objects    int     // Rows, blobs or queues, for the workloads of those names.
+	Bytes      int     // Of each row, blob or message.
+	Partitions int     // Partition keys that the rows are spread over.
+	Reads      float64 // The share of requests that are gets.
+	Deletes    float64 // The share that delete a row.
+	Inserts    float64 // The share that add a row after all others, as a log would.
+	Scans      float64 // The share that read twenty rows in order.
+	Zipf       float64 // Zero is uniform.
+	Backlog    int     // Messages that wait in the queues at the start.
+}
+
+// Cuts are the places at which to split a run's data.
+type Cuts struct {
+	Table, Container string
+	PartitionKeys    []string
+	Blobs            []string
+	Queues           []string
+}
+
+// Usage is what the servers have consumed.
+type Usage struct {
+	CPU           time.Duration
+	BytesWritten  int64
+	ResidentBytes int64
+}
+
+// workload is one kind of traffic, with the knowledge to check its answers.
+type workload interface {
+	// create makes the tables and containers.
+	create(c *caller) error
+	cuts(ranges int) Cuts
+	// preload returns the steps that write the first data, in phases.
+	preload() []phase
+	// step makes one request, chosen at random.
+	step(c *caller) outcome
+}
+
+// phase is a number of steps that may run in any order.
+type phase struct {
+	name  string
+	steps int
+	step  func(c *caller, i int) error
+}
+
+// outcome is how one request ended.
+type outcome struct {
+	class class
+	hot   bool // It went to the depot or key that surges, or would.
+	err   error
+}
+
+// Run prepares a workload's data and measures each stage.
+func Run(ctx context.Context, options Options) (*Report, error) {
+	options.fillDefaults()
+	r, err := newRunner(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	defer r.close()
+	switch options.Workload {
+	case "depots":
+		r.workload = newDepots(r)
+	case "rows":
+		r.workload = newRows(r)
+	case "blobs":
+		r.workload = newBlobs(r)
+	case "queues":
+		r.workload = newQueues(r)
+	default:
+		return nil, fmt.Errorf("unknown workload %q: want depots, rows, blobs or queues", options.Workload)
+	}
+	if err := r.prepare(); err != nil {
+		return nil, fmt.Errorf("preparing the data: %w", err)
+	}
+	report := &Report{Workload: options.Workload, Seed: options.Seed, Surge: options.Surge}
+	for _, rate := range options.Rates {
+		if ctx.Err() == nil {
+			report.Stages = append(report.Stages, r.measure(rate))
+		}
+	}
+	report.summarize()
+	return report, ctx.Err()
+}
+
+func (o *Options) fillDefaults() {
+	o.Seed = cmp.Or(o.Seed, rand.Uint64())
+	o.Shards = max(1, o.Shards)
+	o.Duration = cmp.Or(o.Duration, time.Minute)
+	o.AttemptTimeout = cmp.Or(o.AttemptTimeout, 4*time.Second)
+	if len(o.Rates) == 0 {
+		o.Rates = []int{0}
+	}
+	if o.Progress == nil {
+		o.Progress = io.Discard
+	}
+}

@@ -1,0 +1,182 @@
+package bench
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"net/http"
+	"strconv"
+	"sync"
+)
+
+const (
+	documentDigits = 7
+	listedNames    = 20
+)
+
+// container makes the Blob service's requests.
+type container struct {
+	name  string
+	noise noise
+}
+
+func (b *container) create(c *caller) error {
+	q := request{service: blobService, method: http.MethodPut, path: []byte("/" + b.name), query: c.with("restype", "container")}
+	status, err := c.call(q)
+	if err == nil && status != http.StatusCreated && status != http.StatusConflict {
+		return c.unexpected(q)
+	}
+	return err
+}
+
+func (b *container) request(c *caller, method, prefix string, number int) request {
+	c.path = appendPadded(appendAll(c.path[:0], "/", b.name, "/", prefix), number, documentDigits)
+	return request{service: blobService, method: method, path: c.path}
+}
+
+func (b *container) put(c *caller, prefix string, number int, content []byte) error {
+	q := b.request(c, http.MethodPut, prefix, number)
+	q.body = content
+	return c.expect(q, http.StatusCreated, http.StatusCreated)
+}
+
+// folder is one depot's scanned documents, which are numbered and never change.
+type folder struct {
+	prefix string
+	id     uint64
+	first  int // Written before the run.
+
+	mu     sync.Mutex
+	issued int
+	stored []int // Acknowledged since.
+}
+
+// content is from 32 to 256 KiB, with half below 64 KiB.
+func (f *folder) content(b *container, number int) []byte {
+	identity := mix(f.id, uint64(number))
+	u := float64(mix(identity)>>11) / (1 << 53)
+	return cut(b.noise.binary, identity, int(32<<10*math.Exp2(max(2*u, 4*u-1))))
+}
+
+func (f *folder) pick(c *caller) int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	i := c.random.IntN(f.first + len(f.stored))
+	if i >= f.first {
+		return f.stored[i-f.first]
+	}
+	return i
+}
+
+func (f *folder) add(c *caller, b *container) error {
+	f.mu.Lock()
+	number := f.first + f.issued
+	f.issued++
+	f.mu.Unlock()
+	if err := b.put(c, f.prefix, number, f.content(b, number)); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.stored = append(f.stored, number)
+	return nil
+}
+
+// read gets a document, or with HEAD only its properties.
+func (f *folder) read(c *caller, b *container, method string) error {
+	number := f.pick(c)
+	if err := c.expect(b.request(c, method, f.prefix, number), http.StatusOK, http.StatusOK); err != nil {
+		return err
+	}
+	want := f.content(b, number)
+	if c.response.Header.ContentLength() != len(want) || method == http.MethodGet && !bytes.Equal(c.response.Body(), want) {
+		return wrong("document %s%d is not what was written", f.prefix, number)
+	}
+	return nil
+}
+
+// list asks for the first names in the folder.
+func (f *folder) list(c *caller, b *container) error {
+	c.path = appendAll(c.path[:0], "/", b.name)
+	q := request{service: blobService, method: http.MethodGet, path: c.path}
+	q.query = c.with("comp", "list", "maxresults", strconv.Itoa(listedNames), "prefix", f.prefix, "restype", "container")
+	if err := c.expect(q, http.StatusOK, http.StatusOK); err != nil {
+		return err
+	}
+	listed, last := 0, -1
+	name, rest, more := between(c.response.Body(), "<Name>", "<")
+	for ; more; name, rest, more = between(rest, "<Name>", "<") {
+		number, err := strconv.Atoi(string(bytes.TrimPrefix(name, []byte(f.prefix))))
+		if err != nil || number <= last || listed < f.first && number != listed {
+			return wrong("listing %s gave %s after %d", f.prefix, name, last)
+		}
+		listed, last = listed+1, number
+	}
+	marker, _, _ := between(c.response.Body(), "<NextMarker>", "<")
+	if listed > listedNames || listed < min(f.first, listedNames) && len(marker) == 0 {
+		return wrong("listing %s gave %d names", f.prefix, listed)
+	}
+	return nil
+}
+
+// blobs is gets and overwrites of a fixed set of blobs.
+type blobs struct {
+	*runner
+	container  container
+	prefix     string
+	size       int
+	registers  []register
+	popularity popularity
+}
+
+func newBlobs(r *runner) *blobs {
+	shape := r.options.Shape
+	n := r.share(cmp.Or(shape.Objects, 4000))
+	return &blobs{
+		runner: r, container: container{r.name("blobs"), r.noise}, prefix: fmt.Sprint(r.options.Shard, "-"),
+		size: min(cmp.Or(shape.Bytes, 256<<10), noiseBytes/2), registers: make([]register, n), popularity: newPopularity(n, 0, r.options.Seed),
+	}
+}
+
+func (w *blobs) content(i int, version uint32) []byte {
+	return cut(w.noise.binary, mix(uint64(w.options.Shard), uint64(i), uint64(version)), w.size)
+}
+
+func (w *blobs) create(c *caller) error { return w.container.create(c) }
+
+func (w *blobs) cuts(ranges int) Cuts {
+	cuts := Cuts{Container: w.container.name}
+	for _, i := range w.popularity.quantiles(ranges) {
+		cuts.Blobs = append(cuts.Blobs, string(appendPadded([]byte(w.prefix), i, documentDigits)))
+	}
+	return cuts
+}
+
+func (w *blobs) preload() []phase {
+	return []phase{{fmt.Sprint(len(w.registers), " blobs"), len(w.registers), func(c *caller, rank int) error {
+		i := w.popularity.byRank[rank]
+		return w.container.put(c, w.prefix, i, w.content(i, 0))
+	}}}
+}
+
+func (w *blobs) step(c *caller) outcome {
+	i := w.popularity.pick(c.random)
+	r := &w.registers[i]
+	if c.random.Float64() >= w.options.Shape.Reads {
+		write := r.begin(false)
+		err := w.container.put(c, w.prefix, i, w.content(i, write.version))
+		if err == nil {
+			r.end(write, c.uncertain)
+		}
+		return outcome{class: classBlobPut, err: err}
+	}
+	floor := r.beforeRead()
+	err := c.expect(w.container.request(c, http.MethodGet, w.prefix, i), http.StatusOK, http.StatusOK)
+	for version := floor; err == nil && !bytes.Equal(c.response.Body(), w.content(i, version)); {
+		if version++; !r.mayHold(uint64(version), floor) {
+			err = wrong("blob %d is no version since %d", i, floor)
+		}
+	}
+	return outcome{class: classBlobGet, err: err}
+}

@@ -1,0 +1,149 @@
+package bench
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+type service int
+
+const (
+	blobService service = iota
+	queueService
+	tableService
+	serviceCount
+)
+
+const (
+	// avoidFor is how long a front-end is passed over after it has failed to answer.
+	avoidFor = 2 * time.Second
+	// A front-end with this many times its share of the requests in flight has
+	// probably stalled, and gets no more until it answers.
+	overloadFactor  = 4
+	minOverloadLoad = 64
+	// maxIdleTime is below the time after which servers close idle connections.
+	maxIdleTime = 30 * time.Second
+)
+
+// frontend is one front-end's three listeners.
+type frontend struct {
+	listeners  [serviceCount]*listener
+	avoidUntil atomic.Int64 // Unix nanoseconds.
+	inFlight   atomic.Int64
+}
+
+// listener is one base URL, and the idle connections to it.
+type listener struct {
+	url, addr, host, path string
+	tls                   *tls.Config
+
+	mu   sync.Mutex
+	idle []*connection
+}
+
+type connection struct {
+	net.Conn
+	reader   *bufio.Reader
+	deadline time.Time
+}
+
+func newFrontend(urls Frontend, config *tls.Config) (*frontend, error) {
+	f := new(frontend)
+	for i, base := range [serviceCount]string{urls.Blob, urls.Queue, urls.Table} {
+		parsed, err := url.Parse(base)
+		if err != nil || parsed.Host == "" {
+			return nil, fmt.Errorf("%q is not the URL of a front-end", base)
+		}
+		l := &listener{url: strings.TrimSuffix(base, "/"), addr: parsed.Host, host: parsed.Host, path: strings.TrimSuffix(parsed.Path, "/")}
+		if parsed.Port() == "" {
+			l.addr = net.JoinHostPort(parsed.Host, parsed.Scheme)
+		}
+		if parsed.Scheme == "https" {
+			if l.tls = config; config == nil {
+				l.tls = new(tls.Config)
+			}
+		}
+		f.listeners[i] = l
+	}
+	return f, nil
+}
+
+func (f *frontend) close() {
+	for _, l := range f.listeners {
+		l.closeIdle()
+	}
+}
+
+func (l *listener) closeIdle() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, conn := range l.idle {
+		conn.Close()
+	}
+	l.idle = nil
+}
+
+func (l *listener) connect(now time.Time, timeout time.Duration) (*connection, error) {
+	l.mu.Lock()
+	if n := len(l.idle); n > 0 {
+		conn := l.idle[n-1]
+		l.idle = l.idle[:n-1]
+		l.mu.Unlock()
+		if now.Sub(conn.deadline) < maxIdleTime {
+			return conn, nil
+		}
+		conn.Close()
+	} else {
+		l.mu.Unlock()
+	}
+	dialer := &net.Dialer{Timeout: timeout}
+	var conn net.Conn
+	var err error
+	if l.tls != nil {
+		conn, err = tls.DialWithDialer(dialer, "tcp", l.addr, l.tls)
+	} else {
+		conn, err = dialer.Dial("tcp", l.addr)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &connection{Conn: conn, reader: bufio.NewReaderSize(conn, 8<<10)}, nil
+}
+
+// exchange makes one attempt. If it fails with sent false, nothing was applied.
+func (l *listener) exchange(head, body []byte, response *fasthttp.Response, now time.Time, timeout time.Duration) (sent bool, err error) {
+	conn, err := l.connect(now, timeout)
+	if err != nil {
+		return false, err
+	}
+	// Moving a deadline costs more than the little precision is worth.
+	if conn.deadline.Sub(now) < timeout*9/10 {
+		conn.deadline = now.Add(timeout)
+		err = conn.SetDeadline(conn.deadline)
+	}
+	if err == nil && len(body) == 0 {
+		_, err = conn.Write(head)
+	} else if err == nil {
+		_, err = (&net.Buffers{head, body}).WriteTo(conn.Conn)
+	}
+	if err == nil {
+		err = response.Read(conn.reader)
+	}
+	if err != nil || response.ConnectionClose() {
+		conn.Close()
+		return true, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.idle = append(l.idle, conn)
+	return true, nil
+}

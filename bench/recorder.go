@@ -1,0 +1,115 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// class is a kind of request with a latency target of its own.
+type class int
+
+const (
+	classRowRead class = iota
+	classRowWrite
+	classQueue
+	classBatch
+	classScan
+	classBlobList
+	classBlobGet
+	classBlobPut
+	classUnsent
+	classCount
+)
+
+// classes gives each class's name and its target for the 99th percentile.
+var classes = [classCount]struct {
+	name     string
+	targetMs float64
+}{
+	{"row reads", 10}, {"row writes", 15}, {"queue calls", 15}, {"batches", 50}, {"scans", 50},
+	{"blob properties and lists", 50}, {"blob gets", 50}, {"blob puts", 50}, {"never sent", 0},
+}
+
+const maxExamples = 10
+
+// recorder counts requests by the second in which they were due.
+type recorder struct {
+	timed     time.Time
+	duration  time.Duration
+	seconds   []liveSecond
+	completed atomic.Int64 // Before the stage's end.
+
+	mu            sync.Mutex
+	failed, wrong int64
+	examples      []string
+}
+
+type liveSecond struct{ rest, hot [classCount]liveHistogram }
+
+func newRecorder(timed time.Time, duration time.Duration) *recorder {
+	return &recorder{timed: timed, duration: duration, seconds: make([]liveSecond, (duration+time.Second-1)/time.Second)}
+}
+
+// add records a request that has just ended, and returns the time. Errors count
+// even during the warm-up.
+func (r *recorder) add(o outcome, due time.Time) time.Time {
+	now := time.Now()
+	if o.err != nil {
+		r.addError(o.err)
+	} else if ended := now.Sub(r.timed); ended >= 0 && ended < r.duration {
+		r.completed.Add(1)
+	}
+	if at := due.Sub(r.timed); at >= 0 && at < r.duration {
+		histograms := &r.seconds[at/time.Second].rest
+		if o.hot {
+			histograms = &r.seconds[at/time.Second].hot
+		}
+		histograms[o.class][bucketOf(now.Sub(due))].Add(1)
+	}
+	return now
+}
+
+func (r *recorder) addError(err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if _, ok := errors.AsType[wrongAnswer](err); ok {
+		r.wrong++
+	} else {
+		r.failed++
+	}
+	if len(r.examples) < maxExamples && (!errors.Is(err, errUnsent) || len(r.examples) == 0) {
+		r.examples = append(r.examples, err.Error())
+	}
+}
+
+func (r *recorder) second(i int) (s Second) {
+	for c := range classCount {
+		s.Rest[c], s.Hot[c] = r.seconds[i].rest[c].snapshot(), r.seconds[i].hot[c].snapshot()
+	}
+	return s
+}
+
+// showProgress describes the second before the one that has just ended, most of
+// whose requests will by now have been answered.
+func (r *recorder) showProgress(w io.Writer, ended int) {
+	if ended == 0 {
+		return
+	}
+	all := gather([]Second{r.second(ended - 1)}, anyRequest)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	fmt.Fprintf(w, "%4d s %8d requests/s   p50 %6.2f   p99 %7.2f   worst %8.2f ms   failed %d   wrong %d\n",
+		ended, all.count(), all.quantile(0.5), all.quantile(0.99), all.quantile(1), r.failed, r.wrong)
+}
+
+func (r *recorder) fill(stage *Stage) {
+	stage.Duration, stage.Completed = r.duration, r.completed.Load()
+	stage.Failed, stage.Wrong, stage.Examples = r.failed, r.wrong, r.examples
+	for i := range r.seconds {
+		stage.Seconds = append(stage.Seconds, r.second(i))
+	}
+}

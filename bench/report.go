@@ -1,0 +1,241 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"text/tabwriter"
+	"time"
+)
+
+// windowSeconds is the span over which latency is judged during a surge or a fault.
+const windowSeconds = 5
+
+// Report is the outcome of a run.
+type Report struct {
+	Workload string   `json:"workload"`
+	Seed     uint64   `json:"seed"`
+	Surge    Surge    `json:"surge"`
+	Stages   []*Stage `json:"stages"`
+}
+
+// Stage is what was measured at one rate. Summary follows from the rest.
+type Stage struct {
+	Offered   int           `json:"offered_per_second"` // Zero for a closed loop.
+	Started   time.Time     `json:"started"`
+	Duration  time.Duration `json:"duration_ns"`
+	Summary   Summary       `json:"summary"`
+	Completed int64         `json:"completed"`
+	Retries   int64         `json:"retries"`
+	Failed    int64         `json:"failed"`
+	Wrong     int64         `json:"wrong"`
+	Examples  []string      `json:"examples,omitempty"`
+
+	ServerCPU     time.Duration `json:"server_cpu_ns"`
+	GeneratorCPU  time.Duration `json:"generator_cpu_ns"`
+	BytesWritten  int64         `json:"bytes_written"`
+	ResidentBytes []int64       `json:"resident_bytes"` // Of all servers, each second.
+	Seconds       []Second      `json:"seconds"`
+}
+
+// Second holds the waits of the requests that were due in one second, by class.
+type Second struct{ Rest, Hot [classCount]Histogram }
+
+// Latency summarises some requests. Times are in milliseconds.
+type Latency struct {
+	Name     string  `json:"name"`
+	Requests int64   `json:"requests"`
+	P50      float64 `json:"p50_ms"`
+	P99      float64 `json:"p99_ms"`
+	P999     float64 `json:"p999_ms"`
+	Worst    float64 `json:"worst_ms"`
+	Target   float64 `json:"target_p99_ms,omitempty"`
+}
+
+// Summary has the figures that a stage is judged by.
+type Summary struct {
+	Rate          float64   `json:"requests_per_second"`
+	All           Latency   `json:"all"`
+	Hot           Latency   `json:"hot"`
+	Rest          Latency   `json:"rest"`
+	Classes       []Latency `json:"classes"`
+	WorstSecond   float64   `json:"worst_second_p99_ms"`
+	Gap           float64   `json:"gap_ms"` // The longest wait of any small request.
+	WithinTargets bool      `json:"within_targets"`
+
+	// These list the windows, by their first second, in which some class missed its target.
+	HotMisses  []int `json:"hot_windows_over_target"`
+	RestMisses []int `json:"rest_windows_over_target"`
+
+	ServerMicros    float64 `json:"server_cpu_us_per_request"`
+	GeneratorMicros float64 `json:"generator_cpu_us_per_request"`
+}
+
+type selector func(c class, hot bool) bool
+
+func anyRequest(class, bool) bool        { return true }
+func hotRequest(_ class, hot bool) bool  { return hot }
+func restRequest(_ class, hot bool) bool { return !hot }
+func smallRequest(c class, _ bool) bool  { return c != classBlobGet && c != classBlobPut }
+
+func gather(seconds []Second, selected selector) Histogram {
+	sum := Histogram{}
+	for _, second := range seconds {
+		for c := range classCount {
+			if selected(c, false) {
+				sum.add(second.Rest[c])
+			}
+			if selected(c, true) {
+				sum.add(second.Hot[c])
+			}
+		}
+	}
+	return sum
+}
+
+func latency(name string, h Histogram) Latency {
+	return Latency{Name: name, Requests: h.count(), P50: h.quantile(0.5), P99: h.quantile(0.99), P999: h.quantile(0.999), Worst: h.quantile(1)}
+}
+
+func byClass(seconds []Second, selected selector) (latencies []Latency, withinTargets bool) {
+	withinTargets = true
+	for wanted, about := range classes {
+		l := latency(about.name, gather(seconds, func(c class, hot bool) bool { return c == class(wanted) && selected(c, hot) }))
+		if l.Target = about.targetMs; l.Requests > 0 {
+			latencies = append(latencies, l)
+			withinTargets = withinTargets && l.P99 <= l.Target
+		}
+	}
+	return latencies, withinTargets
+}
+
+func missedWindows(seconds []Second, selected selector) []int {
+	missed := []int{}
+	for start := 0; start < len(seconds); start += windowSeconds {
+		if _, ok := byClass(seconds[start:min(start+windowSeconds, len(seconds))], selected); !ok {
+			missed = append(missed, start)
+		}
+	}
+	return missed
+}
+
+func (r *Report) summarize() {
+	for _, stage := range r.Stages {
+		seconds, completed := stage.Seconds, float64(max(1, stage.Completed))
+		s := Summary{
+			Rate: float64(stage.Completed) / stage.Duration.Seconds(),
+			All:  latency("all", gather(seconds, anyRequest)),
+			Hot:  latency("the hot depot or key", gather(seconds, hotRequest)),
+			Rest: latency("the rest", gather(seconds, restRequest)),
+			Gap:  gather(seconds, smallRequest).quantile(1),
+
+			HotMisses: missedWindows(seconds, hotRequest), RestMisses: missedWindows(seconds, restRequest),
+			ServerMicros:    float64(stage.ServerCPU.Microseconds()) / completed,
+			GeneratorMicros: float64(stage.GeneratorCPU.Microseconds()) / completed,
+		}
+		s.Classes, s.WithinTargets = byClass(seconds, anyRequest)
+		s.WithinTargets = s.WithinTargets && stage.Failed+stage.Wrong == 0
+		for i := range seconds {
+			s.WorstSecond = max(s.WorstSecond, gather(seconds[i:i+1], anyRequest).quantile(0.99))
+		}
+		stage.Summary = s
+	}
+}
+
+// Merge combines the reports of generators that ran together.
+func Merge(reports []*Report) (*Report, error) {
+	merged := reports[0]
+	for _, other := range reports[1:] {
+		alike := func(a, b *Stage) bool { return a.Offered == b.Offered && len(a.Seconds) == len(b.Seconds) }
+		if other.Seed != merged.Seed || !slices.EqualFunc(merged.Stages, other.Stages, alike) {
+			return nil, errors.New("the reports are not of the same run")
+		}
+		for i, stage := range merged.Stages {
+			stage.absorb(other.Stages[i])
+		}
+	}
+	merged.summarize()
+	return merged, nil
+}
+
+// absorb keeps the servers' figures as they are, since each generator that can
+// see the servers sees all of them.
+func (s *Stage) absorb(other *Stage) {
+	s.Completed += other.Completed
+	s.Retries += other.Retries
+	s.Failed += other.Failed
+	s.Wrong += other.Wrong
+	s.GeneratorCPU += other.GeneratorCPU
+	s.Examples = append(s.Examples, other.Examples...)[:min(maxExamples, len(s.Examples)+len(other.Examples))]
+	for i := range s.Seconds {
+		for c := range classCount {
+			s.Seconds[i].Rest[c] = Histogram{}.add(s.Seconds[i].Rest[c]).add(other.Seconds[i].Rest[c])
+			s.Seconds[i].Hot[c] = Histogram{}.add(s.Seconds[i].Hot[c]).add(other.Seconds[i].Hot[c])
+		}
+	}
+}
+
+// Err is not nil if any answer was wrong, which voids the run.
+func (r *Report) Err() error {
+	for _, stage := range r.Stages {
+		if stage.Wrong > 0 {
+			return fmt.Errorf("%d answers were wrong, so the run is void", stage.Wrong)
+		}
+	}
+	return nil
+}
+
+// WriteText writes the report for people.
+func (r *Report) WriteText(w io.Writer) {
+	for _, stage := range r.Stages {
+		s := stage.Summary
+		fmt.Fprintf(w, "\n%s, %s, %v\n", r.Workload, stage.loop(), stage.Duration)
+		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
+		fmt.Fprintln(table, "ms\trequests\tp50\tp99\tp99.9\tworst\ttarget\t")
+		for _, l := range s.rows() {
+			fmt.Fprintf(table, "%s\t%d\t%.2f\t%.2f\t%.2f\t%.1f\t%s\t\n", l.Name, l.Requests, l.P50, l.P99, l.P999, l.Worst, l.Verdict())
+		}
+		table.Flush()
+		for _, line := range slices.Concat(stage.Examples, stage.Findings()) {
+			fmt.Fprintln(w, line)
+		}
+	}
+}
+
+func (s *Stage) loop() string {
+	if s.Offered == 0 {
+		return "closed loop"
+	}
+	return fmt.Sprintf("open loop at %d requests/s", s.Offered)
+}
+
+func (s Summary) rows() []Latency {
+	if s.Hot.Requests == 0 {
+		return append(slices.Clone(s.Classes), s.All)
+	}
+	return append(slices.Clone(s.Classes), s.Hot, s.Rest, s.All)
+}
+
+// Verdict compares the 99th percentile with its target, if it has one.
+func (l Latency) Verdict() string {
+	switch {
+	case l.Target == 0:
+		return ""
+	case l.P99 > l.Target:
+		return fmt.Sprintf("%.0f MISSED", l.Target)
+	}
+	return fmt.Sprintf("%.0f met", l.Target)
+}
+
+// Findings are the stage's figures as sentences.
+func (s *Stage) Findings() []string {
+	sum := s.Summary
+	lines := []string{fmt.Sprintf("%d s windows over target, by first second: hot %v, rest %v", windowSeconds, sum.HotMisses, sum.RestMisses)}
+	if s.ServerCPU > 0 {
+		lines = append(lines, fmt.Sprintf("servers: %.1f µs of CPU a request, %.0f MB/s written, at most %.0f MiB resident; generator: %.1f µs",
+			sum.ServerMicros, float64(s.BytesWritten)/1e6/s.Duration.Seconds(), float64(slices.Max(s.ResidentBytes)>>20), sum.GeneratorMicros))
+	}
+	return append(lines, fmt.Sprintf("%.0f requests/s, p99 %.2f ms, worst second's p99 %.2f ms, gap %.0f ms; %d retries, %d failed, %d wrong; within targets: %t",
+		sum.Rate, sum.All.P99, sum.WorstSecond, sum.Gap, s.Retries, s.Failed, s.Wrong, sum.WithinTargets))
+}

@@ -1,0 +1,237 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	openLoopClients   = 4096
+	closedLoopClients = 512
+	preloadClients    = 128
+
+	surgeShare = 0.4
+	// A stage gives up on requests that it has not been able to start this long after its end.
+	drainTimeout = 10 * time.Second
+)
+
+// runner holds what the requests of one run share.
+type runner struct {
+	ctx       context.Context
+	options   Options
+	workload  workload
+	noise     noise
+	frontends []*frontend
+	turn      atomic.Uint64 // Picks the next front-end.
+	date      atomic.Pointer[httpDate]
+	surge     atomic.Int32 // 0 before the surge, 1 during it, and 2 after it has jumped.
+	retries   atomic.Int64
+	unsettled atomic.Int64 // Requests still in progress after an uncertain attempt.
+}
+
+func newRunner(ctx context.Context, options Options) (*runner, error) {
+	r := &runner{ctx: ctx, options: options, noise: newNoise(options.Seed)}
+	for _, urls := range options.Frontends {
+		f, err := newFrontend(urls, options.TLS)
+		if err != nil {
+			return nil, err
+		}
+		r.frontends = append(r.frontends, f)
+	}
+	if len(r.frontends) == 0 {
+		return nil, fmt.Errorf("there is no front-end to send requests to")
+	}
+	r.turn.Store(uint64(options.Shard * len(r.frontends) / options.Shards))
+	return r, nil
+}
+
+func (r *runner) close() {
+	for _, f := range r.frontends {
+		f.close()
+	}
+}
+
+// name makes a name for this run that tables, containers and queues all accept.
+func (r *runner) name(stem string) string { return fmt.Sprintf("%s%08x", stem, uint32(r.options.Seed)) }
+
+// share is this generator's part of n things.
+func (r *runner) share(n int) int { return max(1, n/r.options.Shards) }
+
+func (r *runner) prepare() error {
+	c := r.newCaller()
+	if err := r.workload.create(c); err != nil {
+		return err
+	}
+	c.settle()
+	if o := r.options; o.Presplit != nil && o.Ranges > 1 && o.Shard == 0 {
+		if err := o.Presplit(r.ctx, r.workload.cuts(o.Ranges)); err != nil {
+			return err
+		}
+	}
+	for _, p := range r.workload.preload() {
+		began := time.Now()
+		var next atomic.Int64
+		group, ctx := errgroup.WithContext(r.ctx)
+		for range min(preloadClients, p.steps) {
+			group.Go(func() error {
+				c := r.newCaller()
+				defer c.settle()
+				for i := int(next.Add(1)) - 1; i < p.steps && ctx.Err() == nil; i = int(next.Add(1)) - 1 {
+					if err := p.step(c, i); err != nil {
+						return err
+					}
+				}
+				return ctx.Err()
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		fmt.Fprintf(r.options.Progress, "wrote %s in %.1f s\n", p.name, time.Since(began).Seconds())
+	}
+	r.sleepUntil(r.options.StartAt)
+	return nil
+}
+
+func (r *runner) sleepUntil(t time.Time) {
+	select {
+	case <-time.After(time.Until(t)):
+	case <-r.ctx.Done():
+	}
+}
+
+// measure runs one stage.
+func (r *runner) measure(rate int) *Stage {
+	o := r.options
+	start := time.Now()
+	timed := start.Add(o.Warmup)
+	end := timed.Add(o.Duration)
+	record := newRecorder(timed, o.Duration)
+	stage := &Stage{Offered: rate, Started: timed}
+	r.surge.Store(0)
+
+	var group sync.WaitGroup
+	group.Go(func() { r.direct(stage, record, timed, end) })
+	if rate == 0 {
+		for range cmp.Or(o.Clients, closedLoopClients) {
+			group.Go(func() {
+				c := r.newCaller()
+				for now := time.Now(); now.Before(end) && r.ctx.Err() == nil; {
+					now = record.add(c.step(), now)
+				}
+			})
+		}
+	} else {
+		r.offer(&group, record, float64(rate)/float64(o.Shards), start, end)
+	}
+	group.Wait()
+	record.fill(stage)
+	return stage
+}
+
+// offer starts requests on a fixed schedule, whatever becomes of earlier ones.
+func (r *runner) offer(group *sync.WaitGroup, record *recorder, rate float64, start, end time.Time) {
+	clients := newClientPool(cmp.Or(r.options.Clients, openLoopClients))
+	defer clients.dismiss()
+	for i := 0; r.ctx.Err() == nil; i++ {
+		due := start.Add(time.Duration(float64(i) / rate * float64(time.Second)))
+		if !due.Before(end) {
+			return
+		}
+		if early := time.Until(due); early > 0 {
+			time.Sleep(early)
+		} else if -early > end.Sub(due)+drainTimeout {
+			record.add(outcome{class: classUnsent, err: errUnsent}, due)
+			continue
+		}
+		inbox, fresh := clients.take()
+		if inbox <- due; fresh {
+			group.Go(func() {
+				c := r.newCaller()
+				for due := range inbox {
+					record.add(c.step(), due)
+					clients.give(inbox)
+				}
+			})
+		}
+	}
+}
+
+// direct times the surge, samples the servers, and shows progress.
+func (r *runner) direct(stage *Stage, record *recorder, timed, end time.Time) {
+	o := r.options
+	usage := func() Usage { return Usage{} }
+	if o.ServerUsage != nil {
+		usage = o.ServerUsage
+	}
+	r.sleepUntil(timed)
+	before, retries, ownCPU := usage(), r.retries.Load(), processCPU()
+	for second := 0; time.Now().Before(end) && r.ctx.Err() == nil; second++ {
+		elapsed := time.Duration(second) * time.Second
+		if o.Surge.Target != "" && o.Surge.JumpAt > 0 && elapsed >= o.Surge.JumpAt {
+			r.surge.Store(2)
+		} else if o.Surge.Target != "" && elapsed >= o.Surge.At {
+			r.surge.Store(1)
+		}
+		r.sleepUntil(timed.Add(min(elapsed+time.Second, o.Duration)))
+		stage.ResidentBytes = append(stage.ResidentBytes, usage().ResidentBytes)
+		record.showProgress(o.Progress, second)
+	}
+	after := usage()
+	stage.ServerCPU, stage.BytesWritten = after.CPU-before.CPU, after.BytesWritten-before.BytesWritten
+	stage.Retries, stage.GeneratorCPU = r.retries.Load()-retries, processCPU()-ownCPU
+}
+
+// clientPool reuses the most recently idle client, whose stack and buffers are warm.
+type clientPool struct {
+	mu       sync.Mutex
+	returned sync.Cond
+	idle     []chan time.Time
+	made     int
+	limit    int
+}
+
+func newClientPool(limit int) *clientPool {
+	p := &clientPool{limit: limit}
+	p.returned.L = &p.mu
+	return p
+}
+
+func (p *clientPool) take() (inbox chan time.Time, fresh bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.idle) == 0 && p.made < p.limit {
+		p.made++
+		return make(chan time.Time, 1), true
+	}
+	for len(p.idle) == 0 {
+		p.returned.Wait()
+	}
+	inbox, p.idle = p.idle[len(p.idle)-1], p.idle[:len(p.idle)-1]
+	return inbox, false
+}
+
+func (p *clientPool) give(inbox chan time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.idle = append(p.idle, inbox)
+	p.returned.Signal()
+}
+
+// dismiss ends each client once it has finished its request.
+func (p *clientPool) dismiss() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for len(p.idle) < p.made {
+		p.returned.Wait()
+	}
+	for _, inbox := range p.idle {
+		close(inbox)
+	}
+}
