@@ -107,13 +107,15 @@ func (c *fileCache) syncName(f *file) error {
 }
 
 // seal cuts a synced file to length and puts that in its name. The caller syncs
-// the directory. A crash may undo the cut, which costs only room.
+// the directory.
 func (c *fileCache) seal(f *file, length int64) error {
 	handle, err := c.acquire(f, true)
 	if err != nil {
 		return err
 	}
-	err = handle.Truncate(length)
+	if excess, _ := handle.ReadAt(make([]byte, 1), length); excess > 0 {
+		err = c.write(f, func(disk.File) error { return handle.Truncate(length) })
+	}
 	c.release(f)
 	if err != nil {
 		return err

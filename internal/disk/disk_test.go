@@ -1,0 +1,130 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func check(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func put(tree FS, name string, content []byte) File {
+	file := must(tree.Create(name))
+	must(file.WriteAt(content, 0))
+	return file
+}
+
+func contents(tree FS, name string) []byte {
+	file := must(tree.Open(name))
+	defer file.Close()
+	return must(io.ReadAll(io.NewSectionReader(file, 0, 1<<20)))
+}
+
+// suite is what both implementations must do. Each case is given a mounted tree
+// with a directory "d", and a way to mount the tree again.
+var suite = map[string]func(t *testing.T, tree FS, mount func() (FS, error)){
+	"writes leave holes of zeros and reads stop at the end": func(t *testing.T, tree FS, _ func() (FS, error)) {
+		file := put(tree, "d/a", []byte("ab"))
+		defer file.Close()
+		must(file.WriteAt([]byte("z"), 5000))
+		file.StartWriteback(0, 5001)
+		check(t, file.Sync())
+		want := slices.Concat([]byte("ab"), make([]byte, 4998), []byte("z"))
+		if !bytes.Equal(contents(tree, "d/a"), want) {
+			t.Error("wrong contents")
+		}
+		p := make([]byte, 2)
+		if n, err := file.ReadAt(p, 5000); n != 1 || err != io.EOF {
+			t.Errorf("a read past the end gave %d, %v", n, err)
+		}
+		if file.ReadCached(p, 5000) || file.ReadCached(p, 0) && string(p) != "ab" {
+			t.Error("a cached read gave the wrong bytes")
+		}
+	},
+	"truncation forgets": func(t *testing.T, tree FS, _ func() (FS, error)) {
+		file := put(tree, "d/a", []byte("abcd"))
+		check(t, file.Truncate(2), file.Truncate(3), file.Close())
+		if got := contents(tree, "d/a"); string(got) != "ab\x00" {
+			t.Errorf("got %q", got)
+		}
+	},
+	"names change and open files follow": func(t *testing.T, tree FS, _ func() (FS, error)) {
+		kept := put(tree, "d/a", []byte("kept"))
+		defer kept.Close()
+		check(t, put(tree, "d/b", nil).Close(), put(tree, "d/c", nil).Close(), put(tree, "d/0", []byte("x")).Close())
+		check(t, tree.Rename("d/a", "d/b"), tree.Remove("d/c"), tree.SyncDir("d"), tree.MakeDir("d"))
+		must(kept.WriteAt([]byte("!"), 4))
+		if got, want := must(tree.List("d")), []Entry{{"0", 1}, {"b", 5}}; !slices.Equal(got, want) {
+			t.Errorf("listed %v, want %v", got, want)
+		}
+	},
+	"missing files are told apart": func(t *testing.T, tree FS, _ func() (FS, error)) {
+		_, open := tree.Open("d/a")
+		_, create := tree.Create("e/a")
+		_, list := tree.List("e")
+		for i, err := range []error{open, create, list, tree.Remove("d/a"), tree.Rename("d/a", "d/b")} {
+			if !errors.Is(err, fs.ErrNotExist) {
+				t.Errorf("call %d gave %v", i, err)
+			}
+		}
+	},
+	"synchronous writes are seen by readers": func(t *testing.T, tree FS, _ func() (FS, error)) {
+		page := AlignedBuffer(PageBytes)
+		for i, text := range []string{"old", "new"} {
+			file := must(tree.OpenSynchronous("d/a"))
+			copy(page, text)
+			must(file.WriteAt(page, PageBytes))
+			check(t, file.Close())
+			if got := contents(tree, "d/a"); !bytes.Equal(got[PageBytes:], page) {
+				t.Errorf("write %d is not there", i)
+			}
+		}
+	},
+	"one process at a time": func(t *testing.T, tree FS, mount func() (FS, error)) {
+		if must(tree.FreeBytes()) <= 0 {
+			t.Error("no free space")
+		}
+		if _, err := mount(); !errors.Is(err, ErrInUse) {
+			t.Errorf("a second mount gave %v", err)
+		}
+		check(t, put(tree, "d/a", []byte("a")).Close(), tree.Close())
+		again := must(mount())
+		defer again.Close()
+		if string(contents(again, "d/a")) != "a" {
+			t.Error("the file did not outlast the process")
+		}
+	},
+}
+
+func TestImplementations(t *testing.T) {
+	for name, test := range suite {
+		dir := filepath.Join(t.TempDir(), "not", "yet", "there")
+		for kind, mount := range map[string]func() (FS, error){
+			"os":     func() (FS, error) { return OS(dir) },
+			"memory": NewMemory(1).Mount,
+		} {
+			t.Run(kind+"/"+name, func(t *testing.T) {
+				tree := must(mount())
+				defer tree.Close()
+				check(t, tree.MakeDir("d"))
+				test(t, tree, mount)
+			})
+		}
+	}
+}

@@ -1,0 +1,320 @@
+package extent
+
+import (
+	"hash/crc32"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"strake/internal/disk"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/stream/extent/journal"
+)
+
+func TestPipelinedAppendsShareSyncs(t *testing.T) {
+	onBothPaths(t, func(r *rig) {
+		r.disk.SetLatency(time.Millisecond)
+		var stored []byte
+		var answers []<-chan error
+		for range 50 {
+			blocks := r.payload(r.random.IntN(9000))
+			answers = append(answers, r.send(1, len(stored), blocks))
+			stored = append(stored, blocks...)
+		}
+		synctest.Wait()
+		_, err := r.read(1, 0, 1)
+		r.wantCode("a read of unsynced bytes", err, rpc.NotFound)
+		for _, answered := range answers {
+			r.ok(<-answered)
+		}
+		if stats := r.node.Stats(); stats.JournalSyncs+stats.FileSyncs > 4 {
+			r.t.Errorf("too many syncs: %+v", stats)
+		}
+		r.wantStored(1, stored)
+		want := stream.Inspection{Extent: 1, Length: int64(len(stored)), Digest: crc32.Checksum(stored, castagnoli)}
+		if got := r.inspect(1); got != want {
+			r.t.Errorf("inspected %+v, want %+v", got, want)
+		}
+	})
+}
+
+func TestBadAppendsChangeNothing(t *testing.T) {
+	onBothPaths(t, func(r *rig) {
+		stored, blocks := r.grow(1, nil, 100), r.payload(5000)
+		flipped := slices.Clone(blocks)
+		flipped[4500] ^= 1
+		r.wantCode("another extent", <-r.send(2, 0, blocks), rpc.NotFound)
+		r.wantCode("a repeat", <-r.send(1, 0, stored), rpc.Stale)
+		r.wantCode("a gap", <-r.send(1, len(stored)+1, blocks), rpc.Stale)
+		r.wantCode("a flipped bit", <-r.send(1, len(stored), flipped), rpc.Corrupt)
+		r.wantCode("half a payload", <-r.send(1, len(stored), blocks[:stream.BlockBytes]), rpc.Invalid)
+		r.wantStored(1, r.grow(1, stored, 100))
+	})
+}
+
+func TestQueuedBytesAreBounded(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		r.create(stream.Log, 1)
+		r.disk.SetLatency(time.Second)
+		r.send(1, 0, nil)
+		synctest.Wait()
+		blocks := r.payload(maxRoundBytes / 5)
+		for i := range 4 {
+			r.send(1, i*len(blocks), blocks)
+		}
+		r.wantCode("an append behind a slow disk", <-r.send(1, 4*len(blocks), blocks), rpc.Busy)
+		r.disk.Crash()
+	})
+}
+
+func TestFenceWaitsForAppendsAndHoldsForEver(t *testing.T) {
+	onBothPaths(t, func(r *rig) {
+		r.disk.SetLatency(100 * time.Millisecond)
+		call(r, stream.Vouch, stream.VouchRequest{Extent: 1, Acknowledged: 7})
+		granted, blocks := time.Now(), r.payload(100)
+		inFlight := r.send(1, 0, blocks)
+		got := r.fence(1)
+		r.ok(<-inFlight)
+		want := stream.FenceReport{Extent: 1, Standing: stream.Continuous, Length: int64(len(blocks)), Acknowledged: 7, LeaseLeft: stream.LeaseDuration - time.Since(granted)}
+		if got != want {
+			r.t.Errorf("got %+v, want %+v", got, want)
+		}
+		for range 2 {
+			r.create(stream.Log, 1) // A late repeat must not open it again.
+			r.wantCode("an append", <-r.send(1, len(blocks), blocks), rpc.Fenced)
+			r.wantCode("a lease", try(r, stream.Vouch, stream.VouchRequest{Extent: 1}), rpc.Fenced)
+			r.crashAndRestart()
+		}
+		r.wantFence(1, stream.Restarted, len(blocks))
+	})
+}
+
+func TestRestartedNodeTrustsNothingOfItsPast(t *testing.T) {
+	onBothPaths(t, func(r *rig) {
+		old := r.disk.Snapshot()
+		blocks := r.grow(1, nil, 100)
+		r.stop()
+		r.disk.Restore(old)
+		r.start()
+		r.wantCode("an append that fits the old disk", <-r.send(1, 0, blocks), rpc.Fenced)
+		r.wantCode("a lease", try(r, stream.Vouch, stream.VouchRequest{Extent: 1}), rpc.Fenced)
+		if got := r.fence(1); got.Standing != stream.Restarted || got.LeaseLeft != stream.LeaseDuration {
+			r.t.Errorf("with an old disk: %+v", got)
+		}
+
+		r.stop()
+		r.disk.Restore(disk.Image{})
+		r.start()
+		if got := r.fence(1); got.Standing != stream.Missing || got.LeaseLeft != stream.LeaseDuration {
+			r.t.Errorf("with an empty disk: %+v", got)
+		}
+	})
+}
+
+func TestSupersededManagerIsRefused(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		call(r, stream.Create, stream.CreateRequest{Manager: 5, Kind: stream.Log, Extents: []stream.ExtentID{1}})
+		for range 2 {
+			r.wantCode("create", try(r, stream.Create, stream.CreateRequest{Manager: 4, Kind: stream.Log}), rpc.Fenced)
+			r.wantCode("fence", try(r, stream.Fence, stream.FenceRequest{Manager: 4}), rpc.Fenced)
+			r.wantCode("settle", try(r, stream.Settle, stream.SettleRequest{Manager: 4, Delete: []stream.ExtentID{1}}), rpc.Fenced)
+			r.wantCode("copy", try(r, stream.Copy, stream.CopyRequest{Manager: 4, Extent: stream.Extent{ID: 1, Sealed: true}}), rpc.Fenced)
+			r.crashAndRestart()
+		}
+	})
+}
+
+func TestSealCutsAndIsRemembered(t *testing.T) {
+	onBothPaths(t, func(r *rig) {
+		kept := r.grow(1, nil, 100, 5000)
+		all := r.grow(1, kept, 300)
+		if r.seal(1, len(all)+1) || r.seal(2, 0) || !r.seal(1, len(kept)) || !r.seal(1, len(kept)) {
+			r.t.Fatal("the wrong seals were called incomplete")
+		}
+		for range 3 {
+			r.crashAndRestart()
+			want := []stream.ReplicaState{{Extent: 1, Length: int64(len(kept)), Sealed: true}}
+			if got := call(r, stream.Inventory, rpc.None{}); !slices.Equal(got, want) {
+				r.t.Fatalf("got %+v, want %+v", got, want)
+			}
+			r.wantStored(1, kept)
+			_, err := r.read(1, 0, len(kept)+1)
+			r.wantCode("a read past the seal", err, rpc.NotFound)
+			time.Sleep(2 * smallLimits.JournalAge)
+		}
+		if files := allFiles(r.t, r.node.config.FS); len(files["extents/1-1-5124.sealed"]) != len(kept) {
+			r.t.Error("it did not become a sealed file")
+		}
+	})
+}
+
+// churn writes and deletes short-lived logs, far more than the journal holds.
+func (r *rig) churn(firstID stream.ExtentID, between func()) {
+	r.t.Helper()
+	for id := firstID; id < firstID+20; id++ {
+		r.create(stream.Log, id)
+		r.grow(id, nil, 30000, 30000, 30000)
+		between()
+		time.Sleep(upkeepInterval)
+		r.delete(id)
+	}
+}
+
+func TestShortLivedLogsNeverLeaveTheJournal(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		r.create(stream.Log, 1)
+		r.create(stream.Blobs, 2)
+		r.churn(10, func() {})
+		time.Sleep(time.Minute)
+		if stats := r.node.Stats(); stats.SpilledBytes > 0 || r.disk.UsedBytes() > 3*smallLimits.MaxSegmentBytes {
+			r.t.Errorf("%d bytes on the disk: %+v", r.disk.UsedBytes(), stats)
+		}
+		r.crashAndRestart()
+		r.wantFence(1, stream.Restarted, 0)
+		r.wantFence(2, stream.Restarted, 0)
+		if got := call(r, stream.Inventory, rpc.None{}); len(got) != 2 {
+			r.t.Errorf("deleted replicas came back: %+v", got)
+		}
+	})
+}
+
+func TestSlowLogMovesToAFileAndFreesTheJournal(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		r.create(stream.Log, 1)
+		var stored []byte
+		r.churn(10, func() {
+			stored = r.grow(1, stored, 100)
+			r.wantStored(1, stored)
+			if size := r.node.Stats().JournalBytes; size > 2*smallLimits.JournalBytes {
+				r.t.Fatalf("the journal has %d bytes", size)
+			}
+		})
+		if spilled := r.node.Stats().SpilledBytes; spilled == 0 || spilled > int64(len(stored)) {
+			r.t.Errorf("spilled %d bytes", spilled)
+		}
+		r.crashAndRestart()
+		r.wantFence(1, stream.Restarted, len(stored))
+		r.wantStored(1, stored)
+	})
+}
+
+func TestMoreFilesThanMayBeOpen(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		stored := map[stream.ExtentID][]byte{}
+		for id := stream.ExtentID(1); id <= maxIdleFiles+10; id++ {
+			r.create(stream.Rows, id)
+			stored[id] = r.grow(id, nil, 10)
+			if id%100 == 0 {
+				time.Sleep(upkeepInterval)
+			}
+		}
+		for id, want := range stored {
+			r.wantStored(id, want)
+		}
+		if open := r.node.files.open.Len(); open > maxIdleFiles {
+			r.t.Errorf("%d files are open", open)
+		}
+	})
+}
+
+func TestFailedFileSyncFailsTheReplicaForGood(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		r.create(stream.Blobs, 1, 2)
+		stored := r.grow(1, nil, 100)
+		r.disk.FailSyncs(true)
+		r.wantCode("the append", <-r.send(1, len(stored), r.payload(9000)), rpc.Unknown)
+		r.disk.FailSyncs(false)
+		r.wantCode("its repeat", <-r.send(1, len(stored), r.payload(9000)), rpc.Fenced)
+		r.grow(2, nil, 100)
+		if got := r.nextHeartbeat(); got.Failed || !slices.Equal(got.Damaged, []stream.ExtentID{1}) {
+			r.t.Errorf("reported %+v", got)
+		}
+		r.tamper(func(disk.FS) {}) // The page cache still shows the bytes that never reached the disk.
+		r.wantFence(1, stream.Damaged, len(stored))
+		r.wantStored(1, stored)
+	})
+}
+
+func TestFailedJournalStopsWritesOnly(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		r.create(stream.Log, 1, 2)
+		r.create(stream.Rows, 3)
+		stored := r.grow(1, nil, 100)
+		r.disk.FailSyncs(true)
+		r.wantCode("the append", <-r.send(1, len(stored), r.payload(100)), rpc.Unknown)
+		r.disk.FailSyncs(false)
+		r.wantCode("another log", <-r.send(2, 0, stored), rpc.Unavailable)
+		r.wantCode("a file", <-r.send(3, 0, stored), rpc.Unavailable)
+		r.wantCode("a lease", try(r, stream.Vouch, stream.VouchRequest{Extent: 2}), rpc.Unavailable)
+		r.wantCode("create", try(r, stream.Create, stream.CreateRequest{Kind: stream.Log, Extents: []stream.ExtentID{4}}), rpc.Unavailable)
+		if !r.nextHeartbeat().Failed {
+			r.t.Error("the failure was not reported")
+		}
+		r.wantStored(1, stored)
+		r.wantFence(1, stream.Continuous, len(stored))
+		r.delete(1)
+		r.wantFence(1, stream.Missing, 0)
+	})
+}
+
+func TestFullDiskRefusesAndRecovers(t *testing.T) {
+	onBothPaths(t, func(r *rig) {
+		r.create(stream.Blobs, 2)
+		r.grow(2, nil, 500<<10)
+		r.disk.SetCapacity(r.disk.UsedBytes() + 100<<10)
+		var stored, blocks []byte
+		var err error
+		for err == nil {
+			stored, blocks = append(stored, blocks...), r.payload(7000)
+			err = <-r.send(1, len(stored), blocks)
+		}
+		r.wantCode("an append", err, rpc.Full)
+		call(r, stream.Vouch, stream.VouchRequest{Extent: 1})
+		r.wantStored(1, stored)
+
+		r.delete(2)
+		time.Sleep(3 * upkeepInterval)
+		r.ok(<-r.send(1, len(stored), blocks))
+		stored = append(stored, blocks...)
+		r.disk.SetCapacity(0)
+		r.crashAndRestart()
+		r.wantFence(1, stream.Restarted, len(stored))
+		r.wantStored(1, stored)
+	})
+}
+
+func TestJournalWorksOnADiskWithNoRoom(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		r.churn(10, func() {})
+		time.Sleep(upkeepInterval)
+		r.disk.SetCapacity(r.disk.UsedBytes())
+		for id := stream.ExtentID(100); id < 150; id++ {
+			r.create(stream.Log, id)
+			r.grow(id, nil, 10000)
+			r.delete(id)
+			time.Sleep(upkeepInterval)
+		}
+	})
+}
+
+func TestSpillHorizon(t *testing.T) {
+	now, limits := time.Now(), Limits{JournalBytes: 60, JournalAge: time.Minute}
+	for name, tc := range map[string]struct {
+		ageSeconds []time.Duration // Of segments of 10 bytes, numbered from 1.
+		want       uint64
+	}{
+		"within both limits":          {[]time.Duration{60, 5, 4, 3, 2, 1}, 0},
+		"too large frees extra":       {[]time.Duration{7, 6, 5, 4, 3, 2, 1}, 3},
+		"too old takes the near ones": {[]time.Duration{61, 55, 40}, 3},
+	} {
+		var filled []journal.Segment
+		for i, age := range tc.ageSeconds {
+			filled = append(filled, journal.Segment{Number: uint64(i + 1), Bytes: 10, FilledAt: now.Add(-age * time.Second)})
+		}
+		if got := spillHorizon(filled, now, limits); got != tc.want {
+			t.Errorf("%s: got %d, want %d", name, got, tc.want)
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package extent
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/disk"
+	"strake/internal/rpc"
+	"strake/internal/rpc/rpctest"
+	"strake/internal/stream"
+)
+
+// withSources runs test with two nodes that hold sealed extent 1, and a third that does not.
+func withSources(t *testing.T, kind stream.Kind, seed uint64, test func(a, b, target *rig, stored []byte, request stream.CopyRequest)) {
+	synctest.Test(t, func(t *testing.T) {
+		network := rpctest.NewNetwork()
+		a, b, target := newRig(t, network, "a", seed), newRig(t, network, "b", seed), newRig(t, network, "c", seed)
+		a.create(kind, 1)
+		b.create(kind, 1)
+		stored := a.grow(1, nil, 700, 3000, chunkBytes+5000, 900)
+		b.grow(1, nil, 700, 3000, chunkBytes+5000, 900)
+		a.seal(1, len(stored))
+		b.seal(1, len(stored))
+		extent := stream.Extent{ID: 1, Kind: kind, Sealed: true, Length: int64(len(stored)), Replicas: []coordinator.Member{a.self, b.self}}
+		test(a, b, target, stored, stream.CopyRequest{Extent: extent})
+	})
+}
+
+func (r *rig) corrupt(stored []byte, at int) { corrupt(r.t, r.node.config.FS, stored[at:at+16], 0) }
+
+func TestCopyJoinsReplicasDamagedInDifferentPlaces(t *testing.T) {
+	for _, kind := range bothPaths {
+		withSources(t, kind, 1, func(a, b, target *rig, stored []byte, request stream.CopyRequest) {
+			a.corrupt(stored, 100)
+			b.corrupt(stored, 1000)
+			a.corrupt(stored, len(stored)-100)
+			for _, r := range []*rig{target, a} {
+				call(r, stream.Copy, request)
+				r.crashAndRestart()
+				r.wantStored(1, stored)
+				if got := r.inspect(1); got.Corrupt || !got.Sealed {
+					r.t.Errorf("after the copy: %+v", got)
+				}
+			}
+			if got := b.nextHeartbeat().Damaged; !slices.Equal(got, []stream.ExtentID{1}) {
+				b.t.Errorf("the bad source reports %v", got)
+			}
+		})
+	}
+}
+
+func TestCopyTakesWhatAShortReplicaHas(t *testing.T) {
+	withSources(t, stream.Rows, 1, func(a, b, target *rig, stored []byte, request stream.CopyRequest) {
+		b.delete(1)
+		a.corrupt(stored, 1000)
+		target.wantCode("a copy with a block lost", try(target, stream.Copy, request), rpc.Corrupt)
+		b.create(stream.Rows, 1)
+		b.ok(<-b.send(1, 0, stored[:708+3008]))
+		call(target, stream.Copy, request)
+		target.wantStored(1, stored)
+		time.Sleep(2 * upkeepInterval)
+		if used := target.disk.UsedBytes(); used != target.node.Stats().UsedBytes {
+			target.t.Errorf("%d bytes on the disk, but %+v", used, target.node.Stats())
+		}
+	})
+}
+
+func TestInterruptedCopyKeepsTheOldReplica(t *testing.T) {
+	for step := range 12 {
+		withSources(t, stream.Rows, uint64(step), func(_, _, target *rig, stored []byte, request stream.CopyRequest) {
+			target.create(stream.Rows, 1)
+			target.ok(<-target.send(1, 0, stored[:708]))
+			target.disk.CrashAfter(1 + step)
+			err := try(target, stream.Copy, request)
+			target.crashAndRestart()
+			length := int(target.fence(1).Length)
+			if length != len(stored) && (err == nil || length != 708) {
+				target.t.Fatalf("step %d: %d bytes after a copy that gave %v", step, length, err)
+			}
+			target.wantStored(1, stored[:length])
+		})
+	}
+}
+
+func TestDeleteCallsOffACopy(t *testing.T) {
+	withSources(t, stream.Rows, 1, func(_, _, target *rig, _ []byte, request stream.CopyRequest) {
+		target.disk.SetLatency(time.Second)
+		copied := make(chan error)
+		go func() { copied <- try(target, stream.Copy, request) }()
+		time.Sleep(time.Second / 2)
+		target.delete(1)
+		target.wantCode("the copy", <-copied, rpc.Unavailable)
+		target.wantFence(1, stream.Missing, 0)
+	})
+}
+
+func TestDamageIsFoundAndReported(t *testing.T) {
+	for name, find := range map[string]func(*rig){
+		"scrub":   func(*rig) { time.Sleep(firstScrubAfter + time.Second) },
+		"suspect": func(r *rig) { call(r, stream.Suspect, 1) },
+		"inspect": func(r *rig) { r.inspect(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onBothPaths(t, func(r *rig) {
+				good := r.grow(1, nil, 100)
+				stored := r.grow(1, good, 9000, 100)
+				r.corrupt(stored, 6000)
+				find(r)
+				if got := r.nextHeartbeat().Damaged; !slices.Equal(got, []stream.ExtentID{1}) {
+					r.t.Fatalf("reported %v", got)
+				}
+				r.wantFence(1, stream.Damaged, len(good))
+				r.delete(1)
+				if got := r.nextHeartbeat().Damaged; len(got) > 0 {
+					r.t.Fatalf("reported %v after the delete", got)
+				}
+			})
+		})
+	}
+}
+
+func TestSealedFileThatShrinksOrVanishesIsDamaged(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		r.create(stream.Rows, 1, 2)
+		r.seal(1, len(r.grow(1, nil, 100, 100)))
+		r.seal(2, len(r.grow(2, nil, 100)))
+		time.Sleep(2 * upkeepInterval)
+		r.ok(r.node.config.FS.Remove("extents/2-2-108.sealed"))
+		if got := r.inspect(2); !got.Corrupt {
+			r.t.Errorf("with no file: %+v", got)
+		}
+		r.tamper(func(tree disk.FS) {
+			file, err := tree.Open("extents/1-1-216.sealed")
+			r.ok(err)
+			r.ok(file.Truncate(108))
+		})
+		r.wantFence(1, stream.Damaged, 0)
+	})
+}
