@@ -1,0 +1,147 @@
+"""Runs other people's clients against a cluster. See README.md."""
+
+import argparse
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from functools import partial
+from pathlib import Path
+from xml.etree import ElementTree
+
+import tools
+
+LOGS = tools.CACHE / "logs"
+START_SECONDS = 60
+
+
+def pytest(report, selection, *arguments):
+    command = [tools.python(), "-m", "pytest", "-p", "no:cacheprovider", "--tb=short", f"--junitxml={report}"]
+    return [*command, "-k", selection, *arguments]
+
+
+def script(file, report, selection, **programs):
+    """One of our own pytest files. Each program's path is passed in the environment."""
+    command = pytest(report, selection, tools.HERE / "clients" / file)
+    return command, tools.HERE, {name: str(install()) for name, install in programs.items()}
+
+
+def javascript(report, selection):
+    folder = tools.javascript()
+    shutil.copy(tools.HERE / "clients" / "sdks.test.mjs", folder)
+    reporters = ["--test-reporter=spec", "--test-reporter-destination=stdout",
+                 "--test-reporter=junit", f"--test-reporter-destination={report}"]
+    return ["node", "--test", f"--test-name-pattern={selection or '.'}", *reporters, "sdks.test.mjs"], folder, {}
+
+
+def live(package, files, report, selection, workers=0):
+    """Microsoft's own tests, with our stand-in for the tooling that they import."""
+    paths = [f"test_{file}.py" for file in files.split()]
+    command = pytest(report, selection, "-p", "devtools_testutils.plugin", "-c", os.devnull, "--rootdir=.",
+                     f"--numprocesses={workers}", *paths)
+    return command, tools.sdk_tests(package), {"PYTHONPATH": str(tools.HERE / "live")}
+
+
+# Each suite returns its command, the folder to run it in, and its additions to the environment.
+SUITES = {
+    "python": partial(script, "test_python_sdks.py"),
+    "javascript": javascript,
+    "az": partial(script, "test_az.py", AZ=tools.az),
+    "rclone": partial(script, "test_rclone.py", RCLONE=tools.rclone),
+    "live-table": partial(live, "azure-data-tables", "table table_batch table_entity table_service_properties"),
+    "live-table-extra": partial(live, "azure-data-tables", "encoder table_client table_service_stats"),
+    "live-queue": partial(live, "azure-storage-queue", "queue queue_encodings queue_service_properties"),
+    "live-blob": partial(live, "azure-storage-blob", "append_blob blob_access_conditions blob_tags block_blob common_blob "
+                         "container content_validation get_blob page_blob", workers=4),
+}
+
+
+@contextlib.contextmanager
+def started_cluster(port):
+    """Runs `strake up` in a temporary folder, which it yields."""
+    with tempfile.TemporaryDirectory(prefix="strake-conformance-") as folder, open(LOGS / "cluster.log", "w") as log:
+        command = [tools.REPOSITORY / "bin/strake", "up", "--dir", folder, "--port", str(port), "--racks", "3"]
+        up = subprocess.Popen(command, stdout=log, stderr=log)
+        try:
+            deadline = time.monotonic() + START_SECONDS
+            while not Path(folder, "cluster.json").exists():
+                if up.poll() is not None or time.monotonic() > deadline:
+                    sys.exit(f"the cluster did not start: see {log.name}")
+                time.sleep(0.1)
+            yield folder
+        finally:
+            up.terminate()
+            up.wait()
+
+
+def environment(folder):
+    """Says where the cluster is, in the variables that every suite reads."""
+    cluster = json.loads(Path(folder, "cluster.json").read_text())
+    front = next(node for node in cluster["nodes"] if "blob" in node)
+    return {
+        "STRAKE_ACCOUNT": cluster["account"],
+        "STRAKE_KEY": cluster["key"],
+        "STRAKE_CONNECTION_STRING": cluster["connection_string"],
+        **{f"STRAKE_{service.upper()}": front[service] for service in ("blob", "queue", "table")},
+    }
+
+
+def outcomes(report):
+    """Returns each test's outcome by its name, which starts with its file's."""
+    by_name = {}
+    for case in ElementTree.parse(report).iter("testcase"):
+        tags = {child.tag for child in case}
+        outcome = "failed" if tags & {"failure", "error"} else "skipped" if "skipped" in tags else "passed"
+        by_name[f"{case.get('classname').split('.')[0]}::{case.get('name')}"] = outcome
+    return by_name
+
+
+def known_failures(suite):
+    """Reads a list in which each run of test names follows a comment with their reason."""
+    path = tools.HERE / "live" / "known_failures" / f"{suite}.txt"
+    lines = path.read_text().splitlines() if path.exists() else []
+    return {line for line in lines if line and not line.startswith("#")}
+
+
+def run_suite(suite, selection, variables):
+    """Runs one suite, prints its result, and returns whether that was as expected."""
+    report, log = LOGS / f"{suite}.xml", LOGS / f"{suite}.log"
+    report.unlink(missing_ok=True)
+    command, folder, additions = SUITES[suite](report, selection)
+    start = time.monotonic()
+    with open(log, "w") as output:
+        subprocess.run(command, cwd=folder, env={**os.environ, **variables, **additions}, stdout=output, stderr=output)
+    results = outcomes(report) if report.exists() else {}
+    known, counts = known_failures(suite), Counter(results.values())
+    surprises = [name for name, outcome in results.items() if (outcome == "failed") != (name in known)]
+    print(f"{suite}: {counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped",
+          f"in {time.monotonic() - start:.0f} s", flush=True)
+    for name in surprises:
+        print(f"  unexpectedly {results[name]}: {name}")
+    if surprises or not results:
+        print(f"  see {log}")
+    return bool(results) and not surprises
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("suites", nargs="*", metavar="SUITE", help=f"any of {', '.join(SUITES)}; by default all")
+    parser.add_argument("--cluster", metavar="DIR", help="use the cluster that is running in DIR, and start none")
+    parser.add_argument("--port", type=int, default=19500, help="the first port of the cluster that is started")
+    parser.add_argument("-k", default="", metavar="TEXT", help="run only the tests whose names contain TEXT")
+    options = parser.parse_args()
+    if unknown := set(options.suites) - set(SUITES):
+        parser.error(f"no such suite: {', '.join(sorted(unknown))}")
+    LOGS.mkdir(parents=True, exist_ok=True)
+    with contextlib.nullcontext(options.cluster) if options.cluster else started_cluster(options.port) as folder:
+        expected = [run_suite(suite, options.k, environment(folder)) for suite in options.suites or SUITES]
+    sys.exit(0 if all(expected) else 1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,83 @@
+"""Installs the clients that the suites need into a cache, each on first use."""
+
+import hashlib
+import os
+import shutil
+import subprocess
+import sys
+import tarfile
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+REPOSITORY = HERE.parents[1]
+CACHE = Path(os.environ.get("STRAKE_CONFORMANCE_CACHE", REPOSITORY / ".cache" / "conformance"))
+
+REQUIREMENTS = (HERE / "requirements.txt").read_text()
+AZURE_CLI = "azure-cli==2.91.0"
+RCLONE = "github.com/rclone/rclone@v1.76.1"
+JAVASCRIPT_SDKS = ["@azure/data-tables@13.3.2", "@azure/storage-blob@12.32.0", "@azure/storage-queue@12.30.0"]
+
+
+def _cached(name, recipe, install):
+    """Returns a folder that install has filled. A changed recipe gets a new folder."""
+    folder = CACHE / f"{name}-{hashlib.sha256(recipe.encode()).hexdigest()[:8]}"
+    finished = folder / ".installed"
+    if not finished.exists():
+        print(f"installing {name}", flush=True)
+        shutil.rmtree(folder, ignore_errors=True)
+        folder.mkdir(parents=True)
+        install(folder)
+        finished.touch()
+    return folder
+
+
+def _run(*command, **options):
+    subprocess.run(command, check=True, **options)
+
+
+def _virtual_environment(name, requirements):
+    def install(folder):
+        _run(sys.executable, "-m", "venv", folder)
+        (folder / "requirements.txt").write_text(requirements)
+        _run(folder / "bin/pip", "install", "-q", "--disable-pip-version-check", "-r", folder / "requirements.txt")
+
+    return _cached(name, requirements, install) / "bin"
+
+
+def python():
+    """Returns an interpreter that has the Python SDKs and pytest."""
+    return _virtual_environment("python", REQUIREMENTS) / "python"
+
+
+def az():
+    """Returns the Azure CLI, which pins SDKs of its own and so is kept apart."""
+    return _virtual_environment("az", AZURE_CLI) / "az"
+
+
+def rclone():
+    def install(folder):
+        _run("go", "install", RCLONE, env={**os.environ, "GOBIN": str(folder)})
+
+    return _cached("rclone", RCLONE, install) / "rclone"
+
+
+def javascript():
+    """Returns a folder in which scripts can import the JavaScript SDKs."""
+
+    def install(folder):
+        _run("npm", "install", "--silent", "--prefix", folder, *JAVASCRIPT_SDKS)
+
+    return _cached("javascript", " ".join(JAVASCRIPT_SDKS), install)
+
+
+def sdk_tests(package):
+    """Returns the tests folder of a Python SDK's source distribution."""
+    pinned = next(line for line in REQUIREMENTS.splitlines() if line.startswith(package + "=="))
+
+    def install(folder):
+        _run(python(), "-m", "pip", "download", "-q", "--disable-pip-version-check", "--no-deps",
+             "--no-binary", package, "--dest", folder, pinned)
+        with tarfile.open(next(folder.glob("*.tar.gz"))) as archive:
+            archive.extractall(folder, filter="data")
+
+    return next(_cached(package, pinned, install).glob("*/tests"))
