@@ -81,7 +81,7 @@ type pointer[T any] interface {
 func define[A, R any, PA pointer[A], PR pointer[R]](c partition.Command, run func(*rows, *A) (R, error)) *partition.Command {
 	c.Run = func(tx partition.Tx, request partition.Request) ([]byte, error) {
 		var args A
-		b, err := begin(tx, request, c.Effect, PA(&args))
+		b, err := begin(tx, request, PA(&args))
 		if err != nil {
 			return nil, err
 		}
@@ -97,15 +97,11 @@ func define[A, R any, PA pointer[A], PR pointer[R]](c partition.Command, run fun
 	return &c
 }
 
-func begin(tx partition.Tx, request partition.Request, effect partition.Effect, args message) (*rows, error) {
+func begin(tx partition.Tx, request partition.Request, args message) (*rows, error) {
 	if _, err := decode(request.Args, args); err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "a blob command's arguments are malformed")
 	}
-	b := &rows{tx: tx, boundary: keys.Boundary(request.Key), body: request.Body}
-	if effect == partition.Reads {
-		b.now = TicksOf(tx.Now())
-	}
-	return b, nil
+	return &rows{tx: tx, boundary: keys.Boundary(request.Key), body: request.Body}, nil
 }
 
 // target picks a blob, or one of its snapshots, if conditions hold.

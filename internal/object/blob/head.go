@@ -45,6 +45,9 @@ func (b *rows) headKey(snapshot Ticks) []byte {
 func (b *rows) findHead(snapshot Ticks) (*head, error) {
 	h := new(head)
 	tail, found, err := b.get(b.headKey(snapshot), h)
+	if b.now == 0 { // A read asks only now, so that it sees no lease from its future.
+		b.now = TicksOf(b.tx.Now())
+	}
 	if err != nil || !found {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package blob
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -58,6 +59,9 @@ const (
 	Paused Progress = 3 // The range ended, or the command had done enough.
 )
 
+// timeBytes is the length of the owner's time, which starts a reply.
+const timeBytes = 8
+
 // An entry on the wire is one of these, a name and, but for a prefix, a
 // snapshot's time and properties. The last is a Progress and where to go on.
 const (
@@ -79,7 +83,10 @@ func (t Container) List(ctx context.Context, l *Listing, visit func(*Entry)) (Pr
 	}
 	c := &codec{decoding: true, in: wire.NewReader(reply)}
 	entry := new(Entry)
-	now := Ticks(c.in.Uint())
+	var now Ticks
+	if header := c.in.Fixed(timeBytes); header != nil {
+		now = Ticks(binary.BigEndian.Uint64(header))
+	}
 	for kind := c.in.Byte(); kind != lastEntry; kind = c.in.Byte() {
 		*entry = Entry{Name: c.in.Bytes(), IsPrefix: kind == prefixEntry, Status: Status{Now: now}}
 		if !entry.IsPrefix {
@@ -110,7 +117,7 @@ type lister struct {
 }
 
 func listBlobs(tx partition.Tx, request partition.Request) ([]byte, error) {
-	l := &lister{progress: Paused, reply: wire.AppendUint(make([]byte, 0, usualListedBytes), uint64(TicksOf(tx.Now())))}
+	l := &lister{progress: Paused, reply: make([]byte, timeBytes, usualListedBytes)}
 	_, err := decode(request.Args, &l.Listing)
 	if err == nil && l.Where != "" {
 		l.filter, err = ParseTagSearch(l.Where)
@@ -128,6 +135,7 @@ func listBlobs(tx partition.Tx, request partition.Request) ([]byte, error) {
 			return nil, err
 		}
 	}
+	binary.BigEndian.PutUint64(l.reply, uint64(TicksOf(tx.Now())))
 	if len(next) == 0 || !within.EndsAfter(next) {
 		return append(l.reply, lastEntry, byte(Done)), nil
 	}

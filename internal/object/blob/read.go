@@ -113,7 +113,7 @@ var readCommand = &partition.Command{Op: 0x41, Name: "blob.read", Effect: partit
 
 func read(tx partition.Tx, request partition.Request) ([]byte, error) {
 	var args readArgs
-	b, err := begin(tx, request, partition.Reads, &args)
+	b, err := begin(tx, request, &args)
 	if err != nil {
 		return nil, err
 	}
