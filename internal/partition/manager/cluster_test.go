@@ -17,7 +17,7 @@ import (
 	"strake/internal/partition/manager"
 	"strake/internal/partition/router"
 	"strake/internal/rpc"
-	"strake/internal/rpc/memnet"
+	"strake/internal/rpc/rpctest"
 	"strake/internal/stream"
 )
 
@@ -34,7 +34,7 @@ var (
 type cluster struct {
 	t        *testing.T
 	ctx      context.Context
-	network  *memnet.Network
+	network  *rpctest.Network
 	state    coordinator.Memory
 	leaders  []*rpc.Endpoint
 	services []*manager.Service
@@ -58,7 +58,7 @@ func simulate(t *testing.T, servers int, test func(c *cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		c := &cluster{
-			t: t, ctx: ctx, network: memnet.New(), servers: map[string]*server{},
+			t: t, ctx: ctx, network: rpctest.NewNetwork(), servers: map[string]*server{},
 			opened: map[partition.Claim]bool{}, holders: map[partition.RangeID]*holding{}, applied: map[string]int{},
 		}
 		defer func() {
@@ -84,10 +84,7 @@ func simulate(t *testing.T, servers int, test func(c *cluster)) {
 }
 
 func (c *cluster) listen(ctx context.Context, addr string) *rpc.Endpoint {
-	endpoint := rpc.NewEndpoint(addr, c.network.Host(addr), quiet)
-	if err := endpoint.Listen(addr); err != nil {
-		c.t.Error(err)
-	}
+	endpoint := c.network.Endpoint(c.t, addr)
 	context.AfterFunc(ctx, endpoint.Close)
 	return endpoint
 }

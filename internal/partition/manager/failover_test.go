@@ -54,7 +54,7 @@ func TestAStalledOwnerIsToldToAbandon(t *testing.T) {
 		owner := c.server(c.rangeAt("k").Owner.ID)
 		c.network.Isolate(owner.self.Addr)
 		time.Sleep(30 * time.Second)
-		c.network.Cut(nil)
+		c.network.Heal()
 		c.eventually(3*time.Second, "the old owner has let go", func() (empty bool) {
 			c.with(func() { empty = len(owner.held) == 0 })
 			return empty
@@ -88,14 +88,16 @@ func TestSettledRangesAreLeftAlone(t *testing.T) {
 			c.newTerm()
 		},
 		"the leader is cut off": func(c *cluster) {
-			c.network.Cut(func(from, to string) bool { return to == coordinators[0] && from != "s3" })
+			for _, owner := range []string{"s0", "s1", "s2"} {
+				c.network.Cut(owner, coordinators[0])
+			}
 			time.Sleep(2500 * time.Millisecond)
-			c.network.Cut(nil)
+			c.network.Heal()
 		},
 		"late heartbeats": func(c *cluster) {
 			c.network.Isolate("s1")
 			time.Sleep(time.Second)
-			c.network.Cut(nil)
+			c.network.Heal()
 		},
 		"too few racks": func(c *cluster) {
 			c.with(func() { c.unwritable = true })
@@ -213,11 +215,11 @@ func TestStorm(t *testing.T) {
 			repeat(writers+2, 100*time.Millisecond, func(_ *rand.Rand, key, to string) { _, _ = c.move(key, to) })
 			repeat(writers+3, 1500*time.Millisecond, func(random *rand.Rand, _, server string) {
 				[]func(){
-					c.newTerm, func() { c.restartServer(server) }, func() { c.network.Isolate(server) }, func() { c.network.Cut(nil) },
+					c.newTerm, func() { c.restartServer(server) }, func() { c.network.Isolate(server) }, c.network.Heal,
 				}[random.IntN(4)]()
 			})
 			running.Wait()
-			c.network.Cut(nil)
+			c.network.Heal()
 			time.Sleep(10 * time.Second)
 			c.awaitServing()
 			c.with(func() {

@@ -1,0 +1,163 @@
+package balancer
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"strake/internal/partition/keys"
+)
+
+// at describes a long-settled range that starts at start. Its end is filled in later.
+func at(start string, server int, requestsPerSecond float64, changes ...func(*Range)) Range {
+	r := Range{
+		Bounds: keys.Interval{Start: []byte(start)}, Server: server, Age: time.Hour,
+		Demand: Demand{requestsPerSecond, requestsPerSecond * 25e-6}, Peak: requestsPerSecond,
+	}
+	for _, change := range changes {
+		change(&r)
+	}
+	return r
+}
+
+// sampled repeats the given one-letter keys, in order, as a range's samples.
+func sampled(letters string) func(*Range) {
+	return func(r *Range) {
+		for i := range 480 {
+			r.Samples = append(r.Samples, []byte{letters[i%len(letters)]})
+		}
+	}
+}
+
+func ascending(r *Range) {
+	for i := range 480 {
+		r.Samples = append(r.Samples, fmt.Appendf(nil, "t%04d", i))
+	}
+}
+
+func descending(r *Range) { ascending(r); slices.Reverse(r.Samples) }
+func young(r *Range)      { r.Age = 10 * time.Second }
+func busy(r *Range)       { r.Busy = true }
+func byHand(r *Range)     { r.NoMerge, r.NoMove = true, true }
+func huge(r *Range)       { r.RowBytes = 3 << 30 }
+func large(r *Range)      { r.BlobBytes = 20 << 30 }
+
+func describe(actions []Action) string {
+	var lines []string
+	for _, a := range actions {
+		line := fmt.Sprint(map[Kind]string{Split: "split", Merge: "merge", Move: "move"}[a.Kind], " ", a.Range)
+		for _, boundary := range a.At {
+			line += " " + keys.Format(boundary)
+		}
+		line += " to"
+		for _, part := range a.Parts {
+			line += fmt.Sprint(" ", part.Server)
+		}
+		lines = append(lines, line)
+	}
+	return strings.Join(lines, "; ")
+}
+
+func TestDecisionsForTwoServers(t *testing.T) {
+	const afterH = "h\x01\x01"
+	for name, tc := range map[string]struct {
+		ranges []Range
+		want   string
+	}{
+		"quiet":                    {[]Range{at("", 0, 200, sampled("abcdef")), at("m", 0, 200, sampled("nopq"))}, ""},
+		"even load, many ways":     {[]Range{at("", 0, 8000, sampled("abcdefghijklmnop"))}, "split 0 c e g i k m o to 0 0 0 0 1 1 1 1"},
+		"no samples yet":           {[]Range{at("", 0, 8000)}, ""},
+		"busy":                     {[]Range{at("", 0, 8000, sampled("abcd"), busy)}, ""},
+		"inserts at the end":       {[]Range{at("", 0, 80000, ascending)}, ""},
+		"inserts at the start":     {[]Range{at("", 0, 80000, descending)}, ""},
+		"one harmless key":         {[]Range{at("", 0, 2000, sampled("h"))}, ""},
+		"one hot key":              {[]Range{at("", 0, 50000, sampled("h"))}, "split 0 h h%01%01 to 1 0 1"},
+		"a hot key among others":   {[]Range{at("", 0, 8000, sampled("hahahhhhhhhhhhhz"))}, "split 0 h h%01%01 to 1 0 1"},
+		"a hot key that is alone":  {[]Range{at("", 1, 0, young), at("h", 0, 50000, sampled("h")), at(afterH, 1, 0, young)}, ""},
+		"a hot key's neighbour":    {[]Range{at("", 0, 5, young), at("h", 0, 50000), at(afterH, 1, 0, young)}, "move 0 to 1"},
+		"the hot key is the time":  {[]Range{at("", 1, 0, young), at("h", 1, 0, young), at(afterH, 0, 50000, sampled("i"), young)}, ""},
+		"an empty server":          {[]Range{at("", 0, 1000), at("c", 0, 1000), at("e", 0, 1000), at("g", 0, 1000)}, "move 0 to 1; move 1 to 1"},
+		"placed by hand":           {[]Range{at("", 0, 1000, byHand), at("c", 0, 1000, byHand), at("e", 0, 1000, byHand), at("g", 0, 1000)}, "move 3 to 1"},
+		"near enough":              {[]Range{at("", 0, 1100), at("c", 0, 1100), at("e", 1, 900), at("g", 1, 900)}, ""},
+		"too large":                {[]Range{at("", 0, 0, huge)}, "split 0 to 0 1"},
+		"too large, newly split":   {[]Range{at("", 0, 0, huge, young)}, ""},
+		"cold and small":           {[]Range{at("", 0, 0), at("m", 1, 1)}, "merge 0 to 1"},
+		"cold, but not for long":   {[]Range{at("", 0, 0), at("m", 1, 0, young)}, ""},
+		"cold, but large":          {[]Range{at("", 0, 0), at("m", 1, 0, large)}, ""},
+		"cold, but split by hand":  {[]Range{at("", 0, 0, byHand), at("m", 1, 0)}, ""},
+		"cold, but lately in use":  {[]Range{at("", 0, 0), at("m", 1, 0, func(r *Range) { r.Peak = 100 })}, ""},
+		"cold, but owner not here": {[]Range{at("", 0, 0), at("m", NoServer, 0)}, ""},
+	} {
+		for i := 1; i < len(tc.ranges); i++ {
+			tc.ranges[i-1].Bounds.End = tc.ranges[i].Bounds.Start
+		}
+		if got := describe(DefaultPolicy().Decide(Snapshot{2, tc.ranges}).Actions); got != tc.want {
+			t.Errorf("%s: got %q, want %q", name, got, tc.want)
+		}
+	}
+}
+
+func TestRehome(t *testing.T) {
+	for name, tc := range map[string]struct {
+		ranges   []Range
+		homeless []int
+		want     []int
+	}{
+		"heaviest to lightest": {[]Range{at("", 0, 900), at("", 1, 100), at("", NoServer, 100), at("", NoServer, 900)}, []int{2, 3}, []int{0, 1}},
+		"cold ones in turn":    {[]Range{at("", NoServer, 0), at("", NoServer, 0), at("", NoServer, 0)}, []int{0, 1, 2}, []int{0, 1, 0}},
+		"not where it failed":  {[]Range{at("", 0, 0), at("", 1, 900)}, []int{0}, []int{1}},
+	} {
+		if got := Rehome(Snapshot{2, tc.ranges}, tc.homeless); !slices.Equal(got, tc.want) {
+			t.Errorf("%s: got %v, want %v", name, got, tc.want)
+		}
+	}
+}
+
+func TestCutsAreAlwaysValid(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	key := func() (key []byte) {
+		for range random.IntN(4) {
+			key = append(key, "\x00\x01\x01ab"[random.IntN(5)])
+		}
+		return key
+	}
+	for range 5000 {
+		bounds := keys.Interval{Start: keys.Boundary(key()), End: keys.Boundary(key())}
+		samples := make([][]byte, random.IntN(50))
+		for i := range samples {
+			samples[i] = key()
+		}
+		cuts, fractions := Tally(samples, bounds).cut(bounds, 2+random.IntN(8), random.Float64())
+		previous := bounds.Start
+		for _, cut := range cuts {
+			if string(cut) <= string(previous) || !bounds.EndsAfter(cut) || slices.Contains(cut, 0) || len(fractions) != len(cuts)+1 {
+				t.Fatalf("%v was cut at %q", bounds, cuts)
+			}
+			previous = cut
+		}
+	}
+}
+
+func TestMeter(t *testing.T) {
+	const interval = 250 * time.Millisecond
+	for name, tc := range map[string]struct {
+		steady, then, low, high float64
+	}{
+		"chance is smoothed": {30, 45, 30, 32},
+		"so is a burst":      {4, 12, 4, 5},
+		"a surge is not":     {1000, 9000, 9000, 9000},
+		"nor is its end":     {9000, 1000, 1000, 1000},
+	} {
+		meter := NewMeter(Demand{})
+		for range time.Minute / interval {
+			meter.Observe(Demand{Requests: tc.steady}, interval)
+		}
+		meter.Observe(Demand{Requests: tc.then}, interval)
+		if got := meter.Demand().Requests; got < tc.low || got > tc.high {
+			t.Errorf("%s: got %v, want %v to %v", name, got, tc.low, tc.high)
+		}
+	}
+}

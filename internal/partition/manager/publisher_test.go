@@ -1,0 +1,113 @@
+package manager
+
+import (
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/partition"
+	"strake/internal/rpc/rpctest"
+)
+
+// manyRanges returns ranges 1 to n, dealt out among servers.
+func manyRanges(n, servers int) []partition.Range {
+	ranges := make([]partition.Range, n)
+	for i := range ranges {
+		id := fmt.Sprint("server-", i%servers)
+		ranges[i] = partition.Range{ID: partition.RangeID(i + 1), Epoch: 1, Owner: coordinator.Member{ID: id, Addr: id}}
+		if i > 0 {
+			ranges[i].Bounds.Start = fmt.Appendf(nil, "account/table/tracking/depot-%05d", i)
+			ranges[i-1].Bounds.End = ranges[i].Bounds.Start
+		}
+	}
+	return ranges
+}
+
+func TestRoutersGetOnlyWhatTheyLack(t *testing.T) {
+	var routes []partition.Route
+	for _, r := range manyRanges(100, 10) {
+		routes = append(routes, r.Route())
+	}
+	p := newPublisher(routes, 100)
+	reassign := func() uint64 {
+		routes[5].Claim.Epoch++
+		return p.stage([]partition.Route{routes[5]})
+	}
+	expect := func(who string, p *publisher, version partition.MapVersion, want int) {
+		t.Helper()
+		update, err := partition.ParseMapUpdate(p.updateFrom(version))
+		got := 0
+		for _, change := range update.Changes {
+			got += len(change)
+		}
+		if err != nil || got != want {
+			t.Errorf("%s got %d routes (%v), want %d", who, got, err, want)
+		}
+	}
+	first, firstClaim := p.version, routes[5].Claim
+	staged := reassign()
+	expect("before the sync, a current router", p, first, 0)
+	if p.supersedes(firstClaim) {
+		t.Error("a claim was superseded by one that is not durable")
+	}
+	p.publish(staged)
+	p.publish(reassign())
+	expect("a router two changes behind", p, first, 2)
+	expect("a new router", p, 0, 100)
+	expect("in a new term, a current router", newPublisher(routes, 100), p.version, 0)
+	expect("in a new term, one that is behind", newPublisher(routes, 100), first, 100)
+	for range maxHistory {
+		p.publish(reassign())
+	}
+	expect("a router far behind", p, first, 100)
+
+	for claim, want := range map[partition.Claim]bool{
+		firstClaim: true, routes[5].Claim: false, {Range: 6, Epoch: 1 << 20}: false, {Range: 101, Epoch: 1}: false,
+	} {
+		if p.supersedes(claim) != want {
+			t.Errorf("claim %v: superseded is not %t", claim, want)
+		}
+	}
+}
+
+type writableStreams struct{ Streams }
+
+func (writableStreams) Writable() bool { return true }
+
+// BenchmarkOneSecond does a second's work for 1,000 servers and 10,000 ranges,
+// apart from the network and decoding.
+func BenchmarkOneSecond(b *testing.B) {
+	const servers, rangeCount = 1000, 10000
+	var state coordinator.Memory
+	term := state.Begin(b.Context())
+	reports := make([]partition.ServerReport, servers)
+	for i, r := range manyRanges(rangeCount, servers) {
+		term.Submit((&record{Range: r}).put())
+		report := &reports[i%servers]
+		report.Node, report.Boot = r.Owner, 1
+		report.Ranges = append(report.Ranges, partition.RangeReport{
+			Claim: partition.Claim{Range: r.ID, Epoch: 1}, State: partition.Serving, RequestsPerSecond: 15, Load: 0.001,
+		})
+	}
+	term.Submit((&settings{LastID: rangeCount}).put())
+	if err := term.Sync(b.Context()); err != nil {
+		b.Fatal(err)
+	}
+	config := Config{Endpoint: rpctest.NewNetwork().Endpoint(b, "manager"), Log: slog.New(slog.DiscardHandler)}
+	m, err := NewService(config).Start(term, writableStreams{})
+	if err != nil {
+		b.Fatal(err)
+	}
+	next := 0
+	for b.Loop() {
+		for i := range time.Second / tickInterval {
+			for range servers * tickInterval / partition.HeartbeatInterval {
+				_, _ = m.heartbeat(b.Context(), reports[next%servers])
+				next++
+			}
+			m.locked(func() { m.tick(time.Now(), i%ticksPerBalance == 0) })
+		}
+	}
+}

@@ -1,0 +1,161 @@
+package router_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/partition/router"
+	"strake/internal/rpc"
+	"strake/internal/rpc/rpctest"
+	"strake/internal/stream"
+)
+
+var (
+	read  = &partition.Command{Effect: partition.Reads}
+	write = &partition.Command{Effect: partition.Writes}
+)
+
+// maps is a manager that hands out whatever maps are sent on it.
+type maps chan []partition.Route
+
+func (m maps) Call(ctx context.Context, _ rpc.Method, _, _ []byte) ([]byte, error) {
+	select {
+	case routes := <-m:
+		return partition.MapUpdate{Version: 1, Changes: [][]partition.Route{routes}}.Encode(), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func ownedBy(addr string, epoch stream.Epoch) []partition.Route {
+	return []partition.Route{{Claim: partition.Claim{Range: 1, Epoch: epoch}, Addr: addr}}
+}
+
+func start(t testing.TB, endpoint *rpc.Endpoint) (*router.Router, maps) {
+	manager := make(maps)
+	r := router.New(router.Config{Endpoint: endpoint, Leader: manager, Log: slog.New(slog.DiscardHandler)})
+	go r.Run(t.Context())
+	return r, manager
+}
+
+func succeed(call rpc.Call, _ []byte) { call.Reply(partition.ReplyHead, nil) }
+func ignore(rpc.Call, []byte)         {}
+
+func failWith(code rpc.Code) rpc.Handler {
+	return func(call rpc.Call, _ []byte) { call.Fail(rpc.Errorf(code, "as scripted")) }
+}
+
+func succeedAfter(delay time.Duration) rpc.Handler {
+	return func(call rpc.Call, _ []byte) { time.AfterFunc(delay, func() { succeed(call, nil) }) }
+}
+
+func TestOutcomes(t *testing.T) {
+	const never, limit = time.Duration(0), 7 * time.Second
+	for name, tc := range map[string]struct {
+		command    *partition.Command
+		owner      rpc.Handler // Nil if it is dead.
+		replacedAt time.Duration
+		want       rpc.Code
+		within     time.Duration
+		resent     bool // To the new owner.
+	}{
+		"served":                     {write, succeed, never, 0, 0, false},
+		"slow":                       {write, succeedAfter(5 * time.Second), never, 0, 5 * time.Second, false},
+		"held through a handover":    {write, failWith(rpc.NotOwner), time.Second, 0, time.Second, true},
+		"held through a failover":    {write, nil, 2 * time.Second, 0, 2 * time.Second, true},
+		"never served again":         {write, failWith(rpc.Unavailable), never, rpc.Unavailable, limit, false},
+		"shed":                       {write, failWith(rpc.Busy), time.Second, rpc.Busy, 0, false},
+		"stale guard":                {read, failWith(rpc.Stale), time.Second, rpc.Stale, 0, false},
+		"write of unknown outcome":   {write, failWith(rpc.Unknown), time.Second, rpc.Unknown, 0, false},
+		"read of unknown outcome":    {read, failWith(rpc.Unknown), time.Second, 0, time.Second, true},
+		"write to a stalled owner":   {write, ignore, time.Second, rpc.Unknown, 1250 * time.Millisecond, false},
+		"read from a stalled owner":  {read, ignore, time.Second, 0, time.Second, true},
+		"answer within the grace":    {write, succeedAfter(1100 * time.Millisecond), time.Second, 0, 1100 * time.Millisecond, false},
+		"write that is not answered": {write, ignore, never, rpc.Unknown, limit, false},
+		"read that is not answered":  {read, ignore, never, rpc.Unavailable, limit, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := rpctest.NewNetwork()
+				if tc.owner != nil {
+					network.Endpoint(t, "old").Handle(partition.Execute, tc.owner)
+				}
+				var resent atomic.Bool
+				network.Endpoint(t, "new").Handle(partition.Execute, func(call rpc.Call, _ []byte) {
+					resent.Store(true)
+					succeed(call, nil)
+				})
+				r, manager := start(t, network.Endpoint(t, "front"))
+				manager <- ownedBy("old", 1)
+				if tc.replacedAt != never {
+					time.AfterFunc(tc.replacedAt, func() { manager <- ownedBy("new", 2) })
+				}
+				synctest.Wait()
+
+				began := time.Now()
+				_, err := r.Execute(t.Context(), tc.command, partition.Request{Key: []byte("k")})
+				took := time.Since(began)
+				time.Sleep(time.Minute)
+				if rpc.CodeOf(err) != tc.want || took > tc.within || resent.Load() != tc.resent {
+					t.Errorf("code %d (%v) after %v, resent %t; want %d within %v, resent %t",
+						rpc.CodeOf(err), err, took, resent.Load(), tc.want, tc.within, tc.resent)
+				}
+			})
+		})
+	}
+}
+
+func TestARefusalIsAnAnswer(t *testing.T) {
+	endpoint := rpctest.NewNetwork().Endpoint(t, "self")
+	refusal := &partition.Refusal{Code: "NoSuchRow", Detail: "k"}
+	endpoint.Handle(partition.Execute, func(call rpc.Call, _ []byte) { call.Reply(nil, refusal.Answer()) })
+	r, manager := start(t, endpoint)
+	go func() { manager <- ownedBy("self", 1) }() // The request waits for the first map.
+	_, err := r.Execute(t.Context(), write, partition.Request{})
+	if got, ok := errors.AsType[*partition.Refusal](err); !ok || *got != *refusal || !r.Ready() {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAWholeMapDoesNotDisturbSettledRanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		endpoint := rpctest.NewNetwork().Endpoint(t, "self")
+		endpoint.Handle(partition.Execute, succeedAfter(2*time.Second))
+		r, manager := start(t, endpoint)
+		manager <- ownedBy("self", 1)
+		time.AfterFunc(time.Second, func() { manager <- ownedBy("self", 1) })
+		if _, err := r.Execute(t.Context(), write, partition.Request{}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func BenchmarkExecute(b *testing.B) {
+	const ranges = 10000
+	endpoint := rpctest.NewNetwork().Endpoint(b, "self")
+	endpoint.Handle(partition.Execute, func(call rpc.Call, _ []byte) { call.Reply(nil, partition.ReplyHead) })
+	r, manager := start(b, endpoint)
+	routes := make([]partition.Route, ranges)
+	for i := range routes {
+		routes[i] = partition.Route{Claim: partition.Claim{Range: partition.RangeID(i)}, Addr: "self"}
+		if i > 0 {
+			routes[i].Bounds = keys.Interval{Start: fmt.Appendf(nil, "account/table/depots/%05d", i)}
+			routes[i-1].Bounds.End = routes[i].Bounds.Start
+		}
+	}
+	manager <- routes
+	b.ReportAllocs()
+	for i := 0; b.Loop(); i++ {
+		if _, err := r.Execute(b.Context(), read, partition.Request{Key: routes[i*7919%ranges].Bounds.Start}); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
