@@ -36,7 +36,7 @@ var codes = rest.Codes{
 
 	"BlobAlreadyExists":                  {Status: 409, Message: "The specified blob already exists."},
 	"BlobArchived":                       {Status: 409, Message: "This operation is not permitted on an archived blob."},
-	"BlobIsSealed":                       {Status: 409, Message: "The specified blob is sealed, and its contents can't be modified."},
+	"BlobIsSealed":                       {Status: 409, Message: "The specified blob is sealed, and its contents can't be modified unless the blob is re-created after a delete."},
 	"BlobOverwritten":                    {Status: 409, Message: "The blob has been recreated since the previous snapshot was taken."},
 	"BlobTooFragmented":                  {Status: 409, Message: "The blob has too many pieces or snapshots for one operation of this kind."},
 	"BlockCountExceedsLimit":             {Status: 409, Message: "The blob has as many blocks as it may."},

@@ -91,16 +91,13 @@ func setProperties(w *rest.Response, s *blob.Status) {
 	switch s.Type {
 	case blob.BlockBlob:
 		w.SetHeader("x-ms-access-tier", cmp.Or(string(s.Tier), defaultTier))
-		if s.Tier == "" {
-			w.SetBool("x-ms-access-tier-inferred", true)
-		} else {
+		w.SetBool("x-ms-access-tier-inferred", s.Tier == "")
+		if s.Tier != "" {
 			w.SetTime("x-ms-access-tier-change-time", s.TierChanged.Time())
 		}
 	case blob.AppendBlob:
 		w.SetInt("x-ms-blob-committed-block-count", s.Blocks)
-		if s.Sealed {
-			w.SetBool("x-ms-blob-sealed", true)
-		}
+		w.SetBool("x-ms-blob-sealed", s.Sealed)
 	case blob.PageBlob:
 		w.SetInt("x-ms-blob-sequence-number", s.Sequence)
 	}

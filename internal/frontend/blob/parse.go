@@ -14,7 +14,10 @@ import (
 
 // The methods in this file record a fault in call.invalid, and return a zero value.
 
-const defaultContentType = "application/octet-stream"
+const (
+	defaultContentType = "application/octet-stream"
+	maxStoredMD5Bytes  = 48
+)
 
 func (c *call) reject(err error) {
 	if c.invalid == nil {
@@ -228,8 +231,20 @@ func (c *call) blobHeaders() blob.Headers {
 		ContentLanguage:    c.r.Header("x-ms-blob-content-language"),
 		ContentDisposition: c.r.Header("x-ms-blob-content-disposition"),
 		CacheControl:       c.r.Header("x-ms-blob-cache-control"),
-		ContentMD5:         c.digest("x-ms-blob-content-md5", md5.Size),
+		ContentMD5:         c.storedMD5(),
 	}
+}
+
+// storedMD5 returns a sum that is only kept, never checked, so any short one will do.
+func (c *call) storedMD5() []byte {
+	sum, err := base64.StdEncoding.DecodeString(c.r.Header("x-ms-blob-content-md5"))
+	if err != nil || len(sum) > maxStoredMD5Bytes {
+		c.reject(rest.Fail("InvalidMd5", ""))
+	}
+	if len(sum) == 0 {
+		return nil
+	}
+	return sum
 }
 
 // attributes returns what the request chooses for a new blob. Headers that it

@@ -113,7 +113,7 @@ func (c *call) resolve() (level, error) {
 	case name == "":
 		container, name = rootContainer, container
 	}
-	c.ref.Container.Name, c.ref.Name = container, name
+	c.ref.Container.Name, c.ref.Name = container, strings.ReplaceAll(name, `\`, "/") // As Azure does.
 	if len(name) > maxBlobNameLength && utf8.RuneCountInString(name) > maxBlobNameLength {
 		return 0, rest.Fail("OutOfRangeInput", "The blob's name is too long.")
 	}

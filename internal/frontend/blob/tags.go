@@ -11,17 +11,22 @@ import (
 	"strake/internal/object/blob"
 )
 
-const maxTagsDocumentBytes = 64 << 10
+const (
+	maxTags              = 10
+	maxTagNameBytes      = 128
+	maxTagValueBytes     = 256
+	maxTagsDocumentBytes = 64 << 10
+)
 
 func checkTags(tags []blob.Tag) error {
-	if len(tags) > blob.MaxTags {
+	if len(tags) > maxTags {
 		return rest.Fail("TagsTooLarge", "")
 	}
 	for i, tag := range tags {
 		switch {
 		case tag.Name == "":
 			return rest.Fail("EmptyTagName", "")
-		case len(tag.Name) > blob.MaxTagNameBytes || len(tag.Value) > blob.MaxTagValueBytes:
+		case len(tag.Name) > maxTagNameBytes || len(tag.Value) > maxTagValueBytes:
 			return rest.Fail("TagsTooLarge", "")
 		case !blob.ValidTagText(tag.Name) || !blob.ValidTagText(tag.Value):
 			return rest.Fail("InvalidTag", "")

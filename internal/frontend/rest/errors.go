@@ -123,7 +123,7 @@ func (w *Response) Fail(r *Request, e Error) {
 	if e.Status == http.StatusServiceUnavailable {
 		w.SetHeader("Retry-After", "1")
 	}
-	if e.Status == http.StatusNotModified {
+	if e.Status == http.StatusNotModified || r.Method == http.MethodHead {
 		return
 	}
 	message := e.Text() + "\nRequestId:" + r.ID + "\nTime:" + string(AppendISOTime(nil, time.Now()))

@@ -48,9 +48,9 @@ func (l Lease) State(now Ticks) LeaseState {
 	return Expired
 }
 
-// SecondsLeft is how long a lease that is breaking takes to break, rounded up.
+// SecondsLeft is how long a lease that is breaking takes to break, to the nearest second.
 func (l Lease) SecondsLeft(now Ticks) int64 {
-	return int64(max(0, l.Until-now+ticksPerSecond-1) / ticksPerSecond)
+	return int64(max(0, l.Until-now+ticksPerSecond/2) / ticksPerSecond)
 }
 
 // leasable is what a lease is on, as Azure's error codes spell it.

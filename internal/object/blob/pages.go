@@ -153,19 +153,21 @@ func (b *rows) baseOfDifference(h *head, a *pageRangesArgs) (*layout, error) {
 	return &base.layout, nil
 }
 
-// changedPages returns the longest runs in which after differs from before.
+// changedPages returns the runs in which after differs from before. Pages that
+// were written at different times are not joined.
 func changedPages(before, after []Piece) []PageRange {
 	var runs []PageRange
+	var lastWritten Ticks
 	for at := int64(0); len(before) > 0 || len(after) > 0; {
 		was, wasUntil := writtenAt(before, at)
 		is, isUntil := writtenAt(after, at)
 		run := PageRange{Range{at, min(wasUntil, isUntil)}, is == 0}
 		switch last := len(runs) - 1; {
 		case was == is:
-		case last >= 0 && runs[last].To == at && runs[last].Cleared == run.Cleared:
+		case last >= 0 && runs[last].To == at && lastWritten == is:
 			runs[last].To = run.To
 		default:
-			runs = append(runs, run)
+			runs, lastWritten = append(runs, run), is
 		}
 		at = run.To
 		before, after = pastOffset(before, at), pastOffset(after, at)

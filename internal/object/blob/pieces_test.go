@@ -29,7 +29,7 @@ func TestChangedPages(t *testing.T) {
 		before, after []Piece
 		want          []PageRange
 	}{
-		"neighbours join":     {nil, []Piece{page(0, 2, 1), page(2, 4, 2), page(6, 8, 3)}, []PageRange{written(0, 4), written(6, 8)}},
+		"one write is joined": {nil, []Piece{page(0, 2, 1), page(2, 4, 1), page(4, 8, 3)}, []PageRange{written(0, 4), written(4, 8)}},
 		"only divided":        {[]Piece{page(0, 8, 1)}, []Piece{page(0, 4, 1), page(4, 8, 1)}, nil},
 		"middle overwritten":  {[]Piece{page(0, 8, 1)}, []Piece{page(0, 2, 1), page(2, 4, 2), page(4, 8, 1)}, []PageRange{written(2, 4)}},
 		"cleared and written": {[]Piece{page(2, 6, 1)}, []Piece{page(4, 8, 2)}, []PageRange{cleared(2, 4), written(4, 8)}},

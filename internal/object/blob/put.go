@@ -91,8 +91,6 @@ func (b *rows) deleteBlob(a *deleteArgs) error {
 		return err
 	case h == nil:
 		return b.deleteUncommitted(a)
-	case a.IfNoneMatch == "*":
-		return errUnsatisfiable
 	}
 	if err := a.admitWrite(&h.Properties, b.now); err != nil {
 		return err

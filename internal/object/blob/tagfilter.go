@@ -7,13 +7,8 @@ import (
 	"strings"
 )
 
-// Limits on tags and on expressions over them.
 const (
-	MaxTags          = 10
-	MaxTagNameBytes  = 128
-	MaxTagValueBytes = 256
-
-	maxTagComparisons = 32
+	maxTagComparisons = 1024
 	maxTagNesting     = 16
 )
 
@@ -149,7 +144,7 @@ func (p *tagParser) comparison() (tagNode, error) {
 	if !ok {
 		name = p.word()
 	}
-	if name == "" || len(name) > MaxTagNameBytes || !ValidTagText(name) {
+	if name == "" || !ValidTagText(name) {
 		return tagNode{}, errors.New("expected the name of a tag")
 	}
 	operators := []string{"<>", "<=", ">=", "=", "<", ">"}
@@ -158,7 +153,7 @@ func (p *tagParser) comparison() (tagNode, error) {
 		return tagNode{}, fmt.Errorf("expected a comparison after %q", name)
 	}
 	value, ok := p.quoted("'")
-	if !ok || len(value) > MaxTagValueBytes || !ValidTagText(value) {
+	if !ok || !ValidTagText(value) {
 		return tagNode{}, fmt.Errorf("expected a tag value in single quotes after %q", name)
 	}
 	p.filter.names = append(p.filter.names, name)
