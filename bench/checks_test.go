@@ -1,0 +1,74 @@
+package bench
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+)
+
+func TestRegisterAllowsOnlyVersionsThatCouldBeCurrent(t *testing.T) {
+	var r register
+	first, overlapping := r.begin(false), r.begin(false)
+	r.end(overlapping, false)
+	r.end(first, false)
+	if floor := r.beforeRead(); r.mayHold(0, floor) || !r.mayHold(1, floor) || !r.mayHold(2, floor) || r.mayHold(3, floor) || r.mayBeAbsent(floor) {
+		t.Error("after two overlapping writes, either and nothing else may be read")
+	}
+	r.end(r.begin(true), false)
+	if floor := r.beforeRead(); r.mayHold(2, floor) || !r.mayBeAbsent(floor) {
+		t.Error("after a delete, nothing may be read")
+	}
+	r.end(r.begin(false), true)
+	r.end(r.begin(false), false)
+	if floor := r.beforeRead(); !r.mayHold(4, floor) || r.mayBeAbsent(floor) {
+		t.Error("an uncertain write may land again, but the delete is over")
+	}
+}
+
+func TestCheckScanAsksAboutEveryRowItShouldHaveSeen(t *testing.T) {
+	for name, tc := range map[string]struct {
+		rows     []rowVersion
+		complete bool
+		want     string
+	}{
+		"holes and a missing end": {[]rowVersion{{row: 3}, {row: 5}}, true, "-2+3-4+5-6"},
+		"a short page":            {[]rowVersion{{row: 3}}, false, "-2+3"},
+		"an empty page":           {nil, false, ""},
+		"a row added meanwhile":   {[]rowVersion{{row: 9}}, true, "-2-3-4-5-6+9"},
+	} {
+		var got string
+		_ = checkScan(tc.rows, tc.complete, 2, 7, func(row int, _ uint64, found bool) error {
+			got += fmt.Sprint(map[bool]string{true: "+", false: "-"}[found], row)
+			return nil
+		})
+		if got != tc.want {
+			t.Errorf("%s: got %s, want %s", name, got, tc.want)
+		}
+	}
+}
+
+func TestHistogramRoundsUpByAtMostAFewPercent(t *testing.T) {
+	for wait := 50 * time.Microsecond; wait < 2*time.Minute; wait = wait * 9 / 8 {
+		if bound := upperBound(bucketOf(wait)); bound <= wait || float64(bound) > 1.04*float64(wait) {
+			t.Errorf("%v is reported as %v", wait, bound)
+		}
+	}
+}
+
+func TestDocumentSizesAreThoseOfTheMainJob(t *testing.T) {
+	const documents = 10_000
+	b, f := container{noise: newNoise(1)}, folder{id: 1}
+	small := 0
+	for i := range documents {
+		size := len(f.content(&b, i))
+		if size < 32<<10 || size > 256<<10 {
+			t.Fatalf("document %d has %d bytes", i, size)
+		} else if size < 64<<10 {
+			small++
+		}
+	}
+	if math.Abs(float64(small)/documents-0.5) > 0.02 {
+		t.Errorf("%d of %d documents are below the median", small, documents)
+	}
+}

@@ -1,0 +1,87 @@
+package server
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/stream"
+	"strake/internal/wire"
+)
+
+func TestChooseSparse(t *testing.T) {
+	const mib = 1 << 20
+	for name, tc := range map[string]struct {
+		used []extentUse
+		want []stream.ExtentID
+	}{
+		"a little garbage is left alone":    {[]extentUse{{1, 100 * mib, 90 * mib}, {2, 100 * mib, 85 * mib}}, nil},
+		"the emptiest goes first":           {[]extentUse{{1, 100 * mib, 80 * mib}, {2, 100 * mib, 10 * mib}, {3, 100 * mib, 95 * mib}}, []stream.ExtentID{2}},
+		"even garbage takes several":        {[]extentUse{{1, 100 * mib, 50 * mib}, {2, 100 * mib, 51 * mib}}, []stream.ExtentID{1, 2}},
+		"tiny extents are not worth it":     {[]extentUse{{1, 500, 1}}, nil},
+		"copies count for more than it has": {[]extentUse{{1, 100 * mib, 900 * mib}, {2, 100 * mib, 1 * mib}}, []stream.ExtentID{2}},
+	} {
+		if got := slices.Sorted(maps.Keys(chooseSparse(tc.used))); !slices.Equal(got, tc.want) {
+			t.Errorf("%s: got %v, want %v", name, got, tc.want)
+		}
+	}
+}
+
+func TestAMergeKeepsTheStrictestOfEachRoot(t *testing.T) {
+	merged, manifests, err := mergeRoots([][]byte{
+		wire.Marshal(root{Format: format, Logged: 9, Clock: 100, Floors: map[string]uint64{"a": 3, "b": 1}}),
+		wire.Marshal(root{Format: format, Logged: 4, Clock: 200, NextExpiry: 50, Floors: map[string]uint64{"b": 2}}),
+	})
+	if err != nil || len(manifests) != 2 || merged.Logged != 9 || merged.Clock != 200 || merged.NextExpiry != 50 {
+		t.Errorf("got %+v, %v", merged, err)
+	}
+	for guard, want := range map[partition.Guard]bool{{}: true, {Scope: "a", Version: 2}: false, {Scope: "b", Version: 1}: false, {Scope: "b", Version: 2}: true} {
+		if got := floors(merged.Floors).admits(guard); got != want {
+			t.Errorf("%+v: admitted %t, want %t", guard, got, want)
+		}
+	}
+	if _, _, err := mergeRoots([][]byte{wire.Marshal(root{Format: format + 1})}); err == nil {
+		t.Error("a root from a later version was accepted")
+	}
+}
+
+// The server here can carry capacity requests in a window, and is congested whenever it has let in more.
+func TestTheGateShedsOnlyTheHeaviest(t *testing.T) {
+	const capacity, light, heavy, windows = 4000, 1000, 8000, 100
+	for name, heavyKey := range map[string]func(i int) string{
+		"one key":    func(int) string { return "quiet/hot" },
+		"one tenant": func(i int) string { return fmt.Sprint("noisy/", i) },
+	} {
+		g := gate{maxBytes: 1 << 20}
+		var admitted, lightShed, carried int
+		for window := range windows {
+			congested := admitted > capacity
+			admitted = 0
+			for i := range light + heavy {
+				key, isLight := heavyKey(i), i%((light+heavy)/light) == 0
+				if isLight {
+					key = fmt.Sprint("quiet/", i%90)
+				}
+				p, err := g.enter([]byte(key), 1, time.Duration(window)*gateWindow+time.Duration(i)*gateWindow/(light+heavy))
+				if err == nil {
+					admitted++
+					g.leave(p)
+				} else if isLight {
+					lightShed++
+				}
+			}
+			if g.observeWait(2 * congestedWait); !congested {
+				g.observeWait(0)
+			}
+			if window >= windows/2 {
+				carried += admitted
+			}
+		}
+		if mean := carried / (windows / 2); lightShed > 0 || mean < capacity*7/10 || mean > capacity*11/10 {
+			t.Errorf("%s: shed %d light requests, and let in %d a window for a capacity of %d", name, lightShed, mean, capacity)
+		}
+	}
+}

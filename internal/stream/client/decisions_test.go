@@ -1,0 +1,86 @@
+package client
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"strake/internal/stream"
+	"strake/internal/wire"
+)
+
+func TestOrderRecords(t *testing.T) {
+	batch := func(first, last uint64) []byte {
+		b := wire.AppendUint([]byte{batchFormat}, first)
+		for sequence := first; sequence <= last; sequence++ {
+			b = wire.AppendBytes(b, fmt.Sprint(sequence))
+		}
+		return b
+	}
+	for name, tc := range map[string]struct {
+		batches [][]byte
+		after   uint64
+		want    string
+	}{
+		"an empty log":                      {nil, 7, ""},
+		"a resent batch counts once":        {[][]byte{batch(1, 2), batch(3, 4), batch(3, 4), batch(5, 5)}, 0, "1 2 3 4 5"},
+		"the spare has the lower ID":        {[][]byte{batch(3, 4), batch(1, 2)}, 0, "1 2 3 4"},
+		"a checkpoint divides a batch":      {[][]byte{batch(1, 4)}, 2, "3 4"},
+		"a gap before the checkpoint":       {[][]byte{batch(1, 1), batch(5, 6)}, 5, "6"},
+		"a gap is never skipped":            {[][]byte{batch(1, 2), batch(4, 4)}, 0, "error"},
+		"the first records are missing":     {[][]byte{batch(3, 4)}, 1, "error"},
+		"a format from a later version":     {[][]byte{{batchFormat + 1, 1}}, 0, "error"},
+		"a record runs off the batch's end": {[][]byte{append(batch(1, 1), 9)}, 0, "error"},
+	} {
+		records, err := orderRecords(tc.batches, tc.after)
+		got := string(bytes.Join(records, []byte(" ")))
+		if err != nil {
+			got = "error"
+		}
+		if got != tc.want {
+			t.Errorf("%s: got %q (%v), want %q", name, got, err, tc.want)
+		}
+	}
+}
+
+func TestCoveringBlocksFindsEveryByte(t *testing.T) {
+	payload := make([]byte, 3*stream.BlockPayloadBytes+100)
+	for i := range payload {
+		payload[i] = byte(i * 31 >> 3)
+	}
+	earlier := stream.AppendBlocks(nil, []byte("an earlier append"))
+	extent := stream.AppendBlocks(earlier, payload)
+	span := stream.Span{Offset: int64(len(earlier)), Length: int64(len(payload))}
+	edges := []int64{0, 1, stream.BlockPayloadBytes - 1, stream.BlockPayloadBytes, 2*stream.BlockPayloadBytes + 1, span.Length}
+	for i, from := range edges {
+		for _, to := range edges[i+1:] {
+			request, skip, take := coveringBlocks(span, from, to-from)
+			got, err := unframe(bytes.Clone(extent[request.Offset:][:request.Length]))
+			if err != nil || !bytes.Equal(got[skip:skip+take], payload[from:to]) {
+				t.Errorf("bytes %d to %d are wrong: %v", from, to, err)
+			}
+		}
+	}
+}
+
+func TestLagStreak(t *testing.T) {
+	for name, tc := range map[string]struct {
+		last func(i int) (replica int, lag time.Duration)
+		want bool
+	}{
+		"one replica is always late":  {func(int) (int, time.Duration) { return 1, 2 * lagThreshold }, true},
+		"replicas take turns":         {func(i int) (int, time.Duration) { return i % 2, 2 * lagThreshold }, false},
+		"it catches up now and again": {func(i int) (int, time.Duration) { return 1, time.Duration(i%5) * lagThreshold }, false},
+	} {
+		var streak lagStreak
+		var got bool
+		for i := range 100 {
+			replica, lag := tc.last(i)
+			got = got || streak.add(replica, lag, time.Time{}.Add(time.Duration(i)*lagPeriod/20))
+		}
+		if got != tc.want {
+			t.Errorf("%s: got %t, want %t", name, got, tc.want)
+		}
+	}
+}
