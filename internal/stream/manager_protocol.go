@@ -71,7 +71,7 @@ type SetState struct {
 type AllocateRequest struct {
 	Owner Owner
 	Kind  Kind
-	Token uint64 // A repeat with the same token gets the same extent, within one term.
+	Token uint64 // A repeat with the same token, unless 0, gets the same extent within one term.
 
 	// Prefer names nodes to use if they are fit, and Avoid nodes to use only if
 	// there is no other way. With AvoidRacks, the racks of Avoid are shunned too
@@ -85,8 +85,8 @@ type AllocateRequest struct {
 type CommitRequest struct {
 	Owner Owner
 
-	// Sequence rises with each commit of an epoch. One that is not above the last
-	// applied is a repeat, and succeeds without effect.
+	// Sequence rises from 1 with each commit of an epoch. One that is not above the
+	// last applied is a repeat, and succeeds without effect.
 	Sequence uint64
 
 	Root []byte // Replaces the set's roots, unless nil.
@@ -97,7 +97,7 @@ type CommitRequest struct {
 	Seal []Seal
 
 	Link []ExtentID // Blobs extents of other sets to list here too; NotFound if one is gone.
-	Drop []ExtentID // Extents to list no longer, whether open or sealed.
+	Drop []ExtentID // Extents to list no longer, open or sealed. Leases on them are given up.
 
 	// Release ends the epoch: the owner has stopped serving and the root covers
 	// all its log. Log extents and any that the set still has open are dropped.
@@ -122,7 +122,7 @@ type NodeReport struct {
 	Node      coordinator.Member
 	Boot      uint64 // Random, and new at each start: the manager then takes an Inventory.
 	UsedBytes int64
-	FreeBytes int64
+	FreeBytes int64      // That replicas may still take.
 	Failed    bool       // The disk takes no more writes until the node restarts.
 	Damaged   []ExtentID // Replicas found bad, repeated until they are replaced or deleted.
 }

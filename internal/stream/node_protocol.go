@@ -157,7 +157,7 @@ type SettleRequest struct {
 // missing, short or damaged.
 type SettleResponse struct{ Incomplete []ExtentID }
 
-// CopyRequest is the argument of Copy. Extent.Replicas are the sources.
+// CopyRequest is the argument of Copy. Extent.Replicas are the sources, best first.
 type CopyRequest struct {
 	Manager coordinator.Epoch
 	Extent  Extent

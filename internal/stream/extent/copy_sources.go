@@ -21,14 +21,13 @@ type sources struct {
 func (n *Node) sourcesOf(extent stream.Extent) *sources {
 	s := &sources{extent: extent}
 	endpoint := n.config.Endpoint
-	for i := range extent.Replicas {
-		// Different extents start at different replicas, which spreads the load.
-		member := extent.Replicas[(uint64(extent.ID)+uint64(i))%uint64(len(extent.Replicas))]
+	for _, member := range extent.Replicas {
 		if member.ID != n.config.Self.ID {
 			s.peers = append(s.peers, endpoint.Peer(member.Addr))
 		}
 	}
-	s.peers = append([]*rpc.Peer{endpoint.Peer(endpoint.Addr())}, s.peers...) // What is here already is cheapest.
+	// What is here already is being replaced, perhaps because its blocks are good but misplaced.
+	s.peers = append(s.peers, endpoint.Peer(endpoint.Addr()))
 	return s
 }
 

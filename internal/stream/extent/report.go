@@ -81,7 +81,7 @@ func (n *Node) report() stream.NodeReport {
 		Node:      n.config.Self,
 		Boot:      n.config.Boot,
 		UsedBytes: stats.UsedBytes,
-		FreeBytes: stats.FreeBytes,
+		FreeBytes: max(0, stats.FreeBytes-n.config.Limits.ReserveBytes),
 		Failed:    stats.Failed,
 		Damaged:   damaged[:min(len(damaged), maxDamageReported)],
 	}

@@ -11,7 +11,7 @@ const (
 	// its share, and lacks enough bytes for it to matter. The margin keeps the
 	// ordinary ups and downs of compaction from moving anything.
 	needyBelowShare = 0.75
-	minDeficitBytes = 8 << 20
+	minDeficitBytes = 4 << 20
 
 	// minMoveAge spares the extents that are likeliest to be deleted soon.
 	minMoveAge = 30 * time.Second

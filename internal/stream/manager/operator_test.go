@@ -1,0 +1,87 @@
+package manager
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+func (o *office) nodeStatus(id string) stream.NodeStatus {
+	nodes := o.status().Nodes
+	return nodes[slices.IndexFunc(nodes, func(n stream.NodeStatus) bool { return n.Node.ID == id })]
+}
+
+func TestADrainLastsUntilTheNodeRestarts(t *testing.T) {
+	withCluster(t, 4, 1, func(c *cluster) {
+		call(c.office, stream.Drain, stream.Selection{Node: "a1"})
+		_, err := try(c.office, stream.Drain, stream.Selection{Rack: "b"})
+		wantCode(c, "draining down to two racks", err, rpc.Invalid)
+		c.newTerm()
+		c.awaitUp(4)
+		if on(c.allocate(stream.Log, "a1"), "a1") {
+			c.Error("a drained node got an extent")
+		}
+		c.kill("a1")
+		c.start("a1")
+		c.await("the drain to end", time.Second, func() bool { return c.nodeStatus("a1").Duty == stream.Serving })
+	})
+}
+
+func TestARackIsRemovedWithoutEverBeingShort(t *testing.T) {
+	withCluster(t, 4, 2, func(c *cluster) {
+		c.writeMany(30)
+		c.openLog()
+		call(c.office, stream.Remove, stream.Selection{Rack: "a"})
+		_, err := try(c.office, stream.Remove, stream.Selection{Rack: "b"})
+		wantCode(c, "removing down to two racks", err, rpc.Invalid)
+		c.newTerm()
+		c.await("the removal", 10*time.Second, func() bool {
+			if short := c.status().Extents.UnderReplicated; short > 0 {
+				c.Errorf("%d extents are short of copies", short)
+			}
+			return c.nodeStatus("a1").Duty == stream.Removed && c.nodeStatus("a2").Duty == stream.Removed
+		})
+		c.kill("a1", "a2")
+		c.awaitOrder(5 * time.Second)
+	})
+}
+
+func TestANewNodeTakesItsShareAndThenNothingMoves(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		const extents = 40
+		stored := stream.AppendBlocks(nil, make([]byte, 512<<10))
+		for range extents {
+			e := c.allocate(stream.Blobs)
+			for _, replica := range e.Replicas {
+				_, err := c.client.Peer(replica.Addr).Call(c.Context(), stream.AppendBulk, stream.AppendHeader{Extent: e.ID}.AppendTo(nil), stored)
+				c.must(err)
+			}
+			c.commit(stream.CommitRequest{Seal: []stream.Seal{{Extent: e.ID, Length: int64(len(stored))}}})
+		}
+		c.add(member(3, 0))
+		time.Sleep(3 * minMoveAge)
+		c.awaitOrder(time.Second)
+		time.Sleep(3 * minMoveAge)
+		held, moved := c.nodeStatus("d1").Replicas, c.status().Repair.BytesCopied/int64(len(stored))
+		if share := int64(extents * stream.Replicas / 4); held < share*2/3 || held > share || moved != held {
+			c.Errorf("after %d moves it has %d replicas, and its share is %d", moved, held, share)
+		}
+	})
+}
+
+func TestANodeWithALastCopyCannotBeRemoved(t *testing.T) {
+	withCluster(t, 6, 1, func(c *cluster) {
+		c.write(stream.Rows, "a1", "b1", "c1")
+		c.kill("a1", "b1", "c1")
+		c.await("the loss to be counted", 5*time.Second, func() bool { return c.status().Extents.Lost == 1 })
+		_, err := try(c.office, stream.Remove, stream.Selection{Node: "a1"})
+		wantCode(c, "removing it", err, rpc.Invalid)
+		_, err = try(c.office, stream.Remove, stream.Selection{Node: "z9"})
+		wantCode(c, "removing a stranger", err, rpc.NotFound)
+		c.start("a1")
+		c.awaitOrder(2 * repairDelay)
+	})
+}

@@ -1,0 +1,244 @@
+package manager
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/disk"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+func TestTwoRacksAreLostInTurn(t *testing.T) {
+	withCluster(t, 5, 2, func(c *cluster) {
+		c.writeMany(60)
+		c.openLog()
+		for _, rack := range []string{"a", "b"} {
+			c.kill(rack+"1", rack+"2")
+			c.await("the shortage to be counted", 3*time.Second, func() bool { return c.status().Extents.UnderReplicated > 0 })
+			if v := c.verify(); v.UnderReplicated == 0 || v.LengthMismatch+v.ChecksumMismatch > 0 {
+				c.Errorf("verification found %+v", v)
+			}
+			c.awaitOrder(repairDelay + 5*time.Second)
+		}
+		c.start("a1", "a2", "b1", "b2") // All that they hold is now surplus.
+		c.awaitOrder(5 * time.Second)
+	})
+}
+
+func TestARestartCausesNoCopying(t *testing.T) {
+	withCluster(t, 5, 1, func(c *cluster) {
+		c.writeMany(20)
+		c.kill("a1")
+		time.Sleep(repairDelay - time.Second)
+		c.start("a1")
+		time.Sleep(time.Minute)
+		c.awaitOrder(0)
+		if copied := c.status().Repair.BytesCopied; copied > 0 {
+			c.Errorf("%d bytes were copied", copied)
+		}
+	})
+}
+
+func TestALastCopyIsRepairedAtOnce(t *testing.T) {
+	withCluster(t, 5, 1, func(c *cluster) {
+		endangered, short := c.write(stream.Rows, "a1", "b1", "c1"), c.write(stream.Rows, "a1", "c1", "d1")
+		c.kill("a1", "b1")
+		c.await("a second copy", livenessLimits.DownAfter+time.Second, func() bool {
+			e := c.locate(endangered.ID)
+			return on(e, "d1") || on(e, "e1")
+		})
+		if on(c.locate(short.ID), "e1") {
+			c.Error("an extent with two copies did not wait")
+		}
+	})
+}
+
+func TestWithThreeRacksRepairWaitsForTheThird(t *testing.T) {
+	withCluster(t, 3, 2, func(c *cluster) {
+		c.writeMany(10)
+		c.kill("c1", "c2")
+		time.Sleep(3 * repairDelay)
+		if status := c.status(); status.Extents.UnderReplicated != 10 || status.Repair.BytesCopied > 0 {
+			c.Errorf("got %+v, %+v", status.Extents, status.Repair)
+		}
+		c.add(member(2, 2))
+		c.awaitOrder(5 * time.Second)
+	})
+}
+
+func TestRepairSurvivesANewTermAtAnyMoment(t *testing.T) {
+	withCluster(t, 5, 1, func(c *cluster) {
+		c.writeMany(30)
+		for _, s := range c.nodes {
+			s.disk.SetLatency(40 * time.Millisecond)
+		}
+		c.restartWith("a1", disk.Image{})
+		interrupted := 0
+		for pause := 300 * time.Millisecond; pause < time.Second; pause += 37 * time.Millisecond {
+			time.Sleep(pause)
+			if c.status().Repair.Copying > 0 {
+				interrupted++
+			}
+			c.newTerm()
+		}
+		if interrupted == 0 {
+			c.Error("no copy was interrupted")
+		}
+		c.awaitOrder(time.Minute)
+	})
+}
+
+func TestAnOldDiskIsPutRight(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		deleted := c.write(stream.Rows)
+		grown, old := c.openLog()
+		c.commit(stream.CommitRequest{Seal: []stream.Seal{{Extent: grown.ID, Length: 2 * piece}}, Drop: ids(deleted)})
+		c.write(stream.Rows)
+		c.awaitOrder(time.Second)
+		c.restartWith("a1", old)
+		c.await("two copies", 5*time.Second, func() bool { return c.status().Repair.BytesCopied == 3*piece })
+		c.awaitOrder(5 * time.Second)
+	})
+}
+
+func TestASurplusReplicaIsAdoptedWhenItIsTheLastCopy(t *testing.T) {
+	withCluster(t, 4, 1, func(c *cluster) {
+		e := c.write(stream.Rows, "a1", "b1", "c1")
+		c.kill("a1")
+		c.awaitOrder(2 * repairDelay)
+		c.kill("b1", "c1", "d1")
+		c.newTerm() // This manager presumes at first that all three are up.
+		c.start("a1")
+		c.await("its adoption", 10*time.Second, func() bool { return on(c.locate(e.ID), "a1") })
+		for _, id := range []string{"b1", "c1", "d1"} {
+			c.restartWith(id, disk.Image{})
+		}
+		c.await("two copies", 10*time.Second, func() bool { return c.status().Repair.BytesCopied >= 2*piece })
+		c.awaitOrder(10 * time.Second)
+	})
+}
+
+func TestALateDeletionCannotTakeANewReplica(t *testing.T) {
+	withCluster(t, 4, 1, func(c *cluster) {
+		e := c.write(stream.Rows, "a1", "b1", "c1")
+		c.kill("a1")
+		c.awaitOrder(2 * repairDelay)
+		c.start("a1")
+		c.awaitUp(4)
+		c.cut(coordinatorAddr, "a1") // The surplus replica's deletion is held up.
+		time.Sleep(time.Second)
+		c.kill("b1", "c1")
+		time.Sleep(5 * time.Second)
+		c.network.Cut(nil)
+		c.await("a second copy", 2*strayCommandLife, func() bool { return on(c.locate(e.ID), "a1") })
+		time.Sleep(2 * strayCommandLife)
+		if !c.holds("a1", e.ID) {
+			c.Error("a replica on record was deleted")
+		}
+	})
+}
+
+func TestVerifyFindsAFlippedBitAndHasItRepaired(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		c.writeMany(20)
+		time.Sleep(time.Minute)
+		found := false
+		for flips := 0; flips < 100 && !found; flips++ { // A flip may land where nothing is read again.
+			c.nodes["a1"].disk.FlipBit()
+			found = c.verify().ChecksumMismatch > 0
+		}
+		if !found {
+			c.Fatal("no flipped bit was found")
+		}
+		c.awaitOrder(5 * time.Second)
+	})
+}
+
+func TestVerifyHasMisplacedBlocksReplaced(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		e := c.allocate(stream.Rows)
+		c.append(e, 0, e.Replicas[1:]...)
+		_, err := c.client.Peer(e.Replicas[0].Addr).Call(c.Context(), stream.Append, stream.AppendHeader{Extent: e.ID}.AppendTo(nil), blocks(e.ID, 1))
+		c.must(err)
+		c.commit(stream.CommitRequest{Seal: []stream.Seal{{Extent: e.ID, Length: piece}}})
+		if v := c.verify(); v.ChecksumMismatch != 1 {
+			c.Errorf("verification found %+v", v)
+		}
+		c.awaitOrder(5 * time.Second)
+	})
+}
+
+func TestVerifyRaisesNoFalseAlarmDuringChurn(t *testing.T) {
+	withCluster(t, 5, 1, func(c *cluster) {
+		for _, s := range c.nodes {
+			s.disk.SetLatency(3 * time.Millisecond)
+		}
+		c.writeMany(20)
+		call(c.office, stream.Remove, stream.Selection{Node: "e1"})
+		ctx, stop := context.WithCancel(c.Context())
+		verified := make(chan int)
+		go func() {
+			rounds := 0
+			for ; rpc.Sleep(ctx, 7*time.Millisecond) == nil; rounds++ {
+				if v, err := try(c.office, stream.Verify, rpc.None{}); err != nil || !v.Clean() {
+					c.Errorf("verification found %+v, %v", v, err)
+				}
+			}
+			verified <- rounds
+		}()
+		for range 50 {
+			table, log := c.write(stream.Rows), c.allocate(stream.Log)
+			c.append(log, 0, log.Replicas[0])
+			c.takeOver()
+			c.commit(stream.CommitRequest{Drop: ids(table)})
+		}
+		if stop(); <-verified == 0 {
+			c.Error("nothing was verified")
+		}
+	})
+}
+
+func TestAManagerWithoutStateDeletesNothing(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		e := c.write(stream.Rows)
+		var amnesiac coordinator.Memory
+		ctx, depose := context.WithCancel(c.Context())
+		c.store.Begin(c.Context())
+		amnesiac.Begin(ctx)
+		c.begin(amnesiac.Begin(ctx))
+		c.must(c.manager.Relink(nil, []stream.SetID{firstSet}))
+		c.takeOver()
+		time.Sleep(time.Minute)
+		_, err := try(c.office, stream.Allocate, stream.AllocateRequest{Owner: c.owner, Kind: stream.Log})
+		wantCode(c, "allocating on another cluster's nodes", err, rpc.Unavailable)
+		if !c.holds("a1", e.ID) || slices.ContainsFunc(c.status().Nodes, func(n stream.NodeStatus) bool { return n.Up }) {
+			c.Error("the nodes were put to use")
+		}
+		depose()
+		c.newTerm()
+		c.awaitOrder(5 * time.Second)
+	})
+}
+
+// recovered is a term that follows a forced recovery of the coordinators.
+type recovered struct{ coordinator.Term }
+
+func (r recovered) Epoch() coordinator.Epoch { return r.Term.Epoch() + coordinator.RecoveryStride }
+
+func TestExtentsForgottenInAForcedRecoveryAreKept(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		forgotten := c.write(stream.Rows)
+		term := recovered{c.store.Begin(c.Context())}
+		term.Submit(coordinator.Op{Key: recordKey(extentRecord, forgotten.ID)}, idsOp(1))
+		c.must(term.Sync(c.Context()))
+		c.begin(term)
+		time.Sleep(time.Minute)
+		if next := c.allocate(stream.Log); !c.holds("a1", forgotten.ID) || next.ID < coordinator.RecoveryStride {
+			c.Errorf("extent %d was deleted, or extent %d may be a second of that ID", forgotten.ID, next.ID)
+		}
+	})
+}

@@ -1,0 +1,263 @@
+package manager
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// scale is the size of a simulated cluster. Each set has three open extents:
+// a log, its spare, and one for blobs.
+type scale struct{ racks, perRack, sets, extents int }
+
+const (
+	openPerSet       = 3
+	simulatedBytes   = 1 << 20 // Of each sealed extent.
+	simulatedCopying = 20 * time.Millisecond
+)
+
+// simulated is an extent node that keeps only its list of replicas.
+type simulated struct {
+	member   coordinator.Member
+	endpoint *rpc.Endpoint
+	stop     context.CancelFunc
+
+	mu       sync.Mutex
+	replicas map[stream.ExtentID]stream.ReplicaState
+	copies   int
+}
+
+type fleet struct {
+	*office
+	scale
+	nodes    []*simulated
+	records  []coordinator.Op // In the order that a term loads them.
+	commands atomic.Int64
+}
+
+// newFleet places the extents as the manager would, and starts the nodes.
+func newFleet(t testing.TB, size scale) *fleet {
+	f := &fleet{office: newOffice(t), scale: size}
+	nodes, random := healthyNodes(size.racks, size.perRack), rand.New(rand.NewPCG(1, 0))
+	for _, n := range nodes {
+		f.nodes = append(f.nodes, &simulated{member: n.Member, replicas: map[stream.ExtentID]stream.ReplicaState{}})
+	}
+	for i := range size.extents {
+		e := &extent{id: stream.ExtentID(i + 1), kind: stream.Log, writer: stream.SetID(i%size.sets + 1), writerLists: true}
+		if i < size.extents-openPerSet*size.sets {
+			e.kind, e.sealed, e.length = stream.Blobs, true, simulatedBytes
+		}
+		e.nodes = [stream.Replicas]*node(place(nodes, wishes{kind: e.kind}, nil, nil, 0, random))
+		for _, n := range e.nodes {
+			f.nodes[n.number].replicas[e.id] = stream.ReplicaState{Extent: e.id, Length: e.length, Sealed: e.sealed, Writable: !e.sealed}
+		}
+		f.records = append(f.records, e.op())
+	}
+	f.records = append(f.records, idsOp(stream.ExtentID(size.extents+1)))
+	for _, n := range nodes {
+		f.records = append(f.records, n.op())
+	}
+	for i := range size.sets {
+		s := &set{id: stream.SetID(i + 1), epoch: 1, roots: [][]byte{make([]byte, 1024)}}
+		f.records = append(f.records, s.op(), s.rootsOp())
+	}
+	for _, n := range f.nodes {
+		f.run(n)
+	}
+	return f
+}
+
+// preloaded is a term whose Load costs nothing, so that only the manager is timed.
+type preloaded struct {
+	coordinator.Term
+	records []coordinator.Op
+}
+
+func (p preloaded) Load(_ string, visit func(string, []byte) error) error {
+	for _, record := range p.records {
+		if err := visit(record.Key, record.Value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *fleet) takeOffice() { f.begin(preloaded{f.store.Begin(f.Context()), f.records}) }
+
+func simulate[Request, Response any](f *fleet, n *simulated, procedure rpc.Procedure[Request, Response], takes time.Duration, do func(Request) Response) {
+	procedure.Serve(n.endpoint, func(ctx context.Context, request Request) (Response, error) {
+		f.commands.Add(1)
+		err := rpc.Sleep(ctx, takes)
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return do(request), err
+	})
+}
+
+func (f *fleet) run(n *simulated) {
+	n.endpoint = f.listen(n.member.Addr)
+	simulate(f, n, stream.Create, 0, func(request stream.CreateRequest) (_ rpc.None) {
+		n.replicas[request.Extents[0]] = stream.ReplicaState{Extent: request.Extents[0], Writable: true}
+		return
+	})
+	simulate(f, n, stream.Fence, 0, func(request stream.FenceRequest) (reports []stream.FenceReport) {
+		for _, id := range request.Extents {
+			reports = append(reports, stream.FenceReport{Extent: id, Standing: stream.Continuous})
+		}
+		return reports
+	})
+	simulate(f, n, stream.Settle, 0, func(request stream.SettleRequest) (_ stream.SettleResponse) {
+		for _, seal := range request.Seal {
+			n.replicas[seal.Extent] = stream.ReplicaState{Extent: seal.Extent, Length: seal.Length, Sealed: true}
+		}
+		for _, id := range request.Delete {
+			delete(n.replicas, id)
+		}
+		return
+	})
+	simulate(f, n, stream.Copy, simulatedCopying, func(request stream.CopyRequest) (_ rpc.None) {
+		n.replicas[request.Extent.ID] = stream.ReplicaState{Extent: request.Extent.ID, Length: request.Extent.Length, Sealed: true}
+		n.copies++
+		return
+	})
+	simulate(f, n, stream.Inventory, 0, func(rpc.None) (held []stream.ReplicaState) {
+		for _, replica := range n.replicas {
+			held = append(held, replica)
+		}
+		return held
+	})
+	ctx, stop := context.WithCancel(f.Context())
+	n.stop = stop
+	go func() {
+		for rpc.Sleep(ctx, stream.HeartbeatInterval) == nil {
+			_, _ = stream.Heartbeat.Call(ctx, n.endpoint.Peer(coordinatorAddr), stream.NodeReport{Node: n.member, Boot: 1, FreeBytes: 1 << 40})
+		}
+	}()
+}
+
+// loseRack kills the first rack.
+func (f *fleet) loseRack() (survivors []*simulated) {
+	for _, n := range f.nodes[:f.perRack] {
+		n.stop()
+		n.endpoint.Close()
+	}
+	return f.nodes[f.perRack:]
+}
+
+// takeOver has some sets acquired all at once, each by an owner that then needs a log.
+func (f *fleet) takeOver(sets int, epoch stream.Epoch) time.Duration {
+	began := time.Now()
+	var owners sync.WaitGroup
+	for i := range sets {
+		owners.Go(func() {
+			owner := stream.Owner{Set: stream.SetID(i + 1), Epoch: epoch}
+			_, err := try(f.office, stream.Acquire, owner)
+			if err == nil {
+				_, err = try(f.office, stream.Allocate, stream.AllocateRequest{Owner: owner, Kind: stream.Log})
+			}
+			if err != nil {
+				f.Error(err)
+			}
+		})
+	}
+	owners.Wait()
+	return time.Since(began)
+}
+
+func (f *fleet) counts() (counts stream.ExtentCounts) {
+	f.manager.locked(func() { counts = f.manager.counts })
+	return counts
+}
+
+func (f *fleet) awaitRepair() {
+	f.await("the loss to be counted", 5*time.Second, func() bool { return f.counts().UnderReplicated > 0 })
+	f.await("repair", 2*time.Minute, func() bool { return f.counts().UnderReplicated == 0 })
+}
+
+func TestAllSurvivorsShareTheRepairOfARack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t, scale{racks: 10, perRack: 4, sets: 200, extents: 10_000})
+		t.Cleanup(func() { f.client.Close(); f.endpoint.Close(); time.Sleep(time.Minute) })
+		f.takeOffice()
+		f.awaitUp(len(f.nodes))
+		settled := f.commands.Load()
+		if time.Sleep(10 * time.Second); f.commands.Load() != settled {
+			t.Errorf("a cluster at rest was sent %d commands", f.commands.Load()-settled)
+		}
+
+		survivors := f.loseRack()
+		if took := f.takeOver(f.sets/2, 2); took > time.Second {
+			t.Errorf("the takeovers took %v", took)
+		}
+		f.awaitRepair()
+		var copies []int
+		for _, n := range survivors {
+			n.mu.Lock()
+			copies = append(copies, n.copies)
+			n.mu.Unlock()
+		}
+		if slices.Max(copies) > 2*slices.Min(copies) {
+			t.Errorf("the survivors made %v copies", copies)
+		}
+		f.manager.locked(func() { f.audit(f.manager) })
+	})
+}
+
+// BenchmarkAMillionExtents runs once, in real time. Its CPU figures include the
+// simulated nodes, and it leaves out etcd.
+func BenchmarkAMillionExtents(b *testing.B) {
+	f := newFleet(b, scale{racks: 25, perRack: 40, sets: 10_000, extents: 1_000_000})
+	timed := func(name string, step func()) {
+		began, cpu := time.Now(), cpuTime(b)
+		step()
+		b.ReportMetric(time.Since(began).Seconds(), name+"-s")
+		b.ReportMetric((cpuTime(b)-cpu).Seconds()/time.Since(began).Seconds(), name+"-cores")
+	}
+	heapBefore := heapBytes()
+	timed("load", f.takeOffice)
+	b.ReportMetric((heapBytes()-heapBefore)/(1<<20), "heap-MiB")
+	timed("inventories", func() { f.awaitUp(len(f.nodes)) })
+	timed("rest", func() { time.Sleep(5 * time.Second) })
+	timed("1000-allocations", func() {
+		for range 1000 {
+			call(f.office, stream.Allocate, stream.AllocateRequest{Owner: stream.Owner{Set: 1, Epoch: 1}, Kind: stream.Rows})
+		}
+	})
+	f.loseRack()
+	const takeovers = 2000
+	timed(fmt.Sprint(takeovers, "-takeovers"), func() { f.takeOver(takeovers, 2) })
+	f.await("repair to begin", time.Minute, func() bool { return f.status().Repair.Copying > 0 })
+	b.ReportMetric(float64(f.counts().UnderReplicated), "short-extents")
+	timed("repair", func() {
+		b.ReportMetric(f.takeOver(takeovers, 3).Seconds(), "takeovers-during-repair-s")
+		f.awaitRepair()
+	})
+	b.ReportMetric(0, "ns/op")
+}
+
+func heapBytes() float64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc)
+}
+
+func cpuTime(t testing.TB) time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		t.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,158 @@
+package manager
+
+import (
+	"testing"
+	"time"
+
+	"strake/internal/disk"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// openLog has two acknowledged pieces on a1, b1 and c1. It also returns a1's
+// disk as it was after the first.
+func (c *cluster) openLog() (stream.Extent, disk.Image) {
+	log := c.allocate(stream.Log, "a1", "b1", "c1")
+	c.append(log, 0, log.Replicas...)
+	old := c.nodes["a1"].disk.Snapshot()
+	c.append(log, 1, log.Replicas...)
+	return log, old
+}
+
+func (c *cluster) wantSealed(e stream.Extent, pieces int64) {
+	c.Helper()
+	if got := c.locate(e.ID); !got.Sealed || got.Length != pieces*piece {
+		c.Fatalf("got %+v, want it sealed at %d", got, pieces*piece)
+	}
+}
+
+func TestATakeoverFencesLogsAndSpares(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		log, _ := c.openLog()
+		c.append(log, 2, log.Replicas[0])
+		spare, table := c.allocate(stream.Log), c.allocate(stream.Rows)
+		state := c.takeOver()
+		c.wantSealed(log, 2)
+		c.wantSealed(spare, 0)
+		if len(state.Extents) != 2 || state.Extents[0].Doubtful {
+			c.Errorf("the set holds %+v; %d was an unfinished table", state.Extents, table.ID)
+		}
+		wantCode(c, "appending to the log", c.tryAppend(log, 2, log.Replicas[1]), rpc.Fenced)
+		wantCode(c, "appending to the spare", c.tryAppend(spare, 0, spare.Replicas[0]), rpc.Fenced)
+		call(c.office, stream.Acquire, c.owner)
+		c.awaitOrder(time.Second)
+	})
+}
+
+func TestNoSealIsRecordedWhileALeaseRuns(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		log, _ := c.openLog()
+		granted := time.Now()
+		for _, replica := range log.Replicas {
+			_, err := stream.Vouch.Call(c.Context(), c.client.Peer(replica.Addr), stream.VouchRequest{Extent: log.ID})
+			c.must(err)
+		}
+		// The second takeover would have nothing to wait for if the first had sealed the log.
+		first := inBackground(c, stream.Acquire, c.nextOwner())
+		c.takeOver()
+		if waited := time.Since(granted); waited < stream.LeaseDuration {
+			c.Errorf("a new owner could write %v after the old one's lease began", waited)
+		}
+		wantCode(c, "the overtaken takeover", first(), rpc.Fenced)
+	})
+}
+
+func TestATakeoverDoesNotWaitForAStalledReplica(t *testing.T) {
+	withCluster(t, 4, 1, func(c *cluster) {
+		log, _ := c.openLog()
+		c.append(log, 2, log.Replicas[1:]...)
+		c.network.Isolate("a1")
+		began := time.Now()
+		state := c.takeOver()
+		if took := time.Since(began); took > 2*certainGrace || !state.Extents[0].Doubtful {
+			c.Errorf("took %v to get %+v", took, state.Extents[0])
+		}
+		c.wantSealed(log, 3)
+		c.network.Cut(nil)
+		c.await("the short replica's repair", 5*time.Second, func() bool { return c.status().Repair.BytesCopied > 0 })
+		c.awaitOrder(5 * time.Second)
+	})
+}
+
+func TestAnOldDiskNeverLowersASeal(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		log, old := c.openLog()
+		c.kill("b1", "c1")
+		c.restartWith("a1", old)
+		_, err := try(c.office, stream.Acquire, c.nextOwner())
+		wantCode(c, "with only the old disk", err, rpc.Unavailable)
+		time.Sleep(time.Minute)
+		c.start("b1")
+		call(c.office, stream.Acquire, c.owner)
+		c.wantSealed(log, 2)
+		c.start("c1")
+		c.awaitOrder(10 * time.Second)
+	})
+}
+
+func TestAMissingReplicaIsNotAnEmptyOne(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		log, _ := c.openLog()
+		c.restartWith("a1", disk.Image{})
+		c.restartWith("b1", disk.Image{})
+		c.network.Isolate("c1")
+		_, err := try(c.office, stream.Acquire, c.nextOwner())
+		wantCode(c, "with only empty disks", err, rpc.Unavailable)
+		c.network.Cut(nil)
+		c.awaitUp(3)
+		call(c.office, stream.Acquire, c.owner)
+		c.wantSealed(log, 2)
+		c.awaitOrder(10 * time.Second)
+	})
+}
+
+func TestASealInterruptedByANewTermIsChosenOnce(t *testing.T) {
+	for name, interruptAfter := range map[string]time.Duration{"while fencing": 0, "before the nodes are told": 200 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, 1, func(c *cluster) {
+				log, _ := c.openLog()
+				c.append(log, 2, log.Replicas[1:]...)
+				c.cut("a1", coordinatorAddr)
+				takeover := inBackground(c, stream.Acquire, c.nextOwner())
+				time.Sleep(interruptAfter)
+				c.newTerm()
+				want := int64(2)
+				if takeover() == nil {
+					want = 3 // An owner has been told so, and a1's answer comes too late.
+				}
+				c.network.Cut(nil)
+				call(c.office, stream.Acquire, c.owner)
+				c.wantSealed(log, want)
+				time.Sleep(2 * time.Second)
+				c.awaitOrder(5 * time.Second)
+			})
+		})
+	}
+}
+
+func TestTheManagerClosesWhatAnIdleWriterCannotUse(t *testing.T) {
+	for name, fault := range map[string]func(*cluster){
+		"a node dies":     func(c *cluster) { c.kill("a1") },
+		"a node restarts": func(c *cluster) { c.kill("a1"); c.start("a1") },
+		"a disk is lost":  func(c *cluster) { c.restartWith("a1", disk.Image{}) },
+		"a node drains":   func(c *cluster) { call(c.office, stream.Drain, stream.Selection{Node: "a1"}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 4, 1, func(c *cluster) {
+				log, _ := c.openLog()
+				healthy := c.allocate(stream.Log, "b1", "c1", "d1")
+				fault(c)
+				c.await("the seal", 6*time.Second, func() bool { return c.locate(log.ID).Sealed })
+				c.commit(stream.CommitRequest{Seal: []stream.Seal{{Extent: log.ID, Length: piece}}})
+				c.wantSealed(log, 2)
+				c.awaitOrder(2 * repairDelay)
+				c.append(healthy, 0, healthy.Replicas...)
+			})
+		})
+	}
+}
