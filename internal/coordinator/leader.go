@@ -56,6 +56,14 @@ func (l *Leader) SetCoordinators(coordinators []string) {
 	l.coordinators = coordinators
 }
 
+// Addr is the address of the latest leader seen, or empty if there has been none.
+func (l *Leader) Addr() string {
+	if peer := l.sighting().peer; peer != nil {
+		return peer.Addr()
+	}
+	return ""
+}
+
 // Call waits for a leader and delivers the request to it at most once. It
 // gives up with code Unknown if that leader is replaced before it answers.
 func (l *Leader) Call(ctx context.Context, method rpc.Method, head, body []byte) ([]byte, error) {

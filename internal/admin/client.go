@@ -1,0 +1,138 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"strake/internal/certs"
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+)
+
+const (
+	// probeTimeout is how long a node has to answer before it counts as down.
+	probeTimeout = time.Second
+
+	// leaderTimeout outlasts a failover, and a comparison of logs that waits for a straggler.
+	leaderTimeout  = 12 * time.Second
+	leaderPatience = 2 * time.Second
+)
+
+// Client talks to a cluster over its internal ports. For what it has no method,
+// call the managers' procedures on Leader.
+type Client struct {
+	Cluster  *Cluster
+	Endpoint *rpc.Endpoint
+	Leader   *coordinator.Leader
+	Roster   *coordinator.RosterKeeper
+}
+
+// Open connects to the cluster that is described in dir.
+func Open(dir string) (*Client, error) {
+	cluster, err := Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	return Connect(cluster)
+}
+
+// Connect makes a client with an endpoint of its own, which dials when first used.
+func Connect(cluster *Cluster) (*Client, error) {
+	var network rpc.TCP
+	if cluster.CAFile != "" {
+		in := func(name string) string { return filepath.Join(cluster.Dir, name) }
+		config, err := certs.Mutual(in(CAFile), in(OperatorCertFile), in(OperatorKeyFile))
+		if err != nil {
+			return nil, err
+		}
+		network.TLS = config
+	}
+	endpoint := rpc.NewEndpoint("", network, slog.New(slog.DiscardHandler))
+	endpoint.Identify(rpc.Identity{Cluster: WireID(cluster.ID)})
+	leader := coordinator.NewLeader(endpoint, cluster.Coordinators.Addrs())
+	roster := coordinator.NewRosterKeeper(cluster.Coordinators, func(r coordinator.Roster) { leader.SetCoordinators(r.Addrs()) })
+	return &Client{Cluster: cluster, Endpoint: endpoint, Leader: leader, Roster: roster}, nil
+}
+
+// Close ends the client's connections.
+func (c *Client) Close() { c.Endpoint.Close() }
+
+// CoordinatorState is what one coordinator said of itself, or why it said nothing.
+type CoordinatorState struct {
+	Seat      coordinator.Seat
+	Condition coordinator.Condition
+	Err       error
+}
+
+// Coordinators asks every coordinator how it is. It needs no leader.
+func (c *Client) Coordinators(ctx context.Context) []CoordinatorState {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	roster := c.Roster.Current()
+	states := make([]CoordinatorState, len(roster.Seats))
+	var asking sync.WaitGroup
+	for i, seat := range roster.Seats {
+		asking.Go(func() {
+			condition, err := coordinator.Hello.Call(ctx, c.Endpoint.Peer(seat.Addr), roster)
+			c.Roster.Hear(condition.Roster)
+			states[i] = CoordinatorState{seat, condition, err}
+		})
+	}
+	asking.Wait()
+	return states
+}
+
+// AwaitLeader returns once a coordinator leads, or else says why none does.
+func (c *Client) AwaitLeader(ctx context.Context) error {
+	for deadline := time.Now().Add(leaderTimeout); ; {
+		attempt, cancel := context.WithTimeout(ctx, leaderPatience)
+		_, err := coordinator.Founding.Call(attempt, c.Leader, rpc.None{})
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		states := c.Coordinators(ctx)
+		if answering(states) < c.Roster.Current().Quorum() || time.Now().After(deadline) {
+			return fmt.Errorf("no coordinator leads: %s", explainLeaderless(states))
+		}
+	}
+}
+
+func answering(states []CoordinatorState) (n int) {
+	for _, state := range states {
+		if state.Err == nil {
+			n++
+		}
+	}
+	return n
+}
+
+// explainLeaderless gives each distinct reason once, after those who have it.
+func explainLeaderless(states []CoordinatorState) string {
+	if answering(states) == 0 {
+		return fmt.Sprintf("none of the %d answers, so is the cluster running? (%v)", len(states), states[0].Err)
+	}
+	var reasons []string
+	holders := map[string][]string{}
+	for _, state := range states {
+		reason := state.Condition.Waiting
+		if state.Err != nil {
+			reason = "no answer"
+		} else if reason == "" {
+			reason = "voting"
+		}
+		if holders[reason] == nil {
+			reasons = append(reasons, reason)
+		}
+		holders[reason] = append(holders[reason], state.Seat.ID)
+	}
+	for i, reason := range reasons {
+		reasons[i] = fmt.Sprintf("%s (%s)", strings.Join(holders[reason], ", "), reason)
+	}
+	return strings.Join(reasons, "; ")
+}

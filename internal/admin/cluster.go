@@ -1,0 +1,147 @@
+// Package admin is how operators, and the programs that act for them, see and
+// steer a cluster: the description in cluster.json, a client for the managers,
+// and each node's admin port.
+//
+// Nothing here is on the path of a request, and nothing here keeps state.
+package admin
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"strake/internal/certs"
+	"strake/internal/coordinator"
+)
+
+// Files in a cluster's directory.
+const (
+	ClusterFile = "cluster.json"
+	// LayoutFile has the form of ClusterFile, for a local cluster whether or not
+	// it serves yet, so that one that cannot start can still be asked why.
+	LayoutFile = "layout.json"
+
+	CAFile           = "ca.pem"
+	OperatorCertFile = "operator.pem"
+	OperatorKeyFile  = "operator.key"
+)
+
+// Role is a job that a node does.
+type Role string
+
+// Roles.
+const (
+	Frontend    Role = "frontend"
+	Partition   Role = "partition"
+	Extent      Role = "extent"
+	Coordinator Role = "coordinator"
+)
+
+// Cluster is the content of ClusterFile. Fields may be added, but outside tools
+// rely on those that are here.
+type Cluster struct {
+	Account          string `json:"account"`
+	Key              string `json:"key"`
+	ConnectionString string `json:"connection_string"`
+	Dashboard        string `json:"dashboard"`
+	CAFile           string `json:"ca_file,omitempty"`
+	AdminToken       string `json:"admin_token,omitempty"`
+
+	ID           string             `json:"cluster_id"`
+	Coordinators coordinator.Roster `json:"coordinators"`
+	Nodes        []Node             `json:"nodes"`
+
+	Dir string `json:"-"` // Where it was loaded from, which need not be where it was made.
+}
+
+// Node describes one process of a cluster.
+type Node struct {
+	ID            string   `json:"id"`
+	Rack          string   `json:"rack"`
+	Roles         []Role   `json:"roles"`
+	DataDir       string   `json:"data_dir"`
+	PIDFile       string   `json:"pid_file"`
+	Command       []string `json:"command"`
+	InternalPorts []int    `json:"internal_ports"`
+	Addr          string   `json:"address"` // Of its rpc endpoint.
+	Admin         string   `json:"admin"`
+	Blob          string   `json:"blob,omitempty"`
+	Queue         string   `json:"queue,omitempty"`
+	Table         string   `json:"table,omitempty"`
+}
+
+// Has reports whether the node plays role.
+func (n Node) Has(role Role) bool { return slices.Contains(n.Roles, role) }
+
+// Load reads the description of the cluster in dir.
+func Load(dir string) (*Cluster, error) {
+	for _, name := range []string{ClusterFile, LayoutFile} {
+		encoded, err := os.ReadFile(filepath.Join(dir, name))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		cluster := &Cluster{Dir: dir}
+		if err := json.Unmarshal(encoded, cluster); err != nil {
+			return nil, fmt.Errorf("%s: %w", filepath.Join(dir, name), err)
+		}
+		return cluster, nil
+	}
+	return nil, fmt.Errorf("no cluster in %s (%w); --dir names the directory given to strake up or strake init", dir, fs.ErrNotExist)
+}
+
+// Encode returns the description as it is stored.
+func (c *Cluster) Encode() []byte {
+	encoded, err := json.MarshalIndent(c, "", "  ")
+	if err != nil {
+		panic(err)
+	}
+	return append(encoded, '\n')
+}
+
+// Node finds a node by its ID.
+func (c *Cluster) Node(id string) (Node, bool) {
+	if i := slices.IndexFunc(c.Nodes, func(n Node) bool { return n.ID == id }); i >= 0 {
+		return c.Nodes[i], true
+	}
+	return Node{}, false
+}
+
+// With lists the nodes that play role.
+func (c *Cluster) With(role Role) []Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n Node) bool { return !n.Has(role) })
+}
+
+// ConnectionStringVia returns a connection string that leads to one front-end.
+func (c *Cluster) ConnectionStringVia(frontend Node) string {
+	protocol := "http"
+	if c.CAFile != "" {
+		protocol = "https"
+	}
+	return fmt.Sprintf("DefaultEndpointsProtocol=%s;AccountName=%s;AccountKey=%s;BlobEndpoint=%s;QueueEndpoint=%s;TableEndpoint=%s;",
+		protocol, c.Account, c.Key, frontend.Blob, frontend.Queue, frontend.Table)
+}
+
+// ClientTLS returns the settings with which to trust the cluster's front-ends
+// and admin ports, or nil if they speak plain HTTP.
+func (c *Cluster) ClientTLS() (*tls.Config, error) {
+	if c.CAFile == "" {
+		return nil, nil
+	}
+	pool, err := certs.Pool(filepath.Join(c.Dir, CAFile))
+	return &tls.Config{RootCAs: pool}, err
+}
+
+// WireID is a cluster's ID as an rpc.Identity carries it.
+func WireID(clusterID string) uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(clusterID))
+	return hash.Sum64() | 1
+}

@@ -1,0 +1,118 @@
+// Package certs makes and loads a cluster's certificates.
+//
+// One authority signs them all. Holding a certificate from it is what makes a
+// program a member or an operator of the cluster; clients get only the
+// authority's own certificate, with which to check the front-ends.
+package certs
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"os"
+	"time"
+)
+
+const (
+	lifetime = 10 * 365 * 24 * time.Hour
+	backdate = 7 * 24 * time.Hour // So that a node with a slow clock still accepts them.
+)
+
+// Pair is a certificate and its private key, in PEM.
+type Pair struct{ Cert, Key []byte }
+
+// NewAuthority makes a self-signed authority.
+func NewAuthority(name string) (Pair, error) {
+	return sign(&x509.Certificate{
+		Subject: pkix.Name{CommonName: name},
+		IsCA:    true, MaxPathLenZero: true,
+		KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
+	}, nil)
+}
+
+// Issue has the authority certify name, as a caller and as a server at hosts.
+func Issue(authority Pair, name string, hosts ...string) (Pair, error) {
+	issuer, err := tls.X509KeyPair(authority.Cert, authority.Key)
+	if err != nil {
+		return Pair{}, fmt.Errorf("reading the certificate authority: %w", err)
+	}
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: name},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
+	}
+	for _, host := range hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return sign(template, &issuer)
+}
+
+// sign certifies a fresh key, by itself if issuer is nil.
+func sign(template *x509.Certificate, issuer *tls.Certificate) (Pair, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return Pair{}, err
+	}
+	if issuer == nil {
+		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	now := time.Now()
+	template.NotBefore, template.NotAfter, template.BasicConstraintsValid = now.Add(-backdate), now.Add(lifetime), true
+	cert, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
+	if err != nil {
+		return Pair{}, err
+	}
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	return Pair{
+		Cert: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}),
+		Key:  pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}),
+	}, err
+}
+
+// Mutual returns settings, for both dialling and listening, under which each end
+// must show a certificate from the authority in caFile.
+func Mutual(caFile, certFile, keyFile string) (*tls.Config, error) {
+	config, err := Server(certFile, keyFile)
+	if err != nil {
+		return nil, err
+	}
+	pool, err := Pool(caFile)
+	if err != nil {
+		return nil, err
+	}
+	config.RootCAs, config.ClientCAs = pool, pool
+	config.ClientAuth, config.MinVersion = tls.RequireAndVerifyClientCert, tls.VersionTLS13
+	return config, nil
+}
+
+// Server returns settings for serving clients that show no certificate.
+func Server(certFile, keyFile string) (*tls.Config, error) {
+	pair, err := tls.LoadX509KeyPair(certFile, keyFile)
+	if err != nil {
+		return nil, fmt.Errorf("loading the certificate %s: %w", certFile, err)
+	}
+	return &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12}, nil
+}
+
+// Pool loads the authorities in caFile.
+func Pool(caFile string) (*x509.CertPool, error) {
+	encoded, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, err
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(encoded) {
+		return nil, fmt.Errorf("%s holds no certificate", caFile)
+	}
+	return pool, nil
+}

@@ -1,0 +1,168 @@
+// Package etcd runs a coordinator: one member of an embedded etcd cluster, which
+// gives the managers a coordinator.Term for as long as it is the Raft leader.
+//
+// Raft assumes that a disk never forgets. Ours may be emptied, damaged or put
+// back from an old copy, and a member cannot tell that its own is old. So etcd
+// never simply restarts here. Each start first obtains an image that is known to
+// be complete (rejoin.go), and builds a fresh directory from it (install.go).
+// Membership never changes, so a majority is always a majority of all seats.
+//
+// Invariants:
+//  1. A member votes and acknowledges only once its log holds every committed
+//     entry that it may have acknowledged before it restarted.
+//  2. That holds with any one disk old, whichever members stop and start. Known
+//     losses, empty or damaged disks, are borne up to a minority.
+//  3. A new cluster is founded only if every member answers and none has data.
+//  4. Every stored value carries a checksum, and a bad one fails the member.
+package etcd
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+)
+
+// Config describes one coordinator.
+type Config struct {
+	ID       string // Of its seat.
+	Dir      string
+	Roster   *coordinator.RosterKeeper
+	Endpoint *rpc.Endpoint // Already identified with its cluster.
+	RaftBind string        // The local address behind the seat's RaftAddr.
+	TLS      *TLS          // Nil for none.
+	Log      *slog.Logger
+
+	// Lead starts the managers, which work until the term ends. If it fails, so
+	// does the term.
+	Lead func(coordinator.Term) error
+}
+
+// TLS secures the traffic between members. Etcd dials by files, and we listen
+// by Config.
+type TLS struct {
+	Config                    *tls.Config
+	CAFile, CertFile, KeyFile string
+}
+
+// Coordinator is a running member, or one that is on its way to being so.
+type Coordinator struct {
+	config  Config
+	seat    coordinator.Seat
+	disk    disk
+	exports exports
+
+	member   atomic.Pointer[member] // Nil until it has rejoined.
+	term     atomic.Pointer[term]   // Set once the managers have started.
+	waiting  atomic.Pointer[string]
+	permit   atomic.Pointer[permit]
+	abdicate chan struct{}
+
+	diskMu    sync.Mutex // Held while the disk is read, or replaced and started.
+	inspected *report    // Of the disk, while etcd does not run on it.
+}
+
+// New makes a coordinator and serves its procedures. It does nothing until Run.
+func New(config Config) (*Coordinator, error) {
+	roster := config.Roster.Current()
+	index := roster.Index(config.ID)
+	if index < 0 {
+		return nil, fmt.Errorf("%s has no seat among the coordinators", config.ID)
+	}
+	c := &Coordinator{config: config, seat: roster.Seats[index], disk: disk(config.Dir), abdicate: make(chan struct{})}
+	if err := c.checkSeat(); err != nil {
+		return nil, err
+	}
+	if err := c.disk.tidy(); err != nil {
+		return nil, err
+	}
+	c.setWaiting("asking the other coordinators for the latest state")
+	coordinator.Hello.Serve(config.Endpoint, c.serveHello)
+	coordinator.ForceRecovery.Serve(config.Endpoint, c.serveForceRecovery)
+	coordinator.Founding.Serve(config.Endpoint, c.serveFounding)
+	askForReport.Serve(config.Endpoint, c.serveReport)
+	askForImage.Serve(config.Endpoint, c.serveImage)
+	askForChunk.Serve(config.Endpoint, c.exports.serveChunk)
+	return c, nil
+}
+
+// Run rejoins the others and then takes part until ctx ends or the member fails.
+func (c *Coordinator) Run(ctx context.Context) error {
+	defer c.exports.closeAll()
+	if err := c.rejoin(ctx); err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	m := c.member.Load()
+	defer m.stop()
+	c.setWaiting("no leader is elected; that takes a majority of the coordinators")
+	return c.takePart(ctx, m)
+}
+
+// Abdicate asks a leading coordinator to hand over to another.
+func (c *Coordinator) Abdicate() {
+	select {
+	case c.abdicate <- struct{}{}:
+	case <-time.After(time.Second):
+	}
+}
+
+// Condition says how the coordinator is.
+func (c *Coordinator) Condition() coordinator.Condition {
+	condition := coordinator.Condition{ID: c.seat.ID, Roster: c.config.Roster.Current(), Leading: c.leading() != nil}
+	if m := c.member.Load(); m != nil {
+		condition.Voting = m.hasLeader()
+		condition.Recoveries = m.recoveries()
+	}
+	if !condition.Voting {
+		condition.Waiting = *c.waiting.Load()
+	}
+	return condition
+}
+
+func (c *Coordinator) leading() *term {
+	if t := c.term.Load(); t != nil && t.ctx.Err() == nil {
+		return t
+	}
+	return nil
+}
+
+func (c *Coordinator) setWaiting(reason string) { c.waiting.Store(&reason) }
+
+// checkSeat fails once another machine has been given this one's seat.
+func (c *Coordinator) checkSeat() error {
+	roster := c.config.Roster.Current()
+	if index := roster.Index(c.seat.ID); index < 0 || roster.Seats[index].Addr != c.config.Endpoint.Addr() {
+		return errors.New("this coordinator has been replaced, and must not run again")
+	}
+	return nil
+}
+
+func (c *Coordinator) serveHello(_ context.Context, roster coordinator.Roster) (coordinator.Condition, error) {
+	c.config.Roster.Hear(roster)
+	condition := c.Condition()
+	if c.member.Load() == nil && c.diskMu.TryLock() {
+		defer c.diskMu.Unlock()
+		if c.inspected != nil {
+			condition.Recoveries = c.inspected.Term / recoveryTerms
+		}
+	}
+	return condition, nil
+}
+
+func (c *Coordinator) serveFounding(context.Context, rpc.None) (uint64, error) {
+	t := c.leading()
+	if t == nil {
+		return 0, rpc.Errorf(rpc.NotLeader, "%s does not lead", c.seat.ID)
+	}
+	return t.founding, nil
+}

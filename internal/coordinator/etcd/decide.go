@@ -1,0 +1,169 @@
+package etcd
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Raft terms jump to round numbers, which ordinary elections never reach.
+const (
+	// After a comparison of logs, terms jump to a multiple of restartTerms. That
+	// voids votes and acknowledgements that an old disk has forgotten giving.
+	restartTerms = 1 << 20
+	// After the nth forced recovery they are at least n times recoveryTerms, which
+	// is how a later leader knows to make epochs jump.
+	recoveryTerms = 1 << 44
+
+	// foundingTerm is that of the one entry that a cluster starts with.
+	foundingTerm = 1
+)
+
+// The rule bears one bad disk. Hearing every member bears more, so the last one
+// is given a little time, and longer if a disk is already known to be lost.
+const (
+	graceForLast          = 2 * time.Second
+	graceForLastAfterLoss = 10 * time.Second
+)
+
+// position is the end of a Raft log. The greater of two holds every committed
+// entry that the lesser does.
+type position struct{ Term, Index uint64 }
+
+func (p position) compare(other position) int {
+	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
+}
+
+// standing is what a member has to say about its disk.
+type standing uint8
+
+// The numbers are part of the wire format.
+const (
+	absent  standing = 0 // It did not answer.
+	empty   standing = 1
+	damaged standing = 2
+	stopped standing = 3 // It has a log, which may be old, and does not vote yet.
+	running standing = 4 // It votes, but knows of no leader.
+	led     standing = 5 // It votes, and knows of a leader.
+)
+
+// report is one member's answer to a member that is rejoining.
+type report struct {
+	ID       string
+	Standing standing
+	Term     uint64   // If stopped or running.
+	End      position // Likewise.
+}
+
+// action is what a rejoining member does next.
+type action uint8
+
+const (
+	wait   action = iota // Ask again later.
+	follow               // Have the donor commit something, and then copy its state.
+	raise                // Have the running members move to term, and ask again.
+	adopt                // Copy the donor's state, and start at term.
+	found                // Start a new cluster at term.
+)
+
+type decision struct {
+	action action
+	donor  int // Index of a report.
+	term   uint64
+	reason string // For wait.
+
+	// grace is how long the same decision should have stood before it is acted on.
+	grace time.Duration
+}
+
+// census sorts the reports of members that know of no leader.
+type census struct {
+	absent, lost []string // Lost are those whose disks are empty or damaged.
+	running      int
+	used         bool // Some disk shows that a leader was once elected.
+	best         int  // The report with the greatest log, or -1.
+	highestTerm  uint64
+}
+
+func takeCensus(reports []report, self int) census {
+	c := census{best: -1}
+	for i, r := range reports {
+		switch r.Standing {
+		case absent:
+			c.absent = append(c.absent, r.ID)
+			continue
+		case empty, damaged:
+			c.lost = append(c.lost, r.ID)
+			c.used = c.used || r.Standing == damaged
+			continue
+		case running:
+			c.running++
+		}
+		c.used = c.used || r.End.Term > foundingTerm
+		c.highestTerm = max(c.highestTerm, r.Term)
+		if c.best < 0 || cmp.Or(r.End.compare(reports[c.best].End), preference(i == self)) > 0 {
+			c.best = i
+		}
+	}
+	return c
+}
+
+func preference(preferred bool) int {
+	if preferred {
+		return 1
+	}
+	return 0
+}
+
+// decide is safety rule 7. It takes a report for every seat, all made since the
+// member at self restarted. Forced is the number of a recovery that an operator
+// has allowed, or 0.
+//
+// A committed entry is on a majority of disks. So if all but one of five members
+// answer, two of them took it, and one still has it though the other's disk is
+// old. Of three members, all must answer.
+func decide(reports []report, self int, forced uint64) decision {
+	for i, r := range reports {
+		if r.Standing == led {
+			return decision{action: follow, donor: i}
+		}
+	}
+	c := takeCensus(reports, self)
+	quorum := len(reports)/2 + 1
+	term := max(restartTerms, (c.highestTerm+restartTerms-1)/restartTerms*restartTerms, forced*recoveryTerms)
+	switch {
+	case c.running >= quorum:
+		return decision{reason: "the running coordinators are electing a leader"}
+	case !c.used && len(c.absent) == 0:
+		return decision{action: found, term: term}
+	case !c.used:
+		return decision{reason: fmt.Sprintf(
+			"no answer from %s, and no data on the others: a new cluster starts once all its coordinators have", list(c.absent))}
+	case c.best < 0:
+		return decision{reason: "no coordinator that answers has a usable disk"}
+	case forced > 0:
+	case len(c.absent) > max(0, quorum-2):
+		return decision{reason: fmt.Sprintf(
+			"no answer from %s: after a restart, %d of the %d coordinators must compare logs, so that one old disk cannot decide",
+			list(c.absent), len(reports)-max(0, quorum-2), len(reports))}
+	case len(c.absent)+len(c.lost) >= quorum:
+		return decision{reason: fmt.Sprintf(
+			"committed changes may be missing: %s have lost their disks or do not answer", list(append(c.lost, c.absent...)))}
+	}
+	d := decision{action: adopt, donor: c.best, term: term}
+	for _, r := range reports {
+		if r.Standing == running && r.Term < term {
+			d.action = raise // Until then it might yet help an absent leader to commit.
+		}
+	}
+	if len(c.absent) > 0 && forced == 0 {
+		d.reason = "giving " + list(c.absent) + " a moment to answer, before going on without it"
+		if d.grace = graceForLast; len(c.lost) > 0 {
+			d.grace = graceForLastAfterLoss
+		}
+	}
+	return d
+}
+
+func list(ids []string) string { return strings.Join(ids, ", ") }

@@ -1,0 +1,108 @@
+package etcd
+
+import (
+	"fmt"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+)
+
+// raftLog is what a member's write-ahead log holds.
+type raftLog struct {
+	Term    uint64   // The member's own.
+	Base    position // A database must have applied at least this.
+	Entries []entry  // Those after Base.
+}
+
+type entry struct {
+	_    struct{} `cbor:",toarray"`
+	Term uint64
+	Type raftpb.EntryType
+	Data []byte
+}
+
+func (l raftLog) end() position {
+	if n := len(l.Entries); n > 0 {
+		return position{l.Entries[n-1].Term, l.Base.Index + uint64(n)}
+	}
+	return l.Base
+}
+
+// after returns what a database that has applied so much still needs. The database
+// may be ahead of the log, or have applied entries that replaced its tail.
+func (l raftLog) after(applied position) (raftLog, error) {
+	rest := raftLog{Term: max(l.Term, applied.Term), Base: applied}
+	switch done := applied.Index - l.Base.Index; {
+	case applied.Index < l.Base.Index:
+		return rest, fmt.Errorf("%w: the database ends at %d, before the log begins at %d", errDamaged, applied.Index, l.Base.Index)
+	case done == 0:
+		rest.Entries = l.Entries
+	case done <= uint64(len(l.Entries)) && l.Entries[done-1].Term == applied.Term:
+		rest.Entries = l.Entries[done:]
+	}
+	return rest, nil
+}
+
+// readLog reads the log under an etcd directory, which may be in use.
+func readLog(dir string) (log raftLog, err error) {
+	defer panicAsDamage(&err)
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(dir))
+	if err != nil {
+		return log, err
+	}
+	base := snapshots[len(snapshots)-1]
+	file, err := wal.OpenForRead(zap.NewNop(), datadir.ToWALDir(dir), base)
+	if err != nil {
+		return log, err
+	}
+	defer file.Close()
+	_, state, entries, err := file.ReadAll()
+	if err != nil {
+		return log, err
+	}
+	log = raftLog{Term: state.GetTerm(), Base: position{base.GetTerm(), base.GetIndex()}}
+	for _, e := range entries {
+		log.Entries = append(log.Entries, entry{Term: e.GetTerm(), Type: e.GetType(), Data: e.Data})
+	}
+	return log, nil
+}
+
+// writeLog makes the log of the seat at index, under a new etcd directory.
+func writeLog(dir string, log raftLog, cluster uint64, index, seats int) error {
+	metadata, err := proto.Marshal(&pb.Metadata{NodeID: new(uint64(memberID(index))), ClusterID: &cluster})
+	if err != nil {
+		return err
+	}
+	file, err := wal.Create(zap.NewNop(), datadir.ToWALDir(dir), metadata)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	voters := new(raftpb.ConfState)
+	for i := range seats {
+		voters.Voters = append(voters.Voters, uint64(memberID(i)))
+	}
+	if err := file.SaveSnapshot(&walpb.Snapshot{Index: &log.Base.Index, Term: &log.Base.Term, ConfState: voters}); err != nil {
+		return err
+	}
+	entries := make([]*raftpb.Entry, len(log.Entries))
+	for i, e := range log.Entries {
+		entries[i] = &raftpb.Entry{Term: &e.Term, Index: new(log.Base.Index + 1 + uint64(i)), Type: &e.Type, Data: e.Data}
+	}
+	if err := file.Save(&raftpb.HardState{Term: &log.Term, Commit: &log.Base.Index}, entries); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// panicAsDamage, deferred, catches what etcd's readers do about bad bytes.
+func panicAsDamage(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("%w: %v", errDamaged, cause)
+	}
+}

@@ -1,0 +1,214 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+)
+
+const (
+	surveyInterval = 50 * time.Millisecond
+	surveyTimeout  = time.Second
+	permitDuration = time.Minute
+
+	// A reason for waiting is logged once it has stood this long, and then now and again.
+	logWaitAfter = time.Second
+	logWaitEvery = 30 * time.Second
+)
+
+var askForReport = rpc.Procedure[reportRequest, reportResponse]{ID: 0x0110, Name: "coordinator.report"}
+
+type reportRequest struct {
+	Roster  coordinator.Roster
+	RaiseTo uint64 // A Raft term that a running member without a leader moves to first.
+}
+
+type reportResponse struct {
+	Roster coordinator.Roster
+	Report report
+}
+
+// permit is an operator's leave to go on from state that may be stale. It lives
+// in memory and briefly, so that it cannot excuse some later accident.
+type permit struct {
+	recovery uint64
+	expires  time.Time
+}
+
+// rejoin returns once etcd runs on a complete log.
+func (c *Coordinator) rejoin(ctx context.Context) error {
+	var (
+		reason        string
+		since, logged time.Time
+		raiseTo       uint64
+	)
+	self := c.config.Roster.Current().Index(c.seat.ID)
+	for {
+		reports := c.survey(ctx, self, raiseTo)
+		if err := c.checkSeat(); err != nil {
+			return err
+		}
+		d := decide(reports, self, c.permitted())
+		if d.reason != reason {
+			reason, since, logged = d.reason, time.Now(), time.Time{}
+		}
+		raiseTo = 0
+		switch {
+		case d.action == wait || time.Since(since) < d.grace:
+			c.setWaiting(reason)
+			if time.Since(since) >= logWaitAfter && time.Since(logged) >= logWaitEvery {
+				c.config.Log.Warn("not voting yet", "reason", reason)
+				logged = time.Now()
+			}
+		case d.action == raise:
+			raiseTo = d.term
+		default:
+			err := c.catchUp(ctx, d, reports[d.donor])
+			if !errors.Is(err, errNoImage) {
+				return err
+			}
+			c.setWaiting(err.Error())
+			c.config.Log.Info("catching up failed; trying again", "error", err)
+		}
+		if err := rpc.Sleep(ctx, surveyInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// survey gathers a report for each seat, but stops at one that knows of a leader.
+func (c *Coordinator) survey(ctx context.Context, self int, raiseTo uint64) []report {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	roster := c.config.Roster.Current()
+	type answer struct {
+		index  int
+		report report
+	}
+	answers := make(chan answer, len(roster.Seats))
+	for index, seat := range roster.Seats {
+		if index == self {
+			continue
+		}
+		go func() {
+			response, err := askForReport.Call(ctx, c.config.Endpoint.Peer(seat.Addr), reportRequest{roster, raiseTo})
+			if c.config.Roster.Hear(response.Roster); err != nil || response.Report.ID != seat.ID {
+				response.Report = report{ID: seat.ID}
+			}
+			answers <- answer{index, response.Report}
+		}()
+	}
+	reports := make([]report, len(roster.Seats))
+	for range len(reports) - 1 {
+		a := <-answers
+		if reports[a.index] = a.report; a.report.Standing == led {
+			return reports
+		}
+	}
+	reports[self], _ = c.report(ctx, 0) // Only a running member's report can fail.
+	return reports
+}
+
+func (c *Coordinator) serveReport(ctx context.Context, request reportRequest) (reportResponse, error) {
+	c.config.Roster.Hear(request.Roster)
+	r, err := c.report(ctx, request.RaiseTo)
+	return reportResponse{c.config.Roster.Current(), r}, err
+}
+
+func (c *Coordinator) report(ctx context.Context, raiseTo uint64) (report, error) {
+	c.diskMu.Lock()
+	defer c.diskMu.Unlock()
+	m := c.member.Load()
+	if m == nil {
+		if c.inspected == nil {
+			c.inspected = new(c.inspect())
+		}
+		return *c.inspected, nil
+	}
+	if m.hasLeader() {
+		return report{ID: c.seat.ID, Standing: led}, nil
+	}
+	if raiseTo > 0 {
+		if err := m.raiseTerm(ctx, raiseTo); err != nil {
+			return report{}, err
+		}
+	}
+	log, err := readLog(c.disk.current())
+	return report{ID: c.seat.ID, Standing: running, Term: log.Term, End: log.end()}, err
+}
+
+// inspect reads all of a disk that etcd does not run on.
+func (c *Coordinator) inspect() report {
+	r := report{ID: c.seat.ID, Standing: stopped}
+	log, database, err := c.disk.read()
+	if err == nil {
+		err = readDatabase(database, func(d *databaseReader) error {
+			log, err = log.after(d.applied())
+			return errors.Join(err, d.walk(func(_, _, _ []byte) error { return nil }))
+		})
+	}
+	if _, statErr := os.Stat(c.disk.current()); errors.Is(statErr, os.ErrNotExist) {
+		r.Standing = empty
+	} else if err != nil {
+		c.config.Log.Error("this disk is damaged, and has no say", "error", err)
+		r.Standing = damaged
+	} else {
+		r.Term, r.End = log.Term, log.end()
+	}
+	return r
+}
+
+// errNoImage marks a failure that leaves the disk as it was, and may pass.
+var errNoImage = errors.New("no usable copy of the state")
+
+// catchUp obtains the image that d names, installs it and starts etcd.
+func (c *Coordinator) catchUp(ctx context.Context, d decision, donor report) error {
+	began := time.Now()
+	roster := c.config.Roster.Current()
+	im, source := foundingImage(), "nobody: the cluster is new"
+	if d.action != found {
+		var err error
+		im, err = c.fetchImage(ctx, roster.Seats[d.donor], d.action == follow)
+		if err != nil {
+			return fmt.Errorf("%w from %s: %v", errNoImage, donor.ID, err)
+		}
+		source = donor.ID
+	}
+	staged, err := c.stage(im, roster, d.term)
+	if errors.Is(err, errDamaged) || err == nil && staged.end().compare(donor.End) < 0 {
+		return fmt.Errorf("%w from %s: it is damaged or has gone back (%v)", errNoImage, donor.ID, err)
+	} else if err != nil {
+		return err
+	}
+
+	c.diskMu.Lock()
+	defer c.diskMu.Unlock()
+	if err := c.disk.promoteStaged(); err != nil {
+		return err
+	}
+	m, err := c.startMember(staged.Term)
+	if err != nil {
+		return fmt.Errorf("starting etcd: %w", err)
+	}
+	c.member.Store(m)
+	c.config.Log.Info("voting", "state_from", source, "index", staged.end().Index, "took", time.Since(began).Round(time.Millisecond))
+	return nil
+}
+
+func (c *Coordinator) serveForceRecovery(_ context.Context, recovery uint64) (rpc.None, error) {
+	c.config.Log.Warn("an operator has allowed a recovery that may lose committed changes", "recovery", recovery)
+	c.permit.Store(&permit{recovery, time.Now().Add(permitDuration)})
+	return rpc.None{}, nil
+}
+
+func (c *Coordinator) permitted() uint64 {
+	if p := c.permit.Load(); p != nil && time.Now().Before(p.expires) {
+		return p.recovery
+	}
+	return 0
+}

@@ -1,0 +1,204 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"hash/crc32"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+	"strake/internal/wire"
+)
+
+const (
+	barrierTimeout = time.Second
+	imageTimeout   = time.Minute
+	chunkBytes     = 4 << 20
+)
+
+// An image travels as one file, a database followed by an encoded raftLog, which
+// the donor prepares for one seat and gives out in chunks.
+var (
+	askForImage = rpc.Procedure[imageRequest, manifest]{ID: 0x0111, Name: "coordinator.image", Lane: rpc.Bulk}
+	askForChunk = rpc.Procedure[chunkRequest, []byte]{ID: 0x0112, Name: "coordinator.image-chunk", Lane: rpc.Bulk}
+)
+
+type imageRequest struct {
+	For coordinator.Seat
+
+	// Barrier makes the donor commit an entry first. A majority without the asker
+	// then has it, so the image covers all that the asker ever acknowledged, and no
+	// candidate that it voted for and has forgotten can still win.
+	Barrier bool
+}
+
+type manifest struct {
+	DatabaseBytes, TotalBytes int64
+	Checksum                  uint32
+}
+
+type chunkRequest struct {
+	For    string
+	Offset int64
+}
+
+func (c *Coordinator) fetchImage(ctx context.Context, donor coordinator.Seat, barrier bool) (im image, err error) {
+	ctx, cancel := context.WithTimeout(ctx, imageTimeout)
+	defer cancel()
+	peer := c.config.Endpoint.Peer(donor.Addr)
+	m, err := askForImage.Call(ctx, peer, imageRequest{c.seat, barrier})
+	if err != nil {
+		return im, err
+	}
+	file, err := os.CreateTemp(c.disk.scratch(), "incoming")
+	if err != nil {
+		return im, err
+	}
+	defer func() {
+		if file.Close(); err != nil {
+			os.Remove(file.Name())
+		}
+	}()
+	checksum := crc32.New(castagnoli)
+	for offset := int64(0); offset < m.TotalBytes; offset += chunkBytes {
+		chunk, err := askForChunk.Call(ctx, peer, chunkRequest{c.seat.ID, offset})
+		if err != nil {
+			return im, err
+		}
+		if _, err := io.MultiWriter(file, checksum).Write(chunk); err != nil {
+			return im, err
+		}
+	}
+	if checksum.Sum32() != m.Checksum {
+		return im, errors.New("the copy fails its checksum")
+	}
+	log, err := io.ReadAll(io.NewSectionReader(file, m.DatabaseBytes, m.TotalBytes-m.DatabaseBytes))
+	if err != nil {
+		return im, err
+	}
+	im.database = file.Name()
+	return im, errors.Join(wire.Unmarshal(log, &im.log), file.Truncate(m.DatabaseBytes))
+}
+
+func (c *Coordinator) serveImage(ctx context.Context, request imageRequest) (manifest, error) {
+	roster := c.config.Roster.Current()
+	if index := roster.Index(request.For.ID); index < 0 || roster.Seats[index] != request.For {
+		return manifest{}, rpc.Errorf(rpc.Invalid, "%s at %s is not on the roster", request.For.ID, request.For.Addr)
+	}
+	if request.Barrier {
+		if err := c.commitBarrier(ctx); err != nil {
+			return manifest{}, err
+		}
+	}
+	file, err := os.CreateTemp(c.disk.scratch(), "outgoing")
+	if err != nil {
+		return manifest{}, err
+	}
+	os.Remove(file.Name()) // It lasts until it is closed.
+	checksum := crc32.New(castagnoli)
+	m, err := c.writeImage(io.MultiWriter(file, checksum))
+	if err != nil {
+		file.Close()
+		return manifest{}, err
+	}
+	m.Checksum = checksum.Sum32()
+	c.exports.offer(request.For.ID, file)
+	return m, nil
+}
+
+func (c *Coordinator) commitBarrier(ctx context.Context) error {
+	m := c.member.Load()
+	if m == nil {
+		return rpc.Errorf(rpc.Unavailable, "%s is rejoining too", c.seat.ID)
+	}
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	_, err := m.server.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{writeOp(barrierKey, []byte{})}})
+	return err
+}
+
+func (c *Coordinator) writeImage(w io.Writer) (m manifest, err error) {
+	var log raftLog
+	if m.DatabaseBytes, log, err = c.copyState(w); err != nil {
+		return m, err
+	}
+	n, err := w.Write(wire.Marshal(log))
+	m.TotalBytes = m.DatabaseBytes + int64(n)
+	return m, err
+}
+
+// copyState writes the database to w and returns the log.
+func (c *Coordinator) copyState(w io.Writer) (int64, raftLog, error) {
+	c.diskMu.Lock()
+	m := c.member.Load()
+	if m == nil {
+		defer c.diskMu.Unlock()
+		return c.disk.copyStopped(w)
+	}
+	c.diskMu.Unlock()
+	// With the log read first, the database is at or beyond where the log begins.
+	log, err := readLog(c.disk.current())
+	if err != nil {
+		return 0, log, err
+	}
+	snapshot := m.server.Backend().Snapshot()
+	defer snapshot.Close()
+	n, err := snapshot.WriteTo(w)
+	return n, log, err
+}
+
+func (d disk) copyStopped(w io.Writer) (int64, raftLog, error) {
+	log, path, err := d.read()
+	if err != nil {
+		return 0, log, err
+	}
+	database, err := os.Open(path)
+	if err != nil {
+		return 0, log, err
+	}
+	defer database.Close()
+	n, err := io.Copy(w, database)
+	return n, log, err
+}
+
+// exports holds at most one prepared image for each seat.
+type exports struct {
+	mu    sync.Mutex
+	files map[string]*os.File
+}
+
+func (e *exports) offer(seat string, file *os.File) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.files == nil {
+		e.files = map[string]*os.File{}
+	}
+	e.files[seat].Close() // Closing a nil file does nothing.
+	e.files[seat] = file
+	time.AfterFunc(imageTimeout, func() { file.Close() })
+}
+
+func (e *exports) serveChunk(_ context.Context, request chunkRequest) ([]byte, error) {
+	e.mu.Lock()
+	file := e.files[request.For]
+	e.mu.Unlock()
+	chunk, err := io.ReadAll(io.NewSectionReader(file, request.Offset, chunkBytes))
+	if len(chunk) < chunkBytes {
+		file.Close()
+	}
+	return chunk, err
+}
+
+func (e *exports) closeAll() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, file := range e.files {
+		file.Close()
+	}
+}
