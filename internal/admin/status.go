@@ -17,7 +17,10 @@ import (
 	"strake/internal/stream"
 )
 
-const statusTimeout = 10 * time.Second
+const (
+	statusTimeout = 10 * time.Second
+	retryPause    = 100 * time.Millisecond
+)
 
 // AskHealth asks any node about itself.
 var AskHealth = rpc.Procedure[rpc.None, Health]{ID: 0x0601, Name: "node.health"}
@@ -143,10 +146,9 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 
 // ask calls a procedure that is safe to repeat, through any change of leader.
 func ask[Request, Response any](ctx context.Context, c *Client, p rpc.Procedure[Request, Response], request Request) (Response, error) {
-	const pause = 100 * time.Millisecond
 	for {
 		response, err := p.Call(ctx, c.Leader, request)
-		if rpc.CodeOf(err) != rpc.Unknown || rpc.Sleep(ctx, pause) != nil {
+		if rpc.CodeOf(err) != rpc.Unknown || rpc.Sleep(ctx, retryPause) != nil {
 			return response, err
 		}
 	}

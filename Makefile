@@ -1,0 +1,20 @@
+# End-to-end tests start a dozen processes each, so few run at once on a small machine.
+CORES    := $(shell getconf _NPROCESSORS_ONLN)
+PACKAGES := $(shell echo $$(( $(CORES) >= 8 ? $(CORES) / 4 : 1 )))
+TESTS    := $(shell echo $$(( $(CORES) >= 8 ? 4 : 2 )))
+
+.PHONY: build run test lint
+
+build: ## Leave one static binary at bin/strake.
+	CGO_ENABLED=0 go build -o bin/strake ./cmd/strake
+
+run: build ## Run a cluster on this machine, in .strake/.
+	bin/strake up
+
+lint: ## Check the format, and run the linters.
+	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' ./...) | sort -u); test -z "$$unformatted" || { echo "not formatted:" $$unformatted; exit 1; }
+	go vet ./...
+	go tool staticcheck ./...
+
+test: lint build ## Lint, and run every test with the race detector.
+	STRAKE_BINARY=$(CURDIR)/bin/strake go test -race -count=1 -timeout 60m -p $(PACKAGES) -parallel $(TESTS) ./...

@@ -1,0 +1,102 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strconv"
+	"time"
+
+	"strake/internal/object/blob"
+	"strake/internal/object/catalog"
+	"strake/internal/object/queue"
+	"strake/internal/object/table"
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/partition/router"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+const locateTimeout = 15 * time.Second
+
+// Key finds a key of an account, which may take a look at its catalog.
+type Key func(ctx context.Context, executor partition.Executor, account string) ([]byte, error)
+
+// TableKey is where a table keeps one partition key.
+func TableKey(name, partitionKey string) Key {
+	return func(ctx context.Context, executor partition.Executor, account string) ([]byte, error) {
+		return table.Locate(ctx, executor, account, name, partitionKey)
+	}
+}
+
+// BlobKey is where a container keeps one blob.
+func BlobKey(container, name string) Key {
+	return func(ctx context.Context, executor partition.Executor, account string) ([]byte, error) {
+		place, err := catalog.New(catalog.Containers, executor).Refresh(ctx, account, container)
+		if err != nil {
+			return nil, err
+		}
+		return blob.AppendKey(place.Prefix, name), nil
+	}
+}
+
+// QueueKey is where a queue is kept, or would be.
+func QueueKey(name string) Key {
+	return func(_ context.Context, _ partition.Executor, account string) ([]byte, error) {
+		return queue.Boundary(account, name), nil
+	}
+}
+
+// Location says who serves a key, in the form that strake locate --json prints.
+type Location struct {
+	Key         string   `json:"key"` // As strake range split --at takes it.
+	Range       string   `json:"range"`
+	Owner       string   `json:"owner"`
+	Epoch       uint64   `json:"epoch"`
+	LogReplicas []string `json:"log_replicas"`
+}
+
+// Resolve returns the bytes of a key in an account.
+func (c *Client) Resolve(ctx context.Context, account string, key Key) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	defer cancel()
+	routes := router.New(router.Config{Endpoint: c.Endpoint, Leader: c.Leader, Log: slog.New(slog.DiscardHandler)})
+	go routes.Run(ctx)
+	for {
+		resolved, err := key(ctx, routes, account)
+		if refusal, ok := errors.AsType[*partition.Refusal](err); ok {
+			return nil, fmt.Errorf("the account %s has no such name (%s)", account, refusal.Code)
+		}
+		if err == nil || rpc.Sleep(ctx, retryPause) != nil {
+			return resolved, err
+		}
+	}
+}
+
+// Locate says who serves a key in an account, and where its range's log goes.
+func (c *Client) Locate(ctx context.Context, account string, key Key) (Location, error) {
+	resolved, err := c.Resolve(ctx, account, key)
+	if err != nil {
+		return Location{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	defer cancel()
+	found, err := ask(ctx, c, partition.Locate, resolved)
+	if err != nil {
+		return Location{}, err
+	}
+	location := Location{
+		Key: keys.Format(resolved), Range: strconv.FormatUint(uint64(found.Range.ID), 10),
+		Owner: found.Range.Owner.ID, Epoch: uint64(found.Range.Epoch), LogReplicas: append([]string{}, found.LogReplicas...),
+	}
+	if len(location.LogReplicas) == 0 { // The owner is silent, but the stream manager knows too.
+		if logs, err := ask(ctx, c, stream.OpenLogs, stream.SetID(found.Range.ID)); err == nil && len(logs) > 0 {
+			for _, replica := range logs[0].Replicas {
+				location.LogReplicas = append(location.LogReplicas, replica.ID)
+			}
+		}
+	}
+	return location, nil
+}

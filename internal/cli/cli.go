@@ -1,0 +1,130 @@
+// Package cli is the strake command.
+//
+// Every command prints tables for people, or one JSON value with --json. One
+// that fails exits with status 1, after one line on standard error.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os/signal"
+	"strings"
+	"syscall"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"strake/internal/admin"
+	"strake/internal/node"
+)
+
+const defaultDir = ".strake"
+
+// Main runs the command in args and returns the process's exit status.
+func Main(args []string, stdout, stderr io.Writer) int {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	defer stop()
+	root := &cobra.Command{
+		Use:   "strake",
+		Short: "A self-hosted blob, table and queue store that speaks the Azure Storage REST API",
+
+		SilenceUsage: true, SilenceErrors: true,
+	}
+	root.PersistentFlags().Bool("json", false, "print JSON in place of tables")
+	root.AddCommand(
+		upCommand(), initCommand(), nodeCommand(), statusCommand(), locateCommand(), verifyCommand(),
+		rangeCommand(), balancerCommand(), coordinatorCommand(), versionCommand(),
+	)
+	root.SetArgs(args)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(stderr, "strake:", strings.Join(strings.Fields(err.Error()), " "))
+		return 1
+	}
+	return 0
+}
+
+func versionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "version", Short: "Print this build's version", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return report(cmd, map[string]string{"version": node.Version()}, "strake %s", node.Version())
+		},
+	}
+}
+
+// group makes a command that only holds others.
+func group(use, short string, commands ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
+		names := make([]string, len(commands))
+		for i, c := range commands {
+			names[i] = c.Name()
+		}
+		return fmt.Errorf("%s needs one of: %s", cmd.CommandPath(), strings.Join(names, ", "))
+	}}
+	cmd.AddCommand(commands...)
+	return cmd
+}
+
+// action is the body of a command that talks to a cluster.
+type action func(cmd *cobra.Command, client *admin.Client, args []string) error
+
+// onCluster gives cmd a --dir, and runs act on the cluster that it names.
+func onCluster(cmd *cobra.Command, act action) *cobra.Command {
+	dir := cmd.Flags().String("dir", defaultDir, "the cluster's directory")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		client, err := admin.Open(*dir)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		return act(cmd, client, args)
+	}
+	return cmd
+}
+
+// onLeader is onCluster for commands that need the managers.
+func onLeader(cmd *cobra.Command, act action) *cobra.Command {
+	return onCluster(cmd, func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		if err := client.AwaitLeader(cmd.Context()); err != nil {
+			return err
+		}
+		return act(cmd, client, args)
+	})
+}
+
+// operands accepts exactly the arguments that the command's usage line shows.
+func operands(n int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) != n {
+			return fmt.Errorf("usage: %s", cmd.UseLine())
+		}
+		return nil
+	}
+}
+
+func wantsJSON(cmd *cobra.Command) bool {
+	wanted, _ := cmd.Flags().GetBool("json")
+	return wanted
+}
+
+// show prints value as JSON, or else what forPeople writes, with its tabs aligned.
+func show(cmd *cobra.Command, value any, forPeople func(io.Writer)) error {
+	if wantsJSON(cmd) {
+		encoder := json.NewEncoder(cmd.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		encoder.SetEscapeHTML(false)
+		return encoder.Encode(value)
+	}
+	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+	forPeople(table)
+	return table.Flush()
+}
+
+// report is show for an outcome that people are told in a sentence.
+func report(cmd *cobra.Command, value any, format string, args ...any) error {
+	return show(cmd, value, func(w io.Writer) { fmt.Fprintf(w, format+"\n", args...) })
+}

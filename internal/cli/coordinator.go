@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"strake/internal/admin"
+	"strake/internal/coordinator"
+	"strake/internal/local"
+)
+
+func coordinatorCommand() *cobra.Command {
+	return group("coordinator", "See, replace or recover the coordinators", listCommand(), replaceCommand(), recoverCommand())
+}
+
+type coordinatorRow struct {
+	ID    string `json:"id"`
+	Addr  string `json:"address"`
+	State string `json:"state"`
+	Note  string `json:"note,omitempty"`
+}
+
+func listCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "Show what each coordinator is doing; works without a majority", Args: cobra.NoArgs}
+	return onCluster(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		var rows []coordinatorRow
+		for _, c := range client.Coordinators(cmd.Context()) {
+			row := coordinatorRow{c.Seat.ID, c.Seat.Addr, "waiting", c.Condition.Waiting}
+			switch {
+			case c.Err != nil:
+				row.State, row.Note = "down", c.Err.Error()
+			case c.Condition.Leading:
+				row.State = "leading"
+			case c.Condition.Voting:
+				row.State = "voting"
+			}
+			rows = append(rows, row)
+		}
+		return show(cmd, map[string]any{"coordinators": rows}, func(w io.Writer) {
+			fmt.Fprintln(w, "COORDINATOR\tADDRESS\tSTATE\tNOTE")
+			for _, row := range rows {
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", row.ID, row.Addr, row.State, row.Note)
+			}
+		})
+	})
+}
+
+func replaceCommand() *cobra.Command {
+	var site local.Site
+	cmd := &cobra.Command{
+		Use: "replace COORDINATOR --host HOST", Short: "Give the seat of a coordinator that is gone for good to another machine", Args: operands(1),
+		Long: `Give the seat of a coordinator that is gone for good to another machine.
+
+This rewrites the coordinator's folder and tells the cluster its new address. Started there with
+an empty disk, it copies the state from the others. The old machine is refused if it comes back.
+A coordinator that has lost only its disk needs no command: start it again.`,
+	}
+	siteFlags(cmd, &site)
+	return require(onCluster(cmd, func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		for _, c := range client.Coordinators(cmd.Context()) {
+			if c.Seat.ID == args[0] && c.Err == nil {
+				return fmt.Errorf("%s is running at %s; stop it first", c.Seat.ID, c.Seat.Addr)
+			}
+		}
+		replacement, err := local.ReplaceCoordinator(client.Cluster, client.Roster.Current(), args[0], site)
+		if err != nil {
+			return err
+		}
+		client.Roster.Hear(client.Cluster.Coordinators)
+		client.Coordinators(cmd.Context()) // Those that miss this hear it from the others.
+		return reportNewNode(cmd, replacement, site)
+	}), "host")
+}
+
+func recoverCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "recover --accept-data-loss", Short: "Make waiting coordinators go on from the best log that they can reach", Args: cobra.NoArgs,
+		Long: `Make waiting coordinators go on from the best log that they can reach.
+
+Coordinators wait when too few of them answer, or have their disks, to prove that they hold every
+committed change. Bring the others back if you can. If you cannot, start a majority, with empty
+disks where need be, and run this.
+
+If one of those that answer was up to date when the cluster stopped, nothing is lost. If none was,
+the cluster goes back to the metadata of the best of them: extents made since are deleted, and
+ranges written since may lose those writes or fail to open. Either way epochs and IDs jump, so
+that none is used twice.`,
+	}
+	accepted := cmd.Flags().Bool("accept-data-loss", false, "confirm that you have read the above")
+	return onCluster(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		if !*accepted {
+			return errors.New("this may lose data: read --help, and then give --accept-data-loss")
+		}
+		var waiting []coordinator.Seat
+		recovery := uint64(1)
+		for _, c := range client.Coordinators(cmd.Context()) {
+			if c.Condition.Voting {
+				return fmt.Errorf("%s knows of a leader, so there is nothing to recover", c.Seat.ID)
+			} else if c.Err == nil {
+				waiting, recovery = append(waiting, c.Seat), max(recovery, c.Condition.Recoveries+1)
+			}
+		}
+		if quorum := client.Roster.Current().Quorum(); len(waiting) < quorum {
+			return fmt.Errorf("%d coordinators must be running, with empty disks if need be, and %d are", quorum, len(waiting))
+		}
+		for _, seat := range waiting {
+			if _, err := coordinator.ForceRecovery.Call(cmd.Context(), client.Endpoint.Peer(seat.Addr), recovery); err != nil {
+				return err
+			}
+		}
+		if err := client.AwaitLeader(cmd.Context()); err != nil {
+			return err
+		}
+		return report(cmd, map[string]uint64{"recovery": recovery}, "The coordinators have a leader again. Check the data with strake verify.")
+	})
+}

@@ -1,0 +1,123 @@
+package local
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"slices"
+	"strings"
+
+	"strake/internal/admin"
+	"strake/internal/node"
+	"strake/internal/stream"
+)
+
+// placement is one node of a cluster on many machines.
+type placement struct {
+	id, host, rack string
+	roles          []admin.Role
+}
+
+var (
+	hostPattern    = regexp.MustCompile(`^[A-Za-z0-9_]([A-Za-z0-9._-]*[A-Za-z0-9])?$`)
+	coordinatorJob = []admin.Role{admin.Coordinator}
+)
+
+func checkHost(host string) error {
+	if net.ParseIP(host) == nil && !hostPattern.MatchString(host) {
+		return fmt.Errorf("%q is not a host's name or address", host)
+	}
+	return nil
+}
+
+// parseHosts reads lines of the form "host rack [role,role...]". A coordinator is
+// always a node of its own, so a line that gives it other roles too makes two nodes.
+func parseHosts(text string) ([]placement, error) {
+	var storage, coordinators []placement
+	for i, line := range strings.Split(text, "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		fields := strings.Fields(line)
+		if len(fields) == 0 {
+			continue
+		}
+		p, err := parseHostLine(fields)
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", i+1, err)
+		}
+		if at := slices.Index(p.roles, admin.Coordinator); at >= 0 {
+			coordinators = append(coordinators, placement{host: p.host, rack: p.rack, roles: coordinatorJob})
+			p.roles = slices.Delete(p.roles, at, at+1)
+		}
+		if len(p.roles) > 0 {
+			storage = append(storage, p)
+		}
+	}
+	if len(coordinators) == 0 {
+		coordinators = onePerRack(storage)
+		coordinators = coordinators[:min(len(coordinators), coordinatorsFor(len(coordinators)))]
+	}
+	if err := checkPlacements(storage, coordinators); err != nil {
+		return nil, err
+	}
+	inRack := map[string]int{}
+	for i, p := range storage {
+		inRack[p.rack]++
+		storage[i].id = fmt.Sprintf("%sn%d", p.rack, inRack[p.rack])
+	}
+	for i := range coordinators {
+		coordinators[i].id, coordinators[i].roles = fmt.Sprintf("c%d", i+1), coordinatorJob
+	}
+	return append(storage, coordinators...), nil
+}
+
+func parseHostLine(fields []string) (placement, error) {
+	if len(fields) < 2 || len(fields) > 3 {
+		return placement{}, errors.New(`want "host rack [role,role...]"`)
+	}
+	p := placement{host: fields[0], rack: fields[1], roles: storageRoles}
+	if len(fields) == 3 {
+		p.roles = nil
+		for role := range strings.SplitSeq(fields[2], ",") {
+			if !slices.Contains(p.roles, admin.Role(role)) {
+				p.roles = append(p.roles, admin.Role(role))
+			}
+		}
+	}
+	return p, cmp.Or(checkHost(p.host), node.CheckName("the rack", p.rack), node.CheckRoles(p.roles))
+}
+
+// onePerRack returns the first placement in each rack.
+func onePerRack(placements []placement) (first []placement) {
+	seen := map[string]bool{}
+	for _, p := range placements {
+		if !seen[p.rack] {
+			seen[p.rack], first = true, append(first, p)
+		}
+	}
+	return first
+}
+
+func checkPlacements(storage, coordinators []placement) error {
+	with := func(role admin.Role) []placement {
+		return slices.DeleteFunc(slices.Clone(storage), func(p placement) bool { return !slices.Contains(p.roles, role) })
+	}
+	inRack, crowded := map[string]int{}, ""
+	for _, p := range coordinators {
+		if inRack[p.rack]++; inRack[p.rack] > len(coordinators)/2 {
+			crowded = p.rack
+		}
+	}
+	switch racks := len(onePerRack(with(admin.Extent))); {
+	case racks < stream.Replicas:
+		return fmt.Errorf("extent nodes are needed in %d racks, and are in %d", stream.Replicas, racks)
+	case len(with(admin.Frontend)) == 0 || len(with(admin.Partition)) == 0:
+		return errors.New("a cluster needs a frontend node and a partition node")
+	case len(coordinators) != 3 && len(coordinators) != 5:
+		return fmt.Errorf("name 3 or 5 coordinators, or none to have them chosen, not %d", len(coordinators))
+	case crowded != "":
+		return fmt.Errorf("a majority of the coordinators would be lost with the rack %s", crowded)
+	}
+	return nil
+}

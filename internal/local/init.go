@@ -1,0 +1,184 @@
+package local
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+
+	"strake/internal/admin"
+	"strake/internal/certs"
+	"strake/internal/node"
+	"strake/internal/object/account"
+)
+
+// Files that only a cluster with TLS has.
+const (
+	caKeyFile     = "ca.key" // In the cluster's directory, and on no node.
+	nodeCertFile  = "node.pem"
+	nodeKeyFile   = "node.key"
+	httpsCertFile = "https.pem"
+	httpsKeyFile  = "https.key"
+)
+
+const accountKeyBytes = 64
+
+var accountPattern = regexp.MustCompile(`^[a-z0-9]{3,24}$`)
+
+// InitOptions describe a cluster on many machines.
+type InitOptions struct {
+	Dir       string
+	HostsFile string
+	Account   string
+	Port      int        // The first that each host uses.
+	Memory    node.Bytes // For each storage node; 0 for half of its machine's.
+	NoTLS     bool
+
+	// The operator's own certificate for clients, if any.
+	HTTPSCertFile, HTTPSKeyFile string
+}
+
+func (o InitOptions) check() error {
+	switch own := o.HTTPSCertFile != ""; {
+	case !accountPattern.MatchString(o.Account) || o.Account == account.Development().Name:
+		return fmt.Errorf("the account's name must be 3 to 24 small letters and digits, and not the emulator's; %q is not", o.Account)
+	case o.Memory != 0 && o.Memory < node.MinMemory:
+		return fmt.Errorf("--memory must be at least %s", node.MinMemory)
+	case own != (o.HTTPSKeyFile != "") || own && o.NoTLS:
+		return errors.New("--https-cert and --https-key go together, and not with --no-tls")
+	case own:
+		_, err := certs.Server(o.HTTPSCertFile, o.HTTPSKeyFile)
+		return err
+	}
+	return nil
+}
+
+// Init writes the configurations and the fresh secrets of a new cluster.
+func Init(options InitOptions) (*admin.Cluster, error) {
+	if err := options.check(); err != nil {
+		return nil, err
+	}
+	p, err := planFromHosts(options)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := admin.Load(p.dir); !errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds a cluster already, whose secrets would be lost", p.dir)
+	}
+	if err := os.MkdirAll(p.dir, 0o700); err != nil {
+		return nil, err
+	}
+	if !options.NoTLS {
+		if err := p.certify(options); err != nil {
+			return nil, err
+		}
+	}
+	cluster, err := p.write(p.roster(1))
+	if err != nil {
+		return nil, err
+	}
+	return cluster, node.WriteFile(filepath.Join(p.dir, admin.ClusterFile), cluster.Encode())
+}
+
+func planFromHosts(options InitOptions) (*plan, error) {
+	text, err := os.ReadFile(options.HostsFile)
+	if err != nil {
+		return nil, err
+	}
+	placements, err := parseHosts(string(text))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", options.HostsFile, err)
+	}
+	p, err := newPlan(options.Dir)
+	if err != nil {
+		return nil, err
+	}
+	newKey := func() string { return base64.StdEncoding.EncodeToString(randomBytes(accountKeyBytes)) }
+	p.account = node.Account{Name: options.Account, Keys: []string{newKey(), newKey()}}
+	token, taken, ids := rand.Text(), map[string]int{}, map[string]bool{}
+	for _, place := range placements {
+		machine := machineOf(place.host)
+		firstPort := options.Port + taken[machine]
+		if taken[machine] += portsPerNode; firstPort < 1 || firstPort+portsPerNode > 1<<16 {
+			return nil, fmt.Errorf("--port %d leaves no room for the nodes on %s", options.Port, place.host)
+		}
+		if err := node.CheckName("the node", place.id); err != nil || ids[place.id] {
+			return nil, cmp.Or(err, fmt.Errorf("two nodes would be called %s; rename a rack", place.id))
+		}
+		ids[place.id] = true
+		config := p.add(place.id, place.rack, place.roles, place.host, "0.0.0.0", firstPort)
+		if config.AdminToken = token; config.Has(admin.Partition) {
+			config.Memory = options.Memory
+		}
+	}
+	return &p, nil
+}
+
+// machineOf is the same for hosts that are known to share their ports.
+func machineOf(host string) string {
+	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return loopback
+	}
+	return host
+}
+
+// certify makes an authority, and certificates for the operator and every node.
+func (p *plan) certify(options InitOptions) error {
+	authority, err := certs.NewAuthority("Strake cluster " + p.cluster)
+	if err != nil {
+		return err
+	}
+	operator, err := certs.Issue(authority, "operator")
+	if err != nil {
+		return err
+	}
+	err = writeFiles(p.dir, map[string][]byte{
+		admin.CAFile: authority.Cert, caKeyFile: authority.Key,
+		admin.OperatorCertFile: operator.Cert, admin.OperatorKeyFile: operator.Key,
+	})
+	for _, config := range p.nodes {
+		if err == nil {
+			err = certifyNode(p.dir, authority, config)
+		}
+		if err == nil && options.HTTPSCertFile != "" && config.Has(admin.Frontend) {
+			err = useOwnCertificate(p.dir, config, options)
+		}
+	}
+	return err
+}
+
+func certifyNode(dir string, authority certs.Pair, config *node.Config) error {
+	pair, err := certs.Issue(authority, config.ID, config.Network.Host, "localhost", loopback)
+	if err != nil {
+		return err
+	}
+	config.TLS = &node.TLS{CAFile: admin.CAFile, CertFile: nodeCertFile, KeyFile: nodeKeyFile}
+	return writeFiles(filepath.Join(dir, config.ID), map[string][]byte{
+		admin.CAFile: authority.Cert, nodeCertFile: pair.Cert, nodeKeyFile: pair.Key,
+	})
+}
+
+func useOwnCertificate(dir string, config *node.Config, options InitOptions) error {
+	cert, certErr := os.ReadFile(options.HTTPSCertFile)
+	key, keyErr := os.ReadFile(options.HTTPSKeyFile)
+	if err := cmp.Or(certErr, keyErr); err != nil {
+		return err
+	}
+	config.TLS.HTTPSCertFile, config.TLS.HTTPSKeyFile = httpsCertFile, httpsKeyFile
+	return writeFiles(filepath.Join(dir, config.ID), map[string][]byte{httpsCertFile: cert, httpsKeyFile: key})
+}
+
+func writeFiles(dir string, files map[string][]byte) error {
+	err := os.MkdirAll(dir, 0o700)
+	for name, content := range files {
+		if err == nil {
+			err = node.WriteFile(filepath.Join(dir, name), content)
+		}
+	}
+	return err
+}

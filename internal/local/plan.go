@@ -1,0 +1,154 @@
+// Package local lays clusters out in a directory, and runs one on this machine.
+//
+// A cluster's directory has a folder for each node, which is all that the node
+// needs, and beside those what operators need: cluster.json and the certificates.
+//
+// Invariants:
+//  1. Laying out again never changes a cluster's ID, nor drops a node.
+//  2. No node of a local cluster outlives an orderly stop, whoever started it.
+package local
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"strake/internal/admin"
+	"strake/internal/coordinator"
+	"strake/internal/node"
+)
+
+// Files in a node's folder.
+const (
+	ConfigFile = "node.toml"
+	LogFile    = "log" // Only under strake up.
+)
+
+// portsPerNode is how many consecutive ports a node is given.
+const portsPerNode = 5
+
+var storageRoles = []admin.Role{admin.Frontend, admin.Partition, admin.Extent}
+
+// plan is a cluster that has yet to be written down.
+type plan struct {
+	dir     string // Absolute.
+	binary  string
+	cluster string
+	account node.Account
+	nodes   []*node.Config
+}
+
+func newPlan(dir string) (p plan, err error) {
+	if p.dir, err = filepath.Abs(dir); err != nil {
+		return p, err
+	}
+	p.cluster = hex.EncodeToString(randomBytes(8))
+	p.binary, err = os.Executable()
+	return p, err
+}
+
+func randomBytes(n int) []byte {
+	b := make([]byte, n)
+	rand.Read(b)
+	return b
+}
+
+// add plans a node on the portsPerNode ports from firstPort.
+func (p *plan) add(id, rack string, roles []admin.Role, host, listen string, firstPort int) *node.Config {
+	config := &node.Config{
+		Format: node.ConfigFormat, Cluster: p.cluster, ID: id, Rack: rack, Roles: roles, DataDir: "data", PIDFile: "pid",
+		Network: node.Network{Host: host, Listen: listen},
+	}
+	assignPorts(config, firstPort)
+	if config.Has(admin.Frontend) {
+		config.Accounts = []node.Account{p.account}
+	}
+	p.nodes = append(p.nodes, config)
+	return config
+}
+
+// assignPorts gives out Blob, Queue, Table, admin and rpc in that order. A
+// coordinator is never a front-end here, and takes Table's port for Raft.
+func assignPorts(config *node.Config, first int) {
+	n := &config.Network
+	n.AdminPort, n.RPCPort = first+3, first+4
+	if config.Has(admin.Coordinator) {
+		n.RaftPort = first + 2
+	} else if config.Has(admin.Frontend) {
+		n.BlobPort, n.QueuePort, n.TablePort = first, first+1, first+2
+	}
+}
+
+func seatOf(config *node.Config) coordinator.Seat {
+	n := config.Network
+	return coordinator.Seat{ID: config.ID, Addr: n.Addr(n.RPCPort), RaftAddr: n.Addr(n.RaftPort)}
+}
+
+func (p *plan) roster(version uint64) coordinator.Roster {
+	roster := coordinator.Roster{Version: version}
+	for _, config := range p.nodes {
+		if config.Has(admin.Coordinator) {
+			roster.Seats = append(roster.Seats, seatOf(config))
+		}
+	}
+	return roster
+}
+
+// write stores each node's configuration, and returns the cluster's description.
+func (p *plan) write(roster coordinator.Roster) (*admin.Cluster, error) {
+	cluster := &admin.Cluster{Account: p.account.Name, Key: p.account.Keys[0], ID: p.cluster, Coordinators: roster, Dir: p.dir}
+	for _, config := range p.nodes {
+		config.Coordinators = roster
+		if err := writeConfig(p.dir, config); err != nil {
+			return nil, err
+		}
+		cluster.Nodes = append(cluster.Nodes, describe(p.dir, p.binary, config))
+	}
+	if first := p.nodes[0]; first.TLS != nil {
+		cluster.CAFile = filepath.Join(p.dir, admin.CAFile)
+	}
+	frontend := cluster.With(admin.Frontend)[0]
+	cluster.AdminToken, cluster.Dashboard = p.nodes[0].AdminToken, frontend.Admin
+	cluster.ConnectionString = cluster.ConnectionStringVia(frontend)
+	return cluster, nil
+}
+
+func writeConfig(dir string, config *node.Config) error {
+	folder := filepath.Join(dir, config.ID)
+	if err := os.MkdirAll(folder, 0o700); err != nil {
+		return err
+	}
+	return node.WriteFile(filepath.Join(folder, ConfigFile), config.Encode())
+}
+
+func describe(dir, binary string, config *node.Config) admin.Node {
+	folder, n, scheme := filepath.Join(dir, config.ID), config.Network, "http"
+	if config.TLS != nil {
+		scheme = "https"
+	}
+	url := func(port int, path string) string { return fmt.Sprintf("%s://%s/%s", scheme, n.Addr(port), path) }
+	described := admin.Node{
+		ID: config.ID, Rack: config.Rack, Roles: config.Roles,
+		DataDir: filepath.Join(folder, config.DataDir), PIDFile: filepath.Join(folder, config.PIDFile),
+		Command:       []string{binary, "node", "--config", filepath.Join(folder, ConfigFile)},
+		InternalPorts: []int{n.RPCPort}, Addr: n.Addr(n.RPCPort), Admin: url(n.AdminPort, ""),
+	}
+	if config.Has(admin.Coordinator) {
+		described.InternalPorts = append(described.InternalPorts, n.RaftPort)
+	}
+	if config.Has(admin.Frontend) {
+		account := config.Accounts[0].Name
+		described.Blob, described.Queue, described.Table = url(n.BlobPort, account), url(n.QueuePort, account), url(n.TablePort, account)
+	}
+	return described
+}
+
+// coordinatorsFor is how many coordinators a cluster with that many racks gets.
+func coordinatorsFor(racks int) int {
+	if racks >= 5 {
+		return 5
+	}
+	return 3
+}

@@ -1,0 +1,144 @@
+package local
+
+import (
+	"cmp"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net/url"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+
+	"strake/internal/admin"
+	"strake/internal/node"
+	"strake/internal/object/account"
+	"strake/internal/stream"
+)
+
+// Defaults for a new local cluster.
+const (
+	DefaultRacks        = 5
+	DefaultNodesPerRack = 2
+	DefaultPort         = 10000
+)
+
+const (
+	loopback      = "127.0.0.1"
+	maxNodeMemory = 1536 << 20
+	minNodeMemory = 64 << 20
+)
+
+// Shape is the size and place of a local cluster. A zero field means what the
+// cluster in the directory has, or else the default.
+type Shape struct{ Racks, NodesPerRack, Port int }
+
+// Options describe a local cluster.
+type Options struct {
+	Shape
+	Dir       string
+	CPUs      int        // For each storage node; 0 for a share of the machine.
+	Memory    node.Bytes // Likewise.
+	LogLevel  slog.Level
+	NoRestart bool
+}
+
+func shapeOf(cluster *admin.Cluster) (s Shape) {
+	storage := cluster.With(admin.Frontend)
+	for _, n := range storage {
+		if n.Rack == storage[0].Rack {
+			s.NodesPerRack++
+		}
+	}
+	if s.NodesPerRack > 0 {
+		s.Racks = len(storage) / s.NodesPerRack
+		if blob, err := url.Parse(storage[0].Blob); err == nil {
+			s.Port, _ = strconv.Atoi(blob.Port())
+		}
+	}
+	return s
+}
+
+// resolve fills in what was left unsaid. Earlier is zero for a new cluster.
+func (s Shape) resolve(earlier Shape) (Shape, error) {
+	s.Racks = cmp.Or(s.Racks, earlier.Racks, DefaultRacks)
+	s.NodesPerRack = cmp.Or(s.NodesPerRack, earlier.NodesPerRack, DefaultNodesPerRack)
+	s.Port = cmp.Or(s.Port, earlier.Port, DefaultPort)
+	switch {
+	case s.Racks < stream.Replicas:
+		return s, fmt.Errorf("--racks must be at least %d, since every write goes to that many", stream.Replicas)
+	case s.NodesPerRack < 1:
+		return s, errors.New("--nodes-per-rack must be at least 1")
+	case s.Racks < earlier.Racks || s.NodesPerRack < earlier.NodesPerRack:
+		return s, fmt.Errorf("the cluster in this directory has %d racks of %d nodes, and can grow but not shrink", earlier.Racks, earlier.NodesPerRack)
+	case s.Port < 1 || s.Racks > 1<<16 || s.NodesPerRack > 1<<16 || s.Port+s.Ports() > 1<<16:
+		return s, fmt.Errorf("--port %d leaves no room for the cluster's %d ports", s.Port, s.Ports())
+	}
+	return s, nil
+}
+
+// Ports is how many consecutive ports, at most, a cluster of this shape takes.
+func (s Shape) Ports() int { return (s.Racks*s.NodesPerRack + coordinatorsFor(s.Racks)) * portsPerNode }
+
+// layOut writes the configurations of a local cluster, new or not.
+func layOut(options Options) (*admin.Cluster, error) {
+	p, err := newPlan(options.Dir)
+	if err != nil {
+		return nil, err
+	}
+	development := account.Development()
+	p.account = node.Account{Name: development.Name, Keys: []string{base64.StdEncoding.EncodeToString(development.Keys[0])}, LoopbackOnly: true}
+	earlier, err := admin.Load(p.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		earlier = &admin.Cluster{ID: p.cluster}
+	} else if err != nil {
+		return nil, err
+	} else if earlier.Account != development.Name {
+		return nil, fmt.Errorf("%s was made by strake init; start its nodes with strake node", p.dir)
+	}
+	shape, err := options.resolve(shapeOf(earlier))
+	if err != nil {
+		return nil, err
+	}
+	p.cluster = earlier.ID
+	p.addLocalNodes(shape, cmp.Or(len(earlier.Coordinators.Seats), coordinatorsFor(shape.Racks)), options)
+	roster := p.roster(earlier.Coordinators.Version)
+	if !slices.Equal(roster.Seats, earlier.Coordinators.Seats) {
+		roster.Version++
+	}
+	cluster, err := p.write(roster)
+	if err != nil {
+		return nil, err
+	}
+	return cluster, node.WriteFile(filepath.Join(p.dir, admin.LayoutFile), cluster.Encode())
+}
+
+// addLocalNodes gives the first ports to the first front-end and the next to the
+// coordinators, so that those stay where they are as the cluster grows.
+func (p *plan) addLocalNodes(shape Shape, coordinators int, options Options) {
+	count := shape.Racks * shape.NodesPerRack
+	portOf := func(slot int) int { return shape.Port + slot*portsPerNode }
+	for i := range count {
+		rack, slot := fmt.Sprintf("r%d", 1+i/shape.NodesPerRack), i+min(i, 1)*coordinators
+		config := p.add(fmt.Sprintf("%sn%d", rack, 1+i%shape.NodesPerRack), rack, storageRoles, loopback, loopback, portOf(slot))
+		config.CPUs, config.LogLevel = cmp.Or(options.CPUs, shareOfCPUs(runtime.GOMAXPROCS(0), count)), options.LogLevel
+		config.Memory = cmp.Or(options.Memory, shareOfMemory(node.MachineMemory(), count))
+	}
+	for i := 1; i <= coordinators; i++ {
+		config := p.add(fmt.Sprintf("c%d", i), fmt.Sprintf("r%d", i), []admin.Role{admin.Coordinator}, loopback, loopback, portOf(i))
+		config.CPUs, config.LogLevel = min(4, max(2, runtime.GOMAXPROCS(0))), options.LogLevel
+	}
+}
+
+// shareOfCPUs hands out a fifth more than there is, because nodes are not equally
+// busy. Far more than that wastes time: idle threads spin looking for work.
+func shareOfCPUs(cores, nodes int) int { return max(2, (cores*6+nodes*5-1)/(nodes*5)) }
+
+// shareOfMemory leaves half of the machine for its page cache and for clients.
+func shareOfMemory(machine node.Bytes, nodes int) node.Bytes {
+	const mebibyte = 1 << 20
+	return min(max(machine/2/node.Bytes(nodes), minNodeMemory), maxNodeMemory) / mebibyte * mebibyte
+}

@@ -1,0 +1,150 @@
+package local
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"strake/internal/admin"
+	"strake/internal/node"
+	"strake/internal/rpc"
+)
+
+const (
+	// The pause before a restart doubles while a node keeps dying young.
+	minRestartPause = 200 * time.Millisecond
+	maxRestartPause = 5 * time.Second
+	healthyLifetime = 5 * time.Second
+
+	strangerPollInterval = 250 * time.Millisecond
+	stopPollInterval     = 20 * time.Millisecond
+	stopPatience         = 5 * time.Second
+)
+
+// supervisor keeps a local cluster's processes running.
+type supervisor struct {
+	nodes   []admin.Node
+	restart bool
+	log     *slog.Logger
+	ctx     context.Context // Ends when it is time to stop.
+	cancel  context.CancelFunc
+	keepers sync.WaitGroup
+}
+
+func supervise(nodes []admin.Node, restart bool, log *slog.Logger) *supervisor {
+	s := &supervisor{nodes: nodes, restart: restart, log: log}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	for _, n := range nodes {
+		s.keepers.Go(func() { s.keep(n) })
+	}
+	return s
+}
+
+// keep runs one node, except while somebody else does.
+func (s *supervisor) keep(n admin.Node) {
+	for pause := minRestartPause; s.ctx.Err() == nil; {
+		if node.RunningPID(n.PIDFile) != 0 {
+			if !s.restart {
+				return
+			}
+			_ = rpc.Sleep(s.ctx, strangerPollInterval)
+			continue
+		}
+		began := time.Now()
+		err := s.runOnce(n)
+		if time.Since(began) > healthyLifetime {
+			pause = minRestartPause
+		}
+		// An interrupt from the terminal may reach the node before it reaches us.
+		if rpc.Sleep(s.ctx, pause) != nil {
+			return
+		}
+		s.log.Warn("a node has stopped", "node", n.ID, "how", err, "restarting", s.restart)
+		if !s.restart {
+			return
+		}
+		pause = min(2*pause, maxRestartPause)
+	}
+}
+
+// runOnce returns how the node's process ended.
+func (s *supervisor) runOnce(n admin.Node) error {
+	path := filepath.Join(filepath.Dir(n.PIDFile), LogFile)
+	output, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer output.Close()
+	child := exec.CommandContext(s.ctx, n.Command[0], n.Command[1:]...)
+	child.Stdout, child.Stderr, child.WaitDelay = output, output, stopPatience
+	child.Cancel = func() error { terminate(child.Process.Pid); return nil }
+	if err := child.Run(); child.ProcessState == nil || child.ProcessState.ExitCode() < 0 {
+		return err
+	}
+	return fmt.Errorf("%s; %s ends: %s", child.ProcessState, path, lastLine(output))
+}
+
+func lastLine(file *os.File) []byte {
+	const longest = 400
+	size, _ := file.Seek(0, io.SeekEnd)
+	tail, _ := io.ReadAll(io.NewSectionReader(file, max(0, size-longest), longest))
+	tail = bytes.TrimSpace(tail)
+	return tail[bytes.LastIndexByte(tail, '\n')+1:]
+}
+
+// terminate also wakes the process, since one that is paused handles no signal.
+func terminate(pid int) {
+	_ = syscall.Kill(pid, syscall.SIGTERM) // It fails only if the process has gone.
+	_ = syscall.Kill(pid, syscall.SIGCONT)
+}
+
+// stop ends our own children, and any nodes that were started by hand.
+func (s *supervisor) stop() {
+	s.cancel()
+	defer s.keepers.Wait()
+	running := slices.Clone(s.nodes)
+	told := map[int]bool{}
+	for began := time.Now(); len(running) > 0 && time.Since(began) < 2*stopPatience; time.Sleep(stopPollInterval) {
+		running = slices.DeleteFunc(running, func(n admin.Node) bool {
+			pid := node.RunningPID(n.PIDFile)
+			if pid != 0 && time.Since(began) > stopPatience {
+				_ = syscall.Kill(pid, syscall.SIGKILL)
+			} else if pid != 0 && !told[pid] {
+				told[pid] = true
+				terminate(pid)
+			}
+			return pid == 0
+		})
+	}
+}
+
+// checkPorts turns a clash into one clear line, before anything starts.
+func checkPorts(cluster *admin.Cluster) error {
+	for _, n := range cluster.Nodes {
+		if node.RunningPID(n.PIDFile) != 0 {
+			continue
+		}
+		config, err := node.ReadConfig(filepath.Join(cluster.Dir, n.ID, ConfigFile))
+		if err != nil {
+			return err
+		}
+		for _, port := range config.Ports() {
+			listener, err := net.Listen("tcp", config.Network.Addr(port.Number))
+			if err != nil {
+				return fmt.Errorf("%s cannot have port %d (%w); choose another --port", n.ID, port.Number, err)
+			}
+			listener.Close()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,109 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"strake/internal/admin"
+	"strake/internal/node"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+const (
+	readinessInterval = 100 * time.Millisecond
+
+	// Once requests can be served, the last nodes have this long to come up before
+	// the cluster is announced without them.
+	stragglerPatience = 5 * time.Second
+	explainEvery      = 10 * time.Second
+)
+
+// Up runs a cluster on this machine until ctx ends, and calls ready once it serves.
+func Up(ctx context.Context, options Options, log *slog.Logger, ready func(*admin.Cluster)) error {
+	if err := os.MkdirAll(options.Dir, 0o755); err != nil {
+		return err
+	}
+	pidFile, err := node.ClaimPIDFile(filepath.Join(options.Dir, "up.pid"))
+	if err != nil {
+		return err
+	}
+	defer pidFile.Close()
+	cluster, err := layOut(options)
+	if err != nil {
+		return err
+	}
+	announcement := filepath.Join(cluster.Dir, admin.ClusterFile)
+	if err := os.Remove(announcement); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := checkPorts(cluster); err != nil {
+		return err
+	}
+	nodes := supervise(cluster.Nodes, !options.NoRestart, log)
+	defer nodes.stop()
+	if err := awaitServing(ctx, cluster, log); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := node.WriteFile(announcement, cluster.Encode()); err != nil {
+		return err
+	}
+	ready(cluster)
+	<-ctx.Done()
+	return nil
+}
+
+func awaitServing(ctx context.Context, cluster *admin.Cluster, log *slog.Logger) error {
+	client, err := admin.Connect(cluster)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	explained := time.Now()
+	var servingSince time.Time
+	for {
+		status, err := client.Status(ctx)
+		if err == nil {
+			err = checkServing(status, cluster.Nodes[0].ID)
+		}
+		if err == nil && servingSince.IsZero() {
+			servingSince = time.Now()
+		}
+		if err == nil && (status.AllUp() || time.Since(servingSince) > stragglerPatience) {
+			return nil
+		}
+		if err != nil && ctx.Err() == nil && time.Since(explained) > explainEvery {
+			log.Warn("not serving yet", "reason", err)
+			explained = time.Now()
+		}
+		if err := rpc.Sleep(ctx, readinessInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func checkServing(status *admin.Status, firstFrontend string) error {
+	racks := map[string]bool{}
+	for _, disk := range status.Streams.Nodes {
+		if disk.Up {
+			racks[disk.Node.Rack] = true
+		}
+	}
+	switch first := status.Node(firstFrontend); {
+	case first.State != admin.Up:
+		return fmt.Errorf("%s is down: %s", first.ID, first.Note)
+	case len(racks) < stream.Replicas:
+		return fmt.Errorf("only %d racks are up", len(racks))
+	case !status.Serving():
+		return errors.New("some ranges are not served")
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"strake/internal/admin"
+	"strake/internal/coordinator"
+	"strake/internal/coordinator/etcd"
+	rangemanager "strake/internal/partition/manager"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	streammanager "strake/internal/stream/manager"
+)
+
+const (
+	// A leader that has heard from no storage node for this long may be cut off
+	// from them, though not from its peers, and lets another coordinator try.
+	deafAfter         = 4 * time.Second
+	deafCheckInterval = time.Second
+)
+
+func (p *process) addCoordinator() error {
+	if !p.config.Has(admin.Coordinator) {
+		return nil
+	}
+	streams := streammanager.NewService(streammanager.Config{Endpoint: p.endpoint, Log: p.log.With("role", "stream-manager")})
+	ranges := rangemanager.NewService(rangemanager.Config{Endpoint: p.endpoint, Log: p.log.With("role", "partition-manager")})
+	config := etcd.Config{
+		ID: p.self.ID, Dir: filepath.Join(p.config.DataDir, "coordinator"), Roster: p.roster,
+		Endpoint: p.endpoint, RaftBind: p.config.Network.bind(p.config.Network.RaftPort), Log: p.log.With("role", admin.Coordinator),
+	}
+	if t := p.config.TLS; t != nil {
+		config.TLS = &etcd.TLS{Config: p.internalTLS, CAFile: t.CAFile, CertFile: t.CertFile, KeyFile: t.KeyFile}
+	}
+	var member *etcd.Coordinator
+	config.Lead = func(term coordinator.Term) error {
+		streamManager, err := streams.Start(term)
+		if err != nil {
+			return err
+		}
+		if _, err := ranges.Start(term, streamManager); err != nil {
+			return err
+		}
+		go p.abdicateIfDeaf(term.Context(), member)
+		return nil
+	}
+	member, err := etcd.New(config)
+	if err != nil {
+		return err
+	}
+	p.parts = append(p.parts, part{"coordinator", member.Run, func() string { return member.Condition().Waiting }})
+	return nil
+}
+
+func (p *process) abdicateIfDeaf(term context.Context, member *etcd.Coordinator) {
+	for rpc.Sleep(term, deafCheckInterval) == nil {
+		status, err := stream.Status.Call(term, p.endpoint.Peer(p.self.Addr), rpc.None{})
+		if err == nil && deaf(status.Nodes) {
+			p.log.Warn("no storage node has been heard from lately; handing leadership on")
+			member.Abdicate()
+		}
+	}
+}
+
+func deaf(nodes []stream.NodeStatus) bool {
+	return len(nodes) > 0 && !slices.ContainsFunc(nodes, func(n stream.NodeStatus) bool { return n.Silence < deafAfter })
+}

@@ -1,0 +1,112 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"strake/internal/coordinator"
+)
+
+const (
+	labelFile   = "label.json"
+	labelFormat = 1
+)
+
+// label says whose disk a data directory is, and keeps the little that a node
+// learns about its cluster and must know again at its next start.
+type label struct {
+	Format   int                `json:"format"`
+	Cluster  string             `json:"cluster"`
+	Node     string             `json:"node"`
+	Founding uint64             `json:"founding,string"`
+	Roster   coordinator.Roster `json:"coordinators"`
+	Checksum uint32             `json:"checksum"`
+}
+
+// labelKeeper holds a label and stores each change to it.
+type labelKeeper struct {
+	path string
+	log  *slog.Logger
+
+	mu    sync.Mutex
+	label label
+}
+
+// openLabel refuses a disk that belongs elsewhere. A label that is damaged is
+// made afresh, since all in it can be learnt again.
+func openLabel(config *Config, log *slog.Logger) (*labelKeeper, error) {
+	if err := os.MkdirAll(config.DataDir, 0o700); err != nil {
+		return nil, err
+	}
+	k := &labelKeeper{path: filepath.Join(config.DataDir, labelFile), log: log}
+	encoded, err := os.ReadFile(k.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	switch l := &k.label; {
+	case json.Unmarshal(encoded, l) != nil || l.Checksum != l.checksum():
+		if err == nil {
+			log.Warn("the disk's label is damaged; writing a new one", "file", k.path)
+		}
+		*l = label{Format: labelFormat, Cluster: config.Cluster, Node: config.ID}
+	case l.Format != labelFormat:
+		return nil, fmt.Errorf("%s has format %d, and this version of strake knows only %d", config.DataDir, l.Format, labelFormat)
+	case l.Cluster != config.Cluster:
+		return nil, fmt.Errorf("%s is a disk of the cluster %s, not of %s", config.DataDir, l.Cluster, config.Cluster)
+	case l.Node != config.ID:
+		return nil, fmt.Errorf("%s is the disk of the node %s, not of %s", config.DataDir, l.Node, config.ID)
+	}
+	if config.Coordinators.Version >= k.label.Roster.Version {
+		k.label.Roster = config.Coordinators
+	}
+	k.update(func(*label) {})
+	return k, nil
+}
+
+// checksum covers what must not be believed if it has been changed by accident.
+// It is the same in every format, so that a later one is refused and not replaced.
+func (l *label) checksum() uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendln(nil, l.Format, l.Cluster, l.Node, l.Founding, l.Roster.Version, l.Roster.Seats))
+}
+
+// update carries on if the label cannot be stored: a node with a full disk still serves reads.
+func (k *labelKeeper) update(change func(*label)) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	change(&k.label)
+	k.label.Checksum = k.label.checksum()
+	encoded, err := json.MarshalIndent(k.label, "", "  ")
+	if err == nil {
+		err = WriteFile(k.path, append(encoded, '\n'))
+	}
+	if err != nil {
+		k.log.Error("cannot store the disk's label", "error", err)
+	}
+}
+
+// WriteFile replaces the file at path atomically and durably, for its owner's eyes only.
+func WriteFile(path string, content []byte) error {
+	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

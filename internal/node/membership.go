@@ -1,0 +1,80 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/admin"
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+)
+
+const (
+	gossipInterval = 2 * time.Second
+	gossipTimeout  = time.Second
+	warnEvery      = 30 * time.Second
+)
+
+// addMembership keeps the node's idea of its cluster up to date.
+func (p *process) addMembership() error {
+	p.parts = append(p.parts, part{name: "gossip", run: p.gossip})
+	if !p.config.Has(admin.Extent) && !p.config.Has(admin.Partition) && !p.config.Has(admin.Frontend) {
+		return nil
+	}
+	var joined atomic.Bool
+	p.parts = append(p.parts, part{
+		name: "joining",
+		run: func(ctx context.Context) error {
+			joined.Store(p.join(ctx))
+			<-ctx.Done()
+			return nil
+		},
+		waiting: waitingUntil(joined.Load, "it has not reached the leading coordinator"),
+	})
+	return nil
+}
+
+func waitingUntil(done func() bool, reason string) func() string {
+	return func() string {
+		if done() {
+			return ""
+		}
+		return reason
+	}
+}
+
+// join ties this node, and its disk, to the founding of the first leader that it meets.
+func (p *process) join(ctx context.Context) bool {
+	const pause = 100 * time.Millisecond
+	for {
+		founding, err := coordinator.Founding.Call(ctx, p.leader, rpc.None{})
+		if err == nil {
+			p.endpoint.Identify(rpc.Identity{Cluster: admin.WireID(p.config.Cluster), Founding: founding})
+			p.label.update(func(l *label) { l.Founding = founding })
+			return true
+		}
+		if rpc.Sleep(ctx, pause) != nil {
+			return false
+		}
+	}
+}
+
+// gossip exchanges rosters with each coordinator in turn.
+func (p *process) gossip(ctx context.Context) error {
+	warned := map[string]time.Time{}
+	for turn := rand.IntN(len(p.roster.Current().Seats)); rpc.Sleep(ctx, gossipInterval) == nil; turn++ {
+		roster := p.roster.Current()
+		seat := roster.Seats[turn%len(roster.Seats)]
+		attempt, cancel := context.WithTimeout(ctx, gossipTimeout)
+		condition, err := coordinator.Hello.Call(attempt, p.endpoint.Peer(seat.Addr), roster)
+		cancel()
+		p.roster.Hear(condition.Roster)
+		if err != nil && ctx.Err() == nil && time.Since(warned[seat.ID]) > warnEvery {
+			p.log.Warn("cannot reach a coordinator", "coordinator", seat.ID, "error", err)
+			warned[seat.ID] = time.Now()
+		}
+	}
+	return nil
+}

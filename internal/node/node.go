@@ -1,0 +1,159 @@
+// Package node turns a configuration into a process that plays some roles.
+//
+// Invariants:
+//  1. One process at a time runs a node, and only on that node's own disk.
+//  2. If a role fails the process ends, so a node is never half alive.
+//  3. Roles stop in the reverse of the order in which they depend on each other.
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"time"
+
+	"strake/internal/admin"
+	"strake/internal/certs"
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+)
+
+// stopTimeout bounds a graceful stop. An abrupt one loses nothing.
+const stopTimeout = 4 * time.Second
+
+// process is what a node's roles share.
+type process struct {
+	config      *Config
+	log         *slog.Logger
+	self        coordinator.Member
+	label       *labelKeeper
+	internalTLS *tls.Config // Both nil without TLS.
+	publicTLS   *tls.Config
+	endpoint    *rpc.Endpoint
+	leader      *coordinator.Leader
+	roster      *coordinator.RosterKeeper
+	parts       []part // Each may depend on those before it.
+}
+
+// part is something that runs for as long as the process does.
+type part struct {
+	name    string
+	run     func(context.Context) error
+	waiting func() string // If not nil, what it has yet to do before it serves.
+}
+
+// Run plays the configured roles until ctx ends or one of them fails.
+func Run(ctx context.Context, config *Config, log *slog.Logger) error {
+	pidFile, err := ClaimPIDFile(config.PIDFile)
+	if err != nil {
+		return err
+	}
+	defer pidFile.Close()
+	tuneRuntime(config)
+	p, err := newProcess(config, log)
+	if err != nil {
+		return err
+	}
+	defer p.endpoint.Close()
+	for _, add := range []func() error{p.addAdmin, p.addCoordinator, p.addMembership, p.addExtentNode, p.addServing} {
+		if err := add(); err != nil {
+			return err
+		}
+	}
+	// Peers get in only now, so that none is told that a role of ours does not exist.
+	if err := p.endpoint.Listen(config.Network.bind(config.Network.RPCPort)); err != nil {
+		return err
+	}
+	log.Info("started", "version", Version(), "rack", config.Rack, "roles", config.Roles, "address", p.self.Addr)
+	return p.runParts(ctx)
+}
+
+func newProcess(config *Config, log *slog.Logger) (p *process, err error) {
+	p = &process{config: config, log: log}
+	p.self = coordinator.Member{ID: config.ID, Rack: config.Rack, Addr: config.Network.Addr(config.Network.RPCPort)}
+	if t := config.TLS; t != nil {
+		if p.internalTLS, err = certs.Mutual(t.CAFile, t.CertFile, t.KeyFile); err != nil {
+			return nil, err
+		}
+		if p.publicTLS, err = certs.Server(cmp.Or(t.HTTPSCertFile, t.CertFile), cmp.Or(t.HTTPSKeyFile, t.KeyFile)); err != nil {
+			return nil, err
+		}
+	}
+	if p.label, err = openLabel(config, log); err != nil {
+		return nil, err
+	}
+	known := p.label.label
+	p.endpoint = rpc.NewEndpoint(p.self.Addr, rpc.TCP{TLS: p.internalTLS}, log)
+	p.endpoint.Identify(rpc.Identity{Cluster: admin.WireID(config.Cluster), Founding: known.Founding})
+	p.leader = coordinator.NewLeader(p.endpoint, known.Roster.Addrs())
+	p.roster = coordinator.NewRosterKeeper(known.Roster, func(roster coordinator.Roster) {
+		log.Info("the coordinators have changed", "addresses", roster.Addrs())
+		p.leader.SetCoordinators(roster.Addrs())
+		p.label.update(func(l *label) { l.Roster = roster })
+	})
+	return p, nil
+}
+
+func (p *process) listen(port int) (net.Listener, error) {
+	return net.Listen("tcp", p.config.Network.bind(port))
+}
+
+func (p *process) addAdmin() error {
+	listener, err := p.listen(p.config.Network.AdminPort)
+	if err != nil {
+		return err
+	}
+	admin.AskHealth.Serve(p.endpoint, func(context.Context, rpc.None) (admin.Health, error) { return p.health(), nil })
+	config := admin.ServerConfig{Token: p.config.AdminToken, TLS: p.publicTLS, Health: p.health, Log: p.log}
+	p.parts = append(p.parts, part{name: "admin port", run: func(ctx context.Context) error { return admin.Serve(ctx, listener, config) }})
+	return nil
+}
+
+func (p *process) health() admin.Health {
+	health := admin.Health{ID: p.self.ID, Version: Version()}
+	for _, part := range p.parts {
+		if part.waiting != nil && health.Waiting == "" {
+			health.Waiting = part.waiting()
+		}
+	}
+	return health
+}
+
+func (p *process) runParts(ctx context.Context) (err error) {
+	failures := make(chan error, len(p.parts))
+	var stoppers []func()
+	for _, part := range p.parts {
+		partCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		stopped := make(chan struct{})
+		stoppers = append(stoppers, func() { cancel(); <-stopped })
+		go func() {
+			defer close(stopped)
+			if err := part.run(partCtx); partCtx.Err() == nil {
+				failures <- fmt.Errorf("%s: %w", part.name, cmp.Or(err, errors.New("stopped by itself")))
+			}
+		}()
+	}
+	select {
+	case err = <-failures:
+	case <-ctx.Done():
+		p.log.Info("stopping")
+	}
+	allStopped := make(chan struct{})
+	go func() {
+		defer close(allStopped)
+		for _, stop := range slices.Backward(stoppers) {
+			stop()
+		}
+	}()
+	select {
+	case <-allStopped:
+	case <-time.After(stopTimeout):
+		p.log.Warn("not waiting any longer for the roles to stop")
+	}
+	return err
+}

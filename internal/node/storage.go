@@ -1,0 +1,96 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"path/filepath"
+	"time"
+
+	"strake/internal/admin"
+	"strake/internal/disk"
+	"strake/internal/frontend"
+	"strake/internal/object"
+	"strake/internal/partition/router"
+	"strake/internal/partition/server"
+	"strake/internal/stream/client"
+	"strake/internal/stream/extent"
+)
+
+func (p *process) addExtentNode() error {
+	if !p.config.Has(admin.Extent) {
+		return nil
+	}
+	files, err := disk.OS(filepath.Join(p.config.DataDir, "extents"))
+	if err != nil {
+		return err
+	}
+	node, err := extent.Open(extent.Config{
+		Self: p.self, FS: files, Endpoint: p.endpoint, Leader: p.leader, Log: p.log.With("role", admin.Extent),
+	})
+	if err != nil {
+		return errors.Join(err, files.Close())
+	}
+	p.parts = append(p.parts, part{name: "extent node", run: func(ctx context.Context) error {
+		defer files.Close()
+		return node.Run(ctx)
+	}})
+	return nil
+}
+
+// addServing adds the roles that use streams, which share one client.
+func (p *process) addServing() error {
+	if !p.config.Has(admin.Partition) && !p.config.Has(admin.Frontend) {
+		return nil
+	}
+	streams := client.New(client.Config{Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Log: p.log.With("role", "stream-client")})
+	p.parts = append(p.parts, part{name: "stream client", run: infallible(streams.Run)})
+	if p.config.Has(admin.Partition) {
+		p.addPartitionServer(streams)
+	}
+	if p.config.Has(admin.Frontend) {
+		return p.addFrontend(streams)
+	}
+	return nil
+}
+
+func (p *process) addPartitionServer(streams *client.Client) {
+	s := server.New(server.Config{
+		Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Streams: streams, Application: object.Application(),
+		MemoryBytes: p.config.memoryBudget(), WallClock: time.Now, Log: p.log.With("role", admin.Partition),
+	})
+	p.parts = append(p.parts, part{"partition server", infallible(s.Run), waitingUntil(s.Ready, "the partition manager has not answered it")})
+}
+
+func (p *process) addFrontend(streams *client.Client) error {
+	log := p.log.With("role", admin.Frontend)
+	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Log: log})
+	config := frontend.Config{Executor: routes, Streams: streams, TLS: p.publicTLS, WallClock: time.Now, Log: log}
+	for _, a := range p.config.Accounts {
+		decoded, err := a.decode()
+		if err != nil {
+			return err
+		}
+		config.Accounts = append(config.Accounts, decoded)
+	}
+	blob, blobErr := p.listen(p.config.Network.BlobPort)
+	queue, queueErr := p.listen(p.config.Network.QueuePort)
+	table, tableErr := p.listen(p.config.Network.TablePort)
+	if err := cmp.Or(blobErr, queueErr, tableErr); err != nil {
+		return err
+	}
+	f := frontend.New(config)
+	p.parts = append(p.parts,
+		part{"router", infallible(routes.Run), waitingUntil(routes.Ready, "it has no range map yet")},
+		part{name: "front-end", run: func(ctx context.Context) error {
+			return f.Serve(ctx, frontend.Listeners{Blob: blob, Queue: queue, Table: table})
+		}})
+	return nil
+}
+
+func infallible(run func(context.Context)) func(context.Context) error {
+	return func(ctx context.Context) error {
+		run(ctx)
+		return nil
+	}
+}

@@ -1,0 +1,53 @@
+package cluster
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/azcore"
+	"github.com/Azure/azure-sdk-for-go/sdk/azcore/policy"
+	"github.com/Azure/azure-sdk-for-go/sdk/data/aztables"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azqueue"
+
+	"strake/internal/admin"
+)
+
+// Clients are Microsoft's SDKs, pointed at one front-end.
+type Clients struct {
+	Blobs  *azblob.Client
+	Queues *azqueue.ServiceClient
+	Tables *aztables.ServiceClient
+	HTTP   *http.Client // Trusts the cluster's authority, and signs nothing.
+}
+
+// Ways for the SDKs to retry.
+var (
+	// NoRetries makes each call one HTTP attempt.
+	NoRetries = policy.RetryOptions{MaxRetries: -1}
+	// QuickRetries rides out a failover.
+	QuickRetries = policy.RetryOptions{MaxRetries: 60, RetryDelay: 20 * time.Millisecond, MaxRetryDelay: time.Second}
+)
+
+// Clients connects to the first front-end, with QuickRetries.
+func (c *Cluster) Clients() Clients {
+	c.t.Helper()
+	return c.ClientsVia(c.IDs(admin.Frontend)[0], QuickRetries)
+}
+
+// ClientsVia connects to the front-end on the node id.
+func (c *Cluster) ClientsVia(id string, retry policy.RetryOptions) (clients Clients) {
+	c.t.Helper()
+	trust, err := c.ClientTLS()
+	c.must(err)
+	clients.HTTP = &http.Client{Transport: &http.Transport{TLSClientConfig: trust, MaxIdleConnsPerHost: 256, DisableCompression: true}}
+	c.t.Cleanup(clients.HTTP.CloseIdleConnections)
+	connection, options := c.ConnectionStringVia(c.node(id)), azcore.ClientOptions{Retry: retry, Transport: clients.HTTP}
+	clients.Blobs, err = azblob.NewClientFromConnectionString(connection, &azblob.ClientOptions{ClientOptions: options})
+	c.must(err)
+	clients.Queues, err = azqueue.NewServiceClientFromConnectionString(connection, &azqueue.ClientOptions{ClientOptions: options})
+	c.must(err)
+	clients.Tables, err = aztables.NewServiceClientFromConnectionString(connection, &aztables.ClientOptions{ClientOptions: options})
+	c.must(err)
+	return clients
+}
