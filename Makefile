@@ -3,7 +3,7 @@ CORES    := $(shell getconf _NPROCESSORS_ONLN)
 PACKAGES := $(shell echo $$(( $(CORES) >= 8 ? $(CORES) / 4 : 1 )))
 TESTS    := $(shell echo $$(( $(CORES) >= 8 ? 4 : 2 )))
 
-.PHONY: build run test lint
+.PHONY: build run test lint conformance
 
 build: ## Leave one static binary at bin/strake.
 	CGO_ENABLED=0 go build -o bin/strake ./cmd/strake
@@ -18,3 +18,6 @@ lint: ## Check the format, and run the linters.
 
 test: lint build ## Lint, and run every test with the race detector.
 	STRAKE_BINARY=$(CURDIR)/bin/strake go test -race -count=1 -timeout 60m -p $(PACKAGES) -parallel $(TESTS) ./...
+
+conformance: build ## Install and run other people's clients and test suites; SUITES picks some.
+	python3 test/conformance/run.py $(SUITES)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"strake/internal/object/blob"
-	"strake/internal/object/catalog"
 	"strake/internal/object/queue"
 	"strake/internal/object/table"
 	"strake/internal/partition"
@@ -34,18 +33,14 @@ func TableKey(name, partitionKey string) Key {
 // BlobKey is where a container keeps one blob.
 func BlobKey(container, name string) Key {
 	return func(ctx context.Context, executor partition.Executor, account string) ([]byte, error) {
-		place, err := catalog.New(catalog.Containers, executor).Refresh(ctx, account, container)
-		if err != nil {
-			return nil, err
-		}
-		return blob.AppendKey(place.Prefix, name), nil
+		return blob.Locate(ctx, executor, account, container, name)
 	}
 }
 
 // QueueKey is where a queue is kept, or would be.
 func QueueKey(name string) Key {
 	return func(_ context.Context, _ partition.Executor, account string) ([]byte, error) {
-		return queue.Boundary(account, name), nil
+		return queue.Name{Account: account, Queue: name}.Boundary(), nil
 	}
 }
 

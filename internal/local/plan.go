@@ -99,8 +99,16 @@ func (p *plan) roster(version uint64) coordinator.Roster {
 // write stores each node's configuration, and returns the cluster's description.
 func (p *plan) write(roster coordinator.Roster) (*admin.Cluster, error) {
 	cluster := &admin.Cluster{Account: p.account.Name, Key: p.account.Keys[0], ID: p.cluster, Coordinators: roster, Dir: p.dir}
+	var blobHosts []string
 	for _, config := range p.nodes {
-		config.Coordinators = roster
+		if config.Has(admin.Frontend) {
+			blobHosts = append(blobHosts, config.Network.Addr(config.Network.BlobPort))
+		}
+	}
+	for _, config := range p.nodes {
+		if config.Coordinators = roster; config.Has(admin.Frontend) {
+			config.BlobHosts = blobHosts
+		}
 		if err := writeConfig(p.dir, config); err != nil {
 			return nil, err
 		}

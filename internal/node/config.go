@@ -44,6 +44,7 @@ type Config struct {
 	Memory   Bytes      `toml:"memory" comment:"The budget of a node that serves partitions; 0 for half of the machine's."`
 
 	AdminToken   string             `toml:"admin_token,omitempty" comment:"The credential for the admin port."`
+	BlobHosts    []string           `toml:"blob_hosts,omitempty" comment:"The other host:port names of this cluster's Blob service, which the source of a copy may use."`
 	Network      Network            `toml:"network"`
 	TLS          *TLS               `toml:"tls,omitempty"`
 	Accounts     []Account          `toml:"accounts,omitempty"`

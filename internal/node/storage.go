@@ -65,7 +65,7 @@ func (p *process) addPartitionServer(streams *client.Client) {
 func (p *process) addFrontend(streams *client.Client) error {
 	log := p.log.With("role", admin.Frontend)
 	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Log: log})
-	config := frontend.Config{Executor: routes, Streams: streams, TLS: p.publicTLS, WallClock: time.Now, Log: log}
+	config := frontend.Config{Executor: routes, Streams: streams, TLS: p.publicTLS, BlobHosts: p.config.BlobHosts, WallClock: time.Now, Log: log}
 	for _, a := range p.config.Accounts {
 		decoded, err := a.decode()
 		if err != nil {
@@ -80,11 +80,12 @@ func (p *process) addFrontend(streams *client.Client) error {
 		return err
 	}
 	f := frontend.New(config)
+	serve := func(ctx context.Context) error {
+		return f.Serve(ctx, frontend.Listeners{Blob: blob, Queue: queue, Table: table})
+	}
 	p.parts = append(p.parts,
 		part{"router", infallible(routes.Run), waitingUntil(routes.Ready, "it has no range map yet")},
-		part{name: "front-end", run: func(ctx context.Context) error {
-			return f.Serve(ctx, frontend.Listeners{Blob: blob, Queue: queue, Table: table})
-		}})
+		part{"front-end", serve, waitingUntil(f.Ready, "it has not read the accounts yet")})
 	return nil
 }
 
