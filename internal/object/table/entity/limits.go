@@ -65,9 +65,12 @@ func NameLength(text []byte) (n int) {
 			continue
 		}
 		r, size := utf8.DecodeRune(text[n:])
+		if size == 1 || size == utf8.UTFMax {
+			break
+		}
 		starts := unicode.In(r, unicode.L, unicode.Nl)
 		continues := n > 0 && unicode.In(r, unicode.Nd, unicode.Pc, unicode.Mn, unicode.Mc, unicode.Cf)
-		if size == utf8.UTFMax || !starts && !continues {
+		if !starts && !continues {
 			break
 		}
 		n += size
