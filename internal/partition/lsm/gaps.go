@@ -45,7 +45,8 @@ func (g *gapSet) endOf(key []byte, seq uint64) []byte {
 	return nil
 }
 
-// record notes that a snapshot has no row in an interval.
+// record notes that a snapshot has no row in an interval. It waits until that is
+// durably so, or a busy queue's gap would always be too new for Durable snapshots.
 //
 // A put that is newer than the snapshot enters the memtable before it calls fill.
 // So either it is found here, or its fill comes after and divides the new gap.
@@ -55,12 +56,13 @@ func (g *gapSet) record(s *Snapshot, empty keys.Interval) {
 	if s.tree.view.Load().active() != s.view.active() {
 		return
 	}
+	seq := min(s.seq, s.tree.durable.Load())
 	for _, b := range s.view.buffers {
-		if b.rows.ChangedSince(s.seq, empty.Start, empty.End) {
+		if b.rows.ChangedSince(seq, empty.Start, empty.End) {
 			return
 		}
 	}
-	joined := gap{cloneInterval(empty), s.seq}
+	joined := gap{cloneInterval(empty), seq}
 	first := sort.Search(len(g.gaps), func(i int) bool { return bytes.Compare(empty.Start, g.gaps[i].End) <= 0 })
 	end := first
 	for ; end < len(g.gaps) && bytes.Compare(g.gaps[end].Start, empty.End) <= 0; end++ {
