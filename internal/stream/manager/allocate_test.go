@@ -48,7 +48,7 @@ func TestAllocationGoesAroundAStalledNode(t *testing.T) {
 		if took := time.Since(began); on(e, "a1") || took > 2*createPatience {
 			c.Errorf("took %v to choose %v", took, e.Replicas)
 		}
-		c.network.Cut(nil) // The node now gets its Create.
+		c.network.Heal() // The node now gets its Create.
 		c.awaitOrder(5 * time.Second)
 	})
 }
@@ -90,11 +90,11 @@ func TestATakeoverDuringAnAllocationRefusesIt(t *testing.T) {
 
 func TestAnIDThatReachedANodeIsNeverUsedAgain(t *testing.T) {
 	withCluster(t, 3, 1, func(c *cluster) {
-		c.cut("a1", coordinatorAddr)
+		c.network.Cut("a1", coordinatorAddr)
 		allocation := inBackground(c, stream.Allocate, stream.AllocateRequest{Owner: c.owner, Kind: stream.Log})
 		orphan := c.inventory("b1")[0].Extent
 		c.newTerm()
-		c.network.Cut(nil)
+		c.network.Heal()
 		if allocation() == nil {
 			c.Fatal("an allocation outlived its term")
 		}

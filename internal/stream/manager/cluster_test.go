@@ -12,7 +12,7 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/disk"
 	"strake/internal/rpc"
-	"strake/internal/rpc/memnet"
+	"strake/internal/rpc/rpctest"
 	"strake/internal/stream"
 	extentnode "strake/internal/stream/extent"
 )
@@ -27,7 +27,7 @@ var quiet = slog.New(slog.DiscardHandler)
 // office is a manager, through its terms, and a client to call it with.
 type office struct {
 	testing.TB
-	network  *memnet.Network
+	network  *rpctest.Network
 	store    coordinator.Memory
 	endpoint *rpc.Endpoint
 	service  *Service
@@ -36,22 +36,10 @@ type office struct {
 }
 
 func newOffice(t testing.TB) *office {
-	o := &office{TB: t, network: memnet.New()}
-	o.endpoint, o.client = o.listen(coordinatorAddr), o.listen("client")
+	o := &office{TB: t, network: rpctest.NewNetwork()}
+	o.endpoint, o.client = o.network.Endpoint(t, coordinatorAddr), o.network.Endpoint(t, "client")
 	o.service = NewService(Config{Endpoint: o.endpoint, Log: quiet})
 	return o
-}
-
-func (o *office) listen(addr string) *rpc.Endpoint {
-	endpoint := rpc.NewEndpoint(addr, o.network.Host(addr), quiet)
-	o.must(endpoint.Listen(addr))
-	o.Cleanup(endpoint.Close)
-	return endpoint
-}
-
-// cut holds back what one address sends to another.
-func (o *office) cut(from, to string) {
-	o.network.Cut(func(a, b string) bool { return a == from && b == to })
 }
 
 // newTerm ends the manager wherever it is, losing what it has not synced.
@@ -147,7 +135,7 @@ func (c *cluster) start(ids ...string) {
 		s := c.nodes[id]
 		fs, err := s.disk.Mount()
 		c.must(err)
-		endpoint := c.listen(s.Addr)
+		endpoint := c.network.Endpoint(c, s.Addr)
 		node, err := extentnode.Open(extentnode.Config{
 			Self: s.Member, FS: fs, Endpoint: endpoint, Leader: endpoint.Peer(coordinatorAddr), Log: quiet,
 			Limits: extentnode.Limits{ReserveBytes: 1},

@@ -129,11 +129,11 @@ func TestALateDeletionCannotTakeANewReplica(t *testing.T) {
 		c.awaitOrder(2 * repairDelay)
 		c.start("a1")
 		c.awaitUp(4)
-		c.cut(coordinatorAddr, "a1") // The surplus replica's deletion is held up.
+		c.network.Cut(coordinatorAddr, "a1") // The surplus replica's deletion is held up.
 		time.Sleep(time.Second)
 		c.kill("b1", "c1")
 		time.Sleep(5 * time.Second)
-		c.network.Cut(nil)
+		c.network.Heal()
 		c.await("a second copy", 2*strayCommandLife, func() bool { return on(c.locate(e.ID), "a1") })
 		time.Sleep(2 * strayCommandLife)
 		if !c.holds("a1", e.ID) {

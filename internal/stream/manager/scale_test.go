@@ -107,7 +107,7 @@ func simulate[Request, Response any](f *fleet, n *simulated, procedure rpc.Proce
 }
 
 func (f *fleet) run(n *simulated) {
-	n.endpoint = f.listen(n.member.Addr)
+	n.endpoint = f.network.Endpoint(f, n.member.Addr)
 	simulate(f, n, stream.Create, 0, func(request stream.CreateRequest) (_ rpc.None) {
 		n.replicas[request.Extents[0]] = stream.ReplicaState{Extent: request.Extents[0], Writable: true}
 		return

@@ -73,7 +73,7 @@ func TestATakeoverDoesNotWaitForAStalledReplica(t *testing.T) {
 			c.Errorf("took %v to get %+v", took, state.Extents[0])
 		}
 		c.wantSealed(log, 3)
-		c.network.Cut(nil)
+		c.network.Heal()
 		c.await("the short replica's repair", 5*time.Second, func() bool { return c.status().Repair.BytesCopied > 0 })
 		c.awaitOrder(5 * time.Second)
 	})
@@ -103,7 +103,7 @@ func TestAMissingReplicaIsNotAnEmptyOne(t *testing.T) {
 		c.network.Isolate("c1")
 		_, err := try(c.office, stream.Acquire, c.nextOwner())
 		wantCode(c, "with only empty disks", err, rpc.Unavailable)
-		c.network.Cut(nil)
+		c.network.Heal()
 		c.awaitUp(3)
 		call(c.office, stream.Acquire, c.owner)
 		c.wantSealed(log, 2)
@@ -117,7 +117,7 @@ func TestASealInterruptedByANewTermIsChosenOnce(t *testing.T) {
 			withCluster(t, 3, 1, func(c *cluster) {
 				log, _ := c.openLog()
 				c.append(log, 2, log.Replicas[1:]...)
-				c.cut("a1", coordinatorAddr)
+				c.network.Cut("a1", coordinatorAddr)
 				takeover := inBackground(c, stream.Acquire, c.nextOwner())
 				time.Sleep(interruptAfter)
 				c.newTerm()
@@ -125,7 +125,7 @@ func TestASealInterruptedByANewTermIsChosenOnce(t *testing.T) {
 				if takeover() == nil {
 					want = 3 // An owner has been told so, and a1's answer comes too late.
 				}
-				c.network.Cut(nil)
+				c.network.Heal()
 				call(c.office, stream.Acquire, c.owner)
 				c.wantSealed(log, want)
 				time.Sleep(2 * time.Second)

@@ -1,0 +1,136 @@
+// Package rpctest is a network in memory, for tests that run in virtual time.
+//
+// Its connections behave as TCP's do: bytes arrive in order, and a cut holds
+// them back rather than losing them, so they may arrive long after they were sent.
+package rpctest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+
+	"strake/internal/rpc"
+)
+
+// Anywhere stands for every address in Cut.
+const Anywhere = "*"
+
+// Network joins endpoints.
+type Network struct {
+	mu        sync.Mutex
+	listeners map[string]*listener
+	cuts      map[route]bool
+	healed    chan struct{} // Closed, and replaced, at each Heal.
+}
+
+type route struct{ from, to string }
+
+// NewNetwork makes a network without faults.
+func NewNetwork() *Network {
+	return &Network{listeners: map[string]*listener{}, cuts: map[route]bool{}, healed: make(chan struct{})}
+}
+
+// Endpoint makes an endpoint that listens at addr, in place of any earlier one,
+// until it is closed or the test ends.
+func (n *Network) Endpoint(t testing.TB, addr string) *rpc.Endpoint {
+	endpoint := rpc.NewEndpoint(addr, host{n, addr}, slog.New(slog.DiscardHandler))
+	if err := endpoint.Listen(addr); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(endpoint.Close)
+	return endpoint
+}
+
+// Cut holds back what one address sends to another.
+func (n *Network) Cut(from, to string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.cuts[route{from, to}] = true
+}
+
+// Isolate cuts an address off in both directions.
+func (n *Network) Isolate(addr string) {
+	n.Cut(addr, Anywhere)
+	n.Cut(Anywhere, addr)
+}
+
+// Heal ends all cuts.
+func (n *Network) Heal() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	clear(n.cuts)
+	close(n.healed)
+	n.healed = make(chan struct{})
+}
+
+// obstacle is nil if the route is open, and otherwise is closed once it may be.
+func (n *Network) obstacle(r route) <-chan struct{} {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.cuts[r] || n.cuts[route{r.from, Anywhere}] || n.cuts[route{Anywhere, r.to}] {
+		return n.healed
+	}
+	return nil
+}
+
+// host is the network as one address sees it.
+type host struct {
+	network *Network
+	addr    string
+}
+
+func (h host) Listen(addr string) (net.Listener, error) {
+	l := &listener{addr: addr, incoming: make(chan net.Conn), closed: make(chan struct{})}
+	h.network.mu.Lock()
+	defer h.network.mu.Unlock()
+	h.network.listeners[addr] = l
+	return l, nil
+}
+
+func (h host) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	h.network.mu.Lock()
+	l := h.network.listeners[addr]
+	h.network.mu.Unlock()
+	if l != nil {
+		there, back := newPipe(route{h.addr, addr}), newPipe(route{addr, h.addr})
+		select {
+		case l.incoming <- newConn(h.network, there, back):
+			return newConn(h.network, back, there), nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-l.closed:
+		}
+	}
+	return nil, fmt.Errorf("dial %s: connection refused", addr)
+}
+
+type listener struct {
+	addr     string
+	incoming chan net.Conn
+	closed   chan struct{}
+	closing  sync.Once
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.incoming:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *listener) Close() error {
+	l.closing.Do(func() { close(l.closed) })
+	return nil
+}
+
+func (l *listener) Addr() net.Addr { return address(l.addr) }
+
+type address string
+
+func (address) Network() string  { return "memory" }
+func (a address) String() string { return string(a) }
