@@ -53,14 +53,27 @@ type Location struct {
 	LogReplicas []string `json:"log_replicas"`
 }
 
-// Resolve returns the bytes of a key in an account.
-func (c *Client) Resolve(ctx context.Context, account string, key Key) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+// Resolve returns the bytes of some keys in an account.
+func (c *Client) Resolve(ctx context.Context, account string, wanted ...Key) ([][]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	routes := router.New(router.Config{Endpoint: c.Endpoint, Leader: c.Leader, Log: slog.New(slog.DiscardHandler)})
 	go routes.Run(ctx)
+	resolved := make([][]byte, len(wanted))
+	for i, key := range wanted {
+		var err error
+		if resolved[i], err = resolve(ctx, routes, account, key); err != nil {
+			return nil, err
+		}
+	}
+	return resolved, nil
+}
+
+func resolve(ctx context.Context, executor partition.Executor, account string, key Key) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	defer cancel()
 	for {
-		resolved, err := key(ctx, routes, account)
+		resolved, err := key(ctx, executor, account)
 		if refusal, ok := errors.AsType[*partition.Refusal](err); ok {
 			return nil, fmt.Errorf("the account %s has no such name (%s)", account, refusal.Code)
 		}
@@ -78,12 +91,12 @@ func (c *Client) Locate(ctx context.Context, account string, key Key) (Location,
 	}
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
-	found, err := ask(ctx, c, partition.Locate, resolved)
+	found, err := ask(ctx, c, partition.Locate, resolved[0])
 	if err != nil {
 		return Location{}, err
 	}
 	location := Location{
-		Key: keys.Format(resolved), Range: strconv.FormatUint(uint64(found.Range.ID), 10),
+		Key: keys.Format(resolved[0]), Range: strconv.FormatUint(uint64(found.Range.ID), 10),
 		Owner: found.Range.Owner.ID, Epoch: uint64(found.Range.Epoch), LogReplicas: append([]string{}, found.LogReplicas...),
 	}
 	if len(location.LogReplicas) == 0 { // The owner is silent, but the stream manager knows too.
