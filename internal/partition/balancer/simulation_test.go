@@ -78,8 +78,9 @@ func TestDisturbances(t *testing.T) {
 
 // day is what became of a simulated day.
 type day struct {
-	unbalanced time.Duration
-	mostRanges int
+	unbalanced    time.Duration
+	meanImbalance float64
+	mostRanges    int
 }
 
 // liveDay runs a day whose load swings fourfold. Every three hours a depot surges
@@ -104,13 +105,25 @@ func (w *world) liveDay(idleStep time.Duration) (d day) {
 		d.unbalanced += took
 		for at := aftermath; at < time.Hour; at += idleStep {
 			w.rate = peakRate * (0.625 + 0.375*math.Cos((float64(hour)+at.Hours())*math.Pi/12))
-			if w.advance(idleStep); w.imbalance() > balanced {
+			w.advance(idleStep)
+			imbalance := w.imbalance()
+			if imbalance > balanced {
 				d.unbalanced += idleStep
 			}
+			d.meanImbalance += imbalance * idleStep.Hours() / 24
 			d.mostRanges = max(d.mostRanges, len(w.ranges))
 		}
 	}
 	return d
+}
+
+func TestADay(t *testing.T) {
+	t.Parallel()
+	w := large.world(t, balancer.DefaultPolicy(), 1)
+	w.run(30 * time.Second)
+	if d := w.liveDay(5 * time.Minute); d.unbalanced > 15*time.Minute || d.mostRanges > large.ranges*3/2 {
+		t.Errorf("%+v after %v", d, w.actions)
+	}
 }
 
 // BenchmarkPolicies compares policies. Run it with -benchtime 1x. Its days are
@@ -142,6 +155,7 @@ func BenchmarkPolicies(b *testing.B) {
 			clear(w.actions)
 			d := w.liveDay(step)
 			b.ReportMetric(d.unbalanced.Seconds(), "unbalanced-s")
+			b.ReportMetric(d.meanImbalance, "imbalance")
 			b.ReportMetric(float64(w.actions[balancer.Split]), "splits")
 			b.ReportMetric(float64(w.actions[balancer.Merge]), "merges")
 			b.ReportMetric(float64(w.actions[balancer.Move]), "moves")

@@ -67,8 +67,18 @@ func (t *traffic) below(key int) balancer.Demand {
 }
 
 func (t *traffic) between(first, end int) balancer.Demand {
-	d := t.below(end).Plus(t.below(first).Times(-1))
-	return balancer.Demand{Requests: max(d.Requests, 0), Load: max(d.Load, 0)}
+	return larger(t.below(end).Plus(t.below(first).Times(-1)), balancer.Demand{})
+}
+
+func (t *traffic) hottest(first, end int) (most balancer.Demand) {
+	for key := first; key < end; key = t.starts[sort.SearchInts(t.starts, key+1)] {
+		most = larger(most, t.between(key, key+1))
+	}
+	return most
+}
+
+func larger(a, b balancer.Demand) balancer.Demand {
+	return balancer.Demand{Requests: max(a.Requests, b.Requests), Load: max(a.Load, b.Load)}
 }
 
 // keyAt inverts below, by load.
@@ -111,6 +121,7 @@ type simulated struct {
 	server     int
 	age        time.Duration
 	mix        balancer.Demand // Its part of the traffic.
+	hottest    balancer.Demand // The most of that on one key.
 	lastHalf   balancer.Demand // The rate in the previous half of its reporting window.
 	meter      balancer.Meter
 	sampled    bool
@@ -143,14 +154,14 @@ func (w *world) newRange(bounds keys.Interval, server int, guess balancer.Demand
 	if bounds.End != nil {
 		r.end = firstKeyFrom(bounds.End)
 	}
-	r.mix = w.traffic.between(r.first, r.end)
+	r.mix, r.hottest = w.traffic.between(r.first, r.end), w.traffic.hottest(r.first, r.end)
 	return r
 }
 
 func (w *world) surge(depot int) {
 	w.traffic = newTraffic(depot)
 	for _, r := range w.ranges {
-		r.mix = w.traffic.between(r.first, r.end)
+		r.mix, r.hottest = w.traffic.between(r.first, r.end), w.traffic.hottest(r.first, r.end)
 	}
 }
 
@@ -170,10 +181,11 @@ func (w *world) resize(servers int) {
 
 // advance lets time pass, and then makes and carries out one plan.
 func (w *world) advance(elapsed time.Duration) {
+	counted := min(elapsed, 5*time.Second) // After a long step, one report stands for a meter's whole average.
 	for _, r := range w.ranges {
 		r.age += elapsed
 		half := r.mix.Times(w.rate)
-		if expected := half.Requests * step.Seconds(); expected > 0.01 {
+		if expected := half.Requests * counted.Seconds(); expected > 0.01 {
 			// Requests differ in cost, so load is noisier than their count.
 			chance := w.random.NormFloat64() / math.Sqrt(expected)
 			half.Requests *= max(0, 1+chance)
@@ -261,10 +273,7 @@ func (w *world) imbalance() (worst float64) {
 	demands, allowed := make([]balancer.Demand, w.servers), slices.Repeat([]balancer.Demand{mean}, w.servers)
 	for _, r := range w.ranges {
 		demands[r.server] = demands[r.server].Plus(r.mix)
-		if r.end-r.first == 1 {
-			a := allowed[r.server]
-			allowed[r.server] = balancer.Demand{Requests: max(a.Requests, r.mix.Requests), Load: max(a.Load, r.mix.Load)}
-		}
+		allowed[r.server] = larger(allowed[r.server], r.hottest)
 	}
 	for i, d := range demands {
 		worst = max(worst, d.Requests/allowed[i].Requests, d.Load/allowed[i].Load)

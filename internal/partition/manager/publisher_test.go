@@ -100,6 +100,9 @@ func BenchmarkOneSecond(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
+	for _, report := range reports {
+		_, _ = m.heartbeat(b.Context(), report)
+	}
 	next := 0
 	for b.Loop() {
 		for i := range time.Second / tickInterval {
