@@ -100,12 +100,10 @@ func classify(err error) Error {
 	}
 	failure, coded := errors.AsType[*rpc.Error](err)
 	switch {
-	case !coded && !errors.Is(err, context.DeadlineExceeded), coded && failure.Code == rpc.Corrupt:
+	case !coded && !errors.Is(err, context.DeadlineExceeded), coded && (failure.Code == rpc.Corrupt || failure.Code == rpc.Invalid):
 		return Error{Code: "InternalError"}
 	case !coded, failure.Code == rpc.Unknown:
 		return Error{Code: "OperationTimedOut"}
-	case failure.Code == rpc.Invalid:
-		return Error{Code: "InvalidInput", Detail: failure.Message}
 	case failure.Code == rpc.Full:
 		return Error{Code: "ServerBusy", Message: "The cluster's disks are full. Delete data or add nodes."}
 	}

@@ -1,0 +1,149 @@
+// Package objecttest runs commands against rows in memory, for the tests of what
+// commands mean. It has ranges, floors, a clock that tests move, and a count of
+// the work done; it has no blobs outside the rows, and nothing is concurrent.
+//
+// It panics where a command breaks a rule of partition.Tx.
+package objecttest
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+)
+
+// Work is what commands have cost.
+type Work struct {
+	Commands, Gets, Scans int
+	Walked                int // Rows that scans met, counting the tombstones of deleted ones.
+	Writes, BytesWritten  int
+}
+
+// Store is a partition.Executor. Goroutines may share one.
+type Store struct {
+	// Intercept, if set, is called in place of each Execute, which it may pass on by calling run.
+	Intercept func(command *partition.Command, run func() ([]byte, error)) ([]byte, error)
+
+	mu        sync.Mutex
+	now       time.Time
+	ranges    []*keyRange
+	order     []string // Of every key that has been written.
+	rows      map[string]partition.Row
+	discarded []keys.Interval
+	work      Work
+}
+
+type keyRange struct {
+	bounds keys.Interval
+	floors map[string]uint64
+}
+
+// NewStore makes an empty store with one range.
+func NewStore() *Store {
+	return &Store{
+		now:    time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC),
+		ranges: []*keyRange{{floors: map[string]uint64{}}},
+		rows:   map[string]partition.Row{},
+	}
+}
+
+// Now is the store's time.
+func (s *Store) Now() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.now
+}
+
+// Advance moves the store's time on.
+func (s *Store) Advance(d time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.now = s.now.Add(d)
+}
+
+// Split starts a new range at boundary.
+func (s *Store) Split(boundary []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	left := s.rangeOf(boundary)
+	s.ranges = append(s.ranges, &keyRange{keys.Interval{Start: boundary, End: left.bounds.End}, maps.Clone(left.floors)})
+	left.bounds.End = boundary
+}
+
+func (s *Store) rangeOf(key []byte) *keyRange {
+	return s.ranges[slices.IndexFunc(s.ranges, func(r *keyRange) bool { return r.bounds.Contains(key) })]
+}
+
+// TakeWork returns the work done since it was last called.
+func (s *Store) TakeWork() Work {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	work := s.work
+	s.work = Work{}
+	return work
+}
+
+// Count returns the number of rows whose keys start with prefix.
+func (s *Store) Count(prefix string) (n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key := range s.rows {
+		if bytes.HasPrefix([]byte(key), []byte(prefix)) {
+			n++
+		}
+	}
+	return n
+}
+
+// Collect hands expire the rows that are past their time, for which keep is false.
+func (s *Store) Collect(expire func(partition.Tx, []byte) error, keep func() bool) error {
+	command := &partition.Command{Name: "expire", Effect: partition.Deletes, Run: func(tx partition.Tx, request partition.Request) ([]byte, error) {
+		return nil, expire(tx, request.Key)
+	}}
+	s.mu.Lock()
+	due := slices.DeleteFunc(slices.Clone(s.order), func(key string) bool {
+		at := s.rows[key].ExpiresAt
+		return at.IsZero() || at.After(s.now) || keep()
+	})
+	s.mu.Unlock()
+	for _, key := range due {
+		if _, err := s.run(context.Background(), command, partition.Request{Key: []byte(key)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Execute implements partition.Executor.
+func (s *Store) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
+	if s.Intercept != nil {
+		return s.Intercept(command, func() ([]byte, error) { return s.run(ctx, command, request) })
+	}
+	return s.run(ctx, command, request)
+}
+
+func (s *Store) run(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := &tx{ctx: ctx, store: s, in: s.rangeOf(request.Key), effect: command.Effect}
+	if request.Guard.Version < t.in.floors[request.Guard.Scope] {
+		return nil, rpc.Errorf(rpc.Stale, "the guard is below the floor")
+	}
+	s.work.Commands++
+	s.now = s.now.Add(100 * time.Nanosecond)
+	reply, err := command.Run(t, request)
+	if err != nil {
+		return nil, err
+	}
+	for _, write := range t.writes {
+		s.work.Writes++
+		write()
+	}
+	return bytes.Clone(reply), nil
+}

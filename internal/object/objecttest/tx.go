@@ -1,0 +1,124 @@
+package objecttest
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+)
+
+// tx implements partition.Tx, except for the methods on blobs.
+type tx struct {
+	partition.Tx
+	ctx    context.Context
+	store  *Store
+	in     *keyRange
+	effect partition.Effect
+
+	locked, read bool
+	writes       []func()
+}
+
+func (t *tx) Context() context.Context { return t.ctx }
+func (t *tx) Bounds() keys.Interval    { return t.in.bounds }
+func (t *tx) Now() time.Time           { return t.store.now }
+
+func (t *tx) Lock(...[]byte) {
+	if t.locked || t.read || t.effect == partition.Reads {
+		panic("objecttest: Lock is for a command that writes, once, before it reads")
+	}
+	t.locked = true
+}
+
+func (t *tx) check(key []byte) {
+	if !t.in.bounds.Contains(key) || slices.ContainsFunc(t.store.discarded, func(i keys.Interval) bool { return i.Contains(key) }) {
+		panic(fmt.Sprintf("objecttest: %s is outside the range or has been discarded", keys.Format(key)))
+	}
+}
+
+func (t *tx) write(apply func()) {
+	if !t.locked {
+		panic("objecttest: a write without a lock")
+	}
+	t.writes = append(t.writes, apply)
+}
+
+func (t *tx) Get(key []byte) (partition.Row, bool, error) {
+	t.check(key)
+	t.read = true
+	t.store.work.Gets++
+	row, found := t.store.rows[string(key)]
+	return row, found, nil
+}
+
+func (t *tx) Put(key []byte, row partition.Row) {
+	t.check(key)
+	s, name := t.store, string(key)
+	row.Value = bytes.Clone(row.Value)
+	t.write(func() {
+		if i, found := slices.BinarySearch(s.order, name); !found {
+			s.order = slices.Insert(s.order, i, name)
+		}
+		s.rows[name] = row
+		s.work.BytesWritten += len(name) + len(row.Value)
+	})
+}
+
+func (t *tx) Delete(key []byte) {
+	t.check(key)
+	name := string(key)
+	t.write(func() {
+		delete(t.store.rows, name)
+		t.store.work.BytesWritten += len(name)
+	})
+}
+
+func (t *tx) Discard(within keys.Interval) {
+	s := t.store
+	within = keys.Interval{Start: bytes.Clone(within.Start), End: bytes.Clone(within.End)}.Intersect(t.in.bounds)
+	t.write(func() {
+		s.discarded = append(s.discarded, within)
+		maps.DeleteFunc(s.rows, func(key string, _ partition.Row) bool { return within.Contains([]byte(key)) })
+	})
+}
+
+func (t *tx) RaiseFloor(floor partition.Guard) {
+	t.write(func() { t.in.floors[floor.Scope] = max(t.in.floors[floor.Scope], floor.Version) })
+}
+
+func (t *tx) Scan(within keys.Interval) partition.Cursor {
+	t.read = true
+	t.store.work.Scans++
+	c := &cursor{store: t.store, within: within.Intersect(t.in.bounds)}
+	c.SkipTo(c.within.Start)
+	return c
+}
+
+type cursor struct {
+	store  *Store
+	within keys.Interval
+	next   int
+}
+
+func (c *cursor) SkipTo(key []byte) { c.next, _ = slices.BinarySearch(c.store.order, string(key)) }
+func (c *cursor) Key() []byte       { return []byte(c.store.order[c.next-1]) }
+func (c *cursor) Row() partition.Row {
+	return c.store.rows[c.store.order[c.next-1]]
+}
+func (c *cursor) Err() error { return nil }
+
+func (c *cursor) Next() bool {
+	for c.next < len(c.store.order) && c.within.EndsAfter([]byte(c.store.order[c.next])) {
+		c.next++
+		c.store.work.Walked++
+		if _, live := c.store.rows[c.store.order[c.next-1]]; live {
+			return true
+		}
+	}
+	return false
+}
