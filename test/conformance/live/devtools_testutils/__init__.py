@@ -45,6 +45,8 @@ def _named_like(test, wrapper):
     """Unlike functools.wraps, hides the test's parameters, which pytest would take for fixtures."""
     wrapper.__name__ = test.__name__
     wrapper.__dict__.update(test.__dict__)
+    parametrized = [p for name, p in inspect.signature(test).parameters.items() if name in ("self", "a", "b")]
+    wrapper.__signature__ = inspect.Signature([*parametrized, inspect.Parameter("_", inspect.Parameter.VAR_KEYWORD)])
     return wrapper
 
 

@@ -8,6 +8,11 @@ import pytest
 from . import ACCOUNT, endpoint
 
 
+@pytest.fixture(scope="session")
+def test_proxy():
+    """Would start the recorder. The Blob tests ask for it without importing it."""
+
+
 def pytest_configure(config):
     for marker in ("live_test_only", "playback_test_only"):
         config.addinivalue_line("markers", marker)

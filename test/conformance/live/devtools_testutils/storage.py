@@ -51,12 +51,9 @@ class LogCaptured:
         self.logger.setLevel(logging.NOTSET)
 
 
-# These two pass pytest's parameters through the decorators beneath them.
+def _unchanged():
+    """Would pass pytest's parameters through the other decorators, which here do that themselves."""
+    return lambda test: test
 
 
-def GenericTestProxyParametrize1():
-    return lambda test: lambda self, a: test(self, a)
-
-
-def GenericTestProxyParametrize2():
-    return lambda test: lambda self, a, b: test(self, a, b)
+GenericTestProxyParametrize1 = GenericTestProxyParametrize2 = _unchanged
