@@ -113,7 +113,7 @@ func (d *directory) verify(r *rest.Request, signed func(*key) bool) (bool, error
 	if v.usable() && v.verify(r, signed) {
 		return true, nil
 	}
-	for now := time.Now(); v.asked.Before(now); v = d.current.Load() {
+	for now := time.Now(); !v.asked.After(now); v = d.current.Load() {
 		select {
 		case d.wanted <- struct{}{}:
 		default:

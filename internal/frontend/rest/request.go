@@ -66,6 +66,13 @@ type Request struct {
 	applied  bool
 }
 
+// NewRequest makes a request without a body that came by no connection, such as
+// one that a client is about to sign.
+func NewRequest(ctx context.Context, service Kind, method, target string, headers ...Field) (*Request, error) {
+	r := &Request{Service: service, Method: method, Version: LatestVersion, Headers: headers, ctx: ctx, body: bytes.NewReader(nil)}
+	return r, r.parse(target, "")
+}
+
 // Header returns the first header with that name, in any case, or "".
 func (r *Request) Header(name string) string {
 	value, _ := r.LookupHeader(name)

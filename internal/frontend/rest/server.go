@@ -87,13 +87,12 @@ func (s *Server) Serve(ctx context.Context, service Service, inner net.Listener)
 		WriteTimeout:    maxStall,
 		IdleTimeout:     idleTimeout,
 
-		StreamRequestBody:             true,
-		DisablePreParseMultipartForm:  true,
-		DisableHeaderNamesNormalizing: true,
-		NoDefaultContentType:          true,
-		SecureErrorLogMessage:         true,
-		CloseOnShutdown:               true,
-		LazyRequestTime:               true,
+		StreamRequestBody:            true,
+		DisablePreParseMultipartForm: true,
+		NoDefaultContentType:         true,
+		SecureErrorLogMessage:        true,
+		CloseOnShutdown:              true,
+		LazyRequestTime:              true,
 	}
 	stopped := make(chan error, 1)
 	go func() { stopped <- server.Serve(listener{inner, s.tls}) }()
@@ -159,6 +158,7 @@ func (s *Server) begin(service *Service, c *fasthttp.RequestCtx, now time.Time) 
 func (x *exchange) send(c *fasthttp.RequestCtx) int64 {
 	w := &x.response
 	c.SetStatusCode(w.status())
+	c.Response.Header.DisableNormalizing()
 	for name, value := range w.Headers() {
 		c.Response.Header.AddBytesV(name, value)
 	}

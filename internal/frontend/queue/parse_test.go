@@ -1,0 +1,59 @@
+package queue
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"strake/internal/frontend/rest"
+)
+
+func inMessage(text string) []byte {
+	return []byte("<QueueMessage><MessageText>" + text + "</MessageText></QueueMessage>")
+}
+
+func FuzzTheTwoMessageParsersAgree(f *testing.F) {
+	for _, text := range []string{"", "plain", "&lt;&amp;lt;&#34;&#xA;", "&bad;", "é", "a\r\nb", "<![CDATA[<]]>", "]]>", "<b/>"} {
+		f.Add(inMessage(text))
+	}
+	for _, declaration := range usualDeclarations {
+		f.Add(append([]byte(declaration+"\n"), inMessage("text")...))
+	}
+	f.Fuzz(func(t *testing.T, document []byte) {
+		want, err := parseAnyMessage(document)
+		if got, usual := parseUsualMessage(document); usual && (err != nil || got == nil || !bytes.Equal(got, want)) {
+			t.Fatalf("got %q; the general parser says %q, %v", got, want, err)
+		}
+	})
+}
+
+func FuzzTarget(f *testing.F) {
+	f.Add("jobs/messages/00112233-4455-6677-8899-aabbccddeeff")
+	f.Add("a--b/")
+	f.Fuzz(func(t *testing.T, path string) {
+		target, err := parseTarget("acct", path)
+		if err == nil && strings.ContainsAny(target.name.Queue, "/\x00\x01") {
+			t.Fatalf("the name %q was let through", target.name.Queue)
+		}
+		if id := parseID(target.message); parseID(string(rest.AppendGUID(nil, id))) != id {
+			t.Fatalf("%x does not read back", id)
+		}
+		_, _ = readReceipt(&rest.Request{Params: []rest.Field{{Name: "popreceipt", Value: path}}}) // It must only not panic.
+	})
+}
+
+func BenchmarkParseMessage(b *testing.B) {
+	document := inMessage(strings.Repeat("x", 512))
+	b.Run("usual", func(b *testing.B) {
+		for b.Loop() {
+			parseUsualMessage(document)
+		}
+	})
+	b.Run("any", func(b *testing.B) {
+		for b.Loop() {
+			if _, err := parseAnyMessage(document); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+}

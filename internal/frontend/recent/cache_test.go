@@ -1,0 +1,51 @@
+package recent
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"strake/internal/rpc"
+)
+
+func TestAnswersAreSharedUntilTheyAreOldOrForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var loads atomic.Int64
+		c := New(func(context.Context, string) (int64, error) {
+			time.Sleep(MaxAge / 10)
+			return loads.Add(1), nil
+		})
+		for i, change := range []func(){func() {}, func() { time.Sleep(MaxAge) }, func() { c.Forget("k") }} {
+			change()
+			var callers sync.WaitGroup
+			for range 10 {
+				callers.Go(func() {
+					if got, err := c.Get(t.Context(), "k"); got != int64(i+1) || err != nil {
+						t.Errorf("round %d: got %d, %v", i, got, err)
+					}
+				})
+			}
+			callers.Wait()
+		}
+	})
+}
+
+func TestAFloodOfKeysIsBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const seconds = 10
+		loads := 0
+		c := New(func(context.Context, int) (int, error) { loads++; return 0, nil })
+		for key := range seconds * 10_000 {
+			time.Sleep(time.Second / 10_000)
+			if _, err := c.Get(t.Context(), key); err != nil && rpc.CodeOf(err) != rpc.Busy {
+				t.Fatal(err)
+			}
+		}
+		if loads > (seconds+1)*loadsPerSecond || len(c.entries) > maxEntries {
+			t.Errorf("%d loads and %d entries", loads, len(c.entries))
+		}
+	})
+}
