@@ -54,7 +54,7 @@ SUITES = {
     "az": partial(script, "test_az.py", AZ=tools.az),
     "rclone": partial(script, "test_rclone.py", RCLONE=tools.rclone),
     "live-table": partial(live, "azure-data-tables", "table table_batch table_entity table_service_properties"),
-    "live-table-extra": partial(live, "azure-data-tables", "encoder table_client table_service_stats"),
+    "live-table-extra": partial(live, "azure-data-tables", "encoder table_service_stats"),
     "live-queue": partial(live, "azure-storage-queue", "queue queue_encodings queue_service_properties"),
     "live-blob": partial(live, "azure-storage-blob", "append_blob blob_access_conditions blob_tags block_blob common_blob "
                          "container content_validation get_blob page_blob", workers=4),

@@ -114,6 +114,16 @@ func (u *upload) Read(b []byte) (n int, err error) {
 	return n, Fail("InvalidInput", "The request's body ended early, was malformed or came too slowly.")
 }
 
+// discardRest reads what the handler left, unless that is too much. Closing a
+// connection with bytes unread resets it, and a client that is still sending
+// would see only that, and never the refusal.
+func (u *upload) discardRest() {
+	const maxDiscardedBytes = 32 << 20
+	if u.received != u.length && u.length-u.received <= maxDiscardedBytes {
+		_, _ = io.CopyN(io.Discard, u, maxDiscardedBytes) // The response goes out whatever happens.
+	}
+}
+
 // Download is a response's body that is produced while it is sent.
 type Download interface {
 	io.WriterTo

@@ -133,6 +133,7 @@ func (s *Server) serve(service *Service, counters *counters, c *fasthttp.Request
 	r.ID, r.Method = head[:GUIDBytes], head[GUIDBytes:methodEnd]
 
 	s.answer(service, w, r, head[methodEnd:targetEnd], head[targetEnd:])
+	x.upload.discardRest()
 	sent := x.send(c)
 	counters.record(w.status(), time.Since(start), x.upload.received, sent)
 }

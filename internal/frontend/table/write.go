@@ -106,11 +106,12 @@ func (c *call) parseInserted(w *write, body []byte) error {
 
 // parseUpdated reads an entity whose keys are in its path. Any in its body are ignored.
 func (c *call) parseUpdated(w *write, body []byte) error {
-	e, err := c.decoder.Entity(body)
-	if err := cmp.Or(entity.CheckKey(w.partitionKey), entity.CheckKey(w.change.RowKey), err); err != nil {
+	properties, err := c.decoder.Properties(body)
+	e := entity.Entity{PartitionKey: w.partitionKey, RowKey: w.change.RowKey, Properties: properties}
+	if err := cmp.Or(entity.CheckKey(e.PartitionKey), entity.CheckKey(e.RowKey), err, e.Check()); err != nil {
 		return invalid(err)
 	}
-	w.change.Properties = e.Properties
+	w.change.Properties = properties
 	return nil
 }
 

@@ -53,7 +53,7 @@ def test_blobs(az, name, tmp_path):
     (tmp_path / "up").write_bytes(data)
     assert az(f"container create -n {name}")["created"]
     az(f"blob upload -c {name} -n docs/scan.pdf -f up --no-progress")
-    az(f"blob copy start -c {name} -b copy.pdf --source-container {name} --source-blob docs/scan.pdf")
+    az(f"blob copy start -c {name} -b copy.pdf --source-uri {os.environ['STRAKE_BLOB']}/{name}/docs/scan.pdf")
     assert [blob["name"] for blob in az(f"blob list -c {name}")] == ["copy.pdf", "docs/scan.pdf"]
     az(f"blob download -c {name} -n copy.pdf -f down --no-progress")
     assert (tmp_path / "down").read_bytes() == data

@@ -41,29 +41,41 @@ func (d *Decoder) Reset() {
 }
 
 // Entity reads an entity and checks it against Azure's limits. A key that the
-// JSON lacks is nil. The timestamp is the service's to set, and is ignored.
+// JSON lacks is nil.
 func (d *Decoder) Entity(body []byte) (e entity.Entity, err error) {
+	e.Properties, err = d.Properties(body)
+	for i := 0; i < len(d.fields) && err == nil; i++ {
+		switch f := &d.fields[i]; string(f.name) {
+		case entity.PartitionKey:
+			e.PartitionKey, err = f.key()
+		case entity.RowKey:
+			e.RowKey, err = f.key()
+		}
+	}
+	if err != nil {
+		return e, err
+	}
+	return e, e.Check()
+}
+
+// Properties reads an entity's own properties, and checks each of them. It
+// ignores the keys and the timestamp, whatever they hold.
+func (d *Decoder) Properties(body []byte) (entity.Properties, error) {
 	d.fields = d.fields[:0]
 	if err := d.scanner.object(body, d.member); err != nil {
-		return e, err
+		return nil, err
 	}
 	start := len(d.properties)
 	for i := range d.fields {
-		switch f := &d.fields[i]; {
-		case f.token.kind == missingToken, f.token.kind == nullToken, string(f.name) == entity.Timestamp:
-		case string(f.name) == entity.PartitionKey:
-			e.PartitionKey, err = f.key()
-		case string(f.name) == entity.RowKey:
-			e.RowKey, err = f.key()
+		switch f := &d.fields[i]; string(f.name) {
+		case entity.PartitionKey, entity.RowKey, entity.Timestamp:
 		default:
-			err = d.appendProperty(f)
-		}
-		if err != nil {
-			return e, err
+			if err := d.appendProperty(f); err != nil {
+				return nil, err
+			}
 		}
 	}
-	e.Properties = d.properties[start:]
-	return e, e.Check()
+	return d.properties[start:], nil
 }
 
 // TableName reads the body of a request to create a table. It is nil if absent.
@@ -116,7 +128,12 @@ func (d *Decoder) field(name []byte) *field {
 	return &d.fields[len(d.fields)-1]
 }
 
+func (f *field) absent() bool { return f.token.kind == missingToken || f.token.kind == nullToken }
+
 func (f *field) key() ([]byte, error) {
+	if f.absent() {
+		return nil, nil
+	}
 	if f.token.kind != stringToken || f.declared != 0 && f.declared != entity.String {
 		return nil, fmt.Errorf("the %s is not a string", f.name)
 	}
@@ -124,6 +141,9 @@ func (f *field) key() ([]byte, error) {
 }
 
 func (d *Decoder) appendProperty(f *field) error {
+	if f.absent() {
+		return nil
+	}
 	if err := entity.CheckName(f.name); err != nil {
 		return err
 	}
