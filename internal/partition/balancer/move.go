@@ -12,8 +12,9 @@ const (
 	restTime = 2 * time.Second
 
 	// minGain is the least by which a move must lighten the heavier of its two
-	// servers, in fair shares.
-	minGain = 0.04
+	// servers, in fair shares. It must also be worth the pause in the moved load.
+	minGain         = 0.04
+	minGainPerMoved = 0.1
 )
 
 // moveByLoad takes ranges from the heaviest servers to the lightest, for as long
@@ -47,7 +48,8 @@ func (d *decision) relieve(from int, ranges []int, calm []time.Duration) bool {
 	gap := d.loads[from] - d.loads[to]
 	best, bestGain := -1, minGain+d.slack(1, min(calm[from], calm[to]))/2
 	for _, i := range ranges {
-		if gain := min(d.weights[i], gap-d.weights[i]); gain > bestGain && !d.taken[i] {
+		gain := min(d.weights[i], gap-d.weights[i])
+		if gain > bestGain && gain > minGainPerMoved*d.weights[i] && !d.taken[i] {
 			best, bestGain = i, gain
 		}
 	}

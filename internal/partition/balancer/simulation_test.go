@@ -126,8 +126,8 @@ func TestADay(t *testing.T) {
 	}
 }
 
-// BenchmarkPolicies compares policies. Run it with -benchtime 1x. Its days are
-// simulated step by step, and take several minutes.
+// BenchmarkPolicies compares policies. Run it with -benchtime 1x; each policy
+// takes a minute or two.
 func BenchmarkPolicies(b *testing.B) {
 	vary := func(change func(*balancer.Policy)) balancer.Policy {
 		policy := balancer.DefaultPolicy()
@@ -153,7 +153,7 @@ func BenchmarkPolicies(b *testing.B) {
 			w := large.world(b, p.policy, 1)
 			w.run(time.Minute)
 			clear(w.actions)
-			d := w.liveDay(step)
+			d := w.liveDay(5 * time.Second)
 			b.ReportMetric(d.unbalanced.Seconds(), "unbalanced-s")
 			b.ReportMetric(d.meanImbalance, "imbalance")
 			b.ReportMetric(float64(w.actions[balancer.Split]), "splits")
