@@ -94,10 +94,14 @@ func (a *Authorizer) Forget(r *rest.Request, name string) {
 
 // Authenticate checks the request's credentials. The grant is good for as long as r is.
 func (a *Authorizer) Authenticate(r *rest.Request) (Grant, error) {
+	_, signed := r.LookupQuery("sig")
 	if authorization := r.Header("Authorization"); authorization != "" {
-		return a.bySharedKey(r, authorization)
+		// Of a request that has both, either is enough.
+		if grant, err := a.bySharedKey(r, authorization); err == nil || !signed {
+			return grant, err
+		}
 	}
-	if _, signed := r.LookupQuery("sig"); signed {
+	if signed {
 		return a.bySignature(r)
 	}
 	return a.anonymously(r)

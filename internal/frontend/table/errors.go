@@ -34,9 +34,9 @@ func invalid(err error) error {
 	if violation, ok := errors.AsType[entity.Violation](err); ok {
 		return rest.Fail(string(violation), "")
 	}
-	code := "InvalidInput"
+	reason := "Reason: " + err.Error() + "."
 	if errors.Is(err, filter.ErrFunction) {
-		code = "NotImplemented"
+		return rest.Fail("NotImplemented", reason)
 	}
-	return rest.Fail(code, "Reason: "+err.Error()+".")
+	return &rest.Error{Code: "InvalidInput", Message: "An error occurred while processing this request.", Detail: reason}
 }

@@ -42,6 +42,7 @@ var errPath = errors.New("the path names neither a table nor an entity")
 // ParseResource reads a decoded path, from after the slash that follows the
 // account. The resource aliases path, and scratch, which is returned longer.
 func ParseResource(scratch, path []byte) (Resource, []byte, error) {
+	path = bytes.TrimSuffix(path, []byte("/"))
 	name, keys, hasKeys := bytes.Cut(path, []byte("("))
 	keys, closed := bytes.CutSuffix(keys, []byte(")"))
 	switch {
@@ -98,7 +99,7 @@ func AppendPath(dst, url []byte, account string) ([]byte, bool) {
 	}
 	path := bytes.TrimPrefix(url, []byte("/"))
 	first, rest, nested := bytes.Cut(path, []byte("/"))
-	if nested && bytes.IndexByte(first, '(') < 0 {
+	if nested && len(rest) > 0 && bytes.IndexByte(first, '(') < 0 {
 		return appendUnescaped(dst, rest), string(first) == account
 	}
 	return appendUnescaped(dst, path), true

@@ -20,6 +20,7 @@ var resources = map[string]string{
 	"tables()":                        describe(Tables, "", "", ""),
 	"Tables('Cars')":                  describe(Table, "Cars", "", ""),
 	"cars":                            describe(Entities, "cars", "", ""),
+	"cars/":                           describe(Entities, "cars", "", ""),
 	"cars()":                          describe(Entities, "cars", "", ""),
 	"cars(PartitionKey='',RowKey='')": describe(Entity, "cars", "", ""),
 	"cars(RowKey='a,b=(c)', PartitionKey='''it''s')": describe(Entity, "cars", "'it's", "a,b=(c)"),
