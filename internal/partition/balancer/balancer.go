@@ -34,7 +34,8 @@ type Range struct {
 	Busy   bool          // It is changing hands, or is not known to serve.
 	Age    time.Duration // Since it began to serve where it is.
 
-	Demand    Demand
+	Demand    Demand   // From a Meter.
+	Latest    float64  // Requests a second, as last reported.
 	Peak      float64  // The most requests a second over the last few minutes.
 	Samples   [][]byte // Boundaries of recent requests, oldest first; nil if not fresh.
 	RowBytes  int64
@@ -114,7 +115,7 @@ func (p Policy) Decide(snapshot Snapshot) Plan {
 		}
 	}
 	plan := Plan{SampleAbove: unreachableDemand}
-	if !d.quiet && snapshot.Servers > 1 {
+	if !d.quiet && !d.ebbing && snapshot.Servers > 1 {
 		plan.SampleAbove = d.demandOf(p.SplitAbove)
 		d.splitByLoad()
 		d.moveByLoad()

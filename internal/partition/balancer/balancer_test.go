@@ -15,7 +15,7 @@ import (
 func at(start string, server int, requestsPerSecond float64, changes ...func(*Range)) Range {
 	r := Range{
 		Bounds: keys.Interval{Start: []byte(start)}, Server: server, Age: time.Hour,
-		Demand: Demand{requestsPerSecond, requestsPerSecond * 25e-6}, Peak: requestsPerSecond,
+		Demand: Demand{requestsPerSecond, requestsPerSecond * 25e-6}, Latest: requestsPerSecond, Peak: requestsPerSecond,
 	}
 	for _, change := range changes {
 		change(&r)
@@ -149,6 +149,7 @@ func TestMeter(t *testing.T) {
 	}{
 		"chance is smoothed": {30, 45, 30, 32},
 		"so is a burst":      {4, 12, 4, 5},
+		"a shift less so":    {1000, 1800, 1150, 1200},
 		"a surge is not":     {1000, 9000, 9000, 9000},
 		"nor is its end":     {9000, 1000, 1000, 1000},
 	} {

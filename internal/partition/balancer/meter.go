@@ -9,6 +9,12 @@ const (
 	// smoothing is the time constant of a Meter's average.
 	smoothing = 5 * time.Second
 
+	// A report that differs from the average by stepFactor replaces it. One that
+	// differs by shiftFactor shortens the time constant to quickSmoothing.
+	stepFactor     = 2
+	shiftFactor    = 1.3
+	quickSmoothing = time.Second
+
 	// guessWorth is how much observation a Meter's first value counts for.
 	guessWorth = 250 * time.Millisecond
 
@@ -39,7 +45,7 @@ func (d Demand) Reaches(limit Demand) bool {
 func (d Demand) over(unit Demand) float64 { return max(d.Requests/unit.Requests, d.Load/unit.Load) }
 
 // Meter turns a range's noisy reports into a steady Demand. It averages over
-// seconds, so that chance moves nothing, but follows at once a change that is
+// seconds, so that chance moves nothing, but is quick to follow a change that is
 // too large to be chance.
 type Meter struct {
 	average  Demand
@@ -54,9 +60,12 @@ func NewMeter(guess Demand) Meter { return Meter{average: guess, peak: guess.Req
 
 // Observe takes a report that came elapsed after the one before.
 func (m *Meter) Observe(reported Demand, elapsed time.Duration) {
-	if isStep(m.average, reported) {
+	if factor := significantFactor(m.average.Requests, reported.Requests); factor > stepFactor {
 		m.average, m.observed = reported, 0
 	} else {
+		if factor > shiftFactor {
+			m.observed = min(m.observed, quickSmoothing)
+		}
 		weight := elapsed.Seconds() / (max(m.observed, guessWorth) + elapsed).Seconds()
 		m.average = m.average.Times(1 - weight).Plus(reported.Times(weight))
 		m.observed = min(m.observed+elapsed, smoothing)
@@ -73,10 +82,13 @@ func (m *Meter) Demand() Demand { return m.average }
 // Peak returns the most requests a second that Demand has lately shown.
 func (m *Meter) Peak() float64 { return max(m.peak, m.earlierPeak) }
 
-// isStep reports whether two rates differ by both a large factor and many
-// standard deviations of a second's count of independent requests.
-func isStep(a, b Demand) bool {
-	const factor, deviations = 2, 6
-	low, high := min(a.Requests, b.Requests), max(a.Requests, b.Requests)
-	return high > factor*low && high-low > deviations*math.Sqrt(high)
+// significantFactor returns how many times one rate is the other, or 1 if a
+// second's count of independent requests could differ that much by chance.
+func significantFactor(a, b float64) float64 {
+	const deviations = 6
+	low, high := min(a, b), max(a, b)
+	if high-low <= deviations*math.Sqrt(high) {
+		return 1
+	}
+	return high / low
 }

@@ -15,6 +15,10 @@ var (
 	unreachableDemand = Demand{math.Inf(1), math.Inf(1)}
 )
 
+// ebbFraction is how far the latest reports must fall below the averages for load
+// to be ebbing. Averages fall at different speeds, and are then no guide.
+const ebbFraction = 0.7
+
 // When choosing a server, each range that it has counts as a little load, which
 // spreads cold ranges, and each that it is opening as more, which spreads replay.
 const (
@@ -28,6 +32,7 @@ const (
 type scale struct {
 	ranges  []Range
 	quiet   bool
+	ebbing  bool
 	share   Demand    // What a weight of 1 stands for.
 	weights []float64 // By range.
 	loads   []float64 // By server.
@@ -36,12 +41,14 @@ type scale struct {
 
 func newScale(snapshot Snapshot) *scale {
 	var total Demand
+	var latest float64
 	for _, r := range snapshot.Ranges {
-		total = total.Plus(r.Demand)
+		total, latest = total.Plus(r.Demand), latest+r.Latest
 	}
 	s := &scale{
 		ranges:  snapshot.Ranges,
 		quiet:   !total.Reaches(minActivity),
+		ebbing:  latest < ebbFraction*total.Requests,
 		share:   fairShare(total, snapshot),
 		weights: make([]float64, len(snapshot.Ranges)),
 		loads:   make([]float64, snapshot.Servers),

@@ -52,6 +52,15 @@ func TestLoadSpreadsAndThenRests(t *testing.T) {
 	}
 }
 
+func TestNothingMovesAsLoadEnds(t *testing.T) {
+	w := size{10, 100, 0, 5000}.world(t, balancer.DefaultPolicy(), 1)
+	w.run(time.Minute)
+	w.rate = 0
+	if _, actions := w.run(time.Minute); actions > 0 {
+		t.Errorf("%v", w.actions)
+	}
+}
+
 func TestDisturbances(t *testing.T) {
 	for name, tc := range map[string]struct {
 		size    size

@@ -73,7 +73,8 @@ func (m *Manager) snapshot(servers []*server, now time.Time) balancer.Snapshot {
 		held := now.Sub(r.assignedAt)
 		snapshot.Ranges[i] = balancer.Range{
 			Bounds: r.Bounds, Server: number, Busy: !r.settled() || now.Before(r.restUntil), Age: now.Sub(r.since),
-			Demand: r.meter.Demand(), Peak: r.meter.Peak(), RowBytes: r.report.RowBytes, BlobBytes: r.report.BlobBytes,
+			Demand: r.meter.Demand(), Latest: r.report.RequestsPerSecond, Peak: r.meter.Peak(),
+			RowBytes: r.report.RowBytes, BlobBytes: r.report.BlobBytes,
 			NoMerge:     (r.ShapedByHand || r.PlacedByHand) && held < keepShapeFor,
 			NoMove:      r.PlacedByHand && held < keepPlacementFor,
 			NoSizeSplit: now.Sub(r.noMiddleAt) < noMiddleMemory,
