@@ -75,7 +75,5 @@ func (s *checksums) report(w *rest.Response) {
 	if s.md5 != nil {
 		setDigest(w, "Content-MD5", s.md5.Sum(nil))
 	}
-	if s.wantMD5 == nil {
-		setDigest(w, "x-ms-content-crc64", s.crc64.bytes())
-	}
+	setDigest(w, "x-ms-content-crc64", s.crc64.bytes())
 }

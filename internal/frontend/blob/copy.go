@@ -1,7 +1,7 @@
 package blob
 
 import (
-	"errors"
+	"context"
 	"net"
 	"net/http"
 	"net/netip"
@@ -13,7 +13,6 @@ import (
 
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
-	"strake/internal/partition"
 )
 
 const (
@@ -74,6 +73,9 @@ func (c *call) authorizeSource(r *rest.Request, s source, withTags bool) error {
 	if err == nil && withTags {
 		err = grant.Allow(tagBlob, s.ref.Container.Name)
 	}
+	if rest.CodeOf(err) == "AuthenticationFailed" && r.Query("sig") == "" {
+		err = rest.Fail("NoAuthenticationInformation", "")
+	}
 	return sourceFailure(err)
 }
 
@@ -106,15 +108,18 @@ func withoutSignature(address string) string {
 	return path + "?" + strings.Join(kept, "&")
 }
 
+// unmet reports whether err means that a read's conditions do not hold.
+func unmet(err error) bool {
+	code := rest.CodeOf(err)
+	return code == blob.NotModified || code == "ConditionNotMet" || code == "UnsatisfiableCondition"
+}
+
 // sourceFailure says that err, if it is the client's doing, is about the source.
 func sourceFailure(err error) error {
-	if refusal, ok := errors.AsType[*partition.Refusal](err); ok {
-		if slices.Contains([]string{blob.NotModified, "ConditionNotMet", "UnsatisfiableCondition"}, refusal.Code) {
-			return rest.Fail("SourceConditionNotMet", "")
-		}
-	}
 	if err == nil {
 		return nil
+	} else if unmet(err) {
+		err = rest.Fail("ConditionNotMet", "")
 	}
 	cause := codes.Explain(withHeaders(err))
 	if cause.Status >= http.StatusInternalServerError {
@@ -178,15 +183,15 @@ func (c *call) inherit(a *blob.Attributes, from *blob.Properties) error {
 // copyBlob serves both Copy Blob and Copy Blob From URL. The new blob shares
 // the bytes of the source, so the copy is over when it is answered.
 func (c *call) copyBlob() error {
-	k, chosen, sealed := c.writeConditions(), c.attributes(blob.Headers{}), c.flag("x-ms-seal-blob")
+	k, chosen, seal := c.writeConditions(), c.attributes(blob.Headers{}), c.choice("x-ms-seal-blob", "true", "false")
 	sums := c.checksums("x-ms-source-content-md5", "x-ms-source-content-crc64")
 	s, err := c.findSource(true)
 	if err != nil {
 		return err
 	}
-	content, err := s.ref.Locate(c.r.Context(), s.snapshot, s.conditions)
+	content, err := s.locate(c.r.Context())
 	if err != nil {
-		return sourceFailure(err)
+		return err
 	}
 	defer c.hold(content)()
 
@@ -206,7 +211,10 @@ func (c *call) copyBlob() error {
 	if !c.copiesTags() {
 		p.Tags = chosen.Tags
 	}
-	p.Tier, p.Sealed = chosen.Tier, sealed && p.Type == blob.AppendBlob
+	if seal != "" && p.Type == blob.AppendBlob {
+		p.Sealed = seal == "true"
+	}
+	p.Tier = chosen.Tier
 	p.Origin = blob.Origin{ID: uuid.NewString(), Source: withoutSignature(c.r.Header(sourceHeader))}
 
 	receipt, err := c.ref.Copy(c.r.Context(), p, content.Pieces, k)
@@ -216,6 +224,18 @@ func (c *call) copyBlob() error {
 		setDigest(c.w, "Content-MD5", p.ContentMD5)
 	}
 	return c.answer(http.StatusAccepted, receipt, err)
+}
+
+// locate finds all of a copy's source, and fails with the codes that Copy Blob has.
+func (s source) locate(ctx context.Context) (*blob.Content, error) {
+	content, err := s.ref.Locate(ctx, s.snapshot, s.conditions)
+	switch {
+	case unmet(err) && s.conditions == blob.Conditions{IfTags: s.conditions.IfTags}:
+		return nil, err
+	case unmet(err):
+		return nil, rest.Fail("SourceConditionNotMet", "")
+	}
+	return content, sourceFailure(err)
 }
 
 // verifySource reads the source through, if the client has said what it must sum to.

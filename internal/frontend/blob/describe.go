@@ -11,7 +11,10 @@ import (
 
 // A blob's properties are written twice here: as headers, and as XML in a listing.
 
-const defaultTier = "Hot"
+const (
+	defaultTier = "Hot"
+	smartTier   = "Smart" // Leaves the choice to us, and we choose the default.
+)
 
 // scratchBytes is room for an ETag, a checksum or a range without allocating.
 const scratchBytes = 80
@@ -95,6 +98,9 @@ func setProperties(w *rest.Response, s *blob.Status) {
 		if s.Tier != "" {
 			w.SetTime("x-ms-access-tier-change-time", s.TierChanged.Time())
 		}
+		if s.Tier == smartTier {
+			w.SetHeader("x-ms-smart-access-tier", defaultTier)
+		}
 	case blob.AppendBlob:
 		w.SetInt("x-ms-blob-committed-block-count", s.Blocks)
 		w.SetBool("x-ms-blob-sealed", s.Sealed)
@@ -134,6 +140,9 @@ func writeProperties(x rest.XML, e *blob.Entry, withOrigin bool) {
 	case e.Type == blob.BlockBlob:
 		x.Text("AccessTier", string(e.Tier))
 		x.Time("AccessTierChangeTime", e.TierChanged.Time())
+		if e.Tier == smartTier {
+			x.Text("SmartAccessTier", defaultTier)
+		}
 	case e.Type == blob.PageBlob:
 		x.Int("x-ms-blob-sequence-number", e.Sequence)
 	case e.Sealed:

@@ -220,7 +220,7 @@ func (c *call) metadata() []byte {
 }
 
 func (c *call) tier() blob.Tier {
-	return blob.Tier(c.choice("x-ms-access-tier", "Hot", "Cool", "Cold", string(blob.Archive)))
+	return blob.Tier(c.choice("x-ms-access-tier", "Hot", "Cool", "Cold", smartTier, string(blob.Archive)))
 }
 
 // blobHeaders returns the HTTP headers that the blob is to be served with.
@@ -235,7 +235,8 @@ func (c *call) blobHeaders() blob.Headers {
 	}
 }
 
-// storedMD5 returns a sum that is only kept, never checked, so any short one will do.
+// storedMD5 returns the sum that the blob is to be served with. Only Put Blob
+// checks it, so elsewhere any short one will do.
 func (c *call) storedMD5() []byte {
 	sum, err := base64.StdEncoding.DecodeString(c.r.Header("x-ms-blob-content-md5"))
 	if err != nil || len(sum) > maxStoredMD5Bytes {

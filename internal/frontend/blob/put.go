@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"bytes"
 	"crypto/md5"
 	"net/http"
 	"strconv"
@@ -48,9 +49,11 @@ func (c *call) putBlockBlob(creation *blob.Creation) error {
 	}
 	p.md5 = md5.New()
 	return c.receive(p, func(body blob.Body) error {
-		if creation.Body = body; creation.Attributes.ContentMD5 == nil {
-			creation.Attributes.ContentMD5 = p.md5.Sum(nil)
+		sum := p.md5.Sum(nil)
+		if given := creation.Attributes.ContentMD5; given != nil && !bytes.Equal(given, sum) {
+			return mismatch("Md5", given, sum)
 		}
+		creation.Body, creation.Attributes.ContentMD5 = body, sum
 		receipt, err := c.ref.Put(c.r.Context(), creation)
 		setVersion(c.w, receipt.Modified)
 		return err
@@ -88,20 +91,22 @@ func (c *call) answer(status int, receipt blob.Receipt, err error) error {
 }
 
 func (c *call) deleteBlob() error {
-	snapshot, k, sweep := c.snapshot("snapshot"), c.writeConditions(), blob.BlobAlone
+	d := &blob.Deletion{Conditions: c.writeConditions(), Snapshot: c.snapshot("snapshot"), OnTier: blob.Conditions{
+		IfModifiedSince: c.date("x-ms-access-tier-if-modified-since"), IfUnmodifiedSince: c.date("x-ms-access-tier-if-unmodified-since"),
+	}}
 	switch c.choice("x-ms-delete-snapshots", "include", "only") {
 	case "include":
-		sweep = blob.WithSnapshots
+		d.Sweep = blob.WithSnapshots
 	case "only":
-		sweep = blob.OnlySnapshots
+		d.Sweep = blob.OnlySnapshots
 	}
 	switch {
 	case c.invalid != nil:
 		return c.invalid
-	case snapshot != 0 && sweep != blob.BlobAlone:
+	case d.Snapshot != 0 && d.Sweep != blob.BlobAlone:
 		return rest.Fail("InvalidOperation", "A snapshot has no snapshots to delete.")
 	}
 	c.w.Status = http.StatusAccepted
 	c.w.SetBool("x-ms-delete-type-permanent", true)
-	return c.ref.Delete(c.r.Context(), snapshot, sweep, k)
+	return c.ref.Delete(c.r.Context(), d)
 }

@@ -147,7 +147,6 @@ var unsupportedHeaders = []struct{ prefix, feature string }{
 	{"x-ms-expiry-", "expiry of blobs"},
 	{"x-ms-copy-source-authorization", "Entra ID authorization"},
 	{"x-ms-previous-snapshot-url", "managed disks"},
-	{"x-ms-access-tier-if-", "conditions on the time of a change of tier"},
 	{"x-ms-rename-source", "hierarchical namespace"},
 }
 

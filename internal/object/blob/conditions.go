@@ -52,6 +52,11 @@ func (k *Conditions) admitCreate(old *Properties, now Ticks) error {
 		return Lease{}.admit(k.LeaseID, true, onBlob, now)
 	case k.CreateOnly:
 		return errOverwrite
+	case k.IfNoneMatch == "*" && k.LeaseID != "":
+		// Azure lets a lease's holder through, and its Python SDK relies on that.
+		others := *k
+		others.IfNoneMatch = ""
+		return others.admitWrite(old, now)
 	case k.IfNoneMatch == "*":
 		return errAlreadyExists
 	}

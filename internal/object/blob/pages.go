@@ -53,9 +53,10 @@ func putPages(b *rows, a *PageWrite) (Receipt, error) {
 		a.IfEqual.Set && h.Sequence != a.IfEqual.Value:
 		return Receipt{}, errSequence
 	}
-	for i := range pieces {
-		pieces[i].written = b.now
+	if len(pieces) == 0 {
+		pieces = []Piece{{Offset: a.Range.From, Length: a.Range.Len(), cleared: true}}
 	}
+	pieces[0].written = b.now
 	if err := b.splice(&h.layout, a.Range.From, a.Range.To, pieces); err != nil {
 		return Receipt{}, err
 	}
@@ -130,6 +131,9 @@ func pageRanges(b *rows, a *pageRangesArgs) (PageList, error) {
 		return PageList{}, err
 	}
 	after, reached, err := b.somePieces(&h.layout, within.From, reached, maxListedPieces)
+	if a.previous == 0 {
+		after = withoutCleared(after)
+	}
 	ranges := changedPages(appendWithin(nil, before, 0, reached), after)
 	return PageList{h.Modified, h.Size, ranges, Optional{reached < within.To, reached}}, err
 }
@@ -161,7 +165,7 @@ func changedPages(before, after []Piece) []PageRange {
 	for at := int64(0); len(before) > 0 || len(after) > 0; {
 		was, wasUntil := writtenAt(before, at)
 		is, isUntil := writtenAt(after, at)
-		run := PageRange{Range{at, min(wasUntil, isUntil)}, is == 0}
+		run := PageRange{Range{at, min(wasUntil, isUntil)}, is == 0 || after[0].cleared}
 		switch last := len(runs) - 1; {
 		case was == is:
 		case last >= 0 && runs[last].To == at && lastWritten == is:

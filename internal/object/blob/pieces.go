@@ -18,10 +18,13 @@ type Piece struct {
 
 	blockID []byte // Set on the first piece of each block of a block blob.
 	written Ticks  // In a page blob, when. Spans move, so they cannot tell pages apart.
+	cleared bool   // It has no bytes, and only records when pages were cleared.
 }
 
 // End is the offset just past the piece.
 func (p Piece) End() int64 { return p.Offset + p.Length }
+
+func (p Piece) hasSpan() bool { return len(p.Inline) == 0 && !p.cleared }
 
 // Within returns the part of the piece from from up to to, which must overlap it.
 func (p Piece) Within(from, to int64) Piece {
@@ -43,6 +46,7 @@ func (p *Piece) codeStored(c *codec) {
 	number(c, &p.Skip)
 	c.bytes(&p.blockID)
 	number(c, &p.written)
+	c.flag(&p.cleared)
 }
 
 func (p *Piece) code(c *codec) {
@@ -77,6 +81,10 @@ func appendMoved(dst, pieces []Piece, offset int64) []Piece {
 	return dst
 }
 
+func withoutCleared(pieces []Piece) []Piece {
+	return slices.DeleteFunc(pieces, func(p Piece) bool { return p.cleared })
+}
+
 // sizeOf is the offset past the last piece.
 func sizeOf(pieces []Piece) int64 {
 	if len(pieces) == 0 {
@@ -85,11 +93,11 @@ func sizeOf(pieces []Piece) int64 {
 	return pieces[len(pieces)-1].End()
 }
 
-// spansOf returns one span for each piece that is not inline.
+// spansOf returns one span for each piece that has one.
 func spansOf(pieces []Piece) []stream.Span {
 	var spans []stream.Span
 	for _, p := range pieces {
-		if len(p.Inline) == 0 {
+		if p.hasSpan() {
 			spans = append(slices.Grow(spans, len(pieces)-len(spans)), p.Span)
 		}
 	}
@@ -99,7 +107,7 @@ func spansOf(pieces []Piece) []stream.Span {
 // attachSpans reverses spansOf, and reports whether the spans fit the pieces.
 func attachSpans(pieces []Piece, spans []stream.Span) bool {
 	for i := range pieces {
-		if len(pieces[i].Inline) == 0 {
+		if pieces[i].hasSpan() {
 			if len(spans) == 0 {
 				return false
 			}

@@ -29,11 +29,12 @@ func TestChangedPages(t *testing.T) {
 		before, after []Piece
 		want          []PageRange
 	}{
-		"one write is joined": {nil, []Piece{page(0, 2, 1), page(2, 4, 1), page(4, 8, 3)}, []PageRange{written(0, 4), written(4, 8)}},
-		"only divided":        {[]Piece{page(0, 8, 1)}, []Piece{page(0, 4, 1), page(4, 8, 1)}, nil},
-		"middle overwritten":  {[]Piece{page(0, 8, 1)}, []Piece{page(0, 2, 1), page(2, 4, 2), page(4, 8, 1)}, []PageRange{written(2, 4)}},
-		"cleared and written": {[]Piece{page(2, 6, 1)}, []Piece{page(4, 8, 2)}, []PageRange{cleared(2, 4), written(4, 8)}},
-		"all cleared":         {[]Piece{page(0, 2, 1), page(2, 4, 2)}, nil, []PageRange{cleared(0, 4)}},
+		"one write is joined":   {nil, []Piece{page(0, 2, 1), page(2, 4, 1), page(4, 8, 3)}, []PageRange{written(0, 4), written(4, 8)}},
+		"only divided":          {[]Piece{page(0, 8, 1)}, []Piece{page(0, 4, 1), page(4, 8, 1)}, nil},
+		"middle overwritten":    {[]Piece{page(0, 8, 1)}, []Piece{page(0, 2, 1), page(2, 4, 2), page(4, 8, 1)}, []PageRange{written(2, 4)}},
+		"cleared and written":   {[]Piece{page(2, 6, 1)}, []Piece{page(4, 8, 2)}, []PageRange{cleared(2, 4), written(4, 8)}},
+		"written, then cleared": {nil, []Piece{{Length: 2, written: 2, cleared: true}, page(2, 4, 1)}, []PageRange{cleared(0, 2), written(2, 4)}},
+		"all cut off":           {[]Piece{page(0, 2, 1), page(2, 4, 2)}, nil, []PageRange{cleared(0, 4)}},
 	} {
 		if got := changedPages(tc.before, tc.after); !slices.Equal(got, tc.want) {
 			t.Errorf("%s: got %v, want %v", name, got, tc.want)

@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 
 	"strake/internal/partition"
@@ -65,27 +66,34 @@ const (
 	OnlySnapshots              // Leaves the blob.
 )
 
-type deleteArgs struct {
-	target
-	sweep Sweep
+// Deletion picks a snapshot or, if that is zero, what Sweep says.
+type Deletion struct {
+	Conditions
+	Snapshot Ticks
+	Sweep    Sweep
+
+	// OnTier holds conditions on when the tier, rather than the blob, last changed.
+	OnTier Conditions
 }
 
-func (a *deleteArgs) code(c *codec) {
-	a.target.code(c)
-	number(c, &a.sweep)
+func (a *Deletion) code(c *codec) {
+	a.Conditions.code(c)
+	number(c, &a.Snapshot)
+	number(c, &a.Sweep)
+	a.OnTier.code(c)
 }
 
-// Delete removes a snapshot or, if that is zero, what sweep says.
-func (r Ref) Delete(ctx context.Context, snapshot Ticks, sweep Sweep, k Conditions) error {
-	return r.call(ctx, deleteCommand, &deleteArgs{target{k, snapshot}, sweep}, nil, &none{})
+// Delete removes the blob, or snapshots of it.
+func (r Ref) Delete(ctx context.Context, deletion *Deletion) error {
+	return r.call(ctx, deleteCommand, deletion, nil, &none{})
 }
 
 var deleteCommand = define(partition.Command{Op: 0x46, Name: "blob.delete", Effect: partition.Deletes},
-	func(b *rows, a *deleteArgs) (none, error) { return none{}, b.deleteBlob(a) })
+	func(b *rows, a *Deletion) (none, error) { return none{}, b.deleteBlob(a) })
 
-func (b *rows) deleteBlob(a *deleteArgs) error {
+func (b *rows) deleteBlob(a *Deletion) error {
 	b.lock()
-	h, err := b.findHead(a.snapshot)
+	h, err := b.findHead(a.Snapshot)
 	switch {
 	case err != nil:
 		return err
@@ -95,21 +103,24 @@ func (b *rows) deleteBlob(a *deleteArgs) error {
 	if err := a.admitWrite(&h.Properties, b.now); err != nil {
 		return err
 	}
-	if a.snapshot == 0 {
-		if err := b.sweepSnapshots(a.sweep); err != nil || a.sweep == OnlySnapshots {
+	if err := a.OnTier.check(cmp.Or(h.TierChanged, h.Created), nil); err != nil {
+		return err
+	}
+	if a.Snapshot == 0 {
+		if err := b.sweepSnapshots(a.Sweep); err != nil || a.Sweep == OnlySnapshots {
 			return err
 		}
 		if _, err := b.dropStage(); err != nil {
 			return err
 		}
 	}
-	b.delete(b.headKey(a.snapshot))
+	b.delete(b.headKey(a.Snapshot))
 	return b.dropLayout(&h.layout)
 }
 
 // deleteUncommitted deletes a blob that has nothing but uncommitted blocks.
-func (b *rows) deleteUncommitted(a *deleteArgs) error {
-	if a.snapshot != 0 || a.sweep == OnlySnapshots || a.admitCreate(nil, b.now) != nil {
+func (b *rows) deleteUncommitted(a *Deletion) error {
+	if a.Snapshot != 0 || a.Sweep == OnlySnapshots || a.admitCreate(nil, b.now) != nil {
 		return errNotFound
 	}
 	found, err := b.dropStage()

@@ -132,6 +132,7 @@ func read(tx partition.Tx, request partition.Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	pieces = withoutCleared(pieces)
 	content := Content{Status: Status{h.Properties, b.now}, Range: within}
 	if args.locateOnly || within.Len() > maxServedBytes || len(pieces) > maxServedPieces {
 		content.Pieces, content.Extents = pieces, tx.Locate(spansOf(pieces))

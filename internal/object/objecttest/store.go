@@ -1,6 +1,6 @@
 // Package objecttest runs commands against rows in memory, for the tests of what
 // commands mean. It has ranges, floors, a clock that tests move, and a count of
-// the work done; it has no blobs outside the rows, and nothing is concurrent.
+// the work done; nothing is concurrent, and no blob data is ever collected.
 //
 // It panics where a command breaks a rule of partition.Tx.
 package objecttest
@@ -35,6 +35,7 @@ type Store struct {
 	ranges    []*keyRange
 	order     []string // Of every key that has been written.
 	rows      map[string]partition.Row
+	blobs     [][]byte // Each is an extent of its own.
 	discarded []keys.Interval
 	work      Work
 }

@@ -10,11 +10,11 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
+	"strake/internal/stream"
 )
 
-// tx implements partition.Tx, except for the methods on blobs.
+// tx implements partition.Tx.
 type tx struct {
-	partition.Tx
 	ctx    context.Context
 	store  *Store
 	in     *keyRange
@@ -90,6 +90,21 @@ func (t *tx) Discard(within keys.Interval) {
 func (t *tx) RaiseFloor(floor partition.Guard) {
 	t.write(func() { t.in.floors[floor.Scope] = max(t.in.floors[floor.Scope], floor.Version) })
 }
+
+func (t *tx) WriteBlob(data []byte) (stream.Span, error) {
+	if t.locked || len(data) > partition.MaxBlobBytes {
+		panic("objecttest: WriteBlob comes before Lock, and takes at most MaxBlobBytes")
+	}
+	t.store.blobs = append(t.store.blobs, bytes.Clone(data))
+	return stream.Span{Extent: stream.ExtentID(len(t.store.blobs)), Length: int64(len(data))}, nil
+}
+
+func (t *tx) ReadBlob(dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
+	return append(dst, t.store.blobs[span.Extent-1][offset:offset+length]...), nil
+}
+
+func (t *tx) Locate([]stream.Span) []stream.Extent { return nil }
+func (t *tx) Adopt([]stream.Span) error            { return nil }
 
 func (t *tx) Scan(within keys.Interval) partition.Cursor {
 	t.read = true

@@ -1,0 +1,187 @@
+package blob
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"strake/internal/object/access"
+	"strake/internal/object/catalog"
+	"strake/internal/object/objecttest"
+	"strake/internal/partition"
+	"strake/internal/rpc"
+)
+
+// fixture is a blob in a container of its own.
+type fixture struct {
+	*testing.T
+	store *objecttest.Store
+	ref   Ref
+}
+
+func newFixture(t *testing.T) *fixture {
+	store := objecttest.NewStore()
+	f := &fixture{t, store, Ref{Container{catalog.New(catalog.Containers, store), "account", "scans"}, "blob"}}
+	f.ok(f.ref.Container.Create(t.Context(), nil, access.Private))
+	return f
+}
+
+func (f *fixture) ok(_ any, err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f *fixture) put(creation Creation) (Receipt, error) { return f.ref.Put(f.Context(), &creation) }
+
+func (f *fixture) upload(offset int64, chunk string) error {
+	return f.ref.Upload(f.Context, "id", offset, []byte(chunk))
+}
+
+func (f *fixture) expectRows(want int) {
+	f.Helper()
+	if got := f.store.Count("account/blob/scans/"); got != want {
+		f.Fatalf("the container has %d rows, want %d", got, want)
+	}
+}
+
+func (f *fixture) expectContent(want string) {
+	f.Helper()
+	content, err := f.ref.Read(f.Context(), 0, Range{}, Conditions{})
+	if f.ok(content, err); string(content.Data) != want {
+		f.Fatalf("the blob holds %q, want %q", content.Data, want)
+	}
+}
+
+func (f *fixture) collectAfter(d time.Duration) {
+	f.Helper()
+	f.store.Advance(d)
+	f.ok(nil, f.store.Collect(Expire, func() bool { return false }))
+}
+
+func TestAnUploadCountsOnlyIfEveryChunkIsThere(t *testing.T) {
+	f := newFixture(t)
+	f.ok(f.put(Creation{Type: BlockBlob, Body: Body{Last: []byte("old")}}))
+	whole := Creation{Type: BlockBlob, Body: Body{UploadID: "id", Uploaded: 4, Last: []byte("ef")}}
+
+	f.ok(nil, f.upload(0, "ab"))
+	f.collectAfter(uploadLife)
+	f.expectRows(1)
+	f.ok(nil, f.upload(2, "cd"))
+	if _, err := f.put(whole); codeOf(err) != codeOf(errUploadLost) {
+		t.Fatalf("committing without the first chunk gave %v", err)
+	}
+	f.expectContent("old")
+
+	f.collectAfter(uploadLife / 2)
+	f.ok(nil, f.upload(0, "ab"))
+	f.collectAfter(uploadLife / 2) // Each chunk gives them all a new life.
+	f.ok(f.put(whole))
+	f.expectContent("abcdef")
+	f.expectRows(1)
+}
+
+func TestOnlyChunksAreSentAgainAfterAnUnknownOutcome(t *testing.T) {
+	f := newFixture(t)
+	f.ok(f.put(Creation{Type: AppendBlob}))
+	runs := map[*partition.Command]int{}
+	f.store.Intercept = func(command *partition.Command, run func() ([]byte, error)) ([]byte, error) {
+		reply, err := run()
+		if runs[command]++; runs[command] == 1 && command.Effect == partition.Writes {
+			return nil, rpc.Errorf(rpc.Unknown, "the answer was lost")
+		}
+		return reply, err
+	}
+	f.ok(nil, f.upload(0, "ab"))
+	if _, err := f.ref.Append(f.Context(), &Appendix{Body: Body{"id", 2, []byte("c")}}); rpc.CodeOf(err) != rpc.Unknown {
+		t.Errorf("an append whose answer was lost gave %v", err)
+	}
+	f.expectContent("abc")
+}
+
+func TestUncommittedBlocksExpireTogether(t *testing.T) {
+	f := newFixture(t)
+	f.ok(nil, f.ref.PutBlock(f.Context(), []byte("a"), Body{Last: []byte("1")}, Conditions{}))
+	f.collectAfter(stageLife - time.Hour)
+	f.ok(nil, f.ref.PutBlock(f.Context(), []byte("b"), Body{Last: []byte("2")}, Conditions{}))
+	f.collectAfter(stageLife - time.Hour)
+	f.expectRows(3)
+	f.collectAfter(time.Hour)
+	f.expectRows(0)
+}
+
+func TestTheLongestBlockListCommitsUnderTheLongestName(t *testing.T) {
+	f := newFixture(t)
+	f.ref.Name = strings.Repeat("語", 1024)
+	choices := make([]BlockChoice, MaxBlocks)
+	for i := range choices {
+		choices[i] = BlockChoice{fmt.Appendf(nil, "%064d", i%3000), Latest}
+		if i < 3000 { // Enough that deleting them one by one would be too much.
+			f.ok(nil, f.ref.PutBlock(f.Context(), choices[i].ID, Body{Last: []byte("x")}, Conditions{}))
+		}
+	}
+	f.ok(f.ref.PutBlockList(f.Context(), choices, Attributes{}, Conditions{}))
+	f.ok(f.ref.Snapshot(f.Context(), nil, Conditions{}))
+	f.ok(nil, f.ref.Delete(f.Context(), &Deletion{Sweep: WithSnapshots}))
+	f.expectRows(0)
+}
+
+func TestWritesToALongBlobStaySmall(t *testing.T) {
+	const writes, limitBytes = 3000, 16 << 10
+	page := make([]byte, PageBytes)
+	for kind, write := range map[Type]func(context.Context, Ref, int64) (Receipt, error){
+		AppendBlob: func(ctx context.Context, r Ref, _ int64) (Receipt, error) {
+			return r.Append(ctx, &Appendix{Body: Body{Last: page}})
+		},
+		PageBlob: func(ctx context.Context, r Ref, i int64) (Receipt, error) {
+			from := i * 1237 % writes * PageBytes
+			return r.PutPages(ctx, &PageWrite{Range: Range{from, from + PageBytes}, Data: page})
+		},
+	} {
+		f := newFixture(t)
+		f.ok(f.put(Creation{Type: kind, Size: map[Type]int64{PageBlob: writes * PageBytes}[kind]}))
+		for i := range int64(writes) {
+			f.ok(write(t.Context(), f.ref, i))
+			if work := f.store.TakeWork(); work.BytesWritten > limitBytes {
+				t.Fatalf("write %d to a %s cost %+v", i, kind, work)
+			}
+		}
+		f.ok(f.put(Creation{Type: BlockBlob}))
+		f.expectRows(1)
+	}
+}
+
+func TestListingSkipsWhatItDoesNotShow(t *testing.T) {
+	f := newFixture(t)
+	for i := range 100 {
+		f.ref.Name = fmt.Sprint("folder/", i)
+		f.ok(f.put(Creation{Type: BlockBlob}))
+		f.ref.Name = "plain"
+		f.ok(f.put(Creation{Type: BlockBlob}))
+		f.ok(f.ref.Snapshot(f.Context(), nil, Conditions{}))
+	}
+	f.store.TakeWork()
+	var names []string
+	progress, err := f.ref.Container.List(f.Context(), &Listing{Delimiter: "/", Limit: 10}, func(e *Entry) { names = append(names, string(e.Name)) })
+	if work := f.store.TakeWork(); err != nil || progress != Done || fmt.Sprint(names) != "[folder/ plain]" || work.Walked > 4 {
+		t.Errorf("listed %q (%v, %v) at a cost of %+v", names, progress, err, work)
+	}
+}
+
+func TestAWriteEndsALapsedLease(t *testing.T) {
+	f := newFixture(t)
+	f.ok(f.put(Creation{Type: BlockBlob}))
+	f.ok(f.ref.Lease(f.Context(), LeaseRequest{Action: Acquire, Proposed: "a", Seconds: 15}, Conditions{}))
+	f.ok(f.put(Creation{Type: BlockBlob, Conditions: Conditions{LeaseID: "a"}}))
+	if _, err := f.put(Creation{Type: BlockBlob}); codeOf(err) != codeOf(errLeaseMissing) {
+		t.Fatalf("the lease did not outlive an overwrite by its holder: %v", err)
+	}
+	f.store.Advance(15 * time.Second)
+	f.ok(f.put(Creation{Type: BlockBlob}))
+	if _, err := f.ref.Lease(f.Context(), LeaseRequest{Action: Renew, ID: "a"}, Conditions{}); codeOf(err) != codeOf(errLeaseMismatch) {
+		t.Errorf("renewing after another's write gave %v", err)
+	}
+}
