@@ -187,7 +187,7 @@ func (d *Decoder) convert(t token, to entity.Type) (v entity.Value, ok bool) {
 		v.Bytes, v.Verbatim = t.text, t.verbatim
 	case entity.Binary:
 		d.binary, err = base64.StdEncoding.AppendDecode(d.binary[:0], t.text)
-		v.Bytes, ok = t.text, ok && t.verbatim
+		v.Bytes = d.binary
 	case entity.GUID:
 		var valid bool
 		d.binary, valid = entity.DecodeGUID(d.binary[:0], t.text)

@@ -2,6 +2,7 @@ package odata
 
 import (
 	"bytes"
+	"encoding/base64"
 	"math"
 	"strconv"
 	"strings"
@@ -173,7 +174,7 @@ func appendBare(dst []byte, v entity.Value) []byte {
 		}
 		return appendEscaped(dst, v.Bytes)
 	case entity.Binary:
-		return append(dst, v.Bytes...)
+		return base64.StdEncoding.AppendEncode(dst, v.Bytes)
 	case entity.GUID:
 		return entity.FormatGUID(dst, v.Bytes)
 	case entity.Boolean:

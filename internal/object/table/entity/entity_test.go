@@ -155,7 +155,7 @@ func TestLimits(t *testing.T) {
 		"name too long":            {CheckName(text(strings.Repeat("a", 256))), PropertyNameTooLong},
 		"longest string":           {longest.Check(), nil},
 		"string too long":          {stringValue(strings.Repeat("a", 32<<10+1)).Check(), PropertyValueTooLarge},
-		"binary too long":          {Value{Type: Binary, Bytes: make([]byte, 86<<10)}.Check(), PropertyValueTooLarge},
+		"binary too long":          {Value{Type: Binary, Bytes: make([]byte, 64<<10+1)}.Check(), PropertyValueTooLarge},
 		"most properties":          {entityOf(252, BooleanValue(true)).Check(), nil},
 		"too many properties":      {entityOf(253, BooleanValue(true)).Check(), TooManyProperties},
 		"large entity":             {entityOf(15, longest).Check(), nil},

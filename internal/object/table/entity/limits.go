@@ -1,7 +1,6 @@
 package entity
 
 import (
-	"bytes"
 	"unicode"
 	"unicode/utf8"
 )
@@ -79,11 +78,9 @@ func NameLength(text []byte) (n int) {
 	return n
 }
 
-func (v Value) binaryBytes() int { return len(bytes.TrimRight(v.Bytes, "=")) * 3 / 4 }
-
 // Check says whether the value is small enough to store.
 func (v Value) Check() error {
-	if v.Type == String && longerThan(v.Bytes, maxValueBytes/2) || v.Type == Binary && v.binaryBytes() > maxValueBytes {
+	if v.Type == String && longerThan(v.Bytes, maxValueBytes/2) || v.Type == Binary && len(v.Bytes) > maxValueBytes {
 		return PropertyValueTooLarge
 	}
 	return nil
@@ -115,7 +112,7 @@ func (e *Entity) size() int {
 		case String:
 			size += lengthBytes + 2*codeUnits(v.Bytes)
 		case Binary:
-			size += lengthBytes + v.binaryBytes()
+			size += lengthBytes + len(v.Bytes)
 		case GUID:
 			size += 16
 		case Boolean:

@@ -3,7 +3,6 @@ package entity
 import (
 	"bytes"
 	"cmp"
-	"encoding/base64"
 	"encoding/hex"
 	"math"
 )
@@ -53,7 +52,7 @@ type Value struct {
 	Verbatim bool
 
 	Int   int64  // Boolean (0 or 1), Int32, Int64, DateTime (Ticks), or the bits of a Double.
-	Bytes []byte // String, Binary (in base64) or GUID.
+	Bytes []byte // String, Binary or GUID.
 }
 
 // BooleanValue makes a Boolean.
@@ -79,10 +78,6 @@ func (v Value) Float() float64 {
 // otherwise values of different types, and NaN, have no order.
 func Compare(a, b Value) (order int, ordered bool) {
 	switch {
-	case a.Type == Binary && b.Type == Binary:
-		x, _ := base64.StdEncoding.AppendDecode(nil, a.Bytes)
-		y, _ := base64.StdEncoding.AppendDecode(nil, b.Bytes)
-		return bytes.Compare(x, y), true
 	case a.Type == b.Type && a.Type.holdsBytes():
 		return bytes.Compare(a.Bytes, b.Bytes), true
 	case a.Type == b.Type && a.Type != Double, a.Type.integer() && b.Type.integer():

@@ -19,7 +19,7 @@ func sample() *entity.Entity {
 	e := &entity.Entity{PartitionKey: []byte("depot"), RowKey: []byte("O'Brien"), Timestamp: noon}
 	for name, v := range map[string]entity.Value{
 		"face":  {Type: entity.String, Bytes: emoji},
-		"bytes": {Type: entity.Binary, Bytes: []byte("qwE=")},
+		"bytes": {Type: entity.Binary, Bytes: []byte{0xab, 1}},
 		"id":    {Type: entity.GUID, Bytes: guid},
 		"open":  entity.BooleanValue(true),
 		"small": {Type: entity.Int32, Int: -7},

@@ -2,7 +2,6 @@ package filter
 
 import (
 	"bytes"
-	"encoding/base64"
 	"encoding/hex"
 	"strconv"
 	"strings"
@@ -45,7 +44,7 @@ func (p *parser) quotedLiteral(kind []byte) (v entity.Value) {
 		v.Bytes, ok = entity.DecodeGUID(nil, text)
 	case isWord(kind, "x"), isWord(kind, "binary"):
 		decoded, err := hex.AppendDecode(nil, text)
-		v, ok = entity.Value{Type: entity.Binary, Bytes: base64.StdEncoding.AppendEncode(nil, decoded)}, err == nil
+		v, ok = entity.Value{Type: entity.Binary, Bytes: decoded}, err == nil
 	default:
 		ok = false
 	}
