@@ -2,7 +2,6 @@ package odata
 
 import (
 	"bytes"
-	"encoding/base64"
 	"math"
 	"strconv"
 	"strings"
@@ -174,7 +173,7 @@ func appendBare(dst []byte, v entity.Value) []byte {
 		}
 		return appendEscaped(dst, v.Bytes)
 	case entity.Binary:
-		return base64.StdEncoding.AppendEncode(dst, v.Bytes)
+		return appendBase64(dst, v.Bytes)
 	case entity.GUID:
 		return entity.FormatGUID(dst, v.Bytes)
 	case entity.Boolean:

@@ -188,6 +188,17 @@ func FuzzEntitiesSurviveARoundTrip(f *testing.F) {
 	})
 }
 
+func FuzzBase64AgreesWithTheStandardLibrary(f *testing.F) {
+	for n := range 24 {
+		f.Add(bytes.Repeat([]byte{0xfb, 0xef, 0xff, 0x01, byte(n)}, 5)[:n])
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if got, want := string(appendBase64([]byte("x"), data)), "x"+base64.StdEncoding.EncodeToString(data); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	})
+}
+
 // benchmarkBodies are entities of about 1 KiB.
 func benchmarkBodies() map[string][]byte {
 	random := make([]byte, 672)
