@@ -170,6 +170,9 @@ func (c Call) Fail(err error) {
 
 // Sleep waits for d, or returns ctx's error if that ends first.
 func Sleep(ctx context.Context, d time.Duration) error {
+	if d <= 0 {
+		return ctx.Err()
+	}
 	timer := time.NewTimer(d)
 	defer timer.Stop()
 	select {

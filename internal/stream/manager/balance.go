@@ -7,10 +7,11 @@ import (
 )
 
 const (
-	// A node is given other nodes' replicas while it holds less than this part of
-	// its share, and lacks enough bytes for it to matter. The margin keeps the
-	// ordinary ups and downs of compaction from moving anything.
-	needyBelowShare = 0.75
+	// A node that falls below one part of its share is given other nodes' replicas
+	// until it reaches the other, unless it lacks too few bytes to matter. The
+	// margin keeps the ordinary ups and downs of compaction from moving anything.
+	needyBelowShare = 0.5
+	needyUntilShare = 0.9
 	minDeficitBytes = 4 << 20
 
 	// minMoveAge spares the extents that are likeliest to be deleted soon.
@@ -32,11 +33,8 @@ func (a *aging) advance(now time.Duration, nextID stream.ExtentID) {
 }
 
 // balance moves replicas, one at a time, to each node that has far less than
-// its share for the size of its disk. It runs only while nothing needs repair.
+// its share for the size of its disk. It runs only while no repair is waiting.
 func (m *Manager) balance() {
-	if m.counts.UnderReplicated > 0 {
-		return
-	}
 	var stored, capacity float64
 	for _, n := range m.nodes {
 		if n.eligible() {
@@ -47,7 +45,8 @@ func (m *Manager) balance() {
 		return
 	}
 	for _, n := range m.nodes {
-		if needy(n, stored/capacity) && n.takesCopies() && n.copiesIn == 0 && objectionTo(n, stream.Blobs, m.now) == 0 {
+		n.needy = needy(n, stored/capacity)
+		if n.needy && n.takesCopies() && n.copiesIn == 0 && objectionTo(n, m.now) == 0 {
 			m.moveTo(n, stored/capacity)
 		}
 	}
@@ -55,7 +54,7 @@ func (m *Manager) balance() {
 
 func needy(n *node, meanFill float64) bool {
 	share, held := meanFill*float64(n.capacityBytes()), float64(n.sealedBytes)
-	return held < needyBelowShare*share && share-held >= minDeficitBytes
+	return (held < needyBelowShare*share || n.needy && held < needyUntilShare*share) && share-held >= minDeficitBytes
 }
 
 // worthMoving holds only if the donor stays the fuller of the two, so that no
@@ -74,7 +73,8 @@ func (m *Manager) moveTo(target *node, meanFill float64) {
 		e := donor.replicas[m.random.IntN(len(donor.replicas))]
 		_, resting := m.repair.retryAt[e]
 		lasting := e.sealed && e.kind != stream.Log && e.listings > 0 && e.id < m.repair.aging.oldBelow
-		if lasting && !resting && m.repair.copying[e] == nil && e.secure() &&
+		ownersCopy := e.kind == stream.Rows && e.slot(donor) == 0 // Its owner preferred that node, and reads from it.
+		if lasting && !ownersCopy && !resting && m.repair.copying[e] == nil && e.secure() &&
 			e.canMove(donor, target) && target.accepts(e) && worthMoving(e.length, donor, target, meanFill) {
 			sources := []*node{donor, e.nodes[(e.slot(donor)+1)%stream.Replicas], e.nodes[(e.slot(donor)+2)%stream.Replicas]}
 			m.startCopy(copyPlan{extent: e, sources: sources, target: target, donor: donor, bytesPerSecond: balanceBytesPerSecond})

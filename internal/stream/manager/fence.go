@@ -72,7 +72,9 @@ func (m *Manager) fence(ctx context.Context, extents []stream.Extent) *fencing {
 		case <-graceOver:
 			return f
 		}
-		if grace := f.grace(); grace < shortest {
+		if grace := f.grace(); grace == 0 {
+			break
+		} else if grace < shortest {
 			shortest, graceOver = grace, time.After(grace)
 		}
 	}

@@ -60,6 +60,7 @@ type node struct {
 	admitted     bool // Its record is durable, so it may be given replicas.
 	foreign      bool // It holds replicas that this cluster cannot have made.
 
+	needy               bool // It is being brought up to its share of the data.
 	copiesIn, copiesOut int
 	chores
 }

@@ -29,6 +29,9 @@ func (m *Manager) status(ctx context.Context, _ rpc.None) (status stream.Cluster
 			Manager: m.term.Epoch(), Extents: m.counts, Repair: m.repairProgress(), Full: m.full, Events: slices.Clone(m.events),
 		}
 		for _, n := range m.nodes {
+			if !n.reconciled { // Its replicas are presumed good, but must not be reported so.
+				status.Extents.UnderReplicated = max(status.Extents.UnderReplicated, int64(len(n.replicas)))
+			}
 			status.Nodes = append(status.Nodes, stream.NodeStatus{
 				Node: n.Member, Up: n.present() && n.reconciled, Silence: m.liveness.Silence(n),
 				Failed: n.failed, Full: n.full(), Duty: n.duty, UsedBytes: n.usedBytes, FreeBytes: n.freeBytes,

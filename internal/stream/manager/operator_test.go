@@ -38,6 +38,7 @@ func TestARackIsRemovedWithoutEverBeingShort(t *testing.T) {
 		_, err := try(c.office, stream.Remove, stream.Selection{Rack: "b"})
 		wantCode(c, "removing down to two racks", err, rpc.Invalid)
 		c.newTerm()
+		c.awaitUp(8)
 		c.await("the removal", 10*time.Second, func() bool {
 			if short := c.status().Extents.UnderReplicated; short > 0 {
 				c.Errorf("%d extents are short of copies", short)
@@ -68,6 +69,18 @@ func TestANewNodeTakesItsShareAndThenNothingMoves(t *testing.T) {
 		held, moved := c.nodeStatus("d1").Replicas, c.status().Repair.BytesCopied/int64(len(stored))
 		if share := int64(extents * stream.Replicas / 4); held < share*2/3 || held > share || moved != held {
 			c.Errorf("after %d moves it has %d replicas, and its share is %d", moved, held, share)
+		}
+	})
+}
+
+func TestANewTermDoesNotVouchForReplicasThatItHasNotSeen(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		c.write(stream.Rows)
+		c.kill("a1")
+		c.newTerm()
+		c.awaitUp(2)
+		if counts := c.status().Extents; counts.UnderReplicated != 1 {
+			c.Errorf("a node is not up, and the counts are %+v", counts)
 		}
 	})
 }

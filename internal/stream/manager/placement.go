@@ -23,9 +23,9 @@ const (
 	ruledOut
 )
 
-// objectionTo gives the reasons that hold for any replica of a kind.
-func objectionTo(n *node, kind stream.Kind, now time.Duration) (o objection) {
-	if !n.eligible() || n.full() && kind == stream.Blobs {
+// objectionTo gives the reasons that hold for any replica.
+func objectionTo(n *node, now time.Duration) (o objection) {
+	if !n.eligible() {
 		return ruledOut
 	}
 	if n.state == liveness.Suspect {
@@ -58,12 +58,12 @@ func pick(nodes []*node, object func(*node) objection, random *rand.Rand) *node 
 	if len(nodes) > sampleDraws {
 		var first *node
 		for range sampleDraws {
-			if n := nodes[random.IntN(len(nodes))]; object(n) != 0 {
-				continue
-			} else if first != nil {
-				return lighter(first, n)
-			} else {
+			switch n := nodes[random.IntN(len(nodes))]; {
+			case object(n) != 0:
+			case first == nil:
 				first = n
+			default:
+				return lighter(first, n)
 			}
 		}
 	}
@@ -119,10 +119,10 @@ type wishes struct {
 func place(nodes []*node, w wishes, taken racks, tried []*node, now time.Duration, random *rand.Rand) (chosen []*node) {
 	taken = slices.Clip(taken)
 	unfit := func(n *node) objection {
-		if taken.has(n.Rack) || slices.Contains(tried, n) {
+		if taken.has(n.Rack) || slices.Contains(tried, n) || w.kind == stream.Blobs && n.full() {
 			return ruledOut
 		}
-		return objectionTo(n, w.kind, now)
+		return objectionTo(n, now)
 	}
 	unwelcome := func(n *node) objection {
 		o := unfit(n)

@@ -137,15 +137,16 @@ func (m *Manager) planRepair(e *extent, targets []*node) (plan copyPlan, ok bool
 		if _, useful := h.victim(racks, n.Rack); !useful || !n.accepts(e) {
 			return ruledOut
 		}
-		return objectionTo(n, e.kind, m.now)
+		return objectionTo(n, m.now)
 	}, m.random)
 	return plan, plan.target != nil
 }
 
 // accepts reports whether a copy of e would fit on the node, and be safe there.
+// Repair may take half of a reserve; deletions need the rest to make more room.
 func (n *node) accepts(e *extent) bool {
 	_, barred := n.barredUntil[e.id]
-	return !barred && n.freeBytes-e.length > n.reserveBytes()/exhaustedDivisor
+	return !barred && n.freeBytes-e.length > n.reserveBytes()/2
 }
 
 // adopt records a whole replica on n, if it is better than one on record.

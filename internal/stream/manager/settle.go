@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"strake/internal/coordinator/liveness"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -78,7 +79,7 @@ func (m *Manager) tend(n *node) {
 	if n.tending || !m.liveness.Heard(n) {
 		return
 	}
-	if n.inventoryAt <= m.now && (n.present() || n.foreign) {
+	if n.inventoryAt <= m.now && n.state != liveness.Down && !n.failed {
 		n.tending = true
 		go m.takeInventory(n)
 		return

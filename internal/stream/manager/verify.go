@@ -42,9 +42,7 @@ func (m *Manager) verify(ctx context.Context, _ rpc.None) (result stream.Verific
 	for round := 1; len(ids) > 0; round++ {
 		for page := range slices.Chunk(ids, verifyPageExtents) {
 			var readings []*reading
-			if err := m.decide(ctx, func() error { readings = m.beginReadings(page); return nil }); err != nil {
-				return result, err
-			}
+			m.locked(func() { readings = m.beginReadings(page) })
 			m.inspect(ctx, readings)
 			m.locked(func() { again = append(again, m.conclude(readings, round == maxVerifyRounds, &result)...) })
 		}
