@@ -100,8 +100,9 @@ var (
 	// sources, and answers once it is synced. What the node had is kept until then.
 	Copy = rpc.Procedure[CopyRequest, rpc.None]{ID: 0x0213, Name: "extent.copy"}
 
-	// Inventory lists every replica on the node.
-	Inventory = rpc.Procedure[rpc.None, []ReplicaState]{ID: 0x0214, Name: "extent.inventory", Lane: rpc.Bulk}
+	// Inventory lists every replica on the node. From then on no manager below the
+	// given epoch can add or delete one, so the list stays true for the caller.
+	Inventory = rpc.Procedure[coordinator.Epoch, []ReplicaState]{ID: 0x0214, Name: "extent.inventory", Lane: rpc.Bulk}
 
 	// Inspect reads replicas from disk and checks every block.
 	Inspect = rpc.Procedure[[]ExtentID, []Inspection]{ID: 0x0215, Name: "extent.inspect", Lane: rpc.Bulk}

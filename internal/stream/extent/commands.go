@@ -20,6 +20,9 @@ func (n *Node) obeyLocked(manager coordinator.Epoch) error {
 	}
 	if manager > n.manager {
 		n.manager, n.staleNotes[managerNote] = manager, true
+		for _, job := range n.copies { // The new manager would never hear of them.
+			job.cancel()
+		}
 	}
 	return nil
 }
@@ -127,8 +130,9 @@ func (n *Node) applySettlement(request stream.SettleRequest) (response stream.Se
 	return response, nil
 }
 
-func (n *Node) inventory(rpc.None) ([]stream.ReplicaState, error) {
+func (n *Node) inventory(manager coordinator.Epoch) ([]stream.ReplicaState, error) {
 	n.mu.Lock()
+	_ = n.obeyLocked(manager) // Anyone may look.
 	states := make([]stream.ReplicaState, 0, len(n.replicas))
 	for _, r := range n.replicas {
 		states = append(states, r.state())

@@ -136,7 +136,7 @@ func TestSealCutsAndIsRemembered(t *testing.T) {
 		for range 3 {
 			r.crashAndRestart()
 			want := []stream.ReplicaState{{Extent: 1, Length: int64(len(kept)), Sealed: true}}
-			if got := call(r, stream.Inventory, rpc.None{}); !slices.Equal(got, want) {
+			if got := call(r, stream.Inventory, 0); !slices.Equal(got, want) {
 				r.t.Fatalf("got %+v, want %+v", got, want)
 			}
 			r.wantStored(1, kept)
@@ -174,7 +174,7 @@ func TestShortLivedLogsNeverLeaveTheJournal(t *testing.T) {
 		r.crashAndRestart()
 		r.wantFence(1, stream.Restarted, 0)
 		r.wantFence(2, stream.Restarted, 0)
-		if got := call(r, stream.Inventory, rpc.None{}); len(got) != 2 {
+		if got := call(r, stream.Inventory, 0); len(got) != 2 {
 			r.t.Errorf("deleted replicas came back: %+v", got)
 		}
 	})

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"strake/internal/disk"
-	"strake/internal/rpc"
 	"strake/internal/stream"
 )
 
@@ -271,7 +270,7 @@ func TestBadLastAppendIsDamageOnceItIsKnownToBeSynced(t *testing.T) {
 		if r.seal(1, len(stored)) {
 			r.t.Error("a damaged replica was sealed")
 		}
-		if got := call(r, stream.Inventory, rpc.None{}); !got[0].Damaged {
+		if got := call(r, stream.Inventory, 0); !got[0].Damaged {
 			r.t.Errorf("the inventory says %+v", got)
 		}
 	})

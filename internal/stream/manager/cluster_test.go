@@ -239,7 +239,7 @@ func (c *cluster) locate(id stream.ExtentID) (e stream.Extent) {
 
 func (c *cluster) inventory(id string) []stream.ReplicaState {
 	c.Helper()
-	held, err := stream.Inventory.Call(c.Context(), c.client.Peer(id), rpc.None{})
+	held, err := stream.Inventory.Call(c.Context(), c.client.Peer(id), 0)
 	c.must(err)
 	return held
 }

@@ -121,7 +121,11 @@ func (u *turmoil) recover() {
 		}
 	}
 	u.awaitUp(len(u.nodes))
-	u.takeOver()
+	owner := u.nextOwner()
+	u.await("a takeover", 200*time.Millisecond, func() bool { // A node that just refused a dial is not redialled at once.
+		_, err := try(u.office, stream.Acquire, owner)
+		return err == nil
+	})
 	time.Sleep(2 * strayCommandLife)
 	u.awaitOrder(time.Minute)
 }

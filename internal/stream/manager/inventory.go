@@ -28,11 +28,12 @@ func (m *Manager) takeInventory(n *node) {
 	}
 	var peer *rpc.Peer
 	var lapses int
+	var began time.Duration
 	m.locked(func() {
-		peer, lapses = m.peer(n), n.lapses
+		peer, lapses, began = m.peer(n), n.lapses, m.now
 		n.inventoryAt, n.touched = never, map[stream.ExtentID]bool{}
 	})
-	held, err := command(ctx, inventoryTimeout, peer, stream.Inventory, rpc.None{})
+	held, err := command(ctx, inventoryTimeout, peer, stream.Inventory, m.term.Epoch())
 	if err == nil {
 		m.admit(n, held)
 	}
@@ -42,6 +43,7 @@ func (m *Manager) takeInventory(n *node) {
 			n.inventoryAt = m.now + shunDuration
 		} else if n.lapses == lapses && n.admitted && !n.foreign {
 			m.reconcile(n, held)
+			m.awaitQuiet(n, began)
 		}
 		n.tending, n.touched = false, nil
 	})

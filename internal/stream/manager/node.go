@@ -67,6 +67,7 @@ type node struct {
 
 func newNode(number uint64, member coordinator.Member) *node {
 	n := &node{Member: member, number: number, condition: sound}
+	n.barred = map[stream.ExtentID]bool{}
 	n.forgetChores()
 	return n
 }

@@ -145,8 +145,7 @@ func (m *Manager) planRepair(e *extent, targets []*node) (plan copyPlan, ok bool
 // accepts reports whether a copy of e would fit on the node, and be safe there.
 // Repair may take half of a reserve; deletions need the rest to make more room.
 func (n *node) accepts(e *extent) bool {
-	_, barred := n.barredUntil[e.id]
-	return !barred && n.freeBytes-e.length > n.reserveBytes()/2
+	return !n.barred[e.id] && n.freeBytes-e.length > n.reserveBytes()/2
 }
 
 // adopt records a whole replica on n, if it is better than one on record.

@@ -132,7 +132,7 @@ func (f *fleet) run(n *simulated) {
 		n.copies++
 		return
 	})
-	simulate(f, n, stream.Inventory, 0, func(rpc.None) (held []stream.ReplicaState) {
+	simulate(f, n, stream.Inventory, 0, func(coordinator.Epoch) (held []stream.ReplicaState) {
 		for _, replica := range n.replicas {
 			held = append(held, replica)
 		}

@@ -15,8 +15,8 @@ const (
 	settleTimeout     = 30 * time.Second
 	maxSettledPerCall = 1024
 
-	// strayCommandLife is how long a command that went unanswered is thought able
-	// to take effect all the same.
+	// strayCommandLife is how long after a node answers again that a command which
+	// it left unanswered is thought able to take effect all the same.
 	strayCommandLife = 30 * time.Second
 )
 
@@ -32,9 +32,13 @@ type chores struct {
 	unsealed map[stream.ExtentID]bool
 	unwanted map[stream.ExtentID]bool // True if the replica is whole, and so may be adopted.
 
-	// barredUntil names live extents that a deletion may yet reach here, and that
+	// quietAt is when unanswered commands will have had their effect, if any. An
+	// inventory is due then.
+	quietAt time.Duration
+
+	// barred names live extents that a deletion may yet reach here, and that
 	// must therefore not be copied here: the new replica would vanish.
-	barredUntil map[stream.ExtentID]time.Duration
+	barred map[stream.ExtentID]bool
 
 	// touched names the extents of which the inventory in flight may be out of
 	// date. It is nil when there is none.
@@ -66,11 +70,23 @@ func (n *node) discard(id stream.ExtentID, whole bool) {
 	}
 }
 
-// noteFailure follows a command to make a replica, which may turn up later.
+// noteFailure follows a command that failed, and that may be carried out later.
 func (m *Manager) noteFailure(n *node, err error) {
 	m.shun(n)
 	if !rpc.NotApplied(err) {
-		n.inventoryAt = min(n.inventoryAt, m.now+strayCommandLife)
+		n.quietAt, n.inventoryAt = never, min(n.inventoryAt, n.shunnedUntil)
+	}
+}
+
+// awaitQuiet follows an inventory that began at the given time.
+func (m *Manager) awaitQuiet(n *node, began time.Duration) {
+	if n.quietAt == never {
+		n.quietAt = m.now + strayCommandLife
+	}
+	if began < n.quietAt {
+		n.inventoryAt = min(n.inventoryAt, n.quietAt)
+	} else {
+		clear(n.barred)
 	}
 }
 
@@ -84,7 +100,7 @@ func (m *Manager) tend(n *node) {
 		go m.takeInventory(n)
 		return
 	}
-	if !n.present() || len(n.unsealed)+len(n.unwanted)+len(n.barredUntil) == 0 {
+	if !n.present() || len(n.unsealed)+len(n.unwanted) == 0 {
 		return
 	}
 	request := stream.SettleRequest{Manager: m.term.Epoch(), Delete: m.chooseDeletions(n), Seal: m.chooseSeals(n)}
@@ -108,25 +124,16 @@ func (m *Manager) chooseSeals(n *node) (seals []stream.Seal) {
 // chooseDeletions goes through the node's unwanted replicas. One of a live extent
 // is adopted if it is better than one on record, and kept while it might be.
 func (m *Manager) chooseDeletions(n *node) (ids []stream.ExtentID) {
-	for id, until := range n.barredUntil {
-		if until <= m.now {
-			delete(n.barredUntil, id)
-		}
-	}
 	for id, whole := range n.unwanted {
-		_, barred := n.barredUntil[id]
 		switch e := m.extents[id]; {
 		case e == nil:
 			ids = append(ids, id)
 		case e.slot(n) >= 0:
 			delete(n.unwanted, id)
-		case barred || m.repair.copying[e] == n:
+		case n.barred[id] || m.repair.copying[e] == n:
 		case !e.sealed || e.secure(): // An open extent was only ever written where it is recorded.
 			ids = append(ids, id)
-			if n.barredUntil == nil {
-				n.barredUntil = map[stream.ExtentID]time.Duration{}
-			}
-			n.barredUntil[id], n.unwanted[id] = never, false
+			n.barred[id], n.unwanted[id] = true, false
 		case whole && n.staying() && m.adopt(e, n):
 			delete(n.unwanted, id)
 			n.settleSeal(id)
@@ -162,14 +169,13 @@ func (m *Manager) settle(n *node, peer *rpc.Peer, request stream.SettleRequest) 
 		if err == nil {
 			delete(n.unwanted, id)
 		}
-		if _, barred := n.barredUntil[id]; barred && rpc.CodeOf(err) == rpc.Unknown {
-			n.barredUntil[id] = m.now + strayCommandLife
-		} else {
-			delete(n.barredUntil, id)
+		if rpc.CodeOf(err) != rpc.Unknown {
+			delete(n.barred, id)
 		}
 	}
 	if err != nil {
 		m.log.Debug("a node could not be told of seals and deletions", "node", n.ID, "error", err)
+		m.noteFailure(n, err)
 		return
 	}
 	for _, seal := range request.Seal {
