@@ -48,6 +48,7 @@ const (
 type Cluster struct {
 	Account          string `json:"account"`
 	Key              string `json:"key"`
+	SecondKey        string `json:"second_key,omitempty"`
 	ConnectionString string `json:"connection_string"`
 	Dashboard        string `json:"dashboard"`
 	CAFile           string `json:"ca_file,omitempty"`

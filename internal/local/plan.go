@@ -99,6 +99,9 @@ func (p *plan) roster(version uint64) coordinator.Roster {
 // write stores each node's configuration, and returns the cluster's description.
 func (p *plan) write(roster coordinator.Roster) (*admin.Cluster, error) {
 	cluster := &admin.Cluster{Account: p.account.Name, Key: p.account.Keys[0], ID: p.cluster, Coordinators: roster, Dir: p.dir}
+	if len(p.account.Keys) > 1 {
+		cluster.SecondKey = p.account.Keys[1]
+	}
 	var blobHosts []string
 	for _, config := range p.nodes {
 		if config.Has(admin.Frontend) {

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -134,6 +133,9 @@ func (s *Server) serve(service *Service, counters *counters, c *fasthttp.Request
 
 	s.answer(service, w, r, head[methodEnd:targetEnd], head[targetEnd:])
 	x.upload.discardRest()
+	if x.upload.received != x.upload.length {
+		c.Conn().(*conn).unread.Store(true)
+	}
 	sent := x.send(c)
 	counters.record(w.status(), time.Since(start), x.upload.received, sent)
 }
@@ -185,6 +187,7 @@ func (s *Server) refuse(service *Service, c *fasthttp.RequestCtx, err error) {
 	x := s.begin(service, c, time.Now())
 	x.request.ID = string(s.appendRequestID(nil))
 	s.fail(service, &x.response, &x.request, Fail("InvalidInput", detail))
+	c.Conn().(*conn).unread.Store(true)
 	x.send(c)
 }
 
@@ -196,6 +199,7 @@ func (s *Server) connChanged(c net.Conn, state fasthttp.ConnState) {
 		return
 	}
 	conn.exchange = nil
+	conn.unread.Store(false)
 	x.response.Reset()
 	if x.request.reserved > 0 {
 		s.memory.Release(x.request.reserved)
@@ -204,32 +208,4 @@ func (s *Server) connChanged(c net.Conn, state fasthttp.ConnState) {
 		x.upload, x.download = upload{}, download{}
 		s.exchanges.Put(x)
 	}
-}
-
-type listener struct {
-	net.Listener
-	tls *tls.Config
-}
-
-type conn struct {
-	net.Conn
-	peer     netip.Addr
-	exchange *exchange // While a request is being answered.
-}
-
-func (l listener) Accept() (net.Conn, error) {
-	const pauseAfterError = 50 * time.Millisecond
-	inner, err := l.Listener.Accept()
-	for err != nil && !errors.Is(err, net.ErrClosed) { // Running out of descriptors passes.
-		time.Sleep(pauseAfterError)
-		inner, err = l.Listener.Accept()
-	}
-	if err != nil {
-		return nil, err
-	}
-	peer, _ := netip.ParseAddrPort(inner.RemoteAddr().String()) // Without one, a peer is trusted with nothing.
-	if l.tls != nil {
-		inner = tls.Server(inner, l.tls)
-	}
-	return &conn{Conn: inner, peer: peer.Addr().Unmap()}, nil
 }

@@ -174,6 +174,12 @@ func TestBodiesKeepTheConnectionInStep(t *testing.T) {
 	}
 }
 
+func TestAClientThatSendsAllBeforeItReadsSeesAnEarlyRefusal(t *testing.T) {
+	if got, _ := serve(t, Blob, echoBody).ask("PUT", "/acct/echo", "", strings.Repeat("x", 32<<20)); got.StatusCode != http.StatusRequestEntityTooLarge {
+		t.Error(got.Status)
+	}
+}
+
 func TestMalformedRequestsAreRefused(t *testing.T) {
 	for name, request := range map[string]string{
 		"not HTTP":       "\x16\x03\x01\r\n\r\n",
@@ -184,7 +190,7 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 		"two lengths":    "PUT /acct/x HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab",
 		"truncated body": "PUT /acct/x HTTP/1.1\r\nHost: h\r\nContent-Length: 20000\r\n\r\n" + strings.Repeat("x", 10_000),
 		"broken chunk":   "PUT /acct/x HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n5\r\nab",
-		"endless head":   "GET /acct/x HTTP/1.1\r\nA: " + strings.Repeat("x", maxHeadBytes-25),
+		"endless head":   "GET /acct/x HTTP/1.1\r\nA: " + strings.Repeat("x", 8<<20),
 	} {
 		c := serve(t, Blob, echoBody)
 		c.send(request)

@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"log/slog"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"strake/internal/admin"
+	"strake/internal/object/account"
+	"strake/internal/partition/router"
+)
+
+func accountCommand() *cobra.Command {
+	return group("account", "Manage the storage accounts and their keys",
+		onAccounts("list", "List the accounts", listAccounts),
+		onAccounts("create NAME", "Make an account, and print its keys", createAccount),
+		onAccounts("keys NAME", "Print an account's keys and connection strings", showKeys),
+		onAccounts("rotate NAME key1|key2", "Replace one key, which stops working within 30 s; the other stays good", rotateKey),
+		onAccounts("delete NAME", "Remove an account that holds no containers, tables or queues", deleteAccount),
+	)
+}
+
+// accounts is what the account commands act on.
+type accounts struct {
+	account.Registry
+	cluster *admin.Cluster
+}
+
+func onAccounts(use, short string, act func(*cobra.Command, accounts, []string) error) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Args: operands(strings.Count(use, " "))}
+	return onLeader(cmd, func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		first, firstErr := base64.StdEncoding.DecodeString(client.Cluster.Key)
+		second, secondErr := base64.StdEncoding.DecodeString(client.Cluster.SecondKey)
+		if firstErr != nil || secondErr != nil {
+			return fmt.Errorf("a key in %s is not base64", admin.ClusterFile)
+		}
+		ctx, cancel := context.WithCancel(cmd.Context())
+		defer cancel()
+		routes := router.New(router.Config{Endpoint: client.Endpoint, Leader: client.Leader, Log: slog.New(slog.DiscardHandler)})
+		go routes.Run(ctx)
+		configured := []account.Account{{Name: client.Cluster.Account, Keys: [][]byte{first, second}}}
+		return act(cmd, accounts{account.Registry{Executor: routes, Configured: configured, Random: rand.Reader}, client.Cluster}, args)
+	})
+}
+
+func listAccounts(cmd *cobra.Command, a accounts, _ []string) error {
+	all, err := a.List(cmd.Context())
+	if err != nil {
+		return err
+	}
+	names := make([]string, len(all))
+	for i := range all {
+		names[i] = all[i].Name
+	}
+	return report(cmd, map[string][]string{"accounts": names}, "%s", strings.Join(names, "\n"))
+}
+
+func createAccount(cmd *cobra.Command, a accounts, args []string) error {
+	created, err := a.Create(cmd.Context(), args[0])
+	if err != nil {
+		return err
+	}
+	return a.show(cmd, created)
+}
+
+func showKeys(cmd *cobra.Command, a accounts, args []string) error {
+	all, err := a.List(cmd.Context())
+	if err != nil {
+		return err
+	}
+	for _, found := range all {
+		if found.Name == args[0] {
+			return a.show(cmd, found)
+		}
+	}
+	return fmt.Errorf("there is no account %s", args[0])
+}
+
+func rotateKey(cmd *cobra.Command, a accounts, args []string) error {
+	for slot := range account.KeyCount {
+		if args[1] != keyName(slot) {
+			continue
+		}
+		rotated, err := a.Rotate(cmd.Context(), args[0], slot)
+		if err != nil {
+			return err
+		}
+		if rotated.Name == a.cluster.Account && slot == 0 {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The key in %s and in the nodes' configuration no longer works.\n", admin.ClusterFile)
+		}
+		return a.show(cmd, rotated)
+	}
+	return fmt.Errorf("usage: %s", cmd.UseLine())
+}
+
+func deleteAccount(cmd *cobra.Command, a accounts, args []string) error {
+	if err := a.Delete(cmd.Context(), args[0]); err != nil {
+		return err
+	}
+	return report(cmd, map[string]string{"deleted": args[0]}, "Deleted %s. Its keys stop working within 30 s.", args[0])
+}
+
+func keyName(slot int) string { return fmt.Sprint("key", slot+1) }
+
+type keyReport struct {
+	Name             string `json:"name"`
+	Value            string `json:"value"`
+	ConnectionString string `json:"connection_string"`
+}
+
+func (a accounts) show(cmd *cobra.Command, shown account.Account) error {
+	var keys []keyReport
+	for slot, key := range shown.Keys {
+		if len(key) > 0 {
+			value := base64.StdEncoding.EncodeToString(key)
+			keys = append(keys, keyReport{keyName(slot), value, a.connectionString(shown.Name, value)})
+		}
+	}
+	return show(cmd, map[string]any{"account": shown.Name, "keys": keys}, func(w io.Writer) {
+		for _, key := range keys {
+			fmt.Fprintf(w, "%s\t%s\n\t%s\n", key.Name, key.Value, key.ConnectionString)
+		}
+	})
+}
+
+// connectionString leads to the first front-end, as the cluster's own does.
+func (a accounts) connectionString(name, key string) string {
+	frontends := a.cluster.With(admin.Frontend)
+	if len(frontends) == 0 {
+		return ""
+	}
+	cluster, frontend := *a.cluster, frontends[0]
+	for _, endpoint := range []*string{&frontend.Blob, &frontend.Queue, &frontend.Table} {
+		*endpoint = strings.TrimSuffix(*endpoint, cluster.Account) + name
+	}
+	cluster.Account, cluster.Key = name, key
+	return cluster.ConnectionStringVia(frontend)
+}

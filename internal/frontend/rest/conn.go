@@ -1,0 +1,55 @@
+package rest
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+)
+
+// lingerTimeout bounds how long a closing connection listens to a client that is still sending.
+const lingerTimeout = 10 * time.Second
+
+type listener struct {
+	net.Listener
+	tls *tls.Config
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	const pauseAfterError = 50 * time.Millisecond
+	inner, err := l.Listener.Accept()
+	for err != nil && !errors.Is(err, net.ErrClosed) { // Running out of descriptors passes.
+		time.Sleep(pauseAfterError)
+		inner, err = l.Listener.Accept()
+	}
+	if err != nil {
+		return nil, err
+	}
+	peer, _ := netip.ParseAddrPort(inner.RemoteAddr().String()) // Without one, a peer is trusted with nothing.
+	if l.tls != nil {
+		inner = tls.Server(inner, l.tls)
+	}
+	return &conn{Conn: inner, peer: peer.Addr().Unmap()}, nil
+}
+
+type conn struct {
+	net.Conn
+	peer     netip.Addr
+	exchange *exchange   // While a request is being answered.
+	unread   atomic.Bool // The client may still be sending the request that has been answered.
+}
+
+// Close first lets a client finish sending a request that was refused early.
+// Closing with bytes unread resets the connection, and the client would see that
+// in place of the refusal.
+func (c *conn) Close() error {
+	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok && c.unread.Swap(false) {
+		if half.CloseWrite() == nil && c.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
+			_, _ = io.Copy(io.Discard, c.Conn) // However that ends, the connection is closed.
+		}
+	}
+	return c.Conn.Close()
+}

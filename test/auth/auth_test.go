@@ -1,0 +1,99 @@
+// Package auth_test checks, on the real binary, who is let in: accounts and their
+// keys, signatures made by Microsoft's Go SDK, and browsers.
+package auth_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/azcore"
+
+	"strake/internal/admin"
+	"strake/test/cluster"
+)
+
+func TestAccess(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Racks: 3})
+	for name, test := range map[string]func(*fixture){
+		"Accounts":          testAccountsAreApart,
+		"Rotation":          testRotatingAKeyRevokesOnlyThatKey,
+		"Unsigned":          testUnsignedRequestsAreRefused,
+		"QueueSignatures":   testQueueSignaturesGuardEveryOperation,
+		"AccountSignatures": testAccountSignaturesGuardEveryOperation,
+		"StoredPolicies":    testAStoredPolicyCanBeRevoked,
+		"Properties":        testPropertiesAndCORS,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(&fixture{T: t, Clients: c.Clients(), cluster: c, frontend: c.With(admin.Frontend)[0]})
+		})
+	}
+}
+
+type fixture struct {
+	*testing.T
+	cluster.Clients
+	cluster  *cluster.Cluster
+	frontend admin.Node
+}
+
+func must[T any](result T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return result
+}
+
+// statusOf returns the status with which an SDK's call was refused, or 0.
+func statusOf(_ any, err error) int {
+	if refusal, ok := errors.AsType[*azcore.ResponseError](err); ok {
+		return refusal.StatusCode
+	} else if err != nil {
+		panic(err)
+	}
+	return 0
+}
+
+// send makes a request with nothing but the given headers, each a name and then a value.
+func (f *fixture) send(method, url, body string, headers ...string) *http.Response {
+	request := must(http.NewRequestWithContext(f.Context(), method, url, strings.NewReader(body)))
+	for i := 0; i < len(headers); i += 2 {
+		request.Header.Set(headers[i], headers[i+1])
+	}
+	response := must(f.HTTP.Do(request))
+	defer response.Body.Close()
+	must(io.Copy(io.Discard, response.Body))
+	return response
+}
+
+func (f *fixture) awaitStatus(what string, want int, status func() int) {
+	f.cluster.Await(what, func() error {
+		if got := status(); got != want {
+			return fmt.Errorf("the status is %d", got)
+		}
+		return nil
+	})
+}
+
+func testUnsignedRequestsAreRefused(f *fixture) {
+	for _, url := range []string{
+		f.frontend.Blob + "?comp=list", f.frontend.Blob + "/unsigned?restype=container", f.frontend.Blob + "/unsigned/blob",
+		f.frontend.Queue + "/unsigned", f.frontend.Queue + "/?restype=service&comp=properties", f.frontend.Table + "/Tables",
+	} {
+		for _, method := range []string{"GET", "PUT", "POST", "DELETE"} {
+			for _, authorization := range []string{"", "Bearer token", "SharedKey " + f.cluster.Account + ":AAAA", "nonsense"} {
+				if got := f.send(method, url, "", "Authorization", authorization); got.StatusCode != http.StatusForbidden {
+					f.Errorf("%s %s with %q: %s", method, url, authorization, got.Status)
+				}
+			}
+		}
+	}
+	if got := statusOf(f.Queues.NewQueueClient("unsigned").GetProperties(f.Context(), nil)); got != http.StatusNotFound {
+		f.Errorf("the queue's status is %d", got)
+	}
+}
