@@ -29,6 +29,7 @@ type Memory struct {
 	capacityBytes int64
 	latency       time.Duration
 	failSyncs     bool
+	failNextSync  bool
 	crashIn       int // Changes left before a planned crash, or 0.
 }
 
@@ -144,6 +145,15 @@ func (m *Memory) FlipBit() (name string, offset int64) {
 
 // FailSyncs makes every sync fail, or work again.
 func (m *Memory) FailSyncs(fail bool) { m.set(func() { m.failSyncs = fail }) }
+
+// FailNextSync makes one sync fail.
+func (m *Memory) FailNextSync() { m.set(func() { m.failNextSync = true }) }
+
+func (m *Memory) syncFails() bool {
+	fails := m.failSyncs || m.failNextSync
+	m.failNextSync = false
+	return fails
+}
 
 // SetCapacity bounds the sum of the files' sizes.
 func (m *Memory) SetCapacity(bytes int64) { m.set(func() { m.capacityBytes = bytes }) }

@@ -110,7 +110,7 @@ func (m *mount) List(dir string) (entries []Entry, err error) {
 func (m *mount) SyncDir(dir string) error {
 	m.disk.delay()
 	return m.change(func() error {
-		if m.disk.failSyncs {
+		if m.disk.syncFails() {
 			return syscall.EIO
 		}
 		var others []nameChange
@@ -200,7 +200,7 @@ func (f *memoryFile) Truncate(size int64) error {
 func (f *memoryFile) Sync() error {
 	f.mount.disk.delay()
 	return f.use(f.mount.change, func() error {
-		if f.mount.disk.failSyncs {
+		if f.mount.disk.syncFails() {
 			f.inode.failSync()
 			return syscall.EIO
 		}

@@ -27,16 +27,21 @@ const (
 	benchDuration     = 2 * benchLogLife
 )
 
-func startOnDisk(b *testing.B, tree disk.FS, limits Limits) *rpc.Peer {
+func startOnDisk(b *testing.B, tree disk.FS, limits Limits) (peer *rpc.Peer, stop func()) {
 	endpoint := rpc.NewEndpoint("self", rpc.TCP{}, quiet)
 	node, err := Open(Config{FS: tree, Endpoint: endpoint, Leader: endpoint.Peer("self"), Log: quiet, Limits: limits})
 	if err != nil {
 		b.Fatal(err)
 	}
 	var running sync.WaitGroup
-	running.Go(func() { _ = node.Run(b.Context()) })
-	b.Cleanup(running.Wait)
-	return endpoint.Peer("self")
+	ctx, cancel := context.WithCancel(b.Context())
+	running.Go(func() { _ = node.Run(ctx) })
+	stop = func() {
+		cancel()
+		running.Wait()
+	}
+	b.Cleanup(stop)
+	return endpoint.Peer("self"), stop
 }
 
 func realDisk(b *testing.B) disk.FS {
@@ -79,8 +84,10 @@ func BenchmarkLogs(b *testing.B) {
 		kind     stream.Kind
 		limits   Limits
 		buffered bool
+		tables   bool
 	}{
 		{name: "journal", kind: stream.Log},
+		{name: "journal-beside-tables", kind: stream.Log, tables: true},
 		{name: "journal-buffered", kind: stream.Log, buffered: true},
 		{name: "journal-and-file", kind: stream.Log, limits: Limits{JournalAge: time.Nanosecond}},
 		{name: "file-each", kind: stream.Blobs},
@@ -92,7 +99,12 @@ func BenchmarkLogs(b *testing.B) {
 				if design.buffered {
 					tree = throughPageCache{tree}
 				}
-				peers = append(peers, startOnDisk(b, tree, design.limits))
+				peer, _ := startOnDisk(b, tree, design.limits)
+				if peers = append(peers, peer); design.tables {
+					var writer sync.WaitGroup
+					writer.Go(func() { writeTables(b, peer) })
+					defer writer.Wait()
+				}
 			}
 			measureLogs(b, peers, design.kind)
 		})
@@ -159,12 +171,33 @@ func writeLogs(b *testing.B, peer *rpc.Peer, kind stream.Kind, start time.Time) 
 	return waits[benchWarmUp/time.Millisecond*benchBurstAppends:]
 }
 
-// BenchmarkFullJournal fills a journal with interleaved logs, and times the
-// reads that a failover waits for. Run it with -benchtime 1x.
+// writeTables writes and deletes about as many bytes as the logs take, as flushes and compaction do.
+func writeTables(b *testing.B, peer *rpc.Peer) {
+	const firstID, pieces, interval = 1000, 8, 400 * time.Millisecond
+	blocks := stream.AppendBlocks(nil, make([]byte, 1<<20))
+	start := time.Now()
+	time.Sleep(rand.N(interval))
+	for id := stream.ExtentID(firstID); time.Since(start) < benchWarmUp+benchDuration; id++ {
+		began := time.Now()
+		mustCall(b, peer, stream.Create, stream.CreateRequest{Kind: stream.Rows, Extents: []stream.ExtentID{id}})
+		for i := range pieces {
+			head := stream.AppendHeader{Extent: id, Offset: int64(i * len(blocks))}.AppendTo(nil)
+			if _, err := peer.Call(b.Context(), stream.AppendBulk, head, blocks); err != nil {
+				b.Error(err)
+			}
+		}
+		seal := stream.Seal{Extent: id, Length: int64(pieces * len(blocks))}
+		mustCall(b, peer, stream.Settle, stream.SettleRequest{Seal: []stream.Seal{seal}, Delete: []stream.ExtentID{id - 10}})
+		time.Sleep(interval - time.Since(began))
+	}
+}
+
+// BenchmarkFullJournal fills a journal with interleaved logs, and times what a
+// failover and a restart wait for. Run it with -benchtime 1x.
 func BenchmarkFullJournal(b *testing.B) {
 	const logs, logBytes, readBytes = 10, 32 << 20, 4 << 20
 	tree := realDisk(b)
-	peer := startOnDisk(b, tree, Limits{})
+	peer, stop := startOnDisk(b, tree, Limits{})
 	blocks := stream.AppendBlocks(nil, make([]byte, benchAppendBytes))
 	var inFlight sync.WaitGroup
 	for id := range stream.ExtentID(logs) {
@@ -192,13 +225,17 @@ func BenchmarkFullJournal(b *testing.B) {
 		}
 		b.ReportMetric(time.Since(start).Seconds()*1000, unit)
 	}
+	stop()
+	start := time.Now()
+	startOnDisk(b, tree, Limits{})
+	b.ReportMetric(time.Since(start).Seconds()*1000, "warm-restart-ms")
 	b.ReportMetric(0, "ns/op")
 }
 
 // BenchmarkCachedRead reads a table's blocks by local calls, as a range's owner does.
 func BenchmarkCachedRead(b *testing.B) {
 	const tableBytes, readBytes = 8 << 20, 2 * stream.BlockBytes
-	peer := startOnDisk(b, realDisk(b), Limits{})
+	peer, _ := startOnDisk(b, realDisk(b), Limits{})
 	mustCall(b, peer, stream.Create, stream.CreateRequest{Kind: stream.Rows, Extents: []stream.ExtentID{1}})
 	blocks := stream.AppendBlocks(nil, make([]byte, tableBytes))
 	if _, err := peer.Call(b.Context(), stream.AppendBulk, stream.AppendHeader{Extent: 1}.AppendTo(nil), blocks); err != nil {

@@ -77,16 +77,17 @@ func (n *Node) fence(request stream.FenceRequest) ([]stream.FenceReport, error) 
 // stopAppendsLocked makes replicas unwritable, and waits until their lengths
 // are final. It gives up the lock while waiting.
 func (n *Node) stopAppendsLocked(ids []stream.ExtentID) {
-	var draining []*replica
-	for _, id := range ids {
-		if r := n.replicas[id]; r != nil {
-			r.writable, draining = false, append(draining, r)
+	for {
+		inFlight := 0
+		for _, id := range ids {
+			if r := n.replicas[id]; r != nil {
+				r.writable, inFlight = false, inFlight+r.inFlight
+			}
 		}
-	}
-	for _, r := range draining {
-		for r.inFlight > 0 {
-			n.drained.Wait()
+		if inFlight == 0 {
+			return
 		}
+		n.drained.Wait()
 	}
 }
 

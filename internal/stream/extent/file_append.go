@@ -104,6 +104,7 @@ func (n *Node) fileFailedLocked(r *replica, cause error) error {
 		return notFound(r.id)
 	case errors.Is(cause, errNotDurable):
 		n.damageLocked(r, r.length, cause)
+		n.requestRoundLocked() // Without the note, the next run would believe the page cache.
 		return rpc.Errorf(rpc.Unknown, "extent %d: %v", r.id, cause)
 	case disk.IsFull(cause):
 		return errFull

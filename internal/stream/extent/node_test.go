@@ -219,13 +219,18 @@ func TestMoreFilesThanMayBeOpen(t *testing.T) {
 	})
 }
 
+// failNextAppend lets background work finish first, or the failure might hit that.
+func (r *rig) failNextAppend() {
+	synctest.Wait()
+	r.disk.FailNextSync()
+}
+
 func TestFailedFileSyncFailsTheReplicaForGood(t *testing.T) {
 	withRig(t, 1, func(r *rig) {
 		r.create(stream.Blobs, 1, 2)
 		stored := r.grow(1, nil, 100)
-		r.disk.FailSyncs(true)
+		r.failNextAppend()
 		r.wantCode("the append", <-r.send(1, len(stored), r.payload(9000)), rpc.Unknown)
-		r.disk.FailSyncs(false)
 		r.wantCode("its repeat", <-r.send(1, len(stored), r.payload(9000)), rpc.Fenced)
 		r.grow(2, nil, 100)
 		if got := r.nextHeartbeat(); got.Failed || !slices.Equal(got.Damaged, []stream.ExtentID{1}) {
@@ -242,9 +247,8 @@ func TestFailedJournalStopsWritesOnly(t *testing.T) {
 		r.create(stream.Log, 1, 2)
 		r.create(stream.Rows, 3)
 		stored := r.grow(1, nil, 100)
-		r.disk.FailSyncs(true)
+		r.failNextAppend()
 		r.wantCode("the append", <-r.send(1, len(stored), r.payload(100)), rpc.Unknown)
-		r.disk.FailSyncs(false)
 		r.wantCode("another log", <-r.send(2, 0, stored), rpc.Unavailable)
 		r.wantCode("a file", <-r.send(3, 0, stored), rpc.Unavailable)
 		r.wantCode("a lease", try(r, stream.Vouch, stream.VouchRequest{Extent: 2}), rpc.Unavailable)

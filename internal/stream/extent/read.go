@@ -16,6 +16,8 @@ const (
 	// maxInlineBytes keeps a read from the page cache from holding up its connection.
 	maxInlineBytes = 512 << 10
 
+	parallelJournalReads = 8 // A failover waits for these.
+
 	smallReadWorkers   = 32
 	bulkReadWorkers    = 8
 	maxQueuedReads     = 8192
@@ -159,7 +161,7 @@ func (n *Node) readReplica(r *replica, dst []byte, offset int64) error {
 	if !ok {
 		return rpc.Errorf(rpc.Corrupt, "extent %d has lost bytes between %d and %d", r.id, split, end)
 	}
-	err := n.journal.Read(dst[split-offset:], places)
+	err := n.journal.Read(dst[split-offset:], places, parallelJournalReads)
 	if err == nil && split > offset {
 		err = n.files.read(r.file, dst[:split-offset], offset)
 	}

@@ -6,18 +6,13 @@ import (
 	"sort"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"strake/internal/disk"
 	"strake/internal/stream/extent/journal"
 )
 
-const (
-	// A spill frees this fraction of the journal at once, so that a slow log costs
-	// one file sync for several segments.
-	spillDivisor   = 6
-	parallelSpills = 4
-)
+// A spill frees this fraction of the journal at once, so that a slow log costs
+// one file sync for several segments.
+const spillDivisor = 6
 
 // reclaimJournal empties old segments and releases them.
 func (n *Node) reclaimJournal() {
@@ -55,6 +50,7 @@ func spillHorizon(filled []journal.Segment, now time.Time, limits Limits) (below
 	return below
 }
 
+// spill does one thing at a time, because the journal's syncs share the disk's queue.
 func (n *Node) spill(below uint64) error {
 	old := map[*replica][]piece{}
 	n.mu.Lock()
@@ -66,12 +62,12 @@ func (n *Node) spill(below uint64) error {
 	}
 	n.mu.Unlock()
 
-	var spills errgroup.Group
-	spills.SetLimit(parallelSpills)
 	for r, pieces := range old {
-		spills.Go(func() error { return n.spillReplica(r, pieces) })
+		if err := n.spillReplica(r, pieces); err != nil {
+			return err
+		}
 	}
-	return spills.Wait()
+	return nil
 }
 
 // spillReplica copies pieces to r's file. Where the journal has lost bytes the
@@ -83,7 +79,7 @@ func (n *Node) spillReplica(r *replica, pieces []piece) error {
 		from, to := run[0].offset, run[len(run)-1].end()
 		places, _ := locate(run, from, to)
 		stored := make([]byte, to-from)
-		readErr := n.journal.Read(stored, places)
+		readErr := n.journal.Read(stored, places, 1)
 		if readErr != nil && !isLoss(readErr) {
 			return readErr
 		}

@@ -137,7 +137,7 @@ func TestRecycledSegmentShowsNothingOld(t *testing.T) {
 	old := f.write("1", "1", "1", "1", "2", "2", "2", "2", "3")
 	f.Release(old[len(old)-1].Segment)
 	f.write("3", "3", "3", "4")
-	if err := f.Read(make([]byte, 100), old[:1]); !errors.Is(err, ErrReleased) {
+	if err := f.Read(make([]byte, 100), old[:1], 1); !errors.Is(err, ErrReleased) {
 		t.Errorf("a read of a released segment gave %v", err)
 	}
 	if got := f.reopen().String(); got != "33334" {
@@ -155,7 +155,7 @@ func TestReadGathersAcrossSegments(t *testing.T) {
 		}
 	}
 	got := make([]byte, len(want))
-	if err := f.Read(got, places); err != nil || !bytes.Equal(got, want) {
+	if err := f.Read(got, places, 2); err != nil || !bytes.Equal(got, want) {
 		t.Errorf("wrong bytes (error: %v)", err)
 	}
 }
@@ -193,7 +193,7 @@ func FuzzReplay(f *testing.F) {
 		found := x.reopen()
 		for _, e := range found.entries {
 			stored := make([]byte, e.Place.Size)
-			if !e.Spoiled && (x.Read(stored, []Place{e.Place}) != nil || !bytes.Equal(stored, e.Data) || !bytes.Equal(e.Data, dataOf(e.Extent))) {
+			if !e.Spoiled && (x.Read(stored, []Place{e.Place}, 1) != nil || !bytes.Equal(stored, e.Data) || !bytes.Equal(e.Data, dataOf(e.Extent))) {
 				t.Fatalf("replayed %+v", e)
 			}
 		}

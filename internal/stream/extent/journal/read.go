@@ -11,21 +11,20 @@ import (
 // One extent's records lie among those of all the others. Reading through the
 // gaps turns thousands of small reads into a few large ones.
 const (
-	maxGapBytes   = 64 << 10
-	maxRunBytes   = 1 << 20
-	parallelReads = 8
+	maxGapBytes = 64 << 10
+	maxRunBytes = 1 << 20
 )
 
 var runBuffers = sync.Pool{New: func() any { return new([maxRunBytes]byte) }}
 
 // Read fills dst with the data at the given places, which are in the order they
-// were written and add up to its length.
-func (j *Journal) Read(dst []byte, places []Place) error {
+// were written and add up to its length. It gives the disk up to parallel reads at once.
+func (j *Journal) Read(dst []byte, places []Place, parallel int) error {
 	if len(places) == 0 {
 		return nil
 	}
 	var reads errgroup.Group
-	reads.SetLimit(parallelReads)
+	reads.SetLimit(parallel)
 	for rest := places; len(rest) > 0; {
 		count, size := nextRun(rest)
 		run, into := rest[:count], dst[:size]

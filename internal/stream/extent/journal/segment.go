@@ -113,11 +113,15 @@ func (j *Journal) create(size int64) error {
 
 func (j *Journal) recycle(old *segment) error {
 	old.close()
-	s := j.newSegment(old.size)
+	s := j.newSegment(min(old.size, j.config.MaxSegmentBytes))
 	if err := j.config.FS.Rename(old.name, s.name); err != nil {
 		return err
 	}
-	return j.makeReady(s, j.openForWriting(s))
+	err := j.openForWriting(s)
+	if err == nil && s.size < old.size { // It grew while no other was ready.
+		err = s.reader.Truncate(s.size)
+	}
+	return j.makeReady(s, err)
 }
 
 func (j *Journal) openForWriting(s *segment) (err error) {
