@@ -1,0 +1,122 @@
+package etcd
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+var (
+	gone    = report{}
+	blank   = report{Standing: empty}
+	broken  = report{Standing: damaged}
+	voter   = report{Standing: led}
+	unused  = report{Standing: running, Term: restartTerms, End: position{foundingTerm, 1}}
+	current = report{Standing: stopped, Term: 7, End: position{7, 90}}
+	lagging = report{Standing: stopped, Term: 7, End: position{7, 50}}
+	old     = report{Standing: stopped, Term: 3, End: position{3, 95}}
+)
+
+func runningAt(term uint64) report { return report{Standing: running, Term: term, End: current.End} }
+
+func TestDecide(t *testing.T) {
+	adoptFrom := func(donor int, grace time.Duration) decision {
+		return decision{action: adopt, donor: donor, term: restartTerms, grace: grace}
+	}
+	for name, tc := range map[string]struct {
+		reports []report // Our own comes first.
+		forced  uint64
+		want    decision
+	}{
+		"the others have a leader":     {[]report{current, gone, voter, gone, gone}, 0, decision{action: follow, donor: 2}},
+		"the others are electing":      {[]report{old, runningAt(7), runningAt(7), runningAt(8), gone}, 0, decision{}},
+		"all are new":                  {[]report{blank, blank, blank}, 0, decision{action: found, term: restartTerms}},
+		"some were founded first":      {[]report{blank, unused, unused, blank, blank}, 0, decision{action: found, term: restartTerms}},
+		"the silent one may have data": {[]report{blank, blank, blank, blank, gone}, 0, decision{}},
+		"damage shows earlier use":     {[]report{blank, blank, broken}, 0, decision{}},
+		"one has data, four are empty": {[]report{blank, blank, blank, blank, current}, 0, decision{}},
+
+		"a later term beats a longer log":  {[]report{old, lagging, lagging, current, lagging}, 0, adoptFrom(3, 0)},
+		"our own log is as good as any":    {[]report{current, current, current}, 0, adoptFrom(0, 0)},
+		"three of five cannot know":        {[]report{current, current, current, gone, gone}, 0, decision{}},
+		"two of three cannot know":         {[]report{current, current, gone}, 0, decision{}},
+		"four of five can":                 {[]report{old, lagging, lagging, current, gone}, 0, adoptFrom(3, graceForLast)},
+		"four of five, one of them empty":  {[]report{blank, lagging, lagging, current, gone}, 0, adoptFrom(3, graceForLastAfterLoss)},
+		"four of five, two of them lost":   {[]report{blank, broken, lagging, lagging, gone}, 0, decision{}},
+		"all five, one empty and one old":  {[]report{blank, old, lagging, lagging, current}, 0, adoptFrom(4, 0)},
+		"two kept running":                 {[]report{old, runningAt(7), runningAt(7), old, old}, 0, decision{action: raise, donor: 1, term: restartTerms}},
+		"two kept running, and have moved": {[]report{old, runningAt(restartTerms), runningAt(restartTerms), old, old}, 0, adoptFrom(1, 0)},
+
+		"forced from one survivor":   {[]report{blank, lagging, blank, gone, gone}, 2, decision{action: adopt, donor: 1, term: 2 * recoveryTerms}},
+		"forced with no survivor":    {[]report{blank, broken, blank, gone, gone}, 1, decision{}},
+		"force never founds a fresh": {[]report{blank, blank, blank, gone, gone}, 1, decision{}},
+	} {
+		got := decide(tc.reports, 0, tc.forced)
+		if got.action == wait && got.reason == "" {
+			t.Errorf("%s: waits without saying why", name)
+		}
+		if got.reason = ""; got != tc.want {
+			t.Errorf("%s: got %+v, want %+v", name, got, tc.want)
+		}
+	}
+}
+
+// Whichever majority took the last commit, whoever answers, and whichever one
+// disk is old or empty, a member that goes on does so with that commit.
+func TestDecideNeverForgets(t *testing.T) {
+	for _, seats := range []int{3, 5} {
+		for took := range 1 << seats {
+			for answering := 1; answering < 1<<seats; answering += 2 {
+				for bad := range seats {
+					for _, disk := range []report{old, blank, broken} {
+						checkNeverForgets(t, seats, took, answering, bad, disk)
+					}
+				}
+			}
+		}
+	}
+}
+
+func checkNeverForgets(t *testing.T, seats, took, answering, bad int, badDisk report) {
+	reports, holders := make([]report, seats), 0
+	for i := range reports {
+		if reports[i] = lagging; took&(1<<i) != 0 {
+			reports[i] = current
+			holders++
+		}
+		if i == bad {
+			reports[i] = badDisk
+		}
+		if answering&(1<<i) == 0 {
+			reports[i] = gone
+		}
+		reports[i].ID = fmt.Sprint(i)
+	}
+	if holders <= seats/2 {
+		return
+	}
+	d := decide(reports, 0, 0)
+	if d.action != wait && (d.action != adopt || reports[d.donor].End != current.End) {
+		t.Fatalf("%+v loses the commit, given %+v", d, reports)
+	}
+	if d.action == wait && answering == 1<<seats-1 {
+		t.Fatalf("waits though all answer: %+v", reports)
+	}
+}
+
+func TestLogAfter(t *testing.T) {
+	log := raftLog{Term: 4, Base: position{2, 10}, Entries: []entry{{Term: 2}, {Term: 3}, {Term: 3}}}
+	for name, tc := range map[string]struct{ applied, wantEnd position }{
+		"nothing applied":            {position{2, 10}, position{3, 13}},
+		"some applied":               {position{3, 12}, position{3, 13}},
+		"the database is ahead":      {position{4, 20}, position{4, 20}},
+		"the tail has been replaced": {position{4, 12}, position{4, 12}},
+	} {
+		if rest, err := log.after(tc.applied); err != nil || rest.Base != tc.applied || rest.end() != tc.wantEnd {
+			t.Errorf("%s: got %+v, %v", name, rest, err)
+		}
+	}
+	if _, err := log.after(position{2, 9}); err == nil {
+		t.Error("accepted a database from before the log begins")
+	}
+}

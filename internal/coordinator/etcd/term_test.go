@@ -1,0 +1,173 @@
+package etcd
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+)
+
+func TestChangesApplyInOrder(t *testing.T) {
+	g := startGroup(t, 3)
+	want := map[string]string{"a/empty": ""}
+	ops := []coordinator.Op{put("a/empty", ""), put("a0", "outside"), put("a", "outside")}
+	for i := range 2*loadPageRecords + 1 {
+		key := fmt.Sprintf("a/%06d", i)
+		ops, want[key] = append(ops, put(key, key)), key
+	}
+	g.commit(ops...)
+	g.await("a run of changes within one term", func() bool {
+		term := g.term()
+		for i := range 1000 {
+			term.Submit(put("a/counter", fmt.Sprint(i)), put("a/gone", "here"))
+			term.Submit(coordinator.Op{Key: "a/gone"})
+		}
+		return term.Sync(t.Context()) == nil
+	})
+	want["a/counter"] = "999"
+
+	first := g.term()
+	g.stop(g.leader())
+	if next := g.term(); next.epoch <= first.epoch || next.founding != first.founding {
+		t.Errorf("term %d of founding %d follows term %d of %d", next.epoch, next.founding, first.epoch, first.founding)
+	}
+	if got := g.load("a/"); !maps.Equal(got, want) {
+		t.Errorf("loaded %d records with the counter at %q; want %d", len(got), got["a/counter"], len(want))
+	}
+}
+
+// A term that has not noticed its successor can neither write nor vouch for a read.
+func TestSupersededTermIsFenced(t *testing.T) {
+	g := startGroup(t, 3)
+	for _, ops := range [][]coordinator.Op{nil, {put("stale", "write")}} {
+		var stale *term
+		g.await("a rival's claim", func() bool {
+			stale = g.term()
+			rival := claim(t.Context(), stale.member)
+			defer rival.end(errors.New("it has made its point"))
+			return rival.ctx.Err() == nil
+		})
+		stale.Submit(ops...)
+		if err := stale.Sync(t.Context()); rpc.CodeOf(err) != rpc.Unknown {
+			t.Fatalf("with %d ops, Sync gave %v", len(ops), err)
+		}
+	}
+	if stored := g.load(""); len(stored) != 0 {
+		t.Errorf("stored %v", stored)
+	}
+}
+
+func TestChurnDoesNotGrowTheDatabase(t *testing.T) {
+	const rounds, valueBytes = 200, 512 << 10
+	g := startGroup(t, 3)
+	for range rounds {
+		g.commit(put("root", strings.Repeat("x", valueBytes)))
+	}
+	g.await("history to be dropped", func() bool { return g.term().member.server.Backend().SizeInUse() < 3*compactAfterBytes })
+}
+
+// The member was started from an image, and now needs etcd's own snapshot.
+func TestMemberFarBehindCatchesUp(t *testing.T) {
+	g := startGroup(t, 3)
+	behind := (g.leader() + 1) % 3
+	g.await("the follower to vote", func() bool { return g.runs[behind].Condition().Voting })
+	setLinks := func(up bool) {
+		for i, c := range g.runs {
+			g.await("etcd to start", func() bool { return c.member.Load() != nil })
+			for j := range g.runs {
+				if server := c.member.Load().server; up {
+					server.MendPeer(memberID(j))
+				} else if (i == behind) != (j == behind) {
+					server.CutPeer(memberID(j))
+				}
+			}
+		}
+	}
+	setLinks(false)
+	for i := range entriesBetweenSnapshots + entriesKeptForCatchUp {
+		g.commit(put("counter", fmt.Sprint(i)))
+	}
+	want, applied := g.load(""), g.term().member.server.AppliedIndex()
+	setLinks(true)
+	g.await("the follower to catch up", func() bool { return g.runs[behind].member.Load().server.AppliedIndex() >= applied })
+
+	for i := range 3 {
+		g.stop(i)
+	}
+	if r := g.runs[behind].inspect(); r.Standing != stopped || r.End.Index < applied {
+		t.Errorf("its disk reports %+v, having applied %d", r, applied)
+	}
+	for i := range 3 {
+		g.start(i)
+	}
+	if got := g.load(""); !maps.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+// Etcd would serve this value without complaint.
+func TestFlippedBitInTheDatabaseIsNotBelieved(t *testing.T) {
+	const value = "a value that only this test writes"
+	g := startGroup(t, 3)
+	g.commit(put("key", value))
+	victim := g.leader()
+	for i := range 3 {
+		g.stop(i)
+	}
+	path := datadir.ToBackendFileName(disk(g.dirs[victim]).current())
+	stored, err := os.ReadFile(path)
+	if err != nil || !bytes.Contains(stored, []byte(value)) {
+		t.Fatalf("the value is not in the database: %v", err)
+	}
+	if err := os.WriteFile(path, bytes.ReplaceAll(stored, []byte(value), []byte("A"+value[1:])), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if r := g.runs[victim].inspect(); r.Standing != damaged {
+		t.Errorf("its disk reports %+v", r)
+	}
+	for i := range 3 {
+		g.start(i)
+	}
+	if got := g.load("")["key"]; got != value {
+		t.Errorf("got %q", got)
+	}
+}
+
+// BenchmarkMillionRecords times what grows with the managers' state.
+func BenchmarkMillionRecords(b *testing.B) {
+	const records, perChange = 1_000_000, 5000
+	g := startGroup(b, 3)
+	value := make([]byte, 130)
+	for first := 0; first < records; first += perChange {
+		ops := make([]coordinator.Op, perChange)
+		for i := range ops {
+			ops[i] = coordinator.Op{Key: fmt.Sprintf("extent/%012d", first+i), Value: value}
+		}
+		g.commit(ops...)
+	}
+	var loading, rejoining time.Duration
+	for b.Loop() {
+		began := time.Now()
+		if err := g.term().Load("extent/", func(string, []byte) error { return nil }); err != nil {
+			b.Fatal(err)
+		}
+		loading += time.Since(began)
+		follower := (g.leader() + 1) % 3
+		g.stop(follower)
+		began = time.Now()
+		g.start(follower)
+		g.await("the follower to vote", func() bool { return g.runs[follower].Condition().Voting })
+		rejoining += time.Since(began)
+	}
+	b.ReportMetric(loading.Seconds()/float64(b.N), "s/load")
+	b.ReportMetric(rejoining.Seconds()/float64(b.N), "s/rejoin")
+}
