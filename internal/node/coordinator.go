@@ -4,6 +4,7 @@ import (
 	"context"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"strake/internal/admin"
@@ -18,8 +19,8 @@ import (
 const (
 	// A leader that has heard from no storage node for this long may be cut off
 	// from them, though not from its peers, and lets another coordinator try.
-	deafAfter         = 4 * time.Second
-	deafCheckInterval = time.Second
+	deafAfter            = 4 * time.Second
+	silenceCheckInterval = time.Second
 )
 
 func (p *process) addCoordinator() error {
@@ -44,7 +45,7 @@ func (p *process) addCoordinator() error {
 		if _, err := ranges.Start(term, streamManager); err != nil {
 			return err
 		}
-		go p.abdicateIfDeaf(term.Context(), member)
+		go p.watchSilence(term.Context(), member)
 		return nil
 	}
 	member, err := etcd.New(config)
@@ -55,14 +56,36 @@ func (p *process) addCoordinator() error {
 	return nil
 }
 
-func (p *process) abdicateIfDeaf(term context.Context, member *etcd.Coordinator) {
-	for rpc.Sleep(term, deafCheckInterval) == nil {
+// watchSilence deals with the two reasons for a node's silence that lie on our side.
+func (p *process) watchSilence(term context.Context, member *etcd.Coordinator) {
+	for rpc.Sleep(term, silenceCheckInterval) == nil {
 		status, err := stream.Status.Call(term, p.endpoint.Peer(p.self.Addr), rpc.None{})
-		if err == nil && deaf(status.Nodes) {
+		if err != nil {
+			continue
+		}
+		p.remindOfRoster(term, status.Nodes)
+		if deaf(status.Nodes) {
 			p.log.Warn("no storage node has been heard from lately; handing leadership on")
 			member.Abdicate()
 		}
 	}
+}
+
+// remindOfRoster reaches a node whose every known coordinator has been replaced.
+func (p *process) remindOfRoster(ctx context.Context, nodes []stream.NodeStatus) {
+	roster := p.roster.Current()
+	if roster.Version <= 1 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
+	defer cancel()
+	var telling sync.WaitGroup
+	for _, n := range nodes {
+		if n.Silence > silenceCheckInterval/2 && n.Duty != stream.Removed {
+			telling.Go(func() { _, _ = coordinator.TellRoster.Call(ctx, p.endpoint.Peer(n.Node.Addr), roster) }) // Most are simply down.
+		}
+	}
+	telling.Wait()
 }
 
 func deaf(nodes []stream.NodeStatus) bool {

@@ -19,6 +19,10 @@ const (
 
 // addMembership keeps the node's idea of its cluster up to date.
 func (p *process) addMembership() error {
+	coordinator.TellRoster.Serve(p.endpoint, func(_ context.Context, roster coordinator.Roster) (rpc.None, error) {
+		p.roster.Hear(roster)
+		return rpc.None{}, nil
+	})
 	p.parts = append(p.parts, part{name: "gossip", run: p.gossip})
 	if !p.config.Has(admin.Extent) && !p.config.Has(admin.Partition) && !p.config.Has(admin.Frontend) {
 		return nil

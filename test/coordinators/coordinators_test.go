@@ -207,8 +207,11 @@ func TestLostMajorityNeedsTheOperator(t *testing.T) {
 	ledger.Record()
 	status := c.Status()
 	newest := status.Ranges[len(status.Ranges)-1]
-	if id, _ := strconv.ParseUint(newest.ID, 10, 64); min(id, newest.Epoch, uint64(status.Streams.Manager)) < coordinator.RecoveryStride {
-		t.Errorf("manager %d made %+v, and so may reuse what it has forgotten", status.Streams.Manager, newest)
+	id, _ := strconv.ParseUint(newest.ID, 10, 64)
+	oldest := status.Ranges[0]
+	c.JSON(nil, "range", "move", oldest.ID, "--to", slices.DeleteFunc(c.IDs(admin.Partition), func(id string) bool { return id == oldest.Owner })[0])
+	if epoch := c.Status().Ranges[0].Epoch; min(id, epoch, uint64(status.Streams.Manager)) < coordinator.RecoveryStride {
+		t.Errorf("manager %d gave out the ID %d and the epoch %d, and so may reuse what it has forgotten", status.Streams.Manager, id, epoch)
 	}
 	c.AwaitVerified()
 }
@@ -223,6 +226,7 @@ func TestAllDisksLostLeavesTheExtentsAlone(t *testing.T) {
 	}
 	c.Wipe(all...)
 	c.StartNodes(all...)
+	c.Reload() // Our client would not believe a leader whose epoch has gone back.
 	c.Restart("r2n1")
 	for _, id := range []string{"r1n1", "r2n1"} {
 		c.Await(id+" to say that it refuses the new coordinators", func() error {
@@ -239,7 +243,6 @@ func TestAllDisksLostLeavesTheExtentsAlone(t *testing.T) {
 		restore()
 	}
 	c.StartNodes(all...)
-	c.Reload()
 	c.AwaitHealthy()
 	ledger.Check(t)
 }

@@ -58,6 +58,9 @@ func startGroup(t testing.TB, seats int) *group {
 	for i := range seats {
 		g.start(i)
 	}
+	for _, c := range g.runs {
+		g.await("every member to vote", func() bool { return c.Condition().Voting })
+	}
 	return g
 }
 

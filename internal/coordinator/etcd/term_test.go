@@ -79,10 +79,8 @@ func TestChurnDoesNotGrowTheDatabase(t *testing.T) {
 func TestMemberFarBehindCatchesUp(t *testing.T) {
 	g := startGroup(t, 3)
 	behind := (g.leader() + 1) % 3
-	g.await("the follower to vote", func() bool { return g.runs[behind].Condition().Voting })
 	setLinks := func(up bool) {
 		for i, c := range g.runs {
-			g.await("etcd to start", func() bool { return c.member.Load() != nil })
 			for j := range g.runs {
 				if server := c.member.Load().server; up {
 					server.MendPeer(memberID(j))
@@ -98,7 +96,10 @@ func TestMemberFarBehindCatchesUp(t *testing.T) {
 	}
 	want, applied := g.load(""), g.term().member.server.AppliedIndex()
 	setLinks(true)
-	g.await("the follower to catch up", func() bool { return g.runs[behind].member.Load().server.AppliedIndex() >= applied })
+	g.await("the follower to catch up", func() bool {
+		g.commit(coordinator.Op{Key: "absent"}) // Etcd counts entries as applied, but not snapshots.
+		return g.runs[behind].member.Load().server.AppliedIndex() >= applied
+	})
 
 	for i := range 3 {
 		g.stop(i)
