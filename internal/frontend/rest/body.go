@@ -114,9 +114,8 @@ func (u *upload) Read(b []byte) (n int, err error) {
 	return n, Fail("InvalidInput", "The request's body ended early, was malformed or came too slowly.")
 }
 
-// discardRest reads what the handler left, unless that is too much. Closing a
-// connection with bytes unread resets it, and a client that is still sending
-// would see only that, and never the refusal.
+// discardRest reads what the handler left, so that the connection can be used
+// again. If that is too much, it is left to conn.Close.
 func (u *upload) discardRest() {
 	const maxDiscardedBytes = 32 << 20
 	if u.received != u.length && u.length-u.received <= maxDiscardedBytes {

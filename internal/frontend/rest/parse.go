@@ -72,13 +72,20 @@ func trimBlanks(s string) string {
 	return s
 }
 
+// parsePath finds the account at the start of the path, unless the host has the
+// form of Azure's own, as in acme.blob.example.com.
 func (r *Request) parsePath(raw string) error {
 	path, err := url.PathUnescape(raw)
 	if err != nil || !strings.HasPrefix(raw, "/") {
 		return Fail("InvalidUri", "")
 	}
 	r.RawPath = raw
-	r.Account, r.Path, _ = strings.Cut(path[1:], "/")
+	label, domain, _ := strings.Cut(r.Header("Host"), ".")
+	if service, _, more := strings.Cut(domain, "."); more && service == string(r.Service) {
+		r.Account, r.Path, r.accountInHost = label, path[1:], true
+	} else {
+		r.Account, r.Path, _ = strings.Cut(path[1:], "/")
+	}
 	r.Account, r.Secondary = strings.CutSuffix(r.Account, secondarySuffix)
 	return nil
 }

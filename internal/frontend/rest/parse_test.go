@@ -27,6 +27,20 @@ func TestSubrequestsStayInTheirAccount(t *testing.T) {
 	}
 }
 
+func TestAHostMayNameTheAccount(t *testing.T) {
+	for host, want := range map[string]string{
+		"127.0.0.1:10000":                 "first second http://127.0.0.1:10000/first",
+		"storage.example.com":             "first second http://storage.example.com/first",
+		"acme.blob.example.com:10000":     "acme first/second http://acme.blob.example.com:10000",
+		"acme-secondary.blob.example.com": "acme first/second http://acme-secondary.blob.example.com",
+	} {
+		r, err := NewRequest(t.Context(), Blob, "GET", "/first/second", Field{"Host", host})
+		if got := r.Account + " " + r.Path + " " + r.Endpoint(); err != nil || got != want {
+			t.Errorf("%s: got %s, %v", host, got, err)
+		}
+	}
+}
+
 func TestMetadataIsChecked(t *testing.T) {
 	for headers, want := range map[string]string{
 		"x-ms-meta-_a1: v":                          "",

@@ -44,7 +44,7 @@ type Field struct{ Name, Value string }
 type Request struct {
 	Service Kind
 	Method  string
-	RawPath string // As sent: still escaped, and starting with the account.
+	RawPath string // As sent: still escaped, and with the account unless the host names that.
 	Account string
 	Path    string // What follows "/account/", unescaped.
 	Version string // Well formed, so versions compare as strings.
@@ -64,6 +64,8 @@ type Request struct {
 	body     io.Reader
 	reserved int64
 	applied  bool
+
+	accountInHost bool
 }
 
 // NewRequest makes a request without a body that came by no connection, such as
@@ -133,6 +135,9 @@ func (r *Request) Endpoint() string {
 	if r.TLS {
 		scheme = "https://"
 	}
+	if r.accountInHost {
+		return scheme + r.Header("Host")
+	}
 	return scheme + r.Header("Host") + "/" + r.Account
 }
 
@@ -169,7 +174,7 @@ func (r *Request) Subrequest(message []byte) (*Request, error) {
 	if err := sub.parse(target[:protocol], headers); err != nil {
 		return nil, err
 	}
-	if sub.Account != r.Account {
+	if sub.Account != r.Account || r.accountInHost {
 		path, _ := url.PathUnescape(sub.RawPath[1:]) // It has just been parsed.
 		sub.Account, sub.Path = r.Account, path
 	}

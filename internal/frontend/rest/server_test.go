@@ -175,7 +175,7 @@ func TestBodiesKeepTheConnectionInStep(t *testing.T) {
 }
 
 func TestAClientThatSendsAllBeforeItReadsSeesAnEarlyRefusal(t *testing.T) {
-	if got, _ := serve(t, Blob, echoBody).ask("PUT", "/acct/echo", "", strings.Repeat("x", 32<<20)); got.StatusCode != http.StatusRequestEntityTooLarge {
+	if got, _ := serve(t, Blob, echoBody).ask("PUT", "/acct/echo", "", strings.Repeat("x", 64<<20)); got.StatusCode != http.StatusRequestEntityTooLarge {
 		t.Error(got.Status)
 	}
 }
