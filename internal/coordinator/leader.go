@@ -109,9 +109,12 @@ func (l *Leader) attempt(ctx context.Context, known *sighting, method rpc.Method
 		case <-ctx.Done():
 			return nil, rpc.Errorf(rpc.Unknown, "%s: %v", method.Name, context.Cause(ctx))
 		case <-suspicion.C:
-			// A long poll on a leader that answers other calls is no cause for a search.
-			if known.peer.Silence(method.Lane) >= suspectAfter/2 {
+			// A long poll is no cause for a search while the leader answers other calls,
+			// so a quiet leader is first given one to answer.
+			if silence := known.peer.Silence(method.Lane); silence > suspectAfter {
 				l.search()
+			} else if silence >= suspectAfter-searchInterval {
+				go l.probe(known.peer)
 			}
 			suspicion.Reset(searchInterval)
 		}

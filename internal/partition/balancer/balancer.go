@@ -42,7 +42,7 @@ type Range struct {
 	BlobBytes int64
 
 	NoMerge     bool // An operator chose its bounds or its server.
-	NoMove      bool // An operator chose its server.
+	NoMove      bool // An operator chose its server, so only a gross overload moves it.
 	NoSizeSplit bool // It was lately found to have no middle.
 }
 

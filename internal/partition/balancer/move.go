@@ -15,6 +15,10 @@ const (
 	// servers, in fair shares. It must also be worth the pause in the moved load.
 	minGain         = 0.04
 	minGainPerMoved = 0.1
+
+	// overruleLoad is how heavy a server must be, in fair shares, to lose ranges
+	// that an operator put there.
+	overruleLoad = 1.5
 )
 
 // moveByLoad takes ranges from the heaviest servers to the lightest, for as long
@@ -27,7 +31,7 @@ func (d *decision) moveByLoad() {
 		if r.Server != NoServer {
 			calm[r.Server] = min(calm[r.Server], r.Age)
 		}
-		if !d.taken[i] && !r.NoMove && r.Age >= restTime {
+		if !d.taken[i] && d.mayMove(r) {
 			movable[r.Server] = append(movable[r.Server], i)
 		}
 	}
@@ -36,6 +40,13 @@ func (d *decision) moveByLoad() {
 		}
 	}
 	d.clearAroundHotKeys(movable)
+}
+
+func (d *decision) mayMove(r Range) bool {
+	if r.NoMove {
+		return r.Age >= inertiaAfter && d.loads[r.Server] > overruleLoad
+	}
+	return r.Age >= restTime
 }
 
 // relieve moves one of a server's ranges, if that is called for and would help.

@@ -32,6 +32,7 @@ var eventKinds = map[balancer.Kind]partition.EventKind{
 
 // balance starts the changes that the balancer asks for.
 func (m *Manager) balance(now time.Time) {
+	m.dropOldSamples(now)
 	m.chooseWatched()
 	var servers []*server
 	if !m.settings.BalancerOff {
@@ -81,11 +82,17 @@ func (m *Manager) snapshot(servers []*server, now time.Time) balancer.Snapshot {
 		}
 		if now.Sub(r.sampledAt) < freshSamplesAge {
 			snapshot.Ranges[i].Samples = r.samples
-		} else if now.Sub(r.sampledAt) > hotKeyAge {
-			r.samples = nil
 		}
 	}
 	return snapshot
+}
+
+func (m *Manager) dropOldSamples(now time.Time) {
+	for _, r := range m.ranges {
+		if r.samples != nil && now.Sub(r.sampledAt) > hotKeyAge {
+			r.samples = nil
+		}
+	}
 }
 
 func (m *Manager) chooseWatched() {

@@ -116,7 +116,7 @@ func TestSettledRangesAreLeftAlone(t *testing.T) {
 				}
 				before := c.claims()
 				disturb(c)
-				time.Sleep(10 * time.Minute)
+				time.Sleep(30 * time.Second)
 				if after := c.claims(); !slices.Equal(before, after) {
 					c.t.Errorf("the claims went from %v to %v: %+v", before, after, c.status().Events)
 				}

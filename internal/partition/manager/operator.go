@@ -125,8 +125,11 @@ func (m *Manager) startInTurn(ctx context.Context, id partition.RangeID, plan fu
 		m.start(c)
 		return true, nil
 	})
-	if errors.Is(err, context.DeadlineExceeded) {
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
 		err = rpc.Errorf(rpc.Unavailable, "range %d was not free to be changed within %v", id, operatorPatience)
+	case errors.Is(err, context.Canceled):
+		err = errNotLeading
 	}
 	return c, err
 }

@@ -36,7 +36,7 @@ func TestChangesByHand(t *testing.T) {
 		expect(c.must(c.merge("f")), "[f, )@s2 ")
 
 		c.newTerm()
-		time.Sleep(30 * time.Minute)
+		time.Sleep(10 * time.Minute)
 		expect(c.status().Ranges, "[, c)@s1 [c, f)@s1 [f, )@s2 ")
 
 		location, err := partition.Locate.Call(c.ctx, c.leader, []byte("g"))
@@ -171,7 +171,7 @@ func TestLoadSpreadsAndRestsAndRangesMergeWhenItEnds(t *testing.T) {
 		}
 
 		c.with(func() { c.demand = nil })
-		time.Sleep(30 * time.Minute)
+		time.Sleep(20 * time.Minute)
 		if ranges := c.status().Ranges; len(ranges) != 1 {
 			c.t.Errorf("long after the load: %s", layout(ranges))
 		}

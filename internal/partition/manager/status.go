@@ -42,7 +42,16 @@ func (m *Manager) status(ctx context.Context, _ rpc.None) (partition.ClusterStat
 	if err := m.awaitRollCall(ctx); err != nil {
 		return partition.ClusterStatus{}, err
 	}
-	return m.Status(), m.term.Sync(ctx)
+	return m.Status(), m.confirm(ctx)
+}
+
+// confirm makes sure that what has just been read is durable and still this
+// manager's to say. If not, the caller may as well ask the next one.
+func (m *Manager) confirm(ctx context.Context) error {
+	if m.term.Sync(ctx) != nil {
+		return errNotLeading
+	}
+	return nil
 }
 
 // Status describes the cluster as this manager sees it, which may be a little
@@ -141,7 +150,7 @@ func (m *Manager) locate(ctx context.Context, key []byte) (partition.Location, e
 			location.LogReplicas = m.logReplicas(patience, location.Range.Range)
 		}
 		if len(location.LogReplicas) > 0 || rpc.Sleep(patience, tickInterval) != nil {
-			return location, m.term.Sync(ctx)
+			return location, m.confirm(ctx)
 		}
 	}
 }

@@ -1,0 +1,44 @@
+package coordinator
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"strake/internal/rpc"
+	"strake/internal/rpc/rpctest"
+)
+
+func TestALongPollSearchesOnlyWhenTheLeaderFallsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		longPoll := rpc.Method{ID: 0x01ff, Name: "long-poll"}
+		network := rpctest.NewNetwork()
+		leading, standby := network.Endpoint(t, "leading"), network.Endpoint(t, "standby")
+		var state Memory
+		Announce(leading, state.Begin(t.Context()))
+		leading.Handle(longPoll, func(rpc.Call, []byte) {})
+		var searches atomic.Int64
+		askIfLeading.Serve(standby, func(context.Context, rpc.None) (Epoch, error) {
+			searches.Add(1)
+			return 0, rpc.Errorf(rpc.NotLeader, "standing by")
+		})
+
+		const healthyFor = 10 * time.Second
+		time.AfterFunc(healthyFor, func() {
+			network.Isolate("leading")
+			Announce(standby, state.Begin(t.Context()))
+		})
+		began := time.Now()
+		leader := NewLeader(network.Endpoint(t, "client"), []string{"leading", "standby"})
+		_, err := leader.Call(t.Context(), longPoll, nil, nil)
+		if n := searches.Load(); n > 1 {
+			t.Errorf("%d searches while the leader was well", n)
+		}
+		if took := time.Since(began) - healthyFor; rpc.CodeOf(err) != rpc.Unknown || took > 2*suspectAfter {
+			t.Errorf("%v after the leader fell silent: %v", took, err)
+		}
+		time.Sleep(time.Minute) // Lets the probes end.
+	})
+}
