@@ -84,6 +84,9 @@ func TestATakeoverDuringAnAllocationRefusesIt(t *testing.T) {
 		allocation := inBackground(c, stream.Allocate, stream.AllocateRequest{Owner: c.owner, Kind: stream.Log})
 		c.takeOver()
 		wantCode(c, "an extent that the takeover did not fence", allocation(), rpc.Fenced)
+		if logs := call(c.office, stream.OpenLogs, firstSet); len(logs) > 0 {
+			c.Errorf("the new owner's set has gained %+v", logs)
+		}
 		c.awaitOrder(5 * time.Second)
 	})
 }

@@ -98,8 +98,9 @@ type cluster struct {
 
 type server struct {
 	coordinator.Member
-	disk *disk.Memory
-	stop func() // Nil unless it runs.
+	disk     *disk.Memory
+	endpoint *rpc.Endpoint
+	stop     func() // Nil unless it runs.
 }
 
 func withCluster(t *testing.T, racks, perRack int, test func(*cluster)) {
@@ -144,6 +145,7 @@ func (c *cluster) start(ids ...string) {
 		ctx, cancel := context.WithCancel(c.Context())
 		ended := make(chan error)
 		go func() { ended <- node.Run(ctx) }()
+		s.endpoint = endpoint
 		s.stop = func() {
 			endpoint.Close()
 			s.disk.Crash()
