@@ -1,6 +1,8 @@
 package table
 
 import (
+	"encoding/base64"
+	"slices"
 	"strconv"
 
 	"strake/internal/frontend/rest"
@@ -85,6 +87,9 @@ func (c *call) queryEntities(resource odata.Resource) error {
 	if err != nil {
 		return err
 	}
+	if err := c.makeRoom(page.Entities); err != nil {
+		return err
+	}
 	if page.Next != nil && q.Limit > 0 {
 		partition, row := keys.Split(page.Next)
 		c.setToken("x-ms-continuation-NextPartitionKey", partition)
@@ -92,6 +97,23 @@ func (c *call) queryEntities(resource odata.Resource) error {
 	}
 	c.encoder.Table, c.encoder.Selection = resource.Table, q.Selection
 	c.sendJSON(c.encoder.AppendEntities(c.w.Body, page.Entities))
+	return nil
+}
+
+// makeRoom sizes the response for a page. A large one counts against the
+// front-end's memory until it has been sent, however slowly the client reads.
+func (c *call) makeRoom(entities []entity.Entity) error {
+	const metadataBytes, largeBytes = 256, 256 << 10
+	size := 0
+	for i := range entities {
+		size += metadataBytes + base64.StdEncoding.EncodedLen(len(entities[i].Properties))
+	}
+	if size > largeBytes {
+		if err := c.r.Reserve(int64(size)); err != nil {
+			return err
+		}
+	}
+	c.w.Body = slices.Grow(c.w.Body, size)
 	return nil
 }
 

@@ -9,7 +9,7 @@ import pytest
 from azure.core import MatchConditions
 from azure.core.credentials import AzureNamedKeyCredential, AzureSasCredential
 from azure.core.exceptions import HttpResponseError, ResourceExistsError, ResourceModifiedError, ResourceNotFoundError
-from azure.data.tables import EdmType, EntityProperty, TableClient, TableTransactionError, generate_table_sas
+from azure.data.tables import EdmType, EntityProperty, TableAccessPolicy, TableClient, TableTransactionError, generate_table_sas
 from azure.storage.blob import ContainerClient
 from azure.storage.queue import QueueClient
 
@@ -74,13 +74,31 @@ def test_a_filtered_query_in_pages(table):
     assert [[e["n"] for e in page] for page in found.by_page()] == [[20, 21, 22, 23], [24, 20, 21, 22], [23, 24]]
 
 
+def signed(table, **terms):
+    """A client for the same table that has only a shared access signature."""
+    key = AzureNamedKeyCredential(os.environ["STRAKE_ACCOUNT"], os.environ["STRAKE_KEY"])
+    token = generate_table_sas(key, table.table_name, **terms)
+    return TableClient(os.environ["STRAKE_TABLE"], table.table_name, credential=AzureSasCredential(token))
+
+
+def in_an_hour():
+    return datetime.now(timezone.utc) + timedelta(hours=1)
+
+
+def test_a_stored_policy_can_be_revoked(table):
+    table.set_table_access_policy({"readers": TableAccessPolicy(permission="r", expiry=in_an_hour())})
+    reader = signed(table, policy_id="readers")
+    assert list(reader.list_entities()) == []
+    table.set_table_access_policy({})
+    with pytest.raises(HttpResponseError) as failure:
+        list(reader.list_entities())
+    assert failure.value.status_code == 403
+
+
 def test_a_signature_for_a_range_of_keys(table):
     for partition in "abc":
         table.create_entity({"PartitionKey": partition, "RowKey": "r"})
-    key = AzureNamedKeyCredential(os.environ["STRAKE_ACCOUNT"], os.environ["STRAKE_KEY"])
-    expiry = datetime.now(timezone.utc) + timedelta(hours=1)
-    token = generate_table_sas(key, table.table_name, permission="ra", expiry=expiry, start_pk="b", end_pk="b")
-    tenant = TableClient(os.environ["STRAKE_TABLE"], table.table_name, credential=AzureSasCredential(token))
+    tenant = signed(table, permission="ra", expiry=in_an_hour(), start_pk="b", end_pk="b")
     assert [e["PartitionKey"] for e in tenant.list_entities()] == ["b"]
     with pytest.raises(HttpResponseError) as failure:
         tenant.create_entity({"PartitionKey": "c", "RowKey": "new"})

@@ -36,8 +36,8 @@ type field struct {
 
 // Reset makes the decoder's memory free for use again.
 func (d *Decoder) Reset() {
-	clear(d.fields[:cap(d.fields)])
-	d.scanner, d.properties = scanner{decoded: d.scanner.decoded[:0]}, d.properties[:0]
+	clear(d.fields) // They refer to the input.
+	*d = Decoder{scanner{decoded: d.scanner.decoded[:0]}, d.fields[:0], d.binary, d.properties[:0]}
 }
 
 // Entity reads an entity and checks it against Azure's limits. A key that the
