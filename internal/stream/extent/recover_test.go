@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"strake/internal/disk"
@@ -155,6 +156,26 @@ func TestReportedLengthsSurviveAPowerCutAfterAKill(t *testing.T) {
 		w.verifyAll()
 		w.crashAndRestart()
 		w.verifyAll()
+	})
+}
+
+func TestAppendFoundOnlyInThePageCacheIsSyncedBeforeItIsReported(t *testing.T) {
+	forSeeds(t, 20, func(w *workload) {
+		w.create(stream.Log, 1)
+		w.create(stream.Blobs, 2)
+		synctest.Wait()
+		w.disk.SetLatency(time.Millisecond)
+		blocks := w.payload(5000)
+		w.send(1, 0, blocks)
+		w.send(2, 0, blocks)
+		synctest.Wait()
+		w.ok(w.node.config.FS.Close()) // Killed between the writes and their syncs.
+		w.tamper(func(disk.FS) {})
+		for range 2 {
+			w.wantFence(1, stream.Restarted, len(blocks))
+			w.wantFence(2, stream.Restarted, len(blocks))
+			w.crashAndRestart()
+		}
 	})
 }
 

@@ -69,7 +69,7 @@ func TestCopyTakesWhatAShortReplicaHas(t *testing.T) {
 }
 
 func TestInterruptedCopyKeepsTheOldReplica(t *testing.T) {
-	for step := range 12 {
+	for step := range 24 { // The later ones come after the copy has answered.
 		withSources(t, stream.Rows, uint64(step), func(_, _, target *rig, stored []byte, request stream.CopyRequest) {
 			target.create(stream.Rows, 1)
 			target.ok(<-target.send(1, 0, stored[:708]))
