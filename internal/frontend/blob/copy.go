@@ -39,7 +39,7 @@ func (c *call) findSource(vouch bool) (source, error) {
 	if !c.inCluster(r.Header("Host")) {
 		return source{}, rest.Fail("CannotVerifyCopySource", "Only a blob in this cluster can be a source.")
 	}
-	from := &call{Config: c.Config, r: r}
+	from := &call{service: c.service, r: r}
 	level, err := from.resolve()
 	s := source{ref: from.ref, snapshot: from.snapshot("snapshot"), conditions: c.conditionsIn(&sourceConditions)}
 	withTags := s.conditions.IfTags != "" || c.copiesTags()

@@ -10,7 +10,7 @@ import (
 
 const (
 	// A download is fetched in windows, a few of them ahead of its reader.
-	windowBytes  = 1 << 20
+	windowBytes  = 512 << 10
 	windowPieces = 16
 	windowsAhead = 4
 )
@@ -42,7 +42,7 @@ func (c *call) open(content *blob.Content) (*download, error) {
 		streams: c.Streams, freshContext: c.r.FreshContext, release: c.hold(content),
 		unasked: content.Range, pieces: content.Pieces,
 	}
-	if err := c.r.Reserve(min(content.Range.Len(), (windowsAhead+1)*windowBytes)); err != nil {
+	if err := c.r.Reserve(min(content.Range.Len(), windowsAhead*windowBytes)); err != nil {
 		d.Close()
 		return nil, err
 	}

@@ -181,7 +181,7 @@ func TestWindowsCoverADownloadExactly(t *testing.T) {
 		within, pieces := d.nextWindow()
 		got = append(got, fmt.Sprint(within.Len(), "/", len(pieces)))
 	}
-	if want := "[37/16 58/16 1048576/1 1048576/0]"; fmt.Sprint(got) != want {
+	if want := "[37/16 58/16 524288/1 524288/0]"; fmt.Sprint(got) != want {
 		t.Errorf("got windows of %v bytes and pieces, want %s", got, want)
 	}
 }

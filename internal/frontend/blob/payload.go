@@ -1,11 +1,12 @@
 package blob
 
 import (
+	"cmp"
+	"context"
 	"crypto/rand"
 	"io"
 	"net/http"
 	"strconv"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -93,16 +94,11 @@ func (c *call) receive(p *payload, commit func(blob.Body) error) (err error) {
 		}
 	}
 	var body blob.Body
-	if p.length <= blob.ChunkBytes {
-		body.Last, err = p.readLast(p.length)
-	} else {
+	if p.length > blob.ChunkBytes {
 		body, err = c.upload(p)
 	}
 	if err == nil {
-		if p.length > unreservedBytes {
-			c.r.Renew()
-		}
-		err = commit(body)
+		err = c.finish(p, body, commit)
 	}
 	if err != nil {
 		c.abandon(body)
@@ -119,29 +115,33 @@ func (c *call) receive(p *payload, commit func(blob.Body) error) (err error) {
 // upload sends ahead all but the last chunk of a long payload.
 func (c *call) upload(p *payload) (body blob.Body, err error) {
 	id := rand.Text()
-	body.UploadID = id
-	var sending errgroup.Group
-	var failed atomic.Bool
+	sending, failed := errgroup.WithContext(context.Background())
 	sending.SetLimit(chunksInFlight)
-	for ; p.length-body.Uploaded > blob.ChunkBytes && !failed.Load(); body.Uploaded += blob.ChunkBytes {
+	for body.UploadID = id; p.length-body.Uploaded > blob.ChunkBytes && failed.Err() == nil; body.Uploaded += blob.ChunkBytes {
+		done, offset := c.pacer.admit(c.ref, blob.ChunkBytes), body.Uploaded
 		var chunk []byte
 		if chunk, err = p.read(blob.ChunkBytes); err != nil {
+			done()
 			break
 		}
-		offset := body.Uploaded
 		sending.Go(func() error {
-			err := c.ref.Upload(c.r.FreshContext, id, offset, chunk)
-			failed.CompareAndSwap(false, err != nil)
-			return err
+			defer done()
+			return c.ref.Upload(c.r.FreshContext, id, offset, chunk)
 		})
 	}
-	if err == nil && !failed.Load() {
-		body.Last, err = p.readLast(p.length - body.Uploaded)
+	return body, cmp.Or(sending.Wait(), err)
+}
+
+// finish reads what has not been sent ahead, checks the whole, and commits it.
+func (c *call) finish(p *payload, body blob.Body, commit func(blob.Body) error) (err error) {
+	defer c.pacer.admit(c.ref, p.length-body.Uploaded)()
+	if body.Last, err = p.readLast(p.length - body.Uploaded); err != nil {
+		return err
 	}
-	if sendErr := sending.Wait(); sendErr != nil {
-		err = sendErr
+	if p.length > unreservedBytes {
+		c.r.Renew()
 	}
-	return body, err
+	return commit(body)
 }
 
 // abandon frees the chunks of a failed upload, without delaying the answer. If

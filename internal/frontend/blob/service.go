@@ -42,14 +42,18 @@ type Config struct {
 
 // New returns the Blob service.
 func New(config Config) rest.Service {
-	return rest.Service{Kind: rest.Blob, Codes: codes, Handle: func(w *rest.Response, r *rest.Request) error {
-		return config.serve(w, r)
-	}}
+	s := &service{config, newPacer()}
+	return rest.Service{Kind: rest.Blob, Codes: codes, Handle: s.serve}
+}
+
+type service struct {
+	Config
+	pacer *pacer
 }
 
 // call is one request being answered.
 type call struct {
-	*Config
+	*service
 	w     *rest.Response
 	r     *rest.Request
 	grant auth.Grant
@@ -60,8 +64,8 @@ type call struct {
 	invalid error
 }
 
-func (s *Config) serve(w *rest.Response, r *rest.Request) (err error) {
-	c := &call{Config: s, w: w, r: r}
+func (s *service) serve(w *rest.Response, r *rest.Request) (err error) {
+	c := &call{service: s, w: w, r: r}
 	if c.grant, err = s.Auth.Authenticate(r); err != nil {
 		return err
 	}

@@ -34,10 +34,10 @@ func Expire(tx partition.Tx, key []byte) error {
 	}
 	if name[0] == stageRow {
 		_, err = b.dropStage()
-		return err
+	} else {
+		_, err = b.takeUpload(key)
 	}
-	b.delete(key)
-	return nil
+	return err
 }
 
 // Ref names a blob.

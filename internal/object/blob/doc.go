@@ -8,7 +8,8 @@
 //	c                   the stage: which uncommitted blocks are current
 //	p <layout> <bound>  a segment: earlier pieces of a long blob or snapshot
 //	s <stage> <block>   the pieces of an uncommitted block
-//	u <upload>          the pieces of a long request body, while it arrives
+//	u <upload>          a long request body that is still arriving
+//	u <upload> <offset> the piece of one of its chunks
 //
 // Content is a sorted list of pieces, each a window onto a span that never
 // changes. So snapshots, copies and block lists copy pieces, and move no bytes.
@@ -18,6 +19,6 @@
 //     in one command, however many commands brought the bytes.
 //  2. Spans are stored only in Row.Spans, where the collector finds and moves them.
 //  3. A segment belongs to exactly one head, and is removed with it.
-//  4. Rows that no head leads to expire.
+//  4. Stages and uploads expire, and take their blocks and chunks with them.
 //  5. An ETag is the time of a write, so none repeats.
 package blob

@@ -2,11 +2,14 @@ package blob
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"time"
 
 	"strake/internal/partition"
+	"strake/internal/partition/keys"
 	"strake/internal/rpc"
+	"strake/internal/wire"
 )
 
 const (
@@ -60,12 +63,9 @@ var uploadCommand = define(partition.Command{Op: 0x44, Name: "blob.upload", Effe
 			return none{}, err
 		}
 		b.lock()
-		key := b.uploadKey(d)
-		pieces, _, err := b.get(key, &none{})
-		if err == nil {
-			b.put(key, &none{}, spliced(pieces, d.Uploaded, d.Uploaded+int64(len(b.body)), chunk), uploadLife)
-		}
-		return none{}, err
+		b.put(b.uploadKey(d), &none{}, nil, uploadLife)
+		b.put(binary.BigEndian.AppendUint64(b.uploadKey(d), uint64(d.Uploaded)), &none{}, chunk, 0)
+		return none{}, nil
 	})
 
 // Abandon frees an upload's chunks without waiting for them to expire.
@@ -76,11 +76,26 @@ func (r Ref) Abandon(ctx context.Context, uploadID string) error {
 var abandonCommand = define(partition.Command{Op: 0x45, Name: "blob.abandon", Effect: partition.Deletes},
 	func(b *rows, d *Body) (none, error) {
 		b.lock()
-		b.delete(b.uploadKey(d))
-		return none{}, nil
+		_, err := b.takeUpload(b.uploadKey(d))
+		return none{}, err
 	})
 
-func (b *rows) uploadKey(d *Body) []byte { return append(b.key(uploadRow), d.UploadID...) }
+func (b *rows) uploadKey(d *Body) []byte { return wire.AppendBytes(b.key(uploadRow), d.UploadID) }
+
+// takeUpload deletes the upload at key and returns its chunks. It cannot retire
+// them, since one that was sent twice may yet arrive.
+func (b *rows) takeUpload(key []byte) (chunks []Piece, err error) {
+	cursor := b.tx.Scan(keys.Prefixed(key))
+	for cursor.Next() {
+		pieces, err := parseCurrent(cursor, &none{})
+		if err != nil {
+			return nil, err
+		}
+		chunks = append(chunks, pieces...)
+		b.delete(cursor.Key())
+	}
+	return chunks, cursor.Err()
+}
 
 // storeBody writes the bytes that came with the command to an extent, before
 // the lock is taken. It returns their piece, if there are any.
@@ -97,8 +112,7 @@ func (b *rows) claimBody(d *Body, last []Piece) ([]Piece, error) {
 	if d.Uploaded == 0 {
 		return last, nil
 	}
-	key := b.uploadKey(d)
-	pieces, _, err := b.get(key, &none{})
+	pieces, err := b.takeUpload(b.uploadKey(d))
 	if err != nil {
 		return nil, err
 	}
@@ -109,6 +123,5 @@ func (b *rows) claimBody(d *Body, last []Piece) ([]Piece, error) {
 	if total != d.Uploaded || sizeOf(pieces) != d.Uploaded {
 		return nil, errUploadLost
 	}
-	b.delete(key)
 	return append(pieces, last...), nil
 }

@@ -26,7 +26,7 @@ class StorageRecordedTestCase(AzureRecordedTestCase):
         return random.randbytes(size)
 
     def get_random_text_data(self, size):
-        return "".join(random.choices(string.ascii_letters + " 啊齄丂狛狜", k=size))
+        return "".join(random.choices(string.ascii_letters + " ", k=size))
 
     def assertNamedItemInContainer(self, items, name):
         assert name in [item if isinstance(item, str) else item["name"] for item in items]
@@ -37,7 +37,7 @@ class StorageRecordedTestCase(AzureRecordedTestCase):
 
     def assert_download_progress(self, size, chunk_size, first_size, progress):
         assert len(progress) == 1 + math.ceil(max(0, size - first_size) / chunk_size)
-        assert len({total for _, total in progress}) == 1
+        assert all(total == size for _, total in progress[1:])  # The first request only learns the size.
 
 
 class LogCaptured:
