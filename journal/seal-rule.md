@@ -1,0 +1,67 @@
+# The length of a seal, when replicas forget
+
+An open extent's replicas differ by whatever was in flight when its writer stopped. The stream manager must choose one
+length, once, that covers every acknowledged append. Its evidence may lie without knowing: a node that restarted may
+have come back on an old disk, and one with an empty disk has no replica at all.
+
+## The rules considered
+
+An append is acknowledged only after all three replicas have it, so any replica with an intact memory is a witness for
+all of them. A node knows that it has run without a break since it created a replica, because that fact is kept only in
+its memory. We call such a replica *continuous*.
+
+| rule | why not |
+| --- | --- |
+| the shortest of those that answer | one old disk cuts off acknowledged appends, and an empty one cuts off all |
+| the longest of those that answer | a lone old disk still decides, and the tail often has one copy |
+| wait for all three | a dead node stops its ranges for good |
+| **the shortest continuous; else the longest of at least two restarted; else wait** | chosen |
+
+A missing or damaged replica has no say. The manager records an extent only after all three replicas exist, so
+"missing" can only mean "lost".
+
+`sealRule` is a pure function. Its test runs it over all 3,375 combinations of three replicas' fates (silent, missing,
+damaged, restarted with an honest or an old disk, continuous) at five lengths. With at most one old disk it never seals
+below what was acknowledged, and with a continuous witness it never does so at all.
+
+## What the rule left open
+
+- **How long to wait for more answers.** With a continuous witness, more answers can only trim an unacknowledged tail,
+  so the others get 50 ms, and none if their nodes are already late with heartbeats. With only restarted witnesses the
+  third is the one defence against a second old disk, so it gets a second.
+- **Two old disks** are beyond the promise, but can sometimes be seen. Writers tell replicas how much is acknowledged
+  when they renew a lease. If any replica, even a damaged one, has heard of more than the rule would choose, we wait.
+- **The lease is waited out before the seal is recorded**, not before the answer is sent. Otherwise a second takeover,
+  arriving during the wait, would find nothing open, and serve while the first owner still had a lease.
+- **A tail is doubtful** unless it was reported as acknowledged or all three replicas were seen to have it. A new owner
+  must copy a doubtful tail before it serves from it.
+- **Open tables are dropped**, in the change that raises the epoch. No root names one, so it should never block a takeover.
+- **Idle extents** have nobody to notice that a node has gone. The manager seals them by the same rule, two seconds after
+  a replica's node is down, restarted or drained, so that they can be repaired.
+
+The price of the rule is waiting. An open log whose replicas are one restarted and two lost is never sealed, since
+nothing says that the survivor's disk is not old. There is no override.
+
+## Do the tests notice?
+
+We broke the manager in fifteen ways, one at a time. Two breaks survived the tests as they then stood: skipping the
+second check of the epoch in an allocation, and recording a replica where an unanswered deletion might still arrive.
+Three of the tests below were added between the runs, for races that we expected to go unnoticed.
+
+| break | caught by |
+| --- | --- |
+| one restarted replica suffices | `TestAnOldDiskNeverLowersASeal` |
+| the shortest restarted replica decides | `TestAnOldDiskNeverLowersASeal` |
+| a missing replica counts as restarted | `TestAMissingReplicaIsNotAnEmptyOne` |
+| leases are not waited out | `TestNoSealIsRecordedWhileALeaseRuns` |
+| an allocation does not check the epoch again | `TestATakeoverDuringAnAllocationRefusesIt` |
+| an ID is used before its reservation is durable | `TestAnIDThatReachedANodeIsNeverUsedAgain` |
+| answers do not wait for a sync | `TestAcknowledgedBytesSurviveRandomFaults` |
+| commands do not wait for a sync | `TestNobodyHearsOfAChangeThatIsNotDurable` |
+| surplus replicas are always deleted | `TestASurplusReplicaIsAdoptedWhenItIsTheLastCopy` |
+| an unanswered deletion is forgotten | `TestNothingIsPutWhereADeletionMayYetArrive` |
+| blobs get no reprieve | `TestBlobsOutliveTheirLastListingWhileHeld` |
+| a stranger's replicas count as garbage | `TestAManagerWithoutStateDeletesNothing` |
+| an inventory overrules a later creation | `TestAReplicaMadeAfterAnInventoryIsNotMissing` |
+| an inventory deletes a creation in flight | `TestAReplicaAwaitingItsRecordIsNotGarbage` |
+| two replicas may share a rack | `TestAllocationGoesAroundAStalledNode` |
