@@ -99,20 +99,22 @@ func (f *Frontend) withCommonParts(service rest.Service) rest.Service {
 	common, own := properties.New(service.Kind, f.config.Executor, f.auth, f.config.WallClock), service.Handle
 	service.Finish = common.AddCORSHeaders
 	service.Handle = func(w *rest.Response, r *rest.Request) error {
-		reads := r.Method == http.MethodGet || r.Method == http.MethodHead || r.Method == http.MethodOptions
-		switch {
-		case r.Secondary && !reads:
-			return rest.Fail("InsufficientAccountPermissions", "")
-		case properties.Addresses(r):
+		if properties.Addresses(r) {
 			return common.Handle(w, r)
-		case !reads && (r.Query("comp") == "acl" || r.Query("restype") == "container"):
-			// Whoever changes who is let in sees the change at once, through this front-end.
-			name, _, _ := strings.Cut(r.Path, "/")
-			defer f.auth.Forget(r, name)
 		}
-		return own(w, r)
+		err := own(w, r)
+		if err == nil && changesRules(r) { // Through this front-end, the change shows at once.
+			name, _, _ := strings.Cut(r.Path, "/")
+			f.auth.Forget(r, name)
+		}
+		return err
 	}
 	return service
+}
+
+// changesRules reports whether a request may change who is let into a container, a table or a queue.
+func changesRules(r *rest.Request) bool {
+	return (r.Method == http.MethodPut || r.Method == http.MethodDelete) && (r.Query("comp") == "acl" || r.Query("restype") == "container")
 }
 
 func (f *Frontend) rules(ctx context.Context, resource auth.Resource) (rules access.Rules, err error) {

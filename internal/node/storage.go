@@ -45,27 +45,29 @@ func (p *process) addServing() error {
 	}
 	streams := client.New(client.Config{Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Log: p.log.With("role", "stream-client")})
 	p.parts = append(p.parts, part{name: "stream client", run: infallible(streams.Run)})
+	now := time.Now
 	if p.config.Has(admin.Partition) {
-		p.addPartitionServer(streams)
+		now = p.addPartitionServer(streams).Now // Signatures then expire by the cluster's time.
 	}
 	if p.config.Has(admin.Frontend) {
-		return p.addFrontend(streams)
+		return p.addFrontend(streams, now)
 	}
 	return nil
 }
 
-func (p *process) addPartitionServer(streams *client.Client) {
+func (p *process) addPartitionServer(streams *client.Client) *server.Server {
 	s := server.New(server.Config{
 		Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Streams: streams, Application: object.Application(),
 		MemoryBytes: p.config.memoryBudget(), WallClock: time.Now, Log: p.log.With("role", admin.Partition),
 	})
 	p.parts = append(p.parts, part{"partition server", infallible(s.Run), waitingUntil(s.Ready, "the partition manager has not answered it")})
+	return s
 }
 
-func (p *process) addFrontend(streams *client.Client) error {
+func (p *process) addFrontend(streams *client.Client, now func() time.Time) error {
 	log := p.log.With("role", admin.Frontend)
 	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Log: log})
-	config := frontend.Config{Executor: routes, Streams: streams, TLS: p.publicTLS, BlobHosts: p.config.BlobHosts, WallClock: time.Now, Log: log}
+	config := frontend.Config{Executor: routes, Streams: streams, TLS: p.publicTLS, BlobHosts: p.config.BlobHosts, WallClock: now, Log: log}
 	for _, a := range p.config.Accounts {
 		decoded, err := a.decode()
 		if err != nil {

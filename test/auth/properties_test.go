@@ -42,9 +42,8 @@ func testPropertiesAndCORS(f *fixture) {
 	if got := must(secondary.GetStatistics(ctx, nil)).GeoReplication; *got.Status != azqueue.GeoReplicationStatusLive {
 		f.Errorf("got %+v", got)
 	}
-	if got := statusOf(secondary.CreateQueue(ctx, "jobs", nil)); got != http.StatusForbidden {
-		f.Errorf("a write to the secondary: %d", got)
-	}
+	must(client.CreateQueue(ctx, "jobs", nil))
+	must(secondary.NewQueueClient("jobs").GetProperties(ctx, nil))
 	must(must(aztables.NewServiceClientFromConnectionString(connection, nil)).GetProperties(ctx, nil))
 	softDelete := &service.SetPropertiesOptions{DeleteRetentionPolicy: &service.RetentionPolicy{Enabled: new(true), Days: new(int32(7))}}
 	if got := statusOf(must(service.NewClientFromConnectionString(connection, nil)).SetProperties(ctx, softDelete)); got != http.StatusBadRequest {

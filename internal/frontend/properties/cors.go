@@ -91,10 +91,11 @@ func firstMatch(rules []corsRule, origin, method string, headers list) *corsRule
 
 func (s *Service) preflight(w *rest.Response, r *rest.Request) error {
 	origin, method, headers := r.Header("Origin"), r.Header("Access-Control-Request-Method"), r.Header("Access-Control-Request-Headers")
-	if origin == "" {
-		return rest.MissingHeader("Origin")
-	} else if method == "" {
-		return rest.MissingHeader("Access-Control-Request-Method")
+	if origin == "" || !slices.Contains(corsMethods, strings.ToUpper(method)) {
+		return &rest.Error{
+			Code: "InvalidHeaderValue", Message: "A required CORS header is not present.",
+			Detail: "A preflight needs an Origin, and a known method in Access-Control-Request-Method.",
+		}
 	}
 	rules, err := s.corsRules(r)
 	if err != nil {

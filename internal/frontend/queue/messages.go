@@ -25,19 +25,29 @@ func querySeconds(r *rest.Request, name string, fallback, least, most int64) (ti
 	return time.Duration(seconds) * time.Second, err
 }
 
+func readTimeToLive(r *rest.Request) (time.Duration, error) {
+	const name, neverExpires = "messagettl", -1
+	switch seconds, err := r.QueryInt(name, defaultSecondsToLive, math.MinInt64, math.MaxInt64); {
+	case err != nil:
+		return 0, err
+	case seconds == neverExpires || seconds > math.MaxInt32: // That is 68 years.
+		return queue.Forever, nil
+	case seconds <= 0:
+		return 0, rest.InvalidQuery(name, r.Query(name))
+	default:
+		return time.Duration(seconds) * time.Second, nil
+	}
+}
+
 func (s *service) putMessage(w *rest.Response, r *rest.Request, t target) error {
 	delay, err := querySeconds(r, visibilityTimeoutName, 0, 0, maxHiddenSeconds)
 	if err != nil {
 		return err
 	}
-	timeToLive, err := querySeconds(r, "messagettl", defaultSecondsToLive, math.MinInt32, math.MaxInt32)
-	switch {
-	case err != nil:
+	timeToLive, err := readTimeToLive(r)
+	if err != nil {
 		return err
-	case timeToLive == queue.Forever:
-	case timeToLive <= 0:
-		return rest.InvalidQuery("messagettl", r.Query("messagettl"))
-	case timeToLive <= delay:
+	} else if timeToLive != queue.Forever && timeToLive <= delay {
 		return rest.InvalidQuery(visibilityTimeoutName, r.Query(visibilityTimeoutName))
 	}
 	text, err := readText(r)
@@ -63,9 +73,6 @@ func (s *service) getMessages(w *rest.Response, r *rest.Request, t target) error
 	hideFor, err := querySeconds(r, visibilityTimeoutName, defaultHiddenSeconds, 1, maxHiddenSeconds)
 	if err != nil {
 		return err
-	}
-	if r.Secondary {
-		return rest.Fail("InsufficientAccountPermissions", "")
 	}
 	var one [1]queue.Message
 	messages, err := s.queues.Receive(r.Context(), one[:0], t.name, int(count), hideFor)

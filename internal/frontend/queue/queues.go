@@ -64,7 +64,6 @@ func (s *service) setACL(w *rest.Response, r *rest.Request, t target) error {
 		return err
 	}
 	w.Status = http.StatusNoContent
-	defer s.auth.Forget(r, t.name.Queue)
 	return s.queues.SetAccess(r.Context(), t.name, access.Rules{Policies: policies})
 }
 

@@ -23,10 +23,11 @@ type Config struct {
 }
 
 var codes = rest.Codes{
-	"PopReceiptMismatch": {Status: 400, Message: "The specified pop receipt did not match the pop receipt for a dequeued message."},
-	"MessageNotFound":    {Status: 404, Message: "The specified message does not exist."},
-	"QueueNotFound":      {Status: 404, Message: "The specified queue does not exist."},
-	"QueueAlreadyExists": {Status: 409, Message: "The specified queue already exists."},
+	"InvalidResourceName": {Status: 400, Message: "The specified resource name contains invalid characters."},
+	"PopReceiptMismatch":  {Status: 400, Message: "The specified pop receipt did not match the pop receipt for a dequeued message."},
+	"MessageNotFound":     {Status: 404, Message: "The specified message does not exist."},
+	"QueueNotFound":       {Status: 404, Message: "The specified queue does not exist."},
+	"QueueAlreadyExists":  {Status: 409, Message: "The specified queue already exists."},
 }
 
 // New makes the service.

@@ -38,7 +38,6 @@ var commonCodes = Codes{
 	"AuthorizationServiceMismatch":      {403, "This request is not authorized to perform this operation using this service."},
 	"AuthorizationSourceIPMismatch":     {403, "This request is not authorized to perform this operation using this source IP."},
 	"CorsPreflightFailure":              {403, "CORS not enabled or no matching rule found for this request."},
-	"InsufficientAccountPermissions":    {403, "Write operations are not allowed."},
 
 	"ResourceNotFound":           {404, "The specified resource does not exist."},
 	"UnsupportedHttpVerb":        {405, "The resource doesn't support the specified HTTP verb."},

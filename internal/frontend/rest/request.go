@@ -33,7 +33,8 @@ const (
 // LatestVersion is the x-ms-version assumed of a request that names none.
 const LatestVersion = "2025-11-05"
 
-// secondarySuffix marks the read-only alias that SDKs derive from an account's name.
+// secondarySuffix marks the name that SDKs derive for an account's geographic
+// replica. Here it is only another name for the account.
 const secondarySuffix = "-secondary"
 
 // Field is a header or a query parameter.
@@ -56,7 +57,7 @@ type Request struct {
 	ContentLength int64 // -1 if the body is chunked.
 	Peer          netip.Addr
 	TLS           bool
-	Secondary     bool // Addressed to the account's read-only alias.
+	Secondary     bool // Addressed to the account's secondary name.
 
 	server   *Server
 	parent   *Request // Set in a subrequest.

@@ -71,9 +71,6 @@ func (s *Server) Stats() map[Kind]Stats {
 // Serve answers service's requests until ctx ends. Then it closes the listener,
 // and gives those under way a short while to finish.
 func (s *Server) Serve(ctx context.Context, service Service, inner net.Listener) error {
-	if alternative != nil {
-		return alternative(s, ctx, service, inner)
-	}
 	counters := s.counters[service.Kind]
 	server := &fasthttp.Server{
 		Handler:      func(c *fasthttp.RequestCtx) { s.serve(&service, counters, c) },
@@ -110,8 +107,6 @@ func (s *Server) Serve(ctx context.Context, service Service, inner net.Listener)
 	<-stopped
 	return nil
 }
-
-var alternative func(*Server, context.Context, Service, net.Listener) error
 
 // exchange is the memory of one request and its response.
 type exchange struct {

@@ -1,0 +1,45 @@
+# Deleting a table, a container or a queue
+
+Once a delete returns, the thing must be gone through every front-end, and a new one of that name must be empty. A table
+spans any number of ranges, which split and move meanwhile. This was settled by argument and by tests; only one design was built.
+
+| option | why not |
+| --- | --- |
+| Look the name up on every request | Doubles the commands, and sends all of an account's load to one key. |
+| Cache names for a time, and have a delete wait that out | Deletes take that long, depend on clocks, and all requests stall when the catalog fails over. |
+| Tell every front-end | A delete would wait for one that is paused, or else be wrong when it wakes. |
+| Leave a marker for each deleted name in each range | Markers can never be dropped, since a cache may be of any age. |
+
+**Chosen: a generation in the keys, and one floor in each range** for each account and service. A request carries the
+version of the catalog at which its front-end saw the name. A delete marks the entry, raises the floor and discards the
+rows in each range that the name overlaps, and removes the entry. A request on a cached name is one command, and the cache
+never expires.
+
+The price is that the floor is shared. Deleting one table makes each front-end look up, once, every other table that it
+uses in the same ranges.
+
+## What makes it linearizable
+
+Between the mark and the last floor, old caches can still read and write. So the delete takes effect at the *removal* of the
+entry, and nobody may be told "gone" before that. Whoever meets a marked entry (a look-up, a create, a listing, another
+delete) finishes the delete and asks again. That is also how a delete survives its front-end. For one that nobody asks
+about, each front-end checks one account every 15 s. A row's expiry could not do this, since it runs inside one range.
+
+Three details each have a test in `internal/object/catalog`:
+
+- A delete that fails after its mark is an unknown outcome, never a 503. A request that fails while finishing *another's*
+  delete has not been applied, even if the step that failed was a write.
+- A slow deleter may wake after the name has been made again. Its discards name the old generation's keys, and its removal checks the generation.
+- The delete is interrupted before and after each of its steps, a range is split, and no cache may then reach a row.
+
+## Queues and accounts
+
+A queue is one partition key, so its header row is its catalog and creating one touches nothing shared. Creating 96,000
+took 2.4 s on three busy nodes. Delete and Clear abandon an *incarnation*, the prefix of the messages' keys.
+
+An account is deleted only when empty. Its name is free a minute later, once no front-end can still honour the old keys,
+and only if nothing was created under it in between. That spares every key in the system a generation for its account.
+
+Keys are different from names: a revoked one must stop working within 30 s, and no range checks it. So each front-end reloads
+the accounts every 3 s, and answers 503 to everybody if it has failed to for 27 s. The range that holds the accounts is
+therefore the one range whose long outage stops the whole cluster. We took that over honouring a revoked key.

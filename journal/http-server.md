@@ -1,0 +1,26 @@
+# fasthttp or net/http
+
+Every request passes through the HTTP server, and the whole budget is about 100 µs of CPU. The standard library is the safer
+and more familiar choice, so it had to be measured. Handlers see only `internal/frontend/rest`, which made that a small
+change: commit fad8669 has net/http behind the build tag `net_http`.
+
+Three storage nodes, one queue, 15,000 requests/s for 6 s, alternating, with a load average of about 40 on 32 cores:
+
+| server | all roles' CPU µs a request |
+| --- | --- |
+| fasthttp | 203, 250, 241 |
+| net/http | 267, 320, 329 |
+
+The absolute figures are high, since the rate is low and the machine was shared, but fasthttp won each pair by a fifth or more.
+net/http also rewrites the case of header names before a handler sees them, and Azure keeps the case of metadata names.
+We kept fasthttp. It has no HTTP/2.
+
+## What went wrong with it
+
+- With its normalizing of header names off, to keep their case, it missed `expect: 100-continue` in lower case, and both
+  sides waited. Normalizing is on again, and we read the raw header block ourselves.
+- A streamed body that is cut short ends in a plain EOF, so we count the bytes.
+- Refusing a large upload early closed the connection with bytes unread, and clients saw a reset in place of the 413. We now
+  read up to 32 MiB before answering, and beyond that half-close and listen for a few seconds.
+- Its timeouts cover a whole body, which cannot suit both 5 GiB and a client that trickles. A transfer now has 30 s of
+  patience, which it earns back at 4 KiB/s.
