@@ -91,7 +91,7 @@ func (c *Client) Coordinators(ctx context.Context) []CoordinatorState {
 func (c *Client) AwaitLeader(ctx context.Context) error {
 	for deadline := time.Now().Add(leaderTimeout); ; {
 		attempt, cancel := context.WithTimeout(ctx, leaderPatience)
-		_, err := coordinator.Founding.Call(attempt, c.Leader, rpc.None{})
+		_, err := ask(attempt, c, coordinator.Founding, rpc.None{})
 		cancel()
 		if err == nil || ctx.Err() != nil {
 			return err

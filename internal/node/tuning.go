@@ -5,16 +5,18 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 
 	"strake/internal/admin"
 )
 
 const (
-	// A storage node lets its heap grow to three times what is live, plus twice
-	// the ballast, before it collects. The ballast is never touched, so it costs no
-	// memory; it keeps collections rare while the caches are still empty.
-	gcPercent    = 200
-	ballastBytes = 40 << 20
+	// A storage node lets garbage grow to twice what is live before it collects. While
+	// the caches are still empty that would be a collection every few milliseconds
+	// under load, so the percentage rises until it allows minGarbageBytes.
+	minGCPercent    = 200
+	maxGCPercent    = 2000
+	minGarbageBytes = 96 << 20
 
 	// The share of the budget that Go's runtime may use; the rest is for the
 	// program's own pages. However small the budget, connections and requests need
@@ -22,8 +24,6 @@ const (
 	heapPercent  = 90
 	minHeapBytes = 96 << 20
 )
-
-var ballast []byte
 
 // MachineMemory is the size of this machine's memory, or a modest guess where
 // the system does not say.
@@ -53,12 +53,22 @@ func tuneRuntime(config *Config) {
 		return
 	}
 	if unset("GOGC") {
-		ballast = make([]byte, ballastBytes)
-		debug.SetGCPercent(gcPercent)
+		paceCollector(0)
 	}
 	if config.Has(admin.Partition) && unset("GOMEMLIMIT") {
-		debug.SetMemoryLimit(max(config.memoryBudget()*heapPercent/100, minHeapBytes) + int64(len(ballast)))
+		debug.SetMemoryLimit(max(config.memoryBudget()*heapPercent/100, minHeapBytes))
 	}
+}
+
+// paceCollector sets the collector's percentage now, and again after each collection.
+func paceCollector(current int) {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	percent := min(max(100*int(minGarbageBytes/(1+live[0].Value.Uint64())), minGCPercent), maxGCPercent)
+	if percent != current { // Setting it stops the world.
+		debug.SetGCPercent(percent)
+	}
+	runtime.AddCleanup(new(*byte), paceCollector, percent) // The next collection finds this object dead.
 }
 
 // Version names this build, by the commit that it was made from.

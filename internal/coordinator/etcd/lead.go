@@ -9,10 +9,10 @@ import (
 	"strake/internal/coordinator"
 )
 
+const standbyCheckInterval = time.Second
+
 // takePart leads whenever m is the Raft leader, until ctx ends or m fails.
 func (c *Coordinator) takePart(ctx context.Context, m *member) error {
-	ticker := time.NewTicker(heartbeatInterval)
-	defer ticker.Stop()
 	var current *term
 	defer func() { current.end(errors.New("the coordinator is stopping")) }()
 	for {
@@ -35,6 +35,10 @@ func (c *Coordinator) takePart(ctx context.Context, m *member) error {
 		} else {
 			m.readdress(ctx, c.config.Roster.Current())
 		}
+		pause := standbyCheckInterval
+		if current != nil {
+			pause = heartbeatInterval // Etcd signals a new leader, but not the loss of one.
+		}
 		select {
 		case <-ctx.Done():
 			return nil
@@ -43,7 +47,7 @@ func (c *Coordinator) takePart(ctx context.Context, m *member) error {
 		case <-c.abdicate:
 			m.handOver(ctx)
 		case <-elected:
-		case <-ticker.C:
+		case <-time.After(pause):
 		}
 	}
 }
