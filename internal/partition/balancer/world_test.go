@@ -111,7 +111,6 @@ type world struct {
 	ranges  []*simulated
 
 	blobBytesPerKey int64
-	sampleAbove     balancer.Demand
 	actions         map[balancer.Kind]int
 }
 
