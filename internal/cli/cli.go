@@ -35,7 +35,7 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	root.PersistentFlags().Bool("json", false, "print JSON in place of tables")
 	root.AddCommand(
 		upCommand(), initCommand(), nodeCommand(), statusCommand(), locateCommand(), verifyCommand(),
-		rangeCommand(), balancerCommand(), accountCommand(), coordinatorCommand(), benchCommand(), versionCommand(),
+		rangeCommand(), balancerCommand(), accountCommand(), coordinatorCommand(), benchCommand(), chaosCommand(), versionCommand(),
 	)
 	root.SetArgs(args)
 	root.SetOut(stdout)

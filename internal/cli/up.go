@@ -36,6 +36,7 @@ Each node's log is DIR/<node>/log.`,
 	flags.IntVar(&options.NodesPerRack, "nodes-per-rack", local.DefaultNodesPerRack, "how many storage nodes in each rack; likewise")
 	flags.IntVar(&options.Port, "port", local.DefaultPort, "the first front-end's port for Blob; Queue, Table and all others follow")
 	flags.BoolVar(&options.NoRestart, "no-restart", false, "leave a node dead if it dies")
+	flags.BoolVar(&options.AllowFaults, "allow-faults", false, "let strake chaos harm this cluster and destroy its disks; implies --no-restart")
 	flags.Var(&options.Memory, "memory", "each storage node's memory budget (default a share of the machine's)")
 	flags.IntVar(&options.CPUs, "cpus", 0, "how many processors each storage node uses at once (default a share of the machine's)")
 	flags.TextVar(&options.LogLevel, "log-level", slog.LevelInfo, "the nodes' log `level`: debug, info, warn or error")

@@ -44,6 +44,9 @@ type Options struct {
 	Memory    node.Bytes // Likewise.
 	LogLevel  slog.Level
 	NoRestart bool
+
+	// AllowFaults gives each node a fault file, and leaves restarts to whoever writes those.
+	AllowFaults bool
 }
 
 func shapeOf(cluster *admin.Cluster) (s Shape) {
@@ -130,6 +133,11 @@ func (p *plan) addLocalNodes(shape Shape, coordinators int, options Options) {
 	for i := 1; i <= coordinators; i++ {
 		config := p.add(fmt.Sprintf("c%d", i), fmt.Sprintf("r%d", i), []admin.Role{admin.Coordinator}, loopback, loopback, portOf(i))
 		config.CPUs, config.LogLevel = min(4, max(2, runtime.GOMAXPROCS(0))), options.LogLevel
+	}
+	for _, config := range p.nodes {
+		if options.AllowFaults {
+			config.FaultFile = "faults.json"
+		}
 	}
 }
 

@@ -46,7 +46,7 @@ func Up(ctx context.Context, options Options, log *slog.Logger, ready func(*admi
 	if err := checkPorts(cluster); err != nil {
 		return err
 	}
-	nodes := supervise(cluster.Nodes, !options.NoRestart, log)
+	nodes := supervise(cluster.Nodes, !options.NoRestart && !options.AllowFaults, log)
 	defer nodes.stop()
 	if err := awaitServing(ctx, cluster, log); ctx.Err() != nil {
 		return nil

@@ -43,6 +43,8 @@ type Config struct {
 	CPUs     int        `toml:"cpus" comment:"How many processors to use at once; 0 for all."`
 	Memory   Bytes      `toml:"memory" comment:"The budget of a node that serves partitions; 0 for half of the machine's."`
 
+	FaultFile string `toml:"fault_file,omitempty" comment:"For tests only: the node's network, disk and clock misbehave as this file says."`
+
 	AdminToken   string             `toml:"admin_token,omitempty" comment:"The credential for the admin port."`
 	BlobHosts    []string           `toml:"blob_hosts,omitempty" comment:"The other host:port names of this cluster's Blob service, which the source of a copy may use."`
 	Network      Network            `toml:"network"`
@@ -152,7 +154,7 @@ func LoadConfig(path string) (*Config, error) {
 		return nil, err
 	}
 	dir, err := filepath.Abs(filepath.Dir(path))
-	paths := []*string{&c.DataDir, &c.PIDFile}
+	paths := []*string{&c.DataDir, &c.PIDFile, &c.FaultFile}
 	if t := c.TLS; t != nil {
 		paths = append(paths, &t.CAFile, &t.CertFile, &t.KeyFile, &t.HTTPSCertFile, &t.HTTPSKeyFile)
 	}

@@ -28,9 +28,9 @@ func (p *process) addCoordinator() error {
 		return nil
 	}
 	streams := streammanager.NewService(streammanager.Config{Endpoint: p.endpoint, Log: p.log.With("role", "stream-manager")})
-	ranges := rangemanager.NewService(rangemanager.Config{Endpoint: p.endpoint, Log: p.log.With("role", "partition-manager")})
+	ranges := rangemanager.NewService(rangemanager.Config{Endpoint: p.endpoint, WallClock: p.outside.wallClock, Log: p.log.With("role", "partition-manager")})
 	config := etcd.Config{
-		ID: p.self.ID, Dir: filepath.Join(p.config.DataDir, "coordinator"), Roster: p.roster,
+		ID: p.self.ID, Dir: filepath.Join(p.config.DataDir, "coordinator"), Roster: p.roster, WrapRaft: p.outside.raft,
 		Endpoint: p.endpoint, RaftBind: p.config.Network.bind(p.config.Network.RaftPort), Log: p.log.With("role", admin.Coordinator),
 	}
 	if t := p.config.TLS; t != nil {

@@ -34,6 +34,7 @@ type process struct {
 	label       *labelKeeper
 	internalTLS *tls.Config // Both nil without TLS.
 	publicTLS   *tls.Config
+	outside     surroundings
 	endpoint    *rpc.Endpoint
 	leader      *coordinator.Leader
 	roster      *coordinator.RosterKeeper
@@ -87,8 +88,11 @@ func newProcess(config *Config, log *slog.Logger) (p *process, err error) {
 	if p.label, err = openLabel(config, log); err != nil {
 		return nil, err
 	}
+	if err := p.findSurroundings(); err != nil {
+		return nil, err
+	}
 	known := p.label.label
-	p.endpoint = rpc.NewEndpoint(p.self.Addr, rpc.TCP{TLS: p.internalTLS}, log)
+	p.endpoint = rpc.NewEndpoint(p.self.Addr, p.outside.network, log)
 	p.endpoint.Identify(rpc.Identity{Cluster: admin.WireID(config.Cluster), Founding: known.Founding})
 	p.leader = coordinator.NewLeader(p.endpoint, known.Roster.Addrs())
 	p.roster = coordinator.NewRosterKeeper(known.Roster, func(roster coordinator.Roster) {

@@ -26,7 +26,7 @@ func (p *process) addExtentNode() error {
 		return err
 	}
 	node, err := extent.Open(extent.Config{
-		Self: p.self, FS: files, Endpoint: p.endpoint, Leader: p.leader, Log: p.log.With("role", admin.Extent),
+		Self: p.self, FS: p.outside.disk(files), Endpoint: p.endpoint, Leader: p.leader, Log: p.log.With("role", admin.Extent),
 	})
 	if err != nil {
 		return errors.Join(err, files.Close())
@@ -45,7 +45,7 @@ func (p *process) addServing() error {
 	}
 	streams := client.New(client.Config{Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Log: p.log.With("role", "stream-client")})
 	p.parts = append(p.parts, part{name: "stream client", run: infallible(streams.Run)})
-	now := time.Now
+	now := p.outside.wallClock
 	if p.config.Has(admin.Partition) {
 		now = p.addPartitionServer(streams).Now // Signatures then expire by the cluster's time.
 	}
@@ -58,7 +58,7 @@ func (p *process) addServing() error {
 func (p *process) addPartitionServer(streams *client.Client) *server.Server {
 	s := server.New(server.Config{
 		Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Streams: streams, Application: object.Application(),
-		MemoryBytes: p.config.memoryBudget(), WallClock: time.Now, Log: p.log.With("role", admin.Partition),
+		MemoryBytes: p.config.memoryBudget(), WallClock: p.outside.wallClock, Log: p.log.With("role", admin.Partition),
 	})
 	p.parts = append(p.parts, part{"partition server", infallible(s.Run), waitingUntil(s.Ready, "the partition manager has not answered it")})
 	return s

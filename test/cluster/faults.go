@@ -32,7 +32,7 @@ func (c *Cluster) spawn(logFile, binary string, args ...string) *process {
 	c.must(err)
 	defer output.Close()
 	p := &process{exec.Command(binary, args...), make(chan struct{})}
-	p.command.Stdout, p.command.Stderr, p.command.SysProcAttr = output, output, endWithParent()
+	p.command.Stdout, p.command.Stderr, p.command.SysProcAttr = output, output, EndWithParent()
 	c.must(p.command.Start())
 	go func() {
 		defer close(p.done)

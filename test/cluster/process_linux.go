@@ -2,7 +2,7 @@ package cluster
 
 import "syscall"
 
-// endWithParent keeps a test binary that times out or crashes from leaving nodes behind.
-func endWithParent() *syscall.SysProcAttr {
+// EndWithParent keeps a test binary that times out or crashes from leaving nodes behind.
+func EndWithParent() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
 }

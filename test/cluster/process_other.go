@@ -4,5 +4,5 @@ package cluster
 
 import "syscall"
 
-// endWithParent can do no more here than give the child a group for KillAll to end.
-func endWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+// EndWithParent can do no more here than give the child a group for KillAll to end.
+func EndWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }

@@ -22,6 +22,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,9 @@ type Config struct {
 	RaftBind string        // The local address behind the seat's RaftAddr.
 	TLS      *TLS          // Nil for none.
 	Log      *slog.Logger
+
+	// WrapRaft, if not nil, stands in front of the Raft port, to inject faults.
+	WrapRaft func(http.Handler) http.Handler
 
 	// Lead starts the managers, which work until the term ends. If it fails, so
 	// does the term.

@@ -81,8 +81,12 @@ func (c *Coordinator) startMember(term uint64) (*member, error) {
 		return nil, err
 	}
 	server.Start()
+	handler := c.seatedOnly(etcdhttp.NewPeerHandler(settings.Logger, server))
+	if c.config.WrapRaft != nil {
+		handler = c.config.WrapRaft(handler)
+	}
 	m := &member{server: server, scheme: c.scheme(), startTerm: term, peers: &http.Server{
-		Handler:           c.seatedOnly(etcdhttp.NewPeerHandler(settings.Logger, server)),
+		Handler:           handler,
 		ReadHeaderTimeout: 5 * time.Second,
 		IdleTimeout:       time.Minute,
 		ErrorLog:          slog.NewLogLogger(c.config.Log.Handler(), slog.LevelDebug),

@@ -1,0 +1,122 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"strake/internal/chaos/history"
+)
+
+// ClockTolerance is how far a visibility timeout may be off by the client's clock.
+const ClockTolerance = 500 * time.Millisecond
+
+// delivery is a receive that returned a message, or with no dequeues, its put.
+type delivery struct {
+	history.Op
+	dequeues int64
+}
+
+// hiddenUntil and visibleFrom bracket the end of the delivery's timeout.
+func (d delivery) hiddenUntil() time.Duration { return d.Call + d.Hide - ClockTolerance }
+
+func (d delivery) visibleFrom() time.Duration {
+	if d.dequeues == 0 {
+		return d.Return
+	}
+	return d.Return + d.Hide + ClockTolerance
+}
+
+// life is all that happened to one message.
+type life struct {
+	value      history.Value
+	deliveries []delivery
+	deletes    []history.Op
+}
+
+// messages checks a queue that was received from until it stayed empty.
+func messages(f *findings, ops []history.Op) {
+	lives := map[history.Value]*life{}
+	of := func(value history.Value) *life {
+		if lives[value] == nil {
+			lives[value] = &life{value: value}
+		}
+		return lives[value]
+	}
+	for _, op := range ops {
+		switch {
+		case op.Verb == history.Write && op.Outcome == history.OK:
+			l := of(op.Steps[0].Put)
+			l.deliveries = append(l.deliveries, delivery{op, 0})
+		case op.Verb == history.Delete:
+			l := of(op.Steps[0].Expect)
+			l.deletes = append(l.deletes, op)
+		case op.Verb == history.Receive:
+			for _, item := range op.Items {
+				l := of(item.Value)
+				l.deliveries = append(l.deliveries, delivery{op, item.Dequeues})
+			}
+		}
+	}
+	f.count(len(lives))
+	exhaustive := where(ops, func(op history.Op) bool {
+		return op.Verb == history.Receive && op.Outcome == history.OK && len(op.Items) < op.Want
+	})
+	for _, l := range lives {
+		slices.SortStableFunc(l.deliveries, func(a, b delivery) int { return cmp.Compare(a.dequeues, b.dequeues) })
+		l.checkDeliveries(f, exhaustive)
+		l.checkDeletes(f)
+	}
+}
+
+// checkDeliveries is given the receives that claim to have left nothing visible.
+func (l *life) checkDeliveries(f *findings, exhaustive []history.Op) {
+	for i := 1; i < len(l.deliveries); i++ {
+		before, next := l.deliveries[i-1], l.deliveries[i]
+		switch {
+		case next.dequeues == before.dequeues:
+			f.blame(next.Op, "message %d had dequeue count %d at %.3fs too", l.value, next.dequeues, before.Call.Seconds())
+		case next.Return < before.hiddenUntil():
+			f.blame(next.Op, "message %d was to be hidden for %s from %.3fs", l.value, before.Hide, before.Call.Seconds())
+		case next.dequeues == before.dequeues+1: // So no receive whose answer was lost hid it in between.
+			if blind, ok := firstWithin(exhaustive, before.visibleFrom(), next.Call); ok {
+				f.blame(blind, "message %d was visible from %.3fs to %.3fs", l.value, before.visibleFrom().Seconds(), next.Call.Seconds())
+			}
+		}
+	}
+}
+
+func firstWithin(ops []history.Op, from, to time.Duration) (history.Op, bool) {
+	first, _ := slices.BinarySearchFunc(ops, history.Op{Call: from + 1}, byCall)
+	for _, op := range ops[first:] {
+		if op.Call >= to {
+			break
+		} else if op.Return < to {
+			return op, true
+		}
+	}
+	return history.Op{}, false
+}
+
+// checkDeletes relies on each receipt being shown at most once.
+func (l *life) checkDeletes(f *findings) {
+	if len(l.deliveries) == 0 {
+		return
+	}
+	last := l.deliveries[len(l.deliveries)-1]
+	deleted := false
+	for _, op := range l.deletes {
+		receipt := op.Steps[0].Dequeues
+		deleted = deleted || op.Outcome.MayApply() && receipt == last.dequeues
+		i := slices.IndexFunc(l.deliveries, func(d delivery) bool { return d.dequeues == receipt })
+		if op.Outcome == history.OK && last.dequeues > receipt {
+			f.blame(op, "message %d was delivered again at %.3fs", l.value, last.Call.Seconds())
+			return
+		} else if op.Outcome == history.Refused && i >= 0 && op.Return < l.deliveries[i].hiddenUntil() {
+			f.blame(op, "the receipt for message %d was still good", l.value)
+		}
+	}
+	if !deleted {
+		f.blame(last.Op, "message %d was neither deleted nor delivered after this", l.value)
+	}
+}

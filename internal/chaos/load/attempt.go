@@ -1,0 +1,124 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/chaos/history"
+)
+
+const (
+	// An attempt waits for longer than a front-end may take, so that one that is late shows.
+	attemptTimeout      = 12 * time.Second
+	largeAttemptTimeout = 30 * time.Second
+)
+
+// request makes one call of the SDK, and returns what the answer showed.
+type request func(context.Context, *frontend) ([]history.Item, error)
+
+// exchange is what crossed the wire in one attempt, whatever the SDK made of it.
+type exchange struct {
+	connected  atomic.Bool
+	status     int
+	code       string
+	retryAfter bool
+	body       []byte
+}
+
+type exchangeKey struct{}
+
+func exchangeOf(ctx context.Context) *exchange { return ctx.Value(exchangeKey{}).(*exchange) }
+
+// witness stands between the SDK and the network.
+type witness struct{ client *http.Client }
+
+// A batch is answered with 202 even if it fails.
+var failedBatch = regexp.MustCompile(`(?s)HTTP/1\.1 ([45]\d\d) .*"code":"(\w+)"`)
+
+func (w witness) Do(r *http.Request) (*http.Response, error) {
+	e := exchangeOf(r.Context())
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	response, err := w.client.Do(r.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(httptrace.GotConnInfo) { e.connected.Store(true) },
+		GetConn: func(string) {
+			if e.connected.Load() { // Package http is about to try again by itself.
+				cancel()
+			}
+		},
+	})))
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if e.body, err = io.ReadAll(response.Body); err != nil {
+		return nil, err
+	}
+	e.status, e.code, e.retryAfter = response.StatusCode, response.Header.Get("x-ms-error-code"), response.Header.Get("Retry-After") != ""
+	if strings.HasSuffix(r.URL.Path, "$batch") && e.status == http.StatusAccepted {
+		if failure := failedBatch.FindSubmatch(e.body); failure != nil {
+			e.status, _ = strconv.Atoi(string(failure[1]))
+			e.code, e.retryAfter = string(failure[2]), bytes.Contains(e.body, []byte("Retry-After"))
+		}
+	}
+	whole := *response
+	whole.Body = io.NopCloser(bytes.NewReader(e.body))
+	return &whole, nil
+}
+
+// attempt sends a request once, and records op with the answer.
+func (t *task) attempt(op history.Op, send request) history.Op {
+	op = t.unrecorded(op, send)
+	t.Recorder.Op(op)
+	return op
+}
+
+func (t *task) unrecorded(op history.Op, send request) history.Op {
+	timeout := attemptTimeout
+	if op.Large {
+		timeout = largeAttemptTimeout
+	}
+	f, e := t.chooseFrontend(), new(exchange)
+	ctx, cancel := context.WithTimeout(context.WithValue(context.WithoutCancel(t.ctx), exchangeKey{}, e), timeout)
+	defer cancel()
+	op.Family, op.Object, op.Frontend, op.Due, op.Final = t.family, t.object, f.name, t.due, t.final
+	op.Call = t.Recorder.Now()
+	items, err := send(ctx, f)
+	op.Return = t.Recorder.Now()
+
+	op.Status, op.Code, op.RetryAfter = e.status, e.code, e.retryAfter
+	switch {
+	case err == nil:
+		op.Outcome, op.Items = history.OK, items
+	case e.status/100 == 4:
+		op.Outcome = history.Refused
+	case e.status == http.StatusServiceUnavailable || !e.connected.Load():
+		op.Outcome = history.NotApplied
+	default:
+		op.Outcome = history.Unknown
+	}
+	if op.Outcome.Definite() {
+		f.helped()
+	} else {
+		op.Error = explain(e, err)
+	}
+	return op
+}
+
+// explain gives the server's reason for a failure, or else the client's.
+func explain(e *exchange, err error) string {
+	const longest = 400
+	text := err.Error()
+	if e.status >= http.StatusInternalServerError {
+		text = string(e.body)
+	}
+	return text[max(0, len(text)-longest):]
+}

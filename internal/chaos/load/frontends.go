@@ -1,0 +1,73 @@
+package load
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/azcore"
+	"github.com/Azure/azure-sdk-for-go/sdk/azcore/policy"
+	"github.com/Azure/azure-sdk-for-go/sdk/data/aztables"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azqueue"
+)
+
+// A front-end that has not helped for suspectAfter gets one request in each such
+// period. That keeps the load flowing, and still gives a node that was cut off or
+// frozen its chance to answer wrongly.
+const suspectAfter = 250 * time.Millisecond
+
+// Frontend is a way into the cluster.
+type Frontend struct{ Name, ConnectionString string }
+
+type frontend struct {
+	name   string
+	blobs  *azblob.Client
+	queues *azqueue.ServiceClient
+	tables *aztables.ServiceClient
+
+	mu         sync.Mutex
+	askedSince time.Time // The first request since its last definite answer, or its last trial.
+}
+
+func connect(described Frontend, transport policy.Transporter) (*frontend, error) {
+	options := azcore.ClientOptions{Retry: policy.RetryOptions{MaxRetries: -1}, Transport: transport}
+	blobs, blobErr := azblob.NewClientFromConnectionString(described.ConnectionString, &azblob.ClientOptions{ClientOptions: options})
+	queues, queueErr := azqueue.NewServiceClientFromConnectionString(described.ConnectionString, &azqueue.ClientOptions{ClientOptions: options})
+	tables, tableErr := aztables.NewServiceClientFromConnectionString(described.ConnectionString, &aztables.ClientOptions{ClientOptions: options})
+	return &frontend{name: described.Name, blobs: blobs, queues: queues, tables: tables}, cmp.Or(blobErr, queueErr, tableErr)
+}
+
+// admit reports whether the front-end should get a request now.
+func (f *frontend) admit(now time.Time) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch waited := now.Sub(f.askedSince); {
+	case f.askedSince.IsZero():
+		f.askedSince = now
+	case waited >= 2*suspectAfter:
+		f.askedSince = now.Add(-suspectAfter)
+	case waited >= suspectAfter:
+		return false
+	}
+	return true
+}
+
+func (f *frontend) helped() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.askedSince = time.Time{}
+}
+
+func (t *task) chooseFrontend() (f *frontend) {
+	const draws = 8
+	if t.via != nil {
+		return t.via
+	}
+	for range draws {
+		if f = t.frontends[t.random.IntN(len(t.frontends))]; f.admit(time.Now()) {
+			break
+		}
+	}
+	return f
+}

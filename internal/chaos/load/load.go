@@ -1,0 +1,217 @@
+// Package load drives all three services through Microsoft's Go SDK, with its
+// retries off, and records every attempt. It judges nothing.
+//
+// The load is an open loop, so that one stalled range does not starve the others
+// of requests. Each object takes only a few at once and only so many in all,
+// which keeps its history small enough to linearize.
+package load
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/hex"
+	"fmt"
+	mathrand "math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"strake/internal/admin"
+	"strake/internal/chaos/history"
+	"strake/internal/rpc"
+)
+
+const (
+	maxTasks    = 2048
+	chores      = 256 // Objects that are set up, or read back, at once.
+	hotSlots    = 2   // These draw a third of the tasks, so that there is contention at any size.
+	insistPause = 100 * time.Millisecond
+)
+
+// Config describes a load.
+type Config struct {
+	Frontends []Frontend
+	TLS       *tls.Config
+	Recorder  *history.Recorder
+	Seed      uint64
+	Rate      int // About how many requests a second, besides the probes' tenth.
+	Slots     int // How many objects of each family are in use at once.
+
+	// Split, if not nil, is asked now and then to start a range inside a table or
+	// a container that is about to be deleted.
+	Split func(context.Context, admin.Key)
+}
+
+// Load is one run's tables, containers and queues, and the requests to them.
+type Load struct {
+	Config
+	prefix    string // Of every name, so that runs can share a cluster.
+	http      *http.Client
+	frontends []*frontend
+	workloads []*workload
+	lastValue atomic.Uint64
+	kept      keepsakes
+	listed    listedKeys
+}
+
+// workload is the tasks on one family of objects.
+type workload struct {
+	family history.Family
+	share  int // Of the tasks.
+	cost   int // About how many requests one task makes.
+	run    func(*task)
+
+	slots          []slot
+	tasksAtOnce    int64 // In one slot.
+	tasksPerObject int64 // After so many a slot moves on to a fresh object; 0 for never.
+	readBack       func(*task)
+}
+
+// slot is a place in the key space.
+type slot struct{ running, begun atomic.Int64 }
+
+// task is a few requests that one client makes, one after another.
+type task struct {
+	*Load
+	ctx    context.Context
+	random *mathrand.Rand
+	family history.Family
+	slot   int
+	object string
+
+	via   *frontend     // Nil to choose one for each attempt.
+	due   time.Duration // For a probe.
+	final bool
+}
+
+// New makes a load, which has yet to be prepared.
+func New(config Config) (*Load, error) {
+	run := make([]byte, 4)
+	rand.Read(run)
+	l := &Load{Config: config, prefix: "chaos" + hex.EncodeToString(run)}
+	l.http = &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS, MaxIdleConnsPerHost: 64, IdleConnTimeout: 30 * time.Second, DisableCompression: true}}
+	for _, described := range config.Frontends {
+		f, err := connect(described, witness{l.http})
+		if err != nil {
+			return nil, fmt.Errorf("the front-end %s: %w", described.Name, err)
+		}
+		l.frontends = append(l.frontends, f)
+	}
+	slots := func(n int) []slot { return make([]slot, n) }
+	l.workloads = []*workload{
+		{history.Rows, 120, 2, (*task).useRows, slots(l.Slots), 5, 1000, func(t *task) { t.insist(t.readPartition) }},
+		{history.Blobs, 40, 2, (*task).useBlob, slots(l.Slots), 5, 1000, func(t *task) { t.insist(t.getBlob) }},
+		{history.Leases, 25, 1, (*task).useLease, slots(l.Slots), 4, 1000, func(t *task) { t.insist(t.getBlob) }},
+		{history.Appends, 25, 1, (*task).useAppendBlob, slots(l.Slots), 8, 100, func(t *task) { t.insist(t.readAppendBlob) }},
+		{history.Queues, 60, 2, (*task).useQueue, slots(l.Slots), 8, 0, (*task).drainQueue},
+		{history.Copies, 3, 7, (*task).useCopies, slots(l.Slots), 2, 1, nil},
+		{history.Names, 1, 30, (*task).useName, slots(l.Slots), 1, 1, nil},
+		{history.Listings, 30, 2, (*task).useListing, slots(len(listings)), 64, 0, (*task).readListing},
+	}
+	return l, nil
+}
+
+// Close ends the load's connections.
+func (l *Load) Close() { l.http.CloseIdleConnections() }
+
+func slotName(slot int) string { return fmt.Sprintf("%05d", slot) }
+
+func (l *Load) newTask(ctx context.Context, seed uint64, family history.Family, slot int, generation int64) *task {
+	object := fmt.Sprintf("%s-%s-%d", slotName(slot), family, generation)
+	return &task{Load: l, ctx: ctx, random: mathrand.New(mathrand.NewPCG(seed, l.Seed)), family: family, slot: slot, object: object}
+}
+
+func (w *workload) generationOf(task int64) int64 {
+	if w.tasksPerObject == 0 {
+		return 0
+	}
+	return task / w.tasksPerObject
+}
+
+// Run makes requests until ctx ends, and returns once all have been answered or given up.
+func (l *Load) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { l.probe(ctx) })
+
+	var deck []*workload
+	for _, w := range l.workloads {
+		deck = append(deck, slices.Repeat([]*workload{w}, w.share)...)
+	}
+	const burst = 32 // More than any task costs.
+	pace, random := rate.NewLimiter(rate.Limit(l.Rate), burst), mathrand.New(mathrand.NewPCG(l.Seed, 0))
+	var tasks atomic.Int64
+	for {
+		w := deck[random.IntN(len(deck))]
+		if pace.WaitN(ctx, w.cost) != nil {
+			return
+		}
+		index := random.IntN(len(w.slots))
+		if random.IntN(3) == 0 {
+			index %= hotSlots
+		}
+		s := &w.slots[index]
+		if s.running.Load() >= w.tasksAtOnce || tasks.Load() >= maxTasks {
+			continue
+		}
+		s.running.Add(1)
+		tasks.Add(1)
+		t := l.newTask(ctx, random.Uint64(), w.family, index, w.generationOf(s.begun.Add(1)-1))
+		running.Go(func() {
+			w.run(t)
+			s.running.Add(-1)
+			tasks.Add(-1)
+		})
+	}
+}
+
+// ReadBack reads everything that was written and empties the queues, trying until ctx ends.
+func (l *Load) ReadBack(ctx context.Context) {
+	var reading errgroup.Group
+	reading.SetLimit(chores)
+	read := func(t *task, readBack func(*task)) {
+		t.final = true
+		reading.Go(func() error { readBack(t); return nil })
+	}
+	for _, w := range l.workloads {
+		for slot := 0; slot < len(w.slots) && w.readBack != nil; slot++ {
+			for generation := range w.generationOf(w.slots[slot].begun.Load()) + 1 {
+				read(l.newTask(ctx, uint64(slot), w.family, slot, generation), w.readBack)
+			}
+		}
+	}
+	for slot := range l.Slots {
+		read(l.newTask(ctx, uint64(slot), history.Rows, slot, probeGeneration), func(t *task) { t.insist(t.readPartition) })
+		read(l.newTask(ctx, uint64(slot), history.Blobs, slot, probeGeneration), func(t *task) { t.insist(t.getBlob) })
+	}
+	for i, object := range l.kept.objects {
+		read(l.newTask(ctx, uint64(i), history.Copies, 0, 0).on(object), func(t *task) { t.insist(t.getBlob) })
+	}
+	_ = reading.Wait() // What went wrong is in the history.
+}
+
+// on returns the same task, at work on another object.
+func (t *task) on(object string) *task {
+	other := *t
+	other.object = object
+	return &other
+}
+
+func (t *task) chance(percent int) bool { return t.random.IntN(100) < percent }
+
+func (t *task) freshValue() history.Value { return history.Value(t.lastValue.Add(1)) }
+
+// insist repeats an attempt until it has a definite answer, or the task's time is up.
+func (t *task) insist(attempt func() history.Op) history.Op {
+	for {
+		if op := attempt(); op.Outcome.Definite() || rpc.Sleep(t.ctx, insistPause) != nil {
+			return op
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package load
+
+import (
+	"context"
+	"math"
+
+	"strake/internal/chaos/history"
+)
+
+const (
+	livesPerName     = 2
+	frontendsPerName = 4
+)
+
+var services = []service{tables{}, containers{}, queues{}}
+
+// useName creates, fills and deletes one name again and again, through the same
+// few front-ends, each of which then has an old life in its cache.
+func (t *task) useName() {
+	s, name := services[t.random.IntN(len(services))], t.shortLivedName(int(t.freshValue()))
+	t = t.on(name)
+	var through []*task
+	for range frontendsPerName {
+		pinned := *t
+		pinned.via = t.chooseFrontend()
+		through = append(through, &pinned)
+	}
+	visit := func(tasks []*task) {
+		for _, t := range tasks {
+			if t.chance(50) {
+				t.readName(s, name)
+			}
+			value := t.freshValue()
+			t.attempt(history.Op{Verb: history.Write, Steps: []history.Step{{Put: value}}}, s.put(name, listedKey(t.random.Uint64()), value))
+		}
+	}
+	for range livesPerName {
+		if t.attempt(history.Op{Verb: history.Create}, s.create(name)).Outcome != history.OK {
+			return
+		}
+		visit(through)
+		if keyed, ok := s.(keyedService); ok && t.Split != nil && t.chance(25) {
+			t.Split(t.ctx, keyed.locate(name, listedKey(math.MaxUint64/2)))
+		}
+		t.readName(s, name)
+		if !t.insist(func() history.Op { return t.attempt(history.Op{Verb: history.Delete}, s.drop(name)) }).Outcome.Definite() {
+			return
+		}
+		// The others keep what they have cached, and meet the next life with it.
+		t.random.Shuffle(len(through), func(i, j int) { through[i], through[j] = through[j], through[i] })
+		visit(through[:frontendsPerName/2])
+	}
+}
+
+// readName records each page together with those before it, so the last shows all.
+func (t *task) readName(s service, name string) {
+	const pageSize, maxPages = 100, 10
+	at := cursor{pageSize: pageSize}
+	var earlier []history.Item
+	for range maxPages {
+		op := t.unrecorded(history.Op{Verb: history.Read}, func(ctx context.Context, f *frontend) ([]history.Item, error) {
+			items, err := s.list(name, &at)(ctx, f)
+			earlier = append(earlier, items...)
+			return earlier, err
+		})
+		op.Page = &history.Page{Last: at.ended}
+		if t.Recorder.Op(op); op.Outcome != history.OK || at.ended {
+			return
+		}
+	}
+}

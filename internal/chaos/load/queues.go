@@ -1,0 +1,96 @@
+package load
+
+import (
+	"context"
+	"time"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azqueue"
+
+	"strake/internal/chaos/check"
+	"strake/internal/chaos/history"
+	"strake/internal/rpc"
+)
+
+const (
+	messageBytes = 384
+	maxReceive   = 32
+
+	// The long timeout outlasts most failovers, so that hiding has to survive one.
+	shortHide = 2 * time.Second
+	longHide  = 6 * time.Second
+
+	drainPause = 500 * time.Millisecond
+)
+
+func (t *task) queue(f *frontend) *azqueue.QueueClient {
+	return f.queues.NewQueueClient(t.queueName(t.slot))
+}
+
+// useQueue leaves some of what it receives undeleted, to come back.
+func (t *task) useQueue() {
+	if t.chance(55) {
+		t.putMessage()
+		return
+	}
+	hide := shortHide
+	if t.chance(30) {
+		hide = longHide
+	}
+	received, receipts := t.receive(1+t.random.IntN(5), hide)
+	for i, message := range received.Items {
+		if t.chance(80) {
+			t.deleteMessage(message, receipts[i])
+		}
+	}
+}
+
+// drainQueue deletes messages until none can still be hidden.
+func (t *task) drainQueue() {
+	for lastBusy := time.Now(); t.ctx.Err() == nil; {
+		asked := time.Now()
+		received, receipts := t.receive(maxReceive, shortHide)
+		for i, message := range received.Items {
+			t.deleteMessage(message, receipts[i])
+		}
+		if received.Outcome != history.OK || len(received.Items) > 0 {
+			lastBusy = time.Now()
+		} else if asked.Sub(lastBusy) > longHide+check.ClockTolerance {
+			return
+		}
+		if len(received.Items) == 0 {
+			_ = rpc.Sleep(t.ctx, drainPause)
+		}
+	}
+}
+
+func (t *task) putMessage() history.Op {
+	value := t.freshValue()
+	return t.attempt(history.Op{Verb: history.Write, Steps: []history.Step{{Put: value}}}, func(ctx context.Context, f *frontend) (items []history.Item, err error) {
+		put, err := t.queue(f).EnqueueMessage(ctx, text(value, messageBytes), nil)
+		for _, m := range put.Messages {
+			items = append(items, history.Item{Key: orZero(m.MessageID), Value: value})
+		}
+		return items, err
+	})
+}
+
+func (t *task) receive(want int, hide time.Duration) (op history.Op, receipts []string) {
+	options := azqueue.DequeueMessagesOptions{NumberOfMessages: new(int32(want)), VisibilityTimeout: new(int32(hide.Seconds()))}
+	op = t.attempt(history.Op{Verb: history.Receive, Want: want, Hide: hide}, func(ctx context.Context, f *frontend) (items []history.Item, err error) {
+		got, err := t.queue(f).DequeueMessages(ctx, &options)
+		for _, m := range got.Messages {
+			items = append(items, history.Item{Key: orZero(m.MessageID), Value: identifyText(m.MessageText), Dequeues: orZero(m.DequeueCount)})
+			receipts = append(receipts, orZero(m.PopReceipt))
+		}
+		return items, err
+	})
+	return op, receipts
+}
+
+func (t *task) deleteMessage(message history.Item, receipt string) {
+	step := history.Step{Key: message.Key, Expect: message.Value, Dequeues: message.Dequeues, Delete: true}
+	t.attempt(history.Op{Verb: history.Delete, Steps: []history.Step{step}}, func(ctx context.Context, f *frontend) ([]history.Item, error) {
+		_, err := t.queue(f).DeleteMessage(ctx, message.Key, receipt, nil)
+		return nil, err
+	})
+}

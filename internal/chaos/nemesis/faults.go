@@ -1,0 +1,229 @@
+package nemesis
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"time"
+
+	"strake/internal/admin"
+	"strake/internal/chaos/history"
+	"strake/internal/fault"
+	"strake/internal/rpc"
+)
+
+// Kind is a way to do harm.
+type Kind string
+
+// Kinds.
+const (
+	Kill        Kind = "kill"
+	Pause       Kind = "pause"
+	Cut         Kind = "cut"         // From all other nodes, but not from clients.
+	CutOneWay   Kind = "cut-one-way" // Likewise, in one direction.
+	CutPartly   Kind = "cut-partly"  // From some other nodes.
+	Slow        Kind = "slow"
+	ClockJump   Kind = "clock-jump"
+	EmptyDisk   Kind = "empty-disk"
+	OldDisk     Kind = "old-disk"
+	TornTail    Kind = "torn-tail"
+	FlippedBits Kind = "flipped-bits"
+	FailedSync  Kind = "failed-fsync"
+	FullDisk    Kind = "full-disk"
+	LoseRack    Kind = "lose-rack" // Its nodes stay away until repair has done without them.
+	KillAll     Kind = "kill-all"  // Its nodes, if any, come back with a bad disk.
+	Reshape     Kind = "reshape"   // Splits, merges, moves and collections, all the while.
+)
+
+// Kinds lists them all.
+var Kinds = []Kind{
+	Kill, Pause, Cut, CutOneWay, CutPartly, Slow, ClockJump,
+	EmptyDisk, OldDisk, TornTail, FlippedBits, FailedSync, FullDisk, LoseRack, KillAll, Reshape,
+}
+
+// Fault is one piece of harm.
+type Fault struct {
+	Kind   Kind
+	Target Target
+	Hold   time.Duration
+	Seed   uint64 // Decides all that is left open.
+}
+
+// injection is a fault that is under way.
+type injection struct {
+	*Nemesis
+	ctx    context.Context
+	random *rand.Rand
+	hold   time.Duration
+	record history.Fault
+}
+
+// Inject does harm and ends it, even if ctx ends first. It does not wait for the cluster to mend.
+func (n *Nemesis) Inject(ctx context.Context, f Fault) error {
+	i := &injection{Nemesis: n, ctx: ctx, random: rand.New(rand.NewPCG(f.Seed, 0)), hold: f.Hold}
+	victims, err := n.aim(ctx, f.Target, i.random)
+	if err != nil {
+		return err
+	}
+	i.record = history.Fault{Kind: string(f.Kind), Nodes: victims, Begin: n.Recorder.Now()}
+	n.Log.Info("fault", "at", i.record.Begin.Round(time.Millisecond), "kind", f.Kind, "target", f.Target, "nodes", victims, "for", f.Hold.Round(time.Millisecond))
+	err = i.harm(f.Kind, victims)
+	i.record.End = n.Recorder.Now()
+	n.Recorder.Fault(i.record)
+	if err != nil {
+		return fmt.Errorf("%s of %s: %w", f.Kind, victims, err)
+	}
+	return nil
+}
+
+func (i *injection) harm(kind Kind, victims []string) error {
+	switch kind {
+	case Kill:
+		return i.stopping(victims, i.wait)
+	case Pause:
+		return i.pausing(victims, i.wait)
+	case Cut, CutOneWay, CutPartly:
+		return i.cut(kind, victims)
+	case Slow:
+		return i.slow(victims)
+	case ClockJump:
+		return i.jumpClock(victims)
+	case EmptyDisk, OldDisk, TornTail, FlippedBits:
+		return i.spoilDisks(kind, victims, victims)
+	case FailedSync, FullDisk:
+		return i.failDisks(kind, victims)
+	case LoseRack:
+		return i.loseRack(victims)
+	case KillAll:
+		return i.killAll(victims)
+	case Reshape:
+		ctx, cancel := context.WithTimeout(i.ctx, i.hold)
+		defer cancel()
+		i.Reshape(ctx, i.random.Uint64(), 0)
+		return nil
+	}
+	return fmt.Errorf("there is no fault %q", kind)
+}
+
+func (i *injection) wait() error {
+	_ = rpc.Sleep(i.ctx, i.hold) // If the run ends, so does the fault.
+	return nil
+}
+
+func (i *injection) pausing(ids []string, during func() error) error {
+	frozen := history.Fault{Kind: "frozen", Nodes: ids, Frozen: true, Begin: i.Recorder.Now()}
+	i.signal(syscall.SIGSTOP, ids)
+	err := during()
+	i.signal(syscall.SIGCONT, ids)
+	frozen.End = i.Recorder.Now()
+	i.Recorder.Fault(frozen)
+	return err
+}
+
+// disturbLinks applies link, as the victims see it, between each of them and each of the others.
+func (i *injection) disturbLinks(victims, others []string, link fault.Link) upset {
+	return func(n admin.Node, state *fault.State) {
+		peers, seen := others, link
+		if slices.Contains(others, n.ID) {
+			peers, seen.CutIn, seen.CutOut = victims, link.CutOut, link.CutIn
+		} else if !slices.Contains(victims, n.ID) {
+			return
+		}
+		for _, peer := range peers {
+			addrs := []string{i.node(peer).Addr}
+			if seat := i.cluster.Coordinators.Index(peer); seat >= 0 {
+				addrs = append(addrs, i.cluster.Coordinators.Seats[seat].RaftAddr)
+			}
+			for _, addr := range addrs {
+				before := state.Links[addr]
+				state.Links[addr] = fault.Link{CutIn: before.CutIn || seen.CutIn, CutOut: before.CutOut || seen.CutOut, Delay: before.Delay + seen.Delay}
+			}
+		}
+	}
+}
+
+func (i *injection) allBut(ids []string) []string {
+	return i.where(func(n admin.Node) bool { return !slices.Contains(ids, n.ID) })
+}
+
+func (i *injection) cut(kind Kind, victims []string) error {
+	link, others := fault.Link{CutIn: true, CutOut: true}, i.allBut(victims)
+	switch kind {
+	case CutOneWay:
+		link.CutIn = i.random.IntN(2) == 0
+		link.CutOut = !link.CutIn
+	case CutPartly:
+		rack := i.node(pick(i.random, others)).Rack
+		spared := pick(i.random, []func(string) bool{
+			func(id string) bool { return i.node(id).Has(admin.Coordinator) },
+			func(id string) bool { return !i.node(id).Has(admin.Coordinator) },
+			func(id string) bool { return i.node(id).Rack != rack },
+		})
+		others = slices.DeleteFunc(others, spared)
+	}
+	i.record.Detail = fmt.Sprintf("%+v to %s", link, others)
+	return i.upsetting(i.disturbLinks(victims, others, link), i.wait)
+}
+
+// only limits an upset to some nodes.
+func only(ids []string, change func(*fault.State)) upset {
+	return func(n admin.Node, state *fault.State) {
+		if slices.Contains(ids, n.ID) {
+			change(state)
+		}
+	}
+}
+
+func (i *injection) slow(victims []string) error {
+	delay := pick(i.random, []time.Duration{20 * time.Millisecond, 150 * time.Millisecond, 600 * time.Millisecond})
+	if i.random.IntN(2) == 0 && i.node(victims[0]).Has(admin.Extent) {
+		delay *= 5
+		i.record.Detail = fmt.Sprintf("each sync takes %s", delay)
+		return i.upsetting(only(victims, func(s *fault.State) { s.SyncDelay = delay }), i.wait)
+	}
+	i.record.Detail = fmt.Sprintf("each packet takes %s", delay)
+	return i.upsetting(i.disturbLinks(victims, i.allBut(victims), fault.Link{Delay: delay}), i.wait)
+}
+
+// jumpClock may restart the victims too, since a process reads its clock when it starts.
+func (i *injection) jumpClock(victims []string) error {
+	offset := pick(i.random, []time.Duration{5 * time.Second, 10 * time.Minute, 48 * time.Hour}) * pick(i.random, []time.Duration{-1, 1})
+	restart := i.random.IntN(2) == 0
+	i.record.Detail = fmt.Sprintf("by %s, with restart %t", offset, restart)
+	return i.upsetting(only(victims, func(s *fault.State) { s.ClockOffset = offset }), func() error {
+		if restart {
+			return errors.Join(i.stopping(victims, nothing), i.wait())
+		}
+		return i.wait()
+	})
+}
+
+func nothing() error { return nil }
+
+// failDisks ends with a restart where that is the remedy: after a failed sync,
+// and for a coordinator, which may also stop when it cannot write.
+func (i *injection) failDisks(kind Kind, victims []string) error {
+	coordinators := slices.DeleteFunc(slices.Clone(victims), func(id string) bool { return !i.node(id).Has(admin.Coordinator) })
+	i.mayStop(coordinators, true)
+	err := i.upsetting(only(victims, func(s *fault.State) { s.SyncFails, s.DiskFull = kind == FailedSync, kind == FullDisk }), i.wait)
+	if kind == FailedSync {
+		return errors.Join(err, i.stopping(victims, nothing))
+	}
+	return errors.Join(err, i.stopping(coordinators, nothing))
+}
+
+func (i *injection) loseRack(victims []string) error {
+	return i.stopping(victims, func() error {
+		if err := i.eachDisk(victims, emptyDisk); err != nil {
+			return err
+		}
+		return errors.Join(i.wait(), await(i.ctx, "repair", func() error { return i.mendedWithout(i.ctx, victims) }))
+	})
+}
+
+func (i *injection) killAll(victims []string) error {
+	return i.spoilDisks(pick(i.random, []Kind{EmptyDisk, OldDisk, TornTail}), victims, i.allBut(nil))
+}

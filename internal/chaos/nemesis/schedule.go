@@ -1,0 +1,89 @@
+package nemesis
+
+import (
+	"context"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"strake/internal/rpc"
+)
+
+const (
+	// Some faults end before anybody has acted on them, and some outlast the longest gap.
+	minHold   = 200 * time.Millisecond
+	usualHold = 7 * time.Second
+	longHold  = 14 * time.Second
+
+	maxStagger = 4 * time.Second
+	calm       = time.Second
+)
+
+// Round is faults that overlap. The second starts Stagger after the first.
+type Round struct {
+	Faults  []Fault
+	Stagger time.Duration
+}
+
+// Schedule is the endless series of rounds that a seed stands for. It goes
+// through all the kinds, but for Reshape, before it repeats one.
+func Schedule(seed uint64, kinds []Kind) iter.Seq[Round] {
+	kinds = slices.DeleteFunc(slices.Clone(kinds), func(k Kind) bool { return k == Reshape })
+	beside := slices.DeleteFunc(slices.Clone(kinds), func(k Kind) bool { return k == LoseRack || k == KillAll })
+	return func(yield func(Round) bool) {
+		for random := rand.New(rand.NewPCG(seed, 2)); len(kinds) > 0; {
+			for _, i := range random.Perm(len(kinds)) {
+				first := draw(random, kinds[i], Owner, Owner, LogReplica, StorageNode, Leader, Leader, Coordinator, Rack)
+				round := Round{Faults: []Fault{first}}
+				// A coordinator's fault may overlap a storage node's, since neither takes a second copy of anything.
+				if storage := []Target{Owner, LogReplica, StorageNode}; first.Kind != KillAll && slices.Contains(storage, first.Target) && random.IntN(2) == 0 {
+					round.Faults = append(round.Faults, draw(random, pick(random, beside), Leader, Leader, Coordinator))
+					round.Stagger = between(random, 0, maxStagger)
+				}
+				if !yield(round) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func draw(random *rand.Rand, kind Kind, targets ...Target) Fault {
+	f := Fault{Kind: kind, Target: pick(random, targets), Hold: between(random, minHold, usualHold), Seed: random.Uint64()}
+	switch {
+	case kind == LoseRack:
+		f.Target = Rack
+	case kind == KillAll:
+		f.Target = pick(random, []Target{Nobody, Rack, StorageNode, Leader})
+	case random.IntN(4) == 0:
+		f.Hold = longHold
+	}
+	return f
+}
+
+// Play injects a round, and waits for the cluster to mend.
+func (n *Nemesis) Play(ctx context.Context, round Round) error {
+	var injecting errgroup.Group
+	for i, f := range round.Faults {
+		injecting.Go(func() error {
+			_ = rpc.Sleep(ctx, time.Duration(i)*round.Stagger)
+			return n.Inject(ctx, f)
+		})
+	}
+	if err := injecting.Wait(); err != nil {
+		return err
+	}
+	if err := n.AwaitMended(ctx); err != nil {
+		return err
+	}
+	// Damage that nobody has read yet counts as a lost copy too.
+	if slices.ContainsFunc(round.Faults, func(f Fault) bool { return slices.Contains([]Kind{OldDisk, TornTail, FlippedBits, KillAll}, f.Kind) }) {
+		if _, err := AwaitVerified(ctx, n.Admin); err != nil {
+			return err
+		}
+	}
+	return rpc.Sleep(ctx, calm)
+}

@@ -1,0 +1,195 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"strake/internal/admin"
+	"strake/internal/certs"
+	"strake/internal/chaos"
+	"strake/internal/chaos/check"
+	"strake/internal/chaos/load"
+	"strake/internal/chaos/nemesis"
+	"strake/internal/local"
+)
+
+const (
+	chaosPort       = 11000
+	chaosNodeMemory = 256 << 20
+)
+
+// chaosFlags is what strake chaos was asked to do.
+type chaosFlags struct {
+	chaos.Options
+	shape       local.Shape
+	dir, out    string
+	connections []string
+	caFile      string
+	faults      []string
+	duration    time.Duration
+}
+
+func chaosCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "chaos",
+		Short: "Harm a cluster under load, and check every answer against the promises",
+		Long: fmt.Sprintf(`Harm a cluster under load, and check every answer against the promises.
+
+By itself it starts a cluster of its own, and removes that if all goes well. With --dir it
+uses one from strake up --allow-faults. The faults follow from --seed, and are:
+
+  %s
+
+With --faults none it only records and checks, and so suits any cluster, whoever harms it.
+The first interrupt ends the load, and what has been recorded is checked.`, nemesis.Kinds),
+		Args: cobra.NoArgs,
+	}
+	var c chaosFlags
+	f := cmd.Flags()
+	f.StringVar(&c.dir, "dir", "", "the directory of a cluster to use (default a new cluster)")
+	f.StringArrayVar(&c.connections, "connection-string", nil, "reach a front-end by this; may be repeated")
+	f.StringVar(&c.caFile, "ca-file", "", "the authority to trust, for --connection-string")
+	f.StringVar(&c.out, "out", "", "a directory for the history, and for a new cluster (default a temporary one)")
+	f.StringSliceVar(&c.faults, "faults", []string{"all"}, "the kinds of fault to inject, or all, or none")
+	f.Uint64Var(&c.Seed, "seed", 0, "fixes the schedule of faults (default a fresh one)")
+	f.DurationVar(&c.duration, "duration", 3*time.Minute, "when to start no more faults")
+	f.IntVar(&c.Rate, "rate", 1000, "about how many requests a second")
+	f.IntVar(&c.Ranges, "ranges", 20, "first spread the keys over this many ranges; 0 leaves that to the balancer")
+	f.IntVar(&c.shape.Racks, "racks", local.DefaultRacks, "of a new cluster")
+	f.IntVar(&c.shape.NodesPerRack, "nodes-per-rack", local.DefaultNodesPerRack, "of a new cluster")
+	f.IntVar(&c.shape.Port, "port", chaosPort, "the first port of a new cluster")
+	maxGap := cmd.PersistentFlags().Duration("max-gap", check.MaxGap, "the longest gap that passes; raise it if you stop more than the promises allow")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c.MaxGap, c.Log = *maxGap, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+		if err := c.resolve(); err != nil {
+			return err
+		}
+		report, err := c.run(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return showVerdicts(cmd, report)
+	}
+
+	again := &cobra.Command{Use: "check HISTORY", Short: "Check a recorded history again", Args: operands(1)}
+	unseen := again.Flags().Bool("unseen-faults", false, "it was recorded with --faults none")
+	again.RunE = func(cmd *cobra.Command, args []string) error {
+		report, err := chaos.Judge(args[0], *maxGap, *unseen)
+		if err != nil {
+			return err
+		}
+		return showVerdicts(cmd, report)
+	}
+	cmd.AddCommand(again)
+	return cmd
+}
+
+func showVerdicts(cmd *cobra.Command, report *chaos.Report) error {
+	if err := show(cmd, report, func(w io.Writer) { report.Print(w) }); err != nil || report.Passed {
+		return err
+	}
+	return fmt.Errorf("not every check passed; the history is %s", report.History)
+}
+
+// resolve checks the flags, and completes the options from them.
+func (c *chaosFlags) resolve() (err error) {
+	for _, name := range c.faults {
+		if name == "all" {
+			c.Faults = nemesis.Kinds
+		} else if slices.Contains(nemesis.Kinds, nemesis.Kind(name)) {
+			c.Faults = append(slices.Clip(c.Faults), nemesis.Kind(name))
+		} else if name != "none" {
+			return fmt.Errorf("there is no fault %q; there are all, none and %s", name, nemesis.Kinds)
+		}
+	}
+	switch {
+	case c.Rate < 1 || c.Ranges < 0:
+		return errors.New("--rate must be positive, and --ranges not negative")
+	case len(c.connections) > 0 && len(c.Faults) > 0:
+		return errors.New("--connection-string needs --faults none")
+	case c.shape.Racks < 4 && len(c.Faults) > 0:
+		return errors.New("--racks must be at least 4, so that writes can do without one")
+	}
+	for i, connection := range c.connections {
+		c.Frontends = append(c.Frontends, load.Frontend{Name: fmt.Sprint("front-end ", i+1), ConnectionString: connection})
+	}
+	if c.caFile != "" {
+		c.TLS = new(tls.Config)
+		if c.TLS.RootCAs, err = certs.Pool(c.caFile); err != nil {
+			return err
+		}
+	}
+	if c.out == "" {
+		c.out, err = os.MkdirTemp("", "strake-chaos-")
+	}
+	c.Seed, c.HistoryFile = cmp.Or(c.Seed, 1+rand.Uint64N(1e9)), filepath.Join(c.out, "history.jsonl")
+	return cmp.Or(err, os.MkdirAll(c.out, 0o755))
+}
+
+func (c *chaosFlags) run(ctx context.Context) (report *chaos.Report, err error) {
+	if c.dir == "" && len(c.connections) == 0 {
+		c.dir = filepath.Join(c.out, "cluster")
+		stop, err := c.startCluster(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer func() {
+			if stop(); report != nil && report.Passed {
+				_ = os.RemoveAll(c.dir) // It is only clutter.
+			}
+		}()
+	}
+	if c.dir != "" {
+		if c.Admin, err = admin.Open(c.dir); err != nil {
+			return nil, err
+		}
+		defer c.Admin.Close()
+	}
+	run, err := chaos.Begin(ctx, c.Options)
+	if err != nil {
+		return nil, err
+	}
+	c.Log.Info("the load has begun", "seed", c.Seed, "history", c.HistoryFile)
+	run.PlaySchedule(ctx, c.duration)
+	ctx, cancel := signal.NotifyContext(context.WithoutCancel(ctx), syscall.SIGINT, syscall.SIGTERM)
+	defer cancel()
+	return run.Finish(ctx)
+}
+
+// startCluster returns once a new cluster serves.
+func (c *chaosFlags) startCluster(ctx context.Context) (stop func(), err error) {
+	if _, err := os.Stat(c.dir); err == nil {
+		return nil, fmt.Errorf("%s is left from an earlier run; remove it, or choose another --out", c.dir)
+	}
+	up, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	serving, ended := make(chan struct{}), make(chan error, 1)
+	options := local.Options{Shape: c.shape, Dir: c.dir, Memory: chaosNodeMemory, AllowFaults: true}
+	go func() {
+		ended <- local.Up(up, options, slog.New(slog.DiscardHandler), func(*admin.Cluster) { close(serving) })
+	}()
+	stop = func() { cancel(); <-ended }
+	select {
+	case <-serving:
+		return stop, nil
+	case err := <-ended:
+		cancel()
+		return nil, err
+	case <-ctx.Done():
+		stop()
+		return nil, ctx.Err()
+	}
+}

@@ -1,0 +1,119 @@
+package fault
+
+import (
+	"context"
+	"syscall"
+	"time"
+
+	"strake/internal/disk"
+)
+
+// FS disturbs the writes that go through inner.
+func (i *Injector) FS(inner disk.FS) disk.FS { return files{inner, i} }
+
+// LimitProcess fails every write of the process to any file from when its disk
+// is to fail or fill, for the sake of etcd, which opens its files by itself. Only
+// a restart undoes that. It returns when ctx ends.
+func (i *Injector) LimitProcess(ctx context.Context) error {
+	if _, err := i.await(ctx, func(s State) bool { return s.SyncFails || s.DiskFull }); err != nil {
+		return nil
+	}
+	if err := syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{}); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return nil
+}
+
+func (i *Injector) beforeWrite() error {
+	if i.current.Load().DiskFull {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+func (i *Injector) beforeSync() error {
+	state := i.current.Load()
+	if state.SyncFails {
+		return syscall.EIO
+	}
+	time.Sleep(state.SyncDelay)
+	return nil
+}
+
+type files struct {
+	disk.FS
+	injector *Injector
+}
+
+func (f files) Create(name string) (disk.File, error) {
+	if err := f.injector.beforeWrite(); err != nil {
+		return nil, err
+	}
+	return f.wrap(f.FS.Create(name))
+}
+
+func (f files) Open(name string) (disk.File, error) { return f.wrap(f.FS.Open(name)) }
+
+func (f files) wrap(inner disk.File, err error) (disk.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return file{inner, f.injector}, nil
+}
+
+func (f files) OpenSynchronous(name string) (disk.SynchronousFile, error) {
+	inner, err := f.FS.OpenSynchronous(name)
+	if err != nil {
+		return nil, err
+	}
+	return synchronousFile{inner, f.injector}, nil
+}
+
+func (f files) SyncDir(dir string) error {
+	if err := f.injector.beforeSync(); err != nil {
+		return err
+	}
+	return f.FS.SyncDir(dir)
+}
+
+func (f files) FreeBytes() (int64, error) {
+	if state := f.injector.current.Load(); state.DiskFull || state.LowOnSpace {
+		return 0, nil
+	}
+	return f.FS.FreeBytes()
+}
+
+type file struct {
+	disk.File
+	injector *Injector
+}
+
+func (f file) WriteAt(p []byte, offset int64) (int, error) {
+	if err := f.injector.beforeWrite(); err != nil {
+		return 0, err
+	}
+	return f.File.WriteAt(p, offset)
+}
+
+func (f file) Sync() error {
+	if err := f.injector.beforeSync(); err != nil {
+		return err
+	}
+	return f.File.Sync()
+}
+
+type synchronousFile struct {
+	disk.SynchronousFile
+	injector *Injector
+}
+
+func (f synchronousFile) WriteAt(p []byte, offset int64) (int, error) {
+	if err := f.injector.beforeWrite(); err != nil {
+		return 0, err
+	}
+	if err := f.injector.beforeSync(); err != nil {
+		return 0, err
+	}
+	return f.SynchronousFile.WriteAt(p, offset)
+}

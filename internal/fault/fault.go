@@ -1,0 +1,126 @@
+// Package fault makes a node's network, disk and wall clock misbehave on request,
+// so that faults can be injected without any privilege.
+//
+// What is wrong at present is written in a file, so it outlasts a restart of the
+// node. A node uses this package only if its configuration names such a file.
+package fault
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/rpc"
+)
+
+// PollInterval is how soon a node notices that its file has changed.
+const PollInterval = 50 * time.Millisecond
+
+// State is what is wrong with one node. The zero value is a healthy node.
+type State struct {
+	// Links are keyed by the other node's address. Each connection is disturbed at
+	// one of its ends only, so both nodes must be told.
+	Links map[string]Link `json:"links,omitempty"`
+
+	ClockOffset time.Duration `json:"clock_offset,omitempty"`
+
+	SyncDelay  time.Duration `json:"sync_delay,omitempty"`
+	SyncFails  bool          `json:"sync_fails,omitempty"`
+	LowOnSpace bool          `json:"low_on_space,omitempty"` // The disk reports no room, but takes writes.
+	DiskFull   bool          `json:"disk_full,omitempty"`    // It takes none.
+}
+
+// Link is what is wrong between a node and one other. As with TCP, bytes that
+// meet a cut are not lost: they arrive once it heals, however late that is.
+type Link struct {
+	CutOut bool          `json:"cut_out,omitempty"`
+	CutIn  bool          `json:"cut_in,omitempty"`
+	Delay  time.Duration `json:"delay,omitempty"` // Each way.
+}
+
+// Set replaces the state in the file at path.
+func Set(path string, state State) error {
+	encoded, err := json.Marshal(state)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(path+".new", encoded, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// Injector applies a file's State to what it wraps.
+type Injector struct {
+	path    string
+	log     *slog.Logger
+	encoded []byte
+	current atomic.Pointer[period]
+}
+
+// period is a state, and the time for which it holds.
+type period struct {
+	State
+	over chan struct{}
+}
+
+// Open reads the file at path, which need not exist yet.
+func Open(path string, log *slog.Logger) (*Injector, error) {
+	i := &Injector{path: path, log: log}
+	i.current.Store(&period{over: make(chan struct{})})
+	return i, i.reload()
+}
+
+// Run follows the file until ctx ends.
+func (i *Injector) Run(ctx context.Context) error {
+	for rpc.Sleep(ctx, PollInterval) == nil {
+		if err := i.reload(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i *Injector) reload() error {
+	encoded, err := os.ReadFile(i.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		encoded = []byte("{}")
+	} else if err != nil {
+		return err
+	}
+	if bytes.Equal(encoded, i.encoded) {
+		return nil
+	}
+	next := &period{over: make(chan struct{})}
+	if err := json.Unmarshal(encoded, &next.State); err != nil {
+		return err
+	}
+	i.log.Warn("injecting faults", "state", string(encoded))
+	i.encoded = encoded
+	close(i.current.Swap(next).over)
+	return nil
+}
+
+// await returns the first state that satisfies wanted.
+func (i *Injector) await(ctx context.Context, wanted func(State) bool) (State, error) {
+	for {
+		now := i.current.Load()
+		if wanted(now.State) {
+			return now.State, nil
+		}
+		select {
+		case <-now.over:
+		case <-ctx.Done():
+			return State{}, ctx.Err()
+		}
+	}
+}
+
+// WallClock is time.Now, as far off as the state says.
+func (i *Injector) WallClock() time.Time { return time.Now().Add(i.current.Load().ClockOffset) }

@@ -1,0 +1,112 @@
+package fault
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"strake/internal/rpc"
+)
+
+// These stand for the kernel's buffers: a writer notices a cut only once they are full.
+const (
+	packetBytes     = 64 << 10
+	packetsInFlight = 256
+)
+
+type direction func(Link) (cut bool)
+
+func outward(l Link) bool { return l.CutOut }
+func inward(l Link) bool  { return l.CutIn }
+
+// cross waits until something that was sent to or from addr at that time arrives.
+func (i *Injector) cross(ctx context.Context, addr string, cut direction, sent time.Time) error {
+	state, err := i.await(ctx, func(s State) bool { return !cut(s.Links[addr]) })
+	if err != nil {
+		return err
+	}
+	return rpc.Sleep(ctx, state.Links[addr].Delay-time.Since(sent))
+}
+
+// Network disturbs the connections that are dialled through inner.
+func (i *Injector) Network(inner rpc.Network) rpc.Network { return network{inner, i} }
+
+type network struct {
+	rpc.Network
+	injector *Injector
+}
+
+func (n network) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	for _, way := range []direction{outward, inward} {
+		if err := n.injector.cross(ctx, addr, way, time.Now()); err != nil {
+			return nil, err
+		}
+	}
+	remote, err := n.Network.Dial(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	caller, local := net.Pipe()
+	go n.injector.relay(local, remote, addr, outward)
+	go n.injector.relay(remote, local, addr, inward)
+	return caller, nil
+}
+
+// relay carries bytes one way, and then the end of the connection.
+func (i *Injector) relay(from, to net.Conn, addr string, way direction) {
+	type packet struct {
+		bytes []byte
+		sent  time.Time
+	}
+	packets := make(chan packet, packetsInFlight)
+	go func() {
+		defer close(packets)
+		for buffer := make([]byte, packetBytes); ; {
+			n, err := from.Read(buffer)
+			packets <- packet{bytes.Clone(buffer[:n]), time.Now()}
+			if err != nil {
+				return
+			}
+		}
+	}()
+	defer to.Close()
+	for p := range packets {
+		_ = i.cross(context.Background(), addr, way, p.sent)
+		if len(p.bytes) == 0 {
+			continue
+		}
+		if _, err := to.Write(p.bytes); err != nil {
+			to.Close() // That ends the other relay, which closes from.
+		}
+	}
+}
+
+// Raft disturbs etcd's peer traffic. Etcd dials by itself, so this is done where
+// its requests arrive; most messages travel in the responses, which never end.
+func (i *Injector) Raft(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		peer, err := url.Parse(r.Header.Get("X-PeerURLs"))
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+		} else if i.cross(r.Context(), peer.Host, inward, time.Now()) == nil {
+			next.ServeHTTP(raftStream{w, func() error { return i.cross(r.Context(), peer.Host, outward, time.Time{}) }}, r)
+		}
+	})
+}
+
+type raftStream struct {
+	http.ResponseWriter
+	cross func() error
+}
+
+func (s raftStream) Write(p []byte) (int, error) {
+	if err := s.cross(); err != nil {
+		return 0, err
+	}
+	return s.ResponseWriter.Write(p)
+}
+
+func (s raftStream) Flush() { _ = http.NewResponseController(s.ResponseWriter).Flush() }

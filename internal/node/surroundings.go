@@ -1,0 +1,38 @@
+package node
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+
+	"strake/internal/admin"
+	"strake/internal/disk"
+	"strake/internal/fault"
+	"strake/internal/rpc"
+)
+
+// surroundings are how the roles reach the world outside the process.
+type surroundings struct {
+	network   rpc.Network
+	wallClock func() time.Time
+	disk      func(disk.FS) disk.FS
+	raft      func(http.Handler) http.Handler
+}
+
+// findSurroundings gives the real ones, unless the configuration asks for faults.
+func (p *process) findSurroundings() error {
+	p.outside = surroundings{network: rpc.TCP{TLS: p.internalTLS}, wallClock: time.Now, disk: func(real disk.FS) disk.FS { return real }}
+	if p.config.FaultFile == "" {
+		return nil
+	}
+	faults, err := fault.Open(p.config.FaultFile, p.log)
+	if err != nil {
+		return fmt.Errorf("%s: %w", p.config.FaultFile, err)
+	}
+	p.outside = surroundings{faults.Network(p.outside.network), faults.WallClock, faults.FS, faults.Raft}
+	p.parts = append(p.parts, part{name: "faults", run: faults.Run})
+	if p.config.Has(admin.Coordinator) {
+		p.parts = append(p.parts, part{name: "disk faults", run: faults.LimitProcess})
+	}
+	return nil
+}
