@@ -13,14 +13,16 @@ A killed owner must be replaced within 2 s and a stalled one within 3 s, yet a s
 timeout cannot do both well, so there are two signals: 1.5 s of silence, or 0.6 s of silence and a refused connection,
 which a process that is merely slow does not give.
 
-Ten servers on a busy machine, `depots` at 4,000 requests/s, attempts limited to 500 ms. The first column is from one
-run and the second from another.
+Ten servers on a busy machine, `depots` at 4,000 requests/s, attempts limited to 500 ms, three faults in one run:
 
-| fault | ranges reassigned after | longest wait of any request |
-| --- | --- | --- |
-| an owner is killed | 0.5 s | 0.9 s |
-| an owner is stopped | 1.4 s | 2.5 s |
-| the rack with the leaders is killed | 1.0 s | 1.1 s |
+| fault | its ranges were reassigned after |
+| --- | --- |
+| an owner is killed | 0.5 s |
+| an owner is stopped | 1.4 s |
+| the rack with the leaders is killed | 1.1 s |
+
+No request failed. The kill delayed requests by at most 0.64 s. The longest wait of the whole run was 2.6 s, during one of
+the other two faults; the report does not say which.
 
 Thirty seconds of a closed loop, on a machine with more runnable threads than cores, caused no failover.
 
