@@ -62,6 +62,18 @@ type Surge struct {
 	Target string        // "", "depot", "key" or "blobs", which is one depot's blob prefix.
 	At     time.Duration // From the start of each stage's timed part.
 	JumpAt time.Duration // If not zero, when it moves to another depot.
+	EndAt  time.Duration // If not zero, when it ends.
+}
+
+// phase is 0 without the surge, 1 during it, and 2 after it has jumped.
+func (s Surge) phase(elapsed time.Duration) int32 {
+	switch {
+	case s.Target == "" || elapsed < s.At || s.EndAt > 0 && elapsed >= s.EndAt:
+		return 0
+	case s.JumpAt > 0 && elapsed >= s.JumpAt:
+		return 2
+	}
+	return 1
 }
 
 // Shape adjusts a workload.

@@ -134,7 +134,7 @@ func newBlobs(r *runner) *blobs {
 	shape := r.options.Shape
 	n := r.share(cmp.Or(shape.Objects, 4000))
 	return &blobs{
-		runner: r, container: container{r.name("blobs"), r.noise}, prefix: fmt.Sprint(r.options.Shard, "-"),
+		runner: r, container: container{r.name("blobs"), r.noise}, prefix: blobPrefix(r.options.Shard),
 		size: min(cmp.Or(shape.Bytes, 256<<10), noiseBytes/2), registers: make([]register, n), popularity: newPopularity(n, 0, r.options.Seed),
 	}
 }
@@ -145,10 +145,15 @@ func (w *blobs) content(i int, version uint32) []byte {
 
 func (w *blobs) create(c *caller) error { return w.container.create(c) }
 
+func blobPrefix(shard int) string { return fmt.Sprint(shard, "-") }
+
+// cuts gives each generator's blobs an equal part of the ranges.
 func (w *blobs) cuts(ranges int) Cuts {
 	cuts := Cuts{Container: w.container.name}
-	for _, i := range w.popularity.quantiles(ranges) {
-		cuts.Blobs = append(cuts.Blobs, string(appendPadded([]byte(w.prefix), i, documentDigits)))
+	for shard := range w.options.Shards {
+		for _, i := range w.popularity.quantiles(w.share(ranges)) {
+			cuts.Blobs = append(cuts.Blobs, string(appendPadded([]byte(blobPrefix(shard)), i, documentDigits)))
+		}
 	}
 	return cuts
 }

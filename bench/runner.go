@@ -30,7 +30,7 @@ type runner struct {
 	frontends []*frontend
 	turn      atomic.Uint64 // Picks the next front-end.
 	date      atomic.Pointer[httpDate]
-	surge     atomic.Int32 // 0 before the surge, 1 during it, and 2 after it has jumped.
+	surge     atomic.Int32 // See Surge.phase.
 	retries   atomic.Int64
 	unsettled atomic.Int64 // Requests still in progress after an uncertain attempt.
 }
@@ -174,11 +174,7 @@ func (r *runner) direct(stage *Stage, record *recorder, timed, end time.Time) {
 	before, retries, ownCPU := usage(), r.retries.Load(), processCPU()
 	for second := 0; time.Now().Before(end) && r.ctx.Err() == nil; second++ {
 		elapsed := time.Duration(second) * time.Second
-		if o.Surge.Target != "" && o.Surge.JumpAt > 0 && elapsed >= o.Surge.JumpAt {
-			r.surge.Store(2)
-		} else if o.Surge.Target != "" && elapsed >= o.Surge.At {
-			r.surge.Store(1)
-		}
+		r.surge.Store(o.Surge.phase(elapsed))
 		r.sleepUntil(timed.Add(min(elapsed+time.Second, o.Duration)))
 		stage.ResidentBytes = append(stage.ResidentBytes, usage().ResidentBytes)
 		record.showProgress(o.Progress, second)

@@ -55,6 +55,7 @@ To generate load from several machines, give each the same --seed, --shards and
 	f.StringVar(&o.Surge.Target, "surge", "", "what suddenly draws 40% of requests: depot, key, or one depot's blobs")
 	f.DurationVar(&o.Surge.At, "surge-at", 10*time.Second, "when the surge begins")
 	f.DurationVar(&o.Surge.JumpAt, "surge-jump-at", 0, "when it jumps elsewhere")
+	f.DurationVar(&o.Surge.EndAt, "surge-end-at", 0, "when it ends")
 	f.IntVar(&o.Shape.Depots, "depots", 12_000, "depots")
 	f.IntVar(&o.Shape.Objects, "objects", 0, "rows, blobs or queues")
 	f.IntVar(&o.Shape.Bytes, "bytes", 0, "of each row, blob or message")
