@@ -86,7 +86,7 @@ func (d *download) askAhead() {
 		ctx, result := d.freshContext(), make(chan window, 1)
 		d.asked = append(d.asked, result)
 		go func() {
-			data, err := blob.AppendBytes(nil, pieces, within, func(dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
+			data, err := blob.Gather(pieces, within, func(dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
 				return d.streams.Read(ctx, dst, span, offset, length)
 			})
 			result <- window{data, err}

@@ -83,7 +83,7 @@ func (s *service) serve(w *rest.Response, r *rest.Request) (err error) {
 	if err := refuseUnsupported(r); err != nil {
 		return err
 	}
-	if _, given := r.LookupQuery("snapshot"); given && !op.snapshots {
+	if !op.snapshots && r.Query("snapshot") != "" {
 		return rest.Fail("InvalidOperation", "A snapshot cannot be changed.")
 	}
 	if err := op.run(c); err != nil {

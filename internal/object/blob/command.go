@@ -55,9 +55,13 @@ func Locate(ctx context.Context, executor partition.Executor, account, container
 	return keys.AppendEscaped(place.Prefix, name), nil
 }
 
-func (r Ref) call(ctx context.Context, command *partition.Command, args message, body []byte, reply message) error {
+func (r Ref) execute(ctx context.Context, command *partition.Command, args message, body []byte) ([]byte, error) {
 	key := keys.AppendEscaped(make([]byte, 0, len(r.Name)), r.Name)
-	answer, err := r.Container.execute(ctx, command, partition.Request{Key: key, Args: encode(args), Body: body})
+	return r.Container.execute(ctx, command, partition.Request{Key: key, Args: encode(args), Body: body})
+}
+
+func (r Ref) call(ctx context.Context, command *partition.Command, args message, body []byte, reply message) error {
+	answer, err := r.execute(ctx, command, args, body)
 	if err != nil {
 		return err
 	}

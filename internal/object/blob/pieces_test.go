@@ -63,7 +63,7 @@ func TestAssemble(t *testing.T) {
 		"one missing refuses the lot": {[]BlockChoice{choose("a", Latest), choose("z", Latest)}, "", errBlockList},
 	} {
 		pieces, err := assemble(tc.choices, committed, staged)
-		got, _ := AppendBytes(nil, pieces, Range{0, sizeOf(pieces)}, nil)
+		got, _ := Gather(pieces, Range{0, sizeOf(pieces)}, nil)
 		if string(got) != tc.want || err != tc.refusal || err == nil && len(blocksOf(pieces)) != len(tc.choices) {
 			t.Errorf("%s: got %q, %v; want %q, %v", name, got, err, tc.want, tc.refusal)
 		}

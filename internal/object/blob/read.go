@@ -2,10 +2,12 @@ package blob
 
 import (
 	"context"
+	"encoding/binary"
 
 	"strake/internal/coordinator"
 	"strake/internal/partition"
 	"strake/internal/stream"
+	"strake/internal/wire"
 )
 
 const (
@@ -59,14 +61,12 @@ type Content struct {
 	Data    []byte
 }
 
+// code leaves out Data.
 func (t *Content) code(c *codec) {
 	t.Status.code(c)
 	t.Range.code(c)
 	list(c, &t.Pieces, (*Piece).code)
 	list(c, &t.Extents, codeExtent)
-	if c.decoding {
-		t.Data = c.in.Rest()
-	}
 }
 
 func codeExtent(e *stream.Extent, c *codec) {
@@ -99,14 +99,31 @@ func (a *readArgs) code(c *codec) {
 
 // Read returns part of a snapshot, or of the blob if that is zero.
 func (r Ref) Read(ctx context.Context, snapshot Ticks, within Range, k Conditions) (*Content, error) {
-	content := new(Content)
-	return content, r.call(ctx, readCommand, &readArgs{target: target{k, snapshot}, within: within}, nil, content)
+	return r.read(ctx, &readArgs{target: target{k, snapshot}, within: within})
 }
 
 // Locate is a Read of everything that returns pieces however few they are.
 func (r Ref) Locate(ctx context.Context, snapshot Ticks, k Conditions) (*Content, error) {
-	content := new(Content)
-	return content, r.call(ctx, readCommand, &readArgs{target: target{k, snapshot}, locateOnly: true}, nil, content)
+	return r.read(ctx, &readArgs{target: target{k, snapshot}, locateOnly: true})
+}
+
+// The reply to a read is its data, the rest of its Content, and the length of the
+// data. In that order it usually fits in the buffer that the data arrived in
+// from its extent, in the room left by the blocks' headers, and saves a copy.
+const dataLengthBytes = 4
+
+func (r Ref) read(ctx context.Context, args *readArgs) (*Content, error) {
+	reply, err := r.execute(ctx, readCommand, args, nil)
+	if err != nil {
+		return nil, err
+	}
+	end := len(reply) - dataLengthBytes
+	if end < 0 || int(binary.LittleEndian.Uint32(reply[end:])) > end {
+		return nil, wire.ErrMalformed
+	}
+	content := &Content{Data: reply[:binary.LittleEndian.Uint32(reply[end:])]}
+	_, err = decode(reply[len(content.Data):end], content)
+	return content, err
 }
 
 var readCommand = &partition.Command{Op: 0x41, Name: "blob.read", Effect: partition.Reads, Bulk: true, Run: read}
@@ -136,17 +153,21 @@ func read(tx partition.Tx, request partition.Request) ([]byte, error) {
 	content := Content{Status: Status{h.Properties, b.now}, Range: within}
 	if args.locateOnly || within.Len() > maxServedBytes || len(pieces) > maxServedPieces {
 		content.Pieces, content.Extents = pieces, tx.Locate(spansOf(pieces))
-		return encode(&content), nil
+	} else if content.Data, err = Gather(pieces, within, tx.ReadBlob); err != nil {
+		return nil, err
 	}
-	reply := appendEncoded(make([]byte, 0, 2*usualMessageBytes+within.Len()), &content)
-	return AppendBytes(reply, pieces, within, tx.ReadBlob)
+	return binary.LittleEndian.AppendUint32(appendEncoded(content.Data, &content), uint32(len(content.Data))), nil
 }
 
 // SpanReader appends to dst the length bytes at offset in span.
 type SpanReader func(dst []byte, span stream.Span, offset, length int64) ([]byte, error)
 
-// AppendBytes appends the bytes within a range, which contains all the pieces.
-func AppendBytes(dst []byte, pieces []Piece, within Range, read SpanReader) (_ []byte, err error) {
+// Gather returns the bytes within a range, which contains all the pieces.
+func Gather(pieces []Piece, within Range, read SpanReader) (dst []byte, err error) {
+	if len(pieces) == 1 && pieces[0].hasSpan() && pieces[0].Length == within.Len() {
+		return read(nil, pieces[0].Span, pieces[0].Skip, pieces[0].Length)
+	}
+	dst = make([]byte, 0, within.Len()+usualMessageBytes)
 	for _, p := range pieces {
 		dst = append(dst, make([]byte, p.Offset-within.From)...)
 		if len(p.Inline) > 0 {
