@@ -52,8 +52,12 @@ Replication. A member that starts asks the others, over our own rpc:
 - With fewer, or with a majority of disks lost or silent, they wait and say why.
 - A new cluster is founded only when every member answers and none has data.
 
-The copy is checked and rebuilt key by key into a new directory, which replaces the old one by renames. So etcd never opens a file
-that a crash or a bad disk has touched. Etcd does not checksum its database, so each of our values carries one.
+The copy is checked and rebuilt key by key into a new directory, which replaces the old one by renames. So etcd starts only on
+files that have just been checked. Etcd does not checksum its database, so each of our values carries one; that
+catches a changed record, but not one that damage has hidden altogether.
+
+We first read the database with bbolt itself, catching its panics and faults. Flipping single bits in turn, the 5,965th made
+that reader spin without end, so we now walk the pages ourselves (`bolt.go`). That bore 60,000 flips in the database and as many in the log.
 
 It costs a copy at each restart, room for about three times the state, and some knowledge of etcd's files, which ties us to its version. A small cluster's
 member votes again in 20 to 50 ms. With a million records just written it took 9 to 10 s, while the others kept serving.

@@ -6,8 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"runtime/debug"
-	"time"
+	"os"
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -19,59 +18,56 @@ import (
 	"strake/internal/coordinator"
 )
 
-// databaseReader reads an etcd database that nothing is writing.
-type databaseReader struct{ tx *bolt.Tx }
-
-// readDatabase turns the panics and faults that a damaged file causes into errors.
-func readDatabase(path string, read func(*databaseReader) error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer panicAsDamage(&err)
-	db, err := bolt.Open(path, 0, &bolt.Options{ReadOnly: true, Timeout: time.Second})
+// readDatabase checks and visits each revision in an etcd database that nothing
+// is writing, and returns the last log entry that it reflects. Etcd's other
+// buckets have no checksums, and nothing in them that it cannot make again.
+func readDatabase(path string, visit func(revision, stored []byte)) (applied position, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%v", cause)
+		}
+		if err != nil && !errors.Is(err, errDamaged) {
+			err = fmt.Errorf("%w: reading its database: %v", errDamaged, err)
+		}
+	}()
+	file, err := os.Open(path)
 	if err != nil {
-		return fmt.Errorf("%w: %v", errDamaged, err)
+		return applied, err
 	}
-	defer db.Close()
-	return db.View(func(tx *bolt.Tx) error { return read(&databaseReader{tx}) })
-}
-
-// applied is the last log entry that the database reflects.
-func (d *databaseReader) applied() position {
-	meta := d.tx.Bucket(schema.Meta.Name())
-	return position{
-		Term:  binary.BigEndian.Uint64(meta.Get(schema.MetaTermKeyName)),
-		Index: binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName)),
+	defer file.Close()
+	db, err := openBolt(file)
+	if err != nil {
+		return applied, err
 	}
-}
-
-// walk checks and visits every key of every bucket.
-func (d *databaseReader) walk(visit func(bucket, key, value []byte) error) error {
-	return d.tx.ForEach(func(name []byte, bucket *bolt.Bucket) error {
-		var previous []byte
-		holdsRevisions := bytes.Equal(name, schema.Key.Name())
-		return bucket.ForEach(func(key, value []byte) error {
-			if bytes.Compare(previous, key) >= 0 {
-				return fmt.Errorf("%w: keys are out of order", errDamaged)
-			}
-			if previous = key; holdsRevisions {
-				if err := checkRevision(key, value); err != nil {
-					return err
-				}
-			}
-			return visit(name, key, value)
-		})
+	err = db.each(schema.Meta.Name(), func(key, value []byte) error {
+		if bytes.Equal(key, schema.MetaTermKeyName) {
+			applied.Term = binary.BigEndian.Uint64(value)
+		} else if bytes.Equal(key, schema.MetaConsistentIndexKeyName) {
+			applied.Index = binary.BigEndian.Uint64(value)
+		}
+		return nil
+	})
+	if err != nil {
+		return applied, err
+	}
+	return applied, db.each(schema.Key.Name(), func(revision, stored []byte) error {
+		err := checkRevision(revision, stored)
+		if err == nil {
+			visit(revision, stored)
+		}
+		return err
 	})
 }
 
 func checkRevision(revision, stored []byte) error {
 	var kv mvccpb.KeyValue
 	if err := proto.Unmarshal(stored, &kv); err != nil {
-		return fmt.Errorf("%w: %v", errDamaged, err)
+		return err
 	}
-	if mvcc.IsTombstone(revision) {
+	if main := mvcc.BytesToRev(revision).Main; mvcc.IsTombstone(revision) {
 		return nil
-	}
-	if mvcc.BytesToRev(revision).Main != kv.ModRevision {
-		return fmt.Errorf("%w: the record %q is under the wrong revision", errDamaged, kv.Key)
+	} else if main != kv.ModRevision {
+		return fmt.Errorf("the record %q is under the wrong revision", kv.Key)
 	}
 	_, err := openRecord(kv.Key, kv.Value)
 	return err
@@ -94,24 +90,27 @@ func createDatabase(path string) *databaseWriter {
 	if w.err == nil {
 		w.tx, w.err = w.db.Begin(true)
 	}
+	if w.err == nil {
+		_, w.err = w.tx.CreateBucket(schema.Key.Name())
+	}
 	return w
 }
 
-func (w *databaseWriter) put(bucket, key, value []byte) error {
+// put keeps value until the next commit.
+func (w *databaseWriter) put(bucket, key, value []byte) {
 	var b *bolt.Bucket
 	if w.err == nil {
 		b, w.err = w.tx.CreateBucketIfNotExists(bucket)
 	}
 	if w.err == nil {
 		b.FillPercent = 1 // Keys come in order.
-		w.err = b.Put(key, bytes.Clone(value))
+		w.err = b.Put(key, value)
 	}
 	if w.txWrites++; w.err == nil && w.txWrites%writesPerTransaction == 0 {
 		if w.err = w.tx.Commit(); w.err == nil {
 			w.tx, w.err = w.db.Begin(true)
 		}
 	}
-	return w.err
 }
 
 // finish records how much the database has applied and who the members are, and syncs it.

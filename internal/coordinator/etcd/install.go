@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 
 	"strake/internal/coordinator"
 )
@@ -66,6 +67,24 @@ func (d disk) read() (log raftLog, database string, err error) {
 	return log, database, nil
 }
 
+// check reads all of a member that is not running, and returns its log.
+func (d disk) check() (raftLog, error) {
+	log, database, err := d.read()
+	if err != nil {
+		return log, err
+	}
+	applied, err := readDatabase(database, func(_, _ []byte) {})
+	if err != nil {
+		return log, err
+	}
+	// Nothing else vouches for the database's own record of its place, and a wrong
+	// one could make this log look the best.
+	if rest, err := log.after(applied); err != nil || rest.end() != log.end() {
+		return log, fmt.Errorf("the database is at %v, which is not in the log", applied)
+	}
+	return log, nil
+}
+
 func syncDirs(paths ...string) error {
 	for _, path := range paths {
 		dir, err := os.Open(path)
@@ -99,12 +118,10 @@ func (c *Coordinator) stage(im image, roster coordinator.Roster, term uint64) (r
 	defer database.close()
 	if im.database != "" {
 		defer os.Remove(im.database)
-		err := readDatabase(im.database, func(source *databaseReader) (err error) {
-			if log, err = log.after(source.applied()); err != nil {
-				return err
-			}
-			return source.walk(database.put)
-		})
+		applied, err := readDatabase(im.database, func(revision, stored []byte) { database.put(schema.Key.Name(), revision, stored) })
+		if err == nil {
+			log, err = log.after(applied)
+		}
 		if err != nil {
 			return log, err
 		}

@@ -40,9 +40,9 @@ func (l raftLog) after(applied position) (raftLog, error) {
 	switch done := applied.Index - l.Base.Index; {
 	case applied.Index < l.Base.Index:
 		return rest, fmt.Errorf("%w: the database ends at %d, before the log begins at %d", errDamaged, applied.Index, l.Base.Index)
-	case done == 0:
+	case applied == l.Base:
 		rest.Entries = l.Entries
-	case done <= uint64(len(l.Entries)) && l.Entries[done-1].Term == applied.Term:
+	case done > 0 && done <= uint64(len(l.Entries)) && l.Entries[done-1].Term == applied.Term:
 		rest.Entries = l.Entries[done:]
 	}
 	return rest, nil
@@ -50,7 +50,11 @@ func (l raftLog) after(applied position) (raftLog, error) {
 
 // readLog reads the log under an etcd directory, which may be in use.
 func readLog(dir string) (log raftLog, err error) {
-	defer panicAsDamage(&err)
+	defer func() {
+		if cause := recover(); cause != nil { // Etcd's reader panics at some bad bytes.
+			err = fmt.Errorf("reading the log: %v", cause)
+		}
+	}()
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(dir))
 	if err != nil {
 		return log, err
@@ -98,11 +102,4 @@ func writeLog(dir string, log raftLog, cluster uint64, index, seats int) error {
 		return err
 	}
 	return file.Sync()
-}
-
-// panicAsDamage, deferred, catches what etcd's readers do about bad bytes.
-func panicAsDamage(err *error) {
-	if cause := recover(); cause != nil {
-		*err = fmt.Errorf("%w: %v", errDamaged, cause)
-	}
 }

@@ -144,23 +144,15 @@ func (c *Coordinator) report(ctx context.Context, raiseTo uint64) (report, error
 
 // inspect reads all of a disk that etcd does not run on.
 func (c *Coordinator) inspect() report {
-	r := report{ID: c.seat.ID, Standing: stopped}
-	log, database, err := c.disk.read()
-	if err == nil {
-		err = readDatabase(database, func(d *databaseReader) error {
-			log, err = log.after(d.applied())
-			return errors.Join(err, d.walk(func(_, _, _ []byte) error { return nil }))
-		})
+	if _, err := os.Stat(c.disk.current()); errors.Is(err, os.ErrNotExist) {
+		return report{ID: c.seat.ID, Standing: empty}
 	}
-	if _, statErr := os.Stat(c.disk.current()); errors.Is(statErr, os.ErrNotExist) {
-		r.Standing = empty
-	} else if err != nil {
+	log, err := c.disk.check()
+	if err != nil {
 		c.config.Log.Error("this disk is damaged, and has no say", "error", err)
-		r.Standing = damaged
-	} else {
-		r.Term, r.End = log.Term, log.end()
+		return report{ID: c.seat.ID, Standing: damaged}
 	}
-	return r
+	return report{ID: c.seat.ID, Standing: stopped, Term: log.Term, End: log.end()}
 }
 
 // errNoImage marks a failure that leaves the disk as it was, and may pass.

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -140,6 +143,44 @@ func TestFlippedBitInTheDatabaseIsNotBelieved(t *testing.T) {
 	}
 	if got := g.load("")["key"]; got != value {
 		t.Errorf("got %q", got)
+	}
+}
+
+// Whichever bit flips, reading the disk neither crashes nor makes its log look better.
+func TestInspectBearsAnyFlippedBit(t *testing.T) {
+	const flipsPerFile = 300
+	g := startGroup(t, 3)
+	for i := range 100 {
+		g.commit(put(fmt.Sprint("key", i), "value"))
+	}
+	for i := range 3 {
+		g.stop(i)
+	}
+	c := g.runs[0]
+	c.config.Log = slog.New(slog.DiscardHandler)
+	sound := c.inspect()
+	logs, _ := filepath.Glob(filepath.Join(datadir.ToWALDir(c.disk.current()), "*.wal"))
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, path := range append(logs, datadir.ToBackendFileName(c.disk.current())) {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer file.Close()
+		used := len(bytes.TrimRight(content, "\x00"))
+		for range flipsPerFile {
+			at := random.IntN(used)
+			_, flipErr := file.WriteAt([]byte{content[at] ^ 1<<random.IntN(8)}, int64(at))
+			r := c.inspect()
+			_, mendErr := file.WriteAt(content[at:at+1], int64(at))
+			if err := errors.Join(flipErr, mendErr); err != nil || r.End.compare(sound.End) > 0 || r.Term > sound.Term {
+				t.Fatalf("with byte %d of %s changed, %+v became %+v (%v)", at, path, sound, r, err)
+			}
+		}
 	}
 }
 
