@@ -1,6 +1,8 @@
 package lsm
 
 import (
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -58,6 +60,56 @@ func BenchmarkWrites(b *testing.B) {
 					f.flushAll()
 					f.settle(Needed)
 				}
+			}
+		})
+	}
+}
+
+// BenchmarkPartitions has long keys in many partition keys of skewed popularity,
+// in four cached runs and a memtable. Each operation is spread over eight trees,
+// so that little stays in the processor's caches.
+func BenchmarkPartitions(b *testing.B) {
+	const trees, partitions, rowsPerPart, parts = 8, 4000, 40_000, 5
+	value := make([]byte, workloadRowBytes)
+	newKey := func(n int) []byte {
+		skewed := int(math.Pow(partitions, rand.Float64()))
+		boundary := fmt.Sprintf("account/table/shipments/0000002a/customer%08d", skewed*7919%partitions)
+		return keys.AppendRow([]byte(boundary), fmt.Sprintf("%019d", math.MaxInt64-n))
+	}
+	var fixtures [trees]*fixture
+	var present, absent [][]byte
+	for i := range fixtures {
+		fixtures[i] = newFixture(b, 1<<30, 16<<20)
+	}
+	for n := range trees * rowsPerPart * parts {
+		f := fixtures[n%trees]
+		if n/trees%rowsPerPart == 0 {
+			f.flushAll()
+		}
+		present, absent = append(present, newKey(n)), append(absent, newKey(n+trees*rowsPerPart*parts))
+		f.put(present[n], value)
+	}
+	var batch Batch
+	for _, operation := range []struct {
+		name string
+		run  func(f *fixture, n int)
+	}{
+		{"get", func(f *fixture, n int) { f.has(present[n]) }},
+		{"get absent", func(f *fixture, n int) { f.has(absent[n]) }},
+		{"scan 20", func(f *fixture, n int) {
+			f.count(keys.Interval{Start: keys.Boundary(absent[n]), End: keys.AfterPartition(absent[n])}, 20)
+		}},
+		{"put", func(f *fixture, n int) {
+			batch = batch[:0]
+			batch.Put(absent[n], value)
+			f.commit(batch)
+		}},
+	} {
+		b.Run(operation.name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				n := rand.IntN(len(present))
+				operation.run(fixtures[n%trees], n)
 			}
 		})
 	}

@@ -2,8 +2,9 @@ package lsm
 
 import (
 	"context"
-	"math"
 	"slices"
+
+	"strake/internal/partition/lsm/memtable"
 )
 
 // A flush learns how much it overwrites by probing for a sample of its puts: one
@@ -22,7 +23,7 @@ func (t *Tree) Flush(ctx context.Context) error {
 		return nil
 	}
 	f := flush{view: v, older: prober{ctx: ctx, runs: v.runs}, killedBytes: make([]int64, len(v.runs))}
-	discarded := maskFor(v.frozen(), math.MaxUint64, t.bounds)
+	discarded := maskFor(v.frozen(), memtable.Newest, t.bounds)
 	f.discards = planDiscards(ctx, discarded, v.runs)
 	f.out = t.newRunWriter(ctx, j, t.Stats().FrozenBytes)
 	defer f.out.close()
@@ -46,7 +47,7 @@ type flush struct {
 func (f *flush) write(ctx context.Context, discarded mask) error {
 	var m merger
 	var pace pacer
-	m.addBuffers(f.view.frozen(), math.MaxUint64)
+	m.addBuffers(f.view.frozen(), memtable.Newest, false)
 	for m.seek(nil); m.valid(); m.next() {
 		key, value := m.key(), m.value()
 		if err := pace.step(ctx, len(value)); err != nil {

@@ -32,10 +32,11 @@ type head struct {
 }
 
 // addBuffers and addRuns must be called newest first, and before the first seek.
-func (m *merger) addBuffers(buffers []*buffer, seq uint64) {
+func (m *merger) addBuffers(buffers []*buffer, seq uint64, onePartition bool) {
 	for _, b := range buffers {
 		if b.rows.Bytes() > 0 {
-			m.heads = append(m.heads, head{source: b.rows.Cursor(seq), age: len(m.heads)})
+			cursor := b.rows.Cursor(seq, onePartition)
+			m.heads = append(m.heads, head{source: &cursor, age: len(m.heads)})
 		}
 	}
 }

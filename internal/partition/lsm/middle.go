@@ -85,7 +85,7 @@ func (s *Snapshot) sampleKeys(strideBytes int64) (samples [][]byte, err error) {
 	}
 	var m merger
 	var pace pacer
-	m.addBuffers(s.view.buffers, s.seq)
+	m.addBuffers(s.view.buffers, s.seq, false)
 	for m.seek(nil); m.valid(); m.next() {
 		pass(m.key(), int64(len(m.key())+len(m.value())))
 		if err := pace.step(s.ctx, 0); err != nil {

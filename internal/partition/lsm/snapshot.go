@@ -74,7 +74,7 @@ func (s *Snapshot) iterate(within keys.Interval, access sstable.Access) *Iterato
 	if !within.Empty() {
 		it.discarded = maskFor(s.view.buffers, s.seq, within)
 		it.merger.heads = make([]head, 0, len(s.view.buffers)+len(s.view.runs))
-		it.merger.addBuffers(s.view.buffers, s.seq)
+		it.merger.addBuffers(s.view.buffers, s.seq, access.OnePartition)
 		it.merger.addRuns(s.ctx, s.view.runs, within, access)
 	}
 	return it

@@ -4,7 +4,7 @@ import "sync/atomic"
 
 const firstIndexSlots = 16
 
-// hashIndex finds a key's node without descending the skiplist. It is an open
+// hashIndex finds a key's node without descending a skiplist. It is an open
 // hash table, at most half full. A slot holds the top half of a key's hash above
 // its node's address. Growing replaces the whole table; a reader still in the old
 // one misses only keys that are newer than its snapshot.

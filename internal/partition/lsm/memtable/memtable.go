@@ -1,5 +1,10 @@
-// Package memtable holds a range's recent writes: a skiplist for order, with a
-// hash index for point reads, in arenas that the garbage collector need not scan.
+// Package memtable holds a range's recent writes, in arenas that the garbage
+// collector need not scan.
+//
+// The partition keys form a skiplist, and each has a skiplist of its own rows.
+// Hash indexes lead straight to a row and to a partition key. So a point read
+// searches no list, and a new row or a scan searches only among its neighbours,
+// where one list of all rows would cost some twenty cache misses.
 //
 // Invariants:
 //  1. There is one writer at a time, and its sequence numbers never fall.
@@ -11,21 +16,11 @@ package memtable
 
 import (
 	"bytes"
-	"math/bits"
 	"sync/atomic"
-)
 
-const (
-	maxHeight = 12
-	wordBytes = 8
-)
+	"github.com/zeebo/xxh3"
 
-// A node is these words, and then one link for each level of its height.
-const (
-	nodeKey = iota
-	nodeKeyLength
-	nodeNewest
-	nodeLinks
+	"strake/internal/partition/keys"
 )
 
 // A version is these words.
@@ -42,18 +37,19 @@ type words = []atomic.Uint64
 // Table is a sorted map from keys to their versions. Callers pass each key's
 // hash, which may be any well mixed function of the key alone.
 type Table struct {
-	words  arena[atomic.Uint64]
-	keys   arena[byte] // Apart from the values, so that a search touches little memory.
-	values arena[byte]
-	index  hashIndex
-	head   [nodeLinks + maxHeight]atomic.Uint64
-	bytes  atomic.Int64
+	words      arena[atomic.Uint64]
+	values     arena[byte]
+	rows       hashIndex
+	partitions hashIndex
+	head       [headWords]atomic.Uint64 // Of the list of partition keys.
+	bytes      atomic.Int64
 }
 
 // New returns an empty table.
 func New() *Table {
 	t := &Table{}
-	t.index.resize(firstIndexSlots)
+	t.rows.resize(firstIndexSlots)
+	t.partitions.resize(firstIndexSlots)
 	return t
 }
 
@@ -72,86 +68,45 @@ func (t *Table) Delete(seq uint64, key []byte, hash uint64) { t.addVersion(seq, 
 
 func (t *Table) addVersion(seq uint64, key []byte, hash uint64, value address, valueLength int) {
 	at, version := t.words.allocate(versionWords)
-	version[versionSeq].Store(seq)
-	version[versionValue].Store(uint64(value))
-	version[versionValueLength].Store(uint64(valueLength))
-	if node := t.find(key, hash); node != nil {
-		version[versionOlder].Store(node[nodeNewest].Load())
-		node[nodeNewest].Store(uint64(at))
+	initialize(version, seq, uint64(value), uint64(valueLength))
+	if row := t.find(&t.rows, key, hash); row != nil {
+		initialize(version[versionOlder:], row[nodeContent].Load())
+		row[nodeContent].Store(uint64(at))
 	} else {
-		t.addNode(key, hash, at)
+		boundary := keys.Boundary(key)
+		t.rows.add(hash, t.insert(t.rowsFor(boundary), key, len(boundary), hash, at))
 	}
-	t.bytes.Store(int64(t.keys.reserved + t.values.reserved + wordBytes*(t.words.reserved+t.index.size())))
-}
-
-func (t *Table) addNode(key []byte, hash uint64, version address) {
-	height := min(1+bits.TrailingZeros64(hash)/2, maxHeight) // A quarter reach each next level.
-	keyAt, stored := t.keys.allocate(len(key))
-	copy(stored, key)
-	at, node := t.words.allocate(nodeLinks + height)
-	node[nodeKey].Store(uint64(keyAt))
-	node[nodeKeyLength].Store(uint64(len(key)))
-	node[nodeNewest].Store(uint64(version))
-
-	var before [maxHeight]words
-	t.descend(key, &before)
-	for level := range height {
-		link := &before[level][nodeLinks+level]
-		node[nodeLinks+level].Store(link.Load())
-		link.Store(uint64(at))
+	size := int64(t.values.reserved + wordBytes*(t.words.reserved+t.rows.size()+t.partitions.size()))
+	if size != t.bytes.Load() {
+		t.bytes.Store(size)
 	}
-	t.index.add(hash, at)
 }
 
-// descend returns the first node at or after key, and notes the last node before
-// key at each level.
-func (t *Table) descend(key []byte, before *[maxHeight]words) address {
-	node := t.head[:]
-	var bound address // The nearest node known to be at or after key.
-	for level := maxHeight - 1; level >= 0; level-- {
-		for {
-			at := address(node[nodeLinks+level].Load())
-			if at == bound {
-				break
-			}
-			next := t.words.from(at)
-			if bytes.Compare(t.keyOf(next), key) >= 0 {
-				bound = at
-				break
-			}
-			node = next
-		}
-		before[level] = node
+// rowsFor returns the head of a partition key's rows, and adds it if it is new.
+func (t *Table) rowsFor(boundary []byte) node {
+	hash := xxh3.Hash(boundary)
+	if partition := t.find(&t.partitions, boundary, hash); partition != nil {
+		return t.rowsOf(partition)
 	}
-	return bound
+	at, head := t.words.allocate(headWords)
+	t.partitions.add(hash, t.insert(t.head[:], boundary, 0, hash, at))
+	return head
 }
 
-func (t *Table) seek(key []byte) address {
-	var before [maxHeight]words
-	return t.descend(key, &before)
+func (t *Table) rowsOf(partition node) node { return t.node(partition.content()) }
+
+func (t *Table) find(index *hashIndex, key []byte, hash uint64) node {
+	return t.node(index.find(hash, func(at address) bool { return bytes.Equal(t.node(at).key(), key) }))
 }
 
-func (t *Table) find(key []byte, hash uint64) words {
-	at := t.index.find(hash, func(at address) bool { return bytes.Equal(t.keyOf(t.words.from(at)), key) })
-	if at == 0 {
-		return nil
-	}
-	return t.words.from(at)
-}
-
-func (t *Table) keyOf(node words) []byte {
-	length := node[nodeKeyLength].Load()
-	return t.keys.from(address(node[nodeKey].Load()))[:length:length]
-}
-
-// versionAt returns a node's newest version that is no newer than seq, or nil.
-func (t *Table) versionAt(node words, seq uint64) words {
-	for at := node[nodeNewest].Load(); at != 0; {
-		version := t.words.from(address(at))
+// versionAt returns a row's newest version that is no newer than seq, or nil.
+func (t *Table) versionAt(row node, seq uint64) words {
+	for at := row.content(); at != 0; {
+		version := t.words.from(at)
 		if version[versionSeq].Load() <= seq {
 			return version
 		}
-		at = version[versionOlder].Load()
+		at = address(version[versionOlder].Load())
 	}
 	return nil
 }
@@ -166,8 +121,8 @@ func (t *Table) valueOf(version words) []byte {
 
 // Get returns key's value as of seq. A value is nil only if it is a tombstone.
 func (t *Table) Get(seq uint64, key []byte, hash uint64) (value []byte, found bool) {
-	if node := t.find(key, hash); node != nil {
-		if version := t.versionAt(node, seq); version != nil {
+	if row := t.find(&t.rows, key, hash); row != nil {
+		if version := t.versionAt(row, seq); version != nil {
 			return t.valueOf(version), true
 		}
 	}
@@ -176,15 +131,11 @@ func (t *Table) Get(seq uint64, key []byte, hash uint64) (value []byte, found bo
 
 // ChangedSince reports whether any key from start up to end has a version newer than seq.
 func (t *Table) ChangedSince(seq uint64, start, end []byte) bool {
-	for at := t.seek(start); at != 0; {
-		node := t.words.from(at)
-		if bytes.Compare(t.keyOf(node), end) >= 0 {
-			break
-		}
-		if t.words.from(address(node[nodeNewest].Load()))[versionSeq].Load() > seq {
+	c := t.Cursor(Newest, false)
+	for more := c.Seek(start); more && bytes.Compare(c.Key(), end) < 0; more = c.Next() {
+		if c.version[versionSeq].Load() > seq {
 			return true
 		}
-		at = address(node[nodeLinks].Load())
 	}
 	return false
 }

@@ -3,7 +3,13 @@ package memtable
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
+
+	"github.com/zeebo/xxh3"
+
+	"strake/internal/partition/keys"
 )
 
 func TestVersionsSurviveGrowthAndCollidingHashes(t *testing.T) {
@@ -20,7 +26,7 @@ func TestVersionsSurviveGrowthAndCollidingHashes(t *testing.T) {
 		table.Delete(2, key(n), hash(n))
 	}
 
-	cursor := table.Cursor(1)
+	cursor := table.Cursor(1, false)
 	more := cursor.Seek(nil)
 	for n := range count {
 		if !more || !bytes.Equal(cursor.Key(), key(n)) {
@@ -34,7 +40,7 @@ func TestVersionsSurviveGrowthAndCollidingHashes(t *testing.T) {
 			t.Fatalf("key %d has no tombstone", n)
 		}
 	}
-	if more || table.Cursor(0).Seek(nil) {
+	if before := table.Cursor(0, false); more || before.Seek(nil) {
 		t.Error("a cursor shows a key that it should not")
 	}
 }
@@ -43,5 +49,40 @@ func TestSmallTableIsSmall(t *testing.T) {
 	table := New()
 	if table.Put(1, []byte("key"), 1, []byte("value")); table.Bytes() > 2<<10 {
 		t.Errorf("one row takes %d bytes", table.Bytes())
+	}
+}
+
+// Keys from a tiny alphabet have partition keys that are often prefixes of each other.
+func TestSeeksAmongAwkwardPartitionKeys(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	anyKey := func() []byte {
+		key := make([]byte, random.IntN(8))
+		for i := range key {
+			key[i] = "\x00\x01a\xff"[random.IntN(4)]
+		}
+		return key
+	}
+	table := New()
+	var sorted [][]byte
+	for range 1000 {
+		key := anyKey()
+		table.Put(1, key, xxh3.Hash(key), nil)
+		sorted = append(sorted, key)
+	}
+	slices.SortFunc(sorted, bytes.Compare)
+	sorted = slices.CompactFunc(sorted, bytes.Equal)
+	for i := range 1000 {
+		start, onePartition := anyKey(), i%2 == 0
+		want := slices.DeleteFunc(slices.Clone(sorted), func(key []byte) bool {
+			return bytes.Compare(key, start) < 0 || onePartition && !bytes.Equal(keys.Boundary(key), keys.Boundary(start))
+		})
+		var got [][]byte
+		cursor := table.Cursor(1, onePartition)
+		for more := cursor.Seek(start); more; more = cursor.Next() {
+			got = append(got, cursor.Key())
+		}
+		if !slices.EqualFunc(got, want, bytes.Equal) {
+			t.Fatalf("from %q, in one partition %t: got %q, want %q", start, onePartition, got, want)
+		}
 	}
 }
