@@ -98,7 +98,7 @@ func (c *Client) AwaitLeader(ctx context.Context) error {
 		}
 		states := c.Coordinators(ctx)
 		if answering(states) < c.Roster.Current().Quorum() || time.Now().After(deadline) {
-			return fmt.Errorf("no coordinator leads: %s", explainLeaderless(states))
+			return fmt.Errorf("no coordinator leads: %s", ExplainLeaderless(states))
 		}
 	}
 }
@@ -112,8 +112,8 @@ func answering(states []CoordinatorState) (n int) {
 	return n
 }
 
-// explainLeaderless gives each distinct reason once, after those who have it.
-func explainLeaderless(states []CoordinatorState) string {
+// ExplainLeaderless gives each distinct reason once, after those who have it.
+func ExplainLeaderless(states []CoordinatorState) string {
 	if answering(states) == 0 {
 		return fmt.Sprintf("none of the %d answers, so is the cluster running? (%v)", len(states), states[0].Err)
 	}

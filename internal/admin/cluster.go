@@ -1,8 +1,8 @@
 // Package admin is how operators, and the programs that act for them, see and
 // steer a cluster: the description in cluster.json, a client for the managers,
-// and each node's admin port.
+// the verdict on their status, and each node's admin port.
 //
-// Nothing here is on the path of a request, and nothing here keeps state.
+// Nothing here is on the path of a request.
 package admin
 
 import (

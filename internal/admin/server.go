@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/subtle"
 	"crypto/tls"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net"
@@ -13,6 +12,21 @@ import (
 	"net/url"
 	"strings"
 	"time"
+
+	"golang.org/x/net/netutil"
+)
+
+const (
+	maxConnections = 256
+	maxHeadBytes   = 16 << 10
+	maxBodyBytes   = 1 << 20 // Only a profiler's list of symbols has a body.
+
+	readTimeout  = 5 * time.Second
+	writeTimeout = 30 * time.Second // A profile adds its own length to this.
+	idleTimeout  = 5 * time.Second
+
+	// contentPolicy lets a page use only what its own node serves, and be framed by nobody.
+	contentPolicy = "default-src 'self'; frame-ancestors 'none'"
 )
 
 // ServerConfig describes a node's admin port.
@@ -24,17 +38,21 @@ type ServerConfig struct {
 	TLS    *tls.Config // Nil for plain HTTP.
 	Health func() Health
 	Log    *slog.Logger
+
+	Dashboard, Metrics http.Handler
 }
 
 // Serve answers on listener until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, config ServerConfig) error {
 	server := &http.Server{
-		Handler:           newHandler(config),
-		ReadHeaderTimeout: 5 * time.Second,
-		IdleTimeout:       time.Minute,
-		MaxHeaderBytes:    16 << 10,
-		ErrorLog:          slog.NewLogLogger(config.Log.Handler(), slog.LevelDebug),
+		Handler:        http.MaxBytesHandler(newHandler(config), maxBodyBytes),
+		ReadTimeout:    readTimeout,
+		WriteTimeout:   writeTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeadBytes,
+		ErrorLog:       slog.NewLogLogger(config.Log.Handler(), slog.LevelDebug),
 	}
+	listener = netutil.LimitListener(listener, maxConnections)
 	if config.TLS != nil {
 		listener = tls.NewListener(listener, config.TLS)
 	}
@@ -47,10 +65,8 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 
 func newHandler(config ServerConfig) http.Handler {
 	private := http.NewServeMux()
-	private.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(config.Health()) // A client that has gone needs no answer.
-	})
+	private.Handle("/", config.Dashboard)
+	private.Handle("GET /metrics", config.Metrics)
 	private.HandleFunc("/debug/pprof/", pprof.Index)
 	private.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	private.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
@@ -81,6 +97,8 @@ func guard(token string, next http.Handler) http.Handler {
 			w.Header().Set("WWW-Authenticate", `Basic realm="strake"`)
 			http.Error(w, "give the admin_token from cluster.json as the password, or as a bearer token", http.StatusUnauthorized)
 		default:
+			w.Header().Set("Content-Security-Policy", contentPolicy)
+			w.Header().Set("X-Content-Type-Options", "nosniff")
 			next.ServeHTTP(w, r)
 		}
 	})

@@ -16,6 +16,7 @@ func TestWhoIsAnswered(t *testing.T) {
 		"local, by rebound name": {"", "http://evil.example:10003/", "", "", http.StatusForbidden},
 		"local, from other page": {"", "http://127.0.0.1:10003/", "Origin", "http://evil.example", http.StatusForbidden},
 		"no credential":          {"secret", "http://node/debug/pprof/", "", "", http.StatusUnauthorized},
+		"metrics are private":    {"secret", "http://node/metrics", "", "", http.StatusUnauthorized},
 		"wrong credential":       {"secret", "http://node/", "Authorization", "Bearer guess", http.StatusUnauthorized},
 		"bearer token":           {"secret", "http://node/", "Authorization", "Bearer secret", http.StatusOK},
 		"password":               {"secret", "http://node/", "Authorization", "Basic OnNlY3JldA==", http.StatusOK},
@@ -26,7 +27,9 @@ func TestWhoIsAnswered(t *testing.T) {
 		if tc.header != "" {
 			request.Header.Set(tc.header, tc.value)
 		}
-		newHandler(ServerConfig{Token: tc.token, Health: func() Health { return Health{Waiting: "a range map"} }}).ServeHTTP(response, request)
+		page := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
+		health := func() Health { return Health{Waiting: "a range map"} }
+		newHandler(ServerConfig{Token: tc.token, Health: health, Dashboard: page, Metrics: page}).ServeHTTP(response, request)
 		if response.Code != tc.want {
 			t.Errorf("%s: got %d, want %d", name, response.Code, tc.want)
 		}

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strconv"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"strake/internal/coordinator"
+	"strake/internal/frontend/rest"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -27,17 +29,21 @@ var AskHealth = rpc.Procedure[rpc.None, Health]{ID: 0x0601, Name: "node.health"}
 
 // Health is a node's own view of itself.
 type Health struct {
-	ID      string `json:"id"`
-	Version string `json:"version"`
-	Waiting string `json:"waiting,omitempty"` // What some role has yet to do before it serves.
+	ID, Rack string
+	Roles    []Role
+	Version  string
+	Waiting  string                   // What some role has yet to do before it serves.
+	Traffic  map[rest.Kind]rest.Stats // Nil but on a front-end.
 }
 
 // Status is the state of a cluster, in the form that strake status --json prints.
 type Status struct {
+	Verdict   Verdict       `json:"verdict"`
 	Leaders   Leaders       `json:"leaders"`
 	Nodes     []NodeStatus  `json:"nodes"`
 	Ranges    []RangeStatus `json:"ranges"`
 	Extents   ExtentCounts  `json:"extents"`
+	Repair    Repair        `json:"repair"`
 	Balancing bool          `json:"balancing"`
 
 	// The managers' own accounts, which say more.
@@ -75,7 +81,15 @@ type NodeStatus struct {
 	Replicas          int64     `json:"replicas"`
 	UsedBytes         int64     `json:"used_bytes"`
 	FreeBytes         int64     `json:"free_bytes"`
+
+	Traffic map[rest.Kind]rest.Stats `json:"-"` // As in Health.
 }
+
+// IsStorage reports whether the node is anything but a coordinator.
+func (n NodeStatus) IsStorage() bool { return !slices.Equal(n.Roles, []Role{Coordinator}) }
+
+// IsRemoved reports whether the cluster can do without the node for good.
+func (n NodeStatus) IsRemoved() bool { return n.Duty == stream.Removed.String() }
 
 // RangeStatus describes a range. Its bounds are as keys.Format writes them, and
 // an empty End is past every key.
@@ -117,7 +131,7 @@ func (s *Status) Serving() bool {
 
 // AllUp reports whether every node is up, but for those that have been removed.
 func (s *Status) AllUp() bool {
-	return !slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.State != Up && n.Duty != stream.Removed.String() })
+	return !slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return n.State != Up && !n.IsRemoved() })
 }
 
 // Status asks both managers, and then each node that they think is up.
@@ -127,21 +141,33 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	s := new(Status)
+	var streams stream.ClusterStatus
+	var partitions partition.ClusterStatus
 	var asking errgroup.Group
-	asking.Go(func() (err error) { s.Streams, err = ask(ctx, c, stream.Status, rpc.None{}); return err })
-	asking.Go(func() (err error) { s.Partitions, err = ask(ctx, c, partition.Status, rpc.None{}); return err })
+	asking.Go(func() (err error) { streams, err = ask(ctx, c, stream.Status, rpc.None{}); return err })
+	asking.Go(func() (err error) { partitions, err = ask(ctx, c, partition.Status, rpc.None{}); return err })
 	if err := asking.Wait(); err != nil {
 		return nil, err
 	}
 	roster := c.Roster.Current()
+	s := Describe(c.Cluster.Nodes, roster, streams, partitions)
 	if i := slices.Index(roster.Addrs(), c.Leader.Addr()); i >= 0 {
 		s.Leaders = Leaders{roster.Seats[i].ID, roster.Seats[i].ID}
 	}
-	s.Ranges, s.Extents, s.Balancing = DescribeRanges(s.Partitions.Ranges), ExtentCounts(s.Streams.Extents), s.Partitions.Balancing
-	s.Nodes = describeNodes(c.Cluster.Nodes, roster, s.Streams.Nodes, s.Partitions.Servers)
-	c.probe(ctx, s.Nodes)
+	if c.probe(ctx, s.Nodes); ctx.Err() != nil { // The nodes' silence would then be our own doing.
+		return nil, fmt.Errorf("asking the nodes how they are: %w", ctx.Err())
+	}
+	s.Verdict = Judge(s)
 	return s, nil
+}
+
+// Describe joins the managers' accounts into a status, which has no verdict yet.
+func Describe(nodes []Node, roster coordinator.Roster, streams stream.ClusterStatus, partitions partition.ClusterStatus) *Status {
+	return &Status{
+		Nodes: describeNodes(nodes, roster, streams.Nodes, partitions.Servers), Ranges: DescribeRanges(partitions.Ranges),
+		Extents: ExtentCounts(streams.Extents), Repair: describeRepair(streams.Repair), Balancing: partitions.Balancing,
+		Streams: streams, Partitions: partitions,
+	}
 }
 
 // ask calls a procedure that is safe to repeat, through any change of leader.
@@ -233,9 +259,12 @@ func (c *Client) probe(ctx context.Context, nodes []NodeStatus) {
 		if n := &nodes[i]; n.State == Up {
 			probing.Go(func() {
 				health, err := AskHealth.Call(ctx, c.Endpoint.Peer(n.Addr), rpc.None{})
-				if n.Version = health.Version; err != nil || health.ID != n.ID {
+				if err != nil || health.ID != n.ID {
 					n.State, n.Note = Down, "it does not answer"
-				} else if health.Waiting != "" {
+					return
+				}
+				n.Rack, n.Roles, n.Version, n.Traffic = health.Rack, health.Roles, health.Version, health.Traffic
+				if health.Waiting != "" {
 					n.State, n.Note = Down, health.Waiting
 				}
 			})

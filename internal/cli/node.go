@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"os/signal"
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,8 +19,6 @@ import (
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
-
-const progressInterval = 500 * time.Millisecond
 
 func nodeCommand() *cobra.Command {
 	var path, dataDir string
@@ -93,19 +89,16 @@ type chosen struct {
 	ids       []string
 	servers   []string // Those that serve partitions.
 	hasDisks  bool
-	progress  io.Writer
+	progress  *progress
 }
 
 func onNodes(verb, short, outcome string, change func(context.Context, chosen) error) *cobra.Command {
 	cmd := &cobra.Command{Use: verb + " {NODE | --rack RACK}", Short: short, Args: cobra.MaximumNArgs(1)}
 	rack := cmd.Flags().String("rack", "", "every storage node of this rack")
 	return onCluster(cmd, func(cmd *cobra.Command, client *admin.Client, args []string) error {
-		c := chosen{client: client, selection: stream.Selection{Node: strings.Join(args, ""), Rack: *rack}, progress: cmd.OutOrStdout()}
+		c := chosen{client: client, selection: stream.Selection{Node: strings.Join(args, ""), Rack: *rack}, progress: newProgress(cmd)}
 		if (c.selection.Node == "") == (c.selection.Rack == "") {
 			return fmt.Errorf("usage: %s", cmd.UseLine())
-		}
-		if wantsJSON(cmd) {
-			c.progress = io.Discard
 		}
 		if err := c.resolve(cmd.Context()); err != nil {
 			return err
@@ -123,7 +116,7 @@ func (c *chosen) resolve(ctx context.Context) error {
 		return err
 	}
 	for _, n := range status.Nodes {
-		if n.ID != c.selection.Node && n.Rack != c.selection.Rack || slices.Equal(n.Roles, []admin.Role{admin.Coordinator}) {
+		if n.ID != c.selection.Node && n.Rack != c.selection.Rack || !n.IsStorage() {
 			continue
 		}
 		c.ids, c.hasDisks = append(c.ids, n.ID), c.hasDisks || slices.Contains(n.Roles, admin.Extent)
@@ -191,7 +184,7 @@ func undrain(ctx context.Context, c chosen) error {
 // await shows how much is left on the chosen disks until each is done. The
 // manager carries on if we are interrupted.
 func (c chosen) await(ctx context.Context, what string, measure func(stream.NodeStatus) (left int64, done bool)) error {
-	for shown := int64(-1); ; {
+	for {
 		status, err := c.client.Status(ctx)
 		if err != nil {
 			return err
@@ -209,9 +202,10 @@ func (c chosen) await(ctx context.Context, what string, measure func(stream.Node
 		if allDone {
 			return nil
 		}
-		if total != shown {
-			fmt.Fprintf(c.progress, "%d %s to go\n", total, what)
-			shown = total
+		if status.Repair.BytesLeft > 0 {
+			c.progress.say("%d %s to go; the cluster has %s", total, what, status.Repair)
+		} else {
+			c.progress.say("%d %s to go", total, what)
 		}
 		if err := rpc.Sleep(ctx, progressInterval); err != nil {
 			return err

@@ -28,7 +28,9 @@ func onRange(use, short string, change rangeChange) *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%q is not a range; strake status lists them", args[0])
 		}
+		stop := reportWhileWaiting(cmd, func(context.Context) string { return fmt.Sprint("still working on range ", id) })
 		changed, err := change(cmd.Context(), client, partition.RangeID(id))
+		stop()
 		if rpc.CodeOf(err) == rpc.Unknown {
 			return fmt.Errorf("%w; strake status shows whether it took effect", err)
 		} else if err != nil {

@@ -2,35 +2,100 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
+	"math"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"strake/internal/admin"
+	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
 
 func statusCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "status", Short: "Show the cluster's nodes, ranges and extents", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "status", Short: "Give a verdict on the cluster's health, and show its nodes and ranges", Args: cobra.NoArgs}
+	wait := cmd.Flags().Duration("wait", 0, "wait up to this long for the cluster to be healthy, and fail if it is not")
+	all := cmd.Flags().Bool("all", false, "list every node and range, however many there are")
 	return onCluster(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-		status, err := client.Status(cmd.Context())
+		status, err := awaitHealth(cmd, client, *wait)
 		if err != nil {
 			return err
 		}
-		return show(cmd, status, func(w io.Writer) {
-			e := status.Extents
-			fmt.Fprintf(w, "Leader:\t%s\n", status.Leaders.StreamManager)
-			fmt.Fprintf(w, "Extents:\t%d (%s), %d open, %d under-replicated, %d lost\n", e.Total, size(e.Bytes), e.Open, e.UnderReplicated, e.Lost)
-			fmt.Fprintf(w, "Balancer:\t%s\n\n", onOrOff(status.Balancing))
-			printNodes(w, status.Nodes)
-			fmt.Fprintln(w)
-			printRanges(w, status.Ranges)
-		})
+		if err := show(cmd, status, func(w io.Writer) { printStatus(w, status, *all) }); err != nil {
+			return err
+		}
+		if *wait > 0 && status.Verdict.Level != admin.Healthy {
+			return fmt.Errorf("still %s after %s: %s", status.Verdict.Level, *wait, status.Verdict.Summary)
+		}
+		return nil
 	})
+}
+
+// awaitHealth returns the first status that is healthy, or else the last one.
+func awaitHealth(cmd *cobra.Command, client *admin.Client, patience time.Duration) (*admin.Status, error) {
+	progress := newProgress(cmd)
+	for deadline := time.Now().Add(patience); ; {
+		status, err := client.Status(cmd.Context())
+		if err == nil && status.Verdict.Level == admin.Healthy || !time.Now().Before(deadline) {
+			return status, err
+		} else if err != nil {
+			progress.say("waiting: %v", err)
+		} else {
+			progress.say("waiting: %s", status.Verdict.Summary)
+		}
+		if err := rpc.Sleep(cmd.Context(), progressInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func printStatus(w io.Writer, status *admin.Status, all bool) {
+	fmt.Fprintf(w, "Health:\t%s. %s\n", strings.ToUpper(string(status.Verdict.Level)), status.Verdict.Summary)
+	for _, cause := range status.Verdict.Causes[min(1, len(status.Verdict.Causes)):] {
+		fmt.Fprintf(w, "\t%s\n", cause.Text)
+	}
+	e := status.Extents
+	fmt.Fprintf(w, "Leader:\t%s\n", status.Leaders.StreamManager)
+	fmt.Fprintf(w, "Extents:\t%d (%s sealed), %d open, %d under-replicated, %d lost\n", e.Total, size(e.Bytes), e.Open, e.UnderReplicated, e.Lost)
+	fmt.Fprintf(w, "Balancer:\t%s\n\n", onOrOff(status.Balancing))
+	nodes, ranges := status.Nodes, status.Ranges
+	if !all {
+		nodes = notable(nodes, func(n admin.NodeStatus) (bool, float64) {
+			return !n.IsRemoved() && (n.Note != "" || n.Duty != stream.Serving.String()), n.RequestsPerSecond
+		})
+		ranges = notable(ranges, func(r admin.RangeStatus) (bool, float64) {
+			return r.State != partition.RangeServing, r.RequestsPerSecond
+		})
+	}
+	printNodes(w, nodes)
+	fmt.Fprintln(w)
+	printRanges(w, ranges)
+	if len(nodes) < len(status.Nodes) || len(ranges) < len(status.Ranges) {
+		fmt.Fprintf(w, "\nOf %d nodes and %d ranges, these are the troubled and the busiest; --all lists the rest.\n", len(status.Nodes), len(status.Ranges))
+	}
+}
+
+// notable keeps a short list as it is, and picks from a long one the troubled and then the busiest.
+func notable[Row any](rows []Row, weigh func(Row) (troubled bool, rate float64)) []Row {
+	const maxRows = 40
+	if len(rows) <= maxRows {
+		return rows
+	}
+	weight := func(row Row) float64 {
+		troubled, rate := weigh(row)
+		if troubled {
+			return math.Inf(1)
+		}
+		return rate
+	}
+	return slices.SortedStableFunc(slices.Values(rows), func(a, b Row) int { return cmp.Compare(weight(b), weight(a)) })[:maxRows]
 }
 
 func printNodes(w io.Writer, nodes []admin.NodeStatus) {
@@ -79,13 +144,28 @@ type verification struct {
 	Problems         []string `json:"problems,omitempty"`
 }
 
+// verifyProgress describes how far a verification that starts now has got.
+func verifyProgress(ctx context.Context, client *admin.Client) func(context.Context) string {
+	before, _ := stream.Status.Call(ctx, client.Leader, rpc.None{}) // If it fails, so will the verification.
+	return func(ctx context.Context) string {
+		now, err := stream.Status.Call(ctx, client.Leader, rpc.None{})
+		if err != nil {
+			return "reading the replicas"
+		}
+		total := stream.Replicas * now.Extents.Total
+		return fmt.Sprintf("read %d of about %d replicas", min(now.Inspected-before.Inspected, total), total)
+	}
+}
+
 func verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "verify", Short: "Read every replica from disk, and check that all agree", Args: cobra.NoArgs,
 		Long: "Read every replica from disk, and check that all agree. What is found wrong is then repaired.",
 	}
 	return onLeader(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		stop := reportWhileWaiting(cmd, verifyProgress(cmd.Context(), client))
 		v, err := stream.Verify.Call(cmd.Context(), client.Leader, rpc.None{})
+		stop()
 		if err != nil {
 			return err
 		}

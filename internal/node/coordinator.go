@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"strake/internal/admin"
+	"strake/internal/admin/dashboard"
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/etcd"
 	rangemanager "strake/internal/partition/manager"
@@ -29,6 +30,7 @@ func (p *process) addCoordinator() error {
 	}
 	streams := streammanager.NewService(streammanager.Config{Endpoint: p.endpoint, Log: p.log.With("role", "stream-manager")})
 	ranges := rangemanager.NewService(rangemanager.Config{Endpoint: p.endpoint, WallClock: p.outside.wallClock, Log: p.log.With("role", "partition-manager")})
+	recorder := dashboard.NewService(p.adminClient())
 	config := etcd.Config{
 		ID: p.self.ID, Dir: filepath.Join(p.config.DataDir, "coordinator"), Roster: p.roster, WrapRaft: p.outside.raft,
 		Endpoint: p.endpoint, RaftBind: p.config.Network.bind(p.config.Network.RaftPort), Log: p.log.With("role", admin.Coordinator),
@@ -42,9 +44,11 @@ func (p *process) addCoordinator() error {
 		if err != nil {
 			return err
 		}
-		if _, err := ranges.Start(term, streamManager); err != nil {
+		rangeManager, err := ranges.Start(term, streamManager)
+		if err != nil {
 			return err
 		}
+		recorder.Start(term, rangeManager.Status)
 		go p.watchSilence(term.Context(), member)
 		return nil
 	}
@@ -52,6 +56,7 @@ func (p *process) addCoordinator() error {
 	if err != nil {
 		return err
 	}
+	p.sources.Coordinator, p.sources.Cluster = member.Condition, recorder.Status
 	p.parts = append(p.parts, part{"coordinator", member.Run, func() string { return member.Condition().Waiting }})
 	return nil
 }

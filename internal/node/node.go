@@ -15,11 +15,14 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"strake/internal/admin"
+	"strake/internal/admin/metrics"
 	"strake/internal/certs"
 	"strake/internal/coordinator"
+	"strake/internal/frontend/rest"
 	"strake/internal/rpc"
 )
 
@@ -39,6 +42,12 @@ type process struct {
 	leader      *coordinator.Leader
 	roster      *coordinator.RosterKeeper
 	parts       []part // Each may depend on those before it.
+
+	// The roles fill these in as they are added.
+	sources metrics.Sources
+	traffic func() map[rest.Kind]rest.Stats
+
+	stopping atomic.Bool
 }
 
 // part is something that runs for as long as the process does.
@@ -107,27 +116,6 @@ func (p *process) listen(port int) (net.Listener, error) {
 	return net.Listen("tcp", p.config.Network.bind(port))
 }
 
-func (p *process) addAdmin() error {
-	listener, err := p.listen(p.config.Network.AdminPort)
-	if err != nil {
-		return err
-	}
-	admin.AskHealth.Serve(p.endpoint, func(context.Context, rpc.None) (admin.Health, error) { return p.health(), nil })
-	config := admin.ServerConfig{Token: p.config.AdminToken, TLS: p.publicTLS, Health: p.health, Log: p.log}
-	p.parts = append(p.parts, part{name: "admin port", run: func(ctx context.Context) error { return admin.Serve(ctx, listener, config) }})
-	return nil
-}
-
-func (p *process) health() admin.Health {
-	health := admin.Health{ID: p.self.ID, Version: Version()}
-	for _, part := range p.parts {
-		if part.waiting != nil && health.Waiting == "" {
-			health.Waiting = part.waiting()
-		}
-	}
-	return health
-}
-
 func (p *process) runParts(ctx context.Context) (err error) {
 	failures := make(chan error, len(p.parts))
 	var stoppers []func()
@@ -147,6 +135,7 @@ func (p *process) runParts(ctx context.Context) (err error) {
 	case <-ctx.Done():
 		p.log.Info("stopping")
 	}
+	p.stopping.Store(true)
 	allStopped := make(chan struct{})
 	go func() {
 		defer close(allStopped)

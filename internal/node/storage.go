@@ -31,6 +31,7 @@ func (p *process) addExtentNode() error {
 	if err != nil {
 		return errors.Join(err, files.Close())
 	}
+	p.sources.Extents = node.Stats
 	p.parts = append(p.parts, part{name: "extent node", run: func(ctx context.Context) error {
 		defer files.Close()
 		return node.Run(ctx)
@@ -60,6 +61,7 @@ func (p *process) addPartitionServer(streams *client.Client) *server.Server {
 		Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Streams: streams, Application: object.Application(),
 		MemoryBytes: p.config.memoryBudget(), WallClock: p.outside.wallClock, Log: p.log.With("role", admin.Partition),
 	})
+	p.sources.Server = s.Stats
 	p.parts = append(p.parts, part{"partition server", infallible(s.Run), waitingUntil(s.Ready, "the partition manager has not answered it")})
 	return s
 }
@@ -82,6 +84,7 @@ func (p *process) addFrontend(streams *client.Client, now func() time.Time) erro
 		return err
 	}
 	f := frontend.New(config)
+	p.sources.Router, p.traffic = routes.Stats, f.Stats
 	serve := func(ctx context.Context) error {
 		return f.Serve(ctx, frontend.Listeners{Blob: blob, Queue: queue, Table: table})
 	}

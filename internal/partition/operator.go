@@ -103,6 +103,7 @@ const (
 type RangeStatus struct {
 	Range
 	Condition         Condition
+	Handover          time.Duration // How long it has been opening or closing, if it is.
 	RequestsPerSecond float64
 	BytesPerSecond    float64
 	Load              float64

@@ -52,12 +52,13 @@ func (d Duty) String() string { return [...]string{"serving", "draining", "leavi
 
 // ClusterStatus is the stream layer's health.
 type ClusterStatus struct {
-	Manager coordinator.Epoch
-	Nodes   []NodeStatus // In order of ID.
-	Extents ExtentCounts
-	Repair  RepairProgress
-	Full    bool    // As in Space.
-	Events  []Event // The latest of this term, oldest first.
+	Manager   coordinator.Epoch
+	Nodes     []NodeStatus // In order of ID.
+	Extents   ExtentCounts
+	Repair    RepairProgress
+	Inspected int64   // Replicas that Verify has read in this term.
+	Full      bool    // As in Space.
+	Events    []Event // The latest of this term, oldest first.
 }
 
 // NodeStatus describes one extent node.

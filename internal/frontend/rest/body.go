@@ -62,12 +62,13 @@ func bodyTooLarge(limit int) error {
 }
 
 // Reserve claims memory for the request's buffers until its response has been
-// sent. It waits its turn for as long as Context allows.
+// sent. It waits its turn for as long as Context allows. The memory is charged
+// to the account, so the request must have been authenticated.
 func (r *Request) Reserve(bytes int64) error {
 	if r.parent != nil {
 		return r.parent.Reserve(bytes)
 	}
-	if r.server.memory.Acquire(r.ctx, bytes) != nil {
+	if r.server.memory.acquire(r.ctx, r.Account, bytes) != nil {
 		return Fail("ServerBusy", "Too many large transfers are under way.")
 	}
 	r.reserved += bytes

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 )
 
@@ -43,7 +42,7 @@ type Server struct {
 	instance  uint64
 	requests  atomic.Uint64
 	deadlines deadlines
-	memory    *semaphore.Weighted
+	memory    *allowance
 	exchanges sync.Pool
 	counters  map[Kind]*counters
 }
@@ -53,7 +52,7 @@ func NewServer(tls *tls.Config, log *slog.Logger) *Server {
 	return &Server{
 		log: log, logLimit: rate.NewLimiter(logLinesPerSecond, logBurstLines), tls: tls,
 		instance:  rand.Uint64(),
-		memory:    semaphore.NewWeighted(maxReservedBytes),
+		memory:    newAllowance(maxReservedBytes),
 		exchanges: sync.Pool{New: func() any { return new(exchange) }},
 		counters:  map[Kind]*counters{Blob: {}, Queue: {}, Table: {}},
 	}
@@ -202,7 +201,7 @@ func (s *Server) connChanged(c net.Conn, state fasthttp.ConnState) {
 	conn.unread.Store(false)
 	x.response.Reset()
 	if x.request.reserved > 0 {
-		s.memory.Release(x.request.reserved)
+		s.memory.release(x.request.Account, x.request.reserved)
 	}
 	if cap(x.response.Body) <= maxPooledBytes {
 		x.upload, x.download = upload{}, download{}

@@ -166,7 +166,9 @@ func TestBodiesKeepTheConnectionInStep(t *testing.T) {
 		t.Errorf("too large: %s", got.Status)
 	}
 	c.ask("PUT", "/acct/echo", "", "")
-	if !c.server.memory.TryAcquire(maxReservedBytes) {
+	c.server.memory.mu.Lock()
+	defer c.server.memory.mu.Unlock()
+	if c.server.memory.free != maxReservedBytes {
 		t.Error("memory is still reserved")
 	}
 	if stats := c.server.Stats()[Blob]; stats.Requests != 14 || stats.Refused != 1 {

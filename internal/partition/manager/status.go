@@ -94,11 +94,15 @@ func describeAll(ranges []*entry) []partition.RangeStatus {
 }
 
 func (r *entry) describe() partition.RangeStatus {
-	return partition.RangeStatus{
+	status := partition.RangeStatus{
 		Range: r.Range, Condition: r.condition(),
 		RequestsPerSecond: r.report.RequestsPerSecond, BytesPerSecond: r.report.BytesPerSecond, Load: r.report.Load,
 		RowBytes: r.report.RowBytes, BlobBytes: r.report.BlobBytes,
 	}
+	if r.state == partition.Opening || r.state == partition.Closing {
+		status.Handover = time.Since(r.since)
+	}
+	return status
 }
 
 func (r *entry) condition() partition.Condition {

@@ -111,9 +111,10 @@ type Manager struct {
 	usage      map[*extent]map[stream.SetID]int64 // The bytes that each set needs of a shared extent.
 	repair     repairState
 
-	counts stream.ExtentCounts
-	full   bool
-	events []stream.Event
+	counts    stream.ExtentCounts
+	full      bool
+	events    []stream.Event
+	inspected int64 // Replicas read for Verify.
 }
 
 func newManager(config Config, term coordinator.Term) *Manager {

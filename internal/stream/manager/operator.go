@@ -27,6 +27,7 @@ func (m *Manager) status(ctx context.Context, _ rpc.None) (status stream.Cluster
 	err = m.decide(ctx, func() error {
 		status = stream.ClusterStatus{
 			Manager: m.term.Epoch(), Extents: m.counts, Repair: m.repairProgress(), Full: m.full, Events: slices.Clone(m.events),
+			Inspected: m.inspected,
 		}
 		for _, n := range m.nodes {
 			if !n.reconciled { // Its replicas are presumed good, but must not be reported so.

@@ -99,6 +99,7 @@ func (m *Manager) inspectNode(ctx context.Context, n *node, readings []*reading)
 		if err != nil {
 			return
 		}
+		m.locked(func() { m.inspected += int64(len(batch)) })
 		for i := range found {
 			if r := batch[found[i].Extent]; r != nil {
 				r.found[slices.Index(r.nodes[:], n)] = &found[i]

@@ -1,0 +1,58 @@
+package dashboard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"strake/internal/admin"
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+)
+
+const maxEvents = 200
+
+// Event is something that a manager did or saw.
+type Event struct {
+	Time   int64  `json:"time"`
+	Kind   string `json:"kind"` // A partition.EventKind, or "storage".
+	Text   string `json:"text"`
+	Reason string `json:"reason,omitempty"`
+	Key    string `json:"key,omitempty"` // Where in the key space to mark it.
+}
+
+// describeEvents returns the latest of both managers' events, oldest first.
+func describeEvents(s *admin.Status) (events []Event) {
+	for _, e := range s.Streams.Events {
+		events = append(events, Event{Time: e.Time.UnixMilli(), Kind: "storage", Text: e.Text})
+	}
+	for _, e := range s.Partitions.Events {
+		events = append(events, describeChange(e))
+	}
+	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.Time, b.Time) })
+	return events[max(0, len(events)-maxEvents):]
+}
+
+func describeChange(e partition.Event) Event {
+	described := Event{Time: time.Unix(0, e.Time).UnixMilli(), Kind: string(e.Kind), Reason: e.Reason}
+	if len(e.From) == 0 || len(e.To) == 0 {
+		described.Text = e.Server + " can serve ranges"
+		if e.Kind == partition.EventServerDown {
+			described.Text = e.Server + " has stopped serving"
+		}
+		return described
+	}
+	marked := e.To[0]
+	switch e.Kind {
+	case partition.EventSplit:
+		marked = e.To[len(e.To)/2]
+		described.Text = fmt.Sprintf("range %d split in %d", e.From[0], len(e.To))
+	case partition.EventMerge:
+		described.Text = fmt.Sprintf("ranges %d and %d merged", e.From[0], e.From[len(e.From)-1])
+	default:
+		described.Text = fmt.Sprintf("range %d passed from %s to %s", e.From[0], e.Server, marked.Owner.ID)
+	}
+	described.Key = keys.Format(marked.Bounds.Start)
+	return described
+}

@@ -1,0 +1,115 @@
+package dashboard
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"strake/internal/admin"
+	"strake/internal/partition/keys"
+)
+
+const (
+	keptFor    = 10 * time.Minute
+	maxBands   = 128
+	maxHotKeys = 10
+)
+
+// Overview is all that the page shows.
+type Overview struct {
+	Time      int64              `json:"time"` // Like all times here, in Unix milliseconds.
+	Verdict   admin.Verdict      `json:"verdict"`
+	Leader    string             `json:"leader"`
+	Balancing bool               `json:"balancing"`
+	Nodes     []admin.NodeStatus `json:"nodes"`
+	Ranges    int                `json:"ranges"`
+	Extents   admin.ExtentCounts `json:"extents"`
+	Repair    admin.Repair       `json:"repair"`
+	// RepairPeak is the most bytes that were left since there were last none.
+	RepairPeak int64    `json:"repair_peak"`
+	HotKeys    []HotKey `json:"hot_keys"`
+	Events     []Event  `json:"events"`
+	Frames     []Frame  `json:"frames"`
+}
+
+// HotKey is a partition key that draws many requests.
+type HotKey struct {
+	Key               string  `json:"key"`
+	Owner             string  `json:"owner"`
+	RequestsPerSecond float64 `json:"requests_per_second"`
+}
+
+// Frame is one moment of the charts.
+type Frame struct {
+	Time    int64    `json:"time"`
+	Traffic *Traffic `json:"traffic"` // Nil in a term's first.
+
+	// The key space is cut into bands of equally many ranges. Each has its first
+	// key, and the requests a second of its busiest range.
+	Bands []string  `json:"bands"`
+	Heat  []float64 `json:"heat"`
+}
+
+// History turns a series of statuses into overviews. The zero value is empty.
+type History struct {
+	at         time.Time
+	status     *admin.Status
+	frames     []Frame // Never changed once added.
+	repairPeak int64
+}
+
+// Add takes in the status at a time.
+func (h *History) Add(at time.Time, status *admin.Status) {
+	frame := Frame{Time: at.UnixMilli()}
+	frame.Bands, frame.Heat = bands(status.Ranges)
+	if h.status != nil {
+		frame.Traffic = trafficBetween(h.status.Nodes, status.Nodes, at.Sub(h.at))
+		if last := h.frames[len(h.frames)-1]; slices.Equal(last.Bands, frame.Bands) {
+			frame.Bands = last.Bands // One copy will do.
+		}
+	}
+	h.at, h.status, h.frames = at, status, append(framesAfter(h.frames, at.Add(-keptFor).UnixMilli()), frame)
+	if h.repairPeak = max(h.repairPeak, status.Repair.BytesLeft); status.Repair.BytesLeft == 0 {
+		h.repairPeak = 0
+	}
+}
+
+// Overview describes the latest status, with the frames that came after a time.
+func (h *History) Overview(after int64) Overview {
+	s := h.status
+	return Overview{
+		Time: h.at.UnixMilli(), Verdict: s.Verdict, Leader: s.Leaders.PartitionManager, Balancing: s.Balancing,
+		Nodes: s.Nodes, Ranges: len(s.Ranges), Extents: s.Extents, Repair: s.Repair, RepairPeak: h.repairPeak,
+		HotKeys: hotKeys(s), Events: describeEvents(s), Frames: framesAfter(h.frames, after),
+	}
+}
+
+func framesAfter(frames []Frame, after int64) []Frame {
+	for len(frames) > 0 && frames[0].Time <= after {
+		frames = frames[1:]
+	}
+	return frames
+}
+
+func bands(ranges []admin.RangeStatus) (starts []string, heat []float64) {
+	n := min(len(ranges), maxBands)
+	starts, heat = make([]string, n), make([]float64, n)
+	for i, r := range slices.Backward(ranges) {
+		band := i * n / len(ranges)
+		starts[band], heat[band] = r.Start, max(heat[band], math.Round(r.RequestsPerSecond))
+	}
+	return starts, heat
+}
+
+func hotKeys(s *admin.Status) (hot []HotKey) {
+	for _, key := range s.Partitions.HotKeys[:min(len(s.Partitions.HotKeys), maxHotKeys)] {
+		described := HotKey{Key: keys.Format(key.Boundary), RequestsPerSecond: key.RequestsPerSecond}
+		for _, r := range s.Partitions.Ranges {
+			if r.ID == key.Range {
+				described.Owner = r.Owner.ID
+			}
+		}
+		hot = append(hot, described)
+	}
+	return hot
+}

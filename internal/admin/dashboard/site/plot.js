@@ -1,0 +1,45 @@
+// What the charts and the heat map share: a sharp canvas, and an axis of time.
+
+import { clock, showTip } from "./text.js";
+
+const minSpanMs = 60_000;
+const axisHeight = 18;
+
+// A frame stands for the time since the one before, unless the cluster was idle and unwatched for longer than this.
+export const maxFrameMs = 6000;
+
+export const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
+
+// newPlot clears a canvas, and draws the time axis under an area that begins at left.
+export function newPlot(canvas, frames, left) {
+  const { clientWidth: right, clientHeight: height } = canvas;
+  canvas.width = right * devicePixelRatio;
+  canvas.height = height * devicePixelRatio;
+  const pen = canvas.getContext("2d");
+  pen.scale(devicePixelRatio, devicePixelRatio);
+  pen.font = `10.5px ${getComputedStyle(canvas).fontFamily}`;
+  pen.textBaseline = "middle";
+
+  const end = frames.at(-1).time;
+  const span = Math.max(minSpanMs, end - frames[0].time);
+  const x = (time) => right - ((end - time) / span) * (right - left);
+  const label = (text, atX, atY, align) => {
+    Object.assign(pen, { fillStyle: colour("dim"), textAlign: align });
+    pen.fillText(text, atX, atY);
+  };
+  const step = [10, 15, 30, 60, 120, 300].map((s) => s * 1000).find((ms) => x(end) - x(end - ms) >= 90) ?? span;
+  for (let time = end - (end % step); x(time) > left + 24; time -= step) {
+    if (x(time) < right - 24) label(clock(time), x(time), height - 6, "center");
+  }
+
+  // explain shows what describe says of the frame and the point under the pointer.
+  const explain = (describe) => {
+    canvas.onpointerleave = (pointer) => showTip(pointer, null);
+    canvas.onpointermove = (pointer) => {
+      const { offsetX, offsetY } = pointer;
+      const frame = frames.find((f) => x(f.time) >= offsetX && x(f.time - maxFrameMs) <= offsetX);
+      showTip(pointer, frame && offsetX >= left && describe(frame, offsetX, offsetY));
+    };
+  };
+  return { pen, left, right, bottom: height - axisHeight, x, label, explain };
+}

@@ -1,0 +1,107 @@
+package metrics
+
+import (
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"strake/internal/admin"
+	"strake/internal/coordinator"
+	"strake/internal/frontend/rest"
+	"strake/internal/partition/router"
+	"strake/internal/partition/server"
+	"strake/internal/stream/extent"
+)
+
+func (s sink) node(h admin.Health) {
+	s.gauge("node_info", "Names the node and its build.", 1, labels{"node": h.ID, "rack": h.Rack, "version": h.Version})
+	s.gauge("node_ready", "Whether all of the node's roles serve, as /readyz says.", oneIf(h.Waiting == ""))
+	for kind, stats := range h.Traffic {
+		s.service(labels{"service": string(kind)}, stats)
+	}
+}
+
+func (s sink) service(service labels, t rest.Stats) {
+	// The counters are read one after another, so the failures may run a little ahead.
+	succeeded := t.Requests - min(t.Requests, t.Refused+t.Busy+t.Failed)
+	for outcome, n := range map[string]uint64{"ok": succeeded, "refused": t.Refused, "busy": t.Busy, "failed": t.Failed} {
+		s.counter("requests", "Requests answered: refused is 4xx, busy is 503, and failed is any other 5xx.", float64(n), service, labels{"outcome": outcome})
+	}
+	s.counter("request_bytes", "Bytes of request bodies.", float64(t.BytesIn), service)
+	s.counter("response_bytes", "Bytes of response bodies.", float64(t.BytesOut), service)
+
+	buckets, below := map[float64]uint64{}, uint64(0)
+	for i, n := range t.Latency[:rest.LatencyBuckets-1] {
+		below += n
+		buckets[rest.LatencyBound(i).Seconds()] = below
+	}
+	desc, values := describe("request_duration_seconds", "From a request's headers to the start of its response.", []labels{service})
+	s <- prometheus.MustNewConstHistogram(desc, t.Requests, t.LatencySum.Seconds(), buckets, values...)
+}
+
+func (s sink) router(r router.Stats) {
+	s.gauge("router_ranges", "Ranges in the front-end's map.", float64(r.Ranges))
+	s.gauge("router_held_commands", "Commands that wait for their range to be served.", float64(r.Held))
+	s.counter("router_resent_commands", "Attempts after a command's first.", float64(r.Resent))
+}
+
+func (s sink) server(p server.Stats) {
+	s.gauge("partition_ranges", "Ranges that this server owns.", float64(p.Ranges))
+	s.gauge("partition_memory_budget_bytes", "The node's memory budget.", float64(p.MemoryBudgetBytes))
+	s.gauge("partition_memtable_bytes", "Memory in memtables.", float64(p.MemtableBytes))
+	s.gauge("partition_cache_bytes", "Memory in the block cache.", float64(p.CacheBytes))
+	s.gauge("partition_most_runs", "Sorted runs of the range that has most.", float64(p.Runs))
+	s.counter("partition_commands", "Commands run.", float64(p.Commands))
+	s.counter("partition_shed_commands", "Commands refused for overload.", float64(p.Shed))
+	s.counter("partition_stalled_writes", "Writes turned away to wait for a flush.", float64(p.Stalled))
+	s.counter("partition_checkpoints", "Checkpoints written.", float64(p.Checkpoints))
+	s.counter("partition_compactions", "Compactions done.", float64(p.Compactions))
+	s.counter("partition_collections", "Collections of garbage done.", float64(p.Collections))
+}
+
+func (s sink) extents(e extent.Stats) {
+	s.gauge("extent_replicas", "Replicas on this disk.", float64(e.Replicas))
+	s.gauge("extent_damaged_replicas", "Replicas that failed a checksum, and await replacement.", float64(e.DamagedReplicas))
+	s.gauge("extent_running_copies", "Replicas being copied to this disk.", float64(e.RunningCopies))
+	s.gauge("extent_used_bytes", "Space in use, the journal included.", float64(e.UsedBytes))
+	s.gauge("extent_journal_bytes", "Space in use by the journal.", float64(e.JournalBytes))
+	s.gauge("extent_free_bytes", "Space that is free.", float64(e.FreeBytes))
+	s.gauge("extent_disk_failed", "Whether the disk has failed, and takes no writes.", oneIf(e.Failed))
+	s.counter("extent_appends", "Appends taken.", float64(e.Appends))
+	s.counter("extent_appended_bytes", "Bytes appended.", float64(e.AppendedBytes))
+	s.counter("extent_reads", "Reads served.", float64(e.Reads))
+	s.counter("extent_read_bytes", "Bytes read.", float64(e.ReadBytes))
+	s.counter("extent_journal_syncs", "Syncs of the journal.", float64(e.JournalSyncs))
+	s.counter("extent_journal_written_bytes", "Bytes written to the journal, with headers and padding.", float64(e.JournalWrittenBytes))
+	s.counter("extent_file_syncs", "Syncs of replicas' files.", float64(e.FileSyncs))
+	s.counter("extent_spilled_bytes", "Bytes of logs moved from the journal to files.", float64(e.SpilledBytes))
+	s.counter("extent_copied_bytes", "Bytes copied to this disk, for repair or balance.", float64(e.CopiedBytes))
+	s.counter("extent_checked_bytes", "Bytes read to check them.", float64(e.CheckedBytes))
+}
+
+func (s sink) coordinator(c coordinator.Condition) {
+	s.gauge("coordinator_voting", "Whether the coordinator has caught up, votes, and knows of a leader.", oneIf(c.Voting))
+	s.gauge("coordinator_leading", "Whether the coordinator runs the managers.", oneIf(c.Leading))
+}
+
+func (s sink) cluster(c *admin.Status) {
+	for _, code := range admin.CauseCodes() {
+		present := slices.ContainsFunc(c.Verdict.Causes, func(cause admin.Cause) bool { return cause.Code == code })
+		s.gauge("cluster_problem", "Whether the verdict has this cause.", oneIf(present), labels{"cause": code})
+	}
+	nodes := map[admin.NodeState]float64{admin.Up: 0, admin.Down: 0}
+	for _, n := range c.Nodes {
+		if !n.IsRemoved() {
+			nodes[n.State]++
+		}
+	}
+	for state, n := range nodes {
+		s.gauge("cluster_nodes", "Nodes, but for those that have been removed.", n, labels{"state": string(state)})
+	}
+	s.gauge("cluster_ranges", "Ranges.", float64(len(c.Ranges)))
+	s.gauge("cluster_extents", "Extents.", float64(c.Extents.Total))
+	s.gauge("cluster_under_replicated_extents", "Extents with fewer than three good copies on nodes that are up.", float64(c.Extents.UnderReplicated))
+	s.gauge("cluster_lost_extents", "Extents with none.", float64(c.Extents.Lost))
+	s.gauge("cluster_stored_bytes", "Bytes in sealed extents, counting one copy of each.", float64(c.Extents.Bytes))
+	s.gauge("cluster_repair_left_bytes", "Bytes that repair has yet to copy.", float64(c.Repair.BytesLeft))
+}

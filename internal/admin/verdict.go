@@ -1,0 +1,255 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+
+	"strake/internal/partition"
+	"strake/internal/stream"
+)
+
+const (
+	// A split, merge or move that takes longer than this is no longer routine.
+	routineHandover = 3 * time.Second
+	// notableClockOffset is far beyond what a working time service leaves.
+	notableClockOffset = 2 * time.Second
+
+	maxNamed = 4
+)
+
+// Level says how worried to be.
+type Level string
+
+// Levels.
+const (
+	Healthy  Level = "healthy"
+	Degraded Level = "degraded" // Everything is served, with less in reserve than there should be.
+	Critical Level = "critical" // Some requests cannot be served.
+)
+
+// Verdict is the cluster's health, as strake status, the dashboard and the metrics all give it.
+type Verdict struct {
+	Level   Level   `json:"level"`
+	Summary string  `json:"summary"`
+	Causes  []Cause `json:"causes"` // The gravest first.
+}
+
+// Cause is one thing that is wrong. Its Code names a section of docs/operations.md.
+type Cause struct {
+	Code  string `json:"code"`
+	Level Level  `json:"level"`
+	Text  string `json:"text"`
+}
+
+// checks each describe one kind of trouble, or return "" if there is none of it.
+var checks = []struct {
+	code     string
+	level    Level
+	describe func(*Status) string
+}{
+	{"extents-lost", Critical, extentsLost},
+	{"too-few-racks", Critical, tooFewRacks},
+	{"cluster-full", Critical, clusterFull},
+	{"ranges-unserved", Critical, rangesUnserved},
+	{"nodes-down", Degraded, nodesDown},
+	{"coordinators-down", Degraded, coordinatorsDown},
+	{"disk-failed", Degraded, disksFailed},
+	{"disk-full", Degraded, disksFull},
+	{"under-replicated", Degraded, underReplicated},
+	{"clock-offset", Degraded, clocksOff},
+}
+
+// CauseCodes lists every Code that Judge may give.
+func CauseCodes() (codes []string) {
+	for _, check := range checks {
+		codes = append(codes, check.code)
+	}
+	return codes
+}
+
+// Judge gives the verdict on a status.
+func Judge(s *Status) Verdict {
+	causes := []Cause{}
+	for _, check := range checks {
+		if text := check.describe(s); text != "" {
+			causes = append(causes, Cause{check.code, check.level, text})
+		}
+	}
+	if len(causes) == 0 {
+		return Verdict{Healthy, "Every range is served, and every extent has three copies in three racks.", causes}
+	}
+	return Verdict{causes[0].Level, causes[0].Text, causes}
+}
+
+// Leaderless is the verdict when there is no status to judge, for the given reason.
+func Leaderless(reason error) Verdict {
+	text := "The managers cannot be reached. Settled ranges go on serving, but nothing fails over or is repaired."
+	return Verdict{Critical, text, []Cause{{"no-leader", Critical, text}, {"no-leader", Critical, reason.Error()}}}
+}
+
+func extentsLost(s *Status) string {
+	if s.Extents.Lost == 0 {
+		return ""
+	}
+	return count(s.Extents.Lost, "extent has", "extents have") + " no copy on any node that is up."
+}
+
+func tooFewRacks(s *Status) string {
+	racks := map[string]bool{}
+	for _, disk := range s.Streams.Nodes {
+		if disk.Up && !disk.Failed && disk.Duty != stream.Removed {
+			racks[disk.Node.Rack] = true
+		}
+	}
+	if len(racks) >= stream.Replicas {
+		return ""
+	}
+	return fmt.Sprintf("Writes are refused: they need three racks, and %s working.", count(len(racks), "is", "are"))
+}
+
+func clusterFull(s *Status) string {
+	if !s.Streams.Full {
+		return ""
+	}
+	return "The cluster is full: fewer than three racks have room."
+}
+
+func rangesUnserved(s *Status) string {
+	var ids []string
+	for _, r := range s.Partitions.Ranges {
+		changingHands := r.Condition == partition.RangeOpening || r.Condition == partition.RangeClosing
+		if r.Condition != partition.RangeServing && (!changingHands || r.Handover > routineHandover) {
+			ids = append(ids, fmt.Sprintf("%d (%s)", r.ID, r.Condition))
+		}
+	}
+	if len(s.Partitions.Ranges) == 0 {
+		return "No range has been made yet."
+	}
+	return sentence(ids, "Range %s is not fully served.", "Ranges %s are not fully served.")
+}
+
+// nodesDown names a rack in place of its nodes if they are all down.
+func nodesDown(s *Status) string {
+	down, size := map[string][]string{}, map[string]int{}
+	for _, n := range s.Nodes {
+		if n.IsStorage() && !n.IsRemoved() {
+			if size[n.Rack]++; n.State != Up {
+				down[n.Rack] = append(down[n.Rack], n.ID)
+			}
+		}
+	}
+	var racks, nodes []string
+	for _, rack := range slices.Sorted(maps.Keys(down)) {
+		if n := len(down[rack]); n == size[rack] && n > 1 {
+			racks = append(racks, fmt.Sprintf("%s (%d nodes)", rack, n))
+		} else {
+			nodes = append(nodes, down[rack]...)
+		}
+	}
+	return strings.TrimSpace(sentence(racks, "Rack %s is down. ", "Racks %s are down. ") + sentence(nodes, "Node %s is down.", "Nodes %s are down."))
+}
+
+func coordinatorsDown(s *Status) string {
+	var down []string
+	for _, n := range s.Nodes {
+		if slices.Contains(n.Roles, Coordinator) && n.State != Up {
+			down = append(down, n.ID)
+		}
+	}
+	return sentence(down, "Coordinator %s is down.", "Coordinators %s are down.")
+}
+
+func disksFailed(s *Status) string {
+	failed := disksThat(s, func(disk stream.NodeStatus) bool { return disk.Failed })
+	return sentence(failed, "The disk of %s has failed.", "The disks of %s have failed.")
+}
+
+func disksFull(s *Status) string {
+	full := disksThat(s, func(disk stream.NodeStatus) bool { return disk.Full })
+	return sentence(full, "The disk of %s is full.", "The disks of %s are full.")
+}
+
+func disksThat(s *Status, ail func(stream.NodeStatus) bool) (ids []string) {
+	for _, disk := range s.Streams.Nodes {
+		if disk.Up && disk.Duty != stream.Removed && ail(disk) {
+			ids = append(ids, disk.Node.ID)
+		}
+	}
+	return ids
+}
+
+func underReplicated(s *Status) string {
+	if s.Extents.UnderReplicated == 0 {
+		return ""
+	}
+	text := count(s.Extents.UnderReplicated, "extent is", "extents are") + " short of copies"
+	if s.Repair.BytesLeft > 0 {
+		text += ", with " + s.Repair.String()
+	}
+	return text + "."
+}
+
+func clocksOff(s *Status) string {
+	var off []string
+	for _, server := range s.Partitions.Servers {
+		if server.Up && server.ClockOffset.Abs() > notableClockOffset {
+			off = append(off, fmt.Sprintf("%s (by %s)", server.Node.ID, server.ClockOffset.Round(time.Second)))
+		}
+	}
+	return sentence(off, "The clock of %s is wrong.", "The clocks of %s are wrong.")
+}
+
+// sentence puts the first few names into the form that fits their number. With none, it is empty.
+func sentence(names []string, one, many string) string {
+	if len(names) == 0 {
+		return ""
+	} else if len(names) > maxNamed+1 {
+		names = append(names[:maxNamed:maxNamed], humanize.Comma(int64(len(names)-maxNamed))+" more")
+	}
+	return fmt.Sprintf(english.PluralWord(len(names), one, many), english.WordSeries(names, "and"))
+}
+
+func count[N int | int64](n N, one, many string) string {
+	return humanize.Comma(int64(n)) + " " + english.PluralWord(int(n), one, many)
+}
+
+// Repair is stream.RepairProgress with names for JSON, and the time left.
+type Repair struct {
+	Copying        int64 `json:"copying"`
+	BytesLeft      int64 `json:"bytes_left"`
+	BytesPerSecond int64 `json:"bytes_per_second"`
+	SecondsLeft    int64 `json:"seconds_left"` // 0 if there is no rate to go by.
+}
+
+func describeRepair(p stream.RepairProgress) Repair {
+	r := Repair{Copying: p.Copying, BytesLeft: p.BytesLeft, BytesPerSecond: p.BytesPerSecond}
+	if p.BytesLeft > 0 && p.BytesPerSecond > 0 {
+		r.SecondsLeft = cmp.Or(p.BytesLeft/p.BytesPerSecond, 1)
+	}
+	return r
+}
+
+func (r Repair) String() string {
+	text := humanize.IBytes(uint64(r.BytesLeft)) + " to copy"
+	if r.SecondsLeft > 0 {
+		text += " in about " + roughly(r.SecondsLeft)
+	}
+	return text
+}
+
+func roughly(seconds int64) string {
+	switch {
+	case seconds < 100:
+		return fmt.Sprint(seconds, " s")
+	case seconds < 100*60:
+		return fmt.Sprint((seconds+30)/60, " min")
+	}
+	return fmt.Sprint((seconds+1800)/3600, " h")
+}

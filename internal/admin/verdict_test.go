@@ -1,0 +1,76 @@
+package admin
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/partition"
+	"strake/internal/stream"
+)
+
+// managers is what they say of five racks of two nodes, with one range.
+type managers struct {
+	stream.ClusterStatus
+	Partitions partition.ClusterStatus
+}
+
+func healthyManagers() *managers {
+	m := &managers{Partitions: partition.ClusterStatus{Ranges: []partition.RangeStatus{{Condition: partition.RangeServing}}}}
+	for i := range 10 {
+		member := coordinator.Member{ID: fmt.Sprintf("r%dn%d", i/2+1, i%2+1), Rack: fmt.Sprint("r", i/2+1)}
+		m.Nodes = append(m.Nodes, stream.NodeStatus{Node: member, Up: true})
+		m.Partitions.Servers = append(m.Partitions.Servers, partition.ServerStatus{Node: member, Up: true})
+	}
+	return m
+}
+
+func (m *managers) kill(nodes ...int) {
+	for _, i := range nodes {
+		m.Nodes[i].Up = false
+	}
+}
+
+func TestVerdict(t *testing.T) {
+	handover := func(d time.Duration) func(*managers) {
+		return func(m *managers) {
+			m.Partitions.Ranges[0] = partition.RangeStatus{Condition: partition.RangeOpening, Handover: d}
+		}
+	}
+	for name, tc := range map[string]struct {
+		harm  func(*managers)
+		level Level
+		says  string
+	}{
+		"nothing wrong":   {func(*managers) {}, Healthy, ""},
+		"a routine move":  {handover(time.Second), Healthy, ""},
+		"a removed node":  {func(m *managers) { m.kill(0); m.Nodes[0].Duty = stream.Removed }, Healthy, ""},
+		"a move is stuck": {handover(time.Minute), Critical, "Range 0 (opening) is not fully served."},
+		"a rack and more": {func(m *managers) { m.kill(2, 3, 5) }, Degraded, "Rack r2 (2 nodes) is down. Node r3n2 is down."},
+		"three racks":     {func(m *managers) { m.kill(0, 1, 2, 3, 4, 5) }, Critical, "Writes are refused: they need three racks, and 2 are working. Racks r1 (2 nodes), r2 (2 nodes) and r3 (2 nodes) are down."},
+		"a failed disk":   {func(m *managers) { m.Nodes[0].Failed = true }, Degraded, "The disk of r1n1 has failed."},
+		"a lost extent":   {func(m *managers) { m.Extents.Lost = 1 }, Critical, "1 extent has no copy on any node that is up."},
+		"a wrong clock":   {func(m *managers) { m.Partitions.Servers[1].ClockOffset = -time.Minute }, Degraded, "The clock of r1n2 (by -1m0s) is wrong."},
+		"many full disks": {func(m *managers) {
+			for i := range 7 {
+				m.Nodes[i].Full = true
+			}
+		}, Degraded, "The disks of r1n1, r1n2, r2n1, r2n2 and 3 more are full."},
+		"repair": {func(m *managers) {
+			m.Extents.UnderReplicated, m.Repair = 1200, stream.RepairProgress{BytesLeft: 600 << 30, BytesPerSecond: 1 << 30}
+		}, Degraded, "1,200 extents are short of copies, with 600 GiB to copy in about 10 min."},
+	} {
+		m := healthyManagers()
+		tc.harm(m)
+		verdict := Judge(Describe(nil, coordinator.Roster{}, m.ClusterStatus, m.Partitions))
+		var texts []string
+		for _, cause := range verdict.Causes {
+			texts = append(texts, cause.Text)
+		}
+		if says := strings.Join(texts, " "); verdict.Level != tc.level || says != tc.says {
+			t.Errorf("%s: got %s, %q; want %s, %q", name, verdict.Level, says, tc.level, tc.says)
+		}
+	}
+}

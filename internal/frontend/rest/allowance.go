@@ -1,0 +1,88 @@
+package rest
+
+import (
+	"context"
+	"slices"
+	"sync"
+)
+
+// holdingRatio is how many times more memory an account may hold than is left free.
+const holdingRatio = 3
+
+// allowance shares memory between accounts. The more an account holds, the more
+// it must leave free, so one that holds little always finds room beside one that
+// takes all it can, and accounts that all press hard end up with equal shares.
+type allowance struct {
+	mu      sync.Mutex
+	free    int64
+	held    map[string]int64
+	waiting []*claim // In order of arrival.
+}
+
+type claim struct {
+	account string
+	bytes   int64
+	granted chan struct{}
+}
+
+func newAllowance(bytes int64) *allowance { return &allowance{free: bytes, held: map[string]int64{}} }
+
+// acquire waits behind the account's earlier claims, and nobody else's.
+func (a *allowance) acquire(ctx context.Context, account string, bytes int64) error {
+	a.mu.Lock()
+	if len(a.waiting) == 0 && a.take(account, bytes) {
+		a.mu.Unlock()
+		return nil
+	}
+	c := &claim{account, bytes, make(chan struct{})}
+	a.waiting = append(a.waiting, c)
+	a.grant()
+	a.mu.Unlock()
+	select {
+	case <-c.granted:
+		return nil
+	case <-ctx.Done():
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	i := slices.Index(a.waiting, c)
+	if i < 0 { // It was granted at the last moment.
+		return nil
+	}
+	a.waiting = slices.Delete(a.waiting, i, i+1)
+	a.grant()
+	return ctx.Err()
+}
+
+func (a *allowance) release(account string, bytes int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.free += bytes
+	if a.held[account] -= bytes; a.held[account] == 0 {
+		delete(a.held, account)
+	}
+	a.grant()
+}
+
+func (a *allowance) take(account string, bytes int64) bool {
+	if a.held[account] > holdingRatio*(a.free-bytes) {
+		return false
+	}
+	a.free -= bytes
+	a.held[account] += bytes
+	return true
+}
+
+func (a *allowance) grant() {
+	var blocked []string
+	a.waiting = slices.DeleteFunc(a.waiting, func(c *claim) bool {
+		if slices.Contains(blocked, c.account) {
+			return false
+		} else if !a.take(c.account, c.bytes) {
+			blocked = append(blocked, c.account)
+			return false
+		}
+		close(c.granted)
+		return true
+	})
+}

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"context"
+
+	"strake/internal/admin"
+	"strake/internal/admin/dashboard"
+	"strake/internal/admin/metrics"
+	"strake/internal/rpc"
+)
+
+// adminClient looks at the cluster through the node's own connections.
+func (p *process) adminClient() *admin.Client {
+	return &admin.Client{Endpoint: p.endpoint, Leader: p.leader, Roster: p.roster}
+}
+
+// addAdmin comes before the roles, so that its port answers until they have stopped.
+func (p *process) addAdmin() error {
+	listener, err := p.listen(p.config.Network.AdminPort)
+	if err != nil {
+		return err
+	}
+	p.sources.Health = p.health
+	admin.AskHealth.Serve(p.endpoint, func(context.Context, rpc.None) (admin.Health, error) { return p.health(), nil })
+	p.parts = append(p.parts, part{name: "admin port", run: func(ctx context.Context) error {
+		return admin.Serve(ctx, listener, admin.ServerConfig{
+			Token: p.config.AdminToken, TLS: p.publicTLS, Health: p.health, Log: p.log,
+			Dashboard: dashboard.Handler(dashboard.FromLeader(p.adminClient())), Metrics: metrics.Handler(p.sources),
+		})
+	}})
+	if !p.config.Has(admin.Coordinator) && !p.config.Has(admin.Extent) && !p.config.Has(admin.Partition) {
+		introduce := func(ctx context.Context) { dashboard.Introduce(ctx, p.leader, p.self) }
+		p.parts = append(p.parts, part{name: "introductions", run: infallible(introduce)})
+	}
+	return nil
+}
+
+func (p *process) health() admin.Health {
+	health := admin.Health{ID: p.self.ID, Rack: p.self.Rack, Roles: p.config.Roles, Version: Version()}
+	if p.traffic != nil {
+		health.Traffic = p.traffic()
+	}
+	if p.stopping.Load() {
+		health.Waiting = "it is stopping"
+	}
+	for _, part := range p.parts {
+		if part.waiting != nil && health.Waiting == "" {
+			health.Waiting = part.waiting()
+		}
+	}
+	return health
+}
