@@ -112,7 +112,10 @@ func (u *upload) Read(b []byte) (n int, err error) {
 	if err == nil || err == io.EOF && u.received >= u.length {
 		return n, err
 	}
-	return n, Fail("InvalidInput", "The request's body ended early, was malformed or came too slowly.")
+	if timedOut(err) {
+		return n, Fail("OperationTimedOut", "The request's body came too slowly.")
+	}
+	return n, Fail("InvalidInput", "The request's body ended early or was malformed.")
 }
 
 // discardRest reads what the handler left, so that the connection can be used

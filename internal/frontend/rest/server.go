@@ -179,7 +179,13 @@ func (x *exchange) send(c *fasthttp.RequestCtx) int64 {
 
 // refuse answers what could not be read as HTTP.
 func (s *Server) refuse(service *Service, c *fasthttp.RequestCtx, err error) {
-	detail := "The request is not well-formed HTTP, or came too slowly."
+	// The delay may be our own, or nothing may have been asked yet. A 400 would then
+	// be taken for the answer to a good request, which no client tries again.
+	if timedOut(err) {
+		c.Conn().Close()
+		return
+	}
+	detail := "The request is not well-formed HTTP."
 	if _, tooLong := errors.AsType[*fasthttp.ErrSmallBuffer](err); tooLong {
 		detail = "The request's URL and headers are too long."
 	}
@@ -188,6 +194,11 @@ func (s *Server) refuse(service *Service, c *fasthttp.RequestCtx, err error) {
 	s.fail(service, &x.response, &x.request, Fail("InvalidInput", detail))
 	c.Conn().(*conn).unread.Store(true)
 	x.send(c)
+}
+
+func timedOut(err error) bool {
+	var timeout interface{ Timeout() bool }
+	return errors.As(err, &timeout) && timeout.Timeout()
 }
 
 // connChanged frees what a request held, once its response has gone or never will.

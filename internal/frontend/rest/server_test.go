@@ -32,6 +32,10 @@ func serve(t *testing.T, kind Kind, handle Handler) *client {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return serveOn(t, listener, kind, handle)
+}
+
+func serveOn(t *testing.T, listener net.Listener, kind Kind, handle Handler) *client {
 	server, stopped := NewServer(nil, slog.New(slog.DiscardHandler)), make(chan error)
 	go func() { stopped <- server.Serve(t.Context(), Service{Kind: kind, Handle: handle}, listener) }()
 	conn, err := net.Dial("tcp", listener.Addr().String())
@@ -259,5 +263,34 @@ func TestASlowUploadIsCutOffAndASteadyOneIsNot(t *testing.T) {
 			near.Close()
 			<-sender
 		})
+	}
+}
+
+// impatient brings every read deadline forward.
+type impatient struct{ net.Listener }
+
+type impatientConn struct{ net.Conn }
+
+func (l impatient) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return impatientConn{conn}, err
+}
+
+func (c impatientConn) SetReadDeadline(time.Time) error {
+	return c.Conn.SetReadDeadline(time.Now().Add(200 * time.Millisecond))
+}
+
+func TestATimeoutIsNeverBlamedOnTheRequest(t *testing.T) {
+	const head = "PUT /account/name HTTP/1.1\r\nHost: h\r\n"
+	for _, sent := range []string{"", head, head + "Content-Length: 100\r\n\r\nhalf", head + "Content-Length: 100000\r\n\r\n" + strings.Repeat("x", 50000)} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		c := serveOn(t, impatient{listener}, Blob, echoBody)
+		c.send(sent)
+		if response, err := http.ReadResponse(c.in, nil); err == nil && response.StatusCode < http.StatusInternalServerError {
+			t.Errorf("after %.70q came %s", sent, response.Status)
+		}
 	}
 }

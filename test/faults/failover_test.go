@@ -1,0 +1,72 @@
+package faults
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"strake/internal/admin"
+	"strake/internal/chaos/nemesis"
+)
+
+func TestOwnersLogReplicasAndManagersFail(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []nemesis.Kind{nemesis.Kill, nemesis.Pause} {
+		t.Run(string(kind), func(t *testing.T) {
+			tr := begin(t, startCluster(t, 4), 1, kind)
+			tr.play(nemesis.Fault{Kind: kind, Target: nemesis.Owner})
+			tr.play(nemesis.Fault{Kind: kind, Target: nemesis.LogReplica})
+			tr.play(nemesis.Fault{Kind: kind, Target: nemesis.Leader})
+			// These stay away for longer than a gap may last, so the rest must do without both.
+			tr.play(nemesis.Fault{Kind: kind, Target: nemesis.Owner, Hold: 12 * time.Second}, nemesis.Fault{Kind: kind, Target: nemesis.Leader, Hold: 12 * time.Second})
+		})
+	}
+}
+
+func TestNetworksAndClocksFail(t *testing.T) {
+	t.Parallel()
+	for _, target := range []nemesis.Target{nemesis.Owner, nemesis.Leader} {
+		t.Run(string(target), func(t *testing.T) {
+			kinds := []nemesis.Kind{nemesis.Cut, nemesis.CutOneWay, nemesis.CutPartly, nemesis.Slow, nemesis.ClockJump}
+			tr := begin(t, startCluster(t, 4), 2, kinds...)
+			for _, kind := range kinds {
+				tr.play(nemesis.Fault{Kind: kind, Target: target})
+			}
+		})
+	}
+}
+
+func TestEveryProcessIsKilled(t *testing.T) {
+	tr := begin(t, startCluster(t, 5), 3, nemesis.KillAll)
+	tr.play(nemesis.Fault{Kind: nemesis.KillAll, Target: nemesis.Nobody, Hold: time.Second})
+	for range 3 { // And one rack comes back with bad disks.
+		tr.play(nemesis.Fault{Kind: nemesis.KillAll, Target: nemesis.Rack, Hold: 2 * time.Second})
+	}
+}
+
+// The kills fall at any step of a change, since several are always under way.
+func TestStormOfSplitsMergesAndMoves(t *testing.T) {
+	const storms = 3
+	tr := begin(t, startCluster(t, 4), 4, nemesis.Reshape)
+	ctx, calm := context.WithCancel(t.Context())
+	var storming sync.WaitGroup
+	defer storming.Wait()
+	defer calm()
+	for seed := range uint64(storms) {
+		storming.Go(func() { tr.Nemesis.Reshape(ctx, seed, 100*time.Millisecond) })
+	}
+	for range 4 {
+		for _, target := range []nemesis.Target{nemesis.Owner, nemesis.Leader} {
+			must(t, tr.Nemesis.Inject(ctx, nemesis.Fault{Kind: nemesis.Kill, Target: target, Hold: time.Second, Seed: tr.random.Uint64()}))
+			tr.AwaitStatus("every node to be up", (*admin.Status).AllUp)
+			tr.carryOn(2 * time.Second)
+		}
+	}
+	calm()
+	for _, kind := range []string{"split", "merge", "move", "collect"} {
+		if tr.report().Faults[kind] == 0 {
+			t.Errorf("the storm had no %s", kind)
+		}
+	}
+}

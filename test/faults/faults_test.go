@@ -1,0 +1,117 @@
+// Package faults harms real clusters while Microsoft's Go SDK drives all three
+// services, and holds the record against every promise. See docs/promises.md.
+package faults
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/azcore"
+
+	"strake/internal/chaos"
+	"strake/internal/chaos/nemesis"
+	"strake/test/cluster"
+)
+
+const (
+	ranges = 10
+
+	// failover is long enough for the rest to have carried on without a node.
+	failover = 5 * time.Second
+)
+
+// rate leaves room for the cluster beside a load that runs under the race detector.
+var rate = min(400, 50*runtime.GOMAXPROCS(0))
+
+// trial is a cluster under recorded load.
+type trial struct {
+	*cluster.Cluster
+	*chaos.Run
+	t      *testing.T
+	random *rand.Rand
+	report func() *chaos.Report
+}
+
+func startCluster(t *testing.T, racks int) *cluster.Cluster {
+	t.Parallel()
+	return cluster.Start(t, cluster.Options{Racks: racks, Flags: []string{"--allow-faults"}})
+}
+
+// begin starts the load. It is checked when the test ends, if not before. With
+// no kinds of fault, the test is to harm the cluster by itself.
+func begin(t *testing.T, c *cluster.Cluster, seed uint64, faults ...nemesis.Kind) *trial {
+	t.Helper()
+	run, err := chaos.Begin(context.Background(), chaos.Options{
+		Admin: c.Admin, Faults: faults, Seed: seed, Rate: rate, Ranges: ranges, NodeAttributes: cluster.EndWithParent(),
+		HistoryFile: filepath.Join(t.TempDir(), "history.jsonl"), Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	})
+	must(t, err)
+	tr := &trial{Cluster: c, Run: run, t: t, random: rand.New(rand.NewPCG(seed, 0))}
+	tr.report = sync.OnceValue(tr.finish)
+	t.Cleanup(func() { tr.report() })
+	tr.carryOn(2 * time.Second)
+	return tr
+}
+
+func (tr *trial) finish() *chaos.Report {
+	report, err := tr.Finish(context.Background())
+	must(tr.t, err)
+	var printed strings.Builder
+	report.Print(&printed)
+	if tr.t.Log(printed.String()); !report.Passed {
+		tr.t.Error("not every check passed")
+	}
+	if kept := filepath.Join(tr.t.ArtifactDir(), "history.jsonl"); tr.t.Failed() && os.Rename(report.History, kept) == nil {
+		tr.t.Logf("go test -artifacts keeps the history, as %s", kept)
+	}
+	return report
+}
+
+// carryOn lets the load run. It waits for no condition: the time is part of the workload.
+func (tr *trial) carryOn(d time.Duration) { time.Sleep(d) }
+
+// play injects faults at once, and waits for the cluster to mend.
+func (tr *trial) play(faults ...nemesis.Fault) {
+	tr.t.Helper()
+	for i := range faults {
+		faults[i].Seed, faults[i].Hold = tr.random.Uint64(), cmp.Or(faults[i].Hold, failover)
+	}
+	if !tr.Play(tr.t.Context(), nemesis.Round{Faults: faults}) {
+		tr.t.Fatalf("the cluster did not mend after %+v", faults)
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// statusOf returns the HTTP status of a call of the SDK: 200 for any success, and 0 for no answer.
+func statusOf[Response any](_ Response, err error) int {
+	if refusal, ok := errors.AsType[*azcore.ResponseError](err); ok {
+		return refusal.StatusCode
+	} else if err != nil {
+		return 0
+	}
+	return 200
+}
+
+func expect[T comparable](got, want T) error {
+	if got != want {
+		return fmt.Errorf("got %v, want %v", got, want)
+	}
+	return nil
+}
