@@ -41,8 +41,7 @@ type Config struct {
 	// BlobHosts are the host:port of the cluster's Blob endpoints, which the source of a copy may name.
 	BlobHosts []string
 
-	WallClock func() time.Time // Nil for the system's.
-	Log       *slog.Logger
+	Log *slog.Logger
 }
 
 // Listeners are where the services are served.
@@ -59,15 +58,12 @@ type Frontend struct {
 // New makes a front-end.
 func New(config Config) *Frontend {
 	config.Executor = readsNeverApply{config.Executor}
-	if config.WallClock == nil {
-		config.WallClock = time.Now
-	}
 	f := &Frontend{config: config, server: rest.NewServer(config.TLS, config.Log), catalogs: map[rest.Kind]*catalog.Catalog{
 		rest.Blob:  catalog.New(catalog.Containers, config.Executor),
 		rest.Table: catalog.New(catalog.Tables, config.Executor),
 	}}
 	f.auth = auth.New(auth.Config{
-		Executor: config.Executor, Accounts: config.Accounts, Rules: f.rules, WallClock: config.WallClock, Log: config.Log,
+		Executor: config.Executor, Accounts: config.Accounts, Rules: f.rules, Log: config.Log,
 	})
 	return f
 }
@@ -96,7 +92,7 @@ func (f *Frontend) Stats() map[rest.Kind]rest.Stats { return f.server.Stats() }
 
 // withCommonParts adds to a service what is the same in all three.
 func (f *Frontend) withCommonParts(service rest.Service) rest.Service {
-	common, own := properties.New(service.Kind, f.config.Executor, f.auth, f.config.WallClock), service.Handle
+	common, own := properties.New(service.Kind, f.config.Executor, f.auth), service.Handle
 	service.Finish = common.AddCORSHeaders
 	service.Handle = func(w *rest.Response, r *rest.Request) error {
 		if properties.Addresses(r) {

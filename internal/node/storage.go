@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
-	"time"
 
 	"strake/internal/admin"
 	"strake/internal/disk"
@@ -46,30 +45,28 @@ func (p *process) addServing() error {
 	}
 	streams := client.New(client.Config{Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Log: p.log.With("role", "stream-client")})
 	p.parts = append(p.parts, part{name: "stream client", run: infallible(streams.Run)})
-	now := p.outside.wallClock
 	if p.config.Has(admin.Partition) {
-		now = p.addPartitionServer(streams).Now // Signatures then expire by the cluster's time.
+		p.addPartitionServer(streams)
 	}
 	if p.config.Has(admin.Frontend) {
-		return p.addFrontend(streams, now)
+		return p.addFrontend(streams)
 	}
 	return nil
 }
 
-func (p *process) addPartitionServer(streams *client.Client) *server.Server {
+func (p *process) addPartitionServer(streams *client.Client) {
 	s := server.New(server.Config{
 		Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Streams: streams, Application: object.Application(),
 		MemoryBytes: p.config.memoryBudget(), WallClock: p.outside.wallClock, Log: p.log.With("role", admin.Partition),
 	})
 	p.sources.Server = s.Stats
 	p.parts = append(p.parts, part{"partition server", infallible(s.Run), waitingUntil(s.Ready, "the partition manager has not answered it")})
-	return s
 }
 
-func (p *process) addFrontend(streams *client.Client, now func() time.Time) error {
+func (p *process) addFrontend(streams *client.Client) error {
 	log := p.log.With("role", admin.Frontend)
 	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Log: log})
-	config := frontend.Config{Executor: routes, Streams: streams, TLS: p.publicTLS, BlobHosts: p.config.BlobHosts, WallClock: now, Log: log}
+	config := frontend.Config{Executor: routes, Streams: streams, TLS: p.publicTLS, BlobHosts: p.config.BlobHosts, Log: log}
 	for _, a := range p.config.Accounts {
 		decoded, err := a.decode()
 		if err != nil {

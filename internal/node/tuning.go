@@ -18,10 +18,11 @@ const (
 	maxGCPercent    = 2000
 	minGarbageBytes = 96 << 20
 
-	// The share of the budget that Go's runtime may use; the rest is for the
-	// program's own pages. However small the budget, connections and requests need
-	// some room beside the caches, or the collector would never rest.
+	// The share of the budget that Go's runtime may use; the rest, and at least
+	// programBytes, is for the program's own pages. However small the budget, connections
+	// and requests need some room beside the caches, or the collector would never rest.
 	heapPercent  = 90
+	programBytes = 32 << 20
 	minHeapBytes = 96 << 20
 )
 
@@ -56,7 +57,7 @@ func tuneRuntime(config *Config) {
 		paceCollector(0)
 	}
 	if config.Has(admin.Partition) && unset("GOMEMLIMIT") {
-		debug.SetMemoryLimit(max(config.memoryBudget()*heapPercent/100, minHeapBytes))
+		debug.SetMemoryLimit(max(min(config.memoryBudget()*heapPercent/100, config.memoryBudget()-programBytes), minHeapBytes))
 	}
 }
 

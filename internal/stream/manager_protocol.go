@@ -47,7 +47,7 @@ var (
 const (
 	// HoldDuration is how long a Blobs extent outlives its last listing, its last
 	// Hold, and the start of a manager's term, which knows of no earlier holds.
-	HoldDuration = 15 * time.Second
+	HoldDuration = 8 * time.Second
 
 	// HeartbeatInterval is how often an extent node reports.
 	HeartbeatInterval = 250 * time.Millisecond

@@ -2,15 +2,12 @@ package faults
 
 import (
 	"net/http"
-	"path/filepath"
 	"testing"
 	"time"
 
 	"strake/internal/admin"
 	"strake/internal/chaos/nemesis"
 	"strake/internal/fault"
-	"strake/internal/local"
-	"strake/internal/node"
 	"strake/test/cluster"
 )
 
@@ -31,19 +28,12 @@ func TestFullClusterStillReadsAndDeletes(t *testing.T) {
 	c := startCluster(t, 4)
 	ctx, clients, once := t.Context(), c.Clients(), c.ClientsVia("r1n1", cluster.NoRetries)
 	createParcels(t, clients)
-	setDisks := func(state fault.State) {
-		for _, id := range c.IDs(admin.Extent) {
-			config, err := node.LoadConfig(filepath.Join(c.Dir, id, local.ConfigFile))
-			must(t, err)
-			must(t, fault.Set(config.FaultFile, state))
-		}
-	}
 	awaitWrites := func(want int) {
 		c.Await("writes to be answered with "+http.StatusText(want), func() error {
 			return expect(writeToEach(ctx, once), [3]int{want, want, want})
 		})
 	}
-	setDisks(fault.State{LowOnSpace: true})
+	setFaults(t, c, fault.State{LowOnSpace: true}, c.IDs(admin.Extent)...)
 	awaitWrites(http.StatusServiceUnavailable)
 
 	table, queue := clients.Tables.NewClient("parcels"), clients.Queues.NewQueueClient("parcels")
@@ -57,7 +47,7 @@ func TestFullClusterStillReadsAndDeletes(t *testing.T) {
 		statusOf(queue.DeleteMessage(ctx, *received.Messages[0].MessageID, *received.Messages[0].PopReceipt, nil)),
 	}, [5]int{200, 200, 200, 200, 200}))
 
-	setDisks(fault.State{})
+	setFaults(t, c, fault.State{}, c.IDs(admin.Extent)...)
 	awaitWrites(http.StatusOK)
 	c.AwaitVerified()
 }

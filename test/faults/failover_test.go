@@ -2,12 +2,16 @@ package faults
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"sync"
 	"testing"
 	"time"
 
 	"strake/internal/admin"
 	"strake/internal/chaos/nemesis"
+	"strake/internal/fault"
+	"strake/test/cluster"
 )
 
 func TestOwnersLogReplicasAndManagersFail(t *testing.T) {
@@ -68,5 +72,31 @@ func TestStormOfSplitsMergesAndMoves(t *testing.T) {
 		if tr.report().Faults[kind] == 0 {
 			t.Errorf("the storm had no %s", kind)
 		}
+	}
+}
+
+// A range's time never goes back, so one write by a wrong clock would spoil it for good.
+func TestAnOwnerThatStartsWithAWrongClock(t *testing.T) {
+	c := startCluster(t, 4)
+	c.JSON(nil, "balancer", "off")
+	createParcels(t, c.Clients())
+	where := c.Locate("table", "parcels", "depot")
+	wrong := fault.State{ClockOffset: 48 * time.Hour, Links: map[string]fault.Link{}}
+	for _, n := range c.With(admin.Coordinator) { // So it gets no quick reading of the cluster's time.
+		wrong.Links[n.Addr] = fault.Link{Delay: 150 * time.Millisecond}
+	}
+	setFaults(t, c, wrong, where.Owner)
+	c.Restart(where.Owner)
+	c.AwaitHealthy()
+	c.JSON(nil, "range", "move", where.Range, "--to", where.Owner)
+
+	table := c.ClientsVia(where.Owner, cluster.QuickRetries).Tables.NewClient("parcels")
+	_, err := table.UpsertEntity(t.Context(), parcel("any"), nil)
+	must(t, err)
+	got, err := table.GetEntity(t.Context(), "depot", "parcel", nil)
+	var row struct{ Timestamp time.Time }
+	must(t, errors.Join(err, json.Unmarshal(got.Value, &row)))
+	if time.Since(row.Timestamp).Abs() > time.Minute {
+		t.Errorf("the row was stamped %s", row.Timestamp)
 	}
 }

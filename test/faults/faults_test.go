@@ -21,6 +21,9 @@ import (
 
 	"strake/internal/chaos"
 	"strake/internal/chaos/nemesis"
+	"strake/internal/fault"
+	"strake/internal/local"
+	"strake/internal/node"
 	"strake/test/cluster"
 )
 
@@ -89,6 +92,16 @@ func (tr *trial) play(faults ...nemesis.Fault) {
 	}
 	if !tr.Play(tr.t.Context(), nemesis.Round{Faults: faults}) {
 		tr.t.Fatalf("the cluster did not mend after %+v", faults)
+	}
+}
+
+// setFaults is for a cluster that has no nemesis.
+func setFaults(t *testing.T, c *cluster.Cluster, state fault.State, ids ...string) {
+	t.Helper()
+	for _, id := range ids {
+		config, err := node.LoadConfig(filepath.Join(c.Dir, id, local.ConfigFile))
+		must(t, err)
+		must(t, fault.Set(config.FaultFile, state))
 	}
 }
 

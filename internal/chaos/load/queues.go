@@ -52,9 +52,9 @@ func (t *task) drainQueue() {
 		for i, message := range received.Items {
 			t.deleteMessage(message, receipts[i])
 		}
-		if received.Outcome != history.OK || len(received.Items) > 0 {
+		if received.Outcome == history.Unknown || len(received.Items) > 0 {
 			lastBusy = time.Now()
-		} else if asked.Sub(lastBusy) > longHide+check.ClockTolerance {
+		} else if received.Outcome == history.OK && asked.Sub(lastBusy) > longHide+check.ClockTolerance {
 			return
 		}
 		if len(received.Items) == 0 {

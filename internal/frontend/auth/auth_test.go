@@ -36,9 +36,10 @@ type world struct {
 func inWorld(t *testing.T, test func(*testing.T, *world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{t: t, store: objecttest.NewStore()}
+		time.Sleep(time.Until(w.store.Now()))
 		w.registry = account.Registry{Executor: w.store, Configured: []account.Account{development}, Random: rand.Reader}
 		w.Authorizer = New(Config{
-			Executor: w, Accounts: w.registry.Configured, Rules: w.lookUp, WallClock: time.Now, Log: slog.New(slog.DiscardHandler),
+			Executor: w, Accounts: w.registry.Configured, Rules: w.lookUp, Log: slog.New(slog.DiscardHandler),
 		})
 		go w.Run(t.Context())
 		synctest.Wait()
@@ -50,6 +51,7 @@ func (w *world) Execute(ctx context.Context, command *partition.Command, request
 	if w.cutOff.Load() {
 		return nil, rpc.Errorf(rpc.Unreachable, "cut off")
 	}
+	w.store.Advance(max(0, time.Since(w.store.Now())))
 	return w.store.Execute(ctx, command, request)
 }
 

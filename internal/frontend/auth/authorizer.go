@@ -10,6 +10,7 @@
 //  3. A replaced key or a changed policy stops working within 30 s. A front-end
 //     that cannot find out in that time refuses everybody.
 //  4. Strangers cannot make a cache grow, or flood the owner of what it caches.
+//  5. Dates and expiry go by the cluster's time, never by this machine's clock.
 package auth
 
 import (
@@ -48,14 +49,12 @@ type Config struct {
 	// Rules looks up a resource's rules. One that does not exist has none.
 	Rules func(context.Context, Resource) (access.Rules, error)
 
-	WallClock func() time.Time
-	Log       *slog.Logger
+	Log *slog.Logger
 }
 
 // Authorizer authenticates requests, while Run runs.
 type Authorizer struct {
 	directory *directory
-	wallClock func() time.Time
 
 	// Strangers have a cache of their own, so that they cannot crowd out signed requests.
 	policies, public *recent.Cache[Resource, access.Rules]
@@ -65,7 +64,6 @@ type Authorizer struct {
 func New(config Config) *Authorizer {
 	return &Authorizer{
 		directory: newDirectory(config),
-		wallClock: config.WallClock,
 		policies:  recent.New(config.Rules),
 		public:    recent.New(config.Rules),
 	}
@@ -76,6 +74,13 @@ func (a *Authorizer) Run(ctx context.Context) { a.directory.run(ctx) }
 
 // Ready reports whether the accounts are known.
 func (a *Authorizer) Ready() bool { return a.directory.current.Load().usable() }
+
+// Now is the cluster's time. It means nothing until the authorizer is Ready, as it
+// is once a request has been authenticated.
+func (a *Authorizer) Now() time.Time {
+	v := a.directory.current.Load()
+	return v.snapshot.AsOf().Add(time.Since(v.asked))
+}
 
 // Accounts returns the names of the accounts, as last seen.
 func (a *Authorizer) Accounts() []string { return a.directory.current.Load().names }

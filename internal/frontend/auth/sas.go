@@ -57,7 +57,7 @@ func (a *Authorizer) bySignature(r *rest.Request) (Grant, error) {
 		return Grant{}, err
 	}
 	t.permissions = terms.Permissions
-	if err := checkUse(r, t, terms, a.wallClock()); err != nil {
+	if err := checkUse(r, t, terms, a.Now()); err != nil {
 		return Grant{}, err
 	}
 	return Grant{token: t}, nil

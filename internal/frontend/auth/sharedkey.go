@@ -24,10 +24,10 @@ func (a *Authorizer) bySharedKey(r *rest.Request, authorization string) (Grant, 
 	case name != r.Account:
 		return Grant{}, failed("The Authorization header names another account than the URL does.")
 	default:
-		if err := checkDate(requestDate(r), a.wallClock()); err != nil {
+		if err := a.checkSharedKey(r, lite, signature); err != nil {
 			return Grant{}, err
 		}
-		if err := a.checkSharedKey(r, lite, signature); err != nil {
+		if err := checkDate(requestDate(r), a.Now()); err != nil {
 			return Grant{}, err
 		}
 		return Grant{owner: true}, nil

@@ -9,7 +9,6 @@ package properties
 import (
 	"context"
 	"net/http"
-	"time"
 
 	"strake/internal/frontend/auth"
 	"strake/internal/frontend/recent"
@@ -22,16 +21,15 @@ const maxDocumentBytes = 64 << 10
 
 // Service serves one service's properties, for all accounts.
 type Service struct {
-	kind      rest.Kind
-	executor  partition.Executor
-	auth      *auth.Authorizer
-	wallClock func() time.Time
-	cors      *recent.Cache[string, []corsRule] // By account.
+	kind     rest.Kind
+	executor partition.Executor
+	auth     *auth.Authorizer
+	cors     *recent.Cache[string, []corsRule] // By account.
 }
 
 // New makes a Service.
-func New(kind rest.Kind, executor partition.Executor, authorizer *auth.Authorizer, wallClock func() time.Time) *Service {
-	s := &Service{kind: kind, executor: executor, auth: authorizer, wallClock: wallClock}
+func New(kind rest.Kind, executor partition.Executor, authorizer *auth.Authorizer) *Service {
+	s := &Service{kind: kind, executor: executor, auth: authorizer}
 	s.cors = recent.New(s.loadCORS)
 	return s
 }
@@ -117,7 +115,7 @@ func (s *Service) stats(w *rest.Response, r *rest.Request) error {
 	x.Open("StorageServiceStats")
 	x.Open("GeoReplication")
 	x.Text("Status", "live")
-	x.Time("LastSyncTime", s.wallClock())
+	x.Time("LastSyncTime", s.auth.Now())
 	x.Close("GeoReplication")
 	x.Close("StorageServiceStats")
 	return nil

@@ -97,3 +97,6 @@ func (s Snapshot) find(name string) (record, bool) {
 func includes(accounts []Account, name string) bool {
 	return slices.ContainsFunc(accounts, func(a Account) bool { return a.Name == name })
 }
+
+// AsOf is the cluster's time when the rows were read.
+func (s Snapshot) AsOf() time.Time { return s.now }

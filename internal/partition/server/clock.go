@@ -12,10 +12,9 @@ const (
 	tick           = 100 * time.Nanosecond
 	ticksPerSecond = ticks(time.Second / tick)
 
-	// A reading of cluster time is used only if its round trip was quick, and it
-	// corrects the clock only if that is off by more than the reading may be.
-	maxClockRoundTrip = 250 * time.Millisecond
-	clockTolerance    = 10 * time.Millisecond
+	// A reading of cluster time corrects the clock only if that is off by this much
+	// more than the reading may be.
+	clockTolerance = 10 * time.Millisecond
 )
 
 func ticksOf(t time.Time) ticks {
@@ -45,10 +44,14 @@ func earliest(a, b ticks) ticks {
 type clusterClock struct {
 	started time.Time
 	atStart atomic.Int64 // Cluster time at started, in Unix nanoseconds.
+
+	// checked is closed at the first reading. Until then no range may open: its time
+	// never goes back, so one write by a wrong clock would spoil it for good.
+	checked chan struct{}
 }
 
 func newClusterClock(wall func() time.Time) *clusterClock {
-	c := &clusterClock{started: time.Now()}
+	c := &clusterClock{started: time.Now(), checked: make(chan struct{})}
 	c.atStart.Store(wall().UnixNano())
 	return c
 }
@@ -64,11 +67,16 @@ func (c *clusterClock) at(uptime time.Duration) ticks {
 // correct takes a reading that was asked for at the given uptime and has just come.
 func (c *clusterClock) correct(unixNanos int64, askedAt time.Duration) {
 	roundTrip := c.uptime() - askedAt
-	if unixNanos == 0 || roundTrip > maxClockRoundTrip {
+	if unixNanos == 0 {
 		return
 	}
 	atStart := unixNanos - int64(askedAt+roundTrip/2)
 	if time.Duration(atStart-c.atStart.Load()).Abs() > clockTolerance+roundTrip {
 		c.atStart.Store(atStart)
+	}
+	select {
+	case <-c.checked:
+	default:
+		close(c.checked) // Only the heartbeats take readings.
 	}
 }

@@ -19,9 +19,10 @@ import (
 
 const (
 	// A range rests between collections for restFactor times as long as its scan
-	// took, and at least minRest.
-	minRest    = 10 * time.Second
-	restFactor = 50
+	// took, and at least minRest, or minBusyRest while it is finding garbage.
+	minRest     = 10 * time.Second
+	minBusyRest = 2 * time.Second
+	restFactor  = 50
 	// recheckShared is how often to ask again about extents that others still use.
 	recheckShared = time.Minute
 
@@ -115,9 +116,12 @@ func (r *Range) collect(ctx context.Context) error {
 		if err == nil {
 			found, err = r.takeCensus(ctx, len(extents) > 0)
 		}
-		rest := max(minRest, restFactor*(r.server.clock.uptime()-began-found.expiring))
+		rest, fruitful := restFactor*(r.server.clock.uptime()-began-found.expiring), false
 		if err == nil {
-			err = r.reclaim(ctx, extents, found.liveBytes)
+			fruitful, err = r.reclaim(ctx, extents, found.liveBytes)
+		}
+		if rest = max(rest, minBusyRest); !fruitful || err != nil {
+			rest = max(rest, minRest)
 		}
 
 		r.mu.Lock()
@@ -228,7 +232,8 @@ func (r *Range) runOwn(name string, run func(partition.Tx) error) error {
 	return <-finished
 }
 
-func (r *Range) reclaim(ctx context.Context, extents []stream.Extent, liveBytes map[stream.ExtentID]int64) error {
+// reclaim reports whether it found an extent to drop or to empty.
+func (r *Range) reclaim(ctx context.Context, extents []stream.Extent, liveBytes map[stream.ExtentID]int64) (fruitful bool, err error) {
 	var used []extentUse
 	r.mu.Lock()
 	for _, extent := range extents {
@@ -236,6 +241,7 @@ func (r *Range) reclaim(ctx context.Context, extents []stream.Extent, liveBytes 
 		case !extent.Sealed && r.blobs.Writes(extent.ID):
 		case live == 0 && !r.garbage.referenced[extent.ID]:
 			r.set.Drop(extent.ID)
+			fruitful = true
 		case live == 0:
 			r.garbage.blobsTouched = true
 		case extent.Sealed:
@@ -254,15 +260,14 @@ func (r *Range) reclaim(ctx context.Context, extents []stream.Extent, liveBytes 
 		r.touchBlobs()
 	}
 
-	used, err := r.poolUse(used)
-	if err != nil {
-		return err
+	if used, err = r.poolUse(used); err != nil {
+		return fruitful, err
 	}
 	if sparse := chooseSparse(used); len(sparse) > 0 {
 		defer r.touchBlobs()
-		return r.evacuate(ctx, sparse)
+		return true, r.evacuate(ctx, sparse)
 	}
-	return nil
+	return fruitful, nil
 }
 
 // poolUse adds what other ranges need of the same extents. Without that, each

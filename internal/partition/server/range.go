@@ -121,6 +121,9 @@ func (r *Range) live() {
 
 // open takes the range over from whoever had it, dead or alive.
 func (r *Range) open() (replayed int, err error) {
+	if !await(r.ctx, r.server.clock.checked) {
+		return 0, context.Cause(r.ctx)
+	}
 	set, roots, err := r.server.config.Streams.Acquire(r.ctx, stream.Owner{Set: stream.SetID(r.claim.Range), Epoch: r.claim.Epoch})
 	if err != nil {
 		return 0, err

@@ -111,9 +111,6 @@ func (s *Server) Run(ctx context.Context) {
 // Ready reports whether the partition manager has heard from this server.
 func (s *Server) Ready() bool { return s.joined.Load() }
 
-// Now is the cluster's time.
-func (s *Server) Now() time.Time { return s.clock.now().time() }
-
 func (s *Server) held() map[partition.RangeID]*Range { return *s.ranges.Load() }
 
 func (s *Server) find(claim partition.Claim) (*Range, error) {
