@@ -22,8 +22,8 @@ const (
 	// programBytes, is for the program's own pages. However small the budget, connections
 	// and requests need some room beside the caches, or the collector would never rest.
 	heapPercent  = 90
-	programBytes = 32 << 20
-	minHeapBytes = 96 << 20
+	programBytes = 40 << 20
+	minHeapBytes = 88 << 20
 )
 
 // MachineMemory is the size of this machine's memory, or a modest guess where
@@ -41,6 +41,13 @@ func (c *Config) memoryBudget() int64 {
 		return int64(MachineMemory() / 2)
 	}
 	return int64(c.Memory)
+}
+
+// serverMemory is the part of the budget that the partition server divides. The
+// program and the other roles need much the same whatever the budget.
+func (c *Config) serverMemory() int64 {
+	const otherBytes = programBytes + 24<<20
+	return max(c.memoryBudget()-otherBytes, c.memoryBudget()/2)
 }
 
 // tuneRuntime fits Go's runtime to the node, except where the environment has

@@ -132,7 +132,9 @@ func diskUse(c *cluster.Cluster) (size uint64) {
 }
 
 // Each pass overwrites a random half of the blobs, so that extents grow sparse
-// and not just empty, and leaves garbage of every other kind too.
+// and not just empty, and leaves garbage of every other kind too. No collector
+// that spares running reads is instant, so while the churn lasts the disks may
+// also hold the garbage of the last three passes.
 func TestDiskUseLevelsOffUnderChurn(t *testing.T) {
 	const (
 		blobs, blobBytes, rows, rowBytes = 512, 256 << 10, 256, 16 << 10
@@ -142,6 +144,7 @@ func TestDiskUseLevelsOffUnderChurn(t *testing.T) {
 
 		passes, passesToLevelOff = 16, 8
 		passTime                 = 7 * time.Second
+		recentGarbage            = 3 * stream.Replicas * ((blobs/2+(blobs-rows)/4)*blobBytes + blobs*rowBytes)
 	)
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{Racks: nodes})
@@ -173,10 +176,13 @@ func TestDiskUseLevelsOffUnderChurn(t *testing.T) {
 		_, err = clients.Blobs.DeleteContainer(t.Context(), scratch, nil)
 		must(t, err)
 		used := diskUse(c)
-		if t.Logf("after pass %d the disks hold %s", pass, humanize.IBytes(used)); pass >= passesToLevelOff && used > bound {
-			t.Errorf("that is more than %s", humanize.IBytes(bound))
+		if t.Logf("after pass %d the disks hold %s", pass, humanize.IBytes(used)); pass >= passesToLevelOff && used > bound+recentGarbage {
+			t.Errorf("that is more than %s", humanize.IBytes(bound+recentGarbage))
 		}
 	}
+	ended := time.Now()
+	c.Await("the recent garbage to go", func() error { return expect(diskUse(c) <= bound, true) })
+	t.Logf("%s later they held less than %s", time.Since(ended), humanize.IBytes(bound))
 	inParallel(t, blobs, func(ctx context.Context, i int) error {
 		got := make([]byte, blobBytes)
 		if _, err := clients.Blobs.DownloadBuffer(ctx, "parcels", fmt.Sprint(i), got, nil); err != nil {

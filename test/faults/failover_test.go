@@ -49,6 +49,13 @@ func TestEveryProcessIsKilled(t *testing.T) {
 	}
 }
 
+func TestHavoc(t *testing.T) {
+	tr := begin(t, startCluster(t, 5), 10, nemesis.Havoc, nemesis.Reshape)
+	for _, target := range []nemesis.Target{nemesis.LogReplica, nemesis.Leader} {
+		tr.play(nemesis.Fault{Kind: nemesis.Havoc, Target: target, Hold: 10 * time.Second})
+	}
+}
+
 // The kills fall at any step of a change, since several are always under way.
 func TestStormOfSplitsMergesAndMoves(t *testing.T) {
 	const storms = 3

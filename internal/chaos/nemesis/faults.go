@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"strake/internal/admin"
 	"strake/internal/chaos/history"
 	"strake/internal/fault"
@@ -35,13 +37,14 @@ const (
 	FullDisk    Kind = "full-disk"
 	LoseRack    Kind = "lose-rack" // Its nodes stay away until repair has done without them.
 	KillAll     Kind = "kill-all"  // Its nodes, if any, come back with a bad disk.
+	Havoc       Kind = "havoc"     // Many nodes stop or are cut off, again and again, while one disk may go bad.
 	Reshape     Kind = "reshape"   // Splits, merges, moves and collections, all the while.
 )
 
 // Kinds lists them all.
 var Kinds = []Kind{
 	Kill, Pause, Cut, CutOneWay, CutPartly, Slow, ClockJump,
-	EmptyDisk, OldDisk, TornTail, FlippedBits, FailedSync, FullDisk, LoseRack, KillAll, Reshape,
+	EmptyDisk, OldDisk, TornTail, FlippedBits, FailedSync, FullDisk, LoseRack, KillAll, Havoc, Reshape,
 }
 
 // Fault is one piece of harm.
@@ -99,13 +102,10 @@ func (i *injection) harm(kind Kind, victims []string) error {
 		return i.loseRack(victims)
 	case KillAll:
 		return i.killAll(victims)
-	case Reshape:
-		ctx, cancel := context.WithTimeout(i.ctx, i.hold)
-		defer cancel()
-		i.Reshape(ctx, i.random.Uint64(), 0)
-		return nil
+	case Havoc:
+		return i.havoc(victims)
 	}
-	return fmt.Errorf("there is no fault %q", kind)
+	return fmt.Errorf("%q cannot be injected", kind)
 }
 
 func (i *injection) wait() error {
@@ -226,4 +226,34 @@ func (i *injection) loseRack(victims []string) error {
 
 func (i *injection) killAll(victims []string) error {
 	return i.spoilDisks(pick(i.random, []Kind{EmptyDisk, OldDisk, TornTail}), victims, i.allBut(nil))
+}
+
+// havoc is more than the cluster must serve through, but no excuse for a wrong answer.
+func (i *injection) havoc(victims []string) error {
+	const lanes, longest = 4, 3 * time.Second
+	outage := history.Fault{Kind: "outage", Outage: true, Begin: i.Recorder.Now()}
+	var harming errgroup.Group
+	harm := func(hold time.Duration, act func(lane *injection) error) {
+		lane := &injection{Nemesis: i.Nemesis, ctx: i.ctx, random: rand.New(rand.NewPCG(i.random.Uint64(), 0)), hold: hold}
+		harming.Go(func() error { return act(lane) })
+	}
+	if len(victims) > 0 {
+		harm(i.hold/2, func(lane *injection) error { return lane.harm(pick(lane.random, []Kind{EmptyDisk, OldDisk}), victims) })
+	}
+	others := i.allBut(victims)
+	i.random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
+	for own := range slices.Chunk(others, (len(others)+lanes-1)/lanes) {
+		harm(0, func(lane *injection) (err error) {
+			for began := time.Now(); err == nil && time.Since(began) < i.hold && i.ctx.Err() == nil; {
+				_ = rpc.Sleep(i.ctx, between(lane.random, 0, longest/2))
+				lane.hold = between(lane.random, 0, longest)
+				err = lane.harm(pick(lane.random, []Kind{Kill, Pause, Cut, CutOneWay, CutPartly}), []string{pick(lane.random, own)})
+			}
+			return err
+		})
+	}
+	err := harming.Wait()
+	outage.End = i.Recorder.Now()
+	i.Recorder.Fault(outage)
+	return err
 }

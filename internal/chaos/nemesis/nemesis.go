@@ -1,8 +1,8 @@
 // Package nemesis does harm to a cluster on this machine, and records what it did.
 //
-// It stays within what the promises tolerate: at any time it harms at most one
-// rack and a minority of the coordinators, or else stops everything, and it lets
-// repair finish before the next fault.
+// It stays within what the promises tolerate. It harms the disks of one rack at
+// most, and lets repair finish before the next fault. Whenever it stops more than
+// one rack and a minority of the coordinators, it records an outage.
 package nemesis
 
 import (

@@ -35,7 +35,7 @@ func TestASeedFixesAScheduleOfEveryKind(t *testing.T) {
 func TestOnlyACoordinatorsFaultOverlapsAnother(t *testing.T) {
 	onCoordinator := func(f Fault) bool { return f.Target == Leader || f.Target == Coordinator }
 	for _, r := range firstRounds(1, 1000) {
-		if first := r.Faults[0]; len(r.Faults) > 1 && (onCoordinator(first) || first.Target == Rack || first.Kind == KillAll || !onCoordinator(r.Faults[1])) {
+		if first := r.Faults[0]; len(r.Faults) > 1 && (onCoordinator(first) || first.Target == Rack || first.Kind.wide() || !onCoordinator(r.Faults[1])) {
 			t.Errorf("%+v is more than the promises tolerate", r)
 		}
 	}

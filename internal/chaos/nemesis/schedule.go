@@ -32,14 +32,14 @@ type Round struct {
 // through all the kinds, but for Reshape, before it repeats one.
 func Schedule(seed uint64, kinds []Kind) iter.Seq[Round] {
 	kinds = slices.DeleteFunc(slices.Clone(kinds), func(k Kind) bool { return k == Reshape })
-	beside := slices.DeleteFunc(slices.Clone(kinds), func(k Kind) bool { return k == LoseRack || k == KillAll })
+	beside := slices.DeleteFunc(slices.Clone(kinds), func(k Kind) bool { return k.wide() })
 	return func(yield func(Round) bool) {
 		for random := rand.New(rand.NewPCG(seed, 2)); len(kinds) > 0; {
 			for _, i := range random.Perm(len(kinds)) {
 				first := draw(random, kinds[i], Owner, Owner, LogReplica, StorageNode, Leader, Leader, Coordinator, Rack)
 				round := Round{Faults: []Fault{first}}
 				// A coordinator's fault may overlap a storage node's, since neither takes a second copy of anything.
-				if storage := []Target{Owner, LogReplica, StorageNode}; first.Kind != KillAll && slices.Contains(storage, first.Target) && random.IntN(2) == 0 {
+				if storage := []Target{Owner, LogReplica, StorageNode}; !first.Kind.wide() && slices.Contains(storage, first.Target) && random.IntN(2) == 0 {
 					round.Faults = append(round.Faults, draw(random, pick(random, beside), Leader, Leader, Coordinator))
 					round.Stagger = between(random, 0, maxStagger)
 				}
@@ -51,6 +51,9 @@ func Schedule(seed uint64, kinds []Kind) iter.Seq[Round] {
 	}
 }
 
+// wide reports whether a fault leaves no room for another.
+func (k Kind) wide() bool { return k == LoseRack || k == KillAll || k == Havoc }
+
 func draw(random *rand.Rand, kind Kind, targets ...Target) Fault {
 	f := Fault{Kind: kind, Target: pick(random, targets), Hold: between(random, minHold, usualHold), Seed: random.Uint64()}
 	switch {
@@ -58,6 +61,8 @@ func draw(random *rand.Rand, kind Kind, targets ...Target) Fault {
 		f.Target = Rack
 	case kind == KillAll:
 		f.Target = pick(random, []Target{Nobody, Rack, StorageNode, Leader})
+	case kind == Havoc:
+		f.Target, f.Hold = pick(random, []Target{Nobody, LogReplica, Leader}), longHold
 	case random.IntN(4) == 0:
 		f.Hold = longHold
 	}
@@ -80,7 +85,9 @@ func (n *Nemesis) Play(ctx context.Context, round Round) error {
 		return err
 	}
 	// Damage that nobody has read yet counts as a lost copy too.
-	if slices.ContainsFunc(round.Faults, func(f Fault) bool { return slices.Contains([]Kind{OldDisk, TornTail, FlippedBits, KillAll}, f.Kind) }) {
+	if slices.ContainsFunc(round.Faults, func(f Fault) bool {
+		return slices.Contains([]Kind{OldDisk, TornTail, FlippedBits, KillAll, Havoc}, f.Kind)
+	}) {
 		if _, err := AwaitVerified(ctx, n.Admin); err != nil {
 			return err
 		}
