@@ -2,8 +2,10 @@ package manager
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"strake/internal/coordinator/liveness"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -53,7 +55,7 @@ func (m *Manager) fenceAndSeal(ctx context.Context, extents []stream.Extent) (er
 		}
 		evidence := f.evidence[e.id]
 		r, ok := sealRule(evidence.reports)
-		if !ok {
+		if !ok || r.lone && !m.canCopyTail(e, evidence) {
 			e.stuck = e.stuck || len(evidence.reports) > 0
 			m.assess(e)
 			err = rpc.Errorf(rpc.Unavailable,
@@ -70,6 +72,17 @@ func (m *Manager) fenceAndSeal(ctx context.Context, extents []stream.Extent) (er
 		}
 	}
 	return err
+}
+
+// canCopyTail reports whether repair could at once give a second rack a tail that
+// only one replica has. If not, the seal must wait: were that replica lost, the
+// extent could never be read to its end, though the others hold all that was
+// acknowledged. Unsealed, it would be sealed at their length when they return.
+func (m *Manager) canCopyTail(e *extent, heard *evidence) bool {
+	return m.countRacks(func(n *node) bool {
+		silent := e.slot(n) >= 0 && !slices.Contains(heard.from, n.ID)
+		return n.eligible() && n.state == liveness.Up && !silent
+	}) > 1
 }
 
 // mustClose reports whether an open extent has no future. An idle writer would

@@ -156,3 +156,19 @@ func TestTheManagerClosesWhatAnIdleWriterCannotUse(t *testing.T) {
 		})
 	}
 }
+
+// Two racks lose power and the third is then lost for good, which the promises cover.
+func TestNoSealRestsOnATailThatCannotBeCopied(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		log, _ := c.openLog()
+		c.kill("b1", "c1")
+		c.append(log, 2, c.nodes["a1"].Member)
+		time.Sleep(time.Minute)
+		c.restartWith("a1", disk.Image{})
+		c.start("b1", "c1")
+		c.awaitUp(3)
+		c.takeOver()
+		c.wantSealed(log, 2)
+		c.awaitOrder(10 * time.Second)
+	})
+}

@@ -6,6 +6,7 @@ import "strake/internal/stream"
 type ruling struct {
 	length   int64
 	doubtful bool // The tail may be on fewer than three replicas.
+	lone     bool // The tail may be on just one.
 	certain  bool // It holds however many disks are old.
 }
 
@@ -51,6 +52,7 @@ func sealRule(reports []stream.FenceReport) (r ruling, ok bool) {
 		}
 	}
 	r.doubtful = r.length > acknowledged && copies < stream.Replicas
+	r.lone = r.doubtful && copies == 1
 	return r, true
 }
 
