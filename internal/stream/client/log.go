@@ -15,6 +15,10 @@ const (
 	batchFormat = 1
 	// batchTargetBytes is where a batch is cut; its last record may take it further.
 	batchTargetBytes = 512 << 10
+	// maxUnacknowledgedBytes is how far a log sends ahead of its replicas' answers.
+	// More would only queue: until it is refused, or taken for a stalled replica.
+	// Either makes the log send it all again, to another extent, with no better luck.
+	maxUnacknowledgedBytes = 4 << 20
 )
 
 // Log is a set's commit log. A record that it has taken is never dropped: it is
@@ -121,7 +125,7 @@ func (l *Log) schedule() {
 	}
 }
 
-// send sends every batch that the tail has not been sent. Only the goroutine
+// send sends the tail as many more batches as it has room for. Only the goroutine
 // that runs rounds calls it, which keeps appends in order.
 func (l *Log) send(r *round) {
 	l.mu.Lock()
@@ -139,6 +143,9 @@ func (l *Log) send(r *round) {
 	all := make([]unsent, 0, 4)
 	now := time.Now()
 	for _, b := range l.batches[len(t.flights):] {
+		if t.sentBytes-t.acknowledged >= maxUnacknowledgedBytes {
+			break
+		}
 		t.sentBytes += int64(len(b.blocks))
 		f := &flight{end: t.sentBytes, sentAt: now, round: r}
 		t.flights = append(t.flights, f)
@@ -190,6 +197,9 @@ func (l *Log) acknowledge(t *tail, f *flight, replica int) {
 		t.acknowledged, l.durable, l.stuckAt = t.flights[0].end, l.batches[0].last, time.Time{}
 		t.flights[0], l.batches[0] = nil, nil
 		t.flights, l.batches = t.flights[1:], l.batches[1:]
+	}
+	if len(l.batches) > len(t.flights) {
+		l.schedule()
 	}
 	if now := time.Now(); t.lag.add(replica, now.Sub(f.secondAt), now) {
 		l.set.client.roster.shun(t.replicas[replica].node)
