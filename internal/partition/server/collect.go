@@ -38,7 +38,14 @@ type garbageWatch struct {
 
 	// These cover the writes that a collection's snapshot does not.
 	referenced map[stream.ExtentID]bool // Nil outside a collection.
+	discarded  []keys.Interval
 	newExpiry  ticks
+}
+
+// revives reports whether the collector would bring a discarded row back by
+// writing key. A Discard takes no locks, and a Get still finds its rows for a while.
+func (g *garbageWatch) revives(key []byte) bool {
+	return slices.ContainsFunc(g.discarded, func(within keys.Interval) bool { return within.Contains(key) })
 }
 
 func (g *garbageWatch) expect(expiry ticks) {
@@ -57,6 +64,9 @@ func (g *garbageWatch) admit(tx *tx, set *client.Set) error {
 		if g.referenced != nil {
 			g.referenced[id] = true
 		}
+	}
+	if g.referenced != nil {
+		g.discarded = append(g.discarded, tx.discarded...)
 	}
 	g.blobsTouched = g.blobsTouched || tx.blobsTouched
 	return nil
@@ -126,7 +136,7 @@ func (r *Range) collect(ctx context.Context) error {
 
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.garbage.referenced, r.garbage.restUntil = nil, r.server.clock.uptime()+rest
+		r.garbage.referenced, r.garbage.discarded, r.garbage.restUntil = nil, nil, r.server.clock.uptime()+rest
 		r.garbage.blobsTouched = r.garbage.blobsTouched || err != nil
 		return err
 	})
@@ -198,11 +208,11 @@ func (r *Range) takeCensus(ctx context.Context, hasBlobs bool) (census, error) {
 	r.mu.Unlock()
 	// The snapshot may show deletes that are not yet durable. An empty command is
 	// answered only once they are.
-	return found, r.runOwn("barrier", func(tx partition.Tx) error { tx.Lock(); return nil })
+	return found, r.runOwn("barrier", nil, func(tx partition.Tx) error { tx.Lock(); return nil })
 }
 
 func (r *Range) expire(key []byte) error {
-	return r.runOwn("expire", func(tx partition.Tx) error { return r.server.config.Application.Expire(tx, key) })
+	return r.runOwn("expire", key, func(tx partition.Tx) error { return r.server.config.Application.Expire(tx, key) })
 }
 
 func sweep(snapshot *lsm.Snapshot, within keys.Interval, visit func(key []byte, row partition.Row) error) error {
@@ -219,11 +229,12 @@ func sweep(snapshot *lsm.Snapshot, within keys.Interval, visit func(key []byte, 
 	return rows.Err()
 }
 
-// runOwn runs one of the collector's commands and waits until it is durable.
-func (r *Range) runOwn(name string, run func(partition.Tx) error) error {
+// runOwn runs one of the collector's commands and waits until it is durable. One
+// that is about the row at key writes nothing if that has been discarded meanwhile.
+func (r *Range) runOwn(name string, key []byte, run func(partition.Tx) error) error {
 	finished := make(chan error, 1)
 	r.server.workers.start(&job{
-		r: r, arrived: r.server.clock.uptime(), finished: func(err error) { finished <- err },
+		r: r, request: partition.Request{Key: key}, arrived: r.server.clock.uptime(), finished: func(err error) { finished <- err },
 		command: &partition.Command{
 			Name: name, Effect: partition.Deletes,
 			Run: func(tx partition.Tx, _ partition.Request) ([]byte, error) { return nil, run(tx) },

@@ -106,7 +106,7 @@ func (r *Range) move(ctx context.Context, rows []spansOfRow) error {
 				return err
 			}
 		}
-		if err := r.runOwn("relocate", func(tx partition.Tx) error { return relocate(tx, row.key, copies) }); err != nil {
+		if err := r.runOwn("relocate", row.key, func(tx partition.Tx) error { return relocate(tx, row.key, copies) }); err != nil {
 			return err
 		}
 	}

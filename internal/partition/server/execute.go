@@ -173,7 +173,7 @@ func (r *Range) conclude(j *job, tx *tx) (waiting bool, err error) {
 		return false, r.notOwner()
 	case !r.floors.Load().admits(j.request.Guard):
 		return false, errBelowFloor
-	case j.refusal != nil || !tx.wrote():
+	case j.refusal != nil || !tx.wrote() || j.finished != nil && r.garbage.revives(j.request.Key):
 		// The answer rests on the snapshot, which may not be durable yet.
 		if tx.seen <= r.durable {
 			return false, nil

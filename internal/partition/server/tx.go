@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -34,7 +35,8 @@ type tx struct {
 
 	record       record
 	extents      []stream.ExtentID // That the rows it puts refer to.
-	blobsTouched bool              // It may be making garbage of blob data.
+	discarded    []keys.Interval
+	blobsTouched bool // It may be making garbage of blob data.
 	usage        usage
 	failure      error // A broken rule, or a read that the command must not mistake for an absent row.
 }
@@ -196,6 +198,7 @@ func (t *tx) mayWrite(key []byte) bool {
 func (t *tx) Discard(within keys.Interval) {
 	if within = within.Intersect(t.r.bounds); !within.Empty() && t.mayWrite(within.Start) {
 		t.record.batch.Discard(within)
+		t.discarded = append(t.discarded, keys.Interval{Start: bytes.Clone(within.Start), End: bytes.Clone(within.End)})
 		t.blobsTouched = true
 	}
 }

@@ -1,0 +1,123 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/disk"
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/rpc/rpctest"
+	"strake/internal/stream"
+	"strake/internal/stream/client"
+	"strake/internal/stream/extent"
+	streammanager "strake/internal/stream/manager"
+)
+
+const (
+	coordinatorAddr = "coordinator"
+	serverAddr      = "server"
+	syncLatency     = 2 * time.Millisecond
+)
+
+var (
+	quiet     = slog.New(slog.DiscardHandler)
+	onlyRange = partition.Range{ID: 1, Epoch: 1}
+)
+
+// bench is one server on a real stream layer, in virtual time. The test plays
+// the partition manager.
+type bench struct {
+	*testing.T
+	network *rpctest.Network
+	server  *Server
+	// clusterTime is what heartbeats are answered with. It starts as the true time.
+	clusterTime atomic.Pointer[func() int64]
+}
+
+func trueTime() int64 { return time.Now().UnixNano() }
+
+// withBench runs test beside a server whose wall clock is off by skew.
+func withBench(t *testing.T, skew time.Duration, clusterTime func() int64, test func(*bench)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer time.Sleep(time.Minute) // Timers that outlive their connections run out.
+		defer stop()
+		b := &bench{T: t, network: rpctest.NewNetwork()}
+		b.clusterTime.Store(&clusterTime)
+		b.startCoordinator(ctx)
+		for _, rack := range []string{"a", "b", "c"} {
+			b.startExtentNode(ctx, coordinator.Member{ID: rack, Rack: rack, Addr: rack})
+		}
+		b.startServer(ctx, skew)
+		time.Sleep(time.Second) // They all report.
+		test(b)
+	})
+}
+
+func (b *bench) must(err error) {
+	b.Helper()
+	if err != nil {
+		b.Fatal(err)
+	}
+}
+
+func (b *bench) listen(ctx context.Context, addr string) *rpc.Endpoint {
+	endpoint := b.network.Endpoint(b, addr)
+	context.AfterFunc(ctx, endpoint.Close)
+	return endpoint
+}
+
+func (b *bench) startCoordinator(ctx context.Context) {
+	endpoint := b.listen(ctx, coordinatorAddr)
+	streams, err := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Log: quiet}).Start(new(coordinator.Memory).Begin(ctx))
+	b.must(err)
+	b.must(streams.Relink(nil, []stream.SetID{stream.SetID(onlyRange.ID)}))
+	partition.Heartbeat.Serve(endpoint, func(context.Context, partition.ServerReport) (partition.ServerOrders, error) {
+		return partition.ServerOrders{ClusterTime: (*b.clusterTime.Load())()}, nil
+	})
+}
+
+func (b *bench) startExtentNode(ctx context.Context, self coordinator.Member) {
+	memory := disk.NewMemory(1)
+	memory.SetLatency(syncLatency)
+	fs, err := memory.Mount()
+	b.must(err)
+	endpoint := b.listen(ctx, self.Addr)
+	node, err := extent.Open(extent.Config{Self: self, FS: fs, Endpoint: endpoint, Leader: endpoint.Peer(coordinatorAddr), Log: quiet})
+	b.must(err)
+	go node.Run(ctx)
+}
+
+func (b *bench) startServer(ctx context.Context, skew time.Duration) {
+	self, endpoint := coordinator.Member{ID: serverAddr, Rack: "a", Addr: serverAddr}, b.listen(ctx, serverAddr)
+	leader := endpoint.Peer(coordinatorAddr)
+	streams := client.New(client.Config{Self: self, Endpoint: endpoint, Leader: leader, Log: quiet})
+	b.server = New(Config{
+		Self: self, Endpoint: endpoint, Leader: leader, Streams: streams, MemoryBytes: 4 << 30, Log: quiet,
+		WallClock: func() time.Time { return time.Now().Add(skew) },
+	})
+	go streams.Run(ctx)
+	go b.server.Run(ctx)
+}
+
+// open assigns the range, and returns it once it is served.
+func (b *bench) open() *Range {
+	b.Helper()
+	_, err := b.server.open(b.Context(), partition.OpenRequest{Boot: b.server.boot, Range: onlyRange})
+	b.must(err)
+	return b.server.held()[onlyRange.ID]
+}
+
+// write runs change as a command, and waits until that is durable.
+func (r *Range) write(change func(partition.Tx)) error {
+	return r.runOwn("test", nil, func(tx partition.Tx) error {
+		change(tx)
+		return nil
+	})
+}

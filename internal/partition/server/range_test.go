@@ -1,0 +1,106 @@
+package server
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/stream"
+)
+
+// A range's time never goes back, so one write dated by a wrong clock would
+// expire its messages and stop its time for good.
+func TestAWrongWallClockNeverDatesAWrite(t *testing.T) {
+	const skew = 30 * 24 * time.Hour
+	var beats atomic.Int64
+	for name, clusterTime := range map[string]func() int64{
+		"the manager has yet to learn the time": func() int64 {
+			if beats.Add(1) < 12 {
+				return 0
+			}
+			return trueTime()
+		},
+		"heartbeats are slow": func() int64 {
+			time.Sleep(heartbeatTimeout / 2)
+			return trueTime()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withBench(t, skew, clusterTime, func(b *bench) {
+				var at time.Time
+				b.must(b.open().write(func(tx partition.Tx) {
+					tx.Lock()
+					at = tx.Now()
+				}))
+				if off := time.Until(at); off.Abs() > heartbeatTimeout {
+					t.Errorf("a write was dated %v from the true time", off)
+				}
+			})
+		})
+	}
+}
+
+// The transport and the journal each refuse more than 64 MiB at once.
+func TestABurstOfLargeWritesIsLoggedOnOneExtent(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		r, value := b.open(), make([]byte, 4<<20)
+		b.must(r.write(func(tx partition.Tx) { tx.Delete([]byte("first")) }))
+		b.network.Cut(serverAddr, "a") // Everything waits for a moment.
+		time.AfterFunc(100*time.Millisecond, b.network.Heal)
+		var writes errgroup.Group
+		for i := range 36 {
+			writes.Go(func() error {
+				return r.write(func(tx partition.Tx) { tx.Put(fmt.Append(nil, i), partition.Row{Value: value}) })
+			})
+		}
+		b.must(writes.Wait())
+		if switches := b.server.config.Streams.Stats().LogSwitches; switches > 0 {
+			t.Errorf("the log left %d sound extents", switches)
+		}
+	})
+}
+
+func TestTheCollectorNeverRevivesADiscardedRow(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		r, container := b.open(), keys.Prefixed([]byte("container/"))
+		key := keys.AppendRow([]byte("container/blob"), "head")
+		b.must(r.runOwn("put", key, func(tx partition.Tx) error {
+			if _, err := tx.WriteBlob(make([]byte, 2*minReclaimBytes)); err != nil { // Garbage.
+				return err
+			}
+			span, err := tx.WriteBlob([]byte("live"))
+			tx.Put(key, partition.Row{Spans: []stream.Span{span}})
+			return err
+		}))
+		r.blobs.Roll()
+		var others errgroup.Group
+		others.Go(func() error { return r.collect(b.Context()) })
+		for b.server.config.Streams.Stats().Reads == 0 { // Until it is copying the row's span.
+			time.Sleep(syncLatency / 100)
+		}
+		// The row is discarded, and a flush of that begins, before the copy is done.
+		others.Go(func() error {
+			return r.write(func(tx partition.Tx) {
+				tx.Discard(container)
+				tx.Put([]byte("neighbour"), partition.Row{})
+			})
+		})
+		synctest.Wait()
+		b.must(r.checkpoint(b.Context()))
+		b.must(others.Wait())
+
+		_, err := r.collectNow(b.Context())
+		b.must(err)
+		snapshot := r.tree.Latest(b.Context())
+		defer snapshot.Release()
+		if snapshot.Scan(container).Next() || r.blobBytes.Load() > 0 {
+			t.Errorf("the row is still there, with %d bytes of blob data", r.blobBytes.Load())
+		}
+	})
+}
