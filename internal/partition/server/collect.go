@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	// A range rests between collections for restFactor times as long as its scan
-	// took, and at least minRest, or minBusyRest while it is finding garbage.
+	// A range rests between collections for restFactor times the cost of its scan,
+	// and at least minRest, or minBusyRest while it is finding garbage. The scan is
+	// not timed, since that would count any stall.
 	minRest     = 10 * time.Second
 	minBusyRest = 2 * time.Second
 	restFactor  = 50
@@ -120,13 +121,12 @@ func (r *Range) collectNow(context.Context) (rpc.None, error) {
 func (r *Range) collect(ctx context.Context) error {
 	return r.upkeep.collectTurn.run(ctx, func() error {
 		r.server.counters.collections.Add(1)
-		began := r.server.clock.uptime()
 		extents, err := r.blobExtents()
 		var found census
 		if err == nil {
 			found, err = r.takeCensus(ctx, len(extents) > 0)
 		}
-		rest, fruitful := restFactor*(r.server.clock.uptime()-began-found.expiring), false
+		rest, fruitful := restFactor*found.scanned.cost(), false
 		if err == nil {
 			fruitful, err = r.reclaim(ctx, extents, found.liveBytes)
 		}
@@ -162,7 +162,7 @@ func (r *Range) blobExtents() ([]stream.Extent, error) {
 // census is what one scan of a range found.
 type census struct {
 	liveBytes map[stream.ExtentID]int64
-	expiring  time.Duration // Spent on expired rows rather than on the scan.
+	scanned   usage
 }
 
 // takeCensus scans the range, expiring rows as it goes. From its snapshot until
@@ -185,15 +185,16 @@ func (r *Range) takeCensus(ctx context.Context, hasBlobs bool) (census, error) {
 	var expiries errgroup.Group
 	expiries.SetLimit(expiriesInFlight)
 	err := sweep(&snapshot, r.bounds, func(key []byte, row partition.Row) error {
+		found.scanned.rowsRead++
+		found.scanned.bytes += len(key) + len(row.Value)
 		for _, span := range row.Spans {
 			found.liveBytes[span.Extent] += stream.StoredBytes(span.Length)
 		}
 		if expiry := ticksOf(row.ExpiresAt); expiry == 0 || expiry > now {
 			nextExpiry = earliest(nextExpiry, expiry)
 		} else {
-			key, began := bytes.Clone(key), time.Now()
+			key := bytes.Clone(key)
 			expiries.Go(func() error { return r.expire(key) })
-			found.expiring += time.Since(began)
 		}
 		return ctx.Err()
 	})
