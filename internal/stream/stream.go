@@ -7,7 +7,8 @@
 //  1. An append is acknowledged only once all three replicas have synced it.
 //  2. An extent has one writer for life, so its replicas are prefixes of one
 //     another. A replica that was fenced or has restarted takes no more appends.
-//  3. A sealed length is chosen once, and covers every acknowledged append.
+//  3. A sealed length is chosen once, and covers every acknowledged append. It
+//     never grows, and shrinks only if a Doubtful tail loses its last copy.
 //  4. An extent is deleted only when no set lists it and no reader holds it.
 package stream
 

@@ -33,7 +33,9 @@ func (s *Set) ReadLog(after uint64) (Replay, error) {
 	for i, extent := range extents {
 		replay.Doubtful = replay.Doubtful || extent.Doubtful
 		group.Go(func() (err error) {
-			payloads[i], err = s.readPayloads(extent)
+			if payloads[i], err = s.readPayloads(extent); err != nil && extent.Doubtful {
+				_ = s.Refresh([]stream.ExtentID{extent.ID}) // Its tail may have been given up, in time for the next try.
+			}
 			return err
 		})
 	}

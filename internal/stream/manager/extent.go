@@ -140,7 +140,8 @@ func (m *Manager) assess(e *extent) {
 	m.account(e, +1)
 	if e.sealed {
 		m.queueRepair(e, h.urgency())
-	} else {
+	}
+	if !e.sealed || e.doubtful {
 		m.scheduleSeal(e)
 	}
 }

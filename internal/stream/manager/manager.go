@@ -12,6 +12,7 @@
 //  2. An extent ID is used once, even if its extent is never recorded.
 //  3. A replica is recorded only after it exists, in a rack of its own.
 //  4. A sealed length is recorded once, after the writer's leases have run out.
+//     Only a doubtful tail that has lost its last copy is ever cut off afterwards.
 //  5. A replica is deleted only when its extent is gone, or when three others
 //     are known to be good.
 //  6. A node holding replicas that this cluster cannot have made gets no commands.
@@ -105,7 +106,7 @@ type Manager struct {
 	ids       idSource
 
 	creating   map[stream.ExtentID]bool           // Being made on nodes, and not yet recorded.
-	sealAt     map[*extent]time.Duration          // Open extents that cannot stay so.
+	sealAt     map[*extent]time.Duration          // Open extents that cannot stay so, and tails to give up.
 	sealRounds int                                // In flight.
 	collectAt  map[*extent]time.Duration          // Extents that no set lists.
 	usage      map[*extent]map[stream.SetID]int64 // The bytes that each set needs of a shared extent.

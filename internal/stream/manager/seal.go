@@ -50,6 +50,9 @@ func (m *Manager) fenceAndSeal(ctx context.Context, extents []stream.Extent) (er
 	defer m.mu.Unlock()
 	for _, described := range extents {
 		e := m.extents[described.ID]
+		if e != nil && e.tailMayBeLost() {
+			m.forfeitTail(e, f.evidence[e.id])
+		}
 		if e == nil || e.sealed { // The first seal stands.
 			continue
 		}
@@ -97,7 +100,7 @@ func (e *extent) mustClose() bool {
 }
 
 func (m *Manager) scheduleSeal(e *extent) {
-	if !e.mustClose() {
+	if wanted := !e.sealed && e.mustClose() || e.tailMayBeLost(); !wanted {
 		delete(m.sealAt, e)
 	} else if _, scheduled := m.sealAt[e]; !scheduled {
 		m.sealAt[e] = m.now + sealDelay

@@ -1,0 +1,34 @@
+package manager
+
+// A doubtful tail may have one copy, and that copy may be lost before repair or
+// the next owner has made more. The extent could then be neither replayed nor
+// repaired, ever, though all that was acknowledged is still on two replicas. So
+// the tail is given up. This is the only way in which a sealed length changes.
+//
+// Nobody can miss it. No row refers to an unacknowledged blob, and an owner shows
+// a doubtful log only after a checkpoint has made the log unnecessary.
+
+// tailMayBeLost reports whether a doubtful extent has no whole replica to hope
+// for, and enough others for the seal rule to be tried again.
+func (e *extent) tailMayBeLost() bool {
+	return e.doubtful && e.health().count(away) == 0 && len(e.sources()) >= 2
+}
+
+// forfeitTail cuts a sealed extent back to what the seal rule makes of the
+// replicas that are left. A copy in flight would be of the old length.
+func (m *Manager) forfeitTail(e *extent, evidence *evidence) {
+	r, ok := sealRule(evidence.reports)
+	if !ok || r.length >= e.length || m.repair.copying[e] != nil {
+		return
+	}
+	m.announce("extent %d has lost the only copy of %d bytes that were never acknowledged, and now ends before them", e.id, e.length-r.length)
+	for i, report := range evidence.reports {
+		if slot := e.slot(m.nodesByID[evidence.from[i]]); slot >= 0 && covers(report, r.length) {
+			e.broken[slot] = false
+		}
+	}
+	e.failures = 0
+	delete(m.repair.retryAt, e)
+	m.seal(e, r.length, true)
+	m.term.Submit(e.op())
+}
