@@ -3,7 +3,7 @@ CORES    := $(shell getconf _NPROCESSORS_ONLN)
 PACKAGES := $(shell echo $$(( $(CORES) >= 8 ? $(CORES) / 4 : 1 )))
 TESTS    := $(shell echo $$(( $(CORES) >= 8 ? 4 : 2 )))
 
-.PHONY: build run test lint conformance
+.PHONY: build run test lint conformance simulate
 
 build: ## Leave one static binary at bin/strake.
 	CGO_ENABLED=0 go build -o bin/strake ./cmd/strake
@@ -16,8 +16,13 @@ lint: ## Check the format, and run the linters.
 	go vet ./...
 	go tool staticcheck ./...
 
-test: lint build ## Lint, and run every test with the race detector.
+test: lint build ## Lint, run every test with the race detector, and then the simulation's seeds without it.
 	STRAKE_BINARY=$(CURDIR)/bin/strake go test -race -count=1 -timeout 60m -p $(PACKAGES) -parallel $(TESTS) ./...
+	go test -count=1 -timeout 60m -run TestRandomFaults ./test/simulation
+
+simulate: ## Run 10,000 seeds of the simulation; SEEDS, FIRST_SEED and WORKERS change that.
+	go test -count=1 -timeout 0 -v -run TestRandomFaults ./test/simulation \
+		-seeds $(or $(SEEDS),10000) -first-seed $(or $(FIRST_SEED),1) -workers $(or $(WORKERS),$(CORES))
 
 conformance: build ## Install and run other people's clients and test suites; SUITES picks some.
 	python3 test/conformance/run.py $(SUITES)

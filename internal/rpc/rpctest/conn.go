@@ -1,45 +1,12 @@
 package rpctest
 
 import (
-	"bytes"
 	"io"
 	"net"
 	"os"
 	"sync"
 	"time"
 )
-
-// pipe is one direction of a connection. Writing to it never blocks.
-type pipe struct {
-	route   route
-	changed chan struct{}
-
-	mu     sync.Mutex
-	buffer bytes.Buffer
-	ended  bool
-}
-
-func newPipe(r route) *pipe { return &pipe{route: r, changed: make(chan struct{}, 1)} }
-
-func (p *pipe) put(b []byte, end bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !p.ended {
-		p.buffer.Write(b)
-		p.ended = end
-	}
-	select {
-	case p.changed <- struct{}{}:
-	default:
-	}
-}
-
-func (p *pipe) take(b []byte) (n int, ended bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	n, _ = p.buffer.Read(b) // Its only error says that n is 0.
-	return n, p.ended
-}
 
 type conn struct {
 	network *Network
@@ -62,18 +29,24 @@ func (c *conn) Read(b []byte) (int, error) {
 		expired = time.After(time.Until(c.deadline))
 	}
 	c.mu.Unlock()
-	for !c.isClosed() {
+	for !isClosed(c.closed) {
+		var arrived <-chan time.Time
 		wake := c.network.obstacle(c.in.route)
 		if wake == nil {
-			if n, ended := c.in.take(b); n > 0 {
+			n, wait, ended := c.in.take(b)
+			switch {
+			case n > 0:
 				return n, nil
-			} else if ended {
+			case wait > 0:
+				arrived = time.After(wait)
+			case ended:
 				return 0, io.EOF
 			}
 			wake = c.in.changed
 		}
 		select {
 		case <-wake:
+		case <-arrived:
 		case <-c.closed:
 		case <-expired:
 			return 0, os.ErrDeadlineExceeded
@@ -83,16 +56,16 @@ func (c *conn) Read(b []byte) (int, error) {
 }
 
 func (c *conn) Write(b []byte) (int, error) {
-	if c.isClosed() {
+	if isClosed(c.closed) {
 		return 0, net.ErrClosed
 	}
-	c.out.put(b, false)
+	c.out.put(b, c.network.latencyOf(c.out.route))
 	return len(b), nil
 }
 
-func (c *conn) isClosed() bool {
+func isClosed(signal <-chan struct{}) bool {
 	select {
-	case <-c.closed:
+	case <-signal:
 		return true
 	default:
 		return false
@@ -102,8 +75,9 @@ func (c *conn) isClosed() bool {
 func (c *conn) Close() error {
 	c.closing.Do(func() {
 		close(c.closed)
-		c.in.put(nil, true)
-		c.out.put(nil, true)
+		c.in.end()
+		c.out.end()
+		c.network.forget(c.in)
 	})
 	return nil
 }

@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"strake/internal/rpc"
 )
@@ -22,15 +24,17 @@ const Anywhere = "*"
 type Network struct {
 	mu        sync.Mutex
 	listeners map[string]*listener
-	cuts      map[route]bool
-	healed    chan struct{} // Closed, and replaced, at each Heal.
+	pipes     []*pipe // Those that somebody may yet read, oldest first.
+	cuts      map[route]int
+	mended    chan struct{} // Closed, and replaced, whenever a cut ends.
+	latency   func(from, to string) time.Duration
 }
 
 type route struct{ from, to string }
 
 // NewNetwork makes a network without faults.
 func NewNetwork() *Network {
-	return &Network{listeners: map[string]*listener{}, cuts: map[route]bool{}, healed: make(chan struct{})}
+	return &Network{listeners: map[string]*listener{}, cuts: map[route]int{}, mended: make(chan struct{})}
 }
 
 // Endpoint makes an endpoint that listens at addr, in place of any earlier one,
@@ -44,36 +48,19 @@ func (n *Network) Endpoint(t testing.TB, addr string) *rpc.Endpoint {
 	return endpoint
 }
 
-// Cut holds back what one address sends to another.
-func (n *Network) Cut(from, to string) {
+func (n *Network) connect(from, to string) (there, back *pipe) {
+	there, back = newPipe(route{from, to}), newPipe(route{to, from})
+	there.reverse, back.reverse = back, there
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.cuts[route{from, to}] = true
+	n.pipes = append(n.pipes, there, back)
+	return there, back
 }
 
-// Isolate cuts an address off in both directions.
-func (n *Network) Isolate(addr string) {
-	n.Cut(addr, Anywhere)
-	n.Cut(Anywhere, addr)
-}
-
-// Heal ends all cuts.
-func (n *Network) Heal() {
+func (n *Network) forget(unread *pipe) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	clear(n.cuts)
-	close(n.healed)
-	n.healed = make(chan struct{})
-}
-
-// obstacle is nil if the route is open, and otherwise is closed once it may be.
-func (n *Network) obstacle(r route) <-chan struct{} {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.cuts[r] || n.cuts[route{r.from, Anywhere}] || n.cuts[route{Anywhere, r.to}] {
-		return n.healed
-	}
-	return nil
+	n.pipes = slices.DeleteFunc(n.pipes, func(p *pipe) bool { return p == unread })
 }
 
 // host is the network as one address sees it.
@@ -94,8 +81,8 @@ func (h host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	h.network.mu.Lock()
 	l := h.network.listeners[addr]
 	h.network.mu.Unlock()
-	if l != nil {
-		there, back := newPipe(route{h.addr, addr}), newPipe(route{addr, h.addr})
+	if l != nil && !isClosed(l.closed) {
+		there, back := h.network.connect(h.addr, addr)
 		select {
 		case l.incoming <- newConn(h.network, there, back):
 			return newConn(h.network, back, there), nil

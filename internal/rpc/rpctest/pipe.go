@@ -1,0 +1,70 @@
+package rpctest
+
+import (
+	"bytes"
+	"sync"
+	"time"
+)
+
+// pipe is one direction of a connection. Writing to it never blocks.
+type pipe struct {
+	route   route
+	reverse *pipe
+	changed chan struct{}
+
+	mu        sync.Mutex
+	packets   []packet
+	heldUntil time.Time
+	ended     bool
+}
+
+// packet is one write. It is read no sooner than its arrival, nor than those before it.
+type packet struct {
+	data    []byte
+	arrival time.Time
+}
+
+func newPipe(r route) *pipe { return &pipe{route: r, changed: make(chan struct{}, 1)} }
+
+func (p *pipe) change(do func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	do()
+	select {
+	case p.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (p *pipe) put(b []byte, latency time.Duration) {
+	p.change(func() {
+		if !p.ended && len(b) > 0 {
+			p.packets = append(p.packets, packet{bytes.Clone(b), time.Now().Add(latency)})
+		}
+	})
+}
+
+// end lets the reader have what was written, and then tells it that there is no more.
+func (p *pipe) end() { p.change(func() { p.ended = true }) }
+
+// reset is end, but loses what has not been read.
+func (p *pipe) reset() { p.change(func() { p.packets, p.ended = nil, true }) }
+
+func (p *pipe) holdUntil(t time.Time) { p.change(func() { p.heldUntil = t }) }
+
+// take reads what has arrived. If nothing has, it says how long until something will.
+func (p *pipe) take(b []byte) (n int, wait time.Duration, ended bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	wait = time.Until(p.heldUntil)
+	for wait <= 0 && n < len(b) && len(p.packets) > 0 {
+		next := &p.packets[0]
+		if wait = time.Until(next.arrival); wait <= 0 {
+			copied := copy(b[n:], next.data)
+			if n, next.data = n+copied, next.data[copied:]; len(next.data) == 0 {
+				p.packets = p.packets[1:]
+			}
+		}
+	}
+	return n, wait, p.ended
+}

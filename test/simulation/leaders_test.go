@@ -1,0 +1,109 @@
+package simulation
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/coordinator"
+	rangemanager "strake/internal/partition/manager"
+	"strake/internal/rpc"
+	streammanager "strake/internal/stream/manager"
+)
+
+var coordinatorAddrs = []string{"coordinator1", "coordinator2", "coordinator3"}
+
+// leaders stands in for etcd and its elections.
+type leaders struct {
+	store     coordinator.Memory
+	elections int
+	processes [3]context.CancelFunc // Each ends the latest process at one address.
+	ranges    atomic.Pointer[rangemanager.Manager]
+	syncDelay atomic.Int64 // The most that a slow store adds to each leg of a sync.
+}
+
+func (l *leaders) seat() int    { return l.elections % len(coordinatorAddrs) }
+func (l *leaders) addr() string { return coordinatorAddrs[l.seat()] }
+
+// killLeader leaves the cluster without managers.
+func (c *cluster) killLeader() {
+	if stop := c.leaders.processes[c.leaders.seat()]; stop != nil {
+		stop()
+	}
+}
+
+// dismissDeposed tells every leader but the latest that its term is over.
+func (l *leaders) dismissDeposed() {
+	for seat, stop := range l.processes {
+		if stop != nil && seat != l.seat() {
+			stop()
+		}
+	}
+}
+
+// elect begins a term at the next coordinator. The last leader is not told for
+// a while: it goes on answering and commanding, and its syncs hang.
+func (c *cluster) elect(lastLingers time.Duration) {
+	l := &c.leaders
+	if stop := l.processes[l.seat()]; stop != nil {
+		time.AfterFunc(lastLingers, stop)
+	}
+	l.elections++
+	c.killLeader() // It may still be lingering from a term of its own.
+	ctx, stop := context.WithCancel(c.ctx)
+	l.processes[l.seat()] = stop
+
+	term := &distantTerm{Term: l.store.Begin(c.ctx), c: c, ctx: ctx}
+	endpoint, log := c.listen(ctx, l.addr()), c.log.With("node", l.addr())
+	streams, err := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Log: log}).Start(term)
+	var ranges *rangemanager.Manager
+	if err == nil {
+		config := rangemanager.Config{Endpoint: endpoint, WallClock: c.hosts[l.addr()].wallClock, Log: log}
+		ranges, err = rangemanager.NewService(config).Start(term, streams)
+	}
+	if err != nil {
+		c.violation("stored state loads", "%v", err)
+		c.FailNow()
+	}
+	term.started.Store(true)
+	l.ranges.Store(ranges)
+	coordinator.Announce(endpoint, term)
+	c.count("terms", 1)
+}
+
+// distantTerm is a term whose store is a round trip away.
+type distantTerm struct {
+	coordinator.Term
+	c       *cluster
+	ctx     context.Context
+	started atomic.Bool // Until then it takes no time, so that an election is one step.
+}
+
+func (t *distantTerm) Context() context.Context { return t.ctx }
+
+// Submit makes some changes durable early, as a real term may. The rest are lost
+// if the term ends before a sync.
+func (t *distantTerm) Submit(ops ...coordinator.Op) {
+	if t.Term.Submit(ops...); t.c.dice.oneIn(2) {
+		_ = t.Term.Sync(t.ctx)
+	}
+}
+
+// Sync may commit and yet fail, or succeed after another term has begun.
+func (t *distantTerm) Sync(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(t.ctx, cancel)()
+	if t.travel(ctx) == nil && t.Term.Sync(ctx) == nil && t.travel(ctx) == nil {
+		return nil
+	}
+	<-ctx.Done()
+	return rpc.Errorf(rpc.Unknown, "term %d could not sync", t.Epoch())
+}
+
+func (t *distantTerm) travel(ctx context.Context) error {
+	if !t.started.Load() {
+		return nil
+	}
+	return rpc.Sleep(ctx, t.c.dice.upTo(t.c.Latency+time.Duration(t.c.leaders.syncDelay.Load())))
+}

@@ -1,0 +1,314 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+const scenarioLatency = 500 * time.Microsecond
+
+// scenario runs a story on one node a rack. The map changes only when it says so, or by failover.
+func scenario(t *testing.T, racks int, story func(*cluster)) {
+	simulate(t, shape{Racks: racks, NodesPerRack: 1, MemoryBytes: 64 << 20, Latency: scenarioLatency}, 1, func(c *cluster) {
+		must(ask(c, partition.SetBalancing, false))
+		time.Sleep(3 * time.Second) // Every node is known, and the log has its spare.
+		story(c)
+	})
+}
+
+func (c *cluster) owner(ledger int) *node { return c.node(c.rangeOf(ledgerKey(ledger)).Owner.ID) }
+
+// logReplicas returns the nodes, other than its own, to which an owner is appending.
+func (c *cluster) logReplicas(r partition.Range) (others []*node) {
+	for _, id := range must(call(c, c.operator.endpoint.Peer(r.Owner.Addr), partition.Describe, r.Claim())).LogReplicas {
+		if id != r.Owner.ID {
+			others = append(others, c.node(id))
+		}
+	}
+	return others
+}
+
+// repeat runs step again and again, until the returned function is called.
+func (c *cluster) repeat(step func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		for rpc.Sleep(ctx, 5*time.Millisecond) == nil {
+			step(ctx)
+		}
+	})
+	return func() { cancel(); running.Wait() }
+}
+
+// later runs a request in the background. The returned function waits for its outcome.
+func later(request func() (view, error)) (outcome func() error) {
+	done := make(chan error, 1)
+	go func() { _, err := request(); done <- err }()
+	return func() error { return <-done }
+}
+
+func (c *cluster) awaitNewOwner(old partition.Range) {
+	c.await("failover", maxGap, func() error {
+		if c.rangeOf(old.Bounds.Start).Epoch == old.Epoch {
+			return fmt.Errorf("range %d is still with %s", old.ID, old.Owner.ID)
+		}
+		return nil
+	})
+}
+
+func TestALogLeavesABadReplicaWithoutAFailover(t *testing.T) {
+	const longestWrite = 400 * time.Millisecond
+	for name, afflict := range map[string]func(*node){
+		"dies":            (*node).cutPower,
+		"is cut off":      func(n *node) { n.c.network.Isolate(n.addr) },
+		"cannot answer":   func(n *node) { n.c.network.Cut(n.addr, n.c.owner(0).addr) },
+		"stalls on disk":  func(n *node) { n.disk.SetLatency(30 * time.Second) },
+		"lags":            func(n *node) { n.disk.SetLatency(40 * time.Millisecond) },
+		"fails its syncs": func(n *node) { n.disk.FailSyncs(true) },
+		"restarts":        func(n *node) { n.kill(); n.start() },
+	} {
+		for _, managed := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s, with a manager: %t", name, managed), func(t *testing.T) {
+				scenario(t, 5, func(c *cluster) {
+					must(ask(c, partition.Move, partition.MoveRequest{Range: c.rangeOf(nil).ID, To: "a1"})) // Now all five can be chosen.
+					time.Sleep(time.Second)
+					before := c.rangeOf(ledgerKey(0))
+					bad := c.logReplicas(before)[0]
+					if !managed {
+						c.killLeader()
+					}
+					afflict(bad)
+					for range 50 {
+						began := time.Now()
+						if _, err := c.operator.write(c.ctx, 0, order{}); err != nil || time.Since(began) > longestWrite {
+							c.Fatalf("a write took %v: %v", time.Since(began), err)
+						}
+						must(c.operator.read(c.ctx, 0, order{}))
+					}
+					if slices.Contains(c.logReplicas(before), bad) {
+						c.Errorf("the log is still on %s", bad.addr)
+					}
+					c.elect(0)
+					c.heal()
+					c.owner(0).cutPower()
+					c.mustRead(0)
+				})
+			})
+		}
+	}
+}
+
+func TestALogWhoseSpareIsDeadTooWaitsForAManager(t *testing.T) {
+	scenario(t, 6, func(c *cluster) {
+		owned := c.rangeOf(ledgerKey(0))
+		logs := must(ask(c, stream.OpenLogs, stream.SetID(owned.ID)))
+		c.killLeader()
+		for _, extent := range logs {
+			for _, replica := range extent.Replicas {
+				if replica.ID != owned.Owner.ID {
+					c.node(replica.ID).cutPower()
+					break
+				}
+			}
+		}
+		if _, err := c.operator.write(c.ctx, 0, order{}); rpc.CodeOf(err) != rpc.Unknown {
+			c.Fatalf("a write that is in the log, but not on three racks, gave %v", err)
+		}
+		if _, err := c.operator.write(c.ctx, 0, order{}); !rpc.NotApplied(err) {
+			c.Fatalf("a write to a log that is known to be stuck gave %v", err)
+		}
+		c.elect(0)
+		if v := c.mustWrite(0); v.Head != 3 {
+			c.Errorf("the ledger is %+v, and should have the write that waited", v)
+		}
+	})
+}
+
+// The old owner hears nothing of the takeover, and reaches every replica throughout.
+func TestADeposedOwnerGivesNoWrongAnswer(t *testing.T) {
+	for name, request := range map[string]func(context.Context, *front){
+		"reads":    func(ctx context.Context, f *front) { _, _ = f.read(ctx, 0, order{}) },
+		"refusals": func(ctx context.Context, f *front) { _, _ = f.write(ctx, 0, order{IfHead: new(uint64)}) },
+		"writes":   func(ctx context.Context, f *front) { _, _ = f.write(ctx, 0, order{}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 4, func(c *cluster) {
+				old := c.rangeOf(ledgerKey(0))
+				behind := c.fronts[0].stuckOn(old)
+				defer c.repeat(func(ctx context.Context) { request(ctx, behind) })()
+				c.network.Cut(old.Owner.Addr, c.leaders.addr())
+				c.awaitNewOwner(old)
+				for range 300 {
+					c.mustWrite(0)
+				}
+				if _, err := behind.read(c.ctx, 0, order{}); err == nil {
+					c.Error("the old owner still answers")
+				}
+				c.mustRead(0)
+			})
+		})
+	}
+}
+
+func TestAStalledOwnersAppendsAreNeverApplied(t *testing.T) {
+	scenario(t, 4, func(c *cluster) {
+		old := c.rangeOf(ledgerKey(0))
+		behind := c.fronts[0].stuckOn(old)
+		for _, n := range c.nodes {
+			c.network.Cut(old.Owner.Addr, n.addr)
+			c.network.Cut(n.addr, old.Owner.Addr)
+		}
+		c.network.Cut(old.Owner.Addr, c.leaders.addr())
+		c.network.Cut(c.leaders.addr(), old.Owner.Addr)
+		pending := later(func() (view, error) { return behind.write(c.ctx, 0, order{}) })
+		c.awaitNewOwner(old)
+		want := c.mustWrite(0).Head
+		time.Sleep(30 * time.Second)
+		c.network.Heal()
+		if pending() == nil {
+			c.Error("the stalled owner acknowledged its write")
+		}
+		c.checkRepair()
+		c.owner(0).cutPower()
+		if v := c.mustRead(0); v.Head != want || want != 2 {
+			c.Errorf("the ledger is %+v, and was at version %d after the takeover", v, want)
+		}
+	})
+}
+
+// leaveTailOnOneReplica has an append reach one replica, whose node it returns.
+// The other two are then down, with all that was acknowledged.
+func (c *cluster) leaveTailOnOneReplica(o order) (holder *node) {
+	owner, others := c.owner(0), c.logReplicas(c.rangeOf(ledgerKey(0)))
+	synced := owner.disk.Snapshot()
+	c.network.Cut(owner.addr, others[1].addr)
+	outcome := later(func() (view, error) { return c.operator.write(c.ctx, 0, o) })
+	time.Sleep(20 * scenarioLatency)
+	owner.cutPower()
+	owner.disk.Restore(synced)
+	others[1].cutPower()
+	c.network.Heal()
+	if err := outcome(); rpc.CodeOf(err) != rpc.Unknown {
+		c.Fatalf("the write gave %v", err)
+	}
+	return others[0]
+}
+
+func TestADoubtfulTailIsOnThreeRacksBeforeItIsShown(t *testing.T) {
+	scenario(t, 5, func(c *cluster) {
+		holder := c.leaveTailOnOneReplica(order{})
+		if v := c.mustRead(0); v.Head != 2 {
+			c.Fatalf("the ledger is %+v, without the tail", v)
+		}
+		c.owner(0).cutPower()
+		holder.destroy()
+		c.heal()
+		c.mustRead(0)
+	})
+}
+
+// Only the holder is up, so the extent is sealed at its length and nothing can copy the tail.
+func TestADoubtfulTailThatWasNeverSecuredMayBeLostWithItsRack(t *testing.T) {
+	for name, o := range map[string]order{"of a log": {}, "of blobs": {BlobBytes: 5000}} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 3, func(c *cluster) {
+				c.mustWriteWith(1, o)
+				holder := c.leaveTailOnOneReplica(o)
+				_, _ = c.operator.read(c.ctx, 0, order{})
+				wipe(holder)
+				c.heal()
+				c.checkService()
+				c.checkRepair()
+			})
+		})
+	}
+}
+
+func TestNoAnswerRestsOnAWriteThatIsNotDurable(t *testing.T) {
+	scenario(t, 3, func(c *cluster) {
+		owner := c.owner(0)
+		synced := owner.disk.Snapshot()
+		for _, n := range c.nodes {
+			c.network.Cut(owner.addr, n.addr)
+		}
+		write := later(func() (view, error) { return c.operator.write(c.ctx, 0, order{}) })
+		time.Sleep(20 * scenarioLatency)
+		refusal := later(func() (view, error) { return c.operator.write(c.ctx, 0, order{IfHead: new(uint64)}) })
+		must(c.operator.read(c.ctx, 0, order{})) // The manager vouches for the owner.
+		time.Sleep(time.Second)
+		owner.cutPower()
+		owner.disk.Restore(synced)
+		_, _ = write(), refusal()
+		c.heal()
+		if v := c.mustWrite(0); v.Head != 2 {
+			c.Errorf("the ledger is %+v, with a write that reached no disk", v)
+		}
+	})
+}
+
+func TestTwoRacksServeReadsAndRefuseWrites(t *testing.T) {
+	for name, lost := range map[string]func(*cluster) *node{
+		"a replica's rack is down": func(c *cluster) *node { return c.logReplicas(c.rangeOf(ledgerKey(0)))[0] },
+		"the owner's rack is down": func(c *cluster) *node { return c.owner(0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 3, func(c *cluster) {
+				c.mustWriteWith(0, order{BlobBytes: 10_000})
+				time.Sleep(time.Second)
+				lost(c).cutPower()
+				for range 4 {
+					c.mustRead(0)
+					if _, err := c.operator.write(c.ctx, 0, order{}); err == nil {
+						c.Fatal("two racks acknowledged a write")
+					}
+				}
+				c.heal()
+				c.checkService()
+			})
+		})
+	}
+}
+
+func TestAnOldDiskDoesNotDecideAfterAFullRestart(t *testing.T) {
+	scenario(t, 3, func(c *cluster) {
+		forgetful := c.nodes[0]
+		old := forgetful.disk.Snapshot()
+		c.mustWrite(0)
+		for _, n := range c.nodes {
+			n.cutPower()
+		}
+		forgetful.disk.Restore(old)
+		forgetful.start()
+		for range 3 {
+			if _, err := c.operator.read(c.ctx, 0, order{}); err == nil {
+				c.Fatal("one restarted replica was enough to serve from")
+			}
+		}
+		c.heal()
+		c.checkService()
+		c.checkRepair()
+	})
+}
+
+func TestTwoRacksAreDestroyedInTurnUnderLoad(t *testing.T) {
+	scenario(t, 5, func(c *cluster) {
+		stop := load{MaxBlobBytes: 10_000, MaxPadding: 500}.start(c, 1)
+		defer stop()
+		for range 2 {
+			time.Sleep(3 * time.Second)
+			c.owner(0).destroy()
+			c.checkService()
+			c.checkRepair()
+		}
+		stop()
+		c.checkRecovery()
+	})
+}

@@ -1,0 +1,138 @@
+package simulation
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/disk"
+	"strake/internal/partition/server"
+	"strake/internal/rpc"
+	"strake/internal/stream/client"
+	"strake/internal/stream/extent"
+)
+
+// The journal is small and short-lived, so that a run spills and recycles it.
+var journalLimits = extent.Limits{
+	MinSegmentBytes: 64 << 10, MaxSegmentBytes: 256 << 10, JournalBytes: 2 << 20, JournalAge: 5 * time.Second, ReserveBytes: 256 << 10,
+}
+
+const diskBytes = 1 << 30
+
+// node is a storage machine: an extent node and a partition server in one process.
+type node struct {
+	host
+	c      *cluster
+	member coordinator.Member
+	disk   *disk.Memory
+	backup disk.Image // What it comes back with as an old disk.
+
+	process   *process // Nil while it is down.
+	destroyed bool
+}
+
+type process struct {
+	endpoint *rpc.Endpoint
+	files    disk.FS
+	stop     context.CancelFunc
+	exited   atomic.Bool // It could not start.
+	extents  atomic.Pointer[extent.Node]
+	server   atomic.Pointer[server.Server]
+	streams  *client.Client
+}
+
+func (c *cluster) newNode(member coordinator.Member, seed uint64) *node {
+	n := &node{host: host{addr: member.Addr}, c: c, member: member, disk: disk.NewMemory(seed)}
+	c.hosts[n.addr] = &n.host
+	n.mendDisk()
+	return n
+}
+
+func (n *node) mendDisk() {
+	n.disk.FailSyncs(false)
+	n.disk.SetCapacity(diskBytes)
+	n.disk.SetLatency(n.c.Latency)
+}
+
+// start does nothing if the node runs already, or never will again.
+func (n *node) start() {
+	if n.process != nil || n.destroyed {
+		return
+	}
+	ctx, stop := context.WithCancel(n.c.ctx)
+	n.process = &process{endpoint: n.c.listen(ctx, n.addr), files: must(n.disk.Mount()), stop: stop}
+	go n.run(ctx, n.process)
+}
+
+func (n *node) run(ctx context.Context, p *process) {
+	log, leader := n.c.log.With("node", n.addr), coordinator.NewLeader(p.endpoint, coordinatorAddrs)
+	extents, err := extent.Open(extent.Config{Self: n.member, FS: p.files, Endpoint: p.endpoint, Leader: leader, Log: log, Limits: journalLimits})
+	if err != nil {
+		log.Error("the process exits", "error", err)
+		p.exited.Store(true)
+		p.stop()
+		return
+	}
+	p.streams = client.New(client.Config{Self: n.member, Endpoint: p.endpoint, Leader: leader, Log: log})
+	ranges := server.New(server.Config{
+		Self: n.member, Endpoint: p.endpoint, Leader: leader, Streams: p.streams, Application: application(),
+		MemoryBytes: n.c.MemoryBytes, WallClock: n.wallClock, Log: log,
+	})
+	p.extents.Store(extents)
+	p.server.Store(ranges)
+	go p.streams.Run(ctx)
+	go ranges.Run(ctx)
+	if err := extents.Run(ctx); err != nil {
+		n.c.violation("nodes run", "%s: %v", n.addr, err)
+	}
+}
+
+// kill ends the process. What it had not synced stays in the page cache.
+func (n *node) kill() {
+	if p := n.process; p != nil {
+		n.tally()
+		p.endpoint.Close()
+		_ = p.files.Close() // Not even a last write on the way out.
+		p.stop()
+		n.process = nil
+	}
+}
+
+// tally adds the work of the present process to the cluster's counts.
+func (n *node) tally() {
+	if s := n.process.server.Load(); s != nil {
+		stats := s.Stats()
+		n.c.count("checkpoints", int(stats.Checkpoints))
+		n.c.count("compactions", int(stats.Compactions))
+		n.c.count("collections", int(stats.Collections))
+		n.c.count("log switches", int(n.process.streams.Stats().LogSwitches))
+		n.c.count("KiB repaired", int(n.process.extents.Load().Stats().CopiedBytes>>10))
+	}
+}
+
+// cutPower also loses what the node had sent but was yet to arrive.
+func (n *node) cutPower() {
+	n.kill()
+	n.disk.Crash()
+	n.c.network.Reset(func(from, _ string) bool { return from == n.addr })
+}
+
+func (n *node) replaceDisk(image disk.Image) {
+	n.kill()
+	n.disk.Restore(image)
+}
+
+func (n *node) destroy() {
+	n.replaceDisk(disk.Image{})
+	n.destroyed = true
+}
+
+// ailing reports whether the node needs an operator to restart it.
+func (n *node) ailing() bool {
+	if n.process == nil {
+		return true
+	}
+	extents := n.process.extents.Load()
+	return n.process.exited.Load() || extents != nil && extents.Stats().Failed
+}

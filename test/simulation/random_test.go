@@ -1,0 +1,165 @@
+package simulation
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", defaultSeeds, "how many seeds TestRandomFaults runs")
+	firstSeed = flag.Uint64("first-seed", 1, "the first of them")
+	workers   = flag.Int("workers", min(runtime.NumCPU(), 8), "how many run at once")
+	oneSeed   = flag.Uint64("seed", 0, "the seed that TestOneSeed runs")
+)
+
+const (
+	countsPrefix = "counts: "
+	maxFailures  = 20
+)
+
+// TestMain gives the simulation one thread. That is the quickest, replays the most
+// closely, and keeps clear of a fault in the race detector (golang/go#78156).
+func TestMain(m *testing.M) {
+	runtime.GOMAXPROCS(1)
+	debug.SetGCPercent(400)
+	os.Exit(m.Run())
+}
+
+// TestOneSeed is a storm under load, and then the checks that it left nothing broken.
+func TestOneSeed(t *testing.T) {
+	random := rand.New(rand.NewPCG(*oneSeed, 0))
+	s := oneOf(random, shape{Racks: 3, NodesPerRack: 1}, shape{Racks: 3, NodesPerRack: 2}, shape{Racks: 4, NodesPerRack: 1}, shape{Racks: 5, NodesPerRack: 1})
+	s.MemoryBytes = oneOf[int64](random, 256<<10, 1<<20, 16<<20)
+	s.Latency = oneOf(random, 200*time.Microsecond, 2*time.Millisecond, 8*time.Millisecond)
+	traffic := load{MaxBlobBytes: oneOf(random, 100, 10<<10, 10<<10, 100<<10), MaxPadding: oneOf(random, 100, 2000)}
+	faults, ruinous := drawFaults(random), random.IntN(8) == 0
+	if ruinous {
+		faults = append(faults, ruin, ruin)
+	}
+	simulate(t, s, *oneSeed, func(c *cluster) {
+		c.log.Warn("STARTING", "shape", s, "load", traffic, "ruinous", ruinous)
+		stopLoad := traffic.start(c, *oneSeed)
+		defer stopLoad()
+		newStorm(c, random, faults).rage()
+		if c.heal(); ruinous {
+			time.Sleep(maxGap)
+			c.count("runs beyond the promises", 1)
+		} else if !c.Failed() {
+			c.checkService()
+			stopLoad()
+			c.checkRecovery()
+		}
+		c.report()
+	})
+}
+
+func (c *cluster) checkRecovery() {
+	c.checkAllServe()
+	c.checkRepair()
+	c.checkExpiry()
+	// All that anyone was shown must outlast the owners' memories and a collection.
+	_ = c.collectAll()
+	c.killLeader()
+	for _, n := range c.nodes {
+		n.cutPower()
+	}
+	c.elect(0)
+	c.heal()
+	c.checkService()
+	c.checkGarbage()
+	for ledger := range ledgers {
+		if v, _, err := c.operator.run(c.ctx, readLedger, ledger, order{}); err != nil || v.Head != 0 || len(v.Entries) > 0 {
+			c.violation("deleted is gone", "ledger %d was erased, and reads as %+v, %v", ledger, v, err)
+		}
+	}
+}
+
+func (c *cluster) report() {
+	for _, n := range c.nodes {
+		n.kill()
+	}
+	c.count("simulated seconds", int(time.Since(c.began).Seconds()))
+	c.countsMu.Lock()
+	defer c.countsMu.Unlock()
+	fmt.Printf("%s%s\n", countsPrefix, must(json.Marshal(c.counts)))
+}
+
+// TestRandomFaults gives each seed a process, so that a panic or a hang names its seed too.
+func TestRandomFaults(t *testing.T) {
+	var mu sync.Mutex
+	totals := map[string]int{}
+	var group errgroup.Group
+	group.SetLimit(*workers)
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		mu.Lock()
+		enough := totals["failed seeds"] >= maxFailures
+		mu.Unlock()
+		if enough {
+			break
+		}
+		group.Go(func() error {
+			counts := runSeed(t, seed)
+			mu.Lock()
+			defer mu.Unlock()
+			for what, n := range counts {
+				totals[what] += n
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
+	for _, what := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%10d %s", totals[what], what)
+	}
+	for _, what := range []string{
+		"writes acknowledged", "writes refused", "writes not applied", "writes of unknown outcome", "blobs adopted", "tables deleted",
+		"forced splits", "forced merges", "forced moves", "compactions", "collections", "log switches", "KiB repaired",
+	} {
+		if totals[what] == 0 && *seeds >= defaultSeeds {
+			t.Errorf("the runs had no %s, so they prove less than they should", what)
+		}
+	}
+}
+
+func runSeed(t *testing.T, seed uint64) (counts map[string]int) {
+	output, err := exec.Command(must(os.Executable()), "-test.run=^TestOneSeed$", "-test.timeout=10m", fmt.Sprint("-seed=", seed)).CombinedOutput()
+	if err == nil {
+		_, line, _ := bytes.Cut(output, []byte(countsPrefix))
+		err = json.NewDecoder(bytes.NewReader(line)).Decode(&counts)
+	}
+	if err == nil {
+		counts["passed seeds"] = 1
+		return counts
+	}
+	kept := must(os.CreateTemp("", fmt.Sprintf("strake-seed-%d-*.log", seed)))
+	defer kept.Close()
+	must(kept.Write(output))
+	t.Errorf("seed %d: %s\nIts log is in %s. To replay it: go test ./test/simulation -run TestOneSeed -seed %d -count 10",
+		seed, firstComplaint(output), kept.Name(), seed)
+	return map[string]int{"failed seeds": 1}
+}
+
+func firstComplaint(output []byte) []byte {
+	for _, mark := range []string{"VIOLATION [", "panic:", "fatal error:", "DATA RACE"} {
+		if at := bytes.Index(output, []byte(mark)); at >= 0 {
+			output = output[at:]
+			break
+		}
+	}
+	line, _, _ := bytes.Cut(output, []byte("\n"))
+	return line
+}

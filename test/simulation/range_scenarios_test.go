@@ -1,0 +1,328 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"strake/internal/object/catalog"
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+func (c *cluster) reshape(verb string, key []byte, to string) {
+	if err := (reshaping{verb, key, to}).carryOut(c); err != nil {
+		c.Fatalf("%s at %s: %v", verb, key, err)
+	}
+}
+
+// another returns a node that does not own the ledger.
+func (c *cluster) another(ledger int) *node {
+	if c.owner(ledger) == c.nodes[0] {
+		return c.nodes[1]
+	}
+	return c.nodes[0]
+}
+
+// pushOut writes until a ledger has none of its present entries.
+func (c *cluster) pushOut(ledger int) {
+	for range keptEntries {
+		c.mustWrite(ledger)
+	}
+}
+
+// collectFully returns once whatever the collectors let go of has been deleted.
+func (c *cluster) collectFully() {
+	if err := c.collectAll(); err != nil {
+		c.Fatal(err)
+	}
+	time.Sleep(2 * stream.HoldDuration)
+}
+
+func (c *cluster) exists(id stream.ExtentID) bool {
+	return len(must(ask(c, stream.Locate, []stream.ExtentID{id}))) > 0
+}
+
+func (v view) lastSpan() stream.Span { return v.Spans[len(v.Spans)-1] }
+
+func TestACollectionCannotTakeABlobFromUnderItsWrite(t *testing.T) {
+	scenario(t, 3, func(c *cluster) {
+		outcome := later(func() (view, error) {
+			return c.operator.write(c.ctx, 0, order{BlobBytes: 5000, StallBefore: time.Second})
+		})
+		time.Sleep(100 * time.Millisecond)
+		c.reshape("collect", nil, "")
+		if err := outcome(); err != nil {
+			c.Fatal(err)
+		}
+		c.collectFully()
+		c.mustRead(0)
+	})
+}
+
+func TestAnAdoptedBlobOutlivesItsSourceAndThenGoes(t *testing.T) {
+	scenario(t, 3, func(c *cluster) {
+		c.reshape("split", ledgerKey(1), "")
+		source := c.mustWriteWith(1, order{BlobBytes: 5000})
+		span := source.lastSpan()
+		c.mustWriteWith(0, order{Adopt: &span, Blob: source.Entries[0].Blob})
+		c.pushOut(1)
+		c.collectFully()
+		c.mustRead(0)
+		c.pushOut(0)
+		if c.collectFully(); c.exists(span.Extent) {
+			c.Error("the extent outlives both its rows")
+		}
+		if _, err := c.operator.write(c.ctx, 0, order{Adopt: &span}); !rpc.NotApplied(err) {
+			c.Errorf("adopting a blob that is gone gave %v", err)
+		}
+	})
+}
+
+func TestSiblingsOfASplitKeepWhatTheyShare(t *testing.T) {
+	scenario(t, 3, func(c *cluster) {
+		c.mustWriteWith(0, order{BlobBytes: 5000})
+		shared := c.mustWriteWith(1, order{BlobBytes: 5000}).lastSpan().Extent
+		c.reshape("split", ledgerKey(1), "")
+		c.pushOut(0)
+		c.reshape("collect", ledgerKey(0), "")
+		time.Sleep(2 * stream.HoldDuration)
+		c.owner(1).cutPower()
+		c.heal()
+		c.mustRead(1)
+		c.reshape("merge", ledgerKey(0), "")
+		c.pushOut(1)
+		if c.collectFully(); c.exists(shared) {
+			c.Error("the extent outlives the rows of both")
+		}
+	})
+}
+
+func TestAHeldBlobOutlivesItsRowAndItsManager(t *testing.T) {
+	scenario(t, 3, func(c *cluster) {
+		v := c.mustWriteWith(1, order{BlobBytes: 5000})
+		release := c.operator.streams.Hold(c.ctx, []stream.ExtentID{v.lastSpan().Extent})
+		c.pushOut(1)
+		c.collectFully()
+		c.elect(0)
+		c.collectFully()
+		if err := c.operator.readBlob(c.ctx, v, 0, time.Now()); err != nil {
+			c.Fatal(err)
+		}
+		release()
+		if c.collectFully(); c.exists(v.lastSpan().Extent) {
+			c.Error("the extent outlives its hold")
+		}
+	})
+}
+
+func TestSparseExtentsAreRewrittenWhileTheirRowsChange(t *testing.T) {
+	scenario(t, 3, func(c *cluster) {
+		var sparse stream.ExtentID
+		for ledger := range ledgers {
+			sparse = c.mustWriteWith(ledger, order{BlobBytes: 1000 + ledger%2*500_000}).lastSpan().Extent
+		}
+		for ledger := 1; ledger < ledgers; ledger += 2 {
+			c.pushOut(ledger)
+		}
+		stop := c.repeat(func(ctx context.Context) { _, _ = c.fronts[0].write(ctx, 0, order{BlobBytes: 100}) })
+		go func() { _ = reshaping{Verb: "split", Key: ledgerKey(6)}.carryOut(c) }()
+		_ = c.collectAll() // The split may cut it short.
+		time.Sleep(time.Second)
+		stop()
+		c.collectFully()
+		if c.collectFully(); c.exists(sparse) {
+			c.Error("the sparse extent is still there")
+		}
+		c.checkService()
+	})
+}
+
+func TestABadBlockIsReadAroundAndReplaced(t *testing.T) {
+	scenario(t, 3, func(c *cluster) {
+		c.mustWriteWith(0, order{BlobBytes: 200_000, Padding: 50_000})
+		c.collectFully()
+		for range 200 {
+			c.nodes[0].disk.FlipBit()
+		}
+		c.reshape("move", nil, c.another(0).addr)
+		c.reshape("move", nil, c.nodes[0].addr)
+		for range 2 * stream.Replicas {
+			must(c.operator.readWhole(0))
+		}
+		c.checkRepair()
+	})
+}
+
+func TestRowsExpireOnTimeWhoeverOwnsThem(t *testing.T) {
+	const lifetime = 20 * time.Second
+	for name, meanwhile := range map[string]func(*cluster){
+		"settled":     func(*cluster) {},
+		"failed over": func(c *cluster) { c.owner(0).cutPower() },
+		"split":       func(c *cluster) { c.reshape("split", ledgerKey(0), "") },
+		"moved":       func(c *cluster) { c.reshape("move", nil, c.another(0).addr) },
+		"a wrong clock": func(c *cluster) {
+			c.owner(0).clockSkew.Store(int64(time.Hour))
+		},
+		"after a collection that stalled": func(c *cluster) {
+			c.mustWriteWith(1, order{BlobBytes: 100})
+			time.Sleep(4800*time.Millisecond - time.Since(c.began)) // The first collection is 5 s after the range opened.
+			c.network.Isolate(c.owner(0).addr)
+			time.Sleep(1100 * time.Millisecond)
+			c.network.Heal()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 4, func(c *cluster) {
+				began := time.Now()
+				c.mustWriteWith(0, order{Lifetime: lifetime})
+				meanwhile(c)
+				time.Sleep(lifetime - time.Second - time.Since(began))
+				if !c.mustRead(0).Expiring {
+					c.Error("the row expired early")
+				}
+				if time.Sleep(12 * time.Second); c.mustRead(0).Expiring {
+					c.Error("the row has not expired")
+				}
+			})
+		})
+	}
+}
+
+func TestTimeRisesThoughEveryClockGoesBack(t *testing.T) {
+	for name, handOver := range map[string]func(*cluster){
+		"failover": func(c *cluster) { c.owner(0).cutPower() },
+		"move":     func(c *cluster) { c.reshape("move", nil, c.another(0).addr) },
+		"split":    func(c *cluster) { c.reshape("split", ledgerKey(0), "") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 4, func(c *cluster) {
+				c.mustWrite(0)
+				for _, h := range c.hosts {
+					h.clockSkew.Store(int64(-time.Hour))
+				}
+				time.Sleep(5 * time.Second)
+				handOver(c)
+				c.mustWrite(0)
+			})
+		})
+	}
+}
+
+func TestANodeThatStartsWithAWrongClockDoesNotActOnIt(t *testing.T) {
+	for name, meanwhile := range map[string]func(*cluster){
+		"under a new manager": func(c *cluster) { c.killLeader(); c.nodes[1].kill(); c.nodes[2].kill(); c.elect(0) },
+		"on a slow link":      func(c *cluster) { c.nodes[0].slowness.Store(int64(400 * time.Millisecond)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 3, func(c *cluster) {
+				wrong := c.nodes[0]
+				c.reshape("move", nil, wrong.addr)
+				wrong.clockSkew.Store(int64(time.Hour))
+				wrong.kill()
+				meanwhile(c)
+				wrong.start()
+				defer c.repeat(func(ctx context.Context) { _, _ = c.operator.write(ctx, 0, order{}) })()
+				time.Sleep(time.Second)
+				c.nodes[1].start()
+				c.nodes[2].start()
+				time.Sleep(maxGap)
+				c.mustWrite(0)
+			})
+		})
+	}
+}
+
+func TestADeletedTableIsGoneFromEveryRangeItEverHad(t *testing.T) {
+	scenario(t, 4, func(c *cluster) {
+		var names tableNames
+		entry := must(c.operator.tables.Create(c.ctx, account, catalog.Entry{Name: tableName}))
+		prefix := catalog.Tables.Prefix(account, tableName, entry.Generation)
+		c.reshape("split", keys.AppendEscaped(prefix, "middle"), "")
+		for _, f := range c.fronts {
+			if err := names.use(c.ctx, f, writeLedger, "zenith"); err != nil {
+				c.Fatal(err)
+			}
+		}
+		if err := names.delete(c.ctx, c.operator); err != nil {
+			c.Fatal(err)
+		}
+		_ = names.use(c.ctx, c.fronts[0], writeLedger, "zenith")
+		c.reshape("split", keys.AppendEscaped(prefix, "zenith"), "")
+		c.owner(0).cutPower()
+		c.mustWrite(0)
+		_ = names.use(c.ctx, c.fronts[1], writeLedger, "zenith")
+	})
+}
+
+func TestAFloodOnOneKeyIsShedAndSparesItsNeighbours(t *testing.T) {
+	const flood = 10_000
+	scenario(t, 3, func(c *cluster) {
+		var shed atomic.Int64
+		var requests sync.WaitGroup
+		for range flood {
+			requests.Go(func() {
+				if _, err := c.fronts[0].read(c.ctx, 0, order{StallBefore: 2 * time.Second}); rpc.CodeOf(err) == rpc.Busy {
+					shed.Add(1)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		if _, err := c.operator.write(c.ctx, 1, order{}); err != nil || shed.Load() < flood/2 {
+			c.violation("bounded work", "%d of %d requests were shed, and a neighbour was told: %v", shed.Load(), flood, err)
+		}
+		requests.Wait()
+	})
+}
+
+func TestAFullClusterRefusesWritesAndServesReadsAndDeletes(t *testing.T) {
+	scenario(t, 3, func(c *cluster) {
+		for _, n := range c.nodes {
+			n.disk.SetCapacity(24 << 20)
+		}
+		var err error
+		for i := 0; err == nil && i < ledgers*keptEntries; i++ {
+			_, err = c.operator.write(c.ctx, i%ledgers, order{BlobBytes: 300_000})
+			time.Sleep(200 * time.Millisecond)
+		}
+		c.await("a clear refusal", maxGap, func() error {
+			if _, err := c.operator.write(c.ctx, 0, order{}); rpc.CodeOf(err) != rpc.Full {
+				return fmt.Errorf("a write gave %v", err)
+			}
+			return nil
+		})
+		c.mustRead(1)
+		c.checkGarbage()
+		if _, _, err := c.operator.run(c.ctx, writeLedger, 0, order{BlobBytes: 300_000}); err != nil {
+			c.Errorf("a write after the deletes gave %v", err)
+		}
+	})
+}
+
+func TestADeposedManagerChangesNothing(t *testing.T) {
+	scenario(t, 4, func(c *cluster) {
+		before, deposed := c.rangeOf(nil), c.operator.endpoint.Peer(c.leaders.addr())
+		c.network.Cut(c.leaders.addr(), before.Owner.Addr)
+		move := later(func() (view, error) {
+			_, err := call(c, deposed, partition.Move, partition.MoveRequest{Range: before.ID, To: c.another(0).addr})
+			return view{}, err
+		})
+		time.Sleep(100 * time.Millisecond)
+		c.elect(time.Minute)
+		time.Sleep(time.Second) // The owner finds the new manager, since the old one has gone quiet.
+		c.network.Heal()
+		if err := move(); err == nil {
+			c.Error("a deposed manager moved a range")
+		}
+		if after := c.rangeOf(nil); after.Claim() != before.Claim() {
+			c.violation("managers are fenced", "a deposed manager's order took the range from %+v to %+v", before, after)
+		}
+		c.heal()
+		c.checkService()
+	})
+}
