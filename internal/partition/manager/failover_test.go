@@ -253,3 +253,17 @@ func TestOneWrongClockChangesNothing(t *testing.T) {
 		}
 	})
 }
+
+// The manager cannot tell which of two boots is the later, except by which goes on.
+func TestALateHeartbeatFromADeadRunDoesNotBarTheLiveOne(t *testing.T) {
+	simulate(t, 3, func(c *cluster) {
+		const deadBoot = 1 << 40
+		_, err := partition.Heartbeat.Call(c.ctx, c.leader, partition.ServerReport{Node: c.server("s0").self, Boot: deadBoot})
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		time.Sleep(10 * time.Second)
+		c.must(c.move("k", "s1"))
+		c.must(c.move("k", "s0"))
+	})
+}

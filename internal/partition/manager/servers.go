@@ -93,7 +93,9 @@ func (m *Manager) heartbeat(_ context.Context, report partition.ServerReport) (p
 	defer m.mu.Unlock()
 	now := time.Now()
 	s := m.serverFor(report.Node)
-	if report.Boot == s.formerBoot {
+	// Heartbeats may arrive out of order, so a run that seemed to have been replaced
+	// is believed again once its successor falls silent.
+	if report.Boot == s.formerBoot && s.isUp() {
 		return partition.ServerOrders{}, rpc.Errorf(rpc.Stale, "server %s has been started again", s.member.ID)
 	}
 	m.hear(s, report, now)
