@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"log/slog"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,21 +35,19 @@ type bench struct {
 	*testing.T
 	network *rpctest.Network
 	server  *Server
-	// clusterTime is what heartbeats are answered with. It starts as the true time.
-	clusterTime atomic.Pointer[func() int64]
 }
 
 func trueTime() int64 { return time.Now().UnixNano() }
 
-// withBench runs test beside a server whose wall clock is off by skew.
+// withBench runs test beside a server whose wall clock is off by skew, and whose
+// heartbeats are answered with clusterTime.
 func withBench(t *testing.T, skew time.Duration, clusterTime func() int64, test func(*bench)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer time.Sleep(time.Minute) // Timers that outlive their connections run out.
 		defer stop()
 		b := &bench{T: t, network: rpctest.NewNetwork()}
-		b.clusterTime.Store(&clusterTime)
-		b.startCoordinator(ctx)
+		b.startCoordinator(ctx, clusterTime)
 		for _, rack := range []string{"a", "b", "c"} {
 			b.startExtentNode(ctx, coordinator.Member{ID: rack, Rack: rack, Addr: rack})
 		}
@@ -73,13 +70,13 @@ func (b *bench) listen(ctx context.Context, addr string) *rpc.Endpoint {
 	return endpoint
 }
 
-func (b *bench) startCoordinator(ctx context.Context) {
+func (b *bench) startCoordinator(ctx context.Context, clusterTime func() int64) {
 	endpoint := b.listen(ctx, coordinatorAddr)
 	streams, err := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Log: quiet}).Start(new(coordinator.Memory).Begin(ctx))
 	b.must(err)
 	b.must(streams.Relink(nil, []stream.SetID{stream.SetID(onlyRange.ID)}))
 	partition.Heartbeat.Serve(endpoint, func(context.Context, partition.ServerReport) (partition.ServerOrders, error) {
-		return partition.ServerOrders{ClusterTime: (*b.clusterTime.Load())()}, nil
+		return partition.ServerOrders{ClusterTime: clusterTime()}, nil
 	})
 }
 

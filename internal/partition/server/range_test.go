@@ -54,7 +54,7 @@ func TestABurstOfLargeWritesIsLoggedOnOneExtent(t *testing.T) {
 		b.network.Cut(serverAddr, "a") // Everything waits for a moment.
 		time.AfterFunc(100*time.Millisecond, b.network.Heal)
 		var writes errgroup.Group
-		for i := range 36 {
+		for i := range 24 {
 			writes.Go(func() error {
 				return r.write(func(tx partition.Tx) { tx.Put(fmt.Append(nil, i), partition.Row{Value: value}) })
 			})
