@@ -100,7 +100,7 @@ func (r *Run) prepare(ctx context.Context) (err error) {
 		}
 	}
 	if slices.Contains(o.Faults, nemesis.Reshape) {
-		config.Split = func(ctx context.Context, key admin.Key) { r.Nemesis.SplitAt(ctx, key) }
+		config.Split = func(ctx context.Context, key admin.Key) func() { return r.Nemesis.SplitAt(ctx, key) }
 	}
 	if r.load, err = load.New(config); err != nil {
 		return err

@@ -175,11 +175,16 @@ func (c *chaosFlags) startCluster(ctx context.Context) (stop func(), err error) 
 	if _, err := os.Stat(c.dir); err == nil {
 		return nil, fmt.Errorf("%s is left from an earlier run; remove it, or choose another --out", c.dir)
 	}
+	log, err := os.Create(filepath.Join(c.out, "up.log")) // It says how each node's first process ended.
+	if err != nil {
+		return nil, err
+	}
 	up, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	serving, ended := make(chan struct{}), make(chan error, 1)
 	options := local.Options{Shape: c.shape, Dir: c.dir, Memory: chaosNodeMemory, AllowFaults: true}
 	go func() {
-		ended <- local.Up(up, options, slog.New(slog.DiscardHandler), func(*admin.Cluster) { close(serving) })
+		defer log.Close()
+		ended <- local.Up(up, options, slog.New(slog.NewTextHandler(log, nil)), func(*admin.Cluster) { close(serving) })
 	}()
 	stop = func() { cancel(); <-ended }
 	select {

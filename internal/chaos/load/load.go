@@ -44,8 +44,9 @@ type Config struct {
 	Slots     int // How many objects of each family are in use at once.
 
 	// Split, if not nil, is asked now and then to start a range inside a table or
-	// a container that is about to be deleted.
-	Split func(context.Context, admin.Key)
+	// a container that is about to be deleted. Move, which hands that range to a new
+	// owner, is called once it has been.
+	Split func(context.Context, admin.Key) (move func())
 }
 
 // Load is one run's tables, containers and queues, and the requests to them.

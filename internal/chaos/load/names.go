@@ -39,13 +39,15 @@ func (t *task) useName() {
 			return
 		}
 		visit(through)
+		move := func() {}
 		if keyed, ok := s.(keyedService); ok && t.Split != nil && t.chance(25) {
-			t.Split(t.ctx, keyed.locate(name, listedKey(math.MaxUint64/2)))
+			move = t.Split(t.ctx, keyed.locate(name, listedKey(math.MaxUint64/2)))
 		}
 		t.readName(s, name)
 		if !t.insist(func() history.Op { return t.attempt(history.Op{Verb: history.Delete}, s.drop(name)) }).Outcome.Definite() {
 			return
 		}
+		move()
 		// The others keep what they have cached, and meet the next life with it.
 		t.random.Shuffle(len(through), func(i, j int) { through[i], through[j] = through[j], through[i] })
 		visit(through[:frontendsPerName/2])

@@ -150,14 +150,15 @@ func (n *Nemesis) start(ids []string) error {
 		}
 		command := exec.Command(n.node(id).Command[0], n.node(id).Command[1:]...)
 		command.Stdout, command.Stderr, command.SysProcAttr = output, output, n.NodeAttributes
-		if err := errors.Join(command.Start(), output.Close()); err != nil {
-			return err
+		if err := command.Start(); err != nil {
+			return errors.Join(err, output.Close())
 		}
 		exit, exited := context.WithCancel(context.Background())
 		exits[id] = exit
 		go func() {
 			defer exited()
-			_ = command.Wait() // Its log says why.
+			defer output.Close()
+			fmt.Fprintln(output, "the process has ended:", command.Wait())
 		}()
 	}
 	return await(context.Background(), "nodes to start", func() error {

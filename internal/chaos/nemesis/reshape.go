@@ -63,15 +63,30 @@ func (n *Nemesis) reshapeOnce(ctx context.Context, random *rand.Rand) (done bool
 	return err == nil
 }
 
-// SplitAt tries to start a range at key.
-func (n *Nemesis) SplitAt(ctx context.Context, key admin.Key) {
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
-	defer cancel()
-	at, err := n.Admin.Resolve(ctx, n.cluster.Account, key)
-	if err != nil {
-		return
+// SplitAt tries to start a range at key. The result tries to give that range a new owner.
+func (n *Nemesis) SplitAt(ctx context.Context, key admin.Key) (move func()) {
+	var at [][]byte
+	change := func(act func(context.Context, partition.Location) error) {
+		ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+		defer cancel()
+		if at == nil {
+			at, _ = n.Admin.Resolve(ctx, n.cluster.Account, key) // There is then nothing to change.
+		}
+		for _, resolved := range at {
+			if found, err := partition.Locate.Call(ctx, n.Admin.Leader, resolved); err == nil {
+				_ = act(ctx, found) // As with any change, failure is no matter.
+			}
+		}
 	}
-	if found, err := partition.Locate.Call(ctx, n.Admin.Leader, at[0]); err == nil {
-		_, _ = partition.Split.Call(ctx, n.Admin.Leader, partition.SplitRequest{Range: found.Range.ID, At: at})
+	change(func(ctx context.Context, found partition.Location) error {
+		_, err := partition.Split.Call(ctx, n.Admin.Leader, partition.SplitRequest{Range: found.Range.ID, At: at})
+		return err
+	})
+	return func() {
+		change(func(ctx context.Context, found partition.Location) error {
+			others := n.where(func(other admin.Node) bool { return other.Has(admin.Partition) && other.ID != found.Range.Owner.ID })
+			_, err := partition.Move.Call(ctx, n.Admin.Leader, partition.MoveRequest{Range: found.Range.ID, To: others[int(found.Range.ID)%len(others)]})
+			return err
+		})
 	}
 }
