@@ -43,3 +43,12 @@ levelled off at 1.9 to 2.5 GiB.
 **Fix.** A collector that is finding garbage rests for 2 s, and the reprieve is 8 s. The level fell to 1.3 to 1.6 GiB.
 The test's first bound, 1.1 GiB, allowed for no delay at all and is still not met while this churn lasts. It now
 applies once the churn has stopped; until then the garbage of the last 21 s is allowed on top.
+
+## An owner that only the managers could reach kept its ranges
+
+**Symptom.** `strake chaos --seed 71 --faults cut-partly,cut-one-way,slow,reshape` on four nodes: a gap of 13.8 s, as long
+as a cut between one node and the other storage nodes lasted.
+**Cause.** The manager moved a range only when its log was stuck. A range that no write happened to reach was never
+stuck, and no other front-end could reach it.
+**Fix.** Every 2 s a server asks the replicas of one of its logs to answer. When they have not for 1.5 s, it reports all its
+ranges as read-only, and they move. `TestAnIdleOwnerThatOnlyTheManagersCanReach`.

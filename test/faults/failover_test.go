@@ -4,11 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"strake/internal/admin"
+	"strake/internal/chaos/check"
 	"strake/internal/chaos/nemesis"
 	"strake/internal/fault"
 	"strake/test/cluster"
@@ -105,5 +107,26 @@ func TestAnOwnerThatStartsWithAWrongClock(t *testing.T) {
 	must(t, errors.Join(err, json.Unmarshal(got.Value, &row)))
 	if time.Since(row.Timestamp).Abs() > time.Minute {
 		t.Errorf("the row was stamped %s", row.Timestamp)
+	}
+}
+
+// Nothing is written through the owner's own front-end, so none of its logs is stuck.
+func TestAnIdleOwnerThatOnlyTheManagersCanReach(t *testing.T) {
+	c := startCluster(t, 4)
+	createParcels(t, c.Clients())
+	owner, _ := c.Node(c.Locate("table", "parcels", "depot").Owner)
+	others, cut := slices.DeleteFunc(c.IDs(admin.Frontend), func(id string) bool { return id == owner.ID }), fault.Link{CutIn: true, CutOut: true}
+	fromOthers := fault.State{Links: map[string]fault.Link{}}
+	for _, id := range others {
+		other, _ := c.Node(id)
+		fromOthers.Links[other.Addr] = cut
+	}
+	setFaults(t, c, fault.State{Links: map[string]fault.Link{owner.Addr: cut}}, others...)
+	setFaults(t, c, fromOthers, owner.ID)
+	cutAt, clients := time.Now(), c.ClientsVia(others[0], cluster.NoRetries)
+	c.AwaitStatus("another owner", func(s *admin.Status) bool { return s.Serving() && s.Node(owner.ID).Ranges == 0 })
+	c.Await("writes to succeed", func() error { return expect(writeToEach(t.Context(), clients), allOK) })
+	if took := time.Since(cutAt); took > check.MaxGap {
+		t.Errorf("the range was served again only after %s", took)
 	}
 }

@@ -54,7 +54,7 @@ func (r *Range) report(withSamples bool) partition.RangeReport {
 	if !r.isOpen() {
 		return report
 	}
-	if report.State == partition.Serving && r.log.Stuck() {
+	if report.State == partition.Serving && (r.log.Stuck() || r.server.cutOff.Load()) {
 		report.State = partition.ReadOnly
 	}
 	stats := r.tree.Stats()

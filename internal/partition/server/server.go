@@ -57,6 +57,7 @@ type Server struct {
 	gate     gate
 	counters counters
 	joined   atomic.Bool
+	cutOff   atomic.Bool // From the other storage nodes.
 
 	flushing, compacting, collecting slots
 	memtableBytes                    atomic.Int64 // Of all ranges; exact at each survey, and an estimate between.
@@ -104,6 +105,7 @@ func (s *Server) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(s.runHeartbeats)
 	group.Go(s.runSurveys)
+	group.Go(s.runReachChecks)
 	group.Wait()
 	s.workers.dismiss()
 }

@@ -53,6 +53,10 @@ func (l *Log) WhenConfirmed(done func(error)) {
 	l.startRenewing()
 }
 
+// Reachable reports whether three replicas answer for the log now. If not, the
+// log looks for others, as it would after a failed append.
+func (l *Log) Reachable() bool { return l.askReplicas() }
+
 // announceIdle tells the replicas that they hold nothing unacknowledged, so that
 // a next owner can serve what it replays without first copying it.
 func (l *Log) announceIdle() {

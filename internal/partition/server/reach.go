@@ -1,0 +1,43 @@
+package server
+
+import (
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+)
+
+const (
+	reachCheckInterval = 2 * time.Second
+	cutOffAfter        = 1500 * time.Millisecond
+)
+
+// runReachChecks finds out if this server is cut off from the other storage nodes,
+// though not from the managers. Its logs would not show that: no front-end can
+// reach it, so nothing is written. One log stands for all.
+func (s *Server) runReachChecks() {
+	var witness *Range
+	var failingSince time.Time
+	for pause := reachCheckInterval; rpc.Sleep(s.ctx, pause) == nil; {
+		// Keeping to one log gives it time to get away from replicas that are merely dead.
+		if witness == nil || witness.state() != partition.Serving {
+			witness = s.anyServing()
+		}
+		began := time.Now()
+		if witness == nil || witness.log.Reachable() {
+			pause, failingSince = reachCheckInterval, time.Time{}
+		} else if pause = retryPause; failingSince.IsZero() {
+			failingSince = began
+		}
+		s.cutOff.Store(!failingSince.IsZero() && time.Since(failingSince) > cutOffAfter)
+	}
+}
+
+func (s *Server) anyServing() *Range {
+	for _, r := range s.held() {
+		if r.state() == partition.Serving {
+			return r
+		}
+	}
+	return nil
+}
