@@ -35,6 +35,7 @@ below what was acknowledged, and with a continuous witness it never does so at a
   arriving during the wait, would find nothing open, and serve while the first owner still had a lease.
 - **A tail is doubtful** unless it was reported as acknowledged or all three replicas were seen to have it. A new owner
   must copy a doubtful tail before it serves from it.
+- **A tail with one copy is not sealed while only one rack is up**, since nothing could secure it.
 - **Open tables are dropped**, in the change that raises the epoch. No root names one, so it should never block a takeover.
 - **Idle extents** have nobody to notice that a node has gone. The manager seals them by the same rule, two seconds after
   a replica's node is down, restarted or drained, so that they can be repaired.

@@ -78,9 +78,9 @@ func (m *Manager) fenceAndSeal(ctx context.Context, extents []stream.Extent) (er
 }
 
 // canCopyTail reports whether repair could at once give a second rack a tail that
-// only one replica has. If not, the seal must wait: were that replica lost, the
-// extent could never be read to its end, though the others hold all that was
-// acknowledged. Unsealed, it would be sealed at their length when they return.
+// only one replica has. If not, the seal waits. Were that replica lost meanwhile,
+// its range would stay closed until the tail had been given up, whereas an open
+// extent can be sealed at the others' length as soon as they return.
 func (m *Manager) canCopyTail(e *extent, heard *evidence) bool {
 	return m.countRacks(func(n *node) bool {
 		silent := e.slot(n) >= 0 && !slices.Contains(heard.from, n.ID)
