@@ -52,3 +52,37 @@ as a cut between one node and the other storage nodes lasted.
 stuck, and no other front-end could reach it.
 **Fix.** Every 2 s a server asks the replicas of one of its logs to answer. When they have not for 1.5 s, it reports all its
 ranges as read-only, and they move. `TestAnIdleOwnerThatOnlyTheManagersCanReach`.
+
+## A seal rested on one copy for as long as two racks were down
+
+**Symptom.** Found by reading. Two racks lose power, and the third is lost before they return. Both survivors have every
+acknowledged byte, yet the log is sealed beyond their end, and its range cannot open. `TestNoSealRestsOnATailThatCannotBeCopied`.
+**Cause.** Two seconds into the outage the manager sealed each open extent at the length of the one replica that
+answered, unacknowledged tail and all. That is safe only if the tail is copied at once, and there was nowhere to copy it to.
+**Fix.** A seal that rests on one copy waits until a second rack is up. If the copy is lost in the moment between
+the seal and the repair, the tail is given up instead (`forfeit.go`).
+
+## A backlog made the log flee from sound extents
+
+**Symptom.** Found by reading. With 24 writes of 4 MiB waiting through a hiccup of 100 ms, the log left 19 sound extents
+and shunned their nodes. `TestABurstOfLargeWritesIsLoggedOnOneExtent`.
+**Cause.** The log sent all that it had. Beyond 64 MiB the transport or the journal answers Busy, which the log took for a
+failed replica. So it sent the whole backlog to the next extent, with the same result.
+**Fix.** A log sends at most 4 MiB, and one batch, ahead of the answers. The bound is for each log, so many ranges with
+such a backlog on one server can still be refused, though each then repeats only its 4 MiB.
+
+## The collector could bring a deleted container's row back
+
+**Symptom.** Found by reading. A row of a deleted container, and the blob data behind it, stayed for good where no
+client could reach them. `TestTheCollectorNeverRevivesADiscardedRow`.
+**Cause.** A discard takes no locks, and relies on guards to stop later writes. The collector has no guard. While the discard
+was being flushed it could still read the row, and it wrote it, with its moved spans, to a memtable that the flush did not cover.
+**Fix.** A collection notes what is discarded while it runs, and its writes to such keys are dropped when they commit.
+
+## A late heartbeat could bar a live server for a whole term
+
+**Symptom.** Found by reading. The server stays "down" and gets no range, though it runs and sends heartbeats.
+`TestALateHeartbeatFromADeadRunDoesNotBarTheLiveOne`.
+**Cause.** The partition manager took any boot that it had not seen for the newest, and refused the one before it from then
+on. A dead process's last heartbeat, held up by a cut, can arrive after its successor's first.
+**Fix.** A boot that seemed to be replaced is refused only while the other is being heard.
