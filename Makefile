@@ -16,9 +16,9 @@ lint: ## Check the format, and run the linters.
 	go vet ./...
 	go tool staticcheck ./...
 
-test: lint build ## Lint, run every test with the race detector, and then the simulation's seeds without it.
+test: lint build ## Lint, run every test with the race detector, and then the model and the simulation in full without it.
 	STRAKE_BINARY=$(CURDIR)/bin/strake go test -race -count=1 -timeout 60m -p $(PACKAGES) -parallel $(TESTS) ./...
-	go test -count=1 -timeout 60m -run TestRandomFaults ./test/simulation
+	go test -count=1 -timeout 60m -p 1 ./test/model ./test/simulation
 
 simulate: ## Run 10,000 seeds of the simulation; SEEDS, FIRST_SEED and WORKERS change that.
 	go test -count=1 -timeout 0 -v -run TestRandomFaults ./test/simulation \

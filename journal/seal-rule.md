@@ -20,7 +20,7 @@ its memory. We call such a replica *continuous*.
 A missing or damaged replica has no say. The manager records an extent only after all three replicas exist, so
 "missing" can only mean "lost".
 
-`sealRule` is a pure function. Its test runs it over all 3,375 combinations of three replicas' fates (silent, missing,
+`SealRule` is a pure function. Its test runs it over all 3,375 combinations of three replicas' fates (silent, missing,
 damaged, restarted with an honest or an old disk, continuous) at five lengths. With at most one old disk it never seals
 below what was acknowledged, and with a continuous witness it never does so at all.
 

@@ -114,10 +114,10 @@ func (f *fencing) note(answer fenceAnswer, now time.Time) {
 func (f *fencing) grace() (grace time.Duration) {
 	for _, call := range f.pending {
 		for _, id := range call.extents {
-			switch r, ok := sealRule(f.evidence[id].reports); {
+			switch r, ok := SealRule(f.evidence[id].reports); {
 			case !ok:
 				return fenceTimeout
-			case !r.certain:
+			case !r.Certain:
 				grace = uncertainGrace
 			case call.responsive:
 				grace = max(grace, certainGrace)

@@ -17,18 +17,18 @@ func (e *extent) tailMayBeLost() bool {
 // forfeitTail cuts a sealed extent back to what the seal rule makes of the
 // replicas that are left. A copy in flight would be of the old length.
 func (m *Manager) forfeitTail(e *extent, evidence *evidence) {
-	r, ok := sealRule(evidence.reports)
-	if !ok || r.length >= e.length || m.repair.copying[e] != nil {
+	r, ok := SealRule(evidence.reports)
+	if !ok || r.Length >= e.length || m.repair.copying[e] != nil {
 		return
 	}
-	m.announce("extent %d has lost the only copy of %d bytes that were never acknowledged, and now ends before them", e.id, e.length-r.length)
+	m.announce("extent %d has lost the only copy of %d bytes that were never acknowledged, and now ends before them", e.id, e.length-r.Length)
 	for i, report := range evidence.reports {
-		if slot := e.slot(m.nodesByID[evidence.from[i]]); slot >= 0 && covers(report, r.length) {
+		if slot := e.slot(m.nodesByID[evidence.from[i]]); slot >= 0 && covers(report, r.Length) {
 			e.broken[slot] = false
 		}
 	}
 	e.failures = 0
 	delete(m.repair.retryAt, e)
-	m.seal(e, r.length, true)
+	m.seal(e, r.Length, true)
 	m.term.Submit(e.op())
 }

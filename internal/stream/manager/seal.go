@@ -57,7 +57,7 @@ func (m *Manager) fenceAndSeal(ctx context.Context, extents []stream.Extent) (er
 			continue
 		}
 		evidence := f.evidence[e.id]
-		r, ok := sealRule(evidence.reports)
+		r, ok := SealRule(evidence.reports)
 		if !ok || r.lone && !m.canCopyTail(e, evidence) {
 			e.stuck = e.stuck || len(evidence.reports) > 0
 			m.assess(e)
@@ -66,10 +66,10 @@ func (m *Manager) fenceAndSeal(ctx context.Context, extents []stream.Extent) (er
 				e.id, e.nodes[0].ID, e.nodes[1].ID, e.nodes[2].ID)
 			continue
 		}
-		m.seal(e, r.length, r.doubtful)
+		m.seal(e, r.Length, r.Doubtful)
 		m.term.Submit(e.op())
 		for i, report := range evidence.reports {
-			if !covers(report, r.length) {
+			if !covers(report, r.Length) {
 				m.markBroken(e, m.nodesByID[evidence.from[i]])
 			}
 		}

@@ -2,15 +2,15 @@ package manager
 
 import "strake/internal/stream"
 
-// ruling is a length at which an extent may be sealed.
-type ruling struct {
-	length   int64
-	doubtful bool // The tail may be on fewer than three replicas.
+// Ruling is a length at which an extent may be sealed.
+type Ruling struct {
+	Length   int64
+	Doubtful bool // The tail may be on fewer than three replicas.
 	lone     bool // The tail may be on just one.
-	certain  bool // It holds however many disks are old.
+	Certain  bool // It holds however many disks are old.
 }
 
-// sealRule picks an extent's final length from the reports of those replicas
+// SealRule picks an extent's final length from the reports of those replicas
 // that have been fenced, or says that they are not enough.
 //
 // A replica that never restarted holds every acknowledged append, and none can
@@ -19,7 +19,7 @@ type ruling struct {
 // both disks are old. A missing or damaged replica has no say. Whatever its
 // standing, a replica that heard of more bytes being acknowledged proves that
 // the others have forgotten some, and then there is nothing to do but wait.
-func sealRule(reports []stream.FenceReport) (r ruling, ok bool) {
+func SealRule(reports []stream.FenceReport) (r Ruling, ok bool) {
 	var continuous, restarted int
 	var shortestContinuous, longestRestarted, acknowledged int64
 	for _, report := range reports {
@@ -36,23 +36,23 @@ func sealRule(reports []stream.FenceReport) (r ruling, ok bool) {
 	}
 	switch {
 	case continuous > 0:
-		r = ruling{length: shortestContinuous, certain: true}
+		r = Ruling{Length: shortestContinuous, Certain: true}
 	case restarted >= 2:
-		r = ruling{length: longestRestarted}
+		r = Ruling{Length: longestRestarted}
 	default:
-		return ruling{}, false
+		return Ruling{}, false
 	}
-	if r.length < acknowledged {
-		return ruling{}, false
+	if r.Length < acknowledged {
+		return Ruling{}, false
 	}
 	copies := 0
 	for _, report := range reports {
-		if covers(report, r.length) {
+		if covers(report, r.Length) {
 			copies++
 		}
 	}
-	r.doubtful = r.length > acknowledged && copies < stream.Replicas
-	r.lone = r.doubtful && copies == 1
+	r.Doubtful = r.Length > acknowledged && copies < stream.Replicas
+	r.lone = r.Doubtful && copies == 1
 	return r, true
 }
 

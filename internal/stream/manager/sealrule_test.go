@@ -36,8 +36,8 @@ func TestSealRule(t *testing.T) {
 		"all are missing":             {reports: reports{report(lost, 0, 0), report(lost, 0, 0), report(lost, 0, 0)}, waits: true},
 		"two old disks are found out": {reports: reports{report(restarted, 32, 0), report(restarted, 32, 0), report(damaged, 0, 64)}, waits: true},
 	} {
-		got, ok := sealRule(tc.reports)
-		if ok == tc.waits || got.length != tc.length || got.doubtful != tc.doubtful {
+		got, ok := SealRule(tc.reports)
+		if ok == tc.waits || got.Length != tc.length || got.Doubtful != tc.doubtful {
 			t.Errorf("%s: got %+v, %t; want length %d, doubtful %t, waiting %t", name, got, ok, tc.length, tc.doubtful, tc.waits)
 		}
 	}
@@ -71,22 +71,22 @@ func TestSealRuleCoversEveryAcknowledgedByte(t *testing.T) {
 				oldDisks++
 			}
 		}
-		r, ok := sealRule(reports)
+		r, ok := SealRule(reports)
 		if !ok {
 			continue
 		}
 		copies := 0
 		for _, report := range reports {
-			if covers(report, r.length) {
+			if covers(report, r.Length) {
 				copies++
 			}
 		}
 		switch {
-		case r.length < acknowledged && (oldDisks <= 1 || r.certain):
-			t.Errorf("%+v: sealing at %d loses acknowledged bytes", reports, r.length)
+		case r.Length < acknowledged && (oldDisks <= 1 || r.Certain):
+			t.Errorf("%+v: sealing at %d loses acknowledged bytes", reports, r.Length)
 		case copies == 0:
-			t.Errorf("%+v: no replica has %d bytes", reports, r.length)
-		case !r.doubtful && r.length > 0 && copies < stream.Replicas:
+			t.Errorf("%+v: no replica has %d bytes", reports, r.Length)
+		case !r.Doubtful && r.Length > 0 && copies < stream.Replicas:
 			t.Errorf("%+v: the tail is not doubted, and has %d copies", reports, copies)
 		}
 	}

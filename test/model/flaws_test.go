@@ -1,0 +1,80 @@
+//go:build !race
+
+package model
+
+import (
+	"slices"
+
+	"strake/internal/stream"
+	"strake/internal/stream/manager"
+)
+
+// flaw is a way to get the protocol wrong. The real one has none.
+type flaw int8
+
+const (
+	twoSyncsSuffice flaw = iota + 1
+	sparesNotFenced
+	lengthBeforeFence
+	allocationIgnoresEpoch
+	commitIgnoresEpoch
+	splitWithoutRelease
+	releaseKeepsServing
+	readsUnguarded
+	readsSeeUndurable
+	twoVouchersSuffice
+	leaseNotAwaited
+	leaseKeptAtSwitch
+	restartForgetsLease
+	writableAfterRestart
+	restartTrusted
+	loneRestartDecides
+	missingMeansEmpty
+	tailNotSecured
+	tailNeverForfeited
+	replayRepeats
+	switchDoesNotResend
+)
+
+var flawNames = map[flaw]string{
+	twoSyncsSuffice:        "two syncs acknowledge a record",
+	sparesNotFenced:        "a takeover leaves empty spares open",
+	lengthBeforeFence:      "a replica reports its length and goes on appending",
+	allocationIgnoresEpoch: "an allocation does not check the epoch",
+	commitIgnoresEpoch:     "a checkpoint does not check the epoch",
+	splitWithoutRelease:    "a split does not wait for a release",
+	releaseKeepsServing:    "an owner serves after its release",
+	readsUnguarded:         "reads need no lease",
+	readsSeeUndurable:      "reads see records that are not durable",
+	twoVouchersSuffice:     "two replicas grant a lease",
+	leaseNotAwaited:        "a seal does not wait for the lease",
+	leaseKeptAtSwitch:      "a writer keeps its lease on an extent that it leaves",
+	restartForgetsLease:    "a restarted replica does not wait out a lease",
+	writableAfterRestart:   "a restarted replica takes appends",
+	restartTrusted:         "a restarted replica counts as continuous",
+	loneRestartDecides:     "one restarted replica is enough",
+	missingMeansEmpty:      "a missing replica counts as an empty one",
+	tailNotSecured:         "a doubtful tail is served at once",
+	tailNeverForfeited:     "a doubtful tail is never given up",
+	replayRepeats:          "replay applies a resent record twice",
+	switchDoesNotResend:    "a switch does not send unacknowledged records again",
+}
+
+// rule is the real seal rule, told lies where the flaw calls for them.
+func (p *protocol) rule(reports []stream.FenceReport) (manager.Ruling, bool) {
+	recast := func(from, to stream.Standing) {
+		reports = slices.Clone(reports)
+		for i := range reports {
+			if reports[i].Standing == from {
+				reports[i].Standing = to
+			}
+		}
+	}
+	switch {
+	case p.flaw == restartTrusted, p.flaw == loneRestartDecides && len(reports) == 1:
+		recast(stream.Restarted, stream.Continuous)
+	case p.flaw == missingMeansEmpty:
+		recast(stream.Missing, stream.Continuous)
+	}
+	return manager.SealRule(reports)
+}

@@ -1,0 +1,153 @@
+//go:build !race
+
+package model
+
+import (
+	"fmt"
+	"strings"
+
+	"strake/internal/stream"
+)
+
+const (
+	maxOwners  = 3
+	maxExtents = 3
+	maxRecords = 4
+
+	// forgetful is the replica of every extent that may come back with an old or
+	// an empty disk. The others may restart, but keep what they synced.
+	forgetful = 0
+)
+
+// records is a log. Each record is known by its place and by who wrote it.
+type records struct {
+	writers [maxRecords]int8
+	length  int8
+}
+
+func (r records) with(writer int8) records {
+	r.writers[r.length] = writer
+	r.length++
+	return r
+}
+
+func (r records) first(n int8) records {
+	clear(r.writers[n:])
+	r.length = n
+	return r
+}
+
+func (r records) extends(prefix records) bool {
+	return r.length >= prefix.length && r.first(prefix.length) == prefix
+}
+
+func (r records) String() string {
+	var text strings.Builder
+	for _, writer := range r.writers[:r.length] {
+		text.WriteString(ownerName(writer))
+	}
+	return "[" + text.String() + "]"
+}
+
+func ownerName(o int8) string { return fmt.Sprintf("%c", 'A'+o) }
+
+// replica does not say whether it was fenced or has restarted, nor how much it
+// has forgotten. Every report that could follow is tried when one is asked for.
+type replica struct {
+	synced  int8 // Records that it has acknowledged.
+	stopped bool // It was fenced, or its node restarted.
+}
+
+type extentStatus int8
+
+const (
+	unallocated extentStatus = iota
+	open
+	sealed
+	dropped
+)
+
+type extent struct {
+	replicas [stream.Replicas]replica
+	leased   bool // All three have vouched for its writer, and that has not run out.
+
+	// What its writer knows. It holds that writer's records from start on.
+	writer                    int8
+	start, sent, acknowledged int8
+	retired                   bool
+
+	// What the manager has recorded.
+	status   extentStatus
+	length   int8
+	doubtful bool
+}
+
+type phase int8
+
+const (
+	unassigned phase = iota
+	acquiring
+	securing
+	serving
+	closed
+)
+
+// none stands for no extent.
+const none = -1
+
+// owner never dies, nor learns that it was deposed: it need only take no more steps.
+type owner struct {
+	phase       phase
+	log         records
+	durable     int8
+	tail, spare int8
+	written     int8 // Records, so far.
+	allocated   int8 // Extents, so far.
+}
+
+// state is one moment of the world. A split's children have disjoint keys and
+// share nothing that changes, so the model follows one of them.
+type state struct {
+	owners  [maxOwners]owner
+	extents [maxExtents]extent
+
+	// The set, as the manager has it.
+	epoch    int8 // The owner that acquired it last.
+	released bool
+	root     records // What its tables hold.
+
+	shown records // The most that any client has been told.
+}
+
+func (s *state) owns(o int8) bool { return s.epoch == o && !s.released }
+
+func (e *extent) listed() bool { return e.status == open || e.status == sealed }
+
+// copies counts the replicas, from the given one on, that synced at least length.
+func (e *extent) copies(from int, length int8) (n int) {
+	for _, r := range e.replicas[from:] {
+		if r.synced >= length {
+			n++
+		}
+	}
+	return n
+}
+
+// simplify makes equal the states that differ only in ways that can no longer matter.
+func (s *state) simplify() {
+	for x := range s.extents {
+		e := &s.extents[x]
+		left := e.retired || s.owners[e.writer].phase == closed
+		switch {
+		case left && e.status == dropped:
+			*e = extent{status: dropped, writer: e.writer, retired: true, leased: e.leased}
+		case left && e.status == sealed && !e.doubtful && e.copies(0, e.length) == stream.Replicas:
+			whole := replica{e.length, true}
+			e.replicas, e.sent, e.acknowledged = [...]replica{whole, whole, whole}, e.length, e.length
+		}
+		// The two honest replicas are interchangeable.
+		if a, b := e.replicas[1], e.replicas[2]; a.synced > b.synced || a.synced == b.synced && a.stopped {
+			e.replicas[1], e.replicas[2] = b, a
+		}
+	}
+}
