@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"strings"
@@ -96,4 +95,3 @@ func sendWithRetries(ctx context.Context, client *http.Client, method, url strin
 		}
 	}
 }
-
