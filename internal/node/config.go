@@ -174,7 +174,9 @@ func ReadConfig(path string) (*Config, error) {
 	}
 	c := new(Config)
 	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(c)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+	if c.Format > ConfigFormat { // Its settings may well be unknown too.
+		err = c.check()
+	} else if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		first := unknown.Errors[0]
 		line, _ := first.Position()
 		return nil, fmt.Errorf("%s:%d: unknown setting %q", path, line, strings.Join(first.Key(), "."))

@@ -89,10 +89,12 @@ func (e *Endpoint) Close() { e.cancel() }
 
 func (e *Endpoint) accept(listener net.Listener) {
 	const pauseAfterError = 50 * time.Millisecond
+	greetings := make(chan struct{}, maxGreetings)
 	for {
 		conn, err := listener.Accept()
 		if err == nil {
-			go e.serve(conn)
+			greetings <- struct{}{}
+			go e.serve(conn, func() { <-greetings })
 		} else if Sleep(e.ctx, pauseAfterError) != nil {
 			return
 		}
@@ -100,10 +102,11 @@ func (e *Endpoint) accept(listener net.Listener) {
 }
 
 // serve answers the requests that arrive on conn until it breaks.
-func (e *Endpoint) serve(conn net.Conn) {
+func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 	defer conn.Close()
 	defer context.AfterFunc(e.ctx, func() { conn.Close() })()
-	caller, err := greet(conn, e.Identity())
+	caller, err := answerGreeting(conn, e.Identity())
+	greeted()
 	if err != nil {
 		e.log.Debug("refused a connection", "from", conn.RemoteAddr(), "error", err)
 		return

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,10 +15,16 @@ const (
 	// Identity. It ends in the version of the wire format.
 	greeting        = "strake/1"
 	greetingTimeout = 3 * time.Second
+
+	// maxGreetings bounds the connections that have yet to show that they are ours.
+	maxGreetings = 1024
 )
 
+var errOtherCluster = errors.New("the peer belongs to another cluster")
+
 // Identity says which cluster an endpoint belongs to, so that a mistyped address
-// cannot mix two of them. It is no credential. A zero field matches any other.
+// cannot mix two of them. Callers must know it, which keeps out strangers who
+// cannot listen in. A zero field of an endpoint's own matches any other.
 type Identity struct {
 	Cluster uint64 // From the configuration.
 
@@ -31,7 +38,7 @@ func (i Identity) admit(other Identity) error {
 	differ := func(a, b uint64) bool { return a != b && a != 0 && b != 0 }
 	switch {
 	case differ(i.Cluster, other.Cluster):
-		return errors.New("the peer belongs to another cluster")
+		return errOtherCluster
 	case differ(i.Founding, other.Founding):
 		return errors.New("the coordinators have all lost their disks, and began afresh, since the data here or there was written")
 	}
@@ -49,27 +56,46 @@ func (e *Endpoint) Identity() Identity {
 	return Identity{}
 }
 
-// greet exchanges greetings and returns the peer's identity.
-func greet(conn net.Conn, self Identity) (Identity, error) {
+// greet opens a connection that this endpoint has dialled.
+func greet(conn net.Conn, self Identity) error {
+	if err := conn.SetDeadline(time.Now().Add(greetingTimeout)); err != nil {
+		return err
+	}
+	if err := writeGreeting(conn, self); err != nil {
+		return err
+	}
+	peer, err := readGreeting(conn)
+	return cmp.Or(err, self.admit(peer), conn.SetDeadline(time.Time{}))
+}
+
+// answerGreeting opens a connection that this endpoint has accepted, and returns
+// the caller's identity. Only a caller that knows our cluster is told it.
+func answerGreeting(conn net.Conn, self Identity) (Identity, error) {
 	if err := conn.SetDeadline(time.Now().Add(greetingTimeout)); err != nil {
 		return Identity{}, err
 	}
-	order := binary.LittleEndian
-	ours := order.AppendUint64(order.AppendUint64([]byte(greeting), self.Cluster), self.Founding)
-	if _, err := conn.Write(ours); err != nil {
-		return Identity{}, err
+	caller, err := readGreeting(conn)
+	if err != nil || self.Cluster != 0 && caller.Cluster != self.Cluster {
+		_ = writeGreeting(conn, Identity{Cluster: ^caller.Cluster}) // So that it can say why it was refused.
+		return Identity{}, cmp.Or(err, errOtherCluster)
 	}
-	theirs := make([]byte, len(ours))
-	if _, err := io.ReadFull(conn, theirs); err != nil {
+	return caller, cmp.Or(writeGreeting(conn, self), self.admit(caller), conn.SetDeadline(time.Time{}))
+}
+
+func writeGreeting(conn net.Conn, self Identity) error {
+	order := binary.LittleEndian
+	_, err := conn.Write(order.AppendUint64(order.AppendUint64([]byte(greeting), self.Cluster), self.Founding))
+	return err
+}
+
+func readGreeting(conn net.Conn) (Identity, error) {
+	var theirs [len(greeting) + 2*8]byte
+	if _, err := io.ReadFull(conn, theirs[:]); err != nil {
 		return Identity{}, err
 	}
 	format, rest := theirs[:len(greeting)], theirs[len(greeting):]
 	if string(format) != greeting {
 		return Identity{}, fmt.Errorf("peer speaks %q, and this node only %q", format, greeting)
 	}
-	peer := Identity{Cluster: order.Uint64(rest), Founding: order.Uint64(rest[8:])}
-	if err := self.admit(peer); err != nil {
-		return Identity{}, err
-	}
-	return peer, conn.SetDeadline(time.Time{})
+	return Identity{Cluster: binary.LittleEndian.Uint64(rest), Founding: binary.LittleEndian.Uint64(rest[8:])}, nil
 }

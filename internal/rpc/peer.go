@@ -147,7 +147,7 @@ func (l *link) run() {
 	if err == nil {
 		defer conn.Close()
 		defer context.AfterFunc(endpoint.ctx, func() { conn.Close() })()
-		_, err = greet(conn, endpoint.Identity())
+		err = greet(conn, endpoint.Identity())
 	}
 	if err != nil {
 		l.fail(Unreachable, err)

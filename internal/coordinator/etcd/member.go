@@ -2,10 +2,8 @@ package etcd
 
 import (
 	"context"
-	"crypto/tls"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -67,12 +65,9 @@ func raftURL(scheme string, seat coordinator.Seat) string { return scheme + "://
 
 // startMember starts etcd on a directory that was just installed at term.
 func (c *Coordinator) startMember(term uint64) (*member, error) {
-	listener, err := net.Listen("tcp", c.config.RaftBind)
+	listener, err := c.listenForPeers()
 	if err != nil {
 		return nil, err
-	}
-	if c.config.TLS != nil {
-		listener = tls.NewListener(listener, c.config.TLS.Config)
 	}
 	settings := c.serverConfig()
 	server, err := etcdserver.NewServer(settings)
@@ -81,16 +76,7 @@ func (c *Coordinator) startMember(term uint64) (*member, error) {
 		return nil, err
 	}
 	server.Start()
-	handler := c.seatedOnly(etcdhttp.NewPeerHandler(settings.Logger, server))
-	if c.config.WrapRaft != nil {
-		handler = c.config.WrapRaft(handler)
-	}
-	m := &member{server: server, scheme: c.scheme(), startTerm: term, peers: &http.Server{
-		Handler:           handler,
-		ReadHeaderTimeout: 5 * time.Second,
-		IdleTimeout:       time.Minute,
-		ErrorLog:          slog.NewLogLogger(c.config.Log.Handler(), slog.LevelDebug),
-	}}
+	m := &member{server: server, scheme: c.scheme(), startTerm: term, peers: c.newPeerServer(etcdhttp.NewPeerHandler(settings.Logger, server))}
 	go m.peers.Serve(listener)
 	return m, nil
 }
@@ -126,20 +112,6 @@ func (c *Coordinator) serverConfig() config.ServerConfig {
 		settings.PeerTLSInfo = transport.TLSInfo{TrustedCAFile: t.CAFile, CertFile: t.CertFile, KeyFile: t.KeyFile}
 	}
 	return settings
-}
-
-// seatedOnly refuses Raft traffic from a machine that has been replaced, which
-// would otherwise speak with the same ID as its replacement.
-func (c *Coordinator) seatedOnly(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		from := r.Header.Get("X-PeerURLs")
-		seated := func(seat coordinator.Seat) bool { return raftURL(c.scheme(), seat) == from }
-		if from != "" && !slices.ContainsFunc(c.config.Roster.Current().Seats, seated) {
-			http.Error(w, "not on the roster", http.StatusServiceUnavailable)
-			return
-		}
-		next.ServeHTTP(w, r)
-	})
 }
 
 func (m *member) stop() {

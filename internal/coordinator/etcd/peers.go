@@ -1,0 +1,72 @@
+package etcd
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"golang.org/x/net/netutil"
+
+	"strake/internal/coordinator"
+)
+
+const (
+	maxPeerConnections = 256
+	maxPeerHeadBytes   = 8 << 10
+	peerHeadTimeout    = 5 * time.Second
+	peerIdleTimeout    = time.Minute
+)
+
+// openPaths are what etcd's members ask each other without naming their cluster.
+var openPaths = []string{"/raft/probing", "/version", "/downgrade/enabled"}
+
+func (c *Coordinator) listenForPeers() (net.Listener, error) {
+	listener, err := net.Listen("tcp", c.config.RaftBind)
+	if err != nil {
+		return nil, err
+	}
+	if listener = netutil.LimitListener(listener, maxPeerConnections); c.config.TLS != nil {
+		listener = tls.NewListener(listener, c.config.TLS.Config)
+	}
+	return listener, nil
+}
+
+func (c *Coordinator) newPeerServer(raft http.Handler) *http.Server {
+	handler := c.membersOnly(raft)
+	if c.config.WrapRaft != nil {
+		handler = c.config.WrapRaft(handler)
+	}
+	return &http.Server{
+		Handler:           handler,
+		MaxHeaderBytes:    maxPeerHeadBytes,
+		ReadHeaderTimeout: peerHeadTimeout,
+		IdleTimeout:       peerIdleTimeout,
+		ErrorLog:          slog.NewLogLogger(c.config.Log.Handler(), slog.LevelDebug),
+	}
+}
+
+// membersOnly refuses strangers, because etcd reads some bodies without limit and
+// would tell them the cluster's ID. It also refuses a machine that has been
+// replaced, which would otherwise speak with the same ID as its replacement.
+func (c *Coordinator) membersOnly(next http.Handler) http.Handler {
+	cluster := types.ID(c.config.Endpoint.Identity().Cluster).String()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		from := r.Header.Get("X-PeerURLs")
+		seated := func(seat coordinator.Seat) bool { return raftURL(c.scheme(), seat) == from }
+		switch {
+		case r.ContentLength == 0 && slices.Contains(openPaths, r.URL.Path):
+			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(peerHeadTimeout))
+			next.ServeHTTP(w, r)
+		case r.Header.Get("X-Etcd-Cluster-ID") == cluster && (from == "" || slices.ContainsFunc(c.config.Roster.Current().Seats, seated)):
+			next.ServeHTTP(w, r)
+		default: // Not 403, which tells a member to shut down for good.
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now()) // Its body is not worth waiting for.
+			w.Header().Set("Connection", "close")
+			http.Error(w, "not on the roster", http.StatusServiceUnavailable)
+		}
+	})
+}

@@ -1,0 +1,155 @@
+// Package hostile_test sends slow, huge and senseless requests to every port of
+// a cluster without TLS, where a stranger can talk to the internal ones too.
+package hostile_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/url"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/sas"
+
+	"strake/internal/admin"
+	"strake/internal/rpc"
+	"strake/test/cluster"
+)
+
+const (
+	crowd        = 1500 // Connections at once.
+	floodBytes   = 512 << 20
+	maxGrowthMiB = 256
+
+	// stalledAfter is how long an attacker goes on offering bytes that a node does not take.
+	stalledAfter = 2 * time.Second
+)
+
+// peakMiB is the most memory that a process has had resident, and so needs Linux.
+func peakMiB(t *testing.T, pid int) (mib int) {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, line, found := strings.Cut(string(status), "VmHWM:")
+	if _, scanErr := fmt.Sscan(line, &mib); err != nil || !found || scanErr != nil {
+		t.Fatalf("the node has died: %v", err)
+	}
+	return mib >> 10
+}
+
+func hostOf(t *testing.T, address string) string {
+	parsed, err := url.Parse(address)
+	must(t, err)
+	return parsed.Host
+}
+
+func start(t *testing.T) *cluster.Cluster {
+	c := cluster.Init(t, []string{"a", "b", "c", "d"}, "--no-tls")
+	c.StartNodes(c.IDs("")...)
+	c.AwaitHealthy()
+	return c
+}
+
+func TestEveryPortWithstandsAbuse(t *testing.T) {
+	c := start(t)
+	ledger := cluster.NewLedger(c)
+	ledger.Record()
+	a, b, d := c.Nodes[0], c.Nodes[1], c.Nodes[3]
+	seats := c.Coordinators.Seats
+	for _, port := range []struct {
+		name, node, addr string
+		attacks          []attack
+	}{
+		{"blob", a.ID, hostOf(t, a.Blob), httpAttacks("PUT /strake/c/b")},
+		{"table", b.ID, hostOf(t, b.Table), httpAttacks("POST /strake/$batch")},
+		{"admin", d.ID, hostOf(t, d.Admin), httpAttacks("POST /debug/pprof/symbol")},
+		{"rpc", c.Nodes[2].ID, c.Nodes[2].Addr, rpcAttacks(t, c.Nodes[2].Addr)},
+		{"coordinator's rpc", seats[0].ID, seats[0].Addr, rpcAttacks(t, seats[0].Addr)},
+		{"raft", seats[1].ID, seats[1].RaftAddr, httpAttacks("POST /raft", "POST /raft/snapshot", "POST /leases", "GET /members/hashkv")},
+	} {
+		pid := c.PID(port.node)
+		before := peakMiB(t, pid)
+		for _, attack := range port.attacks {
+			withdraw := attack.run(t, port.addr)
+			ledger.Check(t)
+			withdraw()
+			t.Logf("%s, %s: +%d MiB", port.name, attack.name, peakMiB(t, pid)-before)
+		}
+		if growth := peakMiB(t, pid) - before; growth > maxGrowthMiB {
+			t.Errorf("the %s port made its node grow by %d MiB", port.name, growth)
+		}
+	}
+	c.AwaitHealthy()
+	ledger.Record()
+	ledger.Check(t)
+}
+
+// These calls come from one who knows the cluster's ID. Some of the bodies decode,
+// and are then obeyed, so only survival is asked for.
+func TestSenselessCallsCrashNoNode(t *testing.T) {
+	c := start(t)
+	cluster.NewLedger(c).Record()
+	bodies := [][]byte{nil, {0xf6}, {0xa0}, {0x80}, {0x40}, {0x60}, {0x81, 0xa0}, {0x81, 0x01}, {0x01}, bytes.Repeat([]byte{0x81}, 10_000), bytes.Repeat([]byte{0xff}, 64), make([]byte, 64)}
+	for n := range 64 {
+		bodies = append(bodies, noise(1+n), bytes.Repeat([]byte{1}, 1+n))
+	}
+	const services, methodsEach = 6, 0x30
+	var calls []byte
+	for method := range services * methodsEach {
+		for _, body := range bodies {
+			calls = append(append(calls, rpcHeader(uint16((1+method/methodsEach)<<8|method%methodsEach), len(body))...), body...)
+		}
+	}
+	for _, n := range c.Nodes {
+		conn, err := net.Dial("tcp", n.Addr)
+		must(t, err)
+		_ = conn.SetDeadline(time.Now().Add(stalledAfter))
+		go conn.Write(append(rpcGreeting(admin.WireID(c.ID)), calls...))
+		_, _ = io.Copy(io.Discard, conn) // Until the deadline, since some calls wait.
+		conn.Close()
+	}
+	for _, n := range c.Nodes {
+		if _, err := admin.AskHealth.Call(t.Context(), c.Admin.Endpoint.Peer(n.Addr), rpc.None{}); err != nil {
+			t.Errorf("%s: %v", n.ID, err)
+		}
+	}
+}
+
+func TestOneAccountsSlowUploadsDoNotHoldUpAnother(t *testing.T) {
+	c := start(t)
+	victim := c.ClientsVia(c.Nodes[0].ID, cluster.NoRetries).Blobs
+	var hog struct{ Keys []struct{ Value string } }
+	c.JSON(&hog, "account", "create", "hog")
+	credential, err := azblob.NewSharedKeyCredential("hog", hog.Keys[0].Value)
+	must(t, err)
+	greedy, err := azblob.NewClientWithSharedKeyCredential(strings.TrimSuffix(c.Nodes[0].Blob, c.Account)+"hog", credential, nil)
+	must(t, err)
+	for _, client := range []*azblob.Client{greedy, victim} {
+		_, err = client.CreateContainer(t.Context(), "uploads", nil)
+		must(t, err)
+	}
+	signed, err := greedy.ServiceClient().NewContainerClient("uploads").NewBlobClient("b").GetSASURL(sas.BlobPermissions{Write: true}, time.Now().Add(time.Hour), nil)
+	must(t, err)
+	target := signed[strings.Index(signed, "/hog/"):]
+	head := "PUT " + target + " HTTP/1.1\r\nHost: localhost\r\nx-ms-blob-type: BlockBlob\r\nContent-Length: 1000000000\r\n\r\n"
+	defer attack{connections: 300, opening: append([]byte(head), noise(64<<10)...)}.run(t, hostOf(t, signed))()
+
+	// The hog's requests wait for memory for nine seconds, and so would any that queued behind them.
+	for began := time.Now(); time.Since(began) < 3*time.Second; {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		_, err := victim.UploadBuffer(ctx, "uploads", "b", noise(1<<20), nil)
+		cancel()
+		must(t, err)
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
