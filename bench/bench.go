@@ -52,6 +52,9 @@ type Options struct {
 	Presplit func(context.Context, Cuts) error
 	Ranges   int
 
+	// Timed, if set, is told when each stage's timed part begins.
+	Timed func(from time.Time)
+
 	// ServerUsage, if set, gives the servers' totals so far.
 	ServerUsage func() Usage
 	Progress    io.Writer

@@ -171,6 +171,9 @@ func (r *runner) direct(stage *Stage, record *recorder, timed, end time.Time) {
 		usage = o.ServerUsage
 	}
 	r.sleepUntil(timed)
+	if o.Timed != nil {
+		o.Timed(timed)
+	}
 	before, retries, ownCPU := usage(), r.retries.Load(), processCPU()
 	for second := 0; time.Now().Before(end) && r.ctx.Err() == nil; second++ {
 		elapsed := time.Duration(second) * time.Second

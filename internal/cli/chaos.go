@@ -143,7 +143,7 @@ func (c *chaosFlags) resolve() (err error) {
 func (c *chaosFlags) run(ctx context.Context) (report *chaos.Report, err error) {
 	if c.dir == "" && len(c.connections) == 0 {
 		c.dir = filepath.Join(c.out, "cluster")
-		stop, err := c.startCluster(ctx)
+		stop, err := startClusterToHarm(ctx, c.dir, c.shape)
 		if err != nil {
 			return nil, err
 		}
@@ -170,10 +170,10 @@ func (c *chaosFlags) run(ctx context.Context) (report *chaos.Report, err error) 
 	return run.Finish(ctx)
 }
 
-// startCluster returns once a new cluster serves.
-func (c *chaosFlags) startCluster(ctx context.Context) (stop func(), err error) {
-	if _, err := os.Stat(c.dir); err == nil {
-		return nil, fmt.Errorf("%s is left from an earlier run; remove it, or choose another --out", c.dir)
+// startClusterToHarm returns once a new cluster, which allows faults, serves.
+func startClusterToHarm(ctx context.Context, dir string, shape local.Shape) (stop func(), err error) {
+	if _, err := os.Stat(dir); err == nil {
+		return nil, fmt.Errorf("%s is left from an earlier run; remove it, or choose another --out", dir)
 	}
 	log, err := os.Create(filepath.Join(c.out, "up.log")) // It says how each node's first process ended.
 	if err != nil {
@@ -181,7 +181,7 @@ func (c *chaosFlags) startCluster(ctx context.Context) (stop func(), err error) 
 	}
 	up, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	serving, ended := make(chan struct{}), make(chan error, 1)
-	options := local.Options{Shape: c.shape, Dir: c.dir, Memory: chaosNodeMemory, AllowFaults: true}
+	options := local.Options{Shape: shape, Dir: dir, Memory: chaosNodeMemory, AllowFaults: true}
 	go func() {
 		defer log.Close()
 		ended <- local.Up(up, options, slog.New(slog.NewTextHandler(log, nil)), func(*admin.Cluster) { close(serving) })

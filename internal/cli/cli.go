@@ -34,7 +34,7 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	}
 	root.PersistentFlags().Bool("json", false, "print JSON in place of tables")
 	root.AddCommand(
-		upCommand(), initCommand(), nodeCommand(), statusCommand(), locateCommand(), verifyCommand(),
+		upCommand(), demoCommand(), initCommand(), nodeCommand(), statusCommand(), locateCommand(), verifyCommand(),
 		rangeCommand(), balancerCommand(), accountCommand(), coordinatorCommand(), benchCommand(), chaosCommand(), versionCommand(),
 	)
 	root.SetArgs(args)

@@ -6,13 +6,21 @@ import { brief, byId, clock, shortKey, sortable, whole } from "./text.js";
 
 const labelHeight = 17;
 const labelCharWidth = 6.4;
-const markRadius = 3;
+const markRadius = 2.75;
 const ramp = [[22, 29, 46], [44, 42, 107], [112, 48, 140], [196, 66, 116], [245, 133, 82], [253, 228, 150]];
 
 function shade(fraction) {
-  const at = Math.sqrt(fraction) * (ramp.length - 1);
+  const at = Math.min(1, Math.max(0, fraction)) * (ramp.length - 1);
   const i = Math.min(Math.floor(at), ramp.length - 2);
   return `rgb(${ramp[i].map((low, c) => low + (ramp[i + 1][c] - low) * (at - i))})`;
+}
+
+// The scale is logarithmic, so that one surge does not black out all the rest, and starts above the coldest quarter.
+function newScale(frames) {
+  const warm = Float32Array.from(frames.flatMap((f) => f.heat).filter((heat) => heat > 0)).sort();
+  const low = warm[warm.length >> 2] ?? 1;
+  const high = Math.max(100, 10 * low, warm.at(-1) ?? 0);
+  return { low, high, shadeOf: (heat) => shade(0.1 + (0.9 * Math.log(heat / low)) / Math.log(high / low)) };
 }
 
 const sortableBands = (frame) => (frame.sortable ??= frame.bands.map(sortable));
@@ -35,10 +43,10 @@ export function drawHeatMap(frames, events) {
   const newest = frames.at(-1);
   const rows = sortableBands(newest);
   const rowHeight = plot.bottom / rows.length;
-  const hottest = Math.max(100, ...frames.map((f) => Math.max(...f.heat)));
-  drawCells(plot, frames, rows, hottest);
+  const scale = newScale(frames);
+  drawCells(plot, frames, rows, scale);
   drawLabels(plot, newest.bands, rowHeight);
-  drawScale(hottest);
+  drawScale(scale);
 
   const marks = events.filter((e) => e.kind.match(/split|merge|move|failover/) && plot.x(e.time) >= plot.left).map((event) => {
     const key = sortable(event.key ?? "");
@@ -55,7 +63,7 @@ export function drawHeatMap(frames, events) {
   });
 }
 
-function drawCells({ pen, left, right, bottom, x }, frames, rows, hottest) {
+function drawCells({ pen, left, right, bottom, x }, frames, rows, { shadeOf }) {
   const y = (row) => Math.round((row * bottom) / rows.length);
   pen.fillStyle = colour("page");
   pen.fillRect(left, 0, right - left, bottom);
@@ -65,7 +73,7 @@ function drawCells({ pen, left, right, bottom, x }, frames, rows, hottest) {
     const starts = new Set(bottom / rows.length >= 6 ? sortableBands(frame) : []); // Thinner rows have no room for a rule.
     heatByRow(frame, rows).forEach((heat, row) => {
       const rule = row > 0 && starts.has(rows[row]) ? 1 : 0;
-      pen.fillStyle = shade(heat / hottest);
+      pen.fillStyle = shadeOf(heat);
       pen.fillRect(from, y(row) + rule, width, y(row + 1) - y(row) - rule);
     });
   });
@@ -87,12 +95,13 @@ function drawMark(pen, { event, x, y }) {
   pen.stroke();
 }
 
-function drawScale(hottest) {
+function drawScale({ low, high, shadeOf }) {
   const canvas = byId("scale");
   const pen = canvas.getContext("2d");
   for (let x = 0; x < canvas.width; x++) {
-    pen.fillStyle = shade(x / canvas.width);
+    pen.fillStyle = shadeOf(low * (high / low) ** (x / canvas.width));
     pen.fillRect(x, 0, 1, canvas.height);
   }
-  byId("hottest").textContent = brief(hottest);
+  byId("coldest").textContent = brief(low);
+  byId("hottest").textContent = brief(high);
 }

@@ -1,0 +1,203 @@
+// Package demo shows a cluster living through the three failures that it is built for.
+//
+// Two loads run side by side: the depots' traffic, which checks each answer as it
+// comes, and a lighter one whose whole history is recorded and judged at the end.
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
+
+	"strake/bench"
+	"strake/internal/admin"
+	"strake/internal/chaos"
+	"strake/internal/chaos/nemesis"
+	"strake/internal/partition"
+	"strake/internal/rpc"
+)
+
+const (
+	depots         = 200
+	backlog        = 1000
+	recordedRate   = 100
+	attemptTimeout = 500 * time.Millisecond
+)
+
+// Options describe a demonstration, on a cluster that allows faults.
+type Options struct {
+	Admin       *admin.Client
+	Traffic     bench.Options // The front-ends, the key and the rate.
+	Act         time.Duration // How long each of the four acts lasts.
+	HistoryFile string
+	Narration   io.Writer
+}
+
+// Outcome is what the two loads found.
+type Outcome struct {
+	Traffic bench.Summary `json:"traffic"`
+	Checks  *chaos.Report `json:"checks"`
+}
+
+type show struct {
+	Options
+	run   *chaos.Run
+	began time.Time
+}
+
+// Run plays the acts. It fails if an answer was wrong or a promise was broken.
+func Run(ctx context.Context, options Options) (*Outcome, error) {
+	run, err := chaos.Begin(ctx, chaos.Options{
+		Admin: options.Admin, Faults: []nemesis.Kind{nemesis.Pause, nemesis.LoseRack}, Seed: 1, Rate: recordedRate,
+		HistoryFile: options.HistoryFile, Log: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		return nil, err
+	}
+	s := &show{Options: options, run: run}
+	traffic, err := s.playUnderTraffic(ctx)
+	if err == nil {
+		s.say("The check. Everything is read back, and every replica is read from its disk.")
+	}
+	checks, checkErr := run.Finish(ctx)
+	if err := errors.Join(err, checkErr); err != nil {
+		return nil, err
+	}
+	return &Outcome{traffic.Summary, checks}, s.conclude(traffic, checks)
+}
+
+func (s *show) playUnderTraffic(ctx context.Context) (*bench.Stage, error) {
+	acts := []func(context.Context) error{s.ordinaryDay, s.hotDepot, s.stalledOwner, s.lostRack}
+	flowing := make(chan time.Time, 1)
+	o := s.Traffic
+	o.Workload, o.Shape, o.AttemptTimeout = "depots", bench.Shape{Depots: depots, Backlog: backlog}, attemptTimeout
+	o.Duration, o.Surge = time.Duration(len(acts))*s.Act, bench.Surge{Target: "depot", At: s.Act}
+	o.Timed = func(from time.Time) { flowing <- from }
+
+	var report *bench.Report
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) { report, err = bench.Run(ctx, o); return err })
+	group.Go(func() error {
+		select {
+		case s.began = <-flowing:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		for i, act := range acts {
+			if err := act(ctx); err != nil {
+				return err
+			}
+			if err := rpc.Sleep(ctx, time.Until(s.began.Add(time.Duration(i+1)*s.Act))); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return report.Stages[0], nil
+}
+
+func (s *show) say(format string, args ...any) {
+	elapsed := int(time.Since(s.began).Seconds())
+	fmt.Fprintf(s.Narration, "%d:%02d  %s\n", elapsed/60, elapsed%60, fmt.Sprintf(format, args...))
+}
+
+// watch runs an act, and then says what the managers did during it.
+func (s *show) watch(ctx context.Context, act func() error) error {
+	since := time.Now().UnixNano()
+	if err := act(); err != nil {
+		return err
+	}
+	status, err := s.Admin.Status(ctx)
+	if err != nil {
+		return err
+	}
+	did := map[partition.EventKind]int{}
+	for _, event := range status.Partitions.Events {
+		if event.Time >= since {
+			did[event.Kind]++
+		}
+	}
+	s.say("  Splits: %d, moves: %d, failovers: %d. Ranges now: %d.",
+		did[partition.EventSplit], did[partition.EventMove], did[partition.EventFailover], len(status.Ranges))
+	return nil
+}
+
+func (s *show) mostOfAnAct(ctx context.Context) error {
+	return s.watch(ctx, func() error { return rpc.Sleep(ctx, s.Act*9/10) })
+}
+
+func (s *show) ordinaryDay(ctx context.Context) error {
+	s.say("An ordinary day. %d depots send %s requests a second, and ranges split to share them out.", depots, humanize.Comma(int64(s.Traffic.Rates[0])))
+	return s.mostOfAnAct(ctx)
+}
+
+func (s *show) hotDepot(ctx context.Context) error {
+	s.say("A hot depot. One depot suddenly draws 40%% of the requests; its ranges split and move while they serve.")
+	return s.mostOfAnAct(ctx)
+}
+
+func (s *show) stalledOwner(ctx context.Context) error {
+	victim, err := s.busiestNode(ctx)
+	if err != nil {
+		return err
+	}
+	s.say("A stalled owner. %s freezes for %s; its ranges pass on, and what it had yet to write is fenced off.", victim.ID, s.Act/2)
+	return s.harm(ctx, nemesis.Fault{Kind: nemesis.Pause, Target: nemesis.NodeNamed(victim.ID), Hold: s.Act / 2})
+}
+
+func (s *show) lostRack(ctx context.Context) error {
+	victim, err := s.busiestNode(ctx)
+	if err != nil {
+		return err
+	}
+	s.say("A lost rack. All of %s dies, disks too; repair makes new copies while writes go on, and it comes back empty.", victim.Rack)
+	return s.harm(ctx, nemesis.Fault{Kind: nemesis.LoseRack, Target: nemesis.RackNamed(victim.Rack), Hold: s.Act / 2})
+}
+
+func (s *show) harm(ctx context.Context, fault nemesis.Fault) error {
+	return s.watch(ctx, func() error {
+		if err := s.run.Nemesis.Inject(ctx, fault); err != nil {
+			return err
+		}
+		return s.run.Nemesis.AwaitMended(ctx)
+	})
+}
+
+// busiestNode spares the first rack, which serves the dashboard.
+func (s *show) busiestNode(ctx context.Context) (busiest admin.NodeStatus, err error) {
+	status, err := s.Admin.Status(ctx)
+	if err != nil {
+		return busiest, err
+	}
+	for _, n := range slices.Backward(status.Nodes) {
+		if n.IsStorage() && n.Rack != status.Nodes[0].Rack && n.RequestsPerSecond >= busiest.RequestsPerSecond {
+			busiest = n
+		}
+	}
+	return busiest, nil
+}
+
+func (s *show) conclude(traffic *bench.Stage, checks *chaos.Report) error {
+	all := traffic.Summary.All
+	fmt.Fprintf(s.Narration, "\n%s requests: %d failed, %d wrong. Half took under %.1f ms, and the longest wait was %.1f s.\n",
+		humanize.Comma(all.Requests), traffic.Failed, traffic.Wrong, all.P50, all.Worst/1000)
+	if checks.Passed && traffic.Failed+traffic.Wrong == 0 {
+		fmt.Fprintf(s.Narration, "All %d checks passed. Nothing was lost, and every extent has three copies in three racks.\n", len(checks.Verdicts))
+		return nil
+	}
+	for _, example := range traffic.Examples {
+		fmt.Fprintln(s.Narration, example)
+	}
+	checks.Print(s.Narration)
+	return errors.New("a request failed, or a check did not pass")
+}

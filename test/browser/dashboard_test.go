@@ -1,0 +1,59 @@
+//go:build browser
+
+package browser_test
+
+import (
+	"bufio"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"testing"
+
+	"strake/internal/admin"
+	"strake/test/cluster"
+)
+
+func TestDuringTheDemo(t *testing.T) {
+	demo := exec.CommandContext(t.Context(), cluster.Binary(t), "demo", "--port", strconv.Itoa(cluster.ReservePorts(t, 75)))
+	demo.Stderr, demo.SysProcAttr = os.Stderr, cluster.EndWithParent()
+	demo.Cancel = func() error { return demo.Process.Signal(os.Interrupt) }
+	narration, err := demo.StdoutPipe()
+	if err != nil || demo.Start() != nil {
+		t.Fatal("cannot start the demo", err)
+	}
+	t.Cleanup(func() { _ = demo.Wait() })
+	first, _ := bufio.NewReader(narration).ReadString('\n')
+	_, url, _ := strings.Cut(strings.TrimSpace(first), " at ")
+
+	p := open(t, url)
+	p.awaitText("#level", "Healthy")
+	p.awaitText("#events", "split")
+	p.awaitText("#keys", "depot")
+	p.await(`/^[1-9]/.test($("#figures dd").innerText) && $$(".node.up").length == 15`)
+	p.point("#heat", 0.99, 0.5)
+	p.awaitText("#tip", "from")
+	p.point("h1", 0.5, 0.5)
+	p.await(`$$(".node.down").length == 1`)
+	p.screenshot("stalled-owner")
+	p.awaitText("#causes", "(2 nodes) is down")
+	p.screenshot("lost-rack")
+	p.awaitText("#level", "Healthy")
+	p.screenshot("mended")
+}
+
+func TestWithAPasswordAndThenWithoutALeader(t *testing.T) {
+	c := cluster.Init(t, []string{"a", "b", "c", "c frontend"})
+	c.StartNodes(c.IDs("")...)
+	c.AwaitHealthy()
+	p := open(t, strings.Replace(c.Dashboard, "://", "://admin:"+c.AdminToken+"@", 1))
+	p.awaitText("#level", "Healthy")
+	p.awaitText("#racks", "cn2")
+	p.screenshot("idle")
+
+	c.Kill(c.IDs(admin.Coordinator)[:2]...)
+	p.awaitText("#causes", "c1, c2 (no answer)")
+	p.screenshot("no-leader")
+	c.Kill("an1")
+	p.awaitText("#causes", "does not answer")
+}

@@ -1,0 +1,128 @@
+//go:build browser
+
+package browser_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"strake/internal/admin"
+	"strake/internal/admin/dashboard"
+	"strake/internal/coordinator"
+	"strake/internal/frontend/rest"
+	"strake/internal/partition"
+	"strake/internal/stream"
+)
+
+const (
+	racks, nodesPerRack = 20, 30
+	ranges, frames      = 10_000, 300
+
+	hotRange, hotFrom  = 6400, 90
+	lostRack, lostFrom = 12, 220
+
+	hostileKey = "tidewater/t/<img/src=x/onerror=alert(1)>"
+)
+
+func member(i int) coordinator.Member {
+	rack := fmt.Sprint("r", i/nodesPerRack+1)
+	return coordinator.Member{ID: fmt.Sprintf("%sn%d", rack, i%nodesPerRack+1), Rack: rack, Addr: "10.0.0.1:10004"}
+}
+
+// largeCluster makes up ten minutes of a cluster at full scale, with a hot depot and then a lost rack.
+func largeCluster() *dashboard.History {
+	history, random := new(dashboard.History), rand.New(rand.NewPCG(1, 1))
+	all := make([]partition.RangeStatus, ranges)
+	for i := range all {
+		all[i].ID, all[i].Owner, all[i].Condition = partition.RangeID(i+1), member(i%(racks*nodesPerRack)), partition.RangeServing
+		all[i].Bounds.Start = fmt.Appendf(nil, "tidewater/%s/depot%05d", []string{"b/documents/1", "q/dispatch", "t/tracking/1"}[i*3/ranges], i)
+		all[i].Load = 12 * random.ExpFloat64() * random.ExpFloat64()
+	}
+	var roster coordinator.Roster
+	for i := range 5 {
+		roster.Seats = append(roster.Seats, coordinator.Seat{ID: fmt.Sprint("c", i+1)})
+	}
+	var events []partition.Event
+	var counts rest.Stats
+	for frame := range frames {
+		now := time.Now().Add(time.Duration(frame-frames) * 2 * time.Second)
+		for i := range all {
+			all[i].RequestsPerSecond = all[i].Load * (0.8 + 0.4*random.Float64())
+		}
+		if frame >= hotFrom {
+			all[hotRange].RequestsPerSecond = max(900, 60_000/float64(1+frame-hotFrom))
+		}
+		if frame%4 == 0 {
+			kind, r := partition.EventMove, all[random.IntN(ranges)]
+			if frame >= hotFrom && frame < hotFrom+40 {
+				kind, r = partition.EventSplit, all[hotRange]
+			}
+			events = append(events, partition.Event{Time: now.UnixNano(), Kind: kind, Server: "r1n1", From: []partition.RangeID{r.ID}, To: []partition.Range{r.Range, r.Range}})
+		}
+		streams, partitions := accounts(frame, random)
+		partitions.Ranges, partitions.Events = all, events
+		status := admin.Describe(nil, roster, streams, partitions)
+		for bucket, n := range []uint64{2: 30, 3: 80, 4: 45, 5: 9, 6: random.Uint64N(4)} {
+			counts.Latency[bucket], counts.Requests, counts.BytesOut = counts.Latency[bucket]+n, counts.Requests+n, counts.BytesOut+4000*n
+		}
+		for i := range racks * nodesPerRack {
+			if n := &status.Nodes[len(roster.Seats)+i]; n.State == admin.Up {
+				n.Traffic = map[rest.Kind]rest.Stats{rest.Blob: counts, rest.Queue: counts, rest.Table: counts}
+			}
+		}
+		status.Leaders.PartitionManager, status.Verdict = "c2", admin.Judge(status)
+		history.Add(now, status)
+	}
+	return history
+}
+
+func accounts(frame int, random *rand.Rand) (streams stream.ClusterStatus, partitions partition.ClusterStatus) {
+	streams.Extents.Total, partitions.Balancing = 1_200_000, true
+	for i := range racks * nodesPerRack {
+		up := frame < lostFrom || i/nodesPerRack != lostRack
+		streams.Nodes = append(streams.Nodes, stream.NodeStatus{Node: member(i), Up: up, Failed: i == 77, UsedBytes: 1536 << 30})
+		partitions.Servers = append(partitions.Servers, partition.ServerStatus{Node: member(i), Up: up, RequestsPerSecond: 100 + 300*random.Float64()})
+	}
+	if frame >= lostFrom {
+		const rate = 24 << 30
+		streams.Extents.UnderReplicated = 163_000
+		streams.Repair = stream.RepairProgress{BytesLeft: 45<<40 - int64(frame-lostFrom)*2*rate, BytesPerSecond: rate}
+	}
+	partitions.HotKeys = []partition.HotKey{{Boundary: []byte(hostileKey), Range: 1, RequestsPerSecond: 90}}
+	for i := range 9 {
+		key := fmt.Appendf(nil, "tidewater/t/tracking/1/depot06400-%03d", i)
+		partitions.HotKeys = append(partitions.HotKeys, partition.HotKey{Boundary: key, Range: partition.RangeID(hotRange + i), RequestsPerSecond: 900 / float64(1+i)})
+	}
+	return streams, partitions
+}
+
+func TestSixHundredNodes(t *testing.T) {
+	history := largeCluster()
+	server := httptest.NewServer(dashboard.Handler(func(_ context.Context, after int64) ([]byte, error) {
+		overview, err := json.Marshal(history.Overview(after))
+		t.Logf("an overview of %d KiB", len(overview)>>10)
+		return overview, err
+	}))
+	t.Cleanup(server.Close)
+	p := open(t, server.URL)
+	p.awaitText("#causes", "Rack r13 (30 nodes) is down.")
+	p.awaitText("#repair", "min left")
+	p.awaitText("#keys", hostileKey)
+	p.await(`$$(".node").length == 605 && $("#racks").getBoundingClientRect().bottom < innerHeight`)
+	p.point(".node.ailing", 0.5, 0.5)
+	p.awaitText("#tip", "its disk has failed")
+	p.screenshot("600-nodes")
+	t.Log("a redraw takes", run(p, chromedp.Evaluate[float64](`(t => (dispatchEvent(new Event("resize")), performance.now() - t))(performance.now())`)), "ms")
+
+	p.point("h1", 0.5, 0.5)
+	p.do(chromedp.EmulateViewport(420, 800))
+	p.await("document.documentElement.scrollWidth <= innerWidth")
+	p.screenshot("600-nodes-narrow")
+}
