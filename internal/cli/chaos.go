@@ -175,7 +175,7 @@ func startClusterToHarm(ctx context.Context, dir string, shape local.Shape) (sto
 	if _, err := os.Stat(dir); err == nil {
 		return nil, fmt.Errorf("%s is left from an earlier run; remove it, or choose another --out", dir)
 	}
-	log, err := os.Create(filepath.Join(c.out, "up.log")) // It says how each node's first process ended.
+	log, err := os.Create(filepath.Join(filepath.Dir(dir), "up.log")) // It says how each node's first process ended.
 	if err != nil {
 		return nil, err
 	}
