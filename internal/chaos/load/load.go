@@ -148,8 +148,11 @@ func (l *Load) Run(ctx context.Context) {
 	const burst = 32 // More than any task costs.
 	pace, random := rate.NewLimiter(rate.Limit(l.Rate), burst), mathrand.New(mathrand.NewPCG(l.Seed, 0))
 	var tasks atomic.Int64
-	for {
+	for turn := 0; ; turn++ {
 		w := deck[random.IntN(len(deck))]
+		if turn < len(l.workloads) { // However short the run, each check has something to examine.
+			w = l.workloads[turn]
+		}
 		if pace.WaitN(ctx, w.cost) != nil {
 			return
 		}
