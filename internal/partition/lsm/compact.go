@@ -103,6 +103,7 @@ func (c *compaction) step(ctx context.Context) (done bool, err error) {
 		merged.End = bytes.Clone(m.key())
 	}
 	c.install(j, merged, out.windows)
+	evictReplaced(inputs, merged, out.windows)
 	c.position = merged.End
 	return !m.valid(), nil
 }
@@ -182,4 +183,15 @@ func (c *compaction) install(j *job, merged keys.Interval, windows []*window) {
 		}
 	}
 	t.publish(current.buffers, runs)
+}
+
+// evictReplaced frees what the cache holds of the inputs' rows that were merged.
+func evictReplaced(inputs []run, merged keys.Interval, output []*window) {
+	for _, r := range inputs {
+		for _, w := range r.overlapping(merged) {
+			if kept := (run{windows: output}).windowAt(w.Start) == w; !kept {
+				w.table.Evict(w.Intersect(merged))
+			}
+		}
+	}
 }

@@ -22,6 +22,7 @@ type memoryStore struct {
 	tables       map[TableID][]byte
 	lastID       TableID
 	reads        int64
+	readBytes    int64
 	writtenBytes int64
 
 	// before, if set, runs ahead of each call and may fail it.
@@ -57,6 +58,7 @@ func (s *memoryStore) Read(_ context.Context, id TableID, tableBytes, offset, le
 		return nil, fmt.Errorf("read of %d bytes from a table of %d, which has %d", length, tableBytes, len(table))
 	}
 	s.reads++
+	s.readBytes += length
 	return bytes.Clone(table[offset : offset+length]), nil
 }
 

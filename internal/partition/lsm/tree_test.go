@@ -205,21 +205,21 @@ func TestScansLeapTombstonesThatTheyHaveCrossed(t *testing.T) {
 		f.delete(numberedKey(n))
 	}
 	f.flushAll()
-	stepsToFirstRow := func(want int) int {
+	bytesToFirstRow := func(want int) int {
 		s := f.Latest(t.Context())
 		defer s.Release()
 		it := s.Scan(keys.Interval{})
-		before := f.config.Cache.Stats().Misses
+		before := f.store.readBytes
 		if !it.Next() || !bytes.Equal(it.Key(), numberedKey(want)) {
 			t.Fatalf("the first row is not number %d", want)
 		}
-		return int(f.config.Cache.Stats().Misses - before)
+		return int(f.store.readBytes - before)
 	}
-	if first, second := stepsToFirstRow(deleted), stepsToFirstRow(deleted); second > first/20 {
-		t.Errorf("the first scan touched %d blocks, and the second %d", first, second)
+	if first, second := bytesToFirstRow(deleted), bytesToFirstRow(deleted); second > first/20 {
+		t.Errorf("the first scan read %d bytes, and the second %d", first, second)
 	}
 	f.put(numberedKey(deleted/2), nil)
-	stepsToFirstRow(deleted / 2)
+	bytesToFirstRow(deleted / 2)
 }
 
 func TestShortLivedRowsAreNeverStored(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"strake/internal/partition/keys"
-	"strake/internal/partition/lsm/cache"
 	"strake/internal/wire"
 )
 
@@ -29,7 +28,7 @@ type Builder struct {
 	lastKey               []byte
 	hasTombstones         bool
 	blockIsWarm           bool
-	warmBlocks            []extent
+	warmBlocks            []bool // For each finished block.
 }
 
 var builders = sync.Pool{New: func() any { return new(Builder) }}
@@ -93,10 +92,7 @@ func (b *Builder) finishBlock() {
 	if blockBytes := len(b.table) - start; blockBytes <= largeBlockBytes {
 		b.smallRows, b.smallBytes = b.smallRows+rows, b.smallBytes+blockBytes
 	}
-	if b.blockIsWarm {
-		b.warmBlocks = append(b.warmBlocks, extent{int64(start), int64(len(b.table))})
-	}
-	b.blockIsWarm = false
+	b.warmBlocks, b.blockIsWarm = append(b.warmBlocks, b.blockIsWarm), false
 }
 
 func (b *Builder) finishSection() {
@@ -129,21 +125,28 @@ func (b *Builder) Finish(ctx context.Context, storage *Storage) (*Table, error) 
 		DirectoryBytes: int64(len(b.table) - directoryOffset),
 		HasTombstones:  b.hasTombstones,
 	})
-	b.fillCache(table)
-	return table, nil
+	return table, b.fillCache(table)
 }
 
-func (b *Builder) fillCache(table *Table) {
-	keep := func(at extent, priority cache.Priority) []byte {
-		return table.keep(at, b.table[at.offset:at.end], priority)
+func (b *Builder) fillCache(table *Table) error {
+	piece := func(at extent) []byte { return b.table[at.offset:at.end] }
+	d, err := table.keepDirectory(piece(table.directoryExtent()))
+	if err != nil {
+		return err
 	}
-	for i, block := range b.warmBlocks {
-		if keep(block, cache.Data); i%blocksPerYield == 0 {
-			runtime.Gosched()
+	for i := range d.len() {
+		s, err := table.keepSection(d, i, piece(d.piece(i)))
+		if err != nil {
+			return err
+		}
+		for j := range s.len() {
+			if b.warmBlocks[i*maxSectionBlocks+j] {
+				table.keepBlock(s, j, piece(s.piece(j)))
+			}
+			if j%blocksPerYield == 0 {
+				runtime.Gosched()
+			}
 		}
 	}
-	directory := readDirectory(keep(table.directoryExtent(), cache.Metadata))
-	for i := range directory.len() {
-		keep(directory.piece(i), cache.Metadata)
-	}
+	return nil
 }

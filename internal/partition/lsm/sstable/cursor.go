@@ -46,8 +46,8 @@ type Cursor struct {
 	end    []byte
 	access Access
 
-	directory     index
-	blocks        index // Of the current section.
+	directory     *directory
+	section       *section
 	sectionNumber int
 	blockNumber   int
 	rows          blockReader
@@ -78,7 +78,7 @@ func (c *Cursor) Seek(key []byte) bool {
 	if number := c.directory.find(key); number > c.sectionNumber && !c.enterSection(number) {
 		return false
 	}
-	if number := c.blocks.find(key); number > c.blockNumber {
+	if number := c.section.find(key); number > c.blockNumber {
 		if number > c.blockNumber+1 {
 			c.readAheadBytes = 0
 		}
@@ -122,12 +122,12 @@ func (c *Cursor) Err() error { return c.err }
 // enterSection moves to just before the first useful section from number on.
 func (c *Cursor) enterSection(number int) bool {
 	for ; c.directory.reaches(number, c.end); number++ {
-		var s section
-		if s, c.err = c.table.section(c.ctx, &c.directory, number); c.err != nil {
+		var s *section
+		if s, c.err = c.table.section(c.ctx, c.directory, number); c.err != nil {
 			return false
 		}
 		if !c.access.OnePartition || s.filter.admits(c.access.PartitionHash) {
-			c.sectionNumber, c.blocks, c.blockNumber, c.rows = number, s.blocks, -1, blockReader{}
+			c.sectionNumber, c.section, c.blockNumber, c.rows = number, s, -1, blockReader{}
 			return true
 		}
 	}
@@ -135,27 +135,28 @@ func (c *Cursor) enterSection(number int) bool {
 }
 
 func (c *Cursor) nextBlock() bool {
-	if c.blockNumber+1 == c.blocks.len() && !c.enterSection(c.sectionNumber+1) {
+	if c.blockNumber+1 == c.section.len() && !c.enterSection(c.sectionNumber+1) {
 		return false
 	}
-	if c.blockNumber++; !c.blocks.reaches(c.blockNumber, c.end) {
+	if c.blockNumber++; !c.section.reaches(c.blockNumber, c.end) {
 		return false
 	}
 	var block []byte
-	block, c.err = c.fetch(c.blocks.piece(c.blockNumber))
+	block, c.err = c.fetch(c.section, c.blockNumber)
 	c.rows = readBlock(block)
 	return c.err == nil
 }
 
-func (c *Cursor) fetch(at extent) (block []byte, err error) {
+func (c *Cursor) fetch(s *section, i int) (block []byte, err error) {
 	if c.access.Bulk {
-		block = c.table.storage.Cache.Peek(c.table.cacheKey(at))
+		block = s.blockFrom(i, s.blocks[i].Peek())
 	} else {
-		block = c.table.storage.Cache.Get(c.table.cacheKey(at))
+		block = s.blockFrom(i, s.blocks[i].Get(cache.Data))
 	}
 	if c.cached = block != nil; c.cached {
 		return block, nil
 	}
+	at := s.piece(i)
 	if at.offset < c.aheadAt.offset || at.end > c.aheadAt.end {
 		if err := c.readAhead(at); err != nil {
 			return nil, err
@@ -163,7 +164,7 @@ func (c *Cursor) fetch(at extent) (block []byte, err error) {
 	}
 	block = c.ahead[at.offset-c.aheadAt.offset : at.end-c.aheadAt.offset]
 	if !c.access.Bulk && c.readAheadBytes <= maxCachedReadAheadBytes {
-		c.table.keep(at, block, cache.Data)
+		c.table.keepBlock(s, i, block)
 	}
 	return block, nil
 }
@@ -171,7 +172,7 @@ func (c *Cursor) fetch(at extent) (block []byte, err error) {
 func (c *Cursor) readAhead(at extent) (err error) {
 	limit := c.directory.offset(0) // Where the blocks end.
 	if !c.directory.reaches(c.sectionNumber+1, c.end) && len(c.end) > 0 {
-		limit = c.blocks.piece(c.blocks.find(c.end)).end
+		limit = c.section.piece(c.section.find(c.end)).end
 	}
 	c.aheadAt = extent{at.offset, max(at.end, min(at.offset+c.readAheadBytes, limit))}
 	if c.access.Bulk {

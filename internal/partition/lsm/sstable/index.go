@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"sort"
 
+	"strake/internal/partition/lsm/cache"
 	"strake/internal/wire"
 )
 
@@ -115,24 +116,31 @@ func (x *index) reaches(i int, end []byte) bool {
 //
 //	section = mean size of the rows outside large blocks, filter, index
 type section struct {
+	filter filter
+	index
+	blocks   []cache.Slot[byte]
 	rowBytes int64
-	filter   filter
-	blocks   index
 }
 
-func readSection(piece []byte) section {
+func readSection(piece []byte) *section {
 	r := wire.NewReader(piece)
-	return section{rowBytes: int64(r.Uint()), filter: r.Bytes(), blocks: readIndex(&r)}
+	return &section{rowBytes: int64(r.Uint()), filter: r.Bytes(), index: readIndex(&r)}
 }
 
 func (s *section) valid(dataBytes int64) bool {
-	return s.rowBytes > 0 && len(s.filter) >= filterLineBytes && s.blocks.valid(dataBytes)
+	return s.rowBytes > 0 && len(s.filter) >= filterLineBytes && s.index.valid(dataBytes)
 }
 
-func readDirectory(piece []byte) index {
+// directory describes a table's sections.
+type directory struct {
+	index
+	sections []cache.Slot[section]
+}
+
+func readDirectory(piece []byte) *directory {
 	r := wire.NewReader(piece)
 	if r.Byte() != formatVersion {
-		return index{}
+		return &directory{}
 	}
-	return readIndex(&r)
+	return &directory{index: readIndex(&r)}
 }

@@ -1,0 +1,94 @@
+package sstable
+
+import (
+	"bytes"
+	"context"
+	"unsafe"
+
+	"strake/internal/partition/lsm/cache"
+)
+
+// The cached pieces of a table form a tree: its directory has a slot for each
+// section, and a section has one for each block. Directories and sections are
+// checked and parsed before they enter the cache, and trusted after.
+
+const (
+	cacheSlotBytes = int(unsafe.Sizeof(cache.Slot[byte]{}))
+	parsedBytes    = int(unsafe.Sizeof(section{})) // A directory takes less.
+)
+
+func (t *Table) directoryExtent() extent { return extent{t.Bytes - t.DirectoryBytes, t.Bytes} }
+
+func (t *Table) directory(ctx context.Context) (*directory, error) {
+	if d := t.root.Get(cache.Metadata); d != nil {
+		return d, nil
+	}
+	return t.root.Load(t.storage.Cache, func() (*directory, error) {
+		piece, err := t.read(ctx, t.directoryExtent())
+		if err != nil {
+			return nil, err
+		}
+		return t.keepDirectory(piece)
+	})
+}
+
+// keepDirectory, like the other keep methods, copies a piece that may be part of a much larger buffer.
+func (t *Table) keepDirectory(piece []byte) (*directory, error) {
+	d := readDirectory(bytes.Clone(piece))
+	if !d.valid(t.directoryExtent().offset) {
+		return nil, t.describe(ErrCorrupt)
+	}
+	d.sections = make([]cache.Slot[section], d.len())
+	return t.root.Fill(t.storage.Cache, d, len(piece)+parsedBytes+d.len()*cacheSlotBytes, cache.Metadata), nil
+}
+
+func (t *Table) section(ctx context.Context, d *directory, i int) (*section, error) {
+	if s := d.sections[i].Get(cache.Metadata); s != nil {
+		return s, nil
+	}
+	return d.sections[i].Load(t.storage.Cache, func() (*section, error) {
+		piece, err := t.read(ctx, d.piece(i))
+		if err != nil {
+			return nil, err
+		}
+		return t.keepSection(d, i, piece)
+	})
+}
+
+func (t *Table) keepSection(d *directory, i int, piece []byte) (*section, error) {
+	s := readSection(bytes.Clone(piece))
+	if !s.valid(d.offset(0)) {
+		return nil, t.describe(ErrCorrupt)
+	}
+	s.blocks = make([]cache.Slot[byte], s.len())
+	return d.sections[i].Fill(t.storage.Cache, s, len(piece)+parsedBytes+s.len()*cacheSlotBytes, cache.Metadata), nil
+}
+
+func (t *Table) block(ctx context.Context, s *section, i int) ([]byte, error) {
+	if first := s.blocks[i].Get(cache.Data); first != nil {
+		return s.blockFrom(i, first), nil
+	}
+	first, err := s.blocks[i].Load(t.storage.Cache, func() (*byte, error) {
+		piece, err := t.read(ctx, s.piece(i))
+		if err != nil {
+			return nil, err
+		}
+		return t.keepBlock(s, i, piece), nil
+	})
+	return s.blockFrom(i, first), err
+}
+
+// keepBlock returns the copy's first byte, which is what a block's slot holds: the
+// index has its length, and a pointer to a slice would cost every hit a cache miss.
+func (t *Table) keepBlock(s *section, i int, piece []byte) (first *byte) {
+	piece = bytes.Clone(piece)
+	return s.blocks[i].Fill(t.storage.Cache, &piece[0], cap(piece), cache.Data)
+}
+
+// blockFrom returns block i given what its slot held, or nil if it was empty.
+func (s *section) blockFrom(i int, first *byte) []byte {
+	if first == nil {
+		return nil
+	}
+	return unsafe.Slice(first, s.piece(i).length())
+}
