@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"strake/internal/partition/keys"
+	"strake/internal/partition/lsm/memtable"
 	"strake/internal/partition/lsm/sstable"
 )
 
@@ -23,6 +24,20 @@ type merger struct {
 	heads   []head // By key and then age. Exhausted sources are removed.
 	started bool
 	err     error // Set by a source that fails, which ends the merge.
+
+	bufferCursors []memtable.Cursor
+	runCursors    []runCursor
+}
+
+// reset makes the merger empty, and keeps only its memory.
+func (m *merger) reset() {
+	clear(m.heads[:cap(m.heads)])
+	clear(m.bufferCursors)
+	for i := range m.runCursors {
+		m.runCursors[i].Close()
+		m.runCursors[i].runPosition = runPosition{}
+	}
+	*m = merger{heads: m.heads[:0], bufferCursors: m.bufferCursors[:0], runCursors: m.runCursors[:0]}
 }
 
 type head struct {
@@ -31,21 +46,23 @@ type head struct {
 	age    int
 }
 
-// addBuffers and addRuns must be called newest first, and before the first seek.
+// addBuffers and addRuns may each be called once, in that order, before the first seek.
 func (m *merger) addBuffers(buffers []*buffer, seq uint64, onePartition bool) {
-	for _, b := range buffers {
+	m.bufferCursors = slices.Grow(m.bufferCursors, len(buffers))[:len(buffers)]
+	for i, b := range buffers {
 		if b.rows.Bytes() > 0 {
-			cursor := b.rows.Cursor(seq, onePartition)
-			m.heads = append(m.heads, head{source: &cursor, age: len(m.heads)})
+			m.bufferCursors[i] = b.rows.Cursor(seq, onePartition)
+			m.heads = append(m.heads, head{source: &m.bufferCursors[i], age: len(m.heads)})
 		}
 	}
 }
 
 func (m *merger) addRuns(ctx context.Context, runs []run, within keys.Interval, access sstable.Access) {
-	for _, r := range runs {
+	m.runCursors = slices.Grow(m.runCursors, len(runs))[:len(runs)]
+	for i, r := range runs {
 		if windows := r.overlapping(within); len(windows) > 0 {
-			cursor := &runCursor{ctx: ctx, windows: windows, within: within, access: access, err: &m.err}
-			m.heads = append(m.heads, head{source: cursor, age: len(m.heads)})
+			m.runCursors[i].runPosition = runPosition{ctx: ctx, windows: windows, within: within, access: access, err: &m.err}
+			m.heads = append(m.heads, head{source: &m.runCursors[i], age: len(m.heads)})
 		}
 	}
 }
@@ -99,6 +116,10 @@ func (m *merger) reorder(i int, more bool) {
 // runCursor is the source for a run.
 type runCursor struct {
 	sstable.Cursor
+	runPosition
+}
+
+type runPosition struct {
 	ctx     context.Context
 	windows []*window // The current one and those after it.
 	within  keys.Interval

@@ -3,6 +3,7 @@ package lsm
 import (
 	"bytes"
 	"context"
+	"sync"
 
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm/sstable"
@@ -14,18 +15,20 @@ type Snapshot struct {
 	tree *Tree
 	view *view
 	seq  uint64
+
+	lastIterator *Iterator // Release recycles it and those before it.
 }
 
 // Durable returns a snapshot of the durable batches, which reads under ctx.
 func (t *Tree) Durable(ctx context.Context) Snapshot {
 	v, seq := t.pin(&t.durable)
-	return Snapshot{ctx, t, v, seq}
+	return Snapshot{ctx: ctx, tree: t, view: v, seq: seq}
 }
 
 // Latest returns a snapshot of all applied batches, which reads under ctx.
 func (t *Tree) Latest(ctx context.Context) Snapshot {
 	v, seq := t.pin(&t.applied)
-	return Snapshot{ctx, t, v, seq}
+	return Snapshot{ctx: ctx, tree: t, view: v, seq: seq}
 }
 
 // Seq is the last batch that the snapshot shows, or zero if it shows only what the tree was opened with.
@@ -37,6 +40,13 @@ func (s *Snapshot) Release() {
 	if s.view != nil {
 		s.view.unpin()
 		s.view = nil
+	}
+	for s.lastIterator != nil {
+		it := s.lastIterator
+		s.lastIterator = it.snapshot.lastIterator
+		it.merger.reset()
+		*it = Iterator{merger: it.merger, bounds: it.bounds[:0]}
+		iterators.Put(it)
 	}
 }
 
@@ -69,21 +79,27 @@ func (s *Snapshot) Sweep(within keys.Interval) *Iterator {
 }
 
 func (s *Snapshot) iterate(within keys.Interval, access sstable.Access) *Iterator {
-	within = cloneInterval(within.Intersect(s.tree.bounds))
-	it := &Iterator{snapshot: *s, within: within, target: within.Start, mustSeek: true}
+	it := iterators.Get().(*Iterator)
+	within = within.Intersect(s.tree.bounds)
+	it.bounds = append(append(it.bounds, within.Start...), within.End...)
+	within = keys.Interval{Start: it.bounds[:len(within.Start)], End: it.bounds[len(within.Start):]}
+	it.snapshot, it.within, it.target, it.mustSeek = *s, within, within.Start, true
+	s.lastIterator = it
 	if !within.Empty() {
 		it.discarded = maskFor(s.view.buffers, s.seq, within)
-		it.merger.heads = make([]head, 0, len(s.view.buffers)+len(s.view.runs))
 		it.merger.addBuffers(s.view.buffers, s.seq, access.OnePartition)
 		it.merger.addRuns(s.ctx, s.view.runs, within, access)
 	}
 	return it
 }
 
+var iterators = sync.Pool{New: func() any { return new(Iterator) }}
+
 // Iterator walks forward through a snapshot's rows.
 type Iterator struct {
 	snapshot  Snapshot
 	within    keys.Interval
+	bounds    []byte // Holds within.
 	merger    merger
 	discarded mask
 	pacer     pacer
@@ -110,7 +126,7 @@ func (it *Iterator) Next() bool {
 	}
 	it.mustSeek = false
 	if it.onRow = it.settle(); !it.onRow {
-		m.heads = nil
+		m.heads = m.heads[:0]
 	}
 	return it.onRow
 }
@@ -155,7 +171,7 @@ func (it *Iterator) leapGap(continuing bool) bool {
 	return false
 }
 
-// Key returns the current key, which is read-only and valid until the next Next.
+// Key returns the current key, which is read-only and valid until the next Next, or Release.
 func (it *Iterator) Key() []byte { return it.merger.key() }
 
 // Value returns the current value, which is read-only and valid until Release.

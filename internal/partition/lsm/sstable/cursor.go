@@ -67,6 +67,9 @@ func (c *Cursor) Reset(ctx context.Context, table *Table, end []byte, access Acc
 	*c = Cursor{ctx: ctx, table: table, end: end, access: access, key: c.key[:0], sectionNumber: -1}
 }
 
+// Close lets go of the table. A Reset will reuse the cursor's own memory.
+func (c *Cursor) Close() { *c = Cursor{key: c.key[:0]} }
+
 // Seek moves to the first row at or after key, which must be above the current
 // row, and reports whether there is one.
 func (c *Cursor) Seek(key []byte) bool {
