@@ -1,5 +1,5 @@
 // Package bench is a load generator for any service that speaks Azure Storage's
-// REST API. It shares no code with the server.
+// REST API. It shares no protocol code with the server.
 //
 // Invariants:
 //  1. In an open loop a request is timed from when it was due, retries included,

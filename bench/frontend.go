@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"net"
@@ -12,6 +13,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"strake/internal/socket"
 )
 
 type service int
@@ -68,9 +71,8 @@ func newFrontend(urls Frontend, config *tls.Config) (*frontend, error) {
 			l.addr = net.JoinHostPort(parsed.Host, parsed.Scheme)
 		}
 		if parsed.Scheme == "https" {
-			if l.tls = config; config == nil {
-				l.tls = new(tls.Config)
-			}
+			l.tls = cmp.Or(config, new(tls.Config)).Clone()
+			l.tls.ServerName = parsed.Hostname()
 		}
 		f.listeners[i] = l
 	}
@@ -106,15 +108,12 @@ func (l *listener) connect(now time.Time, timeout time.Duration) (*connection, e
 		l.mu.Unlock()
 	}
 	dialer := &net.Dialer{Timeout: timeout}
-	var conn net.Conn
-	var err error
-	if l.tls != nil {
-		conn, err = tls.DialWithDialer(dialer, "tcp", l.addr, l.tls)
-	} else {
-		conn, err = dialer.Dial("tcp", l.addr)
-	}
+	conn, err := dialer.Dial("tcp", l.addr)
 	if err != nil {
 		return nil, err
+	}
+	if conn = socket.Adopt(conn); l.tls != nil {
+		conn = tls.Client(conn, l.tls)
 	}
 	return &connection{Conn: conn, reader: bufio.NewReaderSize(conn, 8<<10)}, nil
 }
@@ -133,7 +132,7 @@ func (l *listener) exchange(head, body []byte, response *fasthttp.Response, now 
 	if err == nil && len(body) == 0 {
 		_, err = conn.Write(head)
 	} else if err == nil {
-		_, err = (&net.Buffers{head, body}).WriteTo(conn.Conn)
+		err = socket.WriteAll(conn.Conn, net.Buffers{head, body})
 	}
 	if err == nil {
 		err = response.Read(conn.reader)

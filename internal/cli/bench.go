@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/json"
@@ -16,12 +17,18 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"runtime"
 	"strake/bench"
 	"strake/internal/admin"
+	"strake/internal/host"
+	"strake/internal/node"
 )
 
-// benchGCPercent keeps the generator's own collector out of the figures.
-const benchGCPercent = 400
+const (
+	// benchGCPercent keeps the generator's own collector out of the figures.
+	benchGCPercent = 400
+	benchHeapBytes = 4 << 30
+)
 
 func benchCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -42,6 +49,7 @@ To generate load from several machines, give each the same --seed, --shards and
 	f := cmd.Flags()
 	dir := f.String("dir", defaultDir, "the cluster's directory")
 	connections := f.StringArray("connection-string", nil, "reach a front-end by this, in place of --dir; may be repeated")
+	cpus := f.Int("cpus", 0, "processors for the generator (default all, or a quarter if the servers are on this machine)")
 	startAt := f.Int64("start-at", 0, "once the data is written, wait for this Unix time")
 	f.IntSliceVar(&o.Rates, "rate", nil, "requests a second, in an open loop; several make stages (default a closed loop)")
 	f.IntVar(&o.Clients, "clients", 0, "the most requests in flight (default 512 in a closed loop, 4096 in an open one)")
@@ -91,6 +99,8 @@ To generate load from several machines, give each the same --seed, --shards and
 			}
 		}
 		debug.SetGCPercent(benchGCPercent)
+		runtime.GOMAXPROCS(cmp.Or(*cpus, generatorCPUs(runtime.GOMAXPROCS(0), o)))
+		host.PreferHugePages(min(benchHeapBytes, int64(node.MachineMemory()/4)))
 		result, err := bench.Run(cmd.Context(), o)
 		if err != nil {
 			return err
@@ -99,6 +109,13 @@ To generate load from several machines, give each the same --seed, --shards and
 	}
 	cmd.AddCommand(benchMergeCommand())
 	return cmd
+}
+
+func generatorCPUs(machine int, o bench.Options) int {
+	if o.ServerUsage != nil && o.ServerUsage().ResidentBytes > 0 {
+		return max(2, machine/4)
+	}
+	return machine
 }
 
 func checkBenchOptions(o bench.Options) error {

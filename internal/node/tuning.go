@@ -8,6 +8,7 @@ import (
 	"runtime/metrics"
 
 	"strake/internal/admin"
+	"strake/internal/host"
 )
 
 const (
@@ -24,6 +25,9 @@ const (
 	heapPercent  = 90
 	programBytes = 40 << 20
 	minHeapBytes = 88 << 20
+
+	// Huge pages round memory up, which a small budget cannot spare.
+	minHugePageBudget = 512 << 20
 )
 
 // MachineMemory is the size of this machine's memory, or a modest guess where
@@ -57,8 +61,12 @@ func tuneRuntime(config *Config) {
 	if config.CPUs > 0 && unset("GOMAXPROCS") {
 		runtime.GOMAXPROCS(config.CPUs)
 	}
+	host.CalmMonitor()
 	if config.Has(admin.Coordinator) { // The managers' memory grows with the cluster, and has no budget.
 		return
+	}
+	if config.memoryBudget() >= minHugePageBudget && unset("GOMEMLIMIT") {
+		host.PreferHugePages(config.memoryBudget())
 	}
 	if unset("GOGC") {
 		paceCollector(0)

@@ -42,7 +42,8 @@ type Command struct {
 
 	// Run returns the reply. If it returns an error its writes are discarded: a
 	// *Refusal reaches the caller as an answer, and anything else as a failure
-	// that was not applied. Args and Body are valid for good, and read-only.
+	// that was not applied. Args and Body are valid for good, and read-only. A reply
+	// of buffer.MinBytes or more must be in memory that nothing else has: it is recycled.
 	Run func(tx Tx, request Request) ([]byte, error)
 }
 
@@ -65,7 +66,7 @@ type Guard struct {
 // Refusal is a command's considered answer that it will not do what was asked,
 // such as "no such row". It is as true of the state as any read.
 type Refusal struct {
-	Code   string
+	Code   string // One word.
 	Detail string
 }
 
@@ -75,7 +76,7 @@ func (r *Refusal) Error() string { return r.Code + ": " + r.Detail }
 type Executor interface {
 	// Execute returns the command's reply, a *Refusal, or an error whose rpc code
 	// says whether the command may have been applied. It returns by ctx's deadline,
-	// and within a bound of its own if there is none.
+	// and within a bound of its own if there is none. The reply is the caller's to recycle.
 	Execute(ctx context.Context, command *Command, request Request) ([]byte, error)
 }
 

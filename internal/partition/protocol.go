@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"strings"
 	"time"
 
 	"strake/internal/coordinator"
@@ -31,7 +32,7 @@ type Claim struct {
 // Claim returns the range's current claim.
 func (r Range) Claim() Claim { return Claim{r.ID, r.Epoch} }
 
-// Execute runs a command: an Envelope, answered as ParseAnswer expects. It fails
+// Execute runs a command: an Envelope, answered with its reply or refusal. It fails
 // with NotOwner if the server neither serves nor is opening that claim. A
 // request for a range that is opening waits briefly for it.
 var (
@@ -65,27 +66,15 @@ func ParseEnvelope(body []byte) (Envelope, error) {
 	return e, r.Err()
 }
 
-// An answer's first byte says what the rest is.
-const (
-	answerReply   = 0
-	answerRefusal = 1
-)
-
-// ReplyHead precedes a command's reply in an answer.
-var ReplyHead = []byte{answerReply}
-
-// Answer encodes the refusal as an answer.
-func (r *Refusal) Answer() []byte {
-	return append(wire.AppendBytes([]byte{answerRefusal}, r.Code), r.Detail...)
+// AsError puts the refusal in the form in which it travels.
+func (r *Refusal) AsError() error {
+	return &rpc.Error{Code: rpc.Refused, Message: r.Code + " " + r.Detail}
 }
 
-// ParseAnswer returns a command's reply, which aliases answer, or its *Refusal.
-func ParseAnswer(answer []byte) ([]byte, error) {
-	r := wire.NewReader(answer)
-	if r.Byte() == answerReply {
-		return r.Rest(), r.Err()
-	}
-	return nil, &Refusal{Code: r.Text(), Detail: string(r.Rest())}
+// ParseRefusal reverses AsError, for an error with the code rpc.Refused.
+func ParseRefusal(err error) *Refusal {
+	code, detail, _ := strings.Cut(err.Error(), " ")
+	return &Refusal{code, detail}
 }
 
 // What the manager commands of servers. Each is safe to repeat.

@@ -20,6 +20,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"strake/internal/buffer"
 )
 
 // Lane picks the connection that a method travels on.
@@ -120,9 +122,12 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 			return
 		}
 		out.awaitRoom()
-		call := Call{out: out, id: f.id, bodyOwned: f.bodyOwned}
+		call := Call{out: out, id: f.id}
+		if f.bodyOwned {
+			call.owned = f.body
+		}
 		if f.tag == pingTag {
-			call.Reply(nil, nil)
+			call.Reply(nil)
 			return
 		}
 		e.dispatch(f.tag, call, f.body)
@@ -142,24 +147,31 @@ func (e *Endpoint) dispatch(method uint16, call Call, body []byte) {
 // answered exactly once, from any goroutine. Answering may run the caller's
 // callback directly, so hold no lock while doing it.
 type Call struct {
-	out       *outbox
-	id        uint64
-	local     Done // Set in place of out when the caller is this endpoint.
-	bodyOwned bool
+	out   *outbox
+	id    uint64
+	local Done   // Set in place of out when the caller is this endpoint.
+	owned []byte // The request, if it is in memory of its own.
 }
 
-// Keep returns the request's body in memory that outlives the handler. The
-// bytes may be shared with the sender and must not be changed.
-func (c Call) Keep(body []byte) []byte { return keep(body, c.bodyOwned) }
+// Keep returns the request's body, or part of it, in memory that outlives the handler.
+func (c Call) Keep(body []byte) []byte { return keep(body, c.owned != nil) }
 
-// Reply answers with head followed by body. Head is copied; body must never
-// change afterwards.
-func (c Call) Reply(head, body []byte) {
+// Recycle says that the handler has finished with the request, and with all that Keep returned.
+func (c Call) Recycle() { buffer.Put(c.owned) }
+
+// Reply answers with body, which must never change afterwards.
+func (c Call) Reply(body []byte) { c.reply(body, false) }
+
+// Give is Reply for a body that nobody else has, and that is the caller's or the
+// buffer pool's from now on.
+func (c Call) Give(body []byte) { c.reply(body, true) }
+
+func (c Call) reply(body []byte, given bool) {
 	if c.local != nil {
-		c.local(Reply{Body: join(head, body), owned: true}, nil)
-		return
+		c.local(Reply{Body: body, owned: given}, nil)
+	} else {
+		c.out.push(c.id, 0, nil, body, given)
 	}
-	c.out.push(c.id, 0, head, body)
 }
 
 // Fail answers with err, keeping its Code.
@@ -168,7 +180,7 @@ func (c Call) Fail(err error) {
 		c.local(Reply{}, &Error{CodeOf(err), err.Error()})
 		return
 	}
-	c.out.push(c.id, uint16(CodeOf(err)), []byte(err.Error()), nil)
+	c.out.push(c.id, uint16(CodeOf(err)), []byte(err.Error()), nil, false)
 }
 
 // Sleep waits for d, or returns ctx's error if that ends first.

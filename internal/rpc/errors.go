@@ -23,6 +23,7 @@ const (
 	Invalid     Code = 10 // The request can never succeed.
 	Corrupt     Code = 11 // Stored bytes failed their checksum.
 	Full        Code = 12 // There is no disk space for it.
+	Refused     Code = 13 // The receiver considered it, and the message is its answer.
 )
 
 // Error is a failure with a Code.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+
+	"strake/internal/socket"
 )
 
 // Network makes connections. Simulations and fault injection supply their own.
@@ -17,16 +19,29 @@ type TCP struct{ TLS *tls.Config }
 
 // Listen implements Network.
 func (t TCP) Listen(addr string) (net.Listener, error) {
-	if t.TLS != nil {
-		return tls.Listen("tcp", addr, t.TLS)
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, err
 	}
-	return net.Listen("tcp", addr)
+	if listener = socket.Listener(listener); t.TLS != nil {
+		listener = tls.NewListener(listener, t.TLS)
+	}
+	return listener, nil
 }
 
-// Dial implements Network.
+// Dial implements Network. A TLS handshake happens with the first write.
 func (t TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	if t.TLS != nil {
-		return (&tls.Dialer{Config: t.TLS}).DialContext(ctx, "tcp", addr)
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
 	}
-	return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if conn = socket.Adopt(conn); t.TLS == nil {
+		return conn, nil
+	}
+	config := t.TLS
+	if config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	return tls.Client(conn, config), nil
 }

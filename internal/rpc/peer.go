@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"strake/internal/buffer"
 )
 
 const (
@@ -26,7 +28,7 @@ type Reply struct {
 	owned bool
 }
 
-// Keep returns the body in memory that outlives the callback.
+// Keep returns the body in memory that is the caller's to change or recycle.
 func (r Reply) Keep() []byte { return keep(r.Body, r.owned) }
 
 // Done receives the outcome of a request. It must not block.
@@ -55,7 +57,7 @@ func (p *Peer) Addr() string { return p.addr }
 func (p *Peer) Local() bool { return p.addr == p.endpoint.addr }
 
 // Send starts a request made of head followed by body, and never blocks. Head
-// is copied; body must never change afterwards. Done runs exactly once, perhaps
+// is copied; body must not change unless the request succeeds. Done runs exactly once, perhaps
 // before Send returns, so hold no lock while sending. A peer that has gone
 // silent fails the request; one that is merely slow does not, so callers keep
 // their own deadlines.
@@ -66,7 +68,8 @@ func (p *Peer) Send(method Method, head, body []byte, done Done) {
 	case p.endpoint.ctx.Err() != nil:
 		done(Reply{}, Errorf(Unreachable, "%s: this node is shutting down", method.Name))
 	case p.Local():
-		p.endpoint.dispatch(method.ID, Call{local: done, bodyOwned: true}, join(head, body))
+		request := buffer.Join(head, body)
+		p.endpoint.dispatch(method.ID, Call{local: done, owned: request}, request)
 	default:
 		if err := p.link(method.Lane).send(method.ID, head, body, done); err != nil {
 			done(Reply{}, err)
@@ -130,7 +133,7 @@ func (l *link) send(method uint16, head, body []byte, done Done) error {
 	}
 	l.lastID++
 	l.pending[l.lastID] = done
-	l.out.push(l.lastID, method, head, body)
+	l.out.push(l.lastID, method, head, body, false)
 	if !l.watching {
 		l.watching, l.silence = true, 0
 		time.AfterFunc(watchInterval, l.watch)
@@ -189,7 +192,7 @@ func (l *link) watch() {
 		return
 	}
 	if l.silence%pingAfter == 0 {
-		l.out.push(0, pingTag, nil, nil)
+		l.out.push(0, pingTag, nil, nil, false)
 	}
 	time.AfterFunc(watchInterval, l.watch)
 }

@@ -57,7 +57,7 @@ func (p Procedure[Request, Response]) Serve(e *Endpoint, serve func(context.Cont
 			if response, err := serve(ctx, request); err != nil {
 				call.Fail(err)
 			} else {
-				call.Reply(nil, wire.Marshal(response))
+				call.Reply(wire.Marshal(response))
 			}
 		}()
 	})

@@ -17,7 +17,7 @@ import (
 var echo = rpc.Method{ID: 0x7001, Name: "echo", Lane: rpc.Data}
 
 func serveEcho(e *rpc.Endpoint) {
-	e.Handle(echo, func(call rpc.Call, body []byte) { call.Reply(nil, call.Keep(body)) })
+	e.Handle(echo, func(call rpc.Call, body []byte) { call.Reply(call.Keep(body)) })
 }
 
 func TestBodiesOfEverySizeArriveWholeAndInOrder(t *testing.T) {
@@ -78,7 +78,7 @@ func TestASlowAnswerFromALivePeerIsWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := rpctest.NewNetwork()
 		network.Endpoint(t, "server").Handle(echo, func(call rpc.Call, _ []byte) {
-			time.AfterFunc(time.Minute, func() { call.Reply(nil, nil) })
+			time.AfterFunc(time.Minute, func() { call.Reply(nil) })
 		})
 		if _, err := network.Endpoint(t, "client").Peer("server").Call(context.Background(), echo, nil, nil); err != nil {
 			t.Fatal(err)

@@ -74,10 +74,10 @@ func (r fixedRoute) Execute(ctx context.Context, command *partition.Command, req
 	defer cancel()
 	envelope := partition.Envelope{Claim: r.claim, Op: command.Op, Request: request}
 	answer, err := r.peer.Call(ctx, partition.Execute, envelope.AppendHead(nil), request.Body)
-	if err != nil {
-		return nil, err
+	if rpc.CodeOf(err) == rpc.Refused {
+		return nil, partition.ParseRefusal(err)
 	}
-	return partition.ParseAnswer(answer)
+	return answer, err
 }
 
 // run returns a view with a refusal too.

@@ -96,6 +96,7 @@ func (c *call) sendContent(content *blob.Content, p proof) error {
 		return c.sendSummed(content, p)
 	case content.Served() && !p.structured:
 		c.w.Send(content.Data)
+		c.w.Recycle(content.Buffer)
 		return nil
 	}
 	source, err := c.open(content)

@@ -8,6 +8,8 @@ import (
 	"net/netip"
 	"sync/atomic"
 	"time"
+
+	"strake/internal/socket"
 )
 
 // lingerTimeout bounds how long a closing connection listens to a client that is still sending.
@@ -29,7 +31,7 @@ func (l listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	peer, _ := netip.ParseAddrPort(inner.RemoteAddr().String()) // Without one, a peer is trusted with nothing.
-	if l.tls != nil {
+	if inner = socket.Adopt(inner); l.tls != nil {
 		inner = tls.Server(inner, l.tls)
 	}
 	return &conn{Conn: inner, peer: peer.Addr().Unmap()}, nil

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"strake/internal/buffer"
 )
 
 // Response is what a handler fills in. Its zero value is an empty 200. If the
@@ -21,6 +23,7 @@ type Response struct {
 	values  []byte // The headers' values, end to end.
 
 	whole    []byte
+	recycled []byte
 	download Download
 	length   int64 // Of download, or of the body that a HEAD describes.
 }
@@ -83,6 +86,9 @@ func (w *Response) Headers() iter.Seq2[string, []byte] {
 // Send makes body the response's body. It must not change afterwards.
 func (w *Response) Send(body []byte) { w.whole = body }
 
+// Recycle gives b to the buffer pool once the response has been sent.
+func (w *Response) Recycle(b []byte) { w.recycled = b }
+
 // Stream makes the body the length bytes that source writes after the handler has
 // returned; the Request is still good then. If source fails, the connection is
 // cut. It is closed in any case.
@@ -110,6 +116,7 @@ func (w *Response) Reset() {
 	if w.download != nil {
 		w.download.Close()
 	}
+	buffer.Put(w.recycled)
 	*w = Response{Body: w.Body[:0], headers: w.headers[:0], values: w.values[:0]}
 }
 

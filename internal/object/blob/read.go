@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 
+	"strake/internal/buffer"
 	"strake/internal/coordinator"
 	"strake/internal/partition"
 	"strake/internal/stream"
@@ -59,6 +60,7 @@ type Content struct {
 	Pieces  []Piece
 	Extents []stream.Extent
 	Data    []byte
+	Buffer  []byte // All the memory that Data and the rest lie in, for whoever would recycle it.
 }
 
 // code leaves out Data.
@@ -108,8 +110,7 @@ func (r Ref) Locate(ctx context.Context, snapshot Ticks, k Conditions) (*Content
 }
 
 // The reply to a read is its data, the rest of its Content, and the length of the
-// data. In that order it usually fits in the buffer that the data arrived in
-// from its extent, in the room left by the blocks' headers, and saves a copy.
+// data. In that order it fits in the buffer that Gather made, and saves a copy.
 const dataLengthBytes = 4
 
 func (r Ref) read(ctx context.Context, args *readArgs) (*Content, error) {
@@ -121,7 +122,7 @@ func (r Ref) read(ctx context.Context, args *readArgs) (*Content, error) {
 	if end < 0 || int(binary.LittleEndian.Uint32(reply[end:])) > end {
 		return nil, wire.ErrMalformed
 	}
-	content := &Content{Data: reply[:binary.LittleEndian.Uint32(reply[end:])]}
+	content := &Content{Buffer: reply, Data: reply[:binary.LittleEndian.Uint32(reply[end:])]}
 	_, err = decode(reply[len(content.Data):end], content)
 	return content, err
 }
@@ -164,10 +165,7 @@ type SpanReader func(dst []byte, span stream.Span, offset, length int64) ([]byte
 
 // Gather returns the bytes within a range, which contains all the pieces.
 func Gather(pieces []Piece, within Range, read SpanReader) (dst []byte, err error) {
-	if len(pieces) == 1 && pieces[0].hasSpan() && pieces[0].Length == within.Len() {
-		return read(nil, pieces[0].Span, pieces[0].Skip, pieces[0].Length)
-	}
-	dst = make([]byte, 0, within.Len()+usualMessageBytes)
+	dst = buffer.Get(int(within.Len()) + 2*usualMessageBytes)[:0]
 	for _, p := range pieces {
 		dst = append(dst, make([]byte, p.Offset-within.From)...)
 		if len(p.Inline) > 0 {

@@ -352,7 +352,7 @@ func (s *server) execute(call rpc.Call, body []byte) {
 		call.Fail(err)
 		return
 	}
-	time.AfterFunc(time.Millisecond, func() { call.Reply(partition.ReplyHead, []byte(s.self.ID)) })
+	time.AfterFunc(time.Millisecond, func() { call.Reply([]byte(s.self.ID)) })
 }
 
 func (s *server) sendHeartbeats(ctx context.Context, leader rpc.Caller) {

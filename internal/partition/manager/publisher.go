@@ -81,7 +81,7 @@ func (p *publisher) publish(through uint64) {
 	p.watches = nil
 	p.mu.Unlock()
 	for _, w := range watches {
-		w.call.Reply(nil, update)
+		w.call.Reply(update)
 	}
 }
 
@@ -137,7 +137,7 @@ func (p *publisher) watch(call rpc.Call, body []byte) {
 	} else if update, err := p.updateOrHold(call, version); err != nil {
 		call.Fail(err)
 	} else if update != nil {
-		call.Reply(nil, update)
+		call.Reply(update)
 	}
 }
 
@@ -167,7 +167,7 @@ func (p *publisher) expireWatches() {
 	p.watches = p.watches[n:]
 	p.mu.Unlock()
 	for _, w := range expired {
-		w.call.Reply(nil, update)
+		w.call.Reply(update)
 	}
 }
 

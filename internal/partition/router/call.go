@@ -13,6 +13,8 @@ const (
 	// supersededGrace is how long a write waits for an owner that has been replaced.
 	supersededGrace = 250 * time.Millisecond
 
+	quickAnswer = 50 * time.Millisecond
+
 	// deadlineGrain is the span of arrivals that share one timer.
 	deadlineGrain = 250 * time.Millisecond
 
@@ -31,17 +33,27 @@ type call struct {
 	head     []byte
 	done     rpc.Done
 	answered chan outcome
+	nudger   *time.Timer
 }
 
 type outcome struct {
 	answer []byte
 	err    error
+	nudge  bool // No answer yet: it is time to watch for other things too.
 }
 
 func newCall() *call {
-	c := &call{answered: make(chan outcome, 1)}
-	c.done = func(reply rpc.Reply, err error) { c.answered <- outcome{reply.Keep(), err} }
+	c := &call{answered: make(chan outcome, 2)}
+	c.done = func(reply rpc.Reply, err error) { c.answered <- outcome{answer: reply.Keep(), err: err} }
 	return c
+}
+
+func (c *call) nudgeAfter(d time.Duration) {
+	if c.nudger == nil {
+		c.nudger = time.AfterFunc(d, func() { c.answered <- outcome{nudge: true} })
+	} else {
+		c.nudger.Reset(d)
+	}
 }
 
 // attempt sends a request along route once.
@@ -60,11 +72,17 @@ func (r *Router) attempt(
 	c.head = envelope.AppendHead(c.head[:0])
 	route.peer.Send(method, c.head, request.Body, c.done)
 
-	select {
-	case o := <-c.answered:
-		if cap(c.head) <= maxPooledHeadBytes {
+	// Nearly every answer is quick, and a select on channels that all requests
+	// share would cost it more than the rest of this package does.
+	c.nudgeAfter(quickAnswer)
+	if o := <-c.answered; !o.nudge {
+		if c.nudger.Stop() && cap(c.head) <= maxPooledHeadBytes {
 			r.calls.Put(c)
 		}
+		return o.answer, o.err
+	}
+	select {
+	case o := <-c.answered:
 		return o.answer, o.err
 	case <-route.superseded:
 		if command.Effect == partition.Reads {

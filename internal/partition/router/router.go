@@ -81,7 +81,10 @@ func (r *Router) Execute(ctx context.Context, command *partition.Command, reques
 		route := r.table.Load().find(request.Key)
 		answer, err := r.attempt(ctx, expired, route, command, request)
 		if err == nil {
-			return partition.ParseAnswer(answer)
+			return answer, nil
+		}
+		if rpc.CodeOf(err) == rpc.Refused {
+			return nil, partition.ParseRefusal(err)
 		}
 		if !mayResend(command.Effect, rpc.CodeOf(err)) {
 			return nil, err

@@ -46,7 +46,7 @@ func start(t testing.TB, endpoint *rpc.Endpoint) (*router.Router, maps) {
 	return r, manager
 }
 
-func succeed(call rpc.Call, _ []byte) { call.Reply(partition.ReplyHead, nil) }
+func succeed(call rpc.Call, _ []byte) { call.Reply(nil) }
 func ignore(rpc.Call, []byte)         {}
 
 func failWith(code rpc.Code) rpc.Handler {
@@ -116,7 +116,7 @@ func TestOutcomes(t *testing.T) {
 func TestARefusalIsAnAnswer(t *testing.T) {
 	endpoint := rpctest.NewNetwork().Endpoint(t, "self")
 	refusal := &partition.Refusal{Code: "NoSuchRow", Detail: "k"}
-	endpoint.Handle(partition.Execute, func(call rpc.Call, _ []byte) { call.Reply(nil, refusal.Answer()) })
+	endpoint.Handle(partition.Execute, func(call rpc.Call, _ []byte) { call.Fail(refusal.AsError()) })
 	r, manager := start(t, endpoint)
 	go func() { manager <- ownedBy("self", 1) }() // The request waits for the first map.
 	_, err := r.Execute(t.Context(), write, partition.Request{})
@@ -141,7 +141,7 @@ func TestAWholeMapDoesNotDisturbSettledRanges(t *testing.T) {
 func BenchmarkExecute(b *testing.B) {
 	const ranges = 10000
 	endpoint := rpctest.NewNetwork().Endpoint(b, "self")
-	endpoint.Handle(partition.Execute, func(call rpc.Call, _ []byte) { call.Reply(nil, partition.ReplyHead) })
+	endpoint.Handle(partition.Execute, func(call rpc.Call, _ []byte) { call.Reply(nil) })
 	r, manager := start(b, endpoint)
 	routes := make([]partition.Route, ranges)
 	for i := range routes {

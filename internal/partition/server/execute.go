@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"strake/internal/buffer"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 )
@@ -262,10 +263,13 @@ func (j *job) succeed() {
 		return
 	}
 	j.r.server.gate.leave(j.pass)
-	if j.refusal != nil {
-		j.call.Reply(nil, j.refusal.Answer())
-	} else {
-		j.call.Reply(partition.ReplyHead, j.reply)
+	switch {
+	case j.refusal != nil:
+		j.call.Fail(j.refusal.AsError())
+	case len(j.reply) >= buffer.MinBytes:
+		j.call.Give(j.reply)
+	default:
+		j.call.Reply(j.reply)
 	}
 }
 

@@ -48,8 +48,8 @@ func (s *Set) OpenBlobs() *BlobWriter {
 
 // Write durably appends payload. An attempt that fails leaves only garbage.
 func (w *BlobWriter) Write(ctx context.Context, payload []byte) (span stream.Span, err error) {
-	blocks := stream.AppendBlocks(nil, payload)
 	for range maxAttempts {
+		blocks := asBlocks(payload) // Those of a failed attempt may still be on their way out.
 		extent, offset, sent := w.send(blocks)
 		for extent == nil {
 			if err := w.allocateSpare(ctx); err != nil {

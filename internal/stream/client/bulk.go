@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"strake/internal/buffer"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -26,6 +27,7 @@ const (
 // bulkAppend is a large append on its way to three replicas.
 type bulkAppend struct {
 	extent  *location
+	blocks  []byte
 	sentAt  time.Time
 	answers chan bulkAnswer
 }
@@ -36,9 +38,13 @@ type bulkAnswer struct {
 	err  error
 }
 
+func asBlocks(payload []byte) []byte {
+	return stream.AppendBlocks(buffer.Get(int(stream.StoredBytes(int64(len(payload)))))[:0], payload)
+}
+
 // sendBulk never blocks or calls back, so a lock may order the calls to it.
 func sendBulk(extent *location, offset int64, blocks []byte) bulkAppend {
-	a := bulkAppend{extent, time.Now(), make(chan bulkAnswer, len(extent.replicas))}
+	a := bulkAppend{extent, blocks, time.Now(), make(chan bulkAnswer, len(extent.replicas))}
 	head := stream.AppendHeader{Extent: extent.extent.ID, Offset: offset}.AppendTo(nil)
 	for _, replica := range extent.replicas {
 		replica.peer.Send(stream.AppendBulk, head, blocks, func(_ rpc.Reply, err error) {
@@ -48,7 +54,8 @@ func sendBulk(extent *location, offset int64, blocks []byte) bulkAppend {
 	return a
 }
 
-// await returns nil once all three replicas have synced the append.
+// await returns nil once all three replicas have synced the append, and then
+// recycles its blocks.
 func (c *Client) await(ctx context.Context, a bulkAppend) error {
 	waitingFor := a.extent.nodes()
 	deadline := a.sentAt.Add(bulkTimeout)
@@ -69,6 +76,7 @@ func (c *Client) await(ctx context.Context, a bulkAppend) error {
 			deadline = answer.at.Add(answer.at.Sub(a.sentAt) + bulkLagAllowed)
 		}
 	}
+	buffer.Put(a.blocks)
 	return nil
 }
 
@@ -104,7 +112,7 @@ func (c *Client) fill(ctx context.Context, extent *location, payload []byte) err
 	for len(payload) > 0 || len(inFlight) > 0 {
 		if len(payload) > 0 && len(inFlight) < tablePiecesInFlight {
 			n := min(len(payload), tablePieceBytes)
-			blocks := stream.AppendBlocks(nil, payload[:n])
+			blocks := asBlocks(payload[:n])
 			inFlight = append(inFlight, sendBulk(extent, offset, blocks))
 			payload, offset = payload[n:], offset+int64(len(blocks))
 			continue

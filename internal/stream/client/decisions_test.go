@@ -56,8 +56,8 @@ func TestCoveringBlocksFindsEveryByte(t *testing.T) {
 	for i, from := range edges {
 		for _, to := range edges[i+1:] {
 			request, skip, take := coveringBlocks(span, from, to-from)
-			got, err := unframe(bytes.Clone(extent[request.Offset:][:request.Length]))
-			if err != nil || !bytes.Equal(got[skip:skip+take], payload[from:to]) {
+			got, err := appendPayload(nil, extent[request.Offset:][:request.Length], int(skip), int(take))
+			if err != nil || !bytes.Equal(got, payload[from:to]) {
 				t.Errorf("bytes %d to %d are wrong: %v", from, to, err)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"strake/internal/buffer"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -22,28 +23,22 @@ const (
 )
 
 // Read appends to dst the length bytes at offset in span, from any good replica.
-// With an empty dst it may return other memory, which the caller then owns.
 func (c *Client) Read(ctx context.Context, dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
 	if offset < 0 || length < 0 || length > span.Length-offset {
 		return nil, rpc.Errorf(rpc.Invalid, "cannot read %d bytes at %d of a span of %d", length, offset, span.Length)
 	}
 	for length > 0 {
 		request, skip, take := coveringBlocks(span, offset, length)
-		var payload []byte
-		err := c.readStored(ctx, request, func(stored []byte) (err error) {
-			payload, err = unframe(stored)
+		err := c.readStored(ctx, request, func(stored []byte) error {
+			defer buffer.Put(stored)
+			longer, err := appendPayload(slices.Grow(dst, int(length)), stored, int(skip), int(take))
+			if err == nil {
+				dst = longer
+			}
 			return err
 		})
 		if err != nil {
 			return nil, err
-		}
-		if int64(len(payload)) < skip+take {
-			return nil, rpc.Errorf(rpc.Corrupt, "extent %d does not hold the span %+v", span.Extent, span)
-		}
-		if wanted := payload[skip : skip+take]; cap(dst) == 0 && take == length {
-			dst = wanted
-		} else {
-			dst = append(slices.Grow(dst, int(length)), wanted...)
 		}
 		offset, length = offset+take, length-take
 	}
@@ -62,15 +57,17 @@ func coveringBlocks(span stream.Span, offset, length int64) (request stream.Read
 	return stream.ReadRequest{Extent: span.Extent, Offset: span.Offset + start, Length: end - start}, skip, take
 }
 
-// unframe checks blocks and joins their payloads in place.
-func unframe(stored []byte) ([]byte, error) {
-	payload, _, stored, err := stream.NextBlock(stored)
-	for len(stored) > 0 && err == nil {
-		var part []byte
-		part, _, stored, err = stream.NextBlock(stored)
-		payload = append(payload, part...)
+// appendPayload checks blocks, and appends the part of their payload that is wanted.
+func appendPayload(dst, stored []byte, skip, take int) ([]byte, error) {
+	for take > 0 {
+		part, _, rest, err := stream.NextBlock(stored)
+		if err != nil || skip > len(part) {
+			return nil, stream.ErrBadBlock
+		}
+		part = part[skip:min(len(part), skip+take)]
+		dst, stored, skip, take = append(dst, part...), rest, 0, take-len(part)
 	}
-	return payload, err
+	return dst, nil
 }
 
 // readStored offers accept the requested bytes from one replica after another,

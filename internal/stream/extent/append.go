@@ -62,6 +62,7 @@ func (n *Node) admit(call rpc.Call, header stream.AppendHeader, blocks []byte) e
 	a := pendingAppend{call: call, replica: r, offset: r.end, size: int64(len(blocks))}
 	if r.isLog {
 		err = n.queueForJournalLocked(a, blocks)
+		call.Recycle()
 	} else {
 		err = n.queueForFileLocked(a, blocks)
 	}
@@ -104,7 +105,7 @@ func (n *Node) concludeLocked(appends []pendingAppend, err error) {
 func answer(appends []pendingAppend, err error) {
 	for _, a := range appends {
 		if err == nil {
-			a.call.Reply(nil, nil)
+			a.call.Reply(nil)
 		} else {
 			a.call.Fail(err)
 		}
@@ -129,5 +130,5 @@ func (n *Node) vouch(call rpc.Call, body []byte) {
 		call.Fail(err)
 		return
 	}
-	call.Reply(emptyResponse, nil)
+	call.Reply(emptyResponse)
 }

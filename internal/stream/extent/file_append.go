@@ -53,6 +53,7 @@ func (n *Node) drainQueue(r *replica) {
 		n.concludeLocked(group, err)
 		for _, a := range group {
 			n.queuedFileBytes -= a.size
+			a.call.Recycle()
 		}
 		if err == nil {
 			n.setFileBytesLocked(r, r.length)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"syscall"
 
+	"strake/internal/buffer"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/stream/extent/journal"
@@ -58,9 +59,9 @@ func (p *readPool) serve(call rpc.Call, body []byte) {
 	}
 	job := readJob{call: call, request: request}
 	if f := p.node.startRead(request); f != nil && request.Length <= maxInlineBytes {
-		job.dst = make([]byte, request.Length)
+		job.dst = buffer.Get(int(request.Length))
 		if p.node.files.readCached(f, job.dst, request.Offset) {
-			call.Reply(nil, job.dst)
+			call.Give(job.dst)
 			return
 		}
 	}
@@ -104,7 +105,7 @@ func (p *readPool) work() {
 		if stored, err := p.node.read(job.request, job.dst); err != nil {
 			job.call.Fail(err)
 		} else {
-			job.call.Reply(nil, stored)
+			job.call.Give(stored)
 		}
 	}
 }
@@ -136,7 +137,7 @@ func (n *Node) read(q stream.ReadRequest, dst []byte) (stored []byte, err error)
 			return nil, rpc.Errorf(rpc.NotFound, "no replica of extent %d here reaches %d", q.Extent, q.Offset+q.Length)
 		}
 		if dst == nil {
-			dst = make([]byte, q.Length)
+			dst = buffer.Get(int(q.Length))
 		}
 		if err = n.readReplica(r, dst, q.Offset); rpc.CodeOf(err) == rpc.Corrupt {
 			n.queueCheck(q.Extent)

@@ -1,0 +1,148 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"net"
+	"runtime"
+	"sync"
+
+	"strake/internal/buffer"
+	"strake/internal/socket"
+)
+
+const (
+	maxOutboxBytes = 64 << 20
+
+	// Bodies of at least this size are sent from where they lie.
+	uncopiedBodyBytes = 8 << 10
+	// maxKeptBytes bounds the memory that a connection keeps between writes.
+	maxKeptBytes = 256 << 10
+)
+
+// outbox queues frames for one connection and writes all that are waiting in
+// one system call.
+type outbox struct {
+	mu      sync.Mutex
+	changed sync.Cond
+	waiting sendQueue
+	closed  bool
+}
+
+// sendQueue is frames in order: their bytes, less the bodies that were too large to copy.
+type sendQueue struct {
+	copied []byte
+	bodies []uncopiedBody
+	size   int
+}
+
+type uncopiedBody struct {
+	at      int // Its place in copied.
+	bytes   []byte
+	recycle bool
+}
+
+func newOutbox() *outbox {
+	o := new(outbox)
+	o.changed.L = &o.mu
+	return o
+}
+
+// push queues a frame. With recycle, body goes to the buffer pool once it is sent.
+func (o *outbox) push(id uint64, tag uint16, head, body []byte, recycle bool) {
+	size := len(head) + len(body)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.closed {
+		return
+	}
+	q := &o.waiting
+	q.copied = binary.LittleEndian.AppendUint32(q.copied, uint32(size))
+	q.copied = binary.LittleEndian.AppendUint64(q.copied, id)
+	q.copied = binary.LittleEndian.AppendUint16(q.copied, tag)
+	q.copied = append(q.copied, head...)
+	if len(body) >= uncopiedBodyBytes {
+		q.bodies = append(q.bodies, uncopiedBody{len(q.copied), body, recycle})
+	} else if q.copied = append(q.copied, body...); recycle {
+		buffer.Put(body)
+	}
+	if q.size == 0 {
+		o.changed.Broadcast()
+	}
+	q.size += headerBytes + size
+}
+
+func (o *outbox) full() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.waiting.size > maxOutboxBytes
+}
+
+// awaitRoom holds back a reader whose peer is not taking its replies.
+func (o *outbox) awaitRoom() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for o.waiting.size > maxOutboxBytes && !o.closed {
+		o.changed.Wait()
+	}
+}
+
+func (o *outbox) close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.closed, o.waiting = true, sendQueue{}
+	o.changed.Broadcast()
+}
+
+// drainTo writes frames until the outbox closes or the connection breaks.
+func (o *outbox) drainTo(conn net.Conn) {
+	defer conn.Close()
+	defer o.close()
+	var sending sendQueue
+	var pieces net.Buffers
+	for o.awaitFrames() {
+		runtime.Gosched() // Goroutines that are ready to run may have frames to add.
+		o.mu.Lock()
+		sending, o.waiting = o.waiting, sending
+		o.changed.Broadcast()
+		o.mu.Unlock()
+
+		pieces = sending.appendPieces(pieces[:0])
+		if socket.WriteAll(conn, pieces) != nil {
+			return
+		}
+		clear(pieces)
+		sending.reset()
+	}
+}
+
+func (o *outbox) awaitFrames() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for o.waiting.size == 0 && !o.closed {
+		o.changed.Wait()
+	}
+	return !o.closed
+}
+
+func (q *sendQueue) appendPieces(pieces net.Buffers) net.Buffers {
+	from := 0
+	for _, body := range q.bodies {
+		pieces, from = append(pieces, q.copied[from:body.at], body.bytes), body.at
+	}
+	if from < len(q.copied) {
+		pieces = append(pieces, q.copied[from:])
+	}
+	return pieces
+}
+
+func (q *sendQueue) reset() {
+	for _, body := range q.bodies {
+		if body.recycle {
+			buffer.Put(body.bytes)
+		}
+	}
+	clear(q.bodies)
+	if *q = (sendQueue{copied: q.copied[:0], bodies: q.bodies[:0]}); cap(q.copied) > maxKeptBytes {
+		q.copied = nil
+	}
+}

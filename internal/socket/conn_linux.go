@@ -1,0 +1,267 @@
+package socket
+
+import (
+	"io"
+	"net"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxTransferBytes bounds one system call, which holds a processor that Go's
+	// scheduler believes to be running Go.
+	maxTransferBytes = 256 << 10
+	maxGathered      = 16
+)
+
+// Adopt takes a TCP connection from Go's poller and returns its replacement.
+// Where it cannot, it returns the connection as it is.
+func Adopt(original net.Conn) net.Conn {
+	tcp, ok := original.(*net.TCPConn)
+	p, err := shared()
+	if !ok || err != nil {
+		return original
+	}
+	c := &conn{poller: p, local: tcp.LocalAddr(), remote: tcp.RemoteAddr()}
+	c.reading.wake, c.writing.wake = make(chan struct{}, 1), make(chan struct{}, 1)
+	c.reading.ready.Store(true)
+
+	raw, err := tcp.SyscallConn()
+	if err != nil || raw.Control(func(fd uintptr) { c.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }) != nil || err != nil {
+		return original
+	}
+	if p.add(c) != nil {
+		c.Close()
+		return original
+	}
+	original.Close()
+	return c
+}
+
+// conn allows one reader and one writer at a time.
+type conn struct {
+	poller        *poller
+	id            int32
+	local, remote net.Addr
+
+	reading, writing direction
+	ending           atomic.Bool // The peer has closed its side, so a short read may not be the last.
+	closed           atomic.Bool
+
+	mu sync.RWMutex // Shared by system calls, so that Close cannot free fd under them.
+	fd int
+}
+
+// direction is the waiting state of a connection's reader, or of its writer.
+type direction struct {
+	turn  sync.Mutex
+	ready atomic.Bool // A system call is worth trying.
+	wake  chan struct{}
+
+	// A deadline is moved far more often than it is met, so the timer is left
+	// alone unless it would be late.
+	expired  atomic.Bool
+	timerMu  sync.Mutex
+	deadline time.Time
+	timer    *time.Timer
+	timerAt  time.Time // Zero while it is not set.
+}
+
+func (d *direction) notify() {
+	if !d.ready.Load() {
+		d.ready.Store(true)
+		d.rouse()
+	}
+}
+
+func (d *direction) rouse() {
+	select {
+	case d.wake <- struct{}{}:
+	default:
+	}
+}
+
+// await returns once d is ready, and makes it not so: an event that comes during
+// the system call that follows is then not lost.
+func (c *conn) await(d *direction) error {
+	for {
+		switch {
+		case c.closed.Load():
+			return net.ErrClosed
+		case d.expired.Load():
+			return os.ErrDeadlineExceeded
+		case d.ready.Swap(false):
+			return nil
+		}
+		<-d.wake
+	}
+}
+
+func (c *conn) setDeadline(d *direction, t time.Time) error {
+	d.timerMu.Lock()
+	defer d.timerMu.Unlock()
+	d.deadline = t
+	c.armTimer(d)
+	return nil
+}
+
+func (c *conn) armTimer(d *direction) {
+	d.expired.Store(false)
+	if d.deadline.IsZero() || !d.timerAt.IsZero() && !d.timerAt.After(d.deadline) || c.closed.Load() {
+		return
+	}
+	if d.timer != nil {
+		d.timer.Stop()
+	}
+	wait := time.Until(d.deadline)
+	if d.timerAt = (time.Time{}); wait <= 0 {
+		d.expired.Store(true)
+		d.rouse()
+		return
+	}
+	d.timerAt, d.timer = d.deadline, time.AfterFunc(wait, func() {
+		d.timerMu.Lock()
+		defer d.timerMu.Unlock()
+		d.timerAt = time.Time{}
+		c.armTimer(d)
+	})
+}
+
+// call makes a system call that cannot block.
+func (c *conn) call(trap uintptr, argument unsafe.Pointer, count, flags int) (int, error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if c.closed.Load() {
+		return 0, net.ErrClosed
+	}
+	n, _, errno := unix.RawSyscall6(trap, uintptr(c.fd), uintptr(argument), uintptr(count), uintptr(flags), 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	c.reading.turn.Lock()
+	defer c.reading.turn.Unlock()
+	for p = p[:min(len(p), maxTransferBytes)]; len(p) > 0; {
+		if err := c.await(&c.reading); err != nil {
+			return 0, c.failure("read", err)
+		}
+		n, err := c.call(unix.SYS_RECVFROM, unsafe.Pointer(&p[0]), len(p), 0)
+		if err == syscall.EAGAIN {
+			continue
+		}
+		// A short read has emptied the socket, so there is no need to ask again.
+		if n == len(p) || n == 0 || c.ending.Load() {
+			c.reading.ready.Store(true)
+		}
+		if n == 0 && err == nil {
+			return 0, io.EOF
+		}
+		return n, c.failure("read", err)
+	}
+	return 0, nil
+}
+
+func (c *conn) Write(p []byte) (int, error) { return c.writeAll(net.Buffers{p}) }
+
+func (c *conn) writeAll(buffers net.Buffers) (written int, err error) {
+	c.writing.turn.Lock()
+	defer c.writing.turn.Unlock()
+	if c.writing.expired.Load() {
+		err = os.ErrDeadlineExceeded
+	}
+	for buffers = consume(buffers, 0); len(buffers) > 0 && err == nil; {
+		var n int
+		if n, err = c.send(buffers); err == syscall.EAGAIN {
+			err = c.await(&c.writing)
+		}
+		if written, buffers = written+n, consume(buffers, n); n == maxTransferBytes {
+			runtime.Gosched()
+		}
+	}
+	return written, c.failure("write", err)
+}
+
+func (c *conn) send(buffers net.Buffers) (int, error) {
+	if first := buffers[0]; len(buffers) == 1 {
+		return c.call(unix.SYS_SENDTO, unsafe.Pointer(&first[0]), min(len(first), maxTransferBytes), unix.MSG_NOSIGNAL)
+	}
+	var vectors [maxGathered]unix.Iovec
+	count, room := 0, maxTransferBytes
+	for _, b := range buffers[:min(len(buffers), maxGathered)] {
+		if b = b[:min(len(b), room)]; len(b) > 0 {
+			vectors[count].Base = &b[0]
+			vectors[count].SetLen(len(b))
+			count, room = count+1, room-len(b)
+		}
+	}
+	message := unix.Msghdr{Iov: &vectors[0]}
+	message.SetIovlen(count)
+	return c.call(unix.SYS_SENDMSG, unsafe.Pointer(&message), unix.MSG_NOSIGNAL, 0)
+}
+
+// consume drops n bytes, and any empty buffers that are then in front.
+func consume(buffers net.Buffers, n int) net.Buffers {
+	for len(buffers) > 0 && n >= len(buffers[0]) {
+		buffers, n = buffers[1:], n-len(buffers[0])
+	}
+	if len(buffers) > 0 {
+		buffers[0] = buffers[0][n:]
+	}
+	return buffers
+}
+
+func (c *conn) failure(op string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &net.OpError{Op: op, Net: "tcp", Source: c.local, Addr: c.remote, Err: err}
+}
+
+func (c *conn) Close() error {
+	c.mu.Lock()
+	wasClosed := c.closed.Swap(true)
+	c.mu.Unlock()
+	if wasClosed {
+		return c.failure("close", net.ErrClosed)
+	}
+	for _, d := range []*direction{&c.reading, &c.writing} {
+		d.timerMu.Lock()
+		if d.timer != nil {
+			d.timer.Stop()
+		}
+		d.timerMu.Unlock()
+		d.rouse()
+	}
+	c.poller.remove(c)
+	return c.failure("close", unix.Close(c.fd))
+}
+
+// CloseWrite is net.TCPConn's.
+func (c *conn) CloseWrite() error {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if c.closed.Load() {
+		return c.failure("close", net.ErrClosed)
+	}
+	return c.failure("close", unix.Shutdown(c.fd, unix.SHUT_WR))
+}
+
+func (c *conn) LocalAddr() net.Addr                { return c.local }
+func (c *conn) RemoteAddr() net.Addr               { return c.remote }
+func (c *conn) SetReadDeadline(t time.Time) error  { return c.setDeadline(&c.reading, t) }
+func (c *conn) SetWriteDeadline(t time.Time) error { return c.setDeadline(&c.writing, t) }
+
+func (c *conn) SetDeadline(t time.Time) error {
+	_ = c.SetReadDeadline(t) // Neither can fail.
+	return c.SetWriteDeadline(t)
+}

@@ -1,0 +1,66 @@
+// Package socket makes busy TCP connections cheaper than Go's own.
+//
+// Go wakes a thread for every packet that arrives, and on a virtual machine that
+// can cost more than serving the request in it. Here one poller watches all of a
+// process's connections. While they are quiet it answers each event at once; when
+// they are busy it looks only a few times a millisecond, so that requests are
+// served in batches and their sender has nobody to wake.
+//
+// Invariants:
+//  1. An adopted connection behaves as the net.Conn that it replaces.
+//  2. Batching delays an event by at most pollInterval, and only under load.
+package socket
+
+import (
+	"net"
+	"time"
+)
+
+const (
+	// A poller batches while events come at least this fast, which is when an
+	// interval is long enough to gather several.
+	busyEventsPerSecond = 6000
+	pollInterval        = 400 * time.Microsecond
+	paceWindow          = 20 * time.Millisecond
+)
+
+// pace decides when a poller is busy enough to batch.
+type pace struct {
+	windowStart time.Duration
+	events      int
+	batching    bool
+}
+
+func (p *pace) observe(events int, now time.Duration) (batching bool) {
+	p.events += events
+	if elapsed := now - p.windowStart; elapsed >= paceWindow {
+		*p = pace{windowStart: now, batching: float64(p.events) >= busyEventsPerSecond*elapsed.Seconds()}
+	}
+	return p.batching
+}
+
+// Listener adopts each connection that inner accepts.
+func Listener(inner net.Listener) net.Listener { return listener{inner} }
+
+type listener struct{ net.Listener }
+
+func (l listener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return Adopt(conn), nil
+}
+
+// WriteAll writes the buffers, in one system call if conn allows. It changes the
+// list, but not the bytes.
+func WriteAll(conn net.Conn, buffers net.Buffers) error {
+	if gatherer, ok := conn.(interface {
+		writeAll(net.Buffers) (int, error)
+	}); ok {
+		_, err := gatherer.writeAll(buffers)
+		return err
+	}
+	_, err := buffers.WriteTo(conn)
+	return err
+}

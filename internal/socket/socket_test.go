@@ -1,0 +1,51 @@
+package socket
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"net"
+	"testing"
+
+	"golang.org/x/net/nettest"
+)
+
+func connect() (dialed, accepted net.Conn, stop func(), err error) {
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	defer inner.Close()
+	if dialed, err = net.Dial("tcp", inner.Addr().String()); err != nil {
+		return nil, nil, nil, err
+	}
+	dialed = Adopt(dialed)
+	accepted, err = Listener(inner).Accept()
+	return dialed, accepted, func() { dialed.Close(); accepted.Close() }, err
+}
+
+func TestAnAdoptedConnectionBehavesAsAnyOther(t *testing.T) { nettest.TestConn(t, connect) }
+
+func TestWriteAllSendsEveryBufferInOrder(t *testing.T) {
+	writer, reader, stop, err := connect()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stop()
+	random := rand.NewChaCha8([32]byte{})
+	var buffers net.Buffers
+	for i := range 100 {
+		buffers = append(buffers, make([]byte, i%3*i*i*30))
+		_, _ = random.Read(buffers[i])
+	}
+	want := bytes.Join(buffers, nil)
+	go func() {
+		if err := WriteAll(writer, buffers); err != nil {
+			t.Error(err)
+		}
+		writer.Close()
+	}()
+	if got, err := io.ReadAll(reader); err != nil || !bytes.Equal(got, want) {
+		t.Errorf("got %d bytes of %d, or the wrong ones: %v", len(got), len(want), err)
+	}
+}
