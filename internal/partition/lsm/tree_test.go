@@ -197,6 +197,33 @@ func TestCachedRowsStayCachedThroughFlushAndCompaction(t *testing.T) {
 	}
 }
 
+func TestColdCacheWithRoomWarmsInFewReads(t *testing.T) {
+	const rows = 5000
+	f := newFixture(t, 0, 1<<20)
+	f.load(0, rows, 1000)
+	f = f.reopen(64 << 20)
+	before := f.store.reads
+	for n := range rows {
+		if !f.has(numberedKey(n * 7919 % rows)) {
+			t.Fatal("a row is missing")
+		}
+	}
+	if reads := f.store.reads - before; reads > rows/40 {
+		t.Errorf("%d reads for %d rows", reads, rows)
+	}
+}
+
+func TestCompactionFreesTheBlocksThatItReplaces(t *testing.T) {
+	f := newFixture(t, 64<<20, 1<<20)
+	f.load(0, 5000, 500)
+	one := f.config.Cache.Bytes()
+	f.load(0, 5000, 500)
+	f.must(f.Compact(t.Context(), Everything))
+	if cached := f.config.Cache.Bytes(); cached > one+one/20 {
+		t.Errorf("%d bytes are cached, and one copy of the rows takes %d", cached, one)
+	}
+}
+
 func TestScansLeapTombstonesThatTheyHaveCrossed(t *testing.T) {
 	const deleted = 20_000
 	f := newFixture(t, 0, 1<<20)

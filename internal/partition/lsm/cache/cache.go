@@ -102,6 +102,10 @@ func (c *Cache) evict(place int32) {
 // Capacity is the most that Bytes can be.
 func (c *Cache) Capacity() int64 { return c.capacity }
 
+// HasRoom reports whether the cache is so far from full that pieces are worth
+// loading before they are wanted.
+func (c *Cache) HasRoom() bool { return c.Bytes() < c.capacity/4*3 }
+
 // Bytes is the memory in use, bookkeeping included.
 func (c *Cache) Bytes() int64 {
 	c.mu.Lock()

@@ -159,6 +159,10 @@ func (c *Cursor) fetch(s *section, i int) (block []byte, err error) {
 	if c.cached = block != nil; c.cached {
 		return block, nil
 	}
+	if !c.access.Bulk && c.readAheadBytes == 0 {
+		c.readAheadBytes = minReadAheadBytes
+		return c.table.block(c.ctx, s, i)
+	}
 	at := s.piece(i)
 	if at.offset < c.aheadAt.offset || at.end > c.aheadAt.end {
 		if err := c.readAhead(at); err != nil {

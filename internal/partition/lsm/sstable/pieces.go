@@ -15,6 +15,8 @@ import (
 const (
 	cacheSlotBytes = int(unsafe.Sizeof(cache.Slot[byte]{}))
 	parsedBytes    = int(unsafe.Sizeof(section{})) // A directory takes less.
+
+	groupBlocks = 16 // The most that one miss loads.
 )
 
 func (t *Table) directoryExtent() extent { return extent{t.Bytes - t.DirectoryBytes, t.Bytes} }
@@ -69,13 +71,40 @@ func (t *Table) block(ctx context.Context, s *section, i int) ([]byte, error) {
 		return s.blockFrom(i, first), nil
 	}
 	first, err := s.blocks[i].Load(t.storage.Cache, func() (*byte, error) {
-		piece, err := t.read(ctx, s.piece(i))
-		if err != nil {
-			return nil, err
-		}
-		return t.keepBlock(s, i, piece), nil
+		return t.loadBlock(ctx, s, i)
 	})
 	return s.blockFrom(i, first), err
+}
+
+// loadBlock reads a block, and its neighbours too while the cache has room to
+// spare. A range that has just moved thus warms up in a fraction of the round
+// trips, and data that outgrows the cache is never read on speculation.
+func (t *Table) loadBlock(ctx context.Context, s *section, i int) (first *byte, err error) {
+	from, end := i, i+1
+	if t.storage.Cache.HasRoom() {
+		from, end = s.missingAround(i)
+	}
+	all := extent{s.offset(from), s.offset(end)}
+	blocks, err := t.read(ctx, all)
+	for j := from; j < end && err == nil; j++ {
+		if kept := t.keepBlock(s, j, blocks[s.offset(j)-all.offset:s.offset(j+1)-all.offset]); j == i {
+			first = kept
+		}
+	}
+	return first, err
+}
+
+// missingAround returns block i and the small blocks next to it in its group that are not cached.
+func (s *section) missingAround(i int) (from, end int) {
+	missing := func(j int) bool { return s.blocks[j].Peek() == nil && s.piece(j).length() <= largeBlockBytes }
+	from, end = i, i+1
+	for from%groupBlocks != 0 && missing(from-1) {
+		from--
+	}
+	for end%groupBlocks != 0 && end < s.len() && missing(end) {
+		end++
+	}
+	return from, end
 }
 
 // keepBlock returns the copy's first byte, which is what a block's slot holds: the
