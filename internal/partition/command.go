@@ -113,6 +113,7 @@ type Tx interface {
 	// the Now of every earlier write to these keys, under any owner.
 	Now() time.Time
 
+	// Get returns a row whose Value is read-only and valid for good.
 	Get(key []byte) (row Row, found bool, err error)
 
 	// Scan returns a cursor over the part of within that lies in the range.

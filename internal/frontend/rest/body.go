@@ -25,7 +25,10 @@ func (r *Request) Body() io.Reader { return r.body }
 
 // ReadBody returns the whole body, in memory of its own, or refuses one that is
 // longer than limit.
-func (r *Request) ReadBody(limit int) ([]byte, error) {
+func (r *Request) ReadBody(limit int) ([]byte, error) { return r.ReadBodyInto(nil, limit) }
+
+// ReadBodyInto is like ReadBody, but reuses room if the body fits there.
+func (r *Request) ReadBodyInto(room []byte, limit int) ([]byte, error) {
 	if r.ContentLength > int64(limit) {
 		return nil, bodyTooLarge(limit)
 	}
@@ -38,7 +41,10 @@ func (r *Request) ReadBody(limit int) ([]byte, error) {
 		}
 		defer r.Renew()
 	}
-	body := make([]byte, r.ContentLength)
+	body := room[:min(int64(cap(room)), r.ContentLength)]
+	if room == nil || int64(len(body)) < r.ContentLength {
+		body = make([]byte, r.ContentLength)
+	}
 	if _, err := io.ReadFull(r.body, body); err != nil {
 		return nil, err
 	}

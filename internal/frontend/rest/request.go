@@ -85,12 +85,15 @@ func (r *Request) Header(name string) string {
 // LookupHeader is like Header, but tells an empty header from a missing one.
 func (r *Request) LookupHeader(name string) (value string, found bool) {
 	for i := range r.Headers {
-		if h := &r.Headers[i]; len(h.Name) == len(name) && strings.EqualFold(h.Name, name) {
+		if h := &r.Headers[i]; sameName(h.Name, name) {
 			return h.Value, true
 		}
 	}
 	return "", false
 }
+
+// sameName ignores case, though names are usually sent as they are asked for.
+func sameName(a, b string) bool { return len(a) == len(b) && (a == b || strings.EqualFold(a, b)) }
 
 // Query returns the first query parameter with that name, in any case, or "".
 func (r *Request) Query(name string) string {
@@ -101,7 +104,7 @@ func (r *Request) Query(name string) string {
 // LookupQuery is like Query, but tells an empty parameter from a missing one.
 func (r *Request) LookupQuery(name string) (value string, found bool) {
 	for i := range r.Params {
-		if p := &r.Params[i]; len(p.Name) == len(name) && strings.EqualFold(p.Name, name) {
+		if p := &r.Params[i]; sameName(p.Name, name) {
 			return p.Value, true
 		}
 	}

@@ -1,6 +1,9 @@
 package rest
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 const (
 	httpTimeLayout = "Mon, 02 Jan 2006 15:04:05 GMT"
@@ -25,7 +28,23 @@ func appendTwoDigits(b []byte, n int) []byte { return append(b, byte('0'+n/10), 
 
 // ParseTime reads a date as HTTP writes it, or as some clients do.
 func ParseTime(text string) (t time.Time, ok bool) {
+	if t, ok = parseHTTPTime(text); ok {
+		return t, true
+	}
 	return parseAny(text, httpTimeLayout, "Mon, 2 Jan 2006 15:04:05 MST", time.RFC1123Z, time.RFC850, time.ANSIC)
+}
+
+// parseHTTPTime reads exactly what AppendTime writes. Nearly every request has such
+// a date, and time.Parse is several times slower.
+func parseHTTPTime(text string) (time.Time, bool) {
+	if len(text) != len(httpTimeLayout) {
+		return time.Time{}, false
+	}
+	twoDigits := func(at int) int { return int(text[at]-'0')*10 + int(text[at+1]-'0') }
+	month := time.Month(strings.Index("JanFebMarAprMayJunJulAugSepOctNovDec", text[8:11])/3 + 1)
+	t := time.Date(100*twoDigits(12)+twoDigits(14), month, twoDigits(5), twoDigits(17), twoDigits(20), twoDigits(23), 0, time.UTC)
+	var written [len(httpTimeLayout)]byte
+	return t, t.Year() <= 9999 && string(AppendTime(written[:0], t)) == text
 }
 
 // AppendISOTime appends t as ISO 8601, to the 100 ns tick.

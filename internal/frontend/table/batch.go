@@ -19,7 +19,7 @@ var errTooManyChanges = &rest.Error{
 
 // batch serves an entity group transaction, or a query on its own.
 func (c *call) batch() error {
-	body, err := c.r.ReadBody(maxBodyBytes)
+	body, err := c.readBody()
 	if err != nil {
 		return err
 	}

@@ -27,6 +27,7 @@ type call struct {
 
 	encoder    odata.Encoder
 	decoder    odata.Decoder
+	body       []byte
 	text       []byte // Only grows during a call, so slices of it stay good.
 	scratch    []byte // Any function may overwrite it.
 	operations []odata.Operation
@@ -57,7 +58,7 @@ func (c *call) release() {
 	clear(c.writes)
 	clear(c.changes)
 	*c = call{
-		decoder: c.decoder, text: c.text[:0], scratch: c.scratch,
+		decoder: c.decoder, body: c.body, text: c.text[:0], scratch: c.scratch,
 		operations: c.operations[:0], writes: c.writes[:0], changes: c.changes[:0],
 	}
 	calls.Put(c)
@@ -68,6 +69,14 @@ func (c *call) bytes(s string) []byte {
 	start := len(c.text)
 	c.text = append(c.text, s...)
 	return c.text[start:len(c.text):len(c.text)]
+}
+
+// readBody returns the request's body, which lasts as long as the call.
+func (c *call) readBody() (body []byte, err error) {
+	if body, err = c.r.ReadBodyInto(c.body, maxBodyBytes); cap(body) > cap(c.body) {
+		c.body = body
+	}
+	return body, err
 }
 
 // withTable runs use on the named table, and again if that turns out to have

@@ -87,6 +87,7 @@ func (c *call) queryEntities(resource odata.Resource) error {
 	if err != nil {
 		return err
 	}
+	defer page.Recycle()
 	if err := c.makeRoom(page.Entities); err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ type write struct {
 }
 
 func (c *call) writeEntity(method string, resource odata.Resource) error {
-	body, err := c.r.ReadBody(maxBodyBytes)
+	body, err := c.readBody()
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 
+	"strake/internal/buffer"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -16,7 +17,7 @@ const (
 	maxListedRows  = 10_000
 	maxListedBytes = 256 << 10
 
-	usualListedBytes = 4 << 10
+	usualListedBytes = 16 << 10
 )
 
 // Listing asks for some of a container's blobs, in the order of their names.
@@ -71,8 +72,8 @@ const (
 )
 
 // List shows visit the entries from l.From on that one range can give in one
-// command, and reuses the Entry. It lowers l.Limit by their number, and moves
-// l.From past them, or empties it if the listing is done.
+// command, and reuses the Entry and its bytes. It lowers l.Limit by their number,
+// and moves l.From past them, or empties it if the listing is done.
 func (t Container) List(ctx context.Context, l *Listing, visit func(*Entry)) (Progress, error) {
 	if start := keys.AppendEscaped(nil, l.Prefix); bytes.Compare(l.From, start) < 0 {
 		l.From = start
@@ -81,6 +82,7 @@ func (t Container) List(ctx context.Context, l *Listing, visit func(*Entry)) (Pr
 	if err != nil {
 		return 0, err
 	}
+	defer buffer.Put(reply)
 	c := &codec{decoding: true, in: wire.NewReader(reply)}
 	entry := new(Entry)
 	var now Ticks
@@ -100,7 +102,7 @@ func (t Container) List(ctx context.Context, l *Listing, visit func(*Entry)) (Pr
 		l.Limit--
 	}
 	progress := Progress(c.in.Byte())
-	l.From = c.in.Rest()
+	l.From = bytes.Clone(c.in.Rest())
 	return progress, c.in.Err()
 }
 
@@ -117,7 +119,8 @@ type lister struct {
 }
 
 func listBlobs(tx partition.Tx, request partition.Request) ([]byte, error) {
-	l := &lister{progress: Paused, reply: make([]byte, timeBytes, usualListedBytes)}
+	l := &lister{progress: Paused, reply: buffer.Get(usualListedBytes)[:timeBytes]}
+	defer func() { buffer.Put(l.reply) }()
 	_, err := decode(request.Args, &l.Listing)
 	if err == nil && l.Where != "" {
 		l.filter, err = ParseTagSearch(l.Where)
@@ -137,9 +140,9 @@ func listBlobs(tx partition.Tx, request partition.Request) ([]byte, error) {
 	}
 	binary.BigEndian.PutUint64(l.reply, uint64(TicksOf(tx.Now())))
 	if len(next) == 0 || !within.EndsAfter(next) {
-		return append(l.reply, lastEntry, byte(Done)), nil
+		return buffer.Join(l.reply, []byte{lastEntry, byte(Done)}), nil
 	}
-	return append(append(l.reply, lastEntry, byte(l.progress)), next[l.containerBytes:]...), nil
+	return buffer.Join(append(l.reply, lastEntry, byte(l.progress)), next[l.containerBytes:]), nil
 }
 
 // walk lists rows, and returns the key to go on from, which is empty past the last range.

@@ -2,8 +2,9 @@ package queue
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 	"sync"
+
+	"github.com/zeebo/xxh3"
 
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -125,5 +126,5 @@ func (q *queue) removeHold(h hold) {
 
 // idPrefix is the half of a message's ID that sets this incarnation of this queue apart.
 func (q *queue) idPrefix() uint64 {
-	return uint64(q.incarnation) ^ uint64(crc32.ChecksumIEEE(q.boundary))<<32
+	return uint64(q.incarnation) ^ xxh3.Hash(q.boundary)<<32
 }

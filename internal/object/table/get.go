@@ -3,6 +3,7 @@ package table
 import (
 	"context"
 
+	"strake/internal/buffer"
 	"strake/internal/object/table/entity"
 	"strake/internal/partition"
 	"strake/internal/wire"
@@ -37,5 +38,8 @@ func runGet(tx partition.Tx, request partition.Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return appendSelected(make([]byte, 0, len(row.Value)), &stored, selection), nil
+	if len(selection) == 0 && len(row.Value) < buffer.MinBytes { // A longer reply would be recycled.
+		return row.Value, nil
+	}
+	return appendSelected(buffer.Get(len(row.Value))[:0], &stored, selection), nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"strake/internal/buffer"
 	"strake/internal/object/table/entity"
 	"strake/internal/object/table/filter"
 	"strake/internal/partition"
@@ -43,6 +44,14 @@ type Query struct {
 type Page struct {
 	Entities []entity.Entity
 	Next     []byte // The position to go on from, or nil after the last page.
+
+	firstReply []byte
+}
+
+// Recycle gives up the page's memory, after which no part of it may be used.
+func (p *Page) Recycle() {
+	buffer.Put(p.firstReply)
+	*p = Page{}
 }
 
 // Query returns the first page of the entities that match. When a range ends
@@ -90,6 +99,9 @@ func (q *Query) encode(prefixBytes int, room scanLimits) []byte {
 
 // add takes in one owner's reply, as scan.reply wrote it.
 func (p *Page) add(reply []byte) (stop, error) {
+	if p.firstReply == nil {
+		p.firstReply = reply
+	}
 	r := wire.NewReader(reply)
 	why, next, count := stop(r.Byte()), r.Bytes(), r.Count()
 	if p.Next = next; why == endOfQuery {

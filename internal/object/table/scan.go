@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"strake/internal/buffer"
 	"strake/internal/object/table/entity"
 	"strake/internal/object/table/filter"
 	"strake/internal/partition"
@@ -162,7 +163,7 @@ func (s *scan) add(position, value []byte, e *entity.Entity) {
 }
 
 func (s *scan) reply(why stop, next []byte) []byte {
-	reply := make([]byte, 0, 1+2*binary.MaxVarintLen32+len(next)+len(s.rows))
+	reply := buffer.Get(1 + 2*binary.MaxVarintLen32 + len(next) + len(s.rows))[:0]
 	reply = wire.AppendUint(wire.AppendBytes(append(reply, byte(why)), next), uint64(s.count))
 	return append(reply, s.rows...)
 }

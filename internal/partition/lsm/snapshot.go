@@ -50,7 +50,7 @@ func (s *Snapshot) Release() {
 	}
 }
 
-// Get returns key's value, which is read-only and valid until Release.
+// Get returns key's value, which is read-only and valid for good.
 func (s *Snapshot) Get(key []byte) (value []byte, found bool, err error) {
 	hash := sstable.Hash(key)
 	for _, b := range s.view.buffers {

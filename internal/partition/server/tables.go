@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"strake/internal/buffer"
 	"strake/internal/partition/lsm"
 	"strake/internal/stream"
 	"strake/internal/stream/client"
@@ -58,7 +59,7 @@ func (s *tableStore) Write(ctx context.Context, table []byte) (lsm.TableID, erro
 }
 
 func (s *tableStore) Read(ctx context.Context, id lsm.TableID, tableBytes, offset, length int64) ([]byte, error) {
-	return s.streams.Read(ctx, nil, stream.Span{Extent: stream.ExtentID(id), Length: tableBytes}, offset, length)
+	return s.streams.Read(ctx, buffer.Get(int(length))[:0], stream.Span{Extent: stream.ExtentID(id), Length: tableBytes}, offset, length)
 }
 
 func (s *tableStore) hasLingering() bool {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"unsafe"
 
+	"strake/internal/buffer"
 	"strake/internal/partition/lsm/cache"
 )
 
@@ -86,6 +87,7 @@ func (t *Table) loadBlock(ctx context.Context, s *section, i int) (first *byte, 
 	}
 	all := extent{s.offset(from), s.offset(end)}
 	blocks, err := t.read(ctx, all)
+	defer buffer.Put(blocks)
 	for j := from; j < end && err == nil; j++ {
 		if kept := t.keepBlock(s, j, blocks[s.offset(j)-all.offset:s.offset(j+1)-all.offset]); j == i {
 			first = kept
