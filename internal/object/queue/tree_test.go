@@ -60,7 +60,7 @@ func (t *onTree) Execute(ctx context.Context, command *partition.Command, reques
 func (t *onTree) flush(ctx context.Context) error {
 	t.tree.Freeze()
 	err := t.tree.Flush(ctx)
-	for err == nil && t.tree.CompactionUrgency(false) > 0 {
+	for err == nil && t.tree.CompactionUrgency(lsm.Needed) > 0 {
 		err = t.tree.Compact(ctx, lsm.Needed)
 	}
 	listed := t.tree.Checkpoint().Tables

@@ -169,7 +169,7 @@ func (f *fixture) flushAll() {
 
 // settle compacts until nothing more is wanted, and deletes the garbage.
 func (f *fixture) settle(mode Mode) {
-	for round := 0; f.CompactionUrgency(mode == Idle) > 0; round++ {
+	for round := 0; f.CompactionUrgency(mode) > 0; round++ {
 		if round == 100 {
 			f.t.Fatalf("compaction never settles: %+v", f.view.Load().shapes)
 		}

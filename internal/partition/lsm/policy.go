@@ -6,6 +6,7 @@ type Mode int
 // Modes.
 const (
 	Needed     Mode = iota // Only what keeps reads quick and space bounded.
+	Frugal                 // Like Needed, but bear with the parts of tables that a split left outside the bounds.
 	Idle                   // Also reclaim modest garbage, since nothing else is going on.
 	Everything             // Leave one run and no garbage.
 )
@@ -110,6 +111,9 @@ func (p policy) clean(runs []runShape, mode Mode) plan {
 			mostWindows = i
 		}
 	}
+	if mode == Frugal {
+		total.clippedBytes = 0
+	}
 	garbage := total.deadBytes + total.clippedBytes
 	share := float64(garbage) / float64(total.bytes+total.clippedBytes+1)
 	tooMuch := share > p.garbageShare && garbage >= minGarbageBytes || mode == Idle && share > p.idleGarbageShare
@@ -125,12 +129,7 @@ func (p policy) clean(runs []runShape, mode Mode) plan {
 	return plan{}
 }
 
-// CompactionUrgency is zero if Compact would do nothing, and one or more if reads
-// are suffering. With idle it speaks for the mode Idle, and otherwise for Needed.
-func (t *Tree) CompactionUrgency(idle bool) float64 {
-	mode := Needed
-	if idle {
-		mode = Idle
-	}
+// CompactionUrgency is zero if Compact would do nothing, and one or more if reads are suffering.
+func (t *Tree) CompactionUrgency(mode Mode) float64 {
 	return t.policy.choose(t.view.Load().shapes, mode).urgency
 }

@@ -27,7 +27,8 @@ func TestPolicy(t *testing.T) {
 			[]runShape{{bytes: 30 * mib}, {bytes: 30 * mib, deadBytes: 30 * mib}, {bytes: 60 * mib, deadBytes: mib}}, Needed, 0, 2,
 		},
 		"clipped tables are rewritten in place": {[]runShape{{bytes: mib}, {bytes: 4 * mib, clippedBytes: 4 * mib}}, Needed, 1, 2},
-		"so are fragmented ones":                {[]runShape{{bytes: mib}, {bytes: 64 * mib, clippedWindows: 2000}}, Needed, 1, 2},
+		"unless it is to be frugal":             {[]runShape{{bytes: mib}, {bytes: 4 * mib, clippedBytes: 4 * mib}}, Frugal, 0, 0},
+		"fragmented ones always are":            {[]runShape{{bytes: mib}, {bytes: 64 * mib, clippedWindows: 2000}}, Needed, 1, 2},
 	} {
 		got := defaultPolicy.choose(tc.runs, tc.mode)
 		if got.first != tc.first || got.end != tc.end || (got.urgency > 0) != (tc.end > 0) {

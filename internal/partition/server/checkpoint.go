@@ -20,12 +20,16 @@ const (
 	// settleAfterOpen keeps a new owner from starting long work on a range that is
 	// likely to split or move again.
 	settleAfterOpen = 5 * time.Second
+	// frugalAfterOpen keeps a busy range from rewriting the tables that it shares with
+	// its siblings just as the load that split them arrives, and again at each further split.
+	frugalAfterOpen = 2 * time.Minute
 )
 
 // upkeep is a range's background work.
 type upkeep struct {
-	ctx  context.Context // Ends when the range starts to close.
-	stop context.CancelFunc
+	ctx   context.Context // Ends when the range starts to close.
+	stop  context.CancelFunc
+	began time.Duration
 
 	checkpointWanted, compactionWanted, collectionWanted chan struct{}
 
@@ -62,7 +66,7 @@ func (r *Range) promptUpkeep(now time.Duration) {
 		signal(r.upkeep.checkpointWanted)
 	}
 	r.upkeep.overgrown.Store(r.tree.Stats().Runs >= maxRuns)
-	if r.tree.CompactionUrgency(unflushed.idle(now)) > 0 || r.tables.hasLingering() {
+	if r.tree.CompactionUrgency(r.compactionMode()) > 0 || r.tables.hasLingering() {
 		signal(r.upkeep.compactionWanted)
 	}
 	if collectionDue {
@@ -173,14 +177,14 @@ func (r *Range) runCompactions() {
 	if err := r.tree.Warm(ctx); err != nil && ctx.Err() == nil {
 		r.logger.Warn("could not warm the cache", "error", err)
 	}
-	if r.tree.CompactionUrgency(false) < 1 {
+	if r.tree.CompactionUrgency(lsm.Frugal) < 1 {
 		_ = rpc.Sleep(ctx, settleAfterOpen)
 	}
 	for await(ctx, r.upkeep.compactionWanted) {
 		_ = r.persevere(ctx, "compacting", func() error { // It fails only as the range closes.
 			return r.server.compacting.run(ctx, func() error { return r.compact(ctx, r.compactionMode()) })
 		})
-		if r.tree.CompactionUrgency(false) > 0 {
+		if r.tree.CompactionUrgency(r.compactionMode()) > 0 {
 			signal(r.upkeep.compactionWanted)
 		}
 	}
@@ -189,8 +193,11 @@ func (r *Range) runCompactions() {
 func (r *Range) compactionMode() lsm.Mode {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.unflushed.idle(r.server.clock.uptime()) {
+	switch now := r.server.clock.uptime(); {
+	case r.unflushed.idle(now):
 		return lsm.Idle
+	case now-r.upkeep.began < frugalAfterOpen:
+		return lsm.Frugal
 	}
 	return lsm.Needed
 }

@@ -67,8 +67,10 @@ func newRange(s *Server, assigned partition.Range) *Range {
 	}
 	r.ctx, r.end = context.WithCancelCause(s.ctx)
 	r.phase.Store(uint32(partition.Opening))
+	now := s.clock.uptime()
 	r.upkeep.init(r.ctx)
-	r.load.start(s.clock.uptime())
+	r.upkeep.began, r.unflushed.last = now, now
+	r.load.start(now)
 	return r
 }
 
