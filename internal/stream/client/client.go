@@ -59,6 +59,7 @@ type Client struct {
 	config    Config
 	started   time.Time
 	locations locations
+	sets      sync.Map // Its keys are the *Set that have not ended.
 	roster    roster
 	rounds    rounds
 	counters  counters

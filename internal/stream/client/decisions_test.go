@@ -84,3 +84,14 @@ func TestLagStreak(t *testing.T) {
 		}
 	}
 }
+
+func TestADropSparesTheLocationsThatASiblingReads(t *testing.T) {
+	const shared, own = 1, 2
+	c := new(Client)
+	c.locations.byID = map[stream.ExtentID]*location{shared: {}, own: {}}
+	c.sets.Store(&Set{listed: map[stream.ExtentID]stream.Extent{shared: {}}}, nil)
+	c.forgetUnlisted([]stream.ExtentID{shared, own})
+	if c.locations.get(shared) == nil || c.locations.get(own) != nil {
+		t.Errorf("the known locations are %v", c.locations.byID)
+	}
+}

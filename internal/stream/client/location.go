@@ -65,6 +65,16 @@ func (ls *locations) forget(ids []stream.ExtentID) {
 	}
 }
 
+// forgetUnlisted spares extents that another set here still reads, as the parts
+// of a split do. They would otherwise have to wait for the manager.
+func (c *Client) forgetUnlisted(dropped []stream.ExtentID) {
+	unlisted := slices.Clone(dropped)
+	for set := range c.sets.Range {
+		unlisted = slices.DeleteFunc(unlisted, set.(*Set).Lists)
+	}
+	c.locations.forget(unlisted)
+}
+
 // Learn notes where extents are, so that reading them needs no manager.
 func (c *Client) Learn(extents []stream.Extent) {
 	for _, extent := range extents {

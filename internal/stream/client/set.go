@@ -46,6 +46,8 @@ func (c *Client) Acquire(ctx context.Context, owner stream.Owner) (*Set, [][]byt
 		c.learn(extent)
 		s.listed[extent.ID] = extent
 	}
+	c.sets.Store(s, nil)
+	context.AfterFunc(s.ctx, func() { c.sets.Delete(s) })
 	go s.tidy()
 	return s, state.Roots, nil
 }
@@ -150,7 +152,7 @@ func (s *Set) commit(request stream.CommitRequest) error {
 	if _, err := insist(s, stream.Commit, request); err != nil {
 		return err
 	}
-	s.client.locations.forget(request.Drop)
+	s.client.forgetUnlisted(request.Drop)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
