@@ -147,6 +147,24 @@ func TestOneAccountsSlowUploadsDoNotHoldUpAnother(t *testing.T) {
 	}
 }
 
+func TestStrangersCannotUseUpAFrontEndsConnections(t *testing.T) {
+	const moreThanItTakes = 9000
+	c := start(t)
+	n := c.Nodes[0]
+	before := peakMiB(t, c.PID(n.ID))
+	for range 3 { // In waves, each of which fits in the kernel's backlog.
+		for _, opening := range []string{"", "GET / HTTP/1.1\r\nA: " + strings.Repeat("a", 30_000), "GET /strake?comp=list HTTP/1.1\r\nHost: a\r\n\r\n"} {
+			defer attack{connections: moreThanItTakes / 9, opening: []byte(opening)}.run(t, hostOf(t, n.Blob))()
+		}
+	}
+	_, err := c.ClientsVia(n.ID, cluster.NoRetries).Blobs.CreateContainer(t.Context(), "served", nil)
+	must(t, err)
+	growth := peakMiB(t, c.PID(n.ID)) - before
+	if t.Logf("+%d MiB", growth); growth > maxGrowthMiB {
+		t.Errorf("the node grew by %d MiB", growth)
+	}
+}
+
 func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {

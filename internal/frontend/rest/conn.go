@@ -17,7 +17,8 @@ const lingerTimeout = 10 * time.Second
 
 type listener struct {
 	net.Listener
-	tls *tls.Config
+	tls       *tls.Config
+	strangers *strangers
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -31,15 +32,22 @@ func (l listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	peer, _ := netip.ParseAddrPort(inner.RemoteAddr().String()) // Without one, a peer is trusted with nothing.
-	if inner = socket.Adopt(inner); l.tls != nil {
-		inner = tls.Server(inner, l.tls)
+	inner = socket.Adopt(inner)
+	c := &conn{Conn: inner, beneath: inner, peer: peer.Addr().Unmap()}
+	if l.tls != nil {
+		c.Conn = tls.Server(inner, l.tls)
 	}
-	return &conn{Conn: inner, peer: peer.Addr().Unmap()}, nil
+	l.strangers.makeRoom()
+	l.strangers.add(c)
+	return c, nil
 }
 
 type conn struct {
 	net.Conn
+	beneath  net.Conn // Without any TLS.
 	peer     netip.Addr
+	standing standing
+	known    bool        // It has carried a valid signature.
 	exchange *exchange   // While a request is being answered.
 	unread   atomic.Bool // The client may still be sending the request that has been answered.
 }

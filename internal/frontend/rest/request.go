@@ -58,6 +58,7 @@ type Request struct {
 	Peer          netip.Addr
 	TLS           bool
 	Secondary     bool // Addressed to the account's secondary name.
+	Signed        bool // Set by whoever has found its signature good.
 
 	server   *Server
 	parent   *Request // Set in a subrequest.

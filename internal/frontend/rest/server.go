@@ -43,6 +43,7 @@ type Server struct {
 	requests  atomic.Uint64
 	deadlines deadlines
 	memory    *allowance
+	strangers strangers
 	exchanges sync.Pool
 	counters  map[Kind]*counters
 }
@@ -93,7 +94,7 @@ func (s *Server) Serve(ctx context.Context, service Service, inner net.Listener)
 		LazyRequestTime:              true,
 	}
 	stopped := make(chan error, 1)
-	go func() { stopped <- server.Serve(listener{inner, s.tls}) }()
+	go func() { stopped <- server.Serve(listener{inner, s.tls, &s.strangers}) }()
 	select {
 	case err := <-stopped:
 		return err
@@ -130,10 +131,17 @@ func (s *Server) serve(service *Service, counters *counters, c *fasthttp.Request
 	head := string(x.head)
 	r.ID, r.Method = head[:GUIDBytes], head[GUIDBytes:methodEnd]
 
+	conn := c.Conn().(*conn)
+	if !conn.known {
+		s.strangers.remove(conn)
+	}
 	s.answer(service, w, r, head[methodEnd:targetEnd], head[targetEnd:])
+	if conn.known = conn.known || r.Signed; !conn.known {
+		s.strangers.add(conn)
+	}
 	x.upload.discardRest()
 	if x.upload.received != x.upload.length {
-		c.Conn().(*conn).unread.Store(true)
+		conn.unread.Store(true)
 	}
 	sent := x.send(c)
 	counters.record(w.status(), time.Since(start), x.upload.received, sent)
@@ -204,6 +212,9 @@ func timedOut(err error) bool {
 // connChanged frees what a request held, once its response has gone or never will.
 func (s *Server) connChanged(c net.Conn, state fasthttp.ConnState) {
 	conn := c.(*conn)
+	if state == fasthttp.StateClosed {
+		s.strangers.remove(conn)
+	}
 	x := conn.exchange
 	if x == nil || state != fasthttp.StateIdle && state != fasthttp.StateClosed {
 		return
