@@ -58,9 +58,9 @@ var checks = []struct {
 	{"too-few-racks", Critical, tooFewRacks},
 	{"cluster-full", Critical, clusterFull},
 	{"ranges-unserved", Critical, rangesUnserved},
+	{"disk-failed", Degraded, disksFailed},
 	{"nodes-down", Degraded, nodesDown},
 	{"coordinators-down", Degraded, coordinatorsDown},
-	{"disk-failed", Degraded, disksFailed},
 	{"disk-full", Degraded, disksFull},
 	{"under-replicated", Degraded, underReplicated},
 	{"clock-offset", Degraded, clocksOff},
@@ -104,7 +104,7 @@ func extentsLost(s *Status) string {
 func tooFewRacks(s *Status) string {
 	racks := map[string]bool{}
 	for _, disk := range s.Streams.Nodes {
-		if disk.Up && !disk.Failed && disk.Duty != stream.Removed {
+		if disk.Up && disk.Duty != stream.Removed {
 			racks[disk.Node.Rack] = true
 		}
 	}
@@ -172,13 +172,13 @@ func disksFailed(s *Status) string {
 }
 
 func disksFull(s *Status) string {
-	full := disksThat(s, func(disk stream.NodeStatus) bool { return disk.Full })
+	full := disksThat(s, func(disk stream.NodeStatus) bool { return disk.Up && disk.Full })
 	return sentence(full, "The disk of %s is full.", "The disks of %s are full.")
 }
 
 func disksThat(s *Status, ail func(stream.NodeStatus) bool) (ids []string) {
 	for _, disk := range s.Streams.Nodes {
-		if disk.Up && disk.Duty != stream.Removed && ail(disk) {
+		if disk.Duty != stream.Removed && ail(disk) {
 			ids = append(ids, disk.Node.ID)
 		}
 	}

@@ -50,7 +50,7 @@ func TestVerdict(t *testing.T) {
 		"a move is stuck": {handover(time.Minute), Critical, "Range 0 (opening) is not fully served."},
 		"a rack and more": {func(m *managers) { m.kill(2, 3, 5) }, Degraded, "Rack r2 (2 nodes) is down. Node r3n2 is down."},
 		"three racks":     {func(m *managers) { m.kill(0, 1, 2, 3, 4, 5) }, Critical, "Writes are refused: they need three racks, and 2 are working. Racks r1 (2 nodes), r2 (2 nodes) and r3 (2 nodes) are down."},
-		"a failed disk":   {func(m *managers) { m.Nodes[0].Failed = true }, Degraded, "The disk of r1n1 has failed."},
+		"a failed disk":   {func(m *managers) { m.kill(0); m.Nodes[0].Failed = true }, Degraded, "The disk of r1n1 has failed. Node r1n1 is down."},
 		"a lost extent":   {func(m *managers) { m.Extents.Lost = 1 }, Critical, "1 extent has no copy on any node that is up."},
 		"a wrong clock":   {func(m *managers) { m.Partitions.Servers[1].ClockOffset = -time.Minute }, Degraded, "The clock of r1n2 (by -1m0s) is wrong."},
 		"many full disks": {func(m *managers) {

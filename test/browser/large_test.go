@@ -87,7 +87,7 @@ func accounts(frame int, random *rand.Rand) (streams stream.ClusterStatus, parti
 	streams.Extents.Total, partitions.Balancing = 1_200_000, true
 	for i := range racks * nodesPerRack {
 		up := frame < lostFrom || i/nodesPerRack != lostRack
-		streams.Nodes = append(streams.Nodes, stream.NodeStatus{Node: member(i), Up: up, Failed: i == 77, UsedBytes: 1536 << 30})
+		streams.Nodes = append(streams.Nodes, stream.NodeStatus{Node: member(i), Up: up, Full: i == 77, UsedBytes: 1536 << 30})
 		partitions.Servers = append(partitions.Servers, partition.ServerStatus{Node: member(i), Up: up, RequestsPerSecond: 100 + 300*random.Float64()})
 	}
 	if frame >= lostFrom {
@@ -117,7 +117,7 @@ func TestSixHundredNodes(t *testing.T) {
 	p.awaitText("#keys", hostileKey)
 	p.await(`$$(".node").length == 605 && $("#racks").getBoundingClientRect().bottom < innerHeight`)
 	p.point(".node.ailing", 0.5, 0.5)
-	p.awaitText("#tip", "its disk has failed")
+	p.awaitText("#tip", "its disk is full")
 	p.screenshot("600-nodes")
 	t.Log("a redraw takes", run(p, chromedp.Evaluate[float64](`(t => (dispatchEvent(new Event("resize")), performance.now() - t))(performance.now())`)), "ms")
 

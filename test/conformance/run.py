@@ -50,6 +50,7 @@ def live(package, files, report, selection, workers=0):
 # Each suite returns its command, the folder to run it in, and its additions to the environment.
 SUITES = {
     "python": partial(script, "test_python_sdks.py"),
+    "readme": partial(script, "test_readme.py"),
     "javascript": javascript,
     "az": partial(script, "test_az.py", AZ=tools.az),
     "rclone": partial(script, "test_rclone.py", RCLONE=tools.rclone),

@@ -1,0 +1,123 @@
+# Example alerts for one cluster. Each runbook says what to do.
+groups:
+  - name: strake
+    rules:
+      - alert: StrakeNoLeader
+        expr: absent(strake_coordinator_leading == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No coordinator leads, so nothing fails over or is repaired."
+          runbook: docs/operations.md#no-leader
+
+      - alert: StrakeExtentsLost
+        expr: max(strake_cluster_problem{cause="extents-lost"}) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Some data has no copy on any node that is up."
+          runbook: docs/operations.md#extents-lost
+
+      - alert: StrakeTooFewRacks
+        expr: max(strake_cluster_problem{cause="too-few-racks"}) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Fewer than three racks work, so writes are refused."
+          runbook: docs/operations.md#too-few-racks
+
+      - alert: StrakeClusterFull
+        expr: max(strake_cluster_problem{cause="cluster-full"}) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Fewer than three racks have room."
+          runbook: docs/operations.md#cluster-full
+
+      - alert: StrakeRangesUnserved
+        expr: max(strake_cluster_problem{cause="ranges-unserved"}) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Some ranges are not fully served."
+          runbook: docs/operations.md#ranges-unserved
+
+      - alert: StrakeRequestsFailing
+        expr: sum(rate(strake_requests_total{outcome=~"busy|failed"}[5m])) / sum(rate(strake_requests_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "More than 1% of requests get a 5xx."
+          runbook: docs/operations.md#requests-failing
+
+      - alert: StrakeRequestsSlow
+        expr: histogram_quantile(0.99, sum by (le, service) (rate(strake_request_duration_seconds_bucket{service!="blob"}[5m]))) > 0.064
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The slowest 1% of {{ $labels.service }} requests take over 64 ms."
+          runbook: docs/operations.md#requests-slow
+
+      - alert: StrakeNodesDown
+        expr: max(strake_cluster_problem{cause="nodes-down"}) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Storage nodes are down."
+          runbook: docs/operations.md#nodes-down
+
+      - alert: StrakeCoordinatorsDown
+        expr: max(strake_cluster_problem{cause="coordinators-down"}) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A coordinator is down."
+          runbook: docs/operations.md#coordinators-down
+
+      - alert: StrakeNodeNotReady
+        expr: strake_node_ready == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} runs, but does not serve."
+          runbook: docs/operations.md#node-not-ready
+
+      - alert: StrakeDiskFailed
+        expr: max(strake_cluster_problem{cause="disk-failed"}) == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A disk has failed, and takes no writes."
+          runbook: docs/operations.md#disk-failed
+
+      - alert: StrakeDiskFull
+        expr: max(strake_cluster_problem{cause="disk-full"}) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A disk is full."
+          runbook: docs/operations.md#disk-full
+
+      - alert: StrakeSpaceRunningOut
+        expr: sum(strake_extent_free_bytes) / sum(strake_extent_free_bytes + strake_extent_used_bytes) < 0.25
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "Less than a quarter of the cluster's space is free."
+          runbook: docs/operations.md#cluster-full
+
+      - alert: StrakeUnderReplicated
+        expr: max(strake_cluster_problem{cause="under-replicated"}) == 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "Extents have been short of copies for an hour."
+          runbook: docs/operations.md#under-replicated
+
+      - alert: StrakeClockOffset
+        expr: max(strake_cluster_problem{cause="clock-offset"}) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A node's clock is wrong."
+          runbook: docs/operations.md#clock-offset

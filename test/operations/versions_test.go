@@ -1,0 +1,69 @@
+package operations_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"strake/internal/coordinator"
+	"strake/test/cluster"
+)
+
+func wantNodeToRefuse(t *testing.T, command []string, reason string) {
+	t.Helper()
+	if _, err := cluster.Run(t, command[1:]...); err == nil || !strings.Contains(err.Error(), reason) {
+		t.Errorf("want a refusal with %q, got %v", reason, err)
+	}
+}
+
+func TestLaterFormatsAreRefused(t *testing.T) {
+	t.Parallel()
+	c := cluster.Init(t, []string{"a", "b", "c"}, "--no-tls")
+
+	config := c.Nodes[0].Command[len(c.Nodes[0].Command)-1]
+	later := strings.Replace(readFile(t, config), "format = 1", "format = 2\nnew_setting = true", 1)
+	must(t, os.WriteFile(config, []byte(later), 0o600))
+	wantNodeToRefuse(t, c.Nodes[0].Command, "format is 2, and this version of strake knows only 1")
+
+	n := c.Nodes[1]
+	checksum := crc32.ChecksumIEEE(fmt.Appendln(nil, 2, c.ID, n.ID, 0, 0, []coordinator.Seat(nil)))
+	label, err := json.Marshal(map[string]any{"format": 2, "cluster": c.ID, "node": n.ID, "checksum": checksum})
+	must(t, err)
+	must(t, os.MkdirAll(n.DataDir, 0o700))
+	must(t, os.WriteFile(filepath.Join(n.DataDir, "label.json"), label, 0o600))
+	wantNodeToRefuse(t, n.Command, "has format 2, and this version of strake knows only 1")
+	if files, _ := os.ReadDir(n.DataDir); len(files) != 1 || readFile(t, filepath.Join(n.DataDir, "label.json")) != string(label) {
+		t.Error("the disk has been changed")
+	}
+
+	for _, seat := range c.Coordinators.Seats {
+		speakLaterFormat(t, seat.Addr)
+	}
+	const refusal = `speaks "strake/2", and this node only "strake/1"`
+	wantRefusal(t, c, refusal, "status")
+	c.StartNodes("cn1")
+	c.Await("the node to say why it cannot join", func() error {
+		return unless(strings.Contains(strings.ReplaceAll(readFile(t, c.LogFile("cn1")), `\"`, `"`), refusal))
+	})
+}
+
+func speakLaterFormat(t *testing.T, addr string) {
+	listener, err := net.Listen("tcp", addr)
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go func() {
+				defer conn.Close()
+				_, _ = conn.Write(append([]byte("strake/2"), make([]byte, 16)...))
+				_, _ = io.Copy(io.Discard, conn)
+			}()
+		}
+	}()
+}
