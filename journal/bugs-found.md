@@ -86,3 +86,14 @@ was being flushed it could still read the row, and it wrote it, with its moved s
 **Cause.** The partition manager took any boot that it had not seen for the newest, and refused the one before it from then
 on. A dead process's last heartbeat, held up by a cut, can arrive after its successor's first.
 **Fix.** A boot that seemed to be replaced is refused only while the other is being heard.
+
+## A short stall became a lasting one on nodes with little memory
+
+**Symptom.** `strake chaos --seed 81` beside `strake bench depots --rate 5000`, on five nodes of 160 MiB: after a rack was
+lost next to nothing succeeded for over two minutes. Live servers were declared down in turn, and ranges passed epoch 35.
+**Cause.** Thousands of clients piled up during the failover, and their connections alone took more than the runtime's
+memory limit. The garbage collector then ran without rest, heartbeats were late, and each failover brought more clients.
+**Fix.** The limit rises to leave room for garbage of half of what is in use. Side by side, after a stall of 4 s at 3,000
+requests/s: 372 collections and no recovery in the 16 s that were watched, against 33 and full speed within 2 s.
+`TestTheMemoryLimitLeavesTheCollectorRoom`. Connections are still bounded by number and not by the budget: those nodes
+reached 361 MiB.

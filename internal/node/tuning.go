@@ -72,8 +72,21 @@ func tuneRuntime(config *Config) {
 		paceCollector(0)
 	}
 	if config.Has(admin.Partition) && unset("GOMEMLIMIT") {
-		debug.SetMemoryLimit(max(min(config.memoryBudget()*heapPercent/100, config.memoryBudget()-programBytes), minHeapBytes))
+		limitMemory(max(min(config.memoryBudget()*heapPercent/100, config.memoryBudget()-programBytes), minHeapBytes))
 	}
+}
+
+// limitMemory holds the runtime to limit, but after each collection leaves room for
+// garbage of half of what is in use. Clients that pile up during a stall can take more than
+// a small budget, and a collector that then never rested would make the stall last.
+func limitMemory(limit int64) {
+	used := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}}
+	metrics.Read(used)
+	needed := int64(used[0].Value.Uint64()+used[1].Value.Uint64())*3/2 + int64(used[2].Value.Uint64())
+	if wanted := max(limit, needed); wanted != debug.SetMemoryLimit(-1) { // Setting it stops the world.
+		debug.SetMemoryLimit(wanted)
+	}
+	runtime.AddCleanup(new(*byte), limitMemory, limit)
 }
 
 // paceCollector sets the collector's percentage now, and again after each collection.
