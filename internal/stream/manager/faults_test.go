@@ -120,12 +120,9 @@ func (u *turmoil) recover() {
 			u.start(id)
 		}
 	}
+	time.Sleep(50 * time.Millisecond) // For so long, a node that refused a dial is not dialled again.
 	u.awaitUp(len(u.nodes))
-	owner := u.nextOwner()
-	u.await("a takeover", 200*time.Millisecond, func() bool { // A node that just refused a dial is not redialled at once.
-		_, err := try(u.office, stream.Acquire, owner)
-		return err == nil
-	})
+	u.takeOver()
 	time.Sleep(2 * strayCommandLife)
 	u.awaitOrder(time.Minute)
 }

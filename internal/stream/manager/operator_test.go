@@ -38,9 +38,9 @@ func TestARackIsRemovedWithoutEverBeingShort(t *testing.T) {
 		_, err := try(c.office, stream.Remove, stream.Selection{Rack: "b"})
 		wantCode(c, "removing down to two racks", err, rpc.Invalid)
 		c.newTerm()
-		c.awaitUp(8)
 		c.await("the removal", 10*time.Second, func() bool {
-			if short := c.status().Extents.UnderReplicated; short > 0 {
+			var short int64 // Status would also count the replicas that the new term has yet to see.
+			if c.manager.locked(func() { short = c.manager.counts.UnderReplicated }); short > 0 {
 				c.Errorf("%d extents are short of copies", short)
 			}
 			return c.nodeStatus("a1").Duty == stream.Removed && c.nodeStatus("a2").Duty == stream.Removed
