@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"strake/internal/disk"
+	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
+	"strake/internal/stream"
 )
 
 // fault is one kind of trouble. It strikes, and returns what ends it, if anything does.
@@ -118,6 +120,15 @@ var networkFaults = []fault{
 		}
 		return b.cut(links...)
 	}},
+	{"an owner and a front-end are left behind", func(b *blow) func() {
+		owner := b.victim().addr
+		links := []link{{owner, oneOf(b.random, b.nodes...).addr}}
+		for _, addr := range coordinatorAddrs {
+			b.after(b.lasts+time.Second, b.cut(link{addr, frontAddrs[1]}))
+			links = append(links, link{owner, addr})
+		}
+		return b.cut(links...)
+	}},
 	{"two islands", func(b *blow) func() {
 		sides := [2][]string{{b.leaders.addr(), frontAddrs[0]}, {frontAddrs[1]}}
 		for _, n := range b.nodes {
@@ -185,6 +196,18 @@ var diskFaults = []fault{
 			b.after(upTo(b.random, time.Second), b.stop(func(n *node) { n.replaceDisk(image) }, n))
 		}
 	}},
+	{"old disk after a power cut to all", func(b *blow) func() {
+		n := b.scapegoat()
+		image := n.disk.Snapshot()
+		b.after(upTo(b.random, time.Second), func() {
+			b.stop((*node).cutPower, b.nodes...)
+			b.stop(func(n *node) { n.replaceDisk(image) }, n)() // It is back first, and so is asked first.
+			for _, other := range b.nodes {
+				b.after(upTo(b.random, b.lasts), other.start)
+			}
+		})
+		return nil
+	}},
 	{"flipped bits", func(b *blow) func() {
 		n := b.scapegoat()
 		for range 1 + b.random.IntN(20) {
@@ -206,6 +229,29 @@ var diskFaults = []fault{
 		}
 		return b.stop((*node).destroy, b.rack(b.forgetfulRack)...)
 	}},
+}
+
+// The orders may be refused or lost, so reinstate takes them back for certain.
+var dutyFaults = []fault{
+	{"drain", func(b *blow) func() { return b.relieve(stream.Drain) }},
+	{"removal", func(b *blow) func() { return b.relieve(stream.Remove) }},
+}
+
+func (b *blow) relieve(order rpc.Procedure[stream.Selection, rpc.None]) (undo func()) {
+	selection := stream.Selection{Node: b.victim().addr}
+	b.relieved = append(b.relieved, selection)
+	b.orders.Go(func() { _, _ = ask(b.cluster, order, selection) })
+	return func() { b.orders.Go(func() { _, _ = ask(b.cluster, stream.Undrain, selection) }) }
+}
+
+func (s *storm) reinstate() {
+	s.orders.Wait()
+	for _, selection := range s.relieved {
+		s.await("orders are taken", maxGap, func() error {
+			_, err := ask(s.cluster, stream.Undrain, selection)
+			return err
+		})
+	}
 }
 
 // ruin is beyond what is promised. Data may be lost, but no answer may be wrong.

@@ -215,21 +215,72 @@ func TestADoubtfulTailIsOnThreeRacksBeforeItIsShown(t *testing.T) {
 	})
 }
 
-// Only the holder is up, so the extent is sealed at its length and nothing can copy the tail.
-func TestADoubtfulTailThatWasNeverSecuredMayBeLostWithItsRack(t *testing.T) {
-	for name, o := range map[string]order{"of a log": {}, "of blobs": {BlobBytes: 5000}} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, 3, func(c *cluster) {
-				c.mustWriteWith(1, o)
-				holder := c.leaveTailOnOneReplica(o)
-				_, _ = c.operator.read(c.ctx, 0, order{})
-				wipe(holder)
-				c.heal()
-				c.checkService()
-				c.checkRepair()
+func TestADoubtfulTailMayBeLostWithItsRackBeforeItIsSecured(t *testing.T) {
+	for kind, o := range map[stream.Kind]order{stream.Log: {}, stream.Blobs: {BlobBytes: 5000}} {
+		for name, until := range map[string]func(c *cluster, holder *node, extent stream.ExtentID){
+			"while the others are down": func(c *cluster, _ *node, _ stream.ExtentID) { _, _ = c.operator.read(c.ctx, 0, order{}) },
+			"just after the seal":       (*cluster).sealWithOneOther,
+		} {
+			t.Run(fmt.Sprintf("of kind %d, %s", kind, name), func(t *testing.T) {
+				scenario(t, 3, func(c *cluster) {
+					extent := c.mustWriteWith(1, o).lastSpan().Extent
+					if kind == stream.Log {
+						extent = must(ask(c, stream.OpenLogs, stream.SetID(c.rangeOf(nil).ID)))[0].ID
+					}
+					holder := c.leaveTailOnOneReplica(o)
+					until(c, holder, extent)
+					wipe(holder)
+					c.heal()
+					c.checkService()
+					c.checkRepair()
+				})
 			})
-		})
+		}
 	}
+}
+
+// sealWithOneOther starts a second node, and returns as soon as the extent is sealed at the holder's length.
+func (c *cluster) sealWithOneOther(holder *node, id stream.ExtentID) {
+	c.nodes[(slices.Index(c.nodes, holder)+1)%len(c.nodes)].start()
+	for began := time.Now(); time.Since(began) < maxGap; {
+		if extent := must(ask(c, stream.Locate, []stream.ExtentID{id}))[0]; extent.Sealed && extent.Doubtful {
+			return
+		}
+	}
+	c.Fatalf("extent %d was not sealed with a doubtful tail", id)
+}
+
+func TestAWriteThatTheNextOwnerReplaysIsNotDisowned(t *testing.T) {
+	scenario(t, 5, func(c *cluster) {
+		old := c.rangeOf(ledgerKey(0))
+		c.network.Cut(old.Owner.Addr, c.leaders.addr())
+		for _, n := range c.nodes {
+			c.network.Cut(n.addr, old.Owner.Addr) // Its appends arrive, but it never hears so.
+		}
+		pending := later(func() (view, error) { return c.fronts[0].stuckOn(old).write(c.ctx, 0, order{}) })
+		c.awaitNewOwner(old)
+		if v := c.mustRead(0); v.Head != 2 {
+			c.Fatalf("the ledger is %+v, without the write", v)
+		}
+		c.network.Mend(old.Owner.Addr, c.leaders.addr())
+		if err := pending(); rpc.CodeOf(err) != rpc.Unknown {
+			c.Errorf("the write gave %v", err)
+		}
+	})
+}
+
+func TestAServerThatRegainsARangeRefusesRequestsOfItsEarlierEpoch(t *testing.T) {
+	scenario(t, 3, func(c *cluster) {
+		old := c.rangeOf(ledgerKey(0))
+		c.network.Cut(frontAddrs[0], old.Owner.Addr)
+		late := later(func() (view, error) { return c.fronts[0].stuckOn(old).write(c.ctx, 0, order{}) })
+		c.reshape("move", nil, c.another(0).addr)
+		c.reshape("move", nil, old.Owner.ID)
+		c.network.Heal()
+		if err := late(); rpc.CodeOf(err) != rpc.NotOwner {
+			c.Errorf("a write for epoch %d gave %v", old.Epoch, err)
+		}
+	})
 }
 
 func TestNoAnswerRestsOnAWriteThatIsNotDurable(t *testing.T) {

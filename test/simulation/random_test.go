@@ -28,7 +28,7 @@ var (
 
 const (
 	countsPrefix = "counts: "
-	maxFailures  = 20
+	maxFailures  = 50
 )
 
 // TestMain gives the simulation one thread. That is the quickest, replays the most
@@ -54,11 +54,13 @@ func TestOneSeed(t *testing.T) {
 		c.log.Warn("STARTING", "shape", s, "load", traffic, "ruinous", ruinous)
 		stopLoad := traffic.start(c, *oneSeed)
 		defer stopLoad()
-		newStorm(c, random, faults).rage()
+		storm := newStorm(c, random, faults)
+		storm.rage()
 		if c.heal(); ruinous {
 			time.Sleep(maxGap)
 			c.count("runs beyond the promises", 1)
 		} else if !c.Failed() {
+			storm.reinstate()
 			c.checkService()
 			stopLoad()
 			c.checkRecovery()

@@ -65,6 +65,49 @@ func TestACollectionCannotTakeABlobFromUnderItsWrite(t *testing.T) {
 	})
 }
 
+func TestAWriteMayCommitAtAnyPointOfACollection(t *testing.T) {
+	const stall = time.Second // By then the lease has run out too, which the collector must wait for.
+	scenario(t, 3, func(c *cluster) {
+		for i := range 4 * ledgers {
+			outcome := later(func() (view, error) {
+				return c.operator.write(c.ctx, i%ledgers, order{BlobBytes: 100, StallBefore: stall})
+			})
+			time.Sleep(stall + time.Duration(i)*scenarioLatency/8)
+			c.reshape("collect", nil, "")
+			_ = outcome()
+		}
+		c.collectFully()
+		c.checkService()
+	})
+}
+
+func TestTheCollectorActsOnlyOnDeletesThatAreDurable(t *testing.T) {
+	scenario(t, 3, func(c *cluster) {
+		c.mustWriteWith(1, order{BlobBytes: 5000})
+		for range keptEntries - 1 {
+			c.mustWrite(1)
+		}
+		c.reshape("collect", nil, "")
+		owner := c.owner(1)
+		synced := owner.disk.Snapshot()
+		for _, n := range c.nodes {
+			c.network.Cut(owner.addr, n.addr)
+		}
+		pushOut := later(func() (view, error) { return c.operator.write(c.ctx, 1, order{}) })
+		time.Sleep(20 * scenarioLatency)
+		go func() { _ = c.collectAll() }()
+		time.Sleep(100 * time.Millisecond)
+		owner.cutPower()
+		owner.disk.Restore(synced)
+		_ = pushOut()
+		c.heal()
+		time.Sleep(2 * stream.HoldDuration)
+		if v := c.mustRead(1); v.Entries[0].Blob == 0 {
+			c.Errorf("the ledger is %+v, with a write that reached no disk", v)
+		}
+	})
+}
+
 func TestAnAdoptedBlobOutlivesItsSourceAndThenGoes(t *testing.T) {
 	scenario(t, 3, func(c *cluster) {
 		c.reshape("split", ledgerKey(1), "")
@@ -302,6 +345,48 @@ func TestAFullClusterRefusesWritesAndServesReadsAndDeletes(t *testing.T) {
 			c.Errorf("a write after the deletes gave %v", err)
 		}
 	})
+}
+
+func TestAChangeToTheMapSurvivesACrashAtAnyPoint(t *testing.T) {
+	const hops = 30 // More than a change takes.
+	for name, crash := range map[string]func(*cluster){
+		"of the leader": func(c *cluster) { c.elect(0) },
+		"of the owner":  func(c *cluster) { c.owner(0).cutPower(); c.heal() },
+	} {
+		for _, verb := range []string{"split", "merge", "move"} {
+			t.Run(verb+", and a crash "+name, func(t *testing.T) {
+				scenario(t, 3, func(c *cluster) {
+					for i := range 2 * hops {
+						change := c.prepareFor(verb)
+						c.mustWrite(0)
+						c.mustWrite(1)
+						outcome := later(func() (view, error) { return view{}, change.carryOut(c) })
+						time.Sleep(time.Duration(i) * scenarioLatency / 4)
+						crash(c)
+						_ = outcome()
+						c.mustRead(0)
+						c.mustRead(1)
+					}
+				})
+			})
+		}
+	}
+}
+
+// prepareFor splits or merges, if need be, so that the change that it returns makes sense.
+func (c *cluster) prepareFor(verb string) reshaping {
+	must(ask(c, partition.Status, rpc.None{})) // It waits until a new manager takes orders.
+	c.checkAllServe()
+	switch whole := len(c.ranges()) == 1; {
+	case verb == "split" && !whole:
+		c.reshape("merge", ledgerKey(0), "")
+	case verb == "merge" && whole:
+		c.reshape("split", ledgerKey(1), "")
+	}
+	if verb == "split" {
+		return reshaping{Verb: verb, Key: ledgerKey(1)}
+	}
+	return reshaping{verb, ledgerKey(0), c.another(0).addr}
 }
 
 func TestADeposedManagerChangesNothing(t *testing.T) {

@@ -4,7 +4,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"sync"
 	"time"
+
+	"strake/internal/stream"
 )
 
 const stormDuration = 30 * time.Second
@@ -15,6 +18,9 @@ type storm struct {
 	forgetfulRack string
 	wrongClock    *host
 	agenda        []event // In order of time.
+
+	relieved []stream.Selection // Nodes that were to be drained or removed.
+	orders   sync.WaitGroup
 }
 
 type event struct {
@@ -31,7 +37,7 @@ func (s *storm) after(delay time.Duration, do func()) {
 // drawFaults picks a few kinds for one run. Each then strikes often enough to
 // meet itself and the others, which it would not among them all.
 func drawFaults(random *rand.Rand) []fault {
-	all := slices.Concat(processFaults, networkFaults, leaderFaults, clockFaults, diskFaults)
+	all := slices.Concat(processFaults, networkFaults, leaderFaults, clockFaults, diskFaults, dutyFaults)
 	random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	return all[:oneOf(random, 3, 5, 8, len(all))]
 }

@@ -1,0 +1,150 @@
+// Mutations shows that the checks can fail. It breaks each safety rule in the
+// real code, in turn, and prints a table of what noticed. The sources are never
+// changed: the compiler is given an overlay.
+//
+//	go run ./test/mutations [-rule N] [-seeds N] [-workers N]
+//
+// It fails if a mutation goes unnoticed, or no longer fits the code.
+package main
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	onlyRule = flag.Int("rule", 0, "break only this rule")
+	seeds    = flag.Int("seeds", 50, "how many seeds of the simulation each mutation faces")
+	workers  = flag.Int("workers", runtime.NumCPU(), "how many mutations are tried at once")
+)
+
+// verdict is what each kind of check said of one mutation. It is empty if that saw nothing wrong.
+type verdict struct{ seeds, scenarios, model, ownTests string }
+
+func main() {
+	flag.Parse()
+	chosen := slices.DeleteFunc(mutations, func(m mutation) bool { return *onlyRule != 0 && m.rule != *onlyRule })
+	verdicts, failures := make([]verdict, len(chosen)), make([]error, len(chosen))
+	var group errgroup.Group
+	group.SetLimit(*workers)
+	for i, m := range chosen {
+		group.Go(func() error {
+			if verdicts[i], failures[i] = m.try(); failures[i] == nil && verdicts[i] == (verdict{}) {
+				failures[i] = fmt.Errorf("nothing noticed")
+			}
+			fmt.Fprintf(os.Stderr, "tried: %s\n", m.what)
+			return failures[i]
+		})
+	}
+	failed := group.Wait() != nil
+
+	fmt.Printf("| rule | broken so that | random runs, of %d | scenarios and model | the package's own tests |\n| --- | --- | --- | --- | --- |\n", *seeds)
+	for i, m := range chosen {
+		v := verdicts[i]
+		fmt.Printf("| %d | %s | %s | %s | %s |\n", m.rule, m.what, v.seeds, strings.Trim(v.scenarios+"; "+v.model, "; "), v.ownTests)
+	}
+	for i, m := range chosen {
+		if failures[i] != nil {
+			fmt.Fprintf(os.Stderr, "FAILED: rule %d, %s: %v\n", m.rule, m.what, failures[i])
+		}
+	}
+	if failed {
+		os.Exit(1)
+	}
+}
+
+func (m mutation) try() (v verdict, err error) {
+	dir, err := os.MkdirTemp("", "strake-mutation-")
+	if err != nil {
+		return v, err
+	}
+	defer os.RemoveAll(dir)
+	overlay, err := m.writeOverlay(dir)
+	if err != nil {
+		return v, err
+	}
+	if output, err := exec.Command("go", "build", "-overlay", overlay, "./internal/...").CombinedOutput(); err != nil {
+		return v, fmt.Errorf("it does not build: %s", output)
+	}
+	test := func(args ...string) string {
+		command := exec.Command("go", append([]string{"test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=15m"}, args...)...)
+		command.Env = append(os.Environ(), "TMPDIR="+dir)
+		output, _ := command.CombinedOutput() // It is meant to fail.
+		return string(output)
+	}
+	v.seeds = failedSeeds(test("./test/simulation", "-run=TestRandomFaults", "-workers=1", fmt.Sprint("-seeds=", *seeds)))
+	v.scenarios = failedTests(test("./test/simulation", "-skip=TestRandomFaults|TestOneSeed"))
+	v.ownTests = failedTests(test("./internal/" + path.Dir(m.edits[0].file)))
+	if path.Base(m.edits[0].file) == "sealrule.go" && failedTests(test("./test/model", "-run=Promises")) != "" {
+		v.model = "the model"
+	}
+	return v, nil
+}
+
+func (m mutation) writeOverlay(dir string) (string, error) {
+	replace := map[string]string{}
+	for i, e := range m.edits {
+		original := filepath.Join("internal", e.file)
+		source, err := os.ReadFile(original)
+		if err != nil {
+			return "", err
+		}
+		if n := strings.Count(string(source), e.old); n != 1 {
+			return "", fmt.Errorf("%s has %q %d times, not once", original, e.old, n)
+		}
+		replace[original] = filepath.Join(dir, fmt.Sprint(i, ".go"))
+		if err := os.WriteFile(replace[original], []byte(strings.Replace(string(source), e.old, e.new, 1)), 0o600); err != nil {
+			return "", err
+		}
+	}
+	encoded, err := json.Marshal(struct{ Replace map[string]string }{replace})
+	if err != nil {
+		return "", err
+	}
+	overlay := filepath.Join(dir, "overlay.json")
+	return overlay, os.WriteFile(overlay, encoded, 0o600)
+}
+
+var (
+	seedFailure = regexp.MustCompile(`seed \d+: (?:VIOLATION \[(.+?)\]|(panic))`)
+	testFailure = regexp.MustCompile(`(?m)^--- FAIL: (\w+)|^(panic):`)
+)
+
+// failedSeeds counts the runs that failed, and names the check that spoke most often.
+func failedSeeds(output string) string {
+	counts, commonest := map[string]int{}, ""
+	failures := seedFailure.FindAllStringSubmatch(output, -1)
+	for _, match := range failures {
+		check := match[1] + match[2]
+		if counts[check]++; counts[check] > counts[commonest] {
+			commonest = check
+		}
+	}
+	if len(failures) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d, *%s*", len(failures), commonest)
+}
+
+func failedTests(output string) string {
+	failures := testFailure.FindAllStringSubmatch(output, -1)
+	if len(failures) == 0 {
+		return ""
+	}
+	first := "`" + failures[0][1] + failures[0][2] + "`"
+	if len(failures) > 1 {
+		first += fmt.Sprintf(" and %d more", len(failures)-1)
+	}
+	return first
+}

@@ -1,0 +1,117 @@
+package main
+
+// mutation breaks one safety rule in one way.
+type mutation struct {
+	rule  int
+	what  string
+	edits []edit
+}
+
+// edit replaces text that must occur exactly once in a file under internal/.
+type edit struct{ file, old, new string }
+
+func one(file, old, new string) []edit { return []edit{{file, old, new}} }
+
+var mutations = []mutation{
+	{1, "two syncs acknowledge a record",
+		one("stream/client/log.go", "f.answers++", "if f.answers++; f.answers == 1 { f.answers++ }")},
+	{1, "a file is not synced",
+		one("stream/extent/filecache.go", "err = handle.Sync()", "err = nil")},
+	{1, "a directory is not synced",
+		one("stream/extent/filecache.go", "durable := f.durable", "durable := true")},
+	{1, "a failed sync is forgiven",
+		one("stream/extent/file_append.go", "n.damageLocked(r, r.length, cause)", "")},
+	{1, "replicas may share a rack", []edit{
+		{"stream/manager/placement.go", "taken.has(n.Rack) || slices.Contains(tried, n)", "slices.Contains(chosen, n) || slices.Contains(tried, n)"},
+		{"stream/manager/create.go", " && !seen.has(a.node.Rack)", ""},
+	}},
+
+	{2, "a fence does not stop appends",
+		one("stream/extent/commands.go", "n.stopAppendsLocked(request.Extents)", "")},
+	{2, "a fence does not outlast a restart",
+		one("stream/extent/recover.go", "sealed: e.sealed, length: e.length,", "sealed: e.sealed, writable: !e.sealed, end: e.length, length: e.length,")},
+	{2, "a takeover fences one extent, and not the spare",
+		one("stream/manager/set.go", "open = describeAll(s.writing())", "open = describeAll(s.writing()); open = open[:min(1, len(open))]")},
+	{2, "allocations and commits do not check the epoch",
+		one("stream/manager/set.go", "case owner.Epoch < s.epoch:", "case false:")},
+	{2, "requests do not check the epoch",
+		one("partition/server/server.go", "r != nil && r.claim == claim", "r != nil")},
+
+	{3, "reads are not guarded",
+		one("stream/client/log_lease.go", "return left > 0\n", "return true\n")},
+	{3, "a seal does not wait out the lease",
+		one("stream/manager/seal.go", "time.Until(f.leasesEnd)", "time.Duration(0)")},
+	{3, "reads see what is not durable",
+		one("partition/server/tx.go", "t.r.tree.Durable(", "t.r.tree.Latest(")},
+	{3, "a refusal does not wait for what it saw",
+		one("partition/server/execute.go", "if tx.seen <= r.durable {", "if true {")},
+
+	{4, "one restarted replica decides",
+		one("stream/manager/sealrule.go", "case restarted >= 2:", "case restarted >= 1:")},
+	{4, "a restarted replica counts as continuous",
+		one("stream/extent/replica.go", "case r.continuous:", "case true:")},
+	{4, "missing means empty",
+		one("stream/manager/sealrule.go", "case stream.Continuous:", "case stream.Continuous, stream.Missing:")},
+	{4, "a restarted node does not wait out its leases",
+		one("stream/extent/commands.go", "n.started.Add(stream.LeaseDuration)", "n.started")},
+
+	{5, "a doubtful tail is served at once",
+		one("partition/server/range.go", "if replay.Doubtful && ", "if false && ")},
+	{5, "a lost tail is never given up",
+		one("stream/manager/forfeit.go", "return e.doubtful && ", "return false && ")},
+
+	{6, "replay applies a resent record twice",
+		one("stream/client/log_replay.go", "sequence > after {", "sequence > 0 {")},
+	{6, "a logged write is reported as not applied",
+		one("partition/server/range.go", `rpc.Errorf(rpc.Unknown, "%v", r.notOwner())`, "r.notOwner()")},
+	{6, "a write of unknown outcome is sent again",
+		one("partition/router/router.go", "return effect == partition.Reads", "return true")},
+
+	{7, "a bare majority of restarted coordinators decides",
+		one("coordinator/etcd/decide.go", "case len(c.absent) > max(0, quorum-2):", "case false:")},
+
+	{8, "etcd takes a deposed manager's changes",
+		one("coordinator/etcd/term.go", "Result: pb.Compare_EQUAL,\n\t\t\tTargetUnion: &pb.Compare_ModRevision{ModRevision: t.revision},",
+			"Result: pb.Compare_GREATER,\n\t\t\tTargetUnion: &pb.Compare_ModRevision{ModRevision: t.revision - 1},")},
+	{8, "the stream manager answers before it syncs",
+		one("stream/manager/manager.go", "syncErr := m.term.Sync(ctx); syncErr != nil", "syncErr := ctx.Err(); syncErr != nil")},
+	{8, "extent nodes obey a deposed manager",
+		one("stream/extent/commands.go", "if manager < n.manager {", "if false {")},
+	{8, "partition servers obey a deposed manager",
+		one("partition/server/server.go", "if manager < s.manager {", "if false {")},
+	{8, "a split is two transactions",
+		one("stream/manager/set.go", "ops := slices.Clone(also)", "m.term.Submit(also...); var ops []coordinator.Op")},
+
+	{9, "the children of a split count as one listing",
+		one("stream/manager/set.go", "e.listings += int32(len(to))", "e.listings += int32(min(1, len(to)))")},
+	{9, "a blob extent goes while it is being read",
+		one("stream/manager/garbage.go", "if e.kind == stream.Blobs {", "if false {")},
+	{9, "a write may refer to a collected extent",
+		one("partition/server/collect.go", "if !set.Lists(id) {", "if false {")},
+	{9, "the collector overlooks writes since its snapshot",
+		one("partition/server/collect.go", "g.referenced[id] = true", "")},
+	{9, "the collector believes deletes that are not durable",
+		one("partition/server/collect.go", `r.runOwn("barrier", nil, func(tx partition.Tx) error { tx.Lock(); return nil })`, "nil")},
+
+	{10, "checksums are not checked",
+		one("stream/block.go", "binary.LittleEndian.Uint32(stored) != crc32.Checksum(stored[4:end], castagnoli)", "false")},
+	{10, "a bad replica is not replaced",
+		one("stream/manager/extent.go", "e.broken[slot] = true", "")},
+
+	{11, "a new owner forgets the checkpoint's time",
+		one("partition/server/range.go", "r.clock.Store(uint64(inherited.Clock))", "")},
+	{11, "a new owner forgets the log's time",
+		one("partition/server/range.go", "r.clock.Store(max(r.clock.Load(), uint64(record.at)))", "")},
+	{11, "a range opens on an unchecked clock",
+		one("partition/server/range.go", "!await(r.ctx, r.server.clock.checked)", "false")},
+
+	{12, "a new owner forgets the floors",
+		one("partition/server/formats.go", "range part.Floors {", "range floors(nil) {")},
+	{12, "a delete reaches only the first range",
+		one("object/catalog/catalog.go", "left.Start = end", "left.Start = end[:0]")},
+
+	{13, "a server takes any number of requests",
+		one("partition/server/gate.go", "g.jobs >= maxJobs || g.inHand[p.key] >= maxJobs/2 ||", "")},
+	{13, "a request may be held past the promised time",
+		one("partition/router/router.go", "requestTimeout = 7 * time.Second", "requestTimeout = 30 * time.Second")},
+}
