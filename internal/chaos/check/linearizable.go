@@ -135,7 +135,10 @@ func linearizability(timeout time.Duration) checker {
 			return
 		}
 		f.count(len(all))
-		if len(all) == 0 {
+		// Each write that nobody saw doubles the search, and seldom is one needed to
+		// explain anything. That none was applied is as good an explanation as any.
+		seen := slices.DeleteFunc(slices.Clone(all), func(op porcupine.Operation) bool { return op.Return == int64(never) })
+		if len(seen) == 0 || len(seen) < len(all) && porcupine.CheckOperationsTimeout(o.model(), seen, timeout) == porcupine.Ok {
 			return
 		}
 		switch result, info := porcupine.CheckOperationsVerbose(o.model(), all, timeout); result {
