@@ -34,7 +34,8 @@ type Options struct {
 	// Rates are in requests a second, over all generators. Each is one stage, on
 	// the same data. A rate of zero is a closed loop.
 	Rates    []int
-	Clients  int // The most requests in flight.
+	Clients  int           // The most requests in flight.
+	Ramp     time.Duration // Before the warm-up, an open loop's rate rises from nothing for this long.
 	Warmup   time.Duration
 	Duration time.Duration
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -110,7 +111,7 @@ func (r *runner) sleepUntil(t time.Time) {
 func (r *runner) measure(rate int) *Stage {
 	o := r.options
 	start := time.Now()
-	timed := start.Add(o.Warmup)
+	timed := start.Add(o.Ramp + o.Warmup)
 	end := timed.Add(o.Duration)
 	record := newRecorder(timed, o.Duration)
 	stage := &Stage{Offered: rate, Started: timed}
@@ -140,7 +141,7 @@ func (r *runner) offer(group *sync.WaitGroup, record *recorder, rate float64, st
 	clients := newClientPool(cmp.Or(r.options.Clients, openLoopClients))
 	defer clients.dismiss()
 	for i := 0; r.ctx.Err() == nil; i++ {
-		due := start.Add(time.Duration(float64(i) / rate * float64(time.Second)))
+		due := start.Add(dueAfter(i, rate, r.options.Ramp))
 		if !due.Before(end) {
 			return
 		}
@@ -161,6 +162,15 @@ func (r *runner) offer(group *sync.WaitGroup, record *recorder, rate float64, st
 			})
 		}
 	}
+}
+
+// dueAfter is when request i is due, if the rate is reached evenly over ramp.
+func dueAfter(i int, rate float64, ramp time.Duration) time.Duration {
+	atFullRate := float64(i) / rate * float64(time.Second)
+	if atFullRate < float64(ramp/2) {
+		return time.Duration(math.Sqrt(2 * atFullRate * float64(ramp)))
+	}
+	return ramp/2 + time.Duration(atFullRate)
 }
 
 // direct times the surge, samples the servers, and shows progress.

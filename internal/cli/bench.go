@@ -53,6 +53,7 @@ To generate load from several machines, give each the same --seed, --shards and
 	startAt := f.Int64("start-at", 0, "once the data is written, wait for this Unix time")
 	f.IntSliceVar(&o.Rates, "rate", nil, "requests a second, in an open loop; several make stages (default a closed loop)")
 	f.IntVar(&o.Clients, "clients", 0, "the most requests in flight (default 512 in a closed loop, 4096 in an open one)")
+	f.DurationVar(&o.Ramp, "ramp", 0, "raise the rate gradually for this long, before each warm-up")
 	f.DurationVar(&o.Warmup, "warmup", 5*time.Second, "load before each stage is timed")
 	f.DurationVar(&o.Duration, "duration", time.Minute, "how long each stage is timed")
 	f.DurationVar(&o.AttemptTimeout, "attempt-timeout", 4*time.Second, "when to try another front-end")

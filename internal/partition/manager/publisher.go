@@ -17,6 +17,10 @@ const (
 
 	// maxHistory bounds the changes kept for routers that are behind.
 	maxHistory = 4096
+
+	// After each broadcast, changes gather for this long for every router that was
+	// told. That bounds the updates sent in a second, however large the cluster.
+	pausePerWatch = 100 * time.Microsecond
 )
 
 // publisher holds the durable part of the range map, and hands it to routers. It
@@ -29,8 +33,10 @@ type publisher struct {
 	lastID  partition.RangeID
 	version partition.MapVersion
 
-	staged    [][]partition.Route // Submitted but not yet known to be durable, oldest first.
+	staged    [][]partition.Route // Submitted but not yet public, oldest first.
 	published uint64              // How many changes have left staged.
+	durable   uint64              // How many may.
+	pausing   bool
 
 	history []step
 	updates map[partition.MapVersion][]byte // Encoded ways to the current version; 0 has the whole map.
@@ -62,15 +68,16 @@ func (p *publisher) stage(change []partition.Route) uint64 {
 	return p.published + uint64(len(p.staged))
 }
 
-// publish makes public the changes up to the given one, which are durable.
+// publish makes public the changes up to the given one, which are durable: at
+// once, or when the pause after the last broadcast is over.
 func (p *publisher) publish(through uint64) {
 	p.mu.Lock()
-	if through <= p.published {
+	if p.durable = max(p.durable, through); p.pausing || p.durable == p.published {
 		p.mu.Unlock()
 		return
 	}
 	before := p.version
-	for ; p.published < through; p.published++ {
+	for ; p.published < p.durable; p.published++ {
 		p.history = append(p.history, step{p.version, p.staged[0]})
 		p.apply(p.staged[0])
 		p.staged = p.staged[1:]
@@ -79,10 +86,20 @@ func (p *publisher) publish(through uint64) {
 	clear(p.updates)
 	watches, update := p.watches, p.updateFrom(before)
 	p.watches = nil
+	if p.pausing = len(watches) > 0; p.pausing {
+		time.AfterFunc(time.Duration(len(watches))*pausePerWatch, p.resume)
+	}
 	p.mu.Unlock()
 	for _, w := range watches {
 		w.call.Reply(update)
 	}
+}
+
+func (p *publisher) resume() {
+	p.mu.Lock()
+	p.pausing = false
+	p.mu.Unlock()
+	p.publish(0)
 }
 
 func (p *publisher) apply(change []partition.Route) {

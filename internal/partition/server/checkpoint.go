@@ -87,7 +87,12 @@ func (r *Range) runCheckpoints() {
 	}
 }
 
+// checkpointNow prepares a release. A swamped server leaves the work to that: its
+// clients wait anyway, and it flushes far sooner once it has stopped serving them.
 func (r *Range) checkpointNow(context.Context) (rpc.None, error) {
+	if r.server.workers.longestWait(r.server.clock.uptime()) > gateWindow {
+		return rpc.None{}, nil
+	}
 	err := r.rollAndCheckpoint()
 	if err != nil {
 		signal(r.upkeep.checkpointWanted) // It may have left memtables frozen.

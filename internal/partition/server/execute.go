@@ -18,6 +18,8 @@ type job struct {
 	request partition.Request
 	arrived time.Duration
 
+	waitedInLine bool // See workers.
+
 	// A job comes from a caller, through the gate, or from the collector.
 	call     rpc.Call
 	pass     pass

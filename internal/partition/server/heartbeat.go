@@ -13,7 +13,7 @@ const heartbeatTimeout = time.Second
 
 func (s *Server) runHeartbeats() {
 	var sample []partition.RangeID
-	for {
+	for range rpc.Beats(s.ctx, partition.HeartbeatInterval) {
 		askedAt := s.clock.uptime()
 		ctx, cancel := context.WithTimeout(s.ctx, heartbeatTimeout)
 		orders, err := partition.Heartbeat.Call(ctx, s.config.Leader, s.report(sample))
@@ -23,9 +23,6 @@ func (s *Server) runHeartbeats() {
 			s.abandon(orders.Abandon)
 			s.joined.Store(true)
 			sample = orders.Sample
-		}
-		if rpc.Sleep(s.ctx, askedAt+partition.HeartbeatInterval-s.clock.uptime()) != nil || s.ctx.Err() != nil {
-			return
 		}
 	}
 }

@@ -51,7 +51,7 @@ type Range struct {
 
 	// mu orders writes: the log and the memtable get them in the same order.
 	mu        sync.Mutex
-	early     []*job // Arrived while opening.
+	early     []*job // Arrived while opening or being released.
 	overdue   bool   // Opening has taken too long to hold any more.
 	applied   uint64
 	durable   uint64
@@ -204,16 +204,18 @@ func (r *Range) persevere(ctx context.Context, what string, step func() error) e
 	}
 }
 
-// hold keeps a request for a range that is opening, and reports whether it did.
+// hold keeps a request for a range that is opening or being released, and reports
+// whether it did. Refused at once, it would be back within milliseconds, and the
+// refusals to hundreds of routers would leave no time for the handover.
 func (r *Range) hold(j *job) (held bool, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch state := r.state(); {
 	case state == partition.Serving:
 		return false, nil
-	case state == partition.Closing:
+	case r.ctx.Err() != nil:
 		return false, r.notOwner()
-	case r.overdue:
+	case state == partition.Opening && r.overdue:
 		return false, r.stillOpening()
 	}
 	r.early = append(r.early, j)

@@ -1,9 +1,19 @@
 package server
 
-import "sync"
+import (
+	"runtime"
+	"sync"
+	"time"
+)
 
-// maxIdleWorkers bounds the goroutines kept for reuse.
-const maxIdleWorkers = 256
+const (
+	// maxIdleWorkers bounds the goroutines kept for reuse.
+	maxIdleWorkers = 256
+
+	// maxStarting bounds the jobs that wait in Go's run queue. Heartbeats, appends and
+	// handovers wait there too, at each of their steps, and must not wait for thousands.
+	maxStarting = 128
+)
 
 // workers runs each job on a goroutine of its own, since a job may block on a
 // latch or an extent. Reusing them saves growing a stack and a tx for each job.
@@ -11,11 +21,23 @@ const maxIdleWorkers = 256
 type workers struct {
 	mu        sync.Mutex
 	idle      []chan *job // The most recently used is last.
+	starting  int         // Jobs that have a goroutine, and have yet to begin.
+	line      []*job      // Jobs beyond maxStarting, oldest first.
 	dismissed bool
 }
 
 func (w *workers) start(j *job) {
 	w.mu.Lock()
+	if w.starting >= maxStarting {
+		w.line = append(w.line, j)
+		w.mu.Unlock()
+		return
+	}
+	w.starting++
+	w.assignAndUnlock(j)
+}
+
+func (w *workers) assignAndUnlock(j *job) {
 	if len(w.idle) == 0 {
 		w.mu.Unlock()
 		go w.work(j)
@@ -27,10 +49,38 @@ func (w *workers) start(j *job) {
 	inbox <- j
 }
 
+// begin passes a starting job's place to the next in line.
+func (w *workers) begin() {
+	w.mu.Lock()
+	if len(w.line) == 0 {
+		w.starting--
+		w.mu.Unlock()
+		return
+	}
+	next := w.line[0]
+	w.line[0], w.line = nil, w.line[1:]
+	next.waitedInLine = true
+	w.assignAndUnlock(next)
+}
+
+// longestWait is how long the job at the head of the line has been here.
+func (w *workers) longestWait(now time.Duration) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.line) == 0 {
+		return 0
+	}
+	return now - w.line[0].arrived
+}
+
 func (w *workers) work(j *job) {
 	inbox := make(chan *job, 1)
 	tx := newTx()
 	for ; j != nil; j = <-inbox {
+		if j.waitedInLine {
+			runtime.Gosched() // Go runs a goroutine that was just woken first, so the line would keep the processor.
+		}
+		w.begin()
 		j.run(tx)
 		if !w.rest(inbox) {
 			return

@@ -82,7 +82,7 @@ func (c *Client) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { c.runRounds(ctx) })
-	for rpc.Sleep(ctx, upkeepInterval) == nil {
+	for range rpc.Beats(ctx, upkeepInterval) {
 		c.upkeep(ctx)
 	}
 }

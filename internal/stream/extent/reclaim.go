@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"strake/internal/disk"
+	"strake/internal/rpc"
 	"strake/internal/stream/extent/journal"
 )
 
@@ -16,7 +17,7 @@ const spillDivisor = 6
 
 // reclaimJournal empties old segments and releases them.
 func (n *Node) reclaimJournal() {
-	for n.sleep(upkeepInterval) {
+	for range rpc.Beats(n.ctx, upkeepInterval) {
 		filled := n.journal.Filled()
 		err := errors.Join(n.spill(spillHorizon(filled, time.Now(), n.config.Limits)), n.finishSeals())
 		n.releaseSegments(filled)

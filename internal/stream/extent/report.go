@@ -4,8 +4,8 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
+	"strake/internal/rpc"
 	"strake/internal/stream"
 )
 
@@ -55,8 +55,7 @@ func (n *Node) Stats() Stats {
 }
 
 func (n *Node) sendHeartbeats() {
-	for {
-		sent := time.Now()
+	for range rpc.Beats(n.ctx, stream.HeartbeatInterval) {
 		ctx, cancel := context.WithTimeout(n.ctx, heartbeatTimeout)
 		orders, err := stream.Heartbeat.Call(ctx, n.config.Leader, n.report())
 		cancel()
@@ -64,9 +63,6 @@ func (n *Node) sendHeartbeats() {
 			n.mu.Lock()
 			_ = n.obeyLocked(orders.Manager) // A superseded manager's answer teaches nothing.
 			n.mu.Unlock()
-		}
-		if !n.sleep(stream.HeartbeatInterval-time.Since(sent)) || n.ctx.Err() != nil {
-			return
 		}
 	}
 }
