@@ -20,6 +20,9 @@ type leaders struct {
 	processes [3]context.CancelFunc // Each ends the latest process at one address.
 	ranges    atomic.Pointer[rangemanager.Manager]
 	syncDelay atomic.Int64 // The most that a slow store adds to each leg of a sync.
+
+	// changesLeft, if above zero, is how many more changes the term commits before it is lost.
+	changesLeft atomic.Int64
 }
 
 func (l *leaders) seat() int    { return l.elections % len(coordinatorAddrs) }
@@ -84,8 +87,13 @@ func (t *distantTerm) Context() context.Context { return t.ctx }
 // Submit makes some changes durable early, as a real term may. The rest are lost
 // if the term ends before a sync.
 func (t *distantTerm) Submit(ops ...coordinator.Op) {
-	if t.Term.Submit(ops...); t.c.dice.oneIn(2) {
+	l := &t.c.leaders
+	last := l.changesLeft.Add(-1) == 0
+	if t.Term.Submit(ops...); last || t.c.dice.oneIn(2) {
 		_ = t.Term.Sync(t.ctx)
+	}
+	if last {
+		l.store.Begin(t.ctx)
 	}
 }
 

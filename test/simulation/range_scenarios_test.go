@@ -348,21 +348,34 @@ func TestAFullClusterRefusesWritesAndServesReadsAndDeletes(t *testing.T) {
 }
 
 func TestAChangeToTheMapSurvivesACrashAtAnyPoint(t *testing.T) {
-	const hops = 30 // More than a change takes.
-	for name, crash := range map[string]func(*cluster){
-		"of the leader": func(c *cluster) { c.elect(0) },
-		"of the owner":  func(c *cluster) { c.owner(0).cutPower(); c.heal() },
+	const points = 60
+	const step = scenarioLatency / 4 // All the points together span more than a change takes.
+	for name, crash := range map[string]func(c *cluster, point int){
+		"of the leader": func(c *cluster, point int) {
+			time.Sleep(time.Duration(point) * step)
+			c.elect(0)
+		},
+		"of the leader between two transactions": func(c *cluster, point int) {
+			c.leaders.changesLeft.Store(int64(1 + point/4))
+			time.Sleep(points * step)
+			c.leaders.changesLeft.Store(0)
+			c.elect(0)
+		},
+		"of the owner": func(c *cluster, point int) {
+			time.Sleep(time.Duration(point) * step)
+			c.owner(0).cutPower()
+			c.heal()
+		},
 	} {
 		for _, verb := range []string{"split", "merge", "move"} {
 			t.Run(verb+", and a crash "+name, func(t *testing.T) {
 				scenario(t, 3, func(c *cluster) {
-					for i := range 2 * hops {
+					for point := range points {
 						change := c.prepareFor(verb)
 						c.mustWrite(0)
 						c.mustWrite(1)
 						outcome := later(func() (view, error) { return view{}, change.carryOut(c) })
-						time.Sleep(time.Duration(i) * scenarioLatency / 4)
-						crash(c)
+						crash(c, point)
 						_ = outcome()
 						c.mustRead(0)
 						c.mustRead(1)
