@@ -3,7 +3,7 @@ CORES    := $(shell getconf _NPROCESSORS_ONLN)
 PACKAGES := $(shell echo $$(( $(CORES) >= 8 ? $(CORES) / 4 : 1 )))
 TESTS    := $(shell echo $$(( $(CORES) >= 8 ? 4 : 2 )))
 
-.PHONY: build run test lint conformance simulate mutations browser
+.PHONY: build run test lint conformance simulate mutations browser scale
 
 build: ## Leave one static binary at bin/strake.
 	CGO_ENABLED=0 go build -o bin/strake ./cmd/strake
@@ -26,6 +26,9 @@ simulate: ## Run 10,000 seeds of the simulation; SEEDS, FIRST_SEED and WORKERS c
 
 browser: build ## Test the dashboard in Chromium, from PATH or CHROMIUM, and leave screenshots in .cache/screenshots.
 	STRAKE_BINARY=$(CURDIR)/bin/strake go test -tags browser -count=1 ./test/browser
+
+scale: build ## Measure hundreds of idle nodes, the managers at full size, and 100 million rows. It needs 16 GiB of memory and 30 GB of disk.
+	STRAKE_BINARY=$(CURDIR)/bin/strake go test -tags scale -count=1 -timeout 0 -v ./test/scale
 
 mutations: ## Break each safety rule in turn, and show which checks notice.
 	go run ./test/mutations -workers $(or $(WORKERS),$(CORES))

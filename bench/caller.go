@@ -90,6 +90,7 @@ func (c *caller) call(q request) (status int, err error) {
 		sent, err = l.exchange(head, body, &c.response, now, c.options.AttemptTimeout)
 		f.inFlight.Add(-1)
 		if status = c.response.StatusCode(); err == nil && status < http.StatusInternalServerError {
+			f.markSound()
 			return status, nil
 		}
 		c.retries.Add(1)
@@ -148,7 +149,7 @@ func (c *caller) chooseFrontend(now time.Time) *frontend {
 	f := c.frontends[c.turn.Add(1)%n]
 	for range n {
 		other := c.frontends[c.random.Uint64N(n)]
-		if f.avoidUntil.Load() < now.UnixNano() && f.inFlight.Load() <= max(minOverloadLoad, overloadFactor*other.inFlight.Load()) {
+		if f.inFlight.Load() <= max(minOverloadLoad, overloadFactor*other.inFlight.Load()) && f.admits(now, c.options.AttemptTimeout) {
 			break
 		}
 		f = other

@@ -40,7 +40,7 @@ const (
 // frontend is one front-end's three listeners.
 type frontend struct {
 	listeners  [serviceCount]*listener
-	avoidUntil atomic.Int64 // Unix nanoseconds.
+	avoidUntil atomic.Int64 // Unix nanoseconds, or 0 while it answers.
 	inFlight   atomic.Int64
 }
 
@@ -77,6 +77,20 @@ func newFrontend(urls Frontend, config *tls.Config) (*frontend, error) {
 		f.listeners[i] = l
 	}
 	return f, nil
+}
+
+// admits gives a front-end that has failed one request at a time, until one
+// succeeds. Otherwise each that is gone for good would keep its share of the
+// requests waiting, and a lost rack would set the 99th percentile for ever.
+func (f *frontend) admits(now time.Time, attemptTimeout time.Duration) bool {
+	until := f.avoidUntil.Load()
+	return until == 0 || until < now.UnixNano() && f.avoidUntil.CompareAndSwap(until, now.Add(attemptTimeout+avoidFor).UnixNano())
+}
+
+func (f *frontend) markSound() {
+	if f.avoidUntil.Load() != 0 {
+		f.avoidUntil.Store(0)
+	}
 }
 
 func (f *frontend) close() {

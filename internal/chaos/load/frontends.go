@@ -17,6 +17,10 @@ import (
 // frozen its chance to answer wrongly.
 const suspectAfter = 250 * time.Millisecond
 
+// Among more front-ends than this the period is longer in proportion, or the trials
+// of one dead rack would hold up all the load.
+const fewFrontends = 20
+
 // Frontend is a way into the cluster.
 type Frontend struct{ Name, ConnectionString string }
 
@@ -39,13 +43,13 @@ func connect(described Frontend, transport policy.Transporter) (*frontend, error
 }
 
 // admit reports whether the front-end should get a request now.
-func (f *frontend) admit(now time.Time) bool {
+func (f *frontend) admit(now time.Time, among int) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch waited := now.Sub(f.askedSince); {
 	case f.askedSince.IsZero():
 		f.askedSince = now
-	case waited >= 2*suspectAfter:
+	case waited >= suspectAfter*time.Duration(1+max(1, among/fewFrontends)):
 		f.askedSince = now.Add(-suspectAfter)
 	case waited >= suspectAfter:
 		return false
@@ -65,7 +69,7 @@ func (t *task) chooseFrontend() (f *frontend) {
 		return t.via
 	}
 	for range draws {
-		if f = t.frontends[t.random.IntN(len(t.frontends))]; f.admit(time.Now()) {
+		if f = t.frontends[t.random.IntN(len(t.frontends))]; f.admit(time.Now(), len(t.frontends)) {
 			break
 		}
 	}

@@ -53,9 +53,7 @@ type part struct {
 }
 
 // bounds is the part of the key space that the change concerns.
-func (c *change) bounds() keys.Interval {
-	return keys.Interval{Start: c.sources[0].Bounds.Start, End: c.sources[len(c.sources)-1].Bounds.End}
-}
+func (c *change) bounds() keys.Interval { return partition.Span(c.sources) }
 
 // target is an owner, and an order about one of its ranges.
 type target struct {
@@ -210,13 +208,14 @@ func (m *Manager) replace(sources, results []*entry) error {
 	if err := m.streams.Relink(from, to, ops...); err != nil {
 		return err
 	}
-	for _, r := range m.ranges.Replace(results) {
+	replaced := m.ranges.Replace(results)
+	for _, r := range replaced {
 		delete(m.byID, r.ID)
 	}
 	for _, r := range results {
 		m.byID[r.ID] = r
 	}
-	if !m.ranges.Covers() {
+	if !partition.Fills(results, partition.Span(replaced)) {
 		panic(fmt.Sprintf("replacing range %d left a hole or an overlap in the map", sources[0].ID))
 	}
 	return nil

@@ -50,14 +50,15 @@ func (t *table) updated(update partition.MapUpdate, endpoint *rpc.Endpoint) (*ta
 		for i, described := range change {
 			run[i] = next.routeFor(described, endpoint)
 		}
-		for _, old := range next.routes.Replace(run) {
+		replaced := next.routes.Replace(run)
+		if len(replaced) == 0 || !partition.Fills(run, partition.Span(replaced)) {
+			return nil, nil, errBadUpdate
+		}
+		for _, old := range replaced {
 			if next.find(old.Bounds.Start) != old {
 				dropped = append(dropped, old)
 			}
 		}
-	}
-	if !next.routes.Covers() {
-		return nil, nil, errBadUpdate
 	}
 	return next, dropped, nil
 }

@@ -1,0 +1,91 @@
+//go:build scale
+
+package scale
+
+import (
+	"flag"
+	"slices"
+	"testing"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/stream"
+)
+
+var fleetExtents = flag.Int("extents", 1_000_000, "how many sealed extents the managers keep track of")
+
+const (
+	longestTakeover  = 5 * time.Second
+	mostManagerCores = 2 // For both managers together, and etcd.
+)
+
+// TestManagersAtFullSize runs the real coordinators against a simulated fleet.
+func TestManagersAtFullSize(t *testing.T) {
+	f := startFleet(t)
+	f.report("making the ranges", f.spreadRanges)
+	fewExtents := f.rest()
+	f.report("making the extents", func() { f.fill(*fleetExtents) })
+	if manyExtents := f.rest(); manyExtents > fewExtents*1.1 {
+		t.Error("traffic has grown with the number of extents")
+	}
+	f.replaceLeader()
+
+	f.failOver("losing a rack", 0)
+	repairing := f.awaitStreams("repair to begin", func(s stream.ClusterStatus) bool { return s.Repair.BytesCopied > fleetNodes*extentBytes })
+	t.Logf("%d extents are short", repairing.Extents.UnderReplicated)
+	f.failOver("losing another during the repair", 1)
+	f.report("the rest of the repair", func() {
+		f.awaitStreams("repair", func(s stream.ClusterStatus) bool { return s.Extents.UnderReplicated == 0 })
+	})
+}
+
+// report logs what a step costs the leading coordinator.
+func (f *fleet) report(what string, step func()) cost {
+	f.t.Helper()
+	c := costOf(meter(f.Cluster, f.leaderID()), step)
+	f.t.Logf("%s: %v; the leader used %.2f cores and %d MiB", what, c.took, c.cores, c.residentMiB)
+	return c
+}
+
+// rest returns the bytes a second between the nodes and the managers when nothing changes.
+func (f *fleet) rest() float64 {
+	const length = 10 * time.Second
+	time.Sleep(length / 2) // The last changes are still being passed on.
+	before := f.traffic.Load()
+	if f.report("at rest", func() { time.Sleep(length) }).cores > mostManagerCores {
+		f.t.Errorf("want at most %d cores", mostManagerCores)
+	}
+	rate := float64(f.traffic.Load()-before) / length.Seconds()
+	status := f.awaitStreams("a status", func(stream.ClusterStatus) bool { return true })
+	f.t.Logf("%d ranges, %d extents of which %d are open: %.0f kB/s", len(f.awaitRanges()), status.Extents.Total, status.Extents.Open, rate/1e3)
+	return rate
+}
+
+func (f *fleet) replaceLeader() {
+	before, began := f.awaitRanges(), time.Now()
+	f.Kill(f.leaderID())
+	_, err := f.nodes[0].allocate(f.claimOf(before, f.nodes[0]), stream.Blobs)
+	f.must(err)
+	took := time.Since(began)
+	if f.t.Logf("a standby allocated an extent %v after the leader was killed", took.Round(time.Millisecond)); took > longestTakeover {
+		f.t.Errorf("want it within %v", longestTakeover)
+	}
+	f.awaitRanges()
+	f.report("taking inventories", func() {
+		f.awaitStreams("all inventories", func(s stream.ClusterStatus) bool { return countUp(s) == fleetNodes })
+	})
+	if !slices.EqualFunc(before, f.awaitRanges(), func(a, b partition.RangeStatus) bool { return a.Claim() == b.Claim() }) {
+		f.t.Error("the new leader has reassigned ranges that were being served")
+	}
+}
+
+func (f *fleet) claimOf(ranges []partition.RangeStatus, n *node) partition.Claim {
+	return ranges[slices.IndexFunc(ranges, func(r partition.RangeStatus) bool { return r.Owner == n.member })].Claim()
+}
+
+func (f *fleet) failOver(what string, rack int) {
+	f.t.Helper()
+	if f.report(what+", until every range is served", func() { f.loseRack(rack); f.awaitRanges() }).took > longestGap {
+		f.t.Errorf("want it within %v", longestGap)
+	}
+}

@@ -1,0 +1,206 @@
+//go:build scale
+
+package scale
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/wire"
+)
+
+const (
+	extentBytes = 1 << 20 // Small, so that repair is paced by the manager alone.
+	copyTakes   = 20 * time.Millisecond
+	retryPause  = 100 * time.Millisecond
+
+	requestsPerRange = 15 // A second: 150,000 over 10,000 ranges.
+	requestCost      = 25e-6
+)
+
+// node says to the managers all that a storage node would, over real connections,
+// but keeps only lists of its replicas and ranges.
+type node struct {
+	fleet    *fleet
+	member   coordinator.Member
+	endpoint *rpc.Endpoint
+	leader   *coordinator.Leader
+	ctx      context.Context
+	stop     context.CancelFunc
+
+	mu       sync.Mutex
+	replicas map[stream.ExtentID]stream.ReplicaState
+	ranges   map[partition.Claim]partition.RangeState
+}
+
+func (n *node) start() {
+	n.serveExtents()
+	n.serveRanges()
+	go n.every(stream.HeartbeatInterval, func(ctx context.Context) {
+		_, _ = stream.Heartbeat.Call(ctx, n.leader, stream.NodeReport{Node: n.member, Boot: 1, FreeBytes: 1 << 42})
+	})
+	go n.every(partition.HeartbeatInterval, n.reportRanges)
+	go n.every(time.Second, func(ctx context.Context) { _, _ = stream.CheckSpace.Call(ctx, n.leader, rpc.None{}) })
+	go n.watchMap()
+}
+
+func (n *node) kill() {
+	n.stop()
+	n.endpoint.Close()
+}
+
+func (n *node) every(interval time.Duration, call func(context.Context)) {
+	for range rpc.Beats(n.ctx, interval) {
+		ctx, cancel := context.WithTimeout(n.ctx, time.Second)
+		call(ctx)
+		cancel()
+	}
+}
+
+func (n *node) watchMap() {
+	var version uint64
+	for n.ctx.Err() == nil {
+		if update, err := n.leader.Call(n.ctx, partition.WatchMap, wire.AppendUint(nil, version), nil); err == nil {
+			r := wire.NewReader(update)
+			version = r.Uint()
+		}
+	}
+}
+
+// answer serves a procedure under the node's lock.
+func answer[Request, Response any](n *node, procedure rpc.Procedure[Request, Response], takes time.Duration, do func(Request) Response) {
+	procedure.Serve(n.endpoint, func(ctx context.Context, request Request) (Response, error) {
+		err := rpc.Sleep(ctx, takes)
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return do(request), err
+	})
+}
+
+func (n *node) serveExtents() {
+	answer(n, stream.Create, 0, func(request stream.CreateRequest) (_ rpc.None) {
+		for _, id := range request.Extents {
+			n.replicas[id] = stream.ReplicaState{Extent: id, Writable: true}
+		}
+		return
+	})
+	answer(n, stream.Fence, 0, func(request stream.FenceRequest) (reports []stream.FenceReport) {
+		for _, id := range request.Extents {
+			reports = append(reports, stream.FenceReport{Extent: id, Standing: stream.Continuous, LeaseLeft: stream.LeaseDuration})
+		}
+		return reports
+	})
+	answer(n, stream.Settle, 0, func(request stream.SettleRequest) (_ stream.SettleResponse) {
+		for _, seal := range request.Seal {
+			n.replicas[seal.Extent] = stream.ReplicaState{Extent: seal.Extent, Length: seal.Length, Sealed: true}
+		}
+		for _, id := range request.Delete {
+			delete(n.replicas, id)
+		}
+		return
+	})
+	answer(n, stream.Copy, copyTakes, func(request stream.CopyRequest) (_ rpc.None) {
+		n.replicas[request.Extent.ID] = stream.ReplicaState{Extent: request.Extent.ID, Length: request.Extent.Length, Sealed: true}
+		return
+	})
+	answer(n, stream.Inventory, 0, func(coordinator.Epoch) []stream.ReplicaState { return slices.Collect(maps.Values(n.replicas)) })
+}
+
+func (n *node) serveRanges() {
+	answer(n, partition.Checkpoint, 0, func(partition.Order) (_ rpc.None) { return })
+	answer(n, partition.Describe, 0, func(partition.Claim) (_ partition.Description) { return })
+	partition.Open.Serve(n.endpoint, func(_ context.Context, request partition.OpenRequest) (rpc.None, error) {
+		return rpc.None{}, n.open(request.Range.Claim())
+	})
+	partition.Release.Serve(n.endpoint, func(_ context.Context, order partition.Order) (rpc.None, error) {
+		defer n.set(order.Claim, 0)
+		const afterAll = 1 << 30
+		return insist(n, stream.Commit, stream.CommitRequest{Owner: ownerOf(order.Claim), Sequence: afterAll, Release: true})
+	})
+}
+
+func ownerOf(claim partition.Claim) stream.Owner {
+	return stream.Owner{Set: stream.SetID(claim.Range), Epoch: claim.Epoch}
+}
+
+// open acquires a range, and gets it a log, a spare and an extent for blobs.
+func (n *node) open(claim partition.Claim) error {
+	n.set(claim, partition.Opening)
+	_, err := insist(n, stream.Acquire, ownerOf(claim))
+	for _, kind := range []stream.Kind{stream.Log, stream.Log, stream.Blobs} {
+		if err == nil {
+			_, err = n.allocate(claim, kind)
+		}
+	}
+	if err != nil {
+		n.set(claim, 0)
+		return err
+	}
+	n.set(claim, partition.Serving)
+	return nil
+}
+
+func (n *node) allocate(claim partition.Claim, kind stream.Kind) (stream.Extent, error) {
+	return insist(n, stream.Allocate, stream.AllocateRequest{Owner: ownerOf(claim), Kind: kind, Prefer: []string{n.member.ID}})
+}
+
+// fill gives each of the node's ranges that many sealed extents, and a root of a likely size.
+func (n *node) fill(extents int) error {
+	n.mu.Lock()
+	claims := slices.Collect(maps.Keys(n.ranges))
+	n.mu.Unlock()
+	for _, claim := range claims {
+		commit := stream.CommitRequest{Owner: ownerOf(claim), Sequence: 1, Root: make([]byte, 4096)}
+		for range extents {
+			extent, err := n.allocate(claim, stream.Blobs)
+			if err != nil {
+				return err
+			}
+			commit.Seal = append(commit.Seal, stream.Seal{Extent: extent.ID, Length: extentBytes})
+		}
+		if _, err := insist(n, stream.Commit, commit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// insist asks the leader until it agrees, or says that the claim is over.
+func insist[Request, Response any](n *node, procedure rpc.Procedure[Request, Response], request Request) (Response, error) {
+	for {
+		response, err := procedure.Call(n.ctx, n.leader, request)
+		if err == nil || rpc.CodeOf(err) == rpc.Fenced || rpc.Sleep(n.ctx, retryPause) != nil {
+			return response, err
+		}
+	}
+}
+
+// set forgets the claim if state is 0.
+func (n *node) set(claim partition.Claim, state partition.RangeState) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.ranges[claim] = state; state == 0 {
+		delete(n.ranges, claim)
+	}
+}
+
+func (n *node) reportRanges(ctx context.Context) {
+	report := partition.ServerReport{Node: n.member, Boot: 1, WallClock: time.Now().UnixNano()}
+	rate := float64(n.fleet.requestsPerRange.Load())
+	n.mu.Lock()
+	for claim, state := range n.ranges {
+		report.Ranges = append(report.Ranges, partition.RangeReport{Claim: claim, State: state, RequestsPerSecond: rate, Load: rate * requestCost})
+	}
+	n.mu.Unlock()
+	orders, _ := partition.Heartbeat.Call(ctx, n.leader, report) // There is always the next.
+	for _, claim := range orders.Abandon {
+		n.set(claim, 0)
+	}
+}
