@@ -39,7 +39,7 @@ and checks that nothing was lost. Open the dashboard while it runs.`,
 	shape := local.Shape{Racks: local.DefaultRacks, NodesPerRack: local.DefaultNodesPerRack}
 	cmd.Flags().IntVar(&shape.Port, "port", demoPort, "the cluster's first port")
 	rate := cmd.Flags().Int("rate", min(max(demoRatePerCPU*runtime.NumCPU(), minDemoRate), maxDemoRate), "requests a second; the default suits this machine")
-	act := cmd.Flags().Duration("act", 20*time.Second, "how long each of the four acts lasts")
+	act := cmd.Flags().Duration("act", 20*time.Second, "how long each of the four acts lasts; the last is twice as long")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *rate < 1 || *act < time.Second {
 			return errors.New("--rate must be positive, and --act at least 1s")
@@ -51,11 +51,12 @@ and checks that nothing was lost. Open the dashboard while it runs.`,
 		options := demo.Options{Act: *act, HistoryFile: filepath.Join(dir, "history.jsonl"), Narration: newProgress(cmd).out}
 		options.Traffic.Rates = []int{*rate}
 		outcome, err := runDemo(cmd.Context(), filepath.Join(dir, "cluster"), shape, options)
-		if outcome != nil && err != nil {
+		interrupted := cmd.Context().Err() != nil
+		if outcome != nil && err != nil && !interrupted {
 			return fmt.Errorf("%w; the cluster and the history are kept in %s", err, dir)
 		}
 		_ = os.RemoveAll(dir) // It is only clutter.
-		if cmd.Context().Err() != nil {
+		if interrupted {
 			return errors.New("interrupted")
 		} else if err != nil {
 			return err

@@ -35,7 +35,7 @@ const (
 type Options struct {
 	Admin       *admin.Client
 	Traffic     bench.Options // The front-ends, the key and the rate.
-	Act         time.Duration // How long each of the four acts lasts.
+	Act         time.Duration // How long each of the four acts lasts. The last is twice as long.
 	HistoryFile string
 	Narration   io.Writer
 }
@@ -78,7 +78,8 @@ func (s *show) playUnderTraffic(ctx context.Context) (*bench.Stage, error) {
 	flowing := make(chan time.Time, 1)
 	o := s.Traffic
 	o.Workload, o.Shape, o.AttemptTimeout = "depots", bench.Shape{Depots: depots, Backlog: backlog}, attemptTimeout
-	o.Duration, o.Surge = time.Duration(len(acts))*s.Act, bench.Surge{Target: "depot", At: s.Act}
+	o.Surge = bench.Surge{Target: "depot", At: s.Act}
+	o.Duration = time.Duration(len(acts)+1) * s.Act // Repair first waits to see whether the rack comes back.
 	o.Timed = func(from time.Time) { flowing <- from }
 
 	var report *bench.Report

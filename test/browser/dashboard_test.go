@@ -38,6 +38,7 @@ func TestDuringTheDemo(t *testing.T) {
 	p.screenshot("stalled-owner")
 	p.awaitText("#causes", "(2 nodes) is down")
 	p.screenshot("lost-rack")
+	p.awaitText("#events", "repairing")
 	p.awaitText("#level", "Healthy")
 	p.screenshot("mended")
 }
