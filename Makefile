@@ -3,7 +3,7 @@ CORES    := $(shell getconf _NPROCESSORS_ONLN)
 PACKAGES := $(shell echo $$(( $(CORES) >= 8 ? $(CORES) / 4 : 1 )))
 TESTS    := $(shell echo $$(( $(CORES) >= 8 ? 4 : 2 )))
 
-.PHONY: build run test lint conformance simulate mutations browser scale
+.PHONY: build run test lint conformance simulate mutations browser scale bench
 
 build: ## Leave one static binary at bin/strake.
 	CGO_ENABLED=0 go build -o bin/strake ./cmd/strake
@@ -23,6 +23,9 @@ test: lint build ## Lint, run every test with the race detector, and then the mo
 simulate: ## Run 10,000 seeds of the simulation; SEEDS, FIRST_SEED and WORKERS change that.
 	go test -count=1 -timeout 0 -v -run TestRandomFaults ./test/simulation \
 		-seeds $(or $(SEEDS),10000) -first-seed $(or $(FIRST_SEED),1) -workers $(or $(WORKERS),$(CORES))
+
+bench: build ## Reproduce docs/performance.md. ONLY picks sections; FLAGS=-list names them, and FLAGS=-help the settings.
+	go run ./bench/suite -only "$(ONLY)" $(FLAGS)
 
 browser: build ## Test the dashboard in Chromium, from PATH or CHROMIUM, and leave screenshots in .cache/screenshots.
 	STRAKE_BINARY=$(CURDIR)/bin/strake go test -tags browser -count=1 ./test/browser

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -134,36 +135,78 @@ type outcome struct {
 	err   error
 }
 
-// Run prepares a workload's data and measures each stage.
-func Run(ctx context.Context, options Options) (*Report, error) {
+// Generator has written a workload's data, and can measure stages on it, one at a time.
+type Generator struct{ *runner }
+
+// Prepare writes a workload's data.
+func Prepare(ctx context.Context, options Options) (*Generator, error) {
 	options.fillDefaults()
 	r, err := newRunner(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	defer r.close()
-	switch options.Workload {
-	case "depots":
-		r.workload = newDepots(r)
-	case "rows":
-		r.workload = newRows(r)
-	case "blobs":
-		r.workload = newBlobs(r)
-	case "queues":
-		r.workload = newQueues(r)
-	default:
+	newWorkload, known := workloads[options.Workload]
+	if !known {
 		return nil, fmt.Errorf("unknown workload %q: want depots, rows, blobs or queues", options.Workload)
 	}
+	r.workload = newWorkload(r)
 	if err := r.prepare(); err != nil {
+		r.close()
 		return nil, fmt.Errorf("preparing the data: %w", err)
 	}
-	report := &Report{Workload: options.Workload, Seed: options.Seed, Surge: options.Surge}
-	for _, rate := range options.Rates {
+	return &Generator{r}, nil
+}
+
+var workloads = map[string]func(*runner) workload{
+	"depots": func(r *runner) workload { return newDepots(r) },
+	"rows":   func(r *runner) workload { return newRows(r) },
+	"blobs":  func(r *runner) workload { return newBlobs(r) },
+	"queues": func(r *runner) workload { return newQueues(r) },
+}
+
+// Plan describes one stage. Its fields are as in Options.
+type Plan struct {
+	Rate, Clients          int
+	Ramp, Warmup, Duration time.Duration
+	Timed                  func(from time.Time)
+
+	// ShedAfter, if set, drops the requests that no client was free to start by
+	// this long after they were due. Otherwise they wait.
+	ShedAfter time.Duration
+}
+
+// LeaveOut sends no more requests to the front-end with that Blob URL.
+func (g *Generator) LeaveOut(blobURL string) {
+	g.frontends = slices.DeleteFunc(g.frontends, func(f *frontend) bool {
+		left := f.listeners[blobService].url == blobURL
+		if left {
+			f.close()
+		}
+		return left
+	})
+}
+
+// Report gathers stages that g has measured.
+func (g *Generator) Report(stages ...*Stage) *Report {
+	return &Report{Workload: g.options.Workload, Seed: g.options.Seed, Surge: g.options.Surge, Stages: stages}
+}
+
+// Close ends g's connections.
+func (g *Generator) Close() { g.close() }
+
+// Run prepares a workload's data and measures a stage at each rate.
+func Run(ctx context.Context, options Options) (*Report, error) {
+	g, err := Prepare(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	defer g.Close()
+	o, report := g.options, g.Report()
+	for _, rate := range o.Rates {
 		if ctx.Err() == nil {
-			report.Stages = append(report.Stages, r.measure(rate))
+			report.Stages = append(report.Stages, g.Measure(Plan{Rate: rate, Clients: o.Clients, Ramp: o.Ramp, Warmup: o.Warmup, Duration: o.Duration, Timed: o.Timed}))
 		}
 	}
-	report.summarize()
 	return report, ctx.Err()
 }
 

@@ -91,12 +91,13 @@ func (c *caller) call(q request) (status int, err error) {
 		f.inFlight.Add(-1)
 		if status = c.response.StatusCode(); err == nil && status < http.StatusInternalServerError {
 			f.markSound()
+			f.answers.Add(1)
 			return status, nil
 		}
 		c.retries.Add(1)
 		if err != nil {
 			c.doubt(sent)
-			f.avoidUntil.Store(time.Now().Add(avoidFor).UnixNano())
+			f.avoid()
 			l.closeIdle()
 		} else {
 			c.doubt(status != http.StatusServiceUnavailable)

@@ -42,6 +42,7 @@ type frontend struct {
 	listeners  [serviceCount]*listener
 	avoidUntil atomic.Int64 // Unix nanoseconds, or 0 while it answers.
 	inFlight   atomic.Int64
+	answers    atomic.Int64 // Other than server errors.
 }
 
 // listener is one base URL, and the idle connections to it.
@@ -51,6 +52,7 @@ type listener struct {
 
 	mu   sync.Mutex
 	idle []*connection
+	open map[*connection]bool // Idle or not.
 }
 
 type connection struct {
@@ -66,7 +68,7 @@ func newFrontend(urls Frontend, config *tls.Config) (*frontend, error) {
 		if err != nil || parsed.Host == "" {
 			return nil, fmt.Errorf("%q is not the URL of a front-end", base)
 		}
-		l := &listener{url: strings.TrimSuffix(base, "/"), addr: parsed.Host, host: parsed.Host, path: strings.TrimSuffix(parsed.Path, "/")}
+		l := &listener{url: strings.TrimSuffix(base, "/"), addr: parsed.Host, host: parsed.Host, path: strings.TrimSuffix(parsed.Path, "/"), open: map[*connection]bool{}}
 		if parsed.Port() == "" {
 			l.addr = net.JoinHostPort(parsed.Host, parsed.Scheme)
 		}
@@ -93,10 +95,26 @@ func (f *frontend) markSound() {
 	}
 }
 
+func (f *frontend) avoid() { f.avoidUntil.Store(time.Now().Add(avoidFor).UnixNano()) }
+
+// close ends every connection, and so fails the attempts that are in flight.
 func (f *frontend) close() {
 	for _, l := range f.listeners {
-		l.closeIdle()
+		l.mu.Lock()
+		for conn := range l.open {
+			conn.Close()
+		}
+		l.idle = nil
+		clear(l.open)
+		l.mu.Unlock()
 	}
+}
+
+func (l *listener) discard(conn *connection) {
+	conn.Close()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.open, conn)
 }
 
 func (l *listener) closeIdle() {
@@ -104,6 +122,7 @@ func (l *listener) closeIdle() {
 	defer l.mu.Unlock()
 	for _, conn := range l.idle {
 		conn.Close()
+		delete(l.open, conn)
 	}
 	l.idle = nil
 }
@@ -117,7 +136,7 @@ func (l *listener) connect(now time.Time, timeout time.Duration) (*connection, e
 		if now.Sub(conn.deadline) < maxIdleTime {
 			return conn, nil
 		}
-		conn.Close()
+		l.discard(conn)
 	} else {
 		l.mu.Unlock()
 	}
@@ -129,7 +148,11 @@ func (l *listener) connect(now time.Time, timeout time.Duration) (*connection, e
 	if conn = socket.Adopt(conn); l.tls != nil {
 		conn = tls.Client(conn, l.tls)
 	}
-	return &connection{Conn: conn, reader: bufio.NewReaderSize(conn, 8<<10)}, nil
+	made := &connection{Conn: conn, reader: bufio.NewReaderSize(conn, 8<<10)}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.open[made] = true
+	return made, nil
 }
 
 // exchange makes one attempt. If it fails with sent false, nothing was applied.
@@ -152,11 +175,13 @@ func (l *listener) exchange(head, body []byte, response *fasthttp.Response, now 
 		err = response.Read(conn.reader)
 	}
 	if err != nil || response.ConnectionClose() {
-		conn.Close()
+		l.discard(conn)
 		return true, err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.idle = append(l.idle, conn)
+	if l.open[conn] {
+		l.idle = append(l.idle, conn)
+	}
 	return true, nil
 }

@@ -120,27 +120,31 @@ func missedWindows(seconds []Second, selected selector) []int {
 	return missed
 }
 
-func (r *Report) summarize() {
-	for _, stage := range r.Stages {
-		seconds, completed := stage.Seconds, float64(max(1, stage.Completed))
-		s := Summary{
-			Rate: float64(stage.Completed) / stage.Duration.Seconds(),
-			All:  latency("all", gather(seconds, anyRequest)),
-			Hot:  latency("the hot depot or key", gather(seconds, hotRequest)),
-			Rest: latency("the rest", gather(seconds, restRequest)),
-			Gap:  gather(seconds, smallRequest).quantile(1),
+// Between summarises the latencies of the requests that were due from one second until another.
+func (s *Stage) Between(from, to int) Summary {
+	seconds := s.Seconds[min(from, len(s.Seconds)):min(to, len(s.Seconds))]
+	sum := Summary{
+		All:  latency("all", gather(seconds, anyRequest)),
+		Hot:  latency("the hot depot or key", gather(seconds, hotRequest)),
+		Rest: latency("the rest", gather(seconds, restRequest)),
+		Gap:  gather(seconds, smallRequest).quantile(1),
 
-			HotMisses: missedWindows(seconds, hotRequest), RestMisses: missedWindows(seconds, restRequest),
-			ServerMicros:    float64(stage.ServerCPU.Microseconds()) / completed,
-			GeneratorMicros: float64(stage.GeneratorCPU.Microseconds()) / completed,
-		}
-		s.Classes, s.WithinTargets = byClass(seconds, anyRequest)
-		s.WithinTargets = s.WithinTargets && stage.Failed+stage.Wrong == 0
-		for i := range seconds {
-			s.WorstSecond = max(s.WorstSecond, gather(seconds[i:i+1], anyRequest).quantile(0.99))
-		}
-		stage.Summary = s
+		HotMisses: missedWindows(seconds, hotRequest), RestMisses: missedWindows(seconds, restRequest),
 	}
+	sum.Classes, sum.WithinTargets = byClass(seconds, anyRequest)
+	for i := range seconds {
+		sum.WorstSecond = max(sum.WorstSecond, gather(seconds[i:i+1], anyRequest).quantile(0.99))
+	}
+	return sum
+}
+
+func (s *Stage) summarize() {
+	sum, completed := s.Between(0, len(s.Seconds)), float64(max(1, s.Completed))
+	sum.Rate = float64(s.Completed) / s.Duration.Seconds()
+	sum.ServerMicros = float64(s.ServerCPU.Microseconds()) / completed
+	sum.GeneratorMicros = float64(s.GeneratorCPU.Microseconds()) / completed
+	sum.WithinTargets = sum.WithinTargets && s.Failed+s.Wrong == 0
+	s.Summary = sum
 }
 
 // Merge combines the reports of generators that ran together.
@@ -155,7 +159,9 @@ func Merge(reports []*Report) (*Report, error) {
 			stage.absorb(other.Stages[i])
 		}
 	}
-	merged.summarize()
+	for _, stage := range merged.Stages {
+		stage.summarize()
+	}
 	return merged, nil
 }
 

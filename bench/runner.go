@@ -107,20 +107,21 @@ func (r *runner) sleepUntil(t time.Time) {
 	}
 }
 
-// measure runs one stage.
-func (r *runner) measure(rate int) *Stage {
-	o := r.options
+// Measure runs one stage.
+func (g *Generator) Measure(plan Plan) *Stage {
+	r := g.runner
 	start := time.Now()
-	timed := start.Add(o.Ramp + o.Warmup)
-	end := timed.Add(o.Duration)
-	record := newRecorder(timed, o.Duration)
-	stage := &Stage{Offered: rate, Started: timed}
+	timed := start.Add(plan.Ramp + plan.Warmup)
+	end := timed.Add(plan.Duration)
+	record := newRecorder(timed, plan.Duration)
+	stage := &Stage{Offered: plan.Rate, Started: timed}
 	r.surge.Store(0)
+	defer r.watchFrontends()()
 
 	var group sync.WaitGroup
-	group.Go(func() { r.direct(stage, record, timed, end) })
-	if rate == 0 {
-		for range cmp.Or(o.Clients, closedLoopClients) {
+	group.Go(func() { r.direct(plan, stage, record) })
+	if plan.Rate == 0 {
+		for range cmp.Or(plan.Clients, closedLoopClients) {
 			group.Go(func() {
 				c := r.newCaller()
 				for now := time.Now(); now.Before(end) && r.ctx.Err() == nil; {
@@ -129,25 +130,27 @@ func (r *runner) measure(rate int) *Stage {
 			})
 		}
 	} else {
-		r.offer(&group, record, float64(rate)/float64(o.Shards), start, end)
+		r.offer(&group, record, plan, start, end)
 	}
 	group.Wait()
 	record.fill(stage)
+	stage.summarize()
 	return stage
 }
 
 // offer starts requests on a fixed schedule, whatever becomes of earlier ones.
-func (r *runner) offer(group *sync.WaitGroup, record *recorder, rate float64, start, end time.Time) {
-	clients := newClientPool(cmp.Or(r.options.Clients, openLoopClients))
+func (r *runner) offer(group *sync.WaitGroup, record *recorder, plan Plan, start, end time.Time) {
+	rate := float64(plan.Rate) / float64(r.options.Shards)
+	clients := newClientPool(cmp.Or(plan.Clients, openLoopClients))
 	defer clients.dismiss()
 	for i := 0; r.ctx.Err() == nil; i++ {
-		due := start.Add(dueAfter(i, rate, r.options.Ramp))
+		due := start.Add(dueAfter(i, rate, plan.Ramp))
 		if !due.Before(end) {
 			return
 		}
 		if early := time.Until(due); early > 0 {
 			time.Sleep(early)
-		} else if -early > end.Sub(due)+drainTimeout {
+		} else if -early > cmp.Or(plan.ShedAfter, end.Sub(due)+drainTimeout) {
 			record.add(outcome{class: classUnsent, err: errUnsent}, due)
 			continue
 		}
@@ -174,21 +177,21 @@ func dueAfter(i int, rate float64, ramp time.Duration) time.Duration {
 }
 
 // direct times the surge, samples the servers, and shows progress.
-func (r *runner) direct(stage *Stage, record *recorder, timed, end time.Time) {
-	o := r.options
+func (r *runner) direct(plan Plan, stage *Stage, record *recorder) {
+	o, timed, end := r.options, stage.Started, stage.Started.Add(plan.Duration)
 	usage := func() Usage { return Usage{} }
 	if o.ServerUsage != nil {
 		usage = o.ServerUsage
 	}
 	r.sleepUntil(timed)
-	if o.Timed != nil {
-		o.Timed(timed)
+	if plan.Timed != nil {
+		plan.Timed(timed)
 	}
 	before, retries, ownCPU := usage(), r.retries.Load(), processCPU()
 	for second := 0; time.Now().Before(end) && r.ctx.Err() == nil; second++ {
 		elapsed := time.Duration(second) * time.Second
 		r.surge.Store(o.Surge.phase(elapsed))
-		r.sleepUntil(timed.Add(min(elapsed+time.Second, o.Duration)))
+		r.sleepUntil(timed.Add(min(elapsed+time.Second, plan.Duration)))
 		stage.ResidentBytes = append(stage.ResidentBytes, usage().ResidentBytes)
 		record.showProgress(o.Progress, second)
 	}

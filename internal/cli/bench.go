@@ -2,32 +2,20 @@ package cli
 
 import (
 	"bytes"
-	"cmp"
-	"context"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"runtime"
 	"strake/bench"
 	"strake/internal/admin"
-	"strake/internal/host"
-	"strake/internal/node"
-)
-
-const (
-	// benchGCPercent keeps the generator's own collector out of the figures.
-	benchGCPercent = 400
-	benchHeapBytes = 4 << 30
 )
 
 func benchCommand() *cobra.Command {
@@ -88,7 +76,7 @@ To generate load from several machines, give each the same --seed, --shards and
 				return err
 			}
 			defer client.Close()
-			if *connections, err = aimAtCluster(&o, client); err != nil {
+			if err := o.AimAt(client); err != nil {
 				return err
 			}
 		} else if o.Ranges > 0 {
@@ -99,9 +87,7 @@ To generate load from several machines, give each the same --seed, --shards and
 				return err
 			}
 		}
-		debug.SetGCPercent(benchGCPercent)
-		runtime.GOMAXPROCS(cmp.Or(*cpus, generatorCPUs(runtime.GOMAXPROCS(0), o)))
-		host.PreferHugePages(min(benchHeapBytes, int64(node.MachineMemory()/4)))
+		o.TuneProcess(*cpus)
 		result, err := bench.Run(cmd.Context(), o)
 		if err != nil {
 			return err
@@ -110,13 +96,6 @@ To generate load from several machines, give each the same --seed, --shards and
 	}
 	cmd.AddCommand(benchMergeCommand())
 	return cmd
-}
-
-func generatorCPUs(machine int, o bench.Options) int {
-	if o.ServerUsage != nil && o.ServerUsage().ResidentBytes > 0 {
-		return max(2, machine/4)
-	}
-	return machine
 }
 
 func checkBenchOptions(o bench.Options) error {
@@ -133,32 +112,6 @@ func checkBenchOptions(o bench.Options) error {
 		return errors.New("--bytes is too large")
 	}
 	return nil
-}
-
-// aimAtCluster returns the connection strings of all of a cluster's front-ends.
-func aimAtCluster(o *bench.Options, client *admin.Client) (connections []string, err error) {
-	var pidFiles []string
-	for _, n := range client.Cluster.Nodes {
-		if pidFiles = append(pidFiles, n.PIDFile); n.Has(admin.Frontend) {
-			connections = append(connections, client.Cluster.ConnectionStringVia(n))
-		}
-	}
-	o.ServerUsage = bench.LocalUsage(pidFiles)
-	o.Presplit = func(ctx context.Context, cuts bench.Cuts) error {
-		var at []admin.Key
-		for _, partitionKey := range cuts.PartitionKeys {
-			at = append(at, admin.TableKey(cuts.Table, partitionKey))
-		}
-		for _, name := range cuts.Blobs {
-			at = append(at, admin.BlobKey(cuts.Container, name))
-		}
-		for _, name := range cuts.Queues {
-			at = append(at, admin.QueueKey(name))
-		}
-		return client.Scatter(ctx, client.Cluster.Account, at)
-	}
-	o.TLS, err = client.Cluster.ClientTLS()
-	return connections, err
 }
 
 func addFrontend(o *bench.Options, connection string) (err error) {

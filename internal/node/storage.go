@@ -44,6 +44,7 @@ func (p *process) addServing() error {
 		return nil
 	}
 	streams := client.New(client.Config{Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Log: p.log.With("role", "stream-client")})
+	p.sources.Streams = streams.Stats
 	p.parts = append(p.parts, part{name: "stream client", run: infallible(streams.Run)})
 	if p.config.Has(admin.Partition) {
 		p.addPartitionServer(streams)

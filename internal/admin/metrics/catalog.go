@@ -10,6 +10,7 @@ import (
 	"strake/internal/frontend/rest"
 	"strake/internal/partition/router"
 	"strake/internal/partition/server"
+	"strake/internal/stream/client"
 	"strake/internal/stream/extent"
 )
 
@@ -57,6 +58,12 @@ func (s sink) server(p server.Stats) {
 	s.counter("partition_checkpoints", "Checkpoints written.", float64(p.Checkpoints))
 	s.counter("partition_compactions", "Compactions done.", float64(p.Compactions))
 	s.counter("partition_collections", "Collections of garbage done.", float64(p.Collections))
+}
+
+func (s sink) streams(c client.Stats) {
+	s.counter("stream_reads", "Reads asked of extent nodes.", float64(c.Reads))
+	s.counter("stream_hedged_reads", "Reads that were slow, and so were also sent to another replica.", float64(c.HedgedReads))
+	s.counter("stream_log_switches", "Times that a log left an extent for a failed or slow replica.", float64(c.LogSwitches))
 }
 
 func (s sink) extents(e extent.Stats) {

@@ -19,6 +19,7 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/partition/router"
 	"strake/internal/partition/server"
+	"strake/internal/stream/client"
 	"strake/internal/stream/extent"
 )
 
@@ -32,6 +33,7 @@ type Sources struct {
 	Health      func() admin.Health
 	Router      func() router.Stats
 	Server      func() server.Stats
+	Streams     func() client.Stats
 	Extents     func() extent.Stats
 	Coordinator func() coordinator.Condition
 	Cluster     func(context.Context) *admin.Status // It returns nil unless this node leads.
@@ -56,6 +58,9 @@ func (s Sources) Collect(metrics chan<- prometheus.Metric) {
 	}
 	if s.Server != nil {
 		out.server(s.Server())
+	}
+	if s.Streams != nil {
+		out.streams(s.Streams())
 	}
 	if s.Extents != nil {
 		out.extents(s.Extents())

@@ -1,0 +1,63 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"runtime"
+	"runtime/debug"
+
+	"strake/internal/admin"
+	"strake/internal/host"
+	"strake/internal/node"
+)
+
+// These keep the generator's own collector out of the figures.
+const (
+	generatorGCPercent = 400
+	generatorHeapBytes = 4 << 30
+)
+
+// AimAt fills in the options that follow from a cluster of Strake's.
+func (o *Options) AimAt(client *admin.Client) (err error) {
+	var pidFiles []string
+	for _, n := range client.Cluster.Nodes {
+		if pidFiles = append(pidFiles, n.PIDFile); n.Has(admin.Frontend) {
+			o.Frontends = append(o.Frontends, Frontend{Blob: n.Blob, Queue: n.Queue, Table: n.Table})
+		}
+	}
+	o.Account, o.ServerUsage = client.Cluster.Account, LocalUsage(pidFiles)
+	o.Presplit = func(ctx context.Context, cuts Cuts) error {
+		return client.Scatter(ctx, client.Cluster.Account, cuts.keys())
+	}
+	if o.Key, err = base64.StdEncoding.DecodeString(client.Cluster.Key); err != nil {
+		return err
+	}
+	o.TLS, err = client.Cluster.ClientTLS()
+	return err
+}
+
+func (c Cuts) keys() (at []admin.Key) {
+	for _, partitionKey := range c.PartitionKeys {
+		at = append(at, admin.TableKey(c.Table, partitionKey))
+	}
+	for _, name := range c.Blobs {
+		at = append(at, admin.BlobKey(c.Container, name))
+	}
+	for _, name := range c.Queues {
+		at = append(at, admin.QueueKey(name))
+	}
+	return at
+}
+
+// TuneProcess fits Go's runtime to generating load on that many processors. Zero
+// means all, or a quarter if the servers are on this machine.
+func (o *Options) TuneProcess(cpus int) {
+	share := runtime.GOMAXPROCS(0)
+	if o.ServerUsage != nil && o.ServerUsage().ResidentBytes > 0 {
+		share = max(2, share/4)
+	}
+	runtime.GOMAXPROCS(cmp.Or(cpus, share))
+	debug.SetGCPercent(generatorGCPercent)
+	host.PreferHugePages(min(generatorHeapBytes, int64(node.MachineMemory()/4)))
+}

@@ -1,0 +1,213 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"strake/bench"
+	"strake/internal/admin"
+	"strake/internal/fault"
+	"strake/internal/local"
+	"strake/internal/node"
+	"strake/internal/partition"
+	"strake/internal/rpc"
+)
+
+const (
+	// calmSeconds of each stage come before the fault. The last of them is left out
+	// of the comparison, since its requests may be caught.
+	calmSeconds = 6
+
+	// faultClients is room for the requests that pile up during a gap.
+	faultClients = 12_000
+
+	// A slow node runs for a tenth of the time.
+	slowStop, slowRun = 45 * time.Millisecond, 5 * time.Millisecond
+	slowSync          = 100 * time.Millisecond
+)
+
+// A target picks victims, and may prepare them. A harm returns once it is done, or when ctx ends.
+type (
+	target func(*trial, *bench.Generator, *admin.Status) ([]admin.Node, error)
+	harm   func(context.Context, *trial, []admin.Node) error
+)
+
+// injectable puts a relay into every connection, so the sections that need it cost more CPU.
+const injectable = "--allow-faults"
+
+var faultSections = []section{
+	{"faults", "replica-dies", underFault(logReplica, kill)},
+	{"faults", "replica-stalls", underFault(logReplica, stall)},
+	{"faults", "replica-slow", underFault(logReplica, starve)},
+	{"faults", "replica-disk", underFault(logReplica, slowDisk, injectable)},
+	{"faults", "owner-killed", underFault(busiestOwner, kill)},
+	{"faults", "owner-stalls", underFault(busiestOwner, stall)},
+	{"faults", "owner-cut-off", underFault(busiestOwner, cutOff, injectable)},
+	{"faults", "leader-killed", underFault(leader, kill)},
+	{"faults", "leader-stalls", underFault(leader, stall)},
+	{"faults", "rack-dies", underFault(leadersRack, kill)},
+}
+
+func underFault(aim target, hurt harm, upFlags ...string) func(*trial) error {
+	return func(t *trial) error {
+		g, err := t.prepare(t.depotsMix(bench.Surge{}), upFlags...)
+		if err != nil {
+			return err
+		}
+		rate := t.peak * 2 / 3
+		g.Measure(bench.Plan{Rate: rate, Duration: t.warmup})
+		status, err := t.admin.Status(t.ctx)
+		if err != nil {
+			return err
+		}
+		victims, err := aim(t, g, status)
+		if err != nil {
+			return err
+		}
+		var before counters
+		var repair repairWatch
+		plan := bench.Plan{Rate: rate, Clients: faultClients, Warmup: time.Second, Duration: calmSeconds*time.Second + t.faultDuration}
+		stage := t.measureWhile(g, plan, func(ctx context.Context) error {
+			struck := time.Now().Add(calmSeconds * time.Second)
+			before = t.count(victims...)
+			if err := rpc.Sleep(ctx, time.Until(struck)); err != nil {
+				return err
+			} else if err := hurt(ctx, t, victims); err != nil {
+				return err
+			}
+			return t.watch(ctx, func(status *admin.Status) { repair.observe(status, time.Since(struck)) })
+		})
+		t.keep(g, "", stage)
+		counted := t.count(victims...).since(before)
+		calm, struck := stage.Between(0, calmSeconds-1), stage.Between(calmSeconds-1, len(stage.Seconds))
+		t.say("%s at %d/s: gap %.0f ms (%.0f before), p99 %.1f (%.1f before), %d retries, %d failed, %.0f log switches%s",
+			victims[0].ID, rate, struck.Gap, calm.Gap, struck.All.P99, calm.All.P99, stage.Retries, stage.Failed, counted["stream_log_switches"], repair.describe(stage))
+		return nil
+	}
+}
+
+// repairWatch finds the seconds after a fault in which every range was served and replicas were being copied.
+type repairWatch struct {
+	from, to    int
+	copiedBytes int64
+	short       int64 // Extents, when last seen.
+}
+
+func (w *repairWatch) observe(status *admin.Status, sinceFault time.Duration) {
+	w.short, w.copiedBytes = status.Extents.UnderReplicated, status.Streams.Repair.BytesCopied
+	if status.Serving() && w.short > 0 && status.Streams.Repair.Copying > 0 {
+		w.from, w.to = cmp.Or(w.from, seconds(sinceFault)+1), seconds(sinceFault)+2
+	}
+}
+
+func (w *repairWatch) describe(stage *bench.Stage) string {
+	if w.to == 0 {
+		return ""
+	}
+	during := stage.Between(calmSeconds+w.from, calmSeconds+w.to)
+	return fmt.Sprintf("; repair from %d to %d s copied %d MiB and left %d extents short, p99 meanwhile %.1f", w.from, w.to, w.copiedBytes>>20, w.short, during.All.P99)
+}
+
+func (t *trial) nodes(wanted func(admin.Node) bool) []admin.Node {
+	return slices.DeleteFunc(slices.Clone(t.admin.Cluster.Nodes), func(n admin.Node) bool { return !wanted(n) })
+}
+
+func (t *trial) named(id string) ([]admin.Node, error) {
+	n, ok := t.admin.Cluster.Node(id)
+	if !ok {
+		return nil, fmt.Errorf("there is no node %q to harm", id)
+	}
+	return []admin.Node{n}, nil
+}
+
+// logReplica picks the node that holds the logs of most of the others' traffic.
+// It is left with no range and no client, so that only its replicas count.
+func logReplica(t *trial, g *bench.Generator, status *admin.Status) ([]admin.Node, error) {
+	traffic := map[string]float64{"": 0}
+	for _, r := range status.Partitions.Ranges {
+		location, err := partition.Locate.Call(t.ctx, t.admin.Leader, r.Bounds.Start)
+		if err != nil {
+			return nil, err
+		}
+		for _, id := range location.LogReplicas {
+			if id != location.Range.Owner.ID {
+				traffic[id] += r.RequestsPerSecond
+			}
+		}
+	}
+	victims, err := t.named(slices.MaxFunc(slices.Collect(maps.Keys(traffic)), func(a, b string) int { return cmp.Compare(traffic[a], traffic[b]) }))
+	if err != nil {
+		return nil, err
+	}
+	g.LeaveOut(victims[0].Blob)
+	_, err = partition.Drain.Call(t.ctx, t.admin.Leader, partition.DrainRequest{Server: victims[0].ID})
+	return victims, err
+}
+
+func busiestOwner(t *trial, _ *bench.Generator, status *admin.Status) ([]admin.Node, error) {
+	return t.named(slices.MaxFunc(status.Nodes, func(a, b admin.NodeStatus) int { return cmp.Compare(a.RequestsPerSecond, b.RequestsPerSecond) }).ID)
+}
+
+// leader is the one coordinator that leads etcd and runs both managers.
+func leader(t *trial, _ *bench.Generator, status *admin.Status) ([]admin.Node, error) {
+	return t.named(status.Leaders.PartitionManager)
+}
+
+func leadersRack(t *trial, _ *bench.Generator, status *admin.Status) ([]admin.Node, error) {
+	rack := status.Node(status.Leaders.PartitionManager).Rack
+	if rack == "" {
+		return t.named(status.Leaders.PartitionManager)
+	}
+	return t.nodes(func(n admin.Node) bool { return n.Rack == rack }), nil
+}
+
+func kill(_ context.Context, t *trial, victims []admin.Node) error {
+	t.signal(syscall.SIGKILL, victims...)
+	return nil
+}
+
+func stall(_ context.Context, t *trial, victims []admin.Node) error {
+	t.signal(syscall.SIGSTOP, victims...)
+	return nil
+}
+
+func starve(ctx context.Context, t *trial, victims []admin.Node) error {
+	for ctx.Err() == nil {
+		t.signal(syscall.SIGSTOP, victims...)
+		time.Sleep(slowStop)
+		t.signal(syscall.SIGCONT, victims...)
+		time.Sleep(slowRun)
+	}
+	return nil
+}
+
+func slowDisk(_ context.Context, t *trial, victims []admin.Node) error {
+	return t.inject(victims[0], fault.State{SyncDelay: slowSync})
+}
+
+// cutOff parts a node from all other nodes, but not from clients.
+func cutOff(_ context.Context, t *trial, victims []admin.Node) error {
+	cut, victim := fault.Link{CutIn: true, CutOut: true}, victims[0]
+	own := fault.State{Links: map[string]fault.Link{}}
+	for _, other := range t.nodes(func(n admin.Node) bool { return n.ID != victim.ID }) {
+		own.Links[other.Addr] = cut
+		if err := t.inject(other, fault.State{Links: map[string]fault.Link{victim.Addr: cut}}); err != nil {
+			return err
+		}
+	}
+	return t.inject(victim, own)
+}
+
+func (t *trial) inject(n admin.Node, state fault.State) error {
+	config, err := node.LoadConfig(filepath.Join(t.dir, n.ID, local.ConfigFile))
+	if err != nil {
+		return err
+	}
+	return fault.Set(config.FaultFile, state)
+}

@@ -1,0 +1,125 @@
+// Command suite reproduces the figures in docs/performance.md. Each of its
+// sections starts a fresh cluster on this machine, prints a line for each
+// measurement, and leaves the full reports and their charts in a folder.
+//
+//	make bench ONLY=faults,overload FLAGS="-peak 60000 -duration 30s"
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// settings are the command's flags.
+type settings struct {
+	binary, dir, out string
+	port             int
+	upFlags          []string
+	keepLogs         bool
+
+	rates            []int // Of the depots mix.
+	peak             int   // The highest of those that holds the targets. Other rates follow from it.
+	depots           int
+	warmup, duration time.Duration
+	faultDuration    time.Duration
+	churnDuration    time.Duration
+	churnRows        int
+	overloadCores    string
+}
+
+// section is one experiment. It can be selected by its name or by its group's.
+type section struct {
+	group, name string
+	run         func(*trial) error
+}
+
+func main() {
+	var s settings
+	only := flag.String("only", "", "sections or groups to run, with commas between (default all)")
+	list := flag.Bool("list", false, "list the groups and sections")
+	rates := flag.String("rates", "100000,150000", "requests a second for the depots section")
+	upFlags := flag.String("up", "", "more flags for strake up")
+	flag.StringVar(&s.binary, "binary", "bin/strake", "the build to measure")
+	flag.StringVar(&s.dir, "dir", ".cache/bench/cluster", "where each cluster lives while it runs")
+	flag.StringVar(&s.out, "out", ".cache/bench", "where the reports go")
+	flag.IntVar(&s.port, "port", 12000, "the clusters' first port")
+	flag.BoolVar(&s.keepLogs, "keep-logs", false, "put the nodes' logs beside the reports")
+	flag.IntVar(&s.peak, "peak", 150_000, "the highest rate that holds the targets; faults run at two thirds of it, and surges at 70%")
+	flag.IntVar(&s.depots, "depots", 12_000, "depots")
+	flag.DurationVar(&s.warmup, "warmup", 15*time.Second, "load before anything is timed")
+	flag.DurationVar(&s.duration, "duration", time.Minute, "how long a rate or a surge is timed")
+	flag.DurationVar(&s.faultDuration, "fault-duration", 15*time.Second, "how long the load goes on after a fault")
+	flag.DurationVar(&s.churnDuration, "churn-duration", 20*time.Minute, "how long the churn lasts")
+	flag.IntVar(&s.churnRows, "churn-rows", 5_000_000, "how many rows of 1 KiB it churns")
+	flag.StringVar(&s.overloadCores, "overload-cores", "0-3", "the `list` of processors that the overloaded cluster is confined to")
+	flag.Parse()
+	s.upFlags = strings.Fields(*upFlags)
+
+	chosen, err := choose(slices.Concat(throughputSections, elasticitySections, faultSections), *only)
+	if err == nil {
+		s.rates, err = parseRates(*rates)
+	}
+	if *list {
+		for _, section := range chosen {
+			fmt.Printf("%-12s %s\n", section.group, section.name)
+		}
+	} else if err == nil {
+		err = runAll(s, chosen)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func choose(all []section, names string) (chosen []section, err error) {
+	if names == "" {
+		return all, nil
+	}
+	for name := range strings.SplitSeq(names, ",") {
+		named := slices.DeleteFunc(slices.Clone(all), func(s section) bool { return s.name != name && s.group != name })
+		if len(named) == 0 {
+			return nil, fmt.Errorf("there is no section %q; -list shows them", name)
+		}
+		chosen = append(chosen, named...)
+	}
+	return chosen, nil
+}
+
+func parseRates(list string) (rates []int, err error) {
+	for text := range strings.SplitSeq(list, ",") {
+		var rate int
+		if _, err := fmt.Sscan(text, &rate); err != nil || rate < 0 {
+			return nil, fmt.Errorf("%q is not a rate", text)
+		}
+		rates = append(rates, rate)
+	}
+	return rates, nil
+}
+
+// runAll goes on after a section fails, since the others take long to repeat.
+func runAll(s settings, sections []section) (failures error) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := os.MkdirAll(s.out, 0o755); err != nil {
+		return err
+	}
+	for _, section := range sections {
+		t := &trial{settings: s, ctx: ctx, name: section.name}
+		if err := errors.Join(section.run(t), t.finish()); ctx.Err() != nil {
+			return errors.New("interrupted")
+		} else if err != nil {
+			t.say("FAILED: %v", err)
+			failures = errors.Join(failures, fmt.Errorf("%s failed", section.name))
+		}
+	}
+	return failures
+}

@@ -1,0 +1,56 @@
+package bench
+
+import (
+	"context"
+	"time"
+
+	"strake/internal/rpc"
+)
+
+// A front-end has stalled, or has been cut off, when it has answered nothing for
+// silenceLimit while the others answered many requests each. Silence alone would
+// not do: they may all be waiting for the same range.
+const (
+	silenceLimit  = 300 * time.Millisecond
+	manyAnswers   = 50
+	watchInterval = 25 * time.Millisecond
+)
+
+// silence follows one front-end since it last answered or had nothing to do.
+type silence struct {
+	since        time.Time
+	own, overall int64 // Answers by then.
+}
+
+// watchFrontends does what a load balancer's outlier detection would: it gives up
+// the attempts at a stalled front-end, so that they are made elsewhere.
+func (r *runner) watchFrontends() (stop func()) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		silences := make([]silence, len(r.frontends))
+		for len(silences) > 1 && rpc.Sleep(ctx, watchInterval) == nil {
+			r.abandonStalled(silences, time.Now())
+		}
+	}()
+	return func() { cancel(); <-done }
+}
+
+func (r *runner) abandonStalled(silences []silence, now time.Time) {
+	var overall int64
+	for _, f := range r.frontends {
+		overall += f.answers.Load()
+	}
+	for i, f := range r.frontends {
+		s, own := silences[i], f.answers.Load()
+		if own == s.own && f.inFlight.Load() > 0 && !s.since.IsZero() {
+			if now.Sub(s.since) < silenceLimit || overall-s.overall < int64(manyAnswers*len(silences)) {
+				continue
+			}
+			f.avoid()
+			f.close()
+		}
+		silences[i] = silence{now, own, overall}
+	}
+}
