@@ -90,6 +90,12 @@ func BenchmarkPartitions(b *testing.B) {
 		f.put(present[n], value)
 	}
 	var batch Batch
+	put := func(f *fixture, key []byte) {
+		batch = batch[:0]
+		batch.Put(key, value)
+		f.commit(batch)
+	}
+	var inOrder int
 	for _, operation := range []struct {
 		name string
 		run  func(f *fixture, n int)
@@ -99,11 +105,11 @@ func BenchmarkPartitions(b *testing.B) {
 		{"scan 20", func(f *fixture, n int) {
 			f.count(keys.Interval{Start: keys.Boundary(absent[n]), End: keys.AfterPartition(absent[n])}, 20)
 		}},
-		{"put", func(f *fixture, n int) {
-			batch = batch[:0]
-			batch.Put(absent[n], value)
-			f.commit(batch)
+		{"put in order", func(*fixture, int) {
+			inOrder = (inOrder + 1) % len(absent)
+			put(fixtures[inOrder%trees], absent[inOrder])
 		}},
+		{"put", func(f *fixture, n int) { put(f, absent[n]) }},
 	} {
 		b.Run(operation.name, func(b *testing.B) {
 			b.ReportAllocs()

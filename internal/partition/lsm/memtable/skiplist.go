@@ -22,8 +22,10 @@ const (
 	nodeContent        // A row's newest version, or the head of a partition key's rows.
 	nodeLinks
 
-	// A list's head is a node of full height that has no key.
-	headWords = nodeLinks + maxHeight
+	// A list's head is a node of full height. Having no key and no content, it uses
+	// those words for the two nodes that were added last.
+	headLatest, headEarlier = nodeShape, nodeContent
+	headWords               = nodeLinks + maxHeight
 )
 
 // node returns the node at an address, or nil for nowhere.
@@ -35,15 +37,15 @@ func (t *Table) node(at address) node {
 }
 
 func (n node) content() address       { return address(n[nodeContent].Load()) }
+func (n node) height() int            { return int(n[nodeShape].Load() % (1 << heightBits)) }
 func (n node) link(level int) address { return address(n[nodeLinks+level].Load()) }
 
 func (n node) key() []byte {
-	shape := n[nodeShape].Load()
-	return unsafe.Slice((*byte)(unsafe.Pointer(&n[nodeLinks+shape%(1<<heightBits)])), shape>>heightBits)
+	return unsafe.Slice((*byte)(unsafe.Pointer(&n[nodeLinks+n.height()])), n[nodeShape].Load()>>heightBits)
 }
 
-// initialize fills words that no reader can reach yet. An atomic store would wait
-// for each line of this fresh memory to arrive.
+// initialize fills words that no reader looks at, or not yet. An atomic store
+// would wait for each line of this memory to arrive.
 func initialize(w words, values ...uint64) {
 	copy(unsafe.Slice((*uint64)(unsafe.Pointer(&w[0])), len(w)), values)
 }
@@ -56,14 +58,37 @@ func (t *Table) insert(head node, key []byte, skip int, hash uint64, content add
 	copy(node(fresh).key(), key)
 
 	var before [maxHeight]node
-	t.descend(head, key, skip, &before)
+	if previous := t.guess(head, key, skip, height); previous == nil {
+		t.descend(head, key, skip, &before)
+	} else {
+		for level := range height {
+			before[level] = previous
+		}
+	}
 	for level, previous := range before[:height] {
 		initialize(fresh[nodeLinks+level:], uint64(previous.link(level)))
 	}
 	for level, previous := range before[:height] {
 		previous[nodeLinks+level].Store(uint64(at))
 	}
+	initialize(head, uint64(at), head[headLatest].Load())
 	return at
+}
+
+// guess returns the node that key follows at all its levels, if that is one of the
+// likely ones. Keys often come in order: newest first, or at the end of one or two
+// series, as a queue's messages and holds do.
+func (t *Table) guess(head node, key []byte, skip, height int) node {
+	above := func(n node) bool { return n == nil || bytes.Compare(n.key()[skip:], key[skip:]) > 0 }
+	if above(t.node(head.link(0))) {
+		return head
+	}
+	for _, word := range [...]int{headLatest, headEarlier} {
+		if n := t.node(address(head[word].Load())); !above(n) && n.height() >= height && above(t.node(n.link(0))) {
+			return n
+		}
+	}
+	return nil
 }
 
 // descend returns the first node at or after key, and notes the last node before
