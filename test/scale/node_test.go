@@ -157,19 +157,25 @@ func (n *node) fill(extents int) error {
 	claims := slices.Collect(maps.Keys(n.ranges))
 	n.mu.Unlock()
 	for _, claim := range claims {
-		commit := stream.CommitRequest{Owner: ownerOf(claim), Sequence: 1, Root: make([]byte, 4096)}
-		for range extents {
-			extent, err := n.allocate(claim, stream.Blobs)
-			if err != nil {
-				return err
-			}
-			commit.Seal = append(commit.Seal, stream.Seal{Extent: extent.ID, Length: extentBytes})
-		}
-		if _, err := insist(n, stream.Commit, commit); err != nil {
+		// On a busy machine a range may have passed to another node meanwhile.
+		if err := n.fillRange(claim, extents); err != nil && rpc.CodeOf(err) != rpc.Fenced {
 			return err
 		}
 	}
 	return nil
+}
+
+func (n *node) fillRange(claim partition.Claim, extents int) error {
+	commit := stream.CommitRequest{Owner: ownerOf(claim), Sequence: 1, Root: make([]byte, 4096)}
+	for range extents {
+		extent, err := n.allocate(claim, stream.Blobs)
+		if err != nil {
+			return err
+		}
+		commit.Seal = append(commit.Seal, stream.Seal{Extent: extent.ID, Length: extentBytes})
+	}
+	_, err := insist(n, stream.Commit, commit)
+	return err
 }
 
 // insist asks the leader until it agrees, or says that the claim is over.

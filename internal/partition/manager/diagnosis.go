@@ -13,6 +13,11 @@ const (
 	handoverPatience = 5 * time.Second
 	maxPatience      = 2 * time.Minute
 
+	// Read-only ranges in most racks of a large cluster point to overload, which
+	// failovers only feed. They are then given this long to recover where they are.
+	widespreadPatience = 10 * time.Second
+	minWidespreadRacks = 5
+
 	// isolationPatience is how long a manager that hears from almost nobody takes
 	// the fault to be its own, or the servers to be still starting.
 	isolationPatience = 3 * time.Second
@@ -35,6 +40,7 @@ type climate struct {
 	now        time.Time
 	lastOutage time.Time // When a range would last have been stuck on any server.
 	isolated   bool      // The manager has lately lost touch with most servers.
+	widespread bool      // Ranges are read-only in most racks.
 }
 
 // diagnose decides whether a range's present claim should be given up.
@@ -56,7 +62,7 @@ func (r *entry) diagnose(c climate) ailment {
 	stuckFor := min(c.now.Sub(r.since), c.now.Sub(c.lastOutage))
 	switch r.state {
 	case partition.ReadOnly:
-		if stuckFor > backOff(readOnlyPatience, r.failures, maxPatience) {
+		if stuckFor > backOff(readOnlyPatience, r.failures, maxPatience) && (!c.widespread || stuckFor > widespreadPatience) {
 			return cannotWrite
 		}
 	case partition.Opening, partition.Closing:
@@ -101,5 +107,17 @@ func (m *Manager) survey(now time.Time) climate {
 	if inTouch {
 		m.lastContact = now
 	}
-	return climate{now, m.lastOutage, !inTouch && now.Sub(m.lastContact) < isolationPatience}
+	return climate{now, m.lastOutage, !inTouch && now.Sub(m.lastContact) < isolationPatience, isWidespread(readOnly, owners)}
+}
+
+func isWidespread(afflicted, all map[*server]bool) bool {
+	return len(afflicted) >= minWidespreadRacks && countRacks(afflicted) >= max(minWidespreadRacks, countRacks(all)/2+1)
+}
+
+func countRacks(servers map[*server]bool) int {
+	racks := map[string]bool{}
+	for s := range servers {
+		racks[s.member.Rack] = true
+	}
+	return len(racks)
 }

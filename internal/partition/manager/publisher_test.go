@@ -3,12 +3,15 @@ package manager
 import (
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"strake/internal/coordinator"
 	"strake/internal/partition"
 	"strake/internal/rpc/rpctest"
+	"strake/internal/wire"
 )
 
 // manyRanges returns ranges 1 to n, dealt out among servers.
@@ -70,6 +73,38 @@ func TestRoutersGetOnlyWhatTheyLack(t *testing.T) {
 			t.Errorf("claim %v: superseded is not %t", claim, want)
 		}
 	}
+}
+
+func TestABurstOfChangesMakesFewBroadcasts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const routers, changes = 600, 1000 // In one second.
+		route := manyRanges(1, 1)[0].Route()
+		p, endpoint := newPublisher([]partition.Route{route}, 1), rpctest.NewNetwork().Endpoint(t, "manager")
+		endpoint.Handle(partition.WatchMap, p.watch)
+		var updates, current atomic.Int64
+		for range routers {
+			go func() {
+				for version := partition.MapVersion(0); ; updates.Add(1) {
+					body, err := endpoint.Peer("manager").Call(t.Context(), partition.WatchMap, nil, wire.AppendUint(nil, uint64(version)))
+					update, _ := partition.ParseMapUpdate(body)
+					if version = update.Version; err != nil {
+						return
+					} else if last := update.Changes[len(update.Changes)-1]; last[0].Claim.Epoch > changes {
+						current.Add(1)
+					}
+				}
+			}()
+		}
+		for range changes {
+			time.Sleep(time.Millisecond)
+			route.Claim.Epoch++
+			p.publish(p.stage([]partition.Route{route}))
+		}
+		time.Sleep(3 * routers * pausePerWatch)
+		if most := int64(time.Second/pausePerWatch) * 3 / 2; updates.Load() > most || current.Load() != routers {
+			t.Errorf("%d updates, where %d are enough, left %d of %d routers current", updates.Load(), most, current.Load(), routers)
+		}
+	})
 }
 
 type writableStreams struct{ Streams }

@@ -1,0 +1,58 @@
+# What broke on the way to 600 servers
+
+`docs/scale.md` has the results. This is what had to change, in the order in which it showed. The rehearsals ran 600 real
+processes, each limited to one processor, on twenty 8-core machines with a round trip of 2 ms.
+
+## The first rehearsal collapsed (0aab4ed)
+
+`depots` began at 100,000 requests/s, all at once, on ranges that had been cut to fit the preload. Fifty seconds later
+the generators had not yet answered the first second's requests. Two servers, each with one hot range, held nearly all
+of the 32,000 requests in flight. Their splits kept failing: "its release took too long", or the server was declared down. So
+the one cure for overload needed a server that was not overloaded. Reading the code gave three causes. They were fixed together
+(6142a4f), so we cannot say which mattered most.
+
+**A range that was being released refused requests at once.** A router tries again after 2, 4, 8 ms and so on. That is
+nothing from ten routers, but thousands of waiting requests in 600 routers leave the owner no time to flush. The range now holds
+them until it has closed, as it already did while opening.
+
+**Heartbeats and flushes queued behind requests,** not on the network, where they have a lane of their own, but in Go's run
+queue, behind up to 8,192 goroutines at each of their steps. Now at most 128 jobs wait there, and the rest in a line
+of the server's own (`server/workers.go`). A server whose line is over 100 ms long also skips the flush that precedes a release. We
+chose that over shedding more: a refused request is back in 20 ms, and costs a front-end and the client a whole HTTP exchange each time.
+
+**Every change of the map went to every router by itself.** The five coordinators used up to 4 cores while ranges split. Changes now gather
+for 100 µs for each router after a broadcast: 60 ms at 600 servers, 1 ms at ten, and about 10,000 updates a second at any size.
+
+Tried and dropped: a floor under the balancer's fair share that grows with the cluster, because during the collapse
+the share shrank with the throughput and 4,700 ranges were cut. It left the simulated day (`TestADay`) out of balance for twelve
+hours, and the cutting was a symptom.
+
+The generator was at fault too. No real cluster goes from nothing to its peak in one instant, with 700,000 TLS handshakes still to
+make. `strake bench --ramp` raises the rate gradually.
+
+## The second collapsed at about 80,000 requests/s (6142a4f)
+
+This time the machines were full, at 7 cores of 8, for an absurd 1.7 ms a request. A profile showed **35% of every node's time in
+`Map.Covers`**: each router checked all 6,000 ranges for holes at each update. That fed on itself, since overload causes changes. A change is now checked
+only against the routes that it replaces (fdf3e10). We had expected the mesh of connections to be the cost. It was not: 2,000 connections with
+their buffers are about 25 MiB of a node's heap, and after the handshakes they barely show in a profile.
+
+In the same minute the manager moved 2,210 ranges because "its owner cannot write, though others could". Nobody could: logs were
+stuck for want of processors, and each failover added a replay and three new extents. The rule that recognised an outage wanted half
+of all servers to be read-only at once, which a large cluster never reaches. Read-only ranges in most racks now get 10 s
+to recover where they are, in place of 2 s.
+
+At 45,000 requests/s the same cluster came through the hot depot, the stall and the lost rack, and `strake verify` passed.
+
+## A dead rack set the 99th percentile for ever
+
+After the rack was destroyed, 5% of the requests of every eighth second waited for their timeout. The generator let a failed front-end
+back in after 2 s, with its full share. It now gets one request at a time until one succeeds, as behind any load balancer. `strake chaos` had
+the same flaw in another form: its trial of a silent front-end, every 250 ms, is every request when there are 600 to choose from. The
+period now grows with their number beyond twenty.
+
+## An idle node cost 1.2% of a core
+
+Nearly all of it is waking up. Two heartbeats, a check of free space and three chores each slept for its own interval and drifted apart. On tickers that
+start together (`rpc.Beats`) they share wake-ups, and the heartbeats can share a write. Thirty idle nodes on a machine went from 0.35 and 0.37 cores to
+0.23, 0.24 and 0.30 (two and three machines, of different clusters).
