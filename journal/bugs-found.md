@@ -96,4 +96,14 @@ memory limit. The garbage collector then ran without rest, heartbeats were late,
 **Fix.** The limit rises to leave room for garbage of half of what is in use. Side by side, after a stall of 4 s at 3,000
 requests/s: 372 collections and no recovery in the 16 s that were watched, against 33 and full speed within 2 s.
 `TestTheMemoryLimitLeavesTheCollectorRoom`. Connections are still bounded by number and not by the budget: those nodes
-reached 361 MiB.
+reached 361 MiB. Leaving only a quarter was tried too, and recovery then took 5 to 8 s.
+
+## Three bugs in the checks themselves
+
+- A queue was drained until no attempt had failed for 6.5 s, which with two dead front-ends never happened. Only an attempt that may have hidden a message now restarts that wait.
+- A short, slow run could draw no task for `names`, which was then undecided. Every workload now goes once at the start.
+- An answer that came just as its attempt timed out was discarded by the SDK, and recorded as an unreadable success. The SDK no longer sees the deadline.
+
+One thing is unexplained: in one run of `--seed 51 --faults havoc,reshape` a paused coordinator ended without a word in its
+log, as after SIGKILL. The machine was shared, and the seed passed when it was next run. `strake chaos` now keeps how each
+process ended.

@@ -26,6 +26,7 @@ type request func(context.Context, *frontend) ([]history.Item, error)
 
 // exchange is what crossed the wire in one attempt, whatever the SDK made of it.
 type exchange struct {
+	timeout    time.Duration // The SDK does not see it, or it would discard an answer that came just in time.
 	connected  atomic.Bool
 	status     int
 	code       string
@@ -45,7 +46,7 @@ var failedBatch = regexp.MustCompile(`(?s)HTTP/1\.1 ([45]\d\d) .*"code":"(\w+)"`
 
 func (w witness) Do(r *http.Request) (*http.Response, error) {
 	e := exchangeOf(r.Context())
-	ctx, cancel := context.WithCancel(r.Context())
+	ctx, cancel := context.WithTimeout(r.Context(), e.timeout)
 	defer cancel()
 	response, err := w.client.Do(r.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(httptrace.GotConnInfo) { e.connected.Store(true) },
@@ -82,13 +83,11 @@ func (t *task) attempt(op history.Op, send request) history.Op {
 }
 
 func (t *task) unrecorded(op history.Op, send request) history.Op {
-	timeout := attemptTimeout
+	f, e := t.chooseFrontend(), &exchange{timeout: attemptTimeout}
 	if op.Large {
-		timeout = largeAttemptTimeout
+		e.timeout = largeAttemptTimeout
 	}
-	f, e := t.chooseFrontend(), new(exchange)
-	ctx, cancel := context.WithTimeout(context.WithValue(context.WithoutCancel(t.ctx), exchangeKey{}, e), timeout)
-	defer cancel()
+	ctx := context.WithValue(context.WithoutCancel(t.ctx), exchangeKey{}, e)
 	op.Family, op.Object, op.Frontend, op.Due, op.Final = t.family, t.object, f.name, t.due, t.final
 	op.Call = t.Recorder.Now()
 	items, err := send(ctx, f)
