@@ -5,9 +5,9 @@ processes, each limited to one processor, on twenty 8-core machines with a round
 
 ## The first rehearsal collapsed (0aab4ed)
 
-`depots` began at 100,000 requests/s, all at once, on ranges that had been cut to fit the preload. Fifty seconds later
-the generators had not yet answered the first second's requests. Two servers, each with one hot range, held nearly all
-of the 32,000 requests in flight. Their splits kept failing: "its release took too long", or the server was declared down. So
+`depots` began at 100,000 requests/s, all at once, on ranges that had been cut to fit the preload. In the 37 s that it ran,
+the owners saw between 12,000 and 40,000 a second. The generators' 32,000 requests in flight piled up at a few
+hot ranges, and the splits of those kept failing: "its release took too long", or the server was declared down. So
 the one cure for overload needed a server that was not overloaded. Reading the code gave three causes. They were fixed together
 (6142a4f), so we cannot say which mattered most.
 

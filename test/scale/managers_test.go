@@ -75,7 +75,8 @@ func (f *fleet) replaceLeader() {
 		f.awaitStreams("all inventories", func(s stream.ClusterStatus) bool { return countUp(s) == fleetNodes })
 	})
 	if !slices.EqualFunc(before, f.awaitRanges(), func(a, b partition.RangeStatus) bool { return a.Claim() == b.Claim() }) {
-		f.t.Error("the new leader has reassigned ranges that were being served")
+		events := awaitAnswer(f, "a status", partition.Status, func(partition.ClusterStatus) bool { return true }).Events
+		f.t.Errorf("the new leader has reassigned ranges that were being served: %+v", events[:min(len(events), 3)])
 	}
 }
 
