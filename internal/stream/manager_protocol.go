@@ -65,6 +65,9 @@ type SetState struct {
 	// has committed none has theirs; a new set has none.
 	Roots   [][]byte
 	Extents []Extent // In order of ID.
+
+	// Silent names the nodes, of those that hold the extents, that the manager has not lately heard from.
+	Silent []string
 }
 
 // AllocateRequest is the argument of Allocate.

@@ -111,7 +111,7 @@ var mutations = []mutation{
 		one("object/catalog/catalog.go", "left.Start = end", "left.Start = end[:0]")},
 
 	{13, "a server takes any number of requests",
-		one("partition/server/gate.go", "g.jobs >= maxJobs || g.inHand[p.key] >= maxJobs/2 ||", "")},
+		one("partition/server/gate.go", "g.jobs >= maxJobs ||", "")},
 	{13, "a request may be held past the promised time",
 		one("partition/router/router.go", "requestTimeout = 7 * time.Second", "requestTimeout = 30 * time.Second")},
 }

@@ -16,7 +16,12 @@ const (
 
 // Flush writes all frozen memtables, which must be durable, as the newest run.
 // After an error it may be tried again. It may overlap Compact, but not itself.
-func (t *Tree) Flush(ctx context.Context) error {
+func (t *Tree) Flush(ctx context.Context) error { return t.flushAt(ctx, pacer{}) }
+
+// FlushUrgently is Flush, for when requests are waiting for it: it does not give way to other work.
+func (t *Tree) FlushUrgently(ctx context.Context) error { return t.flushAt(ctx, pacer{urgent: true}) }
+
+func (t *Tree) flushAt(ctx context.Context, pace pacer) error {
 	j, v, end := t.begin(&t.flush)
 	defer end()
 	if len(v.frozen()) == 0 {
@@ -27,11 +32,13 @@ func (t *Tree) Flush(ctx context.Context) error {
 	f.discards = planDiscards(ctx, discarded, v.runs)
 	f.out = t.newRunWriter(ctx, j, t.Stats().FrozenBytes)
 	defer f.out.close()
-	if err := f.write(ctx, discarded); err != nil {
+	if err := f.write(ctx, discarded, pace); err != nil {
 		return err
 	}
 	t.installFlush(&f)
-	t.measure(ctx)
+	if !pace.urgent {
+		t.measure(ctx)
+	}
 	return nil
 }
 
@@ -44,9 +51,8 @@ type flush struct {
 	killedBytes []int64 // What the new run turns to garbage in each of the view's runs.
 }
 
-func (f *flush) write(ctx context.Context, discarded mask) error {
+func (f *flush) write(ctx context.Context, discarded mask, pace pacer) error {
 	var m merger
-	var pace pacer
 	m.addBuffers(f.view.frozen(), memtable.Newest, false)
 	for m.seek(nil); m.valid(); m.next() {
 		key, value := m.key(), m.value()

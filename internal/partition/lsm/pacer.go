@@ -13,7 +13,10 @@ const (
 
 // pacer breaks a long loop into slices, between which requests get the processor.
 // The runtime alone would let the loop keep it for 10 ms.
-type pacer struct{ workBytes int }
+type pacer struct {
+	urgent    bool // Requests are waiting for the loop itself, so it does not give way.
+	workBytes int
+}
 
 // step accounts for one row. It fails soon after ctx ends.
 func (p *pacer) step(ctx context.Context, copiedBytes int) error {
@@ -21,6 +24,8 @@ func (p *pacer) step(ctx context.Context, copiedBytes int) error {
 		return nil
 	}
 	p.workBytes = 0
-	runtime.Gosched()
+	if !p.urgent {
+		runtime.Gosched()
+	}
 	return ctx.Err()
 }

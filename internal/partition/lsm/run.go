@@ -7,6 +7,8 @@ import (
 	"sort"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm/sstable"
 )
@@ -145,15 +147,24 @@ func (t *Tree) measure(ctx context.Context) {
 func (t *Tree) Warm(ctx context.Context) error {
 	v, _ := t.pin(&t.applied)
 	defer v.unpin()
-	budget := t.storage.Cache.Capacity() / 2
+	const tablesAtOnce = 8
+	var loaded atomic.Int64
+	var group errgroup.Group
+	group.SetLimit(tablesAtOnce)
 	for _, r := range v.runs {
-		for i := 0; i < len(r.windows) && budget > 0; i++ {
-			loaded, err := r.windows[i].table.Warm(ctx, r.windows[i].Interval)
-			if err != nil {
+		for _, w := range r.windows {
+			group.Go(func() error {
+				if loaded.Load() >= t.storage.Cache.Capacity()/2 {
+					return nil
+				}
+				bytes, err := w.table.Warm(ctx, w.Interval)
+				loaded.Add(bytes)
 				return err
-			}
-			budget -= loaded
+			})
 		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
 	}
 	t.measure(ctx)
 	return nil

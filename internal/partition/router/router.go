@@ -29,6 +29,10 @@ const (
 	firstPause = 2 * time.Millisecond
 	maxPause   = 100 * time.Millisecond
 
+	// shedPause holds back a refusal for overload. Refusing costs nearly as much as
+	// serving, so clients that tried again at once would leave no time to serve anyone.
+	shedPause = 500 * time.Millisecond
+
 	maxHeldRequests = 16384
 )
 
@@ -85,6 +89,9 @@ func (r *Router) Execute(ctx context.Context, command *partition.Command, reques
 		}
 		if rpc.CodeOf(err) == rpc.Refused {
 			return nil, partition.ParseRefusal(err)
+		}
+		if rpc.CodeOf(err) == rpc.Busy {
+			_ = r.hold(ctx, expired, route, shedPause, err) // However that ends, the answer is the same.
 		}
 		if !mayResend(command.Effect, rpc.CodeOf(err)) {
 			return nil, err

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/partition"
 	"strake/internal/partition/lsm"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -17,6 +18,8 @@ const (
 	maxRuns = 40
 	// maxRetiredLogExtents bounds the extents that failures may leave in a log.
 	maxRetiredLogExtents = 8
+	// swampedWait is how long jobs wait for a processor on a server that is swamped.
+	swampedWait = 100 * time.Millisecond
 	// settleAfterOpen keeps a new owner from starting long work on a range that is
 	// likely to split or move again.
 	settleAfterOpen = 5 * time.Second
@@ -33,6 +36,8 @@ type upkeep struct {
 
 	checkpointWanted, compactionWanted, collectionWanted chan struct{}
 
+	warmed chan struct{} // Closed once the cache has been.
+
 	flushTurn, compactTurn, collectTurn, rootTurn slots
 
 	flushed   uint64      // The tables cover the log up to here. Guarded by Range.mu.
@@ -42,6 +47,7 @@ type upkeep struct {
 func (u *upkeep) init(ctx context.Context) {
 	u.ctx, u.stop = context.WithCancel(ctx)
 	u.checkpointWanted, u.compactionWanted, u.collectionWanted = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
+	u.warmed = make(chan struct{})
 	u.flushTurn, u.compactTurn, u.collectTurn, u.rootTurn = newSlots(1), newSlots(1), newSlots(1), newSlots(1)
 }
 
@@ -90,7 +96,7 @@ func (r *Range) runCheckpoints() {
 // checkpointNow prepares a release. A swamped server leaves the work to that: its
 // clients wait anyway, and it flushes far sooner once it has stopped serving them.
 func (r *Range) checkpointNow(context.Context) (rpc.None, error) {
-	if r.server.workers.longestWait(r.server.clock.uptime()) > gateWindow {
+	if r.server.workers.wait(r.server.clock.uptime()) > swampedWait {
 		return rpc.None{}, nil
 	}
 	err := r.rollAndCheckpoint()
@@ -151,7 +157,11 @@ func (r *Range) flush(ctx context.Context) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	if err := r.tables.track(ctx, r.tree.Flush); err != nil {
+	write := r.tree.Flush
+	if r.state() != partition.Serving {
+		write = r.tree.FlushUrgently
+	}
+	if err := r.tables.track(ctx, write); err != nil {
 		return err
 	}
 	r.mu.Lock()
@@ -177,10 +187,19 @@ func (r *Range) commitRoot(ctx context.Context, commit func(root []byte, drop []
 	})
 }
 
+// warm loads the tables' filters while the log is replayed. The flush that follows
+// a failover consults them, and would otherwise read each piece in turn.
+func (r *Range) warm() {
+	defer close(r.upkeep.warmed)
+	if err := r.tree.Warm(r.upkeep.ctx); err != nil && r.upkeep.ctx.Err() == nil {
+		r.logger.Warn("could not warm the cache", "error", err)
+	}
+}
+
 func (r *Range) runCompactions() {
 	ctx := r.upkeep.ctx
-	if err := r.tree.Warm(ctx); err != nil && ctx.Err() == nil {
-		r.logger.Warn("could not warm the cache", "error", err)
+	if !await(ctx, r.upkeep.warmed) {
+		return
 	}
 	if r.tree.CompactionUrgency(lsm.Frugal) < 1 {
 		_ = rpc.Sleep(ctx, settleAfterOpen)

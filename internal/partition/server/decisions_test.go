@@ -1,11 +1,9 @@
 package server
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
-	"time"
 
 	"strake/internal/partition"
 	"strake/internal/stream"
@@ -45,43 +43,5 @@ func TestAMergeKeepsTheStrictestOfEachRoot(t *testing.T) {
 	}
 	if _, _, err := mergeRoots([][]byte{wire.Marshal(root{Format: format + 1})}); err == nil {
 		t.Error("a root from a later version was accepted")
-	}
-}
-
-// The server here can carry capacity requests in a window, and is congested whenever it has let in more.
-func TestTheGateShedsOnlyTheHeaviest(t *testing.T) {
-	const capacity, light, heavy, windows = 4000, 1000, 8000, 100
-	for name, heavyKey := range map[string]func(i int) string{
-		"one key":    func(int) string { return "quiet/hot" },
-		"one tenant": func(i int) string { return fmt.Sprint("noisy/", i) },
-	} {
-		g := gate{maxBytes: 1 << 20}
-		var admitted, lightShed, carried int
-		for window := range windows {
-			congested := admitted > capacity
-			admitted = 0
-			for i := range light + heavy {
-				key, isLight := heavyKey(i), i%((light+heavy)/light) == 0
-				if isLight {
-					key = fmt.Sprint("quiet/", i%90)
-				}
-				p, err := g.enter([]byte(key), 1, time.Duration(window)*gateWindow+time.Duration(i)*gateWindow/(light+heavy))
-				if err == nil {
-					admitted++
-					g.leave(p)
-				} else if isLight {
-					lightShed++
-				}
-			}
-			if g.observeWait(2 * congestedWait); !congested {
-				g.observeWait(0)
-			}
-			if window >= windows/2 {
-				carried += admitted
-			}
-		}
-		if mean := carried / (windows / 2); lightShed > 0 || mean < capacity*7/10 || mean > capacity*11/10 {
-			t.Errorf("%s: shed %d light requests, and let in %d a window for a capacity of %d", name, lightShed, mean, capacity)
-		}
 	}
 }

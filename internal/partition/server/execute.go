@@ -83,7 +83,6 @@ func (s *Server) admit(call rpc.Call, body []byte) (*job, error) {
 func (j *job) run(tx *tx) {
 	r := j.r
 	now := r.server.clock.uptime()
-	r.server.gate.observeWait(now - j.arrived)
 	if err := r.checkReady(j); err != nil {
 		j.fail(err)
 		return

@@ -2,7 +2,6 @@ package server
 
 import (
 	"bytes"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,20 +12,21 @@ import (
 )
 
 const (
-	maxJobs = 8192
+	// No one key or tenant may take the room that the others need, even for a moment.
+	maxJobs       = 10_240
+	maxTenantJobs = 8192
+	maxKeyJobs    = 4096
 
-	// The server is congested when, for a whole window, even the luckiest job
-	// waited congestedWait for a processor. A burst does not do that; a queue does.
-	gateWindow    = 100 * time.Millisecond
-	congestedWait = 3 * time.Millisecond
+	// A key that keeps more than sustainedKeyJobs in hand for throttleAfter is sending
+	// more than the server can carry. Fewer are clients that wait their turn, and a
+	// shorter backlog is a handover or a log that is changing extents.
+	sustainedKeyJobs = 1280
+	throttleAfter    = 500 * time.Millisecond
+	throttleFor      = 2 * time.Second // Since it was last refused.
 
-	// A key or a tenant is heavy if it sends this share of the requests.
-	heavyShare = 0.25
-
-	// Its allowance shrinks quickly while the congestion lasts, and then grows slowly.
-	allowanceCut    = 0.8
-	allowanceGrowth = 1.05
-	minAllowance    = 100 // Requests a window.
+	// Requests beyond smallRequestBytes leave a part of the memory to the others.
+	smallRequestBytes   = 64 << 10
+	smallRequestDivisor = 4
 
 	keyBuckets, tenantBuckets = 1024, 64
 )
@@ -34,113 +34,83 @@ const (
 var (
 	errOverloaded = rpc.Errorf(rpc.Busy, "the server has too many requests in hand")
 	errThrottled  = rpc.Errorf(rpc.Busy, "this partition key or account is sending more than its server can carry")
+
+	// errNoRoom has the router send the request again: a few dozen uploads are no overload.
+	errNoRoom = rpc.Errorf(rpc.Unavailable, "the server has too many large requests in hand")
 )
 
-// gate bounds the work that a server has in hand. Under overload it sheds the
-// heaviest partition key first, or else the heaviest tenant, which is the part of
-// a key before its first slash.
+// flow is who a request is from: a bucket of partition keys, and one of tenants.
+// A tenant is the part of a key before its first slash.
+type flow struct{ key, tenant uint16 }
+
+func flowOf(key []byte) flow {
+	tenant, _, _ := bytes.Cut(key, []byte{'/'})
+	return flow{uint16(xxhash.Sum64(keys.Boundary(key)) % keyBuckets), uint16(xxhash.Sum64(tenant) % tenantBuckets)}
+}
+
+// gate bounds the work that a server has in hand, and sheds the heaviest key or
+// tenant first. It judges by backlogs, whatever their cause, and never by rates:
+// so what it refuses could only have waited, and the server is never left idle.
 type gate struct {
 	maxBytes int64
 
-	mu       sync.Mutex
-	jobs     int
-	bytes    int64
-	inHand   [keyBuckets]int32
-	offered  [keyBuckets + tenantBuckets]int32 // In this window: keys, then tenants.
-	total    int
-	throttle throttle
-	admitted int // In this window, of the throttled bucket's requests.
-
-	windowEnds   time.Duration
-	shortestWait time.Duration
-	observed     bool
+	mu      sync.Mutex
+	jobs    int
+	bytes   int64
+	keys    [keyBuckets]keyBacklog
+	tenants [tenantBuckets]int
 }
 
-// throttle limits one bucket to an allowance of requests in each window.
-type throttle struct {
-	on        bool
-	bucket    int
-	allowance float64
+// keyBacklog is the jobs of one bucket of keys.
+type keyBacklog struct {
+	jobs           int
+	shortAt        time.Duration // When a job last found it short.
+	throttledUntil time.Duration
 }
 
 // pass is what a job hands back when it leaves.
-type pass struct{ key, bytes int }
+type pass struct {
+	flow
+	bytes int
+}
 
 func (g *gate) enter(key []byte, size int, now time.Duration) (pass, error) {
-	tenantName, _, _ := bytes.Cut(key, []byte{'/'})
-	p := pass{int(xxhash.Sum64(keys.Boundary(key)) % keyBuckets), size}
-	tenant := keyBuckets + int(xxhash.Sum64(tenantName)%tenantBuckets)
-
+	p := pass{flowOf(key), size}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if now >= g.windowEnds {
-		congested := g.observed && g.shortestWait > congestedWait
-		g.throttle = g.throttle.next(g.offered[:], g.total, congested)
-		clear(g.offered[:])
-		g.total, g.admitted, g.observed, g.windowEnds = 0, 0, false, now+gateWindow
-	}
-	g.total++
-	g.offered[p.key]++
-	g.offered[tenant]++
-
-	// The allowance is spread over the window, so that it does not come as a burst.
-	elapsed := 1 - float64(g.windowEnds-now)/float64(gateWindow)
-	if t := g.throttle; t.on && (t.bucket == p.key || t.bucket == tenant) {
-		if float64(g.admitted) > t.allowance*elapsed+minAllowance {
-			return pass{}, errThrottled
-		}
-		g.admitted++
-	}
-	// No one key may take the room that its neighbours need.
-	if g.jobs >= maxJobs || g.inHand[p.key] >= maxJobs/2 || g.jobs > 0 && g.bytes+int64(size) > g.maxBytes {
+	switch held := g.bytes + int64(size); {
+	case !g.keys[p.key].admits(now) || g.tenants[p.tenant] >= maxTenantJobs:
+		return pass{}, errThrottled
+	case g.jobs > 0 && size > smallRequestBytes && held > g.maxBytes-g.maxBytes/smallRequestDivisor:
+		return pass{}, errNoRoom
+	case g.jobs >= maxJobs || g.jobs > 0 && held > g.maxBytes:
 		return pass{}, errOverloaded
 	}
-	g.jobs++
-	g.inHand[p.key]++
-	g.bytes += int64(size)
+	g.count(p, +1)
 	return p, nil
 }
 
 func (g *gate) leave(p pass) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.jobs--
-	g.inHand[p.key]--
-	g.bytes -= int64(p.bytes)
+	g.count(p, -1)
 }
 
-// observeWait notes how long a job waited for a processor.
-func (g *gate) observeWait(wait time.Duration) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if !g.observed || wait < g.shortestWait {
-		g.observed, g.shortestWait = true, wait
-	}
+func (g *gate) count(p pass, by int) {
+	g.jobs += by
+	g.keys[p.key].jobs += by
+	g.tenants[p.tenant] += by
+	g.bytes += int64(by * p.bytes)
 }
 
-// next decides the throttle for a window from what was offered in the last one.
-func (t throttle) next(offered []int32, total int, congested bool) throttle {
-	if t.on && float64(offered[t.bucket]) > t.allowance {
-		if congested {
-			t.allowance = max(minAllowance, t.allowance*allowanceCut)
-		} else {
-			t.allowance *= allowanceGrowth
-		}
-		return t
+func (k *keyBacklog) admits(now time.Duration) bool {
+	if k.jobs < sustainedKeyJobs {
+		k.shortAt = now
+		return true
 	}
-	if bucket, ok := heaviest(offered, total); ok && congested {
-		return throttle{true, bucket, max(minAllowance, float64(offered[bucket])*allowanceCut)}
+	if now-k.shortAt > throttleAfter || now < k.throttledUntil {
+		k.throttledUntil = now + throttleFor
+		return false
 	}
-	return throttle{}
-}
-
-// heaviest finds a heavy key, or else a heavy tenant that has others to crowd out.
-func heaviest(offered []int32, total int) (bucket int, ok bool) {
-	most := slices.Max(offered[:keyBuckets])
-	if float64(most) >= heavyShare*float64(total) {
-		return slices.Index(offered, most), true
-	}
-	most = slices.Max(offered[keyBuckets:])
-	ok = float64(most) >= heavyShare*float64(total) && int(most) < total
-	return keyBuckets + slices.Index(offered[keyBuckets:], most), ok
+	return k.jobs < maxKeyJobs
 }

@@ -105,14 +105,12 @@ func (r *Range) notOwner() error {
 
 // live is the range's whole life on this server.
 func (r *Range) live() {
-	began := time.Now()
 	impatience := time.AfterFunc(holdWhileOpening, r.stopHolding)
-	replayed, err := r.open()
+	err := r.open()
 	impatience.Stop()
 	if err != nil {
 		r.end(err)
 	} else {
-		r.logger.Info("serving a range", "bounds", r.bounds, "replayed", replayed, "took", time.Since(began))
 		r.serve()
 		go r.runCompactions()
 		go r.runCollections()
@@ -122,30 +120,38 @@ func (r *Range) live() {
 }
 
 // open takes the range over from whoever had it, dead or alive.
-func (r *Range) open() (replayed int, err error) {
+func (r *Range) open() error {
+	began := time.Now()
 	if !await(r.ctx, r.server.clock.checked) {
-		return 0, context.Cause(r.ctx)
+		return context.Cause(r.ctx)
 	}
 	set, roots, err := r.server.config.Streams.Acquire(r.ctx, stream.Owner{Set: stream.SetID(r.claim.Range), Epoch: r.claim.Epoch})
 	if err != nil {
-		return 0, err
+		return err
 	}
+	acquired := time.Now()
 	context.AfterFunc(set.Context(), func() { r.end(context.Cause(set.Context())) })
 	r.set, r.tables = set, newTableStore(r.server.config.Streams, set)
 	if err := r.restore(roots); err != nil {
-		return 0, err
+		return err
 	}
+	go r.warm()
 	replay, err := r.replayLog()
 	if err != nil {
-		return 0, err
+		return err
 	}
+	replayed, replayedBytes := time.Now(), r.unflushed.bytes
 	r.log, r.blobs = set.OpenLog(r.applied, r.madeDurable), set.OpenBlobs()
 	if replay.Doubtful && len(replay.Records) > 0 {
 		// A record that was never acknowledged may have one copy, and is about to
 		// become visible. A checkpoint puts it on three racks first.
 		err = r.persevere(r.ctx, "securing the log's tail", func() error { return r.checkpoint(r.ctx) })
 	}
-	return len(replay.Records), err
+	if err == nil {
+		r.logger.Info("serving a range", "bounds", r.bounds, "log_bytes", replayedBytes,
+			"acquiring", acquired.Sub(began), "replaying", replayed.Sub(acquired), "securing", time.Since(replayed))
+	}
+	return err
 }
 
 func (r *Range) restore(roots [][]byte) error {

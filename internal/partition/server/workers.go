@@ -22,14 +22,14 @@ type workers struct {
 	mu        sync.Mutex
 	idle      []chan *job // The most recently used is last.
 	starting  int         // Jobs that have a goroutine, and have yet to begin.
-	line      []*job      // Jobs beyond maxStarting, oldest first.
+	line      line        // Jobs beyond maxStarting.
 	dismissed bool
 }
 
 func (w *workers) start(j *job) {
 	w.mu.Lock()
 	if w.starting >= maxStarting {
-		w.line = append(w.line, j)
+		w.line.add(j)
 		w.mu.Unlock()
 		return
 	}
@@ -52,25 +52,24 @@ func (w *workers) assignAndUnlock(j *job) {
 // begin passes a starting job's place to the next in line.
 func (w *workers) begin() {
 	w.mu.Lock()
-	if len(w.line) == 0 {
+	next := w.line.take()
+	if next == nil {
 		w.starting--
 		w.mu.Unlock()
 		return
 	}
-	next := w.line[0]
-	w.line[0], w.line = nil, w.line[1:]
 	next.waitedInLine = true
 	w.assignAndUnlock(next)
 }
 
-// longestWait is how long the job at the head of the line has been here.
-func (w *workers) longestWait(now time.Duration) time.Duration {
+// wait is how long the job at the head of the line has been here.
+func (w *workers) wait(now time.Duration) time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.line) == 0 {
-		return 0
+	if j := w.line.first(); j != nil {
+		return now - j.arrived
 	}
-	return now - w.line[0].arrived
+	return 0
 }
 
 func (w *workers) work(j *job) {

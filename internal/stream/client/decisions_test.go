@@ -71,7 +71,8 @@ func TestLagStreak(t *testing.T) {
 	}{
 		"one replica is always late":  {func(int) (int, time.Duration) { return 1, 2 * lagThreshold }, true},
 		"replicas take turns":         {func(i int) (int, time.Duration) { return i % 2, 2 * lagThreshold }, false},
-		"it catches up now and again": {func(i int) (int, time.Duration) { return 1, time.Duration(i%5) * lagThreshold }, false},
+		"it catches up now and again": {func(i int) (int, time.Duration) { return 1, time.Duration(i%5) * lagThreshold }, true},
+		"it is late now and again":    {func(i int) (int, time.Duration) { return 1, time.Duration(i%5) * lagThreshold / 3 }, false},
 	} {
 		var streak lagStreak
 		var got bool

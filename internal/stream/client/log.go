@@ -70,6 +70,7 @@ type flight struct {
 	answered [stream.Replicas]bool
 	answers  int
 	secondAt time.Time
+	watched  int // How often watch has found it the oldest.
 }
 
 type retiredExtent struct {
@@ -201,7 +202,7 @@ func (l *Log) acknowledge(t *tail, f *flight, replica int) {
 	if len(l.batches) > len(t.flights) {
 		l.schedule()
 	}
-	if now := time.Now(); t.lag.add(replica, now.Sub(f.secondAt), now) {
+	if now := time.Now(); t.lag.add(replica, now.Sub(f.secondAt), now) && !t.slow && l.set.client.roster.shunned.excess() == 0 {
 		l.set.client.roster.shun(t.replicas[replica].node)
 		l.wantAnother(t, "one replica is persistently slow")
 	}

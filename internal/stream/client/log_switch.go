@@ -17,11 +17,16 @@ const (
 	lateAfter    = 150 * time.Millisecond
 	stalledAfter = time.Second
 
+	// minWatches keeps a pause of this process from being blamed on a replica whose
+	// answer is waiting to be read.
+	minWatches = 3
+
 	// It also leaves when one replica has been at least lagThreshold behind the
-	// others on every append for lagPeriod.
+	// others on most appends for lagPeriod.
 	lagThreshold = 10 * time.Millisecond
 	lagPeriod    = 500 * time.Millisecond
 	lagAppends   = 8
+	maxLagLead   = 4 * lagAppends // So that one hiccup is soon forgotten.
 
 	// stuckAfter is how long a log goes without progress before it says so.
 	stuckAfter = 1500 * time.Millisecond
@@ -29,24 +34,25 @@ const (
 	tolerateSlowFor = time.Second
 )
 
-// lagStreak spots a replica that is alive but holding every append back.
+// lagStreak spots a replica that is alive but holding most appends back.
 type lagStreak struct {
 	replica int
 	since   time.Time
-	appends int
+	lead    int // Appends that it held back, less those that it did not.
 }
 
 // add notes that replica was the last to answer an append, by lag.
 func (s *lagStreak) add(replica int, lag time.Duration, now time.Time) (persistent bool) {
 	switch {
-	case lag < lagThreshold:
-		s.appends = 0
-	case s.appends == 0 || s.replica != replica:
+	case lag >= lagThreshold && s.lead == 0:
 		*s = lagStreak{replica, now, 1}
+	case lag >= lagThreshold && s.replica == replica:
+		s.lead = min(s.lead+1, maxLagLead)
 	default:
-		s.appends++
+		s.lead = max(s.lead-1, 0)
+		return false
 	}
-	return s.appends >= lagAppends && now.Sub(s.since) >= lagPeriod
+	return s.lead >= lagAppends && now.Sub(s.since) >= lagPeriod
 }
 
 // Stuck reports whether the log has lately been unable to make records durable.
@@ -78,7 +84,10 @@ func (l *Log) watch() {
 	}
 	l.startWatching()
 	oldest := t.flights[0]
-	late := oldest.answers == stream.Replicas-1 && time.Since(oldest.secondAt) > lateAfter
+	if oldest.watched++; oldest.watched < minWatches {
+		return
+	}
+	late := oldest.answers == stream.Replicas-1 && time.Since(oldest.secondAt) > l.set.client.roster.shunned.stretch(lateAfter)
 	if late || time.Since(oldest.sentAt) > stalledAfter {
 		if l.stuckAt.IsZero() {
 			l.stuckAt = oldest.sentAt

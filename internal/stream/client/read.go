@@ -99,7 +99,7 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 	}
 	order := c.readOrder(extent)
 	results := make(chan readResult, len(order))
-	patience := hedgeAfter + time.Duration(request.Length)*time.Second/hedgeBytesPerSecond
+	patience := c.roster.demoted.stretch(hedgeAfter) + time.Duration(request.Length)*time.Second/hedgeBytesPerSecond
 	failure := rpc.Errorf(rpc.Unavailable, "it has no replicas")
 
 	for asked, answered := 0, 0; answered < len(order); {

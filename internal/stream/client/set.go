@@ -46,6 +46,9 @@ func (c *Client) Acquire(ctx context.Context, owner stream.Owner) (*Set, [][]byt
 		c.learn(extent)
 		s.listed[extent.ID] = extent
 	}
+	for _, node := range state.Silent {
+		c.roster.demote(node)
+	}
 	c.sets.Store(s, nil)
 	context.AfterFunc(s.ctx, func() { c.sets.Delete(s) })
 	go s.tidy()

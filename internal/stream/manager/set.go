@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"strake/internal/coordinator"
+	"strake/internal/coordinator/liveness"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -94,7 +95,7 @@ func (m *Manager) acquire(ctx context.Context, owner stream.Owner) (state stream
 	err = m.decide(ctx, func() error {
 		s, err := m.owned(owner)
 		if err == nil && sealErr == nil {
-			state = stream.SetState{Roots: s.roots, Extents: describeAll(s.extents)}
+			state = stream.SetState{Roots: s.roots, Extents: describeAll(s.extents), Silent: silentHolders(s.extents)}
 		}
 		return cmp.Or(err, sealErr)
 	})
@@ -116,6 +117,17 @@ func describeAll(extents []*extent) []stream.Extent {
 		described[i] = e.describe()
 	}
 	return described
+}
+
+func silentHolders(extents []*extent) (ids []string) {
+	for _, e := range extents {
+		for _, n := range e.nodes {
+			if n.state != liveness.Up && !slices.Contains(ids, n.ID) {
+				ids = append(ids, n.ID)
+			}
+		}
+	}
+	return ids
 }
 
 // list adds an extent to a set, and reports whether it was new there.

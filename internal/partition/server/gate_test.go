@@ -1,0 +1,100 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+)
+
+// flood offers a gate one request after another, and returns the passes and the first refusal.
+func flood(g *gate, most, size int, now time.Duration, key func(i int) string) (passes []pass, refusal error) {
+	for i := range most {
+		p, err := g.enter([]byte(key(i)), size, now)
+		if err != nil {
+			return passes, err
+		}
+		passes = append(passes, p)
+	}
+	return passes, nil
+}
+
+func hotKey(int) string         { return "quiet/hot" }
+func noisyTenant(i int) string  { return fmt.Sprint("noisy/", i) }
+func manyTenants(i int) string  { return fmt.Sprint(i, "/key") }
+func quietNeighbour(int) string { return "quiet/cold" }
+
+func TestTheGateShedsOnlyTheHeaviest(t *testing.T) {
+	const maxBytes = 64 << 20
+	for name, tc := range map[string]struct {
+		key            func(int) string
+		size, admitted int
+		refusal, other error
+	}{
+		"one key":       {hotKey, 1, maxKeyJobs, errThrottled, nil},
+		"one tenant":    {noisyTenant, 1, maxTenantJobs, errThrottled, nil},
+		"large uploads": {noisyTenant, 4 << 20, 12, errNoRoom, nil},
+		"everyone":      {manyTenants, 1, maxJobs, errOverloaded, errOverloaded},
+		"their bytes":   {manyTenants, smallRequestBytes, maxBytes / smallRequestBytes, errOverloaded, errOverloaded},
+	} {
+		g := gate{maxBytes: maxBytes}
+		passes, refusal := flood(&g, 2*maxJobs, tc.size, 0, tc.key)
+		if _, other := flood(&g, 1, 1, 0, quietNeighbour); len(passes) != tc.admitted || !errors.Is(refusal, tc.refusal) || !errors.Is(other, tc.other) {
+			t.Errorf("%s: refused after %d (%v), and then told another: %v", name, len(passes), refusal, other)
+		}
+	}
+}
+
+func TestOnlyALastingBacklogIsThrottled(t *testing.T) {
+	g := gate{maxBytes: 1 << 20}
+	for _, step := range []struct {
+		story          string
+		at             time.Duration
+		done           bool // What was in hand has been answered.
+		offered, admit int
+	}{
+		{"a thousand clients", 0, true, 1000, 1000},
+		{"they may wait long", time.Minute, false, 24, 24},
+		{"a burst", time.Minute, false, 2000, 2000},
+		{"it lasts", time.Minute + 2*throttleAfter, false, 1, 0},
+		{"the key is held to a short backlog", time.Minute + 3*throttleAfter, true, 3000, sustainedKeyJobs},
+		{"it is forgiven", 2 * time.Minute, true, 3000, 3000},
+	} {
+		for step.done && g.jobs > 0 {
+			g.leave(pass{flowOf([]byte(hotKey(0))), 1})
+		}
+		if passes, _ := flood(&g, step.offered, 1, step.at, hotKey); len(passes) != step.admit {
+			t.Errorf("%s: let in %d, want %d", step.story, len(passes), step.admit)
+		}
+	}
+}
+
+func TestNeighboursOvertakeABacklog(t *testing.T) {
+	const backlog = 1000
+	for name, heavy := range map[string]func(int) string{"one key": hotKey, "one tenant": noisyTenant} {
+		var l line
+		joinedAt := map[*job]uint64{}
+		join := func(key string) *job {
+			j := &job{pass: pass{flow: flowOf([]byte(key))}}
+			joinedAt[j] = l.served
+			l.add(j)
+			return j
+		}
+		var neighbour *job
+		for i := range 10 * backlog {
+			if join(heavy(i)); i < backlog {
+				continue
+			} else if i == 5*backlog {
+				neighbour = join(quietNeighbour(0))
+			}
+			j := l.take()
+			if waited := l.served - joinedAt[j]; waited > 2*backlog || j == neighbour && waited > 10 {
+				t.Fatalf("%s: a job waited for %d others; was it the neighbour: %t", name, waited, j == neighbour)
+			}
+			delete(joinedAt, j)
+		}
+		if _, waiting := joinedAt[neighbour]; waiting {
+			t.Errorf("%s: the neighbour was never served", name)
+		}
+	}
+}
