@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"strake/internal/partition"
 )
 
 const (
@@ -22,6 +24,11 @@ const (
 	// takes a trickle is flushed at maxBacklogAge, which lets its log go.
 	idleAfter     = 15 * time.Second
 	maxBacklogAge = 5 * time.Minute
+
+	// A log of some size is let go after between one and two times this, which is
+	// before its replicas would have to write it again to make room in their journals.
+	sizeableLogAge   = 15 * time.Second
+	sizeableLogBytes = 2 << 20
 )
 
 // budget divides a server's memory. What it leaves out is for the front-end in
@@ -63,8 +70,14 @@ func (b *backlog) add(bytes int64, now time.Duration, limit int64) bool {
 
 func (b backlog) idle(now time.Duration) bool { return now-b.last >= idleAfter }
 
-func (b backlog) stale(now time.Duration) bool {
-	return b.bytes > 0 && (b.idle(now) || now-b.first >= maxBacklogAge)
+// stale staggers ranges by their IDs, so that siblings do not flush in step.
+func (b backlog) stale(now time.Duration, id partition.RangeID) bool {
+	const steps = 16
+	limit := maxBacklogAge
+	if b.bytes >= sizeableLogBytes {
+		limit = sizeableLogAge + sizeableLogAge*time.Duration(id%steps)/steps
+	}
+	return b.bytes > 0 && (b.idle(now) || now-b.first >= limit)
 }
 
 // runSurveys looks over all ranges, to share out memory and start their upkeep.

@@ -40,8 +40,9 @@ type upkeep struct {
 
 	flushTurn, compactTurn, collectTurn, rootTurn slots
 
-	flushed   uint64      // The tables cover the log up to here. Guarded by Range.mu.
-	overgrown atomic.Bool // It has maxRuns.
+	flushed   uint64       // The tables cover the log up to here. Guarded by Range.mu.
+	overgrown atomic.Bool  // It has maxRuns.
+	awaited   atomic.Int32 // Checkpoints that the manager is waiting for.
 }
 
 func (u *upkeep) init(ctx context.Context) {
@@ -68,7 +69,7 @@ func (r *Range) promptUpkeep(now time.Duration) {
 	collectionDue := r.garbage.due(r.server.clock.at(now), now)
 	r.mu.Unlock()
 
-	if unflushed.stale(now) || r.log.Retired() >= maxRetiredLogExtents {
+	if unflushed.stale(now, r.claim.Range) || r.log.Retired() >= maxRetiredLogExtents {
 		signal(r.upkeep.checkpointWanted)
 	}
 	r.upkeep.overgrown.Store(r.tree.Stats().Runs >= maxRuns)
@@ -78,6 +79,14 @@ func (r *Range) promptUpkeep(now time.Duration) {
 	if collectionDue {
 		signal(r.upkeep.collectionWanted)
 	}
+}
+
+// hurried reports whether writing tables at a gentle pace would keep somebody
+// waiting, now or soon.
+func (r *Range) hurried() bool {
+	s, stats := r.server, r.tree.Stats()
+	return r.state() != partition.Serving || r.upkeep.awaited.Load() > 0 || stats.Runs >= maxRuns/2 ||
+		stats.ActiveBytes >= s.budget.flushBytes || s.memtableBytes.Load() > s.budget.memtableBytes*3/4
 }
 
 // runCheckpoints returns when the range has ended.
@@ -99,6 +108,8 @@ func (r *Range) checkpointNow(context.Context) (rpc.None, error) {
 	if r.server.workers.wait(r.server.clock.uptime()) > swampedWait {
 		return rpc.None{}, nil
 	}
+	r.upkeep.awaited.Add(1)
+	defer r.upkeep.awaited.Add(-1)
 	err := r.rollAndCheckpoint()
 	if err != nil {
 		signal(r.upkeep.checkpointWanted) // It may have left memtables frozen.

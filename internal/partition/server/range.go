@@ -131,7 +131,7 @@ func (r *Range) open() error {
 	}
 	acquired := time.Now()
 	context.AfterFunc(set.Context(), func() { r.end(context.Cause(set.Context())) })
-	r.set, r.tables = set, newTableStore(r.server.config.Streams, set)
+	r.set, r.tables = set, newTableStore(r.server.config.Streams, set, r.hurried)
 	if err := r.restore(roots); err != nil {
 		return err
 	}

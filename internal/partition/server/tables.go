@@ -17,6 +17,7 @@ import (
 type tableStore struct {
 	streams *client.Client
 	set     *client.Set
+	hurried func() bool
 
 	mu sync.Mutex
 	// settled has the listed tables, less any whose writer is still at work and so
@@ -27,8 +28,8 @@ type tableStore struct {
 	lingering bool
 }
 
-func newTableStore(streams *client.Client, set *client.Set) *tableStore {
-	s := &tableStore{streams: streams, set: set, settled: map[lsm.TableID]bool{}}
+func newTableStore(streams *client.Client, set *client.Set, hurried func() bool) *tableStore {
+	s := &tableStore{streams: streams, set: set, hurried: hurried, settled: map[lsm.TableID]bool{}}
 	for _, extent := range set.Extents(stream.Rows) {
 		s.settled[lsm.TableID(extent.ID)], s.lingering = true, true
 	}
@@ -49,7 +50,7 @@ func (s *tableStore) track(ctx context.Context, work func(context.Context) error
 }
 
 func (s *tableStore) Write(ctx context.Context, table []byte) (lsm.TableID, error) {
-	id, err := s.set.WriteTable(ctx, table)
+	id, err := s.set.WriteTable(ctx, table, s.hurried)
 	if err == nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -20,8 +20,10 @@ const (
 	maxAttempts = 4
 
 	// A table goes out in pieces of whole blocks, so it reads back as one span.
-	tablePieceBytes     = 256 * stream.BlockPayloadBytes
-	tablePiecesInFlight = 3
+	// Log syncs wait behind whatever the disk was given, so the pieces are small,
+	// and go one at a time unless somebody is waiting for the table.
+	tablePieceBytes       = 64 * stream.BlockPayloadBytes
+	hurriedPiecesInFlight = 16
 )
 
 // bulkAppend is a large append on its way to three replicas.
@@ -89,14 +91,14 @@ func (c *Client) blame(node string, err error) {
 
 // WriteTable stores payload as a Rows extent of its own, to be read as the span
 // from offset 0. The extent is sealed by the next commit.
-func (s *Set) WriteTable(ctx context.Context, payload []byte) (id stream.ExtentID, err error) {
+func (s *Set) WriteTable(ctx context.Context, payload []byte, hurried func() bool) (id stream.ExtentID, err error) {
 	for range maxAttempts {
 		var extent *location
 		if extent, err = s.allocate(ctx, stream.Rows, nil); err != nil {
 			break
 		}
 		id = extent.extent.ID
-		if err = s.client.fill(ctx, extent, payload); err == nil {
+		if err = s.client.fill(ctx, extent, payload, hurried); err == nil {
 			s.client.counters.rowBytes.Add(int64(len(payload)))
 			s.seal(id, stream.StoredBytes(int64(len(payload))))
 			return id, nil
@@ -106,11 +108,11 @@ func (s *Set) WriteTable(ctx context.Context, payload []byte) (id stream.ExtentI
 	return 0, err
 }
 
-func (c *Client) fill(ctx context.Context, extent *location, payload []byte) error {
+func (c *Client) fill(ctx context.Context, extent *location, payload []byte, hurried func() bool) error {
 	var inFlight []bulkAppend
 	var offset int64
 	for len(payload) > 0 || len(inFlight) > 0 {
-		if len(payload) > 0 && len(inFlight) < tablePiecesInFlight {
+		if len(payload) > 0 && (len(inFlight) == 0 || len(inFlight) < hurriedPiecesInFlight && hurried()) {
 			n := min(len(payload), tablePieceBytes)
 			blocks := asBlocks(payload[:n])
 			inFlight = append(inFlight, sendBulk(extent, offset, blocks))

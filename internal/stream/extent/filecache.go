@@ -146,7 +146,25 @@ func (c *fileCache) remove(f *file) error {
 	if !exists {
 		return nil
 	}
+	if f.name.stage == stageSealed {
+		c.whittle(f.name)
+	}
 	return c.fs.Remove(f.name.path())
+}
+
+// whittle frees a file a little at a time, since a disk that discards freed
+// blocks serves nothing else meanwhile. A crash leaves it shorter than its name
+// says, so nobody will trust it.
+func (c *fileCache) whittle(name fileName) {
+	const stepBytes = 2 << 20
+	handle, err := c.fs.Open(name.path())
+	if err != nil {
+		return
+	}
+	defer closeHandle(handle)
+	for size := name.length - stepBytes; size > 0 && err == nil; size -= stepBytes {
+		err = handle.Truncate(size)
+	}
 }
 
 // reopen makes the next read look the name up again, unless the file is in use.

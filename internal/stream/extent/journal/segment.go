@@ -19,7 +19,7 @@ const (
 	resizeFactor = 4
 
 	maxReadySegments = 16
-	zeroChunkBytes   = 1 << 20
+	zeroChunkBytes   = 256 << 10
 
 	// A new segment takes at most this fraction of the free space.
 	freeSpaceDivisor = 8
