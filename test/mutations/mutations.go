@@ -112,6 +112,8 @@ var mutations = []mutation{
 
 	{13, "a server takes any number of requests",
 		one("partition/server/gate.go", "g.jobs >= maxJobs ||", "")},
+	{13, "a log that is refused takes new extents without a pause",
+		one("stream/client/log_switch.go", "l.barren++", "")},
 	{13, "a request may be held past the promised time",
 		one("partition/router/router.go", "requestTimeout = 7 * time.Second", "requestTimeout = 30 * time.Second")},
 }

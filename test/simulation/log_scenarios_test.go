@@ -132,6 +132,27 @@ func TestALogWhoseSpareIsDeadTooWaitsForAManager(t *testing.T) {
 	})
 }
 
+func TestALogThatIsRefusedEverywhereDoesNotRaceThroughExtents(t *testing.T) {
+	const refusedFor, mostSwitches = 5 * time.Second, 30
+	scenario(t, 3, func(c *cluster) {
+		busy := c.another(0)
+		busy.process.endpoint.Handle(stream.Append, func(call rpc.Call, _ []byte) { call.Fail(rpc.Errorf(rpc.Busy, "the journal is overrun")) })
+		outcome := later(func() (view, error) { return c.operator.write(c.ctx, 0, order{}) })
+		time.Sleep(refusedFor)
+		switches := 0
+		for _, n := range c.nodes {
+			switches += int(n.process.streams.Stats().LogSwitches)
+		}
+		if switches > mostSwitches {
+			c.violation("bounded work", "the log left %d extents in %v", switches, refusedFor)
+		}
+		busy.kill()
+		c.heal()
+		_ = outcome()
+		c.checkService()
+	})
+}
+
 // The old owner hears nothing of the takeover, and reaches every replica throughout.
 func TestADeposedOwnerGivesNoWrongAnswer(t *testing.T) {
 	for name, request := range map[string]func(context.Context, *front){

@@ -42,6 +42,7 @@ type Log struct {
 	spare     *location
 	retired   []retiredExtent
 	stuckAt   time.Time // Since when it has wanted to make progress and made none.
+	barren    int       // Extents in a row that were sent records and acknowledged none.
 }
 
 // batch is records as blocks, ready for any offset of any extent.
@@ -196,6 +197,7 @@ func (l *Log) acknowledge(t *tail, f *flight, replica int) {
 	f.round.finishOne()
 	for len(t.flights) > 0 && t.flights[0].answers == stream.Replicas {
 		t.acknowledged, l.durable, l.stuckAt = t.flights[0].end, l.batches[0].last, time.Time{}
+		l.barren = 0
 		t.flights[0], l.batches[0] = nil, nil
 		t.flights, l.batches = t.flights[1:], l.batches[1:]
 	}

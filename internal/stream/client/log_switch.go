@@ -32,6 +32,13 @@ const (
 	stuckAfter = 1500 * time.Millisecond
 	// tolerateSlowFor is how long a slow extent is kept when there is no better.
 	tolerateSlowFor = time.Second
+
+	// Beyond maxHastyExtents barren extents, each makes the log wait longer for the
+	// next. A node may create extents and yet refuse appends, and where it cannot be
+	// avoided, the stream of new extents would itself keep it too busy.
+	maxHastyExtents = 2
+	barrenPause     = 50 * time.Millisecond
+	maxBarrenPause  = 500 * time.Millisecond
 )
 
 // lagStreak spots a replica that is alive but holding most appends back.
@@ -150,6 +157,9 @@ func (l *Log) switchTo(next *location) {
 	if old := l.tail; old != nil {
 		if old.acknowledged == 0 {
 			l.set.Drop(old.extent.ID)
+			if old.sentBytes > 0 {
+				l.barren++
+			}
 		} else {
 			l.set.seal(old.extent.ID, old.acknowledged)
 			l.retired = append(l.retired, retiredExtent{old.extent.ID, l.durable})
@@ -207,11 +217,20 @@ func (l *Log) keep() {
 		default:
 			continue
 		}
-		if err != nil {
-			_ = rpc.Sleep(ctx, retryPause)
-		}
+		_ = rpc.Sleep(ctx, l.pauseAfter(err)) // The next turn sees the set's end.
 		signal(l.attention)
 	}
+}
+
+// pauseAfter is how long keep rests after asking for an extent.
+func (l *Log) pauseAfter(err error) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	pause := min(time.Duration(l.barren-maxHastyExtents)*barrenPause, maxBarrenPause)
+	if err != nil {
+		return max(pause, retryPause)
+	}
+	return pause
 }
 
 func (l *Log) replace(ctx context.Context, old *tail) error {
