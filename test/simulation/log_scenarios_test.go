@@ -260,6 +260,21 @@ func TestADoubtfulTailMayBeLostWithItsRackBeforeItIsSecured(t *testing.T) {
 	}
 }
 
+func TestARangeDoesNotWaitForTheLostHolderOfADoubtfulTail(t *testing.T) {
+	scenario(t, 4, func(c *cluster) {
+		extent := must(ask(c, stream.OpenLogs, stream.SetID(c.rangeOf(nil).ID)))[0].ID
+		holder := c.leaveTailOnOneReplica(order{})
+		c.sealWithOneOther(holder, extent)
+		for _, n := range c.nodes {
+			n.cutPower()
+		}
+		holder.destroy()
+		c.heal()
+		c.checkService()
+		c.checkRepair()
+	})
+}
+
 // sealWithOneOther starts a second node, and returns as soon as the extent is sealed at the holder's length.
 func (c *cluster) sealWithOneOther(holder *node, id stream.ExtentID) {
 	c.nodes[(slices.Index(c.nodes, holder)+1)%len(c.nodes)].start()

@@ -348,21 +348,20 @@ func TestAFullClusterRefusesWritesAndServesReadsAndDeletes(t *testing.T) {
 }
 
 func TestAChangeToTheMapSurvivesACrashAtAnyPoint(t *testing.T) {
-	const points = 60
-	const step = scenarioLatency / 4 // All the points together span more than a change takes.
-	for name, crash := range map[string]func(c *cluster, point int){
-		"of the leader": func(c *cluster, point int) {
-			time.Sleep(time.Duration(point) * step)
+	const points = 50
+	for name, crash := range map[string]func(c *cluster, point int, whole time.Duration){
+		"of the leader": func(c *cluster, point int, whole time.Duration) {
+			time.Sleep(whole * time.Duration(point) / points)
 			c.elect(0)
 		},
-		"of the leader between two transactions": func(c *cluster, point int) {
-			c.leaders.changesLeft.Store(int64(1 + point/4))
-			time.Sleep(points * step)
+		"of the leader between two transactions": func(c *cluster, point int, whole time.Duration) {
+			c.leaders.changesLeft.Store(int64(1 + point/2))
+			time.Sleep(2 * whole)
 			c.leaders.changesLeft.Store(0)
 			c.elect(0)
 		},
-		"of the owner": func(c *cluster, point int) {
-			time.Sleep(time.Duration(point) * step)
+		"of the owner": func(c *cluster, point int, whole time.Duration) {
+			time.Sleep(whole * time.Duration(point) / points)
 			c.owner(0).cutPower()
 			c.heal()
 		},
@@ -370,12 +369,14 @@ func TestAChangeToTheMapSurvivesACrashAtAnyPoint(t *testing.T) {
 		for _, verb := range []string{"split", "merge", "move"} {
 			t.Run(verb+", and a crash "+name, func(t *testing.T) {
 				scenario(t, 3, func(c *cluster) {
+					trial := c.prepareFor(verb)
+					began := time.Now()
+					c.reshape(trial.Verb, trial.Key, trial.To)
+					whole := time.Since(began)
 					for point := range points {
 						change := c.prepareFor(verb)
-						c.mustWrite(0)
-						c.mustWrite(1)
 						outcome := later(func() (view, error) { return view{}, change.carryOut(c) })
-						crash(c, point)
+						crash(c, point, whole)
 						_ = outcome()
 						c.mustRead(0)
 						c.mustRead(1)
@@ -386,7 +387,8 @@ func TestAChangeToTheMapSurvivesACrashAtAnyPoint(t *testing.T) {
 	}
 }
 
-// prepareFor splits or merges, if need be, so that the change that it returns makes sense.
+// prepareFor splits or merges, if need be, so that the change that it returns makes
+// sense. It leaves writes to be flushed.
 func (c *cluster) prepareFor(verb string) reshaping {
 	must(ask(c, partition.Status, rpc.None{})) // It waits until a new manager takes orders.
 	c.checkAllServe()
@@ -396,6 +398,8 @@ func (c *cluster) prepareFor(verb string) reshaping {
 	case verb == "merge" && whole:
 		c.reshape("split", ledgerKey(1), "")
 	}
+	c.mustWrite(0)
+	c.mustWrite(1)
 	if verb == "split" {
 		return reshaping{Verb: verb, Key: ledgerKey(1)}
 	}

@@ -8,10 +8,10 @@ package manager
 // Nobody can miss it. No row refers to an unacknowledged blob, and an owner shows
 // a doubtful log only after a checkpoint has made the log unnecessary.
 
-// tailMayBeLost reports whether a doubtful extent has no whole replica to hope
-// for, and enough others for the seal rule to be tried again.
+// tailMayBeLost reports whether a doubtful extent has no whole replica within
+// reach, and enough others for the seal rule to be tried again.
 func (e *extent) tailMayBeLost() bool {
-	return e.doubtful && e.health().count(away) == 0 && len(e.sources()) >= 2
+	return e.doubtful && !e.readable() && len(e.sources()) >= 2
 }
 
 // forfeitTail cuts a sealed extent back to what the seal rule makes of the
