@@ -107,3 +107,25 @@ reached 361 MiB. Leaving only a quarter was tried too, and recovery then took 5 
 One thing is unexplained: in one run of `--seed 51 --faults havoc,reshape` a paused coordinator ended without a word in its
 log, as after SIGKILL. The machine was shared, and the seed passed when it was next run. `strake chaos` now keeps how each
 process ended.
+
+## A range never opened again after losing one rack
+
+**Symptom.** `TestADoubtfulTailMayBeLostWithItsRackBeforeItIsSecured`, written from a doubt about rule 5: the range was
+"still opening" for good, and a blob extent stayed lost. Seed 5021 of the simulation later met the same case by chance.
+**Cause.** The sealed length took in an unacknowledged tail with one copy, and that copy went before another was made.
+**Fix.** The manager gives such a tail up (`forfeit.go`, and `seal-rule.md` here). The first fix waited 15 s for the
+holder, which that seed showed to break the 10 s. `TestARangeDoesNotWaitForTheLostHolderOfADoubtfulTail`.
+
+## One stall put off expiry and collection fifty times as long
+
+**Symptom.** In 22 of the simulation's first 321 seeds, an expired row was still there 35 s after the faults had ended.
+**Cause.** The collector rested for fifty times as long as its scan had taken, waits for a cut or a stalled disk included.
+**Fix.** The rest follows from the rows and bytes scanned. `TestRowsExpireOnTimeWhoeverOwnsThem`.
+
+## Logs raced through extents, and so kept the nodes too busy to take them
+
+**Symptom.** Seed 2406 of the simulation: 3,500 new extents a second, and no write for as long as the run went on.
+**Cause.** A node whose journal is full or overrun refuses appends but still creates extents. With three racks up it
+cannot be avoided, so each log took another extent at once, and the notes of those kept the journals overrun.
+**Fix.** After two extents that took nothing, a log waits longer for each, up to 500 ms. In
+`TestALogThatIsRefusedEverywhereDoesNotRaceThroughExtents` it left 862 extents in 5 s before, and now may leave 30.

@@ -43,6 +43,24 @@ below what was acknowledged, and with a continuous witness it never does so at a
 The price of the rule is waiting. An open log whose replicas are one restarted and two lost is never sealed, since
 nothing says that the survivor's disk is not old. There is no override.
 
+## When the tail loses its only copy
+
+A length that only one replica reaches is recorded before anyone has copied the tail. If that replica is lost just then,
+nobody can read the extent to its end: its range never opens, and it is never repaired, though two replicas hold all
+that was acknowledged. The simulation showed this with one rack lost, which is within the promises.
+
+| option | why not |
+| --- | --- |
+| copy the tail before recording the seal | puts a copy on the path of every such failover, and needs a place to put it |
+| let replay stop short, and leave the record alone | mends logs only; a blob extent would stay at two copies for good |
+| pad the lost bytes | replicas would no longer be prefixes of one another, should the holder return |
+| **run the seal rule again on the replicas that are left** | chosen |
+
+Only the last was built. It bends "chosen once": a doubtful extent may shrink, never below what was acknowledged. Nobody
+can miss the tail, since an owner checkpoints before it shows one. The model check covers this, at any moment and with
+any reports. At first it waited until repair had given the holder up, which kept a range closed for 19 s in one seed; now
+the holder need only be down.
+
 ## Do the tests notice?
 
 We broke the manager in fifteen ways, one at a time. Two breaks survived the tests as they then stood: skipping the

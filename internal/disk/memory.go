@@ -28,6 +28,7 @@ type Memory struct {
 
 	capacityBytes int64
 	latency       time.Duration
+	stalledUntil  time.Time
 	failSyncs     bool
 	failNextSync  bool
 	crashIn       int // Changes left before a planned crash, or 0.
@@ -161,6 +162,11 @@ func (m *Memory) SetCapacity(bytes int64) { m.set(func() { m.capacityBytes = byt
 // SetLatency makes each sync, and each read that may block, take this long.
 func (m *Memory) SetLatency(latency time.Duration) { m.set(func() { m.latency = latency }) }
 
+// Stall holds up the same operations as SetLatency does, but only until a time from now.
+func (m *Memory) Stall(duration time.Duration) {
+	m.set(func() { m.stalledUntil = time.Now().Add(duration) })
+}
+
 // UsedBytes is the sum of the files' sizes.
 func (m *Memory) UsedBytes() int64 {
 	m.mu.Lock()
@@ -185,7 +191,7 @@ func (m *Memory) set(assign func()) {
 
 func (m *Memory) delay() {
 	m.mu.Lock()
-	latency := m.latency
+	latency := max(m.latency, time.Until(m.stalledUntil))
 	m.mu.Unlock()
 	time.Sleep(latency)
 }

@@ -81,12 +81,6 @@ func (b *blow) someLinksOf(addr string) func(from, to string) bool {
 	}
 }
 
-func (b *blow) stallDisk(n *node, latency time.Duration) (undo func()) {
-	b.log.Warn("slowing a disk", "node", n.addr, "latency", latency)
-	n.disk.SetLatency(latency)
-	return func() { n.disk.SetLatency(b.Latency) }
-}
-
 var processFaults = []fault{
 	{"kill", func(b *blow) func() { return b.stop((*node).kill, b.victim()) }},
 	{"power cut", func(b *blow) func() { return b.stop((*node).cutPower, b.victim()) }},
@@ -101,8 +95,8 @@ var processFaults = []fault{
 	}},
 	{"pause", func(b *blow) func() {
 		n := b.victim()
-		mend, resume := b.isolate(n.addr), b.stallDisk(n, b.lasts)
-		return func() { mend(); resume() }
+		n.disk.Stall(b.lasts)
+		return b.isolate(n.addr)
 	}},
 }
 
@@ -179,7 +173,10 @@ var clockFaults = []fault{
 
 var diskFaults = []fault{
 	{"slow disk", func(b *blow) func() {
-		return b.stallDisk(b.victim(), oneOf(b.random, 30*time.Millisecond, time.Second))
+		n := b.victim()
+		b.log.Warn("slowing a disk", "node", n.addr)
+		n.disk.SetLatency(oneOf(b.random, 30*time.Millisecond, time.Second))
+		return func() { n.disk.SetLatency(b.Latency) }
 	}},
 	{"full disk", func(b *blow) func() {
 		n := b.victim()
