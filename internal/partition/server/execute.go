@@ -9,6 +9,7 @@ import (
 	"strake/internal/buffer"
 	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/stream"
 )
 
 // job is one command on its way through the server.
@@ -249,7 +250,11 @@ func (j *job) answerIfOwner() {
 		j.succeed()
 		return
 	}
-	j.r.log.WhenConfirmed(func(err error) {
+	whenConfirmed := j.r.log.WhenConfirmed
+	if stream.CheckReads {
+		whenConfirmed = j.r.log.WhenChecked
+	}
+	whenConfirmed(func(err error) {
 		if err != nil {
 			j.fail(err)
 		} else {

@@ -68,7 +68,9 @@ func (n *Node) fence(request stream.FenceRequest) ([]stream.FenceReport, error) 
 				leaseEnd = r.leaseEnd
 			}
 		}
-		report.LeaseLeft = max(0, time.Until(leaseEnd))
+		if !stream.CheckReads {
+			report.LeaseLeft = max(0, time.Until(leaseEnd))
+		}
 		reports[i] = report
 	}
 	return reports, nil
