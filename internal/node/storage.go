@@ -10,7 +10,6 @@ import (
 	"strake/internal/disk"
 	"strake/internal/frontend"
 	"strake/internal/object"
-	objectblob "strake/internal/object/blob"
 	"strake/internal/partition/router"
 	"strake/internal/partition/server"
 	"strake/internal/stream/client"
@@ -67,11 +66,6 @@ func (p *process) addPartitionServer(streams *client.Client) {
 
 func (p *process) addFrontend(streams *client.Client) error {
 	log := p.log.With("role", admin.Frontend)
-	if objectblob.DirectBodies {
-		own := streams.OwnBlobs()
-		objectblob.StoreBody = own.Write
-		p.parts = append(p.parts, part{name: "blob writer", run: own.Run})
-	}
 	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Log: log})
 	config := frontend.Config{Executor: routes, Streams: streams, TLS: p.publicTLS, BlobHosts: p.config.BlobHosts, Log: log}
 	for _, a := range p.config.Accounts {

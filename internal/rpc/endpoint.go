@@ -83,9 +83,6 @@ func (e *Endpoint) Listen(bind string) error {
 	}
 	context.AfterFunc(e.ctx, func() { listener.Close() })
 	go e.accept(listener)
-	if grpcMode != "" {
-		return e.listenGRPC(bind)
-	}
 	return nil
 }
 

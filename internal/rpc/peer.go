@@ -70,8 +70,6 @@ func (p *Peer) Send(method Method, head, body []byte, done Done) {
 	case p.Local():
 		request := buffer.Join(head, body)
 		p.endpoint.dispatch(method.ID, Call{local: done, owned: request}, request)
-	case grpcMode != "" && method.Lane != Control:
-		p.sendGRPC(method, head, body, done)
 	default:
 		if err := p.link(method.Lane).send(method.ID, head, body, done); err != nil {
 			done(Reply{}, err)

@@ -7,7 +7,6 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
-	"strake/internal/stream"
 )
 
 // Commands returns every blob command, for a partition server to run.
@@ -58,13 +57,7 @@ func Locate(ctx context.Context, executor partition.Executor, account, container
 
 func (r Ref) execute(ctx context.Context, command *partition.Command, args message, body []byte) ([]byte, error) {
 	key := keys.AppendEscaped(make([]byte, 0, len(r.Name)), r.Name)
-	request := partition.Request{Key: key, Args: encode(args), Body: body}
-	if DirectBodies {
-		if err := storeAhead(ctx, command, &request); err != nil {
-			return nil, err
-		}
-	}
-	return r.Container.execute(ctx, command, request)
+	return r.Container.execute(ctx, command, partition.Request{Key: key, Args: encode(args), Body: body})
 }
 
 func (r Ref) call(ctx context.Context, command *partition.Command, args message, body []byte, reply message) error {
@@ -109,14 +102,10 @@ func define[A, R any, PA pointer[A], PR pointer[R]](c partition.Command, run fun
 }
 
 func begin(tx partition.Tx, request partition.Request, args message) (*rows, error) {
-	var stored stream.Span
-	if DirectBodies {
-		stored = takeStored(&request)
-	}
 	if _, err := decode(request.Args, args); err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "a blob command's arguments are malformed")
 	}
-	return &rows{tx: tx, boundary: keys.Boundary(request.Key), body: request.Body, stored: stored}, nil
+	return &rows{tx: tx, boundary: keys.Boundary(request.Key), body: request.Body}, nil
 }
 
 // target picks a blob, or one of its snapshots, if conditions hold.

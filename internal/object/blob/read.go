@@ -152,7 +152,7 @@ func read(tx partition.Tx, request partition.Request) ([]byte, error) {
 	}
 	pieces = withoutCleared(pieces)
 	content := Content{Status: Status{h.Properties, b.now}, Range: within}
-	if args.locateOnly || directReads && within.Len() > maxInlineBytes || within.Len() > maxServedBytes || len(pieces) > maxServedPieces {
+	if args.locateOnly || within.Len() > maxServedBytes || len(pieces) > maxServedPieces {
 		content.Pieces, content.Extents = pieces, tx.Locate(spansOf(pieces))
 	} else if content.Data, err = Gather(pieces, within, tx.ReadBlob); err != nil {
 		return nil, err

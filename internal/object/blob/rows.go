@@ -8,7 +8,6 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
-	"strake/internal/stream"
 )
 
 // The first byte of a row's name. They are stored, and listings rely on their order.
@@ -75,8 +74,6 @@ func parseCurrent(cursor partition.Cursor, fields message) ([]Piece, error) {
 
 // rows is one command's access to the rows of one blob.
 type rows struct {
-	stored stream.Span // In place of body, if the front-end has stored it.
-
 	tx       partition.Tx
 	boundary []byte
 	body     []byte // Of the request.

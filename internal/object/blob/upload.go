@@ -9,7 +9,6 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
-	"strake/internal/stream"
 	"strake/internal/wire"
 )
 
@@ -101,9 +100,6 @@ func (b *rows) takeUpload(key []byte) (chunks []Piece, err error) {
 // storeBody writes the bytes that came with the command to an extent, before
 // the lock is taken. It returns their piece, if there are any.
 func (b *rows) storeBody(d *Body) ([]Piece, error) {
-	if b.stored.Length > 0 {
-		return []Piece{{Offset: d.Uploaded, Length: b.stored.Length, Span: b.stored}}, b.tx.Adopt([]stream.Span{b.stored})
-	}
 	if len(b.body) == 0 {
 		return nil, nil
 	}

@@ -9,7 +9,6 @@ import (
 	"strake/internal/buffer"
 	"strake/internal/partition"
 	"strake/internal/rpc"
-	"strake/internal/stream"
 )
 
 // job is one command on its way through the server.
@@ -250,11 +249,7 @@ func (j *job) answerIfOwner() {
 		j.succeed()
 		return
 	}
-	whenConfirmed := j.r.log.WhenConfirmed
-	if stream.CheckReads {
-		whenConfirmed = j.r.log.WhenChecked
-	}
-	whenConfirmed(func(err error) {
+	j.r.log.WhenConfirmed(func(err error) {
 		if err != nil {
 			j.fail(err)
 		} else {

@@ -118,9 +118,6 @@ func (w *BlobWriter) sealIfIdle(extent *blobExtent) {
 }
 
 func (w *BlobWriter) nextLimit() int64 {
-	if w.set.owner.Set >= stream.FirstFrontendSet {
-		return ownBlobExtentBytes
-	}
 	var held int64
 	for _, extent := range w.set.Extents(stream.Blobs) {
 		held += extent.Length

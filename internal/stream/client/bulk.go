@@ -48,12 +48,6 @@ func asBlocks(payload []byte) []byte {
 func sendBulk(extent *location, offset int64, blocks []byte) bulkAppend {
 	a := bulkAppend{extent, blocks, time.Now(), make(chan bulkAnswer, len(extent.replicas))}
 	head := stream.AppendHeader{Extent: extent.extent.ID, Offset: offset}.AppendTo(nil)
-	if stream.ViaPrimary {
-		extent.relay(stream.RelayBulk, head, blocks, func(i int, _ time.Duration, err error) {
-			a.answers <- bulkAnswer{extent.replicas[i].node, time.Now(), err}
-		})
-		return a
-	}
 	for _, replica := range extent.replicas {
 		replica.peer.Send(stream.AppendBulk, head, blocks, func(_ rpc.Reply, err error) {
 			a.answers <- bulkAnswer{replica.node, time.Now(), err}

@@ -62,7 +62,6 @@ type Client struct {
 	sets      sync.Map // Its keys are the *Set that have not ended.
 	roster    roster
 	rounds    rounds
-	checks    checks
 	counters  counters
 	full      atomic.Bool
 
@@ -75,7 +74,6 @@ func New(config Config) *Client {
 	c := &Client{config: config, started: time.Now(), held: map[stream.ExtentID]int{}}
 	c.roster.self = config.Self.ID
 	c.rounds.wake = make(chan struct{}, 1)
-	c.checks.wake = make(chan struct{}, 1)
 	return c
 }
 
@@ -84,9 +82,6 @@ func (c *Client) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { c.runRounds(ctx) })
-	if stream.CheckReads {
-		group.Go(func() { c.runChecks(ctx) })
-	}
 	for range rpc.Beats(ctx, upkeepInterval) {
 		c.upkeep(ctx)
 	}

@@ -161,17 +161,6 @@ func (l *Log) send(r *round) {
 		l.set.client.counters.logAppends.Add(1)
 		f := u.flight
 		head := stream.AppendHeader{Extent: t.extent.ID, Offset: f.end - int64(len(u.blocks))}.AppendTo(r.scratch[:0])
-		if stream.ViaPrimary {
-			t.relay(stream.Relay, head, u.blocks, func(i int, lag time.Duration, err error) {
-				if lag > 0 {
-					l.mu.Lock()
-					f.secondAt = f.secondAt.Add(-lag)
-					l.mu.Unlock()
-				}
-				l.answered(t, f, i, err)
-			})
-			continue
-		}
 		for i, replica := range t.replicas {
 			replica.peer.Send(stream.Append, head, u.blocks, func(_ rpc.Reply, err error) { l.answered(t, f, i, err) })
 		}

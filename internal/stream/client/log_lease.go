@@ -37,9 +37,6 @@ type lease struct {
 // Leased reports whether this process is certainly still the owner. A reader
 // asks after it has read, and falls back on WhenConfirmed.
 func (l *Log) Leased() bool {
-	if stream.CheckReads {
-		return false
-	}
 	left := time.Duration(l.lease.expiry.Load()) - l.set.client.uptime()
 	if left > 0 && left < renewWithin {
 		l.startRenewing()

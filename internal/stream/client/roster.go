@@ -98,9 +98,6 @@ func (r *roster) wish(kind stream.Kind, standInFor *location) stream.AllocateReq
 	if standInFor != nil {
 		request.Avoid = append(request.Avoid, without(standInFor.nodes(), r.self)...)
 	}
-	if stream.PlaceAway {
-		request.Avoid = append(request.Avoid, r.self)
-	}
 	request.Prefer = []string{r.self}
 	if kind == stream.Log {
 		r.mu.Lock()

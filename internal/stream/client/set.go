@@ -109,7 +109,6 @@ func (s *Set) Link(ids []stream.ExtentID) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	s.client.config.Log.Info("linking extents", "set", s.owner.Set, "extents", len(ids))
 	return s.commit(stream.CommitRequest{Link: ids})
 }
 

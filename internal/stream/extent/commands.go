@@ -68,9 +68,7 @@ func (n *Node) fence(request stream.FenceRequest) ([]stream.FenceReport, error) 
 				leaseEnd = r.leaseEnd
 			}
 		}
-		if !stream.CheckReads {
-			report.LeaseLeft = max(0, time.Until(leaseEnd))
-		}
+		report.LeaseLeft = max(0, time.Until(leaseEnd))
 		reports[i] = report
 	}
 	return reports, nil

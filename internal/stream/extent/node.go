@@ -150,7 +150,6 @@ func (n *Node) register() {
 	endpoint.Handle(stream.Read, n.smallReads.serve)
 	endpoint.Handle(stream.ReadBulk, n.bulkReads.serve)
 	endpoint.Handle(rpc.Method(stream.Vouch), n.vouch)
-	n.registerVariants()
 	serve(n, stream.Suspect, n.suspect)
 	serve(n, stream.Create, n.create)
 	serve(n, stream.Fence, n.fence)

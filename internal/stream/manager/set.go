@@ -78,9 +78,6 @@ func (m *Manager) confirm(ctx context.Context, owner stream.Owner) (rpc.None, er
 func (m *Manager) acquire(ctx context.Context, owner stream.Owner) (state stream.SetState, err error) {
 	var open []stream.Extent
 	err = m.decide(ctx, func() error {
-		if owner.Set >= stream.FirstFrontendSet && m.sets[owner.Set] == nil {
-			m.sets[owner.Set] = &set{id: owner.Set}
-		}
 		if s := m.sets[owner.Set]; s != nil && owner.Epoch > s.epoch {
 			m.raise(s, owner.Epoch)
 		}
