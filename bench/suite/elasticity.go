@@ -168,16 +168,12 @@ func (t *trial) change(ctx context.Context, kind string, subject partition.Range
 	return changed[0], nil
 }
 
-// prepareConfined starts a cluster so small that the generator can swamp it.
-func (t *trial) prepareConfined(o bench.Options) (*bench.Generator, error) {
-	t.cores = t.overloadCores
-	return t.prepare(o, "--racks", "4", "--nodes-per-rack", "1", "--memory", "512MiB")
-}
-
 // overload finds what a cluster can carry, offers it twice that, and then half.
+// The cluster is so small that the generator can swamp it.
 func overload(t *trial) error {
 	t.depots = min(t.depots, coldStartDepots)
-	g, err := t.prepareConfined(t.depotsMix(bench.Surge{}))
+	t.cores = t.overloadCores
+	g, err := t.prepare(t.depotsMix(bench.Surge{}), "--racks", "4", "--nodes-per-rack", "1", "--memory", "1GiB")
 	if err != nil {
 		return err
 	}
@@ -221,8 +217,9 @@ func eachSecond(stage *bench.Stage) (text string) {
 }
 
 // hotKey times a trickle of requests alone, and then beside twice what one partition key can carry.
+// Each node has one processor, so that the key swamps its server and not the machine.
 func hotKey(t *trial) error {
-	hot, err := t.prepareConfined(bench.Options{Workload: "rows", Shape: bench.Shape{Objects: 20_000, Partitions: 1, Reads: 0.5, Scans: 0.25}})
+	hot, err := t.prepare(bench.Options{Workload: "rows", Shape: bench.Shape{Objects: 20_000, Partitions: 1, Reads: 0.5, Scans: 0.25}}, "--cpus", "1")
 	if err != nil {
 		return err
 	}
@@ -240,7 +237,7 @@ func hotKey(t *trial) error {
 		return hot.Report(flood).Err()
 	})
 	t.keep(rest, "", stage)
-	t.say("the key at twice its best: %.0f/s completed, %d retries; its neighbours: %d retries, p99 in ms, second by second:%s",
-		flood.Summary.Rate, flood.Retries, stage.Retries, eachSecond(stage))
+	t.say("the key at twice its best: %.0f/s completed, %d retries; its neighbours: %d retries, p50 %.1f, p99 in ms, second by second:%s",
+		flood.Summary.Rate, flood.Retries, stage.Retries, stage.Summary.All.P50, eachSecond(stage))
 	return nil
 }

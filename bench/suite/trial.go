@@ -77,7 +77,7 @@ func (t *trial) start(flags ...string) (err error) {
 	}
 	var complaints bytes.Buffer
 	up := exec.Command(command[0], command[1:]...)
-	up.Stderr, up.SysProcAttr = &complaints, &syscall.SysProcAttr{Setpgid: true}
+	up.Stderr, up.SysProcAttr = &complaints, &syscall.SysProcAttr{Setsid: true}
 	if err := up.Start(); err != nil {
 		return err
 	}

@@ -267,3 +267,23 @@ func TestALateHeartbeatFromADeadRunDoesNotBarTheLiveOne(t *testing.T) {
 		c.must(c.move("k", "s0"))
 	})
 }
+
+func TestAStrainedServerHasLonger(t *testing.T) {
+	simulate(t, 4, func(c *cluster) {
+		time.Sleep(5 * time.Second)
+		before := c.rangeAt("k")
+		for _, silence := range []time.Duration{800 * time.Millisecond, 2 * time.Second} {
+			c.network.Isolate(before.Owner.Addr)
+			time.Sleep(silence)
+			c.network.Heal()
+			time.Sleep(3 * time.Second)
+		}
+		if after := c.rangeAt("k"); after.Epoch != before.Epoch {
+			c.t.Errorf("a server that was only ever late lost its range")
+		}
+		c.network.Isolate(before.Owner.Addr)
+		if gap := c.gap("k"); gap > 5*time.Second {
+			c.t.Errorf("once it had stalled for good, the gap was %v", gap)
+		}
+	})
+}

@@ -22,6 +22,13 @@ var livenessLimits = liveness.Limits{
 const (
 	probeTimeout = 200 * time.Millisecond
 
+	// A server is strained for a while after it has been late and come back, and so are
+	// all servers when many have. Its silence is then more likely to be overload, which
+	// a failover would make worse, and so it has longer.
+	strainedFor       = 10 * time.Second
+	strainedDownAfter = 4 * time.Second
+	manyStrainedShare = 4 // One server in this many, and more than one.
+
 	// A server that has just come back, or has failed a range, is given ranges only
 	// when no other can take them. The time doubles with each failure in a row.
 	probation    = 5 * time.Second
@@ -41,6 +48,7 @@ type server struct {
 	beats      uint64
 	health     liveness.State
 	probing    bool
+	lateAt     time.Time // When it last came back from being late.
 
 	failures       int
 	probationUntil time.Time
@@ -53,6 +61,8 @@ type server struct {
 func (s *server) isUp() bool { return s.health == liveness.Up && s.beats > 0 }
 
 func (s *server) isDown() bool { return s.health == liveness.Down }
+
+func (s *server) isStrained(now time.Time) bool { return now.Sub(s.lateAt) < strainedFor }
 
 // blame puts the server on probation for having failed a range.
 func (s *server) blame(now time.Time) {
@@ -120,6 +130,9 @@ func (m *Manager) hear(s *server, report partition.ServerReport, now time.Time) 
 		s.failures, s.probationUntil = 0, now.Add(probation)
 		m.record(partition.Event{Kind: partition.EventServerUp, Server: s.member.ID, Reason: "it is sending heartbeats"})
 	}
+	if s.health == liveness.Suspect && s.boot == report.Boot {
+		s.lateAt = now
+	}
 	if s.boot != report.Boot {
 		s.formerBoot, s.boot, s.clock = s.boot, report.Boot, clockVote{}
 		m.reconcileSoon()
@@ -144,19 +157,26 @@ func (m *Manager) wantsSamples(r *entry, now time.Time) bool {
 
 // checkServers counts a tick of silence, and probes the servers that are late.
 func (m *Manager) checkServers() {
-	for _, change := range m.liveness.Tick() {
-		if s := m.servers[change.Node]; change.State == liveness.Down {
-			m.declareDown(s, "it has sent no heartbeat for "+livenessLimits.DownAfter.String())
-		} else {
-			s.health = max(s.health, change.State)
-		}
-	}
+	m.liveness.Tick()
+	now := time.Now()
+	manyStrained := m.manyStrained(now)
 	for _, s := range m.roster {
+		state, silence := m.liveness.State(s.member.ID), m.liveness.Silence(s.member.ID)
+		if state == liveness.Down && (silence >= strainedDownAfter || !manyStrained && !s.isStrained(now)) {
+			m.declareDown(s, "it has sent no heartbeat for "+silence.String())
+		} else {
+			s.health = max(s.health, min(state, liveness.Suspect))
+		}
 		if !s.isUp() && !s.isDown() && !s.probing {
 			s.probing = true
 			go m.probe(s, m.Endpoint.Peer(s.member.Addr), s.beats)
 		}
 	}
+}
+
+func (m *Manager) manyStrained(now time.Time) bool {
+	strained := len(m.serversWhere(func(s *server) bool { return s.isStrained(now) }))
+	return strained > 1 && strained*manyStrainedShare >= len(m.roster)
 }
 
 // probe tells a dead process from a slow one: only the dead refuse connections.

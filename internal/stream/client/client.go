@@ -63,7 +63,10 @@ type Client struct {
 	roster    roster
 	rounds    rounds
 	counters  counters
-	full      atomic.Bool
+
+	worstRead   recentWorst // Beyond what its size explains.
+	worstAppend recentWorst // Until the second of three answers.
+	full        atomic.Bool
 
 	mu   sync.Mutex
 	held map[stream.ExtentID]int

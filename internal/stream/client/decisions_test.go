@@ -96,3 +96,17 @@ func TestADropSparesTheLocationsThatASiblingReads(t *testing.T) {
 		t.Errorf("the known locations are %v", c.locations.byID)
 	}
 }
+
+func TestPatienceFollowsTheRecentWorst(t *testing.T) {
+	var w recentWorst
+	for _, step := range []struct{ at, took, want time.Duration }{
+		{0, time.Millisecond, time.Millisecond},
+		{0, time.Minute, maxWorst},
+		{worstHalfLife, time.Millisecond, maxWorst / 2},
+		{time.Hour, 0, 0},
+	} {
+		if w.note(step.took, step.at); w.get(step.at) != step.want {
+			t.Errorf("%+v: got %v", step, w.get(step.at))
+		}
+	}
+}

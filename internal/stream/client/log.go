@@ -186,10 +186,12 @@ func (l *Log) answered(t *tail, f *flight, replica int, err error) {
 }
 
 func (l *Log) acknowledge(t *tail, f *flight, replica int) {
+	c := l.set.client
 	f.answered[replica] = true
 	f.answers++
 	if f.answers == stream.Replicas-1 {
 		f.secondAt = time.Now()
+		c.worstAppend.note(f.secondAt.Sub(f.sentAt), f.secondAt.Sub(c.started))
 	}
 	if f.answers < stream.Replicas {
 		return
@@ -204,8 +206,9 @@ func (l *Log) acknowledge(t *tail, f *flight, replica int) {
 	if len(l.batches) > len(t.flights) {
 		l.schedule()
 	}
-	if now := time.Now(); t.lag.add(replica, now.Sub(f.secondAt), now) && !t.slow && l.set.client.roster.shunned.excess() == 0 {
-		l.set.client.roster.shun(t.replicas[replica].node)
+	now := time.Now()
+	if lag := now.Sub(f.secondAt) - c.worstAppend.get(now.Sub(c.started))/2; t.lag.add(replica, lag, now) {
+		c.roster.shun(t.replicas[replica].node)
 		l.wantAnother(t, "one replica is persistently slow")
 	}
 }

@@ -168,7 +168,7 @@ func (l *Log) gatherVouchers(t *tail, request stream.VouchRequest) (vouched [str
 	for i, replica := range t.replicas {
 		stream.Vouch.Send(replica.peer, request, func(err error) { answers <- answer{i, err} })
 	}
-	for _, patience := range [stream.Replicas]time.Duration{stalledAfter, stalledAfter, l.set.client.roster.shunned.stretch(lateAfter)} {
+	for _, patience := range [stream.Replicas]time.Duration{stalledAfter, stalledAfter, l.set.client.lastReplicaPatience()} {
 		a, ok := receiveWithin(l.set.ctx, answers, patience)
 		if !ok || a.err != nil {
 			return vouched, a.replica, a.err

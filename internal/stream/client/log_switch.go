@@ -11,7 +11,7 @@ import (
 const (
 	logWatchInterval = 50 * time.Millisecond
 
-	// A log leaves its extent when an append has waited lateAfter for its last
+	// A log leaves its extent when an append has waited at least lateAfter for its last
 	// replica, or stalledAfter for more than one. When all are slow alike, the
 	// cause is seldom one that a move would escape.
 	lateAfter    = 150 * time.Millisecond
@@ -21,8 +21,8 @@ const (
 	// answer is waiting to be read.
 	minWatches = 3
 
-	// It also leaves when one replica has been at least lagThreshold behind the
-	// others on most appends for lagPeriod.
+	// It also leaves when one replica has been behind the others on most appends for
+	// lagPeriod, by lagThreshold more than half of what they have lately taken at worst.
 	lagThreshold = 10 * time.Millisecond
 	lagPeriod    = 500 * time.Millisecond
 	lagAppends   = 8
@@ -94,7 +94,7 @@ func (l *Log) watch() {
 	if oldest.watched++; oldest.watched < minWatches {
 		return
 	}
-	late := oldest.answers == stream.Replicas-1 && time.Since(oldest.secondAt) > l.set.client.roster.shunned.stretch(lateAfter)
+	late := oldest.answers == stream.Replicas-1 && time.Since(oldest.secondAt) > l.set.client.lastReplicaPatience()
 	if late || time.Since(oldest.sentAt) > stalledAfter {
 		if l.stuckAt.IsZero() {
 			l.stuckAt = oldest.sentAt

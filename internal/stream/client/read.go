@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// A read that takes longer than hedgeAfter, plus its bytes at hedgeBytesPerSecond,
-	// is also sent to the next replica.
+	// A read that takes longer than hedgeAfter and than the recent worst, plus its
+	// bytes at hedgeBytesPerSecond, is also sent to the next replica.
 	hedgeAfter          = 20 * time.Millisecond
 	hedgeBytesPerSecond = 40 << 20
 	readTimeout         = 5 * time.Second
@@ -87,9 +87,10 @@ func (c *Client) readStored(ctx context.Context, request stream.ReadRequest, acc
 }
 
 type readResult struct {
-	from   replica
-	stored []byte
-	err    error
+	from    replica
+	askedAt time.Duration
+	stored  []byte
+	err     error
 }
 
 func (c *Client) readFrom(ctx context.Context, extent *location, request stream.ReadRequest, accept func([]byte) error) error {
@@ -99,14 +100,15 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 	}
 	order := c.readOrder(extent)
 	results := make(chan readResult, len(order))
-	patience := c.roster.demoted.stretch(hedgeAfter) + time.Duration(request.Length)*time.Second/hedgeBytesPerSecond
+	transfer := time.Duration(request.Length) * time.Second / hedgeBytesPerSecond
+	patience := c.hedgePatience() + transfer
 	failure := rpc.Errorf(rpc.Unavailable, "it has no replicas")
 
 	for asked, answered := 0, 0; answered < len(order); {
 		if asked < len(order) {
-			from := order[asked]
+			from, askedAt := order[asked], c.uptime()
 			from.peer.Send(method, request.AppendTo(nil), nil, func(reply rpc.Reply, err error) {
-				results <- readResult{from, reply.Keep(), err}
+				results <- readResult{from, askedAt, reply.Keep(), err}
 			})
 			if asked++; asked == len(order) {
 				patience = readTimeout
@@ -126,6 +128,8 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 		} else if failure = accept(result.stored); failure != nil {
 			go c.reportSuspect(result.from, request.Extent)
 		} else {
+			now := c.uptime()
+			c.worstRead.note(now-result.askedAt-transfer, now)
 			return nil
 		}
 	}

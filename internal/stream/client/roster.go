@@ -15,11 +15,6 @@ const (
 	shunFor = 10 * time.Second
 	// demoteFor is how long a node that was slow to read from is asked last.
 	demoteFor = time.Second
-
-	// When more nodes than this seem slow at once, the cause is likely to be load,
-	// which turning to other nodes would only add to.
-	fewSuspects  = 2
-	maxDoublings = 3
 )
 
 // penalties is a set of nodes, each for a limited time.
@@ -49,14 +44,6 @@ func (p *penalties) nodes() []string {
 	maps.DeleteFunc(p.until, func(_ string, until time.Time) bool { return now.After(until) })
 	p.any.Store(len(p.until) > 0)
 	return slices.Sorted(maps.Keys(p.until))
-}
-
-// excess is how many more than a few nodes the set has.
-func (p *penalties) excess() int { return max(0, len(p.nodes())-fewSuspects) }
-
-// stretch doubles the patience for one node with each that is in excess.
-func (p *penalties) stretch(patience time.Duration) time.Duration {
-	return patience << min(p.excess(), maxDoublings)
 }
 
 // roster decides which nodes this client reads from and asks to write to.

@@ -1,0 +1,37 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	worstHalfLife = 2 * time.Second
+	// maxWorst keeps a long stall from making the client deaf to the next.
+	maxWorst = time.Second
+)
+
+// recentWorst is the longest that sound replicas have lately taken to answer. A
+// replica is judged slow against it, because under load they are all slow at times,
+// and turning to another then only adds to the load. Times are as Client.uptime.
+// Updates may race: one that is lost costs a little patience.
+type recentWorst struct{ took, at atomic.Int64 }
+
+func (w *recentWorst) note(took, now time.Duration) {
+	if took = min(took, maxWorst); took > w.get(now) {
+		w.at.Store(int64(now))
+		w.took.Store(int64(took))
+	}
+}
+
+func (w *recentWorst) get(now time.Duration) time.Duration {
+	return time.Duration(w.took.Load()) >> (max(0, now-time.Duration(w.at.Load())) / worstHalfLife)
+}
+
+// hedgePatience is how long a small read waits for one replica before it asks the next.
+func (c *Client) hedgePatience() time.Duration { return max(hedgeAfter, c.worstRead.get(c.uptime())) }
+
+// lastReplicaPatience is how long a log waits for its third replica before it leaves the extent.
+func (c *Client) lastReplicaPatience() time.Duration {
+	return min(max(lateAfter, 2*c.worstAppend.get(c.uptime())), stalledAfter)
+}
