@@ -129,3 +129,11 @@ holder, which that seed showed to break the 10 s. `TestARangeDoesNotWaitForTheLo
 cannot be avoided, so each log took another extent at once, and the notes of those kept the journals overrun.
 **Fix.** After two extents that took nothing, a log waits longer for each, up to 500 ms. In
 `TestALogThatIsRefusedEverywhereDoesNotRaceThroughExtents` it left 862 extents in 5 s before, and now may leave 30.
+
+## With three racks, one slow node stopped every table and blob
+
+**Symptom.** A scenario with a slow link failed once in about a thousand runs: a range took 14 s to secure its tail. With
+one disk at a steady 300 ms a sync, nothing large was written at all. `TestTablesAndBlobsWaitForASlowReplicaThatCannotBeAvoided`.
+**Cause.** A large append gave up on a replica that was 250 ms behind the others, and began again on a new extent. That
+had a replica on the same node, there being no other rack.
+**Fix.** It waits for a replica that it was given in spite of having asked to avoid that node.

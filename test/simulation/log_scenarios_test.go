@@ -153,6 +153,15 @@ func TestALogThatIsRefusedEverywhereDoesNotRaceThroughExtents(t *testing.T) {
 	})
 }
 
+func TestTablesAndBlobsWaitForASlowReplicaThatCannotBeAvoided(t *testing.T) {
+	scenario(t, 3, func(c *cluster) {
+		c.another(0).disk.SetLatency(300 * time.Millisecond)
+		c.mustWriteWith(0, order{BlobBytes: 5000})
+		c.reshape("split", ledgerKey(1), "")
+		c.mustRead(0)
+	})
+}
+
 // The old owner hears nothing of the takeover, and reaches every replica throughout.
 func TestADeposedOwnerGivesNoWrongAnswer(t *testing.T) {
 	for name, request := range map[string]func(context.Context, *front){

@@ -74,7 +74,7 @@ func (c *Client) await(ctx context.Context, a bulkAppend) error {
 			return rpc.Errorf(rpc.Unavailable, "appending to extent %d on %s: %v", a.extent.extent.ID, answer.node, answer.err)
 		}
 		waitingFor = slices.DeleteFunc(waitingFor, func(node string) bool { return node == answer.node })
-		if len(waitingFor) == 1 {
+		if len(waitingFor) == 1 && !slices.Contains(a.extent.tolerated, waitingFor[0]) {
 			deadline = answer.at.Add(answer.at.Sub(a.sentAt) + bulkLagAllowed)
 		}
 	}

@@ -21,6 +21,10 @@ type replica struct {
 type location struct {
 	extent   stream.Extent
 	replicas []replica // This node's own comes last, if it has one.
+
+	// tolerated has the nodes that were shunned when this client allocated the extent.
+	// A replica on one was the best to be had, so another extent would be no quicker.
+	tolerated []string
 }
 
 func (l *location) nodes() []string {

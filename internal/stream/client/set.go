@@ -198,7 +198,7 @@ func (s *Set) seal(id stream.ExtentID, length int64) {
 
 // allocate makes one attempt to add an open extent.
 func (s *Set) allocate(ctx context.Context, kind stream.Kind, standInFor *location) (*location, error) {
-	request := s.client.roster.wish(kind, standInFor)
+	request, shunned := s.client.roster.wish(kind, standInFor), s.client.roster.shunned.nodes()
 	s.mu.Lock()
 	s.lastToken++
 	request.Owner, request.Token = s.owner, s.lastToken
@@ -217,7 +217,9 @@ func (s *Set) allocate(ctx context.Context, kind stream.Kind, standInFor *locati
 	s.mu.Lock()
 	s.listed[extent.ID] = extent
 	s.mu.Unlock()
-	return s.client.learn(extent), nil
+	allocated := *s.client.learn(extent)
+	allocated.tolerated = shunned
+	return &allocated, nil
 }
 
 func (s *Set) endIfFenced(managersAnswer error) {
