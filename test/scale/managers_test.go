@@ -62,6 +62,8 @@ func (f *fleet) rest() float64 {
 }
 
 func (f *fleet) replaceLeader() {
+	f.setBalancing(false) // Whatever then moves has failed over.
+	defer f.setBalancing(true)
 	before, began := f.awaitRanges(), time.Now()
 	f.Kill(f.leaderID())
 	_, err := f.nodes[0].allocate(f.claimOf(before, f.nodes[0]), stream.Blobs)
@@ -78,6 +80,11 @@ func (f *fleet) replaceLeader() {
 		events := awaitAnswer(f, "a status", partition.Status, func(partition.ClusterStatus) bool { return true }).Events
 		f.t.Errorf("the new leader has reassigned ranges that were being served: %+v", events[:min(len(events), 3)])
 	}
+}
+
+func (f *fleet) setBalancing(on bool) {
+	_, err := partition.SetBalancing.Call(f.t.Context(), f.Admin.Leader, on)
+	f.must(err)
 }
 
 func (f *fleet) claimOf(ranges []partition.RangeStatus, n *node) partition.Claim {
