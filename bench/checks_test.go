@@ -72,3 +72,27 @@ func TestDocumentSizesAreThoseOfTheMainJob(t *testing.T) {
 		t.Errorf("%d of %d documents are below the median", small, documents)
 	}
 }
+
+func TestOnlyAFrontendThatIsSilentAloneIsAbandoned(t *testing.T) {
+	for name, tc := range map[string]struct {
+		inFlight, own, others int64
+		after                 time.Duration
+		want                  bool
+	}{
+		"stalled":         {1, 0, 1000, silenceLimit, true},
+		"only just quiet": {1, 0, 1000, silenceLimit / 2, false},
+		"slow":            {1, 1, 1000, silenceLimit, false},
+		"idle":            {0, 0, 1000, silenceLimit, false},
+		"all are waiting": {1, 0, 1, time.Minute, false},
+	} {
+		suspect, _ := newFrontend(Frontend{"http://a", "http://a", "http://a"}, nil)
+		r, silences, now := runner{frontends: []*frontend{suspect, {}}}, make([]silence, 2), time.Now()
+		suspect.inFlight.Store(tc.inFlight)
+		r.abandonStalled(silences, now)
+		suspect.answers.Add(tc.own)
+		r.frontends[1].answers.Add(tc.others)
+		if r.abandonStalled(silences, now.Add(tc.after)); (suspect.avoidUntil.Load() != 0) != tc.want {
+			t.Errorf("%s: want abandoned %t", name, tc.want)
+		}
+	}
+}

@@ -178,35 +178,35 @@ func overload(t *trial) error {
 		return err
 	}
 	best := g.Measure(bench.Plan{Clients: 1000, Warmup: t.warmup, Duration: recoverySeconds * time.Second})
-	before, err := t.admin.Status(t.ctx)
-	if err != nil {
-		return err
-	}
-	counted, capacity := t.count(), int(best.Summary.Rate)
-	t.say("1,000 clients: %s; %.0f shed", figures(best), counted["partition_shed_commands"])
+	capacity := int(best.Summary.Rate)
+	t.say("1,000 clients: %s; %.0f shed", figures(best), t.count()["partition_shed_commands"])
 
-	flood := g.Measure(bench.Plan{Rate: 2 * capacity, Clients: overloadClients, Duration: min(t.duration, overloadSeconds*time.Second), ShedAfter: pollInterval})
+	flood, upsets := t.swamp(g, bench.Plan{
+		Rate: 2 * capacity, Clients: overloadClients, Duration: min(t.duration, overloadSeconds*time.Second), ShedAfter: pollInterval,
+	})
 	calm := g.Measure(bench.Plan{Rate: capacity / 2, Duration: recoverySeconds * time.Second})
 	t.keep(g, "", flood, best, calm)
-	counted = t.count().since(counted)
-	after, err := t.admin.Status(t.ctx)
-	if err != nil {
-		return err
-	}
-	t.say("twice that: %.0f%% of the best completed, %d MiB, %d retries, %.0f shed, %.0f log switches, %.0f of %.0f reads hedged, %d failovers",
-		100*flood.Summary.Rate/best.Summary.Rate, peakMiB(flood.ResidentBytes), flood.Retries, counted["partition_shed_commands"],
-		counted["stream_log_switches"], counted["stream_hedged_reads"], counted["stream_reads"], failovers(after)-failovers(before))
+	t.say("twice that: %.0f%% of the best completed, %d MiB, %d retries, %s",
+		100*flood.Summary.Rate/best.Summary.Rate, peakMiB(flood.ResidentBytes), flood.Retries, upsets)
 	t.say("then half, %.1f s after the end: p99 in ms, second by second:%s", calm.Started.Sub(flood.Started.Add(flood.Duration)).Seconds(), eachSecond(calm))
 	return nil
 }
 
-func failovers(status *admin.Status) (n int) {
-	for _, event := range status.Partitions.Events {
-		if event.Kind == partition.EventFailover || event.Kind == partition.EventServerDown {
-			n++
-		}
-	}
-	return n
+// swamp runs a stage, and says how often the cluster took the load for a fault.
+func (t *trial) swamp(g *bench.Generator, plan bench.Plan) (stage *bench.Stage, upsets string) {
+	before, failovers := t.count(), map[partition.Claim]bool{}
+	stage = t.measureWhile(g, plan, func(ctx context.Context) error {
+		return t.watch(ctx, func(status *admin.Status) {
+			for _, event := range status.Partitions.Events {
+				if event.Kind == partition.EventFailover {
+					failovers[event.To[0].Claim()] = true
+				}
+			}
+		})
+	})
+	n := t.count().since(before)
+	return stage, fmt.Sprintf("%d failovers, %.0f shed, %.0f log switches, %.0f of %.0f reads hedged",
+		len(failovers), n["partition_shed_commands"], n["stream_log_switches"], n["stream_hedged_reads"], n["stream_reads"])
 }
 
 func eachSecond(stage *bench.Stage) (text string) {

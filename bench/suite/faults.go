@@ -24,6 +24,9 @@ const (
 	// of the comparison, since its requests may be caught.
 	calmSeconds = 6
 
+	// failoverTime is left out of the figures for repair.
+	failoverTime = 5 * time.Second
+
 	// faultClients is room for the requests that pile up during a gap.
 	faultClients = 12_000
 
@@ -51,7 +54,13 @@ var faultSections = []section{
 	{"faults", "owner-cut-off", underFault(busiestOwner, cutOff, injectable)},
 	{"faults", "leader-killed", underFault(leader, kill)},
 	{"faults", "leader-stalls", underFault(leader, stall)},
-	{"faults", "rack-dies", underFault(leadersRack, kill)},
+	{"faults", "rack-dies", rackDies},
+}
+
+// rackDies lasts longer, since repair first waits to see if the nodes come back.
+func rackDies(t *trial) error {
+	t.faultDuration *= 3
+	return underFault(leadersRack, kill)(t)
 }
 
 func underFault(aim target, hurt harm, upFlags ...string) func(*trial) error {
@@ -94,24 +103,30 @@ func underFault(aim target, hurt harm, upFlags ...string) func(*trial) error {
 
 // repairWatch finds the seconds after a fault in which every range was served and replicas were being copied.
 type repairWatch struct {
-	from, to    int
+	seconds     []int
 	copiedBytes int64
 	short       int64 // Extents, when last seen.
 }
 
 func (w *repairWatch) observe(status *admin.Status, sinceFault time.Duration) {
 	w.short, w.copiedBytes = status.Extents.UnderReplicated, status.Streams.Repair.BytesCopied
-	if status.Serving() && w.short > 0 && status.Streams.Repair.Copying > 0 {
-		w.from, w.to = cmp.Or(w.from, seconds(sinceFault)+1), seconds(sinceFault)+2
+	if sinceFault > failoverTime && status.Serving() && w.short > 0 && status.Streams.Repair.Copying > 0 {
+		w.seconds = append(w.seconds, seconds(sinceFault))
 	}
 }
 
 func (w *repairWatch) describe(stage *bench.Stage) string {
-	if w.to == 0 {
+	if len(w.seconds) == 0 {
 		return ""
 	}
-	during := stage.Between(calmSeconds+w.from, calmSeconds+w.to)
-	return fmt.Sprintf("; repair from %d to %d s copied %d MiB and left %d extents short, p99 meanwhile %.1f", w.from, w.to, w.copiedBytes>>20, w.short, during.All.P99)
+	var during bench.Stage
+	for _, second := range w.seconds {
+		if at := calmSeconds + second; at < len(stage.Seconds) {
+			during.Seconds = append(during.Seconds, stage.Seconds[at])
+		}
+	}
+	return fmt.Sprintf("; p99 %.1f in the %d s of repair, which copied %d MiB and left %d extents short",
+		during.Between(0, len(during.Seconds)).All.P99, len(w.seconds), w.copiedBytes>>20, w.short)
 }
 
 func (t *trial) nodes(wanted func(admin.Node) bool) []admin.Node {

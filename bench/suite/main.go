@@ -25,14 +25,15 @@ type settings struct {
 	upFlags          []string
 	keepLogs         bool
 
-	rates            []int // Of the depots mix.
-	peak             int   // The highest of those that holds the targets. Other rates follow from it.
-	depots           int
-	warmup, duration time.Duration
-	faultDuration    time.Duration
-	churnDuration    time.Duration
-	churnRows        int
-	overloadCores    string
+	rates               []int // Of the depots mix.
+	peak                int   // The highest of those that holds the targets. Other rates follow from it.
+	depots              int
+	warmup, duration    time.Duration
+	faultDuration       time.Duration
+	churnDuration       time.Duration
+	saturationDuration  time.Duration
+	churnRows, coldRows int
+	overloadCores       string
 }
 
 // section is one experiment. It can be selected by its name or by its group's.
@@ -56,9 +57,11 @@ func main() {
 	flag.IntVar(&s.depots, "depots", 12_000, "depots")
 	flag.DurationVar(&s.warmup, "warmup", 15*time.Second, "load before anything is timed")
 	flag.DurationVar(&s.duration, "duration", time.Minute, "how long a rate or a surge is timed")
-	flag.DurationVar(&s.faultDuration, "fault-duration", 15*time.Second, "how long the load goes on after a fault")
+	flag.DurationVar(&s.faultDuration, "fault-duration", 15*time.Second, "how long the load goes on after a fault; three times this after a rack's")
 	flag.DurationVar(&s.churnDuration, "churn-duration", 20*time.Minute, "how long the churn lasts")
 	flag.IntVar(&s.churnRows, "churn-rows", 5_000_000, "how many rows of 1 KiB it churns")
+	flag.DurationVar(&s.saturationDuration, "saturation-duration", 10*time.Minute, "how long the cluster is kept saturated")
+	flag.IntVar(&s.coldRows, "cold-rows", 4_000_000, "rows of 1 KiB for cold reads; the default is ten times the caches")
 	flag.StringVar(&s.overloadCores, "overload-cores", "0-3", "the `list` of processors that the overloaded cluster is confined to")
 	flag.Parse()
 	s.upFlags = strings.Fields(*upFlags)

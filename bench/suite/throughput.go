@@ -11,9 +11,10 @@ import (
 const (
 	zipf = 0.99
 
-	// With this budget the ten servers' caches hold a tenth of coldRows.
+	// With this budget the ten servers' caches hold 384 MiB together.
 	coldMemory = "192MiB"
-	coldRows   = 4_000_000
+
+	saturationClients = 4000
 
 	blobBytes, largeBlobBytes = 256 << 10, 16 << 20
 	// Blobs fill a disk quickly, so their stages last no longer than this.
@@ -32,6 +33,7 @@ var throughputSections = []section{
 	{"throughput", "cold-rows", coldReads},
 	{"throughput", "neighbours", readsBesideBulk},
 	{"endurance", "churn", churn},
+	{"endurance", "saturation", saturation},
 }
 
 func (t *trial) depotsMix(surge bench.Surge) bench.Options {
@@ -86,7 +88,7 @@ func blobs(shape bench.Shape, clients int) func(*trial) error {
 }
 
 func coldReads(t *trial) error {
-	g, err := t.prepare(bench.Options{Workload: "rows", Shape: bench.Shape{Objects: coldRows, Reads: 1}}, "--memory", coldMemory)
+	g, err := t.prepare(bench.Options{Workload: "rows", Shape: bench.Shape{Objects: t.coldRows, Reads: 1}}, "--memory", coldMemory)
 	if err != nil {
 		return err
 	}
@@ -144,5 +146,17 @@ func churn(t *trial) error {
 		part, resident := stage.Between(from, from+span), stage.ResidentBytes
 		t.say("from %d s: %d/s, p99 %.2f ms, %d MiB", from, part.All.Requests/int64(max(1, span)), part.All.P99, peakMiB(resident[min(from, len(resident)):min(from+span, len(resident))]))
 	}
+	return nil
+}
+
+// saturation overwrites a fixed set of rows, so that it cannot fill the disk.
+func saturation(t *trial) error {
+	g, err := t.prepare(bench.Options{Workload: "rows", Shape: bench.Shape{Reads: 0.5, Zipf: zipf}})
+	if err != nil {
+		return err
+	}
+	stage, upsets := t.swamp(g, bench.Plan{Clients: saturationClients, Duration: t.saturationDuration})
+	t.keep(g, "", stage)
+	t.say("%s; %s", upsets, figures(stage))
 	return nil
 }
