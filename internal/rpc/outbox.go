@@ -3,7 +3,6 @@ package rpc
 import (
 	"encoding/binary"
 	"net"
-	"runtime"
 	"sync"
 
 	"strake/internal/buffer"
@@ -100,7 +99,12 @@ func (o *outbox) drainTo(conn net.Conn) {
 	var sending sendQueue
 	var pieces net.Buffers
 	for o.awaitFrames() {
-		runtime.Gosched() // Goroutines that are ready to run may have frames to add.
+		o.mu.Lock()
+		small := o.waiting.size <= 32<<10
+		o.mu.Unlock()
+		if small {
+			socket.AwaitRelease()
+		}
 		o.mu.Lock()
 		sending, o.waiting = o.waiting, sending
 		o.changed.Broadcast()
