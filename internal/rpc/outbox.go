@@ -3,6 +3,7 @@ package rpc
 import (
 	"encoding/binary"
 	"net"
+	"runtime"
 	"sync"
 
 	"strake/internal/buffer"
@@ -99,12 +100,7 @@ func (o *outbox) drainTo(conn net.Conn) {
 	var sending sendQueue
 	var pieces net.Buffers
 	for o.awaitFrames() {
-		o.mu.Lock()
-		small := o.waiting.size <= 32<<10
-		o.mu.Unlock()
-		if small {
-			socket.AwaitRelease()
-		}
+		runtime.Gosched() // Goroutines that are ready to run may have frames to add.
 		o.mu.Lock()
 		sending, o.waiting = o.waiting, sending
 		o.changed.Broadcast()

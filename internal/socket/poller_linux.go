@@ -3,7 +3,6 @@ package socket
 import (
 	"errors"
 	"os"
-	"runtime"
 	"sync"
 	"time"
 	"unsafe"
@@ -73,7 +72,6 @@ func (p *poller) run() {
 	events := make([]unix.EpollEvent, maxEventsPerPoll)
 	rung := func(uintptr) bool { return poll(p.bell, events[:2]) > 0 }
 	var pace pace
-	var released time.Time
 	for {
 		n := poll(p.sockets, events)
 		p.deliver(events[:n])
@@ -82,20 +80,7 @@ func (p *poller) run() {
 			continue
 		}
 		var deadline time.Time
-		batching := pace.observe(n, now.Sub(p.started))
-		if !batching || writeInterval == 0 {
-			releaseWriters(nil)
-		} else if now.Sub(released) >= writeInterval {
-			released = now
-			releaseWriters(new(make(chan struct{})))
-		}
-		if batching && spinning {
-			for time.Since(now) < 50*time.Microsecond {
-				runtime.Gosched()
-			}
-			continue
-		}
-		if batching {
+		if pace.observe(n, now.Sub(p.started)) {
 			// Go's timers are coarse while it is idle, and it does not look at
 			// descriptors while it is busy. One or the other is on time.
 			interval := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(pollInterval))}
