@@ -119,12 +119,13 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 			return rpc.Errorf(rpc.Unavailable, "reading extent %d: no replica answered in time", request.Extent)
 		} else if !ok {
 			c.counters.hedgedReads.Add(1)
-			c.roster.demote(order[asked-1].node)
+			slow := order[asked-1]
+			c.roster.demote(slow.node, slow.peer.Silence(method.Lane) > demoteFor/2)
 			continue
 		}
 		answered++
 		if failure = result.err; failure != nil {
-			c.roster.demote(result.from.node)
+			c.roster.demote(result.from.node, false)
 		} else if failure = accept(result.stored); failure != nil {
 			go c.reportSuspect(result.from, request.Extent)
 		} else {

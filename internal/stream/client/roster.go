@@ -15,6 +15,8 @@ const (
 	shunFor = 10 * time.Second
 	// demoteFor is how long a node that was slow to read from is asked last.
 	demoteFor = time.Second
+	// demoteSilentFor is the same for one that has answered nothing for half of that.
+	demoteSilentFor = 10 * time.Second
 )
 
 // penalties is a set of nodes, each for a limited time.
@@ -59,8 +61,15 @@ type roster struct {
 	crew, relief []string
 }
 
-func (r *roster) shun(node string)   { r.shunned.add(node, shunFor) }
-func (r *roster) demote(node string) { r.demoted.add(node, demoteFor) }
+func (r *roster) shun(node string) { r.shunned.add(node, shunFor) }
+
+func (r *roster) demote(node string, silent bool) {
+	if silent {
+		r.demoted.add(node, demoteSilentFor)
+	} else {
+		r.demoted.add(node, demoteFor)
+	}
+}
 
 func (r *roster) sortDemotedLast(replicas []replica) {
 	demoted := r.demoted.nodes()

@@ -47,7 +47,7 @@ func (c *Client) Acquire(ctx context.Context, owner stream.Owner) (*Set, [][]byt
 		s.listed[extent.ID] = extent
 	}
 	for _, node := range state.Silent {
-		c.roster.demote(node)
+		c.roster.demote(node, true)
 	}
 	c.sets.Store(s, nil)
 	context.AfterFunc(s.ctx, func() { c.sets.Delete(s) })
