@@ -89,7 +89,8 @@ func (c *caller) call(q request) (status int, err error) {
 		var sent bool
 		sent, err = l.exchange(head, body, &c.response, now, c.options.AttemptTimeout)
 		f.inFlight.Add(-1)
-		if status = c.response.StatusCode(); err == nil && status < http.StatusInternalServerError {
+		status = c.response.StatusCode()
+		if err == nil && status < http.StatusInternalServerError {
 			f.markSound()
 			f.answers.Add(1)
 			return status, nil
@@ -207,7 +208,8 @@ func (c *caller) encode(q *request, l *listener, now time.Time) (head, body []by
 	}
 	b = appendAll(b, "Authorization: SharedKey ", c.options.Account, ":")
 	b = append(base64.StdEncoding.AppendEncode(b, c.sign(q, l, date)), "\r\n\r\n"...)
-	if body = q.body; len(body) <= smallBodyBytes {
+	body = q.body
+	if len(body) <= smallBodyBytes {
 		b, body = append(b, body...), nil
 	}
 	c.head = b
@@ -224,7 +226,8 @@ func (c *caller) sign(q *request, l *listener, date string) []byte {
 	if q.service == tableService {
 		b = appendAll(b, "\n\n", q.contentType, "\n", date, "\n")
 	} else {
-		if b = append(b, "\n\n\n"...); len(q.body) > 0 {
+		b = append(b, "\n\n\n"...)
+		if len(q.body) > 0 {
 			b = strconv.AppendInt(b, int64(len(q.body)), 10)
 		}
 		b = append(append(appendAll(b, "\n\n", q.contentType, "\n\n\n"), q.ifMatch...), "\n\n\n\n"...)

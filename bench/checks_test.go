@@ -91,7 +91,8 @@ func TestOnlyAFrontendThatIsSilentAloneIsAbandoned(t *testing.T) {
 		r.abandonStalled(silences, now)
 		suspect.answers.Add(tc.own)
 		r.frontends[1].answers.Add(tc.others)
-		if r.abandonStalled(silences, now.Add(tc.after)); (suspect.avoidUntil.Load() != 0) != tc.want {
+		r.abandonStalled(silences, now.Add(tc.after))
+		if (suspect.avoidUntil.Load() != 0) != tc.want {
 			t.Errorf("%s: want abandoned %t", name, tc.want)
 		}
 	}

@@ -22,7 +22,8 @@ const (
 func (o *Options) AimAt(client *admin.Client) (err error) {
 	var pidFiles []string
 	for _, n := range client.Cluster.Nodes {
-		if pidFiles = append(pidFiles, n.PIDFile); n.Has(admin.Frontend) {
+		pidFiles = append(pidFiles, n.PIDFile)
+		if n.Has(admin.Frontend) {
 			o.Frontends = append(o.Frontends, Frontend{Blob: n.Blob, Queue: n.Queue, Table: n.Table})
 		}
 	}

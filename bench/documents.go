@@ -179,7 +179,8 @@ func (w *blobs) step(c *caller) outcome {
 	floor := r.beforeRead()
 	err := c.expect(w.container.request(c, http.MethodGet, w.prefix, i), http.StatusOK, http.StatusOK)
 	for version := floor; err == nil && !bytes.Equal(c.response.Body(), w.content(i, version)); {
-		if version++; !r.mayHold(uint64(version), floor) {
+		version++
+		if !r.mayHold(uint64(version), floor) {
 			err = wrong("blob %d is no version since %d", i, floor)
 		}
 	}

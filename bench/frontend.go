@@ -145,7 +145,8 @@ func (l *listener) connect(now time.Time, timeout time.Duration) (*connection, e
 	if err != nil {
 		return nil, err
 	}
-	if conn = socket.Adopt(conn); l.tls != nil {
+	conn = socket.Adopt(conn)
+	if l.tls != nil {
 		conn = tls.Client(conn, l.tls)
 	}
 	made := &connection{Conn: conn, reader: bufio.NewReaderSize(conn, 8<<10)}

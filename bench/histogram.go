@@ -59,7 +59,8 @@ func (h Histogram) quantile(q float64) float64 {
 	rank := q * float64(h.count())
 	var seen int64
 	for bucket := range bucketCount {
-		if seen += h[bucket]; seen > 0 && float64(seen) >= rank {
+		seen += h[bucket]
+		if seen > 0 && float64(seen) >= rank {
 			return float64(upperBound(bucket).Microseconds()) / 1000
 		}
 	}

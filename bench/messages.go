@@ -109,7 +109,8 @@ func (o *postOffice) receive(c *caller, q *queue) error {
 
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if q.uncertain = q.uncertain || c.uncertain; err != nil {
+	q.uncertain = q.uncertain || c.uncertain
+	if err != nil {
 		return err
 	}
 	// A send or a receive that is still retrying may yet turn out to have been uncertain.

@@ -102,7 +102,8 @@ func byClass(seconds []Second, selected selector) (latencies []Latency, withinTa
 	withinTargets = true
 	for wanted, about := range classes {
 		l := latency(about.name, gather(seconds, func(c class, hot bool) bool { return c == class(wanted) && selected(c, hot) }))
-		if l.Target = about.targetMs; l.Requests > 0 {
+		l.Target = about.targetMs
+		if l.Requests > 0 {
 			latencies = append(latencies, l)
 			withinTargets = withinTargets && l.P99 <= l.Target
 		}

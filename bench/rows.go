@@ -140,7 +140,8 @@ func (w *rows) delete(c *caller, partition, row int) error {
 	status, err := c.call(q)
 	if err != nil {
 		return err
-	} else if status != http.StatusNoContent && status != http.StatusNotFound {
+	}
+	if status != http.StatusNoContent && status != http.StatusNotFound {
 		return c.unexpected(q)
 	}
 	r.end(write, c.uncertain)

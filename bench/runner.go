@@ -155,7 +155,8 @@ func (r *runner) offer(group *sync.WaitGroup, record *recorder, plan Plan, start
 			continue
 		}
 		inbox, fresh := clients.take()
-		if inbox <- due; fresh {
+		inbox <- due
+		if fresh {
 			group.Go(func() {
 				c := r.newCaller()
 				for due := range inbox {

@@ -89,7 +89,8 @@ func (t *table) insertBatch(c *caller, pk partitionKey, first, count int, insert
 	for row := first; row < first+count; row++ {
 		_, part, succeeded := bytes.Cut(rest, []byte("HTTP/1.1 204"))
 		etag, after, tagged := between(part, "ETag: ", "\r\n")
-		if rest = after; !succeeded || !tagged {
+		rest = after
+		if !succeeded || !tagged {
 			return c.unexpected(q)
 		}
 		if inserted != nil {

@@ -31,7 +31,8 @@ type rowState struct {
 }
 
 func (s *rowState) setETag(etag []byte) {
-	if s.etagLength = 0; len(etag) <= len(s.etag) {
+	s.etagLength = 0
+	if len(etag) <= len(s.etag) {
 		s.etagLength = uint8(copy(s.etag[:], etag))
 	}
 }
@@ -155,7 +156,8 @@ func (p *tracking) reserve(from int) (row int, before rowState, ok bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i := range firstRows {
-		if row = (from + i) % firstRows; !p.versions[row].updating {
+		row = (from + i) % firstRows
+		if !p.versions[row].updating {
 			before = p.versions[row]
 			p.versions[row].updating = true
 			return row, before, true

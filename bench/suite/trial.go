@@ -105,7 +105,8 @@ func (t *trial) finish() error {
 	}
 	if t.admin != nil {
 		for _, n := range t.admin.Cluster.Nodes {
-			if t.signal(syscall.SIGKILL, n); t.keepLogs {
+			t.signal(syscall.SIGKILL, n)
+			if t.keepLogs {
 				t.save("-"+n.ID+".log", func(w io.Writer) error {
 					log, err := os.ReadFile(filepath.Join(t.dir, n.ID, local.LogFile))
 					_, _ = w.Write(log) // It is a buffer.
@@ -198,7 +199,8 @@ func (t *trial) count(except ...admin.Node) counters {
 			continue
 		}
 		response, err := client.Get(strings.TrimSuffix(n.Admin, "/") + "/metrics")
-		if t.note(err); err != nil {
+		t.note(err)
+		if err != nil {
 			continue
 		}
 		for lines := bufio.NewScanner(response.Body); lines.Scan(); {

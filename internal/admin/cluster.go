@@ -86,7 +86,8 @@ func Load(dir string) (*Cluster, error) {
 		encoded, err := os.ReadFile(filepath.Join(dir, name))
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
-		} else if err != nil {
+		}
+		if err != nil {
 			return nil, err
 		}
 		cluster := &Cluster{Dir: dir}

@@ -169,7 +169,8 @@ func save(file string, write func(io.Writer) error) error {
 	var content bytes.Buffer
 	if file == "" {
 		return nil
-	} else if err := write(&content); err != nil {
+	}
+	if err := write(&content); err != nil {
 		return err
 	}
 	return os.WriteFile(file, content.Bytes(), 0o644)

@@ -148,7 +148,8 @@ func (c *chaosFlags) run(ctx context.Context) (report *chaos.Report, err error) 
 			return nil, err
 		}
 		defer func() {
-			if stop(); report != nil && report.Passed {
+			stop()
+			if report != nil && report.Passed {
 				_ = os.RemoveAll(c.dir) // It is only clutter.
 			}
 		}()

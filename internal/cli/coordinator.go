@@ -99,7 +99,8 @@ that none is used twice.`,
 		for _, c := range client.Coordinators(cmd.Context()) {
 			if c.Condition.Voting {
 				return fmt.Errorf("%s knows of a leader, so there is nothing to recover", c.Seat.ID)
-			} else if c.Err == nil {
+			}
+			if c.Err == nil {
 				waiting, recovery = append(waiting, c.Seat), max(recovery, c.Condition.Recoveries+1)
 			}
 		}

@@ -58,7 +58,8 @@ and checks that nothing was lost. Open the dashboard while it runs.`,
 		_ = os.RemoveAll(dir) // It is only clutter.
 		if interrupted {
 			return errors.New("interrupted")
-		} else if err != nil {
+		}
+		if err != nil {
 			return err
 		}
 		return show(cmd, outcome, func(io.Writer) {})

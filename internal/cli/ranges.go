@@ -33,7 +33,8 @@ func onRange(use, short string, change rangeChange) *cobra.Command {
 		stop()
 		if rpc.CodeOf(err) == rpc.Unknown {
 			return fmt.Errorf("%w; strake status shows whether it took effect", err)
-		} else if err != nil {
+		}
+		if err != nil {
 			return err
 		}
 		ranges := admin.DescribeRanges(changed)

@@ -45,7 +45,8 @@ func awaitHealth(cmd *cobra.Command, client *admin.Client, patience time.Duratio
 		status, err := client.Status(cmd.Context())
 		if err == nil && status.Verdict.Level == admin.Healthy || !time.Now().Before(deadline) {
 			return status, err
-		} else if err != nil {
+		}
+		if err != nil {
 			progress.say("waiting: %v", err)
 		} else {
 			progress.say("waiting: %s", status.Verdict.Summary)

@@ -41,7 +41,8 @@ func AddNode(cluster *admin.Cluster, roster coordinator.Roster, site Site, roles
 		_, taken = cluster.Node(config.ID)
 	}
 	template := config.TLS
-	if config.Roles = roles; !config.Has(admin.Frontend) {
+	config.Roles = roles
+	if !config.Has(admin.Frontend) {
 		config.Accounts = nil
 	}
 	if err := settle(cluster, config, site); err != nil {
@@ -85,7 +86,8 @@ func settle(cluster *admin.Cluster, config *node.Config, site Site) error {
 	port := cmp.Or(site.Port, nextPort(cluster, site.Host))
 	if err := cmp.Or(checkHost(site.Host), node.CheckName("the rack", site.Rack), node.CheckName("the node", config.ID)); err != nil {
 		return err
-	} else if port < 1 || port+portsPerNode > 1<<16 {
+	}
+	if port < 1 || port+portsPerNode > 1<<16 {
 		return fmt.Errorf("port %d leaves no room for a node's %d", port, portsPerNode)
 	}
 	config.Rack, config.Network = site.Rack, node.Network{Host: site.Host, Listen: config.Network.Listen}
@@ -107,7 +109,8 @@ func nextPort(cluster *admin.Cluster, host string) int {
 	for _, n := range cluster.Nodes {
 		nodeHost, text, _ := net.SplitHostPort(n.Addr)
 		last, _ := strconv.Atoi(text)
-		if lowest = min(lowest, last+1-portsPerNode); machineOf(nodeHost) == machineOf(host) {
+		lowest = min(lowest, last+1-portsPerNode)
+		if machineOf(nodeHost) == machineOf(host) {
 			next = max(next, last+1)
 		}
 	}

@@ -105,7 +105,8 @@ func checkPlacements(storage, coordinators []placement) error {
 	}
 	inRack, crowded := map[string]int{}, ""
 	for _, p := range coordinators {
-		if inRack[p.rack]++; inRack[p.rack] > len(coordinators)/2 {
+		inRack[p.rack]++
+		if inRack[p.rack] > len(coordinators)/2 {
 			crowded = p.rack
 		}
 	}

@@ -104,7 +104,8 @@ func planFromHosts(options InitOptions) (*plan, error) {
 	for _, place := range placements {
 		machine := machineOf(place.host)
 		firstPort := options.Port + taken[machine]
-		if taken[machine] += portsPerNode; firstPort < 1 || firstPort+portsPerNode > 1<<16 {
+		taken[machine] += portsPerNode
+		if firstPort < 1 || firstPort+portsPerNode > 1<<16 {
 			return nil, fmt.Errorf("--port %d leaves no room for the nodes on %s", options.Port, place.host)
 		}
 		if err := node.CheckName("the node", place.id); err != nil || ids[place.id] {
@@ -112,7 +113,8 @@ func planFromHosts(options InitOptions) (*plan, error) {
 		}
 		ids[place.id] = true
 		config := p.add(place.id, place.rack, place.roles, place.host, "0.0.0.0", firstPort)
-		if config.AdminToken = token; config.Has(admin.Partition) {
+		config.AdminToken = token
+		if config.Has(admin.Partition) {
 			config.Memory = options.Memory
 		}
 	}

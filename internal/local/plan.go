@@ -109,7 +109,8 @@ func (p *plan) write(roster coordinator.Roster) (*admin.Cluster, error) {
 		}
 	}
 	for _, config := range p.nodes {
-		if config.Coordinators = roster; config.Has(admin.Frontend) {
+		config.Coordinators = roster
+		if config.Has(admin.Frontend) {
 			config.BlobHosts = blobHosts
 		}
 		if err := writeConfig(p.dir, config); err != nil {

@@ -101,7 +101,8 @@ func testBlockLists(f *fixture) {
 	var group errgroup.Group
 	group.SetLimit(16)
 	for i := range blocks {
-		if blocks[i] = random(1 + i); i == 0 {
+		blocks[i] = random(1 + i)
+		if i == 0 {
 			blocks[i] = random(9 * mib)
 		}
 		group.Go(func() error { return errorOf(client.StageBlock(f.Context(), id(i), body(blocks[i]), nil)) })

@@ -38,7 +38,8 @@ func testLeases(f *fixture) {
 			return nil
 		})
 	}
-	if f.ok(nil, group.Wait()); holders.Load() != 1 {
+	f.ok(nil, group.Wait())
+	if holders.Load() != 1 {
 		f.Fatalf("the lease has %d holders", holders.Load())
 	}
 	f.refused(errorOf(client.Delete(f.Context(), nil)), bloberror.LeaseIDMissing)
@@ -87,7 +88,8 @@ func testFindingByTags(f *fixture) {
 		}
 		options.Marker = page.NextMarker
 	}
-	if slices.Sort(want); !slices.Equal(got, want) {
+	slices.Sort(want)
+	if !slices.Equal(got, want) {
 		f.Errorf("found %q, want %q", got, want)
 	}
 }

@@ -43,7 +43,8 @@ func (f *fixture) list(delimiter string, options container.ListBlobsHierarchyOpt
 		for _, prefix := range page.Segment.BlobPrefixes {
 			names = append(names, *prefix.Name)
 		}
-		if slices.Sort(names[first:]); len(names)-first > int(*options.MaxResults) {
+		slices.Sort(names[first:])
+		if len(names)-first > int(*options.MaxResults) {
 			f.Errorf("a page has %d entries, not at most %d", len(names)-first, *options.MaxResults)
 		}
 	}

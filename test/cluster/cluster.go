@@ -204,7 +204,8 @@ func (c *Cluster) Await(what string, check func() error) {
 		err := check()
 		if err == nil {
 			return
-		} else if time.Now().After(deadline) {
+		}
+		if time.Now().After(deadline) {
 			c.t.Fatalf("waited %s for %s: %v", Patience, what, err)
 		}
 	}

@@ -72,7 +72,8 @@ func (tr *trial) finish() *chaos.Report {
 	must(tr.t, err)
 	var printed strings.Builder
 	report.Print(&printed)
-	if tr.t.Log(printed.String()); !report.Passed {
+	tr.t.Log(printed.String())
+	if !report.Passed {
 		tr.t.Error("not every check passed")
 	}
 	if kept := filepath.Join(tr.t.ArtifactDir(), "history.jsonl"); tr.t.Failed() && os.Rename(report.History, kept) == nil {
@@ -116,7 +117,8 @@ func must(t *testing.T, err error) {
 func statusOf[Response any](_ Response, err error) int {
 	if refusal, ok := errors.AsType[*azcore.ResponseError](err); ok {
 		return refusal.StatusCode
-	} else if err != nil {
+	}
+	if err != nil {
 		return 0
 	}
 	return 200

@@ -70,7 +70,8 @@ func TestTableOfTenTimesTheMemoryBudget(t *testing.T) {
 	})
 	for _, id := range c.IDs(admin.Partition) {
 		peak := peakMemory(t, c.PID(id))
-		if t.Logf("%s had at most %s", id, humanize.IBytes(peak)); peak > budget {
+		t.Logf("%s had at most %s", id, humanize.IBytes(peak))
+		if peak > budget {
 			t.Errorf("%s went over its budget of %s", id, humanize.IBytes(budget))
 		}
 	}
@@ -88,9 +89,11 @@ func sendWithRetries(ctx context.Context, client *http.Client, method, url strin
 			return nil, err
 		}
 		answer, err := io.ReadAll(response.Body)
-		if response.Body.Close(); response.StatusCode < http.StatusMultipleChoices {
+		response.Body.Close()
+		if response.StatusCode < http.StatusMultipleChoices {
 			return answer, err
-		} else if response.StatusCode < http.StatusInternalServerError || time.Since(began) > cluster.Patience {
+		}
+		if response.StatusCode < http.StatusInternalServerError || time.Since(began) > cluster.Patience {
 			return nil, fmt.Errorf("%s: %s", response.Status, answer)
 		}
 	}

@@ -42,7 +42,8 @@ func (a attack) run(t *testing.T, addr string) (withdraw func()) {
 	for i := range conns {
 		sending.Go(func() {
 			conn, err := net.DialTimeout("tcp", addr, stalledAfter)
-			if conns[i] = conn; err != nil {
+			conns[i] = conn
+			if err != nil {
 				return
 			}
 			for sent, next := 0, a.opening; err == nil && sent < len(a.opening)+a.fillerBytes; sent, next = sent+len(next), a.filler {

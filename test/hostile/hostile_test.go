@@ -160,7 +160,8 @@ func TestStrangersCannotUseUpAFrontEndsConnections(t *testing.T) {
 	_, err := c.ClientsVia(n.ID, cluster.NoRetries).Blobs.CreateContainer(t.Context(), "served", nil)
 	must(t, err)
 	growth := peakMiB(t, c.PID(n.ID)) - before
-	if t.Logf("+%d MiB", growth); growth > maxGrowthMiB {
+	t.Logf("+%d MiB", growth)
+	if growth > maxGrowthMiB {
 		t.Errorf("the node grew by %d MiB", growth)
 	}
 }

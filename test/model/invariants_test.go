@@ -22,7 +22,8 @@ func (p *protocol) check(s *state) violation {
 	for _, o := range s.owners {
 		var applied [maxOwners]int8
 		for _, writer := range o.log.writers[:o.log.length] {
-			if applied[writer]++; applied[writer] > s.owners[writer].written {
+			applied[writer]++
+			if applied[writer] > s.owners[writer].written {
 				return recordRepeated
 			}
 		}

@@ -35,7 +35,8 @@ func (p *protocol) search() (states int, wrong violation, story string) {
 				return
 			}
 			seen[*next], found, arrivals = true, append(found, *next), append(arrivals, arrival{int32(i), by})
-			if wrong = committed; wrong == "" {
+			wrong = committed
+			if wrong == "" {
 				wrong = p.check(next)
 			}
 		}}.all()
@@ -65,7 +66,8 @@ func TestTheProtocolKeepsItsPromises(t *testing.T) {
 		t.Run(world.name, func(t *testing.T) {
 			t.Parallel()
 			states, wrong, story := world.search()
-			if t.Logf("%d states", states); wrong != "" {
+			t.Logf("%d states", states)
+			if wrong != "" {
 				t.Errorf("%s:\n%s", wrong, story)
 			}
 		})

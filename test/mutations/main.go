@@ -127,7 +127,8 @@ func failedSeeds(output string) string {
 	failures := seedFailure.FindAllStringSubmatch(output, -1)
 	for _, match := range failures {
 		check := match[1] + match[2]
-		if counts[check]++; counts[check] > counts[commonest] {
+		counts[check]++
+		if counts[check] > counts[commonest] {
 			commonest = check
 		}
 	}

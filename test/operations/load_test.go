@@ -134,7 +134,8 @@ func (c *client) round(ctx context.Context) error {
 	received, err := queue.DequeueMessage(ctx, nil)
 	if err != nil {
 		return err
-	} else if len(received.Messages) != 1 || *received.Messages[0].MessageText != key {
+	}
+	if len(received.Messages) != 1 || *received.Messages[0].MessageText != key {
 		return fmt.Errorf("the queue gave %d messages, and not the one that was sent", len(received.Messages))
 	}
 	if _, err := queue.DeleteMessage(ctx, *received.Messages[0].MessageID, *received.Messages[0].PopReceipt, nil); err != nil {

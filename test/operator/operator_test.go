@@ -77,16 +77,19 @@ func TestCommandsAndTheirJSON(t *testing.T) {
 	}
 
 	var result struct{ Ranges []admin.RangeStatus }
-	if c.JSON(&result, "range", "split", c.Locate("table", "Parcels", "a").Range); len(result.Ranges) != 2 {
+	c.JSON(&result, "range", "split", c.Locate("table", "Parcels", "a").Range)
+	if len(result.Ranges) != 2 {
 		t.Fatalf("a split gave %+v", result)
 	}
 	left, right := result.Ranges[0], result.Ranges[1]
 	other := slices.DeleteFunc(c.IDs(admin.Partition), func(id string) bool { return id == right.Owner })[0]
-	if c.JSON(&result, "range", "move", right.ID, "--to", other); c.Locate("table", "Parcels", "d").Owner != other {
+	c.JSON(&result, "range", "move", right.ID, "--to", other)
+	if c.Locate("table", "Parcels", "d").Owner != other {
 		t.Errorf("a move to %s gave %+v", other, result)
 	}
 	c.JSON(nil, "range", "collect", right.ID)
-	if c.JSON(&result, "range", "merge", left.ID); len(result.Ranges) != 1 || result.Ranges[0].End != right.End {
+	c.JSON(&result, "range", "merge", left.ID)
+	if len(result.Ranges) != 1 || result.Ranges[0].End != right.End {
 		t.Errorf("a merge gave %+v", result)
 	}
 	c.JSON(&got, "verify")

@@ -69,7 +69,8 @@ func (f *fleet) replaceLeader() {
 	_, err := f.nodes[0].allocate(f.claimOf(before, f.nodes[0]), stream.Blobs)
 	f.must(err)
 	took := time.Since(began)
-	if f.t.Logf("a standby allocated an extent %v after the leader was killed", took.Round(time.Millisecond)); took > longestTakeover {
+	f.t.Logf("a standby allocated an extent %v after the leader was killed", took.Round(time.Millisecond))
+	if took > longestTakeover {
 		f.t.Errorf("want it within %v", longestTakeover)
 	}
 	f.awaitRanges()

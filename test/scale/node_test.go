@@ -192,7 +192,8 @@ func insist[Request, Response any](n *node, procedure rpc.Procedure[Request, Res
 func (n *node) set(claim partition.Claim, state partition.RangeState) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.ranges[claim] = state; state == 0 {
+	n.ranges[claim] = state
+	if state == 0 {
 		delete(n.ranges, claim)
 	}
 }

@@ -71,7 +71,8 @@ func (h *history) notApplied(a attempt) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	w := &h.writes[a.write-1]
-	if w.notApplied = true; w.version != 0 {
+	w.notApplied = true
+	if w.version != 0 {
 		h.referee.violation("not applied", "write %d made version %d of ledger %d, and is now said not to have", a.write, w.version, a.ledger)
 	}
 }
@@ -186,7 +187,8 @@ func TestTheHistoryNoticesWrongAnswers(t *testing.T) {
 		h.beginWrite(0)
 		h.notApplied(h.beginWrite(0))
 		h.acknowledged(first, of(1))
-		if h.observe(h.beginRead(0), tc.read); got != tc.want {
+		h.observe(h.beginRead(0), tc.read)
+		if got != tc.want {
 			t.Errorf("%s: got %q, want %q", name, got, tc.want)
 		}
 	}

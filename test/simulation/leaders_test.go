@@ -89,7 +89,8 @@ func (t *distantTerm) Context() context.Context { return t.ctx }
 func (t *distantTerm) Submit(ops ...coordinator.Op) {
 	l := &t.c.leaders
 	last := l.changesLeft.Add(-1) == 0
-	if t.Term.Submit(ops...); last || t.c.dice.oneIn(2) {
+	t.Term.Submit(ops...)
+	if last || t.c.dice.oneIn(2) {
 		_ = t.Term.Sync(t.ctx)
 	}
 	if last {

@@ -134,7 +134,8 @@ func runWrite(tx partition.Tx, key []byte, o order) (view, error) {
 	value := wire.AppendUint(wire.AppendInt(wire.AppendUint(wire.AppendUint(nil, e.Version), uint64(e.Write)), e.Time), uint64(e.Blob))
 	tx.Put(entryKey(key, v.Head), partition.Row{Value: append(value, blobContent(o.Write, o.Padding)...), Spans: spans})
 	tx.Put(rowKey(key, headRow), partition.Row{Value: binary.BigEndian.AppendUint64(nil, v.Head)})
-	if v.add(e, spans); v.Head > keptEntries {
+	v.add(e, spans)
+	if v.Head > keptEntries {
 		tx.Delete(entryKey(key, v.Head-keptEntries))
 		v.Entries, v.Spans = v.Entries[1:], v.Spans[1:]
 	}

@@ -56,7 +56,8 @@ func TestOneSeed(t *testing.T) {
 		defer stopLoad()
 		storm := newStorm(c, random, faults)
 		storm.rage()
-		if c.heal(); ruinous {
+		c.heal()
+		if ruinous {
 			time.Sleep(maxGap)
 			c.count("runs beyond the promises", 1)
 		} else if !c.Failed() {

@@ -118,7 +118,8 @@ func TestAnAdoptedBlobOutlivesItsSourceAndThenGoes(t *testing.T) {
 		c.collectFully()
 		c.mustRead(0)
 		c.pushOut(0)
-		if c.collectFully(); c.exists(span.Extent) {
+		c.collectFully()
+		if c.exists(span.Extent) {
 			c.Error("the extent outlives both its rows")
 		}
 		if _, err := c.operator.write(c.ctx, 0, order{Adopt: &span}); !rpc.NotApplied(err) {
@@ -140,7 +141,8 @@ func TestSiblingsOfASplitKeepWhatTheyShare(t *testing.T) {
 		c.mustRead(1)
 		c.reshape("merge", ledgerKey(0), "")
 		c.pushOut(1)
-		if c.collectFully(); c.exists(shared) {
+		c.collectFully()
+		if c.exists(shared) {
 			c.Error("the extent outlives the rows of both")
 		}
 	})
@@ -158,7 +160,8 @@ func TestAHeldBlobOutlivesItsRowAndItsManager(t *testing.T) {
 			c.Fatal(err)
 		}
 		release()
-		if c.collectFully(); c.exists(v.lastSpan().Extent) {
+		c.collectFully()
+		if c.exists(v.lastSpan().Extent) {
 			c.Error("the extent outlives its hold")
 		}
 	})
@@ -179,7 +182,8 @@ func TestSparseExtentsAreRewrittenWhileTheirRowsChange(t *testing.T) {
 		time.Sleep(time.Second)
 		stop()
 		c.collectFully()
-		if c.collectFully(); c.exists(sparse) {
+		c.collectFully()
+		if c.exists(sparse) {
 			c.Error("the sparse extent is still there")
 		}
 		c.checkService()
@@ -229,7 +233,8 @@ func TestRowsExpireOnTimeWhoeverOwnsThem(t *testing.T) {
 				if !c.mustRead(0).Expiring {
 					c.Error("the row expired early")
 				}
-				if time.Sleep(12 * time.Second); c.mustRead(0).Expiring {
+				time.Sleep(12 * time.Second)
+				if c.mustRead(0).Expiring {
 					c.Error("the row has not expired")
 				}
 			})

@@ -32,7 +32,8 @@ func (c *cluster) heal() {
 		h.slowness.Store(0)
 	}
 	for _, n := range c.nodes {
-		if n.mendDisk(); n.ailing() {
+		n.mendDisk()
+		if n.ailing() {
 			n.kill()
 			n.start()
 		}
@@ -110,7 +111,8 @@ func (c *cluster) findGarbage() error {
 		var rowBytes int64
 		for i := 0; err == nil && i < len(replicas); i++ {
 			var kind stream.Kind
-			if kind, err = c.kindOf(n, replicas[i].Extent); kind == stream.Rows {
+			kind, err = c.kindOf(n, replicas[i].Extent)
+			if kind == stream.Rows {
 				rowBytes += replicas[i].Length
 			} else if err == nil && replicas[i].Length > 0 {
 				err = fmt.Errorf("%+v of kind %d is left", replicas[i], kind)

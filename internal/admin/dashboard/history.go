@@ -69,7 +69,8 @@ func (h *History) Add(at time.Time, status *admin.Status) {
 		}
 	}
 	h.at, h.status, h.frames = at, status, append(framesAfter(h.frames, at.Add(-keptFor).UnixMilli()), frame)
-	if h.repairPeak = max(h.repairPeak, status.Repair.BytesLeft); status.Repair.BytesLeft == 0 {
+	h.repairPeak = max(h.repairPeak, status.Repair.BytesLeft)
+	if status.Repair.BytesLeft == 0 {
 		h.repairPeak = 0
 	}
 }

@@ -30,7 +30,8 @@ func answers(f *findings, ops []history.Op) {
 		if op.Status == 0 {
 			continue
 		}
-		if f.count(1); !allowed(op) {
+		f.count(1)
+		if !allowed(op) {
 			f.blame(op, "the answer was %d %s %s", op.Status, op.Code, op.Error)
 		}
 	}
@@ -98,7 +99,8 @@ func Gaps(h *history.History) (gaps []Gap) {
 func gaps(h *history.History, options Options) *findings {
 	f := new(findings)
 	for _, gap := range Gaps(h) {
-		if f.count(1); gap.Length > options.MaxGap || !gap.Op.Outcome.Definite() {
+		f.count(1)
+		if gap.Length > options.MaxGap || !gap.Op.Outcome.Definite() {
 			f.blame(gap.Op, "a request due at %.3fs had waited for %s", gap.Op.Due.Seconds(), gap.Length.Round(time.Millisecond))
 		}
 	}

@@ -29,7 +29,8 @@ func appends(f *findings, ops []history.Op) {
 	for i, op := range ops {
 		blocks := len(op.Items)
 		if op.Verb == history.Write && op.Outcome == history.OK {
-			if blocksBefore[i] = slices.Index(whole, op.Items[0]); blocksBefore[i] < 0 {
+			blocksBefore[i] = slices.Index(whole, op.Items[0])
+			if blocksBefore[i] < 0 {
 				f.blame(op, "the block is not at the offset that this was told")
 				return
 			}

@@ -163,7 +163,8 @@ func (f *findings) blame(op history.Op, format string, args ...any) {
 func (f *findings) note(counter *int, format string, args []any) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if *counter++; len(f.witnesses) < maxWitnesses {
+	*counter++
+	if len(f.witnesses) < maxWitnesses {
 		f.witnesses = append(f.witnesses, fmt.Sprintf(format, args...))
 	}
 }

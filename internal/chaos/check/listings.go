@@ -21,7 +21,8 @@ func listings(f *findings, ops []history.Op) {
 			spans[op.Steps[0].Key] = span{op.Return, never, never}
 		} else if op.Verb == history.Delete && op.Outcome != history.NotApplied {
 			s := spans[op.Steps[0].Key]
-			if s.to = op.Call; op.Outcome == history.OK {
+			s.to = op.Call
+			if op.Outcome == history.OK {
 				s.gone = op.Return
 			} else if op.Outcome == history.Refused {
 				f.blame(op, "the key had been written")

@@ -91,7 +91,8 @@ func firstWithin(ops []history.Op, from, to time.Duration) (history.Op, bool) {
 	for _, op := range ops[first:] {
 		if op.Call >= to {
 			break
-		} else if op.Return < to {
+		}
+		if op.Return < to {
 			return op, true
 		}
 	}
@@ -112,7 +113,8 @@ func (l *life) checkDeletes(f *findings) {
 		if op.Outcome == history.OK && last.dequeues > receipt {
 			f.blame(op, "message %d was delivered again at %.3fs", l.value, last.Call.Seconds())
 			return
-		} else if op.Outcome == history.Refused && i >= 0 && op.Return < l.deliveries[i].hiddenUntil() {
+		}
+		if op.Outcome == history.Refused && i >= 0 && op.Return < l.deliveries[i].hiddenUntil() {
 			f.blame(op, "the receipt for message %d was still good", l.value)
 		}
 	}

@@ -27,7 +27,8 @@ func TestContentNamesItsValueOnlyIfWhole(t *testing.T) {
 func TestEachAttemptIsOneRequestAndIsRecorded(t *testing.T) {
 	var status, requests atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if requests.Add(1); status.Load() == 0 {
+		requests.Add(1)
+		if status.Load() == 0 {
 			panic(http.ErrAbortHandler)
 		}
 		w.WriteHeader(int(status.Load()))

@@ -69,7 +69,8 @@ func (t *task) chooseFrontend() (f *frontend) {
 		return t.via
 	}
 	for range draws {
-		if f = t.frontends[t.random.IntN(len(t.frontends))]; f.admit(time.Now(), len(t.frontends)) {
+		f = t.frontends[t.random.IntN(len(t.frontends))]
+		if f.admit(time.Now(), len(t.frontends)) {
 			break
 		}
 	}

@@ -55,7 +55,8 @@ func (t *task) scan(at cursor, pages int) {
 		})
 		if op.Outcome != history.OK {
 			return
-		} else if len(op.Items) > 0 {
+		}
+		if len(op.Items) > 0 {
 			page.After = op.Items[len(op.Items)-1].Key
 		}
 	}

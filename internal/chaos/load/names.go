@@ -66,7 +66,8 @@ func (t *task) readName(s service, name string) {
 			return earlier, err
 		})
 		op.Page = &history.Page{Last: at.ended}
-		if t.Recorder.Op(op); op.Outcome != history.OK || at.ended {
+		t.Recorder.Op(op)
+		if op.Outcome != history.OK || at.ended {
 			return
 		}
 	}

@@ -55,7 +55,8 @@ func (l *Load) probe(ctx context.Context) {
 		}
 		kind := kinds[target%len(kinds)]
 		t, attempt := l.newTask(patience, random.Uint64(), kind.family, target/len(kinds), kind.generation), kind.write
-		if t.due = l.Recorder.Now(); t.chance(40) {
+		t.due = l.Recorder.Now()
+		if t.chance(40) {
 			attempt = kind.read
 		}
 		waiting.Add(1)
@@ -86,7 +87,8 @@ func (t *task) hedge(attempts *sync.WaitGroup, attempt func(*task) history.Op) {
 				next.Reset(hedgeAfter << (hanging / 4))
 			}
 		case outcome := <-answers:
-			if hanging--; outcome.Definite() {
+			hanging--
+			if outcome.Definite() {
 				return
 			}
 			next.Reset(retryAfter)

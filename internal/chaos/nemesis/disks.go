@@ -37,7 +37,8 @@ func (i *injection) spoilDisks(kind Kind, victims, stopped []string) error {
 	}
 	outage := history.Fault{Kind: "outage", Outage: true, Begin: i.Recorder.Now()}
 	err := i.stopping(stopped, func() error { return errors.Join(i.eachDisk(victims, spoil), away()) })
-	if outage.End = i.Recorder.Now(); len(stopped) == len(i.cluster.Nodes) {
+	outage.End = i.Recorder.Now()
+	if len(stopped) == len(i.cluster.Nodes) {
 		i.Recorder.Fault(outage)
 	}
 	return err

@@ -67,7 +67,8 @@ func New(config Config) (*Nemesis, error) {
 		settings, err := node.LoadConfig(filepath.Join(n.cluster.Dir, described.ID, local.ConfigFile))
 		if err != nil {
 			return nil, err
-		} else if settings.FaultFile == "" {
+		}
+		if settings.FaultFile == "" {
 			return nil, errors.New("faults destroy disks, and so need a cluster from strake up --allow-faults; or say --faults none")
 		}
 		n.faultFiles[described.ID] = settings.FaultFile
@@ -240,7 +241,8 @@ func await(ctx context.Context, what string, check func() error) error {
 		err := check()
 		if _, hopeless := errors.AsType[permanent](err); err == nil || hopeless {
 			return err
-		} else if time.Since(began) > patience || rpc.Sleep(ctx, pollInterval) != nil {
+		}
+		if time.Since(began) > patience || rpc.Sleep(ctx, pollInterval) != nil {
 			return fmt.Errorf("waited %s for %s: %w", time.Since(began).Round(time.Second), what, err)
 		}
 	}

@@ -12,7 +12,8 @@ import (
 
 func firstRounds(seed uint64, n int) (rounds []Round) {
 	for round := range Schedule(seed, Kinds) {
-		if rounds = append(rounds, round); len(rounds) == n {
+		rounds = append(rounds, round)
+		if len(rounds) == n {
 			break
 		}
 	}

@@ -57,7 +57,8 @@ func (n *Nemesis) reshapeOnce(ctx context.Context, random *rand.Rand) (done bool
 		record.Kind = "merge"
 		_, err = partition.Merge.Call(ctx, n.Admin.Leader, pick(random, status.Ranges).ID)
 	}
-	if record.End = n.Recorder.Now(); err == nil {
+	record.End = n.Recorder.Now()
+	if err == nil {
 		n.Recorder.Fault(record)
 	}
 	return err == nil

@@ -228,7 +228,8 @@ func TestSignaturesOfEveryVersion(t *testing.T) {
 			params := r.Params
 			for i, p := range params {
 				r.Params = slices.Clone(params)
-				if r.Params[i].Value += "0"; w.outcome(r, read, "box") == "" {
+				r.Params[i].Value += "0"
+				if w.outcome(r, read, "box") == "" {
 					t.Errorf("%s: %s is not covered", tc.target, p.Name)
 				}
 			}
@@ -271,7 +272,8 @@ func TestTermsOfASignature(t *testing.T) {
 			t.Error("it is good for another queue")
 		}
 		w.rules.Policies = nil
-		if time.Sleep(30 * time.Second); outcome("si=reader", "box") != denied {
+		time.Sleep(30 * time.Second)
+		if outcome("si=reader", "box") != denied {
 			t.Error("it outlives its policy")
 		}
 	})

@@ -62,7 +62,8 @@ func (d *directory) run(ctx context.Context) {
 		if err != nil && !failing && ctx.Err() == nil {
 			d.log.Info("cannot load the accounts at present", "error", err)
 		}
-		if failing = err != nil; rpc.Sleep(ctx, loadPause) != nil {
+		failing = err != nil
+		if rpc.Sleep(ctx, loadPause) != nil {
 			return
 		}
 		if !failing {

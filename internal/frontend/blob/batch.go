@@ -29,7 +29,8 @@ type part struct {
 func parseBatch(contentType string, body []byte) ([]part, error) {
 	kind, boundary, _ := strings.Cut(contentType, "boundary=")
 	boundary, _, _ = strings.Cut(boundary, ";")
-	if boundary = strings.Trim(boundary, `" `); !rest.HasPrefixFold(kind, "multipart/mixed") || boundary == "" {
+	boundary = strings.Trim(boundary, `" `)
+	if !rest.HasPrefixFold(kind, "multipart/mixed") || boundary == "" {
 		return nil, rest.InvalidHeader("Content-Type", contentType)
 	}
 	var parts []part

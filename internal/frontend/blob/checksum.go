@@ -42,7 +42,8 @@ func (c *call) checksums(md5Header, crc64Header string) checksums {
 }
 
 func (s *checksums) add(data []byte) {
-	if s.crc64 = s.crc64.update(data); s.md5 != nil {
+	s.crc64 = s.crc64.update(data)
+	if s.md5 != nil {
 		s.md5.Write(data)
 	}
 }

@@ -82,7 +82,8 @@ func (c *call) getContainerACL() error {
 func (c *call) setContainerACL() error {
 	public, k := c.publicAccess(), c.writeConditions()
 	policies, err := auth.ReadPolicies(c.r)
-	if c.reject(err); c.invalid != nil {
+	c.reject(err)
+	if c.invalid != nil {
 		return c.invalid
 	}
 	s, err := c.ref.Container.SetAccess(c.r.Context(), access.Rules{Public: public, Policies: policies}, k)

@@ -71,7 +71,8 @@ func (d *download) nextWindow() (within blob.Range, pieces []blob.Piece) {
 			within.To = p.Offset
 			break
 		}
-		if pieces = append(pieces, p.Within(within.From, within.To)); p.End() > within.To {
+		pieces = append(pieces, p.Within(within.From, within.To))
+		if p.End() > within.To {
 			break
 		}
 		d.pieces = d.pieces[1:]
@@ -99,7 +100,8 @@ func (d *download) fill() error {
 	if len(d.ready) > 0 {
 		return nil
 	}
-	if d.askAhead(); len(d.asked) == 0 {
+	d.askAhead()
+	if len(d.asked) == 0 {
 		return io.EOF
 	}
 	next := <-d.asked[0]
@@ -120,7 +122,8 @@ func (d *download) Read(b []byte) (int, error) {
 func (d *download) WriteTo(w io.Writer) (total int64, err error) {
 	for err = d.fill(); err == nil; err = d.fill() {
 		n, err := w.Write(d.ready)
-		if total, d.ready = total+int64(n), nil; err != nil {
+		total, d.ready = total+int64(n), nil
+		if err != nil {
 			return total, err
 		}
 	}

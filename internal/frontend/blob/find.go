@@ -85,7 +85,8 @@ func (s *search) everywhere(first string) (next []byte, err error) {
 		}
 		for _, entry := range entries {
 			if entry.Name != first {
-				if s.listing.From = nil; s.page.over(s.w) {
+				s.listing.From = nil
+				if s.page.over(s.w) {
 					return []byte(entry.Name + "/"), nil
 				}
 			}
@@ -93,7 +94,8 @@ func (s *search) everywhere(first string) (next []byte, err error) {
 				return next, err
 			}
 		}
-		if from = more; more == "" {
+		from = more
+		if more == "" {
 			return nil, nil
 		}
 	}

@@ -33,7 +33,8 @@ func (c *call) leaseRequest(write auth.Need) blob.LeaseRequest {
 	}
 	switch request.Action {
 	case blob.Acquire:
-		if request.Seconds = c.leaseSeconds(); request.Proposed == "" {
+		request.Seconds = c.leaseSeconds()
+		if request.Proposed == "" {
 			request.Proposed = uuid.NewString()
 		}
 	case blob.Change:
@@ -42,7 +43,8 @@ func (c *call) leaseRequest(write auth.Need) blob.LeaseRequest {
 	case blob.Renew, blob.Release:
 		c.required(id)
 	case blob.Break:
-		if request.BreakPeriod = c.number("x-ms-lease-break-period"); request.BreakPeriod.Value > maxLeaseSeconds {
+		request.BreakPeriod = c.number("x-ms-lease-break-period")
+		if request.BreakPeriod.Value > maxLeaseSeconds {
 			c.rejectHeader("x-ms-lease-break-period")
 		}
 	}

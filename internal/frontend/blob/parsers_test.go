@@ -71,7 +71,8 @@ func FuzzTags(f *testing.F) {
 		_, err := parseTagsDocument([]byte(text))
 		expectClientError(t, err)
 		tags, err := parseTagsHeader(text)
-		if expectClientError(t, err); err != nil {
+		expectClientError(t, err)
+		if err != nil {
 			return
 		}
 		var w rest.Response
@@ -86,7 +87,8 @@ func FuzzBatch(f *testing.F) {
 	f.Add("multipart/mixed; boundary=b=", []byte("--b=\r\nContent-ID: 0\r\n\r\nDELETE /c/b HTTP/1.1\r\n\r\n\r\n--b=--\r\n"))
 	f.Fuzz(func(t *testing.T, contentType string, body []byte) {
 		parts, err := parseBatch(contentType, body)
-		if expectClientError(t, err); err == nil && (len(parts) == 0 || len(parts) > maxBatchParts) {
+		expectClientError(t, err)
+		if err == nil && (len(parts) == 0 || len(parts) > maxBatchParts) {
 			t.Errorf("accepted %d parts", len(parts))
 		}
 		for _, p := range parts {
@@ -151,7 +153,8 @@ func FuzzStructuredBody(f *testing.F) {
 	f.Add(frame(f, []byte("content")), uint16(7))
 	f.Fuzz(func(t *testing.T, framed []byte, length uint16) {
 		content, err := unframe(framed, int(length))
-		if expectClientError(t, err); len(content) > int(length) || err == nil && len(content) != int(length) {
+		expectClientError(t, err)
+		if len(content) > int(length) || err == nil && len(content) != int(length) {
 			t.Errorf("got %d bytes of %d: %v", len(content), length, err)
 		}
 	})

@@ -106,7 +106,8 @@ func (c *call) receive(p *payload, commit func(blob.Body) error) (err error) {
 	}
 	c.w.Status = http.StatusCreated
 	c.w.SetBool("x-ms-request-server-encrypted", false)
-	if p.report(c.w); p.structured {
+	p.report(c.w)
+	if p.structured {
 		c.w.SetHeader(structuredHeader, structuredFormat)
 	}
 	return nil

@@ -68,7 +68,8 @@ func (d *structuredDownload) WriteTo(w io.Writer) (total int64, err error) {
 		length := min(segmentBytes, d.length-i*segmentBytes)
 		frame = little.AppendUint64(little.AppendUint16(frame, uint16(i+1)), uint64(length))
 		n, err := io.CopyN(w, io.MultiReader(bytes.NewReader(frame), content), int64(len(frame))+length)
-		if total += n; err != nil {
+		total += n
+		if err != nil {
 			return total, err
 		}
 		frame, content.segment = content.segment.bytes(), 0
@@ -114,7 +115,8 @@ func (s *structuredReader) Read(b []byte) (int, error) {
 		}
 	}
 	n, err := s.content.Read(b[:min(int64(len(b)), s.left)])
-	if s.left -= int64(n); err == io.EOF {
+	s.left -= int64(n)
+	if err == io.EOF {
 		err = errMalformedStructure
 	}
 	return n, err
@@ -160,7 +162,8 @@ func (s *structuredReader) readSegmentHeader() error {
 		return err
 	}
 	length := little.Uint64(h[2:])
-	if s.number++; int64(little.Uint16(h)) != s.number || length > uint64(s.unclaimed) {
+	s.number++
+	if int64(little.Uint16(h)) != s.number || length > uint64(s.unclaimed) {
 		return errMalformedStructure
 	}
 	s.left, s.unclaimed, s.content.segment = int64(length), s.unclaimed-int64(length), 0

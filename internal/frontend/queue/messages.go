@@ -47,13 +47,15 @@ func (s *service) putMessage(w *rest.Response, r *rest.Request, t target) error 
 	timeToLive, err := readTimeToLive(r)
 	if err != nil {
 		return err
-	} else if timeToLive != queue.Forever && timeToLive <= delay {
+	}
+	if timeToLive != queue.Forever && timeToLive <= delay {
 		return rest.InvalidQuery(visibilityTimeoutName, r.Query(visibilityTimeoutName))
 	}
 	text, err := readText(r)
 	if err != nil {
 		return err
-	} else if text == nil {
+	}
+	if text == nil {
 		return rest.Fail("InvalidXmlDocument", "The request has no body.")
 	}
 	m, err := s.queues.Put(r.Context(), t.name, text, delay, timeToLive)

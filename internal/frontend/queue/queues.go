@@ -92,7 +92,8 @@ func (s *service) listQueues(w *rest.Response, r *rest.Request, _ target) error 
 	x.Open("Queues")
 	for _, q := range queues {
 		x.Open("Queue")
-		if x.Text("Name", q.Name); withMetadata {
+		x.Text("Name", q.Name)
+		if withMetadata {
 			x.Metadata(q.Metadata)
 		}
 		x.Close("Queue")

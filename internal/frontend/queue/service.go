@@ -155,7 +155,8 @@ func findOperation(r *rest.Request, level pathLevel) (*operation, error) {
 	addressed := false
 	for i := range operations {
 		if op := &operations[i]; op.level == level && op.comp == comp {
-			if addressed = true; op.method == r.Method {
+			addressed = true
+			if op.method == r.Method {
 				return op, nil
 			}
 		}

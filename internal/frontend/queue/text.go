@@ -89,7 +89,8 @@ func unescape(escaped []byte) (text []byte, ok bool) {
 	text = make([]byte, 0, len(escaped))
 	for {
 		plain, after, found := bytes.Cut(escaped, []byte("&"))
-		if text = append(text, plain...); !found {
+		text = append(text, plain...)
+		if !found {
 			return text, true
 		}
 		entity, after, ended := bytes.Cut(after, []byte(";"))

@@ -58,7 +58,8 @@ func (a *allowance) release(account string, bytes int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.free += bytes
-	if a.held[account] -= bytes; a.held[account] == 0 {
+	a.held[account] -= bytes
+	if a.held[account] == 0 {
 		delete(a.held, account)
 	}
 	a.grant()
@@ -78,7 +79,8 @@ func (a *allowance) grant() {
 	a.waiting = slices.DeleteFunc(a.waiting, func(c *claim) bool {
 		if slices.Contains(blocked, c.account) {
 			return false
-		} else if !a.take(c.account, c.bytes) {
+		}
+		if !a.take(c.account, c.bytes) {
 			blocked = append(blocked, c.account)
 			return false
 		}

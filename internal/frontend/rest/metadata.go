@@ -28,7 +28,8 @@ func (r *Request) Metadata() (Metadata, error) {
 		name := h.Name[len(metadataPrefix):]
 		if name == "" {
 			return nil, Fail("EmptyMetadataKey", "")
-		} else if !isIdentifier(name) {
+		}
+		if !isIdentifier(name) {
 			return nil, Fail("InvalidMetadata", "")
 		}
 		fields, size = append(fields, Field{name, h.Value}), size+len(name)+len(h.Value)

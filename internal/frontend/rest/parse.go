@@ -50,7 +50,8 @@ func (r *Request) parseHeaders(block string) error {
 	for block != "" {
 		var line string
 		line, block, _ = strings.Cut(block, "\n")
-		if line = strings.TrimSuffix(line, "\r"); line == "" {
+		line = strings.TrimSuffix(line, "\r")
+		if line == "" {
 			break
 		}
 		name, value, found := strings.Cut(line, ":")
@@ -93,7 +94,8 @@ func (r *Request) parsePath(raw string) error {
 func (r *Request) parseQuery(query string) error {
 	for query != "" {
 		var pair string
-		if pair, query, _ = strings.Cut(query, "&"); pair == "" {
+		pair, query, _ = strings.Cut(query, "&")
+		if pair == "" {
 			continue
 		}
 		rawName, rawValue, _ := strings.Cut(pair, "=")

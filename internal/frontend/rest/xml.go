@@ -87,7 +87,8 @@ func AppendEscaped[T ~string | ~[]byte](b []byte, text T) []byte {
 		for plain < len(text) && plainInXML[text[plain]] {
 			plain++
 		}
-		if b, text = append(b, text[:plain]...), text[plain:]; len(text) == 0 {
+		b, text = append(b, text[:plain]...), text[plain:]
+		if len(text) == 0 {
 			break
 		}
 		c, size := utf8.DecodeRuneInString(string(text[:min(len(text), utf8.UTFMax)]))

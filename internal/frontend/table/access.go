@@ -54,7 +54,8 @@ func positions(granted auth.KeyRange) (within keys.Interval) {
 	}
 	if granted.EndPartition != "" {
 		last := table.Position(storedText(granted.EndPartition), storedText(granted.EndRow))
-		if within.End = append(last, 0); granted.EndRow == "" {
+		within.End = append(last, 0)
+		if granted.EndRow == "" {
 			within.End = keys.AfterPartition(last)
 		}
 	}

@@ -103,7 +103,8 @@ func (c *call) addWrite(o *odata.Operation) error {
 
 func (c *call) answerWrite(out *odata.BatchWriter, o *odata.Operation, w *write, timestamp entity.Ticks) {
 	out.Status(w.status(), o.ContentID)
-	if c.describe(out.Header, w, timestamp); w.status() != http.StatusCreated {
+	c.describe(out.Header, w, timestamp)
+	if w.status() != http.StatusCreated {
 		out.Body(nil)
 		return
 	}

@@ -40,7 +40,8 @@ var calls = sync.Pool{New: func() any { return new(call) }}
 func newCall(catalog *catalog.Catalog, grant auth.Grant, w *rest.Response, r *rest.Request) *call {
 	c := calls.Get().(*call)
 	c.catalog, c.grant, c.w, c.r = catalog, grant, w, r
-	if c.text = append(c.text, "http"...); r.TLS {
+	c.text = append(c.text, "http"...)
+	if r.TLS {
 		c.text = append(c.text, 's')
 	}
 	c.text = append(append(c.text, "://"...), r.Header("Host")...)
@@ -73,7 +74,8 @@ func (c *call) bytes(s string) []byte {
 
 // readBody returns the request's body, which lasts as long as the call.
 func (c *call) readBody() (body []byte, err error) {
-	if body, err = c.r.ReadBodyInto(c.body, maxBodyBytes); cap(body) > cap(c.body) {
+	body, err = c.r.ReadBodyInto(c.body, maxBodyBytes)
+	if cap(body) > cap(c.body) {
 		c.body = body
 	}
 	return body, err

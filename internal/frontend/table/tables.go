@@ -63,7 +63,8 @@ func (c *call) createTable() error {
 	}
 	preference := preferenceOf(c.bytes(c.r.Header("Prefer")))
 	preference.describe(c.w.SetBytes, odata.AppendTablePath(slices.Clip(c.encoder.Root), entry.Name))
-	if c.w.Status = preference.status(); preference != returnNoContent {
+	c.w.Status = preference.status()
+	if preference != returnNoContent {
 		c.sendJSON(c.encoder.AppendTable(c.w.Body, entry.Name))
 	}
 	return nil
@@ -138,7 +139,8 @@ func (c *call) listTables(f *filter.Filter, from string, limit int) (names []str
 			}
 			names = append(names, entry.Name)
 		}
-		if from = next; next == "" {
+		from = next
+		if next == "" {
 			break
 		}
 	}

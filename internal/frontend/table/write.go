@@ -42,7 +42,8 @@ func (c *call) writeEntity(method string, resource odata.Resource) error {
 		return err
 	}
 	c.w.Status = w.status()
-	if c.describe(c.w.SetBytes, &w, timestamp); w.status() == http.StatusCreated {
+	c.describe(c.w.SetBytes, &w, timestamp)
+	if w.status() == http.StatusCreated {
 		c.sendJSON(c.appendInserted(c.w.Body, &w, timestamp))
 	}
 	return nil

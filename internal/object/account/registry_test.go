@@ -38,7 +38,8 @@ func TestRotatingOneKeyKeepsTheOther(t *testing.T) {
 		}
 	}
 	rotated, err := g.Rotate(t.Context(), Development().Name, 0)
-	if expect(t, err, ""); bytes.Equal(rotated.Keys[0], Development().Keys[0]) {
+	expect(t, err, "")
+	if bytes.Equal(rotated.Keys[0], Development().Keys[0]) {
 		t.Error("the configured key outlived its rotation")
 	}
 	g.Configured = nil

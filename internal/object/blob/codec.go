@@ -83,7 +83,8 @@ type Optional struct {
 }
 
 func (o *Optional) code(c *codec) {
-	if c.flag(&o.Set); o.Set {
+	c.flag(&o.Set)
+	if o.Set {
 		number(c, &o.Value)
 	}
 }

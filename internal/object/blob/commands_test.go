@@ -51,7 +51,8 @@ func (f *fixture) expectRows(want int) {
 func (f *fixture) expectContent(want string) {
 	f.Helper()
 	content, err := f.ref.Read(f.Context(), 0, Range{}, Conditions{})
-	if f.ok(content, err); string(content.Data) != want {
+	f.ok(content, err)
+	if string(content.Data) != want {
 		f.Fatalf("the blob holds %q, want %q", content.Data, want)
 	}
 }
@@ -90,7 +91,8 @@ func TestOnlyChunksAreSentAgainAfterAnUnknownOutcome(t *testing.T) {
 	runs := map[*partition.Command]int{}
 	f.store.Intercept = func(command *partition.Command, run func() ([]byte, error)) ([]byte, error) {
 		reply, err := run()
-		if runs[command]++; runs[command] == 1 && command.Effect == partition.Writes {
+		runs[command]++
+		if runs[command] == 1 && command.Effect == partition.Writes {
 			return nil, rpc.Errorf(rpc.Unknown, "the answer was lost")
 		}
 		return reply, err

@@ -102,7 +102,8 @@ func matches(etags string, modified Ticks) bool {
 	var buffer [20]byte
 	current := modified.AppendETag(buffer[:0])
 	for etag := range strings.SplitSeq(etags, ",") {
-		if etag = strings.TrimSpace(etag); etag == "*" || strings.Trim(etag, `"`) == string(current) {
+		etag = strings.TrimSpace(etag)
+		if etag == "*" || strings.Trim(etag, `"`) == string(current) {
 			return true
 		}
 	}

@@ -45,7 +45,8 @@ func (b *rows) dropLayout(l *layout) error {
 
 // setTail makes pieces the layout's last, moving them to segments if there are too many.
 func (b *rows) setTail(l *layout, pieces []Piece) {
-	if l.tail = pieces; len(pieces) > maxTailPieces {
+	l.tail = pieces
+	if len(pieces) > maxTailPieces {
 		l.tail, l.tailFrom = nil, sizeOf(pieces)
 		b.putSegments(l, pieces, l.tailFrom)
 	}

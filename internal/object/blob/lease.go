@@ -10,7 +10,8 @@ type Lease struct {
 }
 
 func (l *Lease) code(c *codec) {
-	if text(c, &l.ID); l.ID != "" {
+	text(c, &l.ID)
+	if l.ID != "" {
 		number(c, &l.Seconds)
 		number(c, &l.Until)
 		c.flag(&l.Broken)

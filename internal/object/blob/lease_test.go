@@ -10,7 +10,8 @@ import (
 func codeOf(err error) string {
 	if refusal, ok := errors.AsType[*partition.Refusal](err); ok {
 		return refusal.Code
-	} else if err != nil {
+	}
+	if err != nil {
 		return err.Error()
 	}
 	return ""

@@ -113,7 +113,8 @@ type Origin struct {
 }
 
 func (o *Origin) code(c *codec) {
-	if text(c, &o.ID); o.ID != "" {
+	text(c, &o.ID)
+	if o.ID != "" {
 		text(c, &o.Source)
 		number(c, &o.Completed)
 		number(c, &o.Size)

@@ -123,7 +123,8 @@ func (b *rows) put(key []byte, fields message, pieces []Piece, life time.Duratio
 }
 
 func (b *rows) delete(key []byte) {
-	if b.written += len(key) + rowOverheadBytes; !b.overdrawn() {
+	b.written += len(key) + rowOverheadBytes
+	if !b.overdrawn() {
 		b.tx.Delete(key)
 	}
 }

@@ -150,7 +150,8 @@ func (c *Catalog) List(ctx context.Context, account, prefix, from string, limit 
 	asOf := time.Unix(0, r.Int()).UTC()
 	for encoded := r.Bytes(); len(encoded) > 0; encoded = r.Bytes() {
 		entry, err := parseEntry(encoded)
-		if entry.AsOf = asOf; err == nil && entry.Deleting {
+		entry.AsOf = asOf
+		if err == nil && entry.Deleting {
 			entry, err = c.Get(ctx, account, entry.Name)
 		}
 		if err == nil {

@@ -35,7 +35,8 @@ func use(t *testing.T, c *Catalog, name, partitionKey string) string {
 func describe(err error) string {
 	if refusal, ok := errors.AsType[*partition.Refusal](err); ok {
 		return refusal.Code
-	} else if err != nil {
+	}
+	if err != nil {
 		return fmt.Sprint("code ", rpc.CodeOf(err))
 	}
 	return ""
@@ -62,7 +63,8 @@ func spreadTable(t *testing.T) (store *objecttest.Store, cached []*Catalog, pref
 // failAt makes the nth command from now fail with an unknown outcome, before or after it has run.
 func failAt(store *objecttest.Store, n int, applied bool) {
 	store.Intercept = func(_ *partition.Command, run func() ([]byte, error)) ([]byte, error) {
-		if n--; n != 0 {
+		n--
+		if n != 0 {
 			return run()
 		}
 		if applied {
@@ -149,7 +151,8 @@ func TestASlowDeleteLeavesTheNextTableAlone(t *testing.T) {
 		store, _, _ := spreadTable(t)
 		other, n := New(Tables, store), 0
 		store.Intercept = func(_ *partition.Command, run func() ([]byte, error)) ([]byte, error) {
-			if n++; n == step {
+			n++
+			if n == step {
 				if _, err := other.Create(t.Context(), "acct", Entry{Name: "Rows"}); err != nil || use(t, other, "Rows", "a") != "false" {
 					t.Errorf("step %d: cannot use a new table: %v", step, err)
 				}
@@ -200,7 +203,8 @@ func TestListPagesInOrderWithoutCase(t *testing.T) {
 	var got []string
 	for from, more := "", true; more; more = from != "" {
 		page, next, err := c.List(t.Context(), "acct", "b", from, 2)
-		if from = next; err != nil {
+		from = next
+		if err != nil {
 			t.Fatal(err)
 		}
 		for _, entry := range page {

@@ -73,7 +73,8 @@ func load(tx partition.Tx, key []byte) (a answer, err error) {
 	}
 	if found {
 		r := wire.NewReader(row.Value)
-		if a.version = r.Uint(); r.Err() != nil {
+		a.version = r.Uint()
+		if r.Err() != nil {
 			return a, r.Err()
 		}
 	}
@@ -81,7 +82,8 @@ func load(tx partition.Tx, key []byte) (a answer, err error) {
 		a.outcome = missing
 		return a, err
 	}
-	if a.entry, err = parseEntry(row.Value); a.entry.Deleting {
+	a.entry, err = parseEntry(row.Value)
+	if a.entry.Deleting {
 		a.outcome = marked
 	}
 	return a, err

@@ -170,10 +170,12 @@ func (c Client) List(ctx context.Context, account, prefix, from string, limit in
 		for boundary := r.Bytes(); len(boundary) > 0; boundary = r.Bytes() {
 			found = append(found, Listed{string(boundary[nameStart:]), r.Bytes()})
 		}
-		if left.Start = r.Rest(); r.Err() != nil {
+		left.Start = r.Rest()
+		if r.Err() != nil {
 			return nil, "", r.Err()
 		}
-		if size += len(reply); size > maxListBytes {
+		size += len(reply)
+		if size > maxListBytes {
 			limit = min(limit, len(found)-1)
 		}
 	}

@@ -161,7 +161,8 @@ func Expire(tx partition.Tx, key []byte) error {
 	}
 	m, err := parseMessage(numberOf(key), row)
 	if err == nil && m.expires <= q.now {
-		if tx.Delete(key); q.inLine(m) {
+		tx.Delete(key)
+		if q.inLine(m) {
 			q.leaveLine(m.number)
 			q.saveHeader()
 		}

@@ -123,7 +123,8 @@ func runUpdate(q *queue, args wire.Reader, text []byte) ([]byte, error) {
 		return nil, err
 	}
 	wasInLine, hideFor, replaceText := h.until == 0, ticks(args.Int()), args.Bool()
-	if h.until, h.issued = q.now+hideFor, q.now; h.until > h.expires {
+	h.until, h.issued = q.now+hideFor, q.now
+	if h.until > h.expires {
 		return nil, &partition.Refusal{Code: "InvalidQueryParameterValue", Detail: "The message would expire before visibilitytimeout ends."}
 	}
 	if wasInLine || replaceText {
@@ -131,7 +132,8 @@ func runUpdate(q *queue, args wire.Reader, text []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if m.bypassed = true; replaceText {
+		m.bypassed = true
+		if replaceText {
 			m.text = text
 		}
 		q.saveMessage(m)

@@ -34,7 +34,8 @@ func must[T any](value T, err error) T {
 func refusal(err error) string {
 	if r, ok := errors.AsType[*partition.Refusal](err); ok {
 		return r.Code
-	} else if err != nil {
+	}
+	if err != nil {
 		return err.Error()
 	}
 	return ""
@@ -63,7 +64,8 @@ func TestQueueFollowsItsModel(t *testing.T) {
 			m.store, m.client = newQueue(t)
 			steps := []func(){m.put, m.put, m.put, m.receive, m.receive, m.peek, m.update, m.delete, m.delete, m.wait, m.collect}
 			for range 1500 {
-				if steps[m.random.IntN(len(steps))](); m.random.IntN(500) == 0 {
+				steps[m.random.IntN(len(steps))]()
+				if m.random.IntN(500) == 0 {
 					m.clear()
 				}
 			}
@@ -90,7 +92,8 @@ func (m *model) put() {
 	}
 	text := m.text()
 	put := must(m.client.Put(m.Context(), jobs, text, delay, timeToLive))
-	if put.Text = text; put.Visible.Sub(put.Inserted) != delay || timeToLive > 0 && put.Expires.Sub(put.Inserted) != timeToLive {
+	put.Text = text
+	if put.Visible.Sub(put.Inserted) != delay || timeToLive > 0 && put.Expires.Sub(put.Inserted) != timeToLive {
 		m.Fatalf("put with delay %s and time to live %s: %+v", delay, timeToLive, put)
 	}
 	m.messages = append(m.messages, &modelled{Message: put})
@@ -140,13 +143,15 @@ func (m *model) pick() (x *modelled, receipt Receipt, want func() string) {
 		m.put()
 	}
 	x = m.messages[max(0, len(m.messages)-1-m.random.IntN(30))]
-	if receipt = x.Receipt; len(x.stale) > 0 && m.random.IntN(4) == 0 {
+	receipt = x.Receipt
+	if len(x.stale) > 0 && m.random.IntN(4) == 0 {
 		receipt = x.stale[m.random.IntN(len(x.stale))]
 	}
 	return x, receipt, func() string {
 		if !m.alive(x) {
 			return "MessageNotFound"
-		} else if receipt != x.Receipt {
+		}
+		if receipt != x.Receipt {
 			return "PopReceiptMismatch"
 		}
 		return ""
@@ -177,7 +182,8 @@ func (m *model) update() {
 		m.Fatalf("update: got %v, want %q", err, code)
 	}
 	if err == nil {
-		if x.stale, x.Receipt, x.Visible = append(x.stale, x.Receipt), got.Receipt, m.store.Now().Add(hideFor); text != nil {
+		x.stale, x.Receipt, x.Visible = append(x.stale, x.Receipt), got.Receipt, m.store.Now().Add(hideFor)
+		if text != nil {
 			x.Text = text
 		}
 	}

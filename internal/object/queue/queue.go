@@ -65,7 +65,8 @@ func command(op partition.Op, name string, effect partition.Effect,
 		defer q.close()
 		if err != nil {
 			return nil, err
-		} else if !exists {
+		}
+		if !exists {
 			return nil, errNoQueue
 		}
 		return run(q, wire.NewReader(request.Args), request.Body)

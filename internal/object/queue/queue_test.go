@@ -118,7 +118,8 @@ func TestNeitherLapsedNorNewMessagesStarve(t *testing.T) {
 	var order []string
 	for range 7 {
 		got := must(c.Receive(t.Context(), nil, jobs, 1, time.Second))
-		if order = append(order, string(got[0].Text)); string(got[0].Text) != "poison" {
+		order = append(order, string(got[0].Text))
+		if string(got[0].Text) != "poison" {
 			deleteAll(t, c, got)
 		}
 		store.Advance(time.Minute)
@@ -172,7 +173,8 @@ func TestListPagesAcrossRanges(t *testing.T) {
 			var got []string
 			for from, more := "", true; more; more = from != "" {
 				page, next, err := c.List(t.Context(), "acct", prefix, from, limit, true)
-				if from = next; err != nil || len(page) != min(limit, len(want)-len(got)) {
+				from = next
+				if err != nil || len(page) != min(limit, len(want)-len(got)) {
 					t.Fatalf("prefix %q, limit %d: a page of %d: %v", prefix, limit, len(page), err)
 				}
 				for _, q := range page {

@@ -70,7 +70,8 @@ func (s *search) searchLine() error {
 		m, found, err := s.getMessage(s.head)
 		if err != nil {
 			return err
-		} else if !found {
+		}
+		if !found {
 			return s.scanLine() // There is no telling how long the gap is.
 		}
 		s.considerInLine(m)
@@ -99,12 +100,14 @@ func (s *search) scanLine() error {
 
 // considerInLine moves the head past m, the first message at or after it.
 func (s *search) considerInLine(m message) {
-	if s.head = m.number; m.bypassed {
+	s.head = m.number
+	if m.bypassed {
 		s.head++
 		s.skipped++
 		return
 	}
-	if s.leaveLine(m.number); m.expires <= s.now {
+	s.leaveLine(m.number)
+	if m.expires <= s.now {
 		s.skipExpired(m.number)
 	} else {
 		s.taken = append(s.taken, delivery{message: m})
@@ -112,7 +115,8 @@ func (s *search) considerInLine(m message) {
 }
 
 func (s *search) skipExpired(number uint64) {
-	if s.skipped++; s.tidy {
+	s.skipped++
+	if s.tidy {
 		s.tx.Delete(s.messageKey(number))
 	}
 }
@@ -134,7 +138,8 @@ func (s *search) scanFirstWindow() error {
 	cursor := s.tx.Scan(keys.Interval{Start: bytes.Clone(s.holdKey(w.first, 0)), End: bytes.Clone(s.holdKey(end, 0))})
 	for left := w.count; left > 0 && s.wantsMore(); left-- {
 		if !cursor.Next() {
-			if s.holds.advance(end); cursor.Err() == nil && end > w.last {
+			s.holds.advance(end)
+			if cursor.Err() == nil && end > w.last {
 				return rpc.Errorf(rpc.Corrupt, "a window of %s is %d holds short", keys.Format(s.boundary), left)
 			}
 			return cursor.Err()
@@ -151,7 +156,8 @@ func (s *search) scanFirstWindow() error {
 }
 
 func (s *search) considerLapsed(h hold) error {
-	if s.holds.advance(h.until); s.tidy {
+	s.holds.advance(h.until)
+	if s.tidy {
 		s.removeHold(h)
 	} else {
 		s.holds.remove(h.until)

@@ -122,7 +122,8 @@ func (h *header) parse(row partition.Row) error {
 
 // leaveLine notes that a message is no longer in the line.
 func (h *header) leaveLine(number uint64) {
-	if h.waiting--; h.waiting == 0 {
+	h.waiting--
+	if h.waiting == 0 {
 		h.head = h.tail
 	} else if number == h.head {
 		h.head++

@@ -45,13 +45,15 @@ func newOnTree() *onTree {
 func (t *onTree) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
 	t.snapshot, t.batch, t.now = t.tree.Latest(ctx), t.batch[:0], t.now.Add(callInterval)
 	reply, err := command.Run(t, request)
-	if t.snapshot.Release(); err != nil || len(t.batch) == 0 {
+	t.snapshot.Release()
+	if err != nil || len(t.batch) == 0 {
 		return reply, err
 	}
 	t.seq++
 	t.logBytes += len(t.batch)
 	err = t.tree.Apply(t.seq, t.batch)
-	if t.tree.SetDurable(t.seq); err == nil && t.tree.Stats().ActiveBytes > memtableBytes {
+	t.tree.SetDurable(t.seq)
+	if err == nil && t.tree.Stats().ActiveBytes > memtableBytes {
 		err = t.flush(ctx)
 	}
 	return reply, err
@@ -136,7 +138,8 @@ func BenchmarkMessage(b *testing.B) {
 				sent, receivedFrom = sent[1:], append(receivedFrom, sent[0])
 			}
 			for i := range shape.hidden + shape.waiting {
-				if send(); i < shape.hidden {
+				send()
+				if i < shape.hidden {
 					receive()
 				}
 			}

@@ -42,7 +42,8 @@ func (ws *windows) add(t ticks) {
 		w[i-1].last = t
 		w[i-1].count++
 	default:
-		if *ws = slices.Insert(w, i, window{t, t, 1}); len(*ws) > maxWindows {
+		*ws = slices.Insert(w, i, window{t, t, 1})
+		if len(*ws) > maxWindows {
 			ws.mergeClosest()
 		}
 	}
@@ -65,7 +66,8 @@ func (ws *windows) remove(t ticks) {
 	if i == len(w) || t < w[i].first {
 		panic(fmt.Sprintf("queue: no window of %v has a hold that lapses at %d", w, t))
 	}
-	if w[i].count--; w[i].count == 0 {
+	w[i].count--
+	if w[i].count == 0 {
 		*ws = slices.Delete(w, i, i+1)
 	}
 }

@@ -74,7 +74,8 @@ func (t Table) Query(ctx context.Context, q Query) (Page, error) {
 		reply, err := t.Executor.Execute(ctx, command, request)
 		if err != nil && len(page.Entities) > 0 {
 			break // What has been read is a page, and the client will ask for the rest.
-		} else if err != nil {
+		}
+		if err != nil {
 			return Page{}, err
 		}
 		why, err := page.add(reply)
@@ -104,7 +105,8 @@ func (p *Page) add(reply []byte) (stop, error) {
 	}
 	r := wire.NewReader(reply)
 	why, next, count := stop(r.Byte()), r.Bytes(), r.Count()
-	if p.Next = next; why == endOfQuery {
+	p.Next = next
+	if why == endOfQuery {
 		p.Next = nil
 	}
 	p.Entities = slices.Grow(p.Entities, count)

@@ -136,7 +136,8 @@ func (s *scan) walk(cursor partition.Cursor) (why stop, next []byte, err error) 
 		if s.full() {
 			return endOfPage, position, nil
 		}
-		if s.add(position, value, &e); s.full() {
+		s.add(position, value, &e)
+		if s.full() {
 			work = min(work, lookaheadWork)
 		}
 	}

@@ -67,7 +67,8 @@ func pages(t *testing.T, table Table, q Query) (all []string) {
 		for _, e := range page.Entities {
 			found = append(found, string(e.PartitionKey)+string(e.RowKey))
 		}
-		if all, q.Within.Start = append(all, strings.Join(found, " ")), page.Next; page.Next == nil {
+		all, q.Within.Start = append(all, strings.Join(found, " ")), page.Next
+		if page.Next == nil {
 			return all
 		}
 	}
@@ -222,7 +223,8 @@ func TestARangeThatIsDownEndsThePage(t *testing.T) {
 	store.Split([]byte(prefix + "b"))
 	calls := 0
 	store.Intercept = func(_ *partition.Command, run func() ([]byte, error)) ([]byte, error) {
-		if calls++; calls == 2 {
+		calls++
+		if calls == 2 {
 			return nil, rpc.Errorf(rpc.Unavailable, "failing over")
 		}
 		return run()

@@ -155,7 +155,8 @@ func (w *writer) apply(tx partition.Tx, i int, partitionKey []byte, now entity.T
 		if err == nil && found {
 			old, err = entity.Decode(partitionKey, c.RowKey, row.Value)
 		}
-		if refusal = c.refusal(found, old.Timestamp); err != nil || refusal != "" {
+		refusal = c.refusal(found, old.Timestamp)
+		if err != nil || refusal != "" {
 			return refusal, err
 		}
 	}

@@ -138,7 +138,8 @@ func parseOperation(part []byte) (o Operation, err error) {
 func (o *Operation) readHeaders(text []byte) (contentType, rest []byte) {
 	for {
 		var line []byte
-		if line, text = cutLine(text); len(line) == 0 {
+		line, text = cutLine(text)
+		if len(line) == 0 {
 			return contentType, text
 		}
 		name, value, _ := bytes.Cut(line, []byte(":"))

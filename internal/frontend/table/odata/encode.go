@@ -207,7 +207,8 @@ func appendDouble(dst []byte, f float64) []byte {
 func appendEscaped(dst, text []byte) []byte {
 	for {
 		n := plainLength(text)
-		if dst, text = append(dst, text[:n]...), text[n:]; len(text) == 0 {
+		dst, text = append(dst, text[:n]...), text[n:]
+		if len(text) == 0 {
 			return dst
 		}
 		r, size := entity.DecodeRune(text)

@@ -73,7 +73,8 @@ func parseKeys(scratch, table, keys []byte) (Resource, []byte, error) {
 	for _, separator := range [...]string{",", ""} {
 		name, quoted, _ := bytes.Cut(keys, []byte("="))
 		text, rest, ok := filter.CutQuoted(scratch, bytes.TrimSpace(quoted))
-		if rest = bytes.TrimSpace(rest); !ok || !hasPrefix(rest, separator) {
+		rest = bytes.TrimSpace(rest)
+		if !ok || !hasPrefix(rest, separator) {
 			return r, scratch, errPath
 		}
 		switch key := text[len(scratch):]; string(bytes.TrimSpace(name)) {
@@ -110,7 +111,8 @@ func AppendPath(dst, url []byte, account string) ([]byte, bool) {
 func appendUnescaped(dst, path []byte) []byte {
 	for {
 		plain, rest, found := bytes.Cut(path, []byte("%"))
-		if dst = append(dst, plain...); !found {
+		dst = append(dst, plain...)
+		if !found {
 			return dst
 		}
 		var decoded [1]byte

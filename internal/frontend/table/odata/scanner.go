@@ -49,7 +49,8 @@ type scanner struct {
 
 // object calls member for each member of the object that is the whole input.
 func (s *scanner) object(input []byte, member func(name []byte, value token) error) error {
-	if s.rest = input; !s.take('{') {
+	s.rest = input
+	if !s.take('{') {
 		return errSyntax
 	}
 	for first := true; !s.take('}'); first = false {
@@ -68,7 +69,8 @@ func (s *scanner) object(input []byte, member func(name []byte, value token) err
 			return err
 		}
 	}
-	if s.skipSpace(); len(s.rest) > 0 {
+	s.skipSpace()
+	if len(s.rest) > 0 {
 		return errSyntax
 	}
 	return nil
@@ -81,7 +83,8 @@ func (s *scanner) skipSpace() {
 }
 
 func (s *scanner) take(c byte) bool {
-	if s.skipSpace(); len(s.rest) == 0 || s.rest[0] != c {
+	s.skipSpace()
+	if len(s.rest) == 0 || s.rest[0] != c {
 		return false
 	}
 	s.rest = s.rest[1:]
@@ -120,7 +123,8 @@ func (s *scanner) string() token {
 		}
 		plain, rest := s.rest[:n], s.rest[n:]
 		if rest[0] == '"' {
-			if s.rest = rest[1:]; first {
+			s.rest = rest[1:]
+			if first {
 				return token{stringToken, true, plain}
 			}
 			s.decoded = append(s.decoded, plain...)
@@ -198,11 +202,13 @@ func numberLength(text []byte) (n int) {
 		}
 		return n > start
 	}
-	if take("-"); !take("0") && !digits() || take(".") && !digits() {
+	take("-")
+	if !take("0") && !digits() || take(".") && !digits() {
 		return 0
 	}
 	if take("eE") {
-		if take("+-"); !digits() {
+		take("+-")
+		if !digits() {
 			return 0
 		}
 	}

@@ -41,7 +41,8 @@ func FuzzTextSortsByCodeUnit(f *testing.F) {
 		}
 		for _, want := range a {
 			got, size := DecodeRune(stored)
-			if stored = stored[size:]; got != want {
+			stored = stored[size:]
+			if got != want {
 				t.Fatalf("%q: decoded %U, want %U", a, got, want)
 			}
 		}

@@ -53,7 +53,8 @@ func (p Properties) Next() (name []byte, v Value, rest Properties) {
 func (p Properties) All(yield func(name []byte, v Value) bool) {
 	for len(p) > 0 {
 		name, v, rest := p.Next()
-		if p = rest; !yield(name, v) {
+		p = rest
+		if !yield(name, v) {
 			return
 		}
 	}

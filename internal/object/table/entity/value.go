@@ -102,7 +102,8 @@ func DecodeGUID(dst, text []byte) ([]byte, bool) {
 		if dst, err = hex.AppendDecode(dst, text[:2*size]); err != nil {
 			return dst, false
 		}
-		if text = text[2*size:]; len(text) > 1 && text[0] == '-' {
+		text = text[2*size:]
+		if len(text) > 1 && text[0] == '-' {
 			text = text[1:]
 		}
 	}

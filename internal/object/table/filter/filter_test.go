@@ -132,7 +132,8 @@ func checkPlan(t *testing.T, f *Filter) {
 		for _, row := range sortedKeys {
 			e.PartitionKey, e.RowKey = []byte(partition), []byte(row)
 			key := keys.AppendRow([]byte(partition), row)
-			if earlier = append(earlier, key); !f.Matches(e) {
+			earlier = append(earlier, key)
+			if !f.Matches(e) {
 				continue
 			}
 			if !plan.Contains(e.PartitionKey, e.RowKey) || !(keys.Interval{End: plan.End()}).Contains(key) {

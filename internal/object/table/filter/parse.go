@@ -34,11 +34,13 @@ var operators = [...]struct {
 //	operand    = property | literal
 func Parse(text []byte) (*Filter, error) {
 	p := parser{text: text}
-	if p.skipSpace(); p.at == len(text) {
+	p.skipSpace()
+	if p.at == len(text) {
 		return &Filter{root: constant(true)}, nil
 	}
 	root := p.junction(true)
-	if p.skipSpace(); p.at < len(text) {
+	p.skipSpace()
+	if p.at < len(text) {
 		p.fail("expected 'and', 'or' or the end")
 	}
 	if p.err != nil {
@@ -85,7 +87,8 @@ func (p *parser) junction(decisive bool) expression {
 }
 
 func (p *parser) unary() expression {
-	if p.depth++; p.depth > maxDepth {
+	p.depth++
+	if p.depth > maxDepth {
 		p.fail("nested too deeply")
 	}
 	defer func() { p.depth-- }()
@@ -103,7 +106,8 @@ func (p *parser) unary() expression {
 }
 
 func (p *parser) comparison() expression {
-	if p.comparisons++; p.comparisons > maxComparisons {
+	p.comparisons++
+	if p.comparisons > maxComparisons {
 		p.fail("too many comparisons")
 	}
 	left := p.operand()
