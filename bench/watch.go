@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 // A front-end has stalled, or has been cut off, when it has answered nothing for
@@ -30,7 +30,7 @@ func (r *runner) watchFrontends() (stop func()) {
 	go func() {
 		defer close(done)
 		silences := make([]silence, len(r.frontends))
-		for len(silences) > 1 && rpc.Sleep(ctx, watchInterval) == nil {
+		for len(silences) > 1 && wait.Sleep(ctx, watchInterval) == nil {
 			r.abandonStalled(silences, time.Now())
 		}
 	}()

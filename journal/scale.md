@@ -54,5 +54,5 @@ period now grows with their number beyond twenty.
 ## An idle node cost 1.2% of a core
 
 Nearly all of it is waking up. Two heartbeats, a check of free space and three chores each slept for its own interval and drifted apart. On tickers that
-start together (`rpc.Beats`) they share wake-ups, and the heartbeats can share a write. Thirty idle nodes on a machine went from 0.35 and 0.37 cores to
+start together (`wait.Beats`) they share wake-ups, and the heartbeats can share a write. Thirty idle nodes on a machine went from 0.35 and 0.37 cores to
 0.23, 0.24 and 0.30 (two and three machines, of different clusters).

@@ -12,6 +12,7 @@ import (
 	"strake/internal/admin"
 	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -122,7 +123,7 @@ func plannedChanges(t *trial) error {
 	stage := t.measureWhile(g, plan, func(ctx context.Context) (err error) {
 		var subject partition.RangeStatus
 		for i, began := 0, time.Now(); i < changes && err == nil; i++ {
-			if err = rpc.Sleep(ctx, time.Until(began.Add(time.Duration(2*i+1)*changeInterval*time.Second/2))); err == nil {
+			if err = wait.Sleep(ctx, time.Until(began.Add(time.Duration(2*i+1)*changeInterval*time.Second/2))); err == nil {
 				subject, err = t.change(ctx, kinds[i%len(kinds)], subject)
 				largest = max(largest, subject.RowBytes+subject.BlobBytes)
 			}

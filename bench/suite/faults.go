@@ -16,7 +16,7 @@ import (
 	"strake/internal/local"
 	"strake/internal/node"
 	"strake/internal/partition"
-	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -85,7 +85,7 @@ func underFault(aim target, hurt harm, upFlags ...string) func(*trial) error {
 		stage := t.measureWhile(g, plan, func(ctx context.Context) error {
 			struck := time.Now().Add(calmSeconds * time.Second)
 			before = t.count(victims...)
-			if err := rpc.Sleep(ctx, time.Until(struck)); err != nil {
+			if err := wait.Sleep(ctx, time.Until(struck)); err != nil {
 				return err
 			} else if err := hurt(ctx, t, victims); err != nil {
 				return err

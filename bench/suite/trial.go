@@ -23,7 +23,7 @@ import (
 	"strake/internal/admin"
 	"strake/internal/local"
 	"strake/internal/node"
-	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -180,7 +180,7 @@ func (t *trial) measureWhile(g *bench.Generator, plan bench.Plan, action func(co
 
 // watch shows the status to look every second, until ctx ends.
 func (t *trial) watch(ctx context.Context, look func(*admin.Status)) error {
-	for rpc.Sleep(ctx, time.Second) == nil {
+	for wait.Sleep(ctx, time.Second) == nil {
 		if status, err := t.admin.Status(ctx); err == nil {
 			look(status)
 		}

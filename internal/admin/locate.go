@@ -14,8 +14,8 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/router"
-	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 const locateTimeout = 15 * time.Second
@@ -77,7 +77,7 @@ func resolve(ctx context.Context, executor partition.Executor, account string, k
 		if refusal, ok := errors.AsType[*partition.Refusal](err); ok {
 			return nil, fmt.Errorf("the account %s has no such name (%s)", account, refusal.Code)
 		}
-		if err == nil || rpc.Sleep(ctx, retryPause) != nil {
+		if err == nil || wait.Sleep(ctx, retryPause) != nil {
 			return resolved, err
 		}
 	}

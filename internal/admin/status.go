@@ -17,6 +17,7 @@ import (
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 const (
@@ -174,7 +175,7 @@ func Describe(nodes []Node, roster coordinator.Roster, streams stream.ClusterSta
 func ask[Request, Response any](ctx context.Context, c *Client, p rpc.Procedure[Request, Response], request Request) (Response, error) {
 	for {
 		response, err := p.Call(ctx, c.Leader, request)
-		if rpc.CodeOf(err) != rpc.Unknown || rpc.Sleep(ctx, retryPause) != nil {
+		if rpc.CodeOf(err) != rpc.Unknown || wait.Sleep(ctx, retryPause) != nil {
 			return response, err
 		}
 	}

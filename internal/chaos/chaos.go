@@ -23,6 +23,7 @@ import (
 	"strake/internal/chaos/nemesis"
 	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -125,7 +126,7 @@ func (r *Run) prepare(ctx context.Context) (err error) {
 // watchRanges records the range map whenever it is seen to have changed.
 func (r *Run) watchRanges(ctx context.Context) {
 	var last []history.Range
-	for rest := mapInterval; rpc.Sleep(ctx, rest) == nil; {
+	for rest := mapInterval; wait.Sleep(ctx, rest) == nil; {
 		asking, cancel := context.WithTimeout(ctx, check.MaxGap)
 		status, err := partition.Status.Call(asking, r.options.Admin.Leader, rpc.None{})
 		cancel()
@@ -158,7 +159,7 @@ func (r *Run) PlaySchedule(ctx context.Context, duration time.Duration) {
 			return
 		}
 	}
-	_ = rpc.Sleep(ctx, time.Until(end))
+	_ = wait.Sleep(ctx, time.Until(end))
 }
 
 // Finish stops the load, reads everything back, and judges the history's file.

@@ -18,6 +18,7 @@ import (
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 func nodeCommand() *cobra.Command {
@@ -207,7 +208,7 @@ func (c chosen) await(ctx context.Context, what string, measure func(stream.Node
 		} else {
 			c.progress.say("%d %s to go", total, what)
 		}
-		if err := rpc.Sleep(ctx, progressInterval); err != nil {
+		if err := wait.Sleep(ctx, progressInterval); err != nil {
 			return err
 		}
 	}

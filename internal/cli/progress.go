@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -45,7 +45,7 @@ func reportWhileWaiting(cmd *cobra.Command, describe func(context.Context) strin
 	var reporting sync.WaitGroup
 	reporting.Go(func() {
 		progress := newProgress(cmd)
-		for began := time.Now(); rpc.Sleep(ctx, quietFor) == nil; {
+		for began := time.Now(); wait.Sleep(ctx, quietFor) == nil; {
 			if line := describe(ctx); ctx.Err() == nil {
 				progress.say("%s: %s", time.Since(began).Round(time.Second), line)
 			}

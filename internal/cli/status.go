@@ -17,6 +17,7 @@ import (
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 func statusCommand() *cobra.Command {
@@ -51,7 +52,7 @@ func awaitHealth(cmd *cobra.Command, client *admin.Client, patience time.Duratio
 		} else {
 			progress.say("waiting: %s", status.Verdict.Summary)
 		}
-		if err := rpc.Sleep(cmd.Context(), progressInterval); err != nil {
+		if err := wait.Sleep(cmd.Context(), progressInterval); err != nil {
 			return nil, err
 		}
 	}

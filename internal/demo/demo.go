@@ -21,7 +21,7 @@ import (
 	"strake/internal/chaos"
 	"strake/internal/chaos/nemesis"
 	"strake/internal/partition"
-	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -95,7 +95,7 @@ func (s *show) playUnderTraffic(ctx context.Context) (*bench.Stage, error) {
 			if err := act(ctx); err != nil {
 				return err
 			}
-			if err := rpc.Sleep(ctx, time.Until(s.began.Add(time.Duration(i+1)*s.Act))); err != nil {
+			if err := wait.Sleep(ctx, time.Until(s.began.Add(time.Duration(i+1)*s.Act))); err != nil {
 				return err
 			}
 		}
@@ -134,7 +134,7 @@ func (s *show) watch(ctx context.Context, act func() error) error {
 }
 
 func (s *show) mostOfAnAct(ctx context.Context) error {
-	return s.watch(ctx, func() error { return rpc.Sleep(ctx, s.Act*9/10) })
+	return s.watch(ctx, func() error { return wait.Sleep(ctx, s.Act*9/10) })
 }
 
 func (s *show) ordinaryDay(ctx context.Context) error {

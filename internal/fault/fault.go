@@ -16,7 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 // PollInterval is how soon a node notices that its file has changed.
@@ -79,7 +79,7 @@ func Open(path string, log *slog.Logger) (*Injector, error) {
 
 // Run follows the file until ctx ends.
 func (i *Injector) Run(ctx context.Context) error {
-	for rpc.Sleep(ctx, PollInterval) == nil {
+	for wait.Sleep(ctx, PollInterval) == nil {
 		if err := i.reload(); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 // These stand for the kernel's buffers: a writer notices a cut only once they are full.
@@ -28,7 +29,7 @@ func (i *Injector) cross(ctx context.Context, addr string, cut direction, sent t
 	if err != nil {
 		return err
 	}
-	return rpc.Sleep(ctx, state.Links[addr].Delay-time.Since(sent))
+	return wait.Sleep(ctx, state.Links[addr].Delay-time.Since(sent))
 }
 
 // Network disturbs the connections that are dialled through inner.

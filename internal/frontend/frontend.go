@@ -29,6 +29,7 @@ import (
 	objectqueue "strake/internal/object/queue"
 	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 // Config is what a front-end needs.
@@ -135,7 +136,7 @@ const resumeInterval = 15 * time.Second
 // resumeDeletes frees the space of tables and containers whose deletes were
 // interrupted, and which nobody has asked for since.
 func (f *Frontend) resumeDeletes(ctx context.Context) {
-	for turn := rand.Uint32(); rpc.Sleep(ctx, resumeInterval) == nil; turn++ {
+	for turn := rand.Uint32(); wait.Sleep(ctx, resumeInterval) == nil; turn++ {
 		accounts := f.auth.Accounts()
 		if len(accounts) == 0 {
 			continue

@@ -17,7 +17,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/node"
-	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -57,7 +57,7 @@ func (s *supervisor) keep(n admin.Node) {
 			if !s.restart {
 				return
 			}
-			_ = rpc.Sleep(s.ctx, strangerPollInterval)
+			_ = wait.Sleep(s.ctx, strangerPollInterval)
 			continue
 		}
 		began := time.Now()
@@ -66,7 +66,7 @@ func (s *supervisor) keep(n admin.Node) {
 			pause = minRestartPause
 		}
 		// An interrupt from the terminal may reach the node before it reaches us.
-		if rpc.Sleep(s.ctx, pause) != nil {
+		if wait.Sleep(s.ctx, pause) != nil {
 			return
 		}
 		s.log.Warn("a node has stopped", "node", n.ID, "how", err, "restarting", s.restart)

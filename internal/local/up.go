@@ -12,8 +12,8 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/node"
-	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 const (
@@ -84,7 +84,7 @@ func awaitServing(ctx context.Context, cluster *admin.Cluster, log *slog.Logger)
 			log.Warn("not serving yet", "reason", err)
 			explained = time.Now()
 		}
-		if err := rpc.Sleep(ctx, readinessInterval); err != nil {
+		if err := wait.Sleep(ctx, readinessInterval); err != nil {
 			return err
 		}
 	}

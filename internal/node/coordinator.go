@@ -15,6 +15,7 @@ import (
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	streammanager "strake/internal/stream/manager"
+	"strake/internal/wait"
 )
 
 const (
@@ -63,7 +64,7 @@ func (p *process) addCoordinator() error {
 
 // watchSilence deals with the two reasons for a node's silence that lie on our side.
 func (p *process) watchSilence(term context.Context, member *etcd.Coordinator) {
-	for rpc.Sleep(term, silenceCheckInterval) == nil {
+	for wait.Sleep(term, silenceCheckInterval) == nil {
 		status, err := stream.Status.Call(term, p.endpoint.Peer(p.self.Addr), rpc.None{})
 		if err != nil {
 			continue

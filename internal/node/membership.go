@@ -9,6 +9,7 @@ import (
 	"strake/internal/admin"
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -59,7 +60,7 @@ func (p *process) join(ctx context.Context) bool {
 			p.label.update(func(l *label) { l.Founding = founding })
 			return true
 		}
-		if rpc.Sleep(ctx, pause) != nil {
+		if wait.Sleep(ctx, pause) != nil {
 			return false
 		}
 	}
@@ -68,7 +69,7 @@ func (p *process) join(ctx context.Context) bool {
 // gossip exchanges rosters with each coordinator in turn.
 func (p *process) gossip(ctx context.Context) error {
 	warned := map[string]time.Time{}
-	for turn := rand.IntN(len(p.roster.Current().Seats)); rpc.Sleep(ctx, gossipInterval) == nil; turn++ {
+	for turn := rand.IntN(len(p.roster.Current().Seats)); wait.Sleep(ctx, gossipInterval) == nil; turn++ {
 		roster := p.roster.Current()
 		seat := roster.Seats[turn%len(roster.Seats)]
 		attempt, cancel := context.WithTimeout(ctx, gossipTimeout)

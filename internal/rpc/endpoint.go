@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"strake/internal/buffer"
+	"strake/internal/wait"
 )
 
 // Lane picks the connection that a method travels on.
@@ -97,7 +98,7 @@ func (e *Endpoint) accept(listener net.Listener) {
 		if err == nil {
 			greetings <- struct{}{}
 			go e.serve(conn, func() { <-greetings })
-		} else if Sleep(e.ctx, pauseAfterError) != nil {
+		} else if wait.Sleep(e.ctx, pauseAfterError) != nil {
 			return
 		}
 	}
@@ -181,19 +182,4 @@ func (c Call) Fail(err error) {
 		return
 	}
 	c.out.push(c.id, uint16(CodeOf(err)), []byte(err.Error()), nil, false)
-}
-
-// Sleep waits for d, or returns ctx's error if that ends first.
-func Sleep(ctx context.Context, d time.Duration) error {
-	if d <= 0 {
-		return ctx.Err()
-	}
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"strake/internal/buffer"
+	"strake/internal/wait"
 )
 
 const (
@@ -154,7 +155,7 @@ func (l *link) run() {
 	}
 	if err != nil {
 		l.fail(Unreachable, err)
-		_ = Sleep(endpoint.ctx, redialPause)
+		_ = wait.Sleep(endpoint.ctx, redialPause)
 		return
 	}
 	l.mu.Lock()

@@ -12,6 +12,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"strake/internal/wait"
 )
 
 const (
@@ -30,7 +32,7 @@ func Adopt(original net.Conn) net.Conn {
 		return original
 	}
 	c := &conn{poller: p, local: tcp.LocalAddr(), remote: tcp.RemoteAddr()}
-	c.reading.wake, c.writing.wake = make(chan struct{}, 1), make(chan struct{}, 1)
+	c.reading.wake, c.writing.wake = wait.NewSignal(), wait.NewSignal()
 	c.reading.ready.Store(true)
 
 	raw, err := tcp.SyscallConn()
@@ -63,7 +65,7 @@ type conn struct {
 type direction struct {
 	turn  sync.Mutex
 	ready atomic.Bool // A system call is worth trying.
-	wake  chan struct{}
+	wake  wait.Signal
 
 	// A deadline is moved far more often than it is met, so the timer is left
 	// alone unless it would be late.
@@ -77,14 +79,7 @@ type direction struct {
 func (d *direction) notify() {
 	if !d.ready.Load() {
 		d.ready.Store(true)
-		d.rouse()
-	}
-}
-
-func (d *direction) rouse() {
-	select {
-	case d.wake <- struct{}{}:
-	default:
+		d.wake.Notify()
 	}
 }
 
@@ -123,7 +118,7 @@ func (c *conn) armTimer(d *direction) {
 	wait := time.Until(d.deadline)
 	if d.timerAt = (time.Time{}); wait <= 0 {
 		d.expired.Store(true)
-		d.rouse()
+		d.wake.Notify()
 		return
 	}
 	d.timerAt, d.timer = d.deadline, time.AfterFunc(wait, func() {
@@ -240,7 +235,7 @@ func (c *conn) Close() error {
 			d.timer.Stop()
 		}
 		d.timerMu.Unlock()
-		d.rouse()
+		d.wake.Notify()
 	}
 	c.poller.remove(c)
 	return c.failure("close", unix.Close(c.fd))

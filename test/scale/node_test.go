@@ -13,6 +13,7 @@ import (
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 	"strake/internal/wire"
 )
 
@@ -57,7 +58,7 @@ func (n *node) kill() {
 }
 
 func (n *node) every(interval time.Duration, call func(context.Context)) {
-	for range rpc.Beats(n.ctx, interval) {
+	for range wait.Beats(n.ctx, interval) {
 		ctx, cancel := context.WithTimeout(n.ctx, time.Second)
 		call(ctx)
 		cancel()
@@ -77,7 +78,7 @@ func (n *node) watchMap() {
 // answer serves a procedure under the node's lock.
 func answer[Request, Response any](n *node, procedure rpc.Procedure[Request, Response], takes time.Duration, do func(Request) Response) {
 	procedure.Serve(n.endpoint, func(ctx context.Context, request Request) (Response, error) {
-		err := rpc.Sleep(ctx, takes)
+		err := wait.Sleep(ctx, takes)
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		return do(request), err
@@ -182,7 +183,7 @@ func (n *node) fillRange(claim partition.Claim, extents int) error {
 func insist[Request, Response any](n *node, procedure rpc.Procedure[Request, Response], request Request) (Response, error) {
 	for {
 		response, err := procedure.Call(n.ctx, n.leader, request)
-		if err == nil || rpc.CodeOf(err) == rpc.Fenced || rpc.Sleep(n.ctx, retryPause) != nil {
+		if err == nil || rpc.CodeOf(err) == rpc.Fenced || wait.Sleep(n.ctx, retryPause) != nil {
 			return response, err
 		}
 	}

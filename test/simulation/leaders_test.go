@@ -9,6 +9,7 @@ import (
 	rangemanager "strake/internal/partition/manager"
 	"strake/internal/rpc"
 	streammanager "strake/internal/stream/manager"
+	"strake/internal/wait"
 )
 
 var coordinatorAddrs = []string{"coordinator1", "coordinator2", "coordinator3"}
@@ -114,5 +115,5 @@ func (t *distantTerm) travel(ctx context.Context) error {
 	if !t.started.Load() {
 		return nil
 	}
-	return rpc.Sleep(ctx, t.c.dice.upTo(t.c.Latency+time.Duration(t.c.leaders.syncDelay.Load())))
+	return wait.Sleep(ctx, t.c.dice.upTo(t.c.Latency+time.Duration(t.c.leaders.syncDelay.Load())))
 }

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"strake/internal/partition"
-	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 const (
@@ -32,7 +32,7 @@ func (l load) start(c *cluster, seed uint64) (stop func()) {
 	for i := range clients {
 		u := &user{load: l, front: c.fronts[i%len(c.fronts)], names: names, random: rand.New(rand.NewPCG(seed, uint64(100+i)))}
 		group.Go(func() {
-			for rpc.Sleep(ctx, upTo(u.random, maxThinkTime)) == nil {
+			for wait.Sleep(ctx, upTo(u.random, maxThinkTime)) == nil {
 				u.step(ctx)
 			}
 		})

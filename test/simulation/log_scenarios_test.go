@@ -11,6 +11,7 @@ import (
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 const scenarioLatency = 500 * time.Microsecond
@@ -41,7 +42,7 @@ func (c *cluster) repeat(step func(context.Context)) (stop func()) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	var running sync.WaitGroup
 	running.Go(func() {
-		for rpc.Sleep(ctx, 5*time.Millisecond) == nil {
+		for wait.Sleep(ctx, 5*time.Millisecond) == nil {
 			step(ctx)
 		}
 	})

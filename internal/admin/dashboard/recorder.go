@@ -11,6 +11,7 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -35,7 +36,7 @@ var (
 func Introduce(ctx context.Context, leader rpc.Caller, self coordinator.Member) {
 	for ctx.Err() == nil {
 		_, _ = introduce.Call(ctx, leader, self) // There is always the next time.
-		_ = rpc.Sleep(ctx, introduceEvery)
+		_ = wait.Sleep(ctx, introduceEvery)
 	}
 }
 
@@ -58,7 +59,7 @@ func (s *Service) Start(term coordinator.Term, ranges func() partition.ClusterSt
 	r := &Recorder{client: *s.client, turn: make(chan struct{}, 1), frontends: map[string]acquaintance{}}
 	s.office.Occupy(term, r)
 	go func(ctx context.Context) {
-		for rpc.Sleep(ctx, interval) == nil {
+		for wait.Sleep(ctx, interval) == nil {
 			if busy(ranges().Servers) {
 				_ = r.withHistory(ctx, func(*History) {}) // A gap in the history says as much.
 			}

@@ -24,7 +24,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/chaos/history"
-	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -214,7 +214,7 @@ func (t *task) freshValue() history.Value { return history.Value(t.lastValue.Add
 // insist repeats an attempt until it has a definite answer, or the task's time is up.
 func (t *task) insist(attempt func() history.Op) history.Op {
 	for {
-		if op := attempt(); op.Outcome.Definite() || rpc.Sleep(t.ctx, insistPause) != nil {
+		if op := attempt(); op.Outcome.Definite() || wait.Sleep(t.ctx, insistPause) != nil {
 			return op
 		}
 	}

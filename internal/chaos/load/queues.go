@@ -8,7 +8,7 @@ import (
 
 	"strake/internal/chaos/check"
 	"strake/internal/chaos/history"
-	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -58,7 +58,7 @@ func (t *task) drainQueue() {
 			return
 		}
 		if len(received.Items) == 0 {
-			_ = rpc.Sleep(t.ctx, drainPause)
+			_ = wait.Sleep(t.ctx, drainPause)
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"strake/internal/admin"
 	"strake/internal/chaos/history"
 	"strake/internal/fault"
-	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 // Kind is a way to do harm.
@@ -109,7 +109,7 @@ func (i *injection) harm(kind Kind, victims []string) error {
 }
 
 func (i *injection) wait() error {
-	_ = rpc.Sleep(i.ctx, i.hold) // If the run ends, so does the fault.
+	_ = wait.Sleep(i.ctx, i.hold) // If the run ends, so does the fault.
 	return nil
 }
 
@@ -245,7 +245,7 @@ func (i *injection) havoc(victims []string) error {
 	for own := range slices.Chunk(others, (len(others)+lanes-1)/lanes) {
 		harm(0, func(lane *injection) (err error) {
 			for began := time.Now(); err == nil && time.Since(began) < i.hold && i.ctx.Err() == nil; {
-				_ = rpc.Sleep(i.ctx, between(lane.random, 0, longest/2))
+				_ = wait.Sleep(i.ctx, between(lane.random, 0, longest/2))
 				lane.hold = between(lane.random, 0, longest)
 				err = lane.harm(pick(lane.random, []Kind{Kill, Pause, Cut, CutOneWay, CutPartly}), []string{pick(lane.random, own)})
 			}

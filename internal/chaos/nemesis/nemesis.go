@@ -26,6 +26,7 @@ import (
 	"strake/internal/node"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 const (
@@ -242,7 +243,7 @@ func await(ctx context.Context, what string, check func() error) error {
 		if _, hopeless := errors.AsType[permanent](err); err == nil || hopeless {
 			return err
 		}
-		if time.Since(began) > patience || rpc.Sleep(ctx, pollInterval) != nil {
+		if time.Since(began) > patience || wait.Sleep(ctx, pollInterval) != nil {
 			return fmt.Errorf("waited %s for %s: %w", time.Since(began).Round(time.Second), what, err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"strake/internal/chaos/history"
 	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -25,9 +26,9 @@ const (
 func (n *Nemesis) Reshape(ctx context.Context, seed uint64, rest time.Duration) {
 	for random := rand.New(rand.NewPCG(seed, 1)); ctx.Err() == nil; {
 		if !n.reshapeOnce(ctx, random) {
-			_ = rpc.Sleep(ctx, pollInterval/4)
+			_ = wait.Sleep(ctx, pollInterval/4)
 		}
-		_ = rpc.Sleep(ctx, between(random, 0, rest+1))
+		_ = wait.Sleep(ctx, between(random, 0, rest+1))
 	}
 }
 

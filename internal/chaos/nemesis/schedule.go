@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -74,7 +74,7 @@ func (n *Nemesis) Play(ctx context.Context, round Round) error {
 	var injecting errgroup.Group
 	for i, f := range round.Faults {
 		injecting.Go(func() error {
-			_ = rpc.Sleep(ctx, time.Duration(i)*round.Stagger)
+			_ = wait.Sleep(ctx, time.Duration(i)*round.Stagger)
 			return n.Inject(ctx, f)
 		})
 	}
@@ -92,5 +92,5 @@ func (n *Nemesis) Play(ctx context.Context, round Round) error {
 			return err
 		}
 	}
-	return rpc.Sleep(ctx, calm)
+	return wait.Sleep(ctx, calm)
 }

@@ -60,7 +60,7 @@ type report struct {
 type action uint8
 
 const (
-	wait   action = iota // Ask again later.
+	holdOn action = iota // Ask again later.
 	follow               // Have the donor commit something, and then copy its state.
 	raise                // Have the running members move to term, and ask again.
 	adopt                // Copy the donor's state, and start at term.
@@ -71,7 +71,7 @@ type decision struct {
 	action action
 	donor  int // Index of a report.
 	term   uint64
-	reason string // For wait.
+	reason string // For holdOn.
 
 	// grace is how long the same decision should have stood before it is acted on.
 	grace time.Duration

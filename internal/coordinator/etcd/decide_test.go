@@ -52,7 +52,7 @@ func TestDecide(t *testing.T) {
 		"force never founds a fresh": {[]report{blank, blank, blank, gone, gone}, 1, decision{}},
 	} {
 		got := decide(tc.reports, 0, tc.forced)
-		if got.action == wait && got.reason == "" {
+		if got.action == holdOn && got.reason == "" {
 			t.Errorf("%s: waits without saying why", name)
 		}
 		if got.reason = ""; got != tc.want {
@@ -96,10 +96,10 @@ func checkNeverForgets(t *testing.T, seats, took, answering, bad int, badDisk re
 		return
 	}
 	d := decide(reports, 0, 0)
-	if d.action != wait && (d.action != adopt || reports[d.donor].End != current.End) {
+	if d.action != holdOn && (d.action != adopt || reports[d.donor].End != current.End) {
 		t.Fatalf("%+v loses the commit, given %+v", d, reports)
 	}
-	if d.action == wait && answering == 1<<seats-1 {
+	if d.action == holdOn && answering == 1<<seats-1 {
 		t.Fatalf("waits though all answer: %+v", reports)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -59,7 +60,7 @@ func (c *Coordinator) rejoin(ctx context.Context) error {
 		}
 		raiseTo = 0
 		switch {
-		case d.action == wait || time.Since(since) < d.grace:
+		case d.action == holdOn || time.Since(since) < d.grace:
 			c.setWaiting(reason)
 			if time.Since(since) >= logWaitAfter && time.Since(logged) >= logWaitEvery {
 				c.config.Log.Warn("not voting yet", "reason", reason)
@@ -75,7 +76,7 @@ func (c *Coordinator) rejoin(ctx context.Context) error {
 			c.setWaiting(err.Error())
 			c.config.Log.Info("catching up failed; trying again", "error", err)
 		}
-		if err := rpc.Sleep(ctx, surveyInterval); err != nil {
+		if err := wait.Sleep(ctx, surveyInterval); err != nil {
 			return err
 		}
 	}

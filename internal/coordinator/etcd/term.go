@@ -13,6 +13,7 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 	"strake/internal/wire"
 )
 
@@ -49,7 +50,7 @@ type term struct {
 	founding uint64
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
-	wake     chan struct{}
+	wake     wait.Signal
 
 	revision    int64 // Of the guard, as we last wrote it. Used by one goroutine at a time.
 	uncompacted int
@@ -68,7 +69,7 @@ type change struct {
 
 // claim begins the next term. If it cannot, the term that it returns has ended.
 func claim(ctx context.Context, m *member) *term {
-	t := &term{member: m, wake: make(chan struct{}, 1)}
+	t := &term{member: m, wake: wait.NewSignal()}
 	t.ctx, t.cancel = context.WithCancelCause(ctx)
 	ctx, cancel := context.WithTimeout(t.ctx, claimTimeout)
 	defer cancel()
@@ -151,7 +152,7 @@ func (t *term) Submit(ops ...coordinator.Op) {
 		return
 	}
 	t.queue = append(t.queue, next)
-	t.nudge()
+	t.wake.Notify()
 }
 
 // Sync waits for a round that starts after the call. One that is under way may
@@ -160,7 +161,7 @@ func (t *term) Sync(ctx context.Context) error {
 	t.mu.Lock()
 	if len(t.queue) == 0 {
 		t.queue = append(t.queue, change{})
-		t.nudge()
+		t.wake.Notify()
 	}
 	last := &t.queue[len(t.queue)-1]
 	if last.synced == nil {
@@ -175,13 +176,6 @@ func (t *term) Sync(ctx context.Context) error {
 		return rpc.Errorf(rpc.Unknown, "term %d has ended: %v", t.epoch, context.Cause(t.ctx))
 	case <-ctx.Done():
 		return rpc.Errorf(rpc.Unknown, "waiting for etcd: %v", context.Cause(ctx))
-	}
-}
-
-func (t *term) nudge() {
-	select {
-	case t.wake <- struct{}{}:
-	default:
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"strake/internal/object/account"
 	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -63,7 +64,7 @@ func (d *directory) run(ctx context.Context) {
 			d.log.Info("cannot load the accounts at present", "error", err)
 		}
 		failing = err != nil
-		if rpc.Sleep(ctx, loadPause) != nil {
+		if wait.Sleep(ctx, loadPause) != nil {
 			return
 		}
 		if !failing {

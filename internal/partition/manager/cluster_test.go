@@ -19,6 +19,7 @@ import (
 	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 var (
@@ -259,7 +260,7 @@ func (s *server) step(ctx context.Context, procedure string) error {
 	if hook != nil {
 		hook(procedure, s)
 	}
-	if err := rpc.Sleep(ctx, stepTime); err != nil {
+	if err := wait.Sleep(ctx, stepTime); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -367,7 +368,7 @@ func (s *server) sendHeartbeats(ctx context.Context, leader rpc.Caller) {
 			}
 			s.clusterTime = time.Unix(0, orders.ClusterTime)
 		})
-		_ = rpc.Sleep(ctx, partition.HeartbeatInterval)
+		_ = wait.Sleep(ctx, partition.HeartbeatInterval)
 	}
 }
 

@@ -26,6 +26,7 @@ import (
 	"strake/internal/partition/balancer"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 const (
@@ -91,7 +92,7 @@ type Manager struct {
 	began   time.Time
 	streams Streams
 	routes  *publisher
-	wake    chan struct{} // Asks for a reconciliation ahead of the next tick.
+	wake    wait.Signal // Asks for a reconciliation ahead of the next tick.
 
 	mu       sync.Mutex
 	settings settings
@@ -116,7 +117,7 @@ func (s *Service) Start(term coordinator.Term, streams Streams) (*Manager, error
 	now := time.Now()
 	m := &Manager{
 		Config: s.config, term: term, began: now, streams: streams,
-		wake:       make(chan struct{}, 1),
+		wake:       wait.NewSignal(),
 		byID:       map[partition.RangeID]*entry{},
 		servers:    map[string]*server{},
 		liveness:   liveness.New[string](livenessLimits),
@@ -172,12 +173,7 @@ func (m *Manager) locked(f func()) {
 	f()
 }
 
-func (m *Manager) reconcileSoon() {
-	select {
-	case m.wake <- struct{}{}:
-	default:
-	}
-}
+func (m *Manager) reconcileSoon() { m.wake.Notify() }
 
 func (m *Manager) signalProgress() {
 	if m.progress != nil {

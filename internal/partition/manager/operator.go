@@ -10,6 +10,7 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -243,7 +244,7 @@ func (m *Manager) setBalancing(ctx context.Context, on bool) (rpc.None, error) {
 // awaitRollCall waits until the servers have had time to find this manager, so
 // that a command is not refused for naming one that is about to report.
 func (m *Manager) awaitRollCall(ctx context.Context) error {
-	if wait := livenessLimits.Grace + partition.HeartbeatInterval - time.Since(m.began); wait > 0 && rpc.Sleep(ctx, wait) != nil {
+	if left := livenessLimits.Grace + partition.HeartbeatInterval - time.Since(m.began); left > 0 && wait.Sleep(ctx, left) != nil {
 		return errNotLeading
 	}
 	return nil

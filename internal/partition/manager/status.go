@@ -10,6 +10,7 @@ import (
 	"strake/internal/partition/balancer"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -153,7 +154,7 @@ func (m *Manager) locate(ctx context.Context, key []byte) (partition.Location, e
 		if c := location.Range.Condition; c == partition.RangeServing || c == partition.RangeReadOnly {
 			location.LogReplicas = m.logReplicas(patience, location.Range.Range)
 		}
-		if len(location.LogReplicas) > 0 || rpc.Sleep(patience, tickInterval) != nil {
+		if len(location.LogReplicas) > 0 || wait.Sleep(patience, tickInterval) != nil {
 			return location, m.confirm(ctx)
 		}
 	}

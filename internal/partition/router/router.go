@@ -18,6 +18,7 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -132,17 +133,8 @@ func (r *Router) hold(ctx context.Context, expired <-chan struct{}, tried *route
 	case <-ctx.Done():
 	}
 	// With no time left, another attempt could only turn "not applied" into "unknown".
-	if ctx.Err() != nil || isClosed(expired) {
+	if ctx.Err() != nil || wait.Closed(expired) {
 		return rpc.Errorf(rpc.Unavailable, "the range is not being served: %v", cause)
 	}
 	return nil
-}
-
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 	"strake/internal/wire"
 )
 
@@ -26,7 +27,7 @@ type route struct {
 	superseded chan struct{} // Closed once the current table no longer has this route.
 }
 
-func (r *route) isSuperseded() bool { return isClosed(r.superseded) }
+func (r *route) isSuperseded() bool { return wait.Closed(r.superseded) }
 
 // table is one version of the range map. It never changes once it is in use.
 type table struct {
@@ -82,7 +83,7 @@ func (r *Router) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		if err := r.watch(ctx); err != nil {
 			r.config.Log.Debug("could not refresh the range map", "error", err)
-			_ = rpc.Sleep(ctx, pauseAfterError)
+			_ = wait.Sleep(ctx, pauseAfterError)
 		}
 	}
 }

@@ -118,7 +118,7 @@ func (s *Server) survey() {
 		if active <= s.budget.memtableBytes/2 {
 			break
 		}
-		signal(largest.r.upkeep.checkpointWanted)
+		largest.r.upkeep.checkpointWanted.Notify()
 		active -= largest.bytes
 	}
 }

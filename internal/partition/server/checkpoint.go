@@ -10,6 +10,7 @@ import (
 	"strake/internal/partition/lsm"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 	"strake/internal/wire"
 )
 
@@ -34,11 +35,11 @@ type upkeep struct {
 	stop  context.CancelFunc
 	began time.Duration
 
-	checkpointWanted, compactionWanted, collectionWanted chan struct{}
+	checkpointWanted, compactionWanted, collectionWanted wait.Signal
 
 	warmed chan struct{} // Closed once the cache has been.
 
-	flushTurn, compactTurn, collectTurn, rootTurn slots
+	flushTurn, compactTurn, collectTurn, rootTurn wait.Slots
 
 	flushed   uint64       // The tables cover the log up to here. Guarded by Range.mu.
 	overgrown atomic.Bool  // It has maxRuns.
@@ -47,19 +48,9 @@ type upkeep struct {
 
 func (u *upkeep) init(ctx context.Context) {
 	u.ctx, u.stop = context.WithCancel(ctx)
-	u.checkpointWanted, u.compactionWanted, u.collectionWanted = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
+	u.checkpointWanted, u.compactionWanted, u.collectionWanted = wait.NewSignal(), wait.NewSignal(), wait.NewSignal()
 	u.warmed = make(chan struct{})
-	u.flushTurn, u.compactTurn, u.collectTurn, u.rootTurn = newSlots(1), newSlots(1), newSlots(1), newSlots(1)
-}
-
-// await reports false once ctx has ended.
-func await(ctx context.Context, wanted <-chan struct{}) bool {
-	select {
-	case <-wanted:
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
+	u.flushTurn, u.compactTurn, u.collectTurn, u.rootTurn = wait.NewSlots(1), wait.NewSlots(1), wait.NewSlots(1), wait.NewSlots(1)
 }
 
 // promptUpkeep starts whatever is due.
@@ -70,14 +61,14 @@ func (r *Range) promptUpkeep(now time.Duration) {
 	r.mu.Unlock()
 
 	if unflushed.stale(now, r.claim.Range) || r.log.Retired() >= maxRetiredLogExtents {
-		signal(r.upkeep.checkpointWanted)
+		r.upkeep.checkpointWanted.Notify()
 	}
 	r.upkeep.overgrown.Store(r.tree.Stats().Runs >= maxRuns)
 	if r.tree.CompactionUrgency(r.compactionMode()) > 0 || r.tables.hasLingering() {
-		signal(r.upkeep.compactionWanted)
+		r.upkeep.compactionWanted.Notify()
 	}
 	if collectionDue {
-		signal(r.upkeep.collectionWanted)
+		r.upkeep.collectionWanted.Notify()
 	}
 }
 
@@ -93,11 +84,11 @@ func (r *Range) hurried() bool {
 func (r *Range) runCheckpoints() {
 	// The first one lets go of the log that an earlier owner left.
 	if r.log.Retired() > 0 {
-		signal(r.upkeep.checkpointWanted)
+		r.upkeep.checkpointWanted.Notify()
 	}
-	for await(r.ctx, r.upkeep.checkpointWanted) {
+	for wait.For(r.ctx, r.upkeep.checkpointWanted) {
 		_ = r.persevere(r.upkeep.ctx, "writing a checkpoint", func() error { // It fails only as the range closes.
-			return r.server.flushing.run(r.upkeep.ctx, r.rollAndCheckpoint)
+			return inTurn(r.upkeep.ctx, r.server.flushing, r.rollAndCheckpoint)
 		})
 	}
 }
@@ -112,14 +103,14 @@ func (r *Range) checkpointNow(context.Context) (rpc.None, error) {
 	defer r.upkeep.awaited.Add(-1)
 	err := r.rollAndCheckpoint()
 	if err != nil {
-		signal(r.upkeep.checkpointWanted) // It may have left memtables frozen.
+		r.upkeep.checkpointWanted.Notify() // It may have left memtables frozen.
 	}
 	return rpc.None{}, err
 }
 
 // rollAndCheckpoint first moves the log to a new extent, so that all the old ones can go.
 func (r *Range) rollAndCheckpoint() error {
-	return r.upkeep.flushTurn.run(r.upkeep.ctx, func() error {
+	return inTurn(r.upkeep.ctx, r.upkeep.flushTurn, func() error {
 		r.mu.Lock()
 		logged := r.unflushed.bytes > 0
 		r.mu.Unlock()
@@ -137,7 +128,7 @@ func (r *Range) checkpoint(ctx context.Context) error {
 		return err
 	}
 	r.server.counters.checkpoints.Add(1)
-	signal(r.server.surveyNow)
+	r.server.surveyNow.Notify()
 	return r.commitRoot(ctx, r.set.Commit)
 }
 
@@ -148,10 +139,7 @@ func (r *Range) flush(ctx context.Context) error {
 	through := r.applied
 	r.tree.Freeze()
 	r.unflushed.bytes = 0
-	select { // Whatever asked for a checkpoint until now gets this one.
-	case <-r.upkeep.checkpointWanted:
-	default:
-	}
+	r.upkeep.checkpointWanted.Clear() // Whatever asked for a checkpoint until now gets this one.
 	// Reads see all that is in tables, so only durable records may go there.
 	if r.durable >= through {
 		durable <- nil
@@ -185,7 +173,7 @@ func (r *Range) flush(ctx context.Context) error {
 // extents that this leaves unneeded. The tables may be ahead of the log position
 // that goes with them, which is harmless: replaying a record twice changes nothing.
 func (r *Range) commitRoot(ctx context.Context, commit func(root []byte, drop []stream.ExtentID) error) error {
-	return r.upkeep.rootTurn.run(ctx, func() error {
+	return inTurn(ctx, r.upkeep.rootTurn, func() error {
 		r.mu.Lock()
 		next := root{
 			Format: format, Logged: r.upkeep.flushed, Clock: ticks(r.clock.Load()),
@@ -209,18 +197,18 @@ func (r *Range) warm() {
 
 func (r *Range) runCompactions() {
 	ctx := r.upkeep.ctx
-	if !await(ctx, r.upkeep.warmed) {
+	if !wait.For(ctx, r.upkeep.warmed) {
 		return
 	}
 	if r.tree.CompactionUrgency(lsm.Frugal) < 1 {
-		_ = rpc.Sleep(ctx, settleAfterOpen)
+		_ = wait.Sleep(ctx, settleAfterOpen)
 	}
-	for await(ctx, r.upkeep.compactionWanted) {
+	for wait.For(ctx, r.upkeep.compactionWanted) {
 		_ = r.persevere(ctx, "compacting", func() error { // It fails only as the range closes.
-			return r.server.compacting.run(ctx, func() error { return r.compact(ctx, r.compactionMode()) })
+			return inTurn(ctx, r.server.compacting, func() error { return r.compact(ctx, r.compactionMode()) })
 		})
 		if r.tree.CompactionUrgency(r.compactionMode()) > 0 {
-			signal(r.upkeep.compactionWanted)
+			r.upkeep.compactionWanted.Notify()
 		}
 	}
 }
@@ -238,7 +226,7 @@ func (r *Range) compactionMode() lsm.Mode {
 }
 
 func (r *Range) compact(ctx context.Context, mode lsm.Mode) error {
-	return r.upkeep.compactTurn.run(ctx, func() error {
+	return inTurn(ctx, r.upkeep.compactTurn, func() error {
 		err := r.tables.track(ctx, func(ctx context.Context) error { return r.tree.Compact(ctx, mode) })
 		if err != nil {
 			return err

@@ -3,6 +3,8 @@ package server
 import (
 	"sync/atomic"
 	"time"
+
+	"strake/internal/wait"
 )
 
 // ticks is a time in units of 100 ns since 1970. Zero stands for no time at all.
@@ -74,9 +76,7 @@ func (c *clusterClock) correct(unixNanos int64, askedAt time.Duration) {
 	if time.Duration(atStart-c.atStart.Load()).Abs() > clockTolerance+roundTrip {
 		c.atStart.Store(atStart)
 	}
-	select {
-	case <-c.checked:
-	default:
+	if !wait.Closed(c.checked) {
 		close(c.checked) // Only the heartbeats take readings.
 	}
 }

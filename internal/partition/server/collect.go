@@ -15,6 +15,7 @@ import (
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/stream/client"
+	"strake/internal/wait"
 )
 
 const (
@@ -86,16 +87,13 @@ func (r *Range) touchBlobs() {
 
 func (r *Range) runCollections() {
 	ctx := r.upkeep.ctx
-	_ = rpc.Sleep(ctx, settleAfterOpen)
-	for await(ctx, r.upkeep.collectionWanted) {
-		err := r.server.collecting.run(ctx, func() error { return r.collect(ctx) })
+	_ = wait.Sleep(ctx, settleAfterOpen)
+	for wait.For(ctx, r.upkeep.collectionWanted) {
+		err := inTurn(ctx, r.server.collecting, func() error { return r.collect(ctx) })
 		if err != nil && ctx.Err() == nil {
 			r.logger.Warn("could not collect garbage", "error", err)
 		}
-		select { // Surveys during the collection saw it as still due.
-		case <-r.upkeep.collectionWanted:
-		default:
-		}
+		r.upkeep.collectionWanted.Clear() // Surveys during the collection saw it as still due.
 	}
 }
 
@@ -119,7 +117,7 @@ func (r *Range) collectNow(context.Context) (rpc.None, error) {
 // collect deletes expired rows, drops the blob extents that no row needs, and
 // moves the rows' data out of those that are mostly garbage.
 func (r *Range) collect(ctx context.Context) error {
-	return r.upkeep.collectTurn.run(ctx, func() error {
+	return inTurn(ctx, r.upkeep.collectTurn, func() error {
 		r.server.counters.collections.Add(1)
 		extents, err := r.blobExtents()
 		var found census

@@ -150,7 +150,7 @@ func (r *Range) checkReady(j *job) error {
 		return rpc.Errorf(rpc.Unavailable, "range %d cannot reach three racks", r.claim.Range)
 	case s.memtableBytes.Load() > s.budget.memtableBytes || r.upkeep.overgrown.Load():
 		s.counters.stalled.Add(1)
-		signal(s.surveyNow)
+		s.surveyNow.Notify()
 		return rpc.Errorf(rpc.Unavailable, "range %d is waiting for its tables to be written", r.claim.Range)
 	}
 	return nil
@@ -210,7 +210,7 @@ func (r *Range) apply(sequence uint64, record *record, now time.Duration) error 
 	r.garbage.expect(record.nextExpiry)
 	r.server.memtableBytes.Add(int64(len(record.batch)))
 	if limit := r.server.budget.flushBytes; r.unflushed.add(int64(len(record.batch)), now, limit) {
-		signal(r.upkeep.checkpointWanted)
+		r.upkeep.checkpointWanted.Notify()
 	}
 	return nil
 }

@@ -7,13 +7,14 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const heartbeatTimeout = time.Second
 
 func (s *Server) runHeartbeats() {
 	var sample []partition.RangeID
-	for range rpc.Beats(s.ctx, partition.HeartbeatInterval) {
+	for range wait.Beats(s.ctx, partition.HeartbeatInterval) {
 		askedAt := s.clock.uptime()
 		ctx, cancel := context.WithTimeout(s.ctx, heartbeatTimeout)
 		orders, err := partition.Heartbeat.Call(ctx, s.config.Leader, s.report(sample))

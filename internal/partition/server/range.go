@@ -13,6 +13,7 @@ import (
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/stream/client"
+	"strake/internal/wait"
 )
 
 const (
@@ -76,14 +77,7 @@ func newRange(s *Server, assigned partition.Range) *Range {
 
 func (r *Range) state() partition.RangeState { return partition.RangeState(r.phase.Load()) }
 
-func (r *Range) isOpen() bool {
-	select {
-	case <-r.opened:
-		return true
-	default:
-		return false
-	}
-}
+func (r *Range) isOpen() bool { return wait.Closed(r.opened) }
 
 func (r *Range) awaitOpen(ctx context.Context) error {
 	select {
@@ -122,7 +116,7 @@ func (r *Range) live() {
 // open takes the range over from whoever had it, dead or alive.
 func (r *Range) open() error {
 	began := time.Now()
-	if !await(r.ctx, r.server.clock.checked) {
+	if !wait.For(r.ctx, r.server.clock.checked) {
 		return context.Cause(r.ctx)
 	}
 	set, roots, err := r.server.config.Streams.Acquire(r.ctx, stream.Owner{Set: stream.SetID(r.claim.Range), Epoch: r.claim.Epoch})
@@ -201,7 +195,7 @@ func (r *Range) persevere(ctx context.Context, what string, step func() error) e
 		if err == nil {
 			return nil
 		}
-		if rpc.Sleep(ctx, retryPause) != nil {
+		if wait.Sleep(ctx, retryPause) != nil {
 			return rpc.Errorf(rpc.Unavailable, "%s: %v", what, err)
 		}
 		if failures%complainEvery == 0 {
@@ -253,7 +247,7 @@ func (r *Range) serve() {
 		j.arrived = r.server.clock.uptime() // This wait says nothing about congestion.
 		r.server.workers.start(j)
 	}
-	signal(r.server.surveyNow)
+	r.server.surveyNow.Notify()
 }
 
 // release hands the range back with everything in its tables, so that the next
@@ -271,7 +265,7 @@ func (r *Range) release(context.Context) (rpc.None, error) {
 	defer r.end(rpc.Errorf(rpc.NotOwner, "it was released"))
 
 	r.upkeep.stop()
-	err := r.upkeep.flushTurn.run(r.ctx, func() error {
+	err := inTurn(r.ctx, r.upkeep.flushTurn, func() error {
 		if err := r.flush(r.ctx); err != nil {
 			return err
 		}
@@ -322,7 +316,7 @@ func (r *Range) middle(ctx context.Context) ([]byte, error) {
 func (r *Range) describe(ctx context.Context) (partition.Description, error) {
 	const patience, pause = time.Second, 10 * time.Millisecond
 	replicas := r.log.Replicas()
-	for waited := time.Duration(0); replicas == nil && waited < patience && rpc.Sleep(ctx, pause) == nil; waited += pause {
+	for waited := time.Duration(0); replicas == nil && waited < patience && wait.Sleep(ctx, pause) == nil; waited += pause {
 		replicas = r.log.Replicas()
 	}
 	return partition.Description{LogReplicas: replicas}, nil

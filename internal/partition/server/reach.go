@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"strake/internal/partition"
-	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 func (s *Server) runReachChecks() {
 	var witness *Range
 	var failingSince time.Time
-	for pause := reachCheckInterval; rpc.Sleep(s.ctx, pause) == nil; {
+	for pause := reachCheckInterval; wait.Sleep(s.ctx, pause) == nil; {
 		// Keeping to one log gives it time to get away from replicas that are merely dead.
 		if witness == nil || witness.state() != partition.Serving {
 			witness = s.anyServing()

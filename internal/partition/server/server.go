@@ -26,6 +26,7 @@ import (
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/stream/client"
+	"strake/internal/wait"
 )
 
 // Config is what a Server needs.
@@ -59,9 +60,9 @@ type Server struct {
 	joined   atomic.Bool
 	cutOff   atomic.Bool // From the other storage nodes.
 
-	flushing, compacting, collecting slots
+	flushing, compacting, collecting wait.Slots
 	memtableBytes                    atomic.Int64 // Of all ranges; exact at each survey, and an estimate between.
-	surveyNow                        chan struct{}
+	surveyNow                        wait.Signal
 
 	ranges atomic.Pointer[map[partition.RangeID]*Range] // Replaced under mu, never changed.
 
@@ -74,8 +75,8 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{
 		config: config, boot: rand.Uint64(), budget: divide(config.MemoryBytes), clock: newClusterClock(config.WallClock),
-		flushing: newSlots(maxFlushes), compacting: newSlots(maxCompactions), collecting: newSlots(1),
-		surveyNow: make(chan struct{}, 1), opened: map[partition.RangeID]stream.Epoch{},
+		flushing: wait.NewSlots(maxFlushes), compacting: wait.NewSlots(maxCompactions), collecting: wait.NewSlots(1),
+		surveyNow: wait.NewSignal(), opened: map[partition.RangeID]stream.Epoch{},
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.cache = lsm.NewCache(s.budget.cacheBytes)
@@ -204,26 +205,11 @@ func obey[Response any](
 	}
 }
 
-// signal wakes whoever waits on a channel with room for one.
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
+// inTurn calls work while holding one of the slots.
+func inTurn(ctx context.Context, slots wait.Slots, work func() error) error {
+	if err := slots.Acquire(ctx); err != nil {
+		return rpc.Errorf(rpc.Unavailable, "%v", err)
 	}
-}
-
-// slots is a semaphore. Unlike a mutex it may be held across I/O.
-type slots chan struct{}
-
-func newSlots(n int) slots { return make(slots, n) }
-
-// run calls work while holding a slot.
-func (s slots) run(ctx context.Context, work func() error) error {
-	select {
-	case s <- struct{}{}:
-		defer func() { <-s }()
-		return work()
-	case <-ctx.Done():
-		return rpc.Errorf(rpc.Unavailable, "%v", context.Cause(ctx))
-	}
+	defer slots.Release()
+	return work()
 }

@@ -6,6 +6,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"strake/internal/wait"
 )
 
 type conn struct {
@@ -29,7 +31,7 @@ func (c *conn) Read(b []byte) (int, error) {
 		expired = time.After(time.Until(c.deadline))
 	}
 	c.mu.Unlock()
-	for !isClosed(c.closed) {
+	for !wait.Closed(c.closed) {
 		var arrived <-chan time.Time
 		wake := c.network.obstacle(c.in.route)
 		if wake == nil {
@@ -56,20 +58,11 @@ func (c *conn) Read(b []byte) (int, error) {
 }
 
 func (c *conn) Write(b []byte) (int, error) {
-	if isClosed(c.closed) {
+	if wait.Closed(c.closed) {
 		return 0, net.ErrClosed
 	}
 	c.out.put(b, c.network.latencyOf(c.out.route))
 	return len(b), nil
-}
-
-func isClosed(signal <-chan struct{}) bool {
-	select {
-	case <-signal:
-		return true
-	default:
-		return false
-	}
 }
 
 func (c *conn) Close() error {

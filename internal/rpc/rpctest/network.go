@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 // Anywhere stands for every address in Cut.
@@ -81,7 +82,7 @@ func (h host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	h.network.mu.Lock()
 	l := h.network.listeners[addr]
 	h.network.mu.Unlock()
-	if l != nil && !isClosed(l.closed) {
+	if l != nil && !wait.Closed(l.closed) {
 		there, back := h.network.connect(h.addr, addr)
 		select {
 		case l.incoming <- newConn(h.network, there, back):

@@ -4,13 +4,15 @@ import (
 	"bytes"
 	"sync"
 	"time"
+
+	"strake/internal/wait"
 )
 
 // pipe is one direction of a connection. Writing to it never blocks.
 type pipe struct {
 	route   route
 	reverse *pipe
-	changed chan struct{}
+	changed wait.Signal
 
 	mu        sync.Mutex
 	packets   []packet
@@ -24,16 +26,13 @@ type packet struct {
 	arrival time.Time
 }
 
-func newPipe(r route) *pipe { return &pipe{route: r, changed: make(chan struct{}, 1)} }
+func newPipe(r route) *pipe { return &pipe{route: r, changed: wait.NewSignal()} }
 
 func (p *pipe) change(do func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	do()
-	select {
-	case p.changed <- struct{}{}:
-	default:
-	}
+	p.changed.Notify()
 }
 
 func (p *pipe) put(b []byte, latency time.Duration) {

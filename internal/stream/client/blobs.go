@@ -6,6 +6,7 @@ import (
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 // A blob extent grows to a fraction of what its set already holds: small ones
@@ -19,7 +20,7 @@ const (
 // BlobWriter appends to a set's blob stream, for many callers at once.
 type BlobWriter struct {
 	set        *Set
-	allocating chan struct{} // Held while asking the manager for an extent.
+	allocating wait.Slots // Held while asking the manager for an extent.
 
 	mu      sync.Mutex
 	current *blobExtent
@@ -39,7 +40,7 @@ type blobExtent struct {
 
 // OpenBlobs returns the set's one blob writer.
 func (s *Set) OpenBlobs() *BlobWriter {
-	w := &BlobWriter{set: s, allocating: make(chan struct{}, 1), unsealed: map[*blobExtent]bool{}}
+	w := &BlobWriter{set: s, allocating: wait.NewSlots(1), unsealed: map[*blobExtent]bool{}}
 	if len(s.Extents(stream.Blobs)) > 0 {
 		go w.restock()
 	}
@@ -113,7 +114,7 @@ func (w *BlobWriter) sealIfIdle(extent *blobExtent) {
 	if extent.inFlight == 0 && w.unsealed[extent] {
 		delete(w.unsealed, extent)
 		w.set.seal(extent.extent.ID, extent.acknowledged)
-		signal(w.set.untidy)
+		w.set.untidy.Notify()
 	}
 }
 
@@ -129,12 +130,10 @@ func (w *BlobWriter) nextLimit() int64 {
 func (w *BlobWriter) restock() { _ = w.allocateSpare(w.set.ctx) }
 
 func (w *BlobWriter) allocateSpare(ctx context.Context) error {
-	select {
-	case w.allocating <- struct{}{}:
-		defer func() { <-w.allocating }()
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	if err := w.allocating.Acquire(ctx); err != nil {
+		return err
 	}
+	defer w.allocating.Release()
 	w.mu.Lock()
 	closed, stocked := w.closed, w.spare != nil
 	var standInFor *location
@@ -176,7 +175,7 @@ func (w *BlobWriter) Writes(id stream.ExtentID) bool {
 			return true
 		}
 	}
-	return len(w.allocating) > 0 || w.spare != nil && w.spare.extent.ID == id
+	return w.allocating.Taken() > 0 || w.spare != nil && w.spare.extent.ID == id
 }
 
 // Roll ends the extent being written, so that it can be collected.

@@ -8,6 +8,7 @@ import (
 	"strake/internal/buffer"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 const (
@@ -62,7 +63,7 @@ func (c *Client) await(ctx context.Context, a bulkAppend) error {
 	waitingFor := a.extent.nodes()
 	deadline := a.sentAt.Add(bulkTimeout)
 	for len(waitingFor) > 0 {
-		answer, ok := receiveWithin(ctx, a.answers, time.Until(deadline))
+		answer, ok := wait.Within(ctx, a.answers, time.Until(deadline))
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}

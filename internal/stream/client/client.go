@@ -22,6 +22,7 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 const (
@@ -76,7 +77,7 @@ type Client struct {
 func New(config Config) *Client {
 	c := &Client{config: config, started: time.Now(), held: map[stream.ExtentID]int{}}
 	c.roster.self = config.Self.ID
-	c.rounds.wake = make(chan struct{}, 1)
+	c.rounds.wake = wait.NewSignal()
 	return c
 }
 
@@ -85,7 +86,7 @@ func (c *Client) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { c.runRounds(ctx) })
-	for range rpc.Beats(ctx, upkeepInterval) {
+	for range wait.Beats(ctx, upkeepInterval) {
 		c.upkeep(ctx)
 	}
 }
@@ -146,12 +147,4 @@ func askManager[Request, Response any](
 	ctx, cancel := context.WithTimeout(ctx, managerTimeout)
 	defer cancel()
 	return procedure.Call(ctx, c.config.Leader, request)
-}
-
-// signal wakes whoever waits on a channel with room for one.
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }

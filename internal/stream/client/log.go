@@ -6,6 +6,7 @@ import (
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 	"strake/internal/wire"
 )
 
@@ -27,7 +28,7 @@ const (
 type Log struct {
 	set       *Set
 	onDurable func(through uint64)
-	attention chan struct{} // Wakes keep.
+	attention wait.Signal // Wakes keep.
 	lease     lease
 
 	mu        sync.Mutex
@@ -83,11 +84,11 @@ type retiredExtent struct {
 // As records become durable it calls onDurable, which must not block. Calls may
 // overlap or come out of order.
 func (s *Set) OpenLog(after uint64, onDurable func(through uint64)) *Log {
-	l := &Log{set: s, onDurable: onDurable, attention: make(chan struct{}, 1), last: after, durable: after, stuckAt: time.Now()}
+	l := &Log{set: s, onDurable: onDurable, attention: wait.NewSignal(), last: after, durable: after, stuckAt: time.Now()}
 	for _, extent := range s.Extents(stream.Log) {
 		l.retired = append(l.retired, retiredExtent{extent.ID, after})
 	}
-	signal(l.attention)
+	l.attention.Notify()
 	go l.keep()
 	return l
 }
@@ -255,5 +256,5 @@ func (l *Log) Close() {
 	l.closed = true
 	l.lease.expiry.Store(0)
 	l.mu.Unlock()
-	signal(l.attention)
+	l.attention.Notify()
 }

@@ -7,6 +7,7 @@ import (
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 const (
@@ -169,7 +170,7 @@ func (l *Log) gatherVouchers(t *tail, request stream.VouchRequest) (vouched [str
 		stream.Vouch.Send(replica.peer, request, func(err error) { answers <- answer{i, err} })
 	}
 	for _, patience := range [stream.Replicas]time.Duration{stalledAfter, stalledAfter, l.set.client.lastReplicaPatience()} {
-		a, ok := receiveWithin(l.set.ctx, answers, patience)
+		a, ok := wait.Within(l.set.ctx, answers, patience)
 		if !ok || a.err != nil {
 			return vouched, a.replica, a.err
 		}

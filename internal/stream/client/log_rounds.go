@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"strake/internal/wait"
 )
 
 // maxRoundWait is how long a round may hold up the next. Beyond it rounds
@@ -16,7 +18,7 @@ const maxRoundWait = time.Millisecond
 // is being synced the next gathers, and it then leaves in a single burst, which
 // the transport turns into one write to each node of the crew.
 type rounds struct {
-	wake chan struct{}
+	wake wait.Signal
 
 	mu      sync.Mutex
 	waiting []*Log
@@ -38,7 +40,7 @@ func (rs *rounds) enter(l *Log) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	if rs.waiting = append(rs.waiting, l); len(rs.waiting) == 1 {
-		signal(rs.wake)
+		rs.wake.Notify()
 	}
 }
 

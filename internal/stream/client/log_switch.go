@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 const (
@@ -139,7 +139,7 @@ func (l *Log) wantAnother(t *tail, reason string) {
 	if l.spare != nil && l.set.client.roster.trusts(l.spare) {
 		l.switchTo(l.takeSpare())
 	}
-	signal(l.attention)
+	l.attention.Notify()
 }
 
 func (l *Log) takeSpare() *location {
@@ -165,7 +165,7 @@ func (l *Log) switchTo(next *location) {
 			l.retired = append(l.retired, retiredExtent{old.extent.ID, l.durable})
 		}
 		if old.slow {
-			signal(l.set.untidy)
+			l.set.untidy.Notify()
 		}
 	}
 	l.tail = &tail{location: next}
@@ -217,8 +217,8 @@ func (l *Log) keep() {
 		default:
 			continue
 		}
-		_ = rpc.Sleep(ctx, l.pauseAfter(err)) // The next turn sees the set's end.
-		signal(l.attention)
+		_ = wait.Sleep(ctx, l.pauseAfter(err)) // The next turn sees the set's end.
+		l.attention.Notify()
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"strake/internal/buffer"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 const (
@@ -114,7 +115,7 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 				patience = readTimeout
 			}
 		}
-		result, ok := receiveWithin(ctx, results, patience)
+		result, ok := wait.Within(ctx, results, patience)
 		if !ok && (ctx.Err() != nil || asked == len(order)) {
 			return rpc.Errorf(rpc.Unavailable, "reading extent %d: no replica answered in time", request.Extent)
 		} else if !ok {
@@ -155,22 +156,4 @@ func (c *Client) reportSuspect(holder replica, id stream.ExtentID) {
 	ctx, cancel := context.WithTimeout(context.Background(), readTimeout)
 	defer cancel()
 	_, _ = stream.Suspect.Call(ctx, holder.peer, id) // If this is lost, the scrub will find it.
-}
-
-// receiveWithin makes no timer if a value is already waiting.
-func receiveWithin[T any](ctx context.Context, values <-chan T, patience time.Duration) (value T, ok bool) {
-	select {
-	case value = <-values:
-		return value, true
-	default:
-	}
-	timer := time.NewTimer(patience)
-	defer timer.Stop()
-	select {
-	case value = <-values:
-		return value, true
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return value, false
 }

@@ -8,6 +8,7 @@ import (
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 // Set is this process's ownership of a stream set, for one epoch.
@@ -16,10 +17,10 @@ type Set struct {
 	owner  stream.Owner
 	ctx    context.Context
 	end    context.CancelCauseFunc
-	untidy chan struct{} // There are seals or drops that should not wait for a commit.
+	untidy wait.Signal // There are seals or drops that should not wait for a commit.
 
-	turn     chan struct{} // Held for the whole of a commit.
-	sequence uint64        // Guarded by turn.
+	turn     wait.Slots // Held for the whole of a commit.
+	sequence uint64     // Guarded by turn.
 
 	mu        sync.Mutex
 	listed    map[stream.ExtentID]stream.Extent // As they will be once seals and drops are committed.
@@ -34,7 +35,7 @@ type Set struct {
 func (c *Client) Acquire(ctx context.Context, owner stream.Owner) (*Set, [][]byte, error) {
 	s := &Set{
 		client: c, owner: owner, listed: map[stream.ExtentID]stream.Extent{},
-		untidy: make(chan struct{}, 1), turn: make(chan struct{}, 1),
+		untidy: wait.NewSignal(), turn: wait.NewSlots(1),
 	}
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	state, err := insist(s, stream.Acquire, owner)
@@ -86,7 +87,7 @@ func (s *Set) Drop(ids ...stream.ExtentID) {
 	for _, id := range ids {
 		delete(s.listed, id)
 		s.drops = append(s.drops, id)
-		signal(s.untidy)
+		s.untidy.Notify()
 	}
 }
 
@@ -133,12 +134,10 @@ func (s *Set) Refresh(ids []stream.ExtentID) error {
 
 // commit sends request together with every seal and drop that is waiting.
 func (s *Set) commit(request stream.CommitRequest) error {
-	select {
-	case s.turn <- struct{}{}:
-		defer func() { <-s.turn }()
-	case <-s.ctx.Done():
-		return context.Cause(s.ctx)
+	if err := s.turn.Acquire(s.ctx); err != nil {
+		return err
 	}
+	defer s.turn.Release()
 	s.sequence++
 	request.Owner, request.Sequence = s.owner, s.sequence
 
@@ -237,7 +236,7 @@ func insist[Request, Response any](s *Set, procedure rpc.Procedure[Request, Resp
 			s.endIfFenced(err)
 			return response, err
 		}
-		if rpc.Sleep(s.ctx, retryPause) != nil {
+		if wait.Sleep(s.ctx, retryPause) != nil {
 			return response, rpc.Errorf(rpc.Unknown, "%s: %v (last: %v)", procedure.Name, context.Cause(s.ctx), err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"strake/internal/disk"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 const (
@@ -70,12 +71,10 @@ func (n *Node) startCopy(request stream.CopyRequest) (*copyJob, error) {
 
 // fill makes target a durable sealed file with all of the extent.
 func (n *Node) fill(ctx context.Context, extent stream.Extent, target *file) error {
-	select {
-	case n.copySlots <- struct{}{}:
-		defer func() { <-n.copySlots }()
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := n.copySlots.Acquire(ctx); err != nil {
+		return err
 	}
+	defer n.copySlots.Release()
 	from := n.sourcesOf(extent)
 	for offset := int64(0); offset < extent.Length; {
 		start, appends := time.Now(), n.Stats().Appends
@@ -88,7 +87,7 @@ func (n *Node) fill(ctx context.Context, extent stream.Extent, target *file) err
 		}
 		offset += int64(len(blocks))
 		if n.Stats().Appends > appends {
-			_ = rpc.Sleep(ctx, min(copyRestFactor*time.Since(start), maxCopyRest)) // The next fetch notices an end.
+			_ = wait.Sleep(ctx, min(copyRestFactor*time.Since(start), maxCopyRest)) // The next fetch notices an end.
 		}
 	}
 	if err := n.files.seal(target, extent.Length); err != nil {

@@ -30,6 +30,7 @@ import (
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/stream/extent/journal"
+	"strake/internal/wait"
 )
 
 // Config is the argument of Open.
@@ -86,7 +87,7 @@ type Node struct {
 
 	smallReads, bulkReads readPool
 	suspects              chan *replica
-	copySlots             chan struct{}
+	copySlots             wait.Slots
 
 	// mu guards what follows and every replica. It is never held across I/O.
 	mu       sync.Mutex
@@ -123,7 +124,7 @@ func Open(config Config) (*Node, error) {
 		started:    time.Now(),
 		files:      newFileCache(config.FS),
 		suspects:   make(chan *replica, maxSuspects),
-		copySlots:  make(chan struct{}, maxRunningCopies),
+		copySlots:  wait.NewSlots(maxRunningCopies),
 		replicas:   map[stream.ExtentID]*replica{},
 		noted:      map[stream.ExtentID]*replica{},
 		damaged:    map[stream.ExtentID]bool{},
@@ -200,7 +201,7 @@ func (n *Node) Run(ctx context.Context) error {
 }
 
 // sleep reports whether the node is still running after d.
-func (n *Node) sleep(d time.Duration) bool { return rpc.Sleep(n.ctx, d) == nil }
+func (n *Node) sleep(d time.Duration) bool { return wait.Sleep(n.ctx, d) == nil }
 
 // failLocked stops all writes until the node restarts.
 func (n *Node) failLocked(cause error) {

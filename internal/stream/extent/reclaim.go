@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"strake/internal/disk"
-	"strake/internal/rpc"
 	"strake/internal/stream/extent/journal"
+	"strake/internal/wait"
 )
 
 // A spill frees this fraction of the journal at once, so that a slow log costs
@@ -17,7 +17,7 @@ const spillDivisor = 6
 
 // reclaimJournal empties old segments and releases them.
 func (n *Node) reclaimJournal() {
-	for range rpc.Beats(n.ctx, upkeepInterval) {
+	for range wait.Beats(n.ctx, upkeepInterval) {
 		filled := n.journal.Filled()
 		err := errors.Join(n.spill(spillHorizon(filled, time.Now(), n.config.Limits)), n.finishSeals())
 		n.releaseSegments(filled)

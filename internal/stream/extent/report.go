@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 const (
@@ -46,7 +46,7 @@ func (n *Node) Stats() Stats {
 		Counters:        n.counters,
 		Replicas:        len(n.replicas),
 		DamagedReplicas: len(n.damaged),
-		RunningCopies:   len(n.copySlots),
+		RunningCopies:   n.copySlots.Taken(),
 		UsedBytes:       n.fileBytes + journalBytes,
 		JournalBytes:    journalBytes,
 		FreeBytes:       n.freeBytes,
@@ -55,7 +55,7 @@ func (n *Node) Stats() Stats {
 }
 
 func (n *Node) sendHeartbeats() {
-	for range rpc.Beats(n.ctx, stream.HeartbeatInterval) {
+	for range wait.Beats(n.ctx, stream.HeartbeatInterval) {
 		ctx, cancel := context.WithTimeout(n.ctx, heartbeatTimeout)
 		orders, err := stream.Heartbeat.Call(ctx, n.config.Leader, n.report())
 		cancel()

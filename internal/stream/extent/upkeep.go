@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"strake/internal/disk"
-	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -68,7 +68,7 @@ func (n *Node) makeRoom() {
 // removeGarbage deletes files one at a time, resting as long as each took,
 // because freeing blocks holds up the file system's own journal.
 func (n *Node) removeGarbage() {
-	for range rpc.Beats(n.ctx, upkeepInterval) {
+	for range wait.Beats(n.ctx, upkeepInterval) {
 		n.mu.Lock()
 		garbage := n.garbage
 		n.garbage = nil

@@ -5,6 +5,7 @@ import (
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 // A copy keeps its place at its nodes for as long as it would take at one of
@@ -67,14 +68,11 @@ func (m *Manager) copy(plan copyPlan, boot uint64, peer *rpc.Peer, request strea
 	if m.term.Sync(ctx) != nil {
 		return
 	}
-	if err == nil && rpc.Sleep(ctx, timeToMove(length, plan.bytesPerSecond)-time.Since(began)) != nil {
+	if err == nil && wait.Sleep(ctx, timeToMove(length, plan.bytesPerSecond)-time.Since(began)) != nil {
 		return
 	}
 	m.locked(func() { plan.occupy(-1) })
-	select {
-	case m.copyEnded <- struct{}{}:
-	default:
-	}
+	m.copyEnded.Notify()
 }
 
 // finishCopy judges a new replica by how things stand now: the node that it was

@@ -6,6 +6,7 @@ import (
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 // A new term asks every node for an inventory. These spread that over a few
@@ -20,12 +21,10 @@ const inventoryTimeout = 30 * time.Second
 // takeInventory compares what a node holds with the record.
 func (m *Manager) takeInventory(n *node) {
 	ctx := m.term.Context()
-	select {
-	case m.inventorySlots <- struct{}{}:
-		defer func() { <-m.inventorySlots }()
-	case <-ctx.Done():
-		return
+	if m.inventorySlots.Acquire(ctx) != nil {
+		return // The term is over.
 	}
+	defer m.inventorySlots.Release()
 	var peer *rpc.Peer
 	var lapses int
 	var began time.Duration
@@ -47,7 +46,7 @@ func (m *Manager) takeInventory(n *node) {
 		}
 		n.tending, n.touched = false, nil
 	})
-	_ = rpc.Sleep(ctx, inventoryPause) // Nothing follows if the term has ended.
+	_ = wait.Sleep(ctx, inventoryPause) // Nothing follows if the term has ended.
 }
 
 // admit makes a new node a member, unless its replicas cannot be this cluster's.

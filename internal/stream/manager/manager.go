@@ -32,6 +32,7 @@ import (
 	"strake/internal/coordinator/liveness"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 const tickInterval = stream.HeartbeatInterval
@@ -91,8 +92,8 @@ type Manager struct {
 	endpoint *rpc.Endpoint
 	log      *slog.Logger
 
-	inventorySlots chan struct{}
-	copyEnded      chan struct{}
+	inventorySlots wait.Slots
+	copyEnded      wait.Signal
 
 	mu     sync.Mutex
 	now    time.Duration // Ticks so far: a clock that stops while the manager does.
@@ -123,8 +124,8 @@ func newManager(config Config, term coordinator.Term) *Manager {
 		term:           term,
 		endpoint:       config.Endpoint,
 		log:            config.Log,
-		inventorySlots: make(chan struct{}, maxInventories),
-		copyEnded:      make(chan struct{}, 1),
+		inventorySlots: wait.NewSlots(maxInventories),
+		copyEnded:      wait.NewSignal(),
 		random:         rand.New(rand.NewPCG(uint64(term.Epoch()), 0)),
 		nodesByID:      map[string]*node{},
 		liveness:       liveness.New[*node](livenessLimits),
@@ -148,7 +149,7 @@ func (m *Manager) run() {
 			m.locked(m.tick)
 		case <-m.copyEnded:
 			m.locked(m.startCopies)
-			_ = rpc.Sleep(m.term.Context(), copyPlanningPause) // The next turn sees the term's end.
+			_ = wait.Sleep(m.term.Context(), copyPlanningPause) // The next turn sees the term's end.
 		}
 	}
 }

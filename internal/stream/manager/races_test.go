@@ -9,6 +9,7 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 // stalling is a term that can lose its quorum without knowing.
@@ -50,7 +51,7 @@ func TestAReplicaMadeAfterAnInventoryIsNotMissing(t *testing.T) {
 		listed := make(chan struct{})
 		stream.Inventory.Serve(c.nodes["a1"].endpoint, func(ctx context.Context, _ coordinator.Epoch) ([]stream.ReplicaState, error) {
 			close(listed)
-			return nil, rpc.Sleep(ctx, time.Second)
+			return nil, wait.Sleep(ctx, time.Second)
 		})
 		c.newTerm()
 		<-listed

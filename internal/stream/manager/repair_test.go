@@ -10,6 +10,7 @@ import (
 	"strake/internal/disk"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 func TestTwoRacksAreLostInTurn(t *testing.T) {
@@ -183,7 +184,7 @@ func TestVerifyRaisesNoFalseAlarmDuringChurn(t *testing.T) {
 		verified := make(chan int)
 		go func() {
 			rounds := 0
-			for ; rpc.Sleep(ctx, 7*time.Millisecond) == nil; rounds++ {
+			for ; wait.Sleep(ctx, 7*time.Millisecond) == nil; rounds++ {
 				if v, err := try(c.office, stream.Verify, rpc.None{}); err != nil || !v.Clean() {
 					c.Errorf("verification found %+v, %v", v, err)
 				}

@@ -16,6 +16,7 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 // scale is the size of a simulated cluster. Each set has three open extents:
@@ -99,7 +100,7 @@ func (f *fleet) takeOffice() { f.begin(preloaded{f.store.Begin(f.Context()), f.r
 func simulate[Request, Response any](f *fleet, n *simulated, procedure rpc.Procedure[Request, Response], takes time.Duration, do func(Request) Response) {
 	procedure.Serve(n.endpoint, func(ctx context.Context, request Request) (Response, error) {
 		f.commands.Add(1)
-		err := rpc.Sleep(ctx, takes)
+		err := wait.Sleep(ctx, takes)
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		return do(request), err
@@ -141,7 +142,7 @@ func (f *fleet) run(n *simulated) {
 	ctx, stop := context.WithCancel(f.Context())
 	n.stop = stop
 	go func() {
-		for rpc.Sleep(ctx, stream.HeartbeatInterval) == nil {
+		for wait.Sleep(ctx, stream.HeartbeatInterval) == nil {
 			_, _ = stream.Heartbeat.Call(ctx, n.endpoint.Peer(coordinatorAddr), stream.NodeReport{Node: n.member, Boot: 1, FreeBytes: 1 << 40})
 		}
 	}()

@@ -8,6 +8,7 @@ import (
 	"strake/internal/coordinator/liveness"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 const (
@@ -43,7 +44,7 @@ func (m *Manager) fenceAndSeal(ctx context.Context, extents []stream.Extent) (er
 	}
 	f := m.fence(ctx, extents)
 	// A takeover passes over sealed extents, so no lease may outlive the record of a seal.
-	if rpc.Sleep(ctx, time.Until(f.leasesEnd)) != nil {
+	if wait.Sleep(ctx, time.Until(f.leasesEnd)) != nil {
 		return rpc.Errorf(rpc.Unavailable, "waiting for leases to run out: %v", context.Cause(ctx))
 	}
 	m.mu.Lock()

@@ -10,6 +10,7 @@ import (
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 const (
@@ -46,7 +47,7 @@ func (m *Manager) verify(ctx context.Context, _ rpc.None) (result stream.Verific
 			m.inspect(ctx, readings)
 			m.locked(func() { again = append(again, m.conclude(readings, round == maxVerifyRounds, &result)...) })
 		}
-		if ids, again = again, nil; len(ids) > 0 && rpc.Sleep(ctx, verifyPause) != nil {
+		if ids, again = again, nil; len(ids) > 0 && wait.Sleep(ctx, verifyPause) != nil {
 			break
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"strake/internal/disk"
+	"strake/internal/wait"
 )
 
 var (
@@ -46,8 +47,8 @@ type Place struct {
 
 // Journal may be used concurrently, but by one caller of Write and one of Tend.
 type Journal struct {
-	config Config
-	rolled chan struct{}
+	config       Config
+	needsTending wait.Signal
 
 	nextBatch   uint64 // Write's own.
 	nextSegment uint64 // Tend's own.
@@ -97,19 +98,12 @@ func (j *Journal) segmentFor(size int64) *segment {
 		j.segmentBytes = resize(j.segmentBytes, now.Sub(j.rolledAt), j.config)
 	}
 	j.current, j.ready, j.rolledAt = j.ready[0], j.ready[1:], now
-	j.askForTending()
+	j.needsTending.Notify()
 	return j.current
 }
 
-func (j *Journal) askForTending() {
-	select {
-	case j.rolled <- struct{}{}:
-	default:
-	}
-}
-
 // NeedsTending receives when Tend has work that should not wait for its next turn.
-func (j *Journal) NeedsTending() <-chan struct{} { return j.rolled }
+func (j *Journal) NeedsTending() <-chan struct{} { return j.needsTending }
 
 // Segment describes a segment that takes no more batches.
 type Segment struct {
@@ -136,7 +130,7 @@ func (j *Journal) Release(below uint64) {
 	for len(j.filled) > 0 && j.filled[0].number < below {
 		j.released, j.filled = append(j.released, j.filled[0]), j.filled[1:]
 	}
-	j.askForTending()
+	j.needsTending.Notify()
 }
 
 // Usage is how much disk the journal takes.

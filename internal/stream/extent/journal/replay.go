@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"strake/internal/disk"
+	"strake/internal/wait"
 )
 
 // Entry is a record found at start. Its Data is valid only during the call.
@@ -36,7 +37,7 @@ func Open(config Config, replayer Replayer) (*Journal, error) {
 	if err != nil {
 		return nil, err
 	}
-	j := &Journal{config: config, rolled: make(chan struct{}, 1), rolledAt: time.Now(), segmentBytes: config.MinSegmentBytes}
+	j := &Journal{config: config, needsTending: wait.NewSignal(), rolledAt: time.Now(), segmentBytes: config.MinSegmentBytes}
 	r := replay{to: replayer}
 	for _, file := range files {
 		if err := j.recover(file, &r); err != nil {

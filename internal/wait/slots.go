@@ -1,0 +1,25 @@
+package wait
+
+import "context"
+
+// Slots is a semaphore. With one slot it is a lock that may be held across I/O.
+type Slots struct{ taken chan struct{} }
+
+// NewSlots returns n free slots.
+func NewSlots(n int) Slots { return Slots{make(chan struct{}, n)} }
+
+// Acquire takes a slot, or returns the cause of ctx's end if that comes first.
+func (s Slots) Acquire(ctx context.Context) error {
+	select {
+	case s.taken <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// Release gives back a slot that Acquire took.
+func (s Slots) Release() { <-s.taken }
+
+// Taken is the number of slots in use.
+func (s Slots) Taken() int { return len(s.taken) }

@@ -1,0 +1,84 @@
+// Package wait has the few ways in which goroutines here wait: for a time, for
+// a signal, or for a slot.
+//
+// Every wait ends when its context does. All are made of channels and timers,
+// which a simulation in virtual time can see through, as it cannot a mutex.
+package wait
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits for d, or returns ctx's error if that ends first.
+func Sleep(ctx context.Context, d time.Duration) error {
+	if d <= 0 {
+		return ctx.Err()
+	}
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Beats is a loop whose body runs at once, and then every interval until ctx
+// ends. A beat that comes while the body runs is taken late.
+//
+// Unlike a loop around Sleep it does not drift, so a node's periodic chores,
+// which start together, share their wake-ups and their writes for good. Those
+// are nearly all that an idle node costs.
+func Beats(ctx context.Context, interval time.Duration) func(body func() bool) {
+	return func(body func() bool) {
+		ticker := time.NewTicker(interval)
+		defer ticker.Stop()
+		for ctx.Err() == nil && body() {
+			select {
+			case <-ticker.C:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// For receives from c, and reports false instead once ctx has ended.
+func For(ctx context.Context, c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Within receives a value, unless patience runs out or ctx ends first. It makes
+// no timer if a value is already waiting.
+func Within[T any](ctx context.Context, values <-chan T, patience time.Duration) (value T, ok bool) {
+	select {
+	case value = <-values:
+		return value, true
+	default:
+	}
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
+	select {
+	case value = <-values:
+		return value, true
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return value, false
+}
+
+// Closed reports whether c, on which nothing is ever sent, has been closed.
+func Closed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,73 @@
+package wait
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestBeatsDoNotDrift(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 3500*time.Millisecond)
+		defer cancel()
+		began := time.Now()
+		var beats []time.Duration
+		for range Beats(ctx, time.Second) {
+			beats = append(beats, time.Since(began))
+			time.Sleep(300 * time.Millisecond)
+		}
+		if want := []time.Duration{0, time.Second, 2 * time.Second, 3 * time.Second}; !slices.Equal(beats, want) {
+			t.Errorf("beats came at %v, want %v", beats, want)
+		}
+	})
+}
+
+func TestSignalKeepsOneNotification(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewSignal()
+		woken := func() bool {
+			_, ok := Within(t.Context(), s, time.Second)
+			return ok
+		}
+		s.Notify()
+		s.Notify()
+		if !woken() || woken() {
+			t.Error("two notifications did not count as one")
+		}
+		s.Notify()
+		s.Clear()
+		if woken() {
+			t.Error("a cleared notification was received")
+		}
+	})
+}
+
+func TestForPrefersAnEndedContext(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if For(ctx, ctx.Done()) {
+		t.Error("For reported true after its context had ended")
+	}
+}
+
+func TestSlotsWaitUntilReleasedOrCancelled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := NewSlots(1)
+		if err := s.Acquire(t.Context()); err != nil || s.Taken() != 1 {
+			t.Fatalf("a free slot: got %v, with %d taken", err, s.Taken())
+		}
+		tooLong := errors.New("too long")
+		ctx, cancel := context.WithTimeoutCause(t.Context(), time.Second, tooLong)
+		defer cancel()
+		if err := s.Acquire(ctx); !errors.Is(err, tooLong) {
+			t.Errorf("a taken slot: got %v, want %v", err, tooLong)
+		}
+		time.AfterFunc(time.Second, s.Release)
+		if err := s.Acquire(t.Context()); err != nil {
+			t.Errorf("a slot that is released: got %v", err)
+		}
+	})
+}
