@@ -18,6 +18,9 @@ const (
 	BlockHeaderBytes  = 8
 	BlockPayloadBytes = BlockBytes - BlockHeaderBytes
 
+	// Where the header's fields lie. The checksum covers all that follows it.
+	lengthAt, flagsAt, formatAt = 4, 6, 7
+
 	blockFormat   = 1
 	flagLastBlock = 1
 )
@@ -43,12 +46,15 @@ func AppendBlocks(dst, payload []byte) []byte {
 			flags = flagLastBlock
 		}
 		start := len(dst)
-		dst = append(dst, 0, 0, 0, 0, byte(n), byte(n>>8), flags, blockFormat)
-		dst, payload = append(dst, payload[:n]...), payload[n:]
-		binary.LittleEndian.PutUint32(dst[start:], crc32.Checksum(dst[start+4:], castagnoli))
+		dst = binary.LittleEndian.AppendUint32(dst, 0) // The checksum, once it is known.
+		dst = binary.LittleEndian.AppendUint16(dst, uint16(n))
+		dst = append(dst, flags, blockFormat)
+		dst = append(dst, payload[:n]...)
+		binary.LittleEndian.PutUint32(dst[start:], crc32.Checksum(dst[start+lengthAt:], castagnoli))
 		if flags == flagLastBlock {
 			return dst
 		}
+		payload = payload[n:]
 	}
 }
 
@@ -58,18 +64,10 @@ func NextBlock(stored []byte) (part []byte, last bool, rest []byte, err error) {
 	if len(stored) < BlockHeaderBytes {
 		return nil, false, nil, ErrBadBlock
 	}
-	end := BlockHeaderBytes + int(binary.LittleEndian.Uint16(stored[4:]))
-	if end > min(len(stored), BlockBytes) || stored[7] != blockFormat ||
-		binary.LittleEndian.Uint32(stored) != crc32.Checksum(stored[4:end], castagnoli) {
+	end := BlockHeaderBytes + int(binary.LittleEndian.Uint16(stored[lengthAt:]))
+	if end > min(len(stored), BlockBytes) || stored[formatAt] != blockFormat ||
+		binary.LittleEndian.Uint32(stored) != crc32.Checksum(stored[lengthAt:end], castagnoli) {
 		return nil, false, nil, ErrBadBlock
 	}
-	return stored[BlockHeaderBytes:end], stored[6]&flagLastBlock != 0, stored[end:], nil
-}
-
-// CheckBlocks verifies that stored is whole, good blocks and nothing else.
-func CheckBlocks(stored []byte) (err error) {
-	for len(stored) > 0 && err == nil {
-		_, _, stored, err = NextBlock(stored)
-	}
-	return err
+	return stored[BlockHeaderBytes:end], stored[flagsAt]&flagLastBlock != 0, stored[end:], nil
 }

@@ -10,7 +10,7 @@ func FuzzBlocks(f *testing.F) {
 		f.Add(bytes.Repeat([]byte{7}, size), uint(size))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte, bit uint) {
-		_ = CheckBlocks(payload) // Arbitrary bytes must not panic.
+		_ = checkBlocks(payload) // Arbitrary bytes must not panic.
 
 		stored := AppendBlocks(nil, payload)
 		if int64(len(stored)) != StoredBytes(int64(len(payload))) {
@@ -27,8 +27,16 @@ func FuzzBlocks(f *testing.F) {
 			t.Fatal("the payload changed")
 		}
 		stored[bit/8%uint(len(stored))] ^= 1 << (bit % 8)
-		if CheckBlocks(stored) == nil {
+		if checkBlocks(stored) == nil {
 			t.Fatal("a flipped bit went unnoticed")
 		}
 	})
+}
+
+// checkBlocks verifies that stored is whole, good blocks and nothing else.
+func checkBlocks(stored []byte) (err error) {
+	for len(stored) > 0 && err == nil {
+		_, _, stored, err = NextBlock(stored)
+	}
+	return err
 }

@@ -94,7 +94,7 @@ var mutations = []mutation{
 		one("partition/server/collect.go", `r.runOwn("barrier", nil, func(tx partition.Tx) error { tx.Lock(); return nil })`, "nil")},
 
 	{10, "checksums are not checked",
-		one("stream/block.go", "binary.LittleEndian.Uint32(stored) != crc32.Checksum(stored[4:end], castagnoli)", "false")},
+		one("stream/block.go", "binary.LittleEndian.Uint32(stored) != crc32.Checksum(stored[lengthAt:end], castagnoli)", "false")},
 	{10, "a bad replica is not replaced",
 		one("stream/manager/extent.go", "e.broken[slot] = true", "")},
 

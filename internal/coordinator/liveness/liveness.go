@@ -33,106 +33,54 @@ type Limits struct {
 	Grace        time.Duration // Time for an expected node to find a new manager.
 }
 
-// Change reports that a node's state has worsened.
-type Change[Node comparable] struct {
-	Node  Node
-	State State
-}
-
 // Tracker follows the nodes of one term. It is not safe for concurrent use.
 type Tracker[Node comparable] struct {
 	limits  Limits
 	now     time.Duration // The sum of all ticks.
-	records []record[Node]
-	index   map[Node]int
+	records map[Node]record
 }
 
-type record[Node comparable] struct {
-	node        Node
-	state       State
+type record struct {
 	heard       bool
-	silentSince time.Duration
+	silentSince time.Duration // In the future during a grace period.
 }
 
 // New makes a tracker that knows no nodes.
 func New[Node comparable](limits Limits) *Tracker[Node] {
-	return &Tracker[Node]{limits: limits, index: map[Node]int{}}
+	return &Tracker[Node]{limits: limits, records: map[Node]record{}}
 }
 
 // Expect presumes that a node known from stored state is Up until its grace
 // period is over. It has no effect on a node that is tracked already.
 func (t *Tracker[Node]) Expect(node Node) {
-	if _, tracked := t.index[node]; !tracked {
-		t.index[node] = len(t.records)
-		t.records = append(t.records, record[Node]{node: node, silentSince: t.now + t.limits.Grace})
+	if _, tracked := t.records[node]; !tracked {
+		t.records[node] = record{silentSince: t.now + t.limits.Grace}
 	}
 }
 
-// Beat records a heartbeat, and returns the state that the node was in before.
-func (t *Tracker[Node]) Beat(node Node) State {
-	was := t.State(node)
-	t.Expect(node)
-	t.records[t.index[node]] = record[Node]{node: node, heard: true, silentSince: t.now}
-	return was
-}
+// Beat records a heartbeat.
+func (t *Tracker[Node]) Beat(node Node) { t.records[node] = record{heard: true, silentSince: t.now} }
 
-// Forget stops tracking a node.
-func (t *Tracker[Node]) Forget(node Node) {
-	i, tracked := t.index[node]
-	if !tracked {
-		return
-	}
-	last := len(t.records) - 1
-	t.records[i] = t.records[last]
-	t.index[t.records[i].node] = i
-	t.records = t.records[:last]
-	delete(t.index, node)
-}
+// Tick adds Limits.Tick to every node's silence.
+func (t *Tracker[Node]) Tick() { t.now += t.limits.Tick }
 
-// Tick adds Limits.Tick to every node's silence, and returns those that are
-// worse for it, in an order that depends only on earlier calls.
-func (t *Tracker[Node]) Tick() []Change[Node] {
-	t.now += t.limits.Tick
-	var changes []Change[Node]
-	for i := range t.records {
-		r := &t.records[i]
-		if state := t.limits.judge(t.now - r.silentSince); state > r.state {
-			r.state = state
-			changes = append(changes, Change[Node]{r.node, state})
-		}
-	}
-	return changes
-}
-
-func (l Limits) judge(silence time.Duration) State {
-	switch {
-	case silence >= l.DownAfter:
+// State is Down for a node that is not tracked.
+func (t *Tracker[Node]) State(node Node) State {
+	r, tracked := t.records[node]
+	switch silence := t.now - r.silentSince; {
+	case !tracked || silence >= t.limits.DownAfter:
 		return Down
-	case silence >= l.SuspectAfter:
+	case silence >= t.limits.SuspectAfter:
 		return Suspect
 	}
 	return Up
 }
 
-// State is Down for a node that is not tracked.
-func (t *Tracker[Node]) State(node Node) State {
-	if i, tracked := t.index[node]; tracked {
-		return t.records[i].state
-	}
-	return Down
-}
-
 // Heard reports whether the node has sent this tracker a heartbeat.
-func (t *Tracker[Node]) Heard(node Node) bool {
-	i, tracked := t.index[node]
-	return tracked && t.records[i].heard
-}
+func (t *Tracker[Node]) Heard(node Node) bool { return t.records[node].heard }
 
 // Silence is the ticked time since the node's last heartbeat, or since the end
 // of its grace period. For a node that is not tracked it is the tracker's age.
 func (t *Tracker[Node]) Silence(node Node) time.Duration {
-	if i, tracked := t.index[node]; tracked {
-		return max(0, t.now-t.records[i].silentSince)
-	}
-	return t.now
+	return max(0, t.now-t.records[node].silentSince)
 }

@@ -9,7 +9,7 @@ import (
 var limits = Limits{Tick: time.Second, SuspectAfter: 2 * time.Second, DownAfter: 4 * time.Second, Grace: 3 * time.Second}
 
 func TestStates(t *testing.T) {
-	// A story has a letter for each event: expect, beat, forget, and a dot for a tick.
+	// A story has a letter for each event: expect, beat, and a dot for a tick.
 	for name, tc := range map[string]struct {
 		story   string
 		want    State
@@ -25,7 +25,6 @@ func TestStates(t *testing.T) {
 		"never turns up":          {"e.......", Down, []State{Suspect, Down}, false},
 		"a heartbeat ends grace":  {"eb..", Suspect, []State{Suspect}, true},
 		"grace is given but once": {"b.e.", Suspect, []State{Suspect}, true},
-		"forgotten":               {"bf....", Down, nil, false},
 	} {
 		tracker := New[string](limits)
 		var changes []State
@@ -35,11 +34,11 @@ func TestStates(t *testing.T) {
 				tracker.Expect("n")
 			case 'b':
 				tracker.Beat("n")
-			case 'f':
-				tracker.Forget("n")
 			case '.':
-				for _, change := range tracker.Tick() {
-					changes = append(changes, change.State)
+				before := tracker.State("n")
+				tracker.Tick()
+				if after := tracker.State("n"); after != before {
+					changes = append(changes, after)
 				}
 			}
 		}
@@ -50,12 +49,11 @@ func TestStates(t *testing.T) {
 	}
 }
 
-func TestForgetKeepsTheOthers(t *testing.T) {
+func TestSilenceIsCountedForEachNode(t *testing.T) {
 	tracker := New[string](limits)
 	tracker.Beat("a")
 	tracker.Tick()
 	tracker.Beat("b")
-	tracker.Forget("a")
 	tracker.Tick()
 	if got := tracker.Silence("b"); got != time.Second {
 		t.Errorf("b has been silent for %v, want one tick", got)
