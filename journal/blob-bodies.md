@@ -7,23 +7,54 @@ far more, so read the medians and the CPU, not the p99.
 
 ## Writes: through the owner, or straight to extents
 
-**This was reasoned, not measured. Only the first design was built.**
-
 1. The front-end sends the body with the command. The owner appends it to its range's blob stream, then commits a row
    that points at it.
 2. The front-end appends to extents of its own, and sends the owner only the pointer.
 
-The second looks as if it saves a hop, but an owner usually holds one replica of its own open extents. Both designs
-then send the bytes over the network three times. What decided for the owner:
+We first chose the owner on paper, reasoning that it holds one replica itself, so that both designs send the bytes three
+times. **That was wrong**: a front-end usually shares a node with a replica too, and then sends them twice.
 
-- Extents stay with one range, so its collector can tell what is garbage from its own rows. A front-end's extent would
-  hold pieces of every range, and could be rewritten only with the help of all their owners.
-- An owner may refer only to extents that its set lists. Each front-end's extent would have to be linked to each range
-  that it wrote to, which puts the stream manager and etcd on the path of a request.
-- Front-ends stay stateless. One that dies leaves no open extent to fence and seal.
+Commit `3defe3e` has the second design (`STRAKE_BLOB_BODIES=direct`). Each front-end has a set, and writes extents of
+256 MiB, which a range links the first time that it is sent a pointer into one. The owner then seldom has a replica to
+read from, so `STRAKE_BLOB_READS=direct` also has the front-end read every body itself. The clusters ran **at the same
+time** for 10 s, with every answer checked, at load averages of 105 to 255. Compare along a row only. The figures are
+server CPU a request in µs / median put in ms.
 
-The price is that one blob's upload is limited by one server, and that the bytes cost the owner CPU. One blob went in
-at 330 MB/s with eight blocks in flight. The second design is worth building if single blobs must go much faster.
+| | through the owner | direct writes | direct writes and reads |
+| --- | --- | --- | --- |
+| 64 KiB, half gets, 500/s | 2,024 / 6.8 | 2,179 / 7.0 | 2,207 / 6.9 |
+| 64 KiB, half gets, 500/s | 2,023 / 10.2 | 2,181 / 10.2 | 2,200 / 10.5 |
+| 64 KiB, half gets, 500/s | 2,058 / 10.0 | 2,169 / 9.7 | 2,220 / 10.2 |
+| the same: median get, ms | 1.41 to 1.57 | 1.63 to 1.73 | 1.66 to 1.76 |
+| the same: sent between nodes, kB a request | 124 to 127 | 118 to 121 | 89 to 90 |
+| the same: Raft traffic, kB/s | 4 to 5 | 16 to 17 | 14 to 16 |
+| puts of 4 MiB to one blob, 12/s | 57,250 / 35 | 51,000 / 34 | |
+| puts of 4 MiB to one blob, 12/s | 55,833 / 42 | 50,500 / 41 | |
+| puts of 4 MiB to one blob, 12/s | 64,917 / 48 | 59,000 / 47 | |
+| the same: sent between nodes, MB a put | 12.2 | 8.4 | |
+| the same: the busiest node's share of the CPU | 30 to 35% | 12 to 13% | |
+
+On `depots`, where one request in 200 is a put, nine runs put direct writes between 2% below and 11% above the owner's
+CPU, with a median of 2% above. Six of them overloaded the machine. In the other three, puts took the same time, gets
+took 8 to 40% longer, and direct writes and reads together sent 15 to 34% fewer bytes. Much of that is because three of
+the ten front-ends hold a replica of any blob, which a large cluster would lose.
+
+So the direct design wins where puts dominate: 9 to 17% less CPU (the most in two overloaded runs of 64 KiB puts), a
+third fewer bytes, and no hot server. It does not make a put quicker, since the two synced rounds remain. It loses where
+blobs are read too, by 5 to 9% of the CPU and a slower get. And it costs elsewhere:
+
+- **The manager is on the path of a put.** Every range links every front-end's extent: about 460 transactions just to
+  load 1,000 blobs into 40 ranges through ten front-ends, and more after each new extent or split. That grows as ranges
+  times front-ends. With thousands of ranges, most puts of 64 KiB would wait for etcd, and fail while it elects a
+  leader.
+- **Garbage lingers.** An extent holds pieces of every range, so its writer cannot tell when it is worth ending. In one
+  run we overwrote 1,000 blobs, 197 MB with their replicas, for 17 s. The owners were down from 1,719 MB to 357 MB half
+  a minute later. The direct design went from 1,677 to 1,663 MB. Smaller extents would help, at the price of more links.
+- **Front-ends gain state.** One that never returns leaves a set that somebody must retire. The variant does not.
+
+The owner stays, since the main job reads seven documents for each that it writes, and no request should wait for a manager.
+The price is that one blob's upload is limited by one server. One blob went in at 330 MB/s with eight blocks in flight. If
+single blobs must go much faster, the direct path is the way, for long bodies only: there a link is cheap beside the bytes.
 
 ## Reads: the owner returns the bytes, or says where they are
 
