@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -10,12 +9,10 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/dustin/go-humanize"
 	"github.com/pelletier/go-toml/v2"
 
 	"strake/internal/admin"
@@ -104,37 +101,6 @@ func (a Account) decode() (account.Account, error) {
 	return decoded, nil
 }
 
-// Bytes is a size, written as in "512MiB". It is a flag's value too.
-type Bytes int64
-
-func (b Bytes) String() string {
-	for i, unit := range []string{"GiB", "MiB", "KiB"} {
-		if size := Bytes(1) << (30 - 10*i); b != 0 && b%size == 0 {
-			return fmt.Sprintf("%d%s", b/size, unit)
-		}
-	}
-	return strconv.FormatInt(int64(b), 10)
-}
-
-// Set parses text.
-func (b *Bytes) Set(text string) error {
-	n, err := humanize.ParseBytes(text)
-	if err != nil || n > 1<<50 {
-		return fmt.Errorf("%q is not a size, such as 512MiB", text)
-	}
-	*b = Bytes(n)
-	return nil
-}
-
-// Type names the kind of value in a command's help.
-func (*Bytes) Type() string { return "size" }
-
-// MarshalText implements encoding.TextMarshaler.
-func (b Bytes) MarshalText() ([]byte, error) { return []byte(b.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (b *Bytes) UnmarshalText(text []byte) error { return b.Set(string(text)) }
-
 // Has reports whether the node plays role.
 func (c *Config) Has(role admin.Role) bool { return slices.Contains(c.Roles, role) }
 
@@ -154,6 +120,9 @@ func LoadConfig(path string) (*Config, error) {
 		return nil, err
 	}
 	dir, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
 	paths := []*string{&c.DataDir, &c.PIDFile, &c.FaultFile}
 	if t := c.TLS; t != nil {
 		paths = append(paths, &t.CAFile, &t.CertFile, &t.KeyFile, &t.HTTPSCertFile, &t.HTTPSKeyFile)
@@ -163,7 +132,7 @@ func LoadConfig(path string) (*Config, error) {
 			*p = filepath.Join(dir, *p)
 		}
 	}
-	return c, err
+	return c, nil
 }
 
 // ReadConfig reads and checks a node.toml, and leaves its paths as they are written.
@@ -174,82 +143,28 @@ func ReadConfig(path string) (*Config, error) {
 	}
 	c := new(Config)
 	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(c)
-	if c.Format > ConfigFormat { // Its settings may well be unknown too.
-		err = c.check()
-	} else if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		first := unknown.Errors[0]
-		line, _ := first.Position()
-		return nil, fmt.Errorf("%s:%d: unknown setting %q", path, line, strings.Join(first.Key(), "."))
-	} else if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := malformed.Position()
-		return nil, fmt.Errorf("%s:%d: %s", path, line, strings.TrimPrefix(malformed.Error(), "toml: "))
-	} else if err == nil {
-		err = c.check()
+	// A later format may well have unknown settings. It is the format that check then refuses.
+	if err != nil && c.Format <= ConfigFormat {
+		return nil, explainTOML(path, err)
 	}
-	if err != nil {
+	if err := c.check(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return c, nil
 }
 
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
-
-// CheckName accepts a name that is fit for a node or a rack.
-func CheckName(what, name string) error {
-	if !namePattern.MatchString(name) {
-		return fmt.Errorf("%s %q must be up to 63 letters, digits, dots, dashes and underscores", what, name)
+// explainTOML puts a decoder's error in one line, which says where to look.
+func explainTOML(path string, err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		first := unknown.Errors[0]
+		line, _ := first.Position()
+		return fmt.Errorf("%s:%d: unknown setting %q", path, line, strings.Join(first.Key(), "."))
 	}
-	return nil
-}
-
-// CheckRoles accepts a list of known roles.
-func CheckRoles(roles []admin.Role) error {
-	if len(roles) == 0 {
-		return errors.New("a node needs at least one role")
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		return fmt.Errorf("%s:%d: %s", path, line, strings.TrimPrefix(malformed.Error(), "toml: "))
 	}
-	for _, role := range roles {
-		if !slices.Contains([]admin.Role{admin.Frontend, admin.Partition, admin.Extent, admin.Coordinator}, role) {
-			return fmt.Errorf("unknown role %q: the roles are frontend, partition, extent and coordinator", role)
-		}
-	}
-	return nil
-}
-
-// check returns the first thing that is wrong.
-func (c *Config) check() error {
-	need := func(ok bool, format string, args ...any) error {
-		if ok {
-			return nil
-		}
-		return fmt.Errorf(format, args...)
-	}
-	listen, seats := net.ParseIP(c.Network.Listen), len(c.Coordinators.Seats)
-	problems := []error{
-		need(c.Format == ConfigFormat, "format is %d, and this version of strake knows only %d", c.Format, ConfigFormat),
-		CheckName("cluster", c.Cluster), CheckName("id", c.ID), CheckName("rack", c.Rack), CheckRoles(c.Roles),
-		need(c.DataDir != "" && c.PIDFile != "", "data_dir and pid_file must be set"),
-		need(c.CPUs >= 0, "cpus must not be negative"),
-		need(c.Memory == 0 || c.Memory >= MinMemory, "memory must be at least %s", MinMemory),
-		need(c.Network.Host != "", "network.host must be set"),
-		need(listen != nil, "network.listen must be an IP address, such as 0.0.0.0"),
-		need(c.AdminToken != "" || listen.IsLoopback(), "admin_token must be set, unless network.listen is a loopback address"),
-		need(seats == 3 || seats == 5, "coordinators.seats must list 3 or 5 coordinators, not %d", seats),
-		need(!c.Has(admin.Coordinator) || c.Coordinators.Index(c.ID) >= 0, "%s is a coordinator, but not among coordinators.seats", c.ID),
-		need(!c.Has(admin.Frontend) || len(c.Accounts) > 0, "a front-end needs an account"),
-	}
-	for _, p := range c.Ports() {
-		problems = append(problems, need(p.Number > 0 && p.Number < 1<<16, "network.%s must be between 1 and 65535", p.Name))
-	}
-	for _, a := range c.Accounts {
-		_, err := a.decode()
-		problems = append(problems, err)
-	}
-	if t := c.TLS; t != nil {
-		problems = append(problems,
-			need(t.CAFile != "" && t.CertFile != "" && t.KeyFile != "", "tls needs ca_file, cert_file and key_file"),
-			need((t.HTTPSCertFile == "") == (t.HTTPSKeyFile == ""), "tls.https_cert_file and tls.https_key_file go together"))
-	}
-	return cmp.Or(problems...)
+	return fmt.Errorf("%s: %w", path, err)
 }
 
 // Port is one that a node listens on, under its name in node.toml.

@@ -82,11 +82,12 @@ func tuneRuntime(config *Config) {
 func limitMemory(limit int64) {
 	used := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}}
 	metrics.Read(used)
-	needed := int64(used[0].Value.Uint64()+used[1].Value.Uint64())*3/2 + int64(used[2].Value.Uint64())
+	live, stacks, fragments := used[0].Value.Uint64(), used[1].Value.Uint64(), used[2].Value.Uint64()
+	needed := int64((live+stacks)*3/2 + fragments)
 	if wanted := max(limit, needed); wanted != debug.SetMemoryLimit(-1) { // Setting it stops the world.
 		debug.SetMemoryLimit(wanted)
 	}
-	runtime.AddCleanup(new(*byte), limitMemory, limit)
+	afterNextCollection(limitMemory, limit)
 }
 
 // paceCollector sets the collector's percentage now, and again after each collection.
@@ -97,13 +98,9 @@ func paceCollector(current int) {
 	if percent != current { // Setting it stops the world.
 		debug.SetGCPercent(percent)
 	}
-	runtime.AddCleanup(new(*byte), paceCollector, percent) // The next collection finds this object dead.
+	afterNextCollection(paceCollector, percent)
 }
 
-// Version names this build, by the commit that it was made from.
-func Version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
-}
+// afterNextCollection ties f to an object that the next collection finds dead.
+// The object holds a pointer, so that it shares its memory with no other.
+func afterNextCollection[T any](f func(T), arg T) { runtime.AddCleanup(new(*byte), f, arg) }

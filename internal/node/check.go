@@ -1,0 +1,72 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"slices"
+
+	"strake/internal/admin"
+)
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// CheckName accepts a name that is fit for a node or a rack.
+func CheckName(what, name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%s %q must be up to 63 letters, digits, dots, dashes and underscores", what, name)
+	}
+	return nil
+}
+
+// CheckRoles accepts a list of known roles.
+func CheckRoles(roles []admin.Role) error {
+	if len(roles) == 0 {
+		return errors.New("a node needs at least one role")
+	}
+	for _, role := range roles {
+		if !slices.Contains([]admin.Role{admin.Frontend, admin.Partition, admin.Extent, admin.Coordinator}, role) {
+			return fmt.Errorf("unknown role %q: the roles are frontend, partition, extent and coordinator", role)
+		}
+	}
+	return nil
+}
+
+// check returns the first thing that is wrong.
+func (c *Config) check() error {
+	need := func(ok bool, format string, args ...any) error {
+		if ok {
+			return nil
+		}
+		return fmt.Errorf(format, args...)
+	}
+	listen, seats := net.ParseIP(c.Network.Listen), len(c.Coordinators.Seats)
+	problems := []error{
+		need(c.Format == ConfigFormat, "format is %d, and this version of strake knows only %d", c.Format, ConfigFormat),
+		CheckName("cluster", c.Cluster), CheckName("id", c.ID), CheckName("rack", c.Rack), CheckRoles(c.Roles),
+		need(c.DataDir != "" && c.PIDFile != "", "data_dir and pid_file must be set"),
+		need(c.CPUs >= 0, "cpus must not be negative"),
+		need(c.Memory == 0 || c.Memory >= MinMemory, "memory must be at least %s", MinMemory),
+		need(c.Network.Host != "", "network.host must be set"),
+		need(listen != nil, "network.listen must be an IP address, such as 0.0.0.0"),
+		need(c.AdminToken != "" || listen.IsLoopback(), "admin_token must be set, unless network.listen is a loopback address"),
+		need(seats == 3 || seats == 5, "coordinators.seats must list 3 or 5 coordinators, not %d", seats),
+		need(!c.Has(admin.Coordinator) || c.Coordinators.Index(c.ID) >= 0, "%s is a coordinator, but not among coordinators.seats", c.ID),
+		need(!c.Has(admin.Frontend) || len(c.Accounts) > 0, "a front-end needs an account"),
+	}
+	for _, p := range c.Ports() {
+		problems = append(problems, need(p.Number > 0 && p.Number < 1<<16, "network.%s must be between 1 and 65535", p.Name))
+	}
+	for _, a := range c.Accounts {
+		_, err := a.decode()
+		problems = append(problems, err)
+	}
+	if t := c.TLS; t != nil {
+		problems = append(problems,
+			need(t.CAFile != "" && t.CertFile != "" && t.KeyFile != "", "tls needs ca_file, cert_file and key_file"),
+			need((t.HTTPSCertFile == "") == (t.HTTPSKeyFile == ""), "tls.https_cert_file and tls.https_key_file go together"))
+	}
+	return cmp.Or(problems...)
+}
