@@ -32,30 +32,36 @@ func AddNode(cluster *admin.Cluster, roster coordinator.Roster, site Site, roles
 	if slices.Contains(roles, admin.Coordinator) {
 		return admin.Node{}, fmt.Errorf("the cluster has %d coordinators for life; strake coordinator replace moves one", len(roster.Seats))
 	}
-	config, err := node.ReadConfig(filepath.Join(cluster.Dir, cluster.With(admin.Frontend)[0].ID, ConfigFile))
+	template := filepath.Join(cluster.Dir, cluster.With(admin.Frontend)[0].ID)
+	config, err := node.ReadConfig(filepath.Join(template, ConfigFile))
 	if err := cmp.Or(err, node.CheckRoles(roles)); err != nil {
 		return admin.Node{}, err
 	}
-	for n, taken := 1, true; taken; n++ {
-		config.ID = fmt.Sprintf("%sn%d", site.Rack, n)
-		_, taken = cluster.Node(config.ID)
-	}
-	template := config.TLS
-	config.Roles = roles
+	hasOwnCertificate := config.TLS != nil && config.TLS.HTTPSCertFile != ""
+	config.ID, config.Roles = unusedID(cluster, site.Rack), roles
 	if !config.Has(admin.Frontend) {
 		config.Accounts = nil
 	}
 	if err := settle(cluster, config, site); err != nil {
 		return admin.Node{}, err
 	}
-	if template != nil && template.HTTPSCertFile != "" && config.Has(admin.Frontend) {
-		from := filepath.Join(cluster.Dir, cluster.With(admin.Frontend)[0].ID)
-		own := InitOptions{HTTPSCertFile: filepath.Join(from, httpsCertFile), HTTPSKeyFile: filepath.Join(from, httpsKeyFile)}
+	if hasOwnCertificate && config.Has(admin.Frontend) {
+		own := InitOptions{HTTPSCertFile: filepath.Join(template, httpsCertFile), HTTPSKeyFile: filepath.Join(template, httpsKeyFile)}
 		if err := useOwnCertificate(cluster.Dir, config, own); err != nil {
 			return admin.Node{}, err
 		}
 	}
 	return record(cluster, config, roster)
+}
+
+// unusedID names the next node of a rack.
+func unusedID(cluster *admin.Cluster, rack string) string {
+	for n := 1; ; n++ {
+		id := fmt.Sprintf("%sn%d", rack, n)
+		if _, taken := cluster.Node(id); !taken {
+			return id
+		}
+	}
 }
 
 // ReplaceCoordinator rewrites the folder of the coordinator id for another
@@ -87,7 +93,7 @@ func settle(cluster *admin.Cluster, config *node.Config, site Site) error {
 	if err := cmp.Or(checkHost(site.Host), node.CheckName("the rack", site.Rack), node.CheckName("the node", config.ID)); err != nil {
 		return err
 	}
-	if port < 1 || port+portsPerNode > 1<<16 {
+	if port < 1 || port+portsPerNode > portLimit {
 		return fmt.Errorf("port %d leaves no room for a node's %d", port, portsPerNode)
 	}
 	config.Rack, config.Network = site.Rack, node.Network{Host: site.Host, Listen: config.Network.Listen}
@@ -105,10 +111,10 @@ func settle(cluster *admin.Cluster, config *node.Config, site Site) error {
 
 // nextPort follows the last port in use on host, or else is the cluster's lowest.
 func nextPort(cluster *admin.Cluster, host string) int {
-	lowest, next := 1<<16, 0
+	lowest, next := portLimit, 0
 	for _, n := range cluster.Nodes {
-		nodeHost, text, _ := net.SplitHostPort(n.Addr)
-		last, _ := strconv.Atoi(text)
+		nodeHost, rpcPort, _ := net.SplitHostPort(n.Addr)
+		last, _ := strconv.Atoi(rpcPort) // The last of the node's ports.
 		lowest = min(lowest, last+1-portsPerNode)
 		if machineOf(nodeHost) == machineOf(host) {
 			next = max(next, last+1)

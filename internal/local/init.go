@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"regexp"
 
 	"strake/internal/admin"
 	"strake/internal/certs"
@@ -17,18 +16,7 @@ import (
 	"strake/internal/object/account"
 )
 
-// Files that only a cluster with TLS has.
-const (
-	caKeyFile     = "ca.key" // In the cluster's directory, and on no node.
-	nodeCertFile  = "node.pem"
-	nodeKeyFile   = "node.key"
-	httpsCertFile = "https.pem"
-	httpsKeyFile  = "https.key"
-)
-
 const accountKeyBytes = 64
-
-var accountPattern = regexp.MustCompile(`^[a-z0-9]{3,24}$`)
 
 // InitOptions describe a cluster on many machines.
 type InitOptions struct {
@@ -44,18 +32,20 @@ type InitOptions struct {
 }
 
 func (o InitOptions) check() error {
-	switch own := o.HTTPSCertFile != ""; {
-	case !accountPattern.MatchString(o.Account) || o.Account == account.Development().Name:
+	if account.CheckName(o.Account) != nil || o.Account == account.Development().Name {
 		return fmt.Errorf("the account's name must be 3 to 24 small letters and digits, and not the emulator's; %q is not", o.Account)
-	case o.Memory != 0 && o.Memory < node.MinMemory:
-		return fmt.Errorf("--memory must be at least %s", node.MinMemory)
-	case own != (o.HTTPSKeyFile != "") || own && o.NoTLS:
-		return errors.New("--https-cert and --https-key go together, and not with --no-tls")
-	case own:
-		_, err := certs.Server(o.HTTPSCertFile, o.HTTPSKeyFile)
+	}
+	if err := checkMemory(o.Memory); err != nil {
 		return err
 	}
-	return nil
+	if o.HTTPSCertFile == "" && o.HTTPSKeyFile == "" {
+		return nil
+	}
+	if o.HTTPSCertFile == "" || o.HTTPSKeyFile == "" || o.NoTLS {
+		return errors.New("--https-cert and --https-key go together, and not with --no-tls")
+	}
+	_, err := certs.Server(o.HTTPSCertFile, o.HTTPSKeyFile)
+	return err
 }
 
 // Init writes the configurations and the fresh secrets of a new cluster.
@@ -105,7 +95,7 @@ func planFromHosts(options InitOptions) (*plan, error) {
 		machine := machineOf(place.host)
 		firstPort := options.Port + taken[machine]
 		taken[machine] += portsPerNode
-		if firstPort < 1 || firstPort+portsPerNode > 1<<16 {
+		if firstPort < 1 || firstPort+portsPerNode > portLimit {
 			return nil, fmt.Errorf("--port %d leaves no room for the nodes on %s", options.Port, place.host)
 		}
 		if err := node.CheckName("the node", place.id); err != nil || ids[place.id] {
@@ -127,60 +117,4 @@ func machineOf(host string) string {
 		return loopback
 	}
 	return host
-}
-
-// certify makes an authority, and certificates for the operator and every node.
-func (p *plan) certify(options InitOptions) error {
-	authority, err := certs.NewAuthority("Strake cluster " + p.cluster)
-	if err != nil {
-		return err
-	}
-	operator, err := certs.Issue(authority, "operator")
-	if err != nil {
-		return err
-	}
-	err = writeFiles(p.dir, map[string][]byte{
-		admin.CAFile: authority.Cert, caKeyFile: authority.Key,
-		admin.OperatorCertFile: operator.Cert, admin.OperatorKeyFile: operator.Key,
-	})
-	for _, config := range p.nodes {
-		if err == nil {
-			err = certifyNode(p.dir, authority, config)
-		}
-		if err == nil && options.HTTPSCertFile != "" && config.Has(admin.Frontend) {
-			err = useOwnCertificate(p.dir, config, options)
-		}
-	}
-	return err
-}
-
-func certifyNode(dir string, authority certs.Pair, config *node.Config) error {
-	pair, err := certs.Issue(authority, config.ID, config.Network.Host, "localhost", loopback)
-	if err != nil {
-		return err
-	}
-	config.TLS = &node.TLS{CAFile: admin.CAFile, CertFile: nodeCertFile, KeyFile: nodeKeyFile}
-	return writeFiles(filepath.Join(dir, config.ID), map[string][]byte{
-		admin.CAFile: authority.Cert, nodeCertFile: pair.Cert, nodeKeyFile: pair.Key,
-	})
-}
-
-func useOwnCertificate(dir string, config *node.Config, options InitOptions) error {
-	cert, certErr := os.ReadFile(options.HTTPSCertFile)
-	key, keyErr := os.ReadFile(options.HTTPSKeyFile)
-	if err := cmp.Or(certErr, keyErr); err != nil {
-		return err
-	}
-	config.TLS.HTTPSCertFile, config.TLS.HTTPSKeyFile = httpsCertFile, httpsKeyFile
-	return writeFiles(filepath.Join(dir, config.ID), map[string][]byte{httpsCertFile: cert, httpsKeyFile: key})
-}
-
-func writeFiles(dir string, files map[string][]byte) error {
-	err := os.MkdirAll(dir, 0o700)
-	for name, content := range files {
-		if err == nil {
-			err = node.WriteFile(filepath.Join(dir, name), content)
-		}
-	}
-	return err
 }

@@ -26,8 +26,10 @@ const (
 	LogFile    = "log" // Only under strake up.
 )
 
-// portsPerNode is how many consecutive ports a node is given.
-const portsPerNode = 5
+const (
+	portsPerNode = 5       // How many consecutive ports a node is given.
+	portLimit    = 1 << 16 // One past the highest port.
+)
 
 var storageRoles = []admin.Role{admin.Frontend, admin.Partition, admin.Extent}
 

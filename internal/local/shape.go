@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"net/url"
 	"path/filepath"
 	"runtime"
@@ -49,6 +50,20 @@ type Options struct {
 	AllowFaults bool
 }
 
+func (o Options) check() error {
+	if o.CPUs < 0 {
+		return errors.New("--cpus must not be negative")
+	}
+	return checkMemory(o.Memory)
+}
+
+func checkMemory(budget node.Bytes) error {
+	if budget != 0 && budget < node.MinMemory {
+		return fmt.Errorf("--memory must be at least %s", node.MinMemory)
+	}
+	return nil
+}
+
 func shapeOf(cluster *admin.Cluster) (s Shape) {
 	storage := cluster.With(admin.Frontend)
 	for _, n := range storage {
@@ -77,7 +92,7 @@ func (s Shape) resolve(earlier Shape) (Shape, error) {
 		return s, errors.New("--nodes-per-rack must be at least 1")
 	case s.Racks < earlier.Racks || s.NodesPerRack < earlier.NodesPerRack:
 		return s, fmt.Errorf("the cluster in this directory has %d racks of %d nodes, and can grow but not shrink", earlier.Racks, earlier.NodesPerRack)
-	case s.Port < 1 || s.Racks > 1<<16 || s.NodesPerRack > 1<<16 || s.Port+s.Ports() > 1<<16:
+	case s.Port < 1 || s.Racks > portLimit || s.NodesPerRack > portLimit || s.Port+s.Ports() > portLimit:
 		return s, fmt.Errorf("--port %d leaves no room for the cluster's %d ports", s.Port, s.Ports())
 	}
 	return s, nil
@@ -125,7 +140,10 @@ func (p *plan) addLocalNodes(shape Shape, coordinators int, options Options) {
 	count := shape.Racks * shape.NodesPerRack
 	portOf := func(slot int) int { return shape.Port + slot*portsPerNode }
 	for i := range count {
-		rack, slot := fmt.Sprintf("r%d", 1+i/shape.NodesPerRack), i+min(i, 1)*coordinators
+		rack, slot := fmt.Sprintf("r%d", 1+i/shape.NodesPerRack), i
+		if i > 0 {
+			slot += coordinators
+		}
 		config := p.add(fmt.Sprintf("%sn%d", rack, 1+i%shape.NodesPerRack), rack, storageRoles, loopback, loopback, portOf(slot))
 		config.CPUs, config.LogLevel = cmp.Or(options.CPUs, shareOfCPUs(runtime.GOMAXPROCS(0), count)), options.LogLevel
 		config.Memory = cmp.Or(options.Memory, shareOfMemory(node.MachineMemory(), count))
@@ -134,8 +152,8 @@ func (p *plan) addLocalNodes(shape Shape, coordinators int, options Options) {
 		config := p.add(fmt.Sprintf("c%d", i), fmt.Sprintf("r%d", i), []admin.Role{admin.Coordinator}, loopback, loopback, portOf(i))
 		config.CPUs, config.LogLevel = min(4, max(2, runtime.GOMAXPROCS(0))), options.LogLevel
 	}
-	for _, config := range p.nodes {
-		if options.AllowFaults {
+	if options.AllowFaults {
+		for _, config := range p.nodes {
 			config.FaultFile = "faults.json"
 		}
 	}
@@ -143,7 +161,9 @@ func (p *plan) addLocalNodes(shape Shape, coordinators int, options Options) {
 
 // shareOfCPUs hands out a fifth more than there is, because nodes are not equally
 // busy. Far more than that wastes time: idle threads spin looking for work.
-func shareOfCPUs(cores, nodes int) int { return max(2, (cores*6+nodes*5-1)/(nodes*5)) }
+func shareOfCPUs(cores, nodes int) int {
+	return max(2, int(math.Ceil(float64(cores*6)/float64(nodes*5))))
+}
 
 // shareOfMemory leaves half of the machine for its page cache and for clients.
 func shareOfMemory(machine node.Bytes, nodes int) node.Bytes {

@@ -27,6 +27,9 @@ const (
 
 // Up runs a cluster on this machine until ctx ends, and calls ready once it serves.
 func Up(ctx context.Context, options Options, log *slog.Logger, ready func(*admin.Cluster)) error {
+	if err := options.check(); err != nil {
+		return err
+	}
 	if err := os.MkdirAll(options.Dir, 0o755); err != nil {
 		return err
 	}
