@@ -141,7 +141,7 @@ func (c *Cluster) ClientTLS() (*tls.Config, error) {
 	return &tls.Config{RootCAs: pool}, err
 }
 
-// WireID is a cluster's ID as an rpc.Identity carries it.
+// WireID is a cluster's ID as an rpc.Identity carries it. It is never zero.
 func WireID(clusterID string) uint64 {
 	hash := fnv.New64a()
 	hash.Write([]byte(clusterID))

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -18,13 +19,16 @@ import (
 	"strake/internal/admin"
 )
 
+// maxBenchRowBytes bounds the size of a row or a message.
+const maxBenchRowBytes = 8 << 20
+
 func benchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bench depots|rows|blobs|queues",
 		Short: "Measure a cluster, or any Azure Storage endpoint, checking every answer",
 		Long: `Measure a cluster, or any Azure Storage endpoint, checking every answer.
 
-  depots  the main job: rows, queues and documents of 12,000 depots, Zipf 0.99
+  depots  a freight company's rows, queues and documents in 12,000 depots, Zipf 0.99
   rows    200,000 rows of 1 KiB, half gets and half puts, Zipf 0.99
   blobs   4,000 blobs of 256 KiB
   queues  messages of 512 B, each sent, received and deleted
@@ -33,62 +37,17 @@ To generate load from several machines, give each the same --seed, --shards and
 --start-at, its own --shard, and an --out file; then use strake bench merge.`,
 		Args: operands(1),
 	}
-	var o bench.Options
-	f := cmd.Flags()
-	dir := f.String("dir", defaultDir, "the cluster's directory")
-	connections := f.StringArray("connection-string", nil, "reach a front-end by this, in place of --dir; may be repeated")
-	cpus := f.Int("cpus", 0, "processors for the generator (default all, or a quarter if the servers are on this machine)")
-	startAt := f.Int64("start-at", 0, "once the data is written, wait for this Unix time")
-	f.IntSliceVar(&o.Rates, "rate", nil, "requests a second, in an open loop; several make stages (default a closed loop)")
-	f.IntVar(&o.Clients, "clients", 0, "the most requests in flight (default 512 in a closed loop, 4096 in an open one)")
-	f.DurationVar(&o.Ramp, "ramp", 0, "raise the rate gradually for this long, before each warm-up")
-	f.DurationVar(&o.Warmup, "warmup", 5*time.Second, "load before each stage is timed")
-	f.DurationVar(&o.Duration, "duration", time.Minute, "how long each stage is timed")
-	f.DurationVar(&o.AttemptTimeout, "attempt-timeout", 4*time.Second, "when to try another front-end")
-	f.Uint64Var(&o.Seed, "seed", 0, "names the run's data (default a fresh one)")
-	f.IntVar(&o.Shard, "shard", 0, "this generator's number, from 0")
-	f.IntVar(&o.Shards, "shards", 1, "how many generators share the rate")
-	f.IntVar(&o.Ranges, "presplit", 0, "first split the data into this many ranges, across all servers")
-	f.StringVar(&o.Surge.Target, "surge", "", "what suddenly draws 40% of requests: depot, key, or one depot's blobs")
-	f.DurationVar(&o.Surge.At, "surge-at", 10*time.Second, "when the surge begins")
-	f.DurationVar(&o.Surge.JumpAt, "surge-jump-at", 0, "when it jumps elsewhere")
-	f.DurationVar(&o.Surge.EndAt, "surge-end-at", 0, "when it ends")
-	f.IntVar(&o.Shape.Depots, "depots", 12_000, "depots")
-	f.IntVar(&o.Shape.Objects, "objects", 0, "rows, blobs or queues")
-	f.IntVar(&o.Shape.Bytes, "bytes", 0, "of each row, blob or message")
-	f.IntVar(&o.Shape.Partitions, "partition-keys", 0, "that the rows are spread over")
-	f.IntVar(&o.Shape.Backlog, "backlog", 0, "messages waiting at the start (default 10000)")
-	f.Float64Var(&o.Shape.Reads, "reads", 0.5, "the share of gets, of rows or blobs")
-	f.Float64Var(&o.Shape.Scans, "scans", 0, "the share of scans of twenty rows")
-	f.Float64Var(&o.Shape.Deletes, "deletes", 0, "the share of row deletes")
-	f.Float64Var(&o.Shape.Inserts, "inserts", 0, "the share of row inserts, in time order")
-	f.Float64Var(&o.Shape.Zipf, "zipf", 0.99, "the skew of rows; 0 is uniform")
+	var b benchFlags
+	b.declareTarget(cmd)
+	b.declareLoad(cmd)
+	b.declareShape(cmd)
 	publish := reportFlags(cmd)
-
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		o.Workload, o.Progress, o.StartAt = args[0], cmd.ErrOrStderr(), time.Unix(*startAt, 0)
-		if err := checkBenchOptions(o); err != nil {
+		b.Workload, b.Progress, b.StartAt = args[0], cmd.ErrOrStderr(), time.Unix(b.startAtUnix, 0)
+		if err := b.check(); err != nil {
 			return err
 		}
-		if len(*connections) == 0 {
-			client, err := admin.Open(*dir)
-			if err != nil {
-				return err
-			}
-			defer client.Close()
-			if err := o.AimAt(client); err != nil {
-				return err
-			}
-		} else if o.Ranges > 0 {
-			return errors.New("--presplit needs --dir")
-		}
-		for _, connection := range *connections {
-			if err := addFrontend(&o, connection); err != nil {
-				return err
-			}
-		}
-		o.TuneProcess(*cpus)
-		result, err := bench.Run(cmd.Context(), o)
+		result, err := b.run(cmd.Context())
 		if err != nil {
 			return err
 		}
@@ -98,20 +57,99 @@ To generate load from several machines, give each the same --seed, --shards and
 	return cmd
 }
 
-func checkBenchOptions(o bench.Options) error {
-	switch shape := o.Shape; {
-	case !slices.Contains([]string{"", "depot", "key", "blobs"}, o.Surge.Target):
-		return fmt.Errorf("--surge %s: want depot, key or blobs", o.Surge.Target)
-	case o.Shard < 0 || o.Shard >= o.Shards:
-		return fmt.Errorf("--shard %d: want 0 to %d", o.Shard, o.Shards-1)
-	case o.Shards > 1 && o.Seed == 0:
+// benchFlags is what strake bench was asked to do.
+type benchFlags struct {
+	bench.Options
+	dir         string
+	connections []string
+	cpus        int
+	startAtUnix int64
+}
+
+// declareTarget adds the flags that say where requests go, and who else sends them.
+func (b *benchFlags) declareTarget(cmd *cobra.Command) {
+	f := cmd.Flags()
+	f.StringVar(&b.dir, "dir", defaultDir, "the cluster's directory")
+	f.StringArrayVar(&b.connections, "connection-string", nil, "reach a front-end by this, in place of --dir; may be repeated")
+	f.IntVar(&b.cpus, "cpus", 0, "processors for the generator (default all, or a quarter if the servers are on this machine)")
+	f.Int64Var(&b.startAtUnix, "start-at", 0, "once the data is written, wait for this Unix time")
+	f.Uint64Var(&b.Seed, "seed", 0, "names the run's data (default a fresh one)")
+	f.IntVar(&b.Shard, "shard", 0, "this generator's number, from 0")
+	f.IntVar(&b.Shards, "shards", 1, "how many generators share the rate")
+	f.IntVar(&b.Ranges, "presplit", 0, "first split the data into this many ranges, across all servers")
+}
+
+// declareLoad adds the flags that say when requests are sent.
+func (b *benchFlags) declareLoad(cmd *cobra.Command) {
+	f := cmd.Flags()
+	f.IntSliceVar(&b.Rates, "rate", nil, "requests a second, in an open loop; several make stages (default a closed loop)")
+	f.IntVar(&b.Clients, "clients", 0, "the most requests in flight (default 512 in a closed loop, 4096 in an open one)")
+	f.DurationVar(&b.Ramp, "ramp", 0, "raise the rate gradually for this long, before each warm-up")
+	f.DurationVar(&b.Warmup, "warmup", 5*time.Second, "load before each stage is timed")
+	f.DurationVar(&b.Duration, "duration", time.Minute, "how long each stage is timed")
+	f.DurationVar(&b.AttemptTimeout, "attempt-timeout", 4*time.Second, "when to try another front-end")
+	f.StringVar(&b.Surge.Target, "surge", "", "what suddenly draws 40% of requests: depot, key, or one depot's blobs")
+	f.DurationVar(&b.Surge.At, "surge-at", 10*time.Second, "when the surge begins")
+	f.DurationVar(&b.Surge.JumpAt, "surge-jump-at", 0, "when the surge jumps elsewhere")
+	f.DurationVar(&b.Surge.EndAt, "surge-end-at", 0, "when the surge ends")
+}
+
+// declareShape adds the flags that say what the requests are.
+func (b *benchFlags) declareShape(cmd *cobra.Command) {
+	f := cmd.Flags()
+	f.IntVar(&b.Shape.Depots, "depots", 12_000, "how many depots")
+	f.IntVar(&b.Shape.Objects, "objects", 0, "how many rows, blobs or queues (default as above)")
+	f.IntVar(&b.Shape.Bytes, "bytes", 0, "the size of each row, blob or message (default as above)")
+	f.IntVar(&b.Shape.Partitions, "partition-keys", 0, "how many partition keys the rows are spread over")
+	f.IntVar(&b.Shape.Backlog, "backlog", 0, "messages waiting at the start (default 10000)")
+	f.Float64Var(&b.Shape.Reads, "reads", 0.5, "the share of gets, of rows or blobs")
+	f.Float64Var(&b.Shape.Scans, "scans", 0, "the share of scans of twenty rows")
+	f.Float64Var(&b.Shape.Deletes, "deletes", 0, "the share of row deletes")
+	f.Float64Var(&b.Shape.Inserts, "inserts", 0, "the share of row inserts, in time order")
+	f.Float64Var(&b.Shape.Zipf, "zipf", 0.99, "the skew of rows; 0 is uniform")
+}
+
+func (b *benchFlags) check() error {
+	counts := append([]int{b.Clients, b.Shape.Objects, b.Shape.Bytes, b.Shape.Partitions, b.Shape.Backlog}, b.Rates...)
+	switch {
+	case !slices.Contains([]string{"", "depot", "key", "blobs"}, b.Surge.Target):
+		return fmt.Errorf("--surge %s: want depot, key or blobs", b.Surge.Target)
+	case b.Shards < 1:
+		return errors.New("--shards must be positive")
+	case b.Shard < 0 || b.Shard >= b.Shards:
+		return fmt.Errorf("--shard %d: want 0 to %d", b.Shard, b.Shards-1)
+	case b.Shards > 1 && b.Seed == 0:
 		return errors.New("generators that work together need the same --seed")
-	case slices.Min(append([]int{o.Clients, shape.Objects, shape.Bytes, shape.Partitions, shape.Backlog}, o.Rates...)) < 0 || o.Duration <= 0:
-		return errors.New("rates, counts, sizes and durations cannot be negative")
-	case o.Workload != "blobs" && shape.Bytes > 8<<20:
-		return errors.New("--bytes is too large")
+	case slices.Min(counts) < 0:
+		return errors.New("rates, counts and sizes cannot be negative")
+	case b.Duration <= 0:
+		return errors.New("--duration must be positive")
+	case b.Workload != "blobs" && b.Shape.Bytes > maxBenchRowBytes:
+		return fmt.Errorf("--bytes can be over %s only for blobs", size(maxBenchRowBytes))
+	case b.Ranges > 0 && len(b.connections) > 0:
+		return errors.New("--presplit needs --dir")
 	}
 	return nil
+}
+
+func (b *benchFlags) run(ctx context.Context) (*bench.Report, error) {
+	if len(b.connections) == 0 {
+		client, err := admin.Open(b.dir)
+		if err != nil {
+			return nil, err
+		}
+		defer client.Close()
+		if err := b.AimAt(client); err != nil {
+			return nil, err
+		}
+	}
+	for _, connection := range b.connections {
+		if err := addFrontend(&b.Options, connection); err != nil {
+			return nil, err
+		}
+	}
+	b.TuneProcess(b.cpus)
+	return bench.Run(ctx, b.Options)
 }
 
 func addFrontend(o *bench.Options, connection string) (err error) {
@@ -129,17 +167,23 @@ func addFrontend(o *bench.Options, connection string) (err error) {
 }
 
 func benchMergeCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "merge REPORT.json...", Short: "Combine the reports of generators that ran together", Args: cobra.MinimumNArgs(1)}
+	cmd := &cobra.Command{Use: "merge REPORT.json...", Short: "Combine the reports of generators that ran together", Args: cobra.ArbitraryArgs}
 	publish := reportFlags(cmd)
-	cmd.RunE = func(_ *cobra.Command, files []string) error {
+	cmd.RunE = func(cmd *cobra.Command, files []string) error {
+		if len(files) == 0 {
+			return fmt.Errorf("usage: %s", cmd.UseLine())
+		}
 		reports := make([]*bench.Report, len(files))
 		for i, file := range files {
 			encoded, err := os.ReadFile(file)
 			if err == nil {
 				err = json.Unmarshal(encoded, &reports[i])
 			}
-			if err != nil || reports[i] == nil || len(reports[i].Stages) == 0 {
-				return fmt.Errorf("%s is not a report: %v", file, err)
+			if err != nil {
+				return fmt.Errorf("%s is not a report: %w", file, err)
+			}
+			if reports[i] == nil || len(reports[i].Stages) == 0 {
+				return fmt.Errorf("%s is not a report: it has no stages", file)
 			}
 		}
 		merged, err := bench.Merge(reports)
@@ -166,10 +210,10 @@ func reportFlags(cmd *cobra.Command) func(*bench.Report) error {
 }
 
 func save(file string, write func(io.Writer) error) error {
-	var content bytes.Buffer
 	if file == "" {
 		return nil
 	}
+	var content bytes.Buffer
 	if err := write(&content); err != nil {
 		return err
 	}

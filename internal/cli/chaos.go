@@ -6,13 +6,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -52,10 +52,10 @@ func chaosCommand() *cobra.Command {
 By itself it starts a cluster of its own, and removes that if all goes well. With --dir it
 uses one from strake up --allow-faults. The faults follow from --seed, and are:
 
-  %s
+%s
 
 With --faults none it only records and checks, and so suits any cluster, whoever harms it.
-The first interrupt ends the load, and what has been recorded is checked.`, nemesis.Kinds),
+The first interrupt ends the load, and what has been recorded is checked.`, listFaults()),
 		Args: cobra.NoArgs,
 	}
 	var c chaosFlags
@@ -69,8 +69,8 @@ The first interrupt ends the load, and what has been recorded is checked.`, neme
 	f.DurationVar(&c.duration, "duration", 3*time.Minute, "when to start no more faults")
 	f.IntVar(&c.Rate, "rate", 1000, "about how many requests a second")
 	f.IntVar(&c.Ranges, "ranges", 20, "first spread the keys over this many ranges; 0 leaves that to the balancer")
-	f.IntVar(&c.shape.Racks, "racks", local.DefaultRacks, "of a new cluster")
-	f.IntVar(&c.shape.NodesPerRack, "nodes-per-rack", local.DefaultNodesPerRack, "of a new cluster")
+	f.IntVar(&c.shape.Racks, "racks", local.DefaultRacks, "how many racks a new cluster has")
+	f.IntVar(&c.shape.NodesPerRack, "nodes-per-rack", local.DefaultNodesPerRack, "how many storage nodes each of them has")
 	f.IntVar(&c.shape.Port, "port", chaosPort, "the first port of a new cluster")
 	maxGap := cmd.PersistentFlags().Duration("max-gap", check.MaxGap, "the longest gap that passes; raise it if you stop more than the promises allow")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -98,8 +98,22 @@ The first interrupt ends the load, and what has been recorded is checked.`, neme
 	return cmd
 }
 
+// listFaults names the kinds of fault, in indented lines.
+func listFaults() string {
+	const kindsPerLine = 9
+	var lines []string
+	for kinds := range slices.Chunk(nemesis.Kinds, kindsPerLine) {
+		line := " "
+		for _, kind := range kinds {
+			line += " " + string(kind)
+		}
+		lines = append(lines, line)
+	}
+	return strings.Join(lines, "\n")
+}
+
 func showVerdicts(cmd *cobra.Command, report *chaos.Report) error {
-	if err := show(cmd, report, func(w io.Writer) { report.Print(w) }); err != nil || report.Passed {
+	if err := show(cmd, report, report.Print); err != nil || report.Passed {
 		return err
 	}
 	return fmt.Errorf("not every check passed; the history is %s", report.History)
@@ -113,7 +127,7 @@ func (c *chaosFlags) resolve() (err error) {
 		} else if slices.Contains(nemesis.Kinds, nemesis.Kind(name)) {
 			c.Faults = append(slices.Clip(c.Faults), nemesis.Kind(name))
 		} else if name != "none" {
-			return fmt.Errorf("there is no fault %q; there are all, none and %s", name, nemesis.Kinds)
+			return fmt.Errorf("there is no fault %q; strake chaos --help lists them", name)
 		}
 	}
 	switch {
@@ -136,7 +150,8 @@ func (c *chaosFlags) resolve() (err error) {
 	if c.out == "" {
 		c.out, err = os.MkdirTemp("", "strake-chaos-")
 	}
-	c.Seed, c.HistoryFile = cmp.Or(c.Seed, 1+rand.Uint64N(1e9)), filepath.Join(c.out, "history.jsonl")
+	c.Seed = cmp.Or(c.Seed, 1+rand.Uint64N(1e9))
+	c.HistoryFile = filepath.Join(c.out, "history.jsonl")
 	return cmp.Or(err, os.MkdirAll(c.out, 0o755))
 }
 

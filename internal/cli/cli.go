@@ -6,13 +6,11 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"os/signal"
 	"strings"
 	"syscall"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -63,7 +61,7 @@ func group(use, short string, commands ...*cobra.Command) *cobra.Command {
 		for i, c := range commands {
 			names[i] = c.Name()
 		}
-		return fmt.Errorf("%s needs one of: %s", cmd.CommandPath(), strings.Join(names, ", "))
+		return fmt.Errorf("usage: %s %s", cmd.CommandPath(), strings.Join(names, "|"))
 	}}
 	cmd.AddCommand(commands...)
 	return cmd
@@ -106,25 +104,12 @@ func operands(n int) cobra.PositionalArgs {
 	}
 }
 
-func wantsJSON(cmd *cobra.Command) bool {
-	wanted, _ := cmd.Flags().GetBool("json")
-	return wanted
-}
-
-// show prints value as JSON, or else what forPeople writes, with its tabs aligned.
-func show(cmd *cobra.Command, value any, forPeople func(io.Writer)) error {
-	if wantsJSON(cmd) {
-		encoder := json.NewEncoder(cmd.OutOrStdout())
-		encoder.SetIndent("", "  ")
-		encoder.SetEscapeHTML(false)
-		return encoder.Encode(value)
+// require marks flags that cmd cannot do without.
+func require(cmd *cobra.Command, flags ...string) *cobra.Command {
+	for _, name := range flags {
+		if err := cmd.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
 	}
-	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-	forPeople(table)
-	return table.Flush()
-}
-
-// report is show for an outcome that people are told in a sentence.
-func report(cmd *cobra.Command, value any, format string, args ...any) error {
-	return show(cmd, value, func(w io.Writer) { fmt.Fprintf(w, format+"\n", args...) })
+	return cmd
 }

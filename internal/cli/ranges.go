@@ -16,7 +16,12 @@ import (
 )
 
 func rangeCommand() *cobra.Command {
-	return group("range", "Split, merge, move or tidy a range by hand", splitCommand(), mergeCommand(), moveCommand(), collectCommand())
+	return group("range", "Split, merge, move or tidy a range by hand",
+		splitCommand(),
+		onRange("merge RANGE", "Join a range with its right neighbour", mergeRange),
+		moveCommand(),
+		onRange("collect RANGE", "Compact a range and collect its garbage now", collectRange),
+	)
 }
 
 // rangeChange does something to one range, and returns the ranges that result.
@@ -44,7 +49,7 @@ func onRange(use, short string, change rangeChange) *cobra.Command {
 
 func splitCommand() *cobra.Command {
 	var at []string
-	cmd := onRange("split RANGE", "Divide a range, copying no data", func(ctx context.Context, client *admin.Client, id partition.RangeID) ([]partition.RangeStatus, error) {
+	split := func(ctx context.Context, client *admin.Client, id partition.RangeID) ([]partition.RangeStatus, error) {
 		request := partition.SplitRequest{Range: id}
 		for _, text := range at {
 			key, err := keys.Parse(text)
@@ -54,54 +59,39 @@ func splitCommand() *cobra.Command {
 			request.At = append(request.At, key)
 		}
 		return partition.Split.Call(ctx, client.Leader, request)
-	})
+	}
+	cmd := onRange("split RANGE", "Divide a range, copying no data", split)
 	cmd.Flags().StringArrayVar(&at, "at", nil, "a `key` as strake status and strake locate print them; may be repeated (default the middle partition key)")
 	return cmd
 }
 
-func mergeCommand() *cobra.Command {
-	return onRange("merge RANGE", "Join a range with its right neighbour", func(ctx context.Context, client *admin.Client, id partition.RangeID) ([]partition.RangeStatus, error) {
-		return partition.Merge.Call(ctx, client.Leader, id)
-	})
+func mergeRange(ctx context.Context, client *admin.Client, id partition.RangeID) ([]partition.RangeStatus, error) {
+	return partition.Merge.Call(ctx, client.Leader, id)
 }
 
 func moveCommand() *cobra.Command {
 	var to string
-	cmd := onRange("move RANGE --to NODE", "Hand a range to another node", func(ctx context.Context, client *admin.Client, id partition.RangeID) ([]partition.RangeStatus, error) {
+	move := func(ctx context.Context, client *admin.Client, id partition.RangeID) ([]partition.RangeStatus, error) {
 		return partition.Move.Call(ctx, client.Leader, partition.MoveRequest{Range: id, To: to})
-	})
+	}
+	cmd := onRange("move RANGE --to NODE", "Hand a range to another node", move)
 	cmd.Flags().StringVar(&to, "to", "", "the `node` that is to serve it")
 	return require(cmd, "to")
 }
 
-func collectCommand() *cobra.Command {
-	return onRange("collect RANGE", "Compact a range and collect its garbage now", func(ctx context.Context, client *admin.Client, id partition.RangeID) ([]partition.RangeStatus, error) {
-		status, err := partition.Status.Call(ctx, client.Leader, rpc.None{})
-		if err != nil {
-			return nil, err
-		}
-		i := slices.IndexFunc(status.Ranges, func(r partition.RangeStatus) bool { return r.ID == id })
-		if i < 0 {
-			return nil, rpc.Errorf(rpc.NotFound, "there is no range %d", id)
-		}
-		r := status.Ranges[i]
-		if r.Owner.Addr == "" {
-			return nil, rpc.Errorf(rpc.Unavailable, "range %d has no owner at present", id)
-		}
-		_, err = partition.Collect.Call(ctx, client.Endpoint.Peer(r.Owner.Addr), r.Claim())
-		return status.Ranges[i : i+1], err
-	})
-}
-
-func balancerCommand() *cobra.Command {
-	turn := func(on bool, short string) *cobra.Command {
-		return onLeader(&cobra.Command{Use: onOrOff(on), Short: short, Args: cobra.NoArgs}, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-			if _, err := partition.SetBalancing.Call(cmd.Context(), client.Leader, on); err != nil {
-				return err
-			}
-			return report(cmd, map[string]bool{"balancing": on}, "The balancer is %s.", onOrOff(on))
-		})
+func collectRange(ctx context.Context, client *admin.Client, id partition.RangeID) ([]partition.RangeStatus, error) {
+	status, err := partition.Status.Call(ctx, client.Leader, rpc.None{})
+	if err != nil {
+		return nil, err
 	}
-	return group("balancer", "Switch automatic splits, merges and moves on or off",
-		turn(true, "Let ranges follow the load"), turn(false, "Leave ranges as they are, except to fail over or drain"))
+	i := slices.IndexFunc(status.Ranges, func(r partition.RangeStatus) bool { return r.ID == id })
+	if i < 0 {
+		return nil, rpc.Errorf(rpc.NotFound, "there is no range %d", id)
+	}
+	r := status.Ranges[i]
+	if r.Owner.Addr == "" {
+		return nil, rpc.Errorf(rpc.Unavailable, "range %d has no owner at present", id)
+	}
+	_, err = partition.Collect.Call(ctx, client.Endpoint.Peer(r.Owner.Addr), r.Claim())
+	return status.Ranges[i : i+1], err
 }
