@@ -47,8 +47,11 @@ Replication. A member that starts asks the others, over our own rpc:
 - If none does, they compare logs, and each copies the best. A commit is on three disks of five, so among any four, two took it,
   and one still has it if the other is old. Of three members, all must answer. Members that never stopped take part too.
   All jump to a much later Raft term, which voids votes and acknowledgements that an old disk has forgotten giving.
-- The fifth member gets 2 s to answer, or 10 s if a disk is known to be lost. When all five answer, one old and one empty disk are borne
-  together. If the fifth stays away, those two together can lose a commit: four members prove no more than one bad disk.
+- The fifth member gets 2 s to answer. If a disk is known to be lost, they wait for it: four members prove no more than one
+  bad disk, and the lost one is that one. At first they went on after 10 s, and one old disk beside the empty one could then
+  lose a commit (`TestDecideBearsAnOldDiskBesideALostOne`). The price is that a full stop, an empty disk and a member that is gone
+  for good need the operator. When all five answer, any two bad disks are borne, and two empty ones beside an old one are not.
+  Three members bear one.
 - With fewer, or with a majority of disks lost or silent, they wait and say why.
 - A new cluster is founded only when every member answers and none has data.
 

@@ -124,9 +124,14 @@ func TestFullStopWithOneBadDisk(t *testing.T) {
 				}
 			}
 			c.StartNodes("c2")
-			ledger.Check(t)
+			if kind == "old" {
+				ledger.Check(t)
+			} else { // For all that they know, c2's disk is old and only c3 has the entry.
+				checkWaiting(t, c, "c3 may be the only one left with a committed change")
+			}
 			c.StartNodes("c3")
 			c.AwaitHealthy()
+			ledger.Check(t)
 		})
 	}
 }

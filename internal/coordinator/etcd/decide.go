@@ -20,12 +20,8 @@ const (
 	foundingTerm = 1
 )
 
-// The rule bears one bad disk. Hearing every member bears more, so the last one
-// is given a little time, and longer if a disk is already known to be lost.
-const (
-	graceForLast          = 2 * time.Second
-	graceForLastAfterLoss = 10 * time.Second
-)
+// The rule bears one old disk. Hearing every member bears more, so the last one is given a little time.
+const graceForLast = 2 * time.Second
 
 // position is the end of a Raft log. The greater of two holds every committed
 // entry that the lesser does.
@@ -122,7 +118,8 @@ func preference(preferred bool) int {
 //
 // A committed entry is on a majority of disks. So if all but one of five members
 // answer, two of them took it, and one still has it though the other's disk is
-// old. Of three members, all must answer.
+// old. A lost disk tells no more than a silent member, so beside one all five must
+// answer. Of three members, all must.
 func decide(reports []report, self int, forced uint64) decision {
 	for i, r := range reports {
 		if r.Standing == led {
@@ -150,6 +147,10 @@ func decide(reports []report, self int, forced uint64) decision {
 	case len(c.absent)+len(c.lost) >= quorum:
 		return decision{reason: fmt.Sprintf(
 			"committed changes may be missing: %s have lost their disks or do not answer", list(append(c.lost, c.absent...)))}
+	case len(c.absent) > 0 && len(c.lost) > 0:
+		return decision{reason: fmt.Sprintf(
+			"no answer from %s, and %s has lost its disk: if another disk is old, %[1]s may be the only one left with a committed change",
+			list(c.absent), list(c.lost))}
 	}
 	d := decision{action: adopt, donor: c.best, term: term}
 	for _, r := range reports {
@@ -159,9 +160,7 @@ func decide(reports []report, self int, forced uint64) decision {
 	}
 	if len(c.absent) > 0 && forced == 0 {
 		d.reason = "giving " + list(c.absent) + " a moment to answer, before going on without it"
-		if d.grace = graceForLast; len(c.lost) > 0 {
-			d.grace = graceForLastAfterLoss
-		}
+		d.grace = graceForLast
 	}
 	return d
 }

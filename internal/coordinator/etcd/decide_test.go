@@ -41,7 +41,8 @@ func TestDecide(t *testing.T) {
 		"three of five cannot know":        {[]report{current, current, current, gone, gone}, 0, decision{}},
 		"two of three cannot know":         {[]report{current, current, gone}, 0, decision{}},
 		"four of five can":                 {[]report{old, lagging, lagging, current, gone}, 0, adoptFrom(3, graceForLast)},
-		"four of five, one of them empty":  {[]report{blank, lagging, lagging, current, gone}, 0, adoptFrom(3, graceForLastAfterLoss)},
+		"four of five, one of them empty":  {[]report{blank, lagging, lagging, current, gone}, 0, decision{}},
+		"the same, when forced":            {[]report{blank, lagging, lagging, current, gone}, 1, decision{action: adopt, donor: 3, term: recoveryTerms}},
 		"four of five, two of them lost":   {[]report{blank, broken, lagging, lagging, gone}, 0, decision{}},
 		"all five, one empty and one old":  {[]report{blank, old, lagging, lagging, current}, 0, adoptFrom(4, 0)},
 		"two kept running":                 {[]report{old, runningAt(7), runningAt(7), old, old}, 0, decision{action: raise, donor: 1, term: restartTerms}},
@@ -69,7 +70,7 @@ func TestDecideNeverForgets(t *testing.T) {
 			for answering := 1; answering < 1<<seats; answering += 2 {
 				for bad := range seats {
 					for _, disk := range []report{old, blank, broken} {
-						checkNeverForgets(t, seats, took, answering, bad, disk)
+						checkNeverForgets(t, seats, took, answering, map[int]report{bad: disk})
 					}
 				}
 			}
@@ -77,15 +78,29 @@ func TestDecideNeverForgets(t *testing.T) {
 	}
 }
 
-func checkNeverForgets(t *testing.T, seats, took, answering, bad int, badDisk report) {
+// A disk that is known to be lost does not use up the allowance for one that is old unbeknown.
+func TestDecideBearsAnOldDiskBesideALostOne(t *testing.T) {
+	const seats = 5
+	for took := range 1 << seats {
+		for answering := 1; answering < 1<<seats; answering += 2 {
+			for aged := range seats {
+				for lost := range seats {
+					checkNeverForgets(t, seats, took, answering, map[int]report{aged: old, lost: blank})
+				}
+			}
+		}
+	}
+}
+
+func checkNeverForgets(t *testing.T, seats, took, answering int, badDisks map[int]report) {
 	reports, holders := make([]report, seats), 0
 	for i := range reports {
 		if reports[i] = lagging; took&(1<<i) != 0 {
 			reports[i] = current
 			holders++
 		}
-		if i == bad {
-			reports[i] = badDisk
+		if disk, bad := badDisks[i]; bad {
+			reports[i] = disk
 		}
 		if answering&(1<<i) == 0 {
 			reports[i] = gone

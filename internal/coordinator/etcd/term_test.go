@@ -98,10 +98,10 @@ func TestMemberFarBehindCatchesUp(t *testing.T) {
 		g.commit(put("counter", fmt.Sprint(i)))
 	}
 	want, applied := g.load(""), g.term().member.server.AppliedIndex()
+	revision := g.term().member.server.KV().Rev() // Etcd counts entries as applied, but not snapshots.
 	setLinks(true)
-	g.await("the follower to catch up", func() bool {
-		g.commit(coordinator.Op{Key: "absent"}) // Etcd counts entries as applied, but not snapshots.
-		return g.runs[behind].member.Load().server.AppliedIndex() >= applied
+	g.await("the follower to catch up, with no new commit to prompt it", func() bool {
+		return g.runs[behind].member.Load().server.KV().Rev() >= revision
 	})
 
 	for i := range 3 {
