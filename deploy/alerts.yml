@@ -18,6 +18,14 @@ groups:
           summary: "Some data has no copy on any node that is up."
           runbook: docs/operations.md#extents-lost
 
+      - alert: StrakeSealWaiting
+        expr: max(strake_cluster_problem{cause="seal-waiting"}) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Too few replicas answer to tell where an extent ends."
+          runbook: docs/operations.md#seal-waiting
+
       - alert: StrakeTooFewRacks
         expr: max(strake_cluster_problem{cause="too-few-racks"}) == 1
         for: 1m

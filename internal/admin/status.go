@@ -112,6 +112,7 @@ type ExtentCounts struct {
 	Open            int64 `json:"open"`
 	UnderReplicated int64 `json:"under_replicated"`
 	Lost            int64 `json:"lost"`
+	Unsealable      int64 `json:"unsealable"`
 	Bytes           int64 `json:"bytes"`
 }
 

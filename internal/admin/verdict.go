@@ -57,6 +57,7 @@ var checks = []struct {
 	{"extents-lost", Critical, extentsLost},
 	{"too-few-racks", Critical, tooFewRacks},
 	{"cluster-full", Critical, clusterFull},
+	{"seal-waiting", Critical, sealsWaiting},
 	{"ranges-unserved", Critical, rangesUnserved},
 	{"disk-failed", Degraded, disksFailed},
 	{"nodes-down", Degraded, nodesDown},
@@ -99,6 +100,14 @@ func extentsLost(s *Status) string {
 		return ""
 	}
 	return count(s.Extents.Lost, "extent has", "extents have") + " no copy on any node that is up."
+}
+
+func sealsWaiting(s *Status) string {
+	if s.Extents.Unsealable == 0 {
+		return ""
+	}
+	return count(s.Extents.Unsealable, "open extent", "open extents") +
+		" cannot be sealed until another replica returns with its disk; a range that has one cannot change owners."
 }
 
 func tooFewRacks(s *Status) string {

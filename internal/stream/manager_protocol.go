@@ -45,9 +45,14 @@ var (
 )
 
 const (
-	// HoldDuration is how long a Blobs extent outlives its last listing, its last
-	// Hold, and the start of a manager's term, which knows of no earlier holds.
-	HoldDuration = 8 * time.Second
+	// Reprieve is how long a Blobs extent outlives its last listing, which gives a
+	// reader that has just learned of it the time to ask for a Hold. All garbage
+	// stays on the disks for this long, so it is short.
+	Reprieve = 3 * time.Second
+
+	// HoldDuration is how long one outlives its last Hold, and the start of a
+	// manager's term, which knows of no earlier holds.
+	HoldDuration = 15 * time.Second
 
 	// HeartbeatInterval is how often an extent node reports.
 	HeartbeatInterval = 250 * time.Millisecond

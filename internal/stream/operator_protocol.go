@@ -83,6 +83,7 @@ type ExtentCounts struct {
 	Open            int64
 	UnderReplicated int64 // With fewer than three good copies on nodes that are up.
 	Lost            int64 // With none.
+	Unsealable      int64 // Open, and with too few replicas answering to tell their length.
 	Bytes           int64 // Sealed lengths, counting one copy of each.
 }
 

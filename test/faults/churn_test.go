@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azqueue"
-	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
 	"strake/internal/admin"
@@ -36,22 +35,24 @@ func inParallel(t *testing.T, n int, job func(ctx context.Context, i int) error)
 	must(t, jobs.Wait())
 }
 
-func diskUse(c *cluster.Cluster) (size uint64) {
+// diskUse is the size of the storage nodes' files, and of the journals among them.
+func diskUse(c *cluster.Cluster) (size, journals uint64) {
 	for _, n := range c.With(admin.Extent) {
-		_ = filepath.Walk(n.DataDir, func(_ string, info fs.FileInfo, err error) error {
+		_ = filepath.Walk(n.DataDir, func(path string, info fs.FileInfo, err error) error {
 			if err == nil && info.Mode().IsRegular() { // Files come and go meanwhile.
-				size += uint64(info.Size())
+				if size += uint64(info.Size()); filepath.Base(filepath.Dir(path)) == "journal" {
+					journals += uint64(info.Size())
+				}
 			}
 			return nil
 		})
 	}
-	return size
+	return size, journals
 }
 
 // Each pass overwrites a random half of the blobs, so that extents grow sparse
-// and not just empty, and leaves garbage of every other kind too. No collector
-// that spares running reads is instant, so while the churn lasts the disks may
-// also hold the garbage of the last three passes.
+// and not just empty, and leaves garbage of every other kind too. The bound holds
+// while the churn lasts, and its fixed part includes the journal.
 func TestDiskUseLevelsOffUnderChurn(t *testing.T) {
 	const (
 		blobs, blobBytes, rows, rowBytes = 512, 256 << 10, 256, 16 << 10
@@ -61,7 +62,6 @@ func TestDiskUseLevelsOffUnderChurn(t *testing.T) {
 
 		passes, passesToLevelOff = 16, 8
 		passTime                 = 7 * time.Second
-		recentGarbage            = 3 * stream.Replicas * ((blobs/2+(blobs-rows)/4)*blobBytes + blobs*rowBytes)
 	)
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{Racks: nodes})
@@ -92,14 +92,12 @@ func TestDiskUseLevelsOffUnderChurn(t *testing.T) {
 		})
 		_, err = clients.Blobs.DeleteContainer(t.Context(), scratch, nil)
 		must(t, err)
-		used := diskUse(c)
-		if t.Logf("after pass %d the disks hold %s", pass, humanize.IBytes(used)); pass >= passesToLevelOff && used > bound+recentGarbage {
-			t.Errorf("that is more than %s", humanize.IBytes(bound+recentGarbage))
+		used, journals := diskUse(c)
+		t.Logf("after pass %d the disks hold %d MiB, %d of them in journals", pass, used>>20, journals>>20)
+		if pass >= passesToLevelOff && used > bound {
+			t.Errorf("that is more than %d MiB", bound>>20)
 		}
 	}
-	ended := time.Now()
-	c.Await("the recent garbage to go", func() error { return expect(diskUse(c) <= bound, true) })
-	t.Logf("%s later they held less than %s", time.Since(ended), humanize.IBytes(bound))
 	inParallel(t, blobs, func(ctx context.Context, i int) error {
 		got := make([]byte, blobBytes)
 		if _, err := clients.Blobs.DownloadBuffer(ctx, "parcels", fmt.Sprint(i), got, nil); err != nil {

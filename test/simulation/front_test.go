@@ -135,7 +135,7 @@ func (f *front) write(ctx context.Context, ledger int, o order) (view, error) {
 }
 
 // readBlob reads the blob of one entry straight from its extent. The view was
-// asked for at the given time, and the extent must outlast that by HoldDuration.
+// asked for at the given time, and the extent must outlast that by Reprieve.
 func (f *front) readBlob(ctx context.Context, v view, index int, asked time.Time) error {
 	span := v.Spans[index]
 	data, err := f.streams.Read(ctx, nil, span, 0, span.Length)
@@ -144,7 +144,7 @@ func (f *front) readBlob(ctx context.Context, v view, index int, asked time.Time
 		f.c.violation("right bytes", "the blob of %+v at %+v has other bytes", v.Entries[index], span)
 	case err == nil:
 		f.c.count("blobs read", 1)
-	case code == rpc.Corrupt, code == rpc.NotFound && time.Since(asked) < stream.HoldDuration:
+	case code == rpc.Corrupt, code == rpc.NotFound && time.Since(asked) < stream.Reprieve:
 		f.c.violation("blobs stay", "the blob of %+v at %+v: %v", v.Entries[index], span, err)
 	}
 	return err

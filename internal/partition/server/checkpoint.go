@@ -57,7 +57,7 @@ func (u *upkeep) init(ctx context.Context) {
 func (r *Range) promptUpkeep(now time.Duration) {
 	r.mu.Lock()
 	unflushed := r.unflushed
-	collectionDue := r.garbage.due(r.server.clock.at(now), now)
+	collectionDue := r.garbage.due(r.server.clock.at(now), now, r.blobs.Written())
 	r.mu.Unlock()
 
 	if unflushed.stale(now, r.claim.Range) || r.log.Retired() >= maxRetiredLogExtents {

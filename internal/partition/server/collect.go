@@ -20,11 +20,15 @@ import (
 
 const (
 	// A range rests between collections for restFactor times the cost of its scan,
-	// and at least minRest, or minBusyRest while it is finding garbage. The scan is
-	// not timed, since that would count any stall.
-	minRest     = 10 * time.Second
-	minBusyRest = 2 * time.Second
-	restFactor  = 50
+	// which is not timed, since that would count any stall. It rests for at least
+	// minRest, unless it has emptied extents that can now be dropped, or has since
+	// written minChurnBytes of blobs and 1/churnDivisor of what it holds. So the
+	// garbage that waits for a collection does not grow with the rate of writes.
+	restFactor    = 50
+	minRest       = 10 * time.Second
+	minChurnBytes = 8 << 20
+	churnDivisor  = 16
+
 	// recheckShared is how often to ask again about extents that others still use.
 	recheckShared = time.Minute
 
@@ -36,6 +40,8 @@ type garbageWatch struct {
 	nextExpiry   ticks // No row expires earlier.
 	blobsTouched bool  // Some blob data may have become garbage.
 	restUntil    time.Duration
+	affordableAt time.Duration // The end of the rest, once hurryAt bytes of blobs have been written.
+	hurryAt      int64
 	recheckAt    time.Duration // Zero if there is nothing to ask again.
 
 	// These cover the writes that a collection's snapshot does not.
@@ -74,9 +80,10 @@ func (g *garbageWatch) admit(tx *tx, set *client.Set) error {
 	return nil
 }
 
-func (g *garbageWatch) due(clusterTime ticks, now time.Duration) bool {
+func (g *garbageWatch) due(clusterTime ticks, now time.Duration, blobsWritten int64) bool {
+	rested := now >= g.restUntil || now >= g.affordableAt && blobsWritten >= g.hurryAt
 	expired := g.nextExpiry != 0 && g.nextExpiry <= clusterTime
-	return now >= g.restUntil && (g.blobsTouched || expired || g.recheckAt != 0 && now >= g.recheckAt)
+	return rested && (g.blobsTouched || expired || g.recheckAt != 0 && now >= g.recheckAt)
 }
 
 func (r *Range) touchBlobs() {
@@ -119,23 +126,29 @@ func (r *Range) collectNow(context.Context) (rpc.None, error) {
 func (r *Range) collect(ctx context.Context) error {
 	return inTurn(ctx, r.upkeep.collectTurn, func() error {
 		r.server.counters.collections.Add(1)
+		written := r.blobs.Written()
 		extents, err := r.blobExtents()
 		var found census
 		if err == nil {
 			found, err = r.takeCensus(ctx, len(extents) > 0)
 		}
-		rest, fruitful := restFactor*found.scanned.cost(), false
+		emptied := false
 		if err == nil {
-			fruitful, err = r.reclaim(ctx, extents, found.liveBytes)
+			emptied, err = r.reclaim(ctx, extents, found.liveBytes)
 		}
-		if rest = max(rest, minBusyRest); !fruitful || err != nil {
+		rest, now := restFactor*found.scanned.cost(), r.server.clock.uptime()
+		if err != nil {
 			rest = max(rest, minRest)
 		}
 
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.garbage.referenced, r.garbage.discarded, r.garbage.restUntil = nil, nil, r.server.clock.uptime()+rest
-		r.garbage.blobsTouched = r.garbage.blobsTouched || err != nil
+		g := &r.garbage
+		g.referenced, g.discarded, g.restUntil, g.affordableAt = nil, nil, now+max(rest, minRest), now+rest
+		if g.hurryAt = written; !emptied {
+			g.hurryAt += max(minChurnBytes, r.blobBytes.Load()/churnDivisor)
+		}
+		g.blobsTouched = g.blobsTouched || err != nil
 		return err
 	})
 }
@@ -242,8 +255,8 @@ func (r *Range) runOwn(name string, key []byte, run func(partition.Tx) error) er
 	return <-finished
 }
 
-// reclaim reports whether it found an extent to drop or to empty.
-func (r *Range) reclaim(ctx context.Context, extents []stream.Extent, liveBytes map[stream.ExtentID]int64) (fruitful bool, err error) {
+// reclaim reports whether it has emptied extents, which the next collection will drop.
+func (r *Range) reclaim(ctx context.Context, extents []stream.Extent, liveBytes map[stream.ExtentID]int64) (emptied bool, err error) {
 	var used []extentUse
 	r.mu.Lock()
 	for _, extent := range extents {
@@ -251,7 +264,6 @@ func (r *Range) reclaim(ctx context.Context, extents []stream.Extent, liveBytes 
 		case !extent.Sealed && r.blobs.Writes(extent.ID):
 		case live == 0 && !r.garbage.referenced[extent.ID]:
 			r.set.Drop(extent.ID)
-			fruitful = true
 		case live == 0:
 			r.garbage.blobsTouched = true
 		case extent.Sealed:
@@ -271,13 +283,13 @@ func (r *Range) reclaim(ctx context.Context, extents []stream.Extent, liveBytes 
 	}
 
 	if used, err = r.poolUse(used); err != nil {
-		return fruitful, err
+		return false, err
 	}
 	if sparse := chooseSparse(used); len(sparse) > 0 {
 		defer r.touchBlobs()
 		return true, r.evacuate(ctx, sparse)
 	}
-	return fruitful, nil
+	return false, nil
 }
 
 // poolUse adds what other ranges need of the same extents. Without that, each

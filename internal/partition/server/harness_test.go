@@ -25,8 +25,8 @@ const (
 )
 
 var (
-	quiet     = slog.New(slog.DiscardHandler)
-	onlyRange = partition.Range{ID: 1, Epoch: 1}
+	quiet      = slog.New(slog.DiscardHandler)
+	firstRange = partition.Range{ID: 1, Epoch: 1}
 )
 
 // bench is one server on a real stream layer, in virtual time. The test plays
@@ -35,6 +35,7 @@ type bench struct {
 	*testing.T
 	network *rpctest.Network
 	server  *Server
+	streams *streammanager.Manager
 }
 
 func trueTime() int64 { return time.Now().UnixNano() }
@@ -74,7 +75,8 @@ func (b *bench) startCoordinator(ctx context.Context, clusterTime func() int64) 
 	endpoint := b.listen(ctx, coordinatorAddr)
 	streams, err := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Log: quiet}).Start(new(coordinator.Memory).Begin(ctx))
 	b.must(err)
-	b.must(streams.Relink(nil, []stream.SetID{stream.SetID(onlyRange.ID)}))
+	b.streams = streams
+	b.must(streams.Relink(nil, []stream.SetID{stream.SetID(firstRange.ID)}))
 	partition.Heartbeat.Serve(endpoint, func(context.Context, partition.ServerReport) (partition.ServerOrders, error) {
 		return partition.ServerOrders{ClusterTime: clusterTime()}, nil
 	})
@@ -104,11 +106,13 @@ func (b *bench) startServer(ctx context.Context, skew time.Duration) {
 }
 
 // open assigns the range, and returns it once it is served.
-func (b *bench) open() *Range {
+func (b *bench) open() *Range { return b.openRange(firstRange) }
+
+func (b *bench) openRange(assigned partition.Range) *Range {
 	b.Helper()
-	_, err := b.server.open(b.Context(), partition.OpenRequest{Boot: b.server.boot, Range: onlyRange})
+	_, err := b.server.open(b.Context(), partition.OpenRequest{Boot: b.server.boot, Range: assigned})
 	b.must(err)
-	return b.server.held()[onlyRange.ID]
+	return b.server.held()[assigned.ID]
 }
 
 // write runs change as a command, and waits until that is durable.

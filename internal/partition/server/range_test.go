@@ -66,6 +66,31 @@ func TestABurstOfLargeWritesIsLoggedOnOneExtent(t *testing.T) {
 	})
 }
 
+func TestBacklogsInManyRangesShunNoSoundNode(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		var ranges []*Range
+		for id := range partition.RangeID(24) {
+			assigned := partition.Range{ID: firstRange.ID + 1 + id, Epoch: 1}
+			b.must(b.streams.Relink(nil, []stream.SetID{stream.SetID(assigned.ID)}))
+			ranges = append(ranges, b.openRange(assigned))
+			b.must(ranges[id].write(func(tx partition.Tx) { tx.Delete([]byte("first")) }))
+		}
+		b.network.Cut(serverAddr, "a")
+		time.AfterFunc(100*time.Millisecond, b.network.Heal)
+		var writes errgroup.Group
+		value := make([]byte, 4<<20)
+		for _, r := range ranges {
+			writes.Go(func() error {
+				return r.write(func(tx partition.Tx) { tx.Put([]byte("large"), partition.Row{Value: value}) })
+			})
+		}
+		b.must(writes.Wait())
+		if switches := b.server.config.Streams.Stats().LogSwitches; switches > 0 {
+			t.Errorf("the logs left %d sound extents", switches)
+		}
+	})
+}
+
 func TestTheCollectorNeverRevivesADiscardedRow(t *testing.T) {
 	withBench(t, 0, trueTime, func(b *bench) {
 		r, container := b.open(), keys.Prefixed([]byte("container/"))

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -12,7 +13,7 @@ import (
 // A blob extent grows to a fraction of what its set already holds: small ones
 // are quick to repair and collect, and large ones keep the metadata small.
 const (
-	minBlobExtentBytes = 32 << 20
+	minBlobExtentBytes = 16 << 20
 	maxBlobExtentBytes = 512 << 20
 	blobExtentsPerSet  = 32
 )
@@ -21,6 +22,8 @@ const (
 type BlobWriter struct {
 	set        *Set
 	allocating wait.Slots // Held while asking the manager for an extent.
+
+	written atomic.Int64
 
 	mu      sync.Mutex
 	current *blobExtent
@@ -61,12 +64,16 @@ func (w *BlobWriter) Write(ctx context.Context, payload []byte) (span stream.Spa
 		err = w.set.client.await(ctx, sent)
 		w.settle(extent, offset+int64(len(blocks)), err)
 		if err == nil {
+			w.written.Add(int64(len(payload)))
 			w.set.client.counters.blobBytes.Add(int64(len(payload)))
 			return stream.Span{Extent: extent.extent.ID, Offset: offset, Length: int64(len(payload))}, nil
 		}
 	}
 	return span, rpc.Errorf(rpc.Unavailable, "writing a blob: %v", err)
 }
+
+// Written is the payload that has been appended so far.
+func (w *BlobWriter) Written() int64 { return w.written.Load() }
 
 // send returns a nil extent if there is none to write to.
 func (w *BlobWriter) send(blocks []byte) (*blobExtent, int64, bulkAppend) {

@@ -66,13 +66,14 @@ type tail struct {
 
 // flight is one batch on its way to one extent.
 type flight struct {
-	end      int64
-	sentAt   time.Time
-	round    *round
-	answered [stream.Replicas]bool
-	answers  int
-	secondAt time.Time
-	watched  int // How often watch has found it the oldest.
+	end         int64
+	sentAt      time.Time
+	round       *round
+	answered    [stream.Replicas]bool
+	answers     int
+	secondAt    time.Time
+	windowBytes int64 // What it takes of the shared window.
+	watched     int   // How often watch has found it the oldest.
 }
 
 type retiredExtent struct {
@@ -149,8 +150,11 @@ func (l *Log) send(r *round) {
 		if t.sentBytes-t.acknowledged >= maxUnacknowledgedBytes {
 			break
 		}
-		t.sentBytes += int64(len(b.blocks))
-		f := &flight{end: t.sentBytes, sentAt: now, round: r}
+		f := &flight{end: t.sentBytes + int64(len(b.blocks)), sentAt: now, round: r}
+		if !l.enterWindow(f, int64(len(b.blocks))) {
+			break
+		}
+		t.sentBytes = f.end
 		t.flights = append(t.flights, f)
 		all = append(all, unsent{f, b.blocks})
 		r.outstanding.Add(1)
@@ -198,6 +202,7 @@ func (l *Log) acknowledge(t *tail, f *flight, replica int) {
 		return
 	}
 	f.round.finishOne()
+	l.leaveWindow(f)
 	for len(t.flights) > 0 && t.flights[0].answers == stream.Replicas {
 		t.acknowledged, l.durable, l.stuckAt = t.flights[0].end, l.batches[0].last, time.Time{}
 		l.barren = 0
@@ -254,6 +259,9 @@ func (l *Log) Replicas() []string {
 func (l *Log) Close() {
 	l.mu.Lock()
 	l.closed = true
+	if l.tail != nil {
+		l.leaveWindow(l.tail.flights...)
+	}
 	l.lease.expiry.Store(0)
 	l.mu.Unlock()
 	l.attention.Notify()

@@ -20,8 +20,10 @@ const maxRoundWait = time.Millisecond
 type rounds struct {
 	wake wait.Signal
 
-	mu      sync.Mutex
-	waiting []*Log
+	mu          sync.Mutex
+	waiting     []*Log
+	parked      []*Log // They wait for room in the shared window.
+	windowBytes int64
 }
 
 type round struct {

@@ -130,6 +130,7 @@ func (l *Log) fail(t *tail, replica int, err error) {
 // wantAnother moves to the spare at once if that looks sound, which needs no
 // manager, and otherwise leaves it to keep.
 func (l *Log) wantAnother(t *tail, reason string) {
+	l.leaveWindow(t.flights...)
 	if t.slow {
 		return
 	}
@@ -155,6 +156,7 @@ func (l *Log) switchTo(next *location) {
 	// The lease goes before the seal: a takeover waits only for open extents' leases.
 	l.lease.expiry.Store(0)
 	if old := l.tail; old != nil {
+		l.leaveWindow(old.flights...)
 		if old.acknowledged == 0 {
 			l.set.Drop(old.extent.ID)
 			if old.sentBytes > 0 {
@@ -194,6 +196,7 @@ func (l *Log) Roll(ctx context.Context) error {
 
 // keep gets the log a working extent and a spare whenever it lacks one.
 func (l *Log) keep() {
+	defer l.Close() // It may end with its set.
 	ctx := l.set.ctx
 	for {
 		select {

@@ -81,6 +81,9 @@ func (m *Manager) applyCommit(s *set, request stream.CommitRequest) {
 		if e := m.extents[seal.Extent]; e != nil && !e.sealed {
 			m.seal(e, seal.Length, false)
 			c.extents = append(c.extents, e)
+		} else if e != nil && e.doubtful && seal.Length > e.acknowledged {
+			e.acknowledged = seal.Length
+			c.extents = append(c.extents, e)
 		}
 	}
 	for _, id := range request.Link {

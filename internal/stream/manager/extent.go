@@ -12,29 +12,31 @@ import (
 // extent is kept small: there are a million.
 type extent struct {
 	// These are stored.
-	id          stream.ExtentID
-	writer      stream.SetID
-	length      int64
-	nodes       [stream.Replicas]*node
-	kind        stream.Kind
-	writerLists bool // The writer has not dropped it, though a relink may have retired the writer.
-	sealed      bool
-	doubtful    bool
+	id           stream.ExtentID
+	writer       stream.SetID
+	length       int64
+	acknowledged int64 // If it is doubtful: how much of it is known not to be.
+	nodes        [stream.Replicas]*node
+	kind         stream.Kind
+	writerLists  bool // The writer has not dropped it, though a relink may have retired the writer.
+	sealed       bool
+	doubtful     bool
 
-	deleted   bool
-	stuck     bool // It is open, but a replica takes no more appends.
-	broken    [stream.Replicas]bool
-	positions [stream.Replicas]int32 // In each node's replicas.
-	listings  int32
-	tally     tally
-	queued    urgency // Of the repair queue that it is in.
-	failures  uint8   // Of copies, since the last that worked.
+	deleted    bool
+	stuck      bool // It is open, but a replica takes no more appends.
+	unsealable bool // It is open, and the last attempt to seal it heard too little.
+	broken     [stream.Replicas]bool
+	positions  [stream.Replicas]int32 // In each node's replicas.
+	listings   int32
+	tally      tally
+	queued     urgency // Of the repair queue that it is in.
+	failures   uint8   // Of copies, since the last that worked.
 }
 
 // tally is what an extent has added to the manager's counts.
 type tally struct {
-	short, lost  bool
-	copiesToMake uint8
+	short, lost, unsealable bool
+	copiesToMake            uint8
 }
 
 func sortExtents(extents []*extent) {
@@ -120,6 +122,9 @@ func (m *Manager) account(e *extent, sign int64) {
 	if e.tally.lost {
 		m.counts.Lost += sign
 	}
+	if e.tally.unsealable {
+		m.counts.Unsealable += sign
+	}
 }
 
 func (m *Manager) addExtent(e *extent) {
@@ -136,7 +141,7 @@ func (m *Manager) addExtent(e *extent) {
 func (m *Manager) assess(e *extent) {
 	h := e.health()
 	m.account(e, -1)
-	e.tally = tally{short: h.copies() < stream.Replicas, lost: !e.readable(), copiesToMake: h.copiesToMake()}
+	e.tally = tally{short: h.copies() < stream.Replicas, lost: !e.readable(), unsealable: e.unsealable && !e.sealed, copiesToMake: h.copiesToMake()}
 	m.account(e, +1)
 	if e.sealed {
 		m.queueRepair(e, h.urgency())

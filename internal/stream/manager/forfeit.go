@@ -15,10 +15,12 @@ func (e *extent) tailMayBeLost() bool {
 }
 
 // forfeitTail cuts a sealed extent back to what the seal rule makes of the
-// replicas that are left. A copy in flight would be of the old length.
+// replicas that are left, unless they lack bytes that are known to have been
+// acknowledged: then both disks are old, and only the absent replica can help.
+// A copy in flight would be of the old length.
 func (m *Manager) forfeitTail(e *extent, evidence *evidence) {
 	r, ok := SealRule(evidence.reports)
-	if !ok || r.Length >= e.length || m.repair.copying[e] != nil {
+	if !ok || r.Length >= e.length || r.Length < e.acknowledged || m.repair.copying[e] != nil {
 		return
 	}
 	m.announce("extent %d has lost the only copy of %d bytes that were never acknowledged, and now ends before them", e.id, e.length-r.Length)

@@ -2,6 +2,8 @@ package manager
 
 import (
 	"context"
+	"maps"
+	"time"
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -15,16 +17,17 @@ const maxDeletionsPerTick = 2000
 func (m *Manager) condemn(e *extent) {
 	m.collectAt[e] = m.now
 	if e.kind == stream.Blobs {
-		m.collectAt[e] += stream.HoldDuration + tickInterval // Part of this tick has passed.
+		m.collectAt[e] = max(m.now+stream.Reprieve, m.heldUntil[e], stream.HoldDuration) + tickInterval // Part of this tick has passed.
 	}
 }
 
-// hold need not remember an extent that is listed: its reprieve will begin later.
 func (m *Manager) hold(ctx context.Context, ids []stream.ExtentID) (rpc.None, error) {
 	return rpc.None{}, m.decide(ctx, func() error {
 		for _, id := range ids {
-			if e := m.extents[id]; e != nil && e.listings == 0 {
-				m.condemn(e)
+			if e := m.extents[id]; e != nil {
+				if m.heldUntil[e] = m.now + stream.HoldDuration; e.listings == 0 {
+					m.condemn(e)
+				}
 			}
 		}
 		return nil
@@ -32,6 +35,7 @@ func (m *Manager) hold(ctx context.Context, ids []stream.ExtentID) (rpc.None, er
 }
 
 func (m *Manager) collectGarbage() {
+	maps.DeleteFunc(m.heldUntil, func(_ *extent, until time.Duration) bool { return until < m.now })
 	for _, e := range m.due(m.collectAt, maxDeletionsPerTick) {
 		m.account(e, -1)
 		e.deleted = true

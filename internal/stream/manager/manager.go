@@ -110,6 +110,7 @@ type Manager struct {
 	sealAt     map[*extent]time.Duration          // Open extents that cannot stay so, and tails to give up.
 	sealRounds int                                // In flight.
 	collectAt  map[*extent]time.Duration          // Extents that no set lists.
+	heldUntil  map[*extent]time.Duration          // Extents that are being read.
 	usage      map[*extent]map[stream.SetID]int64 // The bytes that each set needs of a shared extent.
 	repair     repairState
 
@@ -133,6 +134,7 @@ func newManager(config Config, term coordinator.Term) *Manager {
 		usage:          map[*extent]map[stream.SetID]int64{},
 		creating:       map[stream.ExtentID]bool{},
 		sealAt:         map[*extent]time.Duration{},
+		heldUntil:      map[*extent]time.Duration{},
 		collectAt:      map[*extent]time.Duration{},
 		repair:         repairState{copying: map[*extent]*node{}, retryAt: map[*extent]time.Duration{}},
 	}

@@ -72,6 +72,9 @@ func (e *extent) op() coordinator.Op {
 	for _, n := range e.nodes {
 		b = wire.AppendUint(b, n.number)
 	}
+	if e.doubtful {
+		b = wire.AppendUint(b, uint64(e.acknowledged))
+	}
 	return coordinator.Op{Key: recordKey(extentRecord, e.id), Value: b}
 }
 
@@ -80,6 +83,9 @@ func readExtent(id stream.ExtentID, r *wire.Reader) (e *extent, nodes [stream.Re
 	e.writerLists, e.sealed, e.doubtful, e.length = r.Bool(), r.Bool(), r.Bool(), int64(r.Uint())
 	for i := range nodes {
 		nodes[i] = r.Uint()
+	}
+	if e.doubtful {
+		e.acknowledged = int64(r.Uint())
 	}
 	return e, nodes
 }

@@ -61,12 +61,14 @@ func (m *Manager) fenceAndSeal(ctx context.Context, extents []stream.Extent) (er
 		r, ok := SealRule(evidence.reports)
 		if !ok || r.lone && !m.canCopyTail(e, evidence) {
 			e.stuck = e.stuck || len(evidence.reports) > 0
+			e.unsealable = e.stuck
 			m.assess(e)
 			err = rpc.Errorf(rpc.Unavailable,
 				"extent %d cannot be sealed until more of %s, %s and %s answer with the replicas that they had",
 				e.id, e.nodes[0].ID, e.nodes[1].ID, e.nodes[2].ID)
 			continue
 		}
+		e.acknowledged = r.acknowledged
 		m.seal(e, r.Length, r.Doubtful)
 		m.term.Submit(e.op())
 		for i, report := range evidence.reports {

@@ -4,10 +4,11 @@ import "strake/internal/stream"
 
 // Ruling is a length at which an extent may be sealed.
 type Ruling struct {
-	Length   int64
-	Doubtful bool // The tail may be on fewer than three replicas.
-	lone     bool // The tail may be on just one.
-	Certain  bool // It holds however many disks are old.
+	Length       int64
+	acknowledged int64 // The most that a replica heard was on all three.
+	Doubtful     bool  // The tail may be on fewer than three replicas.
+	lone         bool  // The tail may be on just one.
+	Certain      bool  // It holds however many disks are old.
 }
 
 // SealRule picks an extent's final length from the reports of those replicas
@@ -51,7 +52,9 @@ func SealRule(reports []stream.FenceReport) (r Ruling, ok bool) {
 			copies++
 		}
 	}
-	r.Doubtful = r.Length > acknowledged && copies < stream.Replicas
+	if r.Doubtful = r.Length > acknowledged && copies < stream.Replicas; r.Doubtful {
+		r.acknowledged = acknowledged
+	}
 	r.lone = r.Doubtful && copies == 1
 	return r, true
 }

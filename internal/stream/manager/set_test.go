@@ -161,3 +161,22 @@ func TestUnknownRecordsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyBlobsThatAreBeingReadStayForLong(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		time.Sleep(stream.HoldDuration)
+		read, unread := c.write(stream.Blobs), c.write(stream.Blobs)
+		call(c.office, stream.Hold, ids(read))
+		c.commit(stream.CommitRequest{Drop: ids(read, unread)})
+		for _, step := range []struct {
+			extent stream.Extent
+			at     time.Time
+		}{{unread, time.Now().Add(stream.Reprieve)}, {read, time.Now().Add(stream.HoldDuration)}} {
+			time.Sleep(time.Until(step.at) - time.Millisecond)
+			if !c.holds("a1", step.extent.ID) {
+				c.Fatalf("extent %d was deleted under its reader", step.extent.ID)
+			}
+			c.await("its deletion", time.Second, func() bool { return !c.holds("a1", step.extent.ID) })
+		}
+	})
+}
