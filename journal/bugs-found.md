@@ -41,8 +41,18 @@ levelled off at 1.9 to 2.5 GiB.
 **Cause.** Three waits in a row: up to 10 s for a collection to empty a sparse extent, 10 s for the next to drop it, and
 15 s of reprieve for running reads.
 **Fix.** A collector that is finding garbage rests for 2 s, and the reprieve is 8 s. The level fell to 1.3 to 1.6 GiB.
-The test's first bound, 1.1 GiB, allowed for no delay at all and is still not met while this churn lasts. It now
-applies once the churn has stopped; until then the garbage of the last 21 s is allowed on top.
+That was still over the test's bound of 1,106 MiB, and for a while the test was relaxed instead. With the bound restored it
+failed, and these followed (MiB in passes 8 to 15, one or two runs each):
+
+| change | level |
+| --- | --- |
+| none, as far as pass 12 | 1,216 to 1,699 |
+| collect when 8 MiB has been written, not by the clock; a reprieve of 3 s, but 15 s for an extent that a download holds | 916 to 1,318 |
+| and blob extents that start at 16 MiB, not 32, which we kept | 883 to 943 |
+| or at 8 MiB, which doubles the allocations again | 881 to 951 |
+
+The last two runs also let journal segments grow less readily, which changed nothing and was undone: 192 MiB of each level is journals. They are a
+fixed amount only in that they spill at 640 MiB a node, which heavier logging can reach. And the last 4 s or so of garbage are always on disk, so far faster churn levels off higher.
 
 ## An owner that only the managers could reach kept its ranges
 
@@ -68,8 +78,9 @@ the seal and the repair, the tail is given up instead (`forfeit.go`).
 and shunned their nodes. `TestABurstOfLargeWritesIsLoggedOnOneExtent`.
 **Cause.** The log sent all that it had. Beyond 64 MiB the transport or the journal answers Busy, which the log took for a
 failed replica. So it sent the whole backlog to the next extent, with the same result.
-**Fix.** A log sends at most 4 MiB, and one batch, ahead of the answers. The bound is for each log, so many ranges with
-such a backlog on one server can still be refused, though each then repeats only its 4 MiB.
+**Fix.** A log sends at most 4 MiB, and one batch, ahead of the answers. That was for each log, and 24 ranges with
+one such write each still left 16 sound extents (`TestBacklogsInManyRangesShunNoSoundNode`). A server's logs now share a window of 16 MiB
+for batches of 32 KiB or more. Four or more servers with full windows on one node could still be refused.
 
 ## The collector could bring a deleted container's row back
 
@@ -95,7 +106,7 @@ lost next to nothing succeeded for over two minutes. Live servers were declared 
 memory limit. The garbage collector then ran without rest, heartbeats were late, and each failover brought more clients.
 **Fix.** The limit rises to leave room for garbage of half of what is in use. Side by side, after a stall of 4 s at 3,000
 requests/s: 372 collections and no recovery in the 16 s that were watched, against 33 and full speed within 2 s.
-`TestTheMemoryLimitLeavesTheCollectorRoom`. Connections are still bounded by number and not by the budget: those nodes
+`TestTheMemoryLimitLeavesTheCollectorRoom`. Connections were then bounded by number and not by the budget, and those nodes
 reached 361 MiB. Leaving only a quarter was tried too, and recovery then took 5 to 8 s.
 
 ## Three bugs in the checks themselves
@@ -106,7 +117,9 @@ reached 361 MiB. Leaving only a quarter was tried too, and recovery then took 5 
 
 One thing is unexplained: in one run of `--seed 51 --faults havoc,reshape` a paused coordinator ended without a word in its
 log, as after SIGKILL. The machine was shared, and the seed passed when it was next run. `strake chaos` now keeps how each
-process ended.
+process ended. Three more runs of the seed showed nothing. The kernel logged no kill for want of memory; etcd's fatal messages do reach the log; and a
+SIGHUP to an orphaned group would have ended every node, since they share one. Process IDs on that machine wrapped round about every 80 s, so a kill
+meant for some earlier process is the likeliest cause, but it is a guess.
 
 ## A range never opened again after losing one rack
 
@@ -137,3 +150,25 @@ one disk at a steady 300 ms a sync, nothing large was written at all. `TestTable
 **Cause.** A large append gave up on a replica that was 250 ms behind the others, and began again on a new extent. That
 had a replica on the same node, there being no other rack.
 **Fix.** It waits for a replica that it was given in spite of having asked to avoid that node.
+
+## Giving up a tail could cut acknowledged bytes
+
+**Symptom.** Found by reading. An extent is sealed on the word of one replica, which then goes away, and the other two come back with old
+disks. The seal was cut back to theirs, though the manager had been told that more was acknowledged. `TestAcknowledgedBytesAreNeverForfeited`.
+**Cause.** The seal rule was run afresh, without what the absent replica had said.
+**Fix.** A doubtful extent's record keeps the most that a replica or the writer said was acknowledged, and nothing below that is given up. Trusting
+only replicas that never restarted was considered and set aside: a power cut and one lost rack, which the promises cover, would leave a range closed
+for good. So two old disks can still cost bytes whose acknowledgement nobody had yet heard of, as they can when an open extent is sealed.
+
+## Connections and bodies took no notice of the memory budget
+
+**Symptom.** Four nodes of 160 MiB at 3,000 requests/s, two of them stopped for 4 s: they peaked at 263 to 393 MiB.
+**Cause.** Each service took 8,192 connections of about 80 KiB, and bodies 256 MiB, whatever the budget. One key holder could keep them all.
+**Fix.** Connections get a third of the server's memory, and at least 512; bodies get a quarter, from 32 to 256 MiB. When there is no room, idle connections are
+closed, and busy ones take turns (`rest/crowd.go`). Side by side with the run above, the peaks were 176 to 253 MiB, and recovery took as long. That is still
+over the budget: the shares are not reserved, and the collector is left room on top.
+
+## A planned stop was a failover
+
+**Symptom.** After SIGTERM a node's ranges were unserved until the manager noticed. `TestANodeThatIsToldToStopHandsItsRangesOver`.
+**Fix.** It drains itself first, for at most 1.5 s. SIGINT skips that, and is what `strake up` sends, since all its nodes stop together.

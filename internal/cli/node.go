@@ -37,7 +37,10 @@ func nodeCommand() *cobra.Command {
 			}
 			signal.Ignore(syscall.SIGPIPE) // Losing the log's reader is no reason to die.
 			log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: config.LogLevel})).With("node", config.ID)
-			if err := node.Run(cmd.Context(), config, log); err != nil {
+			// SIGTERM is for one node, and SIGINT for all those of a terminal or of strake up.
+			hurry, stop := signal.NotifyContext(context.WithoutCancel(cmd.Context()), syscall.SIGINT)
+			defer stop()
+			if err := node.Run(cmd.Context(), hurry, config, log); err != nil {
 				return fmt.Errorf("node %s: %w", config.ID, err)
 			}
 			return nil

@@ -39,6 +39,9 @@ type Config struct {
 	Accounts []account.Account // Those from the node's configuration.
 	TLS      *tls.Config       // Nil for plain HTTP.
 
+	// MemoryBytes sizes the room for connections and bodies, which has a floor.
+	MemoryBytes int64
+
 	// BlobHosts are the host:port of the cluster's Blob endpoints, which the source of a copy may name.
 	BlobHosts []string
 
@@ -59,7 +62,7 @@ type Frontend struct {
 // New makes a front-end.
 func New(config Config) *Frontend {
 	config.Executor = readsNeverApply{config.Executor}
-	f := &Frontend{config: config, server: rest.NewServer(config.TLS, config.Log), catalogs: map[rest.Kind]*catalog.Catalog{
+	f := &Frontend{config: config, server: rest.NewServer(config.TLS, config.MemoryBytes, config.Log), catalogs: map[rest.Kind]*catalog.Catalog{
 		rest.Blob:  catalog.New(catalog.Containers, config.Executor),
 		rest.Table: catalog.New(catalog.Tables, config.Executor),
 	}}

@@ -102,9 +102,10 @@ func lastLine(file *os.File) []byte {
 	return tail[bytes.LastIndexByte(tail, '\n')+1:]
 }
 
-// terminate also wakes the process, since one that is paused handles no signal.
+// terminate sends SIGINT, since there will be nobody to hand ranges over to. It
+// also wakes the process, since one that is paused handles no signal.
 func terminate(pid int) {
-	_ = syscall.Kill(pid, syscall.SIGTERM) // It fails only if the process has gone.
+	_ = syscall.Kill(pid, syscall.SIGINT) // It fails only if the process has gone.
 	_ = syscall.Kill(pid, syscall.SIGCONT)
 }
 

@@ -29,6 +29,9 @@ import (
 // stopTimeout bounds a graceful stop. An abrupt one loses nothing.
 const stopTimeout = 4 * time.Second
 
+// handoverTimeout bounds the attempt, before that, to move the node's ranges elsewhere.
+const handoverTimeout = 1500 * time.Millisecond
+
 // process is what a node's roles share.
 type process struct {
 	config      *Config
@@ -57,8 +60,9 @@ type part struct {
 	waiting func() string // If not nil, what it has yet to do before it serves.
 }
 
-// Run plays the configured roles until ctx ends or one of them fails.
-func Run(ctx context.Context, config *Config, log *slog.Logger) error {
+// Run plays the configured roles until ctx ends or one of them fails. When ctx
+// ends it first hands its ranges over, unless hurry has ended too.
+func Run(ctx, hurry context.Context, config *Config, log *slog.Logger) error {
 	pidFile, err := ClaimPIDFile(config.PIDFile)
 	if err != nil {
 		return err
@@ -80,7 +84,7 @@ func Run(ctx context.Context, config *Config, log *slog.Logger) error {
 		return err
 	}
 	log.Info("started", "version", Version(), "rack", config.Rack, "roles", config.Roles, "address", p.self.Addr)
-	return p.runParts(ctx)
+	return p.runParts(ctx, hurry)
 }
 
 func newProcess(config *Config, log *slog.Logger) (p *process, err error) {
@@ -116,7 +120,7 @@ func (p *process) listen(port int) (net.Listener, error) {
 	return net.Listen("tcp", p.config.Network.bind(port))
 }
 
-func (p *process) runParts(ctx context.Context) (err error) {
+func (p *process) runParts(ctx, hurry context.Context) (err error) {
 	failures := make(chan error, len(p.parts))
 	var stoppers []func()
 	for _, part := range p.parts {
@@ -135,7 +139,9 @@ func (p *process) runParts(ctx context.Context) (err error) {
 	case <-ctx.Done():
 		p.log.Info("stopping")
 	}
-	p.stopping.Store(true)
+	if p.stopping.Store(true); err == nil && hurry.Err() == nil {
+		p.handOver(hurry)
+	}
 	allStopped := make(chan struct{})
 	go func() {
 		defer close(allStopped)

@@ -10,6 +10,7 @@ import (
 	"strake/internal/disk"
 	"strake/internal/frontend"
 	"strake/internal/object"
+	"strake/internal/partition"
 	"strake/internal/partition/router"
 	"strake/internal/partition/server"
 	"strake/internal/stream/client"
@@ -64,10 +65,25 @@ func (p *process) addPartitionServer(streams *client.Client) {
 	p.parts = append(p.parts, part{"partition server", infallible(s.Run), waitingUntil(s.Ready, "the partition manager has not answered it")})
 }
 
+// handOver has the manager move this node's ranges elsewhere, which spares their
+// clients a failover. Whatever has not moved in time fails over as usual.
+func (p *process) handOver(ctx context.Context) {
+	if p.sources.Server == nil || p.sources.Server().Ranges == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	if _, err := partition.Drain.Call(ctx, p.leader, partition.DrainRequest{Server: p.self.ID, UntilRestart: true}); err != nil {
+		p.log.Info("not all ranges were handed over", "error", err)
+	}
+}
+
 func (p *process) addFrontend(streams *client.Client) error {
 	log := p.log.With("role", admin.Frontend)
 	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Log: log})
-	config := frontend.Config{Executor: routes, Streams: streams, TLS: p.publicTLS, BlobHosts: p.config.BlobHosts, Log: log}
+	config := frontend.Config{
+		Executor: routes, Streams: streams, TLS: p.publicTLS, MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, Log: log,
+	}
 	for _, a := range p.config.Accounts {
 		decoded, err := a.decode()
 		if err != nil {

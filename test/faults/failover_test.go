@@ -130,3 +130,17 @@ func TestAnIdleOwnerThatOnlyTheManagersCanReach(t *testing.T) {
 		t.Errorf("the range was served again only after %s", took)
 	}
 }
+
+func TestANodeThatIsToldToStopHandsItsRangesOver(t *testing.T) {
+	c := startCluster(t, 4)
+	c.JSON(nil, "balancer", "off")
+	createParcels(t, c.Clients())
+	owner := c.Locate("table", "parcels", "depot").Owner
+	c.Terminate(owner)
+	if s := c.Status(); !s.Serving() || s.Node(owner).Ranges > 0 {
+		t.Errorf("%s left its ranges to a failover: %+v", owner, s.Ranges)
+	}
+	c.StartNodes(owner)
+	c.AwaitHealthy()
+	c.JSON(nil, "range", "move", c.Locate("table", "parcels", "depot").Range, "--to", owner)
+}

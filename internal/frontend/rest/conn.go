@@ -19,6 +19,7 @@ type listener struct {
 	net.Listener
 	tls       *tls.Config
 	strangers *strangers
+	crowd     *crowd
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -38,6 +39,7 @@ func (l listener) Accept() (net.Conn, error) {
 		c.Conn = tls.Server(inner, l.tls)
 	}
 	l.strangers.makeRoom()
+	l.crowd.admit(c)
 	l.strangers.add(c)
 	return c, nil
 }
@@ -47,6 +49,7 @@ type conn struct {
 	beneath  net.Conn // Without any TLS.
 	peer     netip.Addr
 	standing standing
+	activity activity
 	known    bool        // It has carried a valid signature.
 	exchange *exchange   // While a request is being answered.
 	unread   atomic.Bool // The client may still be sending the request that has been answered.

@@ -17,10 +17,15 @@ import (
 )
 
 const (
-	maxConnections   = 8192     // For each service.
 	maxHeadBytes     = 32 << 10 // A request's line and headers.
 	writeBufferBytes = 32 << 10
-	maxReservedBytes = 256 << 20 // See Request.Reserve.
+
+	// Connections may take a third of the memory, counting buffers and a stack for each.
+	connectionBytes                = maxHeadBytes + writeBufferBytes + 16<<10
+	minConnections, maxConnections = 512, 24 << 10
+
+	// Bodies may take a quarter. See Request.Reserve.
+	minReservedBytes, maxReservedBytes = 32 << 20, 256 << 20
 
 	// maxPooledBytes is the largest buffer that is kept for another request.
 	maxPooledBytes = 256 << 10
@@ -43,17 +48,22 @@ type Server struct {
 	requests  atomic.Uint64
 	deadlines deadlines
 	memory    *allowance
+	crowd     *crowd
 	strangers strangers
 	exchanges sync.Pool
 	counters  map[Kind]*counters
 }
 
 // NewServer makes a server, which speaks HTTPS if it is given a TLS configuration.
-func NewServer(tls *tls.Config, log *slog.Logger) *Server {
+// Its connections and its requests' bodies get shares of memoryBytes.
+func NewServer(tls *tls.Config, memoryBytes int64, log *slog.Logger) *Server {
+	connections := int(min(max(memoryBytes/3/connectionBytes, minConnections), maxConnections))
 	return &Server{
 		log: log, logLimit: rate.NewLimiter(logLinesPerSecond, logBurstLines), tls: tls,
 		instance:  rand.Uint64(),
-		memory:    newAllowance(maxReservedBytes),
+		memory:    newAllowance(min(max(memoryBytes/4, minReservedBytes), maxReservedBytes)),
+		crowd:     newCrowd(connections),
+		strangers: strangers{limit: min(connections*3/4, maxStrangers)},
 		exchanges: sync.Pool{New: func() any { return new(exchange) }},
 		counters:  map[Kind]*counters{Blob: {}, Queue: {}, Table: {}},
 	}
@@ -79,7 +89,7 @@ func (s *Server) Serve(ctx context.Context, service Service, inner net.Listener)
 		Logger:       slog.NewLogLogger(s.log.Handler(), slog.LevelDebug),
 		Name:         "Strake",
 
-		Concurrency:     maxConnections,
+		Concurrency:     2 * s.crowd.limit, // Never reached: the crowd is the limit.
 		ReadBufferSize:  maxHeadBytes,
 		WriteBufferSize: writeBufferBytes,
 		ReadTimeout:     maxStall,
@@ -94,7 +104,7 @@ func (s *Server) Serve(ctx context.Context, service Service, inner net.Listener)
 		LazyRequestTime:              true,
 	}
 	stopped := make(chan error, 1)
-	go func() { stopped <- server.Serve(listener{inner, s.tls, &s.strangers}) }()
+	go func() { stopped <- server.Serve(listener{inner, s.tls, &s.strangers, s.crowd}) }()
 	select {
 	case err := <-stopped:
 		return err
@@ -143,6 +153,9 @@ func (s *Server) serve(service *Service, counters *counters, c *fasthttp.Request
 	if x.upload.received != x.upload.length {
 		conn.unread.Store(true)
 	}
+	if s.crowd.waiting.Load() > 0 {
+		c.SetConnectionClose()
+	}
 	sent := x.send(c)
 	counters.record(w.status(), time.Since(start), x.upload.received, sent)
 }
@@ -152,6 +165,8 @@ func (s *Server) begin(service *Service, c *fasthttp.RequestCtx, now time.Time) 
 	conn := c.Conn().(*conn)
 	x := s.exchanges.Get().(*exchange)
 	conn.exchange = x
+	conn.activity.at.Store(int64(now.Sub(s.crowd.began)))
+	conn.activity.busy.Store(true)
 	x.upload = upload{conn: conn, stream: c.RequestBodyStream()}
 	if length := c.Request.Header.ContentLength(); x.upload.stream != nil && length >= -1 {
 		x.upload.length = int64(length)
@@ -214,12 +229,14 @@ func (s *Server) connChanged(c net.Conn, state fasthttp.ConnState) {
 	conn := c.(*conn)
 	if state == fasthttp.StateClosed {
 		s.strangers.remove(conn)
+		s.crowd.remove(conn)
 	}
 	x := conn.exchange
 	if x == nil || state != fasthttp.StateIdle && state != fasthttp.StateClosed {
 		return
 	}
 	conn.exchange = nil
+	conn.activity.busy.Store(false)
 	conn.unread.Store(false)
 	x.response.Reset()
 	if x.request.reserved > 0 {

@@ -36,7 +36,7 @@ func serve(t *testing.T, kind Kind, handle Handler) *client {
 }
 
 func serveOn(t *testing.T, listener net.Listener, kind Kind, handle Handler) *client {
-	server, stopped := NewServer(nil, slog.New(slog.DiscardHandler)), make(chan error)
+	server, stopped := NewServer(nil, 0, slog.New(slog.DiscardHandler)), make(chan error)
 	go func() { stopped <- server.Serve(t.Context(), Service{Kind: kind, Handle: handle}, listener) }()
 	conn, err := net.Dial("tcp", listener.Addr().String())
 	if err != nil {
@@ -172,7 +172,7 @@ func TestBodiesKeepTheConnectionInStep(t *testing.T) {
 	c.ask("PUT", "/acct/echo", "", "")
 	c.server.memory.mu.Lock()
 	defer c.server.memory.mu.Unlock()
-	if c.server.memory.free != maxReservedBytes {
+	if c.server.memory.free != minReservedBytes {
 		t.Error("memory is still reserved")
 	}
 	if stats := c.server.Stats()[Blob]; stats.Requests != 14 || stats.Refused != 1 {

@@ -16,6 +16,8 @@ const (
 // not being answered. When there are too many the oldest is closed, so those without
 // a key can use up neither a front-end's connections nor its memory.
 type strangers struct {
+	limit int
+
 	mu     sync.Mutex
 	oldest list.List // Of *conn.
 }
@@ -45,7 +47,7 @@ func (s *strangers) remove(c *conn) {
 func (s *strangers) makeRoom() {
 	for {
 		s.mu.Lock()
-		if s.oldest.Len() < maxStrangers {
+		if s.oldest.Len() < s.limit {
 			s.mu.Unlock()
 			return
 		}

@@ -205,8 +205,9 @@ func (m *Manager) markDrained(request partition.DrainRequest) error {
 	if !slices.ContainsFunc(m.roster, func(other *server) bool { return other != s && m.isWilling(other) }) {
 		return rpc.Errorf(rpc.Unavailable, "no other server could take the ranges of %s", request.Server)
 	}
+	until, drained := m.settings.Drains[request.Server]
 	m.settings.Drains[request.Server] = 0
-	if request.UntilRestart {
+	if request.UntilRestart && (!drained || until != 0) { // A lasting drain stays one.
 		m.settings.Drains[request.Server] = max(s.boot, 1) // Any run ends the drain of one never heard.
 	}
 	m.term.Submit(m.settings.put())
