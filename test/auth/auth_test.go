@@ -23,10 +23,11 @@ func TestAccess(t *testing.T) {
 		"Accounts":          testAccountsAreApart,
 		"Rotation":          testRotatingAKeyRevokesOnlyThatKey,
 		"Unsigned":          testUnsignedRequestsAreRefused,
-		"QueueSignatures":   testQueueSignaturesGuardEveryOperation,
+		"ServiceSignatures": testServiceSignaturesGuardEveryOperation,
 		"AccountSignatures": testAccountSignaturesGuardEveryOperation,
 		"StoredPolicies":    testAStoredPolicyCanBeRevoked,
 		"Properties":        testPropertiesAndCORS,
+		"TableCORS":         testTableCORS,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -3,6 +3,7 @@ package auth_test
 import (
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/data/aztables"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/service"
@@ -48,5 +49,51 @@ func testPropertiesAndCORS(f *fixture) {
 	softDelete := &service.SetPropertiesOptions{DeleteRetentionPolicy: &service.RetentionPolicy{Enabled: new(true), Days: new(int32(7))}}
 	if got := statusOf(must(service.NewClientFromConnectionString(connection, nil)).SetProperties(ctx, softDelete)); got != http.StatusBadRequest {
 		f.Errorf("enabling soft delete: %d", got)
+	}
+	signature := f.signBlob(terms{levels: "sco", permissions: "rw", expiry: fromNow(time.Hour)})
+	if got := f.send("POST", f.frontend.Blob+"?restype=service&comp=userdelegationkey&"+signature, ""); got.StatusCode != http.StatusForbidden {
+		f.Errorf("asking for a user delegation key: %s", got.Status)
+	}
+}
+
+func testTableCORS(f *fixture) {
+	const page = "https://app.example"
+	ctx, client, endpoint := f.Context(), f.Tables, f.frontend.Table
+	must(client.CreateTable(ctx, "cells", nil))
+	setRetention := func(days int32) (any, error) {
+		retention := &aztables.RetentionPolicy{Enabled: new(true), Days: &days}
+		return client.SetProperties(ctx, aztables.ServiceProperties{
+			HourMetrics: &aztables.Metrics{Enabled: new(true), IncludeAPIs: new(true), RetentionPolicy: retention},
+			Cors: []*aztables.CorsRule{{
+				AllowedOrigins: new(page), AllowedMethods: new("GET,MERGE"), AllowedHeaders: new("x-ms-*,If-Match"),
+				ExposedHeaders: new("x-ms-request-*"), MaxAgeInSeconds: new(int32(60)),
+			}},
+		}, nil)
+	}
+	if _, err := setRetention(366); err == nil || !strings.Contains(err.Error(), "InvalidXmlDocument") {
+		f.Errorf("keeping metrics for too long: %v", err)
+	}
+	must(setRetention(365))
+	for _, tc := range []struct {
+		origin, method, headers string
+		want                    int
+	}{
+		{page, "MERGE", "if-match, x-ms-version", http.StatusOK},
+		{page, "DELETE", "", http.StatusForbidden},
+		{page, "GET", "prefer", http.StatusForbidden},
+		{"https://evil.example", "GET", "", http.StatusForbidden},
+		{page, "", "", http.StatusBadRequest},
+	} {
+		got := f.send("OPTIONS", endpoint+"/cells(PartitionKey='p',RowKey='r')", "",
+			"Origin", tc.origin, "Access-Control-Request-Method", tc.method, "Access-Control-Request-Headers", tc.headers)
+		if got.StatusCode != tc.want || (got.Header.Get("Access-Control-Allow-Origin") == page) != (tc.want == http.StatusOK) {
+			f.Errorf("the preflight %+v: %s %v", tc, got.Status, got.Header)
+		}
+	}
+	signature := f.signTable(terms{name: "cells", permissions: "r", expiry: fromNow(time.Hour)})
+	got := f.send("GET", endpoint+"/cells()?"+signature, "", "Origin", page)
+	if got.StatusCode != http.StatusOK || got.Header.Get("Access-Control-Allow-Origin") != page ||
+		got.Header.Get("Access-Control-Expose-Headers") != "x-ms-request-id" {
+		f.Errorf("a query from the page: %s %v", got.Status, got.Header)
 	}
 }

@@ -1,139 +1,194 @@
 package auth_test
 
 import (
+	"net"
 	"net/http"
 	"strings"
 	"time"
 
+	"github.com/Azure/azure-sdk-for-go/sdk/data/aztables"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob"
+	blobsas "github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/sas"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azqueue"
-	"github.com/Azure/azure-sdk-for-go/sdk/storage/azqueue/sas"
+	queuesas "github.com/Azure/azure-sdk-for-go/sdk/storage/azqueue/sas"
 
 	"strake/internal/admin"
 )
 
-const (
-	message = "<QueueMessage><MessageText>x</MessageText></QueueMessage>"
-	someID  = "/messages/00000000-0000-0000-0000-000000000000?popreceipt=x&visibilitytimeout=1&"
-)
+// terms are what a signature is made with. With levels it is the account's, and else for name.
+type terms struct {
+	name, levels, permissions, policy, protocol string
+	start, expiry                               time.Time
+	client                                      net.IP
+}
 
-// queueOperations are all of them, with what Azure documents that a signature needs for each.
-var queueOperations = []struct {
-	method, target, body    string // In target, Q stands for the queue.
-	service, level, account string
-}{
-	{"GET", "?comp=list&", "", "", "s", "l"},
-	{"GET", "?restype=service&comp=properties&", "", "", "s", "r"},
-	{"PUT", "?restype=service&comp=properties&", "<StorageServiceProperties/>", "", "s", "w"},
-	{"GET", "?restype=service&comp=stats&", "", "", "s", "r"},
-	{"PUT", "Q?", "", "", "c", "cw"},
-	{"GET", "Q?comp=metadata&", "", "r", "c", "r"},
-	{"PUT", "Q?comp=metadata&", "", "", "c", "w"},
-	{"GET", "Q?comp=acl&", "", "", "c", ""},
-	{"PUT", "Q?comp=acl&", "", "", "c", ""},
-	{"POST", "Q/messages?", message, "a", "o", "a"},
-	{"GET", "Q/messages?peekonly=true&", "", "r", "o", "r"},
-	{"GET", "Q/messages?", "", "p", "o", "p"},
-	{"PUT", "Q" + someID, message, "u", "o", "u"},
-	{"DELETE", "Q" + someID, "", "p", "o", "p"},
-	{"DELETE", "Q/messages?", "", "", "o", "d"},
-	{"DELETE", "Q?", "", "", "c", "d"},
+// api is one of the three services.
+type api struct {
+	endpoint    string
+	operations  []operation
+	permissions string // Those that a service signature can have.
+	sign        func(terms) string
+}
+
+func (f *fixture) apis() []api {
+	return []api{{f.frontend.Blob, blobOperations, "racwdltf", f.signBlob}, f.queueAPI(), f.tableAPI()}
+}
+
+func (f *fixture) queueAPI() api { return api{f.frontend.Queue, queueOperations, "raup", f.signQueue} }
+func (f *fixture) tableAPI() api { return api{f.frontend.Table, tableOperations, "raud", f.signTable} }
+
+func (f *fixture) signBlob(t terms) string {
+	sign := blobsas.BlobSignatureValues{
+		ContainerName: t.name, Permissions: t.permissions, Identifier: t.policy,
+		Protocol: blobsas.Protocol(t.protocol), StartTime: t.start, ExpiryTime: t.expiry, IPRange: blobsas.IPRange{Start: t.client},
+	}.SignWithSharedKey
+	if t.levels != "" {
+		sign = blobsas.AccountSignatureValues{
+			ResourceTypes: t.levels, Permissions: t.permissions,
+			Protocol: blobsas.Protocol(t.protocol), StartTime: t.start, ExpiryTime: t.expiry, IPRange: blobsas.IPRange{Start: t.client},
+		}.SignWithSharedKey
+	}
+	parameters := must(sign(must(azblob.NewSharedKeyCredential(f.cluster.Account, f.cluster.Key))))
+	return parameters.Encode()
+}
+
+func (f *fixture) signQueue(t terms) string {
+	sign := queuesas.QueueSignatureValues{
+		QueueName: t.name, Permissions: t.permissions, Identifier: t.policy,
+		Protocol: queuesas.Protocol(t.protocol), StartTime: t.start, ExpiryTime: t.expiry, IPRange: queuesas.IPRange{Start: t.client},
+	}.SignWithSharedKey
+	if t.levels != "" {
+		sign = queuesas.AccountSignatureValues{
+			ResourceTypes: t.levels, Permissions: t.permissions,
+			Protocol: queuesas.Protocol(t.protocol), StartTime: t.start, ExpiryTime: t.expiry, IPRange: queuesas.IPRange{Start: t.client},
+		}.SignWithSharedKey
+	}
+	parameters := must(sign(must(azqueue.NewSharedKeyCredential(f.cluster.Account, f.cluster.Key))))
+	return parameters.Encode()
+}
+
+func (f *fixture) signTable(t terms) string {
+	key := must(aztables.NewSharedKeyCredential(f.cluster.Account, f.cluster.Key))
+	if t.levels == "" {
+		return must(aztables.SASSignatureValues{
+			TableName: t.name, Permissions: t.permissions, Identifier: t.policy,
+			Protocol: aztables.SASProtocol(t.protocol), StartTime: t.start, ExpiryTime: t.expiry, IPRange: aztables.IPRange{Start: t.client},
+		}.Sign(key))
+	}
+	parameters := must(aztables.AccountSASSignatureValues{
+		Services: "t", ResourceTypes: t.levels, Permissions: t.permissions,
+		Protocol: aztables.SASProtocol(t.protocol), StartTime: t.start, ExpiryTime: t.expiry, IPRange: aztables.IPRange{Start: t.client},
+	}.Sign(key))
+	return parameters.Encode()
 }
 
 // sweep tries every operation with a signature, and checks that it is refused unless allowed says otherwise.
-func (f *fixture) sweep(what, queue, signature string, allowed func(service, level, account string) bool) {
+func (f *fixture) sweep(a api, what, name, signature string, allowed func(operation) bool) {
 	f.Helper()
-	for _, op := range queueOperations {
-		got := f.send(op.method, f.frontend.Queue+"/"+strings.Replace(op.target, "Q", queue, 1)+signature, op.body)
-		if want := allowed(op.service, op.level, op.account); (got.StatusCode != http.StatusForbidden) != want || got.StatusCode >= 500 {
-			f.Errorf("%s: %s %s: %s, but allowed is %t", what, op.method, op.target, got.Status, want)
+	named := strings.NewReplacer("@", name).Replace
+	for _, op := range a.operations {
+		got := f.send(op.method, a.endpoint+"/"+named(op.target)+signature, named(op.body), op.headers...)
+		if want := allowed(op); (got.StatusCode != http.StatusForbidden) != want || got.StatusCode >= 500 {
+			f.Errorf("%s at %s: %+v: %s, but allowed is %t", what, a.endpoint, op, got.Status, want)
 		}
 	}
 }
 
-func nothing(string, string, string) bool { return false }
+func nothing(operation) bool { return false }
 
-func (f *fixture) credential() *azqueue.SharedKeyCredential {
-	return must(azqueue.NewSharedKeyCredential(f.cluster.Account, f.cluster.Key))
-}
+func fromNow(d time.Duration) time.Time { return time.Now().UTC().Add(d).Truncate(time.Second) }
 
-func (f *fixture) signQueue(values sas.QueueSignatureValues) string {
-	parameters := must(values.SignWithSharedKey(f.credential()))
-	return parameters.Encode()
-}
-
-func testQueueSignaturesGuardEveryOperation(f *fixture) {
-	const name = "signed"
-	must(f.Queues.CreateQueue(f.Context(), name, nil))
-	valid := sas.QueueSignatureValues{QueueName: name, Permissions: "raup", ExpiryTime: time.Now().UTC().Add(time.Hour)}
-	for _, permission := range []string{"r", "a", "u", "p"} {
-		one := valid
-		one.Permissions = permission
-		f.sweep(permission, name, f.signQueue(one), func(service, _, _ string) bool { return service == permission })
-		f.sweep("widened", name, strings.Replace(f.signQueue(one), "sp="+permission, "sp=raup", 1), nothing)
-	}
-	for what, spoil := range map[string]func(*sas.QueueSignatureValues){
-		"expired":        func(v *sas.QueueSignatureValues) { v.ExpiryTime = time.Now().UTC().Add(-time.Minute) },
-		"early":          func(v *sas.QueueSignatureValues) { v.StartTime = time.Now().UTC().Add(30 * time.Minute) },
-		"another queue":  func(v *sas.QueueSignatureValues) { v.QueueName = name + "2" },
-		"HTTPS only":     func(v *sas.QueueSignatureValues) { v.Protocol = sas.ProtocolHTTPS },
-		"another client": func(v *sas.QueueSignatureValues) { v.IPRange.Start = []byte{10, 0, 0, 1} },
-		"unknown policy": func(v *sas.QueueSignatureValues) { v.Identifier = "none" },
+// sweepSpoilt checks that nothing can be done with a signature that is nearly valid.
+func (f *fixture) sweepSpoilt(a api, valid terms) {
+	for what, spoil := range map[string]func(*terms){
+		"expired":        func(t *terms) { t.expiry = fromNow(-time.Minute) },
+		"early":          func(t *terms) { t.start = fromNow(30 * time.Minute) },
+		"HTTPS only":     func(t *terms) { t.protocol = "https" },
+		"another client": func(t *terms) { t.client = net.IP{192, 0, 2, 1} },
 	} {
 		spoilt := valid
 		spoil(&spoilt)
-		f.sweep(what, name, f.signQueue(spoilt), nothing)
+		f.sweep(a, what, valid.name, a.sign(spoilt), nothing)
 	}
-	if got := f.send("GET", f.frontend.Blob+"/"+name+"/b?sr=c&"+f.signQueue(valid), ""); got.StatusCode != http.StatusForbidden {
-		f.Errorf("a queue's signature on a container of the same name: %s", got.Status)
+	reader := valid
+	reader.permissions = "r"
+	f.sweep(a, "widened", valid.name, strings.Replace(a.sign(reader), "sp=r", "sp="+valid.permissions, 1), nothing)
+	f.sweep(a, "prolonged", valid.name, strings.Replace(a.sign(valid), "se=2", "se=3", 1), nothing)
+	for _, other := range f.apis() {
+		if other.endpoint != a.endpoint {
+			f.sweep(other, "another service's", valid.name, a.sign(valid), nothing)
+		}
+	}
+}
+
+func testServiceSignaturesGuardEveryOperation(f *fixture) {
+	const name = "signed"
+	for _, a := range f.apis() {
+		valid := terms{name: name, permissions: a.permissions, expiry: fromNow(time.Hour)}
+		for _, permissions := range append(strings.Split(a.permissions, ""), a.permissions) {
+			some := valid
+			some.permissions = permissions
+			f.sweep(a, permissions, name, a.sign(some), func(op operation) bool { return permits(permissions, op.service) })
+		}
+		f.sweepSpoilt(a, valid)
+		f.sweep(a, "another name", name+"2", a.sign(valid), nothing)
+		valid.policy = "none"
+		f.sweep(a, "unknown policy", name, a.sign(valid), nothing)
 	}
 }
 
 func testAccountSignaturesGuardEveryOperation(f *fixture) {
-	const name = "account-signed"
-	sign := func(permissions, levels string, lifetime time.Duration) string {
-		values := sas.AccountSignatureValues{Permissions: permissions, ResourceTypes: levels, ExpiryTime: time.Now().UTC().Add(lifetime)}
-		parameters := must(values.SignWithSharedKey(f.credential()))
-		return parameters.Encode()
-	}
-	for _, permission := range strings.Split("rwdlacup", "") {
-		for _, granted := range []string{"s", "c", "o"} {
-			f.sweep(permission+" on "+granted, name, sign(permission, granted, time.Hour), func(_, level, account string) bool {
-				return level == granted && strings.Contains(account, permission)
-			})
+	const name, all = "accountsigned", "rwdlacup"
+	for _, a := range f.apis() {
+		choices := append(strings.Split(all, ""), all)
+		if a.endpoint == f.frontend.Blob {
+			choices = append(choices, "t", "f")
 		}
-	}
-	all := sign("rwdlacup", "sco", time.Hour)
-	f.sweep("expired", name, sign("rwdlacup", "sco", -time.Minute), nothing)
-	f.sweep("widened", name, strings.Replace(all, "ss=q", "ss=bq", 1), nothing)
-	for _, url := range []string{f.frontend.Blob + "?comp=list&", f.frontend.Table + "/Tables?"} {
-		if got := f.send("GET", url+all, "").Header.Get("x-ms-error-code"); got != "AuthorizationServiceMismatch" {
-			f.Errorf("%s: %q", url, got)
+		for _, permissions := range choices {
+			for _, level := range []string{"s", "c", "o"} {
+				signature := a.sign(terms{levels: level, permissions: permissions, expiry: fromNow(time.Hour)})
+				f.sweep(a, permissions+" on "+level, name, signature, func(op operation) bool {
+					return op.level == level && permits(permissions, op.account)
+				})
+			}
 		}
+		f.sweepSpoilt(a, terms{name: name, levels: "sco", permissions: all, expiry: fromNow(time.Hour)})
 	}
 }
 
 func testAStoredPolicyCanBeRevoked(f *fixture) {
 	const name = "policed"
-	queue := f.Queues.NewQueueClient(name)
-	must(queue.Create(f.Context(), nil))
-	policy := &azqueue.AccessPolicy{Permission: new("r"), Expiry: new(time.Now().UTC().Add(time.Hour).Truncate(time.Second))}
-	must(queue.SetAccessPolicy(f.Context(), &azqueue.SetAccessPolicyOptions{QueueACL: []*azqueue.SignedIdentifier{{ID: new("reader"), AccessPolicy: policy}}}))
-	if got := must(queue.GetAccessPolicy(f.Context(), nil)).SignedIdentifiers; len(got) != 1 || !got[0].AccessPolicy.Expiry.Equal(*policy.Expiry) {
+	ctx, expiry := f.Context(), new(fromNow(time.Hour))
+	queue, table := f.Queues.NewQueueClient(name), f.Tables.NewClient(name)
+	must(queue.Create(ctx, nil))
+	must(table.CreateTable(ctx, nil))
+	must(queue.SetAccessPolicy(ctx, &azqueue.SetAccessPolicyOptions{QueueACL: []*azqueue.SignedIdentifier{
+		{ID: new("reader"), AccessPolicy: &azqueue.AccessPolicy{Permission: new("r"), Expiry: expiry}},
+	}}))
+	must(table.SetAccessPolicy(ctx, &aztables.SetAccessPolicyOptions{TableACL: []*aztables.SignedIdentifier{
+		{ID: new("reader"), AccessPolicy: &aztables.AccessPolicy{Permission: new("r"), Start: new(fromNow(-time.Hour)), Expiry: expiry}},
+	}}))
+	if got := must(queue.GetAccessPolicy(ctx, nil)).SignedIdentifiers; len(got) != 1 || !got[0].AccessPolicy.Expiry.Equal(*expiry) {
 		f.Fatalf("got %v", got)
 	}
-	signature := f.signQueue(sas.QueueSignatureValues{QueueName: name, Identifier: "reader"})
-	f.sweep("by policy", name, signature, func(service, _, _ string) bool { return service == "r" })
+	byPolicy := terms{name: name, policy: "reader"}
+	for _, a := range []api{f.queueAPI(), f.tableAPI()} {
+		f.sweep(a, "by policy", name, a.sign(byPolicy), func(op operation) bool { return op.service == "r" })
+	}
 
 	peekVia := func(n admin.Node) int {
-		return f.send("GET", n.Queue+"/"+name+"/messages?peekonly=true&"+signature, "").StatusCode
+		return f.send("GET", n.Queue+"/"+name+"/messages?peekonly=true&"+f.signQueue(byPolicy), "").StatusCode
 	}
 	other := f.cluster.With(admin.Frontend)[1]
 	if got := peekVia(other); got != http.StatusOK {
 		f.Fatalf("through another front-end: %d", got)
 	}
-	must(queue.SetAccessPolicy(f.Context(), nil))
+	must(queue.SetAccessPolicy(ctx, nil))
+	must(table.SetAccessPolicy(ctx, nil))
 	start := time.Now()
-	f.sweep("revoked", name, signature, nothing)
+	for _, a := range []api{f.queueAPI(), f.tableAPI()} {
+		f.sweep(a, "revoked", name, a.sign(byPolicy), nothing)
+	}
 	if f.awaitStatus("the policy to be gone everywhere", http.StatusForbidden, func() int { return peekVia(other) }); time.Since(start) > 30*time.Second {
 		f.Errorf("the policy lasted another %s", time.Since(start))
 	}

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore/to"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/container"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/sas"
 )
 
 // operations lists each request under a container, with the permissions of a
@@ -96,4 +98,19 @@ func testCreatePermissionCannotOverwrite(f *fixture) {
 		}
 	}
 	f.expect(f.container.NewBlobClient("b"), []byte("first"))
+}
+
+func testADirectorysSignatureStaysWithinIt(f *fixture) {
+	key := must(blob.NewSharedKeyCredential(f.cluster.Account, f.cluster.Key))
+	values := sas.BlobSignatureValues{ContainerName: f.name, Directory: "a/b", Permissions: "rl", ExpiryTime: time.Now().Add(time.Hour)}
+	parameters := must(values.SignWithSharedKey(key))
+	const list = "?restype=container&comp=list"
+	for path, want := range map[string]bool{
+		"/a/b?": true, "/a/b/c/d?": true, "/a?": false, "/a/bc?": false, "/c/a/b?": false,
+		list + "&prefix=a/b/": true, list + "&prefix=a/b/c": true, list + "&prefix=a/b": false, list + "&prefix=a/": false, list: false,
+		"?restype=container&prefix=a/b/": false,
+	} {
+		f.expectAdmission("GET", path+"&"+parameters.Encode(), "a directory's signature", want)
+		f.expectAdmission("GET", path+"&"+strings.Replace(parameters.Encode(), "sdd=2", "sdd=1", 1), "a shallower one", false)
+	}
 }

@@ -57,8 +57,11 @@ SUITES = {
     "live-table": partial(live, "azure-data-tables", "table table_batch table_entity table_service_properties"),
     "live-table-extra": partial(live, "azure-data-tables", "encoder table_service_stats"),
     "live-queue": partial(live, "azure-storage-queue", "queue queue_encodings queue_service_properties"),
+    "live-queue-extra": partial(live, "azure-storage-queue", "queue_encryption queue_service_stats"),
     "live-blob": partial(live, "azure-storage-blob", "append_blob blob_access_conditions blob_tags block_blob common_blob "
                          "container content_validation get_blob page_blob", workers=4),
+    "live-blob-extra": partial(live, "azure-storage-blob", "blob_encryption blob_encryption_v2 blob_service_properties "
+                               "blob_service_stats blob_storage_account block_blob_sync_copy"),
 }
 
 

@@ -3,6 +3,7 @@ package auth
 import (
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,6 +18,7 @@ const (
 	servicePrefixSince     = "2015-02-21"
 	addressesSince         = "2015-04-05" // And account signatures.
 	snapshotsSince         = "2018-11-09"
+	directoriesSince       = "2020-02-10"
 	encryptionScopingSince = "2020-12-06"
 )
 
@@ -98,6 +100,8 @@ func readServiceToken(r *rest.Request, version string) (*token, []string, error)
 	case rest.Blob:
 		if tail, err = t.readBlobFields(r, version); t.oneObject {
 			signedPath = r.Path
+		} else if err == nil && r.Query("sr") == "d" {
+			signedPath, err = signedDirectory(r)
 		}
 	case rest.Table:
 		tail = parameters(r, "spk", "srk", "epk", "erk")
@@ -120,10 +124,11 @@ func (t *token) readBlobFields(r *rest.Request, version string) (lines []string,
 	switch {
 	case kind == "bs" && version >= snapshotsSince:
 		snapshot = r.Query("snapshot")
+	case kind == "d" && version >= directoriesSince:
 	case kind != "b" && kind != "c":
-		return nil, failed("The signature's resource, sr, must be c, b or bs.")
+		return nil, failed("The signature's resource, sr, must be c, d, b or bs.")
 	}
-	t.oneObject = kind != "c"
+	t.oneObject = kind == "b" || kind == "bs"
 	if version >= snapshotsSince {
 		lines = append(lines, kind, snapshot)
 	}
@@ -139,6 +144,22 @@ func (t *token) readBlobFields(r *rest.Request, version string) (lines []string,
 		}
 	}
 	return lines, nil
+}
+
+// signedDirectory returns the container and the directory, as deep as sdd says,
+// that r stays within. The signature is good only if it was made for that one.
+func signedDirectory(r *rest.Request) (string, error) {
+	container, name, _ := strings.Cut(r.Path, "/")
+	if name == "" && r.Query("comp") == "list" {
+		prefix := r.Query("prefix")
+		name = prefix[:max(0, strings.LastIndexByte(prefix, '/'))] // The prefix "a" would also list "ab".
+	}
+	depth, err := strconv.Atoi(r.Query("sdd"))
+	segments := strings.Split(name, "/")
+	if err != nil || depth < 1 || name == "" || depth > len(segments) {
+		return "", failed("The request is not within a directory as deep as the signature's sdd.")
+	}
+	return container + "/" + strings.Join(segments[:depth], "/"), nil
 }
 
 func parameters(r *rest.Request, names ...string) []string {

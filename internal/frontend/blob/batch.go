@@ -98,14 +98,23 @@ func (c *call) batch() error {
 	c.w.Status = http.StatusAccepted
 	c.w.SetHeader("Content-Type", "multipart/mixed; boundary="+boundary)
 	for i, p := range parts {
-		c.w.Body = append(c.w.Body, "--"+boundary+"\r\nContent-Type: application/http\r\n"...)
-		if p.id != "" {
-			c.w.Body = append(c.w.Body, "Content-ID: "+p.id+"\r\n"...)
-		}
-		c.w.Body = append(responses[i].AppendMessage(append(c.w.Body, "\r\n"...)), "\r\n"...)
+		c.w.Body = appendPart(c.w.Body, boundary, p.id, &responses[i])
 	}
 	c.w.Body = append(c.w.Body, "--"+boundary+"--\r\n"...)
 	return nil
+}
+
+// appendPart appends one answer. As in Azure, the next boundary comes straight after
+// the blank line of one without a body: the Java SDK takes anything more for an error.
+func appendPart(b []byte, boundary, id string, w *rest.Response) []byte {
+	b = append(b, "--"+boundary+"\r\nContent-Type: application/http\r\n"...)
+	if id != "" {
+		b = append(b, "Content-ID: "+id+"\r\n"...)
+	}
+	if b = w.AppendMessage(append(b, "\r\n"...)); len(w.Body) > 0 {
+		b = append(b, "\r\n"...)
+	}
+	return b
 }
 
 func (c *call) servePart(w *rest.Response, r *rest.Request) {

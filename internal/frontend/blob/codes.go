@@ -29,6 +29,8 @@ var codes = rest.Codes{
 	"TagsTooLarge":                  {Status: 400, Message: "The tags specified exceed the maximum permissible limit."},
 	"UnsatisfiableCondition":        {Status: 400, Message: "The request includes an unsatisfiable condition."},
 
+	"OperationNotSupportedWithFeatureMissing": {Status: 400, Message: "The requested operation needs a feature that this account does not have."},
+
 	"UnauthorizedBlobOverwrite": {Status: 403, Message: "This request is not authorized to perform blob overwrites."},
 
 	"BlobNotFound":      {Status: 404, Message: "The specified blob does not exist."},
@@ -54,6 +56,7 @@ var codes = rest.Codes{
 	"SequenceNumberIncrementTooLarge":    {Status: 409, Message: "The sequence number increment cannot be performed because it would result in overflow of the sequence number."},
 	"SnapshotsPresent":                   {Status: 409, Message: "This operation is not permitted because the blob has snapshots."},
 
+	"AccessTierChangeTimeConditionNotMet":   {Status: 412, Message: "The condition on the time of the access tier's last change was not met."},
 	"AppendPositionConditionNotMet":         {Status: 412, Message: "The append position condition specified was not met."},
 	"LeaseIdMismatchWithBlobOperation":      {Status: 412, Message: "The lease ID specified did not match the lease ID for the blob."},
 	"LeaseIdMismatchWithContainerOperation": {Status: 412, Message: "The lease ID specified did not match the lease ID for the container."},

@@ -36,7 +36,7 @@ func (c *call) findSource(vouch bool) (source, error) {
 	if err != nil || r.Header("Host") == "" || len(address) > maxSourceURLBytes {
 		return source{}, rest.InvalidHeader(sourceHeader, withoutSignature(address))
 	}
-	if !c.inCluster(r.Header("Host")) {
+	if !c.inCluster(r) {
 		return source{}, rest.Fail("CannotVerifyCopySource", "Only a blob in this cluster can be a source.")
 	}
 	from := &call{service: c.service, r: r}
@@ -79,11 +79,10 @@ func (c *call) authorizeSource(r *rest.Request, s source, withTags bool) error {
 	return sourceFailure(err)
 }
 
-// inCluster reports whether host is one of this cluster's Blob endpoints.
-func (c *call) inCluster(host string) bool {
-	same := func(other string) bool { return canonicalHost(other) == canonicalHost(host) }
-	own := c.r.Header("Host")
-	return same(own) || slices.ContainsFunc(c.Hosts, same)
+// inCluster reports whether a request is for one of this cluster's Blob endpoints.
+func (c *call) inCluster(r *rest.Request) bool {
+	named := func(host string) bool { return canonicalHost(host) == canonicalHost(r.Header("Host")) }
+	return canonicalHost(r.SharedHost()) == canonicalHost(c.r.SharedHost()) || slices.ContainsFunc(c.Hosts, named)
 }
 
 // canonicalHost gives all the names of the loopback interface one spelling.
@@ -257,6 +256,9 @@ func (c *call) verifySource(content *blob.Content, sums *checksums) error {
 
 func (c *call) abortCopy() error {
 	c.required("x-ms-copy-action")
+	if _, ok := parseGUID(c.r.Query("copyid")); !ok {
+		c.reject(rest.InvalidQuery("copyid", c.r.Query("copyid")))
+	}
 	if _, err := c.stat(); err != nil {
 		return err
 	}

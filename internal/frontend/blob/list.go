@@ -111,7 +111,10 @@ func (c *call) listBlobs() error {
 	if shown.tags {
 		c.reject(c.grant.Allow(listTags, c.ref.Container.Name))
 	}
-	if c.r.Query("endbefore") != "" || strings.Contains(c.r.Header("Accept"), "arrow") && !strings.Contains(c.r.Header("Accept"), "xml") {
+	if c.r.Query("endbefore") != "" { // Azure has it only with Arrow. Clients that are told so do without.
+		c.reject(rest.Fail("OperationNotSupportedWithFeatureMissing", "Strake has no endBefore."))
+	}
+	if strings.Contains(c.r.Header("Accept"), "arrow") && !strings.Contains(c.r.Header("Accept"), "xml") {
 		c.reject(unsupported("listings in Apache Arrow's format"))
 	}
 	if c.invalid != nil {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
@@ -26,16 +27,25 @@ func (c *call) pageBlobSize() blob.Optional {
 	return size
 }
 
+// sequenceCondition is like number, but has Azure's own code for a negative one.
+func (c *call) sequenceCondition(name string) blob.Optional {
+	if strings.HasPrefix(c.r.Header(name), "-") {
+		c.reject(rest.Fail("InvalidInput", "A sequence number cannot be negative."))
+	}
+	return c.number(name)
+}
+
 func (c *call) putPage() error {
 	c.required("x-ms-page-write")
 	action := c.choice("x-ms-page-write", "update", "clear")
 	write := &blob.PageWrite{
-		Conditions: c.writeConditions(), Range: c.byteRange(), IfAtMost: c.number("x-ms-if-sequence-number-le"),
-		IfBelow: c.number("x-ms-if-sequence-number-lt"), IfEqual: c.number("x-ms-if-sequence-number-eq"),
+		Conditions: c.writeConditions(), Range: c.byteRange(), IfAtMost: c.sequenceCondition("x-ms-if-sequence-number-le"),
+		IfBelow: c.sequenceCondition("x-ms-if-sequence-number-lt"), IfEqual: c.sequenceCondition("x-ms-if-sequence-number-eq"),
 	}
 	switch r := write.Range; {
 	case r == blob.Range{}:
-		c.reject(rest.MissingHeader("x-ms-range"))
+		c.required("x-ms-range")
+		c.rejectHeader("x-ms-range")
 	case r.From%blob.PageBytes != 0 || r.To%blob.PageBytes != 0:
 		c.reject(rest.Fail("InvalidPageRange", ""))
 	}

@@ -122,13 +122,14 @@ func (c *call) snapshot(name string) blob.Ticks {
 	return max(1, blob.TicksOf(t)) // No snapshot is that old, but zero would mean the blob.
 }
 
-// byteRange returns the zero Range if none was asked for. As HTTP demands, it
-// ignores a Range header that it does not understand.
+// byteRange returns the zero Range if none was asked for. As HTTP demands and
+// Azure does, it ignores one that it does not understand.
 func (c *call) byteRange() blob.Range {
-	if c.r.Header("x-ms-range") != "" {
-		return c.rangeHeader("x-ms-range")
+	text := c.r.Header("x-ms-range")
+	if text == "" {
+		text = c.r.Header("Range")
 	}
-	within, _ := parseRange(c.r.Header("Range"))
+	within, _ := parseRange(text)
 	return within
 }
 

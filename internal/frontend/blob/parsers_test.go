@@ -106,6 +106,15 @@ func expectClientError(t *testing.T, err error) {
 	}
 }
 
+func TestAnAnswerInABatchHasNoSpareLine(t *testing.T) {
+	for body, want := range map[string]string{"": "\r\n", "error": "Content-Length: 5\r\n\r\nerror\r\n"} {
+		got := string(appendPart(nil, "b", "0", &rest.Response{Body: []byte(body)}))
+		if got != "--b\r\nContent-Type: application/http\r\nContent-ID: 0\r\n\r\nHTTP/1.1 200 OK\r\n"+want {
+			t.Errorf("got %q", got)
+		}
+	}
+}
+
 func TestCRC64IsTheOneThatAzureUses(t *testing.T) {
 	sum := crc64(0).update([]byte("1234")).update([]byte("56789"))
 	if got := base64.StdEncoding.EncodeToString(sum.bytes()); sum != 0xae8b14860a799888 || got != "iJh5CoYUi64=" {

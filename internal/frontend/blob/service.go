@@ -84,7 +84,7 @@ func (s *service) serve(w *rest.Response, r *rest.Request) (err error) {
 		return err
 	}
 	if !op.snapshots && r.Query("snapshot") != "" {
-		return rest.Fail("InvalidOperation", "A snapshot cannot be changed.")
+		return rest.Fail("InvalidQueryParameterValue", "A snapshot cannot be changed.")
 	}
 	if err := op.run(c); err != nil {
 		return withHeaders(err)

@@ -18,10 +18,12 @@ const (
 	maxTagsDocumentBytes = 64 << 10
 )
 
-func checkTags(tags []blob.Tag) error {
+// sortAndCheck puts tags in the order in which Azure returns them, and applies its rules.
+func sortAndCheck(tags []blob.Tag) error {
 	if len(tags) > maxTags {
 		return rest.Fail("TagsTooLarge", "")
 	}
+	slices.SortFunc(tags, func(a, b blob.Tag) int { return strings.Compare(a.Name, b.Name) })
 	for i, tag := range tags {
 		switch {
 		case tag.Name == "":
@@ -30,7 +32,7 @@ func checkTags(tags []blob.Tag) error {
 			return rest.Fail("TagsTooLarge", "")
 		case !blob.ValidTagText(tag.Name) || !blob.ValidTagText(tag.Value):
 			return rest.Fail("InvalidTag", "")
-		case slices.ContainsFunc(tags[:i], func(earlier blob.Tag) bool { return earlier.Name == tag.Name }):
+		case i > 0 && tags[i-1].Name == tag.Name:
 			return rest.Fail("DuplicateTagNames", "")
 		}
 	}
@@ -49,7 +51,7 @@ func parseTagsHeader(text string) ([]blob.Tag, error) {
 		}
 		tags = append(tags, blob.Tag{Name: name, Value: value})
 	}
-	return tags, checkTags(tags)
+	return tags, sortAndCheck(tags)
 }
 
 func parseTagsDocument(document []byte) ([]blob.Tag, error) {
@@ -64,7 +66,7 @@ func parseTagsDocument(document []byte) ([]blob.Tag, error) {
 	for _, tag := range set.Tags {
 		tags = append(tags, blob.Tag{Name: tag.Key, Value: tag.Value})
 	}
-	return tags, checkTags(tags)
+	return tags, sortAndCheck(tags)
 }
 
 func (c *call) tagsHeader() []blob.Tag {

@@ -84,7 +84,7 @@ type retention struct {
 
 func (r retention) check() error {
 	if r.Enabled && (r.Days < 1 || r.Days > maxRetentionDays) {
-		return invalid("A retention policy's Days must be from 1 to 365.")
+		return rest.Fail("InvalidXmlDocument", "A retention policy's Days must be from 1 to 365.")
 	}
 	return nil
 }

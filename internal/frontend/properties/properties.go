@@ -19,6 +19,12 @@ import (
 
 const maxDocumentBytes = 64 << 10
 
+// errDelegation is what Azure tells the holder of a key or a signature, with a word on why no token will do either.
+var errDelegation = &rest.Error{
+	Code: "AuthenticationFailed", Detail: "User delegation keys need Entra ID, which Strake does not support.",
+	Fields: []rest.Field{{Name: "AuthenticationErrorDetail", Value: "Only authentication scheme Bearer is supported"}},
+}
+
 // Service serves one service's properties, for all accounts.
 type Service struct {
 	kind     rest.Kind
@@ -58,7 +64,7 @@ func (s *Service) Handle(w *rest.Response, r *rest.Request) error {
 	case comp == "stats" && r.Method == http.MethodGet:
 		run = s.stats
 	case comp == "userdelegationkey":
-		return rest.Fail("InvalidOperation", "User delegation keys are not supported.")
+		return errDelegation
 	case comp == "properties" || comp == "stats":
 		return rest.Fail("UnsupportedHttpVerb", "")
 	default:

@@ -146,6 +146,15 @@ func (r *Request) Endpoint() string {
 	return scheme + r.Header("Host") + "/" + r.Account
 }
 
+// SharedHost is the Host header less any account, and so the same for all accounts.
+func (r *Request) SharedHost() string {
+	host := r.Header("Host")
+	if r.accountInHost {
+		_, host, _ = strings.Cut(host, ".")
+	}
+	return host
+}
+
 // Context ends in time for a small request to be answered within ten seconds of
 // its arrival. It costs nothing, since requests that arrive together share one.
 func (r *Request) Context() context.Context { return r.ctx }

@@ -214,6 +214,10 @@ func putBlockList(b *rows, a *putBlockListArgs) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, err
 	}
+	// A blob that has only uncommitted blocks was last modified when one of those was put.
+	if since := a.IfModifiedSince; old == nil && s.blocks > 0 && since.Set && !modifiedSince(s.modified, since) {
+		return Receipt{}, errCondition
+	}
 	committed, staged, err := b.blocks(old, s, Latest)
 	if err != nil {
 		return Receipt{}, err

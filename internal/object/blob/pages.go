@@ -122,6 +122,7 @@ func pageRanges(b *rows, a *pageRangesArgs) (PageList, error) {
 	case !ok:
 		return PageList{}, invalidRange(h.Size)
 	}
+	within = within.wholePages()
 	base, err := b.baseOfDifference(h, a)
 	if err != nil {
 		return PageList{}, err
@@ -136,6 +137,11 @@ func pageRanges(b *rows, a *pageRangesArgs) (PageList, error) {
 	}
 	ranges := changedPages(appendWithin(nil, before, 0, reached), after)
 	return PageList{h.Modified, h.Size, ranges, Optional{reached < within.To, reached}}, err
+}
+
+// wholePages widens r to the pages that it touches.
+func (r Range) wholePages() Range {
+	return Range{r.From - r.From%PageBytes, (r.To + PageBytes - 1) / PageBytes * PageBytes}
 }
 
 // baseOfDifference returns the layout to compare h with: by default, an empty one.

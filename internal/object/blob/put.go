@@ -103,8 +103,8 @@ func (b *rows) deleteBlob(a *Deletion) error {
 	if err := a.admitWrite(&h.Properties, b.now); err != nil {
 		return err
 	}
-	if err := a.OnTier.check(cmp.Or(h.TierChanged, h.Created), nil); err != nil {
-		return err
+	if a.OnTier.check(cmp.Or(h.TierChanged, h.Created), nil) != nil {
+		return errTierCondition
 	}
 	if a.Snapshot == 0 {
 		if err := b.sweepSnapshots(a.Sweep); err != nil || a.Sweep == OnlySnapshots {

@@ -19,6 +19,7 @@ var (
 	errUploadLost    = refuse("UploadExpired")
 
 	errCondition     = refuse("ConditionNotMet")
+	errTierCondition = refuse("AccessTierChangeTimeConditionNotMet")
 	errUnsatisfiable = refuse("UnsatisfiableCondition")
 
 	errBlockList       = refuse("InvalidBlockList")

@@ -7,8 +7,8 @@ does nothing.
 
 import inspect
 import os
+import random
 import time
-import uuid
 
 import pytest
 from azure.core.credentials import AccessToken
@@ -18,6 +18,9 @@ KEY = os.environ["STRAKE_KEY"]
 
 # The name given for kinds of account that Azure has and a cluster does not.
 SPECIAL_ACCOUNT = "special"
+
+# Seeded now, since the tests of encryption make os.urandom repeat itself.
+_RANDOM = random.Random()
 
 
 def endpoint(account, service):
@@ -98,7 +101,7 @@ class AzureRecordedTestCase:
 
     def get_resource_name(self, prefix):
         """Returns the same name for the same prefix throughout one test."""
-        return prefix + self.__dict__.setdefault("_suffix", uuid.uuid4().hex[:8])
+        return prefix + self.__dict__.setdefault("_suffix", f"{_RANDOM.getrandbits(32):08x}")
 
     def generate_sas(self, generate, *args, **kwargs):
         return generate(*args, **kwargs)
