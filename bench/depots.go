@@ -16,13 +16,12 @@ const (
 	// others have fewer, by the square root of their rank.
 	mostPartitionKeys = 256
 	mostDocuments     = 64
-	depotsBacklog     = 10_000
 )
 
 // surgingRanks are the depots that surge first and second: ordinary ones until they do.
 var surgingRanks = [2]int{7, 9}
 
-// depots is the main job: a freight company's tracking rows, dispatch queues and documents.
+// depots is the workload that Strake is tuned for: a freight company's tracking rows, dispatch queues and documents.
 type depots struct {
 	*runner
 	table      table
@@ -110,7 +109,7 @@ func (w *depots) preload() []phase {
 			documents = append(documents, document{&d.folder, j})
 		}
 	}
-	backlog := w.share(cmp.Or(w.options.Shape.Backlog, depotsBacklog))
+	backlog := w.share(cmp.Or(w.options.Shape.Backlog, defaultBacklog))
 	return []phase{
 		{fmt.Sprint(len(queues), " queues"), len(queues), func(c *caller, i int) error { return w.office.createQueue(c, queues[i]) }},
 		{fmt.Sprint(len(partitions)*firstRows, " rows"), len(partitions), func(c *caller, i int) error { return partitions[i].preload(c, &w.table) }},

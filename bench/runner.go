@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -46,7 +47,7 @@ func newRunner(ctx context.Context, options Options) (*runner, error) {
 		r.frontends = append(r.frontends, f)
 	}
 	if len(r.frontends) == 0 {
-		return nil, fmt.Errorf("there is no front-end to send requests to")
+		return nil, errors.New("there is no front-end to send requests to")
 	}
 	r.turn.Store(uint64(options.Shard * len(r.frontends) / options.Shards))
 	return r, nil
@@ -199,52 +200,4 @@ func (r *runner) direct(plan Plan, stage *Stage, record *recorder) {
 	after := usage()
 	stage.ServerCPU, stage.BytesWritten = after.CPU-before.CPU, after.BytesWritten-before.BytesWritten
 	stage.Retries, stage.GeneratorCPU = r.retries.Load()-retries, processCPU()-ownCPU
-}
-
-// clientPool reuses the most recently idle client, whose stack and buffers are warm.
-type clientPool struct {
-	mu       sync.Mutex
-	returned sync.Cond
-	idle     []chan time.Time
-	made     int
-	limit    int
-}
-
-func newClientPool(limit int) *clientPool {
-	p := &clientPool{limit: limit}
-	p.returned.L = &p.mu
-	return p
-}
-
-func (p *clientPool) take() (inbox chan time.Time, fresh bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.idle) == 0 && p.made < p.limit {
-		p.made++
-		return make(chan time.Time, 1), true
-	}
-	for len(p.idle) == 0 {
-		p.returned.Wait()
-	}
-	inbox, p.idle = p.idle[len(p.idle)-1], p.idle[:len(p.idle)-1]
-	return inbox, false
-}
-
-func (p *clientPool) give(inbox chan time.Time) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.idle = append(p.idle, inbox)
-	p.returned.Signal()
-}
-
-// dismiss ends each client once it has finished its request.
-func (p *clientPool) dismiss() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for len(p.idle) < p.made {
-		p.returned.Wait()
-	}
-	for _, inbox := range p.idle {
-		close(inbox)
-	}
 }

@@ -157,19 +157,22 @@ func checkScan(rows []rowVersion, complete bool, first, end int, judge func(row 
 	} else if !complete {
 		end = first
 	}
-	for _, got := range append(rows, rowVersion{row: -1}) {
-		for ; first < end && (got.row < 0 || first < got.row); first++ {
-			if err := judge(first, 0, false); err != nil {
+	judgeMissing := func(from, to int) error {
+		for row := from; row < min(to, end); row++ {
+			if err := judge(row, 0, false); err != nil {
 				return err
 			}
 		}
-		if got.row < 0 {
-			break
+		return nil
+	}
+	for _, got := range rows {
+		if err := judgeMissing(first, got.row); err != nil {
+			return err
 		}
 		if err := judge(got.row, got.version, true); err != nil {
 			return err
 		}
 		first = got.row + 1
 	}
-	return nil
+	return judgeMissing(first, end)
 }

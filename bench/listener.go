@@ -1,0 +1,112 @@
+package bench
+
+import (
+	"bufio"
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"strake/internal/socket"
+)
+
+// listener is one base URL, and the idle connections to it.
+type listener struct {
+	url, addr, host, path string
+	tls                   *tls.Config
+
+	mu   sync.Mutex
+	idle []*connection
+	open map[*connection]bool // Idle or not.
+}
+
+type connection struct {
+	net.Conn
+	reader   *bufio.Reader
+	deadline time.Time
+}
+
+func (l *listener) discard(conn *connection) {
+	conn.Close()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.open, conn)
+}
+
+func (l *listener) closeIdle() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, conn := range l.idle {
+		conn.Close()
+		delete(l.open, conn)
+	}
+	l.idle = nil
+}
+
+// takeIdle returns the connection that was used last, or nil.
+func (l *listener) takeIdle() *connection {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.idle) == 0 {
+		return nil
+	}
+	conn := l.idle[len(l.idle)-1]
+	l.idle = l.idle[:len(l.idle)-1]
+	return conn
+}
+
+func (l *listener) connect(now time.Time, timeout time.Duration) (*connection, error) {
+	if conn := l.takeIdle(); conn != nil {
+		if now.Sub(conn.deadline) < maxIdleTime {
+			return conn, nil
+		}
+		l.discard(conn)
+	}
+	dialer := &net.Dialer{Timeout: timeout}
+	conn, err := dialer.Dial("tcp", l.addr)
+	if err != nil {
+		return nil, err
+	}
+	conn = socket.Adopt(conn)
+	if l.tls != nil {
+		conn = tls.Client(conn, l.tls)
+	}
+	made := &connection{Conn: conn, reader: bufio.NewReaderSize(conn, 8<<10)}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.open[made] = true
+	return made, nil
+}
+
+// exchange makes one attempt. If it fails with sent false, nothing was applied.
+func (l *listener) exchange(head, body []byte, response *fasthttp.Response, now time.Time, timeout time.Duration) (sent bool, err error) {
+	conn, err := l.connect(now, timeout)
+	if err != nil {
+		return false, err
+	}
+	// Moving a deadline costs more than the little precision is worth.
+	if conn.deadline.Sub(now) < timeout*9/10 {
+		conn.deadline = now.Add(timeout)
+		err = conn.SetDeadline(conn.deadline)
+	}
+	if err == nil && len(body) == 0 {
+		_, err = conn.Write(head)
+	} else if err == nil {
+		err = socket.WriteAll(conn.Conn, net.Buffers{head, body})
+	}
+	if err == nil {
+		err = response.Read(conn.reader)
+	}
+	if err != nil || response.ConnectionClose() {
+		l.discard(conn)
+		return true, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.open[conn] {
+		l.idle = append(l.idle, conn)
+	}
+	return true, nil
+}
