@@ -35,9 +35,12 @@ func appends(f *findings, ops []history.Op) {
 				return
 			}
 			blocks = blocksBefore[i] + 1
-		} else if blocksBefore[i] = blocks; !slices.Equal(op.Items, whole[:blocks]) {
-			f.blame(op, "this is not how the blob began in the end")
-			return
+		} else {
+			blocksBefore[i] = blocks
+			if !slices.Equal(op.Items, whole[:blocks]) {
+				f.blame(op, "this is not how the blob began in the end")
+				return
+			}
 		}
 		marks = append(marks, mark{op.Return, int64(blocks)})
 	}

@@ -93,7 +93,7 @@ func All(h *history.History, options Options) []Verdict {
 		each("listings", "paged scans and listings miss and repeat nothing", listings, history.Listings),
 		each("outcomes", "503 and 4xx are not applied, and 500 at most once", outcomes),
 		each("versions", "ETags and timestamps never repeat or go back", versions, history.Rows, history.Blobs),
-		each("answers", "every answer is one that the contract allows", answers),
+		each("answers", "every answer is one that the promises allow", answers),
 		answerTimes(h, options).verdict("answer-time", "a front-end answers a small request within "+MaxAnswerTime.String()),
 		gaps(h, options).verdict("gap", "a small request succeeds within "+options.MaxGap.String()),
 	}
@@ -204,7 +204,7 @@ type mark struct {
 }
 
 // highWater returns a function that gives the highest number marked before a time.
-func highWater(marks []mark) func(time.Duration) (highest int64, any bool) {
+func highWater(marks []mark) func(time.Duration) (highest int64, found bool) {
 	slices.SortFunc(marks, func(a, b mark) int { return cmp.Compare(a.by, b.by) })
 	for i := 1; i < len(marks); i++ {
 		marks[i].number = max(marks[i].number, marks[i-1].number)

@@ -61,22 +61,6 @@ type Load struct {
 	listed    listedKeys
 }
 
-// workload is the tasks on one family of objects.
-type workload struct {
-	family history.Family
-	share  int // Of the tasks.
-	cost   int // About how many requests one task makes.
-	run    func(*task)
-
-	slots          []slot
-	tasksAtOnce    int64 // In one slot.
-	tasksPerObject int64 // After so many a slot moves on to a fresh object; 0 for never.
-	readBack       func(*task)
-}
-
-// slot is a place in the key space.
-type slot struct{ running, begun atomic.Int64 }
-
 // task is a few requests that one client makes, one after another.
 type task struct {
 	*Load
@@ -96,7 +80,9 @@ func New(config Config) (*Load, error) {
 	run := make([]byte, 4)
 	rand.Read(run)
 	l := &Load{Config: config, prefix: "chaos" + hex.EncodeToString(run)}
-	l.http = &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS, MaxIdleConnsPerHost: 64, IdleConnTimeout: 30 * time.Second, DisableCompression: true}}
+	l.http = &http.Client{Transport: &http.Transport{
+		TLSClientConfig: config.TLS, MaxIdleConnsPerHost: 64, IdleConnTimeout: 30 * time.Second, DisableCompression: true,
+	}}
 	for _, described := range config.Frontends {
 		f, err := connect(described, witness{l.http})
 		if err != nil {
@@ -104,17 +90,7 @@ func New(config Config) (*Load, error) {
 		}
 		l.frontends = append(l.frontends, f)
 	}
-	slots := func(n int) []slot { return make([]slot, n) }
-	l.workloads = []*workload{
-		{history.Rows, 120, 2, (*task).useRows, slots(l.Slots), 5, 1000, func(t *task) { t.insist(t.readPartition) }},
-		{history.Blobs, 40, 2, (*task).useBlob, slots(l.Slots), 5, 1000, func(t *task) { t.insist(t.getBlob) }},
-		{history.Leases, 25, 1, (*task).useLease, slots(l.Slots), 4, 1000, func(t *task) { t.insist(t.getBlob) }},
-		{history.Appends, 25, 1, (*task).useAppendBlob, slots(l.Slots), 8, 100, func(t *task) { t.insist(t.readAppendBlob) }},
-		{history.Queues, 60, 2, (*task).useQueue, slots(l.Slots), 8, 0, (*task).drainQueue},
-		{history.Copies, 3, 7, (*task).useCopies, slots(l.Slots), 2, 1, nil},
-		{history.Names, 1, 30, (*task).useName, slots(l.Slots), 1, 1, nil},
-		{history.Listings, 30, 2, (*task).useListing, slots(len(listings)), 64, 0, (*task).readListing},
-	}
+	l.workloads = newWorkloads(l.Slots)
 	return l, nil
 }
 
@@ -126,13 +102,6 @@ func slotName(slot int) string { return fmt.Sprintf("%05d", slot) }
 func (l *Load) newTask(ctx context.Context, seed uint64, family history.Family, slot int, generation int64) *task {
 	object := fmt.Sprintf("%s-%s-%d", slotName(slot), family, generation)
 	return &task{Load: l, ctx: ctx, random: mathrand.New(mathrand.NewPCG(seed, l.Seed)), family: family, slot: slot, object: object}
-}
-
-func (w *workload) generationOf(task int64) int64 {
-	if w.tasksPerObject == 0 {
-		return 0
-	}
-	return task / w.tasksPerObject
 }
 
 // Run makes requests until ctx ends, and returns once all have been answered or given up.
@@ -191,11 +160,11 @@ func (l *Load) ReadBack(ctx context.Context) {
 		}
 	}
 	for slot := range l.Slots {
-		read(l.newTask(ctx, uint64(slot), history.Rows, slot, probeGeneration), func(t *task) { t.insist(t.readPartition) })
-		read(l.newTask(ctx, uint64(slot), history.Blobs, slot, probeGeneration), func(t *task) { t.insist(t.getBlob) })
+		read(l.newTask(ctx, uint64(slot), history.Rows, slot, probeGeneration), insisting((*task).readPartition))
+		read(l.newTask(ctx, uint64(slot), history.Blobs, slot, probeGeneration), insisting((*task).getBlob))
 	}
 	for i, object := range l.kept.objects {
-		read(l.newTask(ctx, uint64(i), history.Copies, 0, 0).on(object), func(t *task) { t.insist(t.getBlob) })
+		read(l.newTask(ctx, uint64(i), history.Copies, 0, 0).on(object), insisting((*task).getBlob))
 	}
 	_ = reading.Wait() // What went wrong is in the history.
 }
