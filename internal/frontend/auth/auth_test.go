@@ -2,7 +2,10 @@ package auth
 
 import (
 	"context"
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
 	"log/slog"
 	"net/netip"
 	"net/url"
@@ -74,9 +77,16 @@ func request(t *testing.T, service rest.Kind, target string, headers ...rest.Fie
 	return r
 }
 
+func sign(key, text []byte) string {
+	mac := hmac.New(sha256.New, key)
+	mac.Write(text)
+	return base64.StdEncoding.EncodeToString(mac.Sum(nil))
+}
+
 func signed(t *testing.T, name string, key []byte, date time.Time) *rest.Request {
 	r := request(t, rest.Blob, "/"+name+"/box/b?comp=x", rest.Field{Name: "x-ms-date", Value: string(rest.AppendTime(nil, date))})
-	r.Headers = append(r.Headers, rest.Field{Name: "Authorization", Value: string(NewSigner(name, key).AppendAuthorization(nil, r))})
+	signature := sign(key, new(canonicalText).build(r, name, form{}))
+	r.Headers = append(r.Headers, rest.Field{Name: "Authorization", Value: "SharedKey " + name + ":" + signature})
 	return r
 }
 
@@ -194,8 +204,8 @@ func TestHeadersSortAsAzureSortsThem(t *testing.T) {
 
 // sas signs text with the development key, and returns a request that carries the signature.
 func sas(t *testing.T, service rest.Kind, target, text string) *rest.Request {
-	signature := newKey(development.Keys[0]).states.Get().(*keyState).appendSignature(nil, []byte(strings.ReplaceAll(text, "|", "\n")))
-	return request(t, service, "/devstoreaccount1/"+target+"&sig="+url.QueryEscape(string(signature)))
+	signature := sign(development.Keys[0], []byte(strings.ReplaceAll(text, "|", "\n")))
+	return request(t, service, "/devstoreaccount1/"+target+"&sig="+url.QueryEscape(signature))
 }
 
 var read = Need{Level: OnObject, Account: "r", Service: "r", Public: access.PublicBlobs}

@@ -35,8 +35,11 @@ const deliveryBytes = 64
 
 // appendDelivery adds a message to a reply, with the receipt for h.
 func (q *queue) appendDelivery(b []byte, m message, h hold, text []byte) []byte {
-	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, q.idPrefix()), m.number)
-	b = m.expires.append(m.inserted.append(h.issued.append(h.until.append(b))))
+	b = binary.BigEndian.AppendUint64(b, q.idPrefix())
+	b = binary.BigEndian.AppendUint64(b, m.number)
+	for _, t := range [...]ticks{h.until, h.issued, m.inserted, m.expires} {
+		b = t.append(b)
+	}
 	return wire.AppendBytes(wire.AppendUint(b, h.dequeues), text)
 }
 
@@ -79,9 +82,11 @@ func (q *queue) redeem(args *wire.Reader) (hold, error) {
 	if prefix != q.idPrefix() {
 		return hold{}, errNoMessage
 	}
-	if h, found, err := q.getHold(until, number); err != nil {
+	h, found, err := q.getHold(until, number)
+	if err != nil {
 		return hold{}, err
-	} else if found && h.issued == issued && q.now < h.expires {
+	}
+	if found && h.issued == issued && q.now < h.expires {
 		q.removeHold(h)
 		return h, nil
 	}

@@ -2,6 +2,7 @@ package queue
 
 import (
 	"bytes"
+	"slices"
 
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -225,7 +226,7 @@ func runPeek(q *queue, args wire.Reader, _ []byte) ([]byte, error) {
 // writes nothing, and replies as that peek would.
 func runSweep(q *queue, args wire.Reader, _ []byte) ([]byte, error) {
 	before := q.header
-	before.holds = append(windows(nil), q.holds...)
+	before.holds = slices.Clone(q.holds)
 	if reply, err := runPeek(q, args, nil); err != nil || len(q.taken) > 0 {
 		return reply, err
 	}

@@ -176,7 +176,10 @@ func plainLength(text []byte) (n int) {
 		// Subtracting sets the high bit of a byte that is too small, and the xors make
 		// quotes and backslashes zero. A borrow misleads only about later bytes.
 		word := binary.LittleEndian.Uint64(text[n:])
-		if unusual := (word | (word - ' '*ones) | (word ^ '"'*ones - ones) | (word ^ '\\'*ones - ones)) & highs; unusual != 0 {
+		controls := word - ' '*ones
+		quotes := (word ^ '"'*ones) - ones
+		backslashes := (word ^ '\\'*ones) - ones
+		if unusual := (word | controls | quotes | backslashes) & highs; unusual != 0 {
 			return n + bits.TrailingZeros64(unusual)/8
 		}
 	}
