@@ -1,4 +1,4 @@
-package coordinator
+package coordinator_test
 
 import (
 	"context"
@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"strake/internal/coordinator"
+	"strake/internal/coordinator/coordinatortest"
 	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
 )
@@ -16,11 +18,11 @@ func TestALongPollSearchesOnlyWhenTheLeaderFallsSilent(t *testing.T) {
 		longPoll := rpc.Method{ID: 0x01ff, Name: "long-poll"}
 		network := rpctest.NewNetwork()
 		leading, standby := network.Endpoint(t, "leading"), network.Endpoint(t, "standby")
-		var state Memory
-		Announce(leading, state.Begin(t.Context()))
+		var state coordinatortest.Memory
+		coordinator.Announce(leading, state.Begin(t.Context()))
 		leading.Handle(longPoll, func(rpc.Call, []byte) {})
 		var searches atomic.Int64
-		askIfLeading.Serve(standby, func(context.Context, rpc.None) (Epoch, error) {
+		coordinator.AskIfLeading.Serve(standby, func(context.Context, rpc.None) (coordinator.Epoch, error) {
 			searches.Add(1)
 			return 0, rpc.Errorf(rpc.NotLeader, "standing by")
 		})
@@ -28,15 +30,15 @@ func TestALongPollSearchesOnlyWhenTheLeaderFallsSilent(t *testing.T) {
 		const healthyFor = 10 * time.Second
 		time.AfterFunc(healthyFor, func() {
 			network.Isolate("leading")
-			Announce(standby, state.Begin(t.Context()))
+			coordinator.Announce(standby, state.Begin(t.Context()))
 		})
 		began := time.Now()
-		leader := NewLeader(network.Endpoint(t, "client"), []string{"leading", "standby"})
+		leader := coordinator.NewLeader(network.Endpoint(t, "client"), []string{"leading", "standby"})
 		_, err := leader.Call(t.Context(), longPoll, nil, nil)
 		if n := searches.Load(); n > 1 {
 			t.Errorf("%d searches while the leader was well", n)
 		}
-		if took := time.Since(began) - healthyFor; rpc.CodeOf(err) != rpc.Unknown || took > 2*suspectAfter {
+		if took := time.Since(began) - healthyFor; rpc.CodeOf(err) != rpc.Unknown || took > 2*coordinator.SuspectAfter {
 			t.Errorf("%v after the leader fell silent: %v", took, err)
 		}
 		time.Sleep(time.Minute) // Lets the probes end.

@@ -1,5 +1,5 @@
-// Package disk is the small part of a file system that a node needs, with a
-// real implementation and one in memory that tests can crash and corrupt.
+// Package disk is the small part of a file system that a node needs. Package
+// disktest has a second implementation, which tests can crash and corrupt.
 //
 // What survives a power cut:
 //  1. A file's bytes and size, once Sync has returned. Until then any of the

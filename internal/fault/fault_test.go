@@ -12,7 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"strake/internal/disk"
+	"strake/internal/disk/disktest"
 	"strake/internal/rpc"
 )
 
@@ -86,7 +86,7 @@ func TestLinksDelayAndHoldButLoseNothing(t *testing.T) {
 
 func TestDisksFailAndMend(t *testing.T) {
 	injector, set := open(t)
-	mounted, err := disk.NewMemory(1).Mount()
+	mounted, err := disktest.NewMemory(1).Mount()
 	must(t, err)
 	files := injector.FS(mounted)
 	file, err := files.Create("file")

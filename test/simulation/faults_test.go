@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"strake/internal/disk"
+	"strake/internal/disk/disktest"
 	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
 	"strake/internal/stream"
@@ -254,4 +254,4 @@ func (s *storm) reinstate() {
 // ruin is beyond what is promised. Data may be lost, but no answer may be wrong.
 var ruin = fault{"any disk emptied", func(b *blow) func() { return b.stop(wipe, b.victim()) }}
 
-func wipe(n *node) { n.replaceDisk(disk.Image{}) }
+func wipe(n *node) { n.replaceDisk(disktest.Image{}) }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
+	"strake/internal/coordinator/coordinatortest"
 	rangemanager "strake/internal/partition/manager"
 	"strake/internal/rpc"
 	streammanager "strake/internal/stream/manager"
@@ -16,7 +17,7 @@ var coordinatorAddrs = []string{"coordinator1", "coordinator2", "coordinator3"}
 
 // leaders stands in for etcd and its elections.
 type leaders struct {
-	store     coordinator.Memory
+	store     coordinatortest.Memory
 	elections int
 	processes [3]context.CancelFunc // Each ends the latest process at one address.
 	ranges    atomic.Pointer[rangemanager.Manager]

@@ -7,6 +7,7 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/disk"
+	"strake/internal/disk/disktest"
 	"strake/internal/partition/server"
 	"strake/internal/rpc"
 	"strake/internal/stream/client"
@@ -25,8 +26,8 @@ type node struct {
 	host
 	c      *cluster
 	member coordinator.Member
-	disk   *disk.Memory
-	backup disk.Image // What it comes back with as an old disk.
+	disk   *disktest.Memory
+	backup disktest.Image // What it comes back with as an old disk.
 
 	process   *process // Nil while it is down.
 	destroyed bool
@@ -43,7 +44,7 @@ type process struct {
 }
 
 func (c *cluster) newNode(member coordinator.Member, seed uint64) *node {
-	n := &node{host: host{addr: member.Addr}, c: c, member: member, disk: disk.NewMemory(seed)}
+	n := &node{host: host{addr: member.Addr}, c: c, member: member, disk: disktest.NewMemory(seed)}
 	c.hosts[n.addr] = &n.host
 	n.mendDisk()
 	return n
@@ -118,13 +119,13 @@ func (n *node) cutPower() {
 	n.c.network.Reset(func(from, _ string) bool { return from == n.addr })
 }
 
-func (n *node) replaceDisk(image disk.Image) {
+func (n *node) replaceDisk(image disktest.Image) {
 	n.kill()
 	n.disk.Restore(image)
 }
 
 func (n *node) destroy() {
-	n.replaceDisk(disk.Image{})
+	n.replaceDisk(disktest.Image{})
 	n.destroyed = true
 }
 

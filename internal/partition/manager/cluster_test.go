@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
+	"strake/internal/coordinator/coordinatortest"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/manager"
@@ -36,7 +37,7 @@ type cluster struct {
 	t        *testing.T
 	ctx      context.Context
 	network  *rpctest.Network
-	state    coordinator.Memory
+	state    coordinatortest.Memory
 	leaders  []*rpc.Endpoint
 	services []*manager.Service
 	leader   *coordinator.Leader

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
+	"strake/internal/coordinator/coordinatortest"
 	"strake/internal/partition"
 	"strake/internal/rpc/rpctest"
 	"strake/internal/wire"
@@ -115,7 +116,7 @@ func (writableStreams) Writable() bool { return true }
 // apart from the network and decoding.
 func BenchmarkOneSecond(b *testing.B) {
 	const servers, rangeCount = 1000, 10000
-	var state coordinator.Memory
+	var state coordinatortest.Memory
 	term := state.Begin(b.Context())
 	reports := make([]partition.ServerReport, servers)
 	for i, r := range manyRanges(rangeCount, servers) {

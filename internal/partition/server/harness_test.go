@@ -8,7 +8,8 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
-	"strake/internal/disk"
+	"strake/internal/coordinator/coordinatortest"
+	"strake/internal/disk/disktest"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
@@ -73,7 +74,7 @@ func (b *bench) listen(ctx context.Context, addr string) *rpc.Endpoint {
 
 func (b *bench) startCoordinator(ctx context.Context, clusterTime func() int64) {
 	endpoint := b.listen(ctx, coordinatorAddr)
-	streams, err := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Log: quiet}).Start(new(coordinator.Memory).Begin(ctx))
+	streams, err := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Log: quiet}).Start(new(coordinatortest.Memory).Begin(ctx))
 	b.must(err)
 	b.streams = streams
 	b.must(streams.Relink(nil, []stream.SetID{stream.SetID(firstRange.ID)}))
@@ -83,7 +84,7 @@ func (b *bench) startCoordinator(ctx context.Context, clusterTime func() int64) 
 }
 
 func (b *bench) startExtentNode(ctx context.Context, self coordinator.Member) {
-	memory := disk.NewMemory(1)
+	memory := disktest.NewMemory(1)
 	memory.SetLatency(syncLatency)
 	fs, err := memory.Mount()
 	b.must(err)

@@ -12,6 +12,7 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/disk"
+	"strake/internal/disk/disktest"
 	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
 	"strake/internal/stream"
@@ -29,7 +30,7 @@ var (
 type rig struct {
 	t        *testing.T
 	self     coordinator.Member
-	disk     *disk.Memory
+	disk     *disktest.Memory
 	endpoint *rpc.Endpoint
 	random   *rand.Rand
 	node     *Node
@@ -43,7 +44,7 @@ func newRig(t *testing.T, network *rpctest.Network, id string, seed uint64) *rig
 	r := &rig{
 		t:        t,
 		self:     coordinator.Member{ID: id, Rack: id, Addr: id},
-		disk:     disk.NewMemory(seed),
+		disk:     disktest.NewMemory(seed),
 		endpoint: network.Endpoint(t, id),
 		random:   rand.New(rand.NewPCG(seed, 1)),
 	}

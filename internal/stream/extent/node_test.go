@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"strake/internal/disk"
+	"strake/internal/disk/disktest"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/stream/extent/journal"
@@ -105,7 +106,7 @@ func TestRestartedNodeTrustsNothingOfItsPast(t *testing.T) {
 		}
 
 		r.stop()
-		r.disk.Restore(disk.Image{})
+		r.disk.Restore(disktest.Image{})
 		r.start()
 		if got := r.fence(1); got.Standing != stream.Missing || got.LeaseLeft != stream.LeaseDuration {
 			r.t.Errorf("with an empty disk: %+v", got)

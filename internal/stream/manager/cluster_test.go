@@ -10,7 +10,8 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
-	"strake/internal/disk"
+	"strake/internal/coordinator/coordinatortest"
+	"strake/internal/disk/disktest"
 	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
 	"strake/internal/stream"
@@ -28,7 +29,7 @@ var quiet = slog.New(slog.DiscardHandler)
 type office struct {
 	testing.TB
 	network  *rpctest.Network
-	store    coordinator.Memory
+	store    coordinatortest.Memory
 	endpoint *rpc.Endpoint
 	service  *Service
 	manager  *Manager
@@ -98,7 +99,7 @@ type cluster struct {
 
 type server struct {
 	coordinator.Member
-	disk     *disk.Memory
+	disk     *disktest.Memory
 	endpoint *rpc.Endpoint
 	stop     func() // Nil unless it runs.
 }
@@ -127,7 +128,7 @@ func withCluster(t *testing.T, racks, perRack int, test func(*cluster)) {
 }
 
 func (c *cluster) add(m coordinator.Member) {
-	c.nodes[m.ID] = &server{Member: m, disk: disk.NewMemory(uint64(len(c.nodes)))}
+	c.nodes[m.ID] = &server{Member: m, disk: disktest.NewMemory(uint64(len(c.nodes)))}
 	c.start(m.ID)
 }
 
@@ -167,7 +168,7 @@ func (c *cluster) kill(ids ...string) {
 }
 
 // restartWith restarts a node on another disk.
-func (c *cluster) restartWith(id string, image disk.Image) {
+func (c *cluster) restartWith(id string, image disktest.Image) {
 	c.kill(id)
 	c.nodes[id].disk.Restore(image)
 	c.start(id)

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"strake/internal/disk"
+	"strake/internal/disk/disktest"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -19,7 +19,7 @@ import (
 type turmoil struct {
 	*cluster
 	random       *rand.Rand
-	oldDisk      disk.Image
+	oldDisk      disktest.Image
 	open         []stream.Extent
 	acknowledged map[stream.ExtentID]int64 // In pieces.
 	sealed       map[stream.ExtentID]int64 // As first seen.

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
-	"strake/internal/disk"
+	"strake/internal/coordinator/coordinatortest"
+	"strake/internal/disk/disktest"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -77,7 +78,7 @@ func TestRepairSurvivesANewTermAtAnyMoment(t *testing.T) {
 		for _, s := range c.nodes {
 			s.disk.SetLatency(40 * time.Millisecond)
 		}
-		c.restartWith("a1", disk.Image{})
+		c.restartWith("a1", disktest.Image{})
 		interrupted := 0
 		for pause := 300 * time.Millisecond; pause < time.Second; pause += 37 * time.Millisecond {
 			time.Sleep(pause)
@@ -116,7 +117,7 @@ func TestASurplusReplicaIsAdoptedWhenItIsTheLastCopy(t *testing.T) {
 		c.start("a1")
 		c.await("its adoption", 10*time.Second, func() bool { return on(c.locate(e.ID), "a1") })
 		for _, id := range []string{"b1", "c1", "d1"} {
-			c.restartWith(id, disk.Image{})
+			c.restartWith(id, disktest.Image{})
 		}
 		c.await("two copies", 10*time.Second, func() bool { return c.status().Repair.BytesCopied >= 2*piece })
 		c.awaitOrder(10 * time.Second)
@@ -206,7 +207,7 @@ func TestVerifyRaisesNoFalseAlarmDuringChurn(t *testing.T) {
 func TestAManagerWithoutStateDeletesNothing(t *testing.T) {
 	withCluster(t, 3, 1, func(c *cluster) {
 		e := c.write(stream.Rows)
-		var amnesiac coordinator.Memory
+		var amnesiac coordinatortest.Memory
 		ctx, depose := context.WithCancel(c.Context())
 		c.store.Begin(c.Context())
 		amnesiac.Begin(ctx)

@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"strake/internal/disk"
+	"strake/internal/disk/disktest"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
 
 // openLog has two acknowledged pieces on a1, b1 and c1. It also returns a1's
 // disk as it was after the first.
-func (c *cluster) openLog() (stream.Extent, disk.Image) {
+func (c *cluster) openLog() (stream.Extent, disktest.Image) {
 	log := c.allocate(stream.Log, "a1", "b1", "c1")
 	c.append(log, 0, log.Replicas...)
 	old := c.nodes["a1"].disk.Snapshot()
@@ -98,8 +98,8 @@ func TestAnOldDiskNeverLowersASeal(t *testing.T) {
 func TestAMissingReplicaIsNotAnEmptyOne(t *testing.T) {
 	withCluster(t, 3, 1, func(c *cluster) {
 		log, _ := c.openLog()
-		c.restartWith("a1", disk.Image{})
-		c.restartWith("b1", disk.Image{})
+		c.restartWith("a1", disktest.Image{})
+		c.restartWith("b1", disktest.Image{})
 		c.network.Isolate("c1")
 		_, err := try(c.office, stream.Acquire, c.nextOwner())
 		wantCode(c, "with only empty disks", err, rpc.Unavailable)
@@ -139,7 +139,7 @@ func TestTheManagerClosesWhatAnIdleWriterCannotUse(t *testing.T) {
 	for name, fault := range map[string]func(*cluster){
 		"a node dies":     func(c *cluster) { c.kill("a1") },
 		"a node restarts": func(c *cluster) { c.kill("a1"); c.start("a1") },
-		"a disk is lost":  func(c *cluster) { c.restartWith("a1", disk.Image{}) },
+		"a disk is lost":  func(c *cluster) { c.restartWith("a1", disktest.Image{}) },
 		"a node drains":   func(c *cluster) { call(c.office, stream.Drain, stream.Selection{Node: "a1"}) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -164,7 +164,7 @@ func TestNoSealRestsOnATailThatCannotBeCopied(t *testing.T) {
 		c.kill("b1", "c1")
 		c.append(log, 2, c.nodes["a1"].Member)
 		time.Sleep(time.Minute)
-		c.restartWith("a1", disk.Image{})
+		c.restartWith("a1", disktest.Image{})
 		c.start("b1", "c1")
 		c.awaitUp(3)
 		c.takeOver()

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"strake/internal/disk"
+	"strake/internal/disk/disktest"
 )
 
 const segmentPages = 4
@@ -39,7 +40,7 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t}
 	var err error
-	f.tree, err = disk.NewMemory(1).Mount()
+	f.tree, err = disktest.NewMemory(1).Mount()
 	f.ok(err)
 	f.reopen()
 	return f

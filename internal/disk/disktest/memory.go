@@ -1,4 +1,7 @@
-package disk
+// Package disktest is a disk.FS in memory that tests can crash, corrupt, fill and
+// slow. A crash keeps what package disk promises, and of the rest whatever its
+// seed decides. One suite of tests holds it and the real disk to the same behaviour.
+package disktest
 
 import (
 	"errors"
@@ -7,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"strake/internal/disk"
 )
 
 const defaultCapacityBytes = 1 << 40
@@ -60,11 +65,11 @@ func NewMemory(seed uint64) *Memory {
 
 // Mount gives the disk to one process. Closing the result is that process
 // dying with the power still on: unsynced writes stay visible, and at risk.
-func (m *Memory) Mount() (FS, error) {
+func (m *Memory) Mount() (disk.FS, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.mounted != nil {
-		return nil, ErrInUse
+		return nil, disk.ErrInUse
 	}
 	m.mounted = &mount{m}
 	return m.mounted, nil
@@ -134,8 +139,8 @@ func (m *Memory) FlipBit() (name string, offset int64) {
 		file := m.names[names[i]]
 		for _, index := range m.random.Perm(len(file.visible.pages)) {
 			if file.visible.pages[index] != nil {
-				start := int64(index) * PageBytes
-				offset = start + m.random.Int64N(min(PageBytes, file.visible.size-start))
+				start := int64(index) * disk.PageBytes
+				offset = start + m.random.Int64N(min(disk.PageBytes, file.visible.size-start))
 				file.flip(offset, 1<<m.random.IntN(8))
 				return names[i], offset
 			}

@@ -1,4 +1,5 @@
-package coordinator
+// Package coordinatortest gives managers their terms without etcd.
+package coordinatortest
 
 import (
 	"context"
@@ -7,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"strake/internal/coordinator"
 	"strake/internal/rpc"
 )
 
@@ -20,7 +22,7 @@ type Memory struct {
 }
 
 // Begin ends the current term and starts the next, which lasts no longer than ctx.
-func (m *Memory) Begin(ctx context.Context) Term {
+func (m *Memory) Begin(ctx context.Context) coordinator.Term {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	next := &memoryTerm{memory: m, epoch: 1}
@@ -37,13 +39,13 @@ func (m *Memory) Begin(ctx context.Context) Term {
 
 type memoryTerm struct {
 	memory    *Memory
-	epoch     Epoch
+	epoch     coordinator.Epoch
 	ctx       context.Context
 	end       context.CancelFunc
-	submitted []Op
+	submitted []coordinator.Op
 }
 
-func (t *memoryTerm) Epoch() Epoch             { return t.epoch }
+func (t *memoryTerm) Epoch() coordinator.Epoch { return t.epoch }
 func (t *memoryTerm) Context() context.Context { return t.ctx }
 
 func (t *memoryTerm) Load(prefix string, visit func(string, []byte) error) error {
@@ -60,7 +62,7 @@ func (t *memoryTerm) Load(prefix string, visit func(string, []byte) error) error
 	return nil
 }
 
-func (t *memoryTerm) Submit(ops ...Op) {
+func (t *memoryTerm) Submit(ops ...coordinator.Op) {
 	t.memory.mu.Lock()
 	defer t.memory.mu.Unlock()
 	t.submitted = append(t.submitted, ops...)

@@ -1,4 +1,4 @@
-package disk
+package disktest
 
 import (
 	"cmp"
@@ -8,16 +8,18 @@ import (
 	"path"
 	"slices"
 	"syscall"
+
+	"strake/internal/disk"
 )
 
 // mount is one process's view of a Memory.
-type mount struct{ disk *Memory }
+type mount struct{ memory *Memory }
 
 // look runs do under the disk's lock, if this process still has the disk.
 func (m *mount) look(do func() error) error {
-	m.disk.mu.Lock()
-	defer m.disk.mu.Unlock()
-	if m.disk.mounted != m {
+	m.memory.mu.Lock()
+	defer m.memory.mu.Unlock()
+	if m.memory.mounted != m {
 		return ErrUnmounted
 	}
 	return do()
@@ -26,11 +28,11 @@ func (m *mount) look(do func() error) error {
 // change is look for operations that a planned crash can interrupt.
 func (m *mount) change(do func() error) error {
 	return m.look(func() error {
-		if m.disk.crashIn == 1 {
-			m.disk.crash()
+		if m.memory.crashIn == 1 {
+			m.memory.crash()
 			return ErrUnmounted
 		}
-		m.disk.crashIn = max(0, m.disk.crashIn-1)
+		m.memory.crashIn = max(0, m.memory.crashIn-1)
 		return do()
 	})
 }
@@ -38,17 +40,17 @@ func (m *mount) change(do func() error) error {
 func (m *mount) changeName(from, to string, file *inode) error {
 	name := cmp.Or(from, to)
 	change := nameChange{path.Dir(name), from, to, file}
-	if file == nil || !m.disk.dirs[change.dir] {
+	if file == nil || !m.memory.dirs[change.dir] {
 		return notExist(name)
 	}
-	change.applyTo(m.disk.names)
-	m.disk.unsynced = append(m.disk.unsynced, change)
+	change.applyTo(m.memory.names)
+	m.memory.unsynced = append(m.memory.unsynced, change)
 	return nil
 }
 
 func notExist(name string) error { return fmt.Errorf("%s: %w", name, fs.ErrNotExist) }
 
-func (m *mount) Create(name string) (File, error) {
+func (m *mount) Create(name string) (disk.File, error) {
 	file := newInode(content{})
 	if err := m.change(func() error { return m.changeName("", name, file) }); err != nil {
 		return nil, err
@@ -56,9 +58,9 @@ func (m *mount) Create(name string) (File, error) {
 	return &memoryFile{mount: m, inode: file}, nil
 }
 
-func (m *mount) Open(name string) (file File, err error) {
+func (m *mount) Open(name string) (file disk.File, err error) {
 	err = m.look(func() error {
-		found := m.disk.names[name]
+		found := m.memory.names[name]
 		if found == nil {
 			return notExist(name)
 		}
@@ -68,7 +70,7 @@ func (m *mount) Open(name string) (file File, err error) {
 	return file, err
 }
 
-func (m *mount) OpenSynchronous(name string) (SynchronousFile, error) {
+func (m *mount) OpenSynchronous(name string) (disk.SynchronousFile, error) {
 	file, err := m.Open(name)
 	if err != nil {
 		if file, err = m.Create(name); err != nil {
@@ -79,56 +81,56 @@ func (m *mount) OpenSynchronous(name string) (SynchronousFile, error) {
 }
 
 func (m *mount) Rename(from, to string) error {
-	return m.change(func() error { return m.changeName(from, to, m.disk.names[from]) })
+	return m.change(func() error { return m.changeName(from, to, m.memory.names[from]) })
 }
 
 func (m *mount) Remove(name string) error { return m.Rename(name, "") }
 
 func (m *mount) MakeDir(dir string) error {
 	return m.change(func() error {
-		m.disk.dirs[dir] = true
+		m.memory.dirs[dir] = true
 		return nil
 	})
 }
 
-func (m *mount) List(dir string) (entries []Entry, err error) {
+func (m *mount) List(dir string) (entries []disk.Entry, err error) {
 	err = m.look(func() error {
-		if !m.disk.dirs[dir] {
+		if !m.memory.dirs[dir] {
 			return notExist(dir)
 		}
-		for name, file := range m.disk.names {
+		for name, file := range m.memory.names {
 			if path.Dir(name) == dir {
-				entries = append(entries, Entry{path.Base(name), file.visible.size})
+				entries = append(entries, disk.Entry{Name: path.Base(name), Size: file.visible.size})
 			}
 		}
 		return nil
 	})
-	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(entries, func(a, b disk.Entry) int { return cmp.Compare(a.Name, b.Name) })
 	return entries, err
 }
 
 func (m *mount) SyncDir(dir string) error {
-	m.disk.delay()
+	m.memory.delay()
 	return m.change(func() error {
-		if m.disk.syncFails() {
+		if m.memory.syncFails() {
 			return syscall.EIO
 		}
 		var others []nameChange
-		for _, change := range m.disk.unsynced {
+		for _, change := range m.memory.unsynced {
 			if change.dir == dir {
-				change.applyTo(m.disk.durableNames)
+				change.applyTo(m.memory.durableNames)
 			} else {
 				others = append(others, change)
 			}
 		}
-		m.disk.unsynced = others
+		m.memory.unsynced = others
 		return nil
 	})
 }
 
 func (m *mount) FreeBytes() (free int64, err error) {
 	err = m.look(func() error {
-		free = m.disk.freeBytes()
+		free = m.memory.freeBytes()
 		return nil
 	})
 	return free, err
@@ -136,7 +138,7 @@ func (m *mount) FreeBytes() (free int64, err error) {
 
 func (m *mount) Close() error {
 	return m.look(func() error {
-		m.disk.mounted = nil
+		m.memory.mounted = nil
 		return nil
 	})
 }
@@ -157,7 +159,7 @@ func (f *memoryFile) use(under func(func() error) error, do func() error) error 
 }
 
 func (f *memoryFile) ReadAt(p []byte, offset int64) (int, error) {
-	f.mount.disk.delay()
+	f.mount.memory.delay()
 	return f.read(p, offset)
 }
 
@@ -178,7 +180,7 @@ func (f *memoryFile) read(p []byte, offset int64) (n int, err error) {
 
 func (f *memoryFile) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = f.use(f.mount.change, func() error {
-		room := f.inode.visible.size + f.mount.disk.freeBytes() - offset
+		room := f.inode.visible.size + f.mount.memory.freeBytes() - offset
 		n = int(max(0, min(int64(len(p)), room)))
 		if f.inode.write(p[:n], offset); n < len(p) {
 			return syscall.ENOSPC
@@ -198,9 +200,9 @@ func (f *memoryFile) Truncate(size int64) error {
 }
 
 func (f *memoryFile) Sync() error {
-	f.mount.disk.delay()
+	f.mount.memory.delay()
 	return f.use(f.mount.change, func() error {
-		if f.mount.disk.syncFails() {
+		if f.mount.memory.syncFails() {
 			f.inode.failSync()
 			return syscall.EIO
 		}
@@ -216,10 +218,10 @@ func (f *memoryFile) Close() error {
 	})
 }
 
-type synchronousMemoryFile struct{ File }
+type synchronousMemoryFile struct{ disk.File }
 
 func (f synchronousMemoryFile) WriteAt(p []byte, offset int64) (int, error) {
-	if len(p)%PageBytes != 0 || offset%PageBytes != 0 {
+	if len(p)%disk.PageBytes != 0 || offset%disk.PageBytes != 0 {
 		return 0, syscall.EINVAL
 	}
 	n, err := f.File.WriteAt(p, offset)

@@ -1,4 +1,4 @@
-package disk
+package disktest
 
 import (
 	"bytes"
@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"strake/internal/disk"
 )
 
 func must[T any](v T, err error) T {
@@ -24,13 +26,13 @@ func check(t *testing.T, errs ...error) {
 	}
 }
 
-func put(tree FS, name string, content []byte) File {
+func put(tree disk.FS, name string, content []byte) disk.File {
 	file := must(tree.Create(name))
 	must(file.WriteAt(content, 0))
 	return file
 }
 
-func contents(tree FS, name string) []byte {
+func contents(tree disk.FS, name string) []byte {
 	file := must(tree.Open(name))
 	defer file.Close()
 	return must(io.ReadAll(io.NewSectionReader(file, 0, 1<<20)))
@@ -38,8 +40,8 @@ func contents(tree FS, name string) []byte {
 
 // suite is what both implementations must do. Each case is given a mounted tree
 // with a directory "d", and a way to mount the tree again.
-var suite = map[string]func(t *testing.T, tree FS, mount func() (FS, error)){
-	"writes leave holes of zeros and reads stop at the end": func(t *testing.T, tree FS, _ func() (FS, error)) {
+var suite = map[string]func(t *testing.T, tree disk.FS, mount func() (disk.FS, error)){
+	"writes leave holes of zeros and reads stop at the end": func(t *testing.T, tree disk.FS, _ func() (disk.FS, error)) {
 		file := put(tree, "d/a", []byte("ab"))
 		defer file.Close()
 		must(file.WriteAt([]byte("z"), 5000))
@@ -57,24 +59,24 @@ var suite = map[string]func(t *testing.T, tree FS, mount func() (FS, error)){
 			t.Error("a cached read gave the wrong bytes")
 		}
 	},
-	"truncation forgets": func(t *testing.T, tree FS, _ func() (FS, error)) {
+	"truncation forgets": func(t *testing.T, tree disk.FS, _ func() (disk.FS, error)) {
 		file := put(tree, "d/a", []byte("abcd"))
 		check(t, file.Truncate(2), file.Truncate(3), file.Close())
 		if got := contents(tree, "d/a"); string(got) != "ab\x00" {
 			t.Errorf("got %q", got)
 		}
 	},
-	"names change and open files follow": func(t *testing.T, tree FS, _ func() (FS, error)) {
+	"names change and open files follow": func(t *testing.T, tree disk.FS, _ func() (disk.FS, error)) {
 		kept := put(tree, "d/a", []byte("kept"))
 		defer kept.Close()
 		check(t, put(tree, "d/b", nil).Close(), put(tree, "d/c", nil).Close(), put(tree, "d/0", []byte("x")).Close())
 		check(t, tree.Rename("d/a", "d/b"), tree.Remove("d/c"), tree.SyncDir("d"), tree.MakeDir("d"))
 		must(kept.WriteAt([]byte("!"), 4))
-		if got, want := must(tree.List("d")), []Entry{{"0", 1}, {"b", 5}}; !slices.Equal(got, want) {
+		if got, want := must(tree.List("d")), []disk.Entry{{Name: "0", Size: 1}, {Name: "b", Size: 5}}; !slices.Equal(got, want) {
 			t.Errorf("listed %v, want %v", got, want)
 		}
 	},
-	"missing files are told apart": func(t *testing.T, tree FS, _ func() (FS, error)) {
+	"missing files are told apart": func(t *testing.T, tree disk.FS, _ func() (disk.FS, error)) {
 		_, open := tree.Open("d/a")
 		_, create := tree.Create("e/a")
 		_, list := tree.List("e")
@@ -84,23 +86,23 @@ var suite = map[string]func(t *testing.T, tree FS, mount func() (FS, error)){
 			}
 		}
 	},
-	"synchronous writes are seen by readers": func(t *testing.T, tree FS, _ func() (FS, error)) {
-		page := AlignedBuffer(PageBytes)
+	"synchronous writes are seen by readers": func(t *testing.T, tree disk.FS, _ func() (disk.FS, error)) {
+		page := disk.AlignedBuffer(disk.PageBytes)
 		for i, text := range []string{"old", "new"} {
 			file := must(tree.OpenSynchronous("d/a"))
 			copy(page, text)
-			must(file.WriteAt(page, PageBytes))
+			must(file.WriteAt(page, disk.PageBytes))
 			check(t, file.Close())
-			if got := contents(tree, "d/a"); !bytes.Equal(got[PageBytes:], page) {
+			if got := contents(tree, "d/a"); !bytes.Equal(got[disk.PageBytes:], page) {
 				t.Errorf("write %d is not there", i)
 			}
 		}
 	},
-	"one process at a time": func(t *testing.T, tree FS, mount func() (FS, error)) {
+	"one process at a time": func(t *testing.T, tree disk.FS, mount func() (disk.FS, error)) {
 		if must(tree.FreeBytes()) <= 0 {
 			t.Error("no free space")
 		}
-		if _, err := mount(); !errors.Is(err, ErrInUse) {
+		if _, err := mount(); !errors.Is(err, disk.ErrInUse) {
 			t.Errorf("a second mount gave %v", err)
 		}
 		check(t, put(tree, "d/a", []byte("a")).Close(), tree.Close())
@@ -115,8 +117,8 @@ var suite = map[string]func(t *testing.T, tree FS, mount func() (FS, error)){
 func TestImplementations(t *testing.T) {
 	for name, test := range suite {
 		dir := filepath.Join(t.TempDir(), "not", "yet", "there")
-		for kind, mount := range map[string]func() (FS, error){
-			"os":     func() (FS, error) { return OS(dir) },
+		for kind, mount := range map[string]func() (disk.FS, error){
+			"os":     func() (disk.FS, error) { return disk.OS(dir) },
 			"memory": NewMemory(1).Mount,
 		} {
 			t.Run(kind+"/"+name, func(t *testing.T) {

@@ -1,10 +1,12 @@
-package disk
+package disktest
 
 import (
 	"bytes"
 	"errors"
 	"slices"
 	"testing"
+
+	"strake/internal/disk"
 )
 
 func TestCrashKeepsWhatWasSyncedAndTearsTheRest(t *testing.T) {
@@ -88,7 +90,7 @@ func TestFullDiskWritesWhatFits(t *testing.T) {
 	m.SetCapacity(4)
 	tree := must(m.Mount())
 	file := put(tree, "a", []byte("ab"))
-	if n, err := file.WriteAt([]byte("cde"), 2); n != 2 || !IsFull(err) {
+	if n, err := file.WriteAt([]byte("cde"), 2); n != 2 || !disk.IsFull(err) {
 		t.Errorf("got %d, %v", n, err)
 	}
 	must(file.WriteAt([]byte("A"), 0))

@@ -1,15 +1,17 @@
-package disk
+package disktest
 
 import (
 	"maps"
 	"slices"
+
+	"strake/internal/disk"
 )
 
 // sectorBytes is the unit that a power cut cannot tear.
 const sectorBytes = 512
 
 // A page never changes once it is in a content, so contents can share them.
-type page [PageBytes]byte
+type page [disk.PageBytes]byte
 
 // content is the bytes of a simulated file. A nil page is all zeros, as is
 // everything past size.
@@ -34,9 +36,9 @@ func (c content) setPage(index int, p page) {
 }
 
 func (c *content) resize(size int64) {
-	count := int((size + PageBytes - 1) / PageBytes)
+	count := int((size + disk.PageBytes - 1) / disk.PageBytes)
 	c.pages = append(c.pages, make([]*page, max(0, count-len(c.pages)))...)[:count]
-	if kept := size % PageBytes; size < c.size && kept > 0 {
+	if kept := size % disk.PageBytes; size < c.size && kept > 0 {
 		last := c.page(count - 1)
 		clear(last[kept:])
 		c.setPage(count-1, last)
@@ -56,8 +58,8 @@ func (f *inode) read(p []byte, offset int64) (n int) {
 	p = p[:max(0, min(int64(len(p)), f.visible.size-offset))]
 	for n < len(p) {
 		at := offset + int64(n)
-		source := f.visible.page(int(at / PageBytes))
-		n += copy(p[n:], source[at%PageBytes:])
+		source := f.visible.page(int(at / disk.PageBytes))
+		n += copy(p[n:], source[at%disk.PageBytes:])
 	}
 	return n
 }
@@ -67,9 +69,9 @@ func (f *inode) write(p []byte, offset int64) {
 		f.visible.resize(end)
 	}
 	for len(p) > 0 {
-		index := int(offset / PageBytes)
+		index := int(offset / disk.PageBytes)
 		changed := f.visible.page(index)
-		n := copy(changed[offset%PageBytes:], p)
+		n := copy(changed[offset%disk.PageBytes:], p)
 		f.visible.setPage(index, changed)
 		f.dirty[index] = true
 		p, offset = p[n:], offset+int64(n)
@@ -77,7 +79,7 @@ func (f *inode) write(p []byte, offset int64) {
 }
 
 func (f *inode) truncate(size int64) {
-	for index := int(size / PageBytes); index < len(f.visible.pages); index++ {
+	for index := int(size / disk.PageBytes); index < len(f.visible.pages); index++ {
 		f.dirty[index] = true
 	}
 	f.visible.resize(size)
@@ -105,7 +107,7 @@ func (f *inode) crash(survives func() bool) {
 			break
 		}
 		torn, fresh := f.durable.page(index), f.visible.page(index)
-		limit := int(min(PageBytes, f.durable.size-int64(index)*PageBytes, f.visible.size-int64(index)*PageBytes))
+		limit := int(min(disk.PageBytes, f.durable.size-int64(index)*disk.PageBytes, f.visible.size-int64(index)*disk.PageBytes))
 		for start := 0; start < limit; start += sectorBytes {
 			if survives() {
 				copy(torn[start:min(start+sectorBytes, limit)], fresh[start:])
@@ -118,9 +120,9 @@ func (f *inode) crash(survives func() bool) {
 
 func (f *inode) flip(offset int64, mask byte) {
 	for _, c := range []content{f.visible, f.durable} {
-		if index := int(offset / PageBytes); offset < c.size {
+		if index := int(offset / disk.PageBytes); offset < c.size {
 			flipped := c.page(index)
-			flipped[offset%PageBytes] ^= mask
+			flipped[offset%disk.PageBytes] ^= mask
 			c.setPage(index, flipped)
 		}
 	}
