@@ -44,7 +44,7 @@ var mutations = []mutation{
 	{3, "reads see what is not durable",
 		one("partition/server/tx.go", "t.r.tree.Durable(", "t.r.tree.Latest(")},
 	{3, "a refusal does not wait for what it saw",
-		one("partition/server/execute.go", "if tx.seen <= r.durable {", "if true {")},
+		one("partition/server/commit.go", "if tx.seen <= r.durable {", "if true {")},
 
 	{4, "one restarted replica decides",
 		one("stream/manager/sealrule.go", "case restarted >= 2:", "case restarted >= 1:")},
@@ -56,14 +56,14 @@ var mutations = []mutation{
 		one("stream/extent/commands.go", "n.started.Add(stream.LeaseDuration)", "n.started")},
 
 	{5, "a doubtful tail is served at once",
-		one("partition/server/range.go", "if replay.Doubtful && ", "if false && ")},
+		one("partition/server/open.go", "if replay.Doubtful && ", "if false && ")},
 	{5, "a lost tail is never given up",
 		one("stream/manager/forfeit.go", "return e.doubtful && ", "return false && ")},
 
 	{6, "replay applies a resent record twice",
 		one("stream/client/log_replay.go", "sequence > after {", "sequence > 0 {")},
 	{6, "a logged write is reported as not applied",
-		one("partition/server/range.go", `rpc.Errorf(rpc.Unknown, "%v", r.notOwner())`, "r.notOwner()")},
+		one("partition/server/close.go", `rpc.Errorf(rpc.Unknown, "%v", r.notOwner())`, "r.notOwner()")},
 	{6, "a write of unknown outcome is sent again",
 		one("partition/router/router.go", "return effect == partition.Reads", "return true")},
 
@@ -78,7 +78,7 @@ var mutations = []mutation{
 	{8, "extent nodes obey a deposed manager",
 		one("stream/extent/commands.go", "if manager < n.manager {", "if false {")},
 	{8, "partition servers obey a deposed manager",
-		one("partition/server/server.go", "if manager < s.manager {", "if false {")},
+		one("partition/server/orders.go", "if manager < s.manager {", "if false {")},
 	{8, "a split is two transactions",
 		one("stream/manager/set.go", "ops := slices.Clone(also)", "m.term.Submit(also...); var ops []coordinator.Op")},
 
@@ -99,11 +99,11 @@ var mutations = []mutation{
 		one("stream/manager/extent.go", "e.broken[slot] = true", "")},
 
 	{11, "a new owner forgets the checkpoint's time",
-		one("partition/server/range.go", "r.clock.Store(uint64(inherited.Clock))", "")},
+		one("partition/server/open.go", "r.clock.Store(uint64(inherited.Clock))", "")},
 	{11, "a new owner forgets the log's time",
-		one("partition/server/range.go", "r.clock.Store(max(r.clock.Load(), uint64(record.at)))", "")},
+		one("partition/server/open.go", "r.clock.Store(max(r.clock.Load(), uint64(record.at)))", "")},
 	{11, "a range opens on an unchecked clock",
-		one("partition/server/range.go", "!wait.For(r.ctx, r.server.clock.checked)", "false")},
+		one("partition/server/open.go", "!wait.For(r.ctx, r.server.clock.checked)", "false")},
 
 	{12, "a new owner forgets the floors",
 		one("partition/server/formats.go", "range part.Floors {", "range floors(nil) {")},

@@ -96,7 +96,7 @@ func (r *Range) runCheckpoints() {
 // checkpointNow prepares a release. A swamped server leaves the work to that: its
 // clients wait anyway, and it flushes far sooner once it has stopped serving them.
 func (r *Range) checkpointNow(context.Context) (rpc.None, error) {
-	if r.server.workers.wait(r.server.clock.uptime()) > swampedWait {
+	if r.server.workers.queueing(r.server.clock.uptime()) > swampedWait {
 		return rpc.None{}, nil
 	}
 	r.upkeep.awaited.Add(1)

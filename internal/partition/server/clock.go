@@ -36,7 +36,7 @@ func (t ticks) time() time.Time {
 // earliest is min, for times that may be absent.
 func earliest(a, b ticks) ticks {
 	if a == 0 || b == 0 {
-		return a + b
+		return max(a, b)
 	}
 	return min(a, b)
 }
@@ -68,10 +68,10 @@ func (c *clusterClock) at(uptime time.Duration) ticks {
 
 // correct takes a reading that was asked for at the given uptime and has just come.
 func (c *clusterClock) correct(unixNanos int64, askedAt time.Duration) {
-	roundTrip := c.uptime() - askedAt
-	if unixNanos == 0 {
+	if unixNanos == 0 { // The manager does not know the time yet.
 		return
 	}
+	roundTrip := c.uptime() - askedAt
 	atStart := unixNanos - int64(askedAt+roundTrip/2)
 	if time.Duration(atStart-c.atStart.Load()).Abs() > clockTolerance+roundTrip {
 		c.atStart.Store(atStart)

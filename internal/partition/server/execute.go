@@ -2,39 +2,11 @@ package server
 
 import (
 	"errors"
-	"fmt"
 	"runtime/debug"
-	"time"
 
-	"strake/internal/buffer"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 )
-
-// job is one command on its way through the server.
-type job struct {
-	r       *Range
-	command *partition.Command
-	request partition.Request
-	arrived time.Duration
-
-	waitedInLine bool // See workers.
-
-	// A job comes from a caller, through the gate, or from the collector.
-	call     rpc.Call
-	pass     pass
-	finished func(error)
-
-	reply   []byte
-	refusal *partition.Refusal
-}
-
-// answer is a job whose result may be given once a record is durable.
-type answer struct {
-	job      *job
-	sequence uint64
-	wrote    bool
-}
 
 // receive is where a request enters the server.
 func (s *Server) receive(call rpc.Call, body []byte) {
@@ -43,17 +15,15 @@ func (s *Server) receive(call rpc.Call, body []byte) {
 		call.Fail(err)
 		return
 	}
-	if j.r.state() != partition.Serving {
-		if held, err := j.r.hold(j); held {
-			return
-		} else if err != nil {
-			j.fail(err)
-			return
-		}
+	switch held, err := j.r.hold(j); {
+	case err != nil:
+		j.fail(err)
+	case !held:
+		s.workers.start(j)
 	}
-	s.workers.start(j)
 }
 
+// admit makes a job of a request, if this server holds its range and the gate has room.
 func (s *Server) admit(call rpc.Call, body []byte) (*job, error) {
 	envelope, err := partition.ParseEnvelope(body)
 	command := s.commands[envelope.Op]
@@ -93,7 +63,7 @@ func (j *job) run(tx *tx) {
 	if refusal, ok := errors.AsType[*partition.Refusal](err); ok {
 		j.refusal, err = refusal, nil
 	}
-	if j.finished == nil {
+	if !j.isOwn() {
 		tx.usage.bytes += len(j.request.Args) + len(j.request.Body) + len(reply)
 		r.load.charge(j.request.Key, tx.usage, now)
 	}
@@ -110,13 +80,14 @@ func (j *job) run(tx *tx) {
 	}
 }
 
+// runCommand calls the command itself. A failure of the tx overrides its answer.
 func (tx *tx) runCommand() (reply []byte, err error) {
 	defer func() {
 		// A command changes nothing but its tx, so a bug in one need not stop the
 		// node, nor each next owner that the same request is sent to.
 		if problem := recover(); problem != nil {
 			tx.r.logger.Error("a command panicked", "command", tx.job.command.Name, "panic", problem, "stack", string(debug.Stack()))
-			err = rpc.Errorf(rpc.Invalid, "%s: %s", tx.job.command.Name, fmt.Sprint(problem))
+			err = rpc.Errorf(rpc.Invalid, "%s: %v", tx.job.command.Name, problem)
 		}
 	}()
 	reply, err = tx.job.command.Run(tx, tx.job.request)
@@ -140,7 +111,7 @@ func (r *Range) checkReady(j *job) error {
 	switch effect := j.command.Effect; {
 	case r.state() != partition.Serving:
 		return r.notOwner()
-	case !r.floors.Load().admits(j.request.Guard):
+	case r.belowFloor(j):
 		return errBelowFloor
 	case effect == partition.Reads:
 		return nil
@@ -154,131 +125,4 @@ func (r *Range) checkReady(j *job) error {
 		return rpc.Errorf(rpc.Unavailable, "range %d is waiting for its tables to be written", r.claim.Range)
 	}
 	return nil
-}
-
-var errBelowFloor = rpc.Errorf(rpc.Stale, "the request's guard is below the range's floor")
-
-// conclude logs what a job wrote, and reports whether its answer now waits for
-// the log. If so, the job belongs to the log and must not be touched.
-func (r *Range) conclude(j *job, tx *tx) (waiting bool, err error) {
-	// The floor is checked again because rows may be discarded as soon as it rises.
-	if j.command.Effect == partition.Reads {
-		if !r.floors.Load().admits(j.request.Guard) {
-			return false, errBelowFloor
-		}
-		return false, nil
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	switch {
-	case r.state() != partition.Serving:
-		return false, r.notOwner()
-	case !r.floors.Load().admits(j.request.Guard):
-		return false, errBelowFloor
-	case j.refusal != nil || !tx.wrote() || j.finished != nil && r.garbage.revives(j.request.Key):
-		// The answer rests on the snapshot, which may not be durable yet.
-		if tx.seen <= r.durable {
-			return false, nil
-		}
-		r.answers = append(r.answers, answer{j, r.applied, false})
-		return true, nil
-	}
-	if err := r.garbage.admit(tx, r.set); err != nil {
-		return false, err
-	}
-	tx.record.at = tx.now()
-	tx.scratch = tx.record.appendHead(tx.scratch[:0])
-	sequence := r.log.Append(tx.scratch, tx.record.batch)
-	if err := r.apply(sequence, &tx.record, tx.began); err != nil {
-		panic(fmt.Sprintf("server: record %d of range %d is in the log but does not apply: %v", sequence, r.claim.Range, err))
-	}
-	j.request = partition.Request{}
-	r.answers = append(r.answers, answer{j, sequence, true})
-	return true, nil
-}
-
-// apply makes a record part of the latest state, for a command or for replay.
-func (r *Range) apply(sequence uint64, record *record, now time.Duration) error {
-	if record.floor.Scope != "" {
-		raised := r.floors.Load().raised(record.floor)
-		r.floors.Store(&raised)
-	}
-	if err := r.tree.Apply(sequence, record.batch); err != nil {
-		return err
-	}
-	r.applied = sequence
-	r.garbage.expect(record.nextExpiry)
-	r.server.memtableBytes.Add(int64(len(record.batch)))
-	if limit := r.server.budget.flushBytes; r.unflushed.add(int64(len(record.batch)), now, limit) {
-		r.upkeep.checkpointWanted.Notify()
-	}
-	return nil
-}
-
-// madeDurable makes records visible to reads, and only then answers for them.
-func (r *Range) madeDurable(through uint64) {
-	r.mu.Lock()
-	if through <= r.durable {
-		r.mu.Unlock()
-		return
-	}
-	r.durable = through
-	r.tree.SetDurable(through)
-	n := 0
-	for n < len(r.answers) && r.answers[n].sequence <= through {
-		n++
-	}
-	ready := r.answers[:n]
-	r.answers = r.answers[n:]
-	r.mu.Unlock()
-
-	for _, a := range ready {
-		if a.wrote {
-			a.job.succeed()
-		} else {
-			a.job.answerIfOwner()
-		}
-	}
-	clear(ready)
-}
-
-// answerIfOwner gives an answer that no append vouches for. A seal does not stop
-// a deposed owner from reading its own memory, so this check comes after the read.
-func (j *job) answerIfOwner() {
-	if j.r.log.Leased() {
-		j.succeed()
-		return
-	}
-	j.r.log.WhenConfirmed(func(err error) {
-		if err != nil {
-			j.fail(err)
-		} else {
-			j.succeed()
-		}
-	})
-}
-
-func (j *job) succeed() {
-	if j.finished != nil {
-		j.finished(nil)
-		return
-	}
-	j.r.server.gate.leave(j.pass)
-	switch {
-	case j.refusal != nil:
-		j.call.Fail(j.refusal.AsError())
-	case len(j.reply) >= buffer.MinBytes:
-		j.call.Give(j.reply)
-	default:
-		j.call.Reply(j.reply)
-	}
-}
-
-func (j *job) fail(err error) {
-	if j.finished != nil {
-		j.finished(err)
-		return
-	}
-	j.r.server.gate.leave(j.pass)
-	j.call.Fail(err)
 }

@@ -25,9 +25,9 @@ type root struct {
 
 // mergeRoots combines the roots that a range inherited.
 func mergeRoots(encoded [][]byte) (merged root, manifests [][]byte, err error) {
-	for _, bytes := range encoded {
+	for _, one := range encoded {
 		var part root
-		if err := wire.Unmarshal(bytes, &part); err != nil || part.Format != format {
+		if err := wire.Unmarshal(one, &part); err != nil || part.Format != format {
 			return root{}, nil, rpc.Errorf(rpc.Corrupt, "a checkpoint has format %d, and this version reads only %d", part.Format, format)
 		}
 		manifests = append(manifests, part.Manifest)
@@ -39,21 +39,6 @@ func mergeRoots(encoded [][]byte) (merged root, manifests [][]byte, err error) {
 		}
 	}
 	return merged, manifests, nil
-}
-
-// floors holds the least version that a range accepts in each scope. It is never changed.
-type floors map[string]uint64
-
-func (f floors) admits(guard partition.Guard) bool {
-	return guard.Scope == "" || guard.Version >= f[guard.Scope]
-}
-
-func (f floors) raised(floor partition.Guard) floors {
-	raised := floors{floor.Scope: floor.Version}
-	for scope, version := range f {
-		raised[scope] = max(raised[scope], version)
-	}
-	return raised
 }
 
 // record is what one command wrote.
@@ -79,14 +64,20 @@ func parseRecord(encoded []byte) (record, error) {
 	return parsed, r.Err()
 }
 
-// A stored row is a number (twice its spans, plus one if it expires), its
-// expiry if any, its spans, and its value.
+// A stored row is its shape, its expiry if any, its spans, and its value. The
+// shape is the number of spans, shifted past a bit that says whether it expires.
+const (
+	shapeExpires    = 1
+	shapeSpansShift = 1
+)
+
+// appendRowHead encodes all but the value, which follows it.
 func appendRowHead(b []byte, row partition.Row) []byte {
-	shape := 2 * uint64(len(row.Spans))
+	shape := uint64(len(row.Spans)) << shapeSpansShift
 	if row.ExpiresAt.IsZero() {
 		b = wire.AppendUint(b, shape)
 	} else {
-		b = wire.AppendUint(wire.AppendUint(b, shape+1), uint64(ticksOf(row.ExpiresAt)))
+		b = wire.AppendUint(wire.AppendUint(b, shape|shapeExpires), uint64(ticksOf(row.ExpiresAt)))
 	}
 	for _, span := range row.Spans {
 		b = span.AppendTo(b)
@@ -97,10 +88,10 @@ func appendRowHead(b []byte, row partition.Row) []byte {
 func parseRow(stored []byte) (row partition.Row, err error) {
 	r := wire.NewReader(stored)
 	shape := r.Uint()
-	if shape%2 == 1 {
+	if shape&shapeExpires != 0 {
 		row.ExpiresAt = ticks(r.Uint()).time()
 	}
-	if spans := min(shape/2, uint64(len(stored))); spans > 0 {
+	if spans := min(shape>>shapeSpansShift, uint64(len(stored))); spans > 0 {
 		row.Spans = slices.Grow([]stream.Span(nil), int(spans))
 		for range spans {
 			row.Spans = append(row.Spans, stream.ReadSpan(&r))

@@ -45,7 +45,10 @@ type flow struct{ key, tenant uint16 }
 
 func flowOf(key []byte) flow {
 	tenant, _, _ := bytes.Cut(key, []byte{'/'})
-	return flow{uint16(xxhash.Sum64(keys.Boundary(key)) % keyBuckets), uint16(xxhash.Sum64(tenant) % tenantBuckets)}
+	return flow{
+		key:    uint16(xxhash.Sum64(keys.Boundary(key)) % keyBuckets),
+		tenant: uint16(xxhash.Sum64(tenant) % tenantBuckets),
+	}
 }
 
 // gate bounds the work that a server has in hand, and sheds the heaviest key or
@@ -78,6 +81,7 @@ func (g *gate) enter(key []byte, size int, now time.Duration) (pass, error) {
 	p := pass{flowOf(key), size}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	// A lone request is let in whatever its size, or it never could be.
 	switch held := g.bytes + int64(size); {
 	case !g.keys[p.key].admits(now) || g.tenants[p.tenant] >= maxTenantJobs:
 		return pass{}, errThrottled
@@ -103,6 +107,7 @@ func (g *gate) count(p pass, by int) {
 	g.bytes += int64(by * p.bytes)
 }
 
+// admits reports whether the key may have another job, and starts or prolongs its throttling.
 func (k *keyBacklog) admits(now time.Duration) bool {
 	if k.jobs < sustainedKeyJobs {
 		k.shortAt = now

@@ -113,7 +113,7 @@ func (b *bench) openRange(assigned partition.Range) *Range {
 	b.Helper()
 	_, err := b.server.open(b.Context(), partition.OpenRequest{Boot: b.server.boot, Range: assigned})
 	b.must(err)
-	return b.server.held()[assigned.ID]
+	return b.server.allRanges()[assigned.ID]
 }
 
 // write runs change as a command, and waits until that is durable.

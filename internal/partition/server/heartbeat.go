@@ -33,7 +33,7 @@ func (s *Server) report(sample []partition.RangeID) partition.ServerReport {
 	if s.config.Busy != nil {
 		report.Busy = s.config.Busy()
 	}
-	for id, r := range s.held() {
+	for id, r := range s.allRanges() {
 		report.Ranges = append(report.Ranges, r.report(slices.Contains(sample, id)))
 	}
 	return report

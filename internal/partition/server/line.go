@@ -21,7 +21,7 @@ type place struct {
 func (l *line) add(j *job) {
 	f := j.pass.flow
 	l.waiting = append(l.waiting, place{j, l.served + uint64(l.tenants[f.tenant]+l.keys[f.key])})
-	heap.Fix(&l.waiting, len(l.waiting)-1)
+	heap.Fix(&l.waiting, len(l.waiting)-1) // As heap.Push, which would allocate.
 	l.keys[f.key]++
 	l.tenants[f.tenant]++
 }

@@ -24,6 +24,9 @@ const (
 	samplesPerSecond = 400
 	maxSamples       = 512
 	maxSampleAge     = 2 * time.Second
+
+	// maxSamplesPerRequest keeps one huge request from displacing all the others.
+	maxSamplesPerRequest = maxSamples / 16
 )
 
 // usage is what one request did.
@@ -72,18 +75,23 @@ func (m *loadMeter) charge(key []byte, u usage, now time.Duration) {
 	m.totals.requests++
 	m.totals.bytes += int64(u.bytes)
 	m.totals.cost += cost
-	m.unsampled = min(m.unsampled+cost, m.samplePitch*maxSamples/16)
+	m.unsampled = min(m.unsampled+cost, m.samplePitch*maxSamplesPerRequest)
 	for ; m.unsampled >= m.samplePitch; m.unsampled -= m.samplePitch {
-		if len(m.samples) < maxSamples {
-			m.samples = append(m.samples, loadSample{now, bytes.Clone(keys.Boundary(key))})
-			continue
-		}
-		slot := &m.samples[m.oldest]
-		slot.at, slot.boundary = now, append(slot.boundary[:0], keys.Boundary(key)...)
-		m.oldest = (m.oldest + 1) % maxSamples
+		m.sample(keys.Boundary(key), now)
 	}
 }
 
+func (m *loadMeter) sample(boundary []byte, now time.Duration) {
+	if len(m.samples) < maxSamples {
+		m.samples = append(m.samples, loadSample{now, bytes.Clone(boundary)})
+		return
+	}
+	slot := &m.samples[m.oldest]
+	slot.at, slot.boundary = now, append(slot.boundary[:0], boundary...)
+	m.oldest = (m.oldest + 1) % maxSamples
+}
+
+// fill puts the rates of the last loadWindow in a report, and suits the sampling to them.
 func (m *loadMeter) fill(report *partition.RangeReport, now time.Duration, withSamples bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -100,7 +108,10 @@ func (m *loadMeter) fill(report *partition.RangeReport, now time.Duration, withS
 	report.Load = (m.totals.cost - then.cost).Seconds() / seconds
 	m.samplePitch = max(requestCost, time.Duration(report.Load*float64(time.Second))/samplesPerSecond)
 
-	for i := 0; withSamples && i < len(m.samples); i++ {
+	if !withSamples {
+		return
+	}
+	for i := range m.samples {
 		if sample := m.samples[(m.oldest+i)%len(m.samples)]; now-sample.at <= maxSampleAge {
 			report.Samples = append(report.Samples, bytes.Clone(sample.boundary))
 		}

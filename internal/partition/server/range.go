@@ -11,21 +11,15 @@ import (
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
 	"strake/internal/rpc"
-	"strake/internal/stream"
 	"strake/internal/stream/client"
 	"strake/internal/wait"
 )
 
-const (
-	// holdWhileOpening is how long requests may wait here for a range to open.
-	// After that they go back to the router, which can see whether it has moved on.
-	holdWhileOpening = time.Second
-	// releaseTimeout bounds a release. The next owner can always take over without one.
-	releaseTimeout = 2 * time.Second
-	retryPause     = 200 * time.Millisecond
-)
+// retryPause separates the attempts at anything that must be tried until it works.
+const retryPause = 200 * time.Millisecond
 
-// Range is one claim to a range, from its opening to its end.
+// Range is one claim to a range. It opens (open.go), serves, and closes (close.go),
+// in that order and once.
 type Range struct {
 	server *Server
 	claim  partition.Claim
@@ -52,10 +46,10 @@ type Range struct {
 
 	// mu orders writes: the log and the memtable get them in the same order.
 	mu        sync.Mutex
-	early     []*job // Arrived while opening or being released.
-	overdue   bool   // Opening has taken too long to hold any more.
-	applied   uint64
-	durable   uint64
+	held      []*job   // Arrived while opening or being released.
+	overdue   bool     // Opening has taken too long to hold any more.
+	applied   uint64   // The last record in the memtable, which writes see.
+	durable   uint64   // The last that is on three replicas, which reads see.
 	answers   []answer // Waiting for records to become durable, in their order.
 	unflushed backlog
 	garbage   garbageWatch
@@ -113,80 +107,6 @@ func (r *Range) live() {
 	r.close()
 }
 
-// open takes the range over from whoever had it, dead or alive.
-func (r *Range) open() error {
-	began := time.Now()
-	if !wait.For(r.ctx, r.server.clock.checked) {
-		return context.Cause(r.ctx)
-	}
-	set, roots, err := r.server.config.Streams.Acquire(r.ctx, stream.Owner{Set: stream.SetID(r.claim.Range), Epoch: r.claim.Epoch})
-	if err != nil {
-		return err
-	}
-	acquired := time.Now()
-	context.AfterFunc(set.Context(), func() { r.end(context.Cause(set.Context())) })
-	r.set, r.tables = set, newTableStore(r.server.config.Streams, set, r.hurried)
-	if err := r.restore(roots); err != nil {
-		return err
-	}
-	go r.warm()
-	replay, err := r.replayLog()
-	if err != nil {
-		return err
-	}
-	replayed, replayedBytes := time.Now(), r.unflushed.bytes
-	r.log, r.blobs = set.OpenLog(r.applied, r.madeDurable), set.OpenBlobs()
-	if replay.Doubtful && len(replay.Records) > 0 {
-		// A record that was never acknowledged may have one copy, and is about to
-		// become visible. A checkpoint puts it on three racks first.
-		err = r.persevere(r.ctx, "securing the log's tail", func() error { return r.checkpoint(r.ctx) })
-	}
-	if err == nil {
-		r.logger.Info("serving a range", "bounds", r.bounds, "log_bytes", replayedBytes,
-			"acquiring", acquired.Sub(began), "replaying", replayed.Sub(acquired), "securing", time.Since(replayed))
-	}
-	return err
-}
-
-func (r *Range) restore(roots [][]byte) error {
-	inherited, manifests, err := mergeRoots(roots)
-	if err != nil {
-		return err
-	}
-	config := lsm.Config{Store: r.tables, Cache: r.server.cache, Bounds: r.bounds, TableBytes: r.server.budget.tableBytes}
-	if r.tree, err = lsm.Open(config, manifests...); err != nil {
-		return err
-	}
-	r.applied, r.durable, r.upkeep.flushed = inherited.Logged, inherited.Logged, inherited.Logged
-	r.clock.Store(uint64(inherited.Clock))
-	r.floors.Store((*floors)(&inherited.Floors))
-	r.garbage = garbageWatch{nextExpiry: inherited.NextExpiry, blobsTouched: true}
-	return nil
-}
-
-func (r *Range) replayLog() (replay client.Replay, err error) {
-	err = r.persevere(r.ctx, "reading the log", func() (err error) {
-		replay, err = r.set.ReadLog(r.applied)
-		return err
-	})
-	if err != nil {
-		return replay, err
-	}
-	for _, encoded := range replay.Records {
-		record, err := parseRecord(encoded)
-		if err == nil {
-			err = r.apply(r.applied+1, &record, r.server.clock.uptime())
-		}
-		if err != nil {
-			return replay, rpc.Errorf(rpc.Corrupt, "log record %d: %v", r.applied+1, err)
-		}
-		r.clock.Store(max(r.clock.Load(), uint64(record.at)))
-	}
-	r.durable = r.applied
-	r.tree.SetDurable(r.durable)
-	return replay, nil
-}
-
 // persevere repeats step until it succeeds or ctx ends.
 func (r *Range) persevere(ctx context.Context, what string, step func() error) error {
 	const complainEvery = 50
@@ -202,122 +122,4 @@ func (r *Range) persevere(ctx context.Context, what string, step func() error) e
 			r.logger.Warn("still "+what, "error", err)
 		}
 	}
-}
-
-// hold keeps a request for a range that is opening or being released, and reports
-// whether it did. Refused at once, it would be back within milliseconds, and the
-// refusals to hundreds of routers would leave no time for the handover.
-func (r *Range) hold(j *job) (held bool, err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	switch state := r.state(); {
-	case state == partition.Serving:
-		return false, nil
-	case r.ctx.Err() != nil:
-		return false, r.notOwner()
-	case state == partition.Opening && r.overdue:
-		return false, r.stillOpening()
-	}
-	r.early = append(r.early, j)
-	return true, nil
-}
-
-func (r *Range) stillOpening() error {
-	return rpc.Errorf(rpc.Unavailable, "range %d is still opening", r.claim.Range)
-}
-
-func (r *Range) stopHolding() {
-	r.mu.Lock()
-	early := r.early
-	r.early, r.overdue = nil, true
-	r.mu.Unlock()
-	for _, j := range early {
-		j.fail(r.stillOpening())
-	}
-}
-
-func (r *Range) serve() {
-	r.mu.Lock()
-	early := r.early
-	r.early = nil
-	close(r.opened)
-	r.phase.Store(uint32(partition.Serving))
-	r.mu.Unlock()
-	for _, j := range early {
-		j.arrived = r.server.clock.uptime() // This wait says nothing about congestion.
-		r.server.workers.start(j)
-	}
-	r.server.surveyNow.Notify()
-}
-
-// release hands the range back with everything in its tables, so that the next
-// owner has nothing to fence and nothing to replay.
-func (r *Range) release(context.Context) (rpc.None, error) {
-	r.mu.Lock()
-	wasServing := r.state() == partition.Serving
-	r.phase.Store(uint32(partition.Closing))
-	r.mu.Unlock()
-	if !wasServing {
-		return rpc.None{}, rpc.Errorf(rpc.Unknown, "range %d is already closing", r.claim.Range)
-	}
-	giveUp := time.AfterFunc(releaseTimeout, func() { r.end(rpc.Errorf(rpc.Unavailable, "its release took too long")) })
-	defer giveUp.Stop()
-	defer r.end(rpc.Errorf(rpc.NotOwner, "it was released"))
-
-	r.upkeep.stop()
-	err := inTurn(r.ctx, r.upkeep.flushTurn, func() error {
-		if err := r.flush(r.ctx); err != nil {
-			return err
-		}
-		r.log.Close()
-		r.blobs.Close()
-		return r.commitRoot(r.ctx, r.set.Release)
-	})
-	if err != nil {
-		err = rpc.Errorf(rpc.Unknown, "releasing range %d: %v", r.claim.Range, err)
-	}
-	return rpc.None{}, err
-}
-
-// close fails everything that is still waiting.
-func (r *Range) close() {
-	r.mu.Lock()
-	r.phase.Store(uint32(partition.Closing))
-	early, answers := r.early, r.answers
-	r.early, r.answers = nil, nil
-	r.mu.Unlock()
-
-	if r.log != nil {
-		r.log.Close()
-	}
-	r.server.forget(r)
-	r.logger.Info("closed a range", "reason", context.Cause(r.ctx), "unacknowledged", len(answers))
-	for _, j := range early {
-		j.fail(r.notOwner())
-	}
-	for _, a := range answers {
-		if a.wrote {
-			// The next owner may replay the record.
-			a.job.fail(rpc.Errorf(rpc.Unknown, "%v", r.notOwner()))
-		} else {
-			a.job.fail(r.notOwner())
-		}
-	}
-}
-
-func (r *Range) middle(ctx context.Context) ([]byte, error) {
-	boundary, err := r.tree.Middle(ctx)
-	if err == nil && boundary == nil {
-		err = rpc.Errorf(rpc.Invalid, "range %d has no partition key at which to split", r.claim.Range)
-	}
-	return boundary, err
-}
-
-func (r *Range) describe(ctx context.Context) (partition.Description, error) {
-	const patience, pause = time.Second, 10 * time.Millisecond
-	replicas := r.log.Replicas()
-	for waited := time.Duration(0); replicas == nil && waited < patience && wait.Sleep(ctx, pause) == nil; waited += pause {
-		replicas = r.log.Replicas()
-	}
-	return partition.Description{LogReplicas: replicas}, nil
 }

@@ -18,7 +18,8 @@ const (
 func (s *Server) runReachChecks() {
 	var witness *Range
 	var failingSince time.Time
-	for pause := reachCheckInterval; wait.Sleep(s.ctx, pause) == nil; {
+	pause := reachCheckInterval
+	for wait.Sleep(s.ctx, pause) == nil {
 		// Keeping to one log gives it time to get away from replicas that are merely dead.
 		if witness == nil || witness.state() != partition.Serving {
 			witness = s.anyServing()
@@ -26,15 +27,18 @@ func (s *Server) runReachChecks() {
 		began := time.Now()
 		if witness == nil || witness.log.Reachable() {
 			pause, failingSince = reachCheckInterval, time.Time{}
-		} else if pause = retryPause; failingSince.IsZero() {
-			failingSince = began
+		} else {
+			pause = retryPause
+			if failingSince.IsZero() {
+				failingSince = began
+			}
 		}
 		s.cutOff.Store(!failingSince.IsZero() && time.Since(failingSince) > cutOffAfter)
 	}
 }
 
 func (s *Server) anyServing() *Range {
-	for _, r := range s.held() {
+	for _, r := range s.allRanges() {
 		if r.state() == partition.Serving {
 			return r
 		}

@@ -1,6 +1,10 @@
 // Package server owns ranges: it runs commands on them, logs their writes, and
 // keeps their tables in order. It stores nothing on its own node.
 //
+// A request enters at Server.receive (execute.go), runs its command in a tx, and
+// is logged by Range.conclude (commit.go) if it wrote. In the background each range
+// checkpoints, compacts and collects garbage, as the server's surveys prompt it to.
+//
 // Invariants:
 //  1. A range is served only after its stream set has been acquired and its log
 //     replayed, with any doubtful tail stored again on three racks.
@@ -15,6 +19,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -47,10 +52,10 @@ type Config struct {
 // Server is a partition server.
 type Server struct {
 	config   Config
-	boot     uint64
+	boot     uint64          // Tells this run of the process from every other.
 	ctx      context.Context // Ends when Run does.
 	stop     context.CancelFunc
-	commands [256]*partition.Command
+	commands [math.MaxUint8 + 1]*partition.Command // By Op.
 	budget   budget
 	clock    *clusterClock
 	cache    *lsm.Cache
@@ -67,7 +72,7 @@ type Server struct {
 	ranges atomic.Pointer[map[partition.RangeID]*Range] // Replaced under mu, never changed.
 
 	mu      sync.Mutex
-	manager coordinator.Epoch
+	manager coordinator.Epoch                  // The highest that has been heard from.
 	opened  map[partition.RangeID]stream.Epoch // The highest epoch ever opened here.
 }
 
@@ -91,12 +96,7 @@ func New(config Config) *Server {
 	endpoint := config.Endpoint
 	endpoint.Handle(partition.Execute, s.receive)
 	endpoint.Handle(partition.ExecuteBulk, s.receive)
-	partition.Open.Serve(endpoint, s.open)
-	partition.Checkpoint.Serve(endpoint, obey(s, (*Range).checkpointNow))
-	partition.Release.Serve(endpoint, obey(s, (*Range).release))
-	partition.Middle.Serve(endpoint, obey(s, (*Range).middle))
-	partition.Describe.Serve(endpoint, consult(s, (*Range).describe))
-	partition.Collect.Serve(endpoint, consult(s, (*Range).collectNow))
+	s.serveOrders(endpoint)
 	return s
 }
 
@@ -114,28 +114,14 @@ func (s *Server) Run(ctx context.Context) {
 // Ready reports whether the partition manager has heard from this server.
 func (s *Server) Ready() bool { return s.joined.Load() }
 
-func (s *Server) held() map[partition.RangeID]*Range { return *s.ranges.Load() }
+func (s *Server) allRanges() map[partition.RangeID]*Range { return *s.ranges.Load() }
 
+// find returns the range that a claim names, at exactly that epoch.
 func (s *Server) find(claim partition.Claim) (*Range, error) {
-	if r := s.held()[claim.Range]; r != nil && r.claim == claim {
+	if r := s.allRanges()[claim.Range]; r != nil && r.claim == claim {
 		return r, nil
 	}
 	return nil, rpc.Errorf(rpc.NotOwner, "%s does not hold range %d at epoch %d", s.config.Self.ID, claim.Range, claim.Epoch)
-}
-
-func (s *Server) open(ctx context.Context, request partition.OpenRequest) (rpc.None, error) {
-	if err := s.heed(request.Manager); err != nil {
-		return rpc.None{}, err
-	}
-	if request.Boot != s.boot {
-		return rpc.None{}, rpc.Errorf(rpc.Stale, "%s has restarted", s.config.Self.ID)
-	}
-	s.adopt(request.Range)
-	r, err := s.find(request.Range.Claim())
-	if err == nil {
-		err = r.awaitOpen(ctx)
-	}
-	return rpc.None{}, err
 }
 
 // adopt starts to open a range, unless this claim or a later one has been here before.
@@ -146,7 +132,7 @@ func (s *Server) adopt(assigned partition.Range) {
 		return
 	}
 	s.opened[assigned.ID] = assigned.Epoch
-	ranges := maps.Clone(s.held())
+	ranges := maps.Clone(s.allRanges())
 	if old := ranges[assigned.ID]; old != nil {
 		old.end(rpc.Errorf(rpc.NotOwner, "superseded by epoch %d", assigned.Epoch))
 	}
@@ -159,49 +145,10 @@ func (s *Server) adopt(assigned partition.Range) {
 func (s *Server) forget(r *Range) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.held()[r.claim.Range] == r {
-		ranges := maps.Clone(s.held())
+	if s.allRanges()[r.claim.Range] == r {
+		ranges := maps.Clone(s.allRanges())
 		delete(ranges, r.claim.Range)
 		s.ranges.Store(&ranges)
-	}
-}
-
-// heed refuses a manager that has been replaced.
-func (s *Server) heed(manager coordinator.Epoch) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if manager < s.manager {
-		return rpc.Errorf(rpc.Fenced, "manager epoch %d is behind %d", manager, s.manager)
-	}
-	s.manager = manager
-	return nil
-}
-
-// consult serves a procedure with a method of the range that it names, once that is open.
-func consult[Response any](
-	s *Server, method func(*Range, context.Context) (Response, error),
-) func(context.Context, partition.Claim) (Response, error) {
-	return func(ctx context.Context, claim partition.Claim) (response Response, err error) {
-		r, err := s.find(claim)
-		if err == nil {
-			err = r.awaitOpen(ctx)
-		}
-		if err != nil {
-			return response, err
-		}
-		return method(r, ctx)
-	}
-}
-
-// obey is consult, for orders that only the current manager may give.
-func obey[Response any](
-	s *Server, method func(*Range, context.Context) (Response, error),
-) func(context.Context, partition.Order) (Response, error) {
-	return func(ctx context.Context, order partition.Order) (response Response, err error) {
-		if err := s.heed(order.Manager); err != nil {
-			return response, err
-		}
-		return consult(s, method)(ctx, order.Claim)
 	}
 }
 

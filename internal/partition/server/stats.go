@@ -26,12 +26,12 @@ type counters struct {
 func (s *Server) Stats() Stats {
 	n := &s.counters
 	stats := Stats{
-		Ranges: len(s.held()), MemoryBudgetBytes: s.config.MemoryBytes,
+		Ranges: len(s.allRanges()), MemoryBudgetBytes: s.config.MemoryBytes,
 		MemtableBytes: s.memtableBytes.Load(), CacheBytes: s.cache.Bytes(),
 		Commands: n.commands.Load(), Shed: n.shed.Load(), Stalled: n.stalled.Load(),
 		Checkpoints: n.checkpoints.Load(), Compactions: n.compactions.Load(), Collections: n.collections.Load(),
 	}
-	for _, r := range s.held() {
+	for _, r := range s.allRanges() {
 		if r.isOpen() {
 			stats.Runs = max(stats.Runs, r.tree.Stats().Runs)
 		}

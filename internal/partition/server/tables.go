@@ -36,9 +36,10 @@ func newTableStore(streams *client.Client, set *client.Set, hurried func() bool)
 	return s
 }
 
+// writtenKey finds, in the context that track makes, the tables that its work has written.
 type writtenKey struct{}
 
-// track runs work that writes tables.
+// track runs work that writes tables, which are settled when it returns.
 func (s *tableStore) track(ctx context.Context, work func(context.Context) error) error {
 	written := map[lsm.TableID]bool{}
 	err := work(context.WithValue(ctx, writtenKey{}, written))
@@ -49,6 +50,7 @@ func (s *tableStore) track(ctx context.Context, work func(context.Context) error
 	return err
 }
 
+// Write implements lsm.Store. Its context must come from track.
 func (s *tableStore) Write(ctx context.Context, table []byte) (lsm.TableID, error) {
 	id, err := s.set.WriteTable(ctx, table, s.hurried)
 	if err == nil {
@@ -59,6 +61,7 @@ func (s *tableStore) Write(ctx context.Context, table []byte) (lsm.TableID, erro
 	return lsm.TableID(id), err
 }
 
+// Read implements lsm.Store.
 func (s *tableStore) Read(ctx context.Context, id lsm.TableID, tableBytes, offset, length int64) ([]byte, error) {
 	return s.streams.Read(ctx, buffer.Get(int(length))[:0], stream.Span{Extent: stream.ExtentID(id), Length: tableBytes}, offset, length)
 }

@@ -20,14 +20,14 @@ const maxKeptBatchBytes = 32 << 10
 
 // tx implements partition.Tx. A worker reuses one for all its jobs.
 type tx struct {
-	turn    chan struct{}
+	turn    chan struct{} // Where it waits for a latch.
 	scratch []byte
 
 	r     *Range
 	job   *job
 	began time.Duration
 
-	latched  []uint64
+	latched  []uint64 // Hashes of the names that it has locked.
 	snapshot lsm.Snapshot
 	viewing  bool   // The snapshot has been taken.
 	seen     uint64 // The last record in it.
@@ -45,6 +45,7 @@ func newTx() *tx { return &tx{turn: make(chan struct{}, 1)} }
 
 func (t *tx) begin(j *job, now time.Duration) { t.r, t.job, t.began = j.r, j, now }
 
+// finish gives up the latches and the snapshot, and readies the tx for another job.
 func (t *tx) finish() {
 	if len(t.latched) > 0 {
 		t.r.latches.release(t.latched)
@@ -61,6 +62,7 @@ func (t *tx) finish() {
 
 func (t *tx) wrote() bool { return len(t.record.batch) > 0 || t.record.floor.Scope != "" }
 
+// breach fails a command that has broken a rule of partition.Tx.
 func (t *tx) breach(rule string) {
 	if t.failure == nil {
 		t.failure = rpc.Errorf(rpc.Invalid, "%s: %s", t.job.command.Name, rule)
@@ -83,10 +85,12 @@ func (t *tx) Lock(names ...[]byte) {
 	for _, name := range t.latched {
 		t.r.latches.acquire(name, t.turn)
 	}
-	t.at = 0
+	t.at = 0 // A time taken before the locks could be below that of a write they waited for.
 	t.view()
 }
 
+// view takes the snapshot when first needed. A command that may write must see
+// the writes before it, durable or not; its answer then waits for them.
 func (t *tx) view() *lsm.Snapshot {
 	if !t.viewing {
 		if t.job.command.Effect == partition.Reads {
@@ -133,6 +137,7 @@ func (t *tx) parse(stored []byte) (partition.Row, error) {
 	return row, t.note(err)
 }
 
+// note remembers the first failure, whatever the command makes of it.
 func (t *tx) note(err error) error {
 	if t.failure == nil {
 		t.failure = err
@@ -144,6 +149,7 @@ func (t *tx) Scan(within keys.Interval) partition.Cursor {
 	return &cursor{tx: t, Iterator: t.view().Scan(within.Intersect(t.r.bounds))}
 }
 
+// cursor implements partition.Cursor.
 type cursor struct {
 	*lsm.Iterator
 	tx  *tx

@@ -26,6 +26,7 @@ type workers struct {
 	dismissed bool
 }
 
+// start never blocks.
 func (w *workers) start(j *job) {
 	w.mu.Lock()
 	if w.starting >= maxStarting {
@@ -62,8 +63,8 @@ func (w *workers) begin() {
 	w.assignAndUnlock(next)
 }
 
-// wait is how long the job at the head of the line has been here.
-func (w *workers) wait(now time.Duration) time.Duration {
+// queueing is how long the job at the head of the line has been here.
+func (w *workers) queueing(now time.Duration) time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if j := w.line.first(); j != nil {
@@ -87,6 +88,7 @@ func (w *workers) work(j *job) {
 	}
 }
 
+// rest offers a worker for reuse, and reports false if it should end instead.
 func (w *workers) rest(inbox chan *job) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -1,0 +1,67 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+)
+
+// releaseTimeout bounds a release. The next owner can always take over without one.
+const releaseTimeout = 2 * time.Second
+
+// release hands the range back with everything in its tables, so that the next
+// owner has nothing to fence and nothing to replay.
+func (r *Range) release(context.Context) (rpc.None, error) {
+	r.mu.Lock()
+	wasServing := r.state() == partition.Serving
+	r.phase.Store(uint32(partition.Closing))
+	r.mu.Unlock()
+	if !wasServing {
+		return rpc.None{}, rpc.Errorf(rpc.Unknown, "range %d is already closing", r.claim.Range)
+	}
+	giveUp := time.AfterFunc(releaseTimeout, func() { r.end(rpc.Errorf(rpc.Unavailable, "its release took too long")) })
+	defer giveUp.Stop()
+	defer r.end(rpc.Errorf(rpc.NotOwner, "it was released"))
+
+	r.upkeep.stop()
+	err := inTurn(r.ctx, r.upkeep.flushTurn, func() error {
+		if err := r.flush(r.ctx); err != nil {
+			return err
+		}
+		r.log.Close()
+		r.blobs.Close()
+		return r.commitRoot(r.ctx, r.set.Release)
+	})
+	if err != nil {
+		err = rpc.Errorf(rpc.Unknown, "releasing range %d: %v", r.claim.Range, err)
+	}
+	return rpc.None{}, err
+}
+
+// close fails everything that is still waiting.
+func (r *Range) close() {
+	r.mu.Lock()
+	r.phase.Store(uint32(partition.Closing))
+	held, answers := r.held, r.answers
+	r.held, r.answers = nil, nil
+	r.mu.Unlock()
+
+	if r.log != nil {
+		r.log.Close()
+	}
+	r.server.forget(r)
+	r.logger.Info("closed a range", "reason", context.Cause(r.ctx), "unacknowledged", len(answers))
+	for _, j := range held {
+		j.fail(r.notOwner())
+	}
+	for _, a := range answers {
+		if a.wrote {
+			// The next owner may replay the record.
+			a.job.fail(rpc.Errorf(rpc.Unknown, "%v", r.notOwner()))
+		} else {
+			a.job.fail(r.notOwner())
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package server
+
+import (
+	"fmt"
+	"time"
+
+	"strake/internal/partition"
+)
+
+// answer is a job whose result may be given once a record is durable.
+type answer struct {
+	job      *job
+	sequence uint64
+	wrote    bool // The record is its own, so the append has proved who owns the range.
+}
+
+// conclude logs what a job wrote, and reports whether its answer now waits for
+// the log. If so, the job belongs to the log and must not be touched.
+func (r *Range) conclude(j *job, tx *tx) (waiting bool, err error) {
+	// The floor is checked again because rows may be discarded as soon as it rises.
+	if j.command.Effect == partition.Reads {
+		if r.belowFloor(j) {
+			return false, errBelowFloor
+		}
+		return false, nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case r.state() != partition.Serving:
+		return false, r.notOwner()
+	case r.belowFloor(j):
+		return false, errBelowFloor
+	case j.refusal != nil || !tx.wrote() || j.isOwn() && r.garbage.revives(j.request.Key):
+		// The answer rests on the snapshot, which may not be durable yet.
+		if tx.seen <= r.durable {
+			return false, nil
+		}
+		r.answers = append(r.answers, answer{job: j, sequence: r.applied})
+		return true, nil
+	}
+	if err := r.garbage.admit(tx, r.set); err != nil {
+		return false, err
+	}
+	r.logWrites(j, tx)
+	return true, nil
+}
+
+// logWrites gives a job's record to the log and to the memtable, where only
+// later writes can see it until it is durable. The caller holds r.mu.
+func (r *Range) logWrites(j *job, tx *tx) {
+	tx.record.at = tx.now()
+	tx.scratch = tx.record.appendHead(tx.scratch[:0])
+	sequence := r.log.Append(tx.scratch, tx.record.batch)
+	if err := r.apply(sequence, &tx.record, tx.began); err != nil {
+		panic(fmt.Sprintf("server: record %d of range %d is in the log but does not apply: %v", sequence, r.claim.Range, err))
+	}
+	j.request = partition.Request{} // Its memory need not wait for the log.
+	r.answers = append(r.answers, answer{job: j, sequence: sequence, wrote: true})
+}
+
+// apply makes a record part of the latest state, for a command or for replay.
+func (r *Range) apply(sequence uint64, record *record, now time.Duration) error {
+	if record.floor.Scope != "" {
+		raised := r.floors.Load().raised(record.floor)
+		r.floors.Store(&raised)
+	}
+	if err := r.tree.Apply(sequence, record.batch); err != nil {
+		return err
+	}
+	r.applied = sequence
+	r.garbage.expect(record.nextExpiry)
+	r.server.memtableBytes.Add(int64(len(record.batch)))
+	if r.unflushed.add(int64(len(record.batch)), now, r.server.budget.flushBytes) {
+		r.upkeep.checkpointWanted.Notify()
+	}
+	return nil
+}
+
+// madeDurable makes records visible to reads, and only then answers for them.
+func (r *Range) madeDurable(through uint64) {
+	r.mu.Lock()
+	if through <= r.durable {
+		r.mu.Unlock()
+		return
+	}
+	r.durable = through
+	r.tree.SetDurable(through)
+	n := 0
+	for n < len(r.answers) && r.answers[n].sequence <= through {
+		n++
+	}
+	ready := r.answers[:n]
+	r.answers = r.answers[n:]
+	r.mu.Unlock()
+
+	for _, a := range ready {
+		if a.wrote {
+			a.job.succeed()
+		} else {
+			a.job.answerIfOwner()
+		}
+	}
+	clear(ready)
+}

@@ -1,0 +1,26 @@
+package server
+
+import (
+	"strake/internal/partition"
+	"strake/internal/rpc"
+)
+
+var errBelowFloor = rpc.Errorf(rpc.Stale, "the request's guard is below the range's floor")
+
+// floors holds the least version that a range accepts in each scope. It is never changed.
+type floors map[string]uint64
+
+func (f floors) admits(guard partition.Guard) bool {
+	return guard.Scope == "" || guard.Version >= f[guard.Scope]
+}
+
+func (f floors) raised(floor partition.Guard) floors {
+	raised := floors{floor.Scope: floor.Version}
+	for scope, version := range f {
+		raised[scope] = max(raised[scope], version)
+	}
+	return raised
+}
+
+// belowFloor reports whether the job rests on something that has since been deleted.
+func (r *Range) belowFloor(j *job) bool { return !r.floors.Load().admits(j.request.Guard) }

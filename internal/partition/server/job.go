@@ -1,0 +1,73 @@
+package server
+
+import (
+	"time"
+
+	"strake/internal/buffer"
+	"strake/internal/partition"
+	"strake/internal/rpc"
+)
+
+// job is one command on its way through the server.
+type job struct {
+	r       *Range
+	command *partition.Command
+	request partition.Request
+	arrived time.Duration
+
+	waitedInLine bool // See workers.
+
+	// A job from a caller has a call to answer, and a pass from the gate. One that
+	// the range has set itself has finished instead.
+	call     rpc.Call
+	pass     pass
+	finished func(error)
+
+	reply   []byte
+	refusal *partition.Refusal
+}
+
+// isOwn reports whether the range set itself the job, as its collector does.
+func (j *job) isOwn() bool { return j.finished != nil }
+
+// answerIfOwner gives an answer that no append vouches for. A seal does not stop
+// a deposed owner from reading its own memory, so this check comes after the read.
+func (j *job) answerIfOwner() {
+	if j.r.log.Leased() {
+		j.succeed()
+		return
+	}
+	j.r.log.WhenConfirmed(func(err error) {
+		if err != nil {
+			j.fail(err)
+		} else {
+			j.succeed()
+		}
+	})
+}
+
+// succeed gives the reply or the refusal. Every job ends with one call to it or to fail.
+func (j *job) succeed() {
+	if j.isOwn() {
+		j.finished(nil)
+		return
+	}
+	j.r.server.gate.leave(j.pass)
+	switch {
+	case j.refusal != nil:
+		j.call.Fail(j.refusal.AsError())
+	case len(j.reply) >= buffer.MinBytes:
+		j.call.Give(j.reply)
+	default:
+		j.call.Reply(j.reply)
+	}
+}
+
+func (j *job) fail(err error) {
+	if j.isOwn() {
+		j.finished(err)
+		return
+	}
+	j.r.server.gate.leave(j.pass)
+	j.call.Fail(err)
+}

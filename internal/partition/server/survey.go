@@ -1,0 +1,54 @@
+package server
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const surveyInterval = 500 * time.Millisecond
+
+// runSurveys looks over all ranges, to share out memory and start their upkeep.
+func (s *Server) runSurveys() {
+	ticker := time.NewTicker(surveyInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-s.surveyNow:
+		case <-s.ctx.Done():
+			return
+		}
+		s.survey()
+	}
+}
+
+// survey prompts each range, and has the largest flush until the memtables take half their budget.
+func (s *Server) survey() {
+	type holding struct {
+		r     *Range
+		bytes int64
+	}
+	var holdings []holding
+	var active, frozen int64
+	now := s.clock.uptime()
+	for _, r := range s.allRanges() {
+		if r.isOpen() {
+			stats := r.tree.Stats()
+			holdings = append(holdings, holding{r, stats.ActiveBytes})
+			active += stats.ActiveBytes
+			frozen += stats.FrozenBytes
+			r.promptUpkeep(now)
+		}
+	}
+	s.memtableBytes.Store(active + frozen)
+
+	slices.SortFunc(holdings, func(a, b holding) int { return cmp.Compare(b.bytes, a.bytes) })
+	for _, largest := range holdings {
+		if active <= s.budget.memtableBytes/2 {
+			break
+		}
+		largest.r.upkeep.checkpointWanted.Notify()
+		active -= largest.bytes
+	}
+}
