@@ -2,7 +2,7 @@
 
 ## The problem
 
-At the customer's peak each of ten nodes takes about 20,000 log appends a second, of about 1 KiB, spread over some
+At the main job's peak each of ten nodes takes about 20,000 log appends a second, of about 1 KiB, spread over some
 thirty open extents, and all ten share one disk. Every append must be synced before it is acknowledged. A log is read
 only at a failover, and a busy one is deleted within a minute. So what counts is the wait for the sync, the CPU that it
 costs, and the bytes written.

@@ -1,4 +1,4 @@
-// Package coordinators tests safety rule 7 on real processes: a coordinator with
+// Package coordinators tests on real processes that a coordinator with
 // an empty, old or damaged disk never helps the cluster to forget.
 package coordinators
 

@@ -1,0 +1,64 @@
+# Journal
+
+One file for each design decision: the problem, the options tried with their figures, and the wrong guesses. An entry is
+true of the day it was written; [the architecture](../docs/architecture.md) describes the system as it is. Where a losing
+design was built, its entry names the commit that has it.
+
+*The main job* is the workload that Strake is tuned for, `strake bench depots`: a freight company's rows, queues and documents,
+at 150,000 requests/s on one 32-core machine. *The floor* is a program with the same hops and syncs, and nothing else.
+
+## Foundations
+
+| entry | what it decided |
+| --- | --- |
+| [language](language.md) | Go, though Rust was quicker: it fits the budget, and puts etcd inside the one binary. |
+| [transport](transport.md) | An RPC layer of our own, since gRPC cost more CPU and cannot say whether a request left. |
+| [coordinators](coordinators.md) | The Raft leader runs both managers, without etcd's leases, and a coordinator catches up before it votes. |
+
+## Streams
+
+| entry | what it decided |
+| --- | --- |
+| [replication](replication.md) | The writer sends each append to all three replicas itself, in one round for all of a server's logs. |
+| [leases-and-fencing](leases-and-fencing.md) | Fences on the extent nodes guard writes, and a short lease from the log's replicas guards reads. |
+| [seal-rule](seal-rule.md) | A seal takes the shortest replica that never restarted, or else the longest of two that did, or else waits. |
+| [extent-journal](extent-journal.md) | Logs live in one group-committed journal on each node, not in a file each. |
+| [sharing-the-disk](sharing-the-disk.md) | Bulk writes and deletions go in small steps, so that the journal's syncs do not queue behind them. |
+| [repair-and-placement](repair-and-placement.md) | Replicas are placed at random, not in copysets, and repair stores nothing of its own. |
+
+## Partitions
+
+| entry | what it decided |
+| --- | --- |
+| [engine](engine.md) | Each range has an LSM tree and a table format of our own, not Pebble's. |
+| [compaction](compaction.md) | Runs merge in tiers as data grows, and deeper once a fifth of the bytes are garbage. |
+| [reassignment](reassignment.md) | A change of the map stores no steps, and an owner is given up on silence, or sooner on a refused connection. |
+| [split-policy](split-policy.md) | A hot range splits many ways at once, into parts of a quarter of a server's share. |
+| [balancing](balancing.md) | A range weighs the larger of its shares of requests and CPU, and limits with inertia keep it from moving by chance. |
+
+## Blobs, tables and queues
+
+| entry | what it decided |
+| --- | --- |
+| [blob-bodies](blob-bodies.md) | Bodies go to extents through the range's owner; tiny ones stay in their row, and long reads go direct. |
+| [entity-format](entity-format.md) | Entities are stored as typed properties, and their JSON is read and written by hand. |
+| [queue-layout](queue-layout.md) | A queue is a numbered line and small holds, so a receive never scans tombstones or rewrites the text. |
+| [deleting-names](deleting-names.md) | A generation in the keys and a floor in each range make a delete final, though front-ends cache names. |
+| [http-server](http-server.md) | fasthttp, which saved a fifth of the CPU against `net/http`. |
+
+## Speed and size
+
+| entry | what it decided |
+| --- | --- |
+| [waking-threads](waking-threads.md) | Huge pages, a calmer monitor thread and a batching poller stay; spinning, pinning and ticks do not. |
+| [cpu-in-commands](cpu-in-commands.md) | A skiplist for each partition key, and a cache without a map, since the time goes on cache misses. |
+| [scale](scale.md) | What had to change for 600 servers: ranges hold requests as they close, and changes of the map are paced. |
+
+## Watching and checking
+
+| entry | what it decided |
+| --- | --- |
+| [dashboard](dashboard.md) | The leading coordinator collects the history, and any node serves the page. |
+| [hostile-requests](hostile-requests.md) | Internal ports want the cluster's ID first, and front-ends bound what strangers and each account can hold. |
+| [simulation](simulation.md) | The real code runs in Go's virtual time, at the price of exact replay. |
+| [bugs-found](bugs-found.md) | Not a decision: each bug that the checks found, its cause, and what now keeps it away. |
