@@ -3,4 +3,4 @@ package coordinator
 // For tests, which are outside the package because coordinatortest imports it.
 var AskIfLeading = askIfLeading
 
-const SuspectAfter, SearchInterval = suspectAfter, searchInterval
+const SuspectAfter = suspectAfter

@@ -57,7 +57,8 @@ func readFrames(conn io.Reader, receive func(frame)) error {
 			rest := unread[headerBytes:]
 			if size > MaxBodyBytes {
 				return fmt.Errorf("a frame of %d bytes is over the limit", size)
-			} else if size <= len(rest) {
+			}
+			if size <= len(rest) {
 				f.body, unread = rest[:size:size], rest[size:]
 			} else if size >= largeBodyBytes {
 				f.body, f.bodyOwned, unread, crowded = buffer.Get(size), true, nil, false

@@ -23,7 +23,8 @@ func (t TCP) Listen(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if listener = socket.Listener(listener); t.TLS != nil {
+	listener = socket.Listener(listener)
+	if t.TLS != nil {
 		listener = tls.NewListener(listener, t.TLS)
 	}
 	return listener, nil
@@ -35,7 +36,8 @@ func (t TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if conn = socket.Adopt(conn); t.TLS == nil {
+	conn = socket.Adopt(conn)
+	if t.TLS == nil {
 		return conn, nil
 	}
 	config := t.TLS

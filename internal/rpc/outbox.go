@@ -142,7 +142,8 @@ func (q *sendQueue) reset() {
 		}
 	}
 	clear(q.bodies)
-	if *q = (sendQueue{copied: q.copied[:0], bodies: q.bodies[:0]}); cap(q.copied) > maxKeptBytes {
+	*q = (sendQueue{copied: q.copied[:0], bodies: q.bodies[:0]})
+	if cap(q.copied) > maxKeptBytes {
 		q.copied = nil
 	}
 }

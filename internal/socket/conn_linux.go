@@ -116,7 +116,8 @@ func (c *conn) armTimer(d *direction) {
 		d.timer.Stop()
 	}
 	wait := time.Until(d.deadline)
-	if d.timerAt = (time.Time{}); wait <= 0 {
+	d.timerAt = (time.Time{})
+	if wait <= 0 {
 		d.expired.Store(true)
 		d.wake.Notify()
 		return
@@ -179,7 +180,8 @@ func (c *conn) writeAll(buffers net.Buffers) (written int, err error) {
 		if n, err = c.send(buffers); err == syscall.EAGAIN {
 			err = c.await(&c.writing)
 		}
-		if written, buffers = written+n, consume(buffers, n); n == maxTransferBytes {
+		written, buffers = written+n, consume(buffers, n)
+		if n == maxTransferBytes {
 			runtime.Gosched()
 		}
 	}
@@ -193,7 +195,8 @@ func (c *conn) send(buffers net.Buffers) (int, error) {
 	var vectors [maxGathered]unix.Iovec
 	count, room := 0, maxTransferBytes
 	for _, b := range buffers[:min(len(buffers), maxGathered)] {
-		if b = b[:min(len(b), room)]; len(b) > 0 {
+		b = b[:min(len(b), room)]
+		if len(b) > 0 {
 			vectors[count].Base = &b[0]
 			vectors[count].SetLen(len(b))
 			count, room = count+1, room-len(b)

@@ -106,7 +106,8 @@ func (w *databaseWriter) put(bucket, key, value []byte) {
 		b.FillPercent = 1 // Keys come in order.
 		w.err = b.Put(key, value)
 	}
-	if w.txWrites++; w.err == nil && w.txWrites%writesPerTransaction == 0 {
+	w.txWrites++
+	if w.err == nil && w.txWrites%writesPerTransaction == 0 {
 		if w.err = w.tx.Commit(); w.err == nil {
 			w.tx, w.err = w.db.Begin(true)
 		}

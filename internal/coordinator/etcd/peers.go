@@ -29,7 +29,8 @@ func (c *Coordinator) listenForPeers() (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if listener = netutil.LimitListener(listener, maxPeerConnections); c.config.TLS != nil {
+	listener = netutil.LimitListener(listener, maxPeerConnections)
+	if c.config.TLS != nil {
 		listener = tls.NewListener(listener, c.config.TLS.Config)
 	}
 	return listener, nil

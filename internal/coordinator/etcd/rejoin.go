@@ -98,7 +98,8 @@ func (c *Coordinator) survey(ctx context.Context, self int, raiseTo uint64) []re
 		}
 		go func() {
 			response, err := askForReport.Call(ctx, c.config.Endpoint.Peer(seat.Addr), reportRequest{roster, raiseTo})
-			if c.config.Roster.Hear(response.Roster); err != nil || response.Report.ID != seat.ID {
+			c.config.Roster.Hear(response.Roster)
+			if err != nil || response.Report.ID != seat.ID {
 				response.Report = report{ID: seat.ID}
 			}
 			answers <- answer{index, response.Report}
@@ -107,7 +108,8 @@ func (c *Coordinator) survey(ctx context.Context, self int, raiseTo uint64) []re
 	reports := make([]report, len(roster.Seats))
 	for range len(reports) - 1 {
 		a := <-answers
-		if reports[a.index] = a.report; a.report.Standing == led {
+		reports[a.index] = a.report
+		if a.report.Standing == led {
 			return reports
 		}
 	}
@@ -175,7 +177,8 @@ func (c *Coordinator) catchUp(ctx context.Context, d decision, donor report) err
 	staged, err := c.stage(im, roster, d.term)
 	if errors.Is(err, errDamaged) || err == nil && staged.end().compare(donor.End) < 0 {
 		return fmt.Errorf("%w from %s: it is damaged or has gone back (%v)", errNoImage, donor.ID, err)
-	} else if err != nil {
+	}
+	if err != nil {
 		return err
 	}
 

@@ -147,7 +147,8 @@ func (t *term) Submit(ops ...coordinator.Op) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.queuedBytes += next.bytes; t.queuedBytes > maxQueuedBytes {
+	t.queuedBytes += next.bytes
+	if t.queuedBytes > maxQueuedBytes {
 		t.end(errors.New("etcd cannot keep up with the managers"))
 		return
 	}
@@ -212,7 +213,8 @@ func (t *term) takeBatch() (batch []change, bytes int) {
 	for ; n < len(t.queue) && bytes < batchBytes; n++ {
 		bytes += t.queue[n].bytes
 	}
-	if batch, t.queue = t.queue[:n:n], t.queue[n:]; len(t.queue) == 0 {
+	batch, t.queue = t.queue[:n:n], t.queue[n:]
+	if len(t.queue) == 0 {
 		t.queue = nil
 	}
 	t.queuedBytes -= bytes
@@ -284,7 +286,8 @@ func (t *term) readGuard(ctx context.Context) (g guard, revision int64, err erro
 }
 
 func (t *term) compactAfter(bytes int) {
-	if t.uncompacted += bytes; t.uncompacted >= compactAfterBytes {
+	t.uncompacted += bytes
+	if t.uncompacted >= compactAfterBytes {
 		t.uncompacted = 0
 		request := &pb.CompactionRequest{Revision: t.revision}
 		go t.member.server.Compact(t.ctx, request) // If it fails, the next one covers it.

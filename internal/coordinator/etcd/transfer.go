@@ -61,7 +61,8 @@ func (c *Coordinator) fetchImage(ctx context.Context, donor coordinator.Seat, ba
 		return im, err
 	}
 	defer func() {
-		if file.Close(); err != nil {
+		file.Close()
+		if err != nil {
 			os.Remove(file.Name())
 		}
 	}()

@@ -30,7 +30,8 @@ func (c content) page(index int) page {
 }
 
 func (c content) setPage(index int, p page) {
-	if c.pages[index] = nil; p != (page{}) {
+	c.pages[index] = nil
+	if p != (page{}) {
 		c.pages[index] = &p
 	}
 }

@@ -170,7 +170,8 @@ func (f *memoryFile) ReadCached(p []byte, offset int64) bool {
 
 func (f *memoryFile) read(p []byte, offset int64) (n int, err error) {
 	err = f.use(f.mount.look, func() error {
-		if n = f.inode.read(p, offset); n < len(p) {
+		n = f.inode.read(p, offset)
+		if n < len(p) {
 			return io.EOF
 		}
 		return nil
@@ -182,7 +183,8 @@ func (f *memoryFile) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = f.use(f.mount.change, func() error {
 		room := f.inode.visible.size + f.mount.memory.freeBytes() - offset
 		n = int(max(0, min(int64(len(p)), room)))
-		if f.inode.write(p[:n], offset); n < len(p) {
+		f.inode.write(p[:n], offset)
+		if n < len(p) {
 			return syscall.ENOSPC
 		}
 		return nil

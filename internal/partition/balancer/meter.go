@@ -70,7 +70,8 @@ func (m *Meter) Observe(reported Demand, elapsed time.Duration) {
 		m.average = m.average.Times(1 - weight).Plus(reported.Times(weight))
 		m.observed = min(m.observed+elapsed, smoothing)
 	}
-	if m.peakAge += elapsed; m.peakAge >= peakPeriod {
+	m.peakAge += elapsed
+	if m.peakAge >= peakPeriod {
 		m.earlierPeak, m.peak, m.peakAge = m.peak, 0, 0
 	}
 	m.peak = max(m.peak, m.average.Requests)

@@ -77,7 +77,8 @@ func (f *flush) write(ctx context.Context, discarded mask, pace pacer) error {
 func (f *flush) samplePut(key, value []byte) {
 	weight := int64(1)
 	if len(value) < alwaysSampledBytes {
-		if f.puts++; f.puts%putsPerSample != 0 {
+		f.puts++
+		if f.puts%putsPerSample != 0 {
 			return
 		}
 		weight = putsPerSample

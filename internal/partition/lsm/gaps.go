@@ -106,7 +106,8 @@ func (g *gapSet) fill(b Batch) {
 // replace puts gaps in place of those from first up to end. If that makes too
 // many it forgets the oldest, since a gap that is in use keeps being extended.
 func (g *gapSet) replace(first, end int, gaps ...gap) {
-	if g.gaps = slices.Replace(g.gaps, first, end, gaps...); len(g.gaps) <= maxGaps {
+	g.gaps = slices.Replace(g.gaps, first, end, gaps...)
+	if len(g.gaps) <= maxGaps {
 		return
 	}
 	oldest := 0

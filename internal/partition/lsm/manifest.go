@@ -138,7 +138,8 @@ func joinManifests(storage *sstable.Storage, bounds keys.Interval, encoded [][]b
 		if err != nil {
 			return nil, err
 		}
-		if m.bounds = m.bounds.Intersect(bounds); !m.bounds.Empty() {
+		m.bounds = m.bounds.Intersect(bounds)
+		if !m.bounds.Empty() {
 			manifests, depth = append(manifests, m), max(depth, len(m.runs))
 		}
 	}

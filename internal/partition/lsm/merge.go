@@ -139,7 +139,8 @@ func (c *runCursor) Seek(key []byte) bool {
 			c.Reset(c.ctx, w.table, w.Intersect(c.within).End, c.access)
 			c.open = true
 		}
-		if c.atStart = bytes.Compare(key, w.Start) <= 0; c.atStart {
+		c.atStart = bytes.Compare(key, w.Start) <= 0
+		if c.atStart {
 			key = w.Start
 		}
 		if c.Cursor.Seek(key) {
@@ -151,7 +152,8 @@ func (c *runCursor) Seek(key []byte) bool {
 }
 
 func (c *runCursor) Next() bool {
-	if c.atStart = false; c.Cursor.Next() {
+	c.atStart = false
+	if c.Cursor.Next() {
 		return true
 	}
 	c.leaveWindow()

@@ -20,7 +20,8 @@ type pacer struct {
 
 // step accounts for one row. It fails soon after ctx ends.
 func (p *pacer) step(ctx context.Context, copiedBytes int) error {
-	if p.workBytes += rowWorkBytes + copiedBytes; p.workBytes < sliceWorkBytes {
+	p.workBytes += rowWorkBytes + copiedBytes
+	if p.workBytes < sliceWorkBytes {
 		return nil
 	}
 	p.workBytes = 0

@@ -88,7 +88,8 @@ func (r run) replace(within keys.Interval, others []*window) run {
 		windows = appendClipped(windows, rest[0], keys.Interval{End: within.Start})
 	}
 	windows = append(windows, others...)
-	if rest = from(rest, within.End); len(rest) > 0 && len(within.End) > 0 {
+	rest = from(rest, within.End)
+	if len(rest) > 0 && len(within.End) > 0 {
 		windows = append(appendClipped(windows, rest[0], keys.Interval{Start: within.End}), rest[1:]...)
 	}
 	r.windows = windows

@@ -125,7 +125,8 @@ func (it *Iterator) Next() bool {
 		m.seek(it.target)
 	}
 	it.mustSeek = false
-	if it.onRow = it.settle(); !it.onRow {
+	it.onRow = it.settle()
+	if !it.onRow {
 		m.heads = m.heads[:0]
 	}
 	return it.onRow
@@ -143,7 +144,8 @@ func (it *Iterator) settle() bool {
 			tombstones = 0
 			continue
 		}
-		if m.err = it.pacer.step(it.snapshot.ctx, 0); m.value() != nil {
+		m.err = it.pacer.step(it.snapshot.ctx, 0)
+		if m.value() != nil {
 			return m.err == nil
 		}
 		if tombstones%minGapTombstones == 0 && it.leapGap(tombstones > 0) {

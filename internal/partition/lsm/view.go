@@ -28,7 +28,8 @@ func newLayout(runs []run) *layout {
 	for _, r := range runs {
 		// A run that a compaction has emptied may have been charged with garbage
 		// meanwhile, whose rows are now in the next older run.
-		if orphanedBytes += r.deadBytes; len(r.windows) == 0 {
+		orphanedBytes += r.deadBytes
+		if len(r.windows) == 0 {
 			continue
 		}
 		r.deadBytes, orphanedBytes = orphanedBytes, 0

@@ -28,7 +28,8 @@ func (w *runWriter) add(key, value []byte, warm bool) error {
 	if w.builder.Empty() {
 		w.firstKey = bytes.Clone(key)
 	}
-	if w.builder.Add(key, value, warm); w.builder.Bytes() < w.tree.tableBytes {
+	w.builder.Add(key, value, warm)
+	if w.builder.Bytes() < w.tree.tableBytes {
 		return nil
 	}
 	return w.endTable()

@@ -72,7 +72,8 @@ func (p *publisher) stage(change []partition.Route) uint64 {
 // once, or when the pause after the last broadcast is over.
 func (p *publisher) publish(through uint64) {
 	p.mu.Lock()
-	if p.durable = max(p.durable, through); p.pausing || p.durable == p.published {
+	p.durable = max(p.durable, through)
+	if p.pausing || p.durable == p.published {
 		p.mu.Unlock()
 		return
 	}
@@ -86,7 +87,8 @@ func (p *publisher) publish(through uint64) {
 	clear(p.updates)
 	watches, update := p.watches, p.updateFrom(before)
 	p.watches = nil
-	if p.pausing = len(watches) > 0; p.pausing {
+	p.pausing = len(watches) > 0
+	if p.pausing {
 		time.AfterFunc(time.Duration(len(watches))*pausePerWatch, p.resume)
 	}
 	p.mu.Unlock()

@@ -27,7 +27,8 @@ const (
 
 // record notes an event for operators.
 func (m *Manager) record(event partition.Event) {
-	if event.Time = m.clock.at(time.Now()); event.Time == 0 {
+	event.Time = m.clock.at(time.Now())
+	if event.Time == 0 {
 		event.Time = m.WallClock().UnixNano()
 	}
 	m.events = append(m.events[max(0, len(m.events)+1-maxEvents):], event)

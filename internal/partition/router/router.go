@@ -100,7 +100,8 @@ func (r *Router) Execute(ctx context.Context, command *partition.Command, reques
 		if err := r.hold(ctx, expired, route, pause, err); err != nil {
 			return nil, err
 		}
-		if pause = min(2*pause, maxPause); route.isSuperseded() {
+		pause = min(2*pause, maxPause)
+		if route.isSuperseded() {
 			pause = firstPause
 		}
 		r.resent.Add(1)

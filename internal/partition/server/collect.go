@@ -145,7 +145,8 @@ func (r *Range) collect(ctx context.Context) error {
 		defer r.mu.Unlock()
 		g := &r.garbage
 		g.referenced, g.discarded, g.restUntil, g.affordableAt = nil, nil, now+max(rest, minRest), now+rest
-		if g.hurryAt = written; !emptied {
+		g.hurryAt = written
+		if !emptied {
 			g.hurryAt += max(minChurnBytes, r.blobBytes.Load()/churnDivisor)
 		}
 		g.blobsTouched = g.blobsTouched || err != nil

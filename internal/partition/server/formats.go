@@ -97,7 +97,8 @@ func parseRow(stored []byte) (row partition.Row, err error) {
 			row.Spans = append(row.Spans, stream.ReadSpan(&r))
 		}
 	}
-	if row.Value = r.Rest(); r.Err() != nil {
+	row.Value = r.Rest()
+	if r.Err() != nil {
 		return partition.Row{}, rpc.Errorf(rpc.Corrupt, "a stored row is malformed")
 	}
 	return row, nil

@@ -202,7 +202,8 @@ func (t *tx) mayWrite(key []byte) bool {
 }
 
 func (t *tx) Discard(within keys.Interval) {
-	if within = within.Intersect(t.r.bounds); !within.Empty() && t.mayWrite(within.Start) {
+	within = within.Intersect(t.r.bounds)
+	if !within.Empty() && t.mayWrite(within.Start) {
 		t.record.batch.Discard(within)
 		t.discarded = append(t.discarded, keys.Interval{Start: bytes.Clone(within.Start), End: bytes.Clone(within.End)})
 		t.blobsTouched = true

@@ -58,9 +58,11 @@ func (p *pipe) take(b []byte) (n int, wait time.Duration, ended bool) {
 	wait = time.Until(p.heldUntil)
 	for wait <= 0 && n < len(b) && len(p.packets) > 0 {
 		next := &p.packets[0]
-		if wait = time.Until(next.arrival); wait <= 0 {
+		wait = time.Until(next.arrival)
+		if wait <= 0 {
 			copied := copy(b[n:], next.data)
-			if n, next.data = n+copied, next.data[copied:]; len(next.data) == 0 {
+			n, next.data = n+copied, next.data[copied:]
+			if len(next.data) == 0 {
 				p.packets = p.packets[1:]
 			}
 		}

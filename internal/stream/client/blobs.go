@@ -150,7 +150,8 @@ func (w *BlobWriter) allocateSpare(ctx context.Context) error {
 	w.mu.Unlock()
 	if closed {
 		return rpc.Errorf(rpc.NotOwner, "set %d is being released", w.set.owner.Set)
-	} else if stocked {
+	}
+	if stocked {
 		return nil
 	}
 	spare, err := w.set.allocate(ctx, stream.Blobs, standInFor)

@@ -114,7 +114,8 @@ func (c *Client) Hold(ctx context.Context, extents []stream.ExtentID) (release f
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for _, id := range extents {
-			if c.held[id] += by; c.held[id] == 0 {
+			c.held[id] += by
+			if c.held[id] == 0 {
 				delete(c.held, id)
 			}
 		}

@@ -117,7 +117,8 @@ func (l *Log) cut() {
 	}
 	l.set.client.counters.logBytes.Add(int64(len(l.filling)))
 	l.batches = append(l.batches, &batch{l.last, stream.AppendBlocks(nil, l.filling)})
-	if l.filling = l.filling[:0]; cap(l.filling) > batchTargetBytes {
+	l.filling = l.filling[:0]
+	if cap(l.filling) > batchTargetBytes {
 		l.filling = nil
 	}
 }

@@ -62,7 +62,8 @@ func (s *Set) readPayloads(extent stream.Extent) ([][]byte, error) {
 		offset += int64(len(blocks))
 		for len(blocks) > 0 {
 			part, last, rest, _ := stream.NextBlock(blocks) // wholeBlocks has checked it.
-			if blocks = rest; last && unfinished == nil {
+			blocks = rest
+			if last && unfinished == nil {
 				payloads = append(payloads, part)
 			} else if unfinished = append(unfinished, part...); last {
 				payloads, unfinished = append(payloads, unfinished), nil

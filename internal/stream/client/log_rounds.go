@@ -41,7 +41,8 @@ func (r *round) finishOne() {
 func (rs *rounds) enter(l *Log) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if rs.waiting = append(rs.waiting, l); len(rs.waiting) == 1 {
+	rs.waiting = append(rs.waiting, l)
+	if len(rs.waiting) == 1 {
 		rs.wake.Notify()
 	}
 }

@@ -91,7 +91,8 @@ func (l *Log) watch() {
 	}
 	l.startWatching()
 	oldest := t.flights[0]
-	if oldest.watched++; oldest.watched < minWatches {
+	oldest.watched++
+	if oldest.watched < minWatches {
 		return
 	}
 	late := oldest.answers == stream.Replicas-1 && time.Since(oldest.secondAt) > l.set.client.lastReplicaPatience()

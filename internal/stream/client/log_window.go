@@ -39,7 +39,8 @@ func (l *Log) leaveWindow(flights ...*flight) {
 	rs := &l.set.client.rounds
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if rs.windowBytes -= freed; len(rs.parked) > 0 {
+	rs.windowBytes -= freed
+	if len(rs.parked) > 0 {
 		rs.waiting, rs.parked = append(rs.parked, rs.waiting...), nil
 		rs.wake.Notify()
 	}

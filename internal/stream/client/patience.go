@@ -18,7 +18,8 @@ const (
 type recentWorst struct{ took, at atomic.Int64 }
 
 func (w *recentWorst) note(took, now time.Duration) {
-	if took = min(took, maxWorst); took > w.get(now) {
+	took = min(took, maxWorst)
+	if took > w.get(now) {
 		w.at.Store(int64(now))
 		w.took.Store(int64(took))
 	}

@@ -111,21 +111,24 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 			from.peer.Send(method, request.AppendTo(nil), nil, func(reply rpc.Reply, err error) {
 				results <- readResult{from, askedAt, reply.Keep(), err}
 			})
-			if asked++; asked == len(order) {
+			asked++
+			if asked == len(order) {
 				patience = readTimeout
 			}
 		}
 		result, ok := wait.Within(ctx, results, patience)
 		if !ok && (ctx.Err() != nil || asked == len(order)) {
 			return rpc.Errorf(rpc.Unavailable, "reading extent %d: no replica answered in time", request.Extent)
-		} else if !ok {
+		}
+		if !ok {
 			c.counters.hedgedReads.Add(1)
 			slow := order[asked-1]
 			c.roster.demote(slow.node, slow.peer.Silence(method.Lane) > demoteFor/2)
 			continue
 		}
 		answered++
-		if failure = result.err; failure != nil {
+		failure = result.err
+		if failure != nil {
 			c.roster.demote(result.from.node, false)
 		} else if failure = accept(result.stored); failure != nil {
 			go c.reportSuspect(result.from, request.Extent)

@@ -96,7 +96,8 @@ func (n *Node) concludeLocked(appends []pendingAppend, err error) {
 		} else {
 			r.end = r.length
 		}
-		if r.inFlight--; r.inFlight == 0 && !r.writable {
+		r.inFlight--
+		if r.inFlight == 0 && !r.writable {
 			n.drained.Broadcast()
 		}
 	}

@@ -35,7 +35,8 @@ func goodPrefix(stored []byte) (good, whole int) {
 		if err != nil {
 			break
 		}
-		if good = len(stored) - len(rest); last {
+		good = len(stored) - len(rest)
+		if last {
 			whole = good
 		}
 	}

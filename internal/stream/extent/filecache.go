@@ -234,7 +234,8 @@ func (c *fileCache) useLocked(f *file) disk.File {
 func (c *fileCache) release(f *file) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if f.users--; f.gone {
+	f.users--
+	if f.gone {
 		c.changed.Broadcast()
 	}
 }

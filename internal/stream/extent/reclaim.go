@@ -26,7 +26,8 @@ func (n *Node) reclaimJournal() {
 			n.failLocked(err)
 			n.mu.Unlock()
 			return
-		} else if err != nil && !disk.IsFull(err) && n.ctx.Err() == nil {
+		}
+		if err != nil && !disk.IsFull(err) && n.ctx.Err() == nil {
 			n.log.Warn("could not move replicas out of the journal", "error", err)
 		}
 	}

@@ -113,7 +113,8 @@ func (m *Manager) drop(c *change, chosen func(*extent) bool) {
 		} else {
 			c.links = true
 		}
-		if e.listings--; e.listings == 0 {
+		e.listings--
+		if e.listings == 0 {
 			m.condemn(e)
 		}
 		return true

@@ -61,13 +61,15 @@ func (c *creation) run(ctx context.Context) (nodes [stream.Replicas]*node, err e
 	for {
 		var created []*node
 		c.m.locked(func() {
-			if created = c.onePerRack(func(a *createAttempt) bool { return a.answered }); len(created) < stream.Replicas {
+			created = c.onePerRack(func(a *createAttempt) bool { return a.answered })
+			if len(created) < stream.Replicas {
 				err = c.askMore()
 			}
 		})
 		if err != nil {
 			return nodes, err
-		} else if len(created) >= stream.Replicas {
+		}
+		if len(created) >= stream.Replicas {
 			return [stream.Replicas]*node(created), nil
 		}
 		select {
@@ -110,7 +112,8 @@ func (c *creation) askMore() error {
 		covered = append(covered, n.Rack)
 	}
 	for _, a := range c.attempts {
-		if tried = append(tried, a.node); a.err == nil {
+		tried = append(tried, a.node)
+		if a.err == nil {
 			possible = possible.with(a.node.Rack)
 		}
 	}
@@ -153,7 +156,8 @@ func (c *creation) ask(a *createAttempt, peer *rpc.Peer) {
 	request := stream.CreateRequest{Manager: m.term.Epoch(), Kind: c.wishes.kind, Extents: []stream.ExtentID{c.id}}
 	_, err := command(m.term.Context(), createTimeout, peer, stream.Create, request)
 	m.locked(func() {
-		if a.answered, a.err = true, err; err != nil {
+		a.answered, a.err = true, err
+		if err != nil {
 			m.noteFailure(a.node, err)
 		}
 		if !m.creating[c.id] {

@@ -48,7 +48,8 @@ func (e *extent) slot(n *node) int { return slices.Index(e.nodes[:], n) }
 
 func (e *extent) health() (h health) {
 	for i, n := range e.nodes {
-		if h[i] = n.condition; e.broken[i] {
+		h[i] = n.condition
+		if e.broken[i] {
 			h[i] = broken
 		}
 	}

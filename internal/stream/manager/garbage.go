@@ -25,7 +25,8 @@ func (m *Manager) hold(ctx context.Context, ids []stream.ExtentID) (rpc.None, er
 	return rpc.None{}, m.decide(ctx, func() error {
 		for _, id := range ids {
 			if e := m.extents[id]; e != nil {
-				if m.heldUntil[e] = m.now + stream.HoldDuration; e.listings == 0 {
+				m.heldUntil[e] = m.now + stream.HoldDuration
+				if e.listings == 0 {
 					m.condemn(e)
 				}
 			}

@@ -65,7 +65,8 @@ func (h health) keeps(slot int) bool {
 // victim is the replica that a good copy in the given rack should replace: the
 // one in that rack, or else the worst. There is none if that one is worth keeping.
 func (h health) victim(racks [stream.Replicas]string, rack string) (slot int, ok bool) {
-	if slot = slices.Index(racks[:], rack); slot >= 0 {
+	slot = slices.Index(racks[:], rack)
+	if slot >= 0 {
 		return slot, !h.keeps(slot)
 	}
 	for i := range h {

@@ -92,7 +92,8 @@ func (m *Manager) restoreExtents(nodes []*node, extents []storedExtent) error {
 	m.extents = make(map[stream.ExtentID]*extent, len(extents))
 	for _, e := range extents {
 		for i, number := range e.nodeNumbers {
-			if e.nodes[i] = numbered[number]; e.nodes[i] == nil {
+			e.nodes[i] = numbered[number]
+			if e.nodes[i] == nil {
 				return fmt.Errorf("extent %d is on node number %d, of which there is no record", e.id, number)
 			}
 		}

@@ -198,7 +198,8 @@ func command[Request, Response any](
 func (m *Manager) due(schedule map[*extent]time.Duration, limit int) (extents []*extent) {
 	for e, at := range schedule {
 		if at <= m.now {
-			if extents = append(extents, e); len(extents) == limit {
+			extents = append(extents, e)
+			if len(extents) == limit {
 				break
 			}
 		}

@@ -218,7 +218,8 @@ func (m *Manager) countRacks(qualifies func(*node) bool) int {
 	var found racks
 	for _, n := range m.nodes {
 		if qualifies(n) {
-			if found = found.with(n.Rack); len(found) == stream.Replicas {
+			found = found.with(n.Rack)
+			if len(found) == stream.Replicas {
 				break
 			}
 		}
@@ -242,7 +243,8 @@ func (m *Manager) outOfSpace() bool {
 
 func (m *Manager) reviewSpace() {
 	wasFull := m.full
-	if m.full = m.outOfSpace(); m.full && !wasFull {
+	m.full = m.outOfSpace()
+	if m.full && !wasFull {
 		m.announce("the cluster is full: fewer than three racks have room; delete data or add nodes")
 	} else if wasFull && !m.full {
 		m.announce("the cluster is no longer full")

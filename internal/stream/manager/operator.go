@@ -62,7 +62,8 @@ func (m *Manager) drain(ctx context.Context, selection stream.Selection) (rpc.No
 		for _, n := range nodes {
 			if !n.staying() {
 				return rpc.Errorf(rpc.Invalid, "node %s is %v; undrain it first to keep it", n.ID, n.duty)
-			} else if n.present() && n.boot == 0 {
+			}
+			if n.present() && n.boot == 0 {
 				return rpc.Errorf(rpc.Unavailable, "node %s has yet to report to this manager; try again", n.ID)
 			}
 		}

@@ -27,7 +27,8 @@ func SealRule(reports []stream.FenceReport) (r Ruling, ok bool) {
 		acknowledged = max(acknowledged, report.Acknowledged)
 		switch report.Standing {
 		case stream.Continuous:
-			if continuous++; continuous == 1 || report.Length < shortestContinuous {
+			continuous++
+			if continuous == 1 || report.Length < shortestContinuous {
 				shortestContinuous = report.Length
 			}
 		case stream.Restarted:
@@ -52,7 +53,8 @@ func SealRule(reports []stream.FenceReport) (r Ruling, ok bool) {
 			copies++
 		}
 	}
-	if r.Doubtful = r.Length > acknowledged && copies < stream.Replicas; r.Doubtful {
+	r.Doubtful = r.Length > acknowledged && copies < stream.Replicas
+	if r.Doubtful {
 		r.acknowledged = acknowledged
 	}
 	r.lone = r.Doubtful && copies == 1

@@ -166,7 +166,8 @@ func (m *Manager) Relink(from []stream.Owner, to []stream.SetID, also ...coordin
 	sortExtents(extents)
 	extents = slices.Compact(extents)
 	for _, e := range extents {
-		if e.listings += int32(len(to)); e.listings == 0 {
+		e.listings += int32(len(to))
+		if e.listings == 0 {
 			m.condemn(e)
 		}
 	}

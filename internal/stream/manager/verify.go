@@ -47,7 +47,8 @@ func (m *Manager) verify(ctx context.Context, _ rpc.None) (result stream.Verific
 			m.inspect(ctx, readings)
 			m.locked(func() { again = append(again, m.conclude(readings, round == maxVerifyRounds, &result)...) })
 		}
-		if ids, again = again, nil; len(ids) > 0 && wait.Sleep(ctx, verifyPause) != nil {
+		ids, again = again, nil
+		if len(ids) > 0 && wait.Sleep(ctx, verifyPause) != nil {
 			break
 		}
 	}
@@ -188,7 +189,8 @@ func (r *reading) flaws() (flaws [stream.Replicas]flaw) {
 	}
 	for i, found := range r.found {
 		if len(votes) > 1 && flaws[i] == flawless && votes[found.Digest] == 1 {
-			if flaws[i] = disputed; len(votes) < voters {
+			flaws[i] = disputed
+			if len(votes) < voters {
 				flaws[i] = corrupt
 			}
 		}
@@ -209,7 +211,8 @@ func count(result *stream.Verification, r *reading, flaws [stream.Replicas]flaw)
 	result.ChecksumMismatch += ifAny(disputed, corrupt)
 	var in racks
 	for i, member := range r.record.Replicas {
-		if in = in.with(member.Rack); flaws[i] != flawless && len(result.Problems) < maxProblems {
+		in = in.with(member.Rack)
+		if flaws[i] != flawless && len(result.Problems) < maxProblems {
 			result.Problems = append(result.Problems, fmt.Sprintf("the replica of extent %d on %s %v", r.record.ID, member.ID, flaws[i]))
 		}
 	}

@@ -29,14 +29,16 @@ func (t *Table) Cursor(seq uint64, onePartition bool) Cursor {
 // Seek moves to the first key at or after key, and reports whether there is one.
 func (c *Cursor) Seek(key []byte) bool {
 	t, boundary := c.table, keys.Boundary(key)
-	if c.partition = t.find(&t.partitions, boundary, xxh3.Hash(boundary)); c.partition != nil {
+	c.partition = t.find(&t.partitions, boundary, xxh3.Hash(boundary))
+	if c.partition != nil {
 		return c.settle(t.seek(t.rowsOf(c.partition), key, len(boundary)))
 	}
 	if c.onePartition {
 		return false
 	}
 	// The partition key itself may be being added, and its rows may be below key.
-	if c.partition = t.seek(t.head[:], boundary, 0); c.partition == nil {
+	c.partition = t.seek(t.head[:], boundary, 0)
+	if c.partition == nil {
 		return false
 	}
 	return c.settle(t.seek(t.rowsOf(c.partition), key, 0))
@@ -50,14 +52,16 @@ func (c *Cursor) settle(row node) bool {
 	t := c.table
 	for {
 		for ; row != nil; row = t.node(row.link(0)) {
-			if c.row, c.version = row, t.versionAt(row, c.seq); c.version != nil {
+			c.row, c.version = row, t.versionAt(row, c.seq)
+			if c.version != nil {
 				return true
 			}
 		}
 		if c.onePartition {
 			return false
 		}
-		if c.partition = t.node(c.partition.link(0)); c.partition == nil {
+		c.partition = t.node(c.partition.link(0))
+		if c.partition == nil {
 			return false
 		}
 		row = t.node(t.rowsOf(c.partition).link(0))

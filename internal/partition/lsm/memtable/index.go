@@ -37,7 +37,8 @@ func (x *hashIndex) add(hash uint64, node address) {
 	if node > addressMask {
 		panic("memtable: more nodes than the index can address")
 	}
-	if x.used++; 2*x.used > x.size() {
+	x.used++
+	if 2*x.used > x.size() {
 		x.resize(2 * x.size())
 	}
 	place(*x.slots.Load(), hash&^addressMask|uint64(node))

@@ -141,7 +141,8 @@ func (c *Cursor) nextBlock() bool {
 	if c.blockNumber+1 == c.section.len() && !c.enterSection(c.sectionNumber+1) {
 		return false
 	}
-	if c.blockNumber++; !c.section.reaches(c.blockNumber, c.end) {
+	c.blockNumber++
+	if !c.section.reaches(c.blockNumber, c.end) {
 		return false
 	}
 	var block []byte
@@ -156,7 +157,8 @@ func (c *Cursor) fetch(s *section, i int) (block []byte, err error) {
 	} else {
 		block = s.blockFrom(i, s.blocks[i].Get(cache.Data))
 	}
-	if c.cached = block != nil; c.cached {
+	c.cached = block != nil
+	if c.cached {
 		return block, nil
 	}
 	if !c.access.Bulk && c.readAheadBytes == 0 {

@@ -59,7 +59,8 @@ func (b *Batch) Len() int { return len(b.buffer) }
 
 // Reset empties the batch.
 func (b *Batch) Reset() {
-	if b.buffer = b.buffer[:0]; cap(b.buffer) > maxKeptBytes {
+	b.buffer = b.buffer[:0]
+	if cap(b.buffer) > maxKeptBytes {
 		b.buffer = nil
 	}
 }
