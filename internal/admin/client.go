@@ -12,6 +12,7 @@ import (
 	"strake/internal/certs"
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
@@ -135,4 +136,14 @@ func ExplainLeaderless(states []CoordinatorState) string {
 		reasons[i] = fmt.Sprintf("%s (%s)", strings.Join(holders[reason], ", "), reason)
 	}
 	return strings.Join(reasons, "; ")
+}
+
+// ask calls a procedure that is safe to repeat, through any change of leader.
+func ask[Request, Response any](ctx context.Context, c *Client, p rpc.Procedure[Request, Response], request Request) (Response, error) {
+	for {
+		response, err := p.Call(ctx, c.Leader, request)
+		if rpc.CodeOf(err) != rpc.Unknown || wait.Sleep(ctx, retryPause) != nil {
+			return response, err
+		}
+	}
 }

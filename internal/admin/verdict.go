@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -149,7 +148,8 @@ func nodesDown(s *Status) string {
 	down, size := map[string][]string{}, map[string]int{}
 	for _, n := range s.Nodes {
 		if n.IsStorage() && !n.IsRemoved() {
-			if size[n.Rack]++; n.State != Up {
+			size[n.Rack]++
+			if n.State != Up {
 				down[n.Rack] = append(down[n.Rack], n.ID)
 			}
 		}
@@ -219,7 +219,8 @@ func clocksOff(s *Status) string {
 func sentence(names []string, one, many string) string {
 	if len(names) == 0 {
 		return ""
-	} else if len(names) > maxNamed+1 {
+	}
+	if len(names) > maxNamed+1 {
 		names = append(names[:maxNamed:maxNamed], humanize.Comma(int64(len(names)-maxNamed))+" more")
 	}
 	return fmt.Sprintf(english.PluralWord(len(names), one, many), english.WordSeries(names, "and"))
@@ -227,38 +228,4 @@ func sentence(names []string, one, many string) string {
 
 func count[N int | int64](n N, one, many string) string {
 	return humanize.Comma(int64(n)) + " " + english.PluralWord(int(n), one, many)
-}
-
-// Repair is stream.RepairProgress with names for JSON, and the time left.
-type Repair struct {
-	Copying        int64 `json:"copying"`
-	BytesLeft      int64 `json:"bytes_left"`
-	BytesPerSecond int64 `json:"bytes_per_second"`
-	SecondsLeft    int64 `json:"seconds_left"` // 0 if there is no rate to go by.
-}
-
-func describeRepair(p stream.RepairProgress) Repair {
-	r := Repair{Copying: p.Copying, BytesLeft: p.BytesLeft, BytesPerSecond: p.BytesPerSecond}
-	if p.BytesLeft > 0 && p.BytesPerSecond > 0 {
-		r.SecondsLeft = cmp.Or(p.BytesLeft/p.BytesPerSecond, 1)
-	}
-	return r
-}
-
-func (r Repair) String() string {
-	text := humanize.IBytes(uint64(r.BytesLeft)) + " to copy"
-	if r.SecondsLeft > 0 {
-		text += " in about " + roughly(r.SecondsLeft)
-	}
-	return text
-}
-
-func roughly(seconds int64) string {
-	switch {
-	case seconds < 100:
-		return fmt.Sprint(seconds, " s")
-	case seconds < 100*60:
-		return fmt.Sprint((seconds+30)/60, " min")
-	}
-	return fmt.Sprint((seconds+1800)/3600, " h")
 }

@@ -139,7 +139,8 @@ func (p *process) runParts(ctx, hurry context.Context) (err error) {
 	case <-ctx.Done():
 		p.log.Info("stopping")
 	}
-	if p.stopping.Store(true); err == nil && hurry.Err() == nil {
+	p.stopping.Store(true)
+	if err == nil && hurry.Err() == nil {
 		p.handOver(hurry)
 	}
 	allStopped := make(chan struct{})

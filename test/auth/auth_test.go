@@ -54,7 +54,8 @@ func must[T any](result T, err error) T {
 func statusOf(_ any, err error) int {
 	if refusal, ok := errors.AsType[*azcore.ResponseError](err); ok {
 		return refusal.StatusCode
-	} else if err != nil {
+	}
+	if err != nil {
 		panic(err)
 	}
 	return 0

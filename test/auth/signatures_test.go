@@ -189,7 +189,8 @@ func testAStoredPolicyCanBeRevoked(f *fixture) {
 	for _, a := range []api{f.queueAPI(), f.tableAPI()} {
 		f.sweep(a, "revoked", name, a.sign(byPolicy), nothing)
 	}
-	if f.awaitStatus("the policy to be gone everywhere", http.StatusForbidden, func() int { return peekVia(other) }); time.Since(start) > 30*time.Second {
+	f.awaitStatus("the policy to be gone everywhere", http.StatusForbidden, func() int { return peekVia(other) })
+	if time.Since(start) > 30*time.Second {
 		f.Errorf("the policy lasted another %s", time.Since(start))
 	}
 }

@@ -87,7 +87,8 @@ func testASourceMayBeAtAnotherAccountsHost(f *fixture) {
 		request.Host = f.cluster.Account + domain
 		request.Header.Set("x-ms-copy-source", "http://"+source+"/"+f.name+"/source?"+signature)
 		response := must(f.HTTP.Do(request))
-		if response.Body.Close(); response.StatusCode != want {
+		response.Body.Close()
+		if response.StatusCode != want {
 			f.Errorf("copying from %s gave %s", source, response.Status)
 		}
 	}

@@ -297,7 +297,8 @@ func TestFailover(t *testing.T) {
 		}
 		t.Logf("%s after the leader was %s, another answered", time.Since(began).Round(time.Millisecond), name)
 		ledger.Record()
-		if c.Resume(leader); c.PID(leader) == 0 {
+		c.Resume(leader)
+		if c.PID(leader) == 0 {
 			c.StartNodes(leader)
 		}
 	}

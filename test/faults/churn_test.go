@@ -40,7 +40,8 @@ func diskUse(c *cluster.Cluster) (size, journals uint64) {
 	for _, n := range c.With(admin.Extent) {
 		_ = filepath.Walk(n.DataDir, func(path string, info fs.FileInfo, err error) error {
 			if err == nil && info.Mode().IsRegular() { // Files come and go meanwhile.
-				if size += uint64(info.Size()); filepath.Base(filepath.Dir(path)) == "journal" {
+				size += uint64(info.Size())
+				if filepath.Base(filepath.Dir(path)) == "journal" {
 					journals += uint64(info.Size())
 				}
 			}

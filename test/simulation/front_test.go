@@ -113,7 +113,8 @@ func (f *front) read(ctx context.Context, ledger int, o order) (view, error) {
 func (f *front) write(ctx context.Context, ledger int, o order) (view, error) {
 	h := &f.c.history
 	a := h.beginWrite(ledger)
-	if o.Write = a.write; o.BlobBytes > 0 {
+	o.Write = a.write
+	if o.BlobBytes > 0 {
 		o.Blob = a.write
 	}
 	v, refused, err := f.run(ctx, writeLedger, ledger, o)

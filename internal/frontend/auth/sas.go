@@ -98,7 +98,8 @@ func readServiceToken(r *rest.Request, version string) (*token, []string, error)
 	var err error
 	switch r.Service {
 	case rest.Blob:
-		if tail, err = t.readBlobFields(r, version); t.oneObject {
+		tail, err = t.readBlobFields(r, version)
+		if t.oneObject {
 			signedPath = r.Path
 		} else if err == nil && r.Query("sr") == "d" {
 			signedPath, err = signedDirectory(r)
@@ -138,7 +139,8 @@ func (t *token) readBlobFields(r *rest.Request, version string) (lines []string,
 	if version >= overridesSince {
 		for _, o := range overridable {
 			value := r.Query(o.parameter)
-			if lines = append(lines, value); value != "" {
+			lines = append(lines, value)
+			if value != "" {
 				t.overrides = append(t.overrides, rest.Field{Name: o.header, Value: value})
 			}
 		}

@@ -111,7 +111,8 @@ func appendPart(b []byte, boundary, id string, w *rest.Response) []byte {
 	if id != "" {
 		b = append(b, "Content-ID: "+id+"\r\n"...)
 	}
-	if b = w.AppendMessage(append(b, "\r\n"...)); len(w.Body) > 0 {
+	b = w.AppendMessage(append(b, "\r\n"...))
+	if len(w.Body) > 0 {
 		b = append(b, "\r\n"...)
 	}
 	return b

@@ -61,7 +61,8 @@ func (c *call) includes(known ...string) []string {
 			continue
 		}
 		for value := range strings.SplitSeq(strings.ToLower(p.Value), ",") {
-			if values = append(values, value); !slices.Contains(known, value) {
+			values = append(values, value)
+			if !slices.Contains(known, value) {
 				c.reject(rest.InvalidQuery("include", p.Value))
 			}
 		}

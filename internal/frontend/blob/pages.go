@@ -56,7 +56,8 @@ func (c *call) putPage() error {
 		return c.answer(http.StatusCreated, receipt, err)
 	}
 	if action == "clear" {
-		if c.noBody(); c.invalid != nil {
+		c.noBody()
+		if c.invalid != nil {
 			return c.invalid
 		}
 		return commit(blob.Body{})
@@ -87,7 +88,8 @@ func (c *call) getPageRanges() error {
 		within = resumed(within, marker)
 	}
 	paged := limit > 0
-	if limit = min(limit, maxPageResults); !paged {
+	limit = min(limit, maxPageResults)
+	if !paged {
 		limit = maxUnpagedResults
 	}
 	list, err := c.gatherPageRanges(snapshot, previous, within, k, int(limit))

@@ -14,7 +14,6 @@ import (
 	"context"
 	"io"
 	"net/netip"
-	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -65,13 +64,11 @@ type Request struct {
 	ctx      context.Context
 	body     io.Reader
 	reserved int64
-	applied  bool
 
 	accountInHost bool
 }
 
-// NewRequest makes a request without a body that came by no connection, such as
-// one that a client is about to sign.
+// NewRequest makes a request without a body that came by no connection, for tests.
 func NewRequest(ctx context.Context, service Kind, method, target string, headers ...Field) (*Request, error) {
 	r := &Request{Service: service, Method: method, Version: LatestVersion, Headers: headers, ctx: ctx, body: bytes.NewReader(nil)}
 	return r, r.parse(target, "")
@@ -169,61 +166,3 @@ func (r *Request) Renew() context.Context {
 // FreshContext returns a context with a full time limit. Any goroutine may call
 // it, until the response has been sent.
 func (r *Request) FreshContext() context.Context { return r.server.deadlines.at(time.Now()) }
-
-// MarkApplied records that the request has had a visible effect. From then on
-// any failure is reported as an unknown outcome.
-func (r *Request) MarkApplied() { r.applied = true }
-
-// Subrequest parses one HTTP message from a batch. It comes from the same peer
-// and lies in the same account, whether or not its path starts with that.
-func (r *Request) Subrequest(message []byte) (*Request, error) {
-	head, body := cutHead(message)
-	line, headers, _ := strings.Cut(string(head), "\n")
-	method, target, _ := strings.Cut(strings.TrimSuffix(line, "\r"), " ")
-	protocol := strings.LastIndex(target, " HTTP/1.")
-	if method == "" || protocol < 0 {
-		return nil, Fail("InvalidInput", "A part of the batch is not an HTTP request.")
-	}
-	sub := r.child(method)
-	if err := sub.parse(target[:protocol], headers); err != nil {
-		return nil, err
-	}
-	if sub.Account != r.Account || r.accountInHost {
-		path, _ := url.PathUnescape(sub.RawPath[1:]) // It has just been parsed.
-		sub.Account, sub.Path = r.Account, path
-	}
-	if n, err := strconv.Atoi(sub.Header("Content-Length")); err == nil && n >= 0 && n < len(body) {
-		body = body[:n]
-	}
-	sub.body, sub.ContentLength = bytes.NewReader(body), int64(len(body))
-	return sub, nil
-}
-
-// Source returns the GET that the same peer would make of a URL, such as the
-// source of a copy, with only the credentials that the URL itself holds. The
-// URL's host becomes its Host header, and is the caller's to check.
-func (r *Request) Source(address string) (*Request, error) {
-	source := r.child("GET")
-	source.body = bytes.NewReader(nil)
-	source.Headers = []Field{{"Host", authority(address)}}
-	return source, source.parse(address, "")
-}
-
-func (r *Request) child(method string) *Request {
-	return &Request{
-		Service: r.Service, Method: method, Version: r.Version, ID: r.ID,
-		Peer: r.Peer, TLS: r.TLS, server: r.server, parent: r, ctx: r.ctx,
-	}
-}
-
-// cutHead divides a message at its first blank line, if it has one.
-func cutHead(message []byte) (head, body []byte) {
-	for rest := message; len(rest) > 0; {
-		line, after, _ := bytes.Cut(rest, []byte("\n"))
-		if len(line) == 0 || len(line) == 1 && line[0] == '\r' {
-			return message[:len(message)-len(rest)], after
-		}
-		rest = after
-	}
-	return message, nil
-}

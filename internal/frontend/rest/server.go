@@ -146,7 +146,8 @@ func (s *Server) serve(service *Service, counters *counters, c *fasthttp.Request
 		s.strangers.remove(conn)
 	}
 	s.answer(service, w, r, head[methodEnd:targetEnd], head[targetEnd:])
-	if conn.known = conn.known || r.Signed; !conn.known {
+	conn.known = conn.known || r.Signed
+	if !conn.known {
 		s.strangers.add(conn)
 	}
 	x.upload.discardRest()

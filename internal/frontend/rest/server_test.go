@@ -108,27 +108,22 @@ func TestPathsAndHeadersArriveAsSent(t *testing.T) {
 
 func TestWhatAClientIsTold(t *testing.T) {
 	for name, tc := range map[string]struct {
-		err     error
-		applied bool
-		status  int
-		code    string
+		err    error
+		status int
+		code   string
 	}{
-		"refusal":                  {&partition.Refusal{Code: "ResourceNotFound"}, false, 404, "ResourceNotFound"},
-		"not applied":              {rpc.Errorf(rpc.NotOwner, "secret"), false, 503, "ServerBusy"},
-		"full":                     {rpc.Errorf(rpc.Full, "secret"), false, 503, "ServerBusy"},
-		"unknown outcome":          {rpc.Errorf(rpc.Unknown, "secret"), false, 500, "OperationTimedOut"},
-		"out of time":              {context.DeadlineExceeded, false, 500, "OperationTimedOut"},
-		"unclassified":             {errors.New("secret"), false, 500, "InternalError"},
-		"unknown code":             {Fail("Novel", ""), false, 500, "InternalError"},
-		"busy after a first step":  {rpc.Errorf(rpc.Busy, "secret"), true, 500, "OperationTimedOut"},
-		"refused after first step": {Fail("ConditionNotMet", ""), true, 500, "OperationTimedOut"},
-		"panic":                    {nil, false, 500, "InternalError"},
+		"refusal":         {&partition.Refusal{Code: "ResourceNotFound"}, 404, "ResourceNotFound"},
+		"not applied":     {rpc.Errorf(rpc.NotOwner, "secret"), 503, "ServerBusy"},
+		"full":            {rpc.Errorf(rpc.Full, "secret"), 503, "ServerBusy"},
+		"unknown outcome": {rpc.Errorf(rpc.Unknown, "secret"), 500, "OperationTimedOut"},
+		"out of time":     {context.DeadlineExceeded, 500, "OperationTimedOut"},
+		"unclassified":    {errors.New("secret"), 500, "InternalError"},
+		"unknown code":    {Fail("Novel", ""), 500, "InternalError"},
+		"panic":           {nil, 500, "InternalError"},
 	} {
 		for kind, document := range map[Kind]string{Queue: "<Code>%s</Code>", Table: `{"odata.error":{"code":"%s"`} {
-			c := serve(t, kind, func(w *Response, r *Request) error {
-				if w.SetHeader("Dropped", "1"); tc.applied {
-					r.MarkApplied()
-				}
+			c := serve(t, kind, func(w *Response, _ *Request) error {
+				w.SetHeader("Dropped", "1")
 				if tc.err == nil {
 					panic("secret")
 				}

@@ -59,9 +59,6 @@ func (s *Server) handle(service *Service, w *Response, r *Request) (err error) {
 
 func (s *Server) fail(service *Service, w *Response, r *Request, err error) {
 	e := service.Codes.Explain(err)
-	if r.applied && e.Status != http.StatusInternalServerError {
-		e = service.Codes.Explain(Fail("OperationTimedOut", ""))
-	}
 	// The query stays out of the log, since it may hold a signature.
 	if e.Status >= http.StatusInternalServerError && s.logLimit.Allow() {
 		s.log.Warn("request failed", "request_id", r.ID, "service", r.Service, "method", r.Method,

@@ -1,0 +1,104 @@
+package admin
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"strake/internal/coordinator"
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/stream"
+)
+
+// Describe joins the managers' accounts into a status, which has no verdict yet.
+func Describe(nodes []Node, roster coordinator.Roster, streams stream.ClusterStatus, partitions partition.ClusterStatus) *Status {
+	return &Status{
+		Nodes: describeNodes(nodes, roster, streams.Nodes, partitions.Servers), Ranges: DescribeRanges(partitions.Ranges),
+		Extents: ExtentCounts(streams.Extents), Repair: describeRepair(streams.Repair), Balancing: partitions.Balancing,
+		Streams: streams, Partitions: partitions,
+	}
+}
+
+// DescribeRanges puts the manager's account of ranges in the form that operators see.
+func DescribeRanges(ranges []partition.RangeStatus) []RangeStatus {
+	described := make([]RangeStatus, len(ranges))
+	for i, r := range ranges {
+		described[i] = RangeStatus{
+			ID: strconv.FormatUint(uint64(r.ID), 10), Start: keys.Format(r.Bounds.Start), End: keys.Format(r.Bounds.End),
+			Owner: r.Owner.ID, Epoch: uint64(r.Epoch), State: r.Condition,
+			RequestsPerSecond: r.RequestsPerSecond, RowBytes: r.RowBytes, BlobBytes: r.BlobBytes,
+		}
+	}
+	return described
+}
+
+// describeNodes lists the described nodes and any others that a manager knows.
+// A node comes out Up if no manager has anything against it.
+func describeNodes(described []Node, roster coordinator.Roster, disks []stream.NodeStatus, servers []partition.ServerStatus) []NodeStatus {
+	c := census{byID: map[string]*NodeStatus{}, rolesUp: map[string][]Role{}}
+	for _, n := range described {
+		for _, role := range n.Roles {
+			c.note(coordinator.Member{ID: n.ID, Rack: n.Rack, Addr: n.Addr}, role, role == Frontend) // No manager hears from front-ends.
+		}
+	}
+	for _, seat := range roster.Seats {
+		c.note(coordinator.Member{ID: seat.ID, Addr: seat.Addr}, Coordinator, true)
+	}
+	for _, server := range servers {
+		n := c.note(server.Node, Partition, server.Up)
+		n.Ranges, n.RequestsPerSecond = server.Ranges, server.RequestsPerSecond
+		if server.Drained {
+			n.Duty = stream.Draining.String()
+		}
+	}
+	for _, disk := range disks {
+		n := c.note(disk.Node, Extent, disk.Up)
+		n.Replicas, n.UsedBytes, n.FreeBytes = disk.Replicas, disk.UsedBytes, disk.FreeBytes
+		if disk.Duty != stream.Serving {
+			n.Duty = disk.Duty.String()
+		}
+		if disk.Failed {
+			n.Note = "its disk has failed, and takes no writes until the node restarts"
+		} else if disk.Full {
+			n.Note = "its disk is full"
+		}
+	}
+	return c.nodes()
+}
+
+// census gathers what is known of each node, role by role.
+type census struct {
+	order   []*NodeStatus
+	byID    map[string]*NodeStatus
+	rolesUp map[string][]Role
+}
+
+// note records that member plays role, and returns its entry.
+func (c *census) note(member coordinator.Member, role Role, up bool) *NodeStatus {
+	n := c.byID[member.ID]
+	if n == nil {
+		n = &NodeStatus{ID: member.ID, State: Up, Duty: stream.Serving.String()}
+		c.byID[member.ID], c.order = n, append(c.order, n)
+	}
+	n.Rack, n.Addr = cmp.Or(member.Rack, n.Rack), cmp.Or(member.Addr, n.Addr)
+	if !slices.Contains(n.Roles, role) {
+		n.Roles = append(n.Roles, role)
+	}
+	if up {
+		c.rolesUp[n.ID] = append(c.rolesUp[n.ID], role)
+	}
+	return n
+}
+
+// nodes lists them in the order of their first mention. One is down unless all its roles are up.
+func (c *census) nodes() []NodeStatus {
+	nodes := make([]NodeStatus, len(c.order))
+	for i, n := range c.order {
+		if slices.ContainsFunc(n.Roles, func(role Role) bool { return !slices.Contains(c.rolesUp[n.ID], role) }) {
+			n.State, n.Note = Down, cmp.Or(n.Note, "the managers do not hear from it, or it is still catching up")
+		}
+		nodes[i] = *n
+	}
+	return nodes
+}

@@ -1,0 +1,48 @@
+package admin
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/rpc"
+)
+
+// probeTimePerNode is added to probeTimeout for each node that is asked at once.
+const probeTimePerNode = 5 * time.Millisecond
+
+// AskHealth asks any node about itself.
+var AskHealth = rpc.Procedure[rpc.None, Health]{ID: 0x0601, Name: "node.health"}
+
+// Health is a node's own view of itself.
+type Health struct {
+	ID, Rack string
+	Roles    []Role
+	Version  string
+	Waiting  string                   // What some role has yet to do before it serves.
+	Traffic  map[rest.Kind]rest.Stats // Nil but on a front-end.
+}
+
+// probe asks those nodes that seem to be up whether they agree.
+func (c *Client) probe(ctx context.Context, nodes []NodeStatus) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout+time.Duration(len(nodes))*probeTimePerNode)
+	defer cancel()
+	var probing sync.WaitGroup
+	for i := range nodes {
+		if n := &nodes[i]; n.State == Up {
+			probing.Go(func() {
+				health, err := AskHealth.Call(ctx, c.Endpoint.Peer(n.Addr), rpc.None{})
+				if err != nil || health.ID != n.ID {
+					n.State, n.Note = Down, "it does not answer"
+					return
+				}
+				n.Rack, n.Roles, n.Version, n.Traffic = health.Rack, health.Roles, health.Version, health.Traffic
+				if health.Waiting != "" {
+					n.State, n.Note = Down, health.Waiting
+				}
+			})
+		}
+	}
+	probing.Wait()
+}

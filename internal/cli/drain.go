@@ -1,0 +1,149 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"strake/internal/admin"
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/wait"
+)
+
+// chosen is the storage nodes that a command is about.
+type chosen struct {
+	client    *admin.Client
+	selection stream.Selection
+	ids       []string
+	servers   []string // Those that serve partitions.
+	hasDisks  bool
+	progress  *progress
+}
+
+func onNodes(verb, short, outcome string, change func(context.Context, chosen) error) *cobra.Command {
+	cmd := &cobra.Command{Use: verb + " {NODE | --rack RACK}", Short: short, Args: cobra.MaximumNArgs(1)}
+	rack := cmd.Flags().String("rack", "", "every storage node of this rack")
+	return onCluster(cmd, func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		c := chosen{client: client, selection: stream.Selection{Node: strings.Join(args, ""), Rack: *rack}, progress: newProgress(cmd)}
+		if (c.selection.Node == "") == (c.selection.Rack == "") {
+			return fmt.Errorf("usage: %s", cmd.UseLine())
+		}
+		if err := c.resolve(cmd.Context()); err != nil {
+			return err
+		}
+		if err := change(cmd.Context(), c); err != nil {
+			return err
+		}
+		return report(cmd, map[string]any{"nodes": c.ids}, "%s: %s.", strings.Join(c.ids, ", "), outcome)
+	})
+}
+
+func (c *chosen) resolve(ctx context.Context) error {
+	status, err := c.client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	for _, n := range status.Nodes {
+		if selected := n.ID == c.selection.Node || n.Rack == c.selection.Rack; !selected || !n.IsStorage() {
+			continue
+		}
+		c.ids = append(c.ids, n.ID)
+		c.hasDisks = c.hasDisks || slices.Contains(n.Roles, admin.Extent)
+		if slices.Contains(n.Roles, admin.Partition) {
+			c.servers = append(c.servers, n.ID)
+		}
+	}
+	if len(c.ids) == 0 {
+		return fmt.Errorf("no storage node is called %q, or is in such a rack", c.selection.Node+c.selection.Rack)
+	}
+	return nil
+}
+
+func (c chosen) tellDisks(ctx context.Context, procedure rpc.Procedure[stream.Selection, rpc.None]) (err error) {
+	if c.hasDisks {
+		_, err = procedure.Call(ctx, c.client.Leader, c.selection)
+	}
+	return err
+}
+
+// vacate goes to the stream manager first, since that is who may refuse. It asks
+// all servers at once, so that none is handed the ranges of another.
+func (c chosen) vacate(ctx context.Context, disks rpc.Procedure[stream.Selection, rpc.None], untilRestart bool) error {
+	if err := c.tellDisks(ctx, disks); err != nil {
+		return err
+	}
+	failures := make(chan error, len(c.servers))
+	for _, id := range c.servers {
+		go func() {
+			_, err := partition.Drain.Call(ctx, c.client.Leader, partition.DrainRequest{Server: id, UntilRestart: untilRestart})
+			failures <- err
+		}()
+	}
+	var err error
+	for range c.servers {
+		err = errors.Join(err, <-failures)
+	}
+	return err
+}
+
+func drain(ctx context.Context, c chosen) error {
+	if err := c.vacate(ctx, stream.Drain, true); err != nil {
+		return err
+	}
+	return c.await(ctx, "open extents", func(n stream.NodeStatus) (int64, bool) { return n.OpenReplicas, n.OpenReplicas == 0 })
+}
+
+func remove(ctx context.Context, c chosen) error {
+	if err := c.vacate(ctx, stream.Remove, false); err != nil {
+		return err
+	}
+	return c.await(ctx, "replicas", func(n stream.NodeStatus) (int64, bool) { return n.Replicas, n.Duty == stream.Removed })
+}
+
+func undrain(ctx context.Context, c chosen) error {
+	err := c.tellDisks(ctx, stream.Undrain)
+	for _, id := range c.servers {
+		if err == nil {
+			_, err = partition.Undrain.Call(ctx, c.client.Leader, id)
+		}
+	}
+	return err
+}
+
+// await shows how much is left on the chosen disks until each is done. The
+// manager carries on if we are interrupted.
+func (c chosen) await(ctx context.Context, what string, measure func(stream.NodeStatus) (left int64, done bool)) error {
+	for {
+		status, err := c.client.Status(ctx)
+		if err != nil {
+			return err
+		}
+		total, allDone := int64(0), true
+		for _, n := range status.Streams.Nodes {
+			if !slices.Contains(c.ids, n.Node.ID) {
+				continue
+			} else if n.Duty == stream.Serving {
+				return fmt.Errorf("%s has restarted or been put back in service meanwhile", n.Node.ID)
+			}
+			left, done := measure(n)
+			total, allDone = total+left, allDone && done
+		}
+		if allDone {
+			return nil
+		}
+		if status.Repair.BytesLeft > 0 {
+			c.progress.say("%d %s to go; the cluster has %s", total, what, status.Repair)
+		} else {
+			c.progress.say("%d %s to go", total, what)
+		}
+		if err := wait.Sleep(ctx, progressInterval); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,153 @@
+package blob
+
+import (
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/object/blob"
+)
+
+const (
+	sourceHeader      = "x-ms-copy-source"
+	maxSourceURLBytes = 8 << 10
+)
+
+// source is a blob in this cluster that the caller has been allowed to read.
+type source struct {
+	ref        blob.Ref
+	snapshot   blob.Ticks
+	conditions blob.Conditions
+}
+
+// findSource resolves and authorizes the URL in x-ms-copy-source. It must have a
+// signature or be public unless, as for Copy Blob, the request's own credentials
+// may vouch for a source in the same account.
+func (c *call) findSource(vouch bool) (source, error) {
+	address := c.r.Header(sourceHeader)
+	r, err := c.r.Source(address)
+	if err != nil || r.Header("Host") == "" || len(address) > maxSourceURLBytes {
+		return source{}, rest.InvalidHeader(sourceHeader, withoutSignature(address))
+	}
+	if !c.inCluster(r) {
+		return source{}, rest.Fail("CannotVerifyCopySource", "Only a blob in this cluster can be a source.")
+	}
+	from := &call{service: c.service, r: r}
+	level, err := from.resolve()
+	s := source{ref: from.ref, snapshot: from.snapshot("snapshot"), conditions: c.conditionsIn(&sourceConditions)}
+	withTags := s.conditions.IfTags != "" || c.copiesTags()
+	switch {
+	case c.invalid != nil:
+		return s, c.invalid
+	case err != nil || level != onBlob || from.invalid != nil || r.Query("comp") != "":
+		return s, rest.InvalidHeader(sourceHeader, withoutSignature(address))
+	}
+	if err := refuseUnsupported(r); err != nil {
+		return s, err
+	}
+	if vouch && r.Account == c.r.Account && r.Query("sig") == "" {
+		if c.grant.Allow(keyHolder, "") == nil {
+			return s, nil
+		}
+		lent := *r
+		lent.Params = slices.Concat(r.Params, c.r.Params)
+		if c.authorizeSource(&lent, s, withTags) == nil {
+			return s, nil
+		}
+	}
+	return s, c.authorizeSource(r, s, withTags)
+}
+
+func (c *call) authorizeSource(r *rest.Request, s source, withTags bool) error {
+	grant, err := c.Auth.Authenticate(r)
+	if err == nil {
+		err = grant.Allow(readBlob, s.ref.Container.Name)
+	}
+	if err == nil && withTags {
+		err = grant.Allow(tagBlob, s.ref.Container.Name)
+	}
+	if rest.CodeOf(err) == "AuthenticationFailed" && r.Query("sig") == "" {
+		err = rest.Fail("NoAuthenticationInformation", "")
+	}
+	return sourceFailure(err)
+}
+
+// inCluster reports whether a request is for one of this cluster's Blob endpoints.
+func (c *call) inCluster(r *rest.Request) bool {
+	named := func(host string) bool { return canonicalHost(host) == canonicalHost(r.Header("Host")) }
+	return canonicalHost(r.SharedHost()) == canonicalHost(c.r.SharedHost()) || slices.ContainsFunc(c.Hosts, named)
+}
+
+// canonicalHost gives all the names of the loopback interface one spelling.
+func canonicalHost(host string) string {
+	name, port, err := net.SplitHostPort(strings.ToLower(host))
+	if err != nil {
+		return strings.ToLower(host)
+	}
+	if addr, err := netip.ParseAddr(name); err == nil && addr.IsLoopback() {
+		name = "localhost"
+	}
+	return name + ":" + port
+}
+
+// withoutSignature returns a URL that is safe to show to whoever can read the copy.
+func withoutSignature(address string) string {
+	path, query, found := strings.Cut(address, "?")
+	kept := slices.DeleteFunc(strings.Split(query, "&"), func(param string) bool { return !rest.HasPrefixFold(param, "snapshot=") })
+	if !found || len(kept) == 0 {
+		return path
+	}
+	return path + "?" + strings.Join(kept, "&")
+}
+
+// unmet reports whether err means that a read's conditions do not hold.
+func unmet(err error) bool {
+	code := rest.CodeOf(err)
+	return code == blob.NotModified || code == "ConditionNotMet" || code == "UnsatisfiableCondition"
+}
+
+// sourceFailure says that err, if it is the client's doing, is about the source.
+func sourceFailure(err error) error {
+	if err == nil {
+		return nil
+	} else if unmet(err) {
+		err = rest.Fail("ConditionNotMet", "")
+	}
+	cause := codes.Explain(withHeaders(err))
+	if cause.Status >= http.StatusInternalServerError {
+		return err
+	}
+	status := strconv.Itoa(cause.Status)
+	return &rest.Error{
+		Code: "CannotVerifyCopySource", Status: cause.Status, Message: cause.Text(),
+		Headers: []rest.Field{{Name: "x-ms-copy-source-status-code", Value: status}, {Name: "x-ms-copy-source-error-code", Value: cause.Code}},
+		Fields: []rest.Field{
+			{Name: "CopySourceStatusCode", Value: status}, {Name: "CopySourceErrorCode", Value: cause.Code},
+			{Name: "CopySourceErrorMessage", Value: cause.Text()},
+		},
+	}
+}
+
+// openSource starts on the payload of a From URL operation. Those promise
+// checksums of what they copy, so they read the bytes and write them anew.
+func (c *call) openSource() (*payload, error) {
+	c.noBody()
+	within, sums := c.rangeHeader("x-ms-source-range"), c.checksums("x-ms-source-content-md5", "x-ms-source-content-crc64")
+	s, err := c.findSource(false)
+	if err != nil {
+		return nil, err
+	}
+	content, err := s.ref.Read(c.r.Context(), s.snapshot, within, s.conditions)
+	if err != nil {
+		return nil, sourceFailure(err)
+	}
+	reader, err := c.open(content)
+	if err != nil {
+		return nil, err
+	}
+	return &payload{ReadCloser: reader, checksums: sums, length: content.Range.Len(), source: content}, nil
+}

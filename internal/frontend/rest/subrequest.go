@@ -1,0 +1,62 @@
+package rest
+
+import (
+	"bytes"
+	"net/url"
+	"strconv"
+	"strings"
+)
+
+// Subrequest parses one HTTP message from a batch. It comes from the same peer
+// and lies in the same account, whether or not its path starts with that.
+func (r *Request) Subrequest(message []byte) (*Request, error) {
+	head, body := cutHead(message)
+	line, headers, _ := strings.Cut(string(head), "\n")
+	method, target, _ := strings.Cut(strings.TrimSuffix(line, "\r"), " ")
+	protocol := strings.LastIndex(target, " HTTP/1.")
+	if method == "" || protocol < 0 {
+		return nil, Fail("InvalidInput", "A part of the batch is not an HTTP request.")
+	}
+	sub := r.child(method)
+	if err := sub.parse(target[:protocol], headers); err != nil {
+		return nil, err
+	}
+	if sub.Account != r.Account || r.accountInHost {
+		path, _ := url.PathUnescape(sub.RawPath[1:]) // It has just been parsed.
+		sub.Account, sub.Path = r.Account, path
+	}
+	if n, err := strconv.Atoi(sub.Header("Content-Length")); err == nil && n >= 0 && n < len(body) {
+		body = body[:n]
+	}
+	sub.body, sub.ContentLength = bytes.NewReader(body), int64(len(body))
+	return sub, nil
+}
+
+// Source returns the GET that the same peer would make of a URL, such as the
+// source of a copy, with only the credentials that the URL itself holds. The
+// URL's host becomes its Host header, and is the caller's to check.
+func (r *Request) Source(address string) (*Request, error) {
+	source := r.child("GET")
+	source.body = bytes.NewReader(nil)
+	source.Headers = []Field{{"Host", authority(address)}}
+	return source, source.parse(address, "")
+}
+
+func (r *Request) child(method string) *Request {
+	return &Request{
+		Service: r.Service, Method: method, Version: r.Version, ID: r.ID,
+		Peer: r.Peer, TLS: r.TLS, server: r.server, parent: r, ctx: r.ctx,
+	}
+}
+
+// cutHead divides a message at its first blank line, if it has one.
+func cutHead(message []byte) (head, body []byte) {
+	for rest := message; len(rest) > 0; {
+		line, after, _ := bytes.Cut(rest, []byte("\n"))
+		if len(line) == 0 || len(line) == 1 && line[0] == '\r' {
+			return message[:len(message)-len(rest)], after
+		}
+		rest = after
+	}
+	return message, nil
+}

@@ -1,0 +1,185 @@
+package blob
+
+import (
+	"context"
+)
+
+// BlockSource says where to look for a block.
+type BlockSource uint8
+
+// Sources may be combined; Latest prefers an uncommitted block.
+const (
+	Committed BlockSource = 1 << iota
+	Uncommitted
+	Latest = Committed | Uncommitted
+)
+
+// BlockChoice is one entry of a block list.
+type BlockChoice struct {
+	ID   []byte
+	From BlockSource
+}
+
+func (k *BlockChoice) code(c *codec) {
+	c.bytes(&k.ID)
+	number(c, &k.From)
+}
+
+type putBlockListArgs struct {
+	Conditions
+	attributes Attributes
+	choices    []BlockChoice
+}
+
+func (a *putBlockListArgs) code(c *codec) {
+	a.Conditions.code(c)
+	a.attributes.code(c)
+	list(c, &a.choices, (*BlockChoice).code)
+}
+
+// PutBlockList makes the blob of the chosen blocks, and drops all others.
+func (r Ref) PutBlockList(ctx context.Context, choices []BlockChoice, attributes Attributes, k Conditions) (Receipt, error) {
+	return r.write(ctx, putBlockListCommand, &putBlockListArgs{k, attributes, choices}, nil)
+}
+
+func putBlockList(b *rows, a *putBlockListArgs) (Receipt, error) {
+	old, err := b.blockBlobReplaceable(&a.Conditions)
+	if err != nil {
+		return Receipt{}, err
+	}
+	s, err := b.stage()
+	if err != nil {
+		return Receipt{}, err
+	}
+	// A blob that has only uncommitted blocks was last modified when one of those was put.
+	if since := a.IfModifiedSince; old == nil && s.blocks > 0 && since.Set && !modifiedSince(s.modified, since) {
+		return Receipt{}, errCondition
+	}
+	committed, staged, err := b.blocks(old, s, Latest)
+	if err != nil {
+		return Receipt{}, err
+	}
+	pieces, err := assemble(a.choices, committed, staged)
+	if err != nil {
+		return Receipt{}, err
+	}
+	if old != nil && a.attributes.Tier == "" {
+		a.attributes.Tier = old.Tier
+	}
+	return b.replace(old, Properties{Attributes: a.attributes, Type: BlockBlob, Size: sizeOf(pieces)}, pieces)
+}
+
+func (b *rows) blocks(h *head, s stage, which BlockSource) (committed, staged []block, err error) {
+	if which&Committed != 0 {
+		committed, err = b.committedBlocks(h)
+	}
+	if err == nil && which&Uncommitted != 0 && s.blocks > 0 {
+		staged, err = b.stagedBlocks(s)
+	}
+	return committed, staged, err
+}
+
+// assemble lays the chosen blocks end to end.
+func assemble(choices []BlockChoice, committed, staged []block) ([]Piece, error) {
+	committedByID, stagedByID := indexBlocks(committed), indexBlocks(staged)
+	pieces := make([]Piece, 0, len(choices))
+	for _, choice := range choices {
+		var chosen block
+		if choice.From&Uncommitted != 0 {
+			chosen = stagedByID[string(choice.ID)]
+		}
+		if chosen == nil && choice.From&Committed != 0 {
+			chosen = committedByID[string(choice.ID)]
+		}
+		switch {
+		case chosen == nil:
+			return nil, errBlockList
+		case len(pieces)+len(chosen) > maxPieces:
+			return nil, errTooFragmented
+		}
+		pieces = appendMoved(pieces, chosen, sizeOf(pieces))
+	}
+	return pieces, nil
+}
+
+func indexBlocks(blocks []block) map[string]block {
+	index := make(map[string]block, len(blocks))
+	for _, k := range blocks {
+		index[string(k[0].blockID)] = k
+	}
+	return index
+}
+
+// Block describes a block to a client.
+type Block struct {
+	ID   []byte
+	Size int64
+}
+
+func (k *Block) code(c *codec) {
+	c.bytes(&k.ID)
+	number(c, &k.Size)
+}
+
+func describeBlocks(blocks []block) []Block {
+	described := make([]Block, len(blocks))
+	for i, k := range blocks {
+		described[i] = Block{k[0].blockID, sizeOf(k) - k[0].Offset}
+	}
+	return described
+}
+
+// BlockList is a blob's blocks. Modified is zero if it has only uncommitted ones.
+type BlockList struct {
+	Modified               Ticks
+	Size                   int64
+	Committed, Uncommitted []Block
+}
+
+func (l *BlockList) code(c *codec) {
+	number(c, &l.Modified)
+	number(c, &l.Size)
+	list(c, &l.Committed, (*Block).code)
+	list(c, &l.Uncommitted, (*Block).code)
+}
+
+type blockListArgs struct {
+	target
+	which BlockSource
+}
+
+func (a *blockListArgs) code(c *codec) {
+	a.target.code(c)
+	number(c, &a.which)
+}
+
+// BlockList returns the blocks of a snapshot, or of the blob if that is zero.
+func (r Ref) BlockList(ctx context.Context, snapshot Ticks, which BlockSource, k Conditions) (l BlockList, err error) {
+	err = r.call(ctx, blockListCommand, &blockListArgs{target{k, snapshot}, which}, nil, &l)
+	return l, err
+}
+
+func blockList(b *rows, a *blockListArgs) (BlockList, error) {
+	h, err := b.findHead(a.snapshot)
+	var s stage
+	if err == nil && a.snapshot == 0 {
+		s, err = b.stage()
+	}
+	p := &Properties{Type: BlockBlob}
+	switch {
+	case err != nil:
+		return BlockList{}, err
+	case h != nil:
+		p = &h.Properties
+	case s.blocks == 0:
+		return BlockList{}, errNotFound
+	}
+	if p.Type != BlockBlob {
+		return BlockList{}, errWrongType
+	}
+	if err := a.admitRead(p, b.now); err != nil {
+		return BlockList{}, err
+	}
+	committed, staged, err := b.blocks(h, s, a.which)
+	return BlockList{p.Modified, p.Size, describeBlocks(committed), describeBlocks(staged)}, err
+}
