@@ -5,6 +5,8 @@ import (
 	"strings"
 	"time"
 
+	"strake/test/must"
+
 	"github.com/Azure/azure-sdk-for-go/sdk/data/aztables"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azqueue"
@@ -25,7 +27,7 @@ func (f *fixture) account(args ...string) (connections []string) {
 }
 
 func queues(connection string) *azqueue.ServiceClient {
-	return must(azqueue.NewServiceClientFromConnectionString(connection, nil))
+	return must.Get(azqueue.NewServiceClientFromConnectionString(connection, nil))
 }
 
 func testAccountsAreApart(f *fixture) {
@@ -33,19 +35,19 @@ func testAccountsAreApart(f *fixture) {
 	// One name starts with the other, so their keys are neighbours.
 	owner, stranger := f.account("create", "acme")[0], f.account("create", "acme2")[0]
 	blobs := func(connection string) *azblob.Client {
-		return must(azblob.NewClientFromConnectionString(connection, nil))
+		return must.Get(azblob.NewClientFromConnectionString(connection, nil))
 	}
 	tables := func(connection string) *aztables.ServiceClient {
-		return must(aztables.NewServiceClientFromConnectionString(connection, nil))
+		return must.Get(aztables.NewServiceClientFromConnectionString(connection, nil))
 	}
-	must(queues(owner).CreateQueue(ctx, "secrets", nil))
-	must(tables(owner).CreateTable(ctx, "secrets", nil))
-	must(blobs(owner).CreateContainer(ctx, "secrets", nil))
-	must(blobs(owner).UploadBuffer(ctx, "secrets", "plan", []byte("plan"), nil))
+	must.Get(queues(owner).CreateQueue(ctx, "secrets", nil))
+	must.Get(tables(owner).CreateTable(ctx, "secrets", nil))
+	must.Get(blobs(owner).CreateContainer(ctx, "secrets", nil))
+	must.Get(blobs(owner).UploadBuffer(ctx, "secrets", "plan", []byte("plan"), nil))
 
-	if n := len(must(queues(stranger).NewListQueuesPager(nil).NextPage(ctx)).Queues) +
-		len(must(tables(stranger).NewListTablesPager(nil).NextPage(ctx)).Tables) +
-		len(must(blobs(stranger).NewListContainersPager(nil).NextPage(ctx)).ContainerItems); n > 0 {
+	if n := len(must.Get(queues(stranger).NewListQueuesPager(nil).NextPage(ctx)).Queues) +
+		len(must.Get(tables(stranger).NewListTablesPager(nil).NextPage(ctx)).Tables) +
+		len(must.Get(blobs(stranger).NewListContainersPager(nil).NextPage(ctx)).ContainerItems); n > 0 {
 		f.Errorf("a new account lists %d things", n)
 	}
 	for _, intruder := range []string{strings.ReplaceAll(stranger, "/acme2", "/acme"), strings.ReplaceAll(stranger, "acme2", "acme")} {
@@ -54,7 +56,7 @@ func testAccountsAreApart(f *fixture) {
 		}
 	}
 	source := blobs(owner).ServiceClient().NewContainerClient("secrets").NewBlobClient("plan").URL()
-	must(blobs(stranger).CreateContainer(ctx, "loot", nil))
+	must.Get(blobs(stranger).CreateContainer(ctx, "loot", nil))
 	if statusOf(blobs(stranger).ServiceClient().NewContainerClient("loot").NewBlobClient("plan").StartCopyFromURL(ctx, source, nil)) == 0 {
 		f.Error("another account copies a blob")
 	}
@@ -62,10 +64,10 @@ func testAccountsAreApart(f *fixture) {
 	if _, err := f.cluster.Run("account", "delete", "acme2"); err == nil || !strings.Contains(err.Error(), "not empty") {
 		f.Errorf("deleting an account with a container: %v", err)
 	}
-	must(blobs(stranger).DeleteContainer(ctx, "loot", nil))
+	must.Get(blobs(stranger).DeleteContainer(ctx, "loot", nil))
 	f.account("delete", "acme2")
 	f.awaitRevocation(stranger)
-	if listed := must(f.cluster.Run("account", "list")); !strings.Contains(listed, "acme\n") || strings.Contains(listed, "acme2") {
+	if listed := must.Get(f.cluster.Run("account", "list")); !strings.Contains(listed, "acme\n") || strings.Contains(listed, "acme2") {
 		f.Errorf("the accounts are %q", listed)
 	}
 }
@@ -82,10 +84,10 @@ func (f *fixture) awaitRevocation(connection string) {
 
 func testRotatingAKeyRevokesOnlyThatKey(f *fixture) {
 	before := f.account("create", "rotating")
-	must(queues(before[0]).CreateQueue(f.Context(), "jobs", nil))
+	must.Get(queues(before[0]).CreateQueue(f.Context(), "jobs", nil))
 	after := f.account("rotate", "rotating", "key1")
 	f.awaitRevocation(before[0])
 	for _, connection := range []string{before[1], after[0], f.account("keys", "rotating")[0], f.account("rotate", f.cluster.Account, "key2")[1]} {
-		must(queues(connection).GetServiceProperties(f.Context(), nil))
+		must.Get(queues(connection).GetServiceProperties(f.Context(), nil))
 	}
 }

@@ -5,9 +5,7 @@ package auth_test
 import (
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"strings"
 	"testing"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore"
@@ -43,13 +41,6 @@ type fixture struct {
 	frontend admin.Node
 }
 
-func must[T any](result T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return result
-}
-
 // statusOf returns the status with which an SDK's call was refused, or 0.
 func statusOf(_ any, err error) int {
 	if refusal, ok := errors.AsType[*azcore.ResponseError](err); ok {
@@ -61,16 +52,8 @@ func statusOf(_ any, err error) int {
 	return 0
 }
 
-// send makes a request with nothing but the given headers, each a name and then a value.
 func (f *fixture) send(method, url, body string, headers ...string) *http.Response {
-	request := must(http.NewRequestWithContext(f.Context(), method, url, strings.NewReader(body)))
-	for i := 0; i < len(headers); i += 2 {
-		request.Header.Set(headers[i], headers[i+1])
-	}
-	response := must(f.HTTP.Do(request))
-	defer response.Body.Close()
-	must(io.Copy(io.Discard, response.Body))
-	return response
+	return f.Send(f.Context(), method, url, body, headers...)
 }
 
 func (f *fixture) awaitStatus(what string, want int, status func() int) {

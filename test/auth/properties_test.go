@@ -5,6 +5,8 @@ import (
 	"strings"
 	"time"
 
+	"strake/test/must"
+
 	"github.com/Azure/azure-sdk-for-go/sdk/data/aztables"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/service"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azqueue"
@@ -21,11 +23,11 @@ func testPropertiesAndCORS(f *fixture) {
 	if got := preflight(f.frontend.Queue, page); got.StatusCode != http.StatusForbidden {
 		f.Errorf("with no rules: %s", got.Status)
 	}
-	must(client.SetProperties(ctx, &azqueue.SetPropertiesOptions{CORS: []*azqueue.CORSRule{{
+	must.Get(client.SetProperties(ctx, &azqueue.SetPropertiesOptions{CORS: []*azqueue.CORSRule{{
 		AllowedOrigins: new(page), AllowedMethods: new("GET"), AllowedHeaders: new("x-ms-*"), ExposedHeaders: new("x-ms-error*"), MaxAgeInSeconds: new(int32(60)),
 	}}}))
-	must(client.SetProperties(ctx, &azqueue.SetPropertiesOptions{HourMetrics: &azqueue.Metrics{Enabled: new(true), Version: new("1.0"), IncludeAPIs: new(true)}}))
-	if got := must(client.GetServiceProperties(ctx, nil)); len(got.CORS) != 1 || !*got.HourMetrics.Enabled || *got.MinuteMetrics.Enabled {
+	must.Get(client.SetProperties(ctx, &azqueue.SetPropertiesOptions{HourMetrics: &azqueue.Metrics{Enabled: new(true), Version: new("1.0"), IncludeAPIs: new(true)}}))
+	if got := must.Get(client.GetServiceProperties(ctx, nil)); len(got.CORS) != 1 || !*got.HourMetrics.Enabled || *got.MinuteMetrics.Enabled {
 		f.Errorf("got %+v", got)
 	}
 	if got := preflight(f.frontend.Queue, page); got.StatusCode != http.StatusOK || got.Header.Get("Access-Control-Max-Age") != "60" {
@@ -40,14 +42,14 @@ func testPropertiesAndCORS(f *fixture) {
 	}
 
 	secondary := queues(strings.ReplaceAll(connection, "/browsers", "/browsers-secondary"))
-	if got := must(secondary.GetStatistics(ctx, nil)).GeoReplication; *got.Status != azqueue.GeoReplicationStatusLive {
+	if got := must.Get(secondary.GetStatistics(ctx, nil)).GeoReplication; *got.Status != azqueue.GeoReplicationStatusLive {
 		f.Errorf("got %+v", got)
 	}
-	must(client.CreateQueue(ctx, "jobs", nil))
-	must(secondary.NewQueueClient("jobs").GetProperties(ctx, nil))
-	must(must(aztables.NewServiceClientFromConnectionString(connection, nil)).GetProperties(ctx, nil))
+	must.Get(client.CreateQueue(ctx, "jobs", nil))
+	must.Get(secondary.NewQueueClient("jobs").GetProperties(ctx, nil))
+	must.Get(must.Get(aztables.NewServiceClientFromConnectionString(connection, nil)).GetProperties(ctx, nil))
 	softDelete := &service.SetPropertiesOptions{DeleteRetentionPolicy: &service.RetentionPolicy{Enabled: new(true), Days: new(int32(7))}}
-	if got := statusOf(must(service.NewClientFromConnectionString(connection, nil)).SetProperties(ctx, softDelete)); got != http.StatusBadRequest {
+	if got := statusOf(must.Get(service.NewClientFromConnectionString(connection, nil)).SetProperties(ctx, softDelete)); got != http.StatusBadRequest {
 		f.Errorf("enabling soft delete: %d", got)
 	}
 	signature := f.signBlob(terms{levels: "sco", permissions: "rw", expiry: fromNow(time.Hour)})
@@ -59,7 +61,7 @@ func testPropertiesAndCORS(f *fixture) {
 func testTableCORS(f *fixture) {
 	const page = "https://app.example"
 	ctx, client, endpoint := f.Context(), f.Tables, f.frontend.Table
-	must(client.CreateTable(ctx, "cells", nil))
+	must.Get(client.CreateTable(ctx, "cells", nil))
 	setRetention := func(days int32) (any, error) {
 		retention := &aztables.RetentionPolicy{Enabled: new(true), Days: &days}
 		return client.SetProperties(ctx, aztables.ServiceProperties{
@@ -73,7 +75,7 @@ func testTableCORS(f *fixture) {
 	if _, err := setRetention(366); err == nil || !strings.Contains(err.Error(), "InvalidXmlDocument") {
 		f.Errorf("keeping metrics for too long: %v", err)
 	}
-	must(setRetention(365))
+	must.Get(setRetention(365))
 	for _, tc := range []struct {
 		origin, method, headers string
 		want                    int

@@ -13,6 +13,7 @@ import (
 	queuesas "github.com/Azure/azure-sdk-for-go/sdk/storage/azqueue/sas"
 
 	"strake/internal/admin"
+	"strake/test/must"
 )
 
 // terms are what a signature is made with. With levels it is the account's, and else for name.
@@ -48,7 +49,7 @@ func (f *fixture) signBlob(t terms) string {
 			Protocol: blobsas.Protocol(t.protocol), StartTime: t.start, ExpiryTime: t.expiry, IPRange: blobsas.IPRange{Start: t.client},
 		}.SignWithSharedKey
 	}
-	parameters := must(sign(must(azblob.NewSharedKeyCredential(f.cluster.Account, f.cluster.Key))))
+	parameters := must.Get(sign(must.Get(azblob.NewSharedKeyCredential(f.cluster.Account, f.cluster.Key))))
 	return parameters.Encode()
 }
 
@@ -63,19 +64,19 @@ func (f *fixture) signQueue(t terms) string {
 			Protocol: queuesas.Protocol(t.protocol), StartTime: t.start, ExpiryTime: t.expiry, IPRange: queuesas.IPRange{Start: t.client},
 		}.SignWithSharedKey
 	}
-	parameters := must(sign(must(azqueue.NewSharedKeyCredential(f.cluster.Account, f.cluster.Key))))
+	parameters := must.Get(sign(must.Get(azqueue.NewSharedKeyCredential(f.cluster.Account, f.cluster.Key))))
 	return parameters.Encode()
 }
 
 func (f *fixture) signTable(t terms) string {
-	key := must(aztables.NewSharedKeyCredential(f.cluster.Account, f.cluster.Key))
+	key := must.Get(aztables.NewSharedKeyCredential(f.cluster.Account, f.cluster.Key))
 	if t.levels == "" {
-		return must(aztables.SASSignatureValues{
+		return must.Get(aztables.SASSignatureValues{
 			TableName: t.name, Permissions: t.permissions, Identifier: t.policy,
 			Protocol: aztables.SASProtocol(t.protocol), StartTime: t.start, ExpiryTime: t.expiry, IPRange: aztables.IPRange{Start: t.client},
 		}.Sign(key))
 	}
-	parameters := must(aztables.AccountSASSignatureValues{
+	parameters := must.Get(aztables.AccountSASSignatureValues{
 		Services: "t", ResourceTypes: t.levels, Permissions: t.permissions,
 		Protocol: aztables.SASProtocol(t.protocol), StartTime: t.start, ExpiryTime: t.expiry, IPRange: aztables.IPRange{Start: t.client},
 	}.Sign(key))
@@ -160,15 +161,15 @@ func testAStoredPolicyCanBeRevoked(f *fixture) {
 	const name = "policed"
 	ctx, expiry := f.Context(), new(fromNow(time.Hour))
 	queue, table := f.Queues.NewQueueClient(name), f.Tables.NewClient(name)
-	must(queue.Create(ctx, nil))
-	must(table.CreateTable(ctx, nil))
-	must(queue.SetAccessPolicy(ctx, &azqueue.SetAccessPolicyOptions{QueueACL: []*azqueue.SignedIdentifier{
+	must.Get(queue.Create(ctx, nil))
+	must.Get(table.CreateTable(ctx, nil))
+	must.Get(queue.SetAccessPolicy(ctx, &azqueue.SetAccessPolicyOptions{QueueACL: []*azqueue.SignedIdentifier{
 		{ID: new("reader"), AccessPolicy: &azqueue.AccessPolicy{Permission: new("r"), Expiry: expiry}},
 	}}))
-	must(table.SetAccessPolicy(ctx, &aztables.SetAccessPolicyOptions{TableACL: []*aztables.SignedIdentifier{
+	must.Get(table.SetAccessPolicy(ctx, &aztables.SetAccessPolicyOptions{TableACL: []*aztables.SignedIdentifier{
 		{ID: new("reader"), AccessPolicy: &aztables.AccessPolicy{Permission: new("r"), Start: new(fromNow(-time.Hour)), Expiry: expiry}},
 	}}))
-	if got := must(queue.GetAccessPolicy(ctx, nil)).SignedIdentifiers; len(got) != 1 || !got[0].AccessPolicy.Expiry.Equal(*expiry) {
+	if got := must.Get(queue.GetAccessPolicy(ctx, nil)).SignedIdentifiers; len(got) != 1 || !got[0].AccessPolicy.Expiry.Equal(*expiry) {
 		f.Fatalf("got %v", got)
 	}
 	byPolicy := terms{name: name, policy: "reader"}
@@ -183,8 +184,8 @@ func testAStoredPolicyCanBeRevoked(f *fixture) {
 	if got := peekVia(other); got != http.StatusOK {
 		f.Fatalf("through another front-end: %d", got)
 	}
-	must(queue.SetAccessPolicy(ctx, nil))
-	must(table.SetAccessPolicy(ctx, nil))
+	must.Get(queue.SetAccessPolicy(ctx, nil))
+	must.Get(table.SetAccessPolicy(ctx, nil))
 	start := time.Now()
 	for _, a := range []api{f.queueAPI(), f.tableAPI()} {
 		f.sweep(a, "revoked", name, a.sign(byPolicy), nothing)

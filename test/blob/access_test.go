@@ -5,6 +5,8 @@ import (
 	"strings"
 	"time"
 
+	"strake/test/must"
+
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore/to"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/container"
@@ -101,9 +103,9 @@ func testCreatePermissionCannotOverwrite(f *fixture) {
 }
 
 func testADirectorysSignatureStaysWithinIt(f *fixture) {
-	key := must(blob.NewSharedKeyCredential(f.cluster.Account, f.cluster.Key))
+	key := must.Get(blob.NewSharedKeyCredential(f.cluster.Account, f.cluster.Key))
 	values := sas.BlobSignatureValues{ContainerName: f.name, Directory: "a/b", Permissions: "rl", ExpiryTime: time.Now().Add(time.Hour)}
-	parameters := must(values.SignWithSharedKey(key))
+	parameters := must.Get(values.SignWithSharedKey(key))
 	const list = "?restype=container&comp=list"
 	for path, want := range map[string]bool{
 		"/a/b?": true, "/a/b/c/d?": true, "/a?": false, "/a/bc?": false, "/c/a/b?": false,

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"crypto/rand"
 	"io"
-	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/sas"
 
 	"strake/test/cluster"
+	"strake/test/must"
 )
 
 const (
@@ -82,14 +82,6 @@ func (f *fixture) ok(_ any, err error) {
 	}
 }
 
-// must returns a call's result. It is for calls that only set a test up.
-func must[T any](result T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return result
-}
-
 func (f *fixture) refused(err error, code bloberror.Code) {
 	f.Helper()
 	if !bloberror.HasCode(err, code) {
@@ -133,22 +125,14 @@ func (f *fixture) expect(client *blob.Client, want []byte) {
 
 // signature returns the query of a service signature, for one blob or, if name is empty, the container.
 func (f *fixture) signature(name, permissions string, life time.Duration) string {
-	key := must(blob.NewSharedKeyCredential(f.cluster.Account, f.cluster.Key))
+	key := must.Get(blob.NewSharedKeyCredential(f.cluster.Account, f.cluster.Key))
 	values := sas.BlobSignatureValues{ContainerName: f.name, BlobName: name, Permissions: permissions, ExpiryTime: time.Now().Add(life)}
-	parameters := must(values.SignWithSharedKey(key))
+	parameters := must.Get(values.SignWithSharedKey(key))
 	return parameters.Encode()
 }
 
-// send makes one unsigned attempt at a path under the container. Headers are a name, a value, and so on.
+// send makes one unsigned attempt at a path under the container.
 func (f *fixture) send(method, path, content string, headers ...string) (status int, code string) {
-	f.Helper()
-	request := must(http.NewRequestWithContext(f.Context(), method, f.container.URL()+path, strings.NewReader(content)))
-	for i := 0; i < len(headers); i += 2 {
-		request.Header.Set(headers[i], headers[i+1])
-	}
-	response, err := f.HTTP.Do(request)
-	f.ok(response, err)
-	defer response.Body.Close()
-	f.ok(io.Copy(io.Discard, response.Body))
+	response := f.Send(f.Context(), method, f.container.URL()+path, content, headers...)
 	return response.StatusCode, response.Header.Get("x-ms-error-code")
 }

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"strake/test/must"
+
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore/to"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
@@ -29,7 +31,7 @@ func testRoundTrips(f *fixture) {
 			TransactionalValidation: blob.TransferValidationTypeComputeCRC64(), Metadata: map[string]*string{"Depot": to.Ptr("Leeds")},
 		}))
 		f.expect(client.BlobClient(), data)
-		sum, p := md5.Sum(data), must(client.GetProperties(f.Context(), nil))
+		sum, p := md5.Sum(data), must.Get(client.GetProperties(f.Context(), nil))
 		if *p.ContentLength != int64(size) || !bytes.Equal(p.ContentMD5, sum[:]) || *p.Metadata["Depot"] != "Leeds" {
 			f.Errorf("%d bytes have the properties %+v", size, p)
 		}
@@ -53,8 +55,8 @@ func testFailedUploadsLeaveTheOldBlob(f *fixture) {
 		f.refused(errorOf(f.container.NewBlockBlobClient("scan").Upload(f.Context(), body(random(size)), wrong)), bloberror.MD5Mismatch)
 		f.expect(client, old)
 
-		address := must(url.Parse(client.URL() + "?" + f.signature("scan", "w", time.Hour)))
-		conn := must(net.Dial("tcp", address.Host))
+		address := must.Get(url.Parse(client.URL() + "?" + f.signature("scan", "w", time.Hour)))
+		conn := must.Get(net.Dial("tcp", address.Host))
 		defer conn.Close()
 		fmt.Fprintf(conn, "PUT %s HTTP/1.1\r\nHost: %s\r\nx-ms-blob-type: BlockBlob\r\nContent-Length: %d\r\n\r\n%s",
 			address.RequestURI(), address.Host, size+1, random(size))
@@ -117,7 +119,7 @@ func testBlockLists(f *fixture) {
 	}
 	f.refused(errorOf(client.CommitBlockList(f.Context(), append(ids, id(1)), nil)), bloberror.BlockListTooLong)
 	f.ok(client.CommitBlockList(f.Context(), ids, nil))
-	list := must(client.GetBlockList(f.Context(), blockblob.BlockListTypeAll, nil))
+	list := must.Get(client.GetBlockList(f.Context(), blockblob.BlockListTypeAll, nil))
 	if len(list.CommittedBlocks) != listed || len(list.UncommittedBlocks) != 0 || *list.CommittedBlocks[0].Size != 9*mib {
 		f.Errorf("got %d committed blocks and %d others", len(list.CommittedBlocks), len(list.UncommittedBlocks))
 	}
@@ -144,7 +146,7 @@ func testConcurrentAppendsLandWhereTheyWereTold(f *fixture) {
 		group.Go(func() error {
 			response, err := client.AppendBlock(f.Context(), body(data), nil)
 			if err == nil {
-				told.Store(must(strconv.Atoi(*response.BlobAppendOffset)), data)
+				told.Store(must.Get(strconv.Atoi(*response.BlobAppendOffset)), data)
 			}
 			return err
 		})
@@ -168,7 +170,7 @@ func testPagesAgainstAModel(f *fixture) {
 	f.ok(client.Create(f.Context(), pages*pageBytes, nil))
 	model := make([]byte, pages*pageBytes)
 	for range 3 {
-		snapshot, before := *must(client.CreateSnapshot(f.Context(), nil)).Snapshot, bytes.Clone(model)
+		snapshot, before := *must.Get(client.CreateSnapshot(f.Context(), nil)).Snapshot, bytes.Clone(model)
 		for i := range writesPerRound {
 			from, count := rand.IntN(pages), 1+rand.IntN(4)
 			if i%100 == 0 {
@@ -185,7 +187,7 @@ func testPagesAgainstAModel(f *fixture) {
 			}
 		}
 		f.expect(client.BlobClient(), model)
-		f.expect(must(client.BlobClient().WithSnapshot(snapshot)), before)
+		f.expect(must.Get(client.BlobClient().WithSnapshot(snapshot)), before)
 		expectDifference(f, client, snapshot, before, model)
 	}
 	const kept = pages / 3 * pageBytes
@@ -206,7 +208,7 @@ func expectDifference(f *fixture, client *pageblob.Client, snapshot string, befo
 	}
 	pager := client.NewGetPageRangesDiffPager(&pageblob.GetPageRangesDiffOptions{PrevSnapshot: &snapshot, MaxResults: to.Ptr[int32](100)})
 	for pager.More() {
-		page := must(pager.NextPage(f.Context()))
+		page := must.Get(pager.NextPage(f.Context()))
 		for _, r := range page.PageRange {
 			mark(r.Start, r.End, "written")
 		}

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"strake/test/must"
+
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blockblob"
@@ -42,7 +44,7 @@ func testPageRangesAreWholePages(f *fixture) {
 	f.ok(client.Create(f.Context(), 4*pageBytes, nil))
 	f.ok(client.UploadPages(f.Context(), body(random(4*pageBytes)), blob.HTTPRange{Count: 4 * pageBytes}, nil))
 	pager := client.NewGetPageRangesPager(&pageblob.GetPageRangesOptions{Range: blob.HTTPRange{Offset: pageBytes + 1, Count: pageBytes}})
-	if got := must(pager.NextPage(f.Context())).PageRange[0]; *got.Start != pageBytes || *got.End != 3*pageBytes-1 {
+	if got := must.Get(pager.NextPage(f.Context())).PageRange[0]; *got.Start != pageBytes || *got.End != 3*pageBytes-1 {
 		f.Errorf("got %d to %d", *got.Start, *got.End)
 	}
 }
@@ -52,7 +54,7 @@ func testTagsComeBackInOrder(f *fixture) {
 		f.Fatal(status, code)
 	}
 	var names []string
-	for _, tag := range must(f.container.NewBlobClient("b").GetTags(f.Context(), nil)).BlobTagSet {
+	for _, tag := range must.Get(f.container.NewBlobClient("b").GetTags(f.Context(), nil)).BlobTagSet {
 		names = append(names, *tag.Key)
 	}
 	if !slices.Equal(names, []string{"C", "a", "b"}) {
@@ -83,10 +85,10 @@ func testASourceMayBeAtAnotherAccountsHost(f *fixture) {
 		f.cluster.Account + ".blob.other.example": http.StatusBadRequest,
 	} {
 		target := strings.Replace(f.container.URL(), "/"+f.cluster.Account, "", 1) + "/copy?" + signature
-		request := must(http.NewRequestWithContext(f.Context(), "PUT", target, nil))
+		request := must.Get(http.NewRequestWithContext(f.Context(), "PUT", target, nil))
 		request.Host = f.cluster.Account + domain
 		request.Header.Set("x-ms-copy-source", "http://"+source+"/"+f.name+"/source?"+signature)
-		response := must(f.HTTP.Do(request))
+		response := must.Get(f.HTTP.Do(request))
 		response.Body.Close()
 		if response.StatusCode != want {
 			f.Errorf("copying from %s gave %s", source, response.Status)

@@ -13,6 +13,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/test/cluster"
+	"strake/test/must"
 )
 
 // Each transfer is one HTTP attempt, so nothing is hidden by a client's retries.
@@ -25,13 +26,13 @@ func TestTransfersAndLeasesSurviveTheirOwner(t *testing.T) {
 
 	data := random(64 * mib)
 	old := f.put("old", data)
-	f.ok(must(lease.NewBlobClient(old, nil)).AcquireLease(t.Context(), -1, nil))
-	download := must(old.DownloadStream(t.Context(), nil)).Body
+	f.ok(must.Get(lease.NewBlobClient(old, nil)).AcquireLease(t.Context(), -1, nil))
+	download := must.Get(old.DownloadStream(t.Context(), nil)).Body
 	defer download.Close()
 
 	client := f.container.NewBlobClient("scan")
 	sent, sender := io.Pipe()
-	request := must(http.NewRequestWithContext(t.Context(), "PUT", client.URL()+"?"+f.signature("scan", "w", time.Hour), sent))
+	request := must.Get(http.NewRequestWithContext(t.Context(), "PUT", client.URL()+"?"+f.signature("scan", "w", time.Hour), sent))
 	request.ContentLength = int64(len(data))
 	request.Header.Set("x-ms-blob-type", "BlockBlob")
 	outcome := make(chan string, 1)
@@ -55,5 +56,5 @@ func TestTransfersAndLeasesSurviveTheirOwner(t *testing.T) {
 		t.Errorf("the download ended with %d bytes: %v", len(got), err)
 	}
 	f.expect(client, data)
-	f.refused(errorOf(must(lease.NewBlobClient(old, nil)).AcquireLease(t.Context(), -1, nil)), bloberror.LeaseAlreadyPresent)
+	f.refused(errorOf(must.Get(lease.NewBlobClient(old, nil)).AcquireLease(t.Context(), -1, nil)), bloberror.LeaseAlreadyPresent)
 }

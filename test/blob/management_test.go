@@ -18,6 +18,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/test/cluster"
+	"strake/test/must"
 )
 
 func testLeases(f *fixture) {
@@ -27,7 +28,7 @@ func testLeases(f *fixture) {
 	var group errgroup.Group
 	for range 8 {
 		group.Go(func() error {
-			contender := must(lease.NewBlobClient(client, nil))
+			contender := must.Get(lease.NewBlobClient(client, nil))
 			_, err := contender.AcquireLease(f.Context(), -1, nil)
 			if err == nil {
 				holders.Add(1)
@@ -48,7 +49,7 @@ func testLeases(f *fixture) {
 	f.ok(holder.Load().BreakLease(f.Context(), nil))
 	f.ok(client.Delete(f.Context(), nil))
 
-	onContainer := must(lease.NewContainerClient(f.container, nil))
+	onContainer := must.Get(lease.NewContainerClient(f.container, nil))
 	f.ok(onContainer.AcquireLease(f.Context(), -1, nil))
 	f.refused(errorOf(f.container.Delete(f.Context(), nil)), bloberror.LeaseIDMissing)
 	f.ok(onContainer.ReleaseLease(f.Context(), nil))
@@ -82,7 +83,7 @@ func testFindingByTags(f *fixture) {
 		}
 	}
 	for options := (&service.FilterBlobsOptions{MaxResults: to.Ptr[int32](2)}); options.Marker == nil || *options.Marker != ""; {
-		page := must(f.Blobs.ServiceClient().FilterBlobs(f.Context(), `"test" = '`+f.name+`' AND n >= '3'`, options))
+		page := must.Get(f.Blobs.ServiceClient().FilterBlobs(f.Context(), `"test" = '`+f.name+`' AND n >= '3'`, options))
 		for _, found := range page.Blobs {
 			got = append(got, *found.ContainerName+"/"+*found.Name)
 		}
@@ -96,10 +97,10 @@ func testFindingByTags(f *fixture) {
 
 func testBatch(f *fixture) {
 	client := f.put("present", nil)
-	builder := must(f.container.NewBatchBuilder())
+	builder := must.Get(f.container.NewBatchBuilder())
 	f.ok(nil, builder.Delete("absent", nil))
 	f.ok(nil, builder.Delete("present", nil))
-	results := must(f.container.SubmitBatch(f.Context(), builder, nil)).Responses
+	results := must.Get(f.container.SubmitBatch(f.Context(), builder, nil)).Responses
 	f.refused(results[0].Error, bloberror.BlobNotFound)
 	f.ok(nil, results[1].Error)
 	f.refused(errorOf(client.GetProperties(f.Context(), nil)), bloberror.BlobNotFound)
@@ -115,7 +116,7 @@ func testCopySources(f *fixture) {
 
 	own, another := f.cluster.With(admin.Frontend)[0].Blob, f.cluster.With(admin.Frontend)[1].Blob
 	f.ok(target.StartCopyFromURL(f.Context(), strings.Replace(signed, own, another, 1), nil))
-	if shown := *must(target.GetProperties(f.Context(), nil)).CopySource; strings.Contains(shown, "sig=") {
+	if shown := *must.Get(target.GetProperties(f.Context(), nil)).CopySource; strings.Contains(shown, "sig=") {
 		f.Errorf("readers of the copy are shown %s", shown)
 	}
 

@@ -17,6 +17,7 @@ import (
 	"strake/internal/partition"
 	"strake/internal/stream"
 	"strake/test/cluster"
+	"strake/test/must"
 )
 
 // startSteered starts a cluster whose ranges change only when a test changes them.
@@ -36,7 +37,7 @@ func (f *fixture) splitAt(name string) {
 // list returns the names and prefixes of every page.
 func (f *fixture) list(delimiter string, options container.ListBlobsHierarchyOptions) (names []string) {
 	for pager := f.container.NewListBlobsHierarchyPager(delimiter, &options); pager.More(); {
-		page, first := must(pager.NextPage(f.Context())), len(names)
+		page, first := must.Get(pager.NextPage(f.Context())), len(names)
 		for _, item := range page.Segment.BlobItems {
 			names = append(names, *item.Name)
 		}
@@ -114,7 +115,7 @@ func (f *fixture) collectUntil(limit int64) {
 
 func (f *fixture) collect(r admin.RangeStatus) error {
 	owner, _ := f.cluster.Node(r.Owner)
-	claim := partition.Claim{Range: partition.RangeID(must(strconv.Atoi(r.ID))), Epoch: stream.Epoch(r.Epoch)}
+	claim := partition.Claim{Range: partition.RangeID(must.Get(strconv.Atoi(r.ID))), Epoch: stream.Epoch(r.Epoch)}
 	return errorOf(partition.Collect.Call(f.Context(), f.cluster.Admin.Endpoint.Peer(owner.Addr), claim))
 }
 
@@ -125,11 +126,11 @@ func TestSnapshotsCopiesAndDownloadsOutliveTheirSource(t *testing.T) {
 	data := random(liveBytes)
 	source := f.put("a-source", data)
 	garbage := f.put("b-garbage", random(4*liveBytes))
-	snapshot := must(source.WithSnapshot(*must(source.CreateSnapshot(f.Context(), nil)).Snapshot))
+	snapshot := must.Get(source.WithSnapshot(*must.Get(source.CreateSnapshot(f.Context(), nil)).Snapshot))
 	near, far := f.container.NewBlobClient("c-copy"), f.container.NewBlobClient("x-copy")
 	f.ok(near.StartCopyFromURL(f.Context(), source.URL(), nil))
 	f.ok(far.StartCopyFromURL(f.Context(), snapshot.URL(), nil))
-	download := must(source.DownloadStream(f.Context(), nil)).Body
+	download := must.Get(source.DownloadStream(f.Context(), nil)).Body
 	defer download.Close()
 
 	f.put("a-source", []byte("overwritten"))

@@ -1,7 +1,10 @@
 package cluster
 
 import (
+	"context"
+	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore"
@@ -11,6 +14,7 @@ import (
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azqueue"
 
 	"strake/internal/admin"
+	"strake/test/must"
 )
 
 // Clients are Microsoft's SDKs, pointed at one front-end.
@@ -28,6 +32,19 @@ var (
 	// QuickRetries rides out a failover.
 	QuickRetries = policy.RetryOptions{MaxRetries: 60, RetryDelay: 20 * time.Millisecond, MaxRetryDelay: time.Second}
 )
+
+// Send makes one attempt that no SDK would, with nothing but the given headers: a
+// name, a value, and so on. The response's body has been read and closed.
+func (c Clients) Send(ctx context.Context, method, url, body string, headers ...string) *http.Response {
+	request := must.Get(http.NewRequestWithContext(ctx, method, url, strings.NewReader(body)))
+	for i := 0; i < len(headers); i += 2 {
+		request.Header.Set(headers[i], headers[i+1])
+	}
+	response := must.Get(c.HTTP.Do(request))
+	defer response.Body.Close()
+	must.Get(io.Copy(io.Discard, response.Body))
+	return response
+}
 
 // Clients connects to the first front-end, with QuickRetries.
 func (c *Cluster) Clients() Clients {

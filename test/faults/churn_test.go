@@ -16,6 +16,7 @@ import (
 	"strake/internal/admin"
 	"strake/internal/stream"
 	"strake/test/cluster"
+	"strake/test/must"
 )
 
 func noise(size int) []byte {
@@ -32,7 +33,7 @@ func inParallel(t *testing.T, n int, job func(ctx context.Context, i int) error)
 	for i := 0; i < n && ctx.Err() == nil; i++ {
 		jobs.Go(func() error { return job(ctx, i) })
 	}
-	must(t, jobs.Wait())
+	must.Succeed(t, jobs.Wait())
 }
 
 // diskUse is the size of the storage nodes' files, and of the journals among them.
@@ -73,7 +74,7 @@ func TestDiskUseLevelsOffUnderChurn(t *testing.T) {
 	for pass := range passes {
 		began, scratch := time.Now(), fmt.Sprint("scratch", pass)
 		_, err := clients.Blobs.CreateContainer(t.Context(), scratch, nil)
-		must(t, err)
+		must.Succeed(t, err)
 		inParallel(t, blobs, func(ctx context.Context, i int) (err error) {
 			time.Sleep(time.Until(began.Add(passTime * time.Duration(i) / blobs)))
 			if pass == 0 || rand.IntN(2) == 0 {
@@ -92,7 +93,7 @@ func TestDiskUseLevelsOffUnderChurn(t *testing.T) {
 			return err
 		})
 		_, err = clients.Blobs.DeleteContainer(t.Context(), scratch, nil)
-		must(t, err)
+		must.Succeed(t, err)
 		used, journals := diskUse(c)
 		t.Logf("after pass %d the disks hold %d MiB, %d of them in journals", pass, used>>20, journals>>20)
 		if pass >= passesToLevelOff && used > bound {

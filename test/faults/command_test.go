@@ -9,6 +9,7 @@ import (
 	"strake/internal/admin"
 	"strake/internal/chaos"
 	"strake/test/cluster"
+	"strake/test/must"
 )
 
 func runChaos(t *testing.T, args ...string) (report chaos.Report) {
@@ -17,7 +18,7 @@ func runChaos(t *testing.T, args ...string) (report chaos.Report) {
 	if err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
-	must(t, json.Unmarshal([]byte(output), &report))
+	must.Succeed(t, json.Unmarshal([]byte(output), &report))
 	return report
 }
 

@@ -9,6 +9,7 @@ import (
 	"strake/internal/chaos/nemesis"
 	"strake/internal/fault"
 	"strake/test/cluster"
+	"strake/test/must"
 )
 
 func TestDisksGoBad(t *testing.T) {
@@ -38,8 +39,8 @@ func TestFullClusterStillReadsAndDeletes(t *testing.T) {
 
 	table, queue := clients.Tables.NewClient("parcels"), clients.Queues.NewQueueClient("parcels")
 	received, err := queue.DequeueMessage(ctx, nil)
-	must(t, err)
-	must(t, expect([5]int{
+	must.Succeed(t, err)
+	must.Succeed(t, expect([5]int{
 		statusOf(table.GetEntity(ctx, "depot", "parcel", nil)),
 		statusOf(clients.Blobs.DownloadBuffer(ctx, "parcels", "new", make([]byte, 64<<10), nil)),
 		statusOf(table.DeleteEntity(ctx, "depot", "parcel", nil)),

@@ -14,6 +14,7 @@ import (
 	"strake/internal/chaos/nemesis"
 	"strake/internal/fault"
 	"strake/test/cluster"
+	"strake/test/must"
 )
 
 func TestOwnersLogReplicasAndManagersFail(t *testing.T) {
@@ -71,7 +72,7 @@ func TestStormOfSplitsMergesAndMoves(t *testing.T) {
 	}
 	for range 4 {
 		for _, target := range []nemesis.Target{nemesis.Owner, nemesis.Leader} {
-			must(t, tr.Nemesis.Inject(ctx, nemesis.Fault{Kind: nemesis.Kill, Target: target, Hold: time.Second, Seed: tr.random.Uint64()}))
+			must.Succeed(t, tr.Nemesis.Inject(ctx, nemesis.Fault{Kind: nemesis.Kill, Target: target, Hold: time.Second, Seed: tr.random.Uint64()}))
 			tr.AwaitStatus("every node to be up", (*admin.Status).AllUp)
 			tr.carryOn(2 * time.Second)
 		}
@@ -101,10 +102,10 @@ func TestAnOwnerThatStartsWithAWrongClock(t *testing.T) {
 
 	table := c.ClientsVia(where.Owner, cluster.QuickRetries).Tables.NewClient("parcels")
 	_, err := table.UpsertEntity(t.Context(), parcel("any"), nil)
-	must(t, err)
+	must.Succeed(t, err)
 	got, err := table.GetEntity(t.Context(), "depot", "parcel", nil)
 	var row struct{ Timestamp time.Time }
-	must(t, errors.Join(err, json.Unmarshal(got.Value, &row)))
+	must.Succeed(t, errors.Join(err, json.Unmarshal(got.Value, &row)))
 	if time.Since(row.Timestamp).Abs() > time.Minute {
 		t.Errorf("the row was stamped %s", row.Timestamp)
 	}

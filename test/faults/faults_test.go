@@ -25,6 +25,7 @@ import (
 	"strake/internal/local"
 	"strake/internal/node"
 	"strake/test/cluster"
+	"strake/test/must"
 )
 
 const (
@@ -59,7 +60,7 @@ func begin(t *testing.T, c *cluster.Cluster, seed uint64, faults ...nemesis.Kind
 		Admin: c.Admin, Faults: faults, Seed: seed, Rate: rate, Ranges: ranges, NodeAttributes: cluster.EndWithParent(),
 		HistoryFile: filepath.Join(t.TempDir(), "history.jsonl"), Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
-	must(t, err)
+	must.Succeed(t, err)
 	tr := &trial{Cluster: c, Run: run, t: t, random: rand.New(rand.NewPCG(seed, 0))}
 	tr.report = sync.OnceValue(tr.finish)
 	t.Cleanup(func() { tr.report() })
@@ -69,7 +70,7 @@ func begin(t *testing.T, c *cluster.Cluster, seed uint64, faults ...nemesis.Kind
 
 func (tr *trial) finish() *chaos.Report {
 	report, err := tr.Finish(context.Background())
-	must(tr.t, err)
+	must.Succeed(tr.t, err)
 	var printed strings.Builder
 	report.Print(&printed)
 	tr.t.Log(printed.String())
@@ -101,15 +102,8 @@ func setFaults(t *testing.T, c *cluster.Cluster, state fault.State, ids ...strin
 	t.Helper()
 	for _, id := range ids {
 		config, err := node.LoadConfig(filepath.Join(c.Dir, id, local.ConfigFile))
-		must(t, err)
-		must(t, fault.Set(config.FaultFile, state))
-	}
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
+		must.Succeed(t, err)
+		must.Succeed(t, fault.Set(config.FaultFile, state))
 	}
 }
 

@@ -17,15 +17,16 @@ import (
 
 	"strake/internal/admin"
 	"strake/test/cluster"
+	"strake/test/must"
 )
 
 // peakMemory is the most that a process has had resident.
 func peakMemory(t *testing.T, pid int) (size uint64) {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	must(t, err)
+	must.Succeed(t, err)
 	_, line, _ := strings.Cut(string(status), "VmHWM:")
 	_, err = fmt.Sscan(line, &size)
-	must(t, err)
+	must.Succeed(t, err)
 	return size << 10
 }
 
@@ -39,10 +40,10 @@ func TestTableOfTenTimesTheMemoryBudget(t *testing.T) {
 	c.JSON(nil, "balancer", "off")
 	clients := c.Clients()
 	_, err := clients.Tables.CreateTable(t.Context(), "large", nil)
-	must(t, err)
+	must.Succeed(t, err)
 	table := clients.Tables.NewClient("large")
 	signed, err := table.GetTableSASURL(aztables.SASPermissions{Read: true, Add: true, Update: true}, time.Now().Add(-time.Minute), time.Now().Add(time.Hour))
-	must(t, err)
+	must.Succeed(t, err)
 	_, signature, _ := strings.Cut(signed, "?")
 
 	letters := base64.RawURLEncoding.AppendEncode(nil, noise(rows+rowBytes))

@@ -14,6 +14,7 @@ import (
 	"strake/internal/chaos/check"
 	"strake/internal/chaos/nemesis"
 	"strake/test/cluster"
+	"strake/test/must"
 )
 
 func parcel(state string) []byte {
@@ -37,7 +38,7 @@ func TestStalledOwner(t *testing.T) {
 	tr := begin(t, c, 5, nemesis.Pause)
 	c.JSON(nil, "balancer", "off")
 	_, err := c.Clients().Tables.CreateTable(t.Context(), "parcels", nil)
-	must(t, err)
+	must.Succeed(t, err)
 	before := c.Locate("table", "parcels", "depot")
 	other := slices.DeleteFunc(c.IDs(admin.Frontend), func(id string) bool { return id == before.Owner })[0]
 	atOwner := c.ClientsVia(before.Owner, cluster.NoRetries).Tables.NewClient("parcels")
@@ -81,15 +82,15 @@ func TestStalledOwner(t *testing.T) {
 			reads <- state
 		}()
 	}
-	must(t, <-harmed)
-	must(t, <-harmed)
+	must.Succeed(t, <-harmed)
+	must.Succeed(t, <-harmed)
 	for range readers {
 		if state := <-reads; state != "new" && state != "" {
 			t.Errorf("on waking, the old owner's node answered %q", state)
 		}
 	}
 	t.Logf("the pending write was answered with %d", <-pending)
-	must(t, tr.Nemesis.AwaitMended(t.Context()))
+	must.Succeed(t, tr.Nemesis.AwaitMended(t.Context()))
 
 	// One more takeover replays whatever the extent nodes took.
 	tr.play(nemesis.Fault{Kind: nemesis.Kill, Target: nemesis.NodeNamed(after.Owner), Hold: time.Second})

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"strake/internal/rpc"
+	"strake/test/must"
 )
 
 func rpcGreeting(cluster uint64) []byte {
@@ -86,7 +87,7 @@ func httpAttacks(paths ...string) []attack {
 func rpcAttacks(t *testing.T, addr string) []attack {
 	const health = 0x0601
 	conn, err := net.Dial("tcp", addr)
-	must(t, err)
+	must.Succeed(t, err)
 	defer conn.Close()
 	greeting := rpcGreeting(0)
 	_, _ = conn.Write(greeting)

@@ -20,6 +20,7 @@ import (
 	"strake/internal/admin"
 	"strake/internal/rpc"
 	"strake/test/cluster"
+	"strake/test/must"
 )
 
 const (
@@ -43,7 +44,7 @@ func peakMiB(t *testing.T, pid int) (mib int) {
 
 func hostOf(t *testing.T, address string) string {
 	parsed, err := url.Parse(address)
-	must(t, err)
+	must.Succeed(t, err)
 	return parsed.Host
 }
 
@@ -106,7 +107,7 @@ func TestSenselessCallsCrashNoNode(t *testing.T) {
 	}
 	for _, n := range c.Nodes {
 		conn, err := net.Dial("tcp", n.Addr)
-		must(t, err)
+		must.Succeed(t, err)
 		_ = conn.SetDeadline(time.Now().Add(stalledAfter))
 		go conn.Write(append(rpcGreeting(admin.WireID(c.ID)), calls...))
 		_, _ = io.Copy(io.Discard, conn) // Until the deadline, since some calls wait.
@@ -125,15 +126,15 @@ func TestOneAccountsSlowUploadsDoNotHoldUpAnother(t *testing.T) {
 	var hog struct{ Keys []struct{ Value string } }
 	c.JSON(&hog, "account", "create", "hog")
 	credential, err := azblob.NewSharedKeyCredential("hog", hog.Keys[0].Value)
-	must(t, err)
+	must.Succeed(t, err)
 	greedy, err := azblob.NewClientWithSharedKeyCredential(strings.TrimSuffix(c.Nodes[0].Blob, c.Account)+"hog", credential, nil)
-	must(t, err)
+	must.Succeed(t, err)
 	for _, client := range []*azblob.Client{greedy, victim} {
 		_, err = client.CreateContainer(t.Context(), "uploads", nil)
-		must(t, err)
+		must.Succeed(t, err)
 	}
 	signed, err := greedy.ServiceClient().NewContainerClient("uploads").NewBlobClient("b").GetSASURL(sas.BlobPermissions{Write: true}, time.Now().Add(time.Hour), nil)
-	must(t, err)
+	must.Succeed(t, err)
 	target := signed[strings.Index(signed, "/hog/"):]
 	head := "PUT " + target + " HTTP/1.1\r\nHost: localhost\r\nx-ms-blob-type: BlockBlob\r\nContent-Length: 1000000000\r\n\r\n"
 	defer attack{connections: 300, opening: append([]byte(head), noise(64<<10)...)}.run(t, hostOf(t, signed))()
@@ -143,7 +144,7 @@ func TestOneAccountsSlowUploadsDoNotHoldUpAnother(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		_, err := victim.UploadBuffer(ctx, "uploads", "b", noise(1<<20), nil)
 		cancel()
-		must(t, err)
+		must.Succeed(t, err)
 	}
 }
 
@@ -158,17 +159,10 @@ func TestStrangersCannotUseUpAFrontEndsConnections(t *testing.T) {
 		}
 	}
 	_, err := c.ClientsVia(n.ID, cluster.NoRetries).Blobs.CreateContainer(t.Context(), "served", nil)
-	must(t, err)
+	must.Succeed(t, err)
 	growth := peakMiB(t, c.PID(n.ID)) - before
 	t.Logf("+%d MiB", growth)
 	if growth > maxGrowthMiB {
 		t.Errorf("the node grew by %d MiB", growth)
-	}
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }

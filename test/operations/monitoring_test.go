@@ -17,33 +17,27 @@ import (
 	"strake/internal/admin"
 	"strake/internal/admin/dashboard"
 	"strake/test/cluster"
+	"strake/test/must"
 )
 
 func get(t *testing.T, c *cluster.Cluster, url string) (status int, body string) {
 	t.Helper()
 	request, err := http.NewRequest(http.MethodGet, url, nil)
-	must(t, err)
+	must.Succeed(t, err)
 	request.SetBasicAuth("admin", c.AdminToken)
 	response, err := c.Clients().HTTP.Do(request)
-	must(t, err)
+	must.Succeed(t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
-	must(t, err)
+	must.Succeed(t, err)
 	return response.StatusCode, string(content)
 }
 
 func readFile(t *testing.T, path string) string {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	must(t, err)
+	must.Succeed(t, err)
 	return string(content)
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func TestEveryViewGivesTheSameVerdict(t *testing.T) {
@@ -52,7 +46,7 @@ func TestEveryViewGivesTheSameVerdict(t *testing.T) {
 	startLoad(t, c, "an1").finish(c)
 	overview := func() (o dashboard.Overview) {
 		_, body := get(t, c, c.Dashboard+"api/overview")
-		must(t, json.Unmarshal([]byte(body), &o))
+		must.Succeed(t, json.Unmarshal([]byte(body), &o))
 		return o
 	}
 	c.Await("the dashboard to know of every node", func() error { return unless(len(overview().Nodes) == len(c.Nodes)) })
@@ -108,7 +102,7 @@ func TestFailuresAreLoggedWithTheRequestIDAndNoSecret(t *testing.T) {
 	c := cluster.Init(t, []string{"a", "b", "c"})
 	for _, n := range c.Nodes {
 		config := n.Command[len(n.Command)-1]
-		must(t, os.WriteFile(config, []byte(regexp.MustCompile(`log_level = .*`).ReplaceAllString(readFile(t, config), "log_level = 'debug'")), 0o600))
+		must.Succeed(t, os.WriteFile(config, []byte(regexp.MustCompile(`log_level = .*`).ReplaceAllString(readFile(t, config), "log_level = 'debug'")), 0o600))
 	}
 	c.StartNodes(c.IDs("")...)
 	awaitHealthy(c)
@@ -116,17 +110,17 @@ func TestFailuresAreLoggedWithTheRequestIDAndNoSecret(t *testing.T) {
 	c.JSON(&rotated, "account", "rotate", c.Account, "key2")
 	clients := c.Clients()
 	_, err := clients.Blobs.CreateContainer(t.Context(), "papers", nil)
-	must(t, err)
+	must.Succeed(t, err)
 	signed, err := clients.Blobs.ServiceClient().NewContainerClient("papers").NewBlobClient("deed").GetSASURL(sas.BlobPermissions{Write: true}, time.Now().Add(time.Hour), nil)
-	must(t, err)
+	must.Succeed(t, err)
 	get(t, c, c.Dashboard)
 
 	c.Kill("bn1", "cn1")
 	request, err := http.NewRequest(http.MethodPut, signed, strings.NewReader("deed"))
-	must(t, err)
+	must.Succeed(t, err)
 	request.Header.Set("x-ms-blob-type", "BlockBlob")
 	response, err := clients.HTTP.Do(request)
-	must(t, err)
+	must.Succeed(t, err)
 	response.Body.Close()
 	if id := response.Header.Get("x-ms-request-id"); !strings.Contains(readFile(t, c.LogFile("an1")), "request_id="+id) {
 		t.Errorf("the log lacks the request %s, which got %s", id, response.Status)

@@ -13,6 +13,7 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/test/cluster"
+	"strake/test/must"
 )
 
 func wantNodeToRefuse(t *testing.T, command []string, reason string) {
@@ -28,15 +29,15 @@ func TestLaterFormatsAreRefused(t *testing.T) {
 
 	config := c.Nodes[0].Command[len(c.Nodes[0].Command)-1]
 	later := strings.Replace(readFile(t, config), "format = 1", "format = 2\nnew_setting = true", 1)
-	must(t, os.WriteFile(config, []byte(later), 0o600))
+	must.Succeed(t, os.WriteFile(config, []byte(later), 0o600))
 	wantNodeToRefuse(t, c.Nodes[0].Command, "format is 2, and this version of strake knows only 1")
 
 	n := c.Nodes[1]
 	checksum := crc32.ChecksumIEEE(fmt.Appendln(nil, 2, c.ID, n.ID, 0, 0, []coordinator.Seat(nil)))
 	label, err := json.Marshal(map[string]any{"format": 2, "cluster": c.ID, "node": n.ID, "checksum": checksum})
-	must(t, err)
-	must(t, os.MkdirAll(n.DataDir, 0o700))
-	must(t, os.WriteFile(filepath.Join(n.DataDir, "label.json"), label, 0o600))
+	must.Succeed(t, err)
+	must.Succeed(t, os.MkdirAll(n.DataDir, 0o700))
+	must.Succeed(t, os.WriteFile(filepath.Join(n.DataDir, "label.json"), label, 0o600))
 	wantNodeToRefuse(t, n.Command, "has format 2, and this version of strake knows only 1")
 	if files, _ := os.ReadDir(n.DataDir); len(files) != 1 || readFile(t, filepath.Join(n.DataDir, "label.json")) != string(label) {
 		t.Error("the disk has been changed")
@@ -55,7 +56,7 @@ func TestLaterFormatsAreRefused(t *testing.T) {
 
 func speakLaterFormat(t *testing.T, addr string) {
 	listener, err := net.Listen("tcp", addr)
-	must(t, err)
+	must.Succeed(t, err)
 	t.Cleanup(func() { listener.Close() })
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {

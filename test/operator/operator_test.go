@@ -16,19 +16,13 @@ import (
 
 	"strake/internal/admin"
 	"strake/test/cluster"
+	"strake/test/must"
 )
 
 func wantOneLine(t *testing.T, err error, containing string) {
 	t.Helper()
 	if err == nil || strings.Contains(err.Error(), "\n") || !strings.Contains(err.Error(), containing) {
 		t.Errorf("want one line with %q, got: %v", containing, err)
-	}
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }
 
@@ -48,17 +42,17 @@ func TestCommandsAndTheirJSON(t *testing.T) {
 	c.JSON(nil, "balancer", "off")
 	clients, ctx, number, list := c.Clients(), t.Context(), 0.0, []any{}
 	_, err := clients.Tables.CreateTable(ctx, "Parcels", nil)
-	must(t, err)
+	must.Succeed(t, err)
 	for _, depot := range []string{"a", "b", "c", "d"} {
 		_, err := clients.Tables.NewClient("Parcels").UpsertEntity(ctx, []byte(`{"PartitionKey":"`+depot+`","RowKey":"1"}`), nil)
-		must(t, err)
+		must.Succeed(t, err)
 	}
 	_, err = clients.Blobs.CreateContainer(ctx, "scans", nil)
-	must(t, err)
+	must.Succeed(t, err)
 
 	var got map[string]any
 	encoded, err := os.ReadFile(filepath.Join(c.Dir, "cluster.json"))
-	must(t, errors.Join(err, json.Unmarshal(encoded, &got)))
+	must.Succeed(t, errors.Join(err, json.Unmarshal(encoded, &got)))
 	wantFields(t, got, map[string]any{"account": "", "key": "", "connection_string": "", "dashboard": "", "ca_file": nil})
 	wantFields(t, got["nodes"].([]any)[0], map[string]any{
 		"id": "", "rack": "", "roles": list, "data_dir": "", "pid_file": "", "command": list, "internal_ports": list, "blob": "", "queue": "", "table": "",
@@ -156,7 +150,7 @@ func TestUpRefusesATakenPort(t *testing.T) {
 	t.Parallel()
 	port := cluster.ReservePorts(t, 100)
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port+1))
-	must(t, err)
+	must.Succeed(t, err)
 	defer listener.Close()
 	_, err = cluster.Run(t, "up", "--dir", t.TempDir(), "--port", strconv.Itoa(port))
 	wantOneLine(t, err, strconv.Itoa(port+1))
@@ -167,7 +161,7 @@ func TestConfigWithATypo(t *testing.T) {
 	c := cluster.Init(t, []string{"a", "b", "c"}, "--no-tls")
 	path := filepath.Join(c.Dir, "an1", "node.toml")
 	sound, err := os.ReadFile(path)
-	must(t, err)
+	must.Succeed(t, err)
 	for _, tc := range []struct{ right, wrong, complaint string }{
 		{"data_dir =", "data_dri =", `unknown setting "data_dri"`},
 		{"rpc_port =", "rcp_port =", `unknown setting "network.rcp_port"`},
@@ -179,7 +173,7 @@ func TestConfigWithATypo(t *testing.T) {
 		{"format = 1", "format = 2", "knows only 1"},
 		{"admin_token =", "# admin_token =", "admin_token must be set"},
 	} {
-		must(t, os.WriteFile(path, []byte(strings.Replace(string(sound), tc.right, tc.wrong, 1)), 0o600))
+		must.Succeed(t, os.WriteFile(path, []byte(strings.Replace(string(sound), tc.right, tc.wrong, 1)), 0o600))
 		_, err := cluster.Run(t, "node", "--config", path)
 		wantOneLine(t, err, tc.complaint)
 	}
@@ -198,7 +192,7 @@ func TestStrangersAreRefused(t *testing.T) {
 	wantOneLine(t, err, "is the disk of the node r1n1")
 
 	other.Coordinators = c.Coordinators
-	must(t, os.WriteFile(filepath.Join(other.Dir, admin.ClusterFile), other.Encode(), 0o600))
+	must.Succeed(t, os.WriteFile(filepath.Join(other.Dir, admin.ClusterFile), other.Encode(), 0o600))
 	_, err = other.Run("status")
 	wantOneLine(t, err, "another cluster")
 }
@@ -219,7 +213,7 @@ func TestInitWithTLS(t *testing.T) {
 	web := c.Clients().HTTP
 	get := func(url, token string) int {
 		request, err := http.NewRequest(http.MethodGet, url, nil)
-		must(t, err)
+		must.Succeed(t, err)
 		request.Header.Set("Authorization", "Bearer "+token)
 		response, err := web.Do(request)
 		if err != nil {
@@ -245,7 +239,7 @@ func TestInitWithTLS(t *testing.T) {
 	unsecured := *c.Cluster
 	unsecured.CAFile = ""
 	intruder, err := admin.Connect(&unsecured)
-	must(t, err)
+	must.Succeed(t, err)
 	defer intruder.Close()
 	if state := intruder.Coordinators(t.Context())[0]; state.Err == nil {
 		t.Error("a coordinator answered without TLS")

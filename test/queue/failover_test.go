@@ -11,6 +11,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/test/cluster"
+	"strake/test/must"
 )
 
 func TestMessagesKeepTheirStateWhenTheirOwnerDies(t *testing.T) {
@@ -25,7 +26,7 @@ func TestMessagesKeepTheirStateWhenTheirOwnerDies(t *testing.T) {
 	hidden := f.receive(1, 3600)[0]
 	f.put("deleted")
 	deleted := f.receive(1, 3600)[0]
-	must(f.queue.DeleteMessage(t.Context(), *deleted.MessageID, *deleted.PopReceipt, nil))
+	must.Get(f.queue.DeleteMessage(t.Context(), *deleted.MessageID, *deleted.PopReceipt, nil))
 
 	// Senders and receivers run through the failover. Nothing that they receive is
 	// deleted or hidden for long, so everything that was acknowledged must be there after.
@@ -81,5 +82,5 @@ func TestMessagesKeepTheirStateWhenTheirOwnerDies(t *testing.T) {
 		}
 		return nil
 	})
-	must(f.queue.DeleteMessage(t.Context(), *hidden.MessageID, *hidden.PopReceipt, nil))
+	must.Get(f.queue.DeleteMessage(t.Context(), *hidden.MessageID, *hidden.PopReceipt, nil))
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azqueue/sas"
 
 	"strake/test/cluster"
+	"strake/test/must"
 )
 
 // TestAPI runs on one cluster the tests that leave its nodes alone.
@@ -52,15 +53,8 @@ type fixture struct {
 func newFixture(t *testing.T, c *cluster.Cluster) *fixture {
 	f := &fixture{T: t, Clients: c.Clients(), cluster: c, name: strings.ToLower(rand.Text())}
 	f.queue = f.Queues.NewQueueClient(f.name)
-	must(f.queue.Create(t.Context(), nil))
+	must.Get(f.queue.Create(t.Context(), nil))
 	return f
-}
-
-func must[T any](result T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return result
 }
 
 // refused returns a check that a call failed with code.
@@ -74,11 +68,11 @@ func (f *fixture) refused(code queueerror.Code) func(any, error) {
 }
 
 func (f *fixture) put(text string) *azqueue.EnqueuedMessage {
-	return must(f.queue.EnqueueMessage(f.Context(), text, nil)).Messages[0]
+	return must.Get(f.queue.EnqueueMessage(f.Context(), text, nil)).Messages[0]
 }
 
 func (f *fixture) receive(count, seconds int32) []*azqueue.DequeuedMessage {
-	return must(f.queue.DequeueMessages(f.Context(), &azqueue.DequeueMessagesOptions{NumberOfMessages: &count, VisibilityTimeout: &seconds})).Messages
+	return must.Get(f.queue.DequeueMessages(f.Context(), &azqueue.DequeueMessagesOptions{NumberOfMessages: &count, VisibilityTimeout: &seconds})).Messages
 }
 
 func (f *fixture) await(seconds int32) (message *azqueue.DequeuedMessage) {
@@ -96,7 +90,7 @@ func (f *fixture) await(seconds int32) (message *azqueue.DequeuedMessage) {
 func (f *fixture) expectVisible(want ...string) {
 	f.Helper()
 	var got []string
-	for _, m := range must(f.queue.PeekMessages(f.Context(), &azqueue.PeekMessagesOptions{NumberOfMessages: new(int32(32))})).Messages {
+	for _, m := range must.Get(f.queue.PeekMessages(f.Context(), &azqueue.PeekMessagesOptions{NumberOfMessages: new(int32(32))})).Messages {
 		got = append(got, *m.MessageText)
 	}
 	if !slices.Equal(got, want) {
@@ -106,26 +100,26 @@ func (f *fixture) expectVisible(want ...string) {
 
 func (f *fixture) expectCount(want int32) {
 	f.Helper()
-	if got := *must(f.queue.GetProperties(f.Context(), nil)).ApproximateMessagesCount; got != want {
+	if got := *must.Get(f.queue.GetProperties(f.Context(), nil)).ApproximateMessagesCount; got != want {
 		f.Fatalf("the count is %d, want %d", got, want)
 	}
 }
 
 func testLifecycle(f *fixture) {
 	ctx, metadata := f.Context(), map[string]*string{"Owner": new("dispatch"), "i_": new("1"), "i0": new("2")}
-	must(f.queue.Create(ctx, nil))
+	must.Get(f.queue.Create(ctx, nil))
 	f.refused(queueerror.QueueAlreadyExists)(f.queue.Create(ctx, &azqueue.CreateOptions{Metadata: metadata}))
-	must(f.queue.SetMetadata(ctx, &azqueue.SetMetadataOptions{Metadata: metadata}))
-	must(f.queue.Create(ctx, &azqueue.CreateOptions{Metadata: metadata}))
-	if got := must(f.queue.GetProperties(ctx, nil)).Metadata; len(got) != 3 || *got["Owner"] != "dispatch" {
+	must.Get(f.queue.SetMetadata(ctx, &azqueue.SetMetadataOptions{Metadata: metadata}))
+	must.Get(f.queue.Create(ctx, &azqueue.CreateOptions{Metadata: metadata}))
+	if got := must.Get(f.queue.GetProperties(ctx, nil)).Metadata; len(got) != 3 || *got["Owner"] != "dispatch" {
 		f.Errorf("got %v", got)
 	}
 	f.put("old")
-	must(f.queue.Delete(ctx, nil))
+	must.Get(f.queue.Delete(ctx, nil))
 	f.refused(queueerror.QueueNotFound)(f.queue.Delete(ctx, nil))
 	f.refused(queueerror.QueueNotFound)(f.queue.EnqueueMessage(ctx, "lost", nil))
 	f.refused(queueerror.QueueNotFound)(f.queue.DequeueMessage(ctx, nil))
-	must(f.queue.Create(ctx, nil))
+	must.Get(f.queue.Create(ctx, nil))
 	f.expectVisible()
 	f.refused(queueerror.InvalidResourceName)(f.Queues.CreateQueue(ctx, "two--hyphens", nil))
 	f.refused(queueerror.OutOfRangeInput)(f.Queues.CreateQueue(ctx, "ab", nil))
@@ -156,19 +150,19 @@ func testAMessageIsHiddenAndComesBack(f *fixture) {
 	for _, stale := range []string{*put.PopReceipt, *first.PopReceipt, "made-up"} {
 		f.refused(queueerror.PopReceiptMismatch)(f.queue.DeleteMessage(f.Context(), *put.MessageID, stale, nil))
 	}
-	must(f.queue.DeleteMessage(f.Context(), *put.MessageID, *second.PopReceipt, nil))
+	must.Get(f.queue.DeleteMessage(f.Context(), *put.MessageID, *second.PopReceipt, nil))
 	f.refused(queueerror.MessageNotFound)(f.queue.DeleteMessage(f.Context(), *put.MessageID, *second.PopReceipt, nil))
 	f.expectCount(0)
 }
 
 func testUpdate(f *fixture) {
 	put := f.put("first")
-	hidden := must(f.queue.UpdateMessage(f.Context(), *put.MessageID, *put.PopReceipt, "second", &azqueue.UpdateMessageOptions{VisibilityTimeout: new(int32(600))}))
+	hidden := must.Get(f.queue.UpdateMessage(f.Context(), *put.MessageID, *put.PopReceipt, "second", &azqueue.UpdateMessageOptions{VisibilityTimeout: new(int32(600))}))
 	f.expectVisible()
 	f.refused(queueerror.PopReceiptMismatch)(f.queue.UpdateMessage(f.Context(), *put.MessageID, *put.PopReceipt, "lost", nil))
-	shown := must(f.queue.UpdateMessage(f.Context(), *put.MessageID, *hidden.PopReceipt, "third", nil))
+	shown := must.Get(f.queue.UpdateMessage(f.Context(), *put.MessageID, *hidden.PopReceipt, "third", nil))
 	f.expectVisible("third")
-	must(f.queue.DeleteMessage(f.Context(), *put.MessageID, *shown.PopReceipt, nil))
+	must.Get(f.queue.DeleteMessage(f.Context(), *put.MessageID, *shown.PopReceipt, nil))
 	f.expectCount(0)
 }
 
@@ -179,10 +173,10 @@ func testDelayAndExpiry(f *fixture) {
 	f.refused(queueerror.InvalidQueryParameterValue)(put("never seen", 5, 5))
 	f.refused(queueerror.InvalidQueryParameterValue)(put("no time", 0, 0))
 	asked := time.Now()
-	must(put("brief", 0, 1))
-	late := must(put("late", 2, -1)).Messages[0]
+	must.Get(put("brief", 0, 1))
+	late := must.Get(put("late", 2, -1)).Messages[0]
 	f.cluster.Await("only the late message to be visible", func() error {
-		if got := must(f.queue.PeekMessage(f.Context(), nil)).Messages; len(got) == 0 || *got[0].MessageText != "late" {
+		if got := must.Get(f.queue.PeekMessage(f.Context(), nil)).Messages; len(got) == 0 || *got[0].MessageText != "late" {
 			return errors.New("not yet")
 		}
 		return nil
@@ -204,7 +198,7 @@ func testBatchesAndClear(f *fixture) {
 	}
 	f.expectVisible("32", "33", "34", "35", "36", "37", "38", "39")
 	f.expectCount(40)
-	must(f.queue.ClearMessages(f.Context(), nil))
+	must.Get(f.queue.ClearMessages(f.Context(), nil))
 	f.expectCount(0)
 	f.put("new")
 	f.refused(queueerror.MessageNotFound)(f.queue.DeleteMessage(f.Context(), *batch[0].MessageID, *batch[0].PopReceipt, nil))
@@ -215,7 +209,7 @@ func testListingCrossesRanges(f *fixture) {
 	var want, got []string
 	for i := range 10 {
 		want = append(want, fmt.Sprint(f.name, "-", i))
-		must(f.Queues.CreateQueue(f.Context(), want[i], &azqueue.CreateOptions{Metadata: map[string]*string{"name": &want[i]}}))
+		must.Get(f.Queues.CreateQueue(f.Context(), want[i], &azqueue.CreateOptions{Metadata: map[string]*string{"name": &want[i]}}))
 	}
 	for _, at := range []string{want[3], want[7]} {
 		location := f.cluster.Locate("queue", at)
@@ -224,7 +218,7 @@ func testListingCrossesRanges(f *fixture) {
 	options := &azqueue.ListQueuesOptions{Prefix: new(f.name + "-"), MaxResults: new(int32(5)), Include: azqueue.ListQueuesInclude{Metadata: true}}
 	pages := 0
 	for pager := f.Queues.NewListQueuesPager(options); pager.More(); pages++ {
-		for _, q := range must(pager.NextPage(f.Context())).Queues {
+		for _, q := range must.Get(pager.NextPage(f.Context())).Queues {
 			got = append(got, *q.Metadata["name"])
 		}
 	}
@@ -236,7 +230,7 @@ func testListingCrossesRanges(f *fixture) {
 func testBadRequestsChangeNothing(f *fixture) {
 	put := f.put("kept")
 	everything := sas.QueueSignatureValues{QueueName: f.name, Permissions: "raup", ExpiryTime: time.Now().UTC().Add(time.Hour)}
-	signed := must(everything.SignWithSharedKey(must(azqueue.NewSharedKeyCredential(f.cluster.Account, f.cluster.Key))))
+	signed := must.Get(everything.SignWithSharedKey(must.Get(azqueue.NewSharedKeyCredential(f.cluster.Account, f.cluster.Key))))
 	base, signature := f.queue.URL(), signed.Encode()
 	const message = "<QueueMessage><MessageText>x</MessageText></QueueMessage>"
 	kept := "/messages/" + *put.MessageID
@@ -258,8 +252,8 @@ func testBadRequestsChangeNothing(f *fixture) {
 		{"DELETE", "/messages/nothing?popreceipt=x&", "", "404 MessageNotFound"},
 		{"PUT", kept + "?popreceipt=" + *put.PopReceipt + "&", message, "400 MissingRequiredQueryParameter"},
 	} {
-		response := must(f.HTTP.Do(must(http.NewRequest(tc.method, base+tc.target+signature, strings.NewReader(tc.body)))))
-		body := must(io.ReadAll(response.Body))
+		response := must.Get(f.HTTP.Do(must.Get(http.NewRequest(tc.method, base+tc.target+signature, strings.NewReader(tc.body)))))
+		body := must.Get(io.ReadAll(response.Body))
 		response.Body.Close()
 		if got := fmt.Sprint(response.StatusCode, " ", response.Header.Get("x-ms-error-code")); got != tc.want {
 			f.Errorf("%s %s %.40q: got %s, want %s: %s", tc.method, tc.target, tc.body, got, tc.want, body)
