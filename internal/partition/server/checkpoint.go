@@ -3,82 +3,17 @@ package server
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"strake/internal/partition"
-	"strake/internal/partition/lsm"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
 	"strake/internal/wire"
 )
 
-const (
-	// With this many runs, writes wait for compaction rather than slow reads further.
-	maxRuns = 40
-	// maxRetiredLogExtents bounds the extents that failures may leave in a log.
-	maxRetiredLogExtents = 8
-	// swampedWait is how long jobs wait for a processor on a server that is swamped.
-	swampedWait = 100 * time.Millisecond
-	// settleAfterOpen keeps a new owner from starting long work on a range that is
-	// likely to split or move again.
-	settleAfterOpen = 5 * time.Second
-	// frugalAfterOpen keeps a busy range from rewriting the tables that it shares with
-	// its siblings just as the load that split them arrives, and again at each further split.
-	frugalAfterOpen = 2 * time.Minute
-)
-
-// upkeep is a range's background work.
-type upkeep struct {
-	ctx   context.Context // Ends when the range starts to close.
-	stop  context.CancelFunc
-	began time.Duration
-
-	checkpointWanted, compactionWanted, collectionWanted wait.Signal
-
-	warmed chan struct{} // Closed once the cache has been.
-
-	flushTurn, compactTurn, collectTurn, rootTurn wait.Slots
-
-	flushed   uint64       // The tables cover the log up to here. Guarded by Range.mu.
-	overgrown atomic.Bool  // It has maxRuns.
-	awaited   atomic.Int32 // Checkpoints that the manager is waiting for.
-}
-
-func (u *upkeep) init(ctx context.Context) {
-	u.ctx, u.stop = context.WithCancel(ctx)
-	u.checkpointWanted, u.compactionWanted, u.collectionWanted = wait.NewSignal(), wait.NewSignal(), wait.NewSignal()
-	u.warmed = make(chan struct{})
-	u.flushTurn, u.compactTurn, u.collectTurn, u.rootTurn = wait.NewSlots(1), wait.NewSlots(1), wait.NewSlots(1), wait.NewSlots(1)
-}
-
-// promptUpkeep starts whatever is due.
-func (r *Range) promptUpkeep(now time.Duration) {
-	r.mu.Lock()
-	unflushed := r.unflushed
-	collectionDue := r.garbage.due(r.server.clock.at(now), now, r.blobs.Written())
-	r.mu.Unlock()
-
-	if unflushed.stale(now, r.claim.Range) || r.log.Retired() >= maxRetiredLogExtents {
-		r.upkeep.checkpointWanted.Notify()
-	}
-	r.upkeep.overgrown.Store(r.tree.Stats().Runs >= maxRuns)
-	if r.tree.CompactionUrgency(r.compactionMode()) > 0 || r.tables.hasLingering() {
-		r.upkeep.compactionWanted.Notify()
-	}
-	if collectionDue {
-		r.upkeep.collectionWanted.Notify()
-	}
-}
-
-// hurried reports whether writing tables at a gentle pace would keep somebody
-// waiting, now or soon.
-func (r *Range) hurried() bool {
-	s, stats := r.server, r.tree.Stats()
-	return r.state() != partition.Serving || r.upkeep.awaited.Load() > 0 || stats.Runs >= maxRuns/2 ||
-		stats.ActiveBytes >= s.budget.flushBytes || s.memtableBytes.Load() > s.budget.memtableBytes*3/4
-}
+// swampedWait is how long jobs wait for a processor on a server that is swamped.
+const swampedWait = 100 * time.Millisecond
 
 // runCheckpoints returns when the range has ended.
 func (r *Range) runCheckpoints() {
@@ -123,6 +58,7 @@ func (r *Range) rollAndCheckpoint() error {
 	})
 }
 
+// checkpoint flushes, and commits a root that lets the flushed part of the log go.
 func (r *Range) checkpoint(ctx context.Context) error {
 	if err := r.flush(ctx); err != nil {
 		return err
@@ -134,20 +70,7 @@ func (r *Range) checkpoint(ctx context.Context) error {
 
 // flush writes every record applied so far to tables.
 func (r *Range) flush(ctx context.Context) error {
-	durable := make(chan error, 1)
-	r.mu.Lock()
-	through := r.applied
-	r.tree.Freeze()
-	r.unflushed.bytes = 0
-	r.upkeep.checkpointWanted.Clear() // Whatever asked for a checkpoint until now gets this one.
-	// Reads see all that is in tables, so only durable records may go there.
-	if r.durable >= through {
-		durable <- nil
-	} else {
-		r.answers = append(r.answers, answer{&job{finished: func(err error) { durable <- err }}, through, true})
-	}
-	r.mu.Unlock()
-
+	through, durable := r.freeze()
 	select {
 	case err := <-durable:
 		if err != nil {
@@ -169,6 +92,25 @@ func (r *Range) flush(ctx context.Context) error {
 	return nil
 }
 
+// freeze ends the active memtable, and returns its last record. Reads see all that
+// is in tables, so it may be flushed only once durable has given nil.
+func (r *Range) freeze() (through uint64, durable <-chan error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.tree.Freeze()
+	r.unflushed.bytes = 0
+	r.upkeep.checkpointWanted.Clear() // Whatever asked for a checkpoint until now gets this one.
+
+	outcome := make(chan error, 1)
+	if r.durable >= r.applied {
+		outcome <- nil
+	} else {
+		waiter := &job{finished: func(err error) { outcome <- err }}
+		r.answers = append(r.answers, answer{job: waiter, sequence: r.applied, wrote: true})
+	}
+	return r.applied, outcome
+}
+
 // commitRoot records the tables as they stand, and drops the tables and log
 // extents that this leaves unneeded. The tables may be ahead of the log position
 // that goes with them, which is harmless: replaying a record twice changes nothing.
@@ -183,55 +125,5 @@ func (r *Range) commitRoot(ctx context.Context, commit func(root []byte, drop []
 		manifest, unneeded := r.tables.reconcile(r.tree)
 		next.Manifest = manifest
 		return commit(wire.Marshal(next), slices.Concat(unneeded, r.log.Unneeded(next.Logged)))
-	})
-}
-
-// warm loads the tables' filters while the log is replayed. The flush that follows
-// a failover consults them, and would otherwise read each piece in turn.
-func (r *Range) warm() {
-	defer close(r.upkeep.warmed)
-	if err := r.tree.Warm(r.upkeep.ctx); err != nil && r.upkeep.ctx.Err() == nil {
-		r.logger.Warn("could not warm the cache", "error", err)
-	}
-}
-
-func (r *Range) runCompactions() {
-	ctx := r.upkeep.ctx
-	if !wait.For(ctx, r.upkeep.warmed) {
-		return
-	}
-	if r.tree.CompactionUrgency(lsm.Frugal) < 1 {
-		_ = wait.Sleep(ctx, settleAfterOpen)
-	}
-	for wait.For(ctx, r.upkeep.compactionWanted) {
-		_ = r.persevere(ctx, "compacting", func() error { // It fails only as the range closes.
-			return inTurn(ctx, r.server.compacting, func() error { return r.compact(ctx, r.compactionMode()) })
-		})
-		if r.tree.CompactionUrgency(r.compactionMode()) > 0 {
-			r.upkeep.compactionWanted.Notify()
-		}
-	}
-}
-
-func (r *Range) compactionMode() lsm.Mode {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	switch now := r.server.clock.uptime(); {
-	case r.unflushed.idle(now):
-		return lsm.Idle
-	case now-r.upkeep.began < frugalAfterOpen:
-		return lsm.Frugal
-	}
-	return lsm.Needed
-}
-
-func (r *Range) compact(ctx context.Context, mode lsm.Mode) error {
-	return inTurn(ctx, r.upkeep.compactTurn, func() error {
-		err := r.tables.track(ctx, func(ctx context.Context) error { return r.tree.Compact(ctx, mode) })
-		if err != nil {
-			return err
-		}
-		r.server.counters.compactions.Add(1)
-		return r.commitRoot(ctx, r.set.Commit)
 	})
 }

@@ -151,12 +151,3 @@ func (s *Server) forget(r *Range) {
 		s.ranges.Store(&ranges)
 	}
 }
-
-// inTurn calls work while holding one of the slots.
-func inTurn(ctx context.Context, slots wait.Slots, work func() error) error {
-	if err := slots.Acquire(ctx); err != nil {
-		return rpc.Errorf(rpc.Unavailable, "%v", err)
-	}
-	defer slots.Release()
-	return work()
-}

@@ -1,0 +1,91 @@
+package server
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/wait"
+)
+
+const (
+	// With this many runs, writes wait for compaction rather than slow reads further.
+	maxRuns = 40
+	// maxRetiredLogExtents bounds the extents that failures may leave in a log.
+	maxRetiredLogExtents = 8
+	// settleAfterOpen keeps a new owner from starting long work on a range that is
+	// likely to split or move again.
+	settleAfterOpen = 5 * time.Second
+)
+
+// upkeep is a range's background work.
+type upkeep struct {
+	ctx   context.Context // Ends when the range starts to close.
+	stop  context.CancelFunc
+	began time.Duration
+
+	checkpointWanted, compactionWanted, collectionWanted wait.Signal
+
+	warmed chan struct{} // Closed once warm has finished.
+
+	// Each lets one flush, compaction, collection or commit of the root run at a time.
+	flushTurn, compactTurn, collectTurn, rootTurn wait.Slots
+
+	flushed   uint64       // The tables cover the log up to here. Guarded by Range.mu.
+	overgrown atomic.Bool  // It has maxRuns.
+	awaited   atomic.Int32 // Checkpoints that the manager is waiting for.
+}
+
+func (u *upkeep) init(ctx context.Context) {
+	u.ctx, u.stop = context.WithCancel(ctx)
+	u.checkpointWanted, u.compactionWanted, u.collectionWanted = wait.NewSignal(), wait.NewSignal(), wait.NewSignal()
+	u.warmed = make(chan struct{})
+	u.flushTurn, u.compactTurn, u.collectTurn, u.rootTurn = wait.NewSlots(1), wait.NewSlots(1), wait.NewSlots(1), wait.NewSlots(1)
+}
+
+// promptUpkeep starts whatever is due.
+func (r *Range) promptUpkeep(now time.Duration) {
+	r.mu.Lock()
+	unflushed := r.unflushed
+	collectionDue := r.garbage.due(r.server.clock.at(now), now, r.blobs.Written())
+	r.mu.Unlock()
+
+	if unflushed.stale(now, r.claim.Range) || r.log.Retired() >= maxRetiredLogExtents {
+		r.upkeep.checkpointWanted.Notify()
+	}
+	r.upkeep.overgrown.Store(r.tree.Stats().Runs >= maxRuns)
+	if r.tree.CompactionUrgency(r.compactionMode()) > 0 || r.tables.hasLingering() {
+		r.upkeep.compactionWanted.Notify()
+	}
+	if collectionDue {
+		r.upkeep.collectionWanted.Notify()
+	}
+}
+
+// hurried reports whether writing tables at a gentle pace would keep somebody
+// waiting, now or soon.
+func (r *Range) hurried() bool {
+	s, stats := r.server, r.tree.Stats()
+	return r.state() != partition.Serving || r.upkeep.awaited.Load() > 0 || stats.Runs >= maxRuns/2 ||
+		stats.ActiveBytes >= s.budget.flushBytes || s.memtableBytes.Load() > s.budget.memtableBytes*3/4
+}
+
+// warm loads the tables' filters while the log is replayed. The flush that follows
+// a failover consults them, and would otherwise read each piece in turn.
+func (r *Range) warm() {
+	defer close(r.upkeep.warmed)
+	if err := r.tree.Warm(r.upkeep.ctx); err != nil && r.upkeep.ctx.Err() == nil {
+		r.logger.Warn("could not warm the cache", "error", err)
+	}
+}
+
+// inTurn calls work while holding one of the slots.
+func inTurn(ctx context.Context, slots wait.Slots, work func() error) error {
+	if err := slots.Acquire(ctx); err != nil {
+		return rpc.Errorf(rpc.Unavailable, "%v", err)
+	}
+	defer slots.Release()
+	return work()
+}
