@@ -14,7 +14,7 @@ func one(file, old, new string) []edit { return []edit{{file, old, new}} }
 
 var mutations = []mutation{
 	{1, "two syncs acknowledge a record",
-		one("stream/client/log.go", "f.answers++", "if f.answers++; f.answers == 1 { f.answers++ }")},
+		one("stream/client/log_send.go", "f.answers++", "if f.answers++; f.answers == 1 { f.answers++ }")},
 	{1, "a file is not synced",
 		one("stream/extent/filecache.go", "err = handle.Sync()", "err = nil")},
 	{1, "a directory is not synced",

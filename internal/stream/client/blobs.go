@@ -33,6 +33,7 @@ type BlobWriter struct {
 	unsealed map[*blobExtent]bool
 }
 
+// blobExtent is an open extent of the blob stream.
 type blobExtent struct {
 	*location
 	limit        int64
@@ -61,12 +62,12 @@ func (w *BlobWriter) Write(ctx context.Context, payload []byte) (span stream.Spa
 			}
 			extent, offset, sent = w.send(blocks)
 		}
-		err = w.set.client.await(ctx, sent)
+		err = w.set.client.awaitBulk(ctx, sent)
 		w.settle(extent, offset+int64(len(blocks)), err)
 		if err == nil {
 			w.written.Add(int64(len(payload)))
 			w.set.client.counters.blobBytes.Add(int64(len(payload)))
-			return stream.Span{Extent: extent.extent.ID, Offset: offset, Length: int64(len(payload))}, nil
+			return stream.Span{Extent: extent.id(), Offset: offset, Length: int64(len(payload))}, nil
 		}
 	}
 	return span, rpc.Errorf(rpc.Unavailable, "writing a blob: %v", err)
@@ -97,8 +98,8 @@ func (w *BlobWriter) send(blocks []byte) (*blobExtent, int64, bulkAppend) {
 	return extent, offset, sendBulk(extent.location, offset, blocks)
 }
 
-// settle records how an append ended. An extent
-// is sealed by the last append to leave it, so none is acknowledged after the seal.
+// settle records how an append ended. An extent is sealed by the last append to
+// leave it, so none is acknowledged after the seal.
 func (w *BlobWriter) settle(extent *blobExtent, end int64, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -108,19 +109,19 @@ func (w *BlobWriter) settle(extent *blobExtent, end int64, err error) {
 	} else if w.current == extent {
 		w.current = nil
 		if w.spare != nil && !w.set.client.roster.trusts(w.spare) {
-			w.set.Drop(w.spare.extent.ID)
+			w.set.Drop(w.spare.id())
 			w.spare = nil
 		}
 	}
 	if w.current != extent {
-		w.sealIfIdle(extent)
+		w.sealIfIdleLocked(extent)
 	}
 }
 
-func (w *BlobWriter) sealIfIdle(extent *blobExtent) {
+func (w *BlobWriter) sealIfIdleLocked(extent *blobExtent) {
 	if extent.inFlight == 0 && w.unsealed[extent] {
 		delete(w.unsealed, extent)
-		w.set.seal(extent.extent.ID, extent.acknowledged)
+		w.set.seal(extent.id(), extent.acknowledged)
 		w.set.untidy.Notify()
 	}
 }
@@ -136,6 +137,7 @@ func (w *BlobWriter) nextLimit() int64 {
 // restock allocates ahead. If it fails, the write that needs an extent tries again.
 func (w *BlobWriter) restock() { _ = w.allocateSpare(w.set.ctx) }
 
+// allocateSpare makes sure that there is a spare, from which send takes its next extent.
 func (w *BlobWriter) allocateSpare(ctx context.Context) error {
 	if err := w.allocating.Acquire(ctx); err != nil {
 		return err
@@ -170,7 +172,7 @@ func (w *BlobWriter) Open() (stream.ExtentID, int64) {
 	if w.current == nil {
 		return 0, 0
 	}
-	return w.current.extent.ID, w.current.acknowledged
+	return w.current.id(), w.current.acknowledged
 }
 
 // Writes reports whether the extent is, or may be about to become, one that this
@@ -179,11 +181,11 @@ func (w *BlobWriter) Writes(id stream.ExtentID) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for extent := range w.unsealed {
-		if extent.extent.ID == id {
+		if extent.id() == id {
 			return true
 		}
 	}
-	return w.allocating.Taken() > 0 || w.spare != nil && w.spare.extent.ID == id
+	return w.allocating.Taken() > 0 || w.spare != nil && w.spare.id() == id
 }
 
 // Roll ends the extent being written, so that it can be collected.
@@ -192,7 +194,7 @@ func (w *BlobWriter) Roll() {
 	defer w.mu.Unlock()
 	if extent := w.current; extent != nil {
 		w.current = nil
-		w.sealIfIdle(extent)
+		w.sealIfIdleLocked(extent)
 	}
 }
 
@@ -203,7 +205,7 @@ func (w *BlobWriter) Close() {
 	defer w.mu.Unlock()
 	w.closed, w.current, w.spare = true, nil, nil
 	for extent := range w.unsealed {
-		w.set.seal(extent.extent.ID, extent.acknowledged)
+		w.set.seal(extent.id(), extent.acknowledged)
 	}
 	clear(w.unsealed)
 }

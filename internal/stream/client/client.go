@@ -1,5 +1,8 @@
 // Package client writes and reads extents.
 //
+// Anyone may Read. To write, a process acquires a Set, and then has its Log, its
+// BlobWriter and WriteTable: one for each kind of extent.
+//
 // The writer of an extent sends each append to all three replicas itself. After
 // any failure it moves to another extent and never returns to the old one.
 //
@@ -70,7 +73,7 @@ type Client struct {
 	full        atomic.Bool
 
 	mu   sync.Mutex
-	held map[stream.ExtentID]int
+	held map[stream.ExtentID]int // How many readers hold each.
 }
 
 // New makes a client, which writes no log until Run is called.

@@ -27,6 +27,8 @@ type location struct {
 	tolerated []string
 }
 
+func (l *location) id() stream.ExtentID { return l.extent.ID }
+
 func (l *location) nodes() []string {
 	nodes := make([]string, len(l.replicas))
 	for i, replica := range l.replicas {
@@ -35,6 +37,7 @@ func (l *location) nodes() []string {
 	return nodes
 }
 
+// locations is a bounded cache, which forgets at random.
 type locations struct {
 	mu   sync.RWMutex
 	byID map[stream.ExtentID]*location
@@ -101,6 +104,7 @@ func (c *Client) Known(spans []stream.Span) []stream.Extent {
 	return extents
 }
 
+// learn notes where an extent is, in place of whatever was known.
 func (c *Client) learn(extent stream.Extent) *location {
 	l := &location{extent: extent}
 	for _, member := range extent.Replicas {

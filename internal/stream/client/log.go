@@ -4,7 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
 	"strake/internal/wire"
@@ -16,15 +15,16 @@ const (
 	batchFormat = 1
 	// batchTargetBytes is where a batch is cut; its last record may take it further.
 	batchTargetBytes = 512 << 10
-	// maxUnacknowledgedBytes is how far a log sends ahead of its replicas' answers.
-	// More would only queue: until it is refused, or taken for a stalled replica.
-	// Either makes the log send it all again, to another extent, with no better luck.
-	maxUnacknowledgedBytes = 4 << 20
 )
 
 // Log is a set's commit log. A record that it has taken is never dropped: it is
 // sent to one extent after another until three replicas have it or the log ends.
 // So a sequence number stands for the same record wherever it appears.
+//
+// Records gather into batches, which rounds (log_rounds.go) send to the tail
+// (log_send.go). When a replica fails or lags (log_watch.go), the log moves to
+// another extent (log_switch.go). The tail's replicas also grant the lease that
+// guards reads (log_lease.go).
 type Log struct {
 	set       *Set
 	onDurable func(through uint64)
@@ -56,26 +56,15 @@ type batch struct {
 type tail struct {
 	*location
 	sentBytes    int64
-	acknowledged int64
+	acknowledged int64     // The bytes that all three replicas have.
 	flights      []*flight // One for each of the first len(flights) batches.
 
-	failed bool // It will take no more.
-	slow   bool // It works, but another is wanted.
-	lag    lagStreak
+	failed   bool // It will take no more.
+	unwanted bool // Another is being sought, because it has failed or is slow.
+	lag      lagStreak
 }
 
-// flight is one batch on its way to one extent.
-type flight struct {
-	end         int64
-	sentAt      time.Time
-	round       *round
-	answered    [stream.Replicas]bool
-	answers     int
-	secondAt    time.Time
-	windowBytes int64 // What it takes of the shared window.
-	watched     int   // How often watch has found it the oldest.
-}
-
+// retiredExtent is a sealed extent whose records no checkpoint covers yet.
 type retiredExtent struct {
 	id   stream.ExtentID
 	last uint64 // No record after this one is needed from it.
@@ -105,13 +94,14 @@ func (l *Log) Append(head, body []byte) uint64 {
 	l.filling = wire.AppendUint(l.filling, uint64(len(head)+len(body)))
 	l.filling = append(append(l.filling, head...), body...)
 	if len(l.filling) >= batchTargetBytes {
-		l.cut()
+		l.cutLocked()
 	}
-	l.schedule()
+	l.scheduleLocked()
 	return l.last
 }
 
-func (l *Log) cut() {
+// cutLocked turns the records gathered so far into a batch.
+func (l *Log) cutLocked() {
 	if len(l.filling) == 0 {
 		return
 	}
@@ -123,100 +113,11 @@ func (l *Log) cut() {
 	}
 }
 
-func (l *Log) schedule() {
+// scheduleLocked has the next round call send.
+func (l *Log) scheduleLocked() {
 	if !l.scheduled {
 		l.scheduled = true
 		l.set.client.rounds.enter(l)
-	}
-}
-
-// send sends the tail as many more batches as it has room for. Only the goroutine
-// that runs rounds calls it, which keeps appends in order.
-func (l *Log) send(r *round) {
-	l.mu.Lock()
-	l.scheduled = false
-	l.cut()
-	t := l.tail
-	if l.closed || t == nil || t.failed {
-		l.mu.Unlock()
-		return
-	}
-	type unsent struct {
-		flight *flight
-		blocks []byte
-	}
-	all := make([]unsent, 0, 4)
-	now := time.Now()
-	for _, b := range l.batches[len(t.flights):] {
-		if t.sentBytes-t.acknowledged >= maxUnacknowledgedBytes {
-			break
-		}
-		f := &flight{end: t.sentBytes + int64(len(b.blocks)), sentAt: now, round: r}
-		if !l.enterWindow(f, int64(len(b.blocks))) {
-			break
-		}
-		t.sentBytes = f.end
-		t.flights = append(t.flights, f)
-		all = append(all, unsent{f, b.blocks})
-		r.outstanding.Add(1)
-	}
-	l.startWatching()
-	l.mu.Unlock()
-
-	for _, u := range all {
-		l.set.client.counters.logAppends.Add(1)
-		f := u.flight
-		head := stream.AppendHeader{Extent: t.extent.ID, Offset: f.end - int64(len(u.blocks))}.AppendTo(r.scratch[:0])
-		for i, replica := range t.replicas {
-			replica.peer.Send(stream.Append, head, u.blocks, func(_ rpc.Reply, err error) { l.answered(t, f, i, err) })
-		}
-	}
-}
-
-// answered takes one replica's answer to one append.
-func (l *Log) answered(t *tail, f *flight, replica int, err error) {
-	l.mu.Lock()
-	before := l.durable
-	switch {
-	case l.tail != t || l.closed:
-	case err != nil:
-		l.fail(t, replica, err)
-	default:
-		l.acknowledge(t, f, replica)
-	}
-	durable := l.durable
-	l.mu.Unlock()
-	if durable > before {
-		l.onDurable(durable)
-	}
-}
-
-func (l *Log) acknowledge(t *tail, f *flight, replica int) {
-	c := l.set.client
-	f.answered[replica] = true
-	f.answers++
-	if f.answers == stream.Replicas-1 {
-		f.secondAt = time.Now()
-		c.worstAppend.note(f.secondAt.Sub(f.sentAt), f.secondAt.Sub(c.started))
-	}
-	if f.answers < stream.Replicas {
-		return
-	}
-	f.round.finishOne()
-	l.leaveWindow(f)
-	for len(t.flights) > 0 && t.flights[0].answers == stream.Replicas {
-		t.acknowledged, l.durable, l.stuckAt = t.flights[0].end, l.batches[0].last, time.Time{}
-		l.barren = 0
-		t.flights[0], l.batches[0] = nil, nil
-		t.flights, l.batches = t.flights[1:], l.batches[1:]
-	}
-	if len(l.batches) > len(t.flights) {
-		l.schedule()
-	}
-	now := time.Now()
-	if lag := now.Sub(f.secondAt) - c.worstAppend.get(now.Sub(c.started))/2; t.lag.add(replica, lag, now) {
-		c.roster.shun(t.replicas[replica].node)
-		l.wantAnother(t, "one replica is persistently slow")
 	}
 }
 
@@ -261,7 +162,7 @@ func (l *Log) Close() {
 	l.mu.Lock()
 	l.closed = true
 	if l.tail != nil {
-		l.leaveWindow(l.tail.flights...)
+		l.leaveWindowLocked(l.tail.flights...)
 	}
 	l.lease.expiry.Store(0)
 	l.mu.Unlock()

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +26,7 @@ const (
 //
 // A takeover must fence at least one replica of every open extent, and waits out
 // the lease that this replica granted. So a lease from all three replicas of any
-// open extent is enough. It is renewed only while reads ask for it.
+// open extent is enough. It is renewed on demand, and not by a timer.
 type lease struct {
 	expiry   atomic.Int64 // As Client.uptime.
 	renewing atomic.Bool
@@ -58,9 +59,9 @@ func (l *Log) WhenConfirmed(done func(error)) {
 // log looks for others, as it would after a failed append.
 func (l *Log) Reachable() bool { return l.askReplicas() }
 
-// announceIdle tells the replicas that they hold nothing unacknowledged, so that
+// announceIdleLocked tells the replicas that they hold nothing unacknowledged, so that
 // a next owner can serve what it replays without first copying it.
-func (l *Log) announceIdle() {
+func (l *Log) announceIdleLocked() {
 	if l.lease.announced != l.tail.acknowledged {
 		l.startRenewing()
 	}
@@ -86,9 +87,10 @@ func (l *Log) renew() {
 		l.mu.Unlock()
 
 		var err error
-		if len(waiters) == 0 {
+		switch {
+		case len(waiters) == 0: // A renewal ahead of need, which may as well fail.
 			l.askReplicas()
-		} else if first || !l.Leased() {
+		case first || !l.Leased():
 			err = l.confirm()
 		}
 		for _, done := range waiters {
@@ -100,44 +102,51 @@ func (l *Log) renew() {
 // confirm asks the replicas, or the manager while no three replicas will do.
 func (l *Log) confirm() error {
 	for deadline := time.Now().Add(maxConfirmWait); time.Now().Before(deadline); {
-		l.mu.Lock()
-		closed, before := l.closed, l.tail
-		l.mu.Unlock()
+		before, closed := l.currentTail()
 		if closed || l.set.ctx.Err() != nil {
 			break
 		}
 		if l.askReplicas() {
 			return nil
 		}
-		l.mu.Lock()
-		switched := l.tail != before
-		l.mu.Unlock()
-		if switched {
-			continue
+		if after, _ := l.currentTail(); after != before {
+			continue // The new tail's replicas may answer.
 		}
-		ctx, cancel := context.WithTimeout(l.set.ctx, confirmTimeout)
-		_, err := stream.Confirm.Call(ctx, l.set.client.config.Leader, l.set.owner)
-		l.set.endIfFenced(err)
-		if err != nil {
-			<-ctx.Done()
-		}
-		cancel()
-		if err == nil {
+		if l.askManager() {
 			return nil
 		}
 	}
 	return rpc.Errorf(rpc.NotOwner, "cannot confirm that epoch %d still owns set %d", l.set.owner.Epoch, l.set.owner.Set)
 }
 
+func (l *Log) currentTail() (t *tail, closed bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.tail, l.closed
+}
+
+// askManager reports whether the manager confirmed the epoch, which grants no
+// lease. A failure takes all of confirmTimeout, and so paces the retries.
+func (l *Log) askManager() bool {
+	ctx, cancel := context.WithTimeout(l.set.ctx, confirmTimeout)
+	defer cancel()
+	_, err := stream.Confirm.Call(ctx, l.set.client.config.Leader, l.set.owner)
+	if err != nil {
+		l.set.endIfFenced(err)
+		<-ctx.Done()
+	}
+	return err == nil
+}
+
 // askReplicas reports whether all three replicas of the tail vouched for it.
 func (l *Log) askReplicas() bool {
 	l.mu.Lock()
 	t := l.tail
-	if l.closed || t == nil || t.slow {
+	if l.closed || t == nil || t.unwanted {
 		l.mu.Unlock()
 		return false
 	}
-	request := stream.VouchRequest{Extent: t.extent.ID, Acknowledged: t.acknowledged}
+	request := stream.VouchRequest{Extent: t.id(), Acknowledged: t.acknowledged}
 	l.lease.announced = t.acknowledged
 	l.mu.Unlock()
 
@@ -149,9 +158,9 @@ func (l *Log) askReplicas() bool {
 	switch {
 	case l.closed || l.tail != t:
 	case err != nil:
-		l.fail(t, refuser, err)
-	case vouched != [stream.Replicas]bool{true, true, true}:
-		l.leaveSilent(t, vouched)
+		l.failLocked(t, refuser, err)
+	case slices.Contains(vouched[:], false):
+		l.leaveSilentLocked(t, vouched)
 	default:
 		l.lease.expiry.Store(int64(askedAt + usableLease))
 		return true

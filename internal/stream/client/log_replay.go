@@ -46,6 +46,7 @@ func (s *Set) ReadLog(after uint64) (Replay, error) {
 	return replay, err
 }
 
+// readPayloads returns the payload of each append to a sealed extent.
 func (s *Set) readPayloads(extent stream.Extent) ([][]byte, error) {
 	var payloads [][]byte
 	var unfinished []byte
@@ -63,10 +64,14 @@ func (s *Set) readPayloads(extent stream.Extent) ([][]byte, error) {
 		for len(blocks) > 0 {
 			part, last, rest, _ := stream.NextBlock(blocks) // wholeBlocks has checked it.
 			blocks = rest
-			if last && unfinished == nil {
+			switch {
+			case !last:
+				unfinished = append(unfinished, part...)
+			case unfinished == nil: // A payload of one block needs no copy.
 				payloads = append(payloads, part)
-			} else if unfinished = append(unfinished, part...); last {
-				payloads, unfinished = append(payloads, unfinished), nil
+			default:
+				payloads = append(payloads, append(unfinished, part...))
+				unfinished = nil
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/binary"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -26,10 +27,11 @@ type rounds struct {
 	windowBytes int64
 }
 
+// round is one burst of appends.
 type round struct {
-	outstanding atomic.Int32
+	outstanding atomic.Int32 // Flights that lack an answer, plus one while it is being sent.
 	finished    chan struct{}
-	scratch     [24]byte
+	scratch     [2 * binary.MaxVarintLen64]byte // Room for a stream.AppendHeader.
 }
 
 func (r *round) finishOne() {
@@ -38,6 +40,7 @@ func (r *round) finishOne() {
 	}
 }
 
+// enter adds a log to the next round.
 func (rs *rounds) enter(l *Log) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()

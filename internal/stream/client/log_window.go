@@ -3,15 +3,15 @@ package client
 const (
 	// sharedWindowBytes is how far all of a client's logs together send large batches
 	// ahead of their replicas' answers. They mostly share three nodes, each of which
-	// refuses more than 64 MiB from all its writers.
+	// bounds what it takes from all its writers.
 	sharedWindowBytes = 16 << 20
 	// Smaller batches neither count nor wait, so a backlog holds up only its own ranges.
 	largeBatchBytes = 32 << 10
 )
 
-// enterWindow reports whether l may send a batch as f. If not, l stays scheduled,
-// and joins the first round after some room has been made. The caller holds l.mu.
-func (l *Log) enterWindow(f *flight, bytes int64) bool {
+// enterWindowLocked reports whether l may send a batch as f. If not, l stays scheduled,
+// and joins the first round after some room has been made.
+func (l *Log) enterWindowLocked(f *flight, bytes int64) bool {
 	if bytes < largeBatchBytes {
 		return true
 	}
@@ -22,16 +22,18 @@ func (l *Log) enterWindow(f *flight, bytes int64) bool {
 		rs.parked, l.scheduled = append(rs.parked, l), true
 		return false
 	}
-	rs.windowBytes, f.windowBytes = rs.windowBytes+bytes, bytes
+	rs.windowBytes += bytes
+	f.windowBytes = bytes
 	return true
 }
 
-// leaveWindow gives back the room of flights that have been answered, or that
-// other logs should not have to wait for. The caller holds l.mu.
-func (l *Log) leaveWindow(flights ...*flight) {
+// leaveWindowLocked gives back the room of flights that have been answered, or that
+// other logs should not have to wait for.
+func (l *Log) leaveWindowLocked(flights ...*flight) {
 	var freed int64
 	for _, f := range flights {
-		freed, f.windowBytes = freed+f.windowBytes, 0
+		freed += f.windowBytes
+		f.windowBytes = 0
 	}
 	if freed == 0 {
 		return

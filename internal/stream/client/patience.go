@@ -26,7 +26,8 @@ func (w *recentWorst) note(took, now time.Duration) {
 }
 
 func (w *recentWorst) get(now time.Duration) time.Duration {
-	return time.Duration(w.took.Load()) >> (max(0, now-time.Duration(w.at.Load())) / worstHalfLife)
+	halvings := max(0, now-time.Duration(w.at.Load())) / worstHalfLife
+	return time.Duration(w.took.Load()) >> halvings
 }
 
 // hedgePatience is how long a small read waits for one replica before it asks the next.

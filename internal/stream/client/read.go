@@ -18,6 +18,7 @@ const (
 	hedgeBytesPerSecond = 40 << 20
 	readTimeout         = 5 * time.Second
 
+	// A read of bulkReadBytes or more takes the bulk lane.
 	bulkReadBytes = 32 << 10
 	// maxReadBlocks bounds one request to a replica.
 	maxReadBlocks = 1024
@@ -66,7 +67,8 @@ func appendPayload(dst, stored []byte, skip, take int) ([]byte, error) {
 			return nil, stream.ErrBadBlock
 		}
 		part = part[skip:min(len(part), skip+take)]
-		dst, stored, skip, take = append(dst, part...), rest, 0, take-len(part)
+		dst = append(dst, part...)
+		stored, skip, take = rest, 0, take-len(part)
 	}
 	return dst, nil
 }
@@ -94,6 +96,8 @@ type readResult struct {
 	err     error
 }
 
+// readFrom asks one replica, and the next as soon as that fails or is overdue.
+// The first answer that accept is satisfied with ends it.
 func (c *Client) readFrom(ctx context.Context, extent *location, request stream.ReadRequest, accept func([]byte) error) error {
 	method := stream.Read
 	if request.Length >= bulkReadBytes {

@@ -21,7 +21,7 @@ const (
 
 // penalties is a set of nodes, each for a limited time.
 type penalties struct {
-	any   atomic.Bool
+	any   atomic.Bool // Spares the lock while there are none, as is usual.
 	mu    sync.Mutex
 	until map[string]time.Time
 }
@@ -96,26 +96,33 @@ func (r *roster) wish(kind stream.Kind, standInFor *location) stream.AllocateReq
 	}
 	request.Prefer = []string{r.self}
 	if kind == stream.Log {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		request.Prefer = append(request.Prefer, without(*r.crewOf(standInFor != nil), r.self)...)
+		request.Prefer = append(request.Prefer, without(r.crewFor(standInFor != nil), r.self)...)
 	}
 	request.Prefer = without(request.Prefer, request.Avoid...)
 	return request
 }
 
-// enlist makes the replicas of a log extent the crew, or the relief crew.
-func (r *roster) enlist(extent *location, relief bool) {
+// enlistCrew makes the replicas of a log's tail the crew.
+func (r *roster) enlistCrew(extent *location) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	*r.crewOf(relief) = extent.nodes()
+	r.crew = extent.nodes()
 }
 
-func (r *roster) crewOf(relief bool) *[]string {
-	if relief {
-		return &r.relief
+// enlistRelief makes the replicas of a log's spare the relief crew.
+func (r *roster) enlistRelief(extent *location) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.relief = extent.nodes()
+}
+
+func (r *roster) crewFor(spare bool) []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if spare {
+		return r.relief
 	}
-	return &r.crew
+	return r.crew
 }
 
 func without(nodes []string, unwanted ...string) []string {

@@ -80,39 +80,6 @@ func (s *Set) Lists(id stream.ExtentID) bool {
 	return ok
 }
 
-// Drop stops listing extents that neither the committed root nor any row needs.
-func (s *Set) Drop(ids ...stream.ExtentID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, id := range ids {
-		delete(s.listed, id)
-		s.drops = append(s.drops, id)
-		s.untidy.Notify()
-	}
-}
-
-// Commit replaces the root, and atomically drops the extents that only the old
-// root needed. It returns once that is durable, or the set has ended.
-func (s *Set) Commit(root []byte, drop []stream.ExtentID) error {
-	return s.commit(stream.CommitRequest{Root: root, Drop: drop})
-}
-
-// Release is a last Commit, of a root that covers the whole log. The log and
-// any BlobWriter must have been closed.
-func (s *Set) Release(root []byte, drop []stream.ExtentID) error {
-	defer s.end(rpc.Errorf(rpc.NotOwner, "set %d was released", s.owner.Set))
-	return s.commit(stream.CommitRequest{Root: root, Drop: drop, Release: true})
-}
-
-// Link lists Blobs extents of other sets in this one too.
-func (s *Set) Link(ids []stream.ExtentID) error {
-	ids = slices.DeleteFunc(slices.Clone(ids), s.Lists)
-	if len(ids) == 0 {
-		return nil
-	}
-	return s.commit(stream.CommitRequest{Link: ids})
-}
-
 // ShareUsage says how much of some extents this set needs, and returns how much
 // all sets do.
 func (s *Set) ShareUsage(usage []stream.Usage) ([]stream.Usage, error) {
@@ -130,69 +97,6 @@ func (s *Set) Refresh(ids []stream.ExtentID) error {
 		s.mu.Unlock()
 	}
 	return err
-}
-
-// commit sends request together with every seal and drop that is waiting.
-func (s *Set) commit(request stream.CommitRequest) error {
-	if err := s.turn.Acquire(s.ctx); err != nil {
-		return err
-	}
-	defer s.turn.Release()
-	s.sequence++
-	request.Owner, request.Sequence = s.owner, s.sequence
-
-	s.mu.Lock()
-	seals, drops := len(s.seals), len(s.drops)
-	request.Seal = slices.Clone(s.seals)
-	request.Drop = slices.DeleteFunc(slices.Concat(request.Drop, s.drops), func(id stream.ExtentID) bool {
-		return slices.Contains(request.Link, id)
-	})
-	s.mu.Unlock()
-	if request.Root == nil && seals+drops+len(request.Link) == 0 {
-		return nil
-	}
-	if _, err := insist(s, stream.Commit, request); err != nil {
-		return err
-	}
-	s.client.forgetUnlisted(request.Drop)
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.seals = slices.Delete(s.seals, 0, seals)
-	s.drops = slices.DeleteFunc(slices.Delete(s.drops, 0, drops), func(id stream.ExtentID) bool {
-		return slices.Contains(request.Link, id)
-	})
-	for _, id := range request.Drop {
-		delete(s.listed, id)
-	}
-	for _, id := range request.Link {
-		if _, ok := s.listed[id]; !ok {
-			s.listed[id] = stream.Extent{ID: id, Kind: stream.Blobs}
-		}
-	}
-	return nil
-}
-
-func (s *Set) tidy() {
-	for {
-		select {
-		case <-s.untidy:
-			_ = s.commit(stream.CommitRequest{}) // What it carried stays queued.
-		case <-s.ctx.Done():
-			return
-		}
-	}
-}
-
-// seal queues an extent's final length for the next commit.
-func (s *Set) seal(id stream.ExtentID, length int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if extent, ok := s.listed[id]; ok {
-		extent.Sealed, extent.Length = true, length
-		s.listed[id] = extent
-		s.seals = append(s.seals, stream.Seal{Extent: id, Length: length})
-	}
 }
 
 // allocate makes one attempt to add an open extent.
