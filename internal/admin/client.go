@@ -11,6 +11,8 @@ import (
 
 	"strake/internal/certs"
 	"strake/internal/coordinator"
+	"strake/internal/partition"
+	"strake/internal/partition/router"
 	"strake/internal/rpc"
 	"strake/internal/wait"
 )
@@ -62,6 +64,13 @@ func Connect(cluster *Cluster) (*Client, error) {
 
 // Close ends the client's connections.
 func (c *Client) Close() { c.Endpoint.Close() }
+
+// Executor sends commands to the owners of their keys, until ctx ends.
+func (c *Client) Executor(ctx context.Context) partition.Executor {
+	routes := router.New(router.Config{Endpoint: c.Endpoint, Leader: c.Leader, Log: slog.New(slog.DiscardHandler)})
+	go routes.Run(ctx)
+	return routes
+}
 
 // CoordinatorState is what one coordinator said of itself, or why it said nothing.
 type CoordinatorState struct {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"strconv"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"strake/internal/object/table"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
-	"strake/internal/partition/router"
 	"strake/internal/stream"
 	"strake/internal/wait"
 )
@@ -57,8 +55,7 @@ type Location struct {
 func (c *Client) Resolve(ctx context.Context, account string, wanted ...Key) ([][]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	routes := router.New(router.Config{Endpoint: c.Endpoint, Leader: c.Leader, Log: slog.New(slog.DiscardHandler)})
-	go routes.Run(ctx)
+	routes := c.Executor(ctx)
 	resolved := make([][]byte, len(wanted))
 	for i, key := range wanted {
 		var err error

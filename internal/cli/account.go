@@ -6,14 +6,12 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
-	"log/slog"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"strake/internal/admin"
 	"strake/internal/object/account"
-	"strake/internal/partition/router"
 )
 
 func accountCommand() *cobra.Command {
@@ -42,10 +40,9 @@ func onAccounts(use, short string, act func(*cobra.Command, accounts, []string) 
 		}
 		ctx, cancel := context.WithCancel(cmd.Context())
 		defer cancel()
-		routes := router.New(router.Config{Endpoint: client.Endpoint, Leader: client.Leader, Log: slog.New(slog.DiscardHandler)})
-		go routes.Run(ctx)
 		configured := []account.Account{{Name: client.Cluster.Account, Keys: [][]byte{first, second}}}
-		return act(cmd, accounts{account.Registry{Executor: routes, Configured: configured, Random: rand.Reader}, client.Cluster}, args)
+		registry := account.Registry{Executor: client.Executor(ctx), Configured: configured, Random: rand.Reader}
+		return act(cmd, accounts{registry, client.Cluster}, args)
 	})
 }
 

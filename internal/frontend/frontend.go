@@ -9,11 +9,9 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,7 +27,6 @@ import (
 	objectqueue "strake/internal/object/queue"
 	"strake/internal/partition"
 	"strake/internal/rpc"
-	"strake/internal/wait"
 )
 
 // Config is what a front-end needs.
@@ -131,26 +128,6 @@ func (f *Frontend) rules(ctx context.Context, resource auth.Resource) (rules acc
 		return access.Rules{}, nil
 	}
 	return rules, err
-}
-
-// resumeInterval is how often a front-end looks at one account for unfinished deletes.
-const resumeInterval = 15 * time.Second
-
-// resumeDeletes frees the space of tables and containers whose deletes were
-// interrupted, and which nobody has asked for since.
-func (f *Frontend) resumeDeletes(ctx context.Context) {
-	for turn := rand.Uint32(); wait.Sleep(ctx, resumeInterval) == nil; turn++ {
-		accounts := f.auth.Accounts()
-		if len(accounts) == 0 {
-			continue
-		}
-		name := accounts[turn%uint32(len(accounts))]
-		for kind, c := range f.catalogs {
-			if err := c.ResumeDeletes(ctx, name); err != nil {
-				f.config.Log.Debug("cannot resume deletes at present", "account", name, "service", kind, "error", err)
-			}
-		}
-	}
 }
 
 // readsNeverApply reports a read whose answer was lost as not applied, which it cannot have been.

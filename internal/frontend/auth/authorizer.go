@@ -33,9 +33,6 @@ type Resource struct {
 	Name    string // In lower case.
 }
 
-// maxNameBytes is the length of the longest name that a Resource can have.
-const maxNameBytes = 63
-
 // resource copies the names, so that a cache does not keep the request's memory.
 func resource(r *rest.Request, name string) Resource {
 	return Resource{r.Service, strings.Clone(r.Account), strings.Clone(strings.ToLower(name))}
@@ -116,7 +113,7 @@ var errAnonymous = failed("The request has no Authorization header and no signat
 
 func (a *Authorizer) anonymously(r *rest.Request) (Grant, error) {
 	container, _, _ := strings.Cut(r.Path, "/")
-	if r.Service != rest.Blob || container == "" || len(container) > maxNameBytes || !a.Knows(r.Account) {
+	if r.Service != rest.Blob || container == "" || len(container) > rest.MaxNameBytes || !a.Knows(r.Account) {
 		return Grant{}, errAnonymous
 	}
 	rules, err := a.public.Get(r.Context(), resource(r, container))

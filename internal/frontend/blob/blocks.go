@@ -54,7 +54,8 @@ var blockSources = map[string]blob.BlockSource{"Committed": blob.Committed, "Unc
 
 // parseBlockList keeps the order of the entries, whatever their kinds.
 func parseBlockList(document []byte) ([]blob.BlockChoice, error) {
-	if bytes.Count(document, []byte("<")) > 2*blob.MaxBlocks+3 {
+	const maxTags = 2*blob.MaxBlocks + 3 // Two for each block and for the list, and the declaration.
+	if bytes.Count(document, []byte("<")) > maxTags {
 		return nil, rest.Fail("BlockListTooLong", "") // Before it costs memory.
 	}
 	var list struct {

@@ -25,9 +25,9 @@ func parseGUID(text string) (string, bool) {
 func (c *call) leaseRequest(write auth.Need) blob.LeaseRequest {
 	const action, id, proposed = "x-ms-lease-action", "x-ms-lease-id", "x-ms-proposed-lease-id"
 	c.required(action)
-	request := blob.LeaseRequest{ID: c.guid(id), Proposed: c.guid(proposed), Action: blob.LeaseAction(
-		c.choice(action, string(blob.Acquire), string(blob.Renew), string(blob.Change), string(blob.Release), string(blob.Break)),
-	)}
+	request := blob.LeaseRequest{ID: c.guid(id), Proposed: c.guid(proposed)}
+	request.Action = blob.LeaseAction(c.choice(action,
+		string(blob.Acquire), string(blob.Renew), string(blob.Change), string(blob.Release), string(blob.Break)))
 	if request.Action != blob.Break {
 		c.reject(c.grant.Allow(write, c.ref.Container.Name))
 	}

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"io"
 	"net/http"
-	"strconv"
 
 	"golang.org/x/sync/errgroup"
 
@@ -43,7 +42,7 @@ func (c *call) openPayload(limit int64) (*payload, error) {
 	}
 	if err == nil && p.length > limit {
 		p.Close()
-		return nil, &rest.Error{Code: "RequestBodyTooLarge", Fields: []rest.Field{{Name: "MaxLimit", Value: strconv.FormatInt(limit, 10)}}}
+		return nil, rest.BodyTooLarge(limit)
 	}
 	return p, err
 }

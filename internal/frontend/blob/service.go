@@ -93,10 +93,7 @@ func (s *service) serve(w *rest.Response, r *rest.Request) (err error) {
 }
 
 const (
-	rootContainer = "$root"
-
-	minContainerName  = 3
-	maxContainerName  = 63
+	rootContainer     = "$root"
 	maxBlobNameLength = 1024
 )
 
@@ -128,15 +125,5 @@ func checkContainerName(name string) error {
 	if name == rootContainer || name == "$web" || name == "$logs" {
 		return nil
 	}
-	if len(name) < minContainerName || len(name) > maxContainerName {
-		return &rest.Error{Code: "OutOfRangeInput", Message: "The specified resource name length is not within the permissible limits."}
-	}
-	for i := range len(name) {
-		c := name[i]
-		joins := c == '-' && 0 < i && i < len(name)-1 && name[i-1] != '-'
-		if !joins && (c < 'a' || c > 'z') && (c < '0' || c > '9') {
-			return rest.Fail("InvalidResourceName", "")
-		}
-	}
-	return nil
+	return rest.CheckName(name)
 }

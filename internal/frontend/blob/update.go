@@ -27,8 +27,9 @@ func (c *call) setProperties() error {
 
 	// The headers are set all together, unless the request is only about a page blob's own properties.
 	h := &revision.Headers
-	revision.SetHeaders = !revision.Size.Set && action == "" || h.ContentMD5 != nil ||
-		h.ContentType+h.ContentEncoding+h.ContentLanguage+h.ContentDisposition+h.CacheControl != ""
+	aboutPages := revision.Size.Set || action != ""
+	anyHeader := h.ContentMD5 != nil || h.ContentType+h.ContentEncoding+h.ContentLanguage+h.ContentDisposition+h.CacheControl != ""
+	revision.SetHeaders = anyHeader || !aboutPages
 	receipt, err := c.ref.Revise(c.r.Context(), revision)
 	if receipt.Type == blob.PageBlob {
 		c.w.SetInt(sequenceHeader, receipt.Sequence)

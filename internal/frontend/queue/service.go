@@ -128,21 +128,7 @@ func parseTarget(account, path string) (target, error) {
 	default:
 		t.level = messagePath
 	}
-	return t, checkName(name)
-}
-
-func checkName(name string) error {
-	const shortest, longest = 3, 63
-	if len(name) < shortest || len(name) > longest {
-		return &rest.Error{Code: "OutOfRangeInput", Message: "The specified resource name length is not within the permissible limits."}
-	}
-	for i, c := range name {
-		innerHyphen := c == '-' && 0 < i && i < len(name)-1 && name[i-1] != '-'
-		if !innerHyphen && (c < 'a' || c > 'z') && (c < '0' || c > '9') {
-			return rest.Fail("InvalidResourceName", "")
-		}
-	}
-	return nil
+	return t, rest.CheckName(name)
 }
 
 func findOperation(r *rest.Request, level pathLevel) (*operation, error) {

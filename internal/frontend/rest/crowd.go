@@ -87,23 +87,25 @@ func (cr *crowd) sweep() (victims []*conn) {
 	cr.sweptAt = time.Now()
 	type candidate struct {
 		conn *conn
-		cost time.Duration // For a transfer, the work that would be lost.
+		cost time.Duration // The work that would be lost. The longer a connection has idled, the less it costs.
 	}
 	var idle, transfers []candidate
 	now := time.Since(cr.began)
 	for c := range cr.members {
-		if busy, age := c.activity.busy.Load(), now-time.Duration(c.activity.at.Load()); !busy && age > idleGrace {
+		busy, age := c.activity.busy.Load(), now-time.Duration(c.activity.at.Load())
+		if !busy && age > idleGrace {
 			idle = append(idle, candidate{c, -age})
 		} else if busy && age > transferGrace {
 			transfers = append(transfers, candidate{c, age})
 		}
 	}
+	spare := idle
 	// Transfers are cut only if they, and not a passing rush, are what fills the room.
 	if len(idle) == 0 && len(transfers) > cr.limit/2 {
-		idle = transfers
+		spare = transfers
 	}
-	slices.SortFunc(idle, func(a, b candidate) int { return cmp.Compare(a.cost, b.cost) })
-	for _, c := range idle[:min(len(idle), 1+cr.limit/sweepDivisor)] {
+	slices.SortFunc(spare, func(a, b candidate) int { return cmp.Compare(a.cost, b.cost) })
+	for _, c := range spare[:min(len(spare), 1+cr.limit/sweepDivisor)] {
 		victims = append(victims, c.conn)
 	}
 	return victims

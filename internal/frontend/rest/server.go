@@ -232,8 +232,8 @@ func (s *Server) connChanged(c net.Conn, state fasthttp.ConnState) {
 		s.strangers.remove(conn)
 		s.crowd.remove(conn)
 	}
-	x := conn.exchange
-	if x == nil || state != fasthttp.StateIdle && state != fasthttp.StateClosed {
+	x, finished := conn.exchange, state == fasthttp.StateIdle || state == fasthttp.StateClosed
+	if x == nil || !finished {
 		return
 	}
 	conn.exchange = nil
