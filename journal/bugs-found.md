@@ -172,3 +172,12 @@ over the budget: the shares are not reserved, and the collector is left room on 
 
 **Symptom.** After SIGTERM a node's ranges were unserved until the manager noticed. `TestANodeThatIsToldToStopHandsItsRangesOver`.
 **Fix.** It drains itself first, for at most 1.5 s. SIGINT skips that, and is what `strake up` sends, since all its nodes stop together.
+
+## The Java SDK could neither use Blob Batch nor download an empty blob to a file
+
+**Symptom.** Every suite in `make conformance` passed, but a short script on the Java SDK failed twice: a batch's 200 was
+reported as a failure, and the download got a 400.
+**Cause.** An answer without a body was followed by one more line than Azure sends, which is sound MIME, but which that SDK
+takes for an error document. And for an empty blob it asks for `x-ms-range: bytes=0--1`, which Azure ignores and we refused.
+**Fix.** Both as in Azure. `TestAnAnswerInABatchHasNoSpareLine`, and `ErrorCodes` in `test/blob`. Each new client had its own
+parser, and so told us more than further tests of a client that we had already.
