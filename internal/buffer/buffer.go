@@ -11,7 +11,7 @@ import (
 	"unsafe"
 )
 
-// Capacities rise from MinBytes to maxBytes in four steps for each doubling.
+// Capacities rise from MinBytes to maxBytes in equal steps within each doubling.
 const (
 	// MinBytes is the size below which Go's allocator does as well.
 	MinBytes = 1 << minShift
@@ -19,16 +19,18 @@ const (
 
 	minShift, maxShift = 12, 23
 	stepBits           = 2
+	stepsPerDoubling   = 1 << stepBits
 )
 
 // pools hold each buffer as a pointer to its first byte, which needs no allocation.
-var pools [(maxShift-minShift)<<stepBits + 1]sync.Pool
+var pools [(maxShift-minShift)*stepsPerDoubling + 1]sync.Pool
 
 // classOf returns the pool with the least capacity that holds n bytes.
 func classOf(n int) (class, capacity int) {
-	shift := bits.Len(uint(n)) - 1 - stepBits
-	steps := (n-1)>>shift + 1
-	return (shift+stepBits-minShift)<<stepBits + steps - 1<<stepBits, steps << shift
+	magnitude := bits.Len(uint(n)) - 1 // Of the greatest power of two that is not above n.
+	stepShift := magnitude - stepBits
+	steps := (n-1)>>stepShift + 1 // Rounded up.
+	return (magnitude-minShift)*stepsPerDoubling + steps - stepsPerDoubling, steps << stepShift
 }
 
 // Get returns n bytes with arbitrary contents.

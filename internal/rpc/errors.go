@@ -5,12 +5,13 @@ import (
 	"fmt"
 )
 
-// Code classifies a failure, and survives the trip between nodes. Every code
+// Code classifies a failure, and survives the trip between nodes. Every failure
 // but Unknown promises that the request was not applied.
 type Code uint8
 
 // The numbers are part of the wire format.
 const (
+	OK          Code = 0  // There was no failure.
 	Unknown     Code = 1  // The request may have been applied, or may yet be.
 	Unreachable Code = 2  // The request never left this node.
 	Busy        Code = 3  // The receiver is shedding load.
@@ -40,10 +41,10 @@ func Errorf(code Code, format string, args ...any) error {
 	return &Error{code, fmt.Sprintf(format, args...)}
 }
 
-// CodeOf classifies err. An error without a code counts as Unknown, and nil as 0.
+// CodeOf classifies err. An error without a code counts as Unknown, and nil as OK.
 func CodeOf(err error) Code {
 	if err == nil {
-		return 0
+		return OK
 	}
 	if coded, ok := errors.AsType[*Error](err); ok {
 		return coded.Code

@@ -9,10 +9,12 @@ import (
 )
 
 // A frame is a header (body length, call ID, tag) and a body. A request's tag
-// is its method; a reply's is 0, or the Code of its failure.
+// is its method; a reply's is its Code, and the body of a failure is its message.
 const (
-	headerBytes = 4 + 8 + 2
-	pingTag     = 0
+	idAt, tagAt = 4, 12
+	headerBytes = 14
+
+	pingTag = 0 // In place of a method, it asks only for an empty reply.
 
 	// MaxBodyBytes bounds a request or a reply.
 	MaxBodyBytes = 32 << 20
@@ -33,6 +35,7 @@ type frame struct {
 	bodyOwned bool // False if body lies in the read buffer.
 }
 
+// keep returns body in memory that outlives the read of the next frame.
 func keep(body []byte, owned bool) []byte {
 	if owned {
 		return body
@@ -53,20 +56,21 @@ func readFrames(conn io.Reader, receive func(frame)) error {
 		crowded := len(unread) == len(window)
 		for len(unread) >= headerBytes {
 			size := int(binary.LittleEndian.Uint32(unread))
-			f := frame{id: binary.LittleEndian.Uint64(unread[4:]), tag: binary.LittleEndian.Uint16(unread[12:])}
+			f := frame{id: binary.LittleEndian.Uint64(unread[idAt:]), tag: binary.LittleEndian.Uint16(unread[tagAt:])}
 			rest := unread[headerBytes:]
 			if size > MaxBodyBytes {
 				return fmt.Errorf("a frame of %d bytes is over the limit", size)
 			}
 			if size <= len(rest) {
 				f.body, unread = rest[:size:size], rest[size:]
-			} else if size >= largeBodyBytes {
-				f.body, f.bodyOwned, unread, crowded = buffer.Get(size), true, nil, false
-				if _, err := io.ReadFull(conn, f.body[copy(f.body, rest):]); err != nil {
+			} else if size < largeBodyBytes {
+				break // The rest of it will follow in the window.
+			} else {
+				if f.body, err = readLargeBody(conn, rest, size); err != nil {
 					return err
 				}
-			} else {
-				break
+				f.bodyOwned, unread = true, nil
+				crowded = false // A larger window would not have helped.
 			}
 			receive(f)
 		}
@@ -75,4 +79,11 @@ func readFrames(conn io.Reader, receive func(frame)) error {
 		}
 		filled = copy(window, unread)
 	}
+}
+
+// readLargeBody reads the rest of a body, of which begun has arrived, into a buffer of its own.
+func readLargeBody(conn io.Reader, begun []byte, size int) ([]byte, error) {
+	body := buffer.Get(size)
+	_, err := io.ReadFull(conn, body[copy(body, begun):])
+	return body, err
 }

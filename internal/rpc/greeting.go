@@ -76,7 +76,8 @@ func answerGreeting(conn net.Conn, self Identity) (Identity, error) {
 	}
 	caller, err := readGreeting(conn)
 	if err != nil || self.Cluster != 0 && caller.Cluster != self.Cluster {
-		_ = writeGreeting(conn, Identity{Cluster: ^caller.Cluster}) // So that it can say why it was refused.
+		// Any cluster but its own lets it say why it was refused, and gives nothing away.
+		_ = writeGreeting(conn, Identity{Cluster: ^caller.Cluster})
 		return Identity{}, cmp.Or(err, errOtherCluster)
 	}
 	return caller, cmp.Or(writeGreeting(conn, self), self.admit(caller), conn.SetDeadline(time.Time{}))

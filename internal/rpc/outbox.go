@@ -62,8 +62,11 @@ func (o *outbox) push(id uint64, tag uint16, head, body []byte, recycle bool) {
 	q.copied = append(q.copied, head...)
 	if len(body) >= uncopiedBodyBytes {
 		q.bodies = append(q.bodies, uncopiedBody{len(q.copied), body, recycle})
-	} else if q.copied = append(q.copied, body...); recycle {
-		buffer.Put(body)
+	} else {
+		q.copied = append(q.copied, body...)
+		if recycle {
+			buffer.Put(body)
+		}
 	}
 	if q.size == 0 {
 		o.changed.Broadcast()

@@ -136,7 +136,7 @@ func insist[Request, Response any](s *Set, procedure rpc.Procedure[Request, Resp
 	for {
 		response, err := askManager(s.ctx, s.client, procedure, request)
 		switch rpc.CodeOf(err) {
-		case 0, rpc.Fenced, rpc.NotFound, rpc.Invalid:
+		case rpc.OK, rpc.Fenced, rpc.NotFound, rpc.Invalid:
 			s.endIfFenced(err)
 			return response, err
 		}

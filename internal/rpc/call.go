@@ -1,0 +1,45 @@
+package rpc
+
+import (
+	"strake/internal/buffer"
+)
+
+// Call is one request awaiting its answer. It may be copied, and must be
+// answered exactly once, from any goroutine. Answering may run the caller's
+// callback directly, so hold no lock while doing it.
+type Call struct {
+	out   *outbox
+	id    uint64
+	local Done   // Set in place of out when the caller is this endpoint.
+	owned []byte // The request, if it is in memory of its own.
+}
+
+// Keep returns the request's body, or part of it, in memory that outlives the handler.
+func (c Call) Keep(body []byte) []byte { return keep(body, c.owned != nil) }
+
+// Recycle says that the handler has finished with the request, and with all that Keep returned.
+func (c Call) Recycle() { buffer.Put(c.owned) }
+
+// Reply answers with body, which must never change afterwards.
+func (c Call) Reply(body []byte) { c.reply(body, false) }
+
+// Give is Reply for a body that nobody else has, and that is the caller's or the
+// buffer pool's from now on.
+func (c Call) Give(body []byte) { c.reply(body, true) }
+
+func (c Call) reply(body []byte, given bool) {
+	if c.local != nil {
+		c.local(Reply{Body: body, owned: given}, nil)
+	} else {
+		c.out.push(c.id, uint16(OK), nil, body, given)
+	}
+}
+
+// Fail answers with err, keeping its Code.
+func (c Call) Fail(err error) {
+	if c.local != nil {
+		c.local(Reply{}, &Error{CodeOf(err), err.Error()})
+		return
+	}
+	c.out.push(c.id, uint16(CodeOf(err)), []byte(err.Error()), nil, false)
+}
