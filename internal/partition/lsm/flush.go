@@ -32,6 +32,7 @@ func (t *Tree) flushAt(ctx context.Context, pace pacer) error {
 	f.discards = planDiscards(ctx, discarded, v.runs)
 	f.out = t.newRunWriter(ctx, j, t.Stats().FrozenBytes)
 	defer f.out.close()
+	f.out.builder.Urgent = pace.urgent
 	if err := f.write(ctx, discarded, pace); err != nil {
 		return err
 	}

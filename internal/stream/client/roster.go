@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -32,10 +33,13 @@ func (p *penalties) add(node string, duration time.Duration) {
 	if p.until == nil {
 		p.until = map[string]time.Time{}
 	}
-	p.until[node] = time.Now().Add(duration)
+	if until := time.Now().Add(duration); until.After(p.until[node]) {
+		p.until[node] = until
+	}
 	p.any.Store(true)
 }
 
+// nodes lists last those that have longest to serve.
 func (p *penalties) nodes() []string {
 	if !p.any.Load() {
 		return nil
@@ -45,7 +49,7 @@ func (p *penalties) nodes() []string {
 	now := time.Now()
 	maps.DeleteFunc(p.until, func(_ string, until time.Time) bool { return now.After(until) })
 	p.any.Store(len(p.until) > 0)
-	return slices.Sorted(maps.Keys(p.until))
+	return slices.SortedFunc(maps.Keys(p.until), func(a, b string) int { return cmp.Or(p.until[a].Compare(p.until[b]), cmp.Compare(a, b)) })
 }
 
 // roster decides which nodes this client reads from and asks to write to.

@@ -18,6 +18,9 @@ const (
 
 // Builder assembles tables in memory, one after another.
 type Builder struct {
+	// Urgent keeps Finish from giving way to other goroutines.
+	Urgent bool
+
 	table                 []byte // The finished blocks.
 	sections              []byte // The finished sections, which will follow them.
 	block                 blockBuilder
@@ -44,12 +47,13 @@ func NewBuilder(tableBytes int64) *Builder {
 
 // Close gives up the builder's memory, and any table that was not finished.
 func (b *Builder) Close() {
+	b.Urgent = false
 	b.reset()
 	builders.Put(b)
 }
 
 func (b *Builder) reset() {
-	*b = Builder{table: b.table[:0], sections: b.sections[:0], hashes: b.hashes[:0]}
+	*b = Builder{Urgent: b.Urgent, table: b.table[:0], sections: b.sections[:0], hashes: b.hashes[:0]}
 }
 
 // Empty reports whether the table has no rows yet.
@@ -143,7 +147,7 @@ func (b *Builder) fillCache(table *Table) error {
 			if b.warmBlocks[i*maxSectionBlocks+j] {
 				table.keepBlock(s, j, piece(s.piece(j)))
 			}
-			if j%blocksPerYield == 0 {
+			if j%blocksPerYield == 0 && !b.Urgent {
 				runtime.Gosched()
 			}
 		}
