@@ -90,7 +90,7 @@ var (
 	// after all three exist, so a missing replica never means an empty one.
 	Create = rpc.Procedure[CreateRequest, rpc.None]{ID: 0x0210, Name: "extent.create"}
 
-	// Fence durably stops appends and leases, and then reports on each replica.
+	// Fence stops appends and leases for good, and then reports on each replica.
 	Fence = rpc.Procedure[FenceRequest, []FenceReport]{ID: 0x0211, Name: "extent.fence"}
 
 	// Settle tells a node of decisions that are already durable in the manager.

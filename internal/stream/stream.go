@@ -8,7 +8,7 @@
 //  2. An extent has one writer for life, so its replicas are prefixes of one
 //     another. A replica that was fenced or has restarted takes no more appends.
 //  3. A sealed length is chosen once, and covers every acknowledged append. It
-//     never grows, and shrinks only if a Doubtful tail loses its last copy.
+//     never grows, and shrinks only if a Doubtful tail has no copy within reach.
 //  4. An extent is deleted only when no set lists it and no reader holds it.
 package stream
 

@@ -36,7 +36,10 @@ func (d *decision) moveByLoad() {
 		}
 	}
 	for _, from := range heaviestFirst(upTo(len(d.loads)), d.loads) {
-		for d.budget > 0 && d.loads[from] > 1 && d.relieve(from, movable[from], calm) {
+		for d.budget > 0 && d.loads[from] > 1 {
+			if !d.relieve(from, movable[from], calm) {
+				break
+			}
 		}
 	}
 	d.clearAroundHotKeys(movable)
@@ -53,7 +56,9 @@ func (d *decision) mayMove(r Range) bool {
 // Calm is how long each server has gone without a new range.
 func (d *decision) relieve(from int, ranges []int, calm []time.Duration) bool {
 	to := d.lightest(from)
-	if d.loads[from] <= d.Overloaded+d.slack(d.Overloaded, calm[from]) && d.loads[to] >= d.Underused-d.slack(d.Underused, calm[to]) {
+	overloaded := d.loads[from] > d.Overloaded+d.slack(d.Overloaded, calm[from])
+	underused := d.loads[to] < d.Underused-d.slack(d.Underused, calm[to])
+	if !overloaded && !underused {
 		return false
 	}
 	gap := d.loads[from] - d.loads[to]

@@ -65,7 +65,10 @@ func (b Batch) check(bounds keys.Interval) error {
 // writes yields the writes of a batch that has been checked.
 func (b Batch) writes() iter.Seq[write] {
 	return func(yield func(write) bool) {
-		for r := wire.NewReader(b); r.Len() > 0 && yield(readWrite(&r)); {
+		for r := wire.NewReader(b); r.Len() > 0; {
+			if !yield(readWrite(&r)) {
+				return
+			}
 		}
 	}
 }

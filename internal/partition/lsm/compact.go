@@ -172,7 +172,7 @@ func (c *compaction) install(j *job, merged keys.Interval, windows []*window) {
 		if !c.isInput(r) {
 			continue
 		}
-		done, ahead := run{windows: r.overlapping(merged)}, run{windows: from(r.windows, merged.Start)}
+		done, ahead := run{windows: r.overlapping(merged)}, run{windows: windowsFrom(r.windows, merged.Start)}
 		freed := scale(c.deadBytes[r.id], done.bytes(), ahead.bytes())
 		c.deadBytes[r.id] -= freed
 		r.deadBytes = max(r.deadBytes-freed, 0)

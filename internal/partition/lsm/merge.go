@@ -130,7 +130,7 @@ type runPosition struct {
 }
 
 func (c *runCursor) Seek(key []byte) bool {
-	if rest := from(c.windows, key); len(rest) < len(c.windows) {
+	if rest := windowsFrom(c.windows, key); len(rest) < len(c.windows) {
 		c.windows, c.open = rest, false
 	}
 	for len(c.windows) > 0 {

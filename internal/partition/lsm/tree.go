@@ -1,6 +1,6 @@
 // Package lsm is one range's storage engine: a log-structured merge tree whose
-// tables live in a Store. It keeps no log and starts no goroutines. Its owner logs
-// the batches, decides when to flush and compact, and saves the checkpoints.
+// tables live in a Store. It keeps no log and does nothing in the background. Its
+// owner logs the batches, decides when to flush and compact, and saves the checkpoints.
 //
 // Writes go to the active memtable. Frozen memtables are flushed as a run: a
 // sorted list of disjoint windows, each showing part of an immutable table. A

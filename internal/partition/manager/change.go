@@ -24,7 +24,7 @@ const (
 )
 
 // change is a planned move, split or merge. All three turn adjacent ranges into
-// others with the same extent, by the same steps:
+// others that cover the same keys, by the same steps:
 //
 //  1. Prepare: the owners flush while they serve.
 //  2. Release: they stop, and flush what little has come since.

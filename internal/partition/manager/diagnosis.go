@@ -23,10 +23,11 @@ const (
 	isolationPatience = 3 * time.Second
 )
 
-// ailment is why a range needs a new assignment. The empty one means that it does not.
+// ailment is why a range needs a new assignment.
 type ailment string
 
 const (
+	healthy        ailment = ""
 	neverAssigned  ailment = "it has had no owner"
 	ownerDown      ailment = "its owner is down"
 	ownerRestarted ailment = "its owner has restarted"
@@ -51,7 +52,7 @@ func (r *entry) diagnose(c climate) ailment {
 	case r.lost != "":
 		return ailment(r.lost)
 	case r.owner.isDown() && c.isolated:
-		return ""
+		return healthy
 	case r.owner.isDown():
 		return ownerDown
 	case r.boot != 0 && r.boot != r.owner.boot:
@@ -70,7 +71,7 @@ func (r *entry) diagnose(c climate) ailment {
 			return handoverStuck
 		}
 	}
-	return ""
+	return healthy
 }
 
 // missing reports whether a heartbeat that should list the range has not. The
@@ -107,7 +108,11 @@ func (m *Manager) survey(now time.Time) climate {
 	if inTouch {
 		m.lastContact = now
 	}
-	return climate{now, m.lastOutage, !inTouch && now.Sub(m.lastContact) < isolationPatience, isWidespread(readOnly, owners)}
+	return climate{
+		now: now, lastOutage: m.lastOutage,
+		isolated:   !inTouch && now.Sub(m.lastContact) < isolationPatience,
+		widespread: isWidespread(readOnly, owners),
+	}
 }
 
 func isWidespread(afflicted, all map[*server]bool) bool {

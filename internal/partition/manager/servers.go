@@ -90,11 +90,6 @@ func (m *Manager) serverFor(member coordinator.Member) *server {
 	return s
 }
 
-func (m *Manager) isDrained(s *server) bool {
-	_, drained := m.settings.Drains[s.member.ID]
-	return drained
-}
-
 func (m *Manager) heartbeat(_ context.Context, report partition.ServerReport) (partition.ServerOrders, error) {
 	if report.Node.ID == "" || report.Node.Addr == "" || report.Boot == 0 {
 		return partition.ServerOrders{}, rpc.Errorf(rpc.Invalid, "a heartbeat must name its server, its address and its boot")
@@ -198,4 +193,30 @@ func (m *Manager) declareDown(s *server, reason string) {
 		s.health = liveness.Down
 		m.record(partition.Event{Kind: partition.EventServerDown, Server: s.member.ID, Reason: reason})
 	}
+}
+
+// candidates returns the best class of servers that has any members.
+func (m *Manager) candidates(now time.Time) []*server {
+	if trusted := m.serversWhere(func(s *server) bool { return m.isTrusted(s, now) }); len(trusted) > 0 {
+		return trusted
+	}
+	if willing := m.serversWhere(m.isWilling); len(willing) > 0 {
+		return willing
+	}
+	return m.serversWhere((*server).isUp)
+}
+
+func (m *Manager) isWilling(s *server) bool { return s.isUp() && !m.isDrained(s) }
+
+func (m *Manager) isTrusted(s *server, now time.Time) bool {
+	return m.isWilling(s) && !now.Before(s.probationUntil)
+}
+
+func (m *Manager) serversWhere(wanted func(*server) bool) (servers []*server) {
+	for _, s := range m.roster {
+		if wanted(s) {
+			servers = append(servers, s)
+		}
+	}
+	return servers
 }

@@ -13,6 +13,7 @@ const (
 	// supersededGrace is how long a write waits for an owner that has been replaced.
 	supersededGrace = 250 * time.Millisecond
 
+	// quickAnswer is how long an attempt waits for its answer and for nothing else.
 	quickAnswer = 50 * time.Millisecond
 
 	// deadlineGrain is the span of arrivals that share one timer.

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// requestTimeout leaves a front-end time to answer within its own ten seconds.
+	// requestTimeout leaves a front-end time to answer within its own limit.
 	requestTimeout = 7 * time.Second
 
 	// A held request tries again when its route changes, or else after a pause
@@ -85,16 +85,16 @@ func (r *Router) Execute(ctx context.Context, command *partition.Command, reques
 	for {
 		route := r.table.Load().find(request.Key)
 		answer, err := r.attempt(ctx, expired, route, command, request)
-		if err == nil {
+		code := rpc.CodeOf(err)
+		switch code {
+		case rpc.OK:
 			return answer, nil
-		}
-		if rpc.CodeOf(err) == rpc.Refused {
+		case rpc.Refused:
 			return nil, partition.ParseRefusal(err)
-		}
-		if rpc.CodeOf(err) == rpc.Busy {
+		case rpc.Busy:
 			_ = r.hold(ctx, expired, route, shedPause, err) // However that ends, the answer is the same.
 		}
-		if !mayResend(command.Effect, rpc.CodeOf(err)) {
+		if !mayResend(command.Effect, code) {
 			return nil, err
 		}
 		if err := r.hold(ctx, expired, route, pause, err); err != nil {

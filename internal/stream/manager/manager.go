@@ -12,7 +12,7 @@
 //  2. An extent ID is used once, even if its extent is never recorded.
 //  3. A replica is recorded only after it exists, in a rack of its own.
 //  4. A sealed length is recorded once, after the writer's leases have run out.
-//     Only a doubtful tail that has lost its last copy is ever cut off afterwards.
+//     Only a doubtful tail with no copy within reach is ever cut off afterwards.
 //  5. A replica is deleted only when its extent is gone, or when three others
 //     are known to be good.
 //  6. A node holding replicas that this cluster cannot have made gets no commands.

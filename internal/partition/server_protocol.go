@@ -2,39 +2,17 @@ package partition
 
 import (
 	"strings"
-	"time"
 
 	"strake/internal/coordinator"
-	"strake/internal/partition/keys"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wire"
 )
 
-// RangeID names a range, and the stream set that holds it. A split or a merge
-// retires its ranges' IDs and makes new ones, so a range's bounds never change.
-type RangeID uint64
-
-// Range is one entry of the range map.
-type Range struct {
-	ID     RangeID
-	Bounds keys.Interval
-	Owner  coordinator.Member // Zero while no server can take it.
-	Epoch  stream.Epoch       // Rises with each assignment.
-}
-
-// Claim is a range at one epoch.
-type Claim struct {
-	Range RangeID
-	Epoch stream.Epoch
-}
-
-// Claim returns the range's current claim.
-func (r Range) Claim() Claim { return Claim{r.ID, r.Epoch} }
-
-// Execute runs a command: an Envelope, answered with its reply or refusal. It fails
-// with NotOwner if the server neither serves nor is opening that claim. A
-// request for a range that is opening waits briefly for it.
+// Execute runs the command in an Envelope, and answers with its reply. A refusal
+// comes as a failure with the code Refused. It fails with NotOwner if the server
+// does not hold that claim. A request for a range that is opening or being
+// released waits briefly, to see how that ends.
 var (
 	Execute     = rpc.Method{ID: 0x0401, Name: "range.execute", Lane: rpc.Data}
 	ExecuteBulk = rpc.Method{ID: 0x0402, Name: "range.execute-bulk", Lane: rpc.Bulk}
@@ -84,6 +62,7 @@ var (
 	Open = rpc.Procedure[OpenRequest, rpc.None]{ID: 0x0410, Name: "range.open"}
 
 	// Checkpoint flushes a range while it serves, so that a Release is quick.
+	// A server that is swamped succeeds at once, and leaves the work to the Release.
 	Checkpoint = rpc.Procedure[Order, rpc.None]{ID: 0x0411, Name: "range.checkpoint"}
 
 	// Release stops serving a range, flushes it and releases its stream set. Even
@@ -116,58 +95,3 @@ type Order struct {
 
 // Description answers Describe.
 type Description struct{ LogReplicas []string }
-
-// Heartbeat is how a server joins the cluster and stays in it.
-var Heartbeat = rpc.Procedure[ServerReport, ServerOrders]{ID: 0x0501, Name: "ranges.heartbeat"}
-
-// HeartbeatInterval is how often a server reports.
-const HeartbeatInterval = 250 * time.Millisecond
-
-// ServerReport is a server's heartbeat. It lists every range that it holds.
-type ServerReport struct {
-	Node      coordinator.Member
-	Boot      uint64  // Random, and new at each start.
-	WallClock int64   // Unix nanoseconds, uncorrected.
-	Busy      float64 // The share of its processors that the process is using.
-	Ranges    []RangeReport
-}
-
-// RangeState is how far a server has got with a range.
-type RangeState uint8
-
-// The numbers are part of the wire format.
-const (
-	Opening  RangeState = 1
-	Serving  RangeState = 2
-	ReadOnly RangeState = 3 // Its log has been unable to take writes for a while.
-	Closing  RangeState = 4
-)
-
-// RangeReport describes one range. Rates cover about the last second.
-type RangeReport struct {
-	_         struct{} `cbor:",toarray"`
-	Claim     Claim
-	State     RangeState
-	RowBytes  int64
-	BlobBytes int64
-
-	RequestsPerSecond float64 // Offered, so counting those that were shed.
-	BytesPerSecond    float64
-	Load              float64 // Estimated processor seconds a second, from requests, rows touched and bytes.
-
-	// Samples are the boundaries of recent requests, oldest first, each standing
-	// for an equal share of Load. They are sent when ServerOrders.Sample asks.
-	Samples [][]byte
-}
-
-// ServerOrders answers a heartbeat.
-type ServerOrders struct {
-	Manager coordinator.Epoch
-
-	// ClusterTime is the median of the servers' wall clocks, in Unix nanoseconds.
-	// Servers tell time by it, so one wrong clock changes nothing.
-	ClusterTime int64
-
-	Abandon []Claim   // Reported claims that have been superseded.
-	Sample  []RangeID // Ranges whose next report should carry samples.
-}

@@ -1,0 +1,61 @@
+package manager
+
+import (
+	"context"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// assign gives a range to a server under a new epoch.
+func (m *Manager) assign(r *entry, to *server, now time.Time) {
+	r.owner, r.Owner = to, to.member
+	r.Epoch = max(r.Epoch+1, stream.Epoch(m.term.Epoch().Floor()))
+	m.term.Submit(r.put())
+	m.launch([]*entry{r}, now)
+}
+
+// launch opens a run of adjacent ranges whose new claims have been submitted.
+func (m *Manager) launch(run []*entry, now time.Time) {
+	staged := m.routes.stage(routesOf(run))
+	for _, r := range run {
+		ctx, interrupt := context.WithCancelCause(m.term.Context())
+		r.interrupt, r.lost, r.boot, r.assignedAt = interrupt, "", r.owner.boot, now
+		r.state, r.since = partition.Opening, now
+		request := partition.OpenRequest{Manager: m.term.Epoch(), Boot: r.boot, Range: r.Range}
+		go func() {
+			defer interrupt(nil)
+			m.finishOpen(r, m.open(ctx, request, staged))
+		}()
+	}
+}
+
+// open tells the routers and the owner of a claim, once it is durable.
+func (m *Manager) open(ctx context.Context, request partition.OpenRequest, staged uint64) error {
+	if err := m.term.Sync(m.term.Context()); err != nil {
+		return err
+	}
+	m.routes.publish(staged)
+	_, err := partition.Open.Call(ctx, m.Endpoint.Peer(request.Range.Owner.Addr), request)
+	return err
+}
+
+func (m *Manager) finishOpen(r *entry, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	defer m.signalProgress()
+	now := time.Now()
+	r.interrupt = nil
+	if err != nil {
+		r.lost = "it could not be opened: " + err.Error()
+		if rpc.CodeOf(err) != rpc.Unreachable || r.owner.isUp() {
+			m.countFailure(r, now)
+		}
+		m.reconcileSoon()
+		return
+	}
+	r.enter(partition.Serving, now)
+	r.seenAtBeat, r.owner.failures = r.owner.beats, 0
+}

@@ -1,0 +1,127 @@
+package manager
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/partition/balancer"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+)
+
+const (
+	drainPatience = 5 * time.Minute
+	maxDrainMoves = 4 // At once, from one server.
+)
+
+func (m *Manager) drain(ctx context.Context, request partition.DrainRequest) (rpc.None, error) {
+	if err := m.awaitRollCall(ctx); err != nil {
+		return rpc.None{}, err
+	}
+	if err := m.markDrained(request); err != nil {
+		return rpc.None{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, drainPatience)
+	defer cancel()
+	var leaving []keys.Interval
+	err := m.await(ctx, func() (bool, error) {
+		s := m.servers[request.Server]
+		if !m.isDrained(s) && !request.UntilRestart {
+			return false, rpc.Errorf(rpc.Unavailable, "server %s was undrained meanwhile", request.Server)
+		}
+		leaving = m.stillLeaving(s, leaving)
+		return len(leaving) == 0 || !m.isDrained(s), nil
+	})
+	if err != nil {
+		return rpc.None{}, rpc.Errorf(rpc.Unknown, "server %s is not yet empty: %v", request.Server, err)
+	}
+	return rpc.None{}, m.term.Sync(ctx)
+}
+
+// stillLeaving returns the bounds of a server's ranges, and those of earlier that
+// have left it but are not yet served elsewhere.
+func (m *Manager) stillLeaving(s *server, earlier []keys.Interval) []keys.Interval {
+	leaving := slices.DeleteFunc(earlier, func(bounds keys.Interval) bool {
+		r := m.ranges[m.ranges.Find(bounds.Start)]
+		return r.owner == s || r.settled()
+	})
+	for _, r := range m.ranges {
+		if r.owner == s {
+			leaving = append(leaving, r.Bounds)
+		}
+	}
+	return leaving
+}
+
+func (m *Manager) markDrained(request partition.DrainRequest) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s, err := m.serverNamed(request.Server)
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(m.roster, func(other *server) bool { return other != s && m.isWilling(other) }) {
+		return rpc.Errorf(rpc.Unavailable, "no other server could take the ranges of %s", request.Server)
+	}
+	until, drained := m.settings.Drains[request.Server]
+	m.settings.Drains[request.Server] = 0
+	if request.UntilRestart && (!drained || until != 0) { // A lasting drain stays one.
+		m.settings.Drains[request.Server] = max(s.boot, 1) // Any run ends the drain of one never heard.
+	}
+	m.term.Submit(m.settings.put())
+	m.reconcileSoon()
+	return nil
+}
+
+func (m *Manager) undrain(ctx context.Context, id string) (rpc.None, error) {
+	if err := m.awaitRollCall(ctx); err != nil {
+		return rpc.None{}, err
+	}
+	var err error
+	m.locked(func() {
+		if _, drained := m.settings.Drains[id]; !drained {
+			_, err = m.serverNamed(id)
+			return
+		}
+		delete(m.settings.Drains, id)
+		m.term.Submit(m.settings.put())
+	})
+	if err != nil {
+		return rpc.None{}, err
+	}
+	return rpc.None{}, m.term.Sync(ctx)
+}
+
+func (m *Manager) isDrained(s *server) bool {
+	_, drained := m.settings.Drains[s.member.ID]
+	return drained
+}
+
+// evacuate moves ranges off drained servers, a few at a time.
+func (m *Manager) evacuate(now time.Time) {
+	moving := map[*server]int{}
+	for _, r := range m.ranges {
+		if r.busy() {
+			moving[r.owner]++
+		}
+	}
+	var leaving []int
+	for i, r := range m.ranges {
+		if r.settled() && m.isDrained(r.owner) && moving[r.owner] < maxDrainMoves && now.After(r.restUntil) {
+			leaving = append(leaving, i)
+			moving[r.owner]++
+		}
+	}
+	candidates := m.candidates(now)
+	if len(leaving) == 0 || len(candidates) == 0 || m.isDrained(candidates[0]) {
+		return
+	}
+	for i, chosen := range balancer.Rehome(m.snapshot(candidates, now), leaving) {
+		m.start(&change{
+			kind: partition.EventMove, reason: "its server is being drained",
+			sources: []*entry{m.ranges[leaving[i]]}, parts: []part{{candidates[chosen], 1}},
+		})
+	}
+}

@@ -1,0 +1,63 @@
+package partition
+
+import (
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+)
+
+// Heartbeat is how a server joins the cluster and stays in it.
+var Heartbeat = rpc.Procedure[ServerReport, ServerOrders]{ID: 0x0501, Name: "ranges.heartbeat"}
+
+// HeartbeatInterval is how often a server reports.
+const HeartbeatInterval = 250 * time.Millisecond
+
+// ServerReport is a server's heartbeat. It lists every range that it holds.
+type ServerReport struct {
+	Node      coordinator.Member
+	Boot      uint64  // Random, and new at each start.
+	WallClock int64   // Unix nanoseconds, uncorrected.
+	Busy      float64 // The share of its processors that the process is using.
+	Ranges    []RangeReport
+}
+
+// RangeState is how far a server has got with a range.
+type RangeState uint8
+
+// The numbers are part of the wire format.
+const (
+	Opening  RangeState = 1
+	Serving  RangeState = 2
+	ReadOnly RangeState = 3 // Its log has been unable to take writes for a while.
+	Closing  RangeState = 4
+)
+
+// RangeReport describes one range. Rates cover about the last second.
+type RangeReport struct {
+	_         struct{} `cbor:",toarray"`
+	Claim     Claim
+	State     RangeState
+	RowBytes  int64
+	BlobBytes int64
+
+	RequestsPerSecond float64 // Offered, so counting those that were shed.
+	BytesPerSecond    float64
+	Load              float64 // Estimated processor seconds a second, from requests, rows touched and bytes.
+
+	// Samples are the boundaries of recent requests, oldest first, each standing
+	// for an equal share of Load. They are sent when ServerOrders.Sample asks.
+	Samples [][]byte
+}
+
+// ServerOrders answers a heartbeat.
+type ServerOrders struct {
+	Manager coordinator.Epoch
+
+	// ClusterTime is the median of the servers' wall clocks, in Unix nanoseconds.
+	// Servers tell time by it, so one wrong clock changes nothing.
+	ClusterTime int64
+
+	Abandon []Claim   // Reported claims that have been superseded.
+	Sample  []RangeID // Ranges whose next report should carry samples.
+}

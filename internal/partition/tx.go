@@ -1,0 +1,94 @@
+package partition
+
+import (
+	"context"
+	"time"
+
+	"strake/internal/partition/keys"
+	"strake/internal/stream"
+)
+
+// Tx is a command's view of its range: one snapshot, which does not show the
+// command's own writes. Slices that it returns are read-only and valid until the
+// command returns; slices that it is given are copied.
+type Tx interface {
+	// Context ends when the range stops being served here.
+	Context() context.Context
+
+	// Bounds are the range's. Keys outside them can be neither read nor written.
+	Bounds() keys.Interval
+
+	// Lock excludes other commands that lock any of the same names, and then
+	// takes the snapshot. A command that writes calls it once, before any read.
+	// Locks are held while the command runs, not while its writes become durable.
+	Lock(names ...[]byte)
+
+	// Now is the cluster's time, in whole 100 ns ticks. After Lock it is above
+	// the Now of every earlier write to these keys, under any owner.
+	Now() time.Time
+
+	// Get returns a row whose Value is read-only and valid for good.
+	Get(key []byte) (row Row, found bool, err error)
+
+	// Scan returns a cursor over the part of within that lies in the range.
+	Scan(within keys.Interval) Cursor
+
+	Put(key []byte, row Row)
+	Delete(key []byte)
+
+	// Discard says that no command will read or write these keys again, so that
+	// their rows may vanish at any time. It costs the same however many there are.
+	Discard(within keys.Interval)
+
+	// RaiseFloor makes the range fail requests guarded by a lower version.
+	RaiseFloor(floor Guard)
+
+	// WriteBlob durably stores up to MaxBlobBytes outside the rows. The command
+	// must Put a row with the span, or it is garbage. Call it before Lock.
+	WriteBlob(data []byte) (stream.Span, error)
+
+	// ReadBlob appends to dst the length bytes at offset in span.
+	ReadBlob(dst []byte, span stream.Span, offset, length int64) ([]byte, error)
+
+	// Locate says where spans lie, for a caller that will read them itself.
+	Locate(spans []stream.Span) []stream.Extent
+
+	// Adopt lets this range's rows refer to spans from another range, which the
+	// caller is holding. Call it before Lock.
+	Adopt(spans []stream.Span) error
+}
+
+const (
+	// MaxBlobBytes bounds one WriteBlob.
+	MaxBlobBytes = 4 << 20
+	// MaxWriteBytes bounds the keys and rows that one command writes.
+	MaxWriteBytes = 8 << 20
+)
+
+// Row is what is stored under a key.
+type Row struct {
+	Value []byte
+
+	// Spans are large values that the row keeps alive. The collector may move
+	// them, under the lock on the row's keys.Boundary, so a command that writes or
+	// deletes such a row must hold that lock, and keep spans nowhere else.
+	Spans []stream.Span
+
+	// ExpiresAt, if not zero, is when the collector should hand the row to
+	// Application.Expire. Until that deletes it, it is read like any other.
+	ExpiresAt time.Time
+}
+
+// Cursor walks rows in key order. Key and Row are valid until it next moves.
+type Cursor interface {
+	// Next moves to the next row, or at first to the first, and reports whether
+	// there is one.
+	Next() bool
+	// SkipTo makes the following Next move to the first row at or after key,
+	// which must be past the current one.
+	SkipTo(key []byte)
+	Key() []byte
+	Row() Row
+	// Err is what made Next return false, if it was not the end.
+	Err() error
+}
