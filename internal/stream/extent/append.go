@@ -25,8 +25,8 @@ type pendingAppend struct {
 	blocks       []byte // For a file.
 }
 
-// append runs on the connection's reader, which keeps an extent's appends in order.
-func (n *Node) append(call rpc.Call, body []byte) {
+// receiveAppend runs on the connection's reader, which keeps an extent's appends in order.
+func (n *Node) receiveAppend(call rpc.Call, body []byte) {
 	header, blocks, err := stream.ParseAppend(body)
 	if err == nil {
 		err = checkPayloads(blocks)
@@ -39,6 +39,7 @@ func (n *Node) append(call rpc.Call, body []byte) {
 	}
 }
 
+// checkPayloads accepts only good blocks, which end where a payload does.
 func checkPayloads(blocks []byte) error {
 	switch good, whole := goodPrefix(blocks); {
 	case good < len(blocks):
@@ -49,6 +50,7 @@ func checkPayloads(blocks []byte) error {
 	return nil
 }
 
+// admit queues an append for the journal or for its file. It is answered from there, once synced.
 func (n *Node) admit(call rpc.Call, header stream.AppendHeader, blocks []byte) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -62,7 +64,7 @@ func (n *Node) admit(call rpc.Call, header stream.AppendHeader, blocks []byte) e
 	a := pendingAppend{call: call, replica: r, offset: r.end, size: int64(len(blocks))}
 	if r.isLog {
 		err = n.queueForJournalLocked(a, blocks)
-		call.Recycle()
+		call.Recycle() // The round has its own copy.
 	} else {
 		err = n.queueForFileLocked(a, blocks)
 	}

@@ -19,7 +19,8 @@ func (n *Node) obeyLocked(manager coordinator.Epoch) error {
 		return rpc.Errorf(rpc.Fenced, "the stream manager of epoch %d was superseded by epoch %d", manager, n.manager)
 	}
 	if manager > n.manager {
-		n.manager, n.staleNotes[managerNote] = manager, true
+		n.manager = manager
+		n.staleNotes[managerNote] = true
 		for _, job := range n.copies { // The new manager would never hear of them.
 			job.cancel()
 		}
@@ -81,7 +82,8 @@ func (n *Node) stopAppendsLocked(ids []stream.ExtentID) {
 		inFlight := 0
 		for _, id := range ids {
 			if r := n.replicas[id]; r != nil {
-				r.writable, inFlight = false, inFlight+r.inFlight
+				r.writable = false
+				inFlight += r.inFlight
 			}
 		}
 		if inFlight == 0 {
@@ -122,7 +124,7 @@ func (n *Node) applySettlement(request stream.SettleRequest) (response stream.Se
 	n.stopAppendsLocked(sealing)
 	for _, seal := range request.Seal {
 		switch r := n.replicas[seal.Extent]; {
-		case r == nil || r.damaged || seal.Length < 0 || r.length < seal.Length || r.sealed && r.length != seal.Length:
+		case r == nil || !r.sealableAt(seal.Length):
 			response.Incomplete = append(response.Incomplete, seal.Extent)
 		case !r.sealed:
 			n.sealLocked(r, seal.Length)

@@ -67,7 +67,8 @@ func (n *Node) requestRoundLocked() <-chan error {
 	return done
 }
 
-// commitRounds is the journal's one writer.
+// commitRounds is the journal's one writer. On the way out it writes what is
+// left, and then an empty batch to follow it.
 func (n *Node) commitRounds() {
 	current := new(round)
 	for {
@@ -75,17 +76,22 @@ func (n *Node) commitRounds() {
 		for !n.next.awaited() && !n.closed {
 			n.roundDue.Wait()
 		}
-		// On the way out, write what is left and then an empty batch to follow it.
-		last := n.closed && !n.next.awaited()
-		if last && (n.failure != nil || !n.unwrittenLocked()) {
+		closing, failure := n.closed && !n.next.awaited(), n.failure
+		if closing && (failure != nil || !n.unwrittenLocked()) {
 			n.mu.Unlock()
 			return
 		}
 		current, n.next = n.next, current
 		n.addNotesLocked(current)
-		err := n.failure
 		n.mu.Unlock()
-		if err = n.commit(current, err); err != nil && last {
+
+		var err error
+		if failure != nil {
+			err = n.abandon(current, failure)
+		} else {
+			err = n.commit(current)
+		}
+		if err != nil && closing {
 			return
 		}
 	}
@@ -95,6 +101,7 @@ func (n *Node) commitRounds() {
 // to the last batch looks like a torn write, so an empty one is put after it.
 func (n *Node) unwrittenLocked() bool { return len(n.staleNotes) > 0 || n.tailIsBare }
 
+// addNotesLocked adds to a round the present state of all that has changed since the last.
 func (n *Node) addNotesLocked(to *round) {
 	if len(n.staleNotes) == 0 {
 		return
@@ -113,14 +120,10 @@ func (n *Node) addNotesLocked(to *round) {
 	}
 }
 
-// commit writes a round, unless the disk has already failed, and answers it.
-func (n *Node) commit(r *round, failure error) error {
-	var start journal.Place
-	err := failure
+// commit writes a round with one sync, and answers it.
+func (n *Node) commit(r *round) error {
 	hadRecords := r.batch.Len() > 0
-	if err == nil {
-		start, err = n.journal.Write(&r.batch)
-	}
+	start, err := n.journal.Write(&r.batch)
 	if err != nil {
 		return n.abandon(r, err)
 	}

@@ -28,7 +28,7 @@ type copyJob struct {
 	err    error
 }
 
-func (n *Node) copy(request stream.CopyRequest) (rpc.None, error) {
+func (n *Node) copyExtent(request stream.CopyRequest) (rpc.None, error) {
 	job, err := n.startCopy(request)
 	if err != nil {
 		return rpc.None{}, err

@@ -187,7 +187,8 @@ func (c *fileCache) close() {
 			return
 		}
 		f := c.open.Front().Value.(*file)
-		for f.gone = true; f.users > 0; {
+		f.gone = true
+		for f.users > 0 {
 			c.changed.Wait()
 		}
 		handle := c.detachLocked(f)

@@ -5,6 +5,8 @@
 // also holds a note on every replica that is not yet a sealed file; a sealed
 // file needs none, because its name gives its length.
 //
+// A method whose name ends in Locked needs the lock of its receiver.
+//
 // Invariants:
 //  1. An append is acknowledged only once it is synced, and in order.
 //  2. Only a replica created since the node started is writable. So a fence,
@@ -95,19 +97,19 @@ type Node struct {
 	noted    map[stream.ExtentID]*replica // Those that are not yet sealed files.
 	damaged  map[stream.ExtentID]bool
 	copies   map[stream.ExtentID]*copyJob
-	garbage  []*file
-	manager  coordinator.Epoch
+	garbage  []*file           // Waiting to be removed.
+	manager  coordinator.Epoch // The highest that has been heard from.
 	closed   bool
 	failure  error // Why the disk takes no more writes.
 
-	next       *round
+	next       *round                   // It gathers while the one before is written.
 	staleNotes map[stream.ExtentID]bool // To go out with the next round.
 	tailIsBare bool                     // No batch follows the last one that held records.
 	roundDue   sync.Cond
 	drained    sync.Cond // Some unwritable replica has no more appends in flight.
 
-	generation      uint64
-	fileBytes       int64
+	generation      uint64 // The highest in any file's name.
+	fileBytes       int64  // Of all replicas.
 	queuedFileBytes int64
 	freeBytes       int64
 	logRefusal      error // Why the journal has no room for appends at present.
@@ -135,7 +137,7 @@ func Open(config Config) (*Node, error) {
 	n.roundDue.L, n.drained.L = &n.mu, &n.mu
 	n.smallReads.init(n, smallReadWorkers)
 	n.bulkReads.init(n, bulkReadWorkers)
-	if err := n.recover(); err != nil {
+	if err := n.recoverState(); err != nil {
 		n.files.close()
 		return nil, fmt.Errorf("opening the extent store: %w", err)
 	}
@@ -146,8 +148,8 @@ func Open(config Config) (*Node, error) {
 
 func (n *Node) register() {
 	endpoint := n.config.Endpoint
-	endpoint.Handle(stream.Append, n.append)
-	endpoint.Handle(stream.AppendBulk, n.append)
+	endpoint.Handle(stream.Append, n.receiveAppend)
+	endpoint.Handle(stream.AppendBulk, n.receiveAppend)
 	endpoint.Handle(stream.Read, n.smallReads.serve)
 	endpoint.Handle(stream.ReadBulk, n.bulkReads.serve)
 	endpoint.Handle(rpc.Method(stream.Vouch), n.vouch)
@@ -155,7 +157,7 @@ func (n *Node) register() {
 	serve(n, stream.Create, n.create)
 	serve(n, stream.Fence, n.fence)
 	serve(n, stream.Settle, n.settle)
-	serve(n, stream.Copy, n.copy)
+	serve(n, stream.Copy, n.copyExtent)
 	serve(n, stream.Inventory, n.inventory)
 	serve(n, stream.Inspect, n.inspect)
 }

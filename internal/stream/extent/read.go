@@ -149,11 +149,13 @@ func (n *Node) read(q stream.ReadRequest, dst []byte) (stored []byte, err error)
 	return dst, err
 }
 
-// readReplica fails with Corrupt only if the disk has lost the bytes.
+// readReplica fills dst from the file and the journal. It fails with Corrupt
+// only if the disk has lost the bytes.
 func (n *Node) readReplica(r *replica, dst []byte, offset int64) error {
 	end := offset + int64(len(dst))
 	n.mu.Lock()
-	split, pieces, there := min(max(offset, r.fileBytes), end), r.pieces, !r.gone && end <= r.length
+	there, pieces := !r.gone && end <= r.length, r.pieces
+	split := min(max(offset, r.fileBytes), end) // The file has the bytes before it, and the journal the rest.
 	n.mu.Unlock()
 	if !there {
 		return errMoved

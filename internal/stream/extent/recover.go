@@ -36,9 +36,9 @@ type foundFile struct {
 	size int64
 }
 
-// recover rebuilds the node's state from its disk. Nothing else runs yet, but
+// recoverState rebuilds the node's state from its disk. Nothing else runs yet, but
 // for the scans that it starts itself.
-func (n *Node) recover() (err error) {
+func (n *Node) recoverState() (err error) {
 	files, err := n.findFiles()
 	if err != nil {
 		return err
@@ -89,12 +89,15 @@ func (n *Node) findFiles() (map[stream.ExtentID]foundFile, error) {
 			continue
 		}
 		n.generation = max(n.generation, name.generation)
-		loser := foundFile{&file{name: name, exists: true, durable: true}, entry.Size}
-		if best := files[name.extent]; name.stage != stagePartial && (best.file == nil || supersedes(name, best.name)) {
-			files[name.extent], loser = loser, best
-		}
-		if loser.file != nil {
-			n.garbage = append(n.garbage, loser.file)
+		found := foundFile{&file{name: name, exists: true, durable: true}, entry.Size}
+		switch best, rival := files[name.extent]; {
+		case name.stage == stagePartial || rival && !supersedes(name, best.name):
+			n.garbage = append(n.garbage, found.file)
+		case rival:
+			n.garbage = append(n.garbage, best.file)
+			files[name.extent] = found
+		default:
+			files[name.extent] = found
 		}
 	}
 	return files, nil

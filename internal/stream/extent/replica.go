@@ -18,10 +18,10 @@ type replica struct {
 	file  *file
 
 	continuous bool // Created since the node started.
-	writable   bool
+	writable   bool // Continuous, and since then neither fenced, sealed nor damaged.
 	sealed     bool
 	gone       bool // Deleted, or replaced by a copy.
-	suspected  bool
+	suspected  bool // Waiting to be checked.
 
 	damaged   bool
 	goodBytes int64 // If damaged: a prefix that is not.
@@ -34,7 +34,7 @@ type replica struct {
 	inFlight int
 	queue    []pendingAppend // Waiting to be written to the file.
 
-	acknowledged int64
+	acknowledged int64 // The most that the writer has said is on all three replicas.
 	leaseEnd     time.Time
 }
 
@@ -77,6 +77,14 @@ func (r *replica) standing() (stream.Standing, int64) {
 		return stream.Continuous, r.length
 	}
 	return stream.Restarted, r.length
+}
+
+// sealableAt reports whether the replica can stand for an extent sealed at length.
+func (r *replica) sealableAt(length int64) bool {
+	if r.damaged || length < 0 {
+		return false
+	}
+	return r.length == length || r.length > length && !r.sealed
 }
 
 func notFound(id stream.ExtentID) error {
@@ -127,6 +135,7 @@ func (n *Node) sealLocked(r *replica, length int64) {
 	n.setFileBytesLocked(r, min(r.fileBytes, length))
 }
 
+// damageLocked notes that only the first goodBytes of a replica can be trusted.
 func (n *Node) damageLocked(r *replica, goodBytes int64, cause error) {
 	if r.gone || r.damaged && r.goodBytes <= goodBytes {
 		return

@@ -55,7 +55,8 @@ func (n *Node) makeRoom() {
 	} else if err != nil && !disk.IsFull(err) {
 		n.log.Warn("could not prepare a journal segment", "error", err)
 	}
-	switch n.freeBytes = free; {
+	n.freeBytes = free
+	switch {
 	case usage.ReadyBytes == 0 && disk.IsFull(err):
 		n.logRefusal = errFull // What is left of the last segment goes to notes, which can free others.
 	case usage.Bytes-usage.ReadyBytes > journalOverrunFactor*n.config.Limits.JournalBytes:

@@ -71,11 +71,7 @@ func (m *Manager) moveTo(target *node, meanFill float64) {
 			continue
 		}
 		e := donor.replicas[m.random.IntN(len(donor.replicas))]
-		_, resting := m.repair.retryAt[e]
-		lasting := e.sealed && e.kind != stream.Log && e.listings > 0 && e.id < m.repair.aging.oldBelow
-		ownersCopy := e.kind == stream.Rows && e.slot(donor) == 0 // Its owner preferred that node, and reads from it.
-		if lasting && !ownersCopy && !resting && m.repair.copying[e] == nil && e.secure() &&
-			e.canMove(donor, target) && target.accepts(e) && worthMoving(e.length, donor, target, meanFill) {
+		if m.mayMove(e, donor) && e.keepsThreeRacks(donor, target) && target.accepts(e) && worthMoving(e.length, donor, target, meanFill) {
 			sources := []*node{donor, e.nodes[(e.slot(donor)+1)%stream.Replicas], e.nodes[(e.slot(donor)+2)%stream.Replicas]}
 			m.startCopy(copyPlan{extent: e, sources: sources, target: target, donor: donor, bytesPerSecond: balanceBytesPerSecond})
 			return
@@ -83,8 +79,16 @@ func (m *Manager) moveTo(target *node, meanFill float64) {
 	}
 }
 
-// canMove reports whether the replicas would still be in three racks with the donor's on target.
-func (e *extent) canMove(donor, target *node) bool {
+// mayMove reports whether the donor's replica is settled, likely to last, and of no special use where it is.
+func (m *Manager) mayMove(e *extent, donor *node) bool {
+	_, resting := m.repair.retryAt[e]
+	lasting := e.sealed && e.kind != stream.Log && e.listings > 0 && e.id < m.repair.aging.oldBelow
+	ownersCopy := e.kind == stream.Rows && e.slot(donor) == 0 // Its owner preferred that node, and reads from it.
+	return lasting && !ownersCopy && !resting && m.repair.copying[e] == nil && e.secure()
+}
+
+// keepsThreeRacks reports whether the replicas would still be in three racks with the donor's on target.
+func (e *extent) keepsThreeRacks(donor, target *node) bool {
 	for _, n := range e.nodes {
 		if n == target || n != donor && n.Rack == target.Rack {
 			return false

@@ -36,6 +36,7 @@ func (m *Manager) commit(ctx context.Context, request stream.CommitRequest) (rpc
 		if request.Sequence == 0 {
 			return rpc.Errorf(rpc.Invalid, "the commits of an epoch are numbered from 1")
 		}
+		// A repeat succeeds, even if the first released the set.
 		if s, err := m.claimed(request.Owner); err != nil || request.Sequence <= s.sequence {
 			return err
 		}
@@ -78,10 +79,12 @@ func (m *Manager) applyCommit(s *set, request stream.CommitRequest) {
 		s.roots, c.roots = [][]byte{request.Root}, true
 	}
 	for _, seal := range request.Seal {
-		if e := m.extents[seal.Extent]; e != nil && !e.sealed {
+		switch e := m.extents[seal.Extent]; {
+		case e == nil:
+		case !e.sealed:
 			m.seal(e, seal.Length, false)
 			c.extents = append(c.extents, e)
-		} else if e != nil && e.doubtful && seal.Length > e.acknowledged {
+		case e.doubtful && seal.Length > e.acknowledged: // We sealed it first, and now learn what must never be forfeited.
 			e.acknowledged = seal.Length
 			c.extents = append(c.extents, e)
 		}
@@ -93,7 +96,8 @@ func (m *Manager) applyCommit(s *set, request stream.CommitRequest) {
 		slices.Sort(request.Drop)
 		m.drop(&c, func(e *extent) bool {
 			_, named := slices.BinarySearch(request.Drop, e.id)
-			return named || request.Release && (e.kind == stream.Log || !e.sealed && s.wrote(e))
+			endsWithEpoch := e.kind == stream.Log || !e.sealed && s.wrote(e)
+			return named || request.Release && endsWithEpoch
 		})
 	}
 	m.submit(c)

@@ -97,7 +97,7 @@ func (m *Manager) finishCopy(plan copyPlan, err error) {
 	case e.slot(target) >= 0:
 		m.replace(e, e.slot(target), target)
 	case m.adopt(e, target):
-	case plan.donor != nil && e.canMove(plan.donor, target):
+	case plan.donor != nil && e.keepsThreeRacks(plan.donor, target):
 		m.replace(e, e.slot(plan.donor), target)
 	default:
 		target.discard(e.id, true)

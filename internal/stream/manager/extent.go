@@ -9,7 +9,7 @@ import (
 	"strake/internal/stream"
 )
 
-// extent is kept small: there are a million.
+// extent is the record of an extent. It is kept small, since there may be a million.
 type extent struct {
 	// These are stored.
 	id           stream.ExtentID
@@ -27,7 +27,7 @@ type extent struct {
 	unsealable bool // It is open, and the last attempt to seal it heard too little.
 	broken     [stream.Replicas]bool
 	positions  [stream.Replicas]int32 // In each node's replicas.
-	listings   int32
+	listings   int32                  // The sets that list it.
 	tally      tally
 	queued     urgency // Of the repair queue that it is in.
 	failures   uint8   // Of copies, since the last that worked.
@@ -101,6 +101,7 @@ func (e *extent) detach(slot int) {
 	n.touch(e.id)
 }
 
+// account adds a replica to the node's counts, or takes it out.
 func (n *node) account(e *extent, sign int64) {
 	if e.sealed {
 		n.sealedBytes += sign * e.length
@@ -142,7 +143,10 @@ func (m *Manager) addExtent(e *extent) {
 func (m *Manager) assess(e *extent) {
 	h := e.health()
 	m.account(e, -1)
-	e.tally = tally{short: h.copies() < stream.Replicas, lost: !e.readable(), unsealable: e.unsealable && !e.sealed, copiesToMake: h.copiesToMake()}
+	e.tally = tally{
+		short: h.copies() < stream.Replicas, lost: !e.readable(), unsealable: e.unsealable && !e.sealed,
+		copiesToMake: h.copiesToMake(),
+	}
 	m.account(e, +1)
 	if e.sealed {
 		m.queueRepair(e, h.urgency())
@@ -182,4 +186,12 @@ func (m *Manager) locate(ctx context.Context, ids []stream.ExtentID) (found []st
 		return nil
 	})
 	return found, err
+}
+
+func describeAll(extents []*extent) []stream.Extent {
+	described := make([]stream.Extent, len(extents))
+	for i, e := range extents {
+		described[i] = e.describe()
+	}
+	return described
 }

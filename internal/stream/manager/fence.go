@@ -30,6 +30,7 @@ type fencing struct {
 	leasesEnd time.Time
 }
 
+// evidence is what the replicas of one extent have said.
 type evidence struct {
 	reports []stream.FenceReport
 	from    []string // The node of each report.
@@ -65,16 +66,19 @@ func (m *Manager) fence(ctx context.Context, extents []stream.Extent) *fencing {
 		}()
 	}
 	var graceOver <-chan time.Time
-	for shortest := fenceTimeout; len(f.pending) > 0; {
+	shortest := fenceTimeout
+	for len(f.pending) > 0 {
 		select {
 		case answer := <-answers:
 			f.note(answer, time.Now())
 		case <-graceOver:
 			return f
 		}
-		if grace := f.grace(); grace == 0 {
+		grace := f.grace()
+		if grace == 0 {
 			break
-		} else if grace < shortest {
+		}
+		if grace < shortest {
 			shortest, graceOver = grace, time.After(grace)
 		}
 	}
@@ -89,7 +93,8 @@ func (m *Manager) newFencing(extents []stream.Extent) *fencing {
 		f.evidence[e.ID] = &evidence{}
 		for _, member := range e.Replicas {
 			if n := m.nodesByID[member.ID]; !n.foreign {
-				f.pending[n.ID] = fenceCall{n.Member, append(f.pending[n.ID].extents, e.ID), n.state == liveness.Up}
+				asked := append(f.pending[n.ID].extents, e.ID)
+				f.pending[n.ID] = fenceCall{node: n.Member, extents: asked, responsive: n.state == liveness.Up}
 			}
 		}
 	}

@@ -17,7 +17,9 @@ const maxDeletionsPerTick = 2000
 func (m *Manager) condemn(e *extent) {
 	m.collectAt[e] = m.now
 	if e.kind == stream.Blobs {
-		m.collectAt[e] = max(m.now+stream.Reprieve, m.heldUntil[e], stream.HoldDuration) + tickInterval // Part of this tick has passed.
+		// This term knows nothing of the holds that were granted before its clock began.
+		const earlierHoldsEnd = stream.HoldDuration
+		m.collectAt[e] = max(m.now+stream.Reprieve, m.heldUntil[e], earlierHoldsEnd) + tickInterval // Part of this tick has passed.
 	}
 }
 
@@ -35,6 +37,7 @@ func (m *Manager) hold(ctx context.Context, ids []stream.ExtentID) (rpc.None, er
 	})
 }
 
+// collectGarbage forgets the condemned extents whose time has come, and has their replicas deleted.
 func (m *Manager) collectGarbage() {
 	maps.DeleteFunc(m.heldUntil, func(_ *extent, until time.Duration) bool { return until < m.now })
 	for _, e := range m.due(m.collectAt, maxDeletionsPerTick) {

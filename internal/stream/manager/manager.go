@@ -7,6 +7,10 @@
 // which replicas are bad, what is being copied) is not stored, so a new term
 // resumes any seal, repair or deletion by noticing that it is needed.
 //
+// The safety of the layer rests on acquire.go, fence.go, sealrule.go and seal.go.
+// The rest places replicas (allocate.go), mends them (repair.go), and brings each
+// node into line with the record (settle.go, inventory.go).
+//
 // Invariants:
 //  1. No answer and no command rests on a change that is not yet durable.
 //  2. An extent ID is used once, even if its extent is never recorded.

@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"context"
 	"time"
 
 	"strake/internal/coordinator"
@@ -26,14 +25,6 @@ const (
 	shunDuration = time.Second
 
 	maxNodes = 10_000
-
-	// A node's reserve is a share of its disk, up to a limit. It is kept for the
-	// logs and tables that deleting data needs.
-	reserveDivisor  = 10
-	maxReserveBytes = 1 << 30
-
-	// A node with only this fraction of its reserve left is a last resort even for those.
-	exhaustedDivisor = 16
 )
 
 // node is an extent node as the manager knows it.
@@ -84,13 +75,6 @@ func (n *node) staying() bool { return n.duty == stream.Serving || n.duty == str
 // eligible reports whether the node may be given replicas at all.
 func (n *node) eligible() bool { return n.admitted && n.present() && n.staying() }
 
-func (n *node) capacityBytes() int64 { return n.usedBytes + n.freeBytes }
-func (n *node) reserveBytes() int64  { return min(maxReserveBytes, n.capacityBytes()/reserveDivisor) }
-func (n *node) full() bool           { return n.boot != 0 && n.freeBytes <= n.reserveBytes() }
-func (n *node) exhausted() bool {
-	return n.boot != 0 && n.freeBytes <= n.reserveBytes()/exhaustedDivisor
-}
-
 func (m *Manager) addNode(n *node) {
 	m.nodes = append(m.nodes, n)
 	m.nodesByID[n.ID] = n
@@ -102,71 +86,10 @@ func (m *Manager) peer(n *node) *rpc.Peer { return m.endpoint.Peer(n.Addr) }
 
 func (m *Manager) shun(n *node) { n.shunnedUntil = m.now + shunDuration }
 
-func (m *Manager) heartbeat(_ context.Context, report stream.NodeReport) (stream.NodeOrders, error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	n, err := m.identify(report.Node)
-	if err != nil {
-		return stream.NodeOrders{}, err
-	}
-	m.liveness.Beat(n)
-	if report.Boot != n.boot {
-		m.noteBoot(n, report.Boot)
-	}
-	if report.Failed && !n.failed {
-		m.announce("the disk of node %s has failed; replace it or restart the node", n.ID)
-	}
-	n.usedBytes, n.freeBytes, n.failed = report.UsedBytes, report.FreeBytes, report.Failed
-	m.review(n)
-	for _, id := range report.Damaged {
-		m.markBroken(m.extents[id], n)
-	}
-	if !n.reconciled {
-		m.tend(n)
-	}
-	return stream.NodeOrders{Manager: m.term.Epoch()}, nil
-}
-
-// identify finds the node that a heartbeat is from, which may be new or have moved.
-func (m *Manager) identify(member coordinator.Member) (*node, error) {
-	n := m.nodesByID[member.ID]
-	switch {
-	case member.ID == "" || member.Rack == "" || member.Addr == "":
-		return nil, rpc.Errorf(rpc.Invalid, "a node needs an ID, a rack and an address")
-	case n == nil && len(m.nodes) >= maxNodes:
-		return nil, rpc.Errorf(rpc.Invalid, "the cluster has %d nodes already", maxNodes)
-	case n == nil:
-		var number uint64
-		if len(m.nodes) > 0 {
-			number = m.nodes[len(m.nodes)-1].number + 1
-		}
-		n = newNode(number, member)
-		m.addNode(n)
-	case n.Rack != member.Rack && len(n.replicas) > 0:
-		return nil, rpc.Errorf(rpc.Invalid,
-			"node %s holds replicas for rack %s; remove it before it joins rack %s", n.ID, n.Rack, member.Rack)
-	case n.Member != member:
-		n.Member = member
-		m.store(n)
-	}
-	return n, nil
-}
-
 // store records a change to a node. A stranger's is left for its admission.
 func (m *Manager) store(n *node) {
 	if n.admitted {
 		m.term.Submit(n.op())
-	}
-}
-
-func (m *Manager) noteBoot(n *node, boot uint64) {
-	if n.boot != 0 {
-		m.announce("node %s has restarted", n.ID)
-	}
-	n.boot = boot
-	n.forgetChores()
-	if n.duty == stream.Draining && boot != n.drainedBoot {
-		m.assign(n, stream.Serving)
 	}
 }
 
@@ -233,26 +156,4 @@ func (m *Manager) Writable() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.countRacks(func(n *node) bool { return n.eligible() && n.state == liveness.Up }) == stream.Replicas
-}
-
-// outOfSpace is false when the trouble is too few racks rather than too little room.
-func (m *Manager) outOfSpace() bool {
-	return m.countRacks(func(n *node) bool { return n.eligible() && !n.full() }) < stream.Replicas &&
-		m.countRacks((*node).eligible) == stream.Replicas
-}
-
-func (m *Manager) reviewSpace() {
-	wasFull := m.full
-	m.full = m.outOfSpace()
-	if m.full && !wasFull {
-		m.announce("the cluster is full: fewer than three racks have room; delete data or add nodes")
-	} else if wasFull && !m.full {
-		m.announce("the cluster is no longer full")
-	}
-}
-
-func (m *Manager) checkSpace(context.Context, rpc.None) (stream.Space, error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return stream.Space{Full: m.full}, nil
 }

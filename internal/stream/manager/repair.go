@@ -67,7 +67,8 @@ func (m *Manager) startCopies() {
 			continue
 		}
 		if !waiting {
-			targets, waiting = slices.DeleteFunc(slices.Clone(m.nodes), func(n *node) bool { return !n.takesCopies() }), true
+			waiting = true
+			targets = slices.DeleteFunc(slices.Clone(m.nodes), func(n *node) bool { return !n.takesCopies() })
 		}
 		targets = m.workThrough(u, targets)
 	}
@@ -97,10 +98,16 @@ func (m *Manager) workThrough(u urgency, targets []*node) []*node {
 		}
 		if current := e.health().urgency(); current != u {
 			m.queueRepair(e, current)
-		} else if plan, ok := m.planRepair(e, targets); !ok {
+			continue
+		}
+		plan, ok := m.planRepair(e, targets)
+		if !ok {
 			m.queueRepair(e, u)
 			misses++
-		} else if m.startCopy(plan); !plan.target.takesCopies() {
+			continue
+		}
+		m.startCopy(plan)
+		if !plan.target.takesCopies() {
 			targets = slices.DeleteFunc(targets, func(n *node) bool { return n == plan.target })
 		}
 	}

@@ -20,7 +20,7 @@ const (
 	maxSealRounds    = 8
 )
 
-// seal records an open extent's length in memory, and has its nodes told.
+// seal records an extent's final length in memory, and has its nodes told.
 func (m *Manager) seal(e *extent, length int64, doubtful bool) {
 	m.account(e, -1)
 	for _, n := range e.nodes {
@@ -51,33 +51,38 @@ func (m *Manager) fenceAndSeal(ctx context.Context, extents []stream.Extent) (er
 	defer m.mu.Unlock()
 	for _, described := range extents {
 		e := m.extents[described.ID]
-		if e != nil && e.tailMayBeLost() {
+		switch {
+		case e == nil:
+		case e.tailMayBeLost():
 			m.forfeitTail(e, f.evidence[e.id])
-		}
-		if e == nil || e.sealed { // The first seal stands.
-			continue
-		}
-		evidence := f.evidence[e.id]
-		r, ok := SealRule(evidence.reports)
-		if !ok || r.lone && !m.canCopyTail(e, evidence) {
-			e.stuck = e.stuck || len(evidence.reports) > 0
-			e.unsealable = e.stuck
-			m.assess(e)
+		case e.sealed: // The first seal stands.
+		case !m.sealByRule(e, f.evidence[e.id]):
 			err = rpc.Errorf(rpc.Unavailable,
 				"extent %d cannot be sealed until more of %s, %s and %s answer with the replicas that they had",
 				e.id, e.nodes[0].ID, e.nodes[1].ID, e.nodes[2].ID)
-			continue
-		}
-		e.acknowledged = r.acknowledged
-		m.seal(e, r.Length, r.Doubtful)
-		m.term.Submit(e.op())
-		for i, report := range evidence.reports {
-			if !covers(report, r.Length) {
-				m.markBroken(e, m.nodesByID[evidence.from[i]])
-			}
 		}
 	}
 	return err
+}
+
+// sealByRule seals an open extent, and reports false if the evidence is not enough.
+func (m *Manager) sealByRule(e *extent, heard *evidence) bool {
+	r, ok := SealRule(heard.reports)
+	if !ok || r.lone && !m.canCopyTail(e, heard) {
+		e.stuck = e.stuck || len(heard.reports) > 0 // A replica that answered is fenced now.
+		e.unsealable = e.stuck
+		m.assess(e)
+		return false
+	}
+	e.acknowledged = r.acknowledged
+	m.seal(e, r.Length, r.Doubtful)
+	m.term.Submit(e.op())
+	for i, report := range heard.reports {
+		if !covers(report, r.Length) {
+			m.markBroken(e, m.nodesByID[heard.from[i]])
+		}
+	}
+	return true
 }
 
 // canCopyTail reports whether repair could at once give a second rack a tail that
@@ -102,6 +107,8 @@ func (e *extent) mustClose() bool {
 	return e.stuck || !e.writerLists
 }
 
+// scheduleSeal plans the sealing of an extent that must close, or the forfeit of
+// a lost tail, and calls it off when the need has passed.
 func (m *Manager) scheduleSeal(e *extent) {
 	if wanted := !e.sealed && e.mustClose() || e.tailMayBeLost(); !wanted {
 		delete(m.sealAt, e)

@@ -4,11 +4,13 @@ import "strake/internal/stream"
 
 // Ruling is a length at which an extent may be sealed.
 type Ruling struct {
-	Length       int64
-	acknowledged int64 // The most that a replica heard was on all three.
-	Doubtful     bool  // The tail may be on fewer than three replicas.
-	lone         bool  // The tail may be on just one.
-	Certain      bool  // It holds however many disks are old.
+	Length   int64
+	Certain  bool // It holds however many disks are old.
+	Doubtful bool // The tail may be on fewer than three replicas.
+
+	// These say more of a doubtful tail.
+	acknowledged int64 // It starts no earlier: a replica heard that this much was on all three.
+	lone         bool  // It may be on just one replica.
 }
 
 // SealRule picks an extent's final length from the reports of those replicas
@@ -53,15 +55,14 @@ func SealRule(reports []stream.FenceReport) (r Ruling, ok bool) {
 			copies++
 		}
 	}
-	r.Doubtful = r.Length > acknowledged && copies < stream.Replicas
-	if r.Doubtful {
-		r.acknowledged = acknowledged
+	if r.Length > acknowledged && copies < stream.Replicas {
+		r.Doubtful, r.acknowledged, r.lone = true, acknowledged, copies == 1
 	}
-	r.lone = r.Doubtful && copies == 1
 	return r, true
 }
 
 // covers reports whether a replica is good for an extent sealed at length.
 func covers(report stream.FenceReport, length int64) bool {
-	return report.Standing >= stream.Restarted && report.Length >= length
+	intact := report.Standing == stream.Continuous || report.Standing == stream.Restarted
+	return intact && report.Length >= length
 }

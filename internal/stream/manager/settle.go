@@ -24,12 +24,12 @@ const (
 // a time, so an inventory never crosses a deletion. Nothing is queued for a node
 // that is absent: its next inventory shows what it has missed.
 type chores struct {
-	tending     bool
+	tending     bool // A call is in flight.
 	inventoryAt time.Duration
 	reconciled  bool // An inventory has been taken since it last started or came back.
 	lapses      int  // Times that reconciled was cleared, to spot one during an inventory.
 
-	unsealed map[stream.ExtentID]bool
+	unsealed map[stream.ExtentID]bool // Sealed extents of which it has yet to be told.
 	unwanted map[stream.ExtentID]bool // True if the replica is whole, and so may be adopted.
 
 	// quietAt is when unanswered commands will have had their effect, if any. An
@@ -114,7 +114,10 @@ func (m *Manager) chooseSeals(n *node) (seals []stream.Seal) {
 	for id := range n.unsealed {
 		if e := m.extents[id]; e == nil || e.slot(n) < 0 {
 			delete(n.unsealed, id)
-		} else if seals = append(seals, stream.Seal{Extent: id, Length: e.length}); len(seals) == maxSettledPerCall {
+		} else {
+			seals = append(seals, stream.Seal{Extent: id, Length: e.length})
+		}
+		if len(seals) == maxSettledPerCall {
 			break
 		}
 	}

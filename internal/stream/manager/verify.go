@@ -2,7 +2,6 @@ package manager
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -119,11 +118,12 @@ func (m *Manager) conclude(readings []*reading, last bool, result *stream.Verifi
 		}
 		flaws := r.flaws()
 		moved := e.nodes != r.nodes
-		if !last && (moved && flaws != [stream.Replicas]flaw{} || passing(flaws)) {
+		flawed := slices.Max(flaws[:]) > flawless
+		if !last && (moved && flawed || passing(flaws)) {
 			again = append(again, e.id)
 			continue
 		}
-		count(result, r, flaws)
+		tallyFlaws(result, r, flaws)
 		for i, f := range flaws {
 			if f >= missing {
 				m.markBroken(e, r.nodes[i])
@@ -133,90 +133,4 @@ func (m *Manager) conclude(readings []*reading, last bool, result *stream.Verifi
 		}
 	}
 	return again
-}
-
-// flaw is what is wrong with a replica.
-type flaw uint8
-
-const (
-	flawless   flaw = iota
-	nodeDown        // It could not be read.
-	unanswered      // Nor could this, but its node is thought to be up.
-	unsettled       // It has the wrong length, and has yet to be sealed or repaired.
-	disputed        // It differs from another, and there is no majority.
-
-	// With these, it needs replacing.
-	missing
-	wrongLength
-	corrupt
-)
-
-func (f flaw) String() string {
-	return [...]string{
-		"is good", "is on a node that is down", "could not be read", "is not at the sealed length", "differs from another replica",
-		"is missing", "has the wrong length", "fails its checksum",
-	}[f]
-}
-
-// passing reports whether there are flaws that may be gone in a moment, and no
-// damage, which would be repaired before a second look and so go unreported.
-func passing(flaws [stream.Replicas]flaw) bool {
-	return slices.Max(flaws[:]) < disputed && (slices.Contains(flaws[:], unanswered) || slices.Contains(flaws[:], unsettled))
-}
-
-// flaws judges each replica. Those of an open extent may differ in length.
-func (r *reading) flaws() (flaws [stream.Replicas]flaw) {
-	votes, voters := map[uint32]int{}, 0
-	for i, found := range r.found {
-		switch {
-		case r.down[i]:
-			flaws[i] = nodeDown
-		case found == nil:
-			flaws[i] = unanswered
-		case found.Missing:
-			flaws[i] = missing
-		case found.Corrupt:
-			flaws[i] = corrupt
-		case !r.record.Sealed:
-		case found.Length != r.record.Length && found.Sealed:
-			flaws[i] = wrongLength
-		case found.Length != r.record.Length:
-			flaws[i] = unsettled
-		default:
-			votes[found.Digest]++
-			voters++
-		}
-	}
-	for i, found := range r.found {
-		if len(votes) > 1 && flaws[i] == flawless && votes[found.Digest] == 1 {
-			flaws[i] = disputed
-			if len(votes) < voters {
-				flaws[i] = corrupt
-			}
-		}
-	}
-	return flaws
-}
-
-func count(result *stream.Verification, r *reading, flaws [stream.Replicas]flaw) {
-	ifAny := func(kinds ...flaw) int64 {
-		if slices.ContainsFunc(flaws[:], func(f flaw) bool { return slices.Contains(kinds, f) }) {
-			return 1
-		}
-		return 0
-	}
-	result.Extents++
-	result.UnderReplicated += ifAny(nodeDown, unanswered, missing)
-	result.LengthMismatch += ifAny(unsettled, wrongLength)
-	result.ChecksumMismatch += ifAny(disputed, corrupt)
-	var in racks
-	for i, member := range r.record.Replicas {
-		in = in.with(member.Rack)
-		if flaws[i] != flawless && len(result.Problems) < maxProblems {
-			result.Problems = append(result.Problems, fmt.Sprintf("the replica of extent %d on %s %v", r.record.ID, member.ID, flaws[i]))
-		}
-	}
-	if len(in) < stream.Replicas {
-		result.SameRack++
-	}
 }

@@ -17,9 +17,15 @@ import (
 // A record's checksum continues from its batch's. So nothing left over in a
 // recycled segment passes for a batch, which needs the stamp, or for a record.
 const (
-	format            = 1
-	batchHeaderBytes  = 28
-	recordHeaderBytes = 29
+	format = 1
+
+	checksumBytes = 4 // Each header starts with a checksum of the rest of it.
+
+	formatAt, stampAt, numberAt, sizeAt = 4, 8, 16, 24
+	batchHeaderBytes                    = 28
+
+	dataChecksumAt, dataSizeAt, typeAt, extentAt, offsetAt = 4, 8, 12, 13, 21
+	recordHeaderBytes                                      = 29
 
 	minBufferBytes = 16 << 10
 	maxKeptBytes   = 1 << 20 // A larger buffer is let go after use.
@@ -80,16 +86,16 @@ func padded(size int) int { return (size + disk.PageBytes - 1) / disk.PageBytes 
 // seal fills in the header and the checksums, and returns the pages to write.
 func (b *Batch) seal(stamp, number uint64) []byte {
 	b.reserve(0)
-	order.PutUint32(b.buffer[4:], format)
-	order.PutUint64(b.buffer[8:], stamp)
-	order.PutUint64(b.buffer[16:], number)
-	order.PutUint32(b.buffer[24:], uint32(len(b.buffer)))
-	seed := crc32.Checksum(b.buffer[4:batchHeaderBytes], castagnoli)
+	order.PutUint32(b.buffer[formatAt:], format)
+	order.PutUint64(b.buffer[stampAt:], stamp)
+	order.PutUint64(b.buffer[numberAt:], number)
+	order.PutUint32(b.buffer[sizeAt:], uint32(len(b.buffer)))
+	seed := crc32.Checksum(b.buffer[checksumBytes:batchHeaderBytes], castagnoli)
 	order.PutUint32(b.buffer, seed)
 	for rest := b.buffer[batchHeaderBytes:]; len(rest) > 0; {
-		end := recordHeaderBytes + int(order.Uint32(rest[8:]))
-		order.PutUint32(rest[4:], crc32.Checksum(rest[recordHeaderBytes:end], castagnoli))
-		order.PutUint32(rest, crc32.Update(seed, castagnoli, rest[4:recordHeaderBytes]))
+		end := recordHeaderBytes + int(order.Uint32(rest[dataSizeAt:]))
+		order.PutUint32(rest[dataChecksumAt:], crc32.Checksum(rest[recordHeaderBytes:end], castagnoli))
+		order.PutUint32(rest, crc32.Update(seed, castagnoli, rest[checksumBytes:recordHeaderBytes]))
 		rest = rest[end:]
 	}
 	pages := b.buffer[:padded(len(b.buffer))]
@@ -105,14 +111,14 @@ type batchHeader struct {
 
 // parseBatchHeader reports whether page starts a batch of the segment with that stamp.
 func parseBatchHeader(page []byte, stamp uint64) (h batchHeader, ok bool, err error) {
-	if len(page) < batchHeaderBytes || order.Uint64(page[8:]) != stamp ||
-		order.Uint32(page) != crc32.Checksum(page[4:batchHeaderBytes], castagnoli) {
+	if len(page) < batchHeaderBytes || order.Uint64(page[stampAt:]) != stamp ||
+		order.Uint32(page) != crc32.Checksum(page[checksumBytes:batchHeaderBytes], castagnoli) {
 		return batchHeader{}, false, nil
 	}
-	if found := order.Uint32(page[4:]); found != format {
+	if found := order.Uint32(page[formatAt:]); found != format {
 		return batchHeader{}, false, fmt.Errorf("%w: it has format %d, and this version reads only %d", ErrFormat, found, format)
 	}
-	h = batchHeader{seed: order.Uint32(page), number: order.Uint64(page[16:]), size: int(order.Uint32(page[24:]))}
+	h = batchHeader{seed: order.Uint32(page), number: order.Uint64(page[numberAt:]), size: int(order.Uint32(page[sizeAt:]))}
 	return h, h.size >= batchHeaderBytes, nil
 }
 
@@ -122,16 +128,16 @@ func parseRecords(h batchHeader, stored []byte, start Place) (entries []Entry, a
 	at := batchHeaderBytes
 	for at+recordHeaderBytes <= min(h.size, len(stored)) {
 		head := stored[at : at+recordHeaderBytes]
-		size := int(order.Uint32(head[8:]))
+		size := int(order.Uint32(head[dataSizeAt:]))
 		at += recordHeaderBytes
-		if order.Uint32(head) != crc32.Update(h.seed, castagnoli, head[4:]) || size > h.size-at {
+		if order.Uint32(head) != crc32.Update(h.seed, castagnoli, head[checksumBytes:]) || size > h.size-at {
 			return entries, false
 		}
 		entry := Entry{
-			Record: Record{Type: head[12], Extent: order.Uint64(head[13:]), Offset: int64(order.Uint64(head[21:]))},
+			Record: Record{Type: head[typeAt], Extent: order.Uint64(head[extentAt:]), Offset: int64(order.Uint64(head[offsetAt:]))},
 			Place:  Place{Segment: start.Segment, At: start.At + int64(at), Size: int64(size)},
 		}
-		if at+size <= len(stored) && order.Uint32(head[4:]) == crc32.Checksum(stored[at:at+size], castagnoli) {
+		if at+size <= len(stored) && order.Uint32(head[dataChecksumAt:]) == crc32.Checksum(stored[at:at+size], castagnoli) {
 			entry.Data = stored[at : at+size]
 		} else {
 			entry.Spoiled = true

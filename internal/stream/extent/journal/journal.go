@@ -12,6 +12,7 @@ package journal
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -160,7 +161,7 @@ func (j *Journal) Close() {
 }
 
 func (j *Journal) all() (segments []*segment) {
-	segments = append(append(append(segments, j.released...), j.filled...), j.ready...)
+	segments = slices.Concat(j.released, j.filled, j.ready)
 	if j.current != nil {
 		segments = append(segments, j.current)
 	}

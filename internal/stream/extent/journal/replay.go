@@ -40,7 +40,7 @@ func Open(config Config, replayer Replayer) (*Journal, error) {
 	j := &Journal{config: config, needsTending: wait.NewSignal(), rolledAt: time.Now(), segmentBytes: config.MinSegmentBytes}
 	r := replay{to: replayer}
 	for _, file := range files {
-		if err := j.recover(file, &r); err != nil {
+		if err := j.recoverSegment(file, &r); err != nil {
 			j.Close()
 			return nil, fmt.Errorf("%s: %w", path.Join(dir, file.Name), err)
 		}
@@ -54,7 +54,7 @@ func Open(config Config, replayer Replayer) (*Journal, error) {
 	return j, nil
 }
 
-func (j *Journal) recover(file disk.Entry, r *replay) (err error) {
+func (j *Journal) recoverSegment(file disk.Entry, r *replay) (err error) {
 	s := &segment{name: path.Join(dir, file.Name), size: file.Size / disk.PageBytes * disk.PageBytes, filledAt: time.Now()}
 	if _, err := fmt.Sscanf(file.Name, nameLayout, &s.number, &s.stamp); err != nil {
 		return nil // Not ours.

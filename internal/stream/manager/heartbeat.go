@@ -1,0 +1,70 @@
+package manager
+
+import (
+	"context"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+func (m *Manager) heartbeat(_ context.Context, report stream.NodeReport) (stream.NodeOrders, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n, err := m.identify(report.Node)
+	if err != nil {
+		return stream.NodeOrders{}, err
+	}
+	m.liveness.Beat(n)
+	if report.Boot != n.boot {
+		m.noteBoot(n, report.Boot)
+	}
+	if report.Failed && !n.failed {
+		m.announce("the disk of node %s has failed; replace it or restart the node", n.ID)
+	}
+	n.usedBytes, n.freeBytes, n.failed = report.UsedBytes, report.FreeBytes, report.Failed
+	m.review(n)
+	for _, id := range report.Damaged {
+		m.markBroken(m.extents[id], n)
+	}
+	if !n.reconciled {
+		m.tend(n)
+	}
+	return stream.NodeOrders{Manager: m.term.Epoch()}, nil
+}
+
+// identify finds the node that a heartbeat is from, which may be new or have moved.
+func (m *Manager) identify(member coordinator.Member) (*node, error) {
+	n := m.nodesByID[member.ID]
+	switch {
+	case member.ID == "" || member.Rack == "" || member.Addr == "":
+		return nil, rpc.Errorf(rpc.Invalid, "a node needs an ID, a rack and an address")
+	case n == nil && len(m.nodes) >= maxNodes:
+		return nil, rpc.Errorf(rpc.Invalid, "the cluster has %d nodes already", maxNodes)
+	case n == nil:
+		var number uint64
+		if len(m.nodes) > 0 {
+			number = m.nodes[len(m.nodes)-1].number + 1
+		}
+		n = newNode(number, member)
+		m.addNode(n)
+	case n.Rack != member.Rack && len(n.replicas) > 0:
+		return nil, rpc.Errorf(rpc.Invalid,
+			"node %s holds replicas for rack %s; remove it before it joins rack %s", n.ID, n.Rack, member.Rack)
+	case n.Member != member:
+		n.Member = member
+		m.store(n)
+	}
+	return n, nil
+}
+
+func (m *Manager) noteBoot(n *node, boot uint64) {
+	if n.boot != 0 {
+		m.announce("node %s has restarted", n.ID)
+	}
+	n.boot = boot
+	n.forgetChores()
+	if n.duty == stream.Draining && boot != n.drainedBoot {
+		m.assign(n, stream.Serving)
+	}
+}

@@ -1,0 +1,69 @@
+package manager
+
+import (
+	"slices"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// Relink retires the sets in from, each of which must be released at exactly
+// that epoch, and makes the sets in to, each with all their extents and roots,
+// at epoch 0. The change is submitted together with also, and is durable after
+// the term's next Sync. Relink does not block. A set's ID must never be reused.
+func (m *Manager) Relink(from []stream.Owner, to []stream.SetID, also ...coordinator.Op) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	sources, err := m.checkRelink(from, to)
+	if err != nil {
+		return err
+	}
+	ops := slices.Clone(also)
+	var roots [][]byte
+	var extents []*extent
+	for _, s := range sources {
+		roots, extents = append(roots, s.roots...), append(extents, s.extents...)
+		ops = append(ops, s.deletionOps()...)
+		delete(m.sets, s.id)
+	}
+	for _, e := range extents {
+		e.listings--
+	}
+	sortExtents(extents)
+	extents = slices.Compact(extents)
+	for _, e := range extents {
+		e.listings += int32(len(to))
+		if e.listings == 0 {
+			m.condemn(e)
+		}
+	}
+	for _, id := range to {
+		s := &set{id: id, released: true, roots: roots, extents: slices.Clone(extents)}
+		m.sets[id] = s
+		ops = append(ops, s.op(), s.rootsOp(), s.linksOp())
+	}
+	m.term.Submit(ops...)
+	return nil
+}
+
+func (m *Manager) checkRelink(from []stream.Owner, to []stream.SetID) (sources []*set, err error) {
+	for _, owner := range from {
+		s, err := m.claimed(owner)
+		switch {
+		case err != nil:
+			return nil, err
+		case !s.released:
+			return nil, rpc.Errorf(rpc.Stale, "set %d has not been released at epoch %d", s.id, s.epoch)
+		case slices.Contains(sources, s):
+			return nil, rpc.Errorf(rpc.Invalid, "set %d is named twice", s.id)
+		}
+		sources = append(sources, s)
+	}
+	for i, id := range to {
+		if m.sets[id] != nil || slices.Contains(to[:i], id) {
+			return nil, rpc.Errorf(rpc.Invalid, "set %d exists already", id)
+		}
+	}
+	return sources, nil
+}

@@ -1,0 +1,50 @@
+package manager
+
+import (
+	"context"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+const (
+	// A node's reserve is a share of its disk, up to a limit. It is kept for the
+	// logs and tables that deleting data needs.
+	reserveDivisor  = 10
+	maxReserveBytes = 1 << 30
+
+	// A node with only this fraction of its reserve left is a last resort even for those.
+	exhaustedDivisor = 16
+)
+
+func (n *node) capacityBytes() int64 { return n.usedBytes + n.freeBytes }
+
+func (n *node) reserveBytes() int64 { return min(maxReserveBytes, n.capacityBytes()/reserveDivisor) }
+
+func (n *node) full() bool { return n.boot != 0 && n.freeBytes <= n.reserveBytes() }
+
+func (n *node) exhausted() bool {
+	return n.boot != 0 && n.freeBytes <= n.reserveBytes()/exhaustedDivisor
+}
+
+// outOfSpace is false when the trouble is too few racks rather than too little room.
+func (m *Manager) outOfSpace() bool {
+	return m.countRacks(func(n *node) bool { return n.eligible() && !n.full() }) < stream.Replicas &&
+		m.countRacks((*node).eligible) == stream.Replicas
+}
+
+func (m *Manager) reviewSpace() {
+	wasFull := m.full
+	m.full = m.outOfSpace()
+	if m.full && !wasFull {
+		m.announce("the cluster is full: fewer than three racks have room; delete data or add nodes")
+	} else if wasFull && !m.full {
+		m.announce("the cluster is no longer full")
+	}
+}
+
+func (m *Manager) checkSpace(context.Context, rpc.None) (stream.Space, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return stream.Space{Full: m.full}, nil
+}

@@ -1,0 +1,95 @@
+package manager
+
+import (
+	"fmt"
+	"slices"
+
+	"strake/internal/stream"
+)
+
+// flaw is what is wrong with a replica.
+type flaw uint8
+
+const (
+	flawless   flaw = iota
+	nodeDown        // It could not be read.
+	unanswered      // Nor could this, but its node is thought to be up.
+	unsettled       // It has the wrong length, and has yet to be sealed or repaired.
+	disputed        // It differs from another, and there is no majority.
+
+	// With these, it needs replacing.
+	missing
+	wrongLength
+	corrupt
+)
+
+func (f flaw) String() string {
+	return [...]string{
+		"is good", "is on a node that is down", "could not be read", "is not at the sealed length", "differs from another replica",
+		"is missing", "has the wrong length", "fails its checksum",
+	}[f]
+}
+
+// passing reports whether there are flaws that may be gone in a moment, and no
+// damage, which would be repaired before a second look and so go unreported.
+func passing(flaws [stream.Replicas]flaw) bool {
+	return slices.Max(flaws[:]) < disputed && (slices.Contains(flaws[:], unanswered) || slices.Contains(flaws[:], unsettled))
+}
+
+// flaws judges each replica. Those of an open extent may differ in length.
+func (r *reading) flaws() (flaws [stream.Replicas]flaw) {
+	votes, voters := map[uint32]int{}, 0
+	for i, found := range r.found {
+		switch {
+		case r.down[i]:
+			flaws[i] = nodeDown
+		case found == nil:
+			flaws[i] = unanswered
+		case found.Missing:
+			flaws[i] = missing
+		case found.Corrupt:
+			flaws[i] = corrupt
+		case !r.record.Sealed:
+		case found.Length != r.record.Length && found.Sealed:
+			flaws[i] = wrongLength
+		case found.Length != r.record.Length:
+			flaws[i] = unsettled
+		default:
+			votes[found.Digest]++
+			voters++
+		}
+	}
+	for i, found := range r.found {
+		if len(votes) > 1 && flaws[i] == flawless && votes[found.Digest] == 1 {
+			flaws[i] = disputed
+			if len(votes) < voters { // The other two agree.
+				flaws[i] = corrupt
+			}
+		}
+	}
+	return flaws
+}
+
+// tallyFlaws adds one extent to a verification.
+func tallyFlaws(result *stream.Verification, r *reading, flaws [stream.Replicas]flaw) {
+	ifAny := func(kinds ...flaw) int64 {
+		if slices.ContainsFunc(flaws[:], func(f flaw) bool { return slices.Contains(kinds, f) }) {
+			return 1
+		}
+		return 0
+	}
+	result.Extents++
+	result.UnderReplicated += ifAny(nodeDown, unanswered, missing)
+	result.LengthMismatch += ifAny(unsettled, wrongLength)
+	result.ChecksumMismatch += ifAny(disputed, corrupt)
+	var in racks
+	for i, member := range r.record.Replicas {
+		in = in.with(member.Rack)
+		if flaws[i] != flawless && len(result.Problems) < maxProblems {
+			result.Problems = append(result.Problems, fmt.Sprintf("the replica of extent %d on %s %v", r.record.ID, member.ID, flaws[i]))
+		}
+	}
+	if len(in) < stream.Replicas {
+		result.SameRack++
+	}
+}
