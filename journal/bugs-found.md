@@ -48,10 +48,10 @@ failed, and these followed (MiB in passes 8 to 15, one or two runs each):
 | --- | --- |
 | none, as far as pass 12 | 1,216 to 1,699 |
 | collect when 8 MiB has been written, not by the clock; a reprieve of 3 s, but 15 s for an extent that a download holds | 916 to 1,318 |
-| and blob extents that start at 16 MiB, not 32, which we kept | 883 to 943 |
+| and blob extents that start at 16 MiB, not 32, which we kept | 883 to 981 |
 | or at 8 MiB, which doubles the allocations again | 881 to 951 |
 
-The last two runs also let journal segments grow less readily, which changed nothing and was undone: 192 MiB of each level is journals. They are a
+One run each of the last two also let journal segments grow less readily, which changed nothing and was undone: 192 MiB of each level is journals. They are a
 fixed amount only in that they spill at 640 MiB a node, which heavier logging can reach. And the last 4 s or so of garbage are always on disk, so far faster churn levels off higher.
 
 ## An owner that only the managers could reach kept its ranges
