@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"os"
@@ -35,8 +36,7 @@ func Adopt(original net.Conn) net.Conn {
 	c.reading.wake, c.writing.wake = wait.NewSignal(), wait.NewSignal()
 	c.reading.ready.Store(true)
 
-	raw, err := tcp.SyscallConn()
-	if err != nil || raw.Control(func(fd uintptr) { c.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }) != nil || err != nil {
+	if c.fd, err = duplicate(tcp); err != nil {
 		return original
 	}
 	if p.add(c) != nil {
@@ -45,6 +45,16 @@ func Adopt(original net.Conn) net.Conn {
 	}
 	original.Close()
 	return c
+}
+
+// duplicate returns a descriptor of the same socket that Go's poller knows nothing of.
+func duplicate(tcp *net.TCPConn) (duplicated int, err error) {
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlErr := raw.Control(func(fd uintptr) { duplicated, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	return duplicated, cmp.Or(controlErr, err)
 }
 
 // conn allows one reader and one writer at a time.
@@ -115,14 +125,14 @@ func (c *conn) armTimer(d *direction) {
 	if d.timer != nil {
 		d.timer.Stop()
 	}
-	wait := time.Until(d.deadline)
+	left := time.Until(d.deadline)
 	d.timerAt = (time.Time{})
-	if wait <= 0 {
+	if left <= 0 {
 		d.expired.Store(true)
 		d.wake.Notify()
 		return
 	}
-	d.timerAt, d.timer = d.deadline, time.AfterFunc(wait, func() {
+	d.timerAt, d.timer = d.deadline, time.AfterFunc(left, func() {
 		d.timerMu.Lock()
 		defer d.timerMu.Unlock()
 		d.timerAt = time.Time{}

@@ -68,7 +68,7 @@ var mutations = []mutation{
 		one("partition/router/router.go", "return effect == partition.Reads", "return true")},
 
 	{7, "a bare majority of restarted coordinators decides",
-		one("coordinator/etcd/decide.go", "case len(c.absent) > max(0, quorum-2):", "case false:")},
+		one("coordinator/etcd/decide.go", "case len(c.absent) > mayBeAbsent:", "case false:")},
 
 	{8, "etcd takes a deposed manager's changes",
 		one("coordinator/etcd/term.go", "Result: pb.Compare_EQUAL,\n\t\t\tTargetUnion: &pb.Compare_ModRevision{ModRevision: t.revision},",

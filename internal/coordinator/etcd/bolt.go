@@ -25,6 +25,13 @@ const (
 	branchFlags  = 1
 	leafFlags    = 2
 	maxTreeDepth = 32
+
+	// Where the fields lie.
+	pageFlagsAt, pageElementsAt, pageFurtherAt        = 8, 10, 12
+	branchChildAt                                     = 8
+	leafKeyOffsetAt, leafKeyBytesAt, leafValueBytesAt = 4, 8, 12
+	metaFormatAt, metaPageBytesAt, metaBucketAt       = 4, 8, 16
+	metaPagesAt, metaTransactionAt, metaChecksumAt    = 40, 48, 56
 )
 
 var native = binary.NativeEndian
@@ -49,10 +56,13 @@ func openBolt(file *os.File) (*boltFile, error) {
 			return nil, err
 		}
 		checksum := fnv.New64a()
-		checksum.Write(meta[:metaBytes-8])
-		sound := checksum.Sum64() == native.Uint64(meta[metaBytes-8:]) && native.Uint32(meta[4:]) == boltFormat
-		if transaction := native.Uint64(meta[48:]); sound && (b.root == nil || transaction > latest) {
-			b.pageBytes, b.root, b.pages, latest = int64(native.Uint32(meta[8:])), meta[16:32], native.Uint64(meta[40:]), transaction
+		checksum.Write(meta[:metaChecksumAt])
+		sound := checksum.Sum64() == native.Uint64(meta[metaChecksumAt:]) && native.Uint32(meta[metaFormatAt:]) == boltFormat
+		if transaction := native.Uint64(meta[metaTransactionAt:]); sound && (b.root == nil || transaction > latest) {
+			latest = transaction
+			b.pageBytes = int64(native.Uint32(meta[metaPageBytesAt:]))
+			b.pages = native.Uint64(meta[metaPagesAt:])
+			b.root = meta[metaBucketAt:][:headerBytes]
 		}
 	}
 	if b.root == nil {
@@ -96,19 +106,19 @@ func (b *boltFile) walkPage(number uint64, depth int, visit func(key, value []by
 	if err != nil {
 		return err
 	}
-	if further := native.Uint32(page[12:]); further > 0 {
+	if further := native.Uint32(page[pageFurtherAt:]); further > 0 {
 		if page, err = b.readPage(number, 1+uint64(further)); err != nil {
 			return err
 		}
 	}
-	switch flags := native.Uint16(page[8:]); {
+	switch flags := native.Uint16(page[pageFlagsAt:]); {
 	case flags == leafFlags:
 		return walkLeaf(page, visit)
 	case flags != branchFlags || depth > maxTreeDepth:
 		return fmt.Errorf("page %d is no part of a tree", number)
 	}
-	for i := range int(native.Uint16(page[10:])) {
-		if err := b.walkPage(native.Uint64(page[headerBytes*(1+i)+8:]), depth+1, visit); err != nil {
+	for i := range countElements(page) {
+		if err := b.walkPage(native.Uint64(elementOf(page, i)[branchChildAt:]), depth+1, visit); err != nil {
 			return err
 		}
 	}
@@ -130,12 +140,18 @@ func (b *boltFile) readPage(number, count uint64) ([]byte, error) {
 }
 
 func walkLeaf(page []byte, visit func(key, value []byte) error) error {
-	for i := range int(native.Uint16(page[10:])) {
-		element := page[headerBytes*(1+i):]
-		both, keyBytes, valueBytes := element[native.Uint32(element[4:]):], native.Uint32(element[8:]), native.Uint32(element[12:])
+	for i := range countElements(page) {
+		element := elementOf(page, i)
+		both := element[native.Uint32(element[leafKeyOffsetAt:]):]
+		keyBytes, valueBytes := native.Uint32(element[leafKeyBytesAt:]), native.Uint32(element[leafValueBytesAt:])
 		if err := visit(both[:keyBytes], both[keyBytes:][:valueBytes]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+func countElements(page []byte) int { return int(native.Uint16(page[pageElementsAt:])) }
+
+// elementOf returns the page from its ith element on.
+func elementOf(page []byte, i int) []byte { return page[headerBytes*(1+i):] }

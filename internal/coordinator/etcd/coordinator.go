@@ -112,11 +112,13 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	return c.takePart(ctx, m)
 }
 
-// Abdicate asks a leading coordinator to hand over to another.
+// Abdicate asks a leading coordinator to hand over to another. One that is too
+// busy to hear is left as it is.
 func (c *Coordinator) Abdicate() {
+	const patience = time.Second
 	select {
 	case c.abdicate <- struct{}{}:
-	case <-time.After(time.Second):
+	case <-time.After(patience):
 	}
 }
 

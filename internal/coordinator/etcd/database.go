@@ -64,9 +64,11 @@ func checkRevision(revision, stored []byte) error {
 	if err := proto.Unmarshal(stored, &kv); err != nil {
 		return err
 	}
-	if main := mvcc.BytesToRev(revision).Main; mvcc.IsTombstone(revision) {
+	main := mvcc.BytesToRev(revision).Main // It panics on a malformed one, even a tombstone's.
+	if mvcc.IsTombstone(revision) {
 		return nil
-	} else if main != kv.ModRevision {
+	}
+	if main != kv.ModRevision {
 		return fmt.Errorf("the record %q is under the wrong revision", kv.Key)
 	}
 	_, err := openRecord(kv.Key, kv.Value)

@@ -78,7 +78,7 @@ type census struct {
 	absent, lost []string // Lost are those whose disks are empty or damaged.
 	running      int
 	used         bool // Some disk shows that a leader was once elected.
-	best         int  // The report with the greatest log, or -1.
+	best         int  // The report with the greatest log, our own among equals; or -1.
 	highestTerm  uint64
 }
 
@@ -98,23 +98,16 @@ func takeCensus(reports []report, self int) census {
 		}
 		c.used = c.used || r.End.Term > foundingTerm
 		c.highestTerm = max(c.highestTerm, r.Term)
-		if c.best < 0 || cmp.Or(r.End.compare(reports[c.best].End), preference(i == self)) > 0 {
+		if c.best < 0 || r.End.compare(reports[c.best].End) > 0 || r.End == reports[c.best].End && i == self {
 			c.best = i
 		}
 	}
 	return c
 }
 
-func preference(preferred bool) int {
-	if preferred {
-		return 1
-	}
-	return 0
-}
-
-// decide is safety rule 7. It takes a report for every seat, all made since the
-// member at self restarted. Forced is the number of a recovery that an operator
-// has allowed, or 0.
+// decide says how a member that has restarted may come to vote again. It takes a
+// report for every seat, all made since the member at self restarted. Forced is
+// the number of a recovery that an operator has allowed, or 0.
 //
 // A committed entry is on a majority of disks. So if all but one of five members
 // answer, two of them took it, and one still has it though the other's disk is
@@ -128,7 +121,9 @@ func decide(reports []report, self int, forced uint64) decision {
 	}
 	c := takeCensus(reports, self)
 	quorum := len(reports)/2 + 1
-	term := max(restartTerms, (c.highestTerm+restartTerms-1)/restartTerms*restartTerms, forced*recoveryTerms)
+	mayBeAbsent := max(0, quorum-2) // Two of any majority must answer.
+	roundedUp := (c.highestTerm + restartTerms - 1) / restartTerms * restartTerms
+	term := max(restartTerms, roundedUp, forced*recoveryTerms)
 	switch {
 	case c.running >= quorum:
 		return decision{reason: "the running coordinators are electing a leader"}
@@ -139,11 +134,11 @@ func decide(reports []report, self int, forced uint64) decision {
 			"no answer from %s, and no data on the others: a new cluster starts once all its coordinators have", list(c.absent))}
 	case c.best < 0:
 		return decision{reason: "no coordinator that answers has a usable disk"}
-	case forced > 0:
-	case len(c.absent) > max(0, quorum-2):
+	case forced > 0: // The operator has accepted the risks that follow.
+	case len(c.absent) > mayBeAbsent:
 		return decision{reason: fmt.Sprintf(
 			"no answer from %s: after a restart, %d of the %d coordinators must compare logs, so that one old disk cannot decide",
-			list(c.absent), len(reports)-max(0, quorum-2), len(reports))}
+			list(c.absent), len(reports)-mayBeAbsent, len(reports))}
 	case len(c.absent)+len(c.lost) >= quorum:
 		return decision{reason: fmt.Sprintf(
 			"committed changes may be missing: %s have lost their disks or do not answer", list(append(c.lost, c.absent...)))}

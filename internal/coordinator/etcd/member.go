@@ -37,8 +37,9 @@ const (
 	entriesKeptForCatchUp   = 1000
 	keptFiles               = 3
 
-	maxRequestBytes = 256 << 20
-	handOverTimeout = time.Second
+	maxRequestBytes  = 256 << 20
+	handOverTimeout  = time.Second
+	readdressTimeout = time.Second
 )
 
 func init() { wal.SegmentSizeBytes = 4 << 20 } // Etcd preallocates two, of 64 MB by default.
@@ -148,7 +149,7 @@ func (m *member) readdress(ctx context.Context, roster coordinator.Roster) {
 		known, want := m.server.Cluster().Member(memberID(index)), []string{raftURL(m.scheme, seat)}
 		if !slices.Equal(known.PeerURLs, want) {
 			known.PeerURLs = want
-			ctx, cancel := context.WithTimeout(ctx, time.Second)
+			ctx, cancel := context.WithTimeout(ctx, readdressTimeout)
 			_, _ = m.server.UpdateMember(ctx, *known)
 			cancel()
 		}

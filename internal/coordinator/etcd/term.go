@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -78,7 +79,7 @@ func claim(ctx context.Context, m *member) *term {
 		t.epoch = max(last.Epoch+1, coordinator.Epoch(m.recoveries()*coordinator.RecoveryStride))
 		t.founding, t.revision = last.Founding, revision
 		if revision == 0 {
-			t.founding = rand.Uint64() | 1
+			t.founding = rand.Uint64() | 1 // Never zero, which would match any.
 		}
 		err = t.commit(ctx, nil)
 	}
@@ -141,7 +142,7 @@ func (t *term) Submit(ops ...coordinator.Op) {
 	if len(ops) == 0 || t.ctx.Err() != nil {
 		return
 	}
-	next := change{ops: append([]coordinator.Op(nil), ops...)}
+	next := change{ops: slices.Clone(ops)}
 	for _, op := range ops {
 		next.bytes += len(op.Key) + len(op.Value) + opOverheadBytes
 	}
@@ -184,10 +185,7 @@ func (t *term) run() {
 	for t.ctx.Err() == nil {
 		batch, bytes := t.takeBatch()
 		if len(batch) == 0 {
-			select {
-			case <-t.wake:
-			case <-t.ctx.Done():
-			}
+			wait.For(t.ctx, t.wake)
 			continue
 		}
 		if err := t.round(batch); err != nil {

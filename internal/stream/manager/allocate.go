@@ -48,14 +48,16 @@ func (m *Manager) allocate(ctx context.Context, request stream.AllocateRequest) 
 		<-a.done // The first request is bounded by createTimeout.
 	}
 	err = m.decide(ctx, func() error {
-		if _, err := m.owned(request.Owner); err != nil {
+		switch _, err := m.owned(request.Owner); {
+		case err != nil:
 			return err
-		} else if a == nil {
+		case a == nil:
 			return rpc.Errorf(rpc.Stale, "set %d was acquired after this request was made", request.Owner.Set)
-		} else if a.err == nil {
-			described = a.extent.describe()
+		case a.err != nil:
+			return a.err
 		}
-		return a.err
+		described = a.extent.describe()
+		return nil
 	})
 	return described, err
 }
