@@ -11,7 +11,8 @@ replaces the manager, at each step of each kind of change. The resumable design 
 
 A killed owner must be replaced within 2 s and a stalled one within 3 s, yet a saturated one must be left alone. One
 timeout cannot do both well, so there are two signals: 1.5 s of silence, or 0.6 s of silence and a refused connection,
-which a process that is merely slow does not give.
+which a process that is merely slow does not give. Overload later showed that a server which has
+lately been late needs longer: see [throttling.md](throttling.md).
 
 Ten servers on a busy machine, `depots` at 4,000 requests/s, attempts limited to 500 ms, three faults in one run:
 
