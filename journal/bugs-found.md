@@ -181,3 +181,10 @@ reported as a failure, and the download got a 400.
 takes for an error document. And for an empty blob it asks for `x-ms-range: bytes=0--1`, which Azure ignores and we refused.
 **Fix.** Both as in Azure. `TestAnAnswerInABatchHasNoSpareLine`, and `ErrorCodes` in `test/blob`. Each new client had its own
 parser, and so told us more than further tests of a client that we had already.
+
+## Blob writes stopped after 32 MiB without a manager
+
+**Symptom.** `TestServingGoesOnWithoutCoordinators`: with every coordinator dead, a client's put of its 832nd blob of 40 KiB timed out.
+**Cause.** Blob extents had just been made smaller, to bound garbage. A range left each at 16 MiB even with no spare to go to, and
+then waited for the manager. Slower runs of the test never wrote that much.
+**Fix.** With no spare the extent grows on, up to 512 MiB, and ends once there is one. `TestBlobsAreWrittenBeyondTheSpareExtentWithoutAManager`.

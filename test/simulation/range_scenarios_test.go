@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -164,6 +165,27 @@ func TestAHeldBlobOutlivesItsRowAndItsManager(t *testing.T) {
 		if c.exists(v.lastSpan().Extent) {
 			c.Error("the extent outlives its hold")
 		}
+	})
+}
+
+func TestBlobsAreWrittenBeyondTheSpareExtentWithoutAManager(t *testing.T) {
+	const blobBytes, blobs = 1 << 20, 80 // More than an extent and its spare are meant for.
+	scenario(t, 3, func(c *cluster) {
+		c.mustWriteWith(1, order{BlobBytes: blobBytes})
+		time.Sleep(time.Second) // The spare is allocated.
+		c.killLeader()
+		var last view
+		for range blobs {
+			last = c.mustWriteWith(1, order{BlobBytes: blobBytes})
+		}
+		c.elect(0)
+		overgrown := last.lastSpan().Extent
+		c.await("an overgrown extent ends", 10*time.Second, func() error {
+			if c.mustWriteWith(1, order{BlobBytes: 100}).lastSpan().Extent == overgrown {
+				return errors.New("it is still being written")
+			}
+			return nil
+		})
 	})
 }
 

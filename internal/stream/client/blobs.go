@@ -93,9 +93,20 @@ func (w *BlobWriter) send(blocks []byte) (*blobExtent, int64, bulkAppend) {
 	extent.sent += int64(len(blocks))
 	extent.inFlight++
 	if extent.sent >= extent.limit {
-		w.current = nil
+		w.leaveFullLocked()
 	}
 	return extent, offset, sendBulk(extent.location, offset, blocks)
+}
+
+// leaveFullLocked ends the current extent, which has reached its limit. With no
+// spare the manager may be away, so it grows on, as far as any blob extent may.
+func (w *BlobWriter) leaveFullLocked() {
+	switch {
+	case w.spare != nil || w.current.sent >= maxBlobExtentBytes:
+		w.current = nil
+	case w.allocating.Taken() == 0:
+		go w.restock()
+	}
 }
 
 // settle records how an append ended. An extent is sealed by the last append to
