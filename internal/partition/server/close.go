@@ -8,8 +8,9 @@ import (
 	"strake/internal/rpc"
 )
 
-// releaseTimeout bounds a release. The next owner can always take over without one.
-const releaseTimeout = 2 * time.Second
+// releaseTimeout bounds a release. The next owner can always take over without one,
+// but a split is then abandoned, so it is nearly as long as the manager will wait.
+const releaseTimeout = 4 * time.Second
 
 // release hands the range back with everything in its tables, so that the next
 // owner has nothing to fence and nothing to replay.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -18,6 +19,8 @@ type Set struct {
 	ctx    context.Context
 	end    context.CancelCauseFunc
 	untidy wait.Signal // There are seals or drops that should not wait for a commit.
+
+	releasing atomic.Bool
 
 	turn     wait.Slots // Held for the whole of a commit.
 	sequence uint64     // Guarded by turn.
@@ -125,8 +128,10 @@ func (s *Set) allocate(ctx context.Context, kind stream.Kind, standInFor *locati
 	return &allocated, nil
 }
 
+// endIfFenced leaves a set that is being released for Release to end. The release
+// itself fences a stray allocation, whose answer may overtake its own.
 func (s *Set) endIfFenced(managersAnswer error) {
-	if rpc.CodeOf(managersAnswer) == rpc.Fenced {
+	if rpc.CodeOf(managersAnswer) == rpc.Fenced && !s.releasing.Load() {
 		s.end(managersAnswer)
 	}
 }
