@@ -160,7 +160,10 @@ func tail(path string) []byte {
 func Run(t testing.TB, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), Patience)
 	defer cancel()
-	output, err := exec.CommandContext(ctx, Binary(t), args...).Output()
+	command := exec.CommandContext(ctx, Binary(t), args...)
+	// A command that is out of time is interrupted first, so that it stops any nodes of its own.
+	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(os.Interrupt) }, Patience
+	output, err := command.Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && len(exit.Stderr) > 0 {
 		err = errors.New(strings.TrimSuffix(string(exit.Stderr), "\n"))
 	}
