@@ -103,7 +103,7 @@ var mutations = []mutation{
 	{11, "a new owner forgets the log's time",
 		one("partition/server/open.go", "r.clock.Store(max(r.clock.Load(), uint64(record.at)))", "")},
 	{11, "a range opens on an unchecked clock",
-		one("partition/server/open.go", "!wait.For(r.ctx, r.server.clock.checked)", "false")},
+		one("partition/server/open.go", "!wait.For(r.ctx, r.server.clock.checked)", "false && !wait.For(r.ctx, r.server.clock.checked)")},
 
 	{12, "a new owner forgets the floors",
 		one("partition/server/formats.go", "range part.Floors {", "range floors(nil) {")},

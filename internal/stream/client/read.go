@@ -127,22 +127,31 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 		if !ok {
 			c.counters.hedgedReads.Add(1)
 			slow := order[asked-1]
-			c.roster.demote(slow.node, slow.peer.Silence(method.Lane) > demoteFor/2)
+			silent := slow.peer.Silence(method.Lane) > silentAfter
+			c.roster.demote(slow.node, silent)
 			continue
 		}
 		answered++
-		failure = result.err
-		if failure != nil {
-			c.roster.demote(result.from.node, false)
-		} else if failure = accept(result.stored); failure != nil {
-			go c.reportSuspect(result.from, request.Extent)
-		} else {
+		if failure = c.offer(result, request.Extent, accept); failure == nil {
 			now := c.uptime()
 			c.worstRead.note(now-result.askedAt-transfer, now)
 			return nil
 		}
 	}
 	return rpc.Errorf(rpc.Unavailable, "reading extent %d: %v", request.Extent, failure)
+}
+
+// offer gives accept one replica's answer, and holds any failure against that replica.
+func (c *Client) offer(result readResult, id stream.ExtentID, accept func([]byte) error) error {
+	if result.err != nil {
+		c.roster.demote(result.from.node, false)
+		return result.err
+	}
+	err := accept(result.stored)
+	if err != nil {
+		go c.reportSuspect(result.from, id)
+	}
+	return err
 }
 
 // readOrder puts this node's replica first, and any that were lately slow last.

@@ -16,8 +16,9 @@ const (
 	shunFor = 10 * time.Second
 	// demoteFor is how long a node that was slow to read from is asked last.
 	demoteFor = time.Second
-	// demoteSilentFor is the same for one that has answered nothing for half of that.
+	// demoteSilentFor is the same for one that has answered nothing for silentAfter.
 	demoteSilentFor = 10 * time.Second
+	silentAfter     = demoteFor / 2
 )
 
 // penalties is a set of nodes, each for a limited time.
