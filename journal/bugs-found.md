@@ -119,7 +119,7 @@ One thing is unexplained: in one run of `--seed 51 --faults havoc,reshape` a pau
 log, as after SIGKILL. The machine was shared, and the seed passed when it was next run. `strake chaos` now keeps how each
 process ended. Three more runs of the seed showed nothing. The kernel logged no kill for want of memory; etcd's fatal messages do reach the log; and a
 SIGHUP to an orphaned group would have ended every node, since they share one. Process IDs on that machine wrapped round about every 80 s, so a kill
-meant for some earlier process is the likeliest cause, but it is a guess.
+meant for some earlier process is the likeliest cause, but it is a guess. A compiler was later killed there in the same way.
 
 ## A range never opened again after losing one rack
 
@@ -188,3 +188,11 @@ parser, and so told us more than further tests of a client that we had already.
 **Cause.** Blob extents had just been made smaller, to bound garbage. A range left each at 16 MiB even with no spare to go to, and
 then waited for the manager. Slower runs of the test never wrote that much.
 **Fix.** With no spare the extent grows on, up to 512 MiB, and ends once there is one. `TestBlobsAreWrittenBeyondTheSpareExtentWithoutAManager`.
+
+## The race detector could not judge recycled buffers
+
+**Symptom.** `strake chaos` on a binary built with `-race` passed, but only because nobody read the nodes' logs. With `GORACE=halt_on_error=1`, six nodes
+reported a race between the sending of a buffer and its next user.
+**Cause.** Not the system's: a large append is recycled once all three replicas have answered, and our raw socket calls hid that order from the detector.
+Nor did it see a buffer being spoiled, since it does not watch `clear`.
+**Fix.** Race builds note the order, and spoil with `copy`. The same seed then gave no report. Set `GORACE=log_path=...` to keep the reports of a run that passes.

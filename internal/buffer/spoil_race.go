@@ -3,5 +3,7 @@
 package buffer
 
 // spoil overwrites a buffer that has been given up, so that tests notice anyone
-// who still uses it.
-func spoil(b []byte) { clear(b) }
+// who still uses it. The race detector watches copy, but not clear.
+func spoil(b []byte) { copy(b, zeros[:]) }
+
+var zeros [maxBytes]byte

@@ -147,7 +147,9 @@ func (c *conn) call(trap uintptr, argument unsafe.Pointer, count, flags int) (in
 	if c.closed.Load() {
 		return 0, net.ErrClosed
 	}
+	noteOrder()
 	n, _, errno := unix.RawSyscall6(trap, uintptr(c.fd), uintptr(argument), uintptr(count), uintptr(flags), 0, 0)
+	noteOrder()
 	if errno != 0 {
 		return 0, errno
 	}
