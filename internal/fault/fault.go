@@ -19,8 +19,8 @@ import (
 	"strake/internal/wait"
 )
 
-// PollInterval is how soon a node notices that its file has changed.
-const PollInterval = 50 * time.Millisecond
+// pollInterval is how soon a node notices that its file has changed.
+const pollInterval = 50 * time.Millisecond
 
 // State is what is wrong with one node. The zero value is a healthy node.
 type State struct {
@@ -79,7 +79,7 @@ func Open(path string, log *slog.Logger) (*Injector, error) {
 
 // Run follows the file until ctx ends.
 func (i *Injector) Run(ctx context.Context) error {
-	for wait.Sleep(ctx, PollInterval) == nil {
+	for wait.Sleep(ctx, pollInterval) == nil {
 		if err := i.reload(); err != nil {
 			return err
 		}

@@ -14,7 +14,7 @@ func (r *Request) parse(target, headers string) error {
 	if err := r.parseHeaders(headers); err != nil {
 		return err
 	}
-	if version, found := r.LookupHeader("x-ms-version"); found {
+	if version, found := r.lookupHeader("x-ms-version"); found {
 		if !ValidVersion(version) {
 			return InvalidHeader("x-ms-version", version)
 		}

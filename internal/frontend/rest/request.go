@@ -76,12 +76,12 @@ func NewRequest(ctx context.Context, service Kind, method, target string, header
 
 // Header returns the first header with that name, in any case, or "".
 func (r *Request) Header(name string) string {
-	value, _ := r.LookupHeader(name)
+	value, _ := r.lookupHeader(name)
 	return value
 }
 
-// LookupHeader is like Header, but tells an empty header from a missing one.
-func (r *Request) LookupHeader(name string) (value string, found bool) {
+// lookupHeader is like Header, but tells an empty header from a missing one.
+func (r *Request) lookupHeader(name string) (value string, found bool) {
 	for i := range r.Headers {
 		if h := &r.Headers[i]; sameName(h.Name, name) {
 			return h.Value, true
