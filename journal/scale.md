@@ -56,3 +56,11 @@ period now grows with their number beyond twenty.
 Nearly all of it is waking up. Two heartbeats, a check of free space and three chores each slept for its own interval and drifted apart. On tickers that
 start together (`wait.Beats`) they share wake-ups, and the heartbeats can share a write. Thirty idle nodes on a machine went from 0.35 and 0.37 cores to
 0.23, 0.24 and 0.30 (two and three machines, of different clusters).
+
+## Splits were lost to a slow manager, and to a race (f72ce16)
+
+With 600 nodes on one overloaded machine, thirty splits and more were abandoned because their release took over 2 s, most often waiting for a commit or an allocation. Each
+became a failover of the whole hot range, which was then tried again. The limit made sense for a move, which needs no release. It is now 4 s, just inside the manager's own patience (c74fb02).
+
+One more failed although it had succeeded: "set 33 was released at epoch 1". We read it thus: a log was asking for a spare at that moment, the release fenced that request, and its refusal
+overtook the release's answer and ended the set. A set that is being released now ends only when `Release` returns. No test reproduces either, and the run was not repeated.
