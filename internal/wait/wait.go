@@ -33,13 +33,12 @@ func Sleep(ctx context.Context, d time.Duration) error {
 // are nearly all that an idle node costs.
 func Beats(ctx context.Context, interval time.Duration) func(body func() bool) {
 	return func(body func() bool) {
-		ticker := time.NewTicker(interval)
-		defer ticker.Stop()
-		for ctx.Err() == nil && body() {
-			select {
-			case <-ticker.C:
-			case <-ctx.Done():
-			}
+		// A time.Ticker would do, but Go's race detector can crash when goroutines
+		// in virtual time receive at once from timers that have already expired.
+		for due := time.Now(); ctx.Err() == nil && body(); {
+			due = due.Add(interval)
+			_ = Sleep(ctx, time.Until(due))                   // The loop sees the end of ctx.
+			due = due.Add(time.Since(due).Truncate(interval)) // Beats that were missed count as one.
 		}
 	}
 }
@@ -61,6 +60,9 @@ func Within[T any](ctx context.Context, values <-chan T, patience time.Duration)
 	case value = <-values:
 		return value, true
 	default:
+	}
+	if patience <= 0 {
+		return value, false
 	}
 	timer := time.NewTimer(patience)
 	defer timer.Stop()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,6 +23,42 @@ func TestBeatsDoNotDrift(t *testing.T) {
 		if want := []time.Duration{0, time.Second, 2 * time.Second, 3 * time.Second}; !slices.Equal(beats, want) {
 			t.Errorf("beats came at %v, want %v", beats, want)
 		}
+	})
+}
+
+func TestMissedBeatsCountAsOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		var beats []time.Duration
+		for range Beats(t.Context(), time.Second) {
+			beats = append(beats, time.Since(began))
+			if len(beats) == 1 {
+				time.Sleep(3500 * time.Millisecond)
+			}
+			if len(beats) == 3 {
+				break
+			}
+		}
+		if want := []time.Duration{0, 3500 * time.Millisecond, 4 * time.Second}; !slices.Equal(beats, want) {
+			t.Errorf("beats came at %v, want %v", beats, want)
+		}
+	})
+}
+
+// With a time.Ticker in Beats, this often crashes the race detector.
+func TestManyLoopsMayBeLateTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		var group sync.WaitGroup
+		for range 8 {
+			group.Go(func() {
+				for range Beats(ctx, time.Second) {
+					time.Sleep(2 * time.Second)
+				}
+			})
+		}
+		group.Wait()
 	})
 }
 
