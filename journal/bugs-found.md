@@ -196,3 +196,12 @@ reported a race between the sending of a buffer and its next user.
 **Cause.** Not the system's: a large append is recycled once all three replicas have answered, and our raw socket calls hid that order from the detector.
 Nor did it see a buffer being spoiled, since it does not watch `clear`.
 **Fix.** Race builds note the order, and spoil with `copy`. The same seed then gave no report. Set `GORACE=log_path=...` to keep the reports of a run that passes.
+
+## A deposed leader could hold up every failover
+
+**Symptom.** A seed of the simulation missed the 10 s while a deposed leader lingered. The harness was changed to end such
+leaders with the other faults, which hid it. `TestADeposedManagerCannotHoldUpAFailover` served nothing for as long as one lingered.
+**Cause.** Nodes looked for another leader only when theirs fell silent. A leader that is cut off steps down, but one
+whose disk hangs need not: it can answer heartbeats and commit nothing, while its successor hears from no node.
+That was seen in the simulation only; no real disk was made to hang.
+**Fix.** A node asks all coordinators who leads every 2 s. The harness lets deposed leaders linger again.

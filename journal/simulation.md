@@ -28,8 +28,8 @@ Azure's API, and so does search.
 - **That a sweep of crash times covered a split.** It ended before the split did, and a split in two transactions went
   unnoticed twice. The scenario now times the change first.
 - **When a fault has ended.** Two seeds missed the 10 s because a deposed leader, and a paused node's disk, were still
-  misbehaving after the clock had started. Both now end with the other faults; the limit is as it was. A real leader
-  steps down when it loses its peers. Nodes do stay with a deposed one for as long as it answers their heartbeats.
+  misbehaving after the clock had started. The disk's stall now ends with the pause. The leader was at first ended
+  with the other faults too, but that hid a real bug (`bugs-found.md`), and so it lingers again.
 
 ## The size of the model
 

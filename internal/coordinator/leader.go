@@ -15,6 +15,10 @@ const (
 	suspectAfter   = 400 * time.Millisecond
 	searchInterval = 100 * time.Millisecond
 	probeTimeout   = time.Second
+
+	// A leader whose disk hangs goes on answering after another has been elected,
+	// so even one that seems well is checked this often.
+	recheckInterval = 2 * time.Second
 )
 
 var askIfLeading = rpc.Procedure[rpc.None, Epoch]{ID: 0x0101, Name: "coordinator.leading"}
@@ -67,6 +71,7 @@ func (l *Leader) Addr() string {
 // Call waits for a leader and delivers the request to it at most once. It
 // gives up with code Unknown if that leader is replaced before it answers.
 func (l *Leader) Call(ctx context.Context, method rpc.Method, head, body []byte) ([]byte, error) {
+	l.search(recheckInterval)
 	for {
 		known := l.sighting()
 		if known.peer != nil {
@@ -75,7 +80,7 @@ func (l *Leader) Call(ctx context.Context, method rpc.Method, head, body []byte)
 				return reply, err
 			}
 		}
-		l.search()
+		l.search(searchInterval)
 		select {
 		case <-known.ctx.Done():
 		case <-time.After(searchInterval):
@@ -112,7 +117,7 @@ func (l *Leader) attempt(ctx context.Context, known *sighting, method rpc.Method
 			// A long poll is no cause for a search while the leader answers other calls,
 			// so a quiet leader is first given one to answer.
 			if silence := known.peer.Silence(method.Lane); silence > suspectAfter {
-				l.search()
+				l.search(searchInterval)
 			} else if silence >= suspectAfter-searchInterval {
 				go l.probe(known.peer)
 			}
@@ -121,11 +126,12 @@ func (l *Leader) attempt(ctx context.Context, known *sighting, method rpc.Method
 	}
 }
 
-// search asks every coordinator whether it leads, without waiting for answers.
-func (l *Leader) search() {
+// search asks every coordinator whether it leads, unless that was done within
+// the interval. It does not wait for answers.
+func (l *Leader) search(interval time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if time.Since(l.searchedAt) < searchInterval {
+	if time.Since(l.searchedAt) < interval {
 		return
 	}
 	l.searchedAt = time.Now()

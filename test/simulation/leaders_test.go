@@ -37,15 +37,6 @@ func (c *cluster) killLeader() {
 	}
 }
 
-// dismissDeposed tells every leader but the latest that its term is over.
-func (l *leaders) dismissDeposed() {
-	for seat, stop := range l.processes {
-		if stop != nil && seat != l.seat() {
-			stop()
-		}
-	}
-}
-
 // elect begins a term at the next coordinator. The last leader is not told for
 // a while: it goes on answering and commanding, and its syncs hang.
 func (c *cluster) elect(lastLingers time.Duration) {

@@ -433,6 +433,17 @@ func (c *cluster) prepareFor(verb string) reshaping {
 	return reshaping{verb, ledgerKey(0), c.another(0).addr}
 }
 
+// A leader whose disk hangs never learns that it has been replaced, and goes on answering heartbeats.
+func TestADeposedManagerCannotHoldUpAFailover(t *testing.T) {
+	scenario(t, 4, func(c *cluster) {
+		c.mustWrite(0)
+		owner := c.owner(0)
+		c.elect(time.Minute)
+		owner.cutPower()
+		c.checkService()
+	})
+}
+
 func TestADeposedManagerChangesNothing(t *testing.T) {
 	scenario(t, 4, func(c *cluster) {
 		before, deposed := c.rangeOf(nil), c.operator.endpoint.Peer(c.leaders.addr())

@@ -26,7 +26,6 @@ func (c *cluster) heal() {
 	c.log.Warn("HEALING")
 	c.network.Heal()
 	c.leaders.syncDelay.Store(0)
-	c.leaders.dismissDeposed()
 	for _, h := range c.hosts {
 		h.clockSkew.Store(0)
 		h.slowness.Store(0)
