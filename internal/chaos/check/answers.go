@@ -16,6 +16,7 @@ var refusals = map[history.Family][]string{
 	history.Blobs:   {"BlobNotFound", "BlobAlreadyExists", "ConditionNotMet"},
 	history.Copies:  {"BlobNotFound"},
 	history.Appends: {"BlobNotFound", "BlobAlreadyExists"},
+	history.Pages:   {"BlobNotFound", "BlobAlreadyExists"},
 	history.Queues:  {"MessageNotFound", "PopReceiptMismatch"},
 	history.Names:   {"TableNotFound", "ResourceNotFound", "ContainerNotFound", "QueueNotFound"},
 	history.Leases: {

@@ -87,6 +87,7 @@ func All(h *history.History, options Options) []Verdict {
 		each("blobs", "puts, gets, deletes and conditions are linearizable", linearizable, history.Blobs),
 		each("leases", "a lease has one holder", linearizable, history.Leases),
 		each("copies", "snapshots and copies outlive their source", linearizable, history.Copies),
+		each("pages", "writes to a page blob are whole and linearizable", linearizable, history.Pages),
 		each("appends", "an append lands once, where it was told", appends, history.Appends),
 		each("messages", "delivered, hidden, back unless deleted, gone if deleted", messages, history.Queues),
 		each("names", "a deleted table, container or queue is gone, and a new one empty", names, history.Names),

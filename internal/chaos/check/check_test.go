@@ -113,6 +113,12 @@ func (s *story) tellBlobs() {
 	get.Items = []Item{version("", 1)}
 	s.add("final", final(get))
 
+	s.family = history.Pages
+	s.add("create", write(Step{If: history.IfAbsent, Put: 1}))
+	s.add("write", write(Step{If: history.IfPresent}, Step{Key: "0", Put: 2}, Step{Key: "1", Put: 3}))
+	s.add("clear", write(Step{If: history.IfPresent}, Step{Key: "1", Delete: true}))
+	s.add("final", final(read(version("", 1), version("0", 2), Item{Key: "1"})))
+
 	s.family = history.Appends
 	blocks := []Item{{Value: 1}, {Value: 2, Offset: 10}, {Value: 3, Offset: 20}}
 	s.add("first", Op{Verb: history.Write, Steps: []Step{{Put: 1}}, Items: []Item{blocks[0]}})
@@ -134,6 +140,7 @@ func (s *story) tellQueue() {
 	s.add("put", Op{Verb: history.Write, Steps: []Step{{Put: 1}}, Items: []Item{{Key: "id", Value: 1}}})
 	s.add("first", receive(1))
 	s.add("hidden", receive())
+	s.add("prolong", Op{Verb: history.Prolong, Steps: []Step{{Expect: 1, Dequeues: 1}}, Hide: 4 * second})
 	s.now += 5 * second
 	s.add("second", receive(2))
 	s.add("delete", Op{Verb: history.Delete, Steps: []Step{{Expect: 1, Dequeues: 2, Delete: true}}})
@@ -201,6 +208,11 @@ func TestHonestHistoriesPass(t *testing.T) {
 			op := late(s)
 			s.Ops, s.Faults = append(s.Ops, second), []history.Fault{{Nodes: []string{"n1"}, Frozen: true, Begin: op.Call, End: op.Return}}
 		},
+		"an update of unknown outcome may have hidden the message": func(s *story) {
+			*s.op("queues prolong") = answered(*s.op("queues prolong"), 500, "InternalError")
+			op := s.op("queues hidden")
+			op.Call, op.Return = op.Call+6*second, op.Return+6*second
+		},
 		"a delete of unknown outcome may have taken the message": func(s *story) {
 			*s.op("queues delete") = answered(*s.op("queues delete"), 500, "InternalError")
 		},
@@ -247,14 +259,17 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		"versions: one ETag for two writes":    func(s *story) { s.op("rows insert").Items[0].ETag = version("a", 2).ETag },
 		"versions: time goes back":             func(s *story) { s.op("rows insert").Items[0].Stamp = 3 },
 		"versions: time stands still":          func(s *story) { s.op("rows insert").Items[0].Stamp = 2 },
+		"pages: back after a clear":            shows("pages final", version("1", 3)),
 		"appends: at another offset":           shows("appends third", Item{Value: 3, Offset: 10}),
 		"appends: twice":                       func(s *story) { op := s.op("appends final"); op.Items = append(op.Items, Item{Value: 2, Offset: 30}) },
 		"appends: a stale read":                shows("appends read", Item{Value: 1}),
 		"appends: rewritten":                   shows("appends read", Item{Value: 2}),
 		"messages: never delivered":            func(s *story) { s.op("queues put").Steps[0].Put = 2 },
-		"messages: not hidden":                 func(s *story) { s.op("queues first").Hide = time.Minute },
+		"messages: not hidden":                 func(s *story) { s.op("queues first").Hide = time.Minute; gets("queues prolong", 503, "ServerBusy")(s) },
+		"messages: an update is forgotten":     func(s *story) { s.op("queues prolong").Hide = time.Minute },
+		"messages: an update is refused":       gets("queues prolong", 400, "PopReceiptMismatch"),
 		"messages: a receive is forgotten":     shows("queues second", Item{Key: "id", Value: 1, Dequeues: 1}),
-		"messages: hidden for too long":        func(s *story) { op := s.op("queues hidden"); op.Call, op.Return = op.Call+4*second, op.Return+4*second },
+		"messages: hidden for too long":        func(s *story) { op := s.op("queues hidden"); op.Call, op.Return = op.Call+6*second, op.Return+6*second },
 		"messages: not back":                   gets("queues delete", 503, "ServerBusy"),
 		"messages: back after its delete":      shows("queues final", Item{Key: "id", Value: 1, Dequeues: 3}),
 		"messages: a good receipt is refused":  gets("queues delete", 404, "MessageNotFound"),

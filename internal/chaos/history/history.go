@@ -31,6 +31,7 @@ const (
 	Leases   Family = "leases"   // A blob, and the holder of its lease.
 	Copies   Family = "copies"   // A snapshot or a copy, or the source of one.
 	Appends  Family = "appends"  // An append blob.
+	Pages    Family = "pages"    // A page blob, and a few runs of its pages.
 	Queues   Family = "queues"   // A queue.
 	Names    Family = "names"    // A table, container or queue that is deleted and made again.
 	Listings Family = "listings" // A table or container of many keys, each written once.
@@ -46,7 +47,8 @@ const (
 	Create  Verb = "create"
 	Delete  Verb = "delete"
 	Receive Verb = "receive"
-	Stage   Verb = "stage" // Upload a block, which no read shows.
+	Prolong Verb = "prolong" // Hide a received message for longer.
+	Stage   Verb = "stage"   // Upload a block, which no read shows.
 )
 
 // Outcome is what an answer promises.
@@ -120,7 +122,7 @@ type Step struct {
 	Expect   Value     `json:"expect,omitempty"`
 	Put      Value     `json:"put,omitempty"`
 	Delete   bool      `json:"delete,omitempty"`
-	Dequeues int64     `json:"dequeues,omitempty"` // Of the delivery whose receipt a delete shows.
+	Dequeues int64     `json:"dequeues,omitempty"` // Of the delivery whose receipt is shown.
 }
 
 // Item is a row, a blob, an appended block or a message, as an answer showed it.

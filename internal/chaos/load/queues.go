@@ -38,8 +38,12 @@ func (t *task) useQueue() {
 	}
 	received, receipts := t.receive(1+t.random.IntN(5), hide)
 	for i, message := range received.Items {
-		if t.chance(80) {
-			t.deleteMessage(message, receipts[i])
+		receipt := receipts[i]
+		if hide < longHide && t.chance(15) {
+			receipt = t.prolongMessage(message, receipt)
+		}
+		if receipt != "" && t.chance(80) {
+			t.deleteMessage(message, receipt)
 		}
 	}
 }
@@ -85,6 +89,18 @@ func (t *task) receive(want int, hide time.Duration) (op history.Op, receipts []
 		return items, err
 	})
 	return op, receipts
+}
+
+// prolongMessage returns the message's new receipt, if it was given one.
+func (t *task) prolongMessage(message history.Item, receipt string) (renewed string) {
+	step := history.Step{Key: message.Key, Expect: message.Value, Dequeues: message.Dequeues}
+	options := azqueue.UpdateMessageOptions{VisibilityTimeout: new(int32(longHide.Seconds()))}
+	t.attempt(history.Op{Verb: history.Prolong, Steps: []history.Step{step}, Hide: longHide}, func(ctx context.Context, f *frontend) ([]history.Item, error) {
+		updated, err := t.queue(f).UpdateMessage(ctx, message.Key, receipt, text(message.Value, messageBytes), &options)
+		renewed = orZero(updated.PopReceipt)
+		return nil, err
+	})
+	return renewed
 }
 
 func (t *task) deleteMessage(message history.Item, receipt string) {

@@ -42,6 +42,10 @@ func newWorkloads(slotCount int) []*workload {
 			slots: slots(slotCount), tasksAtOnce: 8, tasksPerObject: 100, readBack: insisting((*task).readAppendBlob),
 		},
 		{
+			family: history.Pages, share: 15, cost: 1, run: (*task).usePageBlob,
+			slots: slots(slotCount), tasksAtOnce: 4, tasksPerObject: 1000, readBack: insisting((*task).readPageBlob),
+		},
+		{
 			family: history.Queues, share: 60, cost: 2, run: (*task).useQueue,
 			slots: slots(slotCount), tasksAtOnce: 8, readBack: (*task).drainQueue,
 		},
