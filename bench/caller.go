@@ -9,8 +9,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"time"
-
-	"github.com/valyala/fasthttp"
 )
 
 const (
@@ -34,7 +32,7 @@ type caller struct {
 	*runner
 	random   *rand.Rand
 	mac      hash.Hash
-	response fasthttp.Response
+	response response
 
 	// Buffers that workloads build requests in.
 	path, body []byte
@@ -102,6 +100,7 @@ func (c *caller) settle() {
 // step makes one of the workload's requests.
 func (c *caller) step() outcome {
 	defer c.settle()
+	defer c.response.release()
 	return c.workload.step(c)
 }
 

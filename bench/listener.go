@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
 	"strake/internal/socket"
 )
 
@@ -81,7 +79,7 @@ func (l *listener) connect(now time.Time, timeout time.Duration) (*connection, e
 }
 
 // exchange makes one attempt. If it fails with sent false, nothing was applied.
-func (l *listener) exchange(head, body []byte, response *fasthttp.Response, now time.Time, timeout time.Duration) (sent bool, err error) {
+func (l *listener) exchange(head, body []byte, response *response, now time.Time, timeout time.Duration) (sent bool, err error) {
 	conn, err := l.connect(now, timeout)
 	if err != nil {
 		return false, err
@@ -97,7 +95,7 @@ func (l *listener) exchange(head, body []byte, response *fasthttp.Response, now 
 		err = socket.WriteAll(conn.Conn, net.Buffers{head, body})
 	}
 	if err == nil {
-		err = response.Read(conn.reader)
+		err = response.read(conn.reader)
 	}
 	if err != nil || response.ConnectionClose() {
 		l.discard(conn)

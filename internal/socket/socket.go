@@ -20,7 +20,7 @@ const (
 	// A poller batches while events come at least this fast, which is when an
 	// interval is long enough to gather several.
 	busyEventsPerSecond = 6000
-	pollInterval        = 400 * time.Microsecond
+	pollInterval        = 200 * time.Microsecond
 	paceWindow          = 20 * time.Millisecond
 )
 
