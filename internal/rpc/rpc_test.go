@@ -85,3 +85,31 @@ func TestASlowAnswerFromALivePeerIsWaitedFor(t *testing.T) {
 		}
 	})
 }
+
+func TestControlCallsNeverWaitBehindData(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := rpctest.NewNetwork()
+		server, client := network.Endpoint(t, "server"), network.Endpoint(t, "client")
+		unblocked := make(chan struct{})
+		defer close(unblocked)
+		for _, lane := range []rpc.Lane{rpc.Data, rpc.Bulk} {
+			stuck := rpc.Method{ID: 0x7010 + uint16(lane), Name: "stuck", Lane: lane}
+			server.Handle(stuck, func(call rpc.Call, _ []byte) {
+				<-unblocked // It runs on the connection's reader, so all that follows it waits.
+				call.Reply(nil)
+			})
+			for range 8 {
+				client.Peer("server").Send(stuck, nil, make([]byte, 1<<20), func(rpc.Reply, error) {})
+			}
+		}
+		heartbeat := rpc.Method{ID: 0x7002, Name: "heartbeat", Lane: rpc.Control}
+		server.Handle(heartbeat, func(call rpc.Call, _ []byte) { call.Reply(nil) })
+		time.Sleep(100 * time.Millisecond)
+
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		if _, err := client.Peer("server").Call(ctx, heartbeat, nil, nil); err != nil {
+			t.Error(err)
+		}
+	})
+}
