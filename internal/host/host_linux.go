@@ -19,6 +19,7 @@ const (
 	maxReservedBytes = 8 << 30
 
 	monitorSlack = 500 * time.Microsecond
+	timeSlice    = 300 * time.Microsecond
 )
 
 // PreferHugePages asks for huge pages behind the first heapBytes of Go's heap,
@@ -39,14 +40,31 @@ func PreferHugePages(heapBytes int64) {
 // each short system call, which costs a tenth of a node's time. The monitor is
 // the first thread that the runtime starts. Only a privileged process may do this.
 func CalmMonitor() {
-	tasks, _ := os.ReadDir("/proc/self/task")
-	var threads []int
-	for _, task := range tasks {
-		if id, err := strconv.Atoi(task.Name()); err == nil && id > os.Getpid() {
-			threads = append(threads, id)
+	started := slices.DeleteFunc(threads(), func(id int) bool { return id <= os.Getpid() })
+	if len(started) > 0 {
+		_ = os.WriteFile(fmt.Sprintf("/proc/%d/timerslack_ns", slices.Min(started)), fmt.Append(nil, monitorSlack.Nanoseconds()), 0)
+	}
+}
+
+// ShortenTimeSlices asks that the process's threads run in short turns. The kernel
+// often queues a waking thread behind a running one although other processors are
+// idle, and with its usual turns the wait is milliseconds. Threads that start later
+// inherit this. Linux heeds it from version 6.12.
+func ShortenTimeSlices() {
+	for _, id := range threads() {
+		if attributes, err := unix.SchedGetAttr(id, 0); err == nil && attributes.Policy == unix.SCHED_NORMAL {
+			attributes.Runtime = uint64(timeSlice.Nanoseconds())
+			_ = unix.SchedSetAttr(id, attributes, 0)
 		}
 	}
-	if len(threads) > 0 {
-		_ = os.WriteFile(fmt.Sprintf("/proc/%d/timerslack_ns", slices.Min(threads)), fmt.Append(nil, monitorSlack.Nanoseconds()), 0)
+}
+
+func threads() (ids []int) {
+	tasks, _ := os.ReadDir("/proc/self/task")
+	for _, task := range tasks {
+		if id, err := strconv.Atoi(task.Name()); err == nil {
+			ids = append(ids, id)
+		}
 	}
+	return ids
 }

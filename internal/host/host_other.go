@@ -7,3 +7,6 @@ func PreferHugePages(int64) {}
 
 // CalmMonitor does nothing on this system.
 func CalmMonitor() {}
+
+// ShortenTimeSlices does nothing on this system.
+func ShortenTimeSlices() {}

@@ -62,6 +62,7 @@ func tuneRuntime(config *Config) {
 		runtime.GOMAXPROCS(config.CPUs)
 	}
 	host.CalmMonitor()
+	host.ShortenTimeSlices()
 	if config.Has(admin.Coordinator) { // The managers' memory grows with the cluster, and has no budget.
 		return
 	}
