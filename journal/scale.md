@@ -64,3 +64,9 @@ became a failover of the whole hot range, which was then tried again. The limit 
 
 One more failed although it had succeeded: "set 33 was released at epoch 1". We read it thus: a log was asking for a spare at that moment, the release fenced that request, and its refusal
 overtook the release's answer and ended the set. A set that is being released now ends only when `Release` returns. No test reproduces either, and the run was not repeated.
+
+## Not fixed: a cluster that is short of processors everywhere collapses (447547b)
+
+With all of the above, 600 nodes on ten machines collapsed at about 20,000 requests/s. `Map.Covers` was gone from the profile. In its place were TLS handshakes, at 27%, most of them
+with clients that had timed out and connected again. And the longer patience for read-only ranges did not stop the storm: 1,883 still failed over, since logs stayed stuck for longer than 10 s, or not in
+most racks at once. So that change is unproven. The history showed no wrong answer and no loss, but a gap of 62 s. What we would try next is in `docs/scale.md`.
