@@ -3,6 +3,10 @@ CORES    := $(shell getconf _NPROCESSORS_ONLN)
 PACKAGES := $(shell echo $$(( $(CORES) >= 8 ? $(CORES) / 4 : 1 )))
 TESTS    := $(shell echo $$(( $(CORES) >= 8 ? 4 : 2 )))
 
+# Go's race detector can crash when several threads run timers in virtual time (golang/go#78156).
+VIRTUAL_TIME = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | grep testing/synctest | cut -d' ' -f1)
+REAL_TIME    = $(filter-out $(VIRTUAL_TIME),$(shell go list ./...))
+
 .PHONY: build run test lint conformance simulate mutations browser scale bench
 
 build: ## Leave one static binary at bin/strake.
@@ -17,7 +21,8 @@ lint: ## Check the format, and run the linters.
 	go tool staticcheck ./...
 
 test: lint build ## Lint, run every test with the race detector, and then the model and the simulation in full without it.
-	STRAKE_BINARY=$(CURDIR)/bin/strake go test -race -count=1 -timeout 60m -p $(PACKAGES) -parallel $(TESTS) ./...
+	go test -race -count=1 -timeout 60m -cpu 1 $(VIRTUAL_TIME)
+	STRAKE_BINARY=$(CURDIR)/bin/strake go test -race -count=1 -timeout 60m -p $(PACKAGES) -parallel $(TESTS) $(REAL_TIME)
 	go test -count=1 -timeout 60m -p 1 ./test/model ./test/simulation
 
 simulate: ## Run 10,000 seeds of the simulation; SEEDS, FIRST_SEED and WORKERS change that.

@@ -20,10 +20,33 @@ single pair unless it says otherwise, so trust the direction more than the size.
 | a poller that spins, on two processors | 208 → 162 | 7.3 → 12.8 | no |
 | each node pinned to three cores | 221 → 192; three processors unpinned gave 212 → 193 | 68 → 48 on a bad host | no |
 | eight processors a node rather than four | 206 → 218 | 6.7 → 8.4 | no |
-| 300 µs kernel time slices | 208 → 209 | 10.0 → 7.9 | no |
+| 300 µs kernel time slices | 208 → 209 | 10.0 → 7.9 | at first no; see below |
 
 The kept changes and buffer recycling are commit 26fc9ff, after which a request allocated about 3 KB. The tick and the spinning
-poller are in b8746aa. Pinning and time slices were applied from outside, with `taskset` and `sched_setattr`.
+poller are in b8746aa. Pinning was applied from outside, with `taskset`.
+
+## On a quiet machine
+
+Later we had a 32-vCPU Intel machine to ourselves, and ran the default ten nodes in turn, for 8 to 24 s each. One run a row.
+
+| change | requests/s | CPU µs | p99 of reads, ms | of writes |
+| --- | --- | --- | --- | --- |
+| none | 110,000 | 172 | 15.6 | 26.6 |
+| **300 µs time slices** | 110,000 | 164 | 4.6 | 11.3 |
+| three processors, pinned, instead | 110,000 | 135 | 12.8 | 26.1 |
+| 300 µs slices | 130,000 | 149 | 8.4 | 18.9 |
+| 100 µs slices | 130,000 | 150 | 9.0 | 18.4 |
+| 300 µs, on three processors | 130,000 | 142 | 52 | 82 |
+| 300 µs, pinned | 130,000 | 150 | 23 | 42 |
+| 300 µs, polling every 400 µs rather than 200 | 130,000 | 147 | 10.5 | 23.0 |
+
+Short time slices, which we had dismissed on the noisy host, were the largest single gain in the tail. A goroutine that slept for 2 ms
+had been waking 12 to 30 ms late about once a second: its thread was queued behind another while other processors idled.
+Nodes now ask for short slices themselves, and poll every 200 µs. Profile-guided compilation (148 → 151 µs here, 226 → 215 on a noisy host),
+six processors a node, never batching, and rounds of the log up to 2.5 or 5 ms apart each won one run and lost or tied another, so none was kept.
+
+A spike to 55 ms every four seconds matched nothing in the servers' logs. It was the *generator's* garbage collector: its HTTP
+library allocated a buffer for each document.
 
 ## Wrong guesses
 
