@@ -205,3 +205,10 @@ leaders with the other faults, which hid it. `TestADeposedManagerCannotHoldUpAFa
 whose disk hangs need not: it can answer heartbeats and commit nothing, while its successor hears from no node.
 That was seen in the simulation only; no real disk was made to hang.
 **Fix.** A node asks all coordinators who leads every 2 s. The harness lets deposed leaders linger again.
+
+## Two wrong clocks of four set the cluster's time
+
+**Symptom.** `strake chaos --seed 70103` on three nodes: while the leader's clock and one server's were 5 s slow, messages
+stayed hidden too long, and afterwards came back early. The `messages` check found 148 such answers.
+**Cause.** Three servers and the leader made four votes, and a tie went to the earlier time.
+**Fix.** The leader's clock does not vote where it would make the votes even. `TestAWrongClockAtTheLeaderCannotTieTheVote`.

@@ -48,7 +48,8 @@ func (v *clockVote) add(offset int64) {
 // offset is the highest reading, since a delayed heartbeat can only give a low one.
 func (v *clockVote) offset() int64 { return slices.Max(v.readings[:min(v.count, readingsPerVote)]) }
 
-// setClock takes the median of this node's clock and those of the servers that are up.
+// setClock takes the median of the clocks of the servers that are up. This node's
+// own counts only where that makes the votes odd, or they are too few without it.
 func (m *Manager) setClock(now time.Time) {
 	votes := []int64{m.clock.offsetOf(m.WallClock().UnixNano(), now)}
 	for _, s := range m.roster {
@@ -57,6 +58,9 @@ func (m *Manager) setClock(now time.Time) {
 		}
 	}
 	enough := len(votes) >= minVotes && 2*len(votes) > len(m.roster)
+	if len(votes) > minVotes && len(votes)%2 == 0 {
+		votes = votes[1:]
+	}
 	if enough || (!m.clock.isSet && len(votes) > 1 && now.Sub(m.clock.origin) >= voteTimeout) {
 		slices.Sort(votes)
 		m.clock.offset, m.clock.isSet = votes[(len(votes)-1)/2], true

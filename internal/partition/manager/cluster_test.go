@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,14 +35,15 @@ var (
 // cluster is real managers and a real router, in virtual time, over servers that
 // keep no data but check that they are never given a range unsafely.
 type cluster struct {
-	t        *testing.T
-	ctx      context.Context
-	network  *rpctest.Network
-	state    coordinatortest.Memory
-	leaders  []*rpc.Endpoint
-	services []*manager.Service
-	leader   *coordinator.Leader
-	router   *router.Router
+	t          *testing.T
+	ctx        context.Context
+	network    *rpctest.Network
+	state      coordinatortest.Memory
+	leaderSkew atomic.Int64 // Of the coordinators' wall clocks.
+	leaders    []*rpc.Endpoint
+	services   []*manager.Service
+	leader     *coordinator.Leader
+	router     *router.Router
 
 	mu         sync.Mutex
 	terms      int
@@ -70,7 +72,7 @@ func simulate(t *testing.T, servers int, test func(c *cluster)) {
 		for _, addr := range coordinators {
 			endpoint := c.listen(ctx, addr)
 			c.leaders = append(c.leaders, endpoint)
-			c.services = append(c.services, manager.NewService(manager.Config{Endpoint: endpoint, Log: quiet}))
+			c.services = append(c.services, manager.NewService(manager.Config{WallClock: c.leaderClock, Endpoint: endpoint, Log: quiet}))
 		}
 		c.newTerm()
 		for i := range servers {
@@ -98,6 +100,8 @@ func (c *cluster) with(f func()) {
 }
 
 // newTerm hands the lead to the other coordinator.
+func (c *cluster) leaderClock() time.Time { return time.Now().Add(time.Duration(c.leaderSkew.Load())) }
+
 func (c *cluster) newTerm() {
 	ctx, end := context.WithCancel(c.ctx)
 	var next int

@@ -254,6 +254,24 @@ func TestOneWrongClockChangesNothing(t *testing.T) {
 	})
 }
 
+// Three servers and the leader make four clocks, and the leader may share a server's fault.
+func TestAWrongClockAtTheLeaderCannotTieTheVote(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, time.Hour} {
+		simulate(t, 2, func(c *cluster) {
+			c.startServer("wrong", skew)
+			c.endTerm()
+			c.leaderSkew.Store(int64(skew))
+			c.newTerm()
+			time.Sleep(5 * time.Second)
+			c.with(func() {
+				if lag := time.Since(c.servers["s0"].clusterTime); lag < 0 || lag > partition.HeartbeatInterval {
+					c.t.Errorf("with two clocks off by %v, cluster time lags by %v", skew, lag)
+				}
+			})
+		})
+	}
+}
+
 // The manager cannot tell which of two boots is the later, except by which goes on.
 func TestALateHeartbeatFromADeadRunDoesNotBarTheLiveOne(t *testing.T) {
 	simulate(t, 3, func(c *cluster) {
