@@ -13,13 +13,12 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/net/netutil"
+	"strake/internal/lobby"
 )
 
 const (
-	maxConnections = 256
-	maxHeadBytes   = 16 << 10
-	maxBodyBytes   = 1 << 20 // Only a profiler's list of symbols has a body.
+	maxHeadBytes = 16 << 10
+	maxBodyBytes = 1 << 20 // Only a profiler's list of symbols has a body.
 
 	readTimeout  = 5 * time.Second
 	writeTimeout = 30 * time.Second // A profile adds its own length to this.
@@ -52,12 +51,8 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 		MaxHeaderBytes: maxHeadBytes,
 		ErrorLog:       slog.NewLogLogger(config.Log.Handler(), slog.LevelDebug),
 	}
-	listener = netutil.LimitListener(listener, maxConnections)
-	if config.TLS != nil {
-		listener = tls.NewListener(listener, config.TLS)
-	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(listener); ctx.Err() == nil {
+	if err := lobby.Serve(server, listener, config.TLS); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -97,6 +92,9 @@ func guard(token string, next http.Handler) http.Handler {
 			w.Header().Set("WWW-Authenticate", `Basic realm="strake"`)
 			http.Error(w, "give the admin_token from cluster.json as the password, or as a bearer token", http.StatusUnauthorized)
 		default:
+			if token != "" {
+				lobby.Trust(r)
+			}
 			w.Header().Set("Content-Security-Policy", contentPolicy)
 			w.Header().Set("X-Content-Type-Options", "nosniff")
 			next.ServeHTTP(w, r)

@@ -53,13 +53,31 @@ func (c *Cluster) Clients() Clients {
 }
 
 // ClientsVia connects to the front-end on the node id.
-func (c *Cluster) ClientsVia(id string, retry policy.RetryOptions) (clients Clients) {
+func (c *Cluster) ClientsVia(id string, retry policy.RetryOptions) Clients {
+	c.t.Helper()
+	return c.Connect(c.ConnectionStringVia(c.node(id)), retry)
+}
+
+// NewAccount runs strake account create, and returns a connection string for the first front-end.
+func (c *Cluster) NewAccount(name string) string {
+	c.t.Helper()
+	var created struct {
+		Keys []struct {
+			ConnectionString string `json:"connection_string"`
+		}
+	}
+	c.JSON(&created, "account", "create", name)
+	return created.Keys[0].ConnectionString
+}
+
+// Connect follows a connection string.
+func (c *Cluster) Connect(connection string, retry policy.RetryOptions) (clients Clients) {
 	c.t.Helper()
 	trust, err := c.ClientTLS()
 	c.must(err)
 	clients.HTTP = &http.Client{Transport: &http.Transport{TLSClientConfig: trust, MaxIdleConnsPerHost: 256, DisableCompression: true}}
 	c.t.Cleanup(clients.HTTP.CloseIdleConnections)
-	connection, options := c.ConnectionStringVia(c.node(id)), azcore.ClientOptions{Retry: retry, Transport: clients.HTTP}
+	options := azcore.ClientOptions{Retry: retry, Transport: clients.HTTP}
 	clients.Blobs, err = azblob.NewClientFromConnectionString(connection, &azblob.ClientOptions{ClientOptions: options})
 	c.must(err)
 	clients.Queues, err = azqueue.NewServiceClientFromConnectionString(connection, &azqueue.ClientOptions{ClientOptions: options})

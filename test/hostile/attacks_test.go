@@ -2,10 +2,12 @@ package hostile_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -60,6 +62,48 @@ func (a attack) run(t *testing.T, addr string) (withdraw func()) {
 				conn.Close()
 			}
 		}
+	}
+}
+
+// besiege keeps so many connections open, each of which sends opening and then
+// nothing. It replaces any that is closed, and returns once all have been tried.
+func besiege(t *testing.T, addr string, connections int, opening []byte) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var tried, ended sync.WaitGroup
+	for range connections {
+		tried.Add(1)
+		ended.Go(func() {
+			for begun := sync.OnceFunc(tried.Done); ctx.Err() == nil; time.Sleep(redialPause) {
+				conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+				begun()
+				if err == nil {
+					spare := context.AfterFunc(ctx, func() { conn.Close() })
+					_, _ = conn.Write(opening)
+					_, _ = io.Copy(io.Discard, conn)
+					spare()
+					conn.Close()
+				}
+			}
+		})
+	}
+	tried.Wait()
+	return func() { cancel(); ended.Wait() }
+}
+
+// servedPromptly makes one call after another for some seconds. None may fail or be slow.
+func servedPromptly(t *testing.T, what string, call func() error) {
+	t.Helper()
+	var waits []time.Duration
+	for began := time.Now(); time.Since(began) < siegeLength; {
+		asked := time.Now()
+		must.Succeed(t, call())
+		waits = append(waits, time.Since(asked).Round(100*time.Microsecond))
+	}
+	slices.Sort(waits)
+	longest := waits[len(waits)-1]
+	t.Logf("%s: %d calls, median %v, longest %v", what, len(waits), waits[len(waits)/2], longest)
+	if longest > maxWait {
+		t.Errorf("%s: a call took %v", what, longest)
 	}
 }
 

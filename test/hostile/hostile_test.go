@@ -4,18 +4,15 @@ package hostile_test
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob"
-	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/sas"
 
 	"strake/internal/admin"
 	"strake/internal/rpc"
@@ -30,6 +27,10 @@ const (
 
 	// stalledAfter is how long an attacker goes on offering bytes that a node does not take.
 	stalledAfter = 2 * time.Second
+
+	siegeLength = 3 * time.Second
+	redialPause = 100 * time.Millisecond
+	maxWait     = 4 * time.Second // For those who are not attacking. It is less than any timeout that would end an attack.
 )
 
 // peakMiB is the most memory that a process has had resident, and so needs Linux.
@@ -120,34 +121,6 @@ func TestSenselessCallsCrashNoNode(t *testing.T) {
 	}
 }
 
-func TestOneAccountsSlowUploadsDoNotHoldUpAnother(t *testing.T) {
-	c := start(t)
-	victim := c.ClientsVia(c.Nodes[0].ID, cluster.NoRetries).Blobs
-	var hog struct{ Keys []struct{ Value string } }
-	c.JSON(&hog, "account", "create", "hog")
-	credential, err := azblob.NewSharedKeyCredential("hog", hog.Keys[0].Value)
-	must.Succeed(t, err)
-	greedy, err := azblob.NewClientWithSharedKeyCredential(strings.TrimSuffix(c.Nodes[0].Blob, c.Account)+"hog", credential, nil)
-	must.Succeed(t, err)
-	for _, client := range []*azblob.Client{greedy, victim} {
-		_, err = client.CreateContainer(t.Context(), "uploads", nil)
-		must.Succeed(t, err)
-	}
-	signed, err := greedy.ServiceClient().NewContainerClient("uploads").NewBlobClient("b").GetSASURL(sas.BlobPermissions{Write: true}, time.Now().Add(time.Hour), nil)
-	must.Succeed(t, err)
-	target := signed[strings.Index(signed, "/hog/"):]
-	head := "PUT " + target + " HTTP/1.1\r\nHost: localhost\r\nx-ms-blob-type: BlockBlob\r\nContent-Length: 1000000000\r\n\r\n"
-	defer attack{connections: 300, opening: append([]byte(head), noise(64<<10)...)}.run(t, hostOf(t, signed))()
-
-	// The hog's requests wait for memory for nine seconds, and so would any that queued behind them.
-	for began := time.Now(); time.Since(began) < 3*time.Second; {
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-		_, err := victim.UploadBuffer(ctx, "uploads", "b", noise(1<<20), nil)
-		cancel()
-		must.Succeed(t, err)
-	}
-}
-
 func TestStrangersCannotUseUpAFrontEndsConnections(t *testing.T) {
 	const moreThanItTakes = 9000
 	c := start(t)
@@ -165,4 +138,21 @@ func TestStrangersCannotUseUpAFrontEndsConnections(t *testing.T) {
 	if growth > maxGrowthMiB {
 		t.Errorf("the node grew by %d MiB", growth)
 	}
+}
+
+func TestStrangersCannotUseUpAnAdminOrEtcdPort(t *testing.T) {
+	c := start(t)
+	for _, target := range []string{c.Nodes[0].Admin + "healthz", "http://" + c.Coordinators.Seats[0].RaftAddr + "/version"} {
+		stop := besiege(t, hostOf(t, target), crowd, []byte("GET / HTTP/1.1\r\nA: "))
+		client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+		servedPromptly(t, target, func() error {
+			response, err := client.Get(target)
+			if err == nil {
+				response.Body.Close()
+			}
+			return err
+		})
+		stop()
+	}
+	c.AwaitHealthy()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -66,7 +67,7 @@ func raftURL(scheme string, seat coordinator.Seat) string { return scheme + "://
 
 // startMember starts etcd on a directory that was just installed at term.
 func (c *Coordinator) startMember(term uint64) (*member, error) {
-	listener, err := c.listenForPeers()
+	listener, err := net.Listen("tcp", c.config.RaftBind)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +79,7 @@ func (c *Coordinator) startMember(term uint64) (*member, error) {
 	}
 	server.Start()
 	m := &member{server: server, scheme: c.scheme(), startTerm: term, peers: c.newPeerServer(etcdhttp.NewPeerHandler(settings.Logger, server))}
-	go m.peers.Serve(listener)
+	go c.servePeers(m.peers, listener)
 	return m, nil
 }
 

@@ -9,31 +9,27 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
-	"golang.org/x/net/netutil"
 
 	"strake/internal/coordinator"
+	"strake/internal/lobby"
 )
 
 const (
-	maxPeerConnections = 256
-	maxPeerHeadBytes   = 8 << 10
-	peerHeadTimeout    = 5 * time.Second
-	peerIdleTimeout    = time.Minute
+	maxPeerHeadBytes = 8 << 10
+	peerHeadTimeout  = 5 * time.Second
+	peerIdleTimeout  = time.Minute
 )
 
 // openPaths are what etcd's members ask each other without naming their cluster.
 var openPaths = []string{"/raft/probing", "/version", "/downgrade/enabled"}
 
-func (c *Coordinator) listenForPeers() (net.Listener, error) {
-	listener, err := net.Listen("tcp", c.config.RaftBind)
-	if err != nil {
-		return nil, err
-	}
-	listener = netutil.LimitListener(listener, maxPeerConnections)
+// servePeers returns when the server is closed.
+func (c *Coordinator) servePeers(server *http.Server, listener net.Listener) {
+	var config *tls.Config
 	if c.config.TLS != nil {
-		listener = tls.NewListener(listener, c.config.TLS.Config)
+		config = c.config.TLS.Config
 	}
-	return listener, nil
+	_ = lobby.Serve(server, listener, config)
 }
 
 func (c *Coordinator) newPeerServer(raft http.Handler) *http.Server {
@@ -63,6 +59,7 @@ func (c *Coordinator) membersOnly(next http.Handler) http.Handler {
 			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(peerHeadTimeout))
 			next.ServeHTTP(w, r)
 		case r.Header.Get("X-Etcd-Cluster-ID") == cluster && (from == "" || slices.ContainsFunc(c.config.Roster.Current().Seats, seated)):
+			lobby.Trust(r)
 			next.ServeHTTP(w, r)
 		default: // Not 403, which tells a member to shut down for good.
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now()) // Its body is not worth waiting for.

@@ -96,6 +96,16 @@ func (a *Authorizer) Forget(r *rest.Request, name string) {
 
 // Authenticate checks the request's credentials. The grant is good for as long as r is.
 func (a *Authorizer) Authenticate(r *rest.Request) (Grant, error) {
+	grant, err := a.grant(r)
+	if err == nil && len(a.Accounts()) > 1 { // A lone account may have all the connections.
+		if err := r.TakeTurn(); err != nil {
+			return Grant{}, err
+		}
+	}
+	return grant, err
+}
+
+func (a *Authorizer) grant(r *rest.Request) (Grant, error) {
 	_, signed := r.LookupQuery("sig")
 	if authorization := r.Header("Authorization"); authorization != "" {
 		// Of a request that has both, either is enough.

@@ -6,10 +6,10 @@ import (
 	"sync"
 )
 
-// holdingRatio is how many times more memory an account may hold than is left free.
+// holdingRatio is how many times more an account may hold than is left free.
 const holdingRatio = 3
 
-// allowance shares memory between accounts. The more an account holds, the more
+// allowance shares memory, or connections, between accounts. The more an account holds, the more
 // it must leave free, so one that holds little always finds room beside one that
 // takes all it can, and accounts that all press hard end up with equal shares.
 type allowance struct {
@@ -21,20 +21,20 @@ type allowance struct {
 
 type claim struct {
 	account string
-	bytes   int64
+	amount  int64
 	granted chan struct{}
 }
 
-func newAllowance(bytes int64) *allowance { return &allowance{free: bytes, held: map[string]int64{}} }
+func newAllowance(amount int64) *allowance { return &allowance{free: amount, held: map[string]int64{}} }
 
 // acquire waits behind the account's earlier claims, and nobody else's.
-func (a *allowance) acquire(ctx context.Context, account string, bytes int64) error {
+func (a *allowance) acquire(ctx context.Context, account string, amount int64) error {
 	a.mu.Lock()
-	if len(a.waiting) == 0 && a.take(account, bytes) {
+	if len(a.waiting) == 0 && a.take(account, amount) {
 		a.mu.Unlock()
 		return nil
 	}
-	c := &claim{account, bytes, make(chan struct{})}
+	c := &claim{account, amount, make(chan struct{})}
 	a.waiting = append(a.waiting, c)
 	a.grant()
 	a.mu.Unlock()
@@ -54,23 +54,30 @@ func (a *allowance) acquire(ctx context.Context, account string, bytes int64) er
 	return ctx.Err()
 }
 
-func (a *allowance) release(account string, bytes int64) {
+// tryAcquire is for an allowance at which nobody ever waits.
+func (a *allowance) tryAcquire(account string, amount int64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.free += bytes
-	a.held[account] -= bytes
+	return a.take(account, amount)
+}
+
+func (a *allowance) release(account string, amount int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.free += amount
+	a.held[account] -= amount
 	if a.held[account] == 0 {
 		delete(a.held, account)
 	}
 	a.grant()
 }
 
-func (a *allowance) take(account string, bytes int64) bool {
-	if a.held[account] > holdingRatio*(a.free-bytes) {
+func (a *allowance) take(account string, amount int64) bool {
+	if a.held[account] > holdingRatio*(a.free-amount) {
 		return false
 	}
-	a.free -= bytes
-	a.held[account] += bytes
+	a.free -= amount
+	a.held[account] += amount
 	return true
 }
 
@@ -80,7 +87,7 @@ func (a *allowance) grant() {
 		if slices.Contains(blocked, c.account) {
 			return false
 		}
-		if !a.take(c.account, c.bytes) {
+		if !a.take(c.account, c.amount) {
 			blocked = append(blocked, c.account)
 			return false
 		}

@@ -6,9 +6,11 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"strake/internal/lobby"
 	"strake/internal/socket"
 )
 
@@ -17,9 +19,8 @@ const lingerTimeout = 10 * time.Second
 
 type listener struct {
 	net.Listener
-	tls       *tls.Config
-	strangers *strangers
-	crowd     *crowd
+	tls   *tls.Config
+	crowd *crowd
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -38,9 +39,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if l.tls != nil {
 		c.Conn = tls.Server(inner, l.tls)
 	}
-	l.strangers.makeRoom()
 	l.crowd.admit(c)
-	l.strangers.add(c)
 	return c, nil
 }
 
@@ -48,11 +47,11 @@ type conn struct {
 	net.Conn
 	beneath  net.Conn // Without any TLS.
 	peer     netip.Addr
-	standing standing
+	standing lobby.Place
 	activity activity
-	known    bool        // It has carried a valid signature.
-	exchange *exchange   // While a request is being answered.
-	unread   atomic.Bool // The client may still be sending the request that has been answered.
+	account  atomic.Pointer[string] // That of the last valid signature that it carried, if any.
+	exchange *exchange              // While a request is being answered.
+	unread   atomic.Bool            // The client may still be sending the request that has been answered.
 }
 
 // Close first lets a client finish sending a request that was refused early.
@@ -65,4 +64,19 @@ func (c *conn) Close() error {
 		}
 	}
 	return c.Conn.Close()
+}
+
+// signedFor notes whose connection it is.
+func (c *conn) signedFor(account string) {
+	if c.owner() != account {
+		c.account.Store(new(strings.Clone(account)))
+	}
+}
+
+// owner is the connection's account, or "" for a stranger.
+func (c *conn) owner() string {
+	if account := c.account.Load(); account != nil {
+		return *account
+	}
+	return ""
 }

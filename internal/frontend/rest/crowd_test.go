@@ -40,6 +40,8 @@ func TestEndlessTransfersCannotHoldEveryConnection(t *testing.T) {
 			defer ours.Close()
 			c := &conn{beneath: ours}
 			crowd.admit(c)
+			crowd.strangers.Leave(&c.standing)
+			c.signedFor("acct")
 			c.activity.busy.Store(true)
 			go func() {
 				_, _ = theirs.Read(make([]byte, 1))

@@ -65,7 +65,8 @@ type Request struct {
 	body     io.Reader
 	reserved int64
 
-	accountInHost bool
+	accountInHost       bool
+	hasTurn, turnedAway bool
 }
 
 // NewRequest makes a request without a body that came by no connection, for tests.
@@ -166,3 +167,16 @@ func (r *Request) Renew() context.Context {
 // FreshContext returns a context with a full time limit. Any goroutine may call
 // it, until the response has been sent.
 func (r *Request) FreshContext() context.Context { return r.server.deadlines.at(time.Now()) }
+
+// TakeTurn counts an authenticated request against its account, until its response
+// has been sent. It refuses one that would leave other accounts too few connections.
+func (r *Request) TakeTurn() error {
+	if r.hasTurn || r.parent != nil || r.server == nil {
+		return nil
+	}
+	r.hasTurn = r.server.turns.tryAcquire(r.Account, 1)
+	if r.turnedAway = !r.hasTurn; r.turnedAway {
+		return Fail("ServerBusy", "The account has too many requests under way at this front-end.")
+	}
+	return nil
+}

@@ -49,7 +49,7 @@ type Server struct {
 	deadlines deadlines
 	memory    *allowance
 	crowd     *crowd
-	strangers strangers
+	turns     *allowance // Of requests in hand. See Request.TakeTurn.
 	exchanges sync.Pool
 	counters  map[Kind]*counters
 }
@@ -63,7 +63,7 @@ func NewServer(tls *tls.Config, memoryBytes int64, log *slog.Logger) *Server {
 		instance:  rand.Uint64(),
 		memory:    newAllowance(min(max(memoryBytes/4, minReservedBytes), maxReservedBytes)),
 		crowd:     newCrowd(connections),
-		strangers: strangers{limit: min(connections*3/4, maxStrangers)},
+		turns:     newAllowance(int64(connections)),
 		exchanges: sync.Pool{New: func() any { return new(exchange) }},
 		counters:  map[Kind]*counters{Blob: {}, Queue: {}, Table: {}},
 	}
@@ -104,7 +104,7 @@ func (s *Server) Serve(ctx context.Context, service Service, inner net.Listener)
 		LazyRequestTime:              true,
 	}
 	stopped := make(chan error, 1)
-	go func() { stopped <- server.Serve(listener{inner, s.tls, &s.strangers, s.crowd}) }()
+	go func() { stopped <- server.Serve(listener{inner, s.tls, s.crowd}) }()
 	select {
 	case err := <-stopped:
 		return err
@@ -142,19 +142,23 @@ func (s *Server) serve(service *Service, counters *counters, c *fasthttp.Request
 	r.ID, r.Method = head[:GUIDBytes], head[GUIDBytes:methodEnd]
 
 	conn := c.Conn().(*conn)
-	if !conn.known {
-		s.strangers.remove(conn)
+	if conn.owner() == "" {
+		s.crowd.strangers.Leave(&conn.standing)
 	}
 	s.answer(service, w, r, head[methodEnd:targetEnd], head[targetEnd:])
-	conn.known = conn.known || r.Signed
-	if !conn.known {
-		s.strangers.add(conn)
+	if r.Signed {
+		conn.signedFor(r.Account)
 	}
-	x.upload.discardRest()
-	if x.upload.received != x.upload.length {
-		conn.unread.Store(true)
+	if conn.owner() == "" {
+		s.crowd.strangers.Enter(&conn.standing, conn.beneath)
 	}
-	if s.crowd.waiting.Load() > 0 {
+	if !r.turnedAway { // Waiting for its body would let it keep the connection.
+		x.upload.discardRest()
+		if x.upload.received != x.upload.length {
+			conn.unread.Store(true)
+		}
+	}
+	if r.turnedAway || s.crowd.mustYield(conn) {
 		c.SetConnectionClose()
 	}
 	sent := x.send(c)
@@ -229,7 +233,6 @@ func timedOut(err error) bool {
 func (s *Server) connChanged(c net.Conn, state fasthttp.ConnState) {
 	conn := c.(*conn)
 	if state == fasthttp.StateClosed {
-		s.strangers.remove(conn)
 		s.crowd.remove(conn)
 	}
 	x, finished := conn.exchange, state == fasthttp.StateIdle || state == fasthttp.StateClosed
@@ -242,6 +245,9 @@ func (s *Server) connChanged(c net.Conn, state fasthttp.ConnState) {
 	x.response.Reset()
 	if x.request.reserved > 0 {
 		s.memory.release(x.request.Account, x.request.reserved)
+	}
+	if x.request.hasTurn {
+		s.turns.release(x.request.Account, 1)
 	}
 	if cap(x.response.Body) <= maxPooledBytes {
 		x.upload, x.download = upload{}, download{}

@@ -28,6 +28,10 @@ const (
 	smallRequestBytes   = 64 << 10
 	smallRequestDivisor = 4
 
+	// A tenant that holds less than this part of the memory may overdraw it by that
+	// part, so that one who has taken it all keeps out nobody else.
+	lightTenantDivisor, overdraftDivisor = 16, 4
+
 	keyBuckets, tenantBuckets = 1024, 64
 )
 
@@ -61,7 +65,7 @@ type gate struct {
 	jobs    int
 	bytes   int64
 	keys    [keyBuckets]keyBacklog
-	tenants [tenantBuckets]int
+	tenants [tenantBuckets]struct{ jobs, bytes int }
 }
 
 // keyBacklog is the jobs of one bucket of keys.
@@ -83,11 +87,14 @@ func (g *gate) enter(key []byte, size int, now time.Duration) (pass, error) {
 	defer g.mu.Unlock()
 	// A lone request is let in whatever its size, or it never could be.
 	switch held := g.bytes + int64(size); {
-	case !g.keys[p.key].admits(now) || g.tenants[p.tenant] >= maxTenantJobs:
+	case !g.keys[p.key].admits(now) || g.tenants[p.tenant].jobs >= maxTenantJobs:
 		return pass{}, errThrottled
+	case g.jobs >= maxJobs:
+		return pass{}, errOverloaded
+	case int64(g.tenants[p.tenant].bytes) < g.maxBytes/lightTenantDivisor && held <= g.maxBytes+g.maxBytes/overdraftDivisor:
 	case g.jobs > 0 && size > smallRequestBytes && held > g.maxBytes-g.maxBytes/smallRequestDivisor:
 		return pass{}, errNoRoom
-	case g.jobs >= maxJobs || g.jobs > 0 && held > g.maxBytes:
+	case g.jobs > 0 && held > g.maxBytes:
 		return pass{}, errOverloaded
 	}
 	g.count(p, +1)
@@ -103,7 +110,8 @@ func (g *gate) leave(p pass) {
 func (g *gate) count(p pass, by int) {
 	g.jobs += by
 	g.keys[p.key].jobs += by
-	g.tenants[p.tenant] += by
+	g.tenants[p.tenant].jobs += by
+	g.tenants[p.tenant].bytes += by * p.bytes
 	g.bytes += int64(by * p.bytes)
 }
 

@@ -34,8 +34,9 @@ func TestTheGateShedsOnlyTheHeaviest(t *testing.T) {
 		"one key":       {hotKey, 1, maxKeyJobs, errThrottled, nil},
 		"one tenant":    {noisyTenant, 1, maxTenantJobs, errThrottled, nil},
 		"large uploads": {noisyTenant, 4 << 20, 12, errNoRoom, nil},
+		"small uploads": {noisyTenant, smallRequestBytes, maxBytes / smallRequestBytes, errOverloaded, nil},
 		"everyone":      {manyTenants, 1, maxJobs, errOverloaded, errOverloaded},
-		"their bytes":   {manyTenants, smallRequestBytes, maxBytes / smallRequestBytes, errOverloaded, errOverloaded},
+		"their bytes":   {manyTenants, smallRequestBytes, (maxBytes + maxBytes/overdraftDivisor) / smallRequestBytes, errOverloaded, errOverloaded},
 	} {
 		g := gate{maxBytes: maxBytes}
 		passes, refusal := flood(&g, 2*maxJobs, tc.size, 0, tc.key)
