@@ -61,6 +61,10 @@ func WriteAll(conn net.Conn, buffers net.Buffers) error {
 		_, err := gatherer.writeAll(buffers)
 		return err
 	}
-	_, err := buffers.WriteTo(conn)
-	return err
+	for _, b := range buffers {
+		if _, err := conn.Write(b); err != nil {
+			return err
+		}
+	}
+	return nil
 }

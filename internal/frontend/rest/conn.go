@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"bufio"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -17,18 +18,13 @@ import (
 // lingerTimeout bounds how long a closing connection listens to a client that is still sending.
 const lingerTimeout = 10 * time.Second
 
-type listener struct {
-	net.Listener
-	tls   *tls.Config
-	crowd *crowd
-}
-
-func (l listener) Accept() (net.Conn, error) {
+// accept returns the next connection, once there is room for it.
+func (s *Server) accept(listener net.Listener) (*conn, error) {
 	const pauseAfterError = 50 * time.Millisecond
-	inner, err := l.Listener.Accept()
+	inner, err := listener.Accept()
 	for err != nil && !errors.Is(err, net.ErrClosed) { // Running out of descriptors passes.
 		time.Sleep(pauseAfterError)
-		inner, err = l.Listener.Accept()
+		inner, err = listener.Accept()
 	}
 	if err != nil {
 		return nil, err
@@ -36,34 +32,72 @@ func (l listener) Accept() (net.Conn, error) {
 	peer, _ := netip.ParseAddrPort(inner.RemoteAddr().String()) // Without one, a peer is trusted with nothing.
 	inner = socket.Adopt(inner)
 	c := &conn{Conn: inner, beneath: inner, peer: peer.Addr().Unmap()}
-	if l.tls != nil {
-		c.Conn = tls.Server(inner, l.tls)
+	if s.tls != nil {
+		c.Conn = tls.Server(inner, s.tls)
 	}
-	l.crowd.admit(c)
+	c.in = bufio.NewReaderSize(c, smallBodyBytes)
+	s.crowd.admit(c)
 	return c, nil
 }
 
+// conn is a client's connection.
 type conn struct {
 	net.Conn
-	beneath  net.Conn // Without any TLS.
-	peer     netip.Addr
-	standing lobby.Place
-	activity activity
-	account  atomic.Pointer[string] // That of the last valid signature that it carried, if any.
-	exchange *exchange              // While a request is being answered.
-	unread   atomic.Bool            // The client may still be sending the request that has been answered.
+	beneath    net.Conn // Without any TLS.
+	in         *bufio.Reader
+	peer       netip.Addr
+	standing   lobby.Place
+	activity   activity
+	ending     atomic.Bool            // The server is stopping.
+	account    atomic.Pointer[string] // That of the last valid signature that it carried, if any.
+	unread     bool                   // The client may still be sending the request that has been answered.
+	midRequest bool                   // A request has begun to arrive, and the deadline is still that of an idle connection.
 }
 
-// Close first lets a client finish sending a request that was refused early.
+// await reports whether a request has begun to arrive within patience.
+func (c *conn) await(patience time.Duration) bool {
+	c.activity.busy.Store(false)
+	return !c.ending.Load() && c.SetReadDeadline(time.Now().Add(patience)) == nil && awaitRequest(c.in) == nil
+}
+
+// engage reports whether a request that has arrived may be answered.
+func (c *conn) engage() bool {
+	c.activity.busy.Store(true)
+	return !c.ending.Load()
+}
+
+// dismiss ends the connection now if it is idle, and otherwise after its response.
+// Of it and engage, and of it and await, at least one sees what the other has stored.
+func (c *conn) dismiss() {
+	c.ending.Store(true)
+	if !c.activity.busy.Load() {
+		c.beneath.Close()
+	}
+}
+
+// Read limits the wait for the rest of a request. Most have arrived whole, and never come here.
+func (c *conn) Read(b []byte) (int, error) {
+	if c.midRequest {
+		_ = c.SetReadDeadline(time.Now().Add(maxStall)) // Whatever makes this fail will fail the read.
+	}
+	return c.Conn.Read(b)
+}
+
+func (c *conn) SetReadDeadline(t time.Time) error {
+	c.midRequest = false
+	return c.Conn.SetReadDeadline(t)
+}
+
+// hangUp first lets a client finish sending a request that was refused early.
 // Closing with bytes unread resets the connection, and the client would see that
 // in place of the refusal.
-func (c *conn) Close() error {
-	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok && c.unread.Swap(false) {
+func (c *conn) hangUp() {
+	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok && c.unread {
 		if half.CloseWrite() == nil && c.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
 			_, _ = io.Copy(io.Discard, c.Conn) // However that ends, the connection is closed.
 		}
 	}
-	return c.Conn.Close()
+	c.Close()
 }
 
 // signedFor notes whose connection it is.

@@ -9,11 +9,8 @@ import (
 // maxFields bounds a request's headers, and its parameters, since each lookup walks them.
 const maxFields = 2048
 
-// parse fills in what the request's target and its block of headers say.
-func (r *Request) parse(target, headers string) error {
-	if err := r.parseHeaders(headers); err != nil {
-		return err
-	}
+// parse fills in what the request's target and its Headers say.
+func (r *Request) parse(target string) error {
 	if version, found := r.lookupHeader("x-ms-version"); found {
 		if !ValidVersion(version) {
 			return InvalidHeader("x-ms-version", version)
@@ -55,7 +52,7 @@ func (r *Request) parseHeaders(block string) error {
 			break
 		}
 		name, value, found := strings.Cut(line, ":")
-		if !found || name == "" || name[0] <= ' ' || strings.IndexByte(line, '\r') >= 0 || len(r.Headers) == maxFields {
+		if !found || !isWord(name) || strings.IndexByte(line, '\r') >= 0 || len(r.Headers) == maxFields {
 			return Fail("InvalidInput", "The request's headers are malformed or too many.")
 		}
 		r.Headers = append(r.Headers, Field{name, trimBlanks(value)})

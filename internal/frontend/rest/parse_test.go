@@ -52,7 +52,7 @@ func TestMetadataIsChecked(t *testing.T) {
 		"x-ms-meta-b: " + strings.Repeat("v", 8192): "MetadataTooLarge",
 	} {
 		var r Request
-		if err := r.parse("/acct", headers); err != nil {
+		if err := r.parseHeaders(headers); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := r.Metadata(); CodeOf(err) != want {

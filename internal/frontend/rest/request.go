@@ -1,6 +1,5 @@
 // Package rest is the HTTP that Azure Storage's three services have in common:
-// requests, responses, error documents and the server that carries them. It is
-// the only package that knows which HTTP library is in use.
+// requests, responses, error documents and the server that carries them.
 //
 // Invariants:
 //  1. Paths are never cleaned, and header names keep the case they were sent in.
@@ -72,7 +71,7 @@ type Request struct {
 // NewRequest makes a request without a body that came by no connection, for tests.
 func NewRequest(ctx context.Context, service Kind, method, target string, headers ...Field) (*Request, error) {
 	r := &Request{Service: service, Method: method, Version: LatestVersion, Headers: headers, ctx: ctx, body: bytes.NewReader(nil)}
-	return r, r.parse(target, "")
+	return r, r.parse(target)
 }
 
 // Header returns the first header with that name, in any case, or "".

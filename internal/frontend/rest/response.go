@@ -20,7 +20,7 @@ type Response struct {
 	Body []byte
 
 	headers []header
-	values  []byte // The headers' values, end to end.
+	lines   []byte // The headers, as they are sent.
 
 	whole    []byte
 	recycled []byte
@@ -29,40 +29,54 @@ type Response struct {
 }
 
 type header struct {
-	name string
-	end  int // Of its value in values, where the next one starts.
+	name     string
+	from, to int // Where its value lies in lines.
 }
 
 // SetHeader adds a header, whose name is sent as given. Each is set only once,
 // and Content-Length never.
-func (w *Response) SetHeader(name, value string) { w.add(name, append(w.values, value...)) }
+func (w *Response) SetHeader(name, value string) {
+	w.endLine(name, append(w.beginLine(name), value...))
+}
 
 // SetBytes is like SetHeader. It copies value.
-func (w *Response) SetBytes(name string, value []byte) { w.add(name, append(w.values, value...)) }
+func (w *Response) SetBytes(name string, value []byte) {
+	w.endLine(name, append(w.beginLine(name), value...))
+}
 
 // SetInt adds a header that holds a number.
-func (w *Response) SetInt(name string, n int64) { w.add(name, strconv.AppendInt(w.values, n, 10)) }
+func (w *Response) SetInt(name string, n int64) {
+	w.endLine(name, strconv.AppendInt(w.beginLine(name), n, 10))
+}
 
 // SetBool adds a header that holds true or false.
-func (w *Response) SetBool(name string, b bool) { w.add(name, strconv.AppendBool(w.values, b)) }
+func (w *Response) SetBool(name string, b bool) {
+	w.endLine(name, strconv.AppendBool(w.beginLine(name), b))
+}
 
 // SetTime adds a header that holds an HTTP date.
-func (w *Response) SetTime(name string, t time.Time) { w.add(name, AppendTime(w.values, t)) }
+func (w *Response) SetTime(name string, t time.Time) {
+	w.endLine(name, AppendTime(w.beginLine(name), t))
+}
 
-func (w *Response) add(name string, values []byte) {
+func (w *Response) beginLine(name string) []byte { return append(append(w.lines, name...), ": "...) }
+
+// endLine takes what beginLine returned, with a value after it.
+func (w *Response) endLine(name string, lines []byte) {
+	from := len(w.lines) + len(name) + len(": ")
 	// A value may come from a URL, and must not be able to end its line.
-	for i := len(w.values); i < len(values); i++ {
-		if values[i] == '\r' || values[i] == '\n' {
-			values[i] = ' '
+	for i, value := 0, lines[from:]; i < len(value); i++ {
+		if value[i] == '\r' || value[i] == '\n' {
+			value[i] = ' '
 		}
 	}
-	w.values, w.headers = values, append(w.headers, header{name, len(values)})
+	w.lines, w.headers = append(lines, "\r\n"...), append(w.headers, header{name, from, len(lines)})
 }
 
 // DeleteHeader removes a header, so that it can be set again.
 func (w *Response) DeleteHeader(name string) {
-	old := Response{headers: w.headers, values: w.values}
-	w.headers, w.values = nil, nil
+	old := Response{headers: w.headers, lines: w.lines}
+	w.headers, w.lines = nil, nil
 	for other, value := range old.Headers() {
 		if !strings.EqualFold(other, name) {
 			w.SetBytes(other, value)
@@ -73,12 +87,10 @@ func (w *Response) DeleteHeader(name string) {
 // Headers yields the headers that have been set so far.
 func (w *Response) Headers() iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
-		start := 0
 		for _, h := range w.headers {
-			if !yield(h.name, w.values[start:h.end]) {
+			if !yield(h.name, w.lines[h.from:h.to]) {
 				return
 			}
-			start = h.end
 		}
 	}
 }
@@ -99,11 +111,7 @@ func (w *Response) SetLength(length int64) { w.length = length }
 
 // AppendMessage appends the response as an HTTP message, for a part of a batch.
 func (w *Response) AppendMessage(b []byte) []byte {
-	b = strconv.AppendInt(append(b, "HTTP/1.1 "...), int64(w.status()), 10)
-	b = append(append(append(b, ' '), http.StatusText(w.status())...), "\r\n"...)
-	for name, value := range w.Headers() {
-		b = append(append(append(append(b, name...), ": "...), value...), "\r\n"...)
-	}
+	b = w.appendHead(b)
 	body := w.content()
 	if len(body) > 0 {
 		b = append(strconv.AppendInt(append(b, "Content-Length: "...), int64(len(body)), 10), "\r\n"...)
@@ -117,7 +125,19 @@ func (w *Response) Reset() {
 		w.download.Close()
 	}
 	buffer.Put(w.recycled)
-	*w = Response{Body: w.Body[:0], headers: w.headers[:0], values: w.values[:0]}
+	*w = Response{Body: w.Body[:0], headers: w.headers[:0], lines: w.lines[:0]}
+}
+
+// appendHead appends the status line and the headers that have been set.
+func (w *Response) appendHead(b []byte) []byte {
+	b = strconv.AppendInt(append(b, "HTTP/1.1 "...), int64(w.status()), 10)
+	b = append(append(append(b, ' '), http.StatusText(w.status())...), "\r\n"...)
+	return append(b, w.lines...)
+}
+
+// bodiless reports whether the status is one that HTTP gives neither a body nor a length.
+func (w *Response) bodiless() bool {
+	return w.Status == http.StatusNoContent || w.Status == http.StatusNotModified
 }
 
 func (w *Response) status() int {

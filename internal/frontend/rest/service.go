@@ -27,8 +27,8 @@ type Service struct {
 }
 
 // answer parses a request and fills in its response.
-func (s *Server) answer(service *Service, w *Response, r *Request, target, headers string) {
-	err := r.parse(target, headers)
+func (s *Server) answer(service *Service, w *Response, r *Request, target string) {
+	err := r.parse(target)
 	parsed := err == nil
 	if parsed {
 		err = s.handle(service, w, r)

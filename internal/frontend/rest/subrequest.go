@@ -18,7 +18,10 @@ func (r *Request) Subrequest(message []byte) (*Request, error) {
 		return nil, Fail("InvalidInput", "A part of the batch is not an HTTP request.")
 	}
 	sub := r.child(method)
-	if err := sub.parse(target[:protocol], headers); err != nil {
+	if err := sub.parseHeaders(headers); err != nil {
+		return nil, err
+	}
+	if err := sub.parse(target[:protocol]); err != nil {
 		return nil, err
 	}
 	if sub.Account != r.Account || r.accountInHost {
@@ -39,7 +42,7 @@ func (r *Request) Source(address string) (*Request, error) {
 	source := r.child("GET")
 	source.body = bytes.NewReader(nil)
 	source.Headers = []Field{{"Host", authority(address)}}
-	return source, source.parse(address, "")
+	return source, source.parse(address)
 }
 
 func (r *Request) child(method string) *Request {

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"strake/internal/socket"
 )
 
 const (
@@ -37,12 +39,15 @@ func (p *patience) transfer(setDeadline func(time.Time) error, move func([]byte)
 type upload struct {
 	conn     net.Conn
 	stream   io.Reader
-	length   int64 // -1 if unknown.
+	length   int64 // -1 until the end of a chunked body.
 	received int64
 	patience patience
 }
 
 func (u *upload) Read(b []byte) (n int, err error) {
+	if u.length >= 0 {
+		b = b[:min(int64(len(b)), u.length-u.received)]
+	}
 	switch {
 	case u.received == u.length:
 		return 0, io.EOF
@@ -52,7 +57,10 @@ func (u *upload) Read(b []byte) (n int, err error) {
 		n, err = u.patience.transfer(u.conn.SetReadDeadline, u.stream.Read, b)
 	}
 	u.received += int64(n)
-	if err == nil || err == io.EOF && u.received >= u.length {
+	if err == io.EOF && u.length < 0 {
+		u.length = u.received
+	}
+	if err == nil || u.received == u.length {
 		return n, err
 	}
 	if timedOut(err) {
@@ -61,8 +69,13 @@ func (u *upload) Read(b []byte) (n int, err error) {
 	return n, Fail("InvalidInput", "The request's body ended early or was malformed.")
 }
 
+func timedOut(err error) bool {
+	var timeout interface{ Timeout() bool }
+	return errors.As(err, &timeout) && timeout.Timeout()
+}
+
 // discardRest reads what the handler left, so that the connection can be used
-// again. If that is too much, it is left to conn.Close.
+// again. If that is too much, it is left to conn.hangUp.
 func (u *upload) discardRest() {
 	const maxDiscardedBytes = 32 << 20
 	if u.received != u.length && u.length-u.received <= maxDiscardedBytes {
@@ -76,31 +89,46 @@ type Download interface {
 	io.Closer
 }
 
-// download sends a Download at the pace that a client is held to.
+var errWrongLength = errors.New("a download is not of the length that was promised")
+
+// download sends a long response at the pace that a client is held to.
 type download struct {
 	conn     net.Conn
-	source   Download
-	out      io.Writer
+	head     []byte // It goes with the start of the body.
+	left     int64
 	patience patience
+	pieces   [2][]byte
 }
 
-// Read is never called, since the HTTP library prefers WriteTo.
-func (d *download) Read([]byte) (int, error) { return 0, errors.ErrUnsupported }
-
-// SupportsBodyWriteTo tells the HTTP library to use WriteTo.
-func (d *download) SupportsBodyWriteTo() bool { return true }
-
-func (d *download) WriteTo(out io.Writer) (int64, error) {
-	d.out = out
-	return d.source.WriteTo(d)
+func (d *download) send(w *Response) (err error) {
+	if w.download != nil {
+		_, err = w.download.WriteTo(d)
+	} else {
+		_, err = d.Write(w.content())
+	}
+	if err == nil && d.left > 0 {
+		return errWrongLength
+	}
+	return err
 }
 
 func (d *download) Write(b []byte) (written int, err error) {
 	const stepBytes = 1 << 20
+	if d.left -= int64(len(b)); d.left < 0 {
+		return 0, errWrongLength
+	}
 	for written < len(b) && err == nil {
 		var n int
-		n, err = d.patience.transfer(d.conn.SetWriteDeadline, d.out.Write, b[written:min(len(b), written+stepBytes)])
+		n, err = d.patience.transfer(d.conn.SetWriteDeadline, d.step, b[written:min(len(b), written+stepBytes)])
 		written += n
 	}
 	return written, err
+}
+
+func (d *download) step(b []byte) (int, error) {
+	d.pieces, d.head = [2][]byte{d.head, b}, nil
+	if err := socket.WriteAll(d.conn, d.pieces[:]); err != nil {
+		return 0, err
+	}
+	return len(b), nil
 }

@@ -1,0 +1,146 @@
+package rest
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"net/http/httputil"
+	"strconv"
+	"strings"
+)
+
+// This file finds where one HTTP/1.1 request ends and the next begins. It is
+// strict, so that it cannot disagree about that with a proxy in front of it.
+
+// maxHeadBytes bounds a request's line and headers, and its trailers.
+const maxHeadBytes = 32 << 10
+
+var (
+	errMalformed   = Fail("InvalidInput", "The request is not well-formed HTTP.")
+	errHeadTooLong = Fail("InvalidInput", "The request's URL and headers are too long.")
+)
+
+// appendLines reads up to and including an empty line, and appends it all to dst.
+func appendLines(dst []byte, in *bufio.Reader) ([]byte, error) {
+	limit := len(dst) + maxHeadBytes
+	for lineStart := len(dst); ; {
+		part, err := in.ReadSlice('\n')
+		if dst = append(dst, part...); len(dst) > limit {
+			return dst, errHeadTooLong
+		}
+		switch line := dst[lineStart:]; {
+		case err == bufio.ErrBufferFull:
+		case err != nil:
+			return dst, err
+		case len(line) == 1 || len(line) == 2 && line[0] == '\r':
+			return dst, nil
+		default:
+			lineStart = len(dst)
+		}
+	}
+}
+
+// awaitRequest returns once a request has begun to arrive. Some clients follow a body with an empty line.
+func awaitRequest(in *bufio.Reader) error {
+	const maxBlankBytes = 4
+	for range maxBlankBytes {
+		next, err := in.Peek(1)
+		if err != nil || !bytes.ContainsAny(next, "\r\n") {
+			return err
+		}
+		_, _ = in.Discard(1) // It has just been seen.
+	}
+	return nil
+}
+
+// requestLine is the first line of a request.
+type requestLine struct {
+	method, target string
+	old            bool // HTTP/1.0.
+}
+
+// cutRequestLine divides a request's head into its first line and its headers.
+func cutRequestLine(head string) (line requestLine, headers string, err error) {
+	first, headers, _ := strings.Cut(head, "\n")
+	line.method, first, _ = strings.Cut(strings.TrimSuffix(first, "\r"), " ")
+	line.target, first, _ = strings.Cut(first, " ")
+	line.old = first == "HTTP/1.0"
+	if !isWord(line.method) || !isWord(line.target) || !line.old && first != "HTTP/1.1" || strings.IndexByte(headers, 0) >= 0 {
+		return requestLine{}, "", errMalformed
+	}
+	return line, headers, nil
+}
+
+// isWord reports whether text is not empty, and has no blanks or control characters.
+func isWord(text string) bool {
+	for i := range len(text) {
+		if text[i] <= ' ' || text[i] == 0x7f {
+			return false
+		}
+	}
+	return text != ""
+}
+
+// framing is what a request's headers say about its body and its connection.
+type framing struct {
+	length        int64 // -1 if the body is chunked.
+	awaitsConsent bool  // The client sends no body until it has had a 100 Continue.
+	last          bool  // The connection ends with the response.
+}
+
+func frame(line requestLine, headers []Field) (f framing, err error) {
+	var hosts, lengths int
+	for _, h := range headers {
+		switch {
+		case sameName(h.Name, "Host"):
+			hosts++
+		case sameName(h.Name, "Content-Length"):
+			length, err := strconv.ParseUint(h.Value, 10, 63)
+			if err != nil {
+				return framing{}, errMalformed
+			}
+			f.length, lengths = int64(length), lengths+1
+		case sameName(h.Name, "Transfer-Encoding"):
+			if line.old || !strings.EqualFold(h.Value, "chunked") {
+				return framing{}, errMalformed
+			}
+			f.length, lengths = -1, lengths+1
+		case sameName(h.Name, "Expect"):
+			f.awaitsConsent = !line.old && strings.EqualFold(h.Value, "100-continue")
+		case sameName(h.Name, "Connection"):
+			for option := range strings.SplitSeq(h.Value, ",") {
+				f.last = f.last || strings.EqualFold(trimBlanks(option), "close")
+			}
+		}
+	}
+	if lengths > 1 || hosts > 1 || hosts == 0 && !line.old {
+		return framing{}, errMalformed
+	}
+	f.last = f.last || line.old
+	return f, nil
+}
+
+// chunkedBody ends in io.EOF once it has passed over the trailers too.
+type chunkedBody struct {
+	in     *bufio.Reader
+	chunks io.Reader
+}
+
+func newChunkedBody(in *bufio.Reader) chunkedBody {
+	return chunkedBody{in, httputil.NewChunkedReader(in)}
+}
+
+func (c chunkedBody) Read(b []byte) (int, error) {
+	n, err := c.chunks.Read(b)
+	if err != io.EOF {
+		return n, err
+	}
+	switch _, err := appendLines(nil, c.in); err {
+	case nil:
+		return n, io.EOF
+	case io.EOF:
+		return n, io.ErrUnexpectedEOF
+	default:
+		return n, err
+	}
+}
