@@ -26,6 +26,14 @@ groups:
           summary: "Too few replicas answer to tell where an extent ends."
           runbook: docs/operations.md#seal-waiting
 
+      - alert: StrakeWritesForgotten
+        expr: max(strake_cluster_problem{cause="writes-forgotten"}) == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The coordinators were recovered from metadata that may have been behind."
+          runbook: docs/operations.md#writes-forgotten
+
       - alert: StrakeTooFewRacks
         expr: max(strake_cluster_problem{cause="too-few-racks"}) == 1
         for: 1m

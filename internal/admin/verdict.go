@@ -58,6 +58,7 @@ var checks = []struct {
 	{"cluster-full", Critical, clusterFull},
 	{"seal-waiting", Critical, sealsWaiting},
 	{"ranges-unserved", Critical, rangesUnserved},
+	{"writes-forgotten", Degraded, writesForgotten},
 	{"disk-failed", Degraded, disksFailed},
 	{"nodes-down", Degraded, nodesDown},
 	{"coordinators-down", Degraded, coordinatorsDown},
@@ -106,7 +107,16 @@ func sealsWaiting(s *Status) string {
 		return ""
 	}
 	return count(s.Extents.Unsealable, "open extent", "open extents") +
-		" cannot be sealed until another replica returns with its disk; a range that has one cannot change owners."
+		" cannot be sealed until another replica returns with its disk; a range that has one cannot change owners." +
+		" If those disks are gone for good, see strake extent force-seal --help."
+}
+
+func writesForgotten(s *Status) string {
+	if s.Streams.Forgotten == 0 {
+		return ""
+	}
+	return "The coordinators were recovered, and have no record of " + count(s.Streams.Forgotten, "replica", "replicas") +
+		": ranges may have lost their latest writes. See strake extent drop-forgotten --help."
 }
 
 func tooFewRacks(s *Status) string {

@@ -11,15 +11,17 @@ import (
 	"github.com/spf13/cobra"
 
 	"strake/internal/admin"
+	"strake/internal/node"
 	"strake/internal/object/account"
 )
 
 func accountCommand() *cobra.Command {
-	return group("account", "Manage the storage accounts and their keys",
-		onAccounts("list", "List the accounts", listAccounts),
+	return group("account", "Manage the storage accounts, their keys and their quotas",
+		onAccounts("list", "List the accounts, with their sizes and quotas", listAccounts),
 		onAccounts("create NAME", "Make an account, and print its keys", createAccount),
 		onAccounts("keys NAME", "Print an account's keys and connection strings", showKeys),
 		onAccounts("rotate NAME key1|key2", "Replace one key, which stops working within 30 s; the other stays good", rotateKey),
+		onAccounts("quota NAME SIZE|default", "Limit what an account may hold; by default, to nine times the cluster's free space", setQuota),
 		onAccounts("delete NAME", "Remove an account that holds no containers, tables or queues", deleteAccount),
 	)
 }
@@ -28,6 +30,7 @@ func accountCommand() *cobra.Command {
 type accounts struct {
 	account.Registry
 	cluster *admin.Cluster
+	scales  account.Scales
 }
 
 func onAccounts(use, short string, act func(*cobra.Command, accounts, []string) error) *cobra.Command {
@@ -42,7 +45,7 @@ func onAccounts(use, short string, act func(*cobra.Command, accounts, []string) 
 		defer cancel()
 		configured := []account.Account{{Name: client.Cluster.Account, Keys: [][]byte{first, second}}}
 		registry := account.Registry{Executor: client.Executor(ctx), Configured: configured, Random: rand.Reader}
-		return act(cmd, accounts{registry, client.Cluster}, args)
+		return act(cmd, accounts{registry, client.Cluster, account.Scales{Endpoint: client.Endpoint, Leader: client.Leader}}, args)
 	})
 }
 
@@ -51,11 +54,57 @@ func listAccounts(cmd *cobra.Command, a accounts, _ []string) error {
 	if err != nil {
 		return err
 	}
-	names := make([]string, len(all))
-	for i := range all {
-		names[i] = all[i].Name
+	weights, complete, err := a.scales.Weigh(cmd.Context())
+	if err != nil {
+		return err
 	}
-	return report(cmd, map[string][]string{"accounts": names}, "%s", strings.Join(names, "\n"))
+	names, usage := make([]string, len(all)), map[string]accountUsage{}
+	for i, found := range all {
+		u := accountUsage{Quota: found.Quota, Full: found.Full}
+		if complete {
+			u.Bytes = new(weights[found.Name])
+		}
+		names[i], usage[found.Name] = found.Name, u
+	}
+	return show(cmd, map[string]any{"accounts": names, "usage": usage}, func(w io.Writer) {
+		fmt.Fprintln(w, "ACCOUNT\tHOLDS\tQUOTA\tWRITES")
+		for _, name := range names {
+			fmt.Fprintf(w, "%s\t%s\n", name, usage[name])
+		}
+	})
+}
+
+type accountUsage struct {
+	Bytes *int64 `json:"bytes"` // Nil while a range is changing hands.
+	Quota int64  `json:"quota,omitempty"`
+	Full  bool   `json:"full"`
+}
+
+func (u accountUsage) String() string {
+	holds, quota, writes := "not known yet", "default", "allowed"
+	if u.Bytes != nil {
+		holds = size(*u.Bytes)
+	}
+	if u.Quota > 0 {
+		quota = size(u.Quota)
+	}
+	if u.Full {
+		writes = "refused"
+	}
+	return holds + "\t" + quota + "\t" + writes
+}
+
+func setQuota(cmd *cobra.Command, a accounts, args []string) error {
+	var quota node.Bytes
+	if args[1] != "default" && (quota.Set(args[1]) != nil || quota == 0) {
+		return fmt.Errorf("%q is neither default nor a size above zero, such as 500GiB", args[1])
+	}
+	changed, err := a.SetQuota(cmd.Context(), args[0], int64(quota))
+	if err != nil {
+		return err
+	}
+	return report(cmd, map[string]any{"account": changed.Name, "quota": changed.Quota},
+		"The quota of %s is now %s. That takes some seconds to have its effect.", changed.Name, args[1])
 }
 
 func createAccount(cmd *cobra.Command, a accounts, args []string) error {

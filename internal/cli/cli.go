@@ -33,7 +33,8 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	root.PersistentFlags().Bool("json", false, "print JSON in place of tables")
 	root.AddCommand(
 		upCommand(), demoCommand(), initCommand(), nodeCommand(), statusCommand(), locateCommand(), verifyCommand(),
-		rangeCommand(), balancerCommand(), accountCommand(), coordinatorCommand(), benchCommand(), chaosCommand(), versionCommand(),
+		rangeCommand(), balancerCommand(), accountCommand(), coordinatorCommand(), extentCommand(),
+		benchCommand(), chaosCommand(), versionCommand(),
 	)
 	root.SetArgs(args)
 	root.SetOut(stdout)

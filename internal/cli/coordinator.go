@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 
@@ -85,15 +84,11 @@ committed change. Bring the others back if you can. If you cannot, start a major
 disks where need be, and run this.
 
 If one of those that answer was up to date when the cluster stopped, nothing is lost. If none was,
-the cluster goes back to the metadata of the best of them: extents made since are deleted, and
-ranges written since may lose those writes or fail to open. Either way epochs and IDs jump, so
-that none is used twice.`,
+the cluster goes back to the metadata of the best of them, and ranges written since may lose those
+writes or fail to open. Extents made since are kept, and strake status then says writes-forgotten.
+Either way epochs and IDs jump, so that none is used twice.`,
 	}
-	accepted := cmd.Flags().Bool("accept-data-loss", false, "confirm that you have read the above")
-	return onCluster(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-		if !*accepted {
-			return errors.New("this may lose data: read --help, and then give --accept-data-loss")
-		}
+	return onCluster(cmd, dangerous(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		var waiting []coordinator.Seat
 		recovery := uint64(1)
 		for _, c := range client.Coordinators(cmd.Context()) {
@@ -115,6 +110,6 @@ that none is used twice.`,
 		if err := client.AwaitLeader(cmd.Context()); err != nil {
 			return err
 		}
-		return report(cmd, map[string]uint64{"recovery": recovery}, "The coordinators have a leader again. Check the data with strake verify.")
-	})
+		return report(cmd, map[string]uint64{"recovery": recovery}, "The coordinators have a leader again. Once every node is up, strake status says whether writes were forgotten.")
+	}))
 }

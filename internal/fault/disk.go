@@ -80,6 +80,8 @@ func (f files) SyncDir(dir string) error {
 func (f files) FreeBytes() (int64, error) {
 	if state := f.injector.current.Load(); state.DiskFull || state.LowOnSpace {
 		return 0, nil
+	} else if state.FreeBytes > 0 {
+		return state.FreeBytes, nil
 	}
 	return f.FS.FreeBytes()
 }

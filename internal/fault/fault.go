@@ -34,6 +34,7 @@ type State struct {
 	SyncFails  bool          `json:"sync_fails,omitempty"`
 	LowOnSpace bool          `json:"low_on_space,omitempty"` // The disk reports no room, but takes writes.
 	DiskFull   bool          `json:"disk_full,omitempty"`    // It takes none.
+	FreeBytes  int64         `json:"free_bytes,omitempty"`   // If not zero, what it reports as free.
 }
 
 // Link is what is wrong between a node and one other. As with TCP, bytes that

@@ -58,8 +58,9 @@ type Frontend struct {
 
 // New makes a front-end.
 func New(config Config) *Frontend {
-	config.Executor = readsNeverApply{config.Executor}
-	f := &Frontend{config: config, server: rest.NewServer(config.TLS, config.MemoryBytes, config.Log), catalogs: map[rest.Kind]*catalog.Catalog{
+	f := new(Frontend)
+	config.Executor = withinQuota{readsNeverApply{config.Executor}, f}
+	*f = Frontend{config: config, server: rest.NewServer(config.TLS, config.MemoryBytes, config.Log), catalogs: map[rest.Kind]*catalog.Catalog{
 		rest.Blob:  catalog.New(catalog.Containers, config.Executor),
 		rest.Table: catalog.New(catalog.Tables, config.Executor),
 	}}

@@ -11,6 +11,7 @@ import (
 	"strake/internal/admin/dashboard"
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/etcd"
+	"strake/internal/object/account"
 	rangemanager "strake/internal/partition/manager"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -51,6 +52,7 @@ func (p *process) addCoordinator() error {
 		}
 		recorder.Start(term, rangeManager.Status)
 		go p.watchSilence(term.Context(), member)
+		go p.watchQuotas(term.Context())
 		return nil
 	}
 	member, err := etcd.New(config)
@@ -60,6 +62,12 @@ func (p *process) addCoordinator() error {
 	p.sources.Coordinator, p.sources.Cluster = member.Condition, recorder.Status
 	p.parts = append(p.parts, part{"coordinator", member.Run, func() string { return member.Condition().Waiting }})
 	return nil
+}
+
+func (p *process) watchQuotas(term context.Context) {
+	account.Warden{
+		Scales: account.Scales{Endpoint: p.endpoint, Leader: p.leader}, Executor: p.adminClient().Executor(term), Log: p.log.With("role", "warden"),
+	}.Run(term)
 }
 
 // watchSilence deals with the two reasons for a node's silence that lie on our side.

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"strake/internal/coordinator"
+	"strake/internal/partition/keys"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wire"
@@ -76,6 +77,9 @@ var (
 	// Describe says which nodes hold the open extent of a range's log.
 	Describe = rpc.Procedure[Claim, Description]{ID: 0x0414, Name: "range.describe"}
 
+	// Weigh says whose data a range holds. It fails for some seconds after the range opens.
+	Weigh = rpc.Procedure[Claim, Weights]{ID: 0x041a, Name: "range.weigh"}
+
 	// Collect runs a range's compaction and garbage collection now.
 	Collect = rpc.Procedure[Claim, rpc.None]{ID: 0x0415, Name: "range.collect"}
 )
@@ -95,3 +99,9 @@ type Order struct {
 
 // Description answers Describe.
 type Description struct{ LogReplicas []string }
+
+// Weights are estimates of the bytes that each tenant holds.
+type Weights map[string]int64
+
+// Add counts bytes for the tenant of key.
+func (w Weights) Add(key []byte, bytes int64) { w[string(keys.Tenant(key))] += bytes }

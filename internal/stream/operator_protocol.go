@@ -32,6 +32,13 @@ var (
 
 	// OpenLogs lists the open Log extents that a set writes, oldest first.
 	OpenLogs = rpc.Procedure[SetID, []Extent]{ID: 0x0325, Name: "streams.open-logs"}
+
+	// ForceSeals seals each extent that is Unsealable at its longest replica that
+	// answers, which may lack acknowledged bytes. It returns how many it has forced.
+	ForceSeals = rpc.Procedure[rpc.None, int64]{ID: 0x0328, Name: "streams.force-seals"}
+
+	// DropForgotten deletes the Forgotten replicas of the nodes that are up, and counts them.
+	DropForgotten = rpc.Procedure[rpc.None, int64]{ID: 0x0329, Name: "streams.drop-forgotten"}
 )
 
 // Selection names one node, or else every node of one rack.
@@ -59,6 +66,12 @@ type ClusterStatus struct {
 	Inspected int64   // Replicas that Verify has read in this term.
 	Full      bool    // As in Space.
 	Events    []Event // The latest of this term, oldest first.
+
+	// Forgotten counts the replicas that a forced recovery of the coordinators left without a record.
+	Forgotten int64
+
+	RoomBytes int64 // How much more could be stored, counting one copy.
+	RoomKnown bool  // Three racks have reported.
 }
 
 // NodeStatus describes one extent node.

@@ -82,6 +82,9 @@ func (a *Authorizer) Now() time.Time {
 // Accounts returns the names of the accounts, as last seen.
 func (a *Authorizer) Accounts() []string { return a.directory.current.Load().names }
 
+// Full returns the accounts that hold more than they may, as last seen. The map is read-only.
+func (a *Authorizer) Full() map[string]bool { return a.directory.current.Load().full }
+
 // Knows reports whether an account exists, as last seen.
 func (a *Authorizer) Knows(account string) bool {
 	return a.directory.current.Load().accounts[account] != nil

@@ -42,6 +42,7 @@ type view struct {
 	snapshot account.Snapshot
 	accounts map[string]*keyring
 	names    []string
+	full     map[string]bool
 }
 
 type keyring struct {
@@ -82,15 +83,18 @@ func (d *directory) load(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
 	old := d.current.Load()
-	fresh := &view{asked: time.Now(), replaced: make(chan struct{}), accounts: old.accounts, names: old.names}
+	fresh := &view{asked: time.Now(), replaced: make(chan struct{}), accounts: old.accounts, names: old.names, full: old.full}
 	var err error
 	if fresh.snapshot, err = account.Load(ctx, d.executor, old.snapshot); err != nil {
 		return err
 	}
 	if old.accounts == nil || fresh.snapshot.Version != old.snapshot.Version {
-		fresh.accounts, fresh.names = map[string]*keyring{}, nil
+		fresh.accounts, fresh.names, fresh.full = map[string]*keyring{}, nil, map[string]bool{}
 		for _, a := range fresh.snapshot.Accounts(d.configured) {
 			fresh.accounts[a.Name], fresh.names = newKeyring(a), append(fresh.names, a.Name)
+			if a.Full {
+				fresh.full[a.Name] = true
+			}
 		}
 	}
 	d.current.Store(fresh)

@@ -37,6 +37,7 @@ var commonCodes = Codes{
 	"AuthorizationResourceTypeMismatch": {403, "This request is not authorized to perform this operation using this resource type."},
 	"AuthorizationServiceMismatch":      {403, "This request is not authorized to perform this operation using this service."},
 	"AuthorizationSourceIPMismatch":     {403, "This request is not authorized to perform this operation using this source IP."},
+	"InsufficientAccountPermissions":    {403, "Write operations are not allowed."},
 	"CorsPreflightFailure":              {403, "CORS not enabled or no matching rule found for this request."},
 
 	"ResourceNotFound":           {404, "The specified resource does not exist."},

@@ -1,4 +1,4 @@
-// Package account keeps the storage accounts and their keys.
+// Package account keeps the storage accounts, their keys and their quotas.
 //
 // An account comes from the nodes' configuration, or from a row under one
 // partition key of its own. A row may also replace a configured account's keys.
@@ -27,6 +27,8 @@ type Account struct {
 	Name         string
 	Keys         [][]byte // Up to KeyCount. An empty one is not in use.
 	LoopbackOnly bool
+	Quota        int64 // In bytes; 0 for the default, which follows the cluster's free space.
+	Full         bool  // It holds more than it may, and may add nothing.
 }
 
 const developmentKey = "Eby8vdM02xNOcqFlqUwJPLlmEtlCDXJ1OUzFT50uSRZ6IFsuFq2UVErCz4I6tq/K1SZFPTOtr/KBHBeksoGMGw=="
@@ -51,8 +53,10 @@ func CheckName(name string) error {
 type record struct {
 	Name    string
 	Keys    [KeyCount][]byte
-	Amends  bool  // It only replaces some keys of a configured account.
+	Amends  bool  // It only adds to a configured account, and replaces some of its keys.
 	Deleted int64 // When, in Unix seconds of the cluster's time; or 0.
+	Quota   int64
+	Full    bool
 }
 
 // Snapshot is all the rows at one instant.
@@ -69,6 +73,7 @@ func (s Snapshot) Accounts(configured []Account) []Account {
 		keys := make([][]byte, KeyCount)
 		copy(keys, a.Keys)
 		if r, found := s.find(a.Name); found && r.Amends {
+			a.Quota, a.Full = r.Quota, r.Full
 			for slot, key := range r.Keys {
 				if len(key) > 0 {
 					keys[slot] = key
@@ -76,11 +81,12 @@ func (s Snapshot) Accounts(configured []Account) []Account {
 			}
 		}
 		wellKnown := func(key []byte) bool { return bytes.Equal(key, Development().Keys[0]) }
-		accounts = append(accounts, Account{a.Name, keys, a.LoopbackOnly || slices.ContainsFunc(keys, wellKnown)})
+		a.Keys, a.LoopbackOnly = keys, a.LoopbackOnly || slices.ContainsFunc(keys, wellKnown)
+		accounts = append(accounts, a)
 	}
 	for _, r := range s.records {
 		if !r.Amends && r.Deleted == 0 && !includes(configured, r.Name) {
-			accounts = append(accounts, Account{Name: r.Name, Keys: r.Keys[:]})
+			accounts = append(accounts, Account{Name: r.Name, Keys: r.Keys[:], Quota: r.Quota, Full: r.Full})
 		}
 	}
 	slices.SortFunc(accounts, func(a, b Account) int { return strings.Compare(a.Name, b.Name) })

@@ -65,6 +65,19 @@ func (g Registry) Rotate(ctx context.Context, name string, slot int) (Account, e
 	if slot < 0 || slot >= KeyCount {
 		return Account{}, fmt.Errorf("an account has only %d keys", KeyCount)
 	}
+	return g.amend(ctx, name, func(r *record) error { return g.renew(r, slot) })
+}
+
+// SetQuota limits the bytes that an account may hold. With 0 it has the default again.
+func (g Registry) SetQuota(ctx context.Context, name string, bytes int64) (Account, error) {
+	return g.amend(ctx, name, func(r *record) error {
+		r.Quota = bytes
+		return nil
+	})
+}
+
+// amend changes the row of an account that exists.
+func (g Registry) amend(ctx context.Context, name string, edit func(*record) error) (Account, error) {
 	return g.change(ctx, name, func(s Snapshot) (record, error) {
 		if !includes(s.Accounts(g.Configured), name) {
 			return record{}, fmt.Errorf("there is no account %s", name)
@@ -73,7 +86,7 @@ func (g Registry) Rotate(ctx context.Context, name string, slot int) (Account, e
 		if includes(g.Configured, name) && !r.Amends {
 			r = record{Name: name, Amends: true}
 		}
-		err := g.renew(&r, slot)
+		err := edit(&r)
 		return r, err
 	})
 }

@@ -26,7 +26,7 @@ var (
 		e.Deleting = true
 		return nil, nil
 	})
-	setAccess = EntryCommand(0x17, "catalog.set-access", partition.Writes, func(tx partition.Tx, e *Entry, args []byte) ([]byte, error) {
+	setAccess = EntryCommand(0x17, "catalog.set-access", partition.Deletes, func(tx partition.Tx, e *Entry, args []byte) ([]byte, error) {
 		r := wire.NewReader(args)
 		e.Access, e.Modified = access.Read(&r), tx.Now()
 		return nil, r.Err()

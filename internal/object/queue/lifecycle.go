@@ -14,7 +14,7 @@ var (
 	list        = &partition.Command{Op: 0x31, Name: "queue.list", Effect: partition.Reads, Bulk: true, Run: runList}
 	describe    = command(0x32, "queue.describe", partition.Reads, runDescribe)
 	setMetadata = command(0x33, "queue.set-metadata", partition.Writes, runSetMetadata)
-	setAccess   = command(0x34, "queue.set-access", partition.Writes, runSetAccess)
+	setAccess   = command(0x34, "queue.set-access", partition.Deletes, runSetAccess)
 	drop        = command(0x35, "queue.delete", partition.Deletes, runDrop)
 	empty       = command(0x36, "queue.clear", partition.Deletes, runEmpty)
 )

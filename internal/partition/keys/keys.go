@@ -67,6 +67,12 @@ func Boundary(key []byte) []byte {
 	return boundary
 }
 
+// Tenant returns the part of a key before its first slash.
+func Tenant(key []byte) []byte {
+	tenant, _, _ := bytes.Cut(key, []byte{'/'})
+	return tenant
+}
+
 // AfterPartition returns the least position past all rows of key's partition.
 func AfterPartition(key []byte) []byte { return append(Boundary(key), separator+1) }
 

@@ -75,30 +75,36 @@ func (s *Snapshot) middleByBytes(strideBytes int64) ([]byte, error) {
 	return nil, err
 }
 
-// sampleKeys returns one key for each strideBytes of the memtables and tables, reading only indexes.
+// sampleKeys returns one key for each strideBytes of the memtables and tables.
 func (s *Snapshot) sampleKeys(strideBytes int64) (samples [][]byte, err error) {
 	var passedBytes int64
-	pass := func(key []byte, size int64) {
+	err = s.EachWeight(func(key []byte, size int64) {
 		for passedBytes += size; passedBytes >= strideBytes; passedBytes -= strideBytes {
 			samples = append(samples, bytes.Clone(key))
 		}
-	}
+	})
+	return samples, err
+}
+
+// EachWeight passes the size of each row of the memtables, and of each block of the
+// tables with one of its keys. It reads only indexes, and counts garbage too.
+func (s *Snapshot) EachWeight(pass func(key []byte, size int64)) error {
 	var m merger
 	var pace pacer
 	m.addBuffers(s.view.buffers, s.seq, false)
 	for m.seek(nil); m.valid(); m.next() {
 		pass(m.key(), int64(len(m.key())+len(m.value())))
 		if err := pace.step(s.ctx, 0); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	for _, r := range s.view.runs {
 		for _, w := range r.windows {
 			if err := w.table.EachBlock(s.ctx, w.Interval, pass); err != nil {
-				return nil, err
+				return err
 			}
 			runtime.Gosched()
 		}
 	}
-	return samples, nil
+	return nil
 }

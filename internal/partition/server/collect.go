@@ -72,6 +72,7 @@ func (r *Range) findAndReclaim(ctx context.Context) (scanned usage, emptied bool
 	if err != nil {
 		return found.scanned, false, err
 	}
+	r.blobWeights.Store(&found.weights)
 	emptied, err = r.reclaim(ctx, extents, found.liveBytes)
 	return found.scanned, emptied, err
 }

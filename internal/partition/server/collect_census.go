@@ -17,6 +17,7 @@ const expiriesInFlight = 64
 // census is what one scan of a range found.
 type census struct {
 	liveBytes map[stream.ExtentID]int64
+	weights   partition.Weights // The same bytes, by tenant.
 	scanned   usage
 }
 
@@ -30,11 +31,11 @@ func (r *Range) takeCensus(ctx context.Context, hasBlobs bool) (census, error) {
 	snapshot := r.tree.Latest(ctx)
 	r.mu.Unlock()
 	defer snapshot.Release()
+	found := census{liveBytes: map[stream.ExtentID]int64{}, weights: partition.Weights{}}
 	if !hasBlobs && !expired {
-		return census{}, nil
+		return found, nil
 	}
 
-	found := census{liveBytes: map[stream.ExtentID]int64{}}
 	var nextExpiry ticks
 	var expiries errgroup.Group
 	expiries.SetLimit(expiriesInFlight)
@@ -43,6 +44,7 @@ func (r *Range) takeCensus(ctx context.Context, hasBlobs bool) (census, error) {
 		found.scanned.bytes += len(key) + len(row.Value)
 		for _, span := range row.Spans {
 			found.liveBytes[span.Extent] += stream.StoredBytes(span.Length)
+			found.weights.Add(key, stream.StoredBytes(span.Length))
 		}
 		if expiry := ticksOf(row.ExpiresAt); expiry == 0 || expiry > now {
 			nextExpiry = earliest(nextExpiry, expiry)

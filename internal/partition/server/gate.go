@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"sync"
 	"time"
 
@@ -44,14 +43,12 @@ var (
 )
 
 // flow is who a request is from: a bucket of partition keys, and one of tenants.
-// A tenant is the part of a key before its first slash.
 type flow struct{ key, tenant uint16 }
 
 func flowOf(key []byte) flow {
-	tenant, _, _ := bytes.Cut(key, []byte{'/'})
 	return flow{
 		key:    uint16(xxhash.Sum64(keys.Boundary(key)) % keyBuckets),
-		tenant: uint16(xxhash.Sum64(tenant) % tenantBuckets),
+		tenant: uint16(xxhash.Sum64(keys.Tenant(key)) % tenantBuckets),
 	}
 }
 

@@ -17,6 +17,7 @@ func (s *Server) serveOrders(endpoint *rpc.Endpoint) {
 	partition.Release.Serve(endpoint, obey(s, (*Range).release))
 	partition.Middle.Serve(endpoint, obey(s, (*Range).middle))
 	partition.Describe.Serve(endpoint, consult(s, (*Range).describe))
+	partition.Weigh.Serve(endpoint, consult(s, (*Range).weigh))
 	partition.Collect.Serve(endpoint, consult(s, (*Range).collectNow))
 }
 

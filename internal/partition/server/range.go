@@ -37,12 +37,13 @@ type Range struct {
 	tables *tableStore
 	tree   *lsm.Tree
 
-	latches   latches
-	load      loadMeter
-	clock     atomic.Uint64 // Ticks. No write so far has a later time.
-	floors    atomic.Pointer[floors]
-	blobBytes atomic.Int64
-	upkeep    upkeep
+	latches     latches
+	load        loadMeter
+	clock       atomic.Uint64 // Ticks. No write so far has a later time.
+	floors      atomic.Pointer[floors]
+	blobBytes   atomic.Int64
+	blobWeights atomic.Pointer[partition.Weights] // Nil before the first census.
+	upkeep      upkeep
 
 	// mu orders writes: the log and the memtable get them in the same order.
 	mu        sync.Mutex

@@ -61,6 +61,7 @@ type Server struct {
 	cache    *lsm.Cache
 	workers  workers
 	gate     gate
+	scans    scanSlots
 	counters counters
 	joined   atomic.Bool
 	cutOff   atomic.Bool // From the other storage nodes.
@@ -81,7 +82,7 @@ func New(config Config) *Server {
 	s := &Server{
 		config: config, boot: rand.Uint64(), budget: divide(config.MemoryBytes), clock: newClusterClock(config.WallClock),
 		flushing: wait.NewSlots(maxFlushes), compacting: wait.NewSlots(maxCompactions), collecting: wait.NewSlots(1),
-		surveyNow: wait.NewSignal(), opened: map[partition.RangeID]stream.Epoch{},
+		scans: newScanSlots(), surveyNow: wait.NewSignal(), opened: map[partition.RangeID]stream.Epoch{},
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.cache = lsm.NewCache(s.budget.cacheBytes)

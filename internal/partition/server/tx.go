@@ -13,6 +13,7 @@ import (
 	"strake/internal/partition/lsm"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 // maxKeptBatchBytes bounds the buffer that a worker keeps between commands.
@@ -38,7 +39,8 @@ type tx struct {
 	discarded    []keys.Interval
 	blobsTouched bool // It may be making garbage of blob data.
 	usage        usage
-	failure      error // A broken rule, or a read that the command must not mistake for an absent row.
+	scanSlot     *wait.Slots // If it holds one.
+	failure      error       // A broken rule, or a read that the command must not mistake for an absent row.
 }
 
 func newTx() *tx { return &tx{turn: make(chan struct{}, 1)} }
@@ -52,6 +54,9 @@ func (t *tx) finish() {
 	}
 	if t.viewing {
 		t.snapshot.Release()
+	}
+	if t.scanSlot != nil {
+		t.scanSlot.Release()
 	}
 	batch := t.record.batch[:0]
 	if cap(batch) > maxKeptBatchBytes {
@@ -162,6 +167,9 @@ func (c *cursor) Next() bool {
 		return false
 	}
 	c.tx.usage.rowsRead++
+	if c.tx.usage.rowsRead > longScanRows && c.tx.awaitScanSlot() != nil {
+		return false
+	}
 	var err error
 	c.row, err = c.tx.parse(c.Value())
 	return err == nil

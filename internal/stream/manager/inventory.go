@@ -83,13 +83,14 @@ func (m *Manager) admit(n *node, held []stream.ReplicaState) {
 // answered: one created just after its list was taken would seem to be missing.
 func (m *Manager) reconcile(n *node, held []stream.ReplicaState) {
 	inFlux := n.touched
-	n.touched, n.reconciled = nil, true
+	n.touched, n.reconciled, n.forgotten = nil, true, nil
 	seen := make([]bool, len(n.replicas))
 	for _, replica := range held {
 		e, id := m.extents[replica.Extent], replica.Extent
 		switch {
 		case inFlux[id] || m.creating[id]:
 		case e == nil && id < m.forgottenBelow(): // It may be all that is left of acknowledged writes.
+			n.forgotten = append(n.forgotten, id)
 		case e == nil:
 			n.discard(id, false)
 		case e.slot(n) < 0:

@@ -38,6 +38,7 @@ type node struct {
 	replicas     []*extent
 	openReplicas int64
 	sealedBytes  int64
+	forgotten    []stream.ExtentID // Replicas from before a forced recovery, of which there is no record.
 
 	// These come from its last heartbeat, and are zero before the term's first.
 	boot                 uint64

@@ -29,7 +29,9 @@ func (m *Manager) status(ctx context.Context, _ rpc.None) (status stream.Cluster
 			Manager: m.term.Epoch(), Extents: m.counts, Repair: m.repairProgress(), Full: m.full, Events: slices.Clone(m.events),
 			Inspected: m.inspected,
 		}
+		status.RoomBytes, status.RoomKnown = m.room()
 		for _, n := range m.nodes {
+			status.Forgotten += int64(len(n.forgotten))
 			if !n.reconciled { // Its replicas are presumed good, but must not be reported so.
 				status.Extents.UnderReplicated = max(status.Extents.UnderReplicated, int64(len(n.replicas)))
 			}

@@ -42,10 +42,9 @@ func (m *Manager) fenceAndSeal(ctx context.Context, extents []stream.Extent) (er
 	if len(extents) == 0 {
 		return nil
 	}
-	f := m.fence(ctx, extents)
-	// A takeover passes over sealed extents, so no lease may outlive the record of a seal.
-	if wait.Sleep(ctx, time.Until(f.leasesEnd)) != nil {
-		return rpc.Errorf(rpc.Unavailable, "waiting for leases to run out: %v", context.Cause(ctx))
+	f, err := m.fenceAndOutwait(ctx, extents)
+	if err != nil {
+		return err
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -65,6 +64,16 @@ func (m *Manager) fenceAndSeal(ctx context.Context, extents []stream.Extent) (er
 	return err
 }
 
+// fenceAndOutwait comes before any seal. A takeover passes over sealed extents, so
+// no lease may outlive the record of one.
+func (m *Manager) fenceAndOutwait(ctx context.Context, extents []stream.Extent) (*fencing, error) {
+	f := m.fence(ctx, extents)
+	if wait.Sleep(ctx, time.Until(f.leasesEnd)) != nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "waiting for leases to run out: %v", context.Cause(ctx))
+	}
+	return f, nil
+}
+
 // sealByRule seals an open extent, and reports false if the evidence is not enough.
 func (m *Manager) sealByRule(e *extent, heard *evidence) bool {
 	r, ok := SealRule(heard.reports)
@@ -74,6 +83,11 @@ func (m *Manager) sealByRule(e *extent, heard *evidence) bool {
 		m.assess(e)
 		return false
 	}
+	m.sealAs(e, r, heard)
+	return true
+}
+
+func (m *Manager) sealAs(e *extent, r Ruling, heard *evidence) {
 	e.acknowledged = r.acknowledged
 	m.seal(e, r.Length, r.Doubtful)
 	m.term.Submit(e.op())
@@ -82,7 +96,6 @@ func (m *Manager) sealByRule(e *extent, heard *evidence) bool {
 			m.markBroken(e, m.nodesByID[heard.from[i]])
 		}
 	}
-	return true
 }
 
 // canCopyTail reports whether repair could at once give a second rack a tail that

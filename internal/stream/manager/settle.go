@@ -134,7 +134,8 @@ func (m *Manager) chooseDeletions(n *node) (ids []stream.ExtentID) {
 		case e.slot(n) >= 0:
 			delete(n.unwanted, id)
 		case n.barred[id] || m.repair.copying[e] == n:
-		case !e.sealed || e.secure(): // An open extent was only ever written where it is recorded.
+		// An open extent was only ever written where it is recorded, unless the record has gone back.
+		case !e.sealed && id >= m.forgottenBelow() || e.secure():
 			ids = append(ids, id)
 			n.barred[id], n.unwanted[id] = true, false
 		case whole && n.staying() && m.adopt(e, n):

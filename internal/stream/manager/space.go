@@ -2,6 +2,8 @@ package manager
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -31,6 +33,35 @@ func (n *node) exhausted() bool {
 func (m *Manager) outOfSpace() bool {
 	return m.countRacks(func(n *node) bool { return n.eligible() && !n.full() }) < stream.Replicas &&
 		m.countRacks((*node).eligible) == stream.Replicas
+}
+
+// room is how many more bytes could be stored, if three racks are there to say.
+func (m *Manager) room() (bytes int64, known bool) {
+	free := map[string]int64{}
+	for _, n := range m.nodes {
+		if n.eligible() && n.boot != 0 {
+			free[n.Rack] += max(0, n.freeBytes-n.reserveBytes())
+		}
+	}
+	if len(free) < stream.Replicas {
+		return 0, false
+	}
+	return roomIn(slices.Sorted(maps.Values(free))), true
+}
+
+// roomIn takes the racks' free bytes in rising order. The largest racks can take only
+// one copy each, however large they are, and the rest must share the other copies.
+func roomIn(racks []int64) int64 {
+	var rest int64
+	for _, free := range racks {
+		rest += free
+	}
+	room := rest
+	for largest := range stream.Replicas {
+		room = min(room, rest/int64(stream.Replicas-largest))
+		rest -= racks[len(racks)-1-largest]
+	}
+	return room
 }
 
 func (m *Manager) reviewSpace() {

@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"strake/internal/admin"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+func extentCommand() *cobra.Command {
+	return group("extent", "Give up data that a disaster has put out of reach", forceSealCommand(), dropForgottenCommand())
+}
+
+// dangerous makes act wait for a flag that says that the help has been read.
+func dangerous(cmd *cobra.Command, act action) action {
+	accepted := cmd.Flags().Bool("accept-data-loss", false, "confirm that you have read the above")
+	return func(cmd *cobra.Command, client *admin.Client, args []string) error {
+		if !*accepted {
+			return errors.New("this may lose data: read --help, and then give --accept-data-loss")
+		}
+		return act(cmd, client, args)
+	}
+}
+
+func forceSealCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "force-seal --accept-data-loss", Short: "End every extent that waits to be sealed where its best replica does", Args: cobra.NoArgs,
+		Long: `End every extent that waits to be sealed where its best replica does.
+
+An extent waits when too few of its replicas answer to prove where it ends. Bring the others back
+with their disks if you can. If they are gone for good, run this.
+
+If a replica that answers has the disk that it last wrote, nothing is lost. If its disk is an older
+copy, or none of them has the extent, the writes since are lost, though they were acknowledged. The
+cluster cannot tell which it is. A range then goes back to how it was before those writes; or, if
+later ones have survived, stays closed rather than skip some. A blob whose bytes are lost fails to
+read. A replica that returns afterwards is cut to the new length.`,
+	}
+	return onLeader(cmd, dangerous(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		forced, err := stream.ForceSeals.Call(cmd.Context(), client.Leader, rpc.None{})
+		if err != nil {
+			return err
+		}
+		return report(cmd, map[string]int64{"sealed": forced}, "Extents sealed by force: %d. The leader's log gives their lengths.", forced)
+	}))
+}
+
+func dropForgottenCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "drop-forgotten --accept-data-loss", Short: "Delete the replicas that a recovery of the coordinators left without a record", Args: cobra.NoArgs,
+		Long: `Delete the replicas that a recovery of the coordinators left without a record.
+
+They may hold all that is left of writes that the recovered metadata does not know of, so the cluster
+keeps them, and says so in its verdict. No command brings those writes back. This frees their space
+on the nodes that are up.`,
+	}
+	return onLeader(cmd, dangerous(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		dropped, err := stream.DropForgotten.Call(cmd.Context(), client.Leader, rpc.None{})
+		if err != nil {
+			return err
+		}
+		return report(cmd, map[string]int64{"dropped": dropped}, "Replicas being deleted: %d.", dropped)
+	}))
+}

@@ -1,0 +1,31 @@
+package frontend
+
+import (
+	"context"
+	"errors"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+)
+
+// errOverQuota is Azure's error to the client, and a full cluster's to the layers in between.
+var errOverQuota = errors.Join(
+	rest.Fail("InsufficientAccountPermissions", "The account holds more than it may. Delete data, or have its quota raised."),
+	rpc.Errorf(rpc.Full, "the account is over its limit"))
+
+// withinQuota refuses the commands that may add data to an account that is full.
+type withinQuota struct {
+	partition.Executor
+	frontend *Frontend
+}
+
+func (e withinQuota) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
+	if command.Effect == partition.Writes {
+		if full := e.frontend.auth.Full(); len(full) > 0 && full[string(keys.Tenant(request.Key))] {
+			return nil, errOverQuota
+		}
+	}
+	return e.Executor.Execute(ctx, command, request)
+}

@@ -1,0 +1,162 @@
+package account
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/wait"
+)
+
+const (
+	reviewInterval = 3 * time.Second
+	reviewTimeout  = 30 * time.Second
+	weighTimeout   = 2 * time.Second
+	maxWeighings   = 32 // At once.
+
+	// holdingRatio is how many times more than the cluster has room for an account
+	// may hold, unless it has a quota. So one that takes all it can leaves a tenth,
+	// and the less an account holds, the longer it may go on writing.
+	holdingRatio = 9
+)
+
+// Scales weigh the accounts, from what the ranges' owners know.
+type Scales struct {
+	Endpoint *rpc.Endpoint
+	Leader   rpc.Caller
+}
+
+// Weigh estimates the bytes that each account holds, counting one copy. The weights
+// are not complete if a range that several accounts share is changing hands.
+func (s Scales) Weigh(ctx context.Context) (weights partition.Weights, complete bool, err error) {
+	status, err := partition.Status.Call(ctx, s.Leader, rpc.None{})
+	if err != nil {
+		return nil, false, err
+	}
+	weights = partition.Weights{}
+	shared := make([]partition.Weights, len(status.Ranges))
+	var asking errgroup.Group
+	asking.SetLimit(maxWeighings)
+	for i, r := range status.Ranges {
+		if withinOneAccount(r.Bounds) {
+			weights.Add(r.Bounds.Start, r.RowBytes+r.BlobBytes)
+			continue
+		}
+		asking.Go(func() (err error) {
+			ctx, cancel := context.WithTimeout(ctx, weighTimeout)
+			defer cancel()
+			shared[i], err = partition.Weigh.Call(ctx, s.Endpoint.Peer(r.Owner.Addr), r.Claim())
+			return err
+		})
+	}
+	complete = asking.Wait() == nil
+	for _, parts := range shared {
+		for name, bytes := range parts {
+			weights[name] += bytes
+		}
+	}
+	return weights, complete, nil
+}
+
+func withinOneAccount(bounds keys.Interval) bool {
+	name := keys.Tenant(bounds.Start)
+	return len(name) < len(bounds.Start) && bytes.HasPrefix(bounds.End, bounds.Start[:len(name)+1])
+}
+
+// Warden marks the accounts that hold more than they may. The leading coordinator
+// runs one. The marks are in the accounts' rows, so they last while none does.
+type Warden struct {
+	Scales
+	Executor partition.Executor
+	Log      *slog.Logger
+}
+
+// Run reviews the accounts every few seconds, until ctx ends.
+func (w Warden) Run(ctx context.Context) {
+	var known Snapshot
+	for wait.Sleep(ctx, reviewInterval) == nil {
+		attempt, cancel := context.WithTimeout(ctx, reviewTimeout)
+		fresh, err := Load(attempt, w.Executor, known)
+		if err == nil {
+			known, err = fresh, w.review(attempt, fresh)
+		}
+		cancel()
+		if err != nil {
+			w.Log.Debug("the accounts' sizes could not be reviewed", "error", err)
+		}
+	}
+}
+
+func (w Warden) review(ctx context.Context, s Snapshot) error {
+	streams, err := stream.Status.Call(ctx, w.Leader, rpc.None{})
+	if err != nil || !streams.RoomKnown || !s.mayBeLimited(streams) {
+		return err
+	}
+	weights, complete, err := w.Weigh(ctx)
+	if err != nil {
+		return err
+	}
+	for _, r := range s.remark(weights, complete, streams.RoomBytes) {
+		if err := s.store(ctx, w.Executor, r); err != nil {
+			return err
+		}
+		s.Version++
+		w.Log.Warn("an account has crossed its limit", "account", r.Name, "writes_refused", r.Full, "bytes", weights[r.Name])
+	}
+	return nil
+}
+
+// shared reports whether there is an account besides the configured one.
+func (s Snapshot) shared() bool { return len(s.Accounts(nil)) > 0 }
+
+// mayBeLimited reports whether it is worth weighing the accounts.
+func (s Snapshot) mayBeLimited(streams stream.ClusterStatus) bool {
+	for _, r := range s.records {
+		if r.Quota > 0 || r.Full {
+			return true
+		}
+	}
+	var usedBytes int64
+	for _, n := range streams.Nodes {
+		usedBytes += n.UsedBytes
+	}
+	return usedBytes > holdingRatio*streams.RoomBytes && s.shared()
+}
+
+// remark returns the rows whose marks must change. An account without a row is a configured one.
+func (s Snapshot) remark(weights partition.Weights, complete bool, roomBytes int64) (changed []record) {
+	byDefault := int64(math.MaxInt64)
+	if s.shared() {
+		byDefault = holdingRatio * roomBytes
+	}
+	rows, listed := slices.Clone(s.records), map[string]bool{}
+	for _, r := range rows {
+		listed[r.Name] = true
+	}
+	for name := range weights {
+		if !listed[name] && CheckName(name) == nil {
+			rows = append(rows, record{Name: name, Amends: true})
+		}
+	}
+	for _, r := range rows {
+		if r.Quota == 0 && roomBytes == 0 && !r.Full { // A full cluster refuses for itself, and says why.
+			continue
+		}
+		limit := cmp.Or(r.Quota, byDefault)
+		if full := r.Deleted == 0 && weights[r.Name] > limit; full != r.Full && (full || complete) {
+			r.Full = full
+			changed = append(changed, r)
+		}
+	}
+	return changed
+}

@@ -1,0 +1,72 @@
+package manager
+
+import (
+	"context"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// What follows gives up data, and is done only at an operator's word.
+
+// forceSeals ends the waits that the seal rule imposes.
+func (m *Manager) forceSeals(ctx context.Context, _ rpc.None) (forced int64, err error) {
+	var waiting []stream.Extent
+	err = m.decide(ctx, func() error {
+		for _, e := range m.extents {
+			if e.tally.unsealable {
+				waiting = append(waiting, e.describe())
+			}
+		}
+		return nil
+	})
+	if err != nil || len(waiting) == 0 {
+		return 0, err
+	}
+	f, err := m.fenceAndOutwait(ctx, waiting)
+	if err != nil {
+		return 0, err
+	}
+	err = m.decide(ctx, func() error {
+		for _, described := range waiting {
+			e, heard := m.extents[described.ID], f.evidence[described.ID]
+			if e == nil || e.sealed || len(heard.reports) == 0 || m.sealByRule(e, heard) {
+				continue
+			}
+			r := longestSurvivor(heard.reports)
+			m.announce("extent %d is sealed at %d bytes by an operator's order; anything written beyond them is lost", e.id, r.Length)
+			m.sealAs(e, r, heard)
+			forced++
+		}
+		return nil
+	})
+	return forced, err
+}
+
+// longestSurvivor keeps all that any intact replica has, which may be nothing.
+func longestSurvivor(reports []stream.FenceReport) (r Ruling) {
+	for _, report := range reports {
+		if covers(report, r.Length) {
+			r.Length = report.Length
+		}
+	}
+	r.Doubtful, r.acknowledged = r.Length > 0, r.Length
+	return r
+}
+
+// dropForgotten deletes the replicas that a forced recovery left without a record.
+func (m *Manager) dropForgotten(ctx context.Context, _ rpc.None) (dropped int64, err error) {
+	err = m.decide(ctx, func() error {
+		for _, n := range m.nodes {
+			if !n.present() {
+				continue
+			}
+			for _, id := range n.forgotten {
+				n.discard(id, false)
+			}
+			dropped, n.forgotten = dropped+int64(len(n.forgotten)), nil
+		}
+		return nil
+	})
+	return dropped, err
+}

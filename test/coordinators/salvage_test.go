@@ -1,0 +1,100 @@
+package coordinators
+
+import (
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
+
+	"strake/internal/admin"
+	"strake/internal/stream"
+	"strake/test/cluster"
+	"strake/test/must"
+)
+
+func causedBy(code string) func(*admin.Status) bool {
+	return func(s *admin.Status) bool {
+		return slices.ContainsFunc(s.Verdict.Causes, func(cause admin.Cause) bool { return cause.Code == code })
+	}
+}
+
+func awaitHealthyVerdict(c *cluster.Cluster) {
+	c.AwaitStatus("a healthy verdict", func(s *admin.Status) bool { return s.Verdict.Level == admin.Healthy })
+}
+
+// The survivor has missed a split, which flushed a range and deleted the log that the survivor knows of.
+func TestRecoveryFromASurvivorThatIsBehindSaysSo(t *testing.T) {
+	c, ledger := startFive(t)
+	c.Restart(all...) // So that each has all there is.
+	c.AwaitHealthy()
+	c.Kill("c5")
+	ledger.Record()
+	c.Wipe("c1", "c2", "c3", "c4")
+	c.StartNodes(all...)
+	checkWaiting(t, c, "c1, c2, c3, c4 have lost their disks")
+	c.JSON(nil, "coordinator", "recover", "--accept-data-loss")
+	forgotten := c.AwaitStatus("the verdict to tell of the loss", func(s *admin.Status) bool {
+		return s.AllUp() && causedBy("writes-forgotten")(s)
+	}).Streams.Forgotten
+	c.AwaitStatus("every range to be served", func(s *admin.Status) bool {
+		if causedBy("seal-waiting")(s) {
+			c.JSON(nil, "extent", "force-seal", "--accept-data-loss")
+		}
+		return s.Serving()
+	})
+
+	blobs := c.Clients().Blobs
+	for name, want := range map[string]string{"entry0000": "0", "entry0001": "1"} {
+		response, err := blobs.DownloadStream(t.Context(), "ledger", name, nil)
+		if name == "entry0001" && bloberror.HasCode(err, bloberror.BlobNotFound) {
+			continue
+		}
+		must.Succeed(t, err)
+		if got := string(must.Get(io.ReadAll(response.Body))); got != want {
+			t.Errorf("%s holds %q", name, got)
+		}
+	}
+	ledger.Record()
+
+	c.Restart(c.IDs(admin.Extent)...) // So that what follows is counted on their disks afresh.
+	if kept := c.AwaitHealthy().Streams.Forgotten; kept < forgotten {
+		t.Errorf("of %d replicas without a record, only %d have been kept", forgotten, kept)
+	}
+	c.JSON(nil, "extent", "drop-forgotten", "--accept-data-loss")
+	awaitHealthyVerdict(c)
+	ledger.Check(t)
+	c.AwaitVerified()
+}
+
+func TestALogWithOneRestartedReplicaWaitsForTheOperator(t *testing.T) {
+	c, ledger := startFive(t)
+	blobs := c.Clients().Blobs
+	must.Get(blobs.UploadBuffer(t.Context(), "ledger", "latest", []byte("only in the log"), nil))
+	replicas := c.Locate("blob", "ledger", "latest").LogReplicas
+	storage := c.IDs(admin.Extent)
+	c.Pause(storage...)
+	c.Kill(storage...)
+	c.Wipe(replicas[1:]...)
+	c.StartNodes(storage...)
+
+	status := c.AwaitStatus("the verdict to tell of the wait", func(s *admin.Status) bool {
+		absent := func(n stream.NodeStatus) bool { return !n.Up }
+		return !slices.ContainsFunc(s.Streams.Nodes, absent) && causedBy("seal-waiting")(s)
+	})
+	if !slices.ContainsFunc(status.Verdict.Causes, func(cause admin.Cause) bool { return strings.Contains(cause.Text, "extent force-seal") }) {
+		t.Errorf("the verdict does not name the way out: %+v", status.Verdict)
+	}
+	if _, err := c.Run("extent", "force-seal"); err == nil || c.Status().Serving() {
+		t.Fatal("it went on without being told to accept a loss")
+	}
+	c.AwaitStatus("every range to be served", func(s *admin.Status) bool {
+		c.JSON(nil, "extent", "force-seal", "--accept-data-loss")
+		return s.Serving()
+	})
+	ledger.Check(t)
+	must.Get(blobs.DownloadBuffer(t.Context(), "ledger", "latest", make([]byte, 100), nil))
+	awaitHealthyVerdict(c)
+	c.AwaitVerified()
+}

@@ -1,0 +1,92 @@
+package faults
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
+
+	"strake/internal/fault"
+	"strake/test/cluster"
+	"strake/test/must"
+)
+
+// tenants are two accounts that share a range. The hog holds hoardBytes.
+type tenants struct {
+	*cluster.Cluster
+	t           *testing.T
+	hog, modest cluster.Clients
+}
+
+const hoardBytes = 64 << 20
+
+var allForbidden = [3]int{http.StatusForbidden, http.StatusForbidden, http.StatusForbidden}
+
+func startTenants(t *testing.T) tenants {
+	c := startCluster(t, 4)
+	s := tenants{c, t, c.Connect(c.NewAccount("hog"), cluster.QuickRetries), c.Clients()}
+	createParcels(t, s.hog)
+	createParcels(t, s.modest)
+	must.Get(s.hog.Blobs.UploadBuffer(t.Context(), "parcels", "hoard", noise(hoardBytes), nil))
+	return s
+}
+
+func (s tenants) awaitHog(want [3]int, meanwhile func()) {
+	s.t.Helper()
+	s.Await(fmt.Sprint("the hog's writes to get ", want), func() error {
+		meanwhile()
+		return expect(writeToEach(s.t.Context(), s.hog), want)
+	})
+	must.Succeed(s.t, expect(writeToEach(s.t.Context(), s.modest), allOK))
+}
+
+func TestAnAccountOverItsQuotaStillReadsAndDeletes(t *testing.T) {
+	s, ctx := startTenants(t), t.Context()
+	s.JSON(nil, "account", "quota", "hog", fmt.Sprint(hoardBytes/2))
+	s.JSON(nil, "account", "quota", s.Account, fmt.Sprint(hoardBytes/2))
+	s.awaitHog(allForbidden, func() {})
+	if _, err := s.hog.Blobs.UploadBuffer(ctx, "parcels", "more", noise(hoardBytes/4), nil); !bloberror.HasCode(err, bloberror.InsufficientAccountPermissions) {
+		t.Errorf("a large upload got %v", err)
+	}
+	var listed struct {
+		Usage map[string]struct {
+			Bytes int64
+			Full  bool
+		}
+	}
+	s.JSON(&listed, "account", "list")
+	if hog := listed.Usage["hog"]; !hog.Full || hog.Bytes < hoardBytes || hog.Bytes > 2*hoardBytes || listed.Usage[s.Account].Full {
+		t.Errorf("the accounts are listed as %+v", listed)
+	}
+
+	table, queue := s.hog.Tables.NewClient("parcels"), s.hog.Queues.NewQueueClient("parcels")
+	received := must.Get(queue.DequeueMessage(ctx, nil)).Messages[0]
+	must.Succeed(t, expect([7]int{
+		statusOf(table.GetEntity(ctx, "depot", "parcel", nil)),
+		statusOf(s.hog.Blobs.DownloadBuffer(ctx, "parcels", "new", make([]byte, 64<<10), nil)),
+		statusOf(table.DeleteEntity(ctx, "depot", "parcel", nil)),
+		statusOf(queue.DeleteMessage(ctx, *received.MessageID, *received.PopReceipt, nil)),
+		statusOf(table.Delete(ctx, nil)),
+		statusOf(queue.Delete(ctx, nil)),
+		statusOf(s.hog.Blobs.DeleteContainer(ctx, "parcels", nil)),
+	}, [7]int{200, 200, 200, 200, 200, 200, 200}))
+	s.Await("the hog to be let write again", func() error {
+		_, err := s.hog.Blobs.CreateContainer(ctx, "afresh", nil)
+		return err
+	})
+}
+
+func TestTheLastOfTheSpaceIsKeptFromTheHeaviestAccount(t *testing.T) {
+	s := startTenants(t)
+	const roomBytes = hoardBytes / 32 // On each node, beyond its reserve of a tenth.
+	s.awaitHog(allForbidden, func() {
+		for _, n := range s.Status().Streams.Nodes {
+			setFaults(t, s.Cluster, fault.State{FreeBytes: (10*roomBytes + n.UsedBytes) / 9}, n.Node.ID)
+		}
+	})
+	for _, n := range s.Status().Streams.Nodes {
+		setFaults(t, s.Cluster, fault.State{}, n.Node.ID)
+	}
+	s.awaitHog(allOK, func() {})
+}
