@@ -7,6 +7,7 @@ import (
 
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
 
+	"strake/internal/admin"
 	"strake/internal/fault"
 	"strake/test/cluster"
 	"strake/test/must"
@@ -79,14 +80,13 @@ func TestAnAccountOverItsQuotaStillReadsAndDeletes(t *testing.T) {
 
 func TestTheLastOfTheSpaceIsKeptFromTheHeaviestAccount(t *testing.T) {
 	s := startTenants(t)
-	const roomBytes = hoardBytes / 32 // On each node, beyond its reserve of a tenth.
+	// A node keeps some of its disk for its journal, and the manager a tenth of the rest.
+	const roomBytes, journalBytes = hoardBytes / 32, 8 << 20
 	s.awaitHog(allForbidden, func() {
 		for _, n := range s.Status().Streams.Nodes {
-			setFaults(t, s.Cluster, fault.State{FreeBytes: (10*roomBytes + n.UsedBytes) / 9}, n.Node.ID)
+			setFaults(t, s.Cluster, fault.State{FreeBytes: journalBytes + (10*roomBytes + n.UsedBytes) / 9}, n.Node.ID)
 		}
 	})
-	for _, n := range s.Status().Streams.Nodes {
-		setFaults(t, s.Cluster, fault.State{}, n.Node.ID)
-	}
+	setFaults(t, s.Cluster, fault.State{}, s.IDs(admin.Extent)...)
 	s.awaitHog(allOK, func() {})
 }
