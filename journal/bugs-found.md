@@ -168,6 +168,13 @@ for good. So two old disks can still cost bytes whose acknowledgement nobody had
 closed, and busy ones take turns (`rest/crowd.go`). Side by side with the run above, the peaks were 176 to 253 MiB, and recovery took as long. That is still
 over the budget: the shares are not reserved, and the collector is left room on top.
 
+## Writes made after a recovery of the coordinators were lost
+
+**Symptom.** Found by reading, and then by `TestWritesAfterARecoveryAreKept`. After `coordinator recover` from a survivor that was behind, a blob was written,
+its owner was killed, and the blob was gone.
+**Cause.** The owner had outlived the coordinators, and was left alone. It was writing to a log extent of which the recovered metadata knew nothing.
+**Fix.** After a forced recovery every range is assigned again, and each node's inventory fences the open replicas from before it.
+
 ## A planned stop was a failover
 
 **Symptom.** After SIGTERM a node's ranges were unserved until the manager noticed. `TestANodeThatIsToldToStopHandsItsRangesOver`.

@@ -67,7 +67,7 @@ func testAccountsAreApart(f *fixture) {
 	must.Get(blobs(stranger).DeleteContainer(ctx, "loot", nil))
 	f.account("delete", "acme2")
 	f.awaitRevocation(stranger)
-	if listed := must.Get(f.cluster.Run("account", "list")); !strings.Contains(listed, "acme\n") || strings.Contains(listed, "acme2") {
+	if listed := must.Get(f.cluster.Run("account", "list")); !strings.Contains(listed, "acme ") || strings.Contains(listed, "acme2") {
 		f.Errorf("the accounts are %q", listed)
 	}
 }

@@ -24,6 +24,15 @@ func awaitHealthyVerdict(c *cluster.Cluster) {
 	c.AwaitStatus("a healthy verdict", func(s *admin.Status) bool { return s.Verdict.Level == admin.Healthy })
 }
 
+func forceSealsUntilServing(c *cluster.Cluster) {
+	c.AwaitStatus("every range to be served", func(s *admin.Status) bool {
+		if causedBy("seal-waiting")(s) {
+			c.JSON(nil, "extent", "force-seal", "--accept-data-loss")
+		}
+		return s.Serving()
+	})
+}
+
 // The survivor has missed a split, which flushed a range and deleted the log that the survivor knows of.
 func TestRecoveryFromASurvivorThatIsBehindSaysSo(t *testing.T) {
 	c, ledger := startFive(t)
@@ -38,12 +47,7 @@ func TestRecoveryFromASurvivorThatIsBehindSaysSo(t *testing.T) {
 	forgotten := c.AwaitStatus("the verdict to tell of the loss", func(s *admin.Status) bool {
 		return s.AllUp() && causedBy("writes-forgotten")(s)
 	}).Streams.Forgotten
-	c.AwaitStatus("every range to be served", func(s *admin.Status) bool {
-		if causedBy("seal-waiting")(s) {
-			c.JSON(nil, "extent", "force-seal", "--accept-data-loss")
-		}
-		return s.Serving()
-	})
+	forceSealsUntilServing(c)
 
 	blobs := c.Clients().Blobs
 	for name, want := range map[string]string{"entry0000": "0", "entry0001": "1"} {
@@ -68,6 +72,35 @@ func TestRecoveryFromASurvivorThatIsBehindSaysSo(t *testing.T) {
 	c.AwaitVerified()
 }
 
+// The owner outlives the coordinators, and writes to a log of which the survivor has not heard.
+func TestWritesAfterARecoveryAreKept(t *testing.T) {
+	c, _ := startFive(t)
+	c.Restart(all...)
+	c.AwaitHealthy()
+	c.Kill("c5")
+	upload := func(name string) {
+		must.Get(c.Clients().Blobs.UploadBuffer(t.Context(), "ledger", name, []byte(name), nil))
+	}
+	owner := c.Locate("blob", "ledger", "later").Owner
+	for _, id := range c.IDs(admin.Extent) { // Uses up the spare extents.
+		if id != owner {
+			c.Restart(id)
+			c.AwaitStatus(id+" to be up", func(s *admin.Status) bool { return s.Node(id).State == admin.Up })
+			upload("latched" + id)
+		}
+	}
+	c.Wipe("c1", "c2", "c3", "c4")
+	c.StartNodes(all...)
+	checkWaiting(t, c, "c1, c2, c3, c4 have lost their disks")
+	c.JSON(nil, "coordinator", "recover", "--accept-data-loss")
+	forceSealsUntilServing(c)
+
+	upload("later")
+	c.Restart(c.Locate("blob", "ledger", "later").Owner)
+	forceSealsUntilServing(c)
+	must.Get(c.Clients().Blobs.DownloadBuffer(t.Context(), "ledger", "later", make([]byte, 100), nil))
+}
+
 func TestALogWithOneRestartedReplicaWaitsForTheOperator(t *testing.T) {
 	c, ledger := startFive(t)
 	blobs := c.Clients().Blobs
@@ -89,10 +122,7 @@ func TestALogWithOneRestartedReplicaWaitsForTheOperator(t *testing.T) {
 	if _, err := c.Run("extent", "force-seal"); err == nil || c.Status().Serving() {
 		t.Fatal("it went on without being told to accept a loss")
 	}
-	c.AwaitStatus("every range to be served", func(s *admin.Status) bool {
-		c.JSON(nil, "extent", "force-seal", "--accept-data-loss")
-		return s.Serving()
-	})
+	forceSealsUntilServing(c)
 	ledger.Check(t)
 	must.Get(blobs.DownloadBuffer(t.Context(), "ledger", "latest", make([]byte, 100), nil))
 	awaitHealthyVerdict(c)

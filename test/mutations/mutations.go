@@ -111,7 +111,7 @@ var mutations = []mutation{
 		one("object/catalog/catalog.go", "left.Start = end", "left.Start = end[:0]")},
 
 	{13, "a server takes any number of requests",
-		one("partition/server/gate.go", "g.jobs >= maxJobs ||", "")},
+		one("partition/server/gate.go", "case g.jobs >= maxJobs:", "case false:")},
 	{13, "a log that is refused takes new extents without a pause",
 		one("stream/client/log_switch.go", "l.barren++", "")},
 	{13, "a request may be held past the promised time",

@@ -11,7 +11,7 @@
 //  2. A claim is durable before any server or router hears of it, and is offered
 //     to one run of one server, once.
 //  3. A range takes part in one operation at a time.
-//  4. A new term leaves alone every range that is being served.
+//  4. A new term leaves alone every range that is being served, unless it follows a forced recovery.
 package manager
 
 import (

@@ -100,6 +100,10 @@ func (m *Manager) inherit(stored record) {
 	if stored.Owner.ID != "" {
 		r.owner = m.serverFor(stored.Owner)
 	}
+	// Its owner may be writing to a log of which the record is lost, and that no later owner would read.
+	if r.owner != nil && uint64(r.Epoch) < m.term.Epoch().Floor() {
+		r.lost = "the coordinators have been recovered"
+	}
 	m.ranges = append(m.ranges, r)
 	m.byID[r.ID] = r
 }
