@@ -61,5 +61,5 @@ func (o *Options) TuneProcess(cpus int) {
 	runtime.GOMAXPROCS(cmp.Or(cpus, share))
 	debug.SetGCPercent(generatorGCPercent)
 	host.ShortenTimeSlices()
-	host.PreferHugePages(min(generatorHeapBytes, int64(node.MachineMemory()/4)))
+	host.PrepareHeap(min(generatorHeapBytes, int64(node.MachineMemory()/4)))
 }

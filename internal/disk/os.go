@@ -68,7 +68,7 @@ func syncDir(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(osFile{dir}.syncAll(), dir.Close())
 }
 
 type osFS struct{ root *os.File }
@@ -78,7 +78,6 @@ func (o osFS) path(name string) string { return filepath.Join(o.root.Name(), nam
 func (o osFS) Create(name string) (File, error) { return o.open(name, os.O_CREATE|os.O_TRUNC) }
 func (o osFS) Open(name string) (File, error)   { return o.open(name, 0) }
 func (o osFS) Rename(from, to string) error     { return os.Rename(o.path(from), o.path(to)) }
-func (o osFS) Remove(name string) error         { return os.Remove(o.path(name)) }
 func (o osFS) MakeDir(dir string) error         { return makeDirDurably(o.path(dir)) }
 func (o osFS) SyncDir(dir string) error         { return syncDir(o.path(dir)) }
 func (o osFS) Close() error                     { return o.root.Close() }
@@ -92,7 +91,7 @@ func (o osFS) open(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file, int(file.Fd())}, nil
+	return osFile{file}, nil
 }
 
 func (o osFS) List(dir string) ([]Entry, error) {
@@ -121,7 +120,4 @@ func (o osFS) FreeBytes() (int64, error) {
 	return int64(stat.Bavail) * int64(stat.Bsize), nil
 }
 
-type osFile struct {
-	*os.File
-	fd int
-}
+type osFile struct{ *os.File }

@@ -24,5 +24,8 @@ func (f syncingFile) WriteAt(p []byte, offset int64) (int, error) {
 	return n, f.Sync()
 }
 
+func (o osFS) Remove(name string) error { return os.Remove(o.path(name)) }
+
+func (f osFile) syncAll() error              { return f.Sync() }
 func (osFile) ReadCached([]byte, int64) bool { return false }
 func (osFile) StartWriteback(_, _ int64)     {}

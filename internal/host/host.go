@@ -1,3 +1,3 @@
-// Package host asks the operating system for things that make a busy Go process
-// cheaper. All of it is advice: where it is refused, the process is merely slower.
+// Package host asks the operating system and Go's runtime for things that make a
+// busy process cheaper. Where one is refused, the process is merely slower.
 package host

@@ -2,11 +2,8 @@
 
 package host
 
-// PreferHugePages does nothing on this system.
-func PreferHugePages(int64) {}
-
-// CalmMonitor does nothing on this system.
-func CalmMonitor() {}
+// PrepareHeap does nothing on this system.
+func PrepareHeap(int64) {}
 
 // ShortenTimeSlices does nothing on this system.
 func ShortenTimeSlices() {}

@@ -61,13 +61,12 @@ func tuneRuntime(config *Config) {
 	if config.CPUs > 0 && unset("GOMAXPROCS") {
 		runtime.GOMAXPROCS(config.CPUs)
 	}
-	host.CalmMonitor()
 	host.ShortenTimeSlices()
 	if config.Has(admin.Coordinator) { // The managers' memory grows with the cluster, and has no budget.
 		return
 	}
 	if config.memoryBudget() >= minHugePageBudget && unset("GOMEMLIMIT") {
-		host.PreferHugePages(config.memoryBudget())
+		host.PrepareHeap(config.memoryBudget())
 	}
 	if unset("GOGC") {
 		paceCollector(0)

@@ -12,9 +12,9 @@ const (
 	idleAfter     = 15 * time.Second
 	maxBacklogAge = 5 * time.Minute
 
-	// A log of some size is let go after between one and two times this, which is
-	// before its replicas would have to write it again to make room in their journals.
-	sizeableLogAge   = 15 * time.Second
+	// A log of some size is let go once in each flushPeriod, which is before its
+	// replicas would have to write it again to make room in their journals.
+	flushPeriod      = 20 * time.Second
 	sizeableLogBytes = 2 << 20
 )
 
@@ -22,6 +22,7 @@ const (
 type backlog struct {
 	bytes       int64
 	first, last time.Duration // The uptimes of those writes.
+	sizeable    time.Duration // That of the write that made it so.
 }
 
 // add reports whether the backlog has just reached limit.
@@ -32,17 +33,18 @@ func (b *backlog) add(bytes int64, now time.Duration, limit int64) bool {
 	before := b.bytes
 	b.bytes += bytes + 1 // A record that only raises a floor must be flushed too.
 	b.last = now
+	if before < sizeableLogBytes {
+		b.sizeable = now
+	}
 	return before < limit && b.bytes >= limit
 }
 
 func (b backlog) idle(now time.Duration) bool { return now-b.last >= idleAfter }
 
-// stale staggers ranges by their IDs, so that siblings do not flush in step.
+// stale gives each range its own place in the period, so that siblings do not flush in step.
 func (b backlog) stale(now time.Duration, id partition.RangeID) bool {
-	const steps = 16
-	limit := maxBacklogAge
-	if b.bytes >= sizeableLogBytes {
-		limit = sizeableLogAge + sizeableLogAge*time.Duration(id%steps)/steps
-	}
-	return b.bytes > 0 && (b.idle(now) || now-b.first >= limit)
+	const places, stride = 64, 39 // Neighbouring IDs land far apart.
+	offset := flushPeriod * time.Duration(id*stride%places) / places
+	placePassed := (now+offset)/flushPeriod > (b.sizeable+offset)/flushPeriod
+	return b.bytes > 0 && (b.idle(now) || now-b.first >= maxBacklogAge || b.bytes >= sizeableLogBytes && placePassed)
 }

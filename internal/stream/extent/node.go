@@ -67,7 +67,7 @@ func (l Limits) withDefaults() Limits {
 	return Limits{
 		MinSegmentBytes: cmp.Or(l.MinSegmentBytes, 256<<10),
 		MaxSegmentBytes: cmp.Or(l.MaxSegmentBytes, 16<<20),
-		JournalBytes:    cmp.Or(l.JournalBytes, 640<<20),
+		JournalBytes:    cmp.Or(l.JournalBytes, 1<<30),
 		JournalAge:      cmp.Or(l.JournalAge, time.Minute),
 		ReserveBytes:    cmp.Or(l.ReserveBytes, 8<<20),
 	}

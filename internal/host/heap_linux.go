@@ -1,0 +1,73 @@
+package host
+
+import (
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// Go clears all of an allocation if any of it was used before, so the heap is
+	// reserved in pieces, of which at most a few are touched.
+	reservationBytes = 4 << 20
+	// maxReservedBytes bounds the runtime's bookkeeping, about a thousandth of it.
+	maxReservedBytes = 8 << 30
+
+	// Memory is made ready for what the heap would take in lookAhead at its present pace.
+	growthInterval = 100 * time.Millisecond
+	lookAhead      = time.Second
+	maxAheadBytes  = 128 << 20
+)
+
+// PrepareHeap asks for huge pages behind the first heapBytes of Go's heap,
+// which many systems give only on request. Go has no setting for it, but reuses
+// address space: so this reserves that much, marks it, and hands it back. Call it
+// at the start, before setting a memory limit.
+func PrepareHeap(heapBytes int64) {
+	var pieces []uintptr
+	percent := debug.SetGCPercent(-1)
+	for range min(heapBytes, maxReservedBytes) / reservationBytes {
+		piece := make([]byte, reservationBytes)
+		_ = unix.Madvise(piece, unix.MADV_HUGEPAGE)
+		pieces = append(pieces, uintptr(unsafe.Pointer(&piece[0])))
+	}
+	debug.SetGCPercent(percent)
+	debug.FreeOSMemory()
+	go touchAhead(pieces)
+}
+
+// touchAhead has the kernel supply pieces of the heap shortly before Go, which takes
+// the lowest free address, reaches them. On a virtual machine the first touch of
+// a huge page can take several milliseconds, and a request would otherwise wait
+// for that, perhaps holding a lock. A heap that is not growing gets nothing.
+func touchAhead(pieces []uintptr) {
+	start := heapInUse()
+	before, touched := start, 0
+	for touched < len(pieces) {
+		time.Sleep(growthInterval)
+		now := max(before, heapInUse())
+		ahead := min((now-before)*int64(lookAhead/growthInterval), maxAheadBytes)
+		for before = now; touched < len(pieces) && int64(touched+1)*reservationBytes <= now-start+ahead; touched++ {
+			page := pieces[touched] &^ uintptr(unix.Getpagesize()-1)
+			if _, err := Block(unix.SYS_MADVISE, page, reservationBytes, unix.MADV_POPULATE_WRITE, 0); err != nil {
+				return // Linux knows this from version 5.14.
+			}
+		}
+	}
+}
+
+// heapInUse is the part of the heap that has memory behind it, as far as Go knows.
+func heapInUse() (bytes int64) {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"},
+	}
+	metrics.Read(samples)
+	for _, sample := range samples {
+		bytes += int64(sample.Value.Uint64())
+	}
+	return bytes
+}
