@@ -12,6 +12,7 @@ package router
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,7 @@ const (
 
 	// shedPause holds back a refusal for overload. Refusing costs nearly as much as
 	// serving, so clients that tried again at once would leave no time to serve anyone.
+	// It is shortened at random: clients that were refused together must not come back together.
 	shedPause = 500 * time.Millisecond
 
 	maxHeldRequests = 16384
@@ -92,7 +94,7 @@ func (r *Router) Execute(ctx context.Context, command *partition.Command, reques
 		case rpc.Refused:
 			return nil, partition.ParseRefusal(err)
 		case rpc.Busy:
-			_ = r.hold(ctx, expired, route, shedPause, err) // However that ends, the answer is the same.
+			_ = r.hold(ctx, expired, route, shedPause-rand.N(shedPause/2), err) // However that ends, the answer is the same.
 		}
 		if !mayResend(command.Effect, code) {
 			return nil, err

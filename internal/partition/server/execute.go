@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"runtime/debug"
+	"time"
 
 	"strake/internal/partition"
 	"strake/internal/rpc"
@@ -46,13 +47,13 @@ func (s *Server) admit(call rpc.Call, body []byte) (*job, error) {
 		return nil, err
 	}
 	s.counters.commands.Add(1)
+	pass.inRange = uint8(r.claim.Range)
 	return &job{r: r, command: command, request: request, arrived: now, call: call, pass: pass}, nil
 }
 
 // run takes a job as far as it can go without waiting for the log.
-func (j *job) run(tx *tx) {
+func (j *job) run(tx *tx, now time.Duration) {
 	r := j.r
-	now := r.server.clock.uptime()
 	if err := r.checkReady(j); err != nil {
 		j.fail(err)
 		return
@@ -75,7 +76,7 @@ func (j *job) run(tx *tx) {
 	tx.finish()
 	if err != nil {
 		j.fail(notApplied(err))
-	} else if !waiting {
+	} else if !waiting && (!j.inConvoy || !r.server.workers.joinConvoy(j, nil)) {
 		j.answerIfOwner()
 	}
 }

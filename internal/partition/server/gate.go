@@ -42,8 +42,12 @@ var (
 	errNoRoom = rpc.Errorf(rpc.Unavailable, "the server has too many large requests in hand")
 )
 
-// flow is who a request is from: a bucket of partition keys, and one of tenants.
-type flow struct{ key, tenant uint16 }
+// flow is who a request is from: a bucket of partition keys, one of tenants, and one
+// of ranges.
+type flow struct {
+	key, tenant uint16
+	inRange     uint8
+}
 
 func flowOf(key []byte) flow {
 	return flow{

@@ -15,7 +15,7 @@ type job struct {
 	request partition.Request
 	arrived time.Duration
 
-	waitedInLine bool // See workers.
+	waitedInLine, inConvoy bool // See workers.
 
 	// A job from a caller has a call to answer, and a pass from the gate. One that
 	// the range has set itself has finished instead.

@@ -1,15 +1,19 @@
 package server
 
-import "container/heap"
+import (
+	"container/heap"
+	"math"
+)
 
 // line is the jobs that wait for a processor. A job's turn comes after as many
-// others as its tenant and its key already have waiting. So one tenant's keys are
-// served about in order of arrival, but a job overtakes the backlog of another
-// tenant, or of a hot key; and since turns only come nearer, none starves.
+// others as its tenant, its range and its key already have waiting. So an even load is
+// served about in order of arrival, but a job overtakes the backlog of another tenant,
+// a hot range or a hot key; and since turns only come nearer, none starves.
 type line struct {
 	waiting byTurn
 	served  uint64
 	keys    [keyBuckets]uint32
+	ranges  [math.MaxUint8 + 1]uint32
 	tenants [tenantBuckets]uint32
 }
 
@@ -20,9 +24,10 @@ type place struct {
 
 func (l *line) add(j *job) {
 	f := j.pass.flow
-	l.waiting = append(l.waiting, place{j, l.served + uint64(l.tenants[f.tenant]+l.keys[f.key])})
+	l.waiting = append(l.waiting, place{j, l.served + uint64(l.tenants[f.tenant]+l.ranges[f.inRange]+l.keys[f.key])})
 	heap.Fix(&l.waiting, len(l.waiting)-1) // As heap.Push, which would allocate.
 	l.keys[f.key]++
+	l.ranges[f.inRange]++
 	l.tenants[f.tenant]++
 }
 
@@ -41,6 +46,7 @@ func (l *line) take() *job {
 		heap.Pop(&l.waiting)
 		l.served++
 		l.keys[j.pass.key]--
+		l.ranges[j.pass.inRange]--
 		l.tenants[j.pass.tenant]--
 	}
 	return j

@@ -21,6 +21,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -86,6 +87,7 @@ func New(config Config) *Server {
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.cache = lsm.NewCache(s.budget.cacheBytes)
+	s.workers.maxFromLine = min(lineJobsPerProcessor*runtime.GOMAXPROCS(0), maxStarting)
 	s.gate.maxBytes = s.budget.requestBytes
 	s.ranges.Store(&map[partition.RangeID]*Range{})
 	for _, command := range config.Application.Commands {

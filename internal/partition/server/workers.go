@@ -4,32 +4,43 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"strake/internal/stream/client"
 )
 
 const (
 	// maxIdleWorkers bounds the goroutines kept for reuse.
 	maxIdleWorkers = 256
 
-	// maxStarting bounds the jobs that wait in Go's run queue. Heartbeats, appends and
-	// handovers wait there too, at each of their steps, and must not wait for thousands.
-	maxStarting = 128
+	// maxStarting bounds the jobs that wait in Go's run queue. The node's front-end,
+	// its extents and its heartbeats wait there too, at each of their steps. So once there
+	// is a line, and the queue would stay full, only a few for each processor are let in.
+	maxStarting          = 128
+	lineJobsPerProcessor = 6
 )
 
 // workers runs each job on a goroutine of its own, since a job may block on a
 // latch or an extent. Reusing them saves growing a stack and a tx for each job.
 // The gate bounds how many there are.
+//
+// While there is a line some job is starting, and so begin is sure to be called
+// again soon. That is what moves the line, and sends the convoy off.
 type workers struct {
+	maxFromLine int
+
 	mu        sync.Mutex
 	idle      []chan *job // The most recently used is last.
 	starting  int         // Jobs that have a goroutine, and have yet to begin.
-	line      line        // Jobs beyond maxStarting.
+	line      line
+	convoy    convoy
+	departsAt time.Duration
 	dismissed bool
 }
 
 // start never blocks.
 func (w *workers) start(j *job) {
 	w.mu.Lock()
-	if w.starting >= maxStarting {
+	if w.starting >= maxStarting || w.line.first() != nil {
 		w.line.add(j)
 		w.mu.Unlock()
 		return
@@ -51,16 +62,37 @@ func (w *workers) assignAndUnlock(j *job) {
 }
 
 // begin passes a starting job's place to the next in line.
-func (w *workers) begin() {
+func (w *workers) begin(s *Server, now time.Duration) {
 	w.mu.Lock()
-	next := w.line.take()
-	if next == nil {
+	if w.starting > w.maxFromLine || w.line.first() == nil {
 		w.starting--
 		w.mu.Unlock()
 		return
 	}
-	next.waitedInLine = true
+	next := w.line.take()
+	waited := now - next.arrived
+	next.waitedInLine, next.inConvoy = true, waited >= longWait
+	var leaving convoy
+	due := now >= w.departsAt || w.line.first() == nil
+	if due {
+		leaving, w.convoy, w.departsAt = w.convoy, convoy{}, now+convoyInterval
+	}
 	w.assignAndUnlock(next)
+	if due {
+		s.config.Streams.NoteQueueing(waited)
+		leaving.depart()
+	}
+}
+
+// joinConvoy is convoy.add, and reports false if there is no more company to wait for.
+func (w *workers) joinConvoy(answer *job, log *client.Log) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.line.first() == nil {
+		return false
+	}
+	w.convoy.add(answer, log)
+	return true
 }
 
 // queueing is how long the job at the head of the line has been here.
@@ -80,8 +112,10 @@ func (w *workers) work(j *job) {
 		if j.waitedInLine {
 			runtime.Gosched() // Go runs a goroutine that was just woken first, so the line would keep the processor.
 		}
-		w.begin()
-		j.run(tx)
+		s := j.r.server
+		now := s.clock.uptime()
+		w.begin(s, now)
+		j.run(tx, now)
 		if !w.rest(inbox) {
 			return
 		}

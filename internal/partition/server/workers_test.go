@@ -1,10 +1,12 @@
 package server
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"strake/internal/partition"
 )
@@ -27,5 +29,38 @@ func TestJobsThatBlockDoNotHoldUpTheLine(t *testing.T) {
 		}
 		close(unblock)
 		writers.Wait()
+	})
+}
+
+func TestABacklogIsLoggedAndAnsweredInConvoys(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		const jobs = 8 * maxStarting
+		r, w := b.open(), &b.server.workers
+		b.must(r.write(func(tx partition.Tx) { tx.Put([]byte("first"), partition.Row{}) }))
+		before := b.server.config.Streams.Stats().LogAppends
+
+		w.starting = maxStarting // As if the processors were all taken.
+		var callers sync.WaitGroup
+		for i := range jobs {
+			callers.Go(func() {
+				err := r.write(func(tx partition.Tx) {
+					if i%2 == 0 {
+						tx.Put(fmt.Append(nil, i), partition.Row{})
+					}
+				})
+				if err != nil {
+					b.Error(err)
+				}
+			})
+		}
+		time.Sleep(longWait)
+		for range maxStarting {
+			w.begin(b.server, b.server.clock.uptime())
+		}
+		callers.Wait()
+		// Only the jobs that end after the line has emptied are sent by themselves.
+		if appends := b.server.config.Streams.Stats().LogAppends - before; appends > 1+maxStarting {
+			b.Errorf("%d writes took %d appends", jobs/2, appends)
+		}
 	})
 }

@@ -87,6 +87,25 @@ func (s *Set) OpenLog(after uint64, onDurable func(through uint64)) *Log {
 func (l *Log) Append(head, body []byte) uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.scheduleLocked()
+	return l.takeLocked(head, body)
+}
+
+// Gather is Append for a record that need not be sent until Dispatch is called.
+func (l *Log) Gather(head, body []byte) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.takeLocked(head, body)
+}
+
+// Dispatch sends the records that have been gathered.
+func (l *Log) Dispatch() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.scheduleLocked()
+}
+
+func (l *Log) takeLocked(head, body []byte) uint64 {
 	l.last++
 	if len(l.filling) == 0 {
 		l.filling = wire.AppendUint(append(l.filling, batchFormat), l.last)
@@ -96,7 +115,6 @@ func (l *Log) Append(head, body []byte) uint64 {
 	if len(l.filling) >= batchTargetBytes {
 		l.cutLocked()
 	}
-	l.scheduleLocked()
 	return l.last
 }
 

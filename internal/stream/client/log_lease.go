@@ -178,7 +178,11 @@ func (l *Log) gatherVouchers(t *tail, request stream.VouchRequest) (vouched [str
 	for i, replica := range t.replicas {
 		stream.Vouch.Send(replica.peer, request, func(err error) { answers <- answer{i, err} })
 	}
-	for _, patience := range [stream.Replicas]time.Duration{stalledAfter, stalledAfter, l.set.client.lastReplicaPatience()} {
+	for awaited := stream.Replicas; awaited > 0; awaited-- {
+		patience := stalledAfter
+		if awaited == 1 {
+			patience = l.set.client.lastReplicaPatience(t.firstWithout(vouched))
+		}
 		a, ok := wait.Within(l.set.ctx, answers, patience)
 		if !ok || a.err != nil {
 			return vouched, a.replica, a.err

@@ -11,10 +11,11 @@ const (
 	logWatchInterval = 50 * time.Millisecond
 
 	// A log leaves its extent when an append has waited at least lateAfter for its last
-	// replica, or stalledAfter for more than one. When all are slow alike, the
-	// cause is seldom one that a move would escape.
-	lateAfter    = 150 * time.Millisecond
-	stalledAfter = time.Second
+	// replica, or stalledAfter for more than one. If those are answering other calls,
+	// it waits sluggishAfter: a move seldom escapes what makes all slow alike.
+	lateAfter     = 150 * time.Millisecond
+	stalledAfter  = time.Second
+	sluggishAfter = 3 * time.Second
 
 	// minWatches keeps a pause of this process from being blamed on a replica whose
 	// answer is waiting to be read.
@@ -64,13 +65,30 @@ func (l *Log) watch() {
 	if oldest.watched < minWatches {
 		return
 	}
-	late := oldest.answers == stream.Replicas-1 && time.Since(oldest.secondAt) > l.set.client.lastReplicaPatience()
-	if late || time.Since(oldest.sentAt) > stalledAfter {
+	if l.overdue(t, oldest) {
 		if l.stuckAt.IsZero() {
 			l.stuckAt = oldest.sentAt
 		}
 		l.leaveSilentLocked(t, oldest.answered)
 	}
+}
+
+// overdue reports whether a flight has waited so long that another extent would do better.
+func (l *Log) overdue(t *tail, f *flight) bool {
+	if f.answers == stream.Replicas-1 {
+		return time.Since(f.secondAt) > l.set.client.lastReplicaPatience(t.firstWithout(f.answered))
+	}
+	for i, replica := range t.replicas {
+		if !f.answered[i] && replica.peer.Silence(stream.Append.Lane) > silentAfter {
+			return time.Since(f.sentAt) > stalledAfter
+		}
+	}
+	return time.Since(f.sentAt) > sluggishAfter
+}
+
+// firstWithout names a replica that has not answered.
+func (t *tail) firstWithout(answered [stream.Replicas]bool) string {
+	return t.replicas[slices.Index(answered[:], false)].node
 }
 
 // leaveSilentLocked asks for another extent, away from the replicas that did not answer.
@@ -99,12 +117,14 @@ func (l *Log) failLocked(t *tail, replica int, err error) {
 	l.wantAnotherLocked(t, t.replicas[replica].node+": "+err.Error())
 }
 
-// judgeLagLocked follows the last answer to a flight, which came from replica.
+// judgeLagLocked follows the last answer to a flight, which came from replica. A client leaves
+// one lagging node at a time: under overload they all lag in turn, and logs would never settle.
 func (l *Log) judgeLagLocked(t *tail, f *flight, replica int) {
 	c, now := l.set.client, time.Now()
 	usual := c.worstAppend.get(now.Sub(c.started)) / 2
-	if t.lag.add(replica, now.Sub(f.secondAt)-usual, now) {
-		c.roster.shun(t.replicas[replica].node)
+	node := t.replicas[replica].node
+	if t.lag.add(replica, now.Sub(f.secondAt)-usual, now) && c.roster.shunnedBesides(node) == 0 {
+		c.roster.shun(node)
 		l.wantAnotherLocked(t, "one replica is persistently slow")
 	}
 }

@@ -9,6 +9,8 @@ const (
 	worstHalfLife = 2 * time.Second
 	// maxWorst keeps a long stall from making the client deaf to the next.
 	maxWorst = time.Second
+
+	maxDoublings = 3
 )
 
 // recentWorst is the longest that sound replicas have lately taken to answer. A
@@ -30,10 +32,19 @@ func (w *recentWorst) get(now time.Duration) time.Duration {
 	return time.Duration(w.took.Load()) >> halvings
 }
 
+// NoteQueueing tells the client how long its user's work is waiting for a processor.
+// Beside that wait a replica's is no reason to turn to another, which only adds work.
+func (c *Client) NoteQueueing(waited time.Duration) {
+	now := c.uptime()
+	c.worstAppend.note(waited, now)
+	c.worstRead.note(waited, now)
+}
+
 // hedgePatience is how long a small read waits for one replica before it asks the next.
 func (c *Client) hedgePatience() time.Duration { return max(hedgeAfter, c.worstRead.get(c.uptime())) }
 
 // lastReplicaPatience is how long a log waits for its third replica before it leaves the extent.
-func (c *Client) lastReplicaPatience() time.Duration {
-	return min(max(lateAfter, 2*c.worstAppend.get(c.uptime())), stalledAfter)
+// Each other node that is shunned doubles it: the more seem slow, the likelier it is that all are.
+func (c *Client) lastReplicaPatience(node string) time.Duration {
+	return min(max(lateAfter<<min(c.roster.shunnedBesides(node), maxDoublings), 2*c.worstAppend.get(c.uptime())), stalledAfter)
 }

@@ -68,6 +68,8 @@ type roster struct {
 
 func (r *roster) shun(node string) { r.shunned.add(node, shunFor) }
 
+func (r *roster) shunnedBesides(node string) int { return len(without(r.shunned.nodes(), node)) }
+
 func (r *roster) demote(node string, silent bool) {
 	if silent {
 		r.demoted.add(node, demoteSilentFor)

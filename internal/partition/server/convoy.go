@@ -1,0 +1,40 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"strake/internal/stream/client"
+)
+
+const (
+	// A job that has spent longWait in line loses little by waiting for company.
+	longWait       = 4 * time.Millisecond
+	convoyInterval = 4 * time.Millisecond
+)
+
+// convoy is what jobs from a backlog have left to be sent: answers, and records in
+// logs. The line lets only a few jobs run at a time, and sending for each few would
+// cost more in system calls and syncs than the jobs themselves do.
+type convoy struct {
+	answers []*job
+	logs    []*client.Log
+}
+
+// add takes a job's answer, or else the log that has its record.
+func (c *convoy) add(answer *job, log *client.Log) {
+	if answer != nil {
+		c.answers = append(c.answers, answer)
+	} else if !slices.Contains(c.logs, log) {
+		c.logs = append(c.logs, log)
+	}
+}
+
+func (c *convoy) depart() {
+	for _, log := range c.logs {
+		log.Dispatch()
+	}
+	for _, j := range c.answers {
+		j.answerIfOwner()
+	}
+}
