@@ -30,6 +30,7 @@ type depots struct {
 	depots     []depot
 	popularity popularity
 	surging    [2]*depot
+	founding   founding
 }
 
 type depot struct {
@@ -90,6 +91,9 @@ func (w *depots) cuts(ranges int) Cuts {
 
 // preload writes in scattered order, as traffic would, rather than in key order.
 func (w *depots) preload() []phase {
+	if w.options.Shape.Empty {
+		return nil
+	}
 	type document struct {
 		folder *folder
 		number int
@@ -141,7 +145,7 @@ const (
 func (w *depots) step(c *caller) outcome {
 	d, dice := &w.depots[w.popularity.pick(c.random)], 100*c.random.Float64()
 	partition := c.random.Int()
-	if surge := w.surge.Load(); surge > 0 && c.random.Float64() < surgeShare {
+	if surge := w.surge.Load(); surge > 0 && c.random.Float64() < w.options.Surge.Share {
 		d = w.surging[surge-1]
 		switch w.options.Surge.Target {
 		case "key":
@@ -150,7 +154,12 @@ func (w *depots) step(c *caller) outcome {
 			dice = queueCalls + dice*(100-queueCalls)/100
 		}
 	}
-	p := &d.partitions[partition%len(d.partitions)]
+	p, q := &d.partitions[partition%len(d.partitions)], d.anyQueue(c)
+	if w.options.Shape.Empty {
+		if err := w.found(c, dice, d, p, q); err != nil {
+			return outcome{classBatch, d.hot, err}
+		}
+	}
 
 	switch {
 	case dice < rowGets:
@@ -164,7 +173,7 @@ func (w *depots) step(c *caller) outcome {
 	case dice < rowScans:
 		return outcome{classScan, d.hot, p.scan(c, &w.table)}
 	case dice < queueCalls:
-		return w.office.step(c, d.anyQueue(c))
+		return w.office.step(c, q)
 	case dice < blobHeads:
 		return outcome{classBlobList, d.hot, d.folder.read(c, &w.container, http.MethodHead)}
 	case dice < blobListings:

@@ -54,6 +54,7 @@ type Options struct {
 
 func (o *Options) fillDefaults() {
 	o.Seed = cmp.Or(o.Seed, rand.Uint64())
+	o.Surge.Share = cmp.Or(o.Surge.Share, SurgeShare)
 	o.Shards = max(1, o.Shards)
 	o.Duration = cmp.Or(o.Duration, time.Minute)
 	o.AttemptTimeout = cmp.Or(o.AttemptTimeout, 4*time.Second)
@@ -65,12 +66,16 @@ func (o *Options) fillDefaults() {
 	}
 }
 
-// Surge makes one depot, or one partition key, suddenly draw 40% of the requests.
+// SurgeShare is the share of the requests that a surge usually draws.
+const SurgeShare = 0.4
+
+// Surge makes one depot, or one partition key, suddenly draw much of the load.
 type Surge struct {
 	Target string        // "", "depot", "key" or "blobs", which is one depot's blob prefix.
 	At     time.Duration // From the start of each stage's timed part.
 	JumpAt time.Duration // If not zero, when it moves to another depot.
 	EndAt  time.Duration // If not zero, when it ends.
+	Share  float64       // Of all requests.
 }
 
 // phase is 0 without the surge, 1 during it, and 2 after it has jumped.
@@ -96,6 +101,7 @@ type Shape struct {
 	Scans      float64 // The share that read twenty rows in order.
 	Zipf       float64 // Zero is uniform.
 	Backlog    int     // Messages that wait in the queues at the start.
+	Empty      bool    // No depot has any data until the load first asks for it.
 }
 
 // Cuts are the places at which to split a run's data.

@@ -61,7 +61,7 @@ func (w *rows) step(c *caller) outcome {
 	i := w.popularity.pick(c.random)
 	surge := int(w.surge.Load())
 	hotKey := len(w.partitions) * max(1, surge) / 3
-	if surge > 0 && c.random.Float64() < surgeShare {
+	if surge > 0 && c.random.Float64() < w.options.Surge.Share {
 		i = hotKey*w.perKey + c.random.IntN(w.perKey)
 	}
 	partition, row := i/w.perKey, i%w.perKey

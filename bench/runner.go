@@ -18,7 +18,6 @@ const (
 	closedLoopClients = 512
 	preloadClients    = 128
 
-	surgeShare = 0.4
 	// A stage gives up on requests that it has not been able to start this long after its end.
 	drainTimeout = 10 * time.Second
 )

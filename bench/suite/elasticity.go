@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,58 +17,71 @@ import (
 )
 
 const (
-	// A cold start has few depots, so that writing them does not do the balancer's work.
-	coldStartDepots = 1000
-	evenEnough      = 1.5
+	fewDepots  = 1000
+	evenEnough = 1.5
 
 	changeInterval = 2 // Seconds.
 	changeRounds   = 4
 
-	overloadClients = 8000
-	overloadSeconds = 30
-	recoverySeconds = 15
+	oversizedRows  = 2_300_000 // Of 1 KiB.
+	trickleRate    = 100
+	ageingDuration = 5 * time.Minute
 )
 
 var elasticitySections = []section{
-	{"surges", "surge-depot", surge("depot", true)},
-	{"surges", "surge-blobs", surge("blobs", false)},
-	{"surges", "surge-key", surge("key", false)},
+	{"surges", "surge-depot", surge{target: "depot", jumps: true}.run},
+	{"surges", "surge-blobs", surge{target: "blobs"}.run},
+	{"surges", "surge-key", surge{target: "key"}.run},
+	{"surges", "unaided-depot", surge{target: "depot", unaided: true}.run},
+	{"surges", "unaided-blobs", surge{target: "blobs", unaided: true}.run},
 	{"balancing", "cold-start", coldStart},
 	{"balancing", "planned", plannedChanges},
+	{"balancing", "ageing", ageing},
 	{"throttling", "overload", overload},
 	{"throttling", "hot-key", hotKey},
 }
 
 func (t *trial) surgeRate() int { return t.peak * 7 / 10 }
 
-// surge begins a sixth of the way in, and may jump to another depot half way.
-func surge(target string, jumps bool) func(*trial) error {
-	return func(t *trial) error {
-		s := bench.Surge{Target: target, At: t.duration / 6}
-		if jumps {
-			s.JumpAt = t.duration / 2
-		}
-		g, err := t.prepare(t.depotsMix(s))
-		if err != nil {
-			return err
-		}
-		stage := g.Measure(t.plan(t.surgeRate()))
-		t.keep(g, "", stage)
-		t.say("at %v, jump at %v: %s; 5 s windows over target: hot %v, rest %v", s.At, s.JumpAt, figures(stage), stage.Summary.HotMisses, stage.Summary.RestMisses)
-		return nil
-	}
+func (t *trial) setBalancing(on bool) error {
+	_, err := partition.SetBalancing.Call(t.ctx, t.admin.Leader, on)
+	return err
 }
 
-func coldStart(t *trial) error {
-	t.depots = min(t.depots, coldStartDepots)
-	if err := t.start(); err != nil {
-		return err
+// surge begins a sixth of the way in, and may jump to another depot half way.
+type surge struct {
+	target  string
+	jumps   bool
+	unaided bool // The balancer is off, which shows whether the surge is more than one server can carry.
+}
+
+func (how surge) run(t *trial) error {
+	s := bench.Surge{Target: how.target, At: t.duration / 6, Share: t.surgeShare}
+	if how.jumps {
+		s.JumpAt = t.duration / 2
 	}
-	began := time.Now()
-	g, err := t.prepare(t.depotsMix(bench.Surge{}))
+	g, err := t.prepare(t.depotsMix(s))
 	if err != nil {
 		return err
 	}
+	plan := t.plan(t.surgeRate())
+	stage := t.measureWhile(g, plan, func(context.Context) error { return t.setBalancing(!how.unaided) })
+	t.keep(g, "", stage)
+	t.say("at %v, jump at %v: %s; 5 s windows over target: hot %v, rest %v", s.At, s.JumpAt, figures(stage), stage.Summary.HotMisses, stage.Summary.RestMisses)
+	t.say("p99 in ms of the hot, second by second:%s", eachSecond(stage, func(s bench.Summary) bench.Latency { return s.Hot }))
+	t.say("and of the rest:%s", eachSecond(stage, func(s bench.Summary) bench.Latency { return s.Rest }))
+	return nil
+}
+
+// coldStart offers the whole rate at once to a cluster with one range, an empty table and an empty container.
+func coldStart(t *trial) error {
+	options := t.depotsMix(bench.Surge{})
+	options.Shape.Empty = true
+	g, err := t.prepare(options)
+	if err != nil {
+		return err
+	}
+	began := time.Now()
 	var lastUneven, lastChange time.Duration
 	var last admin.Status
 	stage := t.measureWhile(g, bench.Plan{Rate: t.surgeRate(), Duration: t.duration}, func(ctx context.Context) error {
@@ -84,6 +98,7 @@ func coldStart(t *trial) error {
 	t.keep(g, "", stage)
 	t.say("busiest server within %.1f times the mean from %.0f s on, last change at %.0f s; after %.0f s %.2f times, %d ranges; %s",
 		evenEnough, lastUneven.Seconds(), lastChange.Seconds(), time.Since(began).Seconds(), unevenness(&last), len(last.Ranges), figures(stage))
+	t.say("p99 in ms, second by second:%s", eachSecond(stage, ofAll))
 	return nil
 }
 
@@ -113,7 +128,7 @@ func plannedChanges(t *trial) error {
 		return err
 	}
 	g.Measure(bench.Plan{Rate: t.surgeRate(), Duration: t.warmup})
-	if _, err := partition.SetBalancing.Call(t.ctx, t.admin.Leader, false); err != nil {
+	if err := t.setBalancing(false); err != nil {
 		return err
 	}
 	kinds := []string{"nothing", "split", "merge", "move"}
@@ -169,76 +184,56 @@ func (t *trial) change(ctx context.Context, kind string, subject partition.Range
 	return changed[0], nil
 }
 
-// overload finds what a cluster can carry, offers it twice that, and then half.
-// The cluster is so small that the generator can swamp it.
-func overload(t *trial) error {
-	t.depots = min(t.depots, coldStartDepots)
-	t.cores = t.overloadCores
-	g, err := t.prepare(t.depotsMix(bench.Surge{}), "--racks", "4", "--nodes-per-rack", "1", "--memory", "1GiB")
+// ageing leaves a cluster with one range that is too large and many that load has
+// made and no longer needs, and waits beside a trickle of requests for both to be put right.
+func ageing(t *trial) error {
+	t.depots = min(t.depots, fewDepots)
+	g, err := t.prepare(t.depotsMix(bench.Surge{}))
 	if err != nil {
 		return err
 	}
-	best := g.Measure(bench.Plan{Clients: 1000, Warmup: t.warmup, Duration: recoverySeconds * time.Second})
-	capacity := int(best.Summary.Rate)
-	t.say("1,000 clients: %s; %.0f shed", figures(best), t.count()["partition_shed_commands"])
-
-	flood, upsets := t.swamp(g, bench.Plan{
-		Rate: 2 * capacity, Clients: overloadClients, Duration: min(t.duration, overloadSeconds*time.Second), ShedAfter: pollInterval,
+	g.Measure(bench.Plan{Duration: t.warmup})
+	if err := t.setBalancing(false); err != nil {
+		return err
+	}
+	large, err := t.prepare(bench.Options{Workload: "rows", Shape: bench.Shape{Objects: oversizedRows, Reads: 0.5, Scans: 0.25}})
+	if err != nil {
+		return err
+	}
+	// The balancer is to see the range's size, and not the load that filled it.
+	large.Measure(bench.Plan{Rate: trickleRate, Duration: t.warmup})
+	if err := t.setBalancing(true); err != nil {
+		return err
+	}
+	var first, last *admin.Status
+	var beside *bench.Stage
+	plan := bench.Plan{Rate: trickleRate, Duration: ageingDuration}
+	stage := t.measureWhile(g, plan, func(ctx context.Context) (err error) {
+		if first, err = t.admin.Status(ctx); err == nil {
+			beside = large.Measure(plan)
+			last, err = t.admin.Status(t.ctx)
+		}
+		return err
 	})
-	calm := g.Measure(bench.Plan{Rate: capacity / 2, Duration: recoverySeconds * time.Second})
-	t.keep(g, "", flood, best, calm)
-	t.say("twice that: %.0f%% of the best completed, %d MiB, %d retries, %s",
-		100*flood.Summary.Rate/best.Summary.Rate, peakMiB(flood.ResidentBytes), flood.Retries, upsets)
-	t.say("then half, %.1f s after the end: p99 in ms, second by second:%s", calm.Started.Sub(flood.Started.Add(flood.Duration)).Seconds(), eachSecond(calm))
+	if last == nil {
+		return errors.New("the cluster gave no status")
+	}
+	t.keep(g, "", stage, beside)
+	events := map[partition.EventKind]int{}
+	for _, event := range last.Partitions.Events {
+		if event.Kind == partition.EventMerge || strings.HasPrefix(event.Reason, "it holds") {
+			events[event.Kind]++
+		}
+	}
+	t.say("%d splits by size, %d merges; from %d ranges of up to %d MiB to %d of up to %d; gap %.0f ms, %d retries, %d failed",
+		events[partition.EventSplit], events[partition.EventMerge], len(first.Ranges), largestMiB(first), len(last.Ranges), largestMiB(last),
+		max(stage.Summary.Gap, beside.Summary.Gap), stage.Retries+beside.Retries, stage.Failed+beside.Failed)
 	return nil
 }
 
-// swamp runs a stage, and says how often the cluster took the load for a fault.
-func (t *trial) swamp(g *bench.Generator, plan bench.Plan) (stage *bench.Stage, upsets string) {
-	before, failovers := t.count(), map[partition.Claim]bool{}
-	stage = t.measureWhile(g, plan, func(ctx context.Context) error {
-		return t.watch(ctx, func(status *admin.Status) {
-			for _, event := range status.Partitions.Events {
-				if event.Kind == partition.EventFailover {
-					failovers[event.To[0].Claim()] = true
-				}
-			}
-		})
-	})
-	n := t.count().since(before)
-	return stage, fmt.Sprintf("%d failovers, %.0f shed, %.0f log switches, %.0f of %.0f reads hedged",
-		len(failovers), n["partition_shed_commands"], n["stream_log_switches"], n["stream_hedged_reads"], n["stream_reads"])
-}
-
-func eachSecond(stage *bench.Stage) (text string) {
-	for i := range stage.Seconds {
-		text += fmt.Sprintf(" %.0f", stage.Between(i, i+1).All.P99)
+func largestMiB(status *admin.Status) (most int64) {
+	for _, r := range status.Partitions.Ranges {
+		most = max(most, r.RowBytes>>20)
 	}
-	return text
-}
-
-// hotKey times a trickle of requests alone, and then beside twice what one partition key can carry.
-// Each node has one processor, so that the key swamps its server and not the machine.
-func hotKey(t *trial) error {
-	hot, err := t.prepare(bench.Options{Workload: "rows", Shape: bench.Shape{Objects: 20_000, Partitions: 1, Reads: 0.5, Scans: 0.25}}, "--cpus", "1")
-	if err != nil {
-		return err
-	}
-	rest, err := t.prepare(bench.Options{Workload: "rows", Shape: bench.Shape{Objects: 20_000, Reads: 0.5}})
-	if err != nil {
-		return err
-	}
-	best := hot.Measure(bench.Plan{Warmup: t.warmup, Duration: recoverySeconds * time.Second})
-	t.say("the key alone, 512 clients: %s", figures(best))
-	plan := bench.Plan{Rate: int(best.Summary.Rate / 10), Warmup: changeInterval * time.Second, Duration: recoverySeconds * time.Second}
-	t.say("its neighbours alone: %s", figures(rest.Measure(plan)))
-	var flood *bench.Stage
-	stage := t.measureWhile(rest, plan, func(context.Context) error {
-		flood = hot.Measure(bench.Plan{Rate: int(2 * best.Summary.Rate), Clients: overloadClients / 2, Duration: plan.Duration, ShedAfter: pollInterval})
-		return hot.Report(flood).Err()
-	})
-	t.keep(rest, "", stage)
-	t.say("the key at twice its best: %.0f/s completed, %d retries; its neighbours: %d retries, p50 %.1f, p99 in ms, second by second:%s",
-		flood.Summary.Rate, flood.Retries, stage.Retries, stage.Summary.All.P50, eachSecond(stage))
-	return nil
+	return most
 }

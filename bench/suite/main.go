@@ -16,6 +16,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"strake/bench"
 )
 
 // settings are the command's flags.
@@ -34,6 +36,9 @@ type settings struct {
 	saturationDuration  time.Duration
 	churnRows, coldRows int
 	overloadCores       string
+	narrowServers       int
+	surgeShare          float64
+	hotKeyCPUs          string
 }
 
 // section is one experiment. It can be selected by its name or by its group's.
@@ -63,6 +68,9 @@ func main() {
 	flag.DurationVar(&s.saturationDuration, "saturation-duration", 10*time.Minute, "how long the cluster is kept saturated")
 	flag.IntVar(&s.coldRows, "cold-rows", 4_000_000, "rows of 1 KiB for cold reads; the default is ten times the caches")
 	flag.StringVar(&s.overloadCores, "overload-cores", "0-3", "the `list` of processors that the overloaded cluster is confined to")
+	flag.StringVar(&s.hotKeyCPUs, "hot-key-cpus", "2", "each node's processors in the hot-key section")
+	flag.IntVar(&s.narrowServers, "narrow", 0, "in place of the usual cluster, four nodes for front-ends and extents and this many partition servers of one processor")
+	flag.Float64Var(&s.surgeShare, "surge-share", bench.SurgeShare, "the share of all requests that a surge draws")
 	flag.Parse()
 	s.upFlags = strings.Fields(*upFlags)
 

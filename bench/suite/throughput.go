@@ -23,6 +23,7 @@ const (
 
 var throughputSections = []section{
 	{"throughput", "depots", depotsAtEachRate},
+	{"throughput", "steady", steadyDepots},
 	{"throughput", "rows", atRates("rows", bench.Shape{Reads: 0.5, Zipf: zipf}, 0)},
 	{"throughput", "one-key", atRates("rows", bench.Shape{Reads: 0.5, Zipf: zipf, Partitions: 1}, 0, 60_000)},
 	{"throughput", "one-queue", atRates("queues", bench.Shape{Objects: 1}, 0, 60_000)},
@@ -54,6 +55,11 @@ func depotsAtEachRate(t *trial) error {
 	return nil
 }
 
+// steadyDepots has no surge. It finds the peak that other sections' rates follow from.
+func steadyDepots(t *trial) error {
+	return atRates("depots", bench.Shape{Depots: t.depots}, t.rates...)(t)
+}
+
 func atRates(workload string, shape bench.Shape, rates ...int) func(*trial) error {
 	return func(t *trial) error {
 		g, err := t.prepare(bench.Options{Workload: workload, Shape: shape})
@@ -65,7 +71,7 @@ func atRates(workload string, shape bench.Shape, rates ...int) func(*trial) erro
 			if rate == 0 {
 				loop = "closed"
 			}
-			t.keep(g, "-"+loop, stage)
+			t.keep(g, fmt.Sprint("-", loop, "-", rate), stage)
 			t.say("%s loop: %s", loop, figures(stage))
 		}
 		return nil

@@ -40,6 +40,8 @@ type trial struct {
 
 	up         *exec.Cmd
 	exited     chan struct{}
+	processes  []*exec.Cmd // Those that were started one by one.
+	ownsDir    bool
 	admin      *admin.Client
 	generators []*bench.Generator
 
@@ -51,7 +53,7 @@ var tuneOnce sync.Once
 
 // prepare writes a workload's data, after starting a cluster with those flags if there is none yet.
 func (t *trial) prepare(o bench.Options, upFlags ...string) (*bench.Generator, error) {
-	if t.up == nil {
+	if t.admin == nil {
 		if err := t.start(upFlags...); err != nil {
 			return nil, err
 		}
@@ -71,6 +73,9 @@ func (t *trial) start(flags ...string) (err error) {
 	if _, err := os.Stat(t.dir); err == nil {
 		return fmt.Errorf("%s exists; remove it, or choose another -dir", t.dir)
 	}
+	if t.narrowServers > 0 && len(flags) == 0 {
+		return t.startNarrow()
+	}
 	command := slices.Concat([]string{t.binary, "up", "--no-restart", "--dir", t.dir, "--port", strconv.Itoa(t.port)}, t.upFlags, flags)
 	if t.cores != "" {
 		command = append([]string{"taskset", "--cpu-list", t.cores}, command...)
@@ -81,7 +86,7 @@ func (t *trial) start(flags ...string) (err error) {
 	if err := up.Start(); err != nil {
 		return err
 	}
-	t.up, t.exited = up, make(chan struct{})
+	t.up, t.exited, t.ownsDir = up, make(chan struct{}), true
 	go func() {
 		defer close(t.exited)
 		_ = up.Wait() // It is meant to be killed.
@@ -119,6 +124,12 @@ func (t *trial) finish() error {
 	if t.up != nil {
 		_ = t.up.Process.Signal(syscall.SIGTERM) // It fails only if the process has gone.
 		<-t.exited
+	}
+	for _, process := range t.processes {
+		_ = process.Process.Kill() // Likewise.
+		_ = process.Wait()
+	}
+	if t.ownsDir {
 		t.note(os.RemoveAll(t.dir))
 	}
 	return t.problems

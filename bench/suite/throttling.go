@@ -1,0 +1,105 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"strake/bench"
+	"strake/internal/admin"
+	"strake/internal/partition"
+)
+
+const (
+	overloadClients  = 8000
+	overloadDuration = 30 * time.Second
+	calmDuration     = 15 * time.Second
+	// calmDivisor gives a part of the best at which a cluster is within the latency targets.
+	calmDivisor = 3
+)
+
+// overload finds what a cluster can carry, and offers it twice that between two calm spells.
+// The cluster is so small that the generator can swamp it.
+func overload(t *trial) error {
+	t.depots = min(t.depots, fewDepots)
+	t.cores = t.overloadCores
+	g, err := t.prepare(t.depotsMix(bench.Surge{}), "--racks", "4", "--nodes-per-rack", "1", "--memory", "1GiB")
+	if err != nil {
+		return err
+	}
+	length := min(t.duration, calmDuration)
+	best := g.Measure(bench.Plan{Clients: 1000, Warmup: t.warmup, Duration: length})
+	capacity := int(best.Summary.Rate)
+	t.say("1,000 clients: %s; %.0f shed", figures(best), t.count()["partition_shed_commands"])
+
+	calm := bench.Plan{Rate: capacity / calmDivisor, Duration: length}
+	before := g.Measure(calm)
+	t.say("a third of that: %s", course(before))
+	flood, upsets := t.swamp(g, bench.Plan{
+		Rate: 2 * capacity, Clients: overloadClients, Duration: min(t.duration, overloadDuration), ShedAfter: pollInterval,
+	})
+	after := g.Measure(calm)
+	t.keep(g, "", flood, best, before, after)
+	t.say("twice the best: %.0f%% of it completed, %d MiB, %d retries, %s",
+		100*flood.Summary.Rate/best.Summary.Rate, peakMiB(flood.ResidentBytes), flood.Retries, upsets)
+	t.say("a third again, %.1f s after the end: %s", after.Started.Sub(flood.Started.Add(flood.Duration)).Seconds(), course(after))
+	return nil
+}
+
+// swamp runs a stage, and says how often the cluster took the load for a fault.
+func (t *trial) swamp(g *bench.Generator, plan bench.Plan) (stage *bench.Stage, upsets string) {
+	before, failovers := t.count(), map[partition.Claim]bool{}
+	stage = t.measureWhile(g, plan, func(ctx context.Context) error {
+		return t.watch(ctx, func(status *admin.Status) {
+			for _, event := range status.Partitions.Events {
+				if event.Kind == partition.EventFailover {
+					failovers[event.To[0].Claim()] = true
+				}
+			}
+		})
+	})
+	n := t.count().since(before)
+	return stage, fmt.Sprintf("%d failovers, %.0f shed, %.0f log switches, %.0f of %.0f reads hedged",
+		len(failovers), n["partition_shed_commands"], n["stream_log_switches"], n["stream_hedged_reads"], n["stream_reads"])
+}
+
+func eachSecond(stage *bench.Stage, of func(bench.Summary) bench.Latency) (text string) {
+	for i := range stage.Seconds {
+		text += fmt.Sprintf(" %.0f", of(stage.Between(i, i+1)).P99)
+	}
+	return text
+}
+
+func ofAll(s bench.Summary) bench.Latency { return s.All }
+
+// course describes how a stage's latency went.
+func course(stage *bench.Stage) string {
+	s := stage.Summary
+	return fmt.Sprintf("p50 %.1f p99 %.1f ms; by seconds%s; 5 s windows over target %v; %d retries", s.All.P50, s.All.P99, eachSecond(stage, ofAll), s.RestMisses, stage.Retries)
+}
+
+// hotKey times a trickle of requests alone, and then beside twice what one partition key can carry.
+// Each node has few processors, so that the key swamps its server and not the machine.
+func hotKey(t *trial) error {
+	hot, err := t.prepare(bench.Options{Workload: "rows", Shape: bench.Shape{Objects: 20_000, Partitions: 1, Reads: 0.5, Scans: 0.25}}, "--cpus", t.hotKeyCPUs)
+	if err != nil {
+		return err
+	}
+	rest, err := t.prepare(bench.Options{Workload: "rows", Shape: bench.Shape{Objects: 20_000, Reads: 0.5}})
+	if err != nil {
+		return err
+	}
+	length := min(t.duration, calmDuration)
+	best := hot.Measure(bench.Plan{Warmup: t.warmup, Duration: length / 3})
+	t.say("the key alone, 512 clients: %.0f/s, %d retries", best.Summary.Rate, best.Retries)
+	plan := bench.Plan{Rate: int(best.Summary.Rate / 10), Warmup: changeInterval * time.Second, Duration: length}
+	t.say("its neighbours alone: %s", course(rest.Measure(plan)))
+	var flood *bench.Stage
+	stage := t.measureWhile(rest, plan, func(context.Context) error {
+		flood = hot.Measure(bench.Plan{Rate: int(2 * best.Summary.Rate), Clients: overloadClients / 2, Duration: length, ShedAfter: pollInterval})
+		return hot.Report(flood).Err()
+	})
+	t.keep(rest, "", stage)
+	t.say("the key at twice its best: %.0f/s completed, %d refused; its neighbours: %s", flood.Summary.Rate, flood.Retries, course(stage))
+	return nil
+}
