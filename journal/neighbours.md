@@ -25,15 +25,17 @@ The rpc port keeps its 1,024 places and 3 s. Its honest callers come by the thou
 ## An owner's processors and memory
 
 The line at an owner is fair, but it orders jobs only until they start. Six hundred scans of 5,000 rows each had all started, and every step of the victim's
-requests shared the processors with them. A read that passes 256 rows now waits for one of its tenant's slots, of which there is one for each processor.
+requests shared the processors with them. A read that passes 256 rows now waits for one of its tenant's slots, of which there are three for each four processors.
+Our first guess, one for each, left the victim's requests waiting for a processor.
 
 | 600 connections of the hog's, to the victim's range | a row write, a row read and a 100 KiB upload: median |
 | --- | --- |
 | none | 4 ms |
-| cheap reads | 6 to 7 ms |
+| cheap reads | 6 to 15 ms |
 | costly scans, before | 614 ms |
-| costly scans, after | 61 ms |
-| uploads of 60 kB | 76 to 108 ms |
+| costly scans, a slot for each processor | 61 ms, 80 ms, and once 3 s |
+| costly scans, as now | 8 to 11 ms; the longest call took 1.3 s |
+| uploads of 60 kB | 75 to 108 ms |
 
 Uploads still slow a neighbour, since the two share a range's extents and the disks. That is a delay, and the balancer, which was off, would part them.
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -81,20 +82,27 @@ func flood(t *testing.T, addr string, connections int, request string) (stop fun
 
 // The hog goes through other front-ends, so the two meet only at the range's owner.
 func TestOneAccountCannotUseUpAnOwner(t *testing.T) {
-	const rows, rowsInBatch, connectionsEach = 5000, 100, 200
+	const rows, writers, connectionsEach = 5000, 16, 200
 	c := start(t)
 	hog, victim := neighbours(t, c)
 	table := hog.Tables.NewClient("rows")
-	for first := 0; first < rows; first += rowsInBatch {
-		var batch []aztables.TransactionAction
-		for i := range rowsInBatch {
-			row := fmt.Appendf(nil, `{"PartitionKey":"p","RowKey":"%d","N":%[1]d}`, first+i)
-			batch = append(batch, aztables.TransactionAction{ActionType: aztables.TransactionTypeAdd, Entity: row})
-		}
-		must.Get(table.SubmitTransaction(t.Context(), batch, nil))
-	}
-	signedTable := must.Get(table.GetTableSASURL(aztables.SASPermissions{Read: true}, time.Now().Add(-time.Minute), time.Now().Add(time.Hour)))
+	signedTable := must.Get(table.GetTableSASURL(aztables.SASPermissions{Read: true, Add: true}, time.Now().Add(-time.Minute), time.Now().Add(time.Hour)))
 	_, signature, _ := strings.Cut(signedTable, "?")
+	insertion := "http://" + hostOf(t, c.Nodes[0].Table) + "/hog/rows?" + signature
+	var writing sync.WaitGroup
+	for first := range writers {
+		writing.Go(func() {
+			for i := first; i < rows; i += writers {
+				row := fmt.Sprintf(`{"PartitionKey":"p","RowKey":"%d","N":%[1]d}`, i)
+				response := hog.Send(t.Context(), http.MethodPost, insertion, row, "Content-Type", "application/json", "Accept", "application/json")
+				if response.StatusCode != http.StatusCreated {
+					t.Errorf("inserting a row: %s", response.Status)
+					return
+				}
+			}
+		})
+	}
+	writing.Wait()
 	const protocol = " HTTP/1.1\r\nHost: localhost\r\nAccept: application/json\r\n"
 
 	own := victim.Tables.NewClient("rows")

@@ -16,8 +16,10 @@ const longScanRows = 256
 type scanSlots [tenantBuckets]wait.Slots
 
 func newScanSlots() (slots scanSlots) {
+	// Some processors are left over, since Go looks at the network promptly only when one is idle.
+	count := max(2, runtime.GOMAXPROCS(0)*3/4)
 	for i := range slots {
-		slots[i] = wait.NewSlots(max(2, runtime.GOMAXPROCS(0)))
+		slots[i] = wait.NewSlots(count)
 	}
 	return slots
 }
@@ -32,5 +34,6 @@ func (t *tx) awaitScanSlot() error {
 		return t.note(err)
 	}
 	t.scanSlot = slots
+	runtime.Gosched() // Go runs a goroutine that was just woken first, so scans would pass the processor among themselves.
 	return nil
 }
