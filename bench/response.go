@@ -29,7 +29,7 @@ func (r *response) read(from *bufio.Reader) error {
 	case length < 0:
 		return r.ReadBody(from, 0)
 	}
-	r.recycled = buffer.Get(max(length, buffer.MinBytes))[:length]
+	r.recycled = buffer.Get(length)
 	r.SetBodyRaw(r.recycled)
 	_, err := io.ReadFull(from, r.recycled)
 	return err

@@ -1,4 +1,4 @@
-// Package buffer recycles large byte slices.
+// Package buffer recycles byte slices.
 //
 // Fresh memory must be cleared, is in no cache, and brings the next garbage
 // collection closer. Giving a buffer back is always optional; whoever does so
@@ -11,13 +11,12 @@ import (
 	"unsafe"
 )
 
-// Capacities rise from MinBytes to maxBytes in equal steps within each doubling.
+// Capacities rise from minBytes to maxBytes in equal steps within each doubling.
 const (
-	// MinBytes is the size below which Go's allocator does as well.
-	MinBytes = 1 << minShift
+	minBytes = 1 << minShift // Below this, Go's allocator does as well.
 	maxBytes = 1 << maxShift
 
-	minShift, maxShift = 12, 23
+	minShift, maxShift = 8, 23
 	stepBits           = 2
 	stepsPerDoubling   = 1 << stepBits
 )
@@ -35,7 +34,7 @@ func classOf(n int) (class, capacity int) {
 
 // Get returns n bytes with arbitrary contents.
 func Get(n int) []byte {
-	if n < MinBytes || n > maxBytes {
+	if n < minBytes || n > maxBytes {
 		return make([]byte, n)
 	}
 	class, capacity := classOf(n)
@@ -47,7 +46,7 @@ func Get(n int) []byte {
 
 // Put gives up b, to its full capacity. It need not have come from Get.
 func Put(b []byte) {
-	if cap(b) < MinBytes || cap(b) > maxBytes {
+	if cap(b) < minBytes || cap(b) > maxBytes {
 		return
 	}
 	if class, capacity := classOf(cap(b)); capacity == cap(b) {

@@ -4,8 +4,8 @@ import "testing"
 
 func TestEverySizeHasOneClassThatWastesLittle(t *testing.T) {
 	capacities := map[int]int{}
-	for n := MinBytes; n <= maxBytes; n += 512 {
-		for _, size := range []int{max(n-1, MinBytes), n, min(n+1, maxBytes)} {
+	for n := minBytes; n <= maxBytes; n += 512 {
+		for _, size := range []int{max(n-1, minBytes), n, min(n+1, maxBytes)} {
 			class, capacity := classOf(size)
 			if known, ok := capacities[class]; class >= len(pools) || capacity < size || capacity > size*5/4 || ok && known != capacity {
 				t.Fatalf("%d bytes: class %d with capacity %d", size, class, capacity)

@@ -27,17 +27,20 @@ type Command struct {
 
 	// Run returns the reply. If it returns an error its writes are discarded: a
 	// *Refusal reaches the caller as an answer, and anything else as a failure
-	// that was not applied. Args and Body are valid for good, and read-only. A reply
-	// of buffer.MinBytes or more must be in memory that nothing else has: it is recycled.
+	// that was not applied. The request is read-only, and is recycled once it has been answered.
+	// A reply of LongReplyBytes or more must be in memory that nothing else has: it is recycled too.
 	Run func(tx Tx, request Request) ([]byte, error)
 }
+
+// LongReplyBytes is the length from which a reply is handed over, and not copied.
+const LongReplyBytes = 4 << 10
 
 // Request is one invocation of a command.
 type Request struct {
 	Key   []byte // Picks the range. Load is charged to its partition key.
 	Guard Guard
 	Args  []byte
-	Body  []byte // Like Args, but never copied on its way out. It must not change afterwards.
+	Body  []byte // Like Args, but never copied on its way out. It must not change afterwards, unless the request succeeds.
 }
 
 // Guard makes a request depend on something that its sender looked up and may

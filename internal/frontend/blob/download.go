@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 
+	"strake/internal/buffer"
 	"strake/internal/object/blob"
 	"strake/internal/stream"
 )
@@ -26,6 +27,7 @@ type download struct {
 	pieces  []blob.Piece // Those that overlap unasked.
 	asked   []chan window
 	ready   []byte
+	window  []byte // All the memory that ready lies in, if it may be recycled.
 }
 
 type window struct {
@@ -100,12 +102,14 @@ func (d *download) fill() error {
 	if len(d.ready) > 0 {
 		return nil
 	}
+	buffer.Put(d.window)
+	d.window = nil
 	d.askAhead()
 	if len(d.asked) == 0 {
 		return io.EOF
 	}
 	next := <-d.asked[0]
-	d.asked, d.ready = d.asked[1:], next.data
+	d.asked, d.ready, d.window = d.asked[1:], next.data, next.data
 	return next.err
 }
 

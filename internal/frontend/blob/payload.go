@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"strake/internal/buffer"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
 )
@@ -62,9 +63,9 @@ func (c *call) openBody() (*payload, error) {
 	return p, c.invalid
 }
 
-// read returns the next n bytes, in memory that is never reused: a command's body must not change.
+// read returns the next n bytes, in memory of their own.
 func (p *payload) read(n int64) ([]byte, error) {
-	chunk := make([]byte, n)
+	chunk := buffer.Get(int(n))
 	if _, err := io.ReadFull(p, chunk); err != nil {
 		return nil, err
 	}
@@ -141,7 +142,10 @@ func (c *call) finish(p *payload, body blob.Body, commit func(blob.Body) error) 
 	if p.length > unreservedBytes {
 		c.r.Renew()
 	}
-	return commit(body)
+	if err = commit(body); err == nil { // After a failure it may still be on its way out.
+		buffer.Put(body.Last)
+	}
+	return err
 }
 
 // abandon frees the chunks of a failed upload, without delaying the answer. If

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"strake/internal/buffer"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -43,9 +44,13 @@ func (d *Body) code(c *codec) {
 // Upload sends the chunk at offset in a long body. Chunks may go in any order,
 // and any number of times, so it tries again rather than waste all that has
 // been sent. Each attempt gets a context of its own.
+// The chunk is recycled.
 func (r Ref) Upload(attempt func() context.Context, uploadID string, offset int64, chunk []byte) (err error) {
-	for range maxChunkAttempts {
+	for tries := range maxChunkAttempts {
 		err = r.call(attempt(), uploadCommand, &Body{UploadID: uploadID, Uploaded: offset}, chunk, &none{})
+		if err == nil && tries == 0 { // An attempt that failed may still be on its way out.
+			buffer.Put(chunk)
+		}
 		if _, refused := errors.AsType[*partition.Refusal](err); err == nil || refused {
 			return err
 		}

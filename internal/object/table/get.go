@@ -38,7 +38,7 @@ func runGet(tx partition.Tx, request partition.Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(selection) == 0 && len(row.Value) < buffer.MinBytes { // A longer reply would be recycled.
+	if len(selection) == 0 && len(row.Value) < partition.LongReplyBytes { // A longer reply would be recycled.
 		return row.Value, nil
 	}
 	return appendSelected(buffer.Get(len(row.Value))[:0], &stored, selection), nil

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"sync"
 
+	"strake/internal/buffer"
 	"strake/internal/object/table/entity"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -79,7 +80,8 @@ func (t Table) Write(ctx context.Context, partitionKey []byte, changes ...Change
 	if command == writeCommand && size >= largeWriteBytes {
 		command = largeWriteCommand
 	}
-	key := t.appendKey(make([]byte, 0, size), partitionKey, nil)
+	memory := buffer.Get(size)
+	key := t.appendKey(memory[:0], partitionKey, nil)
 	body := key[len(key):]
 	for _, c := range changes {
 		body = wire.AppendInt(append(body, byte(c.Action), byte(c.Condition)), int64(c.ETag))
@@ -90,6 +92,7 @@ func (t Table) Write(ctx context.Context, partitionKey []byte, changes ...Change
 	if err != nil {
 		return 0, err
 	}
+	buffer.Put(memory)
 	r := wire.NewReader(reply)
 	return entity.Ticks(r.Int()), r.Err()
 }

@@ -63,14 +63,14 @@ type amplification struct {
 func amplify(t testing.TB, p policy, w workload, flushes int) (a amplification) {
 	f := newFixture(t, 8<<20, 256<<10)
 	f.policy = p
-	next, value := w(rand.New(rand.NewPCG(1, 2))), make([]byte, workloadRowBytes)
+	next := w(rand.New(rand.NewPCG(1, 2)))
 	live := map[int]bool{}
 	var flushedBytes int64
 	var spaces []float64
 	for flush := range flushes {
 		for step := range rowsPerFlush {
 			put, remove := next(flush*rowsPerFlush + step)
-			f.put(numberedKey(put), value)
+			f.put(numberedKey(put), noise(workloadRowBytes))
 			live[put] = true
 			if remove != none {
 				f.delete(numberedKey(remove))

@@ -95,7 +95,7 @@ func (c *compaction) step(ctx context.Context) (done bool, err error) {
 	var m merger
 	m.addRuns(ctx, inputs, keys.Interval{Start: c.position}, sstable.Access{Bulk: true})
 	m.seek(c.position)
-	if err := c.merge(ctx, &m, &prober{ctx: ctx, runs: older}, out); err != nil {
+	if err := c.merge(&m, &prober{ctx: ctx, runs: older}, out); err != nil {
 		return false, err
 	}
 	merged := keys.Interval{Start: c.position}
@@ -109,8 +109,7 @@ func (c *compaction) step(ctx context.Context) (done bool, err error) {
 }
 
 // merge writes one step's worth of tables, and leaves m at the first key that they lack.
-func (c *compaction) merge(ctx context.Context, m *merger, older *prober, out *runWriter) error {
-	var pace pacer
+func (c *compaction) merge(m *merger, older *prober, out *runWriter) error {
 	for m.valid() && len(out.job.written) < tablesPerStep {
 		cursor := m.heads[0].source.(*runCursor)
 		if w := cursor.windows[0]; cursor.atStart && c.canKeep(w, m, older) {
@@ -122,7 +121,7 @@ func (c *compaction) merge(ctx context.Context, m *merger, older *prober, out *r
 			continue
 		}
 		key, value := m.key(), m.value()
-		if err := pace.step(ctx, len(value)); err != nil {
+		if err := out.step(len(value)); err != nil {
 			return err
 		}
 		needed := value != nil

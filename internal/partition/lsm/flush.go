@@ -16,12 +16,7 @@ const (
 
 // Flush writes all frozen memtables, which must be durable, as the newest run.
 // After an error it may be tried again. It may overlap Compact, but not itself.
-func (t *Tree) Flush(ctx context.Context) error { return t.flushAt(ctx, pacer{}) }
-
-// FlushUrgently is Flush, for when requests are waiting for it: it does not give way to other work.
-func (t *Tree) FlushUrgently(ctx context.Context) error { return t.flushAt(ctx, pacer{urgent: true}) }
-
-func (t *Tree) flushAt(ctx context.Context, pace pacer) error {
+func (t *Tree) Flush(ctx context.Context) error {
 	j, v, end := t.begin(&t.flush)
 	defer end()
 	if len(v.frozen()) == 0 {
@@ -32,12 +27,11 @@ func (t *Tree) flushAt(ctx context.Context, pace pacer) error {
 	f.discards = planDiscards(ctx, discarded, v.runs)
 	f.out = t.newRunWriter(ctx, j, t.Stats().FrozenBytes)
 	defer f.out.close()
-	f.out.builder.Urgent = pace.urgent
-	if err := f.write(ctx, discarded, pace); err != nil {
+	if err := f.write(discarded); err != nil {
 		return err
 	}
 	t.installFlush(&f)
-	if !pace.urgent {
+	if t.pace() != Urgent {
 		t.measure(ctx)
 	}
 	return nil
@@ -52,12 +46,12 @@ type flush struct {
 	killedBytes []int64 // What the new run turns to garbage in each of the view's runs.
 }
 
-func (f *flush) write(ctx context.Context, discarded mask, pace pacer) error {
+func (f *flush) write(discarded mask) error {
 	var m merger
 	m.addBuffers(f.view.frozen(), memtable.Newest, false)
 	for m.seek(nil); m.valid(); m.next() {
 		key, value := m.key(), m.value()
-		if err := pace.step(ctx, len(value)); err != nil {
+		if err := f.out.step(len(value)); err != nil {
 			return err
 		}
 		if _, hidden := discarded.hides(key); hidden {

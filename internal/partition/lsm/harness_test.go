@@ -3,6 +3,7 @@ package lsm
 import (
 	"bytes"
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -153,11 +154,17 @@ func (f *fixture) discard(within keys.Interval) {
 	f.commit(b)
 }
 
+// noise returns bytes that packing cannot shrink, so that tests can reckon with sizes.
+func noise(n int) []byte {
+	b := make([]byte, n)
+	_, _ = cryptorand.Read(b) // It never fails.
+	return b
+}
+
 // load puts rows number first up to end, and flushes them as one run.
 func (f *fixture) load(first, end, valueBytes int) {
-	value := make([]byte, valueBytes)
 	for n := first; n < end; n++ {
-		f.put(numberedKey(n), value)
+		f.put(numberedKey(n), noise(valueBytes))
 	}
 	f.flushAll()
 }

@@ -3,30 +3,57 @@ package lsm
 import (
 	"context"
 	"runtime"
+	"time"
 )
 
-// Work is counted in bytes copied. A slice takes about 100 µs.
+// Pace is how much a flush or a compaction may take from requests.
+type Pace int
+
+// Paces. The runtime alone would let a loop keep its processor for 10 ms.
 const (
-	sliceWorkBytes = 256 << 10
-	rowWorkBytes   = 512
+	Brisk  Pace = iota // Work is piling up. It takes turns with requests.
+	Gentle             // Nobody is waiting. It rests most of the time.
+	Hasty              // Somebody is waiting, while requests go on. It takes turns, and packs nothing.
+	Urgent             // Requests are waiting for it. It gives way to nothing, and packs nothing.
 )
 
-// pacer breaks a long loop into slices, between which requests get the processor.
-// The runtime alone would let the loop keep it for 10 ms.
+const (
+	// The clock is read once in this much work, counted in bytes.
+	checkWorkBytes = 16 << 10
+	rowWorkBytes   = 64
+
+	turn                   = time.Millisecond
+	gentleTurn, gentleRest = 250 * time.Microsecond, time.Millisecond
+)
+
+// pacer breaks a long loop into turns. The zero pacer is Brisk.
 type pacer struct {
-	urgent    bool // Requests are waiting for the loop itself, so it does not give way.
+	ask       func() Pace
+	pace      Pace // As it was when last asked for.
 	workBytes int
+	turnBegan time.Time
 }
 
 // step accounts for one row. It fails soon after ctx ends.
 func (p *pacer) step(ctx context.Context, copiedBytes int) error {
-	p.workBytes += rowWorkBytes + copiedBytes
-	if p.workBytes < sliceWorkBytes {
+	if p.workBytes += rowWorkBytes + copiedBytes; p.workBytes < checkWorkBytes {
 		return nil
 	}
 	p.workBytes = 0
-	if !p.urgent {
-		runtime.Gosched()
+	if p.ask != nil {
+		p.pace = p.ask()
 	}
+	switch worked := time.Since(p.turnBegan); {
+	case p.turnBegan.IsZero(): // A short loop never reads the clock.
+	case p.pace == Gentle && worked >= gentleTurn:
+		time.Sleep(gentleRest)
+	case p.pace != Urgent && worked >= turn:
+		runtime.Gosched()
+	default:
+		return ctx.Err()
+	}
+	p.turnBegan = time.Now()
 	return ctx.Err()
 }
+
+func (p *pacer) packs() bool { return p.pace < Hasty }

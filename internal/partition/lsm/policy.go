@@ -30,16 +30,21 @@ type plan struct {
 // seldom, and it bounds space separately, by the estimates of garbage.
 type policy struct {
 	growth            float64 // Runs are merged once that yields this many times the largest.
+	youngGrowth       float64 // In place of growth, while the largest has no more than youngRunBytes.
 	maxRuns           int     // Beyond this, runs are merged however little they grow.
 	garbageShare      float64 // Of all stored bytes.
 	idleGarbageShare  float64
 	maxClippedWindows int // Bounds the manifest under many small discards.
 }
 
-var defaultPolicy = policy{growth: 3.5, maxRuns: 9, garbageShare: 0.2, idleGarbageShare: 0.05, maxClippedWindows: 1024}
+var defaultPolicy = policy{growth: 3.5, youngGrowth: 7, maxRuns: 12, garbageShare: 0.2, idleGarbageShare: 0.05, maxClippedWindows: 1024}
 
 const (
-	sufferingRuns = 14 // The number at which urgency reaches one.
+	sufferingRuns = 16 // The number at which urgency reaches one.
+
+	// Runs up to the size of a flush are mostly still in the cache, where many cost
+	// reads little. Letting more of them gather saves their rows a rewriting.
+	youngRunBytes = 32 << 20
 	// Runs smaller than this are all alike, since a table's fixed costs outweigh its bytes.
 	smallRunBytes = 64 << 10
 	// Under load, less garbage than this is not worth a compaction whatever its share.
@@ -74,7 +79,7 @@ func (p policy) tier(runs []runShape) plan {
 		bytes := max(r.bytes, smallRunBytes)
 		sum, largest = sum+bytes, max(largest, bytes)
 		growth := float64(sum) / float64(largest)
-		if growth >= p.growth {
+		if growth >= p.youngGrowth || growth >= p.growth && largest > youngRunBytes {
 			enough = i + 1
 		}
 		if i > 0 && growth > bestGrowth {

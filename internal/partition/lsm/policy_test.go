@@ -16,10 +16,12 @@ func TestPolicy(t *testing.T) {
 		first, end int
 	}{
 		"empty":                       {nil, Idle, 0, 0},
-		"three alike can wait":        {sized(1, 1, 1, 64), Needed, 0, 0},
-		"four alike merge":            {sized(1, 1, 1, 1, 64), Needed, 0, 4},
-		"two tiers merge at once":     {sized(1, 1, 1, 1, 4, 4, 4, 64), Needed, 0, 7},
-		"too many merge anyway":       {sized(1, 1, 1, 4, 16, 64, 256, 1024, 4096, 16384), Needed, 0, 3},
+		"three alike can wait":        {sized(64, 64, 64, 4096), Needed, 0, 0},
+		"four alike merge":            {sized(64, 64, 64, 64, 4096), Needed, 0, 4},
+		"two tiers merge at once":     {sized(16, 16, 16, 16, 64, 64, 64, 4096), Needed, 0, 7},
+		"six young ones can wait":     {sized(8, 8, 8, 8, 8, 8, 256), Needed, 0, 0},
+		"seven merge":                 {sized(8, 8, 8, 8, 8, 8, 8, 256), Needed, 0, 7},
+		"too many merge anyway":       {sized(1, 1, 1, 4, 16, 64, 256, 1<<10, 4<<10, 16<<10, 64<<10, 256<<10, 1<<20), Needed, 0, 3},
 		"everything":                  {sized(1, 64), Everything, 0, 2},
 		"modest garbage waits":        {[]runShape{{bytes: 10 * mib}, {bytes: 90 * mib, deadBytes: 10 * mib}}, Needed, 0, 0},
 		"modest garbage goes if idle": {[]runShape{{bytes: 10 * mib}, {bytes: 90 * mib, deadBytes: 10 * mib}}, Idle, 0, 2},

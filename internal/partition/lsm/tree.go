@@ -43,7 +43,8 @@ type Config struct {
 	Store      Store
 	Cache      *Cache
 	Bounds     keys.Interval
-	TableBytes int64 // The size at which a table is ended, which bounds the memory to build it.
+	TableBytes int64       // The size at which a table is ended, which bounds the memory to build it.
+	Pace       func() Pace // Asked often during flushes and compactions. Nil means Brisk.
 }
 
 // Tree is safe for concurrent use, except as its methods say.
@@ -52,6 +53,7 @@ type Tree struct {
 	tableBytes int64
 	storage    sstable.Storage
 	policy     policy
+	pace       func() Pace
 
 	view    atomic.Pointer[view]
 	applied atomic.Uint64
@@ -76,6 +78,10 @@ func Open(config Config, manifests ...[]byte) (*Tree, error) {
 		tableBytes: config.TableBytes,
 		storage:    sstable.Storage{Store: config.Store, Cache: config.Cache},
 		policy:     defaultPolicy,
+		pace:       config.Pace,
+	}
+	if t.pace == nil {
+		t.pace = func() Pace { return Brisk }
 	}
 	runs, err := joinManifests(&t.storage, t.bounds, manifests)
 	if err != nil {

@@ -119,7 +119,7 @@ func TestMiddle(t *testing.T) {
 	} {
 		f := newFixture(t, 1<<20, 1<<20).open(keys.Interval{Start: []byte(tc.start)})
 		for i, partition := range []byte(tc.partitions) {
-			f.put([]byte{partition, 0, byte(i)}, make([]byte, tc.rowBytes))
+			f.put([]byte{partition, 0, byte(i)}, noise(tc.rowBytes))
 		}
 		for _, place := range []string{"memory", "tables"} {
 			if got, err := f.Middle(t.Context()); string(got) != tc.want || err != nil {
@@ -156,7 +156,7 @@ func TestColdReadsCostAboutOneStoreRead(t *testing.T) {
 	f := newFixture(t, 0, 2<<20)
 	for run := range runs {
 		for n := run; n < rows; n += runs {
-			f.put(numberedKey(2*n), make([]byte, 500))
+			f.put(numberedKey(2*n), noise(500))
 		}
 		f.flushAll()
 	}
@@ -264,7 +264,7 @@ func TestGarbageIsWeighedByWhatItKills(t *testing.T) {
 	f := newFixture(t, 1<<20, 1<<20)
 	f.load(0, 20_000, 50)
 	for n := 0; n < 20_000; n += 5000 {
-		f.put(numberedKey(n), make([]byte, 512<<10))
+		f.put(numberedKey(n), noise(512<<10))
 	}
 	f.flushAll()
 	f.must(f.Compact(t.Context(), Everything))

@@ -14,20 +14,28 @@ type runWriter struct {
 	tree     *Tree
 	job      *job
 	builder  *sstable.Builder
+	pacer    pacer
 	firstKey []byte
 	windows  []*window
 }
 
 func (t *Tree) newRunWriter(ctx context.Context, j *job, expectedBytes int64) *runWriter {
-	return &runWriter{ctx: ctx, tree: t, job: j, builder: sstable.NewBuilder(min(expectedBytes, t.tableBytes))}
+	return &runWriter{
+		ctx: ctx, tree: t, job: j, builder: sstable.NewBuilder(min(expectedBytes, t.tableBytes)),
+		pacer: pacer{ask: t.pace, pace: t.pace()},
+	}
 }
 
 func (w *runWriter) close() { w.builder.Close() }
+
+// step accounts for a row that has been read, whether or not it is added.
+func (w *runWriter) step(valueBytes int) error { return w.pacer.step(w.ctx, valueBytes) }
 
 func (w *runWriter) add(key, value []byte, warm bool) error {
 	if w.builder.Empty() {
 		w.firstKey = bytes.Clone(key)
 	}
+	w.builder.SkipPacking = !w.pacer.packs()
 	w.builder.Add(key, value, warm)
 	if w.builder.Bytes() < w.tree.tableBytes {
 		return nil

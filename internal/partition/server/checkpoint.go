@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -79,11 +78,7 @@ func (r *Range) flush(ctx context.Context) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	write := r.tree.Flush
-	if r.state() != partition.Serving {
-		write = r.tree.FlushUrgently
-	}
-	if err := r.tables.track(ctx, write); err != nil {
+	if err := r.tables.track(ctx, r.tree.Flush); err != nil {
 		return err
 	}
 	r.mu.Lock()

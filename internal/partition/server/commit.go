@@ -60,7 +60,6 @@ func (r *Range) logWrites(j *job, tx *tx) {
 	if err := r.apply(sequence, &tx.record, tx.began); err != nil {
 		panic(fmt.Sprintf("server: record %d of range %d is in the log but does not apply: %v", sequence, r.claim.Range, err))
 	}
-	j.request = partition.Request{} // Its memory need not wait for the log.
 	r.answers = append(r.answers, answer{job: j, sequence: sequence, wrote: true})
 }
 

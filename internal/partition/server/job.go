@@ -20,6 +20,7 @@ type job struct {
 	// A job from a caller has a call to answer, and a pass from the gate. One that
 	// the range has set itself has finished instead.
 	call     rpc.Call
+	envelope []byte // The memory that request lies in.
 	pass     pass
 	finished func(error)
 
@@ -56,11 +57,12 @@ func (j *job) succeed() {
 	switch {
 	case j.refusal != nil:
 		j.call.Fail(j.refusal.AsError())
-	case len(j.reply) >= buffer.MinBytes:
+	case len(j.reply) >= partition.LongReplyBytes:
 		j.call.Give(j.reply)
 	default:
 		j.call.Reply(j.reply)
 	}
+	buffer.Put(j.envelope)
 }
 
 func (j *job) fail(err error) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"strake/internal/partition"
+	"strake/internal/partition/lsm"
 	"strake/internal/rpc"
 	"strake/internal/wait"
 )
@@ -64,13 +65,20 @@ func (r *Range) promptUpkeep(now time.Duration) {
 	}
 }
 
-// hurried reports whether writing tables at a gentle pace would keep somebody
-// waiting, now or soon.
-func (r *Range) hurried() bool {
-	s, stats := r.server, r.tree.Stats()
-	return r.state() != partition.Serving || r.upkeep.awaited.Load() > 0 || stats.Runs >= maxRuns/2 ||
-		stats.ActiveBytes >= s.budget.flushBytes || s.memtableBytes.Load() > s.budget.memtableBytes*3/4
+// pace says who, if anybody, would be kept waiting if tables were written gently.
+func (r *Range) pace() lsm.Pace {
+	switch s, stats := r.server, r.tree.Stats(); {
+	case r.state() != partition.Serving:
+		return lsm.Urgent
+	case r.upkeep.awaited.Load() > 0:
+		return lsm.Hasty
+	case stats.Runs >= maxRuns/2 || stats.ActiveBytes >= s.budget.flushBytes || s.memtableBytes.Load() > s.budget.memtableBytes*3/4:
+		return lsm.Brisk
+	}
+	return lsm.Gentle
 }
+
+func (r *Range) hurried() bool { return r.pace() != lsm.Gentle }
 
 // warm loads the tables' filters while the log is replayed. The flush that follows
 // a failover consults them, and would otherwise read each piece in turn.

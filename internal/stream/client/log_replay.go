@@ -1,11 +1,13 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"strake/internal/pack"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wire"
@@ -102,6 +104,12 @@ func orderRecords(payloads [][]byte, after uint64) ([][]byte, error) {
 	}
 	batches := make([]numbered, len(payloads))
 	for i, payload := range payloads {
+		if packed, ok := bytes.CutPrefix(payload, []byte{packedFormat}); ok {
+			var err error
+			if payload, err = pack.Unpack(nil, packed); err != nil {
+				return nil, rpc.Errorf(rpc.Corrupt, "a batch of the log: %v", err)
+			}
+		}
 		r := wire.NewReader(payload)
 		if format := r.Byte(); format != batchFormat {
 			return nil, rpc.Errorf(rpc.Corrupt, "the log has format %d, which this version does not know", format)

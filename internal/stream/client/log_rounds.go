@@ -19,7 +19,8 @@ const maxRoundWait = time.Millisecond
 // is being synced the next gathers, and it then leaves in a single burst, which
 // the transport turns into one write to each node of the crew.
 type rounds struct {
-	wake wait.Signal
+	wake   wait.Signal
+	packed [maxPackedBytes]byte // Room in which to pack a batch.
 
 	mu          sync.Mutex
 	waiting     []*Log

@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	"strake/internal/buffer"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -34,6 +35,7 @@ type departure struct {
 // send sends the tail as many more batches as it has room for. Only the goroutine
 // that runs rounds calls it, which keeps appends in order.
 func (l *Log) send(r *round) {
+	l.cut(l.set.client.rounds.packed[:])
 	var few [4]departure // Nearly always enough, and on the stack.
 	t, departures := l.board(r, few[:0])
 	for _, d := range departures {
@@ -51,8 +53,6 @@ func (l *Log) send(r *round) {
 func (l *Log) board(r *round, departures []departure) (*tail, []departure) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.scheduled = false
-	l.cutLocked()
 	t := l.tail
 	if l.closed || t == nil || t.failed {
 		return nil, nil
@@ -68,6 +68,7 @@ func (l *Log) board(r *round, departures []departure) (*tail, []departure) {
 		}
 		departures = append(departures, departure{f, t.sentBytes, b.blocks})
 		t.sentBytes = f.end
+		b.flights++
 		t.flights = append(t.flights, f)
 		r.outstanding.Add(1)
 	}
@@ -115,6 +116,9 @@ func (l *Log) advanceLocked(t *tail) {
 	for len(t.flights) > 0 && t.flights[0].answers == stream.Replicas {
 		t.acknowledged, l.durable = t.flights[0].end, l.batches[0].last
 		l.stuckAt, l.barren = time.Time{}, 0
+		if b := l.batches[0]; b.flights == 1 { // An earlier flight may still be on its way out.
+			buffer.Put(b.blocks)
+		}
 		t.flights[0], l.batches[0] = nil, nil
 		t.flights, l.batches = t.flights[1:], l.batches[1:]
 	}

@@ -42,6 +42,9 @@ func (m *Manager) beginCreation(id stream.ExtentID, request stream.AllocateReque
 			w.avoidRacks = w.avoidRacks.with(n.Rack)
 		}
 	}
+	if w.kind == stream.Log && len(w.prefer) == 1 {
+		w.prefer = append(w.prefer, neighbours(m.nodes, w, m.now)...)
+	}
 	return &creation{m: m, id: id, wishes: w, answered: make(chan struct{}, maxCreateAttempts)}
 }
 

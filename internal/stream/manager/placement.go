@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -114,6 +115,39 @@ type wishes struct {
 	avoidRacks    racks
 }
 
+func (w wishes) objectionTo(n *node) (o objection) {
+	if slices.Contains(w.avoid, n) {
+		o |= avoided
+	}
+	if w.avoidRacks.has(n.Rack) {
+		o |= inAvoidedRack
+	}
+	return o
+}
+
+// neighbours proposes a crew to a writer of logs that has none: the next sound nodes
+// after it, in an order that visits each rack in turn. A writer keeps its crew for
+// good, and random ones left some nodes with four times the appends of others.
+func neighbours(nodes []*node, w wishes, now time.Duration) (crew []*node) {
+	ring := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.eligible() })
+	slices.SortFunc(ring, func(a, b *node) int { return cmp.Or(cmp.Compare(a.Rack, b.Rack), cmp.Compare(a.ID, b.ID)) })
+	placeInRack, counted := map[*node]int{}, map[string]int{}
+	for _, n := range ring {
+		placeInRack[n] = counted[n.Rack]
+		counted[n.Rack]++
+	}
+	slices.SortStableFunc(ring, func(a, b *node) int { return placeInRack[a] - placeInRack[b] })
+
+	writer := slices.Index(ring, w.prefer[0])
+	taken := racks{w.prefer[0].Rack}
+	for i := 1; writer >= 0 && i < len(ring) && len(taken) < stream.Replicas; i++ {
+		if n := ring[(writer+i)%len(ring)]; !taken.has(n.Rack) && objectionTo(n, now)|w.objectionTo(n) == 0 {
+			crew, taken = append(crew, n), append(taken, n.Rack)
+		}
+	}
+	return crew
+}
+
 // place chooses nodes for a new extent in as many further racks as taken lacks,
 // or in fewer if it must. It passes over the nodes in tried.
 func place(nodes []*node, w wishes, taken racks, tried []*node, now time.Duration, random *rand.Rand) (chosen []*node) {
@@ -124,16 +158,7 @@ func place(nodes []*node, w wishes, taken racks, tried []*node, now time.Duratio
 		}
 		return objectionTo(n, now)
 	}
-	unwelcome := func(n *node) objection {
-		o := unfit(n)
-		if slices.Contains(w.avoid, n) {
-			o |= avoided
-		}
-		if w.avoidRacks.has(n.Rack) {
-			o |= inAvoidedRack
-		}
-		return o
-	}
+	unwelcome := func(n *node) objection { return unfit(n) | w.objectionTo(n) }
 	for len(taken) < stream.Replicas {
 		var n *node
 		if i := slices.IndexFunc(w.prefer, func(n *node) bool { return unfit(n) <= inReserve }); i >= 0 {

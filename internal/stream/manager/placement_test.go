@@ -105,3 +105,19 @@ func TestPlaceSpreadsOpenExtents(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryNodeServesAsManyCrewsAsAnyOther(t *testing.T) {
+	for _, shape := range [][2]int{{3, 1}, {5, 2}, {20, 30}} {
+		nodes, served := healthyNodes(shape[0], shape[1]), map[*node]int{}
+		for _, writer := range nodes {
+			for _, n := range neighbours(nodes, wishes{kind: stream.Log, prefer: []*node{writer}}, 0) {
+				served[n]++
+			}
+		}
+		for _, n := range nodes {
+			if served[n] != stream.Replicas-1 {
+				t.Errorf("%v: %s serves %d other writers", shape, n.ID, served[n])
+			}
+		}
+	}
+}

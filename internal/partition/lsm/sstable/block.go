@@ -3,7 +3,9 @@ package sstable
 import (
 	"bytes"
 	"encoding/binary"
+	"unsafe"
 
+	"strake/internal/pack"
 	"strake/internal/wire"
 )
 
@@ -12,12 +14,60 @@ import (
 //	block  = length of headers, header..., value...
 //	header = bytes shared with the key before, rest of the key, 1 + value length or 0 for a tombstone
 //
-// It is searched from the start, which the bound on its rows keeps cheap.
+// It is searched from the start, which the bound on its rows keeps cheap. In a
+// table it may be stored as packedMark and its packed form, and the sizes that
+// indexes give are those as stored.
 const (
+	packedMark = 0 // No block has headers of that length.
+
 	targetBlockBytes = 4 << 10
 	maxBlockRows     = 64
 	largeBlockBytes  = 2 * targetBlockBytes // A block beyond this is one large row.
 )
+
+// appendStored appends a block in the shorter of its forms.
+func appendStored(dst, block []byte) []byte {
+	if packed, ok := pack.Append(append(dst, packedMark), block); ok {
+		return packed
+	}
+	return append(dst, block...)
+}
+
+// appendUnpacked appends the block that was stored.
+func appendUnpacked(dst, stored []byte) ([]byte, error) {
+	if stored[0] != packedMark {
+		return append(dst, stored...), nil
+	}
+	dst, err := pack.Unpack(dst, stored[1:])
+	if err != nil {
+		return nil, ErrCorrupt
+	}
+	return dst, nil
+}
+
+// heldBlock points to a block's length, which the block follows. It is what the cache
+// holds, since a pointer to a slice would cost every hit a miss in the processor's cache.
+type heldBlock = *byte
+
+const heldLengthBytes = 4
+
+// hold copies a block that may be packed, and returns the memory that this takes too.
+func hold(stored []byte) (held heldBlock, size int, err error) {
+	b, err := appendUnpacked(make([]byte, heldLengthBytes), stored)
+	if err != nil {
+		return nil, 0, err
+	}
+	binary.LittleEndian.PutUint32(b, uint32(len(b)))
+	return &b[0], cap(b), nil
+}
+
+// contents returns a held block, or nil for nil.
+func contents(held heldBlock) []byte {
+	if held == nil {
+		return nil
+	}
+	return unsafe.Slice(held, binary.LittleEndian.Uint32(unsafe.Slice(held, heldLengthBytes)))[heldLengthBytes:]
+}
 
 type blockBuilder struct {
 	headers, values []byte

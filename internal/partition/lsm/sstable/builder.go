@@ -4,22 +4,24 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"runtime"
 	"sync"
 
 	"strake/internal/partition/keys"
+	"strake/internal/partition/lsm/cache"
 	"strake/internal/wire"
 )
 
 const (
 	maxSectionBlocks = 128
-	blocksPerYield   = 32 // About 100 µs of copying into the cache.
+
+	// maxShrinkage bounds the rows in a table of a given size, and so its builder's memory.
+	maxShrinkage = 4
 )
 
 // Builder assembles tables in memory, one after another.
 type Builder struct {
-	// Urgent keeps Finish from giving way to other goroutines.
-	Urgent bool
+	// SkipPacking saves time at the cost of space. It may change from row to row.
+	SkipPacking bool
 
 	table                 []byte // The finished blocks.
 	sections              []byte // The finished sections, which will follow them.
@@ -31,7 +33,14 @@ type Builder struct {
 	lastKey               []byte
 	hasTombstones         bool
 	blockIsWarm           bool
-	warmBlocks            []bool // For each finished block.
+	warmBlocks            []warmBlock // For each finished block; zero unless it is warm.
+	plain                 []byte      // The last block, before packing.
+	plainBytes            int         // Of all the finished blocks.
+}
+
+type warmBlock struct {
+	held heldBlock
+	size int
 }
 
 var builders = sync.Pool{New: func() any { return new(Builder) }}
@@ -47,20 +56,21 @@ func NewBuilder(tableBytes int64) *Builder {
 
 // Close gives up the builder's memory, and any table that was not finished.
 func (b *Builder) Close() {
-	b.Urgent = false
 	b.reset()
 	builders.Put(b)
 }
 
 func (b *Builder) reset() {
-	*b = Builder{Urgent: b.Urgent, table: b.table[:0], sections: b.sections[:0], hashes: b.hashes[:0]}
+	*b = Builder{table: b.table[:0], sections: b.sections[:0], hashes: b.hashes[:0], plain: b.plain}
 }
 
 // Empty reports whether the table has no rows yet.
 func (b *Builder) Empty() bool { return b.block.rows == 0 }
 
 // Bytes is roughly the table's size so far.
-func (b *Builder) Bytes() int64 { return int64(len(b.table) + len(b.sections) + b.block.bytes()) }
+func (b *Builder) Bytes() int64 {
+	return int64(max(len(b.table), b.plainBytes/maxShrinkage) + len(b.sections) + b.block.bytes())
+}
 
 // LastKey is the key last added. It is valid until the builder is next used.
 func (b *Builder) LastKey() []byte { return b.lastKey }
@@ -92,11 +102,21 @@ func (b *Builder) Add(key, value []byte, warm bool) {
 
 func (b *Builder) finishBlock() {
 	start, rows := len(b.table), b.block.rows
-	b.table = b.block.finish(b.table)
+	b.plain = b.block.finish(b.plain[:0])
+	b.plainBytes += len(b.plain)
+	if b.SkipPacking {
+		b.table = append(b.table, b.plain...)
+	} else {
+		b.table = appendStored(b.table, b.plain)
+	}
 	if blockBytes := len(b.table) - start; blockBytes <= largeBlockBytes {
 		b.smallRows, b.smallBytes = b.smallRows+rows, b.smallBytes+blockBytes
 	}
-	b.warmBlocks, b.blockIsWarm = append(b.warmBlocks, b.blockIsWarm), false
+	var warm warmBlock
+	if b.blockIsWarm {
+		warm.held, warm.size, _ = hold(b.plain) // Only unpacking can fail.
+	}
+	b.warmBlocks, b.blockIsWarm = append(b.warmBlocks, warm), false
 }
 
 func (b *Builder) finishSection() {
@@ -144,11 +164,8 @@ func (b *Builder) fillCache(table *Table) error {
 			return err
 		}
 		for j := range s.len() {
-			if b.warmBlocks[i*maxSectionBlocks+j] {
-				table.keepBlock(s, j, piece(s.piece(j)))
-			}
-			if j%blocksPerYield == 0 && !b.Urgent {
-				runtime.Gosched()
+			if warm := b.warmBlocks[i*maxSectionBlocks+j]; warm.held != nil {
+				s.blocks[j].Fill(table.storage.Cache, warm.held, warm.size, cache.Data)
 			}
 		}
 	}

@@ -153,9 +153,9 @@ func (c *Cursor) nextBlock() bool {
 
 func (c *Cursor) fetch(s *section, i int) (block []byte, err error) {
 	if c.access.Bulk {
-		block = s.blockFrom(i, s.blocks[i].Peek())
+		block = contents(s.blocks[i].Peek())
 	} else {
-		block = s.blockFrom(i, s.blocks[i].Get(cache.Data))
+		block = contents(s.blocks[i].Get(cache.Data))
 	}
 	c.cached = block != nil
 	if c.cached {
@@ -173,7 +173,14 @@ func (c *Cursor) fetch(s *section, i int) (block []byte, err error) {
 	}
 	block = c.ahead[at.offset-c.aheadAt.offset : at.end-c.aheadAt.offset]
 	if !c.access.Bulk && c.readAheadBytes <= maxCachedReadAheadBytes {
-		c.table.keepBlock(s, i, block)
+		held, err := c.table.keepBlock(s, i, block)
+		return contents(held), err
+	}
+	if block[0] != packedMark {
+		return block, nil
+	}
+	if block, err = appendUnpacked(nil, block); err != nil { // Values outlive the cursor's moves, so it is fresh memory.
+		return nil, c.table.describe(err)
 	}
 	return block, nil
 }

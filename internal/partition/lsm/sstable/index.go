@@ -139,7 +139,7 @@ type directory struct {
 
 func readDirectory(piece []byte) *directory {
 	r := wire.NewReader(piece)
-	if r.Byte() != formatVersion {
+	if version := r.Byte(); version < 1 || version > formatVersion {
 		return &directory{}
 	}
 	return &directory{index: readIndex(&r)}

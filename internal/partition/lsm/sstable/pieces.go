@@ -69,18 +69,18 @@ func (t *Table) keepSection(d *directory, i int, piece []byte) (*section, error)
 
 func (t *Table) block(ctx context.Context, s *section, i int) ([]byte, error) {
 	if first := s.blocks[i].Get(cache.Data); first != nil {
-		return s.blockFrom(i, first), nil
+		return contents(first), nil
 	}
-	first, err := s.blocks[i].Load(t.storage.Cache, func() (*byte, error) {
+	first, err := s.blocks[i].Load(t.storage.Cache, func() (heldBlock, error) {
 		return t.loadBlock(ctx, s, i)
 	})
-	return s.blockFrom(i, first), err
+	return contents(first), err
 }
 
 // loadBlock reads a block, and its neighbours too while the cache has room to
 // spare. A range that has just moved thus warms up in a fraction of the round
 // trips, and data that outgrows the cache is never read on speculation.
-func (t *Table) loadBlock(ctx context.Context, s *section, i int) (first *byte, err error) {
+func (t *Table) loadBlock(ctx context.Context, s *section, i int) (first heldBlock, err error) {
 	from, end := i, i+1
 	if t.storage.Cache.HasRoom() {
 		from, end = s.missingAround(i)
@@ -89,7 +89,8 @@ func (t *Table) loadBlock(ctx context.Context, s *section, i int) (first *byte, 
 	blocks, err := t.read(ctx, all)
 	defer buffer.Put(blocks)
 	for j := from; j < end && err == nil; j++ {
-		if kept := t.keepBlock(s, j, blocks[s.offset(j)-all.offset:s.offset(j+1)-all.offset]); j == i {
+		var kept heldBlock
+		if kept, err = t.keepBlock(s, j, blocks[s.offset(j)-all.offset:s.offset(j+1)-all.offset]); j == i {
 			first = kept
 		}
 	}
@@ -109,17 +110,10 @@ func (s *section) missingAround(i int) (from, end int) {
 	return from, end
 }
 
-// keepBlock returns the copy's first byte, which is what a block's slot holds: the
-// index has its length, and a pointer to a slice would cost every hit a cache miss.
-func (t *Table) keepBlock(s *section, i int, piece []byte) (first *byte) {
-	piece = bytes.Clone(piece)
-	return s.blocks[i].Fill(t.storage.Cache, &piece[0], cap(piece), cache.Data)
-}
-
-// blockFrom returns block i given what its slot held, or nil if it was empty.
-func (s *section) blockFrom(i int, first *byte) []byte {
-	if first == nil {
-		return nil
+func (t *Table) keepBlock(s *section, i int, stored []byte) (heldBlock, error) {
+	held, size, err := hold(stored)
+	if err != nil {
+		return nil, t.describe(err)
 	}
-	return unsafe.Slice(first, s.piece(i).length())
+	return s.blocks[i].Fill(t.storage.Cache, held, size, cache.Data), nil
 }

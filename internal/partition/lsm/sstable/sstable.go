@@ -21,7 +21,8 @@ import (
 	"strake/internal/partition/lsm/cache"
 )
 
-const formatVersion = 1
+// Version 1 differs only in having no packed blocks.
+const formatVersion = 2
 
 // MaxReadBytes bounds one Store.Read.
 const MaxReadBytes = 4 << 20
