@@ -72,7 +72,6 @@ func (c *caller) call(q request) (status int, err error) {
 		if err != nil {
 			c.doubt(sent)
 			f.avoid()
-			l.closeIdle()
 		} else {
 			c.doubt(status != http.StatusServiceUnavailable)
 			err = fmt.Errorf("%d %s", status, c.response.Header.Peek("x-ms-error-code"))

@@ -77,17 +77,20 @@ func TestOnlyAFrontendThatIsSilentAloneIsAbandoned(t *testing.T) {
 	for name, tc := range map[string]struct {
 		inFlight, own, others int64
 		after                 time.Duration
+		elsewhere             int64 // In flight.
 		want                  bool
 	}{
-		"stalled":         {1, 0, 1000, silenceLimit, true},
-		"only just quiet": {1, 0, 1000, silenceLimit / 2, false},
-		"slow":            {1, 1, 1000, silenceLimit, false},
-		"idle":            {0, 0, 1000, silenceLimit, false},
-		"all are waiting": {1, 0, 1, time.Minute, false},
+		"stalled":         {1, 0, 1000, silenceLimit, 0, true},
+		"only just quiet": {1, 0, 1000, silenceLimit / 2, 0, false},
+		"slow":            {1, 1, 1000, silenceLimit, 0, false},
+		"idle":            {0, 0, 1000, silenceLimit, 0, false},
+		"all are waiting": {1, 0, 1, time.Minute, 0, false},
+		"all are slow":    {500, 0, 1000, time.Second, 500, false},
 	} {
 		suspect, _ := newFrontend(Frontend{"http://a", "http://a", "http://a"}, nil)
 		r, silences, now := runner{frontends: []*frontend{suspect, {}}}, make([]silence, 2), time.Now()
 		suspect.inFlight.Store(tc.inFlight)
+		r.frontends[1].inFlight.Store(tc.elsewhere)
 		r.abandonStalled(silences, now)
 		suspect.answers.Add(tc.own)
 		r.frontends[1].answers.Add(tc.others)

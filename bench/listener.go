@@ -3,7 +3,9 @@ package bench
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -24,6 +26,7 @@ type connection struct {
 	net.Conn
 	reader   *bufio.Reader
 	deadline time.Time
+	proven   bool // It has carried an answer.
 }
 
 func (l *listener) discard(conn *connection) {
@@ -99,11 +102,15 @@ func (l *listener) exchange(head, body []byte, response *response, now time.Time
 	}
 	if err != nil || response.ConnectionClose() {
 		l.discard(conn)
+		// The server may have restarted. One that is slow keeps its connections, or it would have to make them again.
+		if err != nil && conn.proven && !errors.Is(err, os.ErrDeadlineExceeded) {
+			l.closeIdle()
+		}
 		return true, err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.open[conn] {
+	if conn.proven = true; l.open[conn] {
 		l.idle = append(l.idle, conn)
 	}
 	return true, nil

@@ -9,10 +9,12 @@ import (
 
 // A front-end has stalled, or has been cut off, when it has answered nothing for
 // silenceLimit while the others answered many requests each. Silence alone would
-// not do: they may all be waiting for the same range.
+// not do: they may all be waiting for the same range. And where all are slow, it must
+// have been silent for manyWaits times as long as a request takes on average.
 const (
 	silenceLimit  = 300 * time.Millisecond
 	manyAnswers   = 50
+	manyWaits     = 8
 	watchInterval = 25 * time.Millisecond
 )
 
@@ -38,14 +40,16 @@ func (r *runner) watchFrontends() (stop func()) {
 }
 
 func (r *runner) abandonStalled(silences []silence, now time.Time) {
-	var overall int64
+	var overall, mostInFlight, inFlight int64
 	for _, f := range r.frontends {
-		overall += f.answers.Load()
+		n := f.inFlight.Load()
+		overall, mostInFlight, inFlight = overall+f.answers.Load(), max(mostInFlight, n), inFlight+n
 	}
+	enough := max(int64(manyAnswers*len(silences)), manyWaits*(inFlight-mostInFlight))
 	for i, f := range r.frontends {
 		s, own := silences[i], f.answers.Load()
 		if own == s.own && f.inFlight.Load() > 0 && !s.since.IsZero() {
-			if now.Sub(s.since) < silenceLimit || overall-s.overall < int64(manyAnswers*len(silences)) {
+			if now.Sub(s.since) < silenceLimit || overall-s.overall < enough {
 				continue
 			}
 			f.avoid()
