@@ -13,10 +13,12 @@ const (
 	handoverPatience = 5 * time.Second
 	maxPatience      = 2 * time.Minute
 
-	// Read-only ranges in most racks of a large cluster point to overload, which
-	// failovers only feed. They are then given this long to recover where they are.
+	// Ranges that have lately been stuck on live servers in most racks point to overload,
+	// which failovers only feed. They are then given widespreadPatience to recover where
+	// they are, and only one live server is relieved of them in each reliefInterval.
 	widespreadPatience = 10 * time.Second
 	minWidespreadRacks = 5
+	reliefInterval     = time.Second
 
 	// isolationPatience is how long a manager that hears from almost nobody takes
 	// the fault to be its own, or the servers to be still starting.
@@ -36,12 +38,15 @@ const (
 	handoverStuck  ailment = "its owner is taking too long to open or close it"
 )
 
+// blamesLiveOwner reports whether the ailment is only that a live owner is slow.
+func (a ailment) blamesLiveOwner() bool { return a == cannotWrite || a == handoverStuck }
+
 // climate is what holds for the whole cluster, and so is no one server's fault.
 type climate struct {
 	now        time.Time
 	lastOutage time.Time // When a range would last have been stuck on any server.
 	isolated   bool      // The manager has lately lost touch with most servers.
-	widespread bool      // Ranges are read-only in most racks.
+	widespread bool      // Ranges have lately been stuck in most racks.
 }
 
 // diagnose decides whether a range's present claim should be given up.
@@ -61,9 +66,12 @@ func (r *entry) diagnose(c climate) ailment {
 		return notReported
 	}
 	stuckFor := min(c.now.Sub(r.since), c.now.Sub(c.lastOutage))
+	if c.widespread && stuckFor <= widespreadPatience {
+		return healthy
+	}
 	switch r.state {
 	case partition.ReadOnly:
-		if stuckFor > backOff(readOnlyPatience, r.failures, maxPatience) && (!c.widespread || stuckFor > widespreadPatience) {
+		if stuckFor > backOff(readOnlyPatience, r.failures, maxPatience) {
 			return cannotWrite
 		}
 	case partition.Opening, partition.Closing:
@@ -92,6 +100,9 @@ func (m *Manager) survey(now time.Time) climate {
 		if r.state == partition.ReadOnly {
 			readOnly[r.owner] = true
 		}
+		if r.isStuck(now) {
+			r.owner.stuckAt = now
+		}
 	}
 	if !m.streams.Writable() || (len(readOnly) > 1 && 2*len(readOnly) > len(owners)) {
 		m.lastOutage = now
@@ -111,18 +122,37 @@ func (m *Manager) survey(now time.Time) climate {
 	return climate{
 		now: now, lastOutage: m.lastOutage,
 		isolated:   !inTouch && now.Sub(m.lastContact) < isolationPatience,
-		widespread: isWidespread(readOnly, owners),
+		widespread: isWidespread(owners, now, m.lastOutage),
 	}
 }
 
-func isWidespread(afflicted, all map[*server]bool) bool {
-	return len(afflicted) >= minWidespreadRacks && countRacks(afflicted) >= max(minWidespreadRacks, countRacks(all)/2+1)
+func (r *entry) isStuck(now time.Time) bool {
+	changing := r.state == partition.Opening || r.state == partition.Closing
+	return r.owner != nil && r.owner.isUp() && (r.state == partition.ReadOnly || changing && now.Sub(r.since) > readOnlyPatience)
 }
 
-func countRacks(servers map[*server]bool) int {
-	racks := map[string]bool{}
-	for s := range servers {
-		racks[s.member.Rack] = true
+// isWidespread passes over what the last outage explains.
+func isWidespread(owners map[*server]bool, now, lastOutage time.Time) bool {
+	all, afflicted := map[string]bool{}, map[string]bool{}
+	for s := range owners {
+		all[s.member.Rack] = true
+		if now.Sub(s.stuckAt) < widespreadPatience && s.stuckAt.Sub(lastOutage) > outageAftermath {
+			afflicted[s.member.Rack] = true
+		}
 	}
-	return len(racks)
+	return len(afflicted) >= max(minWidespreadRacks, len(all)/2+1)
+}
+
+// relief is the live server that may lose its stuck ranges while trouble is widespread.
+type relief struct {
+	server *server
+	since  time.Time
+}
+
+// covers gives s the turn, if the last server's is over.
+func (r *relief) covers(s *server, now time.Time) bool {
+	if now.Sub(r.since) >= reliefInterval {
+		*r = relief{s, now}
+	}
+	return r.server == s
 }

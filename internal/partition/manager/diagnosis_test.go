@@ -12,7 +12,7 @@ import (
 func TestWidespreadTroubleIsGivenLonger(t *testing.T) {
 	const racks, perRack = 20, 30
 	for name, tc := range map[string]struct {
-		racks, perRack int // That have a read-only range.
+		racks, perRack int // That have lately had a read-only range.
 		stuckFor       time.Duration
 		want           ailment
 	}{
@@ -21,17 +21,37 @@ func TestWidespreadTroubleIsGivenLonger(t *testing.T) {
 		"overload":                  {15, 2, 3 * time.Second, ""},
 		"it was not overload alone": {15, 2, 11 * time.Second, cannotWrite},
 	} {
-		all, afflicted := map[*server]bool{}, map[*server]bool{}
+		now, all := time.Now(), map[*server]bool{}
 		for i := range racks * perRack {
 			s := &server{member: coordinator.Member{Rack: fmt.Sprint(i / perRack)}}
 			if all[s] = true; i/perRack < tc.racks && i%perRack < tc.perRack {
-				afflicted[s] = true
+				s.stuckAt = now.Add(-time.Duration(i/perRack) * time.Second / 2) // Never two racks at once.
 			}
 		}
-		now := time.Now()
 		r := &entry{owner: new(server), state: partition.ReadOnly, since: now.Add(-tc.stuckFor)}
-		if got := r.diagnose(climate{now: now, widespread: isWidespread(afflicted, all)}); got != tc.want {
+		if got := r.diagnose(climate{now: now, widespread: isWidespread(all, now, time.Time{})}); got != tc.want {
 			t.Errorf("%s: got %q, want %q", name, got, tc.want)
 		}
+	}
+}
+
+func TestLiveServersAreRelievedOneAtATime(t *testing.T) {
+	const lasting = 10 * time.Second
+	began, relieved := time.Now(), 0
+	stuck := map[*server]bool{}
+	for range 600 {
+		stuck[new(server)] = true
+	}
+	var turn relief
+	for now := began; now.Sub(began) < lasting; now = now.Add(tickInterval) {
+		for s := range stuck {
+			if turn.covers(s, now) {
+				delete(stuck, s)
+				relieved++
+			}
+		}
+	}
+	if want := int(lasting / reliefInterval); relieved != want {
+		t.Errorf("%d servers were relieved in %v, want %d", relieved, lasting, want)
 	}
 }

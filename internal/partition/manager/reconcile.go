@@ -28,6 +28,7 @@ func (m *Manager) reconcile(now time.Time) {
 	for i, r := range m.ranges {
 		switch ailment := r.diagnose(climate); {
 		case ailment == healthy:
+		case climate.widespread && ailment.blamesLiveOwner() && !m.relief.covers(r.owner, now):
 		case r.busy():
 			r.interrupt(errors.New(string(ailment)))
 		case now.Sub(r.failedAt) >= r.retryDelay(climate):
@@ -57,7 +58,7 @@ func (r *entry) retryDelay(c climate) time.Duration {
 // failOver gives new owners to the ranges at the given indexes, all at once.
 func (m *Manager) failOver(indexes []int, ailments []ailment, now time.Time) {
 	for i, index := range indexes {
-		if ailments[i] == cannotWrite || ailments[i] == handoverStuck {
+		if ailments[i].blamesLiveOwner() {
 			m.countFailure(m.ranges[index], now)
 		}
 	}

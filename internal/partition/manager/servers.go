@@ -49,6 +49,7 @@ type server struct {
 	health     liveness.State
 	probing    bool
 	lateAt     time.Time // When it last came back from being late.
+	stuckAt    time.Time // When it was last seen alive with a range that made no progress.
 
 	failures       int
 	probationUntil time.Time
