@@ -9,6 +9,7 @@ import (
 	"strake/internal/admin"
 	"strake/internal/disk"
 	"strake/internal/frontend"
+	"strake/internal/host"
 	"strake/internal/object"
 	"strake/internal/partition"
 	"strake/internal/partition/router"
@@ -80,7 +81,7 @@ func (p *process) handOver(ctx context.Context) {
 
 func (p *process) addFrontend(streams *client.Client) error {
 	log := p.log.With("role", admin.Frontend)
-	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Log: log})
+	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Log: log, SchedulingDelay: host.SchedulingDelay()})
 	config := frontend.Config{
 		Executor: routes, Streams: streams, TLS: p.publicTLS, MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, Log: log,
 	}

@@ -18,7 +18,6 @@ const (
 	// leaves room for their range to fail over twice.
 	refreshInterval = 3 * time.Second
 	maxAge          = 27 * time.Second
-	loadTimeout     = 2 * time.Second
 
 	// loadPause bounds the loads that wrong names and signatures can cause.
 	loadPause = 50 * time.Millisecond
@@ -79,9 +78,9 @@ func (d *directory) run(ctx context.Context) {
 	}
 }
 
+// load waits as long as any command does. Every request depends on it, so it must not
+// be the first thing to fail when the cluster is slow.
 func (d *directory) load(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, loadTimeout)
-	defer cancel()
 	old := d.current.Load()
 	fresh := &view{asked: time.Now(), replaced: make(chan struct{}), accounts: old.accounts, names: old.names, full: old.full}
 	var err error

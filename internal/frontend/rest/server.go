@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,7 +53,7 @@ type Server struct {
 func NewServer(tls *tls.Config, memoryBytes int64, log *slog.Logger) *Server {
 	connections := int(min(max(memoryBytes/3/connectionBytes, minConnections), maxConnections))
 	return &Server{
-		log: log, logLimit: rate.NewLimiter(logLinesPerSecond, logBurstLines), tls: tls,
+		log: log, logLimit: rate.NewLimiter(logLinesPerSecond, logBurstLines), tls: paceHandshakes(tls, runtime.Gosched),
 		instance:  rand.Uint64(),
 		memory:    newAllowance(min(max(memoryBytes/4, minReservedBytes), maxReservedBytes)),
 		crowd:     newCrowd(connections),

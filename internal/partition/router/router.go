@@ -7,6 +7,7 @@
 //  2. A write whose outcome is unknown fails with rpc.Unknown; nothing else does.
 //  3. Execute returns within requestTimeout, whatever has stalled.
 //  4. A stale map costs time, never a wrong answer: owners check each claim.
+//  5. When processors are short, the backlog waits here and not inside the cluster.
 package router
 
 import (
@@ -44,6 +45,10 @@ type Config struct {
 	Endpoint *rpc.Endpoint
 	Leader   rpc.Caller // Reaches the partition manager.
 	Log      *slog.Logger
+
+	// SchedulingDelay gives the mean time for which this process's goroutines have
+	// waited for a processor since it was last called. Nil means that they never do.
+	SchedulingDelay func() time.Duration
 }
 
 // Router is a partition.Executor for a whole cluster.
@@ -51,6 +56,7 @@ type Router struct {
 	config   Config
 	table    atomic.Pointer[table]
 	deadline sharedDeadline
+	door     door
 	calls    sync.Pool // Of *call.
 
 	held   atomic.Int64
@@ -60,7 +66,7 @@ type Router struct {
 // Stats counts what a router has had to do.
 type Stats struct {
 	Ranges int    // In its map.
-	Held   int64  // Requests that are waiting to be sent again.
+	Held   int64  // Requests that are waiting to be sent again, or for their turn.
 	Resent uint64 // Attempts after a request's first.
 }
 
@@ -68,6 +74,7 @@ type Stats struct {
 func New(config Config) *Router {
 	r := &Router{config: config}
 	r.table.Store(newTable())
+	r.door.init(config.SchedulingDelay)
 	r.calls.New = func() any { return newCall() }
 	return r
 }
@@ -77,7 +84,7 @@ func (r *Router) Ready() bool { return r.table.Load().version != 0 }
 
 // Stats returns the router's counters.
 func (r *Router) Stats() Stats {
-	return Stats{Ranges: len(r.table.Load().routes), Held: r.held.Load(), Resent: r.resent.Load()}
+	return Stats{Ranges: len(r.table.Load().routes), Held: r.held.Load() + int64(r.door.outside.Load()), Resent: r.resent.Load()}
 }
 
 // Execute implements partition.Executor.
@@ -85,8 +92,12 @@ func (r *Router) Execute(ctx context.Context, command *partition.Command, reques
 	expired := r.deadline.next()
 	pause := firstPause
 	for {
+		if err := r.door.enter(ctx, expired, request.Key); err != nil {
+			return nil, err
+		}
 		route := r.table.Load().find(request.Key)
 		answer, err := r.attempt(ctx, expired, route, command, request)
+		r.door.leave()
 		code := rpc.CodeOf(err)
 		switch code {
 		case rpc.OK:
