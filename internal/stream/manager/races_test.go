@@ -48,9 +48,9 @@ func TestNobodyHearsOfAChangeThatIsNotDurable(t *testing.T) {
 
 func TestAReplicaMadeAfterAnInventoryIsNotMissing(t *testing.T) {
 	withCluster(t, 3, 1, func(c *cluster) {
-		listed := make(chan struct{})
+		listed := wait.NewSignal()
 		stream.Inventory.Serve(c.nodes["a1"].endpoint, func(ctx context.Context, _ coordinator.Epoch) ([]stream.ReplicaState, error) {
-			close(listed)
+			listed.Notify()
 			return nil, wait.Sleep(ctx, time.Second)
 		})
 		c.newTerm()
