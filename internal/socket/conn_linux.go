@@ -44,6 +44,10 @@ func Adopt(original net.Conn) net.Conn {
 		return original
 	}
 	original.Close()
+	if peer, ok := c.remote.(*net.TCPAddr); ok && peer.IP.IsLoopback() {
+		// There is no congestion to control, and some methods spend much on measuring it.
+		_ = unix.SetsockoptString(c.fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	}
 	return c
 }
 

@@ -14,7 +14,7 @@ const (
 
 	// A log of some size is let go once in each flushPeriod, which is before its
 	// replicas would have to write it again to make room in their journals.
-	flushPeriod      = 20 * time.Second
+	flushPeriod      = 10 * time.Second
 	sizeableLogBytes = 2 << 20
 )
 

@@ -18,7 +18,7 @@ const (
 
 	// A shorter batch is not worth the cost of packing. A longer one has gathered
 	// because its writer is behind, and would hold up the other logs of its round.
-	minPackedBytes, maxPackedBytes = 1 << 10, 64 << 10
+	minPackedBytes, maxPackedBytes = 2 << 10, 64 << 10
 
 	// batchTargetBytes is where a batch is cut; its last record may take it further.
 	batchTargetBytes = 512 << 10
