@@ -28,8 +28,10 @@ func (o *Options) AimAt(client *admin.Client) (err error) {
 		}
 	}
 	o.Account, o.ServerUsage = client.Cluster.Account, LocalUsage(pidFiles)
-	o.Presplit = func(ctx context.Context, cuts Cuts) error {
-		return client.Scatter(ctx, client.Cluster.Account, cuts.keys())
+	if o.Presplit == nil {
+		o.Presplit = func(ctx context.Context, cuts Cuts) error {
+			return client.Scatter(ctx, client.Cluster.Account, cuts.keys())
+		}
 	}
 	if o.Key, err = base64.StdEncoding.DecodeString(client.Cluster.Key); err != nil {
 		return err
@@ -49,6 +51,25 @@ func (c Cuts) keys() (at []admin.Key) {
 		at = append(at, admin.QueueKey(name))
 	}
 	return at
+}
+
+// SurgingKeys are where a surge of the depots workload lands, at first or once it has jumped.
+func (g *Generator) SurgingKeys(jumped bool) []admin.Key {
+	w := g.workload.(*depots)
+	d := w.surging[0]
+	if jumped {
+		d = w.surging[1]
+	}
+	rows, blobs := admin.TableKey(w.table.name, d.partitions[0].key.name), admin.BlobKey(w.container.name, d.folder.prefix)
+	lastRows := admin.TableKey(w.table.name, d.partitions[len(d.partitions)-1].key.name)
+	lastBlobs := admin.BlobKey(w.container.name, d.folder.prefix+"~")
+	switch g.options.Surge.Target {
+	case "key":
+		return []admin.Key{rows}
+	case "blobs":
+		return []admin.Key{blobs, lastBlobs}
+	}
+	return []admin.Key{rows, lastRows, blobs, lastBlobs, admin.QueueKey(d.queues[0].name), admin.QueueKey(d.queues[len(d.queues)-1].name)}
 }
 
 // TuneProcess fits Go's runtime to generating load on that many processors. Zero

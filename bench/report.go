@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// windowSeconds is the span over which latency is judged during a surge or a fault.
-const windowSeconds = 5
+// WindowSeconds is the span over which latency is judged during a surge or a fault.
+const WindowSeconds = 5
 
 // Report is the outcome of a run.
 type Report struct {
@@ -109,8 +109,8 @@ func byClass(seconds []Second, selected selector) (latencies []Latency, withinTa
 
 func missedWindows(seconds []Second, selected selector) []int {
 	missed := []int{}
-	for start := 0; start < len(seconds); start += windowSeconds {
-		if _, ok := byClass(seconds[start:min(start+windowSeconds, len(seconds))], selected); !ok {
+	for start := 0; start < len(seconds); start += WindowSeconds {
+		if _, ok := byClass(seconds[start:min(start+WindowSeconds, len(seconds))], selected); !ok {
 			missed = append(missed, start)
 		}
 	}

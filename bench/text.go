@@ -52,7 +52,7 @@ func (l Latency) Verdict() string {
 // Findings are the stage's figures as sentences.
 func (s *Stage) Findings() []string {
 	sum := s.Summary
-	lines := []string{fmt.Sprintf("%d s windows over target, by first second: hot %v, rest %v", windowSeconds, sum.HotMisses, sum.RestMisses)}
+	lines := []string{fmt.Sprintf("%d s windows over target, by first second: hot %v, rest %v", WindowSeconds, sum.HotMisses, sum.RestMisses)}
 	if s.ServerCPU > 0 {
 		lines = append(lines, fmt.Sprintf("servers: %.1f µs of CPU a request, %.0f MB/s written, at most %.0f MiB resident; generator: %.1f µs",
 			sum.ServerMicros, float64(s.BytesWritten)/1e6/s.Duration.Seconds(), float64(slices.Max(s.ResidentBytes)>>20), sum.GeneratorMicros))

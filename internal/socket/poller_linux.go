@@ -44,9 +44,21 @@ var shared = sync.OnceValues(func() (*poller, error) {
 	if err = errors.Join(err, p.bellIn.SetReadDeadline(time.Time{})); err != nil {
 		return nil, err
 	}
+	growDescriptorTable(sockets)
 	go p.run()
 	return p, nil
 })
+
+// growDescriptorTable makes room for many connections now. The kernel otherwise doubles
+// the table as they arrive, and each time holds all of them up for tens of milliseconds.
+func growDescriptorTable(fd int) {
+	const descriptors = 16 << 10
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // Without it, the next call fails too.
+	if high, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, descriptors))-1); err == nil {
+		unix.Close(high)
+	}
+}
 
 func (p *poller) add(c *conn) error {
 	p.mu.Lock()
