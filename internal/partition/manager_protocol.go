@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
+	"strake/internal/partition/keys"
 	"strake/internal/rpc"
 )
 
@@ -48,6 +49,8 @@ type RangeReport struct {
 	// Samples are the boundaries of recent requests, oldest first, each standing
 	// for an equal share of Load. They are sent when ServerOrders.Sample asks.
 	Samples [][]byte
+	// Scans has what each sample covered that was a short scan of several partition keys.
+	Scans []keys.Interval
 }
 
 // ServerOrders answers a heartbeat.

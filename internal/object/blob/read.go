@@ -15,6 +15,8 @@ const (
 	// The most that an owner reads for its caller. Beyond that it says where to look.
 	maxServedBytes  = 1 << 20
 	maxServedPieces = 8
+	// A hot range reads no more than this, and so leaves the copying to all the front-ends.
+	alwaysServedBytes = 16 << 10
 )
 
 // Stat returns the properties of a snapshot, or of the blob if that is zero.
@@ -152,7 +154,7 @@ func read(tx partition.Tx, request partition.Request) ([]byte, error) {
 	}
 	pieces = withoutCleared(pieces)
 	content := Content{Status: Status{h.Properties, b.now}, Range: within}
-	if args.locateOnly || within.Len() > maxServedBytes || len(pieces) > maxServedPieces {
+	if args.locateOnly || within.Len() > maxServedBytes || len(pieces) > maxServedPieces || within.Len() > alwaysServedBytes && !tx.MayRelay(within.Len()) {
 		content.Pieces, content.Extents = pieces, tx.Locate(spansOf(pieces))
 	} else if content.Data, err = Gather(pieces, within, tx.ReadBlob); err != nil {
 		return nil, err

@@ -34,10 +34,11 @@ type Range struct {
 	Busy   bool          // It is changing hands, or is not known to serve.
 	Age    time.Duration // Since it began to serve where it is.
 
-	Demand    Demand   // From a Meter.
-	Latest    float64  // Requests a second, as last reported.
-	Peak      float64  // The most requests a second over the last few minutes.
-	Samples   [][]byte // Boundaries of recent requests, oldest first; nil if not fresh.
+	Demand    Demand          // From a Meter.
+	Latest    float64         // Requests a second, as last reported.
+	Peak      float64         // The most requests a second over the last few minutes.
+	Samples   [][]byte        // Boundaries of recent requests, oldest first; nil if not fresh.
+	Scans     []keys.Interval // What those covered that were short scans of several partition keys.
 	RowBytes  int64
 	BlobBytes int64
 

@@ -38,6 +38,33 @@ func ascending(r *Range) {
 	}
 }
 
+// listed has each sample of from be a scan that reaches to.
+func listed(from, to string) func(*Range) {
+	return func(r *Range) {
+		for _, sample := range r.Samples {
+			if string(sample) == from {
+				r.Scans = append(r.Scans, keys.Interval{Start: sample, End: []byte(to)})
+			}
+		}
+	}
+}
+
+// growing turns each sample of "t" into a new key after the last such.
+func growing(r *Range) {
+	for i, sample := range r.Samples {
+		if string(sample) == "t" {
+			r.Samples[i] = fmt.Appendf(nil, "t%04d", i)
+		}
+	}
+}
+
+// arriving gives the later half of the samples to new keys, in no order.
+func arriving(r *Range) {
+	for i := len(r.Samples) / 2; i < len(r.Samples); i++ {
+		r.Samples[i] = fmt.Appendf(nil, "t%02d", i*7%20)
+	}
+}
+
 func descending(r *Range) { ascending(r); slices.Reverse(r.Samples) }
 func young(r *Range)      { r.Age = 10 * time.Second }
 func busy(r *Range)       { r.Busy = true }
@@ -67,31 +94,36 @@ func TestDecisionsForTwoServers(t *testing.T) {
 		ranges []Range
 		want   string
 	}{
-		"quiet":                    {[]Range{at("", 0, 200, sampled("abcdef")), at("m", 0, 200, sampled("nopq"))}, ""},
-		"even load, many ways":     {[]Range{at("", 0, 8000, sampled("abcdefghijklmnop"))}, "split 0 c e g i k m o to 0 0 0 0 1 1 1 1"},
-		"no samples yet":           {[]Range{at("", 0, 8000)}, ""},
-		"busy":                     {[]Range{at("", 0, 8000, sampled("abcd"), busy)}, ""},
-		"inserts at the end":       {[]Range{at("", 0, 80000, ascending)}, ""},
-		"inserts at the start":     {[]Range{at("", 0, 80000, descending)}, ""},
-		"one harmless key":         {[]Range{at("", 0, 2000, sampled("h"))}, ""},
-		"one hot key":              {[]Range{at("", 0, 50000, sampled("h"))}, "split 0 h h%01%01 to 1 0 1"},
-		"a hot key among others":   {[]Range{at("", 0, 8000, sampled("hahahhhhhhhhhhhz"))}, "split 0 h h%01%01 to 1 0 1"},
-		"a hot key that is alone":  {[]Range{at("", 1, 0, young), at("h", 0, 50000, sampled("h")), at(afterH, 1, 0, young)}, ""},
-		"a hot key's neighbour":    {[]Range{at("", 0, 5, young), at("h", 0, 50000), at(afterH, 1, 0, young)}, "move 0 to 1"},
-		"the hot key is the time":  {[]Range{at("", 1, 0, young), at("h", 1, 0, young), at(afterH, 0, 50000, sampled("i"), young)}, ""},
-		"an empty server":          {[]Range{at("", 0, 1000), at("c", 0, 1000), at("e", 0, 1000), at("g", 0, 1000)}, "move 0 to 1; move 1 to 1"},
-		"placed by hand":           {[]Range{at("", 0, 1000, byHand), at("c", 0, 1000, byHand), at("e", 0, 800), at("g", 1, 1200)}, "move 2 to 1"},
-		"piled up by hand":         {[]Range{at("", 0, 1000, byHand), at("c", 0, 1000, byHand, young), at("e", 0, 1000, byHand, young), at("g", 0, 1000, byHand, young)}, "move 0 to 1"},
-		"a slight gain":            {[]Range{at("", 0, 200, busy), at("m", 0, 4000, ascending)}, ""},
-		"near enough":              {[]Range{at("", 0, 1100), at("c", 0, 1100), at("e", 1, 900), at("g", 1, 900)}, ""},
-		"too large":                {[]Range{at("", 0, 0, huge)}, "split 0 to 0 1"},
-		"too large, newly split":   {[]Range{at("", 0, 0, huge, young)}, ""},
-		"cold and small":           {[]Range{at("", 0, 0), at("m", 1, 1)}, "merge 0 to 1"},
-		"cold, but not for long":   {[]Range{at("", 0, 0), at("m", 1, 0, young)}, ""},
-		"cold, but large":          {[]Range{at("", 0, 0), at("m", 1, 0, large)}, ""},
-		"cold, but split by hand":  {[]Range{at("", 0, 0, byHand), at("m", 1, 0)}, ""},
-		"cold, but lately in use":  {[]Range{at("", 0, 0), at("m", 1, 0, func(r *Range) { r.Peak = 100 })}, ""},
-		"cold, but owner not here": {[]Range{at("", 0, 0), at("m", NoServer, 0)}, ""},
+		"quiet":                      {[]Range{at("", 0, 200, sampled("abcdef")), at("m", 0, 200, sampled("nopq"))}, ""},
+		"even load, many ways":       {[]Range{at("", 0, 8000, sampled("abcdefghijklmnop"))}, "split 0 c e g i k m o to 0 0 0 0 1 1 1 1"},
+		"no samples yet":             {[]Range{at("", 0, 8000)}, ""},
+		"busy":                       {[]Range{at("", 0, 8000, sampled("abcd"), busy)}, ""},
+		"inserts at the end":         {[]Range{at("", 0, 80000, ascending)}, ""},
+		"inserts at the start":       {[]Range{at("", 0, 80000, descending)}, ""},
+		"inserts beside reads":       {[]Range{at("", 0, 8000, sampled("atbtctztaztt"), growing)}, "split 0 b c t0241 to 1 1 1 0"},
+		"inserts beside a few reads": {[]Range{at("", 0, 80000, sampled("ttttattttttttzttttttt"), growing)}, ""},
+		"a hot listing":              {[]Range{at("", 0, 50000, sampled("hhhhijkl"), listed("h", "m"))}, ""},
+		"a hot listing among others": {[]Range{at("", 0, 50000, sampled("ahhhijkz"), listed("h", "m"))}, "split 0 h z to 1 0 1"},
+		"a listing of hot keys":      {[]Range{at("", 0, 50000, sampled("hiijjkkl"), listed("h", "m"))}, "split 0 i j k l to 1 0 0 1 1"},
+		"one harmless key":           {[]Range{at("", 0, 2000, sampled("h"))}, ""},
+		"one hot key":                {[]Range{at("", 0, 50000, sampled("h"))}, "split 0 h h%01%01 to 1 0 1"},
+		"a hot key among others":     {[]Range{at("", 0, 8000, sampled("hahahhhhhhhhhhhz"))}, "split 0 h h%01%01 to 1 0 1"},
+		"a hot key that is alone":    {[]Range{at("", 1, 0, young), at("h", 0, 50000, sampled("h")), at(afterH, 1, 0, young)}, ""},
+		"a hot key's neighbour":      {[]Range{at("", 0, 5, young), at("h", 0, 50000), at(afterH, 1, 0, young)}, "move 0 to 1"},
+		"the hot key is the time":    {[]Range{at("", 1, 0, young), at("h", 1, 0, young), at(afterH, 0, 50000, sampled("i"), young)}, ""},
+		"an empty server":            {[]Range{at("", 0, 1000), at("c", 0, 1000), at("e", 0, 1000), at("g", 0, 1000)}, "move 0 to 1; move 1 to 1"},
+		"placed by hand":             {[]Range{at("", 0, 1000, byHand), at("c", 0, 1000, byHand), at("e", 0, 800), at("g", 1, 1200)}, "move 2 to 1"},
+		"piled up by hand":           {[]Range{at("", 0, 1000, byHand), at("c", 0, 1000, byHand, young), at("e", 0, 1000, byHand, young), at("g", 0, 1000, byHand, young)}, "move 0 to 1"},
+		"a slight gain":              {[]Range{at("", 0, 200, busy), at("m", 0, 4000, ascending)}, ""},
+		"near enough":                {[]Range{at("", 0, 1100), at("c", 0, 1100), at("e", 1, 900), at("g", 1, 900)}, ""},
+		"too large":                  {[]Range{at("", 0, 0, huge)}, "split 0 to 0 1"},
+		"too large, newly split":     {[]Range{at("", 0, 0, huge, young)}, ""},
+		"cold and small":             {[]Range{at("", 0, 0), at("m", 1, 1)}, "merge 0 to 1"},
+		"cold, but not for long":     {[]Range{at("", 0, 0), at("m", 1, 0, young)}, ""},
+		"cold, but large":            {[]Range{at("", 0, 0), at("m", 1, 0, large)}, ""},
+		"cold, but split by hand":    {[]Range{at("", 0, 0, byHand), at("m", 1, 0)}, ""},
+		"cold, but lately in use":    {[]Range{at("", 0, 0), at("m", 1, 0, func(r *Range) { r.Peak = 100 })}, ""},
+		"cold, but owner not here":   {[]Range{at("", 0, 0), at("m", NoServer, 0)}, ""},
 	} {
 		for i := 1; i < len(tc.ranges); i++ {
 			tc.ranges[i-1].Bounds.End = tc.ranges[i].Bounds.Start
@@ -99,6 +131,12 @@ func TestDecisionsForTwoServers(t *testing.T) {
 		if got := describe(DefaultPolicy().Decide(Snapshot{2, tc.ranges}).Actions); got != tc.want {
 			t.Errorf("%s: got %q, want %q", name, got, tc.want)
 		}
+	}
+}
+
+func TestASurgeThatBeginsAmongTheSamplesIsNoFrontier(t *testing.T) {
+	if stretch, middle := frontier(at("", 0, 0, sampled("az"), arriving).Samples); middle != nil {
+		t.Errorf("found one at %v", stretch)
 	}
 }
 

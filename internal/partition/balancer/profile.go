@@ -2,6 +2,7 @@ package balancer
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"strake/internal/partition/keys"
@@ -14,6 +15,7 @@ type Profile []KeyLoad
 type KeyLoad struct {
 	Boundary []byte
 	Fraction float64
+	stretch  bool // It stands for some keys after it too.
 }
 
 // Tally counts the samples that lie within bounds.
@@ -35,12 +37,12 @@ func Tally(samples [][]byte, bounds keys.Interval) Profile {
 	return profile
 }
 
-func (p Profile) hottestFraction() (fraction float64) {
-	for _, key := range p {
-		fraction = max(fraction, key.Fraction)
-	}
-	return fraction
+func (p Profile) hottest() KeyLoad {
+	return slices.MaxFunc(p, func(a, b KeyLoad) int { return cmp.Compare(a.Fraction, b.Fraction) })
 }
+
+// leastPart is how far below an equal share a part may be aimed.
+const leastPart = 0.75
 
 // cut divides bounds into about the given number of equally loaded parts, and
 // gives any key with a fraction of at least alone a part to itself.
@@ -53,17 +55,18 @@ func (p Profile) cut(bounds keys.Interval, parts int, alone float64) (at [][]byt
 		}
 	}
 	// Each part aims at an equal share of what is left, so rounding errors do not add up.
-	left := 1.0
+	// But what a heavy key leaves is not to be cut into crumbs.
+	left, least := 1.0, leastPart/float64(parts)
 	for _, key := range p {
 		filled := fractions[len(fractions)-1]
 		partsLeft := parts - len(at)
-		full := filled > 0 && partsLeft > 1 && filled+key.Fraction/2 > (filled+left)/float64(partsLeft)
+		full := filled > 0 && partsLeft > 1 && filled+key.Fraction/2 > max((filled+left)/float64(partsLeft), least)
 		if full || key.Fraction >= alone {
 			cutAt(key.Boundary)
 		}
 		fractions[len(fractions)-1] += key.Fraction
 		left -= key.Fraction
-		if key.Fraction >= alone {
+		if key.Fraction >= alone && !key.stretch {
 			cutAt(successor(key.Boundary))
 			parts++ // What lies beside the key may be nothing.
 		}

@@ -1,8 +1,11 @@
 package balancer
 
 import (
+	"bytes"
 	"fmt"
 	"math"
+	"slices"
+	"sort"
 	"time"
 )
 
@@ -22,6 +25,9 @@ const (
 	// chaseDelay is how long the neighbour of a key that was cut out waits before
 	// another is cut from it. Such a succession is what keys named by the time give.
 	chaseDelay = 10 * time.Minute
+
+	// expectedGrowth is for the part where keys are being added, which are read too.
+	expectedGrowth = 2
 
 	maxRowBytes  = 2 << 30
 	maxBlobBytes = 64 << 30
@@ -52,7 +58,7 @@ func (d *decision) considerSplit(i int) {
 		d.taken[i] = r.Samples == nil // Its samples are on their way, and a move would delay them.
 		return
 	}
-	profile := Tally(r.Samples, r.Bounds)
+	profile, newest := splittable(r)
 	if len(profile) == 0 || drifts(r.Samples) || !d.worthSplitting(i, profile) {
 		return
 	}
@@ -61,16 +67,25 @@ func (d *decision) considerSplit(i int) {
 	if len(at) == 0 {
 		return
 	}
+	growing := -1
+	if newest != nil {
+		growing = sort.Search(len(at), func(p int) bool { return bytes.Compare(at[p], newest) > 0 })
+		fractions[growing] = min(1, expectedGrowth*fractions[growing])
+	}
 	d.add(Action{
-		Kind: Split, Range: i, At: at, Parts: d.placeParts(i, fractions),
+		Kind: Split, Range: i, At: at, Parts: d.placeParts(i, fractions, growing),
 		Reason: fmt.Sprintf("it draws %.0f requests/s, %.1f times a server's fair share", r.Demand.Requests, weight),
 	})
 }
 
-// worthSplitting is false for a range whose load is nearly all one harmless key's.
+// worthSplitting is false for a range whose load is nearly all one stretch's, or one harmless key's.
 func (d *decision) worthSplitting(i int, profile Profile) bool {
-	hottest := profile.hottestFraction()
-	if hottest < dominantFraction || (1-hottest)*d.weights[i] >= d.PartLoad {
+	hottest := profile.hottest()
+	others := (1 - hottest.Fraction) * d.weights[i]
+	if hottest.stretch { // Load gathers beside it again and again, and each split pauses it.
+		return others > d.SplitAbove
+	}
+	if hottest.Fraction < dominantFraction || others >= d.PartLoad {
 		return true
 	}
 	followsHotKey := (i > 0 && holdsOneKey(d.ranges[i-1].Bounds)) ||
@@ -79,15 +94,20 @@ func (d *decision) worthSplitting(i int, profile Profile) bool {
 }
 
 // placeParts finds servers for the parts of a range. Its owner, whose cache is
-// warm, keeps what it has room for.
-func (d *decision) placeParts(i int, fractions []float64) []Part {
+// warm, keeps what it has room for. It also keeps the growing part, if there is one:
+// that will draw more than it has so far, and should not trouble one server after another.
+func (d *decision) placeParts(i int, fractions []float64, growing int) []Part {
 	owner := d.ranges[i].Server
 	d.loads[owner] -= d.weights[i]
 	parts := make([]Part, len(fractions))
-	for _, p := range heaviestFirst(upTo(len(parts)), fractions) {
+	order := heaviestFirst(upTo(len(parts)), fractions)
+	if at := slices.Index(order, growing); at >= 0 {
+		order = slices.Insert(slices.Delete(order, at, at+1), 0, growing)
+	}
+	for _, p := range order {
 		weight := fractions[p] * d.weights[i]
 		server := d.lightest(NoServer)
-		if d.loads[owner]+weight <= 1 || d.loads[owner] <= d.loads[server] {
+		if p == growing || d.loads[owner]+weight <= 1 || d.loads[owner] <= d.loads[server] {
 			server = owner
 		}
 		d.put(server, weight)

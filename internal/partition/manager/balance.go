@@ -81,7 +81,7 @@ func (m *Manager) snapshot(servers []*server, now time.Time) balancer.Snapshot {
 			NoSizeSplit: now.Sub(r.noMiddleAt) < noMiddleMemory,
 		}
 		if now.Sub(r.sampledAt) < freshSamplesAge {
-			snapshot.Ranges[i].Samples = r.samples
+			snapshot.Ranges[i].Samples, snapshot.Ranges[i].Scans = r.samples, r.scans
 		}
 	}
 	return snapshot
@@ -90,7 +90,7 @@ func (m *Manager) snapshot(servers []*server, now time.Time) balancer.Snapshot {
 func (m *Manager) dropOldSamples(now time.Time) {
 	for _, r := range m.ranges {
 		if r.samples != nil && now.Sub(r.sampledAt) > hotKeyAge {
-			r.samples = nil
+			r.samples, r.scans = nil, nil
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/partition/balancer"
+	"strake/internal/partition/keys"
 )
 
 const (
@@ -42,6 +43,7 @@ type entry struct {
 	reportedAt time.Time
 	meter      balancer.Meter
 	samples    [][]byte
+	scans      []keys.Interval
 	sampledAt  time.Time
 	restUntil  time.Time // No planned change is tried before this, because one failed.
 	noMiddleAt time.Time // When it last proved to have no middle.
@@ -64,7 +66,8 @@ func (r *entry) enter(state partition.RangeState, now time.Time) {
 func (r *entry) observe(report partition.RangeReport, now time.Time) {
 	r.boot, r.seenAtBeat = r.owner.boot, r.owner.beats
 	if report.Samples != nil {
-		r.samples, r.sampledAt, report.Samples = report.Samples, now, nil
+		r.samples, r.scans, r.sampledAt = report.Samples, report.Scans, now
+		report.Samples, report.Scans = nil, nil
 	}
 	inherited := r.state == 0
 	if r.believes(report.State) {

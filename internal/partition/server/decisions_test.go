@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"strake/internal/partition"
 	"strake/internal/stream"
@@ -43,5 +44,19 @@ func TestAMergeKeepsTheStrictestOfEachRoot(t *testing.T) {
 	}
 	if _, _, err := mergeRoots([][]byte{wire.Marshal(root{Format: format + 1})}); err == nil {
 		t.Error("a root from a later version was accepted")
+	}
+}
+
+func TestAHotRangeRelaysItsAllowanceAndNoMore(t *testing.T) {
+	const blobBytes, offered, processors = 64 << 10, 10_000, 2
+	var r relay
+	relayed := 0
+	for i := range offered {
+		if r.take(blobBytes, processors, time.Hour+time.Duration(i)*time.Second/offered) {
+			relayed += blobBytes
+		}
+	}
+	if allowed := processors * relayBytesPerSecond; relayed < allowed || relayed > allowed*12/10 {
+		t.Errorf("relayed %d bytes in a second, of an allowance of %d", relayed, allowed)
 	}
 }

@@ -30,7 +30,22 @@ const (
 )
 
 // usage is what one request did.
-type usage struct{ rowsRead, rowsWritten, bytes int }
+type usage struct {
+	rowsRead, rowsWritten, bytes int
+	scan                         *cursor // Its last, if any.
+}
+
+// scanned is what a short scan that began at boundary covered, if that is more than one partition key.
+func (u usage) scanned(boundary []byte) *keys.Interval {
+	if u.scan == nil || u.rowsRead > longScanRows {
+		return nil
+	}
+	covered := keys.Interval{Start: boundary, End: u.scan.reached()}
+	if !covered.EndsAfter(keys.AfterPartition(boundary)) {
+		return nil
+	}
+	return &keys.Interval{Start: bytes.Clone(boundary), End: covered.End}
+}
 
 func (u usage) cost() time.Duration {
 	cost := requestCost + time.Duration(u.rowsRead)*rowReadCost + time.Duration(u.bytes)*byteCost
@@ -50,6 +65,7 @@ type loadTotals struct {
 type loadSample struct {
 	at       time.Duration
 	boundary []byte
+	scanned  *keys.Interval
 }
 
 // loadMeter measures a range's load, and samples the keys that cause it.
@@ -77,17 +93,17 @@ func (m *loadMeter) charge(key []byte, u usage, now time.Duration) {
 	m.totals.cost += cost
 	m.unsampled = min(m.unsampled+cost, m.samplePitch*maxSamplesPerRequest)
 	for ; m.unsampled >= m.samplePitch; m.unsampled -= m.samplePitch {
-		m.sample(keys.Boundary(key), now)
+		m.sample(keys.Boundary(key), u, now)
 	}
 }
 
-func (m *loadMeter) sample(boundary []byte, now time.Duration) {
+func (m *loadMeter) sample(boundary []byte, u usage, now time.Duration) {
 	if len(m.samples) < maxSamples {
-		m.samples = append(m.samples, loadSample{now, bytes.Clone(boundary)})
+		m.samples = append(m.samples, loadSample{now, bytes.Clone(boundary), u.scanned(boundary)})
 		return
 	}
 	slot := &m.samples[m.oldest]
-	slot.at, slot.boundary = now, append(slot.boundary[:0], boundary...)
+	*slot = loadSample{now, append(slot.boundary[:0], boundary...), u.scanned(boundary)}
 	m.oldest = (m.oldest + 1) % maxSamples
 }
 
@@ -114,6 +130,9 @@ func (m *loadMeter) fill(report *partition.RangeReport, now time.Duration, withS
 	for i := range m.samples {
 		if sample := m.samples[(m.oldest+i)%len(m.samples)]; now-sample.at <= maxSampleAge {
 			report.Samples = append(report.Samples, bytes.Clone(sample.boundary))
+			if sample.scanned != nil {
+				report.Scans = append(report.Scans, *sample.scanned)
+			}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"reflect"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -126,6 +127,37 @@ func TestTheCollectorNeverRevivesADiscardedRow(t *testing.T) {
 		defer snapshot.Release()
 		if snapshot.Scan(container).Next() || r.blobBytes.Load() > 0 {
 			t.Errorf("the row is still there, with %d bytes of blob data", r.blobBytes.Load())
+		}
+	})
+}
+
+func TestSamplesSayHowFarShortScansReach(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		r := b.open()
+		row := func(boundary string) []byte { return keys.AppendRow([]byte(boundary), "row") }
+		b.must(r.write(func(tx partition.Tx) {
+			for _, boundary := range []string{"b", "c", "d"} {
+				tx.Put(row(boundary), partition.Row{})
+			}
+		}))
+		for _, tc := range []struct {
+			end  []byte
+			rows int
+			want *keys.Interval
+		}{
+			{nil, 2, &keys.Interval{Start: []byte("b"), End: keys.AfterPartition(row("c"))}},
+			{[]byte("x"), 9, &keys.Interval{Start: []byte("b"), End: []byte("x")}},
+			{nil, 1, nil},
+			{keys.AfterPartition(row("b")), 9, nil},
+		} {
+			b.must(r.write(func(public partition.Tx) {
+				cursor := public.Scan(keys.Interval{Start: row("b"), End: tc.end})
+				for i := 0; i < tc.rows && cursor.Next(); i++ {
+				}
+				if got := public.(*tx).usage.scanned([]byte("b")); !reflect.DeepEqual(got, tc.want) {
+					b.Errorf("%d rows before %q covered %v, want %v", tc.rows, tc.end, got, tc.want)
+				}
+			}))
 		}
 	})
 }

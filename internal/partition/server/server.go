@@ -52,20 +52,21 @@ type Config struct {
 
 // Server is a partition server.
 type Server struct {
-	config   Config
-	boot     uint64          // Tells this run of the process from every other.
-	ctx      context.Context // Ends when Run does.
-	stop     context.CancelFunc
-	commands [math.MaxUint8 + 1]*partition.Command // By Op.
-	budget   budget
-	clock    *clusterClock
-	cache    *lsm.Cache
-	workers  workers
-	gate     gate
-	scans    scanSlots
-	counters counters
-	joined   atomic.Bool
-	cutOff   atomic.Bool // From the other storage nodes.
+	config     Config
+	boot       uint64          // Tells this run of the process from every other.
+	ctx        context.Context // Ends when Run does.
+	stop       context.CancelFunc
+	commands   [math.MaxUint8 + 1]*partition.Command // By Op.
+	budget     budget
+	processors int
+	clock      *clusterClock
+	cache      *lsm.Cache
+	workers    workers
+	gate       gate
+	scans      scanSlots
+	counters   counters
+	joined     atomic.Bool
+	cutOff     atomic.Bool // From the other storage nodes.
 
 	flushing, compacting, collecting wait.Slots
 	memtableBytes                    atomic.Int64 // Of all ranges; exact at each survey, and an estimate between.
@@ -87,7 +88,8 @@ func New(config Config) *Server {
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.cache = lsm.NewCache(s.budget.cacheBytes)
-	s.workers.maxFromLine = min(lineJobsPerProcessor*runtime.GOMAXPROCS(0), maxStarting)
+	s.processors = runtime.GOMAXPROCS(0)
+	s.workers.maxFromLine = min(lineJobsPerProcessor*s.processors, maxStarting)
 	s.gate.maxBytes = s.budget.requestBytes
 	s.ranges.Store(&map[partition.RangeID]*Range{})
 	for _, command := range config.Application.Commands {

@@ -151,18 +151,22 @@ func (t *tx) note(err error) error {
 }
 
 func (t *tx) Scan(within keys.Interval) partition.Cursor {
-	return &cursor{tx: t, Iterator: t.view().Scan(within.Intersect(t.r.bounds))}
+	within = within.Intersect(t.r.bounds)
+	t.usage.scan = &cursor{tx: t, Iterator: t.view().Scan(within), end: within.End}
+	return t.usage.scan
 }
 
 // cursor implements partition.Cursor.
 type cursor struct {
 	*lsm.Iterator
-	tx  *tx
-	row partition.Row
+	tx    *tx
+	row   partition.Row
+	end   []byte
+	onRow bool
 }
 
 func (c *cursor) Next() bool {
-	if !c.Iterator.Next() {
+	if c.onRow = c.Iterator.Next(); !c.onRow {
 		_ = c.tx.note(c.Iterator.Err())
 		return false
 	}
@@ -173,6 +177,14 @@ func (c *cursor) Next() bool {
 	var err error
 	c.row, err = c.tx.parse(c.Value())
 	return err == nil
+}
+
+// reached is a position past all that the cursor has covered, as an Interval's End.
+func (c *cursor) reached() []byte {
+	if c.onRow {
+		return keys.AfterPartition(c.Key())
+	}
+	return bytes.Clone(c.end)
 }
 
 func (c *cursor) Row() partition.Row { return c.row }
@@ -239,6 +251,8 @@ func (t *tx) WriteBlob(data []byte) (stream.Span, error) {
 func (t *tx) ReadBlob(dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
 	return t.r.server.config.Streams.Read(t.r.ctx, dst, span, offset, length)
 }
+
+func (t *tx) MayRelay(bytes int64) bool { return t.r.relay.take(bytes, t.r.server.processors, t.began) }
 
 func (t *tx) Locate(spans []stream.Span) []stream.Extent {
 	return t.r.server.config.Streams.Known(spans)
