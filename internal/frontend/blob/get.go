@@ -8,6 +8,7 @@ import (
 
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
+	"strake/internal/stream"
 )
 
 // maxSummedRangeBytes is the longest range whose checksum may be asked for.
@@ -98,6 +99,8 @@ func (c *call) sendContent(content *blob.Content, p proof) error {
 		c.w.Send(content.Data)
 		c.w.Recycle(content.Buffer)
 		return nil
+	case length <= windowBytes && len(content.Pieces) <= windowPieces && !p.structured:
+		return c.sendShort(content)
 	}
 	source, err := c.open(content)
 	if err != nil {
@@ -111,6 +114,22 @@ func (c *call) sendContent(content *blob.Content, p proof) error {
 		c.w.Stream(length, source)
 	}
 	return nil
+}
+
+// sendShort reads what a busy owner would not, before the status is sent, so that a failure can still be told.
+func (c *call) sendShort(content *blob.Content) error {
+	defer c.hold(content)()
+	if err := c.r.Reserve(content.Range.Len()); err != nil {
+		return err
+	}
+	data, err := blob.Gather(content.Pieces, content.Range, func(dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
+		return c.Streams.Read(c.r.Context(), dst, span, offset, length)
+	})
+	if err == nil {
+		c.w.Send(data)
+		c.w.Recycle(data)
+	}
+	return err
 }
 
 // sendSummed reads a short range whole, since its checksum goes before it.

@@ -55,6 +55,7 @@ type cluster struct {
 	applied    map[string]int                 // How often each write was applied, by its Args.
 	unwritable bool
 	demand     func(keys.Interval) (requestsPerSecond float64, samples [][]byte)
+	rowBytes   func(keys.Interval) int64
 	onOrder    func(procedure string, s *server) // Runs before a server obeys.
 }
 
@@ -384,6 +385,9 @@ func (s *server) report(sample []partition.RangeID) partition.ServerReport {
 	report := partition.ServerReport{Node: s.self, Boot: s.boot, WallClock: time.Now().Add(s.clockSkew).UnixNano()}
 	for claim, h := range s.held {
 		r := partition.RangeReport{Claim: claim, State: h.state}
+		if s.rowBytes != nil {
+			r.RowBytes = s.rowBytes(h.Bounds)
+		}
 		if h.state == partition.Serving && (s.unwritable || s.cutFromData) {
 			r.State = partition.ReadOnly
 		}

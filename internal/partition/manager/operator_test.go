@@ -177,3 +177,20 @@ func TestLoadSpreadsAndRestsAndRangesMergeWhenItEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestARangeThatGrowsTooLargeIsSplitWithoutAnyLoad(t *testing.T) {
+	simulate(t, 2, func(c *cluster) {
+		c.with(func() {
+			c.rowBytes = func(bounds keys.Interval) int64 {
+				if len(bounds.Start)+len(bounds.End) == 0 {
+					return 3 << 30
+				}
+				return 3 << 29
+			}
+		})
+		time.Sleep(10 * time.Minute) // Long enough to split again, or to merge, if either were going to happen.
+		if ranges := c.status().Ranges; len(ranges) != 2 || ranges[0].Owner == ranges[1].Owner {
+			c.t.Errorf("the ranges are %s", layout(ranges))
+		}
+	})
+}

@@ -39,6 +39,7 @@ type Range struct {
 
 	latches     latches
 	load        loadMeter
+	relay       relay
 	clock       atomic.Uint64 // Ticks. No write so far has a later time.
 	floors      atomic.Pointer[floors]
 	blobBytes   atomic.Int64
