@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"strake/internal/admin"
+	"strake/internal/certs"
 	"strake/internal/disk"
 	"strake/internal/frontend"
 	"strake/internal/host"
@@ -83,7 +84,7 @@ func (p *process) addFrontend(streams *client.Client) error {
 	log := p.log.With("role", admin.Frontend)
 	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Log: log, SchedulingDelay: host.SchedulingDelay()})
 	config := frontend.Config{
-		Executor: routes, Streams: streams, TLS: p.publicTLS, MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, Log: log,
+		Executor: routes, Streams: streams, TLS: certs.Paced(p.publicTLS), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, Log: log,
 	}
 	for _, a := range p.config.Accounts {
 		decoded, err := a.decode()

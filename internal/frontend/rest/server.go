@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,7 +52,7 @@ type Server struct {
 func NewServer(tls *tls.Config, memoryBytes int64, log *slog.Logger) *Server {
 	connections := int(min(max(memoryBytes/3/connectionBytes, minConnections), maxConnections))
 	return &Server{
-		log: log, logLimit: rate.NewLimiter(logLinesPerSecond, logBurstLines), tls: paceHandshakes(tls, runtime.Gosched),
+		log: log, logLimit: rate.NewLimiter(logLinesPerSecond, logBurstLines), tls: tls,
 		instance:  rand.Uint64(),
 		memory:    newAllowance(min(max(memoryBytes/4, minReservedBytes), maxReservedBytes)),
 		crowd:     newCrowd(connections),

@@ -64,6 +64,7 @@ type Action struct {
 	At     [][]byte // Where to split; nil for the middle of the rows.
 	Parts  []Part   // The ranges that result, in key order.
 	Reason string
+	Urgent bool // The load is far beyond what a passing disturbance could explain.
 }
 
 // Part is a range that an Action makes.

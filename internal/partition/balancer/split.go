@@ -13,6 +13,9 @@ const (
 	// settleTime is how long a range takes to show its own load after a handover.
 	settleTime = time.Second
 
+	// urgentLoad is in fair shares.
+	urgentLoad = 3
+
 	// samplesPerPart keeps the expected error in a part's load under a third.
 	samplesPerPart = 12
 
@@ -73,7 +76,7 @@ func (d *decision) considerSplit(i int) {
 		fractions[growing] = min(1, expectedGrowth*fractions[growing])
 	}
 	d.add(Action{
-		Kind: Split, Range: i, At: at, Parts: d.placeParts(i, fractions, growing),
+		Kind: Split, Range: i, At: at, Parts: d.placeParts(i, fractions, growing), Urgent: weight > urgentLoad,
 		Reason: fmt.Sprintf("it draws %.0f requests/s, %.1f times a server's fair share", r.Demand.Requests, weight),
 	})
 }

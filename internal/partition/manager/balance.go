@@ -14,7 +14,8 @@ const (
 	keepPlacementFor = 15 * time.Minute
 
 	// calmAfterFailover lets the rates recover from a failover, during which clients
-	// stall and then catch up.
+	// stall and then catch up. Urgent splits do not wait: a range that overwhelms one
+	// owner after another would keep putting off its own cure.
 	calmAfterFailover = 2 * time.Second
 
 	freshSamplesAge = 1500 * time.Millisecond
@@ -44,10 +45,13 @@ func (m *Manager) balance(now time.Time) {
 	}
 	plan := balancer.DefaultPolicy().Decide(m.snapshot(servers, now))
 	m.sampleAbove = plan.SampleAbove
-	if now.Sub(m.lastFailover) < calmAfterFailover || now.Sub(m.lastOutage) < outageAftermath {
+	if now.Sub(m.lastOutage) < outageAftermath {
 		return
 	}
 	for _, action := range plan.Actions {
+		if now.Sub(m.lastFailover) < calmAfterFailover && !action.Urgent {
+			continue
+		}
 		c := &change{kind: eventKinds[action.Kind], reason: action.Reason, at: action.At, sources: []*entry{m.ranges[action.Range]}}
 		if action.Kind == balancer.Merge {
 			c.sources = append(c.sources, m.ranges[action.Range+1])

@@ -194,3 +194,21 @@ func TestARangeThatGrowsTooLargeIsSplitWithoutAnyLoad(t *testing.T) {
 		}
 	})
 }
+
+func TestFailoversElsewhereDoNotPutOffTheSplitOfASwampedRange(t *testing.T) {
+	simulate(t, 20, func(c *cluster) {
+		const cold = "~"
+		c.must(c.split(cold, cold))
+		c.must(c.move(cold, "s1"))
+		c.must(c.move("", "s0"))
+		for failovers := 0; len(c.status().Ranges) == 2; failovers++ {
+			if failovers == 5 {
+				c.t.Fatalf("it has not been split: %s", layout(c.status().Ranges))
+			}
+			c.server(c.rangeAt(cold).Owner.ID).kill()
+			c.gap(cold)
+			c.with(func() { c.demand = evenLoad(20000) })
+			time.Sleep(500 * time.Millisecond)
+		}
+	})
+}

@@ -1,4 +1,4 @@
-package rest
+package certs
 
 import (
 	"crypto/tls"
@@ -10,12 +10,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"strake/internal/certs"
 	"strake/test/must"
 )
 
 func TestAStormOfHandshakesGetsOnlyItsTurns(t *testing.T) {
-	pair := must.Get(certs.NewAuthority("front-end"))
+	pair := must.Get(NewAuthority("front-end"))
 	config := &tls.Config{Certificates: []tls.Certificate{must.Get(tls.X509KeyPair(pair.Cert, pair.Key))}, SessionTicketsDisabled: true}
 	clients := 10 * runtime.GOMAXPROCS(0)
 	for name, tc := range map[string]struct {
@@ -26,7 +25,7 @@ func TestAStormOfHandshakesGetsOnlyItsTurns(t *testing.T) {
 		"without":                  {maxHandshakeWait * 3 / 4, 2 * runtime.GOMAXPROCS(0)},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			paced := paceHandshakes(config, func() { time.Sleep(tc.backlog) })
+			paced := pace(config, func() { time.Sleep(tc.backlog) })
 			var group sync.WaitGroup
 			var done atomic.Int64
 			for range clients {

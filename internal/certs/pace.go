@@ -1,4 +1,4 @@
-package rest
+package certs
 
 import (
 	"context"
@@ -12,11 +12,14 @@ import (
 // maxHandshakeWait keeps the work from being done for a client that has given up.
 const maxHandshakeWait = 2 * time.Second
 
-// paceHandshakes returns settings under which handshakes take turns with all else that
-// the process has to do. Each costs as much as ten requests, and clients open
-// connections when answers are slow, so they could otherwise crowd out the answers.
-// With processors to spare, a turn comes at once. Yield is runtime.Gosched.
-func paceHandshakes(config *tls.Config, yield func()) *tls.Config {
+// Paced returns settings under which the handshakes of callers take turns with all else
+// that the process has to do. Each costs as much as ten requests, and they come in crowds:
+// clients open connections when answers are slow, and every front-end dials the new owner
+// of a hot range at once. They would otherwise crowd out answers and heartbeats. With
+// processors to spare, a turn comes at once.
+func Paced(config *tls.Config) *tls.Config { return pace(config, runtime.Gosched) }
+
+func pace(config *tls.Config, yield func()) *tls.Config {
 	if config == nil {
 		return nil
 	}
