@@ -16,7 +16,8 @@ const (
 	maxWaitingCopies = 1024
 
 	// On a node that is taking appends, a copy rests this many times as long as it
-	// works. So it backs off as the disks get slower, though never to a stop.
+	// writes. So it backs off as the disk gets slower, though never to a stop. Waiting
+	// for a source takes nothing from the appends, and earns no rest.
 	copyRestFactor = 4
 	maxCopyRest    = 200 * time.Millisecond
 )
@@ -77,11 +78,12 @@ func (n *Node) fill(ctx context.Context, extent stream.Extent, target *file) err
 	defer n.copySlots.Release()
 	from := n.sourcesOf(extent)
 	for offset := int64(0); offset < extent.Length; {
-		start, appends := time.Now(), n.Stats().Appends
+		appends := n.Stats().Appends
 		blocks, err := from.fetch(ctx, offset)
 		if err != nil {
 			return err
 		}
+		start := time.Now()
 		if err := n.files.write(target, func(f disk.File) error { return writeSteadily(f, blocks, offset) }); err != nil {
 			return err
 		}

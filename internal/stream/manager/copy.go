@@ -11,7 +11,7 @@ import (
 // A copy keeps its place at its nodes for as long as it would take at one of
 // these rates, which leaves the rest of their disks and links to clients.
 const (
-	repairBytesPerSecond  = 40 << 20
+	repairBytesPerSecond  = 32 << 20
 	balanceBytesPerSecond = 16 << 20
 )
 

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	maxCopiesPerNode = 2 // Into it, and again out of it.
+	maxCopiesPerNode = 3 // Into it, and again out of it.
 
 	// A round of planning gives up on a queue after this many extents that cannot
 	// be copied at present, and rounds are at least a pause apart.
