@@ -54,6 +54,12 @@ func (s *Server) admit(call rpc.Call, body []byte) (*job, error) {
 // run takes a job as far as it can go without waiting for the log.
 func (j *job) run(tx *tx, now time.Duration) {
 	r := j.r
+	if j.waitedInLine && now-j.arrived > maxLineWait {
+		r.server.counters.shed.Add(1)
+		r.load.charge(j.request.Key, usage{}, now)
+		j.fail(errOverloaded)
+		return
+	}
 	if err := r.checkReady(j); err != nil {
 		j.fail(err)
 		return

@@ -17,6 +17,10 @@ const (
 	// is a line, and the queue would stay full, only a few for each processor are let in.
 	maxStarting          = 128
 	lineJobsPerProcessor = 6
+
+	// A job that has spent maxLineWait in line is refused. The gate counts jobs, and on a
+	// starved server that many take so long that it would work only for callers that have left.
+	maxLineWait = 2 * time.Second
 )
 
 // workers runs each job on a goroutine of its own, since a job may block on a

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"strake/internal/partition"
+	"strake/internal/rpc"
 )
 
 func TestJobsThatBlockDoNotHoldUpTheLine(t *testing.T) {
@@ -61,6 +62,22 @@ func TestABacklogIsLoggedAndAnsweredInConvoys(t *testing.T) {
 		// Only the jobs that end after the line has emptied are sent by themselves.
 		if appends := b.server.config.Streams.Stats().LogAppends - before; appends > 1+maxStarting {
 			b.Errorf("%d writes took %d appends", jobs/2, appends)
+		}
+	})
+}
+
+func TestAJobThatHasWaitedTooLongIsNotRun(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		r, w := b.open(), &b.server.workers
+		w.starting = maxStarting // As if the processors were all taken.
+		outcome := make(chan error)
+		go func() { outcome <- r.write(func(partition.Tx) { b.Error("it was run") }) }()
+		time.Sleep(2 * maxLineWait)
+		for range maxStarting {
+			w.begin(b.server, b.server.clock.uptime())
+		}
+		if err := <-outcome; rpc.CodeOf(err) != rpc.Busy {
+			b.Errorf("got %v, want a refusal for overload", err)
 		}
 	})
 }
