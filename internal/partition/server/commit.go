@@ -74,8 +74,9 @@ func (r *Range) apply(sequence uint64, record *record, now time.Duration) error 
 	}
 	r.applied = sequence
 	r.garbage.expect(record.nextExpiry)
-	r.server.memtableBytes.Add(int64(len(record.batch)))
-	if r.unflushed.add(int64(len(record.batch)), now, r.server.budget.flushBytes) {
+	s, bytes := r.server, int64(len(record.batch))
+	s.memtableBytes.Add(bytes)
+	if r.unflushed.add(bytes, now, s.counters.loggedBytes.Add(bytes), s.budget.flushBytes) {
 		r.upkeep.checkpointWanted.Notify()
 	}
 	return nil

@@ -60,3 +60,24 @@ func TestAHotRangeRelaysItsAllowanceAndNoMore(t *testing.T) {
 		t.Errorf("relayed %d bytes in a second, of an allowance of %d", relayed, allowed)
 	}
 }
+
+func TestWhenABacklogIsStale(t *testing.T) {
+	const kib, mib = 1 << 10, 1 << 20
+	for name, tc := range map[string]struct {
+		bytes, serverLogged int64
+		after               time.Duration
+		want                bool
+	}{
+		"before its place in the period": {mib, 100 * mib, flushPeriod / 2, false},
+		"at its place":                   {mib, 100 * mib, flushPeriod, true},
+		"on a quiet server":              {mib, 2 * mib, flushPeriod, false},
+		"small enough to copy aside":     {kib, 100 * mib, flushPeriod, false},
+		"idle":                           {kib, kib, idleAfter, true},
+	} {
+		var b backlog
+		b.add(tc.bytes, 0, 0, maxReplayBytes)
+		if got := b.stale(tc.after, logTotals{20, tc.serverLogged}, 0); got != tc.want {
+			t.Errorf("%s: got %t", name, got)
+		}
+	}
+}

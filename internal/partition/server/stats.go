@@ -20,6 +20,7 @@ type Stats struct {
 type counters struct {
 	commands, shed, stalled               atomic.Int64
 	checkpoints, compactions, collections atomic.Int64
+	loggedBytes                           atomic.Int64
 }
 
 // Stats returns the server's present state.

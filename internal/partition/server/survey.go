@@ -32,13 +32,15 @@ func (s *Server) survey() {
 	var holdings []holding
 	var active, frozen int64
 	now := s.clock.uptime()
-	for _, r := range s.allRanges() {
+	ranges := s.allRanges()
+	logs := logTotals{len(ranges), s.counters.loggedBytes.Load()}
+	for _, r := range ranges {
 		if r.isOpen() {
 			stats := r.tree.Stats()
 			holdings = append(holdings, holding{r, stats.ActiveBytes})
 			active += stats.ActiveBytes
 			frozen += stats.FrozenBytes
-			r.promptUpkeep(now)
+			r.promptUpkeep(now, logs)
 		}
 	}
 	s.memtableBytes.Store(active + frozen)

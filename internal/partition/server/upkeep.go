@@ -47,13 +47,13 @@ func (u *upkeep) init(ctx context.Context) {
 }
 
 // promptUpkeep starts whatever is due.
-func (r *Range) promptUpkeep(now time.Duration) {
+func (r *Range) promptUpkeep(now time.Duration, logs logTotals) {
 	r.mu.Lock()
 	unflushed := r.unflushed
 	collectionDue := r.garbage.due(r.server.clock.at(now), now, r.blobs.Written())
 	r.mu.Unlock()
 
-	if unflushed.stale(now, r.claim.Range) || r.log.Retired() >= maxRetiredLogExtents {
+	if unflushed.stale(now, logs, r.claim.Range) || r.log.Retired() >= maxRetiredLogExtents {
 		r.upkeep.checkpointWanted.Notify()
 	}
 	r.upkeep.overgrown.Store(r.tree.Stats().Runs >= maxRuns)

@@ -133,8 +133,8 @@ func (c *fileCache) seal(f *file, length int64) error {
 	return err
 }
 
-// remove deletes the file once nobody uses it.
-func (c *fileCache) remove(f *file) error {
+// remove deletes the file once nobody uses it. It calls rest between steps.
+func (c *fileCache) remove(f *file, rest func()) error {
 	c.mu.Lock()
 	f.gone = true
 	for f.busy || f.users > 0 {
@@ -147,7 +147,7 @@ func (c *fileCache) remove(f *file) error {
 		return nil
 	}
 	if f.name.stage == stageSealed {
-		c.whittle(f.name)
+		c.whittle(f.name, rest)
 	}
 	return c.fs.Remove(f.name.path())
 }
@@ -155,8 +155,8 @@ func (c *fileCache) remove(f *file) error {
 // whittle frees a file a little at a time, since a disk that discards freed
 // blocks serves nothing else meanwhile. A crash leaves it shorter than its name
 // says, so nobody will trust it.
-func (c *fileCache) whittle(name fileName) {
-	const stepBytes = 2 << 20
+func (c *fileCache) whittle(name fileName, rest func()) {
+	const stepBytes = 1 << 20
 	handle, err := c.fs.Open(name.path())
 	if err != nil {
 		return
@@ -164,6 +164,7 @@ func (c *fileCache) whittle(name fileName) {
 	defer closeHandle(handle)
 	for size := name.length - stepBytes; size > 0 && err == nil; size -= stepBytes {
 		err = handle.Truncate(size)
+		rest()
 	}
 }
 

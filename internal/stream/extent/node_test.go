@@ -323,3 +323,24 @@ func TestSpillHorizon(t *testing.T) {
 		}
 	}
 }
+
+func TestSparseHorizon(t *testing.T) {
+	now, limits := time.Now(), Limits{JournalBytes: 1600, JournalAge: time.Minute}
+	for name, tc := range map[string]struct {
+		ageSeconds []time.Duration // Of segments of 64 bytes, numbered from 1.
+		liveBytes  int64
+		want       uint64
+	}{
+		"old and nearly empty": {[]time.Duration{25, 21, 19}, 2, 3},
+		"too full":             {[]time.Duration{25, 21, 19}, 3, 0},
+		"too little to free":   {[]time.Duration{25, 19}, 1, 0},
+	} {
+		var filled []journal.Segment
+		for i, age := range tc.ageSeconds {
+			filled = append(filled, journal.Segment{Number: uint64(i + 1), Bytes: 64, FilledAt: now.Add(-age * time.Second)})
+		}
+		if got := sparseHorizon(filled, now, limits, func(uint64) int64 { return tc.liveBytes }); got != tc.want {
+			t.Errorf("%s: got %d, want %d", name, got, tc.want)
+		}
+	}
+}

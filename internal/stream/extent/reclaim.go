@@ -11,15 +11,24 @@ import (
 	"strake/internal/wait"
 )
 
-// A spill frees this fraction of the journal at once, so that a slow log costs
-// one file sync for several segments.
-const spillDivisor = 6
+const (
+	// A spill frees this fraction of the journal at once, so that a slow log costs
+	// one file sync for several segments.
+	spillDivisor = 6
+
+	// Busy logs are deleted within a fraction of the journal's age. The segments that
+	// are left are freed early if they make up much, and hold next to nothing.
+	earlyAgeDivisor, earlyBytesDivisor = 3, 16
+	sparseDivisor                      = 64
+)
 
 // reclaimJournal empties old segments and releases them.
 func (n *Node) reclaimJournal() {
 	for range wait.Beats(n.ctx, upkeepInterval) {
 		filled := n.journal.Filled()
-		err := errors.Join(n.spill(spillHorizon(filled, time.Now(), n.config.Limits)), n.finishSeals())
+		now, limits := time.Now(), n.config.Limits
+		below := max(spillHorizon(filled, now, limits), sparseHorizon(filled, now, limits, n.liveBytesBelow))
+		err := errors.Join(n.spill(below), n.finishSeals())
 		n.releaseSegments(filled)
 		if errors.Is(err, errNotDurable) {
 			n.mu.Lock()
@@ -52,14 +61,44 @@ func spillHorizon(filled []journal.Segment, now time.Time, limits Limits) (below
 	return below
 }
 
+// sparseHorizon is like spillHorizon, for a spill that costs little. It keeps a few
+// quiet logs from making the journal grow to its limits.
+func sparseHorizon(filled []journal.Segment, now time.Time, limits Limits, liveBytesBelow func(uint64) int64) (below uint64) {
+	var size int64
+	for _, s := range filled {
+		if now.Sub(s.FilledAt) > limits.JournalAge/earlyAgeDivisor {
+			below, size = s.Number+1, size+s.Bytes
+		}
+	}
+	if size < limits.JournalBytes/earlyBytesDivisor || liveBytesBelow(below) > size/sparseDivisor {
+		return 0
+	}
+	return below
+}
+
+// liveBytesBelow is how much of the logs lies in segments with lower numbers.
+func (n *Node) liveBytesBelow(segment uint64) (bytes int64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, r := range n.noted {
+		if old := r.piecesBelow(segment); len(old) > 0 {
+			bytes += old[len(old)-1].end() - old[0].offset
+		}
+	}
+	return bytes
+}
+
+func (r *replica) piecesBelow(segment uint64) []piece {
+	return r.pieces[:sort.Search(len(r.pieces), func(i int) bool { return r.pieces[i].place.Segment >= segment })]
+}
+
 // spill does one thing at a time, because the journal's syncs share the disk's queue.
 func (n *Node) spill(below uint64) error {
 	old := map[*replica][]piece{}
 	n.mu.Lock()
 	for _, r := range n.noted {
-		count := sort.Search(len(r.pieces), func(i int) bool { return r.pieces[i].place.Segment >= below })
-		if count > 0 && n.failure == nil {
-			old[r] = r.pieces[:count]
+		if pieces := r.piecesBelow(below); len(pieces) > 0 && n.failure == nil {
+			old[r] = pieces
 		}
 	}
 	n.mu.Unlock()

@@ -14,6 +14,9 @@ const (
 
 	// The journal refuses appends once it is this many times its intended size.
 	journalOverrunFactor = 3
+
+	// For leisureFor, removing garbage takes a small share of the disk's time, and then half.
+	leisureFor, leisurelyRestFactor = time.Second, 8
 )
 
 // tendJournal does what the journal's writer must never wait for.
@@ -66,22 +69,32 @@ func (n *Node) makeRoom() {
 	}
 }
 
-// removeGarbage deletes files one at a time, resting as long as each took,
-// because freeing blocks holds up the file system's own journal.
+// removeGarbage deletes files one at a time, in steps. Freeing blocks holds up the
+// journal's syncs, so it rests after each step, and longer while it has little to do.
 func (n *Node) removeGarbage() {
 	for range wait.Beats(n.ctx, upkeepInterval) {
 		n.mu.Lock()
 		garbage := n.garbage
 		n.garbage = nil
 		n.mu.Unlock()
-		for _, f := range garbage {
-			start := time.Now()
-			if err := n.files.remove(f); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				n.log.Warn("could not remove a file; the next start will find it again", "error", err)
+		began := time.Now()
+		stepBegan := began
+		rest := func() {
+			took := time.Since(stepBegan)
+			if time.Since(began) < leisureFor {
+				took *= leisurelyRestFactor
 			}
-			if !n.sleep(time.Since(start)) {
+			n.sleep(took)
+			stepBegan = time.Now()
+		}
+		for _, f := range garbage {
+			if n.ctx.Err() != nil {
 				return
 			}
+			if err := n.files.remove(f, rest); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				n.log.Warn("could not remove a file; the next start will find it again", "error", err)
+			}
+			rest()
 		}
 	}
 }
