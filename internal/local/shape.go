@@ -28,9 +28,10 @@ const (
 )
 
 const (
-	loopback      = "127.0.0.1"
-	maxNodeMemory = 1536 << 20
-	minNodeMemory = 64 << 20
+	loopback        = "127.0.0.1"
+	maxTotalMemory  = 15 << 30 // Unless that leaves a node less than ampleNodeMemory.
+	ampleNodeMemory = 1536 << 20
+	minNodeMemory   = 64 << 20
 )
 
 // Shape is the size and place of a local cluster. A zero field means what the
@@ -168,5 +169,6 @@ func shareOfCPUs(cores, nodes int) int {
 // shareOfMemory leaves half of the machine for its page cache and for clients.
 func shareOfMemory(machine node.Bytes, nodes int) node.Bytes {
 	const mebibyte = 1 << 20
-	return min(max(machine/2/node.Bytes(nodes), minNodeMemory), maxNodeMemory) / mebibyte * mebibyte
+	most := max(maxTotalMemory/node.Bytes(nodes), ampleNodeMemory)
+	return min(max(machine/2/node.Bytes(nodes), minNodeMemory), most) / mebibyte * mebibyte
 }
