@@ -96,6 +96,7 @@ type Shape struct {
 	Bytes      int     // Of each row, blob or message.
 	Partitions int     // Partition keys that the rows are spread over.
 	Reads      float64 // The share of requests that are gets.
+	Misses     float64 // The share of those that are for rows which were never written.
 	Deletes    float64 // The share that delete a row.
 	Inserts    float64 // The share that add a row after all others, as a log would.
 	Scans      float64 // The share that read twenty rows in order.

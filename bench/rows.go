@@ -69,6 +69,8 @@ func (w *rows) step(c *caller) outcome {
 
 	shape := w.options.Shape
 	switch dice := c.random.Float64(); {
+	case dice < shape.Reads*shape.Misses:
+		return outcome{classRowRead, hot, w.miss(c, partition, w.perKey+row)}
 	case dice < shape.Reads:
 		return outcome{classRowRead, hot, w.get(c, partition, row)}
 	case dice < shape.Reads+shape.Scans:
@@ -101,6 +103,14 @@ func (w *rows) get(c *caller, partition, row int) error {
 		return err
 	}
 	return w.judge(partition, row, version, found, floor)
+}
+
+func (w *rows) miss(c *caller, partition, row int) error {
+	_, found, err := w.table.get(c, w.partitions[partition], row)
+	if err == nil && found {
+		return wrong("row %d of %s was found, and never written", row, w.partitions[partition].name)
+	}
+	return err
 }
 
 func (w *rows) scan(c *caller, partition, first int) error {

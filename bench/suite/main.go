@@ -27,18 +27,18 @@ type settings struct {
 	upFlags          []string
 	keepLogs         bool
 
-	rates               []int // Of the depots mix.
-	peak                int   // The highest of those that holds the targets. Other rates follow from it.
-	depots              int
-	warmup, duration    time.Duration
-	faultDuration       time.Duration
-	churnDuration       time.Duration
-	saturationDuration  time.Duration
-	churnRows, coldRows int
-	overloadCores       string
-	narrowServers       int
-	surgeShare          float64
-	hotKeyCPUs          string
+	rates                  []int // Of the depots mix.
+	peak                   int   // The highest of those that holds the targets. Other rates follow from it.
+	depots                 int
+	rest, warmup, duration time.Duration
+	faultDuration          time.Duration
+	churnDuration          time.Duration
+	saturationDuration     time.Duration
+	churnRows, coldRows    int
+	overloadCores          string
+	narrowServers          int
+	surgeShare             float64
+	hotKeyCPUs             string
 }
 
 // section is one experiment. It can be selected by its name or by its group's.
@@ -60,6 +60,7 @@ func main() {
 	flag.BoolVar(&s.keepLogs, "keep-logs", false, "put the nodes' logs beside the reports")
 	flag.IntVar(&s.peak, "peak", 150_000, "the highest rate that holds the targets; faults run at two thirds of it, and surges at 70%")
 	flag.IntVar(&s.depots, "depots", 12_000, "depots")
+	flag.DurationVar(&s.rest, "rest", 30*time.Second, "a pause before each rate of the depots section, for the disk to empty its cache")
 	flag.DurationVar(&s.warmup, "warmup", 15*time.Second, "load before anything is timed")
 	flag.DurationVar(&s.duration, "duration", time.Minute, "how long a rate or a surge is timed")
 	flag.DurationVar(&s.faultDuration, "fault-duration", 15*time.Second, "how long the load goes on after a fault; three times this after a rack's")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"strake/bench"
+	"strake/internal/wait"
 )
 
 const (
@@ -13,8 +14,10 @@ const (
 
 	// With this budget the ten servers' caches hold 384 MiB together.
 	coldMemory = "192MiB"
+	coldRate   = 50_000
 
 	saturationClients = 4000
+	deepBacklog       = 1_000_000
 
 	blobBytes, largeBlobBytes = 256 << 10, 16 << 20
 	// Blobs fill a disk quickly, so their stages last no longer than this.
@@ -31,8 +34,13 @@ var throughputSections = []section{
 	{"throughput", "blob-gets", blobs(bench.Shape{Reads: 1, Bytes: blobBytes}, 128)},
 	{"throughput", "blob-puts", blobs(bench.Shape{Bytes: blobBytes}, 128)},
 	{"throughput", "large-puts", blobs(bench.Shape{Bytes: largeBlobBytes, Objects: 64}, 16)},
-	{"throughput", "cold-rows", coldReads},
+	{"throughput", "cold-rows", coldReads(0)},
+	{"throughput", "absent-rows", coldReads(1)},
 	{"throughput", "neighbours", readsBesideBulk},
+	{"cliffs", "ordered-inserts", atRates("rows", bench.Shape{Inserts: 1}, 0)},
+	{"cliffs", "scans", atRates("rows", bench.Shape{Scans: 0.5}, 0)},
+	{"cliffs", "deleted-scans", atRates("rows", bench.Shape{Scans: 0.5, Deletes: 0.47}, 0)},
+	{"cliffs", "deep-queue", atRates("queues", bench.Shape{Objects: 1, Backlog: deepBacklog}, 0)},
 	{"endurance", "churn", churn},
 	{"endurance", "saturation", saturation},
 }
@@ -48,6 +56,9 @@ func depotsAtEachRate(t *trial) error {
 		return err
 	}
 	for _, rate := range t.rates {
+		if err := wait.Sleep(t.ctx, t.rest); err != nil {
+			return err
+		}
 		stage := g.Measure(t.plan(rate))
 		t.keep(g, fmt.Sprint("-", rate), stage)
 		t.say("%s; p99 of the hot depot %.2f, of the rest %.2f", figures(stage), stage.Summary.Hot.P99, stage.Summary.Rest.P99)
@@ -93,16 +104,19 @@ func blobs(shape bench.Shape, clients int) func(*trial) error {
 	}
 }
 
-func coldReads(t *trial) error {
-	g, err := t.prepare(bench.Options{Workload: "rows", Shape: bench.Shape{Objects: t.coldRows, Reads: 1}}, "--memory", coldMemory)
-	if err != nil {
-		return err
+func coldReads(misses float64) func(*trial) error {
+	return func(t *trial) error {
+		shape := bench.Shape{Objects: t.coldRows, Reads: 1, Misses: misses}
+		g, err := t.prepare(bench.Options{Workload: "rows", Shape: shape}, "--memory", coldMemory)
+		if err != nil {
+			return err
+		}
+		var before counters
+		stage := t.measureWhile(g, t.plan(coldRate), func(context.Context) error { before = t.count(); return nil })
+		t.keep(g, "", stage)
+		t.say("%s; %.2f extent reads a get", figures(stage), t.count().since(before)["extent_reads"]/float64(stage.Completed))
+		return nil
 	}
-	var before counters
-	stage := t.measureWhile(g, t.plan(t.peak/3), func(context.Context) error { before = t.count(); return nil })
-	t.keep(g, "", stage)
-	t.say("%s; %.2f extent reads a get", figures(stage), t.count().since(before)["extent_reads"]/float64(stage.Completed))
-	return nil
 }
 
 // readsBesideBulk times row reads alone, beside large uploads, and beside scans.
