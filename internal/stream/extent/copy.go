@@ -15,12 +15,18 @@ const (
 	maxRunningCopies = 4
 	maxWaitingCopies = 1024
 
-	// On a node that is taking appends, a copy rests this many times as long as it
-	// writes. So it backs off as the disk gets slower, though never to a stop. Waiting
-	// for a source takes nothing from the appends, and earns no rest.
-	copyRestFactor = 4
-	maxCopyRest    = 200 * time.Millisecond
+	// On a node that is taking appends, a copy rests for a multiple of the time that it
+	// took to write a chunk, and of the time beyond promptFetch that it took to fetch it.
+	// So it backs off as the disk gets slower or the network fills, though never to a stop.
+	writeRestFactor = 4
+	fetchRestFactor = 8
+	promptFetch     = 15 * time.Millisecond
+	maxCopyRest     = 600 * time.Millisecond
 )
+
+func copyRest(fetching, writing time.Duration) time.Duration {
+	return min(writeRestFactor*writing+fetchRestFactor*max(0, fetching-promptFetch), maxCopyRest)
+}
 
 // copyJob is a copy under way, which a repeated request joins.
 type copyJob struct {
@@ -78,18 +84,18 @@ func (n *Node) fill(ctx context.Context, extent stream.Extent, target *file) err
 	defer n.copySlots.Release()
 	from := n.sourcesOf(extent)
 	for offset := int64(0); offset < extent.Length; {
-		appends := n.Stats().Appends
+		start, appends := time.Now(), n.Stats().Appends
 		blocks, err := from.fetch(ctx, offset)
 		if err != nil {
 			return err
 		}
-		start := time.Now()
+		fetched := time.Now()
 		if err := n.files.write(target, func(f disk.File) error { return writeSteadily(f, blocks, offset) }); err != nil {
 			return err
 		}
 		offset += int64(len(blocks))
 		if n.Stats().Appends > appends {
-			_ = wait.Sleep(ctx, min(copyRestFactor*time.Since(start), maxCopyRest)) // The next fetch notices an end.
+			_ = wait.Sleep(ctx, copyRest(fetched.Sub(start), time.Since(fetched))) // The next fetch notices an end.
 		}
 	}
 	if err := n.files.seal(target, extent.Length); err != nil {
