@@ -1,9 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"strake/bench"
 	"strake/internal/admin"
@@ -16,7 +25,11 @@ const (
 	calmDuration     = 15 * time.Second
 	// calmDivisor gives a part of the best at which a cluster is within the latency targets.
 	calmDivisor = 3
+
+	floodPreparation = 4 * time.Second
 )
+
+var oneKey = bench.Shape{Objects: 20_000, Partitions: 1, Reads: 0.5, Scans: 0.25}
 
 // overload finds what a cluster can carry, and offers it twice that between two calm spells.
 // The cluster is so small that the generator can swamp it.
@@ -81,7 +94,7 @@ func course(stage *bench.Stage) string {
 // hotKey times a trickle of requests alone, and then beside twice what one partition key can carry.
 // Each node has few processors, so that the key swamps its server and not the machine.
 func hotKey(t *trial) error {
-	hot, err := t.prepare(bench.Options{Workload: "rows", Shape: bench.Shape{Objects: 20_000, Partitions: 1, Reads: 0.5, Scans: 0.25}}, "--cpus", t.hotKeyCPUs)
+	hot, err := t.prepare(bench.Options{Workload: "rows", Shape: oneKey}, "--cpus", t.hotKeyCPUs)
 	if err != nil {
 		return err
 	}
@@ -95,11 +108,58 @@ func hotKey(t *trial) error {
 	plan := bench.Plan{Rate: int(best.Summary.Rate / 10), Warmup: changeInterval * time.Second, Duration: length}
 	t.say("its neighbours alone: %s", course(rest.Measure(plan)))
 	var flood *bench.Stage
-	stage := t.measureWhile(rest, plan, func(context.Context) error {
-		flood = hot.Measure(bench.Plan{Rate: int(2 * best.Summary.Rate), Clients: overloadClients / 2, Duration: length, ShedAfter: pollInterval})
-		return hot.Report(flood).Err()
+	var company float64
+	from := time.Now().Add(floodPreparation).Truncate(time.Second)
+	var flooding errgroup.Group
+	flooding.Go(func() (err error) {
+		flood, err = t.floodOneKey(int(2*best.Summary.Rate), from, length)
+		return err
 	})
+	plan.Warmup = time.Until(from)
+	stage := t.measureWhile(rest, plan, func(ctx context.Context) error {
+		return t.watch(ctx, func(status *admin.Status) {
+			if time.Since(from) < length-time.Second {
+				company = besideTheBusiest(status)
+			}
+		})
+	})
+	if err := flooding.Wait(); err != nil {
+		return err
+	}
 	t.keep(rest, "", stage)
-	t.say("the key at twice its best: %.0f/s completed, %d refused; its neighbours: %s", flood.Summary.Rate, flood.Retries, course(stage))
+	t.say("another key at twice that best: %.0f/s completed, %d refused; other ranges on its server draw %.0f/s; its neighbours: %s",
+		flood.Summary.Rate, flood.Retries, company, course(stage))
 	return nil
+}
+
+// floodOneKey runs a generator in a process of its own. In this one, its thousands of
+// new connections would delay the neighbours' requests before they were even sent.
+func (t *trial) floodOneKey(rate int, from time.Time, length time.Duration) (*bench.Stage, error) {
+	file := filepath.Join(t.out, t.name+"-flood.json")
+	flags := fmt.Sprintf("--objects %d --partition-keys 1 --reads %v --scans %v --rate %d --clients %d --ramp 0s --warmup 0s --duration %v --start-at %d",
+		oneKey.Objects, oneKey.Reads, oneKey.Scans, rate, overloadClients/2, length, from.Unix())
+	generator := exec.CommandContext(t.ctx, t.binary, append([]string{"bench", "rows", "--dir", t.dir, "--out", file}, strings.Fields(flags)...)...)
+	if output, err := generator.CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("strake bench: %w: %s", err, output)
+	}
+	var report bench.Report
+	text, err := os.ReadFile(file)
+	if err == nil {
+		err = json.Unmarshal(text, &report)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return report.Stages[0], nil
+}
+
+// besideTheBusiest is the requests a second of the ranges that share a server with the busiest.
+func besideTheBusiest(status *admin.Status) (rate float64) {
+	busiest := slices.MaxFunc(status.Ranges, func(a, b admin.RangeStatus) int { return cmp.Compare(a.RequestsPerSecond, b.RequestsPerSecond) })
+	for _, r := range status.Ranges {
+		if r.Owner == busiest.Owner && r.ID != busiest.ID {
+			rate += r.RequestsPerSecond
+		}
+	}
+	return rate
 }
