@@ -110,6 +110,7 @@ func TestDecisionsForTwoServers(t *testing.T) {
 		"a hot key among others":     {[]Range{at("", 0, 8000, sampled("hahahhhhhhhhhhhz"))}, "split 0 h h%01%01 to 1 0 1"},
 		"a hot key that is alone":    {[]Range{at("", 1, 0, young), at("h", 0, 50000, sampled("h")), at(afterH, 1, 0, young)}, ""},
 		"a hot key's neighbour":      {[]Range{at("", 0, 5, young), at("h", 0, 50000), at(afterH, 1, 0, young)}, "move 0 to 1"},
+		"a neighbour of inserts":     {[]Range{at("", 0, 5, young), at("h", 0, 50000, ascending), at("z", 1, 0, young)}, "move 0 to 1"},
 		"the hot key is the time":    {[]Range{at("", 1, 0, young), at("h", 1, 0, young), at(afterH, 0, 50000, sampled("i"), young)}, ""},
 		"an empty server":            {[]Range{at("", 0, 1000), at("c", 0, 1000), at("e", 0, 1000), at("g", 0, 1000)}, "move 0 to 1; move 1 to 1"},
 		"placed by hand":             {[]Range{at("", 0, 1000, byHand), at("c", 0, 1000, byHand), at("e", 0, 800), at("g", 1, 1200)}, "move 2 to 1"},

@@ -76,11 +76,14 @@ func (d *decision) relieve(from int, ranges []int, calm []time.Duration) bool {
 	return true
 }
 
-// clearAroundHotKeys gives a server to each key that needs one, by moving away
-// every other range there that is in use, however lightly.
+// clearAroundHotKeys gives a server to each key that needs one, and to any other such load
+// that has just been found unsplittable, by moving away every range there that is in use, however lightly.
 func (d *decision) clearAroundHotKeys(movable [][]int) {
 	for hot, r := range d.ranges {
-		if r.Server == NoServer || d.taken[hot] || d.weights[hot] < 1 || r.Demand.Load < harmfulLoad || !holdsOneKey(r.Bounds) {
+		if r.Server == NoServer || d.taken[hot] || d.weights[hot] < 1 || r.Demand.Load < harmfulLoad {
+			continue
+		}
+		if !holdsOneKey(r.Bounds) && (r.Age < settleTime || len(r.Samples) < 2*samplesPerPart) {
 			continue
 		}
 		for _, i := range movable[r.Server] {
