@@ -126,6 +126,9 @@ func (c *conn) armTimer(d *direction) {
 	if d.deadline.IsZero() || !d.timerAt.IsZero() && !d.timerAt.After(d.deadline) || c.closed.Load() {
 		return
 	}
+	if d.deadline.Sub(c.poller.started) > time.Duration(c.poller.horizon.Load()) {
+		return // A later sweep will come back to it.
+	}
 	if d.timer != nil {
 		d.timer.Stop()
 	}
@@ -142,6 +145,16 @@ func (c *conn) armTimer(d *direction) {
 		d.timerAt = time.Time{}
 		c.armTimer(d)
 	})
+}
+
+func (c *conn) armTimers() {
+	for _, d := range [...]*direction{&c.reading, &c.writing} {
+		d.timerMu.Lock()
+		if !d.expired.Load() {
+			c.armTimer(d)
+		}
+		d.timerMu.Unlock()
+	}
 }
 
 // call makes a system call that cannot block.

@@ -3,14 +3,19 @@ package socket
 import (
 	"errors"
 	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const maxEventsPerPoll = 512
+const (
+	maxEventsPerPoll = 512
+	sweepInterval    = time.Second
+)
 
 // poller has an epoll set of its own, which nobody ever blocks on. Between polls
 // its goroutine sleeps in Go's poller, on a second set, the bell, which holds a
@@ -21,6 +26,7 @@ type poller struct {
 	bell    int
 	bellIn  *os.File // The bell, as Go's poller knows it.
 	started time.Time
+	horizon atomic.Int64 // Since started. Only the deadlines before it have timers.
 
 	mu     sync.Mutex
 	byFD   []*conn
@@ -46,6 +52,7 @@ var shared = sync.OnceValues(func() (*poller, error) {
 	}
 	growDescriptorTable(sockets)
 	go p.run()
+	p.sweep()
 	return p, nil
 })
 
@@ -77,6 +84,21 @@ func (p *poller) remove(c *conn) {
 	defer p.mu.Unlock()
 	p.byFD[c.fd] = nil
 	_ = unix.EpollCtl(p.sockets, unix.EPOLL_CTL_DEL, c.fd, nil) // Closing it does the same, unless a child has it too.
+}
+
+// sweep gives timers to the deadlines that are near. Go often looks through all its
+// timers, so one for each idle connection would slow every request after a rush.
+func (p *poller) sweep() {
+	p.horizon.Store(int64(time.Since(p.started) + sweepInterval*3/2))
+	p.mu.Lock()
+	conns := slices.Clone(p.byFD)
+	p.mu.Unlock()
+	for _, c := range conns {
+		if c != nil {
+			c.armTimers()
+		}
+	}
+	time.AfterFunc(sweepInterval, p.sweep)
 }
 
 func (p *poller) run() {

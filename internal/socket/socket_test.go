@@ -2,10 +2,13 @@ package socket
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"testing"
+	"time"
 
 	"golang.org/x/net/nettest"
 )
@@ -47,5 +50,21 @@ func TestWriteAllSendsEveryBufferInOrder(t *testing.T) {
 	}()
 	if got, err := io.ReadAll(reader); err != nil || !bytes.Equal(got, want) {
 		t.Errorf("got %d bytes of %d, or the wrong ones: %v", len(got), len(want), err)
+	}
+}
+
+func TestADistantDeadlineIsMetToo(t *testing.T) {
+	const distant = 2 * time.Second
+	conn, _, stop, err := connect()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stop()
+	began := time.Now()
+	if err := conn.SetReadDeadline(began.Add(distant)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(began) < distant {
+		t.Errorf("after %v the read gave %v", time.Since(began), err)
 	}
 }

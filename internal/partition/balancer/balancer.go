@@ -80,6 +80,9 @@ type Plan struct {
 	// SampleAbove is the demand at which a range is worth sampling, because it may
 	// have to be split. A range need only reach it in one of the two measures.
 	SampleAbove Demand
+
+	// Ebbing means that load is falling fast, so that the averages will disagree for a while.
+	Ebbing bool
 }
 
 // Policy holds the choices that trade speed and evenness against churn. Loads
@@ -116,7 +119,7 @@ func (p Policy) Decide(snapshot Snapshot) Plan {
 			d.budget--
 		}
 	}
-	plan := Plan{SampleAbove: unreachableDemand}
+	plan := Plan{SampleAbove: unreachableDemand, Ebbing: d.ebbing}
 	if !d.quiet && !d.ebbing && snapshot.Servers > 1 {
 		plan.SampleAbove = d.demandOf(p.SplitAbove)
 		d.splitByLoad()

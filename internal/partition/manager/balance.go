@@ -18,6 +18,9 @@ const (
 	// owner after another would keep putting off its own cure.
 	calmAfterFailover = 2 * time.Second
 
+	// calmAfterEbb keeps the end of an overload from looking like imbalance.
+	calmAfterEbb = 4 * time.Second
+
 	freshSamplesAge = 1500 * time.Millisecond
 	noMiddleMemory  = 10 * time.Minute
 
@@ -45,10 +48,16 @@ func (m *Manager) balance(now time.Time) {
 	}
 	plan := balancer.DefaultPolicy().Decide(m.snapshot(servers, now))
 	m.sampleAbove = plan.SampleAbove
+	if plan.Ebbing {
+		m.lastEbb = now
+	}
 	if now.Sub(m.lastOutage) < outageAftermath {
 		return
 	}
 	for _, action := range plan.Actions {
+		if action.Kind == balancer.Move && now.Sub(m.lastEbb) < calmAfterEbb {
+			continue
+		}
 		if now.Sub(m.lastFailover) < calmAfterFailover && !action.Urgent {
 			continue
 		}

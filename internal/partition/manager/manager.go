@@ -110,6 +110,7 @@ type Manager struct {
 	lastOutage   time.Time       // When ranges last had a reason to be stuck wherever they were.
 	lastContact  time.Time       // When a fair part of the servers was last being heard.
 	lastFailover time.Time
+	lastEbb      time.Time
 	relief       relief
 }
 
