@@ -55,6 +55,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [baseline](baseline.md) | Not a decision: the first commit that ran the main job, and its figures beside later ones. |
 | [waking-threads](waking-threads.md) | Short time slices, huge pages, a calmer monitor thread and a batching poller stay; spinning, pinning and ticks do not. |
 | [cpu-in-commands](cpu-in-commands.md) | A skiplist for each partition key, and a cache without a map, since the time goes on cache misses. |
+| [overload-at-scale](overload-at-scale.md) | A starved front-end keeps its backlog outside, and handshakes take turns, so that overload is not taken for failure. |
 | [scale](scale.md) | What had to change for 600 servers: ranges hold requests as they close, and changes of the map are paced. |
 
 ## Watching and checking

@@ -65,8 +65,16 @@ became a failover of the whole hot range, which was then tried again. The limit 
 One more failed although it had succeeded: "set 33 was released at epoch 1". We read it thus: a log was asking for a spare at that moment, the release fenced that request, and its refusal
 overtook the release's answer and ended the set. A set that is being released now ends only when `Release` returns. No test reproduces either, and the run was not repeated.
 
-## Not fixed: a cluster that is short of processors everywhere collapses (447547b)
+## A cluster that was short of processors everywhere collapsed (447547b)
 
 With all of the above, 600 nodes on ten machines collapsed at about 20,000 requests/s. `Map.Covers` was gone from the profile. In its place were TLS handshakes, at 27%, most of them
 with clients that had timed out and connected again. And the longer patience for read-only ranges did not stop the storm: 1,883 still failed over, since logs stayed stuck for longer than 10 s, or not in
-most racks at once. So that change is unproven. The history showed no wrong answer and no loss, but a gap of 62 s. What we would try next is in `docs/scale.md`.
+most racks at once. So that change is unproven. The history showed no wrong answer and no loss, but a gap of 62 s. [Overload at scale](overload-at-scale.md) has the cure.
+
+## Repair rested for the wrong thing
+
+A copy rested four times as long as it worked, and counted the wait for its source as work. On 40 machines of 2 cores under `depots` at 25,000 requests/s, 3.8 GB took
+about 9 s, which is 11 MB/s for each survivor, and p99 went from about 45 ms to 80 at worst. Timing the steps showed that each MiB took 20 to 40 ms to fetch and 5 to 7 to write.
+
+Resting for the write alone, with three copies a node in place of two (3cd282c), a copy ran at about 17 MB/s, so a node with three at 50. With no rest at all a copy was no quicker than 15 to 35 MB/s, since fetches slowed down:
+that is what the tunnels allowed. But p99 rose to 209 ms for three seconds in one run, and nothing was left to notice a full network. So a copy now also rests for eight times what a fetch takes *beyond* 15 ms (f8424ea).
