@@ -45,3 +45,19 @@ These were ten servers on a busy machine, at 5,000 to 8,000 requests/s.
 
 In those runs a surge had been spread about three seconds after it began. A closed loop of 256 clients (69,000
 requests/s) made its last move 27 s before the end of a 30 s run.
+
+Later runs on quiet machines corrected two more things.
+
+- Only a range of exactly one key had its server cleared. A hot key that lay beside an earlier one is not cut out at once, and kept neighbours that
+  drew 154 requests/s. Now any range that is heavy and cannot be split is left alone on its server.
+- The rule for ebbing load ended too soon after an overload, when the totals agreed but single averages did not. Moves now wait 4 s more.
+
+## Showing a surge that one server cannot carry
+
+On one machine the whole cluster carries hardly more than one node can, so with the balancer off nothing went wrong. Twenty nodes of one processor
+did not hold the targets even at 15,000 requests/s, since a sync then kept the only processor. Eight partition servers of one processor, with front-ends
+and extents elsewhere, do. Even they carried a depot with 40% of 35,000/s unaided, because its rows, queues and blobs are on different servers. At 80% of
+42,000/s its p99 reached 336 ms, and with the balancer it was within the targets from 5 s on.
+
+The cold start used to begin with data whose writing had already split the ranges. The generator now makes each partition key, queue and folder when a
+request first needs it. Offered 42,000 requests/s at once, ten servers were within 1.5 times the mean after 5 s in one run, and 7 in another.

@@ -51,6 +51,22 @@ The middle row is the coarsest that stays balanced.
 - **A partition key named after the minute** looks like a hot key until the next minute. The neighbour of a key that
   was cut out therefore waits ten minutes before another is cut from it. Only a unit test covers this.
 
+## A hot blob prefix
+
+A surge on servers of one processor (`-narrow 8`) showed three mistakes that the simulation could not, since its requests touch one key each.
+
+- **A listing was charged to the key at which it began.** That looked like a hot key and was cut out, and so was the place where the listing then
+  went on. After 9 s one page of twenty names crossed five ranges, and each drew all 5,000 listings a second. Samples now say how far a short scan
+  reached, and one that is common, and a quarter of the load on its keys, is not cut.
+- **Inserts at one end were not recognised among reads.** The last part was split every second and a half and went to another server each time,
+  which it swamped in turn. The balancer now looks for a run of keys that only the later samples have, in about their order. It splits such a range only for the
+  rest of its load, leaves that part with its owner, and expects it to double. It is still split every few seconds while new blobs draw many reads.
+- **The owner read every blob for its callers.** A new owner that was handed the backlog read it all at once. A range now reads 24 MiB/s for each
+  processor, and beyond that says where the bytes are. Judging by bytes already served came too late for such a burst, so the allowance is taken in advance.
+
+On a quiet Intel machine at 42,000 requests/s, one run each of 18 and 20 s, p99 went from 119 ms to 18 and the gap from 328 ms to 113. Recognising listings and inserts
+alone did not help: p99 was 311 ms in two runs of 12 s. It **still misses** the targets, and on AMD machines p99 was 20 and 46 ms; see [performance](../docs/performance.md#when-the-load-moves).
+
 ## What remains
 
 Loading data in phases (rows, then queues, then blobs) splits each region as if it were the whole load. Real runs of

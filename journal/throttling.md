@@ -4,9 +4,10 @@ At twice what a cluster can carry it must still complete 80% of its best, lose n
 what its server can carry is to be refused alone. Clients that merely use a cluster fully are not to be refused at all.
 
 Two sections of `make bench` try this. `overload` confines four nodes to four cores, finds their best with 1,000 clients on
-`depots`, and offers twice that for 12 to 20 s from 8,000 clients. `hot-key` gives each of ten nodes one processor, offers one
+`depots`, and offers twice that for 12 to 20 s from 8,000 clients. `hot-key` gives each of ten nodes one processor (now two), offers one
 partition key twice its best from 4,000 clients, and times a trickle of requests to other keys. The generator retries after 20 ms.
-**Every figure here is from a busy machine** (load average 40 to 240), often with the designs running side by side.
+**The figures in the next two sections are from a busy machine** (load average 40 to 240), often with the designs running side by side.
+Those in the last two are from quiet ones.
 
 ## What to refuse
 
@@ -15,9 +16,9 @@ It passed a test in which refusals were free. On a cluster a refusal costs nearl
 congested and the allowance kept falling. It also refused 512 clients that had the server to themselves.
 
 The gate now looks only at backlogs. A key that keeps more than 1,280 requests in hand for half a second is held to that many.
-What is refused could only have waited, so the server is never left idle. The router holds each refusal for 500 ms, which
+What is refused could only have waited, so the server is never left idle. The router holds each refusal for up to 500 ms, which
 bounds what eager clients can cost. Neighbours are protected by the order of service instead: a job's turn comes after as many
-jobs as its own key and tenant have waiting.
+jobs as its own key, range and tenant have waiting.
 
 | `hot-key`, side by side | rates | backlogs |
 | --- | --- | --- |
@@ -51,8 +52,41 @@ lately been late and come back, or any server when a quarter of them have, may b
 | failovers | 0, 1 | 0 |
 
 The shares swing with what else the machine was doing. Under the flood, CPU a request rose from 104 to 207 µs at first; now from 96 to 131 in one run, and from 98 to 106 in another.
-The log switches that remain are needless too.
 
-Recovery is **not shown**. In the four runs with 1 GiB a node, the p99 at half load was 41 to 117 ms in the first second, and did not settle within
-the targets afterwards; the machine was too busy to say why. With 512 MiB a node, connections took the heap past its budget, and one run needed 9 s.
-Front-ends have since been given a limit on connections that follows from the budget.
+## A swamped node is also a front-end and a replica
+
+The suspicion about the neighbours was right. Each step of a request that enters by the swamped node, and of an append to it, waited in Go's
+run queue behind 128 of the hot key's jobs. Letting in 8 rather than 128 shortened that, but halved the key's rate (35,600/s to 16,800,
+on one processor): every few jobs now paid for a write to each front-end and for a round of the log.
+
+So the two are separated (cc88271). While there is a line, six jobs for each processor run at a time. Those that have waited 4 ms leave their
+answers and log records in a *convoy*, which goes out every 4 ms. A server with no line works as before.
+
+| two processors a node, one machine | before | after |
+| --- | --- | --- |
+| the key's best | 52,100/s | 48,900/s |
+| completed at twice that | 36,800/s | 44,800/s |
+| the neighbours' p99, in each second but the first | 18 to 39 ms | 11 to 28 ms |
+
+Once nodes gave up the processor before waiting for the disk (ee680a9), that became 7 to 13 ms. The first second stayed near 100 ms, and we blamed the
+front-ends' accepting of 4,000 connections. Growing the kernel's table of descriptors in advance did not cure it. It was the generator, which
+opened those connections in the process that timed the neighbours. With the flood in a process of its own the first second is 14 ms, and the
+whole is 8.4, against 3.1 without the flood. That is within the targets, though not unchanged.
+
+## What an overload leaves behind
+
+We guessed that the needless log switches caused the slow recovery. They are nearly gone, and the tail was not cured by that.
+
+A client now judges a replica against its own server's queueing too, leaves one lagging node in 10 s, doubles its patience for each other node that
+it already shuns, and waits 3 s rather than 1 for replicas that are answering other calls. On one machine switches went from 66 to 3, and hedged reads
+from 829 to 24. Three later runs had 0 to 6 switches, and completed 91 or 92% of their best.
+
+Profiles and the collector's trace showed what else remained:
+
+- **Idle connections.** A flood left 2,800 on each node, with 173 MB of buffers. Collections came every 5 s and took 130 ms, against 25 before. Our own HTTP
+  loop (4b4bb4d) keeps far less for each. We did not close them, since a client may be about to use one.
+- **Their timers.** Go looks through all its timers whenever a short one has been reset, which took 4% of a node's time. A distant deadline now has none.
+- **Moves.** Averages fall at different speeds, and five ranges moved in the three seconds after a flood. Moves now wait 4 s after load has ebbed.
+
+Recovery in 5 s is **still missed**. The backlog is gone within a second, but at a third of the best rate p99 was 16 to 26 ms for six more, and then 8 to 13.
+The flood fills the caches, so a collection still takes about 100 ms on those four cores, and it leaves memtables to flush. We have not separated the two.

@@ -23,7 +23,7 @@ const (
 	changeInterval = 2 // Seconds.
 	changeRounds   = 4
 
-	oversizedRows  = 2_300_000 // Of 1 KiB.
+	oversizedRows  = 2_900_000 // Of 1 KiB, which shrink a little when stored.
 	trickleRate    = 100
 	ageingDuration = 5 * time.Minute
 )
