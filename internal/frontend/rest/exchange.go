@@ -39,7 +39,7 @@ func (s *Server) exchange(service *Service, counters *counters, c *conn) (again 
 		if _, malformed := errors.AsType[*Error](err); malformed {
 			s.fail(service, w, r, err)
 			c.unread = true
-			_ = x.send(c, time.Now(), true) // The connection ends in any case.
+			_ = x.send(c, time.Now(), closes) // The connection ends in any case.
 		}
 		return false
 	}
@@ -65,10 +65,16 @@ func (s *Server) exchange(service *Service, counters *counters, c *conn) (again 
 		c.unread = x.upload.received != x.upload.length
 	}
 
-	last := framing.last || c.unread || r.turnedAway || c.ending.Load() || s.crowd.mustYield(c)
+	if c.unread || r.turnedAway || c.ending.Load() || s.crowd.mustYield(c) {
+		framing.sequel = closes
+	}
 	now := time.Now()
 	counters.record(w.status(), now.Sub(start), x.upload.received, x.bodyBytes())
-	return x.send(c, now, last) == nil && !last
+	err = x.send(c, now, framing.sequel)
+	if errors.Is(err, errPanic) && s.logLimit.Allow() {
+		s.log.Warn("download failed", "request_id", r.ID, "service", r.Service, "path", r.RawPath, "error", err)
+	}
+	return err == nil && framing.sequel != closes
 }
 
 func (s *Server) begin(service *Service, c *conn) *exchange {
@@ -154,7 +160,7 @@ func (x *exchange) bodyBytes() int64 {
 }
 
 // send writes the response, in one system call unless it is long.
-func (x *exchange) send(c *conn, now time.Time, last bool) error {
+func (x *exchange) send(c *conn, now time.Time, then sequel) error {
 	w, length := &x.response, x.bodyBytes()
 	b := AppendTime(append(w.appendHead(x.head[:0]), "Server: Strake\r\nDate: "...), now)
 	switch {
@@ -164,8 +170,11 @@ func (x *exchange) send(c *conn, now time.Time, last bool) error {
 	default:
 		b = strconv.AppendInt(append(b, "\r\nContent-Length: "...), length, 10)
 	}
-	if last {
+	switch then {
+	case closes:
 		b = append(b, "\r\nConnection: close"...)
+	case keptAlive:
+		b = append(b, "\r\nConnection: keep-alive"...)
 	}
 	x.head = append(b, "\r\n\r\n"...)
 

@@ -85,11 +85,21 @@ func isWord(text string) bool {
 type framing struct {
 	length        int64 // -1 if the body is chunked.
 	awaitsConsent bool  // The client sends no body until it has had a 100 Continue.
-	last          bool  // The connection ends with the response.
+	sequel        sequel
 }
+
+// sequel is what becomes of a connection after a response.
+type sequel uint8
+
+const (
+	staysOpen sequel = iota
+	keptAlive        // It stays open, and an HTTP/1.0 client must be told so.
+	closes
+)
 
 func frame(line requestLine, headers []Field) (f framing, err error) {
 	var hosts, lengths int
+	var asksToClose, asksToKeep bool
 	for _, h := range headers {
 		switch {
 		case sameName(h.Name, "Host"):
@@ -109,18 +119,24 @@ func frame(line requestLine, headers []Field) (f framing, err error) {
 			f.awaitsConsent = !line.old && strings.EqualFold(h.Value, "100-continue")
 		case sameName(h.Name, "Connection"):
 			for option := range strings.SplitSeq(h.Value, ",") {
-				f.last = f.last || strings.EqualFold(trimBlanks(option), "close")
+				option = trimBlanks(option)
+				asksToClose, asksToKeep = asksToClose || sameName(option, "close"), asksToKeep || sameName(option, "keep-alive")
 			}
 		}
 	}
 	if lengths > 1 || hosts > 1 || hosts == 0 && !line.old {
 		return framing{}, errMalformed
 	}
-	f.last = f.last || line.old
+	if asksToClose || line.old && !asksToKeep {
+		f.sequel = closes
+	} else if line.old {
+		f.sequel = keptAlive
+	}
 	return f, nil
 }
 
-// chunkedBody ends in io.EOF once it has passed over the trailers too.
+// chunkedBody ends in io.EOF once it has passed over the trailers too. It must not
+// be read again after any other error, which may have left it within a line.
 type chunkedBody struct {
 	in     *bufio.Reader
 	chunks io.Reader
@@ -131,7 +147,10 @@ func newChunkedBody(in *bufio.Reader) chunkedBody {
 }
 
 func (c chunkedBody) Read(b []byte) (int, error) {
-	n, err := c.chunks.Read(b)
+	// Within a chunk, the reader returns only once b is full. The slowest client
+	// that is tolerated must be able to fill it well within one deadline.
+	const stepBytes = 8 * minBytesPerSecond
+	n, err := c.chunks.Read(b[:min(len(b), stepBytes)])
 	if err != io.EOF {
 		return n, err
 	}

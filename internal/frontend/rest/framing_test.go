@@ -41,6 +41,42 @@ func TestPipelinedRequestsAreAnsweredInOrder(t *testing.T) {
 	}
 }
 
+func TestAnOldClientMayKeepItsConnection(t *testing.T) {
+	c := serve(t, Blob, echoBody)
+	for _, step := range []struct{ asked, told string }{{"Keep-Alive", "keep-alive"}, {"TE, keep-alive", "keep-alive"}, {"keep-alive, close", "close"}} {
+		c.send("PUT /acct/x HTTP/1.0\r\nConnection: " + step.asked + "\r\nContent-Length: 1\r\n\r\na")
+		got, body := c.receive("PUT")
+		if got.Close != (step.told == "close") || !got.Close && got.Header.Get("Connection") != step.told || body != "a" {
+			t.Fatalf("asked for %s: got %v, closing %t, %q", step.asked, got.Header, got.Close, body)
+		}
+	}
+}
+
+// If reading went on where the limit stopped it, the end of the long line would pass for an empty one.
+func TestOverlongTrailersCannotHideARequest(t *testing.T) {
+	c := serve(t, Blob, echoBody)
+	c.send("PUT /acct/x HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n" +
+		"T: " + strings.Repeat("t", maxHeadBytes+smallBodyBytes-len("T: ")) + "\r\nGET /acct/hidden HTTP/1.1\r\nHost: h\r\n\r\n")
+	if got, _ := c.receive("PUT"); got.StatusCode != http.StatusBadRequest || !got.Close {
+		t.Errorf("%s, closing %t", got.Status, got.Close)
+	}
+}
+
+func TestAnswersWithoutABodyKeepTheConnectionInStep(t *testing.T) {
+	c := serve(t, Blob, func(w *Response, r *Request) error {
+		status, err := r.QueryInt("status", http.StatusOK, 0, 999)
+		w.Status, w.Body = int(status), append(w.Body, "body"...)
+		return err
+	})
+	for _, first := range []string{"HEAD /acct/x", "HEAD /acct/x?status=no", "GET /acct/x?status=204", "GET /acct/x?status=304"} {
+		method, target, _ := strings.Cut(first, " ")
+		c.ask(method, target, "", "")
+		if _, body := c.ask("OPTIONS", "http://h/acct/x", "", ""); body != "body" {
+			t.Errorf("after %s came %q", first, body)
+		}
+	}
+}
+
 // FuzzFraming checks that a request which both we and net/http accept has the same body for both.
 func FuzzFraming(f *testing.F) {
 	f.Add("PUT /a HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\n\r\nabc")

@@ -6,8 +6,9 @@ import (
 	"time"
 )
 
-// maxFields bounds a request's headers, and its parameters, since each lookup walks them.
-const maxFields = 2048
+// Each lookup walks a request's headers or its parameters, and each of them takes
+// far more memory than it does bytes to send. Metadata may need many headers.
+const maxHeaders, maxParams = 2048, 256
 
 // parse fills in what the request's target and its Headers say.
 func (r *Request) parse(target string) error {
@@ -52,7 +53,7 @@ func (r *Request) parseHeaders(block string) error {
 			break
 		}
 		name, value, found := strings.Cut(line, ":")
-		if !found || !isWord(name) || strings.IndexByte(line, '\r') >= 0 || len(r.Headers) == maxFields {
+		if !found || !isWord(name) || strings.IndexByte(line, '\r') >= 0 || len(r.Headers) == maxHeaders {
 			return Fail("InvalidInput", "The request's headers are malformed or too many.")
 		}
 		r.Headers = append(r.Headers, Field{name, trimBlanks(value)})
@@ -98,7 +99,7 @@ func (r *Request) parseQuery(query string) error {
 		rawName, rawValue, _ := strings.Cut(pair, "=")
 		name, nameErr := url.QueryUnescape(rawName)
 		value, valueErr := url.QueryUnescape(rawValue)
-		if nameErr != nil || valueErr != nil || len(r.Params) == maxFields {
+		if nameErr != nil || valueErr != nil || len(r.Params) == maxParams {
 			return Fail("InvalidUri", "The query is malformed or has too many parameters.")
 		}
 		r.Params = append(r.Params, Field{strings.ToLower(name), value})

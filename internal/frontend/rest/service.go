@@ -3,6 +3,7 @@ package rest
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net/http"
 	"runtime/debug"
@@ -46,15 +47,19 @@ func (s *Server) answer(service *Service, w *Response, r *Request, target string
 	}
 }
 
-// handle keeps one request's panic from ending the process: a front-end holds
-// no state that it could have broken.
 func (s *Server) handle(service *Service, w *Response, r *Request) (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
-		}
-	}()
+	defer containPanic(&err)
 	return service.Handle(w, r)
+}
+
+var errPanic = errors.New("panic")
+
+// containPanic, when deferred, keeps one request's panic from ending the process:
+// a front-end holds no state that it could have broken.
+func containPanic(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("%w: %v\n%s", errPanic, cause, debug.Stack())
+	}
 }
 
 func (s *Server) fail(service *Service, w *Response, r *Request, err error) {

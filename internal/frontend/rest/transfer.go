@@ -42,6 +42,7 @@ type upload struct {
 	length   int64 // -1 until the end of a chunked body.
 	received int64
 	patience patience
+	failure  error // It is final, since where the body ends is no longer known.
 }
 
 func (u *upload) Read(b []byte) (n int, err error) {
@@ -49,6 +50,8 @@ func (u *upload) Read(b []byte) (n int, err error) {
 		b = b[:min(int64(len(b)), u.length-u.received)]
 	}
 	switch {
+	case u.failure != nil:
+		return 0, u.failure
 	case u.received == u.length:
 		return 0, io.EOF
 	case 0 <= u.length && u.length <= smallBodyBytes:
@@ -64,9 +67,11 @@ func (u *upload) Read(b []byte) (n int, err error) {
 		return n, err
 	}
 	if timedOut(err) {
-		return n, Fail("OperationTimedOut", "The request's body came too slowly.")
+		u.failure = Fail("OperationTimedOut", "The request's body came too slowly.")
+	} else {
+		u.failure = Fail("InvalidInput", "The request's body ended early or was malformed.")
 	}
-	return n, Fail("InvalidInput", "The request's body ended early or was malformed.")
+	return n, u.failure
 }
 
 func timedOut(err error) bool {
@@ -101,6 +106,7 @@ type download struct {
 }
 
 func (d *download) send(w *Response) (err error) {
+	defer containPanic(&err)
 	if w.download != nil {
 		_, err = w.download.WriteTo(d)
 	} else {
