@@ -20,7 +20,8 @@ When a front-end was full, every response ended its connection, which sent the v
 
 The admin and etcd ports had a plain limit of 256. They now share the front-ends' `lobby`. With a second's grace for each stranger, a queue of 4,096 takes
 eight seconds to pass through 512 places, so the grace falls to a quarter once somebody has outstayed it. Beside 1,500 slow connections, a new one was answered in 0.26 s, and 1.2 s at worst.
-The rpc port keeps its 1,024 places and 3 s. Its honest callers come by the thousand when a large cluster is short of CPU, and closing them early would feed that.
+The rpc port at first kept its 1,024 places and 3 s. Its honest callers come by the thousand when a large cluster is short of CPU, and closing them early would feed that.
+But 4,500 silent connections then kept every new caller out. It now has a lobby of 2,048, which all three lanes of 600 nodes do not fill, and a TLS handshake may take only 16 KiB.
 
 ## An owner's processors and memory
 

@@ -11,6 +11,7 @@
 //  3. A failure has a code other than Unknown only if the handler gave it or
 //     the request never left.
 //  4. Lanes have separate connections, so control traffic never waits behind data.
+//  5. Strangers can neither keep a caller out nor take much memory. A caller that has greeted is trusted.
 package rpc
 
 import (
@@ -21,6 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/lobby"
 	"strake/internal/wait"
 )
 
@@ -91,12 +93,14 @@ func (e *Endpoint) Close() { e.cancel() }
 
 func (e *Endpoint) accept(listener net.Listener) {
 	const pauseAfterError = 50 * time.Millisecond
-	greetings := make(chan struct{}, maxGreetings)
+	strangers := lobby.New(maxGreetings)
 	for {
 		conn, err := listener.Accept()
 		if err == nil {
-			greetings <- struct{}{}
-			go e.serve(conn, func() { <-greetings })
+			place := new(lobby.Place)
+			strangers.MakeRoom()
+			strangers.Enter(place, conn)
+			go e.serve(conn, func() { strangers.Leave(place) })
 		} else if wait.Sleep(e.ctx, pauseAfterError) != nil {
 			return
 		}

@@ -16,8 +16,10 @@ const (
 	greeting        = "strake/1"
 	greetingTimeout = 3 * time.Second
 
-	// maxGreetings bounds the connections that have yet to show that they are ours.
-	maxGreetings = 1024
+	// maxGreetings bounds the connections that have yet to show that they are ours. Beyond it the
+	// oldest is closed, which must not befall honest callers when they are slow all
+	// together: so it is more than every lane of 600 nodes.
+	maxGreetings = 2048
 )
 
 var errOtherCluster = errors.New("the peer belongs to another cluster")

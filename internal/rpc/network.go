@@ -25,7 +25,7 @@ func (t TCP) Listen(addr string) (net.Listener, error) {
 	}
 	listener = socket.Listener(listener)
 	if t.TLS != nil {
-		listener = tls.NewListener(listener, t.TLS)
+		listener = secureListener{listener, t.TLS}
 	}
 	return listener, nil
 }

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
@@ -155,4 +156,18 @@ func TestStrangersCannotUseUpAnAdminOrEtcdPort(t *testing.T) {
 		stop()
 	}
 	c.AwaitHealthy()
+}
+
+// A node gives up a dial after a few seconds, so one that only waits its turn behind strangers never gets in.
+func TestStrangersCannotUseUpAnRPCPort(t *testing.T) {
+	c := start(t)
+	addr := c.Nodes[0].Addr
+	defer besiege(t, addr, 3*crowd, nil)()
+	servedPromptly(t, "a new caller each time", func() error {
+		caller := rpc.NewEndpoint("", rpc.TCP{}, slog.New(slog.DiscardHandler))
+		defer caller.Close()
+		caller.Identify(rpc.Identity{Cluster: admin.WireID(c.ID)})
+		_, err := admin.AskHealth.Call(t.Context(), caller.Peer(addr), rpc.None{})
+		return err
+	})
 }
