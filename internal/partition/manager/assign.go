@@ -12,9 +12,15 @@ import (
 // assign gives a range to a server under a new epoch.
 func (m *Manager) assign(r *entry, to *server, now time.Time) {
 	r.owner, r.Owner = to, to.member
-	r.Epoch = max(r.Epoch+1, stream.Epoch(m.term.Epoch().Floor()))
+	r.Epoch = m.epochAfter(r.Epoch)
 	m.term.Submit(r.put())
 	m.launch([]*entry{r}, now)
+}
+
+// epochAfter also passes every epoch from before a forced recovery, by which a
+// later term knows that the claim was made since.
+func (m *Manager) epochAfter(last stream.Epoch) stream.Epoch {
+	return max(last+1, stream.Epoch(m.term.Epoch().Floor()))
 }
 
 // launch opens a run of adjacent ranges whose new claims have been submitted.

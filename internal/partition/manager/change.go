@@ -184,7 +184,7 @@ func (m *Manager) successors(c *change) []*entry {
 	for i, p := range c.parts {
 		m.settings.LastID++
 		made := partition.Range{
-			ID: m.settings.LastID, Bounds: keys.Interval{Start: edges[i], End: edges[i+1]}, Owner: p.server.member, Epoch: 1,
+			ID: m.settings.LastID, Bounds: keys.Interval{Start: edges[i], End: edges[i+1]}, Owner: p.server.member, Epoch: m.epochAfter(0),
 		}
 		results[i] = &entry{
 			record: record{Range: made, ShapedByHand: c.byHand},

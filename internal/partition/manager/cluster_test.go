@@ -44,6 +44,7 @@ type cluster struct {
 	services   []*manager.Service
 	leader     *coordinator.Leader
 	router     *router.Router
+	recoveries coordinator.Epoch
 
 	mu         sync.Mutex
 	terms      int
@@ -100,14 +101,24 @@ func (c *cluster) with(f func()) {
 	f()
 }
 
-// newTerm hands the lead to the other coordinator.
 func (c *cluster) leaderClock() time.Time { return time.Now().Add(time.Duration(c.leaderSkew.Load())) }
 
+// recoveredTerm is a term that follows some forced recoveries of the coordinators, or none.
+type recoveredTerm struct {
+	coordinator.Term
+	recoveries coordinator.Epoch
+}
+
+func (r recoveredTerm) Epoch() coordinator.Epoch {
+	return r.Term.Epoch() + r.recoveries*coordinator.RecoveryStride
+}
+
+// newTerm hands the lead to the other coordinator.
 func (c *cluster) newTerm() {
 	ctx, end := context.WithCancel(c.ctx)
 	var next int
 	c.with(func() { next, c.terms, c.endTerm = c.terms%len(coordinators), c.terms+1, end })
-	term := c.state.Begin(ctx)
+	term := recoveredTerm{c.state.Begin(ctx), c.recoveries}
 	if _, err := c.services[next].Start(term, streams{c, term}); err != nil {
 		c.t.Error(err)
 	}

@@ -125,6 +125,27 @@ func TestSettledRangesAreLeftAlone(t *testing.T) {
 	}
 }
 
+func TestARecoveryReopensEachRangeOnlyOnce(t *testing.T) {
+	simulate(t, 4, func(c *cluster) {
+		claimsInNextTerm := func() []partition.Claim {
+			c.newTerm()
+			time.Sleep(10 * time.Second)
+			return c.claims()
+		}
+		before := c.claims()
+		c.recoveries++
+		if after := claimsInNextTerm(); slices.Equal(before, after) {
+			t.Errorf("the claims %v outlived a recovery", before)
+		}
+
+		c.must(c.split("", "b", "c"))
+		before = c.claims()
+		if after := claimsInNextTerm(); !slices.Equal(before, after) {
+			t.Errorf("a mere change of leader took the claims from %v to %v", before, after)
+		}
+	})
+}
+
 func TestOpensBackOffDuringAnOutage(t *testing.T) {
 	simulate(t, 3, func(c *cluster) {
 		before := c.rangeAt("k")
