@@ -220,3 +220,18 @@ That was seen in the simulation only; no real disk was made to hang.
 stayed hidden too long, and afterwards came back early. The `messages` check found 148 such answers.
 **Cause.** Three servers and the leader made four votes, and a tie went to the earlier time.
 **Fix.** The leader's clock does not vote where it would make the votes even. `TestAWrongClockAtTheLeaderCannotTieTheVote`.
+
+## After a recovery of the coordinators, two owners could overlap
+
+**Symptom.** Found by reading. A new owner took a range over while the old one, on a log of which the record was lost, could still
+acknowledge writes and answer reads. `TestAnOwnerFromBeforeARecoveryIsStoppedBeforeTheNextBegins`.
+**Cause.** Such logs are fenced by each node's inventory. Takeovers waited neither for those, which go four at a time, nor for the leases.
+**Fix.** A range's first takeover after a recovery waits until no three racks can still vouch for an old owner, or until only nodes that are down
+could. So an old owner that is cut off together with all three replicas of a forgotten log still goes on, until one of them is heard from.
+
+## A recovery made later changes of leader fail ranges over
+
+**Symptom.** Found by reading. Once there had been a forced recovery, the next new leader reassigned every range that had been split or merged since, and not moved.
+`TestARecoveryReopensEachRangeOnlyOnce`.
+**Cause.** A claim from before a recovery is known by its low epoch, and new ranges began at epoch 1.
+**Fix.** They begin above the recovery, as reassigned ones do.

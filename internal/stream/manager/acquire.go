@@ -16,6 +16,9 @@ func (m *Manager) acquire(ctx context.Context, owner stream.Owner) (state stream
 	var open []stream.Extent
 	err = m.decide(ctx, func() error {
 		if s := m.sets[owner.Set]; s != nil && owner.Epoch > s.epoch {
+			if m.mayHaveForgottenOwner(s) {
+				return rpc.Errorf(rpc.Unavailable, "the writers from before the coordinators' recovery are still being fenced")
+			}
 			m.raise(s, owner.Epoch)
 		}
 		s, err := m.owned(owner)

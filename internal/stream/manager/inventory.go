@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -35,7 +34,7 @@ func (m *Manager) takeInventory(n *node) {
 	})
 	held, err := command(ctx, inventoryTimeout, peer, stream.Inventory, m.term.Epoch())
 	if err == nil {
-		err = m.fenceForgotten(ctx, peer, held)
+		err = m.fenceForgotten(ctx, n, peer, held)
 	}
 	if err == nil {
 		m.admit(n, held)
@@ -51,21 +50,6 @@ func (m *Manager) takeInventory(n *node) {
 		n.tending, n.touched = false, nil
 	})
 	_ = wait.Sleep(ctx, inventoryPause) // Nothing follows if the term has ended.
-}
-
-// fenceForgotten stops the writers from before a forced recovery. A takeover fences
-// only the extents on record, so an owner that is cut off could go on with others.
-func (m *Manager) fenceForgotten(ctx context.Context, peer *rpc.Peer, held []stream.ReplicaState) (err error) {
-	request := stream.FenceRequest{Manager: m.term.Epoch()}
-	for _, replica := range held {
-		if replica.Writable && replica.Extent < m.forgottenBelow() {
-			request.Extents = append(request.Extents, replica.Extent)
-		}
-	}
-	if len(request.Extents) > 0 {
-		_, err = command(ctx, fenceTimeout, peer, stream.Fence, request)
-	}
-	return err
 }
 
 // admit makes a new node a member, unless its replicas cannot be this cluster's.

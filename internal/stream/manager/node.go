@@ -39,6 +39,7 @@ type node struct {
 	openReplicas int64
 	sealedBytes  int64
 	forgotten    []stream.ExtentID // Replicas from before a forced recovery, of which there is no record.
+	oldLeasesEnd time.Time         // Of writers from before a forced recovery; zero until this term has fenced them here.
 
 	// These come from its last heartbeat, and are zero before the term's first.
 	boot                 uint64

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"strake/internal/coordinator"
 	"strake/internal/coordinator/coordinatortest"
 	"strake/internal/disk/disktest"
 	"strake/internal/rpc"
@@ -223,24 +222,5 @@ func TestAManagerWithoutStateDeletesNothing(t *testing.T) {
 		depose()
 		c.newTerm()
 		c.awaitOrder(5 * time.Second)
-	})
-}
-
-// recovered is a term that follows a forced recovery of the coordinators.
-type recovered struct{ coordinator.Term }
-
-func (r recovered) Epoch() coordinator.Epoch { return r.Term.Epoch() + coordinator.RecoveryStride }
-
-func TestExtentsForgottenInAForcedRecoveryAreKept(t *testing.T) {
-	withCluster(t, 3, 1, func(c *cluster) {
-		forgotten := c.write(stream.Rows)
-		term := recovered{c.store.Begin(c.Context())}
-		term.Submit(coordinator.Op{Key: recordKey(extentRecord, forgotten.ID)}, idsOp(1))
-		c.must(term.Sync(c.Context()))
-		c.begin(term)
-		time.Sleep(time.Minute)
-		if next := c.allocate(stream.Log); !c.holds("a1", forgotten.ID) || next.ID < coordinator.RecoveryStride {
-			c.Errorf("extent %d was deleted, or extent %d may be a second of that ID", forgotten.ID, next.ID)
-		}
 	})
 }

@@ -1,0 +1,84 @@
+package manager
+
+import (
+	"testing"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// recovered is a term that follows a forced recovery of the coordinators.
+type recovered struct{ coordinator.Term }
+
+func (r recovered) Epoch() coordinator.Epoch { return r.Term.Epoch() + coordinator.RecoveryStride }
+
+// recoverWithout goes on from a survivor that never heard of an extent.
+func (c *cluster) recoverWithout(forgotten stream.Extent) {
+	term := recovered{c.store.Begin(c.Context())}
+	term.Submit(coordinator.Op{Key: recordKey(extentRecord, forgotten.ID)}, idsOp(1))
+	c.must(term.Sync(c.Context()))
+	c.begin(term)
+}
+
+func TestExtentsForgottenInAForcedRecoveryAreKept(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		forgotten := c.write(stream.Rows)
+		c.recoverWithout(forgotten)
+		time.Sleep(time.Minute)
+		if next := c.allocate(stream.Log); !c.holds("a1", forgotten.ID) || next.ID < coordinator.RecoveryStride {
+			c.Errorf("extent %d was deleted, or extent %d may be a second of that ID", forgotten.ID, next.ID)
+		}
+	})
+}
+
+func TestAnOwnerFromBeforeARecoveryIsStoppedBeforeTheNextBegins(t *testing.T) {
+	for name, cutOff := range map[string]int{"all its replicas answer": 0, "one of its replicas answers": 2} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 5, 4, func(c *cluster) {
+				log := c.allocate(stream.Log)
+				for _, replica := range log.Replicas[:cutOff] {
+					c.network.Cut(replica.Addr, coordinatorAddr)
+				}
+				var leasedUntil time.Time
+				renew := func() {
+					askedAt := time.Now()
+					for _, replica := range log.Replicas {
+						if _, err := stream.Vouch.Call(c.Context(), c.client.Peer(replica.Addr), stream.VouchRequest{Extent: log.ID}); err != nil {
+							return
+						}
+					}
+					leasedUntil = askedAt.Add(stream.LeaseDuration)
+				}
+
+				c.recoverWithout(log)
+				successor := c.nextOwner()
+				c.await("the takeover", 2*time.Second, func() bool {
+					renew()
+					_, err := try(c.office, stream.Acquire, successor)
+					return err == nil
+				})
+				if left := time.Until(leasedUntil); left > 0 {
+					c.Errorf("the old owner may answer reads for another %v", left)
+				}
+				if err := c.tryAppend(log, 0, log.Replicas[stream.Replicas-1]); rpc.CodeOf(err) != rpc.Fenced {
+					c.Errorf("the old owner's append met with %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestATakeoverAfterARecoveryDoesNotWaitForNodesThatAreGone(t *testing.T) {
+	withCluster(t, 3, 2, func(c *cluster) {
+		forgotten := c.write(stream.Rows)
+		c.kill("a1", "b1", "c1")
+		c.recoverWithout(forgotten)
+		successor := c.nextOwner()
+		c.await("the takeover", 5*time.Second, func() bool {
+			_, err := try(c.office, stream.Acquire, successor)
+			return err == nil
+		})
+	})
+}
