@@ -79,7 +79,7 @@ We guessed that the needless log switches caused the slow recovery. They are nea
 
 A client now judges a replica against its own server's queueing too, leaves one lagging node in 10 s, doubles its patience for each other node that
 it already shuns, and waits 3 s rather than 1 for replicas that are answering other calls. On one machine switches went from 66 to 3, and hedged reads
-from 829 to 24. Three later runs had 0 to 6 switches, and completed 91 or 92% of their best.
+from 829 to 24. Four later runs had 0 to 6 switches, and completed 91 to 102% of their best.
 
 Profiles and the collector's trace showed what else remained:
 
@@ -90,3 +90,4 @@ Profiles and the collector's trace showed what else remained:
 
 Recovery in 5 s is **still missed**. The backlog is gone within a second, but at a third of the best rate p99 was 16 to 26 ms for six more, and then 8 to 13.
 The flood fills the caches, so a collection still takes about 100 ms on those four cores, and it leaves memtables to flush. We have not separated the two.
+On eight cores p99 was back at 9 ms in the third second, but single seconds of 53 and 102 ms followed, which look like collections.
