@@ -235,3 +235,10 @@ could. So an old owner that is cut off together with all three replicas of a for
 `TestARecoveryReopensEachRangeOnlyOnce`.
 **Cause.** A claim from before a recovery is known by its low epoch, and new ranges began at epoch 1.
 **Fix.** They begin above the recovery, as reassigned ones do.
+
+## A forced seal threw away what a damaged replica still had
+
+**Symptom.** Found by reading. With two disks gone and one failed sync on the third, `extent force-seal` ended the extent at 0 bytes,
+though every acknowledged byte could still be read. `TestAForcedSealKeepsWhatIsGoodOfADamagedReplica`.
+**Cause.** It gave a damaged replica no say, as the seal rule does. But the rule only waits, whereas this cannot be undone.
+**Fix.** The good prefix of a damaged replica counts.

@@ -43,12 +43,11 @@ func (m *Manager) forceSeals(ctx context.Context, _ rpc.None) (forced int64, err
 	return forced, err
 }
 
-// longestSurvivor keeps all that any intact replica has, which may be nothing.
+// longestSurvivor keeps all that any replica has, which may be nothing. A damaged
+// one reports only its good prefix, and repair can copy that.
 func longestSurvivor(reports []stream.FenceReport) (r Ruling) {
 	for _, report := range reports {
-		if covers(report, r.Length) {
-			r.Length = report.Length
-		}
+		r.Length = max(r.Length, report.Length)
 	}
 	r.Doubtful, r.acknowledged = r.Length > 0, r.Length
 	return r
