@@ -7,6 +7,7 @@ type Mode int
 const (
 	Needed     Mode = iota // Only what keeps reads quick and space bounded.
 	Frugal                 // Like Needed, but bear with the parts of tables that a split left outside the bounds.
+	Pressing               // Like Frugal, but only what cannot wait much longer.
 	Idle                   // Also reclaim modest garbage, since nothing else is going on.
 	Everything             // Leave one run and no garbage.
 )
@@ -51,11 +52,18 @@ const (
 	minGarbageBytes = 256 << 10
 	// Garbage alone never claims that reads are suffering.
 	maxGarbageUrgency = 0.9
+	pressingUrgency   = 0.75
 )
 
 func (p policy) choose(runs []runShape, mode Mode) plan {
-	if mode == Everything {
+	switch mode {
+	case Everything:
 		return plan{end: len(runs), urgency: 1}
+	case Pressing:
+		if wanted := p.choose(runs, Frugal); wanted.urgency >= pressingUrgency {
+			return wanted
+		}
+		return plan{}
 	}
 	tiering, cleaning := p.tier(runs), p.clean(runs, mode)
 	switch {

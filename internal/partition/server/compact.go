@@ -35,6 +35,8 @@ func (r *Range) compactionMode() lsm.Mode {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch now := r.server.clock.uptime(); {
+	case r.server.config.Streams.Strained():
+		return lsm.Pressing
 	case r.unflushed.idle(now):
 		return lsm.Idle
 	case now-r.upkeep.began < frugalAfterOpen:

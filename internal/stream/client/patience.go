@@ -11,6 +11,8 @@ const (
 	maxWorst = time.Second
 
 	maxDoublings = 3
+
+	strainedAppend = 50 * time.Millisecond
 )
 
 // recentWorst is the longest that sound replicas have lately taken to answer. A
@@ -39,6 +41,9 @@ func (c *Client) NoteQueueing(waited time.Duration) {
 	c.worstAppend.note(waited, now)
 	c.worstRead.note(waited, now)
 }
+
+// Strained reports whether appends have lately been so slow that other writing had better wait.
+func (c *Client) Strained() bool { return c.worstAppend.get(c.uptime()) > strainedAppend }
 
 // hedgePatience is how long a small read waits for one replica before it asks the next.
 func (c *Client) hedgePatience() time.Duration { return max(hedgeAfter, c.worstRead.get(c.uptime())) }
