@@ -90,7 +90,7 @@ func (c *compaction) step(ctx context.Context) (done bool, err error) {
 			older = append(older, r)
 		}
 	}
-	out := c.tree.newRunWriter(ctx, j, inputBytes)
+	out := c.tree.newRunWriter(ctx, j, inputBytes, c.tree.compactionPace)
 	defer out.close()
 	var m merger
 	m.addRuns(ctx, inputs, keys.Interval{Start: c.position}, sstable.Access{Bulk: true})

@@ -11,10 +11,11 @@ type Pace int
 
 // Paces. The runtime alone would let a loop keep its processor for 10 ms.
 const (
-	Brisk  Pace = iota // Work is piling up. It takes turns with requests.
-	Gentle             // Nobody is waiting. It rests most of the time.
-	Hasty              // Somebody is waiting, while requests go on. It takes turns, and packs nothing.
-	Urgent             // Requests are waiting for it. It gives way to nothing, and packs nothing.
+	Brisk     Pace = iota // Work is piling up. It takes turns with requests.
+	Leisurely             // There is time to spare. It rests nearly all the time.
+	Gentle                // Nobody is waiting. It rests most of the time.
+	Hasty                 // Somebody is waiting, while requests go on. It takes turns, and packs nothing.
+	Urgent                // Requests are waiting for it. It gives way to nothing, and packs nothing.
 )
 
 const (
@@ -22,8 +23,9 @@ const (
 	checkWorkBytes = 16 << 10
 	rowWorkBytes   = 64
 
-	turn                   = time.Millisecond
-	gentleTurn, gentleRest = 250 * time.Microsecond, time.Millisecond
+	turn                      = time.Millisecond
+	gentleTurn                = 250 * time.Microsecond
+	gentleRest, leisurelyRest = time.Millisecond, 6 * time.Millisecond
 )
 
 // pacer breaks a long loop into turns. The zero pacer is Brisk.
@@ -32,6 +34,13 @@ type pacer struct {
 	pace      Pace // As it was when last asked for.
 	workBytes int
 	turnBegan time.Time
+}
+
+func newPacer(ask func() Pace) pacer {
+	if ask == nil {
+		return pacer{}
+	}
+	return pacer{ask: ask, pace: ask()}
 }
 
 // step accounts for one row. It fails soon after ctx ends.
@@ -47,6 +56,8 @@ func (p *pacer) step(ctx context.Context, copiedBytes int) error {
 	case p.turnBegan.IsZero(): // A short loop never reads the clock.
 	case p.pace == Gentle && worked >= gentleTurn:
 		time.Sleep(gentleRest)
+	case p.pace == Leisurely && worked >= gentleTurn:
+		time.Sleep(leisurelyRest)
 	case p.pace != Urgent && worked >= turn:
 		runtime.Gosched()
 	default:

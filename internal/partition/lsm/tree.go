@@ -43,17 +43,19 @@ type Config struct {
 	Store      Store
 	Cache      *Cache
 	Bounds     keys.Interval
-	TableBytes int64       // The size at which a table is ended, which bounds the memory to build it.
-	Pace       func() Pace // Asked often during flushes and compactions. Nil means Brisk.
+	TableBytes int64 // The size at which a table is ended, which bounds the memory to build it.
+
+	// These are asked often during a flush or a compaction. Nil means Brisk.
+	FlushPace, CompactionPace func() Pace
 }
 
 // Tree is safe for concurrent use, except as its methods say.
 type Tree struct {
-	bounds     keys.Interval
-	tableBytes int64
-	storage    sstable.Storage
-	policy     policy
-	pace       func() Pace
+	bounds                    keys.Interval
+	tableBytes                int64
+	storage                   sstable.Storage
+	policy                    policy
+	flushPace, compactionPace func() Pace
 
 	view    atomic.Pointer[view]
 	applied atomic.Uint64
@@ -74,14 +76,12 @@ func Open(config Config, manifests ...[]byte) (*Tree, error) {
 		return nil, fmt.Errorf("table size of %d bytes is not positive", config.TableBytes)
 	}
 	t := &Tree{
-		bounds:     cloneInterval(config.Bounds),
-		tableBytes: config.TableBytes,
-		storage:    sstable.Storage{Store: config.Store, Cache: config.Cache},
-		policy:     defaultPolicy,
-		pace:       config.Pace,
-	}
-	if t.pace == nil {
-		t.pace = func() Pace { return Brisk }
+		bounds:         cloneInterval(config.Bounds),
+		tableBytes:     config.TableBytes,
+		storage:        sstable.Storage{Store: config.Store, Cache: config.Cache},
+		policy:         defaultPolicy,
+		flushPace:      config.FlushPace,
+		compactionPace: config.CompactionPace,
 	}
 	runs, err := joinManifests(&t.storage, t.bounds, manifests)
 	if err != nil {

@@ -19,10 +19,10 @@ type runWriter struct {
 	windows  []*window
 }
 
-func (t *Tree) newRunWriter(ctx context.Context, j *job, expectedBytes int64) *runWriter {
+func (t *Tree) newRunWriter(ctx context.Context, j *job, expectedBytes int64, pace func() Pace) *runWriter {
 	return &runWriter{
 		ctx: ctx, tree: t, job: j, builder: sstable.NewBuilder(min(expectedBytes, t.tableBytes)),
-		pacer: pacer{ask: t.pace, pace: t.pace()},
+		pacer: newPacer(pace),
 	}
 }
 

@@ -45,6 +45,16 @@ func (r *Range) compactionMode() lsm.Mode {
 	return lsm.Needed
 }
 
+// compactionPace spreads out the compactions of a busy server. Its ranges flush in the
+// same period, so they all want compacting at about the same time.
+func (r *Range) compactionPace() lsm.Pace {
+	pace := r.pace()
+	if pace == lsm.Gentle && r.server.atLeisure.Load() {
+		return lsm.Leisurely
+	}
+	return pace
+}
+
 func (r *Range) compact(ctx context.Context, mode lsm.Mode) error {
 	return inTurn(ctx, r.upkeep.compactTurn, func() error {
 		err := r.tables.track(ctx, func(ctx context.Context) error { return r.tree.Compact(ctx, mode) })

@@ -53,7 +53,10 @@ func (r *Range) restore(roots [][]byte) error {
 	if err != nil {
 		return err
 	}
-	config := lsm.Config{Pace: r.pace, Store: r.tables, Cache: r.server.cache, Bounds: r.bounds, TableBytes: r.server.budget.tableBytes}
+	config := lsm.Config{
+		Store: r.tables, Cache: r.server.cache, Bounds: r.bounds, TableBytes: r.server.budget.tableBytes,
+		FlushPace: r.pace, CompactionPace: r.compactionPace,
+	}
 	if r.tree, err = lsm.Open(config, manifests...); err != nil {
 		return err
 	}

@@ -70,6 +70,8 @@ type Server struct {
 
 	flushing, compacting, collecting wait.Slots
 	memtableBytes                    atomic.Int64 // Of all ranges; exact at each survey, and an estimate between.
+	atLeisure                        atomic.Bool  // See compactionPace.
+	surveyedBytes                    int64        // What had been logged at the last survey. It is the survey's own.
 	surveyNow                        wait.Signal
 
 	ranges atomic.Pointer[map[partition.RangeID]*Range] // Replaced under mu, never changed.

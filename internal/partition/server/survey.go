@@ -6,7 +6,14 @@ import (
 	"time"
 )
 
-const surveyInterval = 500 * time.Millisecond
+const (
+	surveyInterval = 500 * time.Millisecond
+
+	// A server compacts at leisure if it has logged busyLoggedBytes since the last survey,
+	// and no range's compaction is more urgent than maxLeisurelyUrgency.
+	busyLoggedBytes     = 256 << 10
+	maxLeisurelyUrgency = 0.6
+)
 
 // runSurveys looks over all ranges, to share out memory and start their upkeep.
 func (s *Server) runSurveys() {
@@ -31,6 +38,7 @@ func (s *Server) survey() {
 	}
 	var holdings []holding
 	var active, frozen int64
+	var urgency float64
 	now := s.clock.uptime()
 	ranges := s.allRanges()
 	logs := logTotals{len(ranges), s.counters.loggedBytes.Load()}
@@ -40,10 +48,12 @@ func (s *Server) survey() {
 			holdings = append(holdings, holding{r, stats.ActiveBytes})
 			active += stats.ActiveBytes
 			frozen += stats.FrozenBytes
-			r.promptUpkeep(now, logs)
+			urgency = max(urgency, r.promptUpkeep(now, logs))
 		}
 	}
 	s.memtableBytes.Store(active + frozen)
+	s.atLeisure.Store(logs.loggedBytes-s.surveyedBytes >= busyLoggedBytes && urgency <= maxLeisurelyUrgency)
+	s.surveyedBytes = logs.loggedBytes
 
 	slices.SortFunc(holdings, func(a, b holding) int { return cmp.Compare(b.bytes, a.bytes) })
 	for _, largest := range holdings {

@@ -46,8 +46,8 @@ func (u *upkeep) init(ctx context.Context) {
 	u.flushTurn, u.compactTurn, u.collectTurn, u.rootTurn = wait.NewSlots(1), wait.NewSlots(1), wait.NewSlots(1), wait.NewSlots(1)
 }
 
-// promptUpkeep starts whatever is due.
-func (r *Range) promptUpkeep(now time.Duration, logs logTotals) {
+// promptUpkeep starts whatever is due, and returns how urgent a compaction is.
+func (r *Range) promptUpkeep(now time.Duration, logs logTotals) (urgency float64) {
 	r.mu.Lock()
 	unflushed := r.unflushed
 	collectionDue := r.garbage.due(r.server.clock.at(now), now, r.blobs.Written())
@@ -57,12 +57,13 @@ func (r *Range) promptUpkeep(now time.Duration, logs logTotals) {
 		r.upkeep.checkpointWanted.Notify()
 	}
 	r.upkeep.overgrown.Store(r.tree.Stats().Runs >= maxRuns)
-	if r.tree.CompactionUrgency(r.compactionMode()) > 0 || r.tables.hasLingering() {
+	if urgency = r.tree.CompactionUrgency(r.compactionMode()); urgency > 0 || r.tables.hasLingering() {
 		r.upkeep.compactionWanted.Notify()
 	}
 	if collectionDue {
 		r.upkeep.collectionWanted.Notify()
 	}
+	return urgency
 }
 
 // pace says who, if anybody, would be kept waiting if tables were written gently.
