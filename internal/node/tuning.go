@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// A storage node lets garbage grow to twice what is live before it collects. While
+	// A storage node lets garbage grow to several times what is live, within its budget. While
 	// the caches are still empty that would be a collection every few milliseconds
 	// under load, so the percentage rises until it allows minGarbageBytes.
-	minGCPercent    = 200
+	minGCPercent    = 400
 	maxGCPercent    = 2000
 	minGarbageBytes = 96 << 20
 
