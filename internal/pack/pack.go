@@ -5,6 +5,10 @@
 // if it gains too little to pay for undoing it.
 //
 //	packed = steps, length, length between the steps, bytes
+//
+// Invariants:
+//  1. What is packed is shorter than it was.
+//  2. Unpack yields at most MaxBytes, whatever it is given. It has no checksum: that is for its callers.
 package pack
 
 import (

@@ -15,7 +15,7 @@ type Effect uint8
 const (
 	Reads   Effect = iota // Sees durable rows only, takes no locks, and is resent freely.
 	Writes                // May add data.
-	Deletes               // Writes, but frees more than it adds, so runs on a full cluster too.
+	Deletes               // Writes, but frees data or revokes access, so runs even if the cluster or the account is full.
 )
 
 // Command is an operation that runs at the owner of a key's range.

@@ -43,8 +43,7 @@ func (d *Body) code(c *codec) {
 
 // Upload sends the chunk at offset in a long body. Chunks may go in any order,
 // and any number of times, so it tries again rather than waste all that has
-// been sent. Each attempt gets a context of its own.
-// The chunk is recycled.
+// been sent. Each attempt gets a context of its own. The caller gives up chunk, which may be recycled.
 func (r Ref) Upload(attempt func() context.Context, uploadID string, offset int64, chunk []byte) (err error) {
 	for tries := range maxChunkAttempts {
 		err = r.call(attempt(), uploadCommand, &Body{UploadID: uploadID, Uploaded: offset}, chunk, &none{})

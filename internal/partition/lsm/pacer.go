@@ -53,7 +53,7 @@ func (p *pacer) step(ctx context.Context, copiedBytes int) error {
 		p.pace = p.ask()
 	}
 	switch worked := time.Since(p.turnBegan); {
-	case p.turnBegan.IsZero(): // A short loop never reads the clock.
+	case p.turnBegan.IsZero(): // The first turn begins here, so that a short loop never reads the clock.
 	case p.pace == Gentle && worked >= gentleTurn:
 		time.Sleep(gentleRest)
 	case p.pace == Leisurely && worked >= gentleTurn:

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/partition/keys"
 	"strake/internal/rpc"
 )
 
@@ -46,8 +47,7 @@ type door struct {
 	lines []*line // They take turns, and none is empty.
 }
 
-// line is the requests of one tenant that wait outside, oldest first. A tenant is
-// the part of a key before its first slash.
+// line is the requests of one tenant that wait outside, oldest first.
 type line struct {
 	tenant  []byte
 	waiting []*waiter
@@ -112,7 +112,7 @@ func (d *door) leave() {
 
 // join returns nil if too many are waiting already.
 func (d *door) join(key []byte) *waiter {
-	tenant, _, _ := bytes.Cut(key, []byte{'/'})
+	tenant := keys.Tenant(key)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	i := slices.IndexFunc(d.lines, func(l *line) bool { return bytes.Equal(l.tenant, tenant) })

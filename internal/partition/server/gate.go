@@ -27,9 +27,10 @@ const (
 	smallRequestBytes   = 64 << 10
 	smallRequestDivisor = 4
 
-	// A tenant that holds less than this part of the memory may overdraw it by that
-	// part, so that one who has taken it all keeps out nobody else.
-	lightTenantDivisor, overdraftDivisor = 16, 4
+	// A light tenant, one that holds a small part of the memory, may overdraw it, so
+	// that one who has taken it all keeps out nobody else.
+	lightTenantDivisor = 16
+	overdraftDivisor   = 4
 
 	keyBuckets, tenantBuckets = 1024, 64
 )
@@ -93,6 +94,7 @@ func (g *gate) enter(key []byte, size int, now time.Duration) (pass, error) {
 	case g.jobs >= maxJobs:
 		return pass{}, errOverloaded
 	case int64(g.tenants[p.tenant].bytes) < g.maxBytes/lightTenantDivisor && held <= g.maxBytes+g.maxBytes/overdraftDivisor:
+		// It is let in, on its overdraft if need be.
 	case g.jobs > 0 && size > smallRequestBytes && held > g.maxBytes-g.maxBytes/smallRequestDivisor:
 		return pass{}, errNoRoom
 	case g.jobs > 0 && held > g.maxBytes:

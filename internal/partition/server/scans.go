@@ -1,14 +1,51 @@
 package server
 
 import (
+	"bytes"
 	"runtime"
 
 	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/partition/lsm"
 	"strake/internal/wait"
 )
 
 // longScanRows is how far a read may scan before it needs a slot.
 const longScanRows = 256
+
+// cursor implements partition.Cursor.
+type cursor struct {
+	*lsm.Iterator
+	tx    *tx
+	row   partition.Row
+	end   []byte
+	onRow bool
+}
+
+func (c *cursor) Next() bool {
+	if c.onRow = c.Iterator.Next(); !c.onRow {
+		_ = c.tx.note(c.Iterator.Err())
+		return false
+	}
+	c.tx.usage.rowsRead++
+	if c.tx.usage.rowsRead > longScanRows && c.tx.awaitScanSlot() != nil {
+		return false
+	}
+	var err error
+	c.row, err = c.tx.parse(c.Value())
+	return err == nil
+}
+
+// reached is a position past all that the cursor has covered, as an Interval's End.
+func (c *cursor) reached() []byte {
+	if c.onRow {
+		return keys.AfterPartition(c.Key())
+	}
+	return bytes.Clone(c.end)
+}
+
+func (c *cursor) Row() partition.Row { return c.row }
+func (c *cursor) Err() error         { return c.tx.failure }
 
 // scanSlots bound the long scans that each tenant has running. The line orders jobs
 // only until they start; hundreds of long ones would then share the processors with

@@ -156,40 +156,6 @@ func (t *tx) Scan(within keys.Interval) partition.Cursor {
 	return t.usage.scan
 }
 
-// cursor implements partition.Cursor.
-type cursor struct {
-	*lsm.Iterator
-	tx    *tx
-	row   partition.Row
-	end   []byte
-	onRow bool
-}
-
-func (c *cursor) Next() bool {
-	if c.onRow = c.Iterator.Next(); !c.onRow {
-		_ = c.tx.note(c.Iterator.Err())
-		return false
-	}
-	c.tx.usage.rowsRead++
-	if c.tx.usage.rowsRead > longScanRows && c.tx.awaitScanSlot() != nil {
-		return false
-	}
-	var err error
-	c.row, err = c.tx.parse(c.Value())
-	return err == nil
-}
-
-// reached is a position past all that the cursor has covered, as an Interval's End.
-func (c *cursor) reached() []byte {
-	if c.onRow {
-		return keys.AfterPartition(c.Key())
-	}
-	return bytes.Clone(c.end)
-}
-
-func (c *cursor) Row() partition.Row { return c.row }
-func (c *cursor) Err() error         { return c.tx.failure }
-
 func (t *tx) Put(key []byte, row partition.Row) {
 	if !t.mayWrite(key) {
 		return

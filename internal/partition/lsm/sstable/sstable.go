@@ -21,7 +21,7 @@ import (
 	"strake/internal/partition/lsm/cache"
 )
 
-// Version 1 differs only in having no packed blocks.
+// formatVersion is what is written. Version 1 is read too: it only lacks packed blocks.
 const formatVersion = 2
 
 // MaxReadBytes bounds one Store.Read.

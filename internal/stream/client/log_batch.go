@@ -1,0 +1,72 @@
+package client
+
+import (
+	"strake/internal/pack"
+	"strake/internal/wire"
+)
+
+// A log's payloads are batches: a format byte, the sequence number of the first
+// record, and then each record after its length. A batch may instead be another
+// format byte, and all that in packed form.
+const (
+	batchFormat, packedFormat = 1, 2
+
+	// A shorter batch is not worth the cost of packing. A longer one has gathered
+	// because its writer is behind, and would hold up the other logs of its round.
+	minPackedBytes, maxPackedBytes = 2 << 10, 64 << 10
+
+	// batchTargetBytes is where a batch is cut; its last record may take it further.
+	batchTargetBytes = 512 << 10
+)
+
+// batch is records as blocks, ready for any offset of any extent.
+type batch struct {
+	last    uint64
+	blocks  []byte
+	flights int // More than one if it was sent to an extent that the log has left.
+}
+
+// takeLocked numbers a record, and adds it to the batch that is filling.
+func (l *Log) takeLocked(head, body []byte) uint64 {
+	l.last++
+	if len(l.filling) == 0 {
+		l.filling = wire.AppendUint(append(l.filling, batchFormat), l.last)
+	}
+	l.filling = wire.AppendUint(l.filling, uint64(len(head)+len(body)))
+	l.filling = append(append(l.filling, head...), body...)
+	if len(l.filling) >= batchTargetBytes {
+		l.batches, l.filling = append(l.batches, &batch{last: l.last, blocks: l.encode(l.filling, nil)}), nil
+	}
+	return l.last
+}
+
+// cut turns the records gathered so far into a batch. Only the goroutine that runs
+// rounds calls it, or looks at blocks, so those are made without the lock.
+func (l *Log) cut(scratch []byte) {
+	l.mu.Lock()
+	l.scheduled = false
+	records := l.filling
+	if len(records) == 0 {
+		l.mu.Unlock()
+		return
+	}
+	b := &batch{last: l.last}
+	l.batches, l.filling, l.emptied = append(l.batches, b), l.emptied, nil
+	l.mu.Unlock()
+
+	b.blocks = l.encode(records, scratch)
+	if cap(records) <= batchTargetBytes {
+		l.emptied = records[:0]
+	}
+}
+
+// encode returns a batch's blocks.
+func (l *Log) encode(records, scratch []byte) []byte {
+	if minPackedBytes <= len(records) && len(records) <= maxPackedBytes {
+		if packed, ok := pack.Append(append(scratch[:0], packedFormat), records); ok {
+			records = packed
+		}
+	}
+	l.set.client.counters.logBytes.Add(int64(len(records)))
+	return asBlocks(records)
+}
