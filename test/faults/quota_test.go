@@ -84,7 +84,7 @@ func TestTheLastOfTheSpaceIsKeptFromTheHeaviestAccount(t *testing.T) {
 	const roomBytes, journalBytes = hoardBytes / 32, 8 << 20
 	s.awaitHog(allForbidden, func() {
 		for _, n := range s.Status().Streams.Nodes {
-			setFaults(t, s.Cluster, fault.State{FreeBytes: journalBytes + (10*roomBytes + n.UsedBytes) / 9}, n.Node.ID)
+			setFaults(t, s.Cluster, fault.State{FreeBytes: journalBytes + (10*roomBytes+n.UsedBytes)/9}, n.Node.ID)
 		}
 	})
 	setFaults(t, s.Cluster, fault.State{}, s.IDs(admin.Extent)...)
