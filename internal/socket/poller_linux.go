@@ -114,12 +114,12 @@ func (p *poller) run() {
 			continue
 		}
 		var deadline time.Time
-		if pace.observe(n, now.Sub(p.started)) {
+		if interval := pace.observe(n, now.Sub(p.started)); interval > 0 {
 			// Go's timers are coarse while it is idle, and it does not look at
 			// descriptors while it is busy. One or the other is on time.
-			interval := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(pollInterval))}
-			_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&interval)), 0, 0, 0)
-			deadline = now.Add(pollInterval)
+			alarm := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(interval))}
+			_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&alarm)), 0, 0, 0)
+			deadline = now.Add(interval)
 		} else {
 			_ = unix.EpollCtl(p.bell, unix.EPOLL_CTL_MOD, p.sockets, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
 		}

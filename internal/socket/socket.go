@@ -8,7 +8,7 @@
 //
 // Invariants:
 //  1. An adopted connection behaves as the net.Conn that it replaces.
-//  2. Batching delays an event by at most pollInterval, and only under load.
+//  2. Batching delays an event by at most maxPollInterval, and only under load.
 package socket
 
 import (
@@ -20,23 +20,30 @@ const (
 	// A poller batches while events come at least this fast, which is when an
 	// interval is long enough to gather several.
 	busyEventsPerSecond = 6000
-	pollInterval        = 200 * time.Microsecond
 	paceWindow          = 20 * time.Millisecond
+
+	// It waits only as long as a batch takes to gather, since more would save little.
+	batchEvents                      = 10
+	minPollInterval, maxPollInterval = 70 * time.Microsecond, 200 * time.Microsecond
 )
 
-// pace decides when a poller is busy enough to batch.
+// pace decides how long a poller lets events gather.
 type pace struct {
 	windowStart time.Duration
 	events      int
-	batching    bool
+	interval    time.Duration
 }
 
-func (p *pace) observe(events int, now time.Duration) (batching bool) {
+// observe returns zero if the next event should be answered at once.
+func (p *pace) observe(events int, now time.Duration) (interval time.Duration) {
 	p.events += events
 	if elapsed := now - p.windowStart; elapsed >= paceWindow {
-		*p = pace{windowStart: now, batching: float64(p.events) >= busyEventsPerSecond*elapsed.Seconds()}
+		if float64(p.events) >= busyEventsPerSecond*elapsed.Seconds() {
+			interval = min(max(batchEvents*elapsed/time.Duration(p.events), minPollInterval), maxPollInterval)
+		}
+		*p = pace{windowStart: now, interval: interval}
 	}
-	return p.batching
+	return p.interval
 }
 
 // Listener adopts each connection that inner accepts.
