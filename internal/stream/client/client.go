@@ -80,7 +80,7 @@ type Client struct {
 func New(config Config) *Client {
 	c := &Client{config: config, started: time.Now(), held: map[stream.ExtentID]int{}}
 	c.roster.self = config.Self.ID
-	c.rounds.wake = wait.NewSignal()
+	c.rounds.wake, c.rounds.ample = wait.NewSignal(), wait.NewSignal()
 	return c
 }
 

@@ -74,6 +74,7 @@ func (l *Log) Append(head, body []byte) uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.scheduleLocked()
+	l.set.client.rounds.count()
 	return l.takeLocked(head, body)
 }
 

@@ -11,16 +11,22 @@ import (
 	"strake/internal/wait"
 )
 
-// maxRoundWait is how long a round may hold up the next. Beyond it rounds
-// overlap, so neither a long round trip nor one slow replica sets the pace.
-const maxRoundWait = time.Millisecond
+const (
+	// maxRoundWait is how long a round may hold up the next. Beyond it rounds
+	// overlap, so neither a long round trip nor one slow replica sets the pace.
+	maxRoundWait = time.Millisecond
+	// A round with this much gains too little from more to be worth holding up. One with
+	// fewer logs has load that cannot be spread, whose server needs its groups deep.
+	ampleRecords, ampleLogs = 20, 3
+)
 
 // rounds is the group commit of all a client's logs together. While one round
 // is being synced the next gathers, and it then leaves in a single burst, which
 // the transport turns into one write to each node of the crew.
 type rounds struct {
-	wake   wait.Signal
-	packed [maxPackedBytes]byte // Room in which to pack a batch.
+	wake, ample wait.Signal
+	records     atomic.Int32         // Appended since the last round.
+	packed      [maxPackedBytes]byte // Room in which to pack a batch.
 
 	mu          sync.Mutex
 	waiting     []*Log
@@ -38,6 +44,18 @@ type round struct {
 func (r *round) finishOne() {
 	if r.outstanding.Add(-1) == 0 {
 		close(r.finished)
+	}
+}
+
+// count notes a record that waits for the next round.
+func (rs *rounds) count() {
+	if rs.records.Add(1) != ampleRecords {
+		return
+	}
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	if len(rs.waiting) >= ampleLogs {
+		rs.ample.Notify()
 	}
 }
 
@@ -63,6 +81,8 @@ func (c *Client) runRounds(ctx context.Context) {
 			return
 		}
 		runtime.Gosched() // Commands that are ready to run may yet join this round.
+		rs.ample.Clear()
+		rs.records.Store(0)
 		rs.mu.Lock()
 		logs, rs.waiting = rs.waiting, logs[:0]
 		rs.mu.Unlock()
@@ -79,6 +99,8 @@ func (c *Client) runRounds(ctx context.Context) {
 		patience.Reset(maxRoundWait)
 		select {
 		case <-r.finished:
+			patience.Stop()
+		case <-rs.ample:
 			patience.Stop()
 		case <-patience.C:
 		}
