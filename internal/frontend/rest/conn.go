@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -57,6 +58,11 @@ type conn struct {
 // await reports whether a request has begun to arrive within patience.
 func (c *conn) await(patience time.Duration) bool {
 	c.activity.busy.Store(false)
+	if c.in.Buffered() > 0 {
+		// A client that pipelines never makes us wait for the network. If its range is on this
+		// node, the connection and its worker would pass one processor between them for 10 ms.
+		runtime.Gosched()
+	}
 	return !c.ending.Load() && c.SetReadDeadline(time.Now().Add(patience)) == nil && awaitRequest(c.in) == nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"strake/internal/partition/keys"
@@ -62,12 +63,15 @@ func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 0)), rows: rows{}}
 	f := newFixture(t, []int64{0, 256 << 10, 64 << 20}[seed%3], []int64{512, 4 << 10, 16 << 10, 1 << 20}[seed%4])
 	w.ranges, w.store = []*fixture{f}, f.store
+	var dice sync.Mutex // Warm reads several tables at once.
 	w.store.before = func(bool) error {
 		if overlap, faulty := w.overlap, w.faulty; overlap != nil && w.random.IntN(10) == 0 {
 			w.overlap, w.faulty = nil, false
 			overlap()
 			w.overlap, w.faulty = overlap, faulty
 		}
+		dice.Lock()
+		defer dice.Unlock()
 		if w.faulty && w.random.IntN(30) == 0 {
 			return errInjected
 		}
@@ -91,7 +95,7 @@ func (w *world) step() {
 			f.must(f.Compact(w.t.Context(), Needed))
 		})
 	case dice < 70:
-		w.disturb(func() error { return f.Compact(w.t.Context(), Mode(w.random.IntN(3))) }, func() {
+		w.disturb(func() error { return f.Compact(w.t.Context(), Mode(w.random.IntN(int(Everything)))) }, func() {
 			w.write(f)
 			f.flushAll()
 		})

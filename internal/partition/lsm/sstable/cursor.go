@@ -13,6 +13,8 @@ const (
 	minReadAheadBytes     = 16 << 10
 	maxReadAheadBytes     = 256 << 10
 	maxBulkReadAheadBytes = 1 << 20
+	// A server with little memory makes small tables, and a compaction reads many at once.
+	bulkReadsPerTable = 8
 	// A scan that has come this far is a long one, and would only flush the cache.
 	maxCachedReadAheadBytes = 64 << 10
 )
@@ -192,7 +194,7 @@ func (c *Cursor) readAhead(at extent) (err error) {
 	}
 	c.aheadAt = extent{at.offset, max(at.end, min(at.offset+c.readAheadBytes, limit))}
 	if c.access.Bulk {
-		c.readAheadBytes = min(max(8*c.readAheadBytes, maxReadAheadBytes), maxBulkReadAheadBytes)
+		c.readAheadBytes = max(min(8*c.readAheadBytes, maxBulkReadAheadBytes, c.table.Bytes/bulkReadsPerTable), maxReadAheadBytes)
 	} else {
 		c.readAheadBytes = min(max(2*c.readAheadBytes, minReadAheadBytes), maxReadAheadBytes)
 	}
