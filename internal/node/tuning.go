@@ -70,7 +70,6 @@ func tuneRuntime(config *Config) {
 	}
 	if unset("GOGC") {
 		paceCollector(0)
-		go host.CollectEarly()
 	}
 	if config.Has(admin.Partition) && unset("GOMEMLIMIT") {
 		limitMemory(max(min(config.memoryBudget()*heapPercent/100, config.memoryBudget()-programBytes), minHeapBytes))
