@@ -46,14 +46,16 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [entity-format](entity-format.md) | Entities are stored as typed properties, and their JSON is read and written by hand. |
 | [queue-layout](queue-layout.md) | A queue is a numbered line and small holds, so a receive never scans tombstones or rewrites the text. |
 | [deleting-names](deleting-names.md) | A generation in the keys and a floor in each range make a delete final, though front-ends cache names. |
-| [http-server](http-server.md) | fasthttp, which saved a fifth of the CPU against `net/http`. |
+| [http-server](http-server.md) | fasthttp saved a fifth of the CPU against `net/http`, and a short loop of our own then replaced it. |
 
 ## Speed and size
 
 | entry | what it decided |
 | --- | --- |
 | [baseline](baseline.md) | Not a decision: the first commit that ran the main job, and its figures beside later ones. |
-| [waking-threads](waking-threads.md) | Short time slices, huge pages, a calmer monitor thread and a batching poller stay; spinning, pinning and ticks do not. |
+| [waking-threads](waking-threads.md) | Short time slices, huge pages and a batching poller stay; spinning, pinning and ticks do not. |
+| [blocked-processors](blocked-processors.md) | Disk calls give up their processor first, in place of a calmer monitor, and the heap is touched ahead of need. |
+| [bytes-written](bytes-written.md) | Logs and tables are packed, the journal is a small ring, and compaction takes its time; values do not stay in the log. |
 | [cpu-in-commands](cpu-in-commands.md) | A skiplist for each partition key, and a cache without a map, since the time goes on cache misses. |
 | [overload-at-scale](overload-at-scale.md) | A starved front-end keeps its backlog outside, and handshakes take turns, so that overload is not taken for failure. |
 | [scale](scale.md) | What had to change for 600 servers: ranges hold requests as they close, and changes of the map are paced. |

@@ -22,7 +22,7 @@ The newest runs merge once the result would be *growth* times the largest of the
 | 5.5, 13 | 3.5, 7.2 | 1.0 | 2.2 |
 
 Another run costs a get about 0.4 µs, but may cost a cold scan a read. Going from 5.4 runs to 7.2 saves only a seventh
-of the writes, so we stopped at 3.5. Levelled compaction was not built; holding the tree to four runs is the nearest row.
+of the writes, so we stopped at 3.5. (Runs no larger than a flush [later got 7, and 12 runs](bytes-written.md).) Levelled compaction was not built; holding the tree to four runs is the nearest row.
 
 A merge keeps a table as it is when no other input has a row inside it. That is judged on the rows and not on the runs'
 bounds, because one hot row makes every run overlap every other. We expected the hot row to cost one rewrite, 2.0 in

@@ -1,4 +1,4 @@
-# fasthttp or net/http
+# fasthttp, net/http, or our own
 
 Every request passes through the HTTP server, and the whole budget is about 100 µs of CPU. The standard library is the safer
 and more familiar choice, so it had to be measured. Handlers see only `internal/frontend/rest`, which made that a small
@@ -13,7 +13,7 @@ Three storage nodes, one queue, 15,000 requests/s for 6 s, alternating, with a l
 
 The absolute figures are high, since the rate is low and the machine was shared, but fasthttp won each pair by a fifth or more.
 net/http also rewrites the case of header names before a handler sees them, and Azure keeps the case of metadata names.
-We kept fasthttp. It has no HTTP/2.
+We kept fasthttp at first. It has no HTTP/2.
 
 ## What went wrong with it
 
@@ -24,3 +24,18 @@ We kept fasthttp. It has no HTTP/2.
   read up to 32 MiB before answering, and beyond that half-close and listen for a few seconds.
 - Its timeouts cover a whole body, which cannot suit both 5 GiB and a client that trickles. A transfer now has 30 s of
   patience, which it earns back at 4 KiB/s.
+
+## And then our own
+
+By the time of the list above we parsed the headers a second time, counted bodies and kept deadlines ourselves, and copied each response's
+headers into the library's. Its share of the servers' CPU was about 7%, mostly misses in the 64 KB that each connection kept. We had once judged that
+[not worth owning a parser that faces strangers](waking-threads.md), but we already owned most of one.
+
+Commit 4b4bb4d replaces it with a loop of about 350 lines, and its parent has fasthttp. A connection keeps 8 KiB, and takes the rest from a pool
+only while it is being answered. Chunks are decoded by the standard library. Framing is strict, and a fuzz test compares it with `net/http`'s.
+Connections' goroutines fell from about 41% of the servers' CPU to 32%. But the total at a fixed rate fell by only a few µs, since time saved below
+saturation is mostly spent on smaller batches, and we did not time the change by itself.
+
+The price came at once. A reviewer found four faults: no keep-alive for HTTP/1.0, trailers that could smuggle a request, a timeout on one long
+chunk, and a panic in a download that ended the process. And a client that pipelined reads of a local range kept another account's request waiting for 4 s,
+until such a connection was made to yield between requests.

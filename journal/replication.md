@@ -15,6 +15,9 @@ one system call to each of the two, and each node's journal syncs it at once, ho
 round gathers meanwhile, for at most a millisecond. Spare extents go to a relief crew that shares only the writer's node
 with the first. One log for each server was not built.
 
+Crews were at first drawn at random and kept for good, so that of ten nodes one journalled 35 MB/s and another 10. A writer without
+a crew is now offered its neighbours in a ring that visits each rack in turn, after which they took 15 to 21.
+
 ## Fan-out against a primary
 
 Commit `3defe3e` has the primary (`STRAKE_REPLICATION=primary`), for logs, tables and blobs. It forwards before it writes,

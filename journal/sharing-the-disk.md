@@ -34,4 +34,4 @@ We could not measure the effect of these changes on the whole system cleanly: th
 and its disk slowed to 10 ms a write at about 450 MB/s. That is the other limit of the main job on one machine. A request
 of `depots` writes about 5 KB: three copies each of its log record (0.5 KB), its row (0.4 KB) and its share of documents (0.45 KB),
 and the rest is padding, new journal segments and compaction. Leaving values in the log, so that a flush writes only keys, would
-save about a quarter. It is the next thing to try, and it needs log extents to outlive the journal.
+save about a quarter. It needs log extents to outlive the journal, and [we later went another way](bytes-written.md).

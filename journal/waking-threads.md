@@ -59,7 +59,7 @@ library allocated a buffer for each document.
   which is not worth owning a parser that faces strangers.
 - The monitor thread appears in no Go profile. It showed only as the gap between the profile's total and the process's.
   A node always has a sync in flight, the monitor keeps taking that thread's processor, and so it never slows down from 20 µs.
-  Slowing it needs privilege, so an unprivileged node goes without this gain.
+  Slowing it needs privilege, and [it hid a worse problem](blocked-processors.md), so it has since been replaced.
 
 ## What is left
 
