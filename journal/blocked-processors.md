@@ -44,7 +44,7 @@ switched between the variants every second of one run, and compared the medians 
 ## The collector
 
 Half of the requests that still miss 15 ms meet a garbage collection. Marking takes 13 ms, and requests that allocate meanwhile did 20 ms of the
-work. We thought that Go started too late, and started each collection early ourselves (EARLY). They assisted just as much, probably because each
+work. We thought that Go started too late, and started each collection early ourselves (8df7528). They assisted just as much, probably because each
 of a thousand goroutines must do a minimum of 64 KB the first time it allocates. So collections are only made rarer: a request allocates 2.4 KB
 in place of 3.6, since small buffers are recycled too, and garbage may grow to four times what is live, within the budget.
 
