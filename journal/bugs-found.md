@@ -242,3 +242,10 @@ could. So an old owner that is cut off together with all three replicas of a for
 though every acknowledged byte could still be read. `TestAForcedSealKeepsWhatIsGoodOfADamagedReplica`.
 **Cause.** It gave a damaged replica no say, as the seal rule does. But the rule only waits, whereas this cannot be undone.
 **Fix.** The good prefix of a damaged replica counts.
+
+## A slow leader set the clocks back
+
+`strake chaos` (seed 90411) saw six messages return 0.51 s early. The leader's packets had been delayed by 600 ms for 14 s, so every vote on the time
+reached it that late, and the cluster's time sagged. Servers ignored it while their round trips were long. But the first quick heartbeats afterwards
+brought the sagging time, and clocks stepped back by 0.6 s and then forward again. A server now follows a fall of less than 3 s by only a millisecond
+for each heartbeat. `TestHowReadingsMoveTheClock` fails without that.

@@ -17,6 +17,10 @@ const (
 	// A reading of cluster time corrects the clock only if that is off by this much
 	// more than the reading may be.
 	clockTolerance = 10 * time.Millisecond
+
+	// Cluster time sags by as much as the votes on it are delayed, and later springs back.
+	// A clock that followed it would cut timeouts short, so it gives way only slowly.
+	maxSag, sagPerReading = 3 * time.Second, time.Millisecond
 )
 
 func ticksOf(t time.Time) ticks {
@@ -73,7 +77,11 @@ func (c *clusterClock) correct(unixNanos int64, askedAt time.Duration) {
 	}
 	roundTrip := c.uptime() - askedAt
 	atStart := unixNanos - int64(askedAt+roundTrip/2)
-	if time.Duration(atStart-c.atStart.Load()).Abs() > clockTolerance+roundTrip {
+	switch off := time.Duration(atStart - c.atStart.Load()); {
+	case off.Abs() <= clockTolerance+roundTrip:
+	case -maxSag < off && off < 0 && wait.Closed(c.checked):
+		c.atStart.Add(-int64(sagPerReading))
+	default:
 		c.atStart.Store(atStart)
 	}
 	if !wait.Closed(c.checked) {
