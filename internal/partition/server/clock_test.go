@@ -22,7 +22,7 @@ func TestHowReadingsMoveTheClock(t *testing.T) {
 			for _, off := range tc.readings {
 				c.correct(time.Now().Add(off).UnixNano(), c.uptime())
 			}
-			if off := c.now().time().Sub(time.Now()); off < tc.least || off > tc.most {
+			if off := time.Until(c.now().time()); off < tc.least || off > tc.most {
 				t.Errorf("%s: the clock is off by %v", name, off)
 			}
 		})
