@@ -70,5 +70,5 @@ Young runs merge seven at a time rather than four, since they are in the cache, 
 
 ## Where it ends
 
-A request now writes about 4.5 KB, of which about 2.6 are new. That is under this disk's 415 MB/s up to about 150,000/s only if compaction
-waits. When the cache is full and not draining, runs at 120,000/s and more still fall behind.
+A request now writes about 4.7 KB, of which we estimate that 2.6 are new without compaction. That is under this disk's 415 MB/s up to about 150,000/s only if compaction
+waits. When the cache is full and not draining, runs at 120,000/s and more still fall behind, and p99 at 100,000/s passes 100 ms.
