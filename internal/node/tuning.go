@@ -77,13 +77,17 @@ func tuneRuntime(config *Config) {
 }
 
 // limitMemory holds the runtime to limit, but after each collection leaves room for
-// garbage of a third of what is in use. Clients that pile up during a stall can take more than
+// garbage of up to half of what is in use. Clients that pile up during a stall can take more than
 // a small budget, and a collector that then never rested would make the stall last.
 func limitMemory(limit int64) {
 	used := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}}
 	metrics.Read(used)
 	live, stacks, fragments := used[0].Value.Uint64(), used[1].Value.Uint64(), used[2].Value.Uint64()
-	needed := int64((live+stacks)*4/3 + fragments)
+	garbage := (live + stacks) / 2
+	if int64(live+stacks) < limit { // The budget is within reach, and worth collecting more often for.
+		garbage = (live + stacks) / 3
+	}
+	needed := int64(live + stacks + garbage + fragments)
 	if wanted := max(limit, needed); wanted != debug.SetMemoryLimit(-1) { // Setting it stops the world.
 		debug.SetMemoryLimit(wanted)
 	}
