@@ -1,5 +1,5 @@
 # End-to-end tests start a dozen processes each, so few run at once on a small machine.
-CORES    := $(shell getconf _NPROCESSORS_ONLN)
+CORES    := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 PACKAGES := $(shell echo $$(( $(CORES) >= 8 ? $(CORES) / 4 : 1 )))
 TESTS    := $(shell echo $$(( $(CORES) >= 8 ? 4 : 2 )))
 
