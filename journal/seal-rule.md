@@ -41,7 +41,7 @@ below what was acknowledged, and with a continuous witness it never does so at a
   a replica's node is down, restarted or drained, so that they can be repaired.
 
 The price of the rule is waiting. An open log whose replicas are one restarted and two lost is never sealed, since
-nothing says that the survivor's disk is not old. There is no override.
+nothing says that the survivor's disk is not old. Only an operator can end that, with `strake extent force-seal`.
 
 ## When the tail loses its only copy
 
@@ -60,6 +60,33 @@ Only the last was built. It bends "chosen once": a doubtful extent may shrink, n
 can miss the tail, since an owner checkpoints before it shows one. The model check covers this, at any moment and with
 any reports. At first it waited until repair had given the holder up, which kept a range closed for 19 s in one seed; now
 the holder need only be down.
+
+**Why the promise holds all the same.** "Chosen once" is there so that nobody sees two different ends. A doubtful length is
+only a proposal, and three things keep anyone from depending on it:
+
+1. Every length that the rule gives covers all acknowledged bytes, the second as much as the first, given at most one old disk.
+2. The bytes beyond them reach no client from the extent. No row refers to an unacknowledged blob, and an owner shows a doubtful log
+   only after a checkpoint has put it on three racks. So a write of unknown outcome is kept or dropped for good before the next answer.
+3. The doubt ends when all three replicas are known to have the tail. That length is final, and is chosen once.
+
+The third was missing at first: an extent stayed doubtful for life. Long after repair, one node down and two old disks could cut
+acknowledged blobs from it, though the first node still had them (`TestALengthThatHasReachedThreeReplicasIsFinal`).
+
+We looked again at recording no length until it is final. Two copies are not enough, since a lost rack and an old disk take both, and the range
+would then be closed for good. So a takeover would wait for a whole extent to be copied to a third node, in every failover that loses a replica
+along with the owner. With only two racks up, an open blob extent would keep its range from serving even reads. We kept the proposal.
+
+## Why a fence writes nothing
+
+The rule asks that a fence be on disk before the replica reports its length, so that no restart can make it take another append.
+We store the opposite. Permission to append is given by `Create`, and is kept only in memory; a replica that is read from a disk is never writable.
+So each replica is fenced on disk from the moment that it exists, and a fence has only to bring memory into line. It then waits for the appends in flight to
+be synced, so the length that it reports is on disk too.
+
+A fence record would be weaker, since an old disk forgets it, and nothing would ever read it. It would also put each takeover behind a sync of the busy journal, and
+leave a node with a full or failed disk unable to answer, though its replica may be the only one that never restarted.
+`TestFenceWaitsForAppendsAndHoldsForEver` cuts the power after a fence, `TestRestartedNodeTrustsNothingOfItsPast` brings back an old disk, and
+`make mutations` makes a restarted replica writable. What neither design bears is a machine whose memory is rolled back too, as by a snapshot of a running virtual machine.
 
 ## Do the tests notice?
 

@@ -69,6 +69,7 @@ func (t turn) all() {
 			t.lease(x)
 			t.sealByWriter(x)
 			t.sealByManager(x)
+			t.endDoubt(x)
 		}
 	}
 }
@@ -322,6 +323,16 @@ func (t turn) sealByManager(x int8) {
 				to.status, to.length, to.doubtful = sealed, int8(r.Length), r.Doubtful || e.doubtful
 			})
 		}
+	}
+}
+
+// endDoubt is repair, followed by Manager.endDoubts.
+func (t turn) endDoubt(x int8) {
+	if e := t.from.extents[x]; e.status == sealed && e.doubtful {
+		t.do("all three replicas get the tail of extent %d", x, func(s *state) {
+			whole := replica{e.length, true}
+			s.extents[x].replicas, s.extents[x].doubtful = [...]replica{whole, whole, whole}, false
+		})
 	}
 }
 

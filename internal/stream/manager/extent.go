@@ -151,6 +151,9 @@ func (m *Manager) assess(e *extent) {
 	if e.sealed {
 		m.queueRepair(e, h.urgency())
 	}
+	if e.doubtful {
+		m.doubtful[e] = true
+	}
 	if !e.sealed || e.doubtful {
 		m.scheduleSeal(e)
 	}

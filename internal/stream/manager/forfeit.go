@@ -8,6 +8,17 @@ package manager
 // Nobody can miss it. No row refers to an unacknowledged blob, and an owner shows
 // a doubtful log only after a checkpoint has made the log unnecessary.
 
+// endDoubts makes final the lengths that all three replicas are now known to have.
+func (m *Manager) endDoubts() {
+	for e := range m.doubtful {
+		if e.secure() {
+			delete(m.doubtful, e)
+			e.doubtful = false
+			m.term.Submit(e.op())
+		}
+	}
+}
+
 // tailMayBeLost reports whether a doubtful extent has no whole replica within
 // reach, and enough others for the seal rule to be tried again.
 func (e *extent) tailMayBeLost() bool {

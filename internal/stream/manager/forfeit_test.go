@@ -42,6 +42,33 @@ func TestAcknowledgedBytesAreNeverForfeited(t *testing.T) {
 	}
 }
 
+// Nobody has heard how much of a blob extent was acknowledged, so only this protects it from two old disks.
+func TestALengthThatHasReachedThreeReplicasIsFinal(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		blobs := c.allocate(stream.Blobs)
+		c.append(blobs, 0, blobs.Replicas...)
+		oldB, oldC := c.nodes["b1"].disk.Snapshot(), c.nodes["c1"].disk.Snapshot()
+		c.append(blobs, 1, blobs.Replicas...)
+		c.kill("c1")
+		c.takeOver()
+		c.start("c1")
+		c.awaitOrder(time.Minute)
+		time.Sleep(time.Second)
+		if c.locate(blobs.ID).Doubtful {
+			c.Error("the tail is still in doubt")
+		}
+
+		c.kill("a1")
+		c.newTerm()
+		c.restartWith("b1", oldB)
+		c.restartWith("c1", oldC)
+		time.Sleep(time.Minute)
+		c.wantSealed(blobs, 2)
+		c.start("a1")
+		c.awaitOrder(time.Minute)
+	})
+}
+
 func TestStatusTellsOfASealThatMustWait(t *testing.T) {
 	withCluster(t, 5, 1, func(c *cluster) {
 		c.openLog()

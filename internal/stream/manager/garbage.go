@@ -50,6 +50,7 @@ func (m *Manager) collectGarbage() {
 		delete(m.extents, e.id)
 		delete(m.collectAt, e)
 		delete(m.sealAt, e)
+		delete(m.doubtful, e)
 		delete(m.usage, e)
 		delete(m.repair.retryAt, e)
 		m.term.Submit(e.op())

@@ -16,7 +16,8 @@
 //  2. An extent ID is used once, even if its extent is never recorded.
 //  3. A replica is recorded only after it exists, in a rack of its own.
 //  4. A sealed length is recorded once, after the writer's leases have run out.
-//     Only a doubtful tail with no copy within reach is ever cut off afterwards.
+//     Only a tail that has never been known to be on three replicas, and has no
+//     copy within reach, is ever cut off afterwards.
 //  5. A replica is deleted only when its extent is gone, or when three others
 //     are known to be good.
 //  6. A node holding replicas that this cluster cannot have made gets no commands.
@@ -115,6 +116,7 @@ type Manager struct {
 	creating   map[stream.ExtentID]bool           // Being made on nodes, and not yet recorded.
 	sealAt     map[*extent]time.Duration          // Open extents that cannot stay so, and tails to give up.
 	sealRounds int                                // In flight.
+	doubtful   map[*extent]bool                   // Sealed extents whose lengths are not yet final.
 	collectAt  map[*extent]time.Duration          // Extents that no set lists.
 	heldUntil  map[*extent]time.Duration          // Extents that are being read.
 	usage      map[*extent]map[stream.SetID]int64 // The bytes that each set needs of a shared extent.
@@ -140,6 +142,7 @@ func newManager(config Config, term coordinator.Term) *Manager {
 		usage:          map[*extent]map[stream.SetID]int64{},
 		creating:       map[stream.ExtentID]bool{},
 		sealAt:         map[*extent]time.Duration{},
+		doubtful:       map[*extent]bool{},
 		heldUntil:      map[*extent]time.Duration{},
 		collectAt:      map[*extent]time.Duration{},
 		repair:         repairState{copying: map[*extent]*node{}, retryAt: map[*extent]time.Duration{}},
@@ -171,6 +174,7 @@ func (m *Manager) tick() {
 	}
 	m.reviewSpace()
 	m.collectGarbage()
+	m.endDoubts()
 	m.startSeals()
 	m.tickRepair()
 }
