@@ -26,6 +26,14 @@ groups:
           summary: "Too few replicas answer to tell where an extent ends."
           runbook: docs/operations.md#seal-waiting
 
+      - alert: StrakeRecoveryWaiting
+        expr: max(strake_cluster_problem{cause="recovery-waiting"}) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Ranges wait for nodes that have not answered since the coordinators were recovered."
+          runbook: docs/operations.md#recovery-waiting
+
       - alert: StrakeWritesForgotten
         expr: max(strake_cluster_problem{cause="writes-forgotten"}) == 1
         for: 1m

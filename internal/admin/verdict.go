@@ -53,6 +53,7 @@ var checks = []struct {
 	level    Level
 	describe func(*Status) string
 }{
+	{"recovery-waiting", Critical, recoveryWaiting},
 	{"extents-lost", Critical, extentsLost},
 	{"too-few-racks", Critical, tooFewRacks},
 	{"cluster-full", Critical, clusterFull},
@@ -93,6 +94,12 @@ func Judge(s *Status) Verdict {
 func Leaderless(reason error) Verdict {
 	text := "The managers cannot be reached. Settled ranges go on serving, but nothing fails over or is repaired."
 	return Verdict{Critical, text, []Cause{{"no-leader", Critical, text}, {"no-leader", Critical, reason.Error()}}}
+}
+
+func recoveryWaiting(s *Status) string {
+	const advice = " since the coordinators were recovered, and may be serving an old owner, so no range gets a new one." +
+		" Bring them back, or see strake node write-off --help."
+	return sentence(s.Streams.Unfenced, "Node %s has not answered"+advice, "Nodes %s have not answered"+advice)
 }
 
 func extentsLost(s *Status) string {

@@ -110,6 +110,7 @@ Either way epochs and IDs jump, so that none is used twice.`,
 		if err := client.AwaitLeader(cmd.Context()); err != nil {
 			return err
 		}
-		return report(cmd, map[string]uint64{"recovery": recovery}, "The coordinators have a leader again. Once every node is up, strake status says whether writes were forgotten.")
+		return report(cmd, map[string]uint64{"recovery": recovery}, "The coordinators have a leader again. "+
+			"Writes are safe once strake status shows every range served. Once every node is up, it says whether any were forgotten.")
 	}))
 }

@@ -46,6 +46,7 @@ func nodeCommand() *cobra.Command {
 		onNodes("drain", "Move work off nodes, so that they can restart unnoticed", "drained, and safe to restart", drain),
 		onNodes("undrain", "Take back a drain or a removal", "back in service", undrain),
 		onNodes("remove", "Move all work and data off nodes for good", "removed, and safe to switch off", remove),
+		writeOffCommand(),
 	)
 	return require(cmd, "config")
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -45,6 +46,31 @@ read. A replica that returns afterwards is cut to the new length.`,
 			return err
 		}
 		return report(cmd, map[string]int64{"sealed": forced}, "Extents sealed by force: %d. The leader's log gives their lengths.", forced)
+	}))
+}
+
+func writeOffCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "write-off --accept-data-loss", Short: "Let a recovery go on without the nodes that it waits for", Args: cobra.NoArgs,
+		Long: `Let a recovery of the coordinators go on without the nodes that it waits for.
+
+While nodes in three racks have not answered since a recovery, they may be only cut off, and still
+hold the log of an owner from before it. No range gets a new owner meanwhile, and strake status
+names them. Bring them back if you can. If you cannot, make sure that they are switched off, and
+run this.
+
+If they are off, this loses nothing, and they may be started again later. If they are running, a
+range may have two owners until they are heard again, and what the old one acknowledges is lost.`,
+	}
+	return onLeader(cmd, dangerous(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		nodes, err := stream.WriteOff.Call(cmd.Context(), client.Leader, rpc.None{})
+		if err != nil {
+			return err
+		}
+		if len(nodes) == 0 {
+			return errors.New("no recovery is waiting for nodes")
+		}
+		return report(cmd, map[string]any{"nodes": nodes}, "%s: taken to be switched off.", strings.Join(nodes, ", "))
 	}))
 }
 

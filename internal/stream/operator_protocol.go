@@ -39,6 +39,9 @@ var (
 
 	// DropForgotten deletes the Forgotten replicas of the nodes that are up, and counts them.
 	DropForgotten = rpc.Procedure[rpc.None, int64]{ID: 0x0329, Name: "streams.drop-forgotten"}
+
+	// WriteOff takes the Unfenced nodes to be switched off, so that takeovers go on, and names them.
+	WriteOff = rpc.Procedure[rpc.None, []string]{ID: 0x032a, Name: "streams.write-off"}
 )
 
 // Selection names one node, or else every node of one rack.
@@ -69,6 +72,9 @@ type ClusterStatus struct {
 
 	// Forgotten counts the replicas that a forced recovery of the coordinators left without a record.
 	Forgotten int64
+	// Unfenced names the nodes that have been down since that recovery, if they are in enough
+	// racks to be serving an owner from before it. Takeovers wait for them.
+	Unfenced []string
 
 	RoomBytes int64 // How much more could be stored, counting one copy.
 	RoomKnown bool  // Three racks have reported.

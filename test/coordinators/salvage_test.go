@@ -101,6 +101,34 @@ func TestWritesAfterARecoveryAreKept(t *testing.T) {
 	must.Get(c.Clients().Blobs.DownloadBuffer(t.Context(), "ledger", "later", make([]byte, 100), nil))
 }
 
+// The coordinators cannot tell nodes that are off from nodes that serve an old owner behind a cut.
+func TestARecoveryWaitsForThreeRacksUntilTheyAreWrittenOff(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{NodesPerRack: 2})
+	ledger := cluster.NewLedger(c)
+	ledger.Record()
+	coordinators, silent := c.IDs(admin.Coordinator), []string{"r1n1", "r2n1", "r3n1"}
+	c.Restart(coordinators...) // So that each has all there is.
+	c.AwaitHealthy()
+	c.Kill(coordinators...)
+	c.Kill(silent...)
+	c.Wipe(coordinators[1:]...)
+	c.StartNodes(coordinators...)
+	checkWaiting(t, c, "have lost their disks")
+	c.JSON(nil, "coordinator", "recover", "--accept-data-loss")
+
+	if status := c.AwaitStatus("the verdict to tell of the wait", causedBy("recovery-waiting")); status.Serving() {
+		t.Error("ranges have new owners already")
+	}
+	var answer struct{ Nodes []string }
+	c.JSON(&answer, "node", "write-off", "--accept-data-loss")
+	if !slices.Equal(answer.Nodes, silent) || causedBy("recovery-waiting")(c.Status()) {
+		t.Errorf("%v were written off, and the verdict is %+v", answer.Nodes, c.Status().Verdict)
+	}
+	c.StartNodes(silent...)
+	ledger.Check(t)
+}
+
 func TestALogWithOneRestartedReplicaWaitsForTheOperator(t *testing.T) {
 	c, ledger := startFive(t)
 	blobs := c.Clients().Blobs

@@ -75,6 +75,7 @@ func NewService(config Config) *Service {
 	coordinator.Serve(endpoint, office, stream.Remove, (*Manager).remove)
 	coordinator.Serve(endpoint, office, stream.OpenLogs, (*Manager).openLogs)
 	coordinator.Serve(endpoint, office, stream.ForceSeals, (*Manager).forceSeals)
+	coordinator.Serve(endpoint, office, stream.WriteOff, (*Manager).writeOff)
 	coordinator.Serve(endpoint, office, stream.DropForgotten, (*Manager).dropForgotten)
 	return s
 }

@@ -26,23 +26,54 @@ func (m *Manager) fenceForgotten(ctx context.Context, n *node, peer *rpc.Peer, h
 			return err
 		}
 	}
-	m.locked(func() {
-		if n.oldLeasesEnd.IsZero() {
-			n.oldLeasesEnd = time.Now().Add(stream.LeaseDuration + leaseSlack)
-		}
-	})
+	m.locked(n.awaitOldLeases)
 	return nil
+}
+
+// awaitOldLeases notes that the node grants no more leases to those writers.
+func (n *node) awaitOldLeases() {
+	if n.oldLeasesEnd.IsZero() {
+		n.oldLeasesEnd = time.Now().Add(stream.LeaseDuration + leaseSlack)
+	}
+}
+
+// mayServeOldOwner reports whether the node may still take appends from, or have a
+// lease out to, a writer from before a forced recovery. One that is down may be only cut off.
+func (n *node) mayServeOldOwner() bool {
+	if n.oldLeasesEnd.IsZero() {
+		return n.duty != stream.Removed || n.present()
+	}
+	return time.Now().Before(n.oldLeasesEnd)
 }
 
 // mayHaveForgottenOwner reports whether a takeover of s must wait, because somebody
 // from before a forced recovery may still have a log, or a lease, in three racks.
-// Nodes that are down are not waited for: after such a disaster they may never return.
 func (m *Manager) mayHaveForgottenOwner(s *set) bool {
-	if floor := m.term.Epoch().Floor(); uint64(s.id) >= floor || uint64(s.epoch) >= floor {
-		return false
+	return m.predatesRecovery(s) && m.countRacks((*node).mayServeOldOwner) == stream.Replicas
+}
+
+func (m *Manager) predatesRecovery(s *set) bool {
+	return max(uint64(s.id), uint64(s.epoch)) < m.term.Epoch().Floor()
+}
+
+// unfenced lists the nodes for which takeovers will wait until one returns, or an operator writes them off.
+func (m *Manager) unfenced() (nodes []*node) {
+	awaited := func(n *node) bool { return !n.present() && n.oldLeasesEnd.IsZero() && n.mayServeOldOwner() }
+	if m.forgottenBelow() == 0 || m.countRacks(awaited) < stream.Replicas {
+		return nil
 	}
-	now := time.Now()
-	mayVouch := func(n *node) bool { return n.oldLeasesEnd.IsZero() || now.Before(n.oldLeasesEnd) }
-	awaited := func(n *node) bool { return n.present() && mayVouch(n) }
-	return m.countRacks(mayVouch) == stream.Replicas && slices.ContainsFunc(m.nodes, awaited)
+	for _, s := range m.sets {
+		if m.predatesRecovery(s) {
+			return slices.DeleteFunc(slices.Clone(m.nodes), func(n *node) bool { return !awaited(n) })
+		}
+	}
+	return nil
+}
+
+func nodeIDs(nodes []*node) (ids []string) {
+	for _, n := range nodes {
+		ids = append(ids, n.ID)
+	}
+	slices.Sort(ids)
+	return ids
 }

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -70,15 +71,63 @@ func TestAnOwnerFromBeforeARecoveryIsStoppedBeforeTheNextBegins(t *testing.T) {
 	}
 }
 
-func TestATakeoverAfterARecoveryDoesNotWaitForNodesThatAreGone(t *testing.T) {
+// However long it lasts, silence does not show that an old owner has lost its log.
+func TestATakeoverAfterARecoveryWaitsForAWholeLogThatIsCutOff(t *testing.T) {
 	withCluster(t, 3, 2, func(c *cluster) {
-		forgotten := c.write(stream.Rows)
-		c.kill("a1", "b1", "c1")
+		log := c.allocate(stream.Log, "a1", "b1", "c1")
+		for _, replica := range log.Replicas {
+			c.network.Cut(replica.Addr, coordinatorAddr)
+		}
+		c.recoverWithout(log)
+		time.Sleep(time.Minute)
+		c.append(log, 0, log.Replicas...)
+		_, err := try(c.office, stream.Acquire, c.nextOwner())
+		wantCode(c, "while the old owner can write", err, rpc.Unavailable)
+
+		c.network.Mend("c1", coordinatorAddr)
+		c.awaitTakeover(10 * time.Second)
+		wantCode(c, "the old owner's append", c.tryAppend(log, 1, c.nodes["c1"].Member), rpc.Fenced)
+	})
+}
+
+func TestATakeoverAfterARecoveryDoesNotWaitForNodesThatAreWrittenOff(t *testing.T) {
+	withCluster(t, 3, 2, func(c *cluster) {
+		forgotten, gone := c.write(stream.Rows), []string{"a1", "b1", "c1"}
+		c.kill(gone...)
 		c.recoverWithout(forgotten)
-		successor := c.nextOwner()
-		c.await("the takeover", 5*time.Second, func() bool {
-			_, err := try(c.office, stream.Acquire, successor)
-			return err == nil
-		})
+		c.await("the status to name them", 5*time.Second, func() bool { return slices.Equal(c.status().Unfenced, gone) })
+		if named := call(c.office, stream.WriteOff, rpc.None{}); !slices.Equal(named, gone) {
+			c.Errorf("%v were written off", named)
+		}
+		c.owner.Epoch += coordinator.RecoveryStride // As the partition manager's do.
+		c.awaitTakeover(time.Second)
+
+		c.begin(recovered{c.store.Begin(c.Context())})
+		time.Sleep(time.Minute)
+		if unfenced := c.status().Unfenced; len(unfenced) > 0 {
+			c.Errorf("a later term waits for %v again", unfenced)
+		}
+		c.takeOver()
+	})
+}
+
+func TestATakeoverAfterARecoveryDoesNotWaitForNodesThatWereRemoved(t *testing.T) {
+	withCluster(t, 3, 2, func(c *cluster) {
+		forgotten := c.write(stream.Rows, "a1", "b1", "c1")
+		for _, id := range []string{"a2", "b2", "c2"} {
+			call(c.office, stream.Remove, stream.Selection{Node: id})
+			c.kill(id)
+		}
+		c.recoverWithout(forgotten)
+		c.awaitTakeover(5 * time.Second)
+	})
+}
+
+func (c *cluster) awaitTakeover(limit time.Duration) {
+	c.Helper()
+	successor := c.nextOwner()
+	c.await("the takeover", limit, func() bool {
+		_, err := try(c.office, stream.Acquire, successor)
+		return err == nil
 	})
 }

@@ -53,6 +53,21 @@ func longestSurvivor(reports []stream.FenceReport) (r Ruling) {
 	return r
 }
 
+// writeOff takes the unfenced nodes to be switched off. That is not stored: the
+// takeovers that it lets through are, and they follow within seconds.
+func (m *Manager) writeOff(ctx context.Context, _ rpc.None) (ids []string, err error) {
+	err = m.decide(ctx, func() error {
+		nodes := m.unfenced()
+		for _, n := range nodes {
+			m.announce("node %s is taken to be switched off, by an operator's order", n.ID)
+			n.awaitOldLeases()
+		}
+		ids = nodeIDs(nodes)
+		return nil
+	})
+	return ids, err
+}
+
 // dropForgotten deletes the replicas that a forced recovery left without a record.
 func (m *Manager) dropForgotten(ctx context.Context, _ rpc.None) (dropped int64, err error) {
 	err = m.decide(ctx, func() error {
