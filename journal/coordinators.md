@@ -50,9 +50,13 @@ Replication. A member that starts asks the others, over our own rpc:
 - The fifth member gets 2 s to answer. If a disk is known to be lost, they wait for it: four members prove no more than one
   bad disk, and the lost one is that one. At first they went on after 10 s, and one old disk beside the empty one could then
   lose a commit (`TestDecideBearsAnOldDiskBesideALostOne`). The price is that a full stop, an empty disk and a member that is gone
-  for good need the operator. When all five answer, any two bad disks are borne, and two empty ones beside an old one are not.
-  Three members bear one.
-- With fewer, or with a majority of disks lost or silent, they wait and say why.
+  for good need the operator.
+- For the same reason they wait if two disks are lost, though all five answer. At first the other three went on, and an old disk among them
+  lost the commit (`TestFullStopWithAnOldDiskAndTwoEmptyOnes`). The price is that a full stop beside two empty disks needs the operator even
+  when the others are sound; the forced recovery then loses nothing.
+- So of five, any two bad disks are borne or waited for, and so is one old disk beside any number of lost ones. What is left is three old disks, or two and a lost one,
+  that are exactly the majority which took a commit. They look just like a cluster that stopped earlier, so no rule can wait for them. Three members bear one bad disk.
+- With fewer they wait, and say why.
 - A new cluster is founded only when every member answers and none has data.
 
 The copy is checked and rebuilt key by key into a new directory, which replaces the old one by renames. So etcd starts only on
@@ -82,6 +86,12 @@ lose those writes or fail to open. Extents made since are kept. At first nothing
 the verdict now counts the replicas that have no record (`TestRecoveryFromASurvivorThatIsBehindSaysSo`). Epochs and IDs jump by 2^40 for each recovery, so none is used twice, provided that the
 survivors know of all earlier recoveries. We offer no backup of the metadata. Checkpoints and compaction soon delete the extents
 that an old copy lists, so it would promise a way back that it could not keep.
+
+An owner from before the recovery may be writing to a log that the survivor never heard of, which no takeover would fence. So each node has its older
+replicas fenced as it reports, and takeovers wait until the nodes that are left lie in fewer than three racks. At first they did not wait for nodes that
+were down, which after such a disaster may never return. But an owner cut off with its whole log then served on beside its successor
+(`TestATakeoverAfterARecoveryWaitsForAWholeLogThatIsCutOff`). No timeout can tell the two cases apart, so the operator does, with `strake node write-off`.
+Having owners stop when they hear no manager would need no operator, but settled ranges would then not outlast an outage of the coordinators.
 
 If all coordinators lose their disks, they found a new cluster, whose managers would know of no extent and delete
 every one. So each founding draws a number, storage nodes keep it on disk, and connections between different foundings are refused.

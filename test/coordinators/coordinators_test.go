@@ -145,6 +145,15 @@ func TestFullStopWithAnOldDiskAndAnEmptyOne(t *testing.T) {
 	ledger.Check(t)
 }
 
+// All five answer, and none has the last entry.
+func TestFullStopWithAnOldDiskAndTwoEmptyOnes(t *testing.T) {
+	c, _, age := withUnevenLogs(t)
+	age()
+	c.Wipe("c2", "c3")
+	c.StartNodes(all...)
+	checkWaiting(t, c, "c2, c3 have lost their disks")
+}
+
 func TestThreeRestartWhileTwoKeepRunning(t *testing.T) {
 	c, ledger := startFive(t)
 	c.Pause("c1")

@@ -112,7 +112,7 @@ func takeCensus(reports []report, self int) census {
 // A committed entry is on a majority of disks. So if all but one of five members
 // answer, two of them took it, and one still has it though the other's disk is
 // old. A lost disk tells no more than a silent member, so beside one all five must
-// answer. Of three members, all must.
+// answer, and beside two that is not enough. Of three members, all must.
 func decide(reports []report, self int, forced uint64) decision {
 	for i, r := range reports {
 		if r.Standing == led {
@@ -139,9 +139,9 @@ func decide(reports []report, self int, forced uint64) decision {
 		return decision{reason: fmt.Sprintf(
 			"no answer from %s: after a restart, %d of the %d coordinators must compare logs, so that one old disk cannot decide",
 			list(c.absent), len(reports)-mayBeAbsent, len(reports))}
-	case len(c.absent)+len(c.lost) >= quorum:
+	case len(c.lost) > 1:
 		return decision{reason: fmt.Sprintf(
-			"committed changes may be missing: %s have lost their disks or do not answer", list(append(c.lost, c.absent...)))}
+			"committed changes may be missing: %s have lost their disks, and the others cannot show that theirs are not old", list(c.lost))}
 	case len(c.absent) > 0 && len(c.lost) > 0:
 		return decision{reason: fmt.Sprintf(
 			"no answer from %s, and %s has lost its disk: if another disk is old, %[1]s may be the only one left with a committed change",

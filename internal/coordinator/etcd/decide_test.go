@@ -45,6 +45,7 @@ func TestDecide(t *testing.T) {
 		"the same, when forced":            {[]report{blank, lagging, lagging, current, gone}, 1, decision{action: adopt, donor: 3, term: recoveryTerms}},
 		"four of five, two of them lost":   {[]report{blank, broken, lagging, lagging, gone}, 0, decision{}},
 		"all five, one empty and one old":  {[]report{blank, old, lagging, lagging, current}, 0, adoptFrom(4, 0)},
+		"all five, two of them lost":       {[]report{blank, broken, current, current, current}, 0, decision{}},
 		"two kept running":                 {[]report{old, runningAt(7), runningAt(7), old, old}, 0, decision{action: raise, donor: 1, term: restartTerms}},
 		"two kept running, and have moved": {[]report{old, runningAt(restartTerms), runningAt(restartTerms), old, old}, 0, adoptFrom(1, 0)},
 
@@ -92,6 +93,25 @@ func TestDecideBearsAnOldDiskBesideALostOne(t *testing.T) {
 	}
 }
 
+// Only lost disks can be counted. However many there are, one more that is old must not decide.
+func TestDecideBearsAnOldDiskBesideAnyLostOnes(t *testing.T) {
+	const seats = 5
+	for took := range 1 << seats {
+		for lost := range 1 << seats {
+			for aged := range seats {
+				badDisks := map[int]report{}
+				for i := range seats {
+					if lost&(1<<i) != 0 {
+						badDisks[i] = blank
+					}
+				}
+				badDisks[aged] = old
+				checkNeverForgets(t, seats, took, 1<<seats-1, badDisks)
+			}
+		}
+	}
+}
+
 func checkNeverForgets(t *testing.T, seats, took, answering int, badDisks map[int]report) {
 	reports, holders := make([]report, seats), 0
 	for i := range reports {
@@ -114,7 +134,7 @@ func checkNeverForgets(t *testing.T, seats, took, answering int, badDisks map[in
 	if d.action != holdOn && (d.action != adopt || reports[d.donor].End != current.End) {
 		t.Fatalf("%+v loses the commit, given %+v", d, reports)
 	}
-	if d.action == holdOn && answering == 1<<seats-1 {
+	if d.action == holdOn && answering == 1<<seats-1 && len(badDisks) <= 2 {
 		t.Fatalf("waits though all answer: %+v", reports)
 	}
 }
