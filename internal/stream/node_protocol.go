@@ -30,6 +30,9 @@ var (
 
 	// Suspect asks the node to check a replica that gave a reader bad bytes.
 	Suspect = rpc.Procedure[ExtentID, rpc.None]{ID: 0x0206, Name: "extent.suspect"}
+
+	// RelayHold has the node call Hold, for a reader that cannot reach the manager.
+	RelayHold = rpc.Procedure[[]ExtentID, rpc.None]{ID: 0x0207, Name: "extent.relay-hold"}
 )
 
 // MaxTransferBytes bounds the stored bytes of one append or read.

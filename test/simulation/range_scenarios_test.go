@@ -168,6 +168,25 @@ func TestAHeldBlobOutlivesItsRowAndItsManager(t *testing.T) {
 	})
 }
 
+func TestAReaderThatIsCutOffFromTheManagersKeepsItsHold(t *testing.T) {
+	scenario(t, 3, func(c *cluster) {
+		v := c.mustWriteWith(1, order{BlobBytes: 5000})
+		reader := c.fronts[1]
+		if err := reader.readBlob(c.ctx, v, 0, time.Now()); err != nil {
+			c.Fatal(err)
+		}
+		for _, addr := range coordinatorAddrs {
+			c.network.Cut(frontAddrs[1], addr)
+		}
+		defer reader.streams.Hold(c.ctx, []stream.ExtentID{v.lastSpan().Extent})()
+		c.pushOut(1)
+		c.collectFully()
+		if !c.exists(v.lastSpan().Extent) {
+			c.Error("the extent was deleted under its reader")
+		}
+	})
+}
+
 func TestBlobsAreWrittenBeyondTheSpareExtentWithoutAManager(t *testing.T) {
 	const blobBytes, blobs = 1 << 20, 80 // More than an extent and its spare are meant for.
 	scenario(t, 3, func(c *cluster) {

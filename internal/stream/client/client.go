@@ -16,8 +16,6 @@ package client
 import (
 	"context"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,48 +87,16 @@ func (c *Client) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { c.runRounds(ctx) })
+	group.Go(func() { c.renewHolds(ctx) })
 	for range wait.Beats(ctx, upkeepInterval) {
-		c.upkeep(ctx)
-	}
-}
-
-// upkeep ignores failures, since it comes round again well within HoldDuration.
-func (c *Client) upkeep(ctx context.Context) {
-	c.mu.Lock()
-	held := slices.Collect(maps.Keys(c.held))
-	c.mu.Unlock()
-	if len(held) > 0 {
-		_, _ = askManager(ctx, c, stream.Hold, held)
-	}
-	if space, err := askManager(ctx, c, stream.CheckSpace, rpc.None{}); err == nil {
-		c.full.Store(space.Full)
+		if space, err := askManager(ctx, c, stream.CheckSpace, rpc.None{}); err == nil {
+			c.full.Store(space.Full)
+		}
 	}
 }
 
 // Full reports whether the cluster was lately out of room for new data.
 func (c *Client) Full() bool { return c.full.Load() }
-
-// Hold keeps extents from deletion until release is called or ctx ends. They
-// must have been listed by a set moments ago.
-func (c *Client) Hold(ctx context.Context, extents []stream.ExtentID) (release func()) {
-	adjust := func(by int) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		for _, id := range extents {
-			c.held[id] += by
-			if c.held[id] == 0 {
-				delete(c.held, id)
-			}
-		}
-	}
-	adjust(1)
-	stop := context.AfterFunc(ctx, func() { adjust(-1) })
-	return func() {
-		if stop() {
-			adjust(-1)
-		}
-	}
-}
 
 // Stats returns the client's counters.
 func (c *Client) Stats() Stats {

@@ -154,6 +154,7 @@ func (n *Node) register() {
 	endpoint.Handle(stream.ReadBulk, n.bulkReads.serve)
 	endpoint.Handle(rpc.Method(stream.Vouch), n.vouch)
 	serve(n, stream.Suspect, n.suspect)
+	serve(n, stream.RelayHold, n.relayHold)
 	serve(n, stream.Create, n.create)
 	serve(n, stream.Fence, n.fence)
 	serve(n, stream.Settle, n.settle)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
 )
@@ -65,6 +66,12 @@ func (n *Node) sendHeartbeats() {
 			n.mu.Unlock()
 		}
 	}
+}
+
+func (n *Node) relayHold(ids []stream.ExtentID) (rpc.None, error) {
+	ctx, cancel := context.WithTimeout(n.ctx, stream.Reprieve)
+	defer cancel()
+	return stream.Hold.Call(ctx, n.config.Leader, ids)
 }
 
 func (n *Node) report() stream.NodeReport {

@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"strake/internal/stream"
+	"strake/internal/wait"
+)
+
+// holdTimeout leaves time to reach the manager by another way within stream.Reprieve.
+const holdTimeout = 700 * time.Millisecond
+
+// Hold keeps extents from deletion until release is called or ctx ends. They
+// must have been listed by a set moments ago.
+func (c *Client) Hold(ctx context.Context, extents []stream.ExtentID) (release func()) {
+	adjust := func(by int) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for _, id := range extents {
+			c.held[id] += by
+			if c.held[id] == 0 {
+				delete(c.held, id)
+			}
+		}
+	}
+	adjust(1)
+	stop := context.AfterFunc(ctx, func() { adjust(-1) })
+	return func() {
+		if stop() {
+			adjust(-1)
+		}
+	}
+}
+
+// renewHolds tells the manager what is held, again and again until ctx ends.
+func (c *Client) renewHolds(ctx context.Context) {
+	for range wait.Beats(ctx, upkeepInterval) {
+		c.mu.Lock()
+		held := slices.Collect(maps.Keys(c.held))
+		c.mu.Unlock()
+		if len(held) == 0 {
+			continue
+		}
+		attempt, cancel := context.WithTimeout(ctx, holdTimeout)
+		_, err := stream.Hold.Call(attempt, c.config.Leader, held)
+		cancel()
+		if err != nil {
+			c.relayHolds(held)
+		}
+	}
+}
+
+// relayHolds goes through the nodes of one of the extents, which a reader that
+// is getting anywhere can reach. If they fail too, the next round tries again.
+func (c *Client) relayHolds(held []stream.ExtentID) {
+	for _, id := range held {
+		if l := c.locations.get(id); l != nil {
+			for _, replica := range l.replicas {
+				stream.RelayHold.Send(replica.peer, held, func(error) {})
+			}
+			return
+		}
+	}
+}
