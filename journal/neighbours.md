@@ -41,7 +41,8 @@ Our first guess, one for each, left the victim's requests waiting for a processo
 Uploads still slow a neighbour, since the two share a range's extents and the disks. That is a delay, and the balancer, which was off, would part them.
 
 By reading, we found that one tenant's requests of 64 KiB could take all of an owner's memory for requests. A share for each would have cut a lone account's
-room, so instead a tenant that holds little may overdraw it by a quarter.
+room, so instead a tenant that holds little may overdraw it by a quarter. Twenty such tenants, each with an upload of 4 MiB, then used
+the overdraft up and shut every small request out. Large requests now leave it to small ones (`TestUploadsOfManyTenantsLeaveRoomForSmallRequests`).
 
 ## The disks
 

@@ -32,6 +32,10 @@ const (
 	lightTenantDivisor = 16
 	overdraftDivisor   = 4
 
+	// Large requests, however many tenants send them, leave the overdraft to small
+	// ones, and anyone's small ones may have this part of it.
+	smallReserveDivisor = 2 * overdraftDivisor
+
 	keyBuckets, tenantBuckets = 1024, 64
 )
 
@@ -63,11 +67,12 @@ func flowOf(key []byte) flow {
 type gate struct {
 	maxBytes int64
 
-	mu      sync.Mutex
-	jobs    int
-	bytes   int64
-	keys    [keyBuckets]keyBacklog
-	tenants [tenantBuckets]struct{ jobs, bytes int }
+	mu         sync.Mutex
+	jobs       int
+	bytes      int64
+	smallBytes int64 // Those of small requests.
+	keys       [keyBuckets]keyBacklog
+	tenants    [tenantBuckets]struct{ jobs, bytes int }
 }
 
 // keyBacklog is the jobs of one bucket of keys.
@@ -93,8 +98,8 @@ func (g *gate) enter(key []byte, size int, now time.Duration) (pass, error) {
 		return pass{}, errThrottled
 	case g.jobs >= maxJobs:
 		return pass{}, errOverloaded
-	case int64(g.tenants[p.tenant].bytes) < g.maxBytes/lightTenantDivisor && held <= g.maxBytes+g.maxBytes/overdraftDivisor:
-		// It is let in, on its overdraft if need be.
+	case held <= g.maxBytes+g.maxBytes/overdraftDivisor && g.mayOverdraw(p):
+		// It is let in, on the overdraft if need be.
 	case g.jobs > 0 && size > smallRequestBytes && held > g.maxBytes-g.maxBytes/smallRequestDivisor:
 		return pass{}, errNoRoom
 	case g.jobs > 0 && held > g.maxBytes:
@@ -102,6 +107,14 @@ func (g *gate) enter(key []byte, size int, now time.Duration) (pass, error) {
 	}
 	g.count(p, +1)
 	return p, nil
+}
+
+func (g *gate) mayOverdraw(p pass) bool {
+	light := int64(g.tenants[p.tenant].bytes) < g.maxBytes/lightTenantDivisor
+	if p.bytes > smallRequestBytes {
+		return light && g.bytes-g.smallBytes+int64(p.bytes) <= g.maxBytes
+	}
+	return light || g.smallBytes < g.maxBytes/smallReserveDivisor
 }
 
 func (g *gate) leave(p pass) {
@@ -116,6 +129,9 @@ func (g *gate) count(p pass, by int) {
 	g.tenants[p.tenant].jobs += by
 	g.tenants[p.tenant].bytes += by * p.bytes
 	g.bytes += int64(by * p.bytes)
+	if p.bytes <= smallRequestBytes {
+		g.smallBytes += int64(by * p.bytes)
+	}
 }
 
 // admits reports whether the key may have another job, and starts or prolongs its throttling.

@@ -46,6 +46,24 @@ func TestTheGateShedsOnlyTheHeaviest(t *testing.T) {
 	}
 }
 
+func TestUploadsOfManyTenantsLeaveRoomForSmallRequests(t *testing.T) {
+	const maxBytes, uploadBytes, smallBytes = 64 << 20, 4 << 20, 1 << 10
+	for name, sender := range map[string]func(int) string{"a neighbour": quietNeighbour, "the uploaders": manyTenants} {
+		g := gate{maxBytes: maxBytes}
+		for i := range tenantBuckets {
+			if _, err := g.enter([]byte(manyTenants(i)), uploadBytes, 0); err != nil && !errors.Is(err, errNoRoom) {
+				t.Errorf("an upload met with %v", err)
+			}
+		}
+		if passes, refusal := flood(&g, 1000, smallBytes, 0, sender); refusal != nil {
+			t.Errorf("%s: refused after %d: %v", name, len(passes), refusal)
+		}
+		if flood(&g, maxJobs, smallRequestBytes, 0, manyTenants); g.bytes > maxBytes+maxBytes/overdraftDivisor {
+			t.Errorf("%s: the gate holds %d bytes", name, g.bytes)
+		}
+	}
+}
+
 func TestOnlyALastingBacklogIsThrottled(t *testing.T) {
 	g := gate{maxBytes: 1 << 20}
 	for _, step := range []struct {
