@@ -247,5 +247,7 @@ though every acknowledged byte could still be read. `TestAForcedSealKeepsWhatIsG
 
 `strake chaos` (seed 90411) saw six messages return 0.51 s early. The leader's packets had been delayed by 600 ms for 14 s, so every vote on the time
 reached it that late, and the cluster's time sagged. Servers ignored it while their round trips were long. But the first quick heartbeats afterwards
-brought the sagging time, and clocks stepped back by 0.6 s and then forward again. A server now follows a fall of less than 3 s by only a millisecond
-for each heartbeat. `TestHowReadingsMoveTheClock` fails without that.
+brought the sagging time, and clocks stepped back by 0.6 s and then forward again. At first we had a server follow a fall of less than 3 s by only a millisecond
+for each heartbeat, but a real fall then took up to twelve minutes to follow. Now the sag is stopped where it starts: a server says how long its last heartbeat
+took, and a vote that was probably delayed cannot lower its earlier ones (`TestSlowHeartbeatsDoNotSetTheTimeBack`). A leader that is slow from its first moment still
+sags until quick votes come. So servers give way by 1 ms, then 2, then 3: 36 ms in the first two seconds, and 3 s in twenty (`TestHowReadingsMoveTheClock`).

@@ -17,9 +17,10 @@ const HeartbeatInterval = 250 * time.Millisecond
 // ServerReport is a server's heartbeat. It lists every range that it holds.
 type ServerReport struct {
 	Node      coordinator.Member
-	Boot      uint64  // Random, and new at each start.
-	WallClock int64   // Unix nanoseconds, uncorrected.
-	Busy      float64 // The share of its processors that the process is using.
+	Boot      uint64        // Random, and new at each start.
+	WallClock int64         // Unix nanoseconds, uncorrected.
+	RoundTrip time.Duration // Of the heartbeat before, which is how late this one may be.
+	Busy      float64       // The share of its processors that the process is using.
 	Ranges    []RangeReport
 }
 

@@ -12,6 +12,7 @@ const (
 	voteTimeout = 3 * time.Second
 
 	readingsPerVote = 8
+	promptRoundTrip = 100 * time.Millisecond
 )
 
 // clusterClock tells cluster time from the manager's monotonic clock. An offset
@@ -40,7 +41,11 @@ type clockVote struct {
 	count    int
 }
 
-func (v *clockVote) add(offset int64) {
+// add lets a reading that has probably been delayed raise the vote, but not lower it.
+func (v *clockVote) add(offset int64, roundTrip time.Duration) {
+	if roundTrip > promptRoundTrip && v.count > 0 {
+		offset = max(offset, v.offset())
+	}
 	v.readings[v.count%readingsPerVote] = offset
 	v.count++
 }

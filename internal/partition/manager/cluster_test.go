@@ -375,10 +375,14 @@ func (s *server) execute(call rpc.Call, body []byte) {
 
 func (s *server) sendHeartbeats(ctx context.Context, leader rpc.Caller) {
 	var orders partition.ServerOrders
+	var roundTrip time.Duration
 	for ctx.Err() == nil {
 		attempt, cancel := context.WithTimeout(ctx, time.Second)
-		orders, _ = partition.Heartbeat.Call(attempt, leader, s.report(orders.Sample))
+		report, askedAt := s.report(orders.Sample), time.Now()
+		report.RoundTrip = roundTrip
+		orders, _ = partition.Heartbeat.Call(attempt, leader, report)
 		cancel()
+		roundTrip = time.Since(askedAt)
 		s.with(func() {
 			for _, claim := range orders.Abandon {
 				delete(s.held, claim)

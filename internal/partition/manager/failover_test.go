@@ -293,6 +293,26 @@ func TestAWrongClockAtTheLeaderCannotTieTheVote(t *testing.T) {
 	}
 }
 
+func TestSlowHeartbeatsDoNotSetTheTimeBack(t *testing.T) {
+	simulate(t, 4, func(c *cluster) {
+		time.Sleep(5 * time.Second)
+		c.network.SetLatency(func(from, _ string) time.Duration {
+			if from == "s1" || from == "s2" || from == "s3" {
+				return 600 * time.Millisecond
+			}
+			return 0
+		})
+		for range 30 {
+			time.Sleep(time.Second)
+			c.with(func() {
+				if lag := time.Since(c.servers["s0"].clusterTime); lag < 0 || lag > partition.HeartbeatInterval {
+					c.t.Fatalf("cluster time lags by %v", lag)
+				}
+			})
+		}
+	})
+}
+
 // The manager cannot tell which of two boots is the later, except by which goes on.
 func TestALateHeartbeatFromADeadRunDoesNotBarTheLiveOne(t *testing.T) {
 	simulate(t, 3, func(c *cluster) {

@@ -140,7 +140,7 @@ func (m *Manager) hear(s *server, report partition.ServerReport, now time.Time) 
 	m.liveness.Beat(s.member.ID)
 	s.member, s.health, s.busy = report.Node, liveness.Up, report.Busy
 	s.beats++
-	s.clock.add(m.clock.offsetOf(report.WallClock, now))
+	s.clock.add(m.clock.offsetOf(report.WallClock, now), report.RoundTrip)
 }
 
 func (m *Manager) wantsSamples(r *entry, now time.Time) bool {

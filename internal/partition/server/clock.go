@@ -18,8 +18,9 @@ const (
 	// more than the reading may be.
 	clockTolerance = 10 * time.Millisecond
 
-	// Cluster time sags by as much as the votes on it are delayed, and later springs back.
-	// A clock that followed it would cut timeouts short, so it gives way only slowly.
+	// Cluster time sags for a moment when the votes on it are delayed, and then springs back.
+	// A clock that followed it would cut timeouts short, so it gives way slowly at first:
+	// each low reading in a row moves it by sagPerReading more than the last.
 	maxSag, sagPerReading = 3 * time.Second, time.Millisecond
 )
 
@@ -51,6 +52,8 @@ type clusterClock struct {
 	started time.Time
 	atStart atomic.Int64 // Cluster time at started, in Unix nanoseconds.
 
+	sag time.Duration // What the last reading took off. Only the heartbeats take readings.
+
 	// checked is closed at the first reading. Until then no range may open: its time
 	// never goes back, so one write by a wrong clock would spoil it for good.
 	checked chan struct{}
@@ -77,14 +80,17 @@ func (c *clusterClock) correct(unixNanos int64, askedAt time.Duration) {
 	}
 	roundTrip := c.uptime() - askedAt
 	atStart := unixNanos - int64(askedAt+roundTrip/2)
+	lastSag := c.sag
+	c.sag = 0
 	switch off := time.Duration(atStart - c.atStart.Load()); {
 	case off.Abs() <= clockTolerance+roundTrip:
 	case -maxSag < off && off < 0 && wait.Closed(c.checked):
-		c.atStart.Add(-int64(sagPerReading))
+		c.sag = min(lastSag+sagPerReading, -off)
+		c.atStart.Add(-int64(c.sag))
 	default:
 		c.atStart.Store(atStart)
 	}
 	if !wait.Closed(c.checked) {
-		close(c.checked) // Only the heartbeats take readings.
+		close(c.checked)
 	}
 }

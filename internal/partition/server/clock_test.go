@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +15,8 @@ func TestHowReadingsMoveTheClock(t *testing.T) {
 	}{
 		"the first is believed":           {[]time.Duration{-600 * ms}, -600 * ms, -600 * ms},
 		"votes that were delayed sag":     {[]time.Duration{0, -600 * ms, -600 * ms, -600 * ms}, -10 * ms, 0},
+		"each sag starts afresh":          {slices.Repeat([]time.Duration{0, -600 * ms}, 100), -20 * ms, 0},
+		"a fall that lasts is followed":   {append([]time.Duration{0}, slices.Repeat([]time.Duration{-2900 * ms}, 80)...), -2900 * ms, -2890 * ms},
 		"no delay makes a reading higher": {[]time.Duration{0, 600 * ms}, 600 * ms, 600 * ms},
 		"nor this much lower":             {[]time.Duration{0, -time.Minute}, -time.Minute, -time.Minute},
 	} {

@@ -14,11 +14,13 @@ const heartbeatTimeout = time.Second
 
 func (s *Server) runHeartbeats() {
 	var sample []partition.RangeID
+	var roundTrip time.Duration
 	for range wait.Beats(s.ctx, partition.HeartbeatInterval) {
 		askedAt := s.clock.uptime()
 		ctx, cancel := context.WithTimeout(s.ctx, heartbeatTimeout)
-		orders, err := partition.Heartbeat.Call(ctx, s.config.Leader, s.report(sample))
+		orders, err := partition.Heartbeat.Call(ctx, s.config.Leader, s.report(sample, roundTrip))
 		cancel()
+		roundTrip = s.clock.uptime() - askedAt
 		if err == nil && s.heed(orders.Manager) == nil {
 			s.clock.correct(orders.ClusterTime, askedAt)
 			s.abandon(orders.Abandon)
@@ -28,8 +30,8 @@ func (s *Server) runHeartbeats() {
 	}
 }
 
-func (s *Server) report(sample []partition.RangeID) partition.ServerReport {
-	report := partition.ServerReport{Node: s.config.Self, Boot: s.boot, WallClock: s.config.WallClock().UnixNano()}
+func (s *Server) report(sample []partition.RangeID, roundTrip time.Duration) partition.ServerReport {
+	report := partition.ServerReport{Node: s.config.Self, Boot: s.boot, WallClock: s.config.WallClock().UnixNano(), RoundTrip: roundTrip}
 	if s.config.Busy != nil {
 		report.Busy = s.config.Busy()
 	}
