@@ -95,7 +95,7 @@ func (l *listener) exchange(head, body []byte, response *response, now time.Time
 	if err == nil && len(body) == 0 {
 		_, err = conn.Write(head)
 	} else if err == nil {
-		err = socket.WriteAll(conn.Conn, net.Buffers{head, body})
+		_, err = socket.WriteAll(conn.Conn, net.Buffers{head, body})
 	}
 	if err == nil {
 		err = response.read(conn.reader)

@@ -23,7 +23,8 @@ We kept fasthttp at first. It has no HTTP/2.
 - Refusing a large upload early closed the connection with bytes unread, and clients saw a reset in place of the 413. We now
   read up to 32 MiB before answering, and beyond that half-close and listen for a few seconds.
 - Its timeouts cover a whole body, which cannot suit both 5 GiB and a client that trickles. A transfer now has 30 s of
-  patience, which it earns back at 4 KiB/s.
+  patience, which it earns back at 4 KiB/s. At first a download earned nothing until a whole MiB had gone, so one below 35 KiB/s was cut off.
+  A blocked write is now broken off every 5 s to count what has gone, beneath TLS, which would not survive that.
 
 ## And then our own
 

@@ -11,7 +11,10 @@ import (
 )
 
 const (
-	maxOutboxBytes = 64 << 20
+	// Beyond maxOutboxBytes a connection takes no more requests. Those that it has taken
+	// are still answered, and beyond maxBacklogBytes their large answers are dropped.
+	maxOutboxBytes  = 64 << 20
+	maxBacklogBytes = 2 * maxOutboxBytes
 
 	// Bodies of at least this size are sent from where they lie.
 	uncopiedBodyBytes = 8 << 10
@@ -49,13 +52,16 @@ func newOutbox() *outbox {
 
 // push queues a frame. With recycle, body goes to the buffer pool once it is sent.
 func (o *outbox) push(id uint64, tag uint16, head, body []byte, recycle bool) {
-	size := len(head) + len(body)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.closed {
 		return
 	}
 	q := &o.waiting
+	if q.size > maxBacklogBytes && len(body) >= uncopiedBodyBytes { // Requests never get this far.
+		tag, head, body, recycle = uint16(Unknown), []byte("the answer was dropped: the caller has not taken the earlier ones"), nil, false
+	}
+	size := len(head) + len(body)
 	q.copied = binary.LittleEndian.AppendUint32(q.copied, uint32(size))
 	q.copied = binary.LittleEndian.AppendUint64(q.copied, id)
 	q.copied = binary.LittleEndian.AppendUint16(q.copied, tag)
@@ -110,7 +116,7 @@ func (o *outbox) drainTo(conn net.Conn) {
 		o.mu.Unlock()
 
 		pieces = sending.appendPieces(pieces[:0])
-		if socket.WriteAll(conn, pieces) != nil {
+		if _, err := socket.WriteAll(conn, pieces); err != nil {
 			return
 		}
 		clear(pieces)

@@ -9,8 +9,11 @@ import (
 )
 
 const (
-	maxConcurrentCalls = 8192 // For each procedure.
-	maxProcedureTime   = 10 * time.Minute
+	// For each procedure.
+	maxConcurrentCalls = 8192
+	maxConcurrentBytes = 4 * MaxBodyBytes
+
+	maxProcedureTime = 10 * time.Minute
 )
 
 // Caller is somewhere to send a request: a Peer, or whoever leads at present.
@@ -37,16 +40,20 @@ func (p Procedure[Request, Response]) Call(ctx context.Context, callee Caller, r
 
 // Serve answers the procedure on e, each request in a goroutine of its own.
 func (p Procedure[Request, Response]) Serve(e *Endpoint, serve func(context.Context, Request) (Response, error)) {
-	var running atomic.Int64
+	var calls, bytes atomic.Int64
+	count := func(by int64, size int) (withinBounds bool) {
+		inHand, held := calls.Add(by), bytes.Add(by*int64(size))
+		return inHand <= maxConcurrentCalls && held <= maxConcurrentBytes
+	}
 	e.Handle(Method(p), func(call Call, body []byte) {
-		if running.Add(1) > maxConcurrentCalls {
-			running.Add(-1)
-			call.Fail(Errorf(Busy, "%s: too many calls at once", p.Name))
+		if !count(+1, len(body)) {
+			count(-1, len(body))
+			call.Fail(Errorf(Busy, "%s: too many calls, or too large ones, at once", p.Name))
 			return
 		}
 		body = call.Keep(body)
 		go func() {
-			defer running.Add(-1)
+			defer count(-1, len(body))
 			var request Request
 			if err := wire.Unmarshal(body, &request); err != nil {
 				call.Fail(Errorf(Invalid, "%s: %v", p.Name, err))

@@ -113,3 +113,34 @@ func TestControlCallsNeverWaitBehindData(t *testing.T) {
 		}
 	})
 }
+
+func TestRequestsDoNotPileUpInAProcedure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls, requestBytes, mostKept = 24, 8 << 20, 16
+		network := rpctest.NewNetwork()
+		server, client := network.Endpoint(t, "server"), network.Endpoint(t, "client")
+		slow := rpc.Procedure[[]byte, rpc.None]{ID: 0x7003, Name: "slow"}
+		resume, refusals := make(chan struct{}), make(chan error, calls)
+		slow.Serve(server, func(context.Context, []byte) (rpc.None, error) {
+			<-resume
+			return rpc.None{}, nil
+		})
+		request := make([]byte, requestBytes)
+		for range calls {
+			slow.Send(client.Peer("server"), request, func(err error) {
+				if rpc.CodeOf(err) == rpc.Busy {
+					refusals <- err
+				}
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		if kept := calls - len(refusals); kept == 0 || kept > mostKept {
+			t.Errorf("%d requests of %d bytes were kept", kept, requestBytes)
+		}
+		close(resume)
+		synctest.Wait()
+		if _, err := slow.Call(t.Context(), client.Peer("server"), request); err != nil {
+			t.Errorf("afterwards: %v", err)
+		}
+	})
+}

@@ -28,8 +28,11 @@ const (
 // Where it cannot, it returns the connection as it is.
 func Adopt(original net.Conn) net.Conn {
 	tcp, ok := original.(*net.TCPConn)
+	if !ok {
+		return original
+	}
 	p, err := shared()
-	if !ok || err != nil {
+	if err != nil {
 		return original
 	}
 	c := &conn{poller: p, local: tcp.LocalAddr(), remote: tcp.RemoteAddr()}

@@ -61,17 +61,17 @@ func (l listener) Accept() (net.Conn, error) {
 
 // WriteAll writes the buffers, in one system call if conn allows. It changes the
 // list, but not the bytes.
-func WriteAll(conn net.Conn, buffers net.Buffers) error {
+func WriteAll(conn net.Conn, buffers net.Buffers) (written int, err error) {
 	if gatherer, ok := conn.(interface {
 		writeAll(net.Buffers) (int, error)
 	}); ok {
-		_, err := gatherer.writeAll(buffers)
-		return err
+		return gatherer.writeAll(buffers)
 	}
 	for _, b := range buffers {
-		if _, err := conn.Write(b); err != nil {
-			return err
+		n, err := conn.Write(b)
+		if written += n; err != nil {
+			return written, err
 		}
 	}
-	return nil
+	return written, nil
 }

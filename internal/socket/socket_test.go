@@ -43,7 +43,7 @@ func TestWriteAllSendsEveryBufferInOrder(t *testing.T) {
 	}
 	want := bytes.Join(buffers, nil)
 	go func() {
-		if err := WriteAll(writer, buffers); err != nil {
+		if _, err := WriteAll(writer, buffers); err != nil {
 			t.Error(err)
 		}
 		writer.Close()

@@ -32,9 +32,9 @@ func (s *Server) accept(listener net.Listener) (*conn, error) {
 	}
 	peer, _ := netip.ParseAddrPort(inner.RemoteAddr().String()) // Without one, a peer is trusted with nothing.
 	inner = socket.Adopt(inner)
-	c := &conn{Conn: inner, beneath: inner, peer: peer.Addr().Unmap()}
+	c := &conn{Conn: inner, out: outlet{Conn: inner}, peer: peer.Addr().Unmap()}
 	if s.tls != nil {
-		c.Conn = tls.Server(inner, s.tls)
+		c.Conn = tls.Server(&c.out, s.tls)
 	}
 	c.in = bufio.NewReaderSize(c, smallBodyBytes)
 	s.crowd.admit(c)
@@ -44,7 +44,7 @@ func (s *Server) accept(listener net.Listener) (*conn, error) {
 // conn is a client's connection.
 type conn struct {
 	net.Conn
-	beneath    net.Conn // Without any TLS.
+	out        outlet // Without any TLS.
 	in         *bufio.Reader
 	peer       netip.Addr
 	standing   lobby.Place
@@ -77,7 +77,7 @@ func (c *conn) engage() bool {
 func (c *conn) dismiss() {
 	c.ending.Store(true)
 	if !c.activity.busy.Load() {
-		c.beneath.Close()
+		c.out.Close()
 	}
 }
 

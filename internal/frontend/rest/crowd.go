@@ -57,11 +57,11 @@ type activity struct {
 // admit returns once c is a member, and a stranger.
 func (cr *crowd) admit(c *conn) {
 	cr.strangers.MakeRoom()
-	defer cr.strangers.Enter(&c.standing, c.beneath)
+	defer cr.strangers.Enter(&c.standing, c.out.Conn)
 	for !cr.join(c) {
 		cr.waiting.Add(1)
 		for _, victim := range cr.sweep() {
-			victim.beneath.Close()
+			victim.out.Close()
 		}
 		if *cr.busiest.Load() == "" {
 			cr.strangers.Evict()

@@ -38,7 +38,7 @@ func TestEndlessTransfersCannotHoldEveryConnection(t *testing.T) {
 		for range crowd.limit {
 			ours, theirs := net.Pipe()
 			defer ours.Close()
-			c := &conn{beneath: ours}
+			c := &conn{out: outlet{Conn: ours}}
 			crowd.admit(c)
 			crowd.strangers.Leave(&c.standing)
 			c.signedFor("acct")

@@ -58,7 +58,7 @@ func (s *Server) exchange(service *Service, counters *counters, c *conn) (again 
 		c.signedFor(r.Account)
 	}
 	if c.owner() == "" {
-		s.crowd.strangers.Enter(&c.standing, c.beneath)
+		s.crowd.strangers.Enter(&c.standing, c.out.Conn)
 	}
 	if !r.turnedAway { // Waiting for its body would let it keep the connection.
 		x.upload.discardRest()
@@ -179,7 +179,7 @@ func (x *exchange) send(c *conn, now time.Time, then sequel) error {
 	x.head = append(b, "\r\n\r\n"...)
 
 	if length > maxJoinedBytes || length > 0 && w.download != nil {
-		x.download = download{conn: c.Conn, head: x.head, left: length}
+		x.download = download{conn: c, head: x.head, left: length}
 		return x.download.send(w)
 	}
 	x.head = append(x.head, w.content()[:length]...)

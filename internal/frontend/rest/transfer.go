@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -18,6 +19,9 @@ const (
 	// the rate of a second for each minBytesPerSecond that it moves.
 	maxStall          = 30 * time.Second
 	minBytesPerSecond = 4 << 10
+
+	// A write that is blocked is broken off this often, to count what has gone.
+	progressInterval = 5 * time.Second
 )
 
 // patience is how much longer a client may keep a transfer waiting. Time that
@@ -31,8 +35,12 @@ func (p *patience) transfer(setDeadline func(time.Time) error, move func([]byte)
 		return 0, err
 	}
 	n, err := move(b)
-	p.spent = max(0, p.spent+time.Since(start)-time.Duration(n)*time.Second/minBytesPerSecond)
+	p.account(time.Since(start), n)
 	return n, err
+}
+
+func (p *patience) account(waited time.Duration, moved int) {
+	p.spent = max(0, p.spent+waited-time.Duration(moved)*time.Second/minBytesPerSecond)
 }
 
 // upload is a request's body as it arrives.
@@ -98,15 +106,15 @@ var errWrongLength = errors.New("a download is not of the length that was promis
 
 // download sends a long response at the pace that a client is held to.
 type download struct {
-	conn     net.Conn
-	head     []byte // It goes with the start of the body.
-	left     int64
-	patience patience
-	pieces   [2][]byte
+	conn *conn
+	head []byte // It goes with the start of the body.
+	left int64
 }
 
 func (d *download) send(w *Response) (err error) {
 	defer containPanic(&err)
+	d.conn.out.patient, d.conn.out.patience = true, patience{}
+	defer func() { d.conn.out.patient = false }()
 	if w.download != nil {
 		_, err = w.download.WriteTo(d)
 	} else {
@@ -118,23 +126,53 @@ func (d *download) send(w *Response) (err error) {
 	return err
 }
 
-func (d *download) Write(b []byte) (written int, err error) {
-	const stepBytes = 1 << 20
+func (d *download) Write(b []byte) (n int, err error) {
 	if d.left -= int64(len(b)); d.left < 0 {
 		return 0, errWrongLength
 	}
-	for written < len(b) && err == nil {
-		var n int
-		n, err = d.patience.transfer(d.conn.SetWriteDeadline, d.step, b[written:min(len(b), written+stepBytes)])
-		written += n
+	head := d.head
+	d.head = nil
+	if secured, ok := d.conn.Conn.(*tls.Conn); ok {
+		_, err = socket.WriteAll(secured, net.Buffers{head, b})
+	} else {
+		_, err = d.conn.out.send(head, b)
 	}
-	return written, err
-}
-
-func (d *download) step(b []byte) (int, error) {
-	d.pieces, d.head = [2][]byte{d.head, b}, nil
-	if err := socket.WriteAll(d.conn, d.pieces[:]); err != nil {
+	if err != nil {
 		return 0, err
 	}
 	return len(b), nil
+}
+
+// outlet is a connection beneath any TLS, which would not survive the timeouts
+// by which a download's progress is watched.
+type outlet struct {
+	net.Conn
+	patient  bool // A download is under way, so patience takes the place of the write deadline.
+	patience patience
+	pieces   [2][]byte
+}
+
+func (o *outlet) Write(b []byte) (int, error) {
+	if o.patient {
+		return o.send(nil, b)
+	}
+	return o.Conn.Write(b)
+}
+
+// send writes head and then body, for as long as the client has patience left.
+func (o *outlet) send(head, body []byte) (written int, err error) {
+	defer clear(o.pieces[:])
+	for {
+		start := time.Now()
+		if err := o.SetWriteDeadline(start.Add(min(progressInterval, maxStall-o.patience.spent))); err != nil {
+			return written, err
+		}
+		o.pieces = [2][]byte{head[min(written, len(head)):], body[max(0, written-len(head)):]}
+		n, err := socket.WriteAll(o.Conn, o.pieces[:])
+		written += n
+		o.patience.account(time.Since(start), n)
+		if err == nil || !timedOut(err) || o.patience.spent >= maxStall {
+			return written, err
+		}
+	}
 }
