@@ -3,6 +3,7 @@ package host
 import (
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -20,6 +21,8 @@ const (
 	growthInterval = 100 * time.Millisecond
 	lookAhead      = time.Second
 	maxAheadBytes  = 128 << 20
+
+	minPageBytes = 4 << 10
 )
 
 // PrepareHeap asks for huge pages behind the first heapBytes of Go's heap,
@@ -51,12 +54,27 @@ func touchAhead(pieces []uintptr) {
 		now := max(before, heapInUse())
 		ahead := min((now-before)*int64(lookAhead/growthInterval), maxAheadBytes)
 		for before = now; touched < len(pieces) && int64(touched+1)*reservationBytes <= now-start+ahead; touched++ {
-			page := pieces[touched] &^ uintptr(unix.Getpagesize()-1)
-			if _, err := Block(unix.SYS_MADVISE, page, reservationBytes, unix.MADV_POPULATE_WRITE, 0); err != nil {
-				return // Linux knows this from version 5.14.
-			}
+			touch(pieces[touched], reservationBytes)
 		}
 	}
+}
+
+// touch writes to each page from start on, without changing it and without a Go
+// processor. MADV_POPULATE_WRITE would do the same, but holds the lock on the whole
+// address space meanwhile, which Go's allocator needs now and then while holding its own.
+//
+// The memory may be free, so the collector must never see a pointer to it. It
+// does not look at what a goroutine does within a system call.
+//
+//go:nosplit
+//go:norace
+//go:nocheckptr
+func touch(start, bytes uintptr) {
+	entersyscallblock()
+	for at := start; at < start+bytes; at += minPageBytes {
+		atomic.AddUint32((*uint32)(unsafe.Add(nil, at)), 0)
+	}
+	exitsyscall()
 }
 
 // heapInUse is the part of the heap that has memory behind it, as far as Go knows.
