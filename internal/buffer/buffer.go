@@ -13,10 +13,10 @@ import (
 
 // Capacities rise from minBytes to maxBytes in equal steps within each doubling.
 const (
-	minBytes = 1 << minShift // Below this, Go's allocator does as well.
+	minBytes = 1 << minShift // Below this, there is too little garbage to matter.
 	maxBytes = 1 << maxShift
 
-	minShift, maxShift = 8, 23
+	minShift, maxShift = 6, 23
 	stepBits           = 2
 	stepsPerDoubling   = 1 << stepBits
 )

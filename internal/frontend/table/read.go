@@ -28,10 +28,10 @@ func (c *call) getEntity(resource odata.Resource) error {
 	if err != nil {
 		return invalid(err)
 	}
-	var e entity.Entity
+	var e table.Found
 	err = c.withTable(name, func(t table.Table) (err error) {
 		if c.r.Query("$filter") != "" {
-			e, err = c.getIfMatching(t, resource)
+			e.Entity, err = c.getIfMatching(t, resource)
 		} else {
 			e, err = t.Get(c.r.Context(), resource.PartitionKey, resource.RowKey, selection)
 		}
@@ -40,10 +40,11 @@ func (c *call) getEntity(resource odata.Resource) error {
 	if err != nil {
 		return err
 	}
+	defer e.Recycle()
 	c.scratch = odata.AppendETag(c.scratch[:0], e.Timestamp)
 	c.w.SetBytes("ETag", c.scratch)
 	c.encoder.Table, c.encoder.Selection = resource.Table, selection
-	c.sendJSON(c.encoder.AppendEntity(c.w.Body, &e))
+	c.sendJSON(c.encoder.AppendEntity(c.w.Body, &e.Entity))
 	return nil
 }
 

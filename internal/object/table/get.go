@@ -11,14 +11,27 @@ import (
 
 var errNotFound = &partition.Refusal{Code: NotFound}
 
+// Found is an entity, and the memory that its properties lie in.
+type Found struct {
+	entity.Entity
+	reply []byte
+}
+
+// Recycle gives up that memory, after which the entity may not be used.
+func (f *Found) Recycle() {
+	buffer.Put(f.reply)
+	*f = Found{}
+}
+
 // Get returns one entity, with the selected properties, or refuses with NotFound.
-func (t Table) Get(ctx context.Context, partitionKey, rowKey []byte, selection entity.Selection) (entity.Entity, error) {
+func (t Table) Get(ctx context.Context, partitionKey, rowKey []byte, selection entity.Selection) (Found, error) {
 	key := t.appendKey(make([]byte, 0, len(t.Prefix)+len(partitionKey)+1+len(rowKey)), partitionKey, rowKey)
 	value, err := t.Executor.Execute(ctx, getCommand, partition.Request{Key: key, Args: appendSelection(nil, selection)})
 	if err != nil {
-		return entity.Entity{}, err
+		return Found{}, err
 	}
-	return entity.Decode(partitionKey, rowKey, value)
+	e, err := entity.Decode(partitionKey, rowKey, value)
+	return Found{e, value}, err
 }
 
 func runGet(tx partition.Tx, request partition.Request) ([]byte, error) {

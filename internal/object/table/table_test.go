@@ -138,7 +138,7 @@ func TestSelectionHappensAtTheOwner(t *testing.T) {
 	if err != nil || getErr != nil {
 		t.Fatal(err, getErr)
 	}
-	for _, e := range []entity.Entity{page.Entities[0], one} {
+	for _, e := range []entity.Entity{page.Entities[0], one.Entity} {
 		if got := names(e.Properties); !slices.Equal(got, []string{"n"}) {
 			t.Errorf("got %q", got)
 		}

@@ -48,7 +48,9 @@ func (s *Server) admit(call rpc.Call, body []byte) (*job, error) {
 	}
 	s.counters.commands.Add(1)
 	pass.inRange = uint8(r.claim.Range)
-	return &job{r: r, command: command, request: request, arrived: now, call: call, envelope: body, pass: pass}, nil
+	j := spareJobs.Get().(*job)
+	*j = job{r: r, command: command, request: request, arrived: now, call: call, envelope: body, pass: pass}
+	return j, nil
 }
 
 // run takes a job as far as it can go without waiting for the log.

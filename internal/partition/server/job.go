@@ -1,6 +1,7 @@
 package server
 
 import (
+	"sync"
 	"time"
 
 	"strake/internal/buffer"
@@ -28,6 +29,8 @@ type job struct {
 	refusal *partition.Refusal
 }
 
+var spareJobs = sync.Pool{New: func() any { return new(job) }}
+
 // isOwn reports whether the range set itself the job, as its collector does.
 func (j *job) isOwn() bool { return j.finished != nil }
 
@@ -47,7 +50,8 @@ func (j *job) answerIfOwner() {
 	})
 }
 
-// succeed gives the reply or the refusal. Every job ends with one call to it or to fail.
+// succeed gives the reply or the refusal. Every job ends with one call to it or to
+// fail, after which nobody may look at it.
 func (j *job) succeed() {
 	if j.isOwn() {
 		j.finished(nil)
@@ -63,6 +67,8 @@ func (j *job) succeed() {
 		j.call.Reply(j.reply)
 	}
 	buffer.Put(j.envelope)
+	*j = job{}
+	spareJobs.Put(j)
 }
 
 func (j *job) fail(err error) {
