@@ -19,6 +19,14 @@ var (
 	ExecuteBulk = rpc.Method{ID: 0x0402, Name: "range.execute-bulk", Lane: rpc.Bulk}
 )
 
+// Offer asks whether a request would be taken now, without sending its body. It
+// carries that body's length and then the Envelope's head, and fails as Execute would.
+// An owner that agrees counts on the request, and agrees to no more than it has room for.
+var Offer = rpc.Method{ID: 0x0403, Name: "range.offer", Lane: rpc.Data}
+
+// SmallRequestBytes is the most that a request may have, and not count as large.
+const SmallRequestBytes = 64 << 10
+
 // Envelope is a request on its way to an owner.
 type Envelope struct {
 	Claim   Claim

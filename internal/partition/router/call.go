@@ -64,6 +64,15 @@ func (r *Router) attempt(
 	if route.peer == nil {
 		return nil, errNoOwner
 	}
+	if len(request.Body) > partition.SmallRequestBytes {
+		return r.attemptLarge(ctx, expired, route, command, request)
+	}
+	return r.send(ctx, expired, route, command, request)
+}
+
+func (r *Router) send(
+	ctx context.Context, expired <-chan struct{}, route *route, command *partition.Command, request partition.Request,
+) ([]byte, error) {
 	method := partition.Execute
 	if command.Bulk {
 		method = partition.ExecuteBulk

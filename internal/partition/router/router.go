@@ -8,6 +8,7 @@
 //  3. Execute returns within requestTimeout, whatever has stalled.
 //  4. A stale map costs time, never a wrong answer: owners check each claim.
 //  5. When processors are short, the backlog waits here and not inside the cluster.
+//  6. A large body that found no room is not sent again until its owner agrees to it.
 package router
 
 import (
@@ -57,6 +58,7 @@ type Router struct {
 	table    atomic.Pointer[table]
 	deadline sharedDeadline
 	door     door
+	crowding crowding
 	calls    sync.Pool // Of *call.
 
 	held   atomic.Int64

@@ -7,6 +7,7 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/wire"
 )
 
 // receive is where a request enters the server.
@@ -24,8 +25,8 @@ func (s *Server) receive(call rpc.Call, body []byte) {
 	}
 }
 
-// admit makes a job of a request, if this server holds its range and the gate has room.
-func (s *Server) admit(call rpc.Call, body []byte) (*job, error) {
+// newJob makes a job of a request, if this server holds its range.
+func (s *Server) newJob(call rpc.Call, body []byte) (*job, error) {
 	envelope, err := partition.ParseEnvelope(body)
 	command := s.commands[envelope.Op]
 	if err != nil || command == nil {
@@ -39,18 +40,47 @@ func (s *Server) admit(call rpc.Call, body []byte) (*job, error) {
 	if !r.bounds.Contains(request.Key) {
 		return nil, rpc.Errorf(rpc.NotOwner, "the key is outside range %d", r.claim.Range)
 	}
-	now := s.clock.uptime()
-	pass, err := s.gate.enter(request.Key, len(body), now)
+	j := spareJobs.Get().(*job)
+	*j = job{r: r, command: command, request: request, arrived: s.clock.uptime(), call: call, envelope: body}
+	return j, nil
+}
+
+// admit is newJob, if the gate has room too.
+func (s *Server) admit(call rpc.Call, body []byte) (*job, error) {
+	j, err := s.newJob(call, body)
 	if err != nil {
+		return nil, err
+	}
+	if j.pass, err = s.gate.enter(j.request.Key, len(body), j.arrived); err != nil {
 		s.counters.shed.Add(1)
-		r.load.charge(request.Key, usage{bytes: len(body)}, now)
+		j.r.load.charge(j.request.Key, usage{bytes: len(body)}, j.arrived)
 		return nil, err
 	}
 	s.counters.commands.Add(1)
-	pass.inRange = uint8(r.claim.Range)
-	j := spareJobs.Get().(*job)
-	*j = job{r: r, command: command, request: request, arrived: now, call: call, envelope: body, pass: pass}
+	j.pass.inRange = uint8(j.r.claim.Range)
 	return j, nil
+}
+
+// receiveOffer tells a router whether a large request is worth sending.
+func (s *Server) receiveOffer(call rpc.Call, body []byte) {
+	if err := s.considerOffer(call, body); err != nil {
+		call.Fail(err)
+	} else {
+		call.Reply(nil)
+	}
+}
+
+func (s *Server) considerOffer(call rpc.Call, body []byte) error {
+	offer := wire.NewReader(body)
+	size := min(offer.Uint(), rpc.MaxBodyBytes)
+	j, err := s.newJob(call, offer.Rest())
+	if err != nil {
+		return err
+	}
+	if err := j.r.checkReady(j); err != nil {
+		return err
+	}
+	return s.gate.promise(j.request.Key, int(size), j.arrived)
 }
 
 // run takes a job as far as it can go without waiting for the log.

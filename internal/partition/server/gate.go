@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
 )
@@ -24,8 +25,11 @@ const (
 	throttleFor      = 2 * time.Second // Since it was last refused.
 
 	// Requests beyond smallRequestBytes leave a part of the memory to the others.
-	smallRequestBytes   = 64 << 10
+	smallRequestBytes   = partition.SmallRequestBytes
 	smallRequestDivisor = 4
+
+	// Promises are forgotten this often, since some of their requests never come.
+	promiseLife = 4 * time.Second
 
 	// A light tenant, one that holds a small part of the memory, may overdraw it, so
 	// that one who has taken it all keeps out nobody else.
@@ -73,6 +77,9 @@ type gate struct {
 	smallBytes int64 // Those of small requests.
 	keys       [keyBuckets]keyBacklog
 	tenants    [tenantBuckets]struct{ jobs, bytes int }
+
+	promised       int64 // Bytes of large requests that are thought to be on their way.
+	promisesExpire time.Duration
 }
 
 // keyBacklog is the jobs of one bucket of keys.
@@ -92,27 +99,54 @@ func (g *gate) enter(key []byte, size int, now time.Duration) (pass, error) {
 	p := pass{flowOf(key), size}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	// A lone request is let in whatever its size, or it never could be.
-	switch held := g.bytes + int64(size); {
-	case !g.keys[p.key].admits(now) || g.tenants[p.tenant].jobs >= maxTenantJobs:
-		return pass{}, errThrottled
-	case g.jobs >= maxJobs:
-		return pass{}, errOverloaded
-	case held <= g.maxBytes+g.maxBytes/overdraftDivisor && g.mayOverdraw(p):
-		// It is let in, on the overdraft if need be.
-	case g.jobs > 0 && size > smallRequestBytes && held > g.maxBytes-g.maxBytes/smallRequestDivisor:
-		return pass{}, errNoRoom
-	case g.jobs > 0 && held > g.maxBytes:
-		return pass{}, errOverloaded
+	if size > smallRequestBytes {
+		g.promised = max(0, g.promised-int64(size))
+	}
+	if err := g.objection(p, g.bytes, now); err != nil {
+		return pass{}, err
 	}
 	g.count(p, +1)
 	return p, nil
 }
 
-func (g *gate) mayOverdraw(p pass) bool {
+// promise says whether a large request will find room, after those that were promised
+// it before. That room is not kept from requests that come unannounced.
+func (g *gate) promise(key []byte, size int, now time.Duration) error {
+	p := pass{flowOf(key), size}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if now >= g.promisesExpire {
+		g.promised, g.promisesExpire = 0, now+promiseLife
+	}
+	if err := g.objection(p, g.bytes+g.promised, now); err != nil {
+		return err
+	}
+	g.promised += int64(size)
+	return nil
+}
+
+// objection is why a request may not come in while so many bytes are taken, or nil.
+func (g *gate) objection(p pass, taken int64, now time.Duration) error {
+	// A lone request is let in whatever its size, or it never could be.
+	switch held := taken + int64(p.bytes); {
+	case !g.keys[p.key].admits(now) || g.tenants[p.tenant].jobs >= maxTenantJobs:
+		return errThrottled
+	case g.jobs >= maxJobs:
+		return errOverloaded
+	case held <= g.maxBytes+g.maxBytes/overdraftDivisor && g.mayOverdraw(p, held):
+		// It is let in, on the overdraft if need be.
+	case taken > 0 && p.bytes > smallRequestBytes && held > g.maxBytes-g.maxBytes/smallRequestDivisor:
+		return errNoRoom
+	case taken > 0 && held > g.maxBytes:
+		return errOverloaded
+	}
+	return nil
+}
+
+func (g *gate) mayOverdraw(p pass, held int64) bool {
 	light := int64(g.tenants[p.tenant].bytes) < g.maxBytes/lightTenantDivisor
 	if p.bytes > smallRequestBytes {
-		return light && g.bytes-g.smallBytes+int64(p.bytes) <= g.maxBytes
+		return light && held-g.smallBytes <= g.maxBytes
 	}
 	return light || g.smallBytes < g.maxBytes/smallReserveDivisor
 }

@@ -117,3 +117,33 @@ func TestNeighboursOvertakeABacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestTheGatePromisesNoMoreThanItHasRoomFor(t *testing.T) {
+	const uploadBytes, room = 1 << 20, 32
+	g, key := &gate{maxBytes: room * uploadBytes}, []byte("k")
+	promises := func(now time.Duration) (n int) {
+		for n < 10*room && g.promise(key, uploadBytes, now) == nil {
+			n++
+		}
+		return n
+	}
+	if n := promises(0); n < room/2 || n > room+room/overdraftDivisor {
+		t.Fatalf("it promised room to %d uploads, and has it for %d", n, room)
+	}
+	small, err := g.enter(key, 100, 0)
+	if err != nil {
+		t.Fatalf("promises kept out a small request: %v", err)
+	}
+	g.leave(small)
+	upload, err := g.enter(key, uploadBytes, 0)
+	if n := promises(0); err != nil || n != 0 {
+		t.Fatalf("a promised upload got %v, and its arrival led to %d more promises", err, n)
+	}
+	g.leave(upload)
+	if n := promises(0); n != 1 {
+		t.Errorf("one upload left, and %d were promised its room", n)
+	}
+	if n := promises(promiseLife); n < room/2 {
+		t.Errorf("uploads that never came left room for only %d", n)
+	}
+}

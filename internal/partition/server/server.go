@@ -103,6 +103,7 @@ func New(config Config) *Server {
 	endpoint := config.Endpoint
 	endpoint.Handle(partition.Execute, s.receive)
 	endpoint.Handle(partition.ExecuteBulk, s.receive)
+	endpoint.Handle(partition.Offer, s.receiveOffer)
 	s.serveOrders(endpoint)
 	return s
 }

@@ -1,0 +1,66 @@
+package router
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/wire"
+)
+
+// offersLastFor is how long large requests are offered first, once one has been turned away.
+// It outlasts the request, so that the client's next try is offered too.
+const offersLastFor = requestTimeout + 3*time.Second
+
+// crowding remembers that an owner has turned a large request away. Hundreds of
+// routers that kept sending it such bodies would fill its link, the appends that
+// were to make room would wait behind them, and it would never recover.
+type crowding struct{ lastSeen atomic.Pointer[time.Time] }
+
+func (c *crowding) note() {
+	now := time.Now()
+	c.lastSeen.Store(&now)
+}
+
+func (c *crowding) isRecent() bool {
+	seen := c.lastSeen.Load()
+	return seen != nil && time.Since(*seen) < offersLastFor
+}
+
+// attemptLarge spends a round trip on an offer only where there has been crowding.
+func (r *Router) attemptLarge(
+	ctx context.Context, expired <-chan struct{}, route *route, command *partition.Command, request partition.Request,
+) (answer []byte, err error) {
+	if r.crowding.isRecent() {
+		err = offer(ctx, expired, route, command, request)
+	}
+	if err == nil {
+		answer, err = r.send(ctx, expired, route, command, request)
+	}
+	if code := rpc.CodeOf(err); code == rpc.Unavailable || code == rpc.Busy {
+		r.crowding.note()
+	}
+	return answer, err
+}
+
+// offer applies nothing, so it never fails with rpc.Unknown.
+func offer(ctx context.Context, expired <-chan struct{}, route *route, command *partition.Command, request partition.Request) error {
+	envelope := partition.Envelope{Claim: route.Claim, Op: command.Op, Request: request}
+	head := envelope.AppendHead(wire.AppendUint(nil, uint64(len(request.Body))))
+	answered := make(chan error, 1)
+	route.peer.Send(partition.Offer, head, nil, func(_ rpc.Reply, err error) { answered <- err })
+	err := errTimedOut
+	select {
+	case err = <-answered:
+	case <-route.superseded:
+		err = errSuperseded
+	case <-expired:
+	case <-ctx.Done():
+	}
+	if rpc.CodeOf(err) == rpc.Unknown {
+		return rpc.Errorf(rpc.Unavailable, "%v", err)
+	}
+	return err
+}
