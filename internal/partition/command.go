@@ -43,9 +43,10 @@ type Request struct {
 	Body  []byte // Like Args, but never copied on its way out. It must not change afterwards, unless the request succeeds.
 }
 
-// Guard makes a request depend on something that its sender looked up and may
-// have cached. A range keeps a floor for each scope, which splits and merges
-// inherit, and fails with rpc.Stale any request whose version is below it.
+// Guard makes a request depend on something that its sender looked up and may have cached, such as
+// that a table exists. The request names the version at which it was looked up. For each scope a
+// range keeps a floor, the least version that it accepts, and fails any request below that with
+// rpc.Stale. Splits and merges inherit floors.
 type Guard struct {
 	Scope   string // Empty for no guard.
 	Version uint64

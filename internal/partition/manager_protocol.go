@@ -20,7 +20,6 @@ type ServerReport struct {
 	Boot      uint64        // Random, and new at each start.
 	WallClock int64         // Unix nanoseconds, uncorrected.
 	RoundTrip time.Duration // Of the heartbeat before, which is how late this one may be.
-	Busy      float64       // The share of its processors that the process is using.
 	Ranges    []RangeReport
 }
 

@@ -83,7 +83,6 @@ type ServerStatus struct {
 	Ranges            int
 	RequestsPerSecond float64
 	Load              float64
-	Busy              float64
 	ClockOffset       time.Duration // Its wall clock less cluster time.
 }
 

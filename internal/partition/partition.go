@@ -29,7 +29,7 @@ type Range struct {
 	Epoch  stream.Epoch       // Rises with each assignment.
 }
 
-// Claim is a range at one epoch.
+// Claim names one ownership of a range: each new owner gets a higher epoch.
 type Claim struct {
 	Range RangeID
 	Epoch stream.Epoch

@@ -57,8 +57,8 @@ type Tx interface {
 	// Locate says where spans lie, for a caller that will read them itself.
 	Locate(spans []stream.Span) []stream.Extent
 
-	// Adopt lets this range's rows refer to spans from another range, which the
-	// caller is holding. Call it before Lock.
+	// Adopt lets this range's rows refer to spans from another range, which the caller is keeping
+	// from deletion with stream.Hold. Call it before Lock.
 	Adopt(spans []stream.Span) error
 }
 

@@ -1,15 +1,18 @@
-// Package stream defines the stream layer: append-only extents, each on three
-// nodes in three racks. It holds the vocabulary and the protocols; extent is the
-// node that stores replicas, manager decides where they go, and client writes
-// and reads them. Nothing here knows about keys.
+// Package stream defines the stream layer: append-only extents, each on three nodes in three racks.
+// It holds the vocabulary and the protocols; extent is the node that stores replicas, manager
+// decides where they go, and client writes and reads them. Nothing here knows about keys.
+//
+// An extent is open until its length is fixed, which is called sealing it. Its writer normally does
+// that. If the writer is gone, the manager first fences the replicas, so that they take no more
+// appends, and then chooses a length from theirs.
 //
 // Invariants:
 //  1. An append is acknowledged only once all three replicas have synced it.
-//  2. An extent has one writer for life, so its replicas are prefixes of one
-//     another. A replica that was fenced or has restarted takes no more appends.
-//  3. A sealed length is chosen once, and covers every acknowledged append. It
-//     never grows, and shrinks only if a Doubtful tail has no copy within reach.
-//  4. An extent is deleted only when no set lists it and no reader holds it.
+//  2. An extent has one writer for life, so its replicas are prefixes of one another. A replica
+//     that was fenced or has restarted takes no more appends.
+//  3. A sealed length is chosen once, and covers every acknowledged append. It never grows, and
+//     shrinks only if a Doubtful tail has no copy within reach.
+//  4. An extent is deleted only when no set lists it and no reader has a Hold on it.
 package stream
 
 import (
@@ -22,15 +25,15 @@ import (
 // Replicas is the number of copies of an extent, each in a rack of its own.
 const Replicas = 3
 
-// LeaseDuration is how long a replica's word that it has not been fenced stays
-// good. A seal waits that out, measured on monotonic clocks.
+// LeaseDuration is how long a writer may rely on a replica's word that it has not been fenced. A
+// seal by the manager waits that out, measured on monotonic clocks.
 const LeaseDuration = 600 * time.Millisecond
 
 // ExtentID names an extent. IDs start at 1 and are never reused.
 type ExtentID uint64
 
-// SetID names a set: the streams of one owner, which change together, and a
-// small opaque root that says what is in them.
+// SetID names a set: the extents of one owner, which change together, and a small opaque root that
+// says what is in them. Each range of the layer above has one set.
 type SetID uint64
 
 // Epoch numbers the owners of a set. Only the highest may change it.

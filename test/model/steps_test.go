@@ -223,7 +223,7 @@ func (s *state) acknowledge(log records) violation {
 	return ""
 }
 
-// keepLog is Log.acknowledge, Log.restock and Log.switchTo.
+// keepLog is Log.acknowledgeLocked, Log.allocateAhead and Log.switchToLocked.
 func (t turn) keepLog(o int8) {
 	me := t.from.owners[o]
 	needed := stream.Replicas
@@ -263,7 +263,7 @@ func (t turn) keepLog(o int8) {
 	}
 }
 
-// replicate is Node.append, Node.fence and a node's restart. An append may
+// replicate is Node.receiveAppend, Node.fence and a node's restart. An append may
 // arrive at any time, even after its writer has moved on.
 func (t turn) replicate(x int8) {
 	e := t.from.extents[x]

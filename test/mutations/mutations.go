@@ -113,7 +113,7 @@ var mutations = []mutation{
 	{13, "a server takes any number of requests",
 		one("partition/server/gate.go", "case g.jobs >= maxJobs:", "case false:")},
 	{13, "a log that is refused takes new extents without a pause",
-		one("stream/client/log_switch.go", "l.barren++", "")},
+		one("stream/client/log_switch.go", "l.failedExtents++", "")},
 	{13, "a request may be held past the promised time",
 		one("partition/router/router.go", "requestTimeout = 7 * time.Second", "requestTimeout = 30 * time.Second")},
 }

@@ -1,6 +1,6 @@
 package lsm
 
-// Mode says how much a compaction should be willing to do.
+// Mode says which compactions are worth doing.
 type Mode int
 
 // Modes.
@@ -27,8 +27,9 @@ type plan struct {
 	urgency    float64
 }
 
-// policy chooses compactions. It is tiered, so that growing data is rewritten
-// seldom, and it bounds space separately, by the estimates of garbage.
+// policy chooses compactions, by two rules. Tiering merges the newest runs only once that makes a
+// much larger one, so that growing data is rewritten seldom. Cleaning bounds space, by the
+// estimates of garbage.
 type policy struct {
 	growth            float64 // Runs are merged once that yields this many times the largest.
 	youngGrowth       float64 // In place of growth, while the largest has no more than youngRunBytes.

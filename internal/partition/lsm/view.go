@@ -54,10 +54,10 @@ func (l *layout) appendTables(ids []TableID) []TableID {
 	return ids
 }
 
-// pin returns the current view, and the value of seq at a moment when it was
-// current. Checking again after counting the reader closes two races: a Checkpoint
-// that saw no readers may have let the tables go, and a batch up to seq may have
-// gone to a memtable that the view lacks.
+// pin returns the current view, and the value of seq at a moment when it was current. It checks the
+// view again after counting itself as a reader, which closes two races: a Checkpoint that saw no
+// readers may have let the tables go, and a batch up to seq may have gone to a memtable that the
+// view lacks.
 func (t *Tree) pin(seq *atomic.Uint64) (*view, uint64) {
 	for {
 		v := t.view.Load()

@@ -54,7 +54,6 @@ type server struct {
 	failures       int
 	probationUntil time.Time
 
-	busy  float64
 	clock clockVote
 }
 
@@ -138,7 +137,7 @@ func (m *Manager) hear(s *server, report partition.ServerReport, now time.Time) 
 		m.term.Submit(m.settings.put())
 	}
 	m.liveness.Beat(s.member.ID)
-	s.member, s.health, s.busy = report.Node, liveness.Up, report.Busy
+	s.member, s.health = report.Node, liveness.Up
 	s.beats++
 	s.clock.add(m.clock.offsetOf(report.WallClock, now), report.RoundTrip)
 }

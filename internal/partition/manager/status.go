@@ -71,7 +71,7 @@ func (m *Manager) describeServers() []partition.ServerStatus {
 	servers := make([]partition.ServerStatus, len(m.roster))
 	described := make(map[*server]*partition.ServerStatus, len(m.roster))
 	for i, s := range m.roster {
-		servers[i] = partition.ServerStatus{Node: s.member, Up: s.beats > 0 && !s.isDown(), Drained: m.isDrained(s), Busy: s.busy}
+		servers[i] = partition.ServerStatus{Node: s.member, Up: s.beats > 0 && !s.isDown(), Drained: m.isDrained(s)}
 		if s.beats > 0 && m.clock.isSet {
 			servers[i].ClockOffset = time.Duration(s.clock.offset() - m.clock.offset)
 		}

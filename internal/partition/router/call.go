@@ -13,7 +13,8 @@ const (
 	// supersededGrace is how long a write waits for an owner that has been replaced.
 	supersededGrace = 250 * time.Millisecond
 
-	// quickAnswer is how long an attempt waits for its answer and for nothing else.
+	// For the first quickAnswer, an attempt waits only for its answer. After that it also watches
+	// for a change of owner and for its deadline.
 	quickAnswer = 50 * time.Millisecond
 
 	// deadlineGrain is the span of arrivals that share one timer.

@@ -28,13 +28,14 @@ const (
 
 var errCongested = rpc.Errorf(rpc.Busy, "the front-end has more requests than it has processors for")
 
-// door keeps a backlog out of the cluster. Requests that are let in share the
-// processors with heartbeats, appends and handovers, and enough of them make those so
-// late that sound nodes seem to have failed, which costs more work still. So while
-// this process is congested the door lets fewer in. The rest wait outside, at no cost.
+// door limits how many requests this process has in the cluster at once, to keep a backlog out of
+// it. Requests that are let in share the processors with heartbeats, appends and handovers. Enough
+// of them make those so late that sound nodes seem to have failed, which costs more work still. So
+// while this process is congested the door lets fewer in, and the rest wait outside at no cost. At
+// other times it has no limit.
 //
-// It goes by the processors and not by how long answers take, which one stalled
-// range would lengthen. Otherwise it has no limit.
+// It goes by the wait for processors, and not by how long answers take, which one stalled range
+// would lengthen.
 type door struct {
 	delay func() time.Duration // See Config.SchedulingDelay.
 

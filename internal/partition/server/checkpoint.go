@@ -11,7 +11,7 @@ import (
 	"strake/internal/wire"
 )
 
-// swampedWait is how long jobs wait for a processor on a server that is swamped.
+// A server is swamped when its jobs wait this long for a processor.
 const swampedWait = 100 * time.Millisecond
 
 // runCheckpoints returns when the range has ended.
@@ -21,14 +21,15 @@ func (r *Range) runCheckpoints() {
 		r.upkeep.checkpointWanted.Notify()
 	}
 	for wait.For(r.ctx, r.upkeep.checkpointWanted) {
-		_ = r.persevere(r.upkeep.ctx, "writing a checkpoint", func() error { // It fails only as the range closes.
-			return inTurn(r.upkeep.ctx, r.server.flushing, r.rollAndCheckpoint)
+		_ = r.retry(r.upkeep.ctx, "writing a checkpoint", func() error { // It fails only as the range closes.
+			return withSlot(r.upkeep.ctx, r.server.flushing, r.rollAndCheckpoint)
 		})
 	}
 }
 
-// checkpointNow prepares a release. A swamped server leaves the work to that: its
-// clients wait anyway, and it flushes far sooner once it has stopped serving them.
+// checkpointNow flushes ahead of a release, so that the release has little left to do. A swamped
+// server skips it: its clients are waiting anyway, and the flush goes far faster once the range has
+// stopped serving them.
 func (r *Range) checkpointNow(context.Context) (rpc.None, error) {
 	if r.server.workers.queueing(r.server.clock.uptime()) > swampedWait {
 		return rpc.None{}, nil
@@ -42,9 +43,10 @@ func (r *Range) checkpointNow(context.Context) (rpc.None, error) {
 	return rpc.None{}, err
 }
 
-// rollAndCheckpoint first moves the log to a new extent, so that all the old ones can go.
+// rollAndCheckpoint first moves the log to a new extent, so that the checkpoint can drop all the
+// old ones.
 func (r *Range) rollAndCheckpoint() error {
-	return inTurn(r.upkeep.ctx, r.upkeep.flushTurn, func() error {
+	return withSlot(r.upkeep.ctx, r.upkeep.flushTurn, func() error {
 		r.mu.Lock()
 		logged := r.unflushed.bytes > 0
 		r.mu.Unlock()
@@ -57,7 +59,7 @@ func (r *Range) rollAndCheckpoint() error {
 	})
 }
 
-// checkpoint flushes, and commits a root that lets the flushed part of the log go.
+// checkpoint flushes, and commits a root that no longer needs the flushed part of the log.
 func (r *Range) checkpoint(ctx context.Context) error {
 	if err := r.flush(ctx); err != nil {
 		return err
@@ -87,8 +89,8 @@ func (r *Range) flush(ctx context.Context) error {
 	return nil
 }
 
-// freeze ends the active memtable, and returns its last record. Reads see all that
-// is in tables, so it may be flushed only once durable has given nil.
+// freeze sets the active memtable aside, and returns the number of its last record. Whatever is in
+// a table is visible to reads, so the caller must not flush it until durable has given nil.
 func (r *Range) freeze() (through uint64, durable <-chan error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -110,7 +112,7 @@ func (r *Range) freeze() (through uint64, durable <-chan error) {
 // extents that this leaves unneeded. The tables may be ahead of the log position
 // that goes with them, which is harmless: replaying a record twice changes nothing.
 func (r *Range) commitRoot(ctx context.Context, commit func(root []byte, drop []stream.ExtentID) error) error {
-	return inTurn(ctx, r.upkeep.rootTurn, func() error {
+	return withSlot(ctx, r.upkeep.rootTurn, func() error {
 		r.mu.Lock()
 		next := root{
 			Format: format, Logged: r.upkeep.flushed, Clock: ticks(r.clock.Load()),

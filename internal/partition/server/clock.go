@@ -14,13 +14,14 @@ const (
 	tick           = 100 * time.Nanosecond
 	ticksPerSecond = ticks(time.Second / tick)
 
-	// A reading of cluster time corrects the clock only if that is off by this much
-	// more than the reading may be.
+	// A reading of cluster time corrects the clock only if the two differ by more than
+	// clockTolerance plus the reading's round trip.
 	clockTolerance = 10 * time.Millisecond
 
-	// Cluster time sags for a moment when the votes on it are delayed, and then springs back.
-	// A clock that followed it would cut timeouts short, so it gives way slowly at first:
-	// each low reading in a row moves it by sagPerReading more than the last.
+	// Cluster time is the median of clocks that heartbeats report. When heartbeats are delayed it
+	// sags for a moment, and then springs back. A clock that followed it down and up would cut
+	// timeouts short. So a fall of less than maxSag is followed slowly at first: each low reading
+	// in a row moves the clock by sagPerReading more than the last.
 	maxSag, sagPerReading = 3 * time.Second, time.Millisecond
 )
 

@@ -27,7 +27,7 @@ func (r *Range) release(context.Context) (rpc.None, error) {
 	defer r.end(rpc.Errorf(rpc.NotOwner, "it was released"))
 
 	r.upkeep.stop()
-	err := inTurn(r.ctx, r.upkeep.flushTurn, func() error {
+	err := withSlot(r.ctx, r.upkeep.flushTurn, func() error {
 		if err := r.flush(r.ctx); err != nil {
 			return err
 		}

@@ -19,7 +19,7 @@ func (r *Range) runCollections() {
 	ctx := r.upkeep.ctx
 	_ = wait.Sleep(ctx, settleAfterOpen)
 	for wait.For(ctx, r.upkeep.collectionWanted) {
-		err := inTurn(ctx, r.server.collecting, func() error { return r.collect(ctx) })
+		err := withSlot(ctx, r.server.collecting, func() error { return r.collect(ctx) })
 		if err != nil && ctx.Err() == nil {
 			r.logger.Warn("could not collect garbage", "error", err)
 		}
@@ -47,7 +47,7 @@ func (r *Range) collectNow(context.Context) (rpc.None, error) {
 // collect deletes expired rows, drops the blob extents that no row needs, and
 // moves the rows' data out of those that are mostly garbage.
 func (r *Range) collect(ctx context.Context) error {
-	return inTurn(ctx, r.upkeep.collectTurn, func() error {
+	return withSlot(ctx, r.upkeep.collectTurn, func() error {
 		r.server.counters.collections.Add(1)
 		hurryAt := r.blobs.Written()
 		scanned, emptied, err := r.findAndReclaim(ctx)
@@ -131,8 +131,8 @@ func (r *Range) reclaim(ctx context.Context, extents []stream.Extent, liveBytes 
 	return false, nil
 }
 
-// poolUse adds what other ranges need of the same extents. Without that, each
-// child of a split would see its inheritance as half garbage, and copy it all.
+// poolUse adds what other ranges need of the same extents. Without that, each child of a split
+// would see the extents that it shares as half garbage, and copy them all.
 func (r *Range) poolUse(used []extentUse) ([]extentUse, error) {
 	var ours []stream.Usage
 	for _, use := range used {

@@ -11,12 +11,13 @@ import (
 )
 
 const (
-	// A range rests between collections for restFactor times the cost of its scan,
-	// which is not timed, since that would count any stall. It rests for at least
-	// minRest, unless it has emptied extents that can now be dropped, or has since
-	// written minChurnBytes of blobs and 1/churnDivisor of what it holds. So the
-	// garbage that waits for a collection does not grow with the rate of writes.
-	restFactor    = 50
+	// A range rests between collections for restFactor times the cost of its scan. The cost is
+	// estimated, since timing the scan would count any stall.
+	restFactor = 50
+
+	// It also rests for at least minRest, with two exceptions: it has emptied extents that can now
+	// be dropped, or it has since written minChurnBytes of blobs and 1/churnDivisor of what it
+	// holds. The second keeps uncollected garbage from growing with the rate of writes.
 	minRest       = 10 * time.Second
 	minChurnBytes = 8 << 20
 	churnDivisor  = 16
@@ -39,10 +40,10 @@ type garbageWatch struct {
 	newExpiry  ticks
 }
 
-// admit is where writes and the collector meet. A command may hold a span that
-// no row refers to, because it has just written it or the row has just gone. If
-// the command commits first, the collector learns of it here and keeps the
-// extent. If the collector drops the extent first, the command fails here.
+// admit settles the race between a write and the collector. A command may hold a span that no row
+// refers to, because it has just written the bytes or the row has just gone. If the command commits
+// first, the collector learns of it here and keeps the extent. If the collector drops the extent
+// first, the command fails here.
 func (g *garbageWatch) admit(tx *tx, set *client.Set) error {
 	for _, id := range tx.extents {
 		if !set.Lists(id) {

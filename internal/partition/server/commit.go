@@ -7,15 +7,17 @@ import (
 	"strake/internal/partition"
 )
 
-// answer is a job whose result may be given once a record is durable.
+// answer is a job that has run, and may be answered once the record with this sequence number is
+// durable.
 type answer struct {
 	job      *job
 	sequence uint64
 	wrote    bool // The record is its own, so the append has proved who owns the range.
 }
 
-// conclude logs what a job wrote, and reports whether its answer now waits for
-// the log. If so, the job belongs to the log and must not be touched.
+// conclude follows a job's command. It logs what the job wrote, and reports whether the answer must
+// wait for the log. If so, madeDurable will give it, perhaps at once on another goroutine, and the
+// caller must not touch the job again.
 func (r *Range) conclude(j *job, tx *tx) (waiting bool, err error) {
 	// The floor is checked again because rows may be discarded as soon as it rises.
 	if j.command.Effect == partition.Reads {

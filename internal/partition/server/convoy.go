@@ -8,14 +8,15 @@ import (
 )
 
 const (
-	// A job that has spent longWait in line loses little by waiting for company.
+	// A job that has already spent longWait in line joins a convoy, since a little more delay
+	// hardly matters to it. A convoy is sent every convoyInterval.
 	longWait       = 4 * time.Millisecond
 	convoyInterval = 4 * time.Millisecond
 )
 
-// convoy is what jobs from a backlog have left to be sent: answers, and records in
-// logs. The line lets only a few jobs run at a time, and sending for each few would
-// cost more in system calls and syncs than the jobs themselves do.
+// convoy batches the output of an overloaded server: the answers and log records of jobs that
+// waited long in line. The line lets only a few jobs run at a time, and sending for each few would
+// cost more in system calls and syncs than the jobs do.
 type convoy struct {
 	answers []*job
 	logs    []*client.Log

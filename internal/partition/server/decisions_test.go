@@ -61,7 +61,7 @@ func TestAHotRangeRelaysItsAllowanceAndNoMore(t *testing.T) {
 	}
 }
 
-func TestWhenABacklogIsStale(t *testing.T) {
+func TestWhenAFlushIsDue(t *testing.T) {
 	const kib, mib = 1 << 10, 1 << 20
 	for name, tc := range map[string]struct {
 		bytes, serverLogged int64
@@ -74,9 +74,9 @@ func TestWhenABacklogIsStale(t *testing.T) {
 		"small enough to copy aside":     {kib, 100 * mib, flushPeriod, false},
 		"idle":                           {kib, kib, idleAfter, true},
 	} {
-		var b backlog
+		var b unflushedWrites
 		b.add(tc.bytes, 0, 0, maxReplayBytes)
-		if got := b.stale(tc.after, logTotals{20, tc.serverLogged}, 0); got != tc.want {
+		if got := b.due(tc.after, logTotals{20, tc.serverLogged}, 0); got != tc.want {
 			t.Errorf("%s: got %t", name, got)
 		}
 	}

@@ -7,7 +7,9 @@ import (
 
 var errBelowFloor = rpc.Errorf(rpc.Stale, "the request's guard is below the range's floor")
 
-// floors holds the least version that a range accepts in each scope. It is never changed.
+// floors holds, for each scope, the least partition.Guard version that a range accepts. Deleting a
+// table or a container raises one, which turns away front-ends that still have the name cached. A
+// floors is replaced, never changed.
 type floors map[string]uint64
 
 func (f floors) admits(guard partition.Guard) bool {

@@ -12,32 +12,35 @@ import (
 )
 
 const (
-	// No one key or tenant may take the room that the others need, even for a moment.
+	// These bound the jobs that have been admitted and not yet answered: in all, of one tenant, and
+	// of one partition key. So no key or tenant can take the room that the others need, even for a
+	// moment.
 	maxJobs       = 10_240
 	maxTenantJobs = 8192
 	maxKeyJobs    = 4096
 
-	// A key that keeps more than sustainedKeyJobs in hand for throttleAfter is sending
-	// more than the server can carry. Fewer are clients that wait their turn, and a
-	// shorter backlog is a handover or a log that is changing extents.
+	// A key that has had more than sustainedKeyJobs for throttleAfter is sending more than the
+	// server can carry, and is held to that number. Fewer jobs may be just many clients with one
+	// request each, and a briefer backlog may be just a handover or a log that is changing extents.
 	sustainedKeyJobs = 1280
 	throttleAfter    = 500 * time.Millisecond
 	throttleFor      = 2 * time.Second // Since it was last refused.
 
-	// Requests beyond smallRequestBytes leave a part of the memory to the others.
+	// Requests larger than smallRequestBytes must leave 1/smallRequestDivisor of the memory free.
 	smallRequestBytes   = partition.SmallRequestBytes
 	smallRequestDivisor = 4
 
 	// Promises are forgotten this often, since some of their requests never come.
 	promiseLife = 4 * time.Second
 
-	// A light tenant, one that holds a small part of the memory, may overdraw it, so
-	// that one who has taken it all keeps out nobody else.
+	// A tenant is light if it holds less than 1/lightTenantDivisor of the memory. Its requests may
+	// go over the limit by 1/overdraftDivisor, so that a tenant who has taken all the memory keeps
+	// out nobody else.
 	lightTenantDivisor = 16
 	overdraftDivisor   = 4
 
-	// Large requests, however many tenants send them, leave the overdraft to small
-	// ones, and anyone's small ones may have this part of it.
+	// The overdraft is for small requests only. Even a heavy tenant's may use it, while small
+	// requests together hold less than 1/smallReserveDivisor of the memory.
 	smallReserveDivisor = 2 * overdraftDivisor
 
 	keyBuckets, tenantBuckets = 1024, 64
@@ -51,8 +54,8 @@ var (
 	errNoRoom = rpc.Errorf(rpc.Unavailable, "the server has too many large requests in hand")
 )
 
-// flow is who a request is from: a bucket of partition keys, one of tenants, and one
-// of ranges.
+// flow says who a request is from. Its fields are hashes, so that the gate and the line can count
+// in arrays of a fixed size.
 type flow struct {
 	key, tenant uint16
 	inRange     uint8
@@ -65,9 +68,9 @@ func flowOf(key []byte) flow {
 	}
 }
 
-// gate bounds the work that a server has in hand, and sheds the heaviest key or
-// tenant first. It judges by backlogs, whatever their cause, and never by rates:
-// so what it refuses could only have waited, and the server is never left idle.
+// gate is admission control. It bounds the jobs that a server has admitted and the memory of their
+// requests, and refuses the heaviest key or tenant first. It goes by how many jobs are outstanding,
+// never by rates, so it refuses only what would have had to wait, and never leaves the server idle.
 type gate struct {
 	maxBytes int64
 
@@ -85,11 +88,11 @@ type gate struct {
 // keyBacklog is the jobs of one bucket of keys.
 type keyBacklog struct {
 	jobs           int
-	shortAt        time.Duration // When a job last found it short.
+	shortAt        time.Duration // When a job last found fewer than sustainedKeyJobs here.
 	throttledUntil time.Duration
 }
 
-// pass is what a job hands back when it leaves.
+// pass records what a job has taken from the gate, which it gives back when it is answered.
 type pass struct {
 	flow
 	bytes int

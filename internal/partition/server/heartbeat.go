@@ -21,7 +21,7 @@ func (s *Server) runHeartbeats() {
 		orders, err := partition.Heartbeat.Call(ctx, s.config.Leader, s.report(sample, roundTrip))
 		cancel()
 		roundTrip = s.clock.uptime() - askedAt
-		if err == nil && s.heed(orders.Manager) == nil {
+		if err == nil && s.checkManager(orders.Manager) == nil {
 			s.clock.correct(orders.ClusterTime, askedAt)
 			s.abandon(orders.Abandon)
 			s.joined.Store(true)
@@ -32,9 +32,6 @@ func (s *Server) runHeartbeats() {
 
 func (s *Server) report(sample []partition.RangeID, roundTrip time.Duration) partition.ServerReport {
 	report := partition.ServerReport{Node: s.config.Self, Boot: s.boot, WallClock: s.config.WallClock().UnixNano(), RoundTrip: roundTrip}
-	if s.config.Busy != nil {
-		report.Busy = s.config.Busy()
-	}
 	for id, r := range s.allRanges() {
 		report.Ranges = append(report.Ranges, r.report(slices.Contains(sample, id)))
 	}

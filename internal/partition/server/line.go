@@ -5,10 +5,10 @@ import (
 	"math"
 )
 
-// line is the jobs that wait for a processor. A job's turn comes after as many
-// others as its tenant, its range and its key already have waiting. So an even load is
-// served about in order of arrival, but a job overtakes the backlog of another tenant,
-// a hot range or a hot key; and since turns only come nearer, none starves.
+// line is a fair queue of the jobs that wait for a processor. A new job is placed behind as many
+// jobs as its tenant, its range and its key already have waiting. So an even load is served about
+// in order of arrival, but a job overtakes the backlog of another tenant, a hot range or a hot key.
+// A job's place never moves back, so none starves.
 type line struct {
 	waiting byTurn
 	served  uint64

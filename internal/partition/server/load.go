@@ -74,14 +74,14 @@ type loadMeter struct {
 	totals  loadTotals
 	history []loadTotals // Oldest first, reaching back about loadWindow.
 
-	samplePitch time.Duration // A key is sampled each time this much cost has built up.
-	unsampled   time.Duration
-	samples     []loadSample // A ring once it is full, with the first at oldest.
-	oldest      int
+	costPerSample time.Duration // A key is sampled each time this much cost has built up.
+	unsampled     time.Duration
+	samples       []loadSample // A ring once it is full, with the first at oldest.
+	oldest        int
 }
 
 func (m *loadMeter) start(now time.Duration) {
-	m.history, m.samplePitch = []loadTotals{{at: now}}, requestCost
+	m.history, m.costPerSample = []loadTotals{{at: now}}, requestCost
 }
 
 func (m *loadMeter) charge(key []byte, u usage, now time.Duration) {
@@ -91,8 +91,8 @@ func (m *loadMeter) charge(key []byte, u usage, now time.Duration) {
 	m.totals.requests++
 	m.totals.bytes += int64(u.bytes)
 	m.totals.cost += cost
-	m.unsampled = min(m.unsampled+cost, m.samplePitch*maxSamplesPerRequest)
-	for ; m.unsampled >= m.samplePitch; m.unsampled -= m.samplePitch {
+	m.unsampled = min(m.unsampled+cost, m.costPerSample*maxSamplesPerRequest)
+	for ; m.unsampled >= m.costPerSample; m.unsampled -= m.costPerSample {
 		m.sample(keys.Boundary(key), u, now)
 	}
 }
@@ -122,7 +122,7 @@ func (m *loadMeter) fill(report *partition.RangeReport, now time.Duration, withS
 	report.RequestsPerSecond = float64(m.totals.requests-then.requests) / seconds
 	report.BytesPerSecond = float64(m.totals.bytes-then.bytes) / seconds
 	report.Load = (m.totals.cost - then.cost).Seconds() / seconds
-	m.samplePitch = max(requestCost, time.Duration(report.Load*float64(time.Second))/samplesPerSecond)
+	m.costPerSample = max(requestCost, time.Duration(report.Load*float64(time.Second))/samplesPerSecond)
 
 	if !withSamples {
 		return

@@ -38,7 +38,7 @@ func (r *Range) open() error {
 	if replay.Doubtful && len(replay.Records) > 0 {
 		// A record that was never acknowledged may have one copy, and is about to
 		// become visible. A checkpoint puts it on three racks first.
-		err = r.persevere(r.ctx, "securing the log's tail", func() error { return r.checkpoint(r.ctx) })
+		err = r.retry(r.ctx, "securing the log's tail", func() error { return r.checkpoint(r.ctx) })
 	}
 	if err == nil {
 		r.logger.Info("serving a range", "bounds", r.bounds, "log_bytes", replayedBytes,
@@ -55,7 +55,7 @@ func (r *Range) restore(roots [][]byte) error {
 	}
 	config := lsm.Config{
 		Store: r.tables, Cache: r.server.cache, Bounds: r.bounds, TableBytes: r.server.budget.tableBytes,
-		FlushPace: r.pace, CompactionPace: r.compactionPace,
+		FlushPace: r.flushPace, CompactionPace: r.compactionPace,
 	}
 	if r.tree, err = lsm.Open(config, manifests...); err != nil {
 		return err
@@ -69,7 +69,7 @@ func (r *Range) restore(roots [][]byte) error {
 
 // replayLog applies the records that the checkpoint does not cover.
 func (r *Range) replayLog() (replay client.Replay, err error) {
-	err = r.persevere(r.ctx, "reading the log", func() (err error) {
+	err = r.retry(r.ctx, "reading the log", func() (err error) {
 		replay, err = r.set.ReadLog(r.applied)
 		return err
 	})

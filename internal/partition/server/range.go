@@ -18,8 +18,8 @@ import (
 // retryPause separates the attempts at anything that must be tried until it works.
 const retryPause = 200 * time.Millisecond
 
-// Range is one claim to a range. It opens (open.go), serves, and closes (close.go),
-// in that order and once.
+// Range is this server's ownership of one range at one epoch. It opens (open.go), serves, and
+// closes (close.go), in that order and once.
 type Range struct {
 	server *Server
 	claim  partition.Claim
@@ -53,7 +53,7 @@ type Range struct {
 	applied   uint64   // The last record in the memtable, which writes see.
 	durable   uint64   // The last that is on three replicas, which reads see.
 	answers   []answer // Waiting for records to become durable, in their order.
-	unflushed backlog
+	unflushed unflushedWrites
 	garbage   garbageWatch
 }
 
@@ -93,11 +93,11 @@ func (r *Range) notOwner() error {
 	return rpc.Errorf(rpc.NotOwner, "range %d is being handed over", r.claim.Range)
 }
 
-// live is the range's whole life on this server.
-func (r *Range) live() {
-	impatience := time.AfterFunc(holdWhileOpening, r.stopHolding)
+// run is the range's whole life on this server.
+func (r *Range) run() {
+	holdTimer := time.AfterFunc(holdWhileOpening, r.stopHolding)
 	err := r.open()
-	impatience.Stop()
+	holdTimer.Stop()
 	if err != nil {
 		r.end(err)
 	} else {
@@ -109,9 +109,9 @@ func (r *Range) live() {
 	r.close()
 }
 
-// persevere repeats step until it succeeds or ctx ends.
-func (r *Range) persevere(ctx context.Context, what string, step func() error) error {
-	const complainEvery = 50
+// retry repeats step until it succeeds or ctx ends.
+func (r *Range) retry(ctx context.Context, what string, step func() error) error {
+	const failuresPerWarning = 50
 	for failures := 0; ; failures++ {
 		err := step()
 		if err == nil {
@@ -120,7 +120,7 @@ func (r *Range) persevere(ctx context.Context, what string, step func() error) e
 		if wait.Sleep(ctx, retryPause) != nil {
 			return rpc.Errorf(rpc.Unavailable, "%s: %v", what, err)
 		}
-		if failures%complainEvery == 0 {
+		if failures%failuresPerWarning == 0 {
 			r.logger.Warn("still "+what, "error", err)
 		}
 	}

@@ -12,9 +12,9 @@ const (
 	cutOffAfter        = 1500 * time.Millisecond
 )
 
-// runReachChecks finds out if this server is cut off from the other storage nodes,
-// though not from the managers. Its logs would not show that: no front-end can
-// reach it, so nothing is written. One log stands for all.
+// runReachChecks finds out whether this server is cut off from the other storage nodes while it can
+// still reach the managers. No failed write would show that, since no front-end could reach it
+// either. So it regularly tries the replicas of one of its logs.
 func (s *Server) runReachChecks() {
 	var witness *Range
 	var failingSince time.Time

@@ -6,8 +6,10 @@ import (
 )
 
 const (
-	// A range reads this much blob data for its callers, for each of its server's
-	// processors. Beyond that it is hot, and the copying is better spread over the front-ends.
+	// An owner may read a blob's bytes and return them with its reply, or may only say where they
+	// lie, for the front-end to read. The first saves a round trip, and a range does it up to this
+	// rate for each of its server's processors. Beyond that the range is hot, and the copying is
+	// better spread over the front-ends.
 	relayBytesPerSecond = 24 << 20
 	relayBurst          = 100 * time.Millisecond
 )

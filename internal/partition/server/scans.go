@@ -47,9 +47,9 @@ func (c *cursor) reached() []byte {
 func (c *cursor) Row() partition.Row { return c.row }
 func (c *cursor) Err() error         { return c.tx.failure }
 
-// scanSlots bound the long scans that each tenant has running. The line orders jobs
-// only until they start; hundreds of long ones would then share the processors with
-// every step of everybody else's requests.
+// scanSlots bound the long scans that each tenant has running. The line is fair only until a job
+// starts; after that, hundreds of long scans would compete for the processors with every step of
+// everybody else's requests.
 type scanSlots [tenantBuckets]wait.Slots
 
 func newScanSlots() (slots scanSlots) {
@@ -61,7 +61,8 @@ func newScanSlots() (slots scanSlots) {
 	return slots
 }
 
-// awaitScanSlot spares a command that may write, since others may be waiting for its locks.
+// awaitScanSlot lets a command that may write go on without one, since others may be waiting for
+// its locks.
 func (t *tx) awaitScanSlot() error {
 	if t.job.command.Effect != partition.Reads || t.scanSlot != nil {
 		return nil

@@ -1,18 +1,23 @@
-// Package server owns ranges: it runs commands on them, logs their writes, and
-// keeps their tables in order. It stores nothing on its own node.
+// Package server owns ranges: it runs commands on them, logs their writes, and keeps their tables
+// in order. It stores nothing on its own node.
 //
-// A request enters at Server.receive (execute.go), runs its command in a tx, and
-// is logged by Range.conclude (commit.go) if it wrote. In the background each range
-// checkpoints, compacts and collects garbage, as the server's surveys prompt it to.
+// A request enters at Server.receive (execute.go) and becomes a job. It must pass the gate, which
+// refuses overload (gate.go), and may wait for a processor (workers.go, line.go). Its command then
+// runs in a tx (tx.go), and Range.conclude logs what it wrote (commit.go).
+//
+// Each range also flushes (checkpoint.go), compacts (compact.go) and collects garbage (collect.go)
+// in the background. The server's regular survey of its ranges starts that work (survey.go), and
+// chooseRestraint says how hard it may press (restraint.go).
 //
 // Invariants:
-//  1. A range is served only after its stream set has been acquired and its log
-//     replayed, with any doubtful tail stored again on three racks.
+//  1. A range is served only after its stream set has been acquired and its log replayed. If the
+//     log's last records may have fewer than three copies, they are first stored again on three
+//     racks.
 //  2. A write is visible to reads, and answered, only once its record is durable.
-//  3. Every other answer waits until what it saw is durable, and then for proof
-//     that this server still owns the range.
-//  4. A range that has closed answers nothing more, and its claim is never opened
-//     again: nothing queued under one epoch runs under another.
+//  3. Every other answer waits until what it saw is durable, and then for proof that this server
+//     still owns the range.
+//  4. A range that has closed answers nothing more, and its claim is never opened again: nothing
+//     queued under one epoch runs under another.
 package server
 
 import (
@@ -45,9 +50,6 @@ type Config struct {
 	MemoryBytes int64 // For all its ranges together.
 	WallClock   func() time.Time
 	Log         *slog.Logger
-
-	// Busy, if set, gives the share of its processors that the process has lately used.
-	Busy func() float64
 }
 
 // Server is a partition server.
@@ -70,8 +72,7 @@ type Server struct {
 
 	flushing, compacting, collecting wait.Slots
 	memtableBytes                    atomic.Int64 // Of all ranges; exact at each survey, and an estimate between.
-	atLeisure                        atomic.Bool  // See compactionPace.
-	surveyedBytes                    int64        // What had been logged at the last survey. It is the survey's own.
+	lastSurvey                       atomic.Pointer[findings]
 	surveyNow                        wait.Signal
 
 	ranges atomic.Pointer[map[partition.RangeID]*Range] // Replaced under mu, never changed.
@@ -94,6 +95,7 @@ func New(config Config) *Server {
 	s.workers.maxFromLine = min(lineJobsPerProcessor*s.processors, maxStarting)
 	s.gate.maxBytes = s.budget.requestBytes
 	s.ranges.Store(&map[partition.RangeID]*Range{})
+	s.lastSurvey.Store(&findings{})
 	for _, command := range config.Application.Commands {
 		if s.commands[command.Op] != nil {
 			panic("server: commands " + command.Name + " and " + s.commands[command.Op].Name + " have the same Op")
@@ -147,7 +149,7 @@ func (s *Server) adopt(assigned partition.Range) {
 	r := newRange(s, assigned)
 	ranges[assigned.ID] = r
 	s.ranges.Store(&ranges)
-	go r.live()
+	go r.run()
 }
 
 func (s *Server) forget(r *Range) {

@@ -6,14 +6,14 @@ import (
 	"time"
 )
 
-const (
-	surveyInterval = 500 * time.Millisecond
+const surveyInterval = 500 * time.Millisecond
 
-	// A server compacts at leisure if it has logged busyLoggedBytes since the last survey,
-	// and no range's compaction is more urgent than maxLeisurelyUrgency.
-	busyLoggedBytes     = 256 << 10
-	maxLeisurelyUrgency = 0.6
-)
+// findings are what a survey leaves for chooseRestraint.
+type findings struct {
+	totalLoggedBytes int64
+	loggedBytes      int64   // Since the survey before.
+	urgency          float64 // Of the range that most needs compacting.
+}
 
 // runSurveys looks over all ranges, to share out memory and start their upkeep.
 func (s *Server) runSurveys() {
@@ -30,7 +30,8 @@ func (s *Server) runSurveys() {
 	}
 }
 
-// survey prompts each range, and has the largest flush until the memtables take half their budget.
+// survey starts whatever background work each range is due. It also has the ranges with the largest
+// memtables flush, until the rest take half of the budget.
 func (s *Server) survey() {
 	type holding struct {
 		r     *Range
@@ -52,8 +53,7 @@ func (s *Server) survey() {
 		}
 	}
 	s.memtableBytes.Store(active + frozen)
-	s.atLeisure.Store(logs.loggedBytes-s.surveyedBytes >= busyLoggedBytes && urgency <= maxLeisurelyUrgency)
-	s.surveyedBytes = logs.loggedBytes
+	s.lastSurvey.Store(&findings{logs.loggedBytes, logs.loggedBytes - s.lastSurvey.Load().totalLoggedBytes, urgency})
 
 	slices.SortFunc(holdings, func(a, b holding) int { return cmp.Compare(b.bytes, a.bytes) })
 	for _, largest := range holdings {

@@ -20,11 +20,11 @@ type tableStore struct {
 	hurried func() bool
 
 	mu sync.Mutex
-	// settled has the listed tables, less any whose writer is still at work and so
-	// may not yet have told the tree about them.
+	// settled has the set's tables, except those of a flush or a compaction that is still running,
+	// and so may not yet have told the tree about them.
 	settled map[lsm.TableID]bool
-	// lingering means that some tables may be listed only because reads were using
-	// them, or because an earlier owner left them.
+	// lingering means that the set may list tables that are no longer needed: reads were still
+	// using them at the last commit, or an earlier owner left them.
 	lingering bool
 }
 

@@ -5,14 +5,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"strake/internal/partition"
-	"strake/internal/partition/lsm"
 	"strake/internal/rpc"
 	"strake/internal/wait"
 )
 
 const (
-	// With this many runs, writes wait for compaction rather than slow reads further.
+	// With this many sorted runs in its tree, a range's writes wait for compaction rather than slow
+	// reads further.
 	maxRuns = 40
 	// maxRetiredLogExtents bounds the extents that failures may leave in a log.
 	maxRetiredLogExtents = 8
@@ -35,7 +34,7 @@ type upkeep struct {
 	flushTurn, compactTurn, collectTurn, rootTurn wait.Slots
 
 	flushed   uint64       // The tables cover the log up to here. Guarded by Range.mu.
-	overgrown atomic.Bool  // It has maxRuns.
+	overgrown atomic.Bool  // The tree has maxRuns.
 	awaited   atomic.Int32 // Checkpoints that the manager is waiting for.
 }
 
@@ -53,7 +52,7 @@ func (r *Range) promptUpkeep(now time.Duration, logs logTotals) (urgency float64
 	collectionDue := r.garbage.due(r.server.clock.at(now), now, r.blobs.Written())
 	r.mu.Unlock()
 
-	if unflushed.stale(now, logs, r.claim.Range) || r.log.Retired() >= maxRetiredLogExtents {
+	if unflushed.due(now, logs, r.claim.Range) || r.log.Retired() >= maxRetiredLogExtents {
 		r.upkeep.checkpointWanted.Notify()
 	}
 	r.upkeep.overgrown.Store(r.tree.Stats().Runs >= maxRuns)
@@ -66,21 +65,6 @@ func (r *Range) promptUpkeep(now time.Duration, logs logTotals) (urgency float64
 	return urgency
 }
 
-// pace says who, if anybody, would be kept waiting if tables were written gently.
-func (r *Range) pace() lsm.Pace {
-	switch s, stats := r.server, r.tree.Stats(); {
-	case r.state() != partition.Serving:
-		return lsm.Urgent
-	case r.upkeep.awaited.Load() > 0:
-		return lsm.Hasty
-	case stats.Runs >= maxRuns/2 || stats.ActiveBytes >= s.budget.flushBytes || s.memtableBytes.Load() > s.budget.memtableBytes*3/4:
-		return lsm.Brisk
-	}
-	return lsm.Gentle
-}
-
-func (r *Range) hurried() bool { return r.pace() != lsm.Gentle }
-
 // warm loads the tables' filters while the log is replayed. The flush that follows
 // a failover consults them, and would otherwise read each piece in turn.
 func (r *Range) warm() {
@@ -90,8 +74,8 @@ func (r *Range) warm() {
 	}
 }
 
-// inTurn calls work while holding one of the slots.
-func inTurn(ctx context.Context, slots wait.Slots, work func() error) error {
+// withSlot calls work while holding one of the slots.
+func withSlot(ctx context.Context, slots wait.Slots, work func() error) error {
 	if err := slots.Acquire(ctx); err != nil {
 		return rpc.Errorf(rpc.Unavailable, "%v", err)
 	}

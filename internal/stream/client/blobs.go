@@ -46,7 +46,7 @@ type blobExtent struct {
 func (s *Set) OpenBlobs() *BlobWriter {
 	w := &BlobWriter{set: s, allocating: wait.NewSlots(1), unsealed: map[*blobExtent]bool{}}
 	if len(s.Extents(stream.Blobs)) > 0 {
-		go w.restock()
+		go w.allocateAhead()
 	}
 	return w
 }
@@ -66,7 +66,6 @@ func (w *BlobWriter) Write(ctx context.Context, payload []byte) (span stream.Spa
 		w.settle(extent, offset+int64(len(blocks)), err)
 		if err == nil {
 			w.written.Add(int64(len(payload)))
-			w.set.client.counters.blobBytes.Add(int64(len(payload)))
 			return stream.Span{Extent: extent.id(), Offset: offset, Length: int64(len(payload))}, nil
 		}
 	}
@@ -83,7 +82,7 @@ func (w *BlobWriter) send(blocks []byte) (*blobExtent, int64, bulkAppend) {
 	if w.current == nil && w.spare != nil {
 		w.current, w.spare = &blobExtent{location: w.spare, limit: w.nextLimit()}, nil
 		w.unsealed[w.current] = true
-		go w.restock()
+		go w.allocateAhead()
 	}
 	extent := w.current
 	if extent == nil {
@@ -105,7 +104,7 @@ func (w *BlobWriter) leaveFullLocked() {
 	case w.spare != nil || w.current.sent >= maxBlobExtentBytes:
 		w.current = nil
 	case w.allocating.Taken() == 0:
-		go w.restock()
+		go w.allocateAhead()
 	}
 }
 
@@ -133,7 +132,7 @@ func (w *BlobWriter) sealIfIdleLocked(extent *blobExtent) {
 	if extent.inFlight == 0 && w.unsealed[extent] {
 		delete(w.unsealed, extent)
 		w.set.seal(extent.id(), extent.acknowledged)
-		w.set.untidy.Notify()
+		w.set.commitWanted.Notify()
 	}
 }
 
@@ -145,8 +144,8 @@ func (w *BlobWriter) nextLimit() int64 {
 	return min(max(held/blobExtentsPerSet, minBlobExtentBytes), maxBlobExtentBytes)
 }
 
-// restock allocates ahead. If it fails, the write that needs an extent tries again.
-func (w *BlobWriter) restock() { _ = w.allocateSpare(w.set.ctx) }
+// allocateAhead allocates ahead. If it fails, the write that needs an extent tries again.
+func (w *BlobWriter) allocateAhead() { _ = w.allocateSpare(w.set.ctx) }
 
 // allocateSpare makes sure that there is a spare, from which send takes its next extent.
 func (w *BlobWriter) allocateSpare(ctx context.Context) error {
@@ -156,9 +155,9 @@ func (w *BlobWriter) allocateSpare(ctx context.Context) error {
 	defer w.allocating.Release()
 	w.mu.Lock()
 	closed, stocked := w.closed, w.spare != nil
-	var standInFor *location
+	var spareFor *location
 	if w.current != nil {
-		standInFor = w.current.location
+		spareFor = w.current.location
 	}
 	w.mu.Unlock()
 	if closed {
@@ -167,7 +166,7 @@ func (w *BlobWriter) allocateSpare(ctx context.Context) error {
 	if stocked {
 		return nil
 	}
-	spare, err := w.set.allocate(ctx, stream.Blobs, standInFor)
+	spare, err := w.set.allocate(ctx, stream.Blobs, spareFor)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.closed {

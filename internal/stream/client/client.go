@@ -42,18 +42,15 @@ type Config struct {
 
 // Stats counts what a client has done since it started.
 type Stats struct {
-	Reads, HedgedReads, ReadBytes int64
-	LogAppends, LogRounds         int64
-	LogSwitches                   int64 // Moves to another extent after a failure.
+	Reads, HedgedReads    int64
+	LogAppends, LogRounds int64
+	LogSwitches           int64 // Moves to another extent after a failure.
 
-	// Payload written, before replication.
-	LogBytes, RowBytes, BlobBytes int64
 }
 
 type counters struct {
-	reads, hedgedReads, readBytes      atomic.Int64
+	reads, hedgedReads                 atomic.Int64
 	logAppends, logRounds, logSwitches atomic.Int64
-	logBytes, rowBytes, blobBytes      atomic.Int64
 }
 
 // Client is one process's access to the stream layer.
@@ -102,9 +99,8 @@ func (c *Client) Full() bool { return c.full.Load() }
 func (c *Client) Stats() Stats {
 	n := &c.counters
 	return Stats{
-		Reads: n.reads.Load(), HedgedReads: n.hedgedReads.Load(), ReadBytes: n.readBytes.Load(),
+		Reads: n.reads.Load(), HedgedReads: n.hedgedReads.Load(),
 		LogAppends: n.logAppends.Load(), LogRounds: n.logRounds.Load(), LogSwitches: n.logSwitches.Load(),
-		LogBytes: n.logBytes.Load(), RowBytes: n.rowBytes.Load(), BlobBytes: n.blobBytes.Load(),
 	}
 }
 

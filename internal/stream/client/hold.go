@@ -13,8 +13,8 @@ import (
 // holdTimeout leaves time to reach the manager by another way within stream.Reprieve.
 const holdTimeout = 700 * time.Millisecond
 
-// Hold keeps extents from deletion until release is called or ctx ends. They
-// must have been listed by a set moments ago.
+// Hold keeps blob extents from deletion while they are being read, until release is called or ctx
+// ends. The caller must have seen a set list them less than stream.Reprieve ago.
 func (c *Client) Hold(ctx context.Context, extents []stream.ExtentID) (release func()) {
 	adjust := func(by int) {
 		c.mu.Lock()
@@ -53,8 +53,8 @@ func (c *Client) renewHolds(ctx context.Context) {
 	}
 }
 
-// relayHolds goes through the nodes of one of the extents, which a reader that
-// is getting anywhere can reach. If they fail too, the next round tries again.
+// relayHolds asks the nodes of one of the extents to pass the holds on to the manager. A reader
+// that is making progress can reach those. If they fail too, the next renewal tries again.
 func (c *Client) relayHolds(held []stream.ExtentID) {
 	for _, id := range held {
 		if l := c.locations.get(id); l != nil {

@@ -72,8 +72,8 @@ func (ls *locations) forget(ids []stream.ExtentID) {
 	}
 }
 
-// forgetUnlisted spares extents that another set here still reads, as the parts
-// of a split do. They would otherwise have to wait for the manager.
+// forgetUnlisted forgets dropped extents, except those that another set in this process still
+// lists, as the parts of a split do. Its reads would otherwise have to ask the manager.
 func (c *Client) forgetUnlisted(dropped []stream.ExtentID) {
 	unlisted := slices.Clone(dropped)
 	for set := range c.sets.Range {

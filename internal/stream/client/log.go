@@ -8,34 +8,35 @@ import (
 	"strake/internal/wait"
 )
 
-// Log is a set's commit log. A record that it has taken is never dropped: it is
-// sent to one extent after another until three replicas have it or the log ends.
-// So a sequence number stands for the same record wherever it appears.
+// Log is a set's commit log. A record that it has taken is never dropped: it is sent to one extent
+// after another until three replicas have it or the log ends. So a sequence number stands for the
+// same record wherever it appears.
 //
-// Records gather into batches, which rounds (log_rounds.go) send to the tail
-// (log_send.go). When a replica fails or lags (log_watch.go), the log moves to
-// another extent (log_switch.go). The tail's replicas also grant the lease that
-// guards reads (log_lease.go).
+// Records gather into batches (log_batch.go). The batches of all a client's logs go out together in
+// rounds (log_rounds.go), each to its log's tail, the extent that is open for appends
+// (log_send.go). When a replica fails or lags (log_watch.go), the log moves to a spare extent that
+// it has allocated ahead (log_switch.go). The tail's replicas also grant the lease that guards
+// reads (log_lease.go).
 type Log struct {
-	set       *Set
-	onDurable func(through uint64)
-	attention wait.Signal // Wakes keep.
-	lease     lease
-	emptied   []byte // The next memory for filling. It is cut's own.
+	set              *Set
+	onDurable        func(through uint64)
+	allocationWanted wait.Signal // Wakes runAllocations.
+	lease            lease
+	recycled         []byte // The memory that filling will use next. Only cut touches it.
 
-	mu        sync.Mutex
-	closed    bool
-	last      uint64   // Of the records taken.
-	durable   uint64   // Every record up to this one is on three replicas.
-	filling   []byte   // The batch being filled, or empty.
-	batches   []*batch // Cut and not yet durable, oldest first.
-	scheduled bool     // It is waiting for the next round.
-	watching  bool     // A call to watch is due.
-	tail      *tail    // Nil until there is an extent.
-	spare     *location
-	retired   []retiredExtent
-	stuckAt   time.Time // Since when it has wanted to make progress and made none.
-	barren    int       // Extents in a row that were sent records and acknowledged none.
+	mu            sync.Mutex
+	closed        bool
+	last          uint64   // Of the records taken.
+	durable       uint64   // Every record up to this one is on three replicas.
+	filling       []byte   // The batch being filled, or empty.
+	batches       []*batch // Cut and not yet durable, oldest first.
+	scheduled     bool     // It is waiting for the next round.
+	watching      bool     // A call to watch is due.
+	tail          *tail    // Nil until there is an extent.
+	spare         *location
+	retired       []retiredExtent
+	stuckAt       time.Time // Since when it has wanted to make progress and made none.
+	failedExtents int       // Extents in a row that were sent records and acknowledged none.
 }
 
 // tail is the extent being appended to.
@@ -45,7 +46,7 @@ type tail struct {
 	acknowledged int64     // The bytes that all three replicas have.
 	flights      []*flight // One for each of the first len(flights) batches.
 
-	failed   bool // It will take no more.
+	failed   bool // A replica has refused an append or a lease, so nothing more is sent to it.
 	unwanted bool // Another is being sought, because it has failed or is slow.
 	lag      lagStreak
 }
@@ -60,12 +61,12 @@ type retiredExtent struct {
 // As records become durable it calls onDurable, which must not block. Calls may
 // overlap or come out of order.
 func (s *Set) OpenLog(after uint64, onDurable func(through uint64)) *Log {
-	l := &Log{set: s, onDurable: onDurable, attention: wait.NewSignal(), last: after, durable: after, stuckAt: time.Now()}
+	l := &Log{set: s, onDurable: onDurable, allocationWanted: wait.NewSignal(), last: after, durable: after, stuckAt: time.Now()}
 	for _, extent := range s.Extents(stream.Log) {
 		l.retired = append(l.retired, retiredExtent{extent.ID, after})
 	}
-	l.attention.Notify()
-	go l.keep()
+	l.allocationWanted.Notify()
+	go l.runAllocations()
 	return l
 }
 
@@ -145,5 +146,5 @@ func (l *Log) Close() {
 	}
 	l.lease.expiry.Store(0)
 	l.mu.Unlock()
-	l.attention.Notify()
+	l.allocationWanted.Notify()
 }

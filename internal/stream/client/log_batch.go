@@ -11,8 +11,9 @@ import (
 const (
 	batchFormat, packedFormat = 1, 2
 
-	// A shorter batch is not worth the cost of packing. A longer one has gathered
-	// because its writer is behind, and would hold up the other logs of its round.
+	// Only batches between these sizes are compressed. A shorter one is not worth the cost. A
+	// longer one has gathered because its writer is behind, and compressing it would hold up the
+	// other logs of its round.
 	minPackedBytes, maxPackedBytes = 2 << 10, 64 << 10
 
 	// batchTargetBytes is where a batch is cut; its last record may take it further.
@@ -35,13 +36,13 @@ func (l *Log) takeLocked(head, body []byte) uint64 {
 	l.filling = wire.AppendUint(l.filling, uint64(len(head)+len(body)))
 	l.filling = append(append(l.filling, head...), body...)
 	if len(l.filling) >= batchTargetBytes {
-		l.batches, l.filling = append(l.batches, &batch{last: l.last, blocks: l.encode(l.filling, nil)}), nil
+		l.batches, l.filling = append(l.batches, &batch{last: l.last, blocks: encodeBatch(l.filling, nil)}), nil
 	}
 	return l.last
 }
 
-// cut turns the records gathered so far into a batch. Only the goroutine that runs
-// rounds calls it, or looks at blocks, so those are made without the lock.
+// cut turns the records gathered so far into a batch. It encodes them outside the lock, which is
+// safe because only the goroutine that runs rounds calls it or reads batch.blocks.
 func (l *Log) cut(scratch []byte) {
 	l.mu.Lock()
 	l.scheduled = false
@@ -51,22 +52,21 @@ func (l *Log) cut(scratch []byte) {
 		return
 	}
 	b := &batch{last: l.last}
-	l.batches, l.filling, l.emptied = append(l.batches, b), l.emptied, nil
+	l.batches, l.filling, l.recycled = append(l.batches, b), l.recycled, nil
 	l.mu.Unlock()
 
-	b.blocks = l.encode(records, scratch)
+	b.blocks = encodeBatch(records, scratch)
 	if cap(records) <= batchTargetBytes {
-		l.emptied = records[:0]
+		l.recycled = records[:0]
 	}
 }
 
-// encode returns a batch's blocks.
-func (l *Log) encode(records, scratch []byte) []byte {
+// encodeBatch returns a batch's blocks.
+func encodeBatch(records, scratch []byte) []byte {
 	if minPackedBytes <= len(records) && len(records) <= maxPackedBytes {
 		if packed, ok := pack.Append(append(scratch[:0], packedFormat), records); ok {
 			records = packed
 		}
 	}
-	l.set.client.counters.logBytes.Add(int64(len(records)))
 	return asBlocks(records)
 }

@@ -24,9 +24,9 @@ const (
 
 // lease proves that no later owner has been able to write.
 //
-// A takeover must fence at least one replica of every open extent, and waits out
-// the lease that this replica granted. So a lease from all three replicas of any
-// open extent is enough. It is renewed on demand, and not by a timer.
+// A takeover must fence at least one replica of every open extent, and waits out any lease that
+// this replica granted. The owner cannot know which replica that will be, so it holds a lease from
+// all three. It renews on demand, and not by a timer.
 type lease struct {
 	expiry   atomic.Int64 // As Client.uptime.
 	renewing atomic.Bool
@@ -151,7 +151,7 @@ func (l *Log) askReplicas() bool {
 	l.mu.Unlock()
 
 	askedAt := l.set.client.uptime()
-	vouched, refuser, err := l.gatherVouchers(t, request)
+	vouched, refuser, err := l.collectVouches(t, request)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -168,8 +168,8 @@ func (l *Log) askReplicas() bool {
 	return false
 }
 
-// gatherVouchers stops at the first refusal, or when the rest are overdue.
-func (l *Log) gatherVouchers(t *tail, request stream.VouchRequest) (vouched [stream.Replicas]bool, refuser int, err error) {
+// collectVouches stops at the first refusal, or when the rest are overdue.
+func (l *Log) collectVouches(t *tail, request stream.VouchRequest) (vouched [stream.Replicas]bool, refuser int, err error) {
 	type answer struct {
 		replica int
 		err     error

@@ -8,9 +8,9 @@ import (
 	"strake/internal/stream"
 )
 
-// maxUnacknowledgedBytes is how far a log sends ahead of its replicas' answers.
-// More would only queue: until it is refused, or taken for a stalled replica.
-// Either makes the log send it all again, to another extent, with no better luck.
+// maxUnacknowledgedBytes is how far a log sends ahead of its replicas' answers. More would only
+// queue, until a replica refused it or seemed to have stalled. Either would make the log send it
+// all again to another extent, where the same would happen.
 const maxUnacknowledgedBytes = 4 << 20
 
 // flight is one batch on its way to one extent.
@@ -25,8 +25,8 @@ type flight struct {
 	watched     int       // How often watch has found it the oldest.
 }
 
-// departure is a flight that has its place in the extent, and is yet to be sent.
-type departure struct {
+// outgoing is a flight that has been given its offset in the extent, and is yet to be sent.
+type outgoing struct {
 	flight *flight
 	offset int64
 	blocks []byte
@@ -36,21 +36,21 @@ type departure struct {
 // that runs rounds calls it, which keeps appends in order.
 func (l *Log) send(r *round) {
 	l.cut(l.set.client.rounds.packed[:])
-	var few [4]departure // Nearly always enough, and on the stack.
-	t, departures := l.board(r, few[:0])
-	for _, d := range departures {
+	var few [4]outgoing // Nearly always enough, and on the stack.
+	t, reserved := l.reserve(r, few[:0])
+	for _, out := range reserved {
 		l.set.client.counters.logAppends.Add(1)
-		f := d.flight
-		head := stream.AppendHeader{Extent: t.id(), Offset: d.offset}.AppendTo(r.scratch[:0])
+		f := out.flight
+		head := stream.AppendHeader{Extent: t.id(), Offset: out.offset}.AppendTo(r.scratch[:0])
 		for i, replica := range t.replicas {
-			replica.peer.Send(stream.Append, head, d.blocks, func(_ rpc.Reply, err error) { l.answered(t, f, i, err) })
+			replica.peer.Send(stream.Append, head, out.blocks, func(_ rpc.Reply, err error) { l.answered(t, f, i, err) })
 		}
 	}
 }
 
-// board gives waiting batches their places in the tail, and appends them to
-// departures. They are sent without the lock, since an answer may come at once.
-func (l *Log) board(r *round, departures []departure) (*tail, []departure) {
+// reserve gives waiting batches their offsets in the tail, and appends them to reserved. The caller
+// sends them without the lock, since an answer may come at once.
+func (l *Log) reserve(r *round, reserved []outgoing) (*tail, []outgoing) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	t := l.tail
@@ -66,14 +66,14 @@ func (l *Log) board(r *round, departures []departure) (*tail, []departure) {
 		if !l.enterWindowLocked(f, int64(len(b.blocks))) {
 			break
 		}
-		departures = append(departures, departure{f, t.sentBytes, b.blocks})
+		reserved = append(reserved, outgoing{f, t.sentBytes, b.blocks})
 		t.sentBytes = f.end
 		b.flights++
 		t.flights = append(t.flights, f)
 		r.outstanding.Add(1)
 	}
 	l.startWatchingLocked()
-	return t, departures
+	return t, reserved
 }
 
 // answered takes one replica's answer to one append.
@@ -115,7 +115,7 @@ func (l *Log) acknowledgeLocked(t *tail, f *flight, replica int) {
 func (l *Log) advanceLocked(t *tail) {
 	for len(t.flights) > 0 && t.flights[0].answers == stream.Replicas {
 		t.acknowledged, l.durable = t.flights[0].end, l.batches[0].last
-		l.stuckAt, l.barren = time.Time{}, 0
+		l.stuckAt, l.failedExtents = time.Time{}, 0
 		if b := l.batches[0]; b.flights == 1 { // An earlier flight may still be on its way out.
 			buffer.Put(b.blocks)
 		}

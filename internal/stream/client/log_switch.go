@@ -12,17 +12,17 @@ const (
 	// tolerateSlowFor is how long a slow extent is kept when there is no better.
 	tolerateSlowFor = time.Second
 
-	// Beyond maxHastyExtents barren extents, each makes the log wait longer for the
-	// next. A node may create extents and yet refuse appends, and where it cannot be
-	// avoided, the stream of new extents would itself keep it too busy.
-	maxHastyExtents = 2
-	barrenPause     = 50 * time.Millisecond
-	maxBarrenPause  = 500 * time.Millisecond
+	// If more extents than this fail in a row without acknowledging anything, each makes the log
+	// wait longer for the next. An overloaded node may create extents and yet refuse appends. Where
+	// it cannot be avoided, a stream of new extents would keep it overloaded.
+	maxFailedWithoutPause = 2
+	failedExtentPause     = 50 * time.Millisecond
+	maxFailedExtentPause  = 500 * time.Millisecond
 )
 
-// wantAnotherLocked moves to the spare at once if that looks sound, which needs no
-// manager, and otherwise leaves it to keep.
-func (l *Log) wantAnotherLocked(t *tail, reason string) {
+// leaveTailLocked starts the move to another extent. If the spare looks sound the move is made at
+// once, with no call to the manager. Otherwise it is left to runAllocations.
+func (l *Log) leaveTailLocked(t *tail, reason string) {
 	l.leaveWindowLocked(t.flights...)
 	if t.unwanted {
 		return
@@ -33,7 +33,7 @@ func (l *Log) wantAnotherLocked(t *tail, reason string) {
 	if l.spare != nil && l.set.client.roster.trusts(l.spare) {
 		l.switchToLocked(l.takeSpareLocked())
 	}
-	l.attention.Notify()
+	l.allocationWanted.Notify()
 }
 
 func (l *Log) takeSpareLocked() *location {
@@ -52,7 +52,7 @@ func (l *Log) switchToLocked(next *location) {
 		l.retireLocked(l.tail)
 	}
 	l.tail = &tail{location: next}
-	l.set.client.roster.enlistCrew(next)
+	l.set.client.roster.noteTail(next)
 	if l.durable == l.last {
 		l.stuckAt = time.Time{}
 	} else {
@@ -66,14 +66,14 @@ func (l *Log) retireLocked(old *tail) {
 	if old.acknowledged == 0 {
 		l.set.Drop(old.id())
 		if old.sentBytes > 0 {
-			l.barren++
+			l.failedExtents++
 		}
 	} else {
 		l.set.seal(old.id(), old.acknowledged)
 		l.retired = append(l.retired, retiredExtent{old.id(), l.durable})
 	}
 	if old.unwanted { // No checkpoint is about to carry the seal.
-		l.set.untidy.Notify()
+		l.set.commitWanted.Notify()
 	}
 }
 
@@ -92,13 +92,13 @@ func (l *Log) Roll(ctx context.Context) error {
 	return nil
 }
 
-// keep gets the log a working extent and a spare whenever it lacks one.
-func (l *Log) keep() {
+// runAllocations gets the log a working extent and a spare whenever it lacks one.
+func (l *Log) runAllocations() {
 	defer l.Close() // It may end with its set.
 	ctx := l.set.ctx
 	for {
 		select {
-		case <-l.attention:
+		case <-l.allocationWanted:
 		case <-ctx.Done():
 			return
 		}
@@ -114,20 +114,20 @@ func (l *Log) keep() {
 		case needsTail:
 			err = l.replace(ctx, t)
 		case spare == nil:
-			err = l.restock(ctx, t)
+			err = l.allocateAhead(ctx, t)
 		default:
 			continue
 		}
 		_ = wait.Sleep(ctx, l.pauseAfter(err)) // The next turn sees the set's end.
-		l.attention.Notify()
+		l.allocationWanted.Notify()
 	}
 }
 
-// pauseAfter is how long keep rests after asking for an extent.
+// pauseAfter is how long runAllocations rests after asking for an extent.
 func (l *Log) pauseAfter(err error) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	pause := min(time.Duration(max(0, l.barren-maxHastyExtents))*barrenPause, maxBarrenPause)
+	pause := min(time.Duration(max(0, l.failedExtents-maxFailedWithoutPause))*failedExtentPause, maxFailedExtentPause)
 	if err != nil {
 		return max(pause, retryPause)
 	}
@@ -167,13 +167,13 @@ func (l *Log) forgive(t *tail) {
 	}
 }
 
-// restock allocates a spare, away from the nodes of the tail.
-func (l *Log) restock(ctx context.Context, t *tail) error {
+// allocateAhead gets a spare, on other nodes than the tail's.
+func (l *Log) allocateAhead(ctx context.Context, t *tail) error {
 	spare, err := l.set.allocate(ctx, stream.Log, t.location)
 	if err != nil {
 		return err
 	}
-	l.set.client.roster.enlistRelief(spare)
+	l.set.client.roster.noteSpare(spare)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.spare = spare

@@ -10,19 +10,22 @@ import (
 const (
 	logWatchInterval = 50 * time.Millisecond
 
-	// A log leaves its extent when an append has waited at least lateAfter for its last
-	// replica, or stalledAfter for more than one. If those are answering other calls,
-	// it waits sluggishAfter: a move seldom escapes what makes all slow alike.
+	// A log leaves its extent when an append has waited too long:
+	//    - for its last replica, at least lateAfter (see lastReplicaPatience);
+	//    - for two or three, of which one has gone silent, stalledAfter;
+	//    - for two or three that are answering other calls, sluggishAfter. That is longer because a
+	//     move seldom escapes what makes all of them slow.
 	lateAfter     = 150 * time.Millisecond
 	stalledAfter  = time.Second
 	sluggishAfter = 3 * time.Second
 
-	// minWatches keeps a pause of this process from being blamed on a replica whose
-	// answer is waiting to be read.
+	// An append is judged only after watch has seen it this often. Otherwise a pause of this
+	// process could be blamed on a replica whose answer is waiting to be read.
 	minWatches = 3
 
-	// It also leaves when one replica has been behind the others on most appends for
-	// lagPeriod, by lagThreshold more than half of what they have lately taken at worst.
+	// A log also leaves a replica that lags. An append counts against the replica that answered
+	// last if that came lagThreshold after the second answer, on top of half of Client.worstAppend.
+	// The replica lags once most appends over lagPeriod count against it, by a lead of lagAppends.
 	lagThreshold = 10 * time.Millisecond
 	lagPeriod    = 500 * time.Millisecond
 	lagAppends   = 8
@@ -100,7 +103,7 @@ func (l *Log) leaveSilentLocked(t *tail, answered [stream.Replicas]bool) {
 			}
 		}
 	}
-	l.wantAnotherLocked(t, "a replica is not answering")
+	l.leaveTailLocked(t, "a replica is not answering")
 }
 
 // failLocked gives up the tail, because a replica has refused an append or a lease.
@@ -114,18 +117,19 @@ func (l *Log) failLocked(t *tail, replica int, err error) {
 	if l.stuckAt.IsZero() {
 		l.stuckAt = time.Now()
 	}
-	l.wantAnotherLocked(t, t.replicas[replica].node+": "+err.Error())
+	l.leaveTailLocked(t, t.replicas[replica].node+": "+err.Error())
 }
 
-// judgeLagLocked follows the last answer to a flight, which came from replica. A client leaves
-// one lagging node at a time: under overload they all lag in turn, and logs would never settle.
+// judgeLagLocked is called at the last answer to a flight, which came from replica. A client shuns
+// only one node at a time for lagging: under overload they all lag in turn, and logs would never
+// stop moving.
 func (l *Log) judgeLagLocked(t *tail, f *flight, replica int) {
 	c, now := l.set.client, time.Now()
 	usual := c.worstAppend.get(now.Sub(c.started)) / 2
 	node := t.replicas[replica].node
 	if t.lag.add(replica, now.Sub(f.secondAt)-usual, now) && c.roster.shunnedBesides(node) == 0 {
 		c.roster.shun(node)
-		l.wantAnotherLocked(t, "one replica is persistently slow")
+		l.leaveTailLocked(t, "one replica is persistently slow")
 	}
 }
 

@@ -1,16 +1,16 @@
 package client
 
 const (
-	// sharedWindowBytes is how far all of a client's logs together send large batches
-	// ahead of their replicas' answers. They mostly share three nodes, each of which
-	// bounds what it takes from all its writers.
+	// The shared window bounds the unacknowledged bytes of all a client's logs together. They
+	// mostly write to the same three nodes, and each of those refuses appends once too much is
+	// waiting for its disk.
 	sharedWindowBytes = 16 << 20
 	// Smaller batches neither count nor wait, so a backlog holds up only its own ranges.
 	largeBatchBytes = 32 << 10
 )
 
-// enterWindowLocked reports whether l may send a batch as f. If not, l stays scheduled,
-// and joins the first round after some room has been made.
+// enterWindowLocked takes room in the shared window for f, and reports whether there was any. If
+// not, the log is parked, and joins the first round after some room has been freed.
 func (l *Log) enterWindowLocked(f *flight, bytes int64) bool {
 	if bytes < largeBatchBytes {
 		return true

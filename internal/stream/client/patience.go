@@ -10,15 +10,17 @@ const (
 	// maxWorst keeps a long stall from making the client deaf to the next.
 	maxWorst = time.Second
 
+	// maxDoublings bounds how far lastReplicaPatience grows with the number of shunned nodes.
 	maxDoublings = 3
 
+	// strainedAppend is how slow appends must have been for Strained.
 	strainedAppend = 50 * time.Millisecond
 )
 
-// recentWorst is the longest that sound replicas have lately taken to answer. A
-// replica is judged slow against it, because under load they are all slow at times,
-// and turning to another then only adds to the load. Times are as Client.uptime.
-// Updates may race: one that is lost costs a little patience.
+// recentWorst is a decaying maximum: the longest that sound replicas have lately taken to answer. A
+// replica is judged slow against it, and not against a constant, because under load they are all
+// slow at times, and turning to another only adds to the load. Times are as Client.uptime. Updates
+// may race; losing one only makes a timeout a little shorter.
 type recentWorst struct{ took, at atomic.Int64 }
 
 func (w *recentWorst) note(took, now time.Duration) {
@@ -34,8 +36,8 @@ func (w *recentWorst) get(now time.Duration) time.Duration {
 	return time.Duration(w.took.Load()) >> halvings
 }
 
-// NoteQueueing tells the client how long its user's work is waiting for a processor.
-// Beside that wait a replica's is no reason to turn to another, which only adds work.
+// NoteQueueing tells the client how long its user's work is waiting for a processor. A replica that
+// is late by no more than that is not worth leaving, which would only add work.
 func (c *Client) NoteQueueing(waited time.Duration) {
 	now := c.uptime()
 	c.worstAppend.note(waited, now)
@@ -51,5 +53,6 @@ func (c *Client) hedgePatience() time.Duration { return max(hedgeAfter, c.worstR
 // lastReplicaPatience is how long a log waits for its third replica before it leaves the extent.
 // Each other node that is shunned doubles it: the more seem slow, the likelier it is that all are.
 func (c *Client) lastReplicaPatience(node string) time.Duration {
-	return min(max(lateAfter<<min(c.roster.shunnedBesides(node), maxDoublings), 2*c.worstAppend.get(c.uptime())), stalledAfter)
+	least := lateAfter << min(c.roster.shunnedBesides(node), maxDoublings)
+	return min(max(least, 2*c.worstAppend.get(c.uptime())), stalledAfter)
 }

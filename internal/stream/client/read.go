@@ -78,7 +78,6 @@ func appendPayload(dst, stored []byte, skip, take int) ([]byte, error) {
 // elsewhere, so it asks the manager and tries once more.
 func (c *Client) readStored(ctx context.Context, request stream.ReadRequest, accept func([]byte) error) error {
 	c.counters.reads.Add(1)
-	c.counters.readBytes.Add(request.Length)
 	if known := c.locations.get(request.Extent); known != nil && c.readFrom(ctx, known, request, accept) == nil {
 		return nil
 	}

@@ -40,7 +40,7 @@ func (p *penalties) add(node string, duration time.Duration) {
 	p.any.Store(true)
 }
 
-// nodes lists last those that have longest to serve.
+// nodes lists those that are still penalised, in the order in which their penalties end.
 func (p *penalties) nodes() []string {
 	if !p.any.Load() {
 		return nil
@@ -53,17 +53,19 @@ func (p *penalties) nodes() []string {
 	return slices.SortedFunc(maps.Keys(p.until), func(a, b string) int { return cmp.Or(p.until[a].Compare(p.until[b]), cmp.Compare(a, b)) })
 }
 
-// roster decides which nodes this client reads from and asks to write to.
+// roster decides which nodes this client reads from and asks to write to. A node that failed a
+// write is shunned: it is given no new extents. One that was slow to read from is demoted: it is
+// asked last.
 //
-// Every log of one client asks for the same crew, so that their appends share
-// connections and syncs, and every spare for the same relief crew, which has
-// only this node in common with the first.
+// All of a client's logs ask for the same three nodes, so that their appends share connections and
+// syncs. All their spares ask for another three, which have only this node in common with the
+// first.
 type roster struct {
 	self             string
 	shunned, demoted penalties
 
-	mu           sync.Mutex
-	crew, relief []string
+	mu                    sync.Mutex
+	tailNodes, spareNodes []string
 }
 
 func (r *roster) shun(node string) { r.shunned.add(node, shunFor) }
@@ -94,42 +96,42 @@ func (r *roster) trusts(extent *location) bool {
 	return !slices.ContainsFunc(extent.replicas, func(replica replica) bool { return slices.Contains(shunned, replica.node) })
 }
 
-// wish says where a new extent should go. With standInFor, it is to be a spare
-// for that extent, and so should survive whatever fails it.
-func (r *roster) wish(kind stream.Kind, standInFor *location) stream.AllocateRequest {
-	request := stream.AllocateRequest{Kind: kind, Avoid: r.shunned.nodes(), AvoidRacks: standInFor != nil}
-	if standInFor != nil {
-		request.Avoid = append(request.Avoid, without(standInFor.nodes(), r.self)...)
+// placement says where a new extent should go. With spareFor, it is to be a spare for that extent,
+// and so should survive whatever makes that one fail.
+func (r *roster) placement(kind stream.Kind, spareFor *location) stream.AllocateRequest {
+	request := stream.AllocateRequest{Kind: kind, Avoid: r.shunned.nodes(), AvoidRacks: spareFor != nil}
+	if spareFor != nil {
+		request.Avoid = append(request.Avoid, without(spareFor.nodes(), r.self)...)
 	}
 	request.Prefer = []string{r.self}
 	if kind == stream.Log {
-		request.Prefer = append(request.Prefer, without(r.crewFor(standInFor != nil), r.self)...)
+		request.Prefer = append(request.Prefer, without(r.preferredFor(spareFor != nil), r.self)...)
 	}
 	request.Prefer = without(request.Prefer, request.Avoid...)
 	return request
 }
 
-// enlistCrew makes the replicas of a log's tail the crew.
-func (r *roster) enlistCrew(extent *location) {
+// noteTail has later logs ask for the nodes of this one's tail.
+func (r *roster) noteTail(extent *location) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.crew = extent.nodes()
+	r.tailNodes = extent.nodes()
 }
 
-// enlistRelief makes the replicas of a log's spare the relief crew.
-func (r *roster) enlistRelief(extent *location) {
+// noteSpare has later spares ask for the nodes of this one.
+func (r *roster) noteSpare(extent *location) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.relief = extent.nodes()
+	r.spareNodes = extent.nodes()
 }
 
-func (r *roster) crewFor(spare bool) []string {
+func (r *roster) preferredFor(spare bool) []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if spare {
-		return r.relief
+		return r.spareNodes
 	}
-	return r.crew
+	return r.tailNodes
 }
 
 func without(nodes []string, unwanted ...string) []string {

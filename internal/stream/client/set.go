@@ -14,11 +14,11 @@ import (
 
 // Set is this process's ownership of a stream set, for one epoch.
 type Set struct {
-	client *Client
-	owner  stream.Owner
-	ctx    context.Context
-	end    context.CancelCauseFunc
-	untidy wait.Signal // There are seals or drops that should not wait for a commit.
+	client       *Client
+	owner        stream.Owner
+	ctx          context.Context
+	end          context.CancelCauseFunc
+	commitWanted wait.Signal // There are seals or drops that should not wait for a commit.
 
 	releasing atomic.Bool
 
@@ -38,10 +38,10 @@ type Set struct {
 func (c *Client) Acquire(ctx context.Context, owner stream.Owner) (*Set, [][]byte, error) {
 	s := &Set{
 		client: c, owner: owner, listed: map[stream.ExtentID]stream.Extent{},
-		untidy: wait.NewSignal(), turn: wait.NewSlots(1),
+		commitWanted: wait.NewSignal(), turn: wait.NewSlots(1),
 	}
 	s.ctx, s.end = context.WithCancelCause(ctx)
-	state, err := insist(s, stream.Acquire, owner)
+	state, err := retryManager(s, stream.Acquire, owner)
 	if err != nil {
 		s.end(err)
 		return nil, nil, err
@@ -55,7 +55,7 @@ func (c *Client) Acquire(ctx context.Context, owner stream.Owner) (*Set, [][]byt
 	}
 	c.sets.Store(s, nil)
 	context.AfterFunc(s.ctx, func() { c.sets.Delete(s) })
-	go s.tidy()
+	go s.runCommits()
 	return s, state.Roots, nil
 }
 
@@ -103,8 +103,8 @@ func (s *Set) Refresh(ids []stream.ExtentID) error {
 }
 
 // allocate makes one attempt to add an open extent.
-func (s *Set) allocate(ctx context.Context, kind stream.Kind, standInFor *location) (*location, error) {
-	request, shunned := s.client.roster.wish(kind, standInFor), s.client.roster.shunned.nodes()
+func (s *Set) allocate(ctx context.Context, kind stream.Kind, spareFor *location) (*location, error) {
+	request, shunned := s.client.roster.placement(kind, spareFor), s.client.roster.shunned.nodes()
 	s.mu.Lock()
 	s.lastToken++
 	request.Owner, request.Token = s.owner, s.lastToken
@@ -136,8 +136,8 @@ func (s *Set) endIfFenced(managersAnswer error) {
 	}
 }
 
-// insist repeats a call to the manager until it gets a final answer or the set ends.
-func insist[Request, Response any](s *Set, procedure rpc.Procedure[Request, Response], request Request) (Response, error) {
+// retryManager repeats a call to the manager until it gets a final answer or the set ends.
+func retryManager[Request, Response any](s *Set, procedure rpc.Procedure[Request, Response], request Request) (Response, error) {
 	for {
 		response, err := askManager(s.ctx, s.client, procedure, request)
 		switch rpc.CodeOf(err) {

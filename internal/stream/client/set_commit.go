@@ -37,7 +37,7 @@ func (s *Set) Drop(ids ...stream.ExtentID) {
 	for _, id := range ids {
 		delete(s.listed, id)
 		s.drops = append(s.drops, id)
-		s.untidy.Notify()
+		s.commitWanted.Notify()
 	}
 }
 
@@ -71,7 +71,7 @@ func (s *Set) commit(request stream.CommitRequest) error {
 	if request.Root == nil && seals+drops+len(request.Link) == 0 {
 		return nil
 	}
-	if _, err := insist(s, stream.Commit, request); err != nil {
+	if _, err := retryManager(s, stream.Commit, request); err != nil {
 		return err
 	}
 	s.client.forgetUnlisted(request.Drop)
@@ -91,11 +91,11 @@ func (s *Set) commit(request stream.CommitRequest) error {
 	return nil
 }
 
-// tidy commits the seals and drops that should not wait for a checkpoint.
-func (s *Set) tidy() {
+// runCommits commits the seals and drops that should not wait for a checkpoint.
+func (s *Set) runCommits() {
 	for {
 		select {
-		case <-s.untidy:
+		case <-s.commitWanted:
 			_ = s.commit(stream.CommitRequest{}) // If it fails, what it carried stays queued.
 		case <-s.ctx.Done():
 			return

@@ -24,7 +24,6 @@ func (s *Set) WriteTable(ctx context.Context, payload []byte, hurried func() boo
 		}
 		id = extent.id()
 		if err = s.client.fill(ctx, extent, payload, hurried); err == nil {
-			s.client.counters.rowBytes.Add(int64(len(payload)))
 			s.seal(id, stream.StoredBytes(int64(len(payload))))
 			return id, nil
 		}

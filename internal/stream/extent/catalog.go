@@ -21,8 +21,8 @@ type entry struct {
 	length int64
 	pieces []piece
 
-	// losses is the catalog's count as of the last record that proved the length.
-	// Appends may have been in any loss after that.
+	// losses is how many gaps the journal had shown by the last record that proved this length. A
+	// later gap may have held more of its appends.
 	losses int
 }
 

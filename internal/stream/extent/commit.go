@@ -13,9 +13,8 @@ import (
 
 const maxRoundBytes = 64 << 20
 
-// round is one write of the journal, and all who wait for it. While one round is
-// on its way to the disk the next gathers, so the busier the node, the more each
-// sync carries.
+// round is one group commit: a write of the journal, and all who wait for it. While one round is on
+// its way to the disk the next gathers, so the busier the node, the more each sync carries.
 type round struct {
 	batch   journal.Batch
 	appends []pendingAppend
@@ -97,9 +96,10 @@ func (n *Node) commitRounds() {
 	}
 }
 
-// unwrittenLocked reports whether a round is owed that nobody waits for. Damage
-// to the last batch looks like a torn write, so an empty one is put after it.
-func (n *Node) unwrittenLocked() bool { return len(n.staleNotes) > 0 || n.tailIsBare }
+// unwrittenLocked reports whether a round should be written though nobody waits for it: notes are
+// out of date, or the last batch held records. Recovery would take damage to the last batch for a
+// torn write, so an empty one is put after it.
+func (n *Node) unwrittenLocked() bool { return len(n.staleNotes) > 0 || n.lastBatchUnfollowed }
 
 // addNotesLocked adds to a round the present state of all that has changed since the last.
 func (n *Node) addNotesLocked(to *round) {
@@ -135,7 +135,7 @@ func (n *Node) commit(r *round) error {
 		}
 	}
 	n.concludeLocked(r.appends, nil)
-	n.tailIsBare = hadRecords
+	n.lastBatchUnfollowed = hadRecords
 	n.counters.JournalSyncs++
 	n.counters.JournalWrittenBytes += start.Size
 	n.mu.Unlock()

@@ -147,15 +147,15 @@ func (c *fileCache) remove(f *file, rest func()) error {
 		return nil
 	}
 	if f.name.stage == stageSealed {
-		c.whittle(f.name, rest)
+		c.shrinkGradually(f.name, rest)
 	}
 	return c.fs.Remove(f.name.path())
 }
 
-// whittle frees a file a little at a time, since a disk that discards freed
+// shrinkGradually frees a file a little at a time, since a disk that discards freed
 // blocks serves nothing else meanwhile. A crash leaves it shorter than its name
 // says, so nobody will trust it.
-func (c *fileCache) whittle(name fileName, rest func()) {
+func (c *fileCache) shrinkGradually(name fileName, rest func()) {
 	const stepBytes = 1 << 20
 	handle, err := c.fs.Open(name.path())
 	if err != nil {

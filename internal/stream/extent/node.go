@@ -1,21 +1,22 @@
 // Package extent is the node that stores replicas of extents.
 //
-// Logs go through the node's one journal, and most are deleted before their
-// bytes ever leave it. Rows and blobs go straight to a file each. The journal
-// also holds a note on every replica that is not yet a sealed file; a sealed
-// file needs none, because its name gives its length.
+// Appends to logs go to the node's one journal, many to a sync (append.go, commit.go). Most logs
+// are deleted while still there; the rest are spilled, which is to say copied to files
+// (reclaim.go). Rows and blobs go straight to a file each (file_append.go). The journal also holds
+// a note, a record of its state, for every replica that is not yet a sealed file. A sealed file
+// needs none, because its name gives its length.
 //
 // A method whose name ends in Locked needs the lock of its receiver.
 //
 // Invariants:
 //  1. An append is acknowledged only once it is synced, and in order.
-//  2. Only a replica created since the node started is writable. So a fence,
-//     which makes one unwritable, outlasts any restart without being stored.
-//  3. A replica is reported Continuous only if it has all that it acknowledged,
-//     and Damaged if anything on disk shows that it has lost bytes.
+//  2. Only a replica created since the node started is writable. So a fence, which makes one
+//     unwritable, outlasts any restart without being stored.
+//  3. A replica is reported Continuous only if it has all that it acknowledged, and Damaged if
+//     anything on disk shows that it has lost bytes.
 //  4. A failed write or sync is never retried, unless it failed for lack of room.
-//  5. A journal segment is released only once later segments and synced files
-//     hold everything in it that is still needed.
+//  5. A journal segment is released only once later segments and synced files hold everything in it
+//     that is still needed.
 package extent
 
 import (
@@ -102,11 +103,11 @@ type Node struct {
 	closed   bool
 	failure  error // Why the disk takes no more writes.
 
-	next       *round                   // It gathers while the one before is written.
-	staleNotes map[stream.ExtentID]bool // To go out with the next round.
-	tailIsBare bool                     // No batch follows the last one that held records.
-	roundDue   sync.Cond
-	drained    sync.Cond // Some unwritable replica has no more appends in flight.
+	next                *round                   // It gathers while the one before is written.
+	staleNotes          map[stream.ExtentID]bool // To go out with the next round.
+	lastBatchUnfollowed bool                     // No batch follows the last one that held records.
+	roundDue            sync.Cond
+	drained             sync.Cond // Some unwritable replica has no more appends in flight.
 
 	generation      uint64 // The highest in any file's name.
 	fileBytes       int64  // Of all replicas.

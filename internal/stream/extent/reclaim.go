@@ -16,8 +16,10 @@ const (
 	// one file sync for several segments.
 	spillDivisor = 6
 
-	// Busy logs are deleted within a fraction of the journal's age. The segments that
-	// are left are freed early if they make up much, and hold next to nothing.
+	// Busy logs are deleted long before Limits.JournalAge, which leaves old segments nearly empty.
+	// Those older than 1/earlyAgeDivisor of that age are spilled early if they make up
+	// 1/earlyBytesDivisor of Limits.JournalBytes, and no more than 1/sparseDivisor of them is still
+	// needed.
 	earlyAgeDivisor, earlyBytesDivisor = 3, 16
 	sparseDivisor                      = 64
 )

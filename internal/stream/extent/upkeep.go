@@ -15,8 +15,10 @@ const (
 	// The journal refuses appends once it is this many times its intended size.
 	journalOverrunFactor = 3
 
-	// For leisureFor, removing garbage takes a small share of the disk's time, and then half.
-	leisureFor, leisurelyRestFactor = time.Second, 8
+	// After each step, removing garbage rests for as long as the step took. For the first
+	// longRestsFor of a pass it rests longRestFactor times that, so a small pass hardly disturbs
+	// the disk.
+	longRestsFor, longRestFactor = time.Second, 8
 )
 
 // tendJournal does what the journal's writer must never wait for.
@@ -69,8 +71,8 @@ func (n *Node) makeRoom() {
 	}
 }
 
-// removeGarbage deletes files one at a time, in steps. Freeing blocks holds up the
-// journal's syncs, so it rests after each step, and longer while it has little to do.
+// removeGarbage deletes files one at a time, in steps. Freeing blocks holds up the journal's syncs,
+// so it rests after each step.
 func (n *Node) removeGarbage() {
 	for range wait.Beats(n.ctx, upkeepInterval) {
 		n.mu.Lock()
@@ -81,8 +83,8 @@ func (n *Node) removeGarbage() {
 		stepBegan := began
 		rest := func() {
 			took := time.Since(stepBegan)
-			if time.Since(began) < leisureFor {
-				took *= leisurelyRestFactor
+			if time.Since(began) < longRestsFor {
+				took *= longRestFactor
 			}
 			n.sleep(took)
 			stepBegan = time.Now()

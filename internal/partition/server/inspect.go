@@ -1,0 +1,45 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/wait"
+)
+
+// middle finds a boundary at which to split the range in halves.
+func (r *Range) middle(ctx context.Context) ([]byte, error) {
+	boundary, err := r.tree.Middle(ctx)
+	if err == nil && boundary == nil {
+		err = rpc.Errorf(rpc.Invalid, "range %d has no partition key at which to split", r.claim.Range)
+	}
+	return boundary, err
+}
+
+// describe waits a little for a log that is yet to get its first extent.
+func (r *Range) describe(ctx context.Context) (partition.Description, error) {
+	const patience, pause = time.Second, 10 * time.Millisecond
+	replicas := r.log.Replicas()
+	for waited := time.Duration(0); replicas == nil && waited < patience; waited += pause {
+		if wait.Sleep(ctx, pause) != nil {
+			break
+		}
+		replicas = r.log.Replicas()
+	}
+	return partition.Description{LogReplicas: replicas}, nil
+}
+
+// weigh estimates the rows from the tables' indexes, and takes the blobs from the last census.
+func (r *Range) weigh(ctx context.Context) (partition.Weights, error) {
+	blobs := r.blobWeights.Load()
+	if blobs == nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "range %d has yet to count its blobs", r.claim.Range)
+	}
+	weights := maps.Clone(*blobs)
+	snapshot := r.tree.Latest(ctx)
+	defer snapshot.Release()
+	return weights, snapshot.EachWeight(weights.Add)
+}

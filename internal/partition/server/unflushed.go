@@ -1,0 +1,61 @@
+package server
+
+import (
+	"time"
+
+	"strake/internal/partition"
+)
+
+const (
+	// A range that has taken no write for idleAfter is flushed and compacted. One that takes a
+	// trickle is flushed at maxUnflushedAge, so that its log can be dropped.
+	idleAfter       = 15 * time.Second
+	maxUnflushedAge = 5 * time.Minute
+
+	// An extent node frees its journal from the oldest end. So a log that is still needed keeps
+	// there everything that the server's other logs have written since it began. Once that is
+	// maxPinnedBytes, the range flushes in every flushPeriod.
+	flushPeriod    = 10 * time.Second
+	maxPinnedBytes = 16 << 20
+
+	// A log that is smaller than this, times the number of ranges, is not worth that flush: the
+	// extent nodes copy it out of their journals instead. Scaling by the number of ranges bounds
+	// how often a server flushes, however many it has.
+	sizeableBytesPerRange = 1 << 10
+)
+
+// logTotals describes all of a server's logs.
+type logTotals struct {
+	ranges      int
+	loggedBytes int64 // Since it started.
+}
+
+// unflushedWrites is what a range has written since its last flush began.
+type unflushedWrites struct {
+	bytes        int64
+	first, last  time.Duration // The uptimes of those writes.
+	loggedBefore int64         // What the whole server had logged before the first of them.
+}
+
+// add counts one record, and reports whether the total has just reached limit.
+func (u *unflushedWrites) add(bytes int64, now time.Duration, serverLogged, limit int64) bool {
+	if u.bytes == 0 {
+		u.first, u.loggedBefore = now, serverLogged
+	}
+	before := u.bytes
+	u.bytes += bytes + 1 // A record that only raises a floor must be flushed too.
+	u.last = now
+	return before < limit && u.bytes >= limit
+}
+
+func (u unflushedWrites) idle(now time.Duration) bool { return now-u.last >= idleAfter }
+
+// due reports whether it is time to flush. Each range has its own moment in the flushPeriod, so
+// that a server's ranges do not all flush at once.
+func (u unflushedWrites) due(now time.Duration, server logTotals, id partition.RangeID) bool {
+	const moments, stride = 64, 39 // Neighbouring IDs land far apart.
+	offset := flushPeriod * time.Duration(id*stride%moments) / moments
+	momentPassed := (now+offset)/flushPeriod > (u.first+offset)/flushPeriod
+	pinsMuch := u.bytes >= int64(server.ranges)*sizeableBytesPerRange && server.loggedBytes-u.loggedBefore >= maxPinnedBytes
+	return u.bytes > 0 && (u.idle(now) || now-u.first >= maxUnflushedAge || pinsMuch && momentPassed)
+}
