@@ -1,7 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, the options tried with their figures, and the wrong guesses. An entry is
-true of the day it was written; [the architecture](../docs/architecture.md) describes the system as it is. Where a losing
+true of the day it was written; [the architecture](../docs/architecture.md) describes the system as it is, and has [a glossary](../docs/architecture.md#glossary). Where a losing
 design was built, its entry names the commit that has it.
 
 *The main job* is the workload that Strake is tuned for, `strake bench depots`: a freight company's rows, queues and documents,

@@ -165,7 +165,7 @@ for good. So two old disks can still cost bytes whose acknowledgement nobody had
 **Symptom.** Four nodes of 160 MiB at 3,000 requests/s, two of them stopped for 4 s: they peaked at 263 to 393 MiB.
 **Cause.** Each service took 8,192 connections of about 80 KiB, and bodies 256 MiB, whatever the budget. One key holder could keep them all.
 **Fix.** Connections get a third of the server's memory, and at least 512; bodies get a quarter, from 32 to 256 MiB. When there is no room, idle connections are
-closed, and busy ones take turns (`rest/crowd.go`). Side by side with the run above, the peaks were 176 to 253 MiB, and recovery took as long. That is still
+closed, and busy ones take turns (`rest/connections.go`). Side by side with the run above, the peaks were 176 to 253 MiB, and recovery took as long. That is still
 over the budget: the shares are not reserved, and the collector is left room on top. Two fifths of what was live in such a stall were the HTTP library's
 buffers. With our own loop, one run peaked at 149 to 170 MiB, and the 170 came before the stall.
 

@@ -12,11 +12,10 @@ import (
 // maxHandshakeWait keeps the work from being done for a client that has given up.
 const maxHandshakeWait = 2 * time.Second
 
-// Paced returns settings under which the handshakes of callers take turns with all else
-// that the process has to do. Each costs as much as ten requests, and they come in crowds:
-// clients open connections when answers are slow, and every front-end dials the new owner
-// of a hot range at once. They would otherwise crowd out answers and heartbeats. With
-// processors to spare, a turn comes at once.
+// Paced returns settings that bound the TLS handshakes being computed at once, and have each yield
+// the processor first. A handshake costs as much as ten requests, and they come in bursts: clients
+// open connections when answers are slow, and every front-end dials the new owner of a hot range at
+// once. They would otherwise delay answers and heartbeats. With processors to spare, none waits.
 func Paced(config *tls.Config) *tls.Config { return pace(config, runtime.Gosched) }
 
 func pace(config *tls.Config, yield func()) *tls.Config {

@@ -101,7 +101,7 @@ func (b *benchFlags) declareShape(cmd *cobra.Command) {
 	f.IntVar(&b.Shape.Objects, "objects", 0, "how many rows, blobs or queues (default as above)")
 	f.IntVar(&b.Shape.Bytes, "bytes", 0, "the size of each row, blob or message (default as above)")
 	f.IntVar(&b.Shape.Partitions, "partition-keys", 0, "how many partition keys the rows are spread over")
-	f.IntVar(&b.Shape.Backlog, "backlog", 0, "messages waiting at the start (default 10000)")
+	f.IntVar(&b.Shape.Backlog, "backlog", 0, "messages waiting in queues at the start (default 10000)")
 	f.Float64Var(&b.Shape.Reads, "reads", 0.5, "the share of gets, of rows or blobs")
 	f.Float64Var(&b.Shape.Misses, "misses", 0, "the share of row gets that find nothing")
 	f.Float64Var(&b.Shape.Scans, "scans", 0, "the share of scans of twenty rows")

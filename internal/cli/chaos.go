@@ -59,6 +59,25 @@ The first interrupt ends the load, and what has been recorded is checked.`, list
 		Args: cobra.NoArgs,
 	}
 	var c chaosFlags
+	c.declare(cmd)
+	maxGap := cmd.PersistentFlags().Duration("max-gap", check.MaxGap, "the longest time for which a range may refuse requests; raise it if you stop more than the promises allow")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c.MaxGap, c.Log = *maxGap, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+		if err := c.resolve(); err != nil {
+			return err
+		}
+		report, err := c.run(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return showVerdicts(cmd, report)
+	}
+
+	cmd.AddCommand(chaosCheckCommand(maxGap))
+	return cmd
+}
+
+func (c *chaosFlags) declare(cmd *cobra.Command) {
 	f := cmd.Flags()
 	f.StringVar(&c.dir, "dir", "", "the directory of a cluster to use (default a new cluster)")
 	f.StringArrayVar(&c.connections, "connection-string", nil, "reach a front-end by this; may be repeated")
@@ -72,29 +91,18 @@ The first interrupt ends the load, and what has been recorded is checked.`, list
 	f.IntVar(&c.shape.Racks, "racks", local.DefaultRacks, "how many racks a new cluster has")
 	f.IntVar(&c.shape.NodesPerRack, "nodes-per-rack", local.DefaultNodesPerRack, "how many storage nodes each of them has")
 	f.IntVar(&c.shape.Port, "port", chaosPort, "the first port of a new cluster")
-	maxGap := cmd.PersistentFlags().Duration("max-gap", check.MaxGap, "the longest gap that passes; raise it if you stop more than the promises allow")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		c.MaxGap, c.Log = *maxGap, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-		if err := c.resolve(); err != nil {
-			return err
-		}
-		report, err := c.run(cmd.Context())
-		if err != nil {
-			return err
-		}
-		return showVerdicts(cmd, report)
-	}
+}
 
-	again := &cobra.Command{Use: "check HISTORY", Short: "Check a recorded history again", Args: operands(1)}
-	unseen := again.Flags().Bool("unseen-faults", false, "it was recorded with --faults none")
-	again.RunE = func(cmd *cobra.Command, args []string) error {
+func chaosCheckCommand(maxGap *time.Duration) *cobra.Command {
+	cmd := &cobra.Command{Use: "check HISTORY", Short: "Check a recorded history again", Args: operands(1)}
+	unseen := cmd.Flags().Bool("unseen-faults", false, "it was recorded with --faults none")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		report, err := chaos.Judge(args[0], *maxGap, *unseen)
 		if err != nil {
 			return err
 		}
 		return showVerdicts(cmd, report)
 	}
-	cmd.AddCommand(again)
 	return cmd
 }
 

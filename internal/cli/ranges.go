@@ -16,7 +16,7 @@ import (
 )
 
 func rangeCommand() *cobra.Command {
-	return group("range", "Split, merge, move or tidy a range by hand",
+	return group("range", "Split, merge, move or compact a range by hand",
 		splitCommand(),
 		onRange("merge RANGE", "Join a range with its right neighbour", mergeRange),
 		moveCommand(),

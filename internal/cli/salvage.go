@@ -28,8 +28,8 @@ func dangerous(cmd *cobra.Command, act action) action {
 
 func forceSealCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "force-seal --accept-data-loss", Short: "End every extent that waits to be sealed where its best replica does", Args: cobra.NoArgs,
-		Long: `End every extent that waits to be sealed where its best replica does.
+		Use: "force-seal --accept-data-loss", Short: "Seal every waiting extent at the length of its longest surviving replica", Args: cobra.NoArgs,
+		Long: `Seal every waiting extent at the length of its longest surviving replica.
 
 An extent waits when too few of its replicas answer to prove where it ends. Bring the others back
 with their disks if you can. If they are gone for good, run this.

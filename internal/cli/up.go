@@ -51,13 +51,15 @@ Each node's log is DIR/<node>/log.`,
 		signal.Ignore(syscall.SIGPIPE) // Whoever read our output may leave; the nodes still need us.
 		log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 		return local.Up(cmd.Context(), options, log, func(cluster *admin.Cluster) {
-			_ = show(cmd, cluster, func(w io.Writer) {
-				fmt.Fprintf(w, "Strake is serving on %d storage nodes and %d coordinators. Interrupt to stop it.\n\n",
-					len(cluster.With(admin.Extent)), len(cluster.Coordinators.Seats))
-				fmt.Fprintf(w, "Dashboard:\t%s\nStatus:\tstrake status --dir %s\n\n", cluster.Dashboard, options.Dir)
-				fmt.Fprintf(w, "Connection string:\n%s\n", cluster.ConnectionString)
-			})
+			_ = show(cmd, cluster, func(w io.Writer) { printServing(w, cluster, options.Dir) })
 		})
 	}
 	return cmd
+}
+
+func printServing(w io.Writer, cluster *admin.Cluster, dir string) {
+	fmt.Fprintf(w, "Strake is serving on %d storage nodes and %d coordinators. Interrupt to stop it.\n\n",
+		len(cluster.With(admin.Extent)), len(cluster.Coordinators.Seats))
+	fmt.Fprintf(w, "Dashboard:\t%s\nStatus:\tstrake status --dir %s\n\n", cluster.Dashboard, dir)
+	fmt.Fprintf(w, "Connection string:\n%s\n", cluster.ConnectionString)
 }

@@ -7,8 +7,8 @@ import (
 	"strake/internal/rpc"
 )
 
-// Office is where a manager of type M sits while its coordinator leads. While
-// it is vacant, callers are told NotLeader.
+// Office holds the current manager of type M, so that procedures can be registered once and outlast
+// each term. While this coordinator does not lead it is empty, and callers are told NotLeader.
 type Office[M any] struct {
 	holder atomic.Pointer[tenure[M]]
 }

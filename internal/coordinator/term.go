@@ -22,8 +22,8 @@ type Epoch uint64
 // coordinators to go on from state that may be stale.
 const RecoveryStride = 1 << 40
 
-// Floor is above every ID and epoch that a manager can have handed out, and then
-// forgotten in a forced recovery. Managers hand out none below it.
+// Floor is above every ID and epoch that a manager can have handed out, and then forgotten in a
+// forced recovery. Managers hand out none below it. It is 0 if there has been no such recovery.
 func (e Epoch) Floor() uint64 { return uint64(e) / RecoveryStride * RecoveryStride }
 
 // Op writes one key. A nil Value deletes it.

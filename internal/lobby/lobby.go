@@ -1,11 +1,12 @@
-// Package lobby holds the connections that have yet to show a credential.
+// Package lobby holds the connections of strangers: those that have yet to show a credential.
 //
-// A plain limit on connections is one that a stranger can use up. Here the stranger
-// who has stayed longest makes way for each newcomer.
+// Anybody could use up a plain limit on connections, and so keep honest callers out. A lobby has a
+// limit of its own, and when it is full the connection that has been in it longest is closed to
+// make room for the new one.
 //
 // Invariants:
 //  1. A connection that has left the lobby is never closed by it.
-//  2. A newcomer has a moment in which to show its credential, however many follow it.
+//  2. A new connection has a moment in which to show its credential, however many follow it.
 package lobby
 
 import (
@@ -16,9 +17,9 @@ import (
 )
 
 const (
-	// A connection is safe for grace, so that a burst of honest ones is not turned
-	// away. Once one has outstayed that, others are likely to, and honest ones are
-	// queueing behind them. So for a while they get only briefGrace.
+	// A connection is not closed for its first grace, so that a burst of honest ones is not turned
+	// away. An eviction suggests an attack, with honest callers queueing behind it in the kernel.
+	// So for waryFor after one, connections get only briefGrace.
 	grace      = time.Second
 	briefGrace = grace / 4
 	waryFor    = 2 * grace

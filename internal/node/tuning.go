@@ -33,7 +33,8 @@ const (
 // MachineMemory is the size of this machine's memory, or a modest guess where
 // the system does not say.
 func MachineMemory() Bytes {
-	kibibytes := Bytes(8 << 20)
+	const guessedKibibytes = 8 << 20
+	kibibytes := Bytes(guessedKibibytes)
 	if info, err := os.ReadFile("/proc/meminfo"); err == nil {
 		_, _ = fmt.Sscanf(string(info), "MemTotal: %d", &kibibytes)
 	}
@@ -76,9 +77,9 @@ func tuneRuntime(config *Config) {
 	}
 }
 
-// limitMemory holds the runtime to limit, but after each collection leaves room for
-// garbage of up to half of what is in use. Clients that pile up during a stall can take more than
-// a small budget, and a collector that then never rested would make the stall last.
+// limitMemory holds the runtime to limit, except that after each collection it makes sure of some
+// room for garbage, in proportion to what is in use. Clients that pile up during a stall can take
+// more than a small budget, and a collector that then never rested would make the stall last.
 func limitMemory(limit int64) {
 	used := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}}
 	metrics.Read(used)

@@ -10,8 +10,9 @@
 // Invariants:
 //  1. A member votes and acknowledges only once its log holds every committed
 //     entry that it may have acknowledged before it restarted.
-//  2. That holds with any one disk old, whichever members stop and start. Known
-//     losses, empty or damaged disks, are borne up to a minority.
+//  2. That holds with any one disk old, whichever members stop and start. It also
+//     holds with empty or damaged disks, of which a minority can be replaced
+//     while the rest run.
 //  3. A new cluster is founded only if every member answers and none has data.
 //  4. Every stored value carries a checksum, and a bad one fails the member.
 package etcd

@@ -20,11 +20,12 @@ const (
 	foundingTerm = 1
 )
 
-// The rule bears one old disk. Hearing every member bears more, so the last one is given a little time.
+// The rule in decide is safe with one old disk. With every member's answer it is safe with more, so
+// the last member is given graceForLast to answer.
 const graceForLast = 2 * time.Second
 
-// position is the end of a Raft log. The greater of two holds every committed
-// entry that the lesser does.
+// position is the end of a Raft log. The greater of two holds every committed entry that the lesser
+// does.
 type position struct{ Term, Index uint64 }
 
 func (p position) compare(other position) int {
@@ -105,14 +106,16 @@ func takeCensus(reports []report, self int) census {
 	return c
 }
 
-// decide says how a member that has restarted may come to vote again. It takes a
-// report for every seat, all made since the member at self restarted. Forced is
-// the number of a recovery that an operator has allowed, or 0.
+// decide says how a member that has restarted may come to vote again. It takes a report for every
+// seat, all made since the member at self restarted. Forced is the number of a recovery that an
+// operator has allowed, or 0.
 //
-// A committed entry is on a majority of disks. So if all but one of five members
-// answer, two of them took it, and one still has it though the other's disk is
-// old. A lost disk tells no more than a silent member, so beside one all five must
-// answer, and beside two that is not enough. Of three members, all must.
+// With no leader to copy from, the members must find a log that has every committed entry, though
+// one of their disks may be old. A committed entry is on a majority of disks, so two of any four of
+// five members took it, and one of those still has it. Hence four of five must have answered with a
+// log. A member whose disk is empty or damaged counts no more than one that is silent. Of three
+// members all must answer,
+// though one may have lost its disk.
 func decide(reports []report, self int, forced uint64) decision {
 	for i, r := range reports {
 		if r.Standing == led {

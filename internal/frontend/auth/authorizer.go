@@ -101,7 +101,7 @@ func (a *Authorizer) Forget(r *rest.Request, name string) {
 func (a *Authorizer) Authenticate(r *rest.Request) (Grant, error) {
 	grant, err := a.grant(r)
 	if err == nil && len(a.Accounts()) > 1 { // A lone account may have all the connections.
-		if err := r.TakeTurn(); err != nil {
+		if err := r.CountInFlight(); err != nil {
 			return Grant{}, err
 		}
 	}

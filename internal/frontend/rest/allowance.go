@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// holdingRatio is how many times more an account may hold than is left free.
+// An account gets more only while it holds at most holdingRatio times what would be left free.
 const holdingRatio = 3
 
 // allowance shares memory, or connections, between accounts. The more an account holds, the more

@@ -37,7 +37,7 @@ func (s *Server) accept(listener net.Listener) (*conn, error) {
 		c.Conn = tls.Server(&c.out, s.tls)
 	}
 	c.in = bufio.NewReaderSize(c, smallBodyBytes)
-	s.crowd.admit(c)
+	s.connections.admit(c)
 	return c, nil
 }
 
@@ -47,7 +47,7 @@ type conn struct {
 	out        outlet // Without any TLS.
 	in         *bufio.Reader
 	peer       netip.Addr
-	standing   lobby.Place
+	lobbyPlace lobby.Place
 	activity   activity
 	ending     atomic.Bool            // The server is stopping.
 	account    atomic.Pointer[string] // That of the last valid signature that it carried, if any.
@@ -66,14 +66,15 @@ func (c *conn) await(patience time.Duration) bool {
 	return !c.ending.Load() && c.SetReadDeadline(time.Now().Add(patience)) == nil && awaitRequest(c.in) == nil
 }
 
-// engage reports whether a request that has arrived may be answered.
-func (c *conn) engage() bool {
+// markBusy reports whether a request that has arrived may still be answered.
+func (c *conn) markBusy() bool {
 	c.activity.busy.Store(true)
 	return !c.ending.Load()
 }
 
-// dismiss ends the connection now if it is idle, and otherwise after its response.
-// Of it and engage, and of it and await, at least one sees what the other has stored.
+// dismiss ends the connection now if it is idle, and otherwise after its response. It stores ending
+// and then loads busy, while await and markBusy do the reverse. So either it sees an idle
+// connection and closes it, or they see that it is ending.
 func (c *conn) dismiss() {
 	c.ending.Store(true)
 	if !c.activity.busy.Load() {

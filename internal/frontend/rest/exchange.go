@@ -44,37 +44,33 @@ func (s *Server) exchange(service *Service, counters *counters, c *conn) (again 
 		return false
 	}
 
-	if !c.engage() {
+	if !c.markBusy() {
 		return false
 	}
 	start := time.Now()
-	c.activity.at.Store(int64(start.Sub(s.crowd.began)))
+	c.activity.at.Store(int64(start.Sub(s.connections.began)))
 	r.ctx = s.deadlines.at(start)
-	if c.owner() == "" {
-		s.crowd.strangers.Leave(&c.standing)
-	}
+	s.connections.leaveLobby(c)
 	s.answer(service, w, r, target)
 	if r.Signed {
 		c.signedFor(r.Account)
 	}
-	if c.owner() == "" {
-		s.crowd.strangers.Enter(&c.standing, c.out.Conn)
-	}
-	if !r.turnedAway { // Waiting for its body would let it keep the connection.
+	s.connections.returnToLobby(c)
+	if !r.overAllowance { // Waiting for its body would let it keep the connection.
 		x.upload.discardRest()
 		c.unread = x.upload.received != x.upload.length
 	}
 
-	if c.unread || r.turnedAway || c.ending.Load() || s.crowd.mustYield(c) {
-		framing.sequel = closes
+	if c.unread || r.overAllowance || c.ending.Load() || s.connections.mustYield(c) {
+		framing.persistence = closes
 	}
 	now := time.Now()
 	counters.record(w.status(), now.Sub(start), x.upload.received, x.bodyBytes())
-	err = x.send(c, now, framing.sequel)
+	err = x.send(c, now, framing.persistence)
 	if errors.Is(err, errPanic) && s.logLimit.Allow() {
 		s.log.Warn("download failed", "request_id", r.ID, "service", r.Service, "path", r.RawPath, "error", err)
 	}
-	return err == nil && framing.sequel != closes
+	return err == nil && framing.persistence != closes
 }
 
 func (s *Server) begin(service *Service, c *conn) *exchange {
@@ -93,8 +89,8 @@ func (s *Server) end(x *exchange) {
 	if x.request.reserved > 0 {
 		s.memory.release(x.request.Account, x.request.reserved)
 	}
-	if x.request.hasTurn {
-		s.turns.release(x.request.Account, 1)
+	if x.request.counted {
+		s.inFlight.release(x.request.Account, 1)
 	}
 	if cap(x.response.Body) <= maxPooledBytes {
 		x.upload, x.download = upload{}, download{}
@@ -129,7 +125,7 @@ func (x *exchange) receive(c *conn) (target string, f framing, err error) {
 	if f.length < 0 {
 		x.upload.stream = newChunkedBody(c.in)
 	}
-	if f.awaitsConsent {
+	if f.expectsContinue {
 		_ = c.SetWriteDeadline(time.Now().Add(maxStall)) // Whatever makes this fail will fail the write.
 		_, err = io.WriteString(c, "HTTP/1.1 100 Continue\r\n\r\n")
 	}
@@ -160,7 +156,7 @@ func (x *exchange) bodyBytes() int64 {
 }
 
 // send writes the response, in one system call unless it is long.
-func (x *exchange) send(c *conn, now time.Time, then sequel) error {
+func (x *exchange) send(c *conn, now time.Time, then persistence) error {
 	w, length := &x.response, x.bodyBytes()
 	b := AppendTime(append(w.appendHead(x.head[:0]), "Server: Strake\r\nDate: "...), now)
 	switch {

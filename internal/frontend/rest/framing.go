@@ -83,17 +83,17 @@ func isWord(text string) bool {
 
 // framing is what a request's headers say about its body and its connection.
 type framing struct {
-	length        int64 // -1 if the body is chunked.
-	awaitsConsent bool  // The client sends no body until it has had a 100 Continue.
-	sequel        sequel
+	length          int64 // -1 if the body is chunked.
+	expectsContinue bool  // The client sends no body until it has had a 100 Continue.
+	persistence     persistence
 }
 
-// sequel is what becomes of a connection after a response.
-type sequel uint8
+// persistence is what becomes of a connection after a response.
+type persistence uint8
 
 const (
-	staysOpen sequel = iota
-	keptAlive        // It stays open, and an HTTP/1.0 client must be told so.
+	staysOpen persistence = iota
+	keptAlive             // It stays open, and an HTTP/1.0 client must be told so.
 	closes
 )
 
@@ -116,7 +116,7 @@ func frame(line requestLine, headers []Field) (f framing, err error) {
 			}
 			f.length, lengths = -1, lengths+1
 		case sameName(h.Name, "Expect"):
-			f.awaitsConsent = !line.old && strings.EqualFold(h.Value, "100-continue")
+			f.expectsContinue = !line.old && strings.EqualFold(h.Value, "100-continue")
 		case sameName(h.Name, "Connection"):
 			for option := range strings.SplitSeq(h.Value, ",") {
 				option = trimBlanks(option)
@@ -128,9 +128,9 @@ func frame(line requestLine, headers []Field) (f framing, err error) {
 		return framing{}, errMalformed
 	}
 	if asksToClose || line.old && !asksToKeep {
-		f.sequel = closes
+		f.persistence = closes
 	} else if line.old {
-		f.sequel = keptAlive
+		f.persistence = keptAlive
 	}
 	return f, nil
 }

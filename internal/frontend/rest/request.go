@@ -1,11 +1,15 @@
-// Package rest is the HTTP that Azure Storage's three services have in common:
-// requests, responses, error documents and the server that carries them.
+// Package rest is the HTTP that Azure Storage's three services have in common: requests, responses,
+// error documents and the server that carries them.
+//
+// It has an HTTP/1.1 server of its own, for speed (see journal/http-server.md). Each connection has
+// one goroutine, Server.serveConn, which calls Server.exchange for each request. That reads it
+// (framing.go, parse.go), has a Service's Handler fill in a Response (service.go), and sends that.
 //
 // Invariants:
 //  1. Paths are never cleaned, and header names keep the case they were sent in.
 //  2. A 4xx or a 503 means that the request changed nothing that can be seen.
-//  3. Connections, the time that a client may dawdle, and the bytes buffered for
-//     all requests together are bounded.
+//  3. Connections, the time for which a client may keep a transfer waiting, and the bytes buffered
+//     for all requests together are bounded.
 package rest
 
 import (
@@ -64,8 +68,8 @@ type Request struct {
 	body     io.Reader
 	reserved int64
 
-	accountInHost       bool
-	hasTurn, turnedAway bool
+	accountInHost          bool
+	counted, overAllowance bool
 }
 
 // NewRequest makes a request without a body that came by no connection, for tests.
@@ -167,14 +171,14 @@ func (r *Request) Renew() context.Context {
 // it, until the response has been sent.
 func (r *Request) FreshContext() context.Context { return r.server.deadlines.at(time.Now()) }
 
-// TakeTurn counts an authenticated request against its account, until its response
+// CountInFlight counts an authenticated request against its account, until its response
 // has been sent. It refuses one that would leave other accounts too few connections.
-func (r *Request) TakeTurn() error {
-	if r.hasTurn || r.parent != nil || r.server == nil {
+func (r *Request) CountInFlight() error {
+	if r.counted || r.parent != nil || r.server == nil {
 		return nil
 	}
-	r.hasTurn = r.server.turns.tryAcquire(r.Account, 1)
-	if r.turnedAway = !r.hasTurn; r.turnedAway {
+	r.counted = r.server.inFlight.tryAcquire(r.Account, 1)
+	if r.overAllowance = !r.counted; r.overAllowance {
 		return Fail("ServerBusy", "The account has too many requests under way at this front-end.")
 	}
 	return nil

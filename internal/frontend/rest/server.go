@@ -37,28 +37,28 @@ type Server struct {
 	logLimit *rate.Limiter
 	tls      *tls.Config
 
-	instance  uint64
-	requests  atomic.Uint64
-	deadlines deadlines
-	memory    *allowance
-	crowd     *crowd
-	turns     *allowance // Of requests in hand. See Request.TakeTurn.
-	exchanges sync.Pool
-	counters  map[Kind]*counters
+	instance    uint64
+	requests    atomic.Uint64
+	deadlines   deadlines
+	memory      *allowance
+	connections *connections
+	inFlight    *allowance // Of requests being answered. See Request.CountInFlight.
+	exchanges   sync.Pool
+	counters    map[Kind]*counters
 }
 
 // NewServer makes a server, which speaks HTTPS if it is given a TLS configuration.
 // Its connections and its requests' bodies get shares of memoryBytes.
 func NewServer(tls *tls.Config, memoryBytes int64, log *slog.Logger) *Server {
-	connections := int(min(max(memoryBytes/3/connectionBytes, minConnections), maxConnections))
+	limit := int(min(max(memoryBytes/3/connectionBytes, minConnections), maxConnections))
 	return &Server{
 		log: log, logLimit: rate.NewLimiter(logLinesPerSecond, logBurstLines), tls: tls,
-		instance:  rand.Uint64(),
-		memory:    newAllowance(min(max(memoryBytes/4, minReservedBytes), maxReservedBytes)),
-		crowd:     newCrowd(connections),
-		turns:     newAllowance(int64(connections)),
-		exchanges: sync.Pool{New: func() any { return new(exchange) }},
-		counters:  map[Kind]*counters{Blob: {}, Queue: {}, Table: {}},
+		instance:    rand.Uint64(),
+		memory:      newAllowance(min(max(memoryBytes/4, minReservedBytes), maxReservedBytes)),
+		connections: newConnections(limit),
+		inFlight:    newAllowance(int64(limit)),
+		exchanges:   sync.Pool{New: func() any { return new(exchange) }},
+		counters:    map[Kind]*counters{Blob: {}, Queue: {}, Table: {}},
 	}
 }
 
@@ -75,26 +75,26 @@ func (s *Server) Stats() map[Kind]Stats {
 // and gives those under way a short while to finish.
 func (s *Server) Serve(ctx context.Context, service Service, listener net.Listener) error {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	var conversations sync.WaitGroup
+	var serving sync.WaitGroup
 	for {
 		c, err := s.accept(listener)
 		if err == nil {
-			conversations.Go(func() { s.converse(ctx, &service, c) })
+			serving.Go(func() { s.serveConn(ctx, &service, c) })
 			continue
 		}
 		if ctx.Err() == nil {
 			return err
 		}
 		drained := make(chan struct{})
-		go func() { conversations.Wait(); close(drained) }()
+		go func() { serving.Wait(); close(drained) }()
 		wait.Within(context.Background(), drained, drainTimeout) // Whoever is still being answered is left to finish.
 		return nil
 	}
 }
 
-// converse answers one connection's requests, in turn, until it or ctx ends.
-func (s *Server) converse(ctx context.Context, service *Service, c *conn) {
-	defer s.crowd.remove(c)
+// serveConn answers one connection's requests, in turn, until it or ctx ends.
+func (s *Server) serveConn(ctx context.Context, service *Service, c *conn) {
+	defer s.connections.remove(c)
 	defer c.hangUp()
 	defer context.AfterFunc(ctx, c.dismiss)()
 	counters := s.counters[service.Kind]

@@ -18,9 +18,9 @@ const (
 	reviewInterval = 3 * time.Second
 	reviewTimeout  = 30 * time.Second
 
-	// holdingRatio is how many times more than the cluster has room for an account
-	// may hold, unless it has a quota. So one that takes all it can leaves a tenth,
-	// and the less an account holds, the longer it may go on writing.
+	// An account with no quota may hold holdingRatio times the cluster's free space. So one that
+	// takes all it can stops while some is left, and the less an account holds, the longer it may
+	// go on writing.
 	holdingRatio = 9
 )
 

@@ -22,7 +22,7 @@ const (
 
 // rounds is the group commit of all a client's logs together. While one round
 // is being synced the next gathers, and it then leaves in a single burst, which
-// the transport turns into one write to each node of the crew.
+// the transport turns into one write to each of the nodes that the logs share.
 type rounds struct {
 	wake, ample wait.Signal
 	records     atomic.Int32         // Appended since the last round.

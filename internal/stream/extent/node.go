@@ -64,13 +64,17 @@ type Limits struct {
 	ReserveBytes int64
 }
 
+var defaultLimits = Limits{
+	MinSegmentBytes: 256 << 10, MaxSegmentBytes: 16 << 20, JournalBytes: 1 << 30, JournalAge: time.Minute, ReserveBytes: 8 << 20,
+}
+
 func (l Limits) withDefaults() Limits {
 	return Limits{
-		MinSegmentBytes: cmp.Or(l.MinSegmentBytes, 256<<10),
-		MaxSegmentBytes: cmp.Or(l.MaxSegmentBytes, 16<<20),
-		JournalBytes:    cmp.Or(l.JournalBytes, 1<<30),
-		JournalAge:      cmp.Or(l.JournalAge, time.Minute),
-		ReserveBytes:    cmp.Or(l.ReserveBytes, 8<<20),
+		MinSegmentBytes: cmp.Or(l.MinSegmentBytes, defaultLimits.MinSegmentBytes),
+		MaxSegmentBytes: cmp.Or(l.MaxSegmentBytes, defaultLimits.MaxSegmentBytes),
+		JournalBytes:    cmp.Or(l.JournalBytes, defaultLimits.JournalBytes),
+		JournalAge:      cmp.Or(l.JournalAge, defaultLimits.JournalAge),
+		ReserveBytes:    cmp.Or(l.ReserveBytes, defaultLimits.ReserveBytes),
 	}
 }
 

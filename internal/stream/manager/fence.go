@@ -13,9 +13,9 @@ import (
 const (
 	fenceTimeout = 5 * time.Second
 
-	// Once every extent can be sealed, the nodes yet to answer get a moment more.
-	// With a certain ruling their answers can only trim an unacknowledged tail.
-	// Without one they are the defence against a second old disk.
+	// Once every extent can be sealed, the nodes yet to answer get a moment more. If the Ruling is
+	// Certain, their answers could only trim an unacknowledged tail, so that moment is short. If
+	// not, they are the only defence against a second old disk.
 	certainGrace   = 50 * time.Millisecond
 	uncertainGrace = time.Second
 

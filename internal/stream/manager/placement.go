@@ -10,8 +10,8 @@ import (
 	"strake/internal/stream"
 )
 
-// objection is the sum of the reasons not to put a replica on a node. Each
-// outweighs all those before it together.
+// objection is the sum of the reasons not to put a replica on a node, one bit each. A higher bit
+// outweighs all the lower ones together, so objections compare as numbers.
 type objection uint8
 
 const (
@@ -125,10 +125,10 @@ func (w wishes) objectionTo(n *node) (o objection) {
 	return o
 }
 
-// neighbours proposes a crew to a writer of logs that has none: the next sound nodes
-// after it, in an order that visits each rack in turn. A writer keeps its crew for
-// good, and random ones left some nodes with four times the appends of others.
-func neighbours(nodes []*node, w wishes, now time.Duration) (crew []*node) {
+// neighbours proposes two more nodes to a writer of logs that prefers only its own: the next sound
+// ones after it, in an order that visits each rack in turn. A writer keeps its nodes for good, and
+// a random choice left some with four times the appends of others.
+func neighbours(nodes []*node, w wishes, now time.Duration) (chosen []*node) {
 	ring := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.eligible() })
 	slices.SortFunc(ring, func(a, b *node) int { return cmp.Or(cmp.Compare(a.Rack, b.Rack), cmp.Compare(a.ID, b.ID)) })
 	placeInRack, counted := map[*node]int{}, map[string]int{}
@@ -142,10 +142,10 @@ func neighbours(nodes []*node, w wishes, now time.Duration) (crew []*node) {
 	taken := racks{w.prefer[0].Rack}
 	for i := 1; writer >= 0 && i < len(ring) && len(taken) < stream.Replicas; i++ {
 		if n := ring[(writer+i)%len(ring)]; !taken.has(n.Rack) && objectionTo(n, now)|w.objectionTo(n) == 0 {
-			crew, taken = append(crew, n), append(taken, n.Rack)
+			chosen, taken = append(chosen, n), append(taken, n.Rack)
 		}
 	}
-	return crew
+	return chosen
 }
 
 // place chooses nodes for a new extent in as many further racks as taken lacks,

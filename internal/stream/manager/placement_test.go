@@ -106,7 +106,7 @@ func TestPlaceSpreadsOpenExtents(t *testing.T) {
 	}
 }
 
-func TestEveryNodeServesAsManyCrewsAsAnyOther(t *testing.T) {
+func TestEveryNodeServesAsManyWritersAsAnyOther(t *testing.T) {
 	for _, shape := range [][2]int{{3, 1}, {5, 2}, {20, 30}} {
 		nodes, served := healthyNodes(shape[0], shape[1]), map[*node]int{}
 		for _, writer := range nodes {

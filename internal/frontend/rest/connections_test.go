@@ -24,32 +24,32 @@ func TestConnectionsStayWithinTheBudgetAndNewcomersGetIn(t *testing.T) {
 	if _, err := first.in.ReadByte(); err == nil {
 		t.Error("the connection that was idle for longest is still open")
 	}
-	crowd := first.server.crowd
-	crowd.mu.Lock()
-	defer crowd.mu.Unlock()
-	if len(crowd.members) > minConnections {
-		t.Errorf("%d connections are open", len(crowd.members))
+	connections := first.server.connections
+	connections.mu.Lock()
+	defer connections.mu.Unlock()
+	if len(connections.members) > minConnections {
+		t.Errorf("%d connections are open", len(connections.members))
 	}
 }
 
 func TestEndlessTransfersCannotHoldEveryConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		crowd := newCrowd(8)
-		for range crowd.limit {
+		connections := newConnections(8)
+		for range connections.limit {
 			ours, theirs := net.Pipe()
 			defer ours.Close()
 			c := &conn{out: outlet{Conn: ours}}
-			crowd.admit(c)
-			crowd.strangers.Leave(&c.standing)
+			connections.admit(c)
+			connections.strangers.Leave(&c.lobbyPlace)
 			c.signedFor("acct")
 			c.activity.busy.Store(true)
 			go func() {
 				_, _ = theirs.Read(make([]byte, 1))
-				crowd.remove(c)
+				connections.remove(c)
 			}()
 		}
 		began := time.Now()
-		crowd.admit(&conn{})
+		connections.admit(&conn{})
 		if waited := time.Since(began); waited < transferGrace || waited > transferGrace+time.Second {
 			t.Errorf("a newcomer got in after %v", waited)
 		}

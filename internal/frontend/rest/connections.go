@@ -23,10 +23,11 @@ const (
 	sweepDivisor  = 32 // One sweep closes at most this fraction of the connections.
 )
 
-// crowd is the connections of all three services, of which there is memory for
-// only so many. Beyond that, clients take turns: a newcomer waits in the kernel's
-// queue, and while one does, each response to the busiest account ends its connection.
-type crowd struct {
+// connections bounds the open connections of all three services, since there is memory for only so
+// many. At the limit, clients take turns. A new one waits in the kernel's queue, and room is made
+// for it in two ways: a sweep closes idle connections, and each response to a stranger or to the
+// account with most connections ends its own.
+type connections struct {
 	limit     int
 	strangers *lobby.Lobby           // Those that have never carried a valid signature, and are not being answered.
 	busiest   atomic.Pointer[string] // At the last sweep.
@@ -39,81 +40,95 @@ type crowd struct {
 	sweptAt time.Time
 }
 
-func newCrowd(limit int) *crowd {
-	cr := &crowd{
+func newConnections(limit int) *connections {
+	cs := &connections{
 		limit: limit, strangers: lobby.New(min(limit*3/4, maxStrangers)),
 		began: time.Now(), left: wait.NewSignal(), members: map[*conn]bool{},
 	}
-	cr.busiest.Store(new(""))
-	return cr
+	cs.busiest.Store(new(""))
+	return cs
 }
 
 // activity is when a connection's latest request began, and whether that is over.
 type activity struct {
-	at   atomic.Int64 // Since crowd.began.
+	at   atomic.Int64 // Since connections.began.
 	busy atomic.Bool
 }
 
-// admit returns once c is a member, and a stranger.
-func (cr *crowd) admit(c *conn) {
-	cr.strangers.MakeRoom()
-	defer cr.strangers.Enter(&c.standing, c.out.Conn)
-	for !cr.join(c) {
-		cr.waiting.Add(1)
-		for _, victim := range cr.sweep() {
+// admit returns once there is room for c. It starts in the lobby, as a stranger.
+func (cs *connections) admit(c *conn) {
+	cs.strangers.MakeRoom()
+	defer cs.strangers.Enter(&c.lobbyPlace, c.out.Conn)
+	for !cs.join(c) {
+		cs.waiting.Add(1)
+		for _, victim := range cs.sweep() {
 			victim.out.Close()
 		}
-		if *cr.busiest.Load() == "" {
-			cr.strangers.Evict()
+		if *cs.busiest.Load() == "" {
+			cs.strangers.Evict()
 		}
 		select {
-		case <-cr.left:
+		case <-cs.left:
 		case <-time.After(sweepInterval):
 		}
-		cr.waiting.Add(-1)
+		cs.waiting.Add(-1)
+	}
+}
+
+// leaveLobby keeps a stranger's connection from being closed while its request is answered.
+func (cs *connections) leaveLobby(c *conn) {
+	if c.owner() == "" {
+		cs.strangers.Leave(&c.lobbyPlace)
+	}
+}
+
+// returnToLobby undoes leaveLobby, unless that request has shown whose connection it is.
+func (cs *connections) returnToLobby(c *conn) {
+	if c.owner() == "" {
+		cs.strangers.Enter(&c.lobbyPlace, c.out.Conn)
 	}
 }
 
 // mustYield reports whether c should end with the response in hand.
-func (cr *crowd) mustYield(c *conn) bool {
-	return cr.waiting.Load() > 0 && (c.owner() == "" || c.owner() == *cr.busiest.Load())
+func (cs *connections) mustYield(c *conn) bool {
+	return cs.waiting.Load() > 0 && (c.owner() == "" || c.owner() == *cs.busiest.Load())
 }
 
-func (cr *crowd) join(c *conn) bool {
-	cr.mu.Lock()
-	defer cr.mu.Unlock()
-	if len(cr.members) >= cr.limit {
+func (cs *connections) join(c *conn) bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if len(cs.members) >= cs.limit {
 		return false
 	}
-	c.activity.at.Store(int64(time.Since(cr.began)))
-	cr.members[c] = true
+	c.activity.at.Store(int64(time.Since(cs.began)))
+	cs.members[c] = true
 	return true
 }
 
-func (cr *crowd) remove(c *conn) {
-	cr.strangers.Leave(&c.standing)
-	cr.mu.Lock()
-	defer cr.mu.Unlock()
-	delete(cr.members, c)
-	cr.left.Notify()
+func (cs *connections) remove(c *conn) {
+	cs.strangers.Leave(&c.lobbyPlace)
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	delete(cs.members, c)
+	cs.left.Notify()
 }
 
 // sweep picks the connections that can best be spared.
-func (cr *crowd) sweep() (victims []*conn) {
-	cr.mu.Lock()
-	defer cr.mu.Unlock()
-	if time.Since(cr.sweptAt) < sweepInterval {
+func (cs *connections) sweep() (victims []*conn) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if time.Since(cs.sweptAt) < sweepInterval {
 		return nil
 	}
-	cr.sweptAt = time.Now()
+	cs.sweptAt = time.Now()
 	type candidate struct {
 		conn *conn
 		cost time.Duration // The work that would be lost. The longer a connection has idled, the less it costs.
 	}
 	var idle, transfers []candidate
-	now := time.Since(cr.began)
+	now := time.Since(cs.began)
 	held, busiest := map[string]int{}, ""
-	for c := range cr.members {
+	for c := range cs.members {
 		busy, age := c.activity.busy.Load(), now-time.Duration(c.activity.at.Load())
 		if !busy && age > idleGrace {
 			idle = append(idle, candidate{c, -age})
@@ -127,14 +142,14 @@ func (cr *crowd) sweep() (victims []*conn) {
 			}
 		}
 	}
-	cr.busiest.Store(&busiest)
+	cs.busiest.Store(&busiest)
 	spare := slices.DeleteFunc(idle, func(c candidate) bool { return c.conn.owner() != busiest && c.conn.owner() != "" })
 	// Transfers are cut only if they, and not a passing rush, are what fills the room.
-	if len(spare) == 0 && len(transfers) > cr.limit/2 {
+	if len(spare) == 0 && len(transfers) > cs.limit/2 {
 		spare = transfers
 	}
 	slices.SortFunc(spare, func(a, b candidate) int { return cmp.Compare(a.cost, b.cost) })
-	for _, c := range spare[:min(len(spare), 1+cr.limit/sweepDivisor)] {
+	for _, c := range spare[:min(len(spare), 1+cs.limit/sweepDivisor)] {
 		victims = append(victims, c.conn)
 	}
 	return victims
