@@ -10,7 +10,6 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
-	"net/http"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -21,12 +20,9 @@ import (
 	"strake/internal/frontend/queue"
 	"strake/internal/frontend/rest"
 	"strake/internal/frontend/table"
-	"strake/internal/object/access"
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
-	objectqueue "strake/internal/object/queue"
 	"strake/internal/partition"
-	"strake/internal/rpc"
 )
 
 // Config is what a front-end needs.
@@ -36,7 +32,7 @@ type Config struct {
 	Accounts []account.Account // Those from the node's configuration.
 	TLS      *tls.Config       // Nil for plain HTTP.
 
-	// MemoryBytes sizes the room for connections and bodies, which has a floor.
+	// MemoryBytes sizes the room for connections and bodies, within limits of its own.
 	MemoryBytes int64
 
 	// BlobHosts are the host:port of the cluster's Blob endpoints, which the source of a copy may name.
@@ -58,15 +54,14 @@ type Frontend struct {
 
 // New makes a front-end.
 func New(config Config) *Frontend {
-	f := new(Frontend)
-	config.Executor = withinQuota{readsNeverApply{config.Executor}, f}
-	*f = Frontend{config: config, server: rest.NewServer(config.TLS, config.MemoryBytes, config.Log), catalogs: map[rest.Kind]*catalog.Catalog{
-		rest.Blob:  catalog.New(catalog.Containers, config.Executor),
-		rest.Table: catalog.New(catalog.Tables, config.Executor),
-	}}
-	f.auth = auth.New(auth.Config{
-		Executor: config.Executor, Accounts: config.Accounts, Rules: f.rules, Log: config.Log,
-	})
+	f := &Frontend{config: config, server: rest.NewServer(config.TLS, config.MemoryBytes, config.Log)}
+	executor := withinQuota{readsNeverApply{config.Executor}, f}
+	f.config.Executor = executor
+	f.catalogs = map[rest.Kind]*catalog.Catalog{
+		rest.Blob:  catalog.New(catalog.Containers, executor),
+		rest.Table: catalog.New(catalog.Tables, executor),
+	}
+	f.auth = auth.New(auth.Config{Executor: executor, Accounts: config.Accounts, Rules: f.rules, Log: config.Log})
 	return f
 }
 
@@ -108,36 +103,4 @@ func (f *Frontend) withCommonParts(service rest.Service) rest.Service {
 		return err
 	}
 	return service
-}
-
-// changesRules reports whether a request may change who is let into a container, a table or a queue.
-func changesRules(r *rest.Request) bool {
-	return (r.Method == http.MethodPut || r.Method == http.MethodDelete) && (r.Query("comp") == "acl" || r.Query("restype") == "container")
-}
-
-func (f *Frontend) rules(ctx context.Context, resource auth.Resource) (rules access.Rules, err error) {
-	if resource.Service == rest.Queue {
-		var p objectqueue.Properties
-		p, _, err = objectqueue.Client{Executor: f.config.Executor}.Describe(ctx, objectqueue.Name{Account: resource.Account, Queue: resource.Name})
-		rules = p.Access
-	} else {
-		var entry catalog.Entry
-		entry, err = f.catalogs[resource.Service].Get(ctx, resource.Account, resource.Name)
-		rules = entry.Access
-	}
-	if rest.CodeOf(err) != "" { // The only refusal is that it does not exist.
-		return access.Rules{}, nil
-	}
-	return rules, err
-}
-
-// readsNeverApply reports a read whose answer was lost as not applied, which it cannot have been.
-type readsNeverApply struct{ partition.Executor }
-
-func (e readsNeverApply) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
-	reply, err := e.Executor.Execute(ctx, command, request)
-	if err != nil && command.Effect == partition.Reads && rpc.CodeOf(err) == rpc.Unknown && rest.CodeOf(err) == "" {
-		return nil, rpc.Errorf(rpc.Unavailable, "%s: %v", command.Name, err)
-	}
-	return reply, err
 }

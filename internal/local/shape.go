@@ -32,6 +32,8 @@ const (
 	maxTotalMemory  = 15 << 30 // Unless that leaves a node less than ampleNodeMemory.
 	ampleNodeMemory = 1536 << 20
 	minNodeMemory   = 64 << 20
+
+	minNodeCPUs, maxCoordinatorCPUs = 2, 4
 )
 
 // Shape is the size and place of a local cluster. A zero field means what the
@@ -151,7 +153,7 @@ func (p *plan) addLocalNodes(shape Shape, coordinators int, options Options) {
 	}
 	for i := 1; i <= coordinators; i++ {
 		config := p.add(fmt.Sprintf("c%d", i), fmt.Sprintf("r%d", i), []admin.Role{admin.Coordinator}, loopback, loopback, portOf(i))
-		config.CPUs, config.LogLevel = min(4, max(2, runtime.GOMAXPROCS(0))), options.LogLevel
+		config.CPUs, config.LogLevel = min(max(runtime.GOMAXPROCS(0), minNodeCPUs), maxCoordinatorCPUs), options.LogLevel
 	}
 	if options.AllowFaults {
 		for _, config := range p.nodes {
@@ -163,7 +165,7 @@ func (p *plan) addLocalNodes(shape Shape, coordinators int, options Options) {
 // shareOfCPUs hands out a fifth more than there is, because nodes are not equally
 // busy. Far more than that wastes time: idle threads spin looking for work.
 func shareOfCPUs(cores, nodes int) int {
-	return max(2, int(math.Ceil(float64(cores*6)/float64(nodes*5))))
+	return max(minNodeCPUs, int(math.Ceil(float64(cores*6)/float64(nodes*5))))
 }
 
 // shareOfMemory leaves half of the machine for its page cache and for clients.

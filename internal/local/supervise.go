@@ -26,9 +26,9 @@ const (
 	maxRestartPause = 5 * time.Second
 	healthyLifetime = 5 * time.Second
 
-	strangerPollInterval = 250 * time.Millisecond
-	stopPollInterval     = 20 * time.Millisecond
-	stopPatience         = 5 * time.Second
+	otherRunnerPollInterval = 250 * time.Millisecond
+	stopPollInterval        = 20 * time.Millisecond
+	stopPatience            = 5 * time.Second
 )
 
 // supervisor keeps a local cluster's processes running.
@@ -50,14 +50,14 @@ func supervise(nodes []admin.Node, restart bool, log *slog.Logger) *supervisor {
 	return s
 }
 
-// keep runs one node, except while somebody else does.
+// keep runs one node, and restarts it. While somebody else is running that node, it only watches.
 func (s *supervisor) keep(n admin.Node) {
 	for pause := minRestartPause; s.ctx.Err() == nil; {
 		if node.RunningPID(n.PIDFile) != 0 {
 			if !s.restart {
 				return
 			}
-			_ = wait.Sleep(s.ctx, strangerPollInterval)
+			_ = wait.Sleep(s.ctx, otherRunnerPollInterval)
 			continue
 		}
 		began := time.Now()

@@ -70,7 +70,8 @@ func (p *process) watchQuotas(term context.Context) {
 	}.Run(term)
 }
 
-// watchSilence deals with the two reasons for a node's silence that lie on our side.
+// watchSilence deals with the two ways in which the leader may itself be the cause of nodes'
+// silence: they do not know its address, or it is cut off from them.
 func (p *process) watchSilence(term context.Context, member *etcd.Coordinator) {
 	for wait.Sleep(term, silenceCheckInterval) == nil {
 		status, err := stream.Status.Call(term, p.endpoint.Peer(p.self.Addr), rpc.None{})

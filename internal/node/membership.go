@@ -50,7 +50,9 @@ func waitingUntil(done func() bool, reason string) func() string {
 	}
 }
 
-// join ties this node, and its disk, to the founding of the first leader that it meets.
+// join asks the leader for the number that the coordinators drew when the cluster was founded, and
+// records it in the disk's label. From then on the node refuses coordinators that have started
+// afresh, to which all its replicas would look like garbage.
 func (p *process) join(ctx context.Context) bool {
 	const pause = 100 * time.Millisecond
 	for {

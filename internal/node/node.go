@@ -60,8 +60,8 @@ type part struct {
 	waiting func() string // If not nil, what it has yet to do before it serves.
 }
 
-// Run plays the configured roles until ctx ends or one of them fails. When ctx
-// ends it first hands its ranges over, unless hurry has ended too.
+// Run plays the configured roles until ctx ends or one of them fails. When ctx ends it first tries
+// to hand its ranges to other nodes. Ending hurry skips that, or cuts it short.
 func Run(ctx, hurry context.Context, config *Config, log *slog.Logger) error {
 	pidFile, err := ClaimPIDFile(config.PIDFile)
 	if err != nil {

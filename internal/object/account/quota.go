@@ -57,7 +57,7 @@ func (w Warden) review(ctx context.Context, s Snapshot) error {
 	if err != nil {
 		return err
 	}
-	for _, r := range s.remark(weights, complete, streams.RoomBytes) {
+	for _, r := range s.changedMarks(weights, complete, streams.RoomBytes) {
 		if err := s.store(ctx, w.Executor, r); err != nil {
 			return err
 		}
@@ -84,8 +84,9 @@ func (s Snapshot) mayBeLimited(streams stream.ClusterStatus) bool {
 	return usedBytes > holdingRatio*streams.RoomBytes && s.shared()
 }
 
-// remark returns the rows whose marks must change. An account without a row is a configured one.
-func (s Snapshot) remark(weights partition.Weights, complete bool, roomBytes int64) (changed []record) {
+// changedMarks returns the rows whose Full mark must change, with it changed. A mark is cleared
+// only if the weights are complete. An account without a row is a configured one.
+func (s Snapshot) changedMarks(weights partition.Weights, complete bool, roomBytes int64) (changed []record) {
 	byDefault := int64(math.MaxInt64)
 	if s.shared() {
 		byDefault = holdingRatio * roomBytes

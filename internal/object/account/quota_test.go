@@ -24,7 +24,7 @@ func TestWhoIsMarked(t *testing.T) {
 		"or a range has not answered": {[]record{{Name: "other", Full: true}}, nil, false, marks{}},
 	} {
 		got := marks{}
-		for _, r := range (Snapshot{records: tc.rows}).remark(tc.weights, tc.exact, room) {
+		for _, r := range (Snapshot{records: tc.rows}).changedMarks(tc.weights, tc.exact, room) {
 			got[r.Name] = r.Full
 		}
 		if !maps.Equal(got, tc.want) {

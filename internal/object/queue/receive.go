@@ -32,12 +32,12 @@ type delivery struct {
 	hold    hold
 }
 
-// search finds the next visible messages. It keeps the header in memory up to
-// date, as if they had been removed, and writes only if it is to tidy.
+// search finds the next visible messages. It keeps the header in memory up to date, as if they had
+// been removed. It writes only if consume is set, as for a receive but not a peek.
 type search struct {
 	*queue
 	want    int
-	tidy    bool // Delete the holds that it takes, and the expired rows that it meets.
+	consume bool // Delete the holds that it takes, and the expired rows that it meets.
 	skipped int
 }
 
@@ -46,8 +46,9 @@ func (s *search) wantsMore() bool { return len(s.taken) < s.want && !s.cutShort(
 // cutShort reports whether there may be visible messages that the search did not reach.
 func (s *search) cutShort() bool { return s.skipped >= maxSkipped }
 
-// run prefers lapsed holds, since they are the oldest, but not twice in a row at
-// the line's expense: neither a backlog nor a message that nobody deletes starves the other.
+// run takes messages whose holds have lapsed first, since they are the oldest. But if those fill a
+// search while others wait in the line, the next search starts with the line. So neither a backlog
+// nor a message that nobody deletes starves the other.
 func (s *search) run() error {
 	if s.lineFirst {
 		s.lineFirst = false
@@ -117,7 +118,7 @@ func (s *search) considerInLine(m message) {
 
 func (s *search) skipExpired(number uint64) {
 	s.skipped++
-	if s.tidy {
+	if s.consume {
 		s.tx.Delete(s.messageKey(number))
 	}
 }
@@ -158,7 +159,7 @@ func (s *search) scanFirstWindow() error {
 
 func (s *search) considerLapsed(h hold) error {
 	s.holds.advance(h.until)
-	if s.tidy {
+	if s.consume {
 		s.removeHold(h)
 	} else {
 		s.holds.remove(h.until)
@@ -195,7 +196,7 @@ func (s *search) reply() []byte {
 }
 
 func runReceive(q *queue, args wire.Reader, _ []byte) ([]byte, error) {
-	s := search{queue: q, want: int(args.Uint()), tidy: true}
+	s := search{queue: q, want: int(args.Uint()), consume: true}
 	until := q.now + ticks(args.Int())
 	if err := s.run(); err != nil {
 		return nil, err

@@ -10,9 +10,13 @@
 //
 // A message is either in the line or held. The line is those that have never
 // been received, numbered in the order of their arrival, so the next is found
-// without a search. Holds sort by when they lapse, and the header's windows say
-// when any does, so they are searched only when one is due. A pop receipt names
-// a hold. Clearing or deleting a queue abandons the incarnation.
+// without a search. A message that has been received has a hold, a small row that
+// hides it for its visibility timeout, and its pop receipt names that hold. Holds
+// sort by when they lapse. The header summarises those times in a few windows, so
+// holds are searched only when one is due.
+//
+// The incarnation is a prefix of all those rows' keys. Clearing or deleting a
+// queue abandons it, which takes the same time however many messages there are.
 //
 // Invariants:
 //  1. A message that has not expired is in the line or has one hold, never both.

@@ -29,3 +29,15 @@ func (e withinQuota) Execute(ctx context.Context, command *partition.Command, re
 	}
 	return e.Executor.Execute(ctx, command, request)
 }
+
+// readsNeverApply turns a read's unknown outcome into "not applied", which is always true of a
+// read. The client then gets a 503, which it may retry, and not a 500.
+type readsNeverApply struct{ partition.Executor }
+
+func (e readsNeverApply) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
+	reply, err := e.Executor.Execute(ctx, command, request)
+	if err != nil && command.Effect == partition.Reads && rpc.CodeOf(err) == rpc.Unknown && rest.CodeOf(err) == "" {
+		return nil, rpc.Errorf(rpc.Unavailable, "%s: %v", command.Name, err)
+	}
+	return reply, err
+}
