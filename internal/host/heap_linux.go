@@ -67,9 +67,11 @@ func touchAhead(pieces []uintptr) {
 // does not look at what a goroutine does within a system call.
 //
 //go:nosplit
-//go:norace
 //go:nocheckptr
 func touch(start, bytes uintptr) {
+	if raceDetector { // It takes over even this function's atomics, and crashes without a processor.
+		return
+	}
 	entersyscallblock()
 	for at := start; at < start+bytes; at += minPageBytes {
 		atomic.AddUint32((*uint32)(unsafe.Add(nil, at)), 0)
