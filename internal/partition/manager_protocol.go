@@ -11,8 +11,12 @@ import (
 // Heartbeat is how a server joins the cluster and stays in it.
 var Heartbeat = rpc.Procedure[ServerReport, ServerOrders]{ID: 0x0501, Name: "ranges.heartbeat"}
 
-// HeartbeatInterval is how often a server reports.
-const HeartbeatInterval = 250 * time.Millisecond
+const (
+	// HeartbeatInterval is how often a server reports.
+	HeartbeatInterval = 250 * time.Millisecond
+	// HeartbeatTimeout is how long it waits for the answer.
+	HeartbeatTimeout = time.Second
+)
 
 // ServerReport is a server's heartbeat. It lists every range that it holds.
 type ServerReport struct {

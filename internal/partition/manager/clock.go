@@ -3,6 +3,8 @@ package manager
 import (
 	"slices"
 	"time"
+
+	"strake/internal/partition"
 )
 
 const (
@@ -12,7 +14,9 @@ const (
 	voteTimeout = 3 * time.Second
 
 	readingsPerVote = 8
-	promptRoundTrip = 100 * time.Millisecond
+
+	// maxLateness is how late a heartbeat is taken to be, at most, when the one before timed out.
+	maxLateness = 4 * time.Second
 )
 
 // clusterClock tells cluster time from the manager's monotonic clock. An offset
@@ -41,10 +45,15 @@ type clockVote struct {
 	count    int
 }
 
-// add lets a reading that has probably been delayed raise the vote, but not lower it.
+// add lets a reading lower the vote only by what its delay cannot explain. It must
+// lower it by the rest, or a slow server would never take back a wrong vote.
 func (v *clockVote) add(offset int64, roundTrip time.Duration) {
-	if roundTrip > promptRoundTrip && v.count > 0 {
-		offset = max(offset, v.offset())
+	lateness := roundTrip
+	if roundTrip >= partition.HeartbeatTimeout {
+		lateness = maxLateness
+	}
+	if v.count > 0 {
+		offset = max(offset, min(v.offset(), offset+int64(lateness)))
 	}
 	v.readings[v.count%readingsPerVote] = offset
 	v.count++

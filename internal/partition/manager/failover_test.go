@@ -313,6 +313,25 @@ func TestSlowHeartbeatsDoNotSetTheTimeBack(t *testing.T) {
 	})
 }
 
+// Only one clock is wrong at a time, and no heartbeat is ever prompt.
+func TestASlowServerTakesBackAWrongVote(t *testing.T) {
+	simulate(t, 4, func(c *cluster) {
+		c.network.SetLatency(func(_, _ string) time.Duration { return 60 * time.Millisecond })
+		time.Sleep(5 * time.Second)
+		for _, id := range []string{"s1", "s2", "s3"} {
+			for _, skew := range []time.Duration{48 * time.Hour, 0} {
+				c.with(func() { c.servers[id].clockSkew = skew })
+				time.Sleep(5 * time.Second)
+			}
+		}
+		c.with(func() {
+			if lag := time.Since(c.servers["s0"].clusterTime); lag.Abs() > 2*partition.HeartbeatInterval {
+				c.t.Errorf("cluster time lags by %v", lag)
+			}
+		})
+	})
+}
+
 // The manager cannot tell which of two boots is the later, except by which goes on.
 func TestALateHeartbeatFromADeadRunDoesNotBarTheLiveOne(t *testing.T) {
 	simulate(t, 3, func(c *cluster) {

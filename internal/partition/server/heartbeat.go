@@ -10,14 +10,12 @@ import (
 	"strake/internal/wait"
 )
 
-const heartbeatTimeout = time.Second
-
 func (s *Server) runHeartbeats() {
 	var sample []partition.RangeID
 	var roundTrip time.Duration
 	for range wait.Beats(s.ctx, partition.HeartbeatInterval) {
 		askedAt := s.clock.uptime()
-		ctx, cancel := context.WithTimeout(s.ctx, heartbeatTimeout)
+		ctx, cancel := context.WithTimeout(s.ctx, partition.HeartbeatTimeout)
 		orders, err := partition.Heartbeat.Call(ctx, s.config.Leader, s.report(sample, roundTrip))
 		cancel()
 		roundTrip = s.clock.uptime() - askedAt

@@ -28,7 +28,7 @@ func TestAWrongWallClockNeverDatesAWrite(t *testing.T) {
 			return trueTime()
 		},
 		"heartbeats are slow": func() int64 {
-			time.Sleep(heartbeatTimeout / 2)
+			time.Sleep(partition.HeartbeatTimeout / 2)
 			return trueTime()
 		},
 	} {
@@ -39,7 +39,7 @@ func TestAWrongWallClockNeverDatesAWrite(t *testing.T) {
 					tx.Lock()
 					at = tx.Now()
 				}))
-				if off := time.Until(at); off.Abs() > heartbeatTimeout {
+				if off := time.Until(at); off.Abs() > partition.HeartbeatTimeout {
 					t.Errorf("a write was dated %v from the true time", off)
 				}
 			})
