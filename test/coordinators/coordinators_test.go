@@ -154,6 +154,28 @@ func TestFullStopWithAnOldDiskAndTwoEmptyOnes(t *testing.T) {
 	checkWaiting(t, c, "c2, c3 have lost their disks")
 }
 
+// The others cannot tell this from the case above, so they wait; but going on loses nothing.
+func TestFullStopWithTwoEmptyDisksAndThreeSoundOnes(t *testing.T) {
+	c, ledger, _ := withUnevenLogs(t)
+	c.Wipe("c2", "c3")
+	c.StartNodes(all...)
+	checkWaiting(t, c, "c2, c3 have lost their disks")
+	c.JSON(nil, "coordinator", "recover", "--accept-data-loss")
+	c.AwaitHealthy()
+	ledger.Check(t)
+}
+
+func TestTwoAtATimeLoseTheirDisksWhileTheOthersRun(t *testing.T) {
+	c, ledger := startFive(t)
+	for _, pair := range [][]string{{"c1", "c2"}, {"c3", "c4"}, {"c5", "c1"}} {
+		c.Wipe(pair...)
+		c.StartNodes(pair...)
+		c.AwaitHealthy()
+		ledger.Record()
+	}
+	ledger.Check(t)
+}
+
 func TestThreeRestartWhileTwoKeepRunning(t *testing.T) {
 	c, ledger := startFive(t)
 	c.Pause("c1")
