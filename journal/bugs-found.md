@@ -236,6 +236,14 @@ could. So an old owner that is cut off together with all three replicas of a for
 **Cause.** A claim from before a recovery is known by its low epoch, and new ranges began at epoch 1.
 **Fix.** They begin above the recovery, as reassigned ones do.
 
+## A recovery could close a range for good
+
+**Symptom.** Found by reading. After a recovery from a survivor that was behind, a range was "still reading the log", and no command could help.
+`TestARangeGoesBackToAGapThatARecoveryLeftInItsLog`, `TestAnOwnerFromBeforeARecoveryChangesNothing`.
+**Cause.** A spare is older than the extent that the log rolls to, so the survivor can know the log's end and not its middle. And until its range was taken over,
+the old owner could allocate and commit, and so add such a gap, name tables that had no record, or drop extents that the survivor's root needed.
+**Fix.** The manager refuses every epoch from before the recovery. What was logged before it ends at its first gap; any other gap is still an error.
+
 ## A forced seal threw away what a damaged replica still had
 
 **Symptom.** Found by reading. With two disks gone and one failed sync on the third, `extent force-seal` ended the extent at 0 bytes,
@@ -249,5 +257,14 @@ though every acknowledged byte could still be read. `TestAForcedSealKeepsWhatIsG
 reached it that late, and the cluster's time sagged. Servers ignored it while their round trips were long. But the first quick heartbeats afterwards
 brought the sagging time, and clocks stepped back by 0.6 s and then forward again. At first we had a server follow a fall of less than 3 s by only a millisecond
 for each heartbeat, but a real fall then took up to twelve minutes to follow. Now the sag is stopped where it starts: a server says how long its last heartbeat
-took, and a vote that was probably delayed cannot lower its earlier ones (`TestSlowHeartbeatsDoNotSetTheTimeBack`). A leader that is slow from its first moment still
+took, and a vote is not lowered by its own delay (`TestSlowHeartbeatsDoNotSetTheTimeBack`). A leader that is slow from its first moment still
 sags until quick votes come. So servers give way by 1 ms, then 2, then 3: 36 ms in the first two seconds, and 3 s in twenty (`TestHowReadingsMoveTheClock`).
+
+That fix had a bug of its own, found by reading. A server whose heartbeats always took over 100 ms could never lower its vote, so three clocks that were wrong in turn,
+and each put right, set the cluster two days ahead (`TestASlowServerTakesBackAWrongVote`). A reading is now excused only as much as it may have been late.
+
+## Touching the heap crashed builds with the race detector
+
+**Symptom.** Found by reading, and then by `TestTouchingMemoryInUseChangesNothing`, which died of SIGSEGV in the runtime.
+**Cause.** `go:norace` does not keep `sync/atomic` from calling the detector, which needs the processor that the goroutine had just given up.
+**Fix.** Such builds do not touch the heap ahead. Others never made that call.

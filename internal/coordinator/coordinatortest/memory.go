@@ -19,6 +19,21 @@ type Memory struct {
 	mu      sync.Mutex
 	stored  map[string][]byte
 	current *memoryTerm
+	floor   coordinator.Epoch // Of the next term.
+}
+
+// Survivor notes what is stored now. The returned function is a forced recovery
+// from that: it ends the current term, and the next begins with the earlier state.
+func (m *Memory) Survivor() (recoverFrom func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	known := maps.Clone(m.stored)
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.current.end()
+		m.stored, m.floor = known, m.floor+coordinator.RecoveryStride
+	}
 }
 
 // Begin ends the current term and starts the next, which lasts no longer than ctx.
@@ -31,7 +46,7 @@ func (m *Memory) Begin(ctx context.Context) coordinator.Term {
 		m.stored = map[string][]byte{}
 	} else {
 		m.current.end()
-		next.epoch = m.current.epoch + 1
+		next.epoch = max(m.current.epoch+1, m.floor)
 	}
 	m.current = next
 	return next

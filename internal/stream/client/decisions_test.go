@@ -3,21 +3,58 @@ package client
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"testing"
 	"time"
 
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wire"
 )
 
-func TestOrderRecords(t *testing.T) {
-	batch := func(first, last uint64) []byte {
-		b := wire.AppendUint([]byte{batchFormat}, first)
-		for sequence := first; sequence <= last; sequence++ {
-			b = wire.AppendBytes(b, fmt.Sprint(sequence))
-		}
-		return b
+// batchOf makes a batch whose records are their own numbers, after a mark.
+func batchOf(mark string, first, last uint64) []byte {
+	b := wire.AppendUint([]byte{batchFormat}, first)
+	for sequence := first; sequence <= last; sequence++ {
+		b = wire.AppendBytes(b, fmt.Sprint(mark, sequence))
 	}
+	return b
+}
+
+func TestOnlyARecoveryExcusesAGap(t *testing.T) {
+	type written struct{ recoveries, first, last uint64 } // One extent.
+	for name, tc := range map[string]struct {
+		log        []written
+		recoveries uint64
+		want       string
+	}{
+		"there has been none":      {[]written{{0, 1, 1}, {0, 3, 4}}, 0, ""},
+		"it lost the middle":       {[]written{{0, 1, 1}, {0, 3, 4}}, 1, "a1"},
+		"it lost nothing":          {[]written{{0, 1, 2}, {1, 3, 3}}, 1, "a1 a2 b3"},
+		"an owner has gone on":     {[]written{{0, 1, 1}, {0, 3, 5}, {1, 2, 3}}, 1, "a1 b2 b3"},
+		"and then another came":    {[]written{{0, 1, 1}, {0, 3, 5}, {1, 2, 3}, {2, 4, 4}}, 2, "a1 b2 b3 c4"},
+		"the gap has opened since": {[]written{{0, 1, 1}, {1, 3, 4}}, 1, ""},
+	} {
+		var extents []stream.Extent
+		var payloads [][][]byte
+		for i, w := range tc.log {
+			extents = append(extents, stream.Extent{ID: stream.ExtentID(w.recoveries*coordinator.RecoveryStride + uint64(i))})
+			payloads = append(payloads, [][]byte{batchOf(string(rune('a'+w.recoveries)), w.first, w.last)})
+		}
+		s := &Set{
+			client: &Client{config: Config{Log: slog.New(slog.DiscardHandler)}},
+			owner:  stream.Owner{Epoch: stream.Epoch(tc.recoveries*coordinator.RecoveryStride + 1)},
+		}
+		records, err := s.joinRecords(extents, payloads, 0)
+		if got := string(bytes.Join(records, []byte(" "))); got != tc.want || (rpc.CodeOf(err) == rpc.Corrupt) != (tc.want == "") {
+			t.Errorf("%s: got %q (%v), want %q", name, got, err, tc.want)
+		}
+	}
+}
+
+func TestOrderRecords(t *testing.T) {
+	batch := func(first, last uint64) []byte { return batchOf("", first, last) }
 	for name, tc := range map[string]struct {
 		batches [][]byte
 		after   uint64

@@ -3,10 +3,13 @@ package client
 import (
 	"bytes"
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"strake/internal/coordinator"
 	"strake/internal/pack"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -14,6 +17,8 @@ import (
 )
 
 const replayReadBytes = 4 << 20
+
+var errGap = rpc.Errorf(rpc.Corrupt, "the log has a gap")
 
 // Replay is what earlier owners left in the log.
 type Replay struct {
@@ -43,9 +48,31 @@ func (s *Set) ReadLog(after uint64) (Replay, error) {
 	}
 	err := group.Wait()
 	if err == nil {
-		replay.Records, err = orderRecords(slices.Concat(payloads...), after)
+		replay.Records, err = s.joinRecords(extents, payloads, after)
 	}
 	return replay, err
+}
+
+// joinRecords orders the records of the extents, which are in order of ID.
+//
+// A forced recovery of the coordinators may have lost an extent from the middle of the
+// log. What was written before that recovery then ends at the gap, and later owners have
+// gone on from there. Their first checkpoint drops the rest, so none ever starts beyond it.
+func (s *Set) joinRecords(extents []stream.Extent, payloads [][][]byte, after uint64) (records [][]byte, err error) {
+	recoveriesBefore := func(i int) uint64 { return uint64(extents[i].ID) / coordinator.RecoveryStride }
+	for from, to := 0, 0; from < len(extents); from = to {
+		for to < len(extents) && recoveriesBefore(to) == recoveriesBefore(from) {
+			to++
+		}
+		more, err := orderRecords(slices.Concat(payloads[from:to]...), after+uint64(len(records)))
+		if errors.Is(err, errGap) && recoveriesBefore(from) < uint64(s.owner.Epoch)/coordinator.RecoveryStride {
+			s.client.config.Log.Warn("leaving out the writes after those that a recovery has lost", "set", s.owner.Set, "error", err)
+		} else if err != nil {
+			return nil, err
+		}
+		records = append(records, more...)
+	}
+	return records, nil
 }
 
 // readPayloads returns the payload of each append to a sealed extent.
@@ -96,7 +123,7 @@ func wholeBlocks(stored []byte, endsExtent bool) ([]byte, error) {
 }
 
 // orderRecords turns batches, which may repeat and come in any order, into the
-// records that follow after.
+// records that follow after. With errGap it returns those before the gap.
 func orderRecords(payloads [][]byte, after uint64) ([][]byte, error) {
 	type numbered struct {
 		first  uint64
@@ -122,7 +149,7 @@ func orderRecords(payloads [][]byte, after uint64) ([][]byte, error) {
 	var records [][]byte
 	for _, b := range batches {
 		if b.first > after+1 {
-			return nil, rpc.Errorf(rpc.Corrupt, "the log lacks records %d to %d", after+1, b.first-1)
+			return records, fmt.Errorf("%w: it lacks records %d to %d", errGap, after+1, b.first-1)
 		}
 		for sequence := b.first; b.reader.Len() > 0; sequence++ {
 			if record := b.reader.Bytes(); sequence > after {

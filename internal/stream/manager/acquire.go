@@ -15,7 +15,7 @@ import (
 func (m *Manager) acquire(ctx context.Context, owner stream.Owner) (state stream.SetState, err error) {
 	var open []stream.Extent
 	err = m.decide(ctx, func() error {
-		if s := m.sets[owner.Set]; s != nil && owner.Epoch > s.epoch {
+		if s := m.sets[owner.Set]; s != nil && owner.Epoch > s.epoch && !m.isFromBeforeRecovery(owner) {
 			if m.mayHaveForgottenOwner(s) {
 				return rpc.Errorf(rpc.Unavailable, "the writers from before the coordinators' recovery are still being fenced")
 			}

@@ -13,6 +13,12 @@ import (
 // takeover fences only those on record, so an owner that is cut off could go on with
 // the others. They are fenced node by node instead, and takeovers wait for that.
 
+// isFromBeforeRecovery reports whether an owner may build on changes that are lost, and
+// so may do nothing more here, even if its epoch is the last on record.
+func (m *Manager) isFromBeforeRecovery(owner stream.Owner) bool {
+	return uint64(owner.Epoch) < m.term.Epoch().Floor()
+}
+
 // fenceForgotten stops the writers from before a forced recovery at one node.
 func (m *Manager) fenceForgotten(ctx context.Context, n *node, peer *rpc.Peer, held []stream.ReplicaState) error {
 	request := stream.FenceRequest{Manager: m.term.Epoch()}

@@ -21,6 +21,7 @@ func (c *cluster) recoverWithout(forgotten stream.Extent) {
 	term.Submit(coordinator.Op{Key: recordKey(extentRecord, forgotten.ID)}, idsOp(1))
 	c.must(term.Sync(c.Context()))
 	c.begin(term)
+	c.owner.Epoch += coordinator.RecoveryStride // As the partition manager's do.
 }
 
 func TestExtentsForgottenInAForcedRecoveryAreKept(t *testing.T) {
@@ -28,6 +29,7 @@ func TestExtentsForgottenInAForcedRecoveryAreKept(t *testing.T) {
 		forgotten := c.write(stream.Rows)
 		c.recoverWithout(forgotten)
 		time.Sleep(time.Minute)
+		c.takeOver()
 		if next := c.allocate(stream.Log); !c.holds("a1", forgotten.ID) || next.ID < coordinator.RecoveryStride {
 			c.Errorf("extent %d was deleted, or extent %d may be a second of that ID", forgotten.ID, next.ID)
 		}
@@ -71,6 +73,24 @@ func TestAnOwnerFromBeforeARecoveryIsStoppedBeforeTheNextBegins(t *testing.T) {
 	}
 }
 
+// It builds on records that may be lost, and so could leave its set with a root that names
+// unknown tables, without the extents that the known root needs, or with a gap in its log.
+func TestAnOwnerFromBeforeARecoveryChangesNothing(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		known, forgotten, old := c.write(stream.Rows), c.write(stream.Rows), c.owner
+		c.recoverWithout(forgotten)
+		_, err := try(c.office, stream.Commit, stream.CommitRequest{Owner: old, Sequence: c.sequence + 9, Drop: []stream.ExtentID{known.ID}})
+		wantCode(c, "a commit", err, rpc.Fenced)
+		_, err = try(c.office, stream.Allocate, stream.AllocateRequest{Owner: old, Kind: stream.Log})
+		wantCode(c, "an allocation", err, rpc.Fenced)
+		_, err = try(c.office, stream.Confirm, old)
+		wantCode(c, "a read's guard", err, rpc.Fenced)
+		time.Sleep(time.Minute)
+		_, err = try(c.office, stream.Acquire, stream.Owner{Set: old.Set, Epoch: old.Epoch + 1})
+		wantCode(c, "a takeover that was ordered before", err, rpc.Fenced)
+	})
+}
+
 // However long it lasts, silence does not show that an old owner has lost its log.
 func TestATakeoverAfterARecoveryWaitsForAWholeLogThatIsCutOff(t *testing.T) {
 	withCluster(t, 3, 2, func(c *cluster) {
@@ -95,12 +115,12 @@ func TestATakeoverAfterARecoveryDoesNotWaitForNodesThatAreWrittenOff(t *testing.
 		forgotten, gone := c.write(stream.Rows), []string{"a1", "b1", "c1"}
 		c.kill(gone...)
 		c.recoverWithout(forgotten)
-		c.await("the status to name them", 5*time.Second, func() bool { return slices.Equal(c.status().Unfenced, gone) })
+		deadline := time.Now().Add(5 * time.Second)
+		c.await("the status to name them", time.Until(deadline), func() bool { return slices.Equal(c.status().Unfenced, gone) })
 		if named := call(c.office, stream.WriteOff, rpc.None{}); !slices.Equal(named, gone) {
 			c.Errorf("%v were written off", named)
 		}
-		c.owner.Epoch += coordinator.RecoveryStride // As the partition manager's do.
-		c.awaitTakeover(time.Second)
+		c.awaitTakeover(min(time.Second, time.Until(deadline)))
 
 		c.begin(recovered{c.store.Begin(c.Context())})
 		time.Sleep(time.Minute)
@@ -108,6 +128,15 @@ func TestATakeoverAfterARecoveryDoesNotWaitForNodesThatAreWrittenOff(t *testing.
 			c.Errorf("a later term waits for %v again", unfenced)
 		}
 		c.takeOver()
+	})
+}
+
+func TestATakeoverAfterARecoveryDoesNotWaitForTwoRacksThatAreGone(t *testing.T) {
+	withCluster(t, 5, 2, func(c *cluster) {
+		forgotten := c.write(stream.Rows)
+		c.kill("a1", "a2", "b1", "b2")
+		c.recoverWithout(forgotten)
+		c.awaitTakeover(5 * time.Second)
 	})
 }
 

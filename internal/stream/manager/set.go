@@ -48,6 +48,8 @@ func (m *Manager) claimed(owner stream.Owner) (*set, error) {
 	switch {
 	case s == nil:
 		return nil, rpc.Errorf(rpc.Fenced, "set %d does not exist", owner.Set)
+	case m.isFromBeforeRecovery(owner):
+		return nil, rpc.Errorf(rpc.Fenced, "epoch %d of set %d is from before the coordinators' recovery", owner.Epoch, s.id)
 	case owner.Epoch < s.epoch:
 		return nil, rpc.Errorf(rpc.Fenced, "set %d has passed from epoch %d to %d", s.id, owner.Epoch, s.epoch)
 	case owner.Epoch > s.epoch:

@@ -1,0 +1,78 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// A forced recovery may lose acknowledged writes, so these are kept out of the history.
+func (c *cluster) writeUnrecorded() (view, error) {
+	v, _, err := c.operator.run(c.ctx, writeLedger, 1, order{})
+	return v, err
+}
+
+// leaveLogExtent makes the log move to its spare, and writes there.
+func (c *cluster) leaveLogExtent() {
+	replica := c.logReplicas(c.rangeOf(ledgerKey(1)))[0]
+	replica.kill()
+	replica.start()
+	time.Sleep(time.Second)
+	must(c.writeUnrecorded())
+	time.Sleep(5 * time.Second)
+}
+
+// awaitLedger gives up what an operator would, until the range serves.
+func (c *cluster) awaitLedger() (v view) {
+	c.await("serves after a recovery", 3*maxGap, func() (err error) {
+		_, _ = ask(c, stream.ForceSeals, rpc.None{}) // The next turn tries again.
+		if r := c.ranges()[0]; r.Condition != partition.RangeServing || r.Epoch < coordinator.RecoveryStride {
+			return fmt.Errorf("range %d is %s at epoch %d", r.ID, r.Condition, r.Epoch)
+		}
+		v, _, err = c.operator.run(c.ctx, readLedger, 1, order{})
+		return err
+	})
+	return v
+}
+
+// checkLaterWritesLast writes enough to pass any record that the recovery left out.
+func (c *cluster) checkLaterWritesLast() {
+	var written view
+	for range 10 {
+		written = must(c.writeUnrecorded())
+	}
+	old := c.rangeOf(ledgerKey(1))
+	c.owner(1).cutPower()
+	c.awaitNewOwner(old)
+	if v := c.awaitLedger(); v.Head != written.Head {
+		c.Errorf("the ledger was at %d, and is at %d", written.Head, v.Head)
+	}
+}
+
+// The survivor knows of the spare, but not of the extent that the log had before it.
+func TestARangeGoesBackToAGapThatARecoveryLeftInItsLog(t *testing.T) {
+	scenario(t, 5, func(c *cluster) {
+		must(c.writeUnrecorded())
+		if err := c.collectAll(); err != nil {
+			c.Fatal(err)
+		}
+		known := must(c.writeUnrecorded())
+		recoverFrom := c.leaders.store.Survivor()
+		r := c.rangeOf(ledgerKey(1))
+		must(call(c, c.operator.endpoint.Peer(r.Owner.Addr), partition.Checkpoint, partition.Order{Manager: 1, Claim: r.Claim()}))
+		must(c.writeUnrecorded())
+		c.leaveLogExtent()
+		recoverFrom()
+		c.elect(0)
+		// The checkpoint has deleted the log that held the last known write.
+		if v := c.awaitLedger(); v.Head != known.Head-1 {
+			c.Errorf("the ledger is at %d, and was at %d when the survivor last heard", v.Head, known.Head)
+		}
+		c.checkLaterWritesLast()
+	})
+}
