@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"time"
 
 	"strake/internal/socket"
 )
@@ -14,12 +15,16 @@ type Network interface {
 	Dial(ctx context.Context, addr string) (net.Conn, error)
 }
 
+// keepAlive finds the idle connections of peers that have vanished. Links watch their
+// own calls, and at Go's 15 s the probes of a full mesh outnumber the heartbeats.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 3 * time.Minute}
+
 // TCP is the real network. With TLS set, both ends use it.
 type TCP struct{ TLS *tls.Config }
 
 // Listen implements Network.
 func (t TCP) Listen(addr string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", addr)
+	listener, err := (&net.ListenConfig{KeepAliveConfig: keepAlive}).Listen(context.Background(), "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
@@ -32,7 +37,7 @@ func (t TCP) Listen(addr string) (net.Listener, error) {
 
 // Dial implements Network. A TLS handshake happens with the first write.
 func (t TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	conn, err := (&net.Dialer{KeepAliveConfig: keepAlive}).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
