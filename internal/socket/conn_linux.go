@@ -83,6 +83,7 @@ type direction struct {
 	turn  sync.Mutex
 	ready atomic.Bool // A system call is worth trying.
 	wake  wait.Signal
+	dozer atomic.Pointer[func()] // Stands in for a waiting goroutine. See Doze.
 
 	// A deadline is moved far more often than it is met, so the timer is left
 	// alone unless it would be late.
@@ -96,7 +97,25 @@ type direction struct {
 func (d *direction) notify() {
 	if !d.ready.Load() {
 		d.ready.Store(true)
-		d.wake.Notify()
+		d.rouse()
+	}
+}
+
+func (d *direction) rouse() {
+	d.wake.Notify()
+	if d.dozer.Load() != nil {
+		if resume := d.dozer.Swap(nil); resume != nil {
+			go (*resume)()
+		}
+	}
+}
+
+// Doze implements Dozer. Of it and whatever ends the wait, at least one sees what the other has stored.
+func (c *conn) Doze(resume func()) {
+	d := &c.reading
+	d.dozer.Store(&resume)
+	if d.ready.Load() || d.expired.Load() || c.closed.Load() {
+		d.rouse()
 	}
 }
 
@@ -139,7 +158,7 @@ func (c *conn) armTimer(d *direction) {
 	d.timerAt = (time.Time{})
 	if left <= 0 {
 		d.expired.Store(true)
-		d.wake.Notify()
+		d.rouse()
 		return
 	}
 	d.timerAt, d.timer = d.deadline, time.AfterFunc(left, func() {
@@ -270,7 +289,7 @@ func (c *conn) Close() error {
 			d.timer.Stop()
 		}
 		d.timerMu.Unlock()
-		d.wake.Notify()
+		d.rouse()
 	}
 	c.poller.remove(c)
 	return c.failure("close", unix.Close(c.fd))

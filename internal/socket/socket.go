@@ -59,6 +59,13 @@ func (l listener) Accept() (net.Conn, error) {
 	return Adopt(conn), nil
 }
 
+// Dozer is a connection that can be waited for without a goroutine, as adopted ones can.
+type Dozer interface {
+	// Doze calls resume once, in a new goroutine, when a Read may no longer have to
+	// wait: for data, for the end of the connection, or for its deadline.
+	Doze(resume func())
+}
+
 // WriteAll writes the buffers, in one system call if conn allows. It changes the
 // list, but not the bytes.
 func WriteAll(conn net.Conn, buffers net.Buffers) (written int, err error) {

@@ -68,3 +68,40 @@ func TestADistantDeadlineIsMetToo(t *testing.T) {
 		t.Errorf("after %v the read gave %v", time.Since(began), err)
 	}
 }
+
+func TestADozerResumesWhenAReadWouldReturn(t *testing.T) {
+	for name, cause := range map[string]func(near, far net.Conn){
+		"data":         func(_, far net.Conn) { _, _ = far.Write([]byte{1}) },
+		"the far end":  func(_, far net.Conn) { far.Close() },
+		"the near end": func(near, _ net.Conn) { near.Close() },
+		"the deadline": func(near, _ net.Conn) { _ = near.SetReadDeadline(time.Now().Add(time.Millisecond)) },
+	} {
+		for _, causeFirst := range []bool{false, true} {
+			far, near, stop, err := connect()
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer stop()
+			dozer, ok := near.(Dozer)
+			if !ok {
+				t.Skip("this system's connections are not adopted")
+			}
+			_ = near.SetReadDeadline(time.Now().Add(10 * time.Millisecond))
+			_, _ = near.Read(make([]byte, 1)) // It learns that there is nothing to read.
+			_ = near.SetReadDeadline(time.Time{})
+			resumed := make(chan struct{})
+			if causeFirst {
+				cause(near, far)
+			}
+			dozer.Doze(func() { _, _ = near.Read(make([]byte, 1)); close(resumed) })
+			if !causeFirst {
+				cause(near, far)
+			}
+			select {
+			case <-resumed:
+			case <-time.After(10 * time.Second):
+				t.Errorf("%s did not resume it", name)
+			}
+		}
+	}
+}

@@ -16,8 +16,16 @@ import (
 	"strake/internal/socket"
 )
 
-// lingerTimeout bounds how long a closing connection listens to a client that is still sending.
-const lingerTimeout = 10 * time.Second
+const (
+	// lingerTimeout bounds how long a closing connection listens to a client that is still sending.
+	lingerTimeout = 10 * time.Second
+
+	// dozeAfter is how long an idle connection keeps its goroutine and its buffer. A rush leaves
+	// thousands behind, and each garbage collection would hold up requests to look through them.
+	dozeAfter = 2 * time.Second
+)
+
+var errDrowsy = errors.New("the connection has been idle for a while")
 
 // accept returns the next connection, once there is room for it.
 func (s *Server) accept(listener net.Listener) (*conn, error) {
@@ -38,14 +46,16 @@ func (s *Server) accept(listener net.Listener) (*conn, error) {
 	}
 	c.in = bufio.NewReaderSize(c, smallBodyBytes)
 	s.connections.admit(c)
+	_ = c.SetReadDeadline(time.Now().Add(maxStall)) // Whatever makes this fail will fail the read.
 	return c, nil
 }
 
 // conn is a client's connection.
 type conn struct {
 	net.Conn
-	out        outlet // Without any TLS.
-	in         *bufio.Reader
+	out        outlet        // Without any TLS.
+	in         *bufio.Reader // Nil while it dozes.
+	drowsy     bool          // Its deadline is only the time to doze.
 	peer       netip.Addr
 	lobbyPlace lobby.Place
 	activity   activity
@@ -55,15 +65,41 @@ type conn struct {
 	midRequest bool                   // A request has begun to arrive, and the deadline is still that of an idle connection.
 }
 
-// await reports whether a request has begun to arrive within patience.
-func (c *conn) await(patience time.Duration) bool {
+// rest follows each response that leaves the connection open.
+func (c *conn) rest() {
 	c.activity.busy.Store(false)
 	if c.in.Buffered() > 0 {
 		// A client that pipelines never makes us wait for the network. If its range is on this
 		// node, the connection and its worker would pass one processor between them for 10 ms.
 		runtime.Gosched()
 	}
-	return !c.ending.Load() && c.SetReadDeadline(time.Now().Add(patience)) == nil && awaitRequest(c.in) == nil
+	patience := idleTimeout
+	if _, c.drowsy = c.out.Conn.(socket.Dozer); c.drowsy {
+		patience = dozeAfter
+	}
+	_ = c.SetReadDeadline(time.Now().Add(patience)) // Whatever makes this fail will fail the read.
+}
+
+// await returns nil once a request has begun to arrive, and errDrowsy if it is time to doze.
+func (c *conn) await() error {
+	if c.ending.Load() {
+		return net.ErrClosed
+	}
+	err := awaitRequest(c.in)
+	if err != nil && c.drowsy && timedOut(err) {
+		return errDrowsy
+	}
+	return err
+}
+
+// doze calls resume, in a new goroutine, when it is worth awaiting a request again.
+func (c *conn) doze(resume func()) {
+	c.in, c.drowsy = nil, false
+	_ = c.SetReadDeadline(time.Now().Add(idleTimeout - dozeAfter)) // Likewise.
+	c.out.Conn.(socket.Dozer).Doze(func() {
+		c.in = bufio.NewReaderSize(c, smallBodyBytes)
+		resume()
+	})
 }
 
 // markBusy reports whether a request that has arrived may still be answered.

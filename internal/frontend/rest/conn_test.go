@@ -6,7 +6,10 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"runtime"
+	"strings"
 	"testing"
+	"time"
 
 	"strake/test/must"
 )
@@ -47,4 +50,22 @@ func TestStoppingClosesIdleConnectionsAndFinishesRequests(t *testing.T) {
 		t.Errorf("after its answer, the other gave %v", err)
 	}
 	must.Succeed(t, <-stopped)
+}
+
+func TestAnIdleConnectionNeedsNoGoroutine(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux's connections are adopted")
+	}
+	c := serve(t, Blob, echoBody)
+	for _, body := range []string{"before", "after"} { // The second time, it is stopping that must wake it.
+		if _, got := c.ask("PUT", "/acct/x", "", body); got != body {
+			t.Errorf("got %q, want %q", got, body)
+		}
+		stacks := make([]byte, 1<<20)
+		for began := time.Now(); strings.Contains(string(stacks[:runtime.Stack(stacks, true)]), ".serveConn("); time.Sleep(dozeAfter / 10) {
+			if time.Since(began) > 10*dozeAfter {
+				t.Fatal("it has kept its goroutine")
+			}
+		}
+	}
 }

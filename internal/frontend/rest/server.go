@@ -79,7 +79,9 @@ func (s *Server) Serve(ctx context.Context, service Service, listener net.Listen
 	for {
 		c, err := s.accept(listener)
 		if err == nil {
-			serving.Go(func() { s.serveConn(ctx, &service, c) })
+			serving.Add(1)
+			stop := context.AfterFunc(ctx, c.dismiss)
+			go s.serveConn(&service, c, func() { stop(); serving.Done() })
 			continue
 		}
 		if ctx.Err() == nil {
@@ -92,13 +94,19 @@ func (s *Server) Serve(ctx context.Context, service Service, listener net.Listen
 	}
 }
 
-// serveConn answers one connection's requests, in turn, until it or ctx ends.
-func (s *Server) serveConn(ctx context.Context, service *Service, c *conn) {
-	defer s.connections.remove(c)
-	defer c.hangUp()
-	defer context.AfterFunc(ctx, c.dismiss)()
+// serveConn answers one connection's requests, in turn, until it ends or is dismissed, and then calls ended.
+func (s *Server) serveConn(service *Service, c *conn, ended func()) {
 	counters := s.counters[service.Kind]
-	for patience := maxStall; c.await(patience) && s.exchange(service, counters, c); {
-		patience = idleTimeout
+	err := c.await()
+	for err == nil && s.exchange(service, counters, c) {
+		c.rest()
+		err = c.await()
 	}
+	if err == errDrowsy {
+		c.doze(func() { s.serveConn(service, c, ended) })
+		return
+	}
+	c.hangUp()
+	s.connections.remove(c)
+	ended()
 }
