@@ -49,6 +49,7 @@ func (r *Range) close() {
 	r.held, r.answers = nil, nil
 	r.mu.Unlock()
 
+	r.endRamp()
 	if r.log != nil {
 		r.log.Close()
 	}

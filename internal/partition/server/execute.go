@@ -21,7 +21,7 @@ func (s *Server) receive(call rpc.Call, body []byte) {
 	case err != nil:
 		j.fail(err)
 	case !held:
-		s.workers.start(j)
+		j.r.start(j)
 	}
 }
 

@@ -17,6 +17,7 @@ type job struct {
 	arrived time.Duration
 
 	waitedInLine, inConvoy bool // See workers.
+	onRamp                 bool
 
 	// A job from a caller has a call to answer, and a pass from the gate. One that
 	// the range has set itself has finished instead.

@@ -100,8 +100,8 @@ func (r *Range) serve() {
 	r.phase.Store(uint32(partition.Serving))
 	r.mu.Unlock()
 	for _, j := range held {
-		j.arrived = r.server.clock.uptime() // This wait says nothing about congestion.
-		r.server.workers.start(j)
+		r.start(j)
 	}
+	r.raiseRamp(0)
 	r.server.surveyNow.Notify()
 }

@@ -116,10 +116,13 @@ func (w *workers) work(j *job) {
 		if j.waitedInLine {
 			runtime.Gosched() // Go runs a goroutine that was just woken first, so the line would keep the processor.
 		}
-		s := j.r.server
-		now := s.clock.uptime()
-		w.begin(s, now)
+		r, onRamp := j.r, j.onRamp
+		now := r.server.clock.uptime()
+		w.begin(r.server, now)
 		j.run(tx, now)
+		if onRamp {
+			r.leaveRamp()
+		}
 		if !w.rest(inbox) {
 			return
 		}

@@ -81,3 +81,33 @@ func TestAJobThatHasWaitedTooLongIsNotRun(t *testing.T) {
 		}
 	})
 }
+
+func TestARangeThatHasJustOpenedTakesItsBacklogInSteps(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		r, unblock := b.open(), make(chan struct{})
+		first := rampJobsPerProcessor * b.server.processors
+		jobs := first<<rampSteps + 1
+		var begun atomic.Int32
+		var finished sync.WaitGroup
+		command := &partition.Command{Run: func(partition.Tx, partition.Request) ([]byte, error) {
+			begun.Add(1)
+			<-unblock
+			return nil, nil
+		}}
+		for range jobs {
+			finished.Add(1)
+			r.start(&job{r: r, command: command, finished: func(error) { finished.Done() }})
+		}
+		for _, stage := range []struct {
+			after time.Duration
+			want  int
+		}{{0, first}, {rampStep, 2 * first}, {rampSteps * rampStep, jobs}} {
+			time.Sleep(stage.after)
+			if synctest.Wait(); int(begun.Load()) != stage.want {
+				b.Errorf("after %v more, %d jobs have begun, and not %d", stage.after, begun.Load(), stage.want)
+			}
+		}
+		close(unblock)
+		finished.Wait()
+	})
+}
