@@ -35,6 +35,7 @@ type Range struct {
 	Age    time.Duration // Since it began to serve where it is.
 
 	Demand    Demand          // From a Meter.
+	Surging   bool            // From the same.
 	Latest    float64         // Requests a second, as last reported.
 	Peak      float64         // The most requests a second over the last few minutes.
 	Samples   [][]byte        // Boundaries of recent requests, oldest first; nil if not fresh.

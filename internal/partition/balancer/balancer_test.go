@@ -23,6 +23,8 @@ func at(start string, server int, requestsPerSecond float64, changes ...func(*Ra
 	return r
 }
 
+func surging(r *Range) { r.Surging = true }
+
 // sampled repeats the given one-letter keys, in order, as a range's samples.
 func sampled(letters string) func(*Range) {
 	return func(r *Range) {
@@ -113,6 +115,7 @@ func TestDecisionsForTwoServers(t *testing.T) {
 		"a neighbour of inserts":     {[]Range{at("", 0, 5, young), at("h", 0, 50000, ascending), at("z", 1, 0, young)}, "move 0 to 1"},
 		"the hot key is the time":    {[]Range{at("", 1, 0, young), at("h", 1, 0, young), at(afterH, 0, 50000, sampled("i"), young)}, ""},
 		"an empty server":            {[]Range{at("", 0, 1000), at("c", 0, 1000), at("e", 0, 1000), at("g", 0, 1000)}, "move 0 to 1; move 1 to 1"},
+		"a surge stays to be split":  {[]Range{at("", 0, 1000, surging), at("c", 0, 1000), at("e", 0, 1000), at("g", 0, 1000)}, "move 1 to 1; move 2 to 1"},
 		"placed by hand":             {[]Range{at("", 0, 1000, byHand), at("c", 0, 1000, byHand), at("e", 0, 800), at("g", 1, 1200)}, "move 2 to 1"},
 		"piled up by hand":           {[]Range{at("", 0, 1000, byHand), at("c", 0, 1000, byHand, young), at("e", 0, 1000, byHand, young), at("g", 0, 1000, byHand, young)}, "move 0 to 1"},
 		"a slight gain":              {[]Range{at("", 0, 200, busy), at("m", 0, 4000, ascending)}, ""},
@@ -200,6 +203,15 @@ func TestMeter(t *testing.T) {
 		meter.Observe(Demand{Requests: tc.then}, interval)
 		if got := meter.Demand().Requests; got < tc.low || got > tc.high {
 			t.Errorf("%s: got %v, want %v to %v", name, got, tc.low, tc.high)
+		}
+		if want := tc.then > 5*tc.steady; meter.Surging() != want {
+			t.Errorf("%s: surging is not %t", name, want)
+		}
+		for range surgeTime / interval {
+			meter.Observe(Demand{Requests: tc.then}, interval)
+		}
+		if meter.Surging() {
+			t.Errorf("%s: it is still surging", name)
 		}
 	}
 }

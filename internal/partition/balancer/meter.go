@@ -15,6 +15,9 @@ const (
 	shiftFactor    = 1.3
 	quickSmoothing = time.Second
 
+	// surgeTime is how long load may go on rising after a step up.
+	surgeTime = time.Second
+
 	// guessWorth is how much observation a Meter's first value counts for.
 	guessWorth = 250 * time.Millisecond
 
@@ -50,6 +53,7 @@ func (d Demand) over(unit Demand) float64 { return max(d.Requests/unit.Requests,
 type Meter struct {
 	average  Demand
 	observed time.Duration // How much the average rests on, up to smoothing.
+	surging  time.Duration // What is left of surgeTime.
 
 	peak, earlierPeak float64
 	peakAge           time.Duration
@@ -60,7 +64,11 @@ func NewMeter(guess Demand) Meter { return Meter{average: guess, peak: guess.Req
 
 // Observe takes a report that came elapsed after the one before.
 func (m *Meter) Observe(reported Demand, elapsed time.Duration) {
+	m.surging = max(0, m.surging-elapsed)
 	if factor := significantFactor(m.average.Requests, reported.Requests); factor > stepFactor {
+		if reported.Requests > m.average.Requests {
+			m.surging = surgeTime
+		}
 		m.average, m.observed = reported, 0
 	} else {
 		if factor > shiftFactor {
@@ -79,6 +87,9 @@ func (m *Meter) Observe(reported Demand, elapsed time.Duration) {
 
 // Demand returns the present estimate.
 func (m *Meter) Demand() Demand { return m.average }
+
+// Surging reports whether the load has just leapt, so that Demand may show only the start of it.
+func (m *Meter) Surging() bool { return m.surging > 0 }
 
 // Peak returns the most requests a second that Demand has lately shown.
 func (m *Meter) Peak() float64 { return max(m.peak, m.earlierPeak) }

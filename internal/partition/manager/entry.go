@@ -80,7 +80,11 @@ func (r *entry) observe(report partition.RangeReport, now time.Time) {
 	if inherited {
 		r.meter = balancer.NewMeter(demand)
 	} else if r.state == partition.Serving && now.Sub(r.since) >= warmUp {
+		calm := !r.meter.Surging()
 		r.meter.Observe(demand, now.Sub(r.reportedAt))
+		if calm && r.meter.Surging() { // The next report will show all of the surge, and where it falls.
+			r.samples, r.scans, r.sampledAt = nil, nil, time.Time{}
+		}
 	}
 	r.report, r.reportedAt = report, now
 }

@@ -107,6 +107,7 @@ type Manager struct {
 
 	sampleAbove  balancer.Demand // A range that reaches this is sampled for the balancer,
 	watchAbove   float64         // and one with this much load for the list of hot keys.
+	balanceDue   bool            // A surge has been sampled, and each moment adds to its backlog.
 	lastOutage   time.Time       // When ranges last had a reason to be stuck wherever they were.
 	lastContact  time.Time       // When a fair part of the servers was last being heard.
 	lastFailover time.Time
@@ -163,7 +164,8 @@ func (m *Manager) tick(now time.Time, balance bool) {
 	if balance || !m.clock.isSet {
 		m.setClock(now)
 	}
-	if balance {
+	if balance || m.balanceDue {
+		m.balanceDue = false
 		m.balance(now)
 	}
 	m.signalProgress()

@@ -109,6 +109,9 @@ func (m *Manager) heartbeat(_ context.Context, report partition.ServerReport) (p
 	for _, reported := range report.Ranges {
 		if r := m.byID[reported.Claim.Range]; r != nil && r.Claim() == reported.Claim && r.owner == s {
 			r.observe(reported, now)
+			if reported.Samples != nil && r.meter.Surging() {
+				m.balanceDue = true
+			}
 			if m.wantsSamples(r, now) {
 				orders.Sample = append(orders.Sample, r.ID)
 			}

@@ -81,3 +81,30 @@ func TestWhenAFlushIsDue(t *testing.T) {
 		}
 	}
 }
+
+func TestASurgeIsReportedAtItsOwnRate(t *testing.T) {
+	for name, tc := range map[string]struct {
+		requests []int // In each heartbeat's interval.
+		want     float64
+	}{
+		"steady":            {[]int{250, 250, 250, 250, 250}, 1000},
+		"catching up":       {[]int{250, 250, 250, 0, 500}, 1000},
+		"a handful":         {[]int{1, 1, 1, 1, 50}, 53},
+		"a surge":           {[]int{250, 250, 250, 250, 2500}, 10_000},
+		"its second report": {[]int{250, 250, 250, 2500, 2500}, 10_000},
+	} {
+		var meter loadMeter
+		var report partition.RangeReport
+		meter.start(0)
+		for i, requests := range tc.requests {
+			now := time.Duration(i+1) * partition.HeartbeatInterval
+			for range requests {
+				meter.charge([]byte("key"), usage{}, now)
+			}
+			meter.fill(&report, now, false)
+		}
+		if report.RequestsPerSecond != tc.want {
+			t.Errorf("%s: got %v requests a second, want %v", name, report.RequestsPerSecond, tc.want)
+		}
+	}
+}

@@ -25,6 +25,11 @@ const (
 	maxSamples       = 512
 	maxSampleAge     = 2 * time.Second
 
+	// A surge is reported at its own rate, and not averaged with the calm before it. It is
+	// surgeFactor times that calm, and at least minSurgeRequests, which chance is not.
+	surgeFactor      = 3
+	minSurgeRequests = 100
+
 	// maxSamplesPerRequest keeps one huge request from displacing all the others.
 	maxSamplesPerRequest = maxSamples / 16
 )
@@ -60,6 +65,12 @@ type loadTotals struct {
 	at              time.Duration
 	requests, bytes int64
 	cost            time.Duration
+}
+
+// surged reports whether requests came far faster from b to c than from a to b.
+func surged(a, b, c loadTotals) bool {
+	before, after := b.requests-a.requests, c.requests-b.requests
+	return after >= minSurgeRequests && float64(after)*(b.at-a.at).Seconds() > surgeFactor*float64(before)*(c.at-b.at).Seconds()
 }
 
 type loadSample struct {
@@ -114,8 +125,11 @@ func (m *loadMeter) fill(report *partition.RangeReport, now time.Duration, withS
 	for len(m.history) > 1 && now-m.history[1].at >= loadWindow {
 		m.history = m.history[1:]
 	}
-	then := m.history[0]
 	m.totals.at = now
+	if last := len(m.history) - 1; surged(m.history[0], m.history[last], m.totals) {
+		m.history = m.history[last:]
+	}
+	then := m.history[0]
 	m.history = append(m.history, m.totals)
 
 	seconds := max(now-then.at, partition.HeartbeatInterval/2).Seconds()
