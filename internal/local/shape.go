@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"math"
 	"net/url"
 	"path/filepath"
 	"runtime"
@@ -162,10 +161,12 @@ func (p *plan) addLocalNodes(shape Shape, coordinators int, options Options) {
 	}
 }
 
-// shareOfCPUs hands out a fifth more than there is, because nodes are not equally
-// busy. Far more than that wastes time: idle threads spin looking for work.
+// shareOfCPUs hands out a little more than there is, so that a node can get through a
+// collection or a flush quickly. Far more wastes time: idle threads spin looking for work.
 func shareOfCPUs(cores, nodes int) int {
-	return max(minNodeCPUs, int(math.Ceil(float64(cores*6)/float64(nodes*5))))
+	const spare = 2
+	even := (cores + nodes - 1) / nodes
+	return even + min(even, spare)
 }
 
 // shareOfMemory leaves half of the machine for its page cache and for clients.

@@ -42,15 +42,15 @@ type Config struct {
 
 // Stats counts what a client has done since it started.
 type Stats struct {
-	Reads, HedgedReads    int64
-	LogAppends, LogRounds int64
-	LogSwitches           int64 // Moves to another extent after a failure.
+	Reads, HedgedReads int64
+	LogAppends         int64
+	LogSwitches        int64 // Moves to another extent after a failure.
 
 }
 
 type counters struct {
-	reads, hedgedReads                 atomic.Int64
-	logAppends, logRounds, logSwitches atomic.Int64
+	reads, hedgedReads      atomic.Int64
+	logAppends, logSwitches atomic.Int64
 }
 
 // Client is one process's access to the stream layer.
@@ -100,7 +100,7 @@ func (c *Client) Stats() Stats {
 	n := &c.counters
 	return Stats{
 		Reads: n.reads.Load(), HedgedReads: n.hedgedReads.Load(),
-		LogAppends: n.logAppends.Load(), LogRounds: n.logRounds.Load(), LogSwitches: n.logSwitches.Load(),
+		LogAppends: n.logAppends.Load(), LogSwitches: n.logSwitches.Load(),
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 const (
 	// maxRoundWait is how long a round may hold up the next. Beyond it rounds
 	// overlap, so neither a long round trip nor one slow replica sets the pace.
-	maxRoundWait = time.Millisecond
+	maxRoundWait = 2 * time.Millisecond
 	// A round with this much gains too little from more to be worth holding up. One with
 	// fewer logs has load that cannot be spread, whose server needs its groups deep.
 	ampleRecords, ampleLogs = 20, 3
@@ -87,7 +87,6 @@ func (c *Client) runRounds(ctx context.Context) {
 		logs, rs.waiting = rs.waiting, logs[:0]
 		rs.mu.Unlock()
 
-		c.counters.logRounds.Add(1)
 		r := &round{finished: make(chan struct{})}
 		r.outstanding.Store(1)
 		for _, l := range logs {
