@@ -15,17 +15,18 @@ const (
 	maxRunningCopies = 4
 	maxWaitingCopies = 1024
 
-	// On a node that is taking appends, a copy rests for a multiple of the time that it
-	// took to write a chunk, and of the time beyond promptFetch that it took to fetch it.
+	// On a node that is taking appends, a copy rests for a multiple of the time beyond promptWrite
+	// that it took to write a chunk, and of the time beyond promptFetch that it took to fetch it.
 	// So it backs off as the disk gets slower or the network fills, though never to a stop.
 	writeRestFactor = 4
-	fetchRestFactor = 8
-	promptFetch     = 15 * time.Millisecond
+	promptWrite     = 5 * time.Millisecond
+	fetchRestFactor = 12
+	promptFetch     = 20 * time.Millisecond
 	maxCopyRest     = 600 * time.Millisecond
 )
 
 func copyRest(fetching, writing time.Duration) time.Duration {
-	return min(writeRestFactor*writing+fetchRestFactor*max(0, fetching-promptFetch), maxCopyRest)
+	return min(writeRestFactor*max(0, writing-promptWrite)+fetchRestFactor*max(0, fetching-promptFetch), maxCopyRest)
 }
 
 // copyJob is a copy under way, which a repeated request joins.
