@@ -14,7 +14,7 @@ import (
 // It outlasts the request, so that the client's next try is offered too.
 const offersLastFor = requestTimeout + 3*time.Second
 
-// crowding remembers that an owner has turned a large request away. Hundreds of
+// crowding remembers that an owner has turned a large request away, or not answered it. Hundreds of
 // routers that kept sending it such bodies would fill its link, the appends that
 // were to make room would wait behind them, and it would never recover.
 type crowding struct{ lastSeen atomic.Pointer[time.Time] }
@@ -39,7 +39,7 @@ func (r *Router) attemptLarge(
 	if err == nil {
 		answer, err = r.send(ctx, expired, route, command, request)
 	}
-	if code := rpc.CodeOf(err); code == rpc.Unavailable || code == rpc.Busy {
+	if code := rpc.CodeOf(err); code == rpc.Unavailable || code == rpc.Busy || code == rpc.Unknown {
 		r.crowding.note()
 	}
 	return answer, err

@@ -70,7 +70,8 @@ func flowOf(key []byte) flow {
 
 // gate is admission control. It bounds the jobs that a server has admitted and the memory of their
 // requests, and refuses the heaviest key or tenant first. It goes by how many jobs are outstanding,
-// never by rates, so it refuses only what would have had to wait, and never leaves the server idle.
+// never by rates of arrival, so it refuses only what would have had to wait, and never leaves the
+// server idle.
 type gate struct {
 	maxBytes int64
 
@@ -81,6 +82,7 @@ type gate struct {
 	keys       [keyBuckets]keyBacklog
 	tenants    [tenantBuckets]struct{ jobs, bytes int }
 
+	outflow        outflow
 	promised       int64 // Bytes of large requests that are thought to be on their way.
 	promisesExpire time.Duration
 }
@@ -103,6 +105,7 @@ func (g *gate) enter(key []byte, size int, now time.Duration) (pass, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if size > smallRequestBytes {
+		g.outflow.age(now)
 		g.promised = max(0, g.promised-int64(size))
 	}
 	if err := g.objection(p, g.bytes, now); err != nil {
@@ -138,12 +141,16 @@ func (g *gate) objection(p pass, taken int64, now time.Duration) error {
 		return errOverloaded
 	case held <= g.maxBytes+g.maxBytes/overdraftDivisor && g.mayOverdraw(p, held):
 		// It is let in, on the overdraft if need be.
-	case taken > 0 && p.bytes > smallRequestBytes && held > g.maxBytes-g.maxBytes/smallRequestDivisor:
+	case taken > 0 && p.bytes > smallRequestBytes && g.tooManyLarge(held, now):
 		return errNoRoom
 	case taken > 0 && held > g.maxBytes:
 		return errOverloaded
 	}
 	return nil
+}
+
+func (g *gate) tooManyLarge(held int64, now time.Duration) bool {
+	return held > g.maxBytes-g.maxBytes/smallRequestDivisor || held-g.smallBytes > g.outflow.room(now)
 }
 
 func (g *gate) mayOverdraw(p pass, held int64) bool {
@@ -158,6 +165,9 @@ func (g *gate) leave(p pass) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.count(p, -1)
+	if p.bytes > smallRequestBytes {
+		g.outflow.add(p.bytes)
+	}
 }
 
 func (g *gate) count(p pass, by int) {

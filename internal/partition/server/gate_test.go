@@ -147,3 +147,31 @@ func TestTheGatePromisesNoMoreThanItHasRoomFor(t *testing.T) {
 		t.Errorf("uploads that never came left room for only %d", n)
 	}
 }
+
+func TestUploadsAreBoundedByHowQuicklyTheyFinish(t *testing.T) {
+	const uploadBytes, roomy = 1 << 20, 512
+	for name, tc := range map[string]struct{ perSecond, least, most int }{
+		"a slow link":    {10, minLargeBytes / uploadBytes, minLargeBytes / uploadBytes},
+		"a middling one": {100, 100, 250},
+		"a quick one":    {1000, roomy * 3 / 4, roomy * 3 / 4},
+	} {
+		g := &gate{maxBytes: roomy * uploadBytes}
+		var inHand []pass
+		most := 0
+		for now := time.Duration(0); now < 20*time.Second; now += time.Second / time.Duration(tc.perSecond) {
+			for {
+				p, err := g.enter([]byte("k"), uploadBytes, now)
+				if err != nil {
+					break
+				}
+				inHand = append(inHand, p)
+			}
+			most = max(most, len(inHand))
+			g.leave(inHand[0])
+			inHand = inHand[1:]
+		}
+		if most < tc.least || most > tc.most {
+			t.Errorf("%s: up to %d uploads in hand, want %d to %d", name, most, tc.least, tc.most)
+		}
+	}
+}
