@@ -43,6 +43,8 @@ type Range struct {
 	RowBytes  int64
 	BlobBytes int64
 
+	Swamped bool // Its server has lately been short of processors, and so may report less than is asked of it.
+
 	NoMerge     bool // An operator chose its bounds or its server.
 	NoMove      bool // An operator chose its server, so only a gross overload moves it.
 	NoSizeSplit bool // It was lately found to have no middle.

@@ -71,6 +71,7 @@ func descending(r *Range) { ascending(r); slices.Reverse(r.Samples) }
 func young(r *Range)      { r.Age = 10 * time.Second }
 func busy(r *Range)       { r.Busy = true }
 func byHand(r *Range)     { r.NoMerge, r.NoMove = true, true }
+func swamped(r *Range)    { r.Swamped = true }
 func huge(r *Range)       { r.RowBytes = 3 << 30 }
 func large(r *Range)      { r.BlobBytes = 20 << 30 }
 
@@ -116,6 +117,8 @@ func TestDecisionsForTwoServers(t *testing.T) {
 		"the hot key is the time":    {[]Range{at("", 1, 0, young), at("h", 1, 0, young), at(afterH, 0, 50000, sampled("i"), young)}, ""},
 		"an empty server":            {[]Range{at("", 0, 1000), at("c", 0, 1000), at("e", 0, 1000), at("g", 0, 1000)}, "move 0 to 1; move 1 to 1"},
 		"a surge stays to be split":  {[]Range{at("", 0, 1000, surging), at("c", 0, 1000), at("e", 0, 1000), at("g", 0, 1000)}, "move 1 to 1; move 2 to 1"},
+		"a server that is too slow":  {[]Range{at("", 0, 1000), at("c", 0, 1000), at("e", 0, 1000), at("g", 1, 500, swamped)}, ""},
+		"both are too slow":          {[]Range{at("", 0, 1000, swamped), at("c", 0, 1000), at("e", 0, 1000), at("g", 1, 500, swamped)}, "move 0 to 1"},
 		"placed by hand":             {[]Range{at("", 0, 1000, byHand), at("c", 0, 1000, byHand), at("e", 0, 800), at("g", 1, 1200)}, "move 2 to 1"},
 		"piled up by hand":           {[]Range{at("", 0, 1000, byHand), at("c", 0, 1000, byHand, young), at("e", 0, 1000, byHand, young), at("g", 0, 1000, byHand, young)}, "move 0 to 1"},
 		"a slight gain":              {[]Range{at("", 0, 200, busy), at("m", 0, 4000, ascending)}, ""},
@@ -152,6 +155,7 @@ func TestRehome(t *testing.T) {
 	}{
 		"heaviest to lightest": {[]Range{at("", 0, 900), at("", 1, 100), at("", NoServer, 100), at("", NoServer, 900)}, []int{2, 3}, []int{0, 1}},
 		"cold ones in turn":    {[]Range{at("", NoServer, 0), at("", NoServer, 0), at("", NoServer, 0)}, []int{0, 1, 2}, []int{0, 1, 0}},
+		"not to a slow one":    {[]Range{at("", 0, 500), at("", 1, 300, swamped), at("", NoServer, 100)}, []int{2}, []int{0}},
 		"not where it failed":  {[]Range{at("", 0, 0), at("", 1, 900)}, []int{0}, []int{1}},
 	} {
 		if got := Rehome(Snapshot{2, tc.ranges}, tc.homeless); !slices.Equal(got, tc.want) {

@@ -61,7 +61,7 @@ func (d *decision) relieve(from int, ranges []int, calm []time.Duration) bool {
 	to := d.lightest(from)
 	overloaded := d.loads[from] > d.Overloaded+d.slack(d.Overloaded, calm[from])
 	underused := d.loads[to] < d.Underused-d.slack(d.Underused, calm[to])
-	if !overloaded && !underused {
+	if !overloaded && !underused || d.swamped[to] && !d.swamped[from] {
 		return false
 	}
 	gap := d.loads[from] - d.loads[to]

@@ -26,6 +26,10 @@ const (
 	arrivalCost  = 0.03
 )
 
+// swampedCost is added for a server that cannot keep up. It does less than the others for that
+// very reason, and would otherwise look like the best place for more.
+const swampedCost = 1
+
 // scale weighs ranges and servers in fair shares. A range counts for the larger
 // of its share of the requests and its share of the estimated processor time:
 // the estimate is rough, and balancing either alone would let the other pile up.
@@ -37,6 +41,7 @@ type scale struct {
 	weights []float64 // By range.
 	loads   []float64 // By server.
 	crowds  []float64 // By server: the cost of its residents and arrivals.
+	swamped []bool    // By server.
 }
 
 func newScale(snapshot Snapshot) *scale {
@@ -53,12 +58,17 @@ func newScale(snapshot Snapshot) *scale {
 		weights: make([]float64, len(snapshot.Ranges)),
 		loads:   make([]float64, snapshot.Servers),
 		crowds:  make([]float64, snapshot.Servers),
+		swamped: make([]bool, snapshot.Servers),
 	}
 	for i, r := range snapshot.Ranges {
 		s.weights[i] = r.Demand.over(s.share)
 		if r.Server != NoServer {
 			s.loads[r.Server] += s.weights[i]
 			s.crowds[r.Server] += residentCost
+			if r.Swamped && !s.swamped[r.Server] {
+				s.swamped[r.Server] = true
+				s.crowds[r.Server] += swampedCost
+			}
 		}
 	}
 	return s

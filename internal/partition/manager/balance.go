@@ -21,6 +21,9 @@ const (
 	// calmAfterEbb keeps the end of an overload from looking like imbalance.
 	calmAfterEbb = 4 * time.Second
 
+	// swampedMemory keeps a slow server from being given back at once what it was relieved of.
+	swampedMemory = 5 * time.Second
+
 	freshSamplesAge = 1500 * time.Millisecond
 	noMiddleMemory  = 10 * time.Minute
 
@@ -91,6 +94,7 @@ func (m *Manager) snapshot(servers []*server, now time.Time) balancer.Snapshot {
 			RowBytes: r.report.RowBytes, BlobBytes: r.report.BlobBytes,
 			NoMerge:     (r.ShapedByHand || r.PlacedByHand) && held < keepShapeFor,
 			NoMove:      r.PlacedByHand && held < keepPlacementFor,
+			Swamped:     listed && now.Sub(r.owner.swampedAt) < swampedMemory,
 			NoSizeSplit: now.Sub(r.noMiddleAt) < noMiddleMemory,
 		}
 		if now.Sub(r.sampledAt) < freshSamplesAge {

@@ -49,6 +49,7 @@ type server struct {
 	health     liveness.State
 	probing    bool
 	lateAt     time.Time // When it last came back from being late.
+	swampedAt  time.Time // When it last said that it was swamped.
 	stuckAt    time.Time // When it was last seen alive with a range that made no progress.
 
 	failures       int
@@ -130,6 +131,9 @@ func (m *Manager) hear(s *server, report partition.ServerReport, now time.Time) 
 	}
 	if s.health == liveness.Suspect && s.boot == report.Boot {
 		s.lateAt = now
+	}
+	if report.Swamped {
+		s.swampedAt = now
 	}
 	if s.boot != report.Boot {
 		s.formerBoot, s.boot, s.clock = s.boot, report.Boot, clockVote{}

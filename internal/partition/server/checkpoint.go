@@ -3,16 +3,12 @@ package server
 import (
 	"context"
 	"slices"
-	"time"
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
 	"strake/internal/wire"
 )
-
-// A server is swamped when its jobs wait this long for a processor.
-const swampedWait = 100 * time.Millisecond
 
 // runCheckpoints returns when the range has ended.
 func (r *Range) runCheckpoints() {
@@ -31,7 +27,7 @@ func (r *Range) runCheckpoints() {
 // server skips it: its clients are waiting anyway, and the flush goes far faster once the range has
 // stopped serving them.
 func (r *Range) checkpointNow(context.Context) (rpc.None, error) {
-	if r.server.workers.queueing(r.server.clock.uptime()) > swampedWait {
+	if r.server.isSwamped() {
 		return rpc.None{}, nil
 	}
 	r.upkeep.awaited.Add(1)

@@ -30,6 +30,7 @@ func (s *Server) runHeartbeats() {
 
 func (s *Server) report(sample []partition.RangeID, roundTrip time.Duration) partition.ServerReport {
 	report := partition.ServerReport{Node: s.config.Self, Boot: s.boot, WallClock: s.config.WallClock().UnixNano(), RoundTrip: roundTrip}
+	report.Swamped = s.isSwamped()
 	for id, r := range s.allRanges() {
 		report.Ranges = append(report.Ranges, r.report(slices.Contains(sample, id)))
 	}

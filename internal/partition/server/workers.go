@@ -99,6 +99,11 @@ func (w *workers) joinConvoy(answer *job, log *client.Log) bool {
 	return true
 }
 
+// A server is swamped when its jobs wait this long for a processor.
+const swampedWait = 100 * time.Millisecond
+
+func (s *Server) isSwamped() bool { return s.workers.queueing(s.clock.uptime()) > swampedWait }
+
 // queueing is how long the job at the head of the line has been here.
 func (w *workers) queueing(now time.Duration) time.Duration {
 	w.mu.Lock()
