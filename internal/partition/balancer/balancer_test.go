@@ -156,6 +156,7 @@ func TestRehome(t *testing.T) {
 		"heaviest to lightest": {[]Range{at("", 0, 900), at("", 1, 100), at("", NoServer, 100), at("", NoServer, 900)}, []int{2, 3}, []int{0, 1}},
 		"cold ones in turn":    {[]Range{at("", NoServer, 0), at("", NoServer, 0), at("", NoServer, 0)}, []int{0, 1, 2}, []int{0, 1, 0}},
 		"not to a slow one":    {[]Range{at("", 0, 500), at("", 1, 300, swamped), at("", NoServer, 100)}, []int{2}, []int{0}},
+		"not after the last":   {[]Range{at("", 0, 0, func(r *Range) { r.Age = 0 }), at("", 1, 0), at("", NoServer, 0)}, []int{2}, []int{1}},
 		"not where it failed":  {[]Range{at("", 0, 0), at("", 1, 900)}, []int{0}, []int{1}},
 	} {
 		if got := Rehome(Snapshot{2, tc.ranges}, tc.homeless); !slices.Equal(got, tc.want) {

@@ -20,7 +20,7 @@ var (
 const ebbFraction = 0.7
 
 // When choosing a server, each range that it has counts as a little load, which
-// spreads cold ranges, and each that it is opening as more, which spreads replay.
+// spreads cold ranges, and each that is new to it as more, which spreads replay and dials.
 const (
 	residentCost = 0.002
 	arrivalCost  = 0.03
@@ -65,6 +65,9 @@ func newScale(snapshot Snapshot) *scale {
 		if r.Server != NoServer {
 			s.loads[r.Server] += s.weights[i]
 			s.crowds[r.Server] += residentCost
+			if r.Age < restTime { // Until routers have reached it, it may seem to draw nothing.
+				s.crowds[r.Server] += arrivalCost
+			}
 			if r.Swamped && !s.swamped[r.Server] {
 				s.swamped[r.Server] = true
 				s.crowds[r.Server] += swampedCost

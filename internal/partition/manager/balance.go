@@ -57,8 +57,10 @@ func (m *Manager) balance(now time.Time) {
 	if now.Sub(m.lastOutage) < outageAftermath {
 		return
 	}
+	// Where many servers are short of processors a move finds no relief, and costs a dial from every router.
+	mayMove := now.Sub(m.lastEbb) >= calmAfterEbb && !m.manyStrained(now)
 	for _, action := range plan.Actions {
-		if action.Kind == balancer.Move && now.Sub(m.lastEbb) < calmAfterEbb {
+		if action.Kind == balancer.Move && !mayMove {
 			continue
 		}
 		if now.Sub(m.lastFailover) < calmAfterFailover && !action.Urgent {
