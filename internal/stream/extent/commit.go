@@ -3,6 +3,7 @@ package extent
 import (
 	"errors"
 	"maps"
+	"runtime"
 	"slices"
 
 	"strake/internal/disk"
@@ -93,6 +94,7 @@ func (n *Node) commitRounds() {
 		if err != nil && closing {
 			return
 		}
+		runtime.Gosched() // This thread sends the answers sooner than another could be woken to.
 	}
 }
 
