@@ -3,6 +3,7 @@ package socket
 import (
 	"errors"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,11 @@ import (
 const (
 	maxEventsPerPoll = 512
 	sweepInterval    = time.Second
+
+	// A goroutine that yields, as those that send do, waits in a queue at which a busy processor
+	// seldom looks. A poller that kept it supplied with new input would starve all output, so
+	// the poller goes through that queue itself this often.
+	yieldInterval = 500 * time.Microsecond
 )
 
 // poller has an epoll set of its own, which nobody ever blocks on. Between polls
@@ -106,6 +112,7 @@ func (p *poller) run() {
 	events := make([]unix.EpollEvent, maxEventsPerPoll)
 	rung := func(uintptr) bool { return poll(p.bell, events[:2]) > 0 }
 	var pace pace
+	var yieldedAt time.Time
 	for {
 		n := poll(p.sockets, events)
 		p.deliver(events[:n])
@@ -122,9 +129,16 @@ func (p *poller) run() {
 			deadline = now.Add(interval)
 		} else {
 			_ = unix.EpollCtl(p.bell, unix.EPOLL_CTL_MOD, p.sockets, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
+			if pace.active {
+				deadline = now.Add(lookAgainAfter)
+			}
 		}
 		_ = p.bellIn.SetReadDeadline(deadline)
 		_ = bell.Read(rung) // Whatever ends the wait, it is time to poll.
+		if now.Sub(yieldedAt) >= yieldInterval {
+			runtime.Gosched()
+			yieldedAt = time.Now()
+		}
 	}
 }
 

@@ -25,6 +25,12 @@ const (
 	// It waits only as long as a batch takes to gather, since more would save little.
 	batchEvents                      = 10
 	minPollInterval, maxPollInterval = 70 * time.Microsecond, 200 * time.Microsecond
+
+	// Go looks at the network only every 10 ms while it has other work for all its processors.
+	// A poller would then see too few events ever to begin batching, which goes by a timer. So
+	// one that is in use at all also looks after lookAgainAfter, unless it has been woken by then.
+	activeEventsPerSecond = 300
+	lookAgainAfter        = 500 * time.Microsecond
 )
 
 // pace decides how long a poller lets events gather.
@@ -32,6 +38,7 @@ type pace struct {
 	windowStart time.Duration
 	events      int
 	interval    time.Duration
+	active      bool
 }
 
 // observe returns zero if the next event should be answered at once.
@@ -41,7 +48,7 @@ func (p *pace) observe(events int, now time.Duration) (interval time.Duration) {
 		if float64(p.events) >= busyEventsPerSecond*elapsed.Seconds() {
 			interval = min(max(batchEvents*elapsed/time.Duration(p.events), minPollInterval), maxPollInterval)
 		}
-		*p = pace{windowStart: now, interval: interval}
+		*p = pace{windowStart: now, interval: interval, active: float64(p.events) >= activeEventsPerSecond*elapsed.Seconds()}
 	}
 	return p.interval
 }
