@@ -11,7 +11,7 @@ const (
 	// A job that has already spent longWait in line joins a convoy, since a little more delay
 	// hardly matters to it. A convoy is sent every convoyInterval.
 	longWait       = 4 * time.Millisecond
-	convoyInterval = 4 * time.Millisecond
+	convoyInterval = 2 * time.Millisecond
 )
 
 // convoy batches the output of an overloaded server: the answers and log records of jobs that
