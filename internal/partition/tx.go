@@ -50,7 +50,7 @@ type Tx interface {
 	// ReadBlob appends to dst the length bytes at offset in span.
 	ReadBlob(dst []byte, span stream.Span, offset, length int64) ([]byte, error)
 
-	// MayRelay reports whether the range can spare the time to read so many bytes of
+	// MayRelay reports whether the server can spare the time to read so many bytes of
 	// blobs for a caller that could read them itself.
 	MayRelay(bytes int64) bool
 

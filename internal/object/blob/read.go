@@ -15,7 +15,7 @@ const (
 	// The most that an owner reads for its caller. Beyond that it says where to look.
 	maxServedBytes  = 1 << 20
 	maxServedPieces = 8
-	// A hot range reads no more than this, and so leaves the copying to all the front-ends.
+	// A busy owner reads no more than this, and so leaves the copying to all the front-ends.
 	alwaysServedBytes = 16 << 10
 )
 

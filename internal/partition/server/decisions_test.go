@@ -47,7 +47,7 @@ func TestAMergeKeepsTheStrictestOfEachRoot(t *testing.T) {
 	}
 }
 
-func TestAHotRangeRelaysItsAllowanceAndNoMore(t *testing.T) {
+func TestAServerRelaysItsAllowanceAndNoMore(t *testing.T) {
 	const blobBytes, offered, processors = 64 << 10, 10_000, 2
 	var r relay
 	relayed := 0

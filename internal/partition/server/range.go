@@ -39,7 +39,6 @@ type Range struct {
 
 	latches     latches
 	load        loadMeter
-	relay       relay
 	ramp        ramp
 	clock       atomic.Uint64 // Ticks. No write so far has a later time.
 	floors      atomic.Pointer[floors]

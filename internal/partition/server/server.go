@@ -64,6 +64,7 @@ type Server struct {
 	clock      *clusterClock
 	cache      *lsm.Cache
 	workers    workers
+	relay      relay
 	gate       gate
 	scans      scanSlots
 	counters   counters

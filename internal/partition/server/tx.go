@@ -218,7 +218,10 @@ func (t *tx) ReadBlob(dst []byte, span stream.Span, offset, length int64) ([]byt
 	return t.r.server.config.Streams.Read(t.r.ctx, dst, span, offset, length)
 }
 
-func (t *tx) MayRelay(bytes int64) bool { return t.r.relay.take(bytes, t.r.server.processors, t.began) }
+func (t *tx) MayRelay(bytes int64) bool {
+	s := t.r.server
+	return s.relay.take(bytes, s.processors, t.began)
+}
 
 func (t *tx) Locate(spans []stream.Span) []stream.Extent {
 	return t.r.server.config.Streams.Known(spans)
