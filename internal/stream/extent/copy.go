@@ -20,8 +20,8 @@ const (
 	// So it backs off as the disk gets slower or the network fills, though never to a stop.
 	writeRestFactor = 4
 	promptWrite     = 5 * time.Millisecond
-	fetchRestFactor = 12
-	promptFetch     = 20 * time.Millisecond
+	fetchRestFactor = 16
+	promptFetch     = 30 * time.Millisecond
 	maxCopyRest     = 600 * time.Millisecond
 )
 
