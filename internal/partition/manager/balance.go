@@ -45,9 +45,9 @@ func (m *Manager) balance(now time.Time) {
 	if !m.settings.BalancerOff {
 		// A server on probation stays in the picture while it has ranges to be relieved of.
 		owners := m.rangeCounts()
-		servers = m.serversWhere(func(s *server) bool {
+		servers = rackByRack(m.serversWhere(func(s *server) bool {
 			return m.isTrusted(s, now) || (m.isWilling(s) && s.failures == 0 && owners[s] > 0)
-		})
+		}))
 	}
 	plan := balancer.DefaultPolicy().Decide(m.snapshot(servers, now))
 	m.sampleAbove = plan.SampleAbove

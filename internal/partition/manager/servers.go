@@ -202,15 +202,27 @@ func (m *Manager) declareDown(s *server, reason string) {
 	}
 }
 
+// rackByRack orders servers so that the racks take turns. The balancer gives a tie to the first,
+// and among idle servers a surge of new ranges would otherwise all land in one rack.
+func rackByRack(servers []*server) []*server {
+	counts, turns := map[string]int{}, make(map[*server]int, len(servers))
+	for _, s := range servers {
+		turns[s] = counts[s.member.Rack]
+		counts[s.member.Rack]++
+	}
+	slices.SortStableFunc(servers, func(a, b *server) int { return turns[a] - turns[b] })
+	return servers
+}
+
 // candidates returns the best class of servers that has any members.
 func (m *Manager) candidates(now time.Time) []*server {
 	if trusted := m.serversWhere(func(s *server) bool { return m.isTrusted(s, now) }); len(trusted) > 0 {
-		return trusted
+		return rackByRack(trusted)
 	}
 	if willing := m.serversWhere(m.isWilling); len(willing) > 0 {
-		return willing
+		return rackByRack(willing)
 	}
-	return m.serversWhere((*server).isUp)
+	return rackByRack(m.serversWhere((*server).isUp))
 }
 
 func (m *Manager) isWilling(s *server) bool { return s.isUp() && !m.isDrained(s) }
