@@ -42,6 +42,19 @@ We had guessed that clients' handshakes were the ones that mattered. In the four
 these runs, so a third of its time went on building the mesh: 360,000 pairs, on two lanes. That is paid once, and is why the rate rises. The 15 s gap was one range whose writes twice waited out the
 router's 7 s, which suggested the fourth loop.
 
+## Run again, it still misses
+
+Three more runs at 600 nodes had longest gaps of 12.9, 17.9 and 29.0 s ([the table](../docs/scale.md#600-nodes-with-far-too-few-processors)). We followed the longest of each. Every one was a range that had just gone to a new owner, or was just split,
+on a node that the 600 front-ends had yet to dial. At a millisecond a handshake and a fifteenth of a core, that takes 9 s if the node does nothing else.
+
+- In the first, the balancer gave eight ranges in a second to one idle server, since a range that nobody has reached yet draws nothing. New ranges now count for something, and nothing moves while many servers are late (d6800b6).
+- In the second, half of the new ranges went to one rack, since ties went by name, and one of its two machines choked. They now go rack by rack (e553844).
+- In the third, a range stayed 26 s with an owner that sent its heartbeats and hardly answered. There were 1,553 moves, so the rule about late servers had not applied: heartbeats are now too well protected to show overload.
+
+**Neither fix shortened the gaps.**
+
+The cure that we believe in is to build the mesh while idle. We did not try it: 360,000 handshakes at every start would make a large idle cluster anything but idle for minutes.
+
 ## The 27 s of the accounts
 
 A front-end that has not read the accounts for 27 s answers 503, so losing their range for that long stops the whole cluster. **That stays.** A revoked key must stop working within 30 s, and

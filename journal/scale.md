@@ -78,3 +78,48 @@ about 9 s, which is 11 MB/s for each survivor, and p99 went from about 45 ms to 
 
 Resting for the write alone, with three copies a node in place of two (3cd282c), a copy ran at about 17 MB/s, so a node with three at 50. With no rest at all a copy was no quicker than 15 to 35 MB/s, since fetches slowed down:
 that is what the tunnels allowed. But p99 rose to 209 ms for three seconds in one run, and nothing was left to notice a full network. So a copy now also rests for eight times what a fetch takes *beyond* 15 ms (f8424ea).
+
+That was too timid: on 40 machines at 150,000 requests/s it came to 36 MB/s with p99 unmoved, even after a first loosening (789be65). So we emptied one rack after another under load, each time with other settings,
+on twelve machines with one node each, and on twelve with fifteen. Rates are for each machine, and rough; p99 was about 40 ms and 50 ms before.
+
+| a fetch, and how many at once | rest | one node: MB/s, p99 | fifteen nodes: MB/s, p99 |
+| --- | --- | --- | --- |
+| 1 MiB, three | as above | 48, 51 | 90, 217 |
+| 1 MiB, three | none | 69, 88 | |
+| 256 KiB, one | none | 36, 43 | |
+| 256 KiB, one | 8 times the delay beyond twice the quickest fetch | 25, 70 | 110, 246 |
+| 256 KiB, one | 64 times the delay beyond the quickest | | 35, 205 and then 45 to 84 |
+
+We had expected small fetches to spare the foreground. They only slowed repair, since a round trip is several milliseconds there. Where nodes share a link, the first seconds were bad with every setting, in part because the
+emptied nodes were also dialling again, and only a rest far too long for a node with its own link helped after that. These variants were knobs in a throwaway build, and are in no commit. We tuned for a machine to each
+node: a fetch is prompt up to 30 ms and a write up to 5 (007e643). That gave 58 MB/s at 1.6 times the p99. Seventeen nodes behind one tunnel still nearly quadruple it.
+
+## Uploads filled an owner's link with requests that it refused (4d106fc, 3edc7d3)
+
+To fill a rack we sent 1 MiB blobs from 1,024 clients through 600 front-ends. Three times it ended in timeouts. Our first guess, that the generator wrote in key order, was wrong. One machine had received 78 GB, and held 2.
+In a closed loop all the clients end up at the slowest owner. It refused what it had no room for, and each router sent the whole body again every 100 ms. The acknowledgements that would have made room waited behind those.
+
+Now a router that has seen a refusal first *offers* a large request, for the next 10 s, and the owner agrees only to as many as it has room for. We chose that over holding the refusal until there is room, which would
+leave every client's first attempt on the link. It was not enough: room was counted in memory, and 140 MiB for each of six nodes took longer to pass on than callers wait. So an owner also takes in no more than it has lately finished in 2 s.
+
+| six owners behind one tunnel, 1,024 clients | received | outcome |
+| --- | --- | --- |
+| before (8704b86) | 29 GB | the generators gave up, with 3 GB of 9 stored |
+| offers | 9 GB | they gave up, with 2 GB stored |
+| and the bound (414548f) | 6 GB | all of 3.6 GB, in 43 s, which is what the tunnel carries |
+
+Offers are not served in order. In a later fill of 100 GB, four requests were turned away for a whole minute, and their generators gave up. That is why the lost rack of the second run at 600 nodes held too little. In the first, the stream
+manager had moved two fifths of it away, to even out the disks.
+
+## The balancer fed the slowest server (414548f)
+
+At 40 servers in a closed loop, the machine whose host took most of its time completed least. So it looked underused, and was given more. A server now says when it is swamped, and gets no ranges for 5 s. Nothing is taken from it for being slow.
+
+## Keep-alives were the idle traffic (440be08)
+
+An idle machine with a full mesh sent 3,855 packets a second. Of those, 1,837 were TCP's probes, at Go's default of 15 s, and about as many answered others'. Links watch their own calls, so the probes now wait three minutes.
+
+## Runs that came to nothing
+
+- 600 nodes at 150,000 requests/s from four machines: each generator's tunnel was full, and no request of the timed part was answered in time to be counted. We stopped it after 25 s.
+- Twelve servers in a closed loop were stopped 4 s early by our script, which failed 1,799 requests. Three of its eight generators then missed the next run, of fourteen servers at 150,000 requests/s, so that says nothing.

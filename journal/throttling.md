@@ -33,7 +33,7 @@ best, and no neighbour was refused. **They did not keep their latency:** the med
 to about 23 after the first seconds. We suspect the tenth of them that enter by the swamped node's front-end, and the logs that have a replica there.
 Letting 24 jobs rather than 128 into Go's run queue did not help them, and cost the key a fifth of its rate.
 
-Uploads that find no room are sent again by the router, and leave a quarter of the room to small requests.
+Uploads that find no room are [offered again](scale.md#uploads-filled-an-owners-link-with-requests-that-it-refused-4d106fc-3edc7d3) by the router, and leave a quarter of the room to small requests.
 
 ## Taking load for a fault
 
