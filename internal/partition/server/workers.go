@@ -16,7 +16,7 @@ const (
 	// its extents and its heartbeats wait there too, at each of their steps. So once there
 	// is a line, and the queue would stay full, only a few for each processor are let in.
 	maxStarting          = 128
-	lineJobsPerProcessor = 2
+	lineJobsPerProcessor = 6
 
 	// A job that has spent maxLineWait in line is refused. The gate counts jobs, and on a
 	// starved server that many take so long that it would work only for callers that have left.
