@@ -35,6 +35,11 @@ func (d *decision) moveByLoad() {
 			movable[r.Server] = append(movable[r.Server], i)
 		}
 	}
+	for i, r := range d.ranges {
+		if r.Surging && d.taken[i] && r.Server != NoServer {
+			movable[r.Server] = nil // Its split will relieve the server, and the flushes for moves would hold that up.
+		}
+	}
 	for _, from := range heaviestFirst(upTo(len(d.loads)), d.loads) {
 		for d.budget > 0 && d.loads[from] > 1 {
 			if !d.relieve(from, movable[from], calm) {
