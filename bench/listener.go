@@ -12,6 +12,9 @@ import (
 	"strake/internal/socket"
 )
 
+// maxIdleConnections keeps what a stall leaves behind, at every listener, from using up the process's descriptors.
+const maxIdleConnections = 256
+
 // listener is one base URL, and the idle connections to it.
 type listener struct {
 	url, addr, host, path string
@@ -108,10 +111,19 @@ func (l *listener) exchange(head, body []byte, response *response, now time.Time
 		}
 		return true, err
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if conn.proven = true; l.open[conn] {
-		l.idle = append(l.idle, conn)
+	if !l.keep(conn) {
+		l.discard(conn)
 	}
 	return true, nil
+}
+
+// keep reports whether a connection that has been answered may wait for another request.
+func (l *listener) keep(conn *connection) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.open[conn] || len(l.idle) >= maxIdleConnections {
+		return false
+	}
+	conn.proven, l.idle = true, append(l.idle, conn)
+	return true
 }
