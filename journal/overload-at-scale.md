@@ -45,13 +45,18 @@ router's 7 s, which suggested the fourth loop.
 ## Run again, it still misses
 
 Three more runs at 600 nodes had longest gaps of 12.9, 17.9 and 29.0 s ([the table](../docs/scale.md#600-nodes-with-far-too-few-processors)). We followed the longest of each. Every one was a range that had just gone to a new owner, or was just split,
-on a node that the 600 front-ends had yet to dial. At a millisecond a handshake and a fifteenth of a core, that takes 9 s if the node does nothing else.
+on a node that had served little so far. We think, but did not measure, that it was busy being dialled by 600 front-ends. At a millisecond a handshake and a fifteenth of a core, that takes 9 s if the node does nothing else.
 
 - In the first, the balancer gave eight ranges in a second to one idle server, since a range that nobody has reached yet draws nothing. New ranges now count for something, and nothing moves while many servers are late (d6800b6).
 - In the second, half of the new ranges went to one rack, since ties went by name, and one of its two machines choked. They now go rack by rack (e553844).
 - In the third, a range stayed 26 s with an owner that sent its heartbeats and hardly answered. There were 1,553 moves, so the rule about late servers had not applied: heartbeats are now too well protected to show overload.
 
-**Neither fix shortened the gaps.**
+**Neither fix shortened the gaps at 600 nodes.** To see whether the code had got worse, we ran old and new by turns on 300 nodes with 21 cores, offered 30,000 requests/s. It had not, at that size. In each run two to four answers took over 10 s.
+
+| | completed | longest gap |
+| --- | --- | --- |
+| 8704b86, twice | 7,900 and 8,900/s | 15.1 and 10.4 s |
+| e553844, twice | 9,300 and 9,200/s | 14.2 and 8.0 s |
 
 The cure that we believe in is to build the mesh while idle. We did not try it: 360,000 handshakes at every start would make a large idle cluster anything but idle for minutes.
 
