@@ -65,7 +65,36 @@ A surge on servers of one processor (`-narrow 8`) showed three mistakes that the
   processor, and beyond that says where the bytes are. Judging by bytes already served came too late for such a burst, so the allowance is taken in advance.
 
 On a quiet Intel machine at 42,000 requests/s, one run each of 18 and 20 s, p99 went from 119 ms to 18 and the gap from 328 ms to 113. Recognising listings and inserts
-alone did not help: p99 was 311 ms in two runs of 12 s. It **still misses** the targets, and on AMD machines p99 was 20 and 46 ms; see [performance](../docs/performance.md#when-the-load-moves).
+alone did not help: p99 was 311 ms in two runs of 12 s. It still missed the targets, and on AMD machines p99 was 20 and 46 ms.
+
+## What the neighbours of a surge were waiting for
+
+We had blamed the uploads' passing through one owner, and meant to send them straight to extents, or to cache blobs in the front-ends. First we had every
+process note its slow syncs, appends, collections and waits, and laid those beside the slow requests. Neither design was built, since the causes were others.
+
+- **The split came after 1.7 s.** A report averaged the surge with the second before it, so the range looked merely heavy and was *moved*. It swamped a second server,
+  and had to settle there. An owner now reports a threefold rise at its own rate, and the manager asks for samples at once and moves nothing off that server until it has
+  split (4019733, 75f14e0). In eight runs the split came 0.4 to 0.6 s after the surge began.
+- **Its backlog fell on everybody.** Thousands of requests reached the new owners together. All seven other servers were over in that window, at 13 to 102 ms. A range
+  now takes its first requests a few at a time (cf039e1). This came with the last change, and was not measured apart.
+- **A busy processor sent nothing.** Appends took 12 to 25 ms while no sync took 4, and a trace showed their server working throughout. Goroutines that send yield first, to gather
+  more, and Go seldom looks at those that have yielded while the poller keeps it supplied. The poller now yields too (afe1f76). In one run each on an Intel machine, requests over
+  their targets fell from 8,036 to 3,722. Switched on and off each second under the main job at 140,000/s, it made no difference that we could tell. That commit also has a quiet poller look
+  again by a timer, since a busy Go looks at the network only every 10 ms. That was our first guess, and alone it changed little.
+- **Each split multiplied the allowance** for reading blobs on a caller's behalf. It is now the server's (d3e27a6).
+
+| AMD, 42,000/s: windows over, of 35 on other servers | |
+| --- | --- |
+| at first, on a busy host | 35 and 35 |
+| with the first two changes | 29 and 35 on that host; 25, 13 and 10 on others; 0 with the data in memory |
+| with all four | 2, 1 and 1 |
+
+Two more designs were tried with switches, and not kept. Taking a surge to be twice as heavy as reported, since a swamped owner reports only what it serves, made more
+ranges and no shorter first second (48 to 311 ms against 50 to 106, four runs each). Letting each extent node write only 200 KiB of one file at a time all but ended the journal's slow syncs, but uploads then
+took 205 and 557 ms at p99; two files of 256 KiB did no harm, and no better.
+
+On the last machine the cluster held 70,000/s, which raises the surge to 49,000/s. In memory that passes every window. On one disk it **still misses**, since it writes 400 MB/s,
+about two thirds of that the uploads' three copies; see [performance](../docs/performance.md#when-the-load-moves).
 
 ## What remains
 

@@ -73,6 +73,19 @@ front-ends' accepting of 4,000 connections. Growing the kernel's table of descri
 opened those connections in the process that timed the neighbours. With the flood in a process of its own the first second is 14 ms, and the
 whole is 8.4, against 3.1 without the flood. That is within the targets, though not unchanged.
 
+We then timed the neighbours by the front-end that they entered. The swamped one was no worse than the rest: reads had a p99 of 4.8 ms there, and 3.9 to 5.6 elsewhere. So the
+cause is what all of them share: the flood, and its answers' coming back in bursts. One run each, with the data in memory:
+
+| jobs for each processor, and ms between convoys | the key completed | its neighbours' p99, in each second but the first |
+| --- | --- | --- |
+| 6, 4 | 50,700/s | 7 to 8 ms |
+| 2, 4 | 56,100/s | 6 to 8 |
+| 2, 1 | 51,100/s | 4 to 5 |
+| 1, 2 | 56,200/s | 4 to 6 |
+
+Convoys now go every 2 ms. With two jobs as well (0bc4297), an owner of one processor sometimes served only half as much of a blob surge, and waits reached 450 ms. We suspect that each two
+jobs waited for a flush's turn of 1 ms, and went back to six, after which one run in three still had a second of 246 ms. On disk the neighbours' p99 still doubles, from 3.3 to 3.8 ms to 7.0 to 7.8.
+
 ## What an overload leaves behind
 
 We guessed that the needless log switches caused the slow recovery. They are nearly gone, and the tail was not cured by that.
@@ -88,6 +101,11 @@ Profiles and the collector's trace showed what else remained:
 - **Their timers.** Go looks through all its timers whenever a short one has been reset, which took 4% of a node's time. A distant deadline now has none.
 - **Moves.** Averages fall at different speeds, and five ranges moved in the three seconds after a flood. Moves now wait 4 s after load has ebbed.
 
-Recovery in 5 s is **still missed**. The backlog is gone within a second, but at a third of the best rate p99 was 16 to 26 ms for six more, and then 8 to 13.
-The flood fills the caches, so a collection still takes about 100 ms on those four cores, and it leaves memtables to flush. We have not separated the two.
-On eight cores p99 was back at 9 ms in the third second, but single seconds of 53 and 102 ms followed, which look like collections.
+That left a p99 of 16 to 26 ms for six seconds, and two suspects: long collections, and memtables to flush. Laying the slow requests beside both separated them. In one run 91% of them met
+a single collection of 103 ms, during which requests did over half of the marking, and the seconds that had only flushes were at 6 to 10 ms. A third of the marking was stacks, and the 3,000 idle connections
+on each node had about as many objects as the cache.
+
+So a connection that has been idle for 2 s now gives up its goroutine and its buffer, and the poller starts another when it speaks (2d67bd9). Collections after those 2 s took 34 to 68 ms, against 90 to 103.
+
+Recovery in 5 s is **still missed** as often as not: of six runs since, three were within the targets from 5 s on. Such a collection still stalls a node that has one core. In the runs that missed, the median was also
+a millisecond longer than before the flood, and we have not found why.
