@@ -108,3 +108,21 @@ func TestASurgeIsReportedAtItsOwnRate(t *testing.T) {
 		}
 	}
 }
+
+// After a late heartbeat the next may follow at once, and see only the clients catching up.
+func TestABurstBetweenCloseReportsDoesNotLowerTheRate(t *testing.T) {
+	var meter loadMeter
+	var report partition.RangeReport
+	meter.start(0)
+	var now time.Duration
+	for _, step := range []struct{ milliseconds, requests int }{{250, 2500}, {250, 2500}, {490, 4500}, {10, 500}} {
+		now += time.Duration(step.milliseconds) * time.Millisecond
+		for range step.requests {
+			meter.charge([]byte("key"), usage{}, now)
+		}
+		meter.fill(&report, now, false)
+	}
+	if want := 10_000.0; report.RequestsPerSecond != want {
+		t.Errorf("got %v requests a second, want %v", report.RequestsPerSecond, want)
+	}
+}

@@ -67,10 +67,16 @@ type loadTotals struct {
 	cost            time.Duration
 }
 
+// secondsSince is the span over which to take a rate. A late heartbeat may be followed at once
+// by the next, and so short a span would say nothing.
+func (t loadTotals) secondsSince(then loadTotals) float64 {
+	return max(t.at-then.at, partition.HeartbeatInterval/2).Seconds()
+}
+
 // surged reports whether requests came far faster from b to c than from a to b.
 func surged(a, b, c loadTotals) bool {
 	before, after := b.requests-a.requests, c.requests-b.requests
-	return after >= minSurgeRequests && float64(after)*(b.at-a.at).Seconds() > surgeFactor*float64(before)*(c.at-b.at).Seconds()
+	return after >= minSurgeRequests && float64(after)*(b.at-a.at).Seconds() > surgeFactor*float64(before)*c.secondsSince(b)
 }
 
 type loadSample struct {
@@ -132,7 +138,7 @@ func (m *loadMeter) fill(report *partition.RangeReport, now time.Duration, withS
 	then := m.history[0]
 	m.history = append(m.history, m.totals)
 
-	seconds := max(now-then.at, partition.HeartbeatInterval/2).Seconds()
+	seconds := m.totals.secondsSince(then)
 	report.RequestsPerSecond = float64(m.totals.requests-then.requests) / seconds
 	report.BytesPerSecond = float64(m.totals.bytes-then.bytes) / seconds
 	report.Load = (m.totals.cost - then.cost).Seconds() / seconds
