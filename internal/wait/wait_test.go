@@ -108,3 +108,20 @@ func TestSlotsWaitUntilReleasedOrCancelled(t *testing.T) {
 		}
 	})
 }
+
+func TestRequestsThatArriveTogetherShareADeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := Deadlines{Limit: time.Minute}
+		first := d.From(time.Now())
+		time.Sleep(deadlineGrain - 1)
+		if d.From(time.Now()) != first {
+			t.Error("a request within the grain got a timer of its own")
+		}
+		time.Sleep(1)
+		arrived := time.Now()
+		<-d.From(arrived).Done()
+		if waited := time.Since(arrived); waited != d.Limit || first.Err() == nil {
+			t.Errorf("a later request had %v, and the first has ended with %v", waited, first.Err())
+		}
+	})
+}

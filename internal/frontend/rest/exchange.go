@@ -49,7 +49,7 @@ func (s *Server) exchange(service *Service, counters *counters, c *conn) (again 
 	}
 	start := time.Now()
 	c.activity.at.Store(int64(start.Sub(s.connections.began)))
-	r.ctx = s.deadlines.at(start)
+	r.ctx = s.deadlines.From(start)
 	s.connections.leaveLobby(c)
 	s.answer(service, w, r, target)
 	if r.Signed {

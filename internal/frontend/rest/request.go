@@ -169,7 +169,7 @@ func (r *Request) Renew() context.Context {
 
 // FreshContext returns a context with a full time limit. Any goroutine may call
 // it, until the response has been sent.
-func (r *Request) FreshContext() context.Context { return r.server.deadlines.at(time.Now()) }
+func (r *Request) FreshContext() context.Context { return r.server.deadlines.From(time.Now()) }
 
 // CountInFlight counts an authenticated request against its account, until its response
 // has been sent. It refuses one that would leave other accounts too few connections.

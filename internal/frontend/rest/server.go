@@ -23,6 +23,9 @@ const (
 	// Bodies may take a quarter. See Request.Reserve.
 	minReservedBytes, maxReservedBytes = 32 << 20, 256 << 20
 
+	// timeLimit leaves some of a request's ten seconds for sending the answer.
+	timeLimit = 9 * time.Second
+
 	// idleTimeout is longer than the SDKs keep an idle connection, so that they close it first.
 	idleTimeout  = 5 * time.Minute
 	drainTimeout = 5 * time.Second
@@ -39,7 +42,7 @@ type Server struct {
 
 	instance    uint64
 	requests    atomic.Uint64
-	deadlines   deadlines
+	deadlines   wait.Deadlines
 	memory      *allowance
 	connections *connections
 	inFlight    *allowance // Of requests being answered. See Request.CountInFlight.
@@ -54,6 +57,7 @@ func NewServer(tls *tls.Config, memoryBytes int64, log *slog.Logger) *Server {
 	return &Server{
 		log: log, logLimit: rate.NewLimiter(logLinesPerSecond, logBurstLines), tls: tls,
 		instance:    rand.Uint64(),
+		deadlines:   wait.Deadlines{Limit: timeLimit},
 		memory:      newAllowance(min(max(memoryBytes/4, minReservedBytes), maxReservedBytes)),
 		connections: newConnections(limit),
 		inFlight:    newAllowance(int64(limit)),

@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"strake/internal/partition"
@@ -16,9 +15,6 @@ const (
 	// For the first quickAnswer, an attempt waits only for its answer. After that it also watches
 	// for a change of owner and for its deadline.
 	quickAnswer = 50 * time.Millisecond
-
-	// deadlineGrain is the span of arrivals that share one timer.
-	deadlineGrain = 250 * time.Millisecond
 
 	maxPooledHeadBytes = 16 << 10
 )
@@ -118,24 +114,4 @@ func (c *call) awaitFormerOwner(ctx context.Context) ([]byte, error) {
 	case <-ctx.Done():
 	}
 	return nil, errSuperseded
-}
-
-// sharedDeadline gives requests a time limit without giving each a timer.
-type sharedDeadline struct{ current atomic.Pointer[cohort] }
-
-// cohort is the requests that arrived within deadlineGrain of start.
-type cohort struct {
-	start   time.Time
-	expired chan struct{}
-}
-
-// next returns a channel that closes a little under requestTimeout from now.
-func (d *sharedDeadline) next() <-chan struct{} {
-	if c := d.current.Load(); c != nil && time.Since(c.start) < deadlineGrain {
-		return c.expired
-	}
-	c := &cohort{time.Now(), make(chan struct{})}
-	time.AfterFunc(requestTimeout-supersededGrace, func() { close(c.expired) })
-	d.current.Store(c)
-	return c.expired
 }

@@ -14,9 +14,10 @@ import (
 // It outlasts the request, so that the client's next try is offered too.
 const offersLastFor = requestTimeout + 3*time.Second
 
-// crowding remembers that an owner has turned a large request away, or not answered it. Hundreds of
-// routers that kept sending it such bodies would fill its link, the appends that
-// were to make room would wait behind them, and it would never recover.
+// crowding remembers that some owner has turned a large request away, or not answered it. Hundreds
+// of routers that kept sending it such bodies would fill its link, the appends that were to make
+// room would wait behind them, and it would never recover. A router has one for all owners, since
+// a needless offer costs only a round trip.
 type crowding struct{ lastSeen atomic.Pointer[time.Time] }
 
 func (c *crowding) note() {

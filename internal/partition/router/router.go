@@ -54,12 +54,12 @@ type Config struct {
 
 // Router is a partition.Executor for a whole cluster.
 type Router struct {
-	config   Config
-	table    atomic.Pointer[table]
-	deadline sharedDeadline
-	door     door
-	crowding crowding
-	calls    sync.Pool // Of *call.
+	config    Config
+	table     atomic.Pointer[table]
+	deadlines wait.Deadlines
+	door      door
+	crowding  crowding
+	calls     sync.Pool // Of *call.
 
 	held   atomic.Int64
 	resent atomic.Uint64
@@ -74,7 +74,7 @@ type Stats struct {
 
 // New returns a router that holds requests until Run has fetched a map.
 func New(config Config) *Router {
-	r := &Router{config: config}
+	r := &Router{config: config, deadlines: wait.Deadlines{Limit: requestTimeout - supersededGrace}}
 	r.table.Store(newTable())
 	r.door.init(config.SchedulingDelay)
 	r.calls.New = func() any { return newCall() }
@@ -91,7 +91,7 @@ func (r *Router) Stats() Stats {
 
 // Execute implements partition.Executor.
 func (r *Router) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
-	expired := r.deadline.next()
+	expired := r.deadlines.From(time.Now()).Done()
 	pause := firstPause
 	for {
 		if err := r.door.enter(ctx, expired, request.Key); err != nil {

@@ -1,0 +1,39 @@
+package wait
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// deadlineGrain is how far apart requests may arrive and share a deadline.
+const deadlineGrain = 250 * time.Millisecond
+
+// Deadlines gives requests a time limit without giving each a timer.
+type Deadlines struct {
+	Limit time.Duration
+
+	current atomic.Pointer[cohort]
+}
+
+// cohort is the requests that arrived within deadlineGrain of start.
+type cohort struct {
+	start  time.Time
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// From returns a context that ends Limit after now, or up to deadlineGrain sooner.
+func (d *Deadlines) From(now time.Time) context.Context {
+	for {
+		old := d.current.Load()
+		if old != nil && now.Sub(old.start) < deadlineGrain {
+			return old.ctx
+		}
+		fresh := &cohort{start: now}
+		fresh.ctx, fresh.cancel = context.WithDeadline(context.Background(), now.Add(d.Limit))
+		if !d.current.CompareAndSwap(old, fresh) {
+			fresh.cancel()
+		}
+	}
+}
