@@ -3,6 +3,7 @@ package rest
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"io"
 	"log/slog"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"strake/internal/certs"
 	"strake/test/must"
 )
 
@@ -61,11 +63,54 @@ func TestAnIdleConnectionNeedsNoGoroutine(t *testing.T) {
 		if _, got := c.ask("PUT", "/acct/x", "", body); got != body {
 			t.Errorf("got %q, want %q", got, body)
 		}
-		stacks := make([]byte, 1<<20)
-		for began := time.Now(); strings.Contains(string(stacks[:runtime.Stack(stacks, true)]), ".serveConn("); time.Sleep(dozeAfter / 10) {
-			if time.Since(began) > 10*dozeAfter {
-				t.Fatal("it has kept its goroutine")
-			}
+		awaitDozing(t)
+	}
+}
+
+func awaitDozing(t *testing.T) {
+	stacks := make([]byte, 1<<20)
+	for began := time.Now(); strings.Contains(string(stacks[:runtime.Stack(stacks, true)]), ".serveConn("); time.Sleep(dozeAfter / 10) {
+		if time.Since(began) > 10*dozeAfter {
+			t.Fatal("the connection has kept its goroutine")
 		}
+	}
+}
+
+// haltingConn calls midway, if that is set, between the halves of each write.
+type haltingConn struct {
+	net.Conn
+	midway func()
+}
+
+func (c *haltingConn) Write(b []byte) (int, error) {
+	first, err := c.Conn.Write(b[:len(b)/2])
+	if err != nil {
+		return first, err
+	}
+	if c.midway != nil {
+		c.midway()
+	}
+	second, err := c.Conn.Write(b[first:])
+	return first + second, err
+}
+
+func TestDozingLosesNoPartOfATLSRecord(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux's connections are adopted")
+	}
+	pair := must.Get(certs.Issue(must.Get(certs.NewAuthority("test")), "node"))
+	secured := &tls.Config{Certificates: []tls.Certificate{must.Get(tls.X509KeyPair(pair.Cert, pair.Key))}}
+	server, listener := NewServer(secured, 0, slog.New(slog.DiscardHandler)), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	go server.Serve(t.Context(), Service{Kind: Blob, Handle: echoBody}, listener)
+
+	link := &haltingConn{Conn: must.Get(net.Dial("tcp", listener.Addr().String()))}
+	defer link.Close()
+	conn := tls.Client(link, &tls.Config{InsecureSkipVerify: true})
+	c := &client{t, server, conn, bufio.NewReader(conn)}
+	for _, body := range []string{"whole", "interrupted"} {
+		if _, got := c.ask("PUT", "/acct/x", "", body); got != body {
+			t.Errorf("got %q, want %q", got, body)
+		}
+		link.midway = func() { awaitDozing(t) }
 	}
 }
