@@ -111,6 +111,9 @@ leave every client's first attempt on the link. It was not enough: room was coun
 Offers are not served in order. In a later fill of 100 GB, four requests were turned away for a whole minute, and their generators gave up. That is why the lost rack of the second run at 600 nodes held too little. In the first, the stream
 manager had moved two fifths of it away, to even out the disks.
 
+Reading the gate showed a second way to starve, which those blobs of one size could not: lesser uploads took all room as it came free, so a chunk of 4 MiB never found enough.
+Now any room at all lets one in, so the bound may be passed by one chunk (`TestLesserUploadsDoNotStarveTheLargest`). We have not run that at scale.
+
 ## The balancer fed the slowest server (414548f)
 
 At 40 servers in a closed loop, the machine whose host took most of its time completed least. So it looked underused, and was given more. A server now says when it is swamped, and gets no ranges for 5 s. Nothing is taken from it for being slow.

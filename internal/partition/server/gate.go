@@ -26,9 +26,13 @@ const (
 	throttleAfter    = 500 * time.Millisecond
 	throttleFor      = 2 * time.Second // Since it was last refused.
 
-	// Requests larger than smallRequestBytes must leave 1/smallRequestDivisor of the memory free.
+	// Requests larger than smallRequestBytes come in only while 1/smallRequestDivisor of the memory is free.
 	smallRequestBytes   = partition.SmallRequestBytes
 	smallRequestDivisor = 4
+
+	// The last large request to come in may overshoot by a whole chunk of a blob. If it had to fit,
+	// lesser ones would take all room as it came free, and a chunk would never find enough.
+	maxOvershootBytes = partition.MaxBlobBytes + smallRequestBytes
 
 	// Promises are forgotten this often, since some of their requests never come.
 	promiseLife = 4 * time.Second
@@ -141,7 +145,7 @@ func (g *gate) objection(p pass, taken int64, now time.Duration) error {
 		return errOverloaded
 	case held <= g.maxBytes+g.maxBytes/overdraftDivisor && g.mayOverdraw(p, held):
 		// It is let in, on the overdraft if need be.
-	case taken > 0 && p.bytes > smallRequestBytes && g.tooManyLarge(held, now):
+	case taken > 0 && p.bytes > smallRequestBytes && g.tooManyLarge(max(taken, held-maxOvershootBytes), now):
 		return errNoRoom
 	case taken > 0 && held > g.maxBytes:
 		return errOverloaded
@@ -149,8 +153,8 @@ func (g *gate) objection(p pass, taken int64, now time.Duration) error {
 	return nil
 }
 
-func (g *gate) tooManyLarge(held int64, now time.Duration) bool {
-	return held > g.maxBytes-g.maxBytes/smallRequestDivisor || held-g.smallBytes > g.outflow.room(now)
+func (g *gate) tooManyLarge(taken int64, now time.Duration) bool {
+	return taken >= g.maxBytes-g.maxBytes/smallRequestDivisor || taken-g.smallBytes >= g.outflow.room(now)
 }
 
 func (g *gate) mayOverdraw(p pass, held int64) bool {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"strake/internal/partition"
 )
 
 // flood offers a gate one request after another, and returns the passes and the first refusal.
@@ -172,6 +174,22 @@ func TestUploadsAreBoundedByHowQuicklyTheyFinish(t *testing.T) {
 		}
 		if most < tc.least || most > tc.most {
 			t.Errorf("%s: up to %d uploads in hand, want %d to %d", name, most, tc.least, tc.most)
+		}
+	}
+}
+
+// Were each request judged by its own size, the lesser would take all room as soon as it was free.
+func TestLesserUploadsDoNotStarveTheLargest(t *testing.T) {
+	const lesser, largest = 2 * smallRequestBytes, partition.MaxBlobBytes + 200
+	for name, maxBytes := range map[string]int64{"short of memory": minRequestBytes, "slow": 4 * minLargeBytes} {
+		g, key := &gate{maxBytes: maxBytes}, []byte("k")
+		var inHand []pass
+		for p, err := g.enter(key, lesser, 0); err == nil; p, err = g.enter(key, lesser, 0) {
+			inHand = append(inHand, p)
+		}
+		g.leave(inHand[0])
+		if err := g.promise(key, largest, 0); err != nil && g.promise(key, lesser, 0) == nil {
+			t.Errorf("%s: there was room for a lesser upload, and the largest got %v", name, err)
 		}
 	}
 }
