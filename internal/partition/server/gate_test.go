@@ -91,7 +91,7 @@ func TestOnlyALastingBacklogIsThrottled(t *testing.T) {
 }
 
 func TestNeighboursOvertakeABacklog(t *testing.T) {
-	const unflushedWrites = 1000
+	const backlog = 1000
 	for name, heavy := range map[string]func(int) string{"one key": hotKey, "one tenant": noisyTenant} {
 		var l line
 		joinedAt := map[*job]uint64{}
@@ -102,14 +102,14 @@ func TestNeighboursOvertakeABacklog(t *testing.T) {
 			return j
 		}
 		var neighbour *job
-		for i := range 10 * unflushedWrites {
-			if join(heavy(i)); i < unflushedWrites {
+		for i := range 10 * backlog {
+			if join(heavy(i)); i < backlog {
 				continue
-			} else if i == 5*unflushedWrites {
+			} else if i == 5*backlog {
 				neighbour = join(quietNeighbour(0))
 			}
 			j := l.take()
-			if waited := l.served - joinedAt[j]; waited > 2*unflushedWrites || j == neighbour && waited > 10 {
+			if waited := l.served - joinedAt[j]; waited > 2*backlog || j == neighbour && waited > 10 {
 				t.Fatalf("%s: a job waited for %d others; was it the neighbour: %t", name, waited, j == neighbour)
 			}
 			delete(joinedAt, j)
