@@ -21,7 +21,7 @@ type runWriter struct {
 
 func (t *Tree) newRunWriter(ctx context.Context, j *job, expectedBytes int64, pace func() Pace) *runWriter {
 	return &runWriter{
-		ctx: ctx, tree: t, job: j, builder: sstable.NewBuilder(min(expectedBytes, t.tableBytes)),
+		ctx: ctx, tree: t, job: j, builder: t.storage.NewBuilder(min(expectedBytes, t.tableBytes)),
 		pacer: newPacer(pace),
 	}
 }
@@ -49,7 +49,7 @@ func (w *runWriter) endTable() error {
 		return nil
 	}
 	interval := keys.Interval{Start: w.firstKey, End: successor(w.builder.LastKey())}
-	table, err := w.builder.Finish(w.ctx, &w.tree.storage)
+	table, err := w.builder.Finish(w.ctx)
 	if err != nil {
 		return err
 	}

@@ -1,45 +1,46 @@
 // Package cache bounds the memory that recently used pieces of tables take.
 //
-// It has no index. Whoever knows of a piece keeps a Slot for it, as a section does
-// for each of its blocks, so a hit is one load and takes no lock. The cache only
-// decides which slots to empty. Pieces are immutable and left to the garbage
-// collector, so a reader may go on using one that has been evicted.
+// It has no index. Whoever knows of a piece keeps a Slot or a Block for it, as a section
+// does for each of its blocks, so a hit takes no lock. Pieces are immutable and left
+// to the garbage collector, so a reader may go on using one that has been evicted.
 //
-// Eviction is CLOCK with weights: the hand takes one life from each piece that it
-// passes, and a hit restores as many lives as the piece's priority.
+// Blocks are far too many for the collector to visit one by one. They lie in slabs, which are
+// evicted oldest first, and a block that is read shortly before its slab goes is copied to the newest.
+//
+// Indexes and filters are few, and each serves many blocks. They are in slots, evicted by
+// CLOCK: the hand takes one life from each that it passes, and a hit restores them all.
 package cache
 
 import (
 	"runtime"
 	"sync"
+	"time"
 	"weak"
-)
-
-// Priority is the number of turns of the hand that a piece survives after a hit.
-type Priority uint32
-
-// Priorities.
-const (
-	Data     Priority = 1
-	Metadata Priority = 8 // Indexes and filters, each of which serves many blocks.
 )
 
 const (
 	entryOverheadBytes = 32
 	minPieces          = 32 // No piece may take more of the cache than one of this many.
+	// Blocks give way to slots until they have only this part of the cache.
+	leastForBlocksDivisor = 4
+
+	// loadPatience keeps one stalled read from holding up all who want the same piece.
+	loadPatience = 10 * time.Millisecond
 )
 
 // Cache is safe for concurrent use. It takes memory only as it fills.
 type Cache struct {
 	capacity int64
 
-	mu      sync.Mutex
-	ring    []entry
-	free    []int32 // Reused last first, which puts a new piece just behind the hand.
-	hand    int
-	bytes   int64
-	loading map[anySlot]chan struct{} // The channel is nil until somebody waits.
-	roots   map[uint64]any            // Weak pointers to slots.
+	mu        sync.Mutex
+	slabs     slabs
+	ring      []entry
+	free      []int32 // Reused last first, which puts a new piece just behind the hand.
+	hand      int
+	handOwes  int // Steps, times the number of slabs.
+	slotBytes int64
+	loading   map[any]chan struct{} // By *Slot or *Block. The channel is nil until somebody waits.
+	roots     map[uint64]any        // Weak pointers to slots.
 }
 
 type entry struct {
@@ -49,7 +50,7 @@ type entry struct {
 
 // New returns a cache that holds at most the given number of bytes.
 func New(bytes int64) *Cache {
-	return &Cache{capacity: bytes, loading: map[anySlot]chan struct{}{}, roots: map[uint64]any{}}
+	return &Cache{capacity: bytes, slabs: newSlabs(bytes), loading: map[any]chan struct{}{}, roots: map[uint64]any{}}
 }
 
 // Root returns the same slot to all who ask for a name, for as long as it is full
@@ -74,15 +75,37 @@ func Root[T any](c *Cache, name uint64) *Slot[T] {
 	return slot
 }
 
-// admit makes room for a slot's piece, and returns its place. The caller holds c.mu.
-func (c *Cache) admit(e entry) int32 {
-	for c.bytes+e.bytes > c.capacity {
-		c.hand = (c.hand + 1) % len(c.ring)
-		if slot := c.ring[c.hand].slot; slot != nil && !slot.spendLife() {
-			c.evict(int32(c.hand))
+func (c *Cache) mayHold(bytes int) bool {
+	return int64(bytes)+slabOverheadBytes <= c.capacity/minPieces
+}
+
+// makeRoom evicts until there is room for bytes. The hand goes round once in
+// the time that all the slabs are replaced. The caller holds c.mu.
+func (c *Cache) makeRoom(bytes int64) {
+	for c.bytesLocked()+bytes > c.capacity {
+		if c.slabs.bytes <= c.capacity/leastForBlocksDivisor {
+			c.moveHand()
+			continue
+		}
+		slabs := len(c.slabs.queue)
+		c.slabs.remove(c.slabs.queue[0])
+		for c.handOwes += len(c.ring); c.handOwes >= slabs; c.handOwes -= slabs {
+			c.moveHand()
 		}
 	}
-	c.bytes += e.bytes
+}
+
+func (c *Cache) moveHand() {
+	c.hand = (c.hand + 1) % len(c.ring)
+	if slot := c.ring[c.hand].slot; slot != nil && !slot.spendLife() {
+		c.evict(int32(c.hand))
+	}
+}
+
+// admit makes room for a slot's piece, and returns its place. The caller holds c.mu.
+func (c *Cache) admit(e entry) int32 {
+	c.makeRoom(e.bytes)
+	c.slotBytes += e.bytes
 	if last := len(c.free) - 1; last >= 0 {
 		place := c.free[last]
 		c.ring[place], c.free = e, c.free[:last]
@@ -95,7 +118,7 @@ func (c *Cache) admit(e entry) int32 {
 func (c *Cache) evict(place int32) {
 	e := &c.ring[place]
 	e.slot.clear()
-	c.bytes -= e.bytes
+	c.slotBytes -= e.bytes
 	*e, c.free = entry{}, append(c.free, place)
 }
 
@@ -104,11 +127,47 @@ func (c *Cache) Capacity() int64 { return c.capacity }
 
 // HasRoom reports whether the cache is so far from full that pieces are worth
 // loading before they are wanted.
-func (c *Cache) HasRoom() bool { return c.Bytes() < c.capacity/4*3 }
+func (c *Cache) HasRoom() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.hasRoomLocked()
+}
+
+func (c *Cache) hasRoomLocked() bool { return c.bytesLocked() < c.capacity/4*3 }
 
 // Bytes is the memory in use, bookkeeping included.
 func (c *Cache) Bytes() int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.bytes
+	return c.bytesLocked()
+}
+
+func (c *Cache) bytesLocked() int64 { return c.slotBytes + c.slabs.bytes }
+
+// takeTurnToLoad reports whether the caller is the one to load a piece, and must call
+// endLoad afterwards. If another is, it first waits a little for that one.
+func (c *Cache) takeTurnToLoad(holder any) bool {
+	c.mu.Lock()
+	loaded, underWay := c.loading[holder]
+	if underWay && loaded == nil {
+		loaded = make(chan struct{})
+	}
+	c.loading[holder] = loaded
+	c.mu.Unlock()
+	if underWay {
+		select {
+		case <-loaded:
+		case <-time.After(loadPatience):
+		}
+	}
+	return !underWay
+}
+
+func (c *Cache) endLoad(holder any) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if loaded := c.loading[holder]; loaded != nil {
+		close(loaded)
+	}
+	delete(c.loading, holder)
 }

@@ -1,7 +1,9 @@
 package cache
 
 import (
+	"bytes"
 	"errors"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -13,17 +15,19 @@ import (
 func TestStreamOfBlocksEvictsNeitherHotBlocksNorMetadata(t *testing.T) {
 	const capacity, pieceBytes, kept = 4 << 20, 4 << 10, 50
 	c := New(capacity)
-	var hot, metadata [kept]Slot[int]
+	var hot [kept]Block
+	var metadata [kept]Slot[int]
+	block := make([]byte, pieceBytes)
 	for i := range kept {
-		hot[i].Fill(c, &i, pieceBytes, Data)
-		metadata[i].Fill(c, &i, pieceBytes, Metadata)
+		hot[i].Fill(c, block)
+		metadata[i].Fill(c, &i, pieceBytes)
 	}
 	for n := range 20_000 {
-		new(Slot[int]).Fill(c, &n, pieceBytes, Data)
-		if hot[n%kept].Get(Data) == nil {
+		new(Block).Fill(c, block)
+		if hot[n%kept].Get(c) == nil {
 			t.Fatalf("a hot block was gone after %d others", n)
 		}
-		if n%50 == 0 && metadata[n/50%kept].Get(Metadata) == nil {
+		if n%50 == 0 && metadata[n/50%kept].Get() == nil {
 			t.Fatalf("seldom used metadata was gone after %d blocks", n)
 		}
 	}
@@ -35,18 +39,73 @@ func TestStreamOfBlocksEvictsNeitherHotBlocksNorMetadata(t *testing.T) {
 func TestOversizedAndEvictedPiecesAreNotKept(t *testing.T) {
 	c := New(1 << 20)
 	var oversized, evicted Slot[int]
-	oversized.Fill(c, new(int), 1<<19, Data)
-	evicted.Fill(c, new(int), 1<<10, Data)
+	oversized.Fill(c, new(int), 1<<19)
+	evicted.Fill(c, new(int), 1<<10)
 	evicted.Evict(c)
 	evicted.Evict(c)
-	if oversized.Peek() != nil || evicted.Peek() != nil || c.Bytes() != 0 {
+	var large, small Block
+	large.Fill(c, make([]byte, 1<<19))
+	small.Fill(c, make([]byte, 100))
+	small.Evict(c)
+	small.Evict(c)
+	if oversized.Peek() != nil || evicted.Peek() != nil || large.Peek(c) != nil || small.Peek(c) != nil || c.Bytes() != 0 {
 		t.Errorf("holds %d bytes", c.Bytes())
+	}
+}
+
+func TestUnusedMetadataGivesWayToBlocks(t *testing.T) {
+	const capacity = 1 << 20
+	c := New(capacity)
+	var metadata Slot[int]
+	metadata.Fill(c, new(int), 1<<10)
+	for range (fullLives + 2) * capacity / 500 {
+		new(Block).Fill(c, make([]byte, 500))
+	}
+	if metadata.Peek() != nil {
+		t.Error("it is still there")
+	}
+}
+
+// Slabs come and go, and blocks move between them, while others read.
+func TestBlocksHoldTheirOwnBytesOrNothing(t *testing.T) {
+	const capacity = 1 << 20
+	c := New(capacity)
+	var blocks [4000]Block
+	var metadata [300]Slot[int]
+	var group sync.WaitGroup
+	for seed := range uint64(4) {
+		group.Go(func() {
+			random := rand.New(rand.NewPCG(seed, 1))
+			for range 50_000 {
+				i := random.IntN(1 + random.IntN(len(blocks)))
+				want := bytes.Repeat([]byte{byte(i), byte(i >> 8)}, 1+i*i%700)
+				got := blocks[i].Get(c)
+				if got == nil {
+					got = blocks[i].Fill(c, want)
+				}
+				if !bytes.Equal(got, want) || c.Bytes() > capacity {
+					t.Errorf("block %d has %d bytes, of %d in all", i, len(got), c.Bytes())
+					return
+				}
+				if random.IntN(20) == 0 {
+					blocks[i].Evict(c)
+					metadata[random.IntN(len(metadata))].Fill(c, new(int), 4<<10)
+				}
+			}
+		})
+	}
+	group.Wait()
+	for i := range blocks {
+		blocks[i].Evict(c)
+	}
+	if c.slabs.bytes != 0 {
+		t.Errorf("%d bytes of slabs outlive their blocks", c.slabs.bytes)
 	}
 }
 
 func TestFullRootOutlivesItsUsers(t *testing.T) {
 	c := New(1 << 20)
-	Root[int](c, 1).Fill(c, new(int), 1, Metadata)
+	Root[int](c, 1).Fill(c, new(int), 1)
 	runtime.GC()
 	if Root[int](c, 1).Peek() == nil || Root[int](c, 2).Peek() != nil {
 		t.Error("a root has the wrong piece")
@@ -65,7 +124,7 @@ func TestConcurrentMissesShareAFetchButNotItsFailure(t *testing.T) {
 				if time.Sleep(loadPatience / 2); first && failure != nil {
 					return nil, failure
 				}
-				return slot.Fill(c, new(int), 1, Data), nil
+				return slot.Fill(c, new(int), 1), nil
 			}
 			var group sync.WaitGroup
 			for range callers {

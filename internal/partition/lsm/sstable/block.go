@@ -3,7 +3,6 @@ package sstable
 import (
 	"bytes"
 	"encoding/binary"
-	"unsafe"
 
 	"strake/internal/pack"
 	"strake/internal/wire"
@@ -43,30 +42,6 @@ func appendUnpacked(dst, stored []byte) ([]byte, error) {
 		return nil, ErrCorrupt
 	}
 	return dst, nil
-}
-
-// heldBlock points to a block's length, which the block follows. It is what the cache
-// holds, since a pointer to a slice would cost every hit a miss in the processor's cache.
-type heldBlock = *byte
-
-const heldLengthBytes = 4
-
-// hold copies a block that may be packed, and returns the memory that this takes too.
-func hold(stored []byte) (held heldBlock, size int, err error) {
-	b, err := appendUnpacked(make([]byte, heldLengthBytes), stored)
-	if err != nil {
-		return nil, 0, err
-	}
-	binary.LittleEndian.PutUint32(b, uint32(len(b)))
-	return &b[0], cap(b), nil
-}
-
-// contents returns a held block, or nil for nil.
-func contents(held heldBlock) []byte {
-	if held == nil {
-		return nil
-	}
-	return unsafe.Slice(held, binary.LittleEndian.Uint32(unsafe.Slice(held, heldLengthBytes)))[heldLengthBytes:]
 }
 
 type blockBuilder struct {

@@ -23,6 +23,7 @@ type Builder struct {
 	// SkipPacking saves time at the cost of space. It may change from row to row.
 	SkipPacking bool
 
+	storage               *Storage
 	table                 []byte // The finished blocks.
 	sections              []byte // The finished sections, which will follow them.
 	block                 blockBuilder
@@ -33,21 +34,17 @@ type Builder struct {
 	lastKey               []byte
 	hasTombstones         bool
 	blockIsWarm           bool
-	warmBlocks            []warmBlock // For each finished block; zero unless it is warm.
-	plain                 []byte      // The last block, before packing.
-	plainBytes            int         // Of all the finished blocks.
-}
-
-type warmBlock struct {
-	held heldBlock
-	size int
+	warmBlocks            []cache.Block // For each finished block; empty unless it is warm.
+	plain                 []byte        // The last block, before packing.
+	plainBytes            int           // Of all the finished blocks.
 }
 
 var builders = sync.Pool{New: func() any { return new(Builder) }}
 
 // NewBuilder returns an empty builder with room for a table of about the given size.
-func NewBuilder(tableBytes int64) *Builder {
+func (s *Storage) NewBuilder(tableBytes int64) *Builder {
 	b := builders.Get().(*Builder)
+	b.storage = s
 	if int64(cap(b.table)) < tableBytes {
 		b.table = make([]byte, 0, tableBytes+tableBytes/8)
 	}
@@ -57,11 +54,15 @@ func NewBuilder(tableBytes int64) *Builder {
 // Close gives up the builder's memory, and any table that was not finished.
 func (b *Builder) Close() {
 	b.reset()
+	b.storage = nil
 	builders.Put(b)
 }
 
 func (b *Builder) reset() {
-	*b = Builder{table: b.table[:0], sections: b.sections[:0], hashes: b.hashes[:0], plain: b.plain}
+	for i := range b.warmBlocks {
+		b.warmBlocks[i].Evict(b.storage.Cache)
+	}
+	*b = Builder{storage: b.storage, warmBlocks: b.warmBlocks[:0], table: b.table[:0], sections: b.sections[:0], hashes: b.hashes[:0], plain: b.plain}
 }
 
 // Empty reports whether the table has no rows yet.
@@ -112,11 +113,11 @@ func (b *Builder) finishBlock() {
 	if blockBytes := len(b.table) - start; blockBytes <= largeBlockBytes {
 		b.smallRows, b.smallBytes = b.smallRows+rows, b.smallBytes+blockBytes
 	}
-	var warm warmBlock
+	b.warmBlocks = append(b.warmBlocks, cache.Block{})
 	if b.blockIsWarm {
-		warm.held, warm.size, _ = hold(b.plain) // Only unpacking can fail.
+		b.warmBlocks[len(b.warmBlocks)-1].Fill(b.storage.Cache, b.plain)
 	}
-	b.warmBlocks, b.blockIsWarm = append(b.warmBlocks, warm), false
+	b.blockIsWarm = false
 }
 
 func (b *Builder) finishSection() {
@@ -130,7 +131,7 @@ func (b *Builder) finishSection() {
 
 // Finish stores the table, which must not be empty, and starts another. The
 // table's directory, sections and warm blocks go straight into the cache.
-func (b *Builder) Finish(ctx context.Context, storage *Storage) (*Table, error) {
+func (b *Builder) Finish(ctx context.Context) (*Table, error) {
 	defer b.reset()
 	b.finishBlock()
 	b.finishSection()
@@ -139,11 +140,11 @@ func (b *Builder) Finish(ctx context.Context, storage *Storage) (*Table, error) 
 	directoryOffset := len(b.table)
 	b.table = b.directory.finish(append(b.table, formatVersion), dataBytes, len(b.sections))
 
-	id, err := storage.Store.Write(ctx, b.table)
+	id, err := b.storage.Store.Write(ctx, b.table)
 	if err != nil {
 		return nil, fmt.Errorf("writing a table: %w", err)
 	}
-	table := storage.Open(Info{
+	table := b.storage.Open(Info{
 		ID:             id,
 		Bytes:          int64(len(b.table)),
 		DirectoryBytes: int64(len(b.table) - directoryOffset),
@@ -164,9 +165,7 @@ func (b *Builder) fillCache(table *Table) error {
 			return err
 		}
 		for j := range s.len() {
-			if warm := b.warmBlocks[i*maxSectionBlocks+j]; warm.held != nil {
-				s.blocks[j].Fill(table.storage.Cache, warm.held, warm.size, cache.Data)
-			}
+			b.warmBlocks[i*maxSectionBlocks+j].MoveTo(b.storage.Cache, &s.blocks[j])
 		}
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 	"context"
 
 	"strake/internal/partition/keys"
-	"strake/internal/partition/lsm/cache"
 )
 
 // Each miss that follows on from the block before reads further ahead than the last.
@@ -155,9 +154,9 @@ func (c *Cursor) nextBlock() bool {
 
 func (c *Cursor) fetch(s *section, i int) (block []byte, err error) {
 	if c.access.Bulk {
-		block = contents(s.blocks[i].Peek())
+		block = s.blocks[i].Peek(c.table.storage.Cache)
 	} else {
-		block = contents(s.blocks[i].Get(cache.Data))
+		block = s.blocks[i].Get(c.table.storage.Cache)
 	}
 	c.cached = block != nil
 	if c.cached {
@@ -175,8 +174,7 @@ func (c *Cursor) fetch(s *section, i int) (block []byte, err error) {
 	}
 	block = c.ahead[at.offset-c.aheadAt.offset : at.end-c.aheadAt.offset]
 	if !c.access.Bulk && c.readAheadBytes <= maxCachedReadAheadBytes {
-		held, err := c.table.keepBlock(s, i, block)
-		return contents(held), err
+		return c.table.keepBlock(s, i, block)
 	}
 	if block[0] != packedMark {
 		return block, nil

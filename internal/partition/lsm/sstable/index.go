@@ -118,7 +118,7 @@ func (x *index) reaches(i int, end []byte) bool {
 type section struct {
 	filter filter
 	index
-	blocks   []cache.Slot[byte]
+	blocks   []cache.Block
 	rowBytes int64
 }
 

@@ -10,12 +10,13 @@ import (
 )
 
 // The cached pieces of a table form a tree: its directory has a slot for each
-// section, and a section has one for each block. Directories and sections are
+// section, and a section has a place for each block. Directories and sections are
 // checked and parsed before they enter the cache, and trusted after.
 
 const (
-	cacheSlotBytes = int(unsafe.Sizeof(cache.Slot[byte]{}))
-	parsedBytes    = int(unsafe.Sizeof(section{})) // A directory takes less.
+	cacheSlotBytes  = int(unsafe.Sizeof(cache.Slot[byte]{}))
+	cacheBlockBytes = int(unsafe.Sizeof(cache.Block{}))
+	parsedBytes     = int(unsafe.Sizeof(section{})) // A directory takes less.
 
 	groupBlocks = 16 // The most that one miss loads.
 )
@@ -23,7 +24,7 @@ const (
 func (t *Table) directoryExtent() extent { return extent{t.Bytes - t.DirectoryBytes, t.Bytes} }
 
 func (t *Table) directory(ctx context.Context) (*directory, error) {
-	if d := t.root.Get(cache.Metadata); d != nil {
+	if d := t.root.Get(); d != nil {
 		return d, nil
 	}
 	return t.root.Load(t.storage.Cache, func() (*directory, error) {
@@ -42,11 +43,11 @@ func (t *Table) keepDirectory(piece []byte) (*directory, error) {
 		return nil, t.describe(ErrCorrupt)
 	}
 	d.sections = make([]cache.Slot[section], d.len())
-	return t.root.Fill(t.storage.Cache, d, len(piece)+parsedBytes+d.len()*cacheSlotBytes, cache.Metadata), nil
+	return t.root.Fill(t.storage.Cache, d, len(piece)+parsedBytes+d.len()*cacheSlotBytes), nil
 }
 
 func (t *Table) section(ctx context.Context, d *directory, i int) (*section, error) {
-	if s := d.sections[i].Get(cache.Metadata); s != nil {
+	if s := d.sections[i].Get(); s != nil {
 		return s, nil
 	}
 	return d.sections[i].Load(t.storage.Cache, func() (*section, error) {
@@ -63,33 +64,30 @@ func (t *Table) keepSection(d *directory, i int, piece []byte) (*section, error)
 	if !s.valid(d.offset(0)) {
 		return nil, t.describe(ErrCorrupt)
 	}
-	s.blocks = make([]cache.Slot[byte], s.len())
-	return d.sections[i].Fill(t.storage.Cache, s, len(piece)+parsedBytes+s.len()*cacheSlotBytes, cache.Metadata), nil
+	s.blocks = make([]cache.Block, s.len())
+	return d.sections[i].Fill(t.storage.Cache, s, len(piece)+parsedBytes+s.len()*cacheBlockBytes), nil
 }
 
 func (t *Table) block(ctx context.Context, s *section, i int) ([]byte, error) {
-	if first := s.blocks[i].Get(cache.Data); first != nil {
-		return contents(first), nil
+	if block := s.blocks[i].Get(t.storage.Cache); block != nil {
+		return block, nil
 	}
-	first, err := s.blocks[i].Load(t.storage.Cache, func() (heldBlock, error) {
-		return t.loadBlock(ctx, s, i)
-	})
-	return contents(first), err
+	return s.blocks[i].Load(t.storage.Cache, func() ([]byte, error) { return t.loadBlock(ctx, s, i) })
 }
 
 // loadBlock reads a block, and its neighbours too while the cache has room to
 // spare. A range that has just moved thus warms up in a fraction of the round
 // trips, and data that outgrows the cache is never read on speculation.
-func (t *Table) loadBlock(ctx context.Context, s *section, i int) (first heldBlock, err error) {
+func (t *Table) loadBlock(ctx context.Context, s *section, i int) (first []byte, err error) {
 	from, end := i, i+1
 	if t.storage.Cache.HasRoom() {
-		from, end = s.missingAround(i)
+		from, end = s.missingAround(t.storage.Cache, i)
 	}
 	all := extent{s.offset(from), s.offset(end)}
 	blocks, err := t.read(ctx, all)
 	defer buffer.Put(blocks)
 	for j := from; j < end && err == nil; j++ {
-		var kept heldBlock
+		var kept []byte
 		if kept, err = t.keepBlock(s, j, blocks[s.offset(j)-all.offset:s.offset(j+1)-all.offset]); j == i {
 			first = kept
 		}
@@ -98,8 +96,8 @@ func (t *Table) loadBlock(ctx context.Context, s *section, i int) (first heldBlo
 }
 
 // missingAround returns block i and the small blocks next to it in its group that are not cached.
-func (s *section) missingAround(i int) (from, end int) {
-	missing := func(j int) bool { return s.blocks[j].Peek() == nil && s.piece(j).length() <= largeBlockBytes }
+func (s *section) missingAround(c *cache.Cache, i int) (from, end int) {
+	missing := func(j int) bool { return s.blocks[j].Peek(c) == nil && s.piece(j).length() <= largeBlockBytes }
 	from, end = i, i+1
 	for from%groupBlocks != 0 && missing(from-1) {
 		from--
@@ -110,10 +108,15 @@ func (s *section) missingAround(i int) (from, end int) {
 	return from, end
 }
 
-func (t *Table) keepBlock(s *section, i int, stored []byte) (heldBlock, error) {
-	held, size, err := hold(stored)
+func (t *Table) keepBlock(s *section, i int, stored []byte) ([]byte, error) {
+	block, err := appendUnpacked(buffer.Get(largeBlockBytes)[:0], stored)
 	if err != nil {
 		return nil, t.describe(err)
 	}
-	return s.blocks[i].Fill(t.storage.Cache, held, size, cache.Data), nil
+	kept := s.blocks[i].Fill(t.storage.Cache, block)
+	if kept == nil {
+		return block, nil
+	}
+	buffer.Put(block)
+	return kept, nil
 }

@@ -26,12 +26,13 @@ func (s *oneTable) Read(_ context.Context, _ ID, _, offset, length int64) ([]byt
 }
 
 func build(t *testing.T, rows map[string][]byte) (*Table, *oneTable) {
-	store, b := &oneTable{}, NewBuilder(0)
+	store := &oneTable{}
+	b := (&Storage{store, cache.New(0)}).NewBuilder(0)
 	defer b.Close()
 	for _, key := range slices.Sorted(maps.Keys(rows)) {
 		b.Add([]byte(key), rows[key], false)
 	}
-	table, err := b.Finish(t.Context(), &Storage{store, cache.New(0)})
+	table, err := b.Finish(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
