@@ -49,8 +49,10 @@ func PrepareHeap(heapBytes int64) {
 func touchAhead(pieces []uintptr) {
 	start := heapInUse()
 	before, touched := start, 0
-	for touched < len(pieces) {
+	var records bookkeeping
+	for {
 		time.Sleep(growthInterval)
+		records.populate()
 		now := max(before, heapInUse())
 		ahead := min((now-before)*int64(lookAhead/growthInterval), maxAheadBytes)
 		for before = now; touched < len(pieces) && int64(touched+1)*reservationBytes <= now-start+ahead; touched++ {
