@@ -55,6 +55,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [baseline](baseline.md) | Not a decision: the first commit that ran the main job, and its figures beside later ones. |
 | [waking-threads](waking-threads.md) | Short time slices, huge pages and a batching poller stay; spinning, pinning and ticks do not. |
 | [blocked-processors](blocked-processors.md) | Disk calls give up their processor first, in place of a calmer monitor, and the heap is touched ahead of need. |
+| [memory-stalls](memory-stalls.md) | Cached blocks lie in slabs, and the heap and its mark bits are touched ahead without a lock, so that a collection no longer stops its node. |
 | [bytes-written](bytes-written.md) | Logs and tables are packed, the journal is a small ring, and compaction takes its time; values do not stay in the log. |
 | [cpu-in-commands](cpu-in-commands.md) | A skiplist for each partition key, and a cache without a map, since the time goes on cache misses. |
 | [overload-at-scale](overload-at-scale.md) | A starved front-end keeps its backlog outside, and handshakes take turns, so that overload is not taken for failure. |

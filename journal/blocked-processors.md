@@ -22,7 +22,7 @@ We kept four, which leaves one for the collector or a flush. Asynchronous I/O wo
 ## The first touch of memory
 
 A twentieth of the whole machine went on page faults: 6 ms for each huge page, taken by whichever request reached it first, perhaps with a lock held.
-A goroutine now touches the heap a second ahead of its growth. It costs the same, and nobody waits.
+A goroutine now touches the heap a second ahead of its growth. It costs the same, and we believed that nobody waited. [We were wrong](memory-stalls.md).
 
 ## Timing two designs in one run
 

@@ -43,6 +43,7 @@ block. The cache only decides which slots to empty.
 | scan of 20 | 29 | 17 |
 
 Slots cost 16 bytes for each block of a cached section, whether or not the block is cached, and hits are no longer counted.
+(Blocks [later moved into slabs](memory-stalls.md#garbage-collections), and cost 8.)
 Three smaller changes came with them, and have tests but no timings of their own:
 
 - Concurrent misses of one piece share a read. The first version waited for it without limit, and deadlocked the model

@@ -12,7 +12,7 @@ has to be divided, and no idle range keeps another's records alive.
 Left at that, a server with fifty ranges would make fifty small writes to fifty trios of nodes. So all the logs of a
 server ask for the same *crew*, which is its own node and two others, and they leave together in one *round*. A round is
 one system call to each of the two, and each node's journal syncs it at once, however many ranges took part. The next
-round gathers meanwhile, for at most a millisecond ([now two](blocked-processors.md)). Spare extents go to a relief crew that shares only the writer's node
+round gathers meanwhile, for at most a millisecond ([now two](memory-stalls.md#what-did-not-help)). Spare extents go to a relief crew that shares only the writer's node
 with the first. One log for each server was not built.
 
 Crews were at first drawn at random and kept for good, so that of ten nodes one journalled 35 MB/s and another 10. A writer without
