@@ -268,3 +268,12 @@ and each put right, set the cluster two days ahead (`TestASlowServerTakesBackAWr
 **Symptom.** Found by reading, and then by `TestTouchingMemoryInUseChangesNothing`, which died of SIGSEGV in the runtime.
 **Cause.** `go:norace` does not keep `sync/atomic` from calling the detector, which needs the processor that the goroutine had just given up.
 **Fix.** Such builds do not touch the heap ahead. Others never made that call.
+
+## A leader that heard only its own rack kept its office
+
+**Symptom.** In an independent check, `strake chaos` (seed 113112, commit 2f3e802) cut one rack off from the other storage nodes for 14 s, and `gap` failed: ranges refused
+requests for 14.5 s. Nothing was lost. `TestALeaderThatOnlyItsOwnRackCanReach`.
+**Cause.** The leading coordinator was in that rack, and still reached the other coordinators. A leader handed on only if it heard no storage node at all. This one heard
+its neighbour, gave it every range, and could allocate nothing. That would have lasted as long as the cut.
+**Fix.** A leader that hears fewer than three racks has every coordinator probe a node in each rack, and hands on if another reaches three and it does not.
+Handing on without asking is simpler, but leadership would go round every few seconds whenever the racks are really down. The test now takes 6 to 7 s to serve again, on a busy machine.

@@ -3,9 +3,6 @@ package node
 import (
 	"context"
 	"path/filepath"
-	"slices"
-	"sync"
-	"time"
 
 	"strake/internal/admin"
 	"strake/internal/admin/dashboard"
@@ -13,17 +10,7 @@ import (
 	"strake/internal/coordinator/etcd"
 	"strake/internal/object/account"
 	rangemanager "strake/internal/partition/manager"
-	"strake/internal/rpc"
-	"strake/internal/stream"
 	streammanager "strake/internal/stream/manager"
-	"strake/internal/wait"
-)
-
-const (
-	// A leader that has heard from no storage node for this long may be cut off
-	// from them, though not from its peers, and lets another coordinator try.
-	deafAfter            = 4 * time.Second
-	silenceCheckInterval = time.Second
 )
 
 func (p *process) addCoordinator() error {
@@ -59,6 +46,7 @@ func (p *process) addCoordinator() error {
 	if err != nil {
 		return err
 	}
+	countReachable.Serve(p.endpoint, p.probe)
 	p.sources.Coordinator, p.sources.Cluster = member.Condition, recorder.Status
 	p.parts = append(p.parts, part{"coordinator", member.Run, func() string { return member.Condition().Waiting }})
 	return nil
@@ -68,41 +56,4 @@ func (p *process) watchQuotas(term context.Context) {
 	account.Warden{
 		Scales: account.Scales{Endpoint: p.endpoint, Leader: p.leader}, Executor: p.adminClient().Executor(term), Log: p.log.With("role", "warden"),
 	}.Run(term)
-}
-
-// watchSilence deals with the two ways in which the leader may itself be the cause of nodes'
-// silence: they do not know its address, or it is cut off from them.
-func (p *process) watchSilence(term context.Context, member *etcd.Coordinator) {
-	for wait.Sleep(term, silenceCheckInterval) == nil {
-		status, err := stream.Status.Call(term, p.endpoint.Peer(p.self.Addr), rpc.None{})
-		if err != nil {
-			continue
-		}
-		p.remindOfRoster(term, status.Nodes)
-		if deaf(status.Nodes) {
-			p.log.Warn("no storage node has been heard from lately; handing leadership on")
-			member.Abdicate()
-		}
-	}
-}
-
-// remindOfRoster reaches a node whose every known coordinator has been replaced.
-func (p *process) remindOfRoster(ctx context.Context, nodes []stream.NodeStatus) {
-	roster := p.roster.Current()
-	if roster.Version <= 1 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
-	defer cancel()
-	var telling sync.WaitGroup
-	for _, n := range nodes {
-		if n.Silence > silenceCheckInterval/2 && n.Duty != stream.Removed {
-			telling.Go(func() { _, _ = coordinator.TellRoster.Call(ctx, p.endpoint.Peer(n.Node.Addr), roster) }) // Most are simply down.
-		}
-	}
-	telling.Wait()
-}
-
-func deaf(nodes []stream.NodeStatus) bool {
-	return len(nodes) > 0 && !slices.ContainsFunc(nodes, func(n stream.NodeStatus) bool { return n.Silence < deafAfter })
 }

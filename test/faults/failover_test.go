@@ -132,6 +132,35 @@ func TestAnIdleOwnerThatOnlyTheManagersCanReach(t *testing.T) {
 	}
 }
 
+// The leader keeps its majority and hears its own rack, which cannot take writes alone.
+func TestALeaderThatOnlyItsOwnRackCanReach(t *testing.T) {
+	c := startCluster(t, 4)
+	c.JSON(nil, "balancer", "off")
+	createParcels(t, c.Clients())
+	leader, _ := c.Node(c.Status().Leaders.PartitionManager)
+	cut := fault.Link{CutIn: true, CutOut: true}
+	fromRack, fromOthers := fault.State{Links: map[string]fault.Link{leader.Addr: cut}}, fault.State{Links: map[string]fault.Link{}}
+	var neighbour string
+	var others []string
+	for _, n := range c.With(admin.Frontend) {
+		if n.Rack == leader.Rack {
+			neighbour, fromRack.Links[n.Addr] = n.ID, cut
+		} else {
+			others, fromOthers.Links[n.Addr] = append(others, n.ID), cut
+		}
+	}
+	c.JSON(nil, "range", "move", c.Locate("table", "parcels", "depot").Range, "--to", neighbour)
+	setFaults(t, c, fromRack, others...)
+	setFaults(t, c, fromOthers, leader.ID, neighbour)
+	cutAt, clients := time.Now(), c.ClientsVia(others[0], cluster.NoRetries)
+	c.AwaitStatus("another owner", func(s *admin.Status) bool { return s.Serving() && s.Node(neighbour).Ranges == 0 })
+	c.Await("writes to succeed", func() error { return expect(writeToEach(t.Context(), clients), allOK) })
+	took := time.Since(cutAt)
+	if t.Logf("the range was served again after %s", took); took > check.MaxGap {
+		t.Error("that is too long")
+	}
+}
+
 func TestANodeThatIsToldToStopHandsItsRangesOver(t *testing.T) {
 	c := startCluster(t, 4)
 	c.JSON(nil, "balancer", "off")
