@@ -10,10 +10,10 @@ Timers on each step of a request showed the connections' readers stopping for 20
 [touches it ahead](blocked-processors.md#the-first-touch-of-memory), which it did with `MADV_POPULATE_WRITE`. That call holds the lock on the address
 space, for 11 ms a piece here. Go's allocator maps a little memory for its records every so often, with its own lock held, and so everything stopped.
 
-| 12 s, three nodes | Go's calls of `mmap` | the longest | the median second's p99 |
+| 12 s, three nodes | in Go's two commonest calls of `mmap` | the longest | the median second's p99 |
 | --- | --- | --- | --- |
-| touching by `madvise` | 3,600 ms in all | 46 ms | 24.6 ms |
-| touching by an atomic write to each page | under 40 | 2 | 12.8 |
+| touching by `madvise` | 3,470 ms in all | 46 ms | 24.6 ms |
+| touching by an atomic write to each page | 26 | 2 | 12.8 |
 
 An ordinary page fault locks only its own mapping. The write is made without a Go processor, as a disk call is.
 
@@ -45,7 +45,7 @@ Over 40 s, the requests that took more than 15 ms near a collection fell from 48
 
 ## What did not help
 
-Each was switched on and off within one run, or for half of the nodes, on ten nodes.
+Each was switched on and off within one run, or for half of the nodes, on ten nodes. Like the ballast, they were patches of a few lines, and are in no commit.
 
 | tried | result |
 | --- | --- |
