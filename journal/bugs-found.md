@@ -277,3 +277,4 @@ requests for 14.5 s. Nothing was lost. `TestALeaderThatOnlyItsOwnRackCanReach`.
 its neighbour, gave it every range, and could allocate nothing. That would have lasted as long as the cut.
 **Fix.** A leader that hears fewer than three racks has every coordinator probe a node in each rack, and hands on if another reaches three and it does not.
 Handing on without asking is simpler, but leadership would go round every few seconds whenever the racks are really down. The test now takes 6 to 7 s to serve again, on a busy machine.
+At cad244e the same seed cut off the same leader, with a gap of 3.6 s.
