@@ -117,7 +117,7 @@ func TestRequestsThatArriveTogetherShareADeadline(t *testing.T) {
 		if d.From(time.Now()) != first {
 			t.Error("a request within the grain got a timer of its own")
 		}
-		time.Sleep(1)
+		time.Sleep(time.Nanosecond)
 		arrived := time.Now()
 		<-d.From(arrived).Done()
 		if waited := time.Since(arrived); waited != d.Limit || first.Err() == nil {
