@@ -278,3 +278,11 @@ its neighbour, gave it every range, and could allocate nothing. That would have 
 **Fix.** A leader that hears fewer than three racks has every coordinator probe a node in each rack, and hands on if another reaches three and it does not.
 Handing on without asking is simpler, but leadership would go round every few seconds whenever the racks are really down. The test now takes 6 to 7 s to serve again, on a busy machine.
 At cad244e the same seed cut off the same leader, with a gap of 3.6 s.
+
+## A test whose victim waited for the test
+
+**Symptom.** `TestOneAccountCannotUseUpAnOwner` failed once in `make test`: the victim's first call during a flood took 4.9 s, against a limit of 4. With three copies
+running at once it took up to 7 s, and up to 2.4 s at commit 7276d65.
+**Cause.** We suspected two new yields in the server, but it was slow without either. Only the first calls were slow, and only under floods of short requests. The test filled 600 sockets
+one request at a time, under the race detector, in the process that also ran the victim's client.
+**Fix.** The flood now writes 64 KiB at a time; its connections and limits are as they were. Against the same server, the longest wait in those floods is 0.17 s.

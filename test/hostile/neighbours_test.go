@@ -62,18 +62,21 @@ func TestOneAccountCannotUseUpAFrontEnd(t *testing.T) {
 	}
 }
 
-// flood repeats request on so many connections, without waiting for the answers.
+// flood repeats request on so many connections, without waiting for the answers. It writes many at
+// a time: filling the sockets one by one would take seconds of this process's processors, for which
+// the victim's client would have to wait too.
 func flood(t *testing.T, addr string, connections int, request string) (stop func() (bytesAnswered int64)) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var flooding sync.WaitGroup
 	var answered atomic.Int64
+	requests := []byte(strings.Repeat(request, 1+(64<<10)/len(request)))
 	for range connections {
 		conn := must.Get(net.Dial("tcp", addr))
 		context.AfterFunc(ctx, func() { conn.Close() })
 		flooding.Go(func() { n, _ := io.Copy(io.Discard, conn); answered.Add(n) })
 		flooding.Go(func() {
 			for err := error(nil); err == nil; {
-				_, err = io.WriteString(conn, request)
+				_, err = conn.Write(requests)
 			}
 		})
 	}
