@@ -23,10 +23,10 @@ lint: ## Check the format, and run the linters.
 test: lint build ## Lint, run every test with the race detector, and then the model and the simulation in full without it.
 	go test -race -count=1 -timeout 60m -cpu 1 $(VIRTUAL_TIME)
 	STRAKE_BINARY=$(CURDIR)/bin/strake go test -race -count=1 -timeout 60m -p $(PACKAGES) -parallel $(TESTS) $(REAL_TIME)
-	go test -count=1 -timeout 60m -p 1 ./test/model ./test/simulation
+	go test -count=1 -timeout 60m -p 1 -tags invariants ./test/model ./test/simulation
 
 simulate: ## Run 10,000 seeds of the simulation; SEEDS, FIRST_SEED and WORKERS change that.
-	go test -count=1 -timeout 0 -v -run TestRandomFaults ./test/simulation \
+	go test -count=1 -timeout 0 -v -tags invariants -run TestRandomFaults ./test/simulation \
 		-seeds $(or $(SEEDS),10000) -first-seed $(or $(FIRST_SEED),1) -workers $(or $(WORKERS),$(CORES))
 
 bench: build ## Reproduce docs/performance.md. ONLY picks sections; FLAGS=-list names them, and FLAGS=-help the settings.

@@ -5,6 +5,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"strake/internal/invariant"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/wire"
@@ -125,6 +126,7 @@ func (tx *tx) runCommand() (reply []byte, err error) {
 		// A command changes nothing but its tx, so a bug in one need not stop the
 		// node, nor each next owner that the same request is sent to.
 		if problem := recover(); problem != nil {
+			invariant.Repanic(problem)
 			tx.r.logger.Error("a command panicked", "command", tx.job.command.Name, "panic", problem, "stack", string(debug.Stack()))
 			err = rpc.Errorf(rpc.Invalid, "%s: %v", tx.job.command.Name, problem)
 		}
