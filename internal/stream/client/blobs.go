@@ -123,6 +123,7 @@ func (w *BlobWriter) settle(extent *blobExtent, end int64, err error) {
 			w.spare = nil
 		}
 	}
+	extent.check()
 	if w.current != extent {
 		w.sealIfIdleLocked(extent)
 	}

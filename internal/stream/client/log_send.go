@@ -122,6 +122,7 @@ func (l *Log) advanceLocked(t *tail) {
 		t.flights[0], l.batches[0] = nil, nil
 		t.flights, l.batches = t.flights[1:], l.batches[1:]
 	}
+	l.checkLocked()
 	if len(l.batches) > len(t.flights) {
 		l.scheduleLocked()
 	}

@@ -92,6 +92,7 @@ func (n *Node) concludeLocked(appends []pendingAppend, err error) {
 	for _, a := range appends {
 		r := a.replica
 		if err == nil {
+			r.checkSynced(a.offset, a.size)
 			r.length = a.offset + a.size
 			n.counters.Appends++
 			n.counters.AppendedBytes += a.size

@@ -63,6 +63,7 @@ func (n *Node) fence(request stream.FenceRequest) ([]stream.FenceReport, error) 
 		leaseEnd := n.started.Add(stream.LeaseDuration)
 		report := stream.FenceReport{Extent: id, Standing: stream.Missing}
 		if r := n.replicas[id]; r != nil {
+			r.checkFinal()
 			report.Standing, report.Length = r.standing()
 			report.Acknowledged = r.acknowledged
 			if r.continuous {

@@ -130,6 +130,7 @@ func (n *Node) setFileBytesLocked(r *replica, size int64) {
 
 // sealLocked fixes the length of a replica that has at least that much.
 func (n *Node) sealLocked(r *replica, length int64) {
+	r.checkFinal()
 	r.sealed, r.length = true, length
 	r.pieces = r.pieces[:countBelow(r.pieces, length)]
 	n.setFileBytesLocked(r, min(r.fileBytes, length))

@@ -105,6 +105,7 @@ func (m *Manager) makeExtent(ctx context.Context, request stream.AllocateRequest
 		return nil, err
 	}
 	e := &extent{id: id, kind: request.Kind, writer: s.id, writerLists: true, nodes: nodes}
+	e.checkRacks()
 	m.addExtent(e)
 	m.list(s, e)
 	m.term.Submit(e.op())

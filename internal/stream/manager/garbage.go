@@ -41,6 +41,7 @@ func (m *Manager) hold(ctx context.Context, ids []stream.ExtentID) (rpc.None, er
 func (m *Manager) collectGarbage() {
 	maps.DeleteFunc(m.heldUntil, func(_ *extent, until time.Duration) bool { return until < m.now })
 	for _, e := range m.due(m.collectAt, maxDeletionsPerTick) {
+		e.checkUnlisted()
 		m.account(e, -1)
 		e.deleted = true
 		for slot, n := range e.nodes {

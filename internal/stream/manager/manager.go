@@ -178,6 +178,7 @@ func (m *Manager) tick() {
 	m.endDoubts()
 	m.startSeals()
 	m.tickRepair()
+	m.audit()
 }
 
 func (m *Manager) locked(change func()) {

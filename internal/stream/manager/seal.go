@@ -22,6 +22,7 @@ const (
 
 // seal records an extent's final length in memory, and has its nodes told.
 func (m *Manager) seal(e *extent, length int64, doubtful bool) {
+	e.checkSeal(length)
 	m.account(e, -1)
 	for _, n := range e.nodes {
 		n.account(e, -1)
