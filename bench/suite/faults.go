@@ -208,7 +208,7 @@ func slowDisk(_ context.Context, t *trial, victims []admin.Node) error {
 
 // cutOff parts a node from all other nodes, but not from clients.
 func cutOff(_ context.Context, t *trial, victims []admin.Node) error {
-	cut, victim := fault.Link{CutIn: true, CutOut: true}, victims[0]
+	cut, victim := fault.Link{In: fault.AllPackets, Out: fault.AllPackets}, victims[0]
 	own := fault.State{Links: map[string]fault.Link{}}
 	for _, other := range t.nodes(func(n admin.Node) bool { return n.ID != victim.ID }) {
 		own.Links[other.Addr] = cut

@@ -24,8 +24,8 @@ const pollInterval = 50 * time.Millisecond
 
 // State is what is wrong with one node. The zero value is a healthy node.
 type State struct {
-	// Links are keyed by the other node's address. Each connection is disturbed at
-	// one of its ends only, so both nodes must be told.
+	// Links are keyed by the other node's address. A connection is disturbed only at
+	// the end that dialled it. So to cut two nodes apart, both must be told.
 	Links map[string]Link `json:"links,omitempty"`
 
 	ClockOffset time.Duration `json:"clock_offset,omitempty"`
@@ -40,9 +40,30 @@ type State struct {
 // Link is what is wrong between a node and one other. As with TCP, bytes that
 // meet a cut are not lost: they arrive once it heals, however late that is.
 type Link struct {
-	CutOut bool          `json:"cut_out,omitempty"`
-	CutIn  bool          `json:"cut_in,omitempty"`
-	Delay  time.Duration `json:"delay,omitempty"` // Each way.
+	Out   Loss          `json:"out,omitempty"`
+	In    Loss          `json:"in,omitempty"`
+	Delay time.Duration `json:"delay,omitempty"` // Each way.
+}
+
+// Loss says which packets fail to cross a link in one direction. Each includes those before it.
+type Loss uint8
+
+// Losses.
+const (
+	NoPackets    Loss = iota
+	LargePackets      // Those of more than SmallPacketBytes, as when a switch has too small an MTU.
+	AllPackets
+)
+
+// SmallPacketBytes is the most that a connection can send at once, and not lose to LargePackets.
+const SmallPacketBytes = 1400
+
+func (l Loss) String() string {
+	return [...]string{"no loss", "large packets lost", "all lost"}[min(l, AllPackets)]
+}
+
+func (l Loss) drops(bytes int) bool {
+	return l == AllPackets || l == LargePackets && bytes > SmallPacketBytes
 }
 
 // Set replaces the state in the file at path.

@@ -55,7 +55,7 @@ func TestLinksDelayAndHoldButLoseNothing(t *testing.T) {
 		conn, err := injector.Network(peers).Dial(t.Context(), "peer")
 		must(t, err)
 		roundTrip := func(link Link) (time.Duration, error) {
-			set(State{Links: map[string]Link{"peer": link, "other": {CutIn: true, CutOut: true}}})
+			set(State{Links: map[string]Link{"peer": link, "other": {In: AllPackets, Out: AllPackets}}})
 			began := time.Now()
 			_, err := conn.Write([]byte{1})
 			must(t, errors.Join(err, conn.SetReadDeadline(began.Add(time.Minute))))
@@ -65,7 +65,7 @@ func TestLinksDelayAndHoldButLoseNothing(t *testing.T) {
 		if took, err := roundTrip(Link{Delay: time.Second}); took != 2*time.Second || err != nil {
 			t.Errorf("a slow round trip took %s: %v", took, err)
 		}
-		for _, link := range []Link{{CutIn: true}, {CutIn: true, CutOut: true}} {
+		for _, link := range []Link{{In: AllPackets}, {In: AllPackets, Out: AllPackets}} {
 			if _, err := roundTrip(link); err == nil {
 				t.Errorf("an answer crossed %+v", link)
 			}
@@ -76,11 +76,39 @@ func TestLinksDelayAndHoldButLoseNothing(t *testing.T) {
 			t.Error("a dial crossed a cut")
 		}
 		conn.Close()
-		set(State{Links: map[string]Link{"peer": {CutIn: true}}})
+		set(State{Links: map[string]Link{"peer": {In: AllPackets}}})
 		if n := <-peers.received; n != 3 {
 			t.Errorf("the peer got %d of 3 bytes", n)
 		}
 		set(State{})
+	})
+}
+
+func TestALargePacketHoldsUpItsConnectionAndNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		injector, set := open(t)
+		set(State{Links: map[string]Link{"peer": {Out: LargePackets}}})
+		network := injector.Network(echoes{received: make(chan int64, 2)})
+		dial := func() net.Conn {
+			conn, err := network.Dial(t.Context(), "peer")
+			must(t, err)
+			t.Cleanup(func() { conn.Close() })
+			return conn
+		}
+		echoed := func(conn net.Conn, bytes int) bool {
+			_, err := conn.Write(make([]byte, bytes))
+			must(t, errors.Join(err, conn.SetReadDeadline(time.Now().Add(time.Minute))))
+			_, err = io.ReadFull(conn, make([]byte, bytes))
+			return err == nil
+		}
+		stuck := dial()
+		if !echoed(stuck, SmallPacketBytes) || echoed(stuck, SmallPacketBytes+1) || echoed(stuck, 1) || !echoed(dial(), 1) {
+			t.Error("the wrong packets crossed")
+		}
+		set(State{})
+		if !echoed(stuck, 1) {
+			t.Error("the connection did not recover")
+		}
 	})
 }
 

@@ -18,14 +18,14 @@ const (
 	packetsInFlight = 256
 )
 
-type direction func(Link) (cut bool)
+type direction func(Link) Loss
 
-func outward(l Link) bool { return l.CutOut }
-func inward(l Link) bool  { return l.CutIn }
+func outward(l Link) Loss { return l.Out }
+func inward(l Link) Loss  { return l.In }
 
-// cross waits until something that was sent to or from addr at that time arrives.
-func (i *Injector) cross(ctx context.Context, addr string, cut direction, sent time.Time) error {
-	state, err := i.await(ctx, func(s State) bool { return !cut(s.Links[addr]) })
+// cross waits until so many bytes, sent to or from addr at that time, arrive.
+func (i *Injector) cross(ctx context.Context, addr string, way direction, bytes int, sent time.Time) error {
+	state, err := i.await(ctx, func(s State) bool { return !way(s.Links[addr]).drops(bytes) })
 	if err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ type network struct {
 
 func (n network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	for _, way := range []direction{outward, inward} {
-		if err := n.injector.cross(ctx, addr, way, time.Now()); err != nil {
+		if err := n.injector.cross(ctx, addr, way, 0, time.Now()); err != nil {
 			return nil, err
 		}
 	}
@@ -75,7 +75,7 @@ func (i *Injector) relay(from, to net.Conn, addr string, way direction) {
 	}()
 	defer to.Close()
 	for p := range packets {
-		_ = i.cross(context.Background(), addr, way, p.sent)
+		_ = i.cross(context.Background(), addr, way, len(p.bytes), p.sent)
 		if len(p.bytes) == 0 {
 			continue
 		}
@@ -92,19 +92,19 @@ func (i *Injector) Raft(next http.Handler) http.Handler {
 		peer, err := url.Parse(r.Header.Get("X-PeerURLs"))
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
-		} else if i.cross(r.Context(), peer.Host, inward, time.Now()) == nil {
-			next.ServeHTTP(raftStream{w, func() error { return i.cross(r.Context(), peer.Host, outward, time.Time{}) }}, r)
+		} else if i.cross(r.Context(), peer.Host, inward, int(r.ContentLength), time.Now()) == nil {
+			next.ServeHTTP(raftStream{w, func(bytes int) error { return i.cross(r.Context(), peer.Host, outward, bytes, time.Time{}) }}, r)
 		}
 	})
 }
 
 type raftStream struct {
 	http.ResponseWriter
-	cross func() error
+	cross func(bytes int) error
 }
 
 func (s raftStream) Write(p []byte) (int, error) {
-	if err := s.cross(); err != nil {
+	if err := s.cross(len(p)); err != nil {
 		return 0, err
 	}
 	return s.ResponseWriter.Write(p)

@@ -116,7 +116,7 @@ func TestAnIdleOwnerThatOnlyTheManagersCanReach(t *testing.T) {
 	c := startCluster(t, 4)
 	createParcels(t, c.Clients())
 	owner, _ := c.Node(c.Locate("table", "parcels", "depot").Owner)
-	others, cut := slices.DeleteFunc(c.IDs(admin.Frontend), func(id string) bool { return id == owner.ID }), fault.Link{CutIn: true, CutOut: true}
+	others, cut := slices.DeleteFunc(c.IDs(admin.Frontend), func(id string) bool { return id == owner.ID }), fault.Link{In: fault.AllPackets, Out: fault.AllPackets}
 	fromOthers := fault.State{Links: map[string]fault.Link{}}
 	for _, id := range others {
 		other, _ := c.Node(id)
@@ -138,7 +138,7 @@ func TestALeaderThatOnlyItsOwnRackCanReach(t *testing.T) {
 	c.JSON(nil, "balancer", "off")
 	createParcels(t, c.Clients())
 	leader, _ := c.Node(c.Status().Leaders.PartitionManager)
-	cut := fault.Link{CutIn: true, CutOut: true}
+	cut := fault.Link{In: fault.AllPackets, Out: fault.AllPackets}
 	fromRack, fromOthers := fault.State{Links: map[string]fault.Link{leader.Addr: cut}}, fault.State{Links: map[string]fault.Link{}}
 	var neighbour string
 	var others []string

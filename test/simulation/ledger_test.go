@@ -58,6 +58,7 @@ type order struct {
 	BlobBytes int           `cbor:",omitempty"`
 	Adopt     *stream.Span  `cbor:",omitempty"` // Another ledger's blob.
 	Padding   int           `cbor:",omitempty"`
+	Ballast   []byte        `cbor:",omitempty"` // It only makes the request large.
 	Lifetime  time.Duration `cbor:",omitempty"` // Of a row that is written beside the entry.
 
 	// The command's goroutine stops for this long before it looks at the rows, and after.

@@ -27,6 +27,8 @@ const (
 	Cut         Kind = "cut"         // From all other nodes, but not from clients.
 	CutOneWay   Kind = "cut-one-way" // Likewise, in one direction.
 	CutPartly   Kind = "cut-partly"  // From some other nodes.
+	Firewall    Kind = "firewall"    // Calls to its port are dropped while its own get through, or the reverse.
+	SmallMTU    Kind = "small-mtu"   // Large packets to it, or from it, are dropped.
 	Slow        Kind = "slow"
 	ClockJump   Kind = "clock-jump"
 	EmptyDisk   Kind = "empty-disk"
@@ -46,6 +48,9 @@ var Kinds = []Kind{
 	Kill, Pause, Cut, CutOneWay, CutPartly, Slow, ClockJump,
 	EmptyDisk, OldDisk, TornTail, FlippedBits, FailedSync, FullDisk, LoseRack, KillAll, Havoc, Reshape,
 }
+
+// UnlistedKinds are injected only when they are asked for by name.
+var UnlistedKinds = []Kind{Firewall, SmallMTU}
 
 // Fault is one piece of harm.
 type Fault struct {
@@ -90,6 +95,8 @@ func (i *injection) harm(kind Kind, victims []string) error {
 		return i.pausing(victims, i.wait)
 	case Cut, CutOneWay, CutPartly:
 		return i.cut(kind, victims)
+	case Firewall, SmallMTU:
+		return i.filter(kind, victims)
 	case Slow:
 		return i.slow(victims)
 	case ClockJump:
@@ -121,51 +128,6 @@ func (i *injection) pausing(ids []string, during func() error) error {
 	frozen.End = i.Recorder.Now()
 	i.Recorder.Fault(frozen)
 	return err
-}
-
-// disturbLinks applies link, as the victims see it, between each of them and each of the others.
-func (i *injection) disturbLinks(victims, others []string, link fault.Link) upset {
-	return func(n admin.Node, state *fault.State) {
-		peers, seen := others, link
-		if slices.Contains(others, n.ID) {
-			peers, seen.CutIn, seen.CutOut = victims, link.CutOut, link.CutIn
-		} else if !slices.Contains(victims, n.ID) {
-			return
-		}
-		for _, peer := range peers {
-			addrs := []string{i.node(peer).Addr}
-			if seat := i.cluster.Coordinators.Index(peer); seat >= 0 {
-				addrs = append(addrs, i.cluster.Coordinators.Seats[seat].RaftAddr)
-			}
-			for _, addr := range addrs {
-				before := state.Links[addr]
-				state.Links[addr] = fault.Link{CutIn: before.CutIn || seen.CutIn, CutOut: before.CutOut || seen.CutOut, Delay: before.Delay + seen.Delay}
-			}
-		}
-	}
-}
-
-func (i *injection) allBut(ids []string) []string {
-	return i.where(func(n admin.Node) bool { return !slices.Contains(ids, n.ID) })
-}
-
-func (i *injection) cut(kind Kind, victims []string) error {
-	link, others := fault.Link{CutIn: true, CutOut: true}, i.allBut(victims)
-	switch kind {
-	case CutOneWay:
-		link.CutIn = i.random.IntN(2) == 0
-		link.CutOut = !link.CutIn
-	case CutPartly:
-		rack := i.node(pick(i.random, others)).Rack
-		spared := pick(i.random, []func(string) bool{
-			func(id string) bool { return i.node(id).Has(admin.Coordinator) },
-			func(id string) bool { return !i.node(id).Has(admin.Coordinator) },
-			func(id string) bool { return i.node(id).Rack != rack },
-		})
-		others = slices.DeleteFunc(others, spared)
-	}
-	i.record.Detail = fmt.Sprintf("%+v to %s", link, others)
-	return i.upsetting(i.disturbLinks(victims, others, link), i.wait)
 }
 
 // only limits an upset to some nodes.

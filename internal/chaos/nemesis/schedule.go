@@ -18,6 +18,9 @@ const (
 	usualHold = 7 * time.Second
 	longHold  = 14 * time.Second
 
+	// A fault that leaves a node looking well lasts until somebody notices, and so may outlast every back-off.
+	maxLastingHold = 2 * time.Minute
+
 	maxStagger = 4 * time.Second
 	calm       = time.Second
 )
@@ -63,6 +66,8 @@ func draw(random *rand.Rand, kind Kind, targets ...Target) Fault {
 		f.Target = pick(random, []Target{Nobody, Rack, StorageNode, Leader})
 	case kind == Havoc:
 		f.Target, f.Hold = pick(random, []Target{Nobody, LogReplica, Leader}), longHold
+	case kind == Firewall || kind == SmallMTU:
+		f.Hold = pick(random, []time.Duration{f.Hold, longHold, longHold, between(random, longHold, maxLastingHold)})
 	case random.IntN(4) == 0:
 		f.Hold = longHold
 	}

@@ -33,9 +33,9 @@ func (c *conn) Read(b []byte) (int, error) {
 	c.mu.Unlock()
 	for !wait.Closed(c.closed) {
 		var arrived <-chan time.Time
-		wake := c.network.obstacle(c.in.route)
-		if wake == nil {
-			n, wait, ended := c.in.take(b)
+		clearance, mended := c.network.clearance(c.in)
+		if clearance > 0 {
+			n, wait, ended := c.in.take(b, clearance)
 			switch {
 			case n > 0:
 				return n, nil
@@ -44,10 +44,10 @@ func (c *conn) Read(b []byte) (int, error) {
 			case ended:
 				return 0, io.EOF
 			}
-			wake = c.in.changed
 		}
 		select {
-		case <-wake:
+		case <-mended:
+		case <-c.in.changed:
 		case <-arrived:
 		case <-c.closed:
 		case <-expired:

@@ -1,26 +1,48 @@
 package rpctest
 
 import (
+	"math"
 	"slices"
 	"time"
 )
 
-// Cut holds back what one address sends to another, until Mend or Heal.
-func (n *Network) Cut(from, to string) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.cuts[route{from, to}]++
+// Filter picks the packets that a faulty link drops. A packet is one write. As with
+// TCP, it and all that follow it on its connection arrive once the link has mended.
+type Filter struct {
+	From, To string
+
+	// CallsOnly spares the connections that To has dialled, as a firewall in front of its port does.
+	CallsOnly bool
+	// OverBytes spares the packets up to this size, as a link with too small an MTU does.
+	OverBytes int
 }
 
-// Mend takes back one Cut with the same arguments.
-func (n *Network) Mend(from, to string) {
+func (f Filter) covers(p *pipe) bool {
+	return (f.From == Anywhere || f.From == p.route.from) && (f.To == Anywhere || f.To == p.route.to) && (p.fromDialler || !f.CallsOnly)
+}
+
+// Block holds back the packets that filter picks, until Unblock or Heal.
+func (n *Network) Block(filter Filter) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if r := (route{from, to}); n.cuts[r] > 0 {
-		n.cuts[r]--
+	n.filters = append(n.filters, filter)
+}
+
+// Unblock takes back one Block with the same filter.
+func (n *Network) Unblock(filter Filter) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if i := slices.Index(n.filters, filter); i >= 0 {
+		n.filters = slices.Delete(n.filters, i, i+1)
 		n.wakeReaders()
 	}
 }
+
+// Cut holds back all that one address sends to another, until Mend or Heal.
+func (n *Network) Cut(from, to string) { n.Block(Filter{From: from, To: to}) }
+
+// Mend takes back one Cut with the same arguments.
+func (n *Network) Mend(from, to string) { n.Unblock(Filter{From: from, To: to}) }
 
 // Isolate cuts an address off in both directions.
 func (n *Network) Isolate(addr string) {
@@ -33,7 +55,7 @@ func (n *Network) Heal() {
 	n.Hold(0, func(_, _ string) bool { return true })
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	clear(n.cuts)
+	n.filters = nil
 	n.wakeReaders()
 }
 
@@ -72,14 +94,18 @@ func (n *Network) wakeReaders() {
 	n.mended = make(chan struct{})
 }
 
-// obstacle is nil if the route is open, and otherwise is closed once it may be.
-func (n *Network) obstacle(r route) <-chan struct{} {
+// clearance returns the size of the largest packet that can pass through p. If there
+// is a limit, mended is closed once it may have risen.
+func (n *Network) clearance(p *pipe) (bytes int, mended <-chan struct{}) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.cuts[r]+n.cuts[route{r.from, Anywhere}]+n.cuts[route{Anywhere, r.to}] > 0 {
-		return n.mended
+	bytes = math.MaxInt
+	for _, filter := range n.filters {
+		if filter.covers(p) {
+			bytes, mended = min(bytes, filter.OverBytes), n.mended
+		}
 	}
-	return nil
+	return bytes, mended
 }
 
 func (n *Network) latencyOf(r route) time.Duration {

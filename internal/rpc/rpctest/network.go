@@ -18,7 +18,7 @@ import (
 	"strake/internal/wait"
 )
 
-// Anywhere stands for every address in Cut.
+// Anywhere stands for every address in Cut and in a Filter.
 const Anywhere = "*"
 
 // Network joins endpoints.
@@ -26,7 +26,7 @@ type Network struct {
 	mu        sync.Mutex
 	listeners map[string]*listener
 	pipes     []*pipe // Those that somebody may yet read, oldest first.
-	cuts      map[route]int
+	filters   []Filter
 	mended    chan struct{} // Closed, and replaced, whenever a cut ends.
 	latency   func(from, to string) time.Duration
 }
@@ -35,7 +35,7 @@ type route struct{ from, to string }
 
 // NewNetwork makes a network without faults.
 func NewNetwork() *Network {
-	return &Network{listeners: map[string]*listener{}, cuts: map[route]int{}, mended: make(chan struct{})}
+	return &Network{listeners: map[string]*listener{}, mended: make(chan struct{})}
 }
 
 // Endpoint makes an endpoint that listens at addr, in place of any earlier one,
@@ -51,7 +51,7 @@ func (n *Network) Endpoint(t testing.TB, addr string) *rpc.Endpoint {
 
 func (n *Network) connect(from, to string) (there, back *pipe) {
 	there, back = newPipe(route{from, to}), newPipe(route{to, from})
-	there.reverse, back.reverse = back, there
+	there.reverse, back.reverse, there.fromDialler = back, there, true
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.pipes = append(n.pipes, there, back)

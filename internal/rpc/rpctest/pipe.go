@@ -10,9 +10,10 @@ import (
 
 // pipe is one direction of a connection. Writing to it never blocks.
 type pipe struct {
-	route   route
-	reverse *pipe
-	changed wait.Signal
+	route       route
+	fromDialler bool
+	reverse     *pipe
+	changed     wait.Signal
 
 	mu        sync.Mutex
 	packets   []packet
@@ -51,12 +52,13 @@ func (p *pipe) reset() { p.change(func() { p.packets, p.ended = nil, true }) }
 
 func (p *pipe) holdUntil(t time.Time) { p.change(func() { p.heldUntil = t }) }
 
-// take reads what has arrived. If nothing has, it says how long until something will.
-func (p *pipe) take(b []byte) (n int, wait time.Duration, ended bool) {
+// take reads what has arrived, up to the first packet of more than clearance bytes.
+// If nothing has, it says how long until something will.
+func (p *pipe) take(b []byte, clearance int) (n int, wait time.Duration, ended bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	wait = time.Until(p.heldUntil)
-	for wait <= 0 && n < len(b) && len(p.packets) > 0 {
+	for wait <= 0 && n < len(b) && len(p.packets) > 0 && len(p.packets[0].data) <= clearance {
 		next := &p.packets[0]
 		wait = time.Until(next.arrival)
 		if wait <= 0 {
@@ -67,5 +69,5 @@ func (p *pipe) take(b []byte) (n int, wait time.Duration, ended bool) {
 			}
 		}
 	}
-	return n, wait, p.ended
+	return n, wait, p.ended && len(p.packets) == 0
 }
