@@ -1,3 +1,7 @@
+// With the race detector touch does nothing, so make test runs this package without it too.
+
+//go:build !race
+
 package host
 
 import (

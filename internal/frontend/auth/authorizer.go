@@ -59,10 +59,11 @@ type Authorizer struct {
 
 // New makes an Authorizer.
 func New(config Config) *Authorizer {
+	accountOf := func(r Resource) string { return r.Account }
 	return &Authorizer{
 		directory: newDirectory(config),
-		policies:  recent.New(config.Rules),
-		public:    recent.New(config.Rules),
+		policies:  recent.New(config.Rules, accountOf),
+		public:    recent.New(config.Rules, accountOf),
 	}
 }
 
@@ -100,7 +101,7 @@ func (a *Authorizer) Forget(r *rest.Request, name string) {
 // Authenticate checks the request's credentials. The grant is good for as long as r is.
 func (a *Authorizer) Authenticate(r *rest.Request) (Grant, error) {
 	grant, err := a.grant(r)
-	if err == nil && len(a.Accounts()) > 1 { // A lone account may have all the connections.
+	if err == nil && (!r.Signed || len(a.Accounts()) > 1) { // A lone account may have all the connections.
 		if err := r.CountInFlight(); err != nil {
 			return Grant{}, err
 		}

@@ -119,15 +119,17 @@ func appendPart(b []byte, boundary, id string, w *rest.Response) []byte {
 }
 
 func (c *call) servePart(w *rest.Response, r *rest.Request) {
-	var err error
-	if scope := c.ref.Container.Name; scope != "" && !strings.HasPrefix(r.Path, scope+"/") {
-		err = rest.Fail("InvalidInput", "The blob is not in the container that the batch was sent to.")
-	} else {
-		err = c.serve(w, r)
-	}
-	if err != nil {
+	if err := c.runPart(w, r); err != nil {
 		w.Fail(r, codes.Explain(err))
 	}
 	w.SetHeader("x-ms-request-id", r.ID)
 	w.SetHeader("x-ms-version", r.Version)
+}
+
+func (c *call) runPart(w *rest.Response, r *rest.Request) (err error) {
+	defer rest.ContainPanic(&err)
+	if scope := c.ref.Container.Name; scope != "" && !strings.HasPrefix(r.Path, scope+"/") {
+		return rest.Fail("InvalidInput", "The blob is not in the container that the batch was sent to.")
+	}
+	return c.serve(w, r)
 }

@@ -10,6 +10,10 @@ import (
 	"strake/internal/object/blob"
 )
 
+// maxVerifiedBytes is Azure's limit for a synchronous copy. A copy moves no data and a page blob may be
+// terabytes of zeros, so without a limit a checksum would buy hours of work with one small request.
+const maxVerifiedBytes = 256 << 20
+
 func (c *call) copiesTags() bool {
 	copies := c.choice("x-ms-copy-source-tag-option", "COPY", "REPLACE") == "COPY"
 	if copies {
@@ -97,6 +101,9 @@ func (s source) locate(ctx context.Context) (*blob.Content, error) {
 func (c *call) verifySource(content *blob.Content, sums *checksums) error {
 	if sums.wantMD5 == nil && sums.wantCRC64 == nil {
 		return nil
+	}
+	if content.Range.Len() > maxVerifiedBytes {
+		return &rest.Error{Code: "CannotVerifyCopySource", Status: http.StatusConflict, Detail: "A source's checksum is verified for at most 256 MiB."}
 	}
 	reader, err := c.open(content)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"strake/internal/buffer"
+	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
 	"strake/internal/stream"
 )
@@ -88,13 +89,16 @@ func (d *download) askAhead() {
 		within, pieces := d.nextWindow()
 		ctx, result := d.freshContext(), make(chan window, 1)
 		d.asked = append(d.asked, result)
-		go func() {
-			data, err := blob.Gather(pieces, within, func(dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
-				return d.streams.Read(ctx, dst, span, offset, length)
-			})
-			result <- window{data, err}
-		}()
+		go func() { result <- d.fetch(ctx, pieces, within) }()
 	}
+}
+
+func (d *download) fetch(ctx context.Context, pieces []blob.Piece, within blob.Range) (w window) {
+	defer rest.ContainPanic(&w.err)
+	w.data, w.err = blob.Gather(pieces, within, func(dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
+		return d.streams.Read(ctx, dst, span, offset, length)
+	})
+	return w
 }
 
 // fill makes some bytes ready, or fails with io.EOF.

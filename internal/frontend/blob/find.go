@@ -86,7 +86,7 @@ func (s *search) everywhere(first string) (next []byte, err error) {
 		for _, entry := range entries {
 			if entry.Name != first {
 				s.listing.From = nil
-				if s.page.over(s.w) {
+				if s.page.over(s.call) {
 					return []byte(entry.Name + "/"), nil
 				}
 			}

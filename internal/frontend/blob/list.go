@@ -82,8 +82,8 @@ type page struct{ started time.Time }
 
 func newPage() page { return page{time.Now()} }
 
-func (p page) over(w *rest.Response) bool {
-	return len(w.Body) > maxPageBytes || time.Since(p.started) > maxPageTime
+func (p page) over(c *call) bool {
+	return len(c.w.Body) > maxPageBytes || time.Since(p.started) > maxPageTime || !c.r.Cover(c.w)
 }
 
 // fill lists across ranges until the listing is done or the page is full. A full
@@ -91,7 +91,7 @@ func (p page) over(w *rest.Response) bool {
 func (p page) fill(c *call, container blob.Container, l *blob.Listing, visit func(*blob.Entry)) (done bool, err error) {
 	for {
 		progress, err := container.List(c.r.Context(), l, visit)
-		if err != nil || progress != blob.Paused || p.over(c.w) {
+		if err != nil || progress != blob.Paused || p.over(c) {
 			return progress == blob.Done, err
 		}
 	}

@@ -125,7 +125,8 @@ func (c *call) upload(p *payload) (body blob.Body, err error) {
 			done()
 			break
 		}
-		sending.Go(func() error {
+		sending.Go(func() (err error) {
+			defer rest.ContainPanic(&err)
 			defer done()
 			return c.ref.Upload(c.r.FreshContext, id, offset, chunk)
 		})
@@ -154,7 +155,10 @@ func (c *call) finish(p *payload, body blob.Body, commit func(blob.Body) error) 
 func (c *call) abandon(body blob.Body) {
 	if body.Uploaded > 0 {
 		ref, ctx := c.ref, c.r.FreshContext()
-		go func() { _ = ref.Abandon(ctx, body.UploadID) }()
+		go func() {
+			defer rest.ContainPanic(new(error))
+			_ = ref.Abandon(ctx, body.UploadID)
+		}()
 	}
 }
 

@@ -36,7 +36,7 @@ type Service struct {
 // New makes a Service.
 func New(kind rest.Kind, executor partition.Executor, authorizer *auth.Authorizer) *Service {
 	s := &Service{kind: kind, executor: executor, auth: authorizer}
-	s.cors = recent.New(s.loadCORS)
+	s.cors = recent.New(s.loadCORS, func(account string) string { return account })
 	return s
 }
 

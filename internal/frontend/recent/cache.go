@@ -3,11 +3,13 @@
 //
 // Invariants:
 //  1. No answer is given that was asked for more than MaxAge before the call.
-//  2. The entries, and the rate of loads, are bounded whatever keys are asked for.
+//  2. An account's entries, and the rate of its loads, are bounded whatever keys are asked for.
+//  3. No account can spend another's loads, or push out its entries.
 package recent
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -28,11 +30,19 @@ const (
 // Cache holds the answers of one function. Failures are shared by those who
 // waited together, and then forgotten.
 type Cache[K comparable, V any] struct {
-	load  func(context.Context, K) (V, error)
-	limit *rate.Limiter
+	load      func(context.Context, K) (V, error)
+	accountOf func(K) string
 
-	mu      sync.Mutex
-	entries map[K]*entry[V]
+	mu       sync.Mutex
+	accounts map[string]*share[K, V]
+	sweptAt  time.Time
+}
+
+// share is one account's part of a cache.
+type share[K comparable, V any] struct {
+	limit    *rate.Limiter
+	entries  map[K]*entry[V]
+	loadedAt time.Time
 }
 
 type entry[V any] struct {
@@ -42,9 +52,9 @@ type entry[V any] struct {
 	err    error
 }
 
-// New makes an empty cache of load's answers.
-func New[K comparable, V any](load func(context.Context, K) (V, error)) *Cache[K, V] {
-	return &Cache[K, V]{load: load, limit: rate.NewLimiter(loadsPerSecond, loadsPerSecond), entries: map[K]*entry[V]{}}
+// New makes an empty cache of load's answers. Callers ask only about accounts that exist.
+func New[K comparable, V any](load func(context.Context, K) (V, error), accountOf func(K) string) *Cache[K, V] {
+	return &Cache[K, V]{load: load, accountOf: accountOf, accounts: map[string]*share[K, V]{}}
 }
 
 // Get returns a recent answer for key.
@@ -73,23 +83,38 @@ func (c *Cache[K, V]) find(key K) (e *entry[V], mine bool) {
 	now := time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if e := c.entries[key]; e != nil && now.Sub(e.asked) < MaxAge {
+	s := c.shareOf(key, now)
+	if e := s.entries[key]; e != nil && now.Sub(e.asked) < MaxAge {
 		return e, false
 	}
-	if !c.limit.AllowN(now, 1) {
+	if !s.limit.AllowN(now, 1) {
 		return nil, false
 	}
-	if len(c.entries) >= maxEntries {
-		clear(c.entries)
+	if len(s.entries) >= maxEntries {
+		clear(s.entries)
 	}
 	e = &entry[V]{asked: now, loaded: make(chan struct{})}
-	c.entries[key] = e
+	s.entries[key], s.loadedAt = e, now
 	return e, true
+}
+
+// shareOf also drops, now and then, the shares in which every answer is too old to be given.
+func (c *Cache[K, V]) shareOf(key K, now time.Time) *share[K, V] {
+	if now.Sub(c.sweptAt) > MaxAge {
+		c.sweptAt = now
+		maps.DeleteFunc(c.accounts, func(_ string, s *share[K, V]) bool { return now.Sub(s.loadedAt) > MaxAge })
+	}
+	s := c.accounts[c.accountOf(key)]
+	if s == nil {
+		s = &share[K, V]{limit: rate.NewLimiter(loadsPerSecond, loadsPerSecond), entries: map[K]*entry[V]{}}
+		c.accounts[c.accountOf(key)] = s
+	}
+	return s
 }
 
 // Forget makes the next Get of key ask again.
 func (c *Cache[K, V]) Forget(key K) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	delete(c.entries, key)
+	delete(c.shareOf(key, time.Now()).entries, key)
 }

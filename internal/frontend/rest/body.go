@@ -56,14 +56,38 @@ func BodyTooLarge(limit int64) error {
 
 // Reserve claims memory for the request's buffers until its response has been
 // sent. It waits its turn for as long as Context allows. The memory is charged
-// to the account, so the request must have been authenticated.
+// to the request's tenant, so the request must have been authenticated.
 func (r *Request) Reserve(bytes int64) error {
 	if r.parent != nil {
 		return r.parent.Reserve(bytes)
 	}
-	if r.server.memory.acquire(r.ctx, r.Account, bytes) != nil {
-		return Fail("ServerBusy", "Too many large transfers are under way.")
+	if r.server.memory.acquire(r.ctx, r.tenant(), bytes) != nil {
+		return errNoMemory
 	}
 	r.reserved += bytes
 	return nil
+}
+
+var errNoMemory = Fail("ServerBusy", "Too many large transfers are under way.")
+
+// Cover reserves, without waiting, the memory that w's body has grown to, and reports whether it could.
+func (r *Request) Cover(w *Response) bool {
+	lacking := int64(cap(w.content())) - r.reserved
+	if len(w.content()) <= smallBodyBytes || lacking <= 0 {
+		return true
+	}
+	if !r.server.memory.tryAcquire(r.tenant(), lacking) {
+		return false
+	}
+	r.reserved += lacking
+	return true
+}
+
+// tenant is who pays for the request. Callers without a credential are a tenant of their own, so that
+// they cannot spend the share of the account whose public blobs they read.
+func (r *Request) tenant() string {
+	if r.Signed {
+		return r.Account
+	}
+	return ""
 }

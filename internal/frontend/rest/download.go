@@ -26,7 +26,7 @@ type download struct {
 }
 
 func (d *download) send(w *Response) (err error) {
-	defer containPanic(&err)
+	defer ContainPanic(&err)
 	d.conn.out.patient, d.conn.out.patience = true, patience{}
 	defer func() { d.conn.out.patient = false }()
 	if w.download != nil {

@@ -87,10 +87,10 @@ func (s *Server) begin(service *Service, c *conn) *exchange {
 func (s *Server) end(x *exchange) {
 	x.response.Reset()
 	if x.request.reserved > 0 {
-		s.memory.release(x.request.Account, x.request.reserved)
+		s.memory.release(x.request.tenant(), x.request.reserved)
 	}
 	if x.request.counted {
-		s.inFlight.release(x.request.Account, 1)
+		s.inFlight.release(x.request.tenant(), 1)
 	}
 	if cap(x.response.Body) <= maxPooledBytes {
 		x.upload, x.download = upload{}, download{}

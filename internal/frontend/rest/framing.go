@@ -12,27 +12,29 @@ import (
 // This file finds where one HTTP/1.1 request ends and the next begins. It is
 // strict, so that it cannot disagree about that with a proxy in front of it.
 
-// maxHeadBytes bounds a request's line and headers, and its trailers.
-const maxHeadBytes = 32 << 10
+// MaxHeadBytes bounds a request's line and headers, also within a batch, and its trailers.
+const MaxHeadBytes = 32 << 10
 
-var (
-	errMalformed   = Fail("InvalidInput", "The request is not well-formed HTTP.")
-	errHeadTooLong = Fail("InvalidInput", "The request's URL and headers are too long.")
-)
+var errMalformed = Fail("InvalidInput", "The request is not well-formed HTTP.")
+
+// ErrHeadTooLong refuses a request that exceeds MaxHeadBytes.
+var ErrHeadTooLong = Fail("InvalidInput", "The request's URL and headers are too long.")
 
 // appendLines reads up to and including an empty line, and appends it all to dst.
 func appendLines(dst []byte, in *bufio.Reader) ([]byte, error) {
-	limit := len(dst) + maxHeadBytes
+	limit := len(dst) + MaxHeadBytes
 	for lineStart := len(dst); ; {
 		part, err := in.ReadSlice('\n')
 		if dst = append(dst, part...); len(dst) > limit {
-			return dst, errHeadTooLong
+			return dst, ErrHeadTooLong
 		}
 		switch line := dst[lineStart:]; {
 		case err == bufio.ErrBufferFull:
 		case err != nil:
 			return dst, err
-		case len(line) == 1 || len(line) == 2 && line[0] == '\r':
+		case len(line) == 1 || line[len(line)-2] != '\r': // A proxy might not take a bare LF for the end of a line.
+			return dst, errMalformed
+		case len(line) == 2:
 			return dst, nil
 		default:
 			lineStart = len(dst)

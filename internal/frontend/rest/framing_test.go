@@ -18,6 +18,8 @@ func TestFramingThatAProxyMightReadOtherwiseIsRefused(t *testing.T) {
 		"list of lengths":      "Content-Length: 5, 5\r\n",
 		"enormous length":      "Content-Length: 9223372036854775808\r\n",
 		"bare return":          "A: b\rContent-Length: 5\r\n",
+		"bare line feed":       "A: b\nContent-Length: 5\r\n",
+		"bare empty line":      "A: b\r\n\n",
 		"null":                 "A: \x00\r\n",
 		"second host":          "Host: other\r\n",
 	} {
@@ -56,7 +58,7 @@ func TestAnOldClientMayKeepItsConnection(t *testing.T) {
 func TestOverlongTrailersCannotHideARequest(t *testing.T) {
 	c := serve(t, Blob, echoBody)
 	c.send("PUT /acct/x HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n" +
-		"T: " + strings.Repeat("t", maxHeadBytes+smallBodyBytes-len("T: ")) + "\r\nGET /acct/hidden HTTP/1.1\r\nHost: h\r\n\r\n")
+		"T: " + strings.Repeat("t", MaxHeadBytes+smallBodyBytes-len("T: ")) + "\r\nGET /acct/hidden HTTP/1.1\r\nHost: h\r\n\r\n")
 	if got, _ := c.receive("PUT"); got.StatusCode != http.StatusBadRequest || !got.Close {
 		t.Errorf("%s, closing %t", got.Status, got.Close)
 	}

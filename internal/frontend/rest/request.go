@@ -177,7 +177,7 @@ func (r *Request) CountInFlight() error {
 	if r.counted || r.parent != nil || r.server == nil {
 		return nil
 	}
-	r.counted = r.server.inFlight.tryAcquire(r.Account, 1)
+	r.counted = r.server.inFlight.tryAcquire(r.tenant(), 1)
 	if r.overAllowance = !r.counted; r.overAllowance {
 		return Fail("ServerBusy", "The account has too many requests under way at this front-end.")
 	}

@@ -17,7 +17,7 @@ import (
 
 const (
 	// Connections may take a third of the memory, counting for each a buffer, a stack, and the longest head twice.
-	connectionBytes                = smallBodyBytes + 2*maxHeadBytes + 8<<10
+	connectionBytes                = smallBodyBytes + 2*MaxHeadBytes + 8<<10
 	minConnections, maxConnections = 512, 24 << 10
 
 	// Bodies may take a quarter. See Request.Reserve.

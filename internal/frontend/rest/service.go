@@ -34,6 +34,11 @@ func (s *Server) answer(service *Service, w *Response, r *Request, target string
 	if parsed {
 		err = s.handle(service, w, r)
 	}
+	// Only a request that changed nothing can still be refused. Receiving messages is a GET that does.
+	if err == nil && !r.Cover(w) && r.Method == http.MethodGet && r.Service != Queue {
+		err = errNoMemory
+		w.Body = nil
+	}
 	if err != nil {
 		s.fail(service, w, r, err)
 	}
@@ -48,15 +53,15 @@ func (s *Server) answer(service *Service, w *Response, r *Request, target string
 }
 
 func (s *Server) handle(service *Service, w *Response, r *Request) (err error) {
-	defer containPanic(&err)
+	defer ContainPanic(&err)
 	return service.Handle(w, r)
 }
 
 var errPanic = errors.New("panic")
 
-// containPanic, when deferred, keeps one request's panic from ending the process:
-// a front-end holds no state that it could have broken.
-func containPanic(err *error) {
+// ContainPanic, when deferred, keeps one request's panic from ending the process: a front-end holds
+// no state that it could have broken. Every goroutine that works for a request defers it.
+func ContainPanic(err *error) {
 	if cause := recover(); cause != nil {
 		*err = fmt.Errorf("%w: %v\n%s", errPanic, cause, debug.Stack())
 	}

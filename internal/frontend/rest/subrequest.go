@@ -11,6 +11,9 @@ import (
 // and lies in the same account, whether or not its path starts with that.
 func (r *Request) Subrequest(message []byte) (*Request, error) {
 	head, body := cutHead(message)
+	if len(head) > MaxHeadBytes {
+		return nil, ErrHeadTooLong
+	}
 	line, headers, _ := strings.Cut(string(head), "\n")
 	method, target, _ := strings.Cut(strings.TrimSuffix(line, "\r"), " ")
 	protocol := strings.LastIndex(target, " HTTP/1.")

@@ -76,6 +76,9 @@ func (c *call) transaction(out *odata.BatchWriter) (culprit int, err error) {
 
 // addWrite parses an operation, and checks that it can join those before it.
 func (c *call) addWrite(o *odata.Operation) error {
+	if len(o.URL) > rest.MaxHeadBytes {
+		return rest.ErrHeadTooLong
+	}
 	start, sameAccount := len(c.text), false
 	if c.text, sameAccount = odata.AppendPath(c.text, o.URL, c.r.Account); !sameAccount {
 		return rest.Fail("InvalidInput", "An operation is for another account.")

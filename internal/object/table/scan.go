@@ -122,7 +122,7 @@ func (s *scan) walk(cursor partition.Cursor) (why stop, next []byte, err error) 
 				return endOfQuery, nil, nil
 			}
 			cursor.SkipTo(s.key(target))
-			work -= seekWork
+			work -= seekWork + s.plan.Size()*(len(position)+len(target)) // Each box makes a key.
 			continue
 		}
 		value := cursor.Row().Value

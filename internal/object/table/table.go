@@ -45,6 +45,7 @@ const (
 	NotFound      = "ResourceNotFound"
 	AlreadyExists = "EntityAlreadyExists"
 	ETagMismatch  = "UpdateConditionNotSatisfied"
+	WriteTooLarge = "RequestBodyTooLarge"
 )
 
 // Table is one generation of a table. Its methods take keys as stored text.

@@ -18,6 +18,9 @@ const (
 	// MaxChanges bounds one write.
 	MaxChanges = 100
 
+	// maxWrittenBytes leaves room, in what one command may write, for deleted keys and for framing.
+	maxWrittenBytes = partition.MaxWriteBytes - 1<<20
+
 	// largeWriteBytes is the size from which a write travels apart from small requests.
 	largeWriteBytes = 64 << 10
 )
@@ -109,6 +112,7 @@ type writer struct {
 	keys    [][]byte
 	text    []byte // Holds the keys.
 	value   []byte
+	written int // Bytes of keys and rows so far.
 }
 
 var writers = sync.Pool{New: func() any { return new(writer) }}
@@ -179,6 +183,10 @@ func (w *writer) apply(tx partition.Tx, i int, partitionKey []byte, now entity.T
 	default:
 		return "", wire.ErrMalformed
 	}
+	// A merge stores the whole entity, so a small request can write much.
+	if w.written += len(key) + len(w.value); w.written > maxWrittenBytes {
+		return WriteTooLarge, nil
+	}
 	tx.Put(key, partition.Row{Value: w.value})
 	return "", nil
 }
@@ -188,6 +196,6 @@ func (w *writer) release() {
 		return
 	}
 	clear(w.changes) // They refer to the request.
-	w.changes, w.keys, w.text = w.changes[:0], w.keys[:0], w.text[:0]
+	w.changes, w.keys, w.text, w.written = w.changes[:0], w.keys[:0], w.text[:0], 0
 	writers.Put(w)
 }
