@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	labelFile   = "label.json"
-	labelFormat = 1
+	labelFile = "label.json"
+
+	// labelFormat is the version of all that a data directory holds.
+	labelFormat = 2
 )
 
 // label says whose disk a data directory is, and keeps the little that a node
@@ -57,7 +59,8 @@ func openLabel(config *Config, log *slog.Logger) (*labelKeeper, error) {
 		}
 		*l = label{Format: labelFormat, Cluster: config.Cluster, Node: config.ID}
 	case l.Format != labelFormat:
-		return nil, fmt.Errorf("%s has format %d, and this version of strake knows only %d", config.DataDir, l.Format, labelFormat)
+		return nil, fmt.Errorf("%s has format %d, and this version of strake knows only %d; it was left untouched: "+
+			"run the version that wrote it, or start with an empty directory", config.DataDir, l.Format, labelFormat)
 	case l.Cluster != config.Cluster:
 		return nil, fmt.Errorf("%s is a disk of the cluster %s, not of %s", config.DataDir, l.Cluster, config.Cluster)
 	case l.Node != config.ID:

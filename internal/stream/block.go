@@ -13,6 +13,9 @@ import (
 // place of any byte in it follows by arithmetic.
 //
 //	checksum (4) | payload length (2) | flags (1) | format (1) | payload
+//
+// The checksum also covers the block's Position, which is not stored. So a block that a disk
+// has written or read in the wrong place fails its check, as a garbled one does.
 const (
 	BlockBytes        = 4096
 	BlockHeaderBytes  = 8
@@ -21,14 +24,31 @@ const (
 	// Where the header's fields lie. The checksum covers all that follows it.
 	lengthAt, flagsAt, formatAt = 4, 6, 7
 
-	blockFormat   = 1
+	blockFormat   = 2
 	flagLastBlock = 1
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // ErrBadBlock reports bytes that are not a whole block with a good checksum.
-var ErrBadBlock = rpc.Errorf(rpc.Corrupt, "a block is cut short or fails its checksum")
+var ErrBadBlock = rpc.Errorf(rpc.Corrupt, "a block is cut short, garbled or out of place")
+
+// Position is where a block belongs. The zero Position is in no extent, and serves for blocks
+// that are made before their place is known.
+type Position struct {
+	Extent ExtentID
+	Offset int64
+}
+
+// Plus is the position that many stored bytes further on.
+func (p Position) Plus(bytes int) Position { return Position{p.Extent, p.Offset + int64(bytes)} }
+
+// mask is combined with a block's CRC by exclusive or, so that a block can be given another position
+// without reading its payload. Multiplying by 2^64 over the golden ratio scatters the extents, and
+// no two offsets in the first 4 GiB of one extent have the same mask.
+func (p Position) mask() uint32 {
+	return uint32(uint64(p.Extent)*0x9e3779b97f4a7c15>>32) + uint32(p.Offset)
+}
 
 // StoredBytes is the room that a payload takes in an extent.
 func StoredBytes(payloadBytes int64) int64 {
@@ -36,8 +56,8 @@ func StoredBytes(payloadBytes int64) int64 {
 	return payloadBytes + blocks*BlockHeaderBytes
 }
 
-// AppendBlocks appends payload to dst as blocks.
-func AppendBlocks(dst, payload []byte) []byte {
+// AppendBlocks appends payload to dst as blocks, of which the first belongs at the given position.
+func AppendBlocks(dst, payload []byte, at Position) []byte {
 	dst = slices.Grow(dst, int(StoredBytes(int64(len(payload)))))
 	for {
 		n := min(len(payload), BlockPayloadBytes)
@@ -50,24 +70,40 @@ func AppendBlocks(dst, payload []byte) []byte {
 		dst = binary.LittleEndian.AppendUint16(dst, uint16(n))
 		dst = append(dst, flags, blockFormat)
 		dst = append(dst, payload[:n]...)
-		binary.LittleEndian.PutUint32(dst[start:], crc32.Checksum(dst[start+lengthAt:], castagnoli))
+		binary.LittleEndian.PutUint32(dst[start:], crc32.Checksum(dst[start+lengthAt:], castagnoli)^at.mask())
 		if flags == flagLastBlock {
 			return dst
 		}
-		payload = payload[n:]
+		payload, at = payload[n:], at.Plus(BlockBytes)
 	}
 }
 
-// NextBlock checks the block at the start of stored. It returns the block's
-// part of a payload, whether that ends the payload, and what follows the block.
-func NextBlock(stored []byte) (part []byte, last bool, rest []byte, err error) {
+// MoveBlocks changes the checksums of one payload's blocks, made for one position, to suit another.
+func MoveBlocks(blocks []byte, from, to Position) {
+	for at := 0; at < len(blocks); at += BlockBytes {
+		moved := binary.LittleEndian.Uint32(blocks[at:]) ^ from.Plus(at).mask() ^ to.Plus(at).mask()
+		binary.LittleEndian.PutUint32(blocks[at:], moved)
+	}
+}
+
+// BlockReader checks stored blocks in turn.
+type BlockReader struct {
+	Rest []byte   // What has yet to be checked.
+	At   Position // Where Rest belongs.
+}
+
+// Next checks one block, and moves past it if it is good. It returns the block's part of a
+// payload, and whether that ends the payload.
+func (r *BlockReader) Next() (part []byte, last bool, err error) {
+	stored := r.Rest
 	if len(stored) < BlockHeaderBytes {
-		return nil, false, nil, ErrBadBlock
+		return nil, false, ErrBadBlock
 	}
 	end := BlockHeaderBytes + int(binary.LittleEndian.Uint16(stored[lengthAt:]))
 	if end > min(len(stored), BlockBytes) || stored[formatAt] != blockFormat ||
-		binary.LittleEndian.Uint32(stored) != crc32.Checksum(stored[lengthAt:end], castagnoli) {
-		return nil, false, nil, ErrBadBlock
+		binary.LittleEndian.Uint32(stored) != crc32.Checksum(stored[lengthAt:end], castagnoli)^r.At.mask() {
+		return nil, false, ErrBadBlock
 	}
-	return stored[BlockHeaderBytes:end], stored[flagsAt]&flagLastBlock != 0, stored[end:], nil
+	r.Rest, r.At = stored[end:], r.At.Plus(end)
+	return stored[BlockHeaderBytes:end], stored[flagsAt]&flagLastBlock != 0, nil
 }

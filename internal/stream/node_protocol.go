@@ -39,10 +39,7 @@ var (
 const MaxTransferBytes = 16 << 20
 
 // AppendHeader precedes the blocks of an append.
-type AppendHeader struct {
-	Extent ExtentID
-	Offset int64
-}
+type AppendHeader Position
 
 // AppendTo encodes the header.
 func (h AppendHeader) AppendTo(b []byte) []byte {
@@ -65,6 +62,9 @@ type ReadRequest struct {
 	Extent         ExtentID
 	Offset, Length int64
 }
+
+// Start is where the first of the bytes belongs.
+func (q ReadRequest) Start() Position { return Position{q.Extent, q.Offset} }
 
 // AppendTo encodes the request.
 func (q ReadRequest) AppendTo(b []byte) []byte { return Span(q).AppendTo(b) }

@@ -94,7 +94,7 @@ var mutations = []mutation{
 		one("partition/server/collect_census.go", `r.runOwn("barrier", nil, func(tx partition.Tx) error { tx.Lock(); return nil })`, "nil")},
 
 	{10, "checksums are not checked",
-		one("stream/block.go", "binary.LittleEndian.Uint32(stored) != crc32.Checksum(stored[lengthAt:end], castagnoli)", "false")},
+		one("stream/block.go", "binary.LittleEndian.Uint32(stored) != crc32.Checksum(stored[lengthAt:end], castagnoli)^r.At.mask()", "false")},
 	{10, "a bad replica is not replaced",
 		one("stream/manager/extent.go", "e.broken[slot] = true", "")},
 
@@ -116,4 +116,9 @@ var mutations = []mutation{
 		one("stream/client/log_switch.go", "l.failedExtents++", "")},
 	{13, "a request may be held past the promised time",
 		one("partition/router/router.go", "requestTimeout = 7 * time.Second", "requestTimeout = 30 * time.Second")},
+
+	{15, "a block's checksum does not cover its position",
+		one("stream/block.go", "return uint32(uint64(p.Extent)*0x9e3779b97f4a7c15>>32) + uint32(p.Offset)", "return 0")},
+	{15, "a journal batch is believed at any offset",
+		one("stream/extent/journal/batch.go", "stamp + uint64(offset)*0x9e3779b97f4a7c15", "stamp")},
 }

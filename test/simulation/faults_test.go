@@ -213,6 +213,23 @@ var diskFaults = []fault{
 		}
 		return nil
 	}},
+	{"misplaced pages", func(b *blow) func() {
+		n := b.scapegoat()
+		for range 1 + b.random.IntN(20) {
+			name, offset := n.disk.MisplacePage()
+			b.log.Warn("misplaced a page", "node", n.addr, "file", name, "offset", offset)
+		}
+		return nil
+	}},
+	{"lost and misdirected writes", func(b *blow) func() {
+		n := b.scapegoat()
+		b.log.Warn("losing writes", "node", n.addr)
+		for range 1 + b.random.IntN(10) {
+			lie, count := oneOf(b.random, n.disk.LoseWrites, n.disk.MisdirectWrites), 1+b.random.IntN(5)
+			b.after(upTo(b.random, b.lasts), func() { lie(count) })
+		}
+		return nil
+	}},
 	{"failed syncs", func(b *blow) func() {
 		n := b.scapegoat()
 		b.log.Warn("failing syncs", "node", n.addr)

@@ -52,6 +52,8 @@ func (c *cluster) newNode(member coordinator.Member, seed uint64) *node {
 
 func (n *node) mendDisk() {
 	n.disk.FailSyncs(false)
+	n.disk.LoseWrites(0)
+	n.disk.MisdirectWrites(0)
 	n.disk.SetCapacity(diskBytes)
 	n.disk.SetLatency(n.c.Latency)
 }

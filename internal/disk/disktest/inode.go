@@ -119,12 +119,15 @@ func (f *inode) crash(survives func() bool) {
 	*f = *newInode(f.durable)
 }
 
-func (f *inode) flip(offset int64, mask byte) {
+// garble changes bytes behind the file system's back, so it never changes the file's size.
+func (f *inode) garble(offset int64, p []byte) {
 	for _, c := range []content{f.visible, f.durable} {
-		if index := int(offset / disk.PageBytes); offset < c.size {
-			flipped := c.page(index)
-			flipped[offset%disk.PageBytes] ^= mask
-			c.setPage(index, flipped)
+		for at, rest := offset, p[:max(0, min(int64(len(p)), c.size-offset))]; len(rest) > 0; {
+			index := int(at / disk.PageBytes)
+			changed := c.page(index)
+			n := copy(changed[at%disk.PageBytes:], rest)
+			c.setPage(index, changed)
+			at, rest = at+int64(n), rest[n:]
 		}
 	}
 }

@@ -31,12 +31,13 @@ type Memory struct {
 	durableNames map[string]*inode
 	unsynced     []nameChange
 
-	capacityBytes int64
-	latency       time.Duration
-	stalledUntil  time.Time
-	failSyncs     bool
-	failNextSync  bool
-	crashIn       int // Changes left before a planned crash, or 0.
+	capacityBytes                   int64
+	latency                         time.Duration
+	stalledUntil                    time.Time
+	failSyncs                       bool
+	failNextSync                    bool
+	writesToLose, writesToMisdirect int
+	crashIn                         int // Changes left before a planned crash, or 0.
 }
 
 // nameChange is a create (no from), a remove (no to) or a rename.
@@ -127,26 +128,6 @@ func (m *Memory) Restore(image Image) {
 		m.names[name] = newInode(content)
 	}
 	m.durableNames, m.unsynced, m.mounted = maps.Clone(m.names), nil, nil
-}
-
-// FlipBit inverts a random bit of a random file, and says where. It passes over
-// pages that hold only zeros, and returns no name if there are no others.
-func (m *Memory) FlipBit() (name string, offset int64) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	names := slices.Sorted(maps.Keys(m.names))
-	for _, i := range m.random.Perm(len(names)) {
-		file := m.names[names[i]]
-		for _, index := range m.random.Perm(len(file.visible.pages)) {
-			if file.visible.pages[index] != nil {
-				start := int64(index) * disk.PageBytes
-				offset = start + m.random.Int64N(min(disk.PageBytes, file.visible.size-start))
-				file.flip(offset, 1<<m.random.IntN(8))
-				return names[i], offset
-			}
-		}
-	}
-	return "", 0
 }
 
 // FailSyncs makes every sync fail, or work again.

@@ -183,7 +183,7 @@ func (f *memoryFile) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = f.use(f.mount.change, func() error {
 		room := f.inode.visible.size + f.mount.memory.freeBytes() - offset
 		n = int(max(0, min(int64(len(p)), room)))
-		f.inode.write(p[:n], offset)
+		f.mount.memory.write(f.inode, p[:n], offset)
 		if n < len(p) {
 			return syscall.ENOSPC
 		}

@@ -35,12 +35,15 @@ type bulkAnswer struct {
 	err  error
 }
 
+// asBlocks makes blocks that have no position yet.
 func asBlocks(payload []byte) []byte {
-	return stream.AppendBlocks(buffer.Get(int(stream.StoredBytes(int64(len(payload)))))[:0], payload)
+	return stream.AppendBlocks(buffer.Get(int(stream.StoredBytes(int64(len(payload)))))[:0], payload, stream.Position{})
 }
 
-// sendBulk never blocks or calls back, so a lock may order the calls to it.
+// sendBulk gives the result of asBlocks its position, and sends it. It never blocks or calls back,
+// so a lock may order the calls to it.
 func sendBulk(extent *location, offset int64, blocks []byte) bulkAppend {
+	stream.MoveBlocks(blocks, stream.Position{}, stream.Position{Extent: extent.id(), Offset: offset})
 	a := bulkAppend{extent, blocks, time.Now(), make(chan bulkAnswer, len(extent.replicas))}
 	head := stream.AppendHeader{Extent: extent.id(), Offset: offset}.AppendTo(nil)
 	for _, replica := range extent.replicas {

@@ -86,14 +86,14 @@ func TestCoveringBlocksFindsEveryByte(t *testing.T) {
 	for i := range payload {
 		payload[i] = byte(i * 31 >> 3)
 	}
-	earlier := stream.AppendBlocks(nil, []byte("an earlier append"))
-	extent := stream.AppendBlocks(earlier, payload)
+	earlier := stream.AppendBlocks(nil, []byte("an earlier append"), stream.Position{})
+	extent := stream.AppendBlocks(earlier, payload, stream.Position{}.Plus(len(earlier)))
 	span := stream.Span{Offset: int64(len(earlier)), Length: int64(len(payload))}
 	edges := []int64{0, 1, stream.BlockPayloadBytes - 1, stream.BlockPayloadBytes, 2*stream.BlockPayloadBytes + 1, span.Length}
 	for i, from := range edges {
 		for _, to := range edges[i+1:] {
 			request, skip, take := coveringBlocks(span, from, to-from)
-			got, err := appendPayload(nil, extent[request.Offset:][:request.Length], int(skip), int(take))
+			got, err := appendPayload(nil, stream.BlockReader{Rest: extent[request.Offset:][:request.Length], At: request.Start()}, int(skip), int(take))
 			if err != nil || !bytes.Equal(got, payload[from:to]) {
 				t.Errorf("bytes %d to %d are wrong: %v", from, to, err)
 			}

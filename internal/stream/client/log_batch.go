@@ -1,7 +1,10 @@
 package client
 
 import (
+	"slices"
+
 	"strake/internal/pack"
+	"strake/internal/stream"
 	"strake/internal/wire"
 )
 
@@ -20,11 +23,22 @@ const (
 	batchTargetBytes = 512 << 10
 )
 
-// batch is records as blocks, ready for any offset of any extent.
+// batch is records as blocks.
 type batch struct {
 	last    uint64
 	blocks  []byte
-	flights int // More than one if it was sent to an extent that the log has left.
+	at      stream.Position // Where the blocks were last sent.
+	flights int             // More than one if it was sent to an extent that the log has left.
+}
+
+// moveTo returns the batch's blocks, with checksums for the given position.
+func (b *batch) moveTo(at stream.Position) []byte {
+	if b.flights > 0 { // The earlier flight may still be on its way out.
+		b.blocks = slices.Clone(b.blocks)
+	}
+	stream.MoveBlocks(b.blocks, b.at, at)
+	b.at = at
+	return b.blocks
 }
 
 // takeLocked numbers a record, and adds it to the batch that is filling.

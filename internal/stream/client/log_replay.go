@@ -81,18 +81,17 @@ func (s *Set) readPayloads(extent stream.Extent) ([][]byte, error) {
 	var unfinished []byte
 	for offset := int64(0); offset < extent.Length; {
 		request := stream.ReadRequest{Extent: extent.ID, Offset: offset, Length: min(replayReadBytes, extent.Length-offset)}
-		var blocks []byte
+		blocks := stream.BlockReader{At: request.Start()}
 		err := s.client.readStored(s.ctx, request, func(stored []byte) (err error) {
-			blocks, err = wholeBlocks(stored, offset+request.Length == extent.Length)
+			blocks.Rest, err = wholeBlocks(stored, blocks.At, offset+request.Length == extent.Length)
 			return err
 		})
 		if err != nil {
 			return nil, err
 		}
-		offset += int64(len(blocks))
-		for len(blocks) > 0 {
-			part, last, rest, _ := stream.NextBlock(blocks) // wholeBlocks has checked it.
-			blocks = rest
+		offset += int64(len(blocks.Rest))
+		for len(blocks.Rest) > 0 {
+			part, last, _ := blocks.Next() // wholeBlocks has checked it.
 			switch {
 			case !last:
 				unfinished = append(unfinished, part...)
@@ -111,15 +110,14 @@ func (s *Set) readPayloads(extent stream.Extent) ([][]byte, error) {
 }
 
 // wholeBlocks checks stored, leaving off a last block that the read may have cut short.
-func wholeBlocks(stored []byte, endsExtent bool) ([]byte, error) {
-	rest := stored
-	for len(rest) >= stream.BlockBytes || endsExtent && len(rest) > 0 {
-		var err error
-		if _, _, rest, err = stream.NextBlock(rest); err != nil {
+func wholeBlocks(stored []byte, at stream.Position, endsExtent bool) ([]byte, error) {
+	blocks := stream.BlockReader{Rest: stored, At: at}
+	for len(blocks.Rest) >= stream.BlockBytes || endsExtent && len(blocks.Rest) > 0 {
+		if _, _, err := blocks.Next(); err != nil {
 			return nil, err
 		}
 	}
-	return stored[:len(stored)-len(rest)], nil
+	return stored[:len(stored)-len(blocks.Rest)], nil
 }
 
 // orderRecords turns batches, which may repeat and come in any order, into the

@@ -66,7 +66,7 @@ func (l *Log) reserve(r *round, reserved []outgoing) (*tail, []outgoing) {
 		if !l.enterWindowLocked(f, int64(len(b.blocks))) {
 			break
 		}
-		reserved = append(reserved, outgoing{f, t.sentBytes, b.blocks})
+		reserved = append(reserved, outgoing{f, t.sentBytes, b.moveTo(stream.Position{Extent: t.id(), Offset: t.sentBytes})})
 		t.sentBytes = f.end
 		b.flights++
 		t.flights = append(t.flights, f)

@@ -33,7 +33,7 @@ func (c *Client) Read(ctx context.Context, dst []byte, span stream.Span, offset,
 		request, skip, take := coveringBlocks(span, offset, length)
 		err := c.readStored(ctx, request, func(stored []byte) error {
 			defer buffer.Put(stored)
-			longer, err := appendPayload(slices.Grow(dst, int(length)), stored, int(skip), int(take))
+			longer, err := appendPayload(slices.Grow(dst, int(length)), stream.BlockReader{Rest: stored, At: request.Start()}, int(skip), int(take))
 			if err == nil {
 				dst = longer
 			}
@@ -60,15 +60,15 @@ func coveringBlocks(span stream.Span, offset, length int64) (request stream.Read
 }
 
 // appendPayload checks blocks, and appends the part of their payload that is wanted.
-func appendPayload(dst, stored []byte, skip, take int) ([]byte, error) {
+func appendPayload(dst []byte, blocks stream.BlockReader, skip, take int) ([]byte, error) {
 	for take > 0 {
-		part, _, rest, err := stream.NextBlock(stored)
+		part, _, err := blocks.Next()
 		if err != nil || skip > len(part) {
 			return nil, stream.ErrBadBlock
 		}
 		part = part[skip:min(len(part), skip+take)]
 		dst = append(dst, part...)
-		stored, skip, take = rest, 0, take-len(part)
+		skip, take = 0, take-len(part)
 	}
 	return dst, nil
 }

@@ -29,7 +29,7 @@ type pendingAppend struct {
 func (n *Node) receiveAppend(call rpc.Call, body []byte) {
 	header, blocks, err := stream.ParseAppend(body)
 	if err == nil {
-		err = checkPayloads(blocks)
+		err = checkPayloads(blocks, stream.Position(header))
 	}
 	if err == nil {
 		err = n.admit(call, header, blocks)
@@ -40,8 +40,8 @@ func (n *Node) receiveAppend(call rpc.Call, body []byte) {
 }
 
 // checkPayloads accepts only good blocks, which end where a payload does.
-func checkPayloads(blocks []byte) error {
-	switch good, whole := goodPrefix(blocks); {
+func checkPayloads(blocks []byte, at stream.Position) error {
+	switch good, whole := goodPrefix(blocks, at); {
 	case good < len(blocks):
 		return stream.ErrBadBlock
 	case whole < len(blocks):

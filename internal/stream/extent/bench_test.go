@@ -145,7 +145,7 @@ func writeLogs(b *testing.B, peer *rpc.Peer, kind stream.Kind, start time.Time) 
 		ids[i] = stream.ExtentID(i + 1)
 	}
 	mustCall(b, peer, stream.Create, stream.CreateRequest{Kind: kind, Extents: ids})
-	blocks := stream.AppendBlocks(nil, make([]byte, benchAppendBytes))
+	payload := make([]byte, benchAppendBytes)
 	ends := make([]int64, len(ids))
 	waits := make([]time.Duration, (benchWarmUp+benchDuration)/time.Millisecond*benchBurstAppends)
 
@@ -159,7 +159,8 @@ func writeLogs(b *testing.B, peer *rpc.Peer, kind stream.Kind, start time.Time) 
 		}
 		log := first + rand.IntN(benchLogsPerNode)
 		inFlight.Add(1)
-		peer.Send(stream.Append, stream.AppendHeader{Extent: ids[log], Offset: ends[log]}.AppendTo(nil), blocks, func(_ rpc.Reply, err error) {
+		head, blocks := appendOf(payload, ids[log], ends[log])
+		peer.Send(stream.Append, head, blocks, func(_ rpc.Reply, err error) {
 			if waits[i] = time.Since(start) - due; err != nil && !b.Failed() {
 				b.Error(err)
 			}
@@ -174,19 +175,19 @@ func writeLogs(b *testing.B, peer *rpc.Peer, kind stream.Kind, start time.Time) 
 // writeTables writes and deletes about as many bytes as the logs take, as flushes and compaction do.
 func writeTables(b *testing.B, peer *rpc.Peer) {
 	const firstID, pieces, interval = 1000, 8, 400 * time.Millisecond
-	blocks := stream.AppendBlocks(nil, make([]byte, 1<<20))
+	payload, size := make([]byte, 1<<20), int(stream.StoredBytes(1<<20))
 	start := time.Now()
 	time.Sleep(rand.N(interval))
 	for id := stream.ExtentID(firstID); time.Since(start) < benchWarmUp+benchDuration; id++ {
 		began := time.Now()
 		mustCall(b, peer, stream.Create, stream.CreateRequest{Kind: stream.Rows, Extents: []stream.ExtentID{id}})
 		for i := range pieces {
-			head := stream.AppendHeader{Extent: id, Offset: int64(i * len(blocks))}.AppendTo(nil)
+			head, blocks := appendOf(payload, id, int64(i*size))
 			if _, err := peer.Call(b.Context(), stream.AppendBulk, head, blocks); err != nil {
 				b.Error(err)
 			}
 		}
-		seal := stream.Seal{Extent: id, Length: int64(pieces * len(blocks))}
+		seal := stream.Seal{Extent: id, Length: int64(pieces * size)}
 		mustCall(b, peer, stream.Settle, stream.SettleRequest{Seal: []stream.Seal{seal}, Delete: []stream.ExtentID{id - 10}})
 		time.Sleep(interval - time.Since(began))
 	}
@@ -198,15 +199,16 @@ func BenchmarkFullJournal(b *testing.B) {
 	const logs, logBytes, readBytes = 10, 32 << 20, 4 << 20
 	tree := realDisk(b)
 	peer, stop := startOnDisk(b, tree, Limits{})
-	blocks := stream.AppendBlocks(nil, make([]byte, benchAppendBytes))
+	payload := make([]byte, benchAppendBytes)
 	var inFlight sync.WaitGroup
 	for id := range stream.ExtentID(logs) {
 		mustCall(b, peer, stream.Create, stream.CreateRequest{Kind: stream.Log, Extents: []stream.ExtentID{id + 1}})
 	}
-	for i := range logBytes/len(blocks) + 1 {
+	size := int(stream.StoredBytes(benchAppendBytes))
+	for i := range logBytes/size + 1 {
 		for id := range stream.ExtentID(logs) {
 			inFlight.Add(1)
-			head := stream.AppendHeader{Extent: id + 1, Offset: int64(i * len(blocks))}.AppendTo(nil)
+			head, blocks := appendOf(payload, id+1, int64(i*size))
 			peer.Send(stream.Append, head, blocks, func(rpc.Reply, error) { inFlight.Done() })
 		}
 		if i%10 == 0 {
@@ -237,8 +239,8 @@ func BenchmarkCachedRead(b *testing.B) {
 	const tableBytes, readBytes = 8 << 20, 2 * stream.BlockBytes
 	peer, _ := startOnDisk(b, realDisk(b), Limits{})
 	mustCall(b, peer, stream.Create, stream.CreateRequest{Kind: stream.Rows, Extents: []stream.ExtentID{1}})
-	blocks := stream.AppendBlocks(nil, make([]byte, tableBytes))
-	if _, err := peer.Call(b.Context(), stream.AppendBulk, stream.AppendHeader{Extent: 1}.AppendTo(nil), blocks); err != nil {
+	head, blocks := appendOf(make([]byte, tableBytes), 1, 0)
+	if _, err := peer.Call(b.Context(), stream.AppendBulk, head, blocks); err != nil {
 		b.Fatal(err)
 	}
 	b.ReportAllocs()
@@ -248,4 +250,9 @@ func BenchmarkCachedRead(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+}
+
+func appendOf(payload []byte, id stream.ExtentID, offset int64) (head, blocks []byte) {
+	at := stream.Position{Extent: id, Offset: offset}
+	return stream.AppendHeader(at).AppendTo(nil), stream.AppendBlocks(nil, payload, at)
 }

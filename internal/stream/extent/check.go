@@ -18,13 +18,13 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // goodPrefix measures the good blocks at the start of stored, and those of them
 // that make whole payloads.
-func goodPrefix(stored []byte) (good, whole int) {
-	for good < len(stored) {
-		_, last, rest, err := stream.NextBlock(stored[good:])
+func goodPrefix(stored []byte, at stream.Position) (good, whole int) {
+	for blocks := (stream.BlockReader{Rest: stored, At: at}); good < len(stored); {
+		_, last, err := blocks.Next()
 		if err != nil {
 			break
 		}
-		good = len(stored) - len(rest)
+		good = len(stored) - len(blocks.Rest)
 		if last {
 			whole = good
 		}
@@ -34,14 +34,14 @@ func goodPrefix(stored []byte) (good, whole int) {
 
 // scan checks the blocks between two payload boundaries. It returns where the
 // last good payload ends, a digest of the good blocks, and what stopped it short.
-func scan(read func(dst []byte, offset int64) error, from, to int64) (end int64, digest uint32, err error) {
+func scan(id stream.ExtentID, read func(dst []byte, offset int64) error, from, to int64) (end int64, digest uint32, err error) {
 	buffer := make([]byte, min(chunkBytes, to-from))
 	for end = from; from < to; {
 		chunk := buffer[:min(chunkBytes, to-from)]
 		if err := read(chunk, from); err != nil {
 			return end, digest, err
 		}
-		good, whole := goodPrefix(chunk)
+		good, whole := goodPrefix(chunk, stream.Position{Extent: id, Offset: from})
 		if good == 0 {
 			break
 		}
@@ -78,7 +78,7 @@ func (n *Node) checkOnce(id stream.ExtentID, bytesPerSecond int64) (stream.Inspe
 	n.mu.Unlock()
 
 	n.files.reopen(r.file) // An open handle would hide a file that has vanished.
-	end, digest, err := scan(func(dst []byte, offset int64) error {
+	end, digest, err := scan(id, func(dst []byte, offset int64) error {
 		if bytesPerSecond > 0 {
 			n.sleep(time.Duration(int64(len(dst)) * int64(time.Second) / bytesPerSecond))
 		}

@@ -26,7 +26,7 @@ func (n *Node) sourcesOf(extent stream.Extent) *sources {
 			s.peers = append(s.peers, endpoint.Peer(member.Addr))
 		}
 	}
-	// What is here already is being replaced, perhaps because its blocks are good but misplaced.
+	// What is here already is being replaced, but may have the only good copy of some blocks.
 	s.peers = append(s.peers, endpoint.Peer(endpoint.Addr()))
 	return s
 }
@@ -72,7 +72,7 @@ func (s *sources) fetchFrom(ctx context.Context, peer *rpc.Peer, offset int64) (
 	if err != nil {
 		return nil, err
 	}
-	good, _ := goodPrefix(stored)
+	good, _ := goodPrefix(stored, stream.Position{Extent: s.extent.ID, Offset: offset})
 	if good == 0 {
 		_, _ = stream.Suspect.Call(ctx, peer, s.extent.ID) // Its scrub would find the damage too.
 		return nil, stream.ErrBadBlock

@@ -31,6 +31,7 @@ type rig struct {
 	t        *testing.T
 	self     coordinator.Member
 	disk     *disktest.Memory
+	tree     disk.FS // As the running node has it.
 	endpoint *rpc.Endpoint
 	random   *rand.Rand
 	node     *Node
@@ -80,7 +81,7 @@ func (r *rig) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { _ = node.Run(ctx) })
-	r.node, r.stop = node, func() {
+	r.tree, r.node, r.stop = tree, node, func() {
 		cancel()
 		running.Wait()
 		_ = tree.Close() // A crash has done so already.
@@ -181,13 +182,13 @@ func (r *rig) inspect(id stream.ExtentID) stream.Inspection {
 	return call(r, stream.Inspect, []stream.ExtentID{id})[0]
 }
 
-// payload makes the blocks of a random payload.
-func (r *rig) payload(size int) []byte {
+// payload makes the blocks of a random payload, for an offset in an extent.
+func (r *rig) payload(id stream.ExtentID, offset, size int) []byte {
 	var seed [32]byte
 	copy(seed[:], wire.AppendUint(nil, r.random.Uint64()))
 	payload := make([]byte, size)
 	_, _ = rand.NewChaCha8(seed).Read(payload) // It never fails.
-	return stream.AppendBlocks(nil, payload)
+	return stream.AppendBlocks(nil, payload, stream.Position{Extent: id, Offset: int64(offset)})
 }
 
 func (r *rig) send(id stream.ExtentID, offset int, blocks []byte) <-chan error {
@@ -201,7 +202,7 @@ func (r *rig) send(id stream.ExtentID, offset int, blocks []byte) <-chan error {
 func (r *rig) grow(id stream.ExtentID, stored []byte, sizes ...int) []byte {
 	r.t.Helper()
 	for _, size := range sizes {
-		blocks := r.payload(size)
+		blocks := r.payload(id, len(stored), size)
 		r.ok(<-r.send(id, len(stored), blocks))
 		stored = append(stored, blocks...)
 	}

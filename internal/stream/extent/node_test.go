@@ -20,7 +20,7 @@ func TestPipelinedAppendsShareSyncs(t *testing.T) {
 		var stored []byte
 		var answers []<-chan error
 		for range 50 {
-			blocks := r.payload(r.random.IntN(9000))
+			blocks := r.payload(1, len(stored), r.random.IntN(9000))
 			answers = append(answers, r.send(1, len(stored), blocks))
 			stored = append(stored, blocks...)
 		}
@@ -43,12 +43,15 @@ func TestPipelinedAppendsShareSyncs(t *testing.T) {
 
 func TestBadAppendsChangeNothing(t *testing.T) {
 	onBothPaths(t, func(r *rig) {
-		stored, blocks := r.grow(1, nil, 100), r.payload(5000)
+		stored := r.grow(1, nil, 100)
+		blocks := r.payload(1, len(stored), 5000)
 		flipped := slices.Clone(blocks)
 		flipped[4500] ^= 1
-		r.wantCode("another extent", <-r.send(2, 0, blocks), rpc.NotFound)
+		r.wantCode("another extent", <-r.send(2, 0, r.payload(2, 0, 100)), rpc.NotFound)
 		r.wantCode("a repeat", <-r.send(1, 0, stored), rpc.Stale)
-		r.wantCode("a gap", <-r.send(1, len(stored)+1, blocks), rpc.Stale)
+		r.wantCode("a gap", <-r.send(1, len(stored)+1, r.payload(1, len(stored)+1, 100)), rpc.Stale)
+		r.wantCode("blocks for another offset", <-r.send(1, len(stored), stored), rpc.Corrupt)
+		r.wantCode("blocks for another extent", <-r.send(1, len(stored), r.payload(2, len(stored), 100)), rpc.Corrupt)
 		r.wantCode("a flipped bit", <-r.send(1, len(stored), flipped), rpc.Corrupt)
 		r.wantCode("half a payload", <-r.send(1, len(stored), blocks[:stream.BlockBytes]), rpc.Invalid)
 		r.wantStored(1, r.grow(1, stored, 100))
@@ -61,11 +64,12 @@ func TestQueuedBytesAreBounded(t *testing.T) {
 		r.disk.SetLatency(time.Second)
 		r.send(1, 0, nil)
 		synctest.Wait()
-		blocks := r.payload(maxRoundBytes / 5)
+		const size = maxRoundBytes / 5
+		stride := int(stream.StoredBytes(size))
 		for i := range 4 {
-			r.send(1, i*len(blocks), blocks)
+			r.send(1, i*stride, r.payload(1, i*stride, size))
 		}
-		r.wantCode("an append behind a slow disk", <-r.send(1, 4*len(blocks), blocks), rpc.Busy)
+		r.wantCode("an append behind a slow disk", <-r.send(1, 4*stride, r.payload(1, 4*stride, size)), rpc.Busy)
 		r.disk.Crash()
 	})
 }
@@ -74,7 +78,7 @@ func TestFenceWaitsForAppendsAndHoldsForEver(t *testing.T) {
 	onBothPaths(t, func(r *rig) {
 		r.disk.SetLatency(100 * time.Millisecond)
 		call(r, stream.Vouch, stream.VouchRequest{Extent: 1, Acknowledged: 7})
-		granted, blocks := time.Now(), r.payload(100)
+		granted, blocks := time.Now(), r.payload(1, 0, 100)
 		inFlight := r.send(1, 0, blocks)
 		got := r.fence(1)
 		r.ok(<-inFlight)
@@ -84,7 +88,7 @@ func TestFenceWaitsForAppendsAndHoldsForEver(t *testing.T) {
 		}
 		for range 2 {
 			r.create(stream.Log, 1) // A late repeat must not open it again.
-			r.wantCode("an append", <-r.send(1, len(blocks), blocks), rpc.Fenced)
+			r.wantCode("an append", <-r.send(1, len(blocks), r.payload(1, len(blocks), 100)), rpc.Fenced)
 			r.wantCode("a lease", try(r, stream.Vouch, stream.VouchRequest{Extent: 1}), rpc.Fenced)
 			r.crashAndRestart()
 		}
@@ -145,7 +149,7 @@ func TestSealCutsAndIsRemembered(t *testing.T) {
 			r.wantCode("a read past the seal", err, rpc.NotFound)
 			time.Sleep(2 * smallLimits.JournalAge)
 		}
-		if files := allFiles(r.t, r.node.config.FS); len(files["extents/1-1-5124.sealed"]) != len(kept) {
+		if files := allFiles(r.t, r.tree); len(files["extents/1-1-5124.sealed"]) != len(kept) {
 			r.t.Error("it did not become a sealed file")
 		}
 	})
@@ -231,8 +235,8 @@ func TestFailedFileSyncFailsTheReplicaForGood(t *testing.T) {
 		r.create(stream.Blobs, 1, 2)
 		stored := r.grow(1, nil, 100)
 		r.failNextAppend()
-		r.wantCode("the append", <-r.send(1, len(stored), r.payload(9000)), rpc.Unknown)
-		r.wantCode("its repeat", <-r.send(1, len(stored), r.payload(9000)), rpc.Fenced)
+		r.wantCode("the append", <-r.send(1, len(stored), r.payload(1, len(stored), 9000)), rpc.Unknown)
+		r.wantCode("its repeat", <-r.send(1, len(stored), r.payload(1, len(stored), 9000)), rpc.Fenced)
 		r.grow(2, nil, 100)
 		if got := r.nextHeartbeat(); got.Failed || !slices.Equal(got.Damaged, []stream.ExtentID{1}) {
 			r.t.Errorf("reported %+v", got)
@@ -249,9 +253,9 @@ func TestFailedJournalStopsWritesOnly(t *testing.T) {
 		r.create(stream.Rows, 3)
 		stored := r.grow(1, nil, 100)
 		r.failNextAppend()
-		r.wantCode("the append", <-r.send(1, len(stored), r.payload(100)), rpc.Unknown)
-		r.wantCode("another log", <-r.send(2, 0, stored), rpc.Unavailable)
-		r.wantCode("a file", <-r.send(3, 0, stored), rpc.Unavailable)
+		r.wantCode("the append", <-r.send(1, len(stored), r.payload(1, len(stored), 100)), rpc.Unknown)
+		r.wantCode("another log", <-r.send(2, 0, r.payload(2, 0, 100)), rpc.Unavailable)
+		r.wantCode("a file", <-r.send(3, 0, r.payload(3, 0, 100)), rpc.Unavailable)
 		r.wantCode("a lease", try(r, stream.Vouch, stream.VouchRequest{Extent: 2}), rpc.Unavailable)
 		r.wantCode("create", try(r, stream.Create, stream.CreateRequest{Kind: stream.Log, Extents: []stream.ExtentID{4}}), rpc.Unavailable)
 		if !r.nextHeartbeat().Failed {
@@ -272,7 +276,8 @@ func TestFullDiskRefusesAndRecovers(t *testing.T) {
 		var stored, blocks []byte
 		var err error
 		for err == nil {
-			stored, blocks = append(stored, blocks...), r.payload(7000)
+			stored = append(stored, blocks...)
+			blocks = r.payload(1, len(stored), 7000)
 			err = <-r.send(1, len(stored), blocks)
 		}
 		r.wantCode("an append", err, rpc.Full)

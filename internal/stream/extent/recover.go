@@ -178,7 +178,7 @@ func (n *Node) recoverFile(r *replica, size int64) error {
 	if r.isLog {
 		size = synced // What follows is still in the journal.
 	}
-	end, _, cause := scan(func(dst []byte, offset int64) error { return n.files.read(r.file, dst, offset) }, from, size)
+	end, _, cause := scan(r.id, func(dst []byte, offset int64) error { return n.files.read(r.file, dst, offset) }, from, size)
 	if cause != nil && rpc.CodeOf(cause) != rpc.Corrupt && !isLoss(cause) {
 		return fmt.Errorf("reading %s: %w", r.file.name.path(), cause)
 	}

@@ -84,7 +84,7 @@ func (w *workload) appendBurst() {
 			continue
 		}
 		// Equal sizes make stale records line up with new ones in recycled segments.
-		blocks := w.payload([]int{1000, 1000, w.random.IntN(12000)}[w.random.IntN(3)])
+		blocks := w.payload(id, len(h.sent), []int{1000, 1000, w.random.IntN(12000)}[w.random.IntN(3)])
 		answered := w.send(id, len(h.sent), blocks)
 		h.sent = append(h.sent, blocks...)
 		end := len(h.sent)
@@ -148,7 +148,7 @@ func TestAcknowledgedAppendsSurviveAnyCrash(t *testing.T) {
 func TestReportedLengthsSurviveAPowerCutAfterAKill(t *testing.T) {
 	forSeeds(t, 30, func(w *workload) {
 		w.disk.SetLatency(20 * time.Millisecond)
-		killed := w.node.config.FS
+		killed := w.tree
 		kill := time.AfterFunc(time.Duration(w.random.Int64N(int64(3*time.Second))), func() { _ = killed.Close() })
 		w.run(200)
 		kill.Stop()
@@ -165,11 +165,11 @@ func TestAppendFoundOnlyInThePageCacheIsSyncedBeforeItIsReported(t *testing.T) {
 		w.create(stream.Blobs, 2)
 		synctest.Wait()
 		w.disk.SetLatency(time.Millisecond)
-		blocks := w.payload(5000)
+		blocks := w.payload(1, 0, 5000)
 		w.send(1, 0, blocks)
-		w.send(2, 0, blocks)
+		w.send(2, 0, w.payload(2, 0, 5000))
 		synctest.Wait()
-		w.ok(w.node.config.FS.Close()) // Killed between the writes and their syncs.
+		w.ok(w.tree.Close()) // Killed between the writes and their syncs.
 		w.tamper(func(disk.FS) {})
 		for range 2 {
 			w.wantFence(1, stream.Restarted, len(blocks))
@@ -192,7 +192,7 @@ func (w *workload) verifyHonest(trustLengths bool) (damaged int) {
 			w.t.Fatalf("%+v, with %d bytes owed", report, h.owed)
 		}
 		got, _ := w.read(id, 0, int(report.Length))
-		if good, _ := goodPrefix(got); !bytes.Equal(got[:good], h.sent[:good]) {
+		if good, _ := goodPrefix(got, stream.Position{Extent: id}); !bytes.Equal(got[:good], h.sent[:good]) {
 			w.t.Fatalf("extent %d has wrong bytes with good checksums", id)
 		}
 		if w.inspect(id).Corrupt {
@@ -216,6 +216,23 @@ func TestFlippedBitsNeverGiveWrongBytesOrAShortLength(t *testing.T) {
 		w.start()
 		w.verifyHonest(true)
 		w.churn(1000, func() {})
+		w.crashAndRestart()
+		w.verifyHonest(true)
+	})
+}
+
+// The last writes before the restart are true ones, since to lose those is to have an old disk.
+func TestLyingWritesNeverGiveWrongBytesOrAShortLength(t *testing.T) {
+	forSeeds(t, 100, func(w *workload) {
+		for range 4 {
+			w.run(20)
+			[]func(int){w.disk.LoseWrites, w.disk.MisdirectWrites, func(int) { w.disk.MisplacePage() }}[w.random.IntN(3)](1 + w.random.IntN(3))
+		}
+		w.run(20)
+		w.disk.LoseWrites(0)
+		w.disk.MisdirectWrites(0)
+		w.create(stream.Log, 999)
+		time.Sleep(3 * upkeepInterval)
 		w.crashAndRestart()
 		w.verifyHonest(true)
 	})
@@ -246,7 +263,7 @@ func (w *workload) vandalize(tree disk.FS, name string, at int) {
 	case 1:
 		_, err = file.WriteAt(make([]byte, 9000), int64(at))
 	case 2:
-		_, err = file.WriteAt(w.payload(3000)[stream.BlockHeaderBytes:], int64(at))
+		_, err = file.WriteAt(w.payload(1, 0, 3000)[stream.BlockHeaderBytes:], int64(at))
 	case 3:
 		err = tree.Remove(name)
 	case 4:

@@ -29,7 +29,7 @@ func withSources(t *testing.T, kind stream.Kind, seed uint64, test func(a, b, ta
 	})
 }
 
-func (r *rig) corrupt(stored []byte, at int) { corrupt(r.t, r.node.config.FS, stored[at:at+16], 0) }
+func (r *rig) corrupt(stored []byte, at int) { corrupt(r.t, r.tree, stored[at:at+16], 0) }
 
 func TestCopyJoinsReplicasDamagedInDifferentPlaces(t *testing.T) {
 	for _, kind := range bothPaths {
@@ -128,7 +128,7 @@ func TestSealedFileThatShrinksOrVanishesIsDamaged(t *testing.T) {
 		r.seal(1, len(r.grow(1, nil, 100, 100)))
 		r.seal(2, len(r.grow(2, nil, 100)))
 		time.Sleep(2 * upkeepInterval)
-		r.ok(r.node.config.FS.Remove("extents/2-2-108.sealed"))
+		r.ok(r.tree.Remove("extents/2-2-108.sealed"))
 		if got := r.inspect(2); !got.Corrupt {
 			r.t.Errorf("with no file: %+v", got)
 		}
@@ -156,5 +156,33 @@ func TestACopyYieldsOnlyToWhatIsBusy(t *testing.T) {
 		if rate := int64(time.Second / period); rate < tc.least || rate > tc.most {
 			t.Errorf("%s: %d chunks a second, want %d to %d", name, rate, tc.least, tc.most)
 		}
+	}
+}
+
+func TestMisplacedPageIsFoundAndNeverCopied(t *testing.T) {
+	const from, to = 7 * stream.BlockBytes, 3 * stream.BlockBytes
+	for name, page := range map[string]func(own, other []byte) []byte{
+		"from further on":     func(own, _ []byte) []byte { return own[from:][:stream.BlockBytes] },
+		"from another extent": func(_, other []byte) []byte { return other[to:][:stream.BlockBytes] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				network := rpctest.NewNetwork()
+				bad, good, target := newRig(t, network, "a", 1), newRig(t, network, "b", 1), newRig(t, network, "c", 1)
+				var stored, other []byte
+				for _, r := range []*rig{bad, good} {
+					r.create(stream.Blobs, 1, 2)
+					stored, other = r.grow(1, nil, 50000), r.grow(2, nil, 50000)
+				}
+				overwrite(t, bad.tree, "extents/1-1-0.open", to, page(stored, other))
+
+				extent := stream.Extent{ID: 1, Sealed: true, Length: int64(len(stored)), Replicas: []coordinator.Member{bad.self, good.self}}
+				call(target, stream.Copy, stream.CopyRequest{Extent: extent})
+				target.wantStored(1, stored)
+				if !bad.inspect(1).Corrupt {
+					t.Error("the page passes for good")
+				}
+			})
+		})
 	}
 }

@@ -201,7 +201,7 @@ func (c *cluster) commit(request stream.CommitRequest) {
 var piece = stream.StoredBytes(1000)
 
 func blocks(id stream.ExtentID, index int64) []byte {
-	return stream.AppendBlocks(nil, bytes.Repeat([]byte{byte(int64(id) + index)}, 1000))
+	return stream.AppendBlocks(nil, bytes.Repeat([]byte{byte(int64(id) + index)}, 1000), stream.Position{Extent: id, Offset: index * piece})
 }
 
 func (c *cluster) tryAppend(e stream.Extent, index int64, to coordinator.Member) error {

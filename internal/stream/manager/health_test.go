@@ -59,15 +59,15 @@ func TestFlaws(t *testing.T) {
 		want    flaws
 		passing bool
 	}{
-		"all agree":              {false, found{good, good, good}, flaws{}, false},
-		"writes are in flight":   {true, found{good, growing, good}, flaws{}, false},
-		"a seal is on its way":   {false, found{good, growing, good}, flaws{1: unsettled}, true},
-		"a node did not answer":  {false, found{nil, good, good}, flaws{0: unanswered}, true},
-		"a file was cut short":   {false, found{good, good, {Sealed: true, Length: 32}}, flaws{2: wrongLength}, false},
-		"a file was removed":     {true, found{{Missing: true}, good, good}, flaws{0: missing}, false},
-		"a bit was flipped":      {false, found{growing, {Corrupt: true}, good}, flaws{unsettled, corrupt}, false},
-		"good blocks, misplaced": {false, found{good, different, good}, flaws{1: corrupt}, false},
-		"and no majority":        {false, found{good, different, nil}, flaws{disputed, disputed, unanswered}, false},
+		"all agree":             {false, found{good, good, good}, flaws{}, false},
+		"writes are in flight":  {true, found{good, growing, good}, flaws{}, false},
+		"a seal is on its way":  {false, found{good, growing, good}, flaws{1: unsettled}, true},
+		"a node did not answer": {false, found{nil, good, good}, flaws{0: unanswered}, true},
+		"a file was cut short":  {false, found{good, good, {Sealed: true, Length: 32}}, flaws{2: wrongLength}, false},
+		"a file was removed":    {true, found{{Missing: true}, good, good}, flaws{0: missing}, false},
+		"a bit was flipped":     {false, found{growing, {Corrupt: true}, good}, flaws{unsettled, corrupt}, false},
+		"one is not outvoted":   {false, found{good, different, good}, flaws{1: disputed}, false},
+		"and no majority":       {false, found{good, different, nil}, flaws{disputed, disputed, unanswered}, false},
 	} {
 		r := reading{record: stream.Extent{Sealed: !tc.open, Length: 64}, found: tc.found}
 		if got := r.flaws(); got != tc.want || passing(got) != tc.passing {

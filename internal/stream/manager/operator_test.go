@@ -53,9 +53,10 @@ func TestARackIsRemovedWithoutEverBeingShort(t *testing.T) {
 func TestANewNodeTakesItsShareAndThenNothingMoves(t *testing.T) {
 	withCluster(t, 3, 1, func(c *cluster) {
 		const extents = 40
-		stored := stream.AppendBlocks(nil, make([]byte, 512<<10))
+		var stored []byte
 		for range extents {
 			e := c.allocate(stream.Blobs)
+			stored = stream.AppendBlocks(nil, make([]byte, 512<<10), stream.Position{Extent: e.ID})
 			for _, replica := range e.Replicas {
 				_, err := c.client.Peer(replica.Addr).Call(c.Context(), stream.AppendBulk, stream.AppendHeader{Extent: e.ID}.AppendTo(nil), stored)
 				c.must(err)

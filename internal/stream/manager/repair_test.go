@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"testing"
@@ -162,14 +163,23 @@ func TestVerifyFindsAFlippedBitAndHasItRepaired(t *testing.T) {
 func TestVerifyHasMisplacedBlocksReplaced(t *testing.T) {
 	withCluster(t, 3, 1, func(c *cluster) {
 		e := c.allocate(stream.Rows)
-		c.append(e, 0, e.Replicas[1:]...)
-		_, err := c.client.Peer(e.Replicas[0].Addr).Call(c.Context(), stream.Append, stream.AppendHeader{Extent: e.ID}.AppendTo(nil), blocks(e.ID, 1))
-		c.must(err)
+		c.append(e, 0, e.Replicas...)
 		c.commit(stream.CommitRequest{Seal: []stream.Seal{{Extent: e.ID, Length: piece}}})
+		for _, replica := range e.Replicas[:2] { // They agree, and must not outvote the third.
+			if !c.nodes[replica.ID].disk.Replace(blocks(e.ID, 0), blocks(e.ID, 1)) {
+				c.Fatal("the block is not on the disk")
+			}
+		}
 		if v := c.verify(); v.ChecksumMismatch != 1 {
 			c.Errorf("verification found %+v", v)
 		}
 		c.awaitOrder(5 * time.Second)
+		for _, replica := range e.Replicas {
+			request := stream.ReadRequest{Extent: e.ID, Length: piece}
+			if got, err := c.client.Peer(replica.Addr).Call(c.Context(), stream.Read, request.AppendTo(nil), nil); !bytes.Equal(got, blocks(e.ID, 0)) {
+				c.Errorf("%s has the wrong bytes (error: %v)", replica.ID, err)
+			}
+		}
 	})
 }
 

@@ -15,7 +15,7 @@ const (
 	nodeDown        // It could not be read.
 	unanswered      // Nor could this, but its node is thought to be up.
 	unsettled       // It has the wrong length, and has yet to be sealed or repaired.
-	disputed        // It differs from another, and there is no majority.
+	disputed        // It differs from another, though the checksums of both are good.
 
 	// With these, it needs replacing.
 	missing
@@ -37,8 +37,11 @@ func passing(flaws [stream.Replicas]flaw) bool {
 }
 
 // flaws judges each replica. Those of an open extent may differ in length.
+//
+// A replica is replaced only for a fault that it shows by itself, and never by a vote: two that
+// agree may be copies of one bad replica.
 func (r *reading) flaws() (flaws [stream.Replicas]flaw) {
-	votes, voters := map[uint32]int{}, 0
+	digests := map[uint32]int{}
 	for i, found := range r.found {
 		switch {
 		case r.down[i]:
@@ -55,16 +58,12 @@ func (r *reading) flaws() (flaws [stream.Replicas]flaw) {
 		case found.Length != r.record.Length:
 			flaws[i] = unsettled
 		default:
-			votes[found.Digest]++
-			voters++
+			digests[found.Digest]++
 		}
 	}
 	for i, found := range r.found {
-		if len(votes) > 1 && flaws[i] == flawless && votes[found.Digest] == 1 {
+		if len(digests) > 1 && flaws[i] == flawless && digests[found.Digest] == 1 {
 			flaws[i] = disputed
-			if len(votes) < voters { // The other two agree.
-				flaws[i] = corrupt
-			}
 		}
 	}
 	return flaws

@@ -11,18 +11,19 @@ import (
 // A batch starts on a page boundary and is padded to the next, so no write
 // touches a sector of an earlier batch.
 //
-//	batch:  checksum (4) | format (4) | segment's stamp (8) | number (8) | size (4) | records
+//	batch:  checksum (4) | format (4) | address (8) | number (8) | size (4) | records
 //	record: checksum (4) | data's checksum (4) | data's size (4) | type (1) | extent (8) | offset (8) | data
 //
-// A record's checksum continues from its batch's. So nothing left over in a
-// recycled segment passes for a batch, which needs the stamp, or for a record.
+// The address says where the batch belongs, and a record's checksum continues from its batch's.
+// So neither what is left over in a recycled segment, nor a page that the disk has put in the
+// wrong place, passes for a batch or for a record.
 const (
-	format = 1
+	format = 2
 
 	checksumBytes = 4 // Each header starts with a checksum of the rest of it.
 
-	formatAt, stampAt, numberAt, sizeAt = 4, 8, 16, 24
-	batchHeaderBytes                    = 28
+	formatAt, addressAt, numberAt, sizeAt = 4, 8, 16, 24
+	batchHeaderBytes                      = 28
 
 	dataChecksumAt, dataSizeAt, typeAt, extentAt, offsetAt = 4, 8, 12, 13, 21
 	recordHeaderBytes                                      = 29
@@ -83,11 +84,15 @@ func (b *Batch) reserve(more int) {
 
 func padded(size int) int { return (size + disk.PageBytes - 1) / disk.PageBytes * disk.PageBytes }
 
+// address names an offset in the segment with the given stamp. The stamps of one run are
+// consecutive, so the offsets are scattered by an odd multiplier.
+func address(stamp uint64, offset int64) uint64 { return stamp + uint64(offset)*0x9e3779b97f4a7c15 }
+
 // seal fills in the header and the checksums, and returns the pages to write.
-func (b *Batch) seal(stamp, number uint64) []byte {
+func (b *Batch) seal(address, number uint64) []byte {
 	b.reserve(0)
 	order.PutUint32(b.buffer[formatAt:], format)
-	order.PutUint64(b.buffer[stampAt:], stamp)
+	order.PutUint64(b.buffer[addressAt:], address)
 	order.PutUint64(b.buffer[numberAt:], number)
 	order.PutUint32(b.buffer[sizeAt:], uint32(len(b.buffer)))
 	seed := crc32.Checksum(b.buffer[checksumBytes:batchHeaderBytes], castagnoli)
@@ -109,9 +114,9 @@ type batchHeader struct {
 	size   int
 }
 
-// parseBatchHeader reports whether page starts a batch of the segment with that stamp.
-func parseBatchHeader(page []byte, stamp uint64) (h batchHeader, ok bool, err error) {
-	if len(page) < batchHeaderBytes || order.Uint64(page[stampAt:]) != stamp ||
+// parseBatchHeader reports whether page starts a batch that belongs at that address.
+func parseBatchHeader(page []byte, address uint64) (h batchHeader, ok bool, err error) {
+	if len(page) < batchHeaderBytes || order.Uint64(page[addressAt:]) != address ||
 		order.Uint32(page) != crc32.Checksum(page[checksumBytes:batchHeaderBytes], castagnoli) {
 		return batchHeader{}, false, nil
 	}

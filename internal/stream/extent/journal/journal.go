@@ -7,7 +7,8 @@
 //     of a batch that was cut short is used again. So a bad batch is a torn tail,
 //     never acknowledged, unless a higher number follows it.
 //  2. Segments are released oldest first, so a gap in the numbers is a loss.
-//  3. Each use of a segment has a stamp of its own, in its name and its batches.
+//  3. Each use of a segment has a stamp of its own, in its name. A batch is believed only at
+//     the offset, and under the stamp, for which it was written.
 package journal
 
 import (
@@ -71,7 +72,7 @@ func (j *Journal) Write(batch *Batch) (Place, error) {
 	if s == nil {
 		return Place{}, ErrNoSegment
 	}
-	pages := batch.seal(s.stamp, j.nextBatch)
+	pages := batch.seal(address(s.stamp, s.used), j.nextBatch)
 	if _, err := s.writer.WriteAt(pages, s.used); err != nil {
 		return Place{}, err
 	}

@@ -102,22 +102,35 @@ func (f *fixture) spoil(n int, at int64) {
 	f.ok(err)
 }
 
+// misplace puts a copy of the batch that was written nth over another.
+func (f *fixture) misplace(n, over int) {
+	page := make([]byte, disk.PageBytes)
+	_, err := f.segmentFile(n/segmentPages).ReadAt(page, int64(n%segmentPages)*disk.PageBytes)
+	f.ok(err)
+	_, err = f.segmentFile(over/segmentPages).WriteAt(page, int64(over%segmentPages)*disk.PageBytes)
+	f.ok(err)
+}
+
 func TestReplayTellsTornFromCorrupt(t *testing.T) {
 	const batchHeader, secondHeader, secondData = 20, batchHeaderBytes + recordHeaderBytes + 100 + 15, 200
 	for name, tc := range map[string]struct {
 		damage func(*fixture)
 		want   string
 	}{
-		"intact":                  {func(*fixture) {}, "1234567890"},
-		"padding":                 {func(f *fixture) { f.spoil(1, 4000) }, "1234567890"},
-		"data":                    {func(f *fixture) { f.spoil(1, secondData) }, "123?4567890"},
-		"a record's header":       {func(f *fixture) { f.spoil(1, secondHeader) }, "12!567890"},
-		"a batch's header":        {func(f *fixture) { f.spoil(1, batchHeader) }, "1!567890"},
-		"the end of a segment":    {func(f *fixture) { f.spoil(3, batchHeader) }, "12345!7890"},
-		"a truncated segment":     {func(f *fixture) { f.ok(f.segmentFile(0).Truncate(disk.PageBytes + secondData)) }, "123?!!7890"},
-		"torn data":               {func(f *fixture) { f.spoil(5, secondData) }, "1234567"},
-		"a torn header":           {func(f *fixture) { f.spoil(5, batchHeader) }, "1234567"},
-		"corrupt and then a tear": {func(f *fixture) { f.spoil(4, 100); f.spoil(5, secondData) }, "1234567?"},
+		"intact":                     {func(*fixture) {}, "1234567890"},
+		"padding":                    {func(f *fixture) { f.spoil(1, 4000) }, "1234567890"},
+		"data":                       {func(f *fixture) { f.spoil(1, secondData) }, "123?4567890"},
+		"a record's header":          {func(f *fixture) { f.spoil(1, secondHeader) }, "12!567890"},
+		"a batch's header":           {func(f *fixture) { f.spoil(1, batchHeader) }, "1!567890"},
+		"the end of a segment":       {func(f *fixture) { f.spoil(3, batchHeader) }, "12345!7890"},
+		"a truncated segment":        {func(f *fixture) { f.ok(f.segmentFile(0).Truncate(disk.PageBytes + secondData)) }, "123?!!7890"},
+		"a later batch in its place": {func(f *fixture) { f.misplace(3, 1) }, "1!567890"},
+		"an earlier one":             {func(f *fixture) { f.misplace(0, 2) }, "1234!67890"},
+		"one of another segment":     {func(f *fixture) { f.misplace(5, 1) }, "1!567890"},
+		"a copy past the end":        {func(f *fixture) { f.misplace(4, 7) }, "1234567890"},
+		"torn data":                  {func(f *fixture) { f.spoil(5, secondData) }, "1234567"},
+		"a torn header":              {func(f *fixture) { f.spoil(5, batchHeader) }, "1234567"},
+		"corrupt and then a tear":    {func(f *fixture) { f.spoil(4, 100); f.spoil(5, secondData) }, "1234567?"},
 	} {
 		f := newFixture(t)
 		f.write("1", "234", "5", "6", "7", "890")

@@ -91,7 +91,7 @@ func (r *replay) segment(s *segment, size int64) (found bool, err error) {
 	var stored []byte
 	for at := int64(0); at < size; at += int64(len(stored)) {
 		page, _ := in.Peek(batchHeaderBytes) // The read below meets any error again.
-		header, ok, err := parseBatchHeader(page, s.stamp)
+		header, ok, err := parseBatchHeader(page, address(s.stamp, at))
 		if err != nil {
 			return found, err
 		}
