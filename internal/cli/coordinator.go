@@ -70,6 +70,7 @@ A coordinator that has lost only its disk needs no command: start it again.`,
 		}
 		client.Roster.Hear(client.Cluster.Coordinators)
 		client.Coordinators(cmd.Context()) // Those that miss this hear it from the others.
+		warnOfLayout(cmd, client.Cluster)
 		return reportNewNode(cmd, replacement, site)
 	}), "host")
 }

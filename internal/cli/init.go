@@ -23,13 +23,15 @@ FILE has one node a line:
 
 The roles are frontend, partition, extent and coordinator; the default is the first three.
 If no line names a coordinator, five (three, with fewer than five racks) are added in different racks.
-A host may appear more than once. Copy DIR/<node> to each node's host, and start them in any order.`,
+A host may appear more than once. One that is in several racks draws a warning, since that is safe only for tests.
+Copy DIR/<node> to each node's host, and start them in any order.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			cluster, err := local.Init(options)
 			if err != nil {
 				return err
 			}
+			warnOfLayout(cmd, cluster)
 			return show(cmd, cluster, func(w io.Writer) {
 				fmt.Fprintln(w, "NODE\tRACK\tADDRESS\tROLES")
 				for _, n := range cluster.Nodes {
@@ -50,4 +52,10 @@ A host may appear more than once. Copy DIR/<node> to each node's host, and start
 	flags.StringVar(&options.HTTPSCertFile, "https-cert", "", "a certificate of your own to show to clients, in PEM")
 	flags.StringVar(&options.HTTPSKeyFile, "https-key", "", "its key")
 	return require(cmd, "out", "hosts")
+}
+
+func warnOfLayout(cmd *cobra.Command, cluster *admin.Cluster) {
+	for _, warning := range local.Warnings(cluster) {
+		fmt.Fprintln(cmd.ErrOrStderr(), "WARNING:", warning)
+	}
 }

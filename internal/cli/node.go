@@ -66,6 +66,7 @@ func addCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		warnOfLayout(cmd, client.Cluster)
 		return reportNewNode(cmd, added, site)
 	}), "host", "rack")
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"regexp"
 	"slices"
@@ -88,15 +89,42 @@ func parseHostLine(fields []string) (placement, error) {
 	return p, cmp.Or(checkHost(p.host), node.CheckName("the rack", p.rack), node.CheckRoles(p.roles))
 }
 
-// onePerRack returns the first placement in each rack.
-func onePerRack(placements []placement) (first []placement) {
-	seen := map[string]bool{}
-	for _, p := range placements {
-		if !seen[p.rack] {
-			seen[p.rack], first = true, append(first, p)
+// onePerRack returns a placement from each rack, the first of them on as many machines as it can find.
+func onePerRack(placements []placement) (chosen []placement) {
+	racks, machines := map[string]bool{}, map[string]bool{}
+	for _, mayShare := range []bool{false, true} {
+		for _, p := range placements {
+			if machine := machineOf(p.host); !racks[p.rack] && (mayShare || !machines[machine]) {
+				racks[p.rack], machines[machine], chosen = true, true, append(chosen, p)
+			}
 		}
 	}
-	return first
+	return chosen
+}
+
+// Warnings describes each machine that the cluster takes for several racks. That is
+// allowed, since tests need it, but the promises then do not hold.
+func Warnings(cluster *admin.Cluster) (warnings []string) {
+	byMachine := map[string][]admin.Node{}
+	for _, n := range cluster.Nodes {
+		host, _, _ := net.SplitHostPort(n.Addr)
+		byMachine[machineOf(host)] = append(byMachine[machineOf(host)], n)
+	}
+	for _, machine := range slices.Sorted(maps.Keys(byMachine)) {
+		racks, coordinators := map[string]bool{}, 0
+		for _, n := range byMachine[machine] {
+			if racks[n.Rack] = true; n.Has(admin.Coordinator) {
+				coordinators++
+			}
+		}
+		if len(racks) > 1 {
+			warnings = append(warnings, fmt.Sprintf(
+				"the host %s is in %d racks (%s), and has %d of the %d coordinators. Strake takes racks to fail separately, "+
+					"so losing that one host can lose data or stop the cluster. Use this layout only for tests.",
+				machine, len(racks), strings.Join(slices.Sorted(maps.Keys(racks)), ", "), coordinators, len(cluster.With(admin.Coordinator))))
+		}
+	}
+	return warnings
 }
 
 func checkPlacements(storage, coordinators []placement) error {

@@ -12,6 +12,7 @@ func TestParseHosts(t *testing.T) {
 		"coordinators are chosen in distinct racks": {"h0 a # first\n\n" + threeRacks, "an1@h0 an2@h1 bn1@h2 cn1@h3 c1@h0 c2@h2 c3@h3"},
 		"five racks get five":                       {threeRacks + "h4 d\nh5 e\nh6 f", "fn1@h6 c1@h1 c2@h2 c3@h3 c4@h4 c5@h5"},
 		"a coordinator is a node of its own":        {threeRacks + "x a coordinator\ny b coordinator\nz c extent,coordinator", "cn2@z c1@x c2@y c3@z"},
+		"and on distinct hosts":                     {"h1 a\nh1 b\nh1 c\nh2 b\nh3 c", "c1@h1 c2@h2 c3@h3"},
 		"an address":                                {threeRacks + "fd00::1 a", "an2@fd00::1"},
 
 		"no rack":                   {threeRacks + "h4", "line 4: want"},

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"strake/internal/admin"
 	"strake/internal/certs"
@@ -111,10 +112,10 @@ func planFromHosts(options InitOptions) (*plan, error) {
 	return &p, nil
 }
 
-// machineOf is the same for hosts that are known to share their ports.
+// machineOf is the same for hosts that are known to be one machine.
 func machineOf(host string) string {
 	if host == "localhost" || net.ParseIP(host).IsLoopback() {
 		return loopback
 	}
-	return host
+	return strings.ToLower(host)
 }
