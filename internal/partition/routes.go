@@ -10,10 +10,42 @@ import (
 	"strake/internal/wire"
 )
 
-// WatchMap asks for the range map. The request is the MapVersion that the
-// caller has, as a wire.AppendUint, and the answer is a MapUpdate. If the caller
-// is current the manager holds the request for a few seconds, or until a change.
+// WatchMap asks for the range map. The request is a MapRequest, and the answer a
+// MapUpdate. If the caller lacks nothing the manager holds the request for a few
+// seconds, or until a change.
 var WatchMap = rpc.Method{ID: 0x0502, Name: "ranges.watch", Lane: rpc.Control}
+
+// MapPieceBytes is about the most that a MapUpdate has of changes, and again of
+// routes that were asked for. So a map of any size travels in small frames.
+const MapPieceBytes = 128 << 10
+
+// MapRequest says what a router has of the map.
+type MapRequest struct {
+	Version MapVersion // Of the last update that it applied.
+
+	// Incomplete asks for the routes from the one that has the key From.
+	Incomplete bool
+	From       []byte
+}
+
+// Encode returns the request as it travels.
+func (q MapRequest) Encode() []byte {
+	return append(appendFlag(wire.AppendUint(nil, uint64(q.Version)), q.Incomplete), q.From...)
+}
+
+// ParseMapRequest decodes a request, which aliases body.
+func ParseMapRequest(body []byte) (MapRequest, error) {
+	r := wire.NewReader(body)
+	request := MapRequest{Version: MapVersion(r.Uint()), Incomplete: r.Byte() != 0, From: r.Rest()}
+	return request, r.Err()
+}
+
+func appendFlag(b []byte, flag bool) []byte {
+	if flag {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
 
 // MapVersion is a digest of a whole range map. Unlike a counter it means the
 // same to every manager, so a new one knows who is current. An empty map's is 0.
@@ -51,17 +83,26 @@ func (r Route) appendTo(b []byte) []byte {
 	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(b, r.Bounds.Start), r.Bounds.End), r.Addr)
 }
 
-// MapUpdate brings a map to Version. Its changes apply in order. Each is a run
-// of adjacent routes that replaces those it overlaps, which it covers exactly;
-// so a whole map is just one large change.
+// Bytes is about how much room the route takes in a MapUpdate.
+func (r Route) Bytes() int {
+	const numbers = 16
+	return numbers + len(r.Bounds.Start) + len(r.Bounds.End) + len(r.Addr)
+}
+
+// MapUpdate brings a router to Version. Its changes apply in order. Each is a run of
+// adjacent routes that replaces those it overlaps; a piece of the map is just a long one.
 type MapUpdate struct {
 	Version MapVersion
+
+	// Reset says that the manager cannot tell what has changed since the router's
+	// version. Any route that the router has may be out of date until it is sent again.
+	Reset   bool
 	Changes [][]Route
 }
 
 // Encode returns the update as it travels.
 func (u MapUpdate) Encode() []byte {
-	b := wire.AppendUint(wire.AppendUint(nil, uint64(u.Version)), uint64(len(u.Changes)))
+	b := wire.AppendUint(appendFlag(wire.AppendUint(nil, uint64(u.Version)), u.Reset), uint64(len(u.Changes)))
 	for _, change := range u.Changes {
 		b = wire.AppendUint(b, uint64(len(change)))
 		for _, route := range change {
@@ -74,7 +115,7 @@ func (u MapUpdate) Encode() []byte {
 // ParseMapUpdate decodes an update, which keeps no part of body.
 func ParseMapUpdate(body []byte) (MapUpdate, error) {
 	r := wire.NewReader(body)
-	update := MapUpdate{Version: MapVersion(r.Uint()), Changes: make([][]Route, r.Count())}
+	update := MapUpdate{Version: MapVersion(r.Uint()), Reset: r.Byte() != 0, Changes: make([][]Route, r.Count())}
 	for i := range update.Changes {
 		change := make([]Route, r.Count())
 		if len(change) == 0 {

@@ -66,11 +66,10 @@ func (n *node) every(interval time.Duration, call func(context.Context)) {
 }
 
 func (n *node) watchMap() {
-	var version uint64
+	var request partition.MapRequest
 	for n.ctx.Err() == nil {
-		if update, err := n.leader.Call(n.ctx, partition.WatchMap, wire.AppendUint(nil, version), nil); err == nil {
-			r := wire.NewReader(update)
-			version = r.Uint()
+		if update, err := n.leader.Call(n.ctx, partition.WatchMap, request.Encode(), nil); err == nil {
+			request.Version = partition.MapVersion(wire.NewReader(update).Uint())
 		}
 	}
 }

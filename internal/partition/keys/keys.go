@@ -67,6 +67,17 @@ func Boundary(key []byte) []byte {
 	return boundary
 }
 
+// Shorten returns a boundary of at most limit bytes that is at or before the given one.
+func Shorten(boundary []byte, limit int) []byte {
+	if len(boundary) <= limit {
+		return boundary
+	}
+	for limit > 0 && boundary[limit-1] == escape { // It might part an escape from the byte that follows.
+		limit--
+	}
+	return boundary[:limit:limit]
+}
+
 // Tenant returns the part of a key before its first slash.
 func Tenant(key []byte) []byte {
 	tenant, _, _ := bytes.Cut(key, []byte{'/'})

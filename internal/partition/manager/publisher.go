@@ -7,7 +7,6 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/rpc"
-	"strake/internal/wire"
 )
 
 const (
@@ -39,8 +38,7 @@ type publisher struct {
 	pausing   bool
 
 	history []step
-	updates map[partition.MapVersion][]byte // Encoded ways to the current version; 0 has the whole map.
-	watches []watch                         // Oldest first, and all at the current version.
+	watches []watch // Oldest first, and all at the current version.
 }
 
 // step is a published change, and the version that it was made to.
@@ -55,7 +53,7 @@ type watch struct {
 }
 
 func newPublisher(routes []partition.Route, lastID partition.RangeID) *publisher {
-	p := &publisher{lastID: lastID, claims: map[partition.RangeID]partition.Claim{}, updates: map[partition.MapVersion][]byte{}}
+	p := &publisher{lastID: lastID, claims: map[partition.RangeID]partition.Claim{}}
 	p.apply(routes)
 	return p
 }
@@ -84,8 +82,7 @@ func (p *publisher) publish(through uint64) {
 		p.staged = p.staged[1:]
 	}
 	p.history = p.history[max(0, len(p.history)-maxHistory):]
-	clear(p.updates)
-	watches, update := p.watches, p.updateFrom(before)
+	watches, update := p.watches, p.updateFor(partition.MapRequest{Version: before})
 	p.watches = nil
 	p.pausing = len(watches) > 0
 	if p.pausing {
@@ -115,25 +112,44 @@ func (p *publisher) apply(change []partition.Route) {
 	}
 }
 
-// updateFrom returns the encoded way from a version to the current one.
-func (p *publisher) updateFrom(version partition.MapVersion) []byte {
-	if encoded, ok := p.updates[version]; ok {
-		return encoded
-	}
+// updateFor returns the encoded changes that a router lacks, or the first of them. If
+// those bring it up to date, they are followed by any piece of the map that it needs.
+func (p *publisher) updateFor(request partition.MapRequest) []byte {
 	update := partition.MapUpdate{Version: p.version}
-	switch first := slices.IndexFunc(p.history, func(s step) bool { return s.from == version }); {
-	case version == p.version:
-	case first >= 0:
-		for _, s := range p.history[first:] {
-			update.Changes = append(update.Changes, s.change)
+	if request.Version != p.version {
+		first := slices.IndexFunc(p.history, func(s step) bool { return s.from == request.Version })
+		if update.Reset = first < 0; !update.Reset {
+			steps := p.history[first:]
+			n := fitting(steps, step.bytes)
+			for _, s := range steps[:n] {
+				update.Changes = append(update.Changes, s.change)
+			}
+			if n < len(steps) {
+				update.Version = steps[n].from
+				return update.Encode()
+			}
 		}
-	case version == 0:
-		update.Changes = [][]partition.Route{p.routes}
-	default:
-		return p.updateFrom(0)
 	}
-	p.updates[version] = update.Encode()
-	return p.updates[version]
+	if update.Reset || request.Incomplete {
+		rest := p.routes[p.routes.Find(request.From):]
+		update.Changes = append(update.Changes, rest[:fitting(rest, partition.Route.Bytes)])
+	}
+	return update.Encode()
+}
+
+// fitting returns how many of the items go in one update, which is at least the first.
+func fitting[T any](items []T, bytes func(T) int) (n int) {
+	for room := partition.MapPieceBytes; n < len(items) && room > 0; n++ {
+		room -= bytes(items[n])
+	}
+	return n
+}
+
+func (s step) bytes() (sum int) {
+	for _, route := range s.change {
+		sum += route.Bytes()
+	}
+	return sum
 }
 
 // supersedes reports whether a claim has durably ended. One that is newer than
@@ -149,25 +165,23 @@ func (p *publisher) supersedes(claim partition.Claim) bool {
 
 // watch answers partition.WatchMap.
 func (p *publisher) watch(call rpc.Call, body []byte) {
-	r := wire.NewReader(body)
-	version := partition.MapVersion(r.Uint())
-	if r.Err() != nil {
-		call.Fail(rpc.Errorf(rpc.Invalid, "%s: %v", partition.WatchMap.Name, r.Err()))
-	} else if update, err := p.updateOrHold(call, version); err != nil {
+	if request, err := partition.ParseMapRequest(body); err != nil {
+		call.Fail(rpc.Errorf(rpc.Invalid, "%s: %v", partition.WatchMap.Name, err))
+	} else if update, err := p.updateOrHold(call, request); err != nil {
 		call.Fail(err)
 	} else if update != nil {
 		call.Reply(update)
 	}
 }
 
-func (p *publisher) updateOrHold(call rpc.Call, version partition.MapVersion) ([]byte, error) {
+func (p *publisher) updateOrHold(call rpc.Call, request partition.MapRequest) ([]byte, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
 	case p.closed:
 		return nil, errNotLeading
-	case version != p.version:
-		return p.updateFrom(version), nil
+	case request.Version != p.version || request.Incomplete:
+		return p.updateFor(request), nil
 	case len(p.watches) >= maxWatches:
 		return nil, rpc.Errorf(rpc.Busy, "too many are watching the range map")
 	}
@@ -182,7 +196,7 @@ func (p *publisher) expireWatches() {
 	for n < len(p.watches) && time.Since(p.watches[n].since) >= watchDuration {
 		n++
 	}
-	expired, update := p.watches[:n], p.updateFrom(p.version)
+	expired, update := p.watches[:n], p.updateFor(partition.MapRequest{Version: p.version})
 	p.watches = p.watches[n:]
 	p.mu.Unlock()
 	for _, w := range expired {

@@ -12,7 +12,6 @@ import (
 	"strake/internal/coordinator/coordinatortest"
 	"strake/internal/partition"
 	"strake/internal/rpc/rpctest"
-	"strake/internal/wire"
 )
 
 // manyRanges returns ranges 1 to n, dealt out among servers.
@@ -41,7 +40,7 @@ func TestRoutersGetOnlyWhatTheyLack(t *testing.T) {
 	}
 	expect := func(who string, p *publisher, version partition.MapVersion, want int) {
 		t.Helper()
-		update, err := partition.ParseMapUpdate(p.updateFrom(version))
+		update, err := partition.ParseMapUpdate(p.updateFor(partition.MapRequest{Version: version}))
 		got := 0
 		for _, change := range update.Changes {
 			got += len(change)
@@ -86,7 +85,7 @@ func TestABurstOfChangesMakesFewBroadcasts(t *testing.T) {
 		for range routers {
 			go func() {
 				for version := partition.MapVersion(0); ; updates.Add(1) {
-					body, err := endpoint.Peer("manager").Call(t.Context(), partition.WatchMap, nil, wire.AppendUint(nil, uint64(version)))
+					body, err := endpoint.Peer("manager").Call(t.Context(), partition.WatchMap, nil, partition.MapRequest{Version: version}.Encode())
 					update, _ := partition.ParseMapUpdate(body)
 					if version = update.Version; err != nil {
 						return

@@ -1,15 +1,17 @@
 package router
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"strake/internal/partition"
+	"strake/internal/partition/keys"
 	"strake/internal/rpc"
 	"strake/internal/wait"
-	"strake/internal/wire"
 )
 
 const (
@@ -18,45 +20,82 @@ const (
 	pauseAfterError = 50 * time.Millisecond
 )
 
-var errBadUpdate = errors.New("the update does not lead to the map that it names")
+var errBadUpdate = errors.New("the update has a run of routes with a hole or an overlap")
 
 // route is a partition.Route, ready to be used.
 type route struct {
 	partition.Route
-	peer       *rpc.Peer     // Nil if the range has no owner.
+	peer       *rpc.Peer     // Nil if the range has no owner, or none is known.
 	superseded chan struct{} // Closed once the current table no longer has this route.
+
+	// resets is the table's count when the manager last sent this route. Only Run uses it.
+	resets int
 }
 
 func (r *route) isSuperseded() bool { return wait.Closed(r.superseded) }
 
-// table is one version of the range map. It never changes once it is in use.
+// unknownRoute stands for keys whose routes have yet to arrive.
+func unknownRoute(bounds keys.Interval) *route {
+	return &route{Route: partition.Route{Bounds: bounds}, superseded: make(chan struct{}), resets: -1}
+}
+
+// table is what a router knows of the range map. Its routes never change once it is in use.
+//
+// The map arrives in pieces. The routes that were sent since the last reset are true of version. Any
+// others are used until they are replaced, since most are still right and owners check every claim.
 type table struct {
 	version partition.MapVersion
 	routes  partition.Map[*route]
+	resets  int
+
+	// awaited is the last key for which a request found no route. All of a router's tables share it.
+	awaited *atomic.Pointer[[]byte]
 }
 
-// newTable returns a table in which the whole key space has no owner.
+// newTable returns a table that knows no route.
 func newTable() *table {
-	return &table{routes: partition.Map[*route]{{superseded: make(chan struct{})}}}
+	return &table{routes: partition.Map[*route]{unknownRoute(keys.Interval{})}, awaited: new(atomic.Pointer[[]byte])}
 }
 
-func (t *table) find(key []byte) *route { return t.routes[t.routes.Find(key)] }
+func (t *table) at(key []byte) *route { return t.routes[t.routes.Find(key)] }
+
+// find returns the route for a request. If that is unknown, its piece of the map is fetched next.
+func (t *table) find(key []byte) *route {
+	found := t.at(key)
+	if found.Claim.Range == 0 {
+		awaited := bytes.Clone(keys.Boundary(key))
+		t.awaited.Store(&awaited)
+	}
+	return found
+}
+
+// request says what the table lacks.
+func (t *table) request() partition.MapRequest {
+	request := partition.MapRequest{Version: t.version}
+	unconfirmed := func(r *route) bool { return r.resets != t.resets }
+	if awaited := t.awaited.Load(); awaited != nil && unconfirmed(t.at(*awaited)) {
+		request.Incomplete, request.From = true, *awaited
+	} else if i := slices.IndexFunc(t.routes, unconfirmed); i >= 0 {
+		request.Incomplete, request.From = true, t.routes[i].Bounds.Start
+	}
+	return request
+}
 
 // updated returns the table that update leads to, and the routes that it drops.
 func (t *table) updated(update partition.MapUpdate, endpoint *rpc.Endpoint) (*table, []*route, error) {
-	next := &table{update.Version, slices.Clone(t.routes)}
-	var dropped []*route
 	for _, change := range update.Changes {
-		run := make([]*route, len(change))
-		for i, described := range change {
-			run[i] = next.routeFor(described, endpoint)
-		}
-		replaced := next.routes.Replace(run)
-		if len(replaced) == 0 || !partition.Fills(run, partition.Span(replaced)) {
+		if !partition.Fills(change, partition.Span(change)) {
 			return nil, nil, errBadUpdate
 		}
-		for _, old := range replaced {
-			if next.find(old.Bounds.Start) != old {
+	}
+	next := &table{version: update.Version, routes: slices.Clone(t.routes), resets: t.resets, awaited: t.awaited}
+	if update.Reset {
+		next.resets++
+	}
+	var dropped []*route
+	for _, change := range update.Changes {
+		for _, old := range next.routes.Replace(next.runFor(change, endpoint)) {
+			if next.at(old.Bounds.Start) != old {
 				dropped = append(dropped, old)
 			}
 		}
@@ -64,17 +103,36 @@ func (t *table) updated(update partition.MapUpdate, endpoint *rpc.Endpoint) (*ta
 	return next, dropped, nil
 }
 
-// routeFor keeps a route that has not changed, so that a whole new map does not
+// runFor returns the routes that a change describes. Where it covers only part of an
+// older route, that route has ended, and the owner of the rest is unknown.
+func (t *table) runFor(change []partition.Route, endpoint *rpc.Endpoint) (run []*route) {
+	covered := partition.Span(change)
+	first, end := t.routes.Overlapping(covered)
+	replaced := partition.Span(t.routes[first:end])
+	if !bytes.Equal(replaced.Start, covered.Start) {
+		run = append(run, unknownRoute(keys.Interval{Start: replaced.Start, End: covered.Start}))
+	}
+	for _, described := range change {
+		run = append(run, t.routeFor(described, endpoint))
+	}
+	if !bytes.Equal(replaced.End, covered.End) {
+		run = append(run, unknownRoute(keys.Interval{Start: covered.End, End: replaced.End}))
+	}
+	return run
+}
+
+// routeFor keeps a route that has not changed, so that a reset does not
 // disturb the requests in flight to settled ranges.
 func (t *table) routeFor(described partition.Route, endpoint *rpc.Endpoint) *route {
-	if known := t.find(described.Bounds.Start); known.Claim == described.Claim && known.Addr == described.Addr {
-		return known
+	r := t.at(described.Bounds.Start)
+	if r.Claim != described.Claim || r.Addr != described.Addr || !bytes.Equal(r.Bounds.End, described.Bounds.End) {
+		r = &route{Route: described, superseded: make(chan struct{})}
+		if described.Addr != "" {
+			r.peer = endpoint.Peer(described.Addr)
+		}
 	}
-	fresh := &route{Route: described, superseded: make(chan struct{})}
-	if described.Addr != "" {
-		fresh.peer = endpoint.Peer(described.Addr)
-	}
-	return fresh
+	r.resets = t.resets
+	return r
 }
 
 // Run keeps the map current until ctx ends. Without a manager the router goes
@@ -92,7 +150,7 @@ func (r *Router) watch(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
 	defer cancel()
 	current := r.table.Load()
-	body, err := r.config.Leader.Call(ctx, partition.WatchMap, wire.AppendUint(nil, uint64(current.version)), nil)
+	body, err := r.config.Leader.Call(ctx, partition.WatchMap, current.request().Encode(), nil)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,6 +26,11 @@ const (
 	maxSamples       = 512
 	maxSampleAge     = 2 * time.Second
 
+	// Callers choose the keys that are sampled, which need not exist, and ranges are split at
+	// them. These bound what a caller can put in the range map, and in a heartbeat.
+	maxSampleBytes         = 1 << 10
+	maxReportedSampleBytes = 64 << 10
+
 	// A surge is reported at its own rate, and not averaged with the calm before it. It is
 	// surgeFactor times that calm, and at least minSurgeRequests, which chance is not.
 	surgeFactor      = 3
@@ -45,7 +51,7 @@ func (u usage) scanned(boundary []byte) *keys.Interval {
 	if u.scan == nil || u.rowsRead > longScanRows {
 		return nil
 	}
-	covered := keys.Interval{Start: boundary, End: u.scan.reached()}
+	covered := keys.Interval{Start: boundary, End: keys.Shorten(u.scan.reached(), maxSampleBytes)}
 	if !covered.EndsAfter(keys.AfterPartition(boundary)) {
 		return nil
 	}
@@ -110,7 +116,7 @@ func (m *loadMeter) charge(key []byte, u usage, now time.Duration) {
 	m.totals.cost += cost
 	m.unsampled = min(m.unsampled+cost, m.costPerSample*maxSamplesPerRequest)
 	for ; m.unsampled >= m.costPerSample; m.unsampled -= m.costPerSample {
-		m.sample(keys.Boundary(key), u, now)
+		m.sample(keys.Shorten(keys.Boundary(key), maxSampleBytes), u, now)
 	}
 }
 
@@ -144,15 +150,23 @@ func (m *loadMeter) fill(report *partition.RangeReport, now time.Duration, withS
 	report.Load = (m.totals.cost - then.cost).Seconds() / seconds
 	m.costPerSample = max(requestCost, time.Duration(report.Load*float64(time.Second))/samplesPerSecond)
 
-	if !withSamples {
-		return
+	if withSamples {
+		m.addSamples(report, now)
 	}
-	for i := range m.samples {
-		if sample := m.samples[(m.oldest+i)%len(m.samples)]; now-sample.at <= maxSampleAge {
-			report.Samples = append(report.Samples, bytes.Clone(sample.boundary))
-			if sample.scanned != nil {
-				report.Scans = append(report.Scans, *sample.scanned)
-			}
+}
+
+// addSamples gives a report the latest samples that it has room for.
+func (m *loadMeter) addSamples(report *partition.RangeReport, now time.Duration) {
+	for i, room := len(m.samples)-1, maxReportedSampleBytes; i >= 0 && room > 0; i-- {
+		sample := m.samples[(m.oldest+i)%len(m.samples)]
+		if now-sample.at > maxSampleAge {
+			break
+		}
+		report.Samples, room = append(report.Samples, bytes.Clone(sample.boundary)), room-len(sample.boundary)
+		if sample.scanned != nil {
+			report.Scans = append(report.Scans, *sample.scanned)
 		}
 	}
+	slices.Reverse(report.Samples)
+	slices.Reverse(report.Scans)
 }
