@@ -62,11 +62,27 @@ type Extent struct {
 	Doubtful bool
 }
 
-// Span locates the payload of one append.
+// Span locates the payload of one append, or of some consecutive blocks of it.
 type Span struct {
 	Extent ExtentID
-	Offset int64 // Of the append's first block, in stored bytes.
+	Offset int64 // Of the first block, in stored bytes.
 	Length int64 // Of the payload.
+}
+
+// End is the offset just past the span's last block.
+func (s Span) End() int64 { return s.Offset + StoredBytes(s.Length) }
+
+// Narrow returns the blocks of s that hold the length bytes at offset, and where in them those start.
+func (s Span) Narrow(offset, length int64) (narrowed Span, skip int64) {
+	first, end := offset/BlockPayloadBytes, (offset+length+BlockPayloadBytes-1)/BlockPayloadBytes
+	narrowed = Span{s.Extent, s.Offset + first*BlockBytes, min(end*BlockPayloadBytes, s.Length) - first*BlockPayloadBytes}
+	return narrowed, offset % BlockPayloadBytes
+}
+
+// Join returns the union of s and a span that starts within it.
+func (s Span) Join(later Span) Span {
+	s.Length = max(s.Length, (later.Offset-s.Offset)/BlockBytes*BlockPayloadBytes+later.Length)
+	return s
 }
 
 // AppendTo encodes the span.

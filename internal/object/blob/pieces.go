@@ -27,12 +27,13 @@ func (p Piece) End() int64 { return p.Offset + p.Length }
 func (p Piece) hasSpan() bool { return len(p.Inline) == 0 && !p.cleared }
 
 // Within returns the part of the piece from from up to to, which must overlap it.
+// That part refers only to the blocks that it needs, so that the rest can be collected.
 func (p Piece) Within(from, to int64) Piece {
 	from, to = max(from, p.Offset), min(to, p.End())
 	if cut := from - p.Offset; len(p.Inline) > 0 {
 		p.Inline = p.Inline[cut : cut+to-from]
-	} else {
-		p.Skip += cut
+	} else if p.hasSpan() {
+		p.Span, p.Skip = p.Span.Narrow(p.Skip+cut, to-from)
 	}
 	p.Offset, p.Length = from, to-from
 	return p

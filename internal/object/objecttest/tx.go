@@ -100,6 +100,7 @@ func (t *tx) WriteBlob(data []byte) (stream.Span, error) {
 }
 
 func (t *tx) ReadBlob(dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
+	offset += span.Offset / stream.BlockBytes * stream.BlockPayloadBytes
 	return append(dst, t.store.blobs[span.Extent-1][offset:offset+length]...), nil
 }
 

@@ -112,7 +112,7 @@ func (r *Range) commitRoot(ctx context.Context, commit func(root []byte, drop []
 		r.mu.Lock()
 		next := root{
 			Format: format, Logged: r.upkeep.flushed, Clock: ticks(r.clock.Load()),
-			NextExpiry: r.garbage.nextExpiry, Floors: *r.floors.Load(),
+			NextExpiry: ticksOf(r.collector.NextExpiry()), Floors: *r.floors.Load(),
 		}
 		r.mu.Unlock()
 		manifest, unneeded := r.tables.reconcile(r.tree)

@@ -33,7 +33,7 @@ func (r *Range) conclude(j *job, tx *tx) (waiting bool, err error) {
 		return false, r.notOwner()
 	case r.belowFloor(j):
 		return false, errBelowFloor
-	case j.refusal != nil || !tx.wrote() || j.isOwn() && r.garbage.revives(j.request.Key):
+	case j.refusal != nil || !tx.wrote() || j.isOwn() && r.collector.Revives(j.request.Key):
 		// The answer rests on the snapshot, which may not be durable yet.
 		if tx.seen <= r.durable {
 			return false, nil
@@ -41,7 +41,7 @@ func (r *Range) conclude(j *job, tx *tx) (waiting bool, err error) {
 		r.answers = append(r.answers, answer{job: j, sequence: r.applied})
 		return true, nil
 	}
-	if err := r.garbage.admit(tx, r.set); err != nil {
+	if err := r.collector.Admit(tx.blobUse); err != nil {
 		return false, err
 	}
 	r.logWrites(j, tx)
@@ -75,7 +75,7 @@ func (r *Range) apply(sequence uint64, record *record, now time.Duration) error 
 		return err
 	}
 	r.applied = sequence
-	r.garbage.expect(record.nextExpiry)
+	r.collector.Expect(record.nextExpiry.time())
 	s, bytes := r.server, int64(len(record.batch))
 	s.memtableBytes.Add(bytes)
 	if r.unflushed.add(bytes, now, s.counters.loggedBytes.Add(bytes), s.budget.flushBytes) {

@@ -55,7 +55,7 @@ func (r *Range) report(withSamples bool) partition.RangeReport {
 	}
 	stats := r.tree.Stats()
 	report.RowBytes = stats.TableBytes + stats.ActiveBytes + stats.FrozenBytes
-	report.BlobBytes = r.blobBytes.Load()
+	report.BlobBytes = r.collector.LiveBytes()
 	r.load.fill(&report, r.server.clock.uptime(), withSamples)
 	return report
 }

@@ -34,11 +34,11 @@ func (r *Range) describe(ctx context.Context) (partition.Description, error) {
 
 // weigh estimates the rows from the tables' indexes, and takes the blobs from the last census.
 func (r *Range) weigh(ctx context.Context) (partition.Weights, error) {
-	blobs := r.blobWeights.Load()
+	blobs := r.collector.Weights()
 	if blobs == nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "range %d has yet to count its blobs", r.claim.Range)
 	}
-	weights := maps.Clone(*blobs)
+	weights := maps.Clone(blobs)
 	snapshot := r.tree.Latest(ctx)
 	defer snapshot.Release()
 	return weights, snapshot.EachWeight(weights.Add)

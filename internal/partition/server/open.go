@@ -25,6 +25,8 @@ func (r *Range) open() error {
 	acquired := time.Now()
 	context.AfterFunc(set.Context(), func() { r.end(context.Cause(set.Context())) })
 	r.set, r.tables = set, newTableStore(r.server.config.Streams, set, r.hurried)
+	r.blobs = set.OpenBlobs()
+	r.collector = r.newCollector()
 	if err := r.restore(roots); err != nil {
 		return err
 	}
@@ -34,7 +36,7 @@ func (r *Range) open() error {
 		return err
 	}
 	replayed, replayedBytes := time.Now(), r.unflushed.bytes
-	r.log, r.blobs = set.OpenLog(r.applied, r.madeDurable), set.OpenBlobs()
+	r.log = set.OpenLog(r.applied, r.madeDurable)
 	if replay.Doubtful && len(replay.Records) > 0 {
 		// A record that was never acknowledged may have one copy, and is about to
 		// become visible. A checkpoint puts it on three racks first.
@@ -63,7 +65,7 @@ func (r *Range) restore(roots [][]byte) error {
 	r.applied, r.durable, r.upkeep.flushed = inherited.Logged, inherited.Logged, inherited.Logged
 	r.clock.Store(uint64(inherited.Clock))
 	r.floors.Store((*floors)(&inherited.Floors))
-	r.garbage = garbageWatch{nextExpiry: inherited.NextExpiry, blobsTouched: true}
+	r.collector.Expect(inherited.NextExpiry.time())
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"strake/internal/partition"
+	"strake/internal/partition/collector"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
 	"strake/internal/rpc"
@@ -31,20 +32,19 @@ type Range struct {
 	opened chan struct{} // Closed when it starts to serve.
 
 	// Set while opening, and constant afterwards.
-	set    *client.Set
-	log    *client.Log
-	blobs  *client.BlobWriter
-	tables *tableStore
-	tree   *lsm.Tree
+	set       *client.Set
+	log       *client.Log
+	blobs     *client.BlobWriter
+	tables    *tableStore
+	tree      *lsm.Tree
+	collector *collector.Collector
 
-	latches     latches
-	load        loadMeter
-	ramp        ramp
-	clock       atomic.Uint64 // Ticks. No write so far has a later time.
-	floors      atomic.Pointer[floors]
-	blobBytes   atomic.Int64
-	blobWeights atomic.Pointer[partition.Weights] // Nil before the first census.
-	upkeep      upkeep
+	latches latches
+	load    loadMeter
+	ramp    ramp
+	clock   atomic.Uint64 // Ticks. No write so far has a later time.
+	floors  atomic.Pointer[floors]
+	upkeep  upkeep
 
 	// mu orders writes: the log and the memtable get them in the same order.
 	mu        sync.Mutex
@@ -54,7 +54,6 @@ type Range struct {
 	durable   uint64   // The last that is on three replicas, which reads see.
 	answers   []answer // Waiting for records to become durable, in their order.
 	unflushed unflushedWrites
-	garbage   garbageWatch
 }
 
 func newRange(s *Server, assigned partition.Range) *Range {

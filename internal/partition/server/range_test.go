@@ -97,7 +97,7 @@ func TestTheCollectorNeverRevivesADiscardedRow(t *testing.T) {
 		r, container := b.open(), keys.Prefixed([]byte("container/"))
 		key := keys.AppendRow([]byte("container/blob"), "head")
 		b.must(r.runOwn("put", key, func(tx partition.Tx) error {
-			if _, err := tx.WriteBlob(make([]byte, 2*minReclaimBytes)); err != nil { // Garbage.
+			if _, err := tx.WriteBlob(make([]byte, 2<<20)); err != nil { // Garbage.
 				return err
 			}
 			span, err := tx.WriteBlob([]byte("live"))
@@ -125,8 +125,8 @@ func TestTheCollectorNeverRevivesADiscardedRow(t *testing.T) {
 		b.must(err)
 		snapshot := r.tree.Latest(b.Context())
 		defer snapshot.Release()
-		if snapshot.Scan(container).Next() || r.blobBytes.Load() > 0 {
-			t.Errorf("the row is still there, with %d bytes of blob data", r.blobBytes.Load())
+		if snapshot.Scan(container).Next() || r.collector.LiveBytes() > 0 {
+			t.Errorf("the row is still there, with %d bytes of blob data", r.collector.LiveBytes())
 		}
 	})
 }

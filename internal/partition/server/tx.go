@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"strake/internal/partition"
+	"strake/internal/partition/collector"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
 	"strake/internal/rpc"
@@ -34,13 +35,11 @@ type tx struct {
 	seen     uint64 // The last record in it.
 	at       ticks  // Zero until asked for.
 
-	record       record
-	extents      []stream.ExtentID // That the rows it puts refer to.
-	discarded    []keys.Interval
-	blobsTouched bool // It may be making garbage of blob data.
-	usage        usage
-	scanSlot     *wait.Slots // If it holds one.
-	failure      error       // A broken rule, or a read that the command must not mistake for an absent row.
+	record   record
+	blobUse  collector.Write
+	usage    usage
+	scanSlot *wait.Slots // If it holds one.
+	failure  error       // A broken rule, or a read that the command must not mistake for an absent row.
 }
 
 func newTx() *tx { return &tx{turn: make(chan struct{}, 1)} }
@@ -62,7 +61,7 @@ func (t *tx) finish() {
 	if cap(batch) > maxKeptBatchBytes {
 		batch = nil
 	}
-	*t = tx{turn: t.turn, scratch: t.scratch, latched: t.latched[:0], extents: t.extents[:0], record: record{batch: batch}}
+	*t = tx{turn: t.turn, scratch: t.scratch, latched: t.latched[:0], blobUse: collector.Write{Extents: t.blobUse.Extents[:0]}, record: record{batch: batch}}
 }
 
 func (t *tx) wrote() bool { return len(t.record.batch) > 0 || t.record.floor.Scope != "" }
@@ -138,7 +137,7 @@ func (t *tx) Get(key []byte) (partition.Row, bool, error) {
 
 func (t *tx) parse(stored []byte) (partition.Row, error) {
 	row, err := parseRow(stored)
-	t.blobsTouched = t.blobsTouched || len(row.Spans) > 0
+	t.blobUse.BlobsTouched = t.blobUse.BlobsTouched || len(row.Spans) > 0
 	return row, t.note(err)
 }
 
@@ -164,8 +163,8 @@ func (t *tx) Put(key []byte, row partition.Row) {
 	t.record.batch.Put(key, t.scratch, row.Value)
 	t.record.nextExpiry = earliest(t.record.nextExpiry, ticksOf(row.ExpiresAt))
 	for _, span := range row.Spans {
-		if n := len(t.extents); n == 0 || t.extents[n-1] != span.Extent {
-			t.extents = append(t.extents, span.Extent)
+		if n := len(t.blobUse.Extents); n == 0 || t.blobUse.Extents[n-1] != span.Extent {
+			t.blobUse.Extents = append(t.blobUse.Extents, span.Extent)
 		}
 	}
 	if len(t.record.batch) > partition.MaxWriteBytes {
@@ -191,8 +190,8 @@ func (t *tx) Discard(within keys.Interval) {
 	within = within.Intersect(t.r.bounds)
 	if !within.Empty() && t.mayWrite(within.Start) {
 		t.record.batch.Discard(within)
-		t.discarded = append(t.discarded, keys.Interval{Start: bytes.Clone(within.Start), End: bytes.Clone(within.End)})
-		t.blobsTouched = true
+		t.blobUse.Discarded = append(t.blobUse.Discarded, keys.Interval{Start: bytes.Clone(within.Start), End: bytes.Clone(within.End)})
+		t.blobUse.BlobsTouched = true
 	}
 }
 
@@ -210,7 +209,7 @@ func (t *tx) WriteBlob(data []byte) (stream.Span, error) {
 		return stream.Span{}, t.failure
 	}
 	span, err := t.r.blobs.Write(t.r.ctx, data)
-	t.r.touchBlobs() // Whatever becomes of the command, these bytes may be garbage.
+	t.r.collector.Touch() // Whatever becomes of the command, these bytes may be garbage.
 	return span, err
 }
 
@@ -233,6 +232,6 @@ func (t *tx) Adopt(spans []stream.Span) error {
 		ids[i] = span.Extent
 	}
 	slices.Sort(ids)
-	defer t.r.touchBlobs()
+	defer t.r.collector.Touch()
 	return t.r.set.Link(slices.Compact(ids))
 }

@@ -30,8 +30,8 @@ type upkeep struct {
 
 	warmed chan struct{} // Closed once warm has finished.
 
-	// Each lets one flush, compaction, collection or commit of the root run at a time.
-	flushTurn, compactTurn, collectTurn, rootTurn wait.Slots
+	// Each lets one flush, compaction or commit of the root run at a time.
+	flushTurn, compactTurn, rootTurn wait.Slots
 
 	flushed   uint64       // The tables cover the log up to here. Guarded by Range.mu.
 	overgrown atomic.Bool  // The tree has maxRuns.
@@ -42,14 +42,13 @@ func (u *upkeep) init(ctx context.Context) {
 	u.ctx, u.stop = context.WithCancel(ctx)
 	u.checkpointWanted, u.compactionWanted, u.collectionWanted = wait.NewSignal(), wait.NewSignal(), wait.NewSignal()
 	u.warmed = make(chan struct{})
-	u.flushTurn, u.compactTurn, u.collectTurn, u.rootTurn = wait.NewSlots(1), wait.NewSlots(1), wait.NewSlots(1), wait.NewSlots(1)
+	u.flushTurn, u.compactTurn, u.rootTurn = wait.NewSlots(1), wait.NewSlots(1), wait.NewSlots(1)
 }
 
 // promptUpkeep starts whatever is due, and returns how urgent a compaction is.
 func (r *Range) promptUpkeep(now time.Duration, logs logTotals) (urgency float64) {
 	r.mu.Lock()
 	unflushed := r.unflushed
-	collectionDue := r.garbage.due(r.server.clock.at(now), now, r.blobs.Written())
 	r.mu.Unlock()
 
 	if unflushed.due(now, logs, r.claim.Range) || r.log.Retired() >= maxRetiredLogExtents {
@@ -59,7 +58,7 @@ func (r *Range) promptUpkeep(now time.Duration, logs logTotals) (urgency float64
 	if urgency = r.tree.CompactionUrgency(r.compactionMode()); urgency > 0 || r.tables.hasLingering() {
 		r.upkeep.compactionWanted.Notify()
 	}
-	if collectionDue {
+	if r.collector.Due() {
 		r.upkeep.collectionWanted.Notify()
 	}
 	return urgency

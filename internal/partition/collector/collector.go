@@ -1,0 +1,192 @@
+// Package collector reclaims what a range's rows no longer need. It deletes expired rows, drops
+// the blob extents that no row refers to, and rewrites those that are mostly garbage.
+//
+// It keeps no reference counts. Each collection scans the rows (census.go), while the range tells
+// it of the writes that the scan cannot see (watch.go). It then chooses extents (policy.go), and
+// moves the rows' data out of them (evacuate.go).
+//
+// Invariants:
+//  1. An extent is dropped only if no durable row refers to it, and no write that does can commit.
+//  2. A stored byte counts once, however many of the range's spans cover it. Ranges count apart,
+//     since each would have to rewrite a copy of its own.
+//  3. Spans that overlap before they are rewritten overlap in the same way afterwards.
+package collector
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/stream"
+	"strake/internal/stream/client"
+	"strake/internal/wait"
+)
+
+// Rows is what a collector needs of its range.
+type Rows interface {
+	// Sweep visits every row in key order. It shows all writes that were admitted before the
+	// call, durable or not. The key and the row are valid only during the visit.
+	Sweep(ctx context.Context, visit func(key []byte, row partition.Row) error) error
+
+	// Run runs a command, and waits until all that it saw and wrote is durable. It must write
+	// nothing if Revives(key).
+	Run(name string, key []byte, command func(partition.Tx) error) error
+}
+
+// Config is what a Collector needs.
+type Config struct {
+	Rows    Rows
+	Streams *client.Client
+	Set     *client.Set
+	Blobs   *client.BlobWriter
+	Expire  func(tx partition.Tx, key []byte) error // See partition.Application.
+	Now     func() time.Time                        // The cluster's time, by which rows expire.
+}
+
+// Collector collects the garbage of one range, for as long as one owner has it.
+type Collector struct {
+	config Config
+	totals atomic.Pointer[totals] // Nil before the first census.
+
+	turn  wait.Slots // Held for the whole of a collection.
+	moves moves      // The last evacuation. Guarded by turn.
+
+	mu       sync.Mutex
+	watch    watch
+	schedule schedule
+}
+
+// New returns a collector whose first collection is due at once.
+func New(config Config) *Collector {
+	return &Collector{config: config, turn: wait.NewSlots(1), watch: watch{blobsTouched: true}}
+}
+
+// Due reports whether a collection is both allowed and likely to find something.
+func (c *Collector) Due() bool {
+	now, written := time.Now(), c.config.Blobs.Written()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.schedule.rested(now, written) &&
+		(c.watch.blobsTouched || c.schedule.recheckDue(now) || c.watch.hasExpired(c.config.Now()))
+}
+
+// Collect runs one collection. The extents that it empties are dropped by the next.
+func (c *Collector) Collect(ctx context.Context) error {
+	if err := c.turn.Acquire(ctx); err != nil {
+		return err
+	}
+	defer c.turn.Release()
+	hurryAt := c.config.Blobs.Written()
+	scanCost, emptied, err := c.findAndReclaim(ctx)
+	if !emptied {
+		hurryAt += max(minChurnBytes, c.LiveBytes()/churnDivisor)
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.watch.end(emptied || err != nil)
+	c.schedule.rest(time.Now(), scanCost, hurryAt, err != nil)
+	return err
+}
+
+// LiveBytes is the blob data that the rows needed at the last census.
+func (c *Collector) LiveBytes() int64 {
+	if found := c.totals.Load(); found != nil {
+		return found.liveBytes
+	}
+	return 0
+}
+
+// Weights is the blob data that each tenant needed at the last census, or nil if there has been
+// none. The caller must not change it.
+func (c *Collector) Weights() partition.Weights {
+	if found := c.totals.Load(); found != nil {
+		return found.weights
+	}
+	return nil
+}
+
+func (c *Collector) findAndReclaim(ctx context.Context) (scanCost time.Duration, emptied bool, err error) {
+	extents, err := c.blobExtents()
+	if err != nil {
+		return 0, false, err
+	}
+	found, err := c.takeCensus(ctx, len(extents) > 0)
+	if err != nil {
+		return found.scanCost, false, err
+	}
+	c.totals.Store(&totals{found.live.totalBytes(), found.weights})
+
+	used := c.dropUnused(extents, found.live)
+	if id, length := c.config.Blobs.Open(); worthSealing(length, found.live.bytes(id)) {
+		c.config.Blobs.Roll()
+		c.Touch()
+	}
+	if err := c.poolUse(used); err != nil {
+		return found.scanCost, false, err
+	}
+	c.moves = planMoves(chooseSparse(used, c.moves), found.live, c.moves, c.config.Set.Lists)
+	if len(c.moves) == 0 {
+		return found.scanCost, false, nil
+	}
+	return found.scanCost, true, c.evacuate(ctx)
+}
+
+// blobExtents lists the blob stream, with what is known of extents that were
+// adopted while their writers still had them open.
+func (c *Collector) blobExtents() ([]stream.Extent, error) {
+	var adopted []stream.ExtentID
+	for _, extent := range c.config.Set.Extents(stream.Blobs) {
+		if !extent.Sealed && !c.config.Blobs.Writes(extent.ID) {
+			adopted = append(adopted, extent.ID)
+		}
+	}
+	if len(adopted) > 0 {
+		if err := c.config.Set.Refresh(adopted); err != nil {
+			return nil, err
+		}
+	}
+	return c.config.Set.Extents(stream.Blobs), nil
+}
+
+// dropUnused drops the extents that nothing refers to, and returns the sealed ones that rows need.
+func (c *Collector) dropUnused(extents []stream.Extent, live coverage) (used []extentUse) {
+	for _, extent := range extents {
+		switch liveBytes := live.bytes(extent.ID); {
+		case !extent.Sealed && c.config.Blobs.Writes(extent.ID): // Ours, and still being written.
+		case liveBytes == 0:
+			c.dropUnlessReferenced(extent.ID)
+		case extent.Sealed:
+			used = append(used, extentUse{id: extent.ID, length: extent.Length, live: liveBytes})
+		}
+	}
+	return used
+}
+
+// poolUse adds what other ranges need of the same extents. Without that, each child of a split
+// would see the extents that it shares as half garbage, and copy them all.
+func (c *Collector) poolUse(used []extentUse) error {
+	var ours []stream.Usage
+	for _, use := range used {
+		if use.live < use.length {
+			ours = append(ours, stream.Usage{Extent: use.id, LiveBytes: use.live})
+		}
+	}
+	if len(ours) == 0 {
+		return nil
+	}
+	pooled, err := c.config.Set.ShareUsage(ours)
+	for _, usage := range pooled {
+		i := slices.IndexFunc(used, func(use extentUse) bool { return use.id == usage.Extent })
+		if i >= 0 && usage.LiveBytes > used[i].live {
+			used[i].live = usage.LiveBytes
+			c.mu.Lock()
+			c.schedule.recheckAt = time.Now().Add(recheckShared)
+			c.mu.Unlock()
+		}
+	}
+	return err
+}
