@@ -23,7 +23,7 @@ lint: ## Check the format, and run the linters.
 test: lint build ## Lint, run every test with the race detector, and then the model and the simulation in full without it.
 	go test -race -count=1 -timeout 60m -cpu 1 $(VIRTUAL_TIME)
 	STRAKE_BINARY=$(CURDIR)/bin/strake go test -race -count=1 -timeout 60m -p $(PACKAGES) -parallel $(TESTS) $(REAL_TIME)
-	go test -count=1 -timeout 60m -p 1 -tags invariants ./test/model ./test/simulation
+	go test -count=1 -timeout 60m -p 1 -tags invariants ./internal/host ./test/model ./test/simulation
 
 simulate: ## Run 10,000 seeds of the simulation; SEEDS, FIRST_SEED and WORKERS change that.
 	go test -count=1 -timeout 0 -v -tags invariants -run TestRandomFaults ./test/simulation \
