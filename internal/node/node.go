@@ -20,6 +20,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/admin/metrics"
+	"strake/internal/admission"
 	"strake/internal/certs"
 	"strake/internal/coordinator"
 	"strake/internal/frontend/rest"
@@ -44,6 +45,7 @@ type process struct {
 	endpoint    *rpc.Endpoint
 	leader      *coordinator.Leader
 	roster      *coordinator.RosterKeeper
+	admission   *admission.Controller
 	parts       []part // Each may depend on those before it.
 
 	// The roles fill these in as they are added.
@@ -88,7 +90,7 @@ func Run(ctx, hurry context.Context, config *Config, log *slog.Logger) error {
 }
 
 func newProcess(config *Config, log *slog.Logger) (p *process, err error) {
-	p = &process{config: config, log: log}
+	p = &process{config: config, log: log, admission: admission.New()}
 	p.self = coordinator.Member{ID: config.ID, Rack: config.Rack, Addr: config.Network.Addr(config.Network.RPCPort)}
 	if t := config.TLS; t != nil {
 		if p.internalTLS, err = certs.Mutual(t.CAFile, t.CertFile, t.KeyFile); err != nil {

@@ -61,7 +61,7 @@ func (p *process) addServing() error {
 func (p *process) addPartitionServer(streams *client.Client) {
 	s := server.New(server.Config{
 		Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Streams: streams, Application: object.Application(),
-		MemoryBytes: p.config.serverMemory(), WallClock: p.outside.wallClock, Log: p.log.With("role", admin.Partition),
+		Admission: p.admission, MemoryBytes: p.config.serverMemory(), WallClock: p.outside.wallClock, Log: p.log.With("role", admin.Partition),
 	})
 	p.sources.Server = s.Stats
 	p.parts = append(p.parts, part{"partition server", infallible(s.Run), waitingUntil(s.Ready, "the partition manager has not answered it")})

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/coordinator"
 	"strake/internal/disk"
 	"strake/internal/disk/disktest"
@@ -79,7 +80,7 @@ func (n *node) run(ctx context.Context, p *process) {
 	}
 	p.streams = client.New(client.Config{Self: n.member, Endpoint: p.endpoint, Leader: leader, Log: log})
 	ranges := server.New(server.Config{
-		Self: n.member, Endpoint: p.endpoint, Leader: leader, Streams: p.streams, Application: application(),
+		Admission: admission.New(), Self: n.member, Endpoint: p.endpoint, Leader: leader, Streams: p.streams, Application: application(),
 		MemoryBytes: n.c.MemoryBytes, WallClock: n.wallClock, Log: log,
 	})
 	p.extents.Store(extents)

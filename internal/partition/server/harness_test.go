@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/coordinatortest"
 	"strake/internal/disk/disktest"
@@ -99,7 +100,7 @@ func (b *bench) startServer(ctx context.Context, skew time.Duration) {
 	leader := endpoint.Peer(coordinatorAddr)
 	streams := client.New(client.Config{Self: self, Endpoint: endpoint, Leader: leader, Log: quiet})
 	b.server = New(Config{
-		Self: self, Endpoint: endpoint, Leader: leader, Streams: streams, MemoryBytes: 4 << 30, Log: quiet,
+		Self: self, Endpoint: endpoint, Leader: leader, Streams: streams, Admission: admission.New(), MemoryBytes: 4 << 30, Log: quiet,
 		WallClock: func() time.Time { return time.Now().Add(skew) },
 	})
 	go streams.Run(ctx)

@@ -31,6 +31,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/coordinator"
 	"strake/internal/partition"
 	"strake/internal/partition/lsm"
@@ -47,6 +48,7 @@ type Config struct {
 	Leader      rpc.Caller
 	Streams     *client.Client
 	Application partition.Application
+	Admission   *admission.Controller
 	MemoryBytes int64 // For all its ranges together.
 	WallClock   func() time.Time
 	Log         *slog.Logger

@@ -1,0 +1,190 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// quantum is the processor time that is handed out whenever a processor runs out of work. It
+	// bounds the run queue in which heartbeats and appends wait, and it is the batch over which the
+	// system calls and syncs of a busy process are shared.
+	quantum = time.Millisecond
+
+	// A processor has run out of work if yielding it takes less than idleYield. One that is kept busy
+	// by work that never asks for admission counts as idle after maxYields, so that nothing starves.
+	idleYield = 20 * time.Microsecond
+	maxYields = 4
+)
+
+// ErrOverloaded refuses work that has waited too long. Nothing has been done about it.
+var ErrOverloaded = errors.New("the node has more work than it can do")
+
+// Controller admits work to one process's processors, and keeps the accounts of its Pools too.
+//
+// Go's run queue is first come, first served, so a backlog there would delay everything alike. The
+// controller keeps the backlog in a fair queue instead, and hands out a quantum of processor time
+// whenever Go's queue runs dry. So whatever has begun goes before whatever has not, and no processor
+// idles while work waits. Admitted work holds nothing, so it may block on a lock, a disk or a peer
+// for as long as it likes; and its cost need only be right in proportion to that of other work.
+type Controller struct {
+	burst       int64        // The most credit that is saved up.
+	credit      atomic.Int64 // Nanoseconds of work that may begin without waiting.
+	backlogged  atomic.Bool  // Requests are waiting, and later ones must not overtake them.
+	dispatching atomic.Bool
+
+	mu       sync.Mutex
+	queue    Queue[Waiter]
+	shedders [Bulk]shedder
+	ledger   ledger
+	pools    []*Pool
+}
+
+// Waiter is work that waits without a goroutine.
+type Waiter interface {
+	// Admitted is called once, with nil or ErrOverloaded. It must not block.
+	Admitted(error)
+}
+
+// New returns the controller for a process.
+func New() *Controller {
+	c := &Controller{burst: 2 * int64(quantum) * int64(runtime.GOMAXPROCS(0))}
+	c.credit.Store(c.burst)
+	return c
+}
+
+// TryAdmit reports whether a small request may begin at once. If not, its caller describes it to
+// Submit or Admit. This is all that a request pays while there are processors to spare.
+func (c *Controller) TryAdmit(cost time.Duration) bool {
+	if c.backlogged.Load() || c.credit.Load() <= 0 {
+		return false
+	}
+	if c.credit.Add(-int64(cost)) < c.burst/2 {
+		c.wake()
+	}
+	return true
+}
+
+// Submit queues work whose cost is in nanoseconds. It never blocks.
+func (c *Controller) Submit(work Work, waiter Waiter) {
+	now := time.Now()
+	c.mu.Lock()
+	c.queue.Push(work, waiter, now)
+	c.backlogged.Store(c.hasRequests())
+	c.mu.Unlock()
+	c.wake()
+}
+
+// Admit is Submit for a goroutine that waits. It always gives up the processor, so a long task
+// calls it between slices of a millisecond or less. It returns ctx's error if that has ended meanwhile.
+func (c *Controller) Admit(ctx context.Context, work Work) error {
+	verdict := verdicts.Get().(verdict)
+	defer verdicts.Put(verdict)
+	c.Submit(work, verdict)
+	if err := <-verdict; err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+type verdict chan error
+
+var verdicts = sync.Pool{New: func() any { return make(verdict, 1) }}
+
+func (v verdict) Admitted(err error) { v <- err }
+
+// Delay is how long the oldest small request has been waiting for a processor.
+func (c *Controller) Delay() (longest time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for class := range Bulk {
+		if e := c.queue.Oldest(class); e != nil {
+			longest = max(longest, time.Since(e.Since))
+		}
+	}
+	return longest
+}
+
+func (c *Controller) hasRequests() bool { return c.queue.Len(Command)+c.queue.Len(Request) > 0 }
+
+func (c *Controller) wake() {
+	if !c.dispatching.Load() && c.dispatching.CompareAndSwap(false, true) {
+		go c.dispatch()
+	}
+}
+
+// dispatch runs for as long as work waits or credit is wanting.
+func (c *Controller) dispatch() {
+	var decided []decision
+	for more := true; more; {
+		awaitIdleProcessor()
+		decided, more = c.decide(decided[:0], time.Now())
+		for _, d := range decided {
+			d.waiter.Admitted(d.err)
+		}
+		clear(decided)
+	}
+}
+
+// awaitIdleProcessor relies on a goroutine that yields going behind all those that are ready to run.
+// The first yield proves nothing: Go now and then lets such a goroutine go ahead, but not twice running.
+func awaitIdleProcessor() {
+	runtime.Gosched()
+	for range maxYields {
+		start := time.Now()
+		if runtime.Gosched(); time.Since(start) < idleYield {
+			return
+		}
+	}
+}
+
+type decision struct {
+	waiter Waiter
+	err    error
+}
+
+// decide refuses what has waited too long, and spends one more quantum on the rest.
+func (c *Controller) decide(decided []decision, now time.Time) (_ []decision, more bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	refuse := func(e *Entry[Waiter]) {
+		c.ledger.record(&e.Work, now.Sub(e.Since), false)
+		decided = append(decided, decision{c.queue.Remove(e), ErrOverloaded})
+	}
+	for class := range Bulk {
+		for e := c.queue.Oldest(class); c.shedders[class].sheds(waitOf(e, now), c.queue.Len(class), now); e = c.queue.Oldest(class) {
+			refuse(e)
+		}
+	}
+
+	// Work that cost more than was left is paid for now, but a debt lasts for one turn only.
+	budget := int64(quantum) + min(0, max(c.credit.Load(), -int64(quantum)/2))
+	for e := c.queue.Next(); e != nil && budget > 0; e = c.queue.Next() {
+		if e.expired(now) {
+			refuse(e)
+			continue
+		}
+		budget -= e.Cost
+		c.ledger.record(&e.Work, now.Sub(e.Since), true)
+		decided = append(decided, decision{waiter: c.queue.Take(e)})
+	}
+	credit := min(max(c.credit.Load(), 0)+budget, c.burst)
+	c.credit.Store(credit)
+	c.backlogged.Store(c.hasRequests())
+
+	// Submit pushes under the lock before it wakes, so no work is left without a dispatcher.
+	more = c.queue.Next() != nil || credit < c.burst/2
+	c.dispatching.Store(more)
+	return decided, more
+}
+
+func waitOf(e *Entry[Waiter], now time.Time) time.Duration {
+	if e == nil {
+		return 0
+	}
+	return now.Sub(e.Since)
+}

@@ -1,0 +1,39 @@
+package admission
+
+import "time"
+
+const (
+	// Under lasting overload, a request that has waited targetWait is refused. At other times it may
+	// wait for maxWait, since a retry costs its client more than that.
+	targetWait = 40 * time.Millisecond
+	maxWait    = 2 * time.Second
+
+	// Overload is lasting if the backlog has not shrunk in a whole shedInterval. A backlog of
+	// minBacklog or less never is: it may be just so many clients, each waiting for its one answer.
+	shedInterval = 200 * time.Millisecond
+	minBacklog   = 256
+)
+
+// shedder decides when the oldest request of a class is refused. Like CoDel, it tells a standing
+// queue, which only adds delay, from a burst that is draining, such as a stall or a failover leaves.
+type shedder struct {
+	since    time.Time // When the backlog was noted. Zero while the queue is short.
+	backlog  int
+	shedding time.Time // Until when overload is taken to last.
+}
+
+// sheds reports whether to refuse the oldest of backlog requests, which has waited so long.
+func (s *shedder) sheds(waited time.Duration, backlog int, now time.Time) bool {
+	if waited <= targetWait || backlog <= minBacklog {
+		s.since = time.Time{}
+		return waited > maxWait
+	}
+	if now.Before(s.shedding) || !s.since.IsZero() && now.Sub(s.since) >= shedInterval && backlog >= s.backlog {
+		s.shedding = now.Add(shedInterval)
+		return true
+	}
+	if s.since.IsZero() || now.Sub(s.since) >= shedInterval {
+		s.since, s.backlog = now, backlog
+	}
+	return waited > maxWait
+}
