@@ -31,6 +31,7 @@ type depots struct {
 	popularity popularity
 	surging    [2]*depot
 	founding   founding
+	retention  retention
 }
 
 type depot struct {
@@ -47,6 +48,7 @@ func newDepots(r *runner) *depots {
 		runner: r, table: table{r.name("tracking"), sizes{300, 1024}, r.noise}, container: container{r.name("documents"), r.noise},
 		office: postOffice{sizes: sizes{messageBytes, messageBytes}, noise: r.noise},
 		depots: make([]depot, n), popularity: newPopularity(n, depotsZipf, r.options.Seed),
+		retention: retention{period: r.options.Shape.Retention},
 	}
 	for rank, i := range w.popularity.byRank {
 		scaled := func(most float64) int { return r.share(int(math.Ceil(most / math.Sqrt(float64(rank+1))))) }
@@ -54,6 +56,7 @@ func newDepots(r *runner) *depots {
 		d.name = fmt.Sprintf("depot%05d", i)
 		d.hot = rank == surgingRanks[0] || rank == surgingRanks[1] && r.options.Surge.JumpAt > 0
 		d.folder.prefix, d.folder.id, d.folder.first = fmt.Sprintf("%s/%d/", d.name, shard), mix(uint64(i), uint64(shard)), scaled(mostDocuments)
+		d.folder.bytes = min(r.options.Shape.DocumentBytes, noiseBytes/2)
 		d.partitions, d.queues = make([]tracking, scaled(mostPartitionKeys)), make([]queue, r.share(queuesPerDepot))
 		for j := range d.partitions {
 			d.partitions[j].key = partitionKey{fmt.Sprintf("%s-%03d-%d", d.name, j, shard), mix(d.folder.id, uint64(j))}
@@ -143,6 +146,9 @@ const (
 )
 
 func (w *depots) step(c *caller) outcome {
+	if deletion, made := w.deleteExpired(c); made {
+		return deletion
+	}
 	d, dice := &w.depots[w.popularity.pick(c.random)], 100*c.random.Float64()
 	partition := c.random.Int()
 	if surge := w.surge.Load(); surge > 0 && c.random.Float64() < w.options.Surge.Share {
@@ -165,11 +171,11 @@ func (w *depots) step(c *caller) outcome {
 	case dice < rowGets:
 		return outcome{classRowRead, d.hot, p.get(c, &w.table)}
 	case dice < rowInserts:
-		return outcome{classRowWrite, d.hot, p.insert(c, &w.table, 1)}
+		return outcome{classRowWrite, d.hot, w.added(addition{d, p, 1}, p.insert(c, &w.table, 1))}
 	case dice < rowUpdates:
 		return outcome{classRowWrite, d.hot, p.update(c, &w.table)}
 	case dice < rowBatches:
-		return outcome{classBatch, d.hot, p.insert(c, &w.table, batchRows)}
+		return outcome{classBatch, d.hot, w.added(addition{d, p, batchRows}, p.insert(c, &w.table, batchRows))}
 	case dice < rowScans:
 		return outcome{classScan, d.hot, p.scan(c, &w.table)}
 	case dice < queueCalls:
@@ -181,5 +187,5 @@ func (w *depots) step(c *caller) outcome {
 	case dice < blobDownloads:
 		return outcome{classBlobGet, d.hot, d.folder.read(c, &w.container, http.MethodGet)}
 	}
-	return outcome{classBlobPut, d.hot, d.folder.add(c, &w.container)}
+	return outcome{classBlobPut, d.hot, w.added(addition{depot: d}, d.folder.add(c, &w.container))}
 }

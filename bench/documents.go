@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 )
@@ -38,6 +39,7 @@ func (b *container) request(c *caller, method, prefix string, number int) reques
 func (b *container) put(c *caller, prefix string, number int, content []byte) error {
 	q := b.request(c, http.MethodPut, prefix, number)
 	q.body = content
+	c.payloadBytes.Add(int64(len(content)))
 	return c.expect(q, http.StatusCreated, http.StatusCreated)
 }
 
@@ -46,15 +48,19 @@ type folder struct {
 	prefix string
 	id     uint64
 	first  int // Written before the run.
+	bytes  int // Of each, or zero for the usual sizes.
 
 	mu     sync.Mutex
 	issued int
-	stored []int // Acknowledged since.
+	stored []int // Acknowledged since, and not being deleted.
 }
 
-// content is from 32 to 256 KiB, with half below 64 KiB.
+// content is usually from 32 to 256 KiB, with half below 64 KiB.
 func (f *folder) content(b *container, number int) []byte {
 	identity := mix(f.id, uint64(number))
+	if f.bytes > 0 {
+		return cut(b.noise.binary, identity, f.bytes)
+	}
 	u := float64(mix(identity)>>11) / (1 << 53) // Uniform, from 0 to 1.
 	doublings := max(2*u, 4*u-1)                // From 0 to 1 in the lower half, and from 1 to 3 in the upper.
 	return cut(b.noise.binary, identity, int(smallestDocumentBytes*math.Exp2(doublings)))
@@ -84,11 +90,30 @@ func (f *folder) add(c *caller, b *container) error {
 	return nil
 }
 
+func (f *folder) holds(number int) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return number < f.first || slices.Contains(f.stored, number)
+}
+
+// deleteOldest may be called once for each add that has succeeded.
+func (f *folder) deleteOldest(c *caller, b *container) error {
+	f.mu.Lock()
+	number := f.stored[0]
+	f.stored = f.stored[1:]
+	f.mu.Unlock()
+	return c.expect(b.request(c, http.MethodDelete, f.prefix, number), http.StatusAccepted, http.StatusNotFound)
+}
+
 // read gets a document, or with HEAD only its properties.
 func (f *folder) read(c *caller, b *container, method string) error {
 	number := f.pick(c)
-	if err := c.expect(b.request(c, method, f.prefix, number), http.StatusOK, http.StatusOK); err != nil {
+	q := b.request(c, method, f.prefix, number)
+	switch status, err := c.call(q); {
+	case err != nil || status == http.StatusNotFound && !f.holds(number):
 		return err
+	case status != http.StatusOK:
+		return c.unexpected(q)
 	}
 	want := f.content(b, number)
 	if c.response.Header.ContentLength() != len(want) || method == http.MethodGet && !bytes.Equal(c.response.Body(), want) {

@@ -28,6 +28,7 @@ func Merge(reports []*Report) (*Report, error) {
 func (s *Stage) absorb(other *Stage) {
 	s.Completed += other.Completed
 	s.Retries += other.Retries
+	s.PayloadBytes += other.PayloadBytes
 	s.Failed += other.Failed
 	s.Wrong += other.Wrong
 	s.GeneratorCPU += other.GeneratorCPU

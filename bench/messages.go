@@ -80,7 +80,9 @@ func (o *postOffice) send(c *caller, q *queue) error {
 	q.waiting[number] = true
 	o.mu.Unlock()
 
-	text := o.noise.appendStamped(append(c.body[:0], "<QueueMessage><MessageText>"...), q.id, number, o.sizes)
+	const opening = "<QueueMessage><MessageText>"
+	text := o.noise.appendStamped(append(c.body[:0], opening...), q.id, number, o.sizes)
+	c.payloadBytes.Add(int64(len(text) - len(opening)))
 	c.body, c.path = append(text, "</MessageText></QueueMessage>"...), appendAll(c.path[:0], "/", q.name, "/messages")
 	send := request{service: queueService, method: http.MethodPost, path: c.path, contentType: "application/xml", body: c.body}
 	if err := c.expect(send, http.StatusCreated, http.StatusCreated); err != nil {

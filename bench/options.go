@@ -103,6 +103,9 @@ type Shape struct {
 	Zipf       float64 // Zero is uniform.
 	Backlog    int     // Messages that wait in the queues at the start.
 	Empty      bool    // No depot has any data until the load first asks for it.
+
+	DocumentBytes int           // If not zero, the size of all the depots' documents.
+	Retention     time.Duration // If not zero, the depots delete what they add, after this long.
 }
 
 // Cuts are the places at which to split a run's data.

@@ -31,6 +31,7 @@ type Stage struct {
 	ServerCPU     time.Duration `json:"server_cpu_ns"`
 	GeneratorCPU  time.Duration `json:"generator_cpu_ns"`
 	BytesWritten  int64         `json:"bytes_written"`
+	PayloadBytes  int64         `json:"payload_bytes"`  // Of the rows, messages and blobs that were sent.
 	ResidentBytes []int64       `json:"resident_bytes"` // Of all servers, each second.
 	Seconds       []Second      `json:"seconds"`
 }

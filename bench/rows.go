@@ -145,8 +145,7 @@ func (w *rows) put(c *caller, partition, row int) error {
 func (w *rows) delete(c *caller, partition, row int) error {
 	r := w.register(partition, row)
 	write := r.begin(true)
-	q := w.table.rowRequest(c, http.MethodDelete, w.partitions[partition], row)
-	q.ifMatch = []byte("*")
+	q := w.table.delete(c, w.partitions[partition], row)
 	status, err := c.call(q)
 	if err != nil {
 		return err

@@ -24,16 +24,17 @@ const (
 
 // runner holds what the requests of one run share.
 type runner struct {
-	ctx       context.Context
-	options   Options
-	workload  workload
-	noise     noise
-	frontends []*frontend
-	turn      atomic.Uint64 // Picks the next front-end.
-	date      atomic.Pointer[httpDate]
-	surge     atomic.Int32 // See Surge.phase.
-	retries   atomic.Int64
-	unsettled atomic.Int64 // Requests still in progress after an uncertain attempt.
+	ctx          context.Context
+	options      Options
+	workload     workload
+	noise        noise
+	frontends    []*frontend
+	turn         atomic.Uint64 // Picks the next front-end.
+	date         atomic.Pointer[httpDate]
+	surge        atomic.Int32 // See Surge.phase.
+	retries      atomic.Int64
+	payloadBytes atomic.Int64 // Of the rows, messages and blobs that have been sent.
+	unsettled    atomic.Int64 // Requests still in progress after an uncertain attempt.
 }
 
 func newRunner(ctx context.Context, options Options) (*runner, error) {
@@ -188,7 +189,7 @@ func (r *runner) direct(plan Plan, stage *Stage, record *recorder) {
 	if plan.Timed != nil {
 		plan.Timed(timed)
 	}
-	before, retries, ownCPU := usage(), r.retries.Load(), processCPU()
+	before, retries, payload, ownCPU := usage(), r.retries.Load(), r.payloadBytes.Load(), processCPU()
 	for second := 0; time.Now().Before(end) && r.ctx.Err() == nil; second++ {
 		elapsed := time.Duration(second) * time.Second
 		r.surge.Store(o.Surge.phase(elapsed))
@@ -198,5 +199,6 @@ func (r *runner) direct(plan Plan, stage *Stage, record *recorder) {
 	}
 	after := usage()
 	stage.ServerCPU, stage.BytesWritten = after.CPU-before.CPU, after.BytesWritten-before.BytesWritten
+	stage.PayloadBytes = r.payloadBytes.Load() - payload
 	stage.Retries, stage.GeneratorCPU = r.retries.Load()-retries, processCPU()-ownCPU
 }

@@ -42,9 +42,12 @@ func (t *table) appendPath(b []byte, pk partitionKey, row int) []byte {
 	return append(appendPadded(b, row, rowDigits), "')"...)
 }
 
-func (t *table) appendEntity(b []byte, pk partitionKey, row int, version uint32) []byte {
+func (t *table) appendEntity(c *caller, b []byte, pk partitionKey, row int, version uint32) []byte {
 	b = appendPadded(appendAll(b, `{"PartitionKey":"`, pk.name, `","RowKey":"`), row, rowDigits)
-	b = t.noise.appendStamped(append(b, `","Scan":"`...), mix(pk.id, uint64(row)), uint64(version), t.sizes)
+	b = append(b, `","Scan":"`...)
+	before := len(b)
+	b = t.noise.appendStamped(b, mix(pk.id, uint64(row)), uint64(version), t.sizes)
+	c.payloadBytes.Add(int64(len(pk.name) + rowDigits + len(b) - before))
 	return append(b, `"}`...)
 }
 
@@ -56,29 +59,57 @@ func (t *table) rowRequest(c *caller, method string, pk partitionKey, row int) r
 // put is an upsert, unless the caller adds an ETag.
 func (t *table) put(c *caller, pk partitionKey, row int, version uint32) request {
 	q := t.rowRequest(c, http.MethodPut, pk, row)
-	c.body = t.appendEntity(c.body[:0], pk, row, version)
+	c.body = t.appendEntity(c, c.body[:0], pk, row, version)
 	q.contentType, q.body = jsonType, c.body
 	return q
 }
 
 func (t *table) insert(c *caller, pk partitionKey, row int) error {
-	c.path, c.body = appendAll(c.path[:0], "/", t.name), t.appendEntity(c.body[:0], pk, row, 0)
+	c.path, c.body = appendAll(c.path[:0], "/", t.name), t.appendEntity(c, c.body[:0], pk, row, 0)
 	q := request{service: tableService, method: http.MethodPost, path: c.path, contentType: jsonType, body: c.body}
 	return c.expect(q, http.StatusNoContent, http.StatusConflict)
+}
+
+func (t *table) delete(c *caller, pk partitionKey, row int) request {
+	q := t.rowRequest(c, http.MethodDelete, pk, row)
+	q.ifMatch = []byte("*")
+	return q
+}
+
+// batchOf is a transaction with one operation for each of count rows.
+func batchOf(c *caller, first, count int, appendOperation func(b []byte, row int) []byte) request {
+	b := append(c.body[:0], "--batch\r\nContent-Type: multipart/mixed; boundary=changeset\r\n\r\n"...)
+	for row := first; row < first+count; row++ {
+		b = append(b, "--changeset\r\nContent-Type: application/http\r\nContent-Transfer-Encoding: binary\r\n\r\n"...)
+		b = append(appendOperation(b, row), "\r\n"...)
+	}
+	c.body, c.path = append(b, "--changeset--\r\n--batch--\r\n"...), append(c.path[:0], "/$batch"...)
+	return request{service: tableService, method: http.MethodPost, path: c.path, contentType: batchType, body: c.body}
+}
+
+func (t *table) deleteBatch(c *caller, pk partitionKey, first, count int) error {
+	q := batchOf(c, first, count, func(b []byte, row int) []byte {
+		b = t.appendPath(appendAll(b, "DELETE ", c.frontends[0].listeners[tableService].url), pk, row)
+		return append(b, " HTTP/1.1\r\nIf-Match: *\r\nDataServiceVersion: 3.0\r\n\r\n"...)
+	})
+	if err := c.expect(q, http.StatusAccepted, http.StatusAccepted); err != nil {
+		return err
+	}
+	body := c.response.Body()
+	if bytes.Count(body, []byte("HTTP/1.1 204")) != count && !(c.uncertain && bytes.Contains(body, []byte("ResourceNotFound"))) {
+		return c.unexpected(q)
+	}
+	return nil
 }
 
 // insertBatch adds count rows in one transaction. It gives each row's ETag to
 // inserted, unless an earlier attempt turns out to have succeeded.
 func (t *table) insertBatch(c *caller, pk partitionKey, first, count int, inserted func(row int, etag []byte)) error {
-	b := append(c.body[:0], "--batch\r\nContent-Type: multipart/mixed; boundary=changeset\r\n\r\n"...)
-	for row := first; row < first+count; row++ {
-		b = appendAll(b, "--changeset\r\nContent-Type: application/http\r\nContent-Transfer-Encoding: binary\r\n\r\n",
-			"POST ", c.frontends[0].listeners[tableService].url, "/", t.name, " HTTP/1.1\r\nContent-Type: application/json\r\n",
+	q := batchOf(c, first, count, func(b []byte, row int) []byte {
+		b = appendAll(b, "POST ", c.frontends[0].listeners[tableService].url, "/", t.name, " HTTP/1.1\r\nContent-Type: application/json\r\n",
 			"Accept: application/json;odata=minimalmetadata\r\nPrefer: return-no-content\r\nDataServiceVersion: 3.0\r\n\r\n")
-		b = append(t.appendEntity(b, pk, row, 0), "\r\n"...)
-	}
-	c.body, c.path = append(b, "--changeset--\r\n--batch--\r\n"...), append(c.path[:0], "/$batch"...)
-	q := request{service: tableService, method: http.MethodPost, path: c.path, contentType: batchType, body: c.body}
+		return t.appendEntity(c, b, pk, row, 0)
+	})
 	if err := c.expect(q, http.StatusAccepted, http.StatusAccepted); err != nil {
 		return err
 	}

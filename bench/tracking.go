@@ -20,6 +20,10 @@ type tracking struct {
 	rows     int   // Issued so far. Those beyond firstRows are inserted and never change.
 	unsure   []int // Rows whose inserts have not been acknowledged.
 	versions [firstRows]rowState
+
+	// Inserted rows are deleted oldest first.
+	doomed   int   // So many have had a delete issued.
+	deleting []int // The first rows of the deletes that have not been acknowledged, in order.
 }
 
 // rowState follows a row that has at most one update in flight.
@@ -45,6 +49,7 @@ func (p *tracking) preload(c *caller, t *table) error {
 // expectation is what was certain about a partition key when a read began.
 type expectation struct {
 	rows   int
+	gone   int // So many rows after firstRows had been deleted.
 	unsure []int
 	floors [firstRows]uint32
 }
@@ -52,11 +57,22 @@ type expectation struct {
 func (p *tracking) expect() expectation {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	e := expectation{rows: p.rows, unsure: slices.Clone(p.unsure)}
+	e := expectation{rows: p.rows, gone: p.doomed, unsure: slices.Clone(p.unsure)}
+	if len(p.deleting) > 0 {
+		e.gone = p.deleting[0] - firstRows
+	}
 	for row := range p.versions {
 		e.floors[row] = p.versions[row].acknowledged
 	}
 	return e
+}
+
+// skipGone returns the number of the ith row that had not been deleted.
+func (e *expectation) skipGone(i int) int {
+	if i < firstRows {
+		return i
+	}
+	return i + e.gone
 }
 
 func (p *tracking) judge(e *expectation, row int, version uint64, found bool) error {
@@ -65,12 +81,12 @@ func (p *tracking) judge(e *expectation, row int, version uint64, found bool) er
 	var right bool
 	switch {
 	case !found:
-		right = slices.Contains(e.unsure, row)
+		right = slices.Contains(e.unsure, row) || row >= firstRows && row < firstRows+p.doomed
 	case row < firstRows:
 		state := &p.versions[row]
 		right = version >= uint64(e.floors[row]) && (version <= uint64(state.acknowledged) || state.updating && version == uint64(state.acknowledged)+1)
 	default:
-		right = version == 0 && row < p.rows
+		right = version == 0 && row >= firstRows+e.gone && row < p.rows
 	}
 	if !right {
 		return wrong("row %d of %s: found %t at version %d", row, p.key.name, found, version)
@@ -81,7 +97,7 @@ func (p *tracking) judge(e *expectation, row int, version uint64, found bool) er
 // get reads a row that is updated as often as one that is not.
 func (p *tracking) get(c *caller, t *table) error {
 	e := p.expect()
-	row := c.random.IntN(e.rows)
+	row := e.skipGone(c.random.IntN(e.rows - e.gone))
 	if c.random.IntN(2) == 0 {
 		row %= firstRows
 	}
@@ -94,7 +110,7 @@ func (p *tracking) get(c *caller, t *table) error {
 
 func (p *tracking) scan(c *caller, t *table) error {
 	e := p.expect()
-	first := c.random.IntN(e.rows - scanRows + 1)
+	first := e.skipGone(c.random.IntN(e.rows - e.gone - scanRows + 1))
 	got, complete, err := t.scan(c, p.key, first, make([]rowVersion, 0, scanRows+1))
 	if err != nil {
 		return err
@@ -119,6 +135,32 @@ func (p *tracking) insert(c *caller, t *table, count int) (err error) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.unsure = slices.DeleteFunc(p.unsure, func(row int) bool { return row >= first && row < first+count })
+	}
+	return err
+}
+
+// doom reserves the oldest inserted rows for delete, unless one of them may not be there yet.
+func (p *tracking) doom(count int) (first int, ok bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	first = firstRows + p.doomed
+	if len(p.unsure) > 0 && p.unsure[0] < first+count {
+		return 0, false
+	}
+	p.doomed, p.deleting = p.doomed+count, append(p.deleting, first)
+	return first, true
+}
+
+func (p *tracking) delete(c *caller, t *table, first, count int) (err error) {
+	if count == 1 {
+		err = c.expect(t.delete(c, p.key, first), http.StatusNoContent, http.StatusNotFound)
+	} else {
+		err = t.deleteBatch(c, p.key, first, count)
+	}
+	if err == nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.deleting = slices.DeleteFunc(p.deleting, func(row int) bool { return row == first })
 	}
 	return err
 }

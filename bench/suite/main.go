@@ -39,6 +39,11 @@ type settings struct {
 	narrowServers          int
 	surgeShare             float64
 	hotKeyCPUs             string
+
+	depotsChurnDuration, smallDocumentsDuration time.Duration
+	retention, period                           time.Duration
+	sustainedRate, overwriteRate                int
+	beyondMemoryMiB                             int
 }
 
 // section is one experiment. It can be selected by its name or by its group's.
@@ -72,10 +77,17 @@ func main() {
 	flag.StringVar(&s.hotKeyCPUs, "hot-key-cpus", "2", "each node's processors in the hot-key section")
 	flag.IntVar(&s.narrowServers, "narrow", 0, "in place of the usual cluster, four nodes for front-ends and extents and this many partition servers of one processor")
 	flag.Float64Var(&s.surgeShare, "surge-share", bench.SurgeShare, "the share of all requests that a surge draws")
+	flag.DurationVar(&s.depotsChurnDuration, "depots-churn-duration", 30*time.Minute, "how long the depots-churn section lasts")
+	flag.IntVar(&s.sustainedRate, "sustained-rate", 75_000, "its requests a second: the highest at which no period of it misses a target")
+	flag.DurationVar(&s.smallDocumentsDuration, "small-documents-duration", 10*time.Minute, "how long the small-documents section lasts")
+	flag.DurationVar(&s.retention, "retention", 3*time.Minute, "how long those two keep new rows and documents")
+	flag.DurationVar(&s.period, "period", time.Minute, "how often the long sections report")
+	flag.IntVar(&s.beyondMemoryMiB, "beyond-memory-mib", 256, "each of three nodes' memory in the beyond-memory section, whose rows take ten times as much")
+	flag.IntVar(&s.overwriteRate, "overwrite-rate", 5, "blobs of 16 MiB a second in the large-overwrites section")
 	flag.Parse()
 	s.upFlags = strings.Fields(*upFlags)
 
-	chosen, err := choose(slices.Concat(throughputSections, elasticitySections, faultSections), *only)
+	chosen, err := choose(slices.Concat(throughputSections, enduranceSections, elasticitySections, faultSections), *only)
 	if err == nil {
 		s.rates, err = parseRates(*rates)
 	}

@@ -41,8 +41,6 @@ var throughputSections = []section{
 	{"cliffs", "scans", atRates("rows", bench.Shape{Scans: 0.5}, 0)},
 	{"cliffs", "deleted-scans", atRates("rows", bench.Shape{Scans: 0.5, Deletes: 0.47}, 0)},
 	{"cliffs", "deep-queue", atRates("queues", bench.Shape{Objects: 1, Backlog: deepBacklog}, 0)},
-	{"endurance", "churn", churn},
-	{"endurance", "saturation", saturation},
 }
 
 func (t *trial) depotsMix(surge bench.Surge) bench.Options {
@@ -59,8 +57,10 @@ func depotsAtEachRate(t *trial) error {
 		if err := wait.Sleep(t.ctx, t.rest); err != nil {
 			return err
 		}
-		stage := g.Measure(t.plan(rate))
+		var before counters
+		stage := t.measureWhile(g, t.plan(rate), func(context.Context) error { before = t.count(); return nil })
 		t.keep(g, fmt.Sprint("-", rate), stage)
+		t.say("%s", accountForBytes(stage, t.count().since(before)))
 		t.say("%s; p99 of the hot depot %.2f, of the rest %.2f", figures(stage), stage.Summary.Hot.P99, stage.Summary.Rest.P99)
 	}
 	return nil

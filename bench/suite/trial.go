@@ -199,7 +199,8 @@ func (t *trial) watch(ctx context.Context, look func(*admin.Status)) error {
 	return nil
 }
 
-// counters are the nodes' metrics, each summed over nodes and labels, without prefix or suffix.
+// counters are the nodes' metrics, each summed over nodes, without prefix or suffix. A bare name
+// is summed over its labels too.
 type counters map[string]float64
 
 // count reads the metrics of the storage nodes but those given.
@@ -217,7 +218,12 @@ func (t *trial) count(except ...admin.Node) counters {
 		for lines := bufio.NewScanner(response.Body); lines.Scan(); {
 			if line, ours := strings.CutPrefix(lines.Text(), "strake_"); ours {
 				value, _ := strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64)
-				sums[strings.TrimSuffix(line[:strings.IndexAny(line, "{ ")], "_total")] += value
+				series, end := line[:max(0, strings.LastIndexByte(line, ' '))], strings.IndexAny(line, "{ ")
+				name := strings.TrimSuffix(line[:end], "_total")
+				sums[name] += value
+				if labels := series[end:]; labels != "" {
+					sums[name+labels] += value
+				}
 			}
 		}
 		response.Body.Close()
@@ -226,10 +232,11 @@ func (t *trial) count(except ...admin.Node) counters {
 }
 
 func (c counters) since(before counters) counters {
+	change := counters{}
 	for name := range c {
-		c[name] -= before[name]
+		change[name] = c[name] - before[name]
 	}
-	return c
+	return change
 }
 
 // figures describes a stage in a few words.

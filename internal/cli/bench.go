@@ -98,6 +98,8 @@ func (b *benchFlags) declareLoad(cmd *cobra.Command) {
 func (b *benchFlags) declareShape(cmd *cobra.Command) {
 	f := cmd.Flags()
 	f.IntVar(&b.Shape.Depots, "depots", 12_000, "how many depots")
+	f.IntVar(&b.Shape.DocumentBytes, "document-bytes", 0, "the size of the depots' documents (default 32 to 256 KiB)")
+	f.DurationVar(&b.Shape.Retention, "retention", 0, "delete the depots' new rows and documents after this long (default never)")
 	f.IntVar(&b.Shape.Objects, "objects", 0, "how many rows, blobs or queues (default as above)")
 	f.IntVar(&b.Shape.Bytes, "bytes", 0, "the size of each row, blob or message (default as above)")
 	f.IntVar(&b.Shape.Partitions, "partition-keys", 0, "how many partition keys the rows are spread over")
@@ -111,7 +113,7 @@ func (b *benchFlags) declareShape(cmd *cobra.Command) {
 }
 
 func (b *benchFlags) check() error {
-	counts := append([]int{b.Clients, b.Shape.Objects, b.Shape.Bytes, b.Shape.Partitions, b.Shape.Backlog}, b.Rates...)
+	counts := append([]int{b.Clients, b.Shape.Objects, b.Shape.Bytes, b.Shape.Partitions, b.Shape.Backlog, b.Shape.DocumentBytes}, b.Rates...)
 	switch {
 	case !slices.Contains([]string{"", "depot", "key", "blobs"}, b.Surge.Target):
 		return fmt.Errorf("--surge %s: want depot, key or blobs", b.Surge.Target)

@@ -51,7 +51,12 @@ func (s sink) server(p server.Stats) {
 	s.gauge("partition_memory_budget_bytes", "The node's memory budget.", float64(p.MemoryBudgetBytes))
 	s.gauge("partition_memtable_bytes", "Memory in memtables.", float64(p.MemtableBytes))
 	s.gauge("partition_cache_bytes", "Memory in the block cache.", float64(p.CacheBytes))
-	s.gauge("partition_most_runs", "Sorted runs of the range that has most.", float64(p.Runs))
+	s.gauge("partition_most_runs", "Sorted runs of the range that has most.", float64(p.MostRuns))
+	s.gauge("partition_runs", "Sorted runs of all ranges.", float64(p.Runs))
+	s.gauge("partition_compaction_debt_bytes", "Bytes that the compactions which are due would merge.", float64(p.CompactionDebtBytes))
+	for cause, bytes := range map[string]int64{"flush": p.FlushedBytes, "compaction": p.CompactedBytes, "blob": p.BlobBytes, "collection": p.CollectedBytes} {
+		s.counter("partition_written_bytes", "Bytes of tables and blobs written, counting one copy.", float64(bytes), labels{"cause": cause})
+	}
 	s.counter("partition_commands", "Commands run.", float64(p.Commands))
 	s.counter("partition_shed_commands", "Commands refused for overload.", float64(p.Shed))
 	s.counter("partition_stalled_writes", "Writes turned away to wait for a flush.", float64(p.Stalled))

@@ -44,6 +44,7 @@ type Config struct {
 	Blobs   *client.BlobWriter
 	Expire  func(tx partition.Tx, key []byte) error // See partition.Application.
 	Now     func() time.Time                        // The cluster's time, by which rows expire.
+	Copied  *atomic.Int64                           // Counts the bytes that are rewritten.
 }
 
 // Collector collects the garbage of one range, for as long as one owner has it.

@@ -147,3 +147,13 @@ func (p policy) clean(runs []runShape, mode Mode) plan {
 func (t *Tree) CompactionUrgency(mode Mode) float64 {
 	return t.policy.choose(t.view.Load().shapes, mode).urgency
 }
+
+// CompactionDebt is the size of the runs that the next compaction would merge, if one is needed.
+func (t *Tree) CompactionDebt() (bytes int64) {
+	shapes := t.view.Load().shapes
+	next := t.policy.choose(shapes, Needed)
+	for _, r := range shapes[next.first:next.end] {
+		bytes += r.bytes
+	}
+	return bytes
+}

@@ -16,6 +16,7 @@ func (r *Range) newCollector() *collector.Collector {
 	return collector.New(collector.Config{
 		Rows: collectorRows{r}, Streams: s.config.Streams, Set: r.set, Blobs: r.blobs,
 		Expire: s.config.Application.Expire, Now: func() time.Time { return s.clock.now().time() },
+		Copied: &s.counters.collectedBytes,
 	})
 }
 

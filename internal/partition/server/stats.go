@@ -7,7 +7,8 @@ type Stats struct {
 	Ranges                    int
 	MemoryBudgetBytes         int64
 	MemtableBytes, CacheBytes int64
-	Runs                      int // Of the range that has most.
+	Runs, MostRuns            int   // Of all ranges, and of the one that has most.
+	CompactionDebtBytes       int64 // What the compactions that are due would merge.
 
 	Commands    int64
 	Shed        int64 // Refused as Busy.
@@ -15,11 +16,16 @@ type Stats struct {
 	Checkpoints int64
 	Compactions int64
 	Collections int64
+
+	// One copy of what has been written to extents, other than logs.
+	FlushedBytes, CompactedBytes, BlobBytes, CollectedBytes int64
 }
 
 type counters struct {
 	commands, shed, stalled               atomic.Int64
 	checkpoints, compactions, collections atomic.Int64
+	flushedBytes, compactedBytes          atomic.Int64
+	blobBytes, collectedBytes             atomic.Int64
 	loggedBytes                           atomic.Int64
 }
 
@@ -31,10 +37,13 @@ func (s *Server) Stats() Stats {
 		MemtableBytes: s.memtableBytes.Load(), CacheBytes: s.cache.Bytes(),
 		Commands: n.commands.Load(), Shed: n.shed.Load(), Stalled: n.stalled.Load(),
 		Checkpoints: n.checkpoints.Load(), Compactions: n.compactions.Load(), Collections: n.collections.Load(),
+		FlushedBytes: n.flushedBytes.Load(), CompactedBytes: n.compactedBytes.Load(), BlobBytes: n.blobBytes.Load(), CollectedBytes: n.collectedBytes.Load(),
 	}
 	for _, r := range s.allRanges() {
 		if r.isOpen() {
-			stats.Runs = max(stats.Runs, r.tree.Stats().Runs)
+			runs := r.tree.Stats().Runs
+			stats.Runs, stats.MostRuns = stats.Runs+runs, max(stats.MostRuns, runs)
+			stats.CompactionDebtBytes += r.tree.CompactionDebt()
 		}
 	}
 	return stats

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"strake/internal/buffer"
 	"strake/internal/partition/lsm"
@@ -36,16 +37,22 @@ func newTableStore(streams *client.Client, set *client.Set, hurried func() bool)
 	return s
 }
 
-// writtenKey finds, in the context that track makes, the tables that its work has written.
+// written is what one flush or compaction has stored.
+type written struct {
+	tables map[lsm.TableID]bool
+	bytes  *atomic.Int64
+}
+
+// writtenKey finds a written in the context that track makes.
 type writtenKey struct{}
 
 // track runs work that writes tables, which are settled when it returns.
-func (s *tableStore) track(ctx context.Context, work func(context.Context) error) error {
-	written := map[lsm.TableID]bool{}
-	err := work(context.WithValue(ctx, writtenKey{}, written))
+func (s *tableStore) track(ctx context.Context, countBytes *atomic.Int64, work func(context.Context) error) error {
+	w := written{map[lsm.TableID]bool{}, countBytes}
+	err := work(context.WithValue(ctx, writtenKey{}, w))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.Copy(s.settled, written)
+	maps.Copy(s.settled, w.tables)
 	s.lingering = s.lingering || err != nil
 	return err
 }
@@ -56,7 +63,9 @@ func (s *tableStore) Write(ctx context.Context, table []byte) (lsm.TableID, erro
 	if err == nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		ctx.Value(writtenKey{}).(map[lsm.TableID]bool)[lsm.TableID(id)] = true
+		w := ctx.Value(writtenKey{}).(written)
+		w.tables[lsm.TableID(id)] = true
+		w.bytes.Add(int64(len(table)))
 	}
 	return lsm.TableID(id), err
 }

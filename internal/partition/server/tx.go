@@ -209,6 +209,7 @@ func (t *tx) WriteBlob(data []byte) (stream.Span, error) {
 		return stream.Span{}, t.failure
 	}
 	span, err := t.r.blobs.Write(t.r.ctx, data)
+	t.r.server.counters.blobBytes.Add(span.Length)
 	t.r.collector.Touch() // Whatever becomes of the command, these bytes may be garbage.
 	return span, err
 }
