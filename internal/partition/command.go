@@ -66,6 +66,9 @@ type Executor interface {
 	// Execute returns the command's reply, a *Refusal, or an error whose rpc code
 	// says whether the command may have been applied. It returns by ctx's deadline,
 	// and within a bound of its own if there is none. The reply is the caller's to recycle.
+	//
+	// A write that has not taken its place in a log when Execute returns never will.
+	// One that is made for a Caller also ends with that caller's life.
 	Execute(ctx context.Context, command *Command, request Request) ([]byte, error)
 }
 

@@ -9,6 +9,7 @@
 //  3. No answer, not even a refusal, depends on a write that is not yet durable,
 //     or comes from a server that had ceased to be the owner before it was asked.
 //  4. Time never goes back within a range, whoever owns it.
+//  5. A write takes its place in its range's log before its deadline, or never.
 package partition
 
 import (

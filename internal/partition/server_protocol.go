@@ -12,7 +12,7 @@ import (
 
 // Execute runs the command in an Envelope, and answers with its reply. A refusal
 // comes as a failure with the code Refused. It fails with NotOwner if the server
-// does not hold that claim. A request for a range that is opening or being
+// does not hold that claim, and with Expired past the Attempt's deadline. A request for a range that is opening or being
 // released waits briefly, to see how that ends.
 var (
 	Execute     = rpc.Method{ID: 0x0401, Name: "range.execute", Lane: rpc.Data}
@@ -31,13 +31,14 @@ const SmallRequestBytes = 64 << 10
 type Envelope struct {
 	Claim   Claim
 	Op      Op
+	Attempt Attempt
 	Request Request
 }
 
 // AppendHead encodes all but Request.Body, which follows it on the wire.
 func (e *Envelope) AppendHead(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(b, uint64(e.Claim.Range)), uint64(e.Claim.Epoch))
-	b = wire.AppendBytes(append(b, byte(e.Op)), e.Request.Key)
+	b = wire.AppendBytes(e.Attempt.appendTo(append(b, byte(e.Op))), e.Request.Key)
 	b = wire.AppendUint(wire.AppendBytes(b, e.Request.Guard.Scope), e.Request.Guard.Version)
 	return wire.AppendBytes(b, e.Request.Args)
 }
@@ -48,6 +49,7 @@ func ParseEnvelope(body []byte) (Envelope, error) {
 	e := Envelope{
 		Claim:   Claim{RangeID(r.Uint()), stream.Epoch(r.Uint())},
 		Op:      Op(r.Byte()),
+		Attempt: readAttempt(&r),
 		Request: Request{Key: r.Bytes(), Guard: Guard{r.Text(), r.Uint()}, Args: r.Bytes(), Body: r.Rest()},
 	}
 	return e, r.Err()

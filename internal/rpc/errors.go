@@ -25,6 +25,7 @@ const (
 	Corrupt     Code = 11 // Stored bytes failed their checksum.
 	Full        Code = 12 // There is no disk space for it.
 	Refused     Code = 13 // The receiver considered it, and the message is its answer.
+	Expired     Code = 14 // Its deadline passed before it could be applied.
 )
 
 // Error is a failure with a Code.

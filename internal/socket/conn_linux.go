@@ -35,13 +35,14 @@ func Adopt(original net.Conn) net.Conn {
 	if err != nil {
 		return original
 	}
-	c := &conn{poller: p, local: tcp.LocalAddr(), remote: tcp.RemoteAddr()}
+	c := &conn{poller: p, local: tcp.LocalAddr(), remote: tcp.RemoteAddr(), peerClosed: make(chan struct{})}
 	c.reading.wake, c.writing.wake = wait.NewSignal(), wait.NewSignal()
 	c.reading.ready.Store(true)
 
 	if c.fd, err = duplicate(tcp); err != nil {
 		return original
 	}
+	c.arrivals.after = c.establishedAfter()
 	if p.add(c) != nil {
 		c.Close()
 		return original
@@ -73,6 +74,12 @@ type conn struct {
 	reading, writing direction
 	ending           atomic.Bool // The peer has closed its side, so a short read may not be the last.
 	closed           atomic.Bool
+
+	// See Origin. Times are counted from poller.started.
+	arrivals      arrivals     // Only the reader touches it.
+	noEventUntil  atomic.Int64 // Set by the first event since the last read.
+	receivedAfter atomic.Int64
+	peerClosed    chan struct{} // Closed as ending is set.
 
 	mu sync.RWMutex // Shared by system calls, so that Close cannot free fd under them.
 	fd int
@@ -202,7 +209,9 @@ func (c *conn) Read(p []byte) (int, error) {
 		if err := c.await(&c.reading); err != nil {
 			return 0, c.failure("read", err)
 		}
+		began := c.beforeRead()
 		n, err := c.call(unix.SYS_RECVFROM, unsafe.Pointer(&p[0]), len(p), 0)
+		c.afterRead(n, n < len(p), began)
 		if err == syscall.EAGAIN {
 			continue
 		}

@@ -34,6 +34,10 @@ type poller struct {
 	started time.Time
 	horizon atomic.Int64 // Since started. Only the deadlines before it have timers.
 
+	// polledAt, since started, is no later than the start of the last poll that left no event
+	// behind. So whatever a later poll reports has arrived after it.
+	polledAt atomic.Int64
+
 	mu     sync.Mutex
 	byFD   []*conn
 	lastID int32
@@ -114,13 +118,14 @@ func (p *poller) run() {
 	var pace pace
 	var yieldedAt time.Time
 	for {
+		now := time.Now()
 		n := poll(p.sockets, events)
 		p.deliver(events[:n])
-		now := time.Now()
 		if n == len(events) {
 			continue
 		}
-		var deadline time.Time
+		p.polledAt.Store(int64(now.Sub(p.started)))
+		deadline := now.Add(idlePollInterval)
 		if interval := pace.observe(n, now.Sub(p.started)); interval > 0 {
 			// Go's timers are coarse while it is idle, and it does not look at
 			// descriptors while it is busy. One or the other is on time.
@@ -160,10 +165,11 @@ func (p *poller) deliver(events []unix.EpollEvent) {
 			continue
 		}
 		ended := event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
-		if ended {
-			c.ending.Store(true)
+		if ended && !c.ending.Swap(true) {
+			close(c.peerClosed)
 		}
 		if ended || event.Events&unix.EPOLLIN != 0 {
+			c.noEventUntil.CompareAndSwap(0, max(1, p.polledAt.Load()))
 			c.reading.notify()
 		}
 		if ended || event.Events&unix.EPOLLOUT != 0 {

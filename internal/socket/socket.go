@@ -9,6 +9,7 @@
 // Invariants:
 //  1. An adopted connection behaves as the net.Conn that it replaces.
 //  2. Batching delays an event by at most maxPollInterval, and only under load.
+//  3. Bytes are never taken for newer than they are, however long the process has stalled.
 package socket
 
 import (
@@ -31,6 +32,9 @@ const (
 	// one that is in use at all also looks after lookAgainAfter, unless it has been woken by then.
 	activeEventsPerSecond = 300
 	lookAgainAfter        = 500 * time.Microsecond
+
+	// An idle poller looks this often, since only that tells idleness from a stall. See Origin.
+	idlePollInterval = time.Second
 )
 
 // pace decides how long a poller lets events gather.

@@ -60,19 +60,27 @@ func (l lateCaller) Call(ctx context.Context, method rpc.Method, head, body []by
 // stuckOn returns a front-end that sends everything, once, to one claim.
 func (f *front) stuckOn(r partition.Range) *front {
 	stuck := *f
-	stuck.executor = fixedRoute{f.endpoint.Peer(r.Owner.Addr), r.Claim()}
+	clock, err := call(f.c, f.c.operator.endpoint.Peer(r.Owner.Addr), partition.ReadClock, rpc.None{})
+	if err != nil {
+		f.c.Errorf("reading the clock of %s: %v", r.Owner.ID, err)
+	}
+	stuck.executor = fixedRoute{f.endpoint.Peer(r.Owner.Addr), r.Claim(), clock, time.Now()}
 	return &stuck
 }
 
 type fixedRoute struct {
 	peer  *rpc.Peer
 	claim partition.Claim
+
+	clock  partition.ClockReading
+	readAt time.Time
 }
 
 func (r fixedRoute) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxGap)
 	defer cancel()
-	envelope := partition.Envelope{Claim: r.claim, Op: command.Op, Request: request}
+	attempt := r.clock.Attempt(time.Since(r.readAt), partition.MaxLife)
+	envelope := partition.Envelope{Claim: r.claim, Op: command.Op, Attempt: attempt, Request: request}
 	answer, err := r.peer.Call(ctx, partition.Execute, envelope.AppendHead(nil), request.Body)
 	if rpc.CodeOf(err) == rpc.Refused {
 		return nil, partition.ParseRefusal(err)

@@ -22,6 +22,7 @@ const (
 type download struct {
 	streams      Streams
 	freshContext func() context.Context
+	progressed   func()
 	release      func()
 
 	unasked blob.Range
@@ -42,7 +43,7 @@ func (c *call) open(content *blob.Content) (*download, error) {
 		return &download{ready: content.Data, release: func() {}}, nil
 	}
 	d := &download{
-		streams: c.Streams, freshContext: c.r.FreshContext, release: c.hold(content),
+		streams: c.Streams, freshContext: c.r.FreshContext, progressed: c.r.CountAsArrival, release: c.hold(content),
 		unasked: content.Range, pieces: content.Pieces,
 	}
 	if err := c.r.Reserve(min(content.Range.Len(), windowsAhead*windowBytes)); err != nil {
@@ -113,6 +114,7 @@ func (d *download) fill() error {
 		return io.EOF
 	}
 	next := <-d.asked[0]
+	d.progressed()
 	d.asked, d.ready, d.window = d.asked[1:], next.data, next.data
 	return next.err
 }

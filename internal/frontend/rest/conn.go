@@ -41,6 +41,7 @@ func (s *Server) accept(listener net.Listener) (*conn, error) {
 	peer, _ := netip.ParseAddrPort(inner.RemoteAddr().String()) // Without one, a peer is trusted with nothing.
 	inner = socket.Adopt(inner)
 	c := &conn{Conn: inner, out: outlet{Conn: inner}, peer: peer.Addr().Unmap()}
+	c.caller.origin, _ = inner.(socket.Origin)
 	if s.tls != nil {
 		c.Conn = tls.Server(&c.out, s.tls)
 	}
@@ -59,6 +60,7 @@ type conn struct {
 	peer       netip.Addr
 	lobbyPlace lobby.Place
 	activity   activity
+	caller     caller
 	ending     atomic.Bool            // The server is stopping.
 	account    atomic.Pointer[string] // That of the last valid signature that it carried, if any.
 	unread     bool                   // The client may still be sending the request that has been answered.

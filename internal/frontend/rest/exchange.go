@@ -49,7 +49,8 @@ func (s *Server) exchange(service *Service, counters *counters, c *conn) (again 
 	}
 	start := time.Now()
 	c.activity.at.Store(int64(start.Sub(s.connections.began)))
-	r.ctx = s.deadlines.From(start)
+	c.caller.begin()
+	r.ctx = c.caller.attachTo(s.deadlines.From(start))
 	s.connections.leaveLobby(c)
 	s.answer(service, w, r, target)
 	if r.Signed {
@@ -78,7 +79,7 @@ func (s *Server) begin(service *Service, c *conn) *exchange {
 	x.head = s.appendRequestID(x.head[:0])
 	x.request = Request{
 		Service: service.Kind, Version: LatestVersion, Headers: x.request.Headers[:0], Params: x.request.Params[:0],
-		Peer: c.peer, TLS: s.tls != nil, server: s, body: &x.upload,
+		Peer: c.peer, TLS: s.tls != nil, server: s, caller: &c.caller, body: &x.upload,
 	}
 	return x
 }

@@ -63,6 +63,7 @@ type Request struct {
 	Signed        bool // Set by whoever has found its signature good.
 
 	server   *Server
+	caller   *caller
 	parent   *Request // Set in a subrequest.
 	ctx      context.Context
 	body     io.Reader
@@ -158,17 +159,22 @@ func (r *Request) SharedHost() string {
 
 // Context ends in time for a small request to be answered within ten seconds of
 // its arrival. It costs nothing, since requests that arrive together share one.
+// It carries the client as a partition.Caller, which bounds the life of writes.
 func (r *Request) Context() context.Context { return r.ctx }
 
 // Renew starts the time limit afresh, for a long transfer that is making
 // progress, and returns the new Context. Only the handler's goroutine may call it.
 func (r *Request) Renew() context.Context {
-	r.ctx = r.FreshContext()
+	r.ctx = r.caller.attachTo(r.FreshContext())
 	return r.ctx
 }
 
-// FreshContext returns a context with a full time limit. Any goroutine may call
-// it, until the response has been sent.
+// CountAsArrival treats what has just been read from the source of a copy as bytes of the request,
+// so that a long copy may still write. It does not bring back a request whose life is over.
+func (r *Request) CountAsArrival() { r.caller.countAsArrival() }
+
+// FreshContext returns a context with a full time limit and no caller, so it is not for a write
+// that a client could see. Any goroutine may call it, until the response has been sent.
 func (r *Request) FreshContext() context.Context { return r.server.deadlines.From(time.Now()) }
 
 // CountInFlight counts an authenticated request against its account, until its response

@@ -51,7 +51,7 @@ func (r *Request) Source(address string) (*Request, error) {
 func (r *Request) child(method string) *Request {
 	return &Request{
 		Service: r.Service, Method: method, Version: r.Version, ID: r.ID,
-		Peer: r.Peer, TLS: r.TLS, server: r.server, parent: r, ctx: r.ctx,
+		Peer: r.Peer, TLS: r.TLS, server: r.server, caller: r.caller, parent: r, ctx: r.ctx,
 	}
 }
 

@@ -262,6 +262,7 @@ func (c *cluster) startServer(id string, clockSkew time.Duration) {
 		return partition.Description{LogReplicas: []string{"x", "y", "z"}}, nil
 	})
 	endpoint.Handle(partition.Execute, s.execute)
+	partition.ServeClock(endpoint, func() partition.ClockReading { return partition.ClockReading{Boot: s.boot} })
 	go s.sendHeartbeats(ctx, coordinator.NewLeader(endpoint, coordinators))
 }
 

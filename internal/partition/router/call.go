@@ -1,7 +1,6 @@
 package router
 
 import (
-	"context"
 	"time"
 
 	"strake/internal/partition"
@@ -55,63 +54,75 @@ func (c *call) nudgeAfter(d time.Duration) {
 }
 
 // attempt sends a request along route once.
-func (r *Router) attempt(
-	ctx context.Context, expired <-chan struct{}, route *route, command *partition.Command, request partition.Request,
-) ([]byte, error) {
+func (r *Router) attempt(e *execution, route *route) ([]byte, error) {
 	if route.peer == nil {
 		return nil, errNoOwner
 	}
-	if len(request.Body) > partition.SmallRequestBytes {
-		return r.attemptLarge(ctx, expired, route, command, request)
+	if len(e.request.Body) > partition.SmallRequestBytes {
+		return r.attemptLarge(e, route)
 	}
-	return r.send(ctx, expired, route, command, request)
+	return r.send(e, route)
 }
 
-func (r *Router) send(
-	ctx context.Context, expired <-chan struct{}, route *route, command *partition.Command, request partition.Request,
-) ([]byte, error) {
+func (r *Router) send(e *execution, route *route) ([]byte, error) {
+	envelope, deadline, err := r.envelope(e, route)
+	if err != nil {
+		return nil, err
+	}
 	method := partition.Execute
-	if command.Bulk {
+	if e.command.Bulk {
 		method = partition.ExecuteBulk
 	}
 	c := r.calls.Get().(*call)
-	envelope := partition.Envelope{Claim: route.Claim, Op: command.Op, Request: request}
 	c.head = envelope.AppendHead(c.head[:0])
-	route.peer.Send(method, c.head, request.Body, c.done)
+	route.peer.Send(method, c.head, e.request.Body, c.done)
 
 	// Nearly every answer is quick, and a select on channels that all requests
 	// share would cost it more than the rest of this package does.
 	c.nudgeAfter(quickAnswer)
-	if o := <-c.answered; !o.nudge {
-		if c.nudger.Stop() && cap(c.head) <= maxPooledHeadBytes {
-			r.calls.Put(c)
-		}
-		return o.answer, o.err
+	o := <-c.answered
+	if o.nudge {
+		o = c.awaitLate(e, route)
+	} else if c.nudger.Stop() && cap(c.head) <= maxPooledHeadBytes {
+		r.calls.Put(c)
 	}
+	switch code := rpc.CodeOf(o.err); {
+	case !e.writes():
+	case code == rpc.Expired:
+		r.clockOf(route.peer).refresh() // The reading may have been a poor one, or of an earlier boot.
+	case code == rpc.Unknown:
+		// The attempt may still lie on the way. Its client will take a failure as leave to write again.
+		time.Sleep(time.Until(deadline))
+	}
+	return o.answer, o.err
+}
+
+func (c *call) awaitLate(e *execution, route *route) outcome {
 	select {
 	case o := <-c.answered:
-		return o.answer, o.err
+		return o
 	case <-route.superseded:
-		if command.Effect == partition.Reads {
-			return nil, errSuperseded
+		if !e.writes() {
+			return outcome{err: errSuperseded}
 		}
-		return c.awaitFormerOwner(ctx)
-	case <-expired:
-	case <-ctx.Done():
+		return c.awaitFormerOwner(e)
+	case <-e.expired:
+	case <-e.ctx.Done():
 	}
-	return nil, errTimedOut
+	return outcome{err: errTimedOut}
 }
 
 // awaitFormerOwner gives a write's answer time to arrive. After a planned
 // handover it is already on its way; after a failover it may never come.
-func (c *call) awaitFormerOwner(ctx context.Context) ([]byte, error) {
+func (c *call) awaitFormerOwner(e *execution) outcome {
 	grace := time.NewTimer(supersededGrace)
 	defer grace.Stop()
 	select {
 	case o := <-c.answered:
-		return o.answer, o.err
+		return o
 	case <-grace.C:
-	case <-ctx.Done():
+	case <-e.expired:
+	case <-e.ctx.Done():
 	}
-	return nil, errSuperseded
+	return outcome{err: errSuperseded}
 }

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"context"
 	"sync/atomic"
 	"time"
 
@@ -31,34 +30,35 @@ func (c *crowding) isRecent() bool {
 }
 
 // attemptLarge spends a round trip on an offer only where there has been crowding.
-func (r *Router) attemptLarge(
-	ctx context.Context, expired <-chan struct{}, route *route, command *partition.Command, request partition.Request,
-) (answer []byte, err error) {
+func (r *Router) attemptLarge(e *execution, route *route) (answer []byte, err error) {
 	if r.crowding.isRecent() {
-		err = offer(ctx, expired, route, command, request)
+		err = r.offer(e, route)
 	}
 	if err == nil {
-		answer, err = r.send(ctx, expired, route, command, request)
+		answer, err = r.send(e, route)
 	}
-	if code := rpc.CodeOf(err); code == rpc.Unavailable || code == rpc.Busy || code == rpc.Unknown {
+	if code := rpc.CodeOf(err); code == rpc.Unavailable || code == rpc.Busy || code == rpc.Expired || code == rpc.Unknown {
 		r.crowding.note()
 	}
 	return answer, err
 }
 
 // offer applies nothing, so it never fails with rpc.Unknown.
-func offer(ctx context.Context, expired <-chan struct{}, route *route, command *partition.Command, request partition.Request) error {
-	envelope := partition.Envelope{Claim: route.Claim, Op: command.Op, Request: request}
-	head := envelope.AppendHead(wire.AppendUint(nil, uint64(len(request.Body))))
+func (r *Router) offer(e *execution, route *route) error {
+	envelope, _, err := r.envelope(e, route)
+	if err != nil {
+		return err
+	}
+	head := envelope.AppendHead(wire.AppendUint(nil, uint64(len(e.request.Body))))
 	answered := make(chan error, 1)
 	route.peer.Send(partition.Offer, head, nil, func(_ rpc.Reply, err error) { answered <- err })
-	err := errTimedOut
+	err = errTimedOut
 	select {
 	case err = <-answered:
 	case <-route.superseded:
 		err = errSuperseded
-	case <-expired:
-	case <-ctx.Done():
+	case <-e.expired:
+	case <-e.ctx.Done():
 	}
 	if rpc.CodeOf(err) == rpc.Unknown {
 		return rpc.Errorf(rpc.Unavailable, "%v", err)

@@ -22,8 +22,7 @@ func TestALargeBodyWaitsForItsOwnerToAgree(t *testing.T) {
 				owner.Load().(rpc.Handler)(call, body)
 			}
 		}
-		endpoint := network.Endpoint(t, "owner")
-		endpoint.Handle(partition.Execute, counting(&bodies))
+		endpoint := newOwner(t, network, "owner", counting(&bodies))
 		endpoint.Handle(partition.Offer, counting(&offers))
 		r, manager := start(t, network.Endpoint(t, "front"))
 		manager <- ownedBy("owner", 1)

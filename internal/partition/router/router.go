@@ -9,6 +9,8 @@
 //  4. A stale map costs time, never a wrong answer: owners check each claim.
 //  5. When processors are short, the backlog waits here and not inside the cluster.
 //  6. A large body that found no room is not sent again until its owner agrees to it.
+//  7. When Execute returns, a write has taken its place in a log or never will.
+//  8. A write is not sent once its caller has left, or has waited for partition.MaxLife.
 package router
 
 import (
@@ -60,6 +62,7 @@ type Router struct {
 	door      door
 	crowding  crowding
 	calls     sync.Pool // Of *call.
+	clocks    sync.Map  // From *rpc.Peer to *ownerClock.
 
 	held   atomic.Int64
 	resent atomic.Uint64
@@ -74,7 +77,7 @@ type Stats struct {
 
 // New returns a router that holds requests until Run has fetched a map.
 func New(config Config) *Router {
-	r := &Router{config: config, deadlines: wait.Deadlines{Limit: requestTimeout - supersededGrace}}
+	r := &Router{config: config, deadlines: wait.Deadlines{Limit: requestTimeout}}
 	r.table.Store(newTable())
 	r.door.init(config.SchedulingDelay)
 	r.calls.New = func() any { return newCall() }
@@ -91,14 +94,14 @@ func (r *Router) Stats() Stats {
 
 // Execute implements partition.Executor.
 func (r *Router) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
-	expired := r.deadlines.From(time.Now()).Done()
+	e := r.begin(ctx, command, request)
 	pause := firstPause
 	for {
-		if err := r.door.enter(ctx, expired, request.Key); err != nil {
+		if err := r.door.enter(ctx, e.expired, request.Key); err != nil {
 			return nil, err
 		}
 		route := r.table.Load().find(request.Key)
-		answer, err := r.attempt(ctx, expired, route, command, request)
+		answer, err := r.attempt(&e, route)
 		r.door.leave()
 		code := rpc.CodeOf(err)
 		switch code {
@@ -107,12 +110,12 @@ func (r *Router) Execute(ctx context.Context, command *partition.Command, reques
 		case rpc.Refused:
 			return nil, partition.ParseRefusal(err)
 		case rpc.Busy:
-			_ = r.hold(ctx, expired, route, shedPause-rand.N(shedPause/2), err) // However that ends, the answer is the same.
+			_ = r.hold(&e, route, shedPause-rand.N(shedPause/2), err) // However that ends, the answer is the same.
 		}
-		if !mayResend(command.Effect, code) {
+		if !mayResend(command.Effect, code) || err == errAbandoned {
 			return nil, err
 		}
-		if err := r.hold(ctx, expired, route, pause, err); err != nil {
+		if err := r.hold(&e, route, pause, err); err != nil {
 			return nil, err
 		}
 		pause = min(2*pause, maxPause)
@@ -126,7 +129,7 @@ func (r *Router) Execute(ctx context.Context, command *partition.Command, reques
 // mayResend reports whether a failed attempt is both safe and worth repeating.
 func mayResend(effect partition.Effect, code rpc.Code) bool {
 	switch code {
-	case rpc.NotOwner, rpc.Fenced, rpc.Unreachable, rpc.Unavailable:
+	case rpc.NotOwner, rpc.Fenced, rpc.Unreachable, rpc.Unavailable, rpc.Expired:
 		return true
 	case rpc.Unknown:
 		return effect == partition.Reads
@@ -135,7 +138,7 @@ func mayResend(effect partition.Effect, code rpc.Code) bool {
 }
 
 // hold waits until a request that had no effect is worth sending again.
-func (r *Router) hold(ctx context.Context, expired <-chan struct{}, tried *route, pause time.Duration, cause error) error {
+func (r *Router) hold(e *execution, tried *route, pause time.Duration, cause error) error {
 	defer r.held.Add(-1)
 	if r.held.Add(1) > maxHeldRequests {
 		return rpc.Errorf(rpc.Busy, "too many requests are waiting for their ranges: %v", cause)
@@ -145,11 +148,11 @@ func (r *Router) hold(ctx context.Context, expired <-chan struct{}, tried *route
 	select {
 	case <-tried.superseded:
 	case <-timer.C:
-	case <-expired:
-	case <-ctx.Done():
+	case <-e.expired:
+	case <-e.ctx.Done():
 	}
 	// With no time left, another attempt could only turn "not applied" into "unknown".
-	if ctx.Err() != nil || wait.Closed(expired) {
+	if e.ctx.Err() != nil || wait.Closed(e.expired) {
 		return rpc.Errorf(rpc.Unavailable, "the range is not being served: %v", cause)
 	}
 	return nil

@@ -46,6 +46,14 @@ func start(t testing.TB, endpoint *rpc.Endpoint) (*router.Router, maps) {
 	return r, manager
 }
 
+// newOwner is an endpoint that tells the time, and executes with the given handler.
+func newOwner(t testing.TB, network *rpctest.Network, addr string, execute rpc.Handler) *rpc.Endpoint {
+	endpoint, started := network.Endpoint(t, addr), time.Now()
+	partition.ServeClock(endpoint, func() partition.ClockReading { return partition.ClockReading{Boot: 1, Uptime: time.Since(started)} })
+	endpoint.Handle(partition.Execute, execute)
+	return endpoint
+}
+
 func succeed(call rpc.Call, _ []byte) { call.Reply(nil) }
 func ignore(rpc.Call, []byte)         {}
 
@@ -74,7 +82,7 @@ func TestOutcomes(t *testing.T) {
 		"never served again":         {write, failWith(rpc.Unavailable), never, rpc.Unavailable, limit, false},
 		"shed":                       {write, failWith(rpc.Busy), time.Second, rpc.Busy, 500 * time.Millisecond, false},
 		"stale guard":                {read, failWith(rpc.Stale), time.Second, rpc.Stale, 0, false},
-		"write of unknown outcome":   {write, failWith(rpc.Unknown), time.Second, rpc.Unknown, 0, false},
+		"write of unknown outcome":   {write, failWith(rpc.Unknown), time.Second, rpc.Unknown, time.Second, false},
 		"read of unknown outcome":    {read, failWith(rpc.Unknown), time.Second, 0, time.Second, true},
 		"write to a stalled owner":   {write, ignore, time.Second, rpc.Unknown, 1250 * time.Millisecond, false},
 		"read from a stalled owner":  {read, ignore, time.Second, 0, time.Second, true},
@@ -86,10 +94,10 @@ func TestOutcomes(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				network := rpctest.NewNetwork()
 				if tc.owner != nil {
-					network.Endpoint(t, "old").Handle(partition.Execute, tc.owner)
+					newOwner(t, network, "old", tc.owner)
 				}
 				var resent atomic.Bool
-				network.Endpoint(t, "new").Handle(partition.Execute, func(call rpc.Call, _ []byte) {
+				newOwner(t, network, "new", func(call rpc.Call, _ []byte) {
 					resent.Store(true)
 					succeed(call, nil)
 				})
@@ -114,9 +122,8 @@ func TestOutcomes(t *testing.T) {
 }
 
 func TestARefusalIsAnAnswer(t *testing.T) {
-	endpoint := rpctest.NewNetwork().Endpoint(t, "self")
 	refusal := &partition.Refusal{Code: "NoSuchRow", Detail: "k"}
-	endpoint.Handle(partition.Execute, func(call rpc.Call, _ []byte) { call.Fail(refusal.AsError()) })
+	endpoint := newOwner(t, rpctest.NewNetwork(), "self", func(call rpc.Call, _ []byte) { call.Fail(refusal.AsError()) })
 	r, manager := start(t, endpoint)
 	go func() { manager <- ownedBy("self", 1) }() // The request waits for the first map.
 	_, err := r.Execute(t.Context(), write, partition.Request{})
@@ -127,8 +134,7 @@ func TestARefusalIsAnAnswer(t *testing.T) {
 
 func TestAWholeMapDoesNotDisturbSettledRanges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		endpoint := rpctest.NewNetwork().Endpoint(t, "self")
-		endpoint.Handle(partition.Execute, succeedAfter(2*time.Second))
+		endpoint := newOwner(t, rpctest.NewNetwork(), "self", succeedAfter(2*time.Second))
 		r, manager := start(t, endpoint)
 		manager <- ownedBy("self", 1)
 		time.AfterFunc(time.Second, func() { manager <- ownedBy("self", 1) })

@@ -41,6 +41,11 @@ func (r *Range) conclude(j *job, tx *tx) (waiting bool, err error) {
 		r.answers = append(r.answers, answer{job: j, sequence: r.applied})
 		return true, nil
 	}
+	// This is the moment at which a write takes its place. The process may stall before the append,
+	// but it holds r.mu meanwhile, so no write can come between, and a new owner fences it off.
+	if j.expired(r.server.clock.uptime()) {
+		return false, errExpired
+	}
 	if err := r.collector.Admit(tx.blobUse); err != nil {
 		return false, err
 	}

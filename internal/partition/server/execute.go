@@ -41,8 +41,13 @@ func (s *Server) newJob(call rpc.Call, body []byte) (*job, error) {
 	if !r.bounds.Contains(request.Key) {
 		return nil, rpc.Errorf(rpc.NotOwner, "the key is outside range %d", r.claim.Range)
 	}
+	now := s.readClock()
+	deadline := envelope.Attempt.Deadline(command.Effect, now)
+	if now.Uptime >= deadline {
+		return nil, errExpired
+	}
 	j := spareJobs.Get().(*job)
-	*j = job{r: r, command: command, request: request, arrived: s.clock.uptime(), call: call, envelope: body}
+	*j = job{r: r, command: command, request: request, arrived: now.Uptime, deadline: deadline, call: call, envelope: body}
 	return j, nil
 }
 
@@ -91,6 +96,10 @@ func (j *job) run(tx *tx, now time.Duration) {
 		r.server.counters.shed.Add(1)
 		r.load.charge(j.request.Key, usage{}, now)
 		j.fail(errOverloaded)
+		return
+	}
+	if j.expired(now) {
+		j.fail(errExpired)
 		return
 	}
 	if err := r.checkReady(j); err != nil {

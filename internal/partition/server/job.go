@@ -14,7 +14,10 @@ type job struct {
 	r       *Range
 	command *partition.Command
 	request partition.Request
-	arrived time.Duration
+	arrived time.Duration // As the server's uptime.
+
+	// Nobody waits for the answer after deadline, which is an uptime too. See expired.
+	deadline time.Duration
 
 	waitedInLine, inConvoy bool // See workers.
 	onRamp                 bool
@@ -34,6 +37,12 @@ var spareJobs = sync.Pool{New: func() any { return new(job) }}
 
 // isOwn reports whether the range set itself the job, as its collector does.
 func (j *job) isOwn() bool { return j.finished != nil }
+
+// expired reports whether the job should be dropped, at the given uptime. Anyone may ask, to save
+// work. The answer that safety rests on is the one that conclude gets.
+func (j *job) expired(now time.Duration) bool { return !j.isOwn() && now >= j.deadline }
+
+var errExpired = rpc.Errorf(rpc.Expired, "the request did not get its turn at the range's owner in time")
 
 // answerIfOwner gives an answer that no append vouches for. A seal does not stop
 // a deposed owner from reading its own memory, so this check comes after the read.

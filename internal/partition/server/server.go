@@ -18,6 +18,7 @@
 //     still owns the range.
 //  4. A range that has closed answers nothing more, and its claim is never opened again: nothing
 //     queued under one epoch runs under another.
+//  5. A write is given its place in the log only before its deadline.
 package server
 
 import (
@@ -109,6 +110,7 @@ func New(config Config) *Server {
 	endpoint.Handle(partition.Execute, s.receive)
 	endpoint.Handle(partition.ExecuteBulk, s.receive)
 	endpoint.Handle(partition.Offer, s.receiveOffer)
+	partition.ServeClock(endpoint, s.readClock)
 	s.serveOrders(endpoint)
 	return s
 }
@@ -126,6 +128,10 @@ func (s *Server) Run(ctx context.Context) {
 
 // Ready reports whether the partition manager has heard from this server.
 func (s *Server) Ready() bool { return s.joined.Load() }
+
+func (s *Server) readClock() partition.ClockReading {
+	return partition.ClockReading{Boot: s.boot, Uptime: s.clock.uptime()}
+}
 
 func (s *Server) allRanges() map[partition.RangeID]*Range { return *s.ranges.Load() }
 

@@ -1,0 +1,95 @@
+package partition
+
+import (
+	"context"
+	"time"
+
+	"strake/internal/rpc"
+	"strake/internal/wire"
+)
+
+const (
+	// MaxLife is how long after its arrival a write may take a place in a log. It is inside the ten
+	// seconds that clients are promised.
+	MaxLife = 9 * time.Second
+
+	// Any two monotonic clocks are taken to run at the same rate, to within one part in clockDrift.
+	clockDrift = 100
+)
+
+// Caller is the client on whose behalf commands are executed. Any goroutine may call its methods.
+type Caller interface {
+	// Arrived is no later than when the last byte of the request reached this machine.
+	Arrived() time.Time
+	// Left reports whether the client has hung up.
+	Left() bool
+	// Leaving is closed soon after the client hangs up. It is nil if that cannot be seen.
+	Leaving() <-chan struct{}
+}
+
+type callerKey struct{}
+
+// WithCaller ties the writes that are executed with the returned context to a caller.
+func WithCaller(ctx context.Context, caller Caller) context.Context {
+	return context.WithValue(ctx, callerKey{}, caller)
+}
+
+// CallerOf returns the context's caller, or nil.
+func CallerOf(ctx context.Context) Caller {
+	caller, _ := ctx.Value(callerKey{}).(Caller)
+	return caller
+}
+
+// ClockReading is a time on a server's monotonic clock.
+type ClockReading struct {
+	Boot   uint64 // The run of the server, since each has its own clock.
+	Uptime time.Duration
+}
+
+// ReadClock asks a server what its monotonic clock says.
+var ReadClock = rpc.Procedure[rpc.None, ClockReading]{ID: 0x0404, Name: "range.read-clock", Lane: rpc.Data}
+
+// ServeClock answers ReadClock at once, however busy the server is.
+func ServeClock(endpoint *rpc.Endpoint, read func() ClockReading) {
+	endpoint.Handle(rpc.Method(ReadClock), func(call rpc.Call, _ []byte) { call.Reply(wire.Marshal(read())) })
+}
+
+// Attempt is one sending of a request, and says how long it lives.
+//
+// A write may lie in a socket or on a cut link for minutes, so its deadline must be absolute, and
+// wall clocks cannot be trusted to agree. It is therefore a time on the monotonic clock of the
+// owner itself. That also makes it indifferent to the path that the request takes.
+//
+// A read that comes late does no harm, so its Timeout is counted from its receipt.
+type Attempt struct {
+	Sent    ClockReading // An estimate. Zero for a read.
+	Timeout time.Duration
+}
+
+// Attempt describes a write that is sent now to the server whose clock this is, and that must be
+// dead once the sender's own clock has advanced by life. The reading came to the sender age ago.
+//
+// The server's clock had passed the reading by then, however long that was on its way. So the
+// deadline can be too early, but never too late.
+func (c ClockReading) Attempt(age, life time.Duration) Attempt {
+	return Attempt{Sent: ClockReading{c.Boot, c.Uptime + age}, Timeout: life - (age+life)/clockDrift}
+}
+
+// Deadline returns the uptime at which the attempt expires, for a server that receives it now.
+func (a Attempt) Deadline(effect Effect, now ClockReading) time.Duration {
+	switch {
+	case effect == Reads:
+		return now.Uptime + a.Timeout
+	case a.Sent.Boot != now.Boot:
+		return 0
+	}
+	return min(a.Sent.Uptime, now.Uptime) + a.Timeout
+}
+
+func (a Attempt) appendTo(b []byte) []byte {
+	return wire.AppendInt(wire.AppendInt(wire.AppendUint(b, a.Sent.Boot), int64(a.Sent.Uptime)), int64(a.Timeout))
+}
+
+func readAttempt(r *wire.Reader) Attempt {
+	return Attempt{Sent: ClockReading{r.Uint(), time.Duration(r.Int())}, Timeout: time.Duration(r.Int())}
+}

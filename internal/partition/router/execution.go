@@ -1,0 +1,86 @@
+package router
+
+import (
+	"context"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+)
+
+// A router cannot call back an attempt that lies on a cut link when the client hangs up. So an
+// attempt at a write lives only briefly, and the router makes another if the client is still there.
+// It gets minAttemptLife, the time that its body needs at slowLinkBytesPerSecond, and as long again
+// as the request has taken so far, so that a slow owner is not asked in vain for ever.
+const (
+	minAttemptLife         = time.Second
+	slowLinkBytesPerSecond = 1 << 20
+)
+
+var errAbandoned = rpc.Errorf(rpc.Expired, "the client has hung up, or its request arrived too long ago")
+
+// execution is one call of Execute.
+type execution struct {
+	ctx     context.Context
+	command *partition.Command
+	request partition.Request
+	caller  partition.Caller // Nil for a read, and for a write that no client is waiting for.
+
+	began    time.Time
+	deadline time.Time       // The earlier of the router's own and that of ctx.
+	expired  <-chan struct{} // Closed at the router's own.
+}
+
+func (r *Router) begin(ctx context.Context, command *partition.Command, request partition.Request) execution {
+	e := execution{ctx: ctx, command: command, request: request, began: time.Now()}
+	limit := r.deadlines.From(e.began)
+	e.expired = limit.Done()
+	e.deadline, _ = limit.Deadline()
+	if deadline, ok := ctx.Deadline(); ok {
+		e.deadline = earlier(e.deadline, deadline)
+	}
+	if e.writes() {
+		e.caller = partition.CallerOf(ctx)
+	}
+	return e
+}
+
+func (e *execution) writes() bool { return e.command.Effect != partition.Reads }
+
+// envelope prepares an attempt, and returns the time after which it can have no effect.
+func (r *Router) envelope(e *execution, route *route) (envelope partition.Envelope, deadline time.Time, err error) {
+	envelope = partition.Envelope{Claim: route.Claim, Op: e.command.Op, Request: e.request}
+	if !e.writes() {
+		envelope.Attempt.Timeout = time.Until(e.deadline)
+		return envelope, e.deadline, nil
+	}
+	reading, now, err := r.clockOf(route.peer).read(e, route)
+	if err == nil {
+		deadline, err = e.attemptDeadline(now)
+	}
+	if err == nil {
+		envelope.Attempt = reading.Attempt(now.Sub(reading.received), deadline.Sub(now))
+	}
+	return envelope, deadline, err
+}
+
+// attemptDeadline is for an attempt at a write. The caller is asked after now was taken, so however
+// long this process stalls afterwards, the attempt cannot outlive a hang-up by more than its life.
+func (e *execution) attemptDeadline(now time.Time) (time.Time, error) {
+	transfer := time.Duration(len(e.request.Body)) * time.Second / slowLinkBytesPerSecond
+	deadline := earlier(e.deadline, now.Add(minAttemptLife+transfer+now.Sub(e.began)))
+	if e.caller != nil {
+		deadline = earlier(deadline, e.caller.Arrived().Add(partition.MaxLife))
+	}
+	if !now.Before(deadline) || e.caller != nil && e.caller.Left() {
+		return deadline, errAbandoned
+	}
+	return deadline, nil
+}
+
+func earlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}

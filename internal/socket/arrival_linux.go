@@ -1,0 +1,72 @@
+package socket
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// kernelTick is the most by which the times in TCP_INFO are rounded.
+const kernelTick = 10 * time.Millisecond
+
+// ReceivedAfter implements Origin.
+func (c *conn) ReceivedAfter() time.Time {
+	return c.poller.started.Add(time.Duration(c.receivedAfter.Load()))
+}
+
+// PeerClosed implements Origin.
+func (c *conn) PeerClosed() <-chan struct{} { return c.peerClosed }
+
+// ProbePeerClosed implements Origin.
+func (c *conn) ProbePeerClosed() bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if c.closed.Load() {
+		return true
+	}
+	probe := []unix.PollFd{{Fd: int32(c.fd), Events: unix.POLLRDHUP}}
+	for {
+		if _, err := unix.Poll(probe, 0); err != unix.EINTR {
+			return probe[0].Revents != 0
+		}
+	}
+}
+
+// establishedAfter bounds when a connection on which nothing has been sent was made. It may have
+// waited to be accepted for any length of time, with its request inside.
+func (c *conn) establishedAfter() time.Duration {
+	now := time.Since(c.poller.started)
+	info, err := unix.GetsockoptTCPInfo(c.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return now
+	}
+	// The kernel counts the handshake as the last sending.
+	return now - time.Duration(max(info.Last_data_sent, info.Last_data_recv))*time.Millisecond - kernelTick
+}
+
+// beforeRead returns a time no later than now, for afterRead.
+func (c *conn) beforeRead() time.Duration {
+	if until := c.noEventUntil.Swap(0); until != 0 {
+		c.arrivals.sawNoEvent(time.Duration(until))
+	}
+	return time.Duration(c.poller.polledAt.Load())
+}
+
+// afterRead follows a system call that read n bytes.
+func (c *conn) afterRead(n int, emptied bool, began time.Duration) {
+	if n > 0 {
+		c.receivedAfter.Store(int64(c.arrivals.after))
+	}
+	c.arrivals.consume(n, emptied, began)
+	if !c.arrivals.wantsBacklog(began) {
+		return
+	}
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if c.closed.Load() {
+		return
+	}
+	if waiting, err := unix.IoctlGetInt(c.fd, unix.SIOCINQ); err == nil {
+		c.arrivals.sawBacklog(waiting, began)
+	}
+}
