@@ -59,7 +59,9 @@ func describeNodes(described []Node, roster coordinator.Roster, disks []stream.N
 			n.Duty = disk.Duty.String()
 		}
 		if disk.Failed {
-			n.Note = "its disk has failed, and takes no writes until the node restarts"
+			n.Note = "it has no disk that takes writes"
+		} else if len(failuresOf(disk)) > 0 {
+			n.Note = "some of its disks have failed"
 		} else if disk.Full {
 			n.Note = "its disk is full"
 		}

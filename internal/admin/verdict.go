@@ -193,8 +193,25 @@ func coordinatorsDown(s *Status) string {
 }
 
 func disksFailed(s *Status) string {
-	failed := disksThat(s, func(disk stream.NodeStatus) bool { return disk.Failed })
-	return sentence(failed, "The disk of %s has failed.", "The disks of %s have failed.")
+	var failures []string
+	failed := disksThat(s, func(node stream.NodeStatus) bool {
+		failures = append(failures, failuresOf(node)...)
+		return node.Failed
+	})
+	text := sentence(failed, "The disk of %s has failed. ", "The disks of %s have failed. ")
+	if len(failed) == 0 && len(failures) > 0 {
+		text = count(len(failures), "disk has", "disks have") + " failed. "
+	}
+	return strings.TrimSpace(text + strings.Join(failures[:min(len(failures), maxNamed)], " "))
+}
+
+func failuresOf(node stream.NodeStatus) (failures []string) {
+	for _, disk := range node.Disks {
+		if disk.Failure != "" {
+			failures = append(failures, fmt.Sprintf("%s on %s: %s.", disk.Name, node.Node.ID, disk.Failure))
+		}
+	}
+	return failures
 }
 
 func disksFull(s *Status) string {

@@ -96,7 +96,14 @@ func drain(ctx context.Context, c chosen) error {
 	if err := c.vacate(ctx, stream.Drain, true); err != nil {
 		return err
 	}
-	return c.await(ctx, "open extents", func(n stream.NodeStatus) (int64, bool) { return n.OpenReplicas, n.OpenReplicas == 0 })
+	err := c.await(ctx, "extents that are open, or short of copies elsewhere", func(n stream.NodeStatus) (int64, bool) {
+		left := n.OpenReplicas + n.NeededReplicas
+		return left, left == 0
+	})
+	if err != nil {
+		return err
+	}
+	return c.tellDisks(ctx, stream.Drain) // It refuses if the other racks have become too few meanwhile.
 }
 
 func remove(ctx context.Context, c chosen) error {

@@ -11,6 +11,7 @@ package disk
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"syscall"
 	"unsafe"
 )
@@ -24,7 +25,7 @@ type FS interface {
 	// Create makes an empty file in place of any with that name.
 	Create(name string) (File, error)
 
-	// Open opens a file for reading and writing.
+	// Open opens a file for reading and writing. If it may only be read, each write fails instead.
 	Open(name string) (File, error)
 
 	// OpenSynchronous opens a file, making it if need be, for writes that are
@@ -42,6 +43,9 @@ type FS interface {
 	List(dir string) ([]Entry, error)
 	SyncDir(dir string) error
 
+	// Size looks a file up. For a directory, only the error means anything.
+	Size(name string) (int64, error)
+
 	// FreeBytes is the room left for this process to use.
 	FreeBytes() (int64, error)
 
@@ -53,6 +57,7 @@ type FS interface {
 type Entry struct {
 	Name string // Without its directory.
 	Size int64
+	Err  error // Why its size is unknown, if it is.
 }
 
 // File is an open file. All but Close may be called concurrently.
@@ -88,4 +93,14 @@ func AlignedBuffer(size int) []byte {
 // IsFull reports whether err means that there was no room.
 func IsFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
+}
+
+// IsFault reports whether err is the disk's doing: it has lost what it was given, or no longer works.
+// File systems have many ways to say that, so it is any error of theirs but the few that pass.
+func IsFault(err error) bool {
+	errno, ok := errors.AsType[syscall.Errno](err)
+	if !ok {
+		return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist)
+	}
+	return !IsFull(err) && !errno.Temporary() && errno != syscall.ENOMEM && errno != syscall.ENOBUFS
 }

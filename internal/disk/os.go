@@ -75,19 +75,37 @@ type osFS struct{ root *os.File }
 
 func (o osFS) path(name string) string { return filepath.Join(o.root.Name(), name) }
 
-func (o osFS) Create(name string) (File, error) { return o.open(name, os.O_CREATE|os.O_TRUNC) }
-func (o osFS) Open(name string) (File, error)   { return o.open(name, 0) }
-func (o osFS) Rename(from, to string) error     { return os.Rename(o.path(from), o.path(to)) }
-func (o osFS) MakeDir(dir string) error         { return makeDirDurably(o.path(dir)) }
-func (o osFS) SyncDir(dir string) error         { return syncDir(o.path(dir)) }
-func (o osFS) Close() error                     { return o.root.Close() }
+func (o osFS) Create(name string) (File, error) {
+	return o.open(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+}
+func (o osFS) Rename(from, to string) error { return os.Rename(o.path(from), o.path(to)) }
+func (o osFS) MakeDir(dir string) error     { return makeDirDurably(o.path(dir)) }
+func (o osFS) SyncDir(dir string) error     { return syncDir(o.path(dir)) }
+func (o osFS) Close() error                 { return o.root.Close() }
+
+// Open falls back on reading, because a disk that was remounted read-only still has its copies to give.
+func (o osFS) Open(name string) (File, error) {
+	file, err := o.open(name, os.O_RDWR)
+	if errors.Is(err, unix.EROFS) || errors.Is(err, fs.ErrPermission) {
+		return o.open(name, os.O_RDONLY)
+	}
+	return file, err
+}
+
+func (o osFS) Size(name string) (int64, error) {
+	info, err := os.Stat(o.path(name))
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
 
 func (o osFS) OpenSynchronous(name string) (SynchronousFile, error) {
 	return openSynchronous(o.path(name))
 }
 
 func (o osFS) open(name string, flags int) (File, error) {
-	file, err := os.OpenFile(o.path(name), os.O_RDWR|flags, fileMode)
+	file, err := os.OpenFile(o.path(name), flags, fileMode)
 	if err != nil {
 		return nil, err
 	}
@@ -101,12 +119,9 @@ func (o osFS) List(dir string) ([]Entry, error) {
 	}
 	entries := make([]Entry, 0, len(found))
 	for _, entry := range found {
-		info, err := entry.Info()
-		if err != nil {
-			return nil, err
-		}
-		if info.Mode().IsRegular() {
-			entries = append(entries, Entry{entry.Name(), info.Size()})
+		if !entry.IsDir() {
+			size, err := o.Size(filepath.Join(dir, entry.Name()))
+			entries = append(entries, Entry{entry.Name(), size, err})
 		}
 	}
 	return entries, nil

@@ -2,13 +2,15 @@ package fault
 
 import (
 	"context"
+	"io"
+	"math/rand/v2"
 	"syscall"
 	"time"
 
 	"strake/internal/disk"
 )
 
-// FS disturbs the writes that go through inner.
+// FS disturbs the calls that go through inner.
 func (i *Injector) FS(inner disk.FS) disk.FS { return files{inner, i} }
 
 // LimitProcess fails every write of the process to any file from when its disk
@@ -25,15 +27,36 @@ func (i *Injector) LimitProcess(ctx context.Context) error {
 	return nil
 }
 
+// awaitDisk returns the state once the disk is not hung.
+func (i *Injector) awaitDisk() State {
+	state, _ := i.await(context.Background(), func(s State) bool { return !s.DiskHangs }) // Its context never ends.
+	return state
+}
+
 func (i *Injector) beforeWrite() error {
-	if i.current.Load().DiskFull {
+	switch state := i.awaitDisk(); {
+	case state.ReadOnly:
+		return syscall.EROFS
+	case state.DiskFull:
 		return syscall.ENOSPC
 	}
 	return nil
 }
 
+// write may report success for a write that it has dropped, which leaves stale bytes or zeros, or
+// that it has put on an earlier page.
+func (i *Injector) write(to io.WriterAt, p []byte, offset int64) (int, error) {
+	if odds := i.current.Load().LiesOneIn; odds == 0 || rand.IntN(odds) > 0 {
+		return to.WriteAt(p, offset)
+	}
+	if pages := offset / disk.PageBytes; pages > 0 && rand.IntN(2) == 0 {
+		return to.WriteAt(p, offset-(1+rand.Int64N(pages))*disk.PageBytes)
+	}
+	return len(p), nil
+}
+
 func (i *Injector) beforeSync() error {
-	state := i.current.Load()
+	state := i.awaitDisk()
 	if state.SyncFails {
 		return syscall.EIO
 	}
@@ -91,11 +114,16 @@ type file struct {
 	injector *Injector
 }
 
+func (f file) ReadAt(p []byte, offset int64) (int, error) {
+	f.injector.awaitDisk()
+	return f.File.ReadAt(p, offset)
+}
+
 func (f file) WriteAt(p []byte, offset int64) (int, error) {
 	if err := f.injector.beforeWrite(); err != nil {
 		return 0, err
 	}
-	return f.File.WriteAt(p, offset)
+	return f.injector.write(f.File, p, offset)
 }
 
 func (f file) Sync() error {
@@ -117,5 +145,5 @@ func (f synchronousFile) WriteAt(p []byte, offset int64) (int, error) {
 	if err := f.injector.beforeSync(); err != nil {
 		return 0, err
 	}
-	return f.SynchronousFile.WriteAt(p, offset)
+	return f.injector.write(f.SynchronousFile, p, offset)
 }

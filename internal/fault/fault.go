@@ -32,6 +32,9 @@ type State struct {
 
 	SyncDelay  time.Duration `json:"sync_delay,omitempty"`
 	SyncFails  bool          `json:"sync_fails,omitempty"`
+	DiskHangs  bool          `json:"disk_hangs,omitempty"` // Reads that miss the cache, writes and syncs wait until it is cleared.
+	ReadOnly   bool          `json:"read_only,omitempty"`
+	LiesOneIn  int           `json:"lies_one_in,omitempty"`  // If not zero, about one write in this many is lost or misdirected.
 	LowOnSpace bool          `json:"low_on_space,omitempty"` // The disk reports no room, but takes writes.
 	DiskFull   bool          `json:"disk_full,omitempty"`    // It takes none.
 	FreeBytes  int64         `json:"free_bytes,omitempty"`   // If not zero, what it reports as free.

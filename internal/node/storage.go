@@ -28,7 +28,8 @@ func (p *process) addExtentNode() error {
 		return err
 	}
 	node, err := extent.Open(extent.Config{
-		Self: p.self, FS: p.outside.disk(files), Endpoint: p.endpoint, Leader: p.leader, Log: p.log.With("role", admin.Extent),
+		Self: p.self, Disks: []extent.Disk{{Name: p.config.DataDir, FS: p.outside.disk(files)}},
+		Endpoint: p.endpoint, Leader: p.leader, Log: p.log.With("role", admin.Extent),
 	})
 	if err != nil {
 		return errors.Join(err, files.Close())

@@ -130,9 +130,17 @@ type NodeReport struct {
 	Node      coordinator.Member
 	Boot      uint64 // Random, and new at each start: the manager then takes an Inventory.
 	UsedBytes int64
-	FreeBytes int64      // That replicas may still take.
-	Failed    bool       // The disk takes no more writes until the node restarts.
+	FreeBytes int64 // That replicas may still take.
+	Failed    bool  // None of its disks takes writes.
+	Disks     []DiskStatus
 	Damaged   []ExtentID // Replicas found bad, repeated until they are replaced or deleted.
+}
+
+// DiskStatus describes one of a node's disks.
+type DiskStatus struct {
+	Name                 string
+	UsedBytes, FreeBytes int64
+	Failure              string // Why it takes no writes, if it does not. Its replicas are then not counted on.
 }
 
 // NodeOrders answers a heartbeat.

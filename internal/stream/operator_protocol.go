@@ -88,12 +88,16 @@ type NodeStatus struct {
 	// its replicas with the record since it last started.
 	Up      bool
 	Silence time.Duration
-	Failed  bool // Its disk takes no more writes.
+	Failed  bool // None of its disks takes writes.
+	Disks   []DiskStatus
 	Full    bool // Its free space is below its reserve.
 	Duty    Duty
 
 	UsedBytes, FreeBytes   int64
 	Replicas, OpenReplicas int64
+
+	// NeededReplicas is, for a node that is draining, how many of its extents lack a copy elsewhere.
+	NeededReplicas int64
 }
 
 // ExtentCounts sums up the extents.

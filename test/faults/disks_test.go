@@ -2,6 +2,8 @@ package faults
 
 import (
 	"net/http"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,6 +24,29 @@ func TestDisksGoBad(t *testing.T) {
 				tr.play(nemesis.Fault{Kind: kind, Target: target, Hold: 3 * time.Second})
 			}
 		})
+	}
+}
+
+func TestDisksLieHangAndVanish(t *testing.T) {
+	t.Parallel()
+	kinds := []nemesis.Kind{nemesis.MisplacedPages, nemesis.LyingDisk, nemesis.HungDisk, nemesis.ReadOnlyDisk, nemesis.VanishedDisk}
+	tr := begin(t, startCluster(t, 4), 8, kinds...)
+	for _, kind := range kinds {
+		tr.play(nemesis.Fault{Kind: kind, Target: nemesis.LogReplica, Hold: 3 * time.Second})
+	}
+}
+
+func TestARemovedDataDirectorySpoilsTheVerdictAndStopsADrain(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	victim, _ := c.Node("r1n1")
+	c.Await("the files to go", func() error { return os.RemoveAll(victim.DataDir) })
+	c.Await("the verdict to say so", func() error {
+		verdict := c.Status().Verdict
+		return expect(verdict.Level != admin.Healthy && strings.Contains(verdict.Summary, "its files have been removed"), true)
+	})
+	if said, err := c.Run("node", "drain", "r2n1"); err == nil {
+		t.Errorf("a drain would leave two racks, and said %q", said)
 	}
 }
 

@@ -20,14 +20,14 @@ var mutations = []mutation{
 	{1, "a directory is not synced",
 		one("stream/extent/filecache.go", "durable := f.durable", "durable := true")},
 	{1, "a failed sync is forgiven",
-		one("stream/extent/file_append.go", "n.damageLocked(r, r.length, cause)", "")},
+		one("stream/extent/file_append.go", "s.damageLocked(r, r.length, cause)", "")},
 	{1, "replicas may share a rack", []edit{
 		{"stream/manager/placement.go", "taken.has(n.Rack) || slices.Contains(tried, n)", "slices.Contains(chosen, n) || slices.Contains(tried, n)"},
 		{"stream/manager/create.go", " && !seen.has(a.node.Rack)", ""},
 	}},
 
 	{2, "a fence does not stop appends",
-		one("stream/extent/commands.go", "n.stopAppendsLocked(request.Extents)", "")},
+		one("stream/extent/commands.go", "s.stopAppendsLocked(request.Extents)", "")},
 	{2, "a fence does not outlast a restart",
 		one("stream/extent/recover.go", "sealed: e.sealed, length: e.length,", "sealed: e.sealed, writable: !e.sealed, end: e.length, length: e.length,")},
 	{2, "a takeover fences one extent, and not the spare",
@@ -53,7 +53,7 @@ var mutations = []mutation{
 	{4, "missing means empty",
 		one("stream/manager/sealrule.go", "case stream.Continuous:", "case stream.Continuous, stream.Missing:")},
 	{4, "a restarted node does not wait out its leases",
-		one("stream/extent/commands.go", "n.started.Add(stream.LeaseDuration)", "n.started")},
+		one("stream/extent/commands.go", "s.started.Add(stream.LeaseDuration)", "s.started")},
 
 	{5, "a doubtful tail is served at once",
 		one("partition/server/open.go", "if replay.Doubtful && ", "if false && ")},
@@ -76,7 +76,7 @@ var mutations = []mutation{
 	{8, "the stream manager answers before it syncs",
 		one("stream/manager/manager.go", "syncErr := m.term.Sync(ctx); syncErr != nil", "syncErr := ctx.Err(); syncErr != nil")},
 	{8, "extent nodes obey a deposed manager",
-		one("stream/extent/commands.go", "if manager < n.manager {", "if false {")},
+		one("stream/extent/commands.go", "if manager < s.manager {", "if false {")},
 	{8, "partition servers obey a deposed manager",
 		one("partition/server/orders.go", "if manager < s.manager {", "if false {")},
 	{8, "a split is two transactions",
@@ -121,4 +121,8 @@ var mutations = []mutation{
 		one("stream/block.go", "return uint32(uint64(p.Extent)*0x9e3779b97f4a7c15>>32) + uint32(p.Offset)", "return 0")},
 	{15, "a journal batch is believed at any offset",
 		one("stream/extent/journal/batch.go", "stamp + uint64(offset)*0x9e3779b97f4a7c15", "stamp")},
+	{15, "a hung disk is not reported",
+		one("stream/extent/health.go", "s.hung = hung", "")},
+	{15, "files that were removed under a node are not missed",
+		one("stream/extent/store.go", "s.running.Go(s.probe)", "")},
 }

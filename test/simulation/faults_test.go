@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"math/rand/v2"
+	"syscall"
 	"time"
 
 	"strake/internal/disk/disktest"
@@ -236,6 +237,31 @@ var diskFaults = []fault{
 		n.disk.FailSyncs(true)
 		b.after(upTo(b.random, 200*time.Millisecond), func() { n.disk.FailSyncs(false) })
 		return func() { b.stop(oneOf(b.random, (*node).kill, (*node).cutPower), n)() }
+	}},
+	{"hung disk", func(b *blow) func() {
+		n := b.victim()
+		b.log.Warn("hanging a disk", "node", n.addr)
+		n.disk.Stall(2 * b.lasts)
+		b.after(2*b.lasts, func() {}) // The storm lasts until it answers.
+		return nil
+	}},
+	{"vanished disk", func(b *blow) func() {
+		n := b.scapegoat()
+		b.log.Warn("removing all files", "node", n.addr)
+		n.disk.Vanish()
+		return func() { b.stop((*node).kill, n)() }
+	}},
+	{"read-only disk", func(b *blow) func() {
+		n := b.victim()
+		b.log.Warn("remounting a disk", "node", n.addr)
+		n.disk.SetReadOnly(true)
+		return func() { n.disk.SetReadOnly(false); b.stop((*node).cutPower, n)() }
+	}},
+	{"corrupt inodes", func(b *blow) func() {
+		n, prefix := b.scapegoat(), oneOf(b.random, "", "journal/", "extents/", "extents/1", "extents/2")
+		b.log.Warn("failing lookups", "node", n.addr, "prefix", prefix)
+		n.disk.FailLookups(prefix, syscall.EIO)
+		return func() { n.disk.FailLookups("", nil); b.stop((*node).kill, n)() }
 	}},
 	{"rack destroyed", func(b *blow) func() {
 		if b.Racks == 3 { // Writes need three, so it is rebuilt.

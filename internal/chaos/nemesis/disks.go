@@ -12,18 +12,23 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/chaos/history"
+	"strake/internal/disk"
+	"strake/internal/fault"
 )
 
 const (
-	tornFiles    = 3
-	maxTornBytes = 6 << 10
-	flippedBits  = 12
+	tornFiles      = 3
+	maxTornBytes   = 6 << 10
+	flippedBits    = 12
+	misplacedPages = 12
 )
 
 // spoilDisks stops some nodes, and starts them again with harm done to the victims' disks.
 func (i *injection) spoilDisks(kind Kind, victims, stopped []string) error {
 	i.record.Detail = string(kind)
-	spoil, away := map[Kind]func(string, *rand.Rand) error{EmptyDisk: emptyDisk, OldDisk: restoreDisk, TornTail: tearTails, FlippedBits: flipBits}[kind], i.wait
+	spoil, away := map[Kind]func(string, *rand.Rand) error{
+		EmptyDisk: emptyDisk, OldDisk: restoreDisk, TornTail: tearTails, FlippedBits: flipBits, MisplacedPages: misplacePages,
+	}[kind], i.wait
 	if kind == OldDisk {
 		// The copy ages while the nodes run, and they come back at once, as if nothing had happened.
 		if err := errors.Join(i.pausing(victims, func() error { return i.eachDisk(victims, saveDisk) }), i.wait()); err != nil {
@@ -31,9 +36,9 @@ func (i *injection) spoilDisks(kind Kind, victims, stopped []string) error {
 		}
 		away = nothing
 	}
-	if kind == FlippedBits && i.node(victims[0]).Has(admin.Extent) && i.random.IntN(2) == 0 {
+	if (kind == FlippedBits || kind == MisplacedPages) && i.node(victims[0]).Has(admin.Extent) && i.random.IntN(2) == 0 {
 		i.record.Detail += ", while it runs"
-		return errors.Join(i.eachDisk(victims, flipBits), i.wait())
+		return errors.Join(i.eachDisk(victims, spoil), i.wait())
 	}
 	outage := history.Fault{Kind: "outage", Outage: true, Begin: i.Recorder.Now()}
 	err := i.stopping(stopped, func() error { return errors.Join(i.eachDisk(victims, spoil), away()) })
@@ -42,6 +47,24 @@ func (i *injection) spoilDisks(kind Kind, victims, stopped []string) error {
 		i.Recorder.Fault(outage)
 	}
 	return err
+}
+
+// harmRunningDisks harms the disks of those victims that hold extents. It ends with a restart where that is the remedy.
+func (i *injection) harmRunningDisks(kind Kind, victims []string) error {
+	victims = slices.DeleteFunc(slices.Clone(victims), func(id string) bool { return !i.node(id).Has(admin.Extent) })
+	switch kind {
+	case LyingDisk:
+		odds := pick(i.random, []int{1, 10, 100})
+		i.record.Detail = fmt.Sprintf("about one write in %d", odds)
+		return i.upsetting(only(victims, func(s *fault.State) { s.LiesOneIn = odds }), i.wait)
+	case HungDisk:
+		return i.upsetting(only(victims, func(s *fault.State) { s.DiskHangs = true }), i.wait)
+	case ReadOnlyDisk:
+		return errors.Join(i.upsetting(only(victims, func(s *fault.State) { s.ReadOnly = true }), i.wait), i.stopping(victims, nothing))
+	}
+	// The node may make a file in a directory that is being removed.
+	err := await(i.ctx, "the files to go", func() error { return i.eachDisk(victims, emptyDisk) })
+	return errors.Join(err, i.wait(), i.stopping(victims, nothing))
 }
 
 func (i *injection) eachDisk(ids []string, act func(dir string, random *rand.Rand) error) error {
@@ -134,6 +157,24 @@ func flipBits(dir string, random *rand.Rand) error {
 		err = errors.Join(err, edit(pick(random, files).path, func(file *os.File, used []byte) error {
 			at := random.IntN(len(used))
 			_, err := file.WriteAt([]byte{used[at] ^ 1<<random.IntN(8)}, int64(at))
+			return err
+		}))
+	}
+	return err
+}
+
+// misplacePages puts copies of pages over others, in the same file or in another.
+func misplacePages(dir string, random *rand.Rand) error {
+	files, err := filesIn(dir)
+	somePage := func(used []byte) int { return random.IntN(len(used)) / disk.PageBytes * disk.PageBytes }
+	for range min(len(files), misplacedPages) {
+		from, stray := pick(random, files), []byte(nil)
+		err = errors.Join(err, edit(from.path, func(_ *os.File, used []byte) error {
+			stray = used[somePage(used):]
+			return nil
+		}), edit(pick(random, []diskFile{from, pick(random, files)}).path, func(file *os.File, used []byte) error {
+			at := somePage(used)
+			_, err := file.WriteAt(stray[:min(len(stray), len(used)-at, disk.PageBytes)], int64(at))
 			return err
 		}))
 	}

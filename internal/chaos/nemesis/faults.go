@@ -22,31 +22,37 @@ type Kind string
 
 // Kinds.
 const (
-	Kill        Kind = "kill"
-	Pause       Kind = "pause"
-	Cut         Kind = "cut"         // From all other nodes, but not from clients.
-	CutOneWay   Kind = "cut-one-way" // Likewise, in one direction.
-	CutPartly   Kind = "cut-partly"  // From some other nodes.
-	Firewall    Kind = "firewall"    // Calls to its port are dropped while its own get through, or the reverse.
-	SmallMTU    Kind = "small-mtu"   // Large packets to it, or from it, are dropped.
-	Slow        Kind = "slow"
-	ClockJump   Kind = "clock-jump"
-	EmptyDisk   Kind = "empty-disk"
-	OldDisk     Kind = "old-disk"
-	TornTail    Kind = "torn-tail"
-	FlippedBits Kind = "flipped-bits"
-	FailedSync  Kind = "failed-fsync"
-	FullDisk    Kind = "full-disk"
-	LoseRack    Kind = "lose-rack" // Its nodes stay away until repair has done without them.
-	KillAll     Kind = "kill-all"  // Its nodes, if any, come back with a bad disk.
-	Havoc       Kind = "havoc"     // Many nodes stop or are cut off, again and again, while one disk may go bad.
-	Reshape     Kind = "reshape"   // Splits, merges, moves and collections, all the while.
+	Kill           Kind = "kill"
+	Pause          Kind = "pause"
+	Cut            Kind = "cut"         // From all other nodes, but not from clients.
+	CutOneWay      Kind = "cut-one-way" // Likewise, in one direction.
+	CutPartly      Kind = "cut-partly"  // From some other nodes.
+	Firewall       Kind = "firewall"    // Calls to its port are dropped while its own get through, or the reverse.
+	SmallMTU       Kind = "small-mtu"   // Large packets to it, or from it, are dropped.
+	Slow           Kind = "slow"
+	ClockJump      Kind = "clock-jump"
+	EmptyDisk      Kind = "empty-disk"
+	OldDisk        Kind = "old-disk"
+	TornTail       Kind = "torn-tail"
+	FlippedBits    Kind = "flipped-bits"
+	MisplacedPages Kind = "misplaced-pages"
+	LyingDisk      Kind = "lying-disk" // Some writes are lost or misdirected, and yet succeed.
+	HungDisk       Kind = "hung-disk"
+	VanishedDisk   Kind = "vanished-disk" // Its files are removed while the node runs.
+	ReadOnlyDisk   Kind = "read-only-disk"
+	FailedSync     Kind = "failed-fsync"
+	FullDisk       Kind = "full-disk"
+	LoseRack       Kind = "lose-rack" // Its nodes stay away until repair has done without them.
+	KillAll        Kind = "kill-all"  // Its nodes, if any, come back with a bad disk.
+	Havoc          Kind = "havoc"     // Many nodes stop or are cut off, again and again, while one disk may go bad.
+	Reshape        Kind = "reshape"   // Splits, merges, moves and collections, all the while.
 )
 
 // Kinds lists them all.
 var Kinds = []Kind{
 	Kill, Pause, Cut, CutOneWay, CutPartly, Slow, ClockJump,
-	EmptyDisk, OldDisk, TornTail, FlippedBits, FailedSync, FullDisk, LoseRack, KillAll, Havoc, Reshape,
+	EmptyDisk, OldDisk, TornTail, FlippedBits, MisplacedPages, LyingDisk,
+	HungDisk, VanishedDisk, ReadOnlyDisk, FailedSync, FullDisk, LoseRack, KillAll, Havoc, Reshape,
 }
 
 // UnlistedKinds are injected only when they are asked for by name.
@@ -101,8 +107,10 @@ func (i *injection) harm(kind Kind, victims []string) error {
 		return i.slow(victims)
 	case ClockJump:
 		return i.jumpClock(victims)
-	case EmptyDisk, OldDisk, TornTail, FlippedBits:
+	case EmptyDisk, OldDisk, TornTail, FlippedBits, MisplacedPages:
 		return i.spoilDisks(kind, victims, victims)
+	case LyingDisk, HungDisk, VanishedDisk, ReadOnlyDisk:
+		return i.harmRunningDisks(kind, victims)
 	case FailedSync, FullDisk:
 		return i.failDisks(kind, victims)
 	case LoseRack:

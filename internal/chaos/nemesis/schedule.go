@@ -62,6 +62,8 @@ func draw(random *rand.Rand, kind Kind, targets ...Target) Fault {
 	switch {
 	case kind == LoseRack:
 		f.Target = Rack
+	case slices.Contains([]Kind{LyingDisk, HungDisk, VanishedDisk, ReadOnlyDisk}, kind) && slices.Contains(targets, StorageNode):
+		f.Target, f.Hold = pick(random, []Target{Owner, LogReplica, StorageNode, Rack}), pick(random, []time.Duration{f.Hold, longHold})
 	case kind == KillAll:
 		f.Target = pick(random, []Target{Nobody, Rack, StorageNode, Leader})
 	case kind == Havoc:
@@ -91,7 +93,7 @@ func (n *Nemesis) Play(ctx context.Context, round Round) error {
 	}
 	// Damage that nobody has read yet counts as a lost copy too.
 	if slices.ContainsFunc(round.Faults, func(f Fault) bool {
-		return slices.Contains([]Kind{OldDisk, TornTail, FlippedBits, KillAll, Havoc}, f.Kind)
+		return slices.Contains([]Kind{OldDisk, TornTail, FlippedBits, MisplacedPages, LyingDisk, KillAll, Havoc}, f.Kind)
 	}) {
 		if _, err := AwaitVerified(ctx, n.Admin); err != nil {
 			return err

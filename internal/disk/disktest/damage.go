@@ -2,8 +2,10 @@ package disktest
 
 import (
 	"bytes"
+	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 
 	"strake/internal/disk"
 )
@@ -93,4 +95,28 @@ func (m *Memory) write(file *inode, p []byte, offset int64) {
 	}
 	m.writesToMisdirect--
 	file.garble(int64(m.random.IntN(len(file.visible.pages)))*disk.PageBytes+offset%disk.PageBytes, p)
+}
+
+// Vanish removes every file and directory. A process that has a file open can still use it.
+func (m *Memory) Vanish() {
+	m.set(func() {
+		m.dirs, m.unsynced = map[string]bool{".": true}, nil
+		m.names, m.durableNames = map[string]*inode{}, map[string]*inode{}
+	})
+}
+
+// SetReadOnly makes every change fail, as when a file system has been remounted after an error.
+func (m *Memory) SetReadOnly(readOnly bool) { m.set(func() { m.readOnly = readOnly }) }
+
+// FailLookups makes looking up, opening or creating any name that starts with prefix fail with
+// err, as for a corrupt inode or directory. A nil err ends that.
+func (m *Memory) FailLookups(prefix string, err error) {
+	m.set(func() { m.badPrefix, m.lookupErr = prefix, err })
+}
+
+func (m *Memory) lookUp(name string) error {
+	if m.lookupErr != nil && strings.HasPrefix(name, m.badPrefix) {
+		return &fs.PathError{Op: "lookup", Path: name, Err: m.lookupErr}
+	}
+	return nil
 }

@@ -37,6 +37,9 @@ type Memory struct {
 	failSyncs                       bool
 	failNextSync                    bool
 	writesToLose, writesToMisdirect int
+	readOnly                        bool
+	badPrefix                       string
+	lookupErr                       error
 	crashIn                         int // Changes left before a planned crash, or 0.
 }
 

@@ -2,6 +2,7 @@ package disktest
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -28,6 +29,9 @@ func (m *mount) look(do func() error) error {
 // change is look for operations that a planned crash can interrupt.
 func (m *mount) change(do func() error) error {
 	return m.look(func() error {
+		if m.memory.readOnly {
+			return syscall.EROFS
+		}
 		if m.memory.crashIn == 1 {
 			m.memory.crash()
 			return ErrUnmounted
@@ -42,6 +46,9 @@ func (m *mount) changeName(from, to string, file *inode) error {
 	change := nameChange{path.Dir(name), from, to, file}
 	if file == nil || !m.memory.dirs[change.dir] {
 		return notExist(name)
+	}
+	if err := m.memory.lookUp(to); err != nil && from == "" {
+		return err
 	}
 	change.applyTo(m.memory.names)
 	m.memory.unsynced = append(m.memory.unsynced, change)
@@ -65,9 +72,12 @@ func (m *mount) Open(name string) (file disk.File, err error) {
 			return notExist(name)
 		}
 		file = &memoryFile{mount: m, inode: found}
-		return nil
+		return m.memory.lookUp(name)
 	})
-	return file, err
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
 }
 
 func (m *mount) OpenSynchronous(name string) (disk.SynchronousFile, error) {
@@ -87,6 +97,9 @@ func (m *mount) Rename(from, to string) error {
 func (m *mount) Remove(name string) error { return m.Rename(name, "") }
 
 func (m *mount) MakeDir(dir string) error {
+	if _, err := m.Size(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	return m.change(func() error {
 		m.memory.dirs[dir] = true
 		return nil
@@ -100,13 +113,29 @@ func (m *mount) List(dir string) (entries []disk.Entry, err error) {
 		}
 		for name, file := range m.memory.names {
 			if path.Dir(name) == dir {
-				entries = append(entries, disk.Entry{Name: path.Base(name), Size: file.visible.size})
+				entry := disk.Entry{Name: path.Base(name), Err: m.memory.lookUp(name)}
+				if entry.Err == nil {
+					entry.Size = file.visible.size
+				}
+				entries = append(entries, entry)
 			}
 		}
 		return nil
 	})
 	slices.SortFunc(entries, func(a, b disk.Entry) int { return cmp.Compare(a.Name, b.Name) })
 	return entries, err
+}
+
+func (m *mount) Size(name string) (size int64, err error) {
+	err = m.look(func() error {
+		if file := m.memory.names[name]; file != nil {
+			size = file.visible.size
+		} else if !m.memory.dirs[name] {
+			return notExist(name)
+		}
+		return m.memory.lookUp(name)
+	})
+	return size, err
 }
 
 func (m *mount) SyncDir(dir string) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -80,8 +81,9 @@ var suite = map[string]func(t *testing.T, tree disk.FS, mount func() (disk.FS, e
 		_, open := tree.Open("d/a")
 		_, create := tree.Create("e/a")
 		_, list := tree.List("e")
-		for i, err := range []error{open, create, list, tree.Remove("d/a"), tree.Rename("d/a", "d/b")} {
-			if !errors.Is(err, fs.ErrNotExist) {
+		_, size := tree.Size("d/a")
+		for i, err := range []error{open, create, list, size, tree.Remove("d/a"), tree.Rename("d/a", "d/b")} {
+			if !errors.Is(err, fs.ErrNotExist) || !disk.IsFault(err) {
 				t.Errorf("call %d gave %v", i, err)
 			}
 		}
@@ -128,5 +130,15 @@ func TestImplementations(t *testing.T) {
 				test(t, tree, mount)
 			})
 		}
+	}
+}
+
+func TestOneFileThatCannotBeLookedUpSpoilsNoListing(t *testing.T) {
+	dir := t.TempDir()
+	tree := must(disk.OS(dir))
+	defer tree.Close()
+	check(t, tree.MakeDir("d"), put(tree, "d/b", []byte("b")).Close(), os.Symlink("a", filepath.Join(dir, "d", "a"))) // It leads to itself.
+	if got := must(tree.List("d")); len(got) != 2 || !disk.IsFault(got[0].Err) || got[1] != (disk.Entry{Name: "b", Size: 1}) {
+		t.Errorf("listed %v", got)
 	}
 }

@@ -90,7 +90,7 @@ func (b *bench) startExtentNode(ctx context.Context, self coordinator.Member) {
 	fs, err := memory.Mount()
 	b.must(err)
 	endpoint := b.listen(ctx, self.Addr)
-	node, err := extent.Open(extent.Config{Self: self, FS: fs, Endpoint: endpoint, Leader: endpoint.Peer(coordinatorAddr), Log: quiet})
+	node, err := extent.Open(extent.Config{Self: self, Disks: []extent.Disk{{FS: fs}}, Endpoint: endpoint, Leader: endpoint.Peer(coordinatorAddr), Log: quiet})
 	b.must(err)
 	go node.Run(ctx)
 }

@@ -32,7 +32,7 @@ func (n *Node) receiveAppend(call rpc.Call, body []byte) {
 		err = checkPayloads(blocks, stream.Position(header))
 	}
 	if err == nil {
-		err = n.admit(call, header, blocks)
+		err = n.storeOf(header.Extent).admit(call, header, blocks)
 	}
 	if err != nil {
 		call.Fail(err)
@@ -51,10 +51,10 @@ func checkPayloads(blocks []byte, at stream.Position) error {
 }
 
 // admit queues an append for the journal or for its file. It is answered from there, once synced.
-func (n *Node) admit(call rpc.Call, header stream.AppendHeader, blocks []byte) error {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	r, err := n.writableLocked(header.Extent)
+func (s *store) admit(call rpc.Call, header stream.AppendHeader, blocks []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r, err := s.writableLocked(header.Extent)
 	if err != nil {
 		return err
 	}
@@ -63,10 +63,10 @@ func (n *Node) admit(call rpc.Call, header stream.AppendHeader, blocks []byte) e
 	}
 	a := pendingAppend{call: call, replica: r, offset: r.end, size: int64(len(blocks))}
 	if r.isLog {
-		err = n.queueForJournalLocked(a, blocks)
+		err = s.queueForJournalLocked(a, blocks)
 		call.Recycle() // The round has its own copy.
 	} else {
-		err = n.queueForFileLocked(a, blocks)
+		err = s.queueForFileLocked(a, blocks)
 	}
 	if err == nil {
 		r.end += a.size
@@ -75,33 +75,33 @@ func (n *Node) admit(call rpc.Call, header stream.AppendHeader, blocks []byte) e
 	return err
 }
 
-func (n *Node) writableLocked(id stream.ExtentID) (*replica, error) {
-	r := n.replicas[id]
+func (s *store) writableLocked(id stream.ExtentID) (*replica, error) {
+	r := s.replicas[id]
 	switch {
 	case r == nil:
 		return nil, notFound(id)
 	case !r.writable:
 		return nil, rpc.Errorf(rpc.Fenced, "extent %d takes no more appends here", id)
 	}
-	return r, n.outOfServiceLocked()
+	return r, s.outOfServiceLocked()
 }
 
 // concludeLocked accounts for appends that were synced, or else failed. A failure
 // must cover every append in flight on their replicas.
-func (n *Node) concludeLocked(appends []pendingAppend, err error) {
+func (s *store) concludeLocked(appends []pendingAppend, err error) {
 	for _, a := range appends {
 		r := a.replica
 		if err == nil {
 			r.checkSynced(a.offset, a.size)
 			r.length = a.offset + a.size
-			n.counters.Appends++
-			n.counters.AppendedBytes += a.size
+			s.counters.Appends++
+			s.counters.AppendedBytes += a.size
 		} else {
 			r.end = r.length
 		}
 		r.inFlight--
 		if r.inFlight == 0 && !r.writable {
-			n.drained.Broadcast()
+			s.drained.Broadcast()
 		}
 	}
 }
@@ -123,16 +123,20 @@ func (n *Node) vouch(call rpc.Call, body []byte) {
 		call.Fail(rpc.Errorf(rpc.Invalid, "%s: %v", stream.Vouch.Name, err))
 		return
 	}
-	n.mu.Lock()
-	r, err := n.writableLocked(request.Extent)
-	if err == nil {
-		r.leaseEnd = time.Now().Add(stream.LeaseDuration)
-		r.acknowledged = max(r.acknowledged, request.Acknowledged)
-	}
-	n.mu.Unlock()
-	if err != nil {
+	if err := n.storeOf(request.Extent).vouch(request); err != nil {
 		call.Fail(err)
 		return
 	}
 	call.Reply(emptyResponse)
+}
+
+func (s *store) vouch(request stream.VouchRequest) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r, err := s.writableLocked(request.Extent)
+	if err == nil {
+		r.leaseEnd = time.Now().Add(stream.LeaseDuration)
+		r.acknowledged = max(r.acknowledged, request.Acknowledged)
+	}
+	return err
 }

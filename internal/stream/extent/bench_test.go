@@ -29,7 +29,7 @@ const (
 
 func startOnDisk(b *testing.B, tree disk.FS, limits Limits) (peer *rpc.Peer, stop func()) {
 	endpoint := rpc.NewEndpoint("self", rpc.TCP{}, quiet)
-	node, err := Open(Config{FS: tree, Endpoint: endpoint, Leader: endpoint.Peer("self"), Log: quiet, Limits: limits})
+	node, err := Open(Config{Disks: []Disk{{FS: tree}}, Endpoint: endpoint, Leader: endpoint.Peer("self"), Log: quiet, Limits: limits})
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -58,44 +58,44 @@ func scan(id stream.ExtentID, read func(dst []byte, offset int64) error, from, t
 
 // check reads a replica up to its present length, and marks it if it is damaged.
 // With bytesPerSecond above zero, it keeps to that pace.
-func (n *Node) check(id stream.ExtentID, bytesPerSecond int64) (found stream.Inspection, err error) {
+func (s *store) check(id stream.ExtentID, bytesPerSecond int64) (found stream.Inspection, err error) {
 	for range maxMoves {
-		if found, err = n.checkOnce(id, bytesPerSecond); !errors.Is(err, errMoved) {
+		if found, err = s.checkOnce(id, bytesPerSecond); !errors.Is(err, errMoved) {
 			break
 		}
 	}
 	return found, err
 }
 
-func (n *Node) checkOnce(id stream.ExtentID, bytesPerSecond int64) (stream.Inspection, error) {
-	n.mu.Lock()
-	r := n.replicas[id]
+func (s *store) checkOnce(id stream.ExtentID, bytesPerSecond int64) (stream.Inspection, error) {
+	s.mu.Lock()
+	r := s.replicas[id]
 	if r == nil {
-		n.mu.Unlock()
+		s.mu.Unlock()
 		return stream.Inspection{Extent: id, Missing: true}, nil
 	}
 	found := stream.Inspection{Extent: id, Sealed: r.sealed, Length: r.length}
-	n.mu.Unlock()
+	s.mu.Unlock()
 
-	n.files.reopen(r.file) // An open handle would hide a file that has vanished.
+	s.files.reopen(r.file) // An open handle would hide a file that has vanished.
 	end, digest, err := scan(id, func(dst []byte, offset int64) error {
 		if bytesPerSecond > 0 {
-			n.sleep(time.Duration(int64(len(dst)) * int64(time.Second) / bytesPerSecond))
+			s.sleep(time.Duration(int64(len(dst)) * int64(time.Second) / bytesPerSecond))
 		}
-		if n.ctx.Err() != nil {
+		if s.ctx.Err() != nil {
 			return errClosed
 		}
-		return n.readReplica(r, dst, offset)
+		return s.readReplica(r, dst, offset)
 	}, 0, found.Length)
 
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.counters.CheckedBytes += end
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.counters.CheckedBytes += end
 	switch {
 	case r.gone || r.length < found.Length:
 		return found, errMoved
 	case rpc.CodeOf(err) == rpc.Corrupt:
-		n.damageLocked(r, end, err)
+		s.damageLocked(r, end, err)
 	case err != nil:
 		return found, err
 	}
@@ -106,7 +106,7 @@ func (n *Node) checkOnce(id stream.ExtentID, bytesPerSecond int64) (stream.Inspe
 func (n *Node) inspect(ids []stream.ExtentID) (found []stream.Inspection, err error) {
 	found = make([]stream.Inspection, len(ids))
 	for i, id := range ids {
-		if found[i], err = n.check(id, 0); err != nil {
+		if found[i], err = n.storeOf(id).check(id, 0); err != nil {
 			return nil, err
 		}
 	}
@@ -114,32 +114,32 @@ func (n *Node) inspect(ids []stream.ExtentID) (found []stream.Inspection, err er
 }
 
 func (n *Node) suspect(id stream.ExtentID) (rpc.None, error) {
-	n.queueCheck(id)
+	n.storeOf(id).queueCheck(id)
 	return rpc.None{}, nil
 }
 
-func (n *Node) queueCheck(id stream.ExtentID) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if r := n.replicas[id]; r != nil && !r.suspected && !r.damaged {
+func (s *store) queueCheck(id stream.ExtentID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r := s.replicas[id]; r != nil && !r.suspected && !r.damaged {
 		select {
-		case n.suspects <- r:
+		case s.suspects <- r:
 			r.suspected = true
 		default: // The scrub will come to it.
 		}
 	}
 }
 
-func (n *Node) checkSuspects() {
+func (s *store) checkSuspects() {
 	for {
 		select {
-		case <-n.ctx.Done():
+		case <-s.ctx.Done():
 			return
-		case r := <-n.suspects:
-			_, _ = n.check(r.id, 0) // If it could not be read at present, the next reader will ask again.
-			n.mu.Lock()
+		case r := <-s.suspects:
+			_, _ = s.check(r.id, 0) // If it could not be read at present, the next reader will ask again.
+			s.mu.Lock()
 			r.suspected = false
-			n.mu.Unlock()
+			s.mu.Unlock()
 		}
 	}
 }

@@ -14,55 +14,54 @@ import (
 const managerNote stream.ExtentID = 0
 
 // obeyLocked refuses a manager that another has superseded.
-func (n *Node) obeyLocked(manager coordinator.Epoch) error {
-	if manager < n.manager {
-		return rpc.Errorf(rpc.Fenced, "the stream manager of epoch %d was superseded by epoch %d", manager, n.manager)
+func (s *store) obeyLocked(manager coordinator.Epoch) error {
+	if manager < s.manager {
+		return rpc.Errorf(rpc.Fenced, "the stream manager of epoch %d was superseded by epoch %d", manager, s.manager)
 	}
-	if manager > n.manager {
-		n.manager = manager
-		n.staleNotes[managerNote] = true
-		for _, job := range n.copies { // The new manager would never hear of them.
+	if manager > s.manager {
+		s.manager = manager
+		s.staleNotes[managerNote] = true
+		for _, job := range s.copies { // The new manager would never hear of them.
 			job.cancel()
 		}
 	}
 	return nil
 }
 
-func (n *Node) create(request stream.CreateRequest) (rpc.None, error) {
-	if request.Kind < stream.Log || request.Kind > stream.Blobs || slices.Contains(request.Extents, managerNote) {
-		return rpc.None{}, rpc.Errorf(rpc.Invalid, "cannot create extents %v of kind %d", request.Extents, request.Kind)
-	}
-	n.mu.Lock()
-	if err := cmp.Or(n.obeyLocked(request.Manager), n.outOfServiceLocked()); err != nil {
-		n.mu.Unlock()
-		return rpc.None{}, err
-	}
-	for _, id := range request.Extents {
-		if n.replicas[id] == nil {
-			name := fileName{extent: id, generation: n.newGenerationLocked(), stage: stageOpen}
-			r := &replica{id: id, isLog: request.Kind == stream.Log, file: &file{name: name}, continuous: true, writable: true}
-			n.addLocked(r)
-			n.noteLocked(r)
-		}
-	}
-	n.mu.Unlock()
-	return rpc.None{}, n.flush()
+func (s *store) obey(manager coordinator.Epoch) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.obeyLocked(manager)
 }
 
-func (n *Node) fence(request stream.FenceRequest) ([]stream.FenceReport, error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if err := n.obeyLocked(request.Manager); err != nil {
+// create makes a replica, unless the store has it. It is durable once the store has been flushed.
+func (s *store) create(manager coordinator.Epoch, kind stream.Kind, id stream.ExtentID) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := cmp.Or(s.obeyLocked(manager), s.outOfServiceLocked()); err != nil || s.replicas[id] != nil {
+		return err
+	}
+	name := fileName{extent: id, generation: s.newGenerationLocked(), stage: stageOpen}
+	r := &replica{id: id, isLog: kind == stream.Log, file: &file{name: name}, continuous: true, writable: true}
+	s.addLocked(r)
+	s.noteLocked(r)
+	return nil
+}
+
+func (s *store) fence(request stream.FenceRequest) ([]stream.FenceReport, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.obeyLocked(request.Manager); err != nil {
 		return nil, err
 	}
-	n.stopAppendsLocked(request.Extents)
+	s.stopAppendsLocked(request.Extents)
 	reports := make([]stream.FenceReport, len(request.Extents))
 	for i, id := range request.Extents {
 		// An earlier run may have granted a lease just before it ended, even on a
 		// replica that this disk knows nothing of.
-		leaseEnd := n.started.Add(stream.LeaseDuration)
+		leaseEnd := s.started.Add(stream.LeaseDuration)
 		report := stream.FenceReport{Extent: id, Standing: stream.Missing}
-		if r := n.replicas[id]; r != nil {
+		if r := s.replicas[id]; r != nil {
 			r.checkFinal()
 			report.Standing, report.Length = r.standing()
 			report.Acknowledged = r.acknowledged
@@ -78,11 +77,11 @@ func (n *Node) fence(request stream.FenceRequest) ([]stream.FenceReport, error) 
 
 // stopAppendsLocked makes replicas unwritable, and waits until their lengths
 // are final. It gives up the lock while waiting.
-func (n *Node) stopAppendsLocked(ids []stream.ExtentID) {
+func (s *store) stopAppendsLocked(ids []stream.ExtentID) {
 	for {
 		inFlight := 0
 		for _, id := range ids {
-			if r := n.replicas[id]; r != nil {
+			if r := s.replicas[id]; r != nil {
 				r.writable = false
 				inFlight += r.inFlight
 			}
@@ -90,31 +89,34 @@ func (n *Node) stopAppendsLocked(ids []stream.ExtentID) {
 		if inFlight == 0 {
 			return
 		}
-		n.drained.Wait()
+		s.drained.Wait()
 	}
 }
 
-func (n *Node) settle(request stream.SettleRequest) (stream.SettleResponse, error) {
-	response, err := n.applySettlement(request)
-	if err == nil {
+// settle waits only for a disk that works, and that has some of the replicas.
+func (s *store) settle(request stream.SettleRequest) (stream.SettleResponse, error) {
+	concerned := slices.ContainsFunc(request.Delete, s.holds) ||
+		slices.ContainsFunc(request.Seal, func(seal stream.Seal) bool { return s.holds(seal.Extent) })
+	response, err := s.applySettlement(request)
+	if err == nil && concerned && s.status().Failure == "" {
 		// The decisions stand even if the disk cannot record them. They are durable
 		// in the manager, which repeats them to a node that has restarted.
-		_ = n.flush()
+		_ = s.flush()
 	}
 	return response, err
 }
 
-func (n *Node) applySettlement(request stream.SettleRequest) (response stream.SettleResponse, err error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if err := n.obeyLocked(request.Manager); err != nil {
+func (s *store) applySettlement(request stream.SettleRequest) (response stream.SettleResponse, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.obeyLocked(request.Manager); err != nil {
 		return response, err
 	}
 	for _, id := range request.Delete {
-		if r := n.replicas[id]; r != nil {
-			n.removeLocked(r)
+		if r := s.replicas[id]; r != nil {
+			s.removeLocked(r)
 		}
-		if job := n.copies[id]; job != nil {
+		if job := s.copies[id]; job != nil {
 			job.cancel()
 		}
 	}
@@ -122,26 +124,37 @@ func (n *Node) applySettlement(request stream.SettleRequest) (response stream.Se
 	for _, seal := range request.Seal {
 		sealing = append(sealing, seal.Extent)
 	}
-	n.stopAppendsLocked(sealing)
+	s.stopAppendsLocked(sealing)
 	for _, seal := range request.Seal {
-		switch r := n.replicas[seal.Extent]; {
+		switch r := s.replicas[seal.Extent]; {
 		case r == nil || !r.sealableAt(seal.Length):
 			response.Incomplete = append(response.Incomplete, seal.Extent)
 		case !r.sealed:
-			n.sealLocked(r, seal.Length)
+			s.sealLocked(r, seal.Length)
 		}
 	}
 	return response, nil
 }
 
-func (n *Node) inventory(manager coordinator.Epoch) ([]stream.ReplicaState, error) {
-	n.mu.Lock()
-	_ = n.obeyLocked(manager) // Anyone may look.
-	states := make([]stream.ReplicaState, 0, len(n.replicas))
-	for _, r := range n.replicas {
-		states = append(states, r.state())
+// inventory lists the replicas in no order. Those on a disk that is out of order count as damaged.
+func (s *store) inventory(manager coordinator.Epoch) []stream.ReplicaState {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_ = s.obeyLocked(manager) // Anyone may look.
+	states := make([]stream.ReplicaState, 0, len(s.replicas))
+	for _, r := range s.replicas {
+		state := r.state()
+		state.Damaged = state.Damaged || s.failure != nil || s.hung
+		states = append(states, state)
 	}
-	n.mu.Unlock()
-	slices.SortFunc(states, func(a, b stream.ReplicaState) int { return cmp.Compare(a.Extent, b.Extent) })
-	return states, nil
+	return states
+}
+
+// discard deletes a replica of which another disk has a better one.
+func (s *store) discard(id stream.ExtentID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r := s.replicas[id]; r != nil {
+		s.removeLocked(r)
+	}
 }

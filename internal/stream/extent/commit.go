@@ -35,61 +35,61 @@ func (r *round) answer(err error) {
 	r.appends, r.waiters, r.notes = r.appends[:0], nil, nil
 }
 
-func (n *Node) queueForJournalLocked(a pendingAppend, blocks []byte) error {
+func (s *store) queueForJournalLocked(a pendingAppend, blocks []byte) error {
 	switch {
-	case n.logRefusal != nil:
-		return n.logRefusal
-	case n.next.batch.Len()+len(blocks) > maxRoundBytes:
+	case s.logRefusal != nil:
+		return s.logRefusal
+	case s.next.batch.Len()+len(blocks) > maxRoundBytes:
 		return errBusy
 	}
-	a.at = n.next.batch.Add(journal.Record{Type: recordAppend, Extent: uint64(a.replica.id), Offset: a.offset, Data: blocks})
-	n.next.appends = append(n.next.appends, a)
-	n.roundDue.Signal()
+	a.at = s.next.batch.Add(journal.Record{Type: recordAppend, Extent: uint64(a.replica.id), Offset: a.offset, Data: blocks})
+	s.next.appends = append(s.next.appends, a)
+	s.roundDue.Signal()
 	return nil
 }
 
 // flush waits until all that has been noted so far is durable.
-func (n *Node) flush() error {
-	n.mu.Lock()
-	done := n.requestRoundLocked()
-	n.mu.Unlock()
+func (s *store) flush() error {
+	s.mu.Lock()
+	done := s.requestRoundLocked()
+	s.mu.Unlock()
 	return <-done
 }
 
-func (n *Node) requestRoundLocked() <-chan error {
+func (s *store) requestRoundLocked() <-chan error {
 	done := make(chan error, 1)
-	if err := n.outOfServiceLocked(); err != nil {
+	if err := s.outOfServiceLocked(); err != nil {
 		done <- err
 		return done
 	}
-	n.next.waiters = append(n.next.waiters, done)
-	n.roundDue.Signal()
+	s.next.waiters = append(s.next.waiters, done)
+	s.roundDue.Signal()
 	return done
 }
 
 // commitRounds is the journal's one writer. On the way out it writes what is
 // left, and then an empty batch to follow it.
-func (n *Node) commitRounds() {
+func (s *store) commitRounds() {
 	current := new(round)
 	for {
-		n.mu.Lock()
-		for !n.next.awaited() && !n.closed {
-			n.roundDue.Wait()
+		s.mu.Lock()
+		for !s.next.awaited() && !s.closed {
+			s.roundDue.Wait()
 		}
-		closing, failure := n.closed && !n.next.awaited(), n.failure
-		if closing && (failure != nil || !n.unwrittenLocked()) {
-			n.mu.Unlock()
+		closing, failure := s.closed && !s.next.awaited(), s.failure
+		if closing && (failure != nil || !s.unwrittenLocked()) {
+			s.mu.Unlock()
 			return
 		}
-		current, n.next = n.next, current
-		n.addNotesLocked(current)
-		n.mu.Unlock()
+		current, s.next = s.next, current
+		s.addNotesLocked(current)
+		s.mu.Unlock()
 
 		var err error
 		if failure != nil {
-			err = n.abandon(current, failure)
+			err = s.abandon(current, failure)
 		} else {
-			err = n.commit(current)
+			err = s.commit(current)
 		}
 		if err != nil && closing {
 			return
@@ -101,19 +101,19 @@ func (n *Node) commitRounds() {
 // unwrittenLocked reports whether a round should be written though nobody waits for it: notes are
 // out of date, or the last batch held records. Recovery would take damage to the last batch for a
 // torn write, so an empty one is put after it.
-func (n *Node) unwrittenLocked() bool { return len(n.staleNotes) > 0 || n.lastBatchUnfollowed }
+func (s *store) unwrittenLocked() bool { return len(s.staleNotes) > 0 || s.lastBatchUnfollowed }
 
 // addNotesLocked adds to a round the present state of all that has changed since the last.
-func (n *Node) addNotesLocked(to *round) {
-	if len(n.staleNotes) == 0 {
+func (s *store) addNotesLocked(to *round) {
+	if len(s.staleNotes) == 0 {
 		return
 	}
-	to.notes = slices.Sorted(maps.Keys(n.staleNotes))
-	clear(n.staleNotes)
+	to.notes = slices.Sorted(maps.Keys(s.staleNotes))
+	clear(s.staleNotes)
 	for _, id := range to.notes {
-		switch r := n.noted[id]; {
+		switch r := s.noted[id]; {
 		case id == managerNote:
-			to.batch.Add(journal.Record{Type: recordManager, Offset: int64(n.manager)})
+			to.batch.Add(journal.Record{Type: recordManager, Offset: int64(s.manager)})
 		case r == nil:
 			to.batch.Add(journal.Record{Type: recordForget, Extent: uint64(id)})
 		default:
@@ -123,44 +123,44 @@ func (n *Node) addNotesLocked(to *round) {
 }
 
 // commit writes a round with one sync, and answers it.
-func (n *Node) commit(r *round) error {
+func (s *store) commit(r *round) error {
 	hadRecords := r.batch.Len() > 0
-	start, err := n.journal.Write(&r.batch)
+	start, err := s.journal.Write(&r.batch)
 	if err != nil {
-		return n.abandon(r, err)
+		return s.abandon(r, err)
 	}
-	n.mu.Lock()
+	s.mu.Lock()
 	for _, a := range r.appends {
 		if a.size > 0 && !a.replica.gone {
 			place := journal.Place{Segment: start.Segment, At: start.At + a.at, Size: a.size}
 			a.replica.pieces = append(a.replica.pieces, piece{a.offset, place})
 		}
 	}
-	n.concludeLocked(r.appends, nil)
-	n.lastBatchUnfollowed = hadRecords
-	n.counters.JournalSyncs++
-	n.counters.JournalWrittenBytes += start.Size
-	n.mu.Unlock()
+	s.concludeLocked(r.appends, nil)
+	s.lastBatchUnfollowed = hadRecords
+	s.counters.JournalSyncs++
+	s.counters.JournalWrittenBytes += start.Size
+	s.mu.Unlock()
 	r.answer(nil)
 	return nil
 }
 
 // abandon fails a round, and the one behind it, whose appends would leave gaps.
-func (n *Node) abandon(r *round, cause error) error {
+func (s *store) abandon(r *round, cause error) error {
 	err := errFull
-	n.mu.Lock()
+	s.mu.Lock()
 	if !disk.IsFull(cause) && !errors.Is(cause, journal.ErrNoSegment) {
-		n.failLocked(cause)
+		s.failLocked(cause)
 		err = rpc.Errorf(rpc.Unknown, "writing the journal: %v", cause)
 	}
 	for _, id := range r.notes {
-		n.staleNotes[id] = true
+		s.staleNotes[id] = true
 	}
-	behind := n.next
-	n.next = new(round)
-	n.concludeLocked(r.appends, err)
-	n.concludeLocked(behind.appends, err)
-	n.mu.Unlock()
+	behind := s.next
+	s.next = new(round)
+	s.concludeLocked(r.appends, err)
+	s.concludeLocked(behind.appends, err)
+	s.mu.Unlock()
 	r.answer(err)
 	behind.answer(err)
 	return err

@@ -36,97 +36,95 @@ type copyJob struct {
 	err    error
 }
 
-func (n *Node) copyExtent(request stream.CopyRequest) (rpc.None, error) {
-	job, err := n.startCopy(request)
-	if err != nil {
-		return rpc.None{}, err
-	}
-	<-job.done
-	return rpc.None{}, job.err
+func (s *store) copying(id stream.ExtentID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.copies[id] != nil
 }
 
-func (n *Node) startCopy(request stream.CopyRequest) (*copyJob, error) {
+func (s *store) startCopy(request stream.CopyRequest) (*copyJob, error) {
 	extent := request.Extent
 	if !extent.Sealed || extent.Length < 0 || extent.ID == managerNote {
 		return nil, rpc.Errorf(rpc.Invalid, "extent %d is not sealed, and cannot be copied", extent.ID)
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if err := n.obeyLocked(request.Manager); err != nil {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.obeyLocked(request.Manager); err != nil {
 		return nil, err
 	}
 	switch {
-	case n.outOfServiceLocked() != nil:
-		return nil, n.outOfServiceLocked()
-	case n.copies[extent.ID] != nil:
-		return n.copies[extent.ID], nil
-	case len(n.copies) >= maxWaitingCopies:
+	case s.outOfServiceLocked() != nil:
+		return nil, s.outOfServiceLocked()
+	case s.copies[extent.ID] != nil:
+		return s.copies[extent.ID], nil
+	case len(s.copies) >= maxWaitingCopies:
 		return nil, errBusy
-	case n.freeBytes < n.config.Limits.ReserveBytes+extent.Length:
+	case s.freeBytes < s.limits.ReserveBytes+extent.Length:
 		return nil, errFull
 	}
-	ctx, cancel := context.WithCancel(n.ctx)
+	ctx, cancel := context.WithCancel(s.ctx)
 	job := &copyJob{cancel: cancel, done: make(chan struct{})}
-	n.copies[extent.ID] = job
-	target := &file{name: fileName{extent.ID, n.newGenerationLocked(), extent.Length, stagePartial}}
-	n.running.Go(func() {
+	s.copies[extent.ID] = job
+	target := &file{name: fileName{extent.ID, s.newGenerationLocked(), extent.Length, stagePartial}}
+	s.running.Go(func() {
 		defer close(job.done)
 		defer cancel()
-		job.err = n.finishCopy(ctx, extent, target, n.fill(ctx, extent, target))
+		job.err = s.finishCopy(ctx, extent, target, s.fill(ctx, extent, target))
 	})
 	return job, nil
 }
 
 // fill makes target a durable sealed file with all of the extent.
-func (n *Node) fill(ctx context.Context, extent stream.Extent, target *file) error {
-	if err := n.copySlots.Acquire(ctx); err != nil {
+func (s *store) fill(ctx context.Context, extent stream.Extent, target *file) error {
+	if err := s.copySlots.Acquire(ctx); err != nil {
 		return err
 	}
-	defer n.copySlots.Release()
-	from := n.sourcesOf(extent)
+	defer s.copySlots.Release()
+	from := sourcesOf(extent, s.node.Self.ID, s.node.Endpoint)
 	for offset := int64(0); offset < extent.Length; {
-		start, appends := time.Now(), n.Stats().Appends
+		start, appends := time.Now(), s.stats().Appends
 		blocks, err := from.fetch(ctx, offset)
 		if err != nil {
 			return err
 		}
 		fetched := time.Now()
-		if err := n.files.write(target, func(f disk.File) error { return writeSteadily(f, blocks, offset) }); err != nil {
+		if err := s.files.write(target, func(f disk.File) error { return writeSteadily(f, blocks, offset) }); err != nil {
 			return err
 		}
 		offset += int64(len(blocks))
-		if n.Stats().Appends > appends {
+		if s.stats().Appends > appends {
 			_ = wait.Sleep(ctx, copyRest(fetched.Sub(start), time.Since(fetched))) // The next fetch notices an end.
 		}
 	}
-	if err := n.files.seal(target, extent.Length); err != nil {
+	if err := s.files.seal(target, extent.Length); err != nil {
 		return err
 	}
-	return n.config.FS.SyncDir(filesDir)
+	return s.fs.SyncDir(filesDir)
 }
 
 // finishCopy puts target in place of what the node had, unless filling it failed
 // or the extent was deleted meanwhile.
-func (n *Node) finishCopy(ctx context.Context, extent stream.Extent, target *file, err error) error {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	delete(n.copies, extent.ID)
+func (s *store) finishCopy(ctx context.Context, extent stream.Extent, target *file, err error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.copies, extent.ID)
+	s.noteFileWriteLocked(err)
 	if ctx.Err() != nil {
 		err = rpc.Errorf(rpc.Unavailable, "the copy of extent %d was called off", extent.ID)
 	}
 	if err != nil {
-		n.garbage = append(n.garbage, target)
+		s.garbage = append(s.garbage, target)
 		if errors.Is(err, errNotDurable) {
-			n.log.Warn("could not write a copy", "extent", extent.ID, "error", err)
+			s.log.Warn("could not write a copy", "extent", extent.ID, "error", err)
 		} else if disk.IsFull(err) {
 			return errFull
 		}
 		return err
 	}
-	if old := n.replicas[extent.ID]; old != nil {
-		n.removeLocked(old)
+	if old := s.replicas[extent.ID]; old != nil {
+		s.removeLocked(old)
 	}
-	n.addLocked(&replica{id: extent.ID, file: target, sealed: true, length: extent.Length, fileBytes: extent.Length})
-	n.counters.CopiedBytes += extent.Length
+	s.addLocked(&replica{id: extent.ID, file: target, sealed: true, length: extent.Length, fileBytes: extent.Length})
+	s.counters.CopiedBytes += extent.Length
 	return nil
 }

@@ -18,11 +18,10 @@ type sources struct {
 	peers  []*rpc.Peer // The one that last gave good blocks is first.
 }
 
-func (n *Node) sourcesOf(extent stream.Extent) *sources {
+func sourcesOf(extent stream.Extent, self string, endpoint *rpc.Endpoint) *sources {
 	s := &sources{extent: extent}
-	endpoint := n.config.Endpoint
 	for _, member := range extent.Replicas {
-		if member.ID != n.config.Self.ID {
+		if member.ID != self {
 			s.peers = append(s.peers, endpoint.Peer(member.Addr))
 		}
 	}

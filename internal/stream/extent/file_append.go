@@ -16,51 +16,52 @@ const (
 	maxUnsyncedBytes = 4 << 20
 )
 
-func (n *Node) queueForFileLocked(a pendingAppend, blocks []byte) error {
+func (s *store) queueForFileLocked(a pendingAppend, blocks []byte) error {
 	switch {
-	case n.freeBytes < n.config.Limits.ReserveBytes+a.size:
+	case s.freeBytes < s.limits.ReserveBytes+a.size:
 		return errFull
-	case n.queuedFileBytes+a.size > maxQueuedFileBytes:
+	case s.queuedFileBytes+a.size > maxQueuedFileBytes:
 		return errBusy
 	}
 	r := a.replica
 	a.blocks = a.call.Keep(blocks)
 	r.queue = append(r.queue, a)
-	n.queuedFileBytes += a.size
-	n.freeBytes -= a.size // An estimate, until the disk is next asked.
+	s.queuedFileBytes += a.size
+	s.freeBytes -= a.size // An estimate, until the disk is next asked.
 	if r.inFlight == 0 {
-		n.running.Go(func() { n.drainQueue(r) })
+		s.running.Go(func() { s.drainQueue(r) })
 	}
 	return nil
 }
 
 // drainQueue is a replica's one writer, for as long as it has appends in flight.
-func (n *Node) drainQueue(r *replica) {
+func (s *store) drainQueue(r *replica) {
 	for more := true; more; {
-		n.mu.Lock()
+		s.mu.Lock()
 		count := groupSize(r.queue)
 		group := r.queue[:count]
 		r.queue = append([]pendingAppend(nil), r.queue[count:]...)
-		n.mu.Unlock()
+		s.mu.Unlock()
 
-		err := n.files.write(r.file, func(f disk.File) error { return writeGroup(f, group) })
+		err := s.files.write(r.file, func(f disk.File) error { return writeGroup(f, group) })
 
-		n.mu.Lock()
+		s.mu.Lock()
+		s.noteFileWriteLocked(err)
 		if err != nil {
-			err = n.fileFailedLocked(r, err)
+			err = s.fileFailedLocked(r, err)
 			group, r.queue = append(group, r.queue...), nil
 		}
-		n.concludeLocked(group, err)
+		s.concludeLocked(group, err)
 		for _, a := range group {
-			n.queuedFileBytes -= a.size
+			s.queuedFileBytes -= a.size
 			a.call.Recycle()
 		}
 		if err == nil {
-			n.setFileBytesLocked(r, r.length)
-			n.counters.FileSyncs++
+			s.setFileBytesLocked(r, r.length)
+			s.counters.FileSyncs++
 		}
 		more = r.inFlight > 0
-		n.mu.Unlock()
+		s.mu.Unlock()
 		answer(group, err)
 	}
 }
@@ -99,13 +100,13 @@ func writeSteadily(f disk.File, p []byte, offset int64) error {
 }
 
 // fileFailedLocked acts on a failed write to r's file, and says what to tell the writer.
-func (n *Node) fileFailedLocked(r *replica, cause error) error {
+func (s *store) fileFailedLocked(r *replica, cause error) error {
 	switch {
 	case errors.Is(cause, errFileGone):
 		return notFound(r.id)
-	case errors.Is(cause, errNotDurable):
-		n.damageLocked(r, r.length, cause)
-		n.requestRoundLocked() // Without the note, the next run would believe the page cache.
+	case errors.Is(cause, errNotDurable) || disk.IsFault(cause):
+		s.damageLocked(r, r.length, cause)
+		s.requestRoundLocked() // Without the note, the next run would believe the page cache.
 		return rpc.Errorf(rpc.Unknown, "extent %d: %v", r.id, cause)
 	case disk.IsFull(cause):
 		return errFull

@@ -76,7 +76,7 @@ func (r *rig) start() {
 	r.t.Helper()
 	tree, err := r.disk.Mount()
 	r.ok(err)
-	node, err := Open(Config{Self: r.self, FS: tree, Endpoint: r.endpoint, Leader: r, Log: quiet, Boot: r.random.Uint64(), Limits: smallLimits})
+	node, err := Open(Config{Self: r.self, Disks: []Disk{{FS: tree}}, Endpoint: r.endpoint, Leader: r, Log: quiet, Boot: r.random.Uint64(), Limits: smallLimits})
 	r.ok(err)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -1,6 +1,7 @@
 // Package extent is the node that stores replicas of extents.
 //
-// Appends to logs go to the node's one journal, many to a sync (append.go, commit.go). Most logs
+// A Node takes the calls, and passes each to the store of one of its disks (dispatch.go).
+// Appends to logs go to the store's one journal, many to a sync (append.go, commit.go). Most logs
 // are deleted while still there; the rest are spilled, which is to say copied to files
 // (reclaim.go). Rows and blobs go straight to a file each (file_append.go). The journal also holds
 // a note, a record of its state, for every replica that is not yet a sealed file. A sealed file
@@ -17,6 +18,7 @@
 //  4. A failed write or sync is never retried, unless it failed for lack of room.
 //  5. A journal segment is released only once later segments and synced files hold everything in it
 //     that is still needed.
+//  6. A disk that fails, hangs or vanishes is reported, even while nobody uses it (health.go).
 package extent
 
 import (
@@ -26,20 +28,17 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
-	"time"
 
 	"strake/internal/coordinator"
 	"strake/internal/disk"
 	"strake/internal/rpc"
 	"strake/internal/stream"
-	"strake/internal/stream/extent/journal"
-	"strake/internal/wait"
 )
 
 // Config is the argument of Open.
 type Config struct {
 	Self     coordinator.Member
-	FS       disk.FS // The node's alone, until Run returns.
+	Disks    []Disk
 	Endpoint *rpc.Endpoint
 	Leader   rpc.Caller
 	Log      *slog.Logger
@@ -47,104 +46,47 @@ type Config struct {
 	// Boot tells this start from every other. Zero picks one at random.
 	Boot uint64
 
-	// Limits left at zero have their defaults.
+	// Limits left at zero have their defaults. They apply to each disk.
 	Limits Limits
 }
 
-// Limits sizes the journal. Simulations shrink it, to reach its edges sooner.
-type Limits struct {
-	MinSegmentBytes, MaxSegmentBytes int64
-
-	// Logs are moved from the journal to files when it is larger than
-	// JournalBytes, or has held them for longer than JournalAge.
-	JournalBytes int64
-	JournalAge   time.Duration
-
-	// ReserveBytes of the disk are left for the journal, which deletes need.
-	ReserveBytes int64
-}
-
-var defaultLimits = Limits{
-	MinSegmentBytes: 256 << 10, MaxSegmentBytes: 16 << 20, JournalBytes: 1 << 30, JournalAge: time.Minute, ReserveBytes: 8 << 20,
-}
-
-func (l Limits) withDefaults() Limits {
-	return Limits{
-		MinSegmentBytes: cmp.Or(l.MinSegmentBytes, defaultLimits.MinSegmentBytes),
-		MaxSegmentBytes: cmp.Or(l.MaxSegmentBytes, defaultLimits.MaxSegmentBytes),
-		JournalBytes:    cmp.Or(l.JournalBytes, defaultLimits.JournalBytes),
-		JournalAge:      cmp.Or(l.JournalAge, defaultLimits.JournalAge),
-		ReserveBytes:    cmp.Or(l.ReserveBytes, defaultLimits.ReserveBytes),
-	}
+// Disk is one of a node's disks.
+type Disk struct {
+	Name    string  // As its operator knows it.
+	FS      disk.FS // The node's alone, until Run returns.
+	ForLogs bool    // It takes the logs, and other extents only if no other disk can.
 }
 
 var errClosed = rpc.Errorf(rpc.Unavailable, "the extent node is shutting down")
 
 // Node is an extent node.
 type Node struct {
-	config  Config
-	log     *slog.Logger
-	started time.Time
-	journal *journal.Journal
-	files   *fileCache
+	config Config
+	stores []*store
+
+	// placing is held from choosing a store for an extent until that store has it, or is copying it.
+	// So an extent is never made on two disks at once.
+	placing sync.Mutex
 
 	ctx     context.Context // Ends when Run's does.
 	cancel  context.CancelFunc
+	mu      sync.Mutex
+	closed  bool
 	running sync.WaitGroup // Added to only under mu, while not closed.
-
-	smallReads, bulkReads readPool
-	suspects              chan *replica
-	copySlots             wait.Slots
-
-	// mu guards what follows and every replica. It is never held across I/O.
-	mu       sync.Mutex
-	replicas map[stream.ExtentID]*replica
-	noted    map[stream.ExtentID]*replica // Those that are not yet sealed files.
-	damaged  map[stream.ExtentID]bool
-	copies   map[stream.ExtentID]*copyJob
-	garbage  []*file           // Waiting to be removed.
-	manager  coordinator.Epoch // The highest that has been heard from.
-	closed   bool
-	failure  error // Why the disk takes no more writes.
-
-	next                *round                   // It gathers while the one before is written.
-	staleNotes          map[stream.ExtentID]bool // To go out with the next round.
-	lastBatchUnfollowed bool                     // No batch follows the last one that held records.
-	roundDue            sync.Cond
-	drained             sync.Cond // Some unwritable replica has no more appends in flight.
-
-	generation      uint64 // The highest in any file's name.
-	fileBytes       int64  // Of all replicas.
-	queuedFileBytes int64
-	freeBytes       int64
-	logRefusal      error // Why the journal has no room for appends at present.
-	counters        Counters
 }
 
-// Open recovers what the disk holds and takes requests, which make progress once Run is called.
+// Open recovers what the disks hold and takes requests, which make progress once Run is called.
 func Open(config Config) (*Node, error) {
 	config.Boot = cmp.Or(config.Boot, rand.Uint64())
-	config.Limits = config.Limits.withDefaults()
-	n := &Node{
-		config:     config,
-		log:        cmp.Or(config.Log, slog.Default()),
-		started:    time.Now(),
-		files:      newFileCache(config.FS),
-		suspects:   make(chan *replica, maxSuspects),
-		copySlots:  wait.NewSlots(maxRunningCopies),
-		replicas:   map[stream.ExtentID]*replica{},
-		noted:      map[stream.ExtentID]*replica{},
-		damaged:    map[stream.ExtentID]bool{},
-		copies:     map[stream.ExtentID]*copyJob{},
-		staleNotes: map[stream.ExtentID]bool{},
-		next:       new(round),
-	}
-	n.roundDue.L, n.drained.L = &n.mu, &n.mu
-	n.smallReads.init(n, smallReadWorkers)
-	n.bulkReads.init(n, bulkReadWorkers)
-	if err := n.recoverState(); err != nil {
-		n.files.close()
-		return nil, fmt.Errorf("opening the extent store: %w", err)
+	config.Log = cmp.Or(config.Log, slog.Default())
+	n := &Node{config: config}
+	for _, d := range config.Disks {
+		s, err := openStore(&n.config, d)
+		if err != nil {
+			n.closeStores()
+			return nil, fmt.Errorf("opening the extents in %s: %w", d.Name, err)
+		}
+		n.stores = append(n.stores, s)
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.register()
@@ -155,8 +97,8 @@ func (n *Node) register() {
 	endpoint := n.config.Endpoint
 	endpoint.Handle(stream.Append, n.receiveAppend)
 	endpoint.Handle(stream.AppendBulk, n.receiveAppend)
-	endpoint.Handle(stream.Read, n.smallReads.serve)
-	endpoint.Handle(stream.ReadBulk, n.bulkReads.serve)
+	endpoint.Handle(stream.Read, n.serveRead(func(s *store) *readPool { return &s.smallReads }))
+	endpoint.Handle(stream.ReadBulk, n.serveRead(func(s *store) *readPool { return &s.bulkReads }))
 	endpoint.Handle(rpc.Method(stream.Vouch), n.vouch)
 	serve(n, stream.Suspect, n.suspect)
 	serve(n, stream.RelayHold, n.relayHold)
@@ -186,43 +128,26 @@ func serve[Request, Response any](n *Node, p rpc.Procedure[Request, Response], h
 // Run works until ctx ends, and then closes the node's files. A failed disk does
 // not end it: the node reports that, and serves what it still can.
 func (n *Node) Run(ctx context.Context) error {
-	n.running.Go(n.commitRounds)
+	for _, s := range n.stores {
+		s.start()
+	}
 	n.running.Go(n.sendHeartbeats)
-	n.running.Go(n.tendJournal)
-	n.running.Go(n.reclaimJournal)
-	n.running.Go(n.removeGarbage)
-	n.running.Go(n.checkSuspects)
-	n.running.Go(n.scrub)
 	<-ctx.Done()
 
 	n.mu.Lock()
 	n.closed = true
-	n.roundDue.Signal()
-	n.smallReads.due.Broadcast()
-	n.bulkReads.due.Broadcast()
 	n.mu.Unlock()
 	n.cancel()
-	n.running.Wait()
-	n.files.close()
-	n.journal.Close()
+	n.closeStores()
 	return nil
 }
 
-// sleep reports whether the node is still running after d.
-func (n *Node) sleep(d time.Duration) bool { return wait.Sleep(n.ctx, d) == nil }
-
-// failLocked stops all writes until the node restarts.
-func (n *Node) failLocked(cause error) {
-	if n.failure == nil {
-		n.failure = rpc.Errorf(rpc.Unavailable, "the disk of node %s has failed: %v", n.config.Self.ID, cause)
-		n.log.Error("the disk failed a write, and takes no more; check or replace it, then restart the node", "error", cause)
+func (n *Node) closeStores() {
+	for _, s := range n.stores {
+		s.stop()
 	}
-}
-
-// outOfServiceLocked says why the node takes no writes at all, if it does not.
-func (n *Node) outOfServiceLocked() error {
-	if n.closed {
-		return errClosed
+	n.running.Wait()
+	for _, s := range n.stores {
+		s.close()
 	}
-	return n.failure
 }

@@ -2,12 +2,10 @@ package extent
 
 import (
 	"errors"
-	"io"
-	"io/fs"
 	"sync"
-	"syscall"
 
 	"strake/internal/buffer"
+	"strake/internal/disk"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/stream/extent/journal"
@@ -33,9 +31,9 @@ const maxMoves = 3
 
 // readPool serves one lane's reads: on the spot if the page cache has the
 // bytes, and otherwise by workers that start as needed and then stay. The
-// node's lock guards it.
+// store's lock guards it.
 type readPool struct {
-	node        *Node
+	store       *store
 	due         sync.Cond
 	queue       []readJob
 	queuedBytes int64
@@ -49,18 +47,23 @@ type readJob struct {
 	dst     []byte // Nil unless the attempt on the spot made one.
 }
 
-func (p *readPool) init(n *Node, workers int) { p.node, p.due.L, p.unstarted = n, &n.mu, workers }
+func (p *readPool) init(s *store, workers int) { p.store, p.due.L, p.unstarted = s, &s.mu, workers }
 
-func (p *readPool) serve(call rpc.Call, body []byte) {
-	request, err := stream.ParseRead(body)
-	if err != nil {
-		call.Fail(err)
-		return
+func (n *Node) serveRead(pool func(*store) *readPool) func(rpc.Call, []byte) {
+	return func(call rpc.Call, body []byte) {
+		if request, err := stream.ParseRead(body); err != nil {
+			call.Fail(err)
+		} else {
+			pool(n.storeOf(request.Extent)).serve(call, request)
+		}
 	}
+}
+
+func (p *readPool) serve(call rpc.Call, request stream.ReadRequest) {
 	job := readJob{call: call, request: request}
-	if f := p.node.startRead(request); f != nil && request.Length <= maxInlineBytes {
+	if f := p.store.startRead(request); f != nil && request.Length <= maxInlineBytes {
 		job.dst = buffer.Get(int(request.Length))
-		if p.node.files.readCached(f, job.dst, request.Offset) {
+		if p.store.files.readCached(f, job.dst, request.Offset) {
 			call.Give(job.dst)
 			return
 		}
@@ -71,22 +74,22 @@ func (p *readPool) serve(call rpc.Call, body []byte) {
 }
 
 // startRead counts a read, and returns the file that holds all of it, if one does.
-func (n *Node) startRead(q stream.ReadRequest) *file {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.counters.Reads++
-	n.counters.ReadBytes += q.Length
-	if r := n.replicas[q.Extent]; r != nil && q.Offset+q.Length <= r.fileBytes {
+func (s *store) startRead(q stream.ReadRequest) *file {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.counters.Reads++
+	s.counters.ReadBytes += q.Length
+	if r := s.replicas[q.Extent]; r != nil && q.Offset+q.Length <= r.fileBytes {
 		return r.file
 	}
 	return nil
 }
 
 func (p *readPool) submit(job readJob) error {
-	p.node.mu.Lock()
-	defer p.node.mu.Unlock()
+	p.store.mu.Lock()
+	defer p.store.mu.Unlock()
 	switch {
-	case p.node.closed:
+	case p.store.closed:
 		return errClosed
 	case len(p.queue) >= maxQueuedReads || p.queuedBytes+job.request.Length > maxQueuedReadBytes:
 		return errBusy
@@ -94,7 +97,7 @@ func (p *readPool) submit(job readJob) error {
 	p.queue, p.queuedBytes = append(p.queue, job), p.queuedBytes+job.request.Length
 	if len(p.queue) > p.idle && p.unstarted > 0 {
 		p.unstarted--
-		p.node.running.Go(p.work)
+		p.store.running.Go(p.work)
 	}
 	p.due.Signal()
 	return nil
@@ -102,7 +105,7 @@ func (p *readPool) submit(job readJob) error {
 
 func (p *readPool) work() {
 	for job, ok := p.take(); ok; job, ok = p.take() {
-		if stored, err := p.node.read(job.request, job.dst); err != nil {
+		if stored, err := p.store.read(job.request, job.dst); err != nil {
 			job.call.Fail(err)
 		} else {
 			job.call.Give(stored)
@@ -111,10 +114,10 @@ func (p *readPool) work() {
 }
 
 func (p *readPool) take() (job readJob, ok bool) {
-	p.node.mu.Lock()
-	defer p.node.mu.Unlock()
+	p.store.mu.Lock()
+	defer p.store.mu.Unlock()
 	p.idle++
-	for len(p.queue) == 0 && !p.node.closed {
+	for len(p.queue) == 0 && !p.store.closed {
 		p.due.Wait()
 	}
 	p.idle--
@@ -127,20 +130,20 @@ func (p *readPool) take() (job readJob, ok bool) {
 }
 
 // read waits for the disk. It fills dst, or new memory if that is nil.
-func (n *Node) read(q stream.ReadRequest, dst []byte) (stored []byte, err error) {
+func (s *store) read(q stream.ReadRequest, dst []byte) (stored []byte, err error) {
 	for range maxMoves {
-		n.mu.Lock()
-		r := n.replicas[q.Extent]
+		s.mu.Lock()
+		r := s.replicas[q.Extent]
 		found := r != nil && q.Offset+q.Length <= r.length
-		n.mu.Unlock()
+		s.mu.Unlock()
 		if !found {
 			return nil, rpc.Errorf(rpc.NotFound, "no replica of extent %d here reaches %d", q.Extent, q.Offset+q.Length)
 		}
 		if dst == nil {
 			dst = buffer.Get(int(q.Length))
 		}
-		if err = n.readReplica(r, dst, q.Offset); rpc.CodeOf(err) == rpc.Corrupt {
-			n.queueCheck(q.Extent)
+		if err = s.readReplica(r, dst, q.Offset); rpc.CodeOf(err) == rpc.Corrupt {
+			s.queueCheck(q.Extent)
 		}
 		if !errors.Is(err, errMoved) {
 			break
@@ -151,12 +154,12 @@ func (n *Node) read(q stream.ReadRequest, dst []byte) (stored []byte, err error)
 
 // readReplica fills dst from the file and the journal. It fails with Corrupt
 // only if the disk has lost the bytes.
-func (n *Node) readReplica(r *replica, dst []byte, offset int64) error {
+func (s *store) readReplica(r *replica, dst []byte, offset int64) error {
 	end := offset + int64(len(dst))
-	n.mu.Lock()
+	s.mu.Lock()
 	there, pieces := !r.gone && end <= r.length, r.pieces
 	split := min(max(offset, r.fileBytes), end) // The file has the bytes before it, and the journal the rest.
-	n.mu.Unlock()
+	s.mu.Unlock()
 	if !there {
 		return errMoved
 	}
@@ -164,26 +167,21 @@ func (n *Node) readReplica(r *replica, dst []byte, offset int64) error {
 	if !ok {
 		return rpc.Errorf(rpc.Corrupt, "extent %d has lost bytes between %d and %d", r.id, split, end)
 	}
-	err := n.journal.Read(dst[split-offset:], places, parallelJournalReads)
+	err := s.journal.Read(dst[split-offset:], places, parallelJournalReads)
 	if err == nil && split > offset {
-		err = n.files.read(r.file, dst[:split-offset], offset)
+		err = s.files.read(r.file, dst[:split-offset], offset)
 	}
 	if err == nil {
 		return nil
 	}
-	n.mu.Lock()
+	s.mu.Lock()
 	cut := end > r.length
-	n.mu.Unlock()
+	s.mu.Unlock()
 	switch {
 	case cut || errors.Is(err, errFileGone) || errors.Is(err, journal.ErrReleased):
 		return errMoved
-	case isLoss(err):
+	case disk.IsFault(err):
 		return rpc.Errorf(rpc.Corrupt, "reading extent %d: %v", r.id, err)
 	}
 	return rpc.Errorf(rpc.Unavailable, "reading extent %d: %v", r.id, err)
-}
-
-// isLoss tells missing bytes from passing trouble, such as too many open files.
-func isLoss(err error) bool {
-	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
 }

@@ -25,21 +25,21 @@ const (
 )
 
 // reclaimJournal empties old segments and releases them.
-func (n *Node) reclaimJournal() {
-	for range wait.Beats(n.ctx, upkeepInterval) {
-		filled := n.journal.Filled()
-		now, limits := time.Now(), n.config.Limits
-		below := max(spillHorizon(filled, now, limits), sparseHorizon(filled, now, limits, n.liveBytesBelow))
-		err := errors.Join(n.spill(below), n.finishSeals())
-		n.releaseSegments(filled)
+func (s *store) reclaimJournal() {
+	for range wait.Beats(s.ctx, upkeepInterval) {
+		filled := s.journal.Filled()
+		now, limits := time.Now(), s.limits
+		below := max(spillHorizon(filled, now, limits), sparseHorizon(filled, now, limits, s.liveBytesBelow))
+		err := errors.Join(s.spill(below), s.finishSeals())
+		s.releaseSegments(filled)
 		if errors.Is(err, errNotDurable) {
-			n.mu.Lock()
-			n.failLocked(err)
-			n.mu.Unlock()
+			s.mu.Lock()
+			s.failLocked(err)
+			s.mu.Unlock()
 			return
 		}
-		if err != nil && !disk.IsFull(err) && n.ctx.Err() == nil {
-			n.log.Warn("could not move replicas out of the journal", "error", err)
+		if err != nil && !disk.IsFull(err) && s.ctx.Err() == nil {
+			s.log.Warn("could not move replicas out of the journal", "error", err)
 		}
 	}
 }
@@ -47,18 +47,18 @@ func (n *Node) reclaimJournal() {
 // spillHorizon returns the segment number below which logs must move to files.
 func spillHorizon(filled []journal.Segment, now time.Time, limits Limits) (below uint64) {
 	var size int64
-	for _, s := range filled {
-		size += s.Bytes
+	for _, segment := range filled {
+		size += segment.Bytes
 	}
 	maxBytes, maxAge := limits.JournalBytes, limits.JournalAge
-	for i, s := range filled {
-		if size <= maxBytes && now.Sub(s.FilledAt) <= maxAge {
+	for i, segment := range filled {
+		if size <= maxBytes && now.Sub(segment.FilledAt) <= maxAge {
 			break
 		}
 		if i == 0 {
 			maxBytes, maxAge = maxBytes-maxBytes/spillDivisor, maxAge-maxAge/spillDivisor
 		}
-		below, size = s.Number+1, size-s.Bytes
+		below, size = segment.Number+1, size-segment.Bytes
 	}
 	return below
 }
@@ -67,9 +67,9 @@ func spillHorizon(filled []journal.Segment, now time.Time, limits Limits) (below
 // quiet logs from making the journal grow to its limits.
 func sparseHorizon(filled []journal.Segment, now time.Time, limits Limits, liveBytesBelow func(uint64) int64) (below uint64) {
 	var size int64
-	for _, s := range filled {
-		if now.Sub(s.FilledAt) > limits.JournalAge/earlyAgeDivisor {
-			below, size = s.Number+1, size+s.Bytes
+	for _, segment := range filled {
+		if now.Sub(segment.FilledAt) > limits.JournalAge/earlyAgeDivisor {
+			below, size = segment.Number+1, size+segment.Bytes
 		}
 	}
 	if size < limits.JournalBytes/earlyBytesDivisor || liveBytesBelow(below) > size/sparseDivisor {
@@ -79,10 +79,10 @@ func sparseHorizon(filled []journal.Segment, now time.Time, limits Limits, liveB
 }
 
 // liveBytesBelow is how much of the logs lies in segments with lower numbers.
-func (n *Node) liveBytesBelow(segment uint64) (bytes int64) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for _, r := range n.noted {
+func (s *store) liveBytesBelow(segment uint64) (bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range s.noted {
 		if old := r.piecesBelow(segment); len(old) > 0 {
 			bytes += old[len(old)-1].end() - old[0].offset
 		}
@@ -95,18 +95,18 @@ func (r *replica) piecesBelow(segment uint64) []piece {
 }
 
 // spill does one thing at a time, because the journal's syncs share the disk's queue.
-func (n *Node) spill(below uint64) error {
+func (s *store) spill(below uint64) error {
 	old := map[*replica][]piece{}
-	n.mu.Lock()
-	for _, r := range n.noted {
-		if pieces := r.piecesBelow(below); len(pieces) > 0 && n.failure == nil {
+	s.mu.Lock()
+	for _, r := range s.noted {
+		if pieces := r.piecesBelow(below); len(pieces) > 0 && s.failure == nil {
 			old[r] = pieces
 		}
 	}
-	n.mu.Unlock()
+	s.mu.Unlock()
 
 	for r, pieces := range old {
-		if err := n.spillReplica(r, pieces); err != nil {
+		if err := s.spillReplica(r, pieces); err != nil {
 			return err
 		}
 	}
@@ -115,31 +115,31 @@ func (n *Node) spill(below uint64) error {
 
 // spillReplica copies pieces to r's file. Where the journal has lost bytes the
 // file is left with zeros, which fail their checksums.
-func (n *Node) spillReplica(r *replica, pieces []piece) error {
-	for len(pieces) > 0 && n.ctx.Err() == nil {
+func (s *store) spillReplica(r *replica, pieces []piece) error {
+	for len(pieces) > 0 && s.ctx.Err() == nil {
 		run := pieces[:contiguous(pieces, maxUnsyncedBytes)]
 		pieces = pieces[len(run):]
 		from, to := run[0].offset, run[len(run)-1].end()
 		places, _ := locate(run, from, to)
 		stored := make([]byte, to-from)
-		readErr := n.journal.Read(stored, places, 1)
-		if readErr != nil && !isLoss(readErr) {
+		readErr := s.journal.Read(stored, places, 1)
+		if readErr != nil && !disk.IsFault(readErr) {
 			return readErr
 		}
-		err := n.files.write(r.file, func(f disk.File) error { return writeSteadily(f, stored, from) })
+		err := s.files.write(r.file, func(f disk.File) error { return writeSteadily(f, stored, from) })
 		if err != nil && !errors.Is(err, errFileGone) {
 			return err
 		}
 
-		n.mu.Lock()
+		s.mu.Lock()
 		if readErr != nil {
-			n.damageLocked(r, from, readErr)
+			s.damageLocked(r, from, readErr)
 		}
-		n.setFileBytesLocked(r, min(to, r.length))
-		n.counters.SpilledBytes += to - from
-		n.counters.FileSyncs++
+		s.setFileBytesLocked(r, min(to, r.length))
+		s.counters.SpilledBytes += to - from
+		s.counters.FileSyncs++
 		gone := r.gone
-		n.mu.Unlock()
+		s.mu.Unlock()
 		if gone {
 			break
 		}
@@ -158,19 +158,19 @@ func contiguous(pieces []piece, limit int64) int {
 
 // finishSeals turns sealed replicas that are wholly in their files into sealed
 // files, of which the journal need know nothing.
-func (n *Node) finishSeals() error {
+func (s *store) finishSeals() error {
 	lengths := map[*replica]int64{}
-	n.mu.Lock()
-	for _, r := range n.noted {
-		if r.sealed && len(r.pieces) == 0 && n.failure == nil {
+	s.mu.Lock()
+	for _, r := range s.noted {
+		if r.sealed && len(r.pieces) == 0 && s.failure == nil {
 			lengths[r] = r.length
 		}
 	}
-	n.mu.Unlock()
+	s.mu.Unlock()
 
 	var failures error
 	for r, length := range lengths {
-		if err := n.files.seal(r.file, length); err != nil {
+		if err := s.files.seal(r.file, length); err != nil {
 			delete(lengths, r)
 			if !errors.Is(err, errFileGone) {
 				failures = errors.Join(failures, err)
@@ -180,43 +180,43 @@ func (n *Node) finishSeals() error {
 	if len(lengths) == 0 {
 		return failures
 	}
-	if err := n.config.FS.SyncDir(filesDir); err != nil {
+	if err := s.fs.SyncDir(filesDir); err != nil {
 		return fmt.Errorf("%w: %v", errNotDurable, err)
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for r := range lengths {
-		n.forgetLocked(r)
+		s.forgetLocked(r)
 	}
 	return failures
 }
 
 // releaseSegments releases those of filled that hold no live bytes, after
 // writing every note again, since they may hold a replica's only one.
-func (n *Node) releaseSegments(filled []journal.Segment) {
+func (s *store) releaseSegments(filled []journal.Segment) {
 	if len(filled) == 0 {
 		return
 	}
 	below := filled[len(filled)-1].Number + 1
-	n.mu.Lock()
-	for _, r := range n.noted {
+	s.mu.Lock()
+	for _, r := range s.noted {
 		if len(r.pieces) > 0 {
 			below = min(below, r.pieces[0].place.Segment)
 		}
 	}
 	worthwhile := below > filled[0].Number
 	if worthwhile {
-		n.renewNotesLocked()
+		s.renewNotesLocked()
 	}
-	n.mu.Unlock()
-	if worthwhile && n.flush() == nil {
-		n.journal.Release(below)
+	s.mu.Unlock()
+	if worthwhile && s.flush() == nil {
+		s.journal.Release(below)
 	}
 }
 
-func (n *Node) renewNotesLocked() {
-	n.staleNotes[managerNote] = true
-	for id := range n.noted {
-		n.staleNotes[id] = true
+func (s *store) renewNotesLocked() {
+	s.staleNotes[managerNote] = true
+	for id := range s.noted {
+		s.staleNotes[id] = true
 	}
 }

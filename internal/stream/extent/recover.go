@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -34,50 +35,51 @@ var (
 type foundFile struct {
 	*file
 	size int64
+	err  error // Why its size is unknown.
 }
 
-// recoverState rebuilds the node's state from its disk. Nothing else runs yet, but
+// recoverState rebuilds the store's state from its disk. Nothing else runs yet, but
 // for the scans that it starts itself.
-func (n *Node) recoverState() (err error) {
-	files, err := n.findFiles()
+func (s *store) recoverState() (err error) {
+	files, err := s.findFiles()
 	if err != nil {
 		return err
 	}
-	catalog, limits := newCatalog(), n.config.Limits
-	n.journal, err = journal.Open(journal.Config{
-		FS: n.config.FS, Boot: n.config.Boot, MinSegmentBytes: limits.MinSegmentBytes, MaxSegmentBytes: limits.MaxSegmentBytes,
+	catalog, limits := newCatalog(), s.limits
+	s.journal, err = journal.Open(journal.Config{
+		FS: s.fs, Boot: s.node.Boot, MinSegmentBytes: limits.MinSegmentBytes, MaxSegmentBytes: limits.MaxSegmentBytes,
 	}, catalog)
 	if err != nil {
 		return err
 	}
-	n.manager = catalog.manager
+	s.manager = catalog.manager
 
 	var scans errgroup.Group
 	scans.SetLimit(parallelScans)
-	for _, r := range n.restoreAll(catalog, files) {
-		scans.Go(func() error { return n.recoverFile(r, files[r.id].size) })
+	for _, r := range s.restoreAll(catalog, files) {
+		scans.Go(func() error { return s.recoverFile(r, files[r.id].size) })
 	}
 	if err := scans.Wait(); err != nil {
-		n.journal.Close()
+		s.journal.Close()
 		return err
 	}
 	// A killed process may have left names that are visible but not durable.
 	if len(files) > 0 {
-		if err := n.config.FS.SyncDir(filesDir); err != nil {
-			n.failLocked(err)
+		if err := s.fs.SyncDir(filesDir); err != nil {
+			s.failLocked(err)
 		}
 	}
-	n.renewNotesLocked()
-	n.makeRoom()
+	s.renewNotesLocked()
+	s.makeRoom()
 	return nil
 }
 
 // findFiles picks each extent's best file, and leaves the others as garbage.
-func (n *Node) findFiles() (map[stream.ExtentID]foundFile, error) {
-	if err := n.config.FS.MakeDir(filesDir); err != nil {
+func (s *store) findFiles() (map[stream.ExtentID]foundFile, error) {
+	if err := s.fs.MakeDir(filesDir); err != nil {
 		return nil, err
 	}
-	listed, err := n.config.FS.List(filesDir)
+	listed, err := s.fs.List(filesDir)
 	if err != nil {
 		return nil, err
 	}
@@ -85,16 +87,16 @@ func (n *Node) findFiles() (map[stream.ExtentID]foundFile, error) {
 	for _, entry := range listed {
 		name, ok := parseFileName(entry.Name)
 		if !ok {
-			n.log.Warn("ignoring a file that is not a replica", "dir", filesDir, "name", entry.Name)
+			s.log.Warn("ignoring a file that is not a replica", "dir", filesDir, "name", entry.Name)
 			continue
 		}
-		n.generation = max(n.generation, name.generation)
-		found := foundFile{&file{name: name, exists: true, durable: true}, entry.Size}
+		s.generation = max(s.generation, name.generation)
+		found := foundFile{&file{name: name, exists: true, durable: true}, entry.Size, entry.Err}
 		switch best, rival := files[name.extent]; {
 		case name.stage == stagePartial || rival && !supersedes(name, best.name):
-			n.garbage = append(n.garbage, found.file)
+			s.garbage = append(s.garbage, found.file)
 		case rival:
-			n.garbage = append(n.garbage, best.file)
+			s.garbage = append(s.garbage, best.file)
 			files[name.extent] = found
 		default:
 			files[name.extent] = found
@@ -112,65 +114,65 @@ func supersedes(a, b fileName) bool {
 
 // restoreAll makes a replica of everything that the files or the journal know
 // of, and returns those whose files must be read to learn their lengths.
-func (n *Node) restoreAll(c *catalog, files map[stream.ExtentID]foundFile) (toScan []*replica) {
+func (s *store) restoreAll(c *catalog, files map[stream.ExtentID]foundFile) (toScan []*replica) {
 	for id, f := range files {
 		switch {
 		case f.name.stage == stageSealed:
-			n.restoreSealedFile(f)
+			s.restoreSealedFile(f)
 			if c.entries[id] != nil {
 				delete(c.entries, id)
-				n.staleNotes[id] = true
+				s.staleNotes[id] = true
 			}
 		case c.forgotten[id]:
-			n.garbage = append(n.garbage, f.file)
+			s.garbage = append(s.garbage, f.file)
 		case c.entries[id] == nil:
 			r := &replica{id: id, file: f.file, length: f.size, fileBytes: f.size}
-			n.addLocked(r)
-			n.noteLocked(r)
-			n.damageLocked(r, 0, errNoNote)
+			s.addLocked(r)
+			s.noteLocked(r)
+			s.damageLocked(r, 0, errNoNote)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.entries)) {
 		f := files[id]
 		if f.file == nil {
-			f.file = &file{name: fileName{extent: id, generation: n.newGenerationLocked(), stage: stageOpen}}
+			f.file = &file{name: fileName{extent: id, generation: s.newGenerationLocked(), stage: stageOpen}}
 		}
-		if r := n.restoreNoted(id, c.entries[id], c.losses, f); !r.sealed && !r.damaged && f.size > 0 {
+		if r := s.restoreNoted(id, c.entries[id], c.losses, f); !r.sealed && !r.damaged && f.size > 0 {
 			toScan = append(toScan, r)
 		}
 	}
 	return toScan
 }
 
-func (n *Node) restoreSealedFile(f foundFile) {
+func (s *store) restoreSealedFile(f foundFile) {
 	r := &replica{id: f.name.extent, file: f.file, sealed: true, length: f.name.length, fileBytes: f.name.length}
-	n.addLocked(r)
+	s.addLocked(r)
 	if f.size < r.length {
-		n.damageLocked(r, 0, errShortFile)
+		s.damageLocked(r, 0, cmp.Or(f.err, errShortFile))
 	}
 }
 
-func (n *Node) restoreNoted(id stream.ExtentID, e *entry, losses int, f foundFile) *replica {
+func (s *store) restoreNoted(id stream.ExtentID, e *entry, losses int, f foundFile) *replica {
 	r := &replica{id: id, isLog: e.isLog, file: f.file, sealed: e.sealed, length: e.length, fileBytes: e.fileBytes, pieces: e.pieces}
-	n.addLocked(r)
-	n.noteLocked(r)
+	s.addLocked(r)
+	s.noteLocked(r)
 	if e.damaged {
-		n.damageLocked(r, e.goodBytes, errKnownDamage)
+		s.damageLocked(r, e.goodBytes, errKnownDamage)
 	}
 	switch covered := e.covered(); {
-	case f.size < e.fileBytes:
-		n.damageLocked(r, 0, errShortFile)
+	case f.size < e.fileBytes || f.err != nil:
+		s.damageLocked(r, 0, cmp.Or(f.err, errShortFile))
 	case covered < e.length:
-		n.damageLocked(r, covered, errJournalGap)
+		s.damageLocked(r, covered, errJournalGap)
 	case e.isLog && !e.sealed && e.losses < losses:
-		n.damageLocked(r, covered, errJournalLoss)
+		s.damageLocked(r, covered, errJournalLoss)
 	}
 	return r
 }
 
 // recoverFile checks the end of an open replica's file. The note says how much
 // was synced: a bad block below that is damage, and one above it a torn write.
-func (n *Node) recoverFile(r *replica, size int64) error {
+func (s *store) recoverFile(r *replica, size int64) error {
 	synced, from := r.fileBytes, r.fileBytes
 	if synced <= maxFullScanBytes {
 		from = 0
@@ -178,22 +180,22 @@ func (n *Node) recoverFile(r *replica, size int64) error {
 	if r.isLog {
 		size = synced // What follows is still in the journal.
 	}
-	end, _, cause := scan(r.id, func(dst []byte, offset int64) error { return n.files.read(r.file, dst, offset) }, from, size)
-	if cause != nil && rpc.CodeOf(cause) != rpc.Corrupt && !isLoss(cause) {
+	end, _, cause := scan(r.id, func(dst []byte, offset int64) error { return s.files.read(r.file, dst, offset) }, from, size)
+	if cause != nil && rpc.CodeOf(cause) != rpc.Corrupt && !disk.IsFault(cause) {
 		return fmt.Errorf("reading %s: %w", r.file.name.path(), cause)
 	}
-	damaged := end < synced || isLoss(cause)
+	damaged := end < synced || disk.IsFault(cause)
 	if !damaged && size > synced {
-		cause = n.files.write(r.file, func(f disk.File) error { return f.Truncate(end) })
+		cause = s.files.write(r.file, func(f disk.File) error { return f.Truncate(end) })
 		damaged = cause != nil
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if damaged {
-		n.damageLocked(r, min(end, synced), cause)
+		s.damageLocked(r, min(end, synced), cause)
 	} else if !r.isLog {
 		r.length = end
-		n.setFileBytesLocked(r, end)
+		s.setFileBytesLocked(r, end)
 	}
 	return nil
 }

@@ -92,70 +92,70 @@ func notFound(id stream.ExtentID) error {
 }
 
 // newGenerationLocked returns a number that no file on the disk has in its name.
-func (n *Node) newGenerationLocked() uint64 {
-	n.generation++
-	return n.generation
+func (s *store) newGenerationLocked() uint64 {
+	s.generation++
+	return s.generation
 }
 
-func (n *Node) addLocked(r *replica) {
-	n.replicas[r.id] = r
-	n.fileBytes += r.fileBytes
+func (s *store) addLocked(r *replica) {
+	s.replicas[r.id] = r
+	s.fileBytes += r.fileBytes
 }
 
 // noteLocked has the next round record the replica's present state.
-func (n *Node) noteLocked(r *replica) {
-	n.noted[r.id], n.staleNotes[r.id] = r, true
+func (s *store) noteLocked(r *replica) {
+	s.noted[r.id], s.staleNotes[r.id] = r, true
 }
 
 // forgetLocked has the next round record that the journal knows nothing of the replica.
-func (n *Node) forgetLocked(r *replica) {
-	if n.noted[r.id] == r {
-		delete(n.noted, r.id)
-		n.staleNotes[r.id] = true
+func (s *store) forgetLocked(r *replica) {
+	if s.noted[r.id] == r {
+		delete(s.noted, r.id)
+		s.staleNotes[r.id] = true
 	}
 }
 
 // setFileBytesLocked records that the file durably holds the replica's first size bytes.
-func (n *Node) setFileBytesLocked(r *replica, size int64) {
+func (s *store) setFileBytesLocked(r *replica, size int64) {
 	if r.gone {
 		return
 	}
-	n.fileBytes += size - r.fileBytes
+	s.fileBytes += size - r.fileBytes
 	r.fileBytes = size
 	if moved := countBelow(r.pieces, size); moved > 0 {
 		r.pieces = slices.Clone(r.pieces[moved:])
 	}
-	n.noteLocked(r)
+	s.noteLocked(r)
 }
 
 // sealLocked fixes the length of a replica that has at least that much.
-func (n *Node) sealLocked(r *replica, length int64) {
+func (s *store) sealLocked(r *replica, length int64) {
 	r.checkFinal()
 	r.sealed, r.length = true, length
 	r.pieces = r.pieces[:countBelow(r.pieces, length)]
-	n.setFileBytesLocked(r, min(r.fileBytes, length))
+	s.setFileBytesLocked(r, min(r.fileBytes, length))
 }
 
 // damageLocked notes that only the first goodBytes of a replica can be trusted.
-func (n *Node) damageLocked(r *replica, goodBytes int64, cause error) {
+func (s *store) damageLocked(r *replica, goodBytes int64, cause error) {
 	if r.gone || r.damaged && r.goodBytes <= goodBytes {
 		return
 	}
 	if !r.damaged {
-		n.log.Warn("a replica is damaged, and will be replaced", "extent", r.id, "good_bytes", goodBytes, "error", cause)
+		s.log.Warn("a replica is damaged, and will be replaced", "extent", r.id, "good_bytes", goodBytes, "error", cause)
 	}
 	r.damaged, r.goodBytes, r.writable = true, goodBytes, false
-	n.damaged[r.id] = true
-	if n.noted[r.id] == r {
-		n.noteLocked(r)
+	s.damaged[r.id] = true
+	if s.noted[r.id] == r {
+		s.noteLocked(r)
 	}
 }
 
-func (n *Node) removeLocked(r *replica) {
+func (s *store) removeLocked(r *replica) {
 	r.gone, r.writable, r.pieces = true, false, nil
-	n.fileBytes -= r.fileBytes
-	n.garbage = append(n.garbage, r.file)
-	n.forgetLocked(r)
-	delete(n.replicas, r.id)
-	delete(n.damaged, r.id)
+	s.fileBytes -= r.fileBytes
+	s.garbage = append(s.garbage, r.file)
+	s.forgetLocked(r)
+	delete(s.replicas, r.id)
+	delete(s.damaged, r.id)
 }

@@ -27,7 +27,20 @@ type Counters struct {
 	CheckedBytes           int64 // By the scrub, and on request.
 }
 
-// Stats describes a node.
+func (c *Counters) add(more Counters) {
+	c.Appends += more.Appends
+	c.AppendedBytes += more.AppendedBytes
+	c.Reads += more.Reads
+	c.ReadBytes += more.ReadBytes
+	c.JournalSyncs += more.JournalSyncs
+	c.JournalWrittenBytes += more.JournalWrittenBytes
+	c.FileSyncs += more.FileSyncs
+	c.SpilledBytes += more.SpilledBytes
+	c.CopiedBytes += more.CopiedBytes
+	c.CheckedBytes += more.CheckedBytes
+}
+
+// Stats describes a node, or one of its disks.
 type Stats struct {
 	Counters
 	Replicas, DamagedReplicas int
@@ -35,23 +48,38 @@ type Stats struct {
 	UsedBytes                 int64 // The journal included.
 	JournalBytes              int64
 	FreeBytes                 int64
-	Failed                    bool
+	Failed                    bool // Some disk has failed, or is hung.
 }
 
-// Stats never waits for the disk.
-func (n *Node) Stats() Stats {
-	journalBytes := n.journal.Usage().Bytes
-	n.mu.Lock()
-	defer n.mu.Unlock()
+// Stats never waits for a disk.
+func (n *Node) Stats() (sum Stats) {
+	for _, s := range n.stores {
+		stats := s.stats()
+		sum.add(stats.Counters)
+		sum.Replicas += stats.Replicas
+		sum.DamagedReplicas += stats.DamagedReplicas
+		sum.RunningCopies += stats.RunningCopies
+		sum.UsedBytes += stats.UsedBytes
+		sum.JournalBytes += stats.JournalBytes
+		sum.FreeBytes += stats.FreeBytes
+		sum.Failed = sum.Failed || stats.Failed
+	}
+	return sum
+}
+
+func (s *store) stats() Stats {
+	journalBytes := s.journal.Usage().Bytes
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	return Stats{
-		Counters:        n.counters,
-		Replicas:        len(n.replicas),
-		DamagedReplicas: len(n.damaged),
-		RunningCopies:   n.copySlots.Taken(),
-		UsedBytes:       n.fileBytes + journalBytes,
+		Counters:        s.counters,
+		Replicas:        len(s.replicas),
+		DamagedReplicas: len(s.damaged),
+		RunningCopies:   s.copySlots.Taken(),
+		UsedBytes:       s.fileBytes + journalBytes,
 		JournalBytes:    journalBytes,
-		FreeBytes:       n.freeBytes,
-		Failed:          n.failure != nil,
+		FreeBytes:       s.freeBytes,
+		Failed:          s.failure != nil || s.hung,
 	}
 }
 
@@ -61,9 +89,7 @@ func (n *Node) sendHeartbeats() {
 		orders, err := stream.Heartbeat.Call(ctx, n.config.Leader, n.report())
 		cancel()
 		if err == nil {
-			n.mu.Lock()
-			_ = n.obeyLocked(orders.Manager) // A superseded manager's answer teaches nothing.
-			n.mu.Unlock()
+			_ = n.obey(orders.Manager) // A superseded manager's answer teaches nothing.
 		}
 	}
 }
@@ -75,17 +101,19 @@ func (n *Node) relayHold(ids []stream.ExtentID) (rpc.None, error) {
 }
 
 func (n *Node) report() stream.NodeReport {
-	stats := n.Stats()
-	n.mu.Lock()
-	damaged := slices.Collect(maps.Keys(n.damaged))
-	n.mu.Unlock()
-	slices.Sort(damaged)
-	return stream.NodeReport{
-		Node:      n.config.Self,
-		Boot:      n.config.Boot,
-		UsedBytes: stats.UsedBytes,
-		FreeBytes: max(0, stats.FreeBytes-n.config.Limits.ReserveBytes),
-		Failed:    stats.Failed,
-		Damaged:   damaged[:min(len(damaged), maxDamageReported)],
+	report := stream.NodeReport{Node: n.config.Self, Boot: n.config.Boot, Failed: true}
+	for _, s := range n.stores {
+		status := s.status()
+		report.Disks = append(report.Disks, status)
+		report.UsedBytes += status.UsedBytes
+		if status.Failure == "" {
+			report.Failed, report.FreeBytes = false, report.FreeBytes+status.FreeBytes
+		}
+		s.mu.Lock()
+		report.Damaged = slices.AppendSeq(report.Damaged, maps.Keys(s.damaged))
+		s.mu.Unlock()
 	}
+	slices.Sort(report.Damaged)
+	report.Damaged = report.Damaged[:min(len(report.Damaged), maxDamageReported)]
+	return report
 }

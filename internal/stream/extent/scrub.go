@@ -20,29 +20,29 @@ const (
 )
 
 // scrub reads every replica, slowly and for ever, to find damage before a reader does.
-func (n *Node) scrub() {
-	for rest := firstScrubAfter; n.sleep(rest); rest = restBetweenScrubs {
-		n.mu.Lock()
-		ids := slices.Collect(maps.Keys(n.replicas))
-		n.mu.Unlock()
+func (s *store) scrub() {
+	for rest := firstScrubAfter; s.sleep(rest); rest = restBetweenScrubs {
+		s.mu.Lock()
+		ids := slices.Collect(maps.Keys(s.replicas))
+		s.mu.Unlock()
 		// Each run begins somewhere else, so a node that restarts often still covers everything.
 		slices.Sort(ids)
-		start := n.config.Boot % uint64(max(1, len(ids)))
+		start := s.node.Boot % uint64(max(1, len(ids)))
 		for _, id := range slices.Concat(ids[start:], ids[:start]) {
-			if !n.worthScrubbing(id) {
+			if !s.worthScrubbing(id) {
 				continue
 			}
-			_, _ = n.check(id, scrubBytesPerSecond) // The next pass tries again.
-			if !n.sleep(time.Second * scrubFileCostBytes / scrubBytesPerSecond) {
+			_, _ = s.check(id, scrubBytesPerSecond) // The next pass tries again.
+			if !s.sleep(time.Second * scrubFileCostBytes / scrubBytesPerSecond) {
 				return
 			}
 		}
 	}
 }
 
-func (n *Node) worthScrubbing(id stream.ExtentID) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	r := n.replicas[id]
+func (s *store) worthScrubbing(id stream.ExtentID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := s.replicas[id]
 	return r != nil && r.length > 0 && !r.damaged && len(r.pieces) <= maxScrubbedPieces
 }

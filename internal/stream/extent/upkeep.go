@@ -22,63 +22,63 @@ const (
 )
 
 // tendJournal does what the journal's writer must never wait for.
-func (n *Node) tendJournal() {
+func (s *store) tendJournal() {
 	ticker := time.NewTicker(upkeepInterval)
 	defer ticker.Stop()
 	for {
 		select {
-		case <-n.ctx.Done():
+		case <-s.ctx.Done():
 			return
-		case <-n.journal.NeedsTending():
+		case <-s.journal.NeedsTending():
 		case <-ticker.C:
-			n.mu.Lock()
-			if n.unwrittenLocked() && len(n.next.waiters) == 0 {
-				n.requestRoundLocked()
+			s.mu.Lock()
+			if s.unwrittenLocked() && len(s.next.waiters) == 0 {
+				s.requestRoundLocked()
 			}
-			n.mu.Unlock()
+			s.mu.Unlock()
 		}
-		n.makeRoom()
+		s.makeRoom()
 	}
 }
 
 // makeRoom prepares journal segments and takes stock of the space that is left.
-func (n *Node) makeRoom() {
-	n.mu.Lock()
-	failed := n.failure != nil
-	n.mu.Unlock()
-	free, err := n.config.FS.FreeBytes()
+func (s *store) makeRoom() {
+	s.mu.Lock()
+	failed := s.failure != nil
+	s.mu.Unlock()
+	free, err := s.fs.FreeBytes()
 	if err != nil || failed {
 		return
 	}
-	err = n.journal.Tend(free)
-	usage := n.journal.Usage()
+	err = s.journal.Tend(free)
+	usage := s.journal.Usage()
 
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if isLoss(err) {
-		n.failLocked(err)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if disk.IsFault(err) {
+		s.failLocked(err)
 	} else if err != nil && !disk.IsFull(err) {
-		n.log.Warn("could not prepare a journal segment", "error", err)
+		s.log.Warn("could not prepare a journal segment", "error", err)
 	}
-	n.freeBytes = free
+	s.freeBytes = free
 	switch {
 	case usage.ReadyBytes == 0 && disk.IsFull(err):
-		n.logRefusal = errFull // What is left of the last segment goes to notes, which can free others.
-	case usage.Bytes-usage.ReadyBytes > journalOverrunFactor*n.config.Limits.JournalBytes:
-		n.logRefusal = errBusy
+		s.logRefusal = errFull // What is left of the last segment goes to notes, which can free others.
+	case usage.Bytes-usage.ReadyBytes > journalOverrunFactor*s.limits.JournalBytes:
+		s.logRefusal = errBusy
 	default:
-		n.logRefusal = nil
+		s.logRefusal = nil
 	}
 }
 
 // removeGarbage deletes files one at a time, in steps. Freeing blocks holds up the journal's syncs,
 // so it rests after each step.
-func (n *Node) removeGarbage() {
-	for range wait.Beats(n.ctx, upkeepInterval) {
-		n.mu.Lock()
-		garbage := n.garbage
-		n.garbage = nil
-		n.mu.Unlock()
+func (s *store) removeGarbage() {
+	for range wait.Beats(s.ctx, upkeepInterval) {
+		s.mu.Lock()
+		garbage := s.garbage
+		s.garbage = nil
+		s.mu.Unlock()
 		began := time.Now()
 		stepBegan := began
 		rest := func() {
@@ -86,15 +86,15 @@ func (n *Node) removeGarbage() {
 			if time.Since(began) < longRestsFor {
 				took *= longRestFactor
 			}
-			n.sleep(took)
+			s.sleep(took)
 			stepBegan = time.Now()
 		}
 		for _, f := range garbage {
-			if n.ctx.Err() != nil {
+			if s.ctx.Err() != nil {
 				return
 			}
-			if err := n.files.remove(f, rest); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				n.log.Warn("could not remove a file; the next start will find it again", "error", err)
+			if err := s.files.remove(f, rest); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				s.log.Warn("could not remove a file; the next start will find it again", "error", err)
 			}
 			rest()
 		}

@@ -139,7 +139,7 @@ func (c *cluster) start(ids ...string) {
 		c.must(err)
 		endpoint := c.network.Endpoint(c, s.Addr)
 		node, err := extentnode.Open(extentnode.Config{
-			Self: s.Member, FS: fs, Endpoint: endpoint, Leader: endpoint.Peer(coordinatorAddr), Log: quiet,
+			Self: s.Member, Disks: []extentnode.Disk{{FS: fs}}, Endpoint: endpoint, Leader: endpoint.Peer(coordinatorAddr), Log: quiet,
 			Limits: extentnode.Limits{ReserveBytes: 1},
 		})
 		c.must(err)

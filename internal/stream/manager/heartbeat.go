@@ -19,9 +19,7 @@ func (m *Manager) heartbeat(_ context.Context, report stream.NodeReport) (stream
 	if report.Boot != n.boot {
 		m.noteBoot(n, report.Boot)
 	}
-	if report.Failed && !n.failed {
-		m.announce("the disk of node %s has failed; replace it or restart the node", n.ID)
-	}
+	m.noteDisks(n, report.Disks)
 	n.usedBytes, n.freeBytes, n.failed = report.UsedBytes, report.FreeBytes, report.Failed
 	m.review(n)
 	for _, id := range report.Damaged {

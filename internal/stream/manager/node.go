@@ -45,6 +45,7 @@ type node struct {
 	boot                 uint64
 	usedBytes, freeBytes int64
 	failed               bool
+	disks                []stream.DiskStatus
 
 	state        liveness.State
 	condition    condition // Of any replica here that is not known to be broken.

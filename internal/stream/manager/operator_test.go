@@ -99,3 +99,34 @@ func TestANodeWithALastCopyCannotBeRemoved(t *testing.T) {
 		c.awaitOrder(2 * repairDelay)
 	})
 }
+
+func TestADrainKnowsWhenItsCopiesAreNeeded(t *testing.T) {
+	withCluster(t, 5, 1, func(c *cluster) {
+		c.write(stream.Rows, "a1", "b1", "c1")
+		c.nodes["b1"].disk.Vanish()
+		c.await("the loss to be noticed", 2*time.Second, func() bool { return c.nodeStatus("b1").Failed })
+		call(c.office, stream.Drain, stream.Selection{Node: "a1"})
+		if got := c.nodeStatus("a1"); got.NeededReplicas != 1 {
+			c.Errorf("another copy is lost, and the node is %+v", got)
+		}
+		_, err := try(c.office, stream.Drain, stream.Selection{Node: "c1"})
+		wantCode(c, "draining down to two working racks", err, rpc.Invalid)
+		c.await("repair", 2*repairDelay, func() bool { return c.nodeStatus("a1").NeededReplicas == 0 })
+	})
+}
+
+func TestReplicasOnDeadDisksAreMadeAgain(t *testing.T) {
+	withCluster(t, 6, 1, func(c *cluster) {
+		e := c.write(stream.Rows, "a1", "b1", "c1")
+		c.nodes["a1"].disk.Stall(time.Minute)
+		c.nodes["b1"].disk.Vanish()
+		c.nodes["c1"].disk.SetReadOnly(true) // It has the last copy.
+		c.await("repair", 50*time.Second, func() bool {
+			now := c.locate(e.ID)
+			return !on(now, "a1") && !on(now, "b1") && !on(now, "c1")
+		})
+		if v := c.verify(); !v.Clean() {
+			c.Errorf("verification found %+v", v)
+		}
+	})
+}

@@ -118,11 +118,11 @@ func (m *Manager) workThrough(u urgency, targets []*node) []*node {
 // damaged in different places make a whole one.
 func (e *extent) recoverable() bool { return e.readable() || len(e.sources()) >= 2 }
 
-// sources lists the replicas within reach: the whole ones first, and of those the least busy.
+// sources lists the replicas within reach: the whole ones on working disks first, and of those the least busy.
 func (e *extent) sources() []*node {
 	sources := slices.DeleteFunc(slices.Clone(e.nodes[:]), func(n *node) bool { return !n.reachable() })
 	rank := func(n *node) int {
-		if e.broken[e.slot(n)] {
+		if e.broken[e.slot(n)] || n.failed {
 			return math.MaxInt
 		}
 		return int(n.state)*maxCopiesPerNode + n.copiesOut

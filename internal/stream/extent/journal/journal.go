@@ -104,6 +104,27 @@ func (j *Journal) segmentFor(size int64) *segment {
 	return j.current
 }
 
+// CheckPresent looks up the segment that takes the next batch. Its name is new with this run, so
+// that fails if the directory has been emptied, or another put in its place.
+func (j *Journal) CheckPresent() error {
+	next := func() *segment {
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		if j.current == nil && len(j.ready) > 0 {
+			return j.ready[0]
+		}
+		return j.current
+	}
+	s := next()
+	if s == nil {
+		return nil
+	}
+	if _, err := j.config.FS.Size(s.name); s == next() { // Otherwise it may have been recycled.
+		return err
+	}
+	return nil
+}
+
 // NeedsTending receives when Tend has work that should not wait for its next turn.
 func (j *Journal) NeedsTending() <-chan struct{} { return j.needsTending }
 

@@ -61,7 +61,15 @@ func (j *Journal) recoverSegment(file disk.Entry, r *replay) (err error) {
 	}
 	s.number = max(s.number, j.nextSegment) // Two share a number if an old disk was copied over a newer.
 	j.nextSegment = s.number + 1
-	if s.reader, err = j.config.FS.Open(s.name); err != nil {
+	if err = file.Err; err == nil {
+		s.reader, err = j.config.FS.Open(s.name)
+	}
+	if disk.IsFault(err) {
+		r.to.Lost()
+		s.size = 0 // Too small to be worth recycling.
+		j.released = append(j.released, s)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	found, err := r.segment(s, file.Size)

@@ -1,0 +1,200 @@
+package extent
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// storeOf returns the store that has a replica. If none has, it returns one that will say so.
+func (n *Node) storeOf(id stream.ExtentID) *store {
+	last := len(n.stores) - 1
+	for _, s := range n.stores[:last] {
+		if s.holds(id) {
+			return s
+		}
+	}
+	return n.stores[last]
+}
+
+// obey refuses a manager that any disk knows to have been superseded.
+func (n *Node) obey(manager coordinator.Epoch) (err error) {
+	for _, s := range n.stores {
+		err = cmp.Or(err, s.obey(manager))
+	}
+	return err
+}
+
+// place chooses the store for a new replica.
+func (n *Node) place(isLog bool) *store {
+	candidates := make([]candidate, len(n.stores))
+	for i, s := range n.stores {
+		status := s.status()
+		candidates[i] = candidate{working: status.Failure == "", forLogs: s.forLogs, freeBytes: status.FreeBytes}
+	}
+	return n.stores[chooseDisk(candidates, isLog, rand.Float64())]
+}
+
+// candidate is what placement knows of a disk.
+type candidate struct {
+	working, forLogs bool
+	freeBytes        int64
+}
+
+// chooseDisk picks among the disks that suit best. Logs all go to the first of those, so that they
+// share its journal's syncs. Other extents are spread in proportion to free space, by a draw from [0, 1).
+func chooseDisk(disks []candidate, isLog bool, draw float64) (index int) {
+	fitness := func(c candidate) int {
+		switch {
+		case !c.working:
+			return 0
+		case c.freeBytes <= 0:
+			return 1
+		case c.forLogs != isLog:
+			return 2
+		}
+		return 3
+	}
+	best := fitness(slices.MaxFunc(disks, func(a, b candidate) int { return fitness(a) - fitness(b) }))
+	var total float64
+	for _, c := range disks {
+		if fitness(c) == best {
+			total += float64(c.freeBytes)
+		}
+	}
+	point := draw * total
+	for i, c := range disks {
+		if fitness(c) == best {
+			index, point = i, point-float64(c.freeBytes)
+			if isLog || point < 0 {
+				break
+			}
+		}
+	}
+	return index
+}
+
+func (n *Node) create(request stream.CreateRequest) (rpc.None, error) {
+	if request.Kind < stream.Log || request.Kind > stream.Blobs || slices.Contains(request.Extents, managerNote) {
+		return rpc.None{}, rpc.Errorf(rpc.Invalid, "cannot create extents %v of kind %d", request.Extents, request.Kind)
+	}
+	used, err := n.addReplicas(request)
+	for s := range used {
+		err = cmp.Or(err, s.flush())
+	}
+	return rpc.None{}, err
+}
+
+// addReplicas returns the stores that have the replicas. A late repeat finds them where they are.
+func (n *Node) addReplicas(request stream.CreateRequest) (used map[*store]bool, err error) {
+	n.placing.Lock()
+	defer n.placing.Unlock()
+	if err := n.obey(request.Manager); err != nil {
+		return nil, err
+	}
+	used = map[*store]bool{}
+	for _, id := range request.Extents {
+		s := n.storeOf(id)
+		if !s.holds(id) {
+			s = n.place(request.Kind == stream.Log)
+		}
+		if err := s.create(request.Manager, request.Kind, id); err != nil {
+			return nil, err
+		}
+		used[s] = true
+	}
+	return used, nil
+}
+
+func (n *Node) fence(request stream.FenceRequest) (merged []stream.FenceReport, err error) {
+	for _, s := range n.stores {
+		reports, err := s.fence(request)
+		if err != nil {
+			return nil, err
+		}
+		if merged == nil {
+			merged = reports
+		}
+		for i, report := range reports {
+			if report.Standing != stream.Missing {
+				merged[i] = report
+			}
+		}
+	}
+	return merged, nil
+}
+
+// settle calls a seal incomplete only if no disk could make it.
+func (n *Node) settle(request stream.SettleRequest) (merged stream.SettleResponse, err error) {
+	refusals := map[stream.ExtentID]int{}
+	for _, s := range n.stores {
+		response, err := s.settle(request)
+		if err != nil {
+			return stream.SettleResponse{}, err
+		}
+		for _, id := range response.Incomplete {
+			if refusals[id]++; refusals[id] == len(n.stores) {
+				merged.Incomplete = append(merged.Incomplete, id)
+			}
+		}
+	}
+	return merged, nil
+}
+
+// inventory lists an extent once, though a copy may for a moment lie beside what it replaces.
+func (n *Node) inventory(manager coordinator.Epoch) (states []stream.ReplicaState, err error) {
+	for _, s := range n.stores {
+		states = append(states, s.inventory(manager)...)
+	}
+	slices.SortFunc(states, func(a, b stream.ReplicaState) int { return cmp.Or(cmp.Compare(a.Extent, b.Extent), compareWorth(b, a)) })
+	return slices.CompactFunc(states, func(a, b stream.ReplicaState) bool { return a.Extent == b.Extent }), nil
+}
+
+// compareWorth orders two replicas of one extent.
+func compareWorth(a, b stream.ReplicaState) int {
+	rank := func(r stream.ReplicaState) int {
+		switch {
+		case r.Damaged:
+			return 0
+		case !r.Sealed:
+			return 1
+		}
+		return 2
+	}
+	return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(a.Length, b.Length))
+}
+
+func (n *Node) copyExtent(request stream.CopyRequest) (rpc.None, error) {
+	target, job, err := n.startCopy(request)
+	if err != nil {
+		return rpc.None{}, err
+	}
+	<-job.done
+	for _, s := range n.stores {
+		if job.err == nil && s != target && target.holds(request.Extent.ID) {
+			s.discard(request.Extent.ID)
+		}
+	}
+	return rpc.None{}, job.err
+}
+
+// startCopy joins a copy that is under way, if there is one.
+func (n *Node) startCopy(request stream.CopyRequest) (*store, *copyJob, error) {
+	n.placing.Lock()
+	defer n.placing.Unlock()
+	target := n.place(false)
+	for _, s := range n.stores {
+		if s.copying(request.Extent.ID) {
+			target = s
+		}
+	}
+	if err := n.obey(request.Manager); err != nil {
+		return nil, nil, err
+	}
+	job, err := target.startCopy(request)
+	return target, job, err
+}

@@ -1,0 +1,132 @@
+package extent
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// errNeedsCleaning is EUCLEAN, which Linux gives for a corrupt inode, and other systems lack.
+const errNeedsCleaning = syscall.Errno(117)
+
+// withSealedFiles runs test on an idle node that has sealed files of extents 1 and 2.
+func withSealedFiles(t *testing.T, test func(r *rig, first, second []byte)) {
+	withRig(t, 1, func(r *rig) {
+		r.create(stream.Blobs, 1, 2)
+		first, second := r.grow(1, nil, 10000), r.grow(2, nil, 10000)
+		r.seal(1, len(first))
+		r.seal(2, len(second))
+		time.Sleep(3 * upkeepInterval)
+		test(r, first, second)
+	})
+}
+
+func (r *rig) wantFailed(want bool) {
+	r.t.Helper()
+	if got := r.nextHeartbeat(); got.Failed != want || want == (got.Disks[0].Failure == "") {
+		r.t.Fatalf("reported %+v, want failed to be %t", got, want)
+	}
+}
+
+func TestIdleDiskThatGoesBadIsReported(t *testing.T) {
+	for name, tc := range map[string]struct {
+		harm   func(*rig)
+		within time.Duration
+	}{
+		"removed":           {func(r *rig) { r.disk.Vanish() }, upkeepInterval},
+		"corrupt":           {func(r *rig) { r.disk.FailLookups("", errNeedsCleaning) }, upkeepInterval},
+		"corrupt directory": {func(r *rig) { r.disk.FailLookups(filesDir, errNeedsCleaning) }, upkeepInterval},
+		"read-only":         {func(r *rig) { r.disk.SetReadOnly(true) }, idleWriteInterval + 2*upkeepInterval},
+		"failing syncs":     {func(r *rig) { r.disk.FailSyncs(true) }, idleWriteInterval + 2*upkeepInterval},
+		"hung":              {func(r *rig) { r.disk.Stall(time.Minute) }, idleWriteInterval + hungAfter + 3*upkeepInterval},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSealedFiles(t, func(r *rig, _, _ []byte) {
+				time.Sleep(10 * time.Minute)
+				r.wantFailed(false)
+				tc.harm(r)
+				time.Sleep(tc.within)
+				r.wantFailed(true)
+			})
+		})
+	}
+}
+
+func TestSlowDiskIsNotHungAndAHungOneMayRecover(t *testing.T) {
+	withSealedFiles(t, func(r *rig, first, _ []byte) {
+		r.disk.SetLatency(hungAfter - time.Second)
+		for range 100 {
+			r.wantFailed(false)
+		}
+		r.disk.SetLatency(0)
+		r.disk.Stall(time.Minute)
+		time.Sleep(time.Minute - time.Second)
+		r.wantFailed(true)
+		time.Sleep(2 * time.Second)
+		r.wantFailed(false)
+		r.wantStored(1, first)
+		r.create(stream.Log, 3)
+	})
+}
+
+func TestDiskThatCanMakeNoFilesFails(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		r.disk.FailLookups(filesDir+"/", errNeedsCleaning)
+		for id := stream.ExtentID(1); id <= maxFileFailures; id++ {
+			r.wantFailed(false)
+			r.create(stream.Rows, id)
+			r.wantCode("an append", <-r.send(id, 0, r.payload(id, 0, 100)), rpc.Unknown)
+		}
+		r.wantFailed(true)
+	})
+}
+
+func TestCorruptInodeDamagesOnlyItsReplica(t *testing.T) {
+	for name, find := range map[string]func(*rig){
+		"the scrub": func(*rig) { time.Sleep(firstScrubAfter) },
+		"a restart": func(r *rig) { r.crashAndRestart() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withSealedFiles(t, func(r *rig, _, second []byte) {
+				r.disk.FailLookups(filesDir+"/1-", errNeedsCleaning)
+				find(r)
+				if got := r.nextHeartbeat(); got.Failed || !slices.Equal(got.Damaged, []stream.ExtentID{1}) {
+					r.t.Errorf("reported %+v", got)
+				}
+				r.wantStored(2, second)
+			})
+		})
+	}
+}
+
+func TestFileOfUnknownSizeIsNotTakenForEmpty(t *testing.T) {
+	for _, dir := range []string{filesDir, "journal"} {
+		withRig(t, 1, func(r *rig) {
+			r.create(stream.Log, 1)
+			r.crashAndRestart()
+			r.create(stream.Blobs, 2)
+			r.grow(2, nil, 100)
+			r.disk.FailLookups(map[string]string{filesDir: "extents/2-", "journal": "journal/0000000000000001"}[dir], syscall.EIO)
+			r.crashAndRestart()
+			r.wantFence(2, stream.Damaged, 0)
+			r.wantFailed(false)
+		})
+	}
+}
+
+func TestReadOnlyDiskStillSuppliesItsCopies(t *testing.T) {
+	for _, kind := range bothPaths {
+		withSources(t, kind, 1, func(a, b, target *rig, stored []byte, request stream.CopyRequest) {
+			b.delete(1)
+			a.disk.SetReadOnly(true)
+			a.crashAndRestart()
+			a.wantFailed(true)
+			call(target, stream.Copy, request)
+			target.wantStored(1, stored)
+		})
+	}
+}

@@ -1,0 +1,159 @@
+package extent
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/disk"
+	"strake/internal/stream"
+	"strake/internal/stream/extent/journal"
+	"strake/internal/wait"
+)
+
+// Limits sizes the journal. Simulations shrink it, to reach its edges sooner.
+type Limits struct {
+	MinSegmentBytes, MaxSegmentBytes int64
+
+	// Logs are moved from the journal to files when it is larger than
+	// JournalBytes, or has held them for longer than JournalAge.
+	JournalBytes int64
+	JournalAge   time.Duration
+
+	// ReserveBytes of the disk are left for the journal, which deletes need.
+	ReserveBytes int64
+}
+
+var defaultLimits = Limits{
+	MinSegmentBytes: 256 << 10, MaxSegmentBytes: 16 << 20, JournalBytes: 1 << 30, JournalAge: time.Minute, ReserveBytes: 8 << 20,
+}
+
+func (l Limits) withDefaults() Limits {
+	return Limits{
+		MinSegmentBytes: cmp.Or(l.MinSegmentBytes, defaultLimits.MinSegmentBytes),
+		MaxSegmentBytes: cmp.Or(l.MaxSegmentBytes, defaultLimits.MaxSegmentBytes),
+		JournalBytes:    cmp.Or(l.JournalBytes, defaultLimits.JournalBytes),
+		JournalAge:      cmp.Or(l.JournalAge, defaultLimits.JournalAge),
+		ReserveBytes:    cmp.Or(l.ReserveBytes, defaultLimits.ReserveBytes),
+	}
+}
+
+// store is the replicas on one disk. It shares nothing with the node's other stores, so a disk that
+// fails or hangs takes only its own replicas with it, and a disk is complete in itself.
+type store struct {
+	node    *Config
+	name    string
+	forLogs bool
+	limits  Limits
+	log     *slog.Logger
+	started time.Time
+	fs      *disk.Watched
+	journal *journal.Journal
+	files   *fileCache
+
+	ctx     context.Context // Ends when the store is stopped.
+	cancel  context.CancelFunc
+	running sync.WaitGroup // Added to only under mu, while not closed.
+
+	smallReads, bulkReads readPool
+	suspects              chan *replica
+	copySlots             wait.Slots
+
+	// mu guards what follows and every replica. It is never held across I/O.
+	mu           sync.Mutex
+	replicas     map[stream.ExtentID]*replica
+	noted        map[stream.ExtentID]*replica // Those that are not yet sealed files.
+	damaged      map[stream.ExtentID]bool
+	copies       map[stream.ExtentID]*copyJob
+	garbage      []*file           // Waiting to be removed.
+	manager      coordinator.Epoch // The highest that has been heard from.
+	closed       bool
+	failure      error // Why the disk takes no more writes.
+	fileFailures int   // Writes to files that have failed since one last succeeded.
+	hung         bool  // A call to the disk has gone unanswered for too long.
+
+	next                *round                   // It gathers while the one before is written.
+	staleNotes          map[stream.ExtentID]bool // To go out with the next round.
+	lastBatchUnfollowed bool                     // No batch follows the last one that held records.
+	roundDue            sync.Cond
+	drained             sync.Cond // Some unwritable replica has no more appends in flight.
+
+	generation      uint64 // The highest in any file's name.
+	fileBytes       int64  // Of all replicas.
+	queuedFileBytes int64
+	freeBytes       int64
+	logRefusal      error // Why the journal has no room for appends at present.
+	counters        Counters
+}
+
+// openStore recovers what a disk holds. The store makes progress once it is started.
+func openStore(node *Config, d Disk) (*store, error) {
+	s := &store{
+		node:       node,
+		name:       d.Name,
+		forLogs:    d.ForLogs,
+		limits:     node.Limits.withDefaults(),
+		log:        node.Log.With("disk", d.Name),
+		started:    time.Now(),
+		fs:         disk.Watch(d.FS),
+		suspects:   make(chan *replica, maxSuspects),
+		copySlots:  wait.NewSlots(maxRunningCopies),
+		replicas:   map[stream.ExtentID]*replica{},
+		noted:      map[stream.ExtentID]*replica{},
+		damaged:    map[stream.ExtentID]bool{},
+		copies:     map[stream.ExtentID]*copyJob{},
+		staleNotes: map[stream.ExtentID]bool{},
+		next:       new(round),
+	}
+	s.files = newFileCache(s.fs)
+	s.roundDue.L, s.drained.L = &s.mu, &s.mu
+	s.smallReads.init(s, smallReadWorkers)
+	s.bulkReads.init(s, bulkReadWorkers)
+	if err := s.recoverState(); err != nil {
+		s.files.close()
+		return nil, err
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s, nil
+}
+
+func (s *store) start() {
+	s.running.Go(s.commitRounds)
+	s.running.Go(s.tendJournal)
+	s.running.Go(s.reclaimJournal)
+	s.running.Go(s.removeGarbage)
+	s.running.Go(s.checkSuspects)
+	s.running.Go(s.scrub)
+	s.running.Go(s.probe)
+	s.running.Go(s.watchForHangs)
+}
+
+// stop refuses new work, and has the rest end.
+func (s *store) stop() {
+	s.mu.Lock()
+	s.closed = true
+	s.roundDue.Signal()
+	s.smallReads.due.Broadcast()
+	s.bulkReads.due.Broadcast()
+	s.mu.Unlock()
+	s.cancel()
+}
+
+// close follows stop.
+func (s *store) close() {
+	s.running.Wait()
+	s.files.close()
+	s.journal.Close()
+}
+
+// sleep reports whether the store is still running after d.
+func (s *store) sleep(d time.Duration) bool { return wait.Sleep(s.ctx, d) == nil }
+
+func (s *store) holds(id stream.ExtentID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.replicas[id] != nil
+}

@@ -1,0 +1,39 @@
+package manager
+
+import (
+	"slices"
+
+	"strake/internal/stream"
+)
+
+// noteDisks takes an inventory when a disk fails, recovers, comes or goes. Only the node knows
+// which replicas are on which disk.
+func (m *Manager) noteDisks(n *node, disks []stream.DiskStatus) {
+	alike := func(a, b stream.DiskStatus) bool { return a.Name == b.Name && a.Failure == b.Failure }
+	if n.disks != nil && !slices.EqualFunc(n.disks, disks, alike) {
+		n.inventoryAt = min(n.inventoryAt, m.now)
+	}
+	for _, disk := range disks {
+		if disk.Failure != "" && !slices.ContainsFunc(n.disks, func(known stream.DiskStatus) bool { return alike(known, disk) }) {
+			m.announce("the disk %s of node %s has failed: %s", disk.Name, n.ID, disk.Failure)
+		}
+	}
+	n.disks = disks
+}
+
+// neededReplicas counts the extents that would be down to one copy, or none, if a draining node stopped.
+func (n *node) neededReplicas() (count int64) {
+	if n.duty != stream.Draining || !n.present() {
+		return 0
+	}
+	for _, e := range n.replicas {
+		lacking := false
+		for slot, other := range e.nodes {
+			lacking = lacking || other != n && (e.broken[slot] || !other.present() || !other.reconciled)
+		}
+		if lacking && !e.broken[e.slot(n)] {
+			count++
+		}
+	}
+	return count
+}
