@@ -28,7 +28,6 @@ func TestDisksGoBad(t *testing.T) {
 }
 
 func TestDisksLieHangAndVanish(t *testing.T) {
-	t.Parallel()
 	kinds := []nemesis.Kind{nemesis.MisplacedPages, nemesis.LyingDisk, nemesis.HungDisk, nemesis.ReadOnlyDisk, nemesis.VanishedDisk}
 	tr := begin(t, startCluster(t, 4), 8, kinds...)
 	for _, kind := range kinds {
@@ -37,7 +36,6 @@ func TestDisksLieHangAndVanish(t *testing.T) {
 }
 
 func TestARemovedDataDirectorySpoilsTheVerdictAndStopsADrain(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t, 4)
 	victim, _ := c.Node("r1n1")
 	c.Await("the files to go", func() error { return os.RemoveAll(victim.DataDir) })
