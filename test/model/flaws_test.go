@@ -14,6 +14,7 @@ type flaw int8
 
 const (
 	twoSyncsSuffice flaw = iota + 1
+	anyThreeSyncsSuffice
 	sparesNotFenced
 	lengthBeforeFence
 	allocationIgnoresEpoch
@@ -24,7 +25,7 @@ const (
 	readsSeeUndurable
 	twoVouchersSuffice
 	leaseNotAwaited
-	leaseKeptAtSwitch
+	leaseKeptAtRetirement
 	restartForgetsLease
 	writableAfterRestart
 	restartTrusted
@@ -33,11 +34,12 @@ const (
 	tailNotSecured
 	tailNeverForfeited
 	replayRepeats
-	switchDoesNotResend
+	hedgeDoesNotResend
 )
 
 var flawNames = map[flaw]string{
 	twoSyncsSuffice:        "two syncs acknowledge a record",
+	anyThreeSyncsSuffice:   "three syncs on different extents acknowledge a record",
 	sparesNotFenced:        "a takeover leaves empty spares open",
 	lengthBeforeFence:      "a replica reports its length and goes on appending",
 	allocationIgnoresEpoch: "an allocation does not check the epoch",
@@ -48,7 +50,7 @@ var flawNames = map[flaw]string{
 	readsSeeUndurable:      "reads see records that are not durable",
 	twoVouchersSuffice:     "two replicas grant a lease",
 	leaseNotAwaited:        "a seal does not wait for the lease",
-	leaseKeptAtSwitch:      "a writer keeps its lease on an extent that it leaves",
+	leaseKeptAtRetirement:  "a writer keeps its lease on an extent that it retires",
 	restartForgetsLease:    "a restarted replica does not wait out a lease",
 	writableAfterRestart:   "a restarted replica takes appends",
 	restartTrusted:         "a restarted replica counts as continuous",
@@ -57,7 +59,7 @@ var flawNames = map[flaw]string{
 	tailNotSecured:         "a doubtful tail is served at once",
 	tailNeverForfeited:     "a doubtful tail is never given up",
 	replayRepeats:          "replay applies a resent record twice",
-	switchDoesNotResend:    "a switch does not send unacknowledged records again",
+	hedgeDoesNotResend:     "an extent skips records that are in flight to another",
 }
 
 // rule is the real seal rule, told lies where the flaw calls for them.

@@ -2,15 +2,20 @@
 
 package model
 
-import "strake/internal/stream"
+import (
+	"slices"
+
+	"strake/internal/stream"
+)
 
 // violation names a broken promise. It is empty if there is none.
 type violation string
 
-// The first three are found by the step that commits them, and the rest in the state that follows.
+// The first four are found by the step that commits them, and the rest in the state that follows.
 const (
 	wrongRead     violation = "a read misses what a client was already told"
 	forkedHistory violation = "two owners acknowledged different records in one place"
+	twoInOnePlace violation = "replay finds different records with one number"
 	gapInLog      violation = "replay finds a gap"
 
 	recordRepeated violation = "a record is applied twice"
@@ -47,7 +52,7 @@ func (s *state) isSafe(record int8) bool {
 		return true
 	}
 	for _, e := range s.extents {
-		length := record + 1 - e.start
+		length := int8(slices.Index(e.places[:e.sent], record) + 1)
 		within := length > 0 && (e.status == open || e.status == sealed && length <= e.length)
 		if within && e.copies(0, length) == stream.Replicas && s.owners[e.writer].log.extends(s.shown.first(record+1)) {
 			return true

@@ -14,11 +14,14 @@ var worlds = []struct {
 	name string
 	protocol
 }{
-	{"three owners, with checkpoints and splits", protocol{owners: []bounds{{1, 1}, {1, 1}, {1, 0}}, splits: true}},
-	{"two records and three owners", protocol{owners: []bounds{{2, 1}, {0, 0}, {1, 0}}, splits: true}},
-	{"two records and a spare", protocol{owners: []bounds{{2, 2}, {1, 0}}, splits: true}},
-	{"three records and two owners", protocol{owners: []bounds{{3, 1}, {1, 0}}, splits: true}},
-	{"a spare and three owners", protocol{owners: []bounds{{1, 2}, {0, 0}, {1, 0}}, splits: true}},
+	{"two records and three owners", protocol{owners: []bounds{{2, 1}, {0, 0}, {1, 0}}, splits: true, leases: true}},
+	{"three records and two owners", protocol{owners: []bounds{{3, 1}, {1, 0}}, splits: true, leases: true}},
+	{"a spare and three owners", protocol{owners: []bounds{{1, 2}, {0, 0}, {1, 0}}, splits: true, leases: true}},
+	{"three owners, with checkpoints and splits", protocol{owners: []bounds{{1, 1}, {1, 1}, {1, 0}}, splits: true, leases: true}},
+	{"two records and a spare", protocol{owners: []bounds{{2, 2}, {1, 0}}, splits: true, leases: true}},
+	{"a tail that is secured in part", protocol{owners: []bounds{{2, 1}, {0, 1}, {1, 0}}}},
+	{"three records that go to and fro", protocol{owners: []bounds{{3, 2}, {1, 0}}}},
+	{"a lost tail's numbers are used again", protocol{owners: []bounds{{1, 1}, {0, 1}, {1, 1}, {0, 0}}}},
 }
 
 // search visits every state, nearest first, so that a violation comes with a shortest way to it.
@@ -27,6 +30,7 @@ func (p *protocol) search() (states int, wrong violation, story string) {
 		from int32
 		by   step
 	}
+	p.known = map[extent][]ruling{}
 	found, arrivals, seen := []state{{}}, []arrival{{}}, map[state]bool{{}: true}
 	for i := 0; i < len(found) && wrong == ""; i++ {
 		from := found[i]

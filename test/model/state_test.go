@@ -4,13 +4,14 @@ package model
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"strake/internal/stream"
 )
 
 const (
-	maxOwners  = 3
+	maxOwners  = 4
 	maxExtents = 3
 	maxRecords = 4
 
@@ -51,11 +52,11 @@ func (r records) String() string {
 
 func ownerName(o int8) string { return fmt.Sprintf("%c", 'A'+o) }
 
-// replica does not say whether it was fenced or has restarted, nor how much it
+// replica does not say whether it has restarted, nor how much it
 // has forgotten. Every report that could follow is tried when one is asked for.
 type replica struct {
 	synced  int8 // Records that it has acknowledged.
-	stopped bool // It was fenced, or its node restarted.
+	stopped bool // It was fenced.
 }
 
 type extentStatus int8
@@ -71,15 +72,25 @@ type extent struct {
 	replicas [stream.Replicas]replica
 	leased   bool // All three have vouched for its writer, and that has not run out.
 
-	// What its writer knows. It holds that writer's records from start on.
-	writer                    int8
-	start, sent, acknowledged int8
-	retired                   bool
+	// What its writer knows. It holds some of that writer's log, in order.
+	writer             int8
+	places             [maxRecords]int8 // In the log, of the records that it was sent.
+	sent, acknowledged int8
+	retired            bool
 
 	// What the manager has recorded.
 	status   extentStatus
 	length   int8
 	doubtful bool
+	certain  int8 // So much of the length was seen to be on all three replicas.
+}
+
+// through is the length of the log that ends with the extent's first n records.
+func (e *extent) through(n int8) int8 {
+	if n == 0 {
+		return 0
+	}
+	return e.places[n-1] + 1
 }
 
 type phase int8
@@ -92,17 +103,16 @@ const (
 	closed
 )
 
-// none stands for no extent.
+// none stands for no replica.
 const none = -1
 
 // owner never dies, nor learns that it was deposed: it need only take no more steps.
 type owner struct {
-	phase       phase
-	log         records
-	durable     int8
-	tail, spare int8
-	written     int8 // Records, so far.
-	allocated   int8 // Extents, so far.
+	phase     phase
+	log       records
+	durable   int8
+	written   int8 // Records, so far.
+	allocated int8 // Extents, so far.
 }
 
 // state is one moment of the world. A split's children have disjoint keys and
@@ -134,9 +144,13 @@ func (e *extent) copies(from int, length int8) (n int) {
 }
 
 // simplify makes equal the states that differ only in ways that can no longer matter.
-func (s *state) simplify() {
+func (s *state) simplify(fencesHold bool) {
 	for x := range s.extents {
 		e := &s.extents[x]
+		// Once a replica is fenced with nothing more to acknowledge, the writer can do no more.
+		if e.status != open && !e.leased && slices.Contains(e.replicas[:], replica{e.acknowledged, true}) && fencesHold {
+			e.retired = true
+		}
 		left := e.retired || s.owners[e.writer].phase == closed
 		switch {
 		case left && e.status == dropped:
@@ -144,6 +158,13 @@ func (s *state) simplify() {
 		case left && e.status == sealed && !e.doubtful && e.copies(0, e.length) == stream.Replicas:
 			whole := replica{e.length, true}
 			e.replicas, e.sent, e.acknowledged = [...]replica{whole, whole, whole}, e.length, e.length
+			clear(e.places[e.length:])
+		case left && e.status == sealed: // What lies beyond the length can only be cut off.
+			e.sent, e.acknowledged = e.length, min(e.acknowledged, e.length)
+			clear(e.places[e.length:])
+			for i := range e.replicas {
+				e.replicas[i].synced = min(e.replicas[i].synced, e.length)
+			}
 		}
 		// The two honest replicas are interchangeable.
 		if a, b := e.replicas[1], e.replicas[2]; a.synced > b.synced || a.synced == b.synced && a.stopped {

@@ -17,7 +17,10 @@ type bounds struct{ records, extents int8 }
 type protocol struct {
 	owners []bounds
 	splits bool // Owners may also checkpoint, release and split.
+	leases bool // Without them, every read is confirmed by the manager.
 	flaw   flaw
+
+	known map[extent][]ruling
 }
 
 // step names what happened, with the owner or extent, and the replica, that it happened to.
@@ -36,7 +39,7 @@ type turn struct {
 func (t turn) take(verb string, who, replica int8, change func(*state) violation) {
 	next := *t.from
 	wrong := change(&next)
-	next.simplify()
+	next.simplify(t.flaw != writableAfterRestart)
 	t.visit(step{verb, who, replica}, &next, wrong)
 }
 
@@ -52,10 +55,10 @@ func (t turn) all() {
 		case acquiring:
 			t.replay(o)
 		case securing:
-			t.checkpoint(o)
+			t.secure(o)
 		case serving:
 			t.read(o)
-			t.write(o)
+			t.writeAtOnce(o)
 			t.keepLog(o)
 			if t.splits && !t.isLast(o) {
 				t.checkpoint(o)
@@ -65,7 +68,7 @@ func (t turn) all() {
 	}
 	for x := range int8(maxExtents) {
 		if t.from.extents[x].status != unallocated {
-			t.replicate(x)
+			t.restart(x)
 			t.lease(x)
 			t.sealByWriter(x)
 			t.sealByManager(x)
@@ -82,7 +85,7 @@ func (t turn) assign(o int8) {
 		return
 	}
 	raise := func(s *state) {
-		s.epoch, s.released, s.owners[o] = o, false, owner{phase: acquiring, tail: none, spare: none}
+		s.epoch, s.released, s.owners[o] = o, false, owner{phase: acquiring}
 	}
 	t.do("%s raises the epoch", o, raise)
 	if o > 0 && t.splits && (t.from.released || t.flaw == splitWithoutRelease) {
@@ -98,7 +101,7 @@ func (t turn) assign(o int8) {
 	}
 }
 
-// replay is the end of Manager.acquire, and Range.open up to its checkpoint.
+// replay is the end of Manager.acquire, and Log.Replay up to where it secures the tail.
 func (t turn) replay(o int8) {
 	if !t.from.owns(o) {
 		return
@@ -106,6 +109,7 @@ func (t turn) replay(o int8) {
 	var logs []extent
 	for _, e := range t.from.extents {
 		switch {
+		case e.status == open && e.writer == o:
 		case e.status == open && e.sent == 0 && t.flaw == sparesNotFenced:
 		case e.status == open, e.status == sealed && e.copies(0, e.length) == 0:
 			return
@@ -113,27 +117,57 @@ func (t turn) replay(o int8) {
 			logs = append(logs, e)
 		}
 	}
-	slices.SortStableFunc(logs, func(a, b extent) int { return int(a.start - b.start) })
 	t.take("%s replays the log", o, none, func(s *state) violation {
-		log, doubtful := s.root, false
-		for _, e := range logs {
-			if e.start > log.length {
-				return gapInLog
-			}
-			for i := e.start; i < e.start+e.length; i++ {
-				if i == log.length || t.flaw == replayRepeats && i >= s.root.length && log.length < maxRecords {
-					log = log.with(s.owners[e.writer].log.writers[i])
-				}
-			}
-			doubtful = doubtful || e.doubtful
-		}
+		log, wrong := t.merge(logs)
 		me := &s.owners[o]
-		me.log, me.durable, me.phase = log, log.length, serving
-		if doubtful && log != s.root && t.flaw != tailNotSecured {
-			me.phase = securing
+		me.log, me.durable, me.phase = log, s.root.length, securing
+		for _, e := range logs {
+			me.durable = max(me.durable, e.through(e.certain))
 		}
-		return ""
+		if t.flaw == tailNotSecured {
+			me.durable = log.length
+		}
+		if me.durable == log.length {
+			me.phase = serving
+		}
+		return wrong
 	})
+}
+
+// merge is orderRecords: it follows the root with the records of sealed extents, by their numbers.
+func (t turn) merge(logs []extent) (log records, wrong violation) {
+	log = t.from.root
+	repeats := 0
+	for place := log.length; place < maxRecords; place++ {
+		for _, e := range logs {
+			switch writer := t.from.owners[e.writer].log.writers[place]; {
+			case !slices.Contains(e.places[:e.length], place):
+			case place > log.length:
+				return log, gapInLog
+			case place == log.length:
+				log = log.with(writer)
+			case log.writers[place] != writer:
+				return log, twoInOnePlace
+			default:
+				repeats++
+			}
+		}
+	}
+	if t.flaw == replayRepeats && repeats > 0 && log.length < maxRecords {
+		log = log.with(log.writers[log.length-1])
+	}
+	return log, ""
+}
+
+// secure is the end of Log.Replay: the records in doubt are appended again, under the same numbers.
+func (t turn) secure(o int8) {
+	t.keepLog(o)
+	if t.isLast(o) && t.from.owns(o) {
+		t.do("%s secures the tail", o, func(s *state) {
+			me := &s.owners[o]
+			me.phase, me.durable, s.root = serving, me.log.length, me.log
+		})
+	}
 }
 
 // checkpoint is Range.checkpoint. Its tables are on three racks, and its commit checks the epoch.
@@ -142,8 +176,7 @@ func (t turn) checkpoint(o int8) {
 		return
 	}
 	t.do("%s commits a checkpoint", o, func(s *state) {
-		me := &s.owners[o]
-		me.phase, s.root = serving, me.log.first(me.durable)
+		s.root = s.owners[o].log.first(s.owners[o].durable)
 		for x := range s.extents {
 			if e := &s.extents[x]; e.listed() && (e.writer < o || e.retired) {
 				e.status = dropped
@@ -193,22 +226,20 @@ func (t turn) read(o int8) {
 	})
 }
 
-// write is Log.Append and Log.send.
-func (t turn) write(o int8) {
+// mayWrite reports whether an owner has a record left to take.
+func (t turn) mayWrite(o int8) bool {
 	me := t.from.owners[o]
-	switch {
-	case me.written == t.owners[o].records || me.log.length == maxRecords:
-	case t.isLast(o):
+	return me.phase == serving && me.written < t.owners[o].records && me.log.length < maxRecords
+}
+
+// writeAtOnce is a write by the last owner.
+func (t turn) writeAtOnce(o int8) {
+	if t.isLast(o) && t.mayWrite(o) {
 		t.take("%s writes, and acknowledges it", o, none, func(s *state) violation {
 			me := &s.owners[o]
 			me.log, me.durable, me.written = me.log.with(o), me.durable+1, me.written+1
 			s.root = me.log
 			return s.acknowledge(me.log)
-		})
-	case me.tail != none:
-		t.do("%s sends a record", o, func(s *state) {
-			s.owners[o].log, s.owners[o].written = me.log.with(o), me.written+1
-			s.extents[me.tail].sent++
 		})
 	}
 }
@@ -223,68 +254,108 @@ func (s *state) acknowledge(log records) violation {
 	return ""
 }
 
-// keepLog is Log.acknowledgeLocked, Log.allocateAhead and Log.switchToLocked.
+// keepLog is what Log does with its open extents. It may send to any of them at any time.
 func (t turn) keepLog(o int8) {
 	me := t.from.owners[o]
-	needed := stream.Replicas
-	if t.flaw == twoSyncsSuffice {
-		needed--
-	}
-	if me.tail != none && t.from.extents[me.tail].copies(0, t.from.extents[me.tail].acknowledged+1) >= needed {
-		t.take("%s acknowledges a record", o, none, func(s *state) violation {
-			s.extents[me.tail].acknowledged++
-			s.owners[o].durable++
-			return s.acknowledge(me.log.first(me.durable + 1))
-		})
-	}
-	if me.spare == none && me.allocated < t.owners[o].extents && (t.from.owns(o) || t.flaw == allocationIgnoresEpoch) {
+	if me.allocated < t.owners[o].extents && (t.from.owns(o) || t.flaw == allocationIgnoresEpoch) {
 		t.do("%s allocates an extent", o, func(s *state) {
 			x := me.allocated
 			for _, earlier := range t.owners[:o] {
 				x += earlier.extents
 			}
 			s.extents[x] = extent{status: open, writer: o}
-			s.owners[o].spare, s.owners[o].allocated = x, me.allocated+1
+			s.owners[o].allocated++
 		})
 	}
-	if me.spare != none {
-		t.do("%s switches to its spare", o, func(s *state) {
-			if me.tail != none {
-				old := &s.extents[me.tail]
-				old.retired, old.leased = true, old.leased && t.flaw == leaseKeptAtSwitch
-			}
-			next := &s.extents[me.spare]
-			next.start, next.sent = me.durable, me.log.length-me.durable
-			if t.flaw == switchDoesNotResend {
-				next.start, next.sent = me.log.length, 0
-			}
-			s.owners[o].tail, s.owners[o].spare = me.spare, none
-		})
+	for x, e := range t.from.extents {
+		if x := int8(x); e.status != unallocated && e.writer == o && !e.retired {
+			t.send(x)
+			t.countAnswers(x)
+			t.do("the writer retires extent %d", x, func(s *state) {
+				s.extents[x].retired, s.extents[x].leased = true, e.leased && t.flaw == leaseKeptAtRetirement
+			})
+		}
 	}
 }
 
-// replicate is Node.receiveAppend, Node.fence and a node's restart. An append may
-// arrive at any time, even after its writer has moved on.
-func (t turn) replicate(x int8) {
+// send is Log.Append and Log.reserve. An extent skips only records that are durable, so no crash leaves a gap.
+func (t turn) send(x int8) {
 	e := t.from.extents[x]
-	for i, r := range e.replicas {
-		change := func(verb string, to replica) {
-			t.take(verb, x, int8(i), func(s *state) violation { s.extents[x].replicas[i] = to; return "" })
+	me := t.from.owners[e.writer]
+	next := max(e.through(e.sent), me.durable)
+	if t.flaw == hedgeDoesNotResend {
+		for _, other := range t.from.extents {
+			if other.writer == e.writer {
+				next = max(next, other.through(other.sent))
+			}
 		}
-		if !r.stopped && r.synced < e.sent {
-			change("%s replica of extent %d syncs a record", replica{synced: r.synced + 1})
+	}
+	if e.status == open && (next < me.log.length || t.mayWrite(e.writer)) {
+		t.do("extent %d is sent a record", x, func(s *state) {
+			if next == me.log.length {
+				s.owners[e.writer].log, s.owners[e.writer].written = me.log.with(e.writer), me.written+1
+			}
+			s.extents[x].places[e.sent], s.extents[x].sent = next, e.sent+1
+		})
+	}
+}
+
+// countAnswers is Node.receiveAppend and Log.advanceLocked. The model has a replica sync a record
+// only when somebody looks: here, or at a seal. Until then nobody could tell.
+func (t turn) countAnswers(x int8) {
+	e := t.from.extents[x]
+	if e.acknowledged == e.sent {
+		return
+	}
+	for i := range e.replicas[:t.syncsNeeded(x)] {
+		r := &e.replicas[i]
+		if r.synced <= e.acknowledged && r.stopped {
+			return
 		}
-		if !r.stopped && e.listed() {
-			change("%s replica of extent %d is fenced, or restarts", replica{r.synced, true})
+		r.synced = max(r.synced, e.acknowledged+1)
+	}
+	t.take("the writer hears that extent %d has a record", x, none, func(s *state) violation {
+		s.extents[x].replicas = e.replicas
+		me := &s.owners[e.writer]
+		s.extents[x].acknowledged++
+		me.durable = max(me.durable, e.through(e.acknowledged+1))
+		if me.phase == serving {
+			return s.acknowledge(me.log.first(me.durable))
 		}
+		if me.durable == me.log.length {
+			me.phase = serving
+		}
+		return ""
+	})
+}
+
+// syncsNeeded is how many replicas of an extent must have its oldest unacknowledged record.
+func (t turn) syncsNeeded(x int8) int {
+	e := t.from.extents[x]
+	sentElsewhere := false
+	for y, other := range t.from.extents {
+		sentElsewhere = sentElsewhere || int8(y) != x && other.writer == e.writer && slices.Contains(other.places[:other.sent], e.places[e.acknowledged])
+	}
+	if t.flaw == twoSyncsSuffice || t.flaw == anyThreeSyncsSuffice && sentElsewhere {
+		return stream.Replicas - 1
+	}
+	return stream.Replicas
+}
+
+// restart changes nothing, unless it makes a replica forget its fence.
+func (t turn) restart(x int8) {
+	for i, r := range t.from.extents[x].replicas {
 		if r.stopped && t.flaw == writableAfterRestart {
-			change("%s replica of extent %d restarts, and knows of no fence", replica{synced: r.synced})
+			t.take("%s replica of extent %d restarts, and knows of no fence", x, int8(i), func(s *state) violation {
+				s.extents[x].replicas[i].stopped = false
+				return ""
+			})
 		}
 	}
 }
 
-// lease is Log.askReplicas. The three answers can be one step: a fence between
-// them changes nothing, since its seal must wait for the first to run out.
+// lease is the answers to an append or to a Vouch, on any open extent. They can be one step: a
+// fence between them changes nothing, since its seal must wait for the first to run out.
 func (t turn) lease(x int8) {
 	e := t.from.extents[x]
 	vouchers := 0
@@ -297,15 +368,18 @@ func (t turn) lease(x int8) {
 	switch {
 	case e.leased:
 		t.do("the lease on extent %d runs out", x, func(s *state) { s.extents[x].leased = false })
-	case me.phase == serving && me.tail == x && (vouchers == stream.Replicas || vouchers == 2 && t.flaw == twoVouchersSuffice):
+	case t.leases && me.phase != closed && !e.retired && (vouchers == stream.Replicas || vouchers == 2 && t.flaw == twoVouchersSuffice):
 		t.do("the replicas of extent %d grant a lease", x, func(s *state) { s.extents[x].leased = true })
 	}
 }
 
-// sealByWriter is Set.seal, which is committed some time after a switch.
+// sealByWriter is Set.seal, which is committed some time after the extent is retired.
 func (t turn) sealByWriter(x int8) {
 	if e := t.from.extents[x]; e.status == open && e.retired && t.from.owns(e.writer) {
-		t.do("the writer seals extent %d", x, func(s *state) { s.extents[x].status, s.extents[x].length = sealed, e.acknowledged })
+		t.do("the writer seals extent %d", x, func(s *state) {
+			to := &s.extents[x]
+			to.status, to.length, to.certain = sealed, e.acknowledged, e.acknowledged
+		})
 	}
 }
 
@@ -316,11 +390,18 @@ func (t turn) sealByManager(x int8) {
 	if e.status != open && (e.status != sealed || !e.doubtful || t.flaw == tailNeverForfeited) {
 		return
 	}
-	for _, r := range t.rulings(e) {
+	for _, r := range t.cachedRulings(e) {
 		if e.status == open || int8(r.Length) < e.length {
 			t.do("the manager seals extent %d", x, func(s *state) {
 				to := &s.extents[x]
 				to.status, to.length, to.doubtful = sealed, int8(r.Length), r.Doubtful || e.doubtful
+				to.replicas = r.replicas
+				switch {
+				case !to.doubtful:
+					to.certain = to.length
+				case e.status == open:
+					to.certain = int8(r.Acknowledged)
+				}
 			})
 		}
 	}
@@ -331,46 +412,64 @@ func (t turn) endDoubt(x int8) {
 	if e := t.from.extents[x]; e.status == sealed && e.doubtful {
 		t.do("all three replicas get the tail of extent %d", x, func(s *state) {
 			whole := replica{e.length, true}
-			s.extents[x].replicas, s.extents[x].doubtful = [...]replica{whole, whole, whole}, false
+			to := &s.extents[x]
+			to.replicas, to.doubtful, to.certain = [...]replica{whole, whole, whole}, false, e.length
 		})
 	}
 }
 
-// rulings lists what the seal rule makes of all the reports that it could be given.
-func (t turn) rulings(e extent) (rulings []manager.Ruling) {
-	reports := make([]stream.FenceReport, 0, stream.Replicas)
-	var gather func(next int, reports []stream.FenceReport)
-	gather = func(next int, reports []stream.FenceReport) {
-		if next == stream.Replicas {
-			if r, ok := t.rule(reports); ok && !slices.Contains(rulings, r) {
-				rulings = append(rulings, r)
-			}
-			return
-		}
-		gather(next+1, reports) // It does not answer in time.
-		t.reportsOf(e, next, func(report stream.FenceReport) {
-			if !e.leased || t.flaw == leaseNotAwaited || t.flaw == restartForgetsLease && report.Standing != stream.Continuous {
-				gather(next+1, append(reports, report))
-			}
-		})
+// ruling is a length, and the replicas as they were left by the fences that led to it. The model
+// fences only at a seal. An earlier fence would merely have kept them from what they need not do.
+type ruling struct {
+	manager.Ruling
+	replicas [stream.Replicas]replica
+}
+
+// cachedRulings is rulings, which would otherwise take most of the search's time.
+func (t turn) cachedRulings(e extent) []ruling {
+	e = extent{replicas: e.replicas, leased: e.leased, sent: e.sent, acknowledged: e.acknowledged}
+	rulings, ok := t.known[e]
+	if !ok {
+		rulings = t.rulings(e)
+		t.known[e] = rulings
 	}
-	gather(0, reports)
 	return rulings
 }
 
-// reportsOf is what Node.fence may have said, at any time since the replica stopped.
-func (t turn) reportsOf(e extent, i int, report func(stream.FenceReport)) {
-	r := e.replicas[i]
-	if !r.stopped && t.flaw != lengthBeforeFence {
-		return
+// rulings lists what the seal rule makes of all the reports that it could be given.
+func (t turn) rulings(e extent) (rulings []ruling) {
+	var gather func(next int, reports []stream.FenceReport, replicas [stream.Replicas]replica)
+	gather = func(next int, reports []stream.FenceReport, replicas [stream.Replicas]replica) {
+		if next == stream.Replicas {
+			if r, ok := t.rule(reports); ok && !slices.Contains(rulings, ruling{r, replicas}) {
+				rulings = append(rulings, ruling{r, replicas})
+			}
+			return
+		}
+		gather(next+1, reports, replicas) // It does not answer in time.
+		was := replicas[next]
+		for synced := was.synced; synced == was.synced || synced <= e.sent && !was.stopped; synced++ {
+			replicas[next] = replica{synced, t.flaw != lengthBeforeFence}
+			reportsOf(next, synced, e.acknowledged, func(report stream.FenceReport) {
+				if !e.leased || t.flaw == leaseNotAwaited || t.flaw == restartForgetsLease && report.Standing != stream.Continuous {
+					gather(next+1, append(reports, report), replicas)
+				}
+			})
+		}
 	}
-	for heard := range int64(e.acknowledged) + 1 {
-		report(stream.FenceReport{Standing: stream.Continuous, Length: int64(r.synced), Acknowledged: heard})
+	gather(0, make([]stream.FenceReport, 0, stream.Replicas), e.replicas)
+	return rulings
+}
+
+// reportsOf is what Node.fence may say of a replica.
+func reportsOf(replica int, synced, acknowledged int8, report func(stream.FenceReport)) {
+	for heard := range int64(acknowledged) + 1 {
+		report(stream.FenceReport{Standing: stream.Continuous, Length: int64(synced), Acknowledged: heard})
 	}
-	report(stream.FenceReport{Standing: stream.Restarted, Length: int64(r.synced)})
-	if i == forgetful {
+	report(stream.FenceReport{Standing: stream.Restarted, Length: int64(synced)})
+	if replica == forgetful {
 		report(stream.FenceReport{Standing: stream.Missing})
-		for kept := range int64(r.synced) {
+		for kept := range int64(synced) {
 			report(stream.FenceReport{Standing: stream.Restarted, Length: kept})
 			report(stream.FenceReport{Standing: stream.Damaged, Length: kept})
 		}

@@ -49,7 +49,7 @@ func longestSurvivor(reports []stream.FenceReport) (r Ruling) {
 	for _, report := range reports {
 		r.Length = max(r.Length, report.Length)
 	}
-	r.Doubtful, r.acknowledged = r.Length > 0, r.Length
+	r.Doubtful, r.Acknowledged = r.Length > 0, r.Length
 	return r
 }
 

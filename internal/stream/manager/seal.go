@@ -89,7 +89,7 @@ func (m *Manager) sealByRule(e *extent, heard *evidence) bool {
 }
 
 func (m *Manager) sealAs(e *extent, r Ruling, heard *evidence) {
-	e.acknowledged = r.acknowledged
+	e.acknowledged = r.Acknowledged
 	m.seal(e, r.Length, r.Doubtful)
 	m.term.Submit(e.op())
 	for i, report := range heard.reports {

@@ -9,7 +9,7 @@ type Ruling struct {
 	Doubtful bool // The tail may be on fewer than three replicas.
 
 	// These say more of a doubtful tail.
-	acknowledged int64 // It starts no earlier: a replica heard that this much was on all three.
+	Acknowledged int64 // It starts no earlier: a replica heard that this much was on all three.
 	lone         bool  // It may be on just one replica.
 }
 
@@ -56,7 +56,7 @@ func SealRule(reports []stream.FenceReport) (r Ruling, ok bool) {
 		}
 	}
 	if r.Length > acknowledged && copies < stream.Replicas {
-		r.Doubtful, r.acknowledged, r.lone = true, acknowledged, copies == 1
+		r.Doubtful, r.Acknowledged, r.lone = true, acknowledged, copies == 1
 	}
 	return r, true
 }
