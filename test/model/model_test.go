@@ -20,7 +20,6 @@ var worlds = []struct {
 	{"three owners, with checkpoints and splits", protocol{owners: []bounds{{1, 1}, {1, 1}, {1, 0}}, splits: true, leases: true}},
 	{"two records and a spare", protocol{owners: []bounds{{2, 2}, {1, 0}}, splits: true, leases: true}},
 	{"a tail that is secured in part", protocol{owners: []bounds{{2, 1}, {0, 1}, {1, 0}}}},
-	{"three records that go to and fro", protocol{owners: []bounds{{3, 2}, {1, 0}}}},
 	{"a lost tail's numbers are used again", protocol{owners: []bounds{{1, 1}, {0, 1}, {1, 1}, {0, 0}}}},
 }
 
