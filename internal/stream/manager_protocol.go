@@ -15,6 +15,10 @@ var (
 	// fails with Unavailable while too few replicas answer to choose a length.
 	Acquire = rpc.Procedure[Owner, SetState]{ID: 0x0301, Name: "streams.acquire"}
 
+	// BeginAcquire is Acquire, except that it does not wait for leases. If any is still
+	// running it seals nothing, and its answer is Provisional. Acquire must then follow.
+	BeginAcquire = rpc.Procedure[Owner, SetState]{ID: 0x030f, Name: "streams.begin-acquire"}
+
 	// Allocate adds an open extent to the set. It fails with Unavailable when
 	// fewer than three racks are up, and with Full when they have no room.
 	Allocate = rpc.Procedure[AllocateRequest, Extent]{ID: 0x0302, Name: "streams.allocate"}
@@ -71,8 +75,13 @@ type SetState struct {
 	Roots   [][]byte
 	Extents []Extent // In order of ID.
 
-	// Silent names the nodes, of those that hold the extents, that the manager has not lately heard from.
+	// Silent names the nodes, of those that hold the extents, that did not answer their
+	// fence, or that the manager has not lately heard from.
 	Silent []string
+
+	// Provisional means that the old owner may still be answering reads, and that its
+	// extents are fenced but not yet sealed. The roots are final.
+	Provisional bool
 }
 
 // AllocateRequest is the argument of Allocate.
@@ -81,12 +90,18 @@ type AllocateRequest struct {
 	Kind  Kind
 	Token uint64 // A repeat with the same token, unless 0, gets the same extent within one term.
 
-	// Prefer names nodes to use if they are fit, and Avoid nodes to use only if
-	// there is no other way. With AvoidRacks, the racks of Avoid are shunned too
-	// where that is possible. Prefer wins over both.
-	Prefer     []string
-	Avoid      []string
-	AvoidRacks bool
+	// Prefer names nodes to use if they are fit, and Avoid nodes to use only if there is
+	// no other way. Prefer wins.
+	Prefer, Avoid []string
+
+	// Near, in place of Prefer, asks for this node and those that follow it in a fixed
+	// ring. So the same request gets the same nodes, whose syncs its extents can share.
+	Near string
+
+	// Apart names nodes whose failure the extent should survive. They and their racks are
+	// a second choice. With Strict, the call fails with NotFound rather than use them all.
+	Apart  []string
+	Strict bool
 }
 
 // CommitRequest is the argument of Commit.

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"encoding/binary"
 	"time"
 
 	"strake/internal/coordinator"
@@ -24,8 +25,8 @@ var (
 	Read     = rpc.Method{ID: 0x0203, Name: "extent.read", Lane: rpc.Data}
 	ReadBulk = rpc.Method{ID: 0x0204, Name: "extent.read-bulk", Lane: rpc.Bulk}
 
-	// Vouch grants the extent's writer a lease of LeaseDuration. It fails just
-	// as an append would, except that a full disk is no obstacle.
+	// Vouch grants the extent's writer a lease, as an append does, but never waits for
+	// the disk. It fails as an append would, except that a full disk is no obstacle.
 	Vouch = rpc.Procedure[VouchRequest, rpc.None]{ID: 0x0205, Name: "extent.vouch"}
 
 	// Suspect asks the node to check a replica that gave a reader bad bytes.
@@ -39,19 +40,31 @@ var (
 const MaxTransferBytes = 16 << 20
 
 // AppendHeader precedes the blocks of an append.
-type AppendHeader Position
+type AppendHeader struct {
+	Extent       ExtentID
+	Offset       int64
+	Acknowledged int64         // As in a VouchRequest.
+	Lease        time.Duration // Likewise.
+}
+
+// MaxAppendHeaderBytes bounds an encoded AppendHeader.
+const MaxAppendHeaderBytes = 4 * binary.MaxVarintLen64
+
+// Start is where the first of the blocks belongs.
+func (h AppendHeader) Start() Position { return Position{h.Extent, h.Offset} }
 
 // AppendTo encodes the header.
 func (h AppendHeader) AppendTo(b []byte) []byte {
-	return wire.AppendUint(wire.AppendUint(b, uint64(h.Extent)), uint64(h.Offset))
+	b = wire.AppendUint(wire.AppendUint(b, uint64(h.Extent)), uint64(h.Offset))
+	return wire.AppendUint(wire.AppendUint(b, uint64(h.Acknowledged)), uint64(h.Lease))
 }
 
 // ParseAppend splits a request into its header and its blocks.
 func ParseAppend(body []byte) (AppendHeader, []byte, error) {
 	r := wire.NewReader(body)
-	header := AppendHeader{Extent: ExtentID(r.Uint()), Offset: int64(r.Uint())}
+	header := AppendHeader{Extent: ExtentID(r.Uint()), Offset: int64(r.Uint()), Acknowledged: int64(r.Uint()), Lease: time.Duration(r.Uint())}
 	blocks := r.Rest()
-	if r.Err() != nil || header.Offset < 0 || len(blocks) > MaxTransferBytes {
+	if r.Err() != nil || header.Offset < 0 || header.Acknowledged > header.Offset || len(blocks) > MaxTransferBytes {
 		return AppendHeader{}, nil, rpc.Errorf(rpc.Invalid, "malformed append")
 	}
 	return header, blocks, nil
@@ -82,8 +95,10 @@ func ParseRead(body []byte) (ReadRequest, error) {
 // VouchRequest asks for a lease, and says how much of the extent is known to
 // be on all three replicas.
 type VouchRequest struct {
+	_            struct{} `cbor:",toarray"`
 	Extent       ExtentID
 	Acknowledged int64
+	Lease        time.Duration // At most MaxLease is granted.
 }
 
 // What the manager commands of extent nodes. A node answers Fenced to a manager

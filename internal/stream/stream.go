@@ -25,9 +25,9 @@ import (
 // Replicas is the number of copies of an extent, each in a rack of its own.
 const Replicas = 3
 
-// LeaseDuration is how long a writer may rely on a replica's word that it has not been fenced. A
-// seal by the manager waits that out, measured on monotonic clocks.
-const LeaseDuration = 600 * time.Millisecond
+// MaxLease is the longest that a writer may rely on a replica's word that it has not been fenced.
+// A seal by the manager waits out what was granted, measured on monotonic clocks.
+const MaxLease = 600 * time.Millisecond
 
 // ExtentID names an extent. IDs start at 1 and are never reused.
 type ExtentID uint64
@@ -60,6 +60,10 @@ type Extent struct {
 	// Doubtful means that the sealed length may reach past the last append that
 	// was acknowledged, so the tail may have fewer than three copies.
 	Doubtful bool
+
+	// Acknowledged is how much is known to have been on all three replicas, if the
+	// extent is Doubtful or is about to be sealed by a takeover.
+	Acknowledged int64 `cbor:",omitempty"`
 }
 
 // Span locates the payload of one append, or of some consecutive blocks of it.

@@ -101,7 +101,7 @@ func (t turn) assign(o int8) {
 	}
 }
 
-// replay is the end of Manager.acquire, and Log.Replay up to where it secures the tail.
+// replay is the end of Manager.acquire, and Set.OpenLog up to where it secures the tail.
 func (t turn) replay(o int8) {
 	if !t.from.owns(o) {
 		return
@@ -159,7 +159,7 @@ func (t turn) merge(logs []extent) (log records, wrong violation) {
 	return log, ""
 }
 
-// secure is the end of Log.Replay: the records in doubt are appended again, under the same numbers.
+// secure is the end of Set.OpenLog: the records in doubt are appended again, under the same numbers.
 func (t turn) secure(o int8) {
 	t.keepLog(o)
 	if t.isLast(o) && t.from.owns(o) {
@@ -383,7 +383,7 @@ func (t turn) sealByWriter(x int8) {
 	}
 }
 
-// sealByManager is Manager.fenceAndSeal, for a takeover or for a troubled node,
+// sealByManager is Manager.sealFenced, for a takeover or for a troubled node,
 // and Manager.forfeitTail.
 func (t turn) sealByManager(x int8) {
 	e := t.from.extents[x]

@@ -68,7 +68,8 @@ func (s sink) server(p server.Stats) {
 func (s sink) streams(c client.Stats) {
 	s.counter("stream_reads", "Reads asked of extent nodes.", float64(c.Reads))
 	s.counter("stream_hedged_reads", "Reads that were slow, and so were also sent to another replica.", float64(c.HedgedReads))
-	s.counter("stream_log_switches", "Times that a log left an extent for a failed or slow replica.", float64(c.LogSwitches))
+	s.counter("stream_log_switches", "Times that a log gave up an extent because a replica failed.", float64(c.LogSwitches))
+	s.counter("stream_hedged_appends", "Times that an append was slow, and so was also sent to another extent.", float64(c.HedgedAppends))
 }
 
 func (s sink) extents(e extent.Stats) {

@@ -6,9 +6,7 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/partition/lsm"
-	"strake/internal/rpc"
 	"strake/internal/stream"
-	"strake/internal/stream/client"
 	"strake/internal/wait"
 )
 
@@ -31,22 +29,16 @@ func (r *Range) open() error {
 		return err
 	}
 	go r.warm()
-	replay, err := r.replayLog()
+	restored := time.Now()
+	log, err := set.OpenLog(r.applied, r.replay, r.madeDurable)
 	if err != nil {
 		return err
 	}
-	replayed, replayedBytes := time.Now(), r.unflushed.bytes
-	r.log = set.OpenLog(r.applied, r.madeDurable)
-	if replay.Doubtful && len(replay.Records) > 0 {
-		// A record that was never acknowledged may have one copy, and is about to
-		// become visible. A checkpoint puts it on three racks first.
-		err = r.retry(r.ctx, "securing the log's tail", func() error { return r.checkpoint(r.ctx) })
-	}
-	if err == nil {
-		r.logger.Info("serving a range", "bounds", r.bounds, "log_bytes", replayedBytes,
-			"acquiring", acquired.Sub(began), "replaying", replayed.Sub(acquired), "securing", time.Since(replayed))
-	}
-	return err
+	r.log, r.durable = log, r.applied
+	r.tree.SetDurable(r.durable)
+	r.logger.Info("serving a range", "bounds", r.bounds, "log_bytes", r.unflushed.bytes,
+		"acquiring", acquired.Sub(began), "replaying", time.Since(restored))
+	return nil
 }
 
 // restore takes up the checkpoint: the tables, the floors, the time, and where in the log they stand.
@@ -69,28 +61,14 @@ func (r *Range) restore(roots [][]byte) error {
 	return nil
 }
 
-// replayLog applies the records that the checkpoint does not cover.
-func (r *Range) replayLog() (replay client.Replay, err error) {
-	err = r.retry(r.ctx, "reading the log", func() (err error) {
-		replay, err = r.set.ReadLog(r.applied)
-		return err
-	})
+// replay applies a record that the checkpoint does not cover.
+func (r *Range) replay(encoded []byte) error {
+	record, err := parseRecord(encoded)
 	if err != nil {
-		return replay, err
+		return err
 	}
-	for _, encoded := range replay.Records {
-		record, err := parseRecord(encoded)
-		if err == nil {
-			err = r.apply(r.applied+1, &record, r.server.clock.uptime())
-		}
-		if err != nil {
-			return replay, rpc.Errorf(rpc.Corrupt, "log record %d: %v", r.applied+1, err)
-		}
-		r.clock.Store(max(r.clock.Load(), uint64(record.at)))
-	}
-	r.durable = r.applied
-	r.tree.SetDurable(r.durable)
-	return replay, nil
+	r.clock.Store(max(r.clock.Load(), uint64(record.at)))
+	return r.apply(r.applied+1, &record, r.server.clock.uptime())
 }
 
 // serve ends the opening, and starts the requests that were held meanwhile.

@@ -118,7 +118,7 @@ func (w *BlobWriter) settle(extent *blobExtent, end int64, err error) {
 		extent.acknowledged = max(extent.acknowledged, end)
 	} else if w.current == extent {
 		w.current = nil
-		if w.spare != nil && !w.set.client.roster.trusts(w.spare) {
+		if w.spare != nil && w.spare.suspectUntil() > w.set.client.uptime() {
 			w.set.Drop(w.spare.id())
 			w.spare = nil
 		}
@@ -156,9 +156,9 @@ func (w *BlobWriter) allocateSpare(ctx context.Context) error {
 	defer w.allocating.Release()
 	w.mu.Lock()
 	closed, stocked := w.closed, w.spare != nil
-	var spareFor *location
+	request := stream.AllocateRequest{Kind: stream.Blobs}
 	if w.current != nil {
-		spareFor = w.current.location
+		request.Apart = w.current.nodes()
 	}
 	w.mu.Unlock()
 	if closed {
@@ -167,7 +167,7 @@ func (w *BlobWriter) allocateSpare(ctx context.Context) error {
 	if stocked {
 		return nil
 	}
-	spare, err := w.set.allocate(ctx, stream.Blobs, spareFor)
+	spare, err := w.set.allocate(ctx, request)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.closed {

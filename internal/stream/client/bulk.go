@@ -68,7 +68,7 @@ func (c *Client) awaitBulk(ctx context.Context, a bulkAppend) error {
 			answer = bulkAnswer{node: waitingFor[0], err: rpc.Errorf(rpc.Unknown, "too slow")}
 		}
 		if answer.err != nil {
-			c.blame(answer.node, answer.err)
+			c.suspects.of(answer.node).blame(answer.err, c.uptime())
 			return rpc.Errorf(rpc.Unavailable, "appending to extent %d on %s: %v", a.extent.id(), answer.node, answer.err)
 		}
 		waitingFor = slices.DeleteFunc(waitingFor, func(node string) bool { return node == answer.node })
@@ -78,11 +78,4 @@ func (c *Client) awaitBulk(ctx context.Context, a bulkAppend) error {
 	}
 	buffer.Put(a.blocks)
 	return nil
-}
-
-// blame shuns a node for a failed append, unless it was only the extent that was closed.
-func (c *Client) blame(node string, err error) {
-	if code := rpc.CodeOf(err); code != rpc.Fenced && code != rpc.NotFound && code != rpc.Stale {
-		c.roster.shun(node)
-	}
 }

@@ -3,11 +3,12 @@
 // Anyone may Read. To write, a process acquires a Set, and then has its Log, its
 // BlobWriter and WriteTable: one for each kind of extent.
 //
-// The writer of an extent sends each append to all three replicas itself. After
-// any failure it moves to another extent and never returns to the old one.
+// The writer of an extent sends each append to all three replicas itself. If one is
+// late, it sends the append to another extent as well. It never returns to an
+// extent that has failed.
 //
 // Invariants:
-//  1. A write is reported durable only after all three replicas acknowledged it.
+//  1. A write is reported durable only after all three replicas of one extent acknowledged it.
 //  2. A writer seals an extent only at a length beyond which it has reported
 //     nothing durable, and only after giving up its lease on it.
 //  3. Bytes are returned only after their checksums have passed here.
@@ -44,13 +45,13 @@ type Config struct {
 type Stats struct {
 	Reads, HedgedReads int64
 	LogAppends         int64
-	LogSwitches        int64 // Moves to another extent after a failure.
-
+	LogSwitches        int64 // Extents that a log gave up because a replica failed.
+	HedgedAppends      int64 // Times that a log turned to another extent because a replica was late.
 }
 
 type counters struct {
-	reads, hedgedReads      atomic.Int64
-	logAppends, logSwitches atomic.Int64
+	reads, hedgedReads                     atomic.Int64
+	logAppends, logSwitches, hedgedAppends atomic.Int64
 }
 
 // Client is one process's access to the stream layer.
@@ -60,8 +61,11 @@ type Client struct {
 	locations locations
 	sets      sync.Map // Its keys are the *Set that have not ended.
 	roster    roster
+	suspects  suspects
 	rounds    rounds
 	counters  counters
+
+	appendTime, vouchTime responseTime
 
 	worstRead   recentWorst // Beyond what its size explains.
 	worstAppend recentWorst // Until the second of three answers.
@@ -74,7 +78,6 @@ type Client struct {
 // New makes a client, which writes no log until Run is called.
 func New(config Config) *Client {
 	c := &Client{config: config, started: time.Now(), held: map[stream.ExtentID]int{}}
-	c.roster.self = config.Self.ID
 	c.rounds.wake, c.rounds.ample = wait.NewSignal(), wait.NewSignal()
 	return c
 }
@@ -100,7 +103,7 @@ func (c *Client) Stats() Stats {
 	n := &c.counters
 	return Stats{
 		Reads: n.reads.Load(), HedgedReads: n.hedgedReads.Load(),
-		LogAppends: n.logAppends.Load(), LogSwitches: n.logSwitches.Load(),
+		LogAppends: n.logAppends.Load(), LogSwitches: n.logSwitches.Load(), HedgedAppends: n.hedgedAppends.Load(),
 	}
 }
 

@@ -36,17 +36,21 @@ func TestOnlyARecoveryExcusesAGap(t *testing.T) {
 		"and then another came":    {[]written{{0, 1, 1}, {0, 3, 5}, {1, 2, 3}, {2, 4, 4}}, 2, "a1 b2 b3 c4"},
 		"the gap has opened since": {[]written{{0, 1, 1}, {1, 3, 4}}, 1, ""},
 	} {
-		var extents []stream.Extent
-		var payloads [][][]byte
+		var extents []replayedExtent
 		for i, w := range tc.log {
-			extents = append(extents, stream.Extent{ID: stream.ExtentID(w.recoveries*coordinator.RecoveryStride + uint64(i))})
-			payloads = append(payloads, [][]byte{batchOf(string(rune('a'+w.recoveries)), w.first, w.last)})
+			extents = append(extents, replayedExtent{
+				id:       stream.ExtentID(w.recoveries*coordinator.RecoveryStride + uint64(i)),
+				payloads: [][]byte{batchOf(string(rune('a'+w.recoveries)), w.first, w.last)},
+			})
 		}
 		s := &Set{
 			client: &Client{config: Config{Log: slog.New(slog.DiscardHandler)}},
 			owner:  stream.Owner{Epoch: stream.Epoch(tc.recoveries*coordinator.RecoveryStride + 1)},
 		}
-		records, err := s.joinRecords(extents, payloads, 0)
+		records, err := s.joinRecords(extents, 0, true)
+		if err != nil {
+			records = nil
+		}
 		if got := string(bytes.Join(records, []byte(" "))); got != tc.want || (rpc.CodeOf(err) == rpc.Corrupt) != (tc.want == "") {
 			t.Errorf("%s: got %q (%v), want %q", name, got, err, tc.want)
 		}
@@ -97,28 +101,6 @@ func TestCoveringBlocksFindsEveryByte(t *testing.T) {
 			if err != nil || !bytes.Equal(got, payload[from:to]) {
 				t.Errorf("bytes %d to %d are wrong: %v", from, to, err)
 			}
-		}
-	}
-}
-
-func TestLagStreak(t *testing.T) {
-	for name, tc := range map[string]struct {
-		last func(i int) (replica int, lag time.Duration)
-		want bool
-	}{
-		"one replica is always late":  {func(int) (int, time.Duration) { return 1, 2 * lagThreshold }, true},
-		"replicas take turns":         {func(i int) (int, time.Duration) { return i % 2, 2 * lagThreshold }, false},
-		"it catches up now and again": {func(i int) (int, time.Duration) { return 1, time.Duration(i%5) * lagThreshold }, true},
-		"it is late now and again":    {func(i int) (int, time.Duration) { return 1, time.Duration(i%5) * lagThreshold / 3 }, false},
-	} {
-		var streak lagStreak
-		var got bool
-		for i := range 100 {
-			replica, lag := tc.last(i)
-			got = got || streak.add(replica, lag, time.Time{}.Add(time.Duration(i)*lagPeriod/20))
-		}
-		if got != tc.want {
-			t.Errorf("%s: got %t, want %t", name, got, tc.want)
 		}
 	}
 }

@@ -3,11 +3,10 @@ package client
 import "strake/internal/invariant"
 
 // checkLocked follows each change to what is durable.
-func (l *Log) checkLocked() {
-	t := l.tail
-	if l.durable > l.last || t.acknowledged > t.sentBytes || len(t.flights) > len(l.batches) {
-		invariant.Broken("the log of set %d has %d of %d records durable, %d of %d bytes acknowledged, and %d flights for %d batches",
-			l.set.owner.Set, l.durable, l.last, t.acknowledged, t.sentBytes, len(t.flights), len(l.batches))
+func (l *Log) checkLocked(e *logExtent) {
+	if l.durable > l.last || e.sentThrough > l.last || e.acknowledged > e.sentBytes {
+		invariant.Broken("the log of set %d has %d of %d records durable; extent %d was sent record %d, and has %d of %d bytes acknowledged",
+			l.set.owner.Set, l.durable, l.last, e.id(), e.sentThrough, e.acknowledged, e.sentBytes)
 	}
 	if !invariant.Costly {
 		return

@@ -13,8 +13,9 @@ import (
 const maxLocations = 1 << 17
 
 type replica struct {
-	node string
-	peer *rpc.Peer
+	node      string
+	peer      *rpc.Peer
+	suspicion *suspicion
 }
 
 // location is where an extent's replicas were when last heard of. It never changes.
@@ -22,7 +23,7 @@ type location struct {
 	extent   stream.Extent
 	replicas []replica // This node's own comes last, if it has one.
 
-	// tolerated has the nodes that were shunned when this client allocated the extent.
+	// tolerated has the nodes that were suspect when this client allocated the extent.
 	// A replica on one was the best to be had, so another extent would be no quicker.
 	tolerated []string
 }
@@ -108,7 +109,7 @@ func (c *Client) Known(spans []stream.Span) []stream.Extent {
 func (c *Client) learn(extent stream.Extent) *location {
 	l := &location{extent: extent}
 	for _, member := range extent.Replicas {
-		r := replica{member.ID, c.config.Endpoint.Peer(member.Addr)}
+		r := replica{member.ID, c.config.Endpoint.Peer(member.Addr), c.suspects.of(member.ID)}
 		if r.peer.Local() {
 			l.replicas = append(l.replicas, r)
 		} else {

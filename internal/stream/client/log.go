@@ -9,65 +9,63 @@ import (
 )
 
 // Log is a set's commit log. A record that it has taken is never dropped: it is sent to one extent
-// after another until three replicas have it or the log ends. So a sequence number stands for the
-// same record wherever it appears.
+// after another until all three replicas of one have it, or the log ends. So a sequence number
+// stands for the same record wherever it appears.
 //
 // Records gather into batches (log_batch.go). The batches of all a client's logs go out together in
-// rounds (log_rounds.go), each to its log's tail, the extent that is open for appends
-// (log_send.go). When a replica fails or lags (log_watch.go), the log moves to a spare extent that
-// it has allocated ahead (log_switch.go). The tail's replicas also grant the lease that guards
-// reads (log_lease.go).
+// rounds (log_rounds.go). A log keeps a few extents open, with no node in all of them
+// (log_extents.go), and appends to the first that has no suspect node (log_send.go). When a replica
+// is late (log_watch.go), the log turns to another extent, and later it turns back. That is a
+// hedge: it seals nothing and asks nobody. The replicas also grant the lease that guards reads
+// (log_lease.go).
+//
+// An extent is sent records in order, and skips only those that are already durable. So however a
+// crash cuts the extents short, together they hold the log with no gap (log_replay.go).
 type Log struct {
 	set              *Set
-	onDurable        func(through uint64)
 	allocationWanted wait.Signal // Wakes runAllocations.
+	allocating       wait.Slots  // Held for the whole of a call to stock.
 	lease            lease
-	recycled         []byte // The memory that filling will use next. Only cut touches it.
 
-	mu            sync.Mutex
-	closed        bool
-	last          uint64   // Of the records taken.
-	durable       uint64   // Every record up to this one is on three replicas.
-	filling       []byte   // The batch being filled, or empty.
-	batches       []*batch // Cut and not yet durable, oldest first.
-	scheduled     bool     // It is waiting for the next round.
-	watching      bool     // A call to watch is due.
-	tail          *tail    // Nil until there is an extent.
-	spare         *location
-	retired       []retiredExtent
-	stuckAt       time.Time // Since when it has wanted to make progress and made none.
-	failedExtents int       // Extents in a row that were sent records and acknowledged none.
+	// Only the goroutine that runs rounds touches these.
+	recycled []byte // The memory that filling will use next.
+	watched  bool   // It is in rounds.watched.
+
+	mu        sync.Mutex
+	onDurable func(through uint64)
+	closed    bool
+	last      uint64   // Of the records taken.
+	durable   uint64   // Every record up to this one is on three replicas.
+	filling   []byte   // The batch being filled, or empty.
+	batches   []*batch // Cut and not yet durable, oldest first.
+	scheduled bool     // It is waiting for the next round.
+
+	open    []*logExtent // In order of preference.
+	tail    *logExtent   // The one of them that is being appended to. Nil if there is none.
+	retired []retiredExtent
+	wants   wants
+	stuckAt time.Time // Since when it has wanted to make progress and made none.
 }
 
-// tail is the extent being appended to.
-type tail struct {
+// logExtent is an extent that a log may append to. Log.mu guards it.
+type logExtent struct {
 	*location
+	home     bool // It was allocated to be appended to, and not as a spare.
+	outgoing bool // It is to be retired as soon as it has been replaced.
+	retired  bool // No answer from it counts any more.
+
+	sentThrough  uint64 // The last record that it was sent.
 	sentBytes    int64
 	acknowledged int64     // The bytes that all three replicas have.
-	flights      []*flight // One for each of the first len(flights) batches.
-
-	failed   bool // A replica has refused an append or a lease, so nothing more is sent to it.
-	unwanted bool // Another is being sought, because it has failed or is slow.
-	lag      lagStreak
+	announced    int64     // What they were last told of that.
+	flights      []*flight // Sent and not yet acknowledged, oldest first.
+	lease        grant
 }
 
 // retiredExtent is a sealed extent whose records no checkpoint covers yet.
 type retiredExtent struct {
 	id   stream.ExtentID
 	last uint64 // No record after this one is needed from it.
-}
-
-// OpenLog returns the set's one log, which continues after the given record.
-// As records become durable it calls onDurable, which must not block. Calls may
-// overlap or come out of order.
-func (s *Set) OpenLog(after uint64, onDurable func(through uint64)) *Log {
-	l := &Log{set: s, onDurable: onDurable, allocationWanted: wait.NewSignal(), last: after, durable: after, stuckAt: time.Now()}
-	for _, extent := range s.Extents(stream.Log) {
-		l.retired = append(l.retired, retiredExtent{extent.ID, after})
-	}
-	l.allocationWanted.Notify()
-	go l.runAllocations()
-	return l
 }
 
 // Append takes the record made of head and body, and returns its sequence number.
@@ -126,7 +124,7 @@ func (l *Log) Retired() int {
 	return len(l.retired)
 }
 
-// Replicas names the nodes that hold the open extent, if there is one.
+// Replicas names the nodes that hold the tail, if there is one.
 func (l *Log) Replicas() []string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -144,7 +142,13 @@ func (l *Log) Close() {
 	if l.tail != nil {
 		l.leaveWindowLocked(l.tail.flights...)
 	}
-	l.lease.expiry.Store(0)
+	l.reviseLeaseLocked()
 	l.mu.Unlock()
 	l.allocationWanted.Notify()
+}
+
+func (l *Log) isClosed() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.closed
 }

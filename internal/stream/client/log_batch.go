@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"time"
 
 	"strake/internal/pack"
 	"strake/internal/stream"
@@ -28,16 +29,20 @@ type batch struct {
 	last    uint64
 	blocks  []byte
 	at      stream.Position // Where the blocks were last sent.
-	flights int             // More than one if it was sent to an extent that the log has left.
+	flights int             // How many extents it has been sent to.
+	sentAt  time.Duration   // To the first of them, as Client.uptime.
 }
 
-// moveTo returns the batch's blocks, with checksums for the given position.
-func (b *batch) moveTo(at stream.Position) []byte {
-	if b.flights > 0 { // The earlier flight may still be on its way out.
+// launch counts a flight, and returns the batch's blocks with checksums for the given position.
+func (b *batch) launch(at stream.Position, now time.Duration) []byte {
+	if b.flights == 0 {
+		b.sentAt = now
+	} else { // The earlier flight may still be on its way out.
 		b.blocks = slices.Clone(b.blocks)
 	}
 	stream.MoveBlocks(b.blocks, b.at, at)
 	b.at = at
+	b.flights++
 	return b.blocks
 }
 

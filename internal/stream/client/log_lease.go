@@ -12,38 +12,70 @@ import (
 )
 
 const (
-	// The writer counts a lease from before it asked and for less than it was
-	// granted, which covers any plausible difference in clock rates.
-	usableLease = stream.LeaseDuration * 9 / 10
-	renewWithin = usableLease / 2
+	// minLease is about the longest that a takeover waits for an owner that has just died.
+	minLease = 100 * time.Millisecond
 
 	confirmTimeout = 300 * time.Millisecond
 	// maxConfirmWait bounds how long a reader waits while nobody can be reached.
 	maxConfirmWait = 2 * time.Second
+
+	// announceAfter is how soon after its last append a log tells the replicas that it was acknowledged.
+	announceAfter = 50 * time.Millisecond
 )
+
+// leaseFor is the lease to ask for. It must outlast the call that brings it, and the next.
+func leaseFor(calls *responseTime) time.Duration {
+	return min(minLease+2*calls.hedgeDelay(), stream.MaxLease)
+}
 
 // lease proves that no later owner has been able to write.
 //
 // A takeover must fence at least one replica of every open extent, and waits out any lease that
-// this replica granted. The owner cannot know which replica that will be, so it holds a lease from
-// all three. It renews on demand, and not by a timer.
+// this replica granted. The owner cannot know which replica that will be, so it needs a lease from
+// all three, but those of any one open extent will do. Every append renews it. A log that takes
+// none renews it on demand, and not by a timer.
 type lease struct {
-	expiry   atomic.Int64 // As Client.uptime.
-	renewing atomic.Bool
+	renewAt, expiry atomic.Int64 // Of the latest grant.
+	renewing        atomic.Bool
 
 	// Guarded by Log.mu.
-	waiters   []func(error)
-	announced int64 // The acknowledged length that the replicas last heard.
+	waiters    []func(error)
+	announcing bool // A call to announceIfIdle is due.
+}
+
+// grant is the lease that the three replicas of one extent have given. Times are as Client.uptime.
+type grant struct{ renewAt, expiry time.Duration }
+
+// grantLocked notes a lease. The writer counts it from before it asked, and for less than it was
+// granted, which covers any plausible difference in clock rates.
+func (l *Log) grantLocked(e *logExtent, askedAt, granted time.Duration) {
+	if usable := granted * 9 / 10; askedAt+usable > e.lease.expiry {
+		e.lease = grant{askedAt + usable/2, askedAt + usable}
+		l.reviseLeaseLocked()
+	}
+}
+
+// reviseLeaseLocked publishes the latest grant of the extents that are still open.
+func (l *Log) reviseLeaseLocked() {
+	var latest grant
+	for _, e := range l.open {
+		if e.lease.expiry > latest.expiry && !l.closed {
+			latest = e.lease
+		}
+	}
+	l.lease.renewAt.Store(int64(latest.renewAt))
+	l.lease.expiry.Store(int64(latest.expiry))
 }
 
 // Leased reports whether this process is certainly still the owner. A reader
 // asks after it has read, and falls back on WhenConfirmed.
 func (l *Log) Leased() bool {
-	left := time.Duration(l.lease.expiry.Load()) - l.set.client.uptime()
-	if left > 0 && left < renewWithin {
+	now := int64(l.set.client.uptime())
+	leased := now < l.lease.expiry.Load()
+	if leased && now > l.lease.renewAt.Load() {
 		l.startRenewing()
 	}
-	return left > 0
+	return leased
 }
 
 // WhenConfirmed calls done, with nil if this process was still the owner at some
@@ -55,20 +87,11 @@ func (l *Log) WhenConfirmed(done func(error)) {
 	l.startRenewing()
 }
 
-// Reachable reports whether three replicas answer for the log now. If not, the
-// log looks for others, as it would after a failed append.
-func (l *Log) Reachable() bool { return l.askReplicas() }
-
-// announceIdleLocked tells the replicas that they hold nothing unacknowledged, so that
-// a next owner can serve what it replays without first copying it.
-func (l *Log) announceIdleLocked() {
-	if l.lease.announced != l.tail.acknowledged {
-		l.startRenewing()
-	}
-}
+// Reachable reports whether three replicas answer for the log now.
+func (l *Log) Reachable() bool { return l.seekVouch(time.Second, false) }
 
 func (l *Log) startRenewing() {
-	if l.lease.renewing.CompareAndSwap(false, true) {
+	if !l.lease.renewing.Load() && l.lease.renewing.CompareAndSwap(false, true) {
 		go l.renew()
 	}
 }
@@ -87,11 +110,10 @@ func (l *Log) renew() {
 		l.mu.Unlock()
 
 		var err error
-		switch {
-		case len(waiters) == 0: // A renewal ahead of need, which may as well fail.
-			l.askReplicas()
-		case first || !l.Leased():
-			err = l.confirm()
+		if len(waiters) == 0 { // A renewal ahead of need, which may as well fail.
+			l.seekVouch(time.Duration(l.lease.expiry.Load())-l.set.client.uptime(), false)
+		} else if !l.Leased() && !l.seekVouch(maxConfirmWait, true) {
+			err = rpc.Errorf(rpc.NotOwner, "cannot confirm that epoch %d still owns set %d", l.set.owner.Epoch, l.set.owner.Set)
 		}
 		for _, done := range waiters {
 			done(err)
@@ -99,95 +121,139 @@ func (l *Log) renew() {
 	}
 }
 
-// confirm asks the replicas, or the manager while no three replicas will do.
-func (l *Log) confirm() error {
-	for deadline := time.Now().Add(maxConfirmWait); time.Now().Before(deadline); {
-		before, closed := l.currentTail()
-		if closed || l.set.ctx.Err() != nil {
-			break
-		}
-		if l.askReplicas() {
-			return nil
-		}
-		if after, _ := l.currentTail(); after != before {
-			continue // The new tail's replicas may answer.
-		}
-		if l.askManager() {
-			return nil
-		}
-	}
-	return rpc.Errorf(rpc.NotOwner, "cannot confirm that epoch %d still owns set %d", l.set.owner.Epoch, l.set.owner.Set)
+// vouching is one search for three replicas, or a manager, that will vouch for the owner.
+type vouching struct {
+	polls         []*poll // Guarded by Log.mu.
+	askingManager atomic.Bool
+	vouched       atomic.Bool
+	news          wait.Signal
 }
 
-func (l *Log) currentTail() (t *tail, closed bool) {
+// poll asks the replicas of one extent for a lease.
+type poll struct {
+	tally
+	extent *logExtent
+}
+
+// seekVouch reports whether anybody vouched for the owner within the limit. It hedges as appends
+// do. With orManager, it also asks the manager whenever no extent promises an answer.
+func (l *Log) seekVouch(limit time.Duration, orManager bool) bool {
+	c := l.set.client
+	v := &vouching{news: wait.NewSignal()}
+	for began := c.uptime(); !v.vouched.Load(); {
+		waited, delay := c.uptime()-began, c.vouchTime.hedgeDelay()
+		if waited >= limit || l.isClosed() || l.set.ctx.Err() != nil {
+			return false
+		}
+		if !l.pollTail(v, delay) && orManager && v.askingManager.CompareAndSwap(false, true) {
+			go l.askManager(v)
+		}
+		wait.Within(l.set.ctx, v.news, max(delay, waited)/looksPerDelay)
+	}
+	return true
+}
+
+// pollTail makes sure that the tail's replicas have been asked. It reports false if they are late,
+// or there is no tail.
+func (l *Log) pollTail(v *vouching, delay time.Duration) (promising bool) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.tail, l.closed
-}
-
-// askManager reports whether the manager confirmed the epoch, which grants no
-// lease. A failure takes all of confirmTimeout, and so paces the retries.
-func (l *Log) askManager() bool {
-	ctx, cancel := context.WithTimeout(l.set.ctx, confirmTimeout)
-	defer cancel()
-	_, err := stream.Confirm.Call(ctx, l.set.client.config.Leader, l.set.owner)
-	if err != nil {
-		l.set.endIfFenced(err)
-		<-ctx.Done()
+	now := l.set.client.uptime()
+	for _, p := range v.polls {
+		p.judge(p.extent.location, delay, now)
 	}
-	return err == nil
-}
-
-// askReplicas reports whether all three replicas of the tail vouched for it.
-func (l *Log) askReplicas() bool {
-	l.mu.Lock()
-	t := l.tail
-	if l.closed || t == nil || t.unwanted {
-		l.mu.Unlock()
-		return false
+	if l.steerLocked(now) && l.durable < l.last {
+		l.scheduleLocked()
 	}
-	request := stream.VouchRequest{Extent: t.id(), Acknowledged: t.acknowledged}
-	l.lease.announced = t.acknowledged
+	e := l.tail
+	if i := slices.IndexFunc(v.polls, func(p *poll) bool { return p.extent == e }); i >= 0 || e == nil {
+		defer l.mu.Unlock()
+		return e != nil && !v.polls[i].late
+	}
+	p := &poll{tally{sentAt: now}, e}
+	v.polls = append(v.polls, p)
+	request := stream.VouchRequest{Extent: e.id(), Acknowledged: e.acknowledged, Lease: leaseFor(&l.set.client.vouchTime)}
+	e.announced = e.acknowledged
 	l.mu.Unlock()
 
-	askedAt := l.set.client.uptime()
-	vouched, refuser, err := l.collectVouches(t, request)
-
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	switch {
-	case l.closed || l.tail != t:
-	case err != nil:
-		l.failLocked(t, refuser, err)
-	case slices.Contains(vouched[:], false):
-		l.leaveSilentLocked(t, vouched)
-	default:
-		l.lease.expiry.Store(int64(askedAt + usableLease))
-		return true
+	for i, replica := range e.replicas {
+		stream.Vouch.Send(replica.peer, request, func(err error) { l.vouched(v, p, request.Lease, i, err) })
 	}
-	return false
+	return true
 }
 
-// collectVouches stops at the first refusal, or when the rest are overdue.
-func (l *Log) collectVouches(t *tail, request stream.VouchRequest) (vouched [stream.Replicas]bool, refuser int, err error) {
-	type answer struct {
-		replica int
-		err     error
+// vouched takes one replica's answer to a poll, perhaps after the search has ended.
+func (l *Log) vouched(v *vouching, p *poll, granted time.Duration, replica int, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := l.set.client.uptime()
+	p.count(p.extent.location, replica, now)
+	switch {
+	case err != nil:
+		l.failLocked(p.extent, replica, err)
+		v.news.Notify()
+	case p.extent.retired || l.closed:
+		v.news.Notify()
+	case p.answers == stream.Replicas-1:
+		l.set.client.vouchTime.note(now - p.sentAt)
+	case p.complete():
+		l.grantLocked(p.extent, p.sentAt, granted)
+		v.vouched.Store(true)
+		v.news.Notify()
 	}
-	answers := make(chan answer, stream.Replicas)
-	for i, replica := range t.replicas {
-		stream.Vouch.Send(replica.peer, request, func(err error) { answers <- answer{i, err} })
+}
+
+// askManager has the manager confirm the epoch, which grants no lease. A failure takes all of
+// confirmTimeout, and so paces the retries.
+func (l *Log) askManager(v *vouching) {
+	defer v.news.Notify()
+	ctx, cancel := context.WithTimeout(l.set.ctx, confirmTimeout)
+	defer cancel()
+	if _, err := stream.Confirm.Call(ctx, l.set.client.config.Leader, l.set.owner); err != nil {
+		l.set.endIfFenced(err)
+		<-ctx.Done()
+		v.askingManager.Store(false)
+		return
 	}
-	for awaited := stream.Replicas; awaited > 0; awaited-- {
-		patience := stalledAfter
-		if awaited == 1 {
-			patience = l.set.client.lastReplicaPatience(t.firstWithout(vouched))
+	v.vouched.Store(true)
+}
+
+func (l *Log) announceSoonLocked() {
+	if !l.lease.announcing {
+		l.lease.announcing = true
+		time.AfterFunc(announceAfter, l.announceIfIdle)
+	}
+}
+
+// announceIfIdle tells the replicas that they hold nothing unacknowledged, so that a next owner can
+// serve what it replays even if it cannot write.
+func (l *Log) announceIfIdle() {
+	l.mu.Lock()
+	l.lease.announcing = false
+	var behind []*logExtent
+	for _, e := range l.open {
+		if !l.closed && l.durable == l.last && e.announced < e.acknowledged {
+			behind = append(behind, e)
 		}
-		a, ok := wait.Within(l.set.ctx, answers, patience)
-		if !ok || a.err != nil {
-			return vouched, a.replica, a.err
-		}
-		vouched[a.replica] = true
 	}
-	return vouched, 0, nil
+	l.mu.Unlock()
+	for _, e := range behind {
+		l.announce(e)
+	}
+}
+
+// announce tells an extent's replicas how much is acknowledged, and gives it up if one refuses.
+func (l *Log) announce(e *logExtent) {
+	l.mu.Lock()
+	request := stream.VouchRequest{Extent: e.id(), Acknowledged: e.acknowledged}
+	e.announced = e.acknowledged
+	l.mu.Unlock()
+	for i, replica := range e.replicas {
+		stream.Vouch.Send(replica.peer, request, func(err error) {
+			if err != nil {
+				l.mu.Lock()
+				defer l.mu.Unlock()
+				l.failLocked(e, i, err)
+			}
+		})
+	}
 }

@@ -20,70 +20,100 @@ const replayReadBytes = 4 << 20
 
 var errGap = rpc.Errorf(rpc.Corrupt, "the log has a gap")
 
-// Replay is what earlier owners left in the log.
-type Replay struct {
-	// Records follow on from the one asked for, with no gap and no repeat.
-	Records [][]byte
-
-	// Doubtful means that some may have fewer than three copies. They must be
-	// stored again before anything that depends on them is answered.
-	Doubtful bool
+// replay reads the extents that earlier owners left, a part at a time, and applies their records.
+type replay struct {
+	set     *Set
+	apply   func(record []byte) error
+	last    uint64           // The last record applied.
+	extents []replayedExtent // In order of ID.
 }
 
-// ReadLog returns the records after the given one. It is for a set that has just
-// been acquired, whose log extents are all sealed.
-func (s *Set) ReadLog(after uint64) (Replay, error) {
-	extents := s.Extents(stream.Log)
-	payloads := make([][][]byte, len(extents))
-	var replay Replay
+type replayedExtent struct {
+	id       stream.ExtentID
+	offset   int64    // How far it has been read.
+	payloads [][]byte // Read, and perhaps not yet applied.
+}
+
+// newReplay must be called before the new log has extents of its own.
+func newReplay(s *Set, after uint64, apply func(record []byte) error) *replay {
+	r := &replay{set: s, apply: apply, last: after}
+	for _, extent := range s.Extents(stream.Log) {
+		r.extents = append(r.extents, replayedExtent{id: extent.ID})
+	}
+	return r
+}
+
+// read reads on in each extent, as far as limit says. That must be where an append ends.
+func (r *replay) read(limit func(stream.Extent) int64) error {
 	var group errgroup.Group
-	for i, extent := range extents {
-		replay.Doubtful = replay.Doubtful || extent.Doubtful
-		group.Go(func() (err error) {
-			if payloads[i], err = s.readPayloads(extent); err != nil && extent.Doubtful {
-				_ = s.Refresh([]stream.ExtentID{extent.ID}) // Its tail may have been given up, in time for the next try.
+	for i := range r.extents {
+		e := &r.extents[i]
+		described := r.set.describe(e.id)
+		group.Go(func() error {
+			end := max(e.offset, limit(described))
+			payloads, err := r.set.readPayloads(e.id, e.offset, end)
+			if err == nil {
+				e.offset, e.payloads = end, append(e.payloads, payloads...)
+			} else if described.Doubtful {
+				_ = r.set.Refresh([]stream.ExtentID{e.id}) // Its tail may have been given up, in time for the next try.
 			}
 			return err
 		})
 	}
-	err := group.Wait()
-	if err == nil {
-		replay.Records, err = s.joinRecords(extents, payloads, after)
-	}
-	return replay, err
+	return group.Wait()
 }
 
-// joinRecords orders the records of the extents, which are in order of ID.
-//
-// A forced recovery of the coordinators may have lost an extent from the middle of the
-// log. What was written before that recovery then ends at the gap, and later owners have
-// gone on from there. Their first checkpoint drops the rest, so none ever starts beyond it.
-func (s *Set) joinRecords(extents []stream.Extent, payloads [][][]byte, after uint64) (records [][]byte, err error) {
-	recoveriesBefore := func(i int) uint64 { return uint64(extents[i].ID) / coordinator.RecoveryStride }
-	for from, to := 0, 0; from < len(extents); from = to {
-		for to < len(extents) && recoveriesBefore(to) == recoveriesBefore(from) {
-			to++
+// applyRead applies the records that have been read, and returns them. Until the last call a gap
+// only ends them, since what fills it may be yet to be read.
+func (r *replay) applyRead(last bool) (records [][]byte, err error) {
+	records, err = r.set.joinRecords(r.extents, r.last, last)
+	if err != nil && (last || !errors.Is(err, errGap)) {
+		return nil, err
+	}
+	for i := 0; i < len(r.extents) && err == nil; i++ {
+		r.extents[i].payloads = nil
+	}
+	for _, record := range records {
+		if err := r.apply(record); err != nil {
+			return nil, rpc.Errorf(rpc.Corrupt, "log record %d: %v", r.last+1, err)
 		}
-		more, err := orderRecords(slices.Concat(payloads[from:to]...), after+uint64(len(records)))
-		if errors.Is(err, errGap) && recoveriesBefore(from) < uint64(s.owner.Epoch)/coordinator.RecoveryStride {
-			s.client.config.Log.Warn("leaving out the writes after those that a recovery has lost", "set", s.owner.Set, "error", err)
-		} else if err != nil {
-			return nil, err
-		}
-		records = append(records, more...)
+		r.last++
 	}
 	return records, nil
 }
 
-// readPayloads returns the payload of each append to a sealed extent.
-func (s *Set) readPayloads(extent stream.Extent) ([][]byte, error) {
+// joinRecords orders the records of the extents. With errGap it returns those before the gap.
+//
+// A forced recovery of the coordinators may have lost an extent from the middle of the
+// log. What was written before that recovery then ends at the gap, and later owners have
+// gone on from there. Their first checkpoint drops the rest, so none ever starts beyond it.
+func (s *Set) joinRecords(extents []replayedExtent, after uint64, whole bool) (records [][]byte, err error) {
+	recoveriesBefore := func(i int) uint64 { return uint64(extents[i].id) / coordinator.RecoveryStride }
+	for from, to := 0, 0; from < len(extents); from = to {
+		var payloads [][]byte
+		for ; to < len(extents) && recoveriesBefore(to) == recoveriesBefore(from); to++ {
+			payloads = append(payloads, extents[to].payloads...)
+		}
+		more, err := orderRecords(payloads, after+uint64(len(records)))
+		records = append(records, more...)
+		if whole && errors.Is(err, errGap) && recoveriesBefore(from) < uint64(s.owner.Epoch)/coordinator.RecoveryStride {
+			s.client.config.Log.Warn("leaving out the writes after those that a recovery has lost", "set", s.owner.Set, "error", err)
+		} else if err != nil {
+			return records, err
+		}
+	}
+	return records, nil
+}
+
+// readPayloads returns the payload of each append between two offsets.
+func (s *Set) readPayloads(id stream.ExtentID, offset, end int64) ([][]byte, error) {
 	var payloads [][]byte
 	var unfinished []byte
-	for offset := int64(0); offset < extent.Length; {
-		request := stream.ReadRequest{Extent: extent.ID, Offset: offset, Length: min(replayReadBytes, extent.Length-offset)}
+	for offset < end {
+		request := stream.ReadRequest{Extent: id, Offset: offset, Length: min(replayReadBytes, end-offset)}
 		blocks := stream.BlockReader{At: request.Start()}
 		err := s.client.readStored(s.ctx, request, func(stored []byte) (err error) {
-			blocks.Rest, err = wholeBlocks(stored, blocks.At, offset+request.Length == extent.Length)
+			blocks.Rest, err = wholeBlocks(stored, blocks.At, offset+request.Length == end)
 			return err
 		})
 		if err != nil {
@@ -104,7 +134,7 @@ func (s *Set) readPayloads(extent stream.Extent) ([][]byte, error) {
 		}
 	}
 	if unfinished != nil {
-		return nil, rpc.Errorf(rpc.Corrupt, "log extent %d ends in the middle of an append", extent.ID)
+		return nil, rpc.Errorf(rpc.Corrupt, "log extent %d ends in the middle of an append", id)
 	}
 	return payloads, nil
 }

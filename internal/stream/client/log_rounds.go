@@ -2,12 +2,13 @@ package client
 
 import (
 	"context"
-	"encoding/binary"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"strake/internal/stream"
 	"strake/internal/wait"
 )
 
@@ -30,15 +31,21 @@ type rounds struct {
 
 	mu          sync.Mutex
 	waiting     []*Log
-	parked      []*Log // They wait for room in the shared window.
-	windowBytes int64
+	parked      []*Log       // They wait for room in the shared window.
+	windowBytes atomic.Int64 // Changed under mu.
+
+	// Only the goroutine that runs rounds touches these.
+	watched  []*Log // They may have appends in flight.
+	lookedAt time.Duration
 }
 
 // round is one burst of appends.
 type round struct {
 	outstanding atomic.Int32 // Flights that lack an answer, plus one while it is being sent.
 	finished    chan struct{}
-	scratch     [2 * binary.MaxVarintLen64]byte // Room for a stream.AppendHeader.
+	lease       time.Duration // What its appends ask for.
+	timed       atomic.Bool   // Its flights travel together, so only one is a sample of their time.
+	scratch     [stream.MaxAppendHeaderBytes]byte
 }
 
 func (r *round) finishOne() {
@@ -69,39 +76,76 @@ func (rs *rounds) enter(l *Log) {
 	}
 }
 
+// runRounds sends rounds, and between them looks for appends that are late. So a busy client needs
+// no timer for that, and an idle one is not woken.
 func (c *Client) runRounds(ctx context.Context) {
 	rs := &c.rounds
-	patience := time.NewTimer(maxRoundWait)
-	defer patience.Stop()
+	timer := time.NewTimer(maxRoundWait)
+	defer timer.Stop()
 	var logs []*Log
 	for {
+		var look <-chan time.Time
+		if len(rs.watched) > 0 {
+			timer.Reset(rs.lookedAt + c.appendTime.hedgeDelay()/looksPerDelay - c.uptime())
+			look = timer.C
+		}
 		select {
 		case <-rs.wake:
+			logs = rs.take(logs)
+			rs.await(c.sendRound(logs), timer)
+		case <-look:
 		case <-ctx.Done():
 			return
 		}
-		runtime.Gosched() // Commands that are ready to run may yet join this round.
-		rs.ample.Clear()
-		rs.records.Store(0)
-		rs.mu.Lock()
-		logs, rs.waiting = rs.waiting, logs[:0]
-		rs.mu.Unlock()
+		timer.Stop()
+		c.watchLogs()
+	}
+}
 
-		r := &round{finished: make(chan struct{})}
-		r.outstanding.Store(1)
-		for _, l := range logs {
-			l.send(r)
-		}
-		clear(logs)
-		r.finishOne()
+// take returns the logs that wait for a round, and keeps the memory of the last round's for the next.
+func (rs *rounds) take(last []*Log) (logs []*Log) {
+	runtime.Gosched() // Commands that are ready to run may yet join this round.
+	rs.ample.Clear()
+	rs.records.Store(0)
+	clear(last)
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	logs, rs.waiting = rs.waiting, last[:0]
+	return logs
+}
 
-		patience.Reset(maxRoundWait)
-		select {
-		case <-r.finished:
-			patience.Stop()
-		case <-rs.ample:
-			patience.Stop()
-		case <-patience.C:
+func (c *Client) sendRound(logs []*Log) *round {
+	r := &round{finished: make(chan struct{}), lease: leaseFor(&c.appendTime)}
+	r.outstanding.Store(1)
+	for _, l := range logs {
+		l.send(r)
+		if !l.watched {
+			l.watched, c.rounds.watched = true, append(c.rounds.watched, l)
 		}
 	}
+	r.finishOne()
+	return r
+}
+
+// await returns when the next round may start.
+func (rs *rounds) await(r *round, timer *time.Timer) {
+	timer.Reset(maxRoundWait)
+	select {
+	case <-r.finished:
+	case <-rs.ample:
+	case <-timer.C:
+	}
+}
+
+// watchLogs has the logs look for late appends, if it is time, and forgets those that have none in flight.
+func (c *Client) watchLogs() {
+	rs, delay, now := &c.rounds, c.appendTime.hedgeDelay(), c.uptime()
+	if now-rs.lookedAt < delay/looksPerDelay {
+		return
+	}
+	rs.lookedAt = now
+	rs.watched = slices.DeleteFunc(rs.watched, func(l *Log) bool {
+		l.watched = l.watch(delay, now)
+		return !l.watched
+	})
 }

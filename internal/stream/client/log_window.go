@@ -12,17 +12,18 @@ const (
 // enterWindowLocked takes room in the shared window for f, and reports whether there was any. If
 // not, the log is parked, and joins the first round after some room has been freed.
 func (l *Log) enterWindowLocked(f *flight, bytes int64) bool {
+	rs := &l.set.client.rounds
+	f.transfer = transferTime(rs.windowBytes.Load() + bytes)
 	if bytes < largeBatchBytes {
 		return true
 	}
-	rs := &l.set.client.rounds
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	if rs.windowBytes >= sharedWindowBytes {
+	if rs.windowBytes.Load() >= sharedWindowBytes {
 		rs.parked, l.scheduled = append(rs.parked, l), true
 		return false
 	}
-	rs.windowBytes += bytes
+	rs.windowBytes.Add(bytes)
 	f.windowBytes = bytes
 	return true
 }
@@ -41,7 +42,7 @@ func (l *Log) leaveWindowLocked(flights ...*flight) {
 	rs := &l.set.client.rounds
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	rs.windowBytes -= freed
+	rs.windowBytes.Add(-freed)
 	if len(rs.parked) > 0 {
 		rs.waiting, rs.parked = append(rs.parked, rs.waiting...), nil
 		rs.wake.Notify()

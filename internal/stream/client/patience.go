@@ -10,9 +10,6 @@ const (
 	// maxWorst keeps a long stall from making the client deaf to the next.
 	maxWorst = time.Second
 
-	// maxDoublings bounds how far lastReplicaPatience grows with the number of shunned nodes.
-	maxDoublings = 3
-
 	// strainedAppend is how slow appends must have been for Strained.
 	strainedAppend = 50 * time.Millisecond
 )
@@ -49,10 +46,3 @@ func (c *Client) Strained() bool { return c.worstAppend.get(c.uptime()) > strain
 
 // hedgePatience is how long a small read waits for one replica before it asks the next.
 func (c *Client) hedgePatience() time.Duration { return max(hedgeAfter, c.worstRead.get(c.uptime())) }
-
-// lastReplicaPatience is how long a log waits for its third replica before it leaves the extent.
-// Each other node that is shunned doubles it: the more seem slow, the likelier it is that all are.
-func (c *Client) lastReplicaPatience(node string) time.Duration {
-	least := lateAfter << min(c.roster.shunnedBesides(node), maxDoublings)
-	return min(max(least, 2*c.worstAppend.get(c.uptime())), stalledAfter)
-}

@@ -18,7 +18,8 @@ type Set struct {
 	owner        stream.Owner
 	ctx          context.Context
 	end          context.CancelCauseFunc
-	commitWanted wait.Signal // There are seals or drops that should not wait for a commit.
+	sealed       chan struct{} // Closed once the old owner's extents are, and its lease is over.
+	commitWanted wait.Signal   // There are seals or drops that should not wait for a commit.
 
 	releasing atomic.Bool
 
@@ -32,31 +33,55 @@ type Set struct {
 	lastToken uint64
 }
 
-// Acquire takes a set over, waiting for as long as that takes, and returns it
-// with its roots. The set ends when ctx does, or when a later epoch fences it.
-// A process must not acquire the same set twice at one epoch.
+// Acquire shuts out a set's earlier owners, waiting for as long as that takes, and returns the set
+// with its roots. One of them may still be answering reads until OpenLog has returned. The set ends
+// when ctx does, or when a later epoch fences it. A process must not acquire the same set twice at
+// one epoch.
 func (c *Client) Acquire(ctx context.Context, owner stream.Owner) (*Set, [][]byte, error) {
 	s := &Set{
 		client: c, owner: owner, listed: map[stream.ExtentID]stream.Extent{},
-		commitWanted: wait.NewSignal(), turn: wait.NewSlots(1),
+		sealed: make(chan struct{}), commitWanted: wait.NewSignal(), turn: wait.NewSlots(1),
 	}
 	s.ctx, s.end = context.WithCancelCause(ctx)
-	state, err := retryManager(s, stream.Acquire, owner)
+	state, err := retryManager(s, stream.BeginAcquire, owner)
 	if err != nil {
 		s.end(err)
 		return nil, nil, err
 	}
+	s.take(state)
+	c.sets.Store(s, nil)
+	context.AfterFunc(s.ctx, func() { c.sets.Delete(s) })
+	go s.run(state.Provisional)
+	return s, state.Roots, nil
+}
+
+// take notes what the manager says that the set holds.
+func (s *Set) take(state stream.SetState) {
+	c := s.client
+	for _, node := range state.Silent {
+		c.roster.demote(node, true)
+		c.suspects.of(node).extendTo(c.uptime() + demoteFor)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for _, extent := range state.Extents {
 		c.learn(extent)
 		s.listed[extent.ID] = extent
 	}
-	for _, node := range state.Silent {
-		c.roster.demote(node, true)
+}
+
+// run completes the takeover, and then commits in the background until the set ends.
+func (s *Set) run(provisional bool) {
+	if provisional {
+		state, err := retryManager(s, stream.Acquire, s.owner)
+		if err != nil {
+			s.end(err)
+			return
+		}
+		s.take(state)
 	}
-	c.sets.Store(s, nil)
-	context.AfterFunc(s.ctx, func() { c.sets.Delete(s) })
-	go s.runCommits()
-	return s, state.Roots, nil
+	close(s.sealed)
+	s.runCommits()
 }
 
 // Context ends when the set does. Its cause says why.
@@ -73,6 +98,12 @@ func (s *Set) Extents(kind stream.Kind) []stream.Extent {
 		}
 	}
 	return extents
+}
+
+func (s *Set) describe(id stream.ExtentID) stream.Extent {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.listed[id]
 }
 
 // Lists reports whether the set keeps the extent alive, and means to go on doing so.
@@ -102,9 +133,15 @@ func (s *Set) Refresh(ids []stream.ExtentID) error {
 	return err
 }
 
-// allocate makes one attempt to add an open extent.
-func (s *Set) allocate(ctx context.Context, kind stream.Kind, spareFor *location) (*location, error) {
-	request, shunned := s.client.roster.placement(kind, spareFor), s.client.roster.shunned.nodes()
+// allocate makes one attempt to add an open extent, away from suspect nodes.
+func (s *Set) allocate(ctx context.Context, request stream.AllocateRequest) (*location, error) {
+	if !wait.For(ctx, s.sealed) { // The takeover would seal the new extent too.
+		return nil, context.Cause(ctx)
+	}
+	request.Avoid = s.client.suspects.avoided(s.client.uptime())
+	if self := s.client.config.Self.ID; request.Near == "" && !slices.Contains(request.Avoid, self) {
+		request.Prefer = []string{self}
+	}
 	s.mu.Lock()
 	s.lastToken++
 	request.Owner, request.Token = s.owner, s.lastToken
@@ -124,7 +161,7 @@ func (s *Set) allocate(ctx context.Context, kind stream.Kind, spareFor *location
 	s.listed[extent.ID] = extent
 	s.mu.Unlock()
 	allocated := *s.client.learn(extent)
-	allocated.tolerated = shunned
+	allocated.tolerated = request.Avoid
 	return &allocated, nil
 }
 

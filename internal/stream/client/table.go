@@ -19,7 +19,7 @@ const (
 func (s *Set) WriteTable(ctx context.Context, payload []byte, hurried func() bool) (id stream.ExtentID, err error) {
 	for range maxAttempts {
 		var extent *location
-		if extent, err = s.allocate(ctx, stream.Rows, nil); err != nil {
+		if extent, err = s.allocate(ctx, stream.AllocateRequest{Kind: stream.Rows}); err != nil {
 			break
 		}
 		id = extent.id()

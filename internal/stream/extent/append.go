@@ -29,7 +29,7 @@ type pendingAppend struct {
 func (n *Node) receiveAppend(call rpc.Call, body []byte) {
 	header, blocks, err := stream.ParseAppend(body)
 	if err == nil {
-		err = checkPayloads(blocks, stream.Position(header))
+		err = checkPayloads(blocks, header.Start())
 	}
 	if err == nil {
 		err = n.storeOf(header.Extent).admit(call, header, blocks)
@@ -71,6 +71,7 @@ func (s *store) admit(call rpc.Call, header stream.AppendHeader, blocks []byte) 
 	if err == nil {
 		r.end += a.size
 		r.inFlight++
+		r.vouch(header.Acknowledged, header.Lease)
 	}
 	return err
 }
@@ -116,6 +117,14 @@ func answer(appends []pendingAppend, err error) {
 	}
 }
 
+// vouch grants the writer of a writable replica a lease, which never shortens an earlier one.
+func (r *replica) vouch(acknowledged int64, lease time.Duration) {
+	r.acknowledged = max(r.acknowledged, acknowledged)
+	if end := time.Now().Add(min(lease, stream.MaxLease)); end.After(r.leaseEnd) {
+		r.leaseEnd = end
+	}
+}
+
 // vouch runs on the connection's reader and never waits for the disk.
 func (n *Node) vouch(call rpc.Call, body []byte) {
 	var request stream.VouchRequest
@@ -135,8 +144,7 @@ func (s *store) vouch(request stream.VouchRequest) error {
 	defer s.mu.Unlock()
 	r, err := s.writableLocked(request.Extent)
 	if err == nil {
-		r.leaseEnd = time.Now().Add(stream.LeaseDuration)
-		r.acknowledged = max(r.acknowledged, request.Acknowledged)
+		r.vouch(request.Acknowledged, request.Lease)
 	}
 	return err
 }

@@ -254,5 +254,5 @@ func BenchmarkCachedRead(b *testing.B) {
 
 func appendOf(payload []byte, id stream.ExtentID, offset int64) (head, blocks []byte) {
 	at := stream.Position{Extent: id, Offset: offset}
-	return stream.AppendHeader(at).AppendTo(nil), stream.AppendBlocks(nil, payload, at)
+	return stream.AppendHeader{Extent: at.Extent, Offset: at.Offset}.AppendTo(nil), stream.AppendBlocks(nil, payload, at)
 }

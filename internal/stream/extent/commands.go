@@ -59,7 +59,7 @@ func (s *store) fence(request stream.FenceRequest) ([]stream.FenceReport, error)
 	for i, id := range request.Extents {
 		// An earlier run may have granted a lease just before it ended, even on a
 		// replica that this disk knows nothing of.
-		leaseEnd := s.started.Add(stream.LeaseDuration)
+		leaseEnd := s.started.Add(stream.MaxLease)
 		report := stream.FenceReport{Extent: id, Standing: stream.Missing}
 		if r := s.replicas[id]; r != nil {
 			r.checkFinal()

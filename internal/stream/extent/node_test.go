@@ -77,12 +77,12 @@ func TestQueuedBytesAreBounded(t *testing.T) {
 func TestFenceWaitsForAppendsAndHoldsForEver(t *testing.T) {
 	onBothPaths(t, func(r *rig) {
 		r.disk.SetLatency(100 * time.Millisecond)
-		call(r, stream.Vouch, stream.VouchRequest{Extent: 1, Acknowledged: 7})
+		call(r, stream.Vouch, stream.VouchRequest{Extent: 1, Acknowledged: 7, Lease: time.Hour})
 		granted, blocks := time.Now(), r.payload(1, 0, 100)
 		inFlight := r.send(1, 0, blocks)
 		got := r.fence(1)
 		r.ok(<-inFlight)
-		want := stream.FenceReport{Extent: 1, Standing: stream.Continuous, Length: int64(len(blocks)), Acknowledged: 7, LeaseLeft: stream.LeaseDuration - time.Since(granted)}
+		want := stream.FenceReport{Extent: 1, Standing: stream.Continuous, Length: int64(len(blocks)), Acknowledged: 7, LeaseLeft: stream.MaxLease - time.Since(granted)}
 		if got != want {
 			r.t.Errorf("got %+v, want %+v", got, want)
 		}
@@ -105,14 +105,14 @@ func TestRestartedNodeTrustsNothingOfItsPast(t *testing.T) {
 		r.start()
 		r.wantCode("an append that fits the old disk", <-r.send(1, 0, blocks), rpc.Fenced)
 		r.wantCode("a lease", try(r, stream.Vouch, stream.VouchRequest{Extent: 1}), rpc.Fenced)
-		if got := r.fence(1); got.Standing != stream.Restarted || got.LeaseLeft != stream.LeaseDuration {
+		if got := r.fence(1); got.Standing != stream.Restarted || got.LeaseLeft != stream.MaxLease {
 			r.t.Errorf("with an old disk: %+v", got)
 		}
 
 		r.stop()
 		r.disk.Restore(disktest.Image{})
 		r.start()
-		if got := r.fence(1); got.Standing != stream.Missing || got.LeaseLeft != stream.LeaseDuration {
+		if got := r.fence(1); got.Standing != stream.Missing || got.LeaseLeft != stream.MaxLease {
 			r.t.Errorf("with an empty disk: %+v", got)
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"strake/internal/coordinator/liveness"
 	"strake/internal/rpc"
@@ -12,7 +13,35 @@ import (
 
 // acquire is a takeover: it raises the epoch, and then fences and seals whatever
 // the old owner could still write to.
-func (m *Manager) acquire(ctx context.Context, owner stream.Owner) (state stream.SetState, err error) {
+func (m *Manager) acquire(ctx context.Context, owner stream.Owner) (stream.SetState, error) {
+	f, err := m.depose(ctx, owner)
+	if err != nil {
+		return stream.SetState{}, err
+	}
+	return m.stateFor(ctx, owner, f, m.sealFenced(ctx, f))
+}
+
+// beginAcquire lets the new owner replay what was acknowledged while the leases run out.
+func (m *Manager) beginAcquire(ctx context.Context, owner stream.Owner) (stream.SetState, error) {
+	f, err := m.depose(ctx, owner)
+	if err != nil {
+		return stream.SetState{}, err
+	}
+	if time.Until(f.leasesEnd()) <= 0 {
+		return m.stateFor(ctx, owner, f, m.sealFenced(ctx, f))
+	}
+	state, err := m.stateFor(ctx, owner, f, nil)
+	state.Provisional = true
+	for i, e := range state.Extents {
+		if heard := f.evidence[e.ID]; heard != nil && !e.Sealed {
+			state.Extents[i].Acknowledged = heard.acknowledged()
+		}
+	}
+	return state, err
+}
+
+// depose raises the epoch, unless that has been done, and fences the set's open extents.
+func (m *Manager) depose(ctx context.Context, owner stream.Owner) (f *fencing, err error) {
 	var open []stream.Extent
 	err = m.decide(ctx, func() error {
 		if s := m.sets[owner.Set]; s != nil && owner.Epoch > s.epoch && !m.isFromBeforeRecovery(owner) {
@@ -28,14 +57,18 @@ func (m *Manager) acquire(ctx context.Context, owner stream.Owner) (state stream
 		return err
 	})
 	if err != nil {
-		return state, err
+		return nil, err
 	}
 	// The new epoch is durable, so the old owner can add no extent to these.
-	sealErr := m.fenceAndSeal(ctx, open)
+	return m.fence(ctx, open), nil
+}
+
+// stateFor ends a takeover. That it has been overtaken matters more than any failure to seal.
+func (m *Manager) stateFor(ctx context.Context, owner stream.Owner, f *fencing, sealErr error) (state stream.SetState, err error) {
 	err = m.decide(ctx, func() error {
 		s, err := m.owned(owner)
 		if err == nil && sealErr == nil {
-			state = stream.SetState{Roots: s.roots, Extents: describeAll(s.extents), Silent: silentHolders(s.extents)}
+			state = stream.SetState{Roots: s.roots, Extents: describeAll(s.extents), Silent: silentHolders(s.extents, f)}
 		}
 		return cmp.Or(err, sealErr)
 	})
@@ -58,7 +91,8 @@ func (m *Manager) confirm(ctx context.Context, owner stream.Owner) (rpc.None, er
 	})
 }
 
-func silentHolders(extents []*extent) (ids []string) {
+func silentHolders(extents []*extent, f *fencing) []string {
+	ids := f.silent()
 	for _, e := range extents {
 		for _, n := range e.nodes {
 			if n.state != liveness.Up && !slices.Contains(ids, n.ID) {

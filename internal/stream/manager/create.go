@@ -36,14 +36,9 @@ func (m *Manager) beginCreation(id stream.ExtentID, request stream.AllocateReque
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.creating[id] = true
-	w := wishes{kind: request.Kind, prefer: m.named(request.Prefer), avoid: m.named(request.Avoid)}
-	if request.AvoidRacks {
-		for _, n := range w.avoid {
-			w.avoidRacks = w.avoidRacks.with(n.Rack)
-		}
-	}
-	if w.kind == stream.Log && len(w.prefer) == 1 {
-		w.prefer = append(w.prefer, neighbours(m.nodes, w, m.now)...)
+	w := wishes{request.Kind, m.named(request.Prefer), m.named(request.Avoid), m.named(request.Apart), request.Strict}
+	if request.Near != "" {
+		w.prefer = m.currentRing().near(request.Near, w, m.now)
 	}
 	return &creation{m: m, id: id, wishes: w, answered: make(chan struct{}, maxCreateAttempts)}
 }
@@ -127,6 +122,9 @@ func (c *creation) askMore() error {
 	}
 	if len(possible) < stream.Replicas {
 		return c.refusal(len(possible))
+	}
+	if len(tried) == 0 && c.wishes.refuses(more) {
+		return rpc.Errorf(rpc.NotFound, "there are no three racks without one of %v", nodeIDs(c.wishes.apart))
 	}
 	for _, n := range more {
 		a := &createAttempt{node: n, boot: n.boot}

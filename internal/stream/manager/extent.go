@@ -78,7 +78,11 @@ func (e *extent) describe() stream.Extent {
 	for i, n := range e.nodes {
 		members[i] = n.Member
 	}
-	return stream.Extent{ID: e.id, Kind: e.kind, Replicas: members, Sealed: e.sealed, Length: e.length, Doubtful: e.doubtful}
+	described := stream.Extent{ID: e.id, Kind: e.kind, Replicas: members, Sealed: e.sealed, Length: e.length, Doubtful: e.doubtful}
+	if e.doubtful {
+		described.Acknowledged = e.acknowledged
+	}
+	return described
 }
 
 // attach adds a replica to its node's index.

@@ -2,39 +2,79 @@ package manager
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/liveness"
+	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 const (
 	fenceTimeout = 5 * time.Second
 
 	// Once every extent can be sealed, the nodes yet to answer get a moment more. If the Ruling is
-	// Certain, their answers could only trim an unacknowledged tail, so that moment is short. If
-	// not, they are the only defence against a second old disk.
-	certainGrace   = 50 * time.Millisecond
+	// not Certain, they are the only defence against a second old disk. If it is, they could only
+	// trim an unacknowledged tail. That is worth a little while the tail rests on one report, and
+	// next to nothing after two: the third may be the limping node that the takeover is to escape.
 	uncertainGrace = time.Second
+	secondGrace    = 50 * time.Millisecond
+	thirdGrace     = 5 * time.Millisecond
 
-	// leaseSlack allows for clocks that run at different rates.
-	leaseSlack = stream.LeaseDuration / 50
+	// leaseSlackDivisor allows for clocks that run at different rates.
+	leaseSlackDivisor = 50
 )
 
 // fencing gathers what the replicas of some extents say once they are fenced.
 type fencing struct {
-	evidence  map[stream.ExtentID]*evidence
-	pending   map[string]fenceCall // By node ID.
-	leasesEnd time.Time
+	extents  []stream.Extent
+	evidence map[stream.ExtentID]*evidence
+	pending  map[string]fenceCall // By node ID.
+	failed   []string             // The nodes whose calls ended with no report.
 }
 
 // evidence is what the replicas of one extent have said.
 type evidence struct {
 	reports []stream.FenceReport
 	from    []string // The node of each report.
+
+	leaseEnds []time.Time // By each report.
 }
+
+// leaseEnd is when the writer's lease is certainly over. All three replicas granted it, so the word
+// of any one that remembers doing so is enough. The others can only give an upper bound.
+func (e *evidence) leaseEnd() time.Time {
+	var remembered []time.Time
+	for i, report := range e.reports {
+		if report.Standing == stream.Continuous {
+			remembered = append(remembered, e.leaseEnds[i])
+		}
+	}
+	switch {
+	case len(remembered) > 0:
+		return slices.MinFunc(remembered, time.Time.Compare)
+	case len(e.leaseEnds) > 0:
+		return slices.MaxFunc(e.leaseEnds, time.Time.Compare)
+	}
+	return time.Time{}
+}
+
+// acknowledged is a length that any seal will cover.
+func (e *evidence) acknowledged() (length int64) {
+	if _, ok := SealRule(e.reports); !ok {
+		return 0
+	}
+	for _, report := range e.reports {
+		length = max(length, report.Acknowledged)
+	}
+	return length
+}
+
+// withSlack lengthens a lease that was timed on another machine's clock.
+func withSlack(lease time.Duration) time.Duration { return lease + lease/leaseSlackDivisor }
 
 type fenceCall struct {
 	node       coordinator.Member
@@ -88,7 +128,7 @@ func (m *Manager) fence(ctx context.Context, extents []stream.Extent) *fencing {
 func (m *Manager) newFencing(extents []stream.Extent) *fencing {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	f := &fencing{evidence: map[stream.ExtentID]*evidence{}, pending: map[string]fenceCall{}}
+	f := &fencing{extents: extents, evidence: map[stream.ExtentID]*evidence{}, pending: map[string]fenceCall{}}
 	for _, e := range extents {
 		f.evidence[e.ID] = &evidence{}
 		for _, member := range e.Replicas {
@@ -109,10 +149,32 @@ func (f *fencing) note(answer fenceAnswer, now time.Time) {
 			continue
 		}
 		e.reports, e.from = append(e.reports, report), append(e.from, answer.node)
-		if end := now.Add(report.LeaseLeft + leaseSlack); report.LeaseLeft > 0 && end.After(f.leasesEnd) {
-			f.leasesEnd = end
+		e.leaseEnds = append(e.leaseEnds, now.Add(withSlack(report.LeaseLeft)))
+	}
+	if answer.reports == nil {
+		f.failed = append(f.failed, answer.node)
+	}
+}
+
+// silent lists the nodes that gave no report.
+func (f *fencing) silent() []string { return append(slices.Sorted(maps.Keys(f.pending)), f.failed...) }
+
+func (f *fencing) leasesEnd() (end time.Time) {
+	for _, heard := range f.evidence {
+		if leaseEnd := heard.leaseEnd(); leaseEnd.After(end) {
+			end = leaseEnd
 		}
 	}
+	return end
+}
+
+// outwait comes before any seal. A takeover passes over sealed extents, so no lease
+// may outlive the record of one.
+func (f *fencing) outwait(ctx context.Context) error {
+	if wait.Sleep(ctx, time.Until(f.leasesEnd())) != nil {
+		return rpc.Errorf(rpc.Unavailable, "waiting for leases to run out: %v", context.Cause(ctx))
+	}
+	return nil
 }
 
 // grace is how much longer the calls that are pending deserve.
@@ -124,8 +186,10 @@ func (f *fencing) grace() (grace time.Duration) {
 				return fenceTimeout
 			case !r.Certain:
 				grace = uncertainGrace
+			case call.responsive && len(f.evidence[id].reports) == 1:
+				grace = max(grace, secondGrace)
 			case call.responsive:
-				grace = max(grace, certainGrace)
+				grace = max(grace, thirdGrace)
 			}
 		}
 	}

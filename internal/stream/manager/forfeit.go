@@ -6,7 +6,7 @@ package manager
 // the tail is given up. This is the only way in which a sealed length changes.
 //
 // Nobody can miss it. No row refers to an unacknowledged blob, and an owner shows
-// a doubtful log only after a checkpoint has made the log unnecessary.
+// a doubtful log only after appending its tail again, to an extent of its own.
 
 // endDoubts makes final the lengths that all three replicas are now known to have.
 func (m *Manager) endDoubts() {

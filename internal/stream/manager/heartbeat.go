@@ -50,7 +50,7 @@ func (m *Manager) identify(member coordinator.Member) (*node, error) {
 		return nil, rpc.Errorf(rpc.Invalid,
 			"node %s holds replicas for rack %s; remove it before it joins rack %s", n.ID, n.Rack, member.Rack)
 	case n.Member != member:
-		n.Member = member
+		n.Member, m.ring = member, ring{} // Its rack may have changed.
 		m.store(n)
 	}
 	return n, nil

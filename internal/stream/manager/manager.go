@@ -60,6 +60,7 @@ func NewService(config Config) *Service {
 	s := &Service{config: config}
 	endpoint, office := config.Endpoint, &s.office
 	coordinator.Serve(endpoint, office, stream.Acquire, (*Manager).acquire)
+	coordinator.Serve(endpoint, office, stream.BeginAcquire, (*Manager).beginAcquire)
 	coordinator.Serve(endpoint, office, stream.Allocate, (*Manager).allocate)
 	coordinator.Serve(endpoint, office, stream.Commit, (*Manager).commit)
 	coordinator.Serve(endpoint, office, stream.Confirm, (*Manager).confirm)
@@ -108,6 +109,7 @@ type Manager struct {
 	random *rand.Rand
 
 	nodes     []*node
+	ring      ring
 	nodesByID map[string]*node
 	liveness  *liveness.Tracker[*node]
 	sets      map[stream.SetID]*set

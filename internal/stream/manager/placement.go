@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,11 +11,12 @@ import (
 
 // objection is the sum of the reasons not to put a replica on a node, one bit each. A higher bit
 // outweighs all the lower ones together, so objections compare as numbers.
-type objection uint8
+type objection uint16
 
 const (
 	inReserve objection = 1 << iota
-	inAvoidedRack
+	inRackKeptApart
+	keptApart
 	shunned
 	avoided
 	lastResort
@@ -110,42 +110,29 @@ func (r racks) with(rack string) racks {
 
 // wishes is what a writer wants of a new extent's nodes.
 type wishes struct {
-	kind          stream.Kind
-	prefer, avoid []*node
-	avoidRacks    racks
+	kind                 stream.Kind
+	prefer, avoid, apart []*node
+	strict               bool
 }
 
 func (w wishes) objectionTo(n *node) (o objection) {
 	if slices.Contains(w.avoid, n) {
 		o |= avoided
 	}
-	if w.avoidRacks.has(n.Rack) {
-		o |= inAvoidedRack
+	for _, other := range w.apart {
+		if other == n {
+			o |= keptApart
+		}
+		if other.Rack == n.Rack {
+			o |= inRackKeptApart
+		}
 	}
 	return o
 }
 
-// neighbours proposes two more nodes to a writer of logs that prefers only its own: the next sound
-// ones after it, in an order that visits each rack in turn. A writer keeps its nodes for good, and
-// a random choice left some with four times the appends of others.
-func neighbours(nodes []*node, w wishes, now time.Duration) (chosen []*node) {
-	ring := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.eligible() })
-	slices.SortFunc(ring, func(a, b *node) int { return cmp.Or(cmp.Compare(a.Rack, b.Rack), cmp.Compare(a.ID, b.ID)) })
-	placeInRack, counted := map[*node]int{}, map[string]int{}
-	for _, n := range ring {
-		placeInRack[n] = counted[n.Rack]
-		counted[n.Rack]++
-	}
-	slices.SortStableFunc(ring, func(a, b *node) int { return placeInRack[a] - placeInRack[b] })
-
-	writer := slices.Index(ring, w.prefer[0])
-	taken := racks{w.prefer[0].Rack}
-	for i := 1; writer >= 0 && i < len(ring) && len(taken) < stream.Replicas; i++ {
-		if n := ring[(writer+i)%len(ring)]; !taken.has(n.Rack) && objectionTo(n, now)|w.objectionTo(n) == 0 {
-			chosen, taken = append(chosen, n), append(taken, n.Rack)
-		}
-	}
-	return chosen
+// refuses reports whether a strict writer would rather have no extent than one on these nodes.
+func (w wishes) refuses(nodes []*node) bool {
+	return w.strict && !slices.ContainsFunc(w.apart, func(n *node) bool { return !slices.Contains(nodes, n) })
 }
 
 // place chooses nodes for a new extent in as many further racks as taken lacks,

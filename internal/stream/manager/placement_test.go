@@ -42,16 +42,16 @@ func TestPlace(t *testing.T) {
 	for name, tc := range map[string]struct {
 		kind          stream.Kind
 		prefer, avoid string
-		avoidRacks    racks
+		apart         string
 		trouble, with string
 		always, never string
 		short         bool
 	}{
 		"preferred":                {prefer: "a1 c2 d1", always: "a1 c2 d1"},
 		"one for each rack":        {prefer: "a1 a2", always: "a1", never: "a2"},
-		"prefer wins":              {prefer: "a1", avoid: "a1", avoidRacks: racks{"a"}, always: "a1"},
+		"prefer wins":              {prefer: "a1", avoid: "a1", apart: "a1", always: "a1"},
 		"avoided":                  {avoid: "a1 b1 c1", never: "a1 b1 c1"},
-		"avoided racks":            {avoid: "a1 b1", avoidRacks: racks{"a", "b"}, never: "a1 b1"},
+		"avoided racks":            {apart: "a1 b1", never: "a1 b1"},
 		"no other way":             {avoid: "a1 a2 b1 b2 c1", never: "c1"},
 		"a suspect is passed over": {prefer: "a1", trouble: "suspect", with: "a1", never: "a1"},
 		"a slow node is too":       {prefer: "a1", trouble: "shunned", with: "a1", never: "a1"},
@@ -75,7 +75,7 @@ func TestPlace(t *testing.T) {
 		}
 		random := rand.New(rand.NewPCG(1, 0))
 		for range 100 {
-			chosen := place(nodes, wishes{tc.kind, named(tc.prefer), named(tc.avoid), tc.avoidRacks}, nil, nil, 0, random)
+			chosen := place(nodes, wishes{tc.kind, named(tc.prefer), named(tc.avoid), named(tc.apart), false}, nil, nil, 0, random)
 			var in racks
 			var ids []string
 			for _, n := range chosen {
@@ -110,7 +110,7 @@ func TestEveryNodeServesAsManyWritersAsAnyOther(t *testing.T) {
 	for _, shape := range [][2]int{{3, 1}, {5, 2}, {20, 30}} {
 		nodes, served := healthyNodes(shape[0], shape[1]), map[*node]int{}
 		for _, writer := range nodes {
-			for _, n := range neighbours(nodes, wishes{kind: stream.Log, prefer: []*node{writer}}, 0) {
+			for _, n := range newRing(nodes).near(writer.ID, wishes{kind: stream.Log}, 0)[1:] {
 				served[n]++
 			}
 		}

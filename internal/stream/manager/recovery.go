@@ -39,7 +39,7 @@ func (m *Manager) fenceForgotten(ctx context.Context, n *node, peer *rpc.Peer, h
 // awaitOldLeases notes that the node grants no more leases to those writers.
 func (n *node) awaitOldLeases() {
 	if n.oldLeasesEnd.IsZero() {
-		n.oldLeasesEnd = time.Now().Add(stream.LeaseDuration + leaseSlack)
+		n.oldLeasesEnd = time.Now().Add(withSlack(stream.MaxLease))
 	}
 }
 

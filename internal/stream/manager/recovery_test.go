@@ -48,11 +48,11 @@ func TestAnOwnerFromBeforeARecoveryIsStoppedBeforeTheNextBegins(t *testing.T) {
 				renew := func() {
 					askedAt := time.Now()
 					for _, replica := range log.Replicas {
-						if _, err := stream.Vouch.Call(c.Context(), c.client.Peer(replica.Addr), stream.VouchRequest{Extent: log.ID}); err != nil {
+						if _, err := stream.Vouch.Call(c.Context(), c.client.Peer(replica.Addr), stream.VouchRequest{Extent: log.ID, Lease: stream.MaxLease}); err != nil {
 							return
 						}
 					}
-					leasedUntil = askedAt.Add(stream.LeaseDuration)
+					leasedUntil = askedAt.Add(stream.MaxLease)
 				}
 
 				c.recoverWithout(log)

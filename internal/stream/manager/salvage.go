@@ -23,8 +23,8 @@ func (m *Manager) forceSeals(ctx context.Context, _ rpc.None) (forced int64, err
 	if err != nil || len(waiting) == 0 {
 		return 0, err
 	}
-	f, err := m.fenceAndOutwait(ctx, waiting)
-	if err != nil {
+	f := m.fence(ctx, waiting)
+	if err := f.outwait(ctx); err != nil {
 		return 0, err
 	}
 	err = m.decide(ctx, func() error {

@@ -8,7 +8,6 @@ import (
 	"strake/internal/coordinator/liveness"
 	"strake/internal/rpc"
 	"strake/internal/stream"
-	"strake/internal/wait"
 )
 
 const (
@@ -37,19 +36,15 @@ func (m *Manager) seal(e *extent, length int64, doubtful bool) {
 	m.assess(e)
 }
 
-// fenceAndSeal seals as many of the extents as can be, and fails if that is not
+// sealFenced seals as many of the fenced extents as can be, and fails if that is not
 // all. The seals are submitted, and not yet synced.
-func (m *Manager) fenceAndSeal(ctx context.Context, extents []stream.Extent) (err error) {
-	if len(extents) == 0 {
-		return nil
-	}
-	f, err := m.fenceAndOutwait(ctx, extents)
-	if err != nil {
+func (m *Manager) sealFenced(ctx context.Context, f *fencing) (err error) {
+	if err := f.outwait(ctx); err != nil {
 		return err
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, described := range extents {
+	for _, described := range f.extents {
 		e := m.extents[described.ID]
 		switch {
 		case e == nil:
@@ -63,16 +58,6 @@ func (m *Manager) fenceAndSeal(ctx context.Context, extents []stream.Extent) (er
 		}
 	}
 	return err
-}
-
-// fenceAndOutwait comes before any seal. A takeover passes over sealed extents, so
-// no lease may outlive the record of one.
-func (m *Manager) fenceAndOutwait(ctx context.Context, extents []stream.Extent) (*fencing, error) {
-	f := m.fence(ctx, extents)
-	if wait.Sleep(ctx, time.Until(f.leasesEnd)) != nil {
-		return nil, rpc.Errorf(rpc.Unavailable, "waiting for leases to run out: %v", context.Cause(ctx))
-	}
-	return f, nil
 }
 
 // sealByRule seals an open extent, and reports false if the evidence is not enough.
@@ -150,7 +135,7 @@ func (m *Manager) sealRound(extents []*extent, described []stream.Extent) {
 	ctx := m.term.Context()
 	err := m.term.Sync(ctx)
 	if err == nil {
-		err = m.fenceAndSeal(ctx, described)
+		err = m.sealFenced(ctx, m.fence(ctx, described))
 	}
 	if err == nil {
 		err = m.term.Sync(ctx)

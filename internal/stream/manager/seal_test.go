@@ -49,13 +49,13 @@ func TestNoSealIsRecordedWhileALeaseRuns(t *testing.T) {
 		log, _ := c.openLog()
 		granted := time.Now()
 		for _, replica := range log.Replicas {
-			_, err := stream.Vouch.Call(c.Context(), c.client.Peer(replica.Addr), stream.VouchRequest{Extent: log.ID})
+			_, err := stream.Vouch.Call(c.Context(), c.client.Peer(replica.Addr), stream.VouchRequest{Extent: log.ID, Lease: stream.MaxLease})
 			c.must(err)
 		}
 		// The second takeover would have nothing to wait for if the first had sealed the log.
 		first := inBackground(c, stream.Acquire, c.nextOwner())
 		c.takeOver()
-		if waited := time.Since(granted); waited < stream.LeaseDuration {
+		if waited := time.Since(granted); waited < stream.MaxLease {
 			c.Errorf("a new owner could write %v after the old one's lease began", waited)
 		}
 		wantCode(c, "the overtaken takeover", first(), rpc.Fenced)
@@ -69,7 +69,7 @@ func TestATakeoverDoesNotWaitForAStalledReplica(t *testing.T) {
 		c.network.Isolate("a1")
 		began := time.Now()
 		state := c.takeOver()
-		if took := time.Since(began); took > 2*certainGrace || !state.Extents[0].Doubtful {
+		if took := time.Since(began); took > 2*secondGrace || !state.Extents[0].Doubtful {
 			c.Errorf("took %v to get %+v", took, state.Extents[0])
 		}
 		c.wantSealed(log, 3)

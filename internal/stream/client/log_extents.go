@@ -1,0 +1,223 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/wait"
+)
+
+const (
+	// maxOpenExtents is enough for no node to be in all of them, even among four nodes.
+	maxOpenExtents = 4
+
+	// escapeInterval separates a log's requests for an extent away from nodes that hold it up.
+	escapeInterval = time.Second
+
+	// If more extents than this fail in a row without acknowledging anything, each makes the log
+	// wait longer for the next. An overloaded node may create extents and yet refuse appends. Where
+	// it cannot be avoided, a stream of new extents would keep it overloaded.
+	maxFailedWithoutPause = 2 * maxOpenExtents
+	failedExtentPause     = 100 * time.Millisecond
+	maxFailedExtentPause  = 500 * time.Millisecond
+	failuresForgottenIn   = 5 * time.Second
+)
+
+// wants is what decides a log's next allocation, besides the extents that it has.
+type wants struct {
+	escape   []string // Nodes that hold the log up, and that no open extent escapes.
+	escapeAt time.Time
+
+	sparesRefused bool // The cluster has no nodes for a further spare.
+
+	failedExtents int
+	failedAt      time.Time
+}
+
+// pause is how long to rest before the next allocation.
+func (w *wants) pause() time.Duration {
+	rest := min(time.Duration(w.failedExtents-maxFailedWithoutPause)*failedExtentPause, maxFailedExtentPause)
+	return time.Until(w.failedAt.Add(rest))
+}
+
+// nextAllocation says which extent a log lacks, if any. First it needs a home, which is on the
+// writer's own node and its neighbours unless they are suspect. Then it needs spares, until no one
+// node can hold up all its extents.
+func nextAllocation(open []*logExtent, w wants) (request stream.AllocateRequest, home, wanted bool) {
+	request.Kind = stream.Log
+	staying := slices.DeleteFunc(slices.Clone(open), func(e *logExtent) bool { return e.outgoing })
+	if !slices.ContainsFunc(staying, func(e *logExtent) bool { return e.home }) {
+		return request, true, true
+	}
+	if len(w.escape) > 0 {
+		request.Apart, request.Strict = w.escape, true
+		return request, true, true
+	}
+	shared := staying[0].nodes()
+	for _, e := range staying[1:] {
+		shared = slices.DeleteFunc(shared, func(node string) bool { return !slices.Contains(e.nodes(), node) })
+	}
+	// The first spare is worth having even on the same nodes, for when a connection breaks.
+	request.Apart, request.Strict = shared, len(staying) > 1
+	return request, false, len(shared) > 0 && len(staying) < maxOpenExtents && !w.sparesRefused
+}
+
+// runAllocations gets the log whatever extents it lacks.
+func (l *Log) runAllocations() {
+	defer l.Close() // It may end with its set.
+	for ctx := l.set.ctx; wait.For(ctx, l.allocationWanted) && !l.isClosed(); {
+		if l.stock(ctx) != nil {
+			_ = wait.Sleep(ctx, retryPause) // The next turn sees the set's end.
+			l.allocationWanted.Notify()
+		}
+	}
+}
+
+// Roll replaces the extents that have been used, so that all the records so far lie in extents
+// that a checkpoint can drop.
+func (l *Log) Roll(ctx context.Context) error {
+	var kept []*logExtent
+	l.mu.Lock()
+	l.wants.sparesRefused = false
+	for _, e := range l.open {
+		if e.outgoing = e.home || e.sentBytes > 0; !e.outgoing {
+			kept = append(kept, e)
+		}
+	}
+	l.mu.Unlock()
+	for _, e := range kept {
+		l.announce(e) // A spare whose node has died or restarted is found out now, and not when it is needed.
+	}
+	err := l.stock(ctx)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err != nil {
+		l.allocationWanted.Notify()
+	}
+	if slices.ContainsFunc(l.open, func(e *logExtent) bool { return e.outgoing }) {
+		return err
+	}
+	return nil
+}
+
+// stock allocates until the log lacks nothing, or an attempt fails. Only then does it retire the
+// outgoing extents, so that the log is never without somewhere to hedge to.
+func (l *Log) stock(ctx context.Context) error {
+	if err := l.allocating.Acquire(ctx); err != nil {
+		return err
+	}
+	defer l.allocating.Release()
+	var err error
+	for more := true; more && err == nil; {
+		more, err = l.allocateNext(ctx)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if slices.ContainsFunc(l.open, func(e *logExtent) bool { return e.home && !e.outgoing }) {
+		for _, e := range slices.Clone(l.open) {
+			if e.outgoing {
+				l.retireLocked(e)
+			}
+		}
+	}
+	return err
+}
+
+// allocateNext asks for one extent, and reports false if none was wanted.
+func (l *Log) allocateNext(ctx context.Context) (asked bool, err error) {
+	l.mu.Lock()
+	request, home, wanted := nextAllocation(l.open, l.wants)
+	l.wants.escape = nil
+	pause, closed := l.wants.pause(), l.closed
+	l.mu.Unlock()
+	if !wanted || closed {
+		return false, nil
+	}
+	_ = wait.Sleep(ctx, pause) // The allocation sees the end of ctx.
+	request.Near = l.set.client.config.Self.ID
+	allocated, err := l.set.allocate(ctx, request)
+	if err == nil {
+		e := &logExtent{location: allocated, home: home}
+		l.add(e)
+		if !home {
+			l.announce(e) // That makes the connections, which a hedge should not have to wait for.
+		}
+	} else if request.Strict && rpc.CodeOf(err) == rpc.NotFound {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.wants.sparesRefused, err = l.wants.sparesRefused || !home, nil
+	}
+	return true, err
+}
+
+// add opens an extent. If that makes too many, the most suspect of the others goes.
+func (l *Log) add(e *logExtent) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	staying := slices.DeleteFunc(slices.Clone(l.open), func(e *logExtent) bool { return e.outgoing })
+	if len(staying) >= maxOpenExtents {
+		slices.MaxFunc(staying, func(a, b *logExtent) int { return cmp.Compare(a.suspectUntil(), b.suspectUntil()) }).outgoing = true
+	}
+	if e.home {
+		l.open = slices.Insert(l.open, 0, e)
+	} else {
+		l.open = append(l.open, e)
+	}
+	l.resumeLocked()
+}
+
+// resumeLocked follows a change to the open extents.
+func (l *Log) resumeLocked() {
+	l.steerLocked(l.set.client.uptime())
+	if l.tail == nil && l.stuckAt.IsZero() {
+		l.stuckAt = time.Now()
+	} else if l.tail != nil && l.durable == l.last {
+		l.stuckAt = time.Time{}
+	}
+	if l.durable < l.last {
+		l.scheduleLocked()
+	}
+}
+
+// failLocked gives up an extent, because a replica has refused an append or a lease.
+func (l *Log) failLocked(e *logExtent, replica int, err error) {
+	c := l.set.client
+	e.replicas[replica].suspicion.blame(err, c.uptime())
+	if e.retired || l.closed {
+		return
+	}
+	c.counters.logSwitches.Add(1)
+	c.config.Log.Info("leaving a log extent", "set", l.set.owner.Set, "extent", e.id(), "node", e.replicas[replica].node, "error", err)
+	if time.Since(l.wants.failedAt) > failuresForgottenIn {
+		l.wants.failedExtents = 0
+	}
+	if e.acknowledged == 0 {
+		l.wants.failedExtents++
+	}
+	l.wants.failedAt, l.wants.sparesRefused = time.Now(), false
+	if l.durable < l.last && l.stuckAt.IsZero() {
+		l.stuckAt = time.Now()
+	}
+	l.retireLocked(e)
+	l.set.commitWanted.Notify() // No checkpoint is about to carry the seal.
+	l.allocationWanted.Notify()
+}
+
+// retireLocked seals an extent at what was acknowledged, or drops it if nothing was. Whatever else
+// it was sent is durable elsewhere, or will be sent again.
+func (l *Log) retireLocked(e *logExtent) {
+	e.retired = true
+	l.open = slices.DeleteFunc(l.open, func(other *logExtent) bool { return other == e })
+	l.reviseLeaseLocked() // The lease goes before the seal: a takeover waits only for open extents' leases.
+	if e.acknowledged == 0 {
+		l.set.Drop(e.id())
+	} else {
+		l.set.seal(e.id(), e.acknowledged)
+		l.retired = append(l.retired, retiredExtent{e.id(), min(e.sentThrough, l.durable)})
+	}
+	l.resumeLocked()
+}

@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"strake/internal/stream"
+	"strake/internal/wait"
+)
+
+// failuresPerWarning thins out the complaints of a replay that cannot read its log.
+const failuresPerWarning = 100
+
+// OpenLog replays what earlier owners left after the given record, and returns the set's one log,
+// which continues from there. It returns once the takeover is complete and all that was replayed is
+// on three replicas, so nothing may be shown before then. It fails only if apply does, or the set ends.
+//
+// As later records become durable the log calls onDurable, which must not block. Calls may overlap
+// or come out of order.
+func (s *Set) OpenLog(after uint64, apply func(record []byte) error, onDurable func(through uint64)) (*Log, error) {
+	secured := wait.NewSignal()
+	l := &Log{set: s, allocationWanted: wait.NewSignal(), allocating: wait.NewSlots(1), stuckAt: time.Now()}
+	l.onDurable = func(uint64) { secured.Notify() }
+	r := newReplay(s, after, apply)
+	l.allocationWanted.Notify()
+	go l.runAllocations()
+
+	doubtful, err := r.run()
+	if err != nil {
+		l.Close()
+		return nil, err
+	}
+	for l.continueAfter(r, doubtful); !l.handOver(onDurable); {
+		if !wait.For(s.ctx, secured) {
+			return nil, context.Cause(s.ctx)
+		}
+	}
+	return l, nil
+}
+
+// continueAfter takes the log up where a replay ended. The last records may never have been
+// acknowledged, and have one copy. They are appended again under their own numbers, just as if this
+// log had sent them to an extent that failed.
+func (l *Log) continueAfter(r *replay, doubtful [][]byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, extent := range r.extents {
+		l.retired = append(l.retired, retiredExtent{extent.id, r.last})
+	}
+	l.last = r.last - uint64(len(doubtful))
+	l.durable = l.last
+	for _, record := range doubtful {
+		l.takeLocked(nil, record)
+	}
+	l.resumeLocked()
+}
+
+// handOver makes onDurable the log's listener, if every record so far is durable.
+func (l *Log) handOver(onDurable func(through uint64)) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.durable == l.last {
+		l.onDurable = onDurable
+	}
+	return l.durable == l.last
+}
+
+// run applies the whole log, and returns its last records if they are in doubt.
+func (r *replay) run() (doubtful [][]byte, err error) {
+	// What was acknowledged will be in the log however it is sealed, so that is applied while the
+	// old owner's lease runs out. Whatever cannot be read now is tried again below.
+	if !wait.Closed(r.set.sealed) && r.read(certainLength) == nil {
+		if _, err := r.applyRead(false); err != nil {
+			return nil, err
+		}
+	}
+	if !wait.For(r.set.ctx, r.set.sealed) {
+		return nil, context.Cause(r.set.ctx)
+	}
+	if _, err := r.readAndApply(certainLength, false); err != nil {
+		return nil, err
+	}
+	return r.readAndApply(func(e stream.Extent) int64 { return e.Length }, true)
+}
+
+// certainLength is how much of an extent is known to have been on all three replicas. A doubtful
+// length that is called acknowledged may rest on an operator's order, and so none of it counts.
+func certainLength(e stream.Extent) int64 {
+	switch {
+	case e.Sealed && !e.Doubtful:
+		return e.Length
+	case e.Sealed && e.Acknowledged >= e.Length:
+		return 0
+	}
+	return e.Acknowledged
+}
+
+// readAndApply tries until it has read each extent as far as limit says.
+func (r *replay) readAndApply(limit func(stream.Extent) int64, last bool) (applied [][]byte, err error) {
+	for failures := 0; ; failures++ {
+		if err = r.read(limit); err == nil {
+			return r.applyRead(last)
+		}
+		if wait.Sleep(r.set.ctx, retryPause) != nil {
+			return nil, context.Cause(r.set.ctx)
+		}
+		if failures%failuresPerWarning == 0 {
+			r.set.client.config.Log.Warn("still reading the log", "set", r.set.owner.Set, "error", err)
+		}
+	}
+}
