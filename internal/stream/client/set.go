@@ -60,7 +60,7 @@ func (s *Set) take(state stream.SetState) {
 	c := s.client
 	for _, node := range state.Silent {
 		c.roster.demote(node, true)
-		c.suspects.of(node).extendTo(c.uptime() + demoteFor)
+		c.suspects.of(node).extendTo(c.uptime() + briefSuspicion)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

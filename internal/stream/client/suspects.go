@@ -16,6 +16,7 @@ const (
 	// hiccuped is soon used again. One that failed a write is suspect for maxSuspicion.
 	suspicionFactor = 20
 	maxSuspicion    = 10 * time.Second
+	briefSuspicion  = time.Second
 
 	// A suspicion that will soon be over is no reason to place an extent elsewhere.
 	passingSuspicion = 250 * time.Millisecond
@@ -50,9 +51,12 @@ func (s *suspicion) answeredLate(by, now time.Duration) {
 	s.overdue.Add(-1)
 }
 
-// blame follows a failed call. It is no fault of the node if only the extent was closed.
+// blame follows a failed call. A replica that was closed may be no fault of its node, but as often
+// the node has just restarted.
 func (s *suspicion) blame(err error, now time.Duration) {
-	if code := rpc.CodeOf(err); code != rpc.Fenced && code != rpc.NotFound && code != rpc.Stale {
+	if code := rpc.CodeOf(err); code == rpc.Fenced || code == rpc.NotFound || code == rpc.Stale {
+		s.extendTo(now + briefSuspicion)
+	} else {
 		s.extendTo(now + maxSuspicion)
 	}
 }
