@@ -30,8 +30,9 @@ const (
 	// faultClients is room for the requests that pile up during a gap.
 	faultClients = 12_000
 
-	// A slow node runs for a tenth of the time.
+	// A slow node runs for a tenth of the time, and one that limps for half.
 	slowStop, slowRun = 45 * time.Millisecond, 5 * time.Millisecond
+	limpStop, limpRun = 60 * time.Millisecond, 60 * time.Millisecond
 	slowSync          = 100 * time.Millisecond
 )
 
@@ -48,7 +49,9 @@ var faultSections = []section{
 	{"faults", "replica-dies", underFault(logReplica, kill)},
 	{"faults", "replica-stalls", underFault(logReplica, stall)},
 	{"faults", "replica-slow", underFault(logReplica, starve)},
+	{"faults", "replica-limps", underFault(logReplica, limp)},
 	{"faults", "replica-disk", underFault(logReplica, slowDisk, injectable)},
+	{"faults", "owner-disk", underFault(busiestOwner, slowDisk, injectable)},
 	{"faults", "owner-killed", underFault(busiestOwner, kill)},
 	{"faults", "owner-stalls", underFault(busiestOwner, stall)},
 	{"faults", "owner-cut-off", underFault(busiestOwner, cutOff, injectable)},
@@ -95,8 +98,9 @@ func underFault(aim target, hurt harm, upFlags ...string) func(*trial) error {
 		t.keep(g, "", stage)
 		counted := t.count(victims...).since(before)
 		calm, struck := stage.Between(0, calmSeconds-1), stage.Between(calmSeconds-1, len(stage.Seconds))
-		t.say("%s at %d/s: gap %.0f ms (%.0f before), p99 %.1f (%.1f before), %d retries, %d failed, %.0f log switches%s",
-			victims[0].ID, rate, struck.Gap, calm.Gap, struck.All.P99, calm.All.P99, stage.Retries, stage.Failed, counted["stream_log_switches"], repair.describe(stage))
+		t.say("%s at %d/s: gap %.0f ms (%.0f before), p99 %.1f (%.1f before), %d retries, %d failed, %.0f hedges, %.0f log switches%s",
+			victims[0].ID, rate, struck.Gap, calm.Gap, struck.All.P99, calm.All.P99, stage.Retries, stage.Failed,
+			counted["stream_hedged_appends"], counted["stream_log_switches"], repair.describe(stage))
 		return nil
 	}
 }
@@ -193,11 +197,19 @@ func stall(_ context.Context, t *trial, victims []admin.Node) error {
 }
 
 func starve(ctx context.Context, t *trial, victims []admin.Node) error {
+	return stutter(ctx, t, victims, slowStop, slowRun)
+}
+
+func limp(ctx context.Context, t *trial, victims []admin.Node) error {
+	return stutter(ctx, t, victims, limpStop, limpRun)
+}
+
+func stutter(ctx context.Context, t *trial, victims []admin.Node, stopped, running time.Duration) error {
 	for ctx.Err() == nil {
 		t.signal(syscall.SIGSTOP, victims...)
-		time.Sleep(slowStop)
+		time.Sleep(stopped)
 		t.signal(syscall.SIGCONT, victims...)
-		time.Sleep(slowRun)
+		time.Sleep(running)
 	}
 	return nil
 }
