@@ -42,6 +42,14 @@ groups:
           summary: "The coordinators were recovered from metadata that may have been behind."
           runbook: docs/operations.md#writes-forgotten
 
+      - alert: StrakeReplicasUnexplained
+        expr: max(strake_cluster_problem{cause="replicas-unexplained"}) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Nodes hold replicas that no record explains, so metadata may have been lost."
+          runbook: docs/operations.md#replicas-unexplained
+
       - alert: StrakeTooFewRacks
         expr: max(strake_cluster_problem{cause="too-few-racks"}) == 1
         for: 1m

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -130,7 +131,7 @@ func ExplainLeaderless(states []CoordinatorState) string {
 	var reasons []string
 	holders := map[string][]string{}
 	for _, state := range states {
-		reason := state.Condition.Waiting
+		reason := cmp.Or(state.Condition.Trouble, state.Condition.Waiting)
 		if state.Err != nil {
 			reason = "no answer"
 		} else if reason == "" {

@@ -60,6 +60,7 @@ var checks = []struct {
 	{"seal-waiting", Critical, sealsWaiting},
 	{"ranges-unserved", Critical, rangesUnserved},
 	{"writes-forgotten", Degraded, writesForgotten},
+	{"replicas-unexplained", Degraded, replicasUnexplained},
 	{"disk-failed", Degraded, disksFailed},
 	{"nodes-down", Degraded, nodesDown},
 	{"coordinators-down", Degraded, coordinatorsDown},
@@ -119,11 +120,19 @@ func sealsWaiting(s *Status) string {
 }
 
 func writesForgotten(s *Status) string {
-	if s.Streams.Forgotten == 0 {
+	if s.Streams.Unexplained == 0 || s.Streams.Manager.Floor() == 0 {
 		return ""
 	}
-	return "The coordinators were recovered, and have no record of " + count(s.Streams.Forgotten, "replica", "replicas") +
-		": ranges may have lost their latest writes. See strake extent drop-forgotten --help."
+	return "The coordinators were recovered, and have no record of " + count(s.Streams.Unexplained, "replica", "replicas") +
+		": ranges may have lost their latest writes. See strake extent drop-unexplained --help."
+}
+
+func replicasUnexplained(s *Status) string {
+	if s.Streams.Unexplained == 0 || writesForgotten(s) != "" {
+		return ""
+	}
+	return "No record explains " + count(s.Streams.Unexplained, "replica", "replicas") +
+		", so the coordinators may have lost metadata. Nothing is deleted until you say so: see strake extent drop-unexplained --help."
 }
 
 func tooFewRacks(s *Status) string {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -27,7 +28,7 @@ func listCommand() *cobra.Command {
 	return onCluster(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		var rows []coordinatorRow
 		for _, c := range client.Coordinators(cmd.Context()) {
-			row := coordinatorRow{c.Seat.ID, c.Seat.Addr, "waiting", c.Condition.Waiting}
+			row := coordinatorRow{c.Seat.ID, c.Seat.Addr, "waiting", cmp.Or(c.Condition.Trouble, c.Condition.Waiting)}
 			switch {
 			case c.Err != nil:
 				row.State, row.Note = "down", c.Err.Error()

@@ -12,7 +12,7 @@ import (
 )
 
 func extentCommand() *cobra.Command {
-	return group("extent", "Give up data that a disaster has put out of reach", forceSealCommand(), dropForgottenCommand())
+	return group("extent", "Give up data that a disaster has put out of reach", forceSealCommand(), dropUnexplainedCommand())
 }
 
 // dangerous makes act wait for a flag that says that the help has been read.
@@ -74,17 +74,18 @@ range may have two owners until they are heard again, and what the old one ackno
 	}))
 }
 
-func dropForgottenCommand() *cobra.Command {
+func dropUnexplainedCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "drop-forgotten --accept-data-loss", Short: "Delete the replicas that a recovery of the coordinators left without a record", Args: cobra.NoArgs,
-		Long: `Delete the replicas that a recovery of the coordinators left without a record.
+		Use: "drop-unexplained --accept-data-loss", Short: "Delete the replicas that no record explains", Args: cobra.NoArgs,
+		Long: `Delete the replicas that no record explains.
 
-They may hold all that is left of writes that the recovered metadata does not know of, so the cluster
-keeps them, and says so in its verdict. No command brings those writes back. This frees their space
-on the nodes that are up.`,
+The coordinators have no record that they are needed, and none that they were deleted. That follows a
+forced recovery, or a loss of metadata. They may hold all that is left of acknowledged writes, so the
+cluster keeps them, and says so in its verdict. No command brings those writes back. This frees the
+space of those on the nodes that are up, and of their other copies when those nodes return.`,
 	}
 	return onLeader(cmd, dangerous(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-		dropped, err := stream.DropForgotten.Call(cmd.Context(), client.Leader, rpc.None{})
+		dropped, err := stream.DropUnexplained.Call(cmd.Context(), client.Leader, rpc.None{})
 		if err != nil {
 			return err
 		}

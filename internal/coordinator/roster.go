@@ -94,4 +94,20 @@ type Condition struct {
 	Leading    bool   // It runs the managers.
 	Waiting    string // Why it is not Voting, in words for an operator.
 	Recoveries uint64 // Forced recoveries that its disk knows of.
+
+	Warm    bool   // It stands by with the managers' state in memory.
+	Trouble string // Why it should not lead, even if it votes, in words for an operator.
+	Store   StoreStats
+}
+
+// FitToLead reports whether the coordinator could take over at once.
+func (c Condition) FitToLead() bool { return c.Voting && c.Warm && c.Trouble == "" }
+
+// StoreStats describes a coordinator's copy of the managers' state, as it was a moment ago.
+type StoreStats struct {
+	DatabaseBytes int64  // The size of its file.
+	SnapshotBytes uint64 // Of all records, at the last snapshot.
+	BacklogBytes  uint64 // Of the changes since that snapshot.
+	Commits       uint64 // Since the cluster was founded,
+	WrittenBytes  uint64 // and the bytes of their changes.
 }

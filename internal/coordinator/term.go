@@ -3,6 +3,7 @@
 //
 // One coordinator leads at a time and runs both managers; the others stand by.
 // A manager holds its state in memory and logs each change through its Term.
+// A standby follows that log, so it has the state in memory when its turn comes.
 //
 // Invariants:
 //  1. Terms have increasing epochs, and a term's changes commit only while no
@@ -12,7 +13,11 @@
 //     is either what is stored or about to be thrown away.
 package coordinator
 
-import "context"
+import (
+	"context"
+	"maps"
+	"slices"
+)
 
 // Epoch numbers the terms. Nodes refuse commands from an epoch below the
 // highest that they have seen.
@@ -32,15 +37,54 @@ type Op struct {
 	Value []byte
 }
 
+// Net returns the last op on each key, in order of key.
+func Net(ops []Op) []Op {
+	last := make(map[string][]byte, len(ops))
+	for _, op := range ops {
+		last[op.Key] = op.Value
+	}
+	net := make([]Op, 0, len(last))
+	for _, key := range slices.Sorted(maps.Keys(last)) {
+		net = append(net, Op{key, last[key]})
+	}
+	return net
+}
+
+// Follower keeps a manager's state in memory on a coordinator that does not lead.
+//
+// It is given batches of ops: first all that is stored, and then the Net of one or more whole
+// changes at a time. A batch comes in order of key, and the state need make sense only
+// between batches. A Follower ignores the keys of other managers.
+type Follower interface {
+	// Apply must copy what it keeps of the op's value. After an error the Follower is discarded.
+	Apply(Op) error
+}
+
+// Standby is both managers, waiting for a term.
+type Standby struct {
+	Followers []Follower
+
+	// Lead starts the managers on what the Followers hold, which is all that was stored when
+	// the term began. It is called at most once. If it fails, so does the term.
+	Lead func(Term) error
+}
+
+// Apply gives an op to each of the Followers.
+func (s Standby) Apply(op Op) error {
+	for _, f := range s.Followers {
+		if err := f.Apply(op); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Term is one coordinator's time as leader.
 type Term interface {
 	Epoch() Epoch
 
 	// Context ends when the term does.
 	Context() context.Context
-
-	// Load visits every stored key under prefix, in order.
-	Load(prefix string, visit func(key string, value []byte) error) error
 
 	// Submit queues ops as one atomic change. It does not block, so a manager
 	// can call it under the lock that orders the same change in memory.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
 
@@ -28,19 +29,22 @@ func (p *process) addCoordinator() error {
 		config.TLS = &etcd.TLS{Config: p.internalTLS, CAFile: t.CAFile, CertFile: t.CertFile, KeyFile: t.KeyFile}
 	}
 	var member *etcd.Coordinator
-	config.Lead = func(term coordinator.Term) error {
-		streamManager, err := streams.Start(term)
-		if err != nil {
-			return err
-		}
-		rangeManager, err := ranges.Start(term, streamManager)
-		if err != nil {
-			return err
-		}
-		recorder.Start(term, rangeManager.Status)
-		go p.watchSilence(term.Context(), member)
-		go p.watchQuotas(term.Context())
-		return nil
+	config.Standby = func() coordinator.Standby {
+		streamStandby, rangeStandby := streams.Standby(), ranges.Standby()
+		return coordinator.Standby{Followers: []coordinator.Follower{streamStandby, rangeStandby}, Lead: func(term coordinator.Term) error {
+			streamManager, err := streamStandby.Lead(term)
+			if err != nil {
+				return err
+			}
+			rangeManager, err := rangeStandby.Lead(term, streamManager)
+			if err != nil {
+				return err
+			}
+			recorder.Start(term, rangeManager.Status)
+			go p.watchSilence(term.Context(), member)
+			go p.watchQuotas(term.Context())
+			return nil
+		}}
 	}
 	member, err := etcd.New(config)
 	if err != nil {
@@ -48,7 +52,10 @@ func (p *process) addCoordinator() error {
 	}
 	countReachable.Serve(p.endpoint, p.probe)
 	p.sources.Coordinator, p.sources.Cluster = member.Condition, recorder.Status
-	p.parts = append(p.parts, part{"coordinator", member.Run, func() string { return member.Condition().Waiting }})
+	p.parts = append(p.parts, part{"coordinator", member.Run, func() string {
+		condition := member.Condition()
+		return cmp.Or(condition.Trouble, condition.Waiting)
+	}})
 	return nil
 }
 

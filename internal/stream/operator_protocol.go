@@ -37,8 +37,8 @@ var (
 	// answers, which may lack acknowledged bytes. It returns how many it has forced.
 	ForceSeals = rpc.Procedure[rpc.None, int64]{ID: 0x0328, Name: "streams.force-seals"}
 
-	// DropForgotten deletes the Forgotten replicas of the nodes that are up, and counts them.
-	DropForgotten = rpc.Procedure[rpc.None, int64]{ID: 0x0329, Name: "streams.drop-forgotten"}
+	// DropUnexplained deletes the Unexplained replicas of the nodes that are up, and counts them.
+	DropUnexplained = rpc.Procedure[rpc.None, int64]{ID: 0x0329, Name: "streams.drop-unexplained"}
 
 	// WriteOff takes the Unfenced nodes to be switched off, so that takeovers go on, and names them.
 	WriteOff = rpc.Procedure[rpc.None, []string]{ID: 0x032a, Name: "streams.write-off"}
@@ -70,9 +70,10 @@ type ClusterStatus struct {
 	Full      bool    // As in Space.
 	Events    []Event // The latest of this term, oldest first.
 
-	// Forgotten counts the replicas that a forced recovery of the coordinators left without a record.
-	Forgotten int64
-	// Unfenced names the nodes that have been down since that recovery, if they are in enough
+	// Unexplained counts the replicas that are kept because the records say neither who needs them,
+	// nor that they were deleted.
+	Unexplained int64
+	// Unfenced names the nodes that have been down since a forced recovery of the coordinators, if they are in enough
 	// racks to be serving an owner from before it. Takeovers wait for them.
 	Unfenced []string
 

@@ -46,7 +46,7 @@ func TestRecoveryFromASurvivorThatIsBehindSaysSo(t *testing.T) {
 	c.JSON(nil, "coordinator", "recover", "--accept-data-loss")
 	forgotten := c.AwaitStatus("the verdict to tell of the loss", func(s *admin.Status) bool {
 		return s.AllUp() && causedBy("writes-forgotten")(s)
-	}).Streams.Forgotten
+	}).Streams.Unexplained
 	forceSealsUntilServing(c)
 
 	blobs := c.Clients().Blobs
@@ -63,10 +63,10 @@ func TestRecoveryFromASurvivorThatIsBehindSaysSo(t *testing.T) {
 	ledger.Record()
 
 	c.Restart(c.IDs(admin.Extent)...) // So that what follows is counted on their disks afresh.
-	if kept := c.AwaitHealthy().Streams.Forgotten; kept < forgotten {
+	if kept := c.AwaitHealthy().Streams.Unexplained; kept < forgotten {
 		t.Errorf("of %d replicas without a record, only %d have been kept", forgotten, kept)
 	}
-	c.JSON(nil, "extent", "drop-forgotten", "--accept-data-loss")
+	c.JSON(nil, "extent", "drop-unexplained", "--accept-data-loss")
 	awaitHealthyVerdict(c)
 	ledger.Check(t)
 	c.AwaitVerified()

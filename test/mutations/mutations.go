@@ -79,8 +79,7 @@ var mutations = []mutation{
 		one("coordinator/etcd/decide.go", "case len(c.absent) > mayBeAbsent:", "case false:")},
 
 	{8, "etcd takes a deposed manager's changes",
-		one("coordinator/etcd/term.go", "Result: pb.Compare_EQUAL,\n\t\t\tTargetUnion: &pb.Compare_ModRevision{ModRevision: t.revision},",
-			"Result: pb.Compare_GREATER,\n\t\t\tTargetUnion: &pb.Compare_ModRevision{ModRevision: t.revision - 1},")},
+		one("coordinator/etcd/guard.go", "Compare: []*pb.Compare{unchanged},", "")},
 	{8, "the stream manager answers before it syncs",
 		one("stream/manager/manager.go", "syncErr := m.term.Sync(ctx); syncErr != nil", "syncErr := ctx.Err(); syncErr != nil")},
 	{8, "extent nodes obey a deposed manager",
@@ -133,4 +132,18 @@ var mutations = []mutation{
 		one("stream/extent/health.go", "s.hung = hung", "")},
 	{15, "files that were removed under a node are not missed",
 		one("stream/extent/store.go", "s.running.Go(s.probe)", "")},
+
+	{15, "a coordinator's database may lack records",
+		one("coordinator/etcd/database.go", "return live[key] })", "return true })")},
+	{15, "a coordinator's database may lack its last changes",
+		one("coordinator/etcd/database.go", "g.Sequence < least ||", "least < 0 ||")},
+	{15, "a coordinator whose store has parted from the others' goes on",
+		one("coordinator/etcd/store.go", "refused.Sequence > g.Sequence {", "false {")},
+
+	{16, "a replica without a record is garbage",
+		one("stream/manager/inventory.go", "e == nil && (m.deleted.has(id) ||", "e == nil && (true ||")},
+	{16, "an extent that no set is known to list is garbage",
+		one("stream/manager/inventory.go", "if e.unclaimed() {", "if e.unclaimed() { m.condemn(e)")},
+	{16, "a deletion leaves no record",
+		one("stream/manager/garbage.go", "append(m.deleted.add(e.id), e.op())...", "e.op()")},
 }

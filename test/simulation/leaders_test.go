@@ -51,11 +51,16 @@ func (c *cluster) elect(lastLingers time.Duration) {
 
 	term := &distantTerm{Term: l.store.Begin(c.ctx), c: c, ctx: ctx}
 	endpoint, log := c.listen(ctx, l.addr()), c.log.With("node", l.addr())
-	streams, err := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Log: log}).Start(term)
+	streamStandby := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Log: log}).Standby()
+	rangeStandby := rangemanager.NewService(rangemanager.Config{Endpoint: endpoint, WallClock: c.hosts[l.addr()].wallClock, Log: log}).Standby()
+	var streams *streammanager.Manager
 	var ranges *rangemanager.Manager
+	err := l.store.Load(streamStandby, rangeStandby)
 	if err == nil {
-		config := rangemanager.Config{Endpoint: endpoint, WallClock: c.hosts[l.addr()].wallClock, Log: log}
-		ranges, err = rangemanager.NewService(config).Start(term, streams)
+		streams, err = streamStandby.Lead(term)
+	}
+	if err == nil {
+		ranges, err = rangeStandby.Lead(term, streams)
 	}
 	if err != nil {
 		c.violation("stored state loads", "%v", err)

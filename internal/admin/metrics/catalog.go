@@ -95,6 +95,12 @@ func (s sink) extents(e extent.Stats) {
 func (s sink) coordinator(c coordinator.Condition) {
 	s.gauge("coordinator_voting", "Whether the coordinator has caught up, votes, and knows of a leader.", oneIf(c.Voting))
 	s.gauge("coordinator_leading", "Whether the coordinator runs the managers.", oneIf(c.Leading))
+	s.gauge("coordinator_fit_to_lead", "Whether the coordinator stands by with the managers' state in memory, and is in no trouble.", oneIf(c.FitToLead()))
+	s.gauge("coordinator_database_bytes", "The size of the coordinator's database file.", float64(c.Store.DatabaseBytes))
+	s.gauge("coordinator_snapshot_bytes", "The size of the managers' state, at its last snapshot.", float64(c.Store.SnapshotBytes))
+	s.gauge("coordinator_backlog_bytes", "The size of the changes that the next snapshot will fold in.", float64(c.Store.BacklogBytes))
+	s.counter("coordinator_commits", "Transactions that the managers have committed.", float64(c.Store.Commits))
+	s.counter("coordinator_written_bytes", "Bytes of changes that the managers have committed.", float64(c.Store.WrittenBytes))
 }
 
 func (s sink) cluster(c *admin.Status) {

@@ -3,9 +3,7 @@ package coordinatortest
 
 import (
 	"context"
-	"maps"
 	"slices"
-	"strings"
 	"sync"
 
 	"strake/internal/coordinator"
@@ -16,10 +14,17 @@ import (
 // cannot run etcd in virtual time. Changes become durable only at a Sync, so a
 // term that ends loses what it had merely submitted, as a real one may.
 type Memory struct {
-	mu      sync.Mutex
-	stored  map[string][]byte
+	mu sync.Mutex
+	stored
 	current *memoryTerm
 	floor   coordinator.Epoch // Of the next term.
+}
+
+// stored keeps the changes of the last two terms apart from the rest, so that Load
+// takes a manager through both a snapshot and a log.
+type stored struct {
+	snapshot          []coordinator.Op
+	previous, changes [][]coordinator.Op
 }
 
 // Survivor notes what is stored now. The returned function is a forced recovery
@@ -27,7 +32,7 @@ type Memory struct {
 func (m *Memory) Survivor() (recoverFrom func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	known := maps.Clone(m.stored)
+	known := stored{m.snapshot, m.previous, slices.Clone(m.changes)}
 	return func() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -42,14 +47,28 @@ func (m *Memory) Begin(ctx context.Context) coordinator.Term {
 	defer m.mu.Unlock()
 	next := &memoryTerm{memory: m, epoch: 1}
 	next.ctx, next.end = context.WithCancel(ctx)
-	if m.current == nil {
-		m.stored = map[string][]byte{}
-	} else {
+	if m.current != nil {
 		m.current.end()
 		next.epoch = max(m.current.epoch+1, m.floor)
 	}
 	m.current = next
+	records := coordinator.Net(slices.Concat(m.snapshot, slices.Concat(m.previous...)))
+	m.stored = stored{snapshot: slices.DeleteFunc(records, func(op coordinator.Op) bool { return op.Value == nil }), previous: m.changes}
 	return next
+}
+
+// Load gives the followers what a standby would have been given, had it started with the term
+// before the current one.
+func (m *Memory) Load(followers ...coordinator.Follower) error {
+	m.mu.Lock()
+	ops := slices.Concat(m.snapshot, slices.Concat(m.previous...), slices.Concat(m.changes...))
+	m.mu.Unlock()
+	for _, op := range ops {
+		if err := (coordinator.Standby{Followers: followers}).Apply(op); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 type memoryTerm struct {
@@ -63,20 +82,6 @@ type memoryTerm struct {
 func (t *memoryTerm) Epoch() coordinator.Epoch { return t.epoch }
 func (t *memoryTerm) Context() context.Context { return t.ctx }
 
-func (t *memoryTerm) Load(prefix string, visit func(string, []byte) error) error {
-	t.memory.mu.Lock()
-	stored := maps.Clone(t.memory.stored)
-	t.memory.mu.Unlock()
-	for _, key := range slices.Sorted(maps.Keys(stored)) {
-		if strings.HasPrefix(key, prefix) {
-			if err := visit(key, stored[key]); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 func (t *memoryTerm) Submit(ops ...coordinator.Op) {
 	t.memory.mu.Lock()
 	defer t.memory.mu.Unlock()
@@ -89,12 +94,8 @@ func (t *memoryTerm) Sync(context.Context) error {
 	if t.ctx.Err() != nil {
 		return rpc.Errorf(rpc.Unknown, "term %d has ended", t.epoch)
 	}
-	for _, op := range t.submitted {
-		if op.Value == nil {
-			delete(t.memory.stored, op.Key)
-		} else {
-			t.memory.stored[op.Key] = op.Value
-		}
+	if len(t.submitted) > 0 {
+		t.memory.changes = append(t.memory.changes, coordinator.Net(t.submitted))
 	}
 	t.submitted = nil
 	return nil

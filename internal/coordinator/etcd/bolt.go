@@ -28,7 +28,7 @@ const (
 
 	// Where the fields lie.
 	pageFlagsAt, pageElementsAt, pageFurtherAt        = 8, 10, 12
-	branchChildAt                                     = 8
+	branchKeyOffsetAt, branchChildAt                  = 0, 8
 	leafKeyOffsetAt, leafKeyBytesAt, leafValueBytesAt = 4, 8, 12
 	metaFormatAt, metaPageBytesAt, metaBucketAt       = 4, 8, 16
 	metaPagesAt, metaTransactionAt, metaChecksumAt    = 40, 48, 56
@@ -112,10 +112,15 @@ func (b *boltFile) walkPage(number uint64, depth int, visit func(key, value []by
 		}
 	}
 	switch flags := native.Uint16(page[pageFlagsAt:]); {
+	case depth > 0 && countElements(page) == 0:
+		return fmt.Errorf("page %d is empty", number)
 	case flags == leafFlags:
 		return walkLeaf(page, visit)
 	case flags != branchFlags || depth > maxTreeDepth:
 		return fmt.Errorf("page %d is no part of a tree", number)
+	}
+	if err := checkCount(page, branchKeyOffsetAt); err != nil {
+		return err
 	}
 	for i := range countElements(page) {
 		if err := b.walkPage(native.Uint64(elementOf(page, i)[branchChildAt:]), depth+1, visit); err != nil {
@@ -140,6 +145,9 @@ func (b *boltFile) readPage(number, count uint64) ([]byte, error) {
 }
 
 func walkLeaf(page []byte, visit func(key, value []byte) error) error {
+	if err := checkCount(page, leafKeyOffsetAt); err != nil {
+		return err
+	}
 	for i := range countElements(page) {
 		element := elementOf(page, i)
 		both := element[native.Uint32(element[leafKeyOffsetAt:]):]
@@ -147,6 +155,14 @@ func walkLeaf(page []byte, visit func(key, value []byte) error) error {
 		if err := visit(both[:keyBytes], both[keyBytes:][:valueBytes]); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// checkCount relies on the first key lying right behind the last element.
+func checkCount(page []byte, keyOffsetAt int) error {
+	if count := countElements(page); count > 0 && int(native.Uint32(elementOf(page, 0)[keyOffsetAt:])) != count*headerBytes {
+		return errors.New("a page miscounts its elements")
 	}
 	return nil
 }

@@ -14,7 +14,9 @@
 //     holds with empty or damaged disks, of which a minority can be replaced
 //     while the rest run.
 //  3. A new cluster is founded only if every member answers and none has data.
-//  4. Every stored value carries a checksum, and a bad one fails the member.
+//  4. A database is believed, and copied, only if every record that its guard implies is there
+//     and passes its checksum. A member that finds its own damaged stops voting, and rejoins.
+//  5. A member that cannot run the managers leads only while no other can.
 package etcd
 
 import (
@@ -30,6 +32,14 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
+	"strake/internal/wait"
+)
+
+const (
+	askingOthers = "asking the other coordinators for the latest state"
+
+	// stopTimeout is how long a damaged member may take to stop, before its process is ended instead.
+	stopTimeout = 10 * time.Second
 )
 
 // Config describes one coordinator.
@@ -45,9 +55,11 @@ type Config struct {
 	// WrapRaft, if not nil, stands in front of the Raft port, to inject faults.
 	WrapRaft func(http.Handler) http.Handler
 
-	// Lead starts the managers, which work until the term ends. If it fails, so
-	// does the term.
-	Lead func(coordinator.Term) error
+	// StallDisk, if not nil, is called now and then with the database locked, to inject faults.
+	StallDisk func(context.Context)
+
+	// Standby makes managers that have no state yet.
+	Standby func() coordinator.Standby
 }
 
 // TLS secures the traffic between members. Etcd dials by files, and we listen
@@ -64,11 +76,12 @@ type Coordinator struct {
 	disk    disk
 	exports exports
 
-	member   atomic.Pointer[member] // Nil until it has rejoined.
-	term     atomic.Pointer[term]   // Set once the managers have started.
-	waiting  atomic.Pointer[string]
-	permit   atomic.Pointer[permit]
-	abdicate chan struct{}
+	member       atomic.Pointer[member] // Nil until it has rejoined.
+	term         atomic.Pointer[term]   // Set once the managers have started.
+	waiting      atomic.Pointer[string]
+	permit       atomic.Pointer[permit]
+	startFailure atomic.Pointer[startFailure]
+	abdicate     chan struct{}
 
 	diskMu    sync.Mutex // Held while the disk is read, or replaced and started.
 	inspected *report    // Of the disk, while etcd does not run on it.
@@ -88,7 +101,7 @@ func New(config Config) (*Coordinator, error) {
 	if err := c.disk.tidy(); err != nil {
 		return nil, err
 	}
-	c.setWaiting("asking the other coordinators for the latest state")
+	c.setWaiting(askingOthers)
 	coordinator.Hello.Serve(config.Endpoint, c.serveHello)
 	coordinator.ForceRecovery.Serve(config.Endpoint, c.serveForceRecovery)
 	coordinator.Founding.Serve(config.Endpoint, c.serveFounding)
@@ -98,19 +111,51 @@ func New(config Config) (*Coordinator, error) {
 	return c, nil
 }
 
-// Run rejoins the others and then takes part until ctx ends or the member fails.
+// Run rejoins the others and then takes part, until ctx ends or the member fails. Whenever
+// its disk turns out to be damaged, it rejoins as if it had been restarted.
 func (c *Coordinator) Run(ctx context.Context) error {
 	defer c.exports.closeAll()
-	if err := c.rejoin(ctx); err != nil {
-		if ctx.Err() != nil {
+	for {
+		if err := c.rejoin(ctx); ctx.Err() != nil && c.member.Load() == nil {
 			return nil
+		} else if err != nil {
+			return err
 		}
-		return err
+		m := c.member.Load()
+		c.setWaiting("no leader is elected; that takes a majority of the coordinators")
+		err := c.takePart(ctx, m)
+		if m.leads() {
+			c.handOver(context.WithoutCancel(ctx), m, toAny)
+		}
+		if !errors.Is(err, errDamaged) {
+			m.stop()
+			return err
+		}
+		c.config.Log.Error("this coordinator stops voting, and will copy the state from the others", "error", err)
+		if discardErr := c.discard(m); discardErr != nil {
+			return fmt.Errorf("%w, and %w", err, discardErr)
+		}
 	}
-	m := c.member.Load()
-	defer m.stop()
-	c.setWaiting("no leader is elected; that takes a majority of the coordinators")
-	return c.takePart(ctx, m)
+}
+
+// discard stops a damaged member, and leaves its disk to be inspected again.
+func (c *Coordinator) discard(m *member) error {
+	c.diskMu.Lock()
+	defer c.diskMu.Unlock()
+	c.setWaiting(askingOthers)
+	c.member.Store(nil)
+	c.inspected = nil
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		m.stop()
+	}()
+	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	if !wait.For(ctx, stopped) {
+		return errors.New("etcd does not stop")
+	}
+	return c.disk.tidy()
 }
 
 // Abdicate asks a leading coordinator to hand over to another. One that is too
@@ -129,6 +174,13 @@ func (c *Coordinator) Condition() coordinator.Condition {
 	if m := c.member.Load(); m != nil {
 		condition.Voting = m.hasLeader()
 		condition.Recoveries = m.recoveries()
+		condition.Trouble = c.trouble(m)
+		if f := m.follower.Load(); f != nil {
+			condition.Warm = f.warm.Load()
+		}
+		if stats := m.prober.stats.Load(); stats != nil {
+			condition.Store = *stats
+		}
 	}
 	if !condition.Voting {
 		condition.Waiting = *c.waiting.Load()

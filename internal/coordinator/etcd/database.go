@@ -18,10 +18,37 @@ import (
 	"strake/internal/coordinator"
 )
 
+// checkDatabase is readDatabase, and also makes sure that nothing is missing: no change or chunk
+// that the guard implies, and no later guard that the log does.
+func checkDatabase(path string, log raftLog, visit func(revision, stored []byte)) (applied position, g guard, err error) {
+	var guardRecord []byte
+	live := map[string]bool{}
+	applied, err = readDatabase(path, func(revision, stored []byte, kv *mvccpb.KeyValue) {
+		if live[string(kv.Key)] = !mvcc.IsTombstone(revision); string(kv.Key) == guardKey {
+			guardRecord = kv.Value
+		}
+		visit(revision, stored)
+	})
+	if err == nil {
+		_, err = log.after(applied)
+	}
+	if err == nil && live[guardKey] {
+		g, err = openGuard([]byte(guardKey), guardRecord)
+	}
+	if err != nil {
+		return applied, g, err
+	}
+	least := log.leastSequence(applied)
+	if g.Sequence < least || live[changeKey(g.Sequence+1)] {
+		return applied, g, fmt.Errorf("%w: its database has lost the changes after number %d", errDamaged, g.Sequence)
+	}
+	return applied, g, g.checkComplete(func(key string) bool { return live[key] })
+}
+
 // readDatabase checks and visits each revision in an etcd database that nothing
 // is writing, and returns the last log entry that it reflects. Etcd's other
 // buckets have no checksums, and nothing in them that it cannot make again.
-func readDatabase(path string, visit func(revision, stored []byte)) (applied position, err error) {
+func readDatabase(path string, visit func(revision, stored []byte, kv *mvccpb.KeyValue)) (applied position, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%v", cause)
@@ -51,25 +78,26 @@ func readDatabase(path string, visit func(revision, stored []byte)) (applied pos
 		return applied, err
 	}
 	return applied, db.each(schema.Key.Name(), func(revision, stored []byte) error {
-		err := checkRevision(revision, stored)
+		kv := new(mvccpb.KeyValue)
+		err := checkRevision(revision, stored, kv)
 		if err == nil {
-			visit(revision, stored)
+			visit(revision, stored, kv)
 		}
 		return err
 	})
 }
 
-func checkRevision(revision, stored []byte) error {
-	var kv mvccpb.KeyValue
-	if err := proto.Unmarshal(stored, &kv); err != nil {
+// checkRevision decodes stored into kv.
+func checkRevision(revision, stored []byte, kv *mvccpb.KeyValue) error {
+	if err := proto.Unmarshal(stored, kv); err != nil {
 		return err
 	}
 	main := mvcc.BytesToRev(revision).Main // It panics on a malformed one, even a tombstone's.
 	if mvcc.IsTombstone(revision) {
 		return nil
 	}
-	if main != kv.ModRevision {
-		return fmt.Errorf("the record %q is under the wrong revision", kv.Key)
+	if main != kv.ModRevision || kv.Lease != 0 {
+		return fmt.Errorf("the record %q is under the wrong revision, or a lease", kv.Key)
 	}
 	_, err := openRecord(kv.Key, kv.Value)
 	return err

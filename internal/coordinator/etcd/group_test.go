@@ -2,15 +2,20 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const patience = time.Minute
@@ -22,14 +27,55 @@ type group struct {
 	dirs   []string
 	stops  []func()
 	runs   []*Coordinator
-	latest atomic.Pointer[term]
+	latest atomic.Pointer[office]
+	faults [5]struct{ cannotLoad, cannotLead, diskHangs atomic.Bool }
+}
+
+// office is a term, and what its standby held when it began.
+type office struct {
+	*term
+	records records
+}
+
+// records is a manager that only follows.
+type records struct {
+	stored     map[string]string
+	cannotLoad *atomic.Bool
+}
+
+func (r records) Apply(op coordinator.Op) error {
+	switch {
+	case r.cannotLoad.Load():
+		return errors.New("this version knows no such record")
+	case op.Value == nil:
+		delete(r.stored, op.Key)
+	default:
+		r.stored[op.Key] = string(op.Value)
+	}
+	return nil
+}
+
+func (g *group) newStandby(i int) coordinator.Standby {
+	r := records{map[string]string{}, &g.faults[i].cannotLoad}
+	return coordinator.Standby{Followers: []coordinator.Follower{r}, Lead: func(t coordinator.Term) error {
+		if g.faults[i].cannotLead.Load() {
+			return errors.New("the stored range map has a hole")
+		}
+		g.latest.Store(&office{t.(*term), r})
+		return nil
+	}}
 }
 
 // Members must find their ports free again after a restart, so those lie below
 // the range that the kernel hands out.
-var nextPort = 22000
+var (
+	nextPort = 22000
+	portsMu  sync.Mutex
+)
 
 func freeAddr(t testing.TB) string {
+	portsMu.Lock()
+	defer portsMu.Unlock()
 	for ; nextPort < 24000; nextPort++ {
 		addr := fmt.Sprintf("127.0.0.1:%d", nextPort)
 		if marker, err := net.ListenPacket("udp", addr); err == nil { // Keeps other runs of these tests away.
@@ -45,6 +91,9 @@ func freeAddr(t testing.TB) string {
 }
 
 func startGroup(t testing.TB, seats int) *group {
+	if test, ok := t.(*testing.T); ok {
+		test.Parallel() // Most of a test's time goes on waiting for elections.
+	}
 	g := &group{t: t, roster: coordinator.Roster{Version: 1}, stops: make([]func(), seats), runs: make([]*Coordinator, seats)}
 	for i := range seats {
 		g.roster.Seats = append(g.roster.Seats, coordinator.Seat{ID: fmt.Sprintf("c%d", i+1), Addr: freeAddr(t), RaftAddr: freeAddr(t)})
@@ -71,7 +120,11 @@ func (g *group) start(i int) {
 	endpoint.Identify(rpc.Identity{Cluster: 1})
 	c, err := New(Config{
 		ID: seat.ID, Dir: g.dirs[i], Roster: coordinator.NewRosterKeeper(g.roster, nil), Endpoint: endpoint, RaftBind: seat.RaftAddr, Log: log,
-		Lead: func(t coordinator.Term) error { g.latest.Store(t.(*term)); return nil },
+		Standby: func() coordinator.Standby { return g.newStandby(i) },
+		StallDisk: func(ctx context.Context) {
+			for g.faults[i].diskHangs.Load() && wait.Sleep(ctx, 10*time.Millisecond) == nil {
+			}
+		},
 	})
 	if err != nil {
 		g.t.Fatal(err)
@@ -105,15 +158,17 @@ func (g *group) await(what string, done func() bool) {
 	}
 }
 
-// term waits for one that stands.
-func (g *group) term() (t *term) {
+// office waits for a term that stands.
+func (g *group) office() (o *office) {
 	g.t.Helper()
 	g.await("a leader", func() bool {
-		t = g.latest.Load()
-		return t != nil && t.Sync(g.t.Context()) == nil
+		o = g.latest.Load()
+		return o != nil && o.Sync(g.t.Context()) == nil
 	})
-	return t
+	return o
 }
+
+func (g *group) term() *term { return g.office().term }
 
 // commit applies ops in some term.
 func (g *group) commit(ops ...coordinator.Op) {
@@ -125,12 +180,12 @@ func (g *group) commit(ops ...coordinator.Op) {
 	})
 }
 
-func (g *group) load(prefix string) (stored map[string]string) {
+// load begins another term, and returns what its standby held.
+func (g *group) load(prefix string) map[string]string {
 	g.t.Helper()
-	g.await("a load", func() bool {
-		stored = map[string]string{}
-		return g.term().Load(prefix, func(key string, value []byte) error { stored[key] = string(value); return nil }) == nil
-	})
+	g.term().end(errors.New("the test wants another"))
+	stored := g.office().records.stored
+	maps.DeleteFunc(stored, func(key, _ string) bool { return !strings.HasPrefix(key, prefix) })
 	return stored
 }
 

@@ -60,6 +60,7 @@ func (d disk) read() (log raftLog, database string, err error) {
 	if log, err = readLog(d.current()); err != nil {
 		return log, "", err
 	}
+	log.Marker = readMarker(d.current())
 	database = filepath.Join(datadir.ToSnapDir(d.current()), fmt.Sprintf("%016x.snap.db", log.Base.Index))
 	if _, err := os.Stat(database); err != nil {
 		database = datadir.ToBackendFileName(d.current())
@@ -73,7 +74,7 @@ func (d disk) check() (raftLog, error) {
 	if err != nil {
 		return log, err
 	}
-	applied, err := readDatabase(database, func(_, _ []byte) {})
+	applied, _, err := checkDatabase(database, log, func(_, _ []byte) {})
 	if err != nil {
 		return log, err
 	}
@@ -118,9 +119,12 @@ func (c *Coordinator) stage(im image, roster coordinator.Roster, term uint64) (r
 	defer database.close()
 	if im.database != "" {
 		defer os.Remove(im.database)
-		applied, err := readDatabase(im.database, func(revision, stored []byte) { database.put(schema.Key.Name(), revision, stored) })
+		applied, g, err := checkDatabase(im.database, log, func(revision, stored []byte) { database.put(schema.Key.Name(), revision, stored) })
 		if err == nil {
 			log, err = log.after(applied)
+		}
+		if err == nil {
+			err = writeMarker(dir, g.Sequence)
 		}
 		if err != nil {
 			return log, err

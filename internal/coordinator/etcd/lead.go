@@ -9,10 +9,25 @@ import (
 	"strake/internal/coordinator"
 )
 
-const standbyCheckInterval = time.Second
+const (
+	standbyCheckInterval = time.Second
+
+	// unfitFor is how long a member whose managers failed to start leaves the lead to any other that is fit.
+	unfitFor = time.Minute
+)
+
+// startFailure is why the managers last failed to start.
+type startFailure struct {
+	cause error
+	at    time.Time
+}
 
 // takePart leads whenever m is the Raft leader, until ctx ends or m fails.
 func (c *Coordinator) takePart(ctx context.Context, m *member) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go c.keepProbing(ctx, m)
+	go c.keepScrubbing(ctx)
 	var current *term
 	defer func() { current.end(errors.New("the coordinator is stopping")) }()
 	for {
@@ -20,55 +35,97 @@ func (c *Coordinator) takePart(ctx context.Context, m *member) error {
 		if err := c.checkSeat(); err != nil {
 			return err
 		}
-		if current != nil && current.ctx.Err() != nil {
-			cause := context.Cause(current.ctx)
-			if errors.Is(cause, errDamaged) {
-				return fmt.Errorf("%w; once restarted, this coordinator copies the state from the others", cause)
-			}
-			c.config.Log.Warn("no longer leading", "epoch", current.epoch, "reason", cause)
-			current = nil
-		}
-		if !m.leads() {
-			current.end(errors.New("another member is the Raft leader, or none is"))
-		} else if current == nil {
-			current = c.beginTerm(ctx, m)
-		} else {
-			m.readdress(ctx, c.config.Roster.Current())
-		}
+		current = c.review(ctx, m, current)
 		pause := standbyCheckInterval
-		if current != nil {
+		if current != nil || m.leads() && c.trouble(m) == "" {
 			pause = heartbeatInterval // Etcd signals a new leader, but not the loss of one.
 		}
 		select {
 		case <-ctx.Done():
 			return nil
+		case err := <-m.damage:
+			return err
 		case <-m.server.StopNotify():
 			return errors.New("etcd has stopped")
 		case <-c.abdicate:
-			m.handOver(ctx)
+			c.handOver(ctx, m, toAny)
 		case <-elected:
 		case <-time.After(pause):
 		}
 	}
 }
 
-// beginTerm claims a term and starts the managers. A failure comes back as a term
-// that has ended.
+// review ends or begins a term as need be, and returns the one that stands, if any.
+func (c *Coordinator) review(ctx context.Context, m *member, current *term) *term {
+	if !m.leads() {
+		current.end(errors.New("another member is the Raft leader, or none is"))
+	}
+	if current != nil && current.ctx.Err() != nil {
+		c.config.Log.Warn("no longer leading", "epoch", current.epoch, "reason", context.Cause(current.ctx))
+		m.noteDamage(context.Cause(current.ctx))
+		current = nil
+	}
+	if current == nil && m.follower.Load() == nil {
+		m.follower.Store(startFollower(ctx, m, c.config.Standby))
+	}
+	if !m.leads() {
+		return current
+	}
+	switch ready := current != nil || m.follower.Load().warm.Load(); {
+	case (!ready || c.trouble(m) != "") && c.handOver(ctx, m, toFit):
+	case current != nil:
+		m.readdress(ctx, c.config.Roster.Current())
+	case ready:
+		return c.beginTerm(ctx, m)
+	}
+	return current
+}
+
+// beginTerm claims a term and starts the managers. It returns nil if that fails.
 func (c *Coordinator) beginTerm(ctx context.Context, m *member) *term {
 	began := time.Now()
 	t := claim(ctx, m)
-	if t.ctx.Err() != nil {
-		return t
+	if t.ctx.Err() == nil {
+		c.startManagers(t)
 	}
-	identity := c.config.Endpoint.Identity()
-	identity.Founding = t.founding
-	c.config.Endpoint.Identify(identity)
-	if err := c.config.Lead(t); err != nil {
-		t.end(fmt.Errorf("starting the managers: %w", err))
-		return t
+	if cause := context.Cause(t.ctx); cause != nil {
+		c.config.Log.Warn("cannot lead", "reason", cause)
+		m.noteDamage(cause)
+		return nil
 	}
 	c.term.Store(t)
 	coordinator.Announce(c.config.Endpoint, t)
 	c.config.Log.Info("leading", "epoch", t.epoch, "took", time.Since(began).Round(time.Millisecond))
 	return t
+}
+
+// startManagers ends the term if it fails.
+func (c *Coordinator) startManagers(t *term) {
+	identity := c.config.Endpoint.Identity()
+	identity.Founding = t.founding
+	c.config.Endpoint.Identify(identity)
+	standby, err := t.member.follower.Swap(nil).finish(t.ctx)
+	if err == nil {
+		err = standby.Lead(t)
+	}
+	if err == nil {
+		c.startFailure.Store(nil)
+	} else if t.ctx.Err() == nil { // The loss of the term is no fault of the managers'.
+		c.startFailure.Store(&startFailure{err, time.Now()})
+		t.end(fmt.Errorf("starting the managers: %w", err))
+	}
+}
+
+// trouble says why m should not lead, if there is a reason.
+func (c *Coordinator) trouble(m *member) string {
+	if text := m.prober.trouble(); text != "" {
+		return text
+	}
+	if failure := c.startFailure.Load(); failure != nil && time.Since(failure.at) < unfitFor {
+		return fmt.Sprintf("its managers cannot start: %v", failure.cause)
+	}
+	if f := m.follower.Load(); f != nil {
+		return f.trouble()
+	}
+	return ""
 }

@@ -17,6 +17,9 @@ type raftLog struct {
 	Term    uint64   // The member's own.
 	Base    position // A database must have applied at least this.
 	Entries []entry  // Those after Base.
+
+	// Marker is the sequence of a change that the database which goes with the log is known to have.
+	Marker uint64
 }
 
 type entry struct {
@@ -46,6 +49,26 @@ func (l raftLog) after(applied position) (raftLog, error) {
 		rest.Entries = l.Entries[done:]
 	}
 	return rest, nil
+}
+
+// leastSequence is that of the last change that a database must have, if it has applied so much.
+// A change is proposed only once the one before it has been committed. If the proposal has been
+// applied too, then it wrote that change, or failed because another had.
+func (l raftLog) leastSequence(applied position) uint64 {
+	least, done := l.Marker, applied.Index-l.Base.Index
+	agrees := done > 0 && done <= uint64(len(l.Entries)) && l.Entries[done-1].Term == applied.Term
+	for i, e := range l.Entries {
+		switch proposed := proposedSequence(e); {
+		case proposed == 0:
+		case uint64(i) >= done:
+			return max(least, proposed-1)
+		case agrees:
+			least = max(least, proposed)
+		default:
+			least = max(least, proposed-1)
+		}
+	}
+	return least
 }
 
 // readLog reads the log under an etcd directory, which may be in use.

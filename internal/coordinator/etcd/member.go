@@ -2,13 +2,15 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -39,7 +41,6 @@ const (
 	keptFiles               = 3
 
 	maxRequestBytes  = 256 << 20
-	handOverTimeout  = time.Second
 	readdressTimeout = time.Second
 )
 
@@ -51,6 +52,13 @@ type member struct {
 	peers     *http.Server
 	scheme    string
 	startTerm uint64
+
+	follower atomic.Pointer[follower] // Nil while the managers are in office.
+	prober   prober
+	damage   chan error // Takes the first sign that the disk cannot be trusted.
+
+	inUse   sync.RWMutex // Held for reading by whoever goes round the server to its store.
+	stopped bool
 }
 
 // memberID is the Raft ID of the seat at index.
@@ -78,7 +86,8 @@ func (c *Coordinator) startMember(term uint64) (*member, error) {
 		return nil, err
 	}
 	server.Start()
-	m := &member{server: server, scheme: c.scheme(), startTerm: term, peers: c.newPeerServer(etcdhttp.NewPeerHandler(settings.Logger, server))}
+	m := &member{server: server, scheme: c.scheme(), startTerm: term, damage: make(chan error, 1)}
+	m.peers = c.newPeerServer(etcdhttp.NewPeerHandler(settings.Logger, server))
 	go c.servePeers(m.peers, listener)
 	return m, nil
 }
@@ -117,31 +126,37 @@ func (c *Coordinator) serverConfig() config.ServerConfig {
 }
 
 func (m *member) stop() {
-	if m.leads() {
-		m.handOver(context.Background())
-	}
+	m.inUse.Lock()
+	m.stopped = true
+	m.inUse.Unlock()
 	m.server.HardStop()
 	m.peers.Close()
+}
+
+// use keeps the server from stopping while work runs, since a closed store ends the process.
+func (m *member) use(work func() error) error {
+	m.inUse.RLock()
+	defer m.inUse.RUnlock()
+	if m.stopped {
+		return errors.New("etcd has stopped")
+	}
+	return work()
+}
+
+// noteDamage has the member replaced if err says that its disk is damaged.
+func (m *member) noteDamage(err error) {
+	if errors.Is(err, errDamaged) {
+		select {
+		case m.damage <- err:
+		default:
+		}
+	}
 }
 
 func (m *member) leads() bool     { return m.server.Leader() == m.server.MemberID() }
 func (m *member) hasLeader() bool { return m.server.Leader() != 0 }
 
 func (m *member) recoveries() uint64 { return max(m.startTerm, m.server.Term()) / recoveryTerms }
-
-// handOver offers leadership to one other member. If that fails, the caller
-// either tries again later or stops, which causes an election.
-func (m *member) handOver(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
-	defer cancel()
-	self, others := m.server.MemberID(), m.server.Cluster().Members()
-	for _, i := range rand.Perm(len(others)) {
-		if others[i].ID != self {
-			_ = m.server.MoveLeader(ctx, uint64(self), uint64(others[i].ID))
-			return
-		}
-	}
-}
 
 // readdress brings etcd's own list of addresses into line with the roster. A
 // failure is put right at the next call.

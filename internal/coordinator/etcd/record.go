@@ -12,14 +12,7 @@ import (
 // Etcd checksums its log but not its database, so every value is stored as
 //
 //	format (1) | value | checksum of the key and of all before it (4)
-const recordFormat = 1
-
-// Keys in etcd.
-const (
-	guardKey    = "guard"
-	barrierKey  = "barrier"
-	statePrefix = "state/" // Followed by a manager's own key.
-)
+const recordFormat = 2
 
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -46,11 +39,13 @@ func openRecord(key, record []byte) ([]byte, error) {
 	return record[1:end:end], nil
 }
 
-// writeOp puts value under key, or deletes the key if value is nil.
-func writeOp(key string, value []byte) *pb.RequestOp {
+func putOp(key string, value []byte) *pb.RequestOp {
 	k := []byte(key)
-	if value == nil {
-		return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: k}}}
-	}
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: k, Value: sealRecord(k, value)}}}
+}
+
+// deleteOp deletes the keys from from up to, but not including, end.
+func deleteOp(from, end string) *pb.RequestOp {
+	request := &pb.DeleteRangeRequest{Key: []byte(from), RangeEnd: []byte(end)}
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}}
 }

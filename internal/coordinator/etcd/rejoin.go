@@ -133,6 +133,9 @@ func (c *Coordinator) report(ctx context.Context, raiseTo uint64) (report, error
 		}
 		return *c.inspected, nil
 	}
+	if trouble := m.prober.trouble(); trouble != "" { // It could not hand its state over.
+		return report{}, rpc.Errorf(rpc.Unavailable, "%s: %s", c.seat.ID, trouble)
+	}
 	if m.hasLeader() {
 		return report{ID: c.seat.ID, Standing: led}, nil
 	}

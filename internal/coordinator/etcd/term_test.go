@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
@@ -23,7 +22,7 @@ func TestChangesApplyInOrder(t *testing.T) {
 	g := startGroup(t, 3)
 	want := map[string]string{"a/empty": ""}
 	ops := []coordinator.Op{put("a/empty", ""), put("a0", "outside"), put("a", "outside")}
-	for i := range 2*loadPageRecords + 1 {
+	for i := range 20_001 {
 		key := fmt.Sprintf("a/%06d", i)
 		ops, want[key] = append(ops, put(key, key)), key
 	}
@@ -75,7 +74,7 @@ func TestChurnDoesNotGrowTheDatabase(t *testing.T) {
 	for range rounds {
 		g.commit(put("root", strings.Repeat("x", valueBytes)))
 	}
-	g.await("history to be dropped", func() bool { return g.term().member.server.Backend().SizeInUse() < 3*compactAfterBytes })
+	g.await("history to be dropped", func() bool { return g.term().member.server.Backend().SizeInUse() < 3*leastBacklogBytes })
 }
 
 // The member was started from an image, and now needs etcd's own snapshot.
@@ -182,34 +181,4 @@ func TestInspectBearsAnyFlippedBit(t *testing.T) {
 			}
 		}
 	}
-}
-
-// BenchmarkMillionRecords times what grows with the managers' state.
-func BenchmarkMillionRecords(b *testing.B) {
-	const records, perChange = 1_000_000, 5000
-	g := startGroup(b, 3)
-	value := make([]byte, 130)
-	for first := 0; first < records; first += perChange {
-		ops := make([]coordinator.Op, perChange)
-		for i := range ops {
-			ops[i] = coordinator.Op{Key: fmt.Sprintf("extent/%012d", first+i), Value: value}
-		}
-		g.commit(ops...)
-	}
-	var loading, rejoining time.Duration
-	for b.Loop() {
-		began := time.Now()
-		if err := g.term().Load("extent/", func(string, []byte) error { return nil }); err != nil {
-			b.Fatal(err)
-		}
-		loading += time.Since(began)
-		follower := (g.leader() + 1) % 3
-		g.stop(follower)
-		began = time.Now()
-		g.start(follower)
-		g.await("the follower to vote", func() bool { return g.runs[follower].Condition().Voting })
-		rejoining += time.Since(began)
-	}
-	b.ReportMetric(loading.Seconds()/float64(b.N), "s/load")
-	b.ReportMetric(rejoining.Seconds()/float64(b.N), "s/rejoin")
 }

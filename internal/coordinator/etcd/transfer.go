@@ -97,18 +97,10 @@ func (c *Coordinator) serveImage(ctx context.Context, request imageRequest) (man
 			return manifest{}, err
 		}
 	}
-	file, err := os.CreateTemp(c.disk.scratch(), "outgoing")
+	file, m, err := c.export(ctx)
 	if err != nil {
 		return manifest{}, err
 	}
-	os.Remove(file.Name()) // It lasts until it is closed.
-	checksum := crc32.New(castagnoli)
-	m, err := c.writeImage(io.MultiWriter(file, checksum))
-	if err != nil {
-		file.Close()
-		return manifest{}, err
-	}
-	m.Checksum = checksum.Sum32()
 	c.exports.offer(request.For.ID, file)
 	return m, nil
 }
@@ -120,52 +112,8 @@ func (c *Coordinator) commitBarrier(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	_, err := m.server.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{writeOp(barrierKey, []byte{})}})
+	_, err := m.server.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{putOp(barrierKey, nil)}})
 	return err
-}
-
-func (c *Coordinator) writeImage(w io.Writer) (m manifest, err error) {
-	var log raftLog
-	if m.DatabaseBytes, log, err = c.copyState(w); err != nil {
-		return m, err
-	}
-	n, err := w.Write(wire.Marshal(log))
-	m.TotalBytes = m.DatabaseBytes + int64(n)
-	return m, err
-}
-
-// copyState writes the database to w and returns the log.
-func (c *Coordinator) copyState(w io.Writer) (int64, raftLog, error) {
-	c.diskMu.Lock()
-	m := c.member.Load()
-	if m == nil {
-		defer c.diskMu.Unlock()
-		return c.disk.copyStopped(w)
-	}
-	c.diskMu.Unlock()
-	// With the log read first, the database is at or beyond where the log begins.
-	log, err := readLog(c.disk.current())
-	if err != nil {
-		return 0, log, err
-	}
-	snapshot := m.server.Backend().Snapshot()
-	defer snapshot.Close()
-	n, err := snapshot.WriteTo(w)
-	return n, log, err
-}
-
-func (d disk) copyStopped(w io.Writer) (int64, raftLog, error) {
-	log, path, err := d.read()
-	if err != nil {
-		return 0, log, err
-	}
-	database, err := os.Open(path)
-	if err != nil {
-		return 0, log, err
-	}
-	defer database.Close()
-	n, err := io.Copy(w, database)
-	return n, log, err
 }
 
 // exports holds at most one prepared image for each seat.

@@ -119,7 +119,11 @@ func (c *cluster) newTerm() {
 	var next int
 	c.with(func() { next, c.terms, c.endTerm = c.terms%len(coordinators), c.terms+1, end })
 	term := recoveredTerm{c.state.Begin(ctx), c.recoveries}
-	if _, err := c.services[next].Start(term, streams{c, term}); err != nil {
+	standby := c.services[next].Standby()
+	if err := c.state.Load(standby); err != nil {
+		c.t.Error(err)
+	}
+	if _, err := standby.Lead(term, streams{c, term}); err != nil {
 		c.t.Error(err)
 	}
 	coordinator.Announce(c.leaders[next], term)

@@ -115,11 +115,11 @@ type Manager struct {
 	relief       relief
 }
 
-// Start loads the map, takes office, and works until term ends.
-func (s *Service) Start(term coordinator.Term, streams Streams) (*Manager, error) {
+// Lead takes office. The manager works until the term ends, and the Standby is spent.
+func (s *Standby) Lead(term coordinator.Term, streams Streams) (*Manager, error) {
 	now := time.Now()
 	m := &Manager{
-		Config: s.config, term: term, began: now, streams: streams,
+		Config: s.service.config, term: term, began: now, streams: streams,
 		wake:       wait.NewSignal(),
 		byID:       map[partition.RangeID]*entry{},
 		servers:    map[string]*server{},
@@ -127,7 +127,7 @@ func (s *Service) Start(term coordinator.Term, streams Streams) (*Manager, error
 		clock:      clusterClock{origin: now},
 		lastOutage: now, lastContact: now,
 	}
-	if err := m.load(); err != nil {
+	if err := m.load(s); err != nil {
 		return nil, err
 	}
 	if err := term.Sync(term.Context()); err != nil {
@@ -135,7 +135,7 @@ func (s *Service) Start(term coordinator.Term, streams Streams) (*Manager, error
 	}
 	m.routes = newPublisher(routesOf(m.ranges), m.settings.LastID)
 	m.balance(now)
-	s.office.Occupy(term, m)
+	s.service.office.Occupy(term, m)
 	go m.run()
 	return m, nil
 }

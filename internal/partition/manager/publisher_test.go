@@ -131,7 +131,11 @@ func BenchmarkOneSecond(b *testing.B) {
 		b.Fatal(err)
 	}
 	config := Config{Endpoint: rpctest.NewNetwork().Endpoint(b, "manager"), Log: slog.New(slog.DiscardHandler)}
-	m, err := NewService(config).Start(term, writableStreams{})
+	standby := NewService(config).Standby()
+	if err := state.Load(standby); err != nil {
+		b.Fatal(err)
+	}
+	m, err := standby.Lead(term, writableStreams{})
 	if err != nil {
 		b.Fatal(err)
 	}

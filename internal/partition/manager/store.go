@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"strake/internal/coordinator"
@@ -56,28 +58,51 @@ func (r *record) key() string            { return fmt.Sprintf("%s%016x", rangePr
 func (r *record) put() coordinator.Op    { return coordinator.Op{Key: r.key(), Value: encode(r)} }
 func (r *record) delete() coordinator.Op { return coordinator.Op{Key: r.key()} }
 
-// load reads the stored state, or makes a new cluster's.
-func (m *Manager) load() error {
-	m.settings.Drains = map[string]uint64{}
-	err := m.term.Load(settingsKey, func(key string, value []byte) error { return decode(key, value, &m.settings) })
-	if err != nil {
-		return err
+// Standby is a manager that waits for a term, and follows the stored records meanwhile.
+type Standby struct {
+	service  *Service
+	settings settings
+	records  map[string]record // By key.
+}
+
+// Standby returns a manager with no state, which is a coordinator.Follower.
+func (s *Service) Standby() *Standby { return &Standby{service: s, records: map[string]record{}} }
+
+// Apply implements coordinator.Follower.
+func (s *Standby) Apply(op coordinator.Op) error {
+	switch {
+	case op.Key == settingsKey:
+		s.settings = settings{}
+		return decode(op.Key, op.Value, &s.settings)
+	case !strings.HasPrefix(op.Key, rangePrefix):
+	case op.Value == nil:
+		delete(s.records, op.Key)
+	default:
+		var stored record
+		if err := decode(op.Key, op.Value, &stored); err != nil {
+			return err
+		}
+		s.records[op.Key] = stored
+	}
+	return nil
+}
+
+// load takes on the stored state, or makes a new cluster's.
+func (m *Manager) load(stored *Standby) error {
+	m.settings = stored.settings
+	if m.settings.Drains == nil {
+		m.settings.Drains = map[string]uint64{}
 	}
 	fresh := m.settings.LastID == 0
+	if fresh && len(stored.records) > 0 {
+		return fmt.Errorf("the record %q is missing", settingsKey)
+	}
 	m.settings.LastID = max(m.settings.LastID, partition.RangeID(m.term.Epoch().Floor()))
 	if fresh {
 		return m.createFirstRange()
 	}
-	err = m.term.Load(rangePrefix, func(key string, value []byte) error {
-		var stored record
-		if err := decode(key, value, &stored); err != nil {
-			return err
-		}
-		m.inherit(stored)
-		return nil
-	})
-	if err != nil {
-		return err
+	for _, key := range slices.Sorted(maps.Keys(stored.records)) {
+		m.inherit(stored.records[key])
 	}
 	slices.SortFunc(m.ranges, func(a, b *entry) int { return bytes.Compare(a.Bounds.Start, b.Bounds.Start) })
 	if !m.ranges.Covers() {

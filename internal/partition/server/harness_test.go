@@ -75,7 +75,7 @@ func (b *bench) listen(ctx context.Context, addr string) *rpc.Endpoint {
 
 func (b *bench) startCoordinator(ctx context.Context, clusterTime func() int64) {
 	endpoint := b.listen(ctx, coordinatorAddr)
-	streams, err := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Log: quiet}).Start(new(coordinatortest.Memory).Begin(ctx))
+	streams, err := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Log: quiet}).Standby().Lead(new(coordinatortest.Memory).Begin(ctx))
 	b.must(err)
 	b.streams = streams
 	b.must(streams.Relink(nil, []stream.SetID{stream.SetID(firstRange.ID)}))

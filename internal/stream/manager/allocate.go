@@ -19,6 +19,7 @@ const (
 // idSource hands out extent IDs. Only those below a durable reservation reach a
 // node, so a later term cannot use one again.
 type idSource struct {
+	first                   stream.ExtentID // Of this term.
 	next, reserved, durable stream.ExtentID
 }
 
@@ -107,7 +108,7 @@ func (m *Manager) makeExtent(ctx context.Context, request stream.AllocateRequest
 	e := &extent{id: id, kind: request.Kind, writer: s.id, writerLists: true, nodes: nodes}
 	e.checkRacks()
 	m.addExtent(e)
-	m.list(s, e)
+	s.list(e)
 	m.term.Submit(e.op())
 	return e, nil
 }

@@ -46,10 +46,14 @@ func newOffice(t testing.TB) *office {
 // newTerm ends the manager wherever it is, losing what it has not synced.
 func (o *office) newTerm() { o.begin(o.store.Begin(o.Context())) }
 
-func (o *office) begin(term coordinator.Term) {
-	var err error
-	o.manager, err = o.service.Start(term)
-	o.must(err)
+func (o *office) begin(term coordinator.Term) { o.must(o.beginFrom(&o.store, term)) }
+
+func (o *office) beginFrom(store *coordinatortest.Memory, term coordinator.Term) (err error) {
+	standby := o.service.Standby()
+	if err = store.Load(standby); err == nil {
+		o.manager, err = standby.Lead(term)
+	}
+	return err
 }
 
 func (o *office) must(err error) {
@@ -292,6 +296,9 @@ func (o *office) checkMemory() {
 				o.Errorf("extent %d was %+v, and was loaded as %+v", id, want, after[id])
 			}
 		}
+		if was, is := runsOf(old.deleted), runsOf(o.manager.deleted); !slices.Equal(was, is) {
+			o.Errorf("the deleted extents were %v, and were loaded as %v", was, is)
+		}
 		if len(after) != len(before) || len(o.manager.sets) != len(old.sets) {
 			o.Errorf("%d extents in %d sets were loaded as %d in %d", len(before), len(old.sets), len(after), len(o.manager.sets))
 		}
@@ -324,7 +331,7 @@ func (o *office) audit(m *Manager) map[stream.ExtentID]summary {
 		if !e.readable() {
 			counts.Lost++
 		}
-		if _, condemned := m.collectAt[e]; e.listings != listings[e] || condemned != (e.listings == 0) {
+		if _, condemned := m.collectAt[e]; e.listings != listings[e] || condemned != (e.listings == 0) || condemned != e.dropped {
 			o.Errorf("extent %d counts %d listings and has %d; condemned: %t", id, e.listings, listings[e], condemned)
 		}
 		for slot, n := range e.nodes {

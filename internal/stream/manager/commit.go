@@ -90,7 +90,12 @@ func (m *Manager) applyCommit(s *set, request stream.CommitRequest) {
 		}
 	}
 	for _, id := range request.Link {
-		c.links = m.list(s, m.extents[id]) || c.links
+		e := m.extents[id]
+		c.links = s.list(e) || c.links
+		if e.dropped {
+			e.dropped, c.extents = false, append(c.extents, e)
+			delete(m.collectAt, e)
+		}
 	}
 	if len(request.Drop) > 0 || request.Release {
 		slices.Sort(request.Drop)
@@ -120,6 +125,7 @@ func (m *Manager) drop(c *change, chosen func(*extent) bool) {
 		e.listings--
 		if e.listings == 0 {
 			m.condemn(e)
+			c.extents = append(c.extents, e)
 		}
 		return true
 	})

@@ -172,6 +172,9 @@ func (c *creation) ask(a *createAttempt, peer *rpc.Peer) {
 func (c *creation) end() {
 	delete(c.m.creating, c.id)
 	e := c.m.extents[c.id]
+	if e == nil {
+		c.m.term.Submit(c.m.deleted.add(c.id)...)
+	}
 	for _, a := range c.attempts {
 		if e == nil || e.slot(a.node) < 0 {
 			a.node.discard(c.id, false)

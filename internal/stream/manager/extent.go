@@ -9,7 +9,7 @@ import (
 	"strake/internal/stream"
 )
 
-// extent is the record of an extent. It is kept small, since there may be a million.
+// extent is the record of an extent. It is kept small, since there may be millions.
 type extent struct {
 	// These are stored.
 	id           stream.ExtentID
@@ -21,6 +21,7 @@ type extent struct {
 	writerLists  bool // The writer has not dropped it, though a relink may have retired the writer.
 	sealed       bool
 	doubtful     bool
+	dropped      bool // By the last set that listed it. Nothing else makes it garbage.
 
 	deleted    bool
 	stuck      bool // It is open, but a replica takes no more appends.

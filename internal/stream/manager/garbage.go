@@ -12,10 +12,10 @@ import (
 // maxDeletionsPerTick keeps a dropped account from crowding other changes out of the term's log.
 const maxDeletionsPerTick = 2000
 
-// condemn schedules the deletion of an extent that no set lists. A front-end may
-// still be reading a blob from it, so Blobs extents get a reprieve.
+// condemn schedules the deletion of an extent that its last set has dropped, which the caller
+// records. A front-end may still be reading a blob from it, so Blobs extents get a reprieve.
 func (m *Manager) condemn(e *extent) {
-	m.collectAt[e] = m.now
+	e.dropped, m.collectAt[e] = true, m.now
 	if e.kind == stream.Blobs {
 		// This term knows nothing of the holds that were granted before its clock began.
 		const earlierHoldsEnd = stream.HoldDuration
@@ -28,7 +28,7 @@ func (m *Manager) hold(ctx context.Context, ids []stream.ExtentID) (rpc.None, er
 		for _, id := range ids {
 			if e := m.extents[id]; e != nil {
 				m.heldUntil[e] = m.now + stream.HoldDuration
-				if e.listings == 0 {
+				if e.dropped {
 					m.condemn(e)
 				}
 			}
@@ -37,7 +37,7 @@ func (m *Manager) hold(ctx context.Context, ids []stream.ExtentID) (rpc.None, er
 	})
 }
 
-// collectGarbage forgets the condemned extents whose time has come, and has their replicas deleted.
+// collectGarbage records the deletion of the condemned extents whose time has come, and has their replicas deleted.
 func (m *Manager) collectGarbage() {
 	maps.DeleteFunc(m.heldUntil, func(_ *extent, until time.Duration) bool { return until < m.now })
 	for _, e := range m.due(m.collectAt, maxDeletionsPerTick) {
@@ -54,6 +54,6 @@ func (m *Manager) collectGarbage() {
 		delete(m.doubtful, e)
 		delete(m.usage, e)
 		delete(m.repair.retryAt, e)
-		m.term.Submit(e.op())
+		m.term.Submit(append(m.deleted.add(e.id), e.op())...)
 	}
 }

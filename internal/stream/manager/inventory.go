@@ -34,7 +34,7 @@ func (m *Manager) takeInventory(n *node) {
 	})
 	held, err := command(ctx, inventoryTimeout, peer, stream.Inventory, m.term.Epoch())
 	if err == nil {
-		err = m.fenceForgotten(ctx, n, peer, held)
+		err = m.fenceUnrecorded(ctx, n, peer, held)
 	}
 	if err == nil {
 		m.admit(n, held)
@@ -53,8 +53,8 @@ func (m *Manager) takeInventory(n *node) {
 }
 
 // admit makes a new node a member, unless its replicas cannot be this cluster's.
-// They would all look like garbage, and it is likelier that a disk is in the
-// wrong machine or that the coordinators have lost their state.
+// Then a disk is in the wrong machine or the coordinators have lost their state, and
+// the IDs of its replicas may be given out again.
 func (m *Manager) admit(n *node, held []stream.ReplicaState) {
 	var joining bool
 	m.locked(func() {
@@ -86,22 +86,28 @@ func (m *Manager) admit(n *node, held []stream.ReplicaState) {
 // answered: one created just after its list was taken would seem to be missing.
 func (m *Manager) reconcile(n *node, held []stream.ReplicaState) {
 	inFlux := n.touched
-	n.touched, n.reconciled, n.forgotten = nil, true, nil
+	n.touched, n.reconciled, n.unexplained = nil, true, nil
 	seen := make([]bool, len(n.replicas))
 	for _, replica := range held {
 		e, id := m.extents[replica.Extent], replica.Extent
 		switch {
 		case inFlux[id] || m.creating[id]:
-		case e == nil && id < m.forgottenBelow(): // It may be all that is left of acknowledged writes.
-			n.forgotten = append(n.forgotten, id)
-		case e == nil:
+		case e == nil && (m.deleted.has(id) || id >= m.forgottenBelow() && holdsNothing(replica)):
 			n.discard(id, false)
+		case e == nil:
+			n.unexplained = append(n.unexplained, id)
 		case e.slot(n) < 0:
 			n.discard(id, e.sealed && !replica.Damaged && replica.Length >= e.length)
 		default:
 			seen[e.positions[e.slot(n)]] = true
 			m.reconcileReplica(e, n, replica)
+			if e.unclaimed() {
+				n.unexplained = append(n.unexplained, id)
+			}
 		}
+	}
+	if len(n.unexplained) > 0 {
+		m.announce("node %s holds %d replicas that no record explains; they are kept", n.ID, len(n.unexplained))
 	}
 	missing := 0
 	for position, e := range n.replicas {

@@ -18,16 +18,15 @@
 //  4. A sealed length is recorded once, after the writer's leases have run out.
 //     Only a tail that has never been known to be on three replicas, and has no
 //     copy within reach, is ever cut off afterwards.
-//  5. A replica is deleted only when its extent is gone, or when three others
-//     are known to be good.
+//  5. A replica that holds anything is deleted only when a record says that its extent
+//     was deleted, or when three others are known to be good. A missing record deletes nothing.
 //  6. A node holding replicas that this cluster cannot have made gets no commands.
-//  7. Work grows with what changes and with the number of nodes. Only the start
-//     of a term and Verify go through all extents.
+//  7. Work grows with what changes and with the number of nodes. Only a new
+//     Standby, the inventories and Verify go through all extents.
 package manager
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -77,22 +76,8 @@ func NewService(config Config) *Service {
 	coordinator.Serve(endpoint, office, stream.OpenLogs, (*Manager).openLogs)
 	coordinator.Serve(endpoint, office, stream.ForceSeals, (*Manager).forceSeals)
 	coordinator.Serve(endpoint, office, stream.WriteOff, (*Manager).writeOff)
-	coordinator.Serve(endpoint, office, stream.DropForgotten, (*Manager).dropForgotten)
+	coordinator.Serve(endpoint, office, stream.DropUnexplained, (*Manager).dropUnexplained)
 	return s
-}
-
-// Start loads the stored state and takes office. The manager works until the
-// term ends.
-func (s *Service) Start(term coordinator.Term) (*Manager, error) {
-	m := newManager(s.config, term)
-	if err := m.load(); err != nil {
-		return nil, fmt.Errorf("loading the stream manager's state: %w", err)
-	}
-	m.log.Info("the stream manager is in office",
-		"term", term.Epoch(), "nodes", len(m.nodes), "sets", len(m.sets), "extents", len(m.extents))
-	s.office.Occupy(term, m)
-	go m.run()
-	return m, nil
 }
 
 // Manager is the stream manager of one term.
@@ -114,6 +99,7 @@ type Manager struct {
 	liveness  *liveness.Tracker[*node]
 	sets      map[stream.SetID]*set
 	extents   map[stream.ExtentID]*extent
+	deleted   deletedIDs
 	ids       idSource
 
 	creating   map[stream.ExtentID]bool           // Being made on nodes, and not yet recorded.
@@ -131,17 +117,17 @@ type Manager struct {
 	inspected int64 // Replicas read for Verify.
 }
 
-func newManager(config Config, term coordinator.Term) *Manager {
+func newManager(config Config) *Manager {
 	return &Manager{
-		term:           term,
 		endpoint:       config.Endpoint,
 		log:            config.Log,
 		inventorySlots: wait.NewSlots(maxInventories),
 		copyEnded:      wait.NewSignal(),
-		random:         rand.New(rand.NewPCG(uint64(term.Epoch()), 0)),
 		nodesByID:      map[string]*node{},
 		liveness:       liveness.New[*node](livenessLimits),
 		sets:           map[stream.SetID]*set{},
+		extents:        map[stream.ExtentID]*extent{},
+		deleted:        newDeletedIDs(),
 		usage:          map[*extent]map[stream.SetID]int64{},
 		creating:       map[stream.ExtentID]bool{},
 		sealAt:         map[*extent]time.Duration{},
@@ -150,6 +136,13 @@ func newManager(config Config, term coordinator.Term) *Manager {
 		collectAt:      map[*extent]time.Duration{},
 		repair:         repairState{copying: map[*extent]*node{}, retryAt: map[*extent]time.Duration{}},
 	}
+}
+
+// begin gives the manager its term, which uses no ID that an earlier one may have.
+func (m *Manager) begin(term coordinator.Term) {
+	m.term, m.random = term, rand.New(rand.NewPCG(uint64(term.Epoch()), 0))
+	first := max(1, m.ids.reserved, m.forgottenBelow())
+	m.ids = idSource{first: first, next: first, reserved: first, durable: first}
 }
 
 func (m *Manager) run() {

@@ -38,7 +38,7 @@ type node struct {
 	replicas     []*extent
 	openReplicas int64
 	sealedBytes  int64
-	forgotten    []stream.ExtentID // Replicas from before a forced recovery, of which there is no record.
+	unexplained  []stream.ExtentID // As of its last inventory.
 	oldLeasesEnd time.Time         // Of writers from before a forced recovery; zero until this term has fenced them here.
 
 	// These come from its last heartbeat, and are zero before the term's first.

@@ -31,7 +31,7 @@ func (m *Manager) status(ctx context.Context, _ rpc.None) (status stream.Cluster
 		}
 		status.RoomBytes, status.RoomKnown = m.room()
 		for _, n := range m.nodes {
-			status.Forgotten += int64(len(n.forgotten))
+			status.Unexplained += int64(len(n.unexplained))
 			if !n.reconciled { // Its replicas are presumed good, but must not be reported so.
 				status.Extents.UnderReplicated = max(status.Extents.UnderReplicated, int64(len(n.replicas)))
 			}

@@ -11,22 +11,24 @@ import (
 )
 
 // A key is keyPrefix, a record type and a number in hexadecimal. A value begins
-// with recordFormat.
+// with recordFormat. The types sort so that a Standby, which is given records in order
+// of key, sees each one after those that it refers to.
 //
 // A set is three records, so that each change rewrites only its own part. The
 // extents that a set wrote say so themselves, and its links record lists the
 // rest. So Allocate writes one small record, a split leaves extent records
-// alone, and the number of sets that list an extent is counted at load.
+// alone, and the number of sets that list an extent is counted by the Standby.
 const (
 	keyPrefix    = "streams/"
-	recordFormat = 1
+	recordFormat = 2
 
-	idsRecord    = "ids"
-	nodeRecord   = "node"
-	extentRecord = "extent"
-	setRecord    = "set"
-	rootsRecord  = "roots"
-	linksRecord  = "links"
+	nodeRecord    = "1-node"
+	setRecord     = "2-set"
+	rootsRecord   = "3-roots"
+	extentRecord  = "4-extent"
+	linksRecord   = "5-links"
+	deletedRecord = "6-deleted"
+	idsRecord     = "7-ids"
 )
 
 func recordKey[Number ~uint64](recordType string, number Number) string {
@@ -53,10 +55,9 @@ func (n *node) op() coordinator.Op {
 	return coordinator.Op{Key: recordKey(nodeRecord, n.number), Value: wire.AppendUint(b, n.drainedBoot)}
 }
 
-func readNode(number uint64, r *wire.Reader) *node {
-	n := newNode(number, coordinator.Member{ID: r.Text(), Rack: r.Text(), Addr: r.Text()})
+func (n *node) read(r *wire.Reader) {
+	n.Member = coordinator.Member{ID: r.Text(), Rack: r.Text(), Addr: r.Text()}
 	n.duty, n.drainedBoot, n.admitted = stream.Duty(r.Byte()), r.Uint(), true
-	return n
 }
 
 func (e *extent) op() coordinator.Op {
@@ -68,6 +69,7 @@ func (e *extent) op() coordinator.Op {
 	b = wire.AppendBool(b, e.writerLists)
 	b = wire.AppendBool(b, e.sealed)
 	b = wire.AppendBool(b, e.doubtful)
+	b = wire.AppendBool(b, e.dropped)
 	b = wire.AppendUint(b, uint64(e.length))
 	for _, n := range e.nodes {
 		b = wire.AppendUint(b, n.number)
@@ -78,16 +80,25 @@ func (e *extent) op() coordinator.Op {
 	return coordinator.Op{Key: recordKey(extentRecord, e.id), Value: b}
 }
 
-func readExtent(id stream.ExtentID, r *wire.Reader) (e *extent, nodes [stream.Replicas]uint64) {
-	e = &extent{id: id, kind: stream.Kind(r.Byte()), writer: stream.SetID(r.Uint())}
-	e.writerLists, e.sealed, e.doubtful, e.length = r.Bool(), r.Bool(), r.Bool(), int64(r.Uint())
+// read returns the numbers of the extent's nodes, and leaves e.nodes as it was.
+func (e *extent) read(r *wire.Reader) (nodes [stream.Replicas]uint64) {
+	e.kind, e.writer = stream.Kind(r.Byte()), stream.SetID(r.Uint())
+	e.writerLists, e.sealed, e.doubtful, e.dropped, e.length = r.Bool(), r.Bool(), r.Bool(), r.Bool(), int64(r.Uint())
 	for i := range nodes {
 		nodes[i] = r.Uint()
 	}
 	if e.doubtful {
 		e.acknowledged = int64(r.Uint())
 	}
-	return e, nodes
+	return nodes
+}
+
+func (r run) op() coordinator.Op {
+	return coordinator.Op{Key: recordKey(deletedRecord, r.first), Value: wire.AppendUint(newRecord(), uint64(r.end-r.first))}
+}
+
+func readRun(first stream.ExtentID, r *wire.Reader) run {
+	return run{first, first + stream.ExtentID(r.Uint())}
 }
 
 func (s *set) op() coordinator.Op {
@@ -96,8 +107,8 @@ func (s *set) op() coordinator.Op {
 	return coordinator.Op{Key: recordKey(setRecord, s.id), Value: wire.AppendBool(b, s.released)}
 }
 
-func readSet(id stream.SetID, r *wire.Reader) *set {
-	return &set{id: id, epoch: stream.Epoch(r.Uint()), sequence: r.Uint(), released: r.Bool()}
+func (s *set) read(r *wire.Reader) {
+	s.epoch, s.sequence, s.released = stream.Epoch(r.Uint()), r.Uint(), r.Bool()
 }
 
 func (s *set) rootsOp() coordinator.Op {

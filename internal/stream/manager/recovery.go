@@ -19,17 +19,27 @@ func (m *Manager) isFromBeforeRecovery(owner stream.Owner) bool {
 	return uint64(owner.Epoch) < m.term.Epoch().Floor()
 }
 
-// fenceForgotten stops the writers from before a forced recovery at one node.
-func (m *Manager) fenceForgotten(ctx context.Context, n *node, peer *rpc.Peer, held []stream.ReplicaState) error {
+// fenceUnrecorded stops, at one node, the writers from before a forced recovery and those of extents
+// that have no record. It brings held up to date with what the fence found.
+func (m *Manager) fenceUnrecorded(ctx context.Context, n *node, peer *rpc.Peer, held []stream.ReplicaState) error {
 	request := stream.FenceRequest{Manager: m.term.Epoch()}
-	for _, replica := range held {
-		if replica.Writable && replica.Extent < m.forgottenBelow() {
-			request.Extents = append(request.Extents, replica.Extent)
+	fenced := map[stream.ExtentID]*stream.ReplicaState{}
+	m.locked(func() {
+		for i, replica := range held {
+			if id := replica.Extent; replica.Writable && (id < m.forgottenBelow() || m.unrecorded(id)) {
+				request.Extents, fenced[id] = append(request.Extents, id), &held[i]
+			}
 		}
-	}
+	})
 	if len(request.Extents) > 0 {
-		if _, err := command(ctx, fenceTimeout, peer, stream.Fence, request); err != nil {
+		reports, err := command(ctx, fenceTimeout, peer, stream.Fence, request)
+		if err != nil {
 			return err
+		}
+		for _, report := range reports {
+			if replica := fenced[report.Extent]; replica != nil {
+				replica.Writable, replica.Length, replica.Damaged = false, report.Length, report.Standing == stream.Damaged
+			}
 		}
 	}
 	m.locked(n.awaitOldLeases)

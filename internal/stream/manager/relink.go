@@ -36,6 +36,7 @@ func (m *Manager) Relink(from []stream.Owner, to []stream.SetID, also ...coordin
 		e.listings += int32(len(to))
 		if e.listings == 0 {
 			m.condemn(e)
+			ops = append(ops, e.op())
 		}
 	}
 	for _, id := range to {

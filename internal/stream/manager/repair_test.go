@@ -220,7 +220,7 @@ func TestAManagerWithoutStateDeletesNothing(t *testing.T) {
 		ctx, depose := context.WithCancel(c.Context())
 		c.store.Begin(c.Context())
 		amnesiac.Begin(ctx)
-		c.begin(amnesiac.Begin(ctx))
+		c.must(c.beginFrom(&amnesiac, amnesiac.Begin(ctx)))
 		c.must(c.manager.Relink(nil, []stream.SetID{firstSet}))
 		c.takeOver()
 		time.Sleep(time.Minute)

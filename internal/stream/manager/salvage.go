@@ -67,20 +67,3 @@ func (m *Manager) writeOff(ctx context.Context, _ rpc.None) (ids []string, err e
 	})
 	return ids, err
 }
-
-// dropForgotten deletes the replicas that a forced recovery left without a record.
-func (m *Manager) dropForgotten(ctx context.Context, _ rpc.None) (dropped int64, err error) {
-	err = m.decide(ctx, func() error {
-		for _, n := range m.nodes {
-			if !n.present() {
-				continue
-			}
-			for _, id := range n.forgotten {
-				n.discard(id, false)
-			}
-			dropped, n.forgotten = dropped+int64(len(n.forgotten)), nil
-		}
-		return nil
-	})
-	return dropped, err
-}

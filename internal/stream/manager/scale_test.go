@@ -44,7 +44,7 @@ type fleet struct {
 	*office
 	scale
 	nodes    []*simulated
-	records  []coordinator.Op // In the order that a term loads them.
+	records  []coordinator.Op // In the order that a Standby is given them.
 	commands atomic.Int64
 }
 
@@ -72,30 +72,28 @@ func newFleet(t testing.TB, size scale) *fleet {
 	}
 	for i := range size.sets {
 		s := &set{id: stream.SetID(i + 1), epoch: 1, roots: [][]byte{make([]byte, 1024)}}
-		f.records = append(f.records, s.op(), s.rootsOp())
+		f.records = append(f.records, s.op(), s.rootsOp(), s.linksOp())
 	}
+	f.records = coordinator.Net(f.records)
 	for _, n := range f.nodes {
 		f.run(n)
 	}
 	return f
 }
 
-// preloaded is a term whose Load costs nothing, so that only the manager is timed.
-type preloaded struct {
-	coordinator.Term
-	records []coordinator.Op
-}
-
-func (p preloaded) Load(_ string, visit func(string, []byte) error) error {
-	for _, record := range p.records {
-		if err := visit(record.Key, record.Value); err != nil {
-			return err
-		}
+func (f *fleet) load() *Standby {
+	standby := f.service.Standby()
+	for _, record := range f.records {
+		f.must(standby.Apply(record))
 	}
-	return nil
+	return standby
 }
 
-func (f *fleet) takeOffice() { f.begin(preloaded{f.store.Begin(f.Context()), f.records}) }
+func (f *fleet) takeOffice(standby *Standby) {
+	var err error
+	f.manager, err = standby.Lead(f.store.Begin(f.Context()))
+	f.must(err)
+}
 
 func simulate[Request, Response any](f *fleet, n *simulated, procedure rpc.Procedure[Request, Response], takes time.Duration, do func(Request) Response) {
 	procedure.Serve(n.endpoint, func(ctx context.Context, request Request) (Response, error) {
@@ -191,7 +189,7 @@ func TestAllSurvivorsShareTheRepairOfARack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t, scale{racks: 10, perRack: 4, sets: 200, extents: 10_000})
 		t.Cleanup(func() { f.client.Close(); f.endpoint.Close(); time.Sleep(time.Minute) })
-		f.takeOffice()
+		f.takeOffice(f.load())
 		f.awaitUp(len(f.nodes))
 		settled := f.commands.Load()
 		if time.Sleep(10 * time.Second); f.commands.Load() != settled {
@@ -227,7 +225,9 @@ func BenchmarkAMillionExtents(b *testing.B) {
 		b.ReportMetric((cpuTime(b)-cpu).Seconds()/time.Since(began).Seconds(), name+"-cores")
 	}
 	heapBefore := heapBytes()
-	timed("load", f.takeOffice)
+	var standby *Standby
+	timed("load", func() { standby = f.load() })
+	timed("take-office", func() { f.takeOffice(standby) })
 	b.ReportMetric((heapBytes()-heapBefore)/(1<<20), "heap-MiB")
 	timed("inventories", func() { f.awaitUp(len(f.nodes)) })
 	timed("rest", func() { time.Sleep(5 * time.Second) })

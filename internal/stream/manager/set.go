@@ -68,12 +68,11 @@ func (m *Manager) owned(owner stream.Owner) (*set, error) {
 }
 
 // list adds an extent to a set, and reports whether it was new there.
-func (m *Manager) list(s *set, e *extent) bool {
+func (s *set) list(e *extent) bool {
 	i, listed := s.find(e.id)
 	if !listed {
 		s.extents = slices.Insert(s.extents, i, e)
 		e.listings++
-		delete(m.collectAt, e)
 	}
 	return !listed
 }

@@ -148,7 +148,7 @@ func TestSharedUsageAddsUp(t *testing.T) {
 
 func TestUnknownRecordsAreRefused(t *testing.T) {
 	for complaint, op := range map[string]coordinator.Op{
-		"format 2":       {Key: recordKey(setRecord, firstSet), Value: []byte{2, 0, 0, 0}},
+		"format 3":       {Key: recordKey(setRecord, firstSet), Value: []byte{3, 0, 0, 0}},
 		"no such record": {Key: recordKey("novelty", firstSet), Value: newRecord()},
 		"malformed":      {Key: recordKey(extentRecord, firstSet), Value: newRecord()},
 	} {
@@ -156,7 +156,7 @@ func TestUnknownRecordsAreRefused(t *testing.T) {
 		term := o.store.Begin(t.Context())
 		term.Submit(op)
 		o.must(term.Sync(context.Background()))
-		if _, err := o.service.Start(term); err == nil || !strings.Contains(err.Error(), complaint) {
+		if err := o.beginFrom(&o.store, term); err == nil || !strings.Contains(err.Error(), complaint) {
 			t.Errorf("got %v, want a complaint of %q", err, complaint)
 		}
 	}

@@ -1,0 +1,52 @@
+package etcd
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+)
+
+func (g *group) awaitTrouble(i int, complaint string) {
+	g.t.Helper()
+	g.await("a complaint of "+complaint, func() bool { return strings.Contains(g.runs[i].Condition().Trouble, complaint) })
+}
+
+func TestAMemberThatCannotRunTheManagersGivesUpTheLead(t *testing.T) {
+	for complaint, fault := range map[string]func(*group, int) *atomic.Bool{
+		"knows no such record": func(g *group, i int) *atomic.Bool { return &g.faults[i].cannotLoad },
+		"has a hole":           func(g *group, i int) *atomic.Bool { return &g.faults[i].cannotLead },
+	} {
+		t.Run(complaint, func(t *testing.T) {
+			g := startGroup(t, 3)
+			g.commit(put("key", "value"))
+			victim := g.leader()
+			fault(g, victim).Store(true)
+			g.await("it to be elected, and to say why it cannot lead", func() bool {
+				if m := g.term(); g.leader() == victim {
+					m.end(errors.New("as at any election"))
+				} else {
+					_ = m.member.server.MoveLeader(t.Context(), uint64(m.member.server.MemberID()), uint64(memberID(victim)))
+				}
+				return strings.Contains(g.runs[victim].Condition().Trouble, complaint)
+			})
+			if g.leader() == victim {
+				t.Error("it leads")
+			}
+		})
+	}
+}
+
+// Raft's heartbeats go on while the database hangs, so no election would come.
+func TestAMemberWhoseDiskHangsGivesUpTheLead(t *testing.T) {
+	g := startGroup(t, 3)
+	victim := g.leader()
+	g.faults[victim].diskHangs.Store(true)
+	g.awaitTrouble(victim, "its disk has not answered")
+	g.commit(put("key", "value"))
+	if g.leader() == victim {
+		t.Error("it leads")
+	}
+	g.faults[victim].diskHangs.Store(false)
+	g.await("it to be fit again", func() bool { return g.runs[victim].Condition().FitToLead() })
+}

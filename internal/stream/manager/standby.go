@@ -1,0 +1,148 @@
+package manager
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"strake/internal/coordinator"
+	"strake/internal/stream"
+	"strake/internal/wire"
+)
+
+// Standby is a manager that waits for a term. It follows the stored records and keeps them
+// linked up as a Manager needs them, so that taking office does not go through all extents.
+type Standby struct {
+	service *Service
+	m       *Manager // It has no term yet, and only its stored fields and its counts are kept true.
+
+	nodes     map[uint64]*node
+	unsettled map[*extent]bool // Open, doubtful or dropped: those that a new term must look at.
+
+	// These are empty between batches, unless a record has gone missing.
+	awaited  map[string]bool  // The keys of records that other records imply.
+	dangling map[*extent]bool // Extents that have no record, and that a set lists.
+}
+
+// Standby returns a manager with no state, which is a coordinator.Follower.
+func (s *Service) Standby() *Standby {
+	return &Standby{
+		service: s, m: newManager(s.config),
+		nodes: map[uint64]*node{}, unsettled: map[*extent]bool{}, awaited: map[string]bool{}, dangling: map[*extent]bool{},
+	}
+}
+
+// Lead takes office. The manager works until the term ends, and the Standby is spent.
+func (s *Standby) Lead(term coordinator.Term) (*Manager, error) {
+	if err := s.checkWhole(); err != nil {
+		return nil, fmt.Errorf("the stream manager's state is incomplete: %w", err)
+	}
+	m := s.m
+	m.begin(term)
+	for _, n := range slices.SortedFunc(maps.Values(s.nodes), func(a, b *node) int { return cmp.Compare(a.number, b.number) }) {
+		m.addNode(n)
+	}
+	for _, n := range m.nodes {
+		if n.condition != sound {
+			m.assessReplicas(n)
+		}
+	}
+	for e := range s.unsettled {
+		m.assess(e)
+		if e.dropped {
+			m.condemn(e)
+		}
+	}
+	m.log.Info("the stream manager is in office",
+		"term", term.Epoch(), "nodes", len(m.nodes), "sets", len(m.sets), "extents", len(m.extents))
+	s.service.office.Occupy(term, m)
+	go m.run()
+	return m, nil
+}
+
+func (s *Standby) checkWhole() error {
+	for key := range s.awaited {
+		return fmt.Errorf("the record %q is missing", key)
+	}
+	for e := range s.dangling {
+		return fmt.Errorf("a set lists extent %d, of which there is no record", e.id)
+	}
+	for e := range s.unsettled {
+		if e.dropped && e.listings > 0 {
+			return fmt.Errorf("a set lists extent %d, which is recorded as dropped by all", e.id)
+		}
+	}
+	return nil
+}
+
+// Apply implements coordinator.Follower.
+func (s *Standby) Apply(op coordinator.Op) error {
+	if !strings.HasPrefix(op.Key, keyPrefix) {
+		return nil
+	}
+	recordType, number, err := parseKey(op.Key)
+	if err == nil && op.Value == nil {
+		err = s.remove(recordType, number)
+	} else if err == nil {
+		err = s.put(recordType, number, op.Value)
+	}
+	if err != nil {
+		return fmt.Errorf("record %q: %w", op.Key, err)
+	}
+	return nil
+}
+
+func (s *Standby) put(recordType string, number uint64, value []byte) (err error) {
+	r := wire.NewReader(value)
+	if format := r.Byte(); format != recordFormat {
+		return fmt.Errorf("it has format %d, and this version knows only %d", format, recordFormat)
+	}
+	switch recordType {
+	case nodeRecord:
+		s.putNode(number, &r)
+	case setRecord:
+		s.putSet(stream.SetID(number), &r)
+	case rootsRecord, linksRecord:
+		err = s.putPart(recordType, stream.SetID(number), &r)
+	case extentRecord:
+		err = s.putExtent(stream.ExtentID(number), &r)
+	case deletedRecord:
+		s.m.deleted.runs.ReplaceOrInsert(readRun(stream.ExtentID(number), &r))
+	case idsRecord:
+		s.m.ids.reserved = stream.ExtentID(r.Uint())
+	default:
+		return errors.New("this version knows no such record")
+	}
+	return cmp.Or(r.Err(), err)
+}
+
+// remove may be given a record that it never saw, because one batch made and removed it.
+func (s *Standby) remove(recordType string, number uint64) error {
+	switch recordType {
+	case setRecord:
+		s.removeSet(stream.SetID(number))
+	case rootsRecord, linksRecord:
+		if s.m.sets[stream.SetID(number)] != nil {
+			s.awaited[recordKey(recordType, number)] = true
+		}
+	case extentRecord:
+		if e := s.m.extents[stream.ExtentID(number)]; e != nil {
+			s.removeExtent(e)
+		}
+	case deletedRecord:
+		s.m.deleted.runs.Delete(run{first: stream.ExtentID(number)})
+	default:
+		return errors.New("it has been removed, and such records never are")
+	}
+	return nil
+}
+
+func (s *Standby) putNode(number uint64, r *wire.Reader) {
+	if s.nodes[number] == nil {
+		s.nodes[number] = newNode(number, coordinator.Member{})
+	}
+	s.nodes[number].read(r)
+}

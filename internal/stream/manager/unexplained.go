@@ -1,0 +1,51 @@
+package manager
+
+import (
+	"context"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// A replica is unexplained if the records say neither that a set lists its extent, nor that the
+// last set dropped it. Records are missing then, after a forced recovery of the coordinators or
+// through some fault, and the replica may be all that is left of acknowledged writes.
+// So it is kept, and reported.
+
+// unrecorded reports whether an earlier term gave out the ID, and no record tells what became of it.
+func (m *Manager) unrecorded(id stream.ExtentID) bool {
+	return id < m.ids.first && m.extents[id] == nil && !m.deleted.has(id)
+}
+
+// unclaimed reports whether the record of a set that lists the extent is missing.
+func (e *extent) unclaimed() bool { return e.listings == 0 && !e.dropped }
+
+// holdsNothing reports whether a replica is empty, and will stay so. A term that ends between making
+// an extent and recording it leaves such replicas behind, and deleting them can destroy nothing.
+func holdsNothing(replica stream.ReplicaState) bool {
+	return replica.Length == 0 && !replica.Writable && !replica.Damaged
+}
+
+// dropUnexplained is an operator's order to delete the unexplained replicas of the nodes that are
+// up. It is recorded, so other replicas of the same extents go when their nodes return.
+func (m *Manager) dropUnexplained(ctx context.Context, _ rpc.None) (dropped int64, err error) {
+	err = m.decide(ctx, func() error {
+		for _, n := range m.nodes {
+			if !n.present() {
+				continue
+			}
+			for _, id := range n.unexplained {
+				if e := m.extents[id]; e == nil {
+					m.term.Submit(m.deleted.add(id)...)
+					n.discard(id, false)
+				} else if e.unclaimed() {
+					m.condemn(e)
+					m.term.Submit(e.op())
+				}
+			}
+			dropped, n.unexplained = dropped+int64(len(n.unexplained)), nil
+		}
+		return nil
+	})
+	return dropped, err
+}
