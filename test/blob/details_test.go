@@ -1,7 +1,11 @@
 package blob_test
 
 import (
+	"crypto/md5"
+	"encoding/base64"
+	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -72,6 +76,55 @@ func testUncommittedBlocksHaveADate(f *fixture) {
 	}
 	f.refused(commitIfModifiedSince(time.Now().Add(time.Hour)), bloberror.ConditionNotMet)
 	f.ok(nil, commitIfModifiedSince(time.Now().Add(-time.Hour)))
+}
+
+func testAnUncommittedBlobIsListedWithoutProperties(f *fixture) {
+	f.ok(f.container.NewBlockBlobClient("b").StageBlock(f.Context(), "AAAA", body(random(1)), nil))
+	url := f.container.URL() + "?restype=container&comp=list&include=uncommittedblobs,metadata&" + f.signature("", "l", time.Hour)
+	response := must.Get(f.HTTP.Get(url))
+	defer response.Body.Close()
+	listing := string(must.Get(io.ReadAll(response.Body)))
+	if !strings.Contains(listing, "<Name>b</Name>") || regexp.MustCompile("Etag|Last-Modified|Content-Type|Metadata").MatchString(listing) {
+		f.Error(listing)
+	}
+}
+
+func testASignatureCoversABackslashInEitherSpelling(f *fixture) {
+	f.put("a/b", []byte("data"))
+	for path, want := range map[string]int{"/a%5Cb": http.StatusOK, "/a/b": http.StatusOK, "/a%5Cc": http.StatusForbidden} {
+		if status, code := f.send("GET", path+"?"+f.signature(`a\b`, "r", time.Hour), ""); status != want {
+			f.Errorf("%s gave %d %s", path, status, code)
+		}
+	}
+}
+
+func testTheStoredMD5TakesPrecedence(f *fixture) {
+	sum := func(text string) string {
+		digest := md5.Sum([]byte(text))
+		return base64.StdEncoding.EncodeToString(digest[:])
+	}
+	for _, tc := range []struct{ stored, transport, want string }{
+		{sum("data"), sum("other"), ""},
+		{sum("other"), sum("data"), "Md5Mismatch"},
+		{"AAAA", sum("data"), "InvalidMd5"},
+	} {
+		headers := []string{"x-ms-blob-type", "BlockBlob", "x-ms-blob-content-md5", tc.stored, "Content-MD5", tc.transport}
+		if _, code := f.send("PUT", "/b?"+f.signature("", "w", time.Hour), "data", headers...); code != tc.want {
+			f.Errorf("%+v gave %q", tc, code)
+		}
+	}
+}
+
+func testOnlyASealedBlobSaysSo(f *fixture) {
+	client := f.container.NewAppendBlobClient("log")
+	f.ok(client.Create(f.Context(), nil))
+	if sealed := must.Get(client.GetProperties(f.Context(), nil)).IsSealed; sealed != nil {
+		f.Errorf("a new blob has x-ms-blob-sealed: %t", *sealed)
+	}
+	f.ok(client.Seal(f.Context(), nil))
+	if sealed := must.Get(client.GetProperties(f.Context(), nil)).IsSealed; sealed == nil || !*sealed {
+		f.Error("a sealed blob does not say so")
+	}
 }
 
 // Where the host names the account, each account has a host of its own.

@@ -43,16 +43,14 @@ var overridable = []struct{ parameter, header string }{
 }
 
 func (a *Authorizer) bySignature(r *rest.Request) (Grant, error) {
-	t, lines, err := readToken(r)
+	// A backslash in a blob's name stands for a slash. Most SDKs sign the slash, and some what they send.
+	path := strings.ReplaceAll(r.Path, `\`, "/")
+	t, err := a.verifiedToken(r, path)
+	if rest.CodeOf(err) != "" && path != r.Path {
+		t, err = a.verifiedToken(r, r.Path)
+	}
 	if err != nil {
 		return Grant{}, err
-	}
-	text := strings.Join(lines, "\n")
-	signature := strings.ReplaceAll(r.Query("sig"), " ", "+") // Some clients leave it unescaped.
-	if ok, err := a.directory.verify(r, func(k *key) bool { return k.signed([]byte(text), signature) }); err != nil {
-		return Grant{}, err
-	} else if !ok {
-		return Grant{}, failed("The signature is not that of any of the account's keys. The string to sign was '" + text + "'.")
 	}
 	terms, err := a.terms(r, t)
 	if err != nil {
@@ -65,8 +63,23 @@ func (a *Authorizer) bySignature(r *rest.Request) (Grant, error) {
 	return Grant{token: t}, nil
 }
 
+// verifiedToken returns the token in r's query, if it was signed for that spelling of r's path.
+func (a *Authorizer) verifiedToken(r *rest.Request, path string) (*token, error) {
+	t, lines, err := readToken(r, path)
+	if err != nil {
+		return nil, err
+	}
+	text := strings.Join(lines, "\n")
+	signature := strings.ReplaceAll(r.Query("sig"), " ", "+") // Some clients leave it unescaped.
+	ok, err := a.directory.verify(r, func(k *key) bool { return k.signed([]byte(text), signature) })
+	if err == nil && !ok {
+		err = failed("The signature is not that of any of the account's keys. The string to sign was '" + text + "'.")
+	}
+	return t, err
+}
+
 // readToken returns the token in r's query, and the lines that must have been signed for it.
-func readToken(r *rest.Request) (*token, []string, error) {
+func readToken(r *rest.Request, path string) (*token, []string, error) {
 	version := r.Query("sv")
 	switch {
 	case !rest.ValidVersion(version) || version < firstVersion:
@@ -76,7 +89,7 @@ func readToken(r *rest.Request) (*token, []string, error) {
 	case r.Query("ses") != "":
 		return nil, nil, failed("Encryption scopes are not supported.")
 	case r.Query("ss") == "" && r.Query("srt") == "":
-		return readServiceToken(r, version)
+		return readServiceToken(r, path, version)
 	case r.Query("ss") == "" || r.Query("srt") == "" || r.Query("si") != "" || version < addressesSince:
 		return nil, nil, failed("The fields of the account signature are not well formed.")
 	}
@@ -87,7 +100,7 @@ func readToken(r *rest.Request) (*token, []string, error) {
 	return &token{levels: r.Query("srt")}, append(lines, ""), nil
 }
 
-func readServiceToken(r *rest.Request, version string) (*token, []string, error) {
+func readServiceToken(r *rest.Request, path, version string) (*token, []string, error) {
 	t := new(token)
 	t.resource, _, _ = strings.Cut(r.Path, "/")
 	if r.Service == rest.Table {
@@ -100,9 +113,9 @@ func readServiceToken(r *rest.Request, version string) (*token, []string, error)
 	case rest.Blob:
 		tail, err = t.readBlobFields(r, version)
 		if t.oneObject {
-			signedPath = r.Path
+			signedPath = path
 		} else if err == nil && r.Query("sr") == "d" {
-			signedPath, err = signedDirectory(r)
+			signedPath, err = signedDirectory(r, path)
 		}
 	case rest.Table:
 		tail = parameters(r, "spk", "srk", "epk", "erk")
@@ -150,8 +163,8 @@ func (t *token) readBlobFields(r *rest.Request, version string) (lines []string,
 
 // signedDirectory returns the container and the directory, as deep as sdd says,
 // that r stays within. The signature is good only if it was made for that one.
-func signedDirectory(r *rest.Request) (string, error) {
-	container, name, _ := strings.Cut(r.Path, "/")
+func signedDirectory(r *rest.Request, path string) (string, error) {
+	container, name, _ := strings.Cut(path, "/")
 	if name == "" && r.Query("comp") == "list" {
 		prefix := r.Query("prefix")
 		name = prefix[:max(0, strings.LastIndexByte(prefix, '/'))] // The prefix "a" would also list "ab".

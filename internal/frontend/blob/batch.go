@@ -27,10 +27,13 @@ type part struct {
 // parseBatch divides a multipart body. SDKs don't always quote a boundary that
 // needs it, so the content type is not parsed strictly.
 func parseBatch(contentType string, body []byte) ([]part, error) {
-	kind, boundary, _ := strings.Cut(contentType, "boundary=")
-	boundary, _, _ = strings.Cut(boundary, ";")
-	boundary = strings.Trim(boundary, `" `)
-	if !rest.HasPrefixFold(kind, "multipart/mixed") || boundary == "" {
+	var boundary string
+	for parameter := range strings.SplitSeq(contentType, ";") {
+		if name, value, _ := strings.Cut(parameter, "="); strings.EqualFold(strings.TrimSpace(name), "boundary") {
+			boundary = strings.Trim(value, `" `)
+		}
+	}
+	if !rest.HasPrefixFold(contentType, "multipart/mixed") || boundary == "" {
 		return nil, rest.InvalidHeader("Content-Type", contentType)
 	}
 	var parts []part

@@ -103,7 +103,9 @@ func setProperties(w *rest.Response, s *blob.Status) {
 		}
 	case blob.AppendBlob:
 		w.SetInt("x-ms-blob-committed-block-count", s.Blocks)
-		w.SetBool("x-ms-blob-sealed", s.Sealed)
+		if s.Sealed {
+			w.SetBool("x-ms-blob-sealed", true)
+		}
 	case blob.PageBlob:
 		w.SetInt("x-ms-blob-sequence-number", s.Sequence)
 	}
@@ -120,11 +122,15 @@ func setProperties(w *rest.Response, s *blob.Status) {
 func writeProperties(x rest.XML, e *blob.Entry, withOrigin bool) {
 	var scratch [scratchBytes]byte
 	x.Open("Properties")
-	x.Time("Creation-Time", e.Created.Time())
-	x.Time("Last-Modified", e.Modified.Time())
-	x.Bytes("Etag", e.Modified.AppendETag(scratch[:0]))
+	if !e.Uncommitted() {
+		x.Time("Creation-Time", e.Created.Time())
+		x.Time("Last-Modified", e.Modified.Time())
+		x.Bytes("Etag", e.Modified.AppendETag(scratch[:0]))
+	}
 	x.Int("Content-Length", e.Size)
-	x.Text("Content-Type", e.ContentType)
+	if !e.Uncommitted() {
+		x.Text("Content-Type", e.ContentType)
+	}
 	x.Optional("Content-Encoding", e.ContentEncoding)
 	x.Optional("Content-Language", e.ContentLanguage)
 	if len(e.ContentMD5) > 0 {

@@ -149,7 +149,7 @@ func (d details) write(x rest.XML, e *blob.Entry) {
 		x.Bytes("Snapshot", rest.AppendISOTime(nil, e.Snapshot.Time()))
 	}
 	writeProperties(x, e, d.origin)
-	if d.metadata {
+	if d.metadata && !e.Uncommitted() {
 		x.Metadata(e.Metadata)
 	}
 	if d.tags && len(e.Tags) > 0 {

@@ -197,3 +197,10 @@ func TestWindowsCoverADownloadExactly(t *testing.T) {
 		t.Errorf("got windows of %v bytes and pieces, want %s", got, want)
 	}
 }
+
+func TestABatchsBoundaryIsFoundInAnyCase(t *testing.T) {
+	parts, err := parseBatch(`Multipart/Mixed; charset=utf-8; Boundary="b="`, []byte("--b=\r\n\r\nDELETE /c/b HTTP/1.1\r\n\r\n\r\n--b=--\r\n"))
+	if err != nil || len(parts) != 1 {
+		t.Errorf("got %d parts, %v", len(parts), err)
+	}
+}

@@ -37,6 +37,7 @@ func (c *call) putOrCopyBlob() error {
 
 func (c *call) putBlockBlob(creation *blob.Creation) error {
 	creation.Type = blob.BlockBlob
+	stored := c.digest("x-ms-blob-content-md5", md5.Size)
 	p, err := c.openPayload(maxPutBytes)
 	if err != nil {
 		return err
@@ -48,6 +49,9 @@ func (c *call) putBlockBlob(creation *blob.Creation) error {
 		}
 	}
 	p.md5 = md5.New()
+	if stored != nil && p.source == nil { // It takes precedence over Content-MD5.
+		p.wantMD5 = stored
+	}
 	return c.receive(p, func(body blob.Body) error {
 		sum := p.md5.Sum(nil)
 		if given := creation.Attributes.ContentMD5; given != nil && !bytes.Equal(given, sum) {

@@ -11,16 +11,11 @@ import (
 	"strake/internal/object/blob"
 )
 
-const (
-	maxTags              = 10
-	maxTagNameBytes      = 128
-	maxTagValueBytes     = 256
-	maxTagsDocumentBytes = 64 << 10
-)
+const maxTagsDocumentBytes = 64 << 10
 
 // sortAndCheck puts tags in the order in which Azure returns them, and applies its rules.
 func sortAndCheck(tags []blob.Tag) error {
-	if len(tags) > maxTags {
+	if len(tags) > blob.MaxTags {
 		return rest.Fail("TagsTooLarge", "")
 	}
 	slices.SortFunc(tags, func(a, b blob.Tag) int { return strings.Compare(a.Name, b.Name) })
@@ -28,7 +23,7 @@ func sortAndCheck(tags []blob.Tag) error {
 		switch {
 		case tag.Name == "":
 			return rest.Fail("EmptyTagName", "")
-		case len(tag.Name) > maxTagNameBytes || len(tag.Value) > maxTagValueBytes:
+		case len(tag.Name) > blob.MaxTagNameBytes || len(tag.Value) > blob.MaxTagValueBytes:
 			return rest.Fail("TagsTooLarge", "")
 		case !blob.ValidTagText(tag.Name) || !blob.ValidTagText(tag.Value):
 			return rest.Fail("InvalidTag", "")

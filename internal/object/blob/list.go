@@ -50,6 +50,9 @@ type Entry struct {
 	Status
 }
 
+// Uncommitted reports whether the entry is a blob that has only uncommitted blocks, and so no properties yet.
+func (e *Entry) Uncommitted() bool { return !e.IsPrefix && e.Modified == 0 }
+
 // Progress says why one command's share of a listing ended.
 type Progress uint8
 
@@ -192,9 +195,7 @@ func (l *lister) shown(key []byte, cursor partition.Cursor) (snapshot Ticks, pro
 	case row[0] == snapshotRow:
 		cursor.SkipTo(keys.AppendRow(boundary, []byte{headRow}))
 	case row[0] == stageRow && l.Uncommitted && !l.follows(key):
-		var s stage
-		_, err = parseRow(cursor.Row(), &s)
-		properties = encode(&Properties{Type: BlockBlob, Created: s.id, Modified: s.modified})
+		properties = encode(&Properties{Type: BlockBlob})
 	default:
 		cursor.SkipTo(keys.AfterPartition(key))
 	}

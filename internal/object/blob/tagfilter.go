@@ -7,6 +7,13 @@ import (
 	"strings"
 )
 
+// Azure's limits on a blob's tags, and on those that a search names.
+const (
+	MaxTags          = 10
+	MaxTagNameBytes  = 128
+	MaxTagValueBytes = 256
+)
+
 const (
 	maxTagComparisons = 1024
 	maxTagNesting     = 16
@@ -156,8 +163,27 @@ func (p *tagParser) comparison() (tagNode, error) {
 	if !ok || !ValidTagText(value) {
 		return tagNode{}, fmt.Errorf("expected a tag value in single quotes after %q", name)
 	}
+	if err := p.checkLimits(name, value); err != nil {
+		return tagNode{}, err
+	}
 	p.filter.names = append(p.filter.names, name)
 	return tagNode{operator: operators[i], name: name, value: value}, nil
+}
+
+// checkLimits refuses a comparison that takes a search beyond what any blob's tags could be.
+// A condition has no such limits, and merely fails to hold.
+func (p *tagParser) checkLimits(name, value string) error {
+	switch {
+	case !p.search:
+		return nil
+	case len(name) > MaxTagNameBytes:
+		return fmt.Errorf("a tag's name may have at most %d characters", MaxTagNameBytes)
+	case len(value) > MaxTagValueBytes:
+		return fmt.Errorf("a tag's value may have at most %d characters", MaxTagValueBytes)
+	case !p.filter.Mentions(name) && len(slices.Compact(slices.Sorted(slices.Values(p.filter.names)))) == MaxTags:
+		return fmt.Errorf("a search may name at most %d different tags", MaxTags)
+	}
+	return nil
 }
 
 func (p *tagParser) symbol(s string) (found bool) {

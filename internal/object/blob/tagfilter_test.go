@@ -34,6 +34,8 @@ func TestTagSearches(t *testing.T) {
 		``, `a`, `a = b`, `a = 'b`, `a == 'b'`, `a = 'b' AND`, `a = 'b' c = 'd'`, `(a = 'b'`, `a = 'é'`,
 		`a = 'b' OR a = 'c'`, `a <> 'b'`, `@container > 'a'`, `@container = 'a' AND @container = 'b'`,
 		strings.Repeat("(", 100) + `a = 'b'` + strings.Repeat(")", 100),
+		strings.Repeat("a", MaxTagNameBytes+1) + ` = 'b'`, `a = '` + strings.Repeat("b", MaxTagValueBytes+1) + `'`,
+		strings.Join(strings.Split("abcdefghijk", ""), ` = '1' AND `) + ` = '1'`,
 	} {
 		if _, err := ParseTagSearch(expression); err == nil {
 			t.Errorf("%s was accepted", expression)
