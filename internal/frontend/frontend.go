@@ -16,6 +16,7 @@ import (
 
 	"strake/internal/frontend/auth"
 	"strake/internal/frontend/blob"
+	"strake/internal/frontend/datalake"
 	"strake/internal/frontend/properties"
 	"strake/internal/frontend/queue"
 	"strake/internal/frontend/rest"
@@ -71,9 +72,9 @@ func (f *Frontend) Serve(ctx context.Context, listeners Listeners) error {
 	serve := func(listener net.Listener, service rest.Service) {
 		group.Go(func() error { return f.server.Serve(ctx, f.withCommonParts(service), listener) })
 	}
-	serve(listeners.Blob, blob.New(blob.Config{
+	serve(listeners.Blob, datalake.Beside(blob.New(blob.Config{
 		Auth: f.auth, Catalog: f.catalogs[rest.Blob], Streams: f.config.Streams, Hosts: f.config.BlobHosts,
-	}))
+	})))
 	serve(listeners.Queue, queue.New(queue.Config{Auth: f.auth, Executor: f.config.Executor}))
 	serve(listeners.Table, table.New(table.Config{Auth: f.auth, Catalog: f.catalogs[rest.Table]}))
 	group.Go(func() error { f.auth.Run(ctx); return nil })

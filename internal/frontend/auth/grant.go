@@ -74,6 +74,9 @@ func (g Grant) Has(permission byte) bool {
 	return g.owner || g.token != nil && strings.IndexByte(g.token.permissions, permission) >= 0
 }
 
+// OneObject reports whether the grant is for a single blob, and so for nothing beneath that name.
+func (g Grant) OneObject() bool { return g.token != nil && g.token.oneObject }
+
 // Override replaces those of a blob's headers for which the signature gives values.
 func (g Grant) Override(w *rest.Response) {
 	if g.token == nil {

@@ -165,7 +165,10 @@ func (t *token) readBlobFields(r *rest.Request, version string) (lines []string,
 // that r stays within. The signature is good only if it was made for that one.
 func signedDirectory(r *rest.Request, path string) (string, error) {
 	container, name, _ := strings.Cut(path, "/")
-	if name == "" && r.Query("comp") == "list" {
+	switch {
+	case name == "" && r.DataLake && r.Query("resource") == "filesystem":
+		name = strings.TrimPrefix(r.Query("directory"), "/")
+	case name == "" && r.Query("comp") == "list":
 		prefix := r.Query("prefix")
 		name = prefix[:max(0, strings.LastIndexByte(prefix, '/'))] // The prefix "a" would also list "ab".
 	}

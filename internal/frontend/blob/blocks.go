@@ -121,7 +121,7 @@ func (c *call) getBlockList() error {
 		return err
 	}
 	if list.Modified != 0 {
-		setVersion(c.w, list.Modified)
+		SetVersion(c.w, list.Modified)
 	}
 	c.w.SetInt("x-ms-blob-content-length", list.Size)
 	x := c.w.XML()
@@ -157,7 +157,7 @@ func (c *call) appendBlock() error {
 	return c.receive(p, func(body blob.Body) error {
 		appendix.Body = body
 		receipt, err := c.ref.Append(c.r.Context(), appendix)
-		setVersion(c.w, receipt.Modified)
+		SetVersion(c.w, receipt.Modified)
 		c.w.SetInt("x-ms-blob-append-offset", receipt.Size-body.Len())
 		c.w.SetInt("x-ms-blob-committed-block-count", receipt.Blocks)
 		return err

@@ -27,7 +27,7 @@ func (c *call) createContainer() error {
 	s, err := c.ref.Container.Create(c.r.Context(), metadata, public)
 	c.Auth.Forget(c.r, c.ref.Container.Name)
 	c.w.Status = http.StatusCreated
-	setVersion(c.w, s.Modified)
+	SetVersion(c.w, s.Modified)
 	return err
 }
 
@@ -48,7 +48,7 @@ func (c *call) statContainer() (blob.ContainerStatus, error) {
 		return blob.ContainerStatus{}, c.invalid
 	}
 	s, err := c.ref.Container.Stat(c.r.Context(), leaseID)
-	setVersion(c.w, s.Modified)
+	SetVersion(c.w, s.Modified)
 	setOptional(c.w, publicAccessHeader, publicNames[s.Access.Public])
 	return s, err
 }
@@ -69,7 +69,7 @@ func (c *call) setContainerMetadata() error {
 		return c.invalid
 	}
 	s, err := c.ref.Container.SetMetadata(c.r.Context(), metadata, k)
-	setVersion(c.w, s.Modified)
+	SetVersion(c.w, s.Modified)
 	return err
 }
 
@@ -88,7 +88,7 @@ func (c *call) setContainerACL() error {
 	}
 	s, err := c.ref.Container.SetAccess(c.r.Context(), access.Rules{Public: public, Policies: policies}, k)
 	c.Auth.Forget(c.r, c.ref.Container.Name)
-	setVersion(c.w, s.Modified)
+	SetVersion(c.w, s.Modified)
 	return err
 }
 

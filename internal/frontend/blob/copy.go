@@ -52,7 +52,7 @@ func (c *call) copyBlob() error {
 	if err != nil {
 		return err
 	}
-	defer c.hold(content)()
+	defer c.Hold(content)()
 
 	p := content.Properties
 	switch {

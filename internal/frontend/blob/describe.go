@@ -19,8 +19,8 @@ const (
 // scratchBytes is room for an ETag, a checksum or a range without allocating.
 const scratchBytes = 80
 
-// setVersion sets the headers that say which write a response describes.
-func setVersion(w *rest.Response, modified blob.Ticks) {
+// SetVersion sets the headers that say which write a response describes.
+func SetVersion(w *rest.Response, modified blob.Ticks) {
 	var scratch [scratchBytes]byte
 	w.SetBytes("ETag", append(modified.AppendETag(append(scratch[:0], '"')), '"'))
 	w.SetTime("Last-Modified", modified.Time())
@@ -76,7 +76,7 @@ func copyProgress(o *blob.Origin) string {
 
 // setProperties sets the headers that Get Blob and Get Blob Properties share.
 func setProperties(w *rest.Response, s *blob.Status) {
-	setVersion(w, s.Modified)
+	SetVersion(w, s.Modified)
 	w.SetTime("x-ms-creation-time", s.Created.Time())
 	w.SetHeader("x-ms-blob-type", s.Type.String())
 	w.SetHeader("Accept-Ranges", "bytes")

@@ -43,7 +43,7 @@ func (c *call) open(content *blob.Content) (*download, error) {
 		return &download{ready: content.Data, release: func() {}}, nil
 	}
 	d := &download{
-		streams: c.Streams, freshContext: c.r.FreshContext, progressed: c.r.CountAsArrival, release: c.hold(content),
+		streams: c.Streams, freshContext: c.r.FreshContext, progressed: c.r.CountAsArrival, release: c.Hold(content),
 		unasked: content.Range, pieces: content.Pieces,
 	}
 	if err := c.r.Reserve(min(content.Range.Len(), windowsAhead*windowBytes)); err != nil {
@@ -53,9 +53,9 @@ func (c *call) open(content *blob.Content) (*download, error) {
 	return d, nil
 }
 
-// hold keeps content's extents from being deleted until release is called.
-func (c *call) hold(content *blob.Content) (release func()) {
-	c.Streams.Learn(content.Extents)
+// Hold keeps content's extents from being deleted until release is called.
+func (s *Service) Hold(content *blob.Content) (release func()) {
+	s.Streams.Learn(content.Extents)
 	var ids []stream.ExtentID
 	seen := map[stream.ExtentID]bool{}
 	for _, p := range content.Pieces {
@@ -63,7 +63,7 @@ func (c *call) hold(content *blob.Content) (release func()) {
 			ids, seen[id] = append(ids, id), true
 		}
 	}
-	return c.Streams.Hold(context.Background(), ids)
+	return s.Streams.Hold(context.Background(), ids)
 }
 
 // nextWindow takes the start of what has not been asked for.

@@ -39,7 +39,7 @@ func (c *call) getMetadata() error {
 	if err != nil {
 		return err
 	}
-	setVersion(c.w, s.Modified)
+	SetVersion(c.w, s.Modified)
 	c.w.SetMetadata(s.Metadata)
 	return nil
 }
@@ -118,7 +118,7 @@ func (c *call) sendContent(content *blob.Content, p proof) error {
 
 // sendShort reads what a busy owner would not, before the status is sent, so that a failure can still be told.
 func (c *call) sendShort(content *blob.Content) error {
-	defer c.hold(content)()
+	defer c.Hold(content)()
 	if err := c.r.Reserve(content.Range.Len()); err != nil {
 		return err
 	}

@@ -64,7 +64,7 @@ func (c *call) leaseSeconds() int64 {
 }
 
 func (c *call) answerLease(action blob.LeaseAction, lease blob.Lease, modified, now blob.Ticks) {
-	setVersion(c.w, modified)
+	SetVersion(c.w, modified)
 	switch action {
 	case blob.Acquire:
 		c.w.Status = http.StatusCreated

@@ -99,7 +99,7 @@ func (c *call) getPageRanges() error {
 	case list.Reached.Set && !paged:
 		return rest.Fail("BlobTooFragmented", "Ask for its ranges with maxresults.")
 	}
-	setVersion(c.w, list.Modified)
+	SetVersion(c.w, list.Modified)
 	c.w.SetInt("x-ms-blob-content-length", list.Size)
 	writePageList(c.w.XML(), list)
 	return nil

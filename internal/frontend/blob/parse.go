@@ -14,10 +14,10 @@ import (
 
 // The methods in this file record a fault in call.invalid, and return a zero value.
 
-const (
-	defaultContentType = "application/octet-stream"
-	maxStoredMD5Bytes  = 48
-)
+// DefaultContentType is that of a blob which was given none.
+const DefaultContentType = "application/octet-stream"
+
+const maxStoredMD5Bytes = 48
 
 func (c *call) reject(err error) {
 	if c.invalid == nil {
@@ -253,7 +253,7 @@ func (c *call) storedMD5() []byte {
 // leaves out are taken from fallback.
 func (c *call) attributes(fallback blob.Headers) blob.Attributes {
 	h := c.blobHeaders()
-	h.ContentType = cmp.Or(h.ContentType, fallback.ContentType, defaultContentType)
+	h.ContentType = cmp.Or(h.ContentType, fallback.ContentType, DefaultContentType)
 	h.ContentEncoding = cmp.Or(h.ContentEncoding, fallback.ContentEncoding)
 	h.ContentLanguage = cmp.Or(h.ContentLanguage, fallback.ContentLanguage)
 	h.ContentDisposition = cmp.Or(h.ContentDisposition, fallback.ContentDisposition)

@@ -59,7 +59,7 @@ func (c *call) putBlockBlob(creation *blob.Creation) error {
 		}
 		creation.Body, creation.Attributes.ContentMD5 = body, sum
 		receipt, err := c.ref.Put(c.r.Context(), creation)
-		setVersion(c.w, receipt.Modified)
+		SetVersion(c.w, receipt.Modified)
 		return err
 	})
 }
@@ -90,7 +90,7 @@ func (c *call) noBody() {
 // answer reports a write, unless it failed.
 func (c *call) answer(status int, receipt blob.Receipt, err error) error {
 	c.w.Status = status
-	setVersion(c.w, receipt.Modified)
+	SetVersion(c.w, receipt.Modified)
 	return err
 }
 

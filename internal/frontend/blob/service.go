@@ -40,20 +40,21 @@ type Config struct {
 	Hosts []string
 }
 
-// New returns the Blob service.
-func New(config Config) rest.Service {
-	s := &service{config, newPacer()}
-	return rest.Service{Kind: rest.Blob, Codes: codes, Handle: s.serve}
-}
-
-type service struct {
+// Service is the Blob service.
+type Service struct {
 	Config
 	pacer *pacer
 }
 
+// New returns the Blob service.
+func New(config Config) *Service { return &Service{config, newPacer()} }
+
+// REST returns the service in the form in which it is served.
+func (s *Service) REST() rest.Service { return rest.Service{Kind: rest.Blob, Codes: codes, Handle: s.serve} }
+
 // call is one request being answered.
 type call struct {
-	*service
+	*Service
 	w     *rest.Response
 	r     *rest.Request
 	grant auth.Grant
@@ -64,11 +65,17 @@ type call struct {
 	invalid error
 }
 
-func (s *service) serve(w *rest.Response, r *rest.Request) (err error) {
-	c := &call{service: s, w: w, r: r}
-	if c.grant, err = s.Auth.Authenticate(r); err != nil {
+func (s *Service) serve(w *rest.Response, r *rest.Request) error {
+	grant, err := s.Auth.Authenticate(r)
+	if err != nil {
 		return err
 	}
+	return s.ServeAs(w, r, grant)
+}
+
+// ServeAs answers a request that has been authenticated already.
+func (s *Service) ServeAs(w *rest.Response, r *rest.Request, grant auth.Grant) error {
+	c := &call{Service: s, w: w, r: r, grant: grant}
 	level, err := c.resolve()
 	if err != nil {
 		return err
@@ -80,7 +87,7 @@ func (s *service) serve(w *rest.Response, r *rest.Request) (err error) {
 	if err := c.allow(op); err != nil {
 		return err
 	}
-	if err := refuseUnsupported(r); err != nil {
+	if err := RefuseUnsupported(r); err != nil {
 		return err
 	}
 	if !op.snapshots && r.Query("snapshot") != "" {
@@ -115,10 +122,15 @@ func (c *call) resolve() (level, error) {
 		container, name = rootContainer, container
 	}
 	c.ref.Container.Name, c.ref.Name = container, strings.ReplaceAll(name, `\`, "/") // As Azure does.
-	if len(name) > maxBlobNameLength && utf8.RuneCountInString(name) > maxBlobNameLength {
-		return 0, rest.Fail("OutOfRangeInput", "The blob's name is too long.")
+	return onBlob, CheckNames(c.ref)
+}
+
+// CheckNames refuses a blob whose name, or whose container's, Azure would.
+func CheckNames(ref blob.Ref) error {
+	if len(ref.Name) > maxBlobNameLength && utf8.RuneCountInString(ref.Name) > maxBlobNameLength {
+		return rest.Fail("OutOfRangeInput", "The blob's name is too long.")
 	}
-	return onBlob, checkContainerName(container)
+	return checkContainerName(ref.Container.Name)
 }
 
 func checkContainerName(name string) error {

@@ -36,7 +36,7 @@ func (c *call) findSource(vouch bool) (source, error) {
 	if !c.inCluster(r) {
 		return source{}, rest.Fail("CannotVerifyCopySource", "Only a blob in this cluster can be a source.")
 	}
-	from := &call{service: c.service, r: r}
+	from := &call{Service: c.Service, r: r}
 	level, err := from.resolve()
 	s := source{ref: from.ref, snapshot: from.snapshot("snapshot"), conditions: c.conditionsIn(&sourceConditions)}
 	withTags := s.conditions.IfTags != "" || c.copiesTags()
@@ -46,7 +46,7 @@ func (c *call) findSource(vouch bool) (source, error) {
 	case err != nil || level != onBlob || from.invalid != nil || r.Query("comp") != "":
 		return s, rest.InvalidHeader(sourceHeader, withoutSignature(address))
 	}
-	if err := refuseUnsupported(r); err != nil {
+	if err := RefuseUnsupported(r); err != nil {
 		return s, err
 	}
 	if vouch && r.Account == c.r.Account && r.Query("sig") == "" {

@@ -14,17 +14,15 @@ var unsupportedHeaders = []struct{ prefix, feature string }{
 	{"x-ms-expiry-", "expiry of blobs"},
 	{"x-ms-copy-source-authorization", "Entra ID authorization"},
 	{"x-ms-previous-snapshot-url", "managed disks"},
-	{"x-ms-rename-source", "hierarchical namespace"},
 }
 
 var unsupportedParams = map[string]string{
 	"versionid":  "blob versions",
 	"deletetype": "soft delete",
-	"action":     "hierarchical namespace",
-	"resource":   "hierarchical namespace",
 }
 
-func refuseUnsupported(r *rest.Request) error {
+// RefuseUnsupported fails if the request asks for a feature that Strake does not have.
+func RefuseUnsupported(r *rest.Request) error {
 	for _, h := range r.Headers {
 		for _, u := range unsupportedHeaders {
 			if rest.HasPrefixFold(h.Name, u.prefix) && h.Value != "" && h.Value != "false" {

@@ -127,7 +127,11 @@ func (w *Response) Fail(r *Request, e Error) {
 	message := e.Text() + "\nRequestId:" + r.ID + "\nTime:" + string(AppendISOTime(nil, time.Now()))
 	// The Table service speaks XML for the operations that it shares with the others.
 	if r.Service == Table && r.Query("comp") == "" {
-		w.failInJSON(e.Code, message)
+		w.failInOData(e.Code, message)
+		return
+	}
+	if r.DataLake {
+		w.JSON(map[string]any{"error": map[string]string{"code": e.Code, "message": message}})
 		return
 	}
 	x := w.XML()
@@ -140,7 +144,14 @@ func (w *Response) Fail(r *Request, e Error) {
 	x.Close("Error")
 }
 
-func (w *Response) failInJSON(code, message string) {
+// JSON makes value the body. It must be something that can be encoded.
+func (w *Response) JSON(value any) {
+	encoded, _ := json.Marshal(value)
+	w.SetHeader("Content-Type", "application/json;charset=utf-8")
+	w.Send(encoded)
+}
+
+func (w *Response) failInOData(code, message string) {
 	quoted, _ := json.Marshal(message) // Any string can be encoded.
 	w.SetHeader("Content-Type", "application/json;odata=minimalmetadata;streaming=true;charset=utf-8")
 	w.Body = append(append(w.Body, `{"odata.error":{"code":"`...), code...)

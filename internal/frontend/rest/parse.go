@@ -26,7 +26,9 @@ func (r *Request) parse(target string) error {
 	if err := r.parsePath(path); err != nil {
 		return err
 	}
-	return r.parseQuery(query)
+	err := r.parseQuery(query)
+	r.DataLake = r.Service == Blob && r.parent == nil && r.speaksDataLake()
+	return err
 }
 
 // authority returns the host and port of an absolute URL, or "" for any other target.
@@ -79,9 +81,8 @@ func (r *Request) parsePath(raw string) error {
 		return Fail("InvalidUri", "")
 	}
 	r.RawPath = raw
-	label, domain, _ := strings.Cut(r.Header("Host"), ".")
-	if service, _, more := strings.Cut(domain, "."); more && service == string(r.Service) {
-		r.Account, r.Path, r.accountInHost = label, path[1:], true
+	if account, label := cutHost(r.Header("Host")); serviceNamed(label) == r.Service {
+		r.Account, r.Path, r.accountInHost = account, path[1:], true
 	} else {
 		r.Account, r.Path, _ = strings.Cut(path[1:], "/")
 	}

@@ -60,6 +60,7 @@ type Request struct {
 	Peer          netip.Addr
 	TLS           bool
 	Secondary     bool // Addressed to the account's secondary name.
+	DataLake      bool // Addressed to the Blob service in the Data Lake API.
 	Signed        bool // Set by whoever has found its signature good.
 
 	server   *Server

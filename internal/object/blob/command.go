@@ -17,6 +17,7 @@ func Commands() []*partition.Command {
 		reviseCommand, setMetadataCommand, setTagsCommand, setTierCommand, leaseCommand,
 		putBlockCommand, putBlockListCommand, blockListCommand,
 		appendCommand, sealCommand,
+		flushCommand, describeCommand, deletableCommand,
 		putPagesCommand, pageRangesCommand,
 		snapshotCommand, copyCommand,
 		deleteContainerCommand, setContainerMetadataCommand, setContainerAccessCommand, leaseContainerCommand,

@@ -71,6 +71,11 @@ func (k *Conditions) admitWrite(p *Properties, now Ticks) error {
 	return p.Lease.admit(k.LeaseID, true, onBlob, now)
 }
 
+// AdmitUnleased decides whether something that has no blob, and so no lease and no tags, may be changed.
+func (k *Conditions) AdmitUnleased(modified Ticks) error {
+	return k.admitWrite(&Properties{Modified: modified}, modified)
+}
+
 // check applies the conditions of a write, but for its lease, to something that
 // exists. An ETag condition overrides the date condition of the same sense.
 func (k *Conditions) check(modified Ticks, tags []Tag) error {

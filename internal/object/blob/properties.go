@@ -132,7 +132,7 @@ type Properties struct {
 	Lease       Lease
 	Origin      Origin
 
-	Blocks   int64 // Of an append blob.
+	Blocks   int64 // How many have been appended or flushed.
 	Sealed   bool  // Of an append blob.
 	Sequence int64 // Of a page blob.
 }

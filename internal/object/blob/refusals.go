@@ -25,6 +25,7 @@ var (
 	errBlockList       = refuse("InvalidBlockList")
 	errBlockIDLength   = refuse("InvalidBlobOrBlock")
 	errTooManyBlocks   = refuse("BlockCountExceedsLimit")
+	errFlushPosition   = refuse("InvalidFlushPosition")
 	errSealed          = refuse("BlobIsSealed")
 	errAppendPosition  = refuse("AppendPositionConditionNotMet")
 	errMaxSize         = refuse("MaxBlobSizeConditionNotMet")

@@ -1,0 +1,194 @@
+package datalake
+
+import (
+	"cmp"
+	"encoding/base64"
+	"math"
+	"net/http"
+
+	"strake/internal/frontend/auth"
+	blobapi "strake/internal/frontend/blob"
+	"strake/internal/frontend/rest"
+	"strake/internal/object/access"
+	"strake/internal/object/blob"
+)
+
+const resourceTypeHeader = "x-ms-resource-type"
+
+func attributesOf(headers blob.Headers, metadata []byte) blob.Attributes {
+	headers.ContentType = cmp.Or(headers.ContentType, blobapi.DefaultContentType)
+	return blob.Attributes{Headers: headers, Metadata: metadata}
+}
+
+func (c *call) createFile() error {
+	return c.create(file, func(options blobapi.WriteOptions, _ found) (blob.Receipt, error) {
+		creation := &blob.Creation{Conditions: options.Target, Attributes: attributesOf(options.Headers, options.Metadata), Type: blob.BlockBlob}
+		return c.path.Put(c.r.Context(), creation)
+	})
+}
+
+func (c *call) createDirectory() error { return c.create(directory, c.writeDirectory) }
+
+// create makes a path, or replaces one of the same kind, and then the directories above it.
+func (c *call) create(wanted kind, write func(blobapi.WriteOptions, found) (blob.Receipt, error)) error {
+	options, err := c.options("cw")
+	if err != nil {
+		return err
+	}
+	if c.r.ContentLength != 0 {
+		return rest.Fail("InvalidInput", "A path is created empty. Its content is appended afterwards.")
+	}
+	existing, err := lookUp(c.r.Context(), c.path)
+	switch {
+	case err != nil:
+		return err
+	case existing.kind != absent && options.Target.IfNoneMatch == "*":
+		return errExists(existing.kind)
+	case existing.kind != absent && existing.kind != wanted:
+		return errConflict
+	}
+	parents, err := unmarkedParents(c.r.Context(), c.path)
+	if err != nil {
+		return err
+	}
+	receipt, err := write(options, existing)
+	if err == nil {
+		markParents(c.r.Context(), parents)
+	}
+	return c.answer(http.StatusCreated, receipt, err)
+}
+
+// writeDirectory gives a directory the request's properties, and first a blob if it has none.
+func (c *call) writeDirectory(options blobapi.WriteOptions, existing found) (blob.Receipt, error) {
+	ctx := c.r.Context()
+	metadata, err := c.directoryMetadata()
+	if err != nil {
+		return blob.Receipt{}, err
+	}
+	if existing.kind == absent || existing.implicit {
+		receipt, err := mark(ctx, c.path, attributesOf(options.Headers, metadata), options.Target)
+		if !isTaken(err) {
+			return receipt, err
+		}
+		if existing, err = lookUp(ctx, c.path); err != nil { // Somebody else was quicker.
+			return blob.Receipt{}, err
+		}
+	}
+	switch {
+	case options.Target.IfNoneMatch == "*":
+		return blob.Receipt{}, errExists(existing.kind)
+	case existing.kind == file:
+		return blob.Receipt{}, errConflict
+	case options.Target.CreateOnly:
+		return blob.Receipt{}, rest.Fail("UnauthorizedBlobOverwrite", "")
+	}
+	return c.path.Describe(ctx, metadata, options.Headers, options.Target)
+}
+
+func (c *call) setProperties() error {
+	options, err := c.options("w")
+	if err != nil {
+		return err
+	}
+	var receipt blob.Receipt
+	switch existing, lookErr := lookUp(c.r.Context(), c.path); {
+	case lookErr != nil:
+		return lookErr
+	case existing.kind == directory:
+		receipt, err = c.writeDirectory(options, existing)
+	default:
+		receipt, err = c.path.Describe(c.r.Context(), options.Metadata, options.Headers, options.Target)
+	}
+	return c.answer(http.StatusOK, receipt, err)
+}
+
+func (c *call) position() (int64, error) {
+	if _, given := c.r.LookupQuery("position"); !given {
+		return 0, rest.MissingQuery("position")
+	}
+	const largest = math.MaxInt64 / 2 // So that no length can overflow it.
+	return c.r.QueryInt("position", 0, 0, largest)
+}
+
+// append stores the body as an uncommitted block, which is as durable as any other write.
+func (c *call) append() error {
+	options, optionsErr := c.options("w")
+	position, positionErr := c.position()
+	thenFlush, flushErr := c.flag("flush")
+	if err := cmp.Or(optionsErr, positionErr, flushErr); err != nil {
+		return err
+	}
+	status, err := c.path.Stat(c.r.Context(), 0, blob.Conditions{})
+	switch {
+	case err != nil:
+		return err
+	case kindOf(&status.Properties) != file:
+		return errConflict
+	case position < status.Size:
+		return rest.Fail("InvalidFlushPosition", "The file is longer than that already.")
+	}
+	id := base64.StdEncoding.EncodeToString(blob.PositionID(position))
+	if err := c.delegate(http.MethodPut, "comp", "block", "blockid", id); err != nil {
+		return err
+	}
+	c.w.Status = http.StatusAccepted
+	if !thenFlush {
+		return nil
+	}
+	return c.flushTo(position+blobapi.PayloadLength(c.r), http.StatusAccepted, options)
+}
+
+func (c *call) flush() error {
+	options, optionsErr := c.options("w")
+	length, lengthErr := c.position()
+	if err := cmp.Or(optionsErr, lengthErr); err != nil {
+		return err
+	}
+	if c.r.ContentLength != 0 {
+		return rest.Fail("InvalidInput", "A flush has no body.")
+	}
+	return c.flushTo(length, http.StatusOK, options)
+}
+
+func (c *call) flushTo(length int64, status int, options blobapi.WriteOptions) error {
+	retain, err := c.flag("retainuncommitteddata")
+	if err != nil {
+		return err
+	}
+	receipt, err := c.path.Flush(c.r.Context(), &blob.Flush{Conditions: options.Target, Length: length, Retain: retain, Headers: options.Headers})
+	return c.answer(status, receipt, err)
+}
+
+func (c *call) lease() error { return c.delegate(http.MethodPut, "comp", "lease") }
+
+// seeDirectories is beyond the public unless it may list the container.
+var seeDirectories = auth.Need{Level: auth.OnObject, Account: "r", Service: "r", Public: access.PublicContainer}
+
+// read answers both GET and HEAD.
+func (c *call) read() error {
+	err := c.delegate(c.r.Method)
+	if err == nil {
+		resource := file
+		if addProperties(c.w) {
+			resource = directory
+		}
+		c.w.SetHeader(resourceTypeHeader, string(resource))
+	}
+	if !isMissing(err) || c.grant.Allow(seeDirectories, c.path.Container.Name) != nil {
+		return err
+	}
+	existing, err := lookBeneath(c.r.Context(), c.path)
+	if err == nil && existing.kind == absent {
+		return errNotFound
+	}
+	c.describeDirectory(existing.Modified)
+	return err
+}
+
+// describeDirectory answers for one that has no blob.
+func (c *call) describeDirectory(modified blob.Ticks) {
+	blobapi.SetVersion(c.w, modified)
+	c.w.SetHeader(markHeader.Name, markHeader.Value)
+	c.w.SetHeader(resourceTypeHeader, string(directory))
+	addProperties(c.w)
+}

@@ -1,0 +1,142 @@
+package datalake
+
+import (
+	"cmp"
+	"encoding/base64"
+	"math"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"strake/internal/frontend/auth"
+	"strake/internal/frontend/rest"
+	"strake/internal/object/access"
+	"strake/internal/object/blob"
+	"strake/internal/partition/keys"
+)
+
+const (
+	maxListResults     = 5000
+	continuationHeader = "x-ms-continuation"
+
+	// workTime is how long a request starts on more of a directory, before it answers with a continuation.
+	workTime = 4 * time.Second
+
+	// ticksSince1601 turns ticks into the Windows file times that a listing has.
+	ticksSince1601 = 116_444_736_000_000_000
+)
+
+var listPaths = auth.Need{Level: auth.OnContainer, Account: "l", Service: "l", Public: access.PublicContainer}
+
+// listedPath is an entry of a listing, in which Azure writes even numbers as strings.
+type listedPath struct {
+	Name          string `json:"name"`
+	IsDirectory   string `json:"isDirectory,omitempty"`
+	LastModified  string `json:"lastModified"`
+	ETag          string `json:"etag"`
+	ContentLength string `json:"contentLength,omitempty"`
+	CreationTime  string `json:"creationTime,omitempty"`
+}
+
+func versioned(name string, modified blob.Ticks) listedPath {
+	return listedPath{Name: name, LastModified: modified.Time().Format(http.TimeFormat), ETag: string(modified.AppendETag(nil))}
+}
+
+func describePath(name string, is kind, p *blob.Properties) listedPath {
+	path := versioned(name, p.Modified)
+	path.ContentLength, path.CreationTime = strconv.FormatInt(p.Size, 10), strconv.FormatInt(int64(p.Created)+ticksSince1601, 10)
+	if is == directory {
+		path.IsDirectory = "true"
+	}
+	return path
+}
+
+// continuation returns the place in a listing at which an earlier request stopped, if any.
+func (c *call) continuation() ([]byte, error) {
+	from, err := base64.RawURLEncoding.DecodeString(c.r.Query("continuation"))
+	if err != nil {
+		return nil, rest.InvalidQuery("continuation", c.r.Query("continuation"))
+	}
+	return from, nil
+}
+
+func (c *call) setContinuation(from []byte) {
+	if len(from) > 0 {
+		c.w.SetHeader(continuationHeader, base64.RawURLEncoding.EncodeToString(from))
+	}
+}
+
+func (c *call) listPaths() error {
+	if err := c.grant.Allow(listPaths, c.path.Container.Name); err != nil {
+		return err
+	}
+	recursive, recursiveErr := c.flag("recursive")
+	limit, limitErr := c.r.QueryInt("maxresults", maxListResults, 1, math.MaxInt32)
+	from, fromErr := c.continuation()
+	if err := cmp.Or(recursiveErr, limitErr, fromErr); err != nil {
+		return err
+	}
+	within := blob.Ref{Container: c.path.Container, Name: strings.TrimRight(strings.TrimPrefix(c.r.Query("directory"), "/"), "/")}
+	listing := &blob.Listing{From: from, Limit: int(min(limit, maxListResults))}
+	if within.Name != "" {
+		listing.Prefix = within.Name + "/"
+	}
+	if !recursive {
+		listing.Delimiter = "/"
+	}
+	if begin := keys.AppendEscaped(nil, listing.Prefix+c.r.Query("beginfrom")); len(from) == 0 {
+		listing.From = begin
+	}
+	paths, err := c.listPage(listing)
+	if err == nil && len(paths)+len(from)+len(listing.From) == 0 && within.Name != "" {
+		paths, err = c.listChildless(within)
+	}
+	c.setContinuation(listing.From)
+	c.w.JSON(map[string]any{"paths": paths})
+	return err
+}
+
+// listChildless lists a path beneath which nothing was found. A file lists as itself.
+func (c *call) listChildless(path blob.Ref) ([]listedPath, error) {
+	switch existing, err := lookUp(c.r.Context(), path); {
+	case err != nil:
+		return nil, err
+	case existing.kind == absent:
+		return nil, errNotFound
+	case existing.kind == file:
+		return []listedPath{describePath(path.Name, file, &existing.Properties)}, nil
+	}
+	return []listedPath{}, nil
+}
+
+// listPage goes on with a listing until it is done, its page is full or its time is up.
+func (c *call) listPage(listing *blob.Listing) (paths []listedPath, err error) {
+	ctx, began, start := c.r.Context(), time.Now(), string(listing.From)
+	paths = []listedPath{}
+	marked := map[string]bool{} // The directories on this page that have blobs.
+	var unsure []string         // Prefixes whose blobs, if any, were on an earlier page.
+	visit := func(e *blob.Entry) {
+		name := strings.TrimRight(string(e.Name), "/")
+		is, beneath := kindOf(&e.Properties), len(name) < len(e.Name)
+		switch {
+		case len(name) <= len(listing.Prefix) && beneath, beneath && marked[name]:
+		case beneath && string(keys.AppendEscaped(nil, name)) < start:
+			unsure = append(unsure, name)
+		case beneath:
+			paths = append(paths, describePath(name, directory, &blob.Properties{Created: e.Now, Modified: e.Now}))
+		default:
+			paths, marked[name] = append(paths, describePath(name, is, &e.Properties)), is == directory
+		}
+	}
+	for progress := blob.Paused; progress == blob.Paused && err == nil && time.Since(began) < workTime; {
+		progress, err = c.path.Container.List(ctx, listing, visit)
+	}
+	for _, name := range unsure {
+		existing, lookErr := lookUp(ctx, blob.Ref{Container: c.path.Container, Name: name})
+		if err = cmp.Or(err, lookErr); existing.implicit || existing.kind == file {
+			paths = append(paths, describePath(name, directory, &blob.Properties{Created: existing.Created, Modified: existing.Modified}))
+		}
+	}
+	return paths, err
+}

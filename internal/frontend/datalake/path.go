@@ -1,0 +1,102 @@
+package datalake
+
+import (
+	"context"
+	"strings"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/object/blob"
+)
+
+// maxDepth is the most segments that Azure allows a blob's name.
+const maxDepth = 254
+
+// kind is what a path is, as x-ms-resource-type spells it.
+type kind string
+
+const (
+	absent    kind = ""
+	file      kind = "file"
+	directory kind = "directory"
+)
+
+// kindOf says what a blob stands for.
+func kindOf(p *blob.Properties) kind {
+	for name, value := range rest.Metadata(p.Metadata).All() {
+		if isMark(name, value) && p.Size == 0 {
+			return directory
+		}
+	}
+	return file
+}
+
+// found is what lies at a path.
+type found struct {
+	kind kind
+
+	// An implicit directory has no blob. Its status is that of the first blob beneath it.
+	implicit bool
+	blob.Status
+}
+
+// lookUp finds what lies at a path other than the root.
+func lookUp(ctx context.Context, path blob.Ref) (found, error) {
+	status, err := path.Stat(ctx, 0, blob.Conditions{})
+	if !isMissing(err) {
+		return found{kind: kindOf(&status.Properties), Status: status}, err
+	}
+	return lookBeneath(ctx, path)
+}
+
+// lookBeneath finds an implicit directory at path if any blob lies beneath it.
+func lookBeneath(ctx context.Context, path blob.Ref) (f found, err error) {
+	listing := &blob.Listing{Prefix: path.Name + "/", Limit: 1}
+	for progress := blob.Paused; progress == blob.Paused && f.kind == absent && err == nil; {
+		progress, err = path.Container.List(ctx, listing, func(e *blob.Entry) {
+			f = found{kind: directory, implicit: true}
+			f.Created, f.Modified = e.Created, e.Modified
+		})
+	}
+	return f, err
+}
+
+// parentOf reports false for a path in the root.
+func parentOf(path blob.Ref) (blob.Ref, bool) {
+	path.Name = strings.TrimRight(path.Name[:max(0, strings.LastIndexByte(path.Name, '/'))], "/")
+	return path, path.Name != ""
+}
+
+// unmarkedParents returns the directories above path, up to the nearest that has a blob. That must not be a file.
+func unmarkedParents(ctx context.Context, path blob.Ref) (parents []blob.Ref, err error) {
+	if strings.Count(path.Name, "/") >= maxDepth {
+		return nil, rest.Fail("OutOfRangeInput", "The path has too many segments.")
+	}
+	for parent, more := parentOf(path); more; parent, more = parentOf(parent) {
+		status, err := parent.Stat(ctx, 0, blob.Conditions{})
+		switch {
+		case isMissing(err):
+			parents = append(parents, parent)
+		case err != nil:
+			return nil, err
+		case kindOf(&status.Properties) == file:
+			return nil, errConflict
+		default:
+			return parents, nil
+		}
+	}
+	return parents, nil
+}
+
+// mark makes a directory's blob. It never replaces another, which could be a file.
+func mark(ctx context.Context, path blob.Ref, attributes blob.Attributes, k blob.Conditions) (blob.Receipt, error) {
+	k.CreateOnly = true
+	return path.Put(ctx, &blob.Creation{Conditions: k, Attributes: attributes, Type: blob.BlockBlob})
+}
+
+// markParents has directories outlive what is in them. It may fail unnoticed, since they
+// exist without their blobs for as long as something does lie beneath them.
+func markParents(ctx context.Context, parents []blob.Ref) {
+	for _, parent := range parents {
+		_, _ = mark(ctx, parent, attributesOf(blob.Headers{}, bareMark), blob.Conditions{})
+	}
+}

@@ -1,0 +1,183 @@
+// Package datalake serves Azure's Data Lake API as it is for an account without a hierarchical
+// namespace. It stores nothing of its own. A file system is a container, and a file is a block blob.
+// A directory is an empty blob that is marked as one, or merely the common prefix of other blobs.
+//
+// An operation that the Blob API has too is rewritten into that one, and the Blob service answers it.
+//
+// Invariants:
+//  1. An operation on a file is one command, but for a rename, which is a copy and then a delete.
+//  2. A rename deletes a blob only after its copy is durable, and only if it is still what was copied.
+//  3. A request that fails after it may have changed something gets 500, never a 4xx or a 503.
+package datalake
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"strake/internal/frontend/auth"
+	blobapi "strake/internal/frontend/blob"
+	"strake/internal/frontend/rest"
+	"strake/internal/object/blob"
+)
+
+// Beside returns a service that answers the Data Lake API, and leaves the Blob API to blobs.
+func Beside(blobs *blobapi.Service) rest.Service {
+	service := blobs.REST()
+	blobAPI := service.Handle
+	service.Handle = func(w *rest.Response, r *rest.Request) error {
+		if !r.DataLake {
+			return blobAPI(w, r)
+		}
+		return explain((&call{blobs: blobs, w: w, r: r}).serve())
+	}
+	return service
+}
+
+// call is one request being answered.
+type call struct {
+	blobs *blobapi.Service
+	w     *rest.Response
+	r     *rest.Request
+	grant auth.Grant
+	path  blob.Ref // Its name is empty for a file system's root.
+
+	progress progress
+}
+
+func (c *call) serve() (err error) {
+	if c.grant, err = c.blobs.Auth.Authenticate(c.r); err != nil {
+		return err
+	}
+	run, err := findOperation(c.r)
+	if err != nil {
+		return err
+	}
+	if c.r.Path != "" {
+		if c.path, err = c.resolve(c.r, c.grant); err != nil {
+			return err
+		}
+	}
+	if err := refuseUnsupported(c.r); err != nil {
+		return err
+	}
+	if c.r.Headers, err = inBlobTerms(c.r.Headers); err != nil {
+		return err
+	}
+	return c.progress.classify(run(c))
+}
+
+// resolve finds the path that r names. A directory is the same with or without a final slash.
+func (c *call) resolve(r *rest.Request, grant auth.Grant) (blob.Ref, error) {
+	fileSystem, name, _ := strings.Cut(r.Path, "/")
+	name = strings.ReplaceAll(name, `\`, "/")
+	ref := blob.Ref{Container: blob.Container{Catalog: c.blobs.Catalog, Account: r.Account, Name: fileSystem}, Name: strings.TrimRight(name, "/")}
+	if ref.Name != name && grant.OneObject() {
+		return ref, errBeyondSignature
+	}
+	return ref, blobapi.CheckNames(ref)
+}
+
+// An operation is told by its method and its selector: the value of resource or of action.
+type route struct{ method, selector string }
+
+var (
+	accountOperations = map[route]func(*call) error{
+		{http.MethodGet, "account"}: (*call).listFileSystems,
+	}
+	fileSystemOperations = map[route]func(*call) error{
+		{http.MethodPut, "filesystem"}:    (*call).createFileSystem,
+		{http.MethodPatch, "filesystem"}:  (*call).setFileSystemProperties,
+		{http.MethodHead, "filesystem"}:   (*call).getFileSystemProperties,
+		{http.MethodDelete, "filesystem"}: (*call).deleteFileSystem,
+		{http.MethodGet, "filesystem"}:    (*call).listPaths,
+
+		{http.MethodHead, ""}:          (*call).describeRoot,
+		{http.MethodHead, "getStatus"}: (*call).describeRoot,
+	}
+	pathOperations = map[route]func(*call) error{
+		{http.MethodPut, "file"}:            (*call).createFile,
+		{http.MethodPut, "directory"}:       (*call).createDirectory,
+		{http.MethodPut, ""}:                (*call).rename,
+		{http.MethodPatch, "append"}:        (*call).append,
+		{http.MethodPatch, "flush"}:         (*call).flush,
+		{http.MethodPatch, "setProperties"}: (*call).setProperties,
+		{http.MethodPost, ""}:               (*call).lease,
+		{http.MethodGet, ""}:                (*call).read,
+		{http.MethodHead, ""}:               (*call).read,
+		{http.MethodHead, "getStatus"}:      (*call).read,
+		{http.MethodDelete, ""}:             (*call).delete,
+	}
+	accessControlActions = []string{"getAccessControl", "setAccessControl", "setAccessControlRecursive", "checkAccess"}
+)
+
+func findOperation(r *rest.Request) (func(*call) error, error) {
+	wanted := route{r.Method, r.Query("resource") + r.Query("action")}
+	if r.Method == http.MethodPut && r.Header("X-HTTP-Method-Override") == http.MethodPatch { // Java cannot send PATCH.
+		wanted.method = http.MethodPatch
+	}
+	if wanted.method == http.MethodPut && r.Header(renameSourceHeader) != "" && wanted.selector != "filesystem" {
+		wanted.selector = "" // Some clients also say what they are renaming.
+	}
+	operations := pathOperations
+	if _, name, _ := strings.Cut(r.Path, "/"); r.Path == "" {
+		operations = accountOperations
+	} else if strings.Trim(name, `/\`) == "" {
+		operations = fileSystemOperations
+	}
+	switch run, found := operations[wanted]; {
+	case found:
+		return run, nil
+	case slices.Contains(accessControlActions, wanted.selector):
+		return nil, errNoHierarchy
+	}
+	return nil, rest.Fail("InvalidUri", "That method, resource and action do not apply to this path.")
+}
+
+// allow refuses an operation on the request's path unless one of the permissions was granted.
+func (c *call) allow(permissions string) error {
+	return c.grant.Allow(toPath(permissions), c.path.Container.Name)
+}
+
+func toPath(permissions string) auth.Need {
+	return auth.Need{Level: auth.OnObject, Account: permissions, Service: permissions}
+}
+
+// options authorizes a write, and reads what its headers ask for.
+func (c *call) options(permissions string) (blobapi.WriteOptions, error) {
+	if err := c.allow(permissions); err != nil {
+		return blobapi.WriteOptions{}, err
+	}
+	return blobapi.ParseWrite(c.r, c.grant, c.path)
+}
+
+// delegate has the Blob service answer, with the caller's own grant, as if it had been sent that
+// method and query for the request's path. The query is a name, a value, and so on.
+func (c *call) delegate(method string, query ...string) error {
+	r := c.r
+	defer func(method, path string, params []rest.Field) { r.Method, r.Path, r.Params = method, path, params }(r.Method, r.Path, r.Params)
+	r.Method, r.Path, r.Params = method, c.path.Container.Name+"/"+c.path.Name, nil
+	for pair := range slices.Chunk(query, 2) {
+		r.Params = append(r.Params, rest.Field{Name: pair[0], Value: pair[1]})
+	}
+	return c.blobs.ServeAs(c.w, r, c.grant)
+}
+
+// flag returns a parameter that is true or false, and false if it is missing.
+func (c *call) flag(name string) (bool, error) {
+	switch value := c.r.Query(name); strings.ToLower(value) {
+	case "true":
+		return true, nil
+	case "false", "":
+		return false, nil
+	default:
+		return false, rest.InvalidQuery(name, value)
+	}
+}
+
+// answer reports a write, unless it failed.
+func (c *call) answer(status int, receipt blob.Receipt, err error) error {
+	c.w.Status = status
+	blobapi.SetVersion(c.w, receipt.Modified)
+	return err
+}

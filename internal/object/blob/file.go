@@ -1,0 +1,158 @@
+package blob
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+
+	"strake/internal/partition"
+)
+
+// These commands let a block blob be written as a Data Lake file. An append is an
+// uncommitted block whose ID is its position, and a flush adds such blocks to the blob.
+
+const positionBytes = 8
+
+// PositionID is the ID of the block that is appended at position. IDs sort as positions do.
+func PositionID(position int64) []byte { return binary.BigEndian.AppendUint64(nil, uint64(position)) }
+
+// Flush says how far a file is to be extended.
+type Flush struct {
+	Conditions Conditions
+	Length     int64   // Of the file afterwards.
+	Retain     bool    // Keep the appends that lie beyond Length.
+	Headers    Headers // Those that are empty stay as they are, but for the MD5.
+}
+
+func (a *Flush) code(c *codec) {
+	a.Conditions.code(c)
+	number(c, &a.Length)
+	c.flag(&a.Retain)
+	a.Headers.code(c)
+}
+
+// Flush adds uncommitted blocks to the blob. They must fill it exactly to the new length.
+func (r Ref) Flush(ctx context.Context, flush *Flush) (Receipt, error) {
+	return r.write(ctx, flushCommand, flush, nil)
+}
+
+var flushCommand = define(partition.Command{Op: 0x53, Name: "blob.flush", Effect: partition.Writes, Bulk: true}, flush)
+
+func flush(b *rows, a *Flush) (Receipt, error) {
+	h, err := b.writable(&a.Conditions, BlockBlob)
+	if err != nil {
+		return Receipt{}, err
+	}
+	s, err := b.stage()
+	if err != nil {
+		return Receipt{}, err
+	}
+	var staged []block
+	if s.idBytes == positionBytes {
+		if staged, err = b.stagedBlocks(s); err != nil {
+			return Receipt{}, err
+		}
+	}
+	added, used, ok := chooseAppends(staged, h.Size, a.Length)
+	if h.Blocks += int64(len(added)); !ok {
+		return Receipt{}, errFlushPosition
+	} else if h.Blocks > MaxBlocks {
+		return Receipt{}, errTooManyBlocks
+	}
+	for _, k := range added {
+		h.tail = appendMoved(h.tail, k, positionOf(k))
+	}
+	b.setTail(&h.layout, h.tail)
+	h.Size, h.Headers, h.Origin = a.Length, a.Headers.over(h.Headers), Origin{}
+	if a.Retain && used < s.blocks {
+		b.unstage(s, staged[:used])
+	} else if _, err := b.dropStage(); err != nil {
+		return Receipt{}, err
+	}
+	return b.saveModified(h), nil
+}
+
+func positionOf(k block) int64 { return int64(binary.BigEndian.Uint64(k[0].blockID)) }
+
+// chooseAppends returns the blocks that take a file from size to length with no gap and no
+// overlap, and how many of staged lie below length. Any that lie below size are repeats
+// of appends that have been flushed already.
+func chooseAppends(staged []block, size, length int64) (added []block, used int, ok bool) {
+	end := size
+	for ; used < len(staged) && uint64(positionOf(staged[used])) < uint64(length); used++ {
+		switch k := staged[used]; {
+		case positionOf(k) == end:
+			added, end = append(added, k), end+sizeOf(k)
+		case positionOf(k) >= size:
+			return nil, 0, false
+		}
+	}
+	return added, used, end == length
+}
+
+// unstage removes some of a stage's blocks, but not all.
+func (b *rows) unstage(s stage, blocks []block) {
+	for _, k := range blocks {
+		b.delete(b.blockKey(s, k[0].blockID))
+	}
+	s.blocks -= len(blocks)
+	b.put(b.key(stageRow), &s, nil, stageLife)
+}
+
+// over returns h, with old's headers in place of those that it lacks. The MD5 is always h's.
+func (h Headers) over(old Headers) Headers {
+	return Headers{
+		ContentType:        cmp.Or(h.ContentType, old.ContentType),
+		ContentEncoding:    cmp.Or(h.ContentEncoding, old.ContentEncoding),
+		ContentLanguage:    cmp.Or(h.ContentLanguage, old.ContentLanguage),
+		ContentDisposition: cmp.Or(h.ContentDisposition, old.ContentDisposition),
+		CacheControl:       cmp.Or(h.CacheControl, old.CacheControl),
+		ContentMD5:         h.ContentMD5,
+	}
+}
+
+type describeArgs struct {
+	metadataArgs
+	headers Headers
+}
+
+func (a *describeArgs) code(c *codec) {
+	a.metadataArgs.code(c)
+	a.headers.code(c)
+}
+
+// Describe replaces the blob's metadata, and with it those of its headers that are given.
+func (r Ref) Describe(ctx context.Context, metadata []byte, headers Headers, k Conditions) (Receipt, error) {
+	return r.write(ctx, describeCommand, &describeArgs{metadataArgs{k, metadata}, headers}, nil)
+}
+
+var describeCommand = define(partition.Command{Op: 0x4c, Name: "blob.describe", Effect: partition.Writes},
+	func(b *rows, a *describeArgs) (Receipt, error) {
+		h, err := b.writable(&a.Conditions, anyType)
+		if err != nil {
+			return Receipt{}, err
+		}
+		if len(a.headers.ContentMD5) == 0 {
+			a.headers.ContentMD5 = h.ContentMD5
+		}
+		h.Metadata, h.Headers = a.metadata, a.headers.over(h.Headers)
+		return b.saveModified(h), nil
+	})
+
+// Deletable returns the blob's properties, or the refusal that deleting it alone would get.
+func (r Ref) Deletable(ctx context.Context, k Conditions) (status Status, err error) {
+	err = r.call(ctx, deletableCommand, &k, nil, &status)
+	return status, err
+}
+
+var deletableCommand = define(partition.Command{Op: 0x4d, Name: "blob.deletable", Effect: partition.Reads},
+	func(b *rows, k *Conditions) (Status, error) {
+		h, err := b.head(0)
+		if err != nil {
+			return Status{}, err
+		}
+		if err := k.admitWrite(&h.Properties, b.now); err != nil {
+			return Status{}, err
+		}
+		return Status{h.Properties, b.now}, b.sweepSnapshots(BlobAlone)
+	})
