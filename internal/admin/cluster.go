@@ -54,6 +54,10 @@ type Cluster struct {
 	CAFile           string `json:"ca_file,omitempty"`
 	AdminToken       string `json:"admin_token,omitempty"`
 
+	// With a domain, the certificates also cover ACCOUNT.blob.DOMAIN and the like.
+	Domain                 string `json:"domain,omitempty"`
+	DomainConnectionString string `json:"domain_connection_string,omitempty"`
+
 	ID           string             `json:"cluster_id"`
 	Coordinators coordinator.Roster `json:"coordinators"`
 	Nodes        []Node             `json:"nodes"`
@@ -123,12 +127,24 @@ func (c *Cluster) With(role Role) []Node {
 
 // ConnectionStringVia returns a connection string that leads to one front-end.
 func (c *Cluster) ConnectionStringVia(frontend Node) string {
+	return c.connectionString(fmt.Sprintf("BlobEndpoint=%s;QueueEndpoint=%s;TableEndpoint=%s;", frontend.Blob, frontend.Queue, frontend.Table))
+}
+
+// ConnectionStringAt returns one that leads to a port of the hosts in the cluster's domain.
+func (c *Cluster) ConnectionStringAt(port int) string {
+	const httpsPort = 443
+	if port == httpsPort && c.CAFile != "" {
+		return c.connectionString("EndpointSuffix=" + c.Domain)
+	}
+	return c.connectionString(fmt.Sprintf("EndpointSuffix=%s:%d", c.Domain, port))
+}
+
+func (c *Cluster) connectionString(endpoints string) string {
 	protocol := "http"
 	if c.CAFile != "" {
 		protocol = "https"
 	}
-	return fmt.Sprintf("DefaultEndpointsProtocol=%s;AccountName=%s;AccountKey=%s;BlobEndpoint=%s;QueueEndpoint=%s;TableEndpoint=%s;",
-		protocol, c.Account, c.Key, frontend.Blob, frontend.Queue, frontend.Table)
+	return fmt.Sprintf("DefaultEndpointsProtocol=%s;AccountName=%s;AccountKey=%s;%s", protocol, c.Account, c.Key, endpoints)
 }
 
 // ClientTLS returns the settings with which to trust the cluster's front-ends

@@ -28,8 +28,11 @@ func Main(args []string, stdout, stderr io.Writer) int {
 		Use:   "strake",
 		Short: "A self-hosted blob, table and queue store that speaks the Azure Storage REST API",
 
+		Version: node.Version(),
+
 		SilenceUsage: true, SilenceErrors: true,
 	}
+	root.SetVersionTemplate("strake {{.Version}}\n")
 	root.PersistentFlags().Bool("json", false, "print JSON in place of tables")
 	root.AddCommand(
 		upCommand(), demoCommand(), initCommand(), nodeCommand(), statusCommand(), locateCommand(), verifyCommand(),

@@ -39,6 +39,7 @@ Copy DIR/<node> to each node's host, and start them in any order.`,
 				}
 				fmt.Fprintf(w, "\nCopy each node's folder from %s to its host, and there run: strake node --config <node>/%s\n", options.Dir, local.ConfigFile)
 				fmt.Fprintf(w, "The connection string and the admin token are in %s. Keep that directory secret.\n", admin.ClusterFile)
+				printClientSetUp(w, cluster, "the front-ends or their load balancer")
 			})
 		},
 	}
@@ -46,6 +47,7 @@ Copy DIR/<node> to each node's host, and start them in any order.`,
 	flags.StringVar(&options.Dir, "out", "", "the directory to write")
 	flags.StringVar(&options.HostsFile, "hosts", "", "the file that lists the nodes")
 	flags.BoolVar(&options.NoTLS, "no-tls", false, "use no encryption, and let anyone who can reach the internal ports steer the cluster")
+	flags.StringVar(&options.Domain, "domain", "", "have the certificates cover ACCOUNT.blob.`NAME`, and likewise queue, table and dfs")
 	flags.StringVar(&options.Account, "account", "strake", "the storage account's name")
 	flags.IntVar(&options.Port, "port", local.DefaultPort, "the first port on each host; a node takes five")
 	flags.Var(&options.Memory, "memory", "each storage node's memory budget (default half of its machine's)")

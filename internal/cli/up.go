@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"strake/internal/admin"
+	"strake/internal/frontend/rest"
 	"strake/internal/local"
 )
 
@@ -20,7 +21,8 @@ func upCommand() *cobra.Command {
 		Short: "Run a cluster on this machine",
 		Long: `Run a cluster on this machine, one process for each node, until interrupted.
 
-It listens on loopback only, and accepts the connection string UseDevelopmentStorage=true.
+It listens on loopback, and accepts the connection string UseDevelopmentStorage=true.
+With --listen it serves other machines too, and then has a fresh key unless --emulator-key is given.
 Run again on the same directory, it brings the same cluster back with its data.
 Each node's log is DIR/<node>/log.`,
 		Args: cobra.NoArgs,
@@ -35,6 +37,11 @@ Each node's log is DIR/<node>/log.`,
 	flags.IntVar(&options.Racks, "racks", local.DefaultRacks, "how many racks; a cluster that exists keeps its own unless told")
 	flags.IntVar(&options.NodesPerRack, "nodes-per-rack", local.DefaultNodesPerRack, "how many storage nodes in each rack; a cluster that exists keeps its own unless told")
 	flags.IntVar(&options.Port, "port", local.DefaultPort, "the first front-end's port for Blob; Queue, Table and all others follow")
+	flags.BoolVar(&options.TLS, "tls", false, "serve HTTPS, from now on, with certificates from an authority of the cluster's own")
+	flags.StringVar(&options.Domain, "domain", "", "have the certificates cover ACCOUNT.blob.`NAME`, and likewise queue, table and dfs (default with --tls "+local.DefaultDomain+")")
+	flags.StringVar(&options.Listen, "listen", "", "the `address` on which to serve clients, such as 0.0.0.0; the other ports stay on loopback (default 127.0.0.1)")
+	flags.StringVar(&options.Host, "host", "", "the `name` by which clients reach this machine, for connection strings and certificates")
+	flags.BoolVar(&options.EmulatorKey, "emulator-key", false, "accept the emulator's well-known key from anyone who can reach --listen")
 	flags.BoolVar(&options.NoRestart, "no-restart", false, "leave a node dead if it dies")
 	flags.BoolVar(&options.AllowFaults, "allow-faults", false, "let strake chaos harm this cluster and destroy its disks; implies --no-restart")
 	flags.Var(&options.Memory, "memory", "each storage node's memory budget (default a share of the machine's)")
@@ -62,4 +69,26 @@ func printServing(w io.Writer, cluster *admin.Cluster, dir string) {
 		len(cluster.With(admin.Extent)), len(cluster.Coordinators.Seats))
 	fmt.Fprintf(w, "Dashboard:\t%s\nStatus:\tstrake status --dir %s\n\n", cluster.Dashboard, dir)
 	fmt.Fprintf(w, "Connection string:\n%s\n", cluster.ConnectionString)
+	if cluster.Domain != "" {
+		fmt.Fprintf(w, "\nUnder Azure's host names, with every service on one port:\n%s\n", cluster.DomainConnectionString)
+	}
+	printClientSetUp(w, cluster, "this machine")
+}
+
+// printClientSetUp says what clients need besides a connection string.
+func printClientSetUp(w io.Writer, cluster *admin.Cluster, frontends string) {
+	if cluster.Domain != "" {
+		fmt.Fprintf(w, "\nThese names must lead to %s, by DNS or in /etc/hosts:\n", frontends)
+		for _, label := range rest.HostLabels {
+			fmt.Fprintf(w, "  %s.%s.%s\n", cluster.Account, label, cluster.Domain)
+		}
+	}
+	if cluster.CAFile != "" {
+		fmt.Fprintf(w, `
+Clients must trust the cluster's authority:
+  Go, Python, curl, Node:	export SSL_CERT_FILE=%[1]s; export REQUESTS_CA_BUNDLE=$SSL_CERT_FILE NODE_EXTRA_CA_CERTS=$SSL_CERT_FILE
+  Java:	keytool -importcert -cacerts -alias strake -file %[1]s
+  A whole Debian machine:	install -m 644 %[1]s /usr/local/share/ca-certificates/strake.crt && update-ca-certificates
+`, cluster.CAFile)
+	}
 }

@@ -2,11 +2,15 @@ package local
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 
 	"strake/internal/admin"
 	"strake/internal/certs"
+	"strake/internal/frontend/rest"
 	"strake/internal/node"
 )
 
@@ -19,23 +23,40 @@ const (
 	httpsKeyFile  = "https.key"
 )
 
-// certify makes an authority, and certificates for the operator and every node.
-func (p *plan) certify(options InitOptions) error {
+var domainPattern = regexp.MustCompile(`^([a-z0-9]([a-z0-9-]*[a-z0-9])?\.)*[a-z]([a-z0-9-]*[a-z0-9])?$`)
+
+func checkDomain(domain string) error {
+	if domain != "" && !domainPattern.MatchString(domain) {
+		return fmt.Errorf("--domain must be a DNS name in lower case with no port, such as storage.example.com; %q is not", domain)
+	}
+	return nil
+}
+
+// newAuthority makes the cluster's certificate authority, and stores it.
+func (p *plan) newAuthority() (certs.Pair, error) {
 	authority, err := certs.NewAuthority("Strake cluster " + p.cluster)
 	if err != nil {
-		return err
+		return authority, err
 	}
+	return authority, writeFiles(p.dir, map[string][]byte{admin.CAFile: authority.Cert, caKeyFile: authority.Key})
+}
+
+func loadAuthority(dir string) (certs.Pair, error) {
+	cert, certErr := os.ReadFile(filepath.Join(dir, admin.CAFile))
+	key, keyErr := os.ReadFile(filepath.Join(dir, caKeyFile))
+	return certs.Pair{Cert: cert, Key: key}, cmp.Or(certErr, keyErr)
+}
+
+// certify makes certificates for the operator and every node.
+func (p *plan) certify(authority certs.Pair, options InitOptions) error {
 	operator, err := certs.Issue(authority, "operator")
 	if err != nil {
 		return err
 	}
-	err = writeFiles(p.dir, map[string][]byte{
-		admin.CAFile: authority.Cert, caKeyFile: authority.Key,
-		admin.OperatorCertFile: operator.Cert, admin.OperatorKeyFile: operator.Key,
-	})
+	err = writeFiles(p.dir, map[string][]byte{admin.OperatorCertFile: operator.Cert, admin.OperatorKeyFile: operator.Key})
 	for _, config := range p.nodes {
 		if err == nil {
-			err = certifyNode(p.dir, authority, config)
+			err = certifyNode(p.dir, authority, config, p.domain)
 		}
 		if err == nil && options.HTTPSCertFile != "" && config.Has(admin.Frontend) {
 			err = useOwnCertificate(p.dir, config, options)
@@ -44,8 +65,14 @@ func (p *plan) certify(options InitOptions) error {
 	return err
 }
 
-func certifyNode(dir string, authority certs.Pair, config *node.Config) error {
-	pair, err := certs.Issue(authority, config.ID, config.Network.Host, "localhost", loopback)
+func certifyNode(dir string, authority certs.Pair, config *node.Config, domain string) error {
+	hosts := []string{config.Network.Host, config.Network.ForClients().Host, "localhost", loopback}
+	if domain != "" && config.Has(admin.Frontend) {
+		for _, label := range rest.HostLabels {
+			hosts = append(hosts, "*."+label+"."+domain)
+		}
+	}
+	pair, err := certs.Issue(authority, config.ID, slices.Compact(hosts)...)
 	if err != nil {
 		return err
 	}

@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 
 	"strake/internal/admin"
-	"strake/internal/certs"
 	"strake/internal/coordinator"
 	"strake/internal/node"
 	"strake/internal/object/account"
@@ -101,12 +99,11 @@ func settle(cluster *admin.Cluster, config *node.Config, site Site) error {
 	if config.TLS == nil {
 		return nil
 	}
-	cert, certErr := os.ReadFile(filepath.Join(cluster.Dir, admin.CAFile))
-	key, keyErr := os.ReadFile(filepath.Join(cluster.Dir, caKeyFile))
-	if err := cmp.Or(certErr, keyErr); err != nil {
+	authority, err := loadAuthority(cluster.Dir)
+	if err != nil {
 		return err
 	}
-	return certifyNode(cluster.Dir, certs.Pair{Cert: cert, Key: key}, config)
+	return certifyNode(cluster.Dir, authority, config, cluster.Domain)
 }
 
 // nextPort follows the last port in use on host, or else is the cluster's lowest.

@@ -3,7 +3,6 @@ package local
 import (
 	"cmp"
 	"crypto/rand"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"net"
@@ -27,6 +26,7 @@ type InitOptions struct {
 	Port      int        // The first that each host uses.
 	Memory    node.Bytes // For each storage node; 0 for half of its machine's.
 	NoTLS     bool
+	Domain    string // If not empty, what follows ACCOUNT.blob. in the names by which clients come.
 
 	// The operator's own certificate for clients, if any.
 	HTTPSCertFile, HTTPSKeyFile string
@@ -36,7 +36,7 @@ func (o InitOptions) check() error {
 	if account.CheckName(o.Account) != nil || o.Account == account.Development().Name {
 		return fmt.Errorf("the account's name must be 3 to 24 small letters and digits, and not the emulator's; %q is not", o.Account)
 	}
-	if err := checkMemory(o.Memory); err != nil {
+	if err := cmp.Or(checkMemory(o.Memory), checkDomain(o.Domain)); err != nil {
 		return err
 	}
 	if o.HTTPSCertFile == "" && o.HTTPSKeyFile == "" {
@@ -65,7 +65,11 @@ func Init(options InitOptions) (*admin.Cluster, error) {
 		return nil, err
 	}
 	if !options.NoTLS {
-		if err := p.certify(options); err != nil {
+		authority, err := p.newAuthority()
+		if err == nil {
+			err = p.certify(authority, options)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -89,7 +93,7 @@ func planFromHosts(options InitOptions) (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	newKey := func() string { return base64.StdEncoding.EncodeToString(randomBytes(accountKeyBytes)) }
+	p.domain = options.Domain
 	p.account = node.Account{Name: options.Account, Keys: []string{newKey(), newKey()}}
 	token, taken, ids := rand.Text(), map[string]int{}, map[string]bool{}
 	for _, place := range placements {

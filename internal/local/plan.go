@@ -10,10 +10,12 @@ package local
 
 import (
 	"crypto/rand"
+	"encoding/base64"
 	"encoding/hex"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"strake/internal/admin"
 	"strake/internal/coordinator"
@@ -38,6 +40,7 @@ type plan struct {
 	dir     string // Absolute.
 	binary  string
 	cluster string
+	domain  string
 	account node.Account
 	nodes   []*node.Config
 }
@@ -50,6 +53,9 @@ func newPlan(dir string) (p plan, err error) {
 	p.binary, err = os.Executable()
 	return p, err
 }
+
+// newKey makes a key for an account.
+func newKey() string { return base64.StdEncoding.EncodeToString(randomBytes(accountKeyBytes)) }
 
 func randomBytes(n int) []byte {
 	b := make([]byte, n)
@@ -100,14 +106,14 @@ func (p *plan) roster(version uint64) coordinator.Roster {
 
 // write stores each node's configuration, and returns the cluster's description.
 func (p *plan) write(roster coordinator.Roster) (*admin.Cluster, error) {
-	cluster := &admin.Cluster{Account: p.account.Name, Key: p.account.Keys[0], ID: p.cluster, Coordinators: roster, Dir: p.dir}
+	cluster := &admin.Cluster{Account: p.account.Name, Key: p.account.Keys[0], ID: p.cluster, Domain: p.domain, Coordinators: roster, Dir: p.dir}
 	if len(p.account.Keys) > 1 {
 		cluster.SecondKey = p.account.Keys[1]
 	}
 	var blobHosts []string
 	for _, config := range p.nodes {
 		if config.Has(admin.Frontend) {
-			blobHosts = append(blobHosts, config.Network.Addr(config.Network.BlobPort))
+			blobHosts = append(blobHosts, config.Network.ForClients().Addr(config.Network.BlobPort))
 		}
 	}
 	for _, config := range p.nodes {
@@ -126,6 +132,10 @@ func (p *plan) write(roster coordinator.Roster) (*admin.Cluster, error) {
 	frontend := cluster.With(admin.Frontend)[0]
 	cluster.AdminToken, cluster.Dashboard = p.nodes[0].AdminToken, frontend.Admin
 	cluster.ConnectionString = cluster.ConnectionStringVia(frontend)
+	if p.domain != "" {
+		first := p.nodes[slices.IndexFunc(p.nodes, func(c *node.Config) bool { return c.ID == frontend.ID })]
+		cluster.DomainConnectionString = cluster.ConnectionStringAt(first.Network.BlobPort)
+	}
 	return cluster, nil
 }
 
@@ -154,6 +164,7 @@ func describe(dir, binary string, config *node.Config) admin.Node {
 	}
 	if config.Has(admin.Frontend) {
 		account := config.Accounts[0].Name
+		n = n.ForClients()
 		described.Blob, described.Queue, described.Table = url(n.BlobPort, account), url(n.QueuePort, account), url(n.TablePort, account)
 	}
 	return described

@@ -2,7 +2,6 @@ package local
 
 import (
 	"cmp"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -42,6 +41,7 @@ type Shape struct{ Racks, NodesPerRack, Port int }
 // Options describe a local cluster.
 type Options struct {
 	Shape
+	Access
 	Dir       string
 	CPUs      int        // For each storage node; 0 for a share of the machine.
 	Memory    node.Bytes // Likewise.
@@ -56,7 +56,7 @@ func (o Options) check() error {
 	if o.CPUs < 0 {
 		return errors.New("--cpus must not be negative")
 	}
-	return checkMemory(o.Memory)
+	return cmp.Or(checkMemory(o.Memory), o.Access.check())
 }
 
 func checkMemory(budget node.Bytes) error {
@@ -109,22 +109,23 @@ func layOut(options Options) (*admin.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	development := account.Development()
-	p.account = node.Account{Name: development.Name, Keys: []string{base64.StdEncoding.EncodeToString(development.Keys[0])}, LoopbackOnly: true}
 	earlier, err := admin.Load(p.dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		earlier = &admin.Cluster{ID: p.cluster}
 	} else if err != nil {
 		return nil, err
-	} else if earlier.Account != development.Name {
+	} else if earlier.Account != account.Development().Name {
 		return nil, fmt.Errorf("%s was made by strake init; start its nodes with strake node", p.dir)
 	}
 	shape, err := options.resolve(shapeOf(earlier))
 	if err != nil {
 		return nil, err
 	}
-	p.cluster = earlier.ID
+	p.cluster, p.account = earlier.ID, options.account(earlier.Key)
 	p.addLocalNodes(shape, cmp.Or(len(earlier.Coordinators.Seats), coordinatorsFor(shape.Racks)), options)
+	if err := p.open(options.Access, earlier); err != nil {
+		return nil, err
+	}
 	roster := p.roster(earlier.Coordinators.Version)
 	if !slices.Equal(roster.Seats, earlier.Coordinators.Seats) {
 		roster.Version++

@@ -16,7 +16,7 @@ func (p *process) adminClient() *admin.Client {
 
 // addAdmin comes before the roles, so that its port answers until they have stopped.
 func (p *process) addAdmin() error {
-	listener, err := p.listen(p.config.Network.AdminPort)
+	listener, err := p.config.Network.listen(p.config.Network.AdminPort)
 	if err != nil {
 		return err
 	}

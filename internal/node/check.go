@@ -51,6 +51,7 @@ func (c *Config) check() error {
 		need(c.Memory == 0 || c.Memory >= MinMemory, "memory must be at least %s", MinMemory),
 		need(c.Network.Host != "", "network.host must be set"),
 		need(listen != nil, "network.listen must be an IP address, such as 0.0.0.0"),
+		need(net.ParseIP(c.Network.ForClients().Listen) != nil, "network.client_listen must be an IP address, such as 0.0.0.0"),
 		need(c.AdminToken != "" || listen.IsLoopback(), "admin_token must be set, unless network.listen is a loopback address"),
 		need(seats == 3 || seats == 5, "coordinators.seats must list 3 or 5 coordinators, not %d", seats),
 		need(!c.Has(admin.Coordinator) || c.Coordinators.Index(c.ID) >= 0, "%s is a coordinator, but not among coordinators.seats", c.ID),

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -52,20 +53,32 @@ type Config struct {
 
 // Network says where a node listens. A port is needed only for a role that the node has.
 type Network struct {
-	Host      string `toml:"host" comment:"The name or address by which others reach this node."`
-	Listen    string `toml:"listen" comment:"The local address to listen on."`
-	RPCPort   int    `toml:"rpc_port"`
-	AdminPort int    `toml:"admin_port"`
-	RaftPort  int    `toml:"raft_port,omitempty"`
-	BlobPort  int    `toml:"blob_port,omitempty"`
-	QueuePort int    `toml:"queue_port,omitempty"`
-	TablePort int    `toml:"table_port,omitempty"`
+	Host   string `toml:"host" comment:"The name or address by which others reach this node."`
+	Listen string `toml:"listen" comment:"The local address to listen on."`
+
+	ClientHost   string `toml:"client_host,omitempty" comment:"In place of host, for the Blob, Queue and Table ports."`
+	ClientListen string `toml:"client_listen,omitempty" comment:"Likewise in place of listen."`
+
+	RPCPort   int `toml:"rpc_port"`
+	AdminPort int `toml:"admin_port"`
+	RaftPort  int `toml:"raft_port,omitempty"`
+	BlobPort  int `toml:"blob_port,omitempty"`
+	QueuePort int `toml:"queue_port,omitempty"`
+	TablePort int `toml:"table_port,omitempty"`
 }
 
 // Addr is how others reach port.
 func (n Network) Addr(port int) string { return net.JoinHostPort(n.Host, strconv.Itoa(port)) }
 
 func (n Network) bind(port int) string { return net.JoinHostPort(n.Listen, strconv.Itoa(port)) }
+
+func (n Network) listen(port int) (net.Listener, error) { return net.Listen("tcp", n.bind(port)) }
+
+// ForClients is where the ports that serve Azure's APIs are.
+func (n Network) ForClients() Network {
+	n.Host, n.Listen = cmp.Or(n.ClientHost, n.Host), cmp.Or(n.ClientListen, n.Listen)
+	return n
+}
 
 // TLS names a node's certificates.
 type TLS struct {
@@ -78,13 +91,14 @@ type TLS struct {
 
 // Account is a storage account that the front-end knows from the start.
 type Account struct {
-	Name         string   `toml:"name"`
-	Keys         []string `toml:"keys"`
-	LoopbackOnly bool     `toml:"loopback_only,omitempty"`
+	Name string   `toml:"name"`
+	Keys []string `toml:"keys"`
+
+	ExposeEmulatorKey bool `toml:"expose_emulator_key,omitempty" comment:"Accept the emulator's well-known key from beyond loopback."`
 }
 
 func (a Account) decode() (account.Account, error) {
-	decoded := account.Account{Name: a.Name, LoopbackOnly: a.LoopbackOnly}
+	decoded := account.Account{Name: a.Name, ExposeEmulatorKey: a.ExposeEmulatorKey}
 	if err := account.CheckName(a.Name); err != nil {
 		return decoded, err
 	}

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -116,10 +115,6 @@ func newProcess(config *Config, log *slog.Logger) (p *process, err error) {
 		p.label.update(func(l *label) { l.Roster = roster })
 	})
 	return p, nil
-}
-
-func (p *process) listen(port int) (net.Listener, error) {
-	return net.Listen("tcp", p.config.Network.bind(port))
 }
 
 func (p *process) runParts(ctx, hurry context.Context) (err error) {

@@ -94,9 +94,10 @@ func (p *process) addFrontend(streams *client.Client) error {
 		}
 		config.Accounts = append(config.Accounts, decoded)
 	}
-	blob, blobErr := p.listen(p.config.Network.BlobPort)
-	queue, queueErr := p.listen(p.config.Network.QueuePort)
-	table, tableErr := p.listen(p.config.Network.TablePort)
+	clients := p.config.Network.ForClients()
+	blob, blobErr := clients.listen(clients.BlobPort)
+	queue, queueErr := clients.listen(clients.QueuePort)
+	table, tableErr := clients.listen(clients.TablePort)
 	if err := cmp.Or(blobErr, queueErr, tableErr); err != nil {
 		return err
 	}

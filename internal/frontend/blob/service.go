@@ -50,7 +50,9 @@ type Service struct {
 func New(config Config) *Service { return &Service{config, newPacer()} }
 
 // REST returns the service in the form in which it is served.
-func (s *Service) REST() rest.Service { return rest.Service{Kind: rest.Blob, Codes: codes, Handle: s.serve} }
+func (s *Service) REST() rest.Service {
+	return rest.Service{Kind: rest.Blob, Codes: codes, Handle: s.serve}
+}
 
 // call is one request being answered.
 type call struct {

@@ -7,7 +7,7 @@
 //  1. A name holds no "/", so no account's keys lie among another's.
 //  2. An account is created only where nothing is stored, and only once every
 //     front-end has forgotten an earlier one of that name.
-//  3. The emulator's well-known key is good on loopback only.
+//  3. The emulator's well-known key is good on loopback only, unless the configuration exposes it.
 package account
 
 import (
@@ -26,9 +26,11 @@ const KeyCount = 2
 type Account struct {
 	Name         string
 	Keys         [][]byte // Up to KeyCount. An empty one is not in use.
-	LoopbackOnly bool
-	Quota        int64 // In bytes; 0 for the default, which follows the cluster's free space.
-	Full         bool  // It holds more than it may, and may add nothing.
+	LoopbackOnly bool     // It has the emulator's key, and that is not exposed.
+	Quota        int64    // In bytes; 0 for the default, which follows the cluster's free space.
+	Full         bool     // It holds more than it may, and may add nothing.
+
+	ExposeEmulatorKey bool
 }
 
 const developmentKey = "Eby8vdM02xNOcqFlqUwJPLlmEtlCDXJ1OUzFT50uSRZ6IFsuFq2UVErCz4I6tq/K1SZFPTOtr/KBHBeksoGMGw=="
@@ -81,7 +83,7 @@ func (s Snapshot) Accounts(configured []Account) []Account {
 			}
 		}
 		wellKnown := func(key []byte) bool { return bytes.Equal(key, Development().Keys[0]) }
-		a.Keys, a.LoopbackOnly = keys, a.LoopbackOnly || slices.ContainsFunc(keys, wellKnown)
+		a.Keys, a.LoopbackOnly = keys, a.LoopbackOnly || !a.ExposeEmulatorKey && slices.ContainsFunc(keys, wellKnown)
 		accounts = append(accounts, a)
 	}
 	for _, r := range s.records {
