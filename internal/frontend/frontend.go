@@ -69,17 +69,28 @@ func New(config Config) *Frontend {
 // Serve answers requests until ctx ends, and then closes the listeners.
 func (f *Frontend) Serve(ctx context.Context, listeners Listeners) error {
 	group, ctx := errgroup.WithContext(ctx)
-	serve := func(listener net.Listener, service rest.Service) {
-		group.Go(func() error { return f.server.Serve(ctx, f.withCommonParts(service), listener) })
+	services := f.services()
+	for kind, listener := range map[rest.Kind]net.Listener{rest.Blob: listeners.Blob, rest.Queue: listeners.Queue, rest.Table: listeners.Table} {
+		group.Go(func() error { return f.server.Serve(ctx, *services[kind], listener) })
 	}
-	serve(listeners.Blob, datalake.Beside(blob.New(blob.Config{
-		Auth: f.auth, Catalog: f.catalogs[rest.Blob], Streams: f.config.Streams, Hosts: f.config.BlobHosts,
-	})))
-	serve(listeners.Queue, queue.New(queue.Config{Auth: f.auth, Executor: f.config.Executor}))
-	serve(listeners.Table, table.New(table.Config{Auth: f.auth, Catalog: f.catalogs[rest.Table]}))
 	group.Go(func() error { f.auth.Run(ctx); return nil })
 	group.Go(func() error { f.resumeDeletes(ctx); return nil })
 	return group.Wait()
+}
+
+// services makes all three, each of which can be reached at the others' ports too.
+func (f *Frontend) services() map[rest.Kind]*rest.Service {
+	blobs := blob.New(blob.Config{Auth: f.auth, Catalog: f.catalogs[rest.Blob], Streams: f.config.Streams, Hosts: f.config.BlobHosts})
+	all := map[rest.Kind]*rest.Service{}
+	for _, service := range []rest.Service{
+		datalake.Beside(blobs),
+		queue.New(queue.Config{Auth: f.auth, Executor: f.config.Executor}),
+		table.New(table.Config{Auth: f.auth, Catalog: f.catalogs[rest.Table]}),
+	} {
+		service.Others = all
+		all[service.Kind] = new(f.withCommonParts(service))
+	}
+	return all
 }
 
 // Ready reports whether the front-end can authenticate requests.

@@ -14,21 +14,26 @@ from functools import partial
 from pathlib import Path
 from xml.etree import ElementTree
 
+import hadoop
 import tools
 
 LOGS = tools.CACHE / "logs"
 START_SECONDS = 60
+PYTHONPATH = {"PYTHONPATH": os.pathsep.join(str(tools.HERE / folder) for folder in ("live", "plugins"))}
+
+# Microsoft's Python SDKs find the account in a host's name only if "core" follows the service.
+DOMAIN = "core.localhost"
 
 
 def pytest(report, selection, *arguments):
-    command = [tools.python(), "-m", "pytest", "-p", "no:cacheprovider", "--tb=short", f"--junitxml={report}"]
-    return [*command, "-k", selection, *arguments]
+    command = [tools.python(), "-m", "pytest", "-p", "no:cacheprovider", "-p", "localhost", "--tb=short"]
+    return [*command, f"--junitxml={report}", "-k", selection, *arguments]
 
 
 def script(file, report, selection, **programs):
     """One of our own pytest files. Each program's path is passed in the environment."""
     command = pytest(report, selection, tools.HERE / "clients" / file)
-    return command, tools.HERE, {name: str(install()) for name, install in programs.items()}
+    return command, tools.HERE, {**PYTHONPATH, **{name: str(install()) for name, install in programs.items()}}
 
 
 def javascript(report, selection):
@@ -44,7 +49,7 @@ def live(package, files, report, selection, workers=0):
     paths = [f"test_{file}.py" for file in files.split()]
     command = pytest(report, selection, "-p", "devtools_testutils.plugin", "-c", os.devnull, "--rootdir=.",
                      f"--numprocesses={workers}", *paths)
-    return command, tools.sdk_tests(package), {"PYTHONPATH": str(tools.HERE / "live")}
+    return command, tools.sdk_tests(package), PYTHONPATH
 
 
 # Each suite returns its command, the folder to run it in, and its additions to the environment.
@@ -64,12 +69,21 @@ SUITES = {
                                "blob_service_stats blob_storage_account block_blob_sync_copy"),
 }
 
+# These reach the cluster over HTTPS, under Azure's host names.
+HOSTED_SUITES = {
+    "live-datalake": partial(live, "azure-storage-file-datalake", "directory file file_system", workers=4),
+    "hadoop": hadoop.contract_tests,
+    "duckdb": partial(script, "test_duckdb.py"),
+    "haproxy": partial(script, "test_haproxy.py"),
+}
+ALL_SUITES = SUITES | HOSTED_SUITES
+
 
 @contextlib.contextmanager
-def started_cluster(port):
+def started_cluster(port, flags):
     """Runs `strake up` in a temporary folder, which it yields."""
     with tempfile.TemporaryDirectory(prefix="strake-conformance-") as folder, open(LOGS / "cluster.log", "w") as log:
-        command = [tools.REPOSITORY / "bin/strake", "up", "--dir", folder, "--port", str(port), "--racks", "3"]
+        command = [tools.REPOSITORY / "bin/strake", "up", "--dir", folder, "--port", str(port), "--racks", "3", *flags]
         up = subprocess.Popen(command, stdout=log, stderr=log)
         try:
             deadline = time.monotonic() + START_SECONDS
@@ -83,16 +97,25 @@ def started_cluster(port):
             up.wait()
 
 
-def environment(folder):
+def environment(folder, hosted):
     """Says where the cluster is, in the variables that every suite reads."""
     cluster = json.loads(Path(folder, "cluster.json").read_text())
     front = next(node for node in cluster["nodes"] if "blob" in node)
-    return {
+    variables = {
+        "STRAKE_DIR": str(folder),
         "STRAKE_ACCOUNT": cluster["account"],
         "STRAKE_KEY": cluster["key"],
         "STRAKE_CONNECTION_STRING": cluster["connection_string"],
         **{f"STRAKE_{service.upper()}": front[service] for service in ("blob", "queue", "table")},
     }
+    if hosted:
+        if "ca_file" not in cluster:
+            sys.exit(f"this suite needs a cluster from: strake up --tls --domain {DOMAIN}")
+        suffix = cluster["domain_connection_string"].rpartition("EndpointSuffix=")[2]
+        variables |= {f"STRAKE_{label.upper()}": f"https://{cluster['account']}.{label}.{suffix}" for label in ("blob", "dfs")}
+        variables |= {"STRAKE_CONNECTION_STRING": cluster["domain_connection_string"]}
+        variables |= dict.fromkeys(("SSL_CERT_FILE", "REQUESTS_CA_BUNDLE", "CURL_CA_INFO"), cluster["ca_file"])
+    return variables
 
 
 def outcomes(report):
@@ -116,7 +139,7 @@ def run_suite(suite, selection, variables):
     """Runs one suite, prints its result, and returns whether that was as expected."""
     report, log = LOGS / f"{suite}.xml", LOGS / f"{suite}.log"
     report.unlink(missing_ok=True)
-    command, folder, additions = SUITES[suite](report, selection)
+    command, folder, additions = ALL_SUITES[suite](report, selection)
     start = time.monotonic()
     with open(log, "w") as output:
         subprocess.run(command, cwd=folder, env={**os.environ, **variables, **additions}, stdout=output, stderr=output)
@@ -134,16 +157,20 @@ def run_suite(suite, selection, variables):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("suites", nargs="*", metavar="SUITE", help=f"any of {', '.join(SUITES)}; by default all")
+    parser.add_argument("suites", nargs="*", metavar="SUITE", help=f"any of {', '.join(ALL_SUITES)}; by default all")
     parser.add_argument("--cluster", metavar="DIR", help="use the cluster that is running in DIR, and start none")
     parser.add_argument("--port", type=int, default=19500, help="the first port of the cluster that is started")
     parser.add_argument("-k", default="", metavar="TEXT", help="run only the tests whose names contain TEXT")
     options = parser.parse_args()
-    if unknown := set(options.suites) - set(SUITES):
+    if unknown := set(options.suites) - set(ALL_SUITES):
         parser.error(f"no such suite: {', '.join(sorted(unknown))}")
     LOGS.mkdir(parents=True, exist_ok=True)
-    with contextlib.nullcontext(options.cluster) if options.cluster else started_cluster(options.port) as folder:
-        expected = [run_suite(suite, options.k, environment(folder)) for suite in options.suites or SUITES]
+    expected = []
+    for group, flags in (SUITES, []), (HOSTED_SUITES, ["--tls", "--domain", DOMAIN]):
+        if not (chosen := [suite for suite in options.suites or group if suite in group]):
+            continue
+        with contextlib.nullcontext(options.cluster) if options.cluster else started_cluster(options.port, flags) as folder:
+            expected += [run_suite(suite, options.k, environment(folder, hosted=bool(flags))) for suite in chosen]
     sys.exit(0 if all(expected) else 1)
 
 

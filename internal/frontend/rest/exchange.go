@@ -44,6 +44,9 @@ func (s *Server) exchange(service *Service, counters *counters, c *conn) (again 
 		return false
 	}
 
+	if other := service.Addressed(r); other != service {
+		service, counters, r.Service = other, s.counters[other.Kind], other.Kind
+	}
 	if !c.markBusy() {
 		return false
 	}

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -25,6 +26,17 @@ type Service struct {
 	// Finish, if set, sees the response to every request that could be parsed,
 	// failures too, and may add headers.
 	Finish func(w *Response, r *Request)
+
+	// Others share this one's port. A request reaches one by naming it in its host.
+	Others map[Kind]*Service
+}
+
+// Addressed returns the service that r, which came to this one's port, is for.
+func (s *Service) Addressed(r *Request) *Service {
+	if _, label := cutHost(r.Header("Host")); serviceNamed(label) != "" {
+		return cmp.Or(s.Others[serviceNamed(label)], s)
+	}
+	return s
 }
 
 // answer parses a request and fills in its response.

@@ -81,7 +81,7 @@ class EnvironmentVariableLoader:
         for name, placeholder in settings.items():
             if name.endswith("_key"):
                 self.settings[name] = _Secret(KEY) if name in options.hide_secrets else KEY
-            elif name in ("storage_account_name", "tables_storage_account_name"):
+            elif name in ("storage_account_name", "tables_storage_account_name", "datalake_storage_account_name"):
                 self.settings[name] = ACCOUNT
             else:
                 self.settings[name] = SPECIAL_ACCOUNT if name.endswith("_account_name") else placeholder

@@ -1,0 +1,34 @@
+<!-- Runs Hadoop's own file system contract tests for ABFS. See hadoop.py. -->
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <groupId>strake</groupId>
+  <artifactId>hadoop-conformance</artifactId>
+  <version>0</version>
+  <properties>
+    <hadoop>3.4.2</hadoop>
+    <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+  </properties>
+  <dependencies>
+    <dependency><groupId>org.apache.hadoop</groupId><artifactId>hadoop-common</artifactId><version>${hadoop}</version></dependency>
+    <dependency><groupId>org.apache.hadoop</groupId><artifactId>hadoop-common</artifactId><version>${hadoop}</version><classifier>tests</classifier></dependency>
+    <dependency><groupId>org.apache.hadoop</groupId><artifactId>hadoop-azure</artifactId><version>${hadoop}</version></dependency>
+    <dependency><groupId>org.apache.hadoop</groupId><artifactId>hadoop-azure</artifactId><version>${hadoop}</version><classifier>tests</classifier></dependency>
+    <dependency><groupId>junit</groupId><artifactId>junit</artifactId><version>4.13.2</version></dependency>
+    <dependency><groupId>org.assertj</groupId><artifactId>assertj-core</artifactId><version>3.12.2</version></dependency>
+    <dependency><groupId>org.mockito</groupId><artifactId>mockito-core</artifactId><version>4.11.0</version></dependency>
+  </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <version>3.2.5</version>
+        <configuration>
+          <dependenciesToScan><dependency>org.apache.hadoop:hadoop-azure</dependency></dependenciesToScan>
+          <includes><include>**/ITestAbfsFileSystemContract*</include></includes>
+          <excludes><exclude>**/*DistCp*</exclude></excludes>
+          <additionalClasspathElements><additionalClasspathElement>${basedir}/settings</additionalClasspathElement></additionalClasspathElements>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>
