@@ -7,7 +7,7 @@ TESTS    := $(shell echo $$(( $(CORES) >= 8 ? 4 : 2 )))
 VIRTUAL_TIME = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | grep testing/synctest | cut -d' ' -f1)
 REAL_TIME    = $(filter-out $(VIRTUAL_TIME),$(shell go list ./...))
 
-.PHONY: build run test lint conformance simulate mutations browser scale bench
+.PHONY: build run test lint conformance simulate mutations browser scale bench release
 
 build: ## Leave one static binary at bin/strake.
 	CGO_ENABLED=0 go build -o bin/strake ./cmd/strake
@@ -43,3 +43,24 @@ mutations: ## Break each safety rule in turn, and show which checks notice.
 
 conformance: build ## Install and run other people's clients and test suites; SUITES picks some.
 	python3 test/conformance/run.py $(SUITES)
+
+# A release is named by the latest tag. The image needs Podman or Docker; ENGINE=none leaves it out.
+VERSION ?= $(or $(patsubst v%,%,$(shell git describe --tags --match 'v*' --dirty 2>/dev/null)),0.0.0-$(shell git describe --always --dirty))
+ENGINE  ?= $(if $(shell command -v podman),podman,docker)
+NFPM    := go run github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
+
+release: ## Leave archives, Debian packages, container images and their checksums in dist/.
+	rm -rf dist
+	$(MAKE) release-amd64 release-arm64
+	test $(ENGINE) = none || $(ENGINE) tag localhost/strake:$(VERSION)-$(shell go env GOARCH) localhost/strake:latest
+	cd dist && rm -r linux_* && sha256sum strake* >SHA256SUMS
+
+release-%:
+	CGO_ENABLED=0 GOOS=linux GOARCH=$* go build -trimpath -ldflags '-s -X strake/internal/node.release=$(VERSION)' -o dist/linux_$*/strake ./cmd/strake
+	tar -czf dist/strake_$(VERSION)_linux_$*.tar.gz --owner 0 --group 0 LICENSE README.md docs deploy -C dist/linux_$* strake
+	ARCH=$* VERSION=$(VERSION) $(NFPM) package --config deploy/nfpm.yaml --packager deb --target dist/strake_$(VERSION)_$*.deb
+ifneq ($(ENGINE),none)
+	mkdir -p dist/linux_$*/data
+	$(ENGINE) build --platform linux/$* --file deploy/Containerfile --tag localhost/strake:$(VERSION)-$* dist/linux_$*
+	$(ENGINE) save --output dist/strake_$(VERSION)_image_$*.tar localhost/strake:$(VERSION)-$*
+endif

@@ -13,7 +13,10 @@ import (
 	"strake/internal/object/blob"
 )
 
-const resourceTypeHeader = "x-ms-resource-type"
+const (
+	resourceTypeHeader = "x-ms-resource-type"
+	encryptedHeader    = "x-ms-request-server-encrypted"
+)
 
 func attributesOf(headers blob.Headers, metadata []byte) blob.Attributes {
 	headers.ContentType = cmp.Or(headers.ContentType, blobapi.DefaultContentType)
@@ -135,6 +138,7 @@ func (c *call) append() error {
 	if !thenFlush {
 		return nil
 	}
+	c.w.DeleteHeader(encryptedHeader) // The flush sets it again.
 	return c.flushTo(position+blobapi.PayloadLength(c.r), http.StatusAccepted, options)
 }
 

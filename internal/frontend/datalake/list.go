@@ -37,6 +37,11 @@ type listedPath struct {
 	ETag          string `json:"etag"`
 	ContentLength string `json:"contentLength,omitempty"`
 	CreationTime  string `json:"creationTime,omitempty"`
+
+	// Paths have no access control, but the C++ SDK cannot do without these.
+	Owner       string `json:"owner,omitempty"`
+	Group       string `json:"group,omitempty"`
+	Permissions string `json:"permissions,omitempty"`
 }
 
 func versioned(name string, modified blob.Ticks) listedPath {
@@ -46,6 +51,7 @@ func versioned(name string, modified blob.Ticks) listedPath {
 func describePath(name string, is kind, p *blob.Properties) listedPath {
 	path := versioned(name, p.Modified)
 	path.ContentLength, path.CreationTime = strconv.FormatInt(p.Size, 10), strconv.FormatInt(int64(p.Created)+ticksSince1601, 10)
+	path.Owner, path.Group, path.Permissions = "$superuser", "$superuser", "rwxrwxrwx"
 	if is == directory {
 		path.IsDirectory = "true"
 	}

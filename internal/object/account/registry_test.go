@@ -93,3 +93,9 @@ func TestTheWellKnownKeyIsAlwaysForLoopback(t *testing.T) {
 		t.Error("it is good from anywhere")
 	}
 }
+
+func TestTheWellKnownKeyCanBeExposedOnPurpose(t *testing.T) {
+	if accounts := (Snapshot{}).Accounts([]Account{{Name: "mine", Keys: Development().Keys, ExposeEmulatorKey: true}}); accounts[0].LoopbackOnly {
+		t.Error("it is good on loopback only")
+	}
+}

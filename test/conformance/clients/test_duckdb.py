@@ -23,7 +23,7 @@ def test_write_glob_and_read(database, connection_string, name):
     database.execute(f"COPY parcels TO '{root}/by' (FORMAT parquet, PARTITION_BY depot)")
 
     assert database.sql(f"SELECT count(*) FROM glob('{root}/by/*/*.parquet')").fetchone() == (4,)
-    for source in ("all/parcels.parquet", "by/**/*.parquet"):
+    for source in ("all/parcels.parquet", "by/*/*.parquet", "by/**"):
         read = f"SELECT id, depot, mark FROM read_parquet('{root}/{source}')"
         assert database.sql(f"SELECT count(*) FROM ({read} INTERSECT ALL FROM parcels)").fetchone() == (500000,)
 

@@ -1,0 +1,16 @@
+# The Debian package. `make release` sets the variables.
+name: strake
+arch: ${ARCH}
+version: ${VERSION}
+section: database
+maintainer: The Strake maintainers
+description: A self-hosted blob, table and queue store that speaks the Azure Storage REST API
+license: Apache-2.0
+depends: [passwd]
+contents:
+  - {src: "dist/linux_${ARCH}/strake", dst: /usr/bin/strake, expand: true}
+  - {src: deploy/strake@.service, dst: /lib/systemd/system/strake@.service}
+  - {src: LICENSE, dst: /usr/share/doc/strake/copyright}
+  - {src: docs/*.md, dst: /usr/share/doc/strake/}
+scripts:
+  postinstall: deploy/postinstall.sh
