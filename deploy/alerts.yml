@@ -98,6 +98,14 @@ groups:
           summary: "Storage nodes are down."
           runbook: docs/operations.md#nodes-down
 
+      - alert: StrakeNodesLimping
+        expr: max(strake_cluster_problem{cause="nodes-limping"}) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A node is much slower than its peers, and its work has gone to them."
+          runbook: docs/operations.md#nodes-limping
+
       - alert: StrakeCoordinatorsDown
         expr: max(strake_cluster_problem{cause="coordinators-down"}) == 1
         for: 10m

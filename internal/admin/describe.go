@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"strake/internal/coordinator"
+	"strake/internal/health"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/stream"
@@ -14,7 +15,7 @@ import (
 // Describe joins the managers' accounts into a status, which has no verdict yet.
 func Describe(nodes []Node, roster coordinator.Roster, streams stream.ClusterStatus, partitions partition.ClusterStatus) *Status {
 	return &Status{
-		Nodes: describeNodes(nodes, roster, streams.Nodes, partitions.Servers), Ranges: DescribeRanges(partitions.Ranges),
+		Nodes: describeNodes(nodes, roster, streams.Nodes, partitions), Ranges: DescribeRanges(partitions.Ranges),
 		Extents: ExtentCounts(streams.Extents), Repair: describeRepair(streams.Repair), Balancing: partitions.Balancing,
 		Streams: streams, Partitions: partitions,
 	}
@@ -35,7 +36,7 @@ func DescribeRanges(ranges []partition.RangeStatus) []RangeStatus {
 
 // describeNodes lists the described nodes and any others that a manager knows.
 // A node comes out Up if no manager has anything against it.
-func describeNodes(described []Node, roster coordinator.Roster, disks []stream.NodeStatus, servers []partition.ServerStatus) []NodeStatus {
+func describeNodes(described []Node, roster coordinator.Roster, disks []stream.NodeStatus, partitions partition.ClusterStatus) []NodeStatus {
 	c := census{byID: map[string]*NodeStatus{}, rolesUp: map[string][]Role{}}
 	for _, n := range described {
 		for _, role := range n.Roles {
@@ -45,7 +46,9 @@ func describeNodes(described []Node, roster coordinator.Roster, disks []stream.N
 	for _, seat := range roster.Seats {
 		c.note(coordinator.Member{ID: seat.ID, Addr: seat.Addr}, Coordinator, true)
 	}
-	for _, server := range servers {
+	relieved := map[string]int{}
+	for _, server := range partitions.Servers {
+		relieved[server.Node.Addr] = server.Relieved
 		n := c.note(server.Node, Partition, server.Up)
 		n.Ranges, n.RequestsPerSecond = server.Ranges, server.RequestsPerSecond
 		if server.Drained {
@@ -64,6 +67,19 @@ func describeNodes(described []Node, roster coordinator.Roster, disks []stream.N
 			n.Note = "some of its disks have failed"
 		} else if disk.Full {
 			n.Note = "its disk is full"
+		}
+	}
+	verdicts := map[string]health.Verdict{}
+	for _, v := range partitions.Health {
+		verdicts[v.Node.Addr] = v
+	}
+	for _, n := range c.order {
+		if v, ailing := verdicts[n.Addr]; ailing {
+			n.Health = describeHealth(v, relieved[n.Addr])
+			n.Note = cmp.Or(n.Note, n.Health.String())
+			if v.State == health.Unreachable {
+				n.State = Down
+			}
 		}
 	}
 	return c.nodes()

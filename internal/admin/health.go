@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"strake/internal/frontend/rest"
+	"strake/internal/health"
 	"strake/internal/rpc"
 )
 
@@ -20,6 +21,7 @@ type Health struct {
 	ID, Rack string
 	Roles    []Role
 	Version  string
+	State    health.State             // As its callers find it.
 	Waiting  string                   // What some role has yet to do before it serves.
 	Traffic  map[rest.Kind]rest.Stats // Nil but on a front-end.
 }

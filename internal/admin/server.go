@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"strake/internal/health"
 	"strake/internal/lobby"
 )
 
@@ -71,7 +72,7 @@ func newHandler(config ServerConfig) http.Handler {
 	all.Handle("/", guard(config.Token, private))
 	all.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
 	all.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if config.Health().Waiting != "" {
+		if own := config.Health(); own.Waiting != "" || own.State >= health.Limping {
 			http.Error(w, "not ready", http.StatusServiceUnavailable)
 			return
 		}

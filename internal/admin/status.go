@@ -65,6 +65,8 @@ type NodeStatus struct {
 	UsedBytes         int64     `json:"used_bytes"`
 	FreeBytes         int64     `json:"free_bytes"`
 
+	Health *NodeHealth `json:"health,omitempty"`
+
 	Traffic map[rest.Kind]rest.Stats `json:"-"` // As in Health.
 }
 

@@ -63,6 +63,7 @@ var checks = []struct {
 	{"replicas-unexplained", Degraded, replicasUnexplained},
 	{"disk-failed", Degraded, disksFailed},
 	{"nodes-down", Degraded, nodesDown},
+	{"nodes-limping", Degraded, nodesLimping},
 	{"coordinators-down", Degraded, coordinatorsDown},
 	{"disk-full", Degraded, disksFull},
 	{"under-replicated", Degraded, underReplicated},

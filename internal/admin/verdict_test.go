@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
+	"strake/internal/health"
 	"strake/internal/partition"
 	"strake/internal/stream"
 )
@@ -20,7 +21,7 @@ type managers struct {
 func healthyManagers() *managers {
 	m := &managers{Partitions: partition.ClusterStatus{Ranges: []partition.RangeStatus{{Condition: partition.RangeServing}}}}
 	for i := range 10 {
-		member := coordinator.Member{ID: fmt.Sprintf("r%dn%d", i/2+1, i%2+1), Rack: fmt.Sprint("r", i/2+1)}
+		member := coordinator.Member{ID: fmt.Sprintf("r%dn%d", i/2+1, i%2+1), Rack: fmt.Sprint("r", i/2+1), Addr: fmt.Sprint(i)}
 		m.Nodes = append(m.Nodes, stream.NodeStatus{Node: member, Up: true})
 		m.Partitions.Servers = append(m.Partitions.Servers, partition.ServerStatus{Node: member, Up: true})
 	}
@@ -53,6 +54,13 @@ func TestVerdict(t *testing.T) {
 		"a failed disk":   {func(m *managers) { m.kill(0); m.Nodes[0].Failed = true }, Degraded, "The disk of r1n1 has failed. Node r1n1 is down."},
 		"a lost extent":   {func(m *managers) { m.Extents.Lost = 1 }, Critical, "1 extent has no copy on any node that is up."},
 		"a wrong clock":   {func(m *managers) { m.Partitions.Servers[1].ClockOffset = -time.Minute }, Degraded, "The clock of r1n2 (by -1m0s) is wrong."},
+		"a limping node": {func(m *managers) {
+			m.Partitions.Servers[0].Relieved = 2
+			m.Partitions.Health = []health.Verdict{{Node: m.Nodes[0].Node, State: health.Limping, Seen: "it was slow"}}
+		}, Degraded, "Node r1n1 is limping: it was slow. So 2 ranges were taken from it; logs, new extents and reads go to other nodes, and it fails /readyz."},
+		"an unreachable node": {func(m *managers) {
+			m.Partitions.Health = []health.Verdict{{Node: m.Nodes[0].Node, State: health.Unreachable}}
+		}, Degraded, "Node r1n1 is down."},
 		"many full disks": {func(m *managers) {
 			for i := range 7 {
 				m.Nodes[i].Full = true

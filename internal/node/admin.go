@@ -36,7 +36,7 @@ func (p *process) addAdmin() error {
 }
 
 func (p *process) health() admin.Health {
-	health := admin.Health{ID: p.self.ID, Rack: p.self.Rack, Roles: p.config.Roles, Version: Version()}
+	health := admin.Health{ID: p.self.ID, Rack: p.self.Rack, Roles: p.config.Roles, Version: Version(), State: p.monitor.Own()}
 	if p.traffic != nil {
 		health.Traffic = p.traffic()
 	}

@@ -9,6 +9,7 @@ import (
 	"strake/internal/admin/dashboard"
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/etcd"
+	"strake/internal/health"
 	"strake/internal/object/account"
 	rangemanager "strake/internal/partition/manager"
 	streammanager "strake/internal/stream/manager"
@@ -18,8 +19,9 @@ func (p *process) addCoordinator() error {
 	if !p.config.Has(admin.Coordinator) {
 		return nil
 	}
-	streams := streammanager.NewService(streammanager.Config{Endpoint: p.endpoint, Log: p.log.With("role", "stream-manager")})
-	ranges := rangemanager.NewService(rangemanager.Config{Endpoint: p.endpoint, WallClock: p.outside.wallClock, Log: p.log.With("role", "partition-manager")})
+	judge := health.NewJudge(p.endpoint, p.log.With("role", "health"))
+	streams := streammanager.NewService(streammanager.Config{Endpoint: p.endpoint, Health: judge, Log: p.log.With("role", "stream-manager")})
+	ranges := rangemanager.NewService(rangemanager.Config{Endpoint: p.endpoint, Health: judge, WallClock: p.outside.wallClock, Log: p.log.With("role", "partition-manager")})
 	recorder := dashboard.NewService(p.adminClient())
 	config := etcd.Config{
 		ID: p.self.ID, Dir: filepath.Join(p.config.DataDir, "coordinator"), Roster: p.roster, WrapRaft: p.outside.raft,
@@ -32,6 +34,7 @@ func (p *process) addCoordinator() error {
 	config.Standby = func() coordinator.Standby {
 		streamStandby, rangeStandby := streams.Standby(), ranges.Standby()
 		return coordinator.Standby{Followers: []coordinator.Follower{streamStandby, rangeStandby}, Lead: func(term coordinator.Term) error {
+			judge.Start(term)
 			streamManager, err := streamStandby.Lead(term)
 			if err != nil {
 				return err

@@ -23,6 +23,7 @@ import (
 	"strake/internal/certs"
 	"strake/internal/coordinator"
 	"strake/internal/frontend/rest"
+	"strake/internal/health"
 	"strake/internal/rpc"
 )
 
@@ -45,6 +46,7 @@ type process struct {
 	leader      *coordinator.Leader
 	roster      *coordinator.RosterKeeper
 	admission   *admission.Controller
+	monitor     *health.Monitor
 	parts       []part // Each may depend on those before it.
 
 	// The roles fill these in as they are added.
@@ -75,7 +77,7 @@ func Run(ctx, hurry context.Context, config *Config, log *slog.Logger) error {
 		return err
 	}
 	defer p.endpoint.Close()
-	for _, add := range []func() error{p.addAdmin, p.addCoordinator, p.addMembership, p.addExtentNode, p.addServing} {
+	for _, add := range []func() error{p.addMonitor, p.addAdmin, p.addCoordinator, p.addMembership, p.addExtentNode, p.addServing} {
 		if err := add(); err != nil {
 			return err
 		}

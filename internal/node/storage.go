@@ -10,6 +10,7 @@ import (
 	"strake/internal/certs"
 	"strake/internal/disk"
 	"strake/internal/frontend"
+	"strake/internal/health"
 	"strake/internal/host"
 	"strake/internal/object"
 	"strake/internal/partition"
@@ -18,6 +19,17 @@ import (
 	"strake/internal/stream/client"
 	"strake/internal/stream/extent"
 )
+
+// addMonitor has the node probe its peers, and answer their probes. Coordinators serve no requests, and take no part.
+func (p *process) addMonitor() error {
+	p.monitor = health.NewMonitor(health.Config{
+		Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Overloaded: host.Overloaded(), Backlog: host.SchedulingDelay(),
+	})
+	if p.config.Has(admin.Extent) || p.config.Has(admin.Partition) || p.config.Has(admin.Frontend) {
+		p.parts = append(p.parts, part{name: "health monitor", run: infallible(p.monitor.Run)})
+	}
+	return nil
+}
 
 func (p *process) addExtentNode() error {
 	if !p.config.Has(admin.Extent) {
@@ -47,7 +59,7 @@ func (p *process) addServing() error {
 	if !p.config.Has(admin.Partition) && !p.config.Has(admin.Frontend) {
 		return nil
 	}
-	streams := client.New(client.Config{Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Log: p.log.With("role", "stream-client")})
+	streams := client.New(client.Config{Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Health: p.monitor, Log: p.log.With("role", "stream-client")})
 	p.sources.Streams = streams.Stats
 	p.parts = append(p.parts, part{name: "stream client", run: infallible(streams.Run)})
 	if p.config.Has(admin.Partition) {
@@ -83,7 +95,7 @@ func (p *process) handOver(ctx context.Context) {
 
 func (p *process) addFrontend(streams *client.Client) error {
 	log := p.log.With("role", admin.Frontend)
-	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Log: log, SchedulingDelay: host.SchedulingDelay()})
+	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Health: p.monitor, Log: log, SchedulingDelay: host.SchedulingDelay()})
 	config := frontend.Config{
 		Executor: routes, Streams: streams, TLS: certs.Paced(p.publicTLS), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, Log: log,
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
+	"strake/internal/health"
 	"strake/internal/rpc"
 )
 
@@ -69,10 +70,11 @@ type Location struct {
 type ClusterStatus struct {
 	Manager   coordinator.Epoch
 	Balancing bool
-	Servers   []ServerStatus // By ID.
-	Ranges    []RangeStatus  // In key order.
-	HotKeys   []HotKey       // Hottest first.
-	Events    []Event        // The latest of this manager's term, oldest first.
+	Servers   []ServerStatus   // By ID.
+	Health    []health.Verdict // On every node that is not healthy, whatever its roles.
+	Ranges    []RangeStatus    // In key order.
+	HotKeys   []HotKey         // Hottest first.
+	Events    []Event          // The latest of this manager's term, oldest first.
 }
 
 // ServerStatus describes a partition server.
@@ -81,6 +83,7 @@ type ServerStatus struct {
 	Up                bool
 	Drained           bool // It is given no ranges, and is losing any that it has.
 	Ranges            int
+	Relieved          int // Ranges that were taken from it for ill health, since it was last healthy.
 	RequestsPerSecond float64
 	Load              float64
 	ClockOffset       time.Duration // Its wall clock less cluster time.
@@ -123,12 +126,13 @@ type EventKind string
 
 // Kinds of event.
 const (
-	EventSplit      EventKind = "split"
-	EventMerge      EventKind = "merge"
-	EventMove       EventKind = "move"
-	EventFailover   EventKind = "failover"
-	EventServerUp   EventKind = "server-up"
-	EventServerDown EventKind = "server-down"
+	EventSplit         EventKind = "split"
+	EventMerge         EventKind = "merge"
+	EventMove          EventKind = "move"
+	EventFailover      EventKind = "failover"
+	EventServerUp      EventKind = "server-up"
+	EventServerDown    EventKind = "server-down"
+	EventServerLimping EventKind = "server-limping"
 )
 
 // Event is something that the manager did or saw.

@@ -39,7 +39,7 @@ const (
 
 // Method names something that a peer can be asked to do. IDs are part of the
 // wire format: 0x01xx coordinator, 0x02xx extent node, 0x03xx stream manager,
-// 0x04xx partition server, 0x05xx partition manager, 0x06xx administration.
+// 0x04xx partition server, 0x05xx partition manager, 0x06xx administration, 0x07xx health.
 type Method struct {
 	ID   uint16
 	Name string

@@ -7,6 +7,7 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/coordinatortest"
+	"strake/internal/health"
 	rangemanager "strake/internal/partition/manager"
 	"strake/internal/rpc"
 	streammanager "strake/internal/stream/manager"
@@ -51,8 +52,10 @@ func (c *cluster) elect(lastLingers time.Duration) {
 
 	term := &distantTerm{Term: l.store.Begin(c.ctx), c: c, ctx: ctx}
 	endpoint, log := c.listen(ctx, l.addr()), c.log.With("node", l.addr())
-	streamStandby := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Log: log}).Standby()
-	rangeStandby := rangemanager.NewService(rangemanager.Config{Endpoint: endpoint, WallClock: c.hosts[l.addr()].wallClock, Log: log}).Standby()
+	judge := health.NewJudge(endpoint, log)
+	judge.Start(term)
+	streamStandby := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Health: judge, Log: log}).Standby()
+	rangeStandby := rangemanager.NewService(rangemanager.Config{Endpoint: endpoint, Health: judge, WallClock: c.hosts[l.addr()].wallClock, Log: log}).Standby()
 	var streams *streammanager.Manager
 	var ranges *rangemanager.Manager
 	err := l.store.Load(streamStandby, rangeStandby)

@@ -9,6 +9,7 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/disk"
 	"strake/internal/disk/disktest"
+	"strake/internal/health"
 	"strake/internal/partition/server"
 	"strake/internal/rpc"
 	"strake/internal/stream/client"
@@ -78,7 +79,9 @@ func (n *node) run(ctx context.Context, p *process) {
 		p.stop()
 		return
 	}
-	p.streams = client.New(client.Config{Self: n.member, Endpoint: p.endpoint, Leader: leader, Log: log})
+	monitor := health.NewMonitor(health.Config{Self: n.member, Endpoint: p.endpoint, Leader: leader})
+	go monitor.Run(ctx)
+	p.streams = client.New(client.Config{Self: n.member, Endpoint: p.endpoint, Leader: leader, Health: monitor, Log: log})
 	ranges := server.New(server.Config{
 		Admission: admission.New(), Self: n.member, Endpoint: p.endpoint, Leader: leader, Streams: p.streams, Application: application(),
 		MemoryBytes: n.c.MemoryBytes, WallClock: n.wallClock, Log: log,

@@ -37,9 +37,13 @@ func describeEvents(s *admin.Status) (events []Event) {
 func describeChange(e partition.Event) Event {
 	described := Event{Time: time.Unix(0, e.Time).UnixMilli(), Kind: string(e.Kind), Reason: e.Reason}
 	if len(e.From) == 0 || len(e.To) == 0 {
-		described.Text = e.Server + " can serve ranges"
-		if e.Kind == partition.EventServerDown {
+		switch e.Kind {
+		case partition.EventServerDown:
 			described.Text = e.Server + " has stopped serving"
+		case partition.EventServerLimping:
+			described.Text = e.Server + " is limping"
+		default:
+			described.Text = e.Server + " can serve ranges"
 		}
 		return described
 	}

@@ -11,7 +11,7 @@ import (
 
 // assign gives a range to a server under a new epoch.
 func (m *Manager) assign(r *entry, to *server, now time.Time) {
-	r.owner, r.Owner = to, to.member
+	r.owner, r.Owner, r.fledLimping = to, to.member, false
 	r.Epoch = m.epochAfter(r.Epoch)
 	m.term.Submit(r.put())
 	m.launch([]*entry{r}, now)
@@ -57,11 +57,11 @@ func (m *Manager) finishOpen(r *entry, err error) {
 	if err != nil {
 		r.lost = "it could not be opened: " + err.Error()
 		if rpc.CodeOf(err) != rpc.Unreachable || r.owner.isUp() {
-			m.countFailure(r, now)
+			m.countFailure(r, "it could not open a range", now)
 		}
 		m.reconcileSoon()
 		return
 	}
 	r.enter(partition.Serving, now)
-	r.seenAtBeat, r.owner.failures = r.owner.beats, 0
+	r.seenAtBeat = r.owner.beats
 }

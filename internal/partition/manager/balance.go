@@ -43,10 +43,10 @@ func (m *Manager) balance(now time.Time) {
 	m.chooseWatched()
 	var servers []*server
 	if !m.settings.BalancerOff {
-		// A server on probation stays in the picture while it has ranges to be relieved of.
+		// A server on probation stays in the picture while it has ranges to be relieved of, but is given none.
 		owners := m.rangeCounts()
 		servers = rackByRack(m.serversWhere(func(s *server) bool {
-			return m.isTrusted(s, now) || (m.isWilling(s) && s.failures == 0 && owners[s] > 0)
+			return m.isTrusted(s) || m.isWilling(s) && owners[s] > 0
 		}))
 	}
 	plan := balancer.DefaultPolicy().Decide(m.snapshot(servers, now))
@@ -58,7 +58,7 @@ func (m *Manager) balance(now time.Time) {
 		return
 	}
 	// Where many servers are short of processors a move finds no relief, and costs a dial from every router.
-	mayMove := now.Sub(m.lastEbb) >= calmAfterEbb && !m.manyStrained(now)
+	mayMove := now.Sub(m.lastEbb) >= calmAfterEbb && !m.Health.Overloaded()
 	for _, action := range plan.Actions {
 		if action.Kind == balancer.Move && !mayMove {
 			continue
@@ -71,9 +71,15 @@ func (m *Manager) balance(now time.Time) {
 			c.sources = append(c.sources, m.ranges[action.Range+1])
 		}
 		for _, p := range action.Parts {
-			c.parts = append(c.parts, part{servers[p.Server], p.Fraction})
+			to := servers[p.Server]
+			if !m.isTrusted(to) {
+				to = c.sources[0].owner
+			}
+			c.parts = append(c.parts, part{to, p.Fraction})
 		}
-		m.start(c)
+		if action.Kind != balancer.Move || c.parts[0].server != c.sources[0].owner {
+			m.start(c)
+		}
 	}
 }
 

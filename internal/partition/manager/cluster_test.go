@@ -14,6 +14,7 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/coordinatortest"
+	"strake/internal/health"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/manager"
@@ -41,6 +42,7 @@ type cluster struct {
 	state      coordinatortest.Memory
 	leaderSkew atomic.Int64 // Of the coordinators' wall clocks.
 	leaders    []*rpc.Endpoint
+	judges     []*health.Judge
 	services   []*manager.Service
 	leader     *coordinator.Leader
 	router     *router.Router
@@ -74,7 +76,9 @@ func simulate(t *testing.T, servers int, test func(c *cluster)) {
 		for _, addr := range coordinators {
 			endpoint := c.listen(ctx, addr)
 			c.leaders = append(c.leaders, endpoint)
-			c.services = append(c.services, manager.NewService(manager.Config{WallClock: c.leaderClock, Endpoint: endpoint, Log: quiet}))
+			judge := health.NewJudge(endpoint, quiet)
+			c.judges = append(c.judges, judge)
+			c.services = append(c.services, manager.NewService(manager.Config{Health: judge, WallClock: c.leaderClock, Endpoint: endpoint, Log: quiet}))
 		}
 		c.newTerm()
 		for i := range servers {
@@ -119,6 +123,7 @@ func (c *cluster) newTerm() {
 	var next int
 	c.with(func() { next, c.terms, c.endTerm = c.terms%len(coordinators), c.terms+1, end })
 	term := recoveredTerm{c.state.Begin(ctx), c.recoveries}
+	c.judges[next].Start(term)
 	standby := c.services[next].Standby()
 	if err := c.state.Load(standby); err != nil {
 		c.t.Error(err)
@@ -230,6 +235,7 @@ type server struct {
 	boot      uint64
 	clockSkew time.Duration
 	kill      context.CancelFunc
+	backlog   atomic.Int64
 
 	held        map[partition.Claim]*holding
 	cutFromData bool // It reaches the manager, but no extent node.
@@ -267,7 +273,11 @@ func (c *cluster) startServer(id string, clockSkew time.Duration) {
 	})
 	endpoint.Handle(partition.Execute, s.execute)
 	partition.ServeClock(endpoint, func() partition.ClockReading { return partition.ClockReading{Boot: s.boot} })
-	go s.sendHeartbeats(ctx, coordinator.NewLeader(endpoint, coordinators))
+	leader := coordinator.NewLeader(endpoint, coordinators)
+	go s.sendHeartbeats(ctx, leader)
+	backlog := func() time.Duration { return time.Duration(s.backlog.Load()) }
+	overloaded := func() bool { return backlog() > 0 }
+	go health.NewMonitor(health.Config{Self: s.self, Endpoint: endpoint, Leader: leader, Overloaded: overloaded, Backlog: backlog}).Run(ctx)
 }
 
 func (c *cluster) restartServer(id string) {

@@ -1,8 +1,10 @@
 package manager
 
 import (
+	"slices"
 	"time"
 
+	"strake/internal/health"
 	"strake/internal/partition"
 )
 
@@ -20,9 +22,9 @@ const (
 	minWidespreadRacks = 5
 	reliefInterval     = time.Second
 
-	// isolationPatience is how long a manager that hears from almost nobody takes
-	// the fault to be its own, or the servers to be still starting.
-	isolationPatience = 3 * time.Second
+	// A range whose next owner starts to limp this soon may be what makes its owners slow, for
+	// instance by filling their links. It then stays where it is for as long as its owner limps.
+	followedWithin = 4 * time.Second
 )
 
 // ailment is why a range needs a new assignment.
@@ -32,6 +34,7 @@ const (
 	healthy        ailment = ""
 	neverAssigned  ailment = "it has had no owner"
 	ownerDown      ailment = "its owner is down"
+	ownerLimps     ailment = "its owner is limping"
 	ownerRestarted ailment = "its owner has restarted"
 	notReported    ailment = "its owner no longer reports it"
 	cannotWrite    ailment = "its owner cannot write, though others could"
@@ -45,7 +48,7 @@ func (a ailment) blamesLiveOwner() bool { return a == cannotWrite || a == handov
 type climate struct {
 	now        time.Time
 	lastOutage time.Time // When a range would last have been stuck on any server.
-	isolated   bool      // The manager has lately lost touch with most servers.
+	refuge     bool      // Some server is fit to take the ranges of one that limps.
 	widespread bool      // Ranges have lately been stuck in most racks.
 }
 
@@ -56,14 +59,14 @@ func (r *entry) diagnose(c climate) ailment {
 		return neverAssigned
 	case r.lost != "":
 		return ailment(r.lost)
-	case r.owner.isDown() && c.isolated:
-		return healthy
 	case r.owner.isDown():
 		return ownerDown
 	case r.boot != 0 && r.boot != r.owner.boot:
 		return ownerRestarted
 	case r.missing(c.now):
 		return notReported
+	case r.owner.health == health.Limping && c.refuge && !r.busy() && !r.troubleFollowed():
+		return ownerLimps
 	}
 	stuckFor := min(c.now.Sub(r.since), c.now.Sub(c.lastOutage))
 	if c.widespread && stuckFor <= widespreadPatience {
@@ -80,6 +83,11 @@ func (r *entry) diagnose(c climate) ailment {
 		}
 	}
 	return healthy
+}
+
+// troubleFollowed reports whether the range's owner began to limp just after it took the range from one that did.
+func (r *entry) troubleFollowed() bool {
+	return r.fledLimping && r.owner.limpingSince.Sub(r.assignedAt) < followedWithin
 }
 
 // missing reports whether a heartbeat that should list the range has not. The
@@ -107,21 +115,9 @@ func (m *Manager) survey(now time.Time) climate {
 	if !m.streams.Writable() || (len(readOnly) > 1 && 2*len(readOnly) > len(owners)) {
 		m.lastOutage = now
 	}
-	heard, silentOwners := 0, 0
-	for _, s := range m.roster {
-		if s.isUp() {
-			heard++
-		} else if owners[s] {
-			silentOwners++
-		}
-	}
-	inTouch := 2*heard >= silentOwners
-	if inTouch {
-		m.lastContact = now
-	}
 	return climate{
 		now: now, lastOutage: m.lastOutage,
-		isolated:   !inTouch && now.Sub(m.lastContact) < isolationPatience,
+		refuge:     slices.ContainsFunc(m.roster, m.isFit),
 		widespread: isWidespread(owners, now, m.lastOutage),
 	}
 }

@@ -114,7 +114,7 @@ func (m *Manager) evacuate(now time.Time) {
 			moving[r.owner]++
 		}
 	}
-	candidates := m.candidates(now)
+	candidates := m.candidates()
 	if len(leaving) == 0 || len(candidates) == 0 || m.isDrained(candidates[0]) {
 		return
 	}

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"strake/internal/partition"
+	"strake/internal/partition/keys"
 	"strake/internal/rpc"
+	"strake/internal/rpc/rpctest"
 )
 
 func TestOwnerFailures(t *testing.T) {
@@ -17,10 +19,15 @@ func TestOwnerFailures(t *testing.T) {
 		fault  func(c *cluster, owner string)
 		within time.Duration
 	}{
-		"killed":    {func(c *cluster, id string) { c.server(id).kill() }, time.Second},
+		"killed":    {func(c *cluster, id string) { c.server(id).kill() }, 300 * time.Millisecond},
 		"restarted": {(*cluster).restartServer, 500 * time.Millisecond},
-		"stalled":   {func(c *cluster, id string) { c.network.Isolate(id) }, 2 * time.Second},
-		"let go":    {func(c *cluster, id string) { c.with(func() { clear(c.servers[id].held) }) }, time.Second},
+		"stalled":   {func(c *cluster, id string) { c.network.Isolate(id) }, time.Second},
+		"takes no calls": {
+			func(c *cluster, id string) {
+				c.network.Block(rpctest.Filter{From: rpctest.Anywhere, To: id, CallsOnly: true})
+			}, time.Second,
+		},
+		"let go": {func(c *cluster, id string) { c.with(func() { clear(c.servers[id].held) }) }, time.Second},
 		"cut off from the extent nodes": {
 			func(c *cluster, id string) { c.with(func() { c.servers[id].cutFromData = true }) }, 3 * time.Second,
 		},
@@ -95,8 +102,13 @@ func TestSettledRangesAreLeftAlone(t *testing.T) {
 			c.network.Heal()
 		},
 		"late heartbeats": func(c *cluster) {
+			c.network.Cut("s1", coordinators[0])
+			time.Sleep(3 * time.Second)
+			c.network.Heal()
+		},
+		"a short pause": func(c *cluster) {
 			c.network.Isolate("s1")
-			time.Sleep(time.Second)
+			time.Sleep(250 * time.Millisecond)
 			c.network.Heal()
 		},
 		"too few racks": func(c *cluster) {
@@ -346,11 +358,15 @@ func TestALateHeartbeatFromADeadRunDoesNotBarTheLiveOne(t *testing.T) {
 	})
 }
 
-func TestAStrainedServerHasLonger(t *testing.T) {
+// Its heartbeats are as late as its probes, so only the backlog that it reports can excuse it.
+func TestAnOverloadedServerHasLonger(t *testing.T) {
 	simulate(t, 4, func(c *cluster) {
 		time.Sleep(5 * time.Second)
 		before := c.rangeAt("k")
+		owner := c.server(before.Owner.ID)
 		for _, silence := range []time.Duration{800 * time.Millisecond, 2 * time.Second} {
+			owner.backlog.Store(int64(400 * time.Millisecond))
+			time.Sleep(time.Second)
 			c.network.Isolate(before.Owner.Addr)
 			time.Sleep(silence)
 			c.network.Heal()
@@ -362,6 +378,66 @@ func TestAStrainedServerHasLonger(t *testing.T) {
 		c.network.Isolate(before.Owner.Addr)
 		if gap := c.gap("k"); gap > 5*time.Second {
 			c.t.Errorf("once it had stalled for good, the gap was %v", gap)
+		}
+	})
+}
+
+func (c *cluster) slow(ids ...string) {
+	c.network.SetLatency(func(from, _ string) time.Duration {
+		if slices.Contains(ids, from) {
+			return 60 * time.Millisecond
+		}
+		return 0
+	})
+}
+
+func TestALimpingServerLosesItsRangesAndGetsNoneBack(t *testing.T) {
+	simulate(t, 5, func(c *cluster) {
+		victim := c.must(c.split("", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"))[0].Owner.ID
+		owns := func() bool {
+			return slices.ContainsFunc(c.status().Ranges, func(r partition.RangeStatus) bool { return r.Owner.ID == victim })
+		}
+		c.slow(victim)
+		c.eventually(2500*time.Millisecond, "the limping server has no range", func() bool { return !owns() })
+		c.with(func() { c.demand = func(keys.Interval) (float64, [][]byte) { return 20_000, nil } })
+		for range 100 {
+			if time.Sleep(200 * time.Millisecond); owns() {
+				c.t.Fatalf("it was given a range: %+v", c.status().Events)
+			}
+		}
+		c.slow()
+		c.eventually(time.Minute, "it has a range again", owns)
+	})
+}
+
+func TestARangeThatMakesEachOwnerSlowIsNotPassedAround(t *testing.T) {
+	simulate(t, 8, func(c *cluster) {
+		before := c.rangeAt("k")
+		for range 300 {
+			c.slow(c.rangeAt("k").Owner.ID)
+			time.Sleep(100 * time.Millisecond)
+		}
+		if moves := c.rangeAt("k").Epoch - before.Epoch; moves != 1 {
+			c.t.Errorf("it moved %d times, want 1", moves)
+		}
+	})
+}
+
+// The server can open a range, by way of the manager, but no other storage node can reach it.
+func TestAPartlyCutServerIsGivenNoRanges(t *testing.T) {
+	simulate(t, 5, func(c *cluster) {
+		c.must(c.split("", "b", "c", "d", "e", "f", "g", "h", "i", "j"))
+		c.with(func() { c.demand = func(keys.Interval) (float64, [][]byte) { return 20_000, nil } })
+		time.Sleep(20 * time.Second)
+		for i := range 4 {
+			c.network.Cut("s4", fmt.Sprint("s", i))
+			c.network.Cut(fmt.Sprint("s", i), "s4")
+		}
+		time.Sleep(time.Second)
+		for range 200 {
+			if time.Sleep(200 * time.Millisecond); c.status().Servers[4].Ranges > 0 {
+				c.t.Fatalf("it has a range: %+v", c.status().Events)
+			}
 		}
 	})
 }

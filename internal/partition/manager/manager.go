@@ -22,6 +22,7 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/liveness"
+	"strake/internal/health"
 	"strake/internal/partition"
 	"strake/internal/partition/balancer"
 	"strake/internal/rpc"
@@ -37,6 +38,7 @@ const (
 // Config is what a Service needs.
 type Config struct {
 	Endpoint  *rpc.Endpoint
+	Health    *health.Judge    // Started for each term before the manager is. If nil, only heartbeats count.
 	WallClock func() time.Time // This node's vote on the time; time.Now if nil.
 	Log       *slog.Logger
 }
@@ -61,6 +63,9 @@ type Service struct {
 func NewService(config Config) *Service {
 	if config.WallClock == nil {
 		config.WallClock = time.Now
+	}
+	if config.Health == nil {
+		config.Health = new(health.Judge)
 	}
 	s := &Service{config: config}
 	endpoint, office := config.Endpoint, &s.office
@@ -109,7 +114,6 @@ type Manager struct {
 	watchAbove   float64         // and one with this much load for the list of hot keys.
 	balanceDue   bool            // A surge has been sampled, and each moment adds to its backlog.
 	lastOutage   time.Time       // When ranges last had a reason to be stuck wherever they were.
-	lastContact  time.Time       // When a fair part of the servers was last being heard.
 	lastFailover time.Time
 	lastEbb      time.Time
 	relief       relief
@@ -125,7 +129,7 @@ func (s *Standby) Lead(term coordinator.Term, streams Streams) (*Manager, error)
 		servers:    map[string]*server{},
 		liveness:   liveness.New[string](livenessLimits),
 		clock:      clusterClock{origin: now},
-		lastOutage: now, lastContact: now,
+		lastOutage: now,
 	}
 	if err := m.load(s); err != nil {
 		return nil, err
@@ -136,6 +140,7 @@ func (s *Standby) Lead(term coordinator.Term, streams Streams) (*Manager, error)
 	m.routes = newPublisher(routesOf(m.ranges), m.settings.LastID)
 	m.balance(now)
 	s.service.office.Occupy(term, m)
+	m.Health.Notify(m.wake)
 	go m.run()
 	return m, nil
 }
@@ -159,7 +164,7 @@ func (m *Manager) run() {
 }
 
 func (m *Manager) tick(now time.Time, balance bool) {
-	m.checkServers()
+	m.liveness.Tick()
 	m.reconcile(now)
 	if balance || !m.clock.isSet {
 		m.setClock(now)

@@ -22,6 +22,9 @@ const (
 // reconcile compares each range with what is known of its owner, and starts
 // whatever would set it right. It keeps no memory of what it started before.
 func (m *Manager) reconcile(now time.Time) {
+	for _, s := range m.roster {
+		m.review(s)
+	}
 	climate := m.survey(now)
 	var homeless []int
 	var ailments []ailment
@@ -59,10 +62,10 @@ func (r *entry) retryDelay(c climate) time.Duration {
 func (m *Manager) failOver(indexes []int, ailments []ailment, now time.Time) {
 	for i, index := range indexes {
 		if ailments[i].blamesLiveOwner() {
-			m.countFailure(m.ranges[index], now)
+			m.countFailure(m.ranges[index], "a range of its made no progress", now)
 		}
 	}
-	candidates := m.candidates(now)
+	candidates := m.candidates()
 	if len(candidates) == 0 {
 		return
 	}
@@ -76,11 +79,13 @@ func (m *Manager) failOver(indexes []int, ailments []ailment, now time.Time) {
 			}
 			r.failures++
 		}
-		if ailments[i] == ownerDown {
+		if ailments[i] == ownerDown || ailments[i] == ownerLimps {
 			m.lastFailover = now
+			from.relieved++
 		}
 		r.PlacedByHand = r.PlacedByHand && to == from
 		m.assign(r, to, now)
+		r.fledLimping = ailments[i] == ownerLimps
 		if from != nil {
 			m.record(partition.Event{
 				Kind: partition.EventFailover, Reason: string(ailments[i]), Server: from.member.ID,
@@ -92,14 +97,15 @@ func (m *Manager) failOver(indexes []int, ailments []ailment, now time.Time) {
 
 // countFailure notes that a range's owner could not serve it. The first failure
 // in a row is held against the owner; later ones suggest that the range is at fault.
-func (m *Manager) countFailure(r *entry, now time.Time) {
+func (m *Manager) countFailure(r *entry, seen string, now time.Time) {
 	r.failedAt = now
 	if now.Sub(m.lastOutage) < outageAftermath {
 		r.failures = max(r.failures, 2) // So that it is retried with a delay, and nobody is blamed.
 		return
 	}
 	if r.failures == 0 {
-		r.owner.blame(now)
+		m.Health.Blame(r.owner.member.Addr, seen)
+		m.review(r.owner)
 	}
 	r.failures++
 }

@@ -8,32 +8,21 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/liveness"
+	"strake/internal/health"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 )
 
+// Heartbeats only back the judge of health up. They find a server that its callers can reach and the
+// manager cannot, and servers that have failed in such numbers that no caller is believed.
 var livenessLimits = liveness.Limits{
 	Tick:         tickInterval,
 	SuspectAfter: 600 * time.Millisecond,
-	DownAfter:    1500 * time.Millisecond,
+	DownAfter:    4 * time.Second,
 	Grace:        500 * time.Millisecond,
 }
 
 const (
-	probeTimeout = 200 * time.Millisecond
-
-	// A server is strained for a while after it has been late and come back, and so are
-	// all servers when many have. Its silence is then more likely to be overload, which
-	// a failover would make worse, and so it has longer.
-	strainedFor       = 10 * time.Second
-	strainedDownAfter = 4 * time.Second
-	manyStrainedShare = 4 // One server in this many, and more than one.
-
-	// A server that has just come back, or has failed a range, is given ranges only
-	// when no other can take them. The time doubles with each failure in a row.
-	probation    = 5 * time.Second
-	maxProbation = 10 * time.Minute
-
 	// Samples are asked for this often from a range that may need a split, and from
 	// one that is merely among the hottest.
 	splitSampleInterval = 400 * time.Millisecond
@@ -42,36 +31,24 @@ const (
 
 // server is a partition server as the manager sees it. The manager's lock guards it.
 type server struct {
-	member     coordinator.Member
-	boot       uint64 // 0 until it is first heard.
-	formerBoot uint64
-	beats      uint64
-	health     liveness.State
-	probing    bool
-	lateAt     time.Time // When it last came back from being late.
-	swampedAt  time.Time // When it last said that it was swamped.
-	stuckAt    time.Time // When it was last seen alive with a range that made no progress.
-
-	failures       int
-	probationUntil time.Time
+	member       coordinator.Member
+	boot         uint64 // 0 until it is first heard.
+	formerBoot   uint64
+	beats        uint64
+	presence     liveness.State // By its heartbeats, or Down if its callers cannot reach it.
+	health       health.State
+	relieved     int // Of how many ranges, since it was last healthy.
+	limpingSince time.Time
+	swampedAt    time.Time // When it last said that it was swamped.
+	stuckAt      time.Time // When it was last seen alive with a range that made no progress.
 
 	clock clockVote
 }
 
 // isUp reports whether the server is being heard, and not merely expected.
-func (s *server) isUp() bool { return s.health == liveness.Up && s.beats > 0 }
+func (s *server) isUp() bool { return s.presence == liveness.Up && s.beats > 0 }
 
-func (s *server) isDown() bool { return s.health == liveness.Down }
-
-func (s *server) isStrained(now time.Time) bool { return now.Sub(s.lateAt) < strainedFor }
-
-// blame puts the server on probation for having failed a range.
-func (s *server) blame(now time.Time) {
-	if now.After(s.probationUntil) || s.failures == 0 {
-		s.probationUntil = now.Add(backOff(probation, s.failures, maxProbation))
-		s.failures++
-	}
-}
+func (s *server) isDown() bool { return s.presence == liveness.Down }
 
 // backOff returns first, doubled the given number of times, up to limit.
 func backOff(first time.Duration, doublings int, limit time.Duration) time.Duration {
@@ -124,13 +101,11 @@ func (m *Manager) heartbeat(_ context.Context, report partition.ServerReport) (p
 }
 
 func (m *Manager) hear(s *server, report partition.ServerReport, now time.Time) {
-	restarted := s.boot != 0 && s.boot != report.Boot
-	if s.isDown() || restarted {
-		s.failures, s.probationUntil = 0, now.Add(probation)
-		m.record(partition.Event{Kind: partition.EventServerUp, Server: s.member.ID, Reason: "it is sending heartbeats"})
-	}
-	if s.health == liveness.Suspect && s.boot == report.Boot {
-		s.lateAt = now
+	if s.boot != 0 && s.boot != report.Boot {
+		m.Health.Blame(report.Node.Addr, "it has restarted")
+		if !s.isDown() {
+			m.record(partition.Event{Kind: partition.EventServerUp, Server: s.member.ID, Reason: "it has restarted"})
+		}
 	}
 	if report.Swamped {
 		s.swampedAt = now
@@ -144,8 +119,9 @@ func (m *Manager) hear(s *server, report partition.ServerReport, now time.Time) 
 		m.term.Submit(m.settings.put())
 	}
 	m.liveness.Beat(s.member.ID)
-	s.member, s.health = report.Node, liveness.Up
+	s.member = report.Node
 	s.beats++
+	m.review(s)
 	s.clock.add(m.clock.offsetOf(report.WallClock, now), report.RoundTrip)
 }
 
@@ -157,49 +133,30 @@ func (m *Manager) wantsSamples(r *entry, now time.Time) bool {
 	return r.report.Load > m.watchAbove && age >= watchSampleInterval
 }
 
-// checkServers counts a tick of silence, and probes the servers that are late.
-func (m *Manager) checkServers() {
-	m.liveness.Tick()
-	now := time.Now()
-	manyStrained := m.manyStrained(now)
-	for _, s := range m.roster {
-		state, silence := m.liveness.State(s.member.ID), m.liveness.Silence(s.member.ID)
-		if state == liveness.Down && (silence >= strainedDownAfter || !manyStrained && !s.isStrained(now)) {
-			m.declareDown(s, "it has sent no heartbeat for "+silence.String())
-		} else {
-			s.health = max(s.health, min(state, liveness.Suspect))
+// review brings a server up to date with its heartbeats and with the verdict on its health.
+func (m *Manager) review(s *server) {
+	verdict, wasDown, wasLimping := m.Health.Verdict(s.member.Addr), s.isDown(), s.health == health.Limping
+	s.presence, s.health = m.liveness.State(s.member.ID), verdict.State
+	event := partition.Event{Server: s.member.ID, Reason: verdict.Seen}
+	switch s.health {
+	case health.Unreachable:
+		s.presence = liveness.Down
+	case health.Healthy:
+		s.relieved = 0
+	}
+	switch {
+	case s.isDown() && !wasDown:
+		if event.Kind = partition.EventServerDown; s.health != health.Unreachable {
+			event.Reason = "it has sent no heartbeat for " + m.liveness.Silence(s.member.ID).String()
 		}
-		if !s.isUp() && !s.isDown() && !s.probing {
-			s.probing = true
-			go m.probe(s, m.Endpoint.Peer(s.member.Addr), s.beats)
-		}
+	case wasDown && !s.isDown():
+		event.Kind, event.Reason = partition.EventServerUp, "it answers, and is sending heartbeats"
+	case s.health == health.Limping && !wasLimping:
+		event.Kind, s.limpingSince = partition.EventServerLimping, time.Now()
+	default:
+		return
 	}
-}
-
-func (m *Manager) manyStrained(now time.Time) bool {
-	strained := len(m.serversWhere(func(s *server) bool { return s.isStrained(now) }))
-	return strained > 1 && strained*manyStrainedShare >= len(m.roster)
-}
-
-// probe tells a dead process from a slow one: only the dead refuse connections.
-func (m *Manager) probe(s *server, peer *rpc.Peer, beats uint64) {
-	ctx, cancel := context.WithTimeout(m.term.Context(), probeTimeout)
-	defer cancel()
-	_, err := partition.Describe.Call(ctx, peer, partition.Claim{})
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	s.probing = false
-	if rpc.CodeOf(err) == rpc.Unreachable && s.beats == beats {
-		m.declareDown(s, "it is late with its heartbeat and takes no connections")
-		m.reconcileSoon()
-	}
-}
-
-func (m *Manager) declareDown(s *server, reason string) {
-	if !s.isDown() {
-		s.health = liveness.Down
-		m.record(partition.Event{Kind: partition.EventServerDown, Server: s.member.ID, Reason: reason})
-	}
+	m.record(event)
 }
 
 // rackByRack orders servers so that the racks take turns. The balancer gives a tie to the first,
@@ -215,21 +172,22 @@ func rackByRack(servers []*server) []*server {
 }
 
 // candidates returns the best class of servers that has any members.
-func (m *Manager) candidates(now time.Time) []*server {
-	if trusted := m.serversWhere(func(s *server) bool { return m.isTrusted(s, now) }); len(trusted) > 0 {
-		return rackByRack(trusted)
-	}
-	if willing := m.serversWhere(m.isWilling); len(willing) > 0 {
-		return rackByRack(willing)
+func (m *Manager) candidates() []*server {
+	for _, class := range []func(*server) bool{m.isTrusted, m.isFit, m.isWilling} {
+		if servers := m.serversWhere(class); len(servers) > 0 {
+			return rackByRack(servers)
+		}
 	}
 	return rackByRack(m.serversWhere((*server).isUp))
 }
 
 func (m *Manager) isWilling(s *server) bool { return s.isUp() && !m.isDrained(s) }
 
-func (m *Manager) isTrusted(s *server, now time.Time) bool {
-	return m.isWilling(s) && !now.Before(s.probationUntil)
-}
+// isFit reports whether the server may keep the ranges that it has.
+func (m *Manager) isFit(s *server) bool { return m.isWilling(s) && s.health < health.Limping }
+
+// isTrusted reports whether it may be given more.
+func (m *Manager) isTrusted(s *server) bool { return m.isWilling(s) && s.health == health.Healthy }
 
 func (m *Manager) serversWhere(wanted func(*server) bool) (servers []*server) {
 	for _, s := range m.roster {

@@ -62,7 +62,7 @@ func (m *Manager) Status() partition.ClusterStatus {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return partition.ClusterStatus{
-		Manager: m.term.Epoch(), Balancing: !m.settings.BalancerOff,
+		Manager: m.term.Epoch(), Balancing: !m.settings.BalancerOff, Health: m.Health.Verdicts(),
 		Servers: m.describeServers(), Ranges: describeAll(m.ranges), HotKeys: m.hotKeys(time.Now()), Events: slices.Clone(m.events),
 	}
 }
@@ -71,7 +71,7 @@ func (m *Manager) describeServers() []partition.ServerStatus {
 	servers := make([]partition.ServerStatus, len(m.roster))
 	described := make(map[*server]*partition.ServerStatus, len(m.roster))
 	for i, s := range m.roster {
-		servers[i] = partition.ServerStatus{Node: s.member, Up: s.beats > 0 && !s.isDown(), Drained: m.isDrained(s)}
+		servers[i] = partition.ServerStatus{Node: s.member, Up: s.beats > 0 && !s.isDown(), Drained: m.isDrained(s), Relieved: s.relieved}
 		if s.beats > 0 && m.clock.isSet {
 			servers[i].ClockOffset = time.Duration(s.clock.offset() - m.clock.offset)
 		}

@@ -82,11 +82,16 @@ func (r *Router) send(e *execution, route *route) ([]byte, error) {
 	c.nudgeAfter(quickAnswer)
 	o := <-c.answered
 	if o.nudge {
+		r.doubt(route)
 		o = c.awaitLate(e, route)
 	} else if c.nudger.Stop() && cap(c.head) <= maxPooledHeadBytes {
 		r.calls.Put(c)
 	}
-	switch code := rpc.CodeOf(o.err); {
+	code := rpc.CodeOf(o.err)
+	if code == rpc.Unknown || code == rpc.Unreachable {
+		r.doubt(route)
+	}
+	switch {
 	case !e.writes():
 	case code == rpc.Expired:
 		r.clockOf(route.peer).refresh() // The reading may have been a poor one, or of an earlier boot.
@@ -110,6 +115,13 @@ func (c *call) awaitLate(e *execution, route *route) outcome {
 	case <-e.ctx.Done():
 	}
 	return outcome{err: errTimedOut}
+}
+
+// doubt has the monitor find out whether the route's owner is well.
+func (r *Router) doubt(route *route) {
+	if r.config.Health != nil {
+		r.config.Health.Peer(route.Addr).Doubt()
+	}
 }
 
 // awaitFormerOwner gives a write's answer time to arrive. After a planned

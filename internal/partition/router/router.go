@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/health"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/wait"
@@ -46,7 +47,8 @@ const (
 // Config is what a Router needs.
 type Config struct {
 	Endpoint *rpc.Endpoint
-	Leader   rpc.Caller // Reaches the partition manager.
+	Leader   rpc.Caller      // Reaches the partition manager.
+	Health   *health.Monitor // Is told of owners that are late or fail. It may be nil.
 	Log      *slog.Logger
 
 	// SchedulingDelay gives the mean time for which this process's goroutines have

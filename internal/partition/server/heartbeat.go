@@ -50,7 +50,7 @@ func (r *Range) report(withSamples bool) partition.RangeReport {
 	if !r.isOpen() {
 		return report
 	}
-	if report.State == partition.Serving && (r.log.Stuck() || r.server.cutOff.Load()) {
+	if report.State == partition.Serving && r.log.Stuck() {
 		report.State = partition.ReadOnly
 	}
 	stats := r.tree.Stats()

@@ -72,7 +72,6 @@ type Server struct {
 	scans      scanSlots
 	counters   counters
 	joined     atomic.Bool
-	cutOff     atomic.Bool // From the other storage nodes.
 
 	flushing, compacting, collecting wait.Slots
 	memtableBytes                    atomic.Int64 // Of all ranges; exact at each survey, and an estimate between.
@@ -121,7 +120,6 @@ func (s *Server) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(s.runHeartbeats)
 	group.Go(s.runSurveys)
-	group.Go(s.runReachChecks)
 	group.Wait()
 	s.workers.dismiss()
 }

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
+	"strake/internal/health"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -38,6 +39,7 @@ type Config struct {
 	Self     coordinator.Member
 	Endpoint *rpc.Endpoint
 	Leader   rpc.Caller
+	Health   *health.Monitor // If nil, the client knows only what its own failed calls show.
 	Log      *slog.Logger
 }
 
@@ -60,14 +62,12 @@ type Client struct {
 	started   time.Time
 	locations locations
 	sets      sync.Map // Its keys are the *Set that have not ended.
-	roster    roster
 	suspects  suspects
 	rounds    rounds
 	counters  counters
 
 	appendTime, vouchTime responseTime
 
-	worstRead   recentWorst // Beyond what its size explains.
 	worstAppend recentWorst // Until the second of three answers.
 	full        atomic.Bool
 
@@ -77,6 +77,9 @@ type Client struct {
 
 // New makes a client, which writes no log until Run is called.
 func New(config Config) *Client {
+	if config.Health == nil {
+		config.Health = health.NewMonitor(health.Config{Endpoint: config.Endpoint})
+	}
 	c := &Client{config: config, started: time.Now(), held: map[stream.ExtentID]int{}}
 	c.rounds.wake, c.rounds.ample = wait.NewSignal(), wait.NewSignal()
 	return c

@@ -129,14 +129,3 @@ func TestPatienceFollowsTheRecentWorst(t *testing.T) {
 		}
 	}
 }
-
-func TestASilentNodeIsReadFromAfterOneThatWasSlow(t *testing.T) {
-	var r roster
-	r.demote("a silent one", true)
-	r.demote("a silent one", false)
-	r.demote("slow", false)
-	order := []replica{{node: "a silent one"}, {node: "slow"}, {node: "sound"}}
-	if r.sortDemotedLast(order); order[0].node != "sound" || order[1].node != "slow" {
-		t.Errorf("the order is %v", order)
-	}
-}

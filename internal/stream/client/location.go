@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"strake/internal/health"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -16,6 +17,7 @@ type replica struct {
 	node      string
 	peer      *rpc.Peer
 	suspicion *suspicion
+	health    *health.Peer
 }
 
 // location is where an extent's replicas were when last heard of. It never changes.
@@ -109,7 +111,7 @@ func (c *Client) Known(spans []stream.Span) []stream.Extent {
 func (c *Client) learn(extent stream.Extent) *location {
 	l := &location{extent: extent}
 	for _, member := range extent.Replicas {
-		r := replica{member.ID, c.config.Endpoint.Peer(member.Addr), c.suspects.of(member.ID)}
+		r := replica{member.ID, c.config.Endpoint.Peer(member.Addr), c.suspects.of(member.ID), c.config.Health.Peer(member.Addr)}
 		if r.peer.Local() {
 			l.replicas = append(l.replicas, r)
 		} else {

@@ -87,9 +87,6 @@ func (l *Log) WhenConfirmed(done func(error)) {
 	l.startRenewing()
 }
 
-// Reachable reports whether three replicas answer for the log now.
-func (l *Log) Reachable() bool { return l.seekVouch(time.Second, false) }
-
 func (l *Log) startRenewing() {
 	if !l.lease.renewing.Load() && l.lease.renewing.CompareAndSwap(false, true) {
 		go l.renew()

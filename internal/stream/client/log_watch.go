@@ -7,6 +7,9 @@ import (
 )
 
 const (
+	// silentAfter is how long a replica must have answered nothing at all to count as silent.
+	silentAfter = 500 * time.Millisecond
+
 	// A log that has made no progress for stuckAfter says so. While two or three replicas are late
 	// and none has gone silent it waits for sluggishAfter, since another owner would do no better.
 	stuckAfter    = 1500 * time.Millisecond

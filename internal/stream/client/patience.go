@@ -38,11 +38,7 @@ func (w *recentWorst) get(now time.Duration) time.Duration {
 func (c *Client) NoteQueueing(waited time.Duration) {
 	now := c.uptime()
 	c.worstAppend.note(waited, now)
-	c.worstRead.note(waited, now)
 }
 
 // Strained reports whether appends have lately been so slow that other writing had better wait.
 func (c *Client) Strained() bool { return c.worstAppend.get(c.uptime()) > strainedAppend }
-
-// hedgePatience is how long a small read waits for one replica before it asks the next.
-func (c *Client) hedgePatience() time.Duration { return max(hedgeAfter, c.worstRead.get(c.uptime())) }

@@ -1,22 +1,27 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"strake/internal/buffer"
+	"strake/internal/health"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
 )
 
 const (
-	// A read that takes longer than hedgeAfter and than the recent worst, plus its
+	// A read that takes longer than hedgeAfter and than is usual, plus its
 	// bytes at hedgeBytesPerSecond, is also sent to the next replica.
 	hedgeAfter          = 20 * time.Millisecond
 	hedgeBytesPerSecond = 40 << 20
 	readTimeout         = 5 * time.Second
+
+	// readLastFor is how long a node that failed a read, or was late with it, is asked last.
+	readLastFor = time.Second
 
 	// A read of bulkReadBytes or more takes the bulk lane.
 	bulkReadBytes = 32 << 10
@@ -105,7 +110,7 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 	order := c.readOrder(extent)
 	results := make(chan readResult, len(order))
 	transfer := time.Duration(request.Length) * time.Second / hedgeBytesPerSecond
-	patience := c.hedgePatience() + transfer
+	patience := max(hedgeAfter, c.config.Health.Usual(health.Read)) + transfer
 	failure := rpc.Errorf(rpc.Unavailable, "it has no replicas")
 
 	for asked, answered := 0, 0; answered < len(order); {
@@ -125,15 +130,12 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 		}
 		if !ok {
 			c.counters.hedgedReads.Add(1)
-			slow := order[asked-1]
-			silent := slow.peer.Silence(method.Lane) > silentAfter
-			c.roster.demote(slow.node, silent)
+			order[asked-1].health.Eject(health.Read, readLastFor)
 			continue
 		}
 		answered++
 		if failure = c.offer(result, request.Extent, accept); failure == nil {
-			now := c.uptime()
-			c.worstRead.note(now-result.askedAt-transfer, now)
+			result.from.health.Observe(health.Read, c.uptime()-result.askedAt-transfer)
 			return nil
 		}
 	}
@@ -143,7 +145,7 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 // offer gives accept one replica's answer, and holds any failure against that replica.
 func (c *Client) offer(result readResult, id stream.ExtentID, accept func([]byte) error) error {
 	if result.err != nil {
-		c.roster.demote(result.from.node, false)
+		result.from.health.Eject(health.Read, readLastFor)
 		return result.err
 	}
 	err := accept(result.stored)
@@ -153,7 +155,7 @@ func (c *Client) offer(result readResult, id stream.ExtentID, accept func([]byte
 	return err
 }
 
-// readOrder puts this node's replica first, and any that were lately slow last.
+// readOrder puts this node's replica first, and any on unhealthy nodes last.
 // Among remote replicas it takes turns.
 func (c *Client) readOrder(extent *location) []replica {
 	order := slices.Clone(extent.replicas)
@@ -162,8 +164,15 @@ func (c *Client) readOrder(extent *location) []replica {
 		turn := int(c.counters.reads.Load()) % len(order)
 		order[0], order[turn] = order[turn], order[0]
 	}
-	c.roster.sortDemotedLast(order)
+	sortByHealth(order)
 	return order
+}
+
+// sortByHealth does not hold probation against a node: a read that it fails costs only a hedge.
+func sortByHealth(replicas []replica) {
+	slices.SortStableFunc(replicas, func(a, b replica) int {
+		return cmp.Compare(max(a.health.State(health.Read), health.Recovering), max(b.health.State(health.Read), health.Recovering))
+	})
 }
 
 func (c *Client) reportSuspect(holder replica, id stream.ExtentID) {

@@ -59,7 +59,6 @@ func (c *Client) Acquire(ctx context.Context, owner stream.Owner) (*Set, [][]byt
 func (s *Set) take(state stream.SetState) {
 	c := s.client
 	for _, node := range state.Silent {
-		c.roster.demote(node, true)
 		c.suspects.of(node).extendTo(c.uptime() + briefSuspicion)
 	}
 	s.mu.Lock()

@@ -47,7 +47,7 @@ func sortExtents(extents []*extent) {
 // slot is the index of the replica on n, or -1.
 func (e *extent) slot(n *node) int { return slices.Index(e.nodes[:], n) }
 
-func (e *extent) health() (h health) {
+func (e *extent) health() (h redundancy) {
 	for i, n := range e.nodes {
 		h[i] = n.condition
 		if e.broken[i] {

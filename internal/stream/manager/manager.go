@@ -26,6 +26,7 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -34,6 +35,7 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/liveness"
+	"strake/internal/health"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -44,6 +46,7 @@ const tickInterval = stream.HeartbeatInterval
 // Config is what a Service needs.
 type Config struct {
 	Endpoint *rpc.Endpoint
+	Health   *health.Judge // Started for each term before the manager is. If nil, only heartbeats count.
 	Log      *slog.Logger
 }
 
@@ -84,10 +87,12 @@ func NewService(config Config) *Service {
 type Manager struct {
 	term     coordinator.Term
 	endpoint *rpc.Endpoint
+	judge    *health.Judge
 	log      *slog.Logger
 
 	inventorySlots wait.Slots
 	copyEnded      wait.Signal
+	verdictChanged wait.Signal
 
 	mu     sync.Mutex
 	now    time.Duration // Ticks so far: a clock that stops while the manager does.
@@ -120,6 +125,8 @@ type Manager struct {
 func newManager(config Config) *Manager {
 	return &Manager{
 		endpoint:       config.Endpoint,
+		judge:          cmp.Or(config.Health, new(health.Judge)),
+		verdictChanged: wait.NewSignal(),
 		log:            config.Log,
 		inventorySlots: wait.NewSlots(maxInventories),
 		copyEnded:      wait.NewSignal(),
@@ -148,12 +155,15 @@ func (m *Manager) begin(term coordinator.Term) {
 func (m *Manager) run() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
+	m.judge.Notify(m.verdictChanged)
 	for {
 		select {
 		case <-m.term.Context().Done():
 			return
 		case <-ticker.C:
 			m.locked(m.tick)
+		case <-m.verdictChanged:
+			m.locked(m.reviewAll)
 		case <-m.copyEnded:
 			m.locked(m.startCopies)
 			_ = wait.Sleep(m.term.Context(), copyPlanningPause) // The next turn sees the term's end.

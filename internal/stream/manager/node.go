@@ -5,6 +5,7 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/liveness"
+	"strake/internal/health"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -48,6 +49,7 @@ type node struct {
 	disks                []stream.DiskStatus
 
 	state        liveness.State
+	health       health.State
 	condition    condition // Of any replica here that is not known to be broken.
 	absentSince  time.Duration
 	shunnedUntil time.Duration
@@ -100,7 +102,8 @@ func (m *Manager) store(n *node) {
 // to date with what is known of it.
 func (m *Manager) review(n *node) {
 	wasState, wasCondition := n.state, n.condition
-	n.state = m.liveness.State(n)
+	verdict := m.judge.Verdict(n.Addr)
+	n.state, n.health = presence(m.liveness.State(n), verdict), verdict.State
 	if !n.present() && wasCondition > away {
 		n.absentSince = m.now
 		n.forgetChores()
@@ -124,6 +127,24 @@ func (m *Manager) review(n *node) {
 	} else if n.duty == stream.Removed && !emptied { // An allocation or a copy was in flight.
 		m.assign(n, stream.Leaving)
 	}
+}
+
+func (m *Manager) reviewAll() {
+	for _, n := range m.nodes {
+		m.review(n)
+	}
+}
+
+// presence takes a node that its callers cannot reach for one whose heartbeats stopped at that moment,
+// except that it is suspect at once.
+func presence(byHeartbeats liveness.State, verdict health.Verdict) liveness.State {
+	switch {
+	case verdict.State != health.Unreachable:
+		return byHeartbeats
+	case verdict.For >= livenessLimits.DownAfter:
+		return liveness.Down
+	}
+	return max(byHeartbeats, liveness.Suspect)
 }
 
 func (m *Manager) conditionOf(n *node) condition {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"strake/internal/coordinator/liveness"
+	"strake/internal/health"
 	"strake/internal/stream"
 )
 
@@ -19,6 +20,7 @@ const (
 	keptApart
 	shunned
 	avoided
+	slow
 	lastResort
 	suspected
 	ruledOut
@@ -35,7 +37,10 @@ func objectionTo(n *node, now time.Duration) (o objection) {
 	if n.duty == stream.Draining || n.exhausted() {
 		o |= lastResort
 	}
-	if now < n.shunnedUntil {
+	if n.health > health.Recovering {
+		o |= slow
+	}
+	if now < n.shunnedUntil || n.health == health.Recovering {
 		o |= shunned
 	}
 	if n.full() {

@@ -9,15 +9,15 @@ import (
 
 func TestUrgency(t *testing.T) {
 	for name, tc := range map[string]struct {
-		health health
+		health redundancy
 		want   urgency
 	}{
-		"healthy":                 {health{sound, sound, sound}, needless},
-		"a node may be rebooting": {health{sound, away, sound}, needless},
-		"a node is being removed": {health{leaving, sound, sound}, orderly},
-		"a node is gone":          {health{sound, gone, sound}, pressing},
-		"a replica is bad":        {health{sound, sound, broken}, pressing},
-		"the last copy":           {health{away, sound, away}, critical},
+		"healthy":                 {redundancy{sound, sound, sound}, needless},
+		"a node may be rebooting": {redundancy{sound, away, sound}, needless},
+		"a node is being removed": {redundancy{leaving, sound, sound}, orderly},
+		"a node is gone":          {redundancy{sound, gone, sound}, pressing},
+		"a replica is bad":        {redundancy{sound, sound, broken}, pressing},
+		"the last copy":           {redundancy{away, sound, away}, critical},
 	} {
 		if got := tc.health.urgency(); got != tc.want {
 			t.Errorf("%s: got %d, want %d", name, got, tc.want)
@@ -28,17 +28,17 @@ func TestUrgency(t *testing.T) {
 func TestVictim(t *testing.T) {
 	const none = -1
 	for name, tc := range map[string]struct {
-		health health
+		health redundancy
 		rack   string
 		want   int
 	}{
-		"nothing is wrong":          {health{sound, sound, sound}, "d", none},
-		"a restart is waited for":   {health{sound, away, sound}, "d", none},
-		"unless one copy is left":   {health{sound, away, away}, "d", 1},
-		"the worst goes first":      {health{sound, gone, broken}, "d", 2},
-		"a rack keeps one replica":  {health{sound, gone, broken}, "b", 1},
-		"a sound rack takes no two": {health{sound, gone, sound}, "a", none},
-		"a good copy goes last":     {health{leaving, gone, sound}, "d", 1},
+		"nothing is wrong":          {redundancy{sound, sound, sound}, "d", none},
+		"a restart is waited for":   {redundancy{sound, away, sound}, "d", none},
+		"unless one copy is left":   {redundancy{sound, away, away}, "d", 1},
+		"the worst goes first":      {redundancy{sound, gone, broken}, "d", 2},
+		"a rack keeps one replica":  {redundancy{sound, gone, broken}, "b", 1},
+		"a sound rack takes no two": {redundancy{sound, gone, sound}, "a", none},
+		"a good copy goes last":     {redundancy{leaving, gone, sound}, "d", 1},
 	} {
 		got, ok := tc.health.victim([stream.Replicas]string{"a", "b", "c"}, tc.rack)
 		if ok != (tc.want != none) || ok && got != tc.want {

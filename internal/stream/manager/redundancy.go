@@ -28,10 +28,10 @@ const (
 	critical         // One copy at most.
 )
 
-// health is the condition of each replica of an extent.
-type health [stream.Replicas]condition
+// redundancy is the condition of each replica of an extent.
+type redundancy [stream.Replicas]condition
 
-func (h health) count(atLeast condition) (n int) {
+func (h redundancy) count(atLeast condition) (n int) {
 	for _, c := range h {
 		if c >= atLeast {
 			n++
@@ -40,11 +40,11 @@ func (h health) count(atLeast condition) (n int) {
 	return n
 }
 
-func (h health) copies() int { return h.count(leaving) }
+func (h redundancy) copies() int { return h.count(leaving) }
 
-func (h health) copiesToMake() uint8 { return uint8(stream.Replicas - h.count(sound)) }
+func (h redundancy) copiesToMake() uint8 { return uint8(stream.Replicas - h.count(sound)) }
 
-func (h health) urgency() urgency {
+func (h redundancy) urgency() urgency {
 	switch {
 	case h.copies() <= 1:
 		return critical
@@ -58,13 +58,13 @@ func (h health) urgency() urgency {
 
 // keeps reports whether a replica is worth more than a new one would be. One
 // that is away is waited for, unless the extent is down to its last copy.
-func (h health) keeps(slot int) bool {
+func (h redundancy) keeps(slot int) bool {
 	return h[slot] == sound || h[slot] == away && h.copies() > 1
 }
 
 // victim is the replica that a good copy in the given rack should replace: the
 // one in that rack, or else the worst. There is none if that one is worth keeping.
-func (h health) victim(racks [stream.Replicas]string, rack string) (slot int, ok bool) {
+func (h redundancy) victim(racks [stream.Replicas]string, rack string) (slot int, ok bool) {
 	slot = slices.Index(racks[:], rack)
 	if slot >= 0 {
 		return slot, !h.keeps(slot)

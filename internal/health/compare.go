@@ -1,0 +1,85 @@
+package health
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// Kind is a sort of call whose latencies can be compared between peers.
+type Kind uint8
+
+// Kinds. The numbers are part of the wire format.
+const (
+	Probe     Kind = 0 // A call that the callee answers from memory.
+	Transfer  Kind = 1 // A probe of transferBytes each way.
+	Append    Kind = 2 // A small append, until it is synced.
+	Read      Kind = 3 // A read of an extent, less the time that its size explains.
+	kindCount      = 4
+)
+
+// outlierAbove is the mean latency up to which a peer is never an outlier, however quick the others
+// are. Reads make none at all, since their times say more about caches than about nodes.
+var outlierAbove = [kindCount]time.Duration{
+	Probe: 10 * time.Millisecond, Transfer: 40 * time.Millisecond, Append: 20 * time.Millisecond, Read: math.MaxInt64,
+}
+
+const (
+	// outlierFactor is how many times longer than its peers an outlier takes.
+	outlierFactor = 4
+
+	// A peer is silent when a probe has waited for silenceFactor times the longest delay that is
+	// known to be harmless, within these bounds. The lower is above TCP's shortest retransmission timeout.
+	minSilence    = 300 * time.Millisecond
+	maxSilence    = 3 * time.Second
+	silenceFactor = 8
+
+	// A peak halves in about eight intervals. Its bound keeps one long stall from hiding the next.
+	peakDecay = 0.92
+	maxPeak   = time.Second
+)
+
+// outliers compares each of the mean latencies with the median of the others, and returns the
+// indexes of those that stand out, each with that median. A caller that is itself slow finds all
+// its peers slow, and so finds no outlier.
+func outliers(kind Kind, means []time.Duration) map[int]time.Duration {
+	if len(means) < 2 || slices.Max(means) <= outlierAbove[kind] {
+		return nil
+	}
+	sorted, middle := slices.Sorted(slices.Values(means)), (len(means)-2)/2
+	found := map[int]time.Duration{}
+	for i, mean := range means {
+		if others := sorted[middle]; mean > max(outlierAbove[kind], outlierFactor*others) {
+			found[i] = others
+		}
+	}
+	return found
+}
+
+// lowerMedian reorders values, and is 0 if there are none.
+func lowerMedian(values []time.Duration) time.Duration {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+// nextPeak follows the worst latency of an interval at once if that is higher, and otherwise decays.
+func nextPeak(peak, worst time.Duration) time.Duration {
+	return max(time.Duration(float64(peak)*peakDecay), min(worst, maxPeak))
+}
+
+// reachOf classifies a peer whose probes have gone unanswered for waited. Harmless is the longest
+// delay that the other peers have lately shown, or that a backlog at either end explains.
+func reachOf(waited time.Duration, refused bool, harmless time.Duration) reach {
+	switch limit := min(max(minSilence, silenceFactor*harmless), maxSilence); {
+	case refused:
+		return refuses
+	case waited >= limit:
+		return silent
+	case waited >= limit/3:
+		return overdue
+	}
+	return answers
+}

@@ -1,0 +1,150 @@
+package health
+
+import (
+	"fmt"
+	"maps"
+	"math/bits"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// findingLife is how long a finding of silence stands, unless the caller repeats it.
+	findingLife = time.Second
+
+	// A node is charged with slowness if it was an outlier in slowIntervals of the last
+	// windowIntervals. One pause does not reach that, and a node that pauses often does.
+	// It is suspected from suspectIntervals on.
+	windowIntervals  = 12
+	slowIntervals    = 5
+	suspectIntervals = 2
+
+	// isolatedAfter is how long a node must fail to reach most of its peers to be charged with that.
+	// It is longer than those peers would be taken for reporting, if it were they that had failed.
+	isolatedAfter = 3 * findingLife / 2
+
+	minAccusingRacks = 2
+	maxNamedCallers  = 3
+)
+
+// witness is a caller, as the evidence names it.
+type witness struct{ id, rack string }
+
+// evidence is what credible callers have lately said against one node.
+type evidence struct {
+	unanswered    map[witness]silence
+	network, disk history
+	isolatedSince time.Time // Zero unless its own last report found most of its peers silent.
+}
+
+type silence struct {
+	at    time.Time
+	reach reach
+}
+
+// history has the intervals in which a node was an outlier in one respect.
+type history struct {
+	intervals uint16 // One bit each, the current interval's lowest.
+	witnesses map[witness]time.Time
+	latest    slowness
+}
+
+func (e *evidence) note(from witness, f finding, now time.Time) {
+	if f.Reach >= silent {
+		if e.unanswered == nil {
+			e.unanswered = map[witness]silence{}
+		}
+		e.unanswered[from] = silence{now, f.Reach}
+	} else {
+		delete(e.unanswered, from)
+	}
+	for _, slow := range f.Slow {
+		h := &e.network
+		if slow.Kind == Append {
+			h = &e.disk
+		}
+		if h.witnesses == nil {
+			h.witnesses = map[witness]time.Time{}
+		}
+		h.intervals, h.witnesses[from], h.latest = h.intervals|1, now, slow
+	}
+}
+
+// age begins the next interval.
+func (e *evidence) age(now time.Time) {
+	maps.DeleteFunc(e.unanswered, func(_ witness, s silence) bool { return now.Sub(s.at) > findingLife })
+	for _, h := range []*history{&e.network, &e.disk} {
+		h.intervals = h.intervals << 1 & (1<<windowIntervals - 1)
+		maps.DeleteFunc(h.witnesses, func(_ witness, at time.Time) bool { return now.Sub(at) > windowIntervals*interval })
+	}
+}
+
+// count is 0 unless enough racks agree.
+func (h *history) count() int {
+	if !racksAgree(h.witnesses) {
+		return 0
+	}
+	return bits.OnesCount16(h.intervals)
+}
+
+// weigh returns the gravest charge that the evidence supports.
+func (e *evidence) weigh(now time.Time) charge {
+	switch {
+	case racksAgree(e.unanswered):
+		for _, s := range e.unanswered {
+			if s.reach == silent {
+				return charge{Unreachable, "it does not answer " + names(e.unanswered)}
+			}
+		}
+		return charge{Unreachable, "it takes no connections from " + names(e.unanswered)}
+	case !e.isolatedSince.IsZero() && now.Sub(e.isolatedSince) >= isolatedAfter:
+		return charge{Unreachable, "it cannot reach most of its peers, though others can"}
+	case e.network.count() >= slowIntervals:
+		return charge{Limping, e.network.describe()}
+	case e.disk.count() >= slowIntervals && e.network.count() < suspectIntervals:
+		return charge{SlowDisk, e.disk.describe()}
+	}
+	return charge{}
+}
+
+// suspicion is the gravest slowness of which there is some evidence.
+func (e *evidence) suspicion() State {
+	switch {
+	case e.network.count() >= suspectIntervals:
+		return Limping
+	case e.disk.count() >= suspectIntervals:
+		return SlowDisk
+	}
+	return Healthy
+}
+
+func (h *history) describe() string {
+	what := map[Kind]string{Probe: "to answer a probe", Transfer: "over a test of its bandwidth", Append: "over an append"}[h.latest.Kind]
+	return fmt.Sprintf("it took %v %s, where its peers took %v, as seen by %s",
+		h.latest.Took.Round(time.Millisecond), what, h.latest.Others.Round(100*time.Microsecond), names(h.witnesses))
+}
+
+func racksAgree[T any](witnesses map[witness]T) bool {
+	var racks []string
+	for w := range witnesses {
+		if !slices.Contains(racks, w.rack) {
+			if racks = append(racks, w.rack); len(racks) == minAccusingRacks {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func names[T any](witnesses map[witness]T) string {
+	var ids []string
+	for w := range witnesses {
+		ids = append(ids, w.id)
+	}
+	slices.Sort(ids)
+	if len(ids) > maxNamedCallers {
+		return fmt.Sprintf("%s and %d more", strings.Join(ids[:maxNamedCallers], ", "), len(ids)-maxNamedCallers)
+	}
+	return strings.Join(ids[:len(ids)-1], ", ") + " and " + ids[len(ids)-1]
+}

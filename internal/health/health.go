@@ -1,0 +1,56 @@
+// Package health tells a slow or unreachable node from a slow cluster, by what the node's callers
+// see of it beside what they see of its peers.
+//
+// It works on two time scales. Each process has a Monitor, which times its calls and probes a few
+// peers. Callers act on that at once and alone, in ways that are cheap to get wrong: they hedge a
+// read, or move a log. The leading coordinator has a Judge, which weighs the monitors' reports and
+// gives the verdicts on which ranges are moved, replicas are placed and operators are told.
+//
+// Invariants:
+//  1. Safety never rests on a verdict. A wrong one costs only time.
+//  2. A node is condemned only by callers in two racks, each of which finds most other nodes well.
+//  3. Trouble that many nodes share condemns none of them.
+//  4. A node is not blamed for a delay that its own backlog explains.
+//  5. A node regains trust only by a probation, which doubles each time that it fails again.
+//  6. What a process sends and keeps for probing does not grow with the cluster.
+package health
+
+import (
+	"time"
+
+	"strake/internal/coordinator"
+)
+
+// interval is the time over which latencies are averaged and compared.
+const interval = 250 * time.Millisecond
+
+// State is how far a node can be relied on.
+type State uint8
+
+// States, from the best to the worst. The numbers are part of the wire format.
+const (
+	Healthy     State = 0
+	Recovering  State = 1 // On probation: it keeps its work, and gets more only if no other node can take it.
+	SlowDisk    State = 2 // It answers promptly, but its appends are slow. Logs and reads go elsewhere.
+	Limping     State = 3 // It answers slowly. Its ranges go elsewhere too.
+	Unreachable State = 4 // It does not answer, or cannot reach its peers.
+)
+
+func (s State) String() string {
+	return [...]string{"healthy", "recovering", "slow-disk", "limping", "unreachable"}[min(s, Unreachable)]
+}
+
+// Verdict is what the judge holds of a node, and why.
+type Verdict struct {
+	Node     coordinator.Member // Only Addr is set if the node has never reported to this judge.
+	State    State
+	Seen     string        // What its callers last held against it.
+	For      time.Duration // How long it has been in this state.
+	Left     time.Duration // Of its probation, while it is Recovering.
+	Failures int           // Since it was last healthy for long.
+}
+
+// backOff returns first, doubled the given number of times, up to limit.
+func backOff(first time.Duration, doublings int, limit time.Duration) time.Duration {
+	return min(first<<min(doublings, 16), limit)
+}

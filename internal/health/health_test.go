@@ -1,0 +1,341 @@
+package health
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/coordinator/coordinatortest"
+	"strake/internal/rpc"
+	"strake/internal/rpc/rpctest"
+)
+
+const (
+	judgeAddr = "judge"
+	victim    = "n0"
+	soundHop  = 200 * time.Microsecond
+)
+
+// world is real monitors and a real judge, in virtual time, on a network that the test can spoil.
+type world struct {
+	*testing.T
+	ctx      context.Context
+	network  *rpctest.Network
+	endpoint *rpc.Endpoint // The judge's.
+	judge    *Judge
+	terms    coordinatortest.Memory
+	monitors map[string]*Monitor
+	backlog  atomic.Int64 // The victim's.
+	stops    map[string]context.CancelFunc
+
+	mu     sync.Mutex
+	random *rand.Rand
+	delay  func(from, to string) time.Duration
+}
+
+// simulate runs test on two nodes in each of five racks, once they probe each other.
+func simulate(t *testing.T, test func(w *world)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer time.Sleep(time.Minute)
+		defer stop()
+		w := &world{
+			T: t, ctx: ctx, network: rpctest.NewNetwork(), random: rand.New(rand.NewPCG(1, 2)),
+			monitors: map[string]*Monitor{}, stops: map[string]context.CancelFunc{},
+		}
+		w.network.SetLatency(w.latency)
+		w.endpoint = w.listen(ctx, judgeAddr)
+		w.judge = NewJudge(w.endpoint, slog.New(slog.DiscardHandler))
+		w.newTerm()
+		for i := range 10 {
+			w.start(i)
+			time.Sleep(37 * time.Millisecond)
+		}
+		time.Sleep(10 * time.Second)
+		test(w)
+	})
+}
+
+func (w *world) listen(ctx context.Context, addr string) *rpc.Endpoint {
+	endpoint := w.network.Endpoint(w, addr)
+	context.AfterFunc(ctx, endpoint.Close)
+	return endpoint
+}
+
+func (w *world) newTerm() {
+	term := w.terms.Begin(w.ctx)
+	w.judge.Start(term)
+	coordinator.Announce(w.endpoint, term)
+}
+
+func (w *world) start(i int) {
+	ctx, stop := context.WithCancel(w.ctx)
+	self := coordinator.Member{ID: fmt.Sprint("n", i), Rack: fmt.Sprint("r", i%5), Addr: fmt.Sprint("n", i)}
+	endpoint := w.listen(ctx, self.Addr)
+	m := NewMonitor(Config{
+		Self: self, Endpoint: endpoint, Leader: coordinator.NewLeader(endpoint, []string{judgeAddr}),
+		Overloaded: func() bool { return self.ID == victim && w.backlog.Load() > 0 },
+		Backlog:    func() time.Duration { return time.Duration(w.backlog.Load()) },
+	})
+	w.monitors[self.ID], w.stops[self.ID] = m, stop
+	go m.Run(ctx)
+}
+
+func (w *world) latency(from, to string) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.delay == nil {
+		return soundHop
+	}
+	return soundHop + w.delay(from, to)
+}
+
+// slow adds a delay to all that the chosen nodes send. With none chosen, it ends the delays.
+func (w *world) slow(delay func() time.Duration, nodes ...string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.delay = func(from, _ string) time.Duration {
+		for _, n := range nodes {
+			if n == from {
+				return delay()
+			}
+		}
+		return 0
+	}
+}
+
+func by(d time.Duration) func() time.Duration { return func() time.Duration { return d } }
+
+func halfTheTime() time.Duration {
+	const spell = 60 * time.Millisecond
+	return max(0, spell-time.Duration(time.Now().UnixNano())%(2*spell))
+}
+
+func (w *world) losingOneIn(n int) func() time.Duration {
+	return func() time.Duration {
+		if w.random.IntN(n) == 0 {
+			return 200 * time.Millisecond
+		}
+		return 0
+	}
+}
+
+// await returns how long it took for the victim to be in that state.
+func (w *world) await(want State, within time.Duration) time.Duration {
+	w.Helper()
+	began := time.Now()
+	for w.judge.Verdict(victim).State != want {
+		if time.Since(began) > within {
+			w.Fatalf("after %v the victim is not %v: %+v", within, want, w.judge.Verdicts())
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return time.Since(began)
+}
+
+// holdFor checks that for that long every node is healthy, except that the victim is in the given state.
+func (w *world) holdFor(duration time.Duration, state State) {
+	w.Helper()
+	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if all := w.judge.Verdicts(); w.judge.Verdict(victim).State != state || len(all) > min(int(state), 1) {
+			w.Fatalf("want the victim %v and the rest healthy: %+v", state, all)
+		}
+	}
+}
+
+func TestAFaultyNodeIsFoundAndNoOther(t *testing.T) {
+	block := func(f rpctest.Filter) func(*world) { return func(w *world) { w.network.Block(f) } }
+	for name, tc := range map[string]struct {
+		fault  func(*world)
+		want   State
+		within time.Duration
+	}{
+		"killed":             {func(w *world) { w.stops[victim]() }, Unreachable, interval + 10*time.Millisecond},
+		"cut off":            {func(w *world) { w.network.Isolate(victim) }, Unreachable, 600 * time.Millisecond},
+		"takes no calls":     {block(rpctest.Filter{From: rpctest.Anywhere, To: victim, CallsOnly: true}), Unreachable, 600 * time.Millisecond},
+		"only small packets": {block(rpctest.Filter{From: rpctest.Anywhere, To: victim, OverBytes: 1400}), Unreachable, 1500 * time.Millisecond},
+		"can call only the judge": {func(w *world) {
+			for other := range w.monitors {
+				w.network.Block(rpctest.Filter{From: victim, To: other, CallsOnly: true})
+			}
+		}, Unreachable, 3 * time.Second},
+		"adds 60 ms":         {func(w *world) { w.slow(by(60*time.Millisecond), victim) }, Limping, 2 * time.Second},
+		"runs half the time": {func(w *world) { w.slow(halfTheTime, victim) }, Limping, 2500 * time.Millisecond},
+		"loses packets":      {func(w *world) { w.slow(w.losingOneIn(10), victim) }, Limping, 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(w *world) {
+				tc.fault(w)
+				t.Log(w.await(tc.want, tc.within), w.judge.Verdict(victim).Seen)
+				w.holdFor(20*time.Second, tc.want)
+				if got := w.monitors["n5"].Peer(victim).State(Read); got != tc.want {
+					t.Errorf("a node that does not probe the victim takes it for %v", got)
+				}
+				if got := w.monitors[victim].Own(); name != "killed" && got != tc.want {
+					t.Errorf("the victim takes itself for %v", got)
+				}
+			})
+		})
+	}
+}
+
+func TestACallersDoubtHastensTheVerdict(t *testing.T) {
+	doubt := func(w *world) {
+		w.monitors["n1"].Peer(victim).Doubt()
+		w.monitors["n2"].Peer(victim).Doubt()
+	}
+	simulate(t, func(w *world) {
+		w.stops[victim]()
+		synctest.Wait()
+		doubt(w)
+		w.await(Unreachable, 5*time.Millisecond)
+	})
+	simulate(t, func(w *world) {
+		w.network.Isolate(victim)
+		doubt(w)
+		w.await(Unreachable, minSilence+closeInterval+5*time.Millisecond)
+	})
+}
+
+func TestNobodyIsCondemned(t *testing.T) {
+	all := []string{"n0", "n1", "n2", "n3", "n4", "n5", "n6", "n7", "n8", "n9"}
+	for name, disturb := range map[string]func(*world){
+		"for a fault of the whole cluster": func(w *world) { w.slow(by(60*time.Millisecond), all...) },
+		"for loss everywhere":              func(w *world) { w.slow(w.losingOneIn(20), all...) },
+		"for saturation": func(w *world) {
+			for limit := time.Millisecond; limit < 500*time.Millisecond; limit *= 2 {
+				w.slow(func() time.Duration { return time.Duration(w.random.Int64N(int64(limit))) }, all...)
+				w.holdFor(interval, Healthy)
+			}
+		},
+		"when half of the nodes are slow": func(w *world) { w.slow(by(60*time.Millisecond), all[:5]...) },
+		"for one short pause": func(w *world) {
+			w.network.Isolate(victim)
+			time.Sleep(minSilence - 2*closeInterval)
+			w.network.Heal()
+		},
+		"by one rack": func(w *world) {
+			w.network.Cut("n4", victim)
+			w.network.Cut("n9", victim)
+		},
+		"when the judge is cut off": func(w *world) { w.network.Isolate(judgeAddr) },
+		"when every node is cut off from every other": func(w *world) {
+			for _, from := range all {
+				for _, to := range all {
+					w.network.Cut(from, to)
+				}
+			}
+		},
+		"for a delay that its backlog explains": func(w *world) {
+			w.backlog.Store(int64(40 * time.Millisecond))
+			w.slow(by(60*time.Millisecond), victim)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(w *world) {
+				disturb(w)
+				w.holdFor(20*time.Second, Healthy)
+			})
+		})
+	}
+}
+
+func TestSickCallersCondemnOnlyThemselves(t *testing.T) {
+	simulate(t, func(w *world) {
+		for other := range w.monitors {
+			w.network.Cut(other, "n8")
+			w.network.Cut(other, "n9")
+		}
+		time.Sleep(10 * time.Second)
+		if all := w.judge.Verdicts(); len(all) != 2 || all[0].Node.ID != "n8" || all[1].Node.ID != "n9" {
+			t.Errorf("the verdicts are %+v", all)
+		}
+	})
+}
+
+func TestANodeIsTrustedLessEachTimeItFails(t *testing.T) {
+	simulate(t, func(w *world) {
+		probation := func() time.Duration {
+			w.stops[victim]()
+			w.await(Unreachable, time.Second)
+			w.start(0)
+			w.await(Recovering, time.Second)
+			return w.await(Healthy, time.Minute).Round(time.Second)
+		}
+		for _, want := range []time.Duration{5 * time.Second, 10 * time.Second, 20 * time.Second} {
+			if got := probation(); got != want {
+				t.Errorf("its probation was %v, want %v", got, want)
+			}
+		}
+	})
+}
+
+func TestFailuresAreForgottenInTime(t *testing.T) {
+	began := time.Now()
+	r := record{since: began, failures: 3}
+	for after, want := range map[time.Duration]int{maxProbation - time.Second: 3, maxProbation: 0} {
+		if got := r.advance(charge{}, Healthy, true, began.Add(after)).failures; got != want {
+			t.Errorf("after %v it has %d failures, want %d", after, got, want)
+		}
+	}
+}
+
+// Once its load is gone, a node with a narrow link answers probes as quickly as any.
+func TestANodeMustProveItsBandwidth(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.slow(by(60*time.Millisecond), victim)
+		w.await(Limping, 3*time.Second)
+		m := w.monitors[victim]
+		m.config.Endpoint.Handle(transfer, func(call rpc.Call, body []byte) {
+			body = call.Keep(body)
+			time.AfterFunc(100*time.Millisecond, func() { m.answerProbe(call, body) })
+		})
+		w.slow(nil)
+		w.holdFor(30*time.Second, Limping)
+		m.config.Endpoint.Handle(transfer, m.answerProbe)
+		w.await(Recovering, trialTime+time.Second)
+		w.await(Healthy, firstProbation+time.Second)
+	})
+}
+
+func TestANewJudgeDoesNotForgive(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.judge.Blame(victim, "it could not open a range")
+		time.Sleep(time.Second)
+		w.newTerm()
+		w.await(Recovering, time.Second)
+	})
+}
+
+func TestASlowDiskIsToldFromASlowNode(t *testing.T) {
+	simulate(t, func(w *world) {
+		for range 2 * slowIntervals {
+			for _, writer := range []string{"n1", "n2"} {
+				for replica, took := range map[string]time.Duration{victim: 100, "n3": 2, "n4": 3} {
+					w.monitors[writer].Peer(replica).Observe(Append, took*time.Millisecond)
+				}
+			}
+			time.Sleep(interval)
+		}
+		w.await(SlowDisk, 0)
+		if usual := w.monitors["n1"].Usual(Append); usual != 3*time.Millisecond {
+			t.Errorf("the slow disk has made the usual append %v", usual)
+		}
+	})
+}
+
+func TestEjectionsGrowWhileTheyRecur(t *testing.T) {
+	var e ejection
+	for _, step := range []struct{ at, until time.Duration }{{1, 11}, {5, 15}, {16, 36}, {37, 77}, {78, 158}, {159, 239}, {400, 410}} {
+		if e.begin(step.at, 10); time.Duration(e.until.Load()) != step.until {
+			t.Errorf("an ejection at %d lasts until %d, want %d", step.at, e.until.Load(), step.until)
+		}
+	}
+}

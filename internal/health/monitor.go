@@ -1,0 +1,185 @@
+package health
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+	"strake/internal/wait"
+)
+
+// closeInterval is how often a monitor probes while it doubts some peer.
+const closeInterval = 25 * time.Millisecond
+
+// Config is what a Monitor needs.
+type Config struct {
+	Self     coordinator.Member
+	Endpoint *rpc.Endpoint
+	Leader   rpc.Caller // Reaches the judge.
+
+	// Overloaded reports whether the process has been using all the processor time that it can get,
+	// since it was last called. Nil means that it never does.
+	Overloaded func() bool
+
+	// Backlog is how long work has lately waited for a processor, as far as the caller can tell. It is
+	// asked only while the process is overloaded. If it is nil the monitor goes by its own waits alone.
+	Backlog func() time.Duration
+}
+
+// Monitor is one process's view of its peers. Until Run is called it knows only its callers' ejections.
+type Monitor struct {
+	config  Config
+	started time.Time
+	byAddr  sync.Map // Of *Peer.
+
+	wake, reportDue wait.Signal
+
+	usual   [kindCount]atomic.Int64
+	backlog atomic.Int64 // The peak of this process's wait for a processor, while it was overloaded.
+
+	mu      sync.Mutex
+	peers   []*Peer
+	watches []*watch
+	slow    map[*Peer][]slowness // Not yet reported.
+
+	typical   time.Duration // See report.Typical.
+	standing  standing
+	advisedAt time.Duration
+}
+
+// NewMonitor makes a monitor.
+func NewMonitor(config Config) *Monitor {
+	return &Monitor{
+		config: config, started: time.Now(), wake: wait.NewSignal(), reportDue: wait.NewSignal(), slow: map[*Peer][]slowness{},
+	}
+}
+
+// Peer returns the record of the node at addr, which callers may keep.
+func (m *Monitor) Peer(addr string) *Peer {
+	if p, known := m.byAddr.Load(addr); known {
+		return p.(*Peer)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.peerLocked(addr)
+}
+
+func (m *Monitor) peerLocked(addr string) *Peer {
+	p, known := m.byAddr.LoadOrStore(addr, &Peer{monitor: m, link: m.config.Endpoint.Peer(addr)})
+	if !known {
+		m.peers = append(m.peers, p.(*Peer))
+	}
+	return p.(*Peer)
+}
+
+// Usual is the longest that a typical peer has lately taken over that kind of call, or that this
+// process has waited for a processor. A call that takes much longer is worth hedging. One slow
+// peer does not raise it, and load on them all does.
+func (m *Monitor) Usual(kind Kind) time.Duration {
+	return time.Duration(max(m.usual[kind].Load(), m.backlog.Load()))
+}
+
+// Own is the judge's latest verdict on this node. A node that reaches neither the judge nor any
+// of the peers that it probes does not need to be told that it is Unreachable.
+func (m *Monitor) Own() State {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	answers := func(w *watch) bool { return w.reach < silent }
+	if m.uptime()-m.advisedAt > reportTimeout && len(m.watches) > 0 && !slices.ContainsFunc(m.watches, answers) {
+		return Unreachable
+	}
+	return m.standing.State
+}
+
+// uptime is the monotonic clock, as a number that fits an atomic.
+func (m *Monitor) uptime() time.Duration { return time.Since(m.started) }
+
+// Run answers probes, sends them, and reports to the judge, until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	m.config.Endpoint.Handle(probe, m.answerProbe)
+	m.config.Endpoint.Handle(transfer, m.answerProbe)
+	var reporting sync.WaitGroup
+	defer reporting.Wait()
+	reporting.Go(func() { m.runReports(ctx) })
+
+	overloaded := false
+	for intervals := 0; ctx.Err() == nil; intervals++ {
+		end := m.uptime().Truncate(interval) + interval
+		var worstLateness time.Duration
+		for first := true; m.uptime() < end && ctx.Err() == nil; first = false {
+			step := end - m.uptime()
+			if closely := m.sendProbes(first, intervals); closely || overloaded {
+				step = min(step, closeInterval)
+			}
+			worstLateness = max(worstLateness, m.pass(ctx, step))
+		}
+		if overloaded = m.config.Overloaded != nil && m.config.Overloaded(); !overloaded {
+			worstLateness = 0
+		} else if m.config.Backlog != nil {
+			worstLateness = max(worstLateness, m.config.Backlog())
+		}
+		m.backlog.Store(int64(nextPeak(time.Duration(m.backlog.Load()), worstLateness)))
+		if eventful := m.endInterval(); eventful || intervals%intervalsPerReport == 0 {
+			m.reportDue.Notify()
+		}
+	}
+}
+
+// pass lets up to step go by, and returns how late this process was in noticing. Only the time that
+// it meant to wait counts against its peers, so that its own pauses do not make them seem silent.
+func (m *Monitor) pass(ctx context.Context, step time.Duration) (lateness time.Duration) {
+	began := m.uptime()
+	wait.Within(ctx, m.wake, step)
+	runtime.Gosched() // A timer jumps the queue for a processor, and an answer to a probe does not.
+	took := m.uptime() - began
+	m.countWaiting(min(took, step))
+	return max(0, took-step)
+}
+
+// endInterval compares the peers, and reports whether there is anything to tell the judge.
+func (m *Monitor) endInterval() (eventful bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := m.uptime()
+	if now-m.advisedAt < reportTimeout { // Without a judge to name others, the present ones are kept.
+		m.watches = slices.DeleteFunc(m.watches, func(w *watch) bool { return w.end(now) })
+	}
+	for kind := range Kind(kindCount) {
+		m.compareLocked(kind, now)
+	}
+	return len(m.slow) > 0 || len(m.watches) == 0 || slices.ContainsFunc(m.watches, func(w *watch) bool { return w.reach >= silent || w.reported >= silent })
+}
+
+func (m *Monitor) compareLocked(kind Kind, now time.Duration) {
+	var called []*Peer
+	var means, peaks []time.Duration
+	for _, p := range m.peers {
+		mean, worst, any := p.tallies[kind].take()
+		p.peaks[kind] = nextPeak(p.peaks[kind], worst)
+		if any {
+			called, means, peaks = append(called, p), append(means, mean), append(peaks, p.peaks[kind])
+		}
+	}
+	if len(peaks) > 1 {
+		m.usual[kind].Store(int64(lowerMedian(peaks)))
+	} else { // One peer alone is no measure of what is usual.
+		m.usual[kind].Store(int64(nextPeak(time.Duration(m.usual[kind].Load()), 0)))
+	}
+	for i, others := range outliers(kind, means) {
+		p := called[i]
+		if len(m.slow[p]) < kindCount && (len(m.slow) < maxSlowFindings || m.slow[p] != nil) {
+			m.slow[p] = append(m.slow[p], slowness{Kind: kind, Took: means[i], Others: others})
+		}
+		if kind == Probe {
+			p.doubtedUntil.Store(int64(now + doubtFor))
+		}
+	}
+	if kind == Probe {
+		m.typical = lowerMedian(means)
+	}
+}

@@ -1,0 +1,185 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"strake/internal/rpc"
+	"strake/internal/wire"
+)
+
+const (
+	// maxWatches bounds the peers that are probed: the judge's choice, and some that callers doubt.
+	maxWatches = 2 * watchersPerNode
+
+	// assignmentLife lets a monitor go on watching its peers until a new judge knows them all.
+	assignmentLife = 5 * time.Second
+
+	// A probe in every intervalsPerPadding is too large for one Ethernet frame, as is its answer.
+	// A link that carries only small packets then stalls, as it does for real requests.
+	paddingBytes        = 2000
+	intervalsPerPadding = 4
+
+	transferBytes = 128 << 10
+
+	// backlogsPerCall is about how often the answer to a call waits for a processor at the callee.
+	backlogsPerCall = 2
+)
+
+var padding [transferBytes]byte
+
+// watch is the probing of one peer, with one probe in flight at a time. The monitor's lock guards it.
+type watch struct {
+	peer          *Peer
+	assignment    assignment
+	assignedUntil time.Duration
+
+	inFlight [kindCount]bool
+	failed   bool          // The last probe.
+	refused  bool          // And it never left.
+	waited   time.Duration // Since the first probe that is still unanswered.
+	backlog  time.Duration // As the peer last told.
+
+	reach, reported reach
+}
+
+// end reports whether the watch is over.
+func (w *watch) end(now time.Duration) (over bool) {
+	if over = now >= w.assignedUntil && !w.peer.isDoubted(now); over {
+		w.peer.unanswering.Store(false)
+	}
+	return over
+}
+
+// needsCloseWatch is false once the judge knows that the peer is unreachable: there is no hurry then.
+func (w *watch) needsCloseWatch(now time.Duration) bool {
+	suspect := w.assignment.Closely || w.peer.isDoubted(now) || w.reach > answers
+	return suspect && State(w.peer.verdict.Load()) != Unreachable
+}
+
+func (m *Monitor) watchLocked(p *Peer) *watch {
+	if i := slices.IndexFunc(m.watches, func(w *watch) bool { return w.peer == p }); i >= 0 {
+		return m.watches[i]
+	}
+	m.watches = append(m.watches, &watch{peer: p})
+	return m.watches[len(m.watches)-1]
+}
+
+// investigate starts to probe a doubted peer at once, if there is room.
+func (m *Monitor) investigate(p *Peer) {
+	if p.link.Local() || State(p.verdict.Load()) == Unreachable {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.watches) < maxWatches {
+		m.watchLocked(p)
+	}
+	m.wake.Notify()
+}
+
+// sendProbes probes every watched peer, at the start of an interval or while any needs a close watch.
+// They are probed together, so that a pause of this process delays all their answers alike.
+func (m *Monitor) sendProbes(startsInterval bool, intervals int) (closely bool) {
+	var sends []func()
+	m.mu.Lock()
+	now := m.uptime()
+	closely = slices.ContainsFunc(m.watches, func(w *watch) bool { return w.needsCloseWatch(now) })
+	for _, w := range m.watches {
+		if !w.inFlight[Probe] && (startsInterval || closely) {
+			bytes := 0
+			if w.failed || startsInterval && intervals%intervalsPerPadding == 0 {
+				bytes = paddingBytes
+			}
+			sends = append(sends, m.prepareLocked(w, Probe, probe, bytes))
+		}
+	}
+	if startsInterval {
+		for _, w := range m.transfersLocked() {
+			sends = append(sends, m.prepareLocked(w, Transfer, transfer, transferBytes))
+		}
+	}
+	m.mu.Unlock()
+	for _, send := range sends {
+		send()
+	}
+	return closely
+}
+
+// transfersLocked picks the peers whose bandwidth is to be tested, and a healthy one to compare
+// them with.
+func (m *Monitor) transfersLocked() (picked []*watch) {
+	var control *watch
+	for _, w := range m.watches {
+		if w.assignment.Transfer {
+			picked = append(picked, w)
+		} else if control == nil && w.reach == answers && State(w.peer.verdict.Load()) == Healthy {
+			control = w
+		}
+	}
+	if len(picked) == 0 || control == nil {
+		return nil
+	}
+	return slices.DeleteFunc(append(picked, control), func(w *watch) bool { return w.inFlight[Transfer] })
+}
+
+// prepareLocked returns what sends a probe, which must be called without the lock.
+func (m *Monitor) prepareLocked(w *watch, kind Kind, method rpc.Method, bytes int) func() {
+	w.inFlight[kind] = true
+	return func() {
+		sentAt := m.uptime()
+		w.peer.link.Send(method, nil, padding[:bytes], func(reply rpc.Reply, err error) {
+			answer := wire.NewReader(reply.Body)
+			m.probed(w, kind, m.uptime()-sentAt, min(time.Duration(answer.Uint()), maxPeak), rpc.CodeOf(err))
+		})
+	}
+}
+
+func (m *Monitor) probed(w *watch, kind Kind, took, backlog time.Duration, code rpc.Code) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	w.inFlight[kind] = false
+	answered := code == rpc.OK || code == rpc.Unavailable // A node that is starting does not know the method yet.
+	if answered && w.reach < silent {                     // The end of a silence is not held against the peer as slowness too.
+		w.peer.Observe(kind, took-backlogsPerCall*backlog)
+	}
+	if kind != Probe {
+		return
+	}
+	if answered {
+		w.waited, w.backlog = 0, backlog
+	} else if !w.failed {
+		m.wake.Notify() // A broken connection is tried again at once, to learn whether the process has died.
+	}
+	w.failed, w.refused = !answered, code == rpc.Unreachable
+	m.reviewLocked(w)
+}
+
+func (m *Monitor) countWaiting(passed time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, w := range m.watches {
+		if w.inFlight[Probe] || w.failed {
+			w.waited += passed
+			m.reviewLocked(w)
+		}
+	}
+}
+
+// reviewLocked brings a peer's reach up to date, and tells the judge at once if it has stopped or begun answering.
+func (m *Monitor) reviewLocked(w *watch) {
+	was := w.reach
+	w.reach = reachOf(w.waited, w.refused, max(m.Usual(Probe), w.backlog))
+	if w.failed {
+		w.reach = max(w.reach, overdue)
+	}
+	w.peer.unanswering.Store(w.reach >= silent && slices.Contains(m.watches, w))
+	if (was >= silent) != (w.reach >= silent) {
+		m.reportDue.Notify()
+	}
+}
+
+func (m *Monitor) answerProbe(call rpc.Call, body []byte) {
+	answer := wire.AppendUint(make([]byte, 0, len(body)+8), uint64(m.backlog.Load()))
+	call.Reply(append(answer, padding[:min(len(body), len(padding))]...))
+}

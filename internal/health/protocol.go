@@ -1,0 +1,79 @@
+package health
+
+import (
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+)
+
+var (
+	// exchange is a monitor's regular call to the judge.
+	exchange = rpc.Procedure[report, advice]{ID: 0x0701, Name: "health.report"}
+
+	// probe is answered with the callee's backlog in nanoseconds, as a wire.AppendUint, and then
+	// as much padding as it was sent. It takes the control lane, so that it does not wait behind
+	// the data of a node that is merely popular.
+	probe = rpc.Method{ID: 0x0702, Name: "health.probe", Lane: rpc.Control}
+
+	// transfer is a probe that is large enough to show a narrow link.
+	transfer = rpc.Method{ID: 0x0703, Name: "health.transfer", Lane: rpc.Bulk}
+)
+
+// report is what one process has lately seen of others.
+type report struct {
+	From     coordinator.Member
+	Standing standing // As it was last told, so that a new judge does not forgive it.
+	Backlog  time.Duration
+	Typical  time.Duration // Its probes' mean in the last interval, for the median peer.
+	Findings []finding
+}
+
+// finding is what a caller has seen of one peer.
+type finding struct {
+	_     struct{} `cbor:",toarray"`
+	Addr  string
+	Reach reach
+	Slow  []slowness // Since the last report.
+}
+
+// reach says whether a peer answers probes at all.
+type reach uint8
+
+// The numbers are part of the wire format.
+const (
+	unprobed reach = 0
+	answers  reach = 1
+	overdue  reach = 2 // Too late to count in the peer's favour, and too soon to count against it.
+	silent   reach = 3
+	refuses  reach = 4 // It takes no connections.
+)
+
+// slowness is an interval in which a peer was an outlier.
+type slowness struct {
+	_            struct{} `cbor:",toarray"`
+	Kind         Kind
+	Took, Others time.Duration // Its mean, and the median of the other peers' means.
+}
+
+// advice answers a report.
+type advice struct {
+	Watch     []assignment
+	Standings []standing // Of the nodes that are not healthy.
+}
+
+// standing is the part of a Verdict that nodes act on.
+type standing struct {
+	_        struct{} `cbor:",toarray"`
+	Addr     string
+	State    State
+	Failures int
+}
+
+// assignment asks a monitor to probe a peer.
+type assignment struct {
+	_        struct{} `cbor:",toarray"`
+	Addr     string
+	Closely  bool
+	Transfer bool // Test its bandwidth too.
+}

@@ -1,0 +1,80 @@
+package health
+
+import (
+	"time"
+)
+
+const (
+	// Probation starts at firstProbation, and doubles with each failure until a node has been
+	// healthy for maxProbation.
+	firstProbation = 5 * time.Second
+	maxProbation   = 10 * time.Minute
+
+	// trialTime is how long a node must pass tests of its bandwidth, to stop limping and again to end
+	// its probation. A narrow link looks sound as soon as the load has been taken off it.
+	trialTime = 3 * time.Second
+)
+
+// record is a node's history in the judge's eyes.
+type record struct {
+	state    State
+	since    time.Time
+	seen     string
+	failures int
+	limped   bool // It was limping when it became unreachable.
+}
+
+// charge is the worst that the evidence supports, and what was seen.
+type charge struct {
+	state State
+	seen  string
+}
+
+// advance returns the record that follows from a charge. A node is cleared of a state only when it is
+// no longer suspected of it, which takes less evidence than the charge did.
+func (r record) advance(c charge, suspected State, reporting bool, now time.Time) record {
+	switch {
+	case c.state > max(r.state, Recovering):
+		return r.condemn(c, now)
+	case r.state == Unreachable && c.state < Unreachable && reporting && r.limped:
+		return r.enter(Limping, now)
+	case r.state == Unreachable && c.state < Unreachable && reporting:
+		return r.enter(Recovering, now)
+	case r.state == Unreachable:
+	case r.state > Recovering && suspected == Healthy && now.Sub(r.since) >= trialTime:
+		return r.enter(Recovering, now)
+	case r.state == Recovering && suspected == Healthy && r.probationLeft(now) == 0:
+		return r.enter(Healthy, now)
+	case r.state == Healthy && now.Sub(r.since) >= maxProbation:
+		r.failures = 0
+	}
+	return r
+}
+
+func (r record) condemn(c charge, now time.Time) record {
+	if r.state <= Recovering {
+		r.failures++
+	}
+	r.limped = r.state == Limping
+	if !r.limped { // What made it limp says more than a spell of silence does.
+		r.seen = c.seen
+	}
+	return r.enter(c.state, now)
+}
+
+func (r record) enter(state State, now time.Time) record {
+	r.state, r.since = state, now
+	return r
+}
+
+func (r record) probationLeft(now time.Time) time.Duration {
+	if r.state != Recovering {
+		return 0
+	}
+	return max(0, backOff(firstProbation, max(r.failures-1, 0), maxProbation)-now.Sub(r.since))
+}
+
+// onTrial reports whether the node's bandwidth is to be tested.
+func (r record) onTrial(now time.Time) bool {
+	return r.state == Limping || r.state == Recovering && r.probationLeft(now) < trialTime
+}

@@ -1,0 +1,76 @@
+package health
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"strake/internal/wait"
+)
+
+const (
+	// intervalsPerReport is how often a monitor reports when it has nothing to complain of.
+	intervalsPerReport = 2
+	reportTimeout      = time.Second
+	maxSlowFindings    = 16
+)
+
+func (m *Monitor) runReports(ctx context.Context) {
+	for m.reportDue.Notify(); wait.For(ctx, m.reportDue); {
+		attempt, cancel := context.WithTimeout(ctx, reportTimeout)
+		advice, err := exchange.Call(attempt, m.config.Leader, m.takeReport())
+		cancel()
+		if err == nil {
+			m.follow(advice)
+		}
+	}
+}
+
+func (m *Monitor) takeReport() report {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r := report{From: m.config.Self, Standing: m.standing, Typical: m.typical, Backlog: time.Duration(m.backlog.Load())}
+	for _, w := range m.watches {
+		r.Findings = append(r.Findings, finding{Addr: w.peer.link.Addr(), Reach: w.reach, Slow: m.slow[w.peer]})
+		w.reported = w.reach
+		delete(m.slow, w.peer)
+	}
+	for p, slow := range m.slow {
+		r.Findings = append(r.Findings, finding{Addr: p.link.Addr(), Slow: slow})
+	}
+	clear(m.slow)
+	return r
+}
+
+func (m *Monitor) follow(a advice) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	own, states := standing{}, make(map[*Peer]State, len(a.Standings))
+	for _, s := range a.Standings {
+		states[m.peerLocked(s.Addr)] = s.State
+		if s.Addr == m.config.Self.Addr {
+			own = s
+		}
+	}
+	m.standing, m.advisedAt = own, m.uptime()
+	for _, p := range m.peers {
+		p.verdict.Store(uint32(states[p]))
+	}
+	for _, w := range m.watches {
+		w.assignment = assignment{}
+	}
+	for _, given := range a.Watch {
+		w := m.watchLocked(m.peerLocked(given.Addr))
+		w.assignment, w.assignedUntil = given, m.uptime()+assignmentLife
+	}
+	// While nodes are joining, the judge's choice keeps changing. Its former choices make way.
+	excess := len(m.watches) - maxWatches
+	m.watches = slices.DeleteFunc(m.watches, func(w *watch) bool {
+		if excess <= 0 || w.assignment.Addr != "" {
+			return false
+		}
+		excess--
+		w.peer.unanswering.Store(false)
+		return true
+	})
+}

@@ -1,0 +1,75 @@
+package host
+
+import (
+	"bytes"
+	"os"
+	"runtime"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// fullShare is the use of processors from which work begins to queue for them.
+const fullShare = 0.85
+
+// Overloaded returns a function that reports whether, since it was last called, this process has
+// used nearly all the processors that Go allows it, or those that it may run on were hardly ever
+// idle. A process that is paused or throttled is neither. The function is not safe for concurrent use.
+func Overloaded() func() bool {
+	last := readUsage()
+	return func() bool {
+		earlier := last
+		last = readUsage()
+		return last.overloadedSince(earlier, runtime.GOMAXPROCS(0))
+	}
+}
+
+// usage is cumulative. Whatever the system does not tell stays zero.
+type usage struct {
+	at                  time.Time
+	process             time.Duration
+	busyTicks, allTicks int64 // Of the processors that this process may run on.
+}
+
+func (u usage) overloadedSince(earlier usage, processors int) bool {
+	allowed := u.at.Sub(earlier.at) * time.Duration(processors)
+	return float64(u.process-earlier.process) > fullShare*float64(allowed) ||
+		float64(u.busyTicks-earlier.busyTicks) > fullShare*float64(u.allTicks-earlier.allTicks)
+}
+
+func readUsage() usage {
+	u := usage{at: time.Now()}
+	var own syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &own) == nil {
+		u.process = time.Duration(own.Utime.Nano() + own.Stime.Nano())
+	}
+	var allowed unix.CPUSet
+	if stat, err := os.ReadFile("/proc/stat"); err == nil && unix.SchedGetaffinity(0, &allowed) == nil {
+		u.busyTicks, u.allTicks = countTicks(stat, allowed.IsSet)
+	}
+	return u
+}
+
+// countTicks sums the lines of /proc/stat that describe the chosen processors.
+func countTicks(stat []byte, chosen func(processor int) bool) (busy, all int64) {
+	const idle, awaitingDisk, stolen = 4, 5, 8 // Columns. Time that the hypervisor took is not our own load.
+	for line := range bytes.Lines(stat) {
+		rest, isProcessor := bytes.CutPrefix(line, []byte("cpu"))
+		if !isProcessor {
+			break
+		}
+		columns := bytes.Fields(rest)
+		if number, _ := strconv.Atoi(string(columns[0])); rest[0] == ' ' || len(columns) <= stolen || !chosen(number) {
+			continue
+		}
+		for column := 1; column <= stolen; column++ {
+			ticks, _ := strconv.ParseInt(string(columns[column]), 10, 64)
+			if all += ticks; column != idle && column != awaitingDisk && column != stolen {
+				busy += ticks
+			}
+		}
+	}
+	return busy, all
+}
