@@ -110,7 +110,7 @@ func chaosCheckCommand(maxGap *time.Duration) *cobra.Command {
 func listFaults() string {
 	const kindsPerLine = 9
 	var lines []string
-	for kinds := range slices.Chunk(slices.Concat(nemesis.Kinds, nemesis.UnlistedKinds), kindsPerLine) {
+	for kinds := range slices.Chunk(nemesis.Kinds, kindsPerLine) {
 		line := " "
 		for _, kind := range kinds {
 			line += " " + string(kind)
@@ -132,7 +132,7 @@ func (c *chaosFlags) resolve() (err error) {
 	for _, name := range c.faults {
 		if name == "all" {
 			c.Faults = nemesis.Kinds
-		} else if slices.Contains(slices.Concat(nemesis.Kinds, nemesis.UnlistedKinds), nemesis.Kind(name)) {
+		} else if slices.Contains(nemesis.Kinds, nemesis.Kind(name)) {
 			c.Faults = append(slices.Clip(c.Faults), nemesis.Kind(name))
 		} else if name != "none" {
 			return fmt.Errorf("there is no fault %q; strake chaos --help lists them", name)

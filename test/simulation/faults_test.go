@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"time"
 
@@ -106,6 +108,13 @@ var networkFaults = []fault{
 	{"one-way cut", func(b *blow) func() {
 		addr, other := b.anyHost(), oneOf(b.random, b.anyHost(), rpctest.Anywhere)
 		return b.cut(oneOf(b.random, link{addr, other}, link{other, addr}))
+	}},
+	{"partial cut", func(b *blow) func() {
+		cuts := partialCuts(b.anyHost())
+		filter := cuts[oneOf(b.random, slices.Sorted(maps.Keys(cuts))...)]
+		b.log.Warn("filtering", "packets", filter)
+		b.network.Block(filter)
+		return func() { b.network.Unblock(filter) }
 	}},
 	{"cut from the coordinators", func(b *blow) func() {
 		var links []link

@@ -32,7 +32,8 @@ func TestAnOwnersLinksFailPartlyForMinutes(t *testing.T) {
 			scenario(t, 5, func(c *cluster) {
 				c.network.Block(partialCuts(c.owner(0).addr)[name])
 				for began := time.Now(); time.Since(began) < lastingFault; time.Sleep(time.Second) {
-					_, _ = c.operator.write(c.ctx, 0, order{Padding: 2 * smallPacketBytes, Ballast: make([]byte, 2*smallPacketBytes)})
+					c.mustWriteWith(0, order{Padding: 2 * smallPacketBytes, Ballast: make([]byte, 2*smallPacketBytes)})
+					c.mustRead(0)
 				}
 				c.heal()
 				c.checkService()

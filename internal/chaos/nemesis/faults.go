@@ -50,13 +50,10 @@ const (
 
 // Kinds lists them all.
 var Kinds = []Kind{
-	Kill, Pause, Cut, CutOneWay, CutPartly, Slow, ClockJump,
+	Kill, Pause, Cut, CutOneWay, CutPartly, Firewall, SmallMTU, Slow, ClockJump,
 	EmptyDisk, OldDisk, TornTail, FlippedBits, MisplacedPages, LyingDisk,
 	HungDisk, VanishedDisk, ReadOnlyDisk, FailedSync, FullDisk, LoseRack, KillAll, Havoc, Reshape,
 }
-
-// UnlistedKinds are injected only when they are asked for by name.
-var UnlistedKinds = []Kind{Firewall, SmallMTU}
 
 // Fault is one piece of harm.
 type Fault struct {
