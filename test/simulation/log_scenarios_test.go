@@ -220,7 +220,11 @@ func TestAStalledOwnersAppendsAreNeverApplied(t *testing.T) {
 func (c *cluster) leaveTailOnOneReplica(o order) (holder *node) {
 	owner, others := c.owner(0), c.logReplicas(c.rangeOf(ledgerKey(0)))
 	synced := owner.disk.Snapshot()
-	c.network.Cut(owner.addr, others[1].addr)
+	for _, n := range c.nodes { // A hedge must not get through either.
+		if n != owner && n != others[0] {
+			c.network.Cut(owner.addr, n.addr)
+		}
+	}
 	outcome := later(func() (view, error) { return c.operator.write(c.ctx, 0, o) })
 	time.Sleep(20 * scenarioLatency)
 	owner.cutPower()

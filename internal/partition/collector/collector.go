@@ -122,9 +122,11 @@ func (c *Collector) findAndReclaim(ctx context.Context) (scanCost time.Duration,
 	c.totals.Store(&totals{found.live.totalBytes(), found.weights})
 
 	used := c.dropUnused(extents, found.live)
-	if id, length := c.config.Blobs.Open(); worthSealing(length, found.live.bytes(id)) {
-		c.config.Blobs.Roll()
-		c.Touch()
+	for id, length := range c.config.Blobs.Open() {
+		if worthSealing(length, found.live.bytes(id)) {
+			c.config.Blobs.Roll()
+			c.Touch()
+		}
 	}
 	if err := c.poolUse(used); err != nil {
 		return found.scanCost, false, err

@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -16,20 +18,24 @@ const (
 	minBlobExtentBytes = 16 << 20
 	maxBlobExtentBytes = 512 << 20
 	blobExtentsPerSet  = 32
+
+	// openBlobExtents is one to write to, and a spare.
+	openBlobExtents = 2
 )
 
-// BlobWriter appends to a set's blob stream, for many callers at once.
+// BlobWriter appends to a set's blob stream, for many callers at once. It writes to the oldest of
+// its open extents that has no suspect node.
 type BlobWriter struct {
 	set        *Set
 	allocating wait.Slots // Held while asking the manager for an extent.
 
 	written atomic.Int64
 
-	mu      sync.Mutex
-	current *blobExtent
-	spare   *location
-	closed  bool
-	// unsealed has current, and earlier extents that appends are still leaving.
+	mu       sync.Mutex
+	open     []*blobExtent
+	closed   bool
+	escapeAt time.Time
+	// unsealed has the open extents, and earlier ones that appends are still leaving.
 	unsealed map[*blobExtent]bool
 }
 
@@ -46,144 +52,165 @@ type blobExtent struct {
 func (s *Set) OpenBlobs() *BlobWriter {
 	w := &BlobWriter{set: s, allocating: wait.NewSlots(1), unsealed: map[*blobExtent]bool{}}
 	if len(s.Extents(stream.Blobs)) > 0 {
-		go w.allocateAhead()
+		go w.allocateAhead(1)
 	}
 	return w
-}
-
-// Write durably appends payload. An attempt that fails leaves only garbage.
-func (w *BlobWriter) Write(ctx context.Context, payload []byte) (span stream.Span, err error) {
-	for range maxAttempts {
-		blocks := asBlocks(payload) // Those of a failed attempt may still be on their way out.
-		extent, offset, sent := w.send(blocks)
-		for extent == nil {
-			if err := w.allocateSpare(ctx); err != nil {
-				return span, err
-			}
-			extent, offset, sent = w.send(blocks)
-		}
-		err = w.set.client.awaitBulk(ctx, sent)
-		w.settle(extent, offset+int64(len(blocks)), err)
-		if err == nil {
-			w.written.Add(int64(len(payload)))
-			return stream.Span{Extent: extent.id(), Offset: offset, Length: int64(len(payload))}, nil
-		}
-	}
-	return span, rpc.Errorf(rpc.Unavailable, "writing a blob: %v", err)
 }
 
 // Written is the payload that has been appended so far.
 func (w *BlobWriter) Written() int64 { return w.written.Load() }
 
-// send returns a nil extent if there is none to write to.
-func (w *BlobWriter) send(blocks []byte) (*blobExtent, int64, bulkAppend) {
+// chooseLocked returns nil if there is no extent, or if a hedge would only meet another late replica.
+func (w *BlobWriter) chooseLocked(hedging bool) *blobExtent {
+	if len(w.open) == 0 {
+		return nil
+	}
+	extent, until := leastSuspect(w.open, w.set.client.uptime())
+	if hedging && until == whileOverdue {
+		return nil
+	}
+	return extent
+}
+
+func (w *BlobWriter) canTake(hedging bool) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.current == nil && w.spare != nil {
-		w.current, w.spare = &blobExtent{location: w.spare, limit: w.nextLimit()}, nil
-		w.unsealed[w.current] = true
-		go w.allocateAhead()
-	}
-	extent := w.current
+	return w.chooseLocked(hedging) != nil
+}
+
+// send starts an append, which the caller must settle. It reports false if no extent will do.
+func (w *BlobWriter) send(payload []byte, hedging bool, ended wait.Signal) (blobAttempt, bool) {
+	blocks := asBlocks(payload)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	extent := w.chooseLocked(hedging)
 	if extent == nil {
-		return nil, 0, bulkAppend{}
+		return blobAttempt{}, false
 	}
-	offset := extent.sent
+	if hedging {
+		w.set.client.counters.hedgedAppends.Add(1)
+	}
+	span := stream.Span{Extent: extent.id(), Offset: extent.sent, Length: int64(len(payload))}
 	extent.sent += int64(len(blocks))
 	extent.inFlight++
-	if extent.sent >= extent.limit {
-		w.leaveFullLocked()
+	// With no spare the manager may be away, so a full extent grows on, as far as any may.
+	full := extent.sent >= extent.limit
+	if full && len(w.open) > 1 || extent.sent >= maxBlobExtentBytes {
+		w.leaveLocked(extent)
 	}
-	return extent, offset, sendBulk(extent.location, offset, blocks)
+	if (full || span.Offset == 0) && len(w.open) < openBlobExtents && w.allocating.Taken() == 0 {
+		go w.allocateAhead(openBlobExtents)
+	}
+	a := w.set.client.sendBulk(extent.location, span, blocks, ended)
+	return blobAttempt{a, extent, transferTime(extent.sent - extent.acknowledged)}, true
 }
 
-// leaveFullLocked ends the current extent, which has reached its limit. With no
-// spare the manager may be away, so it grows on, as far as any blob extent may.
-func (w *BlobWriter) leaveFullLocked() {
-	switch {
-	case w.spare != nil || w.current.sent >= maxBlobExtentBytes:
-		w.current = nil
-	case w.allocating.Taken() == 0:
-		go w.allocateAhead()
-	}
-}
-
-// settle records how an append ended. An extent is sealed by the last append to
-// leave it, so none is acknowledged after the seal.
-func (w *BlobWriter) settle(extent *blobExtent, end int64, err error) {
+// settle ends an append. Acknowledged is the extent's length with it, if it succeeded.
+func (w *BlobWriter) settle(extent *blobExtent, acknowledged int64, failed bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	extent.inFlight--
-	if err == nil {
-		extent.acknowledged = max(extent.acknowledged, end)
-	} else if w.current == extent {
-		w.current = nil
-		if w.spare != nil && w.spare.suspectUntil() > w.set.client.uptime() {
-			w.set.Drop(w.spare.id())
-			w.spare = nil
-		}
-	}
+	extent.acknowledged = max(extent.acknowledged, acknowledged)
 	extent.check()
-	if w.current != extent {
-		w.sealIfIdleLocked(extent)
+	if failed || !slices.Contains(w.open, extent) {
+		w.leaveLocked(extent)
 	}
 }
 
-func (w *BlobWriter) sealIfIdleLocked(extent *blobExtent) {
-	if extent.inFlight == 0 && w.unsealed[extent] {
-		delete(w.unsealed, extent)
+// leaveLocked sends an extent nothing more. The last append to leave it seals it, so none is
+// acknowledged after the seal.
+func (w *BlobWriter) leaveLocked(extent *blobExtent) {
+	w.open = slices.DeleteFunc(w.open, func(e *blobExtent) bool { return e == extent })
+	if extent.inFlight > 0 || !w.unsealed[extent] {
+		return
+	}
+	delete(w.unsealed, extent)
+	if extent.acknowledged == 0 {
+		w.set.Drop(extent.id())
+	} else {
 		w.set.seal(extent.id(), extent.acknowledged)
 		w.set.commitWanted.Notify()
 	}
 }
 
-func (w *BlobWriter) nextLimit() int64 {
-	var held int64
-	for _, extent := range w.set.Extents(stream.Blobs) {
-		held += extent.Length
-	}
-	return min(max(held/blobExtentsPerSet, minBlobExtentBytes), maxBlobExtentBytes)
-}
+// allocateAhead is stock in the background. If it fails, the write that needs an extent tries again.
+func (w *BlobWriter) allocateAhead(count int) { _ = w.stock(w.set.ctx, count) }
 
-// allocateAhead allocates ahead. If it fails, the write that needs an extent tries again.
-func (w *BlobWriter) allocateAhead() { _ = w.allocateSpare(w.set.ctx) }
-
-// allocateSpare makes sure that there is a spare, from which send takes its next extent.
-func (w *BlobWriter) allocateSpare(ctx context.Context) error {
+// stock makes sure that count extents are open. A spare is kept apart from the extent before it,
+// but like that one it has a replica on the writer's own node, from which it is read.
+func (w *BlobWriter) stock(ctx context.Context, count int) error {
 	if err := w.allocating.Acquire(ctx); err != nil {
 		return err
 	}
 	defer w.allocating.Release()
-	w.mu.Lock()
-	closed, stocked := w.closed, w.spare != nil
-	request := stream.AllocateRequest{Kind: stream.Blobs}
-	if w.current != nil {
-		request.Apart = w.current.nodes()
+	for {
+		request := stream.AllocateRequest{Kind: stream.Blobs}
+		w.mu.Lock()
+		closed, open := w.closed, len(w.open)
+		if open > 0 {
+			request.Apart = w.open[0].nodes()
+		}
+		w.mu.Unlock()
+		if closed {
+			return rpc.Errorf(rpc.NotOwner, "set %d is being released", w.set.owner.Set)
+		}
+		if open >= count {
+			return nil
+		}
+		if err := w.allocate(ctx, request); err != nil {
+			return err
+		}
 	}
-	w.mu.Unlock()
-	if closed {
-		return rpc.Errorf(rpc.NotOwner, "set %d is being released", w.set.owner.Set)
-	}
-	if stocked {
-		return nil
-	}
-	spare, err := w.set.allocate(ctx, request)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if !w.closed {
-		w.spare = spare
-	}
-	return err
 }
 
-// Open returns the extent being written and its length so far, or zeros.
-func (w *BlobWriter) Open() (stream.ExtentID, int64) {
+// seekEscape asks, now and then, for an extent without the nodes that hold up all the open ones.
+func (w *BlobWriter) seekEscape(late *blobExtent) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.current == nil {
-		return 0, 0
+	nodes := late.overdueNodes()
+	if len(nodes) == 0 || time.Since(w.escapeAt) < escapeInterval {
+		return
 	}
-	return w.current.id(), w.current.acknowledged
+	w.escapeAt = time.Now()
+	go func() {
+		if w.allocating.Acquire(w.set.ctx) == nil {
+			defer w.allocating.Release()
+			_ = w.allocate(w.set.ctx, stream.AllocateRequest{Kind: stream.Blobs, Apart: nodes, Strict: true}) // Then the write waits.
+		}
+	}()
+}
+
+// allocate opens one more extent. If that makes too many, the most suspect goes.
+func (w *BlobWriter) allocate(ctx context.Context, request stream.AllocateRequest) error {
+	allocated, err := w.set.allocate(ctx, request)
+	if err != nil {
+		return err
+	}
+	var held int64
+	for _, extent := range w.set.Extents(stream.Blobs) {
+		held += extent.Length
+	}
+	extent := &blobExtent{location: allocated, limit: min(max(held/blobExtentsPerSet, minBlobExtentBytes), maxBlobExtentBytes)}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.open) >= maxOpenExtents {
+		w.leaveLocked(mostSuspect(w.open))
+	}
+	if !w.closed {
+		w.open, w.unsealed[extent] = append(w.open, extent), true
+	}
+	return nil
+}
+
+// Open returns how much has been written to each of the open extents.
+func (w *BlobWriter) Open() map[stream.ExtentID]int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	lengths := map[stream.ExtentID]int64{}
+	for _, extent := range w.open {
+		lengths[extent.id()] = extent.sent
+	}
+	return lengths
 }
 
 // Writes reports whether the extent is, or may be about to become, one that this
@@ -196,16 +223,17 @@ func (w *BlobWriter) Writes(id stream.ExtentID) bool {
 			return true
 		}
 	}
-	return w.allocating.Taken() > 0 || w.spare != nil && w.spare.id() == id
+	return w.allocating.Taken() > 0
 }
 
-// Roll ends the extent being written, so that it can be collected.
+// Roll ends the extents that have been written to, so that they can be collected.
 func (w *BlobWriter) Roll() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if extent := w.current; extent != nil {
-		w.current = nil
-		w.sealIfIdleLocked(extent)
+	for _, extent := range slices.Clone(w.open) {
+		if extent.sent > 0 {
+			w.leaveLocked(extent)
+		}
 	}
 }
 
@@ -214,9 +242,11 @@ func (w *BlobWriter) Roll() {
 func (w *BlobWriter) Close() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.closed, w.current, w.spare = true, nil, nil
 	for extent := range w.unsealed {
-		w.set.seal(extent.id(), extent.acknowledged)
+		if extent.acknowledged > 0 { // The release drops the others.
+			w.set.seal(extent.id(), extent.acknowledged)
+		}
 	}
+	w.closed, w.open = true, nil
 	clear(w.unsealed)
 }

@@ -1,8 +1,7 @@
 package client
 
 import (
-	"context"
-	"slices"
+	"sync"
 	"time"
 
 	"strake/internal/buffer"
@@ -12,10 +11,8 @@ import (
 )
 
 const (
-	// A bulk append fails if its last replica takes this much longer than twice
-	// the others did, or if the others take bulkTimeout.
-	bulkLagAllowed = 250 * time.Millisecond
-	bulkTimeout    = 8 * time.Second
+	// bulkTimeout is how long a bulk append may take before it has failed.
+	bulkTimeout = 8 * time.Second
 
 	// maxAttempts bounds the extents that one write tries.
 	maxAttempts = 4
@@ -23,16 +20,14 @@ const (
 
 // bulkAppend is a large append on its way to three replicas.
 type bulkAppend struct {
-	extent  *location
-	blocks  []byte
-	sentAt  time.Time
-	answers chan bulkAnswer
-}
+	client *Client
+	extent *location
+	span   stream.Span
 
-type bulkAnswer struct {
-	node string
-	at   time.Time
-	err  error
+	mu sync.Mutex
+	tally
+	lastAt  time.Duration // When the latest answer came.
+	failure error
 }
 
 // asBlocks makes blocks that have no position yet.
@@ -40,42 +35,79 @@ func asBlocks(payload []byte) []byte {
 	return stream.AppendBlocks(buffer.Get(int(stream.StoredBytes(int64(len(payload)))))[:0], payload, stream.Position{})
 }
 
-// sendBulk gives the result of asBlocks its position, and sends it. It never blocks or calls back,
-// so a lock may order the calls to it.
-func sendBulk(extent *location, offset int64, blocks []byte) bulkAppend {
-	stream.MoveBlocks(blocks, stream.Position{}, stream.Position{Extent: extent.id(), Offset: offset})
-	a := bulkAppend{extent, blocks, time.Now(), make(chan bulkAnswer, len(extent.replicas))}
-	head := stream.AppendHeader{Extent: extent.id(), Offset: offset}.AppendTo(nil)
-	for _, replica := range extent.replicas {
+// sendBulk gives the result of asBlocks its position, sends it, and recycles it if that succeeds. It
+// notifies ended at the first failure or the last answer. It never blocks or calls back, so a lock
+// may order the calls to it.
+func (c *Client) sendBulk(extent *location, span stream.Span, blocks []byte, ended wait.Signal) *bulkAppend {
+	header := stream.AppendHeader{Extent: extent.id(), Offset: span.Offset}
+	stream.MoveBlocks(blocks, stream.Position{}, header.Start())
+	a := &bulkAppend{client: c, extent: extent, span: span, tally: tally{sentAt: c.uptime()}}
+	head := header.AppendTo(nil)
+	for i, replica := range extent.replicas {
 		replica.peer.Send(stream.AppendBulk, head, blocks, func(_ rpc.Reply, err error) {
-			a.answers <- bulkAnswer{replica.node, time.Now(), err}
+			if synced := a.answer(i, err); synced {
+				buffer.Put(blocks)
+				ended.Notify()
+			} else if err != nil {
+				ended.Notify()
+			}
 		})
 	}
 	return a
 }
 
-// awaitBulk returns nil once all three replicas have synced the append, and then
-// recycles its blocks.
-func (c *Client) awaitBulk(ctx context.Context, a bulkAppend) error {
-	waitingFor := a.extent.nodes()
-	deadline := a.sentAt.Add(bulkTimeout)
-	for len(waitingFor) > 0 {
-		answer, ok := wait.Within(ctx, a.answers, time.Until(deadline))
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
-		if !ok {
-			answer = bulkAnswer{node: waitingFor[0], err: rpc.Errorf(rpc.Unknown, "too slow")}
-		}
-		if answer.err != nil {
-			c.suspects.of(answer.node).blame(answer.err, c.uptime())
-			return rpc.Errorf(rpc.Unavailable, "appending to extent %d on %s: %v", a.extent.id(), answer.node, answer.err)
-		}
-		waitingFor = slices.DeleteFunc(waitingFor, func(node string) bool { return node == answer.node })
-		if len(waitingFor) == 1 && !slices.Contains(a.extent.tolerated, waitingFor[0]) {
-			deadline = answer.at.Add(answer.at.Sub(a.sentAt) + bulkLagAllowed)
+func (a *bulkAppend) answer(replica int, err error) (synced bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.lastAt = a.client.uptime()
+	a.count(a.extent, replica, a.lastAt)
+	if err != nil {
+		a.failLocked(replica, err)
+	}
+	return a.complete() && a.failure == nil
+}
+
+func (a *bulkAppend) failLocked(replica int, err error) {
+	if a.failure == nil {
+		a.extent.replicas[replica].suspicion.blame(err, a.client.uptime())
+		a.failure = rpc.Errorf(rpc.Unavailable, "appending to extent %d on %s: %v", a.extent.id(), a.extent.replicas[replica].node, err)
+	}
+}
+
+// outcome reports whether the append is over, and if so whether it failed. It fails if the last
+// replica has been awaited for longer than lagAllowed.
+func (a *bulkAppend) outcome(lagAllowed time.Duration) (over bool, err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	now := a.client.uptime()
+	if now-a.sentAt > bulkTimeout || a.answers == stream.Replicas-1 && now-a.secondAt > lagAllowed {
+		for i, answered := range a.answered {
+			if !answered {
+				a.failLocked(i, rpc.Errorf(rpc.Unknown, "too slow"))
+			}
 		}
 	}
-	buffer.Put(a.blocks)
-	return nil
+	return a.complete() || a.failure != nil, a.failure
 }
+
+// isLate judges the append, and so makes suspects of the replicas that hold it up.
+func (a *bulkAppend) isLate(delay, transfer time.Duration) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.transfer = transfer
+	return a.judge(a.extent, delay, a.client.uptime())
+}
+
+// times says how long two replicas took, and how much longer the third. The first is zero if two
+// have yet to answer.
+func (a *bulkAppend) times() (second, lag time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.answers < stream.Replicas-1 {
+		return 0, 0
+	}
+	return a.secondAt - a.sentAt, a.lastAt - a.secondAt
+}
+
+// end is the extent's length with the append.
+func (a *bulkAppend) end() int64 { return a.span.Offset + stream.StoredBytes(a.span.Length) }

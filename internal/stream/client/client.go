@@ -48,7 +48,7 @@ type Stats struct {
 	Reads, HedgedReads int64
 	LogAppends         int64
 	LogSwitches        int64 // Extents that a log gave up because a replica failed.
-	HedgedAppends      int64 // Times that a log turned to another extent because a replica was late.
+	HedgedAppends      int64 // Times that a log or a blob turned to another extent because a replica was late.
 }
 
 type counters struct {
@@ -66,7 +66,7 @@ type Client struct {
 	rounds    rounds
 	counters  counters
 
-	appendTime, vouchTime responseTime
+	appendTime, vouchTime, blobTime responseTime
 
 	worstAppend recentWorst // Until the second of three answers.
 	full        atomic.Bool

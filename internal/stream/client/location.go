@@ -25,9 +25,9 @@ type location struct {
 	extent   stream.Extent
 	replicas []replica // This node's own comes last, if it has one.
 
-	// tolerated has the nodes that were suspect when this client allocated the extent.
-	// A replica on one was the best to be had, so another extent would be no quicker.
-	tolerated []string
+	// tolerated means that a replica's node was suspect when this client allocated the
+	// extent. It was the best to be had, so another extent would be no quicker.
+	tolerated bool
 }
 
 func (l *location) id() stream.ExtentID { return l.extent.ID }

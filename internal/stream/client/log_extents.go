@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -160,7 +159,7 @@ func (l *Log) add(e *logExtent) {
 	defer l.mu.Unlock()
 	staying := slices.DeleteFunc(slices.Clone(l.open), func(e *logExtent) bool { return e.outgoing })
 	if len(staying) >= maxOpenExtents {
-		slices.MaxFunc(staying, func(a, b *logExtent) int { return cmp.Compare(a.suspectUntil(), b.suspectUntil()) }).outgoing = true
+		mostSuspect(staying).outgoing = true
 	}
 	if e.home {
 		l.open = slices.Insert(l.open, 0, e)

@@ -160,7 +160,7 @@ func (s *Set) allocate(ctx context.Context, request stream.AllocateRequest) (*lo
 	s.listed[extent.ID] = extent
 	s.mu.Unlock()
 	allocated := *s.client.learn(extent)
-	allocated.tolerated = request.Avoid
+	allocated.tolerated = slices.ContainsFunc(allocated.nodes(), func(node string) bool { return slices.Contains(request.Avoid, node) })
 	return &allocated, nil
 }
 

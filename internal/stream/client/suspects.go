@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -113,4 +114,8 @@ func leastSuspect[Extent interface{ suspectUntil() time.Duration }](extents []Ex
 		}
 	}
 	return best, until
+}
+
+func mostSuspect[Extent interface{ suspectUntil() time.Duration }](extents []Extent) Extent {
+	return slices.MaxFunc(extents, func(a, b Extent) int { return cmp.Compare(a.suspectUntil(), b.suspectUntil()) })
 }

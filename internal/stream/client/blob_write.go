@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/wait"
+)
+
+// blobWrite is one payload on its way to the blob stream. Like a log's batch, it is sent to another
+// extent as well if a replica is late, and the first extent to have it on all three wins.
+type blobWrite struct {
+	writer   *BlobWriter
+	payload  []byte
+	ended    wait.Signal
+	inFlight []blobAttempt // Oldest first.
+	attempts int
+	failure  error // Of the last attempt that failed.
+}
+
+type blobAttempt struct {
+	*bulkAppend
+	to       *blobExtent
+	transfer time.Duration // For its own bytes, and those ahead of it.
+}
+
+// Write durably appends payload. An attempt that fails or loses leaves only garbage.
+func (w *BlobWriter) Write(ctx context.Context, payload []byte) (stream.Span, error) {
+	c := w.set.client
+	write := blobWrite{writer: w, payload: payload, ended: wait.NewSignal()}
+	defer write.abandon()
+	for began := c.uptime(); ctx.Err() == nil; {
+		delay := c.blobTime.hedgeDelay()
+		if err := write.advance(ctx, delay); err != nil {
+			return stream.Span{}, err
+		}
+		wait.Within(ctx, write.ended, max(delay, (c.uptime()-began)/looksPerDelay))
+		if span, ok := write.collect(); ok {
+			w.written.Add(span.Length)
+			return span, nil
+		}
+	}
+	return stream.Span{}, context.Cause(ctx)
+}
+
+// advance makes an attempt if none is in flight, or if the latest is late and another extent promises better.
+func (b *blobWrite) advance(ctx context.Context, delay time.Duration) error {
+	if len(b.inFlight) > 0 {
+		latest := b.inFlight[len(b.inFlight)-1]
+		if latest.isLate(delay, latest.transfer) && b.attempts < maxAttempts && !b.attempt(true) {
+			b.writer.seekEscape(latest.to)
+		}
+		return nil
+	}
+	if b.attempts == maxAttempts {
+		return rpc.Errorf(rpc.Unavailable, "writing a blob: %v", b.failure)
+	}
+	for !b.attempt(false) {
+		if err := b.writer.stock(ctx, 1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// attempt reports false if there is no extent to write to.
+func (b *blobWrite) attempt(hedging bool) bool {
+	if !b.writer.canTake(hedging) { // That spares the making of blocks.
+		return false
+	}
+	a, ok := b.writer.send(b.payload, hedging, b.ended)
+	if ok {
+		b.inFlight, b.attempts = append(b.inFlight, a), b.attempts+1
+	}
+	return ok
+}
+
+// collect settles the attempts that are over, and returns the span of one that succeeded.
+func (b *blobWrite) collect() (span stream.Span, ok bool) {
+	b.inFlight = slices.DeleteFunc(b.inFlight, func(a blobAttempt) bool {
+		over, err := a.outcome(bulkTimeout)
+		switch {
+		case !over:
+		case err != nil:
+			b.failure = err
+			b.writer.settle(a.to, 0, true)
+		default:
+			span, ok = a.span, true
+			second, _ := a.times()
+			a.client.blobTime.note(second)
+			b.writer.settle(a.to, a.end(), false)
+		}
+		return over
+	})
+	return span, ok
+}
+
+// abandon stops waiting for the attempts that are left. Should one of them fail, so will the next
+// append to its extent.
+func (b *blobWrite) abandon() {
+	for _, a := range b.inFlight {
+		b.writer.settle(a.to, 0, false)
+	}
+}
