@@ -41,7 +41,7 @@ func (p *process) addExtentNode() error {
 	}
 	node, err := extent.Open(extent.Config{
 		Self: p.self, Disks: []extent.Disk{{Name: p.config.DataDir, FS: p.outside.disk(files)}},
-		Endpoint: p.endpoint, Leader: p.leader, Log: p.log.With("role", admin.Extent),
+		Endpoint: p.endpoint, Leader: p.leader, LogCacheBytes: p.config.logCacheMemory(), Log: p.log.With("role", admin.Extent),
 	})
 	if err != nil {
 		return errors.Join(err, files.Close())

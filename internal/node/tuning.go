@@ -48,6 +48,12 @@ func (c *Config) memoryBudget() int64 {
 	return int64(c.Memory)
 }
 
+// logCacheMemory is what the extent node may keep of its neighbours' logs.
+func (c *Config) logCacheMemory() int64 {
+	const share, most = 16, 1 << 30
+	return min(c.serverMemory()/share, most)
+}
+
 // serverMemory is the part of the budget that the partition server divides. The
 // program and the other roles need much the same whatever the budget.
 func (c *Config) serverMemory() int64 {

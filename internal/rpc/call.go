@@ -17,6 +17,9 @@ type Call struct {
 // Keep returns the request's body, or part of it, in memory that outlives the handler.
 func (c Call) Keep(body []byte) []byte { return keep(body, c.owned != nil) }
 
+// Local reports whether the caller is this very process.
+func (c Call) Local() bool { return c.local != nil }
+
 // Recycle says that the handler has finished with the request, and with all that Keep returned.
 func (c Call) Recycle() { buffer.Put(c.owned) }
 

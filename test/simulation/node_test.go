@@ -72,7 +72,7 @@ func (n *node) start() {
 
 func (n *node) run(ctx context.Context, p *process) {
 	log, leader := n.c.log.With("node", n.addr), coordinator.NewLeader(p.endpoint, coordinatorAddrs)
-	extents, err := extent.Open(extent.Config{Self: n.member, Disks: []extent.Disk{{FS: p.files}}, Endpoint: p.endpoint, Leader: leader, Log: log, Limits: journalLimits})
+	extents, err := extent.Open(extent.Config{Self: n.member, Disks: []extent.Disk{{FS: p.files}}, Endpoint: p.endpoint, Leader: leader, Log: log, LogCacheBytes: 256 << 10, Limits: journalLimits})
 	if err != nil {
 		log.Error("the process exits", "error", err)
 		p.exited.Store(true)

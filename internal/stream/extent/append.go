@@ -64,6 +64,9 @@ func (s *store) admit(call rpc.Call, header stream.AppendHeader, blocks []byte) 
 	a := pendingAppend{call: call, replica: r, offset: r.end, size: int64(len(blocks))}
 	if r.isLog {
 		err = s.queueForJournalLocked(a, blocks)
+		if err == nil && !call.Local() { // The writer's own node is the one that will be gone.
+			s.logCache.add(&r.cached, a.offset, blocks)
+		}
 		call.Recycle() // The round has its own copy.
 	} else {
 		err = s.queueForFileLocked(a, blocks)

@@ -46,6 +46,9 @@ type Config struct {
 	// Boot tells this start from every other. Zero picks one at random.
 	Boot uint64
 
+	// LogCacheBytes of memory keep the latest appends to other nodes' logs, so that a takeover need not wait for a disk.
+	LogCacheBytes int64
+
 	// Limits left at zero have their defaults. They apply to each disk.
 	Limits Limits
 }

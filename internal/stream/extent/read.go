@@ -135,6 +135,10 @@ func (s *store) read(q stream.ReadRequest, dst []byte) (stored []byte, err error
 		s.mu.Lock()
 		r := s.replicas[q.Extent]
 		found := r != nil && q.Offset+q.Length <= r.length
+		var cached [][]byte
+		if found {
+			cached = r.cached.suffix(q.Offset, q.Offset+q.Length)
+		}
 		s.mu.Unlock()
 		if !found {
 			return nil, rpc.Errorf(rpc.NotFound, "no replica of extent %d here reaches %d", q.Extent, q.Offset+q.Length)
@@ -142,7 +146,7 @@ func (s *store) read(q stream.ReadRequest, dst []byte) (stored []byte, err error
 		if dst == nil {
 			dst = buffer.Get(int(q.Length))
 		}
-		if err = s.readReplica(r, dst, q.Offset); rpc.CodeOf(err) == rpc.Corrupt {
+		if err = s.readReplica(r, fillEnd(dst, cached), q.Offset); rpc.CodeOf(err) == rpc.Corrupt {
 			s.queueCheck(q.Extent)
 		}
 		if !errors.Is(err, errMoved) {

@@ -29,6 +29,7 @@ type replica struct {
 	length    int64 // Synced, and ending where a payload does.
 	fileBytes int64
 	pieces    []piece // In order, and with no gaps unless damaged. Elements never change.
+	cached    cachedLog
 
 	end      int64 // Length, once the appends in flight are synced.
 	inFlight int
@@ -154,6 +155,7 @@ func (s *store) damageLocked(r *replica, goodBytes int64, cause error) {
 func (s *store) removeLocked(r *replica) {
 	r.gone, r.writable, r.pieces = true, false, nil
 	s.fileBytes -= r.fileBytes
+	s.logCache.forget(&r.cached)
 	s.garbage = append(s.garbage, r.file)
 	s.forgetLocked(r)
 	delete(s.replicas, r.id)

@@ -86,6 +86,7 @@ type store struct {
 	queuedFileBytes int64
 	freeBytes       int64
 	logRefusal      error // Why the journal has no room for appends at present.
+	logCache        logCache
 	counters        Counters
 }
 
@@ -107,6 +108,7 @@ func openStore(node *Config, d Disk) (*store, error) {
 		copies:     map[stream.ExtentID]*copyJob{},
 		staleNotes: map[stream.ExtentID]bool{},
 		next:       new(round),
+		logCache:   logCache{limit: node.LogCacheBytes / int64(len(node.Disks))},
 	}
 	s.files = newFileCache(s.fs)
 	s.roundDue.L, s.drained.L = &s.mu, &s.mu
