@@ -49,6 +49,20 @@ var workloads = map[string]workload{
 			return *slot - 1, old
 		}
 	},
+	"scattered rows kept for a time": func(*rand.Rand) func(int) (int, int) {
+		const partitions = 199
+		scattered := func(step int) int { return step%partitions<<20 + step/partitions }
+		return func(step int) (int, int) {
+			switch old := step - workloadRows; {
+			case step%10 == 0: // A few rows of each partition key are updated, and never deleted.
+				return step/10%partitions<<20 + 1<<19 + step/10/partitions%5, none
+			case old < 0:
+				return scattered(step), none
+			default:
+				return scattered(step), scattered(old)
+			}
+		}
+	},
 	"queue with a backlog": func(*rand.Rand) func(int) (int, int) {
 		return func(step int) (int, int) { return step, max(step-workloadRows, none) }
 	},
@@ -103,13 +117,14 @@ func amplify(t testing.TB, p policy, w workload, flushes int) (a amplification) 
 func TestAmplificationIsBounded(t *testing.T) {
 	const maxSpace = 1.35
 	for name, maxWrite := range map[string]float64{
-		"random inserts":                3.8,
-		"ordered inserts":               1.05,
-		"ordered inserts and a hot row": 2.4,
-		"uniform overwrites":            5,
-		"skewed overwrites":             3.5,
-		"random inserts and deletes":    5.5,
-		"queue with a backlog":          2.2,
+		"random inserts":                 3.8,
+		"ordered inserts":                1.05,
+		"ordered inserts and a hot row":  2.4,
+		"uniform overwrites":             3.5,
+		"skewed overwrites":              3,
+		"random inserts and deletes":     3.5,
+		"scattered rows kept for a time": 2.4,
+		"queue with a backlog":           2.2,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -29,25 +29,28 @@ func (t *Tree) Compact(ctx context.Context, mode Mode) error {
 }
 
 // compaction merges adjacent runs into the oldest of them, from the lowest key to
-// the highest. Below position the newer inputs are empty, so the tree is sound
-// between any two steps, and each step starts afresh from the current view.
+// the highest, and drops their rows that newer runs hide. Below position the newer inputs are
+// empty, so the tree is sound between any two steps, and each step starts afresh from the
+// current view.
 type compaction struct {
 	tree     *Tree
 	inputs   []uint64 // The runs' IDs, newest first.
+	newest   uint64   // The ID of the tree's newest run when it began.
 	position []byte
 
+	hasGarbage bool // Some of the inputs' tombstones may hide nothing any more.
+
 	// deadBytes is the garbage that each input has yet to lose. What flushes
-	// charge to it meanwhile is shadowed by runs outside the merge, and stays.
+	// charge to it meanwhile is shadowed by runs that the merge does not consult, and stays.
 	deadBytes map[uint64]int64
 }
 
 func (t *Tree) newCompaction(runs []run, p plan) *compaction {
 	c := &compaction{tree: t, deadBytes: map[uint64]int64{}}
 	for _, r := range runs[p.first:p.end] {
-		c.inputs = append(c.inputs, r.id)
-		if p.first == 0 {
-			c.deadBytes[r.id] = r.deadBytes
-		}
+		c.inputs, c.newest = append(c.inputs, r.id), runs[0].id
+		c.deadBytes[r.id] = r.deadBytes
+		c.hasGarbage = c.hasGarbage || r.deadBytes > 0
 	}
 	return c
 }
@@ -81,13 +84,15 @@ func (c *compaction) outputID() uint64 { return c.inputs[len(c.inputs)-1] }
 func (c *compaction) step(ctx context.Context) (done bool, err error) {
 	j, v, end := c.tree.begin(&c.tree.compaction)
 	defer end()
-	var inputs, older []run
+	var newer, inputs, older []run
 	var inputBytes int64
 	for _, r := range v.runs {
 		if c.isInput(r) {
 			inputs, inputBytes = append(inputs, r), inputBytes+r.bytes()
 		} else if r.id < c.outputID() {
 			older = append(older, r)
+		} else if r.id <= c.newest {
+			newer = append(newer, r)
 		}
 	}
 	out := c.tree.newRunWriter(ctx, j, inputBytes, c.tree.compactionPace)
@@ -95,24 +100,25 @@ func (c *compaction) step(ctx context.Context) (done bool, err error) {
 	var m merger
 	m.addRuns(ctx, inputs, keys.Interval{Start: c.position}, sstable.Access{Bulk: true})
 	m.seek(c.position)
-	if err := c.merge(&m, &prober{ctx: ctx, runs: older}, out); err != nil {
+	above := newShadows(ctx, newer, c.position)
+	if err := c.merge(&m, above, &prober{ctx: ctx, runs: older}, out); err != nil {
 		return false, err
 	}
 	merged := keys.Interval{Start: c.position}
 	if m.valid() {
 		merged.End = bytes.Clone(m.key())
 	}
-	c.install(j, merged, out.windows)
+	c.install(j, merged, out.windows, above)
 	evictReplaced(inputs, merged, out.windows)
 	c.position = merged.End
 	return !m.valid(), nil
 }
 
 // merge writes one step's worth of tables, and leaves m at the first key that they lack.
-func (c *compaction) merge(m *merger, older *prober, out *runWriter) error {
+func (c *compaction) merge(m *merger, newer *shadows, older *prober, out *runWriter) error {
 	for m.valid() && len(out.job.written) < tablesPerStep {
 		cursor := m.heads[0].source.(*runCursor)
-		if w := cursor.windows[0]; cursor.atStart && c.canKeep(w, m, older) {
+		if w := cursor.windows[0]; cursor.atStart && c.canKeep(w, m, older) && !newer.reach(w.Interval) {
 			if err := out.endTable(); err != nil {
 				return err
 			}
@@ -128,15 +134,15 @@ func (c *compaction) merge(m *merger, older *prober, out *runWriter) error {
 		if !needed {
 			_, _, needed = older.probe(key)
 		}
-		if needed {
+		if needed && !newer.hide(key) {
 			if err := out.add(key, value, cursor.Cached()); err != nil {
 				return err
 			}
 		}
 		m.next()
 	}
-	if m.err != nil {
-		return m.err
+	if err := cmp.Or(m.err, newer.err); err != nil {
+		return err
 	}
 	return out.endTable()
 }
@@ -150,13 +156,13 @@ func (c *compaction) canKeep(w *window, m *merger, older *prober) bool {
 	if w.clipped || w.table.Bytes < c.tree.tableBytes/smallTableDivisor {
 		return false
 	}
-	return !w.table.HasTombstones || slices.ContainsFunc(older.runs, func(r run) bool {
+	return !w.table.HasTombstones || !c.hasGarbage && slices.ContainsFunc(older.runs, func(r run) bool {
 		return len(r.overlapping(w.Interval)) > 0
 	})
 }
 
 // install replaces what the inputs had in the merged interval.
-func (c *compaction) install(j *job, merged keys.Interval, windows []*window) {
+func (c *compaction) install(j *job, merged keys.Interval, windows []*window, newer *shadows) {
 	t := c.tree
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -168,6 +174,9 @@ func (c *compaction) install(j *job, merged keys.Interval, windows []*window) {
 		runs = slices.Insert(runs, at, run{id: c.outputID()})
 	}
 	for i, r := range runs {
+		if k := slices.IndexFunc(newer.runs, func(n run) bool { return n.id == r.id }); k >= 0 {
+			runs[i].deadBytes += newer.spentBytes[k]
+		}
 		if !c.isInput(r) {
 			continue
 		}

@@ -88,7 +88,7 @@ func (f *flush) samplePut(key, value []byte) {
 func (f *flush) needsTombstone(key []byte) bool {
 	i, rowBytes, shadows := f.older.probe(key)
 	if shadows {
-		f.killedBytes[i] += rowBytes + int64(len(key))/2 // The tombstone too, less a shared prefix.
+		f.killedBytes[i] += rowBytes
 	}
 	return shadows
 }

@@ -95,7 +95,7 @@ func (w *world) step() {
 			f.must(f.Compact(w.t.Context(), Needed))
 		})
 	case dice < 70:
-		w.disturb(func() error { return f.Compact(w.t.Context(), Mode(w.random.IntN(int(Everything)))) }, func() {
+		w.disturb(func() error { return w.compact(f) }, func() {
 			w.write(f)
 			f.flushAll()
 		})
@@ -118,6 +118,16 @@ func (w *world) step() {
 		w.merge(at)
 	}
 	w.collect(w.store.newestID())
+}
+
+// compact follows the policy, or merges any adjacent runs.
+func (w *world) compact(f *fixture) error {
+	runs := f.view.Load().runs
+	if len(runs) == 0 || w.random.IntN(2) == 0 {
+		return f.Compact(w.t.Context(), Mode(w.random.IntN(int(Everything))))
+	}
+	first := w.random.IntN(len(runs))
+	return f.newCompaction(runs, plan{first: first, end: first + 1 + w.random.IntN(len(runs)-first)}).run(w.t.Context())
 }
 
 // disturb runs an operation, perhaps with store errors, and with another inside it.

@@ -1,5 +1,10 @@
 package lsm
 
+import (
+	"iter"
+	"slices"
+)
+
 // Mode says which compactions are worth doing.
 type Mode int
 
@@ -27,9 +32,10 @@ type plan struct {
 	urgency    float64
 }
 
-// policy chooses compactions, by two rules. Tiering merges the newest runs only once that makes a
-// much larger one, so that growing data is rewritten seldom. Cleaning bounds space, by the
-// estimates of garbage.
+// policy chooses compactions, by two rules. Tiering merges adjacent runs only once that makes a
+// much larger one, so that growing data is rewritten seldom. Cleaning bounds space, by rewriting
+// the runs that are mostly garbage and no others. Rows thus stay with those of their own age,
+// which tend to die at the same time.
 type policy struct {
 	growth            float64 // Runs are merged once that yields this many times the largest.
 	youngGrowth       float64 // In place of growth, while the largest has no more than youngRunBytes.
@@ -51,6 +57,8 @@ const (
 	smallRunBytes = 64 << 10
 	// Under load, less garbage than this is not worth a compaction whatever its share.
 	minGarbageBytes = 256 << 10
+	// Cleaning frees at least this part of the garbage at once, which merges small runs in passing.
+	leastCleanedDivisor = 4
 	// Garbage alone never claims that reads are suffering.
 	maxGarbageUrgency = 0.9
 	pressingUrgency   = 0.75
@@ -67,80 +75,100 @@ func (p policy) choose(runs []runShape, mode Mode) plan {
 		return plan{}
 	}
 	tiering, cleaning := p.tier(runs), p.clean(runs, mode)
-	switch {
-	case cleaning.urgency == 0:
-		return tiering
-	case cleaning.first == 0 && cleaning.end >= tiering.end:
-		return plan{end: cleaning.end, urgency: max(cleaning.urgency, tiering.urgency)}
-	case tiering.urgency > 0:
-		return plan{end: tiering.end, urgency: max(cleaning.urgency, tiering.urgency)}
+	// Cleaning goes first, since what it drops need not be merged, unless there are too many runs.
+	chosen := cleaning
+	if cleaning.urgency == 0 || len(runs) > p.maxRuns {
+		chosen = tiering
 	}
-	return cleaning
+	chosen.urgency = max(cleaning.urgency, tiering.urgency)
+	return chosen
 }
 
-// tier merges as many of the newest runs as grow enough by it. Failing that, if
-// there are too many runs, it merges those that grow the most.
-func (p policy) tier(runs []runShape) plan {
-	var sum, largest int64
-	var enough, best int
-	var bestGrowth float64
-	for i, r := range runs {
-		bytes := max(r.bytes, smallRunBytes)
-		sum, largest = sum+bytes, max(largest, bytes)
-		growth := float64(sum) / float64(largest)
-		if growth >= p.youngGrowth || growth >= p.growth && largest > youngRunBytes {
-			enough = i + 1
-		}
-		if i > 0 && growth > bestGrowth {
-			best, bestGrowth = i+1, growth
+// merge describes the compaction of some adjacent runs.
+type merge struct {
+	first, end              int
+	liveBytes, largestBytes int64 // What it writes, and the most of that which is from one run.
+	garbageBytes            int64 // What it frees.
+}
+
+func (m merge) runs() int { return m.end - m.first }
+
+// merges yields all that are possible, the newest and then the shortest first.
+func merges(runs []runShape) iter.Seq[merge] {
+	return func(yield func(merge) bool) {
+		for first := range runs {
+			m := merge{first: first, end: first}
+			for _, r := range runs[first:] {
+				live := max(r.bytes-r.deadBytes, smallRunBytes)
+				m.end++
+				m.liveBytes, m.largestBytes = m.liveBytes+live, max(m.largestBytes, live)
+				m.garbageBytes += r.deadBytes + r.clippedBytes
+				if !yield(m) {
+					return
+				}
+			}
 		}
 	}
-	if enough == 0 && len(runs) > p.maxRuns {
+}
+
+// tier merges as many runs as grow enough by it. Failing that, if there are too many runs, it
+// merges those that grow the most.
+func (p policy) tier(runs []runShape) plan {
+	var enough, best merge
+	var bestGrowth float64
+	for m := range merges(runs) {
+		growth := float64(m.liveBytes) / float64(m.largestBytes)
+		if (growth >= p.youngGrowth || growth >= p.growth && m.largestBytes > youngRunBytes) && m.runs() > enough.runs() {
+			enough = m
+		}
+		if m.runs() > 1 && growth > bestGrowth {
+			best, bestGrowth = m, growth
+		}
+	}
+	if enough.runs() == 0 && len(runs) > p.maxRuns {
 		enough = best
 	}
-	if enough == 0 {
+	if enough.runs() == 0 {
 		return plan{}
 	}
-	return plan{end: enough, urgency: float64(len(runs)) / sufferingRuns}
+	return plan{enough.first, enough.end, float64(len(runs)) / sufferingRuns}
 }
 
-// clean reclaims garbage once there is too much. Dead rows go only when merged
-// with all newer runs, while clipped tables can be rewritten where they are.
+// clean reclaims garbage once there is too much.
 func (p policy) clean(runs []runShape, mode Mode) plan {
-	var total runShape
-	var mostClipped, mostWindows, richest int
-	var bestYield float64
+	if mode == Frugal {
+		runs = slices.Clone(runs)
+		for i := range runs {
+			runs[i].clippedBytes = 0
+		}
+	}
+	var stored, garbage int64
+	var clippedWindows, mostWindows int
 	for i, r := range runs {
-		total.bytes += r.bytes
-		total.deadBytes += r.deadBytes
-		total.clippedBytes += r.clippedBytes
-		total.clippedWindows += r.clippedWindows
-		if yield := float64(total.deadBytes) / float64(total.bytes+1); yield >= bestYield {
-			richest, bestYield = i, yield
-		}
-		if r.clippedBytes > runs[mostClipped].clippedBytes {
-			mostClipped = i
-		}
-		if r.clippedWindows > runs[mostWindows].clippedWindows {
+		stored, garbage = stored+r.bytes+r.clippedBytes, garbage+r.deadBytes+r.clippedBytes
+		if clippedWindows += r.clippedWindows; r.clippedWindows > runs[mostWindows].clippedWindows {
 			mostWindows = i
 		}
 	}
-	if mode == Frugal {
-		total.clippedBytes = 0
-	}
-	garbage := total.deadBytes + total.clippedBytes
-	share := float64(garbage) / float64(total.bytes+total.clippedBytes+1)
-	tooMuch := share > p.garbageShare && garbage >= minGarbageBytes || mode == Idle && share > p.idleGarbageShare
-	urgency := min(share/p.garbageShare/2, maxGarbageUrgency)
-	switch {
-	case tooMuch && total.deadBytes > total.clippedBytes:
-		return plan{end: richest + 1, urgency: urgency}
-	case tooMuch:
-		return plan{mostClipped, mostClipped + 1, urgency}
-	case total.clippedWindows > p.maxClippedWindows:
+	switch share := float64(garbage) / float64(stored+1); {
+	case share > p.garbageShare && garbage >= minGarbageBytes, mode == Idle && share > p.idleGarbageShare:
+		m := cheapestToClean(runs, garbage/leastCleanedDivisor)
+		return plan{m.first, m.end, min(share/p.garbageShare/2, maxGarbageUrgency)}
+	case clippedWindows > p.maxClippedWindows:
 		return plan{mostWindows, mostWindows + 1, maxGarbageUrgency}
 	}
 	return plan{}
+}
+
+// cheapestToClean returns the merge that frees most for each byte written, of those that free enough.
+func cheapestToClean(runs []runShape, enoughBytes int64) (best merge) {
+	var bestYield float64
+	for m := range merges(runs) {
+		if yield := float64(m.garbageBytes) / float64(m.liveBytes); m.garbageBytes >= enoughBytes && yield > bestYield {
+			best, bestYield = m, yield
+		}
+	}
+	return best
 }
 
 // CompactionUrgency is zero if Compact would do nothing, and one or more if reads are suffering.

@@ -26,13 +26,17 @@ func TestPolicy(t *testing.T) {
 		"but twelve cannot wait":      {sized(8, 8, 8, 8, 8, 8, 8, 8, 8, 8, 8, 256), Pressing, 0, 11},
 		"everything":                  {sized(1, 64), Everything, 0, 2},
 		"modest garbage waits":        {[]runShape{{bytes: 10 * mib}, {bytes: 90 * mib, deadBytes: 10 * mib}}, Needed, 0, 0},
-		"modest garbage goes if idle": {[]runShape{{bytes: 10 * mib}, {bytes: 90 * mib, deadBytes: 10 * mib}}, Idle, 0, 2},
+		"modest garbage goes if idle": {[]runShape{{bytes: 10 * mib}, {bytes: 90 * mib, deadBytes: 10 * mib}}, Idle, 1, 2},
 		"garbage in newer runs spares the oldest": {
-			[]runShape{{bytes: 30 * mib}, {bytes: 30 * mib, deadBytes: 30 * mib}, {bytes: 60 * mib, deadBytes: mib}}, Needed, 0, 2,
+			[]runShape{{bytes: 30 * mib}, {bytes: 30 * mib, deadBytes: 30 * mib}, {bytes: 60 * mib, deadBytes: mib}}, Needed, 1, 2,
 		},
-		"clipped tables are rewritten in place": {[]runShape{{bytes: mib}, {bytes: 4 * mib, clippedBytes: 4 * mib}}, Needed, 1, 2},
-		"unless it is to be frugal":             {[]runShape{{bytes: mib}, {bytes: 4 * mib, clippedBytes: 4 * mib}}, Frugal, 0, 0},
-		"fragmented ones always are":            {[]runShape{{bytes: mib}, {bytes: 64 * mib, clippedWindows: 2000}}, Needed, 1, 2},
+		"garbage in the oldest spares the newer": {
+			[]runShape{{bytes: 30 * mib}, {bytes: 30 * mib, deadBytes: mib}, {bytes: 60 * mib, deadBytes: 50 * mib}}, Needed, 2, 3,
+		},
+		"what cleaning has left is merged where it lies": {sized(4096, 1024, 64, 64, 64, 64), Needed, 2, 6},
+		"clipped tables are rewritten in place":          {[]runShape{{bytes: mib}, {bytes: 4 * mib, clippedBytes: 4 * mib}}, Needed, 1, 2},
+		"unless it is to be frugal":                      {[]runShape{{bytes: mib}, {bytes: 4 * mib, clippedBytes: 4 * mib}}, Frugal, 0, 0},
+		"fragmented ones always are":                     {[]runShape{{bytes: mib}, {bytes: 64 * mib, clippedWindows: 2000}}, Needed, 1, 2},
 	} {
 		got := defaultPolicy.choose(tc.runs, tc.mode)
 		if got.first != tc.first || got.end != tc.end || (got.urgency > 0) != (tc.end > 0) {

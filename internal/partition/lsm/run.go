@@ -12,7 +12,8 @@ type run struct {
 	windows []*window
 	id      uint64 // Higher in newer runs. It has no meaning outside this Tree.
 
-	// deadBytes estimates what merging the run with all newer ones would free.
+	// deadBytes estimates what rewriting the run would free: rows that newer runs hide, and
+	// tombstones that hide nothing any more.
 	deadBytes int64
 }
 
@@ -55,7 +56,7 @@ func (r run) bytes() (total int64) {
 
 func (r run) shape() runShape {
 	shape := runShape{bytes: r.bytes()}
-	shape.deadBytes = min(r.deadBytes, 2*shape.bytes) // Tombstones in newer runs count too.
+	shape.deadBytes = min(r.deadBytes, shape.bytes)
 	var previous TableID
 	for _, w := range r.windows {
 		if !w.clipped {

@@ -277,6 +277,27 @@ func TestGarbageIsWeighedByWhatItKills(t *testing.T) {
 	}
 }
 
+func TestDeletedRowsGoWithoutRewritingNewerOnesAndTheirTombstonesFollow(t *testing.T) {
+	const rows = 20_000
+	f := newFixture(t, 8<<20, 64<<10)
+	for _, residue := range []int{0, 1} { // Two runs, whose keys alternate.
+		for n := residue; n < rows; n += 2 {
+			f.put(numberedKey(n), noise(50))
+		}
+		f.flushAll()
+	}
+	for n := 0; n < rows; n += 2 {
+		f.delete(numberedKey(n))
+	}
+	f.flushAll()
+	before := f.store.writtenBytes
+	f.settle(Needed)
+	written, stored := f.store.writtenBytes-before, f.store.storedBytes()
+	if left := f.count(keys.Interval{}, rows); left != rows/2 || written > stored/50 || stored > rows/2*60 {
+		t.Errorf("wrote %d bytes, and left %d rows in %d bytes", written, left, stored)
+	}
+}
+
 func TestDiscardDropsWholeTablesWithoutRewriting(t *testing.T) {
 	f := newFixture(t, 1<<20, 64<<10)
 	f.load(0, 10_000, 500)

@@ -45,8 +45,8 @@ func appendUnpacked(dst, stored []byte) ([]byte, error) {
 }
 
 type blockBuilder struct {
-	headers, values []byte
-	rows            int
+	headers, values  []byte
+	rows, tombstones int
 }
 
 func (b *blockBuilder) add(previousKey, key, value []byte) {
@@ -56,6 +56,8 @@ func (b *blockBuilder) add(previousKey, key, value []byte) {
 	}
 	if value != nil {
 		size = 1 + len(value)
+	} else {
+		b.tombstones++
 	}
 	b.headers = wire.AppendUint(b.headers, uint64(shared))
 	b.headers = wire.AppendBytes(b.headers, key[shared:])

@@ -30,7 +30,7 @@ type Builder struct {
 	blockIndex            indexBuilder
 	directory             indexBuilder
 	hashes                []uint64 // For the open section's filter.
-	smallRows, smallBytes int      // In the open section, outside large blocks.
+	smallRows, smallBytes int      // In the open section, outside large blocks. Tombstones are not rows here.
 	lastKey               []byte
 	hasTombstones         bool
 	blockIsWarm           bool
@@ -102,7 +102,7 @@ func (b *Builder) Add(key, value []byte, warm bool) {
 }
 
 func (b *Builder) finishBlock() {
-	start, rows := len(b.table), b.block.rows
+	start, rows := len(b.table), b.block.rows-b.block.tombstones
 	b.plain = b.block.finish(b.plain[:0])
 	b.plainBytes += len(b.plain)
 	if b.SkipPacking {

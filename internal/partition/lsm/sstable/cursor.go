@@ -83,7 +83,7 @@ func (c *Cursor) Seek(key []byte) bool {
 		return false
 	}
 	if number := c.section.find(key); number > c.blockNumber {
-		if number > c.blockNumber+1 {
+		if number > c.blockNumber+1 && !c.access.Bulk {
 			c.readAheadBytes = 0
 		}
 		c.blockNumber, c.rows = number-1, blockReader{}

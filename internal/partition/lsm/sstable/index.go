@@ -114,7 +114,7 @@ func (x *index) reaches(i int, end []byte) bool {
 // section describes a stretch of blocks. Its filter holds their keys and also the
 // boundaries of their partitions, so that a scan of one partition can skip it.
 //
-//	section = mean size of the rows outside large blocks, filter, index
+//	section = mean size of the rows outside large blocks (tombstones aside), filter, index
 type section struct {
 	filter filter
 	index
