@@ -121,16 +121,24 @@ type cursor struct {
 	store  *Store
 	within keys.Interval
 	next   int
+	lent   [][]byte // Values that are spoilt at the next move, as a real cursor may reuse their memory.
 }
 
 func (c *cursor) SkipTo(key []byte) { c.next, _ = slices.BinarySearch(c.store.order, string(key)) }
 func (c *cursor) Key() []byte       { return []byte(c.store.order[c.next-1]) }
 func (c *cursor) Row() partition.Row {
-	return c.store.rows[c.store.order[c.next-1]]
+	row := c.store.rows[c.store.order[c.next-1]]
+	row.Value = slices.Clone(row.Value)
+	c.lent = append(c.lent, row.Value)
+	return row
 }
 func (c *cursor) Err() error { return nil }
 
 func (c *cursor) Next() bool {
+	for _, value := range c.lent {
+		clear(value)
+	}
+	c.lent = c.lent[:0]
 	for c.next < len(c.store.order) && c.within.EndsAfter([]byte(c.store.order[c.next])) {
 		c.next++
 		c.store.work.Walked++

@@ -90,7 +90,7 @@ func (it *Iterator) leapGap(continuing bool) bool {
 // Key returns the current key, which is read-only and valid until the next Next, or Release.
 func (it *Iterator) Key() []byte { return it.merger.key() }
 
-// Value returns the current value, which is read-only and valid until Release.
+// Value returns the current value, which is read-only and valid until the next Next, or Release.
 func (it *Iterator) Value() []byte { return it.merger.value() }
 
 // Err is what made Next return false, if it was not the end.

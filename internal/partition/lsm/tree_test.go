@@ -171,6 +171,7 @@ func TestColdReadsCostAboutOneStoreRead(t *testing.T) {
 		"absent partition": {func(n int) {
 			f.count(partitionOf(append(keys.Boundary(numberedKey(2*n)), '!')), 1)
 		}, 0.05},
+		"page of rows": {func(n int) { f.count(partitionOf(numberedKey(2*n)), 20) }, runs * 1.05},
 		"long scan": {func(n int) {
 			if n == 0 {
 				f.count(keys.Interval{}, rows)
@@ -194,6 +195,32 @@ func TestCachedRowsStayCachedThroughFlushAndCompaction(t *testing.T) {
 	f.must(f.Compact(t.Context(), Everything))
 	if f.count(keys.Interval{}, 7000); f.store.reads > 0 {
 		t.Errorf("%d reads", f.store.reads)
+	}
+}
+
+func TestRowsThatAreReadOnceDisplaceNoOthers(t *testing.T) {
+	const rows, hotRows = 40_000, 1000
+	f := newFixture(t, 0, 1<<20)
+	f.load(0, rows, 500)
+	f = f.reopen(2 << 20)
+	readsFor := func(first, end int) int64 {
+		before := f.store.reads
+		for n := first; n < end; n++ {
+			f.has(numberedKey(n))
+		}
+		return f.store.reads - before
+	}
+	pageThrough := func() {
+		for n := hotRows; n < rows; n += 4 * rowsPerPartition {
+			f.count(partitionOf(numberedKey(n)), rowsPerPartition)
+			f.has(numberedKey(n + 2*rowsPerPartition))
+		}
+	}
+	pageThrough() // Fills the cache.
+	readsFor(0, hotRows)
+	pageThrough()
+	if reads := readsFor(0, hotRows); reads > hotRows/100 {
+		t.Errorf("%d reads for rows that had been cached", reads)
 	}
 }
 

@@ -29,6 +29,24 @@ func (b *Block) Peek(c *Cache) []byte {
 	return nil
 }
 
+// missedMark sets a place apart as no place, but the value of Cache.missedBytes at the block's last miss.
+const missedMark = 1 << 63
+
+// Miss notes that the block was wanted and is not cached, and reports whether it is worth caching.
+// A cache that is nearly full takes only a block that it would still have had, had it taken every
+// block since this one's last miss. So what is read once, as by a scan, displaces nothing.
+func (b *Block) Miss(c *Cache, blockBytes int) (admitted bool) {
+	if c.HasRoom() {
+		return true
+	}
+	now, last := c.missedBytes.Add(uint64(blockBytes)), b.place.Load()
+	if last&missedMark != 0 && int64(now-last&^missedMark) <= c.capacity || c.slabs.find(place(last)) != nil {
+		return true
+	}
+	b.place.CompareAndSwap(last, missedMark|now)
+	return false
+}
+
 // Fill caches a copy of block and returns it, or returns nil if it would crowd out too much.
 func (b *Block) Fill(c *Cache, block []byte) []byte {
 	at := place(b.place.Load())

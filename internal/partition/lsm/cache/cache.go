@@ -6,6 +6,7 @@
 //
 // Blocks are far too many for the collector to visit one by one. They lie in slabs, which are
 // evicted oldest first, and a block that is read shortly before its slab goes is copied to the newest.
+// Once the cache is nearly full, a block gets in only at its second miss.
 //
 // Indexes and filters are few, and each serves many blocks. They are in slots, evicted by
 // CLOCK: the hand takes one life from each that it passes, and a hit restores them all.
@@ -14,6 +15,7 @@ package cache
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 	"weak"
 )
@@ -30,7 +32,8 @@ const (
 
 // Cache is safe for concurrent use. It takes memory only as it fills.
 type Cache struct {
-	capacity int64
+	capacity    int64
+	missedBytes atomic.Uint64 // Of all the blocks that have been missed while it was nearly full.
 
 	mu        sync.Mutex
 	slabs     slabs

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 
+	"strake/internal/buffer"
 	"strake/internal/partition/keys"
 )
 
-// Each miss that follows on from the block before reads further ahead than the last.
+// A read costs far more than its bytes, so a scan's first takes in a page of rows, if its interval
+// reaches that far. Each miss that follows on from the block before reads further ahead than the last.
 const (
-	minReadAheadBytes     = 16 << 10
+	minReadAheadBytes     = 24 << 10
 	maxReadAheadBytes     = 256 << 10
 	maxBulkReadAheadBytes = 1 << 20
 	// A server with little memory makes small tables, and a compaction reads many at once.
@@ -57,7 +59,8 @@ type Cursor struct {
 	cached        bool
 	err           error
 
-	ahead          []byte
+	// Blocks that are not cached lie in these buffers, which the cursor reuses.
+	ahead, plain   []byte
 	aheadAt        extent
 	readAheadBytes int64
 }
@@ -65,11 +68,15 @@ type Cursor struct {
 // Reset points the cursor at the rows of table that are below end, or at all of
 // them if end is empty. It is nowhere until the next Seek.
 func (c *Cursor) Reset(ctx context.Context, table *Table, end []byte, access Access) {
-	*c = Cursor{ctx: ctx, table: table, end: end, access: access, key: c.key[:0], sectionNumber: -1}
+	*c = Cursor{ctx: ctx, table: table, end: end, access: access, key: c.key[:0], ahead: c.ahead, plain: c.plain, sectionNumber: -1}
 }
 
 // Close lets go of the table. A Reset will reuse the cursor's own memory.
-func (c *Cursor) Close() { *c = Cursor{key: c.key[:0]} }
+func (c *Cursor) Close() {
+	buffer.Put(c.ahead)
+	buffer.Put(c.plain)
+	*c = Cursor{key: c.key[:0]}
+}
 
 // Seek moves to the first row at or after key, which must be above the current
 // row, and reports whether there is one.
@@ -114,7 +121,7 @@ func (c *Cursor) Next() bool {
 // Key returns the current key, which is valid until the cursor moves.
 func (c *Cursor) Key() []byte { return c.key[:len(c.key):len(c.key)] }
 
-// Value returns the current value.
+// Value returns the current value, which is valid until the cursor moves.
 func (c *Cursor) Value() []byte { return c.value }
 
 // Cached reports whether the current row was found in the cache.
@@ -162,9 +169,10 @@ func (c *Cursor) fetch(s *section, i int) (block []byte, err error) {
 	if c.cached {
 		return block, nil
 	}
-	if !c.access.Bulk && c.readAheadBytes == 0 {
+	admitted := !c.access.Bulk && c.readAheadBytes <= maxCachedReadAheadBytes && c.table.miss(s, i)
+	if admitted && c.readAheadBytes == 0 && c.table.storage.Cache.HasRoom() {
 		c.readAheadBytes = minReadAheadBytes
-		return c.table.block(c.ctx, s, i)
+		return c.table.admit(c.ctx, s, i)
 	}
 	at := s.piece(i)
 	if at.offset < c.aheadAt.offset || at.end > c.aheadAt.end {
@@ -173,16 +181,19 @@ func (c *Cursor) fetch(s *section, i int) (block []byte, err error) {
 		}
 	}
 	block = c.ahead[at.offset-c.aheadAt.offset : at.end-c.aheadAt.offset]
-	if !c.access.Bulk && c.readAheadBytes <= maxCachedReadAheadBytes {
+	if admitted {
 		return c.table.keepBlock(s, i, block)
 	}
 	if block[0] != packedMark {
 		return block, nil
 	}
-	if block, err = appendUnpacked(nil, block); err != nil { // Values outlive the cursor's moves, so it is fresh memory.
+	if c.plain == nil {
+		c.plain = buffer.Get(largeBlockBytes)
+	}
+	if c.plain, err = appendUnpacked(c.plain[:0], block); err != nil {
 		return nil, c.table.describe(err)
 	}
-	return block, nil
+	return c.plain, nil
 }
 
 func (c *Cursor) readAhead(at extent) (err error) {
@@ -190,12 +201,14 @@ func (c *Cursor) readAhead(at extent) (err error) {
 	if !c.directory.reaches(c.sectionNumber+1, c.end) && len(c.end) > 0 {
 		limit = c.section.piece(c.section.find(c.end)).end
 	}
+	c.readAheadBytes = max(c.readAheadBytes, minReadAheadBytes)
 	c.aheadAt = extent{at.offset, max(at.end, min(at.offset+c.readAheadBytes, limit))}
 	if c.access.Bulk {
 		c.readAheadBytes = max(min(8*c.readAheadBytes, maxBulkReadAheadBytes, c.table.Bytes/bulkReadsPerTable), maxReadAheadBytes)
 	} else {
-		c.readAheadBytes = min(max(2*c.readAheadBytes, minReadAheadBytes), maxReadAheadBytes)
+		c.readAheadBytes = min(2*c.readAheadBytes, maxReadAheadBytes)
 	}
+	buffer.Put(c.ahead)
 	c.ahead, err = c.table.read(c.ctx, c.aheadAt)
 	return err
 }

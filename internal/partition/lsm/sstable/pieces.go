@@ -68,11 +68,14 @@ func (t *Table) keepSection(d *directory, i int, piece []byte) (*section, error)
 	return d.sections[i].Fill(t.storage.Cache, s, len(piece)+parsedBytes+s.len()*cacheBlockBytes), nil
 }
 
-func (t *Table) block(ctx context.Context, s *section, i int) ([]byte, error) {
-	if block := s.blocks[i].Get(t.storage.Cache); block != nil {
-		return block, nil
-	}
+// admit reads a block that has been missed into the cache.
+func (t *Table) admit(ctx context.Context, s *section, i int) ([]byte, error) {
 	return s.blocks[i].Load(t.storage.Cache, func() ([]byte, error) { return t.loadBlock(ctx, s, i) })
+}
+
+// miss reports whether a block that is not cached should be.
+func (t *Table) miss(s *section, i int) bool {
+	return s.blocks[i].Miss(t.storage.Cache, max(int(s.piece(i).length()), targetBlockBytes))
 }
 
 // loadBlock reads a block, and its neighbours too while the cache has room to

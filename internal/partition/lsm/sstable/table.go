@@ -1,9 +1,11 @@
 package sstable
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
+	"strake/internal/buffer"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm/cache"
 )
@@ -26,10 +28,38 @@ func (t *Table) Get(ctx context.Context, key []byte, hash uint64) (value []byte,
 	if err != nil || !s.filter.admits(hash) {
 		return nil, false, err
 	}
-	block, err := t.block(ctx, s, s.find(key))
+	i := s.find(key)
+	block := s.blocks[i].Get(t.storage.Cache)
+	if block == nil {
+		if !t.miss(s, i) {
+			return t.getUncached(ctx, s.piece(i), key)
+		}
+		if block, err = t.admit(ctx, s, i); err != nil {
+			return nil, false, err
+		}
+	}
+	return t.search(block, key)
+}
+
+// getUncached keeps nothing of the block but a copy of the value.
+func (t *Table) getUncached(ctx context.Context, at extent, key []byte) (value []byte, found bool, err error) {
+	stored, err := t.read(ctx, at)
 	if err != nil {
 		return nil, false, err
 	}
+	defer buffer.Put(stored)
+	block := stored
+	if stored[0] == packedMark {
+		if block, err = appendUnpacked(buffer.Get(largeBlockBytes)[:0], stored); err != nil {
+			return nil, false, t.describe(err)
+		}
+		defer buffer.Put(block)
+	}
+	value, found, err = t.search(block, key)
+	return bytes.Clone(value), found, err
+}
+
+func (t *Table) search(block, key []byte) (value []byte, found bool, err error) {
 	if value, found, err = searchBlock(block, key); err != nil {
 		return nil, false, t.describe(err)
 	}
