@@ -127,12 +127,6 @@ func (o osFS) List(dir string) ([]Entry, error) {
 	return entries, nil
 }
 
-func (o osFS) FreeBytes() (int64, error) {
-	var stat unix.Statfs_t
-	if err := unix.Statfs(o.root.Name(), &stat); err != nil {
-		return 0, &fs.PathError{Op: "statfs", Path: o.root.Name(), Err: err}
-	}
-	return int64(stat.Bavail) * int64(stat.Bsize), nil
-}
+func (o osFS) FreeBytes() (int64, error) { return FreeBytes(o.root.Name()) }
 
 type osFile struct{ *os.File }

@@ -91,3 +91,12 @@ func (o osFS) Remove(name string) error {
 	}
 	return err
 }
+
+// Allocate sets room aside for the first bytes of the file at path, without changing its size or contents.
+func Allocate(path string, bytes int64) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(osFile{file}.call("fallocate", unix.SYS_FALLOCATE, unix.FALLOC_FL_KEEP_SIZE, 0, bytes), file.Close())
+}

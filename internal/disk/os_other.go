@@ -2,7 +2,10 @@
 
 package disk
 
-import "os"
+import (
+	"errors"
+	"os"
+)
 
 // openSynchronous syncs after each write, because O_DSYNC on macOS leaves the
 // bytes in the drive's cache.
@@ -29,3 +32,6 @@ func (o osFS) Remove(name string) error { return os.Remove(o.path(name)) }
 func (f osFile) syncAll() error              { return f.Sync() }
 func (osFile) ReadCached([]byte, int64) bool { return false }
 func (osFile) StartWriteback(_, _ int64)     {}
+
+// Allocate sets room aside on Linux only.
+func Allocate(string, int64) error { return errors.ErrUnsupported }

@@ -55,6 +55,7 @@ func (p *process) addCoordinator() error {
 	}
 	countReachable.Serve(p.endpoint, p.probe)
 	p.sources.Coordinator, p.sources.Cluster = member.Condition, recorder.Status
+	p.parts = append(p.parts, part{name: "coordinator's reserve", run: infallible(member.KeepReserve)})
 	p.parts = append(p.parts, part{"coordinator", member.Run, func() string {
 		condition := member.Condition()
 		return cmp.Or(condition.Trouble, condition.Waiting)

@@ -103,6 +103,10 @@ func (d disk) copyStopped(w io.Writer) (int64, raftLog, error) {
 		return 0, log, err
 	}
 	defer database.Close()
-	n, err := io.Copy(w, database)
+	var used io.Reader = database
+	if db, err := openBolt(database); err == nil { // The file is grown far ahead of its pages.
+		used = io.LimitReader(database, int64(db.pages)*db.pageBytes)
+	}
+	n, err := io.Copy(w, used)
 	return n, log, err
 }

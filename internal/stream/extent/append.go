@@ -25,6 +25,8 @@ type pendingAppend struct {
 	blocks       []byte // For a file.
 }
 
+func (a pendingAppend) end() int64 { return a.offset + a.size }
+
 // receiveAppend runs on the connection's reader, which keeps an extent's appends in order.
 func (n *Node) receiveAppend(call rpc.Call, body []byte) {
 	header, blocks, err := stream.ParseAppend(body)

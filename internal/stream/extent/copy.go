@@ -88,6 +88,9 @@ func (s *store) fill(ctx context.Context, extent stream.Extent, target *file) er
 			return err
 		}
 		fetched := time.Now()
+		if err := s.checkRoom(int64(len(blocks))); err != nil {
+			return err
+		}
 		if err := s.files.write(target, func(f disk.File) error { return writeSteadily(f, blocks, offset) }); err != nil {
 			return err
 		}

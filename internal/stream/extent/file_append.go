@@ -2,6 +2,7 @@ package extent
 
 import (
 	"errors"
+	"syscall"
 
 	"strake/internal/disk"
 	"strake/internal/rpc"
@@ -17,17 +18,13 @@ const (
 )
 
 func (s *store) queueForFileLocked(a pendingAppend, blocks []byte) error {
-	switch {
-	case s.freeBytes < s.limits.ReserveBytes+a.size:
-		return errFull
-	case s.queuedFileBytes+a.size > maxQueuedFileBytes:
+	if s.queuedFileBytes+a.size > maxQueuedFileBytes {
 		return errBusy
 	}
 	r := a.replica
 	a.blocks = a.call.Keep(blocks)
 	r.queue = append(r.queue, a)
 	s.queuedFileBytes += a.size
-	s.freeBytes -= a.size // An estimate, until the disk is next asked.
 	if r.inFlight == 0 {
 		s.running.Go(func() { s.drainQueue(r) })
 	}
@@ -43,7 +40,10 @@ func (s *store) drainQueue(r *replica) {
 		r.queue = append([]pendingAppend(nil), r.queue[count:]...)
 		s.mu.Unlock()
 
-		err := s.files.write(r.file, func(f disk.File) error { return writeGroup(f, group) })
+		err := s.checkRoom(group[len(group)-1].end() - group[0].offset)
+		if err == nil {
+			err = s.files.write(r.file, func(f disk.File) error { return writeGroup(f, group) })
+		}
 
 		s.mu.Lock()
 		s.noteFileWriteLocked(err)
@@ -64,6 +64,14 @@ func (s *store) drainQueue(r *replica) {
 		s.mu.Unlock()
 		answer(group, err)
 	}
+}
+
+// checkRoom keeps files out of the reserve. It asks the disk each time, because other processes may share it.
+func (s *store) checkRoom(bytes int64) error {
+	if free, err := s.fs.FreeBytes(); err == nil && free < s.limits.ReserveBytes+bytes {
+		return syscall.ENOSPC
+	}
+	return nil
 }
 
 // groupSize is how many of the waiting appends share the next sync.

@@ -23,7 +23,7 @@ type Limits struct {
 	JournalBytes int64
 	JournalAge   time.Duration
 
-	// ReserveBytes of the disk are left for the journal, which deletes need.
+	// ReserveBytes of the disk are left for the journal, which deletes need, and for a coordinator that shares it.
 	ReserveBytes int64
 }
 
