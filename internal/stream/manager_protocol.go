@@ -163,6 +163,9 @@ type NodeOrders struct {
 	Manager coordinator.Epoch
 }
 
+// ReserveBytes is how much of its capacity a node keeps for the logs and tables that deleting data needs.
+func ReserveBytes(capacityBytes int64) int64 { return min(capacityBytes/10, 1<<30) }
+
 // Space says whether the cluster has room for more data.
 type Space struct {
 	// Full means that fewer than three racks have a node above its reserve. Owners

@@ -41,8 +41,11 @@ func (s *store) create(manager coordinator.Epoch, kind stream.Kind, id stream.Ex
 	if err := cmp.Or(s.obeyLocked(manager), s.outOfServiceLocked()); err != nil || s.replicas[id] != nil {
 		return err
 	}
+	if kind != stream.Log && s.roomLocked(kind, s.freeBytes) < s.limits.minFileBytes() {
+		return errFull
+	}
 	name := fileName{extent: id, generation: s.newGenerationLocked(), stage: stageOpen}
-	r := &replica{id: id, isLog: kind == stream.Log, file: &file{name: name}, continuous: true, writable: true}
+	r := &replica{id: id, isLog: kind == stream.Log, kind: kind, file: &file{name: name}, continuous: true, writable: true}
 	s.addLocked(r)
 	s.noteLocked(r)
 	return nil

@@ -59,7 +59,7 @@ func (s *store) startCopy(request stream.CopyRequest) (*copyJob, error) {
 		return s.copies[extent.ID], nil
 	case len(s.copies) >= maxWaitingCopies:
 		return nil, errBusy
-	case s.freeBytes < s.limits.ReserveBytes+extent.Length:
+	case s.roomLocked(extent.Kind, s.freeBytes) < extent.Length:
 		return nil, errFull
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
@@ -88,7 +88,7 @@ func (s *store) fill(ctx context.Context, extent stream.Extent, target *file) er
 			return err
 		}
 		fetched := time.Now()
-		if err := s.checkRoom(int64(len(blocks))); err != nil {
+		if err := s.checkRoom(extent.Kind, int64(len(blocks))); err != nil {
 			return err
 		}
 		if err := s.files.write(target, func(f disk.File) error { return writeSteadily(f, blocks, offset) }); err != nil {

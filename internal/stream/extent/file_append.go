@@ -2,7 +2,6 @@ package extent
 
 import (
 	"errors"
-	"syscall"
 
 	"strake/internal/disk"
 	"strake/internal/rpc"
@@ -40,7 +39,7 @@ func (s *store) drainQueue(r *replica) {
 		r.queue = append([]pendingAppend(nil), r.queue[count:]...)
 		s.mu.Unlock()
 
-		err := s.checkRoom(group[len(group)-1].end() - group[0].offset)
+		err := s.checkRoom(r.kind, group[len(group)-1].end()-group[0].offset)
 		if err == nil {
 			err = s.files.write(r.file, func(f disk.File) error { return writeGroup(f, group) })
 		}
@@ -64,14 +63,6 @@ func (s *store) drainQueue(r *replica) {
 		s.mu.Unlock()
 		answer(group, err)
 	}
-}
-
-// checkRoom keeps files out of the reserve. It asks the disk each time, because other processes may share it.
-func (s *store) checkRoom(bytes int64) error {
-	if free, err := s.fs.FreeBytes(); err == nil && free < s.limits.ReserveBytes+bytes {
-		return syscall.ENOSPC
-	}
-	return nil
 }
 
 // groupSize is how many of the waiting appends share the next sync.

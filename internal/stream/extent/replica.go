@@ -15,6 +15,7 @@ import (
 type replica struct {
 	id    stream.ExtentID
 	isLog bool
+	kind  stream.Kind // Known only if it is continuous.
 	file  *file
 
 	continuous bool // Created since the node started.

@@ -118,7 +118,7 @@ func TestAFullClusterKeepsItsReserveFromBlobs(t *testing.T) {
 		c.commit(stream.CommitRequest{Seal: []stream.Seal{{Extent: e.ID, Length: pieces * piece}}})
 		time.Sleep(time.Minute)
 		disk := c.nodes["a1"].disk
-		disk.SetCapacity(disk.UsedBytes() + pieces*piece/reserveDivisor/2)
+		disk.SetCapacity(disk.UsedBytes() + stream.ReserveBytes(pieces*piece)/2)
 		isFull := func() bool { return call(c.office, stream.CheckSpace, rpc.None{}).Full }
 		c.await("the cluster to be full", 10*time.Second, isFull)
 		_, err := try(c.office, stream.Allocate, stream.AllocateRequest{Owner: c.owner, Kind: stream.Blobs})

@@ -37,7 +37,7 @@ func TestPlace(t *testing.T) {
 		"draining": func(n *node) { n.duty = stream.Draining },
 		"leaving":  func(n *node) { n.duty = stream.Leaving },
 		"shunned":  func(n *node) { n.shunnedUntil = time.Second },
-		"full":     func(n *node) { n.usedBytes, n.freeBytes = 1<<40, maxReserveBytes/2 },
+		"full":     func(n *node) { n.usedBytes, n.freeBytes = 1<<40, stream.ReserveBytes(1<<40)/2 },
 	}
 	for name, tc := range map[string]struct {
 		kind          stream.Kind

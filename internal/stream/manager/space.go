@@ -9,19 +9,12 @@ import (
 	"strake/internal/stream"
 )
 
-const (
-	// A node's reserve is a share of its disk, up to a limit. It is kept for the
-	// logs and tables that deleting data needs.
-	reserveDivisor  = 10
-	maxReserveBytes = 1 << 30
-
-	// A node with only this fraction of its reserve left is a last resort even for those.
-	exhaustedDivisor = 16
-)
+// A node with only this fraction of its reserve left is a last resort even for logs and tables.
+const exhaustedDivisor = 16
 
 func (n *node) capacityBytes() int64 { return n.usedBytes + n.freeBytes }
 
-func (n *node) reserveBytes() int64 { return min(maxReserveBytes, n.capacityBytes()/reserveDivisor) }
+func (n *node) reserveBytes() int64 { return stream.ReserveBytes(n.capacityBytes()) }
 
 func (n *node) full() bool { return n.boot != 0 && n.freeBytes <= n.reserveBytes() }
 

@@ -1,0 +1,39 @@
+package extent
+
+import (
+	"testing"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// fill appends to an extent until the node says that it is full, and returns how much it took.
+func (r *rig) fill(id stream.ExtentID) (length int) {
+	for {
+		blocks := r.payload(id, length, 4000)
+		if err := <-r.send(id, length, blocks); err != nil {
+			r.wantCode("an append", err, rpc.Full)
+			return length
+		}
+		length += len(blocks)
+	}
+}
+
+func TestBlobsLeaveRoomForTablesAndTablesForLogs(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		const capacity = 4 << 20
+		r.create(stream.Blobs, 1)
+		r.create(stream.Rows, 2)
+		r.disk.SetCapacity(capacity) // The node has had no time to notice.
+		r.fill(1)
+		if got := r.fill(2); got < capacity/25 {
+			r.t.Errorf("blobs left %d bytes for tables", got)
+		}
+		if free := capacity - r.disk.UsedBytes(); free < smallLimits.ReserveBytes {
+			r.t.Errorf("files left %d bytes", free)
+		}
+		r.wantCode("a new table", try(r, stream.Create, stream.CreateRequest{Kind: stream.Rows, Extents: []stream.ExtentID{3}}), rpc.Full)
+		r.create(stream.Log, 4)
+		r.grow(4, nil, 10000)
+	})
+}
