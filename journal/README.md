@@ -23,6 +23,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [leases-and-fencing](leases-and-fencing.md) | Fences on the extent nodes guard writes, and a short lease from the log's replicas guards reads. |
 | [seal-rule](seal-rule.md) | A seal takes the shortest replica that never restarted, or else the longest of two that did, or else waits. |
 | [extent-journal](extent-journal.md) | Logs live in one group-committed journal on each node, not in a file each. |
+| [disks-that-lie](disks-that-lie.md) | Checksums cover where bytes belong, idle disks are probed, and coordinators hold space back. |
 | [sharing-the-disk](sharing-the-disk.md) | Bulk writes and deletions go in small steps, so that the journal's syncs do not queue behind them. |
 | [repair-and-placement](repair-and-placement.md) | Replicas are placed at random, not in copysets, and repair stores nothing of its own. |
 
