@@ -52,8 +52,12 @@ type Collector struct {
 	config Config
 	totals atomic.Pointer[totals] // Nil before the first census.
 
-	turn  wait.Slots // Held for the whole of a collection.
-	moves moves      // The last evacuation. Guarded by turn.
+	turn wait.Slots // Held for the whole of a collection.
+
+	// Guarded by turn.
+	moves       moves // The last evacuation.
+	uploads     recentWrites
+	copiedBytes atomic.Int64 // What it has itself written to the blob stream.
 
 	mu       sync.Mutex
 	watch    watch
@@ -74,14 +78,19 @@ func (c *Collector) Due() bool {
 		(c.watch.blobsTouched || c.schedule.recheckDue(now) || c.watch.hasExpired(c.config.Now()))
 }
 
-// Collect runs one collection. The extents that it empties are dropped by the next.
-func (c *Collector) Collect(ctx context.Context) error {
+// Collect runs one collection. The extents that it empties are dropped by the next. Unless it
+// is to be thorough, it leaves garbage whose neighbours are likely to follow it soon.
+func (c *Collector) Collect(ctx context.Context, thorough bool) error {
 	if err := c.turn.Acquire(ctx); err != nil {
 		return err
 	}
 	defer c.turn.Release()
 	hurryAt := c.config.Blobs.Written()
-	scanCost, emptied, err := c.findAndReclaim(ctx)
+	recentBytes := c.uploads.update(hurryAt-c.copiedBytes.Load(), time.Now())
+	if thorough || c.config.Streams.Full() {
+		recentBytes = 0
+	}
+	scanCost, emptied, err := c.findAndReclaim(ctx, recentBytes)
 	if !emptied {
 		hurryAt += max(minChurnBytes, c.LiveBytes()/churnDivisor)
 	}
@@ -110,7 +119,7 @@ func (c *Collector) Weights() partition.Weights {
 	return nil
 }
 
-func (c *Collector) findAndReclaim(ctx context.Context) (scanCost time.Duration, emptied bool, err error) {
+func (c *Collector) findAndReclaim(ctx context.Context, recentBytes int64) (scanCost time.Duration, emptied bool, err error) {
 	extents, err := c.blobExtents()
 	if err != nil {
 		return 0, false, err
@@ -131,7 +140,11 @@ func (c *Collector) findAndReclaim(ctx context.Context) (scanCost time.Duration,
 	if err := c.poolUse(used); err != nil {
 		return found.scanCost, false, err
 	}
-	c.moves = planMoves(chooseSparse(used, c.moves), found.live, c.moves, c.config.Set.Lists)
+	sparse, putOff := chooseSparse(used, c.moves, recentBytes)
+	if putOff {
+		c.recheckLater()
+	}
+	c.moves = planMoves(sparse, found.live, c.moves, c.config.Set.Lists)
 	if len(c.moves) == 0 {
 		return found.scanCost, false, nil
 	}
@@ -186,10 +199,14 @@ func (c *Collector) poolUse(used []extentUse) error {
 		i := slices.IndexFunc(used, func(use extentUse) bool { return use.id == usage.Extent })
 		if i >= 0 && usage.LiveBytes > used[i].live {
 			used[i].live = usage.LiveBytes
-			c.mu.Lock()
-			c.schedule.recheckAt = time.Now().Add(recheckShared)
-			c.mu.Unlock()
+			c.recheckLater()
 		}
 	}
 	return err
+}
+
+func (c *Collector) recheckLater() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.schedule.recheckAt = time.Now().Add(recheckAfter)
 }

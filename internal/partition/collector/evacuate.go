@@ -108,6 +108,7 @@ func (c *Collector) copyOnce(ctx context.Context, m *move) error {
 	if err != nil {
 		return err
 	}
+	c.copiedBytes.Add(to.Length)
 	c.config.Copied.Add(to.Length)
 	m.to.Store(&to)
 	return nil

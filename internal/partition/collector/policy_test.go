@@ -20,7 +20,8 @@ func TestChooseSparse(t *testing.T) {
 		"tiny extents are not worth it":     {[]extentUse{{1, 500, 1}}, nil},
 		"copies count for more than it has": {[]extentUse{{1, 100 * mib, 900 * mib}, {2, 100 * mib, 1 * mib}}, []stream.ExtentID{2}},
 	} {
-		if got := slices.Sorted(maps.Keys(chooseSparse(tc.used, nil))); !slices.Equal(got, tc.want) {
+		sparse, _ := chooseSparse(tc.used, nil, 0)
+		if got := slices.Sorted(maps.Keys(sparse)); !slices.Equal(got, tc.want) {
 			t.Errorf("%s: got %v, want %v", name, got, tc.want)
 		}
 	}

@@ -15,8 +15,8 @@ const (
 	minChurnBytes = 8 << 20
 	churnDivisor  = 16
 
-	// recheckShared is how often to ask again about extents that others still use.
-	recheckShared = time.Minute
+	// recheckAfter is how often to look again at extents that others still use, or that were put off.
+	recheckAfter = time.Minute
 )
 
 // schedule says when the next collection may run.

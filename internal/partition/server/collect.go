@@ -24,7 +24,7 @@ func (r *Range) runCollections() {
 	ctx := r.upkeep.ctx
 	_ = wait.Sleep(ctx, settleAfterOpen)
 	for wait.For(ctx, r.upkeep.collectionWanted) {
-		err := withSlot(ctx, r.server.collecting, func() error { return r.collect(ctx) })
+		err := withSlot(ctx, r.server.collecting, func() error { return r.collect(ctx, false) })
 		if err != nil && ctx.Err() == nil {
 			r.logger.Warn("could not collect garbage", "error", err)
 		}
@@ -32,18 +32,18 @@ func (r *Range) runCollections() {
 	}
 }
 
-func (r *Range) collect(ctx context.Context) error {
+func (r *Range) collect(ctx context.Context, thorough bool) error {
 	r.server.counters.collections.Add(1)
-	return r.collector.Collect(ctx)
+	return r.collector.Collect(ctx, thorough)
 }
 
 // collectNow reclaims all that can be reclaimed.
 func (r *Range) collectNow(context.Context) (rpc.None, error) {
 	ctx := r.upkeep.ctx
 	r.blobs.Roll()
-	err := r.collect(ctx)
+	err := r.collect(ctx, true)
 	if err == nil {
-		err = r.collect(ctx) // Drops the extents that the first one emptied.
+		err = r.collect(ctx, true) // Drops the extents that the first one emptied.
 	}
 	if err == nil {
 		_, err = r.checkpointNow(ctx)

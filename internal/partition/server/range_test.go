@@ -106,7 +106,7 @@ func TestTheCollectorNeverRevivesADiscardedRow(t *testing.T) {
 		}))
 		r.blobs.Roll()
 		var others errgroup.Group
-		others.Go(func() error { return r.collect(b.Context()) })
+		others.Go(func() error { return r.collect(b.Context(), true) })
 		for b.server.config.Streams.Stats().Reads == 0 { // Until it is copying the row's span.
 			time.Sleep(syncLatency / 100)
 		}
