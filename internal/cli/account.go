@@ -44,7 +44,7 @@ func onAccounts(use, short string, act func(*cobra.Command, accounts, []string) 
 		ctx, cancel := context.WithCancel(cmd.Context())
 		defer cancel()
 		configured := []account.Account{{Name: client.Cluster.Account, Keys: [][]byte{first, second}}}
-		registry := account.Registry{Executor: client.Executor(ctx), Configured: configured, Random: rand.Reader}
+		registry := account.Registry{Executor: client.Executor(ctx), Announce: account.AnnounceTo(client.Leader), Configured: configured, Random: rand.Reader}
 		return act(cmd, accounts{registry, client.Cluster, account.Scales{Endpoint: client.Endpoint, Leader: client.Leader}}, args)
 	})
 }

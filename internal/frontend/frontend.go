@@ -30,6 +30,7 @@ import (
 type Config struct {
 	Executor partition.Executor
 	Streams  blob.Streams
+	Announce account.Announcer
 	Accounts []account.Account // Those from the node's configuration.
 	TLS      *tls.Config       // Nil for plain HTTP.
 
@@ -62,7 +63,7 @@ func New(config Config) *Frontend {
 		rest.Blob:  catalog.New(catalog.Containers, executor),
 		rest.Table: catalog.New(catalog.Tables, executor),
 	}
-	f.auth = auth.New(auth.Config{Executor: executor, Accounts: config.Accounts, Rules: f.rules, Log: config.Log})
+	f.auth = auth.New(auth.Config{Executor: executor, Announce: config.Announce, Accounts: config.Accounts, Rules: f.rules, Log: config.Log})
 	return f
 }
 

@@ -22,6 +22,7 @@ func (p *process) addCoordinator() error {
 	judge := health.NewJudge(p.endpoint, p.log.With("role", "health"))
 	streams := streammanager.NewService(streammanager.Config{Endpoint: p.endpoint, Health: judge, Log: p.log.With("role", "stream-manager")})
 	ranges := rangemanager.NewService(rangemanager.Config{Endpoint: p.endpoint, Health: judge, WallClock: p.outside.wallClock, Log: p.log.With("role", "partition-manager")})
+	accounts := account.NewRegisterService(p.endpoint)
 	recorder := dashboard.NewService(p.adminClient())
 	config := etcd.Config{
 		ID: p.self.ID, Dir: filepath.Join(p.config.DataDir, "coordinator"), Roster: p.roster, WrapRaft: p.outside.raft,
@@ -32,8 +33,8 @@ func (p *process) addCoordinator() error {
 	}
 	var member *etcd.Coordinator
 	config.Standby = func() coordinator.Standby {
-		streamStandby, rangeStandby := streams.Standby(), ranges.Standby()
-		return coordinator.Standby{Followers: []coordinator.Follower{streamStandby, rangeStandby}, Lead: func(term coordinator.Term) error {
+		streamStandby, rangeStandby, register := streams.Standby(), ranges.Standby(), accounts.Standby()
+		return coordinator.Standby{Followers: []coordinator.Follower{streamStandby, rangeStandby, register}, Lead: func(term coordinator.Term) error {
 			judge.Start(term)
 			streamManager, err := streamStandby.Lead(term)
 			if err != nil {
@@ -43,6 +44,7 @@ func (p *process) addCoordinator() error {
 			if err != nil {
 				return err
 			}
+			register.Lead(term)
 			recorder.Start(term, rangeManager.Status)
 			go p.watchSilence(term.Context(), member)
 			go p.watchQuotas(term.Context())

@@ -13,6 +13,7 @@ import (
 	"strake/internal/health"
 	"strake/internal/host"
 	"strake/internal/object"
+	"strake/internal/object/account"
 	"strake/internal/partition"
 	"strake/internal/partition/router"
 	"strake/internal/partition/server"
@@ -97,7 +98,8 @@ func (p *process) addFrontend(streams *client.Client) error {
 	log := p.log.With("role", admin.Frontend)
 	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Health: p.monitor, Log: log, SchedulingDelay: host.SchedulingDelay()})
 	config := frontend.Config{
-		Executor: routes, Streams: streams, TLS: certs.Paced(p.publicTLS), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, Log: log,
+		Executor: routes, Streams: streams, Announce: account.AnnounceTo(p.leader),
+		TLS: certs.Paced(p.publicTLS), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, Log: log,
 	}
 	for _, a := range p.config.Accounts {
 		decoded, err := a.decode()

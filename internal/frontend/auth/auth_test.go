@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"strake/internal/coordinator/coordinatortest"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/access"
 	"strake/internal/object/account"
@@ -29,25 +30,34 @@ var development = account.Development()
 // world is a running Authorizer and the rows behind it.
 type world struct {
 	*Authorizer
-	t        *testing.T
-	store    *objecttest.Store
-	registry account.Registry
-	cutOff   atomic.Bool
-	rules    access.Rules // Of everything named "box".
+	t          *testing.T
+	store      *objecttest.Store
+	registry   account.Registry
+	cutOff     atomic.Bool
+	leaderless atomic.Bool
+	announce   account.Announcer
+	rules      access.Rules // Of everything named "box".
 }
 
 func inWorld(t *testing.T, test func(*testing.T, *world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{t: t, store: objecttest.NewStore()}
 		time.Sleep(time.Until(w.store.Now()))
-		w.registry = account.Registry{Executor: w.store, Configured: []account.Account{development}, Random: rand.Reader}
+		w.announce = newAnnouncer(t)
+		w.registry = account.Registry{Executor: w.store, Announce: w.announce, Configured: []account.Account{development}, Random: rand.Reader}
 		w.Authorizer = New(Config{
-			Executor: w, Accounts: w.registry.Configured, Rules: w.lookUp, Log: slog.New(slog.DiscardHandler),
+			Executor: w, Announce: w.confirm, Accounts: w.registry.Configured, Rules: w.lookUp, Log: slog.New(slog.DiscardHandler),
 		})
 		go w.Run(t.Context())
 		synctest.Wait()
 		test(t, w)
 	})
+}
+
+func newAnnouncer(t *testing.T) account.Announcer {
+	endpoint := rpc.NewEndpoint("leader", nil, nil)
+	account.NewRegisterService(endpoint).Standby().Lead(new(coordinatortest.Memory).Begin(t.Context()))
+	return account.AnnounceTo(endpoint.Peer("leader"))
 }
 
 func (w *world) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
@@ -56,6 +66,13 @@ func (w *world) Execute(ctx context.Context, command *partition.Command, request
 	}
 	w.store.Advance(max(0, time.Since(w.store.Now())))
 	return w.store.Execute(ctx, command, request)
+}
+
+func (w *world) confirm(ctx context.Context, version uint64) (uint64, error) {
+	if w.leaderless.Load() {
+		return 0, rpc.Errorf(rpc.Unreachable, "no coordinator leads")
+	}
+	return w.announce(ctx, version)
 }
 
 func (w *world) lookUp(_ context.Context, r Resource) (access.Rules, error) {
@@ -135,6 +152,24 @@ func TestSharedKeyCoversTheRequest(t *testing.T) {
 			w.expect(what, r, denied)
 		}
 	})
+}
+
+func TestKeysWorkWhileEitherTheirRangeOrTheCoordinatorsAnswer(t *testing.T) {
+	for name, tc := range map[string]struct {
+		cutOff, leaderless bool
+		want               string
+	}{
+		"no range": {true, false, ""}, "no leader": {false, true, ""}, "neither": {true, true, "ServerBusy"},
+	} {
+		inWorld(t, func(t *testing.T, w *world) {
+			acme, _ := w.registry.Create(t.Context(), "acme")
+			time.Sleep(2 * refreshInterval)
+			w.cutOff.Store(tc.cutOff)
+			w.leaderless.Store(tc.leaderless)
+			time.Sleep(20 * time.Minute)
+			w.expect(name, signed(t, "acme", acme.Keys[0], time.Now()), tc.want)
+		})
+	}
 }
 
 func TestNewKeysWorkAtOnceAndOldOnesStopInTime(t *testing.T) {

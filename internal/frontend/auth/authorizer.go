@@ -41,6 +41,7 @@ func resource(r *rest.Request, name string) Resource {
 // Config is what an Authorizer needs.
 type Config struct {
 	Executor partition.Executor
+	Announce account.Announcer // Confirms the accounts while they cannot be read.
 	Accounts []account.Account // Those from the node's configuration.
 
 	// Rules looks up a resource's rules. One that does not exist has none.
@@ -77,7 +78,7 @@ func (a *Authorizer) Ready() bool { return a.directory.current.Load().usable() }
 // is once a request has been authenticated.
 func (a *Authorizer) Now() time.Time {
 	v := a.directory.current.Load()
-	return v.snapshot.AsOf().Add(time.Since(v.asked))
+	return v.snapshot.AsOf().Add(time.Since(v.loaded))
 }
 
 // Accounts returns the names of the accounts, as last seen.

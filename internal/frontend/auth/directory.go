@@ -14,10 +14,11 @@ import (
 )
 
 const (
-	// The accounts are loaded every refreshInterval and trusted for maxAge, which
-	// leaves room for their range to fail over twice.
+	// The accounts are loaded every refreshInterval and trusted for maxAge. While their range
+	// is not served, the coordinators' word that they have not changed does in place of a load.
 	refreshInterval = 3 * time.Second
 	maxAge          = 27 * time.Second
+	confirmTimeout  = 3 * time.Second
 
 	// loadPause bounds the loads that wrong names and signatures can cause.
 	loadPause = 50 * time.Millisecond
@@ -26,6 +27,7 @@ const (
 // directory is a front-end's copy of all the accounts.
 type directory struct {
 	executor   partition.Executor
+	announce   account.Announcer
 	configured []account.Account
 	log        *slog.Logger
 
@@ -36,6 +38,7 @@ type directory struct {
 // view is the accounts as they were at some time after asked.
 type view struct {
 	asked    time.Time
+	loaded   time.Time // When the snapshot was asked for, which is earlier if it has only been confirmed since.
 	replaced chan struct{}
 
 	snapshot account.Snapshot
@@ -50,7 +53,7 @@ type keyring struct {
 }
 
 func newDirectory(config Config) *directory {
-	d := &directory{executor: config.Executor, configured: config.Accounts, log: config.Log, wanted: make(chan struct{}, 1)}
+	d := &directory{executor: config.Executor, announce: config.Announce, configured: config.Accounts, log: config.Log, wanted: make(chan struct{}, 1)}
 	d.current.Store(&view{replaced: make(chan struct{})})
 	return d
 }
@@ -63,7 +66,9 @@ func (d *directory) run(ctx context.Context) {
 		if err != nil && !failing && ctx.Err() == nil {
 			d.log.Info("cannot load the accounts at present", "error", err)
 		}
-		failing = err != nil
+		if failing = err != nil; failing {
+			d.confirm(ctx)
+		}
 		if wait.Sleep(ctx, loadPause) != nil {
 			return
 		}
@@ -83,6 +88,7 @@ func (d *directory) run(ctx context.Context) {
 func (d *directory) load(ctx context.Context) error {
 	old := d.current.Load()
 	fresh := &view{asked: time.Now(), replaced: make(chan struct{}), accounts: old.accounts, names: old.names, full: old.full}
+	fresh.loaded = fresh.asked
 	var err error
 	if fresh.snapshot, err = account.Load(ctx, d.executor, old.snapshot); err != nil {
 		return err
@@ -99,6 +105,22 @@ func (d *directory) load(ctx context.Context) error {
 	d.current.Store(fresh)
 	close(old.replaced)
 	return nil
+}
+
+// confirm renews the view if no change to the accounts has been announced since it was loaded.
+func (d *directory) confirm(ctx context.Context) {
+	old := d.current.Load()
+	if old.accounts == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	fresh := *old
+	fresh.asked, fresh.replaced = time.Now(), make(chan struct{})
+	if highest, err := d.announce(ctx, old.snapshot.Version); err == nil && highest == old.snapshot.Version {
+		d.current.Store(&fresh)
+		close(old.replaced)
+	}
 }
 
 func newKeyring(a account.Account) *keyring {

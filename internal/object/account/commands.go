@@ -2,6 +2,7 @@ package account
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"strake/internal/partition"
@@ -64,7 +65,9 @@ func runStore(tx partition.Tx, request partition.Request) ([]byte, error) {
 		return nil, &partition.Refusal{Code: codeChanged}
 	}
 	tx.Put(rowKey(versionRow), partition.Row{Value: wire.AppendUint(nil, version+1)})
-	tx.Put(request.Key, partition.Row{Value: request.Body})
+	if len(request.Body) > 0 {
+		tx.Put(request.Key, partition.Row{Value: request.Body})
+	}
 	return nil, nil
 }
 
@@ -93,11 +96,24 @@ func Load(ctx context.Context, executor partition.Executor, known Snapshot) (Sna
 	return s, r.Err()
 }
 
-func (s Snapshot) store(ctx context.Context, executor partition.Executor, r record) error {
+func (s Snapshot) store(ctx context.Context, executor partition.Executor, announce Announcer, r record) error {
+	if _, err := announce(ctx, s.Version+1); err != nil {
+		return fmt.Errorf("announcing the change to the coordinators: %w", err)
+	}
 	_, err := executor.Execute(ctx, store, partition.Request{
 		Key:  rowKey(recordRows + r.Name),
 		Args: wire.AppendUint(nil, s.Version),
 		Body: append([]byte{recordFormat}, wire.Marshal(r)...),
 	})
+	return err
+}
+
+// catchUp raises the rows' version if a change was announced and then never stored, since until then no
+// copy of them can be confirmed. If that change is still on its way, it is refused and made again.
+func (s Snapshot) catchUp(ctx context.Context, executor partition.Executor, announce Announcer) error {
+	highest, err := announce(ctx, s.Version)
+	if err == nil && highest > s.Version {
+		_, err = executor.Execute(ctx, store, partition.Request{Key: rowKey(versionRow), Args: wire.AppendUint(nil, s.Version)})
+	}
 	return err
 }

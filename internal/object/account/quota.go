@@ -3,6 +3,7 @@ package account
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"slices"
@@ -39,7 +40,7 @@ func (w Warden) Run(ctx context.Context) {
 		attempt, cancel := context.WithTimeout(ctx, reviewTimeout)
 		fresh, err := Load(attempt, w.Executor, known)
 		if err == nil {
-			known, err = fresh, w.review(attempt, fresh)
+			known, err = fresh, errors.Join(w.review(attempt, fresh), fresh.catchUp(attempt, w.Executor, AnnounceTo(w.Leader)))
 		}
 		cancel()
 		if err != nil {
@@ -58,7 +59,7 @@ func (w Warden) review(ctx context.Context, s Snapshot) error {
 		return err
 	}
 	for _, r := range s.changedMarks(weights, complete, streams.RoomBytes) {
-		if err := s.store(ctx, w.Executor, r); err != nil {
+		if err := s.store(ctx, w.Executor, AnnounceTo(w.Leader), r); err != nil {
 			return err
 		}
 		s.Version++

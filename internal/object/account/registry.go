@@ -26,6 +26,7 @@ const (
 // Registry makes an operator's changes to the accounts.
 type Registry struct {
 	Executor   partition.Executor
+	Announce   Announcer
 	Configured []Account
 	Random     io.Reader // The source of keys: crypto/rand's Reader.
 }
@@ -116,7 +117,7 @@ func (g Registry) change(ctx context.Context, name string, decide func(Snapshot)
 		if err != nil {
 			return Account{}, err
 		}
-		err = s.store(ctx, g.Executor, r)
+		err = s.store(ctx, g.Executor, g.Announce, r)
 		if _, overtaken := errors.AsType[*partition.Refusal](err); overtaken {
 			continue
 		}
