@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// watchersPerNode is how many peers probe each node, and testersPerNode how many test its bandwidth.
+	// watchersPerNode is how many peers probe each node, and testersPerNode how many test its bandwidth and its disk.
 	watchersPerNode = 4
 	testersPerNode  = 2
 
@@ -230,9 +230,11 @@ func (c *cluster) advise(addr string, now time.Time) advice {
 	}
 	for step := 1; step <= min(watchersPerNode, len(c.ring)-1); step++ {
 		n := c.ring[(watcher.place+step)%len(c.ring)]
-		a.Watch = append(a.Watch, assignment{
-			Addr: n.member.Addr, Closely: n.state == Limping || n.network.intervals != 0, Transfer: step <= testersPerNode && n.onTrial(now),
-		})
+		given := assignment{Addr: n.member.Addr, Closely: n.state == Limping || n.network.intervals != 0}
+		if step <= testersPerNode {
+			given.Tests[Transfer], given.Tests[Append] = n.onTrial(now), n.state == SlowDisk || n.doubtsDisk(now)
+		}
+		a.Watch = append(a.Watch, given)
 	}
 	return a
 }

@@ -13,7 +13,7 @@ type Kind uint8
 const (
 	Probe     Kind = 0 // A call that the callee answers from memory.
 	Transfer  Kind = 1 // A probe of transferBytes each way.
-	Append    Kind = 2 // A small append, until it is synced.
+	Append    Kind = 2 // An append. It is timed by SyncProbe, since writers stop calling a slow disk at once.
 	Read      Kind = 3 // A read of an extent, less the time that its size explains.
 	kindCount      = 4
 )

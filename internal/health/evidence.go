@@ -35,6 +35,7 @@ type witness struct{ id, rack string }
 type evidence struct {
 	unanswered    map[witness]silence
 	network, disk history
+	lateAppendAt  time.Time
 	isolatedSince time.Time // Zero unless its own last report found most of its peers silent.
 }
 
@@ -58,6 +59,9 @@ func (e *evidence) note(from witness, f finding, now time.Time) {
 		e.unanswered[from] = silence{now, f.Reach}
 	} else {
 		delete(e.unanswered, from)
+	}
+	if f.LateAppend {
+		e.lateAppendAt = now
 	}
 	for _, slow := range f.Slow {
 		h := &e.network
@@ -119,8 +123,13 @@ func (e *evidence) suspicion() State {
 	return Healthy
 }
 
+// doubtsDisk reports whether the node's syncs are worth timing.
+func (e *evidence) doubtsDisk(now time.Time) bool {
+	return e.disk.intervals != 0 || now.Sub(e.lateAppendAt) < trialTime
+}
+
 func (h *history) describe() string {
-	what := map[Kind]string{Probe: "to answer a probe", Transfer: "over a test of its bandwidth", Append: "over an append"}[h.latest.Kind]
+	what := map[Kind]string{Probe: "to answer a probe", Transfer: "over a test of its bandwidth", Append: "to sync its disk"}[h.latest.Kind]
 	return fmt.Sprintf("it took %v %s, where its peers took %v, as seen by %s",
 		h.latest.Took.Round(time.Millisecond), what, h.latest.Others.Round(100*time.Microsecond), names(h.witnesses))
 }

@@ -21,6 +21,9 @@ const (
 	judgeAddr = "judge"
 	victim    = "n0"
 	soundHop  = 200 * time.Microsecond
+
+	// longEnough outlasts a trial, a probation, and the transport's wait before it dials again.
+	longEnough = 9 * time.Second
 )
 
 // world is real monitors and a real judge, in virtual time, on a network that the test can spoil.
@@ -58,7 +61,7 @@ func simulate(t *testing.T, test func(w *world)) {
 			w.start(i)
 			time.Sleep(37 * time.Millisecond)
 		}
-		time.Sleep(10 * time.Second)
+		time.Sleep(assignmentLife + time.Second)
 		test(w)
 	})
 }
@@ -143,7 +146,7 @@ func (w *world) await(want State, within time.Duration) time.Duration {
 // holdFor checks that for that long every node is healthy, except that the victim is in the given state.
 func (w *world) holdFor(duration time.Duration, state State) {
 	w.Helper()
-	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
 		if all := w.judge.Verdicts(); w.judge.Verdict(victim).State != state || len(all) > min(int(state), 1) {
 			w.Fatalf("want the victim %v and the rest healthy: %+v", state, all)
 		}
@@ -174,8 +177,8 @@ func TestAFaultyNodeIsFoundAndNoOther(t *testing.T) {
 			simulate(t, func(w *world) {
 				tc.fault(w)
 				t.Log(w.await(tc.want, tc.within), w.judge.Verdict(victim).Seen)
-				w.holdFor(20*time.Second, tc.want)
-				if got := w.monitors["n5"].Peer(victim).State(Read); got != tc.want {
+				w.holdFor(longEnough, tc.want)
+				if got := w.monitors["n5"].Peer(victim).State(); got != tc.want {
 					t.Errorf("a node that does not probe the victim takes it for %v", got)
 				}
 				if got := w.monitors[victim].Own(); name != "killed" && got != tc.want {
@@ -241,7 +244,7 @@ func TestNobodyIsCondemned(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(w *world) {
 				disturb(w)
-				w.holdFor(20*time.Second, Healthy)
+				w.holdFor(longEnough, Healthy)
 			})
 		})
 	}
@@ -298,7 +301,7 @@ func TestANodeMustProveItsBandwidth(t *testing.T) {
 			time.AfterFunc(100*time.Millisecond, func() { m.answerProbe(call, body) })
 		})
 		w.slow(nil)
-		w.holdFor(30*time.Second, Limping)
+		w.holdFor(longEnough, Limping)
 		m.config.Endpoint.Handle(transfer, m.answerProbe)
 		w.await(Recovering, trialTime+time.Second)
 		w.await(Healthy, firstProbation+time.Second)
@@ -314,28 +317,48 @@ func TestANewJudgeDoesNotForgive(t *testing.T) {
 	})
 }
 
-func TestASlowDiskIsToldFromASlowNode(t *testing.T) {
+func TestOneLateAppendIsEnoughToFindASlowDisk(t *testing.T) {
 	simulate(t, func(w *world) {
-		for range 2 * slowIntervals {
-			for _, writer := range []string{"n1", "n2"} {
-				for replica, took := range map[string]time.Duration{victim: 100, "n3": 2, "n4": 3} {
-					w.monitors[writer].Peer(replica).Observe(Append, took*time.Millisecond)
+		var slowSync atomic.Int64
+		for id, m := range w.monitors {
+			m.config.Endpoint.Handle(SyncProbe, func(call rpc.Call, _ []byte) {
+				took := 2 * time.Millisecond
+				if id == victim {
+					took += time.Duration(slowSync.Load())
 				}
-			}
-			time.Sleep(interval)
+				time.AfterFunc(took, func() { call.Reply(nil) })
+			})
 		}
-		w.await(SlowDisk, 0)
-		if usual := w.monitors["n1"].Usual(Append); usual != 3*time.Millisecond {
-			t.Errorf("the slow disk has made the usual append %v", usual)
+		appendLate := func() {
+			replica := w.monitors["n1"].Peer(victim)
+			replica.Overdue(Append)
+			replica.AnsweredLate(Append, 100*time.Millisecond)
 		}
+		appendLate()
+		w.holdFor(5*time.Second, Healthy)
+		slowSync.Store(int64(100 * time.Millisecond))
+		appendLate()
+		w.await(SlowDisk, 3*time.Second)
+		w.holdFor(longEnough, SlowDisk)
+		slowSync.Store(0)
+		w.await(Healthy, trialTime+firstProbation+time.Second)
 	})
 }
 
-func TestEjectionsGrowWhileTheyRecur(t *testing.T) {
-	var e ejection
-	for _, step := range []struct{ at, until time.Duration }{{1, 11}, {5, 15}, {16, 36}, {37, 77}, {78, 158}, {159, 239}, {400, 410}} {
-		if e.begin(step.at, 10); time.Duration(e.until.Load()) != step.until {
-			t.Errorf("an ejection at %d lasts until %d, want %d", step.at, e.until.Load(), step.until)
+func TestCallersTurnFirstToThePeerThatIsLikeliestToAnswer(t *testing.T) {
+	m := NewMonitor(Config{Endpoint: rpc.NewEndpoint("self", nil, nil)})
+	var before time.Duration
+	for i, harm := range []func(*Peer){
+		func(p *Peer) { p.Overdue(Append); p.AnsweredLate(Append, 6*time.Millisecond) },
+		func(p *Peer) { p.Eject(Append, MaxEjection) },
+		func(p *Peer) { p.verdict.Store(uint32(Limping)) },
+		func(p *Peer) { p.Overdue(Append) },
+		func(p *Peer) { p.unanswering.Store(true) },
+	} {
+		p := m.Peer(fmt.Sprint(i))
+		if harm(p); p.AvoidedUntil(Append) <= before {
+			t.Errorf("peer %d is avoided for no longer than the one before", i)
 		}
+		before = p.AvoidedUntil(Append)
 	}
 }

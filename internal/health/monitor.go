@@ -90,14 +90,14 @@ func (m *Monitor) Own() State {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	answers := func(w *watch) bool { return w.reach < silent }
-	if m.uptime()-m.advisedAt > reportTimeout && len(m.watches) > 0 && !slices.ContainsFunc(m.watches, answers) {
+	if m.Uptime()-m.advisedAt > reportTimeout && len(m.watches) > 0 && !slices.ContainsFunc(m.watches, answers) {
 		return Unreachable
 	}
 	return m.standing.State
 }
 
-// uptime is the monotonic clock, as a number that fits an atomic.
-func (m *Monitor) uptime() time.Duration { return time.Since(m.started) }
+// Uptime is the monotonic clock, as a number that fits an atomic.
+func (m *Monitor) Uptime() time.Duration { return time.Since(m.started) }
 
 // Run answers probes, sends them, and reports to the judge, until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
@@ -109,10 +109,10 @@ func (m *Monitor) Run(ctx context.Context) {
 
 	overloaded := false
 	for intervals := 0; ctx.Err() == nil; intervals++ {
-		end := m.uptime().Truncate(interval) + interval
+		end := m.Uptime().Truncate(interval) + interval
 		var worstLateness time.Duration
-		for first := true; m.uptime() < end && ctx.Err() == nil; first = false {
-			step := end - m.uptime()
+		for first := true; m.Uptime() < end && ctx.Err() == nil; first = false {
+			step := end - m.Uptime()
 			if closely := m.sendProbes(first, intervals); closely || overloaded {
 				step = min(step, closeInterval)
 			}
@@ -133,10 +133,10 @@ func (m *Monitor) Run(ctx context.Context) {
 // pass lets up to step go by, and returns how late this process was in noticing. Only the time that
 // it meant to wait counts against its peers, so that its own pauses do not make them seem silent.
 func (m *Monitor) pass(ctx context.Context, step time.Duration) (lateness time.Duration) {
-	began := m.uptime()
+	began := m.Uptime()
 	wait.Within(ctx, m.wake, step)
 	runtime.Gosched() // A timer jumps the queue for a processor, and an answer to a probe does not.
-	took := m.uptime() - began
+	took := m.Uptime() - began
 	m.countWaiting(min(took, step))
 	return max(0, took-step)
 }
@@ -145,7 +145,7 @@ func (m *Monitor) pass(ctx context.Context, step time.Duration) (lateness time.D
 func (m *Monitor) endInterval() (eventful bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	now := m.uptime()
+	now := m.Uptime()
 	if now-m.advisedAt < reportTimeout { // Without a judge to name others, the present ones are kept.
 		m.watches = slices.DeleteFunc(m.watches, func(w *watch) bool { return w.end(now) })
 	}
@@ -172,7 +172,7 @@ func (m *Monitor) compareLocked(kind Kind, now time.Duration) {
 	}
 	for i, others := range outliers(kind, means) {
 		p := called[i]
-		if len(m.slow[p]) < kindCount && (len(m.slow) < maxSlowFindings || m.slow[p] != nil) {
+		if len(m.slow[p]) < kindCount {
 			m.slow[p] = append(m.slow[p], slowness{Kind: kind, Took: means[i], Others: others})
 		}
 		if kind == Probe {

@@ -35,10 +35,11 @@ type watch struct {
 	assignedUntil time.Duration
 
 	inFlight [kindCount]bool
-	failed   bool          // The last probe.
-	refused  bool          // And it never left.
-	waited   time.Duration // Since the first probe that is still unanswered.
-	backlog  time.Duration // As the peer last told.
+	lacks    [kindCount]bool // It does not serve that kind of probe.
+	failed   bool            // The last probe.
+	refused  bool            // And it never left.
+	waited   time.Duration   // Since the first probe that is still unanswered.
+	backlog  time.Duration   // As the peer last told.
 
 	reach, reported reach
 }
@@ -83,7 +84,7 @@ func (m *Monitor) investigate(p *Peer) {
 func (m *Monitor) sendProbes(startsInterval bool, intervals int) (closely bool) {
 	var sends []func()
 	m.mu.Lock()
-	now := m.uptime()
+	now := m.Uptime()
 	closely = slices.ContainsFunc(m.watches, func(w *watch) bool { return w.needsCloseWatch(now) })
 	for _, w := range m.watches {
 		if !w.inFlight[Probe] && (startsInterval || closely) {
@@ -95,8 +96,11 @@ func (m *Monitor) sendProbes(startsInterval bool, intervals int) (closely bool) 
 		}
 	}
 	if startsInterval {
-		for _, w := range m.transfersLocked() {
+		for _, w := range m.testedLocked(Transfer) {
 			sends = append(sends, m.prepareLocked(w, Transfer, transfer, transferBytes))
+		}
+		for _, w := range m.testedLocked(Append) {
+			sends = append(sends, m.prepareLocked(w, Append, SyncProbe, 0))
 		}
 	}
 	m.mu.Unlock()
@@ -106,31 +110,33 @@ func (m *Monitor) sendProbes(startsInterval bool, intervals int) (closely bool) 
 	return closely
 }
 
-// transfersLocked picks the peers whose bandwidth is to be tested, and a healthy one to compare
-// them with.
-func (m *Monitor) transfersLocked() (picked []*watch) {
+// testedLocked picks the peers that the judge wants tested, and a healthy one to compare them with.
+func (m *Monitor) testedLocked(kind Kind) (picked []*watch) {
 	var control *watch
 	for _, w := range m.watches {
-		if w.assignment.Transfer {
+		if w.assignment.Tests[kind] {
 			picked = append(picked, w)
-		} else if control == nil && w.reach == answers && State(w.peer.verdict.Load()) == Healthy {
+		} else if control == nil && w.reach == answers && w.peer.State() == Healthy && !w.lacks[kind] {
 			control = w
 		}
 	}
-	if len(picked) == 0 || control == nil {
+	if len(picked) == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(append(picked, control), func(w *watch) bool { return w.inFlight[Transfer] })
+	if control != nil {
+		picked = append(picked, control)
+	}
+	return slices.DeleteFunc(picked, func(w *watch) bool { return w.inFlight[kind] })
 }
 
 // prepareLocked returns what sends a probe, which must be called without the lock.
 func (m *Monitor) prepareLocked(w *watch, kind Kind, method rpc.Method, bytes int) func() {
 	w.inFlight[kind] = true
 	return func() {
-		sentAt := m.uptime()
+		sentAt := m.Uptime()
 		w.peer.link.Send(method, nil, padding[:bytes], func(reply rpc.Reply, err error) {
 			answer := wire.NewReader(reply.Body)
-			m.probed(w, kind, m.uptime()-sentAt, min(time.Duration(answer.Uint()), maxPeak), rpc.CodeOf(err))
+			m.probed(w, kind, m.Uptime()-sentAt, min(time.Duration(answer.Uint()), maxPeak), rpc.CodeOf(err))
 		})
 	}
 }
@@ -138,9 +144,9 @@ func (m *Monitor) prepareLocked(w *watch, kind Kind, method rpc.Method, bytes in
 func (m *Monitor) probed(w *watch, kind Kind, took, backlog time.Duration, code rpc.Code) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	w.inFlight[kind] = false
+	w.inFlight[kind], w.lacks[kind] = false, code == rpc.Unavailable
 	answered := code == rpc.OK || code == rpc.Unavailable // A node that is starting does not know the method yet.
-	if answered && w.reach < silent {                     // The end of a silence is not held against the peer as slowness too.
+	if code == rpc.OK && w.reach < silent {               // The end of a silence is not held against the peer as slowness too.
 		w.peer.Observe(kind, took-backlogsPerCall*backlog)
 	}
 	if kind != Probe {

@@ -18,6 +18,9 @@ var (
 
 	// transfer is a probe that is large enough to show a narrow link.
 	transfer = rpc.Method{ID: 0x0703, Name: "health.transfer", Lane: rpc.Bulk}
+
+	// SyncProbe is served by extent nodes. They answer with nothing, once they have synced the disk that takes logs.
+	SyncProbe = rpc.Method{ID: 0x0704, Name: "health.sync", Lane: rpc.Control}
 )
 
 // report is what one process has lately seen of others.
@@ -34,7 +37,10 @@ type finding struct {
 	_     struct{} `cbor:",toarray"`
 	Addr  string
 	Reach reach
-	Slow  []slowness // Since the last report.
+
+	// Since the last report.
+	Slow       []slowness
+	LateAppend bool
 }
 
 // reach says whether a peer answers probes at all.
@@ -72,8 +78,8 @@ type standing struct {
 
 // assignment asks a monitor to probe a peer.
 type assignment struct {
-	_        struct{} `cbor:",toarray"`
-	Addr     string
-	Closely  bool
-	Transfer bool // Test its bandwidth too.
+	_       struct{} `cbor:",toarray"`
+	Addr    string
+	Closely bool
+	Tests   [kindCount]bool // Whether to time a Transfer or an Append too.
 }

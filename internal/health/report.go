@@ -12,7 +12,7 @@ const (
 	// intervalsPerReport is how often a monitor reports when it has nothing to complain of.
 	intervalsPerReport = 2
 	reportTimeout      = time.Second
-	maxSlowFindings    = 16
+	maxFindings        = 16 // Not counting the peers that it probes.
 )
 
 func (m *Monitor) runReports(ctx context.Context) {
@@ -30,13 +30,15 @@ func (m *Monitor) takeReport() report {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r := report{From: m.config.Self, Standing: m.standing, Typical: m.typical, Backlog: time.Duration(m.backlog.Load())}
+	reaches := map[*Peer]reach{}
 	for _, w := range m.watches {
-		r.Findings = append(r.Findings, finding{Addr: w.peer.link.Addr(), Reach: w.reach, Slow: m.slow[w.peer]})
-		w.reported = w.reach
-		delete(m.slow, w.peer)
+		reaches[w.peer], w.reported = w.reach, w.reach
 	}
-	for p, slow := range m.slow {
-		r.Findings = append(r.Findings, finding{Addr: p.link.Addr(), Slow: slow})
+	for _, p := range m.peers {
+		f := finding{Addr: p.link.Addr(), Reach: reaches[p], Slow: m.slow[p], LateAppend: p.lateAppend.Swap(false)}
+		if f.Reach != unprobed || (f.Slow != nil || f.LateAppend) && len(r.Findings) < maxFindings {
+			r.Findings = append(r.Findings, f)
+		}
 	}
 	clear(m.slow)
 	return r
@@ -52,7 +54,7 @@ func (m *Monitor) follow(a advice) {
 			own = s
 		}
 	}
-	m.standing, m.advisedAt = own, m.uptime()
+	m.standing, m.advisedAt = own, m.Uptime()
 	for _, p := range m.peers {
 		p.verdict.Store(uint32(states[p]))
 	}
@@ -61,7 +63,7 @@ func (m *Monitor) follow(a advice) {
 	}
 	for _, given := range a.Watch {
 		w := m.watchLocked(m.peerLocked(given.Addr))
-		w.assignment, w.assignedUntil = given, m.uptime()+assignmentLife
+		w.assignment, w.assignedUntil = given, m.Uptime()+assignmentLife
 	}
 	// While nodes are joining, the judge's choice keeps changing. Its former choices make way.
 	excess := len(m.watches) - maxWatches

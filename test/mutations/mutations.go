@@ -146,4 +146,15 @@ var mutations = []mutation{
 		one("stream/manager/inventory.go", "if e.unclaimed() {", "if e.unclaimed() { m.condemn(e)")},
 	{16, "a deletion leaves no record",
 		one("stream/manager/garbage.go", "append(m.deleted.add(e.id), e.op())...", "e.op()")},
+
+	{17, "heartbeats alone keep an owner",
+		one("partition/manager/servers.go", "s.presence = liveness.Down", "")},
+	{17, "probes are always small",
+		one("health/probe.go", "bytes = paddingBytes", "bytes = 0")},
+	{17, "one rack can condemn a node",
+		one("health/evidence.go", "minAccusingRacks = 2", "minAccusingRacks = 1")},
+	{17, "a front-end needs the accounts' range",
+		one("frontend/auth/directory.go", "d.confirm(ctx)", "")},
+	{12, "accounts are confirmed though they have changed",
+		one("frontend/auth/directory.go", "highest == old.snapshot.Version", "highest >= old.snapshot.Version")},
 }

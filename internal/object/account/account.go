@@ -8,6 +8,7 @@
 //  2. An account is created only where nothing is stored, and only once every
 //     front-end has forgotten an earlier one of that name.
 //  3. The emulator's well-known key is good on loopback only, unless the configuration exposes it.
+//  4. The rows never have a version that was not first announced to the coordinators.
 package account
 
 import (

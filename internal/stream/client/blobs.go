@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/health"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -66,7 +67,7 @@ func (w *BlobWriter) chooseLocked(hedging bool) *blobExtent {
 		return nil
 	}
 	extent, until := leastSuspect(w.open, w.set.client.uptime())
-	if hedging && until == whileOverdue {
+	if hedging && until >= health.WhileOverdue {
 		return nil
 	}
 	return extent

@@ -69,7 +69,7 @@ func (a *bulkAppend) answer(replica int, err error) (synced bool) {
 
 func (a *bulkAppend) failLocked(replica int, err error) {
 	if a.failure == nil {
-		a.extent.replicas[replica].suspicion.blame(err, a.client.uptime())
+		a.extent.replicas[replica].blame(err)
 		a.failure = rpc.Errorf(rpc.Unavailable, "appending to extent %d on %s: %v", a.extent.id(), a.extent.replicas[replica].node, err)
 	}
 }

@@ -59,7 +59,6 @@ type counters struct {
 // Client is one process's access to the stream layer.
 type Client struct {
 	config    Config
-	started   time.Time
 	locations locations
 	sets      sync.Map // Its keys are the *Set that have not ended.
 	suspects  suspects
@@ -80,7 +79,7 @@ func New(config Config) *Client {
 	if config.Health == nil {
 		config.Health = health.NewMonitor(health.Config{Endpoint: config.Endpoint})
 	}
-	c := &Client{config: config, started: time.Now(), held: map[stream.ExtentID]int{}}
+	c := &Client{config: config, held: map[stream.ExtentID]int{}}
 	c.rounds.wake, c.rounds.ample = wait.NewSignal(), wait.NewSignal()
 	return c
 }
@@ -111,7 +110,7 @@ func (c *Client) Stats() Stats {
 }
 
 // uptime is the monotonic clock, as a number that fits an atomic.
-func (c *Client) uptime() time.Duration { return time.Since(c.started) }
+func (c *Client) uptime() time.Duration { return c.config.Health.Uptime() }
 
 func askManager[Request, Response any](
 	ctx context.Context, c *Client, procedure rpc.Procedure[Request, Response], request Request,

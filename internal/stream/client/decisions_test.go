@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
+	"strake/internal/health"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wire"
@@ -127,5 +128,18 @@ func TestPatienceFollowsTheRecentWorst(t *testing.T) {
 		if w.note(step.took, step.at); w.get(step.at) != step.want {
 			t.Errorf("%+v: got %v", step, w.get(step.at))
 		}
+	}
+}
+
+func TestReadsGoLastToTheLeastHealthy(t *testing.T) {
+	monitor := health.NewMonitor(health.Config{Endpoint: rpc.NewEndpoint("self", nil, nil)})
+	var order []replica
+	for _, node := range []string{"silent", "slow", "sound"} {
+		order = append(order, replica{node: node, health: monitor.Peer(node)})
+	}
+	order[0].health.Overdue(health.Read)
+	order[1].health.Eject(health.Read, time.Minute)
+	if sortByHealth(order, monitor.Uptime()); order[0].node != "sound" || order[1].node != "slow" {
+		t.Errorf("the order is %v", order)
 	}
 }

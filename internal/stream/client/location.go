@@ -14,10 +14,9 @@ import (
 const maxLocations = 1 << 17
 
 type replica struct {
-	node      string
-	peer      *rpc.Peer
-	suspicion *suspicion
-	health    *health.Peer
+	node   string
+	peer   *rpc.Peer
+	health *health.Peer
 }
 
 // location is where an extent's replicas were when last heard of. It never changes.
@@ -111,7 +110,8 @@ func (c *Client) Known(spans []stream.Span) []stream.Extent {
 func (c *Client) learn(extent stream.Extent) *location {
 	l := &location{extent: extent}
 	for _, member := range extent.Replicas {
-		r := replica{member.ID, c.config.Endpoint.Peer(member.Addr), c.suspects.of(member.ID), c.config.Health.Peer(member.Addr)}
+		r := replica{member.ID, c.config.Endpoint.Peer(member.Addr), c.config.Health.Peer(member.Addr)}
+		c.suspects.byNode.Store(member.ID, r.health)
 		if r.peer.Local() {
 			l.replicas = append(l.replicas, r)
 		} else {

@@ -185,7 +185,7 @@ func (l *Log) resumeLocked() {
 // failLocked gives up an extent, because a replica has refused an append or a lease.
 func (l *Log) failLocked(e *logExtent, replica int, err error) {
 	c := l.set.client
-	e.replicas[replica].suspicion.blame(err, c.uptime())
+	e.replicas[replica].blame(err)
 	if e.retired || l.closed {
 		return
 	}

@@ -20,9 +20,6 @@ const (
 	hedgeBytesPerSecond = 40 << 20
 	readTimeout         = 5 * time.Second
 
-	// readLastFor is how long a node that failed a read, or was late with it, is asked last.
-	readLastFor = time.Second
-
 	// A read of bulkReadBytes or more takes the bulk lane.
 	bulkReadBytes = 32 << 10
 	// maxReadBlocks bounds one request to a replica.
@@ -130,7 +127,7 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 		}
 		if !ok {
 			c.counters.hedgedReads.Add(1)
-			order[asked-1].health.Eject(health.Read, readLastFor)
+			order[asked-1].health.Eject(health.Read, briefEjection)
 			continue
 		}
 		answered++
@@ -145,7 +142,7 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 // offer gives accept one replica's answer, and holds any failure against that replica.
 func (c *Client) offer(result readResult, id stream.ExtentID, accept func([]byte) error) error {
 	if result.err != nil {
-		result.from.health.Eject(health.Read, readLastFor)
+		result.from.health.Eject(health.Read, briefEjection)
 		return result.err
 	}
 	err := accept(result.stored)
@@ -164,14 +161,14 @@ func (c *Client) readOrder(extent *location) []replica {
 		turn := int(c.counters.reads.Load()) % len(order)
 		order[0], order[turn] = order[turn], order[0]
 	}
-	sortByHealth(order)
+	sortByHealth(order, c.uptime())
 	return order
 }
 
-// sortByHealth does not hold probation against a node: a read that it fails costs only a hedge.
-func sortByHealth(replicas []replica) {
+// sortByHealth keeps the order of the replicas that are not being avoided.
+func sortByHealth(replicas []replica, now time.Duration) {
 	slices.SortStableFunc(replicas, func(a, b replica) int {
-		return cmp.Compare(max(a.health.State(health.Read), health.Recovering), max(b.health.State(health.Read), health.Recovering))
+		return cmp.Compare(max(a.health.AvoidedUntil(health.Read), now), max(b.health.AvoidedUntil(health.Read), now))
 	})
 }
 

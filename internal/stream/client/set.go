@@ -58,14 +58,14 @@ func (c *Client) Acquire(ctx context.Context, owner stream.Owner) (*Set, [][]byt
 // take notes what the manager says that the set holds.
 func (s *Set) take(state stream.SetState) {
 	c := s.client
-	for _, node := range state.Silent {
-		c.suspects.of(node).extendTo(c.uptime() + briefSuspicion)
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, extent := range state.Extents {
 		c.learn(extent)
 		s.listed[extent.ID] = extent
+	}
+	for _, node := range state.Silent {
+		c.suspects.ejectSilent(node)
 	}
 }
 

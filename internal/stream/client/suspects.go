@@ -2,81 +2,47 @@ package client
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"strake/internal/health"
 	"strake/internal/rpc"
 )
 
 const (
-	// A node that was late stays suspect for suspicionFactor times as long as it was late. So one
-	// that goes on limping is tried, and felt, for only a small share of the time, and one that
-	// hiccuped is soon used again. One that failed a write is suspect for maxSuspicion.
-	suspicionFactor = 20
-	maxSuspicion    = 10 * time.Second
-	briefSuspicion  = time.Second
+	// briefEjection follows a failure that may be no fault of the node.
+	briefEjection = time.Second
 
-	// A suspicion that will soon be over is no reason to place an extent elsewhere.
-	passingSuspicion = 250 * time.Millisecond
-
-	// whileOverdue is the end of a suspicion that has none yet.
-	whileOverdue = time.Duration(math.MaxInt64)
+	// An ejection that will soon be over is no reason to place an extent elsewhere.
+	passingEjection = 250 * time.Millisecond
 )
 
-// suspicion is what this client's writers hold against one node. Times are as Client.uptime.
-type suspicion struct {
-	overdue atomic.Int32 // Calls that are late, and still unanswered.
-	until   atomic.Int64
-}
-
-// end is when the node may be trusted again.
-func (s *suspicion) end() time.Duration {
-	if s.overdue.Load() > 0 {
-		return whileOverdue
-	}
-	return time.Duration(s.until.Load())
-}
-
-func (s *suspicion) extendTo(until time.Duration) {
-	for old := s.until.Load(); int64(until) > old && !s.until.CompareAndSwap(old, int64(until)); {
-		old = s.until.Load()
-	}
-}
-
-// answeredLate ends an overdue call.
-func (s *suspicion) answeredLate(by, now time.Duration) {
-	s.extendTo(now + min(suspicionFactor*by, maxSuspicion))
-	s.overdue.Add(-1)
-}
-
-// blame follows a failed call. A replica that was closed may be no fault of its node, but as often
+// blame follows a failed append. A replica that was closed may be no fault of its node, but as often
 // the node has just restarted.
-func (s *suspicion) blame(err error, now time.Duration) {
+func (r replica) blame(err error) {
 	if code := rpc.CodeOf(err); code == rpc.Fenced || code == rpc.NotFound || code == rpc.Stale {
-		s.extendTo(now + briefSuspicion)
+		r.health.Eject(health.Append, briefEjection)
 	} else {
-		s.extendTo(now + maxSuspicion)
+		r.health.Eject(health.Append, health.MaxEjection)
 	}
 }
 
-// suspects has a suspicion for each node that this client has heard of.
+// suspects finds the health of each node that this client has heard of by its ID, as the manager names it.
 type suspects struct{ byNode sync.Map }
 
-func (ss *suspects) of(node string) *suspicion {
-	s, ok := ss.byNode.Load(node)
-	if !ok {
-		s, _ = ss.byNode.LoadOrStore(node, new(suspicion))
+// ejectSilent follows the manager's word that a node has not answered it.
+func (ss *suspects) ejectSilent(node string) {
+	if peer, known := ss.byNode.Load(node); known {
+		peer.(*health.Peer).Eject(health.Append, briefEjection)
+		peer.(*health.Peer).Eject(health.Read, briefEjection)
 	}
-	return s.(*suspicion)
 }
 
 // avoided lists the nodes that should get no new extents.
 func (ss *suspects) avoided(now time.Duration) (nodes []string) {
-	for node, s := range ss.byNode.Range {
-		if s.(*suspicion).end() > now+passingSuspicion {
+	for node, peer := range ss.byNode.Range {
+		if peer.(*health.Peer).AvoidedUntil(health.Append) > now+passingEjection {
 			nodes = append(nodes, node.(string))
 		}
 	}
@@ -87,7 +53,7 @@ func (ss *suspects) avoided(now time.Duration) (nodes []string) {
 // suspectUntil is when all of an extent's nodes may be trusted again.
 func (l *location) suspectUntil() (until time.Duration) {
 	for _, replica := range l.replicas {
-		until = max(until, replica.suspicion.end())
+		until = max(until, replica.health.AvoidedUntil(health.Append))
 	}
 	return until
 }
@@ -95,7 +61,7 @@ func (l *location) suspectUntil() (until time.Duration) {
 // overdueNodes lists those of an extent's nodes that somebody is still waiting for.
 func (l *location) overdueNodes() (nodes []string) {
 	for _, replica := range l.replicas {
-		if replica.suspicion.end() == whileOverdue {
+		if replica.health.AvoidedUntil(health.Append) >= health.WhileOverdue {
 			nodes = append(nodes, replica.node)
 		}
 	}

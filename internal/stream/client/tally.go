@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/health"
 	"strake/internal/stream"
 )
 
@@ -70,7 +71,7 @@ func (t *tally) waitingSince() time.Duration { return max(t.sentAt, t.secondAt) 
 // count takes one replica's answer. A failure counts too, and the caller must act on it.
 func (t *tally) count(extent *location, replica int, now time.Duration) {
 	if t.late {
-		extent.replicas[replica].suspicion.answeredLate(now-t.waitingSince(), now)
+		extent.replicas[replica].health.AnsweredLate(health.Append, now-t.waitingSince())
 	}
 	t.answered[replica] = true
 	t.answers++
@@ -94,7 +95,7 @@ func (t *tally) judge(extent *location, delay, now time.Duration) bool {
 		t.late = true
 		for i, replica := range extent.replicas {
 			if !t.answered[i] {
-				replica.suspicion.overdue.Add(1)
+				replica.health.Overdue(health.Append)
 			}
 		}
 	}

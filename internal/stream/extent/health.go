@@ -109,3 +109,14 @@ func (s *store) status() stream.DiskStatus {
 	}
 	return status
 }
+
+// answerSyncProbe takes as long as an append to a log would.
+func (n *Node) answerSyncProbe(call rpc.Call, _ []byte) {
+	go func() {
+		if err := n.place(true).flush(); err != nil {
+			call.Fail(err)
+		} else {
+			call.Reply(nil)
+		}
+	}()
+}

@@ -31,6 +31,7 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/disk"
+	"strake/internal/health"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -103,6 +104,7 @@ func (n *Node) register() {
 	endpoint.Handle(stream.Read, n.serveRead(func(s *store) *readPool { return &s.smallReads }))
 	endpoint.Handle(stream.ReadBulk, n.serveRead(func(s *store) *readPool { return &s.bulkReads }))
 	endpoint.Handle(rpc.Method(stream.Vouch), n.vouch)
+	endpoint.Handle(health.SyncProbe, n.answerSyncProbe)
 	serve(n, stream.Suspect, n.suspect)
 	serve(n, stream.RelayHold, n.relayHold)
 	serve(n, stream.Create, n.create)
