@@ -114,6 +114,7 @@ func (n *node) tally() {
 		n.c.count("compactions", int(stats.Compactions))
 		n.c.count("collections", int(stats.Collections))
 		n.c.count("log switches", int(n.process.streams.Stats().LogSwitches))
+		n.c.count("hedged appends", int(n.process.streams.Stats().HedgedAppends))
 		n.c.count("KiB repaired", int(n.process.extents.Load().Stats().CopiedBytes>>10))
 	}
 }

@@ -51,7 +51,7 @@ func (b *blobWrite) advance(ctx context.Context, delay time.Duration) error {
 	if len(b.inFlight) > 0 {
 		latest := b.inFlight[len(b.inFlight)-1]
 		if latest.isLate(delay, latest.transfer) && b.attempts < maxAttempts && !b.attempt(true) {
-			b.writer.seekEscape(latest.to)
+			b.writer.seekEscape(latest.to, latest.client.uptime()-latest.sentAt)
 		}
 		return nil
 	}

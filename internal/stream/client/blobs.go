@@ -165,11 +165,11 @@ func (w *BlobWriter) stock(ctx context.Context, count int) error {
 }
 
 // seekEscape asks, now and then, for an extent without the nodes that hold up all the open ones.
-func (w *BlobWriter) seekEscape(late *blobExtent) {
+func (w *BlobWriter) seekEscape(late *blobExtent, waited time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	nodes := late.overdueNodes()
-	if len(nodes) == 0 || time.Since(w.escapeAt) < escapeInterval {
+	if len(nodes) == 0 || !late.worthEscaping(waited) || time.Since(w.escapeAt) < escapeInterval {
 		return
 	}
 	w.escapeAt = time.Now()

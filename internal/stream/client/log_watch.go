@@ -70,7 +70,7 @@ func (l *Log) steerLocked(now time.Duration) (changed bool) {
 // endureLocked is for a late append that no open extent can take over. If that lasts, the log asks
 // the manager for one that can.
 func (l *Log) endureLocked(f *flight, delay, now time.Duration) {
-	if now-f.waitingSince() > delaysForSeveral*delay && time.Since(l.wants.escapeAt) > escapeInterval {
+	if l.tail.worthEscaping(now-f.waitingSince()) && now-f.waitingSince() > delaysForSeveral*delay && time.Since(l.wants.escapeAt) > escapeInterval {
 		l.wants.escape, l.wants.escapeAt = l.tail.overdueNodes(), time.Now()
 		l.allocationWanted.Notify()
 	}
@@ -78,6 +78,12 @@ func (l *Log) endureLocked(f *flight, delay, now time.Duration) {
 	if l.stuckAt.IsZero() && (f.answers == stream.Replicas-1 || l.tail.silent() || waited > sluggishAfter) {
 		l.stuckAt = time.Now().Add(-waited)
 	}
+}
+
+// worthEscaping reports whether a new extent is likely to do better. When several nodes are late at
+// once the whole cluster may be, and allocations by every writer would only add to that.
+func (l *location) worthEscaping(waited time.Duration) bool {
+	return len(l.overdueNodes()) == 1 || waited > escapeInterval
 }
 
 // silent reports whether a replica's node has stopped answering appends altogether.

@@ -1,0 +1,204 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"strake/internal/stream"
+)
+
+// TestStories runs each script in testdata on real extent nodes and a real stream manager, in
+// virtual time. After a change of behaviour, run it with -rewrite and review the difference.
+//
+//	cluster a b c ...    starts nodes, each in a rack of its own
+//	open a               takes the set over on that node, and shows what it replays
+//	append r1 r2 ...     appends records one by one, waiting for each
+//	send r1 r2 ...       appends them without waiting
+//	await                waits for all that was sent
+//	read                 checks the lease, as an owner does after a read
+//	blob, table          writes one, and reads it back
+//	roll                 does to the log what a checkpoint does
+//	extents              shows the manager's record of the set's logs
+//	counts               shows the owner's hedges, and the extents that it gave up
+//	slow-disk b 100ms    and stall b, kill b, cut a b, delay b 60ms, heal, wait 1s
+//
+// A command may end in on=a, to be run by an earlier owner, and within=10ms, to bound its time.
+func TestStories(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, stop := context.WithCancel(t.Context())
+			defer time.Sleep(time.Minute) // Timers that outlive their connections run out.
+			defer stop()
+			s := &story{cluster: newCluster(ctx, t), owners: map[string]*owner{}}
+			datadriven.RunTest(t, path, s.run)
+		})
+	})
+}
+
+// patience is how long a story waits before it says that something has not happened.
+const patience = 3 * time.Second
+
+type story struct {
+	*cluster
+	owners map[string]*owner // By node.
+	latest string
+	epoch  stream.Epoch
+}
+
+type owner struct {
+	set     *Set
+	log     *Log
+	blobs   *BlobWriter
+	sent    uint64
+	durable atomic.Uint64
+}
+
+func (s *story) run(_ *testing.T, d *datadriven.TestData) string {
+	var words []string
+	on, within := s.latest, time.Hour
+	for _, arg := range d.CmdArgs {
+		switch arg.Key {
+		case "on":
+			on = arg.Vals[0]
+		case "within":
+			within = s.duration(arg.Vals[0])
+		default:
+			words = append(words, arg.Key)
+		}
+	}
+	began := time.Now()
+	output := s.do(d.Cmd, words, s.owners[on])
+	if took := time.Since(began); took > within {
+		output += fmt.Sprintf(", but it took %v", took)
+	}
+	return output
+}
+
+func (s *story) do(command string, words []string, o *owner) string {
+	switch command {
+	case "open":
+		return s.open(words[0])
+	case "append":
+		for _, record := range words {
+			o.send(record)
+			o.await()
+		}
+		return o.await()
+	case "send":
+		for _, record := range words {
+			o.send(record)
+			time.Sleep(maxRoundWait) // Each is a batch of its own.
+		}
+	case "await":
+		return o.await()
+	case "read":
+		return o.read()
+	case "blob":
+		return s.stored(o, 100<<10, o.blobs.Write)
+	case "table":
+		return s.stored(o, 8<<20, func(ctx context.Context, payload []byte) (stream.Span, error) {
+			id, err := o.set.WriteTable(ctx, payload, func() bool { return false })
+			return stream.Span{Extent: id, Length: int64(len(payload))}, err
+		})
+	case "roll":
+		s.must(o.log.Roll(s.ctx))
+		s.must(o.set.Commit([]byte("root"), nil))
+	case "extents":
+		return s.extents(o)
+	case "counts":
+		stats := o.set.client.Stats()
+		return fmt.Sprintf("hedges: %d, extents given up: %d", stats.HedgedAppends, stats.LogSwitches)
+	default:
+		s.cluster.do(command, words)
+	}
+	return "ok"
+}
+
+func (s *story) open(node string) string {
+	s.epoch++
+	set, _, err := s.nodes[node].client.Acquire(s.ctx, stream.Owner{Set: storySet, Epoch: s.epoch})
+	s.must(err)
+	o := &owner{set: set, blobs: set.OpenBlobs()}
+	replayed := []string{"replayed:"}
+	giveUp := time.AfterFunc(patience, func() { set.end(context.DeadlineExceeded) })
+	defer giveUp.Stop()
+	o.log, err = set.OpenLog(0, func(record []byte) error {
+		replayed = append(replayed, string(record))
+		return nil
+	}, func(through uint64) { o.durable.Store(max(o.durable.Load(), through)) })
+	if err != nil {
+		return "it does not open"
+	}
+	s.owners[node], s.latest = o, node
+	return strings.Join(replayed, " ")
+}
+
+func (o *owner) send(record string) { o.sent = o.log.Append(nil, []byte(record)) }
+
+func (o *owner) await() string {
+	for began := time.Now(); o.durable.Load() < o.sent; time.Sleep(100 * time.Microsecond) {
+		if time.Since(began) > patience {
+			return fmt.Sprintf("not durable; stuck: %t", o.log.Stuck())
+		}
+	}
+	return "durable; the tail is on " + sorted(o.log.Replicas())
+}
+
+func (o *owner) read() string {
+	if o.log.Leased() {
+		return "leased"
+	}
+	confirmed := make(chan error)
+	o.log.WhenConfirmed(func(err error) { confirmed <- err })
+	switch {
+	case <-confirmed != nil:
+		return "refused"
+	case o.log.Leased():
+		return "confirmed by replicas"
+	}
+	return "confirmed by the manager"
+}
+
+func (s *story) stored(o *owner, size int, write func(context.Context, []byte) (stream.Span, error)) string {
+	payload := bytes.Repeat([]byte{byte(time.Now().UnixMilli())}, size)
+	span, err := write(s.ctx, payload)
+	s.must(err)
+	if got, err := o.set.client.Read(s.ctx, nil, span, 0, span.Length); err != nil || !bytes.Equal(got, payload) {
+		return fmt.Sprintf("it does not read back: %v", err)
+	}
+	nodes := o.set.client.locations.get(span.Extent).nodes()
+	if harmed := slices.DeleteFunc(nodes, func(node string) bool { return !s.harmed[node] }); len(harmed) > 0 {
+		return "stored, with a replica on " + sorted(harmed)
+	}
+	return "stored on sound nodes"
+}
+
+func (s *story) extents(o *owner) string {
+	time.Sleep(100 * time.Millisecond) // Allocations and commits in the background end.
+	var ids []stream.ExtentID
+	for _, extent := range o.set.Extents(stream.Log) {
+		ids = append(ids, extent.ID)
+	}
+	extents, err := askManager(s.ctx, o.set.client, stream.Locate, ids)
+	s.must(err)
+	var lines []string
+	for _, extent := range extents {
+		state := map[bool]string{false: "open", true: "sealed"}[extent.Sealed]
+		if extent.Sealed && extent.Length == 0 {
+			continue
+		}
+		lines = append(lines, fmt.Sprintf("%s on %s", state, sorted(o.set.client.learn(extent).nodes())))
+	}
+	return strings.Join(lines, "\n")
+}
+
+func sorted(nodes []string) string { return strings.Join(slices.Sorted(slices.Values(nodes)), " ") }
