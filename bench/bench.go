@@ -46,6 +46,10 @@ type Plan struct {
 	// ShedAfter, if set, drops the requests that no client was free to start by
 	// this long after they were due. Otherwise they wait.
 	ShedAfter time.Duration
+
+	// Crowd makes the clients behave as a crowd of separate programs does. Every connection
+	// is kept, a refusal is retried after 100 ms, and each attempt is timed by itself too.
+	Crowd bool
 }
 
 // LeaveOut sends no more requests to the front-end with that Blob URL.

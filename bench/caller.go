@@ -14,7 +14,8 @@ import (
 const (
 	apiVersion = "2021-12-02"
 
-	retryPause  = 20 * time.Millisecond
+	retryPause, crowdRetryPause = 20 * time.Millisecond, 100 * time.Millisecond
+
 	giveUpAfter = 60 * time.Second
 	// smallBodyBytes is the most that is copied to go out with the headers.
 	smallBodyBytes = 16 << 10
@@ -51,7 +52,10 @@ func (r *runner) newCaller() *caller {
 // returns that status. The answer is in c.response.
 func (c *caller) call(q request) (status int, err error) {
 	c.settle()
-	began := time.Now()
+	began, crowd, pause := time.Now(), c.crowd.Load(), retryPause
+	if crowd != nil {
+		pause = crowdRetryPause
+	}
 	for now := began; now.Sub(began) < giveUpAfter && c.ctx.Err() == nil; now = time.Now() {
 		f := c.chooseFrontend(now)
 		l := f.listeners[q.service]
@@ -60,9 +64,12 @@ func (c *caller) call(q request) (status int, err error) {
 
 		f.inFlight.Add(1)
 		var sent bool
-		sent, err = l.exchange(head, body, &c.response, now, c.options.AttemptTimeout)
+		sent, err = l.exchange(head, body, &c.response, now, c.options.AttemptTimeout, crowd != nil)
 		f.inFlight.Add(-1)
 		status = c.response.StatusCode()
+		if crowd != nil && err == nil {
+			crowd.add(status, time.Since(now))
+		}
 		if err == nil && status < http.StatusInternalServerError {
 			f.markSound()
 			f.answers.Add(1)
@@ -76,7 +83,7 @@ func (c *caller) call(q request) (status int, err error) {
 			c.doubt(status != http.StatusServiceUnavailable)
 			err = fmt.Errorf("%d %s", status, c.response.Header.Peek("x-ms-error-code"))
 		}
-		time.Sleep(retryPause)
+		time.Sleep(pause)
 	}
 	return 0, fmt.Errorf("%s %s: gave up: %w", q.method, q.path, errors.Join(err, c.ctx.Err()))
 }

@@ -85,7 +85,7 @@ func (l *listener) connect(now time.Time, timeout time.Duration) (*connection, e
 }
 
 // exchange makes one attempt. If it fails with sent false, nothing was applied.
-func (l *listener) exchange(head, body []byte, response *response, now time.Time, timeout time.Duration) (sent bool, err error) {
+func (l *listener) exchange(head, body []byte, response *response, now time.Time, timeout time.Duration, keepAll bool) (sent bool, err error) {
 	conn, err := l.connect(now, timeout)
 	if err != nil {
 		return false, err
@@ -111,17 +111,17 @@ func (l *listener) exchange(head, body []byte, response *response, now time.Time
 		}
 		return true, err
 	}
-	if !l.keep(conn) {
+	if !l.keep(conn, keepAll) {
 		l.discard(conn)
 	}
 	return true, nil
 }
 
 // keep reports whether a connection that has been answered may wait for another request.
-func (l *listener) keep(conn *connection) bool {
+func (l *listener) keep(conn *connection, all bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.open[conn] || len(l.idle) >= maxIdleConnections {
+	if !l.open[conn] || !all && len(l.idle) >= maxIdleConnections {
 		return false
 	}
 	conn.proven, l.idle = true, append(l.idle, conn)

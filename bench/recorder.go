@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -112,4 +113,19 @@ func (r *recorder) fill(stage *Stage) {
 	for i := range r.seconds {
 		stage.Seconds = append(stage.Seconds, r.second(i))
 	}
+}
+
+// attempts times single attempts, by their answers.
+type attempts struct{ admitted, refused liveHistogram }
+
+func (a *attempts) add(status int, took time.Duration) {
+	if status == http.StatusServiceUnavailable {
+		a.refused[bucketOf(took)].Add(1)
+	} else {
+		a.admitted[bucketOf(took)].Add(1)
+	}
+}
+
+func (a *attempts) fill(stage *Stage) {
+	stage.Admitted, stage.Refused = latency("admitted", a.admitted.snapshot()), latency("refused", a.refused.snapshot())
 }

@@ -28,6 +28,10 @@ type Stage struct {
 	Wrong     int64         `json:"wrong"`
 	Examples  []string      `json:"examples,omitempty"`
 
+	// These are of single attempts, and only where there was a Crowd.
+	Admitted Latency `json:"admitted,omitzero"`
+	Refused  Latency `json:"refused,omitzero"`
+
 	ServerCPU     time.Duration `json:"server_cpu_ns"`
 	GeneratorCPU  time.Duration `json:"generator_cpu_ns"`
 	BytesWritten  int64         `json:"bytes_written"`

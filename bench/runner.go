@@ -35,6 +35,8 @@ type runner struct {
 	retries      atomic.Int64
 	payloadBytes atomic.Int64 // Of the rows, messages and blobs that have been sent.
 	unsettled    atomic.Int64 // Requests still in progress after an uncertain attempt.
+
+	crowd atomic.Pointer[attempts] // Nil unless the stage has a Crowd.
 }
 
 func newRunner(ctx context.Context, options Options) (*runner, error) {
@@ -118,6 +120,10 @@ func (g *Generator) Measure(plan Plan) *Stage {
 	stage := &Stage{Offered: plan.Rate, Started: timed}
 	r.surge.Store(0)
 	defer r.watchFrontends()()
+	if plan.Crowd {
+		r.crowd.Store(new(attempts))
+		defer func() { r.crowd.Swap(nil).fill(stage) }()
+	}
 
 	var group sync.WaitGroup
 	group.Go(func() { r.direct(plan, stage, record) })

@@ -37,7 +37,8 @@ var elasticitySections = []section{
 	{"balancing", "cold-start", coldStart},
 	{"balancing", "planned", plannedChanges},
 	{"balancing", "ageing", ageing},
-	{"throttling", "overload", overload},
+	{"throttling", "overload", overload(2)},
+	{"throttling", "overload-5", overload(5)},
 	{"throttling", "hot-key", hotKey},
 }
 

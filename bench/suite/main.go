@@ -39,6 +39,7 @@ type settings struct {
 	narrowServers          int
 	surgeShare             float64
 	hotKeyCPUs             string
+	crowd, generatorCPUs   int
 
 	depotsChurnDuration, smallDocumentsDuration time.Duration
 	retention, period                           time.Duration
@@ -84,6 +85,8 @@ func main() {
 	flag.DurationVar(&s.period, "period", time.Minute, "how often the long sections report")
 	flag.IntVar(&s.beyondMemoryMiB, "beyond-memory-mib", 256, "each of three nodes' memory in the beyond-memory section, whose rows take ten times as much")
 	flag.IntVar(&s.overwriteRate, "overwrite-rate", 5, "blobs of 16 MiB a second in the large-overwrites section")
+	flag.IntVar(&s.crowd, "crowd", 24_000, "the most clients in an overload; ulimit -n must allow half as many again")
+	flag.IntVar(&s.generatorCPUs, "generator-cpus", 0, "processors for the load generator (default a quarter of the machine's)")
 	flag.Parse()
 	s.upFlags = strings.Fields(*upFlags)
 

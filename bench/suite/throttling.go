@@ -20,43 +20,47 @@ import (
 )
 
 const (
-	overloadClients  = 8000
+	hotKeyClients    = 4000
 	overloadDuration = 30 * time.Second
 	calmDuration     = 15 * time.Second
-	// calmDivisor gives a part of the best at which a cluster is within the latency targets.
-	calmDivisor = 3
+	recoverySeconds  = 2
 
 	floodPreparation = 4 * time.Second
 )
 
 var oneKey = bench.Shape{Objects: 20_000, Partitions: 1, Reads: 0.5, Scans: 0.25}
 
-// overload finds what a cluster can carry, and offers it twice that between two calm spells.
-// The cluster is so small that the generator can swamp it.
-func overload(t *trial) error {
-	t.depots = min(t.depots, fewDepots)
-	t.cores = t.overloadCores
-	g, err := t.prepare(t.depotsMix(bench.Surge{}), "--racks", "4", "--nodes-per-rack", "1", "--memory", "1GiB")
-	if err != nil {
-		return err
-	}
-	length := min(t.duration, calmDuration)
-	best := g.Measure(bench.Plan{Clients: 1000, Warmup: t.warmup, Duration: length})
-	capacity := int(best.Summary.Rate)
-	t.say("1,000 clients: %s; %.0f shed", figures(best), t.count()["partition_shed_commands"])
+// overload finds what three nodes of one processor can carry, and offers them so many times that
+// between two calm spells. Its clients open more connections as answers slow.
+func overload(times int) func(*trial) error {
+	return func(t *trial) error {
+		t.depots = min(t.depots, fewDepots)
+		t.cores = t.overloadCores
+		g, err := t.prepare(t.depotsMix(bench.Surge{}), "--racks", "3", "--nodes-per-rack", "1", "--cpus", "1", "--memory", "1GiB")
+		if err != nil {
+			return err
+		}
+		length := min(t.duration, calmDuration)
+		best := g.Measure(bench.Plan{Warmup: t.warmup, Duration: length})
+		capacity := int(best.Summary.Rate)
+		t.say("512 clients: %s", figures(best))
 
-	calm := bench.Plan{Rate: capacity / calmDivisor, Duration: length}
-	before := g.Measure(calm)
-	t.say("a third of that: %s", course(before))
-	flood, upsets := t.swamp(g, bench.Plan{
-		Rate: 2 * capacity, Clients: overloadClients, Duration: min(t.duration, overloadDuration), ShedAfter: pollInterval,
-	})
-	after := g.Measure(calm)
-	t.keep(g, "", flood, best, before, after)
-	t.say("twice the best: %.0f%% of it completed, %d MiB, %d retries, %s",
-		100*flood.Summary.Rate/best.Summary.Rate, peakMiB(flood.ResidentBytes), flood.Retries, upsets)
-	t.say("a third again, %.1f s after the end: %s", after.Started.Sub(flood.Started.Add(flood.Duration)).Seconds(), course(after))
-	return nil
+		calm := bench.Plan{Rate: capacity / 2, Duration: length}
+		before := g.Measure(calm)
+		t.say("half of that: %s", course(before))
+		flood, upsets := t.swamp(g, bench.Plan{
+			Rate: times * capacity, Clients: t.crowd, Crowd: true, Duration: min(t.duration, overloadDuration), ShedAfter: pollInterval,
+		})
+		after := g.Measure(calm)
+		t.keep(g, "", flood, best, before, after)
+		t.say("%d times the best: %.0f%% of it completed; admitted p50 %.0f p99 %.0f ms; %d refused, p50 %.0f p99 %.0f ms; %d other retries, %d MiB, %s",
+			times, 100*flood.Summary.Rate/best.Summary.Rate, flood.Admitted.P50, flood.Admitted.P99,
+			flood.Refused.Requests, flood.Refused.P50, flood.Refused.P99, max(0, flood.Retries-flood.Refused.Requests), peakMiB(flood.ResidentBytes), upsets)
+		t.say("half again, %.1f s after the last request was due: %s; p99 from %d s on is %.2f times what it was",
+			after.Started.Sub(flood.Started.Add(flood.Duration)).Seconds(), course(after),
+			recoverySeconds, after.Between(recoverySeconds, len(after.Seconds)).All.P99/before.Summary.All.P99)
+		return nil
+	}
 }
 
 // swamp runs a stage, and says how often the cluster took the load for a fault.
@@ -72,8 +76,8 @@ func (t *trial) swamp(g *bench.Generator, plan bench.Plan) (stage *bench.Stage, 
 		})
 	})
 	n := t.count().since(before)
-	return stage, fmt.Sprintf("%d failovers, %.0f shed, %.0f log switches, %.0f of %.0f reads hedged",
-		len(failovers), n["partition_shed_commands"], n["stream_log_switches"], n["stream_hedged_reads"], n["stream_reads"])
+	return stage, fmt.Sprintf("%d failovers, %.0f log switches, %.0f of %.0f reads hedged",
+		len(failovers), n["stream_log_switches"], n["stream_hedged_reads"], n["stream_reads"])
 }
 
 func eachSecond(stage *bench.Stage, of func(bench.Summary) bench.Latency) (text string) {
@@ -137,7 +141,7 @@ func hotKey(t *trial) error {
 func (t *trial) floodOneKey(rate int, from time.Time, length time.Duration) (*bench.Stage, error) {
 	file := filepath.Join(t.out, t.name+"-flood.json")
 	flags := fmt.Sprintf("--objects %d --partition-keys 1 --reads %v --scans %v --rate %d --clients %d --ramp 0s --warmup 0s --duration %v --start-at %d",
-		oneKey.Objects, oneKey.Reads, oneKey.Scans, rate, overloadClients/2, length, from.Unix())
+		oneKey.Objects, oneKey.Reads, oneKey.Scans, rate, hotKeyClients, length, from.Unix())
 	generator := exec.CommandContext(t.ctx, t.binary, append([]string{"bench", "rows", "--dir", t.dir, "--out", file}, strings.Fields(flags)...)...)
 	if output, err := generator.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("strake bench: %w: %s", err, output)

@@ -61,7 +61,7 @@ func (t *trial) prepare(o bench.Options, upFlags ...string) (*bench.Generator, e
 	if err := o.AimAt(t.admin); err != nil {
 		return nil, err
 	}
-	tuneOnce.Do(func() { o.TuneProcess(0) })
+	tuneOnce.Do(func() { o.TuneProcess(t.generatorCPUs) })
 	g, err := bench.Prepare(t.ctx, o)
 	if err == nil {
 		t.generators = append(t.generators, g)
