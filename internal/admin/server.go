@@ -13,8 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/health"
-	"strake/internal/lobby"
 )
 
 const (
@@ -53,7 +53,7 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 		ErrorLog:       slog.NewLogLogger(config.Log.Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := lobby.Serve(server, listener, config.TLS); ctx.Err() == nil {
+	if err := admission.ServeHTTP(server, listener, config.TLS); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -94,7 +94,7 @@ func guard(token string, next http.Handler) http.Handler {
 			http.Error(w, "give the admin_token from cluster.json as the password, or as a bearer token", http.StatusUnauthorized)
 		default:
 			if token != "" {
-				lobby.Trust(r)
+				admission.Trust(r)
 			}
 			w.Header().Set("Content-Security-Policy", contentPolicy)
 			w.Header().Set("X-Content-Type-Options", "nosniff")

@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// quantum is the processor time that is handed out whenever a processor runs out of work. It
-	// bounds the run queue in which heartbeats and appends wait, and it is the batch over which the
-	// system calls and syncs of a busy process are shared.
+	// Whenever a processor runs out of work it is given up to a round of more. That bounds the run queue
+	// in which heartbeats and appends wait, and it is the batch over which the system calls and syncs of
+	// a busy process are shared. The round ends early when one flow has had a quantum, so that the
+	// neighbours of a hot key wait for little of it. All long-running work counts as one flow for that.
+	round   = 5 * time.Millisecond
 	quantum = time.Millisecond
 
 	// A processor has run out of work if yielding it takes less than idleYield. One that is kept busy
@@ -27,7 +29,7 @@ var ErrOverloaded = errors.New("the node has more work than it can do")
 // Controller admits work to one process's processors, and keeps the accounts of its Pools too.
 //
 // Go's run queue is first come, first served, so a backlog there would delay everything alike. The
-// controller keeps the backlog in a fair queue instead, and hands out a quantum of processor time
+// controller keeps the backlog in a fair queue instead, and hands out a round of processor time
 // whenever Go's queue runs dry. So whatever has begun goes before whatever has not, and no processor
 // idles while work waits. Admitted work holds nothing, so it may block on a lock, a disk or a peer
 // for as long as it likes; and its cost need only be right in proportion to that of other work.
@@ -36,10 +38,12 @@ type Controller struct {
 	credit      atomic.Int64 // Nanoseconds of work that may begin without waiting.
 	backlogged  atomic.Bool  // Requests are waiting, and later ones must not overtake them.
 	dispatching atomic.Bool
+	verdicts    sync.Pool
 
 	mu       sync.Mutex
 	queue    Queue[Waiter]
 	shedders [Bulk]shedder
+	spent    map[uint64]int64 // By each flow, in this round.
 	ledger   ledger
 	pools    []*Pool
 }
@@ -52,8 +56,9 @@ type Waiter interface {
 
 // New returns the controller for a process.
 func New() *Controller {
-	c := &Controller{burst: 2 * int64(quantum) * int64(runtime.GOMAXPROCS(0))}
+	c := &Controller{burst: int64(round) * int64(runtime.GOMAXPROCS(0)), spent: map[uint64]int64{}}
 	c.credit.Store(c.burst)
+	c.verdicts.New = func() any { return make(verdict, 1) }
 	return c
 }
 
@@ -82,8 +87,8 @@ func (c *Controller) Submit(work Work, waiter Waiter) {
 // Admit is Submit for a goroutine that waits. It always gives up the processor, so a long task
 // calls it between slices of a millisecond or less. It returns ctx's error if that has ended meanwhile.
 func (c *Controller) Admit(ctx context.Context, work Work) error {
-	verdict := verdicts.Get().(verdict)
-	defer verdicts.Put(verdict)
+	verdict := c.verdicts.Get().(verdict)
+	defer c.verdicts.Put(verdict)
 	c.Submit(work, verdict)
 	if err := <-verdict; err != nil {
 		return err
@@ -92,8 +97,6 @@ func (c *Controller) Admit(ctx context.Context, work Work) error {
 }
 
 type verdict chan error
-
-var verdicts = sync.Pool{New: func() any { return make(verdict, 1) }}
 
 func (v verdict) Admitted(err error) { v <- err }
 
@@ -147,7 +150,7 @@ type decision struct {
 	err    error
 }
 
-// decide refuses what has waited too long, and spends one more quantum on the rest.
+// decide refuses what has waited too long, and spends one more round on the rest.
 func (c *Controller) decide(decided []decision, now time.Time) (_ []decision, more bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -161,18 +164,24 @@ func (c *Controller) decide(decided []decision, now time.Time) (_ []decision, mo
 		}
 	}
 
-	// Work that cost more than was left is paid for now, but a debt lasts for one turn only.
-	budget := int64(quantum) + min(0, max(c.credit.Load(), -int64(quantum)/2))
+	budget := int64(round)
+	clear(c.spent)
 	for e := c.queue.Next(); e != nil && budget > 0; e = c.queue.Next() {
+		flow := e.Flow
+		if e.Class >= Bulk {
+			flow = 0
+		}
 		if e.expired(now) {
 			refuse(e)
 			continue
+		} else if c.spent[flow] >= int64(quantum) {
+			break
 		}
-		budget -= e.Cost
+		budget, c.spent[flow] = budget-e.Cost, c.spent[flow]+e.Cost
 		c.ledger.record(&e.Work, now.Sub(e.Since), true)
 		decided = append(decided, decision{waiter: c.queue.Take(e)})
 	}
-	credit := min(max(c.credit.Load(), 0)+budget, c.burst)
+	credit := min(max(c.credit.Load(), 0)+max(budget, 0), c.burst)
 	c.credit.Store(credit)
 	c.backlogged.Store(c.hasRequests())
 

@@ -46,7 +46,7 @@ func (p *Pool) TryAcquire(work Work) bool {
 	return true
 }
 
-// Acquire waits for work's turn, and fails with ErrOverloaded if ctx ends first.
+// Acquire waits for work's turn, and fails with ErrOverloaded if ctx ends or the work is abandoned first.
 func (p *Pool) Acquire(ctx context.Context, work Work) error {
 	p.mu.Lock()
 	if p.queue.Next() == nil && p.fits(&work) {
@@ -63,6 +63,7 @@ func (p *Pool) Acquire(ctx context.Context, work Work) error {
 	case <-granted:
 		return nil
 	case <-ctx.Done():
+	case <-work.Abandoned:
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

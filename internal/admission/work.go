@@ -12,7 +12,11 @@
 //  4. Heartbeats, fences, leases and appends never ask for a processor, so they never wait behind data.
 package admission
 
-import "time"
+import (
+	"time"
+
+	"strake/internal/wait"
+)
 
 // Work describes something that wants a processor, memory or a disk.
 type Work struct {
@@ -25,12 +29,16 @@ type Work struct {
 
 	Cost     int64     // In the unit of what it waits for: nanoseconds or bytes.
 	Deadline time.Time // After this nobody wants it done. Zero is never.
+
+	Abandoned <-chan struct{} // If set, it is closed when the caller leaves.
 }
 
 // Anonymous is the tenant of all callers without a credential. No account can have this name.
 const Anonymous = "(anonymous)"
 
-func (w *Work) expired(now time.Time) bool { return !w.Deadline.IsZero() && now.After(w.Deadline) }
+func (w *Work) expired(now time.Time) bool {
+	return !w.Deadline.IsZero() && now.After(w.Deadline) || w.Abandoned != nil && wait.Closed(w.Abandoned)
+}
 
 // Class says how urgent work is. The numbers are part of the wire format.
 type Class uint8

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"strake/internal/frontend/httpd"
 	"strake/internal/frontend/rest"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -40,4 +41,12 @@ func (e readsNeverApply) Execute(ctx context.Context, command *partition.Command
 		return nil, rpc.Errorf(rpc.Unavailable, "%s: %v", command.Name, err)
 	}
 	return reply, err
+}
+
+// markingAnonymous has owners charge callers without a credential apart from the account, as the front-end does.
+type markingAnonymous struct{ partition.Executor }
+
+func (e markingAnonymous) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
+	request.Anonymous = httpd.IsAnonymous(ctx)
+	return e.Executor.Execute(ctx, command, request)
 }

@@ -14,9 +14,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"strake/internal/admission"
 	"strake/internal/frontend/auth"
 	"strake/internal/frontend/blob"
 	"strake/internal/frontend/datalake"
+	"strake/internal/frontend/httpd"
 	"strake/internal/frontend/properties"
 	"strake/internal/frontend/queue"
 	"strake/internal/frontend/rest"
@@ -33,6 +35,8 @@ type Config struct {
 	Announce account.Announcer
 	Accounts []account.Account // Those from the node's configuration.
 	TLS      *tls.Config       // Nil for plain HTTP.
+
+	Admission *admission.Controller
 
 	// MemoryBytes sizes the room for connections and bodies, within limits of its own.
 	MemoryBytes int64
@@ -56,8 +60,8 @@ type Frontend struct {
 
 // New makes a front-end.
 func New(config Config) *Frontend {
-	f := &Frontend{config: config, server: rest.NewServer(config.TLS, config.MemoryBytes, config.Log)}
-	executor := withinQuota{readsNeverApply{config.Executor}, f}
+	f := &Frontend{config: config, server: rest.NewServer(httpd.NewServer(config.TLS, config.MemoryBytes, config.Admission), config.Log)}
+	executor := withinQuota{markingAnonymous{readsNeverApply{config.Executor}}, f}
 	f.config.Executor = executor
 	f.catalogs = map[rest.Kind]*catalog.Catalog{
 		rest.Blob:  catalog.New(catalog.Containers, executor),

@@ -92,6 +92,7 @@ func Run(ctx, hurry context.Context, config *Config, log *slog.Logger) error {
 
 func newProcess(config *Config, log *slog.Logger) (p *process, err error) {
 	p = &process{config: config, log: log, admission: admission.New()}
+	p.sources.Admission = p.admission.Stats
 	p.self = coordinator.Member{ID: config.ID, Rack: config.Rack, Addr: config.Network.Addr(config.Network.RPCPort)}
 	if t := config.TLS; t != nil {
 		if p.internalTLS, err = certs.Mutual(t.CAFile, t.CertFile, t.KeyFile); err != nil {

@@ -96,9 +96,9 @@ func (p *process) handOver(ctx context.Context) {
 
 func (p *process) addFrontend(streams *client.Client) error {
 	log := p.log.With("role", admin.Frontend)
-	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Health: p.monitor, Log: log, SchedulingDelay: host.SchedulingDelay()})
+	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Health: p.monitor, Log: log})
 	config := frontend.Config{
-		Executor: routes, Streams: streams, Announce: account.AnnounceTo(p.leader),
+		Executor: routes, Streams: streams, Announce: account.AnnounceTo(p.leader), Admission: p.admission,
 		TLS: certs.Paced(p.publicTLS), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, Log: log,
 	}
 	for _, a := range p.config.Accounts {

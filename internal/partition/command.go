@@ -41,7 +41,12 @@ type Request struct {
 	Guard Guard
 	Args  []byte
 	Body  []byte // Like Args, but never copied on its way out. It must not change afterwards, unless the request succeeds.
+
+	Anonymous bool // Its caller has no credential, so it is not charged to the key's tenant.
 }
+
+// Size is the memory that the request takes.
+func (r *Request) Size() int { return len(r.Key) + len(r.Args) + len(r.Body) }
 
 // Guard makes a request depend on something that its sender looked up and may have cached, such as
 // that a table exists. The request names the version at which it was looked up. For each scope a

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"strings"
+	"time"
 
 	"strake/internal/coordinator"
 	"strake/internal/partition/keys"
@@ -19,26 +20,39 @@ var (
 	ExecuteBulk = rpc.Method{ID: 0x0402, Name: "range.execute-bulk", Lane: rpc.Bulk}
 )
 
-// Offer asks whether a request would be taken now, without sending its body. It
-// carries that body's length and then the Envelope's head, and fails as Execute would.
-// An owner that agrees counts on the request, and agrees to no more than it has room for.
-var Offer = rpc.Method{ID: 0x0403, Name: "range.offer", Lane: rpc.Data}
+// Reserve waits for a large request's turn, before its body is sent, and answers with a Reservation. It
+// carries the request's size, how long to wait, and then the Envelope's head. It fails as Execute would.
+var (
+	Reserve           = rpc.Method{ID: 0x0403, Name: "range.reserve", Lane: rpc.Data}
+	CancelReservation = rpc.Method{ID: 0x0405, Name: "range.cancel-reservation", Lane: rpc.Data}
+)
+
+// Reservation names the memory that an owner is keeping for a request. Zero is none.
+type Reservation uint64
+
+// TransferTime is how long a request of that size may take to reach its owner, even over a slow link.
+func TransferTime(bytes int) time.Duration {
+	const slowLinkBytesPerSecond = 1 << 20
+	return time.Second + time.Duration(bytes)*time.Second/slowLinkBytesPerSecond
+}
 
 // SmallRequestBytes is the most that a request may have, and not count as large.
 const SmallRequestBytes = 64 << 10
 
 // Envelope is a request on its way to an owner.
 type Envelope struct {
-	Claim   Claim
-	Op      Op
-	Attempt Attempt
-	Request Request
+	Claim       Claim
+	Op          Op
+	Attempt     Attempt
+	Reservation Reservation
+	Request     Request
 }
 
 // AppendHead encodes all but Request.Body, which follows it on the wire.
 func (e *Envelope) AppendHead(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(b, uint64(e.Claim.Range)), uint64(e.Claim.Epoch))
-	b = wire.AppendBytes(e.Attempt.appendTo(append(b, byte(e.Op))), e.Request.Key)
+	b = wire.AppendUint(e.Attempt.appendTo(append(b, byte(e.Op))), uint64(e.Reservation))
+	b = wire.AppendBytes(wire.AppendBool(b, e.Request.Anonymous), e.Request.Key)
 	b = wire.AppendUint(wire.AppendBytes(b, e.Request.Guard.Scope), e.Request.Guard.Version)
 	return wire.AppendBytes(b, e.Request.Args)
 }
@@ -47,10 +61,11 @@ func (e *Envelope) AppendHead(b []byte) []byte {
 func ParseEnvelope(body []byte) (Envelope, error) {
 	r := wire.NewReader(body)
 	e := Envelope{
-		Claim:   Claim{RangeID(r.Uint()), stream.Epoch(r.Uint())},
-		Op:      Op(r.Byte()),
-		Attempt: readAttempt(&r),
-		Request: Request{Key: r.Bytes(), Guard: Guard{r.Text(), r.Uint()}, Args: r.Bytes(), Body: r.Rest()},
+		Claim:       Claim{RangeID(r.Uint()), stream.Epoch(r.Uint())},
+		Op:          Op(r.Byte()),
+		Attempt:     readAttempt(&r),
+		Reservation: Reservation(r.Uint()),
+		Request:     Request{Anonymous: r.Bool(), Key: r.Bytes(), Guard: Guard{r.Text(), r.Uint()}, Args: r.Bytes(), Body: r.Rest()},
 	}
 	return e, r.Err()
 }

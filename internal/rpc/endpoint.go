@@ -22,7 +22,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"strake/internal/lobby"
+	"strake/internal/admission"
 	"strake/internal/wait"
 )
 
@@ -93,14 +93,11 @@ func (e *Endpoint) Close() { e.cancel() }
 
 func (e *Endpoint) accept(listener net.Listener) {
 	const pauseAfterError = 50 * time.Millisecond
-	strangers := lobby.New(maxGreetings)
+	greeting := admission.NewConnections(maxGreetings, maxGreetings)
 	for {
 		conn, err := listener.Accept()
 		if err == nil {
-			place := new(lobby.Place)
-			strangers.MakeRoom()
-			strangers.Enter(place, conn)
-			go e.serve(conn, func() { strangers.Leave(place) })
+			go e.serve(conn, greeting.Admit(conn).Leave)
 		} else if wait.Sleep(e.ctx, pauseAfterError) != nil {
 			return
 		}

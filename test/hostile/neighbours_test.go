@@ -48,7 +48,7 @@ func TestOneAccountCannotUseUpAFrontEnd(t *testing.T) {
 		"uploads that stall":    "PUT" + head + "Content-Length: 1000000000\r\n\r\n" + string(noise(64<<10)),
 		"connections left idle": "GET" + head + "\r\n",
 	} {
-		stop := besiege(t, hostOf(t, signed), 2*crowd, []byte(opening))
+		stop := besiege(t, hostOf(t, signed), 6*crowd, []byte(opening))
 		upload := func() error {
 			_, err := victim.Blobs.UploadBuffer(t.Context(), "uploads", "b", noise(1<<20), nil)
 			return err

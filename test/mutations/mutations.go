@@ -118,7 +118,9 @@ var mutations = []mutation{
 		one("object/catalog/catalog.go", "left.Start = end", "left.Start = end[:0]")},
 
 	{13, "a server takes any number of requests",
-		one("partition/server/gate.go", "case g.jobs >= maxJobs:", "case false:")},
+		one("partition/scheduler/scheduler.go", "if !t.pool.TryAcquire(t.work) {", "if !t.pool.TryAcquire(t.work) && t.work.Cost > maxPoolBytes {")},
+	{13, "work is served in order of arrival",
+		one("admission/queue.go", "parent := &q.root\n", "parent := &q.root\n\twork.Tenant, work.Group, work.Flow = \"\", 0, 0\n")},
 	{13, "a log that is refused takes new extents without a pause",
 		one("stream/client/log_extents.go", "l.wants.failedExtents++", "")},
 	{13, "a request may be held past the promised time",

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"strake/internal/admin"
+	"strake/internal/admission"
 	"strake/internal/coordinator"
 	"strake/internal/frontend/rest"
 	"strake/internal/partition/router"
@@ -58,7 +59,6 @@ func (s sink) server(p server.Stats) {
 		s.counter("partition_written_bytes", "Bytes of tables and blobs written, counting one copy.", float64(bytes), labels{"cause": cause})
 	}
 	s.counter("partition_commands", "Commands run.", float64(p.Commands))
-	s.counter("partition_shed_commands", "Commands refused for overload.", float64(p.Shed))
 	s.counter("partition_stalled_writes", "Writes turned away to wait for a flush.", float64(p.Stalled))
 	s.counter("partition_checkpoints", "Checkpoints written.", float64(p.Checkpoints))
 	s.counter("partition_compactions", "Compactions done.", float64(p.Compactions))
@@ -123,4 +123,13 @@ func (s sink) cluster(c *admin.Status) {
 	s.gauge("cluster_lost_extents", "Extents with none.", float64(c.Extents.Lost))
 	s.gauge("cluster_stored_bytes", "Bytes in sealed extents, counting one copy of each.", float64(c.Extents.Bytes))
 	s.gauge("cluster_repair_left_bytes", "Bytes that repair has yet to copy.", float64(c.Repair.BytesLeft))
+}
+
+func (s sink) admission(all []admission.Stats) {
+	for _, a := range all {
+		whose := labels{"resource": a.Resource, "account": a.Tenant, "class": a.Class.String()}
+		s.counter("admission_waited", "Work that was admitted after waiting its turn.", float64(a.Waited), whose)
+		s.counter("admission_refused", "Work that was refused for overload.", float64(a.Refused), whose)
+		s.counter("admission_wait_seconds", "Time that both kinds spent waiting.", a.WaitTime.Seconds(), whose)
+	}
 }

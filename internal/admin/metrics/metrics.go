@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"strake/internal/admin"
+	"strake/internal/admission"
 	"strake/internal/coordinator"
 	"strake/internal/partition/router"
 	"strake/internal/partition/server"
@@ -31,6 +32,7 @@ const (
 // Sources are where a node's figures come from. Those of a role that it does not play are nil.
 type Sources struct {
 	Health      func() admin.Health
+	Admission   func() []admission.Stats
 	Router      func() router.Stats
 	Server      func() server.Stats
 	Streams     func() client.Stats
@@ -53,6 +55,7 @@ func (Sources) Describe(chan<- *prometheus.Desc) {}
 func (s Sources) Collect(metrics chan<- prometheus.Metric) {
 	out := sink(metrics)
 	out.node(s.Health())
+	out.admission(s.Admission())
 	if s.Router != nil {
 		out.router(s.Router())
 	}

@@ -10,8 +10,8 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 
+	"strake/internal/admission"
 	"strake/internal/coordinator"
-	"strake/internal/lobby"
 )
 
 const (
@@ -29,7 +29,7 @@ func (c *Coordinator) servePeers(server *http.Server, listener net.Listener) {
 	if c.config.TLS != nil {
 		config = c.config.TLS.Config
 	}
-	_ = lobby.Serve(server, listener, config)
+	_ = admission.ServeHTTP(server, listener, config)
 }
 
 func (c *Coordinator) newPeerServer(raft http.Handler) *http.Server {
@@ -59,7 +59,7 @@ func (c *Coordinator) membersOnly(next http.Handler) http.Handler {
 			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(peerHeadTimeout))
 			next.ServeHTTP(w, r)
 		case r.Header.Get("X-Etcd-Cluster-ID") == cluster && (from == "" || slices.ContainsFunc(c.config.Roster.Current().Seats, seated)):
-			lobby.Trust(r)
+			admission.Trust(r)
 			next.ServeHTTP(w, r)
 		default: // Not 403, which tells a member to shut down for good.
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now()) // Its body is not worth waiting for.

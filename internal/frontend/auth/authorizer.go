@@ -102,12 +102,13 @@ func (a *Authorizer) Forget(r *rest.Request, name string) {
 // Authenticate checks the request's credentials. The grant is good for as long as r is.
 func (a *Authorizer) Authenticate(r *rest.Request) (Grant, error) {
 	grant, err := a.grant(r)
-	if err == nil && (!r.Signed || len(a.Accounts()) > 1) { // A lone account may have all the connections.
-		if err := r.CountInFlight(); err != nil {
-			return Grant{}, err
-		}
+	if err == nil {
+		err = r.Admit()
 	}
-	return grant, err
+	if err != nil {
+		return Grant{}, err
+	}
+	return grant, nil
 }
 
 func (a *Authorizer) grant(r *rest.Request) (Grant, error) {

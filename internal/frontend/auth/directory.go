@@ -161,7 +161,7 @@ func (v *view) verify(r *rest.Request, signed func(*key) bool) bool {
 	}
 	for _, k := range ring.keys {
 		if signed(k) {
-			r.Signed = true
+			r.MarkSigned()
 			return true
 		}
 	}

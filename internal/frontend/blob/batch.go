@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"strake/internal/frontend/httpd"
 	"strake/internal/frontend/rest"
 )
 
@@ -130,7 +131,7 @@ func (c *call) servePart(w *rest.Response, r *rest.Request) {
 }
 
 func (c *call) runPart(w *rest.Response, r *rest.Request) (err error) {
-	defer rest.ContainPanic(&err)
+	defer httpd.ContainPanic(&err)
 	if scope := c.ref.Container.Name; scope != "" && !strings.HasPrefix(r.Path, scope+"/") {
 		return rest.Fail("InvalidInput", "The blob is not in the container that the batch was sent to.")
 	}

@@ -5,7 +5,7 @@ import (
 	"io"
 
 	"strake/internal/buffer"
-	"strake/internal/frontend/rest"
+	"strake/internal/frontend/httpd"
 	"strake/internal/object/blob"
 	"strake/internal/stream"
 )
@@ -95,7 +95,7 @@ func (d *download) askAhead() {
 }
 
 func (d *download) fetch(ctx context.Context, pieces []blob.Piece, within blob.Range) (w window) {
-	defer rest.ContainPanic(&w.err)
+	defer httpd.ContainPanic(&w.err)
 	w.data, w.err = blob.Gather(pieces, within, func(dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
 		return d.streams.Read(ctx, dst, span, offset, length)
 	})

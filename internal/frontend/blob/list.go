@@ -83,7 +83,7 @@ type page struct{ started time.Time }
 func newPage() page { return page{time.Now()} }
 
 func (p page) over(c *call) bool {
-	return len(c.w.Body) > maxPageBytes || time.Since(p.started) > maxPageTime || !c.r.Cover(c.w)
+	return len(c.w.Body) > maxPageBytes || time.Since(p.started) > maxPageTime || c.r.Cover(len(c.w.Body)) != nil
 }
 
 // fill lists across ranges until the listing is done or the page is full. A full

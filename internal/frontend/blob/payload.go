@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"strake/internal/buffer"
+	"strake/internal/frontend/httpd"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
 )
@@ -119,15 +120,13 @@ func (c *call) upload(p *payload) (body blob.Body, err error) {
 	sending, failed := errgroup.WithContext(context.Background())
 	sending.SetLimit(chunksInFlight)
 	for body.UploadID = id; p.length-body.Uploaded > blob.ChunkBytes && failed.Err() == nil; body.Uploaded += blob.ChunkBytes {
-		done, offset := c.pacer.admit(c.ref, blob.ChunkBytes), body.Uploaded
+		offset := body.Uploaded
 		var chunk []byte
 		if chunk, err = p.read(blob.ChunkBytes); err != nil {
-			done()
 			break
 		}
 		sending.Go(func() (err error) {
-			defer rest.ContainPanic(&err)
-			defer done()
+			defer httpd.ContainPanic(&err)
 			return c.ref.Upload(c.r.FreshContext, id, offset, chunk)
 		})
 	}
@@ -136,7 +135,6 @@ func (c *call) upload(p *payload) (body blob.Body, err error) {
 
 // finish reads what has not been sent ahead, checks the whole, and commits it.
 func (c *call) finish(p *payload, body blob.Body, commit func(blob.Body) error) (err error) {
-	defer c.pacer.admit(c.ref, p.length-body.Uploaded)()
 	if body.Last, err = p.readLast(p.length - body.Uploaded); err != nil {
 		return err
 	}
@@ -156,7 +154,7 @@ func (c *call) abandon(body blob.Body) {
 	if body.Uploaded > 0 {
 		ref, ctx := c.ref, c.r.FreshContext()
 		go func() {
-			defer rest.ContainPanic(new(error))
+			defer httpd.ContainPanic(new(error))
 			_ = ref.Abandon(ctx, body.UploadID)
 		}()
 	}

@@ -41,13 +41,10 @@ type Config struct {
 }
 
 // Service is the Blob service.
-type Service struct {
-	Config
-	pacer *pacer
-}
+type Service struct{ Config }
 
 // New returns the Blob service.
-func New(config Config) *Service { return &Service{config, newPacer()} }
+func New(config Config) *Service { return &Service{config} }
 
 // REST returns the service in the form in which it is served.
 func (s *Service) REST() rest.Service {

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"strake/internal/frontend/httpd"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
 )
@@ -24,7 +25,7 @@ func (c *call) walk(root blob.Ref, from []byte, visit func(blob.Ref) error) (don
 		progress, err := root.Container.List(c.r.Context(), listing, func(e *blob.Entry) {
 			path := blob.Ref{Container: root.Container, Name: string(e.Name)}
 			visits.Go(func() (err error) {
-				defer rest.ContainPanic(&err)
+				defer httpd.ContainPanic(&err)
 				return visit(path)
 			})
 		})

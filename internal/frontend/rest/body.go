@@ -3,10 +3,13 @@ package rest
 import (
 	"io"
 	"strconv"
+
+	"strake/internal/admission"
+	"strake/internal/frontend/httpd"
 )
 
 // Body returns the body as a stream. It ends in io.EOF only if all of it
-// arrived; any other error is an *Error. What is left unread is discarded.
+// arrived; any other error is fit to be returned by a Handler. What is left unread is discarded.
 func (r *Request) Body() io.Reader { return r.body }
 
 // ReadBody returns the whole body, in memory of its own, or refuses one that is
@@ -21,7 +24,7 @@ func (r *Request) ReadBodyInto(room []byte, limit int) ([]byte, error) {
 	if r.ContentLength < 0 {
 		return r.readChunkedBody(limit)
 	}
-	if r.ContentLength > smallBodyBytes && r.parent == nil {
+	if r.ContentLength > httpd.SmallBodyBytes && r.parent == nil {
 		if err := r.Reserve(r.ContentLength); err != nil {
 			return nil, err
 		}
@@ -57,37 +60,20 @@ func BodyTooLarge(limit int64) error {
 // Reserve claims memory for the request's buffers until its response has been
 // sent. It waits its turn for as long as Context allows. The memory is charged
 // to the request's tenant, so the request must have been authenticated.
-func (r *Request) Reserve(bytes int64) error {
-	if r.parent != nil {
-		return r.parent.Reserve(bytes)
+func (r *Request) Reserve(bytes int64) error { return r.exchange.Reserve(r.ctx, bytes) }
+
+// Cover claims memory for a response's body of that size, which it holds however slowly the client reads.
+// It does not wait, since what the body is made from is in memory already. A handler that has changed
+// nothing returns its error, and is run again once there is room.
+func (r *Request) Cover(bytes int) error {
+	if !r.exchange.Cover(int64(bytes)) {
+		return noRoom(bytes)
 	}
-	if r.server.memory.acquire(r.ctx, r.tenant(), bytes) != nil {
-		return errNoMemory
-	}
-	r.reserved += bytes
 	return nil
 }
 
-var errNoMemory = Fail("ServerBusy", "Too many large transfers are under way.")
+// noRoom is the size of a response for which there was no memory.
+type noRoom int64
 
-// Cover reserves, without waiting, the memory that w's body has grown to, and reports whether it could.
-func (r *Request) Cover(w *Response) bool {
-	lacking := int64(cap(w.content())) - r.reserved
-	if len(w.content()) <= smallBodyBytes || lacking <= 0 {
-		return true
-	}
-	if !r.server.memory.tryAcquire(r.tenant(), lacking) {
-		return false
-	}
-	r.reserved += lacking
-	return true
-}
-
-// tenant is who pays for the request. Callers without a credential are a tenant of their own, so that
-// they cannot spend the share of the account whose public blobs they read.
-func (r *Request) tenant() string {
-	if r.Signed {
-		return r.Account
-	}
-	return ""
-}
+func (noRoom) Error() string { return "too many long responses are waiting to be read" }
+func (noRoom) Unwrap() error { return admission.ErrOverloaded }

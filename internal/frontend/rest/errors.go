@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"time"
 
+	"strake/internal/admission"
+	"strake/internal/frontend/httpd"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 )
@@ -91,12 +93,25 @@ func (c Codes) Explain(err error) Error {
 	return e
 }
 
+var transportErrors = map[error]Error{
+	admission.ErrOverloaded: {Code: "ServerBusy"},
+	httpd.ErrMalformed:      {Code: "InvalidInput", Detail: "The request is not well-formed HTTP."},
+	httpd.ErrHeadTooLong:    {Code: "InvalidInput", Detail: "The request's URL and headers are too long."},
+	httpd.ErrBodyCutShort:   {Code: "InvalidInput", Detail: "The request's body ended early or was malformed."},
+	httpd.ErrBodyTooSlow:    {Code: "OperationTimedOut", Detail: "The request's body came too slowly."},
+}
+
 func classify(err error) Error {
 	if e, ok := errors.AsType[*Error](err); ok {
 		return *e
 	}
 	if refusal, ok := errors.AsType[*partition.Refusal](err); ok {
 		return Error{Code: refusal.Code, Detail: refusal.Detail}
+	}
+	for cause, e := range transportErrors {
+		if errors.Is(err, cause) {
+			return e
+		}
 	}
 	failure, coded := errors.AsType[*rpc.Error](err)
 	switch {

@@ -6,9 +6,8 @@ import (
 	"time"
 )
 
-// Each lookup walks a request's headers or its parameters, and each of them takes
-// far more memory than it does bytes to send. Metadata may need many headers.
-const maxHeaders, maxParams = 2048, 256
+// Each lookup walks a request's parameters, and each of them takes far more memory than it does bytes to send.
+const maxParams = 256
 
 // parse fills in what the request's target and its Headers say.
 func (r *Request) parse(target string) error {
@@ -44,33 +43,6 @@ func authority(target string) string {
 		return rest[:end]
 	}
 	return rest
-}
-
-func (r *Request) parseHeaders(block string) error {
-	for block != "" {
-		var line string
-		line, block, _ = strings.Cut(block, "\n")
-		line = strings.TrimSuffix(line, "\r")
-		if line == "" {
-			break
-		}
-		name, value, found := strings.Cut(line, ":")
-		if !found || !isWord(name) || strings.IndexByte(line, '\r') >= 0 || len(r.Headers) == maxHeaders {
-			return Fail("InvalidInput", "The request's headers are malformed or too many.")
-		}
-		r.Headers = append(r.Headers, Field{name, trimBlanks(value)})
-	}
-	return nil
-}
-
-func trimBlanks(s string) string {
-	for s != "" && (s[0] == ' ' || s[0] == '\t') {
-		s = s[1:]
-	}
-	for s != "" && (s[len(s)-1] == ' ' || s[len(s)-1] == '\t') {
-		s = s[:len(s)-1]
-	}
-	return s
 }
 
 // parsePath finds the account at the start of the path, unless the host has the

@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 	"unicode/utf8"
+
+	"strake/internal/frontend/httpd"
 )
 
 func TestSubrequestsStayInTheirAccount(t *testing.T) {
-	outer := &Request{Account: "acct"}
+	outer := &Request{Service: Blob, Account: "acct"}
 	for message, want := range map[string]string{
 		"DELETE /acct/c/b HTTP/1.1\r\nA: b\r\n\r\n":                                  "c/b|",
 		"DELETE /c/b? HTTP/1.1\r\n":                                                  "c/b|",
@@ -52,7 +54,8 @@ func TestMetadataIsChecked(t *testing.T) {
 		"x-ms-meta-b: " + strings.Repeat("v", 8192): "MetadataTooLarge",
 	} {
 		var r Request
-		if err := r.parseHeaders(headers); err != nil {
+		var err error
+		if r.Headers, err = httpd.AppendHeaders(nil, headers); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := r.Metadata(); CodeOf(err) != want {

@@ -1,15 +1,10 @@
-// Package rest is the HTTP that Azure Storage's three services have in common: requests, responses,
-// error documents and the server that carries them.
-//
-// It has an HTTP/1.1 server of its own, for speed (see journal/http-server.md). Each connection has
-// one goroutine, Server.serveConn, which calls Server.exchange for each request. That reads it
-// (framing.go, parse.go), has a Service's Handler fill in a Response (service.go), and sends that.
+// Package rest has the conventions that Azure Storage's three services share: how a request names its
+// account and its version, metadata, error documents, and the headers of every response.
+// Server.exchange takes a request from package httpd, and has a Service's Handler fill in a Response.
 //
 // Invariants:
 //  1. Paths are never cleaned, and header names keep the case they were sent in.
 //  2. A 4xx or a 503 means that the request changed nothing that can be seen.
-//  3. Connections, the time for which a client may keep a transfer waiting, and the bytes buffered
-//     for all requests together are bounded.
 package rest
 
 import (
@@ -20,6 +15,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"strake/internal/frontend/httpd"
 )
 
 // Kind names one of the services, as it appears in keys and signatures.
@@ -40,7 +37,7 @@ const LatestVersion = "2025-11-05"
 const secondarySuffix = "-secondary"
 
 // Field is a header or a query parameter.
-type Field struct{ Name, Value string }
+type Field = httpd.Field
 
 // Request is a parsed request. It is reused once its response has been sent,
 // but its strings, and what ReadBody returns, are good for ever.
@@ -61,17 +58,12 @@ type Request struct {
 	TLS           bool
 	Secondary     bool // Addressed to the account's secondary name.
 	DataLake      bool // Addressed to the Blob service in the Data Lake API.
-	Signed        bool // Set by whoever has found its signature good.
 
-	server   *Server
-	caller   *caller
-	parent   *Request // Set in a subrequest.
-	ctx      context.Context
-	body     io.Reader
-	reserved int64
-
-	accountInHost          bool
-	counted, overAllowance bool
+	exchange      *httpd.Exchange // Nil in a test.
+	parent        *Request        // Set in a subrequest.
+	ctx           context.Context
+	body          io.Reader
+	accountInHost bool
 }
 
 // NewRequest makes a request without a body that came by no connection, for tests.
@@ -89,15 +81,12 @@ func (r *Request) Header(name string) string {
 // lookupHeader is like Header, but tells an empty header from a missing one.
 func (r *Request) lookupHeader(name string) (value string, found bool) {
 	for i := range r.Headers {
-		if h := &r.Headers[i]; sameName(h.Name, name) {
+		if h := &r.Headers[i]; httpd.SameName(h.Name, name) {
 			return h.Value, true
 		}
 	}
 	return "", false
 }
-
-// sameName ignores case, though names are usually sent as they are asked for.
-func sameName(a, b string) bool { return len(a) == len(b) && (a == b || strings.EqualFold(a, b)) }
 
 // Query returns the first query parameter with that name, in any case, or "".
 func (r *Request) Query(name string) string {
@@ -108,7 +97,7 @@ func (r *Request) Query(name string) string {
 // LookupQuery is like Query, but tells an empty parameter from a missing one.
 func (r *Request) LookupQuery(name string) (value string, found bool) {
 	for i := range r.Params {
-		if p := &r.Params[i]; sameName(p.Name, name) {
+		if p := &r.Params[i]; httpd.SameName(p.Name, name) {
 			return p.Value, true
 		}
 	}
@@ -166,27 +155,12 @@ func (r *Request) Context() context.Context { return r.ctx }
 // Renew starts the time limit afresh, for a long transfer that is making
 // progress, and returns the new Context. Only the handler's goroutine may call it.
 func (r *Request) Renew() context.Context {
-	r.ctx = r.caller.attachTo(r.FreshContext())
+	r.ctx = r.exchange.Context(time.Now())
 	return r.ctx
 }
 
-// CountAsArrival treats what has just been read from the source of a copy as bytes of the request,
-// so that a long copy may still write. It does not bring back a request whose life is over.
-func (r *Request) CountAsArrival() { r.caller.countAsArrival() }
+// CountAsArrival is httpd.Exchange.CountAsArrival.
+func (r *Request) CountAsArrival() { r.exchange.CountAsArrival() }
 
-// FreshContext returns a context with a full time limit and no caller, so it is not for a write
-// that a client could see. Any goroutine may call it, until the response has been sent.
-func (r *Request) FreshContext() context.Context { return r.server.deadlines.From(time.Now()) }
-
-// CountInFlight counts an authenticated request against its account, until its response
-// has been sent. It refuses one that would leave other accounts too few connections.
-func (r *Request) CountInFlight() error {
-	if r.counted || r.parent != nil || r.server == nil {
-		return nil
-	}
-	r.counted = r.server.inFlight.tryAcquire(r.tenant(), 1)
-	if r.overAllowance = !r.counted; r.overAllowance {
-		return Fail("ServerBusy", "The account has too many requests under way at this front-end.")
-	}
-	return nil
-}
+// FreshContext is httpd.Exchange.FreshContext.
+func (r *Request) FreshContext() context.Context { return r.exchange.FreshContext() }

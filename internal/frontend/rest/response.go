@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"io"
 	"iter"
 	"net/http"
 	"strconv"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"strake/internal/buffer"
+	"strake/internal/frontend/httpd"
 )
 
 // Response is what a handler fills in. Its zero value is an empty 200. If the
@@ -26,6 +28,12 @@ type Response struct {
 	recycled []byte
 	download Download
 	length   int64 // Of download, or of the body that a HEAD describes.
+}
+
+// Download is a response's body that is produced while it is sent.
+type Download interface {
+	io.WriterTo
+	io.Closer
 }
 
 type header struct {
@@ -111,7 +119,7 @@ func (w *Response) SetLength(length int64) { w.length = length }
 
 // AppendMessage appends the response as an HTTP message, for a part of a batch.
 func (w *Response) AppendMessage(b []byte) []byte {
-	b = w.appendHead(b)
+	b = append(httpd.AppendStatusLine(b, w.status()), w.lines...)
 	body := w.content()
 	if len(body) > 0 {
 		b = append(strconv.AppendInt(append(b, "Content-Length: "...), int64(len(body)), 10), "\r\n"...)
@@ -128,16 +136,8 @@ func (w *Response) Reset() {
 	*w = Response{Body: w.Body[:0], headers: w.headers[:0], lines: w.lines[:0]}
 }
 
-// appendHead appends the status line and the headers that have been set.
-func (w *Response) appendHead(b []byte) []byte {
-	b = strconv.AppendInt(append(b, "HTTP/1.1 "...), int64(w.status()), 10)
-	b = append(append(append(b, ' '), http.StatusText(w.status())...), "\r\n"...)
-	return append(b, w.lines...)
-}
-
-// bodiless reports whether the status is one that HTTP gives neither a body nor a length.
-func (w *Response) bodiless() bool {
-	return w.Status == http.StatusNoContent || w.Status == http.StatusNotModified
+func (w *Response) answer() httpd.Answer {
+	return httpd.Answer{Status: w.status(), Headers: w.lines, Body: w.content(), Download: w.download, Length: w.length}
 }
 
 func (w *Response) status() int {

@@ -2,7 +2,7 @@ package rest
 
 import (
 	"context"
-	"crypto/tls"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -12,57 +12,40 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"strake/internal/wait"
+	"strake/internal/frontend/httpd"
 )
 
 const (
-	// Connections may take a third of the memory, counting for each a buffer, a stack, and the longest head twice.
-	connectionBytes                = smallBodyBytes + 2*MaxHeadBytes + 8<<10
-	minConnections, maxConnections = 512, 24 << 10
-
-	// Bodies may take a quarter. See Request.Reserve.
-	minReservedBytes, maxReservedBytes = 32 << 20, 256 << 20
-
-	// timeLimit leaves some of a request's ten seconds for sending the answer.
-	timeLimit = 9 * time.Second
-
-	// idleTimeout is longer than the SDKs keep an idle connection, so that they close it first.
-	idleTimeout  = 5 * time.Minute
-	drainTimeout = 5 * time.Second
+	// maxPooledBytes is the largest buffer that is kept for another request.
+	maxPooledBytes = 256 << 10
 
 	logLinesPerSecond = 2
 	logBurstLines     = 20
 )
 
-// Server carries the three services, which share its allowance of memory.
+// Server has the three services answer the requests of an HTTP server.
 type Server struct {
+	http     *httpd.Server
 	log      *slog.Logger
 	logLimit *rate.Limiter
-	tls      *tls.Config
 
-	instance    uint64
-	requests    atomic.Uint64
-	deadlines   wait.Deadlines
-	memory      *allowance
-	connections *connections
-	inFlight    *allowance // Of requests being answered. See Request.CountInFlight.
-	exchanges   sync.Pool
-	counters    map[Kind]*counters
+	instance uint64
+	requests atomic.Uint64
+	calls    sync.Pool
+	counters map[Kind]*counters
 }
 
-// NewServer makes a server, which speaks HTTPS if it is given a TLS configuration.
-// Its connections and its requests' bodies get shares of memoryBytes.
-func NewServer(tls *tls.Config, memoryBytes int64, log *slog.Logger) *Server {
-	limit := int(min(max(memoryBytes/3/connectionBytes, minConnections), maxConnections))
+// call is the memory of one request and its response.
+type call struct {
+	request  Request
+	response Response
+}
+
+// NewServer makes a server.
+func NewServer(http *httpd.Server, log *slog.Logger) *Server {
 	return &Server{
-		log: log, logLimit: rate.NewLimiter(logLinesPerSecond, logBurstLines), tls: tls,
-		instance:    rand.Uint64(),
-		deadlines:   wait.Deadlines{Limit: timeLimit},
-		memory:      newAllowance(min(max(memoryBytes/4, minReservedBytes), maxReservedBytes)),
-		connections: newConnections(limit),
-		inFlight:    newAllowance(int64(limit)),
-		exchanges:   sync.Pool{New: func() any { return new(exchange) }},
-		counters:    map[Kind]*counters{Blob: {}, Queue: {}, Table: {}},
+		http: http, log: log, logLimit: rate.NewLimiter(logLinesPerSecond, logBurstLines), instance: rand.Uint64(),
+		calls: sync.Pool{New: func() any { return new(call) }}, counters: map[Kind]*counters{Blob: {}, Queue: {}, Table: {}},
 	}
 }
 
@@ -75,42 +58,37 @@ func (s *Server) Stats() map[Kind]Stats {
 	return stats
 }
 
-// Serve answers service's requests until ctx ends. Then it closes the listener,
-// and gives those under way a short while to finish.
+// Serve answers service's requests, as httpd.Server.Serve does.
 func (s *Server) Serve(ctx context.Context, service Service, listener net.Listener) error {
-	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	var serving sync.WaitGroup
-	for {
-		c, err := s.accept(listener)
-		if err == nil {
-			serving.Add(1)
-			stop := context.AfterFunc(ctx, c.dismiss)
-			go s.serveConn(&service, c, func() { stop(); serving.Done() })
-			continue
-		}
-		if ctx.Err() == nil {
-			return err
-		}
-		drained := make(chan struct{})
-		go func() { serving.Wait(); close(drained) }()
-		wait.Within(context.Background(), drained, drainTimeout) // Whoever is still being answered is left to finish.
-		return nil
-	}
+	return s.http.Serve(ctx, listener, func(x *httpd.Exchange) { s.exchange(&service, x) })
 }
 
-// serveConn answers one connection's requests, in turn, until it ends or is dismissed, and then calls ended.
-func (s *Server) serveConn(service *Service, c *conn, ended func()) {
-	counters := s.counters[service.Kind]
-	err := c.await()
-	for err == nil && s.exchange(service, counters, c) {
-		c.rest()
-		err = c.await()
+func (s *Server) exchange(service *Service, x *httpd.Exchange) {
+	c := s.calls.Get().(*call)
+	r, w := &c.request, &c.response
+	var id [GUIDBytes]byte
+	*r = Request{
+		Service: service.Kind, Method: x.Method, Version: LatestVersion, ID: string(s.appendRequestID(id[:0])),
+		Headers: x.Headers, Params: r.Params[:0], ContentLength: x.ContentLength, Peer: x.Peer, TLS: x.TLS,
+		exchange: x, ctx: x.Context(x.Began), body: x.Body(),
 	}
-	if err == errDrowsy {
-		c.doze(func() { s.serveConn(service, c, ended) })
-		return
+	service = service.Addressed(r)
+	if r.Service = service.Kind; x.Malformed != nil {
+		s.fail(service, w, r, x.Malformed)
+	} else {
+		s.answer(service, w, r, x.Target)
 	}
-	c.hangUp()
-	s.connections.remove(c)
-	ended()
+
+	now := time.Now()
+	w.SetHeader("Server", "Strake")
+	w.SetTime("Date", now)
+	s.counters[service.Kind].record(w.status(), now.Sub(x.Began))
+	sent, err := x.Send(w.answer())
+	s.counters[service.Kind].recordBytes(x.Received(), sent)
+	if errors.Is(err, httpd.ErrPanic) && s.logLimit.Allow() {
+		s.log.Warn("download failed", "request_id", r.ID, "service", r.Service, "path", r.RawPath, "error", err)
+	}
+	if w.Reset(); cap(w.Body) <= maxPooledBytes {
+		s.calls.Put(c)
+	}
 }

@@ -12,9 +12,10 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"strake/internal/admission"
+	"strake/internal/frontend/httpd"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 )
@@ -36,7 +37,7 @@ func serve(t *testing.T, kind Kind, handle Handler) *client {
 }
 
 func serveOn(t *testing.T, listener net.Listener, kind Kind, handle Handler) *client {
-	server, stopped := NewServer(nil, 0, slog.New(slog.DiscardHandler)), make(chan error)
+	server, stopped := NewServer(httpd.NewServer(nil, 0, admission.New()), slog.New(slog.DiscardHandler)), make(chan error)
 	go func() { stopped <- server.Serve(t.Context(), Service{Kind: kind, Handle: handle}, listener) }()
 	conn, err := net.Dial("tcp", listener.Addr().String())
 	if err != nil {
@@ -77,8 +78,11 @@ func (c *client) ask(method, target, headers, body string) (*http.Response, stri
 }
 
 func echoBody(w *Response, r *Request) error {
-	if r.Path == "ignore" {
+	switch r.Path {
+	case "ignore":
 		return nil
+	case "all-memory": // Only a pool of which nothing is held gives this much.
+		return r.Reserve(1 << 40)
 	}
 	body, err := r.ReadBody(100_000)
 	w.Send(body)
@@ -140,7 +144,7 @@ func TestWhatAClientIsTold(t *testing.T) {
 
 func TestBodiesKeepTheConnectionInStep(t *testing.T) {
 	c := serve(t, Blob, echoBody)
-	for _, size := range []int{0, 1, smallBodyBytes, smallBodyBytes + 1, 100_000} {
+	for _, size := range []int{0, 1, httpd.SmallBodyBytes, httpd.SmallBodyBytes + 1, 100_000} {
 		body := strings.Repeat("GET / HTTP/1.1\r\n\r\n", size)[:size]
 		if _, got := c.ask("PUT", "/acct/ignore", "", body); got != "" {
 			t.Fatalf("%d bytes, unread: got %d back", size, len(got))
@@ -164,10 +168,7 @@ func TestBodiesKeepTheConnectionInStep(t *testing.T) {
 	if got, _ := c.ask("PUT", "/acct/echo", "", strings.Repeat("x", 100_001)); got.StatusCode != http.StatusRequestEntityTooLarge {
 		t.Errorf("too large: %s", got.Status)
 	}
-	c.ask("PUT", "/acct/echo", "", "")
-	c.server.memory.mu.Lock()
-	defer c.server.memory.mu.Unlock()
-	if c.server.memory.free != minReservedBytes {
+	if got, _ := c.ask("PUT", "/acct/all-memory", "", ""); got.StatusCode != http.StatusOK {
 		t.Error("memory is still reserved")
 	}
 	if stats := c.server.Stats()[Blob]; stats.Requests != 14 || stats.Refused != 1 {
@@ -239,28 +240,6 @@ func TestDownloadsAreSentOrCutAndAlwaysClosed(t *testing.T) {
 	<-closed
 }
 
-func TestASlowUploadIsCutOffAndASteadyOneIsNot(t *testing.T) {
-	for bytesPerSecond, finishes := range map[int]bool{minBytesPerSecond / 4: false, minBytesPerSecond: true} {
-		synctest.Test(t, func(t *testing.T) {
-			const length = 1 << 20
-			near, far := net.Pipe()
-			sender := make(chan struct{})
-			go func() {
-				defer close(sender)
-				for err := error(nil); err == nil; time.Sleep(time.Second) {
-					_, err = far.Write(make([]byte, bytesPerSecond))
-				}
-			}()
-			_, err := io.Copy(io.Discard, &upload{conn: near, stream: near, length: length})
-			if (err == nil) != finishes {
-				t.Errorf("at %d bytes a second: %v", bytesPerSecond, err)
-			}
-			near.Close()
-			<-sender
-		})
-	}
-}
-
 // impatient brings every read deadline forward.
 type impatient struct{ net.Listener }
 
@@ -288,4 +267,21 @@ func TestATimeoutIsNeverBlamedOnTheRequest(t *testing.T) {
 			t.Errorf("after %.70q came %s", sent, response.Status)
 		}
 	}
+}
+
+type panickingSource struct{}
+
+func (panickingSource) WriteTo(io.Writer) (int64, error) { panic("a bug") }
+
+func TestAPanicInADownloadEndsOnlyItsConnection(t *testing.T) {
+	closed := make(chan struct{}, 1)
+	c := serve(t, Blob, func(w *Response, _ *Request) error {
+		w.Stream(1, testDownload{panickingSource{}, closed})
+		return nil
+	})
+	c.send("GET /acct/x HTTP/1.1\r\nHost: h\r\n\r\n")
+	if got, err := io.ReadAll(c.in); len(got) > 0 || err != nil {
+		t.Errorf("got %q, %v", got, err)
+	}
+	<-closed
 }

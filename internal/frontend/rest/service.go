@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"net/http"
-	"runtime/debug"
+
+	"strake/internal/frontend/httpd"
 )
 
 // maxClientIDBytes is the longest x-ms-client-request-id that is echoed.
@@ -44,12 +44,17 @@ func (s *Server) answer(service *Service, w *Response, r *Request, target string
 	err := r.parse(target)
 	parsed := err == nil
 	if parsed {
+		err = r.admitEarly()
+	}
+	if err == nil {
 		err = s.handle(service, w, r)
 	}
-	// Only a request that changed nothing can still be refused. Receiving messages is a GET that does.
-	if err == nil && !r.Cover(w) && r.Method == http.MethodGet && r.Service != Queue {
-		err = errNoMemory
+	if size, short := errors.AsType[noRoom](err); short && r.ContentLength == 0 {
+		w.Reset()
 		w.Body = nil
+		if err = r.exchange.ReserveAnswer(r.ctx, int64(size)); err == nil {
+			err = s.handle(service, w, r)
+		}
 	}
 	if err != nil {
 		s.fail(service, w, r, err)
@@ -65,18 +70,16 @@ func (s *Server) answer(service *Service, w *Response, r *Request, target string
 }
 
 func (s *Server) handle(service *Service, w *Response, r *Request) (err error) {
-	defer ContainPanic(&err)
-	return service.Handle(w, r)
-}
-
-var errPanic = errors.New("panic")
-
-// ContainPanic, when deferred, keeps one request's panic from ending the process: a front-end holds
-// no state that it could have broken. Every goroutine that works for a request defers it.
-func ContainPanic(err *error) {
-	if cause := recover(); cause != nil {
-		*err = fmt.Errorf("%w: %v\n%s", errPanic, cause, debug.Stack())
+	defer httpd.ContainPanic(&err)
+	// The response to a write is no larger than its body, which has been reserved.
+	if err := service.Handle(w, r); err != nil || r.Method != http.MethodGet {
+		return err
 	}
+	if err = r.Cover(len(w.content())); err != nil && r.Service == Queue {
+		// Receiving messages has hidden them, so it can neither be run again nor be said to have done nothing.
+		return Fail("OperationTimedOut", "Too many long responses are waiting to be read.")
+	}
+	return err
 }
 
 func (s *Server) fail(service *Service, w *Response, r *Request, err error) {

@@ -37,7 +37,7 @@ type counters struct {
 	latencySum            atomic.Int64
 }
 
-func (c *counters) record(status int, took time.Duration, bytesIn, bytesOut int64) {
+func (c *counters) record(status int, took time.Duration) {
 	switch {
 	case status == http.StatusServiceUnavailable:
 		c.busy.Add(1)
@@ -46,10 +46,13 @@ func (c *counters) record(status int, took time.Duration, bytesIn, bytesOut int6
 	case status >= http.StatusBadRequest:
 		c.refused.Add(1)
 	}
-	c.bytesIn.Add(uint64(bytesIn))
-	c.bytesOut.Add(uint64(bytesOut))
 	c.latency[min(bits.Len64(uint64(took/firstBucket)), LatencyBuckets-1)].Add(1)
 	c.latencySum.Add(int64(took))
+}
+
+func (c *counters) recordBytes(in, out int64) {
+	c.bytesIn.Add(uint64(in))
+	c.bytesOut.Add(uint64(out))
 }
 
 func (c *counters) read() Stats {

@@ -5,14 +5,16 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+
+	"strake/internal/frontend/httpd"
 )
 
 // Subrequest parses one HTTP message from a batch. It comes from the same peer
 // and lies in the same account, whether or not its path starts with that.
 func (r *Request) Subrequest(message []byte) (*Request, error) {
 	head, body := cutHead(message)
-	if len(head) > MaxHeadBytes {
-		return nil, ErrHeadTooLong
+	if len(head) > httpd.MaxHeadBytes {
+		return nil, httpd.ErrHeadTooLong
 	}
 	line, headers, _ := strings.Cut(string(head), "\n")
 	method, target, _ := strings.Cut(strings.TrimSuffix(line, "\r"), " ")
@@ -21,7 +23,8 @@ func (r *Request) Subrequest(message []byte) (*Request, error) {
 		return nil, Fail("InvalidInput", "A part of the batch is not an HTTP request.")
 	}
 	sub := r.child(method)
-	if err := sub.parseHeaders(headers); err != nil {
+	var err error
+	if sub.Headers, err = httpd.AppendHeaders(nil, headers); err != nil {
 		return nil, err
 	}
 	if err := sub.parse(target[:protocol]); err != nil {
@@ -51,7 +54,7 @@ func (r *Request) Source(address string) (*Request, error) {
 func (r *Request) child(method string) *Request {
 	return &Request{
 		Service: r.Service, Method: method, Version: r.Version, ID: r.ID,
-		Peer: r.Peer, TLS: r.TLS, server: r.server, caller: r.caller, parent: r, ctx: r.ctx,
+		Peer: r.Peer, TLS: r.TLS, exchange: r.exchange, parent: r, ctx: r.ctx,
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"strake/internal/frontend/httpd"
 	"strake/internal/frontend/rest"
 	"strake/internal/frontend/table/odata"
 	"strake/internal/object/table"
@@ -76,8 +77,8 @@ func (c *call) transaction(out *odata.BatchWriter) (culprit int, err error) {
 
 // addWrite parses an operation, and checks that it can join those before it.
 func (c *call) addWrite(o *odata.Operation) error {
-	if len(o.URL) > rest.MaxHeadBytes {
-		return rest.ErrHeadTooLong
+	if len(o.URL) > httpd.MaxHeadBytes {
+		return httpd.ErrHeadTooLong
 	}
 	start, sameAccount := len(c.text), false
 	if c.text, sameAccount = odata.AppendPath(c.text, o.URL, c.r.Account); !sameAccount {

@@ -105,15 +105,13 @@ func (c *call) queryEntities(resource odata.Resource) error {
 // makeRoom sizes the response for a page. A large one counts against the
 // front-end's memory until it has been sent, however slowly the client reads.
 func (c *call) makeRoom(entities []entity.Entity) error {
-	const metadataBytes, largeBytes = 256, 256 << 10
+	const metadataBytes = 256
 	size := 0
 	for i := range entities {
 		size += metadataBytes + base64.StdEncoding.EncodedLen(len(entities[i].Properties))
 	}
-	if size > largeBytes {
-		if err := c.r.Reserve(int64(size)); err != nil {
-			return err
-		}
+	if err := c.r.Cover(size); err != nil {
+		return err
 	}
 	c.w.Body = slices.Grow(c.w.Body, size)
 	return nil

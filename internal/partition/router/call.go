@@ -58,17 +58,19 @@ func (r *Router) attempt(e *execution, route *route) ([]byte, error) {
 	if route.peer == nil {
 		return nil, errNoOwner
 	}
-	if len(e.request.Body) > partition.SmallRequestBytes {
-		return r.attemptLarge(e, route)
+	var reservation partition.Reservation
+	if e.request.Size() > partition.SmallRequestBytes {
+		var err error
+		if reservation, err = r.reserve(e, route); err != nil {
+			return nil, err
+		}
 	}
-	return r.send(e, route)
-}
-
-func (r *Router) send(e *execution, route *route) ([]byte, error) {
 	envelope, deadline, err := r.envelope(e, route)
 	if err != nil {
+		cancel(route, reservation)
 		return nil, err
 	}
+	envelope.Reservation = reservation
 	method := partition.Execute
 	if e.command.Bulk {
 		method = partition.ExecuteBulk

@@ -8,15 +8,6 @@ import (
 	"strake/internal/rpc"
 )
 
-// A router cannot call back an attempt that lies on a cut link when the client hangs up. So an
-// attempt at a write lives only briefly, and the router makes another if the client is still there.
-// It gets minAttemptLife, the time that its body needs at slowLinkBytesPerSecond, and as long again
-// as the request has taken so far, so that a slow owner is not asked in vain for ever.
-const (
-	minAttemptLife         = time.Second
-	slowLinkBytesPerSecond = 1 << 20
-)
-
 var errAbandoned = rpc.Errorf(rpc.Expired, "the client has hung up, or its request arrived too long ago")
 
 // execution is one call of Execute.
@@ -66,9 +57,12 @@ func (r *Router) envelope(e *execution, route *route) (envelope partition.Envelo
 
 // attemptDeadline is for an attempt at a write. The caller is asked after now was taken, so however
 // long this process stalls afterwards, the attempt cannot outlive a hang-up by more than its life.
+//
+// A router cannot call back an attempt that lies on a cut link when the client hangs up. So an attempt
+// lives only briefly, and the router makes another if the client is still there. It gets the time of its
+// transfer, and as long again as the request has taken so far, so that a slow owner is not asked in vain for ever.
 func (e *execution) attemptDeadline(now time.Time) (time.Time, error) {
-	transfer := time.Duration(len(e.request.Body)) * time.Second / slowLinkBytesPerSecond
-	deadline := earlier(e.deadline, now.Add(minAttemptLife+transfer+now.Sub(e.began)))
+	deadline := earlier(e.deadline, now.Add(partition.TransferTime(len(e.request.Body))+now.Sub(e.began)))
 	if e.caller != nil {
 		deadline = earlier(deadline, e.caller.Arrived().Add(partition.MaxLife))
 	}

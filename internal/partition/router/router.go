@@ -7,16 +7,14 @@
 //  2. A write whose outcome is unknown fails with rpc.Unknown; nothing else does.
 //  3. Execute returns within requestTimeout, whatever has stalled.
 //  4. A stale map costs time, never a wrong answer: owners check each claim.
-//  5. When processors are short, the backlog waits here and not inside the cluster.
-//  6. A large body that found no room is not sent again until its owner agrees to it.
-//  7. When Execute returns, a write has taken its place in a log or never will.
-//  8. A write is not sent once its caller has left, or has waited for partition.MaxLife.
+//  5. A large body is not sent until its owner has reserved memory for it.
+//  6. When Execute returns, a write has taken its place in a log or never will.
+//  7. A write is not sent once its caller has left, or has waited for partition.MaxLife.
 package router
 
 import (
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,11 +34,6 @@ const (
 	firstPause = 2 * time.Millisecond
 	maxPause   = 100 * time.Millisecond
 
-	// shedPause holds back a refusal for overload. Refusing costs nearly as much as
-	// serving, so clients that tried again at once would leave no time to serve anyone.
-	// It is shortened at random: clients that were refused together must not come back together.
-	shedPause = 500 * time.Millisecond
-
 	maxHeldRequests = 16384
 )
 
@@ -50,10 +43,6 @@ type Config struct {
 	Leader   rpc.Caller      // Reaches the partition manager.
 	Health   *health.Monitor // Is told of owners that are late or fail. It may be nil.
 	Log      *slog.Logger
-
-	// SchedulingDelay gives the mean time for which this process's goroutines have
-	// waited for a processor since it was last called. Nil means that they never do.
-	SchedulingDelay func() time.Duration
 }
 
 // Router is a partition.Executor for a whole cluster.
@@ -61,8 +50,6 @@ type Router struct {
 	config    Config
 	table     atomic.Pointer[table]
 	deadlines wait.Deadlines
-	door      door
-	crowding  crowding
 	calls     sync.Pool // Of *call.
 	clocks    sync.Map  // From *rpc.Peer to *ownerClock.
 
@@ -73,7 +60,7 @@ type Router struct {
 // Stats counts what a router has had to do.
 type Stats struct {
 	Ranges int    // In its map.
-	Held   int64  // Requests that are waiting to be sent again, or for their turn.
+	Held   int64  // Requests that are waiting to be sent again.
 	Resent uint64 // Attempts after a request's first.
 }
 
@@ -81,7 +68,6 @@ type Stats struct {
 func New(config Config) *Router {
 	r := &Router{config: config, deadlines: wait.Deadlines{Limit: requestTimeout}}
 	r.table.Store(newTable())
-	r.door.init(config.SchedulingDelay)
 	r.calls.New = func() any { return newCall() }
 	return r
 }
@@ -91,7 +77,7 @@ func (r *Router) Ready() bool { return r.table.Load().version != 0 }
 
 // Stats returns the router's counters.
 func (r *Router) Stats() Stats {
-	return Stats{Ranges: len(r.table.Load().routes), Held: r.held.Load() + int64(r.door.outside.Load()), Resent: r.resent.Load()}
+	return Stats{Ranges: len(r.table.Load().routes), Held: r.held.Load(), Resent: r.resent.Load()}
 }
 
 // Execute implements partition.Executor.
@@ -99,20 +85,14 @@ func (r *Router) Execute(ctx context.Context, command *partition.Command, reques
 	e := r.begin(ctx, command, request)
 	pause := firstPause
 	for {
-		if err := r.door.enter(ctx, e.expired, request.Key); err != nil {
-			return nil, err
-		}
 		route := r.table.Load().find(request.Key)
 		answer, err := r.attempt(&e, route)
-		r.door.leave()
 		code := rpc.CodeOf(err)
 		switch code {
 		case rpc.OK:
 			return answer, nil
 		case rpc.Refused:
 			return nil, partition.ParseRefusal(err)
-		case rpc.Busy:
-			_ = r.hold(&e, route, shedPause-rand.N(shedPause/2), err) // However that ends, the answer is the same.
 		}
 		if !mayResend(command.Effect, code) || err == errAbandoned {
 			return nil, err

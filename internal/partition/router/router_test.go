@@ -80,7 +80,7 @@ func TestOutcomes(t *testing.T) {
 		"held through a handover":    {write, failWith(rpc.NotOwner), time.Second, 0, time.Second, true},
 		"held through a failover":    {write, nil, 2 * time.Second, 0, 2 * time.Second, true},
 		"never served again":         {write, failWith(rpc.Unavailable), never, rpc.Unavailable, limit, false},
-		"shed":                       {write, failWith(rpc.Busy), time.Second, rpc.Busy, 500 * time.Millisecond, false},
+		"shed":                       {write, failWith(rpc.Busy), time.Second, rpc.Busy, 0, false},
 		"stale guard":                {read, failWith(rpc.Stale), time.Second, rpc.Stale, 0, false},
 		"write of unknown outcome":   {write, failWith(rpc.Unknown), time.Second, rpc.Unknown, time.Second, false},
 		"read of unknown outcome":    {read, failWith(rpc.Unknown), time.Second, 0, time.Second, true},

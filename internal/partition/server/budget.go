@@ -10,7 +10,7 @@ const (
 	maxReplayBytes  = 32 << 20
 	maxTableBytes   = 16 << 20
 	minTableBytes   = 1 << 20
-	minRequestBytes = 32 << 20
+	minRequestBytes = 24 << 20
 )
 
 // budget divides a server's memory. What it leaves out is for the front-end in
@@ -18,7 +18,7 @@ const (
 type budget struct {
 	cacheBytes    int64
 	memtableBytes int64 // Writes wait beyond this. Flushes begin at half of it.
-	requestBytes  int64
+	requestBytes  int64 // For each of the scheduler's pools.
 	flushBytes    int64 // One range flushes at this.
 	tableBytes    int64 // Each flush and compaction holds a few times this.
 }
@@ -28,7 +28,7 @@ func divide(memoryBytes int64) budget {
 	return budget{
 		cacheBytes:    memoryBytes * 3 / 10,
 		memtableBytes: memtableBytes,
-		requestBytes:  max(memoryBytes/8, minRequestBytes),
+		requestBytes:  max(memoryBytes/16, minRequestBytes),
 		flushBytes:    min(maxReplayBytes, memtableBytes/4),
 		tableBytes:    min(max(memoryBytes/64, minTableBytes), maxTableBytes),
 	}

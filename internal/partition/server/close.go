@@ -49,7 +49,6 @@ func (r *Range) close() {
 	r.held, r.answers = nil, nil
 	r.mu.Unlock()
 
-	r.endRamp()
 	if r.log != nil {
 		r.log.Close()
 	}

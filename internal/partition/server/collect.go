@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/partition"
 	"strake/internal/partition/collector"
 	"strake/internal/partition/lsm"
@@ -83,12 +84,15 @@ func (c collectorRows) Sweep(ctx context.Context, visit func(key []byte, row par
 // that is about the row at key writes nothing if that has been discarded meanwhile.
 func (r *Range) runOwn(name string, key []byte, run func(partition.Tx) error) error {
 	finished := make(chan error, 1)
-	r.server.workers.start(&job{
-		r: r, request: partition.Request{Key: key}, arrived: r.server.clock.uptime(), finished: func(err error) { finished <- err },
+	j := &job{
+		r: r, request: partition.Request{Key: key}, finished: func(err error) { finished <- err },
 		command: &partition.Command{
 			Name: name, Effect: partition.Deletes,
 			Run: func(tx partition.Tx, _ partition.Request) ([]byte, error) { return nil, run(tx) },
 		},
-	})
+	}
+	// If the range has closed meanwhile, the job finds that out for itself.
+	_ = r.server.config.Admission.Admit(r.ctx, admission.Work{Class: admission.Compaction, Cost: int64(requestCost)})
+	j.Run()
 	return <-finished
 }

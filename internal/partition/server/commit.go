@@ -58,12 +58,7 @@ func (r *Range) conclude(j *job, tx *tx) (waiting bool, err error) {
 func (r *Range) logWrites(j *job, tx *tx) {
 	tx.record.at = tx.now()
 	tx.scratch = tx.record.appendHead(tx.scratch[:0])
-	var sequence uint64
-	if !j.inConvoy {
-		sequence = r.log.Append(tx.scratch, tx.record.batch)
-	} else if sequence = r.log.Gather(tx.scratch, tx.record.batch); !r.server.workers.joinConvoy(nil, r.log) {
-		r.log.Dispatch()
-	}
+	sequence := r.log.Append(tx.scratch, tx.record.batch)
 	if err := r.apply(sequence, &tx.record, tx.began); err != nil {
 		panic(fmt.Sprintf("server: record %d of range %d is in the log but does not apply: %v", sequence, r.claim.Range, err))
 	}

@@ -3,101 +3,16 @@ package server
 import (
 	"errors"
 	"runtime/debug"
-	"time"
 
 	"strake/internal/invariant"
 	"strake/internal/partition"
 	"strake/internal/rpc"
-	"strake/internal/wire"
 )
 
-// receive is where a request enters the server.
-func (s *Server) receive(call rpc.Call, body []byte) {
-	j, err := s.admit(call, call.Keep(body))
-	if err != nil {
-		call.Fail(err)
-		return
-	}
-	switch held, err := j.r.hold(j); {
-	case err != nil:
-		j.fail(err)
-	case !held:
-		j.r.start(j)
-	}
-}
-
-// newJob makes a job of a request, if this server holds its range.
-func (s *Server) newJob(call rpc.Call, body []byte) (*job, error) {
-	envelope, err := partition.ParseEnvelope(body)
-	command := s.commands[envelope.Op]
-	if err != nil || command == nil {
-		return nil, rpc.Errorf(rpc.Invalid, "malformed or unknown command %#02x", envelope.Op)
-	}
-	r, err := s.find(envelope.Claim)
-	if err != nil {
-		return nil, err
-	}
-	request := envelope.Request
-	if !r.bounds.Contains(request.Key) {
-		return nil, rpc.Errorf(rpc.NotOwner, "the key is outside range %d", r.claim.Range)
-	}
-	now := s.readClock()
-	deadline := envelope.Attempt.Deadline(command.Effect, now)
-	if now.Uptime >= deadline {
-		return nil, errExpired
-	}
-	j := spareJobs.Get().(*job)
-	*j = job{r: r, command: command, request: request, arrived: now.Uptime, deadline: deadline, call: call, envelope: body}
-	return j, nil
-}
-
-// admit is newJob, if the gate has room too.
-func (s *Server) admit(call rpc.Call, body []byte) (*job, error) {
-	j, err := s.newJob(call, body)
-	if err != nil {
-		return nil, err
-	}
-	if j.pass, err = s.gate.enter(j.request.Key, len(body), j.arrived); err != nil {
-		s.counters.shed.Add(1)
-		j.r.load.charge(j.request.Key, usage{bytes: len(body)}, j.arrived)
-		return nil, err
-	}
-	s.counters.commands.Add(1)
-	j.pass.inRange = uint8(j.r.claim.Range)
-	return j, nil
-}
-
-// receiveOffer tells a router whether a large request is worth sending.
-func (s *Server) receiveOffer(call rpc.Call, body []byte) {
-	if err := s.considerOffer(call, body); err != nil {
-		call.Fail(err)
-	} else {
-		call.Reply(nil)
-	}
-}
-
-func (s *Server) considerOffer(call rpc.Call, body []byte) error {
-	offer := wire.NewReader(body)
-	size := min(offer.Uint(), rpc.MaxBodyBytes)
-	j, err := s.newJob(call, offer.Rest())
-	if err != nil {
-		return err
-	}
-	if err := j.r.checkReady(j); err != nil {
-		return err
-	}
-	return s.gate.promise(j.request.Key, int(size), j.arrived)
-}
-
-// run takes a job as far as it can go without waiting for the log.
-func (j *job) run(tx *tx, now time.Duration) {
+// Run takes a job as far as it can go without waiting for the log. It implements scheduler.Task.
+func (j *job) Run() {
 	r := j.r
-	if j.waitedInLine && now-j.arrived > maxLineWait {
-		r.server.counters.shed.Add(1)
-		r.load.charge(j.request.Key, usage{}, now)
-		j.fail(errOverloaded)
-		return
-	}
+	now := r.server.clock.uptime()
 	if j.expired(now) {
 		j.fail(errExpired)
 		return
@@ -106,7 +21,7 @@ func (j *job) run(tx *tx, now time.Duration) {
 		j.fail(err)
 		return
 	}
-	tx.begin(j, now)
+	tx := beginTx(j, now)
 	reply, err := tx.runCommand()
 	j.reply = reply
 	if refusal, ok := errors.AsType[*partition.Refusal](err); ok {
@@ -124,7 +39,7 @@ func (j *job) run(tx *tx, now time.Duration) {
 	tx.finish()
 	if err != nil {
 		j.fail(notApplied(err))
-	} else if !waiting && (!j.inConvoy || !r.server.workers.joinConvoy(j, nil)) {
+	} else if !waiting {
 		j.answerIfOwner()
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"strake/internal/buffer"
 	"strake/internal/partition"
+	"strake/internal/partition/scheduler"
 	"strake/internal/rpc"
 )
 
@@ -14,19 +15,15 @@ type job struct {
 	r       *Range
 	command *partition.Command
 	request partition.Request
-	arrived time.Duration // As the server's uptime.
 
-	// Nobody waits for the answer after deadline, which is an uptime too. See expired.
+	// Nobody waits for the answer after deadline, which is the server's uptime. See expired.
 	deadline time.Duration
 
-	waitedInLine, inConvoy bool // See workers.
-	onRamp                 bool
-
-	// A job from a caller has a call to answer, and a pass from the gate. One that
+	// A job from a caller has a call to answer, and a ticket from the scheduler. One that
 	// the range has set itself has finished instead.
 	call     rpc.Call
 	envelope []byte // The memory that request lies in.
-	pass     pass
+	ticket   scheduler.Ticket
 	finished func(error)
 
 	reply   []byte
@@ -67,7 +64,7 @@ func (j *job) succeed() {
 		j.finished(nil)
 		return
 	}
-	j.r.server.gate.leave(j.pass)
+	j.ticket.Leave()
 	switch {
 	case j.refusal != nil:
 		j.call.Fail(j.refusal.AsError())
@@ -86,6 +83,6 @@ func (j *job) fail(err error) {
 		j.finished(err)
 		return
 	}
-	j.r.server.gate.leave(j.pass)
+	j.ticket.Leave()
 	j.call.Fail(err)
 }

@@ -80,8 +80,7 @@ func (r *Range) serve() {
 	r.phase.Store(uint32(partition.Serving))
 	r.mu.Unlock()
 	for _, j := range held {
-		r.start(j)
+		j.ticket.Start(j)
 	}
-	r.raiseRamp(0)
 	r.server.surveyNow.Notify()
 }

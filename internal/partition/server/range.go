@@ -41,7 +41,6 @@ type Range struct {
 
 	latches latches
 	load    loadMeter
-	ramp    ramp
 	clock   atomic.Uint64 // Ticks. No write so far has a later time.
 	floors  atomic.Pointer[floors]
 	upkeep  upkeep

@@ -1,9 +1,8 @@
 // Package server owns ranges: it runs commands on them, logs their writes, and keeps their tables
 // in order. It stores nothing on its own node.
 //
-// A request enters at Server.receive (execute.go) and becomes a job. It must pass the gate, which
-// refuses overload (gate.go), and may wait for a processor (workers.go, line.go). Its command then
-// runs in a tx (tx.go), and Range.conclude logs what it wrote (commit.go).
+// A request enters at Server.receive (receive.go) and becomes a job, which package scheduler admits
+// and starts. Its command runs in a tx (execute.go, tx.go), and Range.conclude logs what it wrote (commit.go).
 //
 // Each range also flushes (checkpoint.go), compacts (compact.go) and collects garbage (collect.go)
 // in the background. The server's regular survey of its ranges starts that work (survey.go), and
@@ -36,6 +35,7 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/partition"
 	"strake/internal/partition/lsm"
+	"strake/internal/partition/scheduler"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/stream/client"
@@ -66,10 +66,9 @@ type Server struct {
 	processors int
 	clock      *clusterClock
 	cache      *lsm.Cache
-	workers    workers
+	scheduler  *scheduler.Scheduler
+	spareTxs   sync.Pool
 	relay      relay
-	gate       gate
-	scans      scanSlots
 	counters   counters
 	joined     atomic.Bool
 
@@ -90,13 +89,13 @@ func New(config Config) *Server {
 	s := &Server{
 		config: config, boot: rand.Uint64(), budget: divide(config.MemoryBytes), clock: newClusterClock(config.WallClock),
 		flushing: wait.NewSlots(maxFlushes), compacting: wait.NewSlots(maxCompactions), collecting: wait.NewSlots(1),
-		scans: newScanSlots(), surveyNow: wait.NewSignal(), opened: map[partition.RangeID]stream.Epoch{},
+		surveyNow: wait.NewSignal(), opened: map[partition.RangeID]stream.Epoch{},
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.cache = lsm.NewCache(s.budget.cacheBytes)
 	s.processors = runtime.GOMAXPROCS(0)
-	s.workers.maxFromLine = min(lineJobsPerProcessor*s.processors, maxStarting)
-	s.gate.maxBytes = s.budget.requestBytes
+	s.scheduler = scheduler.New(config.Admission, s.budget.requestBytes)
+	s.spareTxs.New = func() any { return &tx{turn: make(chan struct{}, 1)} }
 	s.ranges.Store(&map[partition.RangeID]*Range{})
 	s.lastSurvey.Store(&findings{})
 	for _, command := range config.Application.Commands {
@@ -108,7 +107,8 @@ func New(config Config) *Server {
 	endpoint := config.Endpoint
 	endpoint.Handle(partition.Execute, s.receive)
 	endpoint.Handle(partition.ExecuteBulk, s.receive)
-	endpoint.Handle(partition.Offer, s.receiveOffer)
+	endpoint.Handle(partition.Reserve, s.receiveReserve)
+	endpoint.Handle(partition.CancelReservation, s.receiveCancel)
 	partition.ServeClock(endpoint, s.readClock)
 	s.serveOrders(endpoint)
 	return s
@@ -121,7 +121,7 @@ func (s *Server) Run(ctx context.Context) {
 	group.Go(s.runHeartbeats)
 	group.Go(s.runSurveys)
 	group.Wait()
-	s.workers.dismiss()
+	s.scheduler.Close()
 }
 
 // Ready reports whether the partition manager has heard from this server.

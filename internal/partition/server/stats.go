@@ -11,7 +11,6 @@ type Stats struct {
 	CompactionDebtBytes       int64 // What the compactions that are due would merge.
 
 	Commands    int64
-	Shed        int64 // Refused as Busy.
 	Stalled     int64 // Writes turned away to wait for a flush.
 	Checkpoints int64
 	Compactions int64
@@ -22,7 +21,7 @@ type Stats struct {
 }
 
 type counters struct {
-	commands, shed, stalled               atomic.Int64
+	commands, stalled                     atomic.Int64
 	checkpoints, compactions, collections atomic.Int64
 	flushedBytes, compactedBytes          atomic.Int64
 	blobBytes, collectedBytes             atomic.Int64
@@ -35,7 +34,7 @@ func (s *Server) Stats() Stats {
 	stats := Stats{
 		Ranges: len(s.allRanges()), MemoryBudgetBytes: s.config.MemoryBytes,
 		MemtableBytes: s.memtableBytes.Load(), CacheBytes: s.cache.Bytes(),
-		Commands: n.commands.Load(), Shed: n.shed.Load(), Stalled: n.stalled.Load(),
+		Commands: n.commands.Load(), Stalled: n.stalled.Load(),
 		Checkpoints: n.checkpoints.Load(), Compactions: n.compactions.Load(), Collections: n.collections.Load(),
 		FlushedBytes: n.flushedBytes.Load(), CompactedBytes: n.compactedBytes.Load(), BlobBytes: n.blobBytes.Load(), CollectedBytes: n.collectedBytes.Load(),
 	}

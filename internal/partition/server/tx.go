@@ -14,13 +14,12 @@ import (
 	"strake/internal/partition/lsm"
 	"strake/internal/rpc"
 	"strake/internal/stream"
-	"strake/internal/wait"
 )
 
-// maxKeptBatchBytes bounds the buffer that a worker keeps between commands.
+// maxKeptBatchBytes bounds the buffer that a tx keeps between commands.
 const maxKeptBatchBytes = 32 << 10
 
-// tx implements partition.Tx. A worker reuses one for all its jobs.
+// tx implements partition.Tx. It is reused from one job to another.
 type tx struct {
 	turn    chan struct{} // Where it waits for a latch.
 	scratch []byte
@@ -35,18 +34,20 @@ type tx struct {
 	seen     uint64 // The last record in it.
 	at       ticks  // Zero until asked for.
 
-	record   record
-	blobUse  collector.Write
-	usage    usage
-	scanSlot *wait.Slots // If it holds one.
-	failure  error       // A broken rule, or a read that the command must not mistake for an absent row.
+	record     record
+	blobUse    collector.Write
+	usage      usage
+	sliceBegan time.Duration // When it last got a processor.
+	failure    error         // A broken rule, or a read that the command must not mistake for an absent row.
 }
 
-func newTx() *tx { return &tx{turn: make(chan struct{}, 1)} }
+func beginTx(j *job, now time.Duration) *tx {
+	t := j.r.server.spareTxs.Get().(*tx)
+	t.r, t.job, t.began, t.sliceBegan = j.r, j, now, now
+	return t
+}
 
-func (t *tx) begin(j *job, now time.Duration) { t.r, t.job, t.began = j.r, j, now }
-
-// finish gives up the latches and the snapshot, and readies the tx for another job.
+// finish gives up the latches and the snapshot, and the tx itself.
 func (t *tx) finish() {
 	if len(t.latched) > 0 {
 		t.r.latches.release(t.latched)
@@ -54,14 +55,13 @@ func (t *tx) finish() {
 	if t.viewing {
 		t.snapshot.Release()
 	}
-	if t.scanSlot != nil {
-		t.scanSlot.Release()
-	}
 	batch := t.record.batch[:0]
 	if cap(batch) > maxKeptBatchBytes {
 		batch = nil
 	}
+	spare := &t.r.server.spareTxs
 	*t = tx{turn: t.turn, scratch: t.scratch, latched: t.latched[:0], blobUse: collector.Write{Extents: t.blobUse.Extents[:0]}, record: record{batch: batch}}
+	spare.Put(t)
 }
 
 func (t *tx) wrote() bool { return len(t.record.batch) > 0 || t.record.floor.Scope != "" }

@@ -77,20 +77,6 @@ func (l *Log) Append(head, body []byte) uint64 {
 	return l.takeLocked(head, body)
 }
 
-// Gather is Append for a record that need not be sent until Dispatch is called.
-func (l *Log) Gather(head, body []byte) uint64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.takeLocked(head, body)
-}
-
-// Dispatch sends the records that have been gathered.
-func (l *Log) Dispatch() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.scheduleLocked()
-}
-
 // scheduleLocked has the next round call send.
 func (l *Log) scheduleLocked() {
 	if !l.scheduled {

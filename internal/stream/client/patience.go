@@ -33,12 +33,5 @@ func (w *recentWorst) get(now time.Duration) time.Duration {
 	return time.Duration(w.took.Load()) >> halvings
 }
 
-// NoteQueueing tells the client how long its user's work is waiting for a processor. A replica that
-// is late by no more than that is not worth leaving, which would only add work.
-func (c *Client) NoteQueueing(waited time.Duration) {
-	now := c.uptime()
-	c.worstAppend.note(waited, now)
-}
-
 // Strained reports whether appends have lately been so slow that other writing had better wait.
 func (c *Client) Strained() bool { return c.worstAppend.get(c.uptime()) > strainedAppend }

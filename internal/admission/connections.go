@@ -1,0 +1,185 @@
+package admission
+
+import (
+	"cmp"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/wait"
+)
+
+const (
+	// To make room, a connection may be closed that has been anonymous or idle for grace, so that a burst
+	// of honest ones is not turned away. Once that has been needed there may be an attack, with honest
+	// callers queueing behind it in the kernel, and for a while a quarter of grace must do.
+	grace = time.Second
+
+	// Failing that, one may be closed that has been at a single request for transferGrace.
+	transferGrace = 15 * time.Second
+
+	sweepInterval = 20 * time.Millisecond
+	sweepDivisor  = 16 // One sweep closes at most this fraction of the connections.
+)
+
+// Connections bounds the open connections of a port, and apart from that the anonymous ones, which is
+// what all are until they show a credential. Work on a connection cannot wait in a fair queue, since
+// nobody knows whose it is until it has been read. So a newcomer is always let in, and room is made for
+// it at the expense of the tenant that holds most.
+type Connections struct {
+	limit, anonymousLimit int
+	began                 time.Time
+	crowded               atomic.Int32           // Newcomers that are waiting.
+	heaviest              atomic.Pointer[string] // At the last sweep.
+	left                  wait.Signal
+
+	mu                 sync.Mutex
+	members            map[*Connection]bool
+	anonymous          int
+	sweptAt, evictedAt time.Time
+}
+
+// Connection is one of the members of Connections.
+type Connection struct {
+	set    *Connections
+	closer io.Closer
+	tenant atomic.Pointer[string]
+	since  atomic.Int64 // When it came, or its latest request did.
+	busy   atomic.Bool
+}
+
+// NewConnections makes room for limit connections, of which anonymousLimit may be anonymous.
+func NewConnections(limit, anonymousLimit int) *Connections {
+	s := &Connections{limit: limit, anonymousLimit: anonymousLimit, began: time.Now(), left: wait.NewSignal(), members: map[*Connection]bool{}}
+	s.heaviest.Store(new(Anonymous))
+	return s
+}
+
+// Admit returns once there is room for a new connection, whose Close must not block.
+func (s *Connections) Admit(closer io.Closer) *Connection {
+	c := &Connection{set: s, closer: closer}
+	c.tenant.Store(new(Anonymous))
+	for {
+		joined, evicted := s.join(c, time.Now())
+		for _, other := range evicted {
+			other.closer.Close()
+		}
+		if joined {
+			return c
+		}
+		s.crowded.Add(1)
+		select {
+		case <-s.left:
+		case <-time.After(sweepInterval):
+		}
+		s.crowded.Add(-1)
+	}
+}
+
+func (s *Connections) join(c *Connection, now time.Time) (joined bool, evicted []*Connection) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.full() && now.Sub(s.sweptAt) >= sweepInterval {
+		s.sweptAt, evicted = now, s.sweep(now)
+		for _, other := range evicted {
+			s.evictedAt = now
+			s.remove(other)
+		}
+	}
+	if s.full() {
+		return false, evicted
+	}
+	c.since.Store(int64(now.Sub(s.began)))
+	s.members[c] = true
+	s.anonymous++
+	return true, evicted
+}
+
+func (s *Connections) full() bool {
+	return len(s.members) >= s.limit || s.anonymous >= s.anonymousLimit
+}
+
+// sweep picks the connections that can best be spared.
+func (s *Connections) sweep(now time.Time) (spare []*Connection) {
+	allowed := grace
+	if now.Sub(s.evictedAt) < 2*grace {
+		allowed = grace / 4
+	}
+	var transfers []*Connection
+	held, heaviest := map[string]int{}, Anonymous
+	for c := range s.members {
+		tenant, age := c.Tenant(), now.Sub(s.began)-time.Duration(c.since.Load())
+		if long := c.Busy() && age > grace && tenant != Anonymous; long { // It will not yield soon.
+			if age > transferGrace {
+				transfers = append(transfers, c)
+			}
+			continue
+		}
+		if held[tenant]++; held[tenant] > held[heaviest] && s.anonymous < s.anonymousLimit {
+			heaviest = tenant
+		}
+		if tenant == Anonymous && age > allowed || !c.Busy() && age > grace {
+			spare = append(spare, c)
+		}
+	}
+	s.heaviest.Store(&heaviest)
+	spare = slices.DeleteFunc(spare, func(c *Connection) bool { return c.Tenant() != heaviest && c.Tenant() != Anonymous })
+	// Transfers are cut only if they, and not a passing rush, are what fills the room.
+	if len(spare) == 0 && len(transfers) > s.limit/2 {
+		spare = transfers
+	}
+	slices.SortFunc(spare, func(a, b *Connection) int { return cmp.Compare(a.since.Load(), b.since.Load()) })
+	return spare[:min(len(spare), 1+len(s.members)/sweepDivisor)]
+}
+
+func (s *Connections) remove(c *Connection) {
+	if s.members[c] && c.Tenant() == Anonymous {
+		s.anonymous--
+	}
+	delete(s.members, c)
+}
+
+// Leave stops counting the connection, which will then never be closed to make room. It may be called again.
+func (c *Connection) Leave() {
+	c.set.mu.Lock()
+	defer c.set.mu.Unlock()
+	c.set.remove(c)
+	c.set.left.Notify()
+}
+
+// Identify notes the account whose credential the connection has just carried.
+func (c *Connection) Identify(account string) {
+	if c.Tenant() == account {
+		return
+	}
+	c.set.mu.Lock()
+	defer c.set.mu.Unlock()
+	if c.set.members[c] && c.Tenant() == Anonymous {
+		c.set.anonymous--
+		c.set.left.Notify()
+	}
+	c.tenant.Store(new(strings.Clone(account)))
+}
+
+// Tenant is the account that was last identified, or Anonymous.
+func (c *Connection) Tenant() string { return *c.tenant.Load() }
+
+// Begin marks the connection as busy with a request, until End.
+func (c *Connection) Begin(now time.Time) {
+	c.since.Store(int64(now.Sub(c.set.began)))
+	c.busy.Store(true)
+}
+
+// End follows Begin, once the response has gone.
+func (c *Connection) End() { c.busy.Store(false) }
+
+// Busy reports whether the connection is between Begin and End.
+func (c *Connection) Busy() bool { return c.busy.Load() }
+
+// MustYield reports whether the connection should end with the response in hand, so that clients take turns.
+func (c *Connection) MustYield() bool {
+	return c.set.crowded.Load() > 0 && (c.Tenant() == Anonymous || c.Tenant() == *c.set.heaviest.Load())
+}

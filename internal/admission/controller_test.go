@@ -1,0 +1,177 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+type waiterFunc func(error)
+
+func (f waiterFunc) Admitted(err error) { f(err) }
+
+// node is a controller whose one processor is played by the test, in virtual time: it runs dry once it has done what it was given.
+type node struct {
+	*Controller
+	served, refused map[string]int
+	longest         map[string]time.Duration // The wait of any that was served.
+}
+
+const testCost = 100 * time.Microsecond
+
+func newNode() *node {
+	n := &node{New(), map[string]int{}, map[string]int{}, map[string]time.Duration{}}
+	n.dispatching.Store(true)
+	return n
+}
+
+func (n *node) offer(name string, count int, work Work, then func()) {
+	work.Class, work.Cost = Request, int64(testCost)
+	for range count {
+		asked := time.Now()
+		n.Submit(work, waiterFunc(func(err error) {
+			if err != nil {
+				n.refused[name]++
+			} else {
+				n.served[name]++
+				n.longest[name] = max(n.longest[name], time.Since(asked))
+			}
+			if then != nil {
+				then()
+			}
+		}))
+	}
+}
+
+// run calls each as often as the processor could do one piece of work.
+func (n *node) run(length time.Duration, each func()) {
+	for end := time.Now().Add(length); time.Now().Before(end); {
+		decided, _ := n.decide(nil, time.Now())
+		n.dispatching.Store(true)
+		admitted := 0
+		for _, d := range decided {
+			if d.waiter.Admitted(d.err); d.err == nil {
+				admitted++
+			}
+		}
+		for range max(1, admitted) {
+			time.Sleep(testCost)
+			each()
+		}
+	}
+}
+
+func TestOverloadShedsOnlyTheHeaviestAndServesTheRestPromptly(t *testing.T) {
+	quiet := Work{Tenant: "quiet", Flow: 1}
+	for name, tc := range map[string]struct {
+		heavy     func() Work
+		lightWait time.Duration
+	}{
+		"a hot key":      {func() Work { return Work{Tenant: "quiet", Flow: 2} }, 2 * quantum},
+		"a noisy tenant": {func() Work { return Work{Tenant: "noisy", Flow: rand.Uint64()} }, round},
+	} {
+		for _, times := range []int{2, 5} {
+			synctest.Test(t, func(t *testing.T) {
+				n := newNode()
+				overload := func() {
+					if n.offer("heavy", times, tc.heavy(), nil); time.Now().UnixNano()%int64(quantum) == 0 {
+						n.offer("light", 1, quiet, nil)
+					}
+				}
+				n.run(2*shedInterval, overload)
+				clear(n.longest)
+				clear(n.served)
+				n.run(time.Second, overload)
+				if total := n.served["heavy"] + n.served["light"]; total < int(time.Second/testCost) {
+					t.Errorf("%s, %d times: %d were served in a second", name, times, total)
+				}
+				if n.refused["light"] > 0 || n.longest["light"] > tc.lightWait || n.longest["heavy"] > targetWait {
+					t.Errorf("%s, %d times: refused %v, and served after at most %v", name, times, n.refused, n.longest)
+				}
+			})
+		}
+	}
+}
+
+func TestOnlyALastingBacklogIsShed(t *testing.T) {
+	for name, load := range map[string]func(*node){
+		"a burst that drains": func(n *node) {
+			n.offer("", int(maxWait/2/testCost), Work{}, nil)
+			n.run(3*maxWait, func() { n.offer("", int(time.Now().UnixNano()/int64(testCost)%2), Work{}, nil) })
+		},
+		"clients that each wait for their answer, on a slow machine": func(n *node) {
+			var again func()
+			again = func() { n.offer("", 1, Work{}, again) }
+			n.offer("", minBacklog, Work{}, again)
+			n.run(5*time.Second, func() { time.Sleep(20 * testCost) })
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newNode()
+			if load(n); n.refused[""] > 0 || n.longest[""] < 10*targetWait {
+				t.Errorf("%s: %d were refused, and the longest wait was %v", name, n.refused[""], n.longest[""])
+			}
+		})
+	}
+}
+
+func TestWorkThatHasWaitedTooLongIsNotRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode()
+		n.offer("no deadline", 1, Work{}, nil)
+		time.Sleep(maxWait)
+		n.offer("past its deadline", 1, Work{Deadline: time.Now().Add(quantum)}, nil)
+		time.Sleep(2 * quantum)
+		if n.run(quantum, func() {}); len(n.served) > 0 || len(n.refused) != 2 {
+			t.Errorf("served %v, refused %v", n.served, n.refused)
+		}
+	})
+}
+
+func TestWorkThatBlocksHoldsUpNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const tasks = 5000
+		c, unblock := New(), make(chan struct{})
+		var begun atomic.Int32
+		for range tasks {
+			go func() {
+				if c.TryAdmit(quantum) || c.Admit(t.Context(), Work{Class: Command, Cost: int64(quantum)}) == nil {
+					begun.Add(1)
+					<-unblock
+				}
+			}()
+		}
+		if synctest.Wait(); begun.Load() != tasks {
+			t.Errorf("%d of %d tasks have begun", begun.Load(), tasks)
+		}
+		close(unblock)
+	})
+}
+
+func TestACrowdThatComesStraightBackGetsFewRefusals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const crowd, length = 10_000, 5 * time.Second
+		var r Refusals
+		var sent atomic.Int64
+		var clients sync.WaitGroup
+		end := time.Now().Add(length)
+		for range crowd {
+			clients.Go(func() {
+				for ; time.Now().Before(end); sent.Add(1) {
+					r.Wait("crowd")
+				}
+			})
+		}
+		time.Sleep(length / 2)
+		asked := time.Now()
+		if r.Wait("another"); time.Since(asked) > refusalInterval {
+			t.Errorf("another tenant's refusal waited %v", time.Since(asked))
+		}
+		if clients.Wait(); sent.Load() > crowd*int64(2+length/time.Second) || time.Since(end) > 5*time.Second {
+			t.Errorf("%d refusals were sent, the last %v after the end", sent.Load(), time.Since(end))
+		}
+	})
+}

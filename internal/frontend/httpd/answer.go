@@ -1,0 +1,82 @@
+package httpd
+
+import (
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// maxJoinedBytes is the longest body that is copied to lie behind its head.
+const maxJoinedBytes = 4 << 10
+
+// Answer is a response. Its body is Download if that is set, and otherwise Body.
+type Answer struct {
+	Status   int
+	Headers  []byte // Whole lines, among which is no Content-Length.
+	Body     []byte
+	Download io.WriterTo // It writes the body while that is sent. If it fails, the connection is cut.
+	Length   int64       // Of Download, or of the body that a HEAD describes.
+}
+
+// AppendStatusLine appends the first line of a response.
+func AppendStatusLine(b []byte, status int) []byte {
+	b = strconv.AppendInt(append(b, "HTTP/1.1 "...), int64(status), 10)
+	return append(append(append(b, ' '), http.StatusText(status)...), "\r\n"...)
+}
+
+// Send sends the answer, and returns the length of its body.
+func (x *Exchange) Send(a Answer) (length int64, err error) {
+	c := x.conn
+	if x.Malformed == nil && !x.claims.overShare { // Waiting for its body would let it keep the connection.
+		x.upload.discardRest()
+		c.unread = x.upload.received != x.upload.length
+		x.awaitTurnToAnswer(a.Status)
+	}
+	if c.unread || x.claims.overShare || c.ending.Load() || c.member.MustYield() {
+		x.persistence = closes
+	}
+
+	if a.Download == nil && x.Method != http.MethodHead {
+		a.Length = int64(len(a.Body))
+	}
+	x.head = x.appendHead(x.head[:0], &a)
+	if x.Method != http.MethodHead && !bodiless(a.Status) {
+		length = a.Length
+	}
+	if err = x.write(&a, length); err != nil {
+		x.persistence = closes
+	}
+	return length, err
+}
+
+// bodiless reports whether HTTP gives a status neither a body nor a length.
+func bodiless(status int) bool {
+	return status == http.StatusNoContent || status == http.StatusNotModified
+}
+
+func (x *Exchange) appendHead(b []byte, a *Answer) []byte {
+	b = append(AppendStatusLine(b, a.Status), a.Headers...)
+	if !bodiless(a.Status) {
+		b = append(strconv.AppendInt(append(b, "Content-Length: "...), a.Length, 10), "\r\n"...)
+	}
+	switch x.persistence {
+	case closes:
+		b = append(b, "Connection: close\r\n"...)
+	case keptAlive:
+		b = append(b, "Connection: keep-alive\r\n"...)
+	}
+	return append(b, "\r\n"...)
+}
+
+// write takes one system call, unless the body is long.
+func (x *Exchange) write(a *Answer, length int64) error {
+	if length > maxJoinedBytes || length > 0 && a.Download != nil {
+		x.download = download{conn: x.conn, head: x.head, left: length, pace: pace{x: x}}
+		return x.download.send(a)
+	}
+	x.head = append(x.head, a.Body[:length]...)
+	_ = x.conn.SetWriteDeadline(time.Now().Add(maxStall)) // Whatever makes this fail will fail the write.
+	_, err := x.conn.Conn.Write(x.head)
+	return err
+}

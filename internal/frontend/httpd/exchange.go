@@ -1,0 +1,125 @@
+package httpd
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/netip"
+	"time"
+)
+
+// Field is a header.
+type Field = struct{ Name, Value string }
+
+// Exchange is one request and its answer. A connection has one only while it is being answered, so few
+// are in use and those stay in the caches. It is reused afterwards, but its strings are good for ever.
+type Exchange struct {
+	// Malformed, if set, is why the request cannot be served. The connection ends with its answer.
+	Malformed error
+
+	Method, Target string
+	Headers        []Field // In the order and the case that they were sent in.
+	ContentLength  int64   // -1 if the body is chunked.
+	Peer           netip.Addr
+	TLS            bool
+	Began          time.Time // When its head had been read.
+
+	server      *Server
+	conn        *conn
+	head        []byte // The request's, and then the answer's.
+	persistence persistence
+	upload      upload
+	download    download
+	claims      claims
+}
+
+// exchange reads a request that has begun to arrive, and answers it. It reports
+// whether the connection may carry another.
+func (s *Server) exchange(c *conn, handle Handler) (again bool) {
+	x := s.exchanges.Get().(*Exchange)
+	*x = Exchange{Headers: x.Headers[:0], Peer: c.peer, TLS: s.tls != nil, server: s, conn: c, head: x.head[:0]}
+	defer s.exchanges.Put(x)
+	defer x.release()
+	c.caller.begin()
+
+	err := x.receive()
+	x.Began = time.Now()
+	switch {
+	case errors.Is(err, ErrMalformed), errors.Is(err, ErrHeadTooLong):
+		x.Malformed, x.persistence, c.unread = err, closes, true
+	case err != nil:
+		// After a timeout the delay may be our own. A 400 would be taken for the answer
+		// to a good request, which no client tries again.
+		return false
+	case !c.markBusy(x.Began):
+		return false
+	}
+	c.caller.headArrived = c.caller.Arrived()
+	handle(x)
+	return x.persistence != closes
+}
+
+// receive reads a request's head, and waits for its body too if that is small.
+func (x *Exchange) receive() (err error) {
+	c := x.conn
+	c.midRequest = true
+	if x.head, err = appendLines(x.head, c.in, x.claimLongHead); err != nil {
+		return cutShort(err)
+	}
+	line, headers, err := cutRequestLine(string(x.head)) // That string holds all that the fields refer to.
+	if err != nil {
+		return err
+	}
+	x.Method, x.Target = line.method, line.target
+	if x.Headers, err = AppendHeaders(x.Headers, headers); err != nil {
+		return err
+	}
+	f, err := frame(line, x.Headers)
+	if err != nil {
+		return err
+	}
+
+	x.ContentLength, x.persistence = f.length, f.persistence
+	x.upload = upload{conn: c, stream: c.in, length: f.length, pace: pace{x: x}}
+	if f.length < 0 {
+		x.upload.stream = newChunkedBody(c.in)
+	}
+	if f.expectsContinue {
+		_ = c.SetWriteDeadline(time.Now().Add(maxStall)) // Whatever makes this fail will fail the write.
+		_, err = io.WriteString(c, "HTTP/1.1 100 Continue\r\n\r\n")
+	}
+	if err == nil && 0 < f.length && f.length <= SmallBodyBytes {
+		_, err = c.in.Peek(int(f.length))
+	}
+	return cutShort(err)
+}
+
+// cutShort blames the client for an end that came within a request.
+func cutShort(err error) error {
+	if err == io.EOF {
+		return ErrMalformed
+	}
+	return err
+}
+
+// Body returns the body as a stream. It ends in io.EOF only if all of it arrived, and otherwise in
+// ErrBodyTooSlow or ErrBodyCutShort. What is left unread is discarded.
+func (x *Exchange) Body() io.Reader { return &x.upload }
+
+// Received is how much of the body has been read.
+func (x *Exchange) Received() int64 { return x.upload.received }
+
+// Context returns a context that ends in time for a small request to be answered within ten seconds of
+// now. It costs nothing, since requests that arrive together share one. It carries the client as a
+// partition.Caller, which bounds the life of writes. Only the handler's goroutine may call it.
+func (x *Exchange) Context(now time.Time) context.Context {
+	return x.conn.caller.attachTo(x.server.deadlines.From(now))
+}
+
+// FreshContext returns a context with a full time limit and no caller, so it is not for a write
+// that a client could see. Any goroutine may call it, until the answer has been sent.
+func (x *Exchange) FreshContext() context.Context { return x.server.deadlines.From(time.Now()) }
+
+// CountAsArrival treats what has just been read from the source of a copy as bytes of the request,
+// so that a long copy may still write. It does not bring back a request whose life is over.
+func (x *Exchange) CountAsArrival() { x.conn.caller.countAsArrival() }

@@ -1,0 +1,213 @@
+package httpd
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"net/http/httputil"
+	"strconv"
+	"strings"
+)
+
+// This file finds where one HTTP/1.1 request ends and the next begins. It is
+// strict, so that it cannot disagree about that with a proxy in front of it.
+
+// MaxHeadBytes bounds a request's line and headers, also within a batch, and its trailers.
+const MaxHeadBytes = 32 << 10
+
+// Each lookup walks a request's headers, and each of them takes far more memory than it does bytes
+// to send. Metadata may need many.
+const maxHeaders = 2048
+
+// Why a request cannot be served.
+var (
+	ErrMalformed   = errors.New("the request is not well-formed HTTP")
+	ErrHeadTooLong = errors.New("the request's URL and headers are too long")
+)
+
+// appendLines reads up to and including an empty line, and appends it all to dst. It calls long, if
+// that is set, as they grow beyond the reader's buffer.
+func appendLines(dst []byte, in *bufio.Reader, long func() error) ([]byte, error) {
+	limit := len(dst) + MaxHeadBytes
+	for lineStart := len(dst); ; {
+		part, err := in.ReadSlice('\n')
+		if dst = append(dst, part...); len(dst) > limit {
+			return dst, ErrHeadTooLong
+		}
+		if len(dst) >= in.Size() && long != nil {
+			if err := long(); err != nil {
+				return dst, err
+			}
+		}
+		switch line := dst[lineStart:]; {
+		case err == bufio.ErrBufferFull:
+		case err != nil:
+			return dst, err
+		case len(line) == 1 || line[len(line)-2] != '\r': // A proxy might not take a bare LF for the end of a line.
+			return dst, ErrMalformed
+		case len(line) == 2:
+			return dst, nil
+		default:
+			lineStart = len(dst)
+		}
+	}
+}
+
+// awaitRequest returns once a request has begun to arrive. Some clients follow a body with an empty line.
+func awaitRequest(in *bufio.Reader) error {
+	const maxBlankBytes = 4
+	for range maxBlankBytes {
+		next, err := in.Peek(1)
+		if err != nil || !bytes.ContainsAny(next, "\r\n") {
+			return err
+		}
+		_, _ = in.Discard(1) // It has just been seen.
+	}
+	return nil
+}
+
+// requestLine is the first line of a request.
+type requestLine struct {
+	method, target string
+	old            bool // HTTP/1.0.
+}
+
+// cutRequestLine divides a request's head into its first line and its headers.
+func cutRequestLine(head string) (line requestLine, headers string, err error) {
+	first, headers, _ := strings.Cut(head, "\n")
+	line.method, first, _ = strings.Cut(strings.TrimSuffix(first, "\r"), " ")
+	line.target, first, _ = strings.Cut(first, " ")
+	line.old = first == "HTTP/1.0"
+	if !isWord(line.method) || !isWord(line.target) || !line.old && first != "HTTP/1.1" || strings.IndexByte(headers, 0) >= 0 {
+		return requestLine{}, "", ErrMalformed
+	}
+	return line, headers, nil
+}
+
+// AppendHeaders parses the lines of a head that follow its first.
+func AppendHeaders(headers []Field, block string) ([]Field, error) {
+	for block != "" {
+		var line string
+		line, block, _ = strings.Cut(block, "\n")
+		line = strings.TrimSuffix(line, "\r")
+		if line == "" {
+			break
+		}
+		name, value, found := strings.Cut(line, ":")
+		if !found || !isWord(name) || strings.IndexByte(line, '\r') >= 0 {
+			return headers, ErrMalformed
+		}
+		if len(headers) == maxHeaders {
+			return headers, ErrHeadTooLong
+		}
+		headers = append(headers, Field{name, trimBlanks(value)})
+	}
+	return headers, nil
+}
+
+func trimBlanks(s string) string {
+	for s != "" && (s[0] == ' ' || s[0] == '\t') {
+		s = s[1:]
+	}
+	for s != "" && (s[len(s)-1] == ' ' || s[len(s)-1] == '\t') {
+		s = s[:len(s)-1]
+	}
+	return s
+}
+
+// SameName compares the names of headers. It ignores case, though they are usually sent as they are asked for.
+func SameName(a, b string) bool { return len(a) == len(b) && (a == b || strings.EqualFold(a, b)) }
+
+// isWord reports whether text is not empty, and has no blanks or control characters.
+func isWord(text string) bool {
+	for i := range len(text) {
+		if text[i] <= ' ' || text[i] == 0x7f {
+			return false
+		}
+	}
+	return text != ""
+}
+
+// framing is what a request's headers say about its body and its connection.
+type framing struct {
+	length          int64 // -1 if the body is chunked.
+	expectsContinue bool  // The client sends no body until it has had a 100 Continue.
+	persistence     persistence
+}
+
+// persistence is what becomes of a connection after a response.
+type persistence uint8
+
+const (
+	staysOpen persistence = iota
+	keptAlive             // It stays open, and an HTTP/1.0 client must be told so.
+	closes
+)
+
+func frame(line requestLine, headers []Field) (f framing, err error) {
+	var hosts, lengths int
+	var asksToClose, asksToKeep bool
+	for _, h := range headers {
+		switch {
+		case SameName(h.Name, "Host"):
+			hosts++
+		case SameName(h.Name, "Content-Length"):
+			length, err := strconv.ParseUint(h.Value, 10, 63)
+			if err != nil {
+				return framing{}, ErrMalformed
+			}
+			f.length, lengths = int64(length), lengths+1
+		case SameName(h.Name, "Transfer-Encoding"):
+			if line.old || !strings.EqualFold(h.Value, "chunked") {
+				return framing{}, ErrMalformed
+			}
+			f.length, lengths = -1, lengths+1
+		case SameName(h.Name, "Expect"):
+			f.expectsContinue = !line.old && strings.EqualFold(h.Value, "100-continue")
+		case SameName(h.Name, "Connection"):
+			for option := range strings.SplitSeq(h.Value, ",") {
+				option = trimBlanks(option)
+				asksToClose, asksToKeep = asksToClose || SameName(option, "close"), asksToKeep || SameName(option, "keep-alive")
+			}
+		}
+	}
+	if lengths > 1 || hosts > 1 || hosts == 0 && !line.old {
+		return framing{}, ErrMalformed
+	}
+	if asksToClose || line.old && !asksToKeep {
+		f.persistence = closes
+	} else if line.old {
+		f.persistence = keptAlive
+	}
+	return f, nil
+}
+
+// chunkedBody ends in io.EOF once it has passed over the trailers too. It must not
+// be read again after any other error, which may have left it within a line.
+type chunkedBody struct {
+	in     *bufio.Reader
+	chunks io.Reader
+}
+
+func newChunkedBody(in *bufio.Reader) chunkedBody {
+	return chunkedBody{in, httputil.NewChunkedReader(in)}
+}
+
+func (c chunkedBody) Read(b []byte) (int, error) {
+	// Within a chunk, the reader returns only once b is full. The slowest client
+	// that is tolerated must be able to fill it well within one deadline.
+	const stepBytes = 8 * minBytesPerSecond
+	n, err := c.chunks.Read(b[:min(len(b), stepBytes)])
+	if err != io.EOF {
+		return n, err
+	}
+	switch _, err := appendLines(nil, c.in, nil); err {
+	case nil:
+		return n, io.EOF
+	case io.EOF:
+		return n, io.ErrUnexpectedEOF
+	default:
+		return n, err
+	}
+}

@@ -1,0 +1,109 @@
+// Package httpd is the front-end's HTTP/1.1 server. It knows nothing of Azure. We have one of our own
+// for speed, and so that a request's cost can be admitted and its life bounded (see journal/http-server.md).
+//
+// Each connection has one goroutine, Server.serveConn, which calls Server.exchange for each request.
+// That reads its head (framing.go) and hands it to a Handler, which claims what it needs
+// (admission.go) and sends an Answer (answer.go).
+//
+// Invariants:
+//  1. Targets are never cleaned, and header names keep the case they were sent in.
+//  2. Connections, the time for which a client may keep a transfer waiting, and the bytes buffered
+//     for all requests together are bounded.
+package httpd
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+
+	"strake/internal/admission"
+	"strake/internal/wait"
+)
+
+const (
+	// Connections may take a third of the memory, counting for each a buffer, a stack and a short head.
+	// A long head is paid for apart, or else by there being few anonymous connections.
+	connectionBytes                = 3 * SmallBodyBytes
+	minConnections, maxConnections = 512, 24 << 10
+	maxAnonymous                   = 2048
+
+	// Bodies on their way in or out may take a quarter, and answers that wait to be read half as much.
+	minTransferBytes, maxTransferBytes = 32 << 20, 256 << 20
+
+	// timeLimit leaves some of a request's ten seconds for sending the answer.
+	timeLimit = 9 * time.Second
+
+	// idleTimeout is longer than the SDKs keep an idle connection, so that they close it first.
+	idleTimeout  = 5 * time.Minute
+	drainTimeout = 5 * time.Second
+)
+
+// Handler answers a request, with one call of Exchange.Send.
+type Handler func(*Exchange)
+
+// Server carries any number of listeners, which share its connections and its memory.
+type Server struct {
+	tls       *tls.Config
+	deadlines wait.Deadlines
+	exchanges sync.Pool
+
+	controller                   *admission.Controller
+	connections                  *admission.Connections
+	requests, transfers, answers *admission.Pool
+	refusals                     admission.Refusals
+}
+
+// NewServer makes a server, which speaks HTTPS if it is given a TLS configuration.
+func NewServer(tls *tls.Config, memoryBytes int64, controller *admission.Controller) *Server {
+	connections := int(min(max(memoryBytes/3/connectionBytes, minConnections), maxConnections))
+	transferBytes := min(max(memoryBytes/4, minTransferBytes), maxTransferBytes)
+	return &Server{
+		tls: tls, deadlines: wait.Deadlines{Limit: timeLimit}, exchanges: sync.Pool{New: func() any { return new(Exchange) }},
+		controller:  controller,
+		connections: admission.NewConnections(connections, min(connections/4, maxAnonymous)),
+		requests:    controller.NewPool("requests", int64(connections)),
+		transfers:   controller.NewPool("transfers", transferBytes),
+		answers:     controller.NewPool("answers", transferBytes/2),
+	}
+}
+
+// Serve answers requests until ctx ends. Then it closes the listener, and gives those under way a
+// short while to finish.
+func (s *Server) Serve(ctx context.Context, listener net.Listener, handle Handler) error {
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	var serving sync.WaitGroup
+	for {
+		c, err := s.accept(listener)
+		if err == nil {
+			serving.Add(1)
+			stop := context.AfterFunc(ctx, c.dismiss)
+			go s.serveConn(c, handle, func() { stop(); serving.Done() })
+			continue
+		}
+		if ctx.Err() == nil {
+			return err
+		}
+		drained := make(chan struct{})
+		go func() { serving.Wait(); close(drained) }()
+		wait.Within(context.Background(), drained, drainTimeout) // Whoever is still being answered is left to finish.
+		return nil
+	}
+}
+
+// serveConn answers one connection's requests, in turn, until it ends or is dismissed, and then calls ended.
+func (s *Server) serveConn(c *conn, handle Handler, ended func()) {
+	err := c.await()
+	for err == nil && s.exchange(c, handle) {
+		c.rest()
+		err = c.await()
+	}
+	if err == errIdle {
+		c.park(func() { s.serveConn(c, handle, ended) })
+		return
+	}
+	c.hangUp()
+	c.member.Leave()
+	ended()
+}

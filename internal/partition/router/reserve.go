@@ -1,0 +1,45 @@
+package router
+
+import (
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/wire"
+)
+
+// reserve waits for a large request's turn at its owner. Hundreds of routers that sent such bodies
+// unasked would fill the owner's link with what it must refuse, and the appends that were to make
+// room would wait behind them. It applies nothing, so it never fails with rpc.Unknown.
+func (r *Router) reserve(e *execution, route *route) (partition.Reservation, error) {
+	envelope, _, err := r.envelope(e, route)
+	if err != nil {
+		return 0, err
+	}
+	envelope.Request.Args = nil
+	head := wire.AppendInt(wire.AppendUint(nil, uint64(e.request.Size())), int64(time.Until(e.deadline)))
+	answered := make(chan outcome, 1)
+	route.peer.Send(partition.Reserve, envelope.AppendHead(head), nil, func(reply rpc.Reply, err error) {
+		answered <- outcome{answer: reply.Keep(), err: err}
+	})
+	o := outcome{err: errTimedOut}
+	select {
+	case o = <-answered:
+	case <-route.superseded:
+		o.err = errSuperseded
+	case <-e.expired:
+	case <-e.ctx.Done():
+	}
+	if rpc.CodeOf(o.err) == rpc.Unknown {
+		return 0, rpc.Errorf(rpc.Unavailable, "%v", o.err)
+	}
+	answer := wire.NewReader(o.answer)
+	return partition.Reservation(answer.Uint()), o.err
+}
+
+// cancel frees a reservation that will not be used. If this is lost, the reservation expires.
+func cancel(route *route, id partition.Reservation) {
+	if id != 0 {
+		route.peer.Send(partition.CancelReservation, wire.AppendUint(nil, uint64(id)), nil, func(rpc.Reply, error) {})
+	}
+}

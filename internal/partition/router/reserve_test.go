@@ -1,0 +1,50 @@
+package router_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/rpc/rpctest"
+	"strake/internal/wire"
+)
+
+func TestALargeBodyWaitsForItsOwnerToAgree(t *testing.T) {
+	const reservation = 7
+	grantAfter := func(d time.Duration) rpc.Handler {
+		return func(call rpc.Call, _ []byte) {
+			time.AfterFunc(d, func() { call.Reply(wire.AppendUint(nil, reservation)) })
+		}
+	}
+	for name, tc := range map[string]struct {
+		reserve    rpc.Handler
+		want       rpc.Code
+		wantBodies int64
+	}{
+		"with room":          {grantAfter(0), rpc.OK, 1},
+		"after a long wait":  {grantAfter(5 * time.Second), rpc.OK, 1},
+		"with no room":       {failWith(rpc.Unavailable), rpc.Unavailable, 0},
+		"to a stalled owner": {ignore, rpc.Unavailable, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			network := rpctest.NewNetwork()
+			var bodies atomic.Int64
+			newOwner(t, network, "owner", func(call rpc.Call, body []byte) {
+				if envelope, _ := partition.ParseEnvelope(body); envelope.Reservation != reservation {
+					t.Errorf("%s: a body came with the reservation %d", name, envelope.Reservation)
+				}
+				bodies.Add(1)
+				call.Reply(nil)
+			}).Handle(partition.Reserve, tc.reserve)
+			r, manager := start(t, network.Endpoint(t, "front"))
+			manager <- ownedBy("owner", 1)
+			_, err := r.Execute(t.Context(), write, partition.Request{Key: []byte("k"), Body: make([]byte, 1<<20)})
+			if rpc.CodeOf(err) != tc.want || bodies.Load() != tc.wantBodies {
+				t.Errorf("%s: code %d (%v), %d bodies; want %d, %d", name, rpc.CodeOf(err), err, bodies.Load(), tc.want, tc.wantBodies)
+			}
+		})
+	}
+}

@@ -1,0 +1,171 @@
+// Package scheduler is admission control at a range's owner. It decides which commands a server takes
+// in, and when each of them runs. It knows nothing of what they do, and the server nothing of how it decides.
+//
+// Invariants:
+//  1. The requests in hand, and the answers that long scans are gathering, fit a fixed amount of memory.
+//  2. Small requests never wait for the memory of large ones.
+//  3. A task is either run or refused, once.
+package scheduler
+
+import (
+	"bytes"
+	"context"
+	"runtime"
+	"time"
+	"unique"
+
+	"github.com/cespare/xxhash/v2"
+
+	"strake/internal/admission"
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+)
+
+const (
+	// However much memory there is, a pool is no larger than this. A server with a slow link would
+	// otherwise take in more uploads than it could finish before their callers had left.
+	maxPoolBytes = 64 << 20
+
+	// What a command takes, besides a byte of memory and a nanosecond for each of its bytes.
+	commandBytes = 4 << 10
+	commandCost  = 20 * time.Microsecond
+
+	// scanBytes is set aside for the answer of each long scan.
+	scanBytes = 4 << 20
+)
+
+var (
+	errOverloaded = rpc.Errorf(rpc.Busy, "this partition key or account is sending more than its server can carry")
+
+	// errNoRoom has the router ask again: a few dozen uploads are no overload.
+	errNoRoom = rpc.Errorf(rpc.Unavailable, "the server has too many large requests in hand")
+)
+
+// Scheduler admits one server's commands.
+type Scheduler struct {
+	controller               *admission.Controller
+	commands, uploads, scans *admission.Pool
+	reservations             reservations
+	workers                  workers
+}
+
+// New makes a scheduler, each of whose pools has up to poolBytes.
+func New(controller *admission.Controller, poolBytes int64) *Scheduler {
+	poolBytes = min(poolBytes, maxPoolBytes)
+	return &Scheduler{
+		controller: controller,
+		commands:   controller.NewPool("commands", poolBytes),
+		uploads:    controller.NewPool("uploads", poolBytes),
+		scans:      controller.NewPool("scans", min(poolBytes, int64(runtime.GOMAXPROCS(0)+2)*scanBytes)),
+	}
+}
+
+// Close ends the goroutines that are kept for reuse. Tasks are still run.
+func (s *Scheduler) Close() { s.workers.dismiss() }
+
+// Task is a command that has been let in.
+type Task interface {
+	// Run is called on a goroutine of its own, and may block.
+	Run()
+	// Refuse is called in its place, and must not.
+	Refuse(error)
+}
+
+// Ticket is a command's standing with the scheduler, from Enter to Leave.
+type Ticket struct {
+	scheduler *Scheduler
+	task      Task
+	work      admission.Work // Its cost is the memory that it holds.
+	pool      *admission.Pool
+	scanning  bool
+}
+
+// describe says whose a request is. A range is a group, so that a hot one delays only itself.
+func describe(e *partition.Envelope, size int, deadline time.Time) admission.Work {
+	work := admission.Work{
+		Class: admission.Command, Tenant: admission.Anonymous, Group: uint64(e.Claim.Range),
+		Flow: xxhash.Sum64(keys.Boundary(e.Request.Key)), Cost: commandBytes + int64(size), Deadline: deadline,
+	}
+	if !e.Request.Anonymous {
+		tenant, _, _ := bytes.Cut(keys.Tenant(e.Request.Key), []byte{0}) // The cluster's own keys have no slash.
+		work.Tenant = unique.Make(string(tenant)).Value()                // This does not allocate.
+	}
+	if size > partition.SmallRequestBytes {
+		work.Class = admission.Bulk
+	}
+	return work
+}
+
+// Enter takes a request's memory. The request is here already, so it cannot wait for that.
+func (s *Scheduler) Enter(e *partition.Envelope, deadline time.Time) (Ticket, error) {
+	t := Ticket{scheduler: s, work: describe(e, e.Request.Size(), deadline), pool: s.commands}
+	refusal := errOverloaded
+	if t.work.Class == admission.Bulk {
+		t.pool, refusal = s.uploads, errNoRoom
+		if reserved, ok := s.reservations.take(e.Reservation); ok {
+			t.work, t.work.Deadline = reserved, deadline
+			return t, nil
+		}
+	}
+	if !t.pool.TryAcquire(t.work) {
+		return Ticket{}, refusal
+	}
+	return t, nil
+}
+
+// Start has task run when a processor is free and it is its turn. It never blocks.
+func (t *Ticket) Start(task Task) {
+	t.task = task
+	work := t.work
+	work.Cost += int64(commandCost) - commandBytes
+	if work.Class == admission.Command && t.scheduler.controller.TryAdmit(time.Duration(work.Cost)) {
+		t.Admitted(nil)
+	} else {
+		t.scheduler.controller.Submit(work, t)
+	}
+}
+
+// Admitted implements admission.Waiter.
+func (t *Ticket) Admitted(err error) {
+	if err != nil {
+		t.task.Refuse(errOverloaded)
+	} else {
+		t.scheduler.workers.run(t.task)
+	}
+}
+
+// ReserveAnswer waits for memory for the answer of a long scan, unless it has that already.
+func (t *Ticket) ReserveAnswer(ctx context.Context) error {
+	if t.scanning {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(ctx, t.work.Deadline)
+	defer cancel()
+	if t.scanning = t.scheduler.scans.Acquire(ctx, t.bulk(scanBytes)) == nil; !t.scanning {
+		return errOverloaded
+	}
+	return nil
+}
+
+// Yield waits for a scan's next turn, and is told how long the last one took. The scan must hold no lock.
+func (t *Ticket) Yield(ctx context.Context, took time.Duration) error {
+	if t.scheduler.controller.Admit(ctx, t.bulk(int64(took))) == admission.ErrOverloaded {
+		return errOverloaded
+	}
+	return nil
+}
+
+func (t *Ticket) bulk(cost int64) admission.Work {
+	work := t.work
+	work.Class, work.Cost = admission.Bulk, cost
+	return work
+}
+
+// Leave gives back all that the command holds, when it is answered.
+func (t *Ticket) Leave() {
+	t.pool.Release(t.work)
+	if t.scanning {
+		t.scheduler.scans.Release(t.bulk(scanBytes))
+	}
+}

@@ -1,0 +1,124 @@
+package scheduler
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"strake/internal/admission"
+	"strake/internal/partition"
+	"strake/test/must"
+)
+
+const uploadBytes = 4 << 20
+
+var zeros = make([]byte, uploadBytes)
+
+func request(key string, size int) *partition.Envelope {
+	return &partition.Envelope{Request: partition.Request{Key: []byte(key), Body: zeros[:size-min(size, len(key))]}}
+}
+
+// flood offers one request after another, and returns the bytes that were let in before the first refusal.
+func flood(s *Scheduler, most, size int, key func(i int) string) (held int64, refusal error) {
+	for i := range most {
+		t, err := s.Enter(request(key(i), size), time.Time{})
+		if err != nil {
+			return held, err
+		}
+		held += t.work.Cost
+	}
+	return held, nil
+}
+
+func hotKey(int) string         { return "quiet/hot" }
+func noisyTenant(i int) string  { return fmt.Sprint("noisy/", i) }
+func manyTenants(i int) string  { return fmt.Sprint(i, "/key") }
+func quietNeighbour(int) string { return "quiet/cold" }
+
+func TestOnlyTheHeaviestIsRefusedMemory(t *testing.T) {
+	for name, tc := range map[string]struct {
+		key            func(int) string
+		size           int
+		share          float64
+		refusal, other error
+	}{
+		"one key":       {hotKey, 1, 1.0 / 3, errOverloaded, nil},
+		"one tenant":    {noisyTenant, 1, 3.0 / 4, errOverloaded, nil},
+		"large uploads": {noisyTenant, uploadBytes, 3.0 / 4, errNoRoom, nil},
+		"small uploads": {noisyTenant, partition.SmallRequestBytes, 3.0 / 4, errOverloaded, nil},
+		"everyone":      {manyTenants, 1, 1, errOverloaded, errOverloaded},
+	} {
+		s := New(admission.New(), maxPoolBytes)
+		held, refusal := flood(s, 1<<20, tc.size, tc.key)
+		share := float64(held) / maxPoolBytes
+		if _, other := flood(s, 1, 1, quietNeighbour); share > tc.share+0.01 || share < tc.share-0.1 || refusal != tc.refusal || other != tc.other {
+			t.Errorf("%s: refused with %.2f of the memory (%v), and then told another: %v", name, share, refusal, other)
+		}
+	}
+}
+
+func TestUploadsOfManyTenantsLeaveRoomForSmallRequests(t *testing.T) {
+	for name, sender := range map[string]func(int) string{"a neighbour": quietNeighbour, "the uploaders": manyTenants} {
+		s := New(admission.New(), 1<<40)
+		if held, refusal := flood(s, 1000, uploadBytes, manyTenants); refusal != errNoRoom || held > maxPoolBytes {
+			t.Errorf("uploads took %d bytes, and met with %v", held, refusal)
+		}
+		if _, refusal := flood(s, 1000, 1<<10, sender); refusal != nil {
+			t.Errorf("%s: %v", name, refusal)
+		}
+	}
+}
+
+func TestAnonymousCallersDoNotSpendTheAccountsMemory(t *testing.T) {
+	s := New(admission.New(), maxPoolBytes)
+	for i, err := 0, error(nil); err == nil; i++ {
+		e := request(noisyTenant(i), 1)
+		e.Request.Anonymous = true
+		_, err = s.Enter(e, time.Time{})
+	}
+	if _, refusal := flood(s, 1000, 1, noisyTenant); refusal != nil {
+		t.Error(refusal)
+	}
+}
+
+func TestNoMoreIsReservedThanThereIsRoomFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 1 << 20
+		s, upload := New(admission.New(), maxPoolBytes), request("account/key", size)
+		reserveAll := func() (ids []partition.Reservation) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			defer cancel()
+			for id, err := s.Reserve(ctx, upload, size); err == nil; id, err = s.Reserve(ctx, upload, size) {
+				ids = append(ids, id)
+			}
+			return ids
+		}
+		ids := reserveAll()
+		if len(ids) < maxPoolBytes/size/2 || len(ids) > maxPoolBytes/size {
+			t.Fatalf("it has reserved room for %d uploads", len(ids))
+		}
+		if _, err := flood(s, 1, 100, hotKey); err != nil {
+			t.Fatalf("reservations kept out a small request: %v", err)
+		}
+		if _, err := s.Enter(upload, time.Time{}); err != errNoRoom {
+			t.Errorf("an upload that came unannounced got %v", err)
+		}
+		upload.Reservation = ids[0]
+		ticket := must.Get(s.Enter(upload, time.Time{}))
+		if n := len(reserveAll()); n != 0 {
+			t.Fatalf("an upload's arrival made room for %d more", n)
+		}
+		ticket.Leave()
+		s.Cancel(ids[0])
+		s.Cancel(ids[1])
+		if n := len(reserveAll()); n != 2 {
+			t.Errorf("one upload left and one was cancelled, and %d were given their room", n)
+		}
+		time.Sleep(partition.TransferTime(size) + time.Second)
+		if n := len(reserveAll()); n != len(ids) {
+			t.Errorf("uploads that never came left room for only %d", n)
+		}
+	})
+}

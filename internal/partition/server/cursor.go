@@ -1,0 +1,79 @@
+package server
+
+import (
+	"bytes"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/partition/lsm"
+)
+
+const (
+	// A scan goes on in slices, and each waits for its turn at a processor. One that passes longScanRows
+	// waits for memory for its answer too.
+	scanSlice    = 250 * time.Microsecond
+	longScanRows = 256
+)
+
+// cursor implements partition.Cursor.
+type cursor struct {
+	*lsm.Iterator
+	tx    *tx
+	row   partition.Row
+	end   []byte
+	onRow bool
+}
+
+func (c *cursor) Next() bool {
+	if c.onRow = c.Iterator.Next(); !c.onRow {
+		_ = c.tx.note(c.Iterator.Err())
+		return false
+	}
+	c.tx.usage.rowsRead++
+	if c.tx.note(c.tx.yield()) != nil {
+		return false
+	}
+	var err error
+	c.row, err = c.tx.parse(c.Value())
+	return err == nil
+}
+
+// reached is a position past all that the cursor has covered, as an Interval's End.
+func (c *cursor) reached() []byte {
+	if c.onRow {
+		return keys.AfterPartition(c.Key())
+	}
+	return bytes.Clone(c.end)
+}
+
+func (c *cursor) Row() partition.Row { return c.row }
+func (c *cursor) Err() error         { return c.tx.failure }
+
+// yield stops a command whose deadline has passed. One that may write keeps its processor, since
+// others may be waiting for its locks.
+func (t *tx) yield() error {
+	const rowsPerClockReading = 32
+	if t.usage.rowsRead%rowsPerClockReading != 0 {
+		return nil
+	}
+	clock := t.r.server.clock
+	now := clock.uptime()
+	if t.job.expired(now) {
+		return errExpired
+	}
+	if t.job.command.Effect != partition.Reads {
+		return nil
+	}
+	if t.usage.rowsRead > longScanRows {
+		if err := t.job.ticket.ReserveAnswer(t.r.ctx); err != nil {
+			return err
+		}
+	}
+	if now-t.sliceBegan < scanSlice {
+		return nil
+	}
+	err := t.job.ticket.Yield(t.r.ctx, min(now-t.sliceBegan, 4*scanSlice)) // The rest was a wait for a disk.
+	t.sliceBegan = clock.uptime()
+	return err
+}

@@ -1,0 +1,107 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/wire"
+)
+
+// A server is swamped when its requests wait this long for a processor.
+const swampedWait = 30 * time.Millisecond
+
+func (s *Server) isSwamped() bool { return s.config.Admission.Delay() > swampedWait }
+
+// receive is where a request enters the server.
+func (s *Server) receive(call rpc.Call, body []byte) {
+	j, err := s.admit(call, call.Keep(body))
+	if err != nil {
+		call.Fail(err)
+		return
+	}
+	switch held, err := j.r.hold(j); {
+	case err != nil:
+		j.fail(err)
+	case !held:
+		j.ticket.Start(j)
+	}
+}
+
+// admit makes a job of a request, if this server holds its range and has memory for it.
+func (s *Server) admit(call rpc.Call, body []byte) (*job, error) {
+	j, envelope, err := s.newJob(call, body)
+	if err != nil {
+		s.scheduler.Cancel(envelope.Reservation)
+		return nil, err
+	}
+	if j.ticket, err = s.scheduler.Enter(&envelope, s.clock.started.Add(j.deadline)); err != nil {
+		j.r.load.charge(j.request.Key, usage{bytes: len(body)}, s.clock.uptime())
+		return nil, err
+	}
+	s.counters.commands.Add(1)
+	return j, nil
+}
+
+func (s *Server) newJob(call rpc.Call, body []byte) (*job, partition.Envelope, error) {
+	envelope, err := partition.ParseEnvelope(body)
+	command := s.commands[envelope.Op]
+	if err != nil || command == nil {
+		return nil, envelope, rpc.Errorf(rpc.Invalid, "malformed or unknown command %#02x", envelope.Op)
+	}
+	r, err := s.find(envelope.Claim)
+	if err != nil {
+		return nil, envelope, err
+	}
+	if !r.bounds.Contains(envelope.Request.Key) {
+		return nil, envelope, rpc.Errorf(rpc.NotOwner, "the key is outside range %d", r.claim.Range)
+	}
+	now := s.readClock()
+	deadline := envelope.Attempt.Deadline(command.Effect, now)
+	if now.Uptime >= deadline {
+		return nil, envelope, errExpired
+	}
+	j := spareJobs.Get().(*job)
+	*j = job{r: r, command: command, request: envelope.Request, deadline: deadline, call: call, envelope: body}
+	return j, envelope, nil
+}
+
+// Refuse implements scheduler.Task. What is refused counts as load, so that the balancer sees all that is asked.
+func (j *job) Refuse(err error) {
+	now := j.r.server.clock.uptime()
+	j.r.load.charge(j.request.Key, usage{}, now)
+	if j.expired(now) {
+		err = errExpired
+	}
+	j.fail(err)
+}
+
+// receiveReserve answers when a large request may be sent, or as soon as it is clear that it would fail.
+func (s *Server) receiveReserve(call rpc.Call, body []byte) {
+	request := wire.NewReader(call.Keep(body))
+	bytes, timeout := int(min(request.Uint(), rpc.MaxBodyBytes)), time.Duration(request.Int())
+	j, envelope, err := s.newJob(call, request.Rest())
+	if err == nil {
+		err = j.r.checkReady(j)
+	}
+	if err != nil {
+		call.Fail(err)
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(j.r.ctx, timeout)
+		defer cancel()
+		if id, err := s.scheduler.Reserve(ctx, &envelope, bytes); err != nil {
+			call.Fail(err)
+		} else {
+			call.Reply(wire.AppendUint(nil, uint64(id)))
+		}
+	}()
+}
+
+func (s *Server) receiveCancel(call rpc.Call, body []byte) {
+	request := wire.NewReader(body)
+	s.scheduler.Cancel(partition.Reservation(request.Uint()))
+	call.Reply(nil)
+}
