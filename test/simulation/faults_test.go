@@ -188,6 +188,7 @@ var diskFaults = []fault{
 		n.disk.SetLatency(oneOf(b.random, 30*time.Millisecond, time.Second))
 		return func() { n.disk.SetLatency(b.Latency) }
 	}},
+	{"stuttering disks", func(b *blow) func() { return b.stutterDisks() }},
 	{"full disk", func(b *blow) func() {
 		n := b.victim()
 		b.log.Warn("filling a disk", "node", n.addr)

@@ -107,6 +107,35 @@ func TestALogLeavesABadReplicaWithoutAFailover(t *testing.T) {
 	}
 }
 
+// stutterDisks stalls one disk after another for a moment, which sends logs to and fro between their extents.
+func (c *cluster) stutterDisks() (stop func()) {
+	return c.repeat(func(ctx context.Context) {
+		stall := c.dice.upTo(40 * time.Millisecond)
+		c.nodes[int(c.dice.upTo(time.Duration(len(c.nodes)-1)))].disk.Stall(stall)
+		_ = wait.Sleep(ctx, stall) // The caller sees the end of ctx.
+	})
+}
+
+func TestOwnersDieWhileTheirLogsAreHedging(t *testing.T) {
+	scenario(t, 5, func(c *cluster) {
+		defer c.stutterDisks()()
+		stop := load{MaxBlobBytes: 10_000, MaxPadding: 500}.start(c, 1)
+		defer stop()
+		for range 8 {
+			time.Sleep(time.Second + c.dice.upTo(time.Second))
+			victim := c.owner(0)
+			victim.cutPower()
+			c.checkService()
+			victim.start()
+		}
+		if hedges := c.count("hedged appends", 0); hedges < 20 {
+			c.Errorf("the owners hedged only %d appends", hedges)
+		}
+		stop()
+		c.checkRecovery()
+	})
+}
+
 func TestALogWhoseSpareIsDeadTooWaitsForAManager(t *testing.T) {
 	scenario(t, 6, func(c *cluster) {
 		owned := c.rangeOf(ledgerKey(0))
