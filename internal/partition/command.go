@@ -4,7 +4,7 @@ import (
 	"context"
 )
 
-// Op identifies a command on the wire: 0x1x catalog and accounts, 0x2x tables,
+// Op identifies a command on the wire: 0x0x this layer's own, 0x1x catalog and accounts, 0x2x tables,
 // 0x3x queues, 0x40 to 0x7f blobs.
 type Op uint8
 
@@ -30,6 +30,18 @@ type Command struct {
 	// that was not applied. The request is read-only, and is recycled once it has been answered.
 	// A reply of LongReplyBytes or more must be in memory that nothing else has: it is recycled too.
 	Run func(tx Tx, request Request) ([]byte, error)
+
+	// The reply of a write is logged with it, for a router that never got it. See Resolve.
+	// A command whose replies repeat stored data should say how to leave that out.
+	Abridgement *Abridgement
+}
+
+// Abridgement shortens a command's replies for the log.
+type Abridgement struct {
+	Append func(dst, reply []byte) []byte
+
+	// Restore runs as a read at the write's key, and reports false if what was left out is gone.
+	Restore func(tx Tx, key, abridged []byte) (reply []byte, ok bool, err error)
 }
 
 // LongReplyBytes is the length from which a reply is handed over, and not copied.
@@ -40,7 +52,11 @@ type Request struct {
 	Key   []byte // Picks the range. Load is charged to its partition key.
 	Guard Guard
 	Args  []byte
-	Body  []byte // Like Args, but never copied on its way out. It must not change afterwards, unless the request succeeds.
+	Body  []byte // Like Args, but never copied on its way out. It must not change afterwards.
+
+	// Recycle is memory, such as that of Body, which the caller gives up if the request succeeds.
+	// Only the executor knows whether an attempt that it gave up on may still be reading it.
+	Recycle []byte
 
 	Anonymous bool // Its caller has no credential, so it is not charged to the key's tenant.
 }

@@ -2,6 +2,8 @@ package partition
 
 import (
 	"context"
+	"encoding/binary"
+	"math/rand/v2"
 	"time"
 
 	"strake/internal/rpc"
@@ -62,8 +64,25 @@ func ServeClock(endpoint *rpc.Endpoint, read func() ClockReading) {
 //
 // A read that comes late does no harm, so its Timeout is counted from its receipt.
 type Attempt struct {
+	ID      AttemptID    // Zero for a read.
 	Sent    ClockReading // An estimate. Zero for a read.
 	Timeout time.Duration
+}
+
+// AttemptID tells one attempt at a write from every other. It is random, and never zero.
+type AttemptID uint64
+
+const attemptIDBytes = 8
+
+// AppendTo encodes the ID.
+func (id AttemptID) AppendTo(b []byte) []byte { return binary.LittleEndian.AppendUint64(b, uint64(id)) }
+
+// ReadAttemptID reverses AppendTo.
+func ReadAttemptID(r *wire.Reader) AttemptID {
+	if b := r.Fixed(attemptIDBytes); b != nil {
+		return AttemptID(binary.LittleEndian.Uint64(b))
+	}
+	return 0
 }
 
 // Attempt describes a write that is sent now to the server whose clock this is, and that must be
@@ -72,7 +91,7 @@ type Attempt struct {
 // The server's clock had passed the reading by then, however long that was on its way. So the
 // deadline can be too early, but never too late.
 func (c ClockReading) Attempt(age, life time.Duration) Attempt {
-	return Attempt{Sent: ClockReading{c.Boot, c.Uptime + age}, Timeout: life - (age+life)/clockDrift}
+	return Attempt{ID: AttemptID(rand.Uint64() | 1), Sent: ClockReading{c.Boot, c.Uptime + age}, Timeout: life - (age+life)/clockDrift}
 }
 
 // Deadline returns the uptime at which the attempt expires, for a server that receives it now.
@@ -87,9 +106,9 @@ func (a Attempt) Deadline(effect Effect, now ClockReading) time.Duration {
 }
 
 func (a Attempt) appendTo(b []byte) []byte {
-	return wire.AppendInt(wire.AppendInt(wire.AppendUint(b, a.Sent.Boot), int64(a.Sent.Uptime)), int64(a.Timeout))
+	return wire.AppendInt(wire.AppendInt(wire.AppendUint(a.ID.AppendTo(b), a.Sent.Boot), int64(a.Sent.Uptime)), int64(a.Timeout))
 }
 
 func readAttempt(r *wire.Reader) Attempt {
-	return Attempt{Sent: ClockReading{r.Uint(), time.Duration(r.Int())}, Timeout: time.Duration(r.Int())}
+	return Attempt{ID: ReadAttemptID(r), Sent: ClockReading{r.Uint(), time.Duration(r.Int())}, Timeout: time.Duration(r.Int())}
 }

@@ -45,6 +45,8 @@ func (s sink) router(r router.Stats) {
 	s.gauge("router_ranges", "Ranges in the front-end's map.", float64(r.Ranges))
 	s.gauge("router_held_commands", "Commands that wait for their range to be served.", float64(r.Held))
 	s.counter("router_resent_commands", "Attempts after a command's first.", float64(r.Resent))
+	s.counter("router_doubted_writes", "Attempts at writes that went unanswered, and were asked about.", float64(r.Doubted))
+	s.counter("router_unresolved_writes", "Those of them whose outcome stayed unknown.", float64(r.Unresolved))
 }
 
 func (s sink) server(p server.Stats) {

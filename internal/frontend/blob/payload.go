@@ -141,10 +141,7 @@ func (c *call) finish(p *payload, body blob.Body, commit func(blob.Body) error) 
 	if p.length > unreservedBytes {
 		c.r.Renew()
 	}
-	if err = commit(body); err == nil { // After a failure it may still be on its way out.
-		buffer.Put(body.Last)
-	}
-	return err
+	return commit(body)
 }
 
 // abandon frees the chunks of a failed upload, without delaying the answer. If

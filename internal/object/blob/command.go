@@ -56,9 +56,10 @@ func Locate(ctx context.Context, executor partition.Executor, account, container
 	return keys.AppendEscaped(place.Prefix, name), nil
 }
 
+// execute gives up body, which may be recycled if the command succeeds.
 func (r Ref) execute(ctx context.Context, command *partition.Command, args message, body []byte) ([]byte, error) {
 	key := keys.AppendEscaped(make([]byte, 0, len(r.Name)), r.Name)
-	return r.Container.execute(ctx, command, partition.Request{Key: key, Args: encode(args), Body: body})
+	return r.Container.execute(ctx, command, partition.Request{Key: key, Args: encode(args), Body: body, Recycle: body})
 }
 
 func (r Ref) call(ctx context.Context, command *partition.Command, args message, body []byte, reply message) error {

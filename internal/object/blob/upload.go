@@ -1,12 +1,12 @@
 package blob
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"time"
 
-	"strake/internal/buffer"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -29,7 +29,7 @@ const (
 type Body struct {
 	UploadID string // Random.
 	Uploaded int64
-	Last     []byte // At most ChunkBytes.
+	Last     []byte // At most ChunkBytes. The command that takes it may recycle it.
 }
 
 // Len is the length of the whole.
@@ -45,14 +45,12 @@ func (d *Body) code(c *codec) {
 // and any number of times, so it tries again rather than waste all that has
 // been sent. Each attempt gets a context of its own. The caller gives up chunk, which may be recycled.
 func (r Ref) Upload(attempt func() context.Context, uploadID string, offset int64, chunk []byte) (err error) {
-	for tries := range maxChunkAttempts {
+	for range maxChunkAttempts {
 		err = r.call(attempt(), uploadCommand, &Body{UploadID: uploadID, Uploaded: offset}, chunk, &none{})
-		if err == nil && tries == 0 { // An attempt that failed may still be on its way out.
-			buffer.Put(chunk)
-		}
 		if _, refused := errors.AsType[*partition.Refusal](err); err == nil || refused {
 			return err
 		}
+		chunk = bytes.Clone(chunk) // The attempt that failed may still be on its way out.
 	}
 	if !rpc.NotApplied(err) { // A chunk changes nothing that can be seen, even if it was stored.
 		return rpc.Errorf(rpc.Unavailable, "storing a chunk: %v", err)

@@ -12,7 +12,7 @@ import (
 
 var (
 	// A full cluster must allow receives, or no message could be deleted.
-	receive = command(0x3a, "queue.receive", partition.Deletes, runReceive)
+	receive = withoutTextsInLog(command(0x3a, "queue.receive", partition.Deletes, runReceive))
 	peek    = command(0x3b, "queue.peek", partition.Reads, runPeek)
 	sweep   = command(0x3c, "queue.sweep", partition.Deletes, runSweep)
 )

@@ -91,11 +91,10 @@ func (t Table) Write(ctx context.Context, partitionKey []byte, changes ...Change
 		body = wire.AppendBytes(wire.AppendBytes(body, c.RowKey), c.Properties)
 	}
 	args := wire.AppendUint(body[len(body):], uint64(len(t.Prefix)))
-	reply, err := t.Executor.Execute(ctx, command, partition.Request{Key: key[:len(key):len(key)], Args: args, Body: body})
+	reply, err := t.Executor.Execute(ctx, command, partition.Request{Key: key[:len(key):len(key)], Args: args, Body: body, Recycle: memory})
 	if err != nil {
 		return 0, err
 	}
-	buffer.Put(memory)
 	r := wire.NewReader(reply)
 	return entity.Ticks(r.Int()), r.Err()
 }

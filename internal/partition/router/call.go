@@ -8,11 +8,8 @@ import (
 )
 
 const (
-	// supersededGrace is how long a write waits for an owner that has been replaced.
-	supersededGrace = 250 * time.Millisecond
-
-	// For the first quickAnswer, an attempt waits only for its answer. After that it also watches
-	// for a change of owner and for its deadline.
+	// For the first quickAnswer, an attempt waits only for its answer or a change of owner. After
+	// that it also watches for its deadline and for its caller.
 	quickAnswer = 50 * time.Millisecond
 
 	maxPooledHeadBytes = 16 << 10
@@ -22,6 +19,9 @@ var (
 	errNoOwner    = rpc.Errorf(rpc.Unavailable, "no server has been given the range")
 	errSuperseded = rpc.Errorf(rpc.Unknown, "the range's owner was replaced before it answered")
 	errTimedOut   = rpc.Errorf(rpc.Unknown, "the range's owner did not answer in time")
+
+	// errSlow comes ahead of an answer that is not quick.
+	errSlow = rpc.Errorf(rpc.Unknown, "the range's owner has not answered yet")
 )
 
 // call is the reusable part of one attempt. One that is given up on is never
@@ -36,7 +36,6 @@ type call struct {
 type outcome struct {
 	answer []byte
 	err    error
-	nudge  bool // No answer yet: it is time to watch for other things too.
 }
 
 func newCall() *call {
@@ -47,7 +46,7 @@ func newCall() *call {
 
 func (c *call) nudgeAfter(d time.Duration) {
 	if c.nudger == nil {
-		c.nudger = time.AfterFunc(d, func() { c.answered <- outcome{nudge: true} })
+		c.nudger = time.AfterFunc(d, func() { c.answered <- outcome{err: errSlow} })
 	} else {
 		c.nudger.Reset(d)
 	}
@@ -79,44 +78,51 @@ func (r *Router) attempt(e *execution, route *route) ([]byte, error) {
 	c.head = envelope.AppendHead(c.head[:0])
 	route.peer.Send(method, c.head, e.request.Body, c.done)
 
-	// Nearly every answer is quick, and a select on channels that all requests
-	// share would cost it more than the rest of this package does.
-	c.nudgeAfter(quickAnswer)
-	o := <-c.answered
-	if o.nudge {
-		r.doubt(route)
-		o = c.awaitLate(e, route)
-	} else if c.nudger.Stop() && cap(c.head) <= maxPooledHeadBytes {
+	o, answered := r.await(c, e, route)
+	if answered && c.nudger.Stop() && cap(c.head) <= maxPooledHeadBytes {
 		r.calls.Put(c)
 	}
 	code := rpc.CodeOf(o.err)
-	if code == rpc.Unknown || code == rpc.Unreachable {
+	if answered && (code == rpc.Unknown || code == rpc.Unreachable) {
 		r.doubt(route)
 	}
-	switch {
-	case !e.writes():
-	case code == rpc.Expired:
+	if e.writes() && code == rpc.Unknown {
+		d := doubtful{Doubt: partition.Doubt{Claim: route.Claim, Op: e.command.Op, Attempt: envelope.Attempt}, deadline: deadline, cause: o.err}
+		if !answered {
+			d.answered = c.answered
+		}
+		o = r.settle(e, d)
+	}
+	if e.writes() && rpc.CodeOf(o.err) == rpc.Expired {
 		r.clockOf(route.peer).refresh() // The reading may have been a poor one, or of an earlier boot.
-	case code == rpc.Unknown:
-		// The attempt may still lie on the way. Its client will take a failure as leave to write again.
-		time.Sleep(time.Until(deadline))
 	}
 	return o.answer, o.err
 }
 
-func (c *call) awaitLate(e *execution, route *route) outcome {
+// await returns the call's outcome, or reports false and says why it is not worth waiting for.
+func (r *Router) await(c *call, e *execution, route *route) (_ outcome, answered bool) {
+	// Nearly every answer is quick, and a select on channels that all requests
+	// share would cost it more than the rest of this package does.
+	c.nudgeAfter(quickAnswer)
 	select {
 	case o := <-c.answered:
-		return o
-	case <-route.superseded:
-		if !e.writes() {
-			return outcome{err: errSuperseded}
+		if o.err != errSlow {
+			return o, true
 		}
-		return c.awaitFormerOwner(e)
+	case <-route.superseded:
+		return outcome{err: errSuperseded}, false
+	}
+	r.doubt(route)
+	select {
+	case o := <-c.answered:
+		return o, true
+	case <-route.superseded:
+		return outcome{err: errSuperseded}, false
+	case <-e.callerLeaving():
 	case <-e.expired:
 	case <-e.ctx.Done():
 	}
-	return outcome{err: errTimedOut}
+	return outcome{err: errTimedOut}, false
 }
 
 // doubt has the monitor find out whether the route's owner is well.
@@ -124,19 +130,4 @@ func (r *Router) doubt(route *route) {
 	if r.config.Health != nil {
 		r.config.Health.Peer(route.Addr).Doubt()
 	}
-}
-
-// awaitFormerOwner gives a write's answer time to arrive. After a planned
-// handover it is already on its way; after a failover it may never come.
-func (c *call) awaitFormerOwner(e *execution) outcome {
-	grace := time.NewTimer(supersededGrace)
-	defer grace.Stop()
-	select {
-	case o := <-c.answered:
-		return o
-	case <-grace.C:
-	case <-e.expired:
-	case <-e.ctx.Done():
-	}
-	return outcome{err: errSuperseded}
 }

@@ -6,6 +6,7 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 var errAbandoned = rpc.Errorf(rpc.Expired, "the client has hung up, or its request arrived too long ago")
@@ -20,6 +21,7 @@ type execution struct {
 	began    time.Time
 	deadline time.Time       // The earlier of the router's own and that of ctx.
 	expired  <-chan struct{} // Closed at the router's own.
+	doubted  bool            // An attempt went unanswered, and may still be on its way out.
 }
 
 func (r *Router) begin(ctx context.Context, command *partition.Command, request partition.Request) execution {
@@ -37,6 +39,16 @@ func (r *Router) begin(ctx context.Context, command *partition.Command, request 
 }
 
 func (e *execution) writes() bool { return e.command.Effect != partition.Reads }
+
+func (e *execution) isOver() bool { return e.ctx.Err() != nil || wait.Closed(e.expired) }
+
+// callerLeaving is closed soon after the client of a write hangs up.
+func (e *execution) callerLeaving() <-chan struct{} {
+	if e.caller == nil {
+		return nil
+	}
+	return e.caller.Leaving()
+}
 
 // envelope prepares an attempt, and returns the time after which it can have no effect.
 func (r *Router) envelope(e *execution, route *route) (envelope partition.Envelope, deadline time.Time, err error) {

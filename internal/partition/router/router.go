@@ -1,6 +1,7 @@
 // Package router sends commands to the owners of their keys, by a copy of the
 // range map that it keeps current. It holds a request through a handover, so
 // that a split, a move or a quick failover costs a client time but no error.
+// If a write is never answered, it asks the range what became of it (resolve.go).
 //
 // Invariants:
 //  1. A write is sent again only if every earlier attempt was certainly not applied.
@@ -19,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/buffer"
 	"strake/internal/health"
 	"strake/internal/partition"
 	"strake/internal/rpc"
@@ -53,8 +55,8 @@ type Router struct {
 	calls     sync.Pool // Of *call.
 	clocks    sync.Map  // From *rpc.Peer to *ownerClock.
 
-	held   atomic.Int64
-	resent atomic.Uint64
+	held                        atomic.Int64
+	resent, doubted, unresolved atomic.Uint64
 }
 
 // Stats counts what a router has had to do.
@@ -62,6 +64,9 @@ type Stats struct {
 	Ranges int    // In its map.
 	Held   int64  // Requests that are waiting to be sent again.
 	Resent uint64 // Attempts after a request's first.
+
+	Doubted    uint64 // Attempts at writes that the router had to ask about.
+	Unresolved uint64 // Those of them whose outcome stayed unknown.
 }
 
 // New returns a router that holds requests until Run has fetched a map.
@@ -77,7 +82,10 @@ func (r *Router) Ready() bool { return r.table.Load().version != 0 }
 
 // Stats returns the router's counters.
 func (r *Router) Stats() Stats {
-	return Stats{Ranges: len(r.table.Load().routes), Held: r.held.Load(), Resent: r.resent.Load()}
+	return Stats{
+		Ranges: len(r.table.Load().routes), Held: r.held.Load(), Resent: r.resent.Load(),
+		Doubted: r.doubted.Load(), Unresolved: r.unresolved.Load(),
+	}
 }
 
 // Execute implements partition.Executor.
@@ -90,6 +98,9 @@ func (r *Router) Execute(ctx context.Context, command *partition.Command, reques
 		code := rpc.CodeOf(err)
 		switch code {
 		case rpc.OK:
+			if !e.doubted {
+				buffer.Put(request.Recycle)
+			}
 			return answer, nil
 		case rpc.Refused:
 			return nil, partition.ParseRefusal(err)
@@ -97,12 +108,8 @@ func (r *Router) Execute(ctx context.Context, command *partition.Command, reques
 		if !mayResend(command.Effect, code) || err == errAbandoned {
 			return nil, err
 		}
-		if err := r.hold(&e, route, pause, err); err != nil {
+		if pause, err = r.backOff(&e, route, pause, err); err != nil {
 			return nil, err
-		}
-		pause = min(2*pause, maxPause)
-		if route.isSuperseded() {
-			pause = firstPause
 		}
 		r.resent.Add(1)
 	}
@@ -117,6 +124,14 @@ func mayResend(effect partition.Effect, code rpc.Code) bool {
 		return effect == partition.Reads
 	}
 	return false
+}
+
+// backOff is hold, and returns the pause that should follow the next failure.
+func (r *Router) backOff(e *execution, tried *route, pause time.Duration, cause error) (time.Duration, error) {
+	if err := r.hold(e, tried, pause, cause); err != nil || tried.isSuperseded() {
+		return firstPause, err
+	}
+	return min(2*pause, maxPause), nil
 }
 
 // hold waits until a request that had no effect is worth sending again.
@@ -134,7 +149,7 @@ func (r *Router) hold(e *execution, tried *route, pause time.Duration, cause err
 	case <-e.ctx.Done():
 	}
 	// With no time left, another attempt could only turn "not applied" into "unknown".
-	if e.ctx.Err() != nil || wait.Closed(e.expired) {
+	if e.isOver() {
 		return rpc.Errorf(rpc.Unavailable, "the range is not being served: %v", cause)
 	}
 	return nil

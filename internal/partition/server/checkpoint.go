@@ -82,6 +82,7 @@ func (r *Range) flush(ctx context.Context) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.upkeep.flushed = through
+	r.attempts.Flush()
 	return nil
 }
 
@@ -91,6 +92,7 @@ func (r *Range) freeze() (through uint64, durable <-chan error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.tree.Freeze()
+	r.attempts.Freeze()
 	r.unflushed.bytes = 0
 	r.upkeep.checkpointWanted.Clear() // Whatever asked for a checkpoint until now gets this one.
 
@@ -112,7 +114,7 @@ func (r *Range) commitRoot(ctx context.Context, commit func(root []byte, drop []
 		r.mu.Lock()
 		next := root{
 			Format: format, Logged: r.upkeep.flushed, Clock: ticks(r.clock.Load()),
-			NextExpiry: ticksOf(r.collector.NextExpiry()), Floors: *r.floors.Load(),
+			NextExpiry: ticksOf(r.collector.NextExpiry()), Floors: *r.floors.Load(), Attempts: r.attempts.Flushed(),
 		}
 		r.mu.Unlock()
 		manifest, unneeded := r.tables.reconcile(r.tree)

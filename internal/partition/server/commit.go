@@ -43,7 +43,7 @@ func (r *Range) conclude(j *job, tx *tx) (waiting bool, err error) {
 	}
 	// This is the moment at which a write takes its place. The process may stall before the append,
 	// but it holds r.mu meanwhile, so no write can come between, and a new owner fences it off.
-	if j.expired(r.server.clock.uptime()) {
+	if j.expired(r.server.clock.uptime()) || r.attempts.Withdrawn(j.attempt.ID) {
 		return false, errExpired
 	}
 	if err := r.collector.Admit(tx.blobUse); err != nil {
@@ -56,11 +56,14 @@ func (r *Range) conclude(j *job, tx *tx) (waiting bool, err error) {
 // logWrites gives a job's record to the log and to the memtable, where only
 // later writes can see it until it is durable. The caller holds r.mu.
 func (r *Range) logWrites(j *job, tx *tx) {
-	tx.record.at = tx.now()
+	tx.record.at, tx.record.attempt, tx.record.reply = tx.now(), j.attempt.ID, tx.replyToLog()
 	tx.scratch = tx.record.appendHead(tx.scratch[:0])
 	sequence := r.log.Append(tx.scratch, tx.record.batch)
 	if err := r.apply(sequence, &tx.record, tx.began); err != nil {
 		panic(fmt.Sprintf("server: record %d of range %d is in the log but does not apply: %v", sequence, r.claim.Range, err))
+	}
+	if !j.isOwn() {
+		r.attempts.Add(j.attempt, sequence, tx.record.reply)
 	}
 	r.answers = append(r.answers, answer{job: j, sequence: sequence, wrote: true})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"strake/internal/partition"
+	"strake/internal/partition/attempts"
 	"strake/internal/partition/lsm"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -11,7 +12,7 @@ import (
 )
 
 // format is the version of roots, and so of the records and rows below them.
-const format = 1
+const format = 2
 
 // root is a range's checkpoint, kept by the stream manager.
 type root struct {
@@ -21,6 +22,7 @@ type root struct {
 	Clock      ticks  // No write so far has a later time.
 	NextExpiry ticks  // No row expires earlier.
 	Floors     map[string]uint64
+	Attempts   attempts.Horizon // Covers those of the records up to Logged.
 }
 
 // mergeRoots combines the roots that a range inherited.
@@ -32,6 +34,7 @@ func mergeRoots(encoded [][]byte) (merged root, manifests [][]byte, err error) {
 		}
 		manifests = append(manifests, part.Manifest)
 		merged.Logged = max(merged.Logged, part.Logged)
+		merged.Attempts = merged.Attempts.Join(part.Attempts)
 		merged.Clock = max(merged.Clock, part.Clock)
 		merged.NextExpiry = earliest(merged.NextExpiry, part.NextExpiry)
 		for scope, version := range part.Floors {
@@ -45,21 +48,25 @@ func mergeRoots(encoded [][]byte) (merged root, manifests [][]byte, err error) {
 type record struct {
 	at         ticks
 	nextExpiry ticks
-	floor      partition.Guard // With no Scope if it raised none.
+	floor      partition.Guard     // With no Scope if it raised none.
+	attempt    partition.AttemptID // Zero for a job of the range's own.
+	reply      []byte
 	batch      lsm.Batch
 }
 
 // appendHead encodes all but the batch, which follows it.
 func (r *record) appendHead(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(b, uint64(r.at)), uint64(r.nextExpiry))
-	return wire.AppendUint(wire.AppendBytes(b, r.floor.Scope), r.floor.Version)
+	b = wire.AppendUint(wire.AppendBytes(b, r.floor.Scope), r.floor.Version)
+	return wire.AppendBytes(r.attempt.AppendTo(b), r.reply)
 }
 
 func parseRecord(encoded []byte) (record, error) {
 	r := wire.NewReader(encoded)
 	parsed := record{
 		at: ticks(r.Uint()), nextExpiry: ticks(r.Uint()),
-		floor: partition.Guard{Scope: r.Text(), Version: r.Uint()}, batch: r.Rest(),
+		floor:   partition.Guard{Scope: r.Text(), Version: r.Uint()},
+		attempt: partition.ReadAttemptID(&r), reply: r.Bytes(), batch: r.Rest(),
 	}
 	return parsed, r.Err()
 }

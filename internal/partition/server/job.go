@@ -15,6 +15,7 @@ type job struct {
 	r       *Range
 	command *partition.Command
 	request partition.Request
+	attempt partition.Attempt
 
 	// Nobody waits for the answer after deadline, which is the server's uptime. See expired.
 	deadline time.Duration

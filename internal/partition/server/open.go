@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"strake/internal/partition"
+	"strake/internal/partition/attempts"
 	"strake/internal/partition/lsm"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -56,6 +57,7 @@ func (r *Range) restore(roots [][]byte) error {
 	}
 	r.applied, r.durable, r.upkeep.flushed = inherited.Logged, inherited.Logged, inherited.Logged
 	r.clock.Store(uint64(inherited.Clock))
+	r.attempts = attempts.Open(r.claim, inherited.Attempts, r.server.clock.uptime())
 	r.floors.Store((*floors)(&inherited.Floors))
 	r.collector.Expect(inherited.NextExpiry.time())
 	return nil
@@ -66,6 +68,9 @@ func (r *Range) replay(encoded []byte) error {
 	record, err := parseRecord(encoded)
 	if err != nil {
 		return err
+	}
+	if record.attempt != 0 {
+		r.attempts.Inherit(record.attempt, record.reply)
 	}
 	r.clock.Store(max(r.clock.Load(), uint64(record.at)))
 	return r.apply(r.applied+1, &record, r.server.clock.uptime())

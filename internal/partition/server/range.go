@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"strake/internal/partition"
+	"strake/internal/partition/attempts"
 	"strake/internal/partition/collector"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
@@ -53,6 +54,7 @@ type Range struct {
 	durable   uint64   // The last that is on three replicas, which reads see.
 	answers   []answer // Waiting for records to become durable, in their order.
 	unflushed unflushedWrites
+	attempts  *attempts.History
 }
 
 func newRange(s *Server, assigned partition.Range) *Range {

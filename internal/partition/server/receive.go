@@ -63,7 +63,7 @@ func (s *Server) newJob(call rpc.Call, body []byte) (*job, partition.Envelope, e
 		return nil, envelope, errExpired
 	}
 	j := spareJobs.Get().(*job)
-	*j = job{r: r, command: command, request: envelope.Request, deadline: deadline, call: call, envelope: body}
+	*j = job{r: r, command: command, request: envelope.Request, attempt: envelope.Attempt, deadline: deadline, call: call, envelope: body}
 	return j, envelope, nil
 }
 

@@ -98,6 +98,8 @@ func New(config Config) *Server {
 	s.spareTxs.New = func() any { return &tx{turn: make(chan struct{}, 1)} }
 	s.ranges.Store(&map[partition.RangeID]*Range{})
 	s.lastSurvey.Store(&findings{})
+	resolve := *partition.Resolve
+	resolve.Run, s.commands[resolve.Op] = runResolve, &resolve
 	for _, command := range config.Application.Commands {
 		if s.commands[command.Op] != nil {
 			panic("server: commands " + command.Name + " and " + s.commands[command.Op].Name + " have the same Op")

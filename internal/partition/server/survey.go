@@ -45,6 +45,7 @@ func (s *Server) survey() {
 	logs := logTotals{len(ranges), s.counters.loggedBytes.Load()}
 	for _, r := range ranges {
 		if r.isOpen() {
+			r.trimAttempts(now)
 			stats := r.tree.Stats()
 			holdings = append(holdings, holding{r, stats.ActiveBytes})
 			active += stats.ActiveBytes

@@ -21,8 +21,8 @@ const maxKeptBatchBytes = 32 << 10
 
 // tx implements partition.Tx. It is reused from one job to another.
 type tx struct {
-	turn    chan struct{} // Where it waits for a latch.
-	scratch []byte
+	turn              chan struct{} // Where it waits for a latch.
+	scratch, abridged []byte
 
 	r     *Range
 	job   *job
@@ -60,7 +60,7 @@ func (t *tx) finish() {
 		batch = nil
 	}
 	spare := &t.r.server.spareTxs
-	*t = tx{turn: t.turn, scratch: t.scratch, latched: t.latched[:0], blobUse: collector.Write{Extents: t.blobUse.Extents[:0]}, record: record{batch: batch}}
+	*t = tx{turn: t.turn, scratch: t.scratch, abridged: t.abridged, latched: t.latched[:0], blobUse: collector.Write{Extents: t.blobUse.Extents[:0]}, record: record{batch: batch}}
 	spare.Put(t)
 }
 

@@ -1,0 +1,80 @@
+package router
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+)
+
+var errNeverApplied = rpc.Errorf(rpc.Unavailable, "the write was lost on its way, or with the range's owner")
+
+// doubtful is an attempt at a write that has not been answered, and may never be.
+type doubtful struct {
+	partition.Doubt
+	deadline time.Time
+	answered <-chan outcome // Where its answer may yet come. Nil if it has failed.
+	cause    error
+}
+
+// settle finds out what became of a doubtful attempt, from its own answer or from whoever owns its
+// key now. Failing that, it returns only once the attempt can no longer take a place in a log, since
+// the client will take the failure as leave to write again.
+func (r *Router) settle(e *execution, d doubtful) outcome {
+	e.doubted = true
+	r.doubted.Add(1)
+	ctx, stop := context.WithCancel(e.ctx)
+	defer stop()
+	inquiry := &execution{
+		ctx: ctx, command: partition.Resolve, request: partition.Request{Key: bytes.Clone(e.request.Key), Args: d.Encode()},
+		began: e.began, deadline: e.deadline, expired: e.expired,
+	}
+	resolved := make(chan outcome, 1)
+	go func() { resolved <- r.inquire(inquiry) }()
+
+	var lapsed <-chan time.Time
+	for {
+		var o outcome
+		select {
+		case o = <-d.answered:
+		case o = <-resolved:
+			lapsed = time.After(time.Until(d.deadline))
+		case <-lapsed:
+			r.unresolved.Add(1)
+			return outcome{err: d.cause}
+		}
+		if rpc.CodeOf(o.err) != rpc.Unknown {
+			return o
+		}
+	}
+}
+
+// inquire asks until it has a verdict or the time is up, and returns what the attempt would have.
+// It is not held back by overload: the request has been let in, and is about to be wasted.
+func (r *Router) inquire(inquiry *execution) outcome {
+	for pause := firstPause; !inquiry.isOver(); {
+		route := r.table.Load().find(inquiry.request.Key)
+		answer, err := r.attempt(inquiry, route)
+		if err == nil {
+			return outcomeOf(answer)
+		}
+		if pause, err = r.backOff(inquiry, route, pause, err); err != nil {
+			break
+		}
+	}
+	return outcome{err: errTimedOut}
+}
+
+// outcomeOf reads the reply of partition.Resolve.
+func outcomeOf(answer []byte) outcome {
+	switch {
+	case len(answer) == 0:
+	case partition.Verdict(answer[0]) == partition.Applied:
+		return outcome{answer: answer[1:]}
+	case partition.Verdict(answer[0]) == partition.NotApplied:
+		return outcome{err: errNeverApplied}
+	}
+	return outcome{err: errSuperseded}
+}
