@@ -31,7 +31,7 @@ type Caller interface {
 
 type callerKey struct{}
 
-// WithCaller ties the writes that are executed with the returned context to a caller.
+// WithCaller ties the writes that are executed with the returned context to a caller, or with nil to none.
 func WithCaller(ctx context.Context, caller Caller) context.Context {
 	return context.WithValue(ctx, callerKey{}, caller)
 }

@@ -68,6 +68,11 @@ func (f *front) stuckOn(r partition.Range) *front {
 	return &stuck
 }
 
+// sendingOnce returns a front-end whose writes end with the ledger's present owner.
+func (c *cluster) sendingOnce(ledger int) *front {
+	return c.operator.stuckOn(c.rangeOf(ledgerKey(ledger)))
+}
+
 type fixedRoute struct {
 	peer  *rpc.Peer
 	claim partition.Claim
@@ -125,6 +130,9 @@ func (f *front) write(ctx context.Context, ledger int, o order) (view, error) {
 	if o.BlobBytes > 0 {
 		o.Blob = a.write
 	}
+	if caller, ok := partition.CallerOf(ctx).(*caller); ok {
+		defer time.AfterFunc(time.Until(caller.writesEnd()), func() { h.over(a) }).Stop()
+	}
 	v, refused, err := f.run(ctx, writeLedger, ledger, o)
 	switch {
 	case refused:
@@ -138,6 +146,9 @@ func (f *front) write(ctx context.Context, ledger int, o order) (view, error) {
 		h.notApplied(a)
 		f.c.count("writes not applied", 1)
 	default:
+		if _, routed := f.executor.(*router.Router); routed {
+			h.over(a)
+		}
 		f.c.count("writes of unknown outcome", 1)
 	}
 	return v, err

@@ -38,6 +38,7 @@ type attempt struct {
 
 	version    uint64 // That it was seen to make.
 	notApplied bool
+	precedes   writeID // If not zero: it is applied ahead of this write and all later ones, or never.
 }
 
 type ledgerHistory struct {
@@ -74,6 +75,15 @@ func (h *history) notApplied(a attempt) {
 	w.notApplied = true
 	if w.version != 0 {
 		h.referee.violation("not applied", "write %d made version %d of ledger %d, and is now said not to have", a.write, w.version, a.ledger)
+	}
+}
+
+// over takes the word that a write has taken its place by now, or never will.
+func (h *history) over(a attempt) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if w := &h.writes[a.write-1]; w.precedes == 0 {
+		w.precedes = writeID(len(h.writes) + 1)
 	}
 }
 
@@ -137,12 +147,25 @@ func (h *history) admit(ledger int, e entry) {
 		h.referee.violation("one history", "%+v was begun after version %d of ledger %d was shown", e, w.floor, ledger)
 	}
 	w.version = e.Version
+	for _, other := range entries {
+		h.checkLife(e, other)
+		h.checkLife(other, e)
+	}
 	before, after := entries[e.Version-1], entries[e.Version+1]
 	if before.Time >= e.Time || after.Write != 0 && after.Time <= e.Time {
 		h.referee.violation("time rises", "ledger %d has %+v, %+v and %+v in turn", ledger, before, e, after)
 	}
 	if ahead := time.Until(time.Unix(0, e.Time)); ahead > maxTimeAhead {
 		h.referee.violation("no wrong clock", "%+v of ledger %d is %v in the future", e, ledger, ahead)
+	}
+}
+
+func (h *history) checkLife(e, other entry) {
+	if e.Version <= other.Version || e.Write == 0 || int(e.Write) > len(h.writes) {
+		return
+	}
+	if precedes := h.writes[e.Write-1].precedes; precedes != 0 && other.Write >= precedes {
+		h.referee.violation("bounded life", "%+v was given up on, and came back after %+v", e, other)
 	}
 }
 
@@ -164,7 +187,7 @@ func TestTheHistoryNoticesWrongAnswers(t *testing.T) {
 		return v
 	}
 	changed := func(v view, change func(*view)) view { change(&v); return v }
-	// Write 1 is acknowledged, 2 is of unknown outcome, and 3 was not applied.
+	// Write 1 is acknowledged, 2 is of unknown outcome, 3 was not applied, and 4 began after 2 was given up on.
 	for name, tc := range map[string]struct {
 		read view
 		want firstViolation
@@ -174,6 +197,7 @@ func TestTheHistoryNoticesWrongAnswers(t *testing.T) {
 		"from before the first":     {of(), "no stale read"},
 		"another in its place":      {of(2), "no lost write"},
 		"with the refused write":    {of(1, 3), "not applied"},
+		"a write that comes back":   {of(1, 4, 2), "bounded life"},
 		"a write twice":             {of(1, 2, 2), "applied once"},
 		"a write from nowhere":      {of(1, 9), "one history"},
 		"half a write":              {changed(of(1), func(v *view) { v.Head++ }), "atomic writes"},
@@ -184,8 +208,9 @@ func TestTheHistoryNoticesWrongAnswers(t *testing.T) {
 		var h history
 		h.init(&got)
 		first := h.beginWrite(0)
-		h.beginWrite(0)
+		h.over(h.beginWrite(0))
 		h.notApplied(h.beginWrite(0))
+		h.beginWrite(0)
 		h.acknowledged(first, of(1))
 		h.observe(h.beginRead(0), tc.read)
 		if got != tc.want {

@@ -37,6 +37,7 @@ func (l load) start(c *cluster, seed uint64) (stop func()) {
 			}
 		})
 	}
+	group.Go(func() { l.hangUpAndRetry(ctx, c, rand.New(rand.NewPCG(seed, 100+clients))) })
 	return func() {
 		cancel()
 		group.Wait()

@@ -248,13 +248,13 @@ func TestAStalledOwnersAppendsAreNeverApplied(t *testing.T) {
 // The other two are then down, with all that was acknowledged.
 func (c *cluster) leaveTailOnOneReplica(o order) (holder *node) {
 	owner, others := c.owner(0), c.logReplicas(c.rangeOf(ledgerKey(0)))
-	synced := owner.disk.Snapshot()
+	once, synced := c.sendingOnce(0), owner.disk.Snapshot()
 	for _, n := range c.nodes { // A hedge must not get through either.
 		if n != owner && n != others[0] {
 			c.network.Cut(owner.addr, n.addr)
 		}
 	}
-	outcome := later(func() (view, error) { return c.operator.write(c.ctx, 0, o) })
+	outcome := later(func() (view, error) { return once.write(c.ctx, 0, o) })
 	time.Sleep(20 * scenarioLatency)
 	owner.cutPower()
 	owner.disk.Restore(synced)
@@ -365,13 +365,13 @@ func TestAServerThatRegainsARangeRefusesRequestsOfItsEarlierEpoch(t *testing.T) 
 func TestNoAnswerRestsOnAWriteThatIsNotDurable(t *testing.T) {
 	scenario(t, 3, func(c *cluster) {
 		owner := c.owner(0)
-		synced := owner.disk.Snapshot()
+		once, synced := c.sendingOnce(0), owner.disk.Snapshot()
 		for _, n := range c.nodes {
 			c.network.Cut(owner.addr, n.addr)
 		}
-		write := later(func() (view, error) { return c.operator.write(c.ctx, 0, order{}) })
+		write := later(func() (view, error) { return once.write(c.ctx, 0, order{}) })
 		time.Sleep(20 * scenarioLatency)
-		refusal := later(func() (view, error) { return c.operator.write(c.ctx, 0, order{IfHead: new(uint64)}) })
+		refusal := later(func() (view, error) { return once.write(c.ctx, 0, order{IfHead: new(uint64)}) })
 		must(c.operator.read(c.ctx, 0, order{})) // The manager vouches for the owner.
 		time.Sleep(time.Second)
 		owner.cutPower()

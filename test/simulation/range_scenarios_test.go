@@ -54,7 +54,8 @@ func (v view) lastSpan() stream.Span { return v.Spans[len(v.Spans)-1] }
 func TestACollectionCannotTakeABlobFromUnderItsWrite(t *testing.T) {
 	scenario(t, 3, func(c *cluster) {
 		outcome := later(func() (view, error) {
-			return c.operator.write(c.ctx, 0, order{BlobBytes: 5000, StallBefore: time.Second})
+			// The router's first attempt must outlive the stall, or it would fail for that reason alone.
+			return c.operator.write(c.ctx, 0, order{BlobBytes: 5000, StallBefore: 800 * time.Millisecond})
 		})
 		time.Sleep(100 * time.Millisecond)
 		c.reshape("collect", nil, "")
@@ -69,9 +70,10 @@ func TestACollectionCannotTakeABlobFromUnderItsWrite(t *testing.T) {
 func TestAWriteMayCommitAtAnyPointOfACollection(t *testing.T) {
 	const stall = time.Second // By then the lease has run out too, which the collector must wait for.
 	scenario(t, 3, func(c *cluster) {
+		once := c.sendingOnce(0) // Its attempts outlive the stall.
 		for i := range 4 * ledgers {
 			outcome := later(func() (view, error) {
-				return c.operator.write(c.ctx, i%ledgers, order{BlobBytes: 100, StallBefore: stall})
+				return once.write(c.ctx, i%ledgers, order{BlobBytes: 100, StallBefore: stall})
 			})
 			time.Sleep(stall + time.Duration(i)*scenarioLatency/8)
 			c.reshape("collect", nil, "")
@@ -90,11 +92,11 @@ func TestTheCollectorActsOnlyOnDeletesThatAreDurable(t *testing.T) {
 		}
 		c.reshape("collect", nil, "")
 		owner := c.owner(1)
-		synced := owner.disk.Snapshot()
+		once, synced := c.sendingOnce(1), owner.disk.Snapshot()
 		for _, n := range c.nodes {
 			c.network.Cut(owner.addr, n.addr)
 		}
-		pushOut := later(func() (view, error) { return c.operator.write(c.ctx, 1, order{}) })
+		pushOut := later(func() (view, error) { return once.write(c.ctx, 1, order{}) })
 		time.Sleep(20 * scenarioLatency)
 		go func() { _ = c.collectAll() }()
 		time.Sleep(100 * time.Millisecond)

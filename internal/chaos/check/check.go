@@ -93,6 +93,7 @@ func All(h *history.History, options Options) []Verdict {
 		each("names", "a deleted table, container or queue is gone, and a new one empty", names, history.Names),
 		each("listings", "paged scans and listings miss and repeat nothing", listings, history.Listings),
 		each("outcomes", "503 and 4xx are not applied, and 500 at most once", outcomes),
+		each("life", "a write that was given up on does not come back", lives(options), lifeFamilies...),
 		each("versions", "ETags and timestamps never repeat or go back", versions, history.Rows, history.Blobs),
 		each("answers", "every answer is one that the promises allow", answers),
 		answerTimes(h, options).verdict("answer-time", "a front-end answers a small request within "+MaxAnswerTime.String()),

@@ -182,6 +182,13 @@ func honestStory() *story {
 	return s
 }
 
+// bringBack has the row's write of unknown outcome, as changed, overwrite the last that was acknowledged.
+func (s *story) bringBack(change func(*Op)) {
+	s.op("rows final").Items[0] = Item{Key: "a", Value: 9, ETag: "late", Stamp: 12}
+	*s.op("rows beaten by the unseen") = answered(*s.op("rows beaten by the unseen"), 503, "ServerBusy")
+	change(s.op("rows unseen"))
+}
+
 func notPassed(h *history.History, options Options) (checks []string) {
 	for _, v := range All(h, options) {
 		if v.Result != Passed {
@@ -212,6 +219,9 @@ func TestHonestHistoriesPass(t *testing.T) {
 			*s.op("queues prolong") = answered(*s.op("queues prolong"), 500, "InternalError")
 			op := s.op("queues hidden")
 			op.Call, op.Return = op.Call+6*second, op.Return+6*second
+		},
+		"a write that was hung up on comes a moment late": func(s *story) {
+			s.bringBack(func(op *Op) { op.Status, op.HungUp, op.Return = 0, true, op.Call+second })
 		},
 		"a delete of unknown outcome may have taken the message": func(s *story) {
 			*s.op("queues delete") = answered(*s.op("queues delete"), 500, "InternalError")
@@ -255,6 +265,10 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		"outcomes: garbled bytes":              shows("blobs get", Item{Value: history.Garbled}),
 		"outcomes: another object's bytes":     shows("blobs get", version("", 9)),
 		"outcomes: a message enqueued twice":   shows("queues final", Item{Key: "other", Value: 1, Dequeues: 1}),
+		"life: back after its 500":             func(s *story) { s.bringBack(func(*Op) {}) },
+		"life: back after a hang-up":           func(s *story) { s.bringBack(func(op *Op) { op.Status, op.HungUp = 0, true }) },
+		"life: back after ten seconds":         func(s *story) { s.bringBack(func(op *Op) { op.Status, op.Call, op.Sent = 0, 1, 1 }) },
+		"life: appended after a later block":   func(s *story) { s.op("appends final").Items[1].Offset = 30 },
 		"versions: two ETags for one write":    func(s *story) { s.op("rows get").Items[0].ETag = "other" },
 		"versions: one ETag for two writes":    func(s *story) { s.op("rows insert").Items[0].ETag = version("a", 2).ETag },
 		"versions: time goes back":             func(s *story) { s.op("rows insert").Items[0].Stamp = 3 },

@@ -59,7 +59,7 @@ const (
 	OK         Outcome = "ok"
 	Refused    Outcome = "refused"     // A 4xx: not applied, and true of the state.
 	NotApplied Outcome = "not-applied" // A 503, or no connection.
-	Unknown    Outcome = "unknown"     // Applied once, at any later time, or never.
+	Unknown    Outcome = "unknown"     // Applied once or never, perhaps after the answer.
 )
 
 // Definite reports whether the answer says something about the object.
@@ -85,6 +85,7 @@ type Op struct {
 	Frontend string `json:"frontend"`
 
 	Call   time.Duration `json:"call"`
+	Sent   time.Duration `json:"sent,omitempty"` // When its last byte had been written, if it was.
 	Return time.Duration `json:"return"`
 	Due    time.Duration `json:"due,omitempty"`   // Shared by all the attempts of one probe.
 	Final  bool          `json:"final,omitempty"` // Made after the load and the faults had ended.
@@ -96,7 +97,8 @@ type Op struct {
 	Hide  time.Duration `json:"hide,omitempty"` // and for how long.
 
 	Outcome    Outcome `json:"outcome"`
-	Status     int     `json:"status,omitempty"` // Zero without a whole answer.
+	Status     int     `json:"status,omitempty"`  // Zero without a whole answer.
+	HungUp     bool    `json:"hung_up,omitempty"` // The client closed the connection, for want of an answer.
 	Code       string  `json:"code,omitempty"`
 	RetryAfter bool    `json:"retry_after,omitempty"`
 	Error      string  `json:"error,omitempty"` // Why there was no answer, or why it made no sense.

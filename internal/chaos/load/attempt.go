@@ -2,11 +2,13 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"net/http/httptrace"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -19,6 +21,9 @@ const (
 	// An attempt waits for longer than a front-end may take, so that one that is late shows.
 	attemptTimeout      = 12 * time.Second
 	largeAttemptTimeout = 30 * time.Second
+
+	// An impatient client hangs up after a time between these.
+	minPatience, maxPatience = 200 * time.Millisecond, 3 * time.Second
 )
 
 // request makes one call of the SDK, and returns what the answer showed.
@@ -27,7 +32,10 @@ type request func(context.Context, *frontend) ([]history.Item, error)
 // exchange is what crossed the wire in one attempt, whatever the SDK made of it.
 type exchange struct {
 	timeout    time.Duration // The SDK does not see it, or it would discard an answer that came just in time.
+	now        func() time.Duration
 	connected  atomic.Bool
+	sent       atomic.Int64
+	hungUp     bool
 	status     int
 	code       string
 	retryAfter bool
@@ -50,6 +58,11 @@ func (w witness) Do(r *http.Request) (*http.Response, error) {
 	defer cancel()
 	response, err := w.client.Do(r.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(httptrace.GotConnInfo) { e.connected.Store(true) },
+		WroteRequest: func(wrote httptrace.WroteRequestInfo) {
+			if wrote.Err == nil {
+				e.sent.Store(int64(e.now()))
+			}
+		},
 		GetConn: func(string) {
 			if e.connected.Load() { // Package http is about to try again by itself.
 				cancel()
@@ -57,6 +70,7 @@ func (w witness) Do(r *http.Request) (*http.Response, error) {
 		},
 	})))
 	if err != nil {
+		e.hungUp = ctx.Err() == context.DeadlineExceeded
 		return nil, err
 	}
 	defer response.Body.Close()
@@ -82,11 +96,27 @@ func (t *task) attempt(op history.Op, send request) history.Op {
 	return op
 }
 
+// impatiently makes a write as a client with a short timeout does. If that has no definite answer
+// the client makes another, which the first must not come back and overwrite.
+func (t *task) impatiently(write func(*task) history.Op) {
+	hasty := *t
+	hasty.patience = minPatience + time.Duration(t.random.Int64N(int64(maxPatience-minPatience)))
+	first := write(&hasty)
+	if first.Outcome.Definite() {
+		return
+	}
+	elsewhere := *t
+	next := 1 + slices.IndexFunc(t.frontends, func(f *frontend) bool { return f.name == first.Frontend })
+	elsewhere.via = t.frontends[next%len(t.frontends)]
+	write(&elsewhere)
+}
+
 func (t *task) unrecorded(op history.Op, send request) history.Op {
-	f, e := t.chooseFrontend(), &exchange{timeout: attemptTimeout}
+	f, e := t.chooseFrontend(), &exchange{timeout: attemptTimeout, now: t.Recorder.Now}
 	if op.Large {
 		e.timeout = largeAttemptTimeout
 	}
+	e.timeout = cmp.Or(t.patience, e.timeout)
 	ctx := context.WithValue(context.WithoutCancel(t.ctx), exchangeKey{}, e)
 	op.Family, op.Object, op.Frontend, op.Due, op.Final = t.family, t.object, f.name, t.due, t.final
 	op.Call = t.Recorder.Now()
@@ -94,6 +124,7 @@ func (t *task) unrecorded(op history.Op, send request) history.Op {
 	op.Return = t.Recorder.Now()
 
 	op.Status, op.Code, op.RetryAfter = e.status, e.code, e.retryAfter
+	op.Sent, op.HungUp = time.Duration(e.sent.Load()), e.hungUp
 	switch {
 	case err == nil:
 		op.Outcome, op.Items = history.OK, items

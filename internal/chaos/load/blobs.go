@@ -67,14 +67,20 @@ func (t *task) useBlob() {
 	switch draw := t.random.IntN(100); {
 	case draw < 40:
 		t.getBlob()
+	case draw < 47:
+		t.overwriteBlob()
 	case draw < 55:
-		t.writeBlob(history.Step{Put: t.freshValue()}, "", t.blobSize())
+		t.impatiently((*task).overwriteBlob)
 	default:
 		if read := t.describeBlob(); read.Outcome.Definite() {
 			seen := append(read.Items, history.Item{})[0]
 			t.writeBlob(t.changeOf(seen), seen.ETag, t.blobSize())
 		}
 	}
+}
+
+func (t *task) overwriteBlob() history.Op {
+	return t.writeBlob(history.Step{Put: t.freshValue()}, "", t.blobSize())
 }
 
 func readOfBlob() history.Op {

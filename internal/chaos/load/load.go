@@ -73,6 +73,8 @@ type task struct {
 	via   *frontend     // Nil to choose one for each attempt.
 	due   time.Duration // For a probe.
 	final bool
+
+	patience time.Duration // If not zero, it hangs up after this long.
 }
 
 // New makes a load, which has yet to be prepared.

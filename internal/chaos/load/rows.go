@@ -56,8 +56,10 @@ func (t *task) useRows() {
 		t.getRow(key)
 	case draw < 35:
 		t.readPartition()
-	case draw < 42:
+	case draw < 38:
 		t.upsertRow(key)
+	case draw < 42:
+		t.impatiently(func(t *task) history.Op { return t.upsertRow(key) })
 	case draw < 75:
 		if read := t.getRow(key); read.Outcome.Definite() {
 			seen := append(read.Items, history.Item{Key: key})[0]

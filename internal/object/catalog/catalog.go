@@ -103,6 +103,7 @@ func (c *Catalog) ask(ctx context.Context, account, name string, command *partit
 // safe to repeat, at any later time. The ranges may split and merge meanwhile,
 // since their successors inherit the floor.
 func (c *Catalog) finishDelete(ctx context.Context, account string, a answer) error {
+	ctx = partition.WithCaller(ctx, nil) // The mark was the client's write. Its hanging up cannot take that back.
 	prefix := c.service.Prefix(account, a.entry.Name, a.entry.Generation)
 	args := wire.AppendBytes(wire.AppendUint(wire.AppendBytes(nil, c.service.Scope(account)), a.version), prefix)
 	for left := keys.Prefixed(prefix); len(left.Start) > 0 && !left.Empty(); {

@@ -9,6 +9,10 @@ import (
 	"strake/internal/rpc"
 )
 
+// answerGrace is how long an attempt's own answer is still awaited when the range has forgotten it.
+// A planned handover forgets everything, but its answers are on their way.
+const answerGrace = 250 * time.Millisecond
+
 var errNeverApplied = rpc.Errorf(rpc.Unavailable, "the write was lost on its way, or with the range's owner")
 
 // doubtful is an attempt at a write that has not been answered, and may never be.
@@ -40,7 +44,11 @@ func (r *Router) settle(e *execution, d doubtful) outcome {
 		select {
 		case o = <-d.answered:
 		case o = <-resolved:
-			lapsed = time.After(time.Until(d.deadline))
+			giveUpAt := d.deadline
+			if grace := earlier(time.Now().Add(answerGrace), e.deadline); d.answered != nil && grace.After(giveUpAt) {
+				giveUpAt = grace
+			}
+			lapsed = time.After(time.Until(giveUpAt))
 		case <-lapsed:
 			r.unresolved.Add(1)
 			return outcome{err: d.cause}

@@ -61,6 +61,17 @@ func failWith(code rpc.Code) rpc.Handler {
 	return func(call rpc.Call, _ []byte) { call.Fail(rpc.Errorf(code, "as scripted")) }
 }
 
+// resolving gives one verdict on every doubt, and leaves other commands to execute.
+func resolving(verdict partition.Verdict, execute rpc.Handler) rpc.Handler {
+	return func(call rpc.Call, body []byte) {
+		if envelope, _ := partition.ParseEnvelope(body); envelope.Op == partition.Resolve.Op {
+			call.Reply(append([]byte{byte(verdict)}, "recalled"...))
+		} else {
+			execute(call, body)
+		}
+	}
+}
+
 func succeedAfter(delay time.Duration) rpc.Handler {
 	return func(call rpc.Call, _ []byte) { time.AfterFunc(delay, func() { succeed(call, nil) }) }
 }
@@ -97,10 +108,10 @@ func TestOutcomes(t *testing.T) {
 					newOwner(t, network, "old", tc.owner)
 				}
 				var resent atomic.Bool
-				newOwner(t, network, "new", func(call rpc.Call, _ []byte) {
+				newOwner(t, network, "new", resolving(partition.Forgotten, func(call rpc.Call, _ []byte) {
 					resent.Store(true)
 					succeed(call, nil)
-				})
+				}))
 				r, manager := start(t, network.Endpoint(t, "front"))
 				manager <- ownedBy("old", 1)
 				if tc.replacedAt != never {
