@@ -167,7 +167,8 @@ func TestALogThatIsRefusedEverywhereDoesNotRaceThroughExtents(t *testing.T) {
 	scenario(t, 3, func(c *cluster) {
 		busy := c.another(0)
 		busy.process.endpoint.Handle(stream.Append, func(call rpc.Call, _ []byte) { call.Fail(rpc.Errorf(rpc.Busy, "the journal is overrun")) })
-		outcome := later(func() (view, error) { return c.operator.write(c.ctx, 0, order{}) })
+		once := c.sendingOnce(0) // A router would take the write on to the next owner's log.
+		outcome := later(func() (view, error) { return once.write(c.ctx, 0, order{}) })
 		time.Sleep(refusedFor)
 		switches := 0
 		for _, n := range c.nodes {
