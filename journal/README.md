@@ -35,6 +35,8 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [compaction](compaction.md) | Runs merge in tiers as data grows, and deeper once a fifth of the bytes are garbage. |
 | [reassignment](reassignment.md) | A change of the map stores no steps, and an owner is given up on silence, or sooner on a refused connection. |
 | [failover-time](failover-time.md) | A new owner loads its filters while it replays, reads from silent nodes last, and flushes without yielding. |
+| [life-of-a-write](life-of-a-write.md) | A write's deadline is on its owner's monotonic clock, counted from when its bytes were last seen to be missing. |
+| [writes-in-doubt](writes-in-doubt.md) | Records hold their attempt's ID and reply, so a failover costs no error; a checkpoint keeps only a horizon. |
 | [throttling](throttling.md) | A hot key is held to a backlog, not a rate; a backlog runs a few jobs at a time and is answered in convoys; and the limits that spot slow nodes stretch under load. |
 | [split-policy](split-policy.md) | A hot range splits many ways at once, within half a second of a surge, into parts of a quarter of a server's share, but not through a much-listed page or where keys are being added. |
 | [balancing](balancing.md) | A range weighs the larger of its shares of requests and CPU, and limits with inertia keep it from moving by chance. |

@@ -1,0 +1,49 @@
+# The life of a write
+
+**Each attempt at a write carries a deadline on its owner's own monotonic clock, which is checked under the lock that orders the log. The deadline is counted
+from a lower bound on when the request reached the front-end's machine, and one attempt lives for about a second.**
+[promises.md](../docs/promises.md#the-life-of-a-write) says what that gives a client.
+
+## The problem
+
+Stop a node, send its front-end a write, hang up, write something newer elsewhere, and wake the node: the old write won. So did one that had been answered 500, when a cut
+link healed and the kernel sent it again. Linearizability allows both, since a write of unknown outcome may take effect at any time, so no check had complained.
+The four cases in `test/faults/life_test.go` all fail on the commit before this design. The options below were settled by argument; only the chosen ones were built.
+
+## When did the request arrive?
+
+| option | why not |
+| --- | --- |
+| `SO_TIMESTAMP` | It is wall-clock time, and needs `recvmsg` with a control buffer for every read. TCP merges queued packets and keeps the later stamp. |
+| `TCP_INFO`'s time since the last data | A system call a request, and it dates the *last* packet. An old write with a new one pipelined behind it looks new, and beneath TLS we cannot see whether there is one. |
+| A watchdog that notices stalls | It misses a request that waited behind a slow one on its connection, or to be accepted. |
+
+All that safety needs is a lower bound, and one is free: **a byte arrived after any moment at which it was seen to be missing.** The poller's last complete poll is such a moment,
+and so is a read that emptied the socket. A reader that stays behind asks how much is waiting, at most ten times a second. A new connection's age comes from `TCP_INFO`, once. An idle poller now wakes every second,
+since otherwise it could not tell idleness from a stall. The price is that after a long stall, writes that came just before its end get 503 as well.
+
+## Whose clock?
+
+A timeout that starts on receipt does nothing for a request that lay on a link. Cluster time is a median of wall clocks, and a stalled node has not heard it lately. So the router asks each owner
+what its monotonic clock says. The owner's clock had passed that reading when the answer came, however slow the way, so a deadline computed from it can only be too early.
+
+The reading could have ridden on every frame of the transport. Kept in the request's envelope instead, it is end to end, so it holds over any number of hops, and replies are unchanged.
+It costs one small call for each owner that a router writes to, at most every 10 s, and one round trip before the first write after 30 s without any.
+
+## Why an attempt lives for a second
+
+At first the deadline was to be the request's. But a front-end that sees its client hang up cannot call back what lies on a cut link, and the cancellation would queue behind the very write that it cancels.
+With a short life, whatever is not delivered soon is dead, and the router, which can see the client, decides whether to try again. Each further attempt lives as long again as the request has taken,
+so a slow link or command costs at most about twice its time. It also means that the router can say 500 soon after a failure, since it must wait for the attempt to die first.
+
+A second deadline, for delivery only, would have spared jobs that queue for over a second their trip back. It would have needed a cancellation to arrive for the promise to hold, so we kept to one.
+
+## The owner that stalls after its check
+
+The check and the append are under one lock. If the process stops between them, nothing else enters that log, and a new owner fences it off. If there is no new owner, the record is appended late but in
+its place, ahead of everything sent since. That is why the promise is about a write's place in the log, and not about when it reaches the disks.
+
+## Left open
+
+A table's delete that is answered 500 has left a mark, and will be finished by whoever meets it. Making that revocable needs two passes over the table's ranges within one request's life, with the
+table closed meanwhile. A container of thousands of ranges could then never be deleted, so we state the exception instead.
