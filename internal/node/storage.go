@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"runtime"
 
 	"strake/internal/admin"
 	"strake/internal/certs"
@@ -76,6 +77,7 @@ func (p *process) addPartitionServer(streams *client.Client) {
 	s := server.New(server.Config{
 		Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Streams: streams, Application: object.Application(),
 		Admission: p.admission, MemoryBytes: p.config.serverMemory(), WallClock: p.outside.wallClock, Log: p.log.With("role", admin.Partition),
+		IdleProcessors: host.IdleProcessors(runtime.GOMAXPROCS(0)),
 	})
 	p.sources.Server = s.Stats
 	p.parts = append(p.parts, part{"partition server", infallible(s.Run), waitingUntil(s.Ready, "the partition manager has not answered it")})

@@ -26,6 +26,9 @@ type ServerReport struct {
 	RoundTrip time.Duration // Of the heartbeat before, which is how late this one may be.
 	Swamped   bool          // Its jobs wait long for a processor.
 	Ranges    []RangeReport
+
+	Processors     int     // That it may use.
+	IdleProcessors float64 // How many more it could have used since its last report.
 }
 
 // RangeState is how far a server has got with a range.

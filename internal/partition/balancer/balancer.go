@@ -2,14 +2,17 @@
 // is spread over the servers. It does no I/O and reads no clock: each decision
 // is a function of a Snapshot.
 //
-// Everything is measured against a fair share, the cluster's load divided among
-// its servers, so the same rules fit three servers and a thousand.
+// Everything is measured against a server's share, so the same rules fit three
+// servers and a thousand. Shares are in proportion to what each server can carry.
+// They divide the load among only as many servers as it needs, because requests
+// that meet at a server share its wake-ups, system calls and syncs.
 //
 // Invariants:
 //  1. A plan names each range at most once, and never one that is Busy.
 //  2. Split points are boundaries, in order, strictly inside their range.
 //  3. A move leaves both of its servers lighter than the heavier one was.
 //  4. In a quiet cluster load causes neither splits nor moves.
+//  5. A server that is Barred gets no keys that it did not have.
 package balancer
 
 import (
@@ -23,8 +26,15 @@ const NoServer = -1
 
 // Snapshot is the cluster at one instant.
 type Snapshot struct {
-	Servers int     // How many may be given ranges. They are numbered from 0.
-	Ranges  []Range // In key order.
+	Servers []Server // Ranges name them by index.
+	Ranges  []Range  // In key order.
+}
+
+// Server is what the balancer knows of a server.
+type Server struct {
+	Capacity float64 // From a Gauge.
+	Barred   bool    // It may be relieved of ranges, but is given none.
+	Swamped  bool    // It has lately been short of processors, and so may report less than is asked of it.
 }
 
 // Range is what the balancer knows of a range.
@@ -42,8 +52,6 @@ type Range struct {
 	Scans     []keys.Interval // What those covered that were short scans of several partition keys.
 	RowBytes  int64
 	BlobBytes int64
-
-	Swamped bool // Its server has lately been short of processors, and so may report less than is asked of it.
 
 	NoMerge     bool // An operator chose its bounds or its server.
 	NoMove      bool // An operator chose its server, so only a gross overload moves it.
@@ -89,8 +97,16 @@ type Plan struct {
 }
 
 // Policy holds the choices that trade speed and evenness against churn. Loads
-// are in fair shares.
+// are in shares.
 type Policy struct {
+	// A share is this part of what a server can carry, or more if the cluster has no room
+	// for that. The rest is for a surge, and for the ranges of a server that fails.
+	Fill float64
+	// But the load is divided at least this many ways, so that one failure stops only a part of it,
+	MinServers int
+	// unless that would make a share less than this.
+	MinShare Demand
+
 	SplitAbove float64 // A range with more load than this is split,
 	PartLoad   float64 // into parts of about this much,
 	MaxParts   int     // but no more than this many at once.
@@ -106,16 +122,19 @@ type Policy struct {
 
 // DefaultPolicy is the one that did best in simulation.
 func DefaultPolicy() Policy {
-	return Policy{SplitAbove: 0.5, PartLoad: 0.25, MaxParts: 48, MergeBelow: 0.15, Overloaded: 1.12, Underused: 0.7, Inertia: 0.12}
+	return Policy{
+		Fill: 0.25, MinServers: 10, MinShare: Demand{Requests: 500, Load: 0.05},
+		SplitAbove: 0.5, PartLoad: 0.25, MaxParts: 48, MergeBelow: 0.15, Overloaded: 1.12, Underused: 0.7, Inertia: 0.12,
+	}
 }
 
 // Decide returns the next steps towards a balanced cluster, the most urgent first.
 func (p Policy) Decide(snapshot Snapshot) Plan {
-	if snapshot.Servers == 0 {
+	if len(snapshot.Servers) == 0 {
 		return Plan{SampleAbove: unreachableDemand}
 	}
-	d := &decision{Policy: p, scale: newScale(snapshot), taken: make([]bool, len(snapshot.Ranges))}
-	d.budget = maxRunning(snapshot.Servers)
+	d := &decision{Policy: p, scale: p.newScale(snapshot), taken: make([]bool, len(snapshot.Ranges))}
+	d.budget = maxRunning(len(snapshot.Servers))
 	for i, r := range snapshot.Ranges {
 		d.taken[i] = r.Busy || r.Server == NoServer
 		if r.Busy && r.Server != NoServer {
@@ -123,13 +142,15 @@ func (p Policy) Decide(snapshot Snapshot) Plan {
 		}
 	}
 	plan := Plan{SampleAbove: unreachableDemand, Ebbing: d.ebbing}
-	if !d.quiet && !d.ebbing && snapshot.Servers > 1 {
+	if !d.quiet && !d.ebbing && len(snapshot.Servers) > 1 {
 		plan.SampleAbove = d.demandOf(p.SplitAbove)
 		d.splitByLoad()
 		d.moveByLoad()
 	}
 	d.splitBySize()
-	d.mergeCold()
+	if !d.ebbing {
+		d.mergeCold()
+	}
 	plan.Actions = d.actions
 	return plan
 }

@@ -2,6 +2,7 @@ package balancer
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -71,7 +72,6 @@ func descending(r *Range) { ascending(r); slices.Reverse(r.Samples) }
 func young(r *Range)      { r.Age = 10 * time.Second }
 func busy(r *Range)       { r.Busy = true }
 func byHand(r *Range)     { r.NoMerge, r.NoMove = true, true }
-func swamped(r *Range)    { r.Swamped = true }
 func huge(r *Range)       { r.RowBytes = 3 << 30 }
 func large(r *Range)      { r.BlobBytes = 20 << 30 }
 
@@ -118,8 +118,6 @@ func TestDecisionsForTwoServers(t *testing.T) {
 		"an empty server":            {[]Range{at("", 0, 1000), at("c", 0, 1000), at("e", 0, 1000), at("g", 0, 1000)}, "move 0 to 1; move 1 to 1"},
 		"a surge stays to be split":  {[]Range{at("", 0, 500, surging), at("c", 0, 500), at("e", 0, 3000, young)}, "move 1 to 1"},
 		"so do its neighbours":       {[]Range{at("", 0, 8000, surging), at("c", 0, 1000), at("e", 0, 1000)}, ""},
-		"a server that is too slow":  {[]Range{at("", 0, 1000), at("c", 0, 1000), at("e", 0, 1000), at("g", 1, 500, swamped)}, ""},
-		"both are too slow":          {[]Range{at("", 0, 1000, swamped), at("c", 0, 1000), at("e", 0, 1000), at("g", 1, 500, swamped)}, "move 0 to 1"},
 		"placed by hand":             {[]Range{at("", 0, 1000, byHand), at("c", 0, 1000, byHand), at("e", 0, 800), at("g", 1, 1200)}, "move 2 to 1"},
 		"piled up by hand":           {[]Range{at("", 0, 1000, byHand), at("c", 0, 1000, byHand, young), at("e", 0, 1000, byHand, young), at("g", 0, 1000, byHand, young)}, "move 0 to 1"},
 		"a slight gain":              {[]Range{at("", 0, 200, busy), at("m", 0, 4000, ascending)}, ""},
@@ -133,11 +131,67 @@ func TestDecisionsForTwoServers(t *testing.T) {
 		"cold, but lately in use":    {[]Range{at("", 0, 0), at("m", 1, 0, func(r *Range) { r.Peak = 100 })}, ""},
 		"cold, but owner not here":   {[]Range{at("", 0, 0), at("m", NoServer, 0)}, ""},
 	} {
-		for i := 1; i < len(tc.ranges); i++ {
-			tc.ranges[i-1].Bounds.End = tc.ranges[i].Bounds.Start
-		}
-		if got := describe(DefaultPolicy().Decide(Snapshot{2, tc.ranges}).Actions); got != tc.want {
+		if got := decide([]Server{sound, sound}, tc.ranges); got != tc.want {
 			t.Errorf("%s: got %q, want %q", name, got, tc.want)
+		}
+	}
+}
+
+var (
+	sound   = Server{Capacity: 2}
+	slow    = Server{Capacity: 0.6}
+	barred  = Server{Capacity: 2, Barred: true}
+	swamped = Server{Capacity: 2, Swamped: true}
+)
+
+func decide(servers []Server, ranges []Range) string {
+	for i := 1; i < len(ranges); i++ {
+		ranges[i-1].Bounds.End = ranges[i].Bounds.Start
+	}
+	return describe(DefaultPolicy().Decide(Snapshot{servers, ranges}).Actions)
+}
+
+func TestDecisionsByCapacity(t *testing.T) {
+	uneven := []Range{at("", 0, 1000), at("c", 0, 1000), at("e", 0, 1000), at("g", 1, 500)}
+	even := []Range{at("", 0, 1000), at("c", 0, 1000), at("e", 1, 1000), at("g", 1, 1000)}
+	many := slices.Repeat([]Server{sound}, 60)
+	for name, tc := range map[string]struct {
+		servers []Server
+		ranges  []Range
+		want    string
+	}{
+		"a swamped server gets no more": {[]Server{sound, swamped}, uneven, ""},
+		"unless both are":               {[]Server{swamped, swamped}, uneven, "move 0 to 1"},
+		"nor does a slow one":           {[]Server{sound, slow}, uneven, ""},
+		"nor a barred one":              {[]Server{sound, barred}, uneven, ""},
+		"not even by a split":           {[]Server{sound, barred}, []Range{at("", 0, 8000, sampled("abcd"))}, "split 0 b c d to 0 0 0 0"},
+		"or a merge":                    {[]Server{sound, barred}, []Range{at("", 0, 0), at("m", 1, 1)}, ""},
+		"a barred one is relieved":      {[]Server{barred, sound}, uneven, "move 0 to 1"},
+		"a slow one is relieved":        {[]Server{sound, slow}, even, "move 2 to 0"},
+		"a trickle is not split":        {many, []Range{at("", 0, 212, sampled("abcdef")), at("g", 1, 200), at("m", 2, 200)}, ""},
+		"parts fill servers in turn":    {many, []Range{at("", 0, 1500, sampled("abcdefghijkl"))}, "split 0 b c d e f g h i j k l to 0 0 0 0 1 1 1 1 2 2 2 2"},
+		"data goes to an empty server":  {many, []Range{at("", 0, 100, huge), at("m", 1, 200), at("t", 1, 200)}, "split 0 to 0 2"},
+	} {
+		if got := decide(tc.servers, tc.ranges); got != tc.want {
+			t.Errorf("%s: got %q, want %q", name, got, tc.want)
+		}
+	}
+}
+
+func TestGauge(t *testing.T) {
+	for name, tc := range map[string]struct{ load, idle, want float64 }{
+		"idle":                      {0, 4, 2},
+		"half busy":                 {1, 2, 2},
+		"half busy with less":       {0.4, 2, 1.4},
+		"others take its machine":   {0.4, 0, 0.6},
+		"asked for more than it is": {9, 0, 4},
+	} {
+		var gauge Gauge
+		for range 10 {
+			gauge.Observe(tc.load, tc.idle, 4)
+		}
+		if got := gauge.Capacity(); math.Abs(got-tc.want) > 0.01 {
+			t.Errorf("%s: got %v, want %v", name, got, tc.want)
 		}
 	}
 }
@@ -156,12 +210,17 @@ func TestRehome(t *testing.T) {
 	}{
 		"heaviest to lightest": {[]Range{at("", 0, 900), at("", 1, 100), at("", NoServer, 100), at("", NoServer, 900)}, []int{2, 3}, []int{0, 1}},
 		"cold ones in turn":    {[]Range{at("", NoServer, 0), at("", NoServer, 0), at("", NoServer, 0)}, []int{0, 1, 2}, []int{0, 1, 0}},
-		"not to a slow one":    {[]Range{at("", 0, 500), at("", 1, 300, swamped), at("", NoServer, 100)}, []int{2}, []int{0}},
 		"not after the last":   {[]Range{at("", 0, 0, func(r *Range) { r.Age = 0 }), at("", 1, 0), at("", NoServer, 0)}, []int{2}, []int{1}},
 		"not where it failed":  {[]Range{at("", 0, 0), at("", 1, 900)}, []int{0}, []int{1}},
 	} {
-		if got := Rehome(Snapshot{2, tc.ranges}, tc.homeless); !slices.Equal(got, tc.want) {
+		if got := Rehome(Snapshot{[]Server{sound, sound}, tc.ranges}, tc.homeless); !slices.Equal(got, tc.want) {
 			t.Errorf("%s: got %v, want %v", name, got, tc.want)
+		}
+	}
+	ranges := []Range{at("", 0, 500), at("", 1, 300), at("", NoServer, 100)}
+	for _, other := range []Server{swamped, slow} {
+		if got := Rehome(Snapshot{[]Server{sound, other}, ranges}, []int{2}); got[0] != 0 {
+			t.Errorf("a range went to %+v", other)
 		}
 	}
 }

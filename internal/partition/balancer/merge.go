@@ -28,10 +28,10 @@ func (d *decision) mergeCold() {
 			stays, joins = joins, stays
 		}
 		server := d.ranges[stays].Server
-		if d.ranges[joins].Server != server && d.loads[server]+d.weights[joins] > d.Overloaded {
+		if d.ranges[joins].Server != server && (d.servers[server].Barred || d.loads[server]+d.loadOn(server, d.weights[joins]) > d.Overloaded) {
 			continue
 		}
-		d.loads[d.ranges[joins].Server] -= d.weights[joins]
+		d.take(d.ranges[joins].Server, d.weights[joins])
 		d.put(server, d.weights[joins])
 		d.add(Action{Kind: Merge, Range: i, Parts: []Part{{server, 1}}, Reason: "both are cold and small"})
 	}

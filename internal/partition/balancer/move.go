@@ -12,17 +12,17 @@ const (
 	restTime = 2 * time.Second
 
 	// minGain is the least by which a move must lighten the heavier of its two
-	// servers, in fair shares. It must also be worth the pause in the moved load.
+	// servers, in shares. It must also be worth the pause in the moved load.
 	minGain         = 0.04
 	minGainPerMoved = 0.1
 
-	// overruleLoad is how heavy a server must be, in fair shares, to lose ranges
+	// overruleLoad is how heavy a server must be, in shares, to lose ranges
 	// that an operator put there.
 	overruleLoad = 1.5
 )
 
 // moveByLoad takes ranges from the heaviest servers to the lightest, for as long
-// as either is well away from its fair share. Between those limits nothing
+// as either is well away from its share. Between those limits nothing
 // moves, which is what brings a steady cluster to rest.
 func (d *decision) moveByLoad() {
 	movable := make([][]int, len(d.loads))
@@ -63,16 +63,16 @@ func (d *decision) mayMove(r Range) bool {
 // relieve moves one of a server's ranges, if that is called for and would help.
 // Calm is how long each server has gone without a new range.
 func (d *decision) relieve(from int, ranges []int, calm []time.Duration) bool {
-	to := d.lightest(from)
+	to := d.bestFor(d.PartLoad, from)
 	overloaded := d.loads[from] > d.Overloaded+d.slack(d.Overloaded, calm[from])
-	underused := d.loads[to] < d.Underused-d.slack(d.Underused, calm[to])
-	if !overloaded && !underused || d.swamped[to] && !d.swamped[from] {
+	underused := !d.sparse && d.loads[to] < d.Underused-d.slack(d.Underused, calm[to])
+	if !overloaded && !underused || d.servers[to].Swamped && !d.servers[from].Swamped {
 		return false
 	}
 	gap := d.loads[from] - d.loads[to]
 	best, bestGain := -1, minGain+d.slack(1, min(calm[from], calm[to]))/2
 	for _, i := range ranges {
-		gain := min(d.weights[i], gap-d.weights[i])
+		gain := min(d.loadOn(from, d.weights[i]), gap-d.loadOn(to, d.weights[i]))
 		if gain > bestGain && gain > minGainPerMoved*d.weights[i] && !d.taken[i] {
 			best, bestGain = i, gain
 		}
@@ -80,7 +80,7 @@ func (d *decision) relieve(from int, ranges []int, calm []time.Duration) bool {
 	if best < 0 {
 		return false
 	}
-	d.move(best, to, fmt.Sprintf("its server has %.2f times a fair share, and another %.2f", d.loads[from], d.loads[to]))
+	d.move(best, to, fmt.Sprintf("its server has %.2f times its share, and another %.2f", d.loads[from], d.loads[to]))
 	return true
 }
 
@@ -98,7 +98,7 @@ func (d *decision) clearAroundHotKeys(movable [][]int) {
 			if i == hot || d.taken[i] || d.budget <= 0 || d.ranges[i].Demand.Requests < 1 {
 				continue
 			}
-			if to := d.lightest(r.Server); d.loads[to]+d.weights[i] < d.weights[hot] {
+			if to := d.bestFor(d.weights[i], r.Server); d.loads[to]+d.loadOn(to, d.weights[i]) < d.loadOn(r.Server, d.weights[hot]) {
 				d.move(i, to, "it shares a server with a hot key")
 			}
 		}
@@ -106,7 +106,7 @@ func (d *decision) clearAroundHotKeys(movable [][]int) {
 }
 
 func (d *decision) move(i, to int, reason string) {
-	d.loads[d.ranges[i].Server] -= d.weights[i]
+	d.take(d.ranges[i].Server, d.weights[i])
 	d.put(to, d.weights[i])
 	d.add(Action{Kind: Move, Range: i, Parts: []Part{{to, 1}}, Reason: reason})
 }

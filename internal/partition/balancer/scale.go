@@ -6,14 +6,7 @@ import (
 	"slices"
 )
 
-var (
-	// A cluster is quiet below minActivity, and a fair share is never reckoned below
-	// minShare, so that trivial load is not spread thin.
-	minActivity = Demand{Requests: 500, Load: 0.1}
-	minShare    = Demand{Requests: 50, Load: 0.02}
-
-	unreachableDemand = Demand{math.Inf(1), math.Inf(1)}
-)
+var unreachableDemand = Demand{math.Inf(1), math.Inf(1)}
 
 // ebbFraction is how far the latest reports must fall below the averages for load
 // to be ebbing. Averages fall at different speeds, and are then no guide.
@@ -30,66 +23,101 @@ const (
 // very reason, and would otherwise look like the best place for more.
 const swampedCost = 1
 
-// scale weighs ranges and servers in fair shares. A range counts for the larger
-// of its share of the requests and its share of the estimated processor time:
+// trivialLoad is in shares. A server that has lately had more is in use. A range with less
+// gains nothing from company, and is placed so as to spread the data.
+const trivialLoad = 0.03
+
+// fullLoad is how far a server that is in use is filled, in shares, before another is brought in.
+const fullLoad = 1.1
+
+// scale weighs ranges in the shares of an average server, and each server in its own. A range counts
+// for the larger of its part of the requests and its part of the estimated processor time:
 // the estimate is rough, and balancing either alone would let the other pile up.
 type scale struct {
 	ranges  []Range
+	servers []Server
 	quiet   bool
 	ebbing  bool
+	sparse  bool      // The load does not need every server.
 	share   Demand    // What a weight of 1 stands for.
 	weights []float64 // By range.
-	loads   []float64 // By server.
-	crowds  []float64 // By server: the cost of its residents and arrivals.
-	swamped []bool    // By server.
+
+	// By server.
+	speeds []float64 // Its capacity over the mean.
+	loads  []float64
+	peaks  []float64 // The weight that it has lately had, or is being given.
+	crowds []float64 // The cost of its residents and arrivals.
 }
 
-func newScale(snapshot Snapshot) *scale {
+func (p Policy) newScale(snapshot Snapshot) *scale {
 	var total Demand
-	var latest float64
+	var latest, capacity float64
 	for _, r := range snapshot.Ranges {
 		total, latest = total.Plus(r.Demand), latest+r.Latest
 	}
-	s := &scale{
-		ranges:  snapshot.Ranges,
-		quiet:   !total.Reaches(minActivity),
-		ebbing:  latest < ebbFraction*total.Requests,
-		share:   fairShare(total, snapshot),
-		weights: make([]float64, len(snapshot.Ranges)),
-		loads:   make([]float64, snapshot.Servers),
-		crowds:  make([]float64, snapshot.Servers),
-		swamped: make([]bool, snapshot.Servers),
+	count := len(snapshot.Servers)
+	for _, server := range snapshot.Servers {
+		capacity += server.Capacity / float64(count)
 	}
-	for i, r := range snapshot.Ranges {
-		s.weights[i] = r.Demand.over(s.share)
-		if r.Server != NoServer {
-			s.loads[r.Server] += s.weights[i]
-			s.crowds[r.Server] += residentCost
-			if r.Age < restTime { // Until routers have reached it, it may seem to draw nothing.
-				s.crowds[r.Server] += arrivalCost
-			}
-			if r.Swamped && !s.swamped[r.Server] {
-				s.swamped[r.Server] = true
-				s.crowds[r.Server] += swampedCost
-			}
+	needed := p.serversNeeded(total, capacity)
+	s := &scale{
+		ranges: snapshot.Ranges, servers: snapshot.Servers,
+		quiet: needed < 1, ebbing: latest < ebbFraction*total.Requests, sparse: needed < float64(count),
+		share:   p.share(total, min(needed, float64(count)), snapshot.Ranges),
+		weights: make([]float64, len(snapshot.Ranges)),
+		speeds:  make([]float64, count), loads: make([]float64, count), peaks: make([]float64, count), crowds: make([]float64, count),
+	}
+	for i, server := range snapshot.Servers {
+		s.speeds[i] = significantSpeed(server.Capacity / capacity)
+		if server.Swamped {
+			s.crowds[i] = swampedCost
 		}
+	}
+	for i := range snapshot.Ranges {
+		s.weigh(i)
 	}
 	return s
 }
 
-// fairShare returns the demand that gives the ranges a total weight of one for
-// each server that is worth using.
-func fairShare(total Demand, snapshot Snapshot) Demand {
-	worthUsing := total.over(minShare)
-	if worthUsing < 1 || total.Requests == 0 || total.Load == 0 {
-		return Demand{max(total.Requests, minShare.Requests), max(total.Load, minShare.Load)}
+func (s *scale) weigh(i int) {
+	r := &s.ranges[i]
+	s.weights[i] = r.Demand.over(s.share)
+	if r.Server == NoServer {
+		return
+	}
+	s.loads[r.Server] += s.loadOn(r.Server, s.weights[i])
+	s.peaks[r.Server] += max(s.weights[i], r.Peak/s.share.Requests)
+	s.crowds[r.Server] += residentCost
+	if r.Age < restTime { // Until routers have reached it, it may seem to draw nothing.
+		s.crowds[r.Server] += arrivalCost
+	}
+}
+
+// significantSpeed takes a measured speed to be as near to the mean as its error allows.
+func significantSpeed(measured float64) float64 {
+	const uncertainty = 1.1
+	return min(max(1, measured/uncertainty), measured*uncertainty)
+}
+
+// serversNeeded says among how many servers of the given capacity a demand should be divided.
+func (p Policy) serversNeeded(total Demand, capacity float64) float64 {
+	return max(total.Load/(p.Fill*capacity), min(float64(p.MinServers), total.over(p.MinShare)))
+}
+
+// share returns the demand that gives the ranges a total weight of one for each of so many servers.
+func (p Policy) share(total Demand, servers float64, ranges []Range) Demand {
+	if servers < 1 || total.Requests == 0 || total.Load == 0 {
+		return p.MinShare
 	}
 	var sum float64
-	for _, r := range snapshot.Ranges {
+	for _, r := range ranges {
 		sum += r.Demand.over(total)
 	}
-	return total.Times(sum / min(float64(snapshot.Servers), worthUsing))
+	return total.Times(sum / servers)
 }
+
+// loadOn returns how much of a server's own share a weight takes.
+func (s *scale) loadOn(server int, weight float64) float64 { return weight / s.speeds[server] }
 
 func (s *scale) demandOf(weight float64) Demand { return s.share.Times(weight) }
 
@@ -99,12 +127,16 @@ func (s *scale) noise(weight float64) float64 {
 	return deviations * math.Sqrt(weight/(s.share.Requests*smoothing.Seconds()))
 }
 
-// lightest returns the server best able to take a range: other than avoid, if
-// there is another.
-func (s *scale) lightest(avoid int) int {
-	best, least := 0, math.Inf(1)
+// bestFor returns the server best able to take a weight from its owner, which it is only if no other may.
+// While servers can be spared, one that is not in use is chosen only if the others have no room.
+func (s *scale) bestFor(weight float64, owner int) int {
+	best, least := owner, math.Inf(1)
 	for server, load := range s.loads {
-		if cost := load + s.crowds[server]; cost < least && server != avoid {
+		cost := load + s.loadOn(server, weight)
+		if s.sparse && weight > trivialLoad && s.peaks[server] < trivialLoad {
+			cost = fullLoad + cost*trivialLoad
+		}
+		if cost += s.crowds[server]; cost < least && server != owner && !s.servers[server].Barred {
 			best, least = server, cost
 		}
 	}
@@ -112,9 +144,12 @@ func (s *scale) lightest(avoid int) int {
 }
 
 func (s *scale) put(server int, weight float64) {
-	s.loads[server] += weight
+	s.loads[server] += s.loadOn(server, weight)
+	s.peaks[server] += weight
 	s.crowds[server] += arrivalCost
 }
+
+func (s *scale) take(server int, weight float64) { s.loads[server] -= s.loadOn(server, weight) }
 
 // heaviestFirst sorts indexes by falling weight, keeping the order of equals.
 func heaviestFirst(indexes []int, weights []float64) []int {
@@ -131,16 +166,16 @@ func upTo(n int) []int {
 }
 
 // Rehome chooses a new server for each of the given ranges, other than its
-// present one if there is a choice. The snapshot must have a server.
+// present one if there is a choice. The snapshot must have a server that is not Barred.
 func Rehome(snapshot Snapshot, ranges []int) (servers []int) {
-	s := newScale(snapshot)
+	s := DefaultPolicy().newScale(snapshot)
 	weights := make([]float64, len(ranges))
 	for i, r := range ranges {
 		weights[i] = s.weights[r]
 	}
 	servers = make([]int, len(ranges))
 	for _, i := range heaviestFirst(upTo(len(ranges)), weights) {
-		servers[i] = s.lightest(snapshot.Ranges[ranges[i]].Server)
+		servers[i] = s.bestFor(weights[i], snapshot.Ranges[ranges[i]].Server)
 		s.put(servers[i], weights[i])
 	}
 	return servers

@@ -23,6 +23,7 @@ type size struct {
 var (
 	small      = size{10, 1, 0, peakRate}
 	smallIdle  = size{10, 1, 0, 1500}
+	medium     = size{60, 1, 0, 10 * peakRate} // It needs every server.
 	largeEmpty = size{600, 1, 0, peakRate}
 	large      = size{600, 10000, customerBytes, peakRate}
 )
@@ -37,7 +38,7 @@ func (s size) world(t testing.TB, policy balancer.Policy, seed uint64) *world {
 
 func TestLoadSpreadsAndThenRests(t *testing.T) {
 	for s, within := range map[size]time.Duration{
-		small: 6 * time.Second, smallIdle: 15 * time.Second, largeEmpty: 20 * time.Second, large: 20 * time.Second,
+		small: 6 * time.Second, smallIdle: 15 * time.Second, medium: 20 * time.Second, largeEmpty: 20 * time.Second, large: 20 * time.Second,
 	} {
 		t.Run(s.String(), func(t *testing.T) {
 			t.Parallel()
@@ -49,6 +50,16 @@ func TestLoadSpreadsAndThenRests(t *testing.T) {
 				t.Errorf("%d actions under steady load", actions)
 			}
 		})
+	}
+}
+
+func TestLoadSpreadsOnlyAsFarAsItNeeds(t *testing.T) {
+	for _, s := range []size{smallIdle, {60, 1, 0, 60000}, largeEmpty, {600, 1, 0, 4 * peakRate}} {
+		w := s.world(t, balancer.DefaultPolicy(), 1)
+		w.run(time.Minute)
+		if used, needed := float64(w.inUse()), w.needed(); used < needed*0.75 || used > needed*1.5 || float64(len(w.ranges)) > 6*needed {
+			t.Errorf("%v: %.0f servers and %d ranges are in use, where %.0f servers are needed", s, used, len(w.ranges), needed)
+		}
 	}
 }
 
@@ -71,7 +82,9 @@ func TestDisturbances(t *testing.T) {
 		"surge at scale":   {large, func(w *world) { w.surge(77) }, 10 * time.Second},
 		"two servers die":  {small, func(w *world) { w.resize(8) }, 0},
 		"a rack dies":      {large, func(w *world) { w.resize(570) }, 3 * time.Second},
-		"servers increase": {small, func(w *world) { w.resize(20) }, 5 * time.Second},
+		"a server slows":   {small, func(w *world) { w.speeds = map[int]float64{3: 0.4} }, 10 * time.Second},
+		"surge on many":    {medium, func(w *world) { w.surge(77) }, 3 * time.Second},
+		"servers increase": {size{10, 1, 0, 3 * peakRate}, func(w *world) { w.resize(20) }, 5 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -13,7 +13,7 @@ const (
 	// settleTime is how long a range takes to show its own load after a handover.
 	settleTime = time.Second
 
-	// urgentLoad is in fair shares.
+	// urgentLoad is in shares.
 	urgentLoad = 3
 
 	// samplesPerPart keeps the expected error in a part's load under a third.
@@ -77,7 +77,7 @@ func (d *decision) considerSplit(i int) {
 	}
 	d.add(Action{
 		Kind: Split, Range: i, At: at, Parts: d.placeParts(i, fractions, growing), Urgent: weight > urgentLoad,
-		Reason: fmt.Sprintf("it draws %.0f requests/s, %.1f times a server's fair share", r.Demand.Requests, weight),
+		Reason: fmt.Sprintf("it draws %.0f requests/s, %.1f times a server's share", r.Demand.Requests, weight),
 	})
 }
 
@@ -101,7 +101,7 @@ func (d *decision) worthSplitting(i int, profile Profile) bool {
 // that will draw more than it has so far, and should not trouble one server after another.
 func (d *decision) placeParts(i int, fractions []float64, growing int) []Part {
 	owner := d.ranges[i].Server
-	d.loads[owner] -= d.weights[i]
+	d.take(owner, d.weights[i])
 	parts := make([]Part, len(fractions))
 	order := heaviestFirst(upTo(len(parts)), fractions)
 	if at := slices.Index(order, growing); at >= 0 {
@@ -109,8 +109,8 @@ func (d *decision) placeParts(i int, fractions []float64, growing int) []Part {
 	}
 	for _, p := range order {
 		weight := fractions[p] * d.weights[i]
-		server := d.lightest(NoServer)
-		if p == growing || d.loads[owner]+weight <= 1 || d.loads[owner] <= d.loads[server] {
+		server := d.bestFor(weight, owner)
+		if p == growing || d.loads[owner]+d.loadOn(owner, weight) <= max(fullLoad, d.loads[server]+d.loadOn(server, weight)) {
 			server = owner
 		}
 		d.put(server, weight)
@@ -125,8 +125,8 @@ func (d *decision) splitBySize() {
 		if !tooLarge || d.taken[i] || d.budget <= 0 || r.NoSizeSplit || r.Age < sizeSettleTime || holdsOneKey(r.Bounds) {
 			continue
 		}
-		other := d.lightest(NoServer)
-		d.loads[r.Server] -= d.weights[i] / 2
+		other := d.bestFor(0, r.Server) // It is the data that needs room.
+		d.take(r.Server, d.weights[i]/2)
 		d.put(other, d.weights[i]/2)
 		d.add(Action{
 			Kind: Split, Range: i, Parts: []Part{{r.Server, 0.5}, {other, 0.5}},

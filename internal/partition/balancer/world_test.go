@@ -1,6 +1,7 @@
 package balancer_test
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -17,6 +18,9 @@ import (
 const (
 	step   = 500 * time.Millisecond // Between plans; also how long an action takes.
 	depots = 12000
+
+	serverCapacity = 2 // As of four processors.
+	gaugeNoise     = 0.02
 )
 
 // region is one service's part of the key space. Keys are numbered through the
@@ -108,6 +112,7 @@ type world struct {
 	traffic *traffic
 	rate    float64 // Requests a second.
 	servers int
+	speeds  map[int]float64 // Of the servers that cannot carry the usual serverCapacity.
 	ranges  []*simulated
 
 	blobBytesPerKey int64
@@ -203,7 +208,10 @@ func (w *world) advance(elapsed time.Duration) {
 }
 
 func (w *world) snapshot() balancer.Snapshot {
-	snapshot := balancer.Snapshot{Servers: w.servers, Ranges: make([]balancer.Range, len(w.ranges))}
+	snapshot := balancer.Snapshot{Servers: make([]balancer.Server, w.servers), Ranges: make([]balancer.Range, len(w.ranges))}
+	for i := range snapshot.Servers {
+		snapshot.Servers[i].Capacity = serverCapacity * w.speed(i) * (1 + gaugeNoise*w.random.NormFloat64())
+	}
 	for i, r := range w.ranges {
 		snapshot.Ranges[i] = balancer.Range{
 			Bounds: r.bounds, Server: r.server, Busy: r.age <= step, Age: r.age - step,
@@ -265,11 +273,35 @@ func (w *world) results(a balancer.Action, sources []*simulated) (results []*sim
 	return results
 }
 
-// imbalance is the most true demand on any server, in requests or in load, as a
-// multiple of the mean; or of its hottest key, if that is more than the mean.
+func (w *world) speed(server int) float64 { return cmp.Or(w.speeds[server], 1) }
+
+// needed is how many servers the traffic calls for, if there are so many.
+func (w *world) needed() float64 {
+	total := w.traffic.below(keyCount).Times(w.rate)
+	forFailures := min(float64(w.policy.MinServers), total.Requests/w.policy.MinShare.Requests)
+	return min(float64(w.servers), max(1, forFailures, total.Load/(w.policy.Fill*serverCapacity)))
+}
+
+// inUse is how many servers have more than a hundredth of the mean demand.
+func (w *world) inUse() (n int) {
+	requests := make([]float64, w.servers)
+	for _, r := range w.ranges {
+		requests[r.server] += r.mix.Requests
+	}
+	return len(slices.DeleteFunc(requests, func(part float64) bool { return part < 0.01/w.needed() }))
+}
+
+// imbalance is the most true demand on any server, in requests or in load, as a multiple of
+// its part if the servers that are needed divided it by speed; or of its hottest key, if that is more.
 func (w *world) imbalance() (worst float64) {
-	mean := w.traffic.below(keyCount).Times(1 / float64(w.servers))
-	demands, allowed := make([]balancer.Demand, w.servers), slices.Repeat([]balancer.Demand{mean}, w.servers)
+	var meanSpeed float64
+	for i := range w.servers {
+		meanSpeed += w.speed(i) / float64(w.servers)
+	}
+	demands, allowed := make([]balancer.Demand, w.servers), make([]balancer.Demand, w.servers)
+	for i := range allowed {
+		allowed[i] = w.traffic.below(keyCount).Times(w.speed(i) / meanSpeed / w.needed())
+	}
 	for _, r := range w.ranges {
 		demands[r.server] = demands[r.server].Plus(r.mix)
 		allowed[r.server] = larger(allowed[r.server], r.hottest)

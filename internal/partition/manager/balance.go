@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"net"
 	"slices"
 	"time"
 
@@ -49,7 +50,11 @@ func (m *Manager) balance(now time.Time) {
 			return m.isTrusted(s) || m.isWilling(s) && owners[s] > 0
 		}))
 	}
-	plan := balancer.DefaultPolicy().Decide(m.snapshot(servers, now))
+	snapshot := m.snapshot(servers, now)
+	for i, s := range servers {
+		snapshot.Servers[i].Barred = !m.isTrusted(s)
+	}
+	plan := balancer.DefaultPolicy().Decide(snapshot)
 	m.sampleAbove = plan.SampleAbove
 	if plan.Ebbing {
 		m.lastEbb = now
@@ -71,25 +76,21 @@ func (m *Manager) balance(now time.Time) {
 			c.sources = append(c.sources, m.ranges[action.Range+1])
 		}
 		for _, p := range action.Parts {
-			to := servers[p.Server]
-			if !m.isTrusted(to) {
-				to = c.sources[0].owner
-			}
-			c.parts = append(c.parts, part{to, p.Fraction})
+			c.parts = append(c.parts, part{servers[p.Server], p.Fraction})
 		}
-		if action.Kind != balancer.Move || c.parts[0].server != c.sources[0].owner {
-			m.start(c)
-		}
+		m.start(c)
 	}
 }
 
 // snapshot describes the cluster as if only the given servers were in it.
 func (m *Manager) snapshot(servers []*server, now time.Time) balancer.Snapshot {
+	snapshot := balancer.Snapshot{Servers: make([]balancer.Server, len(servers)), Ranges: make([]balancer.Range, len(m.ranges))}
 	numbers := make(map[*server]int, len(servers))
+	capacities := capacitiesOf(servers)
 	for i, s := range servers {
 		numbers[s] = i
+		snapshot.Servers[i] = balancer.Server{Capacity: capacities[i], Swamped: now.Sub(s.swampedAt) < swampedMemory}
 	}
-	snapshot := balancer.Snapshot{Servers: len(servers), Ranges: make([]balancer.Range, len(m.ranges))}
 	for i, r := range m.ranges {
 		number, listed := numbers[r.owner]
 		if !listed {
@@ -102,7 +103,6 @@ func (m *Manager) snapshot(servers []*server, now time.Time) balancer.Snapshot {
 			RowBytes: r.report.RowBytes, BlobBytes: r.report.BlobBytes,
 			NoMerge:     (r.ShapedByHand || r.PlacedByHand) && held < keepShapeFor,
 			NoMove:      r.PlacedByHand && held < keepPlacementFor,
-			Swamped:     listed && now.Sub(r.owner.swampedAt) < swampedMemory,
 			NoSizeSplit: now.Sub(r.noMiddleAt) < noMiddleMemory,
 		}
 		if now.Sub(r.sampledAt) < freshSamplesAge {
@@ -110,6 +110,36 @@ func (m *Manager) snapshot(servers []*server, now time.Time) balancer.Snapshot {
 		}
 	}
 	return snapshot
+}
+
+// capacitiesOf gives servers that share a machine the mean of their gauges. When that machine is
+// saturated, whichever has the most load would otherwise seem to be the quickest.
+func capacitiesOf(servers []*server) []float64 {
+	byHost := make(map[string][]int, len(servers))
+	for i, s := range servers {
+		host, _, _ := net.SplitHostPort(s.member.Addr)
+		byHost[host] = append(byHost[host], i)
+	}
+	capacities := make([]float64, len(servers))
+	for _, sharing := range byHost {
+		var sum float64
+		for _, i := range sharing {
+			sum += servers[i].gauge.Capacity()
+		}
+		for _, i := range sharing {
+			capacities[i] = sum / float64(len(sharing))
+		}
+	}
+	return capacities
+}
+
+// measure takes in what a heartbeat shows of the server's capacity.
+func (s *server) measure(report partition.ServerReport) {
+	var load float64
+	for _, r := range report.Ranges {
+		load += r.Load
+	}
+	s.gauge.Observe(load, report.IdleProcessors, report.Processors)
 }
 
 func (m *Manager) dropOldSamples(now time.Time) {

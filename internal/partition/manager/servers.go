@@ -10,6 +10,7 @@ import (
 	"strake/internal/coordinator/liveness"
 	"strake/internal/health"
 	"strake/internal/partition"
+	"strake/internal/partition/balancer"
 	"strake/internal/rpc"
 )
 
@@ -43,6 +44,7 @@ type server struct {
 	stuckAt      time.Time // When it was last seen alive with a range that made no progress.
 
 	clock clockVote
+	gauge balancer.Gauge
 }
 
 // isUp reports whether the server is being heard, and not merely expected.
@@ -122,6 +124,7 @@ func (m *Manager) hear(s *server, report partition.ServerReport, now time.Time) 
 	s.member = report.Node
 	s.beats++
 	m.review(s)
+	s.measure(report)
 	s.clock.add(m.clock.offsetOf(report.WallClock, now), report.RoundTrip)
 }
 

@@ -30,11 +30,19 @@ func (s *Server) runHeartbeats() {
 
 func (s *Server) report(sample []partition.RangeID, roundTrip time.Duration) partition.ServerReport {
 	report := partition.ServerReport{Node: s.config.Self, Boot: s.boot, WallClock: s.config.WallClock().UnixNano(), RoundTrip: roundTrip}
+	report.Processors, report.IdleProcessors = s.processors, s.idleProcessors()
 	report.Swamped = s.isSwamped()
 	for id, r := range s.allRanges() {
 		report.Ranges = append(report.Ranges, r.report(slices.Contains(sample, id)))
 	}
 	return report
+}
+
+func (s *Server) idleProcessors() float64 {
+	if s.config.IdleProcessors == nil {
+		return float64(s.processors)
+	}
+	return s.config.IdleProcessors()
 }
 
 func (s *Server) abandon(claims []partition.Claim) {

@@ -53,6 +53,9 @@ type Config struct {
 	MemoryBytes int64 // For all its ranges together.
 	WallClock   func() time.Time
 	Log         *slog.Logger
+
+	// IdleProcessors says how many more processors the node could be using. Nil means all of them.
+	IdleProcessors func() float64
 }
 
 // Server is a partition server.
