@@ -27,6 +27,11 @@ func (i *Injector) LimitProcess(ctx context.Context) error {
 	return nil
 }
 
+// Stall returns once the disk is not hung, or ctx has ended.
+func (i *Injector) Stall(ctx context.Context) {
+	_, _ = i.await(ctx, func(s State) bool { return !s.DiskHangs })
+}
+
 // awaitDisk returns the state once the disk is not hung.
 func (i *Injector) awaitDisk() State {
 	state, _ := i.await(context.Background(), func(s State) bool { return !s.DiskHangs }) // Its context never ends.

@@ -25,7 +25,8 @@ func (p *process) addCoordinator() error {
 	accounts := account.NewRegisterService(p.endpoint)
 	recorder := dashboard.NewService(p.adminClient())
 	config := etcd.Config{
-		ID: p.self.ID, Dir: filepath.Join(p.config.DataDir, "coordinator"), Roster: p.roster, WrapRaft: p.outside.raft,
+		ID: p.self.ID, Dir: filepath.Join(p.config.DataDir, "coordinator"), Roster: p.roster,
+		WrapRaft: p.outside.raft, StallDisk: p.outside.stallDisk,
 		Endpoint: p.endpoint, RaftBind: p.config.Network.bind(p.config.Network.RaftPort), Log: p.log.With("role", admin.Coordinator),
 	}
 	if t := p.config.TLS; t != nil {

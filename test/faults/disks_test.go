@@ -35,6 +35,14 @@ func TestDisksLieHangAndVanish(t *testing.T) {
 	}
 }
 
+func TestCoordinatorsDisksLieHangAndVanish(t *testing.T) {
+	kinds := []nemesis.Kind{nemesis.MisplacedPages, nemesis.LyingDisk, nemesis.HungDisk, nemesis.VanishedDisk}
+	tr := begin(t, startCluster(t, 5), 8, append(kinds, nemesis.Reshape)...)
+	for _, kind := range kinds {
+		tr.play(nemesis.Fault{Kind: kind, Target: nemesis.Leader, Hold: 5 * time.Second})
+	}
+}
+
 func TestARemovedDataDirectorySpoilsTheVerdictAndStopsADrain(t *testing.T) {
 	c := startCluster(t, 4)
 	victim, _ := c.Node("r1n1")

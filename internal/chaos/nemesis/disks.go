@@ -36,9 +36,9 @@ func (i *injection) spoilDisks(kind Kind, victims, stopped []string) error {
 		}
 		away = nothing
 	}
-	if (kind == FlippedBits || kind == MisplacedPages) && i.node(victims[0]).Has(admin.Extent) && i.random.IntN(2) == 0 {
+	if (kind == FlippedBits || kind == MisplacedPages) && i.random.IntN(2) == 0 {
 		i.record.Detail += ", while it runs"
-		return errors.Join(i.eachDisk(victims, spoil), i.wait())
+		return errors.Join(i.eachDisk(i.withRole(admin.Extent, victims), spoil), i.tamper(i.withRole(admin.Coordinator, victims), spoil))
 	}
 	outage := history.Fault{Kind: "outage", Outage: true, Begin: i.Recorder.Now()}
 	err := i.stopping(stopped, func() error { return errors.Join(i.eachDisk(victims, spoil), away()) })
@@ -49,19 +49,20 @@ func (i *injection) spoilDisks(kind Kind, victims, stopped []string) error {
 	return err
 }
 
-// harmRunningDisks harms the disks of those victims that hold extents. It ends with a restart where that is the remedy.
+// harmRunningDisks harms the victims' disks under them. It ends with a restart where that is the remedy.
 func (i *injection) harmRunningDisks(kind Kind, victims []string) error {
-	victims = slices.DeleteFunc(slices.Clone(victims), func(id string) bool { return !i.node(id).Has(admin.Extent) })
+	coordinators := i.withRole(admin.Coordinator, victims)
 	switch kind {
 	case LyingDisk:
 		odds := pick(i.random, []int{1, 10, 100})
 		i.record.Detail = fmt.Sprintf("about one write in %d", odds)
-		return i.upsetting(only(victims, func(s *fault.State) { s.LiesOneIn = odds }), i.wait)
+		return i.upsetting(only(victims, func(s *fault.State) { s.LiesOneIn = odds }), func() error { return i.loseWrites(coordinators, odds) })
 	case HungDisk:
 		return i.upsetting(only(victims, func(s *fault.State) { s.DiskHangs = true }), i.wait)
 	case ReadOnlyDisk:
 		return errors.Join(i.upsetting(only(victims, func(s *fault.State) { s.ReadOnly = true }), i.wait), i.stopping(victims, nothing))
 	}
+	i.mayStop(coordinators, true) // Etcd exits if it cannot make a file.
 	// The node may make a file in a directory that is being removed.
 	err := await(i.ctx, "the files to go", func() error { return i.eachDisk(victims, emptyDisk) })
 	return errors.Join(err, i.wait(), i.stopping(victims, nothing))

@@ -173,7 +173,7 @@ func nothing() error { return nil }
 // failDisks ends with a restart where that is the remedy: after a failed sync,
 // and for a coordinator, which may also stop when it cannot write.
 func (i *injection) failDisks(kind Kind, victims []string) error {
-	coordinators := slices.DeleteFunc(slices.Clone(victims), func(id string) bool { return !i.node(id).Has(admin.Coordinator) })
+	coordinators := i.withRole(admin.Coordinator, victims)
 	i.mayStop(coordinators, true)
 	err := i.upsetting(only(victims, func(s *fault.State) { s.SyncFails, s.DiskFull = kind == FailedSync, kind == FullDisk }), i.wait)
 	if kind == FailedSync {

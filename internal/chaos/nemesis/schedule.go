@@ -63,7 +63,7 @@ func draw(random *rand.Rand, kind Kind, targets ...Target) Fault {
 	case kind == LoseRack:
 		f.Target = Rack
 	case slices.Contains([]Kind{LyingDisk, HungDisk, VanishedDisk, ReadOnlyDisk}, kind) && slices.Contains(targets, StorageNode):
-		f.Target, f.Hold = pick(random, []Target{Owner, LogReplica, StorageNode, Rack}), pick(random, []time.Duration{f.Hold, longHold})
+		f.Target, f.Hold = pick(random, []Target{Owner, LogReplica, StorageNode, Leader, Rack}), pick(random, []time.Duration{f.Hold, longHold})
 	case kind == KillAll:
 		f.Target = pick(random, []Target{Nobody, Rack, StorageNode, Leader})
 	case kind == Havoc:
