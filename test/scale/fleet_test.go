@@ -25,7 +25,7 @@ import (
 const (
 	racks          = 20
 	fleetNodes     = 1000
-	rangesPerNode  = 10
+	rangesPerNode  = 20
 	changesAtOnce  = 64
 	partsOfTheRoot = 25
 )

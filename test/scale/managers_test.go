@@ -12,10 +12,10 @@ import (
 	"strake/internal/stream"
 )
 
-var fleetExtents = flag.Int("extents", 1_000_000, "how many sealed extents the managers keep track of")
+var fleetExtents = flag.Int("extents", 5_000_000, "how many sealed extents the managers keep track of")
 
 const (
-	longestTakeover  = 5 * time.Second
+	longestTakeover  = time.Second
 	mostManagerCores = 2 // For both managers together, and etcd.
 )
 
@@ -28,9 +28,13 @@ func TestManagersAtFullSize(t *testing.T) {
 	if manyExtents := f.rest(); manyExtents > fewExtents*1.1 {
 		t.Error("traffic has grown with the number of extents")
 	}
-	f.replaceLeader()
+	f.report("churn", f.churn)
+	for range 3 {
+		f.restartCoordinator(f.replaceLeader())
+	}
 
-	f.failOver("losing a rack", 0)
+	f.Pause(f.leaderID())
+	f.failOver("losing a rack with the leader", 0)
 	repairing := f.awaitStreams("repair to begin", func(s stream.ClusterStatus) bool { return s.Repair.BytesCopied > fleetNodes*extentBytes })
 	t.Logf("%d extents are short", repairing.Extents.UnderReplicated)
 	f.failOver("losing another during the repair", 1)
@@ -61,15 +65,18 @@ func (f *fleet) rest() float64 {
 	return rate
 }
 
-func (f *fleet) replaceLeader() {
+// replaceLeader freezes and then kills the leader, and returns its ID.
+func (f *fleet) replaceLeader() string {
 	f.setBalancing(false) // Whatever then moves has failed over.
 	defer f.setBalancing(true)
-	before, began := f.awaitRanges(), time.Now()
-	f.Kill(f.leaderID())
+	before := f.awaitRanges()
+	victim, began := f.leaderID(), time.Now()
+	f.Pause(victim) // Its silence is the slower to notice.
+	defer f.Kill(victim)
 	_, err := f.nodes[0].allocate(f.claimOf(before, f.nodes[0]), stream.Blobs)
 	f.must(err)
 	took := time.Since(began)
-	f.t.Logf("a standby allocated an extent %v after the leader was killed", took.Round(time.Millisecond))
+	f.t.Logf("a standby allocated an extent %v after the leader fell silent", took.Round(time.Millisecond))
 	if took > longestTakeover {
 		f.t.Errorf("want it within %v", longestTakeover)
 	}
@@ -81,6 +88,7 @@ func (f *fleet) replaceLeader() {
 		events := awaitAnswer(f, "a status", partition.Status, func(partition.ClusterStatus) bool { return true }).Events
 		f.t.Errorf("the new leader has reassigned ranges that were being served: %+v", events[:min(len(events), 3)])
 	}
+	return victim
 }
 
 func (f *fleet) setBalancing(on bool) {
@@ -94,7 +102,11 @@ func (f *fleet) claimOf(ranges []partition.RangeStatus, n *node) partition.Claim
 
 func (f *fleet) failOver(what string, rack int) {
 	f.t.Helper()
-	if f.report(what+", until every range is served", func() { f.loseRack(rack); f.awaitRanges() }).took > longestGap {
+	began := time.Now()
+	f.loseRack(rack)
+	f.awaitRanges()
+	took := time.Since(began).Round(time.Millisecond)
+	if f.t.Logf("%s, until every range is served: %v", what, took); took > longestGap {
 		f.t.Errorf("want it within %v", longestGap)
 	}
 }

@@ -19,10 +19,11 @@ import (
 
 const (
 	extentBytes = 1 << 20 // Small, so that repair is paced by the manager alone.
+	rootBytes   = 4096
 	copyTakes   = 20 * time.Millisecond
 	retryPause  = 100 * time.Millisecond
 
-	requestsPerRange = 15 // A second: 150,000 over 10,000 ranges.
+	requestsPerRange = 8 // A second: about 150,000 over all ranges.
 	requestCost      = 25e-6
 )
 
@@ -69,7 +70,8 @@ func (n *node) watchMap() {
 	var request partition.MapRequest
 	for n.ctx.Err() == nil {
 		if update, err := n.leader.Call(n.ctx, partition.WatchMap, request.Encode(), nil); err == nil {
-			request.Version = partition.MapVersion(wire.NewReader(update).Uint())
+			r := wire.NewReader(update)
+			request.Version = partition.MapVersion(r.Uint())
 		}
 	}
 }
@@ -166,7 +168,7 @@ func (n *node) fill(extents int) error {
 }
 
 func (n *node) fillRange(claim partition.Claim, extents int) error {
-	commit := stream.CommitRequest{Owner: ownerOf(claim), Sequence: 1, Root: make([]byte, 4096)}
+	commit := stream.CommitRequest{Owner: ownerOf(claim), Sequence: 1, Root: make([]byte, rootBytes)}
 	for range extents {
 		extent, err := n.allocate(claim, stream.Blobs)
 		if err != nil {

@@ -29,11 +29,11 @@ import (
 )
 
 const (
-	heartbeatInterval = 100 * time.Millisecond
+	heartbeatInterval = 50 * time.Millisecond
 
 	// A follower campaigns after between one and two times this many missed
 	// heartbeats. The first of four to do so is usually close to one.
-	electionTicks = 8
+	electionTicks = 10
 
 	// Together these bound the log that a member keeps, and copies to one that rejoins.
 	entriesBetweenSnapshots = 2000
