@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -90,6 +91,16 @@ func (c chosen) vacate(ctx context.Context, disks rpc.Procedure[stream.Selection
 		err = errors.Join(err, <-failures)
 	}
 	return err
+}
+
+func drainCommand() *cobra.Command {
+	var awayFor time.Duration
+	cmd := onNodes("drain", "Move work off nodes, so that they can restart unnoticed", "drained, and safe to restart", func(ctx context.Context, c chosen) error {
+		c.selection.AwayFor = awayFor
+		return drain(ctx, c)
+	})
+	cmd.Flags().DurationVar(&awayFor, "for", 0, "do not copy the nodes' replicas elsewhere unless they are down for longer than this, such as 30m")
+	return cmd
 }
 
 func drain(ctx context.Context, c chosen) error {

@@ -43,7 +43,7 @@ func nodeCommand() *cobra.Command {
 	cmd.Flags().StringVar(&dataDir, "data-dir", "", "where to keep data, in place of the configuration's data_dir")
 	cmd.AddCommand(
 		addCommand(),
-		onNodes("drain", "Move work off nodes, so that they can restart unnoticed", "drained, and safe to restart", drain),
+		drainCommand(),
 		onNodes("undrain", "Take back a drain or a removal", "back in service", undrain),
 		onNodes("remove", "Move all work and data off nodes for good", "removed, and safe to switch off", remove),
 		writeOffCommand(),

@@ -156,6 +156,7 @@ type DiskStatus struct {
 	Name                 string
 	UsedBytes, FreeBytes int64
 	Failure              string // Why it takes no writes, if it does not. Its replicas are then not counted on.
+	Hung                 bool   // The Failure is that it does not answer, which may pass.
 }
 
 // NodeOrders answers a heartbeat.

@@ -45,7 +45,12 @@ var (
 )
 
 // Selection names one node, or else every node of one rack.
-type Selection struct{ Node, Rack string }
+type Selection struct {
+	Node, Rack string
+
+	// AwayFor is for Drain: how long the nodes may then be down before their replicas are copied elsewhere.
+	AwayFor time.Duration
+}
 
 // Duty is what the operator wants of a node.
 type Duty uint8

@@ -70,6 +70,7 @@ func TestAddAndRemoveNodesAndRacks(t *testing.T) {
 	wantRefusal(t, c, "racks", "node", "remove", "--rack", "c")
 	wantRefusal(t, c, "racks", "node", "remove", "bn1")
 	wantRefusal(t, c, "racks", "node", "drain", "bn1")
+	wantRefusal(t, c, "remove it", "node", "drain", "bn1", "--for", "1000h")
 
 	for _, rack := range []string{"d", "b"} {
 		var added admin.Node

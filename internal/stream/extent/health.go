@@ -105,7 +105,7 @@ func (s *store) status() stream.DiskStatus {
 	if s.failure != nil {
 		status.Failure = s.failure.Error()
 	} else if s.hung {
-		status.Failure = "it has stopped answering"
+		status.Failure, status.Hung = "it has stopped answering", true
 	}
 	return status
 }

@@ -18,10 +18,6 @@ var livenessLimits = liveness.Limits{
 }
 
 const (
-	// repairDelay is how long a node may be down before its replicas are made
-	// again elsewhere, so that a restart causes no copying.
-	repairDelay = 15 * time.Second
-
 	// shunDuration is how long a node is a second choice after failing a command.
 	shunDuration = time.Second
 
@@ -32,9 +28,10 @@ const (
 type node struct {
 	// These are stored.
 	coordinator.Member
-	number      uint64 // Stands for the node in extent records.
-	duty        stream.Duty
-	drainedBoot uint64 // The run of the node to which Draining applies.
+	number           uint64 // Stands for the node in extent records.
+	duty             stream.Duty
+	drainedBoot      uint64        // The run of the node to which Draining applies.
+	announcedAbsence time.Duration // How long the operator expects it to be away, if it is Draining.
 
 	replicas     []*extent
 	openReplicas int64
@@ -153,7 +150,7 @@ func (m *Manager) conditionOf(n *node) condition {
 		return sound
 	case n.present():
 		return leaving
-	case n.staying() && m.now-n.absentSince < repairDelay:
+	case n.staying() && m.now-n.absentSince < n.repairDelay():
 		return away
 	}
 	return gone

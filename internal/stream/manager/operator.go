@@ -61,6 +61,9 @@ func (m *Manager) openLogs(ctx context.Context, id stream.SetID) (logs []stream.
 
 func (m *Manager) drain(ctx context.Context, selection stream.Selection) (rpc.None, error) {
 	return m.steer(ctx, selection, stream.Draining, func(nodes []*node) error {
+		if selection.AwayFor < 0 || selection.AwayFor > longestAnnouncedAbsence {
+			return rpc.Errorf(rpc.Invalid, "a node may be away for up to %v; to do without it for longer, remove it", longestAnnouncedAbsence)
+		}
 		for _, n := range nodes {
 			if !n.staying() {
 				return rpc.Errorf(rpc.Invalid, "node %s is %v; undrain it first to keep it", n.ID, n.duty)
@@ -94,7 +97,9 @@ func (m *Manager) steer(ctx context.Context, selection stream.Selection, duty st
 			return err
 		}
 		for _, n := range nodes {
-			if n.duty != duty && (n.duty != stream.Removed || duty != stream.Leaving) {
+			changed := n.duty != duty || duty == stream.Draining && n.announcedAbsence != selection.AwayFor
+			if changed && (n.duty != stream.Removed || duty != stream.Leaving) {
+				n.announcedAbsence = selection.AwayFor
 				m.assign(n, duty)
 				m.review(n)
 			}
@@ -120,6 +125,9 @@ func (m *Manager) selected(selection stream.Selection) (nodes []*node, err error
 
 func (m *Manager) assign(n *node, duty stream.Duty) {
 	n.duty, n.drainedBoot = duty, n.boot
+	if duty != stream.Draining {
+		n.announcedAbsence = 0
+	}
 	m.store(n)
 	m.assessReplicas(n)
 	m.announce("node %s is %v", n.ID, duty)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"strake/internal/coordinator"
 	"strake/internal/stream"
@@ -52,12 +53,14 @@ func (n *node) op() coordinator.Op {
 	b = wire.AppendBytes(b, n.Rack)
 	b = wire.AppendBytes(b, n.Addr)
 	b = append(b, byte(n.duty))
+	b = wire.AppendUint(b, uint64(n.announcedAbsence))
 	return coordinator.Op{Key: recordKey(nodeRecord, n.number), Value: wire.AppendUint(b, n.drainedBoot)}
 }
 
 func (n *node) read(r *wire.Reader) {
 	n.Member = coordinator.Member{ID: r.Text(), Rack: r.Text(), Addr: r.Text()}
-	n.duty, n.drainedBoot, n.admitted = stream.Duty(r.Byte()), r.Uint(), true
+	n.duty, n.announcedAbsence, n.drainedBoot = stream.Duty(r.Byte()), time.Duration(r.Uint()), r.Uint()
+	n.admitted = true
 }
 
 func (e *extent) op() coordinator.Op {

@@ -140,8 +140,9 @@ func (m *Manager) planRepair(e *extent, targets []*node) (plan copyPlan, ok bool
 	if len(plan.sources) > 0 && plan.sources[0].copiesOut >= maxCopiesPerNode {
 		return plan, false
 	}
+	standsIn := h.urgency() == pressing && e.mayRecoverByItself()
 	plan.target = pick(targets, func(n *node) objection {
-		if _, useful := h.victim(racks, n.Rack); !useful || !n.accepts(e) {
+		if _, useful := h.victim(racks, n.Rack); !useful || !n.accepts(e) || standsIn && !n.hasHeadroom(e) {
 			return ruledOut
 		}
 		return objectionTo(n, m.now)

@@ -1,0 +1,98 @@
+package manager
+
+import (
+	"testing"
+	"time"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+func TestRepairDelay(t *testing.T) {
+	const tebibyte = 1 << 40
+	hung, dead := []stream.DiskStatus{{Failure: "silent", Hung: true}}, []stream.DiskStatus{{Failure: "EIO"}}
+	for name, tc := range map[string]struct {
+		node node
+		want time.Duration
+	}{
+		"a small node":                 {node{sealedBytes: 1 << 20}, repairDelay},
+		"a larger one":                 {node{sealedBytes: 100 << 30}, 100 * time.Second},
+		"a full server":                {node{sealedBytes: tebibyte}, longestRepairDelay},
+		"an announced absence":         {node{announcedAbsence: time.Hour}, time.Hour},
+		"a short one shortens nothing": {node{sealedBytes: tebibyte, announcedAbsence: time.Second}, longestRepairDelay},
+		"a hung disk":                  {node{sealedBytes: tebibyte, failed: true, disks: hung}, repairDelay},
+		"a dead disk":                  {node{sealedBytes: tebibyte, announcedAbsence: time.Hour, failed: true, disks: dead}, 0},
+	} {
+		if got := tc.node.repairDelay(); got != tc.want {
+			t.Errorf("%s: got %v, want %v", name, got, tc.want)
+		}
+	}
+}
+
+func TestAnAnnouncedRebootCopiesNothing(t *testing.T) {
+	withCluster(t, 5, 1, func(c *cluster) {
+		c.writeMany(20)
+		_, err := try(c.office, stream.Drain, stream.Selection{Node: "a1", AwayFor: -time.Second})
+		wantCode(c, "a negative time", err, rpc.Invalid)
+		call(c.office, stream.Drain, stream.Selection{Node: "a1"})
+		call(c.office, stream.Drain, stream.Selection{Node: "a1", AwayFor: 5 * time.Minute})
+		c.kill("a1")
+		c.newTerm()
+		time.Sleep(4 * time.Minute)
+		c.start("a1")
+		c.awaitOrder(5 * time.Second)
+		if copied := c.status().Repair.BytesCopied; copied > 0 {
+			c.Errorf("%d bytes were copied", copied)
+		}
+
+		c.kill("a1") // The restart has ended the drain.
+		c.awaitOrder(repairDelay + 5*time.Second)
+	})
+}
+
+func TestAnAnnouncedAbsenceEndsAndNeverRisksALastCopy(t *testing.T) {
+	withCluster(t, 5, 1, func(c *cluster) {
+		endangered, short := c.write(stream.Rows, "a1", "b1", "c1"), c.write(stream.Rows, "a1", "c1", "d1")
+		call(c.office, stream.Drain, stream.Selection{Node: "a1", AwayFor: 5 * time.Minute})
+		c.kill("a1", "b1")
+		c.await("a second copy", livenessLimits.DownAfter+time.Second, func() bool {
+			e := c.locate(endangered.ID)
+			return on(e, "d1") || on(e, "e1")
+		})
+		if time.Sleep(4 * time.Minute); !on(c.locate(short.ID), "a1") {
+			c.Error("an extent with two copies did not wait")
+		}
+		c.awaitOrder(time.Minute + 5*time.Second)
+	})
+}
+
+func TestADeadDiskIsRepairedAtOnce(t *testing.T) {
+	withCluster(t, 4, 1, func(c *cluster) {
+		e := c.write(stream.Rows, "a1", "b1", "c1")
+		c.nodes["a1"].disk.FailSyncs(true)
+		c.allocate(stream.Log, "a1")
+		c.await("the failure to be reported", 10*time.Second, func() bool { return c.nodeStatus("a1").Failed })
+		c.await("a copy", time.Second, func() bool { return on(c.locate(e.ID), "d1") })
+	})
+}
+
+func TestRepairLeavesRoomUntilAbsentNodesAreRemoved(t *testing.T) {
+	withCluster(t, 4, 1, func(c *cluster) {
+		e := c.write(stream.Rows, "a1", "b1", "c1")
+		const pieces = 400
+		large := c.allocate(stream.Blobs, "b1", "c1", "d1")
+		for i := range int64(pieces) {
+			c.append(large, i, large.Replicas...)
+		}
+		c.commit(stream.CommitRequest{Seal: []stream.Seal{{Extent: large.ID, Length: pieces * piece}}})
+		time.Sleep(time.Minute)
+		disk := c.nodes["d1"].disk
+		disk.SetCapacity(disk.UsedBytes() * 118 / 100) // Above the reserve, and within the headroom.
+		c.kill("a1")
+		if time.Sleep(5 * repairDelay); on(c.locate(e.ID), "d1") || c.nodeStatus("d1").Full {
+			c.Errorf("repair took room from a node that is nearly full: %+v", c.nodeStatus("d1"))
+		}
+		call(c.office, stream.Remove, stream.Selection{Node: "a1"})
+		c.await("a copy", 5*time.Second, func() bool { return on(c.locate(e.ID), "d1") })
+	})
+}
