@@ -105,6 +105,7 @@ func New(config Config) (*Coordinator, error) {
 	coordinator.Hello.Serve(config.Endpoint, c.serveHello)
 	coordinator.ForceRecovery.Serve(config.Endpoint, c.serveForceRecovery)
 	coordinator.Founding.Serve(config.Endpoint, c.serveFounding)
+	tellOfTerm.Serve(config.Endpoint, c.serveTerm)
 	askForReport.Serve(config.Endpoint, c.serveReport)
 	askForImage.Serve(config.Endpoint, c.serveImage)
 	askForChunk.Serve(config.Endpoint, c.exports.serveChunk)

@@ -155,6 +155,52 @@ func TestNoFlipOfAPagesCountHidesRecords(t *testing.T) {
 	}
 }
 
+// A write that the disk lost leaves a page as it was some commits ago, well formed and under its own number.
+func TestNoStalePageHidesChanges(t *testing.T) {
+	g := startGroup(t, 1)
+	var earlier [][]byte
+	for i := range 12 {
+		for j := range 1 + i%5 {
+			g.commit(put(fmt.Sprint("key", i, j), "value"))
+		}
+		g.term().member.server.Backend().ForceCommit()
+		content, err := os.ReadFile(g.database(0))
+		must(t, err)
+		earlier = append(earlier, content[:g.term().member.server.Backend().Size()])
+	}
+	g.stop(0)
+	c, pageBytes := g.runs[0], os.Getpagesize()
+	check := func() (applied position, sequence uint64, err error) {
+		log, err := readLog(c.disk.current())
+		must(t, err)
+		applied, last, err := checkDatabase(g.database(0), log, func(_, _ []byte) {})
+		return applied, last.Sequence, err
+	}
+	wantApplied, want, err := check()
+	must(t, err)
+	sound, err := os.ReadFile(g.database(0))
+	must(t, err)
+	file, err := os.OpenFile(g.database(0), os.O_WRONLY, 0)
+	must(t, err)
+	defer file.Close()
+	noticed := 0
+	for _, old := range earlier {
+		for at := 0; at < len(old); at += pageBytes {
+			_, spoilErr := file.WriteAt(old[at:at+pageBytes], int64(at))
+			if applied, got, err := check(); err != nil {
+				noticed++
+			} else if applied == wantApplied && got != want { // If it has applied less, the log makes up for that.
+				t.Errorf("with an old page at %d, it has %d of %d changes", at, got, want)
+			}
+			_, mendErr := file.WriteAt(sound[at:at+pageBytes], int64(at))
+			must(t, errors.Join(spoilErr, mendErr))
+		}
+	}
+	if noticed == 0 {
+		t.Error("no stale page did any harm")
+	}
+}
+
 func TestARunningMemberWithABadDiskIsReplaced(t *testing.T) {
 	g := startGroup(t, 3)
 	want := g.fill()

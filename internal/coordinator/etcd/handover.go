@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
+	"strake/internal/rpc"
 )
 
 const (
@@ -60,4 +61,27 @@ func (c *Coordinator) findFit(ctx context.Context, roster coordinator.Roster, se
 		}
 	}
 	return 0, false
+}
+
+// tellOfTerm ends any earlier term. A member whose Raft log hangs cannot hear of an election, and
+// its managers would go on answering heartbeats that the new ones are waiting for.
+var tellOfTerm = rpc.Procedure[coordinator.Epoch, rpc.None]{ID: 0x0113, Name: "coordinator.tell-of-term"}
+
+func (c *Coordinator) deposeOthers(t *term) {
+	for _, seat := range c.config.Roster.Current().Seats {
+		if seat.ID != c.seat.ID {
+			go func() {
+				ctx, cancel := context.WithTimeout(t.ctx, handOverTimeout)
+				defer cancel()
+				_, _ = tellOfTerm.Call(ctx, c.config.Endpoint.Peer(seat.Addr), t.epoch) // Otherwise its next commit times out.
+			}()
+		}
+	}
+}
+
+func (c *Coordinator) serveTerm(_ context.Context, epoch coordinator.Epoch) (rpc.None, error) {
+	if t := c.leading(); t != nil && t.epoch < epoch {
+		t.end(errSuperseded)
+	}
+	return rpc.None{}, nil
 }

@@ -95,6 +95,7 @@ func (c *Coordinator) beginTerm(ctx context.Context, m *member) *term {
 	}
 	c.term.Store(t)
 	coordinator.Announce(c.config.Endpoint, t)
+	c.deposeOthers(t)
 	c.config.Log.Info("leading", "epoch", t.epoch, "took", time.Since(began).Round(time.Millisecond))
 	return t
 }

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"sync/atomic"
@@ -49,4 +50,17 @@ func TestAMemberWhoseDiskHangsGivesUpTheLead(t *testing.T) {
 	}
 	g.faults[victim].diskHangs.Store(false)
 	g.await("it to be fit again", func() bool { return g.runs[victim].Condition().FitToLead() })
+}
+
+// An idle term whose member heard of no election would otherwise stand until it next had to commit.
+func TestANewTermEndsOneThatRaftHasNotTold(t *testing.T) {
+	g := startGroup(t, 3)
+	old := g.term()
+	unaware := &term{epoch: old.epoch}
+	unaware.ctx, unaware.cancel = context.WithCancelCause(t.Context())
+	bystander := (g.leader() + 1) % 3
+	g.faults[bystander].cannotLead.Store(true)
+	g.runs[bystander].term.Store(unaware)
+	old.end(errors.New("as at any election"))
+	g.await("it to end", func() bool { return unaware.ctx.Err() != nil })
 }
