@@ -58,6 +58,7 @@ var faultSections = []section{
 	{"faults", "leader-killed", underFault(leader, kill)},
 	{"faults", "leader-stalls", underFault(leader, stall)},
 	{"faults", "rack-dies", rackDies},
+	{"faults", "rack-stalls", underFault(leadersRack, stall)},
 }
 
 // rackDies lasts longer, since repair first waits to see if the nodes come back.

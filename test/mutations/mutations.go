@@ -160,9 +160,9 @@ var mutations = []mutation{
 		one("coordinator/etcd/store.go", "refused.Sequence > g.Sequence {", "false {")},
 
 	{16, "a replica without a record is garbage",
-		one("stream/manager/inventory.go", "e == nil && (m.deleted.has(id) ||", "e == nil && (true ||")},
+		one("stream/manager/reconcile.go", "e == nil && (m.deleted.has(id) ||", "e == nil && (true ||")},
 	{16, "an extent that no set is known to list is garbage",
-		one("stream/manager/inventory.go", "if e.unclaimed() {", "if e.unclaimed() { m.condemn(e)")},
+		one("stream/manager/reconcile.go", "if e.unclaimed() {", "if e.unclaimed() { m.condemn(e)")},
 	{16, "a deletion leaves no record",
 		one("stream/manager/garbage.go", "append(m.deleted.add(e.id), e.op())...", "e.op()")},
 

@@ -36,15 +36,17 @@ func (m *Manager) takeInventory(n *node) {
 	if err == nil {
 		err = m.fenceUnrecorded(ctx, n, peer, held)
 	}
+	r := reconciliation{m: m, node: n, lapses: lapses, held: held}
 	if err == nil {
 		m.admit(n, held)
+		r.run()
 	}
 	m.locked(func() {
 		if err != nil {
 			m.log.Debug("a node gave no inventory", "node", n.ID, "error", err)
 			n.inventoryAt = m.now + shunDuration
-		} else if n.lapses == lapses && n.admitted && !n.foreign {
-			m.reconcile(n, held)
+		} else if r.stands() {
+			r.finish()
 			m.awaitQuiet(n, began)
 		}
 		n.tending, n.touched = false, nil
@@ -79,59 +81,5 @@ func (m *Manager) admit(n *node, held []stream.ReplicaState) {
 			n.admitted = true
 			m.announce("node %s in rack %s has joined", n.ID, n.Rack)
 		})
-	}
-}
-
-// reconcile passes over replicas that were being made or changed while the node
-// answered: one created just after its list was taken would seem to be missing.
-func (m *Manager) reconcile(n *node, held []stream.ReplicaState) {
-	inFlux := n.touched
-	n.touched, n.reconciled, n.unexplained = nil, true, nil
-	seen := make([]bool, len(n.replicas))
-	for _, replica := range held {
-		e, id := m.extents[replica.Extent], replica.Extent
-		switch {
-		case inFlux[id] || m.creating[id]:
-		case e == nil && (m.deleted.has(id) || id >= m.forgottenBelow() && holdsNothing(replica)):
-			n.discard(id, false)
-		case e == nil:
-			n.unexplained = append(n.unexplained, id)
-		case e.slot(n) < 0:
-			n.discard(id, e.sealed && !replica.Damaged && replica.Length >= e.length)
-		default:
-			seen[e.positions[e.slot(n)]] = true
-			m.reconcileReplica(e, n, replica)
-			if e.unclaimed() {
-				n.unexplained = append(n.unexplained, id)
-			}
-		}
-	}
-	if len(n.unexplained) > 0 {
-		m.announce("node %s holds %d replicas that no record explains; they are kept", n.ID, len(n.unexplained))
-	}
-	missing := 0
-	for position, e := range n.replicas {
-		if !seen[position] && !inFlux[e.id] {
-			missing++
-			m.markBroken(e, n)
-		}
-	}
-	if missing > 0 {
-		m.announce("node %s has lost %d of its %d replicas", n.ID, missing, len(n.replicas))
-	}
-}
-
-func (m *Manager) reconcileReplica(e *extent, n *node, replica stream.ReplicaState) {
-	switch slot := e.slot(n); {
-	case replica.Damaged || replica.Sealed && replica.Length < e.length:
-		m.markBroken(e, n)
-	case !e.sealed:
-		e.stuck = e.stuck || !replica.Writable
-		m.assess(e)
-	case !replica.Sealed || replica.Length > e.length: // The node's answer will say if it is short.
-		n.settleSeal(e.id)
-	case e.broken[slot]:
-		e.broken[slot] = false
-		m.assess(e)
 	}
 }

@@ -69,7 +69,10 @@ func (m *Manager) owned(owner stream.Owner) (*set, error) {
 
 // list adds an extent to a set, and reports whether it was new there.
 func (s *set) list(e *extent) bool {
-	i, listed := s.find(e.id)
+	i, listed := len(s.extents), false
+	if i > 0 && s.extents[i-1].id >= e.id { // Most are the newest, and a search would miss the cache at each step.
+		i, listed = s.find(e.id)
+	}
 	if !listed {
 		s.extents = slices.Insert(s.extents, i, e)
 		e.listings++

@@ -1,0 +1,117 @@
+package manager
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"strake/internal/stream"
+)
+
+// replicasPerStep bounds the time for which a reconciliation holds the manager's lock. A new term
+// reconciles every node, just when a lost rack's ranges may be waiting to be taken over.
+const replicasPerStep = 256
+
+// reconciliation compares one node's inventory with the record. It passes over the replicas that
+// have been made or changed since the node was asked: one created just after its list was taken
+// would seem to be missing.
+type reconciliation struct {
+	m      *Manager
+	node   *node
+	lapses int
+	held   []stream.ReplicaState
+
+	unexplained []stream.ExtentID
+	missing     int
+}
+
+// stands reports whether the inventory is still of use. It needs the lock.
+func (r *reconciliation) stands() bool {
+	return r.node.lapses == r.lapses && r.node.admitted && !r.node.foreign
+}
+
+func (r *reconciliation) step(work func()) (stands bool) {
+	r.m.locked(func() {
+		if stands = r.stands(); stands {
+			work()
+		}
+	})
+	return stands
+}
+
+func (r *reconciliation) run() {
+	slices.SortFunc(r.held, func(a, b stream.ReplicaState) int { return cmp.Compare(a.Extent, b.Extent) })
+	for some := range slices.Chunk(r.held, replicasPerStep) {
+		if !r.step(func() { r.checkHeld(some) }) {
+			return
+		}
+	}
+	// Going backwards misses none, since a removal between steps moves only the last replica, and to a lower position.
+	for end := math.MaxInt; end > 0; {
+		stands := r.step(func() {
+			rest := r.node.replicas[:min(end, len(r.node.replicas))]
+			end = max(0, len(rest)-replicasPerStep)
+			r.checkRecorded(rest[end:])
+		})
+		if !stands {
+			return
+		}
+	}
+}
+
+func (r *reconciliation) checkHeld(held []stream.ReplicaState) {
+	m, n := r.m, r.node
+	for _, replica := range held {
+		switch e, id := m.extents[replica.Extent], replica.Extent; {
+		case n.touched[id] || m.creating[id]:
+		case e == nil && (m.deleted.has(id) || id >= m.forgottenBelow() && holdsNothing(replica)):
+			n.discard(id, false)
+		case e == nil:
+			r.unexplained = append(r.unexplained, id)
+		case e.slot(n) < 0:
+			n.discard(id, e.sealed && !replica.Damaged && replica.Length >= e.length)
+		default:
+			m.reconcileReplica(e, n, replica)
+			if e.unclaimed() {
+				r.unexplained = append(r.unexplained, id)
+			}
+		}
+	}
+}
+
+func (r *reconciliation) checkRecorded(extents []*extent) {
+	for _, e := range extents {
+		_, held := slices.BinarySearchFunc(r.held, e.id, func(replica stream.ReplicaState, id stream.ExtentID) int { return cmp.Compare(replica.Extent, id) })
+		if !held && !r.node.touched[e.id] {
+			r.missing++
+			r.m.markBroken(e, r.node)
+		}
+	}
+}
+
+// finish needs the lock.
+func (r *reconciliation) finish() {
+	n := r.node
+	n.reconciled, n.unexplained = true, r.unexplained
+	if len(r.unexplained) > 0 {
+		r.m.announce("node %s holds %d replicas that no record explains; they are kept", n.ID, len(r.unexplained))
+	}
+	if r.missing > 0 {
+		r.m.announce("node %s has lost %d of its %d replicas", n.ID, r.missing, len(n.replicas))
+	}
+}
+
+func (m *Manager) reconcileReplica(e *extent, n *node, replica stream.ReplicaState) {
+	switch slot := e.slot(n); {
+	case replica.Damaged || replica.Sealed && replica.Length < e.length:
+		m.markBroken(e, n)
+	case !e.sealed:
+		e.stuck = e.stuck || !replica.Writable
+		m.assess(e)
+	case !replica.Sealed || replica.Length > e.length: // The node's answer will say if it is short.
+		n.settleSeal(e.id)
+	case e.broken[slot]:
+		e.broken[slot] = false
+		m.assess(e)
+	}
+}
