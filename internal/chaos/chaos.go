@@ -21,6 +21,9 @@ import (
 	"strake/internal/chaos/history"
 	"strake/internal/chaos/load"
 	"strake/internal/chaos/nemesis"
+	"strake/internal/frontend/auth"
+	"strake/internal/object/account"
+	"strake/internal/object/blob"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/wait"
@@ -49,6 +52,9 @@ type Options struct {
 	Rate   int           // Requests a second.
 	Ranges int           // How many to spread the keys over.
 	MaxGap time.Duration // By default, the promised one.
+
+	// Protection, if not zero, is given to Admin's account, which keeps it. The load then tests it too.
+	Protection blob.Protection
 
 	HistoryFile    string
 	Log            *slog.Logger
@@ -103,6 +109,11 @@ func (r *Run) prepare(ctx context.Context) (err error) {
 	if slices.Contains(o.Faults, nemesis.Reshape) {
 		config.Split = func(ctx context.Context, key admin.Key) func() { return r.Nemesis.SplitAt(ctx, key) }
 	}
+	if config.Protection = o.Protection; o.Protection != (blob.Protection{}) {
+		if err := r.protect(ctx); err != nil {
+			return fmt.Errorf("protecting the account: %w", err)
+		}
+	}
 	if r.load, err = load.New(config); err != nil {
 		return err
 	}
@@ -121,6 +132,21 @@ func (r *Run) prepare(ctx context.Context) (err error) {
 		return fmt.Errorf("spreading the keys over ranges: %w", err)
 	}
 	return nil
+}
+
+func (r *Run) protect(ctx context.Context) error {
+	o := r.options
+	if o.Admin == nil {
+		return errors.New("that needs the cluster's directory")
+	}
+	ctx, cancel := context.WithTimeout(ctx, prepareTimeout)
+	defer cancel()
+	name := o.Admin.Cluster.Account
+	accounts := account.Registry{Executor: o.Admin.Executor(ctx), Announce: account.AnnounceTo(o.Admin.Leader), Configured: []account.Account{{Name: name}}}
+	if _, err := accounts.Protect(ctx, name, func(p *blob.Protection) { *p = o.Protection }); err != nil {
+		return err
+	}
+	return wait.Sleep(ctx, auth.SpreadTime)
 }
 
 // watchRanges records the range map whenever it is seen to have changed.

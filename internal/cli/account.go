@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -16,12 +17,13 @@ import (
 )
 
 func accountCommand() *cobra.Command {
-	return group("account", "Manage the storage accounts, their keys and their quotas",
+	return group("account", "Manage the storage accounts, their keys, quotas and protection",
 		onAccounts("list", "List the accounts, with their sizes and quotas", listAccounts),
 		onAccounts("create NAME", "Make an account, and print its keys", createAccount),
 		onAccounts("keys NAME", "Print an account's keys and connection strings", showKeys),
 		onAccounts("rotate NAME key1|key2", "Replace one key, which stops working within 30 s; the other stays good", rotateKey),
 		onAccounts("quota NAME SIZE|default", "Limit what an account may hold; by default, to nine times the cluster's free space", setQuota),
+		protectCommand(), expireCommand(),
 		onAccounts("delete NAME", "Remove an account that holds no containers, tables or queues", deleteAccount),
 	)
 }
@@ -99,6 +101,10 @@ func setQuota(cmd *cobra.Command, a accounts, args []string) error {
 	if args[1] != "default" && (quota.Set(args[1]) != nil || quota == 0) {
 		return fmt.Errorf("%q is neither default nor a size above zero, such as 500GiB", args[1])
 	}
+	const leastBareBytes = 1 << 20 // Below this, a number alone is likelier to have lost its unit.
+	if quota < leastBareBytes && !strings.ContainsFunc(args[1], unicode.IsLetter) {
+		return fmt.Errorf("%s needs a unit, as in %[1]sGiB", args[1])
+	}
 	changed, err := a.SetQuota(cmd.Context(), args[0], int64(quota))
 	if err != nil {
 		return err
@@ -116,16 +122,24 @@ func createAccount(cmd *cobra.Command, a accounts, args []string) error {
 }
 
 func showKeys(cmd *cobra.Command, a accounts, args []string) error {
-	all, err := a.List(cmd.Context())
+	found, err := a.find(cmd, args[0])
 	if err != nil {
 		return err
 	}
+	return a.show(cmd, found)
+}
+
+func (a accounts) find(cmd *cobra.Command, name string) (account.Account, error) {
+	all, err := a.List(cmd.Context())
+	if err != nil {
+		return account.Account{}, err
+	}
 	for _, found := range all {
-		if found.Name == args[0] {
-			return a.show(cmd, found)
+		if found.Name == name {
+			return found, nil
 		}
 	}
-	return fmt.Errorf("there is no account %s", args[0])
+	return account.Account{}, fmt.Errorf("there is no account %s", name)
 }
 
 func rotateKey(cmd *cobra.Command, a accounts, args []string) error {

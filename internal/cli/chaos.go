@@ -41,6 +41,7 @@ type chaosFlags struct {
 	caFile      string
 	faults      []string
 	duration    time.Duration
+	softDelete  bool
 }
 
 func chaosCommand() *cobra.Command {
@@ -88,6 +89,8 @@ func (c *chaosFlags) declare(cmd *cobra.Command) {
 	f.DurationVar(&c.duration, "duration", 3*time.Minute, "when to start no more faults")
 	f.IntVar(&c.Rate, "rate", 1000, "about how many requests a second")
 	f.IntVar(&c.Ranges, "ranges", 20, "first spread the keys over this many ranges; 0 leaves that to the balancer")
+	f.BoolVar(&c.Protection.Versioning, "versioning", false, "turn versioning on for the account, for good, and check its versions too")
+	f.BoolVar(&c.softDelete, "soft-delete", false, "likewise soft delete, which keeps blobs and containers for an hour")
 	f.IntVar(&c.shape.Racks, "racks", local.DefaultRacks, "how many racks a new cluster has")
 	f.IntVar(&c.shape.NodesPerRack, "nodes-per-rack", local.DefaultNodesPerRack, "how many storage nodes each of them has")
 	f.IntVar(&c.shape.Port, "port", chaosPort, "the first port of a new cluster")
@@ -129,6 +132,9 @@ func showVerdicts(cmd *cobra.Command, report *chaos.Report) error {
 
 // resolve checks the flags, and completes the options from them.
 func (c *chaosFlags) resolve() (err error) {
+	if c.softDelete {
+		c.Protection.KeepBlobs, c.Protection.KeepContainers = time.Hour, time.Hour
+	}
 	for _, name := range c.faults {
 		if name == "all" {
 			c.Faults = nemesis.Kinds

@@ -106,7 +106,7 @@ func (f *Frontend) Stats() map[rest.Kind]rest.Stats { return f.server.Stats() }
 
 // withCommonParts adds to a service what is the same in all three.
 func (f *Frontend) withCommonParts(service rest.Service) rest.Service {
-	common, own := properties.New(service.Kind, f.config.Executor, f.auth), service.Handle
+	common, own := properties.New(service.Kind, account.Registry{Executor: f.config.Executor, Announce: f.config.Announce, Configured: f.config.Accounts}, f.auth), service.Handle
 	service.Finish = common.AddCORSHeaders
 	service.Handle = func(w *rest.Response, r *rest.Request) error {
 		if properties.Addresses(r) {

@@ -48,7 +48,7 @@ func (p *process) addCoordinator() error {
 			register.Lead(term)
 			recorder.Start(term, rangeManager.Status)
 			go p.watchSilence(term.Context(), member)
-			go p.watchQuotas(term.Context())
+			p.watchAccounts(term.Context())
 			return nil
 		}}
 	}
@@ -66,8 +66,10 @@ func (p *process) addCoordinator() error {
 	return nil
 }
 
-func (p *process) watchQuotas(term context.Context) {
-	account.Warden{
-		Scales: account.Scales{Endpoint: p.endpoint, Leader: p.leader}, Executor: p.adminClient().Executor(term), Log: p.log.With("role", "warden"),
-	}.Run(term)
+// watchAccounts enforces their quotas and their expiry rules until the term ends.
+func (p *process) watchAccounts(term context.Context) {
+	executor := p.adminClient().Executor(term)
+	scales := account.Scales{Endpoint: p.endpoint, Leader: p.leader}
+	go account.Warden{Scales: scales, Executor: executor, Log: p.log.With("role", "warden")}.Run(term)
+	go account.Lifecycle{Executor: executor, Log: p.log.With("role", "lifecycle")}.Run(term)
 }

@@ -37,11 +37,13 @@ func Application() partition.Application {
 }
 
 func expire(tx partition.Tx, key []byte) error {
-	_, inAccount, _ := bytes.Cut(key, []byte("/"))
-	switch service, _, _ := bytes.Cut(inAccount, []byte("/")); string(service) {
-	case "queue":
+	_, inAccount, _ := bytes.Cut(keys.Boundary(key), []byte("/"))
+	switch service, _, named := bytes.Cut(inAccount, []byte("/")); {
+	case string(service) == "queue":
 		return queue.Expire(tx, key)
-	case "blob":
+	case !named:
+		return catalog.Expire(tx, key)
+	case string(service) == "blob":
 		return blob.Expire(tx, key)
 	}
 	return rpc.Errorf(rpc.Invalid, "rows such as %s do not expire", keys.Format(key))

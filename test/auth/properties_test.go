@@ -48,9 +48,9 @@ func testPropertiesAndCORS(f *fixture) {
 	must.Get(client.CreateQueue(ctx, "jobs", nil))
 	must.Get(secondary.NewQueueClient("jobs").GetProperties(ctx, nil))
 	must.Get(must.Get(aztables.NewServiceClientFromConnectionString(connection, nil)).GetProperties(ctx, nil))
-	softDelete := &service.SetPropertiesOptions{DeleteRetentionPolicy: &service.RetentionPolicy{Enabled: new(true), Days: new(int32(7))}}
+	softDelete := &service.SetPropertiesOptions{DeleteRetentionPolicy: &service.RetentionPolicy{Enabled: new(true), Days: new(int32(366))}}
 	if got := statusOf(must.Get(service.NewClientFromConnectionString(connection, nil)).SetProperties(ctx, softDelete)); got != http.StatusBadRequest {
-		f.Errorf("enabling soft delete: %d", got)
+		f.Errorf("keeping deleted blobs for over a year: %d", got)
 	}
 	signature := f.signBlob(terms{levels: "sco", permissions: "rw", expiry: fromNow(time.Hour)})
 	if got := f.send("POST", f.frontend.Blob+"?restype=service&comp=userdelegationkey&"+signature, ""); got.StatusCode != http.StatusForbidden {

@@ -135,8 +135,7 @@ func testCopySources(f *fixture) {
 func testUnsupportedFeaturesAreRefused(f *fixture) {
 	client, signature := f.put("b", []byte("old")), f.signature("", "racwd", time.Hour)
 	for _, tc := range []struct{ method, query, header string }{
-		{"DELETE", "versionid=2020-01-01T00:00:00Z", "x-unused"},
-		{"PUT", "comp=undelete", "x-unused"},
+		{"PUT", "comp=expiry", "x-unused"},
 		{"POST", "comp=query", "x-unused"},
 		{"PUT", "", "x-ms-encryption-scope"},
 		{"PUT", "", "x-ms-encryption-key"},

@@ -97,6 +97,18 @@ def started_cluster(port, flags):
             up.wait()
 
 
+def protected_account(folder, name, *flags):
+    """Makes an account with the given protection, unless it exists, and returns its key."""
+    def account(*arguments):
+        command = [tools.REPOSITORY / "bin/strake", "account", *arguments, "--json", "--dir", folder]
+        return json.loads(subprocess.check_output(command))
+
+    if name not in account("list")["accounts"]:
+        account("create", name)
+        account("protect", name, *flags)
+    return account("keys", name)["keys"][0]["value"]
+
+
 def environment(folder, hosted):
     """Says where the cluster is, in the variables that every suite reads."""
     cluster = json.loads(Path(folder, "cluster.json").read_text())
@@ -108,6 +120,8 @@ def environment(folder, hosted):
         "STRAKE_CONNECTION_STRING": cluster["connection_string"],
         **{f"STRAKE_{service.upper()}": front[service] for service in ("blob", "queue", "table")},
     }
+    variables["STRAKE_KEY_VERSIONED"] = protected_account(folder, "versioned", "--versioning")
+    variables["STRAKE_KEY_SOFTDELETE"] = protected_account(folder, "softdelete", "--keep-blobs=7d", "--keep-containers=7d")
     if hosted:
         if "ca_file" not in cluster:
             sys.exit(f"this suite needs a cluster from: strake up --tls --domain {DOMAIN}")

@@ -35,6 +35,10 @@ func (t *task) anyKeepsake() string {
 // useCopies leaves a snapshot or a copy as the only thing that refers to some
 // bytes. It stops at any failure, so the source is known whenever it is used.
 func (t *task) useCopies() {
+	if p := t.Protection; (p.Versioning || p.KeepBlobs > 0) && t.chance(50) {
+		t.useProtection()
+		return
+	}
 	value := t.freshValue()
 	t.keep()
 	uploaded := t.uploadInBlocks(value, t.blobSize())

@@ -24,6 +24,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/chaos/history"
+	"strake/internal/object/blob"
 	"strake/internal/wait"
 )
 
@@ -42,6 +43,8 @@ type Config struct {
 	Seed      uint64
 	Rate      int // About how many requests a second, besides the probes' tenth.
 	Slots     int // How many objects of each family are in use at once.
+
+	Protection blob.Protection // What the account keeps of its deletes and overwrites.
 
 	// Split, if not nil, is asked now and then to start a range inside a table or
 	// a container that is about to be deleted. Move, which hands that range to a new

@@ -23,6 +23,7 @@ import (
 	"strake/internal/frontend/rest"
 	"strake/internal/object/access"
 	"strake/internal/object/account"
+	"strake/internal/object/blob"
 	"strake/internal/partition"
 )
 
@@ -90,6 +91,20 @@ func (a *Authorizer) Full() map[string]bool { return a.directory.current.Load().
 // Knows reports whether an account exists, as last seen.
 func (a *Authorizer) Knows(account string) bool {
 	return a.directory.current.Load().accounts[account] != nil
+}
+
+// Protection returns what an account keeps of its deletes, as last seen.
+func (a *Authorizer) Protection(account string) blob.Protection {
+	if ring := a.directory.current.Load().accounts[account]; ring != nil {
+		return ring.protection
+	}
+	return blob.Protection{}
+}
+
+// Refresh returns once the accounts have been read again.
+func (a *Authorizer) Refresh(ctx context.Context) error {
+	_, err := a.directory.refresh(ctx)
+	return err
 }
 
 // Forget drops what is cached of the rules of a resource in r's account, after r may have changed them.

@@ -8,6 +8,7 @@ import (
 
 	"strake/internal/frontend/rest"
 	"strake/internal/object/account"
+	"strake/internal/object/blob"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/wait"
@@ -22,6 +23,9 @@ const (
 
 	// loadPause bounds the loads that wrong names and signatures can cause.
 	loadPause = 50 * time.Millisecond
+
+	// SpreadTime is how long a change of the accounts takes to reach the front-ends, if nothing fails.
+	SpreadTime = refreshInterval + time.Second
 )
 
 // directory is a front-end's copy of all the accounts.
@@ -50,6 +54,7 @@ type view struct {
 type keyring struct {
 	keys         []*key
 	loopbackOnly bool
+	protection   blob.Protection
 }
 
 func newDirectory(config Config) *directory {
@@ -124,7 +129,7 @@ func (d *directory) confirm(ctx context.Context) {
 }
 
 func newKeyring(a account.Account) *keyring {
-	ring := &keyring{loopbackOnly: a.LoopbackOnly}
+	ring := &keyring{loopbackOnly: a.LoopbackOnly, protection: a.Protection}
 	for _, secret := range a.Keys {
 		if len(secret) > 0 {
 			ring.keys = append(ring.keys, newKey(secret))
@@ -140,6 +145,13 @@ func (d *directory) verify(r *rest.Request, signed func(*key) bool) (bool, error
 	if v.usable() && v.verify(r, signed) {
 		return true, nil
 	}
+	v, err := d.refresh(r.Context())
+	return err == nil && v.verify(r, signed), err
+}
+
+// refresh returns a view that was asked for after the call began.
+func (d *directory) refresh(ctx context.Context) (*view, error) {
+	v := d.current.Load()
 	for now := time.Now(); !v.asked.After(now); v = d.current.Load() {
 		select {
 		case d.wanted <- struct{}{}:
@@ -147,11 +159,11 @@ func (d *directory) verify(r *rest.Request, signed func(*key) bool) (bool, error
 		}
 		select {
 		case <-v.replaced:
-		case <-r.Context().Done():
-			return false, rpc.Errorf(rpc.Unavailable, "the accounts cannot be loaded")
+		case <-ctx.Done():
+			return nil, rpc.Errorf(rpc.Unavailable, "the accounts cannot be loaded")
 		}
 	}
-	return v.verify(r, signed), nil
+	return v, nil
 }
 
 func (v *view) verify(r *rest.Request, signed func(*key) bool) bool {

@@ -74,6 +74,9 @@ func (g Grant) Has(permission byte) bool {
 	return g.owner || g.token != nil && strings.IndexByte(g.token.permissions, permission) >= 0
 }
 
+// Anonymous reports whether the request had no credentials.
+func (g Grant) Anonymous() bool { return !g.owner && g.token == nil }
+
 // OneObject reports whether the grant is for a single blob, and so for nothing beneath that name.
 func (g Grant) OneObject() bool { return g.token != nil && g.token.oneObject }
 

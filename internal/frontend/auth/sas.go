@@ -138,11 +138,13 @@ func (t *token) readBlobFields(r *rest.Request, version string) (lines []string,
 	switch {
 	case kind == "bs" && version >= snapshotsSince:
 		snapshot = r.Query("snapshot")
+	case kind == "bv" && version >= snapshotsSince:
+		snapshot = r.Query("versionid")
 	case kind == "d" && version >= directoriesSince:
 	case kind != "b" && kind != "c":
-		return nil, failed("The signature's resource, sr, must be c, d, b or bs.")
+		return nil, failed("The signature's resource, sr, must be c, d, b, bs or bv.")
 	}
-	t.oneObject = kind == "b" || kind == "bs"
+	t.oneObject = kind[0] == 'b'
 	if version >= snapshotsSince {
 		lines = append(lines, kind, snapshot)
 	}

@@ -3,6 +3,7 @@ package blob
 import (
 	"net/http"
 	"slices"
+	"strconv"
 
 	"strake/internal/frontend/auth"
 	"strake/internal/frontend/rest"
@@ -93,12 +94,14 @@ func (c *call) setContainerACL() error {
 }
 
 func (c *call) listContainers() error {
-	withMetadata := slices.Contains(c.includes("metadata", "deleted", "system"), "metadata")
-	limit := c.maxResults()
+	include, limit, list := c.includes("metadata", "deleted", "system"), c.maxResults(), c.Catalog.List
+	if slices.Contains(include, "deleted") {
+		list = c.Catalog.ListAll
+	}
 	if c.invalid != nil {
 		return c.invalid
 	}
-	entries, next, err := c.Catalog.List(c.r.Context(), c.r.Account, c.r.Query("prefix"), c.r.Query("marker"), limit)
+	entries, next, err := list(c.r.Context(), c.r.Account, c.r.Query("prefix"), c.r.Query("marker"), limit)
 	if err != nil {
 		return err
 	}
@@ -111,7 +114,7 @@ func (c *call) listContainers() error {
 		if err != nil {
 			return err
 		}
-		writeContainer(x, &s, withMetadata)
+		writeContainer(x, &s, slices.Contains(include, "metadata"))
 	}
 	x.Close("Containers")
 	x.Text("NextMarker", next)
@@ -122,7 +125,14 @@ func (c *call) listContainers() error {
 func writeContainer(x rest.XML, s *blob.ContainerStatus, withMetadata bool) {
 	x.Open("Container")
 	x.Text("Name", s.Name)
+	if s.Deleted != 0 {
+		x.Bool("Deleted", true)
+		x.Text("Version", strconv.FormatUint(s.Generation, generationBase))
+	}
 	x.Open("Properties")
+	if s.Deleted != 0 {
+		writeRetention(x, s.Deleted, s.KeptUntil, s.Now)
+	}
 	x.Time("Last-Modified", s.Modified.Time())
 	x.Text("Etag", `"`+string(s.Modified.AppendETag(nil))+`"`)
 	writeLease(x, s.Lease, s.Now)

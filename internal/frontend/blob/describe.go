@@ -77,6 +77,9 @@ func copyProgress(o *blob.Origin) string {
 // setProperties sets the headers that Get Blob and Get Blob Properties share.
 func setProperties(w *rest.Response, s *blob.Status) {
 	SetVersion(w, s.Modified)
+	if setVersionID(w, s.Version); s.Version != 0 && s.Superseded == 0 {
+		w.SetBool("x-ms-is-current-version", true)
+	}
 	w.SetTime("x-ms-creation-time", s.Created.Time())
 	w.SetHeader("x-ms-blob-type", s.Type.String())
 	w.SetHeader("Accept-Ranges", "bytes")
@@ -154,7 +157,9 @@ func writeProperties(x rest.XML, e *blob.Entry, withOrigin bool) {
 	case e.Sealed:
 		x.Bool("Sealed", true)
 	}
-	if e.Snapshot == 0 {
+	if e.Deleted != 0 {
+		writeRetention(x, e.Deleted, e.KeptUntil, e.Now)
+	} else if e.Snapshot == 0 && e.Superseded == 0 {
 		writeLease(x, e.Lease, e.Now)
 	}
 	if o := &e.Origin; withOrigin && o.ID != "" {

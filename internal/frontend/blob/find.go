@@ -62,7 +62,7 @@ func (c *call) findBlobs() error {
 
 // within searches one container, and returns where to go on if the page ends first.
 func (s *search) within(name string) (next []byte, err error) {
-	container := blob.Container{Catalog: s.Catalog, Account: s.r.Account, Name: name}
+	container := s.Container(s.r.Account, name)
 	done, err := s.page.fill(s.call, container, &s.listing, func(e *blob.Entry) {
 		s.x.Open("Blob")
 		writeName(s.x, e.Name)

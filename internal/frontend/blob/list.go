@@ -98,17 +98,21 @@ func (p page) fill(c *call, container blob.Container, l *blob.Listing, visit fun
 }
 
 func (c *call) listBlobs() error {
-	// Nothing is ever soft-deleted, versioned or held, so asking for those adds nothing.
+	// Nothing is ever immutable or held, so asking for those adds nothing.
 	include := c.includes("snapshots", "metadata", "uncommittedblobs", "copy", "tags",
 		"deleted", "versions", "deletedwithversions", "immutabilitypolicy", "legalhold", "permissions")
 	listing := &blob.Listing{
 		Prefix: c.r.Query("prefix"), Delimiter: c.r.Query("delimiter"), From: c.marker(), Limit: c.maxResults(),
 		Snapshots: slices.Contains(include, "snapshots"), Uncommitted: slices.Contains(include, "uncommittedblobs"),
+		Versions: slices.Contains(include, "versions"), Deleted: slices.Contains(include, "deleted"), Orphans: slices.Contains(include, "deletedwithversions"),
+	}
+	if c.grant.Anonymous() && (listing.Versions || listing.Deleted || listing.Orphans) {
+		c.reject(c.grant.Allow(keyHolder, ""))
 	}
 	if start := keys.AppendEscaped(nil, c.r.Query("startfrom")); bytes.Compare(start, listing.From) > 0 {
 		listing.From = start
 	}
-	shown := details{slices.Contains(include, "metadata"), slices.Contains(include, "tags"), slices.Contains(include, "copy")}
+	shown := details{slices.Contains(include, "metadata"), slices.Contains(include, "tags"), slices.Contains(include, "copy"), listing.Versions}
 	if shown.tags {
 		c.reject(c.grant.Allow(listTags, c.ref.Container.Name))
 	}
@@ -134,7 +138,7 @@ func (c *call) listBlobs() error {
 }
 
 // details are the optional parts of a listed blob.
-type details struct{ metadata, tags, origin bool }
+type details struct{ metadata, tags, origin, versions bool }
 
 func (d details) write(x rest.XML, e *blob.Entry) {
 	if e.IsPrefix {
@@ -148,6 +152,7 @@ func (d details) write(x rest.XML, e *blob.Entry) {
 	if e.Snapshot != 0 {
 		x.Bytes("Snapshot", rest.AppendISOTime(nil, e.Snapshot.Time()))
 	}
+	d.writeHistory(x, &e.History)
 	writeProperties(x, e, d.origin)
 	if d.metadata && !e.Uncommitted() {
 		x.Metadata(e.Metadata)
@@ -156,6 +161,22 @@ func (d details) write(x rest.XML, e *blob.Entry) {
 		writeTags(x, e.Tags)
 	}
 	x.Close("Blob")
+}
+
+func (d details) writeHistory(x rest.XML, h *blob.History) {
+	if h.Superseded != 0 && !d.versions { // It stands for a blob that has no current version.
+		x.Bool("HasVersionsOnly", true)
+		return
+	}
+	if h.Version != 0 {
+		x.Bytes("VersionId", rest.AppendISOTime(nil, h.Version.Time()))
+	}
+	if h.Version != 0 && h.Superseded == 0 {
+		x.Bool("IsCurrentVersion", true)
+	}
+	if h.Deleted != 0 {
+		x.Bool("Deleted", true)
+	}
 }
 
 // writeName escapes, as in a URL, a name that XML cannot hold.

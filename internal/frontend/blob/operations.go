@@ -26,7 +26,7 @@ type route struct {
 type operation struct {
 	run       func(*call) error
 	need      auth.Need
-	snapshots bool // It may be addressed to a snapshot.
+	snapshots bool // It may be addressed to a snapshot or a version.
 
 	// anySignature replaces need for what reveals and changes nothing by itself.
 	anySignature bool
@@ -72,6 +72,7 @@ func init() {
 
 		{onContainer, put, ""}:         {run: (*call).createContainer, need: auth.Need{Level: auth.OnContainer, Account: "cw"}},
 		{onContainer, del, ""}:         {run: (*call).deleteContainer, need: auth.Need{Level: auth.OnContainer, Account: "d"}},
+		{onContainer, put, "undelete"}: {run: (*call).restoreContainer, need: changeContainer},
 		{onContainer, get, ""}:         {run: (*call).getContainerProperties, need: readContainer},
 		{onContainer, get, "metadata"}: {run: (*call).getContainerProperties, need: readContainer},
 		{onContainer, put, "metadata"}: {run: (*call).setContainerMetadata, need: changeContainer},
@@ -84,7 +85,8 @@ func init() {
 
 		{onBlob, get, ""}:            {run: (*call).getBlob, need: readBlob, snapshots: true},
 		{onBlob, put, ""}:            {run: (*call).putOrCopyBlob, need: createBlob},
-		{onBlob, del, ""}:            {run: (*call).deleteBlob, need: toBlob("d"), snapshots: true},
+		{onBlob, del, ""}:            {run: (*call).deleteBlob, need: toBlob("dxy"), snapshots: true},
+		{onBlob, put, "undelete"}:    {run: (*call).undeleteBlob, need: writeBlob},
 		{onBlob, put, "properties"}:  {run: (*call).setProperties, need: writeBlob},
 		{onBlob, get, "metadata"}:    {run: (*call).getMetadata, need: readBlob, snapshots: true},
 		{onBlob, put, "metadata"}:    {run: (*call).setMetadata, need: writeBlob},
@@ -106,7 +108,6 @@ func init() {
 
 // unsupportedOperations maps a value of comp to the feature that it belongs to.
 var unsupportedOperations = map[string]string{
-	"undelete":             "soft delete",
 	"rename":               "renaming of containers",
 	"expiry":               "expiry of blobs",
 	"immutabilityPolicies": "immutability policies",

@@ -59,8 +59,7 @@ func (c *call) putBlockBlob(creation *blob.Creation) error {
 		}
 		creation.Body, creation.Attributes.ContentMD5 = body, sum
 		receipt, err := c.ref.Put(c.r.Context(), creation)
-		SetVersion(c.w, receipt.Modified)
-		return err
+		return c.answer(http.StatusCreated, receipt, err)
 	})
 }
 
@@ -91,10 +90,12 @@ func (c *call) noBody() {
 func (c *call) answer(status int, receipt blob.Receipt, err error) error {
 	c.w.Status = status
 	SetVersion(c.w, receipt.Modified)
+	setVersionID(c.w, receipt.Version)
 	return err
 }
 
 func (c *call) deleteBlob() error {
+	c.reject(c.grant.Allow(toBlob(c.deleteNeed()), c.ref.Container.Name))
 	d := &blob.Deletion{Conditions: c.writeConditions(), Snapshot: c.snapshot("snapshot"), OnTier: blob.Conditions{
 		IfModifiedSince: c.date("x-ms-access-tier-if-modified-since"), IfUnmodifiedSince: c.date("x-ms-access-tier-if-unmodified-since"),
 	}}
@@ -107,10 +108,13 @@ func (c *call) deleteBlob() error {
 	switch {
 	case c.invalid != nil:
 		return c.invalid
-	case d.Snapshot != 0 && d.Sweep != blob.BlobAlone:
-		return rest.Fail("InvalidOperation", "A snapshot has no snapshots to delete.")
+	case (d.Snapshot != 0 || c.ref.Version != 0) && d.Sweep != blob.BlobAlone:
+		return rest.Fail("InvalidOperation", "A snapshot or a version has no snapshots to delete.")
 	}
 	c.w.Status = http.StatusAccepted
-	c.w.SetBool("x-ms-delete-type-permanent", true)
+	if c.r.Query("deletetype") != "" {
+		return c.purge(d.Snapshot)
+	}
+	c.w.SetBool("x-ms-delete-type-permanent", c.ref.Container.Protection.KeepBlobs == 0)
 	return c.ref.Delete(c.r.Context(), d)
 }

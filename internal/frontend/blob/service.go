@@ -92,6 +92,12 @@ func (s *Service) ServeAs(w *rest.Response, r *rest.Request, grant auth.Grant) e
 	if !op.snapshots && r.Query("snapshot") != "" {
 		return rest.Fail("InvalidQueryParameterValue", "A snapshot cannot be changed.")
 	}
+	if err := c.addressVersion(); err != nil {
+		return err
+	}
+	if !op.snapshots && c.ref.Version != 0 {
+		return rest.Fail("InvalidQueryParameterValue", "A version cannot be changed.")
+	}
 	if err := op.run(c); err != nil {
 		return withHeaders(err)
 	}
@@ -107,7 +113,7 @@ const (
 func (c *call) resolve() (level, error) {
 	container, name, _ := strings.Cut(c.r.Path, "/")
 	restype := c.r.Query("restype")
-	c.ref.Container = blob.Container{Catalog: c.Catalog, Account: c.r.Account, Name: container}
+	c.ref.Container = c.Container(c.r.Account, container)
 	switch {
 	case restype == "account":
 		return onAccount, nil

@@ -38,6 +38,9 @@ func (c *call) findSource(vouch bool) (source, error) {
 	}
 	from := &call{Service: c.Service, r: r}
 	level, err := from.resolve()
+	if from.ref.Version = from.snapshot("versionid"); from.ref.Version != 0 && r.Query("snapshot") != "" {
+		from.reject(rest.Fail("MutuallyExclusiveQueryParameters", ""))
+	}
 	s := source{ref: from.ref, snapshot: from.snapshot("snapshot"), conditions: c.conditionsIn(&sourceConditions)}
 	withTags := s.conditions.IfTags != "" || c.copiesTags()
 	switch {
@@ -63,9 +66,13 @@ func (c *call) findSource(vouch bool) (source, error) {
 }
 
 func (c *call) authorizeSource(r *rest.Request, s source, withTags bool) error {
+	need := readBlob
+	if s.ref.Version != 0 { // Those are never public.
+		need = toBlob("r")
+	}
 	grant, err := c.Auth.Authenticate(r)
 	if err == nil {
-		err = grant.Allow(readBlob, s.ref.Container.Name)
+		err = grant.Allow(need, s.ref.Container.Name)
 	}
 	if err == nil && withTags {
 		err = grant.Allow(tagBlob, s.ref.Container.Name)
@@ -97,7 +104,9 @@ func canonicalHost(host string) string {
 // withoutSignature returns a URL that is safe to show to whoever can read the copy.
 func withoutSignature(address string) string {
 	path, query, found := strings.Cut(address, "?")
-	kept := slices.DeleteFunc(strings.Split(query, "&"), func(param string) bool { return !rest.HasPrefixFold(param, "snapshot=") })
+	kept := slices.DeleteFunc(strings.Split(query, "&"), func(param string) bool {
+		return !rest.HasPrefixFold(param, "snapshot=") && !rest.HasPrefixFold(param, "versionid=")
+	})
 	if !found || len(kept) == 0 {
 		return path
 	}

@@ -16,11 +16,6 @@ var unsupportedHeaders = []struct{ prefix, feature string }{
 	{"x-ms-previous-snapshot-url", "managed disks"},
 }
 
-var unsupportedParams = map[string]string{
-	"versionid":  "blob versions",
-	"deletetype": "soft delete",
-}
-
 // RefuseUnsupported fails if the request asks for a feature that Strake does not have.
 func RefuseUnsupported(r *rest.Request) error {
 	for _, h := range r.Headers {
@@ -28,11 +23,6 @@ func RefuseUnsupported(r *rest.Request) error {
 			if rest.HasPrefixFold(h.Name, u.prefix) && h.Value != "" && h.Value != "false" {
 				return unsupported(u.feature)
 			}
-		}
-	}
-	for _, p := range r.Params {
-		if feature, found := unsupportedParams[p.Name]; found && p.Value != "" {
-			return unsupported(feature)
 		}
 	}
 	return nil

@@ -109,8 +109,10 @@ func refuseUnsupported(r *rest.Request) error {
 			return rest.Fail("UnsupportedHeader", "It is "+name+".")
 		}
 	}
-	if r.Query("snapshot") != "" {
-		return rest.InvalidQuery("snapshot", r.Query("snapshot"))
+	for _, name := range []string{"snapshot", "versionid", "deletetype"} { // Likewise.
+		if r.Query(name) != "" {
+			return rest.InvalidQuery(name, r.Query(name))
+		}
 	}
 	return blobapi.RefuseUnsupported(r)
 }

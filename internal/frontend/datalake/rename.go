@@ -94,7 +94,7 @@ func (n *renaming) begin() error {
 	if source.kind == directory {
 		return n.beginDirectory(source, existing)
 	}
-	if n.source == n.path {
+	if n.source.Container.Name == n.path.Container.Name && n.source.Name == n.path.Name {
 		status, err := n.source.Deletable(ctx, n.Source)
 		return n.answer(http.StatusCreated, blob.Receipt{Modified: status.Modified}, aboutSource(err))
 	}
@@ -167,7 +167,7 @@ func aboutSource(err error) error {
 // checkDirectories refuses to move a directory into itself, or with a signature for one file.
 func (n *renaming) checkDirectories() error {
 	within := func(inner, outer blob.Ref) bool {
-		return inner.Container == outer.Container && strings.HasPrefix(inner.Name+"/", outer.Name+"/")
+		return inner.Container.Name == outer.Container.Name && strings.HasPrefix(inner.Name+"/", outer.Name+"/")
 	}
 	switch {
 	case n.grant.OneObject() || n.sourceGrant.OneObject():

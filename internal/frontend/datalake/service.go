@@ -71,7 +71,7 @@ func (c *call) serve() (err error) {
 func (c *call) resolve(r *rest.Request, grant auth.Grant) (blob.Ref, error) {
 	fileSystem, name, _ := strings.Cut(r.Path, "/")
 	name = strings.ReplaceAll(name, `\`, "/")
-	ref := blob.Ref{Container: blob.Container{Catalog: c.blobs.Catalog, Account: r.Account, Name: fileSystem}, Name: strings.TrimRight(name, "/")}
+	ref := blob.Ref{Container: c.blobs.Container(r.Account, fileSystem), Name: strings.TrimRight(name, "/")}
 	if ref.Name != name && grant.OneObject() {
 		return ref, errBeyondSignature
 	}

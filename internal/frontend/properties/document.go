@@ -33,7 +33,7 @@ var sections = []struct {
 		func(d *document) (section, bool) { return d.Cors, d.Cors != nil }},
 	{"DefaultServiceVersion", true, "",
 		func(d *document) (section, bool) { return d.DefaultServiceVersion, d.DefaultServiceVersion != "" }},
-	{"DeleteRetentionPolicy", true, "<DeleteRetentionPolicy><Enabled>false</Enabled></DeleteRetentionPolicy>",
+	{softDeleteSection, true, "",
 		func(d *document) (section, bool) { return d.DeleteRetentionPolicy, d.DeleteRetentionPolicy != nil }},
 	{"StaticWebsite", true, "<StaticWebsite><Enabled>false</Enabled></StaticWebsite>",
 		func(d *document) (section, bool) { return d.StaticWebsite, d.StaticWebsite != nil }},
@@ -111,15 +111,6 @@ type version string
 func (v version) check() error {
 	if !rest.ValidVersion(string(v)) {
 		return invalid("DefaultServiceVersion is not a version.")
-	}
-	return nil
-}
-
-type softDelete struct{ Enabled bool }
-
-func (s *softDelete) check() error {
-	if s.Enabled {
-		return rest.Fail("UnsupportedXmlNode", "Soft delete is not supported: DeleteRetentionPolicy cannot be enabled.")
 	}
 	return nil
 }

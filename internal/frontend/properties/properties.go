@@ -2,19 +2,21 @@
 // account: their properties, their statistics, and the CORS rules among those properties.
 //
 // Settings for logging, metrics and static websites are checked, stored and
-// returned, since tools expect that, but nothing acts on them. Soft delete is
-// refused: pretending to keep deleted data would lose it.
+// returned, since tools expect that, but nothing acts on them.
 package properties
 
 import (
 	"context"
+	"encoding/xml"
 	"net/http"
 
 	"strake/internal/frontend/auth"
 	"strake/internal/frontend/recent"
 	"strake/internal/frontend/rest"
+	"strake/internal/object/account"
 	"strake/internal/object/settings"
 	"strake/internal/partition"
+	"strake/internal/rpc"
 )
 
 const maxDocumentBytes = 64 << 10
@@ -29,13 +31,14 @@ var errDelegation = &rest.Error{
 type Service struct {
 	kind     rest.Kind
 	executor partition.Executor
+	accounts account.Registry
 	auth     *auth.Authorizer
 	cors     *recent.Cache[string, []corsRule] // By account.
 }
 
 // New makes a Service.
-func New(kind rest.Kind, executor partition.Executor, authorizer *auth.Authorizer) *Service {
-	s := &Service{kind: kind, executor: executor, auth: authorizer}
+func New(kind rest.Kind, accounts account.Registry, authorizer *auth.Authorizer) *Service {
+	s := &Service{kind: kind, executor: accounts.Executor, accounts: accounts, auth: authorizer}
 	s.cors = recent.New(s.loadCORS, func(account string) string { return account })
 	return s
 }
@@ -85,6 +88,13 @@ func (s *Service) get(w *rest.Response, r *rest.Request) error {
 	if err != nil {
 		return err
 	}
+	if s.kind == rest.Blob {
+		policy, err := s.loadSoftDelete(r)
+		if err != nil {
+			return err
+		}
+		stored[softDeleteSection], _ = xml.Marshal(policy) // It has only numbers and truth values.
+	}
 	x := w.XML()
 	x.Open("StorageServiceProperties")
 	for _, section := range sections {
@@ -109,7 +119,18 @@ func (s *Service) set(w *rest.Response, r *rest.Request) error {
 	}
 	w.Status = http.StatusAccepted
 	defer s.cors.Forget(r.Account)
-	return settings.Set(r.Context(), s.executor, r.Account, string(s.kind), changed)
+	var begun bool
+	if section, given := changed[softDeleteSection]; given {
+		delete(changed, softDeleteSection)
+		begun, err = s.storeSoftDelete(r, section)
+	}
+	if err == nil {
+		err = settings.Set(r.Context(), s.executor, r.Account, string(s.kind), changed)
+	}
+	if err != nil && begun {
+		return rpc.Errorf(rpc.Unknown, "soft delete has been set, and the rest may not have been: %v", err)
+	}
+	return err
 }
 
 // stats reports on the secondary. It is the same data under another name, so it never lags.

@@ -1,4 +1,4 @@
-// Package account keeps the storage accounts, their keys and their quotas.
+// Package account keeps the storage accounts, their keys, their quotas, and what they keep and expire.
 //
 // An account comes from the nodes' configuration, or from a row under one
 // partition key of its own. A row may also replace a configured account's keys.
@@ -18,6 +18,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"strake/internal/object/blob"
 )
 
 // KeyCount is the number of keys, so that clients can use one while another is replaced.
@@ -30,6 +32,9 @@ type Account struct {
 	LoopbackOnly bool     // It has the emulator's key, and that is not exposed.
 	Quota        int64    // In bytes; 0 for the default, which follows the cluster's free space.
 	Full         bool     // It holds more than it may, and may add nothing.
+
+	Protection blob.Protection
+	Rules      []blob.Rule
 
 	ExposeEmulatorKey bool
 }
@@ -60,6 +65,10 @@ type record struct {
 	Deleted int64 // When, in Unix seconds of the cluster's time; or 0.
 	Quota   int64
 	Full    bool
+
+	Protection blob.Protection
+	Protected  int64 // When that was last set, in Unix nanoseconds of the cluster's time.
+	Rules      []blob.Rule
 }
 
 // Snapshot is all the rows at one instant.
@@ -76,7 +85,7 @@ func (s Snapshot) Accounts(configured []Account) []Account {
 		keys := make([][]byte, KeyCount)
 		copy(keys, a.Keys)
 		if r, found := s.find(a.Name); found && r.Amends {
-			a.Quota, a.Full = r.Quota, r.Full
+			a.Quota, a.Full, a.Protection, a.Rules = r.Quota, r.Full, r.Protection, r.Rules
 			for slot, key := range r.Keys {
 				if len(key) > 0 {
 					keys[slot] = key
@@ -89,7 +98,7 @@ func (s Snapshot) Accounts(configured []Account) []Account {
 	}
 	for _, r := range s.records {
 		if !r.Amends && r.Deleted == 0 && !includes(configured, r.Name) {
-			accounts = append(accounts, Account{Name: r.Name, Keys: r.Keys[:], Quota: r.Quota, Full: r.Full})
+			accounts = append(accounts, Account{Name: r.Name, Keys: r.Keys[:], Quota: r.Quota, Full: r.Full, Protection: r.Protection, Rules: r.Rules})
 		}
 	}
 	slices.SortFunc(accounts, func(a, b Account) int { return strings.Compare(a.Name, b.Name) })

@@ -66,19 +66,19 @@ func (g Registry) Rotate(ctx context.Context, name string, slot int) (Account, e
 	if slot < 0 || slot >= KeyCount {
 		return Account{}, fmt.Errorf("an account has only %d keys", KeyCount)
 	}
-	return g.amend(ctx, name, func(r *record) error { return g.renew(r, slot) })
+	return g.amend(ctx, name, func(r *record, _ time.Time) error { return g.renew(r, slot) })
 }
 
 // SetQuota limits the bytes that an account may hold. With 0 it has the default again.
 func (g Registry) SetQuota(ctx context.Context, name string, bytes int64) (Account, error) {
-	return g.amend(ctx, name, func(r *record) error {
+	return g.amend(ctx, name, func(r *record, _ time.Time) error {
 		r.Quota = bytes
 		return nil
 	})
 }
 
 // amend changes the row of an account that exists.
-func (g Registry) amend(ctx context.Context, name string, edit func(*record) error) (Account, error) {
+func (g Registry) amend(ctx context.Context, name string, edit func(r *record, now time.Time) error) (Account, error) {
 	return g.change(ctx, name, func(s Snapshot) (record, error) {
 		if !includes(s.Accounts(g.Configured), name) {
 			return record{}, fmt.Errorf("there is no account %s", name)
@@ -87,7 +87,7 @@ func (g Registry) amend(ctx context.Context, name string, edit func(*record) err
 		if includes(g.Configured, name) && !r.Amends {
 			r = record{Name: name, Amends: true}
 		}
-		err := edit(&r)
+		err := edit(&r, s.now)
 		return r, err
 	})
 }
@@ -139,12 +139,12 @@ func (g Registry) renew(r *record, slot int) error {
 
 func (g Registry) checkEmpty(ctx context.Context, name string) error {
 	for _, service := range []catalog.Service{catalog.Containers, catalog.Tables} {
-		entries, next, err := catalog.New(service, g.Executor).List(ctx, name, "", "", 1)
+		entries, next, err := catalog.New(service, g.Executor).ListAll(ctx, name, "", "", 1)
 		if err != nil {
 			return err
 		}
 		if len(entries) > 0 || next != "" {
-			return fmt.Errorf("the account %s is not empty: its %s service holds data", name, service.Name)
+			return fmt.Errorf("the account %s is not empty: its %s service holds data, if only soft-deleted", name, service.Name)
 		}
 	}
 	queues, next, err := queue.Client{Executor: g.Executor}.List(ctx, name, "", "", 1, false)

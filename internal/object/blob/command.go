@@ -7,13 +7,14 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
+	"strake/internal/wire"
 )
 
 // Commands returns every blob command, for a partition server to run.
 func Commands() []*partition.Command {
 	return []*partition.Command{
 		statCommand, readCommand, listCommand,
-		putCommand, uploadCommand, abandonCommand, deleteCommand,
+		putCommand, uploadCommand, abandonCommand, deleteCommand, undeleteCommand, purgeCommand,
 		reviseCommand, setMetadataCommand, setTagsCommand, setTierCommand, leaseCommand,
 		putBlockCommand, putBlockListCommand, blockListCommand,
 		appendCommand, sealCommand,
@@ -24,7 +25,7 @@ func Commands() []*partition.Command {
 	}
 }
 
-// Expire removes an abandoned upload, or blocks that were never committed.
+// Expire removes an abandoned upload, blocks that were never committed, or what has been soft-deleted for long enough.
 func Expire(tx partition.Tx, key []byte) error {
 	boundary, name := keys.Split(key)
 	b := &rows{tx: tx, boundary: boundary}
@@ -33,18 +34,36 @@ func Expire(tx partition.Tx, key []byte) error {
 	if err != nil || !found || row.ExpiresAt.IsZero() || row.ExpiresAt.After(tx.Now()) {
 		return err
 	}
-	if name[0] == stageRow {
+	switch name[0] {
+	case stageRow:
 		_, err = b.dropStage()
-	} else {
+	case uploadRow:
 		_, err = b.takeUpload(key)
+	default:
+		h := &head{key: key}
+		if _, err = parseRow(row, h); err == nil {
+			err = b.destroy(h)
+		}
 	}
 	return err
 }
 
-// Ref names a blob.
+// Ref names a blob, or one version of it.
 type Ref struct {
 	Container Container
 	Name      string
+	Version   Ticks // If not zero, only what may be done to a snapshot may be done.
+}
+
+// addressing is what a Ref adds to every command, ahead of its own arguments.
+type addressing struct {
+	version    Ticks
+	protection Protection
+}
+
+func (a *addressing) code(c *codec) {
+	number(c, &a.version)
+	a.protection.code(c)
 }
 
 // Locate returns the boundary of a blob's rows. Only its container need exist.
@@ -59,7 +78,10 @@ func Locate(ctx context.Context, executor partition.Executor, account, container
 // execute gives up body, which may be recycled if the command succeeds.
 func (r Ref) execute(ctx context.Context, command *partition.Command, args message, body []byte) ([]byte, error) {
 	key := keys.AppendEscaped(make([]byte, 0, len(r.Name)), r.Name)
-	return r.Container.execute(ctx, command, partition.Request{Key: key, Args: encode(args), Body: body, Recycle: body})
+	c := codec{out: make([]byte, 0, usualMessageBytes)}
+	(&addressing{r.Version, r.Container.Protection}).code(&c)
+	args.code(&c)
+	return r.Container.execute(ctx, command, partition.Request{Key: key, Args: c.out, Body: body, Recycle: body})
 }
 
 func (r Ref) call(ctx context.Context, command *partition.Command, args message, body []byte, reply message) error {
@@ -104,10 +126,13 @@ func define[A, R any, PA pointer[A], PR pointer[R]](c partition.Command, run fun
 }
 
 func begin(tx partition.Tx, request partition.Request, args message) (*rows, error) {
-	if _, err := decode(request.Args, args); err != nil {
+	b := &rows{tx: tx, boundary: keys.Boundary(request.Key), body: request.Body}
+	c := codec{decoding: true, in: wire.NewReader(request.Args)}
+	b.addressing.code(&c)
+	if args.code(&c); c.in.Err() != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "a blob command's arguments are malformed")
 	}
-	return &rows{tx: tx, boundary: keys.Boundary(request.Key), body: request.Body}, nil
+	return b, nil
 }
 
 // target picks a blob, or one of its snapshots, if conditions hold.

@@ -23,7 +23,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	store := objecttest.NewStore()
-	f := &fixture{t, store, Ref{Container{catalog.New(catalog.Containers, store), "account", "scans"}, "blob"}}
+	f := &fixture{t, store, Ref{Container: Container{Catalog: catalog.New(catalog.Containers, store), Account: "account", Name: "scans"}, Name: "blob"}}
 	f.ok(f.ref.Container.Create(t.Context(), nil, access.Private))
 	return f
 }

@@ -3,6 +3,7 @@ package blob
 import (
 	"context"
 	"slices"
+	"time"
 
 	"strake/internal/object/access"
 	"strake/internal/object/catalog"
@@ -15,6 +16,7 @@ import (
 type Container struct {
 	Catalog       *catalog.Catalog
 	Account, Name string
+	Protection    Protection // The account's.
 }
 
 // execute runs a command whose key is relative to the container's prefix.
@@ -36,6 +38,10 @@ type ContainerStatus struct {
 	Metadata []byte
 	Lease    Lease
 	Now      Ticks
+
+	// Of one that has been soft-deleted.
+	Deleted, KeptUntil Ticks
+	Generation         uint64
 }
 
 // code covers what the catalog has no field for.
@@ -51,6 +57,9 @@ func (s *ContainerStatus) store(entry *catalog.Entry) {
 // StatusOf describes the container that a catalog's entry stands for.
 func StatusOf(entry catalog.Entry) (ContainerStatus, error) {
 	s := ContainerStatus{Name: entry.Name, Modified: TicksOf(entry.Modified), Access: entry.Access, Now: TicksOf(entry.AsOf)}
+	if entry.Retained {
+		s.Deleted, s.KeptUntil, s.Generation = TicksOf(entry.DeletedAt), TicksOf(entry.DeletedAt.Add(entry.Keep)), entry.Generation
+	}
 	properties, err := payload(entry.Properties)
 	if err == nil {
 		_, err = decode(properties, &s)
@@ -88,12 +97,14 @@ type containerChange struct {
 	metadata []byte
 	access   access.Rules
 	lease    LeaseRequest
+	keep     time.Duration // Once it has been deleted.
 }
 
 func (a *containerChange) code(c *codec) {
 	a.Conditions.code(c)
 	c.bytes(&a.metadata)
 	a.lease.code(c)
+	number(c, &a.keep)
 	if c.decoding {
 		a.access = access.Read(&c.in)
 	} else {
@@ -125,6 +136,7 @@ func defineOnContainer(c partition.Command, change func(*ContainerStatus, *conta
 		}
 		s.Now = TicksOf(tx.Now())
 		entry.Deleting, err = change(&s, &a)
+		entry.Keep = a.keep
 		s.store(entry)
 		return nil, err
 	})
@@ -132,13 +144,15 @@ func defineOnContainer(c partition.Command, change func(*ContainerStatus, *conta
 
 // Delete removes the container and all its blobs, whatever leases they have.
 func (t Container) Delete(ctx context.Context, k Conditions) error {
-	_, err := t.change(ctx, deleteContainerCommand, &containerChange{Conditions: k})
+	_, err := t.change(ctx, deleteContainerCommand, &containerChange{Conditions: k, keep: t.Protection.KeepContainers})
 	return err
 }
 
 var deleteContainerCommand = defineOnContainer(partition.Command{Op: 0x70, Name: "container.delete", Effect: partition.Deletes},
 	func(s *ContainerStatus, a *containerChange) (bool, error) {
-		return true, s.Lease.admit(a.LeaseID, true, onContainer, s.Now)
+		err := s.Lease.admit(a.LeaseID, true, onContainer, s.Now)
+		s.Lease = Lease{} // It may yet be restored.
+		return true, err
 	})
 
 // SetMetadata replaces the container's metadata.

@@ -32,11 +32,18 @@ func snapshot(b *rows, a *metadataArgs) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, err
 	}
-	h.layout, h.Lease = b.newLayout(pieces, h.born), Lease{}
+	taken := &head{Properties: h.Properties, layout: b.newLayout(pieces, h.born), key: b.key(snapshotRow, int64(b.now))}
+	taken.Lease, taken.History = Lease{}, History{}
 	if len(a.metadata) > 0 {
-		h.Metadata, h.Modified = a.metadata, b.now
+		taken.Metadata, taken.Modified = a.metadata, b.now
 	}
-	return b.save(h, b.now), nil
+	receipt := b.save(taken)
+	receipt.Snapshot = b.now
+	if b.protection.Versioning { // As in Azure, a snapshot also begins a new version.
+		err = b.branch(h)
+		receipt.Version = b.save(h).Version
+	}
+	return receipt, err
 }
 
 type copyArgs struct {

@@ -4,9 +4,10 @@
 // A blob is one partition key, whose rows sort as a listing shows them:
 //
 //	a <time>            the head of a snapshot
-//	b                   the head of the blob: its properties and its last pieces
-//	c                   the stage: which uncommitted blocks are current
-//	p <layout> <bound>  a segment: earlier pieces of a long blob or snapshot
+//	b <time>            the head of a previous version
+//	c                   the head of the blob: its properties and its last pieces
+//	d                   the stage: which uncommitted blocks are current
+//	p <layout> <bound>  a segment: earlier pieces of any head
 //	s <stage> <block>   the pieces of an uncommitted block
 //	u <upload>          a long request body that is still arriving
 //	u <upload> <offset> the piece of one of its chunks
@@ -20,5 +21,6 @@
 //  2. Spans are stored only in Row.Spans, where the collector finds and moves them.
 //  3. A segment belongs to exactly one head, and is removed with it.
 //  4. Stages and uploads expire, and take their blocks and chunks with them.
-//  5. An ETag is the time of a write, so none repeats.
+//  5. An ETag is the time of a write, so none repeats. So is a version's ID.
+//  6. A soft-deleted head stays in its row, which then expires. Only listings, Undelete and Purge see it.
 package blob

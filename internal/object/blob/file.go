@@ -129,6 +129,9 @@ func (r Ref) Describe(ctx context.Context, metadata []byte, headers Headers, k C
 var describeCommand = define(partition.Command{Op: 0x4c, Name: "blob.describe", Effect: partition.Writes},
 	func(b *rows, a *describeArgs) (Receipt, error) {
 		h, err := b.writable(&a.Conditions, anyType)
+		if err == nil {
+			err = b.branch(h)
+		}
 		if err != nil {
 			return Receipt{}, err
 		}

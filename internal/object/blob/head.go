@@ -1,15 +1,19 @@
 package blob
 
 import (
+	"bytes"
+	"time"
+
 	"strake/internal/partition"
 	"strake/internal/wire"
 )
 
-// head is a blob or one of its snapshots. Its properties come first in its row,
+// head is a blob, or one of its snapshots or previous versions. Its properties come first in its row,
 // after their length, so that a listing can pass them on without decoding them.
 type head struct {
 	Properties
 	layout
+	key []byte // Of its row.
 }
 
 func (h *head) code(c *codec) {
@@ -34,25 +38,50 @@ func encodedProperties(row partition.Row) ([]byte, error) {
 	return r.Bytes(), r.Err()
 }
 
+// headKey is the key of a snapshot or, if that is zero, of the version or the blob that was addressed.
 func (b *rows) headKey(snapshot Ticks) []byte {
-	if snapshot == 0 {
-		return b.key(headRow)
+	switch {
+	case snapshot != 0:
+		return b.key(snapshotRow, int64(snapshot))
+	case b.version != 0:
+		return b.key(versionRow, int64(b.version))
 	}
-	return b.key(snapshotRow, int64(snapshot))
+	return b.key(headRow)
 }
 
-// findHead returns the head of a snapshot, or of the blob if that is zero, or nil.
-func (b *rows) findHead(snapshot Ticks) (*head, error) {
-	h := new(head)
-	tail, found, err := b.get(b.headKey(snapshot), h)
-	if b.now == 0 { // A read asks only now, so that it sees no lease from its future.
-		b.now = TicksOf(b.tx.Now())
-	}
+// loadHead returns the head at key, even a soft-deleted one, or nil.
+func (b *rows) loadHead(key []byte) (*head, error) {
+	h := &head{key: key}
+	tail, found, err := b.get(key, h)
 	if err != nil || !found {
 		return nil, err
 	}
 	h.tail = tail
 	return h, nil
+}
+
+// parseHead is loadHead for a cursor's row.
+func parseHead(cursor partition.Cursor) (h *head, err error) {
+	h = &head{key: bytes.Clone(cursor.Key())}
+	h.tail, err = parseCurrent(cursor, h)
+	return h, err
+}
+
+// findHead returns the head at headKey, or nil if there is none or it has been soft-deleted.
+func (b *rows) findHead(snapshot Ticks) (*head, error) {
+	h, err := b.loadHead(b.headKey(snapshot))
+	if err == nil && h == nil && snapshot == 0 && b.version != 0 { // It may be the current version.
+		if h, err = b.loadHead(b.key(headRow)); h != nil && h.Version != b.version {
+			h = nil
+		}
+	}
+	if b.now == 0 { // A read asks only now, so that it sees no lease from its future.
+		b.now = TicksOf(b.tx.Now())
+	}
+	if h != nil && h.Deleted != 0 {
+		b.softDeleted, h = h, nil
+	}
+	return h, err
 }
 
 // head is findHead for something that must exist.
@@ -108,16 +137,16 @@ func (b *rows) replaceable(k *Conditions) (*head, error) {
 // replace puts a new blob in the place of old, which may be nil. The lease and
 // the snapshots stay; uncommitted blocks go.
 func (b *rows) replace(old *head, p Properties, pieces []Piece) (Receipt, error) {
-	h := &head{Properties: p, layout: b.newLayout(pieces, b.now)}
-	h.Created, h.Lease, h.TierChanged = b.now, Lease{}, 0
+	h := &head{Properties: p, layout: b.newLayout(pieces, b.now), key: b.key(headRow)}
+	h.Created, h.Lease, h.TierChanged, h.History = b.now, Lease{}, 0, History{Version: b.newVersion()}
 	if h.Tier != "" {
 		h.TierChanged = b.now
 	}
 	if old != nil {
 		h.Created, h.Lease = old.Created, old.Lease
-		if err := b.dropLayout(&old.layout); err != nil {
-			return Receipt{}, err
-		}
+	}
+	if err := b.supersede(old); err != nil {
+		return Receipt{}, err
 	}
 	if _, err := b.dropStage(); err != nil {
 		return Receipt{}, err
@@ -128,13 +157,18 @@ func (b *rows) replace(old *head, p Properties, pieces []Piece) (Receipt, error)
 // saveModified stores the blob's head with a new ETag.
 func (b *rows) saveModified(h *head) Receipt {
 	h.Modified, h.Lease = b.now, h.Lease.afterWrite(b.now)
-	return b.save(h, 0)
+	return b.save(h)
 }
 
-func (b *rows) save(h *head, snapshot Ticks) Receipt {
-	b.put(b.headKey(snapshot), h, h.tail, 0)
-	return Receipt{
-		Type: h.Type, Modified: h.Modified, Size: h.Size, Blocks: h.Blocks, Sequence: h.Sequence,
-		Snapshot: snapshot, Lease: h.Lease, Now: b.now,
+func (b *rows) save(h *head) Receipt {
+	var life time.Duration
+	if h.Deleted != 0 {
+		life = max(tick, h.KeptUntil.Time().Sub(b.now.Time()))
 	}
+	b.put(h.key, h, h.tail, life)
+	receipt := Receipt{Type: h.Type, Modified: h.Modified, Size: h.Size, Blocks: h.Blocks, Sequence: h.Sequence, Lease: h.Lease, Now: b.now}
+	if h.Version == b.now {
+		receipt.Version = h.Version
+	}
+	return receipt
 }

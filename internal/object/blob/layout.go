@@ -29,9 +29,13 @@ type layout struct {
 	tail     []Piece
 }
 
-// newLayout stores pieces. A command makes at most one layout, so its time is the ID.
+// maxLayouts is how many one command makes: for a snapshot, and for the version that follows it.
+const maxLayouts = 2
+
+// newLayout stores pieces, under an ID that follows from the command's time.
 func (b *rows) newLayout(pieces []Piece, born Ticks) layout {
-	l := layout{id: b.now, born: born}
+	l := layout{id: maxLayouts*b.now + Ticks(b.layouts), born: born}
+	b.layouts++
 	b.setTail(&l, pieces)
 	return l
 }

@@ -28,6 +28,9 @@ type Listing struct {
 	Limit     int
 
 	Snapshots   bool
+	Versions    bool   // Also previous versions.
+	Deleted     bool   // Also what has been soft-deleted.
+	Orphans     bool   // Without Versions: also one version of each blob that has no current one.
 	Uncommitted bool   // Also blobs that have only uncommitted blocks.
 	Where       string // If not empty, a valid tag search that blobs must satisfy.
 }
@@ -38,11 +41,14 @@ func (l *Listing) code(c *codec) {
 	c.bytes(&l.From)
 	number(c, &l.Limit)
 	c.flag(&l.Snapshots)
+	c.flag(&l.Versions)
+	c.flag(&l.Deleted)
+	c.flag(&l.Orphans)
 	c.flag(&l.Uncommitted)
 	text(c, &l.Where)
 }
 
-// Entry is a blob, a snapshot, or a prefix that stands for many.
+// Entry is a blob, a snapshot, a previous version, or a prefix that stands for many.
 type Entry struct {
 	Name     []byte
 	IsPrefix bool
@@ -114,15 +120,16 @@ var listCommand = &partition.Command{Op: 0x42, Name: "blob.list", Effect: partit
 // lister walks the rows of one container in one range.
 type lister struct {
 	Listing
+	tx             partition.Tx
 	containerBytes int // The length of the container's prefix.
 	filter         *TagFilter
 	reply          []byte
 	progress       Progress
-	lastHead       []byte // The boundary of the latest blob that was seen to have a head.
+	lastHead       []byte // The boundary of the latest blob whose head was shown.
 }
 
 func listBlobs(tx partition.Tx, request partition.Request) ([]byte, error) {
-	l := &lister{progress: Paused, reply: buffer.Get(usualListedBytes)[:timeBytes]}
+	l := &lister{tx: tx, progress: Paused, reply: buffer.Get(usualListedBytes)[:timeBytes]}
 	defer func() { buffer.Put(l.reply) }()
 	_, err := decode(request.Args, &l.Listing)
 	if err == nil && l.Where != "" {
@@ -137,7 +144,7 @@ func listBlobs(tx partition.Tx, request partition.Request) ([]byte, error) {
 
 	var next []byte
 	if !within.Empty() {
-		if next, err = l.walk(tx, within); err != nil {
+		if next, err = l.walk(within); err != nil {
 			return nil, err
 		}
 	}
@@ -149,8 +156,8 @@ func listBlobs(tx partition.Tx, request partition.Request) ([]byte, error) {
 }
 
 // walk lists rows, and returns the key to go on from, which is empty past the last range.
-func (l *lister) walk(tx partition.Tx, within keys.Interval) (next []byte, err error) {
-	cursor := tx.Scan(within)
+func (l *lister) walk(within keys.Interval) (next []byte, err error) {
+	cursor := l.tx.Scan(within)
 	for seen := 0; cursor.Next(); seen++ {
 		key := cursor.Key()
 		// Stopping between a head and its stage would list the blob twice.
@@ -169,13 +176,15 @@ func (l *lister) walk(tx partition.Tx, within keys.Interval) (next []byte, err e
 		}
 		l.Limit--
 		if past := l.add(key, snapshot, properties); past != nil {
-			if !within.EndsAfter(past) || !tx.Bounds().EndsAfter(past) {
+			if !within.EndsAfter(past) || !l.tx.Bounds().EndsAfter(past) {
 				return past, nil
 			}
 			cursor.SkipTo(past)
+		} else if boundary, row := keys.Split(key); row[0] == versionRow && !l.Versions {
+			cursor.SkipTo(keys.AppendRow(boundary, []byte{headRow}))
 		}
 	}
-	return tx.Bounds().End, cursor.Err()
+	return l.tx.Bounds().End, cursor.Err()
 }
 
 // follows reports whether key belongs to the blob whose head was seen last.
@@ -187,13 +196,16 @@ func (l *lister) shown(key []byte, cursor partition.Cursor) (snapshot Ticks, pro
 	boundary, row := keys.Split(key)
 	switch {
 	case row[0] == headRow:
-		l.lastHead = append(l.lastHead[:0], boundary...)
-		properties, err = l.matching(cursor.Row())
+		if properties, err = l.matching(cursor.Row()); properties != nil {
+			l.lastHead = append(l.lastHead[:0], boundary...)
+		}
 	case row[0] == snapshotRow && l.Snapshots:
 		snapshot = Ticks(lastNumber(key))
 		properties, err = l.matching(cursor.Row())
-	case row[0] == snapshotRow:
-		cursor.SkipTo(keys.AppendRow(boundary, []byte{headRow}))
+	case row[0] == versionRow && (l.Versions || l.Orphans && l.isOrphan(boundary)):
+		properties, err = l.matching(cursor.Row())
+	case row[0] == snapshotRow || row[0] == versionRow:
+		cursor.SkipTo(keys.AppendRow(boundary, []byte{row[0] + 1}))
 	case row[0] == stageRow && l.Uncommitted && !l.follows(key):
 		properties = encode(&Properties{Type: BlockBlob})
 	default:
@@ -202,9 +214,18 @@ func (l *lister) shown(key []byte, cursor partition.Cursor) (snapshot Ticks, pro
 	return snapshot, properties, err
 }
 
-// matching returns the encoded properties in a head's row, if they pass the filter.
+// isOrphan reports whether a blob has no head. A failure to read fails the command by itself.
+func (l *lister) isOrphan(boundary []byte) bool {
+	_, found, _ := l.tx.Get(keys.AppendRow(boundary, []byte{headRow}))
+	return !found
+}
+
+// matching returns the encoded properties in a head's row, if the listing asks for such a head.
 func (l *lister) matching(row partition.Row) ([]byte, error) {
 	properties, err := encodedProperties(row)
+	if isDeleted(properties) && !l.Deleted {
+		return nil, err
+	}
 	if err != nil || l.filter == nil {
 		return properties, err
 	}

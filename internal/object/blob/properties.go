@@ -123,6 +123,7 @@ func (o *Origin) code(c *codec) {
 
 // Properties are all that is known of a blob or a snapshot, but for its content.
 type Properties struct {
+	History
 	Attributes
 	Type        Type
 	Size        int64
@@ -138,6 +139,7 @@ type Properties struct {
 }
 
 func (p *Properties) code(c *codec) {
+	p.History.code(c)
 	p.Attributes.code(c)
 	number(c, &p.Type)
 	number(c, &p.Size)
@@ -170,6 +172,7 @@ type Receipt struct {
 	Blocks   int64
 	Sequence int64
 	Snapshot Ticks // The snapshot that was taken, if any.
+	Version  Ticks // The version that was made, if any.
 	Lease    Lease
 	Now      Ticks
 }
@@ -181,6 +184,7 @@ func (r *Receipt) code(c *codec) {
 	number(c, &r.Blocks)
 	number(c, &r.Sequence)
 	number(c, &r.Snapshot)
+	number(c, &r.Version)
 	r.Lease.code(c)
 	number(c, &r.Now)
 }

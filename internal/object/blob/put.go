@@ -66,7 +66,7 @@ const (
 	OnlySnapshots              // Leaves the blob.
 )
 
-// Deletion picks a snapshot or, if that is zero, what Sweep says.
+// Deletion picks a snapshot or, if that is zero and the Ref names no version, what Sweep says.
 type Deletion struct {
 	Conditions
 	Snapshot Ticks
@@ -106,21 +106,29 @@ func (b *rows) deleteBlob(a *Deletion) error {
 	if a.OnTier.check(cmp.Or(h.TierChanged, h.Created), nil) != nil {
 		return errTierCondition
 	}
-	if a.Snapshot == 0 {
-		if err := b.sweepSnapshots(a.Sweep); err != nil || a.Sweep == OnlySnapshots {
-			return err
-		}
-		if _, err := b.dropStage(); err != nil {
-			return err
-		}
+	switch {
+	case b.version != 0 && h.Superseded == 0:
+		return errCurrentVersion
+	case b.version != 0 || a.Snapshot != 0:
+		return b.remove(h)
 	}
-	b.delete(b.headKey(a.Snapshot))
-	return b.dropLayout(&h.layout)
+	if err := b.sweepSnapshots(a.Sweep); err != nil || a.Sweep == OnlySnapshots {
+		return err
+	}
+	if _, err := b.dropStage(); err != nil {
+		return err
+	}
+	if !b.keepsVersionOf(h) {
+		return b.remove(h)
+	}
+	b.delete(h.key)
+	b.keepVersion(*h)
+	return nil
 }
 
 // deleteUncommitted deletes a blob that has nothing but uncommitted blocks.
 func (b *rows) deleteUncommitted(a *Deletion) error {
-	if a.Snapshot != 0 || a.Sweep == OnlySnapshots || a.admitCreate(nil, b.now) != nil {
+	if a.Snapshot != 0 || b.version != 0 || a.Sweep == OnlySnapshots || a.admitCreate(nil, b.now) != nil {
 		return errNotFound
 	}
 	found, err := b.dropStage()
@@ -130,22 +138,34 @@ func (b *rows) deleteUncommitted(a *Deletion) error {
 	return err
 }
 
+// sweepSnapshots removes those that have not been soft-deleted already.
 func (b *rows) sweepSnapshots(sweep Sweep) error {
-	var layouts []layout
+	var live []*head
 	cursor := b.tx.Scan(keys.Prefixed(b.key(snapshotRow)))
-	for cursor.Next() && !b.overdrawn() {
-		if sweep == BlobAlone {
+	for gathered := 0; cursor.Next(); {
+		switch properties, err := encodedProperties(cursor.Row()); {
+		case err != nil:
+			return err
+		case isDeleted(properties):
+			continue
+		case sweep == BlobAlone:
 			return errSnapshots
 		}
-		var h head
-		if _, err := parseRow(cursor.Row(), &h); err != nil {
+		h, err := parseHead(cursor)
+		if err != nil {
 			return err
 		}
-		b.delete(cursor.Key())
-		layouts = append(layouts, h.layout)
+		if b.protection.KeepBlobs == 0 { // Only its key and its segments matter.
+			h = &head{key: h.key, layout: layout{id: h.id, tailFrom: h.tailFrom}}
+		} else {
+			gathered += len(cursor.Row().Value)
+		}
+		if live, gathered = append(live, h), gathered+len(h.key); gathered > partition.MaxWriteBytes {
+			return errTooFragmented
+		}
 	}
-	for i := range layouts {
-		if err := b.dropLayout(&layouts[i]); err != nil {
+	for _, h := range live {
+		if err := b.remove(h); err != nil {
 			return err
 		}
 	}

@@ -18,6 +18,9 @@ var (
 	errTooFragmented = refuse("BlobTooFragmented")
 	errUploadLost    = refuse("UploadExpired")
 
+	errCurrentVersion = refuse("OperationNotAllowedOnRootBlob")
+	errNotSoftDeleted = refuse("BlobSnapshotNotSoftDeleted")
+
 	errCondition     = refuse("ConditionNotMet")
 	errTierCondition = refuse("AccessTierChangeTimeConditionNotMet")
 	errUnsatisfiable = refuse("UnsatisfiableCondition")

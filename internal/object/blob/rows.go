@@ -13,8 +13,9 @@ import (
 // The first byte of a row's name. They are stored, and listings rely on their order.
 const (
 	snapshotRow = 'a'
-	headRow     = 'b'
-	stageRow    = 'c'
+	versionRow  = 'b'
+	headRow     = 'c'
+	stageRow    = 'd'
 	segmentRow  = 'p'
 	blockRow    = 's'
 	uploadRow   = 'u'
@@ -79,6 +80,10 @@ type rows struct {
 	body     []byte // Of the request.
 	now      Ticks
 	written  int // Bytes, as charged.
+	layouts  int // How many have been made.
+
+	addressing
+	softDeleted *head // The blob's own head, if findHead has passed it over.
 }
 
 // lock excludes other writers of the blob.

@@ -102,6 +102,9 @@ func (r Ref) SetMetadata(ctx context.Context, metadata []byte, k Conditions) (Re
 var setMetadataCommand = define(partition.Command{Op: 0x48, Name: "blob.set-metadata", Effect: partition.Writes},
 	func(b *rows, a *metadataArgs) (Receipt, error) {
 		h, err := b.writable(&a.Conditions, anyType)
+		if err == nil {
+			err = b.branch(h)
+		}
 		if err != nil {
 			return Receipt{}, err
 		}
@@ -136,7 +139,7 @@ var setTagsCommand = define(partition.Command{Op: 0x49, Name: "blob.set-tags", E
 			return Receipt{}, err
 		}
 		h.Tags = a.tags
-		return b.save(h, a.snapshot), nil
+		return b.save(h), nil
 	})
 
 // SetTier sets the tier of a snapshot, or of the blob if that is zero, and
@@ -159,7 +162,7 @@ var setTierCommand = define(partition.Command{Op: 0x4a, Name: "blob.set-tier", E
 		}
 		previous := h.Tier
 		h.Tier, h.TierChanged = a.tier, b.now
-		b.save(h, a.snapshot)
+		b.save(h)
 		return previous, nil
 	})
 
@@ -202,5 +205,5 @@ var leaseCommand = define(partition.Command{Op: 0x4b, Name: "blob.lease", Effect
 		if h.Lease, err = h.Lease.apply(a.request, b.now); err != nil {
 			return Receipt{}, err
 		}
-		return b.save(h, 0), nil
+		return b.save(h), nil
 	})

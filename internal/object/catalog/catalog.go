@@ -16,7 +16,10 @@ import (
 // maxAttempts bounds how often one call starts again because of others' deletes.
 const maxAttempts = 16
 
-var errChurn = rpc.Errorf(rpc.Unavailable, "names are being deleted faster than they can be looked up")
+var (
+	errChurn = rpc.Errorf(rpc.Unavailable, "names are being deleted faster than they can be looked up")
+	errName  = &partition.Refusal{Code: "InvalidResourceName"}
+)
 
 // Catalog is a front-end's view of one service's names, in all accounts. Its
 // methods fail with a *partition.Refusal that has the service's code if a name
@@ -36,8 +39,8 @@ func New(service Service, executor partition.Executor) *Catalog {
 
 // Create adds an entry with the given Name, Access and Properties, and returns it whole.
 func (c *Catalog) Create(ctx context.Context, account string, entry Entry) (Entry, error) {
-	if entry.Name == "" || strings.Contains(entry.Name, "/") {
-		return Entry{}, &partition.Refusal{Code: "InvalidResourceName"}
+	if entry.Name == "" || strings.ContainsAny(entry.Name, "/"+retainedMark) {
+		return Entry{}, errName
 	}
 	a, err := c.ask(ctx, account, entry.Name, create, entry.append(nil))
 	return a.entry, err
@@ -106,6 +109,7 @@ func (c *Catalog) finishDelete(ctx context.Context, account string, a answer) er
 	ctx = partition.WithCaller(ctx, nil) // The mark was the client's write. Its hanging up cannot take that back.
 	prefix := c.service.Prefix(account, a.entry.Name, a.entry.Generation)
 	args := wire.AppendBytes(wire.AppendUint(wire.AppendBytes(nil, c.service.Scope(account)), a.version), prefix)
+	args = wire.AppendBool(args, a.entry.Keep > 0)
 	for left := keys.Prefixed(prefix); len(left.Start) > 0 && !left.Empty(); {
 		end, err := c.executor.Execute(ctx, evict, partition.Request{Key: left.Start, Args: args})
 		if err != nil {
@@ -115,7 +119,7 @@ func (c *Catalog) finishDelete(ctx context.Context, account string, a answer) er
 	}
 	c.forget(account, a.entry.Name)
 	_, err := c.executor.Execute(ctx, remove, partition.Request{
-		Key: c.service.entryKey(account, a.entry.Name), Args: wire.AppendUint(nil, a.entry.Generation),
+		Key: c.service.entryKey(account, a.entry.rowName()), Args: wire.AppendUint(nil, a.entry.markedAt),
 	})
 	return err
 }
@@ -140,9 +144,18 @@ func (c *Catalog) isNotFound(err error) bool {
 // before from, in the order of their names in lower case. Next is the name to
 // go on from, or "" at the end. A page may be short.
 func (c *Catalog) List(ctx context.Context, account, prefix, from string, limit int) (entries []Entry, next string, err error) {
+	return c.list(ctx, account, prefix, from, limit, false)
+}
+
+// ListAll is List, with the entries that have been soft-deleted too.
+func (c *Catalog) ListAll(ctx context.Context, account, prefix, from string, limit int) (entries []Entry, next string, err error) {
+	return c.list(ctx, account, prefix, from, limit, true)
+}
+
+func (c *Catalog) list(ctx context.Context, account, prefix, from string, limit int, withRetained bool) (entries []Entry, next string, err error) {
 	reply, err := c.executor.Execute(ctx, list, partition.Request{
 		Key:  c.service.entryKey(account, from),
-		Args: wire.AppendUint(wire.AppendBytes(nil, strings.ToLower(prefix)), uint64(limit)),
+		Args: wire.AppendBool(wire.AppendUint(wire.AppendBytes(nil, strings.ToLower(prefix)), uint64(limit)), withRetained),
 	})
 	if err != nil {
 		return nil, "", err
@@ -153,7 +166,7 @@ func (c *Catalog) List(ctx context.Context, account, prefix, from string, limit 
 		entry, err := parseEntry(encoded)
 		entry.AsOf = asOf
 		if err == nil && entry.Deleting {
-			entry, err = c.Get(ctx, account, entry.Name)
+			entry, err = c.Get(ctx, account, entry.rowName())
 		}
 		if err == nil {
 			entries = append(entries, entry)

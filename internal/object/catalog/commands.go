@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"time"
 
 	"strake/internal/object/access"
@@ -11,7 +12,7 @@ import (
 
 // Commands are the catalog's own. Those made by EntryCommand are their services' to list.
 func Commands() []*partition.Command {
-	return []*partition.Command{create, lookUp, list, listDeleted, mark, setAccess, evict, remove}
+	return []*partition.Command{create, lookUp, list, listDeleted, mark, setAccess, evict, remove, restore}
 }
 
 var (
@@ -85,6 +86,8 @@ func load(tx partition.Tx, key []byte) (a answer, err error) {
 	a.entry, err = parseEntry(row.Value)
 	if a.entry.Deleting {
 		a.outcome = marked
+	} else if a.entry.Retained {
+		a.outcome = missing
 	}
 	return a, err
 }
@@ -92,6 +95,13 @@ func load(tx partition.Tx, key []byte) (a answer, err error) {
 func (a *answer) raiseVersion(tx partition.Tx, key []byte) {
 	a.version++
 	tx.Put(sibling(key, versionRow), partition.Row{Value: wire.AppendUint(nil, a.version)})
+}
+
+// mark begins a delete. The caller stores the entry.
+func (a *answer) mark(tx partition.Tx, key []byte) {
+	a.raiseVersion(tx, key)
+	a.entry.Deleting, a.entry.DeletedAt, a.entry.markedAt = true, tx.Now(), a.version
+	tx.Put(deletedKey(key), partition.Row{Value: []byte(a.entry.rowName())})
 }
 
 func runLookUp(tx partition.Tx, request partition.Request) ([]byte, error) {
@@ -134,8 +144,7 @@ func EntryCommand(op partition.Op, name string, effect partition.Effect,
 			return nil, err
 		}
 		if a.entry.Deleting {
-			a.raiseVersion(tx, request.Key)
-			tx.Put(deletedKey(request.Key), partition.Row{Value: []byte(a.entry.Name)})
+			a.mark(tx, request.Key)
 		}
 		tx.Put(request.Key, partition.Row{Value: a.entry.append(nil)})
 		return a.encode(tx.Now()), nil
@@ -144,16 +153,18 @@ func EntryCommand(op partition.Op, name string, effect partition.Effect,
 }
 
 // runEvict shuts stale caches out of one range, and drops the range's share of a
-// deleted name. It replies with where the range ends.
+// deleted name unless that is to be kept. It replies with where the range ends.
 func runEvict(tx partition.Tx, request partition.Request) ([]byte, error) {
 	r := wire.NewReader(request.Args)
-	floor, prefix := partition.Guard{Scope: r.Text(), Version: r.Uint()}, r.Bytes()
+	floor, prefix, keep := partition.Guard{Scope: r.Text(), Version: r.Uint()}, r.Bytes(), r.Bool()
 	if r.Err() != nil {
 		return nil, r.Err()
 	}
 	tx.Lock(prefix)
 	tx.RaiseFloor(floor)
-	tx.Discard(keys.Prefixed(prefix).Intersect(tx.Bounds()))
+	if !keep {
+		tx.Discard(keys.Prefixed(prefix).Intersect(tx.Bounds()))
+	}
 	return append([]byte(nil), tx.Bounds().End...), nil
 }
 
@@ -161,9 +172,12 @@ func runEvict(tx partition.Tx, request partition.Request) ([]byte, error) {
 func runRemove(tx partition.Tx, request partition.Request) ([]byte, error) {
 	tx.Lock(keys.Boundary(request.Key))
 	a, err := load(tx, request.Key)
-	if r := wire.NewReader(request.Args); err == nil && a.outcome == marked && a.entry.Generation == r.Uint() {
+	if r := wire.NewReader(request.Args); err == nil && a.outcome == marked && a.entry.markedAt == r.Uint() {
 		tx.Delete(request.Key)
 		tx.Delete(deletedKey(request.Key))
+		if a.entry.Keep > 0 {
+			retain(tx, request.Key, a.entry)
+		}
 	}
 	return nil, err
 }
@@ -179,19 +193,22 @@ const (
 // field, and the name that comes next.
 func runList(tx partition.Tx, request partition.Request) ([]byte, error) {
 	r := wire.NewReader(request.Args)
-	prefix, limit := r.Text(), r.Uint()
+	prefix, limit, withRetained := r.Text(), r.Uint(), r.Bool()
 	within := keys.Prefixed(sibling(request.Key, entryRows+prefix)).Intersect(keys.Interval{Start: request.Key})
 	reply := wire.AppendInt(nil, tx.Now().UnixNano())
 	if r.Err() != nil || within.Empty() {
 		return wire.AppendBytes(reply, ""), r.Err()
 	}
 	cursor := tx.Scan(within)
-	for ; cursor.Next(); limit-- {
-		if limit == 0 || len(reply) > maxListBytes {
-			_, row := keys.Split(cursor.Key())
+	for scanned := 0; cursor.Next(); scanned += len(cursor.Row().Value) {
+		_, row := keys.Split(cursor.Key())
+		shown := withRetained || !bytes.Contains(row, []byte(retainedMark))
+		if limit == 0 && shown || scanned > maxListBytes {
 			return append(wire.AppendBytes(reply, ""), row[len(entryRows):]...), nil
 		}
-		reply = wire.AppendBytes(reply, cursor.Row().Value)
+		if shown {
+			reply, limit = wire.AppendBytes(reply, cursor.Row().Value), limit-1
+		}
 	}
 	return wire.AppendBytes(reply, ""), cursor.Err()
 }

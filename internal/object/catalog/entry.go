@@ -10,8 +10,11 @@
 // entry. It takes effect at that last step. Whoever meets a marked entry takes
 // the remaining steps before answering, so a delete outlives whoever began it.
 //
+// A soft delete takes the same steps but discards no rows, and the last one moves the entry to a
+// row of its own. From there it is either restored, or expires and is marked once more.
+//
 // Invariants:
-//  1. A generation is never used twice.
+//  1. A generation stands for one set of rows. It returns only by a restore, and never once any of them has been discarded.
 //  2. A name is reported missing only once no range accepts a request that was
 //     guarded by a version at which the name existed.
 //  3. That a name is missing is never cached.
@@ -46,7 +49,13 @@ type Entry struct {
 	Properties []byte // The service's own.
 
 	// Deleting, once set by an EntryCommand, deletes the name and all that it holds.
+	// If the command sets Keep too, they can be restored for that long.
 	Deleting bool
+	Keep     time.Duration
+
+	Retained  bool // It has been soft-deleted, at DeletedAt, and its name is free.
+	DeletedAt time.Time
+	markedAt  uint64 // The catalog's version when Deleting was set, which tells one delete from the next.
 
 	AsOf time.Time // The cluster's time when the entry was read. It is not stored.
 }
@@ -56,6 +65,9 @@ const entryFormat = 1
 func (e *Entry) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendBytes(append(b, entryFormat), e.Name), e.Generation)
 	b = wire.AppendBool(wire.AppendInt(b, e.Modified.UnixNano()), e.Deleting)
+	if b = wire.AppendBool(b, e.Retained); e.Deleting || e.Retained {
+		b = wire.AppendUint(wire.AppendInt(wire.AppendInt(b, int64(e.Keep)), e.DeletedAt.UnixNano()), e.markedAt)
+	}
 	return wire.AppendBytes(e.Access.Append(b), e.Properties)
 }
 
@@ -66,8 +78,26 @@ func parseEntry(b []byte) (Entry, error) {
 		return Entry{}, rpc.Errorf(rpc.Corrupt, "a catalog entry has the unknown format %d", format)
 	}
 	e := Entry{Name: r.Text(), Generation: r.Uint(), Modified: time.Unix(0, r.Int()).UTC(), Deleting: r.Bool()}
+	if e.Retained = r.Bool(); e.Deleting || e.Retained {
+		e.Keep, e.DeletedAt, e.markedAt = time.Duration(r.Int()), time.Unix(0, r.Int()).UTC(), r.Uint()
+	}
 	e.Access, e.Properties = access.Read(&r), r.Bytes()
 	return e, r.Err()
+}
+
+// retainedMark joins a name and a generation into the name of a retained entry's row. No name has it.
+const retainedMark = "!"
+
+func retainedName(name string, generation uint64) string {
+	return name + retainedMark + strconv.FormatUint(generation, 10)
+}
+
+// rowName is the name under which the entry is stored.
+func (e *Entry) rowName() string {
+	if e.Retained {
+		return retainedName(e.Name, e.Generation)
+	}
+	return e.Name
 }
 
 // The rows of a catalog's partition.

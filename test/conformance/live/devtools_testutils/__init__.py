@@ -19,14 +19,17 @@ KEY = os.environ["STRAKE_KEY"]
 # The name given for kinds of account that Azure has and a cluster does not.
 SPECIAL_ACCOUNT = "special"
 
+# The accounts that run.py makes, by the start of the settings that ask for them.
+PROTECTED_ACCOUNTS = {"versioned_storage_account_": "versioned", "soft_delete_storage_account_": "softdelete"}
+
 # Seeded now, since the tests of encryption make os.urandom repeat itself.
 _RANDOM = random.Random()
 
 
 def endpoint(account, service):
     if account == SPECIAL_ACCOUNT:
-        pytest.skip("needs a premium, versioned, soft-delete or second account")
-    return os.environ[f"STRAKE_{service.upper()}"]
+        pytest.skip("needs a premium or second account")
+    return os.environ[f"STRAKE_{service.upper()}"].replace(ACCOUNT, account if account in PROTECTED_ACCOUNTS.values() else ACCOUNT)
 
 
 def __getattr__(name):
@@ -79,8 +82,12 @@ class EnvironmentVariableLoader:
     def __init__(self, _service, options=EnvironmentVariableOptions(), **settings):
         self.settings = {}
         for name, placeholder in settings.items():
+            protected = PROTECTED_ACCOUNTS.get(name.removesuffix("name").removesuffix("key"))
             if name.endswith("_key"):
-                self.settings[name] = _Secret(KEY) if name in options.hide_secrets else KEY
+                key = os.environ[f"STRAKE_KEY_{protected.upper()}"] if protected else KEY
+                self.settings[name] = _Secret(key) if name in options.hide_secrets else key
+            elif protected:
+                self.settings[name] = protected
             elif name in ("storage_account_name", "tables_storage_account_name", "datalake_storage_account_name"):
                 self.settings[name] = ACCOUNT
             else:

@@ -1,0 +1,149 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"strake/internal/frontend/auth"
+	"strake/internal/frontend/rest"
+	"strake/internal/object/account"
+	"strake/internal/object/blob"
+	"strake/internal/wait"
+)
+
+const day = 24 * time.Hour
+
+// period is a flag's length of time, which may be in days, or off.
+type period time.Duration
+
+func (p *period) Type() string { return "period" }
+
+func (p *period) Set(text string) error {
+	length, err := time.ParseDuration(text)
+	if days, inDays := strings.CutSuffix(text, "d"); inDays {
+		var n uint64
+		n, err = strconv.ParseUint(days, 10, 16)
+		length = time.Duration(n) * day
+	}
+	if text != "off" && (err != nil || length <= 0) {
+		return errors.New("it must be off, or a time above zero such as 30d or 12h")
+	}
+	*p = period(length)
+	return nil
+}
+
+func (p period) String() string {
+	switch length := time.Duration(p); {
+	case length == 0:
+		return "off"
+	case length%day == 0:
+		return fmt.Sprintf("%dd", length/day)
+	default:
+		return length.String()
+	}
+}
+
+func (p period) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
+func protectCommand() *cobra.Command {
+	var wanted blob.Protection
+	cmd := onAccounts("protect NAME", "Show or change what an account keeps of the blobs and containers that it deletes", func(cmd *cobra.Command, a accounts, args []string) error {
+		edits := map[string]func(*blob.Protection){
+			"versioning":       func(p *blob.Protection) { p.Versioning = wanted.Versioning },
+			"keep-blobs":       func(p *blob.Protection) { p.KeepBlobs = wanted.KeepBlobs },
+			"keep-containers":  func(p *blob.Protection) { p.KeepContainers = wanted.KeepContainers },
+			"permanent-delete": func(p *blob.Protection) { p.PermanentDelete = wanted.PermanentDelete },
+		}
+		var given []func(*blob.Protection)
+		for flag, edit := range edits {
+			if cmd.Flags().Changed(flag) {
+				given = append(given, edit)
+			}
+		}
+		if len(given) == 0 {
+			found, err := a.find(cmd, args[0])
+			return showProtection(cmd, found, err)
+		}
+		changed, err := a.Protect(cmd.Context(), args[0], func(p *blob.Protection) {
+			for _, edit := range given {
+				edit(p)
+			}
+		})
+		if err == nil {
+			err = wait.Sleep(cmd.Context(), auth.SpreadTime)
+		}
+		return showProtection(cmd, changed, err)
+	})
+	cmd.Long = cmd.Short + `.
+
+What is not mentioned stays as it is. A change has reached the front-ends when the command returns,
+but for one that cannot read the accounts just then, which follows within 30 s or stops serving.`
+	flags := cmd.Flags()
+	flags.BoolVar(&wanted.Versioning, "versioning", false, "keep a previous version at each overwrite and delete; --versioning=false stops that")
+	flags.Var((*period)(&wanted.KeepBlobs), "keep-blobs", "how long a deleted blob can be undeleted, such as 7d, or off")
+	flags.Var((*period)(&wanted.KeepContainers), "keep-containers", "how long a deleted container can be restored, or off")
+	flags.BoolVar(&wanted.PermanentDelete, "permanent-delete", false, "let clients destroy a soft-deleted snapshot or version before its time")
+	return cmd
+}
+
+func expireCommand() *cobra.Command {
+	var rule blob.Rule
+	var remove bool
+	cmd := onAccounts("expire NAME CONTAINER[/PREFIX]", "Set a rule that deletes blobs, or their previous versions, by age", func(cmd *cobra.Command, a accounts, args []string) error {
+		rule.Container, rule.Prefix, _ = strings.Cut(args[1], "/")
+		if rest.CheckName(rule.Container) != nil && !slices.Contains([]string{"$root", "$web"}, rule.Container) {
+			return fmt.Errorf("%q is not the name of a container", rule.Container)
+		}
+		if hasAge := rule.BlobAge+rule.VersionAge > 0; hasAge == remove {
+			return errors.New("give --blobs-after, --versions-after or both, or else --remove")
+		}
+		changed, err := a.SetRule(cmd.Context(), args[0], rule)
+		return showProtection(cmd, changed, err)
+	})
+	cmd.Long = cmd.Short + `.
+
+It replaces any rule for the same prefix, and starts at once. It deletes as a client would, so what it
+deletes is kept as strake account protect says, and it leaves blobs that are leased or have snapshots.`
+	flags := cmd.Flags()
+	flags.Var((*period)(&rule.BlobAge), "blobs-after", "delete a blob this long after it was last modified, such as 90d")
+	flags.Var((*period)(&rule.VersionAge), "versions-after", "delete a previous version this long after it was replaced")
+	flags.BoolVar(&remove, "remove", false, "remove the rule for that prefix")
+	return cmd
+}
+
+type ruleReport struct {
+	Prefix        string `json:"prefix"`
+	BlobsAfter    period `json:"blobs_after"`
+	VersionsAfter period `json:"versions_after"`
+}
+
+// showProtection prints an account's protection and rules, unless getting those failed.
+func showProtection(cmd *cobra.Command, a account.Account, err error) error {
+	if err != nil {
+		return err
+	}
+	p, rules := a.Protection, []ruleReport{}
+	for _, r := range a.Rules {
+		rules = append(rules, ruleReport{r.Container + "/" + r.Prefix, period(r.BlobAge), period(r.VersionAge)})
+	}
+	return show(cmd, map[string]any{
+		"account": a.Name, "versioning": p.Versioning, "keep_blobs": period(p.KeepBlobs), "keep_containers": period(p.KeepContainers),
+		"permanent_delete": p.PermanentDelete, "rules": rules,
+	}, func(w io.Writer) {
+		fmt.Fprintf(w, "Versioning:\t%t\nKeep deleted blobs:\t%s\nKeep deleted containers:\t%s\nPermanent delete:\t%t\n",
+			p.Versioning, period(p.KeepBlobs), period(p.KeepContainers), p.PermanentDelete)
+		if len(rules) > 0 {
+			fmt.Fprintln(w, "\nPREFIX\tBLOBS AFTER\tVERSIONS AFTER")
+		}
+		for _, r := range rules {
+			fmt.Fprintf(w, "%s\t%s\t%s\n", r.Prefix, r.BlobsAfter, r.VersionsAfter)
+		}
+	})
+}

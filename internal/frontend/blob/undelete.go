@@ -1,0 +1,88 @@
+package blob
+
+import (
+	"net/http"
+	"strconv"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/object/blob"
+)
+
+// Container names one of an account's containers, with what the account keeps of its deletes.
+func (s *Service) Container(account, name string) blob.Container {
+	return blob.Container{Catalog: s.Catalog, Account: account, Name: name, Protection: s.Auth.Protection(account)}
+}
+
+// addressVersion finds which version, if any, the request is about. Anonymous callers see only what is
+// current, so that deleting a public blob withdraws it.
+func (c *call) addressVersion() error {
+	c.ref.Version = c.snapshot("versionid")
+	switch {
+	case c.ref.Version == 0:
+	case c.r.Query("snapshot") != "":
+		c.reject(rest.Fail("MutuallyExclusiveQueryParameters", ""))
+	case c.grant.Anonymous():
+		c.reject(c.grant.Allow(keyHolder, ""))
+	}
+	return c.invalid
+}
+
+func (c *call) undeleteBlob() error { return c.ref.Undelete(c.r.Context()) }
+
+// deleteNeed is what each kind of delete must have been granted.
+func (c *call) deleteNeed() string {
+	switch {
+	case c.r.Query("deletetype") != "":
+		return "y"
+	case c.ref.Version != 0:
+		return "x"
+	}
+	return "d"
+}
+
+func (c *call) purge(snapshot blob.Ticks) error {
+	switch kind := c.r.Query("deletetype"); {
+	case !rest.HasPrefixFold(kind, "permanent") || len(kind) != len("permanent"):
+		return rest.InvalidQuery("deletetype", kind)
+	case snapshot == 0 && c.ref.Version == 0:
+		return rest.Fail("InvalidOperation", "Only a snapshot or a version can be deleted permanently.")
+	case !c.ref.Container.Protection.PermanentDelete:
+		return rest.Fail("InvalidOperation", "The account does not allow permanent deletes.")
+	}
+	c.w.SetBool("x-ms-delete-type-permanent", true)
+	return c.ref.Purge(c.r.Context(), snapshot)
+}
+
+// A deleted container's version is its generation, in hexadecimal.
+const generationBase = 16
+
+func (c *call) restoreContainer() error {
+	const nameHeader, versionHeader = "x-ms-deleted-container-name", "x-ms-deleted-container-version"
+	if c.required(nameHeader) != c.ref.Container.Name {
+		c.reject(rest.Fail("InvalidHeaderValue", "A container is restored under its own name."))
+	}
+	generation, err := strconv.ParseUint(c.required(versionHeader), generationBase, 64)
+	if err != nil {
+		c.rejectHeader(versionHeader)
+	}
+	if c.invalid != nil {
+		return c.invalid
+	}
+	defer c.Auth.Forget(c.r, c.ref.Container.Name)
+	c.w.Status = http.StatusCreated
+	_, err = c.Catalog.Restore(c.r.Context(), c.r.Account, c.ref.Container.Name, generation)
+	return err
+}
+
+func setVersionID(w *rest.Response, version blob.Ticks) {
+	if version != 0 {
+		w.SetBytes("x-ms-version-id", rest.AppendISOTime(nil, version.Time()))
+	}
+}
+
+// writeRetention writes the properties of something that has been soft-deleted.
+func writeRetention(x rest.XML, deleted, keptUntil, now blob.Ticks) {
+	const hoursInDay = 24
+	x.Time("DeletedTime", deleted.Time())
+	x.Int("RemainingRetentionDays", max(0, int64(keptUntil.Time().Sub(now.Time()).Hours()/hoursInDay)))
+}

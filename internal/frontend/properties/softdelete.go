@@ -1,0 +1,54 @@
+package properties
+
+import (
+	"encoding/xml"
+	"time"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/object/blob"
+)
+
+// softDeleteSection is stored with the account and not with the others, since every front-end has that at hand.
+const softDeleteSection = "DeleteRetentionPolicy"
+
+const day = 24 * time.Hour
+
+type softDelete struct {
+	XMLName xml.Name `xml:"DeleteRetentionPolicy"`
+	retention
+	AllowPermanentDelete bool
+}
+
+func softDeleteOf(p blob.Protection) softDelete {
+	return softDelete{retention: retention{p.KeepBlobs > 0, int((p.KeepBlobs + day - 1) / day)}, AllowPermanentDelete: p.PermanentDelete}
+}
+
+func (s softDelete) applyTo(p *blob.Protection) {
+	p.KeepBlobs, p.PermanentDelete = 0, s.AllowPermanentDelete
+	if s.Enabled {
+		p.KeepBlobs = time.Duration(s.Days) * day
+	}
+}
+
+// loadSoftDelete returns the section as it is now, and not as this front-end last saw it.
+func (s *Service) loadSoftDelete(r *rest.Request) (softDelete, error) {
+	err := s.auth.Refresh(r.Context())
+	return softDeleteOf(s.auth.Protection(r.Account)), err
+}
+
+// storeSoftDelete reports whether it changed anything. Tools send back all the properties that they have read.
+func (s *Service) storeSoftDelete(r *rest.Request, section []byte) (changed bool, err error) {
+	var wanted softDelete
+	if err := rest.DecodeXML(section, &wanted); err != nil {
+		return false, err
+	}
+	var p blob.Protection
+	wanted.applyTo(&p)
+	if current, err := s.loadSoftDelete(r); err != nil || current == softDeleteOf(p) {
+		return false, err
+	}
+	if _, err := s.accounts.Protect(r.Context(), r.Account, wanted.applyTo); err != nil {
+		return false, err
+	}
+	return true, s.auth.Refresh(r.Context())
+}

@@ -1,0 +1,53 @@
+package account
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"strake/internal/object/blob"
+	"strake/internal/wait"
+)
+
+const (
+	// MaxKeep is the longest that Azure keeps what has been deleted.
+	MaxKeep = 365 * 24 * time.Hour
+
+	maxRules = 100
+
+	// protectionPause lies between two changes of an account's protection. Whoever holds its key can make
+	// those, and each overtakes any other change of the accounts, such as the replacement of that key.
+	protectionPause = time.Second
+)
+
+// Protect changes what an account keeps of the things that it deletes and overwrites.
+func (g Registry) Protect(ctx context.Context, name string, edit func(*blob.Protection)) (Account, error) {
+	return g.amend(ctx, name, func(r *record, now time.Time) error {
+		edit(&r.Protection)
+		if p := r.Protection; min(p.KeepBlobs, p.KeepContainers) < 0 || max(p.KeepBlobs, p.KeepContainers) > MaxKeep {
+			return fmt.Errorf("what is deleted can be kept for at most %d days", MaxKeep/(24*time.Hour))
+		}
+		pause := min(max(0, time.Unix(0, r.Protected).Add(protectionPause).Sub(now)), protectionPause)
+		r.Protected = now.Add(pause).UnixNano()
+		return wait.Sleep(ctx, pause)
+	})
+}
+
+// SetRule adds a rule, in place of any for the same container and prefix. One with no ages only removes that.
+func (g Registry) SetRule(ctx context.Context, name string, rule blob.Rule) (Account, error) {
+	return g.amend(ctx, name, func(r *record, _ time.Time) error {
+		others := slices.DeleteFunc(slices.Clone(r.Rules), func(old blob.Rule) bool { return old.Container == rule.Container && old.Prefix == rule.Prefix })
+		switch removal := rule.BlobAge <= 0 && rule.VersionAge <= 0; {
+		case removal && len(others) == len(r.Rules):
+			return fmt.Errorf("the account %s has no rule for %s/%s", name, rule.Container, rule.Prefix)
+		case removal:
+			r.Rules = others
+		case len(others) >= maxRules:
+			return fmt.Errorf("an account can have only %d rules", maxRules)
+		default:
+			r.Rules = append(others, rule)
+		}
+		return nil
+	})
+}

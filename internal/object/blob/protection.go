@@ -1,0 +1,109 @@
+package blob
+
+import (
+	"cmp"
+	"time"
+)
+
+// Protection is what an account keeps of the things that it deletes and overwrites. It travels
+// with each command, so an owner never looks it up. The zero Protection keeps nothing.
+type Protection struct {
+	Versioning bool // What is overwritten or deleted stays as a previous version.
+
+	// How long what has been deleted can be undeleted. Without versioning, so can what is overwritten.
+	KeepBlobs, KeepContainers time.Duration
+
+	PermanentDelete bool // A soft-deleted snapshot or version may be deleted before its time.
+}
+
+// code covers what a command on a blob needs.
+func (p *Protection) code(c *codec) {
+	c.flag(&p.Versioning)
+	number(c, &p.KeepBlobs)
+}
+
+// History is a head's place among what is kept of its blob.
+type History struct {
+	Deleted   Ticks // When it was soft-deleted, or zero.
+	KeptUntil Ticks // If it was.
+
+	Version    Ticks // Its ID, or zero if it was written without versioning.
+	Superseded Ticks // When it ceased to be the current version, or zero.
+}
+
+// code puts Deleted first, so that isDeleted need decode nothing else.
+func (h *History) code(c *codec) {
+	if number(c, &h.Deleted); h.Deleted != 0 {
+		number(c, &h.KeptUntil)
+	}
+	if number(c, &h.Version); h.Version != 0 {
+		number(c, &h.Superseded)
+	}
+}
+
+func isDeleted(encodedProperties []byte) bool {
+	return len(encodedProperties) > 0 && encodedProperties[0] != 0
+}
+
+// newVersion is the ID of a current version that this command makes, or zero.
+func (b *rows) newVersion() Ticks {
+	if b.protection.Versioning {
+		return b.now
+	}
+	return 0
+}
+
+// keepsVersionOf reports whether the blob is to stay as a previous version. One that has been
+// given an ID does even after versioning is turned off, since a client may hold that ID.
+func (b *rows) keepsVersionOf(h *head) bool { return b.protection.Versioning || h.Version != 0 }
+
+// keepVersion stores a head as a previous version, which takes over its segments.
+func (b *rows) keepVersion(h head) {
+	h.Version, h.Superseded, h.Lease = cmp.Or(h.Version, h.Modified), b.now, Lease{}
+	h.key = b.key(versionRow, int64(h.Version))
+	b.save(&h)
+}
+
+// branch leaves a previous version behind, if one is due, of a blob whose content is to stay.
+func (b *rows) branch(h *head) error {
+	if !b.keepsVersionOf(h) {
+		return nil
+	}
+	pieces, err := b.pieces(&h.layout, 0, h.Size)
+	b.keepVersion(*h)
+	h.layout, h.Version = b.newLayout(pieces, h.born), b.newVersion()
+	return err
+}
+
+// supersede disposes of the head whose row is about to be overwritten, if there is one.
+func (b *rows) supersede(old *head) error {
+	switch {
+	case old == nil && b.softDeleted != nil:
+		b.softDeleted.key = b.key(snapshotRow, int64(b.softDeleted.Deleted))
+		b.save(b.softDeleted)
+	case old == nil:
+	case b.keepsVersionOf(old):
+		b.keepVersion(*old)
+	case b.protection.KeepBlobs > 0:
+		old.key = b.key(snapshotRow, int64(b.now))
+		return b.remove(old)
+	default:
+		return b.dropLayout(&old.layout)
+	}
+	return nil
+}
+
+// remove deletes a blob, a snapshot or a version: softly, if the account keeps those.
+func (b *rows) remove(h *head) error {
+	if b.protection.KeepBlobs == 0 {
+		return b.destroy(h)
+	}
+	h.Deleted, h.KeptUntil, h.Lease = b.now, TicksOf(b.now.Time().Add(b.protection.KeepBlobs)), Lease{}
+	b.save(h)
+	return nil
+}
+
+func (b *rows) destroy(h *head) error {
+	b.delete(h.key)
+	return b.dropLayout(&h.layout)
+}

@@ -1,0 +1,86 @@
+package blob
+
+import (
+	"context"
+
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+)
+
+// position is the name of the row from which an undelete goes on. It is empty at first and at last.
+type position []byte
+
+func (p *position) code(c *codec) { c.bytes((*[]byte)(p)) }
+
+// Undelete restores the blob, and all its soft-deleted snapshots and versions. The blob itself
+// comes back with the first command. Only a great many of the others need any more.
+func (r Ref) Undelete(ctx context.Context) error {
+	var from position
+	for first := true; first || len(from) > 0; first = false {
+		switch err := r.call(ctx, undeleteCommand, new(from), nil, &from); {
+		case err != nil && first:
+			return err
+		case err != nil:
+			return rpc.Errorf(rpc.Unknown, "only some snapshots and versions have been undeleted: %v", err)
+		}
+	}
+	return nil
+}
+
+var undeleteCommand = define(partition.Command{Op: 0x4e, Name: "blob.undelete", Effect: partition.Deletes}, undelete)
+
+func undelete(b *rows, from *position) (position, error) {
+	b.lock()
+	current, err := b.loadHead(b.key(headRow))
+	if err != nil {
+		return nil, err
+	}
+	found := current != nil || len(*from) > 0
+	if current != nil && len(*from) == 0 {
+		b.restore(current)
+	}
+	cursor := b.tx.Scan(keys.Interval{Start: keys.AppendRow(b.boundary, *from), End: b.key(headRow)})
+	for ; cursor.Next(); found = true {
+		if b.written > partition.MaxWriteBytes/2 {
+			_, row := keys.Split(cursor.Key())
+			return position(row), nil
+		}
+		h, err := parseHead(cursor)
+		if err != nil {
+			return nil, err
+		}
+		b.restore(h)
+	}
+	if !found && cursor.Err() == nil {
+		return nil, errNotFound
+	}
+	return nil, cursor.Err()
+}
+
+func (b *rows) restore(h *head) {
+	if h.Deleted != 0 {
+		h.Deleted, h.KeptUntil = 0, 0
+		b.save(h)
+	}
+}
+
+// Purge deletes for good a snapshot, or else the Ref's version, that has been soft-deleted.
+func (r Ref) Purge(ctx context.Context, snapshot Ticks) error {
+	return r.call(ctx, purgeCommand, &target{snapshot: snapshot}, nil, &none{})
+}
+
+var purgeCommand = define(partition.Command{Op: 0x4f, Name: "blob.purge", Effect: partition.Deletes},
+	func(b *rows, t *target) (none, error) {
+		b.lock()
+		switch h, err := b.loadHead(b.headKey(t.snapshot)); {
+		case err != nil:
+			return none{}, err
+		case h == nil:
+			return none{}, errNotFound
+		case h.Deleted == 0:
+			return none{}, errNotSoftDeleted
+		default:
+			return none{}, b.destroy(h)
+		}
+	})
