@@ -53,7 +53,7 @@ func (r *Request) parsePath(raw string) error {
 		return Fail("InvalidUri", "")
 	}
 	r.RawPath = raw
-	if account, label := cutHost(r.Header("Host")); serviceNamed(label) == r.Service {
+	if account, label := cutHost(r.Header("Host")); label != "" && serviceNamed(label) == r.Service {
 		r.Account, r.Path, r.accountInHost = account, path[1:], true
 	} else {
 		r.Account, r.Path, _ = strings.Cut(path[1:], "/")
