@@ -98,7 +98,7 @@ func (t *task) getBlob() history.Op {
 	op := readOfBlob()
 	op.Large = t.family != history.Leases && t.due == 0
 	return t.attempt(op, func(ctx context.Context, f *frontend) ([]history.Item, error) {
-		name, snapshot, _ := strings.Cut(strings.TrimSuffix(t.object, undeletedMark), snapshotMark)
+		name, snapshot, _ := strings.Cut(t.object, snapshotMark)
 		name, version, _ := strings.Cut(name, versionMark)
 		client, err := t.container(f).NewBlobClient(name).WithSnapshot(snapshot)
 		if err == nil {

@@ -32,13 +32,20 @@ func (t *task) anyKeepsake() string {
 	return t.kept.objects[t.random.IntN(len(t.kept.objects))]
 }
 
-// useCopies leaves a snapshot or a copy as the only thing that refers to some
-// bytes. It stops at any failure, so the source is known whenever it is used.
+// useCopies leaves something other than the blob that was uploaded as the only thing that refers to its bytes.
 func (t *task) useCopies() {
-	if p := t.Protection; (p.Versioning || p.KeepBlobs > 0) && t.chance(50) {
-		t.useProtection()
-		return
+	switch p := t.Protection; {
+	case p.Versioning && t.chance(50):
+		t.useVersions()
+	case !p.Versioning && p.KeepBlobs > 0 && t.chance(50):
+		t.useSoftDelete()
+	default:
+		t.useSnapshotOrCopy()
 	}
+}
+
+// useSnapshotOrCopy stops at any failure, so the source is known whenever it is used.
+func (t *task) useSnapshotOrCopy() {
 	value := t.freshValue()
 	t.keep()
 	uploaded := t.uploadInBlocks(value, t.blobSize())
