@@ -220,17 +220,7 @@ func slowDisk(_ context.Context, t *trial, victims []admin.Node) error {
 }
 
 // cutOff parts a node from all other nodes, but not from clients.
-func cutOff(_ context.Context, t *trial, victims []admin.Node) error {
-	cut, victim := fault.Link{In: fault.AllPackets, Out: fault.AllPackets}, victims[0]
-	own := fault.State{Links: map[string]fault.Link{}}
-	for _, other := range t.nodes(func(n admin.Node) bool { return n.ID != victim.ID }) {
-		own.Links[other.Addr] = cut
-		if err := t.inject(other, fault.State{Links: map[string]fault.Link{victim.Addr: cut}}); err != nil {
-			return err
-		}
-	}
-	return t.inject(victim, own)
-}
+var cutOff = spoilLinks(func(int) fault.Link { return fault.Link{In: fault.AllPackets, Out: fault.AllPackets} })
 
 func (t *trial) inject(n admin.Node, state fault.State) error {
 	config, err := node.LoadConfig(filepath.Join(t.dir, n.ID, local.ConfigFile))

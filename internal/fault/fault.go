@@ -46,6 +46,10 @@ type Link struct {
 	Out   Loss          `json:"out,omitempty"`
 	In    Loss          `json:"in,omitempty"`
 	Delay time.Duration `json:"delay,omitempty"` // Each way.
+
+	// These apply to each direction of each connection between nodes, but not to etcd's.
+	ResentPercent  int `json:"resent_percent,omitempty"` // Of writes, which arrive only after TCP's retransmission timeout.
+	BytesPerSecond int `json:"bytes_per_second,omitempty"`
 }
 
 // Loss says which packets fail to cross a link in one direction. Each includes those before it.

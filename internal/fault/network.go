@@ -3,6 +3,7 @@ package fault
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -18,6 +19,9 @@ const (
 	packetsInFlight = 256
 )
 
+// retransmissionTimeout is the least that Linux waits.
+const retransmissionTimeout = 200 * time.Millisecond
+
 type direction func(Link) Loss
 
 func outward(l Link) Loss { return l.Out }
@@ -30,6 +34,17 @@ func (i *Injector) cross(ctx context.Context, addr string, way direction, bytes 
 		return err
 	}
 	return wait.Sleep(ctx, state.Links[addr].Delay-time.Since(sent))
+}
+
+// hindrance is how much longer so many bytes take, once those before them have arrived.
+func (l Link) hindrance(bytes int, sent time.Time) (delay time.Duration) {
+	if l.ResentPercent > 0 && rand.IntN(100) < l.ResentPercent {
+		delay = max(0, retransmissionTimeout-time.Since(sent))
+	}
+	if l.BytesPerSecond > 0 {
+		delay += time.Duration(bytes) * time.Second / time.Duration(l.BytesPerSecond)
+	}
+	return delay
 }
 
 // Network disturbs the connections that are dialled through inner.
@@ -79,6 +94,7 @@ func (i *Injector) relay(from, to net.Conn, addr string, way direction) {
 		if len(p.bytes) == 0 {
 			continue
 		}
+		time.Sleep(i.current.Load().Links[addr].hindrance(len(p.bytes), p.sent))
 		if _, err := to.Write(p.bytes); err != nil {
 			to.Close() // That ends the other relay, which closes from.
 		}
