@@ -20,25 +20,30 @@ const (
 	// A node with this backlog answers several times later than it would.
 	overloadedBacklog = 100 * time.Millisecond
 
+	// A link that carries less than this is not busy, even if no other carries more.
+	minBusyBytesPerSecond = 5 << 20
+
 	maxNodes = 10_000
 )
 
 // cluster holds the evidence and gives the verdicts. It does no I/O, and is told the time.
 type cluster struct {
-	nodes     map[string]*node // By address.
-	ring      []*node          // Those that report, with the racks taking turns.
-	standings []standing
-	changed   []*node // Whose state has changed, until the caller takes them.
+	nodes              map[string]*node // By address.
+	ring               []*node          // Those that report, with the racks taking turns.
+	standings          []standing
+	mostBytesPerSecond int64   // Of any node.
+	changed            []*node // Whose state has changed, until the caller takes them.
 }
 
 type node struct {
 	member coordinator.Member
 	record
 	evidence
-	heardAt time.Time // Zero if it has never reported.
-	backlog time.Duration
-	typical time.Duration
-	place   int // In the ring, or -1.
+	heardAt        time.Time // Zero if it has never reported.
+	backlog        time.Duration
+	typical        time.Duration
+	bytesPerSecond int64
+	place          int // In the ring, or -1.
 }
 
 func newCluster() *cluster { return &cluster{nodes: map[string]*node{}} }
@@ -63,6 +68,7 @@ func (c *cluster) hear(r report, now time.Time) {
 		c.set(from, record{state: Recovering, since: now, failures: r.Standing.Failures, seen: "it failed under the last leader"})
 	}
 	from.member, from.heardAt, from.backlog, from.typical = r.From, now, r.Backlog, r.Typical
+	from.bytesPerSecond = r.BytesPerSecond
 	probed, answering, isolated := c.survey(r.Findings, now)
 	if !isolated {
 		from.isolatedSince = time.Time{}
@@ -120,7 +126,9 @@ func (c *cluster) tick(now time.Time) {
 	if ringChanged {
 		c.arrangeRing(now)
 	}
+	c.mostBytesPerSecond = 0
 	for _, n := range c.ring {
+		c.mostBytesPerSecond = max(c.mostBytesPerSecond, n.bytesPerSecond)
 		c.judge(n, now)
 	}
 }
@@ -232,11 +240,30 @@ func (c *cluster) advise(addr string, now time.Time) advice {
 		n := c.ring[(watcher.place+step)%len(c.ring)]
 		given := assignment{Addr: n.member.Addr, Closely: n.state == Limping || n.network.intervals != 0}
 		if step <= testersPerNode {
-			given.Tests[Transfer], given.Tests[Append] = n.onTrial(now), n.state == SlowDisk || n.doubtsDisk(now)
+			given.Tests = c.testsFor(n, now)
 		}
 		a.Watch = append(a.Watch, given)
 	}
 	return a
+}
+
+func (c *cluster) testsFor(n *node, now time.Time) (periods [kindCount]uint8) {
+	periods[Transfer], periods[Append] = n.testPeriod(Transfer, now), n.testPeriod(Append, now)
+	if n.onTrial(now) {
+		periods[Transfer] = 1
+	}
+	if n.state == SlowDisk {
+		periods[Append] = 1
+	}
+	if c.isBusy(n) {
+		periods[Transfer] = 0
+	}
+	return periods
+}
+
+// isBusy reports whether a node's link carries so much that a slow transfer would say nothing against it.
+func (c *cluster) isBusy(n *node) bool {
+	return n.bytesPerSecond > max(minBusyBytesPerSecond, c.mostBytesPerSecond/2)
 }
 
 func (n *node) verdict(now time.Time) Verdict {

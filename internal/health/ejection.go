@@ -52,7 +52,7 @@ func (p *Peer) AnsweredLate(kind Kind, by time.Duration) {
 	if by > outlierAbove[Append] {
 		p.Doubt()
 		if kind == Append {
-			p.lateAppend.Store(true)
+			p.late[Append].Store(true)
 		}
 	}
 }

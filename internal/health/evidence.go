@@ -24,6 +24,9 @@ const (
 	// It is longer than those peers would be taken for reporting, if it were they that had failed.
 	isolatedAfter = 3 * findingLife / 2
 
+	// A node whose callers are late, and against which there is no evidence yet, is tested once in so many intervals.
+	spotCheckIntervals = 8
+
 	minAccusingRacks = 2
 	maxNamedCallers  = 3
 )
@@ -33,10 +36,10 @@ type witness struct{ id, rack string }
 
 // evidence is what credible callers have lately said against one node.
 type evidence struct {
-	unanswered    map[witness]silence
-	network, disk history
-	lateAppendAt  time.Time
-	isolatedSince time.Time // Zero unless its own last report found most of its peers silent.
+	unanswered     map[witness]silence
+	network, disk  history
+	lateAt, slowAt [kindCount]time.Time
+	isolatedSince  time.Time // Zero unless its own last report found most of its peers silent.
 }
 
 type silence struct {
@@ -60,14 +63,17 @@ func (e *evidence) note(from witness, f finding, now time.Time) {
 	} else {
 		delete(e.unanswered, from)
 	}
-	if f.LateAppend {
-		e.lateAppendAt = now
+	for kind, late := range f.Late {
+		if late {
+			e.lateAt[kind] = now
+		}
 	}
 	for _, slow := range f.Slow {
-		h := &e.network
-		if slow.Kind == Append {
-			h = &e.disk
+		if slow.Kind >= kindCount {
+			continue
 		}
+		h := e.historyOf(slow.Kind)
+		e.slowAt[slow.Kind] = now
 		if h.witnesses == nil {
 			h.witnesses = map[witness]time.Time{}
 		}
@@ -123,9 +129,23 @@ func (e *evidence) suspicion() State {
 	return Healthy
 }
 
-// doubtsDisk reports whether the node's syncs are worth timing.
-func (e *evidence) doubtsDisk(now time.Time) bool {
-	return e.disk.intervals != 0 || now.Sub(e.lateAppendAt) < trialTime
+// testPeriod says how many intervals should pass between tests of a kind, or is 0 for none. Probes
+// alone can miss a narrow link, since a switch may let a quiet connection pass the busy ones.
+func (e *evidence) testPeriod(kind Kind, now time.Time) uint8 {
+	switch {
+	case now.Sub(e.slowAt[kind]) < trialTime:
+		return 1
+	case now.Sub(e.lateAt[kind]) < trialTime:
+		return spotCheckIntervals
+	}
+	return 0
+}
+
+func (e *evidence) historyOf(kind Kind) *history {
+	if kind == Append {
+		return &e.disk
+	}
+	return &e.network
 }
 
 func (h *history) describe() string {

@@ -295,17 +295,38 @@ func TestANodeMustProveItsBandwidth(t *testing.T) {
 	simulate(t, func(w *world) {
 		w.slow(by(60*time.Millisecond), victim)
 		w.await(Limping, 3*time.Second)
-		m := w.monitors[victim]
-		m.config.Endpoint.Handle(transfer, func(call rpc.Call, body []byte) {
-			body = call.Keep(body)
-			time.AfterFunc(100*time.Millisecond, func() { m.answerProbe(call, body) })
-		})
+		w.slowTransfers(100 * time.Millisecond)
 		w.slow(nil)
 		w.holdFor(longEnough, Limping)
-		m.config.Endpoint.Handle(transfer, m.answerProbe)
+		w.slowTransfers(0)
 		w.await(Recovering, trialTime+time.Second)
 		w.await(Healthy, firstProbation+time.Second)
 	})
+}
+
+func (w *world) slowTransfers(by time.Duration) {
+	m := w.monitors[victim]
+	m.config.Endpoint.Handle(transfer, func(call rpc.Call, body []byte) {
+		body = call.Keep(body)
+		time.AfterFunc(by, func() { m.answerProbe(call, body) })
+	})
+}
+
+// Probes are prompt, since a switch lets a quiet connection pass the busy ones.
+func TestANarrowLinkIsToldFromABusyOne(t *testing.T) {
+	for bytesPerInterval, want := range map[int]State{0: Limping, 4 << 20: Healthy} {
+		simulate(t, func(w *world) {
+			w.slowTransfers(3 * time.Second)
+			other, body := w.monitors[victim].Peer("n5").link, make([]byte, bytesPerInterval)
+			for i := range 2 * trialTime / interval {
+				other.Send(rpc.Method{ID: 1, Lane: rpc.Bulk}, nil, body, func(rpc.Reply, error) {})
+				if time.Sleep(interval); i*interval >= 2*time.Second {
+					w.monitors["n1"].Peer(victim).Doubt()
+				}
+			}
+			w.await(want, 0)
+		})
+	}
 }
 
 func TestANewJudgeDoesNotForgive(t *testing.T) {

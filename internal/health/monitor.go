@@ -47,9 +47,10 @@ type Monitor struct {
 	watches []*watch
 	slow    map[*Peer][]slowness // Not yet reported.
 
-	typical   time.Duration // See report.Typical.
-	standing  standing
-	advisedAt time.Duration
+	typical                 time.Duration // See report.Typical.
+	traffic, bytesPerSecond int64
+	standing                standing
+	advisedAt               time.Duration
 }
 
 // NewMonitor makes a monitor.
@@ -149,6 +150,12 @@ func (m *Monitor) endInterval() (eventful bool) {
 	if now-m.advisedAt < reportTimeout { // Without a judge to name others, the present ones are kept.
 		m.watches = slices.DeleteFunc(m.watches, func(w *watch) bool { return w.end(now) })
 	}
+	for _, w := range m.watches {
+		w.observeUnfinishedTests()
+	}
+	// Each interval adds its bytes and lets the same share of the rate go, so a steady rate is kept.
+	traffic := m.config.Endpoint.Traffic()
+	m.traffic, m.bytesPerSecond = traffic, m.bytesPerSecond+traffic-m.traffic-m.bytesPerSecond/int64(time.Second/interval)
 	for kind := range Kind(kindCount) {
 		m.compareLocked(kind, now)
 	}

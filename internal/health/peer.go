@@ -17,10 +17,10 @@ type Peer struct {
 
 	tallies      [kindCount]tally
 	ejections    [kindCount]ejection
-	lateAppend   atomic.Bool   // Since the last report.
-	doubtedUntil atomic.Int64  // As Monitor.Uptime.
-	verdict      atomic.Uint32 // A State, from the judge.
-	unanswering  atomic.Bool   // By this process's own probes.
+	late         [kindCount]atomic.Bool // See finding.Late.
+	doubtedUntil atomic.Int64           // As Monitor.Uptime.
+	verdict      atomic.Uint32          // A State, from the judge.
+	unanswering  atomic.Bool            // By this process's own probes.
 
 	peaks [kindCount]time.Duration // Guarded by the monitor's lock.
 }
@@ -53,6 +53,7 @@ func (p *Peer) Doubt() {
 	now := p.monitor.Uptime()
 	until := p.doubtedUntil.Load()
 	if time.Duration(until) < now+doubtFor/2 && p.doubtedUntil.CompareAndSwap(until, int64(now+doubtFor)) {
+		p.late[Transfer].Store(true)
 		p.monitor.investigate(p)
 	}
 }

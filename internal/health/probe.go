@@ -36,6 +36,7 @@ type watch struct {
 
 	inFlight [kindCount]bool
 	lacks    [kindCount]bool // It does not serve that kind of probe.
+	age      [kindCount]int  // Intervals that have ended since the last test of each kind was sent.
 	failed   bool            // The last probe.
 	refused  bool            // And it never left.
 	waited   time.Duration   // Since the first probe that is still unanswered.
@@ -50,6 +51,15 @@ func (w *watch) end(now time.Duration) (over bool) {
 		w.peer.unanswering.Store(false)
 	}
 	return over
+}
+
+// observeUnfinishedTests keeps a peer from looking well only because its tests never end.
+func (w *watch) observeUnfinishedTests() {
+	for _, kind := range []Kind{Transfer, Append} {
+		if w.age[kind]++; w.inFlight[kind] && w.reach == answers {
+			w.peer.Observe(kind, time.Duration(w.age[kind])*interval-backlogsPerCall*w.backlog)
+		}
+	}
 }
 
 // needsCloseWatch is false once the judge knows that the peer is unreachable: there is no hurry then.
@@ -114,9 +124,16 @@ func (m *Monitor) sendProbes(startsInterval bool, intervals int) (closely bool) 
 func (m *Monitor) testedLocked(kind Kind) (picked []*watch) {
 	var control *watch
 	for _, w := range m.watches {
-		if w.assignment.Tests[kind] {
-			picked = append(picked, w)
-		} else if control == nil && w.reach == answers && w.peer.State() == Healthy && !w.lacks[kind] {
+		if period := int(w.assignment.Tests[kind]); period > 0 {
+			if w.age[kind] >= period || w.inFlight[kind] {
+				picked = append(picked, w)
+			}
+		}
+	}
+	// A peer that is under test itself will do if there is no other, as when all are late.
+	for _, w := range m.watches {
+		fit := w.reach == answers && w.peer.State() == Healthy && !w.lacks[kind] && !slices.Contains(picked, w)
+		if fit && (control == nil || control.assignment.Tests[kind] > 0) {
 			control = w
 		}
 	}
@@ -131,7 +148,7 @@ func (m *Monitor) testedLocked(kind Kind) (picked []*watch) {
 
 // prepareLocked returns what sends a probe, which must be called without the lock.
 func (m *Monitor) prepareLocked(w *watch, kind Kind, method rpc.Method, bytes int) func() {
-	w.inFlight[kind] = true
+	w.inFlight[kind], w.age[kind] = true, 0
 	return func() {
 		sentAt := m.Uptime()
 		w.peer.link.Send(method, nil, padding[:bytes], func(reply rpc.Reply, err error) {

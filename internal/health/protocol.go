@@ -25,11 +25,12 @@ var (
 
 // report is what one process has lately seen of others.
 type report struct {
-	From     coordinator.Member
-	Standing standing // As it was last told, so that a new judge does not forgive it.
-	Backlog  time.Duration
-	Typical  time.Duration // Its probes' mean in the last interval, for the median peer.
-	Findings []finding
+	From           coordinator.Member
+	Standing       standing // As it was last told, so that a new judge does not forgive it.
+	Backlog        time.Duration
+	Typical        time.Duration // Its probes' mean in the last interval, for the median peer.
+	BytesPerSecond int64         // Its traffic with other nodes, over about a second.
+	Findings       []finding
 }
 
 // finding is what a caller has seen of one peer.
@@ -39,8 +40,8 @@ type finding struct {
 	Reach reach
 
 	// Since the last report.
-	Slow       []slowness
-	LateAppend bool
+	Slow []slowness
+	Late [kindCount]bool // Real calls were late, in a way that this kind of test might explain.
 }
 
 // reach says whether a peer answers probes at all.
@@ -81,5 +82,5 @@ type assignment struct {
 	_       struct{} `cbor:",toarray"`
 	Addr    string
 	Closely bool
-	Tests   [kindCount]bool // Whether to time a Transfer or an Append too.
+	Tests   [kindCount]uint8 // To time a Transfer or an Append too, once in so many intervals.
 }

@@ -29,14 +29,17 @@ func (m *Monitor) runReports(ctx context.Context) {
 func (m *Monitor) takeReport() report {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	r := report{From: m.config.Self, Standing: m.standing, Typical: m.typical, Backlog: time.Duration(m.backlog.Load())}
+	r := report{
+		From: m.config.Self, Standing: m.standing, Typical: m.typical, Backlog: time.Duration(m.backlog.Load()), BytesPerSecond: m.bytesPerSecond,
+	}
 	reaches := map[*Peer]reach{}
 	for _, w := range m.watches {
 		reaches[w.peer], w.reported = w.reach, w.reach
 	}
 	for _, p := range m.peers {
-		f := finding{Addr: p.link.Addr(), Reach: reaches[p], Slow: m.slow[p], LateAppend: p.lateAppend.Swap(false)}
-		if f.Reach != unprobed || (f.Slow != nil || f.LateAppend) && len(r.Findings) < maxFindings {
+		f := finding{Addr: p.link.Addr(), Reach: reaches[p], Slow: m.slow[p]}
+		f.Late[Transfer], f.Late[Append] = p.late[Transfer].Swap(false), p.late[Append].Swap(false)
+		if f.Reach != unprobed || (f.Slow != nil || f.Late != [kindCount]bool{}) && len(r.Findings) < maxFindings {
 			r.Findings = append(r.Findings, f)
 		}
 	}

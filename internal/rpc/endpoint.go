@@ -59,6 +59,7 @@ type Endpoint struct {
 	cancel  context.CancelFunc
 
 	identity atomic.Pointer[Identity]
+	traffic  atomic.Int64
 	handlers sync.Map // Method ID to Handler.
 	peers    sync.Map // Address to *Peer.
 }
@@ -72,6 +73,9 @@ func NewEndpoint(addr string, network Network, log *slog.Logger) *Endpoint {
 
 // Addr is the address that others know this endpoint by.
 func (e *Endpoint) Addr() string { return e.addr }
+
+// Traffic counts the bytes that the endpoint has sent, and those that it has received in large frames.
+func (e *Endpoint) Traffic() int64 { return e.traffic.Load() }
 
 // Handle serves method with handler, in place of any earlier one. Until then
 // callers are told Unavailable.
@@ -117,7 +121,7 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 	}
 	out := newOutbox()
 	defer out.close()
-	go out.drainTo(conn)
+	go out.drainTo(conn, &e.traffic)
 	_ = readFrames(conn, func(f frame) { // The caller learns of a broken connection by itself.
 		if e.Identity().admit(caller) != nil { // We have learnt our founding since the greeting.
 			conn.Close()
@@ -127,6 +131,7 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 		call := Call{out: out, id: f.id}
 		if f.bodyOwned {
 			call.owned = f.body
+			e.traffic.Add(int64(len(f.body)))
 		}
 		if f.tag == pingTag {
 			call.Reply(nil)

@@ -76,11 +76,14 @@ func (l *link) run() {
 	l.mu.Lock()
 	l.hangUp, l.silence = conn.Close, 0
 	l.mu.Unlock()
-	go l.out.drainTo(conn)
+	go l.out.drainTo(conn, &endpoint.traffic)
 	l.fail(Unknown, readFrames(conn, l.receive))
 }
 
 func (l *link) receive(f frame) {
+	if f.bodyOwned {
+		l.peer.endpoint.traffic.Add(int64(len(f.body)))
+	}
 	l.mu.Lock()
 	done := l.pending[f.id]
 	delete(l.pending, f.id)

@@ -5,6 +5,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"strake/internal/buffer"
 	"strake/internal/socket"
@@ -102,8 +103,8 @@ func (o *outbox) close() {
 	o.changed.Broadcast()
 }
 
-// drainTo writes frames until the outbox closes or the connection breaks.
-func (o *outbox) drainTo(conn net.Conn) {
+// drainTo writes frames until the outbox closes or the connection breaks, and counts their bytes.
+func (o *outbox) drainTo(conn net.Conn, traffic *atomic.Int64) {
 	defer conn.Close()
 	defer o.close()
 	var sending sendQueue
@@ -119,6 +120,7 @@ func (o *outbox) drainTo(conn net.Conn) {
 		if _, err := socket.WriteAll(conn, pieces); err != nil {
 			return
 		}
+		traffic.Add(int64(sending.size))
 		clear(pieces)
 		sending.reset()
 	}

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"net"
+	"sync/atomic"
 	"testing"
 )
 
@@ -14,7 +15,7 @@ func TestAnswersDoNotPileUpForACallerThatTakesNone(t *testing.T) {
 	}
 
 	near, far := net.Pipe()
-	go out.drainTo(near)
+	go out.drainTo(near, new(atomic.Int64))
 	answered, kept := 0, 0
 	_ = readFrames(far, func(f frame) { // It ends with the outbox.
 		if Code(f.tag) == OK && len(f.body) == answerBytes {
