@@ -69,9 +69,14 @@ type File interface {
 	// ReadCached fills p only if that needs no wait for the disk.
 	ReadCached(p []byte, offset int64) bool
 
-	// StartWriteback sends written bytes towards the disk, so that they do not
-	// pile up for Sync. It promises nothing.
-	StartWriteback(offset, length int64)
+	// ReadDirect starts to fill p from the disk itself, past the page cache, and later calls done,
+	// which must not block. It reports false, and does nothing, if it cannot at present. The file
+	// must stay open until done is called.
+	ReadDirect(p []byte, offset int64, done func(error)) bool
+
+	// Writeback returns once written bytes have been handed to the disk, so that they do not pile
+	// up for Sync. They are not durable yet. A failure is as grave as one of Sync.
+	Writeback(offset, length int64) error
 
 	Truncate(size int64) error
 	Sync() error

@@ -36,7 +36,7 @@ func OS(dir string) (FS, error) {
 		root.Close()
 		return nil, fmt.Errorf("data directory %s: %w", dir, err)
 	}
-	return osFS{root}, nil
+	return osFS{root, new(directReader)}, nil
 }
 
 func lock(dir *os.File) error {
@@ -71,7 +71,10 @@ func syncDir(path string) error {
 	return errors.Join(osFile{dir}.syncAll(), dir.Close())
 }
 
-type osFS struct{ root *os.File }
+type osFS struct {
+	root   *os.File
+	reader *directReader
+}
 
 func (o osFS) path(name string) string { return filepath.Join(o.root.Name(), name) }
 
@@ -81,7 +84,11 @@ func (o osFS) Create(name string) (File, error) {
 func (o osFS) Rename(from, to string) error { return os.Rename(o.path(from), o.path(to)) }
 func (o osFS) MakeDir(dir string) error     { return makeDirDurably(o.path(dir)) }
 func (o osFS) SyncDir(dir string) error     { return syncDir(o.path(dir)) }
-func (o osFS) Close() error                 { return o.root.Close() }
+
+func (o osFS) Close() error {
+	o.reader.close()
+	return o.root.Close()
+}
 
 // Open falls back on reading, because a disk that was remounted read-only still has its copies to give.
 func (o osFS) Open(name string) (File, error) {
@@ -109,7 +116,7 @@ func (o osFS) open(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return &cachedFile{osFile: osFile{file}, reader: o.reader}, nil
 }
 
 func (o osFS) List(dir string) ([]Entry, error) {

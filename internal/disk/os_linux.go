@@ -72,13 +72,8 @@ func (f osFile) syncAll() error { return f.call("fsync", unix.SYS_FSYNC, 0, 0, 0
 
 func (f osFile) Truncate(size int64) error { return f.call("truncate", unix.SYS_FTRUNCATE, size, 0, 0) }
 
-func (f osFile) ReadCached(p []byte, offset int64) bool {
-	n, _ := f.with("read", func(fd uintptr) (int, error) { return unix.Preadv2(int(fd), [][]byte{p}, offset, unix.RWF_NOWAIT) })
-	return n == len(p)
-}
-
-func (f osFile) StartWriteback(offset, length int64) {
-	_ = f.call("writeback", unix.SYS_SYNC_FILE_RANGE, offset, length, unix.SYNC_FILE_RANGE_WRITE) // Sync reports any failure.
+func (f osFile) Writeback(offset, length int64) error {
+	return f.call("writeback", unix.SYS_SYNC_FILE_RANGE, offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 }
 
 // Remove waits for the disk if the file system discards what it frees.

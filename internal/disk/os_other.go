@@ -29,9 +29,21 @@ func (f syncingFile) WriteAt(p []byte, offset int64) (int, error) {
 
 func (o osFS) Remove(name string) error { return os.Remove(o.path(name)) }
 
-func (f osFile) syncAll() error              { return f.Sync() }
-func (osFile) ReadCached([]byte, int64) bool { return false }
-func (osFile) StartWriteback(_, _ int64)     {}
+func (f osFile) syncAll() error { return f.Sync() }
+
+// cachedFile has none of Linux's short cuts.
+type cachedFile struct {
+	osFile
+	reader *directReader
+}
+
+func (*cachedFile) ReadCached([]byte, int64) bool              { return false }
+func (*cachedFile) ReadDirect([]byte, int64, func(error)) bool { return false }
+func (*cachedFile) Writeback(_, _ int64) error                 { return nil }
+
+type directReader struct{}
+
+func (*directReader) close() {}
 
 // Allocate sets room aside on Linux only.
 func Allocate(string, int64) error { return errors.ErrUnsupported }

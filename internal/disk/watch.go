@@ -121,9 +121,21 @@ func (f watchedFile) WriteAt(p []byte, offset int64) (int, error) {
 	return f.File.WriteAt(p, offset)
 }
 
-func (f watchedFile) StartWriteback(offset, length int64) {
+func (f watchedFile) ReadDirect(p []byte, offset int64, done func(error)) bool {
+	calls := f.disk.begin()
+	started := f.File.ReadDirect(p, offset, func(err error) {
+		calls.Add(-1)
+		done(err)
+	})
+	if !started {
+		calls.Add(-1)
+	}
+	return started
+}
+
+func (f watchedFile) Writeback(offset, length int64) error {
 	defer f.disk.begin().Add(-1)
-	f.File.StartWriteback(offset, length)
+	return f.File.Writeback(offset, length)
 }
 
 func (f watchedFile) Truncate(size int64) error {

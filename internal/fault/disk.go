@@ -124,6 +124,10 @@ func (f file) ReadAt(p []byte, offset int64) (int, error) {
 	return f.File.ReadAt(p, offset)
 }
 
+func (f file) ReadDirect(p []byte, offset int64, done func(error)) bool {
+	return !f.injector.current.Load().DiskHangs && f.File.ReadDirect(p, offset, done)
+}
+
 func (f file) WriteAt(p []byte, offset int64) (int, error) {
 	if err := f.injector.beforeWrite(); err != nil {
 		return 0, err

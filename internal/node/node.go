@@ -13,8 +13,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"strake/internal/admin"
@@ -71,6 +73,7 @@ func Run(ctx, hurry context.Context, config *Config, log *slog.Logger) error {
 		return err
 	}
 	defer pidFile.Close()
+	awaitPorts(config)
 	tuneRuntime(config)
 	p, err := newProcess(config, log)
 	if err != nil {
@@ -118,6 +121,25 @@ func newProcess(config *Config, log *slog.Logger) (p *process, err error) {
 		p.label.update(func(l *label) { l.Roster = roster })
 	})
 	return p, nil
+}
+
+// awaitPorts gives an earlier run a moment to let go of them. One that was killed keeps its sockets
+// while the kernel frees the removed files that it had open, which is after it has lost its pid file.
+func awaitPorts(config *Config) {
+	const patience, pause = 3 * time.Second, 20 * time.Millisecond
+	deadline := time.Now().Add(patience)
+	for _, port := range config.Ports() {
+		for time.Now().Before(deadline) {
+			listener, err := net.Listen("tcp", config.Network.bind(port.Number))
+			if err == nil {
+				listener.Close()
+			}
+			if !errors.Is(err, syscall.EADDRINUSE) {
+				break
+			}
+			time.Sleep(pause)
+		}
+	}
 }
 
 func (p *process) runParts(ctx, hurry context.Context) (err error) {

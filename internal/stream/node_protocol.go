@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
 	"strake/internal/wire"
@@ -43,12 +44,13 @@ const MaxTransferBytes = 16 << 20
 type AppendHeader struct {
 	Extent       ExtentID
 	Offset       int64
-	Acknowledged int64         // As in a VouchRequest.
-	Lease        time.Duration // Likewise.
+	Acknowledged int64           // As in a VouchRequest.
+	Lease        time.Duration   // Likewise.
+	Class        admission.Class // Of an append to a table or a blob. Zero means that a client is waiting.
 }
 
 // MaxAppendHeaderBytes bounds an encoded AppendHeader.
-const MaxAppendHeaderBytes = 4 * binary.MaxVarintLen64
+const MaxAppendHeaderBytes = 4*binary.MaxVarintLen64 + 1
 
 // Start is where the first of the blocks belongs.
 func (h AppendHeader) Start() Position { return Position{h.Extent, h.Offset} }
@@ -56,15 +58,16 @@ func (h AppendHeader) Start() Position { return Position{h.Extent, h.Offset} }
 // AppendTo encodes the header.
 func (h AppendHeader) AppendTo(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(b, uint64(h.Extent)), uint64(h.Offset))
-	return wire.AppendUint(wire.AppendUint(b, uint64(h.Acknowledged)), uint64(h.Lease))
+	return append(wire.AppendUint(wire.AppendUint(b, uint64(h.Acknowledged)), uint64(h.Lease)), byte(h.Class))
 }
 
 // ParseAppend splits a request into its header and its blocks.
 func ParseAppend(body []byte) (AppendHeader, []byte, error) {
 	r := wire.NewReader(body)
 	header := AppendHeader{Extent: ExtentID(r.Uint()), Offset: int64(r.Uint()), Acknowledged: int64(r.Uint()), Lease: time.Duration(r.Uint())}
+	header.Class = admission.Class(r.Byte())
 	blocks := r.Rest()
-	if r.Err() != nil || header.Offset < 0 || header.Acknowledged > header.Offset || len(blocks) > MaxTransferBytes {
+	if r.Err() != nil || header.Offset < 0 || header.Acknowledged > header.Offset || header.Class >= admission.Classes || len(blocks) > MaxTransferBytes {
 		return AppendHeader{}, nil, rpc.Errorf(rpc.Invalid, "malformed append")
 	}
 	return header, blocks, nil
@@ -74,19 +77,24 @@ func ParseAppend(body []byte) (AppendHeader, []byte, error) {
 type ReadRequest struct {
 	Extent         ExtentID
 	Offset, Length int64
+	Class          admission.Class // Zero means that a client is waiting.
+	Kept           bool            // The reader has a cache of its own, so the node's need not keep a second copy.
 }
 
 // Start is where the first of the bytes belongs.
 func (q ReadRequest) Start() Position { return Position{q.Extent, q.Offset} }
 
 // AppendTo encodes the request.
-func (q ReadRequest) AppendTo(b []byte) []byte { return Span(q).AppendTo(b) }
+func (q ReadRequest) AppendTo(b []byte) []byte {
+	return wire.AppendBool(append(Span{q.Extent, q.Offset, q.Length}.AppendTo(b), byte(q.Class)), q.Kept)
+}
 
 // ParseRead decodes what AppendTo wrote.
 func ParseRead(body []byte) (ReadRequest, error) {
 	r := wire.NewReader(body)
-	q := ReadRequest(ReadSpan(&r))
-	if r.Err() != nil || q.Length < 0 || q.Length > MaxTransferBytes || q.Offset < 0 || q.Offset+q.Length < 0 {
+	span := ReadSpan(&r)
+	q := ReadRequest{span.Extent, span.Offset, span.Length, admission.Class(r.Byte()), r.Bool()}
+	if r.Err() != nil || q.Class >= admission.Classes || q.Length < 0 || q.Length > MaxTransferBytes || q.Offset < 0 || q.Offset+q.Length < 0 {
 		return ReadRequest{}, rpc.Errorf(rpc.Invalid, "malformed read")
 	}
 	return q, nil
@@ -180,6 +188,7 @@ type SettleResponse struct{ Incomplete []ExtentID }
 type CopyRequest struct {
 	Manager coordinator.Epoch
 	Extent  Extent
+	Class   admission.Class
 }
 
 // ReplicaState is what a node believes about one replica, without reading it.

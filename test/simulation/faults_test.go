@@ -189,6 +189,12 @@ var diskFaults = []fault{
 		return func() { n.disk.SetLatency(b.Latency) }
 	}},
 	{"stuttering disks", func(b *blow) func() { return b.stutterDisks() }},
+	{"cold caches", func(b *blow) func() {
+		for _, n := range b.nodes {
+			n.disk.SetCold(true)
+		}
+		return nil
+	}},
 	{"full disk", func(b *blow) func() {
 		n := b.victim()
 		b.log.Warn("filling a disk", "node", n.addr)

@@ -88,6 +88,14 @@ func (s sink) extents(e extent.Stats) {
 	s.counter("extent_read_bytes", "Bytes read.", float64(e.ReadBytes))
 	s.counter("extent_journal_syncs", "Syncs of the journal.", float64(e.JournalSyncs))
 	s.counter("extent_journal_written_bytes", "Bytes written to the journal, with headers and padding.", float64(e.JournalWrittenBytes))
+	s.counter("extent_journal_padding_bytes", "Of those, the bytes that fill out each batch's last page.", float64(e.JournalPaddingBytes))
+	s.counter("extent_journal_zeroed_bytes", "Bytes written to prepare new segments of the journal.", float64(e.JournalZeroedBytes))
+	s.counter("extent_file_padding_bytes", "Bytes written to files only because they share a page with an append.", float64(e.FilePaddingBytes))
+	s.gauge("extent_io_budget_bytes", "What the disks' schedulers let be in flight beside the journal.", float64(e.BudgetBytes))
+	for _, class := range []admission.Class{admission.Command, admission.Bulk, admission.Flush, admission.Repair, admission.Compaction, admission.Scrub} {
+		s.counter("extent_file_written_bytes", "Bytes written to files: appends, spills and copies.", float64(e.FileBytes[class]), labels{"class": class.String()})
+		s.counter("extent_io_wait_seconds", "Time that work has waited for a disk's scheduler.", e.Waited[class].Seconds(), labels{"class": class.String()})
+	}
 	s.counter("extent_file_syncs", "Syncs of replicas' files.", float64(e.FileSyncs))
 	s.counter("extent_spilled_bytes", "Bytes of logs moved from the journal to files.", float64(e.SpilledBytes))
 	s.counter("extent_copied_bytes", "Bytes copied to this disk, for repair or balance.", float64(e.CopiedBytes))

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"strake/internal/disk"
@@ -25,6 +26,7 @@ type Memory struct {
 	mu      sync.Mutex
 	random  *rand.Rand
 	mounted *mount
+	cold    atomic.Bool
 
 	dirs         map[string]bool
 	names        map[string]*inode
@@ -150,6 +152,9 @@ func (m *Memory) SetCapacity(bytes int64) { m.set(func() { m.capacityBytes = byt
 
 // SetLatency makes each sync, and each read that may block, take this long.
 func (m *Memory) SetLatency(latency time.Duration) { m.set(func() { m.latency = latency }) }
+
+// SetCold makes every read miss the page cache, or hit it again.
+func (m *Memory) SetCold(cold bool) { m.cold.Store(cold) }
 
 // Stall holds up the same operations as SetLatency does, but only until a time from now.
 func (m *Memory) Stall(duration time.Duration) {

@@ -193,8 +193,19 @@ func (f *memoryFile) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (f *memoryFile) ReadCached(p []byte, offset int64) bool {
+	if f.mount.memory.cold.Load() {
+		return false
+	}
 	_, err := f.read(p, offset)
 	return err == nil
+}
+
+func (f *memoryFile) ReadDirect(p []byte, offset int64, done func(error)) bool {
+	go func() {
+		_, err := f.ReadAt(p, offset)
+		done(err)
+	}()
+	return true
 }
 
 func (f *memoryFile) read(p []byte, offset int64) (n int, err error) {
@@ -221,7 +232,7 @@ func (f *memoryFile) WriteAt(p []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
-func (f *memoryFile) StartWriteback(_, _ int64) {}
+func (f *memoryFile) Writeback(_, _ int64) error { return nil }
 
 func (f *memoryFile) Truncate(size int64) error {
 	return f.use(f.mount.change, func() error {

@@ -2,12 +2,14 @@ package disktest
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 
 	"strake/internal/disk"
@@ -46,8 +48,7 @@ var suite = map[string]func(t *testing.T, tree disk.FS, mount func() (disk.FS, e
 		file := put(tree, "d/a", []byte("ab"))
 		defer file.Close()
 		must(file.WriteAt([]byte("z"), 5000))
-		file.StartWriteback(0, 5001)
-		check(t, file.Sync())
+		check(t, file.Writeback(0, 5001), file.Sync())
 		want := slices.Concat([]byte("ab"), make([]byte, 4998), []byte("z"))
 		if !bytes.Equal(contents(tree, "d/a"), want) {
 			t.Error("wrong contents")
@@ -59,6 +60,29 @@ var suite = map[string]func(t *testing.T, tree disk.FS, mount func() (disk.FS, e
 		if file.ReadCached(p, 5000) || file.ReadCached(p, 0) && string(p) != "ab" {
 			t.Error("a cached read gave the wrong bytes")
 		}
+	},
+	"direct reads see what was written, at any offset": func(t *testing.T, tree disk.FS, _ func() (disk.FS, error)) {
+		want := make([]byte, 3*disk.PageBytes+100)
+		must(rand.Read(want))
+		file := put(tree, "d/a", want)
+		defer file.Close()
+		check(t, tree.Rename("d/a", "d/b"))
+		var reads sync.WaitGroup
+		for i := range 1000 { // More than may be in hand at once.
+			offset, p := i*37%len(want), make([]byte, 1+i*53%9000)
+			reads.Add(1)
+			done := func(err error) {
+				defer reads.Done()
+				if past := offset+len(p) > len(want); past && err != io.EOF || !past && (err != nil || !bytes.Equal(p, want[offset:][:len(p)])) {
+					t.Errorf("%d bytes at %d are wrong: %v", len(p), offset, err)
+				}
+			}
+			if !file.ReadDirect(p, int64(offset), done) {
+				_, err := file.ReadAt(p, int64(offset))
+				done(err)
+			}
+		}
+		reads.Wait()
 	},
 	"truncation forgets": func(t *testing.T, tree disk.FS, _ func() (disk.FS, error)) {
 		file := put(tree, "d/a", []byte("abcd"))

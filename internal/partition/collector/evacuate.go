@@ -9,9 +9,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"strake/internal/admission"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/stream"
+	"strake/internal/stream/client"
 	"strake/internal/wait"
 )
 
@@ -100,7 +102,7 @@ func (c *Collector) copyOnce(ctx context.Context, m *move) error {
 	if m.to.Load() != nil {
 		return nil
 	}
-	data, err := c.config.Streams.Read(ctx, nil, m.from, 0, m.from.Length)
+	data, err := c.config.Streams.Read(client.WithClass(ctx, func() admission.Class { return admission.Compaction }), nil, m.from, 0, m.from.Length)
 	if err != nil {
 		return err
 	}

@@ -76,7 +76,7 @@ func (r *Range) flush(ctx context.Context) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	if err := r.tables.track(ctx, &r.server.counters.flushedBytes, r.tree.Flush); err != nil {
+	if err := r.tables.track(ctx, r.flushClass, &r.server.counters.flushedBytes, r.tree.Flush); err != nil {
 		return err
 	}
 	r.mu.Lock()

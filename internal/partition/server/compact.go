@@ -27,7 +27,7 @@ func (r *Range) runCompactions() {
 
 func (r *Range) compact(ctx context.Context, mode lsm.Mode) error {
 	return withSlot(ctx, r.upkeep.compactTurn, func() error {
-		err := r.tables.track(ctx, &r.server.counters.compactedBytes, func(ctx context.Context) error { return r.tree.Compact(ctx, mode) })
+		err := r.tables.track(ctx, r.compactionClass, &r.server.counters.compactedBytes, func(ctx context.Context) error { return r.tree.Compact(ctx, mode) })
 		if err != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ func (r *Range) open() error {
 	}
 	acquired := time.Now()
 	context.AfterFunc(set.Context(), func() { r.end(context.Cause(set.Context())) })
-	r.set, r.tables = set, newTableStore(r.server.config.Streams, set, r.hurried)
+	r.set, r.tables = set, newTableStore(r.server.config.Streams, set)
 	r.blobs = set.OpenBlobs()
 	r.collector = r.newCollector()
 	if err := r.restore(roots); err != nil {

@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/partition"
 	"strake/internal/partition/lsm"
 )
@@ -97,5 +98,17 @@ func (r *Range) compactionPace() lsm.Pace {
 	return chooseRestraint(r.conditions(), r.server.budget).compactionPace
 }
 
-// hurried reports whether a table should go to the extent nodes several pieces at a time.
-func (r *Range) hurried() bool { return r.flushPace() != lsm.Gentle }
+func (r *Range) flushClass() admission.Class {
+	return raisedIfNeeded(admission.Flush, admission.Command, r.flushPace())
+}
+
+func (r *Range) compactionClass() admission.Class {
+	return raisedIfNeeded(admission.Compaction, admission.Flush, r.compactionPace())
+}
+
+func raisedIfNeeded(usual, raised admission.Class, pace lsm.Pace) admission.Class {
+	if pace == lsm.Gentle || pace == lsm.Leisurely {
+		return usual
+	}
+	return raised
+}

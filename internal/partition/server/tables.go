@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"strake/internal/admission"
 	"strake/internal/buffer"
 	"strake/internal/partition/lsm"
 	"strake/internal/stream"
@@ -18,7 +19,6 @@ import (
 type tableStore struct {
 	streams *client.Client
 	set     *client.Set
-	hurried func() bool
 
 	mu sync.Mutex
 	// settled has the set's tables, except those of a flush or a compaction that is still running,
@@ -29,8 +29,8 @@ type tableStore struct {
 	lingering bool
 }
 
-func newTableStore(streams *client.Client, set *client.Set, hurried func() bool) *tableStore {
-	s := &tableStore{streams: streams, set: set, hurried: hurried, settled: map[lsm.TableID]bool{}}
+func newTableStore(streams *client.Client, set *client.Set) *tableStore {
+	s := &tableStore{streams: streams, set: set, settled: map[lsm.TableID]bool{}}
 	for _, extent := range set.Extents(stream.Rows) {
 		s.settled[lsm.TableID(extent.ID)], s.lingering = true, true
 	}
@@ -47,9 +47,9 @@ type written struct {
 type writtenKey struct{}
 
 // track runs work that writes tables, which are settled when it returns.
-func (s *tableStore) track(ctx context.Context, countBytes *atomic.Int64, work func(context.Context) error) error {
+func (s *tableStore) track(ctx context.Context, class func() admission.Class, countBytes *atomic.Int64, work func(context.Context) error) error {
 	w := written{map[lsm.TableID]bool{}, countBytes}
-	err := work(context.WithValue(ctx, writtenKey{}, w))
+	err := work(context.WithValue(client.WithClass(ctx, class), writtenKey{}, w))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.Copy(s.settled, w.tables)
@@ -59,7 +59,7 @@ func (s *tableStore) track(ctx context.Context, countBytes *atomic.Int64, work f
 
 // Write implements lsm.Store. Its context must come from track.
 func (s *tableStore) Write(ctx context.Context, table []byte) (lsm.TableID, error) {
-	id, err := s.set.WriteTable(ctx, table, s.hurried)
+	id, err := s.set.WriteTable(ctx, table)
 	if err == nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -72,7 +72,7 @@ func (s *tableStore) Write(ctx context.Context, table []byte) (lsm.TableID, erro
 
 // Read implements lsm.Store.
 func (s *tableStore) Read(ctx context.Context, id lsm.TableID, tableBytes, offset, length int64) ([]byte, error) {
-	return s.streams.Read(ctx, buffer.Get(int(length))[:0], stream.Span{Extent: stream.ExtentID(id), Length: tableBytes}, offset, length)
+	return s.streams.ReadToKeep(ctx, buffer.Get(int(length))[:0], stream.Span{Extent: stream.ExtentID(id), Length: tableBytes}, offset, length)
 }
 
 func (s *tableStore) hasLingering() bool {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/health"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -102,7 +103,7 @@ func (w *BlobWriter) send(payload []byte, hedging bool, ended wait.Signal) (blob
 	if (full || span.Offset == 0) && len(w.open) < openBlobExtents && w.allocating.Taken() == 0 {
 		go w.allocateAhead(openBlobExtents)
 	}
-	a := w.set.client.sendBulk(extent.location, span, blocks, ended)
+	a := w.set.client.sendBulk(extent.location, span, admission.Command, blocks, ended)
 	return blobAttempt{a, extent, transferTime(extent.sent - extent.acknowledged)}, true
 }
 

@@ -4,7 +4,9 @@ import (
 	"sync"
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/buffer"
+	"strake/internal/health"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -12,7 +14,8 @@ import (
 
 const (
 	// bulkTimeout is how long a bulk append may take before it has failed.
-	bulkTimeout = 8 * time.Second
+	bulkTimeout       = 8 * time.Second
+	backgroundTimeout = time.Minute
 
 	// maxAttempts bounds the extents that one write tries.
 	maxAttempts = 4
@@ -23,6 +26,7 @@ type bulkAppend struct {
 	client *Client
 	extent *location
 	span   stream.Span
+	class  admission.Class
 
 	mu sync.Mutex
 	tally
@@ -38,10 +42,10 @@ func asBlocks(payload []byte) []byte {
 // sendBulk gives the result of asBlocks its position, sends it, and recycles it if that succeeds. It
 // notifies ended at the first failure or the last answer. It never blocks or calls back, so a lock
 // may order the calls to it.
-func (c *Client) sendBulk(extent *location, span stream.Span, blocks []byte, ended wait.Signal) *bulkAppend {
-	header := stream.AppendHeader{Extent: extent.id(), Offset: span.Offset}
+func (c *Client) sendBulk(extent *location, span stream.Span, class admission.Class, blocks []byte, ended wait.Signal) *bulkAppend {
+	header := stream.AppendHeader{Extent: extent.id(), Offset: span.Offset, Class: class}
 	stream.MoveBlocks(blocks, stream.Position{}, header.Start())
-	a := &bulkAppend{client: c, extent: extent, span: span, tally: tally{sentAt: c.uptime()}}
+	a := &bulkAppend{client: c, extent: extent, span: span, class: class, tally: tally{sentAt: c.uptime()}}
 	head := header.AppendTo(nil)
 	for i, replica := range extent.replicas {
 		replica.peer.Send(stream.AppendBulk, head, blocks, func(_ rpc.Reply, err error) {
@@ -75,16 +79,18 @@ func (a *bulkAppend) failLocked(replica int, err error) {
 }
 
 // outcome reports whether the append is over, and if so whether it failed. It fails if the last
-// replica has been awaited for longer than lagAllowed.
+// replica has been awaited for longer than lagAllowed. A background append waits for a healthy node, however.
 func (a *bulkAppend) outcome(lagAllowed time.Duration) (over bool, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := a.client.uptime()
-	if now-a.sentAt > bulkTimeout || a.answers == stream.Replicas-1 && now-a.secondAt > lagAllowed {
-		for i, answered := range a.answered {
-			if !answered {
-				a.failLocked(i, rpc.Errorf(rpc.Unknown, "too slow"))
-			}
+	for i, answered := range a.answered {
+		timeout, lagging := bulkTimeout, a.answers == stream.Replicas-1 && now-a.secondAt > lagAllowed
+		if inBackground(a.class) && a.extent.replicas[i].health.State() <= health.Recovering {
+			timeout, lagging = backgroundTimeout, false
+		}
+		if !answered && (lagging || now-a.sentAt > timeout) {
+			a.failLocked(i, rpc.Errorf(rpc.Unknown, "too slow"))
 		}
 	}
 	return a.complete() || a.failure != nil, a.failure

@@ -18,6 +18,7 @@ const (
 	// bytes at hedgeBytesPerSecond, is also sent to the next replica.
 	hedgeAfter          = 20 * time.Millisecond
 	hedgeBytesPerSecond = 40 << 20
+	backgroundPatience  = 2 * time.Second
 	readTimeout         = 5 * time.Second
 
 	// A read of bulkReadBytes or more takes the bulk lane.
@@ -28,11 +29,21 @@ const (
 
 // Read appends to dst the length bytes at offset in span, from any good replica.
 func (c *Client) Read(ctx context.Context, dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
+	return c.read(ctx, dst, span, offset, length, false)
+}
+
+// ReadToKeep is Read for a caller that caches what it reads.
+func (c *Client) ReadToKeep(ctx context.Context, dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
+	return c.read(ctx, dst, span, offset, length, true)
+}
+
+func (c *Client) read(ctx context.Context, dst []byte, span stream.Span, offset, length int64, kept bool) ([]byte, error) {
 	if offset < 0 || length < 0 || length > span.Length-offset {
 		return nil, rpc.Errorf(rpc.Invalid, "cannot read %d bytes at %d of a span of %d", length, offset, span.Length)
 	}
 	for length > 0 {
 		request, skip, take := coveringBlocks(span, offset, length)
+		request.Class, request.Kept = classOf(ctx), kept
 		err := c.readStored(ctx, request, func(stored []byte) error {
 			defer buffer.Put(stored)
 			longer, err := appendPayload(slices.Grow(dst, int(length)), stream.BlockReader{Rest: stored, At: request.Start()}, int(skip), int(take))
@@ -108,6 +119,9 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 	results := make(chan readResult, len(order))
 	transfer := time.Duration(request.Length) * time.Second / hedgeBytesPerSecond
 	patience := max(hedgeAfter, c.config.Health.Usual(health.Read)) + transfer
+	if inBackground(request.Class) {
+		patience = backgroundPatience
+	}
 	failure := rpc.Errorf(rpc.Unavailable, "it has no replicas")
 
 	for asked, answered := 0, 0; answered < len(order); {
@@ -132,7 +146,9 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 		}
 		answered++
 		if failure = c.offer(result, request.Extent, accept); failure == nil {
-			result.from.health.Observe(health.Read, c.uptime()-result.askedAt-transfer)
+			if !inBackground(request.Class) {
+				result.from.health.Observe(health.Read, c.uptime()-result.askedAt-transfer)
+			}
 			return nil
 		}
 	}

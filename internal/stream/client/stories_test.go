@@ -106,7 +106,7 @@ func (s *story) do(command string, words []string, o *owner) string {
 		return s.stored(o, 100<<10, o.blobs.Write)
 	case "table":
 		return s.stored(o, 8<<20, func(ctx context.Context, payload []byte) (stream.Span, error) {
-			id, err := o.set.WriteTable(ctx, payload, func() bool { return false })
+			id, err := o.set.WriteTable(ctx, payload)
 			return stream.Span{Extent: id, Length: int64(len(payload))}, err
 		})
 	case "roll":

@@ -10,10 +10,9 @@ import (
 
 const (
 	// A table goes out in pieces of whole blocks, so it reads back as one span.
-	// Log syncs wait behind whatever the disk was given, so the pieces are small,
-	// and go one at a time unless somebody is waiting for the table.
-	tablePieceBytes       = 64 * stream.BlockPayloadBytes
-	hurriedPiecesInFlight = 16
+	// The nodes' schedulers set the pace, by how soon they answer.
+	tablePieceBytes = 64 * stream.BlockPayloadBytes
+	piecesInFlight  = 8
 
 	// A table is begun again on other nodes once it has waited for its slowest replica this much
 	// longer than for the other two.
@@ -22,15 +21,15 @@ const (
 )
 
 // WriteTable stores payload as a Rows extent of its own, to be read as the span
-// from offset 0. The extent is sealed by the next commit.
-func (s *Set) WriteTable(ctx context.Context, payload []byte, hurried func() bool) (id stream.ExtentID, err error) {
+// from offset 0. The extent is sealed by the next commit. See WithClass.
+func (s *Set) WriteTable(ctx context.Context, payload []byte) (id stream.ExtentID, err error) {
 	for range maxAttempts {
 		var extent *location
 		if extent, err = s.allocate(ctx, stream.AllocateRequest{Kind: stream.Rows}); err != nil {
 			break
 		}
 		id = extent.id()
-		if err = s.client.fill(ctx, extent, payload, hurried); err == nil {
+		if err = s.client.fill(ctx, extent, payload); err == nil {
 			s.seal(id, stream.StoredBytes(int64(len(payload))))
 			return id, nil
 		}
@@ -40,15 +39,14 @@ func (s *Set) WriteTable(ctx context.Context, payload []byte, hurried func() boo
 }
 
 // fill sends payload to a new extent, piece by piece, and waits for them all.
-func (c *Client) fill(ctx context.Context, extent *location, payload []byte, hurried func() bool) error {
+func (c *Client) fill(ctx context.Context, extent *location, payload []byte) error {
 	var inFlight []*bulkAppend
 	var offset int64
 	ended := wait.NewSignal()
-	hasRoom := func() bool { return len(inFlight) == 0 || len(inFlight) < hurriedPiecesInFlight && hurried() }
 	for lagAllowed := tableLagAllowed; len(payload) > 0 || len(inFlight) > 0; {
-		if len(payload) > 0 && hasRoom() {
+		if len(payload) > 0 && len(inFlight) < piecesInFlight {
 			n := min(len(payload), tablePieceBytes)
-			piece := c.sendBulk(extent, stream.Span{Offset: offset, Length: int64(n)}, asBlocks(payload[:n]), ended)
+			piece := c.sendBulk(extent, stream.Span{Offset: offset, Length: int64(n)}, classOf(ctx), asBlocks(payload[:n]), ended)
 			inFlight, payload, offset = append(inFlight, piece), payload[n:], piece.end()
 			continue
 		}

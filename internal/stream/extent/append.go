@@ -3,6 +3,7 @@ package extent
 import (
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wire"
@@ -21,8 +22,9 @@ type pendingAppend struct {
 	call         rpc.Call
 	replica      *replica
 	offset, size int64
-	at           int64  // For a log: where in its round's batch the blocks are.
-	blocks       []byte // For a file.
+	at           int64           // For a log: where in its round's batch the blocks are.
+	blocks       []byte          // For a file.
+	class        admission.Class // Likewise.
 }
 
 func (a pendingAppend) end() int64 { return a.offset + a.size }
@@ -71,6 +73,7 @@ func (s *store) admit(call rpc.Call, header stream.AppendHeader, blocks []byte) 
 		}
 		call.Recycle() // The round has its own copy.
 	} else {
+		a.class = classOf(header.Class, a.size)
 		err = s.queueForFileLocked(a, blocks)
 	}
 	if err == nil {

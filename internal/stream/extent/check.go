@@ -3,8 +3,8 @@ package extent
 import (
 	"errors"
 	"hash/crc32"
-	"time"
 
+	"strake/internal/admission"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -57,17 +57,16 @@ func scan(id stream.ExtentID, read func(dst []byte, offset int64) error, from, t
 }
 
 // check reads a replica up to its present length, and marks it if it is damaged.
-// With bytesPerSecond above zero, it keeps to that pace.
-func (s *store) check(id stream.ExtentID, bytesPerSecond int64) (found stream.Inspection, err error) {
+func (s *store) check(id stream.ExtentID, class admission.Class) (found stream.Inspection, err error) {
 	for range maxMoves {
-		if found, err = s.checkOnce(id, bytesPerSecond); !errors.Is(err, errMoved) {
+		if found, err = s.checkOnce(id, class); !errors.Is(err, errMoved) {
 			break
 		}
 	}
 	return found, err
 }
 
-func (s *store) checkOnce(id stream.ExtentID, bytesPerSecond int64) (stream.Inspection, error) {
+func (s *store) checkOnce(id stream.ExtentID, class admission.Class) (stream.Inspection, error) {
 	s.mu.Lock()
 	r := s.replicas[id]
 	if r == nil {
@@ -79,13 +78,13 @@ func (s *store) checkOnce(id stream.ExtentID, bytesPerSecond int64) (stream.Insp
 
 	s.files.reopen(r.file) // An open handle would hide a file that has vanished.
 	end, digest, err := scan(id, func(dst []byte, offset int64) error {
-		if bytesPerSecond > 0 {
-			s.sleep(time.Duration(int64(len(dst)) * int64(time.Second) / bytesPerSecond))
+		if class == admission.Scrub {
+			s.sleep(scrubTime(int64(len(dst))))
 		}
 		if s.ctx.Err() != nil {
 			return errClosed
 		}
-		return s.readReplica(r, dst, offset)
+		return s.readReplica(access{class, diskOnly}, r, dst, offset)
 	}, 0, found.Length)
 
 	s.mu.Lock()
@@ -106,7 +105,7 @@ func (s *store) checkOnce(id stream.ExtentID, bytesPerSecond int64) (stream.Insp
 func (n *Node) inspect(ids []stream.ExtentID) (found []stream.Inspection, err error) {
 	found = make([]stream.Inspection, len(ids))
 	for i, id := range ids {
-		if found[i], err = n.storeOf(id).check(id, 0); err != nil {
+		if found[i], err = n.storeOf(id).check(id, admission.Repair); err != nil {
 			return nil, err
 		}
 	}
@@ -136,7 +135,7 @@ func (s *store) checkSuspects() {
 		case <-s.ctx.Done():
 			return
 		case r := <-s.suspects:
-			_, _ = s.check(r.id, 0) // If it could not be read at present, the next reader will ask again.
+			_, _ = s.check(r.id, admission.Repair) // If it could not be read at present, the next reader will ask again.
 			s.mu.Lock()
 			r.suspected = false
 			s.mu.Unlock()

@@ -87,6 +87,9 @@ func (s *store) stopAppendsLocked(ids []stream.ExtentID) {
 			if r := s.replicas[id]; r != nil {
 				r.writable = false
 				inFlight += r.inFlight
+				if r.stopWaiting != nil {
+					r.stopWaiting(errFencedWhileWaiting)
+				}
 			}
 		}
 		if inFlight == 0 {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"runtime"
 	"slices"
+	"time"
 
 	"strake/internal/disk"
 	"strake/internal/rpc"
@@ -124,11 +125,12 @@ func (s *store) addNotesLocked(to *round) {
 
 // commit writes a round with one sync, and answers it.
 func (s *store) commit(r *round) error {
-	hadRecords := r.batch.Len() > 0
+	gathered, began := int64(r.batch.Len()), time.Now()
 	start, err := s.journal.Write(&r.batch)
 	if err != nil {
 		return s.abandon(r, err)
 	}
+	s.scheduler.NoteSync(time.Since(began))
 	s.mu.Lock()
 	for _, a := range r.appends {
 		if a.size > 0 && !a.replica.gone {
@@ -137,9 +139,10 @@ func (s *store) commit(r *round) error {
 		}
 	}
 	s.concludeLocked(r.appends, nil)
-	s.lastBatchUnfollowed = hadRecords
+	s.lastBatchUnfollowed = gathered > 0
 	s.counters.JournalSyncs++
 	s.counters.JournalWrittenBytes += start.Size
+	s.counters.JournalPaddingBytes += start.Size - gathered
 	s.mu.Unlock()
 	r.answer(nil)
 	return nil

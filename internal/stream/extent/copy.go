@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/disk"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -15,18 +16,15 @@ const (
 	maxRunningCopies = 4
 	maxWaitingCopies = 1024
 
-	// On a node that is taking appends, a copy rests for a multiple of the time beyond promptWrite
-	// that it took to write a chunk, and of the time beyond promptFetch that it took to fetch it.
-	// So it backs off as the disk gets slower or the network fills, though never to a stop.
-	writeRestFactor = 4
-	promptWrite     = 5 * time.Millisecond
+	// The disk's scheduler cannot see a network that is full. So on a node that is taking appends, a
+	// copy rests for a multiple of the time beyond promptFetch that it took to fetch a chunk.
 	fetchRestFactor = 16
 	promptFetch     = 30 * time.Millisecond
-	maxCopyRest     = 600 * time.Millisecond
+	maxFetchRest    = 600 * time.Millisecond
 )
 
-func copyRest(fetching, writing time.Duration) time.Duration {
-	return min(writeRestFactor*max(0, writing-promptWrite)+fetchRestFactor*max(0, fetching-promptFetch), maxCopyRest)
+func fetchRest(fetching time.Duration) time.Duration {
+	return min(fetchRestFactor*max(0, fetching-promptFetch), maxFetchRest)
 }
 
 // copyJob is a copy under way, which a repeated request joins.
@@ -44,7 +42,7 @@ func (s *store) copying(id stream.ExtentID) bool {
 
 func (s *store) startCopy(request stream.CopyRequest) (*copyJob, error) {
 	extent := request.Extent
-	if !extent.Sealed || extent.Length < 0 || extent.ID == managerNote {
+	if !extent.Sealed || extent.Length < 0 || extent.ID == managerNote || request.Class >= admission.Classes {
 		return nil, rpc.Errorf(rpc.Invalid, "extent %d is not sealed, and cannot be copied", extent.ID)
 	}
 	s.mu.Lock()
@@ -69,34 +67,34 @@ func (s *store) startCopy(request stream.CopyRequest) (*copyJob, error) {
 	s.running.Go(func() {
 		defer close(job.done)
 		defer cancel()
-		job.err = s.finishCopy(ctx, extent, target, s.fill(ctx, extent, target))
+		job.err = s.finishCopy(ctx, extent, target, s.fill(ctx, max(request.Class, admission.Bulk), extent, target))
 	})
 	return job, nil
 }
 
 // fill makes target a durable sealed file with all of the extent.
-func (s *store) fill(ctx context.Context, extent stream.Extent, target *file) error {
+func (s *store) fill(ctx context.Context, class admission.Class, extent stream.Extent, target *file) error {
 	if err := s.copySlots.Acquire(ctx); err != nil {
 		return err
 	}
 	defer s.copySlots.Release()
-	from := sourcesOf(extent, s.node.Self.ID, s.node.Endpoint)
+	from := sourcesOf(extent, class, s.node.Self.ID, s.node.Endpoint)
 	for offset := int64(0); offset < extent.Length; {
 		start, appends := time.Now(), s.stats().Appends
 		blocks, err := from.fetch(ctx, offset)
 		if err != nil {
 			return err
 		}
-		fetched := time.Now()
+		rest := fetchRest(time.Since(start))
 		if err := s.checkRoom(extent.Kind, int64(len(blocks))); err != nil {
 			return err
 		}
-		if err := s.files.write(target, func(f disk.File) error { return writeSteadily(f, blocks, offset) }); err != nil {
+		if err := s.writeFile(ctx, class, target, offset, blocks); err != nil {
 			return err
 		}
 		offset += int64(len(blocks))
-		if s.stats().Appends > appends {
-			_ = wait.Sleep(ctx, copyRest(fetched.Sub(start), time.Since(fetched))) // The next fetch notices an end.
+		if rest > 0 && s.stats().Appends > appends {
+			_ = wait.Sleep(ctx, rest) // The next fetch notices an end.
 		}
 	}
 	if err := s.files.seal(target, extent.Length); err != nil {
@@ -111,7 +109,6 @@ func (s *store) finishCopy(ctx context.Context, extent stream.Extent, target *fi
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.copies, extent.ID)
-	s.noteFileWriteLocked(err)
 	if ctx.Err() != nil {
 		err = rpc.Errorf(rpc.Unavailable, "the copy of extent %d was called off", extent.ID)
 	}

@@ -5,21 +5,24 @@ import (
 	"errors"
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
 
-const sourceTimeout = 3 * time.Second
+// sourceTimeout allows for a source whose scheduler is holding repair back.
+const sourceTimeout = 10 * time.Second
 
 // sources finds good blocks of a sealed extent among its replicas. Replicas are
 // prefixes of one another, so any good block of any of them will do.
 type sources struct {
 	extent stream.Extent
+	class  admission.Class
 	peers  []*rpc.Peer // The one that last gave good blocks is first.
 }
 
-func sourcesOf(extent stream.Extent, self string, endpoint *rpc.Endpoint) *sources {
-	s := &sources{extent: extent}
+func sourcesOf(extent stream.Extent, class admission.Class, self string, endpoint *rpc.Endpoint) *sources {
+	s := &sources{extent: extent, class: class}
 	for _, member := range extent.Replicas {
 		if member.ID != self {
 			s.peers = append(s.peers, endpoint.Peer(member.Addr))
@@ -60,7 +63,7 @@ func (s *sources) fetchFrom(ctx context.Context, peer *rpc.Peer, offset int64) (
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		request := stream.ReadRequest{Extent: s.extent.ID, Offset: offset, Length: length}
+		request := stream.ReadRequest{Extent: s.extent.ID, Offset: offset, Length: length, Class: s.class}
 		return peer.Call(ctx, stream.ReadBulk, request.AppendTo(nil), nil)
 	}
 	length := min(chunkBytes, s.extent.Length-offset)

@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"context"
 	"errors"
 
 	"strake/internal/disk"
@@ -10,11 +11,11 @@ import (
 const (
 	maxQueuedFileBytes = 256 << 20
 
-	// The journal's syncs wait behind whatever else the disk was given, so files
-	// are written back as they go, and synced often.
-	writebackBytes   = 1 << 20
 	maxUnsyncedBytes = 4 << 20
 )
+
+// errFencedWhileWaiting ends the appends that are waiting for the disk, so that a fence does not wait with them.
+var errFencedWhileWaiting = rpc.Errorf(rpc.Fenced, "the extent was closed while the append waited for the disk")
 
 func (s *store) queueForFileLocked(a pendingAppend, blocks []byte) error {
 	if s.queuedFileBytes+a.size > maxQueuedFileBytes {
@@ -25,13 +26,18 @@ func (s *store) queueForFileLocked(a pendingAppend, blocks []byte) error {
 	r.queue = append(r.queue, a)
 	s.queuedFileBytes += a.size
 	if r.inFlight == 0 {
-		s.running.Go(func() { s.drainQueue(r) })
+		ctx, cancel := context.WithCancelCause(s.ctx)
+		r.stopWaiting = cancel
+		s.running.Go(func() {
+			defer cancel(nil)
+			s.drainQueue(ctx, r)
+		})
 	}
 	return nil
 }
 
 // drainQueue is a replica's one writer, for as long as it has appends in flight.
-func (s *store) drainQueue(r *replica) {
+func (s *store) drainQueue(ctx context.Context, r *replica) {
 	for more := true; more; {
 		s.mu.Lock()
 		count := groupSize(r.queue)
@@ -39,13 +45,9 @@ func (s *store) drainQueue(r *replica) {
 		r.queue = append([]pendingAppend(nil), r.queue[count:]...)
 		s.mu.Unlock()
 
-		err := s.checkRoom(r.kind, group[len(group)-1].end()-group[0].offset)
-		if err == nil {
-			err = s.files.write(r.file, func(f disk.File) error { return writeGroup(f, group) })
-		}
+		err := s.writeGroup(ctx, r, group)
 
 		s.mu.Lock()
-		s.noteFileWriteLocked(err)
 		if err != nil {
 			err = s.fileFailedLocked(r, err)
 			group, r.queue = append(group, r.queue...), nil
@@ -57,7 +59,6 @@ func (s *store) drainQueue(r *replica) {
 		}
 		if err == nil {
 			s.setFileBytesLocked(r, r.length)
-			s.counters.FileSyncs++
 		}
 		more = r.inFlight > 0
 		s.mu.Unlock()
@@ -73,34 +74,23 @@ func groupSize(queue []pendingAppend) (count int) {
 	return count
 }
 
-func writeGroup(f disk.File, group []pendingAppend) error {
-	for _, a := range group {
-		if err := writeSteadily(f, a.blocks, a.offset); err != nil {
-			// Give the room back. Whatever stays is true bytes, and so harmless.
-			_ = f.Truncate(group[0].offset)
-			return err
-		}
+// writeGroup writes appends in the most urgent of their classes.
+func (s *store) writeGroup(ctx context.Context, r *replica, group []pendingAppend) error {
+	class, parts := group[0].class, make([][]byte, len(group))
+	for i, a := range group {
+		class, parts[i] = min(class, a.class), a.blocks
 	}
-	return nil
-}
-
-func writeSteadily(f disk.File, p []byte, offset int64) error {
-	for len(p) > 0 {
-		written, err := f.WriteAt(p[:min(len(p), writebackBytes)], offset)
-		if err != nil {
-			return err
-		}
-		if written == writebackBytes {
-			f.StartWriteback(offset, writebackBytes)
-		}
-		p, offset = p[written:], offset+int64(written)
+	if err := s.checkRoom(r.kind, group[len(group)-1].end()-group[0].offset); err != nil {
+		return err
 	}
-	return nil
+	return s.writeFile(ctx, class, r.file, group[0].offset, parts...)
 }
 
 // fileFailedLocked acts on a failed write to r's file, and says what to tell the writer.
 func (s *store) fileFailedLocked(r *replica, cause error) error {
 	switch {
+	case errors.Is(cause, errFencedWhileWaiting):
+		return cause
 	case errors.Is(cause, errFileGone):
 		return notFound(r.id)
 	case errors.Is(cause, errNotDurable) || disk.IsFault(cause):

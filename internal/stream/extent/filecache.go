@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"syscall"
 
 	"strake/internal/disk"
 )
@@ -61,24 +62,52 @@ func (c *fileCache) readCached(f *file, p []byte, offset int64) bool {
 	return handle.ReadCached(p, offset)
 }
 
-func (c *fileCache) read(f *file, p []byte, offset int64) error {
+// startRead is disk.File's ReadDirect, for a file that is open already.
+func (c *fileCache) startRead(f *file, p []byte, offset int64, done func(error)) bool {
+	c.mu.Lock()
+	handle := c.useLocked(f)
+	c.mu.Unlock()
+	if handle == nil {
+		return false
+	}
+	started := handle.ReadDirect(p, offset, func(err error) {
+		c.release(f)
+		done(err)
+	})
+	if !started {
+		c.release(f)
+	}
+	return started
+}
+
+// read goes past the page cache if direct is set, and if it can.
+func (c *fileCache) read(f *file, direct bool, p []byte, offset int64) error {
 	handle, err := c.acquire(f, false)
 	if err != nil {
 		return err
 	}
 	defer c.release(f)
+	if direct {
+		ended := make(chan error, 1)
+		started := handle.ReadDirect(p, offset, func(err error) { ended <- err })
+		if started {
+			if err := <-ended; !errors.Is(err, syscall.EINVAL) { // Some file systems refuse only now.
+				return err
+			}
+		}
+	}
 	_, err = handle.ReadAt(p, offset)
 	return err
 }
 
-// write runs change on the file, making it if need be, and makes the result durable.
-func (c *fileCache) write(f *file, change func(disk.File) error) error {
+// write runs change on the file, making it if need be. With sync, it makes the result durable.
+func (c *fileCache) write(f *file, sync bool, change func(disk.File) error) error {
 	handle, err := c.acquire(f, true)
 	if err != nil {
 		return err
 	}
 	defer c.release(f)
-	if err = change(handle); disk.IsFull(err) {
+	if err = change(handle); disk.IsFull(err) || err == nil && !sync {
 		return err
 	}
 	if err == nil {
@@ -114,7 +143,7 @@ func (c *fileCache) seal(f *file, length int64) error {
 		return err
 	}
 	if excess, _ := handle.ReadAt(make([]byte, 1), length); excess > 0 {
-		err = c.write(f, func(disk.File) error { return handle.Truncate(length) })
+		err = c.write(f, true, func(disk.File) error { return handle.Truncate(length) })
 	}
 	c.release(f)
 	if err != nil {
@@ -133,8 +162,8 @@ func (c *fileCache) seal(f *file, length int64) error {
 	return err
 }
 
-// remove deletes the file once nobody uses it. It calls rest between steps.
-func (c *fileCache) remove(f *file, rest func()) error {
+// retire closes a file for good once nobody uses it, and reports whether it is on the disk.
+func (c *fileCache) retire(f *file) (exists bool) {
 	c.mu.Lock()
 	f.gone = true
 	for f.busy || f.users > 0 {
@@ -143,29 +172,7 @@ func (c *fileCache) remove(f *file, rest func()) error {
 	handle, exists := c.detachLocked(f), f.exists
 	c.mu.Unlock()
 	closeHandle(handle)
-	if !exists {
-		return nil
-	}
-	if f.name.stage == stageSealed {
-		c.shrinkGradually(f.name, rest)
-	}
-	return c.fs.Remove(f.name.path())
-}
-
-// shrinkGradually frees a file a little at a time, since a disk that discards freed
-// blocks serves nothing else meanwhile. A crash leaves it shorter than its name
-// says, so nobody will trust it.
-func (c *fileCache) shrinkGradually(name fileName, rest func()) {
-	const stepBytes = 1 << 20
-	handle, err := c.fs.Open(name.path())
-	if err != nil {
-		return
-	}
-	defer closeHandle(handle)
-	for size := name.length - stepBytes; size > 0 && err == nil; size -= stepBytes {
-		err = handle.Truncate(size)
-		rest()
-	}
+	return exists
 }
 
 // reopen makes the next read look the name up again, unless the file is in use.

@@ -106,11 +106,9 @@ func TestCorruptInodeDamagesOnlyItsReplica(t *testing.T) {
 func TestFileOfUnknownSizeIsNotTakenForEmpty(t *testing.T) {
 	for _, dir := range []string{filesDir, "journal"} {
 		withRig(t, 1, func(r *rig) {
-			r.create(stream.Log, 1)
-			r.crashAndRestart()
 			r.create(stream.Blobs, 2)
 			r.grow(2, nil, 100)
-			r.disk.FailLookups(map[string]string{filesDir: "extents/2-", "journal": "journal/0000000000000001"}[dir], syscall.EIO)
+			r.disk.FailLookups(map[string]string{filesDir: "extents/2-", "journal": "journal/0000000000000000"}[dir], syscall.EIO)
 			r.crashAndRestart()
 			r.wantFence(2, stream.Damaged, 0)
 			r.wantFailed(false)

@@ -7,6 +7,8 @@
 // a note, a record of its state, for every replica that is not yet a sealed file. A sealed file
 // needs none, because its name gives its length.
 //
+// All but the journal's writes wait for the disk's scheduler (io.go).
+//
 // A method whose name ends in Locked needs the lock of its receiver.
 //
 // Invariants:
@@ -101,8 +103,8 @@ func (n *Node) register() {
 	endpoint := n.config.Endpoint
 	endpoint.Handle(stream.Append, n.receiveAppend)
 	endpoint.Handle(stream.AppendBulk, n.receiveAppend)
-	endpoint.Handle(stream.Read, n.serveRead(func(s *store) *readPool { return &s.smallReads }))
-	endpoint.Handle(stream.ReadBulk, n.serveRead(func(s *store) *readPool { return &s.bulkReads }))
+	endpoint.Handle(stream.Read, n.receiveRead)
+	endpoint.Handle(stream.ReadBulk, n.receiveRead)
 	endpoint.Handle(rpc.Method(stream.Vouch), n.vouch)
 	endpoint.Handle(health.SyncProbe, n.answerSyncProbe)
 	serve(n, stream.Suspect, n.suspect)

@@ -2,8 +2,9 @@ package extent
 
 import (
 	"errors"
-	"sync"
+	"math/rand/v2"
 
+	"strake/internal/admission"
 	"strake/internal/buffer"
 	"strake/internal/disk"
 	"strake/internal/rpc"
@@ -15,12 +16,8 @@ const (
 	// maxInlineBytes keeps a read from the page cache from holding up its connection.
 	maxInlineBytes = 512 << 10
 
-	parallelJournalReads = 8 // A failover waits for these.
-
-	smallReadWorkers   = 32
-	bulkReadWorkers    = 8
-	maxQueuedReads     = 8192
-	maxQueuedReadBytes = 512 << 20
+	smallReadBytes = 64 << 10
+	cachedOneIn    = 16
 )
 
 // errMoved means that the bytes went elsewhere during a read, which is worth repeating.
@@ -29,48 +26,56 @@ var errMoved = rpc.Errorf(rpc.Unavailable, "the replica changed during the read"
 // maxMoves bounds those repeats: bytes can be spilled, and then replaced by a copy.
 const maxMoves = 3
 
-// readPool serves one lane's reads: on the spot if the page cache has the
-// bytes, and otherwise by workers that start as needed and then stay. The
-// store's lock guards it.
-type readPool struct {
-	store       *store
-	due         sync.Cond
-	queue       []readJob
-	queuedBytes int64
-	idle        int
-	unstarted   int
-}
-
-type readJob struct {
-	call    rpc.Call
-	request stream.ReadRequest
-	dst     []byte // Nil unless the attempt on the spot made one.
-}
-
-func (p *readPool) init(s *store, workers int) { p.store, p.due.L, p.unstarted = s, &s.mu, workers }
-
-func (n *Node) serveRead(pool func(*store) *readPool) func(rpc.Call, []byte) {
-	return func(call rpc.Call, body []byte) {
-		if request, err := stream.ParseRead(body); err != nil {
-			call.Fail(err)
-		} else {
-			pool(n.storeOf(request.Extent)).serve(call, request)
-		}
+// receiveRead runs on the connection's reader. It answers on the spot if the page cache has the bytes.
+func (n *Node) receiveRead(call rpc.Call, body []byte) {
+	q, err := stream.ParseRead(body)
+	if err != nil {
+		call.Fail(err)
+		return
 	}
-}
-
-func (p *readPool) serve(call rpc.Call, request stream.ReadRequest) {
-	job := readJob{call: call, request: request}
-	if f := p.store.startRead(request); f != nil && request.Length <= maxInlineBytes {
-		job.dst = buffer.Get(int(request.Length))
-		if p.store.files.readCached(f, job.dst, request.Offset) {
+	s := n.storeOf(q.Extent)
+	job := readJob{call: call, request: q}
+	if f := s.startRead(q); f != nil && q.Length <= maxInlineBytes {
+		job.dst = buffer.Get(int(q.Length))
+		if s.files.readCached(f, job.dst, q.Offset) {
 			call.Give(job.dst)
 			return
 		}
+		if q.Kept && s.poolFor(q) == &s.smallReads && s.readDirectly(f, job) {
+			return
+		}
 	}
-	if err := p.submit(job); err != nil {
-		call.Fail(err)
+	s.poolFor(q).submit(job)
+}
+
+// readDirectly starts a small read that needs neither a worker nor the page cache. Now and then it
+// declines, so that blocks which are read often do find their way into memory that is to spare.
+func (s *store) readDirectly(f *file, job readJob) bool {
+	return rand.IntN(cachedOneIn) > 0 && s.files.startRead(f, job.dst, job.request.Offset, func(err error) {
+		if err == nil {
+			job.call.Give(job.dst)
+		} else {
+			s.smallReads.submit(job) // A worker finds out what is wrong.
+		}
+	})
+}
+
+func (s *store) poolFor(q stream.ReadRequest) *readPool {
+	switch {
+	case q.Class > admission.Bulk:
+		return &s.backgroundReads
+	case q.Length > smallReadBytes:
+		return &s.bulkReads
 	}
+	return &s.smallReads
+}
+
+// accessFor keeps background work from pushing what clients read out of the page cache.
+func accessFor(q stream.ReadRequest) access {
+	if q.Class > admission.Bulk {
+		return access{q.Class, cacheOrDisk}
+	}
+	return access{classOf(q.Class, q.Length), throughCache}
 }
 
 // startRead counts a read, and returns the file that holds all of it, if one does.
@@ -83,50 +88,6 @@ func (s *store) startRead(q stream.ReadRequest) *file {
 		return r.file
 	}
 	return nil
-}
-
-func (p *readPool) submit(job readJob) error {
-	p.store.mu.Lock()
-	defer p.store.mu.Unlock()
-	switch {
-	case p.store.closed:
-		return errClosed
-	case len(p.queue) >= maxQueuedReads || p.queuedBytes+job.request.Length > maxQueuedReadBytes:
-		return errBusy
-	}
-	p.queue, p.queuedBytes = append(p.queue, job), p.queuedBytes+job.request.Length
-	if len(p.queue) > p.idle && p.unstarted > 0 {
-		p.unstarted--
-		p.store.running.Go(p.work)
-	}
-	p.due.Signal()
-	return nil
-}
-
-func (p *readPool) work() {
-	for job, ok := p.take(); ok; job, ok = p.take() {
-		if stored, err := p.store.read(job.request, job.dst); err != nil {
-			job.call.Fail(err)
-		} else {
-			job.call.Give(stored)
-		}
-	}
-}
-
-func (p *readPool) take() (job readJob, ok bool) {
-	p.store.mu.Lock()
-	defer p.store.mu.Unlock()
-	p.idle++
-	for len(p.queue) == 0 && !p.store.closed {
-		p.due.Wait()
-	}
-	p.idle--
-	if len(p.queue) == 0 {
-		return readJob{}, false
-	}
-	job, p.queue[0], p.queue = p.queue[0], readJob{}, p.queue[1:]
-	p.queuedBytes -= job.request.Length
-	return job, true
 }
 
 // read waits for the disk. It fills dst, or new memory if that is nil.
@@ -146,7 +107,7 @@ func (s *store) read(q stream.ReadRequest, dst []byte) (stored []byte, err error
 		if dst == nil {
 			dst = buffer.Get(int(q.Length))
 		}
-		if err = s.readReplica(r, fillEnd(dst, cached), q.Offset); rpc.CodeOf(err) == rpc.Corrupt {
+		if err = s.readReplica(accessFor(q), r, fillEnd(dst, cached), q.Offset); rpc.CodeOf(err) == rpc.Corrupt {
 			s.queueCheck(q.Extent)
 		}
 		if !errors.Is(err, errMoved) {
@@ -158,7 +119,7 @@ func (s *store) read(q stream.ReadRequest, dst []byte) (stored []byte, err error
 
 // readReplica fills dst from the file and the journal. It fails with Corrupt
 // only if the disk has lost the bytes.
-func (s *store) readReplica(r *replica, dst []byte, offset int64) error {
+func (s *store) readReplica(how access, r *replica, dst []byte, offset int64) error {
 	end := offset + int64(len(dst))
 	s.mu.Lock()
 	there, pieces := !r.gone && end <= r.length, r.pieces
@@ -171,9 +132,9 @@ func (s *store) readReplica(r *replica, dst []byte, offset int64) error {
 	if !ok {
 		return rpc.Errorf(rpc.Corrupt, "extent %d has lost bytes between %d and %d", r.id, split, end)
 	}
-	err := s.journal.Read(dst[split-offset:], places, parallelJournalReads)
+	err := s.readJournal(how.class, dst[split-offset:], places)
 	if err == nil && split > offset {
-		err = s.files.read(r.file, dst[:split-offset], offset)
+		err = s.readFile(how, r.file, dst[:split-offset], offset)
 	}
 	if err == nil {
 		return nil

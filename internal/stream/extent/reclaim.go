@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/disk"
 	"strake/internal/stream/extent/journal"
 	"strake/internal/wait"
@@ -94,7 +95,7 @@ func (r *replica) piecesBelow(segment uint64) []piece {
 	return r.pieces[:sort.Search(len(r.pieces), func(i int) bool { return r.pieces[i].place.Segment >= segment })]
 }
 
-// spill does one thing at a time, because the journal's syncs share the disk's queue.
+// spill moves to files all that logs have in the segments with lower numbers.
 func (s *store) spill(below uint64) error {
 	old := map[*replica][]piece{}
 	s.mu.Lock()
@@ -122,11 +123,11 @@ func (s *store) spillReplica(r *replica, pieces []piece) error {
 		from, to := run[0].offset, run[len(run)-1].end()
 		places, _ := locate(run, from, to)
 		stored := make([]byte, to-from)
-		readErr := s.journal.Read(stored, places, 1)
+		readErr := s.readJournal(admission.Flush, stored, places)
 		if readErr != nil && !disk.IsFault(readErr) {
 			return readErr
 		}
-		err := s.files.write(r.file, func(f disk.File) error { return writeSteadily(f, stored, from) })
+		err := s.writeFile(s.ctx, admission.Flush, r.file, from, stored)
 		if err != nil && !errors.Is(err, errFileGone) {
 			return err
 		}
@@ -137,7 +138,6 @@ func (s *store) spillReplica(r *replica, pieces []piece) error {
 		}
 		s.setFileBytesLocked(r, min(to, r.length))
 		s.counters.SpilledBytes += to - from
-		s.counters.FileSyncs++
 		gone := r.gone
 		s.mu.Unlock()
 		if gone {

@@ -180,13 +180,13 @@ func (s *store) recoverFile(r *replica, size int64) error {
 	if r.isLog {
 		size = synced // What follows is still in the journal.
 	}
-	end, _, cause := scan(r.id, func(dst []byte, offset int64) error { return s.files.read(r.file, dst, offset) }, from, size)
+	end, _, cause := scan(r.id, func(dst []byte, offset int64) error { return s.files.read(r.file, false, dst, offset) }, from, size)
 	if cause != nil && rpc.CodeOf(cause) != rpc.Corrupt && !disk.IsFault(cause) {
 		return fmt.Errorf("reading %s: %w", r.file.name.path(), cause)
 	}
 	damaged := end < synced || disk.IsFault(cause)
 	if !damaged && size > synced {
-		cause = s.files.write(r.file, func(f disk.File) error { return f.Truncate(end) })
+		cause = s.files.write(r.file, true, func(f disk.File) error { return f.Truncate(end) })
 		damaged = cause != nil
 	}
 	s.mu.Lock()

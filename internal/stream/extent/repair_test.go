@@ -141,18 +141,17 @@ func TestSealedFileThatShrinksOrVanishesIsDamaged(t *testing.T) {
 	})
 }
 
-func TestACopyYieldsOnlyToWhatIsBusy(t *testing.T) {
+func TestACopyYieldsOnlyToAFullNetwork(t *testing.T) {
 	const ms = time.Millisecond
 	for name, tc := range map[string]struct {
-		fetching, writing time.Duration
-		least, most       int64 // Chunks a second.
+		fetching    time.Duration
+		least, most int64 // Chunks a second.
 	}{
-		"a long round trip": {10 * ms, ms, 60, 100},
-		"a full network":    {50 * ms, ms, 2, 4},
-		"a slow disk":       {2 * ms, 40 * ms, 4, 6},
-		"both, and worse":   {200 * ms, 200 * ms, 1, 1},
+		"a long round trip": {10 * ms, 60, 100},
+		"a full network":    {50 * ms, 2, 4},
+		"and worse":         {400 * ms, 1, 1},
 	} {
-		period := tc.fetching + tc.writing + copyRest(tc.fetching, tc.writing)
+		period := tc.fetching + fetchRest(tc.fetching)
 		if rate := int64(time.Second / period); rate < tc.least || rate > tc.most {
 			t.Errorf("%s: %d chunks a second, want %d to %d", name, rate, tc.least, tc.most)
 		}

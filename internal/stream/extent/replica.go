@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"context"
 	"slices"
 	"sort"
 	"time"
@@ -35,6 +36,8 @@ type replica struct {
 	end      int64 // Length, once the appends in flight are synced.
 	inFlight int
 	queue    []pendingAppend // Waiting to be written to the file.
+
+	stopWaiting context.CancelCauseFunc // Fails those, if they are waiting for their turn. It may be nil.
 
 	acknowledged int64 // The most that the writer has said is on all three replicas.
 	leaseEnd     time.Time

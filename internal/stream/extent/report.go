@@ -4,7 +4,9 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
+	"strake/internal/admission"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -21,8 +23,13 @@ type Counters struct {
 	Reads, ReadBytes       int64
 	JournalSyncs           int64
 	JournalWrittenBytes    int64 // With headers and padding.
+	JournalPaddingBytes    int64
+	JournalZeroedBytes     int64 // Written to new segments, ahead of their batches.
 	FileSyncs              int64
-	SpilledBytes           int64 // Of logs, moved from the journal to files.
+	FileBytes              [admission.Classes]int64         // Written to files: appends, spills and copies.
+	FilePaddingBytes       int64                            // The rest of the pages that those began and ended in.
+	Waited                 [admission.Classes]time.Duration // For the scheduler.
+	SpilledBytes           int64                            // Of logs, moved from the journal to files.
 	CopiedBytes            int64
 	CheckedBytes           int64 // By the scrub, and on request.
 }
@@ -34,7 +41,14 @@ func (c *Counters) add(more Counters) {
 	c.ReadBytes += more.ReadBytes
 	c.JournalSyncs += more.JournalSyncs
 	c.JournalWrittenBytes += more.JournalWrittenBytes
+	c.JournalPaddingBytes += more.JournalPaddingBytes
+	c.JournalZeroedBytes += more.JournalZeroedBytes
 	c.FileSyncs += more.FileSyncs
+	c.FilePaddingBytes += more.FilePaddingBytes
+	for class := range admission.Classes {
+		c.FileBytes[class] += more.FileBytes[class]
+		c.Waited[class] += more.Waited[class]
+	}
 	c.SpilledBytes += more.SpilledBytes
 	c.CopiedBytes += more.CopiedBytes
 	c.CheckedBytes += more.CheckedBytes
@@ -48,7 +62,8 @@ type Stats struct {
 	UsedBytes                 int64 // The journal included.
 	JournalBytes              int64
 	FreeBytes                 int64
-	Failed                    bool // Some disk has failed, or is hung.
+	BudgetBytes               int64 // That the scheduler lets be in flight beside the journal.
+	Failed                    bool  // Some disk has failed, or is hung.
 }
 
 // Stats never waits for a disk.
@@ -62,22 +77,26 @@ func (n *Node) Stats() (sum Stats) {
 		sum.UsedBytes += stats.UsedBytes
 		sum.JournalBytes += stats.JournalBytes
 		sum.FreeBytes += stats.FreeBytes
+		sum.BudgetBytes += stats.BudgetBytes
 		sum.Failed = sum.Failed || stats.Failed
 	}
 	return sum
 }
 
 func (s *store) stats() Stats {
-	journalBytes := s.journal.Usage().Bytes
+	usage, scheduled := s.journal.Usage(), s.scheduler.Stats()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	counters := s.counters
+	counters.JournalZeroedBytes, counters.Waited = usage.ZeroedBytes, scheduled.Waited
 	return Stats{
-		Counters:        s.counters,
+		Counters:        counters,
+		BudgetBytes:     scheduled.BudgetBytes,
 		Replicas:        len(s.replicas),
 		DamagedReplicas: len(s.damaged),
 		RunningCopies:   s.copySlots.Taken(),
-		UsedBytes:       s.fileBytes + journalBytes,
-		JournalBytes:    journalBytes,
+		UsedBytes:       s.fileBytes + usage.Bytes,
+		JournalBytes:    usage.Bytes,
 		FreeBytes:       s.freeBytes,
 		Failed:          s.failure != nil || s.hung,
 	}

@@ -5,10 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/stream"
 )
 
 const (
+	// This says how often everything is read, and is no protection for the disk: the scheduler is that.
 	scrubBytesPerSecond = 4 << 20
 	scrubFileCostBytes  = 64 << 10 // What opening a replica counts as.
 	firstScrubAfter     = 30 * time.Second
@@ -18,6 +20,10 @@ const (
 	// it would mean reading most of the journal.
 	maxScrubbedPieces = 1024
 )
+
+func scrubTime(bytes int64) time.Duration {
+	return time.Duration(bytes) * time.Second / scrubBytesPerSecond
+}
 
 // scrub reads every replica, slowly and for ever, to find damage before a reader does.
 func (s *store) scrub() {
@@ -32,8 +38,8 @@ func (s *store) scrub() {
 			if !s.worthScrubbing(id) {
 				continue
 			}
-			_, _ = s.check(id, scrubBytesPerSecond) // The next pass tries again.
-			if !s.sleep(time.Second * scrubFileCostBytes / scrubBytesPerSecond) {
+			_, _ = s.check(id, admission.Scrub) // The next pass tries again.
+			if !s.sleep(scrubTime(scrubFileCostBytes)) {
 				return
 			}
 		}

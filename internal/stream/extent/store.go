@@ -11,6 +11,7 @@ import (
 	"strake/internal/disk"
 	"strake/internal/stream"
 	"strake/internal/stream/extent/journal"
+	"strake/internal/stream/extent/scheduler"
 	"strake/internal/wait"
 )
 
@@ -44,23 +45,24 @@ func (l Limits) withDefaults() Limits {
 // store is the replicas on one disk. It shares nothing with the node's other stores, so a disk that
 // fails or hangs takes only its own replicas with it, and a disk is complete in itself.
 type store struct {
-	node    *Config
-	name    string
-	forLogs bool
-	limits  Limits
-	log     *slog.Logger
-	started time.Time
-	fs      *disk.Watched
-	journal *journal.Journal
-	files   *fileCache
+	node      *Config
+	name      string
+	forLogs   bool
+	limits    Limits
+	log       *slog.Logger
+	started   time.Time
+	fs        *disk.Watched
+	journal   *journal.Journal
+	files     *fileCache
+	scheduler *scheduler.Scheduler
 
 	ctx     context.Context // Ends when the store is stopped.
 	cancel  context.CancelFunc
 	running sync.WaitGroup // Added to only under mu, while not closed.
 
-	smallReads, bulkReads readPool
-	suspects              chan *replica
-	copySlots             wait.Slots
+	smallReads, bulkReads, backgroundReads readPool
+	suspects                               chan *replica
+	copySlots                              wait.Slots
 
 	// mu guards what follows and every replica. It is never held across I/O.
 	mu           sync.Mutex
@@ -100,6 +102,7 @@ func openStore(node *Config, d Disk) (*store, error) {
 		log:        node.Log.With("disk", d.Name),
 		started:    time.Now(),
 		fs:         disk.Watch(d.FS),
+		scheduler:  scheduler.New(),
 		suspects:   make(chan *replica, maxSuspects),
 		copySlots:  wait.NewSlots(maxRunningCopies),
 		replicas:   map[stream.ExtentID]*replica{},
@@ -114,11 +117,13 @@ func openStore(node *Config, d Disk) (*store, error) {
 	s.roundDue.L, s.drained.L = &s.mu, &s.mu
 	s.smallReads.init(s, smallReadWorkers)
 	s.bulkReads.init(s, bulkReadWorkers)
+	s.backgroundReads.init(s, bulkReadWorkers)
+	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if err := s.recoverState(); err != nil {
+		s.cancel()
 		s.files.close()
 		return nil, err
 	}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s, nil
 }
 
@@ -140,6 +145,7 @@ func (s *store) stop() {
 	s.roundDue.Signal()
 	s.smallReads.due.Broadcast()
 	s.bulkReads.due.Broadcast()
+	s.backgroundReads.due.Broadcast()
 	s.mu.Unlock()
 	s.cancel()
 }

@@ -1,12 +1,9 @@
 package extent
 
 import (
-	"errors"
-	"io/fs"
 	"time"
 
 	"strake/internal/disk"
-	"strake/internal/wait"
 )
 
 const (
@@ -14,11 +11,6 @@ const (
 
 	// The journal refuses appends once it is this many times its intended size.
 	journalOverrunFactor = 3
-
-	// After each step, removing garbage rests for as long as the step took. For the first
-	// longRestsFor of a pass it rests longRestFactor times that, so a small pass hardly disturbs
-	// the disk.
-	longRestsFor, longRestFactor = time.Second, 8
 )
 
 // tendJournal does what the journal's writer must never wait for.
@@ -68,35 +60,5 @@ func (s *store) makeRoom() {
 		s.logRefusal = errBusy
 	default:
 		s.logRefusal = nil
-	}
-}
-
-// removeGarbage deletes files one at a time, in steps. Freeing blocks holds up the journal's syncs,
-// so it rests after each step.
-func (s *store) removeGarbage() {
-	for range wait.Beats(s.ctx, upkeepInterval) {
-		s.mu.Lock()
-		garbage := s.garbage
-		s.garbage = nil
-		s.mu.Unlock()
-		began := time.Now()
-		stepBegan := began
-		rest := func() {
-			took := time.Since(stepBegan)
-			if time.Since(began) < longRestsFor {
-				took *= longRestFactor
-			}
-			s.sleep(took)
-			stepBegan = time.Now()
-		}
-		for _, f := range garbage {
-			if s.ctx.Err() != nil {
-				return
-			}
-			if err := s.files.remove(f, rest); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				s.log.Warn("could not remove a file; the next start will find it again", "error", err)
-			}
-			rest()
-		}
 	}
 }

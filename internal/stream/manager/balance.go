@@ -3,6 +3,7 @@ package manager
 import (
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/stream"
 )
 
@@ -73,7 +74,7 @@ func (m *Manager) moveTo(target *node, meanFill float64) {
 		e := donor.replicas[m.random.IntN(len(donor.replicas))]
 		if m.mayMove(e, donor) && e.keepsThreeRacks(donor, target) && target.accepts(e) && worthMoving(e.length, donor, target, meanFill) {
 			sources := []*node{donor, e.nodes[(e.slot(donor)+1)%stream.Replicas], e.nodes[(e.slot(donor)+2)%stream.Replicas]}
-			m.startCopy(copyPlan{extent: e, sources: sources, target: target, donor: donor, bytesPerSecond: balanceBytesPerSecond})
+			m.startCopy(copyPlan{extent: e, sources: sources, target: target, donor: donor, class: admission.Compaction})
 			return
 		}
 	}

@@ -3,16 +3,9 @@ package manager
 import (
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/rpc"
 	"strake/internal/stream"
-	"strake/internal/wait"
-)
-
-// A copy keeps its place at its nodes for as long as it would take at one of
-// these rates, which leaves the rest of their disks and links to clients.
-const (
-	repairBytesPerSecond  = 32 << 20
-	balanceBytesPerSecond = 16 << 20
 )
 
 // A copy is given up if it is slower than this.
@@ -23,11 +16,11 @@ const (
 
 // copyPlan is one replica to make.
 type copyPlan struct {
-	extent         *extent
-	sources        []*node
-	target         *node
-	donor          *node // In a move for balance, the node that is to give up its replica.
-	bytesPerSecond int64
+	extent  *extent
+	sources []*node
+	target  *node
+	donor   *node           // In a move for balance, the node that is to give up its replica.
+	class   admission.Class // The nodes pace it by this.
 }
 
 func timeToMove(bytes, bytesPerSecond int64) time.Duration {
@@ -43,7 +36,7 @@ func (p copyPlan) occupy(sign int) {
 }
 
 func (m *Manager) startCopy(plan copyPlan) {
-	request := stream.CopyRequest{Manager: m.term.Epoch(), Extent: plan.extent.describe()}
+	request := stream.CopyRequest{Manager: m.term.Epoch(), Extent: plan.extent.describe(), Class: plan.class}
 	request.Extent.Replicas = request.Extent.Replicas[:0]
 	for _, n := range plan.sources {
 		request.Extent.Replicas = append(request.Extent.Replicas, n.Member)
@@ -54,7 +47,7 @@ func (m *Manager) startCopy(plan copyPlan) {
 }
 
 func (m *Manager) copy(plan copyPlan, boot uint64, peer *rpc.Peer, request stream.CopyRequest) {
-	ctx, length, began := m.term.Context(), request.Extent.Length, time.Now()
+	ctx, length := m.term.Context(), request.Extent.Length
 	if m.term.Sync(ctx) != nil {
 		return // The term is over.
 	}
@@ -66,9 +59,6 @@ func (m *Manager) copy(plan copyPlan, boot uint64, peer *rpc.Peer, request strea
 		}
 	})
 	if m.term.Sync(ctx) != nil {
-		return
-	}
-	if err == nil && wait.Sleep(ctx, timeToMove(length, plan.bytesPerSecond)-time.Since(began)) != nil {
 		return
 	}
 	m.locked(func() { plan.occupy(-1) })

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/stream"
 )
 
@@ -133,9 +134,9 @@ func (e *extent) sources() []*node {
 
 func (m *Manager) planRepair(e *extent, targets []*node) (plan copyPlan, ok bool) {
 	h, racks := e.health(), e.racks()
-	plan = copyPlan{extent: e, sources: e.sources(), bytesPerSecond: repairBytesPerSecond}
+	plan = copyPlan{extent: e, sources: e.sources(), class: admission.Repair}
 	if h.urgency() == critical {
-		plan.bytesPerSecond = math.MaxInt64
+		plan.class = admission.Bulk
 	}
 	if len(plan.sources) > 0 && plan.sources[0].copiesOut >= maxCopiesPerNode {
 		return plan, false

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"strake/internal/disk"
@@ -54,6 +55,7 @@ type Journal struct {
 
 	nextBatch   uint64 // Write's own.
 	nextSegment uint64 // Tend's own.
+	zeroedBytes atomic.Int64
 
 	// A segment goes from ready to current to filled to released, and round again.
 	mu           sync.Mutex
@@ -158,14 +160,16 @@ func (j *Journal) Release(below uint64) {
 
 // Usage is how much disk the journal takes.
 type Usage struct {
-	Bytes      int64
-	ReadyBytes int64 // Of those, in segments that are waiting to be written.
+	Bytes       int64
+	ReadyBytes  int64 // Of those, in segments that are waiting to be written.
+	ZeroedBytes int64 // Written to new segments since the start.
 }
 
 // Usage measures the journal.
 func (j *Journal) Usage() (u Usage) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	u.ZeroedBytes = j.zeroedBytes.Load()
 	for _, s := range j.all() {
 		u.Bytes += s.size
 	}

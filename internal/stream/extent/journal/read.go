@@ -26,7 +26,7 @@ func (j *Journal) Read(dst []byte, places []Place, parallel int) error {
 	var reads errgroup.Group
 	reads.SetLimit(parallel)
 	for rest := places; len(rest) > 0; {
-		count, size := nextRun(rest)
+		count, size := NextRun(rest)
 		run, into := rest[:count], dst[:size]
 		rest, dst = rest[count:], dst[size:]
 		reads.Go(func() error { return j.readRun(into, run) })
@@ -38,8 +38,8 @@ func (j *Journal) Read(dst []byte, places []Place, parallel int) error {
 	return err
 }
 
-// nextRun says how many of the first places to fetch in one read, and their total size.
-func nextRun(places []Place) (count int, size int64) {
+// NextRun says how many of the first places to fetch in one read, and their total size.
+func NextRun(places []Place) (count int, size int64) {
 	first, end := places[0], places[0].At
 	for _, p := range places {
 		if count > 0 && (p.Segment != first.Segment || p.At-end > maxGapBytes || p.At+p.Size-first.At > maxRunBytes) {

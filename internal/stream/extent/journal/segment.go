@@ -106,7 +106,9 @@ func (j *Journal) create(size int64) error {
 	zeros := disk.AlignedBuffer(int(min(size, zeroChunkBytes)))
 	err := j.openForWriting(s)
 	for at := int64(0); at < size && err == nil; at += zeroChunkBytes {
-		_, err = s.writer.WriteAt(zeros[:min(size-at, zeroChunkBytes)], at)
+		var written int
+		written, err = s.writer.WriteAt(zeros[:min(size-at, zeroChunkBytes)], at)
+		j.zeroedBytes.Add(int64(written))
 	}
 	return j.makeReady(s, err)
 }

@@ -1,0 +1,59 @@
+package extent
+
+import (
+	"errors"
+	"io/fs"
+	"time"
+
+	"strake/internal/admission"
+	"strake/internal/stream"
+	"strake/internal/wait"
+)
+
+const (
+	// A disk that discards what is freed serves nothing else meanwhile, so files are freed in steps.
+	freeStepBytes = 1 << 20
+
+	// Deleting has fallen behind once one pass has lasted this long.
+	maxGarbagePass = 5 * time.Second
+)
+
+// removeGarbage deletes files, in the lowest class unless it has fallen behind or room is short.
+func (s *store) removeGarbage() {
+	for range wait.Beats(s.ctx, upkeepInterval) {
+		s.mu.Lock()
+		garbage, short := s.garbage, s.roomLocked(stream.Blobs, s.freeBytes) < stream.ReserveBytes(s.fileBytes)
+		s.garbage = nil
+		s.mu.Unlock()
+		began := time.Now()
+		schedule := func(step func() error) error {
+			class := admission.Scrub
+			if short || time.Since(began) > maxGarbagePass {
+				class = admission.Flush
+			}
+			return s.scheduler.Run(s.ctx, class, 0, func(_, _ int64) error { return step() })
+		}
+		for _, f := range garbage {
+			if err := s.removeFile(f, schedule); s.ctx.Err() != nil {
+				return
+			} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				s.log.Warn("could not remove a file; the next start will find it again", "error", err)
+			}
+		}
+	}
+}
+
+// removeFile shrinks a sealed file first. A crash then leaves it shorter than its name says, so nobody will trust it.
+func (s *store) removeFile(f *file, schedule func(step func() error) error) error {
+	if !s.files.retire(f) {
+		return nil
+	}
+	if f.name.stage == stageSealed && f.name.length > freeStepBytes {
+		handle, err := s.fs.Open(f.name.path())
+		for size := f.name.length - freeStepBytes; size > 0 && err == nil; size -= freeStepBytes {
+			err = schedule(func() error { return handle.Truncate(size) })
+		}
+		closeHandle(handle)
+	}
+	return schedule(func() error { return s.fs.Remove(f.name.path()) })
+}

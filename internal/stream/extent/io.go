@@ -1,0 +1,110 @@
+package extent
+
+import (
+	"context"
+
+	"strake/internal/admission"
+	"strake/internal/disk"
+	"strake/internal/stream/extent/journal"
+)
+
+// Every read and write of a replica's file comes through here, and so through the disk's scheduler.
+
+// bulkBytes is the size above which a client's read or append counts as a long transfer.
+const bulkBytes = 512 << 10
+
+// classOf is the class that the disk gives a call of that size, for which its caller named one.
+func classOf(named admission.Class, bytes int64) admission.Class {
+	switch {
+	case named >= admission.Bulk:
+		return named
+	case bytes > bulkBytes:
+		return admission.Bulk
+	}
+	return admission.Command
+}
+
+// writeFile durably writes parts, one after another, from offset. If that fails it gives the room back.
+// Whatever stays is true bytes, and so harmless.
+func (s *store) writeFile(ctx context.Context, class admission.Class, f *file, offset int64, parts ...[]byte) error {
+	var size int64
+	for _, part := range parts {
+		size += int64(len(part))
+	}
+	err := s.scheduler.Run(ctx, class, size, func(from, to int64) error {
+		return s.files.write(f, to == size, func(handle disk.File) error {
+			err := writeStretch(handle, offset, parts, from, to)
+			if err != nil {
+				_ = handle.Truncate(offset)
+			} else if to < size {
+				err = handle.Writeback(offset+from, to-from)
+			}
+			return err
+		})
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.noteFileWriteLocked(err)
+	if err == nil {
+		s.counters.FileSyncs++
+		s.counters.FileBytes[class] += size
+		s.counters.FilePaddingBytes += offset%disk.PageBytes + -(offset+size)&(disk.PageBytes-1)
+	}
+	return err
+}
+
+// writeStretch writes the bytes between from and to of the parts, which start at offset.
+func writeStretch(handle disk.File, offset int64, parts [][]byte, from, to int64) error {
+	var start int64
+	for _, part := range parts {
+		end := start + int64(len(part))
+		if first, last := max(from, start), min(to, end); first < last {
+			if _, err := handle.WriteAt(part[first-start:last-start], offset+first); err != nil {
+				return err
+			}
+		}
+		start = end
+	}
+	return nil
+}
+
+// source says where a read looks for its bytes.
+type source uint8
+
+const (
+	throughCache source = iota
+	cacheOrDisk         // What the page cache lacks is not added to it.
+	diskOnly            // The cache would hide what has become of the bytes.
+)
+
+// access is how a read is to be done.
+type access struct {
+	class  admission.Class
+	source source
+}
+
+func (s *store) readFile(how access, f *file, dst []byte, offset int64) error {
+	if how.source != diskOnly && s.files.readCached(f, dst, offset) {
+		return nil
+	}
+	return s.scheduler.Run(s.ctx, how.class, int64(len(dst)), func(from, to int64) error {
+		return s.files.read(f, how.source != throughCache, dst[from:to], offset+from)
+	})
+}
+
+// readJournal reads many pieces at once for a client, which is a range that is being taken over. For
+// background work it takes a turn for each, since the journal is read through the gaps between them.
+func (s *store) readJournal(class admission.Class, dst []byte, places []journal.Place) error {
+	const parallelReads = 8
+	if class <= admission.Bulk {
+		return s.journal.Read(dst, places, parallelReads)
+	}
+	for len(places) > 0 {
+		count, size := journal.NextRun(places)
+		if err := s.scheduler.Run(s.ctx, class, 0, func(_, _ int64) error { return s.journal.Read(dst[:size], places[:count], 1) }); err != nil {
+			return err
+		}
+		dst, places = dst[size:], places[count:]
+	}
+	return nil
+}
