@@ -106,48 +106,44 @@ func (s *Set) joinRecords(extents []replayedExtent, after uint64, whole bool) (r
 }
 
 // readPayloads returns the payload of each append between two offsets.
-func (s *Set) readPayloads(id stream.ExtentID, offset, end int64) ([][]byte, error) {
-	var payloads [][]byte
-	var unfinished []byte
-	for offset < end {
-		request := stream.ReadRequest{Extent: id, Offset: offset, Length: min(replayReadBytes, end-offset)}
-		blocks := stream.BlockReader{At: request.Start()}
+func (s *Set) readPayloads(id stream.ExtentID, offset, end int64) (payloads [][]byte, err error) {
+	for length := int64(replayReadBytes); offset < end; {
+		request := stream.ReadRequest{Extent: id, Offset: offset, Length: min(length, end-offset)}
+		var whole [][]byte
+		var used int64
 		err := s.client.readStored(s.ctx, request, func(stored []byte) (err error) {
-			blocks.Rest, err = wholeBlocks(stored, blocks.At, offset+request.Length == end)
+			whole, used, err = splitPayloads(stored, request.Start(), offset+request.Length == end)
 			return err
 		})
 		if err != nil {
 			return nil, err
 		}
-		offset += int64(len(blocks.Rest))
-		for len(blocks.Rest) > 0 {
-			part, last, _ := blocks.Next() // wholeBlocks has checked it.
-			switch {
-			case !last:
-				unfinished = append(unfinished, part...)
-			case unfinished == nil: // A payload of one block needs no copy.
-				payloads = append(payloads, part)
-			default:
-				payloads = append(payloads, append(unfinished, part...))
-				unfinished = nil
-			}
+		if used == 0 && length == stream.MaxTransferBytes {
+			return nil, rpc.Errorf(rpc.Corrupt, "log extent %d has no whole append at %d", id, offset)
+		} else if used == 0 {
+			length = stream.MaxTransferBytes // No append is longer.
 		}
-	}
-	if unfinished != nil {
-		return nil, rpc.Errorf(rpc.Corrupt, "log extent %d ends in the middle of an append", id)
+		payloads, offset = append(payloads, whole...), offset+used
 	}
 	return payloads, nil
 }
 
-// wholeBlocks checks stored, leaving off a last block that the read may have cut short.
-func wholeBlocks(stored []byte, at stream.Position, endsExtent bool) ([]byte, error) {
+// splitPayloads checks stored blocks, and joins those of each append where they lie. It leaves off a
+// last append that the read has cut short, and says how many stored bytes the others took.
+func splitPayloads(stored []byte, at stream.Position, endsExtent bool) (payloads [][]byte, used int64, err error) {
 	blocks := stream.BlockReader{Rest: stored, At: at}
+	payload := stored[:0]
 	for len(blocks.Rest) >= stream.BlockBytes || endsExtent && len(blocks.Rest) > 0 {
-		if _, _, err := blocks.Next(); err != nil {
-			return nil, err
+		part, last, err := blocks.Next()
+		if err != nil {
+			return nil, 0, err
+		}
+		if payload = append(payload, part...); last { // That overwrites only what has been checked.
+			payloads, used = append(payloads, payload), blocks.At.Offset-at.Offset
+			payload = payload[len(payload):]
 		}
 	}
-	return stored[:len(stored)-len(blocks.Rest)], nil
+	return payloads, used, nil
 }
 
 // orderRecords turns batches, which may repeat and come in any order, into the

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -22,6 +23,7 @@ import (
 //	cluster a b c ...    starts nodes, each in a rack of its own
 //	open a               takes the set over on that node, and shows what it replays
 //	append r1 r2 ...     appends records one by one, waiting for each
+//	append-large 5000    appends one of that many KiB
 //	send r1 r2 ...       appends them without waiting
 //	await                waits for all that was sent
 //	read                 checks the lease, as an owner does after a read
@@ -93,6 +95,11 @@ func (s *story) do(command string, words []string, o *owner) string {
 			o.await()
 		}
 		return o.await()
+	case "append-large":
+		kibibytes, err := strconv.Atoi(words[0])
+		s.must(err)
+		o.send(strings.Repeat("x", kibibytes<<10))
+		return o.await()
 	case "send":
 		for _, record := range words {
 			o.send(record)
@@ -132,6 +139,9 @@ func (s *story) open(node string) string {
 	giveUp := time.AfterFunc(patience, func() { set.end(context.DeadlineExceeded) })
 	defer giveUp.Stop()
 	o.log, err = set.OpenLog(0, func(record []byte) error {
+		if len(record) >= 1<<10 {
+			record = fmt.Appendf(nil, "(%d KiB of x)", bytes.Count(record, []byte("x"))>>10)
+		}
 		replayed = append(replayed, string(record))
 		return nil
 	}, func(through uint64) { o.durable.Store(max(o.durable.Load(), through)) })
