@@ -65,6 +65,13 @@ func (p *Peer) Send(method Method, head, body []byte, done Done) {
 	}
 }
 
+// Connect dials a lane ahead of need.
+func (p *Peer) Connect(lane Lane) {
+	if !p.Local() && p.endpoint.ctx.Err() == nil {
+		p.link(lane)
+	}
+}
+
 // Call is Send, waiting for the answer or for ctx to end.
 func (p *Peer) Call(ctx context.Context, method Method, head, body []byte) ([]byte, error) {
 	type outcome struct {

@@ -142,8 +142,9 @@ func (l *Log) allocateNext(ctx context.Context) (asked bool, err error) {
 	if err == nil {
 		e := &logExtent{location: allocated, home: home}
 		l.add(e)
-		if !home {
-			l.announce(e) // That makes the connections, which a hedge should not have to wait for.
+		for _, replica := range e.replicas { // A hedge should not have to wait for a handshake.
+			replica.peer.Connect(stream.Append.Lane)
+			replica.peer.Connect(stream.Vouch.Lane)
 		}
 	} else if request.Strict && rpc.CodeOf(err) == rpc.NotFound {
 		l.mu.Lock()
