@@ -383,3 +383,23 @@ func TestCallersTurnFirstToThePeerThatIsLikeliestToAnswer(t *testing.T) {
 		before = p.AvoidedUntil(Append)
 	}
 }
+
+func TestANodeThatIsBusyWithHandshakesIsNotBlamed(t *testing.T) {
+	for _, wait := range []time.Duration{time.Second, time.Minute} {
+		simulate(t, func(w *world) {
+			for i := 10; i < 30; i++ { // Most of these never call it.
+				w.start(i)
+			}
+			time.Sleep(longEnough)
+			w.network.SlowHandshakes(victim, wait)
+			for began := time.Now(); time.Since(began) < longEnough; time.Sleep(10 * time.Millisecond) {
+				for _, m := range w.monitors {
+					m.Peer(victim).Doubt()
+				}
+				if v := w.judge.Verdict(victim); v.State != Healthy {
+					t.Fatalf("with handshakes of %v: %+v", wait, v)
+				}
+			}
+		})
+	}
+}

@@ -35,10 +35,11 @@ type watch struct {
 	assignedUntil time.Duration
 
 	inFlight [kindCount]bool
+	dialled  [kindCount]bool // The last probe of that kind had to wait for a connection, so its time says nothing.
 	lacks    [kindCount]bool // It does not serve that kind of probe.
 	age      [kindCount]int  // Intervals that have ended since the last test of each kind was sent.
 	failed   bool            // The last probe.
-	refused  bool            // And it never left.
+	refused  bool            // And its connection was refused.
 	waited   time.Duration   // Since the first probe that is still unanswered.
 	backlog  time.Duration   // As the peer last told.
 
@@ -55,11 +56,29 @@ func (w *watch) end(now time.Duration) (over bool) {
 
 // observeUnfinishedTests keeps a peer from looking well only because its tests never end.
 func (w *watch) observeUnfinishedTests() {
-	for _, kind := range []Kind{Transfer, Append} {
-		if w.age[kind]++; w.inFlight[kind] && w.reach == answers {
+	for kind, lane := range map[Kind]rpc.Lane{Transfer: transfer.Lane, Append: SyncProbe.Lane} {
+		if w.age[kind]++; w.inFlight[kind] && w.peer.link.Stage(lane) != rpc.Greeted {
+			w.age[kind] = 0
+		} else if w.inFlight[kind] && w.reach == answers {
 			w.peer.Observe(kind, time.Duration(w.age[kind])*interval-backlogsPerCall*w.backlog)
 		}
 	}
+}
+
+// probe uses the connection of a caller's own requests if it has no other, so that doubt costs the peer no handshake.
+func (w *watch) probe() rpc.Method {
+	method := probe
+	if w.assignment.Addr == "" && w.peer.link.Stage(method.Lane) != rpc.Greeted {
+		method.Lane = rpc.Data
+	}
+	return method
+}
+
+// isExcused reports whether the wait for a probe is no evidence. A range's new owner is dialled by
+// every router at once, so a handshake can take it seconds. The
+// watchers that the judge chose were connected before that, and will notice if it has stopped.
+func (w *watch) isExcused() bool {
+	return w.assignment.Addr == "" && w.peer.link.Stage(w.probe().Lane) == rpc.Accepted
 }
 
 // needsCloseWatch is false once the judge knows that the peer is unreachable: there is no hurry then.
@@ -102,7 +121,7 @@ func (m *Monitor) sendProbes(startsInterval bool, intervals int) (closely bool) 
 			if w.failed || startsInterval && intervals%intervalsPerPadding == 0 {
 				bytes = paddingBytes
 			}
-			sends = append(sends, m.prepareLocked(w, Probe, probe, bytes))
+			sends = append(sends, m.prepareLocked(w, Probe, w.probe(), bytes))
 		}
 	}
 	if startsInterval {
@@ -148,7 +167,7 @@ func (m *Monitor) testedLocked(kind Kind) (picked []*watch) {
 
 // prepareLocked returns what sends a probe, which must be called without the lock.
 func (m *Monitor) prepareLocked(w *watch, kind Kind, method rpc.Method, bytes int) func() {
-	w.inFlight[kind], w.age[kind] = true, 0
+	w.inFlight[kind], w.age[kind], w.dialled[kind] = true, 0, w.peer.link.Stage(method.Lane) != rpc.Greeted
 	return func() {
 		sentAt := m.Uptime()
 		w.peer.link.Send(method, nil, padding[:bytes], func(reply rpc.Reply, err error) {
@@ -162,8 +181,8 @@ func (m *Monitor) probed(w *watch, kind Kind, took, backlog time.Duration, code 
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	w.inFlight[kind], w.lacks[kind] = false, code == rpc.Unavailable
-	answered := code == rpc.OK || code == rpc.Unavailable // A node that is starting does not know the method yet.
-	if code == rpc.OK && w.reach < silent {               // The end of a silence is not held against the peer as slowness too.
+	answered := code == rpc.OK || code == rpc.Unavailable       // A node that is starting does not know the method yet.
+	if code == rpc.OK && w.reach < silent && !w.dialled[kind] { // The end of a silence is not held against the peer as slowness too.
 		w.peer.Observe(kind, took-backlogsPerCall*backlog)
 	}
 	if kind != Probe {
@@ -174,7 +193,7 @@ func (m *Monitor) probed(w *watch, kind Kind, took, backlog time.Duration, code 
 	} else if !w.failed {
 		m.wake.Notify() // A broken connection is tried again at once, to learn whether the process has died.
 	}
-	w.failed, w.refused = !answered, code == rpc.Unreachable
+	w.failed, w.refused = !answered, code == rpc.Unreachable && w.peer.link.Stage(w.probe().Lane) == rpc.Dialling
 	m.reviewLocked(w)
 }
 
@@ -182,7 +201,9 @@ func (m *Monitor) countWaiting(passed time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, w := range m.watches {
-		if w.inFlight[Probe] || w.failed {
+		if w.isExcused() {
+			w.waited = 0
+		} else if w.inFlight[Probe] || w.failed {
 			w.waited += passed
 			m.reviewLocked(w)
 		}

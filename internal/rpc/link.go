@@ -26,7 +26,8 @@ const (
 type link struct {
 	peer        *Peer
 	out         *outbox
-	replaceable atomic.Bool // It has failed, and any pause before the next dial is over.
+	stage       atomic.Uint32 // A Stage.
+	replaceable atomic.Bool   // It has failed, and any pause before the next dial is over.
 
 	mu       sync.Mutex
 	pending  map[uint64]Done
@@ -66,6 +67,7 @@ func (l *link) run() {
 	if err == nil {
 		defer conn.Close()
 		defer context.AfterFunc(endpoint.ctx, func() { conn.Close() })()
+		l.stage.Store(uint32(Accepted))
 		err = greet(conn, endpoint.Identity())
 	}
 	if err != nil {
@@ -73,6 +75,7 @@ func (l *link) run() {
 		_ = wait.Sleep(endpoint.ctx, redialPause)
 		return
 	}
+	l.stage.Store(uint32(Greeted))
 	l.mu.Lock()
 	l.hangUp, l.silence = conn.Close, 0
 	l.mu.Unlock()

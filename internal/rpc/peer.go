@@ -103,6 +103,27 @@ func (p *Peer) link(lane Lane) *link {
 	}
 }
 
+// Stage is how far a connection has come.
+type Stage uint8
+
+// Stages.
+const (
+	Dialling Stage = iota // The peer's machine has not taken it, or there is none.
+	Accepted              // Its process has yet to finish the handshake, in which it may wait behind many others.
+	Greeted
+)
+
+// Stage says how far the latest connection on lane came, whether or not it has failed since.
+func (p *Peer) Stage(lane Lane) Stage {
+	if p.Local() {
+		return Greeted
+	}
+	if l := p.links[lane].Load(); l != nil {
+		return Stage(l.stage.Load())
+	}
+	return Dialling
+}
+
 // Silence is how long calls on lane have been waiting without any answer at all.
 func (p *Peer) Silence(lane Lane) time.Duration {
 	l := p.links[lane].Load()

@@ -1,9 +1,12 @@
 package rpctest
 
 import (
+	"context"
 	"math"
 	"slices"
 	"time"
+
+	"strake/internal/wait"
 )
 
 // Filter picks the packets that a faulty link drops. A packet is one write. As with
@@ -74,6 +77,13 @@ func (n *Network) Hold(duration time.Duration, chosen func(from, to string) bool
 	}
 }
 
+// SlowHandshakes has each new connection to addr wait this long before it is first read.
+func (n *Network) SlowHandshakes(addr string, delay time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.handshakes[addr] = delay
+}
+
 // Reset breaks the connections that have a chosen direction, and loses what is on its way.
 func (n *Network) Reset(chosen func(from, to string) bool) {
 	for _, p := range n.choose(chosen) {
@@ -106,6 +116,18 @@ func (n *Network) clearance(p *pipe) (bytes int, mended <-chan struct{}) {
 		}
 	}
 	return bytes, mended
+}
+
+// awaitOpen returns once the small packets that open a connection can pass both ways.
+func (n *Network) awaitOpen(ctx context.Context, from, to string) error {
+	for _, way := range []*pipe{{route: route{from, to}, fromDialler: true}, {route: route{to, from}}} {
+		for bytes, mended := n.clearance(way); bytes == 0; bytes, mended = n.clearance(way) {
+			if !wait.For(ctx, mended) {
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
 }
 
 func (n *Network) latencyOf(r route) time.Duration {

@@ -23,19 +23,20 @@ const Anywhere = "*"
 
 // Network joins endpoints.
 type Network struct {
-	mu        sync.Mutex
-	listeners map[string]*listener
-	pipes     []*pipe // Those that somebody may yet read, oldest first.
-	filters   []Filter
-	mended    chan struct{} // Closed, and replaced, whenever a cut ends.
-	latency   func(from, to string) time.Duration
+	mu         sync.Mutex
+	listeners  map[string]*listener
+	pipes      []*pipe // Those that somebody may yet read, oldest first.
+	filters    []Filter
+	mended     chan struct{} // Closed, and replaced, whenever a cut ends.
+	handshakes map[string]time.Duration
+	latency    func(from, to string) time.Duration
 }
 
 type route struct{ from, to string }
 
 // NewNetwork makes a network without faults.
 func NewNetwork() *Network {
-	return &Network{listeners: map[string]*listener{}, mended: make(chan struct{})}
+	return &Network{listeners: map[string]*listener{}, handshakes: map[string]time.Duration{}, mended: make(chan struct{})}
 }
 
 // Endpoint makes an endpoint that listens at addr, in place of any earlier one,
@@ -54,6 +55,7 @@ func (n *Network) connect(from, to string) (there, back *pipe) {
 	there.reverse, back.reverse, there.fromDialler = back, there, true
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	there.heldUntil = time.Now().Add(n.handshakes[to])
 	n.pipes = append(n.pipes, there, back)
 	return there, back
 }
@@ -79,6 +81,9 @@ func (h host) Listen(addr string) (net.Listener, error) {
 }
 
 func (h host) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if err := h.network.awaitOpen(ctx, h.addr, addr); err != nil {
+		return nil, err
+	}
 	h.network.mu.Lock()
 	l := h.network.listeners[addr]
 	h.network.mu.Unlock()
