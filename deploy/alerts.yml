@@ -161,3 +161,11 @@ groups:
         annotations:
           summary: "A node's clock is wrong."
           runbook: docs/operations.md#clock-offset
+
+      - alert: StrakeCertificatesExpiring
+        expr: max(strake_cluster_problem{cause="certificates-expiring"}) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A node's certificate expires within 30 days."
+          runbook: docs/operations.md#certificates-expiring

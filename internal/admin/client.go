@@ -3,9 +3,11 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -50,11 +52,12 @@ func Connect(cluster *Cluster) (*Client, error) {
 	var network rpc.TCP
 	if cluster.CAFile != "" {
 		in := func(name string) string { return filepath.Join(cluster.Dir, name) }
-		config, err := certs.Mutual(in(CAFile), in(OperatorCertFile), in(OperatorKeyFile))
-		if err != nil {
+		authority, authorityErr := certs.Read(in(CAFile))
+		operator, operatorErr := certs.Open(in(OperatorCertFile), in(OperatorKeyFile))
+		if err := cmp.Or(authorityErr, operatorErr); err != nil {
 			return nil, err
 		}
-		network.TLS = config
+		network.TLS = operator.Mutual(authority, cluster.Coordinators.Revokes)
 	}
 	endpoint := rpc.NewEndpoint("", network, slog.New(slog.DiscardHandler))
 	endpoint.Identify(rpc.Identity{Cluster: WireID(cluster.ID)})
@@ -96,6 +99,31 @@ func (c *Client) Coordinators(ctx context.Context) []CoordinatorState {
 	}
 	asking.Wait()
 	return states
+}
+
+// ShutOut adds nodes that hold nothing any more to the roster's removals. They stop, and the others refuse their certificates.
+func (c *Client) ShutOut(ctx context.Context, ids []string) error {
+	roster := c.Roster.Current()
+	var addrs []string
+	for _, id := range ids {
+		if roster.Index(id) >= 0 {
+			continue // It is still a coordinator.
+		}
+		n, _ := c.Cluster.Node(id)
+		roster.Removed, addrs = append(slices.Clip(roster.Removed), coordinator.Removal{ID: id, KeyID: n.KeyID}), append(addrs, n.Addr)
+	}
+	// They are told first, since afterwards nobody will speak to them. They may well be dead.
+	telling, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var told sync.WaitGroup
+	for _, addr := range addrs {
+		told.Go(func() { _, _ = coordinator.TellRoster.Call(telling, c.Endpoint.Peer(addr), roster) })
+	}
+	told.Wait()
+	if c.Roster.Hear(roster); answering(c.Coordinators(ctx)) < roster.Quorum() {
+		return errors.New("too few coordinators have heard of the removal; run this again")
+	}
+	return nil
 }
 
 // AwaitLeader returns once a coordinator leads, or else says why none does.

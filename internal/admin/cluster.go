@@ -12,9 +12,12 @@ import (
 	"fmt"
 	"hash/fnv"
 	"io/fs"
+	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"strake/internal/certs"
 	"strake/internal/coordinator"
@@ -74,7 +77,8 @@ type Node struct {
 	PIDFile       string   `json:"pid_file"`
 	Command       []string `json:"command"`
 	InternalPorts []int    `json:"internal_ports"`
-	Addr          string   `json:"address"` // Of its rpc endpoint.
+	Addr          string   `json:"address"`          // Of its rpc endpoint.
+	KeyID         string   `json:"key_id,omitempty"` // Of its certificate.
 	Admin         string   `json:"admin"`
 	Blob          string   `json:"blob,omitempty"`
 	Queue         string   `json:"queue,omitempty"`
@@ -130,13 +134,18 @@ func (c *Cluster) ConnectionStringVia(frontend Node) string {
 	return c.connectionString(fmt.Sprintf("BlobEndpoint=%s;QueueEndpoint=%s;TableEndpoint=%s;", frontend.Blob, frontend.Queue, frontend.Table))
 }
 
-// ConnectionStringAt returns one that leads to a port of the hosts in the cluster's domain.
-func (c *Cluster) ConnectionStringAt(port int) string {
-	const httpsPort = 443
-	if port == httpsPort && c.CAFile != "" {
-		return c.connectionString("EndpointSuffix=" + c.Domain)
+// SetKeys records the account's keys, and the connection strings that follow from the first.
+func (c *Cluster) SetKeys(first, second string) {
+	frontend := c.With(Frontend)[0]
+	c.Key, c.SecondKey = first, second
+	c.ConnectionString = c.ConnectionStringVia(frontend)
+	if blob, err := url.Parse(frontend.Blob); err == nil && c.Domain != "" {
+		suffix := net.JoinHostPort(c.Domain, blob.Port())
+		if blob.Scheme == "https" {
+			suffix = strings.TrimSuffix(suffix, ":443")
+		}
+		c.DomainConnectionString = c.connectionString("EndpointSuffix=" + suffix)
 	}
-	return c.connectionString(fmt.Sprintf("EndpointSuffix=%s:%d", c.Domain, port))
 }
 
 func (c *Cluster) connectionString(endpoints string) string {

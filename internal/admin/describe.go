@@ -82,7 +82,7 @@ func describeNodes(described []Node, roster coordinator.Roster, disks []stream.N
 			}
 		}
 	}
-	return c.nodes()
+	return slices.DeleteFunc(c.nodes(), func(n NodeStatus) bool { return roster.Removes(n.ID) })
 }
 
 // census gathers what is known of each node, role by role.

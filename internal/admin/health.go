@@ -24,6 +24,8 @@ type Health struct {
 	State    health.State             // As its callers find it.
 	Waiting  string                   // What some role has yet to do before it serves.
 	Traffic  map[rest.Kind]rest.Stats // Nil but on a front-end.
+
+	CertificateExpiry int64 // Of the first of its certificates, in Unix seconds; or 0 without TLS.
 }
 
 // probe asks those nodes that seem to be up whether they agree.
@@ -40,6 +42,9 @@ func (c *Client) probe(ctx context.Context, nodes []NodeStatus) {
 					return
 				}
 				n.Rack, n.Roles, n.Version, n.Traffic = health.Rack, health.Roles, health.Version, health.Traffic
+				if health.CertificateExpiry != 0 {
+					n.CertificateExpiry = time.Unix(health.CertificateExpiry, 0).UTC()
+				}
 				if health.Waiting != "" {
 					n.State, n.Note = Down, health.Waiting
 				}

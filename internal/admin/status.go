@@ -21,6 +21,7 @@ const (
 
 // Status is the state of a cluster, in the form that strake status --json prints.
 type Status struct {
+	At        time.Time     `json:"at"`
 	Verdict   Verdict       `json:"verdict"`
 	Leaders   Leaders       `json:"leaders"`
 	Nodes     []NodeStatus  `json:"nodes"`
@@ -65,7 +66,8 @@ type NodeStatus struct {
 	UsedBytes         int64     `json:"used_bytes"`
 	FreeBytes         int64     `json:"free_bytes"`
 
-	Health *NodeHealth `json:"health,omitempty"`
+	Health            *NodeHealth `json:"health,omitempty"`
+	CertificateExpiry time.Time   `json:"certificate_expiry,omitzero"`
 
 	Traffic map[rest.Kind]rest.Stats `json:"-"` // As in Health.
 }
@@ -144,6 +146,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	if ctx.Err() != nil { // The nodes' silence would then be our own doing.
 		return nil, fmt.Errorf("asking the nodes how they are: %w", ctx.Err())
 	}
+	s.At = time.Now().UTC()
 	s.Verdict = Judge(s)
 	return s, nil
 }

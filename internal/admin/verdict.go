@@ -68,6 +68,7 @@ var checks = []struct {
 	{"disk-full", Degraded, disksFull},
 	{"under-replicated", Degraded, underReplicated},
 	{"clock-offset", Degraded, clocksOff},
+	{"certificates-expiring", Degraded, certificatesExpiring},
 }
 
 // CauseCodes lists every Code that Judge may give.

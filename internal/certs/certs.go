@@ -19,10 +19,11 @@ import (
 	"time"
 )
 
-const (
-	lifetime = 10 * 365 * 24 * time.Hour
-	backdate = 7 * 24 * time.Hour // So that a node with a slow clock still accepts them.
-)
+// Lifetime is how long a new certificate lasts.
+const Lifetime = 10 * 365 * 24 * time.Hour
+
+// backdate lets a node with a slow clock accept a new certificate.
+const backdate = 7 * 24 * time.Hour
 
 // Pair is a certificate and its private key, in PEM.
 type Pair struct{ Cert, Key []byte }
@@ -67,41 +68,16 @@ func sign(template *x509.Certificate, issuer *tls.Certificate) (Pair, error) {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
 	now := time.Now()
-	template.NotBefore, template.NotAfter, template.BasicConstraintsValid = now.Add(-backdate), now.Add(lifetime), true
+	template.NotBefore, template.NotAfter, template.BasicConstraintsValid = now.Add(-backdate), now.Add(Lifetime), true
 	cert, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
 	if err != nil {
 		return Pair{}, err
 	}
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
 	return Pair{
-		Cert: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}),
+		Cert: encodeCert(cert),
 		Key:  pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}),
 	}, err
-}
-
-// Mutual returns settings, for both dialling and listening, under which each end
-// must show a certificate from the authority in caFile.
-func Mutual(caFile, certFile, keyFile string) (*tls.Config, error) {
-	config, err := Server(certFile, keyFile)
-	if err != nil {
-		return nil, err
-	}
-	pool, err := Pool(caFile)
-	if err != nil {
-		return nil, err
-	}
-	config.RootCAs, config.ClientCAs = pool, pool
-	config.ClientAuth, config.MinVersion = tls.RequireAndVerifyClientCert, tls.VersionTLS13
-	return config, nil
-}
-
-// Server returns settings for serving clients that show no certificate.
-func Server(certFile, keyFile string) (*tls.Config, error) {
-	pair, err := tls.LoadX509KeyPair(certFile, keyFile)
-	if err != nil {
-		return nil, fmt.Errorf("loading the certificate %s: %w", certFile, err)
-	}
-	return &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12}, nil
 }
 
 // Pool loads the authorities in caFile.

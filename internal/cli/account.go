@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"strake/internal/admin"
+	"strake/internal/local"
 	"strake/internal/node"
 	"strake/internal/object/account"
 )
@@ -151,8 +152,12 @@ func rotateKey(cmd *cobra.Command, a accounts, args []string) error {
 		if err != nil {
 			return err
 		}
-		if rotated.Name == a.cluster.Account && slot == 0 {
-			fmt.Fprintf(cmd.ErrOrStderr(), "The key in %s and in the nodes' configuration no longer works.\n", admin.ClusterFile)
+		if rotated.Name == a.cluster.Account {
+			encode := base64.StdEncoding.EncodeToString
+			a.cluster.SetKeys(encode(rotated.Keys[0]), encode(rotated.Keys[1]))
+			if err := local.Save(a.cluster); err != nil {
+				return fmt.Errorf("the key has been replaced, and strake account keys shows it, but %s still has the old one: %w", admin.ClusterFile, err)
+			}
 		}
 		return a.show(cmd, rotated)
 	}

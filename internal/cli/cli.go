@@ -36,7 +36,7 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	root.PersistentFlags().Bool("json", false, "print JSON in place of tables")
 	root.AddCommand(
 		upCommand(), demoCommand(), initCommand(), nodeCommand(), statusCommand(), locateCommand(), verifyCommand(),
-		rangeCommand(), balancerCommand(), accountCommand(), coordinatorCommand(), extentCommand(),
+		rangeCommand(), balancerCommand(), accountCommand(), coordinatorCommand(), extentCommand(), certsCommand(),
 		benchCommand(), chaosCommand(), versionCommand(),
 	)
 	root.SetArgs(args)
@@ -83,6 +83,7 @@ func onCluster(cmd *cobra.Command, act action) *cobra.Command {
 			return err
 		}
 		defer client.Close()
+		defer audit(cmd, client, args)()
 		return act(cmd, client, args)
 	}
 	return cmd

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"strake/internal/admin"
+	"strake/internal/local"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -121,7 +122,13 @@ func remove(ctx context.Context, c chosen) error {
 	if err := c.vacate(ctx, stream.Remove, false); err != nil {
 		return err
 	}
-	return c.await(ctx, "replicas", func(n stream.NodeStatus) (int64, bool) { return n.Replicas, n.Duty == stream.Removed })
+	if err := c.await(ctx, "replicas", func(n stream.NodeStatus) (int64, bool) { return n.Replicas, n.Duty == stream.Removed }); err != nil {
+		return err
+	}
+	if err := c.client.ShutOut(ctx, c.ids); err != nil {
+		return err
+	}
+	return local.Forget(c.client.Cluster, c.client.Roster.Current())
 }
 
 func undrain(ctx context.Context, c chosen) error {

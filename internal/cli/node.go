@@ -44,8 +44,8 @@ func nodeCommand() *cobra.Command {
 	cmd.AddCommand(
 		addCommand(),
 		drainCommand(),
-		onNodes("undrain", "Take back a drain or a removal", "back in service", undrain),
-		onNodes("remove", "Move all work and data off nodes for good", "removed, and safe to switch off", remove),
+		onNodes("undrain", "Take back a drain, or a removal that has not finished", "back in service", undrain),
+		onNodes("remove", "Move all work and data off nodes, and shut them out for good", "removed, and safe to switch off", remove),
 		writeOffCommand(),
 	)
 	return require(cmd, "config")

@@ -42,6 +42,7 @@ Each node's log is DIR/<node>/log.`,
 	flags.StringVar(&options.Listen, "listen", "", "the `address` on which to serve clients, such as 0.0.0.0; the other ports stay on loopback (default 127.0.0.1)")
 	flags.StringVar(&options.Host, "host", "", "the `name` by which clients reach this machine, for connection strings and certificates")
 	flags.BoolVar(&options.EmulatorKey, "emulator-key", false, "accept the emulator's well-known key from anyone who can reach --listen")
+	accessLogFlag(cmd, &options.AccessLog)
 	flags.BoolVar(&options.NoRestart, "no-restart", false, "leave a node dead if it dies")
 	flags.BoolVar(&options.AllowFaults, "allow-faults", false, "let strake chaos harm this cluster and destroy its disks; implies --no-restart")
 	flags.Var(&options.Memory, "memory", "each storage node's memory budget (default a share of the machine's)")

@@ -21,6 +21,41 @@ type Seat struct {
 type Roster struct {
 	Version uint64 `json:"version" toml:"version"`
 	Seats   []Seat `json:"seats" toml:"seats"`
+
+	// Removed only grows, whatever the Version. It is here because every node must know it, even without a leader.
+	Removed []Removal `json:"removed,omitempty" toml:"removed,omitempty"`
+}
+
+// Removal shuts a node out of the cluster for good.
+type Removal struct {
+	ID    string `json:"id,omitempty" toml:"id,omitempty"`         // Empty for a coordinator, whose replacement has its name.
+	KeyID string `json:"key_id,omitempty" toml:"key_id,omitempty"` // Empty without TLS.
+}
+
+// Removes reports whether the node with that ID has been removed.
+func (r Roster) Removes(id string) bool {
+	return slices.ContainsFunc(r.Removed, func(removal Removal) bool { return removal.ID == id })
+}
+
+// Revokes reports whether a certificate's key belongs to a node that has been removed or replaced.
+func (r Roster) Revokes(keyID string) bool {
+	return slices.ContainsFunc(r.Removed, func(removal Removal) bool { return removal.KeyID == keyID })
+}
+
+// Merge returns r with heard's seats if those are newer, and with the removals of both.
+func (r Roster) Merge(heard Roster) (merged Roster, changed bool) {
+	if changed = heard.Version > r.Version && len(heard.Seats) == len(r.Seats); changed {
+		r.Version, r.Seats = heard.Version, heard.Seats
+	}
+	if slices.Equal(heard.Removed, r.Removed) {
+		return r, changed
+	}
+	for _, removal := range heard.Removed {
+		if !slices.Contains(r.Removed, removal) {
+			r.Removed, changed = append(slices.Clip(r.Removed), removal), true
+		}
+	}
+	return r, changed
 }
 
 // Addrs returns the coordinators' rpc addresses.
@@ -59,13 +94,13 @@ func (k *RosterKeeper) Current() Roster {
 	return k.current
 }
 
-// Hear adopts heard if it is newer.
+// Hear adopts whatever is new in heard.
 func (k *RosterKeeper) Hear(heard Roster) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if heard.Version > k.current.Version && len(heard.Seats) == len(k.current.Seats) {
-		k.current = heard
-		k.changed(heard)
+	if merged, changed := k.current.Merge(heard); changed {
+		k.current = merged
+		k.changed(merged)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"strake/internal/accesslog"
 	"strake/internal/admission"
 	"strake/internal/frontend/auth"
 	"strake/internal/frontend/blob"
@@ -44,7 +45,8 @@ type Config struct {
 	// BlobHosts are the host:port of the cluster's Blob endpoints, which the source of a copy may name.
 	BlobHosts []string
 
-	Log *slog.Logger
+	AccessLog *accesslog.Log // May be nil.
+	Log       *slog.Logger
 }
 
 // Listeners are where the services are served.
@@ -61,6 +63,7 @@ type Frontend struct {
 // New makes a front-end.
 func New(config Config) *Frontend {
 	f := &Frontend{config: config, server: rest.NewServer(httpd.NewServer(config.TLS, config.MemoryBytes, config.Admission), config.Log)}
+	f.server.AccessLog = config.AccessLog
 	executor := withinQuota{markingAnonymous{readsNeverApply{config.Executor}}, f}
 	f.config.Executor = executor
 	f.catalogs = map[rest.Kind]*catalog.Catalog{

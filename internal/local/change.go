@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -30,13 +31,13 @@ func AddNode(cluster *admin.Cluster, roster coordinator.Roster, site Site, roles
 	if slices.Contains(roles, admin.Coordinator) {
 		return admin.Node{}, fmt.Errorf("the cluster has %d coordinators for life; strake coordinator replace moves one", len(roster.Seats))
 	}
-	template := filepath.Join(cluster.Dir, cluster.With(admin.Frontend)[0].ID)
-	config, err := node.ReadConfig(filepath.Join(template, ConfigFile))
+	template := filepath.Join(cluster.Dir, templateFolder)
+	config, err := readTemplate(cluster)
 	if err := cmp.Or(err, node.CheckRoles(roles)); err != nil {
 		return admin.Node{}, err
 	}
 	hasOwnCertificate := config.TLS != nil && config.TLS.HTTPSCertFile != ""
-	config.ID, config.Roles = unusedID(cluster, site.Rack), roles
+	config.ID, config.Roles = unusedID(cluster, roster, site.Rack), roles
 	if !config.Has(admin.Frontend) {
 		config.Accounts = nil
 	}
@@ -52,11 +53,21 @@ func AddNode(cluster *admin.Cluster, roster coordinator.Roster, site Site, roles
 	return record(cluster, config, roster)
 }
 
+// templateFolder is in the directory of a cluster from Init. No node has that name.
+const templateFolder = "template"
+
+func readTemplate(cluster *admin.Cluster) (*node.Config, error) {
+	if cluster.Account == account.Development().Name {
+		return nil, fmt.Errorf("%s is laid out by strake up: grow it with --racks or --nodes-per-rack, and empty a lost coordinator's data_dir", cluster.Dir)
+	}
+	return node.ReadConfig(filepath.Join(cluster.Dir, templateFolder, ConfigFile))
+}
+
 // unusedID names the next node of a rack.
-func unusedID(cluster *admin.Cluster, rack string) string {
+func unusedID(cluster *admin.Cluster, roster coordinator.Roster, rack string) string {
 	for n := 1; ; n++ {
 		id := fmt.Sprintf("%sn%d", rack, n)
-		if _, taken := cluster.Node(id); !taken {
+		if _, taken := cluster.Node(id); !taken && !roster.Removes(id) {
 			return id
 		}
 	}
@@ -69,24 +80,26 @@ func ReplaceCoordinator(cluster *admin.Cluster, roster coordinator.Roster, id st
 	if seat < 0 {
 		return admin.Node{}, fmt.Errorf("%s is not a coordinator", id)
 	}
-	config, err := node.ReadConfig(filepath.Join(cluster.Dir, id, ConfigFile))
+	config, err := readTemplate(cluster)
 	if err != nil {
 		return admin.Node{}, err
 	}
-	site.Rack = cmp.Or(site.Rack, config.Rack)
+	old, _ := cluster.Node(id)
+	config.ID, config.Roles, config.Accounts, config.BlobHosts, config.Memory = id, []admin.Role{admin.Coordinator}, nil, nil, 0
+	site.Rack = cmp.Or(site.Rack, old.Rack)
 	if err := settle(cluster, config, site); err != nil {
 		return admin.Node{}, err
 	}
-	roster = coordinator.Roster{Version: roster.Version + 1, Seats: slices.Clone(roster.Seats)}
+	roster.Version, roster.Seats = roster.Version+1, slices.Clone(roster.Seats)
 	roster.Seats[seat] = seatOf(config)
+	if old.KeyID != "" {
+		roster.Removed = append(slices.Clip(roster.Removed), coordinator.Removal{KeyID: old.KeyID})
+	}
 	return record(cluster, config, roster)
 }
 
 // settle gives a node its place and, if the cluster uses them, its certificate.
 func settle(cluster *admin.Cluster, config *node.Config, site Site) error {
-	if cluster.Account == account.Development().Name {
-		return fmt.Errorf("%s is laid out by strake up: grow it with --racks or --nodes-per-rack, and empty a lost coordinator's data_dir", cluster.Dir)
-	}
 	port := cmp.Or(site.Port, nextPort(cluster, site.Host))
 	if err := cmp.Or(checkHost(site.Host), node.CheckName("the rack", site.Rack), node.CheckName("the node", config.ID)); err != nil {
 		return err
@@ -96,6 +109,12 @@ func settle(cluster *admin.Cluster, config *node.Config, site Site) error {
 	}
 	config.Rack, config.Network = site.Rack, node.Network{Host: site.Host, Listen: config.Network.Listen}
 	assignPorts(config, port)
+	config.NodesOnHost = 0
+	for _, n := range cluster.With(admin.Partition) {
+		if host, _, _ := net.SplitHostPort(n.Addr); machineOf(host) == machineOf(site.Host) && config.Has(admin.Partition) {
+			config.NodesOnHost = max(config.NodesOnHost, 1) + 1
+		}
+	}
 	if config.TLS == nil {
 		return nil
 	}
@@ -136,5 +155,27 @@ func record(cluster *admin.Cluster, config *node.Config, roster coordinator.Rost
 	if err := writeConfig(p.dir, config); err != nil {
 		return described, err
 	}
-	return described, node.WriteFile(filepath.Join(p.dir, admin.ClusterFile), cluster.Encode())
+	return described, Save(cluster)
+}
+
+// Forget drops from the cluster's description the nodes that the roster has removed.
+func Forget(cluster *admin.Cluster, roster coordinator.Roster) error {
+	cluster.Coordinators = roster
+	cluster.Nodes = slices.DeleteFunc(cluster.Nodes, func(n admin.Node) bool { return roster.Removes(n.ID) })
+	if frontends := cluster.With(admin.Frontend); len(frontends) > 0 {
+		cluster.Dashboard = frontends[0].Admin
+		cluster.SetKeys(cluster.Key, cluster.SecondKey)
+	}
+	return Save(cluster)
+}
+
+// Save stores a cluster's description, and also the layout of a local one.
+func Save(cluster *admin.Cluster) error {
+	layout := filepath.Join(cluster.Dir, admin.LayoutFile)
+	if _, err := os.Stat(layout); err == nil {
+		if err := node.WriteFile(layout, cluster.Encode()); err != nil {
+			return err
+		}
+	}
+	return node.WriteFile(filepath.Join(cluster.Dir, admin.ClusterFile), cluster.Encode())
 }

@@ -7,9 +7,10 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
+	"slices"
 	"strings"
 
+	"strake/internal/accesslog"
 	"strake/internal/admin"
 	"strake/internal/certs"
 	"strake/internal/node"
@@ -26,7 +27,8 @@ type InitOptions struct {
 	Port      int        // The first that each host uses.
 	Memory    node.Bytes // For each storage node; 0 for half of its machine's.
 	NoTLS     bool
-	Domain    string // If not empty, what follows ACCOUNT.blob. in the names by which clients come.
+	AccessLog *accesslog.Config // Nil for none.
+	Domain    string            // If not empty, what follows ACCOUNT.blob. in the names by which clients come.
 
 	// The operator's own certificate for clients, if any.
 	HTTPSCertFile, HTTPSKeyFile string
@@ -45,7 +47,7 @@ func (o InitOptions) check() error {
 	if o.HTTPSCertFile == "" || o.HTTPSKeyFile == "" || o.NoTLS {
 		return errors.New("--https-cert and --https-key go together, and not with --no-tls")
 	}
-	_, err := certs.Server(o.HTTPSCertFile, o.HTTPSKeyFile)
+	_, err := certs.Open(o.HTTPSCertFile, o.HTTPSKeyFile)
 	return err
 }
 
@@ -77,7 +79,7 @@ func Init(options InitOptions) (*admin.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	return cluster, node.WriteFile(filepath.Join(p.dir, admin.ClusterFile), cluster.Encode())
+	return cluster, cmp.Or(p.writeTemplate(options), Save(cluster))
 }
 
 func planFromHosts(options InitOptions) (*plan, error) {
@@ -93,7 +95,7 @@ func planFromHosts(options InitOptions) (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.domain = options.Domain
+	p.domain, p.accessLog = options.Domain, options.AccessLog
 	p.account = node.Account{Name: options.Account, Keys: []string{newKey(), newKey()}}
 	token, taken, ids := rand.Text(), map[string]int{}, map[string]bool{}
 	for _, place := range placements {
@@ -113,7 +115,37 @@ func planFromHosts(options InitOptions) (*plan, error) {
 			config.Memory = options.Memory
 		}
 	}
+	p.shareMemory()
 	return &p, nil
+}
+
+// shareMemory tells the nodes that take memory by the machine's size how many of them have one machine.
+func (p *plan) shareMemory() {
+	sharing := map[string][]*node.Config{}
+	for _, config := range p.nodes {
+		if machine := machineOf(config.Network.Host); config.Has(admin.Partition) {
+			sharing[machine] = append(sharing[machine], config)
+		}
+	}
+	for _, configs := range sharing {
+		for _, config := range configs {
+			if len(configs) > 1 {
+				config.NodesOnHost = len(configs)
+			}
+		}
+	}
+}
+
+// writeTemplate keeps what new nodes are made from, so that the others' folders can be moved away.
+func (p *plan) writeTemplate(options InitOptions) error {
+	template := *p.nodes[slices.IndexFunc(p.nodes, func(c *node.Config) bool { return c.Has(admin.Frontend) })]
+	template.ID, template.Memory = templateFolder, options.Memory
+	if options.HTTPSCertFile != "" {
+		if err := useOwnCertificate(p.dir, &template, options); err != nil {
+			return err
+		}
+	}
+	return writeConfig(p.dir, &template)
 }
 
 // machineOf is the same for hosts that are known to be one machine.

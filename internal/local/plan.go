@@ -15,17 +15,19 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
+	"strake/internal/accesslog"
 	"strake/internal/admin"
+	"strake/internal/certs"
 	"strake/internal/coordinator"
 	"strake/internal/node"
 )
 
 // Files in a node's folder.
 const (
-	ConfigFile = "node.toml"
-	LogFile    = "log" // Only under strake up.
+	ConfigFile    = "node.toml"
+	LogFile       = "log" // Only under strake up.
+	AccessLogFile = "access.log"
 )
 
 const (
@@ -37,12 +39,13 @@ var storageRoles = []admin.Role{admin.Frontend, admin.Partition, admin.Extent}
 
 // plan is a cluster that has yet to be written down.
 type plan struct {
-	dir     string // Absolute.
-	binary  string
-	cluster string
-	domain  string
-	account node.Account
-	nodes   []*node.Config
+	dir       string // Absolute.
+	binary    string
+	cluster   string
+	domain    string
+	accessLog *accesslog.Config
+	account   node.Account
+	nodes     []*node.Config
 }
 
 func newPlan(dir string) (p plan, err error) {
@@ -67,7 +70,7 @@ func randomBytes(n int) []byte {
 func (p *plan) add(id, rack string, roles []admin.Role, host, listen string, firstPort int) *node.Config {
 	config := &node.Config{
 		Format: node.ConfigFormat, Cluster: p.cluster, ID: id, Rack: rack, Roles: roles, DataDir: "data", PIDFile: "pid",
-		Network: node.Network{Host: host, Listen: listen},
+		Network: node.Network{Host: host, Listen: listen}, AccessLog: p.accessLog,
 	}
 	assignPorts(config, firstPort)
 	if config.Has(admin.Frontend) {
@@ -131,11 +134,7 @@ func (p *plan) write(roster coordinator.Roster) (*admin.Cluster, error) {
 	}
 	frontend := cluster.With(admin.Frontend)[0]
 	cluster.AdminToken, cluster.Dashboard = p.nodes[0].AdminToken, frontend.Admin
-	cluster.ConnectionString = cluster.ConnectionStringVia(frontend)
-	if p.domain != "" {
-		first := p.nodes[slices.IndexFunc(p.nodes, func(c *node.Config) bool { return c.ID == frontend.ID })]
-		cluster.DomainConnectionString = cluster.ConnectionStringAt(first.Network.BlobPort)
-	}
+	cluster.SetKeys(cluster.Key, cluster.SecondKey)
 	return cluster, nil
 }
 
@@ -158,6 +157,9 @@ func describe(dir, binary string, config *node.Config) admin.Node {
 		DataDir: filepath.Join(folder, config.DataDir), PIDFile: filepath.Join(folder, config.PIDFile),
 		Command:       []string{binary, "node", "--config", filepath.Join(folder, ConfigFile)},
 		InternalPorts: []int{n.RPCPort}, Addr: n.Addr(n.RPCPort), Admin: url(n.AdminPort, ""),
+	}
+	if cert, err := certs.Read(filepath.Join(folder, nodeCertFile)); err == nil && config.TLS != nil {
+		described.KeyID = certs.KeyID(cert)
 	}
 	if config.Has(admin.Coordinator) {
 		described.InternalPorts = append(described.InternalPorts, n.RaftPort)

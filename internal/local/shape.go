@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"net/url"
+	"net/netip"
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strconv"
 
+	"strake/internal/accesslog"
 	"strake/internal/admin"
 	"strake/internal/node"
 	"strake/internal/object/account"
@@ -26,6 +26,7 @@ const (
 )
 
 const (
+	storageID       = "r%dn%d"
 	loopback        = "127.0.0.1"
 	maxTotalMemory  = 15 << 30 // Unless that leaves a node less than ampleNodeMemory.
 	ampleNodeMemory = 1536 << 20
@@ -47,6 +48,7 @@ type Options struct {
 	Memory    node.Bytes // Likewise.
 	LogLevel  slog.Level
 	NoRestart bool
+	AccessLog *accesslog.Config // Nil for none.
 
 	// AllowFaults gives each node a fault file, and leaves restarts to whoever writes those.
 	AllowFaults bool
@@ -66,18 +68,24 @@ func checkMemory(budget node.Bytes) error {
 	return nil
 }
 
+// shapeOf goes by the names that addLocalNodes gave, since some of those nodes may have been removed.
 func shapeOf(cluster *admin.Cluster) (s Shape) {
-	storage := cluster.With(admin.Frontend)
-	for _, n := range storage {
-		if n.Rack == storage[0].Rack {
-			s.NodesPerRack++
+	var ids []string
+	for _, n := range cluster.Nodes {
+		ids = append(ids, n.ID)
+	}
+	for _, removal := range cluster.Coordinators.Removed {
+		ids = append(ids, removal.ID)
+	}
+	for _, id := range ids {
+		var rack, place int
+		if _, err := fmt.Sscanf(id, storageID, &rack, &place); err == nil {
+			s.Racks, s.NodesPerRack = max(s.Racks, rack), max(s.NodesPerRack, place)
 		}
 	}
-	if s.NodesPerRack > 0 {
-		s.Racks = len(storage) / s.NodesPerRack
-		if blob, err := url.Parse(storage[0].Blob); err == nil {
-			s.Port, _ = strconv.Atoi(blob.Port())
-		}
+	if seats := cluster.Coordinators.Seats; len(seats) > 0 {
+		first, _ := netip.ParseAddrPort(seats[0].Addr) // The last port of the second node.
+		s.Port = int(first.Port()) + 1 - 2*portsPerNode
 	}
 	return s
 }
@@ -121,12 +129,14 @@ func layOut(options Options) (*admin.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.cluster, p.account = earlier.ID, options.account(earlier.Key)
+	p.cluster, p.account, p.accessLog = earlier.ID, options.account(earlier.Key), options.AccessLog
 	p.addLocalNodes(shape, cmp.Or(len(earlier.Coordinators.Seats), coordinatorsFor(shape.Racks)), options)
+	p.nodes = slices.DeleteFunc(p.nodes, func(config *node.Config) bool { return earlier.Coordinators.Removes(config.ID) })
 	if err := p.open(options.Access, earlier); err != nil {
 		return nil, err
 	}
 	roster := p.roster(earlier.Coordinators.Version)
+	roster.Removed = earlier.Coordinators.Removed
 	if !slices.Equal(roster.Seats, earlier.Coordinators.Seats) {
 		roster.Version++
 	}
@@ -147,7 +157,7 @@ func (p *plan) addLocalNodes(shape Shape, coordinators int, options Options) {
 		if i > 0 {
 			slot += coordinators
 		}
-		config := p.add(fmt.Sprintf("%sn%d", rack, 1+i%shape.NodesPerRack), rack, storageRoles, loopback, loopback, portOf(slot))
+		config := p.add(fmt.Sprintf(storageID, 1+i/shape.NodesPerRack, 1+i%shape.NodesPerRack), rack, storageRoles, loopback, loopback, portOf(slot))
 		config.CPUs, config.LogLevel = cmp.Or(options.CPUs, shareOfCPUs(runtime.GOMAXPROCS(0), count)), options.LogLevel
 		config.Memory = cmp.Or(options.Memory, shareOfMemory(node.MachineMemory(), count))
 	}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -33,6 +34,7 @@ const (
 
 // supervisor keeps a local cluster's processes running.
 type supervisor struct {
+	dir     string
 	nodes   []admin.Node
 	restart bool
 	log     *slog.Logger
@@ -41,10 +43,10 @@ type supervisor struct {
 	keepers sync.WaitGroup
 }
 
-func supervise(nodes []admin.Node, restart bool, log *slog.Logger) *supervisor {
-	s := &supervisor{nodes: nodes, restart: restart, log: log}
+func supervise(cluster *admin.Cluster, restart bool, log *slog.Logger) *supervisor {
+	s := &supervisor{dir: cluster.Dir, nodes: cluster.Nodes, restart: restart, log: log}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	for _, n := range nodes {
+	for _, n := range s.nodes {
 		s.keepers.Go(func() { s.keep(n) })
 	}
 	return s
@@ -69,6 +71,9 @@ func (s *supervisor) keep(n admin.Node) {
 		if wait.Sleep(s.ctx, pause) != nil {
 			return
 		}
+		if cluster, err := admin.Load(s.dir); err == nil && cluster.Coordinators.Removes(n.ID) {
+			return
+		}
 		s.log.Warn("a node has stopped", "node", n.ID, "how", err, "restarting", s.restart)
 		if !s.restart {
 			return
@@ -87,6 +92,9 @@ func (s *supervisor) runOnce(n admin.Node) error {
 	defer output.Close()
 	child := exec.CommandContext(s.ctx, n.Command[0], n.Command[1:]...)
 	child.Stdout, child.Stderr, child.WaitDelay = output, output, stopPatience
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	child.SysProcAttr = endWithParent()
 	child.Cancel = func() error { terminate(child.Process.Pid); return nil }
 	if err := child.Run(); child.ProcessState == nil || child.ProcessState.ExitCode() < 0 {
 		return err

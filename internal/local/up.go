@@ -49,7 +49,7 @@ func Up(ctx context.Context, options Options, log *slog.Logger, ready func(*admi
 	if err := checkPorts(cluster); err != nil {
 		return err
 	}
-	nodes := supervise(cluster.Nodes, !options.NoRestart && !options.AllowFaults, log)
+	nodes := supervise(cluster, !options.NoRestart && !options.AllowFaults, log)
 	defer nodes.stop()
 	if err := awaitServing(ctx, cluster, log); ctx.Err() != nil {
 		return nil
@@ -75,7 +75,7 @@ func awaitServing(ctx context.Context, cluster *admin.Cluster, log *slog.Logger)
 	for {
 		status, err := client.Status(ctx)
 		if err == nil {
-			err = checkServing(status, cluster.Nodes[0].ID)
+			err = checkServing(status, cluster.With(admin.Frontend)[0].ID)
 		}
 		if err == nil && servingSince.IsZero() {
 			servingSince = time.Now()

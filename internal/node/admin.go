@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"time"
 
+	"strake/internal/accesslog"
 	"strake/internal/admin"
 	"strake/internal/admin/dashboard"
 	"strake/internal/admin/metrics"
@@ -14,6 +16,22 @@ func (p *process) adminClient() *admin.Client {
 	return &admin.Client{Endpoint: p.endpoint, Leader: p.leader, Roster: p.roster}
 }
 
+// addAccessLog comes first, so that it is written out after the last request.
+func (p *process) addAccessLog() (err error) {
+	if p.config.AccessLog != nil {
+		p.accessLog, err = accesslog.Open(*p.config.AccessLog)
+		p.parts = append(p.parts, part{name: "access log", run: infallible(func(ctx context.Context) { p.accessLog.Run(ctx, p.log) })})
+	}
+	admin.TellCommand.Serve(p.endpoint, func(_ context.Context, c admin.Command) (rpc.None, error) {
+		p.log.Info("an operator has begun a command", "operator", c.Operator, "command", c.Name, "arguments", c.Args)
+		if p.accessLog != nil {
+			p.accessLog.Record(&accesslog.Entry{Time: time.Now(), Operator: c.Operator, Service: "admin", Operation: c.Name, Key: c.Args})
+		}
+		return rpc.None{}, nil
+	})
+	return err
+}
+
 // addAdmin comes before the roles, so that its port answers until they have stopped.
 func (p *process) addAdmin() error {
 	listener, err := p.config.Network.listen(p.config.Network.AdminPort)
@@ -21,6 +39,9 @@ func (p *process) addAdmin() error {
 		return err
 	}
 	p.sources.Health = p.health
+	if p.credentials != nil {
+		p.credentials.serve(p.endpoint)
+	}
 	admin.AskHealth.Serve(p.endpoint, func(context.Context, rpc.None) (admin.Health, error) { return p.health(), nil })
 	p.parts = append(p.parts, part{name: "admin port", run: func(ctx context.Context) error {
 		return admin.Serve(ctx, listener, admin.ServerConfig{
@@ -37,6 +58,9 @@ func (p *process) addAdmin() error {
 
 func (p *process) health() admin.Health {
 	health := admin.Health{ID: p.self.ID, Rack: p.self.Rack, Roles: p.config.Roles, Version: Version(), State: p.monitor.Own()}
+	if p.credentials != nil {
+		health.CertificateExpiry = p.credentials.expiry().Unix()
+	}
 	if p.traffic != nil {
 		health.Traffic = p.traffic()
 	}

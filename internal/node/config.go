@@ -16,6 +16,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"strake/internal/accesslog"
 	"strake/internal/admin"
 	"strake/internal/coordinator"
 	"strake/internal/object/account"
@@ -39,7 +40,9 @@ type Config struct {
 	PIDFile  string     `toml:"pid_file"`
 	LogLevel slog.Level `toml:"log_level" comment:"One of debug, info, warn and error."`
 	CPUs     int        `toml:"cpus" comment:"How many processors to use at once; 0 for all."`
-	Memory   Bytes      `toml:"memory" comment:"The budget of a node that serves partitions; 0 for half of the machine's."`
+	Memory   Bytes      `toml:"memory" comment:"The budget of a node that serves partitions; 0 for its share of half of the machine's."`
+
+	NodesOnHost int `toml:"nodes_on_host,omitempty" comment:"How many such nodes share the machine, if more than one."`
 
 	FaultFile string `toml:"fault_file,omitempty" comment:"For tests only: the node's network, disk and clock misbehave as this file says."`
 
@@ -47,6 +50,7 @@ type Config struct {
 	BlobHosts    []string           `toml:"blob_hosts,omitempty" comment:"The other host:port names of this cluster's Blob service, which the source of a copy may use."`
 	Network      Network            `toml:"network"`
 	TLS          *TLS               `toml:"tls,omitempty"`
+	AccessLog    *accesslog.Config  `toml:"access_log,omitempty"`
 	Accounts     []Account          `toml:"accounts,omitempty"`
 	Coordinators coordinator.Roster `toml:"coordinators" comment:"Where to look first. Nodes learn of replacements by themselves."`
 }
@@ -140,6 +144,9 @@ func LoadConfig(path string) (*Config, error) {
 	paths := []*string{&c.DataDir, &c.PIDFile, &c.FaultFile}
 	if t := c.TLS; t != nil {
 		paths = append(paths, &t.CAFile, &t.CertFile, &t.KeyFile, &t.HTTPSCertFile, &t.HTTPSKeyFile)
+	}
+	if c.AccessLog != nil {
+		paths = append(paths, &c.AccessLog.File)
 	}
 	for _, p := range paths {
 		if *p != "" && !filepath.IsAbs(*p) {

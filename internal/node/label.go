@@ -66,8 +66,9 @@ func openLabel(config *Config, log *slog.Logger) (*labelKeeper, error) {
 	case l.Node != config.ID:
 		return nil, fmt.Errorf("%s is the disk of the node %s, not of %s", config.DataDir, l.Node, config.ID)
 	}
-	if config.Coordinators.Version >= k.label.Roster.Version {
-		k.label.Roster = config.Coordinators
+	k.label.Roster, _ = config.Coordinators.Merge(k.label.Roster)
+	if k.label.Roster.Removes(config.ID) {
+		return nil, errRemoved
 	}
 	k.update(func(*label) {})
 	return k, nil
@@ -76,7 +77,11 @@ func openLabel(config *Config, log *slog.Logger) (*labelKeeper, error) {
 // checksum covers what must not be believed if it has been changed by accident.
 // It is the same in every format, so that a later one is refused and not replaced.
 func (l *label) checksum() uint32 {
-	return crc32.ChecksumIEEE(fmt.Appendln(nil, l.Format, l.Cluster, l.Node, l.Founding, l.Roster.Version, l.Roster.Seats))
+	covered := fmt.Appendln(nil, l.Format, l.Cluster, l.Node, l.Founding, l.Roster.Version, l.Roster.Seats)
+	for _, removal := range l.Roster.Removed {
+		covered = fmt.Appendln(covered, removal.ID, removal.KeyID)
+	}
+	return crc32.ChecksumIEEE(covered)
 }
 
 // update carries on if the label cannot be stored: a node with a full disk still serves reads.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -24,7 +25,7 @@ func (p *process) addMembership() error {
 		p.roster.Hear(roster)
 		return rpc.None{}, nil
 	})
-	p.parts = append(p.parts, part{name: "gossip", run: p.gossip})
+	p.parts = append(p.parts, part{name: "gossip", run: p.gossip}, part{name: "membership", run: p.enforceRemovals})
 	if !p.config.Has(admin.Extent) && !p.config.Has(admin.Partition) && !p.config.Has(admin.Frontend) {
 		return nil
 	}
@@ -38,6 +39,19 @@ func (p *process) addMembership() error {
 		},
 		waiting: waitingUntil(joined.Load, "it has not reached the leading coordinator"),
 	})
+	return nil
+}
+
+var errRemoved = errors.New("this node has been removed from its cluster; strake node add makes a new one")
+
+// enforceRemovals hangs up on the nodes that have been removed, and fails if this is one.
+func (p *process) enforceRemovals(ctx context.Context) error {
+	for wait.For(ctx, p.rosterChanged) {
+		if p.roster.Current().Removes(p.config.ID) {
+			return errRemoved
+		}
+		p.endpoint.HangUp(p.hasRevokedPeer)
+	}
 	return nil
 }
 

@@ -19,14 +19,15 @@ import (
 	"syscall"
 	"time"
 
+	"strake/internal/accesslog"
 	"strake/internal/admin"
 	"strake/internal/admin/metrics"
 	"strake/internal/admission"
-	"strake/internal/certs"
 	"strake/internal/coordinator"
 	"strake/internal/frontend/rest"
 	"strake/internal/health"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 // stopTimeout bounds a graceful stop. An abrupt one loses nothing.
@@ -41,7 +42,9 @@ type process struct {
 	log         *slog.Logger
 	self        coordinator.Member
 	label       *labelKeeper
-	internalTLS *tls.Config // Both nil without TLS.
+	accessLog   *accesslog.Log // Nil unless it is configured.
+	credentials *credentials   // These three are nil without TLS.
+	internalTLS *tls.Config
 	publicTLS   *tls.Config
 	outside     surroundings
 	endpoint    *rpc.Endpoint
@@ -55,7 +58,8 @@ type process struct {
 	sources metrics.Sources
 	traffic func() map[rest.Kind]rest.Stats
 
-	stopping atomic.Bool
+	rosterChanged wait.Signal
+	stopping      atomic.Bool
 }
 
 // part is something that runs for as long as the process does.
@@ -68,6 +72,7 @@ type part struct {
 // Run plays the configured roles until ctx ends or one of them fails. When ctx ends it first tries
 // to hand its ranges to other nodes. Ending hurry skips that, or cuts it short.
 func Run(ctx, hurry context.Context, config *Config, log *slog.Logger) error {
+	hangUps := catchHangUps()
 	pidFile, err := ClaimPIDFile(config.PIDFile)
 	if err != nil {
 		return err
@@ -80,7 +85,8 @@ func Run(ctx, hurry context.Context, config *Config, log *slog.Logger) error {
 		return err
 	}
 	defer p.endpoint.Close()
-	for _, add := range []func() error{p.addMonitor, p.addAdmin, p.addCoordinator, p.addMembership, p.addExtentNode, p.addServing} {
+	p.parts = append(p.parts, part{name: "reloading", run: func(ctx context.Context) error { return p.reloadAtHangUp(ctx, hangUps) }})
+	for _, add := range []func() error{p.addMonitor, p.addAccessLog, p.addAdmin, p.addCoordinator, p.addMembership, p.addExtentNode, p.addServing} {
 		if err := add(); err != nil {
 			return err
 		}
@@ -94,16 +100,14 @@ func Run(ctx, hurry context.Context, config *Config, log *slog.Logger) error {
 }
 
 func newProcess(config *Config, log *slog.Logger) (p *process, err error) {
-	p = &process{config: config, log: log, admission: admission.New()}
+	p = &process{config: config, log: log, rosterChanged: wait.NewSignal(), admission: admission.New()}
 	p.sources.Admission = p.admission.Stats
 	p.self = coordinator.Member{ID: config.ID, Rack: config.Rack, Addr: config.Network.Addr(config.Network.RPCPort)}
-	if t := config.TLS; t != nil {
-		if p.internalTLS, err = certs.Mutual(t.CAFile, t.CertFile, t.KeyFile); err != nil {
+	if config.TLS != nil {
+		if p.credentials, err = openCredentials(config.TLS); err != nil {
 			return nil, err
 		}
-		if p.publicTLS, err = certs.Server(cmp.Or(t.HTTPSCertFile, t.CertFile), cmp.Or(t.HTTPSKeyFile, t.KeyFile)); err != nil {
-			return nil, err
-		}
+		p.internalTLS, p.publicTLS = p.credentials.own.Mutual(p.credentials.authority, p.revoked), p.credentials.public.Server()
 	}
 	if p.label, err = openLabel(config, log); err != nil {
 		return nil, err
@@ -116,9 +120,10 @@ func newProcess(config *Config, log *slog.Logger) (p *process, err error) {
 	p.endpoint.Identify(rpc.Identity{Cluster: admin.WireID(config.Cluster), Founding: known.Founding})
 	p.leader = coordinator.NewLeader(p.endpoint, known.Roster.Addrs())
 	p.roster = coordinator.NewRosterKeeper(known.Roster, func(roster coordinator.Roster) {
-		log.Info("the coordinators have changed", "addresses", roster.Addrs())
+		log.Info("the roster has changed", "coordinators", roster.Addrs(), "removed_nodes", len(roster.Removed))
 		p.leader.SetCoordinators(roster.Addrs())
 		p.label.update(func(l *label) { l.Roster = roster })
+		p.rosterChanged.Notify()
 	})
 	return p, nil
 }

@@ -101,7 +101,7 @@ func (p *process) addFrontend(streams *client.Client) error {
 	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Health: p.monitor, Log: log})
 	config := frontend.Config{
 		Executor: routes, Streams: streams, Announce: account.AnnounceTo(p.leader), Admission: p.admission,
-		TLS: certs.Paced(p.publicTLS), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, Log: log,
+		TLS: certs.Paced(p.publicTLS), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, AccessLog: p.accessLog, Log: log,
 	}
 	for _, a := range p.config.Accounts {
 		decoded, err := a.decode()

@@ -43,7 +43,7 @@ func MachineMemory() Bytes {
 
 func (c *Config) memoryBudget() int64 {
 	if c.Memory == 0 {
-		return int64(MachineMemory() / 2)
+		return int64(MachineMemory()) / 2 / int64(max(1, c.NodesOnHost))
 	}
 	return int64(c.Memory)
 }

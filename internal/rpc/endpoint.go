@@ -62,6 +62,7 @@ type Endpoint struct {
 	traffic  atomic.Int64
 	handlers sync.Map // Method ID to Handler.
 	peers    sync.Map // Address to *Peer.
+	callers  sync.Map // The net.Conn of each caller that has greeted.
 }
 
 // NewEndpoint makes the endpoint that others know as addr. A program that only
@@ -95,6 +96,15 @@ func (e *Endpoint) Listen(bind string) error {
 // Close breaks every connection and fails every call in flight.
 func (e *Endpoint) Close() { e.cancel() }
 
+// HangUp breaks those of the callers' connections that are unwanted.
+func (e *Endpoint) HangUp(unwanted func(net.Conn) bool) {
+	for key := range e.callers.Range {
+		if conn := key.(net.Conn); unwanted(conn) {
+			go conn.Close() // Closing a TLS connection writes to it.
+		}
+	}
+}
+
 func (e *Endpoint) accept(listener net.Listener) {
 	const pauseAfterError = 50 * time.Millisecond
 	greeting := admission.NewConnections(maxGreetings, maxGreetings)
@@ -119,6 +129,8 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 		e.log.Debug("refused a connection", "from", conn.RemoteAddr(), "error", err)
 		return
 	}
+	e.callers.Store(conn, nil)
+	defer e.callers.Delete(conn)
 	out := newOutbox()
 	defer out.close()
 	go out.drainTo(conn, &e.traffic)

@@ -2,15 +2,19 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/url"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
 
 	"strake/internal/admin"
+	"strake/internal/node"
 	"strake/test/cluster"
 	"strake/test/must"
 )
@@ -82,5 +86,27 @@ func TestUpListensBeyondLoopbackWithAFreshKey(t *testing.T) {
 func TestVersion(t *testing.T) {
 	if flag, command := must.Get(cluster.Run(t, "--version")), must.Get(cluster.Run(t, "version")); flag != command {
 		t.Errorf("--version gives %q, and version %q", flag, command)
+	}
+}
+
+func TestKillingUpLeavesNoNodeBehind(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Racks: 3})
+	c.Pause(c.Nodes[0].ID)
+	must.Succeed(t, syscall.Kill(node.RunningPID(filepath.Join(c.Dir, "up.pid")), syscall.SIGKILL))
+	for _, id := range c.IDs("") {
+		c.Await(id+" to end", func() error {
+			if c.PID(id) != 0 {
+				return errors.New("it is running")
+			}
+			return nil
+		})
+	}
+}
+
+func TestNodesOnOneHostShareItsMemory(t *testing.T) {
+	c := cluster.Init(t, []string{"a", "b", "c"})
+	if config := must.Get(node.ReadConfig(c.With(admin.Partition)[0].Command[3])); config.NodesOnHost != 3 {
+		t.Errorf("it shares with %d", config.NodesOnHost)
 	}
 }

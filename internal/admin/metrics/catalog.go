@@ -18,6 +18,9 @@ import (
 func (s sink) node(h admin.Health) {
 	s.gauge("node_info", "Names the node and its build.", 1, labels{"node": h.ID, "rack": h.Rack, "version": h.Version})
 	s.gauge("node_ready", "Whether all of the node's roles serve, as /readyz says.", oneIf(h.Waiting == ""))
+	if h.CertificateExpiry != 0 {
+		s.gauge("certificate_expiry_timestamp_seconds", "When the first of the node's certificates expires.", float64(h.CertificateExpiry))
+	}
 	for kind, stats := range h.Traffic {
 		s.service(labels{"service": string(kind)}, stats)
 	}

@@ -128,7 +128,7 @@ func classify(err error) Error {
 // Fail replaces the response with the document for an explained error.
 func (w *Response) Fail(r *Request, e Error) {
 	w.Reset()
-	w.Status = e.Status
+	w.Status, w.code = e.Status, e.Code
 	w.SetHeader("x-ms-error-code", e.Code)
 	for _, h := range e.Headers {
 		w.SetHeader(h.Name, h.Value)

@@ -21,6 +21,7 @@ type Response struct {
 	// memory goes to Send, so that it is neither copied nor reused.
 	Body []byte
 
+	code    string // Of a failure.
 	headers []header
 	lines   []byte // The headers, as they are sent.
 

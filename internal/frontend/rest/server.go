@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"strake/internal/accesslog"
 	"strake/internal/frontend/httpd"
 )
 
@@ -25,6 +26,8 @@ const (
 
 // Server has the three services answer the requests of an HTTP server.
 type Server struct {
+	AccessLog *accesslog.Log // It may be set before Serve is called.
+
 	http     *httpd.Server
 	log      *slog.Logger
 	logLimit *rate.Limiter
@@ -85,6 +88,11 @@ func (s *Server) exchange(service *Service, x *httpd.Exchange) {
 	s.counters[service.Kind].record(w.status(), now.Sub(x.Began))
 	sent, err := x.Send(w.answer())
 	s.counters[service.Kind].recordBytes(x.Received(), sent)
+	if s.AccessLog.Wants(w.status(), now.Sub(x.Began)) {
+		entry := describe(w, r, x.Began)
+		entry.BytesIn, entry.BytesOut, entry.Latency = x.Received(), sent, now.Sub(x.Began)
+		s.AccessLog.Record(&entry)
+	}
 	if errors.Is(err, httpd.ErrPanic) && s.logLimit.Allow() {
 		s.log.Warn("download failed", "request_id", r.ID, "service", r.Service, "path", r.RawPath, "error", err)
 	}

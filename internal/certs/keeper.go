@@ -1,0 +1,91 @@
+package certs
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"time"
+)
+
+// ErrRevoked refuses a peer whose key has been shut out of the cluster.
+var ErrRevoked = errors.New("the peer's certificate has been revoked")
+
+// Keeper holds a certificate that may be replaced on disk while connections are made with it.
+type Keeper struct {
+	certFile, keyFile string
+	current           atomic.Pointer[tls.Certificate]
+}
+
+// Open loads a certificate and its key.
+func Open(certFile, keyFile string) (*Keeper, error) {
+	k := &Keeper{certFile: certFile, keyFile: keyFile}
+	return k, k.Reload()
+}
+
+// Reload reads the files again. If that fails, the certificate that was in use stays so.
+func (k *Keeper) Reload() error {
+	pair, err := tls.LoadX509KeyPair(k.certFile, k.keyFile)
+	if err != nil {
+		return fmt.Errorf("loading the certificate %s: %w", k.certFile, err)
+	}
+	k.current.Store(&pair)
+	return nil
+}
+
+// Certificate is the one in use.
+func (k *Keeper) Certificate() *x509.Certificate { return k.current.Load().Leaf }
+
+// Server returns settings for serving clients that show no certificate.
+func (k *Keeper) Server() *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return k.current.Load(), nil },
+	}
+}
+
+// Mutual returns settings, for both dialling and listening, under which each end must
+// show a certificate from the authority, for a key whose KeyID has not been revoked.
+func (k *Keeper) Mutual(authority *x509.Certificate, revoked func(keyID string) bool) *tls.Config {
+	config, pool := k.Server(), poolOf(authority)
+	config.RootCAs, config.ClientCAs = pool, pool
+	config.ClientAuth, config.MinVersion = tls.RequireAndVerifyClientCert, tls.VersionTLS13
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return k.current.Load(), nil }
+	config.VerifyConnection = func(state tls.ConnectionState) error { // It is called for resumed sessions too.
+		if revoked(KeyID(state.PeerCertificates[0])) {
+			return ErrRevoked
+		}
+		return nil
+	}
+	return config
+}
+
+// CheckRenewal accepts a certificate that could take the place of the one in use.
+func (k *Keeper) CheckRenewal(renewed, authority *x509.Certificate) error {
+	if KeyID(renewed) != KeyID(k.Certificate()) {
+		return errors.New("the certificate is for another key")
+	}
+	_, err := renewed.Verify(x509.VerifyOptions{Roots: poolOf(authority), CurrentTime: time.Now()})
+	return err
+}
+
+func poolOf(authority *x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	pool.AddCert(authority)
+	return pool
+}
+
+// Read returns the first certificate in a file.
+func Read(certFile string) (*x509.Certificate, error) {
+	encoded, err := os.ReadFile(certFile)
+	if err != nil {
+		return nil, err
+	}
+	cert, err := Parse(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", certFile, err)
+	}
+	return cert, nil
+}

@@ -1,0 +1,52 @@
+package certs
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/hex"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// KeyID names the key that a certificate is for. It stays the same when that is renewed.
+func KeyID(cert *x509.Certificate) string {
+	const keptBytes = 16
+	sum := sha256.Sum256(cert.RawSubjectPublicKeyInfo)
+	return hex.EncodeToString(sum[:keptBytes])
+}
+
+// Parse decodes the first certificate in some PEM.
+func Parse(encoded []byte) (*x509.Certificate, error) {
+	block, _ := pem.Decode(encoded)
+	if block == nil {
+		return nil, errors.New("there is no certificate in it")
+	}
+	return x509.ParseCertificate(block.Bytes)
+}
+
+// Encode is the reverse of Parse.
+func Encode(cert *x509.Certificate) []byte { return encodeCert(cert.Raw) }
+
+func encodeCert(der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
+}
+
+// Renew has the authority certify the same key and names again, for validity from now. Old may
+// have expired, or be the authority's own. The key does not change, so only one file does.
+func Renew(authority Pair, old *x509.Certificate, validity time.Duration) ([]byte, error) {
+	issuer, err := tls.X509KeyPair(authority.Cert, authority.Key)
+	if err != nil {
+		return nil, fmt.Errorf("reading the certificate authority: %w", err)
+	}
+	if err := old.CheckSignatureFrom(issuer.Leaf); err != nil {
+		return nil, fmt.Errorf("the certificate of %s is not from this authority: %w", old.Subject.CommonName, err)
+	}
+	template, now := *old, time.Now()
+	template.SerialNumber, template.NotBefore, template.NotAfter = nil, now.Add(-backdate), now.Add(validity)
+	der, err := x509.CreateCertificate(rand.Reader, &template, issuer.Leaf, old.PublicKey, issuer.PrivateKey)
+	return encodeCert(der), err
+}

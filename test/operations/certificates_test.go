@@ -1,0 +1,120 @@
+package operations_test
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"strake/internal/admin"
+	"strake/internal/certs"
+	"strake/internal/rpc"
+	"strake/test/cluster"
+	"strake/test/must"
+)
+
+// daysLeft is how long the certificate lasts that a front-end shows to a new connection.
+func daysLeft(c *cluster.Cluster, n admin.Node) int {
+	conn := must.Get(tls.Dial("tcp", must.Get(url.Parse(n.Blob)).Host, must.Get(c.ClientTLS())))
+	defer conn.Close()
+	return int(time.Until(conn.ConnectionState().PeerCertificates[0].NotAfter).Round(24*time.Hour).Hours() / 24)
+}
+
+func TestCertificatesAreRenewedAndReloadedUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := start(t, "a", "b", "c")
+	l := startLoad(t, c, c.IDs(admin.Frontend)...)
+	frontend := c.With(admin.Frontend)[0]
+	pid, file := c.PID(frontend.ID), filepath.Join(c.Dir, frontend.ID, "node.pem")
+
+	c.JSON(nil, "certs", "renew", "--valid-for", "10d")
+	expiring := must.Get(os.ReadFile(file))
+	c.AwaitStatus("a warning", func(s *admin.Status) bool { return strings.Contains(s.Verdict.Summary, "strake certs renew") })
+	c.JSON(nil, "certs", "renew", "--valid-for", "90d")
+	awaitHealthy(c)
+	if days := daysLeft(c, frontend); days != 90 {
+		t.Errorf("the renewed certificate lasts %d days", days)
+	}
+
+	for content, want := range map[string]string{"garbage": "cannot reload", string(expiring): "reloaded the certificates"} {
+		must.Succeed(t, errors.Join(os.WriteFile(file, []byte(content), 0o600), syscall.Kill(pid, syscall.SIGHUP)))
+		c.Await("the node to say: "+want, func() error { return unless(strings.Contains(readFile(t, c.LogFile(frontend.ID)), want)) })
+		l.awaitRounds(c)
+	}
+	if days := daysLeft(c, frontend); days != 10 || c.PID(frontend.ID) != pid {
+		t.Errorf("after SIGHUP the certificate lasts %d days, and the process is %d where it was %d", days, c.PID(frontend.ID), pid)
+	}
+	l.finish(c)
+}
+
+// impersonate calls others with a node's certificate, as whoever has its folder could.
+func impersonate(t *testing.T, c *cluster.Cluster, id string) *rpc.Endpoint {
+	folder := filepath.Join(c.Dir, id)
+	keeper := must.Get(certs.Open(filepath.Join(folder, "node.pem"), filepath.Join(folder, "node.key")))
+	config := keeper.Mutual(must.Get(certs.Read(c.CAFile)), func(string) bool { return false })
+	endpoint := rpc.NewEndpoint("", rpc.TCP{TLS: config}, slog.New(slog.DiscardHandler))
+	endpoint.Identify(rpc.Identity{Cluster: admin.WireID(c.ID)})
+	t.Cleanup(endpoint.Close)
+	return endpoint
+}
+
+func TestARemovedNodeIsShutOutAndForgotten(t *testing.T) {
+	t.Parallel()
+	c := start(t, "a", "b", "c", "c")
+	l := startLoad(t, c, "an1")
+	removed, _ := c.Node("cn1")
+	thief := impersonate(t, c, removed.ID)
+	answersThief := func(n admin.Node) bool {
+		_, err := admin.AskHealth.Call(t.Context(), thief.Peer(n.Addr), rpc.None{})
+		return err == nil
+	}
+	for _, n := range c.Nodes {
+		if !answersThief(n) {
+			t.Fatalf("%s does not answer a member", n.ID)
+		}
+	}
+
+	c.JSON(nil, "node", "remove", removed.ID)
+	c.Await("the node to stop", func() error { return unless(c.PID(removed.ID) == 0) })
+	wantNodeToRefuse(t, removed.Command, "has been removed")
+	c.Reload()
+	if _, listed := c.Node(removed.ID); listed || strings.Contains(must.Get(c.Run("status", "--json")), removed.ID) {
+		t.Errorf("%s is still in cluster.json or in the status", removed.ID)
+	}
+	for _, n := range c.Nodes {
+		c.Await(n.ID+" to refuse the certificate", func() error { return unless(!answersThief(n)) })
+	}
+
+	// A new node needs no other's folder, gets a name of its own, and refuses the certificate too.
+	hidden := filepath.Join(c.Dir, "an1", "node.toml")
+	must.Succeed(t, os.Rename(hidden, hidden+".moved"))
+	var added admin.Node
+	c.JSON(&added, "node", "add", "--host", "127.0.0.1", "--rack", "c")
+	c.Reload()
+	c.StartNodes(added.ID)
+	awaitHealthy(c)
+	if added.ID != "cn3" || answersThief(added) {
+		t.Errorf("the new node is %s, or answers the certificate", added.ID)
+	}
+	l.finish(c)
+}
+
+func TestARemovedNodeOfALocalClusterStaysGone(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Restart: true})
+	c.JSON(nil, "node", "remove", "r1n1")
+	c.JSON(nil, "account", "rotate", c.Account, "key1")
+	c.Stop()
+	c.Up()
+	if ids := fmt.Sprint(c.IDs(admin.Frontend)); ids != "[r2n1 r3n1 r4n1]" {
+		t.Errorf("the front-ends are %s", ids)
+	}
+	must.Get(c.Clients().Blobs.CreateContainer(t.Context(), "with-the-new-key", nil))
+}
