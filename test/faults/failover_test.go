@@ -4,7 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -173,4 +176,27 @@ func TestANodeThatIsToldToStopHandsItsRangesOver(t *testing.T) {
 	c.StartNodes(owner)
 	c.AwaitHealthy()
 	c.JSON(nil, "range", "move", c.Locate("table", "parcels", "depot").Range, "--to", owner)
+}
+
+func TestALimpingOwnerIsRelievedAndNamed(t *testing.T) {
+	c := startCluster(t, 5)
+	createParcels(t, c.Clients())
+	owner, _ := c.Node(c.Locate("table", "parcels", "depot").Owner)
+	others := slices.DeleteFunc(c.IDs(admin.Frontend), func(id string) bool { return id == owner.ID })
+	readiness := func(want int) func() error {
+		return func() error {
+			response, err := http.Get(strings.TrimSuffix(owner.Admin, "/") + "/readyz")
+			if err == nil && response.Body.Close() == nil && response.StatusCode != want {
+				err = fmt.Errorf("it answers %s", response.Status)
+			}
+			return err
+		}
+	}
+	setFaults(t, c, fault.State{Links: map[string]fault.Link{owner.Addr: {Delay: 60 * time.Millisecond}}}, others...)
+	c.AwaitStatus("the verdict to name it", func(s *admin.Status) bool {
+		return s.Serving() && s.Node(owner.ID).Ranges == 0 && strings.Contains(s.Verdict.Summary, "Node "+owner.ID+" is limping: it took")
+	})
+	c.Await("it to fail its readiness check", readiness(http.StatusServiceUnavailable))
+	setFaults(t, c, fault.State{}, others...)
+	c.Await("it to be ready again", readiness(http.StatusOK))
 }
