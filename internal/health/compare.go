@@ -24,15 +24,21 @@ var outlierAbove = [kindCount]time.Duration{
 	Probe: 10 * time.Millisecond, Transfer: 40 * time.Millisecond, Append: 20 * time.Millisecond, Read: math.MaxInt64,
 }
 
+// backlogsPerCall is about how often a call waits for a processor, at both ends together.
+var backlogsPerCall = [kindCount]time.Duration{Probe: 4, Transfer: 16, Append: 16}
+
 const (
 	// outlierFactor is how many times longer than its peers an outlier takes.
 	outlierFactor = 4
 
-	// A peer is silent when a probe has waited for silenceFactor times the longest delay that is
-	// known to be harmless, within these bounds. The lower is above TCP's shortest retransmission timeout.
+	// A peer is silent when a probe has waited for silenceFactor times the longest that the other peers
+	// have lately taken, and for stallFactor times the backlog at either end: an overloaded process has
+	// rare stalls that are far longer than its usual waits. The lower bound is above TCP's shortest
+	// retransmission timeout.
 	minSilence    = 300 * time.Millisecond
 	maxSilence    = 3 * time.Second
 	silenceFactor = 8
+	stallFactor   = 50
 
 	// A peak halves in about eight intervals. Its bound keeps one long stall from hiding the next.
 	peakDecay = 0.92
@@ -56,6 +62,11 @@ func outliers(kind Kind, means []time.Duration) map[int]time.Duration {
 	return found
 }
 
+// isExplained reports whether a backlog accounts for all that is wrong with a mean latency.
+func isExplained(kind Kind, mean, backlog time.Duration) bool {
+	return mean-backlogsPerCall[kind]*backlog <= outlierAbove[kind]
+}
+
 // lowerMedian reorders values, and is 0 if there are none.
 func lowerMedian(values []time.Duration) time.Duration {
 	if len(values) == 0 {
@@ -70,10 +81,9 @@ func nextPeak(peak, worst time.Duration) time.Duration {
 	return max(time.Duration(float64(peak)*peakDecay), min(worst, maxPeak))
 }
 
-// reachOf classifies a peer whose probes have gone unanswered for waited. Harmless is the longest
-// delay that the other peers have lately shown, or that a backlog at either end explains.
-func reachOf(waited time.Duration, refused bool, harmless time.Duration) reach {
-	switch limit := min(max(minSilence, silenceFactor*harmless), maxSilence); {
+// reachOf classifies a peer whose probes have gone unanswered for waited.
+func reachOf(waited time.Duration, refused bool, usual, backlog time.Duration) reach {
+	switch limit := min(max(minSilence, silenceFactor*usual, stallFactor*backlog), maxSilence); {
 	case refused:
 		return refuses
 	case waited >= limit:

@@ -179,6 +179,9 @@ func (m *Monitor) compareLocked(kind Kind, now time.Duration) {
 	}
 	for i, others := range outliers(kind, means) {
 		p := called[i]
+		if isExplained(kind, means[i], m.backlogWithLocked(p)) {
+			continue
+		}
 		if len(m.slow[p]) < kindCount {
 			m.slow[p] = append(m.slow[p], slowness{Kind: kind, Took: means[i], Others: others})
 		}

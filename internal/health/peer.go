@@ -22,7 +22,9 @@ type Peer struct {
 	verdict      atomic.Uint32          // A State, from the judge.
 	unanswering  atomic.Bool            // By this process's own probes.
 
-	peaks [kindCount]time.Duration // Guarded by the monitor's lock.
+	// The monitor's lock guards these.
+	peaks   [kindCount]time.Duration
+	backlog time.Duration // As it last told a probe.
 }
 
 // tally sums up the latencies of the current interval. Updates may race with its end, which

@@ -21,9 +21,6 @@ const (
 	intervalsPerPadding = 4
 
 	transferBytes = 128 << 10
-
-	// backlogsPerCall is about how often the answer to a call waits for a processor at the callee.
-	backlogsPerCall = 2
 )
 
 var padding [transferBytes]byte
@@ -41,7 +38,6 @@ type watch struct {
 	failed   bool            // The last probe.
 	refused  bool            // And its connection was refused.
 	waited   time.Duration   // Since the first probe that is still unanswered.
-	backlog  time.Duration   // As the peer last told.
 
 	reach, reported reach
 }
@@ -60,7 +56,7 @@ func (w *watch) observeUnfinishedTests() {
 		if w.age[kind]++; w.inFlight[kind] && w.peer.link.Stage(lane) != rpc.Greeted {
 			w.age[kind] = 0
 		} else if w.inFlight[kind] && w.reach == answers {
-			w.peer.Observe(kind, time.Duration(w.age[kind])*interval-backlogsPerCall*w.backlog)
+			w.peer.Observe(kind, time.Duration(w.age[kind])*interval)
 		}
 	}
 }
@@ -183,13 +179,13 @@ func (m *Monitor) probed(w *watch, kind Kind, took, backlog time.Duration, code 
 	w.inFlight[kind], w.lacks[kind] = false, code == rpc.Unavailable
 	answered := code == rpc.OK || code == rpc.Unavailable       // A node that is starting does not know the method yet.
 	if code == rpc.OK && w.reach < silent && !w.dialled[kind] { // The end of a silence is not held against the peer as slowness too.
-		w.peer.Observe(kind, took-backlogsPerCall*backlog)
+		w.peer.Observe(kind, took)
 	}
 	if kind != Probe {
 		return
 	}
 	if answered {
-		w.waited, w.backlog = 0, backlog
+		w.waited, w.peer.backlog = 0, backlog
 	} else if !w.failed {
 		m.wake.Notify() // A broken connection is tried again at once, to learn whether the process has died.
 	}
@@ -213,7 +209,7 @@ func (m *Monitor) countWaiting(passed time.Duration) {
 // reviewLocked brings a peer's reach up to date, and tells the judge at once if it has stopped or begun answering.
 func (m *Monitor) reviewLocked(w *watch) {
 	was := w.reach
-	w.reach = reachOf(w.waited, w.refused, max(m.Usual(Probe), w.backlog))
+	w.reach = reachOf(w.waited, w.refused, m.Usual(Probe), m.backlogWithLocked(w.peer))
 	if w.failed {
 		w.reach = max(w.reach, overdue)
 	}
@@ -221,6 +217,11 @@ func (m *Monitor) reviewLocked(w *watch) {
 	if (was >= silent) != (w.reach >= silent) {
 		m.reportDue.Notify()
 	}
+}
+
+// backlogWithLocked is the longer of the backlogs at the two ends of a call.
+func (m *Monitor) backlogWithLocked(p *Peer) time.Duration {
+	return max(p.backlog, time.Duration(m.backlog.Load()))
 }
 
 func (m *Monitor) answerProbe(call rpc.Call, body []byte) {

@@ -83,6 +83,35 @@ func TestADeadServersRangesAreSpread(t *testing.T) {
 	})
 }
 
+func TestANewManagerSpreadsADeadServersRangesOverThoseThatAreSlowToFindIt(t *testing.T) {
+	simulate(t, 5, func(c *cluster) {
+		c.must(c.split("", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"))
+		for _, key := range []string{"a", "b", "c", "d", "e", "f", "g", "h"} {
+			c.must(c.move(key, "s0"))
+		}
+		for i, key := range []string{"i", "j", "k", "l"} {
+			c.must(c.move(key, fmt.Sprint("s", i+1)))
+		}
+		c.with(func() { c.endTerm() })
+		c.server("s0").kill()
+		c.network.SetLatency(func(from, to string) time.Duration {
+			if (from == "s3" || from == "s4") && to == coordinators[1] {
+				return 50 * time.Millisecond
+			}
+			return 0
+		})
+		time.Sleep(time.Second)
+		c.newTerm()
+		c.gap("a")
+		c.awaitServing()
+		for _, s := range c.status().Servers[1:] {
+			if s.Ranges != 3 {
+				c.t.Errorf("%s has %d of the twelve ranges, want 3", s.Node.ID, s.Ranges)
+			}
+		}
+	})
+}
+
 func TestSettledRangesAreLeftAlone(t *testing.T) {
 	for name, disturb := range map[string]func(c *cluster){
 		"new term": (*cluster).newTerm,

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"strake/internal/partition"
@@ -38,12 +39,18 @@ func (m *Manager) reconcile(now time.Time) {
 			homeless, ailments = append(homeless, i), append(ailments, ailment)
 		}
 	}
-	if len(homeless) > 0 {
+	if len(homeless) > 0 && !m.awaitsServers(now) {
 		m.failOver(homeless, ailments, now)
 	}
 	if len(m.settings.Drains) > 0 {
 		m.evacuate(now)
 	}
+}
+
+// awaitsServers reports whether a new manager has yet to hear from servers that are probably well. The
+// first few to find it would otherwise be given all the ranges of a rack that died with the last leader.
+func (m *Manager) awaitsServers(now time.Time) bool {
+	return now.Sub(m.began) < partition.HeartbeatInterval && slices.ContainsFunc(m.roster, func(s *server) bool { return s.beats == 0 && !s.isDown() })
 }
 
 func (r *entry) retryDelay(c climate) time.Duration {
