@@ -53,6 +53,7 @@ var faultSections = []section{
 	{"faults", "replica-disk", underFault(logReplica, slowDisk, injectable)},
 	{"faults", "owner-disk", underFault(busiestOwner, slowDisk, injectable)},
 	{"faults", "owner-killed", underFault(busiestOwner, kill)},
+	{"faults", "owner-stopped", underFault(busiestOwner, terminate)},
 	{"faults", "owner-stalls", underFault(busiestOwner, stall)},
 	{"faults", "owner-cut-off", underFault(busiestOwner, cutOff, injectable)},
 	{"faults", "leader-killed", underFault(leader, kill)},
@@ -189,6 +190,11 @@ func leadersRack(t *trial, _ *bench.Generator, status *admin.Status) ([]admin.No
 
 func kill(_ context.Context, t *trial, victims []admin.Node) error {
 	t.signal(syscall.SIGKILL, victims...)
+	return nil
+}
+
+func terminate(_ context.Context, t *trial, victims []admin.Node) error {
+	t.signal(syscall.SIGTERM, victims...)
 	return nil
 }
 
