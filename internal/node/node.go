@@ -33,8 +33,9 @@ import (
 // stopTimeout bounds a graceful stop. An abrupt one loses nothing.
 const stopTimeout = 4 * time.Second
 
-// handoverTimeout bounds the attempt, before that, to move the node's ranges elsewhere.
-const handoverTimeout = 1500 * time.Millisecond
+// handoverTimeout bounds the attempt, before that, to move the node's ranges elsewhere. The two
+// together stay within the ten seconds after which container runtimes kill by default.
+const handoverTimeout = 5 * time.Second
 
 // process is what a node's roles share.
 type process struct {

@@ -64,4 +64,7 @@ func (m *Manager) finishOpen(r *entry, err error) {
 	}
 	r.enter(partition.Serving, now)
 	r.seenAtBeat = r.owner.beats
+	if len(m.settings.Drains) > 0 {
+		m.reconcileSoon() // The next move of a drain need not wait for a tick.
+	}
 }

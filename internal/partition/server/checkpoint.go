@@ -10,6 +10,12 @@ import (
 	"strake/internal/wire"
 )
 
+const (
+	// littleLogBytes can be flushed, or replayed, in a few milliseconds.
+	littleLogBytes          = 256 << 10
+	maxFlushesBeforeRelease = 3
+)
+
 // runCheckpoints returns when the range has ended.
 func (r *Range) runCheckpoints() {
 	// The first one lets go of the log that an earlier owner left.
@@ -32,7 +38,11 @@ func (r *Range) checkpointNow(context.Context) (rpc.None, error) {
 	}
 	r.upkeep.awaited.Add(1)
 	defer r.upkeep.awaited.Add(-1)
+	// A busy range takes in much during a long flush, and less during the shorter one after that.
 	err := r.rollAndCheckpoint()
+	for n := 1; err == nil && n < maxFlushesBeforeRelease && r.unflushedBytes() > littleLogBytes; n++ {
+		err = r.rollAndCheckpoint()
+	}
 	if err != nil {
 		r.upkeep.checkpointWanted.Notify() // It may have left memtables frozen.
 	}
@@ -43,16 +53,19 @@ func (r *Range) checkpointNow(context.Context) (rpc.None, error) {
 // old ones.
 func (r *Range) rollAndCheckpoint() error {
 	return withSlot(r.upkeep.ctx, r.upkeep.flushTurn, func() error {
-		r.mu.Lock()
-		logged := r.unflushed.bytes > 0
-		r.mu.Unlock()
-		if logged {
+		if r.unflushedBytes() > 0 {
 			if err := r.log.Roll(r.upkeep.ctx); err != nil {
 				return err
 			}
 		}
 		return r.checkpoint(r.ctx)
 	})
+}
+
+func (r *Range) unflushedBytes() int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.unflushed.bytes
 }
 
 // checkpoint flushes, and commits a root that no longer needs the flushed part of the log.
