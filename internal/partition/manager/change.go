@@ -27,7 +27,7 @@ const (
 // others that cover the same keys, by the same steps:
 //
 //  1. Prepare: the owners flush while they serve.
-//  2. Release: they stop, and flush what little has come since.
+//  2. Release: they stop, and flush what little has come since, or in a move just seal it.
 //  3. Commit: one transaction records the new ranges and their owners.
 //  4. Open: the new owners take over, in parallel.
 //
@@ -86,7 +86,11 @@ func (m *Manager) carryOut(ctx context.Context, c *change, targets []target) err
 				r.enter(partition.Closing, time.Now())
 			}
 		})
-		err = command(ctx, partition.Release, targets)
+		stop := partition.Release
+		if c.kind == partition.EventMove {
+			stop = partition.Yield
+		}
+		err = command(ctx, stop, targets)
 	}
 
 	m.mu.Lock()

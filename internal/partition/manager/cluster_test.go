@@ -267,6 +267,7 @@ func (c *cluster) startServer(id string, clockSkew time.Duration) {
 	partition.Open.Serve(endpoint, s.open)
 	partition.Checkpoint.Serve(endpoint, s.checkpoint)
 	partition.Release.Serve(endpoint, s.release)
+	partition.Yield.Serve(endpoint, s.release)
 	partition.Middle.Serve(endpoint, func(context.Context, partition.Order) ([]byte, error) { return []byte("middle"), nil })
 	partition.Describe.Serve(endpoint, func(context.Context, partition.Claim) (partition.Description, error) {
 		return partition.Description{LogReplicas: []string{"x", "y", "z"}}, nil

@@ -81,13 +81,8 @@ func (r *Range) checkpoint(ctx context.Context) error {
 // flush writes every record applied so far to tables.
 func (r *Range) flush(ctx context.Context) error {
 	through, durable := r.freeze()
-	select {
-	case err := <-durable:
-		if err != nil {
-			return err
-		}
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	if err := awaitDurable(ctx, durable); err != nil {
+		return err
 	}
 	if err := r.tables.track(ctx, r.flushClass, &r.server.counters.flushedBytes, r.tree.Flush); err != nil {
 		return err
@@ -108,7 +103,11 @@ func (r *Range) freeze() (through uint64, durable <-chan error) {
 	r.attempts.Freeze()
 	r.unflushed.bytes = 0
 	r.upkeep.checkpointWanted.Clear() // Whatever asked for a checkpoint until now gets this one.
+	return r.applied, r.whenDurableLocked()
+}
 
+// whenDurableLocked gives nil once every record applied so far is durable.
+func (r *Range) whenDurableLocked() <-chan error {
 	outcome := make(chan error, 1)
 	if r.durable >= r.applied {
 		outcome <- nil
@@ -116,7 +115,16 @@ func (r *Range) freeze() (through uint64, durable <-chan error) {
 		waiter := &job{finished: func(err error) { outcome <- err }}
 		r.answers = append(r.answers, answer{job: waiter, sequence: r.applied, wrote: true})
 	}
-	return r.applied, outcome
+	return outcome
+}
+
+func awaitDurable(ctx context.Context, durable <-chan error) error {
+	select {
+	case err := <-durable:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // commitRoot records the tables as they stand, and drops the tables and log

@@ -12,22 +12,46 @@ import (
 // but a split is then abandoned, so it is nearly as long as the manager will wait.
 const releaseTimeout = 4 * time.Second
 
+// Beyond maxYieldedLogBytes a flush is no slower than a replay.
+const maxYieldedLogBytes = 4 * littleLogBytes
+
 // release hands the range back with everything in its tables, so that the next
 // owner has nothing to fence and nothing to replay.
 func (r *Range) release(context.Context) (rpc.None, error) {
+	return rpc.None{}, r.stopAnd(r.flushAndRelease)
+}
+
+// yield hands the range back with its log sealed, so that the next owner has nothing to fence and
+// no lease to wait for. The little that it replays tells it what became of the latest writes too.
+func (r *Range) yield(ctx context.Context) (rpc.None, error) {
+	if r.unflushedBytes() > maxYieldedLogBytes || r.tree.Stats().FrozenBytes > 0 {
+		return r.release(ctx)
+	}
+	return rpc.None{}, r.stopAnd(r.sealLog)
+}
+
+// stopAnd stops serving, and closes the range once handBack is over.
+func (r *Range) stopAnd(handBack func() error) error {
 	r.mu.Lock()
 	wasServing := r.state() == partition.Serving
 	r.phase.Store(uint32(partition.Closing))
 	r.mu.Unlock()
 	if !wasServing {
-		return rpc.None{}, rpc.Errorf(rpc.Unknown, "range %d is already closing", r.claim.Range)
+		return rpc.Errorf(rpc.Unknown, "range %d is already closing", r.claim.Range)
 	}
 	giveUp := time.AfterFunc(releaseTimeout, func() { r.end(rpc.Errorf(rpc.Unavailable, "its release took too long")) })
 	defer giveUp.Stop()
 	defer r.end(rpc.Errorf(rpc.NotOwner, "it was released"))
 
 	r.upkeep.stop()
-	err := withSlot(r.ctx, r.upkeep.flushTurn, func() error {
+	if err := handBack(); err != nil {
+		return rpc.Errorf(rpc.Unknown, "releasing range %d: %v", r.claim.Range, err)
+	}
+	return nil
+}
+
+func (r *Range) flushAndRelease() error {
+	return withSlot(r.ctx, r.upkeep.flushTurn, func() error {
 		if err := r.flush(r.ctx); err != nil {
 			return err
 		}
@@ -35,10 +59,18 @@ func (r *Range) release(context.Context) (rpc.None, error) {
 		r.blobs.Close()
 		return r.commitRoot(r.ctx, r.set.Release)
 	})
-	if err != nil {
-		err = rpc.Errorf(rpc.Unknown, "releasing range %d: %v", r.claim.Range, err)
+}
+
+func (r *Range) sealLog() error {
+	r.mu.Lock()
+	durable := r.whenDurableLocked()
+	r.mu.Unlock()
+	if err := awaitDurable(r.ctx, durable); err != nil {
+		return err
 	}
-	return rpc.None{}, err
+	r.log.Seal()
+	r.blobs.Close()
+	return r.set.Commit(nil, nil)
 }
 
 // close fails everything that is still waiting.

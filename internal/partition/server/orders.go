@@ -13,6 +13,7 @@ func (s *Server) serveOrders(endpoint *rpc.Endpoint) {
 	partition.Open.Serve(endpoint, s.open)
 	partition.Checkpoint.Serve(endpoint, onRangeForManager(s, (*Range).checkpointNow))
 	partition.Release.Serve(endpoint, onRangeForManager(s, (*Range).release))
+	partition.Yield.Serve(endpoint, onRangeForManager(s, (*Range).yield))
 	partition.Middle.Serve(endpoint, onRangeForManager(s, (*Range).middle))
 	partition.Describe.Serve(endpoint, onRange(s, (*Range).describe))
 	partition.Weigh.Serve(endpoint, onRange(s, (*Range).weigh))

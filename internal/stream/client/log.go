@@ -133,6 +133,16 @@ func (l *Log) Close() {
 	l.allocationWanted.Notify()
 }
 
+// Seal is Close for a log whose records are all durable. The set's next commit seals its extents.
+func (l *Log) Seal() {
+	l.Close()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for len(l.open) > 0 {
+		l.retireLocked(l.open[0])
+	}
+}
+
 func (l *Log) isClosed() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
