@@ -35,6 +35,7 @@ It costs one small call for each owner that a router writes to, at most every 10
 At first the deadline was to be the request's. But a front-end that sees its client hang up cannot call back what lies on a cut link, and the cancellation would queue behind the very write that it cancels.
 With a short life, whatever is not delivered soon is dead, and the router, which can see the client, decides whether to try again. Each further attempt lives as long again as the request has taken,
 so a slow link or command costs at most about twice its time. It also means that the router can say 500 soon after a failure, since it must wait for the attempt to die first.
+A write that no client can see or abandon, such as a chunk of an upload, keeps the whole of its request's time.
 
 A second deadline, for delivery only, would have spared jobs that queue for over a second their trip back. It would have needed a cancellation to arrive for the promise to hold, so we kept to one.
 

@@ -54,8 +54,7 @@ func (v view) lastSpan() stream.Span { return v.Spans[len(v.Spans)-1] }
 func TestACollectionCannotTakeABlobFromUnderItsWrite(t *testing.T) {
 	scenario(t, 3, func(c *cluster) {
 		outcome := later(func() (view, error) {
-			// The router's first attempt must outlive the stall, or it would fail for that reason alone.
-			return c.operator.write(c.ctx, 0, order{BlobBytes: 5000, StallBefore: 800 * time.Millisecond})
+			return c.operator.write(c.ctx, 0, order{BlobBytes: 5000, StallBefore: time.Second})
 		})
 		time.Sleep(100 * time.Millisecond)
 		c.reshape("collect", nil, "")
@@ -70,10 +69,9 @@ func TestACollectionCannotTakeABlobFromUnderItsWrite(t *testing.T) {
 func TestAWriteMayCommitAtAnyPointOfACollection(t *testing.T) {
 	const stall = time.Second // By then the lease has run out too, which the collector must wait for.
 	scenario(t, 3, func(c *cluster) {
-		once := c.sendingOnce(0) // Its attempts outlive the stall.
 		for i := range 4 * ledgers {
 			outcome := later(func() (view, error) {
-				return once.write(c.ctx, i%ledgers, order{BlobBytes: 100, StallBefore: stall})
+				return c.operator.write(c.ctx, i%ledgers, order{BlobBytes: 100, StallBefore: stall})
 			})
 			time.Sleep(stall + time.Duration(i)*scenarioLatency/8)
 			c.reshape("collect", nil, "")

@@ -74,8 +74,9 @@ func (r *Router) envelope(e *execution, route *route) (envelope partition.Envelo
 // lives only briefly, and the router makes another if the client is still there. It gets the time of its
 // transfer, and as long again as the request has taken so far, so that a slow owner is not asked in vain for ever.
 func (e *execution) attemptDeadline(now time.Time) (time.Time, error) {
-	deadline := earlier(e.deadline, now.Add(partition.TransferTime(len(e.request.Body))+now.Sub(e.began)))
+	deadline := e.deadline
 	if e.caller != nil {
+		deadline = earlier(deadline, now.Add(partition.TransferTime(len(e.request.Body))+now.Sub(e.began)))
 		deadline = earlier(deadline, e.caller.Arrived().Add(partition.MaxLife))
 	}
 	if !now.Before(deadline) || e.caller != nil && e.caller.Left() {

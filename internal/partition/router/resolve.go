@@ -13,7 +13,10 @@ import (
 // A planned handover forgets everything, but its answers are on their way.
 const answerGrace = 250 * time.Millisecond
 
-var errNeverApplied = rpc.Errorf(rpc.Unavailable, "the write was lost on its way, or with the range's owner")
+var (
+	errNeverApplied = rpc.Errorf(rpc.Unavailable, "the write was lost on its way, or with the range's owner")
+	errForgotten    = rpc.Errorf(rpc.Unknown, "the range no longer knows whether the write was applied")
+)
 
 // doubtful is an attempt at a write that has not been answered, and may never be.
 type doubtful struct {
@@ -21,6 +24,17 @@ type doubtful struct {
 	deadline time.Time
 	answered <-chan outcome // Where its answer may yet come. Nil if it has failed.
 	cause    error
+}
+
+// giveUpAt is when to report an unknown outcome, after an inquiry that ended in err.
+func (d *doubtful) giveUpAt(err error, limit time.Time) time.Time {
+	switch {
+	case err != errForgotten: // Nobody has shut the attempt out.
+		return d.deadline
+	case d.answered != nil:
+		return earlier(time.Now().Add(answerGrace), limit)
+	}
+	return time.Now()
 }
 
 // settle finds out what became of a doubtful attempt, from its own answer or from whoever owns its
@@ -44,11 +58,7 @@ func (r *Router) settle(e *execution, d doubtful) outcome {
 		select {
 		case o = <-d.answered:
 		case o = <-resolved:
-			giveUpAt := d.deadline
-			if grace := earlier(time.Now().Add(answerGrace), e.deadline); d.answered != nil && grace.After(giveUpAt) {
-				giveUpAt = grace
-			}
-			lapsed = time.After(time.Until(giveUpAt))
+			lapsed = time.After(time.Until(d.giveUpAt(o.err, e.deadline)))
 		case <-lapsed:
 			r.unresolved.Add(1)
 			return outcome{err: d.cause}
@@ -84,5 +94,5 @@ func outcomeOf(answer []byte) outcome {
 	case partition.Verdict(answer[0]) == partition.NotApplied:
 		return outcome{err: errNeverApplied}
 	}
-	return outcome{err: errSuperseded}
+	return outcome{err: errForgotten}
 }
