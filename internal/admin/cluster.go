@@ -74,6 +74,7 @@ type Node struct {
 	Rack          string   `json:"rack"`
 	Roles         []Role   `json:"roles"`
 	DataDir       string   `json:"data_dir"`
+	Disks         []string `json:"disks,omitempty"` // The directories that hold its extents.
 	PIDFile       string   `json:"pid_file"`
 	Command       []string `json:"command"`
 	InternalPorts []int    `json:"internal_ports"`

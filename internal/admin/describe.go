@@ -58,6 +58,9 @@ func describeNodes(described []Node, roster coordinator.Roster, disks []stream.N
 	for _, disk := range disks {
 		n := c.note(disk.Node, Extent, disk.Up)
 		n.Replicas, n.UsedBytes, n.FreeBytes = disk.Replicas, disk.UsedBytes, disk.FreeBytes
+		for _, d := range disk.Disks {
+			n.Disks = append(n.Disks, DiskStatus{Path: d.Name, UsedBytes: d.UsedBytes, FreeBytes: d.FreeBytes, Failure: d.Failure})
+		}
 		if disk.Duty != stream.Serving {
 			n.Duty = disk.Duty.String()
 		}

@@ -66,10 +66,19 @@ type NodeStatus struct {
 	UsedBytes         int64     `json:"used_bytes"`
 	FreeBytes         int64     `json:"free_bytes"`
 
-	Health            *NodeHealth `json:"health,omitempty"`
-	CertificateExpiry time.Time   `json:"certificate_expiry,omitzero"`
+	Disks             []DiskStatus `json:"disks,omitempty"`
+	Health            *NodeHealth  `json:"health,omitempty"`
+	CertificateExpiry time.Time    `json:"certificate_expiry,omitzero"`
 
 	Traffic map[rest.Kind]rest.Stats `json:"-"` // As in Health.
+}
+
+// DiskStatus describes one of a node's disks.
+type DiskStatus struct {
+	Path      string `json:"path"`
+	UsedBytes int64  `json:"used_bytes"`
+	FreeBytes int64  `json:"free_bytes"`
+	Failure   string `json:"failure,omitempty"`
 }
 
 // IsStorage reports whether the node is anything but a coordinator.

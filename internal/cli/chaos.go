@@ -93,6 +93,7 @@ func (c *chaosFlags) declare(cmd *cobra.Command) {
 	f.BoolVar(&c.softDelete, "soft-delete", false, "likewise soft delete, which keeps blobs and containers for an hour")
 	f.IntVar(&c.shape.Racks, "racks", local.DefaultRacks, "how many racks a new cluster has")
 	f.IntVar(&c.shape.NodesPerRack, "nodes-per-rack", local.DefaultNodesPerRack, "how many storage nodes each of them has")
+	f.IntVar(&c.shape.Disks, "disks", 1, "how many disks each of those has")
 	f.IntVar(&c.shape.Port, "port", chaosPort, "the first port of a new cluster")
 }
 

@@ -20,7 +20,7 @@ import (
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status", Short: "Give a verdict on the cluster's health, and show its nodes and ranges", Args: cobra.NoArgs}
 	wait := cmd.Flags().Duration("wait", 0, "wait up to this long for the cluster to be healthy, and fail if it is not")
-	all := cmd.Flags().Bool("all", false, "list every node and range, however many there are")
+	all := cmd.Flags().Bool("all", false, "list every node, disk and range, however many there are")
 	return onCluster(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		status, err := awaitHealth(cmd, client, *wait)
 		if err != nil {
@@ -75,6 +75,7 @@ func printStatus(w io.Writer, status *admin.Status, all bool) {
 	}
 	printNodes(w, nodes)
 	fmt.Fprintln(w)
+	printDisks(w, nodes, all)
 	printRanges(w, ranges)
 	if len(nodes) < len(status.Nodes) || len(ranges) < len(status.Ranges) {
 		fmt.Fprintf(w, "\nOf %d nodes and %d ranges, these are the troubled and the busiest; --all lists the rest.\n", len(status.Nodes), len(status.Ranges))
@@ -105,6 +106,21 @@ func printNodes(w io.Writer, nodes []admin.NodeStatus) {
 			state += ", " + n.Duty
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%.0f\t%s\t%s\n", n.ID, n.Rack, state, joinRoles(n.Roles), n.Ranges, n.RequestsPerSecond, size(n.UsedBytes), n.Note)
+	}
+}
+
+// printDisks lists the disks that have failed, or all of them.
+func printDisks(w io.Writer, nodes []admin.NodeStatus, all bool) {
+	var lines strings.Builder
+	for _, n := range nodes {
+		for _, d := range n.Disks {
+			if all || d.Failure != "" {
+				fmt.Fprintf(&lines, "%s\t%s\t%s\t%s\t%s\n", n.ID, d.Path, size(d.UsedBytes), size(d.FreeBytes), d.Failure)
+			}
+		}
+	}
+	if lines.Len() > 0 {
+		fmt.Fprintf(w, "NODE\tDISK\tSTORED\tFREE\tFAILURE\n%s\n", &lines)
 	}
 }
 

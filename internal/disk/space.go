@@ -24,3 +24,12 @@ func AllocatedBytes(path string) int64 {
 	}
 	return stat.Blocks * blockBytes
 }
+
+// Volume identifies the file system that has path. It is 0 if that is unknown.
+func Volume(path string) uint64 {
+	var stat unix.Stat_t
+	if unix.Stat(path, &stat) != nil {
+		return 0
+	}
+	return uint64(stat.Dev)
+}

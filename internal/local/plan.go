@@ -161,6 +161,9 @@ func describe(dir, binary string, config *node.Config) admin.Node {
 	if cert, err := certs.Read(filepath.Join(folder, nodeCertFile)); err == nil && config.TLS != nil {
 		described.KeyID = certs.KeyID(cert)
 	}
+	if config.Has(admin.Extent) {
+		described.Disks = config.DiskDirs(described.DataDir)
+	}
 	if config.Has(admin.Coordinator) {
 		described.InternalPorts = append(described.InternalPorts, n.RaftPort)
 	}

@@ -32,12 +32,14 @@ const (
 	ampleNodeMemory = 1536 << 20
 	minNodeMemory   = 64 << 20
 
+	maxDisks = 64
+
 	minNodeCPUs, maxCoordinatorCPUs = 2, 4
 )
 
 // Shape is the size and place of a local cluster. A zero field means what the
 // cluster in the directory has, or else the default.
-type Shape struct{ Racks, NodesPerRack, Port int }
+type Shape struct{ Racks, NodesPerRack, Port, Disks int }
 
 // Options describe a local cluster.
 type Options struct {
@@ -72,7 +74,7 @@ func checkMemory(budget node.Bytes) error {
 func shapeOf(cluster *admin.Cluster) (s Shape) {
 	var ids []string
 	for _, n := range cluster.Nodes {
-		ids = append(ids, n.ID)
+		ids, s.Disks = append(ids, n.ID), max(s.Disks, len(n.Disks))
 	}
 	for _, removal := range cluster.Coordinators.Removed {
 		ids = append(ids, removal.ID)
@@ -95,7 +97,12 @@ func (s Shape) resolve(earlier Shape) (Shape, error) {
 	s.Racks = cmp.Or(s.Racks, earlier.Racks, DefaultRacks)
 	s.NodesPerRack = cmp.Or(s.NodesPerRack, earlier.NodesPerRack, DefaultNodesPerRack)
 	s.Port = cmp.Or(s.Port, earlier.Port, DefaultPort)
+	s.Disks = cmp.Or(s.Disks, earlier.Disks, 1)
 	switch {
+	case s.Disks < 1 || s.Disks > maxDisks:
+		return s, fmt.Errorf("--disks must be between 1 and %d", maxDisks)
+	case s.Disks < earlier.Disks:
+		return s, fmt.Errorf("the nodes in this directory have %d disks each, and can get more but not fewer", earlier.Disks)
 	case s.Racks < stream.Replicas:
 		return s, fmt.Errorf("--racks must be at least %d, since every write goes to that many", stream.Replicas)
 	case s.NodesPerRack < 1:
@@ -130,7 +137,8 @@ func layOut(options Options) (*admin.Cluster, error) {
 		return nil, err
 	}
 	p.cluster, p.account, p.accessLog = earlier.ID, options.account(earlier.Key), options.AccessLog
-	p.addLocalNodes(shape, cmp.Or(len(earlier.Coordinators.Seats), coordinatorsFor(shape.Racks)), options)
+	keepsDataDir := slices.ContainsFunc(earlier.Nodes, func(n admin.Node) bool { return slices.Contains(n.Disks, n.DataDir) })
+	p.addLocalNodes(shape, cmp.Or(len(earlier.Coordinators.Seats), coordinatorsFor(shape.Racks)), keepsDataDir, options)
 	p.nodes = slices.DeleteFunc(p.nodes, func(config *node.Config) bool { return earlier.Coordinators.Removes(config.ID) })
 	if err := p.open(options.Access, earlier); err != nil {
 		return nil, err
@@ -149,7 +157,7 @@ func layOut(options Options) (*admin.Cluster, error) {
 
 // addLocalNodes gives the first ports to the first front-end and the next to the
 // coordinators, so that those stay where they are as the cluster grows.
-func (p *plan) addLocalNodes(shape Shape, coordinators int, options Options) {
+func (p *plan) addLocalNodes(shape Shape, coordinators int, keepsDataDir bool, options Options) {
 	count := shape.Racks * shape.NodesPerRack
 	portOf := func(slot int) int { return shape.Port + slot*portsPerNode }
 	for i := range count {
@@ -160,6 +168,7 @@ func (p *plan) addLocalNodes(shape Shape, coordinators int, options Options) {
 		config := p.add(fmt.Sprintf(storageID, 1+i/shape.NodesPerRack, 1+i%shape.NodesPerRack), rack, storageRoles, loopback, loopback, portOf(slot))
 		config.CPUs, config.LogLevel = cmp.Or(options.CPUs, shareOfCPUs(runtime.GOMAXPROCS(0), count)), options.LogLevel
 		config.Memory = cmp.Or(options.Memory, shareOfMemory(node.MachineMemory(), count))
+		config.Disks = diskNames(shape.Disks, keepsDataDir)
 	}
 	for i := 1; i <= coordinators; i++ {
 		config := p.add(fmt.Sprintf("c%d", i), fmt.Sprintf("r%d", i), []admin.Role{admin.Coordinator}, loopback, loopback, portOf(i))
@@ -170,6 +179,20 @@ func (p *plan) addLocalNodes(shape Shape, coordinators int, options Options) {
 			config.FaultFile = "faults.json"
 		}
 	}
+}
+
+// diskNames lists a node's disks. One alone is its data directory, which stays the first if more are added.
+func diskNames(count int, keepsDataDir bool) (names []string) {
+	if count == 1 {
+		return nil
+	}
+	for i := 1; i <= count; i++ {
+		names = append(names, fmt.Sprintf("disk%d", i))
+	}
+	if keepsDataDir {
+		names[0] = "."
+	}
+	return names
 }
 
 // shareOfCPUs hands out a little more than there is, so that a node can get through a

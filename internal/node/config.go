@@ -44,6 +44,9 @@ type Config struct {
 
 	NodesOnHost int `toml:"nodes_on_host,omitempty" comment:"How many such nodes share the machine, if more than one."`
 
+	Disks   []string `toml:"disks,omitempty" comment:"Directories for extents, one on each disk, relative to data_dir. The node follows changes to these two as it runs."`
+	LogDisk string   `toml:"log_disk,omitempty" comment:"One more, on a quick disk, for the logs."`
+
 	FaultFile string `toml:"fault_file,omitempty" comment:"For tests only: the node's network, disk and clock misbehave as this file says."`
 
 	AdminToken   string             `toml:"admin_token,omitempty" comment:"The credential for the admin port."`
@@ -53,6 +56,8 @@ type Config struct {
 	AccessLog    *accesslog.Config  `toml:"access_log,omitempty"`
 	Accounts     []Account          `toml:"accounts,omitempty"`
 	Coordinators coordinator.Roster `toml:"coordinators" comment:"Where to look first. Nodes learn of replacements by themselves."`
+
+	path string // Of the file that it was loaded from.
 }
 
 // Network says where a node listens. A port is needed only for a role that the node has.
@@ -141,6 +146,7 @@ func LoadConfig(path string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.path = filepath.Join(dir, filepath.Base(path))
 	paths := []*string{&c.DataDir, &c.PIDFile, &c.FaultFile}
 	if t := c.TLS; t != nil {
 		paths = append(paths, &t.CAFile, &t.CertFile, &t.KeyFile, &t.HTTPSCertFile, &t.HTTPSKeyFile)

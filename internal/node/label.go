@@ -43,11 +43,11 @@ type labelKeeper struct {
 
 // openLabel refuses a disk that belongs elsewhere. A label that is damaged is
 // made afresh, since all in it can be learnt again.
-func openLabel(config *Config, log *slog.Logger) (*labelKeeper, error) {
-	if err := os.MkdirAll(config.DataDir, 0o700); err != nil {
+func openLabel(dir string, config *Config, log *slog.Logger) (*labelKeeper, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	k := &labelKeeper{path: filepath.Join(config.DataDir, labelFile), log: log}
+	k := &labelKeeper{path: filepath.Join(dir, labelFile), log: log}
 	encoded, err := os.ReadFile(k.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -60,11 +60,11 @@ func openLabel(config *Config, log *slog.Logger) (*labelKeeper, error) {
 		*l = label{Format: labelFormat, Cluster: config.Cluster, Node: config.ID}
 	case l.Format != labelFormat:
 		return nil, fmt.Errorf("%s has format %d, and this version of strake knows only %d; it was left untouched: "+
-			"run the version that wrote it, or start with an empty directory", config.DataDir, l.Format, labelFormat)
+			"run the version that wrote it, or start with an empty directory", dir, l.Format, labelFormat)
 	case l.Cluster != config.Cluster:
-		return nil, fmt.Errorf("%s is a disk of the cluster %s, not of %s", config.DataDir, l.Cluster, config.Cluster)
+		return nil, fmt.Errorf("%s is a disk of the cluster %s, not of %s", dir, l.Cluster, config.Cluster)
 	case l.Node != config.ID:
-		return nil, fmt.Errorf("%s is the disk of the node %s, not of %s", config.DataDir, l.Node, config.ID)
+		return nil, fmt.Errorf("%s is the disk of the node %s, not of %s", dir, l.Node, config.ID)
 	}
 	k.label.Roster, _ = config.Coordinators.Merge(k.label.Roster)
 	if k.label.Roster.Removes(config.ID) {
@@ -82,6 +82,18 @@ func (l *label) checksum() uint32 {
 		covered = fmt.Appendln(covered, removal.ID, removal.KeyID)
 	}
 	return crc32.ChecksumIEEE(covered)
+}
+
+// restore writes the label again if its directory has been emptied, and fails if another is in its place.
+func (k *labelKeeper) restore() error {
+	k.mu.Lock()
+	known := k.label
+	k.mu.Unlock()
+	if _, err := openLabel(filepath.Dir(k.path), &Config{Cluster: known.Cluster, ID: known.Node}, k.log); err != nil {
+		return err
+	}
+	k.update(func(*label) {})
+	return nil
 }
 
 // update carries on if the label cannot be stored: a node with a full disk still serves reads.

@@ -110,7 +110,7 @@ func newProcess(config *Config, log *slog.Logger) (p *process, err error) {
 		}
 		p.internalTLS, p.publicTLS = p.credentials.own.Mutual(p.credentials.authority, p.revoked), p.credentials.public.Server()
 	}
-	if p.label, err = openLabel(config, log); err != nil {
+	if p.label, err = openLabel(config.DataDir, config, log); err != nil {
 		return nil, err
 	}
 	if err := p.findSurroundings(); err != nil {

@@ -3,13 +3,10 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
-	"path/filepath"
 	"runtime"
 
 	"strake/internal/admin"
 	"strake/internal/certs"
-	"strake/internal/disk"
 	"strake/internal/frontend"
 	"strake/internal/health"
 	"strake/internal/host"
@@ -19,7 +16,6 @@ import (
 	"strake/internal/partition/router"
 	"strake/internal/partition/server"
 	"strake/internal/stream/client"
-	"strake/internal/stream/extent"
 )
 
 // addMonitor has the node probe its peers, and answer their probes. Coordinators serve no requests, and take no part.
@@ -30,29 +26,6 @@ func (p *process) addMonitor() error {
 	if p.config.Has(admin.Extent) || p.config.Has(admin.Partition) || p.config.Has(admin.Frontend) {
 		p.parts = append(p.parts, part{name: "health monitor", run: infallible(p.monitor.Run)})
 	}
-	return nil
-}
-
-func (p *process) addExtentNode() error {
-	if !p.config.Has(admin.Extent) {
-		return nil
-	}
-	files, err := disk.OS(filepath.Join(p.config.DataDir, "extents"))
-	if err != nil {
-		return err
-	}
-	node, err := extent.Open(extent.Config{
-		Self: p.self, Disks: []extent.Disk{{Name: p.config.DataDir, FS: p.outside.disk(files)}},
-		Endpoint: p.endpoint, Leader: p.leader, LogCacheBytes: p.config.logCacheMemory(), Log: p.log.With("role", admin.Extent),
-	})
-	if err != nil {
-		return errors.Join(err, files.Close())
-	}
-	p.sources.Extents = node.Stats
-	p.parts = append(p.parts, part{name: "extent node", run: func(ctx context.Context) error {
-		defer files.Close()
-		return node.Run(ctx)
-	}})
 	return nil
 }
 

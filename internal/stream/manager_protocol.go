@@ -154,6 +154,7 @@ type NodeReport struct {
 // DiskStatus describes one of a node's disks.
 type DiskStatus struct {
 	Name                 string
+	Opening              uint64 // New each time that the node opens it, since it may then be another.
 	UsedBytes, FreeBytes int64
 	Failure              string // Why it takes no writes, if it does not. Its replicas are then not counted on.
 	Hung                 bool   // The Failure is that it does not answer, which may pass.
@@ -164,7 +165,7 @@ type NodeOrders struct {
 	Manager coordinator.Epoch
 }
 
-// ReserveBytes is how much of its capacity a node keeps for the logs and tables that deleting data needs.
+// ReserveBytes is how much of its capacity a disk keeps for the logs and tables that deleting data needs.
 func ReserveBytes(capacityBytes int64) int64 { return min(capacityBytes/10, 1<<30) }
 
 // Space says whether the cluster has room for more data.

@@ -23,6 +23,7 @@ import (
 // shape is what a cluster is made of.
 type shape struct {
 	Racks, NodesPerRack int
+	MoreDisks           int           // That each node has besides one.
 	MemoryBytes         int64         // Of each partition server.
 	Latency             time.Duration // The most that a healthy hop or sync takes.
 }

@@ -222,6 +222,14 @@ var diskFaults = []fault{
 		})
 		return nil
 	}},
+	{"disk swapped while its node runs", func(b *blow) func() {
+		n := b.scapegoat()
+		image := oneOf(b.random, n.disk.Snapshot(), n.backup, disktest.Image{})
+		return func() { b.log.Warn("swapping a disk", "node", n.addr); n.swapDisk(image) }
+	}},
+	{"disks change places", func(b *blow) func() {
+		return b.stop(func(n *node) { n.kill(); slices.Reverse(n.disks) }, b.victim())
+	}},
 	{"flipped bits", func(b *blow) func() {
 		n := b.scapegoat()
 		for range 1 + b.random.IntN(20) {

@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"context"
+	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -28,8 +30,9 @@ type node struct {
 	host
 	c      *cluster
 	member coordinator.Member
-	disk   *disktest.Memory
-	backup disktest.Image // What it comes back with as an old disk.
+	disks  []*disktest.Memory // In the order of its configuration.
+	disk   *disktest.Memory   // The one of those that faults strike.
+	backup disktest.Image     // What it comes back with as an old disk.
 
 	process   *process // Nil while it is down.
 	destroyed bool
@@ -37,7 +40,7 @@ type node struct {
 
 type process struct {
 	endpoint *rpc.Endpoint
-	files    disk.FS
+	files    []disk.FS // Of each disk.
 	stop     context.CancelFunc
 	exited   atomic.Bool // It could not start.
 	extents  atomic.Pointer[extent.Node]
@@ -46,7 +49,13 @@ type process struct {
 }
 
 func (c *cluster) newNode(member coordinator.Member, seed uint64) *node {
-	n := &node{host: host{addr: member.Addr}, c: c, member: member, disk: disktest.NewMemory(seed)}
+	n := &node{host: host{addr: member.Addr}, c: c, member: member}
+	for i := range uint64(1 + c.MoreDisks) {
+		n.disks = append(n.disks, disktest.NewMemory(seed+i<<32))
+		n.disks[i].SetCapacity(diskBytes)
+		n.disks[i].SetLatency(c.Latency)
+	}
+	n.disk = n.disks[seed%uint64(len(n.disks))]
 	c.hosts[n.addr] = &n.host
 	n.mendDisk()
 	return n
@@ -66,13 +75,18 @@ func (n *node) start() {
 		return
 	}
 	ctx, stop := context.WithCancel(n.c.ctx)
-	n.process = &process{endpoint: n.c.listen(ctx, n.addr), files: must(n.disk.Mount()), stop: stop}
-	go n.run(ctx, n.process)
+	n.process = &process{endpoint: n.c.listen(ctx, n.addr), stop: stop}
+	var disks []extent.Disk
+	for i, d := range n.disks {
+		n.process.files = append(n.process.files, must(d.Mount()))
+		disks = append(disks, extent.Disk{Name: strconv.Itoa(i), FS: n.process.files[i]})
+	}
+	go n.run(ctx, n.process, disks)
 }
 
-func (n *node) run(ctx context.Context, p *process) {
+func (n *node) run(ctx context.Context, p *process, disks []extent.Disk) {
 	log, leader := n.c.log.With("node", n.addr), coordinator.NewLeader(p.endpoint, coordinatorAddrs)
-	extents, err := extent.Open(extent.Config{Self: n.member, Disks: []extent.Disk{{FS: p.files}}, Endpoint: p.endpoint, Leader: leader, Log: log, LogCacheBytes: 256 << 10, Limits: journalLimits})
+	extents, err := extent.Open(extent.Config{Self: n.member, Disks: disks, Endpoint: p.endpoint, Leader: leader, Log: log, LogCacheBytes: 256 << 10, Limits: journalLimits})
 	if err != nil {
 		log.Error("the process exits", "error", err)
 		p.exited.Store(true)
@@ -100,7 +114,9 @@ func (n *node) kill() {
 	if p := n.process; p != nil {
 		n.tally()
 		p.endpoint.Close()
-		_ = p.files.Close() // Not even a last write on the way out.
+		for _, files := range p.files {
+			_ = files.Close() // Not even a last write on the way out.
+		}
 		p.stop()
 		n.process = nil
 	}
@@ -122,7 +138,9 @@ func (n *node) tally() {
 // cutPower also loses what the node had sent but was yet to arrive.
 func (n *node) cutPower() {
 	n.kill()
-	n.disk.Crash()
+	for _, d := range n.disks {
+		d.Crash()
+	}
 	n.c.network.Reset(func(from, _ string) bool { return from == n.addr })
 }
 
@@ -131,8 +149,22 @@ func (n *node) replaceDisk(image disktest.Image) {
 	n.disk.Restore(image)
 }
 
+// swapDisk takes the disk out of a running node, and puts one with that image in its place.
+func (n *node) swapDisk(image disktest.Image) {
+	p, at := n.process, slices.Index(n.disks, n.disk)
+	if p == nil || p.extents.Load() == nil || p.extents.Load().Release(strconv.Itoa(at)) != nil {
+		return
+	}
+	n.disk.Restore(image)
+	p.files[at] = must(n.disk.Mount())
+	_ = p.extents.Load().Attach(extent.Disk{Name: strconv.Itoa(at), FS: p.files[at]}) // It then counts as failed.
+}
+
 func (n *node) destroy() {
-	n.replaceDisk(disktest.Image{})
+	n.kill()
+	for _, d := range n.disks {
+		d.Restore(disktest.Image{})
+	}
 	n.destroyed = true
 }
 

@@ -45,6 +45,7 @@ func TestOneSeed(t *testing.T) {
 	s := oneOf(random, shape{Racks: 3, NodesPerRack: 1}, shape{Racks: 3, NodesPerRack: 2}, shape{Racks: 4, NodesPerRack: 1}, shape{Racks: 5, NodesPerRack: 1})
 	s.MemoryBytes = oneOf[int64](random, 256<<10, 1<<20, 16<<20)
 	s.Latency = oneOf(random, 200*time.Microsecond, 2*time.Millisecond, 8*time.Millisecond)
+	s.MoreDisks = []int{0, 0, 2}[*oneSeed%3]
 	traffic := load{MaxBlobBytes: oneOf(random, 100, 10<<10, 10<<10, 100<<10), MaxPadding: oneOf(random, 100, 2000)}
 	faults, ruinous := drawFaults(random), random.IntN(8) == 0
 	if ruinous {

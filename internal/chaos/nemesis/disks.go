@@ -26,12 +26,13 @@ const (
 // spoilDisks stops some nodes, and starts them again with harm done to the victims' disks.
 func (i *injection) spoilDisks(kind Kind, victims, stopped []string) error {
 	i.record.Detail = string(kind)
+	disks := i.someDisks(victims)
 	spoil, away := map[Kind]func(string, *rand.Rand) error{
 		EmptyDisk: emptyDisk, OldDisk: restoreDisk, TornTail: tearTails, FlippedBits: flipBits, MisplacedPages: misplacePages,
 	}[kind], i.wait
 	if kind == OldDisk {
 		// The copy ages while the nodes run, and they come back at once, as if nothing had happened.
-		if err := errors.Join(i.pausing(victims, func() error { return i.eachDisk(victims, saveDisk) }), i.wait()); err != nil {
+		if err := errors.Join(i.pausing(victims, func() error { return eachOf(disks, saveDisk, i.random) }), i.wait()); err != nil {
 			return err
 		}
 		away = nothing
@@ -41,7 +42,7 @@ func (i *injection) spoilDisks(kind Kind, victims, stopped []string) error {
 		return errors.Join(i.eachDisk(i.withRole(admin.Extent, victims), spoil), i.tamper(i.withRole(admin.Coordinator, victims), spoil))
 	}
 	outage := history.Fault{Kind: "outage", Outage: true, Begin: i.Recorder.Now()}
-	err := i.stopping(stopped, func() error { return errors.Join(i.eachDisk(victims, spoil), away()) })
+	err := i.stopping(stopped, func() error { return errors.Join(eachOf(disks, spoil, i.random), away()) })
 	outage.End = i.Recorder.Now()
 	if len(stopped) == len(i.cluster.Nodes) {
 		i.Recorder.Fault(outage)
@@ -64,7 +65,8 @@ func (i *injection) harmRunningDisks(kind Kind, victims []string) error {
 	}
 	i.mayStop(coordinators, true) // Etcd exits if it cannot make a file.
 	// The node may make a file in a directory that is being removed.
-	err := await(i.ctx, "the files to go", func() error { return i.eachDisk(victims, emptyDisk) })
+	disks := i.someDisks(victims)
+	err := await(i.ctx, "the files to go", func() error { return eachOf(disks, emptyDisk, i.random) })
 	return errors.Join(err, i.wait(), i.stopping(victims, nothing))
 }
 
@@ -75,6 +77,25 @@ func (i *injection) eachDisk(ids []string, act func(dir string, random *rand.Ran
 		}
 	}
 	return nil
+}
+
+// someDisks picks, for each node, all that it stores or else one of its several disks.
+func (i *injection) someDisks(ids []string) (dirs []string) {
+	for _, id := range ids {
+		if n := i.node(id); len(n.Disks) > 1 && i.random.IntN(3) > 0 {
+			dirs = append(dirs, pick(i.random, n.Disks))
+		} else {
+			dirs = append(dirs, n.DataDir)
+		}
+	}
+	return dirs
+}
+
+func eachOf(dirs []string, act func(dir string, random *rand.Rand) error, random *rand.Rand) (err error) {
+	for _, dir := range dirs {
+		err = errors.Join(err, act(dir, random))
+	}
+	return err
 }
 
 func emptyDisk(dir string, _ *rand.Rand) error { return os.RemoveAll(dir) }

@@ -8,6 +8,7 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 // managerNote stands for the manager's epoch among the notes. No extent has this ID.
@@ -32,6 +33,12 @@ func (s *store) obey(manager coordinator.Epoch) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.obeyLocked(manager)
+}
+
+func (s *store) managerEpoch() coordinator.Epoch {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.manager
 }
 
 // create makes a replica, unless the store has it. It is durable once the store has been flushed.
@@ -107,7 +114,10 @@ func (s *store) settle(request stream.SettleRequest) (stream.SettleResponse, err
 	if err == nil && concerned && s.status().Failure == "" {
 		// The decisions stand even if the disk cannot record them. They are durable
 		// in the manager, which repeats them to a node that has restarted.
-		_ = s.flush()
+		s.mu.Lock()
+		flushed := s.requestRoundLocked()
+		s.mu.Unlock()
+		wait.Within(s.ctx, flushed, hungAfter)
 	}
 	return response, err
 }
@@ -143,10 +153,9 @@ func (s *store) applySettlement(request stream.SettleRequest) (response stream.S
 }
 
 // inventory lists the replicas in no order. Those on a disk that is out of order count as damaged.
-func (s *store) inventory(manager coordinator.Epoch) []stream.ReplicaState {
+func (s *store) inventory() []stream.ReplicaState {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_ = s.obeyLocked(manager) // Anyone may look.
 	states := make([]stream.ReplicaState, 0, len(s.replicas))
 	for _, r := range s.replicas {
 		state := r.state()

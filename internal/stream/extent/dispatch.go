@@ -12,18 +12,19 @@ import (
 
 // storeOf returns the store that has a replica. If none has, it returns one that will say so.
 func (n *Node) storeOf(id stream.ExtentID) *store {
-	last := len(n.stores) - 1
-	for _, s := range n.stores[:last] {
+	stores := n.stores()
+	last := len(stores) - 1
+	for _, s := range stores[:last] {
 		if s.holds(id) {
 			return s
 		}
 	}
-	return n.stores[last]
+	return stores[last]
 }
 
 // obey refuses a manager that any disk knows to have been superseded.
 func (n *Node) obey(manager coordinator.Epoch) (err error) {
-	for _, s := range n.stores {
+	for _, s := range n.stores() {
 		err = cmp.Or(err, s.obey(manager))
 	}
 	return err
@@ -31,12 +32,12 @@ func (n *Node) obey(manager coordinator.Epoch) (err error) {
 
 // place chooses the store for a new replica.
 func (n *Node) place(isLog bool) *store {
-	candidates := make([]candidate, len(n.stores))
-	for i, s := range n.stores {
-		status := s.status()
-		candidates[i] = candidate{working: status.Failure == "", forLogs: s.forLogs, freeBytes: status.FreeBytes}
+	stores := n.stores()
+	candidates := make([]candidate, len(stores))
+	for i, status := range describe(stores) {
+		candidates[i] = candidate{working: status.Failure == "", forLogs: stores[i].forLogs, freeBytes: status.FreeBytes}
 	}
-	return n.stores[chooseDisk(candidates, isLog, rand.Float64())]
+	return stores[chooseDisk(candidates, isLog, rand.Float64())]
 }
 
 // candidate is what placement knows of a disk.
@@ -111,7 +112,7 @@ func (n *Node) addReplicas(request stream.CreateRequest) (used map[*store]bool, 
 }
 
 func (n *Node) fence(request stream.FenceRequest) (merged []stream.FenceReport, err error) {
-	for _, s := range n.stores {
+	for _, s := range n.stores() {
 		reports, err := s.fence(request)
 		if err != nil {
 			return nil, err
@@ -122,6 +123,8 @@ func (n *Node) fence(request stream.FenceRequest) (merged []stream.FenceReport, 
 		for i, report := range reports {
 			if report.Standing != stream.Missing {
 				merged[i] = report
+			} else if merged[i].Standing == stream.Missing {
+				merged[i].LeaseLeft = max(merged[i].LeaseLeft, report.LeaseLeft)
 			}
 		}
 	}
@@ -130,14 +133,14 @@ func (n *Node) fence(request stream.FenceRequest) (merged []stream.FenceReport, 
 
 // settle calls a seal incomplete only if no disk could make it.
 func (n *Node) settle(request stream.SettleRequest) (merged stream.SettleResponse, err error) {
-	refusals := map[stream.ExtentID]int{}
-	for _, s := range n.stores {
+	stores, refusals := n.stores(), map[stream.ExtentID]int{}
+	for _, s := range stores {
 		response, err := s.settle(request)
 		if err != nil {
 			return stream.SettleResponse{}, err
 		}
 		for _, id := range response.Incomplete {
-			if refusals[id]++; refusals[id] == len(n.stores) {
+			if refusals[id]++; refusals[id] == len(stores) {
 				merged.Incomplete = append(merged.Incomplete, id)
 			}
 		}
@@ -147,8 +150,11 @@ func (n *Node) settle(request stream.SettleRequest) (merged stream.SettleRespons
 
 // inventory lists an extent once, though a copy may for a moment lie beside what it replaces.
 func (n *Node) inventory(manager coordinator.Epoch) (states []stream.ReplicaState, err error) {
-	for _, s := range n.stores {
-		states = append(states, s.inventory(manager)...)
+	n.placing.Lock()
+	_ = n.obey(manager) // Anyone may look. A disk that is attached later takes the epoch from these.
+	n.placing.Unlock()
+	for _, s := range n.stores() {
+		states = append(states, s.inventory()...)
 	}
 	slices.SortFunc(states, func(a, b stream.ReplicaState) int { return cmp.Or(cmp.Compare(a.Extent, b.Extent), compareWorth(b, a)) })
 	return slices.CompactFunc(states, func(a, b stream.ReplicaState) bool { return a.Extent == b.Extent }), nil
@@ -174,7 +180,7 @@ func (n *Node) copyExtent(request stream.CopyRequest) (rpc.None, error) {
 		return rpc.None{}, err
 	}
 	<-job.done
-	for _, s := range n.stores {
+	for _, s := range n.stores() {
 		if job.err == nil && s != target && target.holds(request.Extent.ID) {
 			s.discard(request.Extent.ID)
 		}
@@ -187,8 +193,8 @@ func (n *Node) startCopy(request stream.CopyRequest) (*store, *copyJob, error) {
 	n.placing.Lock()
 	defer n.placing.Unlock()
 	target := n.place(false)
-	for _, s := range n.stores {
-		if s.copying(request.Extent.ID) {
+	for _, s := range n.stores() {
+		if s.copying(request.Extent.ID) && s.status().Failure == "" {
 			target = s
 		}
 	}

@@ -29,7 +29,7 @@ const (
 func (s *store) failLocked(cause error) {
 	if s.failure == nil {
 		s.failure = cause
-		s.log.Error("the disk has failed, and takes no more writes; check or replace it, then restart the node", "error", cause)
+		s.log.Error("the disk has failed, and takes no more writes; check or replace it, then touch node.toml or restart the node", "error", cause)
 	}
 }
 
@@ -101,7 +101,7 @@ func (s *store) status() stream.DiskStatus {
 	journalBytes := s.journal.Usage().Bytes
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	status := stream.DiskStatus{Name: s.name, UsedBytes: s.fileBytes + journalBytes, FreeBytes: max(0, s.freeBytes-s.limits.ReserveBytes)}
+	status := stream.DiskStatus{Name: s.name, Opening: s.opening, UsedBytes: s.fileBytes + journalBytes, FreeBytes: max(0, s.freeBytes-s.limits.ReserveBytes)}
 	if s.failure != nil {
 		status.Failure = s.failure.Error()
 	} else if s.hung {

@@ -21,18 +21,18 @@
 //  5. A journal segment is released only once later segments and synced files hold everything in it
 //     that is still needed.
 //  6. A disk that fails, hangs or vanishes is reported, even while nobody uses it (health.go).
+//  7. Each disk is complete in itself, so these hold for it whatever becomes of the others (disks.go).
 package extent
 
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"strake/internal/coordinator"
-	"strake/internal/disk"
 	"strake/internal/health"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -56,19 +56,16 @@ type Config struct {
 	Limits Limits
 }
 
-// Disk is one of a node's disks.
-type Disk struct {
-	Name    string  // As its operator knows it.
-	FS      disk.FS // The node's alone, until Run returns.
-	ForLogs bool    // It takes the logs, and other extents only if no other disk can.
-}
-
 var errClosed = rpc.Errorf(rpc.Unavailable, "the extent node is shutting down")
 
 // Node is an extent node.
 type Node struct {
 	config Config
-	stores []*store
+
+	// attached is replaced whole, under changing and placing. It is never empty.
+	attached atomic.Pointer[[]*store]
+	changing sync.Mutex // Held while a disk is attached or detached, and while the stores start or stop.
+	started  bool
 
 	// placing is held from choosing a store for an extent until that store has it, or is copying it.
 	// So an extent is never made on two disks at once.
@@ -82,17 +79,13 @@ type Node struct {
 }
 
 // Open recovers what the disks hold and takes requests, which make progress once Run is called.
+// It fails only if no disk can be opened.
 func Open(config Config) (*Node, error) {
 	config.Boot = cmp.Or(config.Boot, rand.Uint64())
 	config.Log = cmp.Or(config.Log, slog.Default())
 	n := &Node{config: config}
-	for _, d := range config.Disks {
-		s, err := openStore(&n.config, d)
-		if err != nil {
-			n.closeStores()
-			return nil, fmt.Errorf("opening the extents in %s: %w", d.Name, err)
-		}
-		n.stores = append(n.stores, s)
+	if err := n.openDisks(); err != nil {
+		return nil, err
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.register()
@@ -135,9 +128,12 @@ func serve[Request, Response any](n *Node, p rpc.Procedure[Request, Response], h
 // Run works until ctx ends, and then closes the node's files. A failed disk does
 // not end it: the node reports that, and serves what it still can.
 func (n *Node) Run(ctx context.Context) error {
-	for _, s := range n.stores {
+	n.changing.Lock()
+	for _, s := range n.stores() {
 		s.start()
 	}
+	n.started = true
+	n.changing.Unlock()
 	n.running.Go(n.sendHeartbeats)
 	<-ctx.Done()
 
@@ -150,11 +146,13 @@ func (n *Node) Run(ctx context.Context) error {
 }
 
 func (n *Node) closeStores() {
-	for _, s := range n.stores {
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	for _, s := range n.stores() {
 		s.stop()
 	}
 	n.running.Wait()
-	for _, s := range n.stores {
+	for _, s := range n.stores() {
 		s.close()
 	}
 }

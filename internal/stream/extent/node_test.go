@@ -218,7 +218,7 @@ func TestMoreFilesThanMayBeOpen(t *testing.T) {
 		for id, want := range stored {
 			r.wantStored(id, want)
 		}
-		if open := r.node.stores[0].files.open.Len(); open > maxIdleFiles {
+		if open := r.node.stores()[0].files.open.Len(); open > maxIdleFiles {
 			r.t.Errorf("%d files are open", open)
 		}
 	})

@@ -68,7 +68,7 @@ type Stats struct {
 
 // Stats never waits for a disk.
 func (n *Node) Stats() (sum Stats) {
-	for _, s := range n.stores {
+	for _, s := range n.stores() {
 		stats := s.stats()
 		sum.add(stats.Counters)
 		sum.Replicas += stats.Replicas
@@ -120,14 +120,14 @@ func (n *Node) relayHold(ids []stream.ExtentID) (rpc.None, error) {
 }
 
 func (n *Node) report() stream.NodeReport {
-	report := stream.NodeReport{Node: n.config.Self, Boot: n.config.Boot, Failed: true}
-	for _, s := range n.stores {
-		status := s.status()
-		report.Disks = append(report.Disks, status)
+	report := stream.NodeReport{Node: n.config.Self, Boot: n.config.Boot, Failed: true, Disks: n.Disks()}
+	for _, status := range report.Disks {
 		report.UsedBytes += status.UsedBytes
 		if status.Failure == "" {
 			report.Failed, report.FreeBytes = false, report.FreeBytes+status.FreeBytes
 		}
+	}
+	for _, s := range n.stores() {
 		s.mu.Lock()
 		report.Damaged = slices.AppendSeq(report.Damaged, maps.Keys(s.damaged))
 		s.mu.Unlock()

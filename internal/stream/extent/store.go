@@ -3,7 +3,9 @@ package extent
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -47,6 +49,8 @@ func (l Limits) withDefaults() Limits {
 type store struct {
 	node      *Config
 	name      string
+	volume    uint64
+	opening   uint64 // Random, and new each time that a disk is opened.
 	forLogs   bool
 	limits    Limits
 	log       *slog.Logger
@@ -93,10 +97,13 @@ type store struct {
 }
 
 // openStore recovers what a disk holds. The store makes progress once it is started.
+// With an error, it returns an empty store that has failed.
 func openStore(node *Config, d Disk) (*store, error) {
 	s := &store{
 		node:       node,
 		name:       d.Name,
+		volume:     d.Volume,
+		opening:    rand.Uint64(),
 		forLogs:    d.ForLogs,
 		limits:     node.Limits.withDefaults(),
 		log:        node.Log.With("disk", d.Name),
@@ -111,7 +118,7 @@ func openStore(node *Config, d Disk) (*store, error) {
 		copies:     map[stream.ExtentID]*copyJob{},
 		staleNotes: map[stream.ExtentID]bool{},
 		next:       new(round),
-		logCache:   logCache{limit: node.LogCacheBytes / int64(len(node.Disks))},
+		logCache:   logCache{limit: node.LogCacheBytes}, // Logs go to one disk at a time.
 	}
 	s.files = newFileCache(s.fs)
 	s.roundDue.L, s.drained.L = &s.mu, &s.mu
@@ -119,15 +126,30 @@ func openStore(node *Config, d Disk) (*store, error) {
 	s.bulkReads.init(s, bulkReadWorkers)
 	s.backgroundReads.init(s, bulkReadWorkers)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	if err := s.recoverState(); err != nil {
-		s.cancel()
-		s.files.close()
-		return nil, err
+	err := d.Err
+	if err == nil {
+		err = s.recoverState()
+	}
+	if err != nil {
+		s.abandonRecovery(err)
+		return s, fmt.Errorf("%s: %w", d.Name, err)
 	}
 	return s, nil
 }
 
+func (s *store) abandonRecovery(cause error) {
+	s.failLocked(cause)
+	s.journal, s.fileBytes = new(journal.Journal), 0
+	clear(s.replicas)
+	clear(s.damaged)
+	s.stop()
+	s.files.close()
+}
+
 func (s *store) start() {
+	if s.ctx.Err() != nil {
+		return
+	}
 	s.running.Go(s.commitRounds)
 	s.running.Go(s.tendJournal)
 	s.running.Go(s.reclaimJournal)

@@ -9,7 +9,7 @@ import (
 // noteDisks takes an inventory when a disk fails, recovers, comes or goes. Only the node knows
 // which replicas are on which disk.
 func (m *Manager) noteDisks(n *node, disks []stream.DiskStatus) {
-	alike := func(a, b stream.DiskStatus) bool { return a.Name == b.Name && a.Failure == b.Failure }
+	alike := func(a, b stream.DiskStatus) bool { return a.Opening == b.Opening && a.Failure == b.Failure }
 	if n.disks != nil && !slices.EqualFunc(n.disks, disks, alike) {
 		n.inventoryAt = min(n.inventoryAt, m.now)
 	}

@@ -14,7 +14,10 @@ const exhaustedDivisor = 16
 
 func (n *node) capacityBytes() int64 { return n.usedBytes + n.freeBytes }
 
-func (n *node) reserveBytes() int64 { return stream.ReserveBytes(n.capacityBytes()) }
+func (n *node) reserveBytes() int64 {
+	disks := int64(max(1, len(n.disks)))
+	return disks * stream.ReserveBytes(n.capacityBytes()/disks)
+}
 
 func (n *node) full() bool { return n.boot != 0 && n.freeBytes <= n.reserveBytes() }
 

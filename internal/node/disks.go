@@ -1,0 +1,154 @@
+package node
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"strake/internal/admin"
+	"strake/internal/disk"
+	"strake/internal/stream"
+	"strake/internal/stream/extent"
+	"strake/internal/wait"
+)
+
+const (
+	extentsDir          = "extents"
+	configCheckInterval = time.Second
+)
+
+// DiskDirs lists the directories that hold a node's extents, given its data directory. That is one of
+// them if the configuration names no others, or if it has been one before and still has extents.
+func (c *Config) DiskDirs(dataDir string) (dirs []string) {
+	if _, err := os.Stat(filepath.Join(dataDir, extentsDir)); err == nil || len(c.Disks) == 0 {
+		dirs = append(dirs, filepath.Clean(dataDir))
+	}
+	for _, dir := range append(slices.Clone(c.Disks), c.LogDisk) {
+		if path := within(dataDir, dir); dir != "" && !slices.Contains(dirs, path) {
+			dirs = append(dirs, path)
+		}
+	}
+	return dirs
+}
+
+func within(dataDir, dir string) string {
+	if filepath.IsAbs(dir) {
+		return filepath.Clean(dir)
+	}
+	return filepath.Join(dataDir, dir)
+}
+
+// diskKeeper opens a node's disks for its extent node, and follows changes to their list.
+type diskKeeper struct {
+	*process
+	node *extent.Node
+	open map[string]disk.FS // By directory.
+}
+
+func (p *process) addExtentNode() (err error) {
+	if !p.config.Has(admin.Extent) {
+		return nil
+	}
+	k := &diskKeeper{process: p, open: map[string]disk.FS{}}
+	config := extent.Config{
+		Self: p.self, Endpoint: p.endpoint, Leader: p.leader, LogCacheBytes: p.config.logCacheMemory(), Log: p.log.With("role", admin.Extent),
+	}
+	loadedAt := modifiedAt(p.config.path)
+	for _, dir := range p.config.DiskDirs(p.config.DataDir) {
+		config.Disks = append(config.Disks, k.openDisk(dir, p.config))
+	}
+	if k.node, err = extent.Open(config); err != nil {
+		k.closeAll()
+		return err
+	}
+	p.sources.Extents = k.node.Stats
+	p.parts = append(p.parts, part{name: "extent node", run: func(ctx context.Context) error {
+		defer k.closeAll()
+		return k.node.Run(ctx)
+	}}, part{name: "disks", run: infallible(func(ctx context.Context) { k.follow(ctx, loadedAt) })})
+	return nil
+}
+
+// openDisk refuses, by its label, a disk of another node or cluster.
+func (k *diskKeeper) openDisk(dir string, config *Config) extent.Disk {
+	d := extent.Disk{Name: dir, ForLogs: config.LogDisk != "" && dir == within(k.config.DataDir, config.LogDisk)}
+	if dir != filepath.Clean(k.config.DataDir) {
+		_, d.Err = openLabel(dir, k.config, k.log)
+	} else if k.node != nil { // At the start, it has just been checked.
+		d.Err = k.label.restore()
+	}
+	if d.Err != nil {
+		return d
+	}
+	files, err := disk.OS(filepath.Join(dir, extentsDir))
+	if d.Err = err; err == nil {
+		k.open[dir], d.FS, d.Volume = files, k.outside.disk(files), disk.Volume(dir)
+	}
+	return d
+}
+
+func (k *diskKeeper) close(dir string) {
+	if files := k.open[dir]; files != nil {
+		_ = files.Close() // It only gives up the lock.
+		delete(k.open, dir)
+	}
+}
+
+func (k *diskKeeper) closeAll() {
+	for dir := range k.open {
+		k.close(dir)
+	}
+}
+
+func modifiedAt(path string) time.Time {
+	info, err := os.Stat(path)
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
+}
+
+// follow acts whenever node.toml has been written or touched. A failed disk is never opened again
+// unasked, since the empty directory in its place may be only a mount point.
+func (k *diskKeeper) follow(ctx context.Context, seen time.Time) {
+	for range wait.Beats(ctx, configCheckInterval) {
+		at := modifiedAt(k.config.path)
+		if at.Equal(seen) {
+			continue
+		}
+		seen = at
+		if config, err := ReadConfig(k.config.path); err != nil {
+			k.log.Error("the disks stay as they are, since the configuration cannot be read", "error", err)
+		} else {
+			k.update(config)
+		}
+	}
+}
+
+// update opens the disks that are new or have failed, and then lets go of those that are no longer listed.
+func (k *diskKeeper) update(config *Config) {
+	wanted, known := config.DiskDirs(k.config.DataDir), k.node.Disks()
+	for _, dir := range wanted {
+		working := slices.ContainsFunc(known, func(d stream.DiskStatus) bool { return d.Name == dir && d.Failure == "" })
+		if !working && k.release(dir) && k.node.Attach(k.openDisk(dir, config)) == nil {
+			k.log.Info("a disk is in service", "disk", dir)
+		}
+	}
+	for _, d := range known {
+		if !slices.Contains(wanted, d.Name) && k.release(d.Name) {
+			k.node.Detach(d.Name)
+			k.log.Info("a disk is no longer used", "disk", d.Name)
+		}
+	}
+}
+
+func (k *diskKeeper) release(dir string) bool {
+	if err := k.node.Release(dir); err != nil {
+		k.log.Error("a disk stays as it is", "error", err)
+		return false
+	}
+	k.close(dir)
+	return true
+}

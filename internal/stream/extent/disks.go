@@ -1,0 +1,151 @@
+package extent
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"strake/internal/disk"
+	"strake/internal/stream"
+)
+
+// Disk is one of a node's disks.
+type Disk struct {
+	Name    string  // As its operator knows it.
+	FS      disk.FS // The node's alone, until the disk is released or Run returns.
+	Err     error   // Why there is no FS, if there is none.
+	ForLogs bool    // It takes the logs, and other extents only if no other disk can.
+	Volume  uint64  // Disks with the same one share their free space, unless it is zero.
+}
+
+var errReleased = errors.New("it has been taken out of service")
+
+func (n *Node) stores() []*store { return *n.attached.Load() }
+
+func (n *Node) openDisks() error {
+	stores := make([]*store, len(n.config.Disks))
+	failures := make([]error, len(stores))
+	var opening sync.WaitGroup
+	for i, d := range n.config.Disks {
+		opening.Go(func() { stores[i], failures[i] = openStore(&n.config, d) })
+	}
+	opening.Wait()
+	if !slices.Contains(failures, nil) {
+		return fmt.Errorf("opening the extents: %w", cmp.Or(errors.Join(failures...), errors.New("the node has no disk")))
+	}
+	for i, s := range stores {
+		dropDuplicates(s, stores[:i])
+	}
+	n.attached.Store(&stores)
+	return nil
+}
+
+// Attach brings a disk into service while the node runs, in place of any of that name, which must
+// have been released. If it cannot be opened, it is reported as failed.
+func (n *Node) Attach(d Disk) error {
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	if n.ctx.Err() != nil {
+		return errClosed
+	}
+	s, err := openStore(&n.config, d)
+	n.placing.Lock()
+	defer n.placing.Unlock()
+	others := n.storesBut(d.Name)
+	for _, other := range others {
+		_ = s.obey(other.managerEpoch()) // It keeps the highest.
+	}
+	dropDuplicates(s, others)
+	if n.started {
+		s.start()
+	}
+	// The order decides which disk takes the logs, so a disk keeps its place.
+	at := slices.IndexFunc(n.stores(), func(s *store) bool { return s.name == d.Name })
+	if at < 0 {
+		at = len(others)
+	}
+	n.attached.Store(new(slices.Insert(others, at, s)))
+	return err
+}
+
+// Release stops using a disk, which counts as failed from then on. Its FS may then be closed.
+func (n *Node) Release(name string) error {
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	at := slices.IndexFunc(n.stores(), func(s *store) bool { return s.name == name })
+	if at < 0 {
+		return nil
+	}
+	s := n.stores()[at]
+	if s.status().Hung {
+		return fmt.Errorf("%s cannot be released while calls to it are unanswered", name)
+	}
+	s.mu.Lock()
+	s.failure = cmp.Or(s.failure, errReleased)
+	s.mu.Unlock()
+	s.stop()
+	s.close()
+	return nil
+}
+
+// Detach forgets a disk that has been released, unless it is the last.
+func (n *Node) Detach(name string) {
+	time.Sleep(stream.MaxLease) // Only its store can tell a fence of the leases that it has granted.
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	n.placing.Lock()
+	defer n.placing.Unlock()
+	if others := n.storesBut(name); len(others) > 0 {
+		n.attached.Store(&others)
+	}
+}
+
+func (n *Node) storesBut(name string) []*store {
+	return slices.DeleteFunc(slices.Clone(n.stores()), func(s *store) bool { return s.name == name })
+}
+
+// dropDuplicates leaves one replica of each extent that both a newcomer and another store have. That
+// happens when a disk comes back after its replicas were made again on the same node.
+func dropDuplicates(newcomer *store, others []*store) {
+	if len(others) == 0 {
+		return
+	}
+	arrived := map[stream.ExtentID]stream.ReplicaState{}
+	for _, r := range newcomer.inventory() {
+		arrived[r.Extent] = r
+	}
+	for _, other := range others {
+		for _, r := range other.inventory() {
+			switch rival, both := arrived[r.Extent]; {
+			case !both:
+			case r.Writable || compareWorth(r, rival) >= 0:
+				newcomer.discard(r.Extent)
+			default:
+				other.discard(r.Extent)
+			}
+		}
+	}
+}
+
+// Disks describes each disk. Those that share a volume each show an equal part of its free space.
+func (n *Node) Disks() []stream.DiskStatus { return describe(n.stores()) }
+
+func describe(stores []*store) []stream.DiskStatus {
+	disks := make([]stream.DiskStatus, len(stores))
+	for i, s := range stores {
+		disks[i] = s.status()
+	}
+	for i, s := range stores {
+		sharers := int64(1)
+		for j, other := range stores {
+			if j != i && s.volume != 0 && other.volume == s.volume && disks[j].Failure == "" {
+				sharers++
+			}
+		}
+		disks[i].FreeBytes /= sharers
+	}
+	return disks
+}

@@ -1,0 +1,106 @@
+package extent
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/disk/disktest"
+	"strake/internal/rpc"
+	"strake/internal/rpc/rpctest"
+	"strake/internal/stream"
+)
+
+func TestChooseDisk(t *testing.T) {
+	ordinary := func(free int64) candidate { return candidate{working: true, freeBytes: free} }
+	quick, failed := candidate{working: true, forLogs: true, freeBytes: 100}, candidate{freeBytes: 100}
+	for name, tc := range map[string]struct {
+		disks []candidate
+		isLog bool
+		draw  float64
+		want  int
+	}{
+		"by free space":                {[]candidate{ordinary(10), ordinary(30)}, false, 0.24, 0},
+		"which the second has more of": {[]candidate{ordinary(10), ordinary(30)}, false, 0.26, 1},
+		"logs share a journal":         {[]candidate{failed, ordinary(10), ordinary(30)}, true, 0.9, 1},
+		"on the quick disk":            {[]candidate{ordinary(10), quick}, true, 0, 1},
+		"which files keep off":         {[]candidate{quick, ordinary(10)}, false, 0, 1},
+		"unless the rest are full":     {[]candidate{ordinary(0), quick}, false, 0, 1},
+		"a full disk beats a dead one": {[]candidate{failed, ordinary(0)}, true, 0, 1},
+	} {
+		if got := chooseDisk(tc.disks, tc.isLog, tc.draw); got != tc.want {
+			t.Errorf("%s: got %d, want %d", name, got, tc.want)
+		}
+	}
+}
+
+func (r *rig) attach(name string, memory *disktest.Memory) {
+	r.t.Helper()
+	tree, err := memory.Mount()
+	r.ok(err)
+	r.ok(r.node.Attach(Disk{Name: name, FS: tree}))
+}
+
+func TestAFailedDiskTakesOnlyItsOwnReplicas(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		call(r, stream.Create, stream.CreateRequest{Manager: 5, Kind: stream.Log, Extents: []stream.ExtentID{1}})
+		r.attach("second", disktest.NewMemory(2))
+		r.disk.Vanish()
+		time.Sleep(upkeepInterval)
+		if got := r.nextHeartbeat(); got.Failed || got.Disks[0].Failure == "" || got.Disks[1].Failure != "" {
+			r.t.Fatalf("reported %+v", got)
+		}
+		call(r, stream.Create, stream.CreateRequest{Manager: 5, Kind: stream.Log, Extents: []stream.ExtentID{2}})
+		r.wantStored(2, r.grow(2, nil, 100))
+		if got := call(r, stream.Inventory, 5); len(got) != 2 || !got[0].Damaged || got[1].Damaged {
+			r.t.Errorf("the inventory is %+v", got)
+		}
+
+		r.ok(r.node.Release(""))
+		r.node.Detach("")
+		r.wantCode("a superseded manager", try(r, stream.Fence, stream.FenceRequest{Manager: 4}), rpc.Fenced)
+	})
+}
+
+func TestASwappedDiskTrustsNothingOfItsPast(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		r.attach("second", disktest.NewMemory(2))
+		time.Sleep(time.Minute)
+		r.create(stream.Log, 1)
+		old := r.disk.Snapshot()
+		r.create(stream.Log, 2)
+		r.grow(1, nil, 100)
+		r.ok(r.node.Release(""))
+		r.disk.Restore(old)
+		r.attach("", r.disk)
+		r.wantCode("an append that fits the old disk", <-r.send(1, 0, r.payload(1, 0, 100)), rpc.Fenced)
+		for id, want := range map[stream.ExtentID]stream.Standing{1: stream.Restarted, 2: stream.Missing} {
+			if got := r.fence(id); got.Standing != want || got.LeaseLeft != stream.MaxLease {
+				r.t.Errorf("got %+v", got)
+			}
+		}
+	})
+}
+
+func TestADiskThatReturnsLeavesOneReplicaOfEachExtent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := rpctest.NewNetwork()
+		r, source := newRig(t, network, "a", 1), newRig(t, network, "b", 1)
+		r.create(stream.Rows, 1, 2)
+		source.create(stream.Rows, 1)
+		r.grow(1, nil, 100)
+		stored := source.grow(1, nil, 100, 100)
+		r.attach("second", disktest.NewMemory(2))
+		r.ok(r.node.Release(""))
+		r.disk.Crash()
+		call(r, stream.Copy, stream.CopyRequest{Extent: stream.Extent{ID: 1, Sealed: true, Length: int64(len(stored)), Replicas: []coordinator.Member{source.self}}})
+		r.attach("", r.disk)
+		want := []stream.ReplicaState{{Extent: 1, Length: int64(len(stored)), Sealed: true}, {Extent: 2}}
+		if got := call(r, stream.Inventory, 0); !slices.Equal(got, want) || r.node.Stats().Replicas != 2 {
+			t.Errorf("the inventory is %+v, of %d replicas", got, r.node.Stats().Replicas)
+		}
+		r.wantStored(1, stored)
+	})
+}
