@@ -68,7 +68,7 @@ func (c *caller) call(q request) (status int, err error) {
 		f.inFlight.Add(-1)
 		status = c.response.StatusCode()
 		if crowd != nil && err == nil {
-			crowd.add(status, time.Since(now))
+			crowd.add(status, now)
 		}
 		if err == nil && status < http.StatusInternalServerError {
 			f.markSound()

@@ -116,16 +116,27 @@ func (r *recorder) fill(stage *Stage) {
 }
 
 // attempts times single attempts, by their answers.
-type attempts struct{ admitted, refused liveHistogram }
+type attempts struct {
+	began             time.Time
+	admitted, refused liveHistogram
+	bySecond          []liveHistogram // The admitted, by when they were sent.
+}
 
-func (a *attempts) add(status int, took time.Duration) {
+func (a *attempts) add(status int, sent time.Time) {
+	bucket := bucketOf(time.Since(sent))
 	if status == http.StatusServiceUnavailable {
-		a.refused[bucketOf(took)].Add(1)
-	} else {
-		a.admitted[bucketOf(took)].Add(1)
+		a.refused[bucket].Add(1)
+		return
+	}
+	a.admitted[bucket].Add(1)
+	if second := int(sent.Sub(a.began) / time.Second); second < len(a.bySecond) {
+		a.bySecond[second][bucket].Add(1)
 	}
 }
 
 func (a *attempts) fill(stage *Stage) {
 	stage.Admitted, stage.Refused = latency("admitted", a.admitted.snapshot()), latency("refused", a.refused.snapshot())
+	for i := range a.bySecond {
+		stage.AdmittedBySecond = append(stage.AdmittedBySecond, latency("admitted", a.bySecond[i].snapshot()))
+	}
 }

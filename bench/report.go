@@ -29,8 +29,9 @@ type Stage struct {
 	Examples  []string      `json:"examples,omitempty"`
 
 	// These are of single attempts, and only where there was a Crowd.
-	Admitted Latency `json:"admitted,omitzero"`
-	Refused  Latency `json:"refused,omitzero"`
+	Admitted         Latency   `json:"admitted,omitzero"`
+	Refused          Latency   `json:"refused,omitzero"`
+	AdmittedBySecond []Latency `json:"admitted_by_second,omitempty"`
 
 	ServerCPU     time.Duration `json:"server_cpu_ns"`
 	GeneratorCPU  time.Duration `json:"generator_cpu_ns"`

@@ -121,7 +121,7 @@ func (g *Generator) Measure(plan Plan) *Stage {
 	r.surge.Store(0)
 	defer r.watchFrontends()()
 	if plan.Crowd {
-		r.crowd.Store(new(attempts))
+		r.crowd.Store(&attempts{began: start, bySecond: make([]liveHistogram, end.Sub(start)/time.Second)})
 		defer func() { r.crowd.Swap(nil).fill(stage) }()
 	}
 

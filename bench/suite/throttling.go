@@ -56,6 +56,11 @@ func overload(times int) func(*trial) error {
 		t.say("%d times the best: %.0f%% of it completed; admitted p50 %.0f p99 %.0f ms; %d refused, p50 %.0f p99 %.0f ms; %d other retries, %d MiB, %s",
 			times, 100*flood.Summary.Rate/best.Summary.Rate, flood.Admitted.P50, flood.Admitted.P99,
 			flood.Refused.Requests, flood.Refused.P50, flood.Refused.P99, max(0, flood.Retries-flood.Refused.Requests), peakMiB(flood.ResidentBytes), upsets)
+		var rates, waits string
+		for _, second := range flood.AdmittedBySecond {
+			rates, waits = rates+fmt.Sprintf(" %.0f", 100*float64(second.Requests)/best.Summary.Rate), waits+fmt.Sprintf(" %.0f", second.P99)
+		}
+		t.say("by seconds, %% of the best:%s; p99:%s", rates, waits)
 		t.say("half again, %.1f s after the last request was due: %s; p99 from %d s on is %.2f times what it was",
 			after.Started.Sub(flood.Started.Add(flood.Duration)).Seconds(), course(after),
 			recoverySeconds, after.Between(recoverySeconds, len(after.Seconds)).All.P99/before.Summary.All.P99)

@@ -34,9 +34,9 @@ var ErrOverloaded = errors.New("the node has more work than it can do")
 // idles while work waits. Admitted work holds nothing, so it may block on a lock, a disk or a peer
 // for as long as it likes; and its cost need only be right in proportion to that of other work.
 type Controller struct {
-	burst       int64        // The most credit that is saved up.
-	credit      atomic.Int64 // Nanoseconds of work that may begin without waiting.
-	backlogged  atomic.Bool  // Requests are waiting, and later ones must not overtake them.
+	burst       int64             // The most credit that is saved up.
+	credit      atomic.Int64      // Nanoseconds of work that may begin without waiting.
+	backlogged  [Bulk]atomic.Bool // Work of this class or a more urgent one is waiting, and must not be overtaken.
 	dispatching atomic.Bool
 	verdicts    sync.Pool
 
@@ -62,10 +62,15 @@ func New() *Controller {
 	return c
 }
 
-// TryAdmit reports whether a small request may begin at once. If not, its caller describes it to
-// Submit or Admit. This is all that a request pays while there are processors to spare.
-func (c *Controller) TryAdmit(cost time.Duration) bool {
-	if c.backlogged.Load() || c.credit.Load() <= 0 {
+// TryAdmit reports whether a Command or a Request may begin at once. If not, its caller describes it to
+// Submit or Admit. This is all that either pays while there are processors to spare. Commands may borrow
+// from the next round, so that those of requests which have already waited seldom wait again.
+func (c *Controller) TryAdmit(class Class, cost time.Duration) bool {
+	floor := int64(0)
+	if class == Command {
+		floor = -int64(round) / 2
+	}
+	if c.backlogged[class].Load() || c.credit.Load() <= floor {
 		return false
 	}
 	if c.credit.Add(-int64(cost)) < c.burst/2 {
@@ -79,7 +84,7 @@ func (c *Controller) Submit(work Work, waiter Waiter) {
 	now := time.Now()
 	c.mu.Lock()
 	c.queue.Push(work, waiter, now)
-	c.backlogged.Store(c.hasRequests())
+	c.noteBacklog()
 	c.mu.Unlock()
 	c.wake()
 }
@@ -112,7 +117,10 @@ func (c *Controller) Delay() (longest time.Duration) {
 	return longest
 }
 
-func (c *Controller) hasRequests() bool { return c.queue.Len(Command)+c.queue.Len(Request) > 0 }
+func (c *Controller) noteBacklog() {
+	c.backlogged[Command].Store(c.queue.Len(Command) > 0)
+	c.backlogged[Request].Store(c.queue.Len(Command)+c.queue.Len(Request) > 0)
+}
 
 func (c *Controller) wake() {
 	if !c.dispatching.Load() && c.dispatching.CompareAndSwap(false, true) {
@@ -164,7 +172,8 @@ func (c *Controller) decide(decided []decision, now time.Time) (_ []decision, mo
 		}
 	}
 
-	budget := int64(round)
+	saved := c.credit.Load()
+	budget := int64(round) + min(0, max(saved, -int64(round)/2))
 	clear(c.spent)
 	for e := c.queue.Next(); e != nil && budget > 0; e = c.queue.Next() {
 		flow := e.Flow
@@ -181,9 +190,9 @@ func (c *Controller) decide(decided []decision, now time.Time) (_ []decision, mo
 		c.ledger.record(&e.Work, now.Sub(e.Since), true)
 		decided = append(decided, decision{waiter: c.queue.Take(e)})
 	}
-	credit := min(max(c.credit.Load(), 0)+max(budget, 0), c.burst)
+	credit := min(max(saved, 0)+max(budget, 0), c.burst)
 	c.credit.Store(credit)
-	c.backlogged.Store(c.hasRequests())
+	c.noteBacklog()
 
 	// Submit pushes under the lock before it wakes, so no work is left without a dispatcher.
 	more = c.queue.Next() != nil || credit < c.burst/2
@@ -191,7 +200,7 @@ func (c *Controller) decide(decided []decision, now time.Time) (_ []decision, mo
 	return decided, more
 }
 
-func waitOf(e *Entry[Waiter], now time.Time) time.Duration {
+func waitOf[T any](e *Entry[T], now time.Time) time.Duration {
 	if e == nil {
 		return 0
 	}

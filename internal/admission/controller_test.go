@@ -138,7 +138,7 @@ func TestWorkThatBlocksHoldsUpNothing(t *testing.T) {
 		var begun atomic.Int32
 		for range tasks {
 			go func() {
-				if c.TryAdmit(quantum) || c.Admit(t.Context(), Work{Class: Command, Cost: int64(quantum)}) == nil {
+				if c.TryAdmit(Command, quantum) || c.Admit(t.Context(), Work{Class: Command, Cost: int64(quantum)}) == nil {
 					begun.Add(1)
 					<-unblock
 				}
@@ -170,7 +170,7 @@ func TestACrowdThatComesStraightBackGetsFewRefusals(t *testing.T) {
 		if r.Wait("another"); time.Since(asked) > refusalInterval {
 			t.Errorf("another tenant's refusal waited %v", time.Since(asked))
 		}
-		if clients.Wait(); sent.Load() > crowd*int64(2+length/time.Second) || time.Since(end) > 5*time.Second {
+		if clients.Wait(); sent.Load() > crowd*int64(2+length/time.Second) || time.Since(end) > maxWait+refusalInterval {
 			t.Errorf("%d refusals were sent, the last %v after the end", sent.Load(), time.Since(end))
 		}
 	})

@@ -5,7 +5,7 @@ import "time"
 const (
 	// Under lasting overload, a request that has waited targetWait is refused. At other times it may
 	// wait for maxWait, since a retry costs its client more than that.
-	targetWait = 40 * time.Millisecond
+	targetWait = 20 * time.Millisecond
 	maxWait    = 2 * time.Second
 
 	// Overload is lasting if the backlog has not shrunk in a whole shedInterval. A backlog of
@@ -24,15 +24,16 @@ type shedder struct {
 
 // sheds reports whether to refuse the oldest of backlog requests, which has waited so long.
 func (s *shedder) sheds(waited time.Duration, backlog int, now time.Time) bool {
-	if waited <= targetWait || backlog <= minBacklog {
+	elapsed := now.Sub(s.since)
+	switch {
+	case waited <= targetWait:
 		s.since = time.Time{}
-		return waited > maxWait
-	}
-	if now.Before(s.shedding) || !s.since.IsZero() && now.Sub(s.since) >= shedInterval && backlog >= s.backlog {
+	case now.Before(s.shedding), !s.since.IsZero() && elapsed >= shedInterval && backlog >= s.backlog:
 		s.shedding = now.Add(shedInterval)
 		return true
-	}
-	if s.since.IsZero() || now.Sub(s.since) >= shedInterval {
+	case backlog <= minBacklog:
+		s.since = time.Time{}
+	case s.since.IsZero() || elapsed >= shedInterval:
 		s.since, s.backlog = now, backlog
 	}
 	return waited > maxWait

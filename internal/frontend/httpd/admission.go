@@ -130,7 +130,7 @@ func (x *Exchange) Admit(tenant, flow string) error {
 	}
 	x.claims.admitted = true
 	cost := requestCost + time.Duration(min(max(x.ContentLength, 0), sliceBytes))
-	if x.server.controller.TryAdmit(cost) {
+	if x.server.controller.TryAdmit(admission.Request, cost) {
 		return nil
 	}
 	x.claims.queuedAs = cmp.Or(tenant, x.tenant())

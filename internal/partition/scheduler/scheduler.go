@@ -119,7 +119,7 @@ func (t *Ticket) Start(task Task) {
 	t.task = task
 	work := t.work
 	work.Cost += int64(commandCost) - commandBytes
-	if work.Class == admission.Command && t.scheduler.controller.TryAdmit(time.Duration(work.Cost)) {
+	if work.Class == admission.Command && t.scheduler.controller.TryAdmit(work.Class, time.Duration(work.Cost)) {
 		t.Admitted(nil)
 	} else {
 		t.scheduler.controller.Submit(work, t)
