@@ -41,6 +41,10 @@ func retry(call func() (uintptr, syscall.Errno)) (int, error) {
 //go:norace
 //go:uintptrescapes
 func block(trap, a1, a2, a3, a4 uintptr) (uintptr, syscall.Errno) {
+	if plain {
+		n, _, errno := syscall.Syscall6(trap, a1, a2, a3, a4, 0, 0)
+		return n, errno
+	}
 	entersyscallblock()
 	n, _, errno := syscall.RawSyscall6(trap, a1, a2, a3, a4, 0, 0)
 	exitsyscall()

@@ -30,6 +30,9 @@ const (
 // address space: so this reserves that much, marks it, and hands it back. Call it
 // at the start, before setting a memory limit.
 func PrepareHeap(heapBytes int64) {
+	if plain {
+		return
+	}
 	var pieces []uintptr
 	percent := debug.SetGCPercent(-1)
 	for range min(heapBytes, maxReservedBytes) / reservationBytes {

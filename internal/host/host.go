@@ -5,3 +5,9 @@
 //  1. Where a request is refused, the process is merely slower.
 //  2. Block and BlockOn give what the same system call would without them.
 package host
+
+var plain bool
+
+// UsePlainRuntime switches off all that relies on the internals of Go's runtime: giving up a processor
+// before a disk call, and preparing the heap. Call it at the start, before anything else here.
+func UsePlainRuntime() { plain = true }

@@ -47,6 +47,8 @@ type Config struct {
 	Disks   []string `toml:"disks,omitempty" comment:"Directories for extents, one on each disk, relative to data_dir. The node follows changes to these two as it runs."`
 	LogDisk string   `toml:"log_disk,omitempty" comment:"One more, on a quick disk, for the logs."`
 
+	PlainRuntime bool `toml:"plain_runtime" comment:"True gives up the speed that comes from relying on the internals of Go's runtime."`
+
 	FaultFile string `toml:"fault_file,omitempty" comment:"For tests only: the node's network, disk and clock misbehave as this file says."`
 
 	AdminToken   string             `toml:"admin_token,omitempty" comment:"The credential for the admin port."`

@@ -68,6 +68,9 @@ func tuneRuntime(config *Config) {
 	if config.CPUs > 0 && unset("GOMAXPROCS") {
 		runtime.GOMAXPROCS(config.CPUs)
 	}
+	if config.PlainRuntime {
+		host.UsePlainRuntime()
+	}
 	host.ShortenTimeSlices()
 	if config.Has(admin.Coordinator) { // The managers' memory grows with the cluster, and has no budget.
 		return
