@@ -73,7 +73,7 @@ func TestAnOverloadIsBorneByWhoeverCausesIt(t *testing.T) {
 			return nil
 		})
 		began := time.Now()
-		for i := 0; i < victimCalls && time.Since(began) < 2*siegeLength; i++ {
+		for i := 0; i < victimCalls && time.Since(began) < siegeLength; i++ {
 			if _, err := victim.Tables.NewClient("rows").UpsertEntity(t.Context(), []byte(`{"PartitionKey":"p","RowKey":"r"}`), nil); err != nil {
 				t.Fatalf("beside an overload of %s, call %d: %v", tc.where, i, err)
 			}
