@@ -16,6 +16,7 @@ const (
 	// neighbours of a hot key wait for little of it. All long-running work counts as one flow for that.
 	round   = 5 * time.Millisecond
 	quantum = time.Millisecond
+	maxDebt = int64(round) / 2
 
 	// A processor has run out of work if yielding it takes less than idleYield. One that is kept busy
 	// by work that never asks for admission counts as idle after maxYields, so that nothing starves.
@@ -68,7 +69,7 @@ func New() *Controller {
 func (c *Controller) TryAdmit(class Class, cost time.Duration) bool {
 	floor := int64(0)
 	if class == Command {
-		floor = -int64(round) / 2
+		floor = -maxDebt
 	}
 	if c.backlogged[class].Load() || c.credit.Load() <= floor {
 		return false
@@ -158,46 +159,53 @@ type decision struct {
 	err    error
 }
 
-// decide refuses what has waited too long, and spends one more round on the rest.
+// decide hands out one more round, and then refuses what has waited too long. In that order, a light
+// flow is served even if the last round was so long that all that waits is old.
 func (c *Controller) decide(decided []decision, now time.Time) (_ []decision, more bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	refuse := func(e *Entry[Waiter]) {
-		c.ledger.record(&e.Work, now.Sub(e.Since), false)
-		decided = append(decided, decision{c.queue.Remove(e), ErrOverloaded})
-	}
-	for class := range Bulk {
-		for e := c.queue.Oldest(class); c.shedders[class].sheds(waitOf(e, now), c.queue.Len(class), now); e = c.queue.Oldest(class) {
-			refuse(e)
-		}
-	}
-
 	saved := c.credit.Load()
-	budget := int64(round) + min(0, max(saved, -int64(round)/2))
-	clear(c.spent)
-	for e := c.queue.Next(); e != nil && budget > 0; e = c.queue.Next() {
-		flow := e.Flow
-		if e.Class >= Bulk {
-			flow = 0
-		}
-		if e.expired(now) {
-			refuse(e)
-			continue
-		} else if c.spent[flow] >= int64(quantum) {
-			break
-		}
-		budget, c.spent[flow] = budget-e.Cost, c.spent[flow]+e.Cost
-		c.ledger.record(&e.Work, now.Sub(e.Since), true)
-		decided = append(decided, decision{waiter: c.queue.Take(e)})
-	}
-	credit := min(max(saved, 0)+max(budget, 0), c.burst)
+	decided, left := c.spend(decided, int64(round)+min(0, max(saved, -maxDebt)), now)
+	credit := min(max(saved, 0)+max(left, 0), c.burst)
 	c.credit.Store(credit)
+
+	for class := range Bulk {
+		for c.shedders[class].sheds(waitOf(c.queue.Oldest(class), now), c.queue.Len(class), now) {
+			decided = append(decided, c.refuse(c.queue.Oldest(class), now))
+		}
+	}
 	c.noteBacklog()
 
 	// Submit pushes under the lock before it wakes, so no work is left without a dispatcher.
 	more = c.queue.Next() != nil || credit < c.burst/2
 	c.dispatching.Store(more)
 	return decided, more
+}
+
+func (c *Controller) spend(decided []decision, budget int64, now time.Time) (_ []decision, left int64) {
+	clear(c.spent)
+	for e := c.queue.Next(); e != nil && budget > 0; e = c.queue.Next() {
+		flow := e.Flow
+		if e.Class >= Bulk {
+			flow = 0
+		}
+		switch {
+		case e.expired(now), e.Class < Bulk && now.Sub(e.Since) > maxWait:
+			decided = append(decided, c.refuse(e, now))
+		case c.spent[flow] >= int64(quantum):
+			return decided, budget
+		default:
+			budget, c.spent[flow] = budget-e.Cost, c.spent[flow]+e.Cost
+			c.ledger.record(&e.Work, now.Sub(e.Since), true)
+			decided = append(decided, decision{waiter: c.queue.Take(e)})
+		}
+	}
+	return decided, budget
+}
+
+func (c *Controller) refuse(e *Entry[Waiter], now time.Time) decision {
+	c.ledger.record(&e.Work, now.Sub(e.Since), false)
+	return decision{c.queue.Remove(e), ErrOverloaded}
 }
 
 func waitOf[T any](e *Entry[T], now time.Time) time.Duration {

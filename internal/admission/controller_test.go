@@ -88,7 +88,7 @@ func TestOverloadShedsOnlyTheHeaviestAndServesTheRestPromptly(t *testing.T) {
 				if total := n.served["heavy"] + n.served["light"]; total < int(time.Second/testCost) {
 					t.Errorf("%s, %d times: %d were served in a second", name, times, total)
 				}
-				if n.refused["light"] > 0 || n.longest["light"] > tc.lightWait || n.longest["heavy"] > targetWait {
+				if n.refused["light"] > 0 || n.longest["light"] > tc.lightWait || n.longest["heavy"] > targetWait+round {
 					t.Errorf("%s, %d times: refused %v, and served after at most %v", name, times, n.refused, n.longest)
 				}
 			})
@@ -172,6 +172,19 @@ func TestACrowdThatComesStraightBackGetsFewRefusals(t *testing.T) {
 		}
 		if clients.Wait(); sent.Load() > crowd*int64(2+length/time.Second) || time.Since(end) > maxWait+refusalInterval {
 			t.Errorf("%d refusals were sent, the last %v after the end", sent.Load(), time.Since(end))
+		}
+	})
+}
+
+func TestALightFlowIsNotShedForAPauseThatWasNotItsDoing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode()
+		overload := func() { n.offer("heavy", 2, Work{Tenant: "noisy"}, nil) }
+		n.run(time.Second, overload)
+		n.offer("light", 1, Work{Tenant: "quiet"}, nil)
+		time.Sleep(2 * targetWait)
+		if n.run(round, overload); n.refused["heavy"] == 0 || n.served["light"] != 1 {
+			t.Errorf("served %v, refused %v", n.served, n.refused)
 		}
 	})
 }
