@@ -36,7 +36,7 @@ func overload(times int) func(*trial) error {
 	return func(t *trial) error {
 		t.depots = min(t.depots, fewDepots)
 		t.cores = t.overloadCores
-		g, err := t.prepare(t.depotsMix(bench.Surge{}), "--racks", "3", "--nodes-per-rack", "1", "--cpus", "1", "--memory", "1GiB")
+		g, err := t.prepare(t.depotsMix(bench.Surge{}), "--racks", "3", "--nodes-per-rack", "1", "--cpus", "1", "--memory", "3GiB")
 		if err != nil {
 			return err
 		}

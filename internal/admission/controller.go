@@ -177,7 +177,7 @@ func (c *Controller) decide(decided []decision, now time.Time) (_ []decision, mo
 	c.noteBacklog()
 
 	// Submit pushes under the lock before it wakes, so no work is left without a dispatcher.
-	more = c.queue.Next() != nil || credit < c.burst/2
+	more = c.queue.Next() != nil || credit < c.burst
 	c.dispatching.Store(more)
 	return decided, more
 }

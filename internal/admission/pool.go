@@ -3,11 +3,15 @@ package admission
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // A tenant gets more only while it holds at most tenantRatio times what would be left free.
 const tenantRatio = 3
+
+// A pool lends this fraction of its size besides, without asking to whom.
+const lendingDivisor = 16
 
 // Pool shares out something that work holds until it is done, such as memory. The more a tenant
 // holds, the more it must leave free. So one that holds little always finds room beside one that takes
@@ -15,6 +19,7 @@ const tenantRatio = 3
 type Pool struct {
 	name string
 	size int64
+	lent atomic.Int64
 
 	mu      sync.Mutex
 	free    int64
@@ -32,6 +37,19 @@ func (c *Controller) NewPool(name string, size int64) *Pool {
 	c.pools = append(c.pools, p)
 	return p
 }
+
+// Borrow takes no lock and needs no tenant, and is all that small work pays while little is in hand.
+// If it fails, the caller describes its work to TryAcquire. If it succeeds, Repay follows.
+func (p *Pool) Borrow(amount int64) bool {
+	if p.lent.Add(amount) > p.size/lendingDivisor {
+		p.Repay(amount)
+		return false
+	}
+	return true
+}
+
+// Repay gives back what was borrowed.
+func (p *Pool) Repay(amount int64) { p.lent.Add(-amount) }
 
 // TryAcquire is for work that cannot wait, because it has its memory already. No queue then gives each
 // flow its turn, so a flow is held to half of what it leaves free.

@@ -22,12 +22,12 @@ const (
 
 // claims are what a request holds until its answer has gone, and who pays for it.
 type claims struct {
-	account              string // Empty until its signature has been found good.
-	counted, overShare   bool
-	admitted             bool
-	head, transfer       int64
-	answer               int64
-	headTenant, queuedAs string
+	account                      string // Empty until its signature has been found good.
+	counted, borrowed, overShare bool
+	admitted                     bool
+	head, transfer               int64
+	answer                       int64
+	headTenant, queuedAs         string
 }
 
 // Identify says that the request is the account's. Until then it is anonymous, so that callers without a
@@ -49,7 +49,10 @@ func (x *Exchange) work(class admission.Class, cost int64) admission.Work {
 // CountInFlight refuses a request that would leave other tenants too few connections.
 func (x *Exchange) CountInFlight() error {
 	c := &x.claims
-	c.counted = c.counted || x.server.requests.TryAcquire(x.work(admission.Request, 1))
+	if !c.counted {
+		c.borrowed = x.server.requests.Borrow(1)
+		c.counted = c.borrowed || x.server.requests.TryAcquire(x.work(admission.Request, 1))
+	}
 	if c.overShare = !c.counted; c.overShare {
 		return admission.ErrOverloaded
 	}
@@ -103,7 +106,9 @@ func (x *Exchange) Cover(bytes int64) bool {
 
 func (x *Exchange) release() {
 	s, c := x.server, &x.claims
-	if c.counted {
+	if c.borrowed {
+		s.requests.Repay(1)
+	} else if c.counted {
 		s.requests.Release(x.work(admission.Request, 1))
 	}
 	if c.head > 0 {
@@ -115,7 +120,7 @@ func (x *Exchange) release() {
 	if c.answer > 0 {
 		s.answers.Release(x.work(admission.Bulk, c.answer))
 	}
-	c.counted, c.head, c.transfer, c.answer = false, 0, 0, 0
+	c.counted, c.borrowed, c.head, c.transfer, c.answer = false, false, 0, 0, 0
 }
 
 // Vouched reports whether the connection's last signed request was the account's. If this one claims to be

@@ -24,7 +24,8 @@ type reservation struct {
 // Reserve waits until ctx ends for the turn of a large request, which has yet to be sent. Its memory
 // is then kept for it until it comes, is cancelled, or has had the time that sending it could take.
 func (s *Scheduler) Reserve(ctx context.Context, e *partition.Envelope, bytes int) (partition.Reservation, error) {
-	work := describe(e, bytes, time.Time{})
+	t := s.newTicket(e, bytes, time.Time{})
+	work := t.work(admission.Bulk, t.bytes())
 	if s.uploads.Acquire(ctx, work) != nil {
 		return 0, errNoRoom
 	}

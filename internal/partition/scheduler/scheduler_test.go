@@ -27,7 +27,9 @@ func flood(s *Scheduler, most, size int, key func(i int) string) (held int64, re
 		if err != nil {
 			return held, err
 		}
-		held += t.work.Cost
+		if t.pool != nil { // What is only lent comes on top.
+			held += t.bytes()
+		}
 	}
 	return held, nil
 }
