@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"io"
 	"os"
 )
 
@@ -39,7 +40,7 @@ var native = binary.NativeEndian
 // boltFile reads a database that nothing is writing. It panics on a length that
 // reaches outside its page.
 type boltFile struct {
-	file      *os.File
+	file      io.ReaderAt
 	pageBytes int64
 	pages     uint64
 	root      []byte // The bucket of buckets.
@@ -47,7 +48,7 @@ type boltFile struct {
 
 // openBolt uses the later of the two meta pages. If either is bad, the other may
 // describe an earlier state, which the log then brings up to date.
-func openBolt(file *os.File) (*boltFile, error) {
+func openBolt(file io.ReaderAt) (*boltFile, error) {
 	b := &boltFile{file: file}
 	var latest uint64
 	for _, offset := range []int{0, os.Getpagesize()} {

@@ -131,17 +131,17 @@ func TestNoFlipOfAPagesCountHidesRecords(t *testing.T) {
 		g.commit(put(fmt.Sprint("key", i), "value"))
 	}
 	g.stop(0)
+	file, err := os.OpenFile(g.database(0), os.O_RDWR, 0)
+	must(t, err)
+	defer file.Close()
 	read := func() (revisions int, err error) {
-		_, err = readDatabase(g.database(0), func(_, _ []byte, _ *mvccpb.KeyValue) { revisions++ })
+		_, err = readDatabase(file, func(_, _ []byte, _ *mvccpb.KeyValue) { revisions++ })
 		return revisions, err
 	}
 	want, err := read()
 	must(t, err)
 	content, err := os.ReadFile(g.database(0))
 	must(t, err)
-	file, err := os.OpenFile(g.database(0), os.O_WRONLY, 0)
-	must(t, err)
-	defer file.Close()
 	for page := 2 * os.Getpagesize(); page < len(content); page += os.Getpagesize() {
 		for bit := 0; bit < 8 && int(native.Uint64(content[page:]))*os.Getpagesize() == page; bit++ {
 			at := page + pageElementsAt
@@ -170,19 +170,19 @@ func TestNoStalePageHidesChanges(t *testing.T) {
 	}
 	g.stop(0)
 	c, pageBytes := g.runs[0], os.Getpagesize()
+	file, err := os.OpenFile(g.database(0), os.O_RDWR, 0)
+	must(t, err)
+	defer file.Close()
 	check := func() (applied position, sequence uint64, err error) {
 		log, err := readLog(c.disk.current())
 		must(t, err)
-		applied, last, err := checkDatabase(g.database(0), log, func(_, _ []byte) {})
+		applied, last, err := checkDatabase(file, log, func(_, _ []byte) {})
 		return applied, last.Sequence, err
 	}
 	wantApplied, want, err := check()
 	must(t, err)
 	sound, err := os.ReadFile(g.database(0))
 	must(t, err)
-	file, err := os.OpenFile(g.database(0), os.O_WRONLY, 0)
-	must(t, err)
-	defer file.Close()
 	noticed := 0
 	for _, old := range earlier {
 		for at := 0; at < len(old); at += pageBytes {

@@ -6,7 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
+	"io"
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -20,10 +20,10 @@ import (
 
 // checkDatabase is readDatabase, and also makes sure that nothing is missing: no change or chunk
 // that the guard implies, and no later guard that the log does.
-func checkDatabase(path string, log raftLog, visit func(revision, stored []byte)) (applied position, g guard, err error) {
+func checkDatabase(file io.ReaderAt, log raftLog, visit func(revision, stored []byte)) (applied position, g guard, err error) {
 	var guardRecord []byte
 	live := map[string]bool{}
-	applied, err = readDatabase(path, func(revision, stored []byte, kv *mvccpb.KeyValue) {
+	applied, err = readDatabase(file, func(revision, stored []byte, kv *mvccpb.KeyValue) {
 		if live[string(kv.Key)] = !mvcc.IsTombstone(revision); string(kv.Key) == guardKey {
 			guardRecord = kv.Value
 		}
@@ -48,7 +48,7 @@ func checkDatabase(path string, log raftLog, visit func(revision, stored []byte)
 // readDatabase checks and visits each revision in an etcd database that nothing
 // is writing, and returns the last log entry that it reflects. Etcd's other
 // buckets have no checksums, and nothing in them that it cannot make again.
-func readDatabase(path string, visit func(revision, stored []byte, kv *mvccpb.KeyValue)) (applied position, err error) {
+func readDatabase(file io.ReaderAt, visit func(revision, stored []byte, kv *mvccpb.KeyValue)) (applied position, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%v", cause)
@@ -57,11 +57,6 @@ func readDatabase(path string, visit func(revision, stored []byte, kv *mvccpb.Ke
 			err = fmt.Errorf("%w: reading its database: %v", errDamaged, err)
 		}
 	}()
-	file, err := os.Open(path)
-	if err != nil {
-		return applied, err
-	}
-	defer file.Close()
 	db, err := openBolt(file)
 	if err != nil {
 		return applied, err

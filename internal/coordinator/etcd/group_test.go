@@ -29,6 +29,8 @@ type group struct {
 	runs   []*Coordinator
 	latest atomic.Pointer[office]
 	faults [5]struct{ cannotLoad, cannotLead, diskHangs atomic.Bool }
+
+	keepsNothing bool // Its standbys have no followers.
 }
 
 // office is a term, and what its standby held when it began.
@@ -57,7 +59,11 @@ func (r records) Apply(op coordinator.Op) error {
 
 func (g *group) newStandby(i int) coordinator.Standby {
 	r := records{map[string]string{}, &g.faults[i].cannotLoad}
-	return coordinator.Standby{Followers: []coordinator.Follower{r}, Lead: func(t coordinator.Term) error {
+	followers := []coordinator.Follower{r}
+	if g.keepsNothing {
+		followers = nil
+	}
+	return coordinator.Standby{Followers: followers, Lead: func(t coordinator.Term) error {
 		if g.faults[i].cannotLead.Load() {
 			return errors.New("the stored range map has a hole")
 		}
@@ -91,6 +97,12 @@ func freeAddr(t testing.TB) string {
 }
 
 func startGroup(t testing.TB, seats int) *group {
+	g := newGroup(t, seats)
+	g.startAll()
+	return g
+}
+
+func newGroup(t testing.TB, seats int) *group {
 	if test, ok := t.(*testing.T); ok {
 		test.Parallel() // Most of a test's time goes on waiting for elections.
 	}
@@ -104,13 +116,16 @@ func startGroup(t testing.TB, seats int) *group {
 			g.stop(i)
 		}
 	})
-	for i := range seats {
+	return g
+}
+
+func (g *group) startAll() {
+	for i := range g.runs {
 		g.start(i)
 	}
 	for _, c := range g.runs {
 		g.await("every member to vote", func() bool { return c.Condition().Voting })
 	}
-	return g
 }
 
 func (g *group) start(i int) {

@@ -3,6 +3,7 @@ package etcd
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -69,21 +70,21 @@ func (d disk) read() (log raftLog, database string, err error) {
 }
 
 // check reads all of a member that is not running, and returns its log.
-func (d disk) check() (raftLog, error) {
-	log, database, err := d.read()
-	if err != nil {
-		return log, err
-	}
-	applied, _, err := checkDatabase(database, log, func(_, _ []byte) {})
-	if err != nil {
-		return log, err
-	}
-	// Nothing else vouches for the database's own record of its place, and a wrong
-	// one could make this log look the best.
-	if rest, err := log.after(applied); err != nil || rest.end() != log.end() {
-		return log, fmt.Errorf("the database is at %v, which is not in the log", applied)
-	}
-	return log, nil
+func (d disk) check() (log raftLog, err error) {
+	err = d.withStopped(func(database *io.SectionReader, read raftLog) error {
+		log = read
+		applied, _, err := checkDatabase(database, log, func(_, _ []byte) {})
+		if err != nil {
+			return err
+		}
+		// Nothing else vouches for the database's own record of its place, and a wrong
+		// one could make this log look the best.
+		if rest, err := log.after(applied); err != nil || rest.end() != log.end() {
+			return fmt.Errorf("the database is at %v, which is not in the log", applied)
+		}
+		return nil
+	})
+	return log, err
 }
 
 func syncDirs(paths ...string) error {
@@ -102,7 +103,7 @@ func syncDirs(paths ...string) error {
 // image is a member's whole state.
 type image struct {
 	log      raftLog
-	database string // A scratch file, or empty for a new cluster.
+	database *os.File // A scratch file that lasts until it is closed, or nil for a new cluster.
 }
 
 func foundingImage() image { return image{log: raftLog{Base: position{Term: foundingTerm, Index: 1}}} }
@@ -111,14 +112,14 @@ func foundingImage() image { return image{log: raftLog{Base: position{Term: foun
 // less than term, and returns its log. Copying the database key by key checks it,
 // and leaves behind its free pages and any damage to them.
 func (c *Coordinator) stage(im image, roster coordinator.Roster, term uint64) (raftLog, error) {
+	defer im.database.Close() // Closing a nil file does nothing.
 	dir, log := c.disk.staged(), im.log
 	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(datadir.ToSnapDir(dir), 0o700)); err != nil {
 		return log, err
 	}
 	database := createDatabase(datadir.ToBackendFileName(dir))
 	defer database.close()
-	if im.database != "" {
-		defer os.Remove(im.database)
+	if im.database != nil {
 		applied, g, err := checkDatabase(im.database, log, func(revision, stored []byte) { database.put(schema.Key.Name(), revision, stored) })
 		if err == nil {
 			log, err = log.after(applied)

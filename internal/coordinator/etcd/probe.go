@@ -22,10 +22,6 @@ const (
 	// hungAfter is how long a probe may take before the disk is said to hang.
 	hungAfter = 3 * time.Second
 
-	// Scrubs are at least leastScrubPause apart, and take at most one part in scrubRestFactor of the time.
-	leastScrubPause = 30 * time.Second
-	scrubRestFactor = 200
-
 	// The marker holds the sequence of a change that the database beside it is known to have. One lost
 	// write can take the database's last changes away and leave it looking whole.
 	markerFile = "last-commit"
@@ -104,17 +100,4 @@ func readMarker(dir string) uint64 {
 		return 0
 	}
 	return binary.BigEndian.Uint64(value)
-}
-
-// keepScrubbing finds damage that nobody has read, before the other members have gathered some too.
-func (c *Coordinator) keepScrubbing(ctx context.Context) {
-	for pause := leastScrubPause; wait.Sleep(ctx, pause) == nil; {
-		began := time.Now()
-		if file, _, err := c.export(ctx); err == nil {
-			file.Close()
-		} else if ctx.Err() == nil {
-			c.config.Log.Warn("the disk could not be scrubbed", "error", err)
-		}
-		pause = max(leastScrubPause, scrubRestFactor*time.Since(began))
-	}
 }

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"hash/crc32"
@@ -56,14 +57,13 @@ func (c *Coordinator) fetchImage(ctx context.Context, donor coordinator.Seat, ba
 	if err != nil {
 		return im, err
 	}
-	file, err := os.CreateTemp(c.disk.scratch(), "incoming")
+	file, err := c.disk.createScratch()
 	if err != nil {
 		return im, err
 	}
 	defer func() {
-		file.Close()
 		if err != nil {
-			os.Remove(file.Name())
+			file.Close()
 		}
 	}()
 	checksum := crc32.New(castagnoli)
@@ -83,7 +83,7 @@ func (c *Coordinator) fetchImage(ctx context.Context, donor coordinator.Seat, ba
 	if err != nil {
 		return im, err
 	}
-	im.database = file.Name()
+	im.database = file
 	return im, errors.Join(wire.Unmarshal(log, &im.log), file.Truncate(m.DatabaseBytes))
 }
 
@@ -114,6 +114,32 @@ func (c *Coordinator) commitBarrier(ctx context.Context) error {
 	defer cancel()
 	_, err := m.server.Txn(ctx, &pb.TxnRequest{Success: []*pb.RequestOp{putOp(barrierKey, nil)}})
 	return err
+}
+
+// export writes an image of this member to a scratch file.
+func (c *Coordinator) export(ctx context.Context) (file *os.File, m manifest, err error) {
+	if file, err = c.disk.createScratch(); err != nil {
+		return nil, m, err
+	}
+	err = c.withState(ctx, func(database *io.SectionReader, log raftLog) (err error) {
+		checksum := crc32.New(castagnoli)
+		m.TotalBytes, err = io.Copy(io.MultiWriter(file, checksum), io.MultiReader(database, bytes.NewReader(wire.Marshal(log))))
+		m.DatabaseBytes, m.Checksum = database.Size(), checksum.Sum32()
+		return err
+	})
+	if err != nil {
+		file.Close()
+	}
+	return file, m, err
+}
+
+// createScratch makes a file that lasts until it is closed.
+func (d disk) createScratch() (*os.File, error) {
+	file, err := os.CreateTemp(d.scratch(), "image")
+	if err == nil {
+		os.Remove(file.Name())
+	}
+	return file, err
 }
 
 // exports holds at most one prepared image for each seat.
