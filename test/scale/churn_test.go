@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"flag"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -83,6 +84,14 @@ func (f *fleet) storeStats() coordinator.StoreStats {
 
 // restartCoordinator starts one that was killed, and waits until it could lead.
 func (f *fleet) restartCoordinator(id string) {
+	seat := f.Coordinators.Seats[f.Coordinators.Index(id)]
+	f.Await("a large process to let go of its ports", func() error {
+		listener, err := net.Listen("tcp", seat.RaftAddr)
+		if err == nil {
+			err = listener.Close()
+		}
+		return err
+	})
 	began := time.Now()
 	f.StartNodes(id)
 	await := func(what string, reached func(coordinator.Condition) bool) time.Duration {
