@@ -59,7 +59,7 @@ var faultSections = []section{
 	{"faults", "leader-killed", underFault(leader, kill)},
 	{"faults", "leader-stalls", underFault(leader, stall)},
 	{"faults", "rack-dies", rackDies},
-	{"faults", "rack-stalls", underFault(leadersRack, stall)},
+	{"faults", "rack-stalls", underFault(withoutClients(leadersRack), stall)},
 }
 
 // rackDies lasts longer, since repair first waits to see if the nodes come back.
@@ -186,6 +186,17 @@ func leadersRack(t *trial, _ *bench.Generator, status *admin.Status) ([]admin.No
 		return t.named(status.Leaders.PartitionManager)
 	}
 	return t.nodes(func(n admin.Node) bool { return n.Rack == rack }), nil
+}
+
+// withoutClients keeps the generator away from the victims' front-ends, where it would wait for its own timeout.
+func withoutClients(aim target) target {
+	return func(t *trial, g *bench.Generator, status *admin.Status) ([]admin.Node, error) {
+		victims, err := aim(t, g, status)
+		for _, n := range victims {
+			g.LeaveOut(n.Blob)
+		}
+		return victims, err
+	}
 }
 
 func kill(_ context.Context, t *trial, victims []admin.Node) error {

@@ -38,7 +38,7 @@ func (m *Manager) fenceUnrecorded(ctx context.Context, n *node, peer *rpc.Peer, 
 		}
 		for _, report := range reports {
 			if replica := fenced[report.Extent]; replica != nil {
-				replica.Writable, replica.Length, replica.Damaged = false, report.Length, report.Standing == stream.Damaged
+				replica.Writable, replica.Length = false, max(replica.Length, report.Length)
 			}
 		}
 	}

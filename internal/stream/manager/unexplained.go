@@ -20,10 +20,10 @@ func (m *Manager) unrecorded(id stream.ExtentID) bool {
 // unclaimed reports whether the record of a set that lists the extent is missing.
 func (e *extent) unclaimed() bool { return e.listings == 0 && !e.dropped }
 
-// holdsNothing reports whether a replica is empty, and will stay so. A term that ends between making
+// holdsNothing reports whether a replica has no byte to give, and will get none. A term that ends between making
 // an extent and recording it leaves such replicas behind, and deleting them can destroy nothing.
 func holdsNothing(replica stream.ReplicaState) bool {
-	return replica.Length == 0 && !replica.Writable && !replica.Damaged
+	return replica.Length == 0 && !replica.Writable
 }
 
 // dropUnexplained is an operator's order to delete the unexplained replicas of the nodes that are

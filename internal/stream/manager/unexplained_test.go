@@ -145,6 +145,23 @@ func TestACreationThatWasNeverRecordedGoesByItself(t *testing.T) {
 	})
 }
 
+// A node that has lost part of its journal calls every open replica damaged, even one that was never written to.
+func TestHoldsNothing(t *testing.T) {
+	for name, tc := range map[string]struct {
+		replica stream.ReplicaState
+		want    bool
+	}{
+		"empty and fenced":   {stream.ReplicaState{}, true},
+		"empty and damaged":  {stream.ReplicaState{Damaged: true}, true},
+		"it may yet be used": {stream.ReplicaState{Writable: true}, false},
+		"damaged, with data": {stream.ReplicaState{Length: 1, Damaged: true}, false},
+	} {
+		if got := holdsNothing(tc.replica); got != tc.want {
+			t.Errorf("%s: got %t", name, got)
+		}
+	}
+}
+
 func runsOf(d deletedIDs) (runs []run) {
 	d.runs.Ascend(func(r run) bool {
 		runs = append(runs, r)
