@@ -5,12 +5,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"strake/internal/wait"
 )
 
 // A tenant gets more only while it holds at most tenantRatio times what would be left free.
 const tenantRatio = 3
 
-// A pool lends this fraction of its size besides, without asking to whom.
+// Besides its size, a pool lends this fraction of it without a lock and without asking to whom. That is
+// all that small work pays while little is in hand.
 const lendingDivisor = 16
 
 // Pool shares out something that work holds until it is done, such as memory. The more a tenant
@@ -38,70 +41,70 @@ func (c *Controller) NewPool(name string, size int64) *Pool {
 	return p
 }
 
-// Borrow takes no lock and needs no tenant, and is all that small work pays while little is in hand.
-// If it fails, the caller describes its work to TryAcquire. If it succeeds, Repay follows.
-func (p *Pool) Borrow(amount int64) bool {
-	if p.lent.Add(amount) > p.size/lendingDivisor {
-		p.Repay(amount)
-		return false
-	}
-	return true
+// Hold is what some work has of a Pool. The zero Hold is nothing.
+type Hold struct {
+	pool   *Pool
+	tenant string
+	flow   uint64
+	amount int64
+	lent   bool
 }
-
-// Repay gives back what was borrowed.
-func (p *Pool) Repay(amount int64) { p.lent.Add(-amount) }
 
 // TryAcquire is for work that cannot wait, because it has its memory already. No queue then gives each
 // flow its turn, so a flow is held to half of what it leaves free.
-func (p *Pool) TryAcquire(work Work) bool {
+func (p *Pool) TryAcquire(work Work) (Hold, error) {
+	if p.lent.Add(work.Cost) <= p.size/lendingDivisor {
+		return Hold{pool: p, amount: work.Cost, lent: true}, nil
+	}
+	p.lent.Add(-work.Cost)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.fits(&work) || work.Flow != 0 && 2*p.flows[work.Flow] > max(0, p.free-work.Cost) {
 		p.ledger.record(&work, 0, false)
-		return false
+		return Hold{}, ErrOverloaded
 	}
-	p.count(&work, +1)
-	return true
+	return p.take(&work), nil
 }
 
 // Acquire waits for work's turn, and fails with ErrOverloaded if ctx ends or the work is abandoned first.
-func (p *Pool) Acquire(ctx context.Context, work Work) error {
+func (p *Pool) Acquire(ctx context.Context, work Work) (Hold, error) {
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	if p.queue.Next() == nil && p.fits(&work) {
-		p.count(&work, +1)
-		p.mu.Unlock()
-		return nil
+		return p.take(&work), nil
 	}
 	granted := make(chan struct{})
 	e := p.queue.Push(work, granted, time.Now())
 	p.grant()
-	p.mu.Unlock()
 
+	p.mu.Unlock()
 	select {
 	case <-granted:
-		return nil
 	case <-ctx.Done():
 	case <-work.Abandoned:
 	}
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	select {
-	case <-granted: // At the last moment.
-		return nil
-	default:
+
+	if wait.Closed(granted) {
+		return p.holdOf(&work), nil
 	}
 	p.ledger.record(&work, time.Since(e.Since), false)
 	p.queue.Remove(e)
 	p.grant()
-	return ErrOverloaded
+	return Hold{}, ErrOverloaded
 }
 
-// Release gives back work's cost.
-func (p *Pool) Release(work Work) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.count(&work, -1)
-	p.grant()
+// Release gives back what is held, and leaves nothing.
+func (h *Hold) Release() {
+	if p := h.pool; h.lent {
+		p.lent.Add(-h.amount)
+	} else if p != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.count(*h, -h.amount)
+		p.grant()
+	}
+	*h = Hold{}
 }
 
 // fits lets anything into an empty pool, or work larger than the pool could never be done.
@@ -112,18 +115,26 @@ func (p *Pool) fits(work *Work) bool {
 // grant does not let a tenant's lesser work overtake the work whose turn it is, which would starve that.
 func (p *Pool) grant() {
 	for e := p.queue.NextIf(p.fits); e != nil; e = p.queue.NextIf(p.fits) {
-		p.count(&e.Work, +1)
+		p.take(&e.Work)
 		p.ledger.record(&e.Work, time.Since(e.Since), true)
 		close(p.queue.Take(e))
 	}
 }
 
-func (p *Pool) count(work *Work, sign int64) {
-	p.free -= sign * work.Cost
-	add(p.tenants, work.Tenant, sign*work.Cost)
-	if work.Flow != 0 {
-		add(p.flows, work.Flow, sign*work.Cost)
-	}
+func (p *Pool) holdOf(work *Work) Hold {
+	return Hold{pool: p, tenant: work.Tenant, flow: work.Flow, amount: work.Cost}
+}
+
+func (p *Pool) take(work *Work) Hold {
+	h := p.holdOf(work)
+	p.count(h, h.amount)
+	return h
+}
+
+func (p *Pool) count(h Hold, change int64) {
+	p.free -= change
+	add(p.tenants, h.tenant, change)
+	add(p.flows, h.flow, change)
 }
 
 func add[K comparable](held map[K]int64, key K, amount int64) {

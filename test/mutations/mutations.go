@@ -124,7 +124,7 @@ var mutations = []mutation{
 		one("object/catalog/catalog.go", "left.Start = end", "left.Start = end[:0]")},
 
 	{13, "a server takes any number of requests",
-		one("partition/scheduler/scheduler.go", "if !t.pool.TryAcquire(t.work(t.class(), t.bytes())) {", "if !t.pool.TryAcquire(t.work(t.class(), t.bytes())) && t.bytes() > maxPoolBytes {")},
+		one("partition/scheduler/scheduler.go", "pool.TryAcquire(t.work); err != nil {", "pool.TryAcquire(t.work); err != nil && t.work.Cost > maxPoolBytes {")},
 	{13, "work is served in order of arrival",
 		one("admission/queue.go", "parent := &q.root\n", "parent := &q.root\n\twork.Tenant, work.Group, work.Flow = \"\", 0, 0\n")},
 	{13, "a log that is refused takes new extents without a pause",

@@ -37,9 +37,12 @@ type Exchange struct {
 // whether the connection may carry another.
 func (s *Server) exchange(c *conn, handle Handler) (again bool) {
 	x := s.exchanges.Get().(*Exchange)
-	*x = Exchange{Headers: x.Headers[:0], Peer: c.peer, TLS: s.tls != nil, server: s, conn: c, head: x.head[:0]}
+	*x = Exchange{
+		Headers: x.Headers[:0], Peer: c.peer, TLS: s.tls != nil,
+		server: s, conn: c, head: x.head[:0], claims: claims{holds: x.claims.holds[:0]},
+	}
 	defer s.exchanges.Put(x)
-	defer x.release()
+	defer x.claims.release()
 	c.caller.begin()
 
 	err := x.receive()

@@ -17,37 +17,31 @@ type reservations struct {
 }
 
 type reservation struct {
-	work   admission.Work
+	hold   admission.Hold
 	expiry *time.Timer
 }
 
 // Reserve waits until ctx ends for the turn of a large request, which has yet to be sent. Its memory
 // is then kept for it until it comes, is cancelled, or has had the time that sending it could take.
 func (s *Scheduler) Reserve(ctx context.Context, e *partition.Envelope, bytes int) (partition.Reservation, error) {
-	t := s.newTicket(e, bytes, time.Time{})
-	work := t.work(admission.Bulk, t.bytes())
-	if s.uploads.Acquire(ctx, work) != nil {
+	hold, err := s.uploads.Acquire(ctx, describe(e, bytes, time.Time{}))
+	if err != nil {
 		return 0, errNoRoom
 	}
 	id := partition.Reservation(rand.Uint64() | 1)
-	rs := &s.reservations
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
-	if rs.byID == nil {
-		rs.byID = map[partition.Reservation]reservation{}
-	}
-	rs.byID[id] = reservation{work, time.AfterFunc(partition.TransferTime(bytes), func() { s.Cancel(id) })}
+	s.reservations.mu.Lock()
+	defer s.reservations.mu.Unlock()
+	s.reservations.byID[id] = reservation{hold, time.AfterFunc(partition.TransferTime(bytes), func() { s.Cancel(id) })}
 	return id, nil
 }
 
 // Cancel frees a reservation, unless it has been used or freed already.
 func (s *Scheduler) Cancel(id partition.Reservation) {
-	if work, ok := s.reservations.take(id); ok {
-		s.uploads.Release(work)
-	}
+	hold := s.reservations.take(id)
+	hold.Release()
 }
 
-func (rs *reservations) take(id partition.Reservation) (admission.Work, bool) {
+func (rs *reservations) take(id partition.Reservation) admission.Hold {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	r, found := rs.byID[id]
@@ -55,5 +49,5 @@ func (rs *reservations) take(id partition.Reservation) (admission.Work, bool) {
 		r.expiry.Stop()
 		delete(rs.byID, id)
 	}
-	return r.work, found
+	return r.hold
 }

@@ -54,10 +54,11 @@ type Scheduler struct {
 func New(controller *admission.Controller, poolBytes int64) *Scheduler {
 	poolBytes = min(poolBytes, maxPoolBytes)
 	return &Scheduler{
-		controller: controller,
-		commands:   controller.NewPool("commands", poolBytes),
-		uploads:    controller.NewPool("uploads", poolBytes),
-		scans:      controller.NewPool("scans", min(poolBytes, int64(runtime.GOMAXPROCS(0)+2)*scanBytes)),
+		controller:   controller,
+		reservations: reservations{byID: map[partition.Reservation]reservation{}},
+		commands:     controller.NewPool("commands", poolBytes),
+		uploads:      controller.NewPool("uploads", poolBytes),
+		scans:        controller.NewPool("scans", min(poolBytes, int64(runtime.GOMAXPROCS(0)+2)*scanBytes)),
 	}
 }
 
@@ -74,61 +75,39 @@ type Task interface {
 
 // Ticket is a command's standing with the scheduler, from Enter to Leave.
 type Ticket struct {
-	scheduler *Scheduler
-	task      Task
-
-	key       []byte
-	anonymous bool
-	inRange   partition.RangeID
-	size      int
-	deadline  time.Time
-
-	pool     *admission.Pool // Nil if its memory is only borrowed.
-	scanning bool
+	scheduler       *Scheduler
+	task            Task
+	work            admission.Work // Its cost is its memory.
+	request, answer admission.Hold
 }
 
-func (s *Scheduler) newTicket(e *partition.Envelope, size int, deadline time.Time) Ticket {
-	return Ticket{scheduler: s, key: e.Request.Key, anonymous: e.Request.Anonymous, inRange: e.Claim.Range, size: size, deadline: deadline}
-}
-
-// work says whose the command is. A range is a group, so that a hot one delays only itself.
-func (t *Ticket) work(class admission.Class, cost int64) admission.Work {
+// describe says whose a request is. A range is a group, so that a hot one delays only itself.
+func describe(e *partition.Envelope, size int, deadline time.Time) admission.Work {
 	work := admission.Work{
-		Class: class, Tenant: admission.Anonymous, Group: uint64(t.inRange), Flow: xxhash.Sum64(keys.Boundary(t.key)),
-		Cost: cost, Deadline: t.deadline,
+		Class: admission.Command, Tenant: admission.Anonymous, Group: uint64(e.Claim.Range),
+		Flow: xxhash.Sum64(keys.Boundary(e.Request.Key)), Cost: commandBytes + int64(size), Deadline: deadline,
 	}
-	if !t.anonymous {
-		tenant, _, _ := bytes.Cut(keys.Tenant(t.key), []byte{0}) // The cluster's own keys have no slash.
-		work.Tenant = unique.Make(string(tenant)).Value()        // This does not allocate.
+	if !e.Request.Anonymous {
+		tenant, _, _ := bytes.Cut(keys.Tenant(e.Request.Key), []byte{0}) // The cluster's own keys have no slash.
+		work.Tenant = unique.Make(string(tenant)).Value()                // This does not allocate.
+	}
+	if size > partition.SmallRequestBytes {
+		work.Class = admission.Bulk
 	}
 	return work
 }
 
-func (t *Ticket) class() admission.Class {
-	if t.size > partition.SmallRequestBytes {
-		return admission.Bulk
-	}
-	return admission.Command
-}
-
-func (t *Ticket) bytes() int64 { return commandBytes + int64(t.size) }
-
 // Enter takes a request's memory. The request is here already, so it cannot wait for that.
-func (s *Scheduler) Enter(e *partition.Envelope, deadline time.Time) (Ticket, error) {
-	t := s.newTicket(e, e.Request.Size(), deadline)
-	refusal := errOverloaded
-	if t.class() == admission.Bulk {
-		t.pool, refusal = s.uploads, errNoRoom
-		if _, reserved := s.reservations.take(e.Reservation); reserved { // It was made for this very request.
-			return t, nil
-		}
-	} else if s.commands.Borrow(t.bytes()) {
-		return t, nil
-	} else {
-		t.pool = s.commands
+func (s *Scheduler) Enter(e *partition.Envelope, deadline time.Time) (t Ticket, err error) {
+	t = Ticket{scheduler: s, work: describe(e, e.Request.Size(), deadline)}
+	pool, refusal := s.commands, errOverloaded
+	if t.work.Class == admission.Bulk {
+		pool, refusal, t.request = s.uploads, errNoRoom, s.reservations.take(e.Reservation)
 	}
-	if !t.pool.TryAcquire(t.work(t.class(), t.bytes())) {
-		return Ticket{}, refusal
+	if t.request == (admission.Hold{}) {
+		if t.request, err = pool.TryAcquire(t.work); err != nil {
+			return Ticket{}, refusal
+		}
 	}
 	return t, nil
 }
@@ -136,11 +115,12 @@ func (s *Scheduler) Enter(e *partition.Envelope, deadline time.Time) (Ticket, er
 // Start has task run when a processor is free and it is its turn. It never blocks.
 func (t *Ticket) Start(task Task) {
 	t.task = task
-	cost, controller := commandCost+time.Duration(t.size), t.scheduler.controller
-	if t.class() == admission.Command && controller.TryAdmit(admission.Command, cost) {
+	work := t.work
+	work.Cost += int64(commandCost) - commandBytes
+	if work.Class == admission.Command && t.scheduler.controller.TryAdmit(work.Class, time.Duration(work.Cost)) {
 		t.Admitted(nil)
 	} else {
-		controller.Submit(t.work(t.class(), int64(cost)), t)
+		t.scheduler.controller.Submit(work, t)
 	}
 }
 
@@ -154,13 +134,13 @@ func (t *Ticket) Admitted(err error) {
 }
 
 // ReserveAnswer waits for memory for the answer of a long scan, unless it has that already.
-func (t *Ticket) ReserveAnswer(ctx context.Context) error {
-	if t.scanning {
+func (t *Ticket) ReserveAnswer(ctx context.Context) (err error) {
+	if t.answer != (admission.Hold{}) {
 		return nil
 	}
-	ctx, cancel := context.WithDeadline(ctx, t.deadline)
+	ctx, cancel := context.WithDeadline(ctx, t.work.Deadline)
 	defer cancel()
-	if t.scanning = t.scheduler.scans.Acquire(ctx, t.work(admission.Bulk, scanBytes)) == nil; !t.scanning {
+	if t.answer, err = t.scheduler.scans.Acquire(ctx, t.bulk(scanBytes)); err != nil {
 		return errOverloaded
 	}
 	return nil
@@ -168,20 +148,20 @@ func (t *Ticket) ReserveAnswer(ctx context.Context) error {
 
 // Yield waits for a scan's next turn, and is told how long the last one took. The scan must hold no lock.
 func (t *Ticket) Yield(ctx context.Context, took time.Duration) error {
-	if t.scheduler.controller.Admit(ctx, t.work(admission.Bulk, int64(took))) == admission.ErrOverloaded {
+	if t.scheduler.controller.Admit(ctx, t.bulk(int64(took))) == admission.ErrOverloaded {
 		return errOverloaded
 	}
 	return nil
 }
 
+func (t *Ticket) bulk(cost int64) admission.Work {
+	work := t.work
+	work.Class, work.Cost = admission.Bulk, cost
+	return work
+}
+
 // Leave gives back all that the command holds, when it is answered.
 func (t *Ticket) Leave() {
-	if t.pool == nil {
-		t.scheduler.commands.Repay(t.bytes())
-	} else {
-		t.pool.Release(t.work(t.class(), t.bytes()))
-	}
-	if t.scanning {
-		t.scheduler.scans.Release(t.work(admission.Bulk, scanBytes))
-	}
+	t.request.Release()
+	t.answer.Release()
 }

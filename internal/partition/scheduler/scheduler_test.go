@@ -12,7 +12,10 @@ import (
 	"strake/test/must"
 )
 
-const uploadBytes = 4 << 20
+const (
+	uploadBytes = 4 << 20
+	lentShare   = 1.0 / 16 // A pool lends this much to anyone, besides its size.
+)
 
 var zeros = make([]byte, uploadBytes)
 
@@ -27,9 +30,7 @@ func flood(s *Scheduler, most, size int, key func(i int) string) (held int64, re
 		if err != nil {
 			return held, err
 		}
-		if t.pool != nil { // What is only lent comes on top.
-			held += t.bytes()
-		}
+		held += t.work.Cost
 	}
 	return held, nil
 }
@@ -54,7 +55,7 @@ func TestOnlyTheHeaviestIsRefusedMemory(t *testing.T) {
 	} {
 		s := New(admission.New(), maxPoolBytes)
 		held, refusal := flood(s, 1<<20, tc.size, tc.key)
-		share := float64(held) / maxPoolBytes
+		share := float64(held)/maxPoolBytes - lentShare
 		if _, other := flood(s, 1, 1, quietNeighbour); share > tc.share+0.01 || share < tc.share-0.1 || refusal != tc.refusal || other != tc.other {
 			t.Errorf("%s: refused with %.2f of the memory (%v), and then told another: %v", name, share, refusal, other)
 		}
@@ -64,7 +65,7 @@ func TestOnlyTheHeaviestIsRefusedMemory(t *testing.T) {
 func TestUploadsOfManyTenantsLeaveRoomForSmallRequests(t *testing.T) {
 	for name, sender := range map[string]func(int) string{"a neighbour": quietNeighbour, "the uploaders": manyTenants} {
 		s := New(admission.New(), 1<<40)
-		if held, refusal := flood(s, 1000, uploadBytes, manyTenants); refusal != errNoRoom || held > maxPoolBytes {
+		if held, refusal := flood(s, 1000, uploadBytes, manyTenants); refusal != errNoRoom || held > maxPoolBytes*(1+lentShare) {
 			t.Errorf("uploads took %d bytes, and met with %v", held, refusal)
 		}
 		if _, refusal := flood(s, 1000, 1<<10, sender); refusal != nil {
@@ -104,7 +105,7 @@ func TestNoMoreIsReservedThanThereIsRoomFor(t *testing.T) {
 		if _, err := flood(s, 1, 100, hotKey); err != nil {
 			t.Fatalf("reservations kept out a small request: %v", err)
 		}
-		if _, err := s.Enter(upload, time.Time{}); err != errNoRoom {
+		if _, err := s.Enter(request("account/key", uploadBytes), time.Time{}); err != errNoRoom {
 			t.Errorf("an upload that came unannounced got %v", err)
 		}
 		upload.Reservation = ids[0]
