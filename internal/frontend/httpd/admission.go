@@ -120,7 +120,7 @@ func (x *Exchange) Admit(tenant, flow string) error {
 	if x.server.controller.TryAdmit(admission.Request, cost) {
 		return nil
 	}
-	work := admission.Work{Class: admission.Request, Tenant: x.claims.queuedAs, Flow: x.conn.id, Cost: int64(cost)}
+	work := admission.Work{Class: admission.Request, Tenant: x.claims.queuedAs, Flow: x.conn.id, Cost: int64(cost), Abandoned: x.conn.caller.Leaving()}
 	if flow != "" {
 		work.Flow = xxhash.Sum64String(flow)
 	}
