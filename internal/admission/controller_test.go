@@ -81,7 +81,7 @@ func TestOverloadShedsOnlyTheHeaviestAndServesTheRestPromptly(t *testing.T) {
 						n.offer("light", 1, quiet, nil)
 					}
 				}
-				n.run(2*shedInterval, overload)
+				n.run(3*shedInterval, overload)
 				clear(n.longest)
 				clear(n.served)
 				n.run(time.Second, overload)

@@ -11,7 +11,10 @@ const (
 	// Overload is lasting if the backlog has not shrunk in a whole shedInterval. A backlog of
 	// minBacklog or less never is: it may be just so many clients, each waiting for its one answer.
 	shedInterval = 200 * time.Millisecond
-	minBacklog   = 256
+	minBacklog   = 1024
+
+	// It is over once nothing has had to be refused for shedMemory.
+	shedMemory = time.Second
 )
 
 // shedder decides when the oldest request of a class is refused. Like CoDel, it tells a standing
@@ -29,7 +32,7 @@ func (s *shedder) sheds(waited time.Duration, backlog int, now time.Time) bool {
 	case waited <= targetWait:
 		s.since = time.Time{}
 	case now.Before(s.shedding), !s.since.IsZero() && elapsed >= shedInterval && backlog >= s.backlog:
-		s.shedding = now.Add(shedInterval)
+		s.shedding = now.Add(shedMemory)
 		return true
 	case backlog <= minBacklog:
 		s.since = time.Time{}

@@ -35,7 +35,7 @@ func refusals(t *testing.T, c *cluster.Cluster, account, class string) (total fl
 // The hog asks for so much that it is refused. Were requests served in order of arrival, the victim's
 // would wait as long as the hog's and be refused with them, however quick or slow the machine is.
 func TestAnOverloadIsBorneByWhoeverCausesIt(t *testing.T) {
-	const rows, connections, victimCalls = 100, 1200, 150
+	const rows, connections, victimCalls = 100, 1800, 150
 	t.Setenv("GOMAXPROCS", "1")
 	c := start(t)
 	hog, victim := neighbours(t, c)
