@@ -106,7 +106,7 @@ func TestOnlyALastingBacklogIsShed(t *testing.T) {
 			var again func()
 			again = func() { n.offer("", 1, Work{}, again) }
 			n.offer("", minBacklog, Work{}, again)
-			n.run(5*time.Second, func() { time.Sleep(20 * testCost) })
+			n.run(5*time.Second, func() { time.Sleep(5 * testCost) })
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
