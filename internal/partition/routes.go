@@ -98,6 +98,9 @@ type MapUpdate struct {
 	// version. Any route that the router has may be out of date until it is sent again.
 	Reset   bool
 	Changes [][]Route
+
+	// Reserves are the addresses of the servers that own nothing, and would be given ranges first.
+	Reserves []string
 }
 
 // Encode returns the update as it travels.
@@ -108,6 +111,10 @@ func (u MapUpdate) Encode() []byte {
 		for _, route := range change {
 			b = route.appendTo(b)
 		}
+	}
+	b = wire.AppendUint(b, uint64(len(u.Reserves)))
+	for _, addr := range u.Reserves {
+		b = wire.AppendBytes(b, addr)
 	}
 	return b
 }
@@ -129,6 +136,9 @@ func ParseMapUpdate(body []byte) (MapUpdate, error) {
 			}
 		}
 		update.Changes[i] = change
+	}
+	for range r.Count() {
+		update.Reserves = append(update.Reserves, r.Text())
 	}
 	return update, r.Err()
 }

@@ -27,7 +27,7 @@ type Peer struct {
 	links    [laneCount]atomic.Pointer[link]
 }
 
-// Peer returns the peer at addr. It connects when first used.
+// Peer returns the peer at addr. It connects when first used, or when told to.
 func (e *Endpoint) Peer(addr string) *Peer {
 	peer, ok := e.peers.Load(addr)
 	if !ok {
@@ -65,11 +65,10 @@ func (p *Peer) Send(method Method, head, body []byte, done Done) {
 	}
 }
 
-// Connect dials a lane ahead of need.
-func (p *Peer) Connect(lane Lane) {
-	if !p.Local() && p.endpoint.ctx.Err() == nil {
-		p.link(lane)
-	}
+// Connect dials a lane ahead of need, unless it has a connection or a dial already.
+func (p *Peer) Connect(lane Lane) (dialled bool) {
+	before := p.links[lane].Load()
+	return !p.Local() && p.endpoint.ctx.Err() == nil && p.link(lane) != before
 }
 
 // Call is Send, waiting for the answer or for ctx to end.

@@ -129,12 +129,13 @@ func (s *scale) noise(weight float64) float64 {
 
 // bestFor returns the server best able to take a weight from its owner, which it is only if no other may.
 // While servers can be spared, one that is not in use is chosen only if the others have no room.
+// Of those it takes the first, whatever its speed, since routers have connected to the first few ahead of need.
 func (s *scale) bestFor(weight float64, owner int) int {
 	best, least := owner, math.Inf(1)
 	for server, load := range s.loads {
 		cost := load + s.loadOn(server, weight)
 		if s.sparse && weight > trivialLoad && s.peaks[server] < trivialLoad {
-			cost = fullLoad + cost*trivialLoad
+			cost = fullLoad
 		}
 		if cost += s.crowds[server]; cost < least && server != owner && !s.servers[server].Barred {
 			best, least = server, cost

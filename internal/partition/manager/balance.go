@@ -28,6 +28,9 @@ const (
 	freshSamplesAge = 1500 * time.Millisecond
 	noMiddleMemory  = 10 * time.Minute
 
+	// maxReserves is enough servers for a cluster's first load, or for a surge.
+	maxReserves = 12
+
 	// watchedRanges is how many of the busiest ranges are searched for hot keys.
 	watchedRanges = 16
 )
@@ -42,10 +45,11 @@ var eventKinds = map[balancer.Kind]partition.EventKind{
 func (m *Manager) balance(now time.Time) {
 	m.dropOldSamples(now)
 	m.chooseWatched()
+	owners := m.rangeCounts()
+	m.routes.setReserves(m.reserves(owners))
 	var servers []*server
 	if !m.settings.BalancerOff {
 		// A server on probation stays in the picture while it has ranges to be relieved of, but is given none.
-		owners := m.rangeCounts()
 		servers = rackByRack(m.serversWhere(func(s *server) bool {
 			return m.isTrusted(s) || m.isWilling(s) && owners[s] > 0
 		}))
@@ -80,6 +84,16 @@ func (m *Manager) balance(now time.Time) {
 		}
 		m.start(c)
 	}
+}
+
+// reserves returns the addresses of the empty servers that the balancer would use first, which it takes in order.
+func (m *Manager) reserves(owners map[*server]int) (addrs []string) {
+	for _, s := range m.candidates() {
+		if owners[s] == 0 && len(addrs) < maxReserves {
+			addrs = append(addrs, s.member.Addr)
+		}
+	}
+	return addrs
 }
 
 // snapshot describes the cluster as if only the given servers were in it.

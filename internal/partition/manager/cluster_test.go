@@ -45,6 +45,7 @@ type cluster struct {
 	judges     []*health.Judge
 	services   []*manager.Service
 	leader     *coordinator.Leader
+	client     *rpc.Endpoint // The router's.
 	router     *router.Router
 	recoveries coordinator.Epoch
 
@@ -85,7 +86,7 @@ func simulate(t *testing.T, servers int, test func(c *cluster)) {
 			c.startServer(fmt.Sprint("s", i), 0)
 		}
 		client := c.listen(ctx, "client")
-		c.leader = coordinator.NewLeader(client, coordinators)
+		c.client, c.leader = client, coordinator.NewLeader(client, coordinators)
 		c.router = router.New(router.Config{Endpoint: client, Leader: c.leader, Log: quiet})
 		go c.router.Run(ctx)
 		c.awaitServing()

@@ -212,3 +212,26 @@ func TestFailoversElsewhereDoNotPutOffTheSplitOfASwampedRange(t *testing.T) {
 		}
 	})
 }
+
+func TestRoutersConnectToAFewServersAheadOfNeed(t *testing.T) {
+	const servers = 40
+	simulate(t, servers, func(c *cluster) {
+		time.Sleep(20 * time.Second)
+		connected := map[string]bool{}
+		for _, s := range c.status().Servers {
+			if c.client.Peer(s.Node.Addr).Stage(partition.Execute.Lane) == rpc.Greeted {
+				connected[s.Node.ID] = true
+			}
+		}
+		if len(connected) > servers/2 {
+			c.t.Errorf("an idle router is connected to %d servers", len(connected))
+		}
+		c.with(func() { c.demand = evenLoad(3000) })
+		c.eventually(3*time.Second, "the range is split", func() bool { return len(c.status().Ranges) > 1 })
+		for _, r := range c.status().Ranges {
+			if !connected[r.Owner.ID] {
+				c.t.Errorf("range %d went to %s, to which no router was connected", r.ID, r.Owner.ID)
+			}
+		}
+	})
+}

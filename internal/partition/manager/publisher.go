@@ -25,12 +25,13 @@ const (
 // publisher holds the durable part of the range map, and hands it to routers. It
 // has a lock of its own, so that a thousand of them do not delay heartbeats.
 type publisher struct {
-	mu      sync.Mutex
-	closed  bool
-	routes  partition.Map[partition.Route]
-	claims  map[partition.RangeID]partition.Claim
-	lastID  partition.RangeID
-	version partition.MapVersion
+	mu       sync.Mutex
+	closed   bool
+	routes   partition.Map[partition.Route]
+	claims   map[partition.RangeID]partition.Claim
+	lastID   partition.RangeID
+	version  partition.MapVersion
+	reserves []string
 
 	staged    [][]partition.Route // Submitted but not yet public, oldest first.
 	published uint64              // How many changes have left staged.
@@ -94,6 +95,13 @@ func (p *publisher) publish(through uint64) {
 	}
 }
 
+// setReserves wakes no router, since each asks again within watchDuration.
+func (p *publisher) setReserves(addrs []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.reserves = addrs
+}
+
 func (p *publisher) resume() {
 	p.mu.Lock()
 	p.pausing = false
@@ -115,7 +123,7 @@ func (p *publisher) apply(change []partition.Route) {
 // updateFor returns the encoded changes that a router lacks, or the first of them. If
 // those bring it up to date, they are followed by any piece of the map that it needs.
 func (p *publisher) updateFor(request partition.MapRequest) []byte {
-	update := partition.MapUpdate{Version: p.version}
+	update := partition.MapUpdate{Version: p.version, Reserves: p.reserves}
 	if request.Version != p.version {
 		first := slices.IndexFunc(p.history, func(s step) bool { return s.from == request.Version })
 		if update.Reset = first < 0; !update.Reset {

@@ -51,6 +51,8 @@ type Config struct {
 type Router struct {
 	config    Config
 	table     atomic.Pointer[table]
+	reserves  atomic.Pointer[[]string] // See partition.MapUpdate.
+	updated   wait.Signal              // The manager has answered.
 	deadlines wait.Deadlines
 	calls     sync.Pool // Of *call.
 	clocks    sync.Map  // From *rpc.Peer to *ownerClock.
@@ -71,7 +73,7 @@ type Stats struct {
 
 // New returns a router that holds requests until Run has fetched a map.
 func New(config Config) *Router {
-	r := &Router{config: config, deadlines: wait.Deadlines{Limit: requestTimeout}}
+	r := &Router{config: config, updated: wait.NewSignal(), deadlines: wait.Deadlines{Limit: requestTimeout}}
 	r.table.Store(newTable())
 	r.calls.New = func() any { return newCall() }
 	return r

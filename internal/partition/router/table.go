@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -138,6 +139,9 @@ func (t *table) routeFor(described partition.Route, endpoint *rpc.Endpoint) *rou
 // Run keeps the map current until ctx ends. Without a manager the router goes
 // on with the map that it has.
 func (r *Router) Run(ctx context.Context) {
+	var connecting sync.WaitGroup
+	defer connecting.Wait()
+	connecting.Go(func() { r.connectAhead(ctx) })
 	for ctx.Err() == nil {
 		if err := r.watch(ctx); err != nil {
 			r.config.Log.Debug("could not refresh the range map", "error", err)
@@ -155,8 +159,13 @@ func (r *Router) watch(ctx context.Context) error {
 		return err
 	}
 	update, err := partition.ParseMapUpdate(body)
-	if err != nil || len(update.Changes) == 0 {
+	if err != nil {
 		return err
+	}
+	r.reserves.Store(&update.Reserves)
+	defer r.updated.Notify()
+	if len(update.Changes) == 0 {
+		return nil
 	}
 	next, dropped, err := current.updated(update, r.config.Endpoint)
 	if err != nil {

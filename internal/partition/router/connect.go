@@ -1,0 +1,50 @@
+package router
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/wait"
+)
+
+const (
+	// A handshake costs each end about half a millisecond, so this pace takes about 1% of a processor.
+	connectInterval = 100 * time.Millisecond
+
+	// Looking through a large map after each of its changes would cost more than that.
+	connectRest = time.Second
+)
+
+// connectAhead slowly connects to every owner, and to the servers that will be given ranges next.
+// Otherwise all routers would dial a server together, just as it takes on a surge or a dead server's ranges.
+func (r *Router) connectAhead(ctx context.Context) {
+	for wait.For(ctx, r.updated) {
+		for _, addr := range fromAnywhere(*r.reserves.Load()) {
+			connect(ctx, r.config.Endpoint.Peer(addr))
+		}
+		for _, route := range fromAnywhere(r.table.Load().routes) {
+			if route.peer != nil && !route.isSuperseded() {
+				connect(ctx, route.peer)
+			}
+		}
+		_ = wait.Sleep(ctx, connectRest) // The loop sees the end of ctx.
+	}
+}
+
+func connect(ctx context.Context, peer *rpc.Peer) {
+	for _, lane := range []rpc.Lane{partition.Execute.Lane, partition.ExecuteBulk.Lane} {
+		if ctx.Err() == nil && peer.Connect(lane) {
+			_ = wait.Sleep(ctx, connectInterval) // Likewise.
+		}
+	}
+}
+
+// fromAnywhere rotates a copy of list, so that routers do not all dial the same server at once.
+func fromAnywhere[T any](list []T) []T {
+	first := rand.IntN(len(list) + 1)
+	return slices.Concat(list[first:], list[:first])
+}
