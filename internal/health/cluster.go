@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -23,6 +24,15 @@ const (
 	// A link that carries less than this is not busy, even if no other carries more.
 	minBusyBytesPerSecond = 5 << 20
 
+	// Tests of bandwidth are spaced out so that they cost what this many nodes under constant test would.
+	// After trouble that was caused by full links, hundreds of them would keep the links full.
+	maxTestedNodes = 4
+
+	// When minFalseAlarms nodes have been silent only briefly within falseAlarmMemory, the network
+	// or the processors are congested, and a silence must last for maxSilence more to be believed.
+	minFalseAlarms   = 3
+	falseAlarmMemory = 10 * time.Second
+
 	maxNodes = 10_000
 )
 
@@ -32,6 +42,7 @@ type cluster struct {
 	ring               []*node          // Those that report, with the racks taking turns.
 	standings          []standing
 	mostBytesPerSecond int64   // Of any node.
+	testSpacing        int     // By how much the periods of bandwidth tests are multiplied.
 	changed            []*node // Whose state has changed, until the caller takes them.
 }
 
@@ -43,10 +54,12 @@ type node struct {
 	backlog        time.Duration
 	typical        time.Duration
 	bytesPerSecond int64
-	place          int // In the ring, or -1.
+	silentSince    time.Time // Zero unless callers in enough racks find it silent.
+	falseAlarmAt   time.Time // When such a silence last ended within maxSilence.
+	place          int       // In the ring, or -1.
 }
 
-func newCluster() *cluster { return &cluster{nodes: map[string]*node{}} }
+func newCluster() *cluster { return &cluster{nodes: map[string]*node{}, testSpacing: 1} }
 
 func (n *node) isReporting(now time.Time) bool { return now.Sub(n.heardAt) <= findingLife }
 
@@ -126,19 +139,52 @@ func (c *cluster) tick(now time.Time) {
 	if ringChanged {
 		c.arrangeRing(now)
 	}
+	var tested float64
 	c.mostBytesPerSecond = 0
 	for _, n := range c.ring {
 		c.mostBytesPerSecond = max(c.mostBytesPerSecond, n.bytesPerSecond)
 		c.judge(n, now)
+		if period := n.transferPeriod(now); period > 0 {
+			tested += 1 / float64(period)
+		}
 	}
+	c.testSpacing = max(1, int(math.Ceil(tested/maxTestedNodes)))
 }
 
 func (c *cluster) judge(n *node, now time.Time) {
 	charge := n.weigh(now)
-	if charge.state > n.state && c.isWidespread(charge.state, n, now) {
+	n.followSilence(now)
+	if charge.state > n.state && (c.isLikelyFalseAlarm(n, now) || c.isWidespread(charge.state, n, now)) {
 		charge.state = Healthy
 	}
 	c.set(n, n.advance(charge, n.suspicion(), n.isReporting(now), now))
+}
+
+func (n *node) followSilence(now time.Time) {
+	switch silent := n.isSilent(); {
+	case silent && n.silentSince.IsZero():
+		n.silentSince = now
+	case !silent && !n.silentSince.IsZero():
+		if now.Sub(n.silentSince) < maxSilence {
+			n.falseAlarmAt = now
+		}
+		n.silentSince = time.Time{}
+	}
+}
+
+// isLikelyFalseAlarm reports whether the accused has only just fallen silent, as several others have lately done and recovered.
+// Too few are silent at any one time for isWidespread to see that. Each failover would add to the congestion.
+func (c *cluster) isLikelyFalseAlarm(accused *node, now time.Time) bool {
+	if accused.silentSince.IsZero() || now.Sub(accused.silentSince) >= maxSilence {
+		return false
+	}
+	alarms := 0
+	for _, n := range c.ring {
+		if now.Sub(n.falseAlarmAt) < falseAlarmMemory {
+			alarms++
+		}
+	}
+	return alarms >= minFalseAlarms
 }
 
 // isWidespread reports whether too many nodes are in the same trouble as the accused for moving work
@@ -248,10 +294,8 @@ func (c *cluster) advise(addr string, now time.Time) advice {
 }
 
 func (c *cluster) testsFor(n *node, now time.Time) (periods [kindCount]uint8) {
-	periods[Transfer], periods[Append] = n.testPeriod(Transfer, now), n.testPeriod(Append, now)
-	if n.onTrial(now) {
-		periods[Transfer] = 1
-	}
+	periods[Transfer] = uint8(min(int(n.transferPeriod(now))*c.testSpacing, math.MaxUint8))
+	periods[Append] = n.testPeriod(Append, now)
 	if n.state == SlowDisk {
 		periods[Append] = 1
 	}
@@ -259,6 +303,13 @@ func (c *cluster) testsFor(n *node, now time.Time) (periods [kindCount]uint8) {
 		periods[Transfer] = 0
 	}
 	return periods
+}
+
+func (n *node) transferPeriod(now time.Time) uint8 {
+	if n.onTrial(now) {
+		return 1
+	}
+	return n.testPeriod(Transfer, now)
 }
 
 // isBusy reports whether a node's link carries so much that a slow transfer would say nothing against it.

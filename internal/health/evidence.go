@@ -101,12 +101,9 @@ func (h *history) count() int {
 // weigh returns the gravest charge that the evidence supports.
 func (e *evidence) weigh(now time.Time) charge {
 	switch {
+	case e.isSilent():
+		return charge{Unreachable, "it does not answer " + names(e.unanswered)}
 	case racksAgree(e.unanswered):
-		for _, s := range e.unanswered {
-			if s.reach == silent {
-				return charge{Unreachable, "it does not answer " + names(e.unanswered)}
-			}
-		}
 		return charge{Unreachable, "it takes no connections from " + names(e.unanswered)}
 	case !e.isolatedSince.IsZero() && now.Sub(e.isolatedSince) >= isolatedAfter:
 		return charge{Unreachable, "it cannot reach most of its peers, though others can"}
@@ -116,6 +113,16 @@ func (e *evidence) weigh(now time.Time) charge {
 		return charge{SlowDisk, e.disk.describe()}
 	}
 	return charge{}
+}
+
+// isSilent reports whether callers in enough racks get no answer, and not all of them a refusal.
+func (e *evidence) isSilent() bool {
+	for _, s := range e.unanswered {
+		if s.reach == silent {
+			return racksAgree(e.unanswered)
+		}
+	}
+	return false
 }
 
 // suspicion is the gravest slowness of which there is some evidence.

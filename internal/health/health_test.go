@@ -403,3 +403,45 @@ func TestANodeThatIsBusyWithHandshakesIsNotBlamed(t *testing.T) {
 		})
 	}
 }
+
+func TestAfterSeveralFalseAlarmsASilenceMustLast(t *testing.T) {
+	const brief = 3 * minSilence
+	simulate(t, func(w *world) {
+		for i := 10; i < 30; i++ {
+			w.start(i)
+		}
+		time.Sleep(longEnough)
+		for i := range minFalseAlarms {
+			w.network.Isolate(fmt.Sprint("n", i+1))
+			time.Sleep(brief)
+			w.network.Heal()
+			time.Sleep(interval)
+		}
+		w.network.Isolate(victim)
+		for _, want := range []State{Healthy, Unreachable} {
+			if time.Sleep(2 * brief); w.judge.Verdict(victim).State != want {
+				t.Errorf("want the victim %v: %+v", want, w.judge.Verdicts())
+			}
+		}
+	})
+}
+
+func TestManyNodesOnTrialDoNotFillTheLinks(t *testing.T) {
+	const nodes = 40
+	simulate(t, func(w *world) {
+		for i := 10; i < nodes; i++ {
+			w.start(i)
+		}
+		time.Sleep(longEnough)
+		var tests atomic.Int64
+		for addr, m := range w.monitors {
+			m.config.Endpoint.Handle(transfer, func(call rpc.Call, body []byte) { tests.Add(1); m.answerProbe(call, body) })
+			w.judge.Blame(addr, "all were late together")
+		}
+		time.Sleep(longEnough)
+		// Each tester also tests another node, for comparison.
+		if most := int64(2 * testersPerNode * (maxTestedNodes*trialTime/interval + nodes)); tests.Load() > most {
+			t.Errorf("there were %d tests, where %d are enough", tests.Load(), most)
+		}
+	})
+}
