@@ -87,9 +87,10 @@ func (m *Manager) balance(now time.Time) {
 }
 
 // reserves returns the addresses of the empty servers that the balancer would use first, which it takes in order.
+// It pays no heed to their health: in a time of trouble the list would keep changing, and every router would dial them all.
 func (m *Manager) reserves(owners map[*server]int) (addrs []string) {
-	for _, s := range m.candidates() {
-		if owners[s] == 0 && len(addrs) < maxReserves {
+	for _, s := range rackByRack(slices.Clone(m.roster)) {
+		if owners[s] == 0 && !m.isDrained(s) && len(addrs) < maxReserves {
 			addrs = append(addrs, s.member.Addr)
 		}
 	}
