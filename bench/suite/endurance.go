@@ -60,21 +60,22 @@ func (t *trial) endure(shape bench.Shape, rate int, duration time.Duration) erro
 // figures that should stay level.
 func (t *trial) measureAtLength(g *bench.Generator, plan bench.Plan) *bench.Stage {
 	var probe syncProbe
-	var levels []counters
+	var levels []counters // At the start of each second.
 	stage := t.measureWhile(g, plan, func(ctx context.Context) error {
 		var probing sync.WaitGroup
 		defer probing.Wait()
 		probing.Go(func() { t.note(probe.run(ctx, filepath.Join(t.dir, "probe"))) })
 		for began, more := time.Now(), true; more; {
 			levels = append(levels, t.count())
-			more = wait.Sleep(ctx, time.Until(began.Add(time.Duration(len(levels))*t.period))) == nil
+			more = wait.Sleep(ctx, time.Until(began.Add(time.Duration(len(levels))*time.Second))) == nil
 		}
 		levels = append(levels, t.count())
 		return nil
 	})
 	t.keep(g, "", stage)
-	for i, from := 0, 0; from < len(stage.Seconds) && i+1 < len(levels); i, from = i+1, from+seconds(t.period) {
-		t.say("from %4d s: %s", from, describePeriod(stage, &probe, from, from+seconds(t.period), levels[i], levels[i+1]))
+	for from := 0; from < min(len(stage.Seconds), len(levels)-1); from += max(1, seconds(t.period)) {
+		to := min(from+max(1, seconds(t.period)), len(levels)-1)
+		t.say("from %4d s: %s", from, describePeriod(stage, &probe, from, to, levels[from], levels[to]))
 	}
 	var bad []string
 	for second := range stage.Seconds {
@@ -84,6 +85,7 @@ func (t *trial) measureAtLength(g *bench.Generator, plan bench.Plan) *bench.Stag
 	}
 	t.say("%d seconds over %d ms; the first (second:p99:the probe's worst sync) %v", len(bad), badSecondMs, bad[:min(len(bad), 20)])
 	if len(levels) > 0 {
+		t.say("%s", compareSlowSeconds(stage, &probe, levels))
 		t.say("%s", accountForBytes(stage, levels[len(levels)-1].since(levels[0])))
 	}
 	t.say("%s", figures(stage))

@@ -216,7 +216,7 @@ func (t *trial) count(except ...admin.Node) counters {
 			continue
 		}
 		for lines := bufio.NewScanner(response.Body); lines.Scan(); {
-			if line, ours := strings.CutPrefix(lines.Text(), "strake_"); ours {
+			if line, ours := strings.CutPrefix(lines.Text(), "strake_"); ours || strings.HasPrefix(line, "go_gc_") {
 				value, _ := strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64)
 				series, end := line[:max(0, strings.LastIndexByte(line, ' '))], strings.IndexAny(line, "{ ")
 				name := strings.TrimSuffix(line[:end], "_total")
