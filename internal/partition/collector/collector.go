@@ -176,7 +176,7 @@ func (c *Collector) dropUnused(extents []stream.Extent, live coverage) (used []e
 		case liveBytes == 0:
 			c.dropUnlessReferenced(extent.ID)
 		case extent.Sealed:
-			used = append(used, extentUse{id: extent.ID, length: extent.Length, live: liveBytes})
+			used = append(used, extentUse{id: extent.ID, length: extent.Length, live: liveBytes, spans: len(live.spans(extent.ID))})
 		}
 	}
 	return used

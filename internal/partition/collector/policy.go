@@ -15,11 +15,11 @@ const (
 	maxBlobOverhead = 0.25
 	minReclaimBytes = 1 << 20
 
-	// Data that is being overwritten or deleted quickly is mostly gone soon after it would have been
-	// rewritten. So waste may also reach what the range has written in about the last recentSpan, up
-	// to maxChurnOverhead. Once the writes end, it falls back to maxBlobOverhead.
-	maxChurnOverhead = 1
-	recentSpan       = time.Minute
+	// While a range is being overwritten, an extent with no more than fewSpans left is likely to
+	// empty by itself, which one with hundreds never does. So such extents may waste more, up to
+	// what the range has written in about the last recentSpan, and at most what it holds.
+	fewSpans   = 8
+	recentSpan = time.Minute
 
 	// maxEvacuationBytes bounds the live data that one collection copies.
 	maxEvacuationBytes = 2 << 30
@@ -29,7 +29,10 @@ const (
 type extentUse struct {
 	id           stream.ExtentID
 	length, live int64
+	spans        int
 }
+
+func (use extentUse) waste() int64 { return max(0, use.length-use.live) }
 
 // recentWrites is a sum in which each byte's weight decays over recentSpan.
 type recentWrites struct {
@@ -55,20 +58,35 @@ func worthSealing(length, live int64) bool {
 func chooseSparse(used []extentUse, begun moves, recentBytes int64) (sparse map[stream.ExtentID]bool, putOff bool) {
 	var live, waste, copied int64
 	for _, use := range used {
-		live, waste = live+min(use.live, use.length), waste+max(0, use.length-use.live)
+		live, waste = live+min(use.live, use.length), waste+use.waste()
 	}
 	fullness := func(use extentUse) float64 { return float64(use.live) / float64(use.length) }
 	emptiestFirst := slices.SortedFunc(slices.Values(used), func(a, b extentUse) int { return cmp.Compare(fullness(a), fullness(b)) })
 
-	exceeds := func(allowed int64) bool { return waste >= minReclaimBytes && waste > allowed }
-	settled := int64(maxBlobOverhead * float64(live))
-	allowed := max(settled, min(recentBytes, maxChurnOverhead*live))
+	excused := excuse(emptiestFirst, min(recentBytes, live))
+	for _, bytes := range excused {
+		waste -= bytes
+	}
+
 	sparse = map[stream.ExtentID]bool{}
 	for _, use := range emptiestFirst {
-		if begun[use.id] != nil || exceeds(allowed) && copied < maxEvacuationBytes {
+		tooMuch := waste >= minReclaimBytes && float64(waste) > maxBlobOverhead*float64(live)
+		if begun[use.id] != nil || tooMuch && excused[use.id] == 0 && copied < maxEvacuationBytes {
 			sparse[use.id] = true
-			waste, copied = waste-(use.length-use.live), copied+use.live
+			waste, copied = waste-use.waste()+excused[use.id], copied+use.live
 		}
 	}
-	return sparse, exceeds(settled)
+	return sparse, len(excused) > 0
+}
+
+// excuse returns the waste of the extents that are left to empty by themselves, at most allowedBytes
+// in all. The fullest come first, since they cost most to rewrite.
+func excuse(emptiestFirst []extentUse, allowedBytes int64) map[stream.ExtentID]int64 {
+	excused := map[stream.ExtentID]int64{}
+	for _, use := range slices.Backward(emptiestFirst) {
+		if waste := use.waste(); use.spans <= fewSpans && 0 < waste && waste <= allowedBytes {
+			excused[use.id], allowedBytes = waste, allowedBytes-waste
+		}
+	}
+	return excused
 }

@@ -14,15 +14,36 @@ func TestChooseSparse(t *testing.T) {
 		used []extentUse
 		want []stream.ExtentID
 	}{
-		"a little garbage is left alone":    {[]extentUse{{1, 100 * mib, 90 * mib}, {2, 100 * mib, 85 * mib}}, nil},
-		"the emptiest goes first":           {[]extentUse{{1, 100 * mib, 80 * mib}, {2, 100 * mib, 10 * mib}, {3, 100 * mib, 95 * mib}}, []stream.ExtentID{2}},
-		"even garbage takes several":        {[]extentUse{{1, 100 * mib, 50 * mib}, {2, 100 * mib, 51 * mib}}, []stream.ExtentID{1, 2}},
-		"tiny extents are not worth it":     {[]extentUse{{1, 500, 1}}, nil},
-		"copies count for more than it has": {[]extentUse{{1, 100 * mib, 900 * mib}, {2, 100 * mib, 1 * mib}}, []stream.ExtentID{2}},
+		"a little garbage is left alone":    {[]extentUse{{1, 100 * mib, 90 * mib, 1}, {2, 100 * mib, 85 * mib, 1}}, nil},
+		"the emptiest goes first":           {[]extentUse{{1, 100 * mib, 80 * mib, 1}, {2, 100 * mib, 10 * mib, 1}, {3, 100 * mib, 95 * mib, 1}}, []stream.ExtentID{2}},
+		"even garbage takes several":        {[]extentUse{{1, 100 * mib, 50 * mib, 1}, {2, 100 * mib, 51 * mib, 1}}, []stream.ExtentID{1, 2}},
+		"tiny extents are not worth it":     {[]extentUse{{1, 500, 1, 1}}, nil},
+		"copies count for more than it has": {[]extentUse{{1, 100 * mib, 900 * mib, 1}, {2, 100 * mib, 1 * mib, 1}}, []stream.ExtentID{2}},
 	} {
 		sparse, _ := chooseSparse(tc.used, nil, 0)
 		if got := slices.Sorted(maps.Keys(sparse)); !slices.Equal(got, tc.want) {
 			t.Errorf("%s: got %v, want %v", name, got, tc.want)
+		}
+	}
+}
+
+func TestOnlyExtentsOfFewBlobsAreLeftToEmptyByThemselves(t *testing.T) {
+	const mib = 1 << 20
+	halfEmpty := func(spans int) []extentUse {
+		return []extentUse{{1, 32 * mib, 16 * mib, spans}, {2, 32 * mib, 32 * mib, spans}}
+	}
+	for name, tc := range map[string]struct {
+		used        []extentUse
+		recentBytes int64
+		putOff      bool
+	}{
+		"few, and being overwritten": {halfEmpty(fewSpans), 100 * mib, true},
+		"many":                       {halfEmpty(fewSpans + 1), 100 * mib, false},
+		"the writes have ended":      {halfEmpty(1), mib, false},
+		"too much waste":             {[]extentUse{{1, 32 * mib, 4 * mib, 1}}, 100 * mib, false},
+	} {
+		if sparse, putOff := chooseSparse(tc.used, nil, tc.recentBytes); putOff != tc.putOff || sparse[1] == putOff {
+			t.Errorf("%s: chose %v, and put off %t", name, sparse, putOff)
 		}
 	}
 }
