@@ -12,6 +12,9 @@ import (
 )
 
 const (
+	// minLease is about the longest that a takeover waits for an owner that has just died.
+	minLease = 100 * time.Millisecond
+
 	confirmTimeout = 300 * time.Millisecond
 	// maxConfirmWait bounds how long a reader waits while nobody can be reached.
 	maxConfirmWait = 2 * time.Second

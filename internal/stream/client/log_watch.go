@@ -35,14 +35,8 @@ func (l *Log) watch(delay, now time.Duration) (waiting bool) {
 			e.flights[0].judge(e.location, delay, now)
 		}
 	}
-	if late := l.tail; l.steerLocked(now) {
+	if l.steerLocked(now) {
 		l.scheduleLocked()
-		if switchWhenLate && late != nil && len(late.flights) > 0 && late.flights[0].late {
-			l.set.client.counters.logSwitches.Add(1)
-			l.retireLocked(late)
-			l.set.commitWanted.Notify()
-			l.allocationWanted.Notify()
-		}
 	} else if l.tail != nil && len(l.tail.flights) > 0 && l.tail.flights[0].late {
 		l.endureLocked(l.tail.flights[0], delay, now)
 	}

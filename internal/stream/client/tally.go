@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// minHedgeDelay is the least that the last replica may lag the second before it is late.
+	minHedgeDelay = 5 * time.Millisecond
 	// Two or three replicas are late only after this many hedge delays. The cause is likelier to
 	// be here, or everywhere, and then another extent would be no quicker.
 	delaysForSeveral = 5
