@@ -52,10 +52,10 @@ var faultSections = []section{
 	{"faults", "replica-limps", underFault(logReplica, limp)},
 	{"faults", "replica-disk", underFault(logReplica, slowDisk, injectable)},
 	{"faults", "owner-disk", underFault(busiestOwner, slowDisk, injectable)},
-	{"faults", "owner-killed", underFault(busiestOwner, kill)},
+	{"faults", "owner-killed", underFault(ownerApart, kill)},
 	{"faults", "owner-stopped", underFault(busiestOwner, terminate)},
-	{"faults", "owner-stalls", underFault(busiestOwner, stall)},
-	{"faults", "owner-cut-off", underFault(busiestOwner, cutOff, injectable)},
+	{"faults", "owner-stalls", underFault(ownerApart, stall)},
+	{"faults", "owner-cut-off", underFault(ownerApart, cutOff, injectable)},
 	{"faults", "leader-killed", underFault(leader, kill)},
 	{"faults", "leader-stalls", underFault(leader, stall)},
 	{"faults", "rack-dies", rackDies},
@@ -173,6 +173,15 @@ func logReplica(t *trial, g *bench.Generator, status *admin.Status) ([]admin.Nod
 
 func busiestOwner(t *trial, _ *bench.Generator, status *admin.Status) ([]admin.Node, error) {
 	return t.named(slices.MaxFunc(status.Nodes, func(a, b admin.NodeStatus) int { return cmp.Compare(a.RequestsPerSecond, b.RequestsPerSecond) }).ID)
+}
+
+// ownerApart is the busiest owner, with no client of its own.
+func ownerApart(t *trial, g *bench.Generator, status *admin.Status) ([]admin.Node, error) {
+	victims, err := busiestOwner(t, g, status)
+	if err == nil {
+		g.LeaveOut(victims[0].Blob)
+	}
+	return victims, err
 }
 
 // leader is the one coordinator that leads etcd and runs both managers.

@@ -41,11 +41,10 @@ func underLimp(hurt harm, upFlags ...string) func(*trial) error {
 		if err != nil {
 			return err
 		}
-		victims, err := busiestOwner(t, g, status)
+		victims, err := ownerApart(t, g, status)
 		if err != nil {
 			return err
 		}
-		g.LeaveOut(victims[0].Blob)
 		plan := bench.Plan{Rate: rate, Clients: faultClients, Warmup: t.warmup / 2, Duration: calmSeconds*time.Second + t.faultDuration}
 		stage := t.measureWhile(g, plan, func(ctx context.Context) error {
 			if err := wait.Sleep(ctx, calmSeconds*time.Second); err != nil {
