@@ -33,6 +33,10 @@ const (
 	minFalseAlarms   = 3
 	falseAlarmMemory = 10 * time.Second
 
+	// For catchUpTime after a node has lost its ranges, nodes in other racks are not charged with
+	// slowness. They have inherited its work and its backlog, and to eject them would spread both further.
+	catchUpTime = 10 * time.Second
+
 	maxNodes = 10_000
 )
 
@@ -41,9 +45,13 @@ type cluster struct {
 	nodes              map[string]*node // By address.
 	ring               []*node          // Those that report, with the racks taking turns.
 	standings          []standing
-	mostBytesPerSecond int64   // Of any node.
-	testSpacing        int     // By how much the periods of bandwidth tests are multiplied.
-	changed            []*node // Whose state has changed, until the caller takes them.
+	mostBytesPerSecond int64 // Of any node.
+	testSpacing        int   // By how much the periods of bandwidth tests are multiplied.
+	lastEjection       struct {
+		at   time.Time
+		rack string
+	}
+	changed []*node // Whose state has changed, until the caller takes them.
 }
 
 type node struct {
@@ -154,7 +162,7 @@ func (c *cluster) tick(now time.Time) {
 func (c *cluster) judge(n *node, now time.Time) {
 	charge := n.weigh(now)
 	n.followSilence(now)
-	if charge.state > n.state && (c.isLikelyFalseAlarm(n, now) || c.isWidespread(charge.state, n, now)) {
+	if charge.state > n.state && (c.isLikelyFalseAlarm(n, now) || c.isCatchingUp(charge.state, n, now) || c.isWidespread(charge.state, n, now)) {
 		charge.state = Healthy
 	}
 	c.set(n, n.advance(charge, n.suspicion(), n.isReporting(now), now))
@@ -187,6 +195,10 @@ func (c *cluster) isLikelyFalseAlarm(accused *node, now time.Time) bool {
 	return alarms >= minFalseAlarms
 }
 
+func (c *cluster) isCatchingUp(trouble State, accused *node, now time.Time) bool {
+	return trouble != Unreachable && now.Sub(c.lastEjection.at) < catchUpTime && c.lastEjection.rack != accused.member.Rack
+}
+
 // isWidespread reports whether too many nodes are in the same trouble as the accused for moving work
 // to help: over a third of them if they are slow, and half if they report but cannot reach each other.
 func (c *cluster) isWidespread(trouble State, accused *node, now time.Time) bool {
@@ -203,7 +215,7 @@ func (c *cluster) isWidespread(trouble State, accused *node, now time.Time) bool
 	if trouble == Unreachable {
 		return troubled > 1 && 2*troubled >= reporting
 	}
-	return troubled > max(1, (reporting+1)/3)
+	return troubled > max(1, reporting/3)
 }
 
 // shares reports whether the node is in the same trouble as the accused. Where many neighbours are,
@@ -242,6 +254,9 @@ func (c *cluster) set(n *node, next record) {
 		return
 	}
 	c.changed = append(c.changed, n)
+	if was < Limping && next.state >= Limping {
+		c.lastEjection.at, c.lastEjection.rack = next.since, n.member.Rack
+	}
 	// Answers that are still being encoded have the old list, so it is not changed in place.
 	c.standings = slices.DeleteFunc(slices.Clone(c.standings), func(s standing) bool { return s.Addr == n.member.Addr })
 	if next.state != Healthy {
@@ -318,5 +333,8 @@ func (c *cluster) isBusy(n *node) bool {
 }
 
 func (n *node) verdict(now time.Time) Verdict {
-	return Verdict{Node: n.member, State: n.state, Seen: n.seen, For: now.Sub(n.since), Left: n.probationLeft(now), Failures: n.failures}
+	return Verdict{
+		Node: n.member, State: n.state, Seen: n.seen, For: now.Sub(n.since), Left: n.probationLeft(now),
+		SlowSince: n.network.since, Failures: n.failures,
+	}
 }

@@ -49,7 +49,8 @@ type silence struct {
 
 // history has the intervals in which a node was an outlier in one respect.
 type history struct {
-	intervals uint16 // One bit each, the current interval's lowest.
+	intervals uint16    // One bit each, the current interval's lowest.
+	since     time.Time // When the first of an unbroken run of windows with such intervals began.
 	witnesses map[witness]time.Time
 	latest    slowness
 }
@@ -76,6 +77,9 @@ func (e *evidence) note(from witness, f finding, now time.Time) {
 		e.slowAt[slow.Kind] = now
 		if h.witnesses == nil {
 			h.witnesses = map[witness]time.Time{}
+		}
+		if h.intervals == 0 {
+			h.since = now
 		}
 		h.intervals, h.witnesses[from], h.latest = h.intervals|1, now, slow
 	}

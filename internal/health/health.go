@@ -42,12 +42,13 @@ func (s State) String() string {
 
 // Verdict is what the judge holds of a node, and why.
 type Verdict struct {
-	Node     coordinator.Member // Only Addr is set if the node has never reported to this judge.
-	State    State
-	Seen     string        // What its callers last held against it.
-	For      time.Duration // How long it has been in this state.
-	Left     time.Duration // Of its probation, while it is Recovering.
-	Failures int           // Since it was last healthy for long.
+	Node      coordinator.Member // Only Addr is set if the node has never reported to this judge.
+	State     State
+	Seen      string        // What its callers last held against it.
+	For       time.Duration // How long it has been in this state.
+	Left      time.Duration // Of its probation, while it is Recovering.
+	SlowSince time.Time     // When its callers began to find it slow, if it is Limping.
+	Failures  int           // Since it was last healthy for long.
 }
 
 // backOff returns first, doubled the given number of times, up to limit.

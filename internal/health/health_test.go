@@ -329,6 +329,26 @@ func TestANarrowLinkIsToldFromABusyOne(t *testing.T) {
 	}
 }
 
+func TestANodeThatHasJustInheritedWorkIsGivenTimeToCatchUp(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.stops["n3"]()
+		w.slow(by(60*time.Millisecond), victim)
+		if took := w.await(Limping, catchUpTime+time.Second); took < catchUpTime {
+			t.Errorf("it was ejected after %v", took)
+		}
+	})
+}
+
+func TestOneSpellOfOverloadDoesNotExcuseALimpForLong(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.backlog.Store(int64(60 * time.Millisecond))
+		w.slow(halfTheTime, victim)
+		time.Sleep(interval)
+		w.backlog.Store(0)
+		w.await(Limping, 3*time.Second)
+	})
+}
+
 func TestANewJudgeDoesNotForgive(t *testing.T) {
 	simulate(t, func(w *world) {
 		w.judge.Blame(victim, "it could not open a range")

@@ -40,7 +40,7 @@ type Monitor struct {
 	wake, reportDue wait.Signal
 
 	usual   [kindCount]atomic.Int64
-	backlog atomic.Int64 // The peak of this process's wait for a processor, while it was overloaded.
+	backlog atomic.Pointer[backlog]
 
 	mu      sync.Mutex
 	peers   []*Peer
@@ -55,9 +55,11 @@ type Monitor struct {
 
 // NewMonitor makes a monitor.
 func NewMonitor(config Config) *Monitor {
-	return &Monitor{
+	m := &Monitor{
 		config: config, started: time.Now(), wake: wait.NewSignal(), reportDue: wait.NewSignal(), slow: map[*Peer][]slowness{},
 	}
+	m.backlog.Store(new(backlog))
+	return m
 }
 
 // Peer returns the record of the node at addr, which callers may keep.
@@ -82,7 +84,7 @@ func (m *Monitor) peerLocked(addr string) *Peer {
 // process has waited for a processor. A call that takes much longer is worth hedging. One slow
 // peer does not raise it, and load on them all does.
 func (m *Monitor) Usual(kind Kind) time.Duration {
-	return time.Duration(max(m.usual[kind].Load(), m.backlog.Load()))
+	return max(time.Duration(m.usual[kind].Load()), m.backlog.Load().peak)
 }
 
 // Own is the judge's latest verdict on this node. A node that reaches neither the judge nor any
@@ -124,7 +126,7 @@ func (m *Monitor) Run(ctx context.Context) {
 		} else if m.config.Backlog != nil {
 			worstLateness = max(worstLateness, m.config.Backlog())
 		}
-		m.backlog.Store(int64(nextPeak(time.Duration(m.backlog.Load()), worstLateness)))
+		m.backlog.Store(new(m.backlog.Load().next(worstLateness)))
 		if eventful := m.endInterval(); eventful || intervals%intervalsPerReport == 0 {
 			m.reportDue.Notify()
 		}
@@ -179,7 +181,7 @@ func (m *Monitor) compareLocked(kind Kind, now time.Duration) {
 	}
 	for i, others := range outliers(kind, means) {
 		p := called[i]
-		if isExplained(kind, means[i], m.backlogWithLocked(p)) {
+		if isExplained(kind, means[i], m.backlog.Load().with(p.backlog).recent) {
 			continue
 		}
 		if len(m.slow[p]) < kindCount {

@@ -24,7 +24,7 @@ type Peer struct {
 
 	// The monitor's lock guards these.
 	peaks   [kindCount]time.Duration
-	backlog time.Duration // As it last told a probe.
+	backlog backlog // As it last told a probe.
 }
 
 // tally sums up the latencies of the current interval. Updates may race with its end, which

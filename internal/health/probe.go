@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"strake/internal/rpc"
-	"strake/internal/wire"
 )
 
 const (
@@ -167,13 +166,12 @@ func (m *Monitor) prepareLocked(w *watch, kind Kind, method rpc.Method, bytes in
 	return func() {
 		sentAt := m.Uptime()
 		w.peer.link.Send(method, nil, padding[:bytes], func(reply rpc.Reply, err error) {
-			answer := wire.NewReader(reply.Body)
-			m.probed(w, kind, m.Uptime()-sentAt, min(time.Duration(answer.Uint()), maxPeak), rpc.CodeOf(err))
+			m.probed(w, kind, m.Uptime()-sentAt, parseBacklog(reply.Body), rpc.CodeOf(err))
 		})
 	}
 }
 
-func (m *Monitor) probed(w *watch, kind Kind, took, backlog time.Duration, code rpc.Code) {
+func (m *Monitor) probed(w *watch, kind Kind, took time.Duration, backlog backlog, code rpc.Code) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	w.inFlight[kind], w.lacks[kind] = false, code == rpc.Unavailable
@@ -209,7 +207,7 @@ func (m *Monitor) countWaiting(passed time.Duration) {
 // reviewLocked brings a peer's reach up to date, and tells the judge at once if it has stopped or begun answering.
 func (m *Monitor) reviewLocked(w *watch) {
 	was := w.reach
-	w.reach = reachOf(w.waited, w.refused, m.Usual(Probe), m.backlogWithLocked(w.peer))
+	w.reach = reachOf(w.waited, w.refused, m.Usual(Probe), m.backlog.Load().with(w.peer.backlog).peak)
 	if w.failed {
 		w.reach = max(w.reach, overdue)
 	}
@@ -219,12 +217,7 @@ func (m *Monitor) reviewLocked(w *watch) {
 	}
 }
 
-// backlogWithLocked is the longer of the backlogs at the two ends of a call.
-func (m *Monitor) backlogWithLocked(p *Peer) time.Duration {
-	return max(p.backlog, time.Duration(m.backlog.Load()))
-}
-
 func (m *Monitor) answerProbe(call rpc.Call, body []byte) {
-	answer := wire.AppendUint(make([]byte, 0, len(body)+8), uint64(m.backlog.Load()))
+	answer := m.backlog.Load().appendTo(nil)
 	call.Reply(append(answer, padding[:min(len(body), len(padding))]...))
 }

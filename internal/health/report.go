@@ -30,7 +30,7 @@ func (m *Monitor) takeReport() report {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r := report{
-		From: m.config.Self, Standing: m.standing, Typical: m.typical, Backlog: time.Duration(m.backlog.Load()), BytesPerSecond: m.bytesPerSecond,
+		From: m.config.Self, Standing: m.standing, Typical: m.typical, Backlog: m.backlog.Load().peak, BytesPerSecond: m.bytesPerSecond,
 	}
 	reaches := map[*Peer]reach{}
 	for _, w := range m.watches {

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// fullShare is the use of processors from which work begins to queue for them.
-const fullShare = 0.85
+// Work queues for processors from these shares of them on. A machine has more of them to even out bursts.
+const fullProcessShare, fullMachineShare = 0.85, 0.95
 
 // Overloaded returns a function that reports whether, since it was last called, this process has
 // used nearly all the processors that Go allows it, or those that it may run on were hardly ever
@@ -35,8 +35,8 @@ type usage struct {
 
 func (u usage) overloadedSince(earlier usage, processors int) bool {
 	allowed := u.at.Sub(earlier.at) * time.Duration(processors)
-	return float64(u.process-earlier.process) > fullShare*float64(allowed) ||
-		float64(u.busyTicks-earlier.busyTicks) > fullShare*float64(u.allTicks-earlier.allTicks)
+	return float64(u.process-earlier.process) > fullProcessShare*float64(allowed) ||
+		float64(u.busyTicks-earlier.busyTicks) > fullMachineShare*float64(u.allTicks-earlier.allTicks)
 }
 
 func readUsage() usage {

@@ -155,7 +155,7 @@ func (m *Manager) review(s *server) {
 	case wasDown && !s.isDown():
 		event.Kind, event.Reason = partition.EventServerUp, "it answers, and is sending heartbeats"
 	case s.health == health.Limping && !wasLimping:
-		event.Kind, s.limpingSince = partition.EventServerLimping, time.Now()
+		event.Kind, s.limpingSince = partition.EventServerLimping, verdict.SlowSince
 	default:
 		return
 	}

@@ -1,0 +1,35 @@
+package host
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyTheChosenProcessorsTicksCount(t *testing.T) {
+	const stat = `cpu  111 0 22 333 4 0 5 6 0 0
+cpu0 100 0 0 300 0 0 0 0 0 0
+cpu1 11 0 22 33 4 0 5 6 0 0
+intr 1 2 3 4 5 6 7 8 9
+`
+	if busy, all := countTicks([]byte(stat), func(processor int) bool { return processor == 1 }); busy != 38 || all != 81 {
+		t.Errorf("%d of %d ticks were busy", busy, all)
+	}
+}
+
+func TestWhatCountsAsOverload(t *testing.T) {
+	const processors = 2
+	for name, tc := range map[string]struct {
+		usage
+		want bool
+	}{
+		"it uses all that Go allows":     {usage{process: 1900 * time.Millisecond, busyTicks: 190, allTicks: 800}, true},
+		"its machine is never idle":      {usage{process: 300 * time.Millisecond, busyTicks: 795, allTicks: 800}, true},
+		"it is paused half of the time":  {usage{process: time.Second, busyTicks: 600, allTicks: 800}, false},
+		"the system tells nothing of it": {usage{}, false},
+	} {
+		tc.at = tc.at.Add(time.Second)
+		if got := tc.overloadedSince(usage{}, processors); got != tc.want {
+			t.Errorf("%s: got %t", name, got)
+		}
+	}
+}
