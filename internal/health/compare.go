@@ -1,7 +1,6 @@
 package health
 
 import (
-	"math"
 	"slices"
 	"time"
 )
@@ -18,10 +17,11 @@ const (
 	kindCount      = 4
 )
 
-// outlierAbove is the mean latency up to which a peer is never an outlier, however quick the others
-// are. Reads make none at all, since their times say more about caches than about nodes.
-var outlierAbove = [kindCount]time.Duration{
-	Probe: 10 * time.Millisecond, Transfer: 40 * time.Millisecond, Append: 20 * time.Millisecond, Read: math.MaxInt64,
+// harmfulAbove is the mean latency up to which a peer is left alone, however quick the others are. A
+// busy node takes several times as long as an idle one, and is none the worse for that. Reads are
+// never held against a node, since their times say more about caches.
+var harmfulAbove = [kindCount]time.Duration{
+	Probe: 20 * time.Millisecond, Transfer: 40 * time.Millisecond, Append: 20 * time.Millisecond, Read: time.Hour,
 }
 
 // backlogsPerCall is about how often a call waits for a processor, at both ends together.
@@ -49,22 +49,24 @@ const (
 // indexes of those that stand out, each with that median. A caller that is itself slow finds all
 // its peers slow, and so finds no outlier.
 func outliers(kind Kind, means []time.Duration) map[int]time.Duration {
-	if len(means) < 2 || slices.Max(means) <= outlierAbove[kind] {
+	if len(means) < 2 || slices.Max(means) <= harmfulAbove[kind]/2 {
 		return nil
 	}
 	sorted, middle := slices.Sorted(slices.Values(means)), (len(means)-2)/2
 	found := map[int]time.Duration{}
 	for i, mean := range means {
-		if others := sorted[middle]; mean > max(outlierAbove[kind], outlierFactor*others) {
+		if others := sorted[middle]; mean > outlierFactor*others {
 			found[i] = others
 		}
 	}
 	return found
 }
 
-// isExplained reports whether a backlog accounts for all that is wrong with a mean latency.
-func isExplained(kind Kind, mean, backlog time.Duration) bool {
-	return mean-backlogsPerCall[kind]*backlog <= outlierAbove[kind]
+// isHarmful reports whether an interval's latencies are bad beyond what a backlog explains. Half of
+// the harmful mean is enough if it comes from long pauses, which is what the slowest requests feel.
+func isHarmful(kind Kind, mean, worst, backlog time.Duration) bool {
+	limit, explained := harmfulAbove[kind], backlogsPerCall[kind]*backlog
+	return mean-explained > limit || mean-explained > limit/2 && worst-explained > 2*limit
 }
 
 // lowerMedian reorders values, and is 0 if there are none.

@@ -49,7 +49,7 @@ func (p *Peer) Overdue(kind Kind) { p.ejections[kind].overdue.Add(1) }
 func (p *Peer) AnsweredLate(kind Kind, by time.Duration) {
 	p.avoidFor(kind, min(ejectionFactor*by, MaxEjection))
 	p.ejections[kind].overdue.Add(-1)
-	if by > outlierAbove[Append] {
+	if by > harmfulAbove[Append] {
 		p.Doubt()
 		if kind == Append {
 			p.late[Append].Store(true)

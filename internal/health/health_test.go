@@ -219,6 +219,7 @@ func TestNobodyIsCondemned(t *testing.T) {
 			}
 		},
 		"when half of the nodes are slow": func(w *world) { w.slow(by(60*time.Millisecond), all[:5]...) },
+		"for being a little slower":       func(w *world) { w.slow(by(15*time.Millisecond), victim) },
 		"for one short pause": func(w *world) {
 			w.network.Isolate(victim)
 			time.Sleep(minSilence - 2*closeInterval)

@@ -166,12 +166,13 @@ func (m *Monitor) endInterval() (eventful bool) {
 
 func (m *Monitor) compareLocked(kind Kind, now time.Duration) {
 	var called []*Peer
-	var means, peaks []time.Duration
+	var means, worsts, peaks []time.Duration
 	for _, p := range m.peers {
 		mean, worst, any := p.tallies[kind].take()
 		p.peaks[kind] = nextPeak(p.peaks[kind], worst)
 		if any {
-			called, means, peaks = append(called, p), append(means, mean), append(peaks, p.peaks[kind])
+			called, peaks = append(called, p), append(peaks, p.peaks[kind])
+			means, worsts = append(means, mean), append(worsts, worst)
 		}
 	}
 	if len(peaks) > 1 {
@@ -181,7 +182,7 @@ func (m *Monitor) compareLocked(kind Kind, now time.Duration) {
 	}
 	for i, others := range outliers(kind, means) {
 		p := called[i]
-		if isExplained(kind, means[i], m.backlog.Load().with(p.backlog).recent) {
+		if !isHarmful(kind, means[i], worsts[i], m.backlog.Load().with(p.backlog).recent) {
 			continue
 		}
 		if len(m.slow[p]) < kindCount {

@@ -52,7 +52,8 @@ func (r record) advance(c charge, suspected State, reporting bool, now time.Time
 }
 
 func (r record) condemn(c charge, now time.Time) record {
-	if r.state <= Recovering {
+	// A node that comes and goes within a moment has failed once.
+	if r.state == Healthy || r.state == Recovering && now.Sub(r.since) > findingLife {
 		r.failures++
 	}
 	r.limped = r.state == Limping
