@@ -1,8 +1,6 @@
 package health
 
 import (
-	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -10,32 +8,9 @@ import (
 )
 
 const (
-	// watchersPerNode is how many peers probe each node, and testersPerNode how many test its bandwidth and its disk.
-	watchersPerNode = 4
-	testersPerNode  = 2
-
 	// A node that has not reported for leaveAfter is no longer probed, and after forgetAfter it is forgotten.
 	leaveAfter  = 5 * time.Second
 	forgetAfter = time.Hour
-
-	// A node with this backlog answers several times later than it would.
-	overloadedBacklog = 100 * time.Millisecond
-
-	// A link that carries less than this is not busy, even if no other carries more.
-	minBusyBytesPerSecond = 5 << 20
-
-	// Tests of bandwidth are spaced out so that they cost what this many nodes under constant test would.
-	// After trouble that was caused by full links, hundreds of them would keep the links full.
-	maxTestedNodes = 4
-
-	// When minFalseAlarms nodes have been silent only briefly within falseAlarmMemory, the network
-	// or the processors are congested, and a silence must last for maxSilence more to be believed.
-	minFalseAlarms   = 3
-	falseAlarmMemory = 10 * time.Second
-
-	// For catchUpTime after a node has lost its ranges, nodes in other racks are not charged with
-	// slowness. They have inherited its work and its backlog, and to eject them would spread both further.
-	catchUpTime = 10 * time.Second
 
 	maxNodes = 10_000
 )
@@ -96,7 +71,7 @@ func (c *cluster) hear(r report, now time.Time) {
 	} else if from.isolatedSince.IsZero() {
 		from.isolatedSince = now
 	}
-	// A caller is believed if at least half of the peers that it does not accuse in one finding answer it.
+	// A caller is believed about one peer if at least half of its other peers answer it.
 	credible := from.state < Limping && answering > 0 && 2*answering >= probed-1
 	for _, f := range r.Findings {
 		if n := c.node(f.Addr, now); n != nil {
@@ -147,98 +122,19 @@ func (c *cluster) tick(now time.Time) {
 	if ringChanged {
 		c.arrangeRing(now)
 	}
-	var tested float64
-	c.mostBytesPerSecond = 0
 	for _, n := range c.ring {
-		c.mostBytesPerSecond = max(c.mostBytesPerSecond, n.bytesPerSecond)
 		c.judge(n, now)
-		if period := n.transferPeriod(now); period > 0 {
-			tested += 1 / float64(period)
-		}
 	}
-	c.testSpacing = max(1, int(math.Ceil(tested/maxTestedNodes)))
+	c.spaceTests(now)
 }
 
 func (c *cluster) judge(n *node, now time.Time) {
 	charge := n.weigh(now)
 	n.followSilence(now)
-	if charge.state > n.state && (c.isLikelyFalseAlarm(n, now) || c.isCatchingUp(charge.state, n, now) || c.isWidespread(charge.state, n, now)) {
+	if charge.state > n.state && c.isShared(charge.state, n, now) {
 		charge.state = Healthy
 	}
 	c.set(n, n.advance(charge, n.suspicion(), n.isReporting(now), now))
-}
-
-func (n *node) followSilence(now time.Time) {
-	switch silent := n.isSilent(); {
-	case silent && n.silentSince.IsZero():
-		n.silentSince = now
-	case !silent && !n.silentSince.IsZero():
-		if now.Sub(n.silentSince) < maxSilence {
-			n.falseAlarmAt = now
-		}
-		n.silentSince = time.Time{}
-	}
-}
-
-// isLikelyFalseAlarm reports whether the accused has only just fallen silent, as several others have lately done and recovered.
-// Too few are silent at any one time for isWidespread to see that. Each failover would add to the congestion.
-func (c *cluster) isLikelyFalseAlarm(accused *node, now time.Time) bool {
-	if accused.silentSince.IsZero() || now.Sub(accused.silentSince) >= maxSilence {
-		return false
-	}
-	alarms := 0
-	for _, n := range c.ring {
-		if now.Sub(n.falseAlarmAt) < falseAlarmMemory {
-			alarms++
-		}
-	}
-	return alarms >= minFalseAlarms
-}
-
-func (c *cluster) isCatchingUp(trouble State, accused *node, now time.Time) bool {
-	return trouble != Unreachable && now.Sub(c.lastEjection.at) < catchUpTime && c.lastEjection.rack != accused.member.Rack
-}
-
-// isWidespread reports whether too many nodes are in the same trouble as the accused for moving work
-// to help: over a third of them if they are slow, and half if they report but cannot reach each other.
-func (c *cluster) isWidespread(trouble State, accused *node, now time.Time) bool {
-	reporting, troubled := 0, 0
-	for _, n := range c.ring {
-		if !n.isReporting(now) {
-			continue
-		}
-		reporting++
-		if n == accused || n.shares(trouble, accused) {
-			troubled++
-		}
-	}
-	if trouble == Unreachable {
-		return troubled > 1 && 2*troubled >= reporting
-	}
-	return troubled > max(1, reporting/3)
-}
-
-// shares reports whether the node is in the same trouble as the accused. Where many neighbours are,
-// no sound caller may be watching it, so it also counts if it finds its own calls as bad.
-func (n *node) shares(trouble State, accused *node) bool {
-	switch {
-	case n.state == trouble || n.suspicion() == trouble:
-		return true
-	case trouble == Limping:
-		return n.typical > accused.network.latest.Took/2
-	}
-	return trouble == Unreachable && !n.isolatedSince.IsZero()
-}
-
-// isOverloaded reports whether a quarter of the nodes, and more than one, have a long backlog.
-func (c *cluster) isOverloaded() bool {
-	overloaded := 0
-	for _, n := range c.ring {
-		if n.backlog >= overloadedBacklog {
-			overloaded++
-		}
-	}
-	return overloaded > 1 && 4*overloaded >= len(c.ring)
 }
 
 // blame puts a healthy node on probation.
@@ -254,7 +150,7 @@ func (c *cluster) set(n *node, next record) {
 		return
 	}
 	c.changed = append(c.changed, n)
-	if was < Limping && next.state >= Limping {
+	if was == Healthy && next.state >= Limping {
 		c.lastEjection.at, c.lastEjection.rack = next.since, n.member.Rack
 	}
 	// Answers that are still being encoded have the old list, so it is not changed in place.
@@ -262,74 +158,6 @@ func (c *cluster) set(n *node, next record) {
 	if next.state != Healthy {
 		c.standings = append(c.standings, standing{Addr: n.member.Addr, State: next.state, Failures: next.failures})
 	}
-}
-
-// arrangeRing orders the nodes so that each one's neighbours are in other racks, as far as can be.
-func (c *cluster) arrangeRing(now time.Time) {
-	c.ring = c.ring[:0]
-	for _, n := range c.nodes {
-		if n.place = -1; now.Sub(n.heardAt) < leaveAfter {
-			c.ring = append(c.ring, n)
-		}
-	}
-	slices.SortFunc(c.ring, func(a, b *node) int {
-		return cmp.Or(cmp.Compare(a.member.Rack, b.member.Rack), cmp.Compare(a.member.Addr, b.member.Addr))
-	})
-	// Each rack is spread evenly around the ring, however unequal the racks are.
-	size, counted, position := map[string]int{}, map[string]int{}, map[*node]float64{}
-	for _, n := range c.ring {
-		size[n.member.Rack]++
-	}
-	for _, n := range c.ring {
-		position[n] = (float64(counted[n.member.Rack]) + 0.5) / float64(size[n.member.Rack])
-		counted[n.member.Rack]++
-	}
-	slices.SortStableFunc(c.ring, func(a, b *node) int { return cmp.Compare(position[a], position[b]) })
-	for i, n := range c.ring {
-		n.place = i
-	}
-}
-
-// advise has a node probe those that follow it in the ring.
-func (c *cluster) advise(addr string, now time.Time) advice {
-	a := advice{Standings: c.standings}
-	watcher := c.nodes[addr]
-	if watcher == nil || watcher.place < 0 {
-		return a
-	}
-	for step := 1; step <= min(watchersPerNode, len(c.ring)-1); step++ {
-		n := c.ring[(watcher.place+step)%len(c.ring)]
-		given := assignment{Addr: n.member.Addr, Closely: n.state == Limping || n.network.intervals != 0}
-		if step <= testersPerNode {
-			given.Tests = c.testsFor(n, now)
-		}
-		a.Watch = append(a.Watch, given)
-	}
-	return a
-}
-
-func (c *cluster) testsFor(n *node, now time.Time) (periods [kindCount]uint8) {
-	periods[Transfer] = uint8(min(int(n.transferPeriod(now))*c.testSpacing, math.MaxUint8))
-	periods[Append] = n.testPeriod(Append, now)
-	if n.state == SlowDisk {
-		periods[Append] = 1
-	}
-	if c.isBusy(n) {
-		periods[Transfer] = 0
-	}
-	return periods
-}
-
-func (n *node) transferPeriod(now time.Time) uint8 {
-	if n.onTrial(now) {
-		return 1
-	}
-	return n.testPeriod(Transfer, now)
-}
-
-// isBusy reports whether a node's link carries so much that a slow transfer would say nothing against it.
-func (c *cluster) isBusy(n *node) bool {
-	return n.bytesPerSecond > max(minBusyBytesPerSecond, c.mostBytesPerSecond/2)
 }
 
 func (n *node) verdict(now time.Time) Verdict {

@@ -24,10 +24,10 @@ var harmfulAbove = [kindCount]time.Duration{
 	Probe: 20 * time.Millisecond, Transfer: 40 * time.Millisecond, Append: 20 * time.Millisecond, Read: time.Hour,
 }
 
-// backlogsPerCall is about how often a call waits for a processor, at both ends together.
-var backlogsPerCall = [kindCount]time.Duration{Probe: 4, Transfer: 16, Append: 16}
-
 const (
+	// waitsPerCall is about how often a probe waits for a processor, and how many times more often a test does.
+	waitsPerCall = 4
+
 	// outlierFactor is how many times longer than its peers an outlier takes.
 	outlierFactor = 4
 
@@ -62,10 +62,19 @@ func outliers(kind Kind, means []time.Duration) map[int]time.Duration {
 	return found
 }
 
-// isHarmful reports whether an interval's latencies are bad beyond what a backlog explains. Half of
+// explained is how much of a call's latency is no fault of the callee's. A test of its disk or its
+// link also has the waits that a bare probe has, several times over.
+func explained(kind Kind, backlog, probeMean time.Duration) time.Duration {
+	if kind == Probe {
+		return waitsPerCall * backlog
+	}
+	return waitsPerCall * max(waitsPerCall*backlog, probeMean)
+}
+
+// isHarmful reports whether an interval's latencies are bad beyond what is explained. Half of
 // the harmful mean is enough if it comes from long pauses, which is what the slowest requests feel.
-func isHarmful(kind Kind, mean, worst, backlog time.Duration) bool {
-	limit, explained := harmfulAbove[kind], backlogsPerCall[kind]*backlog
+func isHarmful(kind Kind, mean, worst, explained time.Duration) bool {
+	limit := harmfulAbove[kind]
 	return mean-explained > limit || mean-explained > limit/2 && worst-explained > 2*limit
 }
 

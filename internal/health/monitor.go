@@ -170,6 +170,9 @@ func (m *Monitor) compareLocked(kind Kind, now time.Duration) {
 	for _, p := range m.peers {
 		mean, worst, any := p.tallies[kind].take()
 		p.peaks[kind] = nextPeak(p.peaks[kind], worst)
+		if kind == Probe {
+			p.probeMean = mean
+		}
 		if any {
 			called, peaks = append(called, p), append(peaks, p.peaks[kind])
 			means, worsts = append(means, mean), append(worsts, worst)
@@ -182,7 +185,7 @@ func (m *Monitor) compareLocked(kind Kind, now time.Duration) {
 	}
 	for i, others := range outliers(kind, means) {
 		p := called[i]
-		if !isHarmful(kind, means[i], worsts[i], m.backlog.Load().with(p.backlog).recent) {
+		if !isHarmful(kind, means[i], worsts[i], explained(kind, m.backlog.Load().with(p.backlog).recent, p.probeMean)) {
 			continue
 		}
 		if len(m.slow[p]) < kindCount {

@@ -23,8 +23,9 @@ type Peer struct {
 	unanswering  atomic.Bool            // By this process's own probes.
 
 	// The monitor's lock guards these.
-	peaks   [kindCount]time.Duration
-	backlog backlog // As it last told a probe.
+	peaks     [kindCount]time.Duration
+	probeMean time.Duration // In the last interval.
+	backlog   backlog       // As it last told a probe.
 }
 
 // tally sums up the latencies of the current interval. Updates may race with its end, which

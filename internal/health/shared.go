@@ -1,0 +1,95 @@
+package health
+
+import "time"
+
+const (
+	// A node with this backlog answers several times later than it would.
+	overloadedBacklog = 100 * time.Millisecond
+
+	// When minFalseAlarms nodes have been silent only briefly within falseAlarmMemory, the network
+	// or the processors are congested, and a silence must last for maxSilence more to be believed.
+	minFalseAlarms   = 3
+	falseAlarmMemory = 10 * time.Second
+
+	// For catchUpTime after a node has lost its ranges, nodes in other racks are not charged with
+	// slowness. They have inherited its work and its backlog, and to eject them would spread both further.
+	catchUpTime = 10 * time.Second
+)
+
+// isShared reports whether a charge had better be dropped, because the trouble is not the accused's alone.
+func (c *cluster) isShared(trouble State, accused *node, now time.Time) bool {
+	return c.isLikelyFalseAlarm(accused, now) || c.isCatchingUp(trouble, accused, now) || c.isWidespread(trouble, accused, now)
+}
+
+func (n *node) followSilence(now time.Time) {
+	switch silent := n.isSilent(); {
+	case silent && n.silentSince.IsZero():
+		n.silentSince = now
+	case !silent && !n.silentSince.IsZero():
+		if now.Sub(n.silentSince) < maxSilence {
+			n.falseAlarmAt = now
+		}
+		n.silentSince = time.Time{}
+	}
+}
+
+// isLikelyFalseAlarm reports whether the accused has only just fallen silent, as several others have lately done and recovered.
+// Too few are silent at any one time for isWidespread to see that. Each failover would add to the congestion.
+func (c *cluster) isLikelyFalseAlarm(accused *node, now time.Time) bool {
+	if accused.silentSince.IsZero() || now.Sub(accused.silentSince) >= maxSilence {
+		return false
+	}
+	alarms := 0
+	for _, n := range c.ring {
+		if now.Sub(n.falseAlarmAt) < falseAlarmMemory {
+			alarms++
+		}
+	}
+	return alarms >= minFalseAlarms
+}
+
+func (c *cluster) isCatchingUp(trouble State, accused *node, now time.Time) bool {
+	return trouble != Unreachable && now.Sub(c.lastEjection.at) < catchUpTime && c.lastEjection.rack != accused.member.Rack
+}
+
+// isWidespread reports whether too many nodes are in the same trouble as the accused for moving work
+// to help: over a third of them if they are slow, and half if they report but cannot reach each other.
+func (c *cluster) isWidespread(trouble State, accused *node, now time.Time) bool {
+	reporting, troubled := 0, 0
+	for _, n := range c.ring {
+		if !n.isReporting(now) {
+			continue
+		}
+		reporting++
+		if n == accused || n.shares(trouble, accused) {
+			troubled++
+		}
+	}
+	if trouble == Unreachable {
+		return troubled > 1 && 2*troubled >= reporting
+	}
+	return troubled > max(1, reporting/3)
+}
+
+// shares reports whether the node is in the same trouble as the accused. Where many neighbours are,
+// no sound caller may be watching it, so it also counts if it finds its own calls as bad.
+func (n *node) shares(trouble State, accused *node) bool {
+	switch {
+	case n.state == trouble || n.suspicion() == trouble:
+		return true
+	case trouble == Limping:
+		return n.typical > accused.network.latest.Took/2
+	}
+	return trouble == Unreachable && !n.isolatedSince.IsZero()
+}
+
+// isOverloaded reports whether a quarter of the nodes, and more than one, have a long backlog.
+func (c *cluster) isOverloaded() bool {
+	overloaded := 0
+	for _, n := range c.ring {
+		if n.backlog >= overloadedBacklog {
+			overloaded++
+		}
+	}
+	return overloaded > 1 && 4*overloaded >= len(c.ring)
+}
