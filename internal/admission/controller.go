@@ -15,7 +15,7 @@ const (
 	// a busy process are shared. The round ends early when one flow has had a quantum, so that the
 	// neighbours of a hot key wait for little of it. All long-running work counts as one flow for that.
 	round   = 5 * time.Millisecond
-	quantum = time.Millisecond
+	quantum = 500 * time.Microsecond
 	maxDebt = int64(round) / 2
 
 	// A processor has run out of work if yielding it takes less than idleYield. One that is kept busy
