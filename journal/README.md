@@ -14,6 +14,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [language](language.md) | Go, though Rust was quicker: it fits the budget, and puts etcd inside the one binary. |
 | [transport](transport.md) | An RPC layer of our own, since gRPC cost more CPU and cannot say whether a request left. |
 | [coordinators](coordinators.md) | The Raft leader runs both managers, without etcd's leases, and a coordinator catches up before it votes. |
+| [metadata](metadata.md) | The managers' records are a checked log and snapshot inside etcd, and every standby keeps them in memory. |
 
 ## Streams
 
@@ -25,6 +26,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [extent-journal](extent-journal.md) | Logs live in one group-committed journal on each node, not in a file each. |
 | [disks-that-lie](disks-that-lie.md) | Checksums cover where bytes belong, idle disks are probed, and coordinators hold space back. |
 | [sharing-the-disk](sharing-the-disk.md) | Bulk writes and deletions go in small steps, so that the journal's syncs do not queue behind them. |
+| [missing-records](missing-records.md) | Only a record deletes a replica, and the record of deleted extents is kept for good. |
 | [repair-and-placement](repair-and-placement.md) | Replicas are placed at random, not in copysets, and repair stores nothing of its own. |
 
 ## Partitions

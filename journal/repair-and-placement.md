@@ -36,13 +36,18 @@ for the only data that is not yet in a table.
 
 ## When to copy
 
-A silent node's extents count as short after 2 s, and are copied after 15 s more, so a restart moves nothing. An extent
+A silent node's extents count as short after 2 s, and are copied after at least 15 s more, so a restart moves nothing. An extent
 with one copy left, or with a replica known to be bad, is copied at once. Each node takes part in three copies each way,
 paced to 32 MiB/s apiece unless it is a last copy ([why](scale.md#repair-rested-for-the-wrong-thing)). Sealing has a path of its own, and never queues behind these.
 
 Nothing about repair is stored. A replica is recorded after its copy is synced, and a new term learns what is wrong from
 each node's inventory. A replica that is not on record is deleted only when three others are *known* to be good, and is
 adopted if it is better than one of them.
+
+A flat 15 s suited small nodes, and would have made each reboot of a real server copy its 1.5 TB. So the wait is now a second for each GiB that the node holds,
+from 15 s up to 10 minutes, or as long as `drain --for` says. We set aside a longer flat wait because a small node is cheaper to copy than to wait for. The rate is a judgement, not a measurement.
+A dead disk is not waited for. Copies for nodes that may yet return leave a tenth of each disk free, since otherwise a lost switch would end with a full cluster, and no writes.
+The price is that a cluster over nine tenths full stays at two copies until the operator removes the absent nodes.
 
 A node below half of its share is filled to nine tenths, from nodes that stay fuller than it. The first draft began and
 stopped at three quarters. We widened that, without measuring, because owners keep their own tables and so are uneven by design.

@@ -43,6 +43,21 @@ func TestCoordinatorsDisksLieHangAndVanish(t *testing.T) {
 	}
 }
 
+func TestALeaderWhoseDiskHangsHandsOnAndSaysWhy(t *testing.T) {
+	c := startCluster(t, 4)
+	victim := c.Status().Leaders.StreamManager
+	setFaults(t, c, fault.State{DiskHangs: true}, victim)
+	c.Await("the list to say why", func() error {
+		said, _ := c.Run("coordinator", "list")
+		return expect(strings.Contains(said, "its disk has not answered"), true)
+	})
+	c.AwaitStatus("another leader", func(s *admin.Status) bool {
+		return s.Leaders.StreamManager != victim && s.Verdict.Level == admin.Degraded
+	})
+	setFaults(t, c, fault.State{}, victim)
+	c.AwaitHealthy()
+}
+
 func TestARemovedDataDirectorySpoilsTheVerdictAndStopsADrain(t *testing.T) {
 	c := startCluster(t, 4)
 	victim, _ := c.Node("r1n1")
