@@ -238,3 +238,29 @@ func TestAFailoverUnderLoadCostsNoErrorAndNoDelayOfTheRouters(t *testing.T) {
 		})
 	}
 }
+
+func TestADrainUnderLoadIsQuickAndHardlyFelt(t *testing.T) {
+	const longestDrain, longestWait = 100 * time.Millisecond, 30 * scenarioLatency
+	scenario(t, 4, func(c *cluster) {
+		for ledger := 1; ledger < ledgers; ledger++ {
+			c.reshape("split", ledgerKey(ledger), "")
+		}
+		leaving := c.owner(0)
+		for ledger := range ledgers {
+			defer c.repeat(func(context.Context) {
+				sent := time.Now()
+				if _, err := c.operator.write(c.ctx, ledger, order{}); err != nil || time.Since(sent) > longestWait {
+					c.Errorf("a write took %v, and gave %v", time.Since(sent), err)
+				}
+			})()
+		}
+		time.Sleep(time.Second)
+		began := time.Now()
+		must(ask(c, partition.Drain, partition.DrainRequest{Server: leaving.addr, UntilRestart: true}))
+		if took := time.Since(began); took > longestDrain {
+			c.Errorf("the drain took %v", took)
+		}
+		leaving.kill()
+		time.Sleep(time.Second)
+	})
+}
