@@ -31,6 +31,15 @@ request's life, whatever checkpoints it makes. What is lost is a write whose ans
 A resend that the owner recognises would save a round trip. But the first attempt may still arrive, after the second was refused with 412, and then be applied. And a hang-up needs a question that sends nothing again.
 So there is one question, `partition.Resolve`, whose answer is final: an owner that says "not applied" of its own claim remembers to refuse that attempt until its deadline.
 
+## What it gives and costs
+
+`strake chaos --faults kill,pause --seed 9` ran for 100 s at 1,500 requests/s, with eight kills and six pauses. It recorded 72 answers of 500 on the commit before b5bdeac, and none afterwards (one run of each).
+Clients of the harmed node's own front-end still lose their connections.
+
+Under `depots` the ID and the reply add 25 bytes to the average record, which is 2.5% of what is logged before compression: 17 bytes for a row, and about 60 for a message that is put.
+Remembering an attempt takes 35 ns, and a range keeps at most about 512 KiB of its own. A write's whole way through the router took 2.3 to 2.4 µs before there were deadlines, and 2.5 to 2.8 µs
+with them and with this (`BenchmarkExecute` with a write, three runs in turn). That is too little to show in a server's time for a request, so we did not try.
+
 ## What went wrong on the way
 
 - A request's body used to be recycled on success. Now a request can succeed while an earlier attempt still sits in the queue of a dead connection. So the router recycles it, and only if there was no doubt.
