@@ -131,7 +131,7 @@ func (c *cluster) tick(now time.Time) {
 func (c *cluster) judge(n *node, now time.Time) {
 	charge := n.weigh(now)
 	n.followSilence(now)
-	if charge.state > n.state && c.isShared(charge.state, n, now) {
+	if charge.state > n.state && (n.isLimpingOn(now) || c.isShared(charge.state, n, now)) {
 		charge.state = Healthy
 	}
 	c.set(n, n.advance(charge, n.suspicion(), n.isReporting(now), now))

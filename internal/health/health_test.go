@@ -350,6 +350,16 @@ func TestOneSpellOfOverloadDoesNotExcuseALimpForLong(t *testing.T) {
 	})
 }
 
+func TestALimpingNodeIsUnreachableOnlyIfItsSilenceLasts(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.slow(by(60*time.Millisecond), victim)
+		w.await(Limping, 3*time.Second)
+		w.network.Isolate(victim)
+		w.holdFor(findingLife, Limping)
+		w.await(Unreachable, time.Second)
+	})
+}
+
 func TestANewJudgeDoesNotForgive(t *testing.T) {
 	simulate(t, func(w *world) {
 		w.judge.Blame(victim, "it could not open a range")

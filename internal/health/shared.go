@@ -48,6 +48,12 @@ func (c *cluster) isLikelyFalseAlarm(accused *node, now time.Time) bool {
 	return alarms >= minFalseAlarms
 }
 
+// isLimpingOn reports whether a silence is one more of a limping node's lapses. Its work has gone
+// already, and to call it unreachable at each one would only fill the operator's log.
+func (n *node) isLimpingOn(now time.Time) bool {
+	return n.state == Limping && !n.silentSince.IsZero() && now.Sub(n.silentSince) < findingLife
+}
+
 func (c *cluster) isCatchingUp(trouble State, accused *node, now time.Time) bool {
 	return trouble != Unreachable && now.Sub(c.lastEjection.at) < catchUpTime && c.lastEjection.rack != accused.member.Rack
 }

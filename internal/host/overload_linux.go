@@ -12,7 +12,7 @@ import (
 )
 
 // Work queues for processors from these shares of them on. A machine has more of them to even out bursts.
-const fullProcessShare, fullMachineShare = 0.85, 0.95
+const fullProcessShare, fullMachineShare = 0.85, 0.9
 
 // Overloaded returns a function that reports whether, since it was last called, this process has
 // used nearly all the processors that Go allows it, or those that it may run on were hardly ever
@@ -54,7 +54,7 @@ func readUsage() usage {
 
 // countTicks sums the lines of /proc/stat that describe the chosen processors.
 func countTicks(stat []byte, chosen func(processor int) bool) (busy, all int64) {
-	const idle, awaitingDisk, stolen = 4, 5, 8 // Columns. Time that the hypervisor took is not our own load.
+	const idle, awaitingDisk, stolen = 4, 5, 8 // Columns. Time that the hypervisor took was not ours to use.
 	for line := range bytes.Lines(stat) {
 		rest, isProcessor := bytes.CutPrefix(line, []byte("cpu"))
 		if !isProcessor {
@@ -64,9 +64,9 @@ func countTicks(stat []byte, chosen func(processor int) bool) (busy, all int64) 
 		if number, _ := strconv.Atoi(string(columns[0])); rest[0] == ' ' || len(columns) <= stolen || !chosen(number) {
 			continue
 		}
-		for column := 1; column <= stolen; column++ {
+		for column := 1; column < stolen; column++ {
 			ticks, _ := strconv.ParseInt(string(columns[column]), 10, 64)
-			if all += ticks; column != idle && column != awaitingDisk && column != stolen {
+			if all += ticks; column != idle && column != awaitingDisk {
 				busy += ticks
 			}
 		}

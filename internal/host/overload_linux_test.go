@@ -11,7 +11,7 @@ cpu0 100 0 0 300 0 0 0 0 0 0
 cpu1 11 0 22 33 4 0 5 6 0 0
 intr 1 2 3 4 5 6 7 8 9
 `
-	if busy, all := countTicks([]byte(stat), func(processor int) bool { return processor == 1 }); busy != 38 || all != 81 {
+	if busy, all := countTicks([]byte(stat), func(processor int) bool { return processor == 1 }); busy != 38 || all != 75 {
 		t.Errorf("%d of %d ticks were busy", busy, all)
 	}
 }
