@@ -21,6 +21,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | entry | what it decided |
 | --- | --- |
 | [replication](replication.md) | The writer sends each append to all three replicas itself, in one round for all of a server's logs. |
+| [slow-replicas](slow-replicas.md) | A log keeps several extents open, and hedges a late append to another, without a seal or a manager. |
 | [leases-and-fencing](leases-and-fencing.md) | Fences on the extent nodes guard writes, and a short lease from the log's replicas guards reads. |
 | [seal-rule](seal-rule.md) | A seal takes the shortest replica that never restarted, or else the longest of two that did, or else waits. |
 | [extent-journal](extent-journal.md) | Logs live in one group-committed journal on each node, not in a file each. |
@@ -37,6 +38,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [compaction](compaction.md) | Runs merge in tiers as data grows, and deeper once a fifth of the bytes are garbage. |
 | [reassignment](reassignment.md) | A change of the map stores no steps, and an owner is given up on silence, or sooner on a refused connection. |
 | [failover-time](failover-time.md) | A new owner loads its filters while it replays, reads from silent nodes last, and flushes without yielding. |
+| [quick-takeover](quick-takeover.md) | Appends renew a short lease, replay overlaps it and reads from memory, and a doubtful tail is appended again, not flushed. |
 | [life-of-a-write](life-of-a-write.md) | A write's deadline is on its owner's monotonic clock, counted from when its bytes were last seen to be missing. |
 | [handover](handover.md) | A range that moves seals a short log for its next owner, and does not flush while requests wait. |
 | [writes-in-doubt](writes-in-doubt.md) | Records hold their attempt's ID and reply, so a failover costs no error; a checkpoint keeps only a horizon. |

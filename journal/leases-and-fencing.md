@@ -3,6 +3,8 @@
 One server at a time may change a range, and no read may miss a write that another server has acknowledged. The manager
 only guesses who is alive, so neither can rest on its guess.
 
+[A later entry](quick-takeover.md) shortens the lease, and secures a tail without the checkpoint.
+
 ## Writes need no lease
 
 A new owner raises the epoch in etcd, and the stream manager fences every open extent of the range on the extent nodes,

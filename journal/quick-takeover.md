@@ -6,7 +6,7 @@ replicas' memory, and secures a doubtful tail by appending it again.** We did no
 ## Where the time went
 
 At 100,000 requests/s of `depots` on 32 cores, the last ranges of a killed server took 170 to 460 ms to replay in 711b7a7, and then 50 to 740 ms to flush.
-Before that they waited for the death to be noticed, and for a lease of 600 ms. Once [callers noticed deaths](README.md) within milliseconds, that lease was the gap.
+Before that they waited for the death to be noticed, and for a lease of 600 ms. Once callers noticed deaths within milliseconds, that lease was the gap.
 
 ## The lease
 
