@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/stream"
+	"strake/internal/wait"
+)
+
+const confirmTimeout = 300 * time.Millisecond
+
+// vouching is one search for three replicas, or a manager, that will vouch for the owner.
+type vouching struct {
+	polls         []*poll // Guarded by Log.mu.
+	askingManager atomic.Bool
+	vouched       atomic.Bool
+	news          wait.Signal
+}
+
+// poll asks the replicas of one extent for a lease.
+type poll struct {
+	tally
+	extent *logExtent
+}
+
+// seekVouch reports whether anybody vouched for the owner within the limit. It hedges as appends
+// do. With orManager, it also asks the manager whenever no extent promises an answer.
+func (l *Log) seekVouch(limit time.Duration, orManager bool) bool {
+	c := l.set.client
+	v := &vouching{news: wait.NewSignal()}
+	for began := c.uptime(); !v.vouched.Load(); {
+		waited, delay := c.uptime()-began, c.vouchTime.hedgeDelay()
+		if waited >= limit || l.isClosed() || l.set.ctx.Err() != nil {
+			return false
+		}
+		if !l.pollTail(v, delay) && orManager && v.askingManager.CompareAndSwap(false, true) {
+			go l.askManager(v)
+		}
+		wait.Within(l.set.ctx, v.news, max(delay, waited)/looksPerDelay)
+	}
+	return true
+}
+
+// pollTail makes sure that the tail's replicas have been asked. It reports false if they are late,
+// or there is no tail.
+func (l *Log) pollTail(v *vouching, delay time.Duration) (promising bool) {
+	l.mu.Lock()
+	now := l.set.client.uptime()
+	for _, p := range v.polls {
+		p.judge(p.extent.location, delay, now)
+	}
+	if l.steerLocked(now) && l.durable < l.last {
+		l.scheduleLocked()
+	}
+	e := l.tail
+	if i := slices.IndexFunc(v.polls, func(p *poll) bool { return p.extent == e }); i >= 0 || e == nil {
+		defer l.mu.Unlock()
+		return e != nil && !v.polls[i].late
+	}
+	p := &poll{tally{sentAt: now}, e}
+	v.polls = append(v.polls, p)
+	request := stream.VouchRequest{Extent: e.id(), Acknowledged: e.acknowledged, Lease: leaseFor(&l.set.client.vouchTime)}
+	e.announced = e.acknowledged
+	l.mu.Unlock()
+
+	for i, replica := range e.replicas {
+		stream.Vouch.Send(replica.peer, request, func(err error) { l.vouched(v, p, request.Lease, i, err) })
+	}
+	return true
+}
+
+// vouched takes one replica's answer to a poll, perhaps after the search has ended.
+func (l *Log) vouched(v *vouching, p *poll, granted time.Duration, replica int, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := l.set.client.uptime()
+	p.count(p.extent.location, replica, now)
+	switch {
+	case err != nil:
+		l.failLocked(p.extent, replica, err)
+		v.news.Notify()
+	case p.extent.retired || l.closed:
+		v.news.Notify()
+	case p.answers == stream.Replicas-1:
+		l.set.client.vouchTime.note(now - p.sentAt)
+	case p.complete():
+		l.grantLocked(p.extent, p.sentAt, granted)
+		v.vouched.Store(true)
+		v.news.Notify()
+	}
+}
+
+// askManager has the manager confirm the epoch, which grants no lease. A failure takes all of
+// confirmTimeout, and so paces the retries.
+func (l *Log) askManager(v *vouching) {
+	defer v.news.Notify()
+	ctx, cancel := context.WithTimeout(l.set.ctx, confirmTimeout)
+	defer cancel()
+	if _, err := stream.Confirm.Call(ctx, l.set.client.config.Leader, l.set.owner); err != nil {
+		l.set.endIfFenced(err)
+		<-ctx.Done()
+		v.askingManager.Store(false)
+		return
+	}
+	v.vouched.Store(true)
+}
