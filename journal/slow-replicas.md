@@ -38,7 +38,11 @@ took turns, three runs each. **The machine was noisy**, so each figure has besid
 
 Switching hides the fault about as well as hedging does. The difference is the price of being wrong. With no fault, but saturated by a closed loop for 15 s,
 the switching build gave up 355 to 585 extents, each a seal and an allocation in etcd. The hedging build gave up none, and its 900 to 1,300 hedges
-each repeated a batch or two. The throughputs were 30,000 to 36,000 requests/s with switches, 31,000 to 36,000 with hedges, and 34,000 to 46,000 with neither (and long leases).
+each repeated a batch or two. Their throughputs could not be told apart.
+
+Hedges at saturation cost little, but not nothing. In six runs each, on two such machines, the closed loop averaged 39,100 requests/s with them and 39,300 with none, and its p99 was 48 ms
+against 42. We tried lengthening the delay by the writer's own wait for a processor. That left as many hedges, and 37,800 requests/s, so it was dropped. A floor of 2 ms looked best above, but
+we kept 5: those runs were too noisy to rank, and a disk that is shared with flushes is often 2 ms behind its peers.
 
 ## When a replica is late
 
