@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"strake/internal/disk"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -127,4 +128,18 @@ func TestReadOnlyDiskStillSuppliesItsCopies(t *testing.T) {
 			target.wantStored(1, stored)
 		})
 	}
+}
+
+// The manager deletes an empty replica of which it has no record.
+func TestDamagedReplicaIsEmptyOnlyIfItsFileIs(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		r.create(stream.Blobs, 1)
+		r.failNextAppend()
+		r.wantCode("the append", <-r.send(1, 0, r.payload(1, 0, 100)), rpc.Unknown)
+		r.tamper(func(disk.FS) {})
+		if got := call(r, stream.Inventory, 0)[0]; !got.Damaged || got.Length == 0 {
+			r.t.Errorf("the inventory says %+v", got)
+		}
+		r.wantFence(1, stream.Damaged, 0)
+	})
 }

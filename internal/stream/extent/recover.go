@@ -167,6 +167,10 @@ func (s *store) restoreNoted(id stream.ExtentID, e *entry, losses int, f foundFi
 	case e.isLog && !e.sealed && e.losses < losses:
 		s.damageLocked(r, covered, errJournalLoss)
 	}
+	if r.damaged && !r.sealed && f.size > r.length { // Its file is not scanned, but may have good blocks to give.
+		r.length = f.size
+		s.setFileBytesLocked(r, f.size)
+	}
 	return r
 }
 

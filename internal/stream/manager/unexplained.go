@@ -22,6 +22,7 @@ func (e *extent) unclaimed() bool { return e.listings == 0 && !e.dropped }
 
 // holdsNothing reports whether a replica has no byte to give, and will get none. A term that ends between making
 // an extent and recording it leaves such replicas behind, and deleting them can destroy nothing.
+// That holds for a damaged one too: its length covers all that its node could still find.
 func holdsNothing(replica stream.ReplicaState) bool {
 	return replica.Length == 0 && !replica.Writable
 }
