@@ -1,14 +1,19 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"strake/internal/buffer"
 )
 
-// cachedFile is a file that is written through the page cache, and may be read either way.
+// cachedFile is a file that may be read and written through the page cache, or past it.
 type cachedFile struct {
 	osFile
 	reader *directReader
@@ -18,7 +23,8 @@ type cachedFile struct {
 	missed atomic.Bool
 
 	opening  sync.Once
-	directFD int // Zero if there is none.
+	direct   osFile // With no File if the file system has no direct I/O.
+	directFD int
 }
 
 // noCachestat is set on kernels before 6.5, which cannot say what they have cached.
@@ -55,20 +61,58 @@ func (f *cachedFile) ReadAt(p []byte, offset int64) (int, error) {
 	return f.osFile.ReadAt(p, offset)
 }
 
-func (f *cachedFile) ReadDirect(p []byte, offset int64, done func(error)) bool {
-	f.opening.Do(func() { // By its descriptor, since it may have been renamed.
-		f.directFD, _ = f.with("open", func(fd uintptr) (int, error) {
-			return unix.Open(fmt.Sprint("/proc/self/fd/", fd), unix.O_RDONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
+// openDirect opens the file again by its descriptor, since it may have been renamed.
+func (f *cachedFile) openDirect() bool {
+	f.opening.Do(func() {
+		fd, err := f.with("open", func(fd uintptr) (int, error) {
+			mode, _ := unix.FcntlInt(fd, unix.F_GETFL, 0) // If that fails, so does the next.
+			return unix.Open(fmt.Sprint("/proc/self/fd/", fd), mode&unix.O_ACCMODE|unix.O_DIRECT|unix.O_CLOEXEC, 0)
 		})
+		if err == nil {
+			f.direct, f.directFD = osFile{os.NewFile(uintptr(fd), f.Name())}, fd
+		}
 	})
-	return f.directFD > 0 && len(p) > 0 && f.reader.start(f.directFD, p, offset, done)
+	return f.direct.File != nil
+}
+
+func (f *cachedFile) ReadDirect(p []byte, offset int64, done func(error)) bool {
+	return len(p) > 0 && f.openDirect() && f.reader.start(f.directFD, p, offset, done)
+}
+
+// WriteDirect leaves the partial pages at either end to the cache.
+func (f *cachedFile) WriteDirect(p []byte, offset int64) error {
+	head := min(len(p), int(-offset&(PageBytes-1)))
+	whole := (len(p) - head) / PageBytes * PageBytes
+	if whole == 0 || !f.openDirect() {
+		_, err := f.WriteAt(p, offset)
+		return err
+	}
+	memory, pages := borrowPages(whole)
+	defer buffer.Put(memory)
+	copy(pages, p[head:])
+	_, err := f.WriteAt(p[:head], offset)
+	if err == nil {
+		_, err = f.direct.WriteAt(pages, offset+int64(head))
+	}
+	if errors.Is(err, unix.EINVAL) { // Some file systems refuse only now.
+		whole, err = 0, nil
+	}
+	if err == nil {
+		_, err = f.WriteAt(p[head+whole:], offset+int64(head+whole))
+	}
+	return err
+}
+
+// borrowPages returns memory from the buffer pool, and an aligned part of it with that length.
+func borrowPages(length int) (memory, pages []byte) {
+	memory = buffer.Get(length + PageBytes)
+	return memory, memory[-uintptr(unsafe.Pointer(&memory[0]))%PageBytes:][:length]
 }
 
 func (f *cachedFile) Close() error {
 	f.opening.Do(func() {})
-	if f.directFD > 0 {
-		_ = unix.Close(f.directFD) // It was only read.
-		f.directFD = 0
+	if f.direct.File != nil {
+		_ = f.direct.Close() // Sync has reported on its writes.
 	}
 	return f.osFile.Close()
 }

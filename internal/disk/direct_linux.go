@@ -60,8 +60,7 @@ const notifyByEventFD = 1 // IOCB_FLAG_RESFD.
 func (d *directReader) start(fd int, p []byte, offset int64, done func(error)) bool {
 	skip := int(offset % PageBytes)
 	length := (skip + len(p) + PageBytes - 1) / PageBytes * PageBytes
-	memory := buffer.Get(length + PageBytes)
-	pages := memory[-uintptr(unsafe.Pointer(&memory[0]))%PageBytes:][:length]
+	memory, pages := borrowPages(length)
 
 	d.mu.Lock()
 	defer d.mu.Unlock()

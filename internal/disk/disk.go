@@ -74,6 +74,10 @@ type File interface {
 	// must stay open until done is called.
 	ReadDirect(p []byte, offset int64, done func(error)) bool
 
+	// WriteDirect is WriteAt for bytes that nobody is about to read. It spares the page cache, and
+	// the processor time that filling it takes, as far as it can.
+	WriteDirect(p []byte, offset int64) error
+
 	// Writeback returns once written bytes have been handed to the disk, so that they do not pile
 	// up for Sync. They are not durable yet. A failure is as grave as one of Sync.
 	Writeback(offset, length int64) error

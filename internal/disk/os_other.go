@@ -41,6 +41,11 @@ func (*cachedFile) ReadCached([]byte, int64) bool              { return false }
 func (*cachedFile) ReadDirect([]byte, int64, func(error)) bool { return false }
 func (*cachedFile) Writeback(_, _ int64) error                 { return nil }
 
+func (f *cachedFile) WriteDirect(p []byte, offset int64) error {
+	_, err := f.WriteAt(p, offset)
+	return err
+}
+
 type directReader struct{}
 
 func (*directReader) close() {}

@@ -133,6 +133,11 @@ func (f watchedFile) ReadDirect(p []byte, offset int64, done func(error)) bool {
 	return started
 }
 
+func (f watchedFile) WriteDirect(p []byte, offset int64) error {
+	defer f.disk.begin().Add(-1)
+	return f.File.WriteDirect(p, offset)
+}
+
 func (f watchedFile) Writeback(offset, length int64) error {
 	defer f.disk.begin().Add(-1)
 	return f.File.Writeback(offset, length)

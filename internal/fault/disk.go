@@ -135,6 +135,17 @@ func (f file) WriteAt(p []byte, offset int64) (int, error) {
 	return f.injector.write(f.File, p, offset)
 }
 
+func (f file) WriteDirect(p []byte, offset int64) error {
+	if f.injector.current.Load().LiesOneIn > 0 {
+		_, err := f.WriteAt(p, offset)
+		return err
+	}
+	if err := f.injector.beforeWrite(); err != nil {
+		return err
+	}
+	return f.File.WriteDirect(p, offset)
+}
+
 func (f file) Sync() error {
 	if err := f.injector.beforeSync(); err != nil {
 		return err

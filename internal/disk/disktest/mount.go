@@ -232,6 +232,11 @@ func (f *memoryFile) WriteAt(p []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
+func (f *memoryFile) WriteDirect(p []byte, offset int64) error {
+	_, err := f.WriteAt(p, offset)
+	return err
+}
+
 func (f *memoryFile) Writeback(_, _ int64) error { return nil }
 
 func (f *memoryFile) Truncate(size int64) error {

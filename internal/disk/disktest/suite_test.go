@@ -84,6 +84,18 @@ var suite = map[string]func(t *testing.T, tree disk.FS, mount func() (disk.FS, e
 		}
 		reads.Wait()
 	},
+	"direct writes mix with others, at any offset": func(t *testing.T, tree disk.FS, _ func() (disk.FS, error)) {
+		file, want := put(tree, "d/a", nil), make([]byte, 200_000)
+		must(rand.Read(want))
+		for offset, i := 0, 0; offset < len(want); i++ {
+			p := want[offset:min(len(want), offset+[]int{2 * disk.PageBytes, 100, 3*disk.PageBytes + 7, disk.PageBytes}[i%4])]
+			check(t, file.WriteDirect(p, int64(offset)))
+			if offset += len(p); !bytes.Equal(contents(tree, "d/a"), want[:offset]) {
+				t.Fatalf("wrong contents after %d bytes", offset)
+			}
+		}
+		check(t, file.Sync(), file.Close())
+	},
 	"truncation forgets": func(t *testing.T, tree disk.FS, _ func() (disk.FS, error)) {
 		file := put(tree, "d/a", []byte("abcd"))
 		check(t, file.Truncate(2), file.Truncate(3), file.Close())

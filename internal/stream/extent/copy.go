@@ -89,7 +89,7 @@ func (s *store) fill(ctx context.Context, class admission.Class, extent stream.E
 		if err := s.checkRoom(extent.Kind, int64(len(blocks))); err != nil {
 			return err
 		}
-		if err := s.writeFile(ctx, class, target, offset, blocks); err != nil {
+		if err := s.writeFile(ctx, access{class, diskOnly}, target, offset, blocks); err != nil {
 			return err
 		}
 		offset += int64(len(blocks))

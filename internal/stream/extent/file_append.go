@@ -6,6 +6,7 @@ import (
 
 	"strake/internal/disk"
 	"strake/internal/rpc"
+	"strake/internal/stream"
 )
 
 const (
@@ -83,7 +84,11 @@ func (s *store) writeGroup(ctx context.Context, r *replica, group []pendingAppen
 	if err := s.checkRoom(r.kind, group[len(group)-1].end()-group[0].offset); err != nil {
 		return err
 	}
-	return s.writeFile(ctx, class, r.file, group[0].offset, parts...)
+	how := access{class, throughCache}
+	if r.kind == stream.Rows && !group[0].call.Local() { // A table's owner reads the replica on its own node.
+		how.caching = diskOnly
+	}
+	return s.writeFile(ctx, how, r.file, group[0].offset, parts...)
 }
 
 // fileFailedLocked acts on a failed write to r's file, and says what to tell the writer.

@@ -26,14 +26,14 @@ func classOf(named admission.Class, bytes int64) admission.Class {
 
 // writeFile durably writes parts, one after another, from offset. If that fails it gives the room back.
 // Whatever stays is true bytes, and so harmless.
-func (s *store) writeFile(ctx context.Context, class admission.Class, f *file, offset int64, parts ...[]byte) error {
+func (s *store) writeFile(ctx context.Context, how access, f *file, offset int64, parts ...[]byte) error {
 	var size int64
 	for _, part := range parts {
 		size += int64(len(part))
 	}
-	err := s.scheduler.Run(ctx, class, size, func(from, to int64) error {
+	err := s.scheduler.Run(ctx, how.class, size, func(from, to int64) error {
 		return s.files.write(f, to == size, func(handle disk.File) error {
-			err := writeStretch(handle, offset, parts, from, to)
+			err := writeStretch(handle, how.caching != throughCache, offset, parts, from, to)
 			if err != nil {
 				_ = handle.Truncate(offset)
 			} else if to < size {
@@ -47,48 +47,50 @@ func (s *store) writeFile(ctx context.Context, class admission.Class, f *file, o
 	s.noteFileWriteLocked(err)
 	if err == nil {
 		s.counters.FileSyncs++
-		s.counters.FileBytes[class] += size
+		s.counters.FileBytes[how.class] += size
 		s.counters.FilePaddingBytes += offset%disk.PageBytes + -(offset+size)&(disk.PageBytes-1)
 	}
 	return err
 }
 
 // writeStretch writes the bytes between from and to of the parts, which start at offset.
-func writeStretch(handle disk.File, offset int64, parts [][]byte, from, to int64) error {
+func writeStretch(handle disk.File, direct bool, offset int64, parts [][]byte, from, to int64) (err error) {
 	var start int64
 	for _, part := range parts {
 		end := start + int64(len(part))
-		if first, last := max(from, start), min(to, end); first < last {
-			if _, err := handle.WriteAt(part[first-start:last-start], offset+first); err != nil {
-				return err
-			}
+		switch first, last := max(from, start), min(to, end); {
+		case first >= last || err != nil:
+		case direct:
+			err = handle.WriteDirect(part[first-start:last-start], offset+first)
+		default:
+			_, err = handle.WriteAt(part[first-start:last-start], offset+first)
 		}
 		start = end
 	}
-	return nil
+	return err
 }
 
-// source says where a read looks for its bytes.
-type source uint8
+// caching says what a read or a write does about the page cache.
+type caching uint8
 
 const (
-	throughCache source = iota
-	cacheOrDisk         // What the page cache lacks is not added to it.
-	diskOnly            // The cache would hide what has become of the bytes.
+	throughCache caching = iota
+	cacheOrDisk          // What the page cache lacks is not added to it.
+	diskOnly             // Nobody is about to read what is written, or the cache would hide what has become of it.
 )
 
-// access is how a read is to be done.
+// access is how a read or a write is to be done.
 type access struct {
-	class  admission.Class
-	source source
+	class   admission.Class
+	caching caching
 }
 
 func (s *store) readFile(how access, f *file, dst []byte, offset int64) error {
-	if how.source != diskOnly && s.files.readCached(f, dst, offset) {
+	if how.caching != diskOnly && s.files.readCached(f, dst, offset) {
 		return nil
 	}
 	return s.scheduler.Run(s.ctx, how.class, int64(len(dst)), func(from, to int64) error {
-		return s.files.read(f, how.source != throughCache, dst[from:to], offset+from)
+		return s.files.read(f, how.caching != throughCache, dst[from:to], offset+from)
 	})
 }
 

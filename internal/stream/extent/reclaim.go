@@ -127,7 +127,7 @@ func (s *store) spillReplica(r *replica, pieces []piece) error {
 		if readErr != nil && !disk.IsFault(readErr) {
 			return readErr
 		}
-		err := s.writeFile(s.ctx, admission.Flush, r.file, from, stored)
+		err := s.writeFile(s.ctx, access{admission.Flush, throughCache}, r.file, from, stored)
 		if err != nil && !errors.Is(err, errFileGone) {
 			return err
 		}
