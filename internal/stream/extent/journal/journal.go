@@ -64,7 +64,8 @@ type Journal struct {
 	filled       []*segment
 	released     []*segment
 	rolledAt     time.Time
-	segmentBytes int64 // The size that suits the load.
+	lasted       time.Duration // How long the last segment took to fill.
+	segmentBytes int64         // The size that suits the load.
 }
 
 // Write makes the batch durable, and returns the place of its first byte. After
@@ -99,7 +100,8 @@ func (j *Journal) segmentFor(size int64) *segment {
 	if j.current != nil {
 		j.current.filledAt = now
 		j.filled = append(j.filled, j.current)
-		j.segmentBytes = resize(j.segmentBytes, now.Sub(j.rolledAt), j.config)
+		j.lasted = now.Sub(j.rolledAt)
+		j.segmentBytes = resize(j.segmentBytes, j.lasted, j.config)
 	}
 	j.current, j.ready, j.rolledAt = j.ready[0], j.ready[1:], now
 	j.needsTending.Notify()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strings"
 	"testing"
 
@@ -156,6 +157,18 @@ func TestRecycledSegmentShowsNothingOld(t *testing.T) {
 	}
 	if got := f.reopen().String(); got != "33334" {
 		t.Errorf("replayed %s", got)
+	}
+}
+
+func TestSegmentsThatAreReleasedInBurstsAreWrittenWithZerosOnce(t *testing.T) {
+	const segments = 40
+	f := newFixture(t)
+	for range 5 {
+		places := f.write(slices.Repeat([]string{"1"}, segments*segmentPages)...)
+		f.Release(places[len(places)-1].Segment)
+	}
+	if zeroed := f.Usage().ZeroedBytes / (segmentPages * disk.PageBytes); zeroed > segments+2 {
+		t.Errorf("%d segments were made", zeroed)
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 	quietAfter   = 30 * time.Second
 	resizeFactor = 4
 
-	maxReadySegments = 16
+	maxReadySegments = 64
 	zeroChunkBytes   = 256 << 10
 
 	// A new segment takes at most this fraction of the free space.
@@ -55,6 +55,12 @@ func resize(size int64, lasted time.Duration, c Config) int64 {
 	return size
 }
 
+// worthKeeping reports whether to recycle one more segment, given how long the last took to fill. Logs are
+// deleted in bursts, and a segment that is removed now must be written with zeros if it is needed again.
+func worthKeeping(ready int, size int64, lasted time.Duration, freeBytes int64) bool {
+	return ready < maxReadySegments && time.Duration(ready)*lasted < quietAfter && int64(ready)*size <= freeBytes/freeSpaceDivisor
+}
+
 // Tend keeps a segment ready for the writer, recycles or removes those that
 // were released, and shrinks a quiet journal. It may be called again after a failure.
 func (j *Journal) Tend(freeBytes int64) error {
@@ -77,8 +83,7 @@ func (j *Journal) nextChore(freeBytes int64) func() error {
 	case len(j.released) > 0:
 		s := j.released[0]
 		j.released = j.released[1:]
-		worthKeeping := !quiet && s.size >= j.segmentBytes && len(j.ready) < maxReadySegments
-		if worthKeeping || len(j.ready) == 0 && s.size >= j.config.MinSegmentBytes {
+		if !quiet && s.size >= j.segmentBytes && worthKeeping(len(j.ready), s.size, j.lasted, freeBytes) || len(j.ready) == 0 && s.size >= j.config.MinSegmentBytes {
 			return func() error { return j.recycle(s) }
 		}
 		return func() error { return j.remove(s) }
