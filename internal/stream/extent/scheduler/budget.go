@@ -2,77 +2,87 @@ package scheduler
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
 const (
-	minBudgetBytes, firstBudgetBytes, maxBudgetBytes = minStepBytes / 8, 4 * minStepBytes, 16 << 20
+	minBudgetBytes, firstBudgetBytes, maxBudgetBytes = minStepBytes / 16, minStepBytes, 4 << 20
 
-	reviewInterval = 50 * time.Millisecond
+	// Syncs are judged a window at a time.
+	window = 50 * time.Millisecond
 
-	// The base is the least delay of the last one or two periods, so it follows a disk that has become slower.
-	basePeriod = 10 * time.Second
+	// Each period ends in a pause, whose last windows show how quick syncs are with no budget at all.
+	// The rest of it lets the disk finish what it has been given.
+	period, pause, measuredPause = time.Second, 120 * time.Millisecond, 2 * window
 
-	// Syncs may take this much longer than the base, and half of the base besides.
-	allowedDelay = time.Millisecond
+	// The base is a moving average, in which each window of a pause has this weight.
+	baseWeight = 1.0 / 4
+
+	// The budget aims at syncs that take this many times the base, and allowedDelay more.
+	allowedFactor = 1.15
+	allowedDelay  = 50 * time.Microsecond
+
+	// A journal that has not synced for this long has nobody to protect.
+	idleAfter = 250 * time.Millisecond
 )
 
-// budget is how many bytes may be in flight beside the journal's. It is found as a delay-based
-// congestion window is (LEDBAT, RFC 6817): it grows while syncs are nearly as quick as this disk has
-// lately made them, and shrinks when they are not. So it needs no model of the disk, and it also
-// yields to other programs that share it.
+// budget is how many bytes may be in flight beside the journal's. It is found as BBR finds a congestion
+// window: it stops now and then to see how quick syncs are without it, and in between it grows or shrinks until
+// they are a little slower than that. So it needs no model of the disk, and yields only to delay that it causes.
+//
+// Pauses follow the wall clock, so that nodes which share a disk or a machine take them together. Each
+// would otherwise take the others' delay for its base, and add its own.
 type budget struct {
-	bytes  int64
-	wanted bool // A larger one would have been used since the last review.
+	bytes    int64
+	base     time.Duration // Zero until it has been measured.
+	syncedAt time.Time
 
-	reviewedAt      time.Time
-	sum, sumSquares float64 // Of the syncs' seconds since then.
-
-	periodBegan        time.Time
-	least, leastBefore time.Duration // The least delay of this period and of the last, or zero.
+	// Of the present window.
+	began           time.Time
+	sum, sumSquares float64 // Of the syncs' seconds.
+	wanted          bool    // A larger budget would have been used.
 }
 
-func newBudget(now time.Time) budget {
-	return budget{bytes: firstBudgetBytes, reviewedAt: now, periodBegan: now}
+func untilPeriodEnds(t time.Time) time.Duration { return period - time.Duration(t.UnixNano())%period }
+
+func (b *budget) paused(now time.Time) bool {
+	return untilPeriodEnds(now) <= pause && now.Sub(b.syncedAt) < idleAfter
 }
 
-func (b *budget) observe(took time.Duration) {
+func (b *budget) observe(took time.Duration, now time.Time) {
+	b.review(now)
+	b.syncedAt = now
 	b.sum += took.Seconds()
 	b.sumSquares += took.Seconds() * took.Seconds()
 }
 
-func (b *budget) target() time.Duration {
-	base := min(cmp.Or(b.least, b.leastBefore), cmp.Or(b.leastBefore, b.least))
-	return base + base/2 + allowedDelay
-}
-
-// review changes the budget, if it is time to.
+// review draws the lesson of a window, once it is over.
 func (b *budget) review(now time.Time) {
-	if now.Sub(b.reviewedAt) < reviewInterval {
+	present := now.Truncate(window)
+	if present.Equal(b.began) {
 		return
 	}
-	if now.Sub(b.periodBegan) >= basePeriod {
-		b.periodBegan, b.leastBefore, b.least = now, b.least, 0
-	}
 	// Each sync counts by its length, since that is how likely an append is to meet it.
-	var delay time.Duration
+	var delay float64
 	if b.sum > 0 {
-		delay = time.Duration(b.sumSquares / b.sum * float64(time.Second))
-		b.least = min(cmp.Or(b.least, delay), delay)
+		delay = b.sumSquares / b.sum
 	}
-	b.bytes = min(max(int64(float64(b.bytes)*growth(delay, b.target(), b.wanted)), minBudgetBytes), maxBudgetBytes)
-	b.reviewedAt, b.sum, b.sumSquares, b.wanted = now, 0, 0, false
+	switch base := b.base.Seconds(); {
+	case delay > 0 && untilPeriodEnds(b.began) <= measuredPause:
+		base = cmp.Or(base, delay)
+		b.base = time.Duration(base * math.Pow(delay/base, baseWeight) * float64(time.Second))
+	case delay > 0 && base > 0:
+		b.scale(math.Sqrt((allowedFactor*base + allowedDelay.Seconds()) / delay))
+	case now.Sub(b.syncedAt) >= idleAfter:
+		b.scale(2)
+	}
+	b.began, b.sum, b.sumSquares, b.wanted = present, 0, 0, false
 }
 
-// growth is the factor by which the budget changes. A delay of zero means that the journal was idle.
-func growth(delay, target time.Duration, wanted bool) float64 {
-	switch {
-	case delay > target:
-		return min(max(target.Seconds()/delay.Seconds(), 0.25), 0.75)
-	case !wanted:
-		return 1
-	case delay == 0:
-		return 1.5
+func (b *budget) scale(factor float64) {
+	const most = 1.5
+	if factor < 1 || b.wanted {
+		b.bytes = min(max(int64(float64(b.bytes)*min(max(factor, 1/most), most)), minBudgetBytes), maxBudgetBytes)
 	}
-	return 1.1
 }

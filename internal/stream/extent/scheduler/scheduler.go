@@ -6,7 +6,7 @@
 // The budget follows from how long the journal's syncs take on this disk (budget.go).
 //
 // Invariants:
-//  1. Work waits only while other work is in flight, or has just been.
+//  1. Work waits only while other work is in flight, or the journal is in use.
 //  2. However small the budget, each class has its guarantee, so none is starved.
 package scheduler
 
@@ -20,7 +20,7 @@ import (
 
 const (
 	// A step of minStepBytes hardly delays a sync. Steps grow with the budget, to save system calls.
-	minStepBytes, maxStepBytes = 256 << 10, 2 << 20
+	minStepBytes, maxStepBytes = 256 << 10, 1 << 20
 
 	// minCostBytes stands for what any call costs a disk, however few its bytes.
 	minCostBytes = 32 << 10
@@ -31,7 +31,7 @@ const (
 
 // guarantees are the bytes that a class may have in flight whatever the budget. These classes are work
 // that clients cause and wait for, so holding them back further would only move the wait. The rest are
-// elastic: between them they may always have one step in flight, but rest after it if the budget is less.
+// elastic: outside pauses they may have one step in flight between them, but rest after it if the budget is less.
 var guarantees = [admission.Classes]int64{admission.Command: 8 << 20, admission.Bulk: 1 << 20, admission.Flush: minStepBytes}
 
 func elastic(class admission.Class) bool { return class > admission.Flush }
@@ -43,11 +43,12 @@ type Scheduler struct {
 	budget         budget
 	inFlight       [admission.Classes]int64
 	total, elastic int64 // Sums of inFlight.
+	resuming       bool  // A call to grant is due by the time that any pause ends.
 	waited         [admission.Classes]time.Duration
 }
 
 // New returns the scheduler for a disk of which nothing is known yet.
-func New() *Scheduler { return &Scheduler{budget: newBudget(time.Now())} }
+func New() *Scheduler { return &Scheduler{budget: budget{bytes: firstBudgetBytes}} }
 
 // Run does work that moves so many bytes, by calling step for one stretch of them after another. It
 // calls it at least once. If ctx ends while a step is waiting for its turn, Run returns the cause.
@@ -73,8 +74,8 @@ func (s *Scheduler) Run(ctx context.Context, class admission.Class, bytes int64,
 func (s *Scheduler) NoteSync(took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.budget.observe(took)
-	s.budget.review(time.Now())
+	s.noteDemand()
+	s.budget.observe(took, time.Now())
 }
 
 // acquire waits for a turn, and says how many of the bytes it is good for.
@@ -119,7 +120,7 @@ func stepBytes(allowed int64) int64 {
 func (s *Scheduler) release(work admission.Work, took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.budget.wanted = s.budget.wanted || s.queue.Next() != nil || 2*s.total >= s.budget.bytes
+	s.noteDemand()
 	s.budget.review(time.Now())
 	rest := min(took*time.Duration(work.Cost)/time.Duration(s.budget.bytes)-took, maxRest)
 	if !elastic(work.Class) || rest <= 0 {
@@ -130,14 +131,16 @@ func (s *Scheduler) release(work admission.Work, took time.Duration) {
 	time.AfterFunc(rest, func() { s.release(work, 0) })
 }
 
+func (s *Scheduler) noteDemand() {
+	s.budget.wanted = s.budget.wanted || s.queue.Next() != nil || 2*s.total >= s.budget.bytes
+}
+
 func (s *Scheduler) admits(work *admission.Work) bool {
-	if s.total+work.Cost <= s.budget.bytes {
+	inFlight := s.inFlight[work.Class]
+	if !elastic(work.Class) && (inFlight == 0 || inFlight+work.Cost <= guarantees[work.Class]) {
 		return true
 	}
-	if elastic(work.Class) {
-		return s.elastic == 0
-	}
-	return s.inFlight[work.Class] == 0 || s.inFlight[work.Class]+work.Cost <= guarantees[work.Class]
+	return !s.budget.paused(time.Now()) && (s.total+work.Cost <= s.budget.bytes || elastic(work.Class) && s.elastic == 0)
 }
 
 func (s *Scheduler) grant() {
@@ -145,6 +148,17 @@ func (s *Scheduler) grant() {
 		s.count(e.Work, +1)
 		close(s.queue.Take(e))
 	}
+	if s.queue.Next() == nil || s.resuming {
+		return
+	}
+	// Work that waits for a pause to end has no step in flight to wake it.
+	s.resuming = true
+	time.AfterFunc(min(untilPeriodEnds(time.Now()), pause), func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.resuming = false
+		s.grant()
+	})
 }
 
 func (s *Scheduler) count(work admission.Work, sign int64) {
@@ -158,7 +172,6 @@ func (s *Scheduler) count(work admission.Work, sign int64) {
 // Stats describes a scheduler.
 type Stats struct {
 	BudgetBytes int64
-	SyncTarget  time.Duration // The budget shrinks while the journal's syncs take longer.
 	Waited      [admission.Classes]time.Duration
 }
 
@@ -166,5 +179,5 @@ type Stats struct {
 func (s *Scheduler) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Stats{BudgetBytes: s.budget.bytes, SyncTarget: s.budget.target(), Waited: s.waited}
+	return Stats{BudgetBytes: s.budget.bytes, Waited: s.waited}
 }

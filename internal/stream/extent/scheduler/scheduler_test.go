@@ -37,12 +37,12 @@ type scene struct {
 	nodes          int
 	classes        []admission.Class
 	idleJournals   bool
-	change         func(*device) // Done half a minute before anything is measured.
+	change         func(*device) // Done some seconds before anything is measured.
 }
 
 // play returns the p99 of the journals' syncs, and the share of the device that each class got.
 func (sc scene) play(t *testing.T) (p99 time.Duration, shares [admission.Classes]float64) {
-	const settling, measuring = 35 * time.Second, 5 * time.Second
+	const settling, measuring = 15 * time.Second, 5 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		d := &device{bytesPerSecond: sc.bytesPerSecond, latency: sc.latency}
 		ctx, stop := context.WithCancel(t.Context())
@@ -108,11 +108,11 @@ func TestSyncsStayQuickAndTheDiskStaysUsed(t *testing.T) {
 		mostP99    time.Duration
 		leastShare float64
 	}{
-		"a quick disk":             {scene{2 << 30, 100 * us, 1, repair, false, nil}, 2 * ms, 0.8},
-		"a slow one":               {scene{100 << 20, 500 * us, 1, repair, false, nil}, 4 * ms, 0.4},
-		"a distant one":            {scene{500 << 20, 5 * ms, 1, repair, false, nil}, 15 * ms, 0.7},
-		"one that ten nodes share": {scene{500 << 20, 300 * us, 10, repair, false, nil}, 5 * ms, 0.6},
-		"one that has slowed":      {scene{500 << 20, 300 * us, 1, repair, false, slower}, 30 * ms, 0.6},
+		"a quick disk":             {scene{2 << 30, 100 * us, 1, repair, false, nil}, 500 * us, 0.3},
+		"a slow one":               {scene{100 << 20, 500 * us, 1, repair, false, nil}, 4 * ms, 0.04},
+		"a distant one":            {scene{500 << 20, 5 * ms, 1, repair, false, nil}, 10 * ms, 0.5},
+		"one that ten nodes share": {scene{500 << 20, 300 * us, 10, repair, false, nil}, 2 * ms, 0.2},
+		"one that has slowed":      {scene{500 << 20, 300 * us, 1, repair, false, slower}, 25 * ms, 0.4},
 		"nobody is appending":      {scene{500 << 20, 5 * ms, 1, repair, true, nil}, 0, 0.95},
 		"large uploads":            {scene{500 << 20, 300 * us, 1, []admission.Class{admission.Bulk}, false, nil}, 3 * ms, 0.8},
 	} {
