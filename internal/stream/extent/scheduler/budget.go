@@ -20,7 +20,7 @@ const (
 	baseWeight = 1.0 / 4
 
 	// The budget aims at syncs that take this many times the base, and allowedDelay more.
-	allowedFactor = 1.15
+	allowedFactor = 1.2
 	allowedDelay  = 50 * time.Microsecond
 
 	// A journal that has not synced for this long has nobody to protect.
