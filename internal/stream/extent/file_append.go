@@ -6,7 +6,6 @@ import (
 
 	"strake/internal/disk"
 	"strake/internal/rpc"
-	"strake/internal/stream"
 )
 
 const (
@@ -84,11 +83,7 @@ func (s *store) writeGroup(ctx context.Context, r *replica, group []pendingAppen
 	if err := s.checkRoom(r.kind, group[len(group)-1].end()-group[0].offset); err != nil {
 		return err
 	}
-	how := access{class, throughCache}
-	if r.kind == stream.Rows && !group[0].call.Local() { // A table's owner reads the replica on its own node.
-		how.caching = diskOnly
-	}
-	return s.writeFile(ctx, how, r.file, group[0].offset, parts...)
+	return s.writeFile(ctx, access{class, throughCache}, r.file, group[0].offset, parts...)
 }
 
 // fileFailedLocked acts on a failed write to r's file, and says what to tell the writer.
