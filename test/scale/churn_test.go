@@ -27,6 +27,7 @@ const mostDatabaseFactor = 5
 func (f *fleet) churn() {
 	f.setBalancing(false)
 	defer f.setBalancing(true)
+	leader := f.leaderID()
 	ranges, before, began := f.awaitRanges(), f.storeStats(), time.Now()
 	var (
 		checkpointing sync.WaitGroup
@@ -54,6 +55,9 @@ func (f *fleet) churn() {
 	f.t.Logf("%.2f MB/s of changes in %.0f commits/s; a checkpoint took %v at the median, %v at p99 and %v at most",
 		float64(after.WrittenBytes-before.WrittenBytes)/churnLength.Seconds()/1e6, float64(after.Commits-before.Commits)/churnLength.Seconds(),
 		latencies[len(latencies)/2], latencies[len(latencies)*99/100], slices.Max(latencies))
+	if now := f.leaderID(); now != leader {
+		f.t.Errorf("the lead has passed from %s to %s, with no fault", leader, now)
+	}
 	if after.DatabaseBytes > mostDatabaseFactor*int64(after.SnapshotBytes) {
 		f.t.Errorf("want a database of at most %d times the snapshot", mostDatabaseFactor)
 	}

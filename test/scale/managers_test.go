@@ -28,10 +28,10 @@ func TestManagersAtFullSize(t *testing.T) {
 	if manyExtents := f.rest(); manyExtents > fewExtents*1.1 {
 		t.Error("traffic has grown with the number of extents")
 	}
-	f.report("churn", f.churn)
 	for range 3 {
 		f.restartCoordinator(f.replaceLeader())
 	}
+	f.report("churn", f.churn)
 
 	f.Pause(f.leaderID())
 	f.failOver("losing a rack with the leader", 0)

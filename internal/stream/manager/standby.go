@@ -20,6 +20,7 @@ type Standby struct {
 	m       *Manager // It has no term yet, and only its stored fields and its counts are kept true.
 
 	nodes     map[uint64]*node
+	slabs     extentSlabs
 	unsettled map[*extent]bool // Open, doubtful or dropped: those that a new term must look at.
 
 	// These are empty between batches, unless a record has gone missing.

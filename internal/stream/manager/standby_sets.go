@@ -59,6 +59,7 @@ func (s *Standby) unlist(from *set, chosen func(*extent) bool) {
 		}
 		if e.listings--; e.deleted && e.listings == 0 {
 			delete(s.dangling, e)
+			s.slabs.free(e)
 		}
 		return true
 	})
@@ -67,8 +68,8 @@ func (s *Standby) unlist(from *set, chosen func(*extent) bool) {
 func (s *Standby) putExtent(id stream.ExtentID, r *wire.Reader) error {
 	e := s.m.extents[id]
 	if e == nil {
-		e = &extent{id: id}
-		s.m.extents[id] = e
+		e = s.slabs.allocate()
+		e.id, s.m.extents[id] = id, e
 	} else {
 		s.withdraw(e)
 	}
@@ -98,6 +99,8 @@ func (s *Standby) removeExtent(e *extent) {
 	}
 	if e.deleted = true; e.listings > 0 { // The links that let go of it come later in the batch.
 		s.dangling[e] = true
+	} else {
+		s.slabs.free(e)
 	}
 }
 
