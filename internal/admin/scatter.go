@@ -25,6 +25,11 @@ func (c *Client) Scatter(ctx context.Context, account string, at []Key) error {
 	if err != nil {
 		return err
 	}
+	return c.ScatterAt(ctx, boundaries)
+}
+
+// ScatterAt is Scatter for keys of the partition layer.
+func (c *Client) ScatterAt(ctx context.Context, boundaries [][]byte) (err error) {
 	for i := range boundaries {
 		boundaries[i] = keys.Boundary(boundaries[i])
 	}

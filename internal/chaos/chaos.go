@@ -188,6 +188,11 @@ func (r *Run) PlaySchedule(ctx context.Context, duration time.Duration) {
 	_ = wait.Sleep(ctx, time.Until(end))
 }
 
+// ReadBackup adds what a backup holds to the history. See load.Load.ReadBackup.
+func (r *Run) ReadBackup(ctx context.Context, backup load.Backup) error {
+	return r.load.ReadBackup(ctx, backup)
+}
+
 // Finish stops the load, reads everything back, and judges the history's file.
 func (r *Run) Finish(ctx context.Context) (*Report, error) {
 	r.stop()

@@ -39,17 +39,25 @@ type accounts struct {
 func onAccounts(use, short string, act func(*cobra.Command, accounts, []string) error) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: operands(strings.Count(use, " "))}
 	return onLeader(cmd, func(cmd *cobra.Command, client *admin.Client, args []string) error {
-		first, firstErr := base64.StdEncoding.DecodeString(client.Cluster.Key)
-		second, secondErr := base64.StdEncoding.DecodeString(client.Cluster.SecondKey)
-		if firstErr != nil || secondErr != nil {
-			return fmt.Errorf("a key in %s is not base64", admin.ClusterFile)
-		}
 		ctx, cancel := context.WithCancel(cmd.Context())
 		defer cancel()
-		configured := []account.Account{{Name: client.Cluster.Account, Keys: [][]byte{first, second}}}
-		registry := account.Registry{Executor: client.Executor(ctx), Announce: account.AnnounceTo(client.Leader), Configured: configured, Random: rand.Reader}
+		registry, err := registryOf(ctx, client)
+		if err != nil {
+			return err
+		}
 		return act(cmd, accounts{registry, client.Cluster, account.Scales{Endpoint: client.Endpoint, Leader: client.Leader}}, args)
 	})
+}
+
+// registryOf returns one that works until ctx ends.
+func registryOf(ctx context.Context, client *admin.Client) (account.Registry, error) {
+	first, firstErr := base64.StdEncoding.DecodeString(client.Cluster.Key)
+	second, secondErr := base64.StdEncoding.DecodeString(client.Cluster.SecondKey)
+	if firstErr != nil || secondErr != nil {
+		return account.Registry{}, fmt.Errorf("a key in %s is not base64", admin.ClusterFile)
+	}
+	configured := []account.Account{{Name: client.Cluster.Account, Keys: [][]byte{first, second}}}
+	return account.Registry{Executor: client.Executor(ctx), Announce: account.AnnounceTo(client.Leader), Configured: configured, Random: rand.Reader}, nil
 }
 
 func listAccounts(cmd *cobra.Command, a accounts, _ []string) error {

@@ -25,7 +25,7 @@ var ErrInUse = errors.New("in use by another process")
 
 // OS opens the real directory dir, making it if need be, and locks it until Close.
 func OS(dir string) (FS, error) {
-	if err := makeDirDurably(filepath.Clean(dir)); err != nil {
+	if err := MakeDirs(filepath.Clean(dir)); err != nil {
 		return nil, err
 	}
 	root, err := os.Open(dir)
@@ -49,21 +49,23 @@ func lock(dir *os.File) error {
 	return ErrInUse
 }
 
-func makeDirDurably(dir string) error {
+// MakeDirs durably makes a directory and its parents.
+func MakeDirs(dir string) error {
 	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	parent := filepath.Dir(dir)
-	if err := makeDirDurably(parent); err != nil {
+	if err := MakeDirs(parent); err != nil {
 		return err
 	}
 	if err := os.Mkdir(dir, dirMode); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return syncDir(parent)
+	return SyncDir(parent)
 }
 
-func syncDir(path string) error {
+// SyncDir makes the names in a directory durable.
+func SyncDir(path string) error {
 	dir, err := os.Open(path)
 	if err != nil {
 		return err
@@ -82,8 +84,8 @@ func (o osFS) Create(name string) (File, error) {
 	return o.open(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
 }
 func (o osFS) Rename(from, to string) error { return os.Rename(o.path(from), o.path(to)) }
-func (o osFS) MakeDir(dir string) error     { return makeDirDurably(o.path(dir)) }
-func (o osFS) SyncDir(dir string) error     { return syncDir(o.path(dir)) }
+func (o osFS) MakeDir(dir string) error     { return MakeDirs(o.path(dir)) }
+func (o osFS) SyncDir(dir string) error     { return SyncDir(o.path(dir)) }
 
 func (o osFS) Close() error {
 	o.reader.close()

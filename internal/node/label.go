@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"sync"
 
 	"strake/internal/coordinator"
+	"strake/internal/disk"
 )
 
 const (
@@ -111,22 +113,7 @@ func (k *labelKeeper) update(change func(*label)) {
 	}
 }
 
-// WriteFile replaces the file at path atomically and durably, for its owner's eyes only.
+// WriteFile is disk.WriteFile for bytes.
 func WriteFile(path string, content []byte) error {
-	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return disk.WriteFile(path, bytes.NewReader(content))
 }

@@ -6,6 +6,7 @@ import (
 	"runtime"
 
 	"strake/internal/admin"
+	"strake/internal/backup"
 	"strake/internal/certs"
 	"strake/internal/frontend"
 	"strake/internal/health"
@@ -72,6 +73,7 @@ func (p *process) handOver(ctx context.Context) {
 func (p *process) addFrontend(streams *client.Client) error {
 	log := p.log.With("role", admin.Frontend)
 	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Health: p.monitor, Log: log})
+	(&backup.Worker{Streams: streams, Executor: routes, Admission: p.admission}).Serve(p.endpoint)
 	config := frontend.Config{
 		Executor: routes, Streams: streams, Announce: account.AnnounceTo(p.leader), Admission: p.admission,
 		TLS: certs.Paced(p.publicTLS), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, AccessLog: p.accessLog, Log: log,

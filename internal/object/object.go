@@ -19,6 +19,7 @@ import (
 	"strake/internal/object/account"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
+	"strake/internal/object/ingest"
 	"strake/internal/object/queue"
 	"strake/internal/object/settings"
 	"strake/internal/object/table"
@@ -31,7 +32,7 @@ import (
 func Application() partition.Application {
 	return partition.Application{
 		Commands: slices.Concat(
-			account.Commands(), settings.Commands(), catalog.Commands(), table.Commands(), queue.Commands(), blob.Commands()),
+			account.Commands(), settings.Commands(), catalog.Commands(), table.Commands(), queue.Commands(), blob.Commands(), ingest.Commands()),
 		Expire: expire,
 	}
 }

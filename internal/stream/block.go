@@ -107,3 +107,30 @@ func (r *BlockReader) Next() (part []byte, last bool, err error) {
 	r.Rest, r.At = stored[end:], r.At.Plus(end)
 	return stored[BlockHeaderBytes:end], stored[flagsAt]&flagLastBlock != 0, nil
 }
+
+// AppendPayload checks blocks, and appends the part of their payload that is wanted.
+func (r BlockReader) AppendPayload(dst []byte, skip, take int) ([]byte, error) {
+	for take > 0 {
+		part, _, err := r.Next()
+		if err != nil || skip > len(part) {
+			return nil, ErrBadBlock
+		}
+		part = part[skip:min(len(part), skip+take)]
+		dst = append(dst, part...)
+		skip, take = 0, take-len(part)
+	}
+	return dst, nil
+}
+
+// CheckBlocks returns the length of the good blocks with which stored begins. Only the
+// last may be cut short, and none if stored reaches the end of its extent.
+func CheckBlocks(stored []byte, at Position, ends bool) (good int, err error) {
+	blocks := BlockReader{Rest: stored, At: at}
+	for err == nil && len(blocks.Rest) > 0 && (ends || len(blocks.Rest) >= BlockBytes) {
+		_, _, err = blocks.Next()
+	}
+	if good = len(stored) - len(blocks.Rest); good == 0 {
+		return 0, ErrBadBlock
+	}
+	return good, err
+}

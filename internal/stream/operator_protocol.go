@@ -144,3 +144,30 @@ type Verification struct {
 func (v Verification) Clean() bool {
 	return v.UnderReplicated+v.SameRack+v.LengthMismatch+v.ChecksumMismatch == 0
 }
+
+// Pin keeps every sealed extent of rows and blobs from deletion, for as long as it is renewed. So a backup
+// can read what ranges listed while it was in force. Every step but the first fails if it has expired.
+var Pin = rpc.Procedure[PinRequest, rpc.None]{ID: 0x0330, Name: "streams.pin"}
+
+// PinDuration is how long a pin outlasts its last step.
+const PinDuration = time.Minute
+
+// PinID is a random number that names a pin.
+type PinID uint64
+
+// PinStep is what is done to a pin. Each step renews it, but for the last.
+type PinStep uint8
+
+// The numbers are part of the wire format.
+const (
+	BeginPin  PinStep = 1
+	RenewPin  PinStep = 2
+	NarrowPin PinStep = 3 // It need not keep the extents that are made from now on.
+	EndPin    PinStep = 4
+)
+
+// PinRequest is the argument of Pin.
+type PinRequest struct {
+	ID   PinID
+	Step PinStep
+}

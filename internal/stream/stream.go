@@ -12,7 +12,7 @@
 //     that was fenced or has restarted takes no more appends.
 //  3. A sealed length is chosen once, and covers every acknowledged append. It never grows, and
 //     shrinks only if a Doubtful tail has no copy within reach.
-//  4. An extent is deleted only when no set lists it and no reader has a Hold on it.
+//  4. An extent is deleted only when no set lists it, no reader has a Hold on it, and no Pin keeps it.
 package stream
 
 import (

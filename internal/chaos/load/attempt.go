@@ -121,7 +121,9 @@ func (t *task) unrecorded(op history.Op, send request) history.Op {
 	op.Family, op.Object, op.Frontend, op.Due, op.Final = t.family, t.object, f.name, t.due, t.final
 	op.Call = t.Recorder.Now()
 	items, err := send(ctx, f)
-	op.Return = t.Recorder.Now()
+	if op.Return = t.Recorder.Now(); t.backup != nil {
+		op.Call, op.Return, op.Large = t.backup.Began, t.backup.Ended, true
+	}
 
 	op.Status, op.Code, op.RetryAfter = e.status, e.code, e.retryAfter
 	op.Sent, op.HungUp = time.Duration(e.sent.Load()), e.hungUp

@@ -78,6 +78,7 @@ type task struct {
 	final bool
 
 	patience time.Duration // If not zero, it hangs up after this long.
+	backup   *Backup       // It reads from a cluster into which this has been restored.
 }
 
 // New makes a load, which has yet to be prepared.
@@ -172,6 +173,36 @@ func (l *Load) ReadBack(ctx context.Context) {
 		read(l.newTask(ctx, uint64(i), history.Copies, 0, 0).on(object), insisting((*task).getBlob))
 	}
 	_ = reading.Wait() // What went wrong is in the history.
+}
+
+// Backup is one that was taken during the load.
+type Backup struct {
+	Began, Ended time.Duration
+	Restored     Frontend // Of a cluster that holds it.
+}
+
+// ReadBackup reads each object that lies under one partition key from a restored backup. It records the
+// reads as if they had lasted for as long as the backup did, so each must show one instant of that time.
+func (l *Load) ReadBackup(ctx context.Context, backup Backup) error {
+	restored, err := connect(backup.Restored, witness{l.http})
+	if err != nil {
+		return err
+	}
+	var reading errgroup.Group
+	reading.SetLimit(chores)
+	for _, w := range l.workloads {
+		if !slices.Contains([]history.Family{history.Rows, history.Blobs, history.Leases, history.Appends, history.Pages}, w.family) {
+			continue
+		}
+		for slot := range w.slots {
+			for generation := range w.generationOf(w.slots[slot].begun.Load()) + 1 {
+				t := l.newTask(ctx, uint64(slot), w.family, slot, generation)
+				t.via, t.backup = restored, &backup
+				reading.Go(func() error { w.readBack(t); return ctx.Err() })
+			}
+		}
+	}
+	return reading.Wait()
 }
 
 // on returns the same task, at work on another object.

@@ -96,7 +96,7 @@ func (c *call) parseResource(path []byte) (resource odata.Resource, err error) {
 		return resource, invalid(err)
 	}
 	if resource.Kind == odata.Table || resource.Kind == odata.Entities || resource.Kind == odata.Entity {
-		err = checkName(resource.Table)
+		err = CheckName(resource.Table)
 	}
 	return resource, err
 }

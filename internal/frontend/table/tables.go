@@ -23,8 +23,8 @@ const (
 	maxCatalogReads = 16
 )
 
-// checkName applies Azure's rules. The Python SDK recognizes these two errors by their text.
-func checkName(name []byte) error {
+// CheckName applies Azure's rules. The Python SDK recognizes these two errors by their text.
+func CheckName(name []byte) error {
 	if len(name) < minNameBytes || len(name) > maxNameBytes {
 		return &rest.Error{Code: "OutOfRangeInput", Message: "The specified resource name length is not within the permissible limits."}
 	}
@@ -54,7 +54,7 @@ func (c *call) createTable() error {
 	if name == nil {
 		return rest.Fail("PropertiesNeedValue", "")
 	}
-	if err := checkName(name); err != nil {
+	if err := CheckName(name); err != nil {
 		return err
 	}
 	entry, err := c.catalog.Create(c.r.Context(), c.r.Account, catalog.Entry{Name: string(name)})

@@ -1,6 +1,7 @@
 package account
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -150,6 +151,37 @@ func (g Registry) checkEmpty(ctx context.Context, name string) error {
 	queues, next, err := queue.Client{Executor: g.Executor}.List(ctx, name, "", "", 1, false)
 	if len(queues) > 0 || next != "" {
 		return fmt.Errorf("the account %s is not empty: it has queues", name)
+	}
+	return err
+}
+
+// Import gives an account the keys and settings that it had in a backup. One that is configured keeps its
+// own keys, and one that had the emulator's gets a fresh key in its place.
+func (g Registry) Import(ctx context.Context, a Account) error {
+	_, err := g.change(ctx, a.Name, func(s Snapshot) (r record, err error) {
+		r, _ = s.find(a.Name)
+		r.Name, r.Amends, r.Deleted = a.Name, includes(g.Configured, a.Name), 0
+		r.Quota, r.Protection, r.Rules = a.Quota, a.Protection, a.Rules
+		for slot := 0; !r.Amends && slot < min(len(a.Keys), KeyCount) && err == nil; slot++ {
+			if r.Keys[slot] = a.Keys[slot]; bytes.Equal(a.Keys[slot], Development().Keys[0]) {
+				err = g.renew(&r, slot)
+			}
+		}
+		return r, err
+	})
+	return err
+}
+
+// CheckEmpty fails unless the cluster has only its configured accounts, and those hold nothing.
+func (g Registry) CheckEmpty(ctx context.Context) error {
+	accounts, err := g.List(ctx)
+	for _, a := range accounts {
+		if !includes(g.Configured, a.Name) {
+			return fmt.Errorf("there is an account %s", a.Name)
+		}
+		if err := g.checkEmpty(ctx, a.Name); err != nil {
+			return err
+		}
 	}
 	return err
 }

@@ -2,14 +2,17 @@ package blob
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
+	"strake/internal/stream"
 	"strake/internal/wire"
 )
 
@@ -126,4 +129,43 @@ func (b *rows) claimBody(d *Body, last []Piece) ([]Piece, error) {
 		return nil, errUploadLost
 	}
 	return append(pieces, last...), nil
+}
+
+// Parking lets another package keep spans for a while among a blob's rows, as the chunks of an upload.
+// They expire as those do. The caller holds the lock on the blob's boundary.
+type Parking struct {
+	rows   rows
+	upload []byte
+}
+
+// ParkingOf returns the one with a random ID, at a blob's boundary.
+func ParkingOf(tx partition.Tx, boundary []byte, id string) *Parking {
+	p := &Parking{rows: rows{tx: tx, boundary: boundary, now: TicksOf(tx.Now())}}
+	p.upload = p.rows.uploadKey(&Body{UploadID: id})
+	return p
+}
+
+func (p *Parking) key(place uint64) []byte {
+	return binary.BigEndian.AppendUint64(slices.Clip(p.upload), place)
+}
+
+// Put keeps a span at a numbered place.
+func (p *Parking) Put(place uint64, span stream.Span) {
+	p.rows.put(p.upload, &none{}, nil, uploadLife)
+	p.rows.put(p.key(place), &none{}, []Piece{{Length: span.Length, Span: span}}, 0)
+}
+
+// Get returns the span at a place, wherever the collector has moved it.
+func (p *Parking) Get(place uint64) (stream.Span, error) {
+	pieces, found, err := p.rows.get(p.key(place), &none{})
+	if err != nil || !found {
+		return stream.Span{}, cmp.Or(err, errUploadLost)
+	}
+	return pieces[0].Span, nil
+}
+
+// Clear lets go of all the spans.
+func (p *Parking) Clear() error {
+	_, err := p.rows.takeUpload(p.upload)
+	return err
 }

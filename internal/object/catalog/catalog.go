@@ -168,9 +168,9 @@ func (c *Catalog) list(ctx context.Context, account, prefix, from string, limit 
 		if err == nil && entry.Deleting {
 			entry, err = c.Get(ctx, account, entry.rowName())
 		}
-		if err == nil {
+		if err == nil && !entry.staged {
 			entries = append(entries, entry)
-		} else if !c.isNotFound(err) {
+		} else if err != nil && !c.isNotFound(err) {
 			return nil, "", err
 		}
 	}

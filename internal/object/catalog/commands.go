@@ -12,7 +12,7 @@ import (
 
 // Commands are the catalog's own. Those made by EntryCommand are their services' to list.
 func Commands() []*partition.Command {
-	return []*partition.Command{create, lookUp, list, listDeleted, mark, setAccess, evict, remove, restore}
+	return []*partition.Command{create, lookUp, list, listDeleted, mark, setAccess, evict, remove, restore, stage, publish}
 }
 
 var (

@@ -21,6 +21,7 @@
 package catalog
 
 import (
+	"bytes"
 	"strconv"
 	"strings"
 	"time"
@@ -55,6 +56,7 @@ type Entry struct {
 
 	Retained  bool // It has been soft-deleted, at DeletedAt, and its name is free.
 	DeletedAt time.Time
+	staged    bool   // It is retained only because a restore from a backup is still filling it.
 	markedAt  uint64 // The catalog's version when Deleting was set, which tells one delete from the next.
 
 	AsOf time.Time // The cluster's time when the entry was read. It is not stored.
@@ -67,6 +69,7 @@ func (e *Entry) append(b []byte) []byte {
 	b = wire.AppendBool(wire.AppendInt(b, e.Modified.UnixNano()), e.Deleting)
 	if b = wire.AppendBool(b, e.Retained); e.Deleting || e.Retained {
 		b = wire.AppendUint(wire.AppendInt(wire.AppendInt(b, int64(e.Keep)), e.DeletedAt.UnixNano()), e.markedAt)
+		b = wire.AppendBool(b, e.staged)
 	}
 	return wire.AppendBytes(e.Access.Append(b), e.Properties)
 }
@@ -79,10 +82,19 @@ func parseEntry(b []byte) (Entry, error) {
 	}
 	e := Entry{Name: r.Text(), Generation: r.Uint(), Modified: time.Unix(0, r.Int()).UTC(), Deleting: r.Bool()}
 	if e.Retained = r.Bool(); e.Deleting || e.Retained {
-		e.Keep, e.DeletedAt, e.markedAt = time.Duration(r.Int()), time.Unix(0, r.Int()).UTC(), r.Uint()
+		e.Keep, e.DeletedAt, e.markedAt, e.staged = time.Duration(r.Int()), time.Unix(0, r.Int()).UTC(), r.Uint(), r.Bool()
 	}
 	e.Access, e.Properties = access.Read(&r), r.Bytes()
 	return e, r.Err()
+}
+
+// MarshalBinary gives an entry as it is stored.
+func (e Entry) MarshalBinary() ([]byte, error) { return e.append(nil), nil }
+
+// UnmarshalBinary reverses MarshalBinary.
+func (e *Entry) UnmarshalBinary(b []byte) (err error) {
+	*e, err = parseEntry(bytes.Clone(b))
+	return err
 }
 
 // retainedMark joins a name and a generation into the name of a retained entry's row. No name has it.

@@ -59,7 +59,7 @@ func runRestore(tx partition.Tx, request partition.Request) ([]byte, error) {
 	args := wire.NewReader(request.Args)
 	key := retainedKey(request.Key, args.Uint())
 	kept, err := load(tx, key)
-	if err == nil && kept.entry.Retained && !kept.entry.Deleting {
+	if err == nil && kept.entry.Retained && !kept.entry.Deleting && !kept.entry.staged {
 		a.outcome, a.entry = done, kept.entry
 		a.entry.Retained, a.entry.Keep, a.entry.Modified = false, 0, tx.Now()
 		tx.Delete(key)

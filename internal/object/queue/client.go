@@ -20,6 +20,9 @@ type Name struct{ Account, Queue string }
 
 const service = "/queue/"
 
+// Prefix starts the keys of all of an account's queues.
+func Prefix(account string) []byte { return keys.AppendEscaped(nil, account+service) }
+
 // maxArgsBytes is the room that a request leaves for its arguments.
 const maxArgsBytes = 48
 

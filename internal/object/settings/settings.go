@@ -28,10 +28,11 @@ const sectionFormat = 1
 // Sections are a service's settings, by name.
 type Sections map[string][]byte
 
+// Prefix starts the keys of all of an account's sections.
+func Prefix(account string) []byte { return keys.AppendRow(keys.AppendEscaped(nil, account), "") }
+
 // prefix starts the keys of one service's sections.
-func prefix(account, service string) []byte {
-	return keys.AppendRow(keys.AppendEscaped(nil, account), service+"/")
-}
+func prefix(account, service string) []byte { return append(Prefix(account), service+"/"...) }
 
 // Get returns the sections that have been set.
 func Get(ctx context.Context, executor partition.Executor, account, service string) (Sections, error) {

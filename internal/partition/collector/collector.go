@@ -102,6 +102,15 @@ func (c *Collector) Collect(ctx context.Context, thorough bool) error {
 	return err
 }
 
+// Pause calls f while no collection runs.
+func (c *Collector) Pause(ctx context.Context, f func() error) error {
+	if err := c.turn.Acquire(ctx); err != nil {
+		return err
+	}
+	defer c.turn.Release()
+	return f()
+}
+
 // LiveBytes is the blob data that the rows needed at the last census.
 func (c *Collector) LiveBytes() int64 {
 	if found := c.totals.Load(); found != nil {

@@ -96,6 +96,7 @@ func (c *compaction) step(ctx context.Context) (done bool, err error) {
 		}
 	}
 	out := c.tree.newRunWriter(ctx, j, inputBytes, c.tree.compactionPace)
+	out.compacting = true
 	defer out.close()
 	var m merger
 	m.addRuns(ctx, inputs, keys.Interval{Start: c.position}, sstable.Access{Bulk: true})

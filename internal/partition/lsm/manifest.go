@@ -24,6 +24,7 @@ const (
 	flagTombstones = 1 << iota
 	flagClipped
 	flagMeasured
+	flagCompacted
 	flagsEnd
 )
 
@@ -50,7 +51,8 @@ func appendWindow(b, previous []byte, w *window) []byte {
 	b = wire.AppendUint(b, uint64(w.table.ID))
 	b = wire.AppendUint(b, uint64(w.table.Bytes))
 	b = wire.AppendUint(b, uint64(w.table.DirectoryBytes))
-	b = append(b, flagIf(w.table.HasTombstones, flagTombstones)|flagIf(w.clipped, flagClipped)|flagIf(w.measured.Load(), flagMeasured))
+	b = append(b, flagIf(w.table.HasTombstones, flagTombstones)|flagIf(w.clipped, flagClipped)|
+		flagIf(w.measured.Load(), flagMeasured)|flagIf(w.table.Compacted, flagCompacted))
 	if w.clipped {
 		b = wire.AppendUint(b, uint64(w.bytes.Load()))
 	}
@@ -97,6 +99,20 @@ func decodeManifest(storage *sstable.Storage, encoded []byte) (manifest, error) 
 	return m, nil
 }
 
+// TableInfo describes a table.
+type TableInfo = sstable.Info
+
+// TablesOf returns the tables that a manifest names. One that is in several windows comes several times.
+func TablesOf(encoded []byte) (tables []TableInfo, err error) {
+	m, err := decodeManifest(&sstable.Storage{Cache: NewCache(0)}, encoded)
+	for _, r := range m.runs {
+		for _, w := range r.windows {
+			tables = append(tables, w.table.Info)
+		}
+	}
+	return tables, err
+}
+
 func readWindow(r *wire.Reader, storage *sstable.Storage, previous []byte) (w *window, ok bool) {
 	start, startOK := readKey(r, previous)
 	end, endOK := readKey(r, start)
@@ -115,6 +131,7 @@ func readWindow(r *wire.Reader, storage *sstable.Storage, previous []byte) (w *w
 		Bytes:          int64(tableBytes),
 		DirectoryBytes: int64(directoryBytes),
 		HasTombstones:  flags&flagTombstones != 0,
+		Compacted:      flags&flagCompacted != 0,
 	})
 	interval := keys.Interval{Start: start, End: end}
 	return newWindow(table, interval, flags&flagClipped != 0, int64(inside), flags&flagMeasured != 0), true

@@ -10,13 +10,14 @@ import (
 
 // runWriter turns rows, in order, into the windows of a run.
 type runWriter struct {
-	ctx      context.Context
-	tree     *Tree
-	job      *job
-	builder  *sstable.Builder
-	pacer    pacer
-	firstKey []byte
-	windows  []*window
+	compacting bool
+	ctx        context.Context
+	tree       *Tree
+	job        *job
+	builder    *sstable.Builder
+	pacer      pacer
+	firstKey   []byte
+	windows    []*window
 }
 
 func (t *Tree) newRunWriter(ctx context.Context, j *job, expectedBytes int64, pace func() Pace) *runWriter {
@@ -53,6 +54,7 @@ func (w *runWriter) endTable() error {
 	if err != nil {
 		return err
 	}
+	table.Compacted = w.compacting
 	w.windows = append(w.windows, newWindow(table, interval, false, table.Bytes, true))
 	w.tree.mu.Lock()
 	defer w.tree.mu.Unlock()

@@ -53,13 +53,18 @@ func (r *Range) checkpointNow(context.Context) (rpc.None, error) {
 // old ones.
 func (r *Range) rollAndCheckpoint() error {
 	return withSlot(r.upkeep.ctx, r.upkeep.flushTurn, func() error {
-		if r.unflushedBytes() > 0 {
-			if err := r.log.Roll(r.upkeep.ctx); err != nil {
-				return err
-			}
+		if err := r.roll(); err != nil {
+			return err
 		}
 		return r.checkpoint(r.ctx)
 	})
+}
+
+func (r *Range) roll() error {
+	if r.unflushedBytes() == 0 {
+		return nil
+	}
+	return r.log.Roll(r.upkeep.ctx)
 }
 
 func (r *Range) unflushedBytes() int64 {

@@ -17,6 +17,8 @@ func (s *Server) serveOrders(endpoint *rpc.Endpoint) {
 	partition.Middle.Serve(endpoint, onRangeForManager(s, (*Range).middle))
 	partition.Describe.Serve(endpoint, onRange(s, (*Range).describe))
 	partition.Weigh.Serve(endpoint, onRange(s, (*Range).weigh))
+	partition.TakeSnapshot.Serve(endpoint, onRange(s, (*Range).snapshot))
+	partition.SealBlobs.Serve(endpoint, onRange(s, (*Range).sealBlobs))
 	partition.Collect.Serve(endpoint, onRange(s, (*Range).collectNow))
 }
 

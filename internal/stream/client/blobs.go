@@ -239,6 +239,23 @@ func (w *BlobWriter) Roll() {
 	}
 }
 
+// SealAll is Roll. It returns the set's blob extents that may hold anything. Those that it wrote
+// are sealed once their appends have ended, and those that it adopted when their own writers say.
+func (w *BlobWriter) SealAll(ctx context.Context) (used []stream.ExtentID, err error) {
+	if err := w.allocating.Acquire(ctx); err != nil { // So that no extent is listed and not yet among the open ones.
+		return nil, err
+	}
+	defer w.allocating.Release()
+	open := w.Open()
+	for _, extent := range w.set.Extents(stream.Blobs) {
+		if sent, ours := open[extent.ID]; !ours || sent > 0 {
+			used = append(used, extent.ID)
+		}
+	}
+	w.Roll()
+	return used, nil
+}
+
 // Close seals every extent at what has been acknowledged so far. The caller
 // must refer to no span that a Write returns afterwards.
 func (w *BlobWriter) Close() {

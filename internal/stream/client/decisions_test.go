@@ -98,7 +98,7 @@ func TestCoveringBlocksFindsEveryByte(t *testing.T) {
 	for i, from := range edges {
 		for _, to := range edges[i+1:] {
 			request, skip, take := coveringBlocks(span, from, to-from)
-			got, err := appendPayload(nil, stream.BlockReader{Rest: extent[request.Offset:][:request.Length], At: request.Start()}, int(skip), int(take))
+			got, err := stream.BlockReader{Rest: extent[request.Offset:][:request.Length], At: request.Start()}.AppendPayload(nil, int(skip), int(take))
 			if err != nil || !bytes.Equal(got, payload[from:to]) {
 				t.Errorf("bytes %d to %d are wrong: %v", from, to, err)
 			}

@@ -46,7 +46,7 @@ func (c *Client) read(ctx context.Context, dst []byte, span stream.Span, offset,
 		request.Class, request.Kept = classOf(ctx), kept
 		err := c.readStored(ctx, request, func(stored []byte) error {
 			defer buffer.Put(stored)
-			longer, err := appendPayload(slices.Grow(dst, int(length)), stream.BlockReader{Rest: stored, At: request.Start()}, int(skip), int(take))
+			longer, err := stream.BlockReader{Rest: stored, At: request.Start()}.AppendPayload(slices.Grow(dst, int(length)), int(skip), int(take))
 			if err == nil {
 				dst = longer
 			}
@@ -70,20 +70,6 @@ func coveringBlocks(span stream.Span, offset, length int64) (request stream.Read
 	start := first * stream.BlockBytes
 	end := min(start+blocks*stream.BlockBytes, stream.StoredBytes(span.Length))
 	return stream.ReadRequest{Extent: span.Extent, Offset: span.Offset + start, Length: end - start}, skip, take
-}
-
-// appendPayload checks blocks, and appends the part of their payload that is wanted.
-func appendPayload(dst []byte, blocks stream.BlockReader, skip, take int) ([]byte, error) {
-	for take > 0 {
-		part, _, err := blocks.Next()
-		if err != nil || skip > len(part) {
-			return nil, stream.ErrBadBlock
-		}
-		part = part[skip:min(len(part), skip+take)]
-		dst = append(dst, part...)
-		skip, take = 0, take-len(part)
-	}
-	return dst, nil
 }
 
 // readStored offers accept the requested bytes from one replica after another,

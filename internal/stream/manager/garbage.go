@@ -40,7 +40,12 @@ func (m *Manager) hold(ctx context.Context, ids []stream.ExtentID) (rpc.None, er
 // collectGarbage records the deletion of the condemned extents whose time has come, and has their replicas deleted.
 func (m *Manager) collectGarbage() {
 	maps.DeleteFunc(m.heldUntil, func(_ *extent, until time.Duration) bool { return until < m.now })
+	m.expirePins()
 	for _, e := range m.due(m.collectAt, maxDeletionsPerTick) {
+		if m.pins.keep(e) {
+			m.collectAt[e] = m.now + stream.HoldDuration
+			continue
+		}
 		e.checkUnlisted()
 		m.account(e, -1)
 		e.deleted = true

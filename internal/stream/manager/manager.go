@@ -68,6 +68,7 @@ func NewService(config Config) *Service {
 	coordinator.Serve(endpoint, office, stream.Confirm, (*Manager).confirm)
 	coordinator.Serve(endpoint, office, stream.Locate, (*Manager).locate)
 	coordinator.Serve(endpoint, office, stream.Hold, (*Manager).hold)
+	coordinator.Serve(endpoint, office, stream.Pin, (*Manager).pin)
 	coordinator.Serve(endpoint, office, stream.ShareUsage, (*Manager).shareUsage)
 	coordinator.Serve(endpoint, office, stream.CheckSpace, (*Manager).checkSpace)
 	coordinator.Serve(endpoint, office, stream.Heartbeat, (*Manager).heartbeat)
@@ -114,6 +115,7 @@ type Manager struct {
 	collectAt  map[*extent]time.Duration          // Extents that no set lists.
 	heldUntil  map[*extent]time.Duration          // Extents that are being read.
 	usage      map[*extent]map[stream.SetID]int64 // The bytes that each set needs of a shared extent.
+	pins       pins
 	repair     repairState
 
 	counts    stream.ExtentCounts
@@ -139,6 +141,7 @@ func newManager(config Config) *Manager {
 		creating:       map[stream.ExtentID]bool{},
 		sealAt:         map[*extent]time.Duration{},
 		doubtful:       map[*extent]bool{},
+		pins:           pins{},
 		heldUntil:      map[*extent]time.Duration{},
 		collectAt:      map[*extent]time.Duration{},
 		repair:         repairState{copying: map[*extent]*node{}, retryAt: map[*extent]time.Duration{}},

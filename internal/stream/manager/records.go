@@ -30,6 +30,7 @@ const (
 	linksRecord   = "5-links"
 	deletedRecord = "6-deleted"
 	idsRecord     = "7-ids"
+	pinRecord     = "8-pin"
 )
 
 func recordKey[Number ~uint64](recordType string, number Number) string {

@@ -112,6 +112,8 @@ func (s *Standby) put(recordType string, number uint64, value []byte) (err error
 		err = s.putExtent(stream.ExtentID(number), &r)
 	case deletedRecord:
 		s.m.deleted.runs.ReplaceOrInsert(readRun(stream.ExtentID(number), &r))
+	case pinRecord:
+		s.m.pins[stream.PinID(number)] = &pin{stream.PinID(number), stream.ExtentID(r.Uint()), stream.PinDuration}
 	case idsRecord:
 		s.m.ids.reserved = stream.ExtentID(r.Uint())
 	default:
@@ -135,6 +137,8 @@ func (s *Standby) remove(recordType string, number uint64) error {
 		}
 	case deletedRecord:
 		s.m.deleted.runs.Delete(run{first: stream.ExtentID(number)})
+	case pinRecord:
+		delete(s.m.pins, stream.PinID(number))
 	default:
 		return errors.New("it has been removed, and such records never are")
 	}

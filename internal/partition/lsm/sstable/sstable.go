@@ -55,6 +55,7 @@ type Info struct {
 	Bytes          int64
 	DirectoryBytes int64
 	HasTombstones  bool
+	Compacted      bool // A compaction wrote it, and not a flush.
 }
 
 // Hash is the hash that filters are built from, and so part of the format. One

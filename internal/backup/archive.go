@@ -1,0 +1,113 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"strake/internal/backup/place"
+)
+
+const (
+	markerFile = "strake-backups.json"
+
+	// format is the version of all that a place holds.
+	format = 1
+
+	// MinSecretBytes keeps out passphrases, which would need a slow derivation.
+	MinSecretBytes = 32
+)
+
+// marker is the one file that is not sealed.
+type marker struct {
+	Format    int    `json:"format"`
+	ID        string `json:"id"` // By which a node knows that it sees the same place.
+	Encrypted bool   `json:"encrypted"`
+	KeyCheck  []byte `json:"key_check"`
+}
+
+// Archive is a place that holds backups, and the key to them.
+type Archive struct {
+	place  place.Place
+	secret []byte
+	id     string
+}
+
+// access is what a node needs in order to open an Archive.
+type access struct {
+	Address place.Address
+	Secret  []byte
+	ID      string
+}
+
+// ErrNoArchive means that no backup has been begun in a place.
+var ErrNoArchive = errors.New("holds no backups")
+
+// Open opens an archive. The secret is empty unless it is encrypted.
+func Open(ctx context.Context, p place.Place, secret []byte) (*Archive, error) {
+	a := &Archive{place: p, secret: secret}
+	m, err := a.readMarker(ctx)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, fmt.Errorf("%s %w: it has no %s", p, ErrNoArchive, markerFile)
+	case err != nil:
+		return nil, err
+	case m.Format != format:
+		return nil, fmt.Errorf("the backups in %s have format %d, and this build knows only %d", p, m.Format, format)
+	case m.Encrypted && len(secret) == 0:
+		return nil, fmt.Errorf("the backups in %s are encrypted: give --key-file", p)
+	case !m.Encrypted && len(secret) > 0:
+		return nil, fmt.Errorf("the backups in %s are not encrypted: leave --key-file out, or use a new place", p)
+	case !bytes.Equal(m.KeyCheck, a.key(markerFile)):
+		return nil, fmt.Errorf("the backups in %s were made with another key, or its %s is damaged", p, markerFile)
+	}
+	a.id = m.ID
+	return a, nil
+}
+
+// OpenOrCreate is Open, which makes the archive if there is none.
+func OpenOrCreate(ctx context.Context, p place.Place, secret []byte) (*Archive, error) {
+	a, err := Open(ctx, p, secret)
+	if !errors.Is(err, ErrNoArchive) {
+		return a, err
+	}
+	a = &Archive{place: p, secret: secret}
+	if earlier, err := a.listings(ctx); err != nil || len(earlier) > 0 {
+		return nil, errors.Join(err, fmt.Errorf("%s has lost its %s: put that back, or use a new place", p, markerFile))
+	}
+	encoded, _ := json.Marshal(marker{format, rand.Text(), len(secret) > 0, a.key(markerFile)})
+	if err := p.Put(ctx, markerFile, bytes.NewReader(encoded)); err != nil {
+		return nil, err
+	}
+	return Open(ctx, p, secret)
+}
+
+func (a *Archive) readMarker(ctx context.Context) (m marker, err error) {
+	file, err := a.place.Open(ctx, markerFile, 0, 0)
+	if err != nil {
+		return m, err
+	}
+	defer file.Close()
+	if err := json.NewDecoder(io.LimitReader(file, 1<<20)).Decode(&m); err != nil {
+		return m, fmt.Errorf("%s in %s is damaged: %w", markerFile, a.place, err)
+	}
+	return m, nil
+}
+
+func (a *Archive) access() access { return access{a.place.Address(), a.secret, a.id} }
+
+// key is one file's own. Without a secret anybody can derive it, and sealing only detects damage.
+func (a *Archive) key(name string) []byte {
+	key, err := hkdf.Key(sha256.New, a.secret, []byte("strake backup"), name, 32)
+	if err != nil {
+		panic(err)
+	}
+	return key
+}

@@ -1,0 +1,224 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/object/account"
+	"strake/internal/object/catalog"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/wire"
+)
+
+const (
+	copiesPerNode = 2
+
+	// A worker that moves a file more slowly than this, after a start, is taken to have stalled.
+	slowestBytesPerSecond, fileTimeout = 256 << 10, time.Minute
+
+	entriesPerPage = 1000
+)
+
+// Cluster is what a backup is made from, or restored into.
+type Cluster struct {
+	Workers
+	Leader   rpc.Caller
+	Accounts account.Registry
+	Build    string
+}
+
+// Report describes a backup that has been made.
+type Report struct {
+	ID              ID    `json:"id"`
+	Bytes           int64 `json:"bytes"`            // All that it needs.
+	BytesCopied     int64 `json:"bytes_copied"`     // What no earlier backup had.
+	CompactionBytes int64 `json:"compaction_bytes"` // The part of that which is rows that compaction has rewritten.
+}
+
+// Create makes a backup. It holds all that was acknowledged before the call, unless that was changed during it.
+func Create(ctx context.Context, c Cluster, a *Archive) (Report, error) {
+	c.Progress.begin("taking snapshots", 0)
+	narrowPin, endPin, err := pin(ctx, c.Leader)
+	if err != nil {
+		return Report{}, err
+	}
+	defer endPin()
+	m := &manifest{Build: c.Build}
+	if m.Cluster, m.Began, err = c.identify(ctx); err != nil {
+		return Report{}, err
+	}
+	s, err := takeSurvey(ctx, c.Endpoint, c.Leader)
+	if err != nil {
+		return Report{}, err
+	}
+	narrowPin()
+	// The names come last. One that was deleted meanwhile may have lost rows, and is left out.
+	if err := persist(ctx, func(ctx context.Context) error { return c.readNames(ctx, m) }); err != nil {
+		return Report{}, err
+	}
+	report := Report{ID: ID(time.Unix(0, m.Began).UTC().Format(idTimeLayout) + "-" + rand.Text()[:4])}
+	if err := a.propose(ctx, report.ID, m, s); err != nil {
+		return report, err
+	}
+	if err := c.copyNew(ctx, a, s, filesOf(m.Ranges), &report); err != nil {
+		return report, err
+	}
+	return report, a.complete(ctx, report.ID, m)
+}
+
+// identify returns the cluster's founding, and its time.
+func (c Cluster) identify(ctx context.Context) (founding uint64, now int64, err error) {
+	err = persist(ctx, func(ctx context.Context) (err error) {
+		accounts, loadErr := account.Load(ctx, c.Accounts.Executor, account.Snapshot{})
+		founding, err = coordinator.Founding.Call(ctx, c.Leader, rpc.None{})
+		now = accounts.AsOf().UnixNano()
+		return errors.Join(loadErr, err)
+	})
+	return founding, now, err
+}
+
+func (c Cluster) readNames(ctx context.Context, m *manifest) error {
+	accounts, err := account.Load(ctx, c.Accounts.Executor, account.Snapshot{})
+	m.Accounts, m.Ended = nil, accounts.AsOf().UnixNano()
+	for _, a := range accounts.Accounts(c.Accounts.Configured) {
+		state := accountState{Account: a}
+		for service, entries := range state.catalogs() {
+			names := catalog.New(service, c.Accounts.Executor)
+			for from, more := "", true; more && err == nil; more = from != "" {
+				var page []catalog.Entry
+				page, from, err = names.ListAll(ctx, a.Name, "", from, entriesPerPage)
+				*entries = append(*entries, page...)
+			}
+		}
+		m.Accounts = append(m.Accounts, state)
+	}
+	return err
+}
+
+func (s *accountState) catalogs() map[catalog.Service]*[]catalog.Entry {
+	return map[catalog.Service]*[]catalog.Entry{catalog.Containers: &s.Containers, catalog.Tables: &s.Tables}
+}
+
+// propose writes the pending manifest, which keeps the files that the backup shares from being pruned.
+// If a manifest that named them has gone meanwhile, they may be about to go too, and it starts again.
+func (a *Archive) propose(ctx context.Context, id ID, m *manifest, s *survey) error {
+	for {
+		copied, sources, err := a.copiesOf(ctx, m.Cluster, id)
+		if err != nil {
+			return err
+		}
+		m.Ranges = s.ranges(id, copied)
+		if err := a.writeManifest(ctx, listing{ID: id, Pending: true}, m); err != nil {
+			return err
+		}
+		remaining, err := a.listings(ctx)
+		if err != nil || !slices.ContainsFunc(sources, func(l listing) bool { return !slices.Contains(remaining, l) }) {
+			return err
+		}
+	}
+}
+
+// copiesOf returns the files of a cluster's extents that other manifests name, and those manifests.
+func (a *Archive) copiesOf(ctx context.Context, cluster uint64, except ID) (copied map[stream.ExtentID]extentFile, sources []listing, err error) {
+	all, listErr := a.listings(ctx)
+	sizes, err := a.place.List(ctx, extentFolder)
+	if err := errors.Join(listErr, err); err != nil {
+		return nil, nil, err
+	}
+	copied = map[stream.ExtentID]extentFile{}
+	for _, l := range slices.Backward(all) {
+		m, err := a.readManifest(ctx, l)
+		if err != nil || l.ID == except || m.Cluster != cluster {
+			continue // At worst, something is copied again.
+		}
+		for _, f := range filesOf(m.Ranges) {
+			if sizes[f.name()] == storedBytes(f.Length) {
+				copied[f.ID] = f
+			}
+		}
+		if sources = append(sources, l); !l.Pending {
+			break // What the older ones have besides, the cluster has deleted.
+		}
+	}
+	return copied, sources, nil
+}
+
+func (s *survey) ranges(id ID, copied map[stream.ExtentID]extentFile) (ranges []rangeState) {
+	for _, p := range s.pieces {
+		r := rangeState{Bounds: p.bounds, Root: p.root}
+		for _, extent := range p.extents {
+			f := extentFile{ID: extent, Length: s.extents[extent].Length, CopiedBy: id}
+			if copied[extent].Length == f.Length {
+				f = copied[extent]
+			}
+			if f.Length > 0 {
+				r.Extents = append(r.Extents, f)
+			}
+		}
+		ranges = append(ranges, r)
+	}
+	return ranges
+}
+
+func (c Cluster) copyNew(ctx context.Context, a *Archive, s *survey, files []extentFile, report *Report) error {
+	var tasks []*task
+	for _, f := range files {
+		if report.Bytes += f.Length; f.CopiedBy != report.ID {
+			continue
+		}
+		if report.BytesCopied += f.Length; s.compacted[f.ID] {
+			report.CompactionBytes += f.Length
+		}
+		tasks = append(tasks, c.fileTask(copyExtent, a, f))
+		tasks[len(tasks)-1].near = s.extents[f.ID].Replicas
+	}
+	c.Progress.begin("copying", report.BytesCopied)
+	return c.share(ctx, a, copiesPerNode, tasks)
+}
+
+func (ws Workers) fileTask(procedure rpc.Procedure[fileRequest, rpc.None], a *Archive, f extentFile) *task {
+	return &task{run: func(ctx context.Context, worker rpc.Caller) error {
+		ctx, cancel := context.WithTimeout(ctx, fileTimeout+time.Duration(f.Length/slowestBytesPerSecond)*time.Second)
+		defer cancel()
+		_, err := procedure.Call(ctx, worker, fileRequest{a.access(), f})
+		if err == nil {
+			ws.Progress.done.Add(f.Length)
+		}
+		return err
+	}}
+}
+
+// complete writes the manifest. A prune that removes the pending one after the check here lists the
+// manifests later still, and so sees this one.
+func (a *Archive) complete(ctx context.Context, id ID, m *manifest) error {
+	if _, err := Open(ctx, a.place, a.secret); err != nil { // Two first backups may have raced, with different keys.
+		return err
+	}
+	if err := a.checkPresent(ctx, filesOf(m.Ranges)); err != nil {
+		return err
+	}
+	whole, pending := listing{ID: id}, listing{ID: id, Pending: true}
+	if err := a.writeManifest(ctx, whole, m); err != nil {
+		return err
+	}
+	all, err := a.listings(ctx)
+	if err == nil && !slices.ContainsFunc(all, func(l listing) bool { return l.name() == pending.name() }) {
+		err = fmt.Errorf("backup %s was pruned while it was being made", id)
+	}
+	if err != nil {
+		return errors.Join(err, a.place.Remove(ctx, whole.name()))
+	}
+	return a.place.Remove(ctx, pending.name())
+}
+
+func (a *Archive) writeManifest(ctx context.Context, l listing, m *manifest) error {
+	encoded := wire.Marshal(m)
+	return a.write(ctx, l.name(), int64(len(encoded)), bytes.NewReader(encoded))
+}

@@ -1,0 +1,84 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"strake/internal/partition/server"
+)
+
+const checksPerNode = 4
+
+// Summary describes a backup in an archive.
+type Summary struct {
+	ID       ID        `json:"id"`
+	Complete bool      `json:"complete"`
+	Began    time.Time `json:"began"`
+	Build    string    `json:"build"`
+	Bytes    int64     `json:"bytes"`             // All that it needs, of which others may share much.
+	Problem  string    `json:"problem,omitempty"` // Why its manifest cannot be read.
+}
+
+func (m *manifest) summary(l listing) Summary {
+	return Summary{ID: l.ID, Complete: !l.Pending, Began: time.Unix(0, m.Began).UTC(), Build: m.Build, Bytes: totalBytes(filesOf(m.Ranges))}
+}
+
+// List describes the backups, oldest first.
+func (a *Archive) List(ctx context.Context) ([]Summary, error) {
+	all, err := a.listings(ctx)
+	summaries := []Summary{}
+	for i, l := range all {
+		if i > 0 && all[i-1].ID == l.ID {
+			continue // It is complete, and its pending manifest was left behind.
+		}
+		if m, err := a.readManifest(ctx, l); err != nil {
+			summaries = append(summaries, Summary{ID: l.ID, Problem: err.Error()})
+		} else {
+			summaries = append(summaries, m.summary(l))
+		}
+	}
+	return summaries, err
+}
+
+// Verify reads all of a backup: the latest, if id is empty.
+func Verify(ctx context.Context, ws Workers, a *Archive, id ID) (Summary, error) {
+	id, m, err := a.find(ctx, id)
+	if err != nil {
+		return Summary{}, err
+	}
+	return m.summary(listing{ID: id}), ws.verify(ctx, a, m.Ranges)
+}
+
+func (ws Workers) verify(ctx context.Context, a *Archive, ranges []rangeState) error {
+	for _, r := range ranges {
+		if _, err := server.SnapshotTables(r.Root); err != nil {
+			return errors.Join(errors.New("this build cannot read the backup's rows"), err)
+		}
+	}
+	files := filesOf(ranges)
+	if err := a.checkPresent(ctx, files); err != nil {
+		return err
+	}
+	var tasks []*task
+	for _, f := range files {
+		tasks = append(tasks, ws.fileTask(checkExtent, a, f))
+	}
+	ws.Progress.begin("checking", totalBytes(files))
+	return ws.share(ctx, a, checksPerNode, tasks)
+}
+
+func (a *Archive) checkPresent(ctx context.Context, files []extentFile) error {
+	sizes, err := a.place.List(ctx, extentFolder)
+	if err != nil {
+		return err
+	}
+	for _, f := range files {
+		if size, exists := sizes[f.name()]; !exists {
+			return a.damage(f.name(), "is missing")
+		} else if size != storedBytes(f.Length) {
+			return a.damage(f.name(), "has the wrong length")
+		}
+	}
+	return nil
+}

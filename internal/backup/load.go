@@ -1,0 +1,132 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"strake/internal/buffer"
+	"strake/internal/object/ingest"
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/partition/lsm"
+	"strake/internal/partition/server"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// loadSlice is how long a worker loads rows before it says how far it has got.
+const loadSlice = 5 * time.Second
+
+// mapping says that the rows whose keys start with From are to have To in its place.
+type mapping struct{ From, To []byte }
+
+type loadRequest struct {
+	Archive  access
+	Scope    string // Of the writes' guards.
+	Range    rangeState
+	Mappings []mapping // In order of From.
+	Start    []byte
+}
+
+type loadReply struct {
+	Next  []byte // Where to start again, or nil at the end.
+	Bytes int64
+}
+
+var errSliceOver = errors.New("the slice of time is over")
+
+func (w *Worker) loadRows(ctx context.Context, request loadRequest) (reply loadReply, err error) {
+	a, err := w.open(ctx, request.Archive)
+	if err != nil {
+		return reply, err
+	}
+	l := loader{Worker: w, files: extentFiles{a, map[stream.ExtentID]extentFile{}}, scope: request.Scope, until: time.Now().Add(loadSlice)}
+	for _, f := range request.Range.Extents {
+		l.files.byID[f.ID] = f
+	}
+	if l.snapshot, err = server.OpenSnapshot(request.Range.Root, request.Range.Bounds, l.files); err != nil {
+		return reply, err
+	}
+	rest := request.Range.Bounds.Intersect(keys.Interval{Start: request.Start})
+	for _, m := range request.Mappings {
+		if within := rest.Intersect(keys.Prefixed(m.From)); !within.Empty() && err == nil && l.reply.Next == nil {
+			err = l.load(ctx, m, within)
+		}
+	}
+	return l.reply, ofPlace(err)
+}
+
+// loader is one call's state.
+type loader struct {
+	*Worker
+	files    extentFiles
+	snapshot server.SnapshotReader
+	scope    string
+	until    time.Time
+	boundary []byte // Of the last row.
+	reply    loadReply
+}
+
+// load stops only between partition keys, since the rows of one may share spans.
+func (l *loader) load(ctx context.Context, m mapping, within keys.Interval) error {
+	out := ingest.NewWriter(l.Executor, l.scope, l.files.readSpan)
+	renamed := slices.Clone(m.To)
+	err := l.snapshot.Scan(ctx, within, func(key []byte, row partition.Row) error {
+		if boundary := keys.Boundary(key); !bytes.Equal(boundary, l.boundary) {
+			if l.boundary != nil && time.Now().After(l.until) {
+				l.reply.Next = bytes.Clone(boundary)
+				return errSliceOver
+			}
+			l.boundary = append(l.boundary[:0], boundary...)
+		}
+		l.reply.Bytes += int64(len(key) + len(row.Value))
+		for _, span := range row.Spans {
+			l.reply.Bytes += span.Length
+		}
+		renamed = append(renamed[:len(m.To)], key[len(m.From):]...)
+		return out.Add(ctx, renamed, row)
+	})
+	if err != nil && !errors.Is(err, errSliceOver) {
+		return err
+	}
+	return out.Close(ctx)
+}
+
+// extentFiles reads one range's extents from an archive. It is an lsm.Store.
+type extentFiles struct {
+	archive *Archive
+	byID    map[stream.ExtentID]extentFile
+}
+
+func (e extentFiles) readSpan(ctx context.Context, dst []byte, span stream.Span) error {
+	return e.readPayload(ctx, dst, span, 0)
+}
+
+// readPayload fills dst from an offset in a span.
+func (e extentFiles) readPayload(ctx context.Context, dst []byte, span stream.Span, offset int64) error {
+	f, listed := e.byID[span.Extent]
+	if !listed {
+		return rpc.Errorf(rpc.Corrupt, "the backup is damaged: a row needs extent %d, which it lacks", span.Extent)
+	}
+	span, skip := span.Narrow(offset, int64(len(dst)))
+	stored := buffer.Get(int(stream.StoredBytes(span.Length)))
+	defer buffer.Put(stored)
+	if err := e.archive.readAt(ctx, f.name(), f.Length, stored, span.Offset); err != nil {
+		return err
+	}
+	blocks := stream.BlockReader{Rest: stored, At: stream.Position{Extent: span.Extent, Offset: span.Offset}}
+	_, err := blocks.AppendPayload(dst[:0], int(skip), len(dst))
+	return err
+}
+
+func (e extentFiles) Read(ctx context.Context, id lsm.TableID, tableBytes, offset, length int64) ([]byte, error) {
+	dst := buffer.Get(int(length))
+	return dst, e.readPayload(ctx, dst, stream.Span{Extent: stream.ExtentID(id), Length: tableBytes}, offset)
+}
+
+func (extentFiles) Write(context.Context, []byte) (lsm.TableID, error) {
+	return 0, errors.ErrUnsupported
+}

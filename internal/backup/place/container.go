@@ -1,0 +1,103 @@
+package place
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/azcore"
+	"github.com/Azure/azure-sdk-for-go/sdk/azcore/policy"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blockblob"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/container"
+)
+
+const (
+	blockBytes, blocksAtOnce = 4 << 20, 2
+	idleConnections          = 64
+	answerTimeout            = time.Minute
+)
+
+type blobContainer struct {
+	address Address
+	client  *container.Client
+}
+
+func openContainer(address Address) (Place, error) {
+	if u, err := url.Parse(address.Location); err != nil || u.Scheme != "http" && u.Scheme != "https" || u.RawQuery == "" {
+		return nil, errors.New("a container's URL must be http or https, and end with a shared access signature")
+	}
+	roots, err := x509.SystemCertPool()
+	if err != nil {
+		return nil, err
+	}
+	roots.AppendCertsFromPEM(address.Authorities)
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.TLSClientConfig = &tls.Config{RootCAs: roots}
+	transport.MaxIdleConnsPerHost, transport.ResponseHeaderTimeout = idleConnections, answerTimeout
+	options := container.ClientOptions{ClientOptions: policy.ClientOptions{Transport: &http.Client{Transport: transport}}}
+	client, err := container.NewClientWithNoCredential(address.Location, &options)
+	return &blobContainer{address, client}, err
+}
+
+func (c *blobContainer) Address() Address { return c.address }
+
+func (c *blobContainer) String() string {
+	unsigned, _, _ := strings.Cut(c.address.Location, "?")
+	return unsigned
+}
+
+func (c *blobContainer) Put(ctx context.Context, name string, content io.Reader) error {
+	_, err := c.client.NewBlockBlobClient(name).UploadStream(ctx, content, &blockblob.UploadStreamOptions{BlockSize: blockBytes, Concurrency: blocksAtOnce})
+	return c.explain(err)
+}
+
+func (c *blobContainer) Open(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	response, err := c.client.NewBlobClient(name).DownloadStream(ctx, &blob.DownloadStreamOptions{Range: blob.HTTPRange{Offset: offset, Count: length}})
+	if err != nil {
+		return nil, c.explain(err)
+	}
+	return response.Body, nil
+}
+
+func (c *blobContainer) List(ctx context.Context, folder string) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	for pages := c.client.NewListBlobsFlatPager(&container.ListBlobsFlatOptions{Prefix: new(folder + "/")}); pages.More(); {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return nil, c.explain(err)
+		}
+		for _, item := range page.Segment.BlobItems {
+			sizes[*item.Name] = *item.Properties.ContentLength
+		}
+	}
+	return sizes, nil
+}
+
+func (c *blobContainer) Remove(ctx context.Context, name string) error {
+	_, err := c.client.NewBlobClient(name).Delete(ctx, nil)
+	return unlessMissing(c.explain(err))
+}
+
+// explain shortens the SDK's errors, and keeps the signature out of them.
+func (c *blobContainer) explain(err error) error {
+	if bloberror.HasCode(err, bloberror.BlobNotFound) {
+		return fs.ErrNotExist
+	}
+	if refusal, ok := errors.AsType[*azcore.ResponseError](err); ok {
+		return fmt.Errorf("%s answers %d %s", c, refusal.StatusCode, refusal.ErrorCode)
+	}
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		return fmt.Errorf("%s: %w", c, failure.Err)
+	}
+	return err
+}

@@ -1,0 +1,247 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"strake/internal/disk"
+	"strake/internal/object/catalog"
+	"strake/internal/object/ingest"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+	"strake/internal/wait"
+	"strake/internal/wire"
+)
+
+const (
+	loadsPerNode = 4
+	namesAtOnce  = 16
+
+	// maxClockWait is how far a cluster's time may be behind a backup's.
+	maxClockWait = time.Minute
+)
+
+// RestoreOptions say what to restore.
+type RestoreOptions struct {
+	ID        ID // Empty for the latest.
+	Only      Selection
+	StateFile string // Where the restore notes how far it has got, until it is over.
+
+	// Scatter starts ranges at some keys, and spreads them over the servers.
+	Scatter func(ctx context.Context, boundaries [][]byte) error
+}
+
+// restoreState is the content of the state file.
+type restoreState struct {
+	Backup      ID
+	Cluster     uint64
+	Only        Selection
+	Scope       string
+	Generations []uint64       // Of the plan's names, once they have been staged.
+	Next        map[int][]byte // For each of the plan's ranges that has been begun: where to go on, or nil at its end.
+}
+
+type restore struct {
+	Cluster
+	RestoreOptions
+	plan
+	archive *Archive
+
+	mu      sync.Mutex
+	state   restoreState
+	savedAt time.Time
+}
+
+// Restore fills an empty cluster from a backup, or adds one table or container to any cluster.
+// If it is interrupted, the same call goes on from where it was.
+func Restore(ctx context.Context, c Cluster, a *Archive, options RestoreOptions) (Summary, error) {
+	r := &restore{Cluster: c, RestoreOptions: options, archive: a}
+	founding, now, err := c.identify(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	resuming, err := r.loadState(founding)
+	if err != nil {
+		return Summary{}, err
+	}
+	id, m, err := a.find(ctx, cmp.Or(r.state.Backup, options.ID))
+	if err != nil {
+		return Summary{}, err
+	}
+	if r.plan, err = planRestore(m, options.Only); err == nil && !resuming {
+		r.state = restoreState{Backup: id, Cluster: founding, Only: options.Only, Scope: "restore/" + rand.Text(), Next: map[int][]byte{}}
+		err = r.begin(ctx, time.Duration(m.Ended-now))
+	}
+	for _, step := range []func(context.Context) error{r.stage, r.load, r.publish} {
+		if err == nil {
+			err = step(ctx)
+		}
+	}
+	if err != nil {
+		return Summary{}, err
+	}
+	summary := m.summary(listing{ID: id})
+	summary.Bytes = totalBytes(filesOf(r.ranges))
+	return summary, os.Remove(r.StateFile)
+}
+
+func (r *restore) loadState(founding uint64) (resuming bool, err error) {
+	encoded, err := os.ReadFile(r.StateFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	var state restoreState
+	if err == nil {
+		err = wire.Unmarshal(encoded, &state)
+	}
+	if err != nil || state.Cluster != founding {
+		return false, err
+	}
+	if r.state = state; state.Only != r.Only || r.ID != "" && r.ID != state.Backup {
+		return false, fmt.Errorf("another restore, of backup %s, was interrupted: run it again, or give it up by removing %s", state.Backup, r.StateFile)
+	}
+	return true, nil
+}
+
+func (r *restore) saveState() error {
+	r.savedAt = time.Now()
+	return disk.WriteFile(r.StateFile, bytes.NewReader(wire.Marshal(r.state)))
+}
+
+// begin makes every check that can be made without changing anything.
+func (r *restore) begin(ctx context.Context, clockBehind time.Duration) error {
+	if clockBehind > maxClockWait {
+		return fmt.Errorf("the cluster's time is %s behind the backup's, so new writes would seem older than restored ones; check the clocks", clockBehind.Round(time.Second))
+	}
+	if err := r.checkRoom(ctx); err != nil {
+		return err
+	}
+	if err := r.verify(ctx, r.archive, r.ranges); err != nil {
+		return err
+	}
+	// The check is made again, because reading a large backup takes hours.
+	if err := cmp.Or(wait.Sleep(ctx, clockBehind), r.checkRoom(ctx)); err != nil {
+		return err
+	}
+	return r.saveState()
+}
+
+func (r *restore) checkRoom(ctx context.Context) error {
+	if r.Only == (Selection{}) {
+		if err := r.Accounts.CheckEmpty(ctx); err != nil {
+			return fmt.Errorf("a whole backup goes only into an empty cluster, and %w", err)
+		}
+		return nil
+	}
+	accounts, err := r.Accounts.List(ctx)
+	for _, a := range accounts {
+		if a.Name != r.Only.Account {
+			continue
+		}
+		taken, _, err := catalog.New(r.Only.Service, r.Accounts.Executor).List(ctx, a.Name, r.Only.As, r.Only.As, 1)
+		if len(taken) > 0 && strings.EqualFold(taken[0].Name, r.Only.As) {
+			return fmt.Errorf("%s exists already; --as gives another name", taken[0].Name)
+		}
+		return err
+	}
+	return cmp.Or(err, fmt.Errorf("the cluster has no account %s", r.Only.Account))
+}
+
+// stage makes the accounts, and hidden generations of the names.
+func (r *restore) stage(ctx context.Context) error {
+	if r.state.Generations != nil {
+		return nil
+	}
+	r.Progress.begin("preparing", 0)
+	for _, a := range r.accounts {
+		if err := persist(ctx, func(ctx context.Context) error { return r.Accounts.Import(ctx, a) }); err != nil {
+			return err
+		}
+	}
+	generations := make([]uint64, len(r.names))
+	err := r.eachName(ctx, func(ctx context.Context, i int, n stagedName, names *catalog.Catalog) (err error) {
+		generations[i], err = names.Stage(ctx, n.account, n.as)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	_ = r.Scatter(ctx, r.boundaries(r.mappings(generations))) // Without it the restore is only slower.
+	r.state.Generations = generations
+	return r.saveState()
+}
+
+func (r *restore) eachName(ctx context.Context, do func(context.Context, int, stagedName, *catalog.Catalog) error) error {
+	doing, ctx := errgroup.WithContext(ctx)
+	doing.SetLimit(namesAtOnce)
+	for i, n := range r.names {
+		doing.Go(func() error {
+			return persist(ctx, func(ctx context.Context) error { return do(ctx, i, n, catalog.New(n.service, r.Accounts.Executor)) })
+		})
+	}
+	return doing.Wait()
+}
+
+func (r *restore) load(ctx context.Context) error {
+	mappings := r.mappings(r.state.Generations)
+	var tasks []*task
+	for i, source := range r.ranges {
+		request := loadRequest{Archive: r.archive.access(), Scope: r.state.Scope, Range: source, Mappings: overlapping(mappings, source.Bounds)}
+		var begun bool
+		if request.Start, begun = r.state.Next[i]; !begun || len(request.Start) > 0 {
+			tasks = append(tasks, &task{run: func(ctx context.Context, worker rpc.Caller) error { return r.loadRange(ctx, worker, i, &request) }})
+		}
+	}
+	r.Progress.begin("loading", 0)
+	return errors.Join(r.share(ctx, r.archive, loadsPerNode, tasks), r.saveState())
+}
+
+func (r *restore) loadRange(ctx context.Context, worker rpc.Caller, index int, request *loadRequest) error {
+	for {
+		reply, err := loadRows.Call(ctx, worker, *request)
+		if err != nil {
+			return err
+		}
+		r.Progress.done.Add(reply.Bytes)
+		if request.Start, err = reply.Next, r.noteNext(index, reply.Next); err != nil || reply.Next == nil {
+			return ofPlace(err)
+		}
+	}
+}
+
+func (r *restore) noteNext(index int, next []byte) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.state.Next[index] = next; time.Since(r.savedAt) < loadSlice {
+		return nil
+	}
+	return r.saveState()
+}
+
+// publish first shuts out any worker that was given up for lost, which might otherwise
+// wake and put a restored row back over a client's later write.
+func (r *restore) publish(ctx context.Context) error {
+	r.Progress.begin("publishing", 0)
+	var written keys.Interval
+	if r.Only != (Selection{}) {
+		written = keys.Prefixed(r.mappings(r.state.Generations)[0].To)
+	}
+	if err := persist(ctx, func(ctx context.Context) error { return ingest.Fence(ctx, r.Accounts.Executor, r.state.Scope, written) }); err != nil {
+		return err
+	}
+	return r.eachName(ctx, func(ctx context.Context, i int, n stagedName, names *catalog.Catalog) error {
+		n.entry.Name, n.entry.Generation = n.as, r.state.Generations[i]
+		return names.Publish(ctx, n.account, n.entry)
+	})
+}

@@ -1,0 +1,172 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/partition/server"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/wait"
+)
+
+const (
+	snapshotsAtOnce = 64
+	extentsPerCall  = 4096
+)
+
+// pin keeps the cluster's extents until end is called. Nothing but progress depends on it: if it
+// expires, and an extent goes before it has been copied, the backup fails.
+func pin(ctx context.Context, leader rpc.Caller) (narrow func(), end func(), err error) {
+	id := stream.PinID(rand.Uint64())
+	step := func(ctx context.Context, step stream.PinStep) error {
+		_, err := stream.Pin.Call(ctx, leader, stream.PinRequest{ID: id, Step: step})
+		return err
+	}
+	if err := persist(ctx, func(ctx context.Context) error { return step(ctx, stream.BeginPin) }); err != nil {
+		return nil, nil, err
+	}
+	renewal, cancel := context.WithCancel(ctx)
+	narrowed := make(chan struct{})
+	go func() {
+		for range wait.Beats(renewal, stream.PinDuration/10) {
+			if wait.Closed(narrowed) {
+				_ = step(renewal, stream.NarrowPin)
+			} else {
+				_ = step(renewal, stream.RenewPin)
+			}
+		}
+	}()
+	return func() { close(narrowed) }, func() {
+		cancel()
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reachTimeout)
+		defer cancel()
+		_ = step(ctx, stream.EndPin) // If this is lost, the pin expires.
+	}, nil
+}
+
+// piece is the part of a range's snapshot that the backup uses.
+type piece struct {
+	bounds  keys.Interval
+	root    []byte
+	extents []stream.ExtentID
+}
+
+// survey gathers snapshots until they cover the key space, while ranges split, merge and move.
+type survey struct {
+	endpoint *rpc.Endpoint
+	leader   rpc.Caller
+
+	mu        sync.Mutex
+	gaps      []keys.Interval
+	pieces    []piece
+	extents   map[stream.ExtentID]stream.Extent
+	compacted map[stream.ExtentID]bool
+	unsealed  bool // The last step found some.
+}
+
+func takeSurvey(ctx context.Context, endpoint *rpc.Endpoint, leader rpc.Caller) (*survey, error) {
+	s := &survey{
+		endpoint: endpoint, leader: leader, gaps: []keys.Interval{{}},
+		extents: map[stream.ExtentID]stream.Extent{}, compacted: map[stream.ExtentID]bool{},
+	}
+	err := persist(ctx, s.step)
+	slices.SortFunc(s.pieces, func(a, b piece) int { return bytes.Compare(a.bounds.Start, b.bounds.Start) })
+	return s, err
+}
+
+// step fails until there is no gap, and every extent is sealed.
+func (s *survey) step(ctx context.Context) error {
+	status, err := partition.Status.Call(ctx, s.leader, rpc.None{})
+	if err != nil {
+		return err
+	}
+	ranges := partition.Map[partition.RangeStatus](status.Ranges)
+	if !ranges.Covers() {
+		return errors.New("the cluster has no ranges yet")
+	}
+	var asking errgroup.Group
+	asking.SetLimit(snapshotsAtOnce)
+	gaps := s.gaps
+	s.gaps = nil
+	for _, gap := range gaps {
+		first, end := ranges.Overlapping(gap)
+		for _, r := range ranges[first:end] {
+			asking.Go(func() error { return s.snapshot(ctx, r.Range, gap.Intersect(r.Bounds)) })
+		}
+	}
+	// A range may refer to a blob extent that another still writes, after a split or a copy.
+	for i := 0; s.unsealed && i < len(ranges); i++ {
+		asking.Go(func() error {
+			_, _ = partition.SealBlobs.Call(ctx, s.endpoint.Peer(ranges[i].Owner.Addr), ranges[i].Claim())
+			return nil
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		return err
+	}
+	return s.locate(ctx)
+}
+
+func (s *survey) snapshot(ctx context.Context, r partition.Range, bounds keys.Interval) error {
+	taken, err := partition.TakeSnapshot.Call(ctx, s.endpoint.Peer(r.Owner.Addr), r.Claim())
+	tables, tablesErr := server.SnapshotTables(taken.Root)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil || tablesErr != nil {
+		s.gaps = append(s.gaps, bounds)
+		return fmt.Errorf("range %d gives no snapshot: %v", r.ID, cmp.Or(err, tablesErr))
+	}
+	extents := taken.Blobs
+	for _, table := range tables {
+		extents = append(extents, stream.ExtentID(table.ID))
+		s.compacted[stream.ExtentID(table.ID)] = table.Compacted
+	}
+	slices.Sort(extents)
+	s.pieces = append(s.pieces, piece{bounds, taken.Root, slices.Compact(extents)})
+	return nil
+}
+
+// locate learns the lengths of the pieces' extents. A pin does not keep one that was never extents, so
+// a piece that lists such an extent may have to be taken again.
+func (s *survey) locate(ctx context.Context) (err error) {
+	var wanted []stream.ExtentID
+	for _, p := range s.pieces {
+		wanted = append(wanted, slices.DeleteFunc(slices.Clone(p.extents), func(id stream.ExtentID) bool { return s.extents[id].Sealed })...)
+	}
+	for ids := range slices.Chunk(wanted, extentsPerCall) {
+		found, err := stream.Locate.Call(ctx, s.leader, ids)
+		if err != nil {
+			return err
+		}
+		for _, id := range ids {
+			delete(s.extents, id)
+		}
+		for _, e := range found {
+			s.extents[e.ID] = e
+		}
+	}
+	s.unsealed = false
+	s.pieces = slices.DeleteFunc(s.pieces, func(p piece) bool {
+		for _, id := range p.extents {
+			if e, exists := s.extents[id]; !exists {
+				s.gaps, err = append(s.gaps, p.bounds), fmt.Errorf("extent %d has gone", id)
+				return true
+			} else if !e.Sealed {
+				s.unsealed, err = true, fmt.Errorf("extent %d has not been sealed", id)
+			}
+		}
+		return false
+	})
+	return err
+}

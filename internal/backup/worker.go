@@ -1,0 +1,140 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"reflect"
+	"strings"
+	"sync"
+
+	"strake/internal/admission"
+	"strake/internal/backup/place"
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/stream/client"
+)
+
+// What the operator's command asks of workers. All may be repeated, even while an earlier call still runs.
+var (
+	reach       = rpc.Procedure[access, rpc.None]{ID: 0x0630, Name: "backup.reach"}
+	copyExtent  = rpc.Procedure[fileRequest, rpc.None]{ID: 0x0631, Name: "backup.copy-extent"}
+	checkExtent = rpc.Procedure[fileRequest, rpc.None]{ID: 0x0632, Name: "backup.check-extent"}
+	loadRows    = rpc.Procedure[loadRequest, loadReply]{ID: 0x0633, Name: "backup.load-rows", Lane: rpc.Bulk}
+)
+
+type fileRequest struct {
+	Archive access
+	File    extentFile
+}
+
+// Worker moves bytes between a cluster and an archive. Each front-end node has one, and so has the
+// operator's command, in case no node can reach the place.
+type Worker struct {
+	Streams   *client.Client
+	Executor  partition.Executor
+	Admission *admission.Controller // Nil where there are no clients to make way for.
+
+	mu     sync.Mutex
+	latest *Archive // Kept for its connections.
+}
+
+// Serve has the worker answer on an endpoint.
+func (w *Worker) Serve(endpoint *rpc.Endpoint) {
+	reach.Serve(endpoint, w.reach)
+	copyExtent.Serve(endpoint, w.copyExtent)
+	checkExtent.Serve(endpoint, w.checkExtent)
+	loadRows.Serve(endpoint, w.loadRows)
+}
+
+func (w *Worker) reach(ctx context.Context, given access) (rpc.None, error) {
+	a, err := openGiven(ctx, given)
+	if err == nil {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.latest = a
+	}
+	return rpc.None{}, err
+}
+
+// openGiven insists on the marker, so a node writes only where the operator has made an archive.
+func openGiven(ctx context.Context, given access) (*Archive, error) {
+	p, err := place.Open(given.Address)
+	if err != nil {
+		return nil, ofPlace(err)
+	}
+	a, err := Open(ctx, p, given.Secret)
+	if err == nil && a.id != given.ID {
+		err = errors.New("this node sees another place under that name")
+	}
+	return a, ofPlace(err)
+}
+
+func (w *Worker) open(ctx context.Context, given access) (*Archive, error) {
+	w.mu.Lock()
+	latest := w.latest
+	w.mu.Unlock()
+	if latest != nil && reflect.DeepEqual(latest.access(), given) {
+		return latest, nil
+	}
+	return openGiven(ctx, given)
+}
+
+// ofPlace marks an error that is not the cluster's as one that the worker will meet again.
+func ofPlace(err error) error {
+	if _, coded := errors.AsType[*rpc.Error](err); coded || err == nil {
+		return err
+	}
+	return rpc.Errorf(rpc.Invalid, "%s", strings.TrimSpace(err.Error()))
+}
+
+// yield lets clients' requests go first.
+func (w *Worker) yield(ctx context.Context, bytes int) error {
+	if w.Admission == nil {
+		return ctx.Err()
+	}
+	return w.Admission.Admit(ctx, admission.Work{Class: admission.Compaction, Cost: int64(bytes)}) // About a nanosecond each.
+}
+
+func (w *Worker) copyExtent(ctx context.Context, request fileRequest) (rpc.None, error) {
+	a, err := w.open(ctx, request.Archive)
+	if err != nil {
+		return rpc.None{}, err
+	}
+	source := &extentReader{ctx: client.WithClass(ctx, func() admission.Class { return admission.Compaction }), worker: w, file: request.File}
+	return rpc.None{}, ofPlace(a.write(ctx, request.File.name(), request.File.Length, source))
+}
+
+// extentReader reads an extent as it is stored.
+type extentReader struct {
+	ctx            context.Context
+	worker         *Worker
+	file           extentFile
+	offset         int64
+	buffer, unread []byte
+}
+
+func (r *extentReader) Read(p []byte) (n int, err error) {
+	if len(r.unread) == 0 {
+		if r.offset == r.file.Length {
+			return 0, io.EOF
+		}
+		if r.buffer, err = r.worker.Streams.ReadStored(r.ctx, r.buffer[:0], stream.Extent{ID: r.file.ID, Length: r.file.Length}, r.offset); err != nil {
+			return 0, err
+		}
+		r.unread, r.offset = r.buffer, r.offset+int64(len(r.buffer))
+	}
+	n = copy(p, r.unread)
+	r.unread = r.unread[n:]
+	return n, r.worker.yield(r.ctx, n)
+}
+
+func (w *Worker) checkExtent(ctx context.Context, request fileRequest) (rpc.None, error) {
+	a, err := w.open(ctx, request.Archive)
+	if err != nil {
+		return rpc.None{}, err
+	}
+	f := request.File
+	return rpc.None{}, ofPlace(a.read(ctx, f.name(), f.Length, 0, f.Length, func(piece []byte) { _ = w.yield(ctx, len(piece)) }))
+}

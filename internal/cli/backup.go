@@ -1,0 +1,248 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"strake/internal/admin"
+	"strake/internal/backup"
+	"strake/internal/backup/place"
+	"strake/internal/coordinator"
+	frontblob "strake/internal/frontend/blob"
+	fronttable "strake/internal/frontend/table"
+	"strake/internal/node"
+	"strake/internal/object/blob"
+	"strake/internal/object/catalog"
+	"strake/internal/rpc"
+	streams "strake/internal/stream/client"
+)
+
+// restoreStateFile lies in the cluster's directory while a restore is unfinished.
+const restoreStateFile = "restore.state"
+
+func backupCommand() *cobra.Command {
+	return group("backup", "Back a cluster up to a directory or a blob container, and restore from there",
+		createBackupCommand(), restoreBackupCommand(), listBackupsCommand(), verifyBackupCommand(), pruneBackupsCommand())
+}
+
+// archiveFlags name an archive.
+type archiveFlags struct{ location, keyFile, caFile string }
+
+func (f *archiveFlags) add(cmd *cobra.Command, name string) *cobra.Command {
+	cmd.Flags().StringVar(&f.location, name, "", "a directory, or a blob container's URL with a shared access signature")
+	cmd.Flags().StringVar(&f.keyFile, "key-file", "", "a file of random bytes, with which the backups are encrypted")
+	cmd.Flags().StringVar(&f.caFile, "ca-file", "", "certificates to trust for the container, besides the system's")
+	return require(cmd, name)
+}
+
+func (f *archiveFlags) open(ctx context.Context, open func(context.Context, place.Place, []byte) (*backup.Archive, error)) (a *backup.Archive, err error) {
+	address, secret := place.Address{Location: f.location}, []byte(nil)
+	if f.caFile != "" {
+		if address.Authorities, err = os.ReadFile(f.caFile); err != nil {
+			return nil, err
+		}
+	}
+	if f.keyFile != "" {
+		if secret, err = os.ReadFile(f.keyFile); err != nil {
+			return nil, err
+		}
+		if secret = bytes.TrimRight(secret, "\r\n"); len(secret) < backup.MinSecretBytes {
+			return nil, fmt.Errorf("%s is too short to be a key; make one with: openssl rand -base64 32", f.keyFile)
+		}
+	}
+	p, err := place.Open(address)
+	if err != nil {
+		return nil, err
+	}
+	return open(ctx, p, secret)
+}
+
+// withWorkers calls act with the cluster's workers, and shows their progress.
+func withWorkers[T any](cmd *cobra.Command, client *admin.Client, act func(context.Context, backup.Cluster) (T, error)) (result T, err error) {
+	ctx, cancel := context.WithCancel(cmd.Context())
+	defer cancel()
+	c := backup.Cluster{Workers: backup.Workers{Endpoint: client.Endpoint, Progress: new(backup.Progress)}, Leader: client.Leader, Build: node.Version()}
+	if c.Accounts, err = registryOf(ctx, client); err != nil {
+		return result, err
+	}
+	for _, n := range client.Cluster.With(admin.Frontend) {
+		c.Nodes = append(c.Nodes, coordinator.Member{ID: n.ID, Addr: n.Addr})
+	}
+	reader := streams.New(streams.Config{Endpoint: client.Endpoint, Leader: client.Leader, Log: slog.New(slog.DiscardHandler)})
+	(&backup.Worker{Streams: reader, Executor: c.Accounts.Executor}).Serve(client.Endpoint)
+	defer reportWhileWaiting(cmd, describeBackup(c.Progress))()
+	return act(ctx, c)
+}
+
+func describeBackup(p *backup.Progress) func(context.Context) string {
+	return func(context.Context) string {
+		line, done, total, nodes := p.Read()
+		if done+total > 0 {
+			line += ", " + size(done)
+		}
+		if total > 0 {
+			line += " of " + size(total)
+		}
+		if nodes > 0 {
+			return fmt.Sprintf("%s, on %d nodes", line, nodes)
+		} else if done+total > 0 {
+			return line + ", on this machine alone"
+		}
+		return line
+	}
+}
+
+func createBackupCommand() *cobra.Command {
+	var flags archiveFlags
+	cmd := flags.add(&cobra.Command{Use: "create --to PLACE", Short: "Back the cluster up while it serves, copying only what is new", Args: cobra.NoArgs}, "to")
+	return onLeader(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		a, err := flags.open(cmd.Context(), backup.OpenOrCreate)
+		if err != nil {
+			return err
+		}
+		made, err := withWorkers(cmd, client, func(ctx context.Context, c backup.Cluster) (backup.Report, error) { return backup.Create(ctx, c, a) })
+		if err != nil {
+			return err
+		}
+		return report(cmd, made, "Backup %s is complete. It holds %s, of which %s had to be copied; compaction had rewritten %s of that.",
+			made.ID, size(made.Bytes), size(made.BytesCopied), size(made.CompactionBytes))
+	})
+}
+
+func restoreBackupCommand() *cobra.Command {
+	var flags archiveFlags
+	cmd := flags.add(&cobra.Command{
+		Use: "restore --from PLACE", Short: "Fill an empty cluster from a backup, or add one table or container to any", Args: cobra.NoArgs,
+	}, "from")
+	id := cmd.Flags().String("id", "", "the backup (default: the latest)")
+	table := cmd.Flags().String("table", "", "restore only this table")
+	container := cmd.Flags().String("container", "", "restore only this container")
+	accountName := cmd.Flags().String("account", "", "the account of that table or container (default: the cluster's own)")
+	as := cmd.Flags().String("as", "", "the name to give it (default: the one that it had)")
+	cmd.MarkFlagsMutuallyExclusive("table", "container")
+	return onLeader(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		only, err := selection(cmp.Or(*accountName, client.Cluster.Account), *table, *container, *as)
+		if only.Name == "" && *accountName+*as != "" {
+			return errors.New("--account and --as go with --table or --container")
+		} else if err != nil {
+			return fmt.Errorf("%s is not a name that Azure allows", only.As)
+		}
+		a, err := flags.open(cmd.Context(), backup.Open)
+		if err != nil {
+			return err
+		}
+		options := backup.RestoreOptions{ID: backup.ID(*id), Only: only, StateFile: filepath.Join(client.Cluster.Dir, restoreStateFile), Scatter: client.ScatterAt}
+		restored, err := withWorkers(cmd, client, func(ctx context.Context, c backup.Cluster) (backup.Summary, error) {
+			return backup.Restore(ctx, c, a, options)
+		})
+		if err != nil {
+			return err
+		}
+		return report(cmd, restored, "Restored %s from backup %s.", cmp.Or(only.As, "everything"), restored.ID)
+	})
+}
+
+// selection fails if the name that the table or the container is to have is not allowed.
+func selection(account, table, container, as string) (backup.Selection, error) {
+	s := backup.Selection{Account: account, Name: table + container, As: cmp.Or(as, table+container)}
+	switch {
+	case table != "":
+		s.Service = catalog.Tables
+		return s, fronttable.CheckName([]byte(s.As))
+	case container != "":
+		s.Service = catalog.Containers
+		return s, frontblob.CheckNames(blob.Ref{Container: blob.Container{Name: s.As}})
+	}
+	return backup.Selection{}, nil
+}
+
+// onArchive makes a command that needs no cluster.
+func onArchive(cmd *cobra.Command, act func(*backup.Archive) error) *cobra.Command {
+	var flags archiveFlags
+	cmd.Args, cmd.RunE = cobra.NoArgs, func(cmd *cobra.Command, _ []string) error {
+		a, err := flags.open(cmd.Context(), backup.Open)
+		if err != nil {
+			return err
+		}
+		return act(a)
+	}
+	return flags.add(cmd, "from")
+}
+
+func listBackupsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list --from PLACE", Short: "List the backups, oldest first"}
+	return onArchive(cmd, func(a *backup.Archive) error {
+		all, err := a.List(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return show(cmd, map[string]any{"backups": all}, func(w io.Writer) {
+			fmt.Fprintln(w, "ID\tBEGAN\tHOLDS\tSTATE")
+			for _, b := range all {
+				state := cmp.Or(b.Problem, "unfinished")
+				if b.Complete {
+					state = "complete"
+				}
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", b.ID, b.Began.Format(time.DateTime), size(b.Bytes), state)
+			}
+		})
+	})
+}
+
+func verifyBackupCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "verify --from PLACE", Short: "Read every byte of a backup, and check it"}
+	id := cmd.Flags().String("id", "", "the backup (default: the latest)")
+	dir := cmd.Flags().String("dir", "", "the directory of a cluster whose nodes are to share the work")
+	return onArchive(cmd, func(a *backup.Archive) error {
+		verify := func(ctx context.Context, c backup.Cluster) (backup.Summary, error) {
+			return backup.Verify(ctx, c.Workers, a, backup.ID(*id))
+		}
+		var checked backup.Summary
+		client, err := admin.Open(*dir)
+		if *dir == "" {
+			alone := backup.Workers{Endpoint: rpc.NewEndpoint("", rpc.TCP{}, slog.New(slog.DiscardHandler)), Progress: new(backup.Progress)}
+			defer alone.Endpoint.Close()
+			new(backup.Worker).Serve(alone.Endpoint)
+			stop := reportWhileWaiting(cmd, describeBackup(alone.Progress))
+			checked, err = verify(cmd.Context(), backup.Cluster{Workers: alone})
+			stop()
+		} else if err == nil {
+			defer client.Close()
+			checked, err = withWorkers(cmd, client, verify)
+		}
+		if err != nil {
+			return err
+		}
+		return report(cmd, checked, "Backup %s is sound: %s read.", checked.ID, size(checked.Bytes))
+	})
+}
+
+func pruneBackupsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "prune --from PLACE", Short: "Remove backups, and the files that no other needs"}
+	keep := cmd.Flags().Int("keep", 0, "remove all but this many of each cluster's latest backups")
+	names := cmd.Flags().StringSlice("id", nil, "remove this backup")
+	return onArchive(cmd, func(a *backup.Archive) error {
+		if cmd.Flags().Changed("keep") && *keep < 1 {
+			return errors.New("--keep must be at least 1; --id can remove the last backup")
+		}
+		var ids []backup.ID
+		for _, name := range *names {
+			ids = append(ids, backup.ID(name))
+		}
+		pruned, err := a.Prune(cmd.Context(), *keep, ids)
+		if err != nil {
+			return err
+		}
+		return report(cmd, pruned, "Removed %d backups, and freed %s.", len(pruned.Backups), size(pruned.BytesFreed))
+	})
+}

@@ -1,0 +1,132 @@
+// Package ingest writes rows just as they were stored in some cluster, for a restore from a backup.
+// The bytes that their spans referred to are stored anew.
+//
+// Invariants:
+//  1. Every command can be repeated, so a Writer repeats those whose outcome is unknown.
+//  2. Spans that one blob's rows shared, as its snapshots do, are still shared.
+//  3. After Fence, no Writer with that scope changes anything, however long it was stalled.
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sort"
+
+	"strake/internal/object/blob"
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/wire"
+)
+
+// Commands are those that run at an owner.
+func Commands() []*partition.Command { return []*partition.Command{write, release, fence} }
+
+var (
+	write   = &partition.Command{Op: 0x80, Name: "ingest.write", Effect: partition.Writes, Bulk: true, Run: runWrite}
+	release = &partition.Command{Op: 0x81, Name: "ingest.release", Effect: partition.Deletes, Run: runRelease}
+	fence   = &partition.Command{Op: 0x82, Name: "ingest.fence", Effect: partition.Deletes, Run: runFence}
+)
+
+// batch is the arguments of a write. Its body is the chunks' bytes, in order.
+type batch struct {
+	ParkingID string
+	Chunks    []chunk
+	Rows      []row
+}
+
+// chunk is the bytes of one span.
+type chunk struct {
+	_        struct{} `cbor:",toarray"`
+	Boundary []byte
+	Number   uint64 // By which rows name it. No other chunk of its Writer has it.
+	Bytes    int
+	Parked   bool // A later batch may need it.
+}
+
+type row struct {
+	_          struct{} `cbor:",toarray"`
+	Key, Value []byte
+	ExpiresAt  blob.Ticks
+	Chunks     []uint64
+}
+
+// runWrite takes what lies in its range, and replies with where that ends.
+func runWrite(tx partition.Tx, request partition.Request) ([]byte, error) {
+	var b batch
+	if err := wire.Unmarshal(request.Args, &b); err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "a batch of rows is malformed")
+	}
+	b.Chunks, b.Rows = b.before(tx.Bounds().End)
+	spans, body := map[uint64]stream.Span{}, request.Body
+	var boundaries [][]byte
+	for _, c := range b.Chunks {
+		span, err := tx.WriteBlob(body[:c.Bytes])
+		if err != nil {
+			return nil, err
+		}
+		spans[c.Number], body, boundaries = span, body[c.Bytes:], append(boundaries, c.Boundary)
+	}
+	for _, r := range b.Rows {
+		boundaries = append(boundaries, keys.Boundary(r.Key))
+	}
+	tx.Lock(slices.CompactFunc(boundaries, bytes.Equal)...)
+	for _, c := range b.Chunks {
+		if c.Parked {
+			blob.ParkingOf(tx, c.Boundary, b.ParkingID).Put(c.Number, spans[c.Number])
+		}
+	}
+	for _, r := range b.Rows {
+		if err := r.put(tx, spans, b.ParkingID); err != nil {
+			return nil, err
+		}
+	}
+	return bytes.Clone(tx.Bounds().End), nil
+}
+
+// before returns the chunks and the rows that lie before end, or all if that is empty.
+func (b *batch) before(end []byte) ([]chunk, []row) {
+	within := keys.Interval{End: end}
+	return b.Chunks[:sort.Search(len(b.Chunks), func(i int) bool { return !within.EndsAfter(b.Chunks[i].Boundary) })],
+		b.Rows[:sort.Search(len(b.Rows), func(i int) bool { return !within.EndsAfter(b.Rows[i].Key) })]
+}
+
+func (r *row) put(tx partition.Tx, fresh map[uint64]stream.Span, parkingID string) (err error) {
+	stored := partition.Row{Value: r.Value, Spans: make([]stream.Span, len(r.Chunks))}
+	if r.ExpiresAt != 0 {
+		stored.ExpiresAt = r.ExpiresAt.Time()
+	}
+	for i, number := range r.Chunks {
+		var found bool
+		if stored.Spans[i], found = fresh[number]; !found {
+			if stored.Spans[i], err = blob.ParkingOf(tx, keys.Boundary(r.Key), parkingID).Get(number); err != nil {
+				return err
+			}
+		}
+	}
+	tx.Put(r.Key, stored)
+	return nil
+}
+
+func runRelease(tx partition.Tx, request partition.Request) ([]byte, error) {
+	tx.Lock(request.Key)
+	return nil, blob.ParkingOf(tx, request.Key, string(request.Args)).Clear()
+}
+
+func runFence(tx partition.Tx, request partition.Request) ([]byte, error) {
+	tx.Lock(request.Key)
+	tx.RaiseFloor(partition.Guard{Scope: string(request.Args), Version: 1})
+	return bytes.Clone(tx.Bounds().End), nil
+}
+
+// Fence has every range in an interval refuse the Writers of a scope.
+func Fence(ctx context.Context, executor partition.Executor, scope string, within keys.Interval) (err error) {
+	for more := true; more; more = len(within.Start) > 0 && !within.Empty() {
+		if within.Start, err = insist(ctx, executor, fence, partition.Request{Key: within.Start, Args: []byte(scope)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,181 @@
+package ingest
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"strake/internal/object/blob"
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/wait"
+	"strake/internal/wire"
+)
+
+const (
+	// A batch ends at any of these, or at partition.MaxBlobBytes of chunks.
+	maxBatchRows, maxBatchRowBytes, maxBatchChunks = 2048, 1 << 20, 64
+
+	maxAttempts = 20
+	retryPause  = 250 * time.Millisecond
+)
+
+// SpanReader fills dst with the bytes that a span referred to. A Writer makes many calls at once.
+type SpanReader func(ctx context.Context, dst []byte, span stream.Span) error
+
+// Writer sends rows, which it must be given in order, in batches.
+type Writer struct {
+	executor partition.Executor
+	scope    string
+	readSpan SpanReader
+
+	batch               batch
+	spans               []stream.Span // Of the batch's chunks.
+	rowBytes, bodyBytes int
+	chunks              uint64 // How many there have been.
+
+	// Of the partition key that is being written.
+	boundary []byte
+	numbers  map[stream.Span]uint64
+	parked   bool
+}
+
+// NewWriter makes one that gets the bytes of the rows' spans from readSpan.
+func NewWriter(executor partition.Executor, scope string, readSpan SpanReader) *Writer {
+	return &Writer{executor: executor, scope: scope, readSpan: readSpan, batch: batch{ParkingID: rand.Text()}, numbers: map[stream.Span]uint64{}}
+}
+
+// Add takes a copy of a row. It is not durable until Close has returned.
+func (w *Writer) Add(ctx context.Context, key []byte, stored partition.Row) error {
+	if boundary := keys.Boundary(key); !bytes.Equal(boundary, w.boundary) {
+		if err := w.endPartition(ctx); err != nil {
+			return err
+		}
+		w.boundary = bytes.Clone(boundary)
+	}
+	r := row{Key: bytes.Clone(key), Value: bytes.Clone(stored.Value)}
+	if !stored.ExpiresAt.IsZero() {
+		r.ExpiresAt = blob.TicksOf(stored.ExpiresAt)
+	}
+	for _, span := range stored.Spans {
+		if err := w.addChunk(ctx, span); err != nil {
+			return err
+		}
+		r.Chunks = append(r.Chunks, w.numbers[span])
+	}
+	w.batch.Rows, w.rowBytes = append(w.batch.Rows, r), w.rowBytes+len(r.Key)+len(r.Value)
+	if len(w.batch.Rows) >= maxBatchRows || w.rowBytes >= maxBatchRowBytes {
+		return w.send(ctx)
+	}
+	return nil
+}
+
+// Close sends what is left.
+func (w *Writer) Close(ctx context.Context) error {
+	if err := w.endPartition(ctx); err != nil {
+		return err
+	}
+	return w.send(ctx)
+}
+
+func (w *Writer) addChunk(ctx context.Context, span stream.Span) error {
+	if _, sent := w.numbers[span]; sent {
+		return nil
+	}
+	if w.bodyBytes+int(span.Length) > partition.MaxBlobBytes || len(w.batch.Chunks) == maxBatchChunks {
+		if err := w.send(ctx); err != nil {
+			return err
+		}
+	}
+	w.chunks++
+	w.numbers[span], w.spans, w.bodyBytes = w.chunks, append(w.spans, span), w.bodyBytes+int(span.Length)
+	w.batch.Chunks = append(w.batch.Chunks, chunk{Boundary: w.boundary, Number: w.chunks, Bytes: int(span.Length)})
+	return nil
+}
+
+// endPartition lets go of parked chunks by a command of its own, so that the batch which uses them last can be repeated.
+func (w *Writer) endPartition(ctx context.Context) error {
+	boundary, parked := w.boundary, w.parked
+	w.boundary, w.parked = nil, false
+	clear(w.numbers)
+	if !parked {
+		return nil
+	}
+	if err := w.send(ctx); err != nil {
+		return err
+	}
+	_, err := insist(ctx, w.executor, release, w.request(boundary, []byte(w.batch.ParkingID), nil))
+	return err
+}
+
+// send writes the batch, to as many ranges as it spans. It parks the chunks of a partition key that goes on.
+func (w *Writer) send(ctx context.Context) error {
+	body, err := w.readBody(ctx)
+	if err != nil {
+		return err
+	}
+	b := w.batch
+	w.batch, w.spans, w.rowBytes, w.bodyBytes = batch{ParkingID: b.ParkingID}, nil, 0, 0
+	for i := range b.Chunks {
+		if bytes.Equal(b.Chunks[i].Boundary, w.boundary) {
+			b.Chunks[i].Parked, w.parked = true, true
+		}
+	}
+	for len(b.Chunks)+len(b.Rows) > 0 {
+		end, err := insist(ctx, w.executor, write, w.request(b.firstKey(), wire.Marshal(b), body))
+		if err != nil {
+			return err
+		}
+		chunks, rows := b.before(end)
+		for _, c := range chunks {
+			body = body[c.Bytes:]
+		}
+		b.Chunks, b.Rows = b.Chunks[len(chunks):], b.Rows[len(rows):]
+	}
+	return nil
+}
+
+func (w *Writer) readBody(ctx context.Context) ([]byte, error) {
+	var reading errgroup.Group
+	body := make([]byte, 0, w.bodyBytes)
+	for _, span := range w.spans {
+		body = body[:len(body)+int(span.Length)]
+		part := body[len(body)-int(span.Length):]
+		reading.Go(func() error { return w.readSpan(ctx, part, span) })
+	}
+	return body, reading.Wait()
+}
+
+func (b *batch) firstKey() []byte {
+	var firsts [][]byte
+	if len(b.Chunks) > 0 {
+		firsts = append(firsts, b.Chunks[0].Boundary)
+	}
+	if len(b.Rows) > 0 {
+		firsts = append(firsts, b.Rows[0].Key)
+	}
+	return slices.MinFunc(firsts, bytes.Compare)
+}
+
+func (w *Writer) request(key, args, body []byte) partition.Request {
+	return partition.Request{Key: key, Guard: partition.Guard{Scope: w.scope}, Args: args, Body: body}
+}
+
+// insist repeats a command through failovers and overload.
+func insist(ctx context.Context, executor partition.Executor, command *partition.Command, request partition.Request) ([]byte, error) {
+	for attempt := 1; ; attempt++ {
+		reply, err := executor.Execute(ctx, command, request)
+		_, refused := errors.AsType[*partition.Refusal](err)
+		passing := !refused && slices.Contains([]rpc.Code{rpc.Busy, rpc.Unavailable, rpc.Unknown}, rpc.CodeOf(err))
+		if !passing || attempt == maxAttempts || wait.Sleep(ctx, retryPause) != nil {
+			return reply, err
+		}
+	}
+}

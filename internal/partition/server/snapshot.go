@@ -1,0 +1,79 @@
+package server
+
+import (
+	"context"
+
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/partition/lsm"
+	"strake/internal/stream"
+)
+
+// snapshot commits a checkpoint, and describes it. The commit proves that this server still owns
+// the range. No collection runs meanwhile, so the set lists every blob extent that the rows need.
+func (r *Range) snapshot(ctx context.Context) (s partition.Snapshot, err error) {
+	commit := func(root []byte, drop []stream.ExtentID) error {
+		s.Root = root
+		return r.set.Commit(root, drop)
+	}
+	err = r.collector.Pause(ctx, func() error {
+		return withSlot(ctx, r.upkeep.flushTurn, func() (err error) {
+			if err = r.roll(); err == nil {
+				err = r.flush(r.ctx)
+			}
+			if err == nil {
+				s.Blobs, err = r.blobs.SealAll(ctx)
+			}
+			if err != nil {
+				r.upkeep.checkpointWanted.Notify() // It may have left memtables frozen.
+				return err
+			}
+			return r.commitRoot(r.ctx, commit)
+		})
+	})
+	return s, err
+}
+
+func (r *Range) sealBlobs(ctx context.Context) ([]stream.ExtentID, error) {
+	return r.blobs.SealAll(ctx)
+}
+
+// SnapshotTables returns the tables of a snapshot's root.
+func SnapshotTables(root []byte) ([]lsm.TableInfo, error) {
+	_, manifests, err := mergeRoots([][]byte{root})
+	if err != nil {
+		return nil, err
+	}
+	return lsm.TablesOf(manifests[0])
+}
+
+// SnapshotReader reads the rows of a snapshot, away from any range.
+type SnapshotReader struct{ tree *lsm.Tree }
+
+// OpenSnapshot opens a snapshot's root, whose tables are in store. It does no I/O.
+func OpenSnapshot(root []byte, bounds keys.Interval, store lsm.Store) (SnapshotReader, error) {
+	const cacheBytes = 8 << 20 // For the tables' indexes.
+	_, manifests, err := mergeRoots([][]byte{root})
+	if err != nil {
+		return SnapshotReader{}, err
+	}
+	tree, err := lsm.Open(lsm.Config{Store: store, Cache: lsm.NewCache(cacheBytes), Bounds: bounds, TableBytes: 1}, manifests...)
+	return SnapshotReader{tree}, err
+}
+
+// Scan calls visit with each row within an interval, until that fails. A row is valid only during its call.
+func (s SnapshotReader) Scan(ctx context.Context, within keys.Interval, visit func(key []byte, row partition.Row) error) error {
+	snapshot := s.tree.Durable(ctx)
+	defer snapshot.Release()
+	rows := snapshot.Sweep(within)
+	for rows.Next() {
+		row, err := parseRow(rows.Value())
+		if err == nil {
+			err = visit(rows.Key(), row)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return rows.Err()
+}

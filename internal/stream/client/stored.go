@@ -1,0 +1,24 @@
+package client
+
+import (
+	"context"
+
+	"strake/internal/buffer"
+	"strake/internal/stream"
+)
+
+// ReadStored appends to dst some of a sealed extent as it is stored: whole blocks that have been
+// checked, from the one at offset on, and at least that one.
+func (c *Client) ReadStored(ctx context.Context, dst []byte, extent stream.Extent, offset int64) ([]byte, error) {
+	const mostBytes = 256 * stream.BlockBytes
+	request := stream.ReadRequest{Extent: extent.ID, Offset: offset, Length: min(mostBytes, extent.Length-offset), Class: classOf(ctx)}
+	err := c.readStored(ctx, request, func(stored []byte) error {
+		defer buffer.Put(stored)
+		good, err := stream.CheckBlocks(stored, request.Start(), offset+request.Length == extent.Length)
+		if err == nil {
+			dst = append(dst, stored[:good]...)
+		}
+		return err
+	})
+	return dst, err
+}
