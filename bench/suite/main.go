@@ -90,7 +90,7 @@ func main() {
 	flag.Parse()
 	s.upFlags = strings.Fields(*upFlags)
 
-	chosen, err := choose(slices.Concat(throughputSections, enduranceSections, elasticitySections, faultSections, limpingSections), *only)
+	chosen, err := choose(slices.Concat(throughputSections, enduranceSections, elasticitySections, faultSections, limpingSections, backupSections), *only)
 	if err == nil {
 		s.rates, err = parseRates(*rates)
 	}

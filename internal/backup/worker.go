@@ -32,12 +32,13 @@ type fileRequest struct {
 // Worker moves bytes between a cluster and an archive. Each front-end node has one, and so has the
 // operator's command, in case no node can reach the place.
 type Worker struct {
-	Streams   *client.Client
-	Executor  partition.Executor
-	Admission *admission.Controller // Nil where there are no clients to make way for.
+	Streams  *client.Client
+	Executor partition.Executor
+	Requests func() int64 // Counts those that the node has served. Nil where there are no clients to make way for.
 
-	mu     sync.Mutex
-	latest *Archive // Kept for its connections.
+	traffic traffic
+	mu      sync.Mutex
+	latest  *Archive // Kept for its connections.
 }
 
 // Serve has the worker answer on an endpoint.
@@ -89,27 +90,20 @@ func ofPlace(err error) error {
 	return rpc.Errorf(rpc.Invalid, "%s", strings.TrimSpace(err.Error()))
 }
 
-// yield lets clients' requests go first.
-func (w *Worker) yield(ctx context.Context, bytes int) error {
-	if w.Admission == nil {
-		return ctx.Err()
-	}
-	return w.Admission.Admit(ctx, admission.Work{Class: admission.Compaction, Cost: int64(bytes)}) // About a nanosecond each.
-}
-
 func (w *Worker) copyExtent(ctx context.Context, request fileRequest) (rpc.None, error) {
 	a, err := w.open(ctx, request.Archive)
 	if err != nil {
 		return rpc.None{}, err
 	}
-	source := &extentReader{ctx: client.WithClass(ctx, func() admission.Class { return admission.Compaction }), worker: w, file: request.File}
+	source := &extentReader{ctx: client.WithClass(ctx, func() admission.Class { return admission.Compaction }), streams: w.Streams, rest: w.pace(ctx), file: request.File}
 	return rpc.None{}, ofPlace(a.write(ctx, request.File.name(), request.File.Length, source))
 }
 
 // extentReader reads an extent as it is stored.
 type extentReader struct {
 	ctx            context.Context
-	worker         *Worker
+	streams        *client.Client
+	rest           func() error
 	file           extentFile
 	offset         int64
 	buffer, unread []byte
@@ -120,14 +114,14 @@ func (r *extentReader) Read(p []byte) (n int, err error) {
 		if r.offset == r.file.Length {
 			return 0, io.EOF
 		}
-		if r.buffer, err = r.worker.Streams.ReadStored(r.ctx, r.buffer[:0], stream.Extent{ID: r.file.ID, Length: r.file.Length}, r.offset); err != nil {
+		if r.buffer, err = r.streams.ReadStored(r.ctx, r.buffer[:0], stream.Extent{ID: r.file.ID, Length: r.file.Length}, r.offset); err != nil {
 			return 0, err
 		}
 		r.unread, r.offset = r.buffer, r.offset+int64(len(r.buffer))
 	}
 	n = copy(p, r.unread)
 	r.unread = r.unread[n:]
-	return n, r.worker.yield(r.ctx, n)
+	return n, r.rest()
 }
 
 func (w *Worker) checkExtent(ctx context.Context, request fileRequest) (rpc.None, error) {
@@ -135,6 +129,6 @@ func (w *Worker) checkExtent(ctx context.Context, request fileRequest) (rpc.None
 	if err != nil {
 		return rpc.None{}, err
 	}
-	f := request.File
-	return rpc.None{}, ofPlace(a.read(ctx, f.name(), f.Length, 0, f.Length, func(piece []byte) { _ = w.yield(ctx, len(piece)) }))
+	f, rest := request.File, w.pace(ctx)
+	return rpc.None{}, ofPlace(a.read(ctx, f.name(), f.Length, 0, f.Length, func([]byte) { _ = rest() }))
 }

@@ -10,18 +10,19 @@ import (
 
 // WriteFile replaces the file at path atomically and durably, for its owner's eyes only.
 func WriteFile(path string, content io.Reader) error {
-	// Unsynced pages would otherwise pile up, and then hold back every other sync on the disk.
-	const syncEveryBytes = 8 << 20
+	// Dirty pages would otherwise pile up, and then hold back every other sync on the disk.
+	const stepBytes = 256 << 10
 
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.new")
 	if err != nil {
 		return err
 	}
-	for written := int64(syncEveryBytes); written == syncEveryBytes && err == nil; {
-		written, err = io.Copy(file, io.LimitReader(content, syncEveryBytes))
-		err = cmp.Or(err, file.Sync())
+	for offset, written := int64(0), int64(stepBytes); written == stepBytes && err == nil; offset += written {
+		if written, err = io.Copy(file, io.LimitReader(content, stepBytes)); written == stepBytes && err == nil {
+			err = (&cachedFile{osFile: osFile{file}}).Writeback(offset, written)
+		}
 	}
-	if err = cmp.Or(err, file.Close()); err == nil {
+	if err = cmp.Or(err, osFile{file}.syncAll(), file.Close()); err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {

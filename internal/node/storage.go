@@ -73,7 +73,7 @@ func (p *process) handOver(ctx context.Context) {
 func (p *process) addFrontend(streams *client.Client) error {
 	log := p.log.With("role", admin.Frontend)
 	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Health: p.monitor, Log: log})
-	(&backup.Worker{Streams: streams, Executor: routes, Admission: p.admission}).Serve(p.endpoint)
+	(&backup.Worker{Streams: streams, Executor: routes, Requests: p.countRequests}).Serve(p.endpoint)
 	config := frontend.Config{
 		Executor: routes, Streams: streams, Announce: account.AnnounceTo(p.leader), Admission: p.admission,
 		TLS: certs.Paced(p.publicTLS), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, AccessLog: p.accessLog, Log: log,
@@ -101,6 +101,17 @@ func (p *process) addFrontend(streams *client.Client) error {
 		part{"router", infallible(routes.Run), waitingUntil(routes.Ready, "it has no range map yet")},
 		part{"front-end", serve, waitingUntil(f.Ready, "it has not read the accounts yet")})
 	return nil
+}
+
+// countRequests adds up those of the front-end and of the partition server.
+func (p *process) countRequests() (count int64) {
+	for _, service := range p.traffic() {
+		count += int64(service.Requests)
+	}
+	if p.sources.Server != nil {
+		count += p.sources.Server().Commands
+	}
+	return count
 }
 
 func infallible(run func(context.Context)) func(context.Context) error {

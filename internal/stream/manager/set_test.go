@@ -180,3 +180,24 @@ func TestOnlyBlobsThatAreBeingReadStayForLong(t *testing.T) {
 		}
 	})
 }
+
+func TestAPinKeepsExtentsUntilItIsAbandoned(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		step := func(step stream.PinStep) { call(c.office, stream.Pin, stream.PinRequest{ID: 7, Step: step}) }
+		step(stream.BeginPin)
+		early := c.write(stream.Rows)
+		step(stream.NarrowPin)
+		late := c.write(stream.Rows)
+		c.commit(stream.CommitRequest{Drop: ids(early, late)})
+		for _, renew := range []func(){func() { step(stream.RenewPin) }, c.newTerm, func() {}} {
+			time.Sleep(stream.PinDuration - time.Second)
+			if !c.holds("a1", early.ID) || c.holds("a1", late.ID) {
+				c.Fatalf("the extent from before the pin was narrowed is kept: %t; the later one: %t", c.holds("a1", early.ID), c.holds("a1", late.ID))
+			}
+			renew()
+		}
+		c.await("its deletion", 2*stream.HoldDuration, func() bool { return !c.holds("a1", early.ID) })
+		_, err := try(c.office, stream.Pin, stream.PinRequest{ID: 7, Step: stream.RenewPin})
+		wantCode(c, "renewing a pin that has expired", err, rpc.NotFound)
+	})
+}
