@@ -1,8 +1,10 @@
 package hostile_test
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"regexp"
 	"strconv"
@@ -32,6 +34,21 @@ func refusals(t *testing.T, c *cluster.Cluster, account, class string) (total fl
 	return total
 }
 
+// press has each of so many connections send request again whenever it hears something, until ctx ends.
+func press(ctx context.Context, addr string, connections int, request string) {
+	for range connections {
+		conn := must.Get(net.Dial("tcp", addr))
+		context.AfterFunc(ctx, func() { conn.Close() })
+		go func() {
+			for answer, err := make([]byte, 4<<10), error(nil); err == nil; {
+				if _, err = io.WriteString(conn, request); err == nil {
+					_, err = conn.Read(answer)
+				}
+			}
+		}()
+	}
+}
+
 // The hog asks for so much that it is refused. Were requests served in order of arrival, the victim's
 // would wait as long as the hog's and be refused with them, however quick or slow the machine is.
 func TestAnOverloadIsBorneByWhoeverCausesIt(t *testing.T) {
@@ -59,10 +76,11 @@ func TestAnOverloadIsBorneByWhoeverCausesIt(t *testing.T) {
 		{"its range's owner", "command", "GET /hog/rows()?$filter=RowKey%20ge%20'72'%20and%20(" + strings.Repeat("a%20or%20", 100) + "a)&",
 			func(n admin.Node) bool { return n.Has(admin.Frontend) && n.ID != c.Nodes[0].ID && n.ID != owner }},
 	} {
-		var stops []func() int64
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
 		for _, n := range c.Nodes {
 			if tc.through(n) {
-				stops = append(stops, flood(t, hostOf(t, n.Table), connections, tc.request+signature+protocol))
+				press(ctx, hostOf(t, n.Table), connections, tc.request+signature+protocol)
 			}
 		}
 		before := refusals(t, c, "hog", tc.class)
@@ -79,8 +97,6 @@ func TestAnOverloadIsBorneByWhoeverCausesIt(t *testing.T) {
 			}
 		}
 		t.Logf("%s: the victim's calls took %v, and the hog was refused %.0f times", tc.where, time.Since(began), refusals(t, c, "hog", tc.class)-before)
-		for _, stop := range stops {
-			stop()
-		}
+		stop()
 	}
 }

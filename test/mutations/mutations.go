@@ -125,8 +125,11 @@ var mutations = []mutation{
 
 	{13, "a server takes any number of requests",
 		one("partition/scheduler/scheduler.go", "pool.TryAcquire(t.work); err != nil {", "pool.TryAcquire(t.work); err != nil && t.work.Cost > maxPoolBytes {")},
-	{13, "work is served in order of arrival",
-		one("admission/queue.go", "parent := &q.root\n", "parent := &q.root\n\twork.Tenant, work.Group, work.Flow = \"\", 0, 0\n")},
+	{13, "work is served in order of arrival", []edit{
+		{"admission/queue.go", "tenant: work.Tenant}", "}"},
+		{"admission/queue.go", "number: work.Group}", "}"},
+		{"admission/queue.go", "number: work.Flow}", "}"},
+	}},
 	{13, "a log that is refused takes new extents without a pause",
 		one("stream/client/log_extents.go", "l.wants.failedExtents++", "")},
 	{13, "a request may be held past the promised time",

@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -140,7 +141,7 @@ func (s sink) cluster(c *admin.Status) {
 
 func (s sink) admission(all []admission.Stats) {
 	for _, a := range all {
-		whose := labels{"resource": a.Resource, "account": a.Tenant, "class": a.Class.String()}
+		whose := labels{"resource": a.Resource, "account": strings.ToValidUTF8(a.Tenant, "?"), "class": a.Class.String()}
 		s.counter("admission_waited", "Work that was admitted after waiting its turn.", float64(a.Waited), whose)
 		s.counter("admission_refused", "Work that was refused for overload.", float64(a.Refused), whose)
 		s.counter("admission_wait_seconds", "Time that both kinds spent waiting.", a.WaitTime.Seconds(), whose)
