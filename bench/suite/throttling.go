@@ -64,6 +64,7 @@ func overload(times int) func(*trial) error {
 		t.say("half again, %.1f s after the last request was due: %s; p99 from %d s on is %.2f times what it was",
 			after.Started.Sub(flood.Started.Add(flood.Duration)).Seconds(), course(after),
 			recoverySeconds, after.Between(recoverySeconds, len(after.Seconds)).All.P99/before.Summary.All.P99)
+		t.say("512 clients again, now that there is more data: %s", figures(g.Measure(bench.Plan{Duration: length / 2})))
 		return nil
 	}
 }

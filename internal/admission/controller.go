@@ -35,9 +35,10 @@ var ErrOverloaded = errors.New("the node has more work than it can do")
 // idles while work waits. Admitted work holds nothing, so it may block on a lock, a disk or a peer
 // for as long as it likes; and its cost need only be right in proportion to that of other work.
 type Controller struct {
-	burst       int64             // The most credit that is saved up.
-	credit      atomic.Int64      // Nanoseconds of work that may begin without waiting.
-	backlogged  [Bulk]atomic.Bool // Work of this class or a more urgent one is waiting, and must not be overtaken.
+	burst       int64                 // The most credit that is saved up.
+	credit      atomic.Int64          // Nanoseconds of work that may begin without waiting.
+	backlogged  [Bulk]atomic.Bool     // Work of this class or a more urgent one is waiting, and must not be overtaken.
+	extra       [Classes]atomic.Int64 // See grantExtra.
 	dispatching atomic.Bool
 	verdicts    sync.Pool
 
@@ -90,9 +91,12 @@ func (c *Controller) Submit(work Work, waiter Waiter) {
 	c.wake()
 }
 
-// Admit is Submit for a goroutine that waits. It always gives up the processor, so a long task
-// calls it between slices of a millisecond or less. It returns ctx's error if that has ended meanwhile.
+// Admit is Submit for a goroutine that waits. A long task calls it between slices of a millisecond
+// or less. It returns ctx's error if that has ended meanwhile.
 func (c *Controller) Admit(ctx context.Context, work Work) error {
+	if work.Tenant == "" && c.extra[work.Class].Add(-work.Cost) > 0 {
+		return ctx.Err()
+	}
 	verdict := c.verdicts.Get().(verdict)
 	defer c.verdicts.Put(verdict)
 	c.Submit(work, verdict)
@@ -175,6 +179,7 @@ func (c *Controller) decide(decided []decision, now time.Time) (_ []decision, mo
 		}
 	}
 	c.noteBacklog()
+	c.grantExtra(int64(round) - left)
 
 	// Submit pushes under the lock before it wakes, so no work is left without a dispatcher.
 	more = c.queue.Next() != nil || credit < c.burst
@@ -201,6 +206,18 @@ func (c *Controller) spend(decided []decision, budget int64, now time.Time) (_ [
 		}
 	}
 	return decided, budget
+}
+
+// grantExtra lets the cluster's own tasks run further slices without queueing, while requests are
+// backlogged. A flush has only one slice waiting at a time. It would otherwise get one for each round
+// however much its class weighs, and fall behind the writes just when they are heaviest.
+func (c *Controller) grantExtra(spent int64) {
+	if !c.backlogged[Request].Load() {
+		spent = 0
+	}
+	for class := range c.extra {
+		c.extra[class].Store(int64(float64(spent) * min(1, classes[class].weight/classes[Request].weight)))
+	}
 }
 
 func (c *Controller) refuse(e *Entry[Waiter], now time.Time) decision {

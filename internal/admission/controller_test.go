@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -186,5 +187,26 @@ func TestALightFlowIsNotShedForAPauseThatWasNotItsDoing(t *testing.T) {
 		if n.run(round, overload); n.refused["heavy"] == 0 || n.served["light"] != 1 {
 			t.Errorf("served %v, refused %v", n.served, n.refused)
 		}
+	})
+}
+
+func TestOneFlushGetsItsShareOfAnOverloadedProcessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode()
+		ctx, stop := context.WithCancel(t.Context())
+		var flushed atomic.Int64
+		go func() {
+			for slice := (Work{Class: Flush, Cost: int64(testCost)}); n.Admit(ctx, slice) == nil; {
+				flushed.Add(1)
+			}
+		}()
+		overload := func() { n.offer("requests", 2, Work{Tenant: "account", Flow: rand.Uint64()}, nil) }
+		n.run(time.Second, overload)
+		share, want := float64(flushed.Load())/float64(n.served["requests"]), classes[Flush].weight/classes[Request].weight
+		if share < want*0.9 || share > want*1.1 {
+			t.Errorf("the flush got %.2f of what requests did, want %.2f", share, want)
+		}
+		stop()
+		n.run(2*round, overload)
 	})
 }
