@@ -143,3 +143,21 @@ func TestReadsGoLastToTheLeastHealthy(t *testing.T) {
 		t.Errorf("the order is %v", order)
 	}
 }
+
+// Until all is read, records from before a recovery may yet turn up beyond its gap, and must not be
+// taken to follow on from the later owner's.
+func TestAReplayInPartsDoesNotCrossARecoveryEarly(t *testing.T) {
+	s := &Set{client: &Client{config: Config{Log: quiet}}, owner: stream.Owner{Epoch: coordinator.RecoveryStride + 1}}
+	var applied []string
+	r := &replay{set: s, apply: func(record []byte) error { applied = append(applied, string(record)); return nil }}
+	r.extents = []replayedExtent{
+		{id: 1, payloads: [][]byte{batchOf("a", 1, 1)}},
+		{id: 3},
+		{id: coordinator.RecoveryStride, payloads: [][]byte{batchOf("b", 2, 3)}},
+	}
+	_, early := r.applyRead(false)
+	r.extents[1].payloads = [][]byte{batchOf("a", 3, 5)}
+	if _, err := r.applyRead(true); early != nil || err != nil || fmt.Sprint(applied) != "[a1 b2 b3]" {
+		t.Errorf("applied %v (%v, %v)", applied, early, err)
+	}
+}

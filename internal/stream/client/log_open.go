@@ -69,18 +69,22 @@ func (l *Log) handOver(onDurable func(through uint64)) bool {
 func (r *replay) run() (doubtful [][]byte, err error) {
 	// What was acknowledged will be in the log however it is sealed, so that is applied while the
 	// old owner's lease runs out. Whatever cannot be read now is tried again below.
-	if !wait.Closed(r.set.sealed) && r.read(certainLength) == nil {
-		if _, err := r.applyRead(false); err != nil {
+	if !wait.Closed(r.set.sealed) {
+		if _, _, err := r.catchUp(certainLength); err != nil {
 			return nil, err
 		}
 	}
 	if !wait.For(r.set.ctx, r.set.sealed) {
 		return nil, context.Cause(r.set.ctx)
 	}
-	if _, err := r.readAndApply(certainLength, false); err != nil {
+	if _, err := r.insist(certainLength); err != nil {
 		return nil, err
 	}
-	return r.readAndApply(func(e stream.Extent) int64 { return e.Length }, true)
+	if doubtful, err = r.insist(func(e stream.Extent) int64 { return e.Length }); err != nil {
+		return nil, err
+	}
+	afterGap, err := r.applyRead(true)
+	return append(doubtful, afterGap...), err
 }
 
 // certainLength is how much of an extent is known to have been on all three replicas. A doubtful
@@ -95,17 +99,18 @@ func certainLength(e stream.Extent) int64 {
 	return e.Acknowledged
 }
 
-// readAndApply tries until it has read each extent as far as limit says.
-func (r *replay) readAndApply(limit func(stream.Extent) int64, last bool) (applied [][]byte, err error) {
+// insist repeats catchUp until it has read everything.
+func (r *replay) insist(limit func(stream.Extent) int64) (applied [][]byte, err error) {
 	for failures := 0; ; failures++ {
-		if err = r.read(limit); err == nil {
-			return r.applyRead(last)
+		records, unread, err := r.catchUp(limit)
+		if applied = append(applied, records...); unread == nil || err != nil {
+			return applied, err
 		}
 		if wait.Sleep(r.set.ctx, retryPause) != nil {
 			return nil, context.Cause(r.set.ctx)
 		}
 		if failures%failuresPerWarning == 0 {
-			r.set.client.config.Log.Warn("still reading the log", "set", r.set.owner.Set, "error", err)
+			r.set.client.config.Log.Warn("still reading the log", "set", r.set.owner.Set, "error", unread)
 		}
 	}
 }

@@ -16,7 +16,8 @@ import (
 	"strake/internal/wire"
 )
 
-const replayReadBytes = 4 << 20
+// replayReadBytes is how much of each extent is read while the part before is applied.
+const replayReadBytes = 2 << 20
 
 var errGap = rpc.Errorf(rpc.Corrupt, "the log has a gap")
 
@@ -31,7 +32,7 @@ type replay struct {
 type replayedExtent struct {
 	id       stream.ExtentID
 	offset   int64    // How far it has been read.
-	payloads [][]byte // Read, and perhaps not yet applied.
+	payloads [][]byte // Read and decompressed, and perhaps not yet applied.
 }
 
 // newReplay must be called before the new log has extents of its own.
@@ -43,24 +44,36 @@ func newReplay(s *Set, after uint64, apply func(record []byte) error) *replay {
 	return r
 }
 
-// read reads on in each extent, as far as limit says. That must be where an append ends.
-func (r *replay) read(limit func(stream.Extent) int64) error {
-	var group errgroup.Group
-	for i := range r.extents {
-		e := &r.extents[i]
-		described := r.set.describe(e.id)
-		group.Go(func() error {
-			end := max(e.offset, limit(described))
-			payloads, err := r.set.readPayloads(e.id, e.offset, end)
-			if err == nil {
-				e.offset, e.payloads = end, append(e.payloads, payloads...)
-			} else if described.Doubtful {
-				_ = r.set.Refresh([]stream.ExtentID{e.id}) // Its tail may have been given up, in time for the next try.
-			}
-			return err
-		})
+// replayPart is what one step of a replay has read of one extent.
+type replayPart struct {
+	payloads [][]byte
+	bytes    int64
+}
+
+// catchUp applies each extent as far as limit says, which must be where an append ends. It returns
+// the records that it applied, even if it could not read them all.
+func (r *replay) catchUp(limit func(stream.Extent) int64) (applied [][]byte, unread, err error) {
+	for more := true; more; {
+		parts := make([]replayPart, len(r.extents))
+		var reads errgroup.Group
+		for i, e := range r.extents {
+			reads.Go(func() (err error) {
+				parts[i], err = r.set.readPart(e.id, e.offset, limit)
+				return err
+			})
+		}
+		records, err := r.applyRead(false)
+		applied, unread = append(applied, records...), reads.Wait()
+		if unread != nil || err != nil {
+			return applied, unread, err
+		}
+		more = false
+		for i, part := range parts {
+			e := &r.extents[i]
+			e.offset, e.payloads, more = e.offset+part.bytes, append(e.payloads, part.payloads...), more || part.bytes > 0
+		}
 	}
-	return group.Wait()
+	return applied, nil, nil
 }
 
 // applyRead applies the records that have been read, and returns them. Until the last call a gap
@@ -87,6 +100,7 @@ func (r *replay) applyRead(last bool) (records [][]byte, err error) {
 // A forced recovery of the coordinators may have lost an extent from the middle of the
 // log. What was written before that recovery then ends at the gap, and later owners have
 // gone on from there. Their first checkpoint drops the rest, so none ever starts beyond it.
+// Where that gap lies is known only when the whole log has been read.
 func (s *Set) joinRecords(extents []replayedExtent, after uint64, whole bool) (records [][]byte, err error) {
 	recoveriesBefore := func(i int) uint64 { return uint64(extents[i].id) / coordinator.RecoveryStride }
 	for from, to := 0, 0; from < len(extents); from = to {
@@ -100,32 +114,49 @@ func (s *Set) joinRecords(extents []replayedExtent, after uint64, whole bool) (r
 			s.client.config.Log.Warn("leaving out the writes after those that a recovery has lost", "set", s.owner.Set, "error", err)
 		} else if err != nil {
 			return records, err
+		} else if !whole && to < len(extents) {
+			return records, errGap
 		}
 	}
 	return records, nil
 }
 
-// readPayloads returns the payload of each append between two offsets.
-func (s *Set) readPayloads(id stream.ExtentID, offset, end int64) (payloads [][]byte, err error) {
-	for length := int64(replayReadBytes); offset < end; {
+// readPart reads the next few appends of an extent, or none if it has reached its limit.
+func (s *Set) readPart(id stream.ExtentID, offset int64, limit func(stream.Extent) int64) (part replayPart, err error) {
+	extent := s.describe(id)
+	end := limit(extent)
+	for _, length := range [...]int64{replayReadBytes, stream.MaxTransferBytes} { // No append is longer.
+		if offset >= end || part.bytes > 0 {
+			break
+		}
 		request := stream.ReadRequest{Extent: id, Offset: offset, Length: min(length, end-offset)}
-		var whole [][]byte
-		var used int64
-		err := s.client.readStored(s.ctx, request, func(stored []byte) (err error) {
-			whole, used, err = splitPayloads(stored, request.Start(), offset+request.Length == end)
+		err = s.client.readStored(s.ctx, request, func(stored []byte) (err error) {
+			part.payloads, part.bytes, err = splitPayloads(stored, request.Start(), offset+request.Length == end)
 			return err
 		})
+		if err != nil && extent.Doubtful {
+			_ = s.Refresh([]stream.ExtentID{id}) // Its tail may have been given up, in time for the next try.
+		}
 		if err != nil {
-			return nil, err
+			return part, err
 		}
-		if used == 0 && length == stream.MaxTransferBytes {
-			return nil, rpc.Errorf(rpc.Corrupt, "log extent %d has no whole append at %d", id, offset)
-		} else if used == 0 {
-			length = stream.MaxTransferBytes // No append is longer.
-		}
-		payloads, offset = append(payloads, whole...), offset+used
 	}
-	return payloads, nil
+	if offset < end && part.bytes == 0 {
+		return part, rpc.Errorf(rpc.Corrupt, "log extent %d has no whole append at %d", id, offset)
+	}
+	return part, decompress(part.payloads)
+}
+
+// decompress replaces the packed batches among payloads with plain ones.
+func decompress(payloads [][]byte) (err error) {
+	for i, payload := range payloads {
+		if packed, ok := bytes.CutPrefix(payload, []byte{packedFormat}); ok {
+			if payloads[i], err = pack.Unpack(nil, packed); err != nil {
+				return rpc.Errorf(rpc.Corrupt, "a batch of the log: %v", err)
+			}
+		}
+	}
+	return nil
 }
 
 // splitPayloads checks stored blocks, and joins those of each append where they lie. It leaves off a
@@ -155,12 +186,6 @@ func orderRecords(payloads [][]byte, after uint64) ([][]byte, error) {
 	}
 	batches := make([]numbered, len(payloads))
 	for i, payload := range payloads {
-		if packed, ok := bytes.CutPrefix(payload, []byte{packedFormat}); ok {
-			var err error
-			if payload, err = pack.Unpack(nil, packed); err != nil {
-				return nil, rpc.Errorf(rpc.Corrupt, "a batch of the log: %v", err)
-			}
-		}
 		r := wire.NewReader(payload)
 		if format := r.Byte(); format != batchFormat {
 			return nil, rpc.Errorf(rpc.Corrupt, "the log has format %d, which this version does not know", format)
