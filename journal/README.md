@@ -37,6 +37,8 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [engine](engine.md) | Each range has an LSM tree and a table format of our own, not Pebble's. |
 | [compaction](compaction.md) | Runs merge in tiers as data grows, and deeper once a fifth of the bytes are garbage. |
 | [reassignment](reassignment.md) | A change of the map stores no steps, and an owner is given up on silence, or sooner on a refused connection. |
+| [health](health.md) | A node is judged by what its callers see beside its peers; each process avoids it alone, and ranges move on the word of two racks. |
+| [accounts-range](accounts-range.md) | The coordinators vouch for a front-end's copy of the accounts while their range is not served. |
 | [failover-time](failover-time.md) | A new owner loads its filters while it replays, reads from silent nodes last, and flushes without yielding. |
 | [quick-takeover](quick-takeover.md) | Appends renew a short lease, replay overlaps it and reads from memory, and a doubtful tail is appended again, not flushed. |
 | [life-of-a-write](life-of-a-write.md) | A write's deadline is on its owner's monotonic clock, counted from when its bytes were last seen to be missing. |

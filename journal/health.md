@@ -1,0 +1,70 @@
+# One measure of a node's health
+
+**A node is judged by probes that its callers time beside their probes of its peers.** Four nodes probe each one all the time, and any caller
+whose real request is late joins in. Each process avoids a late peer at once and alone. Ranges move only on the leader's verdict, which needs two racks.
+[The architecture](../docs/architecture.md#health) has the rules.
+
+## The problem
+
+Heartbeats went from the node to the leader, on a quiet connection, so they showed little. An owner behind a firewall kept its ranges for good. One
+that was cut off from the storage nodes was given ranges 36 times, since any open that succeeded ended its probation. A node that ran half of the time was never noticed.
+Around the heartbeats had grown a probation, a notion of strain, a check for an isolated leader, a probe for refused connections, a check by which an owner
+tried its own log, and two lists of penalties in the stream client. All of those are gone.
+
+## What is timed
+
+| option | why not, or why |
+| --- | --- |
+| real requests | They include the owner's queue and its wait for three replicas, so a hot or unlucky owner looks sick. An idle node has none. Not built. |
+| every caller probes every peer | 600 nodes at the rate that finds 5% loss in 3 s would each send 24,000 probes a second. Not built. |
+| a ring, and real requests as the trigger | **Chosen.** An idle node sends 16 probes a second, at any size of cluster. |
+
+Probes go one at a time on the control lane. We reasoned, and did not measure, that on a busy connection the next packet repairs a loss at once and hides it.
+
+## On real machines
+
+Nine storage nodes of two cores in five racks, whose network is tunnelled and whose processors differ; `depots` at 4,000 requests/s through four front-ends, with the
+fault on one of the five other nodes for 13 s. Each figure is the p99 from 3 s to 12 s after the fault, over the p99 of the 5 s before it. That was 19 to 30 ms.
+
+| fault | 711b7a7, one run | b0b0a96, three runs | its gap in ms | gap at 711b7a7 |
+| --- | --- | --- | --- | --- |
+| runs 60 ms in every 120 | 2.8 | 1.02, 1.00, 1.46 | 270 to 401 | 90 |
+| 60 ms added to what it sends | 6.5 | 0.87, 1.42, **2.18** | 385 to 475 | 193 |
+| loses 5% of its packets | 7.1 | 0.89, 0.73, 1.05 | 201 to 233 | 377 |
+| its link falls to 10 Mbit/s | 126 | 0.79, 1.38, 1.39 | 737 to 1,409 | 6,029 |
+| paused | 0.8 | 1.21, 1.04, 0.88 | 508 to 573 | 1,868 |
+
+No request was retried or failed at b0b0a96. The target of 1.5 was missed once in twelve. In that run the p99 had begun to rise a second before the fault, and stayed
+up for 20 s after it ended; we did not find why. Relief has a price: taking a limping owner's ranges makes a gap, where the old build only stayed slow.
+
+One more run, at 45ad121, gave 1.16, 0.92, 1.29 and 1.20 for the first four faults. A node that lost all it sent left a gap of 467 ms, a killed one 233, and one whose disk
+fell to 60 operations a second 40. Each of those seven was named, and no other node.
+
+## Wrong guesses
+
+**The control lane was too well protected after all.** With each connection narrowed separately, as a switch with fair queueing does, probes stayed quick while
+requests waited 64 s, and nothing was noticed. So a node whose callers are late is now given a test of 128 KiB each way on the bulk lane, beside a sound peer. That found it in 1.7 s. A node that
+carries over half as much as the busiest one is not tested, since its link may simply be full.
+
+**Subtracting each peer's backlog from its latency made outliers.** On four saturated cores it took the sound peers' times to zero, so that anything was four times that: in 25 s
+there was one failover and three slow disks. Latencies are now compared as they are, and a backlog only excuses the accused. Silence is allowed 50 times the backlog, where 8 was too little. Four such runs since had no verdict at all.
+
+**A paused process takes its pauses for a backlog.** It is therefore believed only while it uses all its processors, or its machine is never idle. Even so, one busy interval
+after a failover excused a node that ran half of the time for the next 10 s, and it was cleared. Slowness is now excused only by the last interval or two, and only silence by the peak.
+
+**10 ms is not a limp.** The first threshold was a mean of 10 ms and four times the peers'. A busy front-end takes 12 ms where an idle node takes 2, and in 150 s on real machines one was ejected five times.
+A mean of 20 ms, or of 10 ms with pauses of 40, left one false ejection in eight minutes, while the data was being loaded at full speed.
+
+**Ejecting one node made the next one limp.** With five nodes at 100,000 requests/s, the heirs of one ejected node were ejected 1.5 and 7.5 s later, and the p99 went to 3.7 s. No other rack is now charged for 10 s.
+
+**Sound disks have slow syncs.** Ten minutes at saturation, with five nodes on one disk, had no failover but called a disk slow eleven times. That now takes 10 intervals of 12, and not 5.
+Writers lose nothing by the wait, since they avoid a late replica by themselves. For the same reason their appends could not be the evidence: they stop at the first late one.
+
+**A dial is not a delay.** At 240 nodes with TLS, routers that doubted a new owner all dialled it, and took their own handshakes for its silence. See 40c3cab.
+
+SAT2
+## Not solved
+
+- A link that fails between one front-end and one owner, or one rack and one owner, moves nothing. That front-end answers 503 for those ranges.
+- A node that adds less than 20 ms, or pauses for less than 40, is left alone. So is one that limps while it is really overloaded.
+- The rules for a range that is stuck on a live server, and the stream manager's second of doubt after a failed command, are still separate.
