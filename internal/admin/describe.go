@@ -16,7 +16,7 @@ import (
 func Describe(nodes []Node, roster coordinator.Roster, streams stream.ClusterStatus, partitions partition.ClusterStatus) *Status {
 	return &Status{
 		Nodes: describeNodes(nodes, roster, streams.Nodes, partitions), Ranges: DescribeRanges(partitions.Ranges),
-		Extents: ExtentCounts(streams.Extents), Repair: describeRepair(streams.Repair), Balancing: partitions.Balancing,
+		Extents: ExtentCounts(streams.Extents), Repair: describeRepair(streams.Repair), Space: describeSpace(streams), Balancing: partitions.Balancing,
 		Streams: streams, Partitions: partitions,
 	}
 }
@@ -59,7 +59,7 @@ func describeNodes(described []Node, roster coordinator.Roster, disks []stream.N
 		n := c.note(disk.Node, Extent, disk.Up)
 		n.Replicas, n.UsedBytes, n.FreeBytes = disk.Replicas, disk.UsedBytes, disk.FreeBytes
 		for _, d := range disk.Disks {
-			n.Disks = append(n.Disks, DiskStatus{Path: d.Name, UsedBytes: d.UsedBytes, FreeBytes: d.FreeBytes, Failure: d.Failure})
+			n.Disks = append(n.Disks, DiskStatus{Path: d.Name, UsedBytes: d.UsedBytes, FreeBytes: d.FreeBytes, Failure: d.Failure, ScrubbedAt: timeOrZero(d.ScrubbedAt)})
 		}
 		if disk.Duty != stream.Serving {
 			n.Duty = disk.Duty.String()

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"strake/internal/coordinator"
 	"strake/internal/frontend/rest"
 	"strake/internal/health"
 	"strake/internal/rpc"
@@ -18,12 +19,13 @@ var AskHealth = rpc.Procedure[rpc.None, Health]{ID: 0x0601, Name: "node.health"}
 
 // Health is a node's own view of itself.
 type Health struct {
-	ID, Rack string
-	Roles    []Role
-	Version  string
-	State    health.State             // As its callers find it.
-	Waiting  string                   // What some role has yet to do before it serves.
-	Traffic  map[rest.Kind]rest.Stats // Nil but on a front-end.
+	ID, Rack     string
+	Roles        []Role
+	Version      string
+	NewestFormat coordinator.Format
+	State        health.State             // As its callers find it.
+	Waiting      string                   // What some role has yet to do before it serves.
+	Traffic      map[rest.Kind]rest.Stats // Nil but on a front-end.
 
 	CertificateExpiry int64 // Of the first of its certificates, in Unix seconds; or 0 without TLS.
 }
@@ -42,9 +44,7 @@ func (c *Client) probe(ctx context.Context, nodes []NodeStatus) {
 					return
 				}
 				n.Rack, n.Roles, n.Version, n.Traffic = health.Rack, health.Roles, health.Version, health.Traffic
-				if health.CertificateExpiry != 0 {
-					n.CertificateExpiry = time.Unix(health.CertificateExpiry, 0).UTC()
-				}
+				n.NewestFormat, n.CertificateExpiry = health.NewestFormat, timeOrZero(health.CertificateExpiry)
 				if health.Waiting != "" {
 					n.State, n.Note = Down, health.Waiting
 				}

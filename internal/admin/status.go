@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"strake/internal/coordinator"
 	"strake/internal/frontend/rest"
 	"strake/internal/partition"
 	"strake/internal/rpc"
@@ -28,6 +29,7 @@ type Status struct {
 	Ranges    []RangeStatus `json:"ranges"`
 	Extents   ExtentCounts  `json:"extents"`
 	Repair    Repair        `json:"repair"`
+	Space     Space         `json:"space"`
 	Balancing bool          `json:"balancing"`
 
 	// The managers' own accounts, which say more.
@@ -70,15 +72,18 @@ type NodeStatus struct {
 	Health            *NodeHealth  `json:"health,omitempty"`
 	CertificateExpiry time.Time    `json:"certificate_expiry,omitzero"`
 
-	Traffic map[rest.Kind]rest.Stats `json:"-"` // As in Health.
+	// As in Health.
+	Traffic      map[rest.Kind]rest.Stats `json:"-"`
+	NewestFormat coordinator.Format       `json:"-"`
 }
 
 // DiskStatus describes one of a node's disks.
 type DiskStatus struct {
-	Path      string `json:"path"`
-	UsedBytes int64  `json:"used_bytes"`
-	FreeBytes int64  `json:"free_bytes"`
-	Failure   string `json:"failure,omitempty"`
+	Path       string    `json:"path"`
+	UsedBytes  int64     `json:"used_bytes"`
+	FreeBytes  int64     `json:"free_bytes"`
+	Failure    string    `json:"failure,omitempty"`
+	ScrubbedAt time.Time `json:"scrubbed_at,omitzero"`
 }
 
 // IsStorage reports whether the node is anything but a coordinator.

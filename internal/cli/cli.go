@@ -37,7 +37,7 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	root.AddCommand(
 		upCommand(), demoCommand(), initCommand(), nodeCommand(), statusCommand(), locateCommand(), verifyCommand(),
 		rangeCommand(), balancerCommand(), accountCommand(), coordinatorCommand(), extentCommand(), certsCommand(),
-		backupCommand(), benchCommand(), chaosCommand(), versionCommand(),
+		backupCommand(), upgradeCommand(), benchCommand(), chaosCommand(), versionCommand(),
 	)
 	root.SetArgs(args)
 	root.SetOut(stdout)

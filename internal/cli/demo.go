@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,11 +18,6 @@ import (
 
 const (
 	demoPort = 12000
-
-	// The balancer leaves a cluster alone below about the least of these rates.
-	demoRatePerCPU = 250
-	minDemoRate    = 800
-	maxDemoRate    = 4000
 )
 
 func demoCommand() *cobra.Command {
@@ -38,11 +32,11 @@ and checks that nothing was lost. Open the dashboard while it runs.`,
 	}
 	shape := local.Shape{Racks: local.DefaultRacks, NodesPerRack: local.DefaultNodesPerRack}
 	cmd.Flags().IntVar(&shape.Port, "port", demoPort, "the cluster's first port")
-	rate := cmd.Flags().Int("rate", min(max(demoRatePerCPU*runtime.NumCPU(), minDemoRate), maxDemoRate), "requests a second; the default suits this machine")
+	rate := cmd.Flags().Int("rate", 0, "requests a second (default: what this machine turns out to carry with ease)")
 	act := cmd.Flags().Duration("act", 20*time.Second, "how long each of the four acts lasts; the last is twice as long")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if *rate < 1 || *act < time.Second {
-			return errors.New("--rate must be positive, and --act at least 1s")
+		if *rate < 0 || *act < time.Second {
+			return errors.New("--rate must not be negative, and --act must be at least 1s")
 		}
 		dir, err := os.MkdirTemp("", "strake-demo-")
 		if err != nil {

@@ -63,6 +63,7 @@ func printStatus(w io.Writer, status *admin.Status, all bool) {
 	e := status.Extents
 	fmt.Fprintf(w, "Leader:\t%s\n", status.Leaders.StreamManager)
 	fmt.Fprintf(w, "Extents:\t%d (%s sealed), %d open, %d under-replicated, %d lost\n", e.Total, size(e.Bytes), e.Open, e.UnderReplicated, e.Lost)
+	printSpace(w, status.Space, status.At)
 	fmt.Fprintf(w, "Balancer:\t%s\n\n", onOrOff(status.Balancing))
 	nodes, ranges := status.Nodes, status.Ranges
 	if !all {
@@ -79,6 +80,18 @@ func printStatus(w io.Writer, status *admin.Status, all bool) {
 	printRanges(w, ranges)
 	if len(nodes) < len(status.Nodes) || len(ranges) < len(status.Ranges) {
 		fmt.Fprintf(w, "\nOf %d nodes and %d ranges, these are the troubled and the busiest; --all lists the rest.\n", len(status.Nodes), len(status.Ranges))
+	}
+}
+
+func printSpace(w io.Writer, s admin.Space, now time.Time) {
+	fmt.Fprintf(w, "Space:\t%s used and %s free, which is room for %s more", size(s.UsedBytes), size(s.FreeBytes), size(s.RoomBytes))
+	if s.BalanceBytesLeft > 0 {
+		fmt.Fprintf(w, "; %s has yet to move to the emptiest nodes", size(s.BalanceBytesLeft))
+	}
+	if s.ScrubbedAt.IsZero() {
+		fmt.Fprintln(w, "\nScrub:\tsome disk is still on its first pass")
+	} else {
+		fmt.Fprintf(w, "\nScrub:\tevery replica has been checked in the last %s\n", now.Sub(s.ScrubbedAt).Round(time.Second))
 	}
 }
 
@@ -99,13 +112,13 @@ func notable[Row any](rows []Row, weigh func(Row) (troubled bool, rate float64))
 }
 
 func printNodes(w io.Writer, nodes []admin.NodeStatus) {
-	fmt.Fprintln(w, "NODE\tRACK\tSTATE\tROLES\tRANGES\tREQUESTS/S\tSTORED\tNOTE")
+	fmt.Fprintln(w, "NODE\tRACK\tSTATE\tROLES\tRANGES\tREQUESTS/S\tSTORED\tFREE\tNOTE")
 	for _, n := range nodes {
 		state := string(n.State)
 		if n.Duty != stream.Serving.String() {
 			state += ", " + n.Duty
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%.0f\t%s\t%s\n", n.ID, n.Rack, state, joinRoles(n.Roles), n.Ranges, n.RequestsPerSecond, size(n.UsedBytes), n.Note)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%.0f\t%s\t%s\t%s\n", n.ID, n.Rack, state, joinRoles(n.Roles), n.Ranges, n.RequestsPerSecond, size(n.UsedBytes), size(n.FreeBytes), n.Note)
 	}
 }
 

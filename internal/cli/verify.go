@@ -1,15 +1,18 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"strake/internal/admin"
-	"strake/internal/rpc"
+	"strake/internal/node"
 	"strake/internal/stream"
+	"strake/internal/wire"
 )
 
 func verifyCommand() *cobra.Command {
@@ -17,10 +20,9 @@ func verifyCommand() *cobra.Command {
 		Use: "verify", Short: "Read every replica from disk, and check that all agree", Args: cobra.NoArgs,
 		Long: "Read every replica from disk, and check that all agree. What is found wrong is then repaired.",
 	}
+	restart := cmd.Flags().Bool("restart", false, "begin again, even if an earlier run was interrupted")
 	return onLeader(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
-		stop := reportWhileWaiting(cmd, verifyProgress(cmd.Context(), client))
-		v, err := stream.Verify.Call(cmd.Context(), client.Leader, rpc.None{})
-		stop()
+		v, err := verifyAll(cmd, client, *restart)
 		if err != nil {
 			return err
 		}
@@ -47,17 +49,28 @@ type verification struct {
 	LengthMismatch   int64    `json:"length_mismatch"`
 	ChecksumMismatch int64    `json:"checksum_mismatch"`
 	Problems         []string `json:"problems,omitempty"`
+
+	Next stream.ExtentID `json:"-"`
+	Left int64           `json:"-"`
 }
 
-// verifyProgress describes how far a verification that starts now has got.
-func verifyProgress(ctx context.Context, client *admin.Client) func(context.Context) string {
-	before, _ := stream.Status.Call(ctx, client.Leader, rpc.None{}) // If it fails, so will the verification.
-	return func(ctx context.Context) string {
-		now, err := stream.Status.Call(ctx, client.Leader, rpc.None{})
-		if err != nil {
-			return "reading the replicas"
-		}
-		total := stream.Replicas * now.Extents.Total
-		return fmt.Sprintf("read %d of about %d replicas", min(now.Inspected-before.Inspected, total), total)
+// verifyStateFile lies in the cluster's directory while a verification is unfinished.
+const verifyStateFile = "verify.state"
+
+// verifyAll goes on from where an earlier run was interrupted, unless it is to restart.
+func verifyAll(cmd *cobra.Command, client *admin.Client, restart bool) (v stream.Verification, err error) {
+	stateFile, progress := filepath.Join(client.Cluster.Dir, verifyStateFile), newProgress(cmd)
+	if saved, err := os.ReadFile(stateFile); err == nil && !restart && wire.Unmarshal(saved, &v) == nil {
+		progress.say("Going on after the %d extents that an earlier run read; --restart would begin again.", v.Extents)
 	}
+	began := time.Now()
+	err = client.Verify(cmd.Context(), &v, func() error {
+		progress.say("%s: read %d of %d extents", time.Since(began).Round(time.Second), v.Extents, v.Extents+v.Left)
+		_ = node.WriteFile(stateFile, wire.Marshal(v)) // Without it, an interruption only costs more.
+		return nil
+	})
+	if err == nil {
+		_ = os.Remove(stateFile) // There is none if one page was enough.
+	}
+	return v, err
 }

@@ -22,7 +22,8 @@ type Roster struct {
 	Version uint64 `json:"version" toml:"version"`
 	Seats   []Seat `json:"seats" toml:"seats"`
 
-	// Removed only grows, whatever the Version. It is here because every node must know it, even without a leader.
+	// These only grow, whatever the Version. They are here because every node must know them, even without a leader.
+	Format  Format    `json:"format" toml:"format"`
 	Removed []Removal `json:"removed,omitempty" toml:"removed,omitempty"`
 }
 
@@ -42,10 +43,13 @@ func (r Roster) Revokes(keyID string) bool {
 	return slices.ContainsFunc(r.Removed, func(removal Removal) bool { return removal.KeyID == keyID })
 }
 
-// Merge returns r with heard's seats if those are newer, and with the removals of both.
+// Merge returns r with heard's seats if those are newer, the later format, and the removals of both.
 func (r Roster) Merge(heard Roster) (merged Roster, changed bool) {
 	if changed = heard.Version > r.Version && len(heard.Seats) == len(r.Seats); changed {
 		r.Version, r.Seats = heard.Version, heard.Seats
+	}
+	if heard.Format > r.Format {
+		r.Format, changed = heard.Format, true
 	}
 	if slices.Equal(heard.Removed, r.Removed) {
 		return r, changed

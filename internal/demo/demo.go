@@ -29,12 +29,15 @@ const (
 	backlog        = 1000
 	recordedRate   = 100
 	attemptTimeout = 500 * time.Millisecond
+
+	// Unless it is given a rate, the demonstration takes a share of what a short trial carries.
+	trialClients, trialDuration, trialShare, maxRate = 64, 2 * time.Second, 0.2, 4000
 )
 
 // Options describe a demonstration, on a cluster that allows faults.
 type Options struct {
 	Admin       *admin.Client
-	Traffic     bench.Options // The front-ends, the key and the rate.
+	Traffic     bench.Options // The front-ends, the key and the rate, which may be 0.
 	Act         time.Duration // How long each of the four acts lasts. The last is twice as long.
 	HistoryFile string
 	Narration   io.Writer
@@ -49,6 +52,7 @@ type Outcome struct {
 type show struct {
 	Options
 	run   *chaos.Run
+	rate  int
 	began time.Time
 }
 
@@ -79,12 +83,19 @@ func (s *show) playUnderTraffic(ctx context.Context) (*bench.Stage, error) {
 	o := s.Traffic
 	o.Workload, o.Shape, o.AttemptTimeout = "depots", bench.Shape{Depots: depots, Backlog: backlog}, attemptTimeout
 	o.Surge = bench.Surge{Target: "depot", At: s.Act}
-	o.Duration = time.Duration(len(acts)+1) * s.Act // Repair first waits to see whether the rack comes back.
-	o.Timed = func(from time.Time) { flowing <- from }
-
-	var report *bench.Report
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) { report, err = bench.Run(ctx, o); return err })
+	g, err := bench.Prepare(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	defer g.Close()
+	if s.rate = o.Rates[0]; s.rate == 0 {
+		s.rate = min(maxRate, 1+int(trialShare*g.Measure(bench.Plan{Clients: trialClients, Duration: trialDuration}).Summary.Rate))
+	}
+	plan := bench.Plan{Rate: s.rate, Warmup: o.Warmup, Timed: func(from time.Time) { flowing <- from }}
+	plan.Duration = time.Duration(len(acts)+1) * s.Act // Repair first waits to see whether the rack comes back.
+	var stage *bench.Stage
+	group.Go(func() error { stage = g.Measure(plan); return ctx.Err() })
 	group.Go(func() error {
 		select {
 		case s.began = <-flowing:
@@ -101,10 +112,8 @@ func (s *show) playUnderTraffic(ctx context.Context) (*bench.Stage, error) {
 		}
 		return nil
 	})
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	return report.Stages[0], nil
+	err = group.Wait()
+	return stage, err
 }
 
 func (s *show) say(format string, args ...any) {
@@ -138,7 +147,7 @@ func (s *show) mostOfAnAct(ctx context.Context) error {
 }
 
 func (s *show) ordinaryDay(ctx context.Context) error {
-	s.say("An ordinary day. %d depots send %s requests a second, and ranges split to share them out.", depots, humanize.Comma(int64(s.Traffic.Rates[0])))
+	s.say("An ordinary day. %d depots send %s requests a second, and ranges split to share them out.", depots, humanize.Comma(int64(s.rate)))
 	return s.mostOfAnAct(ctx)
 }
 

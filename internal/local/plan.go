@@ -98,7 +98,7 @@ func seatOf(config *node.Config) coordinator.Seat {
 }
 
 func (p *plan) roster(version uint64) coordinator.Roster {
-	roster := coordinator.Roster{Version: version}
+	roster := coordinator.Roster{Version: version, Format: coordinator.NewestFormat}
 	for _, config := range p.nodes {
 		if config.Has(admin.Coordinator) {
 			roster.Seats = append(roster.Seats, seatOf(config))

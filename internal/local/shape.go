@@ -144,7 +144,7 @@ func layOut(options Options) (*admin.Cluster, error) {
 		return nil, err
 	}
 	roster := p.roster(earlier.Coordinators.Version)
-	roster.Removed = earlier.Coordinators.Removed
+	roster.Removed, roster.Format = earlier.Coordinators.Removed, cmp.Or(earlier.Coordinators.Format, roster.Format)
 	if !slices.Equal(roster.Seats, earlier.Coordinators.Seats) {
 		roster.Version++
 	}

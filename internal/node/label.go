@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,17 +17,12 @@ import (
 	"strake/internal/disk"
 )
 
-const (
-	labelFile = "label.json"
-
-	// labelFormat is the version of all that a data directory holds.
-	labelFormat = 2
-)
+const labelFile = "label.json"
 
 // label says whose disk a data directory is, and keeps the little that a node
 // learns about its cluster and must know again at its next start.
 type label struct {
-	Format   int                `json:"format"`
+	Format   coordinator.Format `json:"format"` // The cluster's, and so the newest that the directory may hold.
 	Cluster  string             `json:"cluster"`
 	Node     string             `json:"node"`
 	Founding uint64             `json:"founding,string"`
@@ -59,18 +55,18 @@ func openLabel(dir string, config *Config, log *slog.Logger) (*labelKeeper, erro
 		if err == nil {
 			log.Warn("the disk's label is damaged; writing a new one", "file", k.path)
 		}
-		*l = label{Format: labelFormat, Cluster: config.Cluster, Node: config.ID}
-	case l.Format != labelFormat:
-		return nil, fmt.Errorf("%s has format %d, and this version of strake knows only %d; it was left untouched: "+
-			"run the version that wrote it, or start with an empty directory", dir, l.Format, labelFormat)
+		*l = label{Format: cmp.Or(config.Coordinators.Format, coordinator.OldestFormat), Cluster: config.Cluster, Node: config.ID}
+	case l.Format.Check() != nil:
+		return nil, fmt.Errorf("%s %w; it was left untouched: run the version that wrote it, or start with an empty directory", dir, l.Format.Check())
 	case l.Cluster != config.Cluster:
 		return nil, fmt.Errorf("%s is a disk of the cluster %s, not of %s", dir, l.Cluster, config.Cluster)
 	case l.Node != config.ID:
 		return nil, fmt.Errorf("%s is the disk of the node %s, not of %s", dir, l.Node, config.ID)
 	}
+	k.label.Roster.Format = k.label.Format // Which the checksum covers.
 	k.label.Roster, _ = config.Coordinators.Merge(k.label.Roster)
-	if k.label.Roster.Removes(config.ID) {
-		return nil, errRemoved
+	if err := checkMembership(k.label.Roster, config.ID); err != nil {
+		return nil, err
 	}
 	k.update(func(*label) {})
 	return k, nil
@@ -103,6 +99,7 @@ func (k *labelKeeper) update(change func(*label)) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	change(&k.label)
+	k.label.Format = k.label.Roster.Format
 	k.label.Checksum = k.label.checksum()
 	encoded, err := json.MarshalIndent(k.label, "", "  ")
 	if err == nil {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -25,7 +26,7 @@ func (p *process) addMembership() error {
 		p.roster.Hear(roster)
 		return rpc.None{}, nil
 	})
-	p.parts = append(p.parts, part{name: "gossip", run: p.gossip}, part{name: "membership", run: p.enforceRemovals})
+	p.parts = append(p.parts, part{name: "gossip", run: p.gossip}, part{name: "membership", run: p.enforceRoster})
 	if !p.config.Has(admin.Extent) && !p.config.Has(admin.Partition) && !p.config.Has(admin.Frontend) {
 		return nil
 	}
@@ -42,13 +43,22 @@ func (p *process) addMembership() error {
 	return nil
 }
 
-var errRemoved = errors.New("this node has been removed from its cluster; strake node add makes a new one")
+// checkMembership fails if a node must not take part in its cluster.
+func checkMembership(roster coordinator.Roster, id string) error {
+	if roster.Removes(id) {
+		return errors.New("this node has been removed from its cluster; strake node add makes a new one")
+	}
+	if err := roster.Format.Check(); err != nil {
+		return fmt.Errorf("the cluster %w", err)
+	}
+	return nil
+}
 
-// enforceRemovals hangs up on the nodes that have been removed, and fails if this is one.
-func (p *process) enforceRemovals(ctx context.Context) error {
+// enforceRoster hangs up on the nodes that have been removed, and fails if this is one, or its build is too old.
+func (p *process) enforceRoster(ctx context.Context) error {
 	for wait.For(ctx, p.rosterChanged) {
-		if p.roster.Current().Removes(p.config.ID) {
-			return errRemoved
+		if err := checkMembership(p.roster.Current(), p.config.ID); err != nil {
+			return err
 		}
 		p.endpoint.HangUp(p.hasRevokedPeer)
 	}

@@ -121,7 +121,7 @@ func newProcess(config *Config, log *slog.Logger) (p *process, err error) {
 	p.endpoint.Identify(rpc.Identity{Cluster: admin.WireID(config.Cluster), Founding: known.Founding})
 	p.leader = coordinator.NewLeader(p.endpoint, known.Roster.Addrs())
 	p.roster = coordinator.NewRosterKeeper(known.Roster, func(roster coordinator.Roster) {
-		log.Info("the roster has changed", "coordinators", roster.Addrs(), "removed_nodes", len(roster.Removed))
+		log.Info("the roster has changed", "coordinators", roster.Addrs(), "format", roster.Format, "removed_nodes", len(roster.Removed))
 		p.leader.SetCoordinators(roster.Addrs())
 		p.label.update(func(l *label) { l.Roster = roster })
 		p.rosterChanged.Notify()

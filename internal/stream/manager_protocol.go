@@ -158,6 +158,7 @@ type DiskStatus struct {
 	UsedBytes, FreeBytes int64
 	Failure              string // Why it takes no writes, if it does not. Its replicas are then not counted on.
 	Hung                 bool   // The Failure is that it does not answer, which may pass.
+	ScrubbedAt           int64  // When the last whole pass of its scrub began, in Unix seconds; or 0.
 }
 
 // NodeOrders answers a heartbeat.

@@ -12,9 +12,9 @@ var (
 	// Status is answered from memory, in time that grows with nodes but not extents.
 	Status = rpc.Procedure[rpc.None, ClusterStatus]{ID: 0x0320, Name: "streams.status"}
 
-	// Verify reads every replica on the nodes that are up. What it finds wrong is
-	// then repaired.
-	Verify = rpc.Procedure[rpc.None, Verification]{ID: 0x0321, Name: "streams.verify"}
+	// Verify reads the replicas of the next page of extents, on the nodes that are up. What it finds
+	// wrong is then repaired.
+	Verify = rpc.Procedure[VerifyRequest, Verification]{ID: 0x0321, Name: "streams.verify"}
 
 	// Drain readies nodes for a restart: they get no new extents until they have
 	// restarted or Undrain is called. It fails with Invalid if fewer than three
@@ -67,13 +67,12 @@ func (d Duty) String() string { return [...]string{"serving", "draining", "leavi
 
 // ClusterStatus is the stream layer's health.
 type ClusterStatus struct {
-	Manager   coordinator.Epoch
-	Nodes     []NodeStatus // In order of ID.
-	Extents   ExtentCounts
-	Repair    RepairProgress
-	Inspected int64   // Replicas that Verify has read in this term.
-	Full      bool    // As in Space.
-	Events    []Event // The latest of this term, oldest first.
+	Manager coordinator.Epoch
+	Nodes   []NodeStatus // In order of ID.
+	Extents ExtentCounts
+	Repair  RepairProgress
+	Full    bool    // As in Space.
+	Events  []Event // The latest of this term, oldest first.
 
 	// Unexplained counts the replicas that are kept because the records say neither who needs them,
 	// nor that they were deleted.
@@ -81,6 +80,8 @@ type ClusterStatus struct {
 	// Unfenced names the nodes that have been down since a forced recovery of the coordinators, if they are in enough
 	// racks to be serving an owner from before it. Takeovers wait for them.
 	Unfenced []string
+
+	BalanceBytesLeft int64 // What the nodes that hold far less than their share have yet to be given.
 
 	RoomBytes int64 // How much more could be stored, counting one copy.
 	RoomKnown bool  // Three racks have reported.
@@ -130,6 +131,12 @@ type Event struct {
 	Text string
 }
 
+// VerifyRequest is the argument of Verify.
+type VerifyRequest struct{ From ExtentID }
+
+// MaxProblems is how many a Verification lists.
+const MaxProblems = 20
+
 // Verification counts extents by what reading their replicas found.
 type Verification struct {
 	Extents          int64
@@ -138,6 +145,20 @@ type Verification struct {
 	LengthMismatch   int64
 	ChecksumMismatch int64
 	Problems         []string // The first few, in words.
+
+	Next ExtentID // Where to go on from, or zero at the end.
+	Left int64    // How many extents come after that.
+}
+
+// Add counts the next page.
+func (v *Verification) Add(page Verification) {
+	v.Extents += page.Extents
+	v.UnderReplicated += page.UnderReplicated
+	v.SameRack += page.SameRack
+	v.LengthMismatch += page.LengthMismatch
+	v.ChecksumMismatch += page.ChecksumMismatch
+	v.Problems = append(v.Problems, page.Problems...)
+	v.Problems, v.Next, v.Left = v.Problems[:min(len(v.Problems), MaxProblems)], page.Next, page.Left
 }
 
 // Clean reports whether nothing was wrong.

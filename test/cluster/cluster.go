@@ -13,6 +13,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -41,6 +42,7 @@ type Options struct {
 	Memory       string // For each storage node. Default 256MiB.
 	Restart      bool   // Have strake up restart nodes that die.
 	Flags        []string
+	From         fs.FS // The directory of a cluster that has been stopped, to start from a copy of.
 }
 
 // Cluster is a running cluster.
@@ -59,6 +61,9 @@ func Start(t testing.TB, options Options) *Cluster {
 	racks, perRack := cmp.Or(options.Racks, 4), cmp.Or(options.NodesPerRack, 1)
 	port := ReservePorts(t, (racks*perRack+5)*5)
 	c := newCluster(t)
+	if options.From != nil {
+		c.must(os.CopyFS(c.Dir, options.From))
+	}
 	c.upArgs = append([]string{
 		"up", "--dir", c.Dir, "--port", strconv.Itoa(port), "--racks", strconv.Itoa(racks), "--nodes-per-rack", strconv.Itoa(perRack),
 		"--memory", cmp.Or(options.Memory, "256MiB"), "--no-restart=" + strconv.FormatBool(!options.Restart),

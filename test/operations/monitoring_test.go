@@ -70,6 +70,31 @@ func TestEveryViewGivesTheSameVerdict(t *testing.T) {
 			t.Errorf("no node exports %s", metric)
 		}
 	}
+	checkGrafanaQueries(t, scraped)
+}
+
+// checkGrafanaQueries wants each query's metric to exist, with the labels that the query names.
+func checkGrafanaQueries(t *testing.T, scraped string) {
+	var board struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	must.Succeed(t, json.Unmarshal([]byte(readFile(t, "../../deploy/grafana.json")), &board))
+	for _, panel := range board.Panels {
+		for _, query := range panel.Targets {
+			metric := regexp.MustCompile(`strake_\w+`).FindString(query.Expr)
+			series := regexp.MustCompile(`\n` + metric + `[{ ].*`).FindString(scraped)
+			if metric == "" || series == "" {
+				t.Errorf("no node exports what %s needs", query.Expr)
+			}
+			for _, named := range regexp.MustCompile(`by \(([^)]+)\)|{(\w+)`).FindAllStringSubmatch(query.Expr, -1) {
+				for label := range strings.SplitSeq(named[1]+named[2], ", ") {
+					if !strings.Contains(series, label+`="`) {
+						t.Errorf("%s has no label %s", metric, label)
+					}
+				}
+			}
+		}
+	}
 }
 
 func unless(ok bool) error {

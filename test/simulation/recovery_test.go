@@ -58,7 +58,7 @@ func (c *cluster) checkRepair() {
 		if err != nil || status.Extents.UnderReplicated > 0 {
 			return cmp.Or(err, fmt.Errorf("the extents are %+v", status.Extents))
 		}
-		found, err := ask(c, stream.Verify, rpc.None{})
+		found, err := ask(c, stream.Verify, stream.VerifyRequest{})
 		if err == nil && !found.Clean() {
 			err = fmt.Errorf("%+v", found)
 		}

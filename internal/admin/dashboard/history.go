@@ -25,6 +25,7 @@ type Overview struct {
 	Ranges    int                `json:"ranges"`
 	Extents   admin.ExtentCounts `json:"extents"`
 	Repair    admin.Repair       `json:"repair"`
+	Space     admin.Space        `json:"space"`
 	// RepairPeak is the most bytes that were left since there were last none.
 	RepairPeak int64    `json:"repair_peak"`
 	HotKeys    []HotKey `json:"hot_keys"`
@@ -80,7 +81,7 @@ func (h *History) Overview(after int64) Overview {
 	s := h.status
 	return Overview{
 		Time: h.at.UnixMilli(), Verdict: s.Verdict, Leader: s.Leaders.PartitionManager, Balancing: s.Balancing,
-		Nodes: s.Nodes, Ranges: len(s.Ranges), Extents: s.Extents, Repair: s.Repair, RepairPeak: h.repairPeak,
+		Nodes: s.Nodes, Ranges: len(s.Ranges), Extents: s.Extents, Repair: s.Repair, Space: s.Space, RepairPeak: h.repairPeak,
 		HotKeys: hotKeys(s), Events: describeEvents(s), Frames: framesAfter(h.frames, after),
 	}
 }

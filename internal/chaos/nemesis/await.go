@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"strake/internal/admin"
-	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
 )
@@ -55,7 +54,8 @@ func (n *Nemesis) mendedWithout(ctx context.Context, absent []string) error {
 // AwaitVerified reads every replica, until what that finds has been repaired.
 func AwaitVerified(ctx context.Context, client *admin.Client) (last stream.Verification, err error) {
 	err = await(ctx, "strake verify to pass", func() error {
-		if last, err = stream.Verify.Call(ctx, client.Leader, rpc.None{}); err != nil {
+		last = stream.Verification{}
+		if err := client.Verify(ctx, &last, ctx.Err); err != nil {
 			return err
 		}
 		return unless(last.Clean(), fmt.Sprintf("%+v", last))

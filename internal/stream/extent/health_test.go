@@ -86,6 +86,20 @@ func TestDiskThatCanMakeNoFilesFails(t *testing.T) {
 	})
 }
 
+func TestTheTimeOfTheLastScrubOutlastsARestart(t *testing.T) {
+	withSealedFiles(t, func(r *rig, _, _ []byte) {
+		if got := r.nextHeartbeat().Disks[0].ScrubbedAt; got != 0 {
+			r.t.Errorf("before any scrub, the last was at %d", got)
+		}
+		time.Sleep(firstScrubAfter + time.Second)
+		want := r.nextHeartbeat().Disks[0].ScrubbedAt
+		r.crashAndRestart()
+		if got := r.nextHeartbeat().Disks[0].ScrubbedAt; got != want || want == 0 {
+			r.t.Errorf("it was %d, and after a restart is %d", want, got)
+		}
+	})
+}
+
 func TestCorruptInodeDamagesOnlyItsReplica(t *testing.T) {
 	for name, find := range map[string]func(*rig){
 		"the scrub": func(*rig) { time.Sleep(firstScrubAfter) },

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"strake/internal/coordinator"
@@ -47,6 +48,8 @@ func (l Limits) withDefaults() Limits {
 // store is the replicas on one disk. It shares nothing with the node's other stores, so a disk that
 // fails or hangs takes only its own replicas with it, and a disk is complete in itself.
 type store struct {
+	scrubbedAt atomic.Int64 // As in stream.DiskStatus.
+
 	node      *Config
 	name      string
 	volume    uint64

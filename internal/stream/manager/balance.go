@@ -45,8 +45,11 @@ func (m *Manager) balance() {
 	if capacity == 0 {
 		return
 	}
+	m.repair.balanceBytesLeft = 0
 	for _, n := range m.nodes {
-		n.needy = needy(n, stored/capacity)
+		if n.needy = needy(n, stored/capacity); n.needy && n.eligible() {
+			m.repair.balanceBytesLeft += int64(needyUntilShare*stored/capacity*float64(n.capacityBytes())) - n.sealedBytes
+		}
 		if n.needy && n.takesCopies() && n.copiesIn == 0 && objectionTo(n, m.now) == 0 {
 			m.moveTo(n, stored/capacity)
 		}

@@ -255,7 +255,9 @@ func (c *cluster) holds(node string, id stream.ExtentID) bool {
 	return slices.ContainsFunc(c.inventory(node), func(r stream.ReplicaState) bool { return r.Extent == id })
 }
 
-func (c *cluster) verify() stream.Verification { return call(c.office, stream.Verify, rpc.None{}) }
+func (c *cluster) verify() stream.Verification {
+	return call(c.office, stream.Verify, stream.VerifyRequest{})
+}
 
 // awaitOrder waits until the running nodes hold three copies of every extent and
 // nothing else, and then has them verified.

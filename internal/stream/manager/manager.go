@@ -121,7 +121,7 @@ type Manager struct {
 	counts    stream.ExtentCounts
 	full      bool
 	events    []stream.Event
-	inspected int64 // Replicas read for Verify.
+	verifying []stream.ExtentID // In order, as they were when the latest verification began.
 }
 
 func newManager(config Config) *Manager {

@@ -27,7 +27,7 @@ func (m *Manager) status(ctx context.Context, _ rpc.None) (status stream.Cluster
 	err = m.decide(ctx, func() error {
 		status = stream.ClusterStatus{
 			Manager: m.term.Epoch(), Extents: m.counts, Repair: m.repairProgress(), Full: m.full, Events: slices.Clone(m.events),
-			Inspected: m.inspected, Unfenced: nodeIDs(m.unfenced()),
+			BalanceBytesLeft: m.repair.balanceBytesLeft, Unfenced: nodeIDs(m.unfenced()),
 		}
 		status.RoomBytes, status.RoomKnown = m.room()
 		for _, n := range m.nodes {

@@ -21,7 +21,7 @@ const (
 	firstCopyRetry = 500 * time.Millisecond
 	maxCopyBackoff = 6 // Doublings of firstCopyRetry.
 
-	rateWindow = 5 * time.Second
+	rateWindow, minRateWindow = time.Minute, 2 * time.Second
 )
 
 // repairState is the queue of extents to copy, and the copies in flight.
@@ -31,10 +31,33 @@ type repairState struct {
 	retryAt map[*extent]time.Duration
 
 	bytesLeft, bytesCopied int64
-	bytesAtLastTick        int64
-	bytesPerSecond         float64
+	balanceBytesLeft       int64
+	rate                   copyRate
 
 	aging aging
+}
+
+// copyRate is a moving average over the present spell of copying. What was left of an earlier spell's,
+// or the first moments of this one, would give an estimate that is out by orders of magnitude.
+type copyRate struct {
+	counted        int64
+	bytes, seconds float64
+}
+
+func (r *copyRate) tick(copied int64, copying bool) {
+	const decay = 1 - float64(tickInterval)/float64(rateWindow)
+	r.bytes, r.seconds = r.bytes*decay+float64(copied-r.counted), r.seconds*decay+tickInterval.Seconds()
+	if !copying && copied == r.counted {
+		r.bytes, r.seconds = 0, 0
+	}
+	r.counted = copied
+}
+
+func (r *copyRate) bytesPerSecond() int64 {
+	if r.seconds < minRateWindow.Seconds() {
+		return 0
+	}
+	return int64(r.bytes / r.seconds)
 }
 
 // queueRepair leaves any entry in a less urgent queue to be skipped later.
@@ -47,9 +70,7 @@ func (m *Manager) queueRepair(e *extent, u urgency) {
 
 func (m *Manager) tickRepair() {
 	r := &m.repair
-	rate := float64(r.bytesCopied-r.bytesAtLastTick) / tickInterval.Seconds()
-	r.bytesPerSecond += (rate - r.bytesPerSecond) * tickInterval.Seconds() / rateWindow.Seconds()
-	r.bytesAtLastTick = r.bytesCopied
+	r.rate.tick(r.bytesCopied, len(r.copying) > 0)
 	r.aging.advance(m.now, m.ids.next)
 	for _, e := range m.due(r.retryAt, math.MaxInt) {
 		delete(r.retryAt, e)
@@ -183,6 +204,6 @@ func (m *Manager) replace(e *extent, slot int, n *node) {
 func (m *Manager) repairProgress() stream.RepairProgress {
 	r := &m.repair
 	return stream.RepairProgress{
-		Copying: int64(len(r.copying)), BytesLeft: r.bytesLeft, BytesCopied: r.bytesCopied, BytesPerSecond: int64(r.bytesPerSecond),
+		Copying: int64(len(r.copying)), BytesLeft: r.bytesLeft, BytesCopied: r.bytesCopied, BytesPerSecond: r.rate.bytesPerSecond(),
 	}
 }

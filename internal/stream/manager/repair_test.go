@@ -195,7 +195,7 @@ func TestVerifyRaisesNoFalseAlarmDuringChurn(t *testing.T) {
 		go func() {
 			rounds := 0
 			for ; wait.Sleep(ctx, 7*time.Millisecond) == nil; rounds++ {
-				if v, err := try(c.office, stream.Verify, rpc.None{}); err != nil || !v.Clean() {
+				if v, err := try(c.office, stream.Verify, stream.VerifyRequest{}); err != nil || !v.Clean() {
 					c.Errorf("verification found %+v, %v", v, err)
 				}
 			}
@@ -232,5 +232,43 @@ func TestAManagerWithoutStateDeletesNothing(t *testing.T) {
 		depose()
 		c.newTerm()
 		c.awaitOrder(5 * time.Second)
+	})
+}
+
+func TestAnEarlierSpellOfCopyingDoesNotSpoilTheEstimate(t *testing.T) {
+	var rate copyRate
+	copied := int64(0)
+	run := func(d time.Duration, bytesPerTick int64) {
+		for range d / tickInterval {
+			copied += bytesPerTick
+			rate.tick(copied, bytesPerTick > 0)
+		}
+	}
+	run(time.Second, 100)
+	run(time.Minute, 0)
+	if run(time.Second, 1<<20); rate.bytesPerSecond() != 0 {
+		t.Errorf("after one second there is already a rate of %d", rate.bytesPerSecond())
+	}
+	want := int64(time.Second/tickInterval) << 20
+	if run(2*time.Second, 1<<20); rate.bytesPerSecond() < want-1 || rate.bytesPerSecond() > want {
+		t.Errorf("the rate is %d, want %d", rate.bytesPerSecond(), want)
+	}
+}
+
+func TestVerifyGoesPageByPageThroughAChangeOfLeader(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		var written []stream.Extent
+		for range 5 {
+			written = append(written, c.write(stream.Rows))
+		}
+		c.manager.locked(func() { c.manager.extents[written[1].ID].length += verifyPageNodeBytes })
+		if page := c.manager.toVerify(0); c.manager.pageLength(page) != 2 {
+			c.Errorf("a page has %d extents, though the second fills it", c.manager.pageLength(page))
+		}
+		c.newTerm()
+		c.awaitUp(3)
+		if rest := call(c.office, stream.Verify, stream.VerifyRequest{From: written[2].ID}); rest.Extents != 3 || rest.Next != 0 || !rest.Clean() {
+			c.Errorf("the rest is %+v", rest)
+		}
 	})
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	verifyPageExtents = 20_000
+	verifyPageExtents, verifyPageNodeBytes = 20_000, 2 << 30
 
 	maxInspectExtents = 64
 	maxInspectBytes   = 256 << 20
@@ -22,8 +22,6 @@ const (
 	// An extent that was caught changing is read again, a few times.
 	maxVerifyRounds = 6
 	verifyPause     = 2 * tickInterval
-
-	maxProblems = 20
 )
 
 // reading is an extent's record and what its replicas were then found to hold.
@@ -34,19 +32,25 @@ type reading struct {
 	found  [stream.Replicas]*stream.Inspection // Nil without an answer.
 }
 
-func (m *Manager) verify(ctx context.Context, _ rpc.None) (result stream.Verification, err error) {
-	var ids []stream.ExtentID
-	m.locked(func() { ids = slices.Collect(maps.Keys(m.extents)) })
-	slices.Sort(ids)
-	var again []stream.ExtentID
-	for round := 1; len(ids) > 0; round++ {
-		for page := range slices.Chunk(ids, verifyPageExtents) {
-			var readings []*reading
-			m.locked(func() { readings = m.beginReadings(page) })
-			m.inspect(ctx, readings)
-			m.locked(func() { again = append(again, m.conclude(readings, round == maxVerifyRounds, &result)...) })
+func (m *Manager) verify(ctx context.Context, request stream.VerifyRequest) (result stream.Verification, err error) {
+	ids := m.toVerify(request.From)
+	m.locked(func() {
+		page := m.pageLength(ids)
+		if result.Left = int64(len(ids) - page); result.Left > 0 {
+			result.Next = ids[page]
+		} else {
+			m.verifying = nil
 		}
-		ids, again = again, nil
+		ids = ids[:page]
+	})
+	for round := 1; len(ids) > 0; round++ {
+		var readings []*reading
+		m.locked(func() { readings = m.beginReadings(ids) })
+		m.inspect(ctx, readings)
+		if ctx.Err() != nil { // The nodes' silence is then no fault of theirs.
+			break
+		}
+		m.locked(func() { ids = m.conclude(readings, round == maxVerifyRounds, &result) })
 		if len(ids) > 0 && wait.Sleep(ctx, verifyPause) != nil {
 			break
 		}
@@ -55,6 +59,31 @@ func (m *Manager) verify(ctx context.Context, _ rpc.None) (result stream.Verific
 		return result, rpc.Errorf(rpc.Unavailable, "verification was cut short: %v", context.Cause(ctx))
 	}
 	return result, m.term.Sync(ctx)
+}
+
+// toVerify returns the extents from one on, in order. It lists them once for each verification, not for each page.
+func (m *Manager) toVerify(from stream.ExtentID) (ids []stream.ExtentID) {
+	if m.locked(func() { ids = m.verifying }); from == 0 || ids == nil {
+		m.locked(func() { ids = slices.Collect(maps.Keys(m.extents)) })
+		slices.Sort(ids)
+		m.locked(func() { m.verifying = ids })
+	}
+	first, _ := slices.BinarySearch(ids, from)
+	return ids[first:]
+}
+
+// pageLength ends a page when some node has enough to read.
+func (m *Manager) pageLength(ids []stream.ExtentID) (length int) {
+	bytes := map[*node]int64{}
+	for most := int64(0); length < min(len(ids), verifyPageExtents) && most < verifyPageNodeBytes; length++ {
+		if e := m.extents[ids[length]]; e != nil {
+			for _, n := range e.nodes {
+				bytes[n] += e.length
+				most = max(most, bytes[n])
+			}
+		}
+	}
+	return length
 }
 
 func (m *Manager) beginReadings(ids []stream.ExtentID) (readings []*reading) {
@@ -100,7 +129,6 @@ func (m *Manager) inspectNode(ctx context.Context, n *node, readings []*reading)
 		if err != nil {
 			return
 		}
-		m.locked(func() { m.inspected += int64(len(batch)) })
 		for i := range found {
 			if r := batch[found[i].Extent]; r != nil {
 				r.found[slices.Index(r.nodes[:], n)] = &found[i]

@@ -84,7 +84,7 @@ func tallyFlaws(result *stream.Verification, r *reading, flaws [stream.Replicas]
 	var in racks
 	for i, member := range r.record.Replicas {
 		in = in.with(member.Rack)
-		if flaws[i] != flawless && len(result.Problems) < maxProblems {
+		if flaws[i] != flawless && len(result.Problems) < stream.MaxProblems {
 			result.Problems = append(result.Problems, fmt.Sprintf("the replica of extent %d on %s %v", r.record.ID, member.ID, flaws[i]))
 		}
 	}

@@ -19,8 +19,13 @@ export function showVerdict({ level, summary, causes }) {
   document.title = `${level} · Strake`;
 }
 
-export function showRepair({ repair, repair_peak: peak }) {
-  byId("repair").hidden = !repair.bytes_left;
+export function showRepair({ repair, repair_peak: peak, space }) {
+  byId("repair").hidden = !repair.bytes_left && !space.balance_bytes_left;
+  byId("repair-bar").hidden = !repair.bytes_left;
+  if (!repair.bytes_left) {
+    byId("repair-text").replaceChildren(`Rebalancing: ${bytes(space.balance_bytes_left)} to go`);
+    return;
+  }
   const pace = repair.seconds_left ? `about ${duration(repair.seconds_left)} left, at ${bytes(repair.bytes_per_second)}/s` : "not copying yet";
   byId("repair-text").replaceChildren(`Repair: ${bytes(repair.bytes_left)} to go `, small(`· ${pace}`));
   byId("repair-bar").value = peak ? 1 - repair.bytes_left / peak : 0;
@@ -35,7 +40,7 @@ export function showFigures(overview, traffic) {
     ["Errors a second", traffic && whole(traffic.errors_per_second), "5xx"],
     ["Nodes up", whole(disks.length), `of ${whole(nodes.length)}`],
     ["Ranges", whole(overview.ranges), overview.balancing ? "balancer on" : "balancer off"],
-    ["On disk", bytes(disks.reduce((sum, n) => sum + n.used_bytes, 0)), `${brief(overview.extents.total)} extents`],
+    ["On disk", bytes(overview.space.used_bytes), `${bytes(overview.space.free_bytes)} free`],
   ];
   byId("figures").replaceChildren(...figures.map(([name, value, aside]) =>
     element("div", {}, element("dt", {}, name), element("dd", {}, value || "–", small(aside || "")))));
@@ -69,6 +74,7 @@ function nodeCell(n, busiest, leads) {
     `${n.roles.join(", ")} at ${n.address}`,
     serves && `${whole(n.ranges)} ranges, ${whole(n.requests_per_second)} requests a second`,
     n.roles.includes("extent") && `${whole(n.replicas)} replicas, ${bytes(n.used_bytes)} used, ${bytes(n.free_bytes)} free`,
+    ...(n.disks?.length > 1 ? n.disks : []).map((d) => `${d.path}: ${d.failure ?? `${bytes(d.free_bytes)} free`}`),
     n.version,
   ]);
   return cell;

@@ -1,0 +1,43 @@
+package admin
+
+import (
+	"time"
+
+	"strake/internal/stream"
+)
+
+// Space sums up the disks of the nodes that are up.
+type Space struct {
+	UsedBytes int64 `json:"used_bytes"`
+	FreeBytes int64 `json:"free_bytes"`
+	RoomBytes int64 `json:"room_bytes"` // What clients could still store, given that it goes to three racks.
+
+	BalanceBytesLeft int64 `json:"balance_bytes_left"` // To move to the nodes that hold far less than their share.
+
+	// ScrubbedAt is a time since which every replica has been read and checked. It is zero until that is so.
+	ScrubbedAt time.Time `json:"scrubbed_at,omitzero"`
+}
+
+func describeSpace(streams stream.ClusterStatus) Space {
+	space, scrubbed := Space{RoomBytes: streams.RoomBytes, BalanceBytesLeft: streams.BalanceBytesLeft}, int64(-1)
+	for _, n := range streams.Nodes {
+		if !n.Up || n.Duty == stream.Removed {
+			continue
+		}
+		space.UsedBytes, space.FreeBytes = space.UsedBytes+n.UsedBytes, space.FreeBytes+n.FreeBytes
+		for _, d := range n.Disks {
+			if d.Failure == "" && (scrubbed < 0 || d.ScrubbedAt < scrubbed) {
+				scrubbed = d.ScrubbedAt
+			}
+		}
+	}
+	space.ScrubbedAt = timeOrZero(scrubbed)
+	return space
+}
+
+func timeOrZero(unixSeconds int64) time.Time {
+	if unixSeconds <= 0 {
+		return time.Time{}
+	}
+	return time.Unix(unixSeconds, 0).UTC()
+}

@@ -1,0 +1,84 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"strake/internal/coordinator"
+)
+
+// Upgrade is the cluster's format, and how far its nodes could go.
+type Upgrade struct {
+	Format coordinator.Format `json:"format"`
+	Next   coordinator.Format `json:"can_finalize_to,omitempty"` // Zero unless every node has answered, and knows a newer one.
+	Nodes  []NodeBuild        `json:"nodes"`
+}
+
+// NodeBuild is what a node runs. It has only an ID if the node does not answer.
+type NodeBuild struct {
+	ID           string             `json:"id"`
+	Version      string             `json:"version,omitempty"`
+	NewestFormat coordinator.Format `json:"newest_format,omitempty"`
+}
+
+// Upgrade asks every node that has not been removed.
+func (c *Client) Upgrade(ctx context.Context) (Upgrade, error) {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return Upgrade{}, err
+	}
+	c.Coordinators(ctx) // For their rosters.
+	return describeUpgrade(c.Roster.Current().Format, status.Nodes), nil
+}
+
+func describeUpgrade(format coordinator.Format, nodes []NodeStatus) Upgrade {
+	u := Upgrade{Format: format}
+	for _, n := range nodes {
+		if !n.IsRemoved() {
+			if u.Nodes = append(u.Nodes, NodeBuild{n.ID, n.Version, n.NewestFormat}); len(u.Nodes) == 1 || n.NewestFormat < u.Next {
+				u.Next = n.NewestFormat
+			}
+		}
+	}
+	if u.Next <= format {
+		u.Next = 0
+	}
+	return u
+}
+
+// Obstacle says why the format cannot be raised, unless it can or no node knows a newer one.
+func (u Upgrade) Obstacle() error {
+	var silent, behind []string
+	for _, n := range u.Nodes {
+		if n.NewestFormat == 0 {
+			silent = append(silent, n.ID)
+		} else if n.NewestFormat <= u.Format {
+			behind = append(behind, n.ID)
+		}
+	}
+	if len(silent) > 0 {
+		return fmt.Errorf("there is no answer from %s; bring each back, or remove it", strings.Join(silent, ", "))
+	}
+	if len(behind) > 0 && len(behind) < len(u.Nodes) {
+		return fmt.Errorf("the build on %s knows no format after %d", strings.Join(behind, ", "), u.Format)
+	}
+	return nil
+}
+
+// Finalize raises the cluster's format as far as every node allows, for good. The nodes hear of it by
+// gossip. One that has gone back to an older build meanwhile then stops.
+func (c *Client) Finalize(ctx context.Context) (coordinator.Format, error) {
+	u, err := c.Upgrade(ctx)
+	if err = cmp.Or(err, u.Obstacle()); err != nil {
+		return 0, err
+	}
+	roster := c.Roster.Current()
+	roster.Format = max(roster.Format, u.Next)
+	if c.Roster.Hear(roster); answering(c.Coordinators(ctx)) < roster.Quorum() {
+		return 0, errors.New("too few coordinators have heard of the new format, though some may have; run this again")
+	}
+	return roster.Format, nil
+}

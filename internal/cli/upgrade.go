@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"strake/internal/admin"
+	"strake/internal/local"
+)
+
+func upgradeCommand() *cobra.Command {
+	return group("upgrade", "See which builds the nodes run, and raise the cluster's format once all are new",
+		onCluster(&cobra.Command{Use: "status", Short: "Show each node's build, and the cluster's format", Args: cobra.NoArgs}, showUpgrade),
+		onCluster(&cobra.Command{Use: "finalize", Short: "Use the newest format that every node knows; there is no way back", Args: cobra.NoArgs}, finalizeUpgrade))
+}
+
+func showUpgrade(cmd *cobra.Command, client *admin.Client, _ []string) error {
+	u, err := client.Upgrade(cmd.Context())
+	if err != nil {
+		return err
+	}
+	return show(cmd, u, func(w io.Writer) {
+		fmt.Fprintf(w, "The cluster has format %d. ", u.Format)
+		if err := u.Obstacle(); err != nil {
+			fmt.Fprintf(w, "It cannot be raised: %v.\n", err)
+		} else if u.Next > 0 {
+			fmt.Fprintf(w, "Every node knows %d, which strake upgrade finalize brings into use.\n", u.Next)
+		} else {
+			fmt.Fprintln(w, "No node knows a newer one.")
+		}
+		fmt.Fprintln(w, "\nNODE\tBUILD\tNEWEST FORMAT")
+		for _, n := range u.Nodes {
+			fmt.Fprintf(w, "%s\t%s\t%d\n", n.ID, cmp.Or(n.Version, "no answer"), n.NewestFormat)
+		}
+	})
+}
+
+func finalizeUpgrade(cmd *cobra.Command, client *admin.Client, _ []string) error {
+	format, err := client.Finalize(cmd.Context())
+	if err != nil {
+		return err
+	}
+	client.Cluster.Coordinators.Format = format
+	if err := local.Save(client.Cluster); err != nil {
+		return err
+	}
+	return report(cmd, map[string]any{"format": format}, "The cluster has format %d, and a build that does not know it will refuse to run.", format)
+}
