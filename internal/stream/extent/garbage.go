@@ -10,13 +10,8 @@ import (
 	"strake/internal/wait"
 )
 
-const (
-	// A disk that discards what is freed serves nothing else meanwhile, so files are freed in steps.
-	freeStepBytes = 1 << 20
-
-	// Deleting has fallen behind once one pass has lasted this long.
-	maxGarbagePass = 5 * time.Second
-)
+// A disk that discards what is freed serves nothing else meanwhile, so files are freed in steps.
+const freeStepBytes = 1 << 20
 
 // removeGarbage deletes files, in the lowest class unless it has fallen behind or room is short.
 func (s *store) removeGarbage() {
@@ -27,8 +22,8 @@ func (s *store) removeGarbage() {
 		s.mu.Unlock()
 		began := time.Now()
 		schedule := func(step func() error) error {
-			class := admission.Scrub
-			if short || time.Since(began) > maxGarbagePass {
+			class := raisedIfBehind(began, admission.Scrub, admission.Flush)
+			if short {
 				class = admission.Flush
 			}
 			return s.scheduler.Run(s.ctx, class, 0, func(_, _ int64) error { return step() })

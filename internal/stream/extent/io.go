@@ -2,6 +2,7 @@ package extent
 
 import (
 	"context"
+	"time"
 
 	"strake/internal/admission"
 	"strake/internal/disk"
@@ -22,6 +23,15 @@ func classOf(named admission.Class, bytes int64) admission.Class {
 		return admission.Bulk
 	}
 	return admission.Command
+}
+
+// raisedIfBehind gives the class for a pass of the store's own upkeep, which must keep up with its clients.
+func raisedIfBehind(began time.Time, usual, raised admission.Class) admission.Class {
+	const maxPass = 3 * time.Second
+	if time.Since(began) > maxPass {
+		return raised
+	}
+	return usual
 }
 
 // writeFile durably writes parts, one after another, from offset. If that fails it gives the room back.

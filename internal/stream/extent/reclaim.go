@@ -106,8 +106,9 @@ func (s *store) spill(below uint64) error {
 	}
 	s.mu.Unlock()
 
+	began := time.Now()
 	for r, pieces := range old {
-		if err := s.spillReplica(r, pieces); err != nil {
+		if err := s.spillReplica(raisedIfBehind(began, admission.Flush, admission.Command), r, pieces); err != nil {
 			return err
 		}
 	}
@@ -116,18 +117,18 @@ func (s *store) spill(below uint64) error {
 
 // spillReplica copies pieces to r's file. Where the journal has lost bytes the
 // file is left with zeros, which fail their checksums.
-func (s *store) spillReplica(r *replica, pieces []piece) error {
+func (s *store) spillReplica(class admission.Class, r *replica, pieces []piece) error {
 	for len(pieces) > 0 && s.ctx.Err() == nil {
 		run := pieces[:contiguous(pieces, maxUnsyncedBytes)]
 		pieces = pieces[len(run):]
 		from, to := run[0].offset, run[len(run)-1].end()
 		places, _ := locate(run, from, to)
 		stored := make([]byte, to-from)
-		readErr := s.readJournal(admission.Flush, stored, places)
+		readErr := s.readJournal(class, stored, places)
 		if readErr != nil && !disk.IsFault(readErr) {
 			return readErr
 		}
-		err := s.writeFile(s.ctx, access{admission.Flush, throughCache}, r.file, from, stored)
+		err := s.writeFile(s.ctx, access{class, throughCache}, r.file, from, stored)
 		if err != nil && !errors.Is(err, errFileGone) {
 			return err
 		}
