@@ -27,6 +27,9 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [extent-journal](extent-journal.md) | Logs live in one group-committed journal on each node, not in a file each. |
 | [disks-that-lie](disks-that-lie.md) | Checksums cover where bytes belong, idle disks are probed, and coordinators hold space back. |
 | [sharing-the-disk](sharing-the-disk.md) | Bulk writes and deletions go in small steps, so that the journal's syncs do not queue behind them. |
+| [disk-scheduler](disk-scheduler.md) | One scheduler for each disk replaced those paces, with a budget that it finds by pausing to see how quick syncs can be. |
+| [direct-reads](direct-reads.md) | Cold blocks are read past the page cache, in batches, with no thread waiting. |
+| [many-disks](many-disks.md) | Each disk is a complete store, and the stream manager knows only nodes. |
 | [missing-records](missing-records.md) | Only a record deletes a replica, and the record of deleted extents is kept for good. |
 | [repair-and-placement](repair-and-placement.md) | Replicas are placed at random, not in copysets, and repair stores nothing of its own. |
 
