@@ -8,7 +8,7 @@ slower than that. Work that clients cause has a guarantee that the budget cannot
 
 Six things paced themselves, each by its own rule: tables went one piece at a time, copies rested by their own write times and were also held to
 32 MiB/s by the manager, deletion rested eight times as long as it worked, spills went one at a time, and the scrub kept to a rate. None knew of the others, or of what the
-disk could do. Repair was slow on an idle cluster, and on a busy one it raised p99 by up to three times.
+disk could do. Repair was slow on an idle cluster, and on a busy one it could double p99.
 
 ## What the disk does
 
@@ -35,8 +35,8 @@ machine at 3,000 requests/s, one run each:
 
 | | p99, ms | copying, MB/s |
 | --- | --- | --- |
-| the old pacing | 2.8, then 6.3 | about 160 |
-| 1 ms more allowed | 3.0, then 10.2 | about 280 |
+| the old pacing | 2.8, then 5.8 | not recorded |
+| 1 ms more allowed | 2.9, then 8.1 | 460 |
 | nothing more allowed | 3.5, then 4.5 | 110 |
 
 With five nodes on a 32-core machine at 50,000 requests/s, three runs each in turn:
@@ -47,19 +47,19 @@ With five nodes on a 32-core machine at 50,000 requests/s, three runs each in tu
 | 0.2 ms more allowed | 1.0, 1.4, 1.2 | 57 to 91 |
 
 That met the target for the wrong reason. The budget sat at its minimum from start to end, even when copying did no harm: under load a sync is *always* slower than
-the best of the last 20 s. There was no feedback left, only a fixed rate. And with the slack that freed it, p99 tripled.
+the best of the last 20 s. There was no feedback left, only a fixed rate. And with the slack that freed it, p99 nearly tripled.
 
 **Then, as BBR does (5709c32):** stop, and measure the base under the present load. Nodes that share a disk would each take the others' delay for the base, and add their own on top,
 so pauses follow the wall clock and all take them together. On the 8-core machine again:
 
 | | p99, ms | copying, MB/s |
 | --- | --- | --- |
-| the old pacing | 2.8, then 7.7 | 230 |
+| the old pacing | 6.1 and falling to 2.8, then 7.5 | 230 |
 | syncs may be 15% slower | 2.6, then 3.1 | 160 |
 | 35% slower | 2.6, then 4.1 | 280 |
 
 We chose 20%. These are the only three of nine runs in which the host was quiet. In the others p99 was between 7 and 50 ms before any copying; there the four runs with the scheduler
-rose by at most 1.5 times, and the old pacing by 1.4 and 3.4. **The final rule has not been run on the large machine, nor through the loss of a real rack.**
+rose by at most 1.4 times, and the two with the old pacing by 1.0 and 3.4. **The final rule has not been run on the large machine, nor through the loss of a real rack.**
 
 ## What it costs
 
