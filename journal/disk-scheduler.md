@@ -61,8 +61,19 @@ so pauses follow the wall clock and all take them together. On the 8-core machin
 We chose 20%. These are the only three of nine runs in which the host was quiet. In the others p99 was between 7 and 50 ms before any copying; there the four runs with the scheduler
 rose by at most 1.4 times, and the two with the old pacing by 1.0 and 3.4. **The final rule has not been run on the large machine, nor through the loss of a real rack.**
 
+## Large uploads
+
+Eight clients put blobs of 16 MiB to three nodes on the 8-core machine, alone and then beside 1,000 row requests a second. Three runs each, in turn:
+
+| in flight whatever the budget | puts a second, alone | beside the rows | the rows' p99, ms |
+| --- | --- | --- | --- |
+| no scheduler | 28 to 37 | 17 to 24 | 42 to 156 |
+| 4 MiB | 31 to 35 | 15 to 22 | 34 to 135 |
+| **1 MiB** | 28 to 31 | 16 to 19 | 15 to 22 |
+
 ## What it costs
 
+- Large uploads are about a fifth slower when they have the cluster to themselves, since their own commits are syncs to protect.
 - Repair yields. On a disk where any step doubles a sync it gets a sixteenth of the time, unless an extent is down to one copy.
 - Background work stops for an eighth of the time while the journal is in use.
 - A table's writer can no longer tell a slow replica from a queue. It waits for any node that is judged healthy.
