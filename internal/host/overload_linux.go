@@ -18,11 +18,29 @@ const fullProcessShare, fullMachineShare = 0.85, 0.9
 // used nearly all the processors that Go allows it, or those that it may run on were hardly ever
 // idle. A process that is paused or throttled is neither. The function is not safe for concurrent use.
 func Overloaded() func() bool {
-	last := readUsage()
+	last, processors := readUsage(), runtime.GOMAXPROCS(0)
 	return func() bool {
 		earlier := last
 		last = readUsage()
-		return last.overloadedSince(earlier, runtime.GOMAXPROCS(0))
+		return last.overloadedSince(earlier, processors)
+	}
+}
+
+// idleInterval keeps an idle node from spending much on finding that out.
+const idleInterval = time.Second
+
+// IdleProcessors returns a function that gives how many more processors this process could lately
+// have used: what it left of those that Go allows it, or what was idle of those that it may run
+// on, if that is less. The function is not safe for concurrent use.
+func IdleProcessors() func() float64 {
+	last, processors := readUsage(), runtime.GOMAXPROCS(0)
+	idle := float64(processors)
+	return func() float64 {
+		if earlier := last; time.Since(earlier.at) >= idleInterval {
+			last = readUsage()
+			idle = last.idleSince(earlier, processors)
+		}
+		return idle
 	}
 }
 
@@ -39,12 +57,25 @@ func (u usage) overloadedSince(earlier usage, processors int) bool {
 		float64(u.busyTicks-earlier.busyTicks) > fullMachineShare*float64(u.allTicks-earlier.allTicks)
 }
 
-func readUsage() usage {
-	u := usage{at: time.Now()}
-	var own syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &own) == nil {
-		u.process = time.Duration(own.Utime.Nano() + own.Stime.Nano())
+func (u usage) idleSince(earlier usage, processors int) float64 {
+	const tick = 10 * time.Millisecond
+	elapsed := u.at.Sub(earlier.at)
+	idle := elapsed*time.Duration(processors) - (u.process - earlier.process)
+	if all := u.allTicks - earlier.allTicks; all > 0 {
+		idle = min(idle, time.Duration(all-(u.busyTicks-earlier.busyTicks))*tick)
 	}
+	return max(idle.Seconds()/elapsed.Seconds(), 0)
+}
+
+// processTime is the processor time that this process has used.
+func processTime() time.Duration {
+	var own syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own) // It fails only for bad arguments.
+	return time.Duration(own.Utime.Nano() + own.Stime.Nano())
+}
+
+func readUsage() usage {
+	u := usage{at: time.Now(), process: processTime()}
 	var allowed unix.CPUSet
 	if stat, err := os.ReadFile("/proc/stat"); err == nil && unix.SchedGetaffinity(0, &allowed) == nil {
 		u.busyTicks, u.allTicks = countTicks(stat, allowed.IsSet)

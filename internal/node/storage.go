@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"runtime"
 
 	"strake/internal/admin"
 	"strake/internal/backup"
@@ -51,7 +50,7 @@ func (p *process) addPartitionServer(streams *client.Client) {
 	s := server.New(server.Config{
 		Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Streams: streams, Application: object.Application(),
 		Admission: p.admission, MemoryBytes: p.config.serverMemory(), WallClock: p.outside.wallClock, Log: p.log.With("role", admin.Partition),
-		IdleProcessors: host.IdleProcessors(runtime.GOMAXPROCS(0)),
+		IdleProcessors: host.IdleProcessors(),
 	})
 	p.sources.Server = s.Stats
 	p.parts = append(p.parts, part{"partition server", infallible(s.Run), waitingUntil(s.Ready, "the partition manager has not answered it")})

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"runtime"
@@ -84,6 +85,14 @@ func tuneRuntime(config *Config) {
 	if config.Has(admin.Partition) && unset("GOMEMLIMIT") {
 		limitMemory(max(min(config.memoryBudget()*heapPercent/100, config.memoryBudget()-programBytes), minHeapBytes))
 	}
+}
+
+// addTuning lets a storage node that is nearly idle run on one processor.
+func (p *process) addTuning() error {
+	if !p.config.Has(admin.Coordinator) && os.Getenv("GOMAXPROCS") == "" {
+		p.parts = append(p.parts, part{name: "tuning", run: infallible(func(ctx context.Context) { host.FitProcessors(ctx, p.admission.Delay) })})
+	}
+	return nil
 }
 
 // limitMemory holds the runtime to limit, except that after each collection it makes sure of some
