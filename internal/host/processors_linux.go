@@ -11,49 +11,63 @@ import (
 const (
 	fitInterval = 100 * time.Millisecond
 
-	// A process keeps to one processor once it has used less than narrowBelow of one for
-	// narrowAfter. It takes them all again as soon as it uses more than widenAbove.
+	// A process keeps to one processor once it has used less than narrowBelow of one for narrowAfter, while
+	// more than crowdedAbove of its machine was in use. It takes them all again as soon as it uses more than widenAbove.
 	narrowBelow, widenAbove = 0.35, 0.6
 	narrowAfter             = 2 * time.Second
+	crowdedAbove            = 0.6
 
 	// On a crowded machine a process may be given too little time to pass widenAbove. Then its backlog shows its need.
 	widenBacklog = 10 * time.Millisecond
 )
 
-// FitProcessors has the process run on one processor whenever that is ample, until ctx ends.
-// Backlog says how long its work has been waiting.
+// FitProcessors has the process run on one processor while that is ample and others need the
+// machine, until ctx ends. Backlog says how long its work has been waiting.
 //
 // Each time one goroutine wakes another, Go wakes a thread to look for work, if it has a processor
-// to spare. That thread seldom finds any, and in a process that serves a trickle of requests
-// it takes a quarter of the time. Whatever is sized by GOMAXPROCS must be made before this is called.
+// to spare. In a process that serves a trickle that thread seldom finds any, and it takes time
+// from the neighbours. Where there is time to spare it is left alone, since it shortens the slowest answers.
+//
+// Whatever is sized by GOMAXPROCS must be made before this is called.
 func FitProcessors(ctx context.Context, backlog func() time.Duration) {
 	all := runtime.GOMAXPROCS(0)
-	var f fit
-	then, used := time.Now(), processTime()
-	for range wait.Beats(ctx, fitInterval) {
-		now, total := time.Now(), processTime()
-		if wasNarrow := f.narrow; f.observe(max(now.Sub(then), fitInterval), total-used, backlog()) && !wasNarrow {
+	for ctx.Err() == nil {
+		before := readUsage()
+		if wait.Sleep(ctx, narrowAfter) == nil && readUsage().mayNarrowSince(before) && backlog() < widenBacklog {
 			runtime.GOMAXPROCS(1)
-		} else if wasNarrow && !f.narrow {
+			awaitNeed(ctx, backlog)
 			runtime.GOMAXPROCS(all)
 		}
-		then, used = now, total
 	}
-	runtime.GOMAXPROCS(all)
 }
 
-// fit decides whether one processor is enough.
-type fit struct {
-	narrow        bool
-	elapsed, used time.Duration // Since the process was last busy, or was last judged.
+func (u usage) mayNarrowSince(earlier usage) bool {
+	return u.processShareSince(earlier) < narrowBelow && u.machineShareSince(earlier) > crowdedAbove
 }
 
-func (f *fit) observe(elapsed, used, backlog time.Duration) (narrow bool) {
-	f.elapsed, f.used = f.elapsed+elapsed, f.used+used
-	if float64(used) > widenAbove*float64(elapsed) || backlog > widenBacklog {
-		*f = fit{}
-	} else if f.elapsed >= narrowAfter {
-		*f = fit{narrow: f.narrow || float64(f.used) < narrowBelow*float64(f.elapsed)}
+// awaitNeed returns once one processor is not enough, or the machine has emptied.
+func awaitNeed(ctx context.Context, backlog func() time.Duration) {
+	machine := readUsage()
+	for last := machine; wait.Sleep(ctx, fitInterval) == nil; {
+		now := usage{at: time.Now(), process: processTime()}
+		if now.processShareSince(last) > widenAbove || backlog() >= widenBacklog {
+			return
+		}
+		if last = now; now.at.Sub(machine.at) >= narrowAfter {
+			earlier := machine
+			if machine = readUsage(); machine.machineShareSince(earlier) < crowdedAbove/2 {
+				return
+			}
+		}
 	}
-	return f.narrow
+}
+
+// processShareSince is in processors.
+func (u usage) processShareSince(earlier usage) float64 {
+	return float64(u.process-earlier.process) / float64(u.at.Sub(earlier.at))
+}
+
+// machineShareSince is 0 if the system does not tell.
+func (u usage) machineShareSince(earlier usage) float64 {
+	return float64(u.busyTicks-earlier.busyTicks) / float64(max(1, u.allTicks-earlier.allTicks))
 }

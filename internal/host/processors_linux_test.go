@@ -1,40 +1,36 @@
 package host
 
 import (
-	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
-func TestOneProcessorIsUsedOnlyWhileItIsAmple(t *testing.T) {
-	type beat struct {
-		percent int // Of one processor.
-		backlog time.Duration
-	}
-	lasting := func(percent int, d time.Duration) []beat {
-		return slices.Repeat([]beat{{percent: percent}}, int(d/fitInterval))
-	}
-	trickle := lasting(10, narrowAfter)
+func TestOnlyAQuietProcessOnACrowdedMachineKeepsToOneProcessor(t *testing.T) {
+	before := usage{at: time.Now()}
 	for name, tc := range map[string]struct {
-		beats  []beat
-		narrow bool
+		after usage
+		want  bool
 	}{
-		"a trickle":              {trickle, true},
-		"not for long":           {trickle[1:], false},
-		"half busy":              {lasting(50, time.Minute), false},
-		"half busy, from narrow": {slices.Concat(trickle, lasting(50, time.Minute)), true},
-		"a surge":                {slices.Concat(trickle, []beat{{percent: 90}}), false},
-		"just after it":          {slices.Concat(trickle, []beat{{percent: 90}}, trickle[1:]), false},
-		"starved of time":        {slices.Concat(trickle, []beat{{10, time.Second}}), false},
+		"a trickle among many":    {usage{process: 200 * time.Millisecond, busyTicks: 700, allTicks: 800}, true},
+		"a trickle by itself":     {usage{process: 200 * time.Millisecond, busyTicks: 20, allTicks: 800}, false},
+		"half busy among many":    {usage{process: 500 * time.Millisecond, busyTicks: 700, allTicks: 800}, false},
+		"the system does not say": {usage{}, false},
 	} {
-		var f fit
-		for _, b := range tc.beats {
-			f.observe(fitInterval, fitInterval*time.Duration(b.percent)/100, b.backlog)
-		}
-		if f.narrow != tc.narrow {
-			t.Errorf("%s: narrow is %t", name, f.narrow)
+		if tc.after.at = before.at.Add(time.Second); tc.after.mayNarrowSince(before) != tc.want {
+			t.Errorf("%s: want %t", name, tc.want)
 		}
 	}
+}
+
+func TestABacklogEndsTheUseOfOneProcessorAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		awaitNeed(t.Context(), func() time.Duration { return time.Second })
+		if took := time.Since(began); took > fitInterval {
+			t.Errorf("it took %v", took)
+		}
+	})
 }
 
 func TestIdleProcessorsAreTheLesserOfOursAndTheMachines(t *testing.T) {

@@ -87,7 +87,7 @@ func tuneRuntime(config *Config) {
 	}
 }
 
-// addTuning lets a storage node that is nearly idle run on one processor.
+// addTuning lets a storage node that is nearly idle leave a crowded machine's processors to its neighbours.
 func (p *process) addTuning() error {
 	if !p.config.Has(admin.Coordinator) && os.Getenv("GOMAXPROCS") == "" {
 		p.parts = append(p.parts, part{name: "tuning", run: infallible(func(ctx context.Context) { host.FitProcessors(ctx, p.admission.Delay) })})
