@@ -34,7 +34,7 @@ func (c Call) reply(body []byte, given bool) {
 	if c.local != nil {
 		c.local(Reply{Body: body, owned: given}, nil)
 	} else {
-		c.out.send(c.id, uint16(OK), nil, body, given)
+		c.out.push(c.id, uint16(OK), nil, body, given)
 	}
 }
 
@@ -44,5 +44,5 @@ func (c Call) Fail(err error) {
 		c.local(Reply{}, &Error{CodeOf(err), err.Error()})
 		return
 	}
-	c.out.send(c.id, uint16(CodeOf(err)), []byte(err.Error()), nil, false)
+	c.out.push(c.id, uint16(CodeOf(err)), []byte(err.Error()), nil, false)
 }

@@ -61,14 +61,3 @@ func (r *rationed) Read(b []byte) (int, error) {
 	r.left -= n
 	return n, err
 }
-
-// beneathTLS returns the connection that carries conn's bytes.
-func beneathTLS(conn net.Conn) net.Conn {
-	switch c := conn.(type) {
-	case secured:
-		return c.beneath.Conn
-	case *tls.Conn:
-		return c.NetConn()
-	}
-	return conn
-}

@@ -39,29 +39,22 @@ type link struct {
 }
 
 func (l *link) send(method uint16, head, body []byte, done Done) error {
-	direct, err := l.enqueue(method, head, body, done)
-	if direct {
-		l.out.flush()
-	}
-	return err
-}
-
-func (l *link) enqueue(method uint16, head, body []byte, done Done) (direct bool, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.broken != nil {
-		return false, Errorf(Unreachable, "%s: %v", l.peer.addr, l.broken)
+		return Errorf(Unreachable, "%s: %v", l.peer.addr, l.broken)
 	}
 	if l.out.full() {
-		return false, Errorf(Busy, "too much is already queued for %s", l.peer.addr)
+		return Errorf(Busy, "too much is already queued for %s", l.peer.addr)
 	}
 	l.lastID++
 	l.pending[l.lastID] = done
+	l.out.push(l.lastID, method, head, body, false)
 	if !l.watching {
 		l.watching, l.silence = true, 0
 		time.AfterFunc(watchInterval, l.watch)
 	}
-	return l.out.push(l.lastID, method, head, body, false), nil
+	return nil
 }
 
 // run dials, and then reads replies until the connection breaks.
@@ -122,7 +115,7 @@ func (l *link) watch() {
 		return
 	}
 	if l.silence%pingAfter == 0 {
-		l.out.send(0, pingTag, nil, nil, false)
+		l.out.push(0, pingTag, nil, nil, false)
 	}
 	time.AfterFunc(watchInterval, l.watch)
 }

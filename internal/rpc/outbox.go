@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"strake/internal/buffer"
 	"strake/internal/socket"
@@ -20,9 +19,6 @@ const (
 
 	// Bodies of at least this size are sent from where they lie.
 	uncopiedBodyBytes = 8 << 10
-	// A frame is written by its sender only on a connection that has been quiet for this long. On a busier one it may get company.
-	quietAfter = 300 * time.Microsecond
-
 	// maxKeptBytes bounds the memory that a connection keeps between writes.
 	maxKeptBytes = 256 << 10
 )
@@ -34,14 +30,6 @@ type outbox struct {
 	changed sync.Cond
 	waiting sendQueue
 	closed  bool
-
-	// Whoever sets writing has the use of the rest.
-	writing bool
-	conn    net.Conn
-	traffic *atomic.Int64
-	wroteAt time.Time
-	sending sendQueue
-	pieces  net.Buffers
 }
 
 // sendQueue is frames in order: their bytes, less the bodies that were too large to copy.
@@ -64,12 +52,11 @@ func newOutbox() *outbox {
 }
 
 // push queues a frame. With recycle, body goes to the buffer pool once it is sent.
-// If it reports true the caller must call flush, which does not block.
-func (o *outbox) push(id uint64, tag uint16, head, body []byte, recycle bool) (direct bool) {
+func (o *outbox) push(id uint64, tag uint16, head, body []byte, recycle bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.closed {
-		return false
+		return
 	}
 	q := &o.waiting
 	if q.size > maxBacklogBytes && len(body) >= uncopiedBodyBytes { // Requests never get this far.
@@ -88,43 +75,10 @@ func (o *outbox) push(id uint64, tag uint16, head, body []byte, recycle bool) (d
 			buffer.Put(body)
 		}
 	}
-	first := q.size == 0
-	q.size += headerBytes + size
-	if !first || o.writing {
-		return false
-	}
-	// Waking the writer would wake a thread too, which costs as much as the write.
-	if o.conn != nil && socket.TakesAtOnce(beneathTLS(o.conn), q.size) && time.Since(o.wroteAt) >= quietAfter {
-		o.takeLocked()
-		return true
-	}
-	o.changed.Broadcast()
-	return false
-}
-
-// send is push for a caller that holds no lock.
-func (o *outbox) send(id uint64, tag uint16, head, body []byte, recycle bool) {
-	if o.push(id, tag, head, body, recycle) {
-		o.flush()
-	}
-}
-
-func (o *outbox) takeLocked() { o.writing, o.sending, o.waiting = true, o.waiting, o.sending }
-
-// flush writes the frames that were taken.
-func (o *outbox) flush() {
-	o.pieces = o.sending.appendPieces(o.pieces[:0])
-	_, err := socket.WriteAll(o.conn, o.pieces)
-	o.traffic.Add(int64(o.sending.size))
-	clear(o.pieces)
-	o.sending.reset()
-
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.writing, o.wroteAt, o.closed = false, time.Now(), o.closed || err != nil
-	if o.waiting.size > 0 || o.closed {
+	if q.size == 0 {
 		o.changed.Broadcast()
 	}
+	q.size += headerBytes + size
 }
 
 func (o *outbox) full() bool {
@@ -153,23 +107,29 @@ func (o *outbox) close() {
 func (o *outbox) drainTo(conn net.Conn, traffic *atomic.Int64) {
 	defer conn.Close()
 	defer o.close()
-	o.mu.Lock()
-	o.conn, o.traffic = conn, traffic
-	o.mu.Unlock()
+	var sending sendQueue
+	var pieces net.Buffers
 	for o.awaitFrames() {
 		runtime.Gosched() // Goroutines that are ready to run may have frames to add.
 		o.mu.Lock()
-		o.takeLocked()
+		sending, o.waiting = o.waiting, sending
 		o.changed.Broadcast()
 		o.mu.Unlock()
-		o.flush()
+
+		pieces = sending.appendPieces(pieces[:0])
+		if _, err := socket.WriteAll(conn, pieces); err != nil {
+			return
+		}
+		traffic.Add(int64(sending.size))
+		clear(pieces)
+		sending.reset()
 	}
 }
 
 func (o *outbox) awaitFrames() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for (o.waiting.size == 0 || o.writing) && !o.closed {
+	for o.waiting.size == 0 && !o.closed {
 		o.changed.Wait()
 	}
 	return !o.closed

@@ -248,18 +248,6 @@ func (c *conn) writeAll(buffers net.Buffers) (written int, err error) {
 	return written, c.failure("write", err)
 }
 
-func (c *conn) takesAtOnce(bytes int) bool {
-	const leastSendBuffer = 4 << 10
-	if bytes > leastSendBuffer || c.poller.batching.Load() {
-		return false
-	}
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	var unacknowledged int32
-	_, _, errno := unix.RawSyscall(unix.SYS_IOCTL, uintptr(c.fd), unix.SIOCOUTQ, uintptr(unsafe.Pointer(&unacknowledged)))
-	return !c.closed.Load() && errno == 0 && int(unacknowledged)+bytes <= leastSendBuffer
-}
-
 func (c *conn) send(buffers net.Buffers) (int, error) {
 	if first := buffers[0]; len(buffers) == 1 {
 		return c.call(unix.SYS_SENDTO, unsafe.Pointer(&first[0]), min(len(first), maxTransferBytes), unix.MSG_NOSIGNAL)

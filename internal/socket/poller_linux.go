@@ -27,13 +27,12 @@ const (
 // its goroutine sleeps in Go's poller, on a second set, the bell, which holds a
 // timer and the first set. Each rings only once after it has been armed.
 type poller struct {
-	sockets  int // An epoll set.
-	timer    int
-	bell     int
-	bellIn   *os.File // The bell, as Go's poller knows it.
-	started  time.Time
-	batching atomic.Bool
-	horizon  atomic.Int64 // Since started. Only the deadlines before it have timers.
+	sockets int // An epoll set.
+	timer   int
+	bell    int
+	bellIn  *os.File // The bell, as Go's poller knows it.
+	started time.Time
+	horizon atomic.Int64 // Since started. Only the deadlines before it have timers.
 
 	// polledAt, since started, is no later than the start of the last poll that left no event
 	// behind. So whatever a later poll reports has arrived after it.
@@ -127,11 +126,7 @@ func (p *poller) run() {
 		}
 		p.polledAt.Store(int64(now.Sub(p.started)))
 		deadline := now.Add(idlePollInterval)
-		interval := pace.observe(n, now.Sub(p.started))
-		if p.batching.Load() != (interval > 0) {
-			p.batching.Store(interval > 0)
-		}
-		if interval > 0 {
+		if interval := pace.observe(n, now.Sub(p.started)); interval > 0 {
 			// Go's timers are coarse while it is idle, and it does not look at
 			// descriptors while it is busy. One or the other is on time.
 			alarm := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(interval))}

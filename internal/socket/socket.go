@@ -77,12 +77,6 @@ type Dozer interface {
 	Doze(resume func())
 }
 
-// TakesAtOnce reports whether the process is quiet, and a write of so many bytes to conn would not have to wait.
-func TakesAtOnce(conn net.Conn, bytes int) bool {
-	adopted, ok := conn.(interface{ takesAtOnce(bytes int) bool })
-	return ok && adopted.takesAtOnce(bytes)
-}
-
 // WriteAll writes the buffers, in one system call if conn allows. It changes the
 // list, but not the bytes.
 func WriteAll(conn net.Conn, buffers net.Buffers) (written int, err error) {
