@@ -68,19 +68,23 @@ func rackDies(t *trial) error {
 	return underFault(leadersRack, kill)(t)
 }
 
+// takeAim warms a cluster up at the rate at which faults are measured, and then picks the victims.
+func (t *trial) takeAim(aim target, upFlags []string) (g *bench.Generator, rate int, victims []admin.Node, err error) {
+	if g, err = t.prepare(t.depotsMix(bench.Surge{}), upFlags...); err != nil {
+		return nil, 0, nil, err
+	}
+	rate = t.peak * 2 / 3
+	g.Measure(bench.Plan{Rate: rate, Duration: t.warmup})
+	status, err := t.admin.Status(t.ctx)
+	if err == nil {
+		victims, err = aim(t, g, status)
+	}
+	return g, rate, victims, err
+}
+
 func underFault(aim target, hurt harm, upFlags ...string) func(*trial) error {
 	return func(t *trial) error {
-		g, err := t.prepare(t.depotsMix(bench.Surge{}), upFlags...)
-		if err != nil {
-			return err
-		}
-		rate := t.peak * 2 / 3
-		g.Measure(bench.Plan{Rate: rate, Duration: t.warmup})
-		status, err := t.admin.Status(t.ctx)
-		if err != nil {
-			return err
-		}
-		victims, err := aim(t, g, status)
+		g, rate, victims, err := t.takeAim(aim, upFlags)
 		if err != nil {
 			return err
 		}

@@ -31,17 +31,7 @@ var limpingSections = []section{
 // underLimp harms the busiest owner for the rest of the stage, while clients use the other front-ends.
 func underLimp(hurt harm, upFlags ...string) func(*trial) error {
 	return func(t *trial) error {
-		g, err := t.prepare(t.depotsMix(bench.Surge{}), upFlags...)
-		if err != nil {
-			return err
-		}
-		rate := t.peak * 2 / 3
-		g.Measure(bench.Plan{Rate: rate, Duration: t.warmup})
-		status, err := t.admin.Status(t.ctx)
-		if err != nil {
-			return err
-		}
-		victims, err := ownerApart(t, g, status)
+		g, rate, victims, err := t.takeAim(ownerApart, upFlags)
 		if err != nil {
 			return err
 		}
