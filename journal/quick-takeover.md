@@ -52,5 +52,12 @@ it in thousands of pieces among all the others, so each of a dead server's range
 An extent node now keeps the latest bytes of other nodes' logs in memory, within a sixteenth of the node's budget. On the same machine such logs then took 15 to 35 ms. Applying
 26 MB takes about 60 ms of one core.
 
-A standby that applied the log as it came would save those 60 ms too, but would double the memtables and the work of filling them, on every write, for ever. The lease
-hides most of the apply anyway. A new owner's block cache is still cold.
+That is on an idle core. Beside a full load it took 10 to 20 ms for each MB, and a profile showed nothing but decompression and the memtable, waiting for processors. So
+**a large log still sets the gap**: with flushes put off until logs held 10 to 25 MB, a kill cost 400 to 980 ms on the same machine. Reading and decompressing one part while the last is applied made
+no difference that we could see there (401 to 983 ms against 426 to 819, four runs each), since no core was spare. It stays, for machines that have one.
+
+Replaying in parts had a bug that no run found. After a forced recovery a log may have a gap, beyond which a later owner used the numbers again. If the later owner's records were applied before those
+beyond the gap had been read, the latter then seemed to follow on. `TestAReplayInPartsDoesNotCrossARecoveryEarly` has the case.
+
+A standby that applied the log as it came would remove the replay, but would double the memtables and the work of filling them, on every write, for ever. We did not build it.
+A new owner's block cache is still cold, too.
