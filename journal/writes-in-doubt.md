@@ -33,7 +33,7 @@ So there is one question, `partition.Resolve`, whose answer is final: an owner t
 
 ## What it gives and costs
 
-`strake chaos --faults kill,pause --seed 9` ran for 100 s at 1,500 requests/s, with eight kills and six pauses. It recorded 72 answers of 500 on the commit before b5bdeac, and none afterwards (one run of each).
+`strake chaos --faults kill,pause --seed 9` ran for 100 s at 1,500 requests/s, with eight kills and six pauses. It recorded 72 answers of 500 on the commit before b5bdeac, and none on a build just after f9b88c7 (one run of each).
 Clients of the harmed node's own front-end still lose their connections.
 
 Under `depots` the ID and the reply add 25 bytes to the average record, which is 2.5% of what is logged before compression: 17 bytes for a row, and about 60 for a message that is put.
