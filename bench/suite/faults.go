@@ -53,7 +53,7 @@ var faultSections = []section{
 	{"faults", "replica-disk", underFault(logReplica, slowDisk, injectable)},
 	{"faults", "owner-disk", underFault(busiestOwner, slowDisk, injectable)},
 	{"faults", "owner-killed", underFault(ownerApart, kill)},
-	{"faults", "owner-stopped", underFault(busiestOwner, terminate)},
+	{"faults", "owner-stopped", underFault(ownerApart, terminate)},
 	{"faults", "owner-stalls", underFault(ownerApart, stall)},
 	{"faults", "owner-cut-off", underFault(ownerApart, cutOff, injectable)},
 	{"faults", "leader-killed", underFault(leader, kill)},
