@@ -77,6 +77,13 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [overload-at-scale](overload-at-scale.md) | A starved front-end keeps its backlog outside, and handshakes take turns, so that overload is not taken for failure. |
 | [scale](scale.md) | What had to change for 600 servers: ranges hold requests as they close, and changes of the map are paced. |
 
+## Running it for years
+
+| entry | what it decided |
+| --- | --- |
+| [backups](backups.md) | A backup copies sealed extents as they are, a restore writes rows afresh, and pruning needs no lock. |
+| [the-roster](the-roster.md) | Removed nodes and the cluster's format spread by gossip, with the list of coordinators. |
+
 ## Watching and checking
 
 | entry | what it decided |

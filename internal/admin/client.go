@@ -27,6 +27,8 @@ const (
 	// leaderTimeout outlasts a failover, and a comparison of logs that waits for a straggler.
 	leaderTimeout  = 12 * time.Second
 	leaderPatience = 2 * time.Second
+
+	spreadTimeout = 30 * time.Second
 )
 
 // Client talks to a cluster over its internal ports. For what it has no method,
@@ -120,8 +122,16 @@ func (c *Client) ShutOut(ctx context.Context, ids []string) error {
 		told.Go(func() { _, _ = coordinator.TellRoster.Call(telling, c.Endpoint.Peer(addr), roster) })
 	}
 	told.Wait()
-	if c.Roster.Hear(roster); answering(c.Coordinators(ctx)) < roster.Quorum() {
-		return errors.New("too few coordinators have heard of the removal; run this again")
+	return c.spread(ctx, roster)
+}
+
+// spread returns once most coordinators have stored a roster, which on a slow disk takes longer than one probe.
+func (c *Client) spread(ctx context.Context, roster coordinator.Roster) error {
+	c.Roster.Hear(roster)
+	for began := time.Now(); answering(c.Coordinators(ctx)) < roster.Quorum(); {
+		if time.Since(began) > spreadTimeout || wait.Sleep(ctx, retryPause) != nil {
+			return errors.New("too few coordinators have heard of the change, though some may have; run this again")
+		}
 	}
 	return nil
 }

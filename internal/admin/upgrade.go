@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -77,8 +76,5 @@ func (c *Client) Finalize(ctx context.Context) (coordinator.Format, error) {
 	}
 	roster := c.Roster.Current()
 	roster.Format = max(roster.Format, u.Next)
-	if c.Roster.Hear(roster); answering(c.Coordinators(ctx)) < roster.Quorum() {
-		return 0, errors.New("too few coordinators have heard of the new format, though some may have; run this again")
-	}
-	return roster.Format, nil
+	return roster.Format, c.spread(ctx, roster)
 }

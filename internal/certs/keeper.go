@@ -6,12 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 )
 
 // ErrRevoked refuses a peer whose key has been shut out of the cluster.
 var ErrRevoked = errors.New("the peer's certificate has been revoked")
+
+// RefusedAsRevoked reports whether a call failed because the peer answered with ErrRevoked. Only a peer
+// that has proved itself can send that alert, and an expired or a foreign certificate earns another.
+func RefusedAsRevoked(err error) bool {
+	return err != nil && strings.HasSuffix(err.Error(), "remote error: tls: bad certificate")
+}
 
 // Keeper holds a certificate that may be replaced on disk while connections are made with it.
 type Keeper struct {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"strake/internal/rpc"
 )
@@ -81,29 +82,27 @@ func (r Roster) Quorum() int { return len(r.Seats)/2 + 1 }
 
 // RosterKeeper holds the newest roster that a process has heard of.
 type RosterKeeper struct {
-	mu      sync.Mutex
-	current Roster
+	mu      sync.Mutex // Held during a change, which may wait for a disk.
+	current atomic.Pointer[Roster]
 	changed func(Roster)
 }
 
 // NewRosterKeeper starts from initial, and calls changed with each newer roster in turn.
 func NewRosterKeeper(initial Roster, changed func(Roster)) *RosterKeeper {
-	return &RosterKeeper{current: initial, changed: changed}
+	k := &RosterKeeper{changed: changed}
+	k.current.Store(&initial)
+	return k
 }
 
 // Current returns the newest roster, which must not be changed.
-func (k *RosterKeeper) Current() Roster {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return k.current
-}
+func (k *RosterKeeper) Current() Roster { return *k.current.Load() }
 
 // Hear adopts whatever is new in heard.
 func (k *RosterKeeper) Hear(heard Roster) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if merged, changed := k.current.Merge(heard); changed {
-		k.current = merged
+	if merged, changed := k.Current().Merge(heard); changed {
+		k.current.Store(&merged)
 		k.changed(merged)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"strake/internal/admin"
+	"strake/internal/certs"
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
 	"strake/internal/wait"
@@ -92,9 +93,10 @@ func (p *process) join(ctx context.Context) bool {
 	}
 }
 
-// gossip exchanges rosters with each coordinator in turn.
+// gossip exchanges rosters with each coordinator in turn. A node that was shut out while it was away
+// can hear no roster, and knows only that most of them refuse its certificate.
 func (p *process) gossip(ctx context.Context) error {
-	warned := map[string]time.Time{}
+	warned, refusing := map[string]time.Time{}, map[string]bool{}
 	for turn := rand.IntN(len(p.roster.Current().Seats)); wait.Sleep(ctx, gossipInterval) == nil; turn++ {
 		roster := p.roster.Current()
 		seat := roster.Seats[turn%len(roster.Seats)]
@@ -102,6 +104,11 @@ func (p *process) gossip(ctx context.Context) error {
 		condition, err := coordinator.Hello.Call(attempt, p.endpoint.Peer(seat.Addr), roster)
 		cancel()
 		p.roster.Hear(condition.Roster)
+		if delete(refusing, seat.ID); certs.RefusedAsRevoked(err) {
+			if refusing[seat.ID] = true; len(refusing) >= roster.Quorum() {
+				return errors.New("the coordinators refuse this node's certificate: it has been replaced or removed, and must not run again")
+			}
+		}
 		if err != nil && ctx.Err() == nil && time.Since(warned[seat.ID]) > warnEvery {
 			p.log.Warn("cannot reach a coordinator", "coordinator", seat.ID, "error", err)
 			warned[seat.ID] = time.Now()

@@ -53,6 +53,7 @@ func TestRecoveryFromASurvivorThatIsBehindSaysSo(t *testing.T) {
 	for name, want := range map[string]string{"entry0000": "0", "entry0001": "1"} {
 		response, err := blobs.DownloadStream(t.Context(), "ledger", name, nil)
 		if name == "entry0001" && bloberror.HasCode(err, bloberror.BlobNotFound) {
+			must.Get(blobs.UploadBuffer(t.Context(), "ledger", name, []byte(want), nil)) // From here on it must stay, like the rest.
 			continue
 		}
 		must.Succeed(t, err)
