@@ -91,7 +91,8 @@ func (c *fileCache) read(f *file, direct bool, p []byte, offset int64) error {
 		ended := make(chan error, 1)
 		started := handle.ReadDirect(p, offset, func(err error) { ended <- err })
 		if started {
-			if err := <-ended; !errors.Is(err, syscall.EINVAL) { // Some file systems refuse only now.
+			// Any other error may only be a file system refusing direct reads, which is no damage.
+			if err := <-ended; err == nil || errors.Is(err, syscall.EIO) {
 				return err
 			}
 		}

@@ -7,7 +7,7 @@
 // a note, a record of its state, for every replica that is not yet a sealed file. A sealed file
 // needs none, because its name gives its length.
 //
-// All but the journal's writes wait for the disk's scheduler (io.go).
+// Replicas' files are read and written through the disk's scheduler (io.go). The journal never waits for it.
 //
 // A method whose name ends in Locked needs the lock of its receiver.
 //
