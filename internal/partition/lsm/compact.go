@@ -95,7 +95,7 @@ func (c *compaction) step(ctx context.Context) (done bool, err error) {
 			newer = append(newer, r)
 		}
 	}
-	out := c.tree.newRunWriter(ctx, j, inputBytes, c.tree.compactionPace)
+	out := c.tree.newRunWriter(ctx, j, inputBytes, c.tree.compactionYield)
 	out.compacting = true
 	defer out.close()
 	var m merger

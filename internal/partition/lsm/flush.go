@@ -25,13 +25,13 @@ func (t *Tree) Flush(ctx context.Context) error {
 	f := flush{view: v, older: prober{ctx: ctx, runs: v.runs}, killedBytes: make([]int64, len(v.runs))}
 	discarded := maskFor(v.frozen(), memtable.Newest, t.bounds)
 	f.discards = planDiscards(ctx, discarded, v.runs)
-	f.out = t.newRunWriter(ctx, j, t.Stats().FrozenBytes, t.flushPace)
+	f.out = t.newRunWriter(ctx, j, t.Stats().FrozenBytes, t.flushYield)
 	defer f.out.close()
 	if err := f.write(discarded); err != nil {
 		return err
 	}
 	t.installFlush(&f)
-	if f.out.pacer.pace != Urgent {
+	if !t.hurried() {
 		t.measure(ctx)
 	}
 	return nil

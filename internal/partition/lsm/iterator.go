@@ -16,7 +16,7 @@ type Iterator struct {
 	bounds    []byte // Holds within.
 	merger    merger
 	discarded mask
-	pacer     pacer
+	slicer    slicer
 	onRow     bool   // Whether the merger is at a row that Next has returned.
 	mustSeek  bool   // Whether the next row must be at or after target.
 	target    []byte // Owned by the iterator.
@@ -58,7 +58,7 @@ func (it *Iterator) settle() bool {
 			tombstones = 0
 			continue
 		}
-		m.err = it.pacer.step(it.snapshot.ctx, 0)
+		m.err = it.slicer.step(it.snapshot.ctx, len(m.value()))
 		if m.value() != nil {
 			return m.err == nil
 		}

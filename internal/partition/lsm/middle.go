@@ -90,11 +90,11 @@ func (s *Snapshot) sampleKeys(strideBytes int64) (samples [][]byte, err error) {
 // tables with one of its keys. It reads only indexes, and counts garbage too.
 func (s *Snapshot) EachWeight(pass func(key []byte, size int64)) error {
 	var m merger
-	var pace pacer
+	var timer slicer
 	m.addBuffers(s.view.buffers, s.seq, false)
 	for m.seek(nil); m.valid(); m.next() {
 		pass(m.key(), int64(len(m.key())+len(m.value())))
-		if err := pace.step(s.ctx, 0); err != nil {
+		if err := timer.step(s.ctx, 0); err != nil {
 			return err
 		}
 	}

@@ -12,7 +12,6 @@ type Mode int
 const (
 	Needed     Mode = iota // Only what keeps reads quick and space bounded.
 	Frugal                 // Like Needed, but bear with the parts of tables that a split left outside the bounds.
-	Pressing               // Like Frugal, but only what cannot wait much longer.
 	Idle                   // Also reclaim modest garbage, since nothing else is going on.
 	Everything             // Leave one run and no garbage.
 )
@@ -61,18 +60,11 @@ const (
 	leastCleanedDivisor = 4
 	// Garbage alone never claims that reads are suffering.
 	maxGarbageUrgency = 0.9
-	pressingUrgency   = 0.75
 )
 
 func (p policy) choose(runs []runShape, mode Mode) plan {
-	switch mode {
-	case Everything:
+	if mode == Everything {
 		return plan{end: len(runs), urgency: 1}
-	case Pressing:
-		if wanted := p.choose(runs, Frugal); wanted.urgency >= pressingUrgency {
-			return wanted
-		}
-		return plan{}
 	}
 	tiering, cleaning := p.tier(runs), p.clean(runs, mode)
 	// Cleaning goes first, since what it drops need not be merged, unless there are too many runs.

@@ -73,7 +73,9 @@ func (s *Snapshot) Scan(within keys.Interval) *Iterator {
 
 // Sweep is Scan for background work: it reads far ahead, and caches no blocks.
 func (s *Snapshot) Sweep(within keys.Interval) *Iterator {
-	return s.iterate(within, sstable.Access{Bulk: true})
+	it := s.iterate(within, sstable.Access{Bulk: true})
+	it.slicer.yield = s.tree.compactionYield
+	return it
 }
 
 func (s *Snapshot) iterate(within keys.Interval, access sstable.Access) *Iterator {

@@ -45,17 +45,20 @@ type Config struct {
 	Bounds     keys.Interval
 	TableBytes int64 // The size at which a table is ended, which bounds the memory to build it.
 
-	// These are asked often during a flush or a compaction. Nil means Brisk.
-	FlushPace, CompactionPace func() Pace
+	// These are optional. A Sweep yields as a compaction does.
+	FlushYield, CompactionYield Yield
+	// Hurried, if set, is asked often whether to save time at the cost of space.
+	Hurried func() bool
 }
 
 // Tree is safe for concurrent use, except as its methods say.
 type Tree struct {
-	bounds                    keys.Interval
-	tableBytes                int64
-	storage                   sstable.Storage
-	policy                    policy
-	flushPace, compactionPace func() Pace
+	bounds                      keys.Interval
+	tableBytes                  int64
+	storage                     sstable.Storage
+	policy                      policy
+	flushYield, compactionYield Yield
+	hurried                     func() bool
 
 	view    atomic.Pointer[view]
 	applied atomic.Uint64
@@ -76,12 +79,16 @@ func Open(config Config, manifests ...[]byte) (*Tree, error) {
 		return nil, fmt.Errorf("table size of %d bytes is not positive", config.TableBytes)
 	}
 	t := &Tree{
-		bounds:         cloneInterval(config.Bounds),
-		tableBytes:     config.TableBytes,
-		storage:        sstable.Storage{Store: config.Store, Cache: config.Cache},
-		policy:         defaultPolicy,
-		flushPace:      config.FlushPace,
-		compactionPace: config.CompactionPace,
+		bounds:          cloneInterval(config.Bounds),
+		tableBytes:      config.TableBytes,
+		storage:         sstable.Storage{Store: config.Store, Cache: config.Cache},
+		policy:          defaultPolicy,
+		flushYield:      config.FlushYield,
+		compactionYield: config.CompactionYield,
+		hurried:         config.Hurried,
+	}
+	if t.hurried == nil {
+		t.hurried = func() bool { return false }
 	}
 	runs, err := joinManifests(&t.storage, t.bounds, manifests)
 	if err != nil {

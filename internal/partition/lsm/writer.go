@@ -15,28 +15,28 @@ type runWriter struct {
 	tree       *Tree
 	job        *job
 	builder    *sstable.Builder
-	pacer      pacer
+	slicer     slicer
 	firstKey   []byte
 	windows    []*window
 }
 
-func (t *Tree) newRunWriter(ctx context.Context, j *job, expectedBytes int64, pace func() Pace) *runWriter {
+func (t *Tree) newRunWriter(ctx context.Context, j *job, expectedBytes int64, yield Yield) *runWriter {
 	return &runWriter{
 		ctx: ctx, tree: t, job: j, builder: t.storage.NewBuilder(min(expectedBytes, t.tableBytes)),
-		pacer: newPacer(pace),
+		slicer: slicer{yield: yield},
 	}
 }
 
 func (w *runWriter) close() { w.builder.Close() }
 
 // step accounts for a row that has been read, whether or not it is added.
-func (w *runWriter) step(valueBytes int) error { return w.pacer.step(w.ctx, valueBytes) }
+func (w *runWriter) step(valueBytes int) error { return w.slicer.step(w.ctx, valueBytes) }
 
 func (w *runWriter) add(key, value []byte, warm bool) error {
 	if w.builder.Empty() {
 		w.firstKey = bytes.Clone(key)
 	}
-	w.builder.SkipPacking = !w.pacer.packs()
+	w.builder.SkipPacking = w.tree.hurried()
 	w.builder.Add(key, value, warm)
 	if w.builder.Bytes() < w.tree.tableBytes {
 		return nil

@@ -50,7 +50,7 @@ func (r *Range) restore(roots [][]byte) error {
 	}
 	config := lsm.Config{
 		Store: r.tables, Cache: r.server.cache, Bounds: r.bounds, TableBytes: r.server.budget.tableBytes,
-		FlushPace: r.flushPace, CompactionPace: r.compactionPace,
+		FlushYield: r.yieldFlush, CompactionYield: r.yieldCompaction, Hurried: r.isAwaited,
 	}
 	if r.tree, err = lsm.Open(config, manifests...); err != nil {
 		return err

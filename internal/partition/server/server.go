@@ -6,7 +6,7 @@
 //
 // Each range also flushes (checkpoint.go), compacts (compact.go) and collects garbage (collect.go)
 // in the background. The server's regular survey of its ranges starts that work (survey.go), and
-// chooseRestraint says how hard it may press (restraint.go).
+// prioritize says in which class it waits for processors and disks (priority.go).
 //
 // Invariants:
 //  1. A range is served only after its stream set has been acquired and its log replayed. If the
@@ -77,7 +77,6 @@ type Server struct {
 
 	flushing, compacting, collecting wait.Slots
 	memtableBytes                    atomic.Int64 // Of all ranges; exact at each survey, and an estimate between.
-	lastSurvey                       atomic.Pointer[findings]
 	surveyNow                        wait.Signal
 
 	ranges atomic.Pointer[map[partition.RangeID]*Range] // Replaced under mu, never changed.
@@ -100,7 +99,6 @@ func New(config Config) *Server {
 	s.scheduler = scheduler.New(config.Admission, s.budget.requestBytes)
 	s.spareTxs.New = func() any { return &tx{turn: make(chan struct{}, 1)} }
 	s.ranges.Store(&map[partition.RangeID]*Range{})
-	s.lastSurvey.Store(&findings{})
 	resolve := *partition.Resolve
 	resolve.Run, s.commands[resolve.Op] = runResolve, &resolve
 	for _, command := range config.Application.Commands {

@@ -8,13 +8,6 @@ import (
 
 const surveyInterval = 500 * time.Millisecond
 
-// findings are what a survey leaves for chooseRestraint.
-type findings struct {
-	totalLoggedBytes int64
-	loggedBytes      int64   // Since the survey before.
-	urgency          float64 // Of the range that most needs compacting.
-}
-
 // runSurveys looks over all ranges, to share out memory and start their upkeep.
 func (s *Server) runSurveys() {
 	ticker := time.NewTicker(surveyInterval)
@@ -39,7 +32,6 @@ func (s *Server) survey() {
 	}
 	var holdings []holding
 	var active, frozen int64
-	var urgency float64
 	now := s.clock.uptime()
 	ranges := s.allRanges()
 	logs := logTotals{len(ranges), s.counters.loggedBytes.Load()}
@@ -50,11 +42,10 @@ func (s *Server) survey() {
 			holdings = append(holdings, holding{r, stats.ActiveBytes})
 			active += stats.ActiveBytes
 			frozen += stats.FrozenBytes
-			urgency = max(urgency, r.promptUpkeep(now, logs))
+			r.promptUpkeep(now, logs)
 		}
 	}
 	s.memtableBytes.Store(active + frozen)
-	s.lastSurvey.Store(&findings{logs.loggedBytes, logs.loggedBytes - s.lastSurvey.Load().totalLoggedBytes, urgency})
 
 	slices.SortFunc(holdings, func(a, b holding) int { return cmp.Compare(b.bytes, a.bytes) })
 	for _, largest := range holdings {

@@ -45,8 +45,8 @@ func (u *upkeep) init(ctx context.Context) {
 	u.flushTurn, u.compactTurn, u.rootTurn = wait.NewSlots(1), wait.NewSlots(1), wait.NewSlots(1)
 }
 
-// promptUpkeep starts whatever is due, and returns how urgent a compaction is.
-func (r *Range) promptUpkeep(now time.Duration, logs logTotals) (urgency float64) {
+// promptUpkeep starts whatever is due.
+func (r *Range) promptUpkeep(now time.Duration, logs logTotals) {
 	r.mu.Lock()
 	unflushed := r.unflushed
 	r.mu.Unlock()
@@ -55,13 +55,12 @@ func (r *Range) promptUpkeep(now time.Duration, logs logTotals) (urgency float64
 		r.upkeep.checkpointWanted.Notify()
 	}
 	r.upkeep.overgrown.Store(r.tree.Stats().Runs >= maxRuns)
-	if urgency = r.tree.CompactionUrgency(r.compactionMode()); urgency > 0 || r.tables.hasLingering() {
+	if r.tree.CompactionUrgency(r.compactionMode()) > 0 || r.tables.hasLingering() {
 		r.upkeep.compactionWanted.Notify()
 	}
 	if r.collector.Due() {
 		r.upkeep.collectionWanted.Notify()
 	}
-	return urgency
 }
 
 // warm loads the tables' filters while the log is replayed. The flush that follows

@@ -1,0 +1,27 @@
+package server
+
+import (
+	"testing"
+
+	"strake/internal/admission"
+	"strake/internal/partition/lsm"
+)
+
+func TestUpkeepIsRaisedBeforeWritesMustWaitForIt(t *testing.T) {
+	limits := divide(1 << 30)
+	urgentFlush := priorities{admission.Command, admission.Compaction}
+	for name, tc := range map[string]struct {
+		backlog
+		want priorities
+	}{
+		"a light load":                        {backlog{}, priorities{admission.Flush, admission.Compaction}},
+		"runs are piling up":                  {backlog{tree: lsm.Stats{Runs: maxRuns / 2}}, priorities{admission.Flush, admission.Flush}},
+		"the next memtable is full already":   {backlog{tree: lsm.Stats{ActiveBytes: limits.flushBytes}}, urgentFlush},
+		"the server is running out of memory": {backlog{memtableBytes: limits.memtableBytes}, urgentFlush},
+		"the manager is waiting":              {backlog{awaited: true}, urgentFlush},
+	} {
+		if got := prioritize(tc.backlog, limits); got != tc.want {
+			t.Errorf("%s: got %+v, want %+v", name, got, tc.want)
+		}
+	}
+}
