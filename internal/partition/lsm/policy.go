@@ -168,10 +168,10 @@ func (t *Tree) CompactionUrgency(mode Mode) float64 {
 	return t.policy.choose(t.view.Load().shapes, mode).urgency
 }
 
-// CompactionDebt is the size of the runs that the next compaction would merge, if one is needed.
-func (t *Tree) CompactionDebt() (bytes int64) {
+// CompactionDebt is the size of the runs that Compact would merge.
+func (t *Tree) CompactionDebt(mode Mode) (bytes int64) {
 	shapes := t.view.Load().shapes
-	next := t.policy.choose(shapes, Needed)
+	next := t.policy.choose(shapes, mode)
 	for _, r := range shapes[next.first:next.end] {
 		bytes += r.bytes
 	}

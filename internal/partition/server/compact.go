@@ -16,13 +16,25 @@ func (r *Range) runCompactions() {
 		_ = wait.Sleep(ctx, settleAfterOpen)
 	}
 	for wait.For(ctx, r.upkeep.compactionWanted) {
+		if !r.upkeep.compactionDue.Load() {
+			_ = r.commitRoot(ctx, r.set.Commit) // It drops lingering tables. After a failure, the next commit does.
+			continue
+		}
 		_ = r.retry(ctx, "compacting", func() error { // It fails only as the range closes.
 			return withSlot(ctx, r.server.compacting, func() error { return r.compact(ctx, r.compactionMode()) })
 		})
-		if r.tree.CompactionUrgency(r.compactionMode()) > 0 {
-			r.upkeep.compactionWanted.Notify()
-		}
+		r.upkeep.compactionDue.Store(false)
+		r.server.surveyNow.Notify()
 	}
+}
+
+// wantedCompaction has no urgency if the range needs none, or has one under way.
+func (r *Range) wantedCompaction() wantedCompaction {
+	if r.upkeep.compactionDue.Load() {
+		return wantedCompaction{}
+	}
+	mode := r.compactionMode()
+	return wantedCompaction{r, r.tree.CompactionUrgency(mode), r.tree.CompactionDebt(mode)}
 }
 
 func (r *Range) compact(ctx context.Context, mode lsm.Mode) error {

@@ -77,6 +77,7 @@ type Server struct {
 
 	flushing, compacting, collecting wait.Slots
 	memtableBytes                    atomic.Int64 // Of all ranges; exact at each survey, and an estimate between.
+	compactionSchedule               compactionSchedule
 	surveyNow                        wait.Signal
 
 	ranges atomic.Pointer[map[partition.RangeID]*Range] // Replaced under mu, never changed.

@@ -42,7 +42,7 @@ func (s *Server) Stats() Stats {
 		if r.isOpen() {
 			runs := r.tree.Stats().Runs
 			stats.Runs, stats.MostRuns = stats.Runs+runs, max(stats.MostRuns, runs)
-			stats.CompactionDebtBytes += r.tree.CompactionDebt()
+			stats.CompactionDebtBytes += r.tree.CompactionDebt(r.compactionMode())
 		}
 	}
 	return stats

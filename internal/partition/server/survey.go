@@ -31,6 +31,7 @@ func (s *Server) survey() {
 		bytes int64
 	}
 	var holdings []holding
+	var compactions []wantedCompaction
 	var active, frozen int64
 	now := s.clock.uptime()
 	ranges := s.allRanges()
@@ -43,9 +44,16 @@ func (s *Server) survey() {
 			active += stats.ActiveBytes
 			frozen += stats.FrozenBytes
 			r.promptUpkeep(now, logs)
+			if wanted := r.wantedCompaction(); wanted.urgency > 0 {
+				compactions = append(compactions, wanted)
+			}
 		}
 	}
 	s.memtableBytes.Store(active + frozen)
+	for _, due := range s.compactionSchedule.due(compactions, now) {
+		due.r.upkeep.compactionDue.Store(true)
+		due.r.upkeep.compactionWanted.Notify()
+	}
 
 	slices.SortFunc(holdings, func(a, b holding) int { return cmp.Compare(b.bytes, a.bytes) })
 	for _, largest := range holdings {

@@ -33,9 +33,10 @@ type upkeep struct {
 	// Each lets one flush, compaction or commit of the root run at a time.
 	flushTurn, compactTurn, rootTurn wait.Slots
 
-	flushed   uint64       // The tables cover the log up to here. Guarded by Range.mu.
-	overgrown atomic.Bool  // The tree has maxRuns.
-	awaited   atomic.Int32 // Checkpoints that the manager is waiting for.
+	flushed       uint64       // The tables cover the log up to here. Guarded by Range.mu.
+	compactionDue atomic.Bool  // The survey has started one, which has yet to end.
+	overgrown     atomic.Bool  // The tree has maxRuns.
+	awaited       atomic.Int32 // Checkpoints that the manager is waiting for.
 }
 
 func (u *upkeep) init(ctx context.Context) {
@@ -45,7 +46,7 @@ func (u *upkeep) init(ctx context.Context) {
 	u.flushTurn, u.compactTurn, u.rootTurn = wait.NewSlots(1), wait.NewSlots(1), wait.NewSlots(1)
 }
 
-// promptUpkeep starts whatever is due.
+// promptUpkeep starts whatever is due, but for a compaction, whose turn the survey decides.
 func (r *Range) promptUpkeep(now time.Duration, logs logTotals) {
 	r.mu.Lock()
 	unflushed := r.unflushed
@@ -55,7 +56,7 @@ func (r *Range) promptUpkeep(now time.Duration, logs logTotals) {
 		r.upkeep.checkpointWanted.Notify()
 	}
 	r.upkeep.overgrown.Store(r.tree.Stats().Runs >= maxRuns)
-	if r.tree.CompactionUrgency(r.compactionMode()) > 0 || r.tables.hasLingering() {
+	if r.tables.hasLingering() {
 		r.upkeep.compactionWanted.Notify()
 	}
 	if r.collector.Due() {

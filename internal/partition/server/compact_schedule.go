@@ -1,0 +1,46 @@
+package server
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// Ranges that take like loads come to need compacting at the same time. A server spreads that
+	// work out by starting it at the rate that would clear its debt in compactionHorizon.
+	compactionHorizon = 20 * time.Second
+	// A compaction that is this urgent waits for no other.
+	pressingUrgency = 0.75
+)
+
+// wantedCompaction is the next compaction of one range.
+type wantedCompaction struct {
+	r         *Range
+	urgency   float64
+	debtBytes int64
+}
+
+// compactionSchedule says when a server's compactions start. Only its survey uses it.
+type compactionSchedule struct{ nextStart time.Duration }
+
+// due returns the compactions to start now: those that are pressing, and the most urgent of
+// the others as their turns come. It reorders wanted.
+func (s *compactionSchedule) due(wanted []wantedCompaction, now time.Duration) []wantedCompaction {
+	slices.SortFunc(wanted, func(a, b wantedCompaction) int { return cmp.Compare(b.urgency, a.urgency) })
+	debtBytes := int64(1)
+	for _, w := range wanted {
+		debtBytes += w.debtBytes
+	}
+	s.nextStart = max(s.nextStart, now-surveyInterval)
+	for i, w := range wanted {
+		if w.urgency >= pressingUrgency {
+			continue
+		}
+		if now < s.nextStart {
+			return wanted[:i]
+		}
+		s.nextStart += time.Duration(float64(compactionHorizon) * float64(w.debtBytes) / float64(debtBytes))
+	}
+	return wanted
+}
