@@ -39,6 +39,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | --- | --- |
 | [engine](engine.md) | Each range has an LSM tree and a table format of our own, not Pebble's. |
 | [compaction](compaction.md) | Runs merge in tiers as data grows, and deeper once a fifth of the bytes are garbage. |
+| [cleaning-runs](cleaning-runs.md) | Garbage is reclaimed from the runs that have most, without rewriting newer ones; logged bytes are not relinked. |
 | [reassignment](reassignment.md) | A change of the map stores no steps, and an owner is given up on silence, or sooner on a refused connection. |
 | [health](health.md) | A node is judged by what its callers see beside its peers; each process avoids it alone, and ranges move on the word of two racks. |
 | [accounts-range](accounts-range.md) | The coordinators vouch for a front-end's copy of the accounts while their range is not served. |
