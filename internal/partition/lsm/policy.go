@@ -41,7 +41,8 @@ type policy struct {
 	maxRuns           int     // Beyond this, runs are merged however little they grow.
 	garbageShare      float64 // Of all stored bytes.
 	idleGarbageShare  float64
-	maxClippedWindows int // Bounds the manifest under many small discards.
+	maxClippedWindows int   // Bounds the manifest under many small discards.
+	smallMergeBytes   int64 // Cleaning that writes less than this saves nothing by it.
 }
 
 var defaultPolicy = policy{growth: 3.5, youngGrowth: 7, maxRuns: 12, garbageShare: 0.2, idleGarbageShare: 0.05, maxClippedWindows: 1024}
@@ -144,7 +145,7 @@ func (p policy) clean(runs []runShape, mode Mode) plan {
 	}
 	switch share := float64(garbage) / float64(stored+1); {
 	case share > p.garbageShare && garbage >= minGarbageBytes, mode == Idle && share > p.idleGarbageShare:
-		m := cheapestToClean(runs, garbage/leastCleanedDivisor)
+		m := p.cheapestToClean(runs, garbage/leastCleanedDivisor)
 		return plan{m.first, m.end, min(share/p.garbageShare/2, maxGarbageUrgency)}
 	case clippedWindows > p.maxClippedWindows:
 		return plan{mostWindows, mostWindows + 1, maxGarbageUrgency}
@@ -153,10 +154,12 @@ func (p policy) clean(runs []runShape, mode Mode) plan {
 }
 
 // cheapestToClean returns the merge that frees most for each byte written, of those that free enough.
-func cheapestToClean(runs []runShape, enoughBytes int64) (best merge) {
+// Of equals it takes the one that leaves fewest runs.
+func (p policy) cheapestToClean(runs []runShape, enoughBytes int64) (best merge) {
 	var bestYield float64
 	for m := range merges(runs) {
-		if yield := float64(m.garbageBytes) / float64(m.liveBytes); m.garbageBytes >= enoughBytes && yield > bestYield {
+		yield := float64(m.garbageBytes) / float64(max(m.liveBytes, p.smallMergeBytes))
+		if m.garbageBytes >= enoughBytes && (yield > bestYield || yield == bestYield && m.runs() > best.runs()) {
 			best, bestYield = m, yield
 		}
 	}

@@ -87,6 +87,7 @@ func Open(config Config, manifests ...[]byte) (*Tree, error) {
 		compactionYield: config.CompactionYield,
 		hurried:         config.Hurried,
 	}
+	t.policy.smallMergeBytes = config.TableBytes / smallTableDivisor
 	if t.hurried == nil {
 		t.hurried = func() bool { return false }
 	}

@@ -28,11 +28,7 @@ func (r *Range) runCompactions() {
 	}
 }
 
-// wantedCompaction has no urgency if the range needs none, or has one under way.
 func (r *Range) wantedCompaction() wantedCompaction {
-	if r.upkeep.compactionDue.Load() {
-		return wantedCompaction{}
-	}
 	mode := r.compactionMode()
 	return wantedCompaction{r, r.tree.CompactionUrgency(mode), r.tree.CompactionDebt(mode)}
 }

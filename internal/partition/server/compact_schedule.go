@@ -10,7 +10,7 @@ const (
 	// Ranges that take like loads come to need compacting at the same time. A server spreads that
 	// work out by starting it at the rate that would clear its debt in compactionHorizon.
 	compactionHorizon = 20 * time.Second
-	// A compaction that is this urgent waits for no other.
+	// A compaction that is this urgent waits for no turn.
 	pressingUrgency = 0.75
 )
 
@@ -19,6 +19,20 @@ type wantedCompaction struct {
 	r         *Range
 	urgency   float64
 	debtBytes int64
+}
+
+// isBehind reports whether a server's compactions should be raised: reads are suffering, or those
+// that are pressing come to more than a flush. A range of queues is often pressing, but tiny.
+func isBehind(wanted []wantedCompaction, limits budget) bool {
+	var pressingBytes int64
+	for _, w := range wanted {
+		if w.urgency >= 1 {
+			return true
+		} else if w.urgency >= pressingUrgency {
+			pressingBytes += w.debtBytes
+		}
+	}
+	return pressingBytes > limits.flushBytes
 }
 
 // compactionSchedule says when a server's compactions start. Only its survey uses it.

@@ -9,15 +9,24 @@ import (
 	"strake/internal/partition/lsm"
 )
 
-// frugalAfterOpen keeps a busy range from rewriting the tables that it shares with
-// its siblings just as the load that split them arrives, and again at each further split.
-const frugalAfterOpen = 2 * time.Minute
+const (
+	// frugalAfterOpen keeps a busy range from rewriting the tables that it shares with
+	// its siblings just as the load that split them arrives, and again at each further split.
+	frugalAfterOpen = 2 * time.Minute
+
+	// Upkeep that has not been raised rests this many times as long as it works. Admission would give
+	// it every idle processor, which other programs on the machine, and the next burst, may need.
+	restsPerSlice = 3
+)
 
 // backlog is what the priority of a range's flushes and compactions depends on.
 type backlog struct {
-	awaited       bool // The range is changing hands, or the manager is about to have it do so.
-	tree          lsm.Stats
-	memtableBytes int64 // Of the whole server.
+	awaited     bool  // The range is changing hands, or the manager is about to have it do so.
+	activeBytes int64 // Of its memtable.
+
+	// Of the whole server, whose ranges take turns.
+	memtableBytes    int64
+	compactionBehind bool
 }
 
 // priorities are the classes in which a range's upkeep waits for processors and disks.
@@ -27,10 +36,10 @@ type priorities struct{ flush, compaction admission.Class }
 func prioritize(b backlog, limits budget) priorities {
 	p := priorities{admission.Flush, admission.Compaction}
 	// Each of these is well short of the point at which writes would have to wait.
-	if b.awaited || b.tree.ActiveBytes >= limits.flushBytes || b.memtableBytes > limits.memtableBytes*3/4 {
+	if b.awaited || b.activeBytes >= limits.flushBytes || b.memtableBytes > limits.memtableBytes*3/4 {
 		p.flush = admission.Command
 	}
-	if b.tree.Runs >= maxRuns/2 {
+	if b.compactionBehind {
 		p.compaction = admission.Flush
 	}
 	return p
@@ -38,7 +47,8 @@ func prioritize(b backlog, limits budget) priorities {
 
 // priorities is asked for in inner loops, so it must not contend with writes for r.mu.
 func (r *Range) priorities() priorities {
-	return prioritize(backlog{r.isAwaited(), r.tree.Stats(), r.server.memtableBytes.Load()}, r.server.budget)
+	s := r.server
+	return prioritize(backlog{r.isAwaited(), r.tree.Stats().ActiveBytes, s.memtableBytes.Load(), s.compactionBehind.Load()}, s.budget)
 }
 
 func (r *Range) flushClass() admission.Class      { return r.priorities().flush }
@@ -52,15 +62,18 @@ func (r *Range) yieldFlush(ctx context.Context, worked time.Duration) error {
 	if r.state() != partition.Serving { // The range's own requests are held until it is done.
 		return nil
 	}
-	return r.awaitTurn(ctx, r.flushClass(), worked)
+	return r.awaitTurn(ctx, r.flushClass(), admission.Flush, worked)
 }
 
 func (r *Range) yieldCompaction(ctx context.Context, worked time.Duration) error {
-	return r.awaitTurn(ctx, r.compactionClass(), worked)
+	return r.awaitTurn(ctx, r.compactionClass(), admission.Compaction, worked)
 }
 
 // awaitTurn goes on even if it is refused, as work in a request's class may be.
-func (r *Range) awaitTurn(ctx context.Context, class admission.Class, worked time.Duration) error {
+func (r *Range) awaitTurn(ctx context.Context, class, usual admission.Class, worked time.Duration) error {
+	if class == usual {
+		time.Sleep(restsPerSlice * worked)
+	}
 	_ = r.server.config.Admission.Admit(ctx, admission.Work{Class: class, Cost: int64(worked)})
 	return ctx.Err()
 }

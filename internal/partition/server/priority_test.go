@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"strake/internal/admission"
-	"strake/internal/partition/lsm"
 )
 
 func TestUpkeepIsRaisedBeforeWritesMustWaitForIt(t *testing.T) {
@@ -15,8 +14,8 @@ func TestUpkeepIsRaisedBeforeWritesMustWaitForIt(t *testing.T) {
 		want priorities
 	}{
 		"a light load":                        {backlog{}, priorities{admission.Flush, admission.Compaction}},
-		"runs are piling up":                  {backlog{tree: lsm.Stats{Runs: maxRuns / 2}}, priorities{admission.Flush, admission.Flush}},
-		"the next memtable is full already":   {backlog{tree: lsm.Stats{ActiveBytes: limits.flushBytes}}, urgentFlush},
+		"runs or garbage are piling up":       {backlog{compactionBehind: true}, priorities{admission.Flush, admission.Flush}},
+		"the next memtable is full already":   {backlog{activeBytes: limits.flushBytes}, urgentFlush},
 		"the server is running out of memory": {backlog{memtableBytes: limits.memtableBytes}, urgentFlush},
 		"the manager is waiting":              {backlog{awaited: true}, urgentFlush},
 	} {
