@@ -57,7 +57,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | entry | what it decided |
 | --- | --- |
 | [blob-bodies](blob-bodies.md) | Bodies go to extents through the range's owner; tiny ones stay in their row, and long reads go direct. |
-| [collecting-blobs](collecting-blobs.md) | The collector counts and copies the union of spans, and puts off rewriting data that is being overwritten. |
+| [collecting-blobs](collecting-blobs.md) | The collector counts and copies the union of spans, and leaves extents of few blobs to empty by themselves. |
 | [entity-format](entity-format.md) | Entities are stored as typed properties, and their JSON is read and written by hand. |
 | [queue-layout](queue-layout.md) | A queue is a numbered line and small holds, so a receive never scans tombstones or rewrites the text. |
 | [deleting-names](deleting-names.md) | A generation in the keys and a floor in each range make a delete final, though front-ends cache names. |

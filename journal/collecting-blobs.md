@@ -1,6 +1,6 @@
 # Counting and rewriting blob data
 
-**The collector counts the union of a range's spans, and copies that union once. It puts off rewriting while the range is being overwritten.**
+**The collector counts the union of a range's spans, and copies that union once. While a range is being overwritten, it leaves extents of few blobs to empty by themselves.**
 
 ## Counting
 
@@ -28,10 +28,25 @@ Holding waste to a quarter of the live data is dear when blobs are overwritten a
 is alive, and most of what is copied dies within a turnover. Sixteen blobs of 2 MiB, overwritten 48 times in virtual time, had 0.92 bytes
 rewritten for each byte sent; 24 blobs and 120 overwrites had 1.21.
 
-Waste may now also reach what the range has written in about the last minute, up to as much as is alive. Both cases then rewrite under a
-sixth. The price is up to twice the live data on disk while the overwriting lasts, and for a few minutes after. A full cluster, and
-`strake range collect`, put nothing off.
+| policy | 2 MiB blobs: bytes rewritten for each sent | `TestDiskUseLevelsOffUnderChurn`, 256 KiB blobs, bound 1,106 MiB |
+| --- | --- | --- |
+| waste up to a quarter | 0.92 | passes |
+| up to all that is alive, while the range is being written (14c78de) | under 0.17 | **fails**: 1,154 MiB |
+| up to half | 0.50 | failed once: 1,178 MiB, though with journals of twice the usual size |
+| **a quarter, and extents with at most eight spans left are excused** | under 0.17 | passes: 825 to 930 MiB |
 
-Not built: an extent for each upload, which would let blobs die whole but only while extents are as small as blobs; and punching holes in
-replicas, which would need scrubbing and repair to know of them. Overwriting that takes much longer than a minute to turn a range over is
-still held to a quarter, and pays the old price at its lower rate.
+We first took the price in space to be fair for all blobs, and the test of disk use said otherwise. The difference is real: an extent with a few
+blobs left empties by itself within a few turnovers, and one with hundreds takes many more. What is excused is bounded by what the range has
+written in about the last minute, and by what is alive. So **large blobs may take up to 2.25 times their size while they are being overwritten**,
+and for a few minutes after. A full cluster, and `strake range collect`, excuse nothing.
+
+Bytes written to disk for each byte sent, for 64 blobs of 16 MiB overwritten at random. Three nodes on one 8-core machine, in turn, three runs each:
+
+| | 1f6dad6 | after |
+| --- | --- | --- |
+| five a second (`large-overwrites`) | 3.58, 3.76, 3.68 | 3.32, 3.32, 3.29 |
+| sixteen clients, flat out (`large-puts`) | 4.45, 4.13, 4.26 | 3.69, 3.48, 3.43 |
+
+Concurrent uploads interleave their chunks, so their extents take longer to empty. Extents also grow with their range, so **a range of many
+gigabytes gains little**. Not built: an extent for each upload, which helps only while extents are as small as blobs; and punching holes in
+replicas, which would mend every case, but which scrubbing and repair would have to know of.

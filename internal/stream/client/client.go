@@ -67,8 +67,7 @@ type Client struct {
 
 	appendTime, vouchTime, blobTime responseTime
 
-	worstAppend recentWorst // Until the second of three answers.
-	full        atomic.Bool
+	full atomic.Bool
 
 	mu   sync.Mutex
 	held map[stream.ExtentID]int // How many readers hold each.

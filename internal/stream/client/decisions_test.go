@@ -117,20 +117,6 @@ func TestADropSparesTheLocationsThatASiblingReads(t *testing.T) {
 	}
 }
 
-func TestPatienceFollowsTheRecentWorst(t *testing.T) {
-	var w recentWorst
-	for _, step := range []struct{ at, took, want time.Duration }{
-		{0, time.Millisecond, time.Millisecond},
-		{0, time.Minute, maxWorst},
-		{worstHalfLife, time.Millisecond, maxWorst / 2},
-		{time.Hour, 0, 0},
-	} {
-		if w.note(step.took, step.at); w.get(step.at) != step.want {
-			t.Errorf("%+v: got %v", step, w.get(step.at))
-		}
-	}
-}
-
 func TestReadsGoLastToTheLeastHealthy(t *testing.T) {
 	monitor := health.NewMonitor(health.Config{Endpoint: rpc.NewEndpoint("self", nil, nil)})
 	var order []replica
