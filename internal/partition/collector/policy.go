@@ -15,10 +15,10 @@ const (
 	maxBlobOverhead = 0.25
 	minReclaimBytes = 1 << 20
 
-	// While a range is being overwritten, an extent with no more than fewSpans left is likely to
-	// empty by itself, which one with hundreds never does. So such extents may waste more, up to
+	// While a range is being overwritten, an extent that has room for only fewSpans is likely to
+	// empty by itself, which one of hundreds never does. So such extents may waste more, up to
 	// what the range has written in about the last recentSpan, and at most what it holds.
-	fewSpans   = 8
+	fewSpans   = 16
 	recentSpan = time.Minute
 
 	// maxEvacuationBytes bounds the live data that one collection copies.
@@ -33,6 +33,9 @@ type extentUse struct {
 }
 
 func (use extentUse) waste() int64 { return max(0, use.length-use.live) }
+
+// hasFewSpans takes the dead spans to have been as long as the live ones.
+func (use extentUse) hasFewSpans() bool { return use.length*int64(use.spans) <= fewSpans*use.live }
 
 // recentWrites is a sum in which each byte's weight decays over recentSpan.
 type recentWrites struct {
@@ -84,7 +87,7 @@ func chooseSparse(used []extentUse, begun moves, recentBytes int64) (sparse map[
 func excuse(emptiestFirst []extentUse, allowedBytes int64) map[stream.ExtentID]int64 {
 	excused := map[stream.ExtentID]int64{}
 	for _, use := range slices.Backward(emptiestFirst) {
-		if waste := use.waste(); use.spans <= fewSpans && 0 < waste && waste <= allowedBytes {
+		if waste := use.waste(); use.hasFewSpans() && 0 < waste && waste <= allowedBytes {
 			excused[use.id], allowedBytes = waste, allowedBytes-waste
 		}
 	}

@@ -37,9 +37,10 @@ func TestOnlyExtentsOfFewBlobsAreLeftToEmptyByThemselves(t *testing.T) {
 		recentBytes int64
 		putOff      bool
 	}{
-		"few, and being overwritten": {halfEmpty(fewSpans), 100 * mib, true},
-		"many":                       {halfEmpty(fewSpans + 1), 100 * mib, false},
+		"few, and being overwritten": {halfEmpty(fewSpans / 2), 100 * mib, true},
+		"many":                       {halfEmpty(fewSpans/2 + 1), 100 * mib, false},
 		"the writes have ended":      {halfEmpty(1), mib, false},
+		"the last few of many":       {[]extentUse{{1, 32 * mib, mib, 4}, {2, 64 * mib, 64 * mib, 256}}, 100 * mib, false},
 		"too much waste":             {[]extentUse{{1, 32 * mib, 4 * mib, 1}}, 100 * mib, false},
 	} {
 		if sparse, putOff := chooseSparse(tc.used, nil, tc.recentBytes); putOff != tc.putOff || sparse[1] == putOff {
