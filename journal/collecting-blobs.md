@@ -33,12 +33,15 @@ rewritten for each byte sent; 24 blobs and 120 overwrites had 1.21.
 | waste up to a quarter | 0.92 | passes |
 | up to all that is alive, while the range is being written (14c78de) | under 0.17 | **fails**: 1,154 MiB |
 | up to half | 0.50 | failed once: 1,178 MiB, though with journals of twice the usual size |
-| **a quarter, and extents with at most eight spans left are excused** | under 0.17 | passes: 825 to 930 MiB |
+| **a quarter, and extents with room for at most sixteen spans are excused** | under 0.17 | about 900 MiB |
 
-We first took the price in space to be fair for all blobs, and the test of disk use said otherwise. The difference is real: an extent with a few
-blobs left empties by itself within a few turnovers, and one with hundreds takes many more. What is excused is bounded by what the range has
+We first took the price in space to be fair for all blobs, and the test of disk use said otherwise. The difference is real: an extent of a few
+blobs empties by itself within a few turnovers, and one of hundreds takes many more. What is excused is bounded by what the range has
 written in about the last minute, and by what is alive. So **large blobs may take up to 2.25 times their size while they are being overwritten**,
 and for a few minutes after. A full cluster, and `strake range collect`, excuse nothing.
+
+Excusing any extent with eight spans *left* also took in the last few of many small blobs, which are cheap to copy; the test once reached 1,201 MiB with that.
+It still leapt by 200 MiB whenever a shared disk was slow, with the collector on time: deleting waited in the lowest class. That is now raised after a second.
 
 Bytes written to disk for each byte sent, for 64 blobs of 16 MiB overwritten at random. Three nodes on one 8-core machine, in turn, three runs each:
 

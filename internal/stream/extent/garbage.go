@@ -22,7 +22,7 @@ func (s *store) removeGarbage() {
 		s.mu.Unlock()
 		began := time.Now()
 		schedule := func(step func() error) error {
-			class := raisedIfBehind(began, admission.Scrub, admission.Flush)
+			class := raisedIfBehind(began, maxGarbagePass, admission.Scrub, admission.Flush)
 			if short {
 				class = admission.Flush
 			}

@@ -25,9 +25,11 @@ func classOf(named admission.Class, bytes int64) admission.Class {
 	return admission.Command
 }
 
+// A pass has fallen behind once it has lasted this long. Garbage takes room meanwhile, so its is shorter.
+const maxSpillPass, maxGarbagePass = 3 * time.Second, time.Second
+
 // raisedIfBehind gives the class for a pass of the store's own upkeep, which must keep up with its clients.
-func raisedIfBehind(began time.Time, usual, raised admission.Class) admission.Class {
-	const maxPass = 3 * time.Second
+func raisedIfBehind(began time.Time, maxPass time.Duration, usual, raised admission.Class) admission.Class {
 	if time.Since(began) > maxPass {
 		return raised
 	}

@@ -108,7 +108,7 @@ func (s *store) spill(below uint64) error {
 
 	began := time.Now()
 	for r, pieces := range old {
-		if err := s.spillReplica(raisedIfBehind(began, admission.Flush, admission.Command), r, pieces); err != nil {
+		if err := s.spillReplica(raisedIfBehind(began, maxSpillPass, admission.Flush, admission.Command), r, pieces); err != nil {
 			return err
 		}
 	}
