@@ -35,7 +35,7 @@ bench: build ## Reproduce docs/performance.md. ONLY picks sections; FLAGS=-list 
 browser: build ## Test the dashboard in Chromium, from PATH or CHROMIUM, and leave screenshots in .cache/screenshots.
 	STRAKE_BINARY=$(CURDIR)/bin/strake go test -tags browser -count=1 ./test/browser
 
-scale: build ## Measure hundreds of idle nodes, the managers at full size, and 100 million rows. It needs 16 GiB of memory and 30 GB of disk.
+scale: build ## Measure hundreds of idle nodes, the managers at full size, and 100 million rows. It needs 32 GiB of memory and 30 GB of disk.
 	STRAKE_BINARY=$(CURDIR)/bin/strake go test -tags scale -count=1 -timeout 0 -v ./test/scale
 
 mutations: ## Break each safety rule in turn, and show which checks notice.
