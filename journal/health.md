@@ -40,6 +40,19 @@ up for 20 s after it ended; we did not find why. Relief has a price: taking a li
 One more run, at 45ad121, gave 1.16, 0.92, 1.29 and 1.20 for the first four faults. A node that lost all it sent left a gap of 467 ms, a killed one 233, and one whose disk
 fell to 60 operations a second 40. Each of those seven was named, and no other node.
 
+## At 100,000 requests/s
+
+Five nodes on one machine of 32 cores, at 0f83588, three runs each. The machine barely held this rate: in three of the six runs its processors also waited about 5 to 7% of the time for their host.
+
+| fault | gap in ms (before the fault) | p99 from 3 s on, over that before |
+| --- | --- | --- |
+| the busiest owner stalls | 852 (35), 901 (26), 2,818 (37) | |
+| it runs half of the time | 2,490 (26), 3,539 (35), 8,651 (9,175) | 1.08, 4.57; the third run was overloaded before the fault |
+
+**The target of 750 ms is missed here**, and so is that for a limp. Detection takes about 350 ms, and replaying logs of 10 to 28 MB another 200 to 500. Every longer gap came
+with refusals for overload: the heirs shed part of the backlog that they inherit, and refusals are paced, for up to 2 s. In the overloaded run a sound node was also ejected.
+At 30,000 requests/s on a shared machine, with logs of up to 8 MB, nothing was refused.
+
 ## Wrong guesses
 
 **The control lane was too well protected after all.** With each connection narrowed separately, as a switch with fair queueing does, probes stayed quick while
@@ -62,7 +75,6 @@ Writers lose nothing by the wait, since they avoid a late replica by themselves.
 
 **A dial is not a delay.** At 240 nodes with TLS, routers that doubted a new owner all dialled it, and took their own handshakes for its silence. See 40c3cab.
 
-SAT2
 ## Not solved
 
 - A link that fails between one front-end and one owner, or one rack and one owner, moves nothing. That front-end answers 503 for those ranges.
