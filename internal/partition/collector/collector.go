@@ -58,6 +58,7 @@ type Collector struct {
 	moves       moves // The last evacuation.
 	uploads     recentWrites
 	copiedBytes atomic.Int64 // What it has itself written to the blob stream.
+	overtakenAt atomic.Int64 // The uploads, in all, at which the running collection has fallen behind.
 
 	mu       sync.Mutex
 	watch    watch
@@ -86,13 +87,15 @@ func (c *Collector) Collect(ctx context.Context, thorough bool) error {
 	}
 	defer c.turn.Release()
 	hurryAt := c.config.Blobs.Written()
-	recentBytes := c.uploads.update(hurryAt-c.copiedBytes.Load(), time.Now())
+	uploaded := hurryAt - c.copiedBytes.Load()
+	c.overtakenAt.Store(uploaded + c.churnBytes())
+	recentBytes := c.uploads.update(uploaded, time.Now())
 	if thorough || c.config.Streams.Full() {
 		recentBytes = 0
 	}
 	scanCost, emptied, err := c.findAndReclaim(ctx, recentBytes)
 	if !emptied {
-		hurryAt += max(minChurnBytes, c.LiveBytes()/churnDivisor)
+		hurryAt += c.churnBytes()
 	}
 
 	c.mu.Lock()
@@ -110,6 +113,9 @@ func (c *Collector) Pause(ctx context.Context, f func() error) error {
 	defer c.turn.Release()
 	return f()
 }
+
+// churnBytes is how much writing calls for another collection.
+func (c *Collector) churnBytes() int64 { return max(minChurnBytes, c.LiveBytes()/churnDivisor) }
 
 // LiveBytes is the blob data that the rows needed at the last census.
 func (c *Collector) LiveBytes() int64 {

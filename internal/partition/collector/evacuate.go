@@ -85,6 +85,15 @@ func (c *Collector) evacuate(ctx context.Context) error {
 	return cmp.Or(rows.Wait(), err)
 }
 
+// class raises an evacuation that uploads have overtaken. No other garbage goes until it ends, so
+// otherwise a disk that is too busy for background work would fill.
+func (c *Collector) class() admission.Class {
+	if uploaded := c.config.Blobs.Written() - c.copiedBytes.Load(); uploaded >= c.overtakenAt.Load() {
+		return admission.Bulk
+	}
+	return admission.Compaction
+}
+
 func (c *Collector) moveRow(ctx context.Context, key []byte, needed []*move) error {
 	for _, m := range needed {
 		if err := c.copyOnce(ctx, m); err != nil {
@@ -102,7 +111,7 @@ func (c *Collector) copyOnce(ctx context.Context, m *move) error {
 	if m.to.Load() != nil {
 		return nil
 	}
-	data, err := c.config.Streams.Read(client.WithClass(ctx, func() admission.Class { return admission.Compaction }), nil, m.from, 0, m.from.Length)
+	data, err := c.config.Streams.Read(client.WithClass(ctx, c.class), nil, m.from, 0, m.from.Length)
 	if err != nil {
 		return err
 	}
