@@ -74,6 +74,8 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [blocked-processors](blocked-processors.md) | Disk calls give up their processor first, in place of a calmer monitor, and the heap is touched ahead of need. |
 | [memory-stalls](memory-stalls.md) | Cached blocks lie in slabs, and the heap and its mark bits are touched ahead without a lock, so that a collection no longer stops its node. |
 | [bytes-written](bytes-written.md) | Logs and tables are packed, the journal is a small ring, and compaction takes its time; values do not stay in the log. |
+| [upkeep-priority](upkeep-priority.md) | Flushes and compactions wait for admission, rest until they fall behind, and start at a rate that follows their debt. |
+| [cold-reads](cold-reads.md) | A full cache takes a block at its second miss, and a scan reads a page of rows at once. |
 | [cpu-in-commands](cpu-in-commands.md) | A skiplist for each partition key, and a cache without a map, since the time goes on cache misses. |
 | [overload-at-scale](overload-at-scale.md) | A starved front-end keeps its backlog outside, and handshakes take turns, so that overload is not taken for failure. |
 | [scale](scale.md) | What had to change for 600 servers: ranges hold requests as they close, and changes of the map are paced. |

@@ -38,6 +38,10 @@ On three nodes of one 8-core machine, at 30,000 requests/s for eight minutes wit
 **The price is runs.** A range that churns now has as many as one that grows, up to twelve, where cleaning used to keep it at four. Filters
 hide that from gets. A cold scan pays a read for each run that has its partition key.
 
+In a closed loop, two runs each, `deleted-scans` cost 83 and 92 µs a request against 71 and 75, and `deep-queue` 63 and 59 against 68 and 85. The
+first has a few megabytes of live rows, which are cheap to merge whole. So cleaning now counts anything under a quarter of a table as costing the
+same. On a slower day that gave 152, 159 and 155 µs against 154, 168 and 164 without it, which is too little to be sure of.
+
 ## Wrong guesses
 
 - We expected to need a rule that stops tiering from merging large runs while data is level, to keep ages apart. It was built, and

@@ -1,0 +1,34 @@
+# Reading rows that are not cached
+
+**A full cache takes a block only at its second miss. Blocks that it does not take pass through reused buffers, and a scan's first read covers a page of rows.**
+
+## The problem
+
+With rows of ten times the nodes' memory, nearly every read misses. Each miss was unpacked, copied into a fresh slab of the cache, and evicted
+unread, taking with it a block that somebody did want. A short scan read one block, then 16 KiB, then 32, in every run. And a compaction
+made new memory for everything that it read or unpacked.
+
+## What changed
+
+- A miss leaves in the block's empty place a count of the bytes missed so far. A second miss within one cache's worth admits it. That is
+  2Q's ghost list, and it takes no memory. While the cache has room it takes everything, neighbours included, as before.
+- A get that is not admitted copies out only its value. A cursor reuses two buffers, so its row is valid only until it moves.
+  Commands had always been promised no more, and their tests' store now spoils a row to hold them to it.
+- A scan's first read is 24 KiB, or as far as its interval goes.
+
+| counted in the engine's tests | before | after |
+| --- | --- | --- |
+| reads for 1,000 cached rows, after reading through ten caches' worth once | 125 | at most 10 |
+| reads for a page of twenty rows that lies in four runs | 6.4 | at most 4.2 |
+
+`beyond-memory` on three nodes of 192 MiB on one 8-core machine, with 5.9 million rows of 1 KiB, at 12,000 requests/s. One run each, before
+[the disk's scheduler](disk-scheduler.md) and its direct reads:
+
+| | reads a request | CPU µs: cached, cold | p99 | p99.9 |
+| --- | --- | --- | --- | --- |
+| 1f6dad6 | 0.91 | 252, 341 | 8.1 | 20.5 |
+| with this and [cleaning](cleaning-runs.md) | 0.81 | 242, 329 | 5.9 | 10.2 |
+
+**We expected a large saving of CPU, and there was next to none.** The profile says why: of a node's time, 17% went on asking the kernel for the
+bytes, 4% on unpacking, and under 2% on the cache and the heap. So smaller blocks and page-aligned blocks were not built either: they shorten
+only the unpacking. At so low a rate waking threads weighs on both columns, and flatters their ratio.
