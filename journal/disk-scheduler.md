@@ -59,7 +59,17 @@ so pauses follow the wall clock and all take them together. On the 8-core machin
 | 35% slower | 2.6, then 4.1 | 280 |
 
 We chose 20%. These are the only three of nine runs in which the host was quiet. In the others p99 was between 7 and 50 ms before any copying; there the four runs with the scheduler
-rose by at most 1.4 times, and the two with the old pacing by 1.0 and 3.4. **The final rule has not been run on the large machine, nor through the loss of a real rack.**
+rose by at most 1.4 times, and the two with the old pacing by 1.0 and 3.4.
+
+Last, the final rule, with one of the four racks killed and then removed. Three runs each, in turn, on the 8-core machine:
+
+| | p99 between the failover and the repair, ms | during the repair | copying, MB/s |
+| --- | --- | --- | --- |
+| the old pacing | 3.1, 3.6, 4.1 | 8.7, 6.8, 9.7 | 230 to 250 |
+| the scheduler | 5.6, 9.0, 5.6 | 5.0, 5.1, 8.4 | 120 to 220 |
+
+p99 during the repair is lower in each pair, and at most 1.5 times what it was just before. But that flatters it: **just before, p99 was higher with the scheduler in all three runs**, and we do not know why.
+Against the 3 ms that two of those runs settled at afterwards, repair cost 1.7 times. The final rule has not been run on the large machine.
 
 ## Large uploads
 
