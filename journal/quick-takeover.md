@@ -56,6 +56,11 @@ That is on an idle core. Beside a full load it took 10 to 20 ms for each MB, and
 **a large log still sets the gap**: with flushes put off until logs held 10 to 25 MB, a kill cost 400 to 980 ms on the same machine. Reading and decompressing one part while the last is applied made
 no difference that we could see there (401 to 983 ms against 426 to 819, four runs each), since no core was spare. It stays, for machines that have one.
 
+On a quiet machine of 32 cores, at 100,000 requests/s and 3,000 depots, with clients on the other nodes' front-ends, a kill cost **336, 287 and 336 ms**, against a target of 300. The last ranges
+were served 205 to 265 ms after it, with logs of 9 to 27 MB, and the rest was the backlog. Flushing at 12 MiB in place of 32 gave 279, 418 and 250 ms, for 60% more checkpoints, so the limit stays.
+An earlier sitting had 12,000 depots, and clients on the dead node's front-end too. It gave 2,359, 934 and 2,753 ms for `aa0f42b`, against 2,359, 1,475 and 1,311 for 711b7a7, with
+thousands of retries under both, though in one of those runs every range was served within 140 ms of being assigned. We did not find the cause.
+
 Replaying in parts had a bug that no run found. After a forced recovery a log may have a gap, beyond which a later owner used the numbers again. If the later owner's records were applied before those
 beyond the gap had been read, the latter then seemed to follow on. `TestAReplayInPartsDoesNotCrossARecoveryEarly` has the case.
 

@@ -44,6 +44,16 @@ Hedges at saturation cost little, but not nothing. In six runs each, on two such
 against 42. We tried lengthening the delay by the writer's own wait for a processor. That left as many hedges, and 37,800 requests/s, so it was dropped. A floor of 2 ms looked best above, but
 we kept 5: those runs were too noisy to rank, and a disk that is shared with flushes is often 2 ms behind its peers.
 
+On a quiet machine of 32 cores at 100,000 requests/s, a node that held only replicas was stopped for good. In each sitting the first runs were disturbed, and are given all the same.
+
+| | gap in ms (before the fault) |
+| --- | --- |
+| 711b7a7, 12,000 depots | 2,163 (1,802), 229 (30), 238 (18) |
+| `aa0f42b`, in turn with it | 1,671 (31), 176 (19), 37 (17) |
+| with the pipelined replay and the later rules of health, 3,000 depots, another sitting | 8,913 (8,913), 31 (37), 36 (34) |
+
+We did not find what caused the 1,671 and the 176. The run of 8,913 was overloaded before the fault began.
+
 ## When a replica is late
 
 The delay is the time that the *second* answer usually takes, with four deviations added, as TCP reckons its timeout, and at least 5 ms. It is counted from
