@@ -51,6 +51,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [throttling](throttling.md) | A hot key is held to a backlog, not a rate; a backlog runs a few jobs at a time and is answered in convoys; and the limits that spot slow nodes stretch under load. |
 | [split-policy](split-policy.md) | A hot range splits many ways at once, within half a second of a surge, into parts of a quarter of a server's share, but not through a much-listed page or where keys are being added. |
 | [balancing](balancing.md) | A range weighs the larger of its shares of requests and CPU, and limits with inertia keep it from moving by chance. |
+| [range-map](range-map.md) | The map travels in pieces, the one that a request awaits first, and load splits only at short keys. |
 
 ## Blobs, tables and queues
 
@@ -79,6 +80,8 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [cpu-in-commands](cpu-in-commands.md) | A skiplist for each partition key, and a cache without a map, since the time goes on cache misses. |
 | [overload-at-scale](overload-at-scale.md) | A starved front-end keeps its backlog outside, and handshakes take turns, so that overload is not taken for failure. |
 | [scale](scale.md) | What had to change for 600 servers: ranges hold requests as they close, and changes of the map are paced. |
+| [capacity](capacity.md) | Load goes to only as many servers as it needs, by their measured capacity; a quiet node on a crowded machine keeps to one processor; no relays. |
+| [dialling](dialling.md) | Routers connect ahead of need, and a burst of handshakes or of false alarms starts no failovers. |
 
 ## Running it for years
 
