@@ -29,14 +29,15 @@ const (
 // world is real monitors and a real judge, in virtual time, on a network that the test can spoil.
 type world struct {
 	*testing.T
-	ctx      context.Context
-	network  *rpctest.Network
-	endpoint *rpc.Endpoint // The judge's.
-	judge    *Judge
-	terms    coordinatortest.Memory
-	monitors map[string]*Monitor
-	backlog  atomic.Int64 // The victim's.
-	stops    map[string]context.CancelFunc
+	ctx       context.Context
+	network   *rpctest.Network
+	endpoint  *rpc.Endpoint // The judge's.
+	judge     *Judge
+	terms     coordinatortest.Memory
+	monitors  map[string]*Monitor
+	backlog   atomic.Int64 // The victim's.
+	saturated atomic.Bool  // Every node has that backlog.
+	stops     map[string]context.CancelFunc
 
 	mu     sync.Mutex
 	random *rand.Rand
@@ -84,7 +85,7 @@ func (w *world) start(i int) {
 	endpoint := w.listen(ctx, self.Addr)
 	m := NewMonitor(Config{
 		Self: self, Endpoint: endpoint, Leader: coordinator.NewLeader(endpoint, []string{judgeAddr}),
-		Overloaded: func() bool { return self.ID == victim && w.backlog.Load() > 0 },
+		Overloaded: func() bool { return (self.ID == victim || w.saturated.Load()) && w.backlog.Load() > 0 },
 		Backlog:    func() time.Duration { return time.Duration(w.backlog.Load()) },
 	})
 	w.monitors[self.ID], w.stops[self.ID] = m, stop
@@ -236,6 +237,11 @@ func TestNobodyIsCondemned(t *testing.T) {
 					w.network.Cut(from, to)
 				}
 			}
+		},
+		"for slowness while no node has a processor to spare": func(w *world) {
+			w.saturated.Store(true)
+			w.backlog.Store(int64(saturatedBacklog))
+			w.slow(by(60*time.Millisecond), victim)
 		},
 		"for a delay that its backlog explains": func(w *world) {
 			w.backlog.Store(int64(40 * time.Millisecond))

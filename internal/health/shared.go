@@ -6,6 +6,9 @@ const (
 	// A node with this backlog answers several times later than it would.
 	overloadedBacklog = 100 * time.Millisecond
 
+	// One with this backlog has lately had no processor to spare.
+	saturatedBacklog = 5 * time.Millisecond
+
 	// When minFalseAlarms nodes have been silent only briefly within falseAlarmMemory, the network
 	// or the processors are congested, and a silence must last for maxSilence more to be believed.
 	minFalseAlarms   = 3
@@ -18,7 +21,8 @@ const (
 
 // isShared reports whether a charge had better be dropped, because the trouble is not the accused's alone.
 func (c *cluster) isShared(trouble State, accused *node, now time.Time) bool {
-	return c.isLikelyFalseAlarm(accused, now) || c.isCatchingUp(trouble, accused, now) || c.isWidespread(trouble, accused, now)
+	return trouble != Unreachable && c.isSaturated() ||
+		c.isLikelyFalseAlarm(accused, now) || c.isCatchingUp(trouble, accused, now) || c.isWidespread(trouble, accused, now)
 }
 
 func (n *node) followSilence(now time.Time) {
@@ -91,11 +95,19 @@ func (n *node) shares(trouble State, accused *node) bool {
 
 // isOverloaded reports whether a quarter of the nodes, and more than one, have a long backlog.
 func (c *cluster) isOverloaded() bool {
-	overloaded := 0
+	overloaded := c.countBacklogs(overloadedBacklog)
+	return overloaded > 1 && 4*overloaded >= len(c.ring)
+}
+
+// isSaturated reports whether most nodes have no processor to spare. They could not take on the work of
+// a slow one, and the load is the likeliest cause of its slowness.
+func (c *cluster) isSaturated() bool { return 2*c.countBacklogs(saturatedBacklog) > len(c.ring) }
+
+func (c *cluster) countBacklogs(atLeast time.Duration) (count int) {
 	for _, n := range c.ring {
-		if n.backlog >= overloadedBacklog {
-			overloaded++
+		if n.backlog >= atLeast {
+			count++
 		}
 	}
-	return overloaded > 1 && 4*overloaded >= len(c.ring)
+	return count
 }
