@@ -69,7 +69,10 @@ Last, the final rule, with one of the four racks killed and then removed. Three 
 | the scheduler | 5.6, 9.0, 5.6 | 5.0, 5.1, 8.4 | 120 to 220 |
 
 p99 during the repair is lower in each pair, and at most 1.5 times what it was just before. But that flatters it: **just before, p99 was higher with the scheduler in all three runs**, and we do not know why.
-Against the 3 ms that two of those runs settled at afterwards, repair cost 1.7 times. The final rule has not been run on the large machine.
+Against the 3 ms that two of those runs settled at afterwards, repair cost 1.7 times.
+
+A fourth run, of the scheduler alone, was worse: 3.3 ms before, 5 to 8 for the first seconds of the repair, and **15 to 18 for the last seven**, at 120 MB/s. The third run also rose late. The host may have slowed. Or the disk's
+cache had filled, and that is a weakness of this design: harm that outlasts a pause becomes part of the base. So the target of 1.5 times is not shown to hold. The final rule has not been run on the large machine.
 
 ## Large uploads
 
