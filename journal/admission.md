@@ -1,0 +1,77 @@
+# One admission controller
+
+All work waits in one hierarchical fair queue, and a process lets in a few milliseconds of it whenever a processor runs dry. What has waited 20 ms
+behind a backlog that will not shrink is refused, and the refusals are paced. This replaces the mechanisms of [throttling](throttling.md),
+[neighbours](neighbours.md) and [overload at scale](overload-at-scale.md), whose last commit is 770cd13. [The architecture](../docs/architecture.md#under-overload) has the picture.
+
+## The problem
+
+A dozen mechanisms each answered one benchmark, and fairness between accounts was written six times. They still let the backlog into Go's run queue and
+the sockets. Under a crowd, a request that was *served* took 0.4 to 0.8 s at the median, and on a small budget of memory the front-ends also closed and accepted
+connections without end.
+
+## How to know that a processor is free
+
+CockroachDB hands out slots, and tunes their number by how many goroutines are runnable. Our commands block on latches, disks and peers, and the old door
+had shown what then goes wrong: one stalled range holds the slots. We wanted admitted work to hold nothing.
+
+A goroutine that yields goes behind all that is ready to run. So if two yields in a row return at once, that processor had nothing else to do. The controller's
+goroutine does just that, and then issues a *round* of credit. Nothing is measured or tuned, it needs no internals of the runtime, and it works in virtual time.
+While credit is left and nobody waits, a request pays one atomic addition. We did not build slots.
+
+## What we tried
+
+`make bench ONLY=overload` has three nodes of one processor, and a crowd that keeps its connections and retries after 100 ms. A limit on descriptors held the crowd to
+12,000 or 14,000 clients, not 24,000. These rows are single runs on an 8-core virtual machine, **on which one binary's best ranged from 16,600 to 23,400/s**, so only large steps mean anything.
+
+| step | best | completed at twice that | served: p50, p99 |
+| --- | --- | --- | --- |
+| rounds of 1 ms; a request is admitted at the router, by its key; refusals wait about 0.7 s | 15,500/s | 59% | 58, 319 ms |
+| rounds of 3 ms | 19,500 | 45% | 90, 483 |
+| rounds of 5 ms; admitted before its signature is checked; refusals wait about 1.7 s | 18,300, 17,700 | 84%, 73% | 78, 451; 88, 385 |
+| commands may borrow from the next round; the target wait is 20 ms, not 40 | 16,500 | 89% | 49, 434 |
+| the same with rounds of 2.5 ms | 21,000 | 71% | 35, 229 |
+
+- **We guessed that a refusal would cost 15 µs.** Admitted at the router, it cost about 50, against 130 for an answer: a cold connection, two system calls, a signature and a parse.
+  A request now waits as soon as its head is read, if its connection has carried that account's signature before. Its flow is then only what its path says, so
+  a hot key's inserts are told apart at the owner alone.
+- **Small rounds cost throughput**, since each pays for a write to every peer and a round of the log. That is what convoys had been for. A round is now long unless one flow
+  fills it, and the batching follows from the transport's own.
+- **Shedding before serving refused innocent callers.** After one long round everything is old. The fairness test found this in its second run. A round is now served first.
+- **A flush got one slice for each round**, about 3% of an overloaded processor whatever its weight, because it has only one slice waiting at a time. We found that by reading.
+  The cluster's own tasks may now run on, up to their share.
+- **A backlog of 256 was too short to call an overload.** 512 clients of one key met with up to 1,501 refusals. It is 1,024, which costs a slower start to the shedding.
+- **Exact accounts cost a lock and two maps a request**, at each end. A pool now lends a sixteenth of itself by one atomic addition, and keeps accounts only beyond that.
+
+The most that one flow may take of a round trades a hot key's rate for its neighbours' waits. On five nodes of one processor, with the key offered twice its best, two runs each:
+
+| | the key completed | its neighbours' median | their p99 in the median second |
+| --- | --- | --- | --- |
+| the old gate, line and convoys | 17,100, 19,800/s | 2.9, 3.4 ms | 15, 16 ms |
+| 1 ms | 23,400, 21,200 | 3.1, 3.5 | 13, 17 |
+| 0.25 ms | 17,800, 17,700 | 2.2, 2.2 | 8, 8 |
+| 0.1 ms, at which a few neighbours were refused too | 14,100, 17,400 | 2.4, 1.9 | 12, 7 |
+
+We took 0.5 ms. Alone, the neighbours' p99 is 2 ms, so **1.25 times that is far off at any setting.** An owner that is kept busy delays every hop through it, and
+most logs of five nodes have a replica there. Only leaving it partly idle would cure that.
+
+RESULTS
+
+## Less code?
+
+Fewer constants and mechanisms, but not fewer lines. Counted without tests, over the files that hold either design, and the owner's path from a request's arrival to its command:
+
+| | lines | of which code | named constants | fair queues or shares |
+| --- | --- | --- | --- | --- |
+| 711b7a7: lobby, allowances, connections, the blobs' pacer, door, offers, gate, line, workers, convoys, outflow, ramp, scan slots | 1,533 | 1,182 | 50 | 6 |
+| now: `admission`, `partition/scheduler`, their glue in `httpd`, `rest`, the router and the server | 1,867 | 1,434 | 31 | 2: `Queue` and `Pool` |
+
+The new count includes what the old design did not do: counts for each account, reservations that are kept, memory for answers and long heads, slices of scans and
+transfers, and the queue and classes that disks, flushes and compactions use too. The old count leaves out about a hundred lines that were scattered through other files.
+
+## Not carried over, or not done
+
+- A range that has just opened has no slow start. It is one group in the queue, so its backlog takes one turn among its neighbours'. We did not time a surge without it.
+- Uploads in hand at an owner are bounded by 64 MiB, not by how quickly they finish. Four times that changed nothing for 16 MiB puts.
+- TLS handshakes still take turns by a rule of their own, and the bytes that an owner relays by another. Nothing here was run on hundreds of nodes.
+- An owner learns that a client has left only by its command's deadline.
