@@ -55,7 +55,46 @@ The most that one flow may take of a round trades a hot key's rate for its neigh
 We took 0.5 ms. Alone, the neighbours' p99 is 2 ms, so **1.25 times that is far off at any setting.** An owner that is kept busy delays every hop through it, and
 most logs of five nodes have a replica there. Only leaving it partly idle would cure that.
 
-RESULTS
+## Against 711b7a7
+
+Three runs of each in turn, on the same kind of machine, with 3 GiB a node, the data in memory, and a crowd of 12,000 for 30 s. The new side has all of the day's other changes too.
+
+| | 711b7a7 | now | target |
+| --- | --- | --- | --- |
+| the best, before twice that | 25,900, 27,000, 24,300/s | 17,700, 26,900, 23,400 | |
+| completed at twice the best | 82, 61, 55% | 94, 54, 77% | 90%: **missed** |
+| served: median | 369, 672, 500 ms | 58, 65, 54 | |
+| served: p99 | 1,573, 1,933, 2,032 ms | 557, 303, 279 | 100: **missed** |
+| p99 at half the best, from 2 s after, over what it was before | 100, 61, 60 | 0.9, 1.9, 0.9 | 1.25: **two runs of three** |
+| the best, before five times that | 29,300, 28,800, 27,600/s | 24,200, 22,700, 24,200 | |
+| completed at five times the best | 76, 68, 70% | 88, 83, 89% | 90%: **missed** |
+| served: median | 377, 541, 426 ms | 47, 52, 46 | |
+| served: p99 | 1,638, 1,737, 1,737 ms | 229, 279, 197 | 100: **missed** |
+| p99 afterwards, as above | over 2, 1.1, 1.3 | 2.5, 2.2, 2.5 | 1.25: **missed** |
+
+So a request that is served waits a tenth as long, but **no more are served**: the higher shares are of a lower best. An earlier run of each at twice the best gave 67% against
+the old code's 84%. A refusal now takes 1.6 to 1.8 s at the median, and 2.1 s at most, where it took 0.4 s if it came at all. The p99 is 80 to 130 ms in most seconds. The run's is set by the first,
+in which thousands of connections are accepted and shedding has yet to begin. The 6,700 refusals a second cost about a tenth of the processors by our estimate, and twice
+the crowd would double that. Holding them longer would meet the share, and would not be "soon".
+
+UPLOADS
+
+## The ordinary peak
+
+On a quiet 32-core machine, 770cd13 against the same commit with the controller, before pools lent. `depots` with documents of 4 KiB, three runs each; the old code's first was disturbed by its host, and is left out.
+
+| | before | with the controller |
+| --- | --- | --- |
+| three nodes, closed loop | 155,600, 148,200/s at 114, 119 µs | 136,300, 148,800, 146,000 at 129, 124, 126 |
+| at 150,000/s: p99 | 7.9, 12.8 ms | 12.8, 8.7, 13.8 |
+| offered 200,000/s | 174,500, 171,500/s | 164,600, 164,100, 163,800 |
+| ten nodes, closed loop | 111,300, 114,600/s | 108,600, 112,500, 107,500 |
+| at 110,000/s: p99 | 16.4, 15.6 ms | 17.9, 27.1, 23.6 |
+
+**That is about 4% slower,** which is why pools now lend. Neither side carries 200,000/s there. In a saturated closed loop the p99 is also longer than it was, since a busy key's requests
+take turns with everybody else's.
+
+PEAK
 
 ## Less code?
 

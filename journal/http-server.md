@@ -40,3 +40,30 @@ saturation is mostly spent on smaller batches, and we did not time the change by
 The price came at once. A reviewer found four faults: no keep-alive for HTTP/1.0, trailers that could smuggle a request, a timeout on one long
 chunk, and a panic in a download that ended the process. And a client that pipelined reads of a local range kept another account's request waiting for 4 s,
 until such a connection was made to yield between requests.
+
+## Timed alone
+
+The server has since moved to `internal/frontend/httpd`. `go run ./bench/httpservers` has each server answer 1,000 connections with a fixed row, on two processors.
+These are microseconds of its CPU a request, in three runs on an 8-core virtual machine:
+
+| | saturated | at 32,000/s |
+| --- | --- | --- |
+| ours | 24.1, 23.5, 23.9 | 23.7, 25.3, 23.8 |
+| fasthttp | 20.6, 21.0, 19.7 | 28.3, 27.3, 26.4 |
+| fasthttp, on our poller | 19.3, 18.8, 17.5 | 26.2, 22.0, 24.9 |
+| net/http | 29.6, 30.2, 28.5 | 42.9, 37.6, 40.8 |
+
+**Ours is no quicker than fasthttp.** Saturated, it is slower, mostly because each request then waits in [the fair queue](admission.md), which was 15% of its profile.
+It stays for what it does: it knows when a request's last byte arrived and whether its client has left, parks idle connections, and charges heads and answers to a tenant.
+On fasthttp we would have to build those again around the library.
+
+The same sitting tried the rest of what is unusual here, on three nodes of three processors under `depots` with documents of 4 KiB, three runs each:
+
+| | CPU µs at 25,000/s | the median there, ms | closed loop, thousands a second | CPU of a collection, ms, with 0.3 GB live |
+| --- | --- | --- | --- | --- |
+| as it is | 170, 169, 167 | 2.9, 2.9, 2.0 | 45, 49, 50 | 13, 12, 11 |
+| the poller never batches | 176, 171, 175 | 1.4, 1.8, 1.7 | 46, 54, 52 | 11, 13, 10 |
+| mark bits are not supplied ahead | 176, 170, 164 | 3.6, 2.4, 2.0 | 39, 45, 46 | 13, 13, 17 |
+| `plain_runtime` | 177, 169, 179 | 3.8, 2.4, 3.8 | 41, 49, 40 | 10, 12, 17 |
+
+BIGBOX
