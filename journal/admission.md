@@ -77,7 +77,16 @@ the old code's 84%. A refusal now takes 1.6 to 1.8 s at the median, and 2.1 s at
 in which thousands of connections are accepted and shedding has yet to begin. The 6,700 refusals a second cost about a tenth of the processors by our estimate, and twice
 the crowd would double that. Holding them longer would meet the share, and would not be "soon".
 
-UPLOADS
+Two more loads, on three nodes of two processors and on five of one, again three runs each:
+
+| | 711b7a7 | now | target |
+| --- | --- | --- | --- |
+| 400 clients put blobs of 4 MiB: completed | 72, 81, 90/s | 66, 73, 91 | |
+| the longest that one took, with its retries | 14, 14, 20 s | 26, 16, 20 | none starves |
+| rows beside them: p50 and p99 | 46 and 188, 38 and 168, 32 and 221 ms | 6 and 51, 7 and 31, 5 and 22 | 10 to 15: **missed** |
+| a key is offered twice its best: its neighbours' p99, alone and beside it | 6.0 and 26, 1.8 and 11, 1.7 and 12 ms | 1.7 and 11, 1.8 and 10, 1.8 and 8 | 1.25 times: **missed** |
+
+The disks' scheduler has its share in the rows' gain. A hot blob prefix was not timed.
 
 ## The ordinary peak
 
@@ -94,7 +103,17 @@ On a quiet 32-core machine, 770cd13 against the same commit with the controller,
 **That is about 4% slower,** which is why pools now lend. Neither side carries 200,000/s there. In a saturated closed loop the p99 is also longer than it was, since a busy key's requests
 take turns with everybody else's.
 
-PEAK
+The 32-core machine later ran four clusters at once, each of three nodes of one processor with 512 clients, six times, moving them round its cores. The means:
+
+| | requests/s (least and most) | p99, ms |
+| --- | --- | --- |
+| 711b7a7 | 21,800 (19,000 to 27,200) | 59 |
+| now | 20,300 (18,100 to 22,400) | 75 |
+| now, with rounds of 20 ms | 19,600 (17,300 to 21,900) | 66 |
+| now, with so much credit that nothing ever waits | 20,400 (16,800 to 22,300) | 63 |
+
+So waiting in the queue costs such a node no throughput that we can see, and longer rounds gain none. The 7% against 711b7a7 lies elsewhere in the day's changes, perhaps in the pools or the
+reservations, and we have not found where.
 
 ## Less code?
 

@@ -66,4 +66,18 @@ The same sitting tried the rest of what is unusual here, on three nodes of three
 | mark bits are not supplied ahead | 176, 170, 164 | 3.6, 2.4, 2.0 | 39, 45, 46 | 13, 13, 17 |
 | `plain_runtime` | 177, 169, 179 | 3.8, 2.4, 3.8 | 41, 49, 40 | 10, 12, 17 |
 
-BIGBOX
+On a quiet 32-core machine, with batching and the mark bits switched off together, in three runs each:
+
+| | as it is | with neither |
+| --- | --- | --- |
+| three nodes at 130,000/s: CPU µs | 136, 137, 135 | 137, 136, 139 |
+| closed loop, thousands a second | 145, 132, 146 | 143, 136, 142 |
+| ten nodes at 50,000/s: CPU µs | 335, 352, 344 | 348, 355, 358 |
+| the median there, ms | 3.1, 3.4, 3.2 | 2.4, 2.7, 2.5 |
+| ten nodes at 100,000/s: CPU µs | 204, 207, 205 | 203, 200, 206 |
+| CPU of a collection with about 0.7 GB live, ms: the median of nine, and their range | 48 (34 to 64) | 60 (26 to 75) |
+
+**Batching no longer clearly pays.** It saves 3% of the CPU at a moderate load, for 0.7 ms on every request, and nothing at a high one. It should go, once that has been tried
+on a large cluster, where each connection carries a trickle. The poller itself must stay, since [a write's life](life-of-a-write.md) rests on it.
+The mark bits save perhaps a fifth of a collection at this size. [Their large gain](memory-stalls.md) was with 1 to 2 GB live, which these short runs did not reach. Neither has been removed.
+An operator can switch off the mark bits, with all else that relies on the runtime's internals, by `plain_runtime`.
