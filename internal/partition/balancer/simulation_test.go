@@ -26,6 +26,7 @@ var (
 	medium     = size{60, 1, 0, 10 * peakRate} // It needs every server.
 	largeEmpty = size{600, 1, 0, peakRate}
 	large      = size{600, 10000, customerBytes, peakRate}
+	largeBusy  = size{600, 10000, customerBytes, 100 * peakRate} // So does this.
 )
 
 func (s size) String() string { return fmt.Sprintf("%dx%d@%.0f", s.servers, s.ranges, s.rate) }
@@ -39,6 +40,7 @@ func (s size) world(t testing.TB, policy balancer.Policy, seed uint64) *world {
 func TestLoadSpreadsAndThenRests(t *testing.T) {
 	for s, within := range map[size]time.Duration{
 		small: 6 * time.Second, smallIdle: 15 * time.Second, medium: 20 * time.Second, largeEmpty: 20 * time.Second, large: 20 * time.Second,
+		{600, 1, 0, largeBusy.rate}: 20 * time.Second,
 	} {
 		t.Run(s.String(), func(t *testing.T) {
 			t.Parallel()
@@ -82,6 +84,8 @@ func TestDisturbances(t *testing.T) {
 		"surge at scale":   {large, func(w *world) { w.surge(77) }, 10 * time.Second},
 		"two servers die":  {small, func(w *world) { w.resize(8) }, 0},
 		"a rack dies":      {large, func(w *world) { w.resize(570) }, 3 * time.Second},
+		"surge on all":     {largeBusy, func(w *world) { w.surge(77) }, 10 * time.Second},
+		"a busy rack dies": {largeBusy, func(w *world) { w.resize(570) }, 3 * time.Second},
 		"a server slows":   {small, func(w *world) { w.speeds = map[int]float64{3: 0.4} }, 10 * time.Second},
 		"surge on many":    {medium, func(w *world) { w.surge(77) }, 3 * time.Second},
 		"servers increase": {size{10, 1, 0, 3 * peakRate}, func(w *world) { w.resize(20) }, 5 * time.Second},

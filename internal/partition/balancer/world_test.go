@@ -275,11 +275,13 @@ func (w *world) results(a balancer.Action, sources []*simulated) (results []*sim
 
 func (w *world) speed(server int) float64 { return cmp.Or(w.speeds[server], 1) }
 
-// needed is how many servers the traffic calls for, if there are so many.
+// needed is how many servers the traffic calls for, if there are so many. It does not ask the
+// policy, which could then pass by wanting less.
 func (w *world) needed() float64 {
+	const leastServers, leastRequests, fill = 10, 500, 0.25
 	total := w.traffic.below(keyCount).Times(w.rate)
-	forFailures := min(float64(w.policy.MinServers), total.Requests/w.policy.MinShare.Requests)
-	return min(float64(w.servers), max(1, forFailures, total.Load/(w.policy.Fill*serverCapacity)))
+	forFailures := min(leastServers, total.Requests/leastRequests)
+	return min(float64(w.servers), max(1, forFailures, total.Load/(fill*serverCapacity)))
 }
 
 // inUse is how many servers have more than a hundredth of the mean demand.
