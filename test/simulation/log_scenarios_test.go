@@ -219,6 +219,29 @@ func TestADeposedOwnerGivesNoWrongAnswer(t *testing.T) {
 	}
 }
 
+// A lease is short, so the write must follow the takeover at once to meet it. Each run starts at
+// another point between two renewals.
+func TestTheNextOwnerWritesNothingWhileTheOldOneReadsOnItsLease(t *testing.T) {
+	for offset := time.Duration(0); offset < 50*time.Millisecond; offset += 10 * time.Millisecond {
+		scenario(t, 4, func(c *cluster) {
+			old := c.rangeOf(ledgerKey(0))
+			behind := c.fronts[0].stuckOn(old)
+			time.Sleep(offset)
+			defer c.repeat(func(ctx context.Context) { _, _ = behind.read(ctx, 0, order{}) })()
+			time.Sleep(100*time.Millisecond - offset)
+			c.network.Cut(old.Owner.Addr, c.leaders.addr())
+			for began := time.Now(); c.rangeOf(ledgerKey(0)).Epoch == old.Epoch; time.Sleep(time.Millisecond) {
+				if time.Since(began) > maxGap {
+					c.Fatal("there was no failover")
+				}
+			}
+			for range 50 {
+				c.mustWrite(0)
+			}
+		})
+	}
+}
+
 func TestAStalledOwnersAppendsAreNeverApplied(t *testing.T) {
 	scenario(t, 4, func(c *cluster) {
 		old := c.rangeOf(ledgerKey(0))
