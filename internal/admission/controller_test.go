@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -106,7 +107,7 @@ func TestOnlyALastingBacklogIsShed(t *testing.T) {
 		"clients that each wait for their answer, on a slow machine": func(n *node) {
 			var again func()
 			again = func() { n.offer("", 1, Work{}, again) }
-			n.offer("", minBacklog, Work{}, again)
+			n.offer("", 1024, Work{}, again)
 			n.run(5*time.Second, func() { time.Sleep(5 * testCost) })
 		},
 	} {
@@ -150,6 +151,29 @@ func TestWorkThatBlocksHoldsUpNothing(t *testing.T) {
 		}
 		close(unblock)
 	})
+}
+
+// It runs in real time, since no virtual time passes while a goroutine computes.
+func TestWorkIsAdmittedThoughNoProcessorIsEverIdle(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	ctx, stop := context.WithTimeout(t.Context(), 20*time.Second)
+	var hogs sync.WaitGroup
+	defer hogs.Wait()
+	defer stop()
+	for range 100 {
+		hogs.Go(func() {
+			for ; ctx.Err() == nil; runtime.Gosched() {
+				for began := time.Now(); time.Since(began) < 2*idleYield; {
+				}
+			}
+		})
+	}
+	c := New()
+	for i := range 5 {
+		if err := c.Admit(ctx, Work{Class: Bulk, Tenant: "account", Cost: int64(quantum)}); err != nil {
+			t.Fatalf("slice %d: %v", i, err)
+		}
+	}
 }
 
 func TestACrowdThatComesStraightBackGetsFewRefusals(t *testing.T) {

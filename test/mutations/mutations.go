@@ -130,6 +130,8 @@ var mutations = []mutation{
 		{"admission/queue.go", "number: work.Group}", "}"},
 		{"admission/queue.go", "number: work.Flow}", "}"},
 	}},
+	{13, "an owner runs commands without waiting for their turn",
+		one("partition/scheduler/scheduler.go", "t.scheduler.controller.Submit(work, t)", "t.Admitted(nil)")},
 	{13, "a log that is refused takes new extents without a pause",
 		one("stream/client/log_extents.go", "l.wants.failedExtents++", "")},
 	{13, "a request may be held past the promised time",

@@ -30,7 +30,7 @@ func flood(s *Scheduler, most, size int, key func(i int) string) (held int64, re
 		if err != nil {
 			return held, err
 		}
-		held += t.work.Cost
+		held += max(t.work.Cost, int64(size))
 	}
 	return held, nil
 }
@@ -52,6 +52,7 @@ func TestOnlyTheHeaviestIsRefusedMemory(t *testing.T) {
 		"large uploads": {noisyTenant, uploadBytes, 3.0 / 4, errNoRoom, nil},
 		"small uploads": {noisyTenant, partition.SmallRequestBytes, 3.0 / 4, errOverloaded, nil},
 		"everyone":      {manyTenants, 1, 1, errOverloaded, errOverloaded},
+		"their bytes":   {manyTenants, partition.SmallRequestBytes, 1, errOverloaded, nil},
 	} {
 		s := New(admission.New(), maxPoolBytes)
 		held, refusal := flood(s, 1<<20, tc.size, tc.key)

@@ -1,0 +1,101 @@
+package scheduler
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"strake/internal/admission"
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/test/must"
+)
+
+// blocking is a task that runs until its test ends.
+type blocking struct {
+	t                *testing.T
+	begun, overloads atomic.Int32
+}
+
+func (b *blocking) Run() {
+	b.begun.Add(1)
+	<-b.t.Context().Done()
+}
+
+func (b *blocking) Refuse(err error) {
+	if rpc.CodeOf(err) == rpc.Busy {
+		b.overloads.Add(1)
+	}
+}
+
+func (b *blocking) start(s *Scheduler, in partition.RangeID, key string) {
+	e := request(key, 1)
+	e.Claim.Range = in
+	new(must.Get(s.Enter(e, time.Time{}))).Start(b)
+}
+
+// occupant is another tenant's work. It holds up the controller that admits it until it is closed.
+type occupant chan struct{}
+
+func (o occupant) Admitted(error) { <-o }
+
+func (o occupant) submit(s *Scheduler, cost time.Duration) {
+	s.controller.Submit(admission.Work{Class: admission.Command, Tenant: "occupant", Cost: int64(cost)}, o)
+}
+
+// newBusy returns a scheduler whose processors are all taken until the occupant is closed.
+func newBusy(t *testing.T) (*Scheduler, occupant) {
+	s, o := New(admission.New(), maxPoolBytes), make(occupant)
+	t.Cleanup(s.Close)
+	for tries := 0; s.controller.TryAdmit(admission.Command, time.Hour); tries++ {
+		if tries == 10_000 {
+			close(o)
+			t.Fatal("the processors are never all taken")
+		}
+		o.submit(s, commandCost)
+		synctest.Wait()
+	}
+	return s, o
+}
+
+// A range that has just opened starts all that it has held at once.
+func TestARangesBacklogIsTakenInStepsAndHoldsUpNoOtherRange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const jobs, turns = 1000, 10
+		s, first := newBusy(t)
+		backlog, neighbour := &blocking{t: t}, &blocking{t: t}
+		for i := range jobs {
+			backlog.start(s, 1, fmt.Sprint("account/", i))
+		}
+		neighbour.start(s, 2, "account/neighbour")
+		second := make(occupant)
+		first.submit(s, turns*commandCost)
+		second.submit(s, commandCost)
+		if synctest.Wait(); backlog.begun.Load() > 0 {
+			t.Errorf("%d commands have begun with no processor free", backlog.begun.Load())
+		}
+		close(first)
+		if synctest.Wait(); backlog.begun.Load() > 2*turns || neighbour.begun.Load() != 1 {
+			t.Errorf("in %d turns, %d of the backlog have begun, and %d of the other range", turns, backlog.begun.Load(), neighbour.begun.Load())
+		}
+		close(second)
+		if synctest.Wait(); backlog.begun.Load() != jobs {
+			t.Errorf("%d commands that block have kept the rest from beginning", backlog.begun.Load())
+		}
+	})
+}
+
+func TestACommandThatHasWaitedTooLongIsRefusedAndNotRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, o := newBusy(t)
+		late := &blocking{t: t}
+		late.start(s, 1, "account/key")
+		time.Sleep(4 * time.Second)
+		close(o)
+		if synctest.Wait(); late.begun.Load() != 0 || late.overloads.Load() != 1 {
+			t.Errorf("it was run %d times, and refused for overload %d times", late.begun.Load(), late.overloads.Load())
+		}
+	})
+}
