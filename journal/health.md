@@ -73,6 +73,10 @@ A mean of 20 ms, or of 10 ms with pauses of 40, left one false ejection in eight
 **Sound disks have slow syncs.** Ten minutes at saturation, with five nodes on one disk, had no failover but called a disk slow eleven times. That now takes 10 intervals of 12, and not 5.
 Writers lose nothing by the wait, since they avoid a late replica by themselves. For the same reason their appends could not be the evidence: they stop at the first late one.
 
+**A backlog does not explain every slow spell.** A second run of ten minutes at saturation called no disk slow, but ejected one sound node with its five ranges. Now nobody is
+charged with slowness while most nodes have no processor to spare. A third run, at c50bf9b, had no verdict at all. The first had moved no range either, so one run shows little.
+The faults above were measured before this rule.
+
 **A dial is not a delay.** At 240 nodes with TLS, routers that doubted a new owner all dialled it, and took their own handshakes for its silence. See 40c3cab.
 
 ## Not solved
