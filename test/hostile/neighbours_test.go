@@ -38,7 +38,8 @@ func signedBlob(hog cluster.Clients) string {
 	return must.Get(blob.GetSASURL(sas.BlobPermissions{Read: true, Write: true}, time.Now().Add(time.Hour), nil))
 }
 
-// The hog wants several times the connections that the front-end has, and all of its memory for bodies.
+// The hog wants twice the connections that the front-end has, and all of its memory for bodies. Any more
+// would overflow the kernel's backlog too, and the test would wait minutes for its own dials.
 func TestOneAccountCannotUseUpAFrontEnd(t *testing.T) {
 	c := start(t)
 	hog, victim := neighbours(t, c)
@@ -48,7 +49,7 @@ func TestOneAccountCannotUseUpAFrontEnd(t *testing.T) {
 		"uploads that stall":    "PUT" + head + "Content-Length: 1000000000\r\n\r\n" + string(noise(64<<10)),
 		"connections left idle": "GET" + head + "\r\n",
 	} {
-		stop := besiege(t, hostOf(t, signed), 6*crowd, []byte(opening))
+		stop := besiege(t, hostOf(t, signed), 4*crowd, []byte(opening))
 		upload := func() error {
 			_, err := victim.Blobs.UploadBuffer(t.Context(), "uploads", "b", noise(1<<20), nil)
 			return err
