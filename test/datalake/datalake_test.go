@@ -44,6 +44,7 @@ func TestAPI(t *testing.T) {
 		"RacingRenames":      testRenamesInACircleNeverLoseTheFile,
 		"RenameUnderWriter":  testARenameNeverDeletesWhatItDidNotCopy,
 		"Signatures":         testASignatureReachesNoFurtherThanItsPath,
+		"SnapshotSignatures": testASnapshotsSignatureCannotMoveItsFile,
 		"AccessControl":      testAccessControlGetsAzuresRefusal,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -4,6 +4,9 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"time"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/sas"
 
 	"strake/test/must"
 )
@@ -97,4 +100,17 @@ func testARenameNeverDeletesWhatItDidNotCopy(f *fixture) {
 			f.Fatalf("the write was lost: the source has %q and the target %q", at.body, moved.body)
 		}
 	}
+}
+
+func testASnapshotsSignatureCannotMoveItsFile(f *fixture) {
+	f.putBlob("file", "shared")
+	snapshot := *must.Get(f.container.NewBlobClient("file").CreateSnapshot(f.Context(), nil)).Snapshot
+	signature := f.sign(sas.BlobSignatureValues{BlobName: "file", SnapshotTime: must.Get(time.Parse(time.RFC3339, snapshot)), Permissions: "rd"})
+	must.Get(must.Get(f.container.NewBlobClient("file").WithSnapshot(snapshot)).Delete(f.Context(), nil))
+	f.putBlob("file", "secret")
+
+	thief := f.signedAs(sas.BlobSignatureValues{BlobName: "loot", Permissions: "rw"})
+	thief.expect("InvalidSourceUri", "PUT loot", "", f.from("file?snapshot="+snapshot+"&"+signature)...)
+	f.expect("InvalidSourceUri", "PUT loot", "", f.from("file?versionid="+snapshot)...)
+	f.lists("recursive=true", "file")
 }

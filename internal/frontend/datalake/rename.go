@@ -56,6 +56,10 @@ func (n *renaming) findSource() error {
 	if err != nil || r.Account != n.r.Account {
 		return rest.Fail("InvalidSourceUri", "")
 	}
+	// A signature for a snapshot or a version would otherwise pass for one for the file.
+	if r.Query("snapshot")+r.Query("versionid") != "" {
+		return rest.Fail("InvalidSourceUri", "A snapshot or a version cannot be renamed.")
+	}
 	if n.sourceGrant = n.grant; n.grant.Allow(auth.Need{}, "") != nil {
 		if r.Query("sig") == "" {
 			r.Params = slices.Clone(n.r.Params)
