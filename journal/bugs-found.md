@@ -287,3 +287,16 @@ running at once it took up to 7 s, and up to 2.4 s at commit 7276d65.
 one request at a time, under the race detector, in the process that also ran the victim's client.
 **Fix.** The flood now writes 64 KiB at a time; its connections and limits are as they were. Against the same server, the longest wait in those floods is 0.17 s.
 A reviewer accepted the change, but found that the limit of 4 s is too loose to notice lost fairness: a server with an unfair line passes too, with scans 17 times slower.
+
+## A snapshot's signature could move its file
+
+**Symptom.** Found by reading. With a signature to read and delete one snapshot or version, a Data Lake rename moved the current blob to where the caller could read it. `TestAPI/SnapshotSignatures`.
+**Cause.** A request to that API may not name a snapshot, but the source of a rename could. Its signature was checked against the snapshot, and the rest of the rename ignored that.
+**Fix.** A source that names a snapshot or a version is refused.
+
+## A disk that came back under another name had its replicas deleted
+
+**Symptom.** Found by reading. A disk was copied, and one edit of `node.toml` put the copy in its place: the node deleted the copy's replicas, and then gave up the original
+(`TestADiskThatIsGivenAnotherPathKeepsItsReplicas`). A disk that failed and was mounted elsewhere lost its open replicas (`TestADiskThatReturnsUnderAnotherNameKeepsItsOpenReplicas`).
+**Cause.** A new disk loses the replicas that another disk of the node has too. That other could be about to be given up, or could have failed and only remember a replica as writable.
+**Fix.** Disks that are no longer listed are released before new ones are opened, and a writable replica wins only on a disk that works.

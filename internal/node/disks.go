@@ -127,20 +127,25 @@ func (k *diskKeeper) follow(ctx context.Context, seen time.Time) {
 	}
 }
 
-// update opens the disks that are new or have failed, and then lets go of those that are no longer listed.
+// update lets go of the disks that are no longer listed, and opens those that are new or have failed.
+// Letting go comes first: a new disk may hold the same replicas, and would lose them as duplicates.
 func (k *diskKeeper) update(config *Config) {
 	wanted, known := config.DiskDirs(k.config.DataDir), k.node.Disks()
+	var released []string
+	for _, d := range known {
+		if !slices.Contains(wanted, d.Name) && k.release(d.Name) {
+			released = append(released, d.Name)
+		}
+	}
 	for _, dir := range wanted {
 		working := slices.ContainsFunc(known, func(d stream.DiskStatus) bool { return d.Name == dir && d.Failure == "" })
 		if !working && k.release(dir) && k.node.Attach(k.openDisk(dir, config)) == nil {
 			k.log.Info("a disk is in service", "disk", dir)
 		}
 	}
-	for _, d := range known {
-		if !slices.Contains(wanted, d.Name) && k.release(d.Name) {
-			k.node.Detach(d.Name)
-			k.log.Info("a disk is no longer used", "disk", d.Name)
-		}
+	for _, dir := range released {
+		k.node.Detach(dir)
+		k.log.Info("a disk is no longer used", "disk", dir)
 	}
 }
 

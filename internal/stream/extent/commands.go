@@ -78,6 +78,8 @@ func (s *store) fence(request stream.FenceRequest) ([]stream.FenceReport, error)
 			if r.continuous {
 				leaseEnd = r.leaseEnd
 			}
+		} else if s.discardedLeaseEnd.After(leaseEnd) {
+			leaseEnd = s.discardedLeaseEnd
 		}
 		report.LeaseLeft = max(0, time.Until(leaseEnd))
 		reports[i] = report
@@ -170,6 +172,9 @@ func (s *store) discard(id stream.ExtentID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if r := s.replicas[id]; r != nil {
+		if r.leaseEnd.After(s.discardedLeaseEnd) {
+			s.discardedLeaseEnd = r.leaseEnd
+		}
 		s.removeLocked(r)
 	}
 }

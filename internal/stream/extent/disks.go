@@ -108,7 +108,8 @@ func (n *Node) storesBut(name string) []*store {
 }
 
 // dropDuplicates leaves one replica of each extent that both a newcomer and another store have. That
-// happens when a disk comes back after its replicas were made again on the same node.
+// happens when a disk comes back after its replicas were made again on the same node, or under another
+// name. In that case the store that failed only remembers them, and the newcomer has the bytes.
 func dropDuplicates(newcomer *store, others []*store) {
 	if len(others) == 0 {
 		return
@@ -121,7 +122,7 @@ func dropDuplicates(newcomer *store, others []*store) {
 		for _, r := range other.inventory() {
 			switch rival, both := arrived[r.Extent]; {
 			case !both:
-			case r.Writable || compareWorth(r, rival) >= 0:
+			case r.Writable && !r.Damaged || compareWorth(r, rival) >= 0:
 				newcomer.discard(r.Extent)
 			default:
 				other.discard(r.Extent)

@@ -104,3 +104,24 @@ func TestADiskThatReturnsLeavesOneReplicaOfEachExtent(t *testing.T) {
 		r.wantStored(1, stored)
 	})
 }
+
+// The store that failed still remembers the replica as writable, but the bytes are on the newcomer.
+func TestADiskThatReturnsUnderAnotherNameKeepsItsOpenReplicas(t *testing.T) {
+	onBothPaths(t, func(r *rig) {
+		stored := r.grow(1, nil, 100)
+		moved := disktest.NewMemory(2)
+		moved.Restore(r.disk.Snapshot())
+		r.disk.Vanish()
+		time.Sleep(time.Minute)
+		if disks := r.node.Disks(); disks[0].Failure == "" {
+			r.t.Fatalf("the disks are %+v", disks)
+		}
+		r.attach("moved", moved)
+		r.ok(r.node.Release(""))
+		r.node.Detach("")
+		if got := r.fence(1); got.Standing != stream.Restarted || got.Length != int64(len(stored)) {
+			r.t.Fatalf("got %+v", got)
+		}
+		r.wantStored(1, stored)
+	})
+}

@@ -84,6 +84,9 @@ type store struct {
 	fileFailures int   // Writes to files that have failed since one last succeeded.
 	hung         bool  // A call to the disk has gone unanswered for too long.
 
+	// discardedLeaseEnd covers the leases on discarded replicas, for a fence that does not yet see the other disk.
+	discardedLeaseEnd time.Time
+
 	next                *round                   // It gathers while the one before is written.
 	staleNotes          map[stream.ExtentID]bool // To go out with the next round.
 	lastBatchUnfollowed bool                     // No batch follows the last one that held records.

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"strake/internal/coordinator"
+	"strake/internal/disk"
+	"strake/internal/rpc/rpctest"
+	"strake/internal/stream"
+	"strake/internal/stream/extent"
+)
+
+func TestADiskThatIsGivenAnotherPathKeepsItsReplicas(t *testing.T) {
+	for name, transfer := range map[string]func(from, to string) error{
+		"copied":  func(from, to string) error { return os.CopyFS(to, os.DirFS(from)) },
+		"renamed": os.Rename,
+	} {
+		t.Run(name, func(t *testing.T) {
+			ok := func(err error) {
+				t.Helper()
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			config := &Config{ID: "a", DataDir: t.TempDir(), Disks: []string{"old"}}
+			k := &diskKeeper{open: map[string]disk.FS{}, process: &process{
+				config: config, log: slog.New(slog.DiscardHandler), outside: surroundings{disk: func(real disk.FS) disk.FS { return real }},
+			}}
+			defer k.closeAll()
+			network := rpctest.NewNetwork()
+			from, to, caller := filepath.Join(config.DataDir, "old"), filepath.Join(config.DataDir, "new"), network.Endpoint(t, "manager")
+			endpoint := network.Endpoint(t, "a")
+			var err error
+			k.node, err = extent.Open(extent.Config{
+				Self: coordinator.Member{ID: "a"}, Disks: []extent.Disk{k.openDisk(from, config)}, Endpoint: endpoint, Leader: endpoint.Peer("manager"), Log: k.log,
+			})
+			ok(err)
+			ctx, cancel := context.WithCancel(t.Context())
+			var running sync.WaitGroup
+			running.Go(func() { _ = k.node.Run(ctx) })
+			defer running.Wait()
+			defer cancel()
+			_, err = stream.Create.Call(ctx, caller.Peer("a"), stream.CreateRequest{Kind: stream.Log, Extents: []stream.ExtentID{1}})
+			ok(err)
+
+			ok(transfer(from, to))
+			k.update(&Config{Disks: []string{"new"}})
+			held, err := stream.Inventory.Call(ctx, caller.Peer("a"), 0)
+			if disks := k.node.Disks(); len(held) != 1 || held[0].Damaged || len(disks) != 1 || disks[0].Name != to {
+				t.Errorf("the node holds %+v on %+v: %v", held, disks, err)
+			}
+		})
+	}
+}
