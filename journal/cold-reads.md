@@ -32,3 +32,10 @@ made new memory for everything that it read or unpacked.
 **We expected a large saving of CPU, and there was next to none.** The profile says why: of a node's time, 17% went on asking the kernel for the
 bytes, 4% on unpacking, and under 2% on the cache and the heap. So smaller blocks and page-aligned blocks were not built either: they shorten
 only the unpacking. At so low a rate waking threads weighs on both columns, and flatters their ratio.
+
+## The target is missed
+
+One run of 20 s at 25f7111 on a 32-core machine, with three nodes of 256 MiB, 7.9 million rows and 100,000 requests/s offered. Cached rows held
+the targets at 119 µs a request. **Cold rows reached 63,600/s and fell 12 s behind, at 274 µs, which is 2.3 times as much.** The run began ten
+seconds after the load, so compaction was still writing 37 MB/s, and the host was short of processors. We did not measure that disk's
+random reads, so we cannot say that they were the limit. The next step is a profile at this rate.

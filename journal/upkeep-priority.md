@@ -9,7 +9,7 @@ The long benchmarks now set their slowest twentieth of seconds beside the rest: 
 collections, and new ranges. We found no single cause.
 
 - With compaction at full speed, slow seconds had three to four times the compaction of the others, in two runs of four. Ranges flush in the
-  same period, so they all come to need compacting together. With rests and spread starts they had none more.
+  same period, so they all come to need compacting together. With rests and spread starts they had less in some runs, and up to 1.7 times as much in others.
 - The probe, which shares only the disk, was mostly two to four times slower in them.
 - At 150,000 requests/s on 32 cores the machine had little CPU to spare. There the worst seconds of one run had a quick probe, little
   compaction and no heap collection, so they were a queue for processors.
@@ -37,3 +37,20 @@ first past twelve, so a range could have stayed there and never been cleaned. Al
 runs, or 30% garbage) come to more than one flush. The size matters, since a range of queues is nearly all garbage after every flush.
 
 The collector had the same fault. An evacuation reads in the lowest classes, and no extent is dropped until it ends. It is raised once uploads have overtaken it.
+
+Beside four writers that saturate the disk, three runs each of `TestDiskUseLevelsOffUnderChurn` peaked at 1,139, 1,024 and 996 MiB before that, and at
+1,041, 1,042 and 924 after. Its bound is 1,106. On a machine that was overloaded several times over it had reached 1,699, and was not tried there again.
+
+## Where it ends
+
+One run each, on three nodes of one machine.
+
+| | p99 ms | worst second | runs a range | debt | disk in use | memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| `depots-churn`, 30 minutes at 12,000/s on 8 cores | 6.1 to 14.6 in each two minutes | 104 | 4.8 to 7.0 | 44 to 226 MB | 8.9 to 9.4 GB, once filled | 5,800 to 5,940 MiB |
+| `small-documents`, 2 minutes at 100,000/s on 32 cores (25f7111) | 5.6 to 7.4 in each 30 s | 94 | 3.9 to 7.7 | 0 to 651 MB | 6.8 to 7.8 GB | up to 13,900 MiB |
+
+The first missed the 15 ms of row writes and queue calls in three periods of fifteen, by at most 1.4 ms. It wrote 6,276 bytes a request, where three
+copies take 2,343: journals 1,407 and their padding 1,142, flushes 864, compactions 1,493, blobs 1,243 and the rest 129. No blob was rewritten.
+In the second, slow seconds had four times the heap collections of the others, and 1.7 times the compaction. **Neither is at the rate that was wanted**:
+150,000/s missed the targets, and the highest rate that a disk sustains for 30 minutes has not been found.

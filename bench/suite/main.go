@@ -79,7 +79,7 @@ func main() {
 	flag.IntVar(&s.narrowServers, "narrow", 0, "in place of the usual cluster, four nodes for front-ends and extents and this many partition servers of one processor")
 	flag.Float64Var(&s.surgeShare, "surge-share", bench.SurgeShare, "the share of all requests that a surge draws")
 	flag.DurationVar(&s.depotsChurnDuration, "depots-churn-duration", 30*time.Minute, "how long the depots-churn section lasts")
-	flag.IntVar(&s.sustainedRate, "sustained-rate", 75_000, "its requests a second: the highest at which no period of it misses a target")
+	flag.IntVar(&s.sustainedRate, "sustained-rate", 75_000, "its requests a second; raise it until some period misses a target")
 	flag.DurationVar(&s.smallDocumentsDuration, "small-documents-duration", 10*time.Minute, "how long the small-documents section lasts")
 	flag.DurationVar(&s.retention, "retention", 3*time.Minute, "how long those two keep new rows and documents")
 	flag.DurationVar(&s.period, "period", time.Minute, "how often the long sections report")
