@@ -13,6 +13,10 @@ const (
 	quickAnswer = 50 * time.Millisecond
 
 	maxPooledHeadBytes = 16 << 10
+
+	// A request larger than this asks before it is sent to an owner that has just turned it away. A range
+	// that is opening, or stalled for a flush, needs the link that every router's repeats would fill.
+	maxRepeatedBytes = 2 << 10
 )
 
 var (
@@ -58,7 +62,8 @@ func (r *Router) attempt(e *execution, route *route) ([]byte, error) {
 		return nil, errNoOwner
 	}
 	var reservation partition.Reservation
-	if e.request.Size() > partition.SmallRequestBytes {
+	again := e.tried == route
+	if e.tried = route; e.request.Size() > partition.SmallRequestBytes || again && e.request.Size() > maxRepeatedBytes {
 		var err error
 		if reservation, err = r.reserve(e, route); err != nil {
 			return nil, err

@@ -13,6 +13,8 @@ var errAbandoned = rpc.Errorf(rpc.Expired, "the client has hung up, or its reque
 
 // execution is one call of Execute.
 type execution struct {
+	tried *route // By the latest attempt.
+
 	ctx     context.Context
 	command *partition.Command
 	request partition.Request

@@ -48,3 +48,23 @@ func TestALargeBodyWaitsForItsOwnerToAgree(t *testing.T) {
 		})
 	}
 }
+
+func TestABodyThatWasTurnedAwayAsksBeforeItComesAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, opensAt := rpctest.NewNetwork(), time.Now().Add(3*time.Second)
+		var bodies atomic.Int64
+		onceOpen := func(call rpc.Call, _ []byte) {
+			if time.Now().Before(opensAt) {
+				call.Fail(rpc.Errorf(rpc.Unavailable, "the range is still opening"))
+			} else {
+				call.Reply(wire.AppendUint(nil, 0))
+			}
+		}
+		newOwner(t, network, "owner", func(call rpc.Call, body []byte) { bodies.Add(1); onceOpen(call, body) }).Handle(partition.Reserve, onceOpen)
+		r, manager := start(t, network.Endpoint(t, "front"))
+		manager <- ownedBy("owner", 1)
+		if _, err := r.Execute(t.Context(), write, partition.Request{Key: []byte("k"), Body: make([]byte, partition.SmallRequestBytes/2)}); err != nil || bodies.Load() != 2 {
+			t.Errorf("the body was sent %d times, and got %v", bodies.Load(), err)
+		}
+	})
+}

@@ -8,7 +8,7 @@
 //  2. A write whose outcome is unknown fails with rpc.Unknown; nothing else does.
 //  3. Execute returns within requestTimeout, whatever has stalled.
 //  4. A stale map costs time, never a wrong answer: owners check each claim.
-//  5. A large body is not sent until its owner has reserved memory for it.
+//  5. A large body is not sent until its owner has reserved memory for it, and only a tiny one is repeated unasked.
 //  6. When Execute returns, a write has taken its place in a log or never will.
 //  7. A write is not sent once its caller has left, or has waited for partition.MaxLife.
 package router

@@ -89,6 +89,10 @@ func (s *Server) receiveReserve(call rpc.Call, body []byte) {
 		call.Fail(err)
 		return
 	}
+	if bytes <= partition.SmallRequestBytes { // It needs no reservation, and asks only whether it would be refused.
+		call.Reply(wire.AppendUint(nil, 0))
+		return
+	}
 	go func() {
 		ctx, cancel := context.WithTimeout(j.r.ctx, timeout)
 		defer cancel()
