@@ -59,7 +59,7 @@ func (p Policy) newScale(snapshot Snapshot) *scale {
 	for _, server := range snapshot.Servers {
 		capacity += server.Capacity / float64(count)
 	}
-	needed := p.serversNeeded(total, capacity)
+	needed := p.serversNeeded(total, min(capacity, provenCapacity(snapshot)))
 	s := &scale{
 		ranges: snapshot.Ranges, servers: snapshot.Servers,
 		quiet: needed < 1, ebbing: latest < ebbFraction*total.Requests, sparse: needed < float64(count),
@@ -97,6 +97,21 @@ func (s *scale) weigh(i int) {
 func significantSpeed(measured float64) float64 {
 	const uncertainty = 1.1
 	return min(max(1, measured/uncertainty), measured*uncertainty)
+}
+
+// provenCapacity is the mean capacity of the servers, weighted by their load. An idle server's is only a guess, which
+// leaves out what a request costs in the kernel and on the link, and where most are idle it would never be corrected.
+func provenCapacity(snapshot Snapshot) float64 {
+	var sum, load float64
+	for _, r := range snapshot.Ranges {
+		if r.Server != NoServer {
+			sum, load = sum+r.Demand.Load*snapshot.Servers[r.Server].Capacity, load+r.Demand.Load
+		}
+	}
+	if load == 0 {
+		return math.Inf(1)
+	}
+	return sum / load
 }
 
 // serversNeeded says among how many servers of the given capacity a demand should be divided.
