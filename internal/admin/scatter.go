@@ -62,7 +62,12 @@ func (c *Client) ScatterAt(ctx context.Context, boundaries [][]byte) (err error)
 	for _, r := range status.Ranges {
 		if i, ok := slices.BinarySearchFunc(boundaries, r.Bounds.Start, bytes.Compare); ok {
 			request := partition.MoveRequest{Range: r.ID, To: servers[i%len(servers)].Node.ID}
-			moves.Go(func() error { return change(ctx, c, partition.Move, request) })
+			moves.Go(func() error {
+				if err := change(ctx, c, partition.Move, request); rpc.CodeOf(err) != rpc.Unavailable {
+					return err
+				}
+				return nil // That server is ailing, and the range has gone to another.
+			})
 		}
 	}
 	return moves.Wait()

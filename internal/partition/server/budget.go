@@ -5,9 +5,10 @@ const (
 	maxFlushes     = 2
 	maxCompactions = 2
 
-	// maxReplayBytes bounds what a range's next owner must replay, short of a
-	// checkpoint that is under way.
-	maxReplayBytes  = 32 << 20
+	// A range flushes at maxFlushBytes. If its writes outrun its flushes they stall at maxUnflushedBytes, however
+	// much memory there is, since that is what its next owner must replay, and what a split must flush.
+	maxFlushBytes, maxUnflushedBytes = 32 << 20, 2*maxFlushBytes + maxFlushBytes/2
+
 	maxTableBytes   = 16 << 20
 	minTableBytes   = 1 << 20
 	minRequestBytes = 24 << 20
@@ -29,7 +30,7 @@ func divide(memoryBytes int64) budget {
 		cacheBytes:    memoryBytes * 3 / 10,
 		memtableBytes: memtableBytes,
 		requestBytes:  max(memoryBytes/16, minRequestBytes),
-		flushBytes:    min(maxReplayBytes, memtableBytes/4),
+		flushBytes:    min(maxFlushBytes, memtableBytes/4),
 		tableBytes:    min(max(memoryBytes/64, minTableBytes), maxTableBytes),
 	}
 }

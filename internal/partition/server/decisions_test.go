@@ -54,7 +54,7 @@ func TestWhenAFlushIsDue(t *testing.T) {
 		"idle":                           {kib, kib, idleAfter, true},
 	} {
 		var b unflushedWrites
-		b.add(tc.bytes, 0, 0, maxReplayBytes)
+		b.add(tc.bytes, 0, 0, maxFlushBytes)
 		if got := b.due(tc.after, logTotals{20, tc.serverLogged}, 0); got != tc.want {
 			t.Errorf("%s: got %t", name, got)
 		}

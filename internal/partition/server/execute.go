@@ -70,6 +70,15 @@ func notApplied(err error) error {
 	return rpc.Errorf(rpc.Unavailable, "%v", err)
 }
 
+// isStalled reports whether the writes of a range that serves must wait for a flush or a compaction.
+func (r *Range) isStalled() bool {
+	if r.state() != partition.Serving { // It may have no tree yet.
+		return false
+	}
+	s, stats := r.server, r.tree.Stats()
+	return s.memtableBytes.Load() > s.budget.memtableBytes || stats.ActiveBytes+stats.FrozenBytes > maxUnflushedBytes || r.upkeep.overgrown.Load()
+}
+
 // checkReady turns away a job that could only fail or wait without bound.
 func (r *Range) checkReady(j *job) error {
 	s := r.server
@@ -84,7 +93,7 @@ func (r *Range) checkReady(j *job) error {
 		return rpc.Errorf(rpc.Full, "the cluster is out of disk space")
 	case r.log.Stuck():
 		return rpc.Errorf(rpc.Unavailable, "range %d cannot reach three racks", r.claim.Range)
-	case s.memtableBytes.Load() > s.budget.memtableBytes || r.upkeep.overgrown.Load():
+	case r.isStalled():
 		s.counters.stalled.Add(1)
 		s.surveyNow.Notify()
 		return rpc.Errorf(rpc.Unavailable, "range %d is waiting for its tables to be written", r.claim.Range)

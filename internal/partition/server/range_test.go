@@ -161,3 +161,24 @@ func TestSamplesSayHowFarShortScansReach(t *testing.T) {
 		}
 	})
 }
+
+// The server has memory for a gigabyte of memtables, which would take its next owner far too long to replay.
+func TestWritesStallBeforeALogGrowsTooLongToReplay(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		r, value := b.open(), make([]byte, 1<<20)
+		put := func(i int) error {
+			return r.write(func(tx partition.Tx) { tx.Put(fmt.Append(nil, i), partition.Row{Value: value}) })
+		}
+		b.must(r.upkeep.flushTurn.Acquire(b.Context())) // A flush that gets nowhere.
+		written := 0
+		for written < 2*maxUnflushedBytes>>20 && put(written) == nil {
+			written++
+		}
+		if written < maxFlushBytes>>20 || written > 1+maxUnflushedBytes>>20 {
+			t.Errorf("writes stalled after %d MiB", written)
+		}
+		r.upkeep.flushTurn.Release()
+		b.must(r.awaitReady(b.Context(), &job{command: &partition.Command{Effect: partition.Writes}}))
+		b.must(put(written))
+	})
+}

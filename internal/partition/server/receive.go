@@ -6,6 +6,7 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 	"strake/internal/wire"
 )
 
@@ -77,31 +78,41 @@ func (j *job) Refuse(err error) {
 	j.fail(err)
 }
 
-// receiveReserve answers when a large request may be sent, or as soon as it is clear that it would fail.
+// receiveReserve answers when a request's body may be sent, or as soon as it is clear that it would fail.
 func (s *Server) receiveReserve(call rpc.Call, body []byte) {
 	request := wire.NewReader(call.Keep(body))
 	bytes, timeout := int(min(request.Uint(), rpc.MaxBodyBytes)), time.Duration(request.Int())
 	j, envelope, err := s.newJob(call, request.Rest())
-	if err == nil {
-		err = j.r.checkReady(j)
-	}
 	if err != nil {
 		call.Fail(err)
-		return
-	}
-	if bytes <= partition.SmallRequestBytes { // It needs no reservation, and asks only whether it would be refused.
-		call.Reply(wire.AppendUint(nil, 0))
 		return
 	}
 	go func() {
 		ctx, cancel := context.WithTimeout(j.r.ctx, timeout)
 		defer cancel()
-		if id, err := s.scheduler.Reserve(ctx, &envelope, bytes); err != nil {
+		var id partition.Reservation // A small request needs none.
+		err := j.r.awaitReady(ctx, j)
+		if err == nil && bytes > partition.SmallRequestBytes {
+			id, err = s.scheduler.Reserve(ctx, &envelope, bytes)
+		}
+		if err != nil {
 			call.Fail(err)
 		} else {
 			call.Reply(wire.AppendUint(nil, uint64(id)))
 		}
 	}()
+}
+
+// awaitReady waits out an opening or a write stall, for a while. Were it to refuse at once, hundreds of routers
+// would each ask ten times a second, and their packets would take the time that the range needs.
+func (r *Range) awaitReady(ctx context.Context, j *job) error {
+	const longest, pause = time.Second, 10 * time.Millisecond
+	for began := time.Now(); ; {
+		passing := r.state() == partition.Opening || j.command.Effect != partition.Reads && r.isStalled()
+		if !passing || time.Since(began) >= longest || wait.Sleep(ctx, pause) != nil {
+			return r.checkReady(j)
+		}
+	}
 }
 
 func (s *Server) receiveCancel(call rpc.Call, body []byte) {
