@@ -3,6 +3,8 @@ package extent
 import (
 	"container/list"
 	"sort"
+
+	"strake/internal/buffer"
 )
 
 // A log's chunks double between these sizes, so that a quiet log takes little memory.
@@ -17,11 +19,13 @@ type logCache struct {
 }
 
 // chunk is consecutive bytes of one log. They never change, so they may be copied without the lock.
+// Nearly every chunk is dropped unread, and only then is its memory reused.
 type chunk struct {
 	log    *cachedLog
 	offset int64
 	data   []byte
 	age    *list.Element
+	shared bool // A reader may still be copying it.
 }
 
 func (c *chunk) end() int64 { return c.offset + int64(len(c.data)) }
@@ -56,7 +60,7 @@ func (c *logCache) roomIn(l *cachedLog, offset int64) *chunk {
 		}
 		size = min(2*cap(last.data), maxChunkBytes)
 	}
-	fresh := &chunk{log: l, offset: offset, data: make([]byte, 0, size)}
+	fresh := &chunk{log: l, offset: offset, data: buffer.Get(size)[:0:size]}
 	fresh.age = c.byAge.PushBack(fresh)
 	l.chunks, c.bytes = append(l.chunks, fresh), c.bytes+int64(size)
 	return fresh
@@ -67,6 +71,9 @@ func (c *logCache) dropOldestOf(l *cachedLog) {
 	c.byAge.Remove(oldest.age)
 	c.bytes -= int64(cap(oldest.data))
 	l.chunks[0], l.chunks = nil, l.chunks[1:]
+	if !oldest.shared {
+		buffer.Put(oldest.data)
+	}
 }
 
 func (c *logCache) forget(l *cachedLog) {
@@ -75,7 +82,7 @@ func (c *logCache) forget(l *cachedLog) {
 	}
 }
 
-// suffix returns the cached bytes that end at to, from no earlier than from.
+// suffix returns the cached bytes that end at to, from no earlier than from. They stay good without the lock.
 func (l *cachedLog) suffix(from, to int64) (parts [][]byte) {
 	if n := len(l.chunks); n == 0 || l.chunks[n-1].end() < to {
 		return nil
@@ -85,6 +92,7 @@ func (l *cachedLog) suffix(from, to int64) (parts [][]byte) {
 		if c.offset >= to {
 			break
 		}
+		c.shared = true
 		parts = append(parts, c.data[max(from, c.offset)-c.offset:min(to, c.end())-c.offset])
 	}
 	return parts

@@ -39,3 +39,15 @@ func TestTheLogCacheGivesTrueBytesWithinItsLimit(t *testing.T) {
 		t.Errorf("%d bytes were found, and %d are left", hits, cache.bytes)
 	}
 }
+
+func TestTheLogCacheDoesNotReuseWhatAReaderHas(t *testing.T) {
+	cache, first := logCache{limit: 4 * maxChunkBytes}, bytes.Repeat([]byte("a"), 3*maxChunkBytes)
+	var read, other cachedLog
+	cache.add(&read, 0, first)
+	parts := read.suffix(0, int64(len(first)))
+	cache.forget(&read)
+	cache.add(&other, 0, bytes.ToUpper(first))
+	if !bytes.Equal(bytes.Join(parts, nil), first) {
+		t.Error("the bytes changed while a reader had them")
+	}
+}
