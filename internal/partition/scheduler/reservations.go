@@ -24,7 +24,7 @@ type reservation struct {
 // Reserve waits until ctx ends for the turn of a large request, which has yet to be sent. Its memory
 // is then kept for it until it comes, is cancelled, or has had the time that sending it could take.
 func (s *Scheduler) Reserve(ctx context.Context, e *partition.Envelope, bytes int) (partition.Reservation, error) {
-	hold, err := s.uploads.Acquire(ctx, describe(e, bytes, time.Time{}))
+	hold, err := s.uploads.Acquire(ctx, s.describe(e, bytes, time.Time{}))
 	if err != nil {
 		return 0, errNoRoom
 	}

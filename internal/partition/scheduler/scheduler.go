@@ -12,7 +12,6 @@ import (
 	"context"
 	"runtime"
 	"time"
-	"unique"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -48,6 +47,7 @@ type Scheduler struct {
 	commands, uploads, scans *admission.Pool
 	reservations             reservations
 	workers                  workers
+	tenants                  names
 }
 
 // New makes a scheduler, each of whose pools has up to poolBytes.
@@ -82,14 +82,14 @@ type Ticket struct {
 }
 
 // describe says whose a request is. A range is a group, so that a hot one delays only itself.
-func describe(e *partition.Envelope, size int, deadline time.Time) admission.Work {
+func (s *Scheduler) describe(e *partition.Envelope, size int, deadline time.Time) admission.Work {
 	work := admission.Work{
 		Class: admission.Command, Tenant: admission.Anonymous, Group: uint64(e.Claim.Range),
 		Flow: xxhash.Sum64(keys.Boundary(e.Request.Key)), Cost: commandBytes + int64(size), Deadline: deadline,
 	}
 	if !e.Request.Anonymous {
 		tenant, _, _ := bytes.Cut(keys.Tenant(e.Request.Key), []byte{0}) // The cluster's own keys have no slash.
-		work.Tenant = unique.Make(string(tenant)).Value()                // This does not allocate.
+		work.Tenant = s.tenants.intern(tenant)
 	}
 	if size > partition.SmallRequestBytes {
 		work.Class = admission.Bulk
@@ -99,7 +99,7 @@ func describe(e *partition.Envelope, size int, deadline time.Time) admission.Wor
 
 // Enter takes a request's memory. The request is here already, so it cannot wait for that.
 func (s *Scheduler) Enter(e *partition.Envelope, deadline time.Time) (t Ticket, err error) {
-	t = Ticket{scheduler: s, work: describe(e, e.Request.Size(), deadline)}
+	t = Ticket{scheduler: s, work: s.describe(e, e.Request.Size(), deadline)}
 	pool, refusal := s.commands, errOverloaded
 	if t.work.Class == admission.Bulk {
 		pool, refusal, t.request = s.uploads, errNoRoom, s.reservations.take(e.Reservation)
