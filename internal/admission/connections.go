@@ -39,6 +39,7 @@ type Connections struct {
 	mu                 sync.Mutex
 	members            map[*Connection]bool
 	anonymous          int
+	latestAccount      *string // Connections share it, so that the name which every request compares stays in the caches.
 	sweptAt, evictedAt time.Time
 }
 
@@ -161,7 +162,10 @@ func (c *Connection) Identify(account string) {
 		c.set.anonymous--
 		c.set.left.Notify()
 	}
-	c.tenant.Store(new(strings.Clone(account)))
+	if c.set.latestAccount == nil || *c.set.latestAccount != account {
+		c.set.latestAccount = new(strings.Clone(account))
+	}
+	c.tenant.Store(c.set.latestAccount)
 }
 
 // Tenant is the account that was last identified, or Anonymous.
