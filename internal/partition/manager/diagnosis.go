@@ -22,8 +22,9 @@ const (
 	minWidespreadRacks = 5
 	reliefInterval     = time.Second
 
-	// A range whose next owner starts to limp this soon may be what makes its owners slow, for
-	// instance by filling their links. It then stays where it is for as long as its owner limps.
+	// A range whose next owner is in trouble this soon may be the cause, for instance by filling its owners'
+	// links. Only a split cures that, and each failover puts it off. So the range stays where it is for as
+	// long as its owner limps.
 	followedWithin = 4 * time.Second
 )
 
@@ -59,13 +60,13 @@ func (r *entry) diagnose(c climate) ailment {
 		return neverAssigned
 	case r.lost != "":
 		return ailment(r.lost)
-	case r.owner.isDown():
+	case r.owner.isDown() && !r.maySwampOwner(c.now):
 		return ownerDown
 	case r.boot != 0 && r.boot != r.owner.boot:
 		return ownerRestarted
 	case r.missing(c.now):
 		return notReported
-	case r.owner.health == health.Limping && c.refuge && !r.busy() && !r.troubleFollowed():
+	case r.owner.health == health.Limping && c.refuge && !r.busy() && !r.troubleFollowed(r.owner.limpingSince):
 		return ownerLimps
 	}
 	stuckFor := min(c.now.Sub(r.since), c.now.Sub(c.lastOutage))
@@ -85,9 +86,15 @@ func (r *entry) diagnose(c climate) ailment {
 	return healthy
 }
 
-// troubleFollowed reports whether the range's owner began to limp just after it took the range from one that did.
-func (r *entry) troubleFollowed() bool {
-	return r.fledLimping && r.owner.limpingSince.Sub(r.assignedAt) < followedWithin
+// maySwampOwner reports whether an owner that sends heartbeats, but answers no caller, should be given time to split the range.
+func (r *entry) maySwampOwner(now time.Time) bool {
+	suspect := r.meter.Surging() || r.troubleFollowed(r.owner.downSince)
+	return r.owner.beating && suspect && now.Sub(r.owner.downSince) < handoverPatience
+}
+
+// troubleFollowed reports whether the owner's trouble began just after it took the range from one that was alive too.
+func (r *entry) troubleFollowed(began time.Time) bool {
+	return r.fledLive && began.Sub(r.assignedAt) < followedWithin
 }
 
 // missing reports whether a heartbeat that should list the range has not. The

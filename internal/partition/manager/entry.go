@@ -21,10 +21,10 @@ const (
 // entry is a range as the manager sees it. The manager's lock guards it.
 type entry struct {
 	record
-	owner       *server // Nil before its first assignment.
-	boot        uint64  // The run of the owner that has it; 0 until that is known.
-	assignedAt  time.Time
-	fledLimping bool // It was assigned because its last owner limped.
+	owner      *server // Nil before its first assignment.
+	boot       uint64  // The run of the owner that has it; 0 until that is known.
+	assignedAt time.Time
+	fledLive   bool // It was taken from its last owner, who was still sending heartbeats.
 
 	// interrupt is set while an operation has the range, and makes that give up.
 	interrupt context.CancelCauseFunc

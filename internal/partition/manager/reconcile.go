@@ -92,7 +92,7 @@ func (m *Manager) failOver(indexes []int, ailments []ailment, now time.Time) {
 		}
 		r.PlacedByHand = r.PlacedByHand && to == from
 		m.assign(r, to, now)
-		r.fledLimping = ailments[i] == ownerLimps
+		r.fledLive = from != nil && from.beating && ailments[i] != ownerRestarted
 		if from != nil {
 			m.record(partition.Event{
 				Kind: partition.EventFailover, Reason: string(ailments[i]), Server: from.member.ID,

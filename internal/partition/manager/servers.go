@@ -37,6 +37,8 @@ type server struct {
 	formerBoot   uint64
 	beats        uint64
 	presence     liveness.State // By its heartbeats, or Down if its callers cannot reach it.
+	beating      bool           // Its heartbeats are on time, whatever its callers say.
+	downSince    time.Time
 	health       health.State
 	relieved     int // Of how many ranges, since it was last healthy.
 	limpingSince time.Time
@@ -140,6 +142,7 @@ func (m *Manager) wantsSamples(r *entry, now time.Time) bool {
 func (m *Manager) review(s *server) {
 	verdict, wasDown, wasLimping := m.Health.Verdict(s.member.Addr), s.isDown(), s.health == health.Limping
 	s.presence, s.health = m.liveness.State(s.member.ID), verdict.State
+	s.beating = s.isUp()
 	event := partition.Event{Server: s.member.ID, Reason: verdict.Seen}
 	switch s.health {
 	case health.Unreachable:
@@ -149,6 +152,7 @@ func (m *Manager) review(s *server) {
 	}
 	switch {
 	case s.isDown() && !wasDown:
+		s.downSince = time.Now()
 		if event.Kind = partition.EventServerDown; s.health != health.Unreachable {
 			event.Reason = "it has sent no heartbeat for " + m.liveness.Silence(s.member.ID).String()
 		}

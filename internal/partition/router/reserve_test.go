@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -67,4 +68,41 @@ func TestABodyThatWasTurnedAwayAsksBeforeItComesAgain(t *testing.T) {
 			t.Errorf("the body was sent %d times, and got %v", bodies.Load(), err)
 		}
 	})
+}
+
+func TestACrowdIsKeptFromAnOwnerThatRefusesIt(t *testing.T) {
+	const crowd, lasting = 100, 6 * time.Second
+	for name, code := range map[string]rpc.Code{"it is opening the range": rpc.Unavailable, "it is shedding": rpc.Busy} {
+		synctest.Test(t, func(t *testing.T) {
+			network, began := rpctest.NewNetwork(), time.Now()
+			var late atomic.Int64
+			newOwner(t, network, "owner", func(call rpc.Call, _ []byte) {
+				if elapsed := time.Since(began); elapsed >= lasting {
+					call.Reply(nil)
+					return
+				} else if elapsed >= lasting/2 {
+					late.Add(1)
+				}
+				call.Fail(rpc.Errorf(code, "not now"))
+			})
+			r, manager := start(t, network.Endpoint(t, "front"))
+			manager <- ownedBy("owner", 1)
+			var clients sync.WaitGroup
+			for range crowd {
+				clients.Go(func() {
+					for {
+						if _, err := r.Execute(t.Context(), read, partition.Request{Key: []byte("k")}); err == nil {
+							return
+						}
+						time.Sleep(20 * time.Millisecond)
+					}
+				})
+			}
+			clients.Wait()
+			perSecond, extra := late.Load()/int64(lasting/2/time.Second), time.Since(began)-lasting
+			if perSecond > 2*crowd || extra > map[rpc.Code]time.Duration{rpc.Unavailable: 200 * time.Millisecond, rpc.Busy: 1100 * time.Millisecond}[code] {
+				t.Errorf("%s: it got %d requests a second, and the last was served %s after it had stopped", name, perSecond, extra)
+			}
+		})
+	}
 }

@@ -16,6 +16,7 @@ package router
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,14 @@ const (
 	// that starts short because a new owner may be just about to hear of its range.
 	firstPause = 2 * time.Millisecond
 	maxPause   = 100 * time.Millisecond
+
+	// By then only one request for each route goes on at that rate, and the others at this one. A hot range
+	// may have tens of thousands waiting, whose polls would leave its owner no time to open it.
+	followerPause = time.Second
+
+	// An owner's refusal is held for up to half as long as it has been refusing. A front-end paces only
+	// the crowd that it sees, and hundreds that each see a few would together swamp the owner.
+	maxShedPause = time.Second
 
 	maxHeldRequests = 16384
 )
@@ -100,12 +109,17 @@ func (r *Router) Execute(ctx context.Context, command *partition.Command, reques
 		code := rpc.CodeOf(err)
 		switch code {
 		case rpc.OK:
+			route.noteSuccess()
 			if !e.doubted {
 				buffer.Put(request.Recycle)
 			}
 			return answer, nil
 		case rpc.Refused:
+			route.noteSuccess()
 			return nil, partition.ParseRefusal(err)
+		case rpc.Busy:
+			longest := min(route.noteShed(time.Now())/2, maxShedPause)
+			_ = r.hold(&e, route, longest-rand.N(longest/2+1), err) // However that ends, the answer is the same.
 		}
 		if !mayResend(command.Effect, code) || err == errAbandoned {
 			return nil, err
@@ -142,9 +156,16 @@ func (r *Router) hold(e *execution, tried *route, pause time.Duration, cause err
 	if r.held.Add(1) > maxHeldRequests {
 		return rpc.Errorf(rpc.Busy, "too many requests are waiting for their ranges: %v", cause)
 	}
+	var served <-chan struct{}
+	if pause == maxPause && !tried.polled.Swap(true) {
+		defer tried.polled.Store(false)
+	} else if pause == maxPause {
+		pause, served = followerPause, tried.nextSuccess()
+	}
 	timer := time.NewTimer(pause)
 	defer timer.Stop()
 	select {
+	case <-served:
 	case <-tried.superseded:
 	case <-timer.C:
 	case <-e.expired:
