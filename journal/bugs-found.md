@@ -300,3 +300,9 @@ A reviewer accepted the change, but found that the limit of 4 s is too loose to 
 (`TestADiskThatIsGivenAnotherPathKeepsItsReplicas`). A disk that failed and was mounted elsewhere lost its open replicas (`TestADiskThatReturnsUnderAnotherNameKeepsItsOpenReplicas`).
 **Cause.** A new disk loses the replicas that another disk of the node has too. That other could be about to be given up, or could have failed and only remember a replica as writable.
 **Fix.** Disks that are no longer listed are released before new ones are opened, and a writable replica wins only on a disk that works.
+
+## The checker crashed on a table that was gone
+
+**Symptom.** `strake chaos --seed 170105` panicked in `read-back`. While `kill-all` had the nodes down, a test's cluster on the same machine took their ports, and answered the last reads with `TableNotFound`.
+**Cause.** The check took every refusal for that of one key, and a query names none. Had a table really been lost, the run would have failed, but with no report.
+**Fix.** A refused query counts as a loss (`TestDoctoredHistoriesFail`). Tests take their ports from 24000 up, so keep other clusters below that.

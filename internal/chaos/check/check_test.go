@@ -259,6 +259,7 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		"copies: gone with its source":         gets("copies final", 404, "BlobNotFound"),
 		"read-back: an old value":              shows("rows final", version("a", 11), version("b", 6)),
 		"read-back: no value":                  gets("copies final", 404, "BlobNotFound"),
+		"read-back: no table":                  gets("rows final", 404, "TableNotFound"),
 		"read-back: no answer":                 gets("rows final", 503, "ServerBusy"),
 		"outcomes: a 503 that was applied":     shows("rows page", version("a", 4)),
 		"outcomes: a 412 that was applied":     shows("rows page", version("a", 3)),

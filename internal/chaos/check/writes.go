@@ -81,6 +81,10 @@ func readBack(f *findings, ops []history.Op) {
 	} else if family := ops[0].Family; family != history.Appends && family != history.Queues && family != history.Listings {
 		final := finals[len(finals)-1]
 		if final.Outcome == history.Refused {
+			if len(final.Steps) == 0 {
+				f.blame(final, "this query was refused, so all that it should show is lost")
+				return
+			}
 			final.Items = []history.Item{{Key: final.Steps[0].Key}}
 		}
 		for _, item := range final.Items {
