@@ -115,6 +115,38 @@ The 32-core machine later ran four clusters at once, each of three nodes of one 
 So waiting in the queue costs such a node no throughput that we can see, and longer rounds gain none. The 7% against 711b7a7 lies elsewhere in the day's changes, perhaps in the pools or the
 reservations, and we have not found where.
 
+## A backlog after a failover: tried, and not kept
+
+At 100,000 requests/s, [some failovers](health.md#at-100000-requestss) are followed by refusals, and their gap is then 2 to 4 s. **That is not mended.**
+
+Virtual time shows one way in which it comes about. A backlog that arrives whole is seen to shrink, and is not shed. But clients that have fallen behind keep all their
+connections busy until they have caught up, so the queue that shrinks is their own, and the node's stands still. Once shedding starts, the held refusals tie up those
+connections, and what comes back comes in lumps and is refused again.
+
+We tried two changes together. A refusal was held for at most 100 ms plus twice what the crowd had lasted. And shedding began only if the backlog grew by half of what was
+served in two intervals running, or had stood for 5 s, or for less in proportion if it was over 200 ms of work. In virtual time, a node that serves 10,000 requests/s was offered 7,000, and a backlog:
+
+| backlog | connections | longest wait now (refusals) | with both changes |
+| --- | --- | --- | --- |
+| 0.5 s, at once | 1,500 | 1,750 ms (2,510) | 500 ms (0) |
+| 1 s, at once | 3,000 | 4,375 (7,040) | 1,000 (0) |
+| 1 s, at once | no limit | 1,000 (0) | 1,000 (0) |
+| 0.5 s, over 0.6 s | no limit | 2,341 (3,281) | 2,563 (8,573) |
+| 1 s, over 0.6 s | no limit | 4,022 (10,750) | 2,836 (27,131) |
+
+**The shorter hold does little by itself.** Where shedding still began, it made two to three times the refusals, and the longest wait stayed above 2.5 s. A hold that grew half as fast sent a crowd too many refusals.
+
+On a machine of 32 cores we then ran `owner-stalls` with `-depots 3000 -warmup 7s -fault-duration 6s`, five times each in turn:
+
+| | gap in ms | retries | seconds that the processors waited for their host |
+| --- | --- | --- | --- |
+| 6a08290 | 6,685, 918, 590, 606, 803 | 44,994, and then none | 18, 2, 19, 2, 2 |
+| with both changes | 1,016, 1,147, 918, 573, 1,114 | none | 4, 13, 27, 5, 23 |
+
+The first run was overloaded before its fault, with a gap of 5,636 ms. In the other four the old code refused nothing, so there was nothing to mend, and **no gain was seen**.
+The changes would also let a sudden crowd wait for a second or more before any is shed, and we did not time `overload` with them. So they were left out. The next attempt needs a load under which
+the old code sheds reliably after a failover, and `overload` beside it.
+
 ## Less code?
 
 Fewer constants and mechanisms, but not fewer lines. Counted without tests, over the files that hold either design, and the owner's path from a request's arrival to its command:
