@@ -94,3 +94,42 @@ That shows the cost of a request, and not the highest rate. Nothing failed or wa
 | one queue, a million messages deep | 209 | 6% |
 
 With 600 MB of rows in one range and a cache of 60 MB, uniform gets at 10,000/s made 0.93 extent reads each, with a p99 of 5.9 ms.
+
+## What robustness has cost since
+
+Write deadlines, admission control, hedged appends and the disk scheduler made a `depots` request 6 to 10% dearer than at
+711b7a7. Three avoidable costs were removed. They account for half a percent of the profile, and near saturation the gain
+cannot be measured, so **most of the increase remains**.
+
+The figures are from a quiet virtual machine of 8 cores: three nodes of two processors with their data in memory, 1,000 depots,
+one generator for all builds, and the builds run in turn. No answer failed or was wrong. The runs at 15,000 were being profiled.
+
+| three runs each | 711b7a7 | before (f75e900) | after (a7a4cc9) |
+| --- | --- | --- | --- |
+| µs of CPU a request at 15,000/s, for 25 s | 232, 230, 211 | 249, 245, 225 | 234, 241, 227 |
+| µs of CPU a request at 28,000/s, for 20 s | 133, 140, 141 | 147, 151, 152 | 150, 151, 153 |
+| p99 in ms at 15,000/s | 9.2, 7.3, 3.8 | 10.0, 9.0, 5.1 | 6.7, 7.9, 6.0 |
+| p99 in ms at 28,000/s | 6.0, 7.0, 8.7 | 10.5, 14.9, 11.8 | 15.9, 13.8, 12.3 |
+| kB allocated for a request at 15,000/s | 3.3, 3.5, 3.3 | 4.9, 4.5, 4.6 | 3.8, 3.7, 4.1 |
+
+A fourth pair at 28,000/s, profiled and 18 s long, gave 151 µs for 711b7a7 and 150 after, with p99s of 12.0 and 20.5 ms. The old
+build had split into 29 ranges that time, against the usual 20. So single runs differ by as much as the builds do in CPU, but near
+saturation the new build's p99 was the higher in all four pairs. We do not know why.
+In that last run there were 16 waits for admission to every 1,000 commands.
+
+What was removed, with its share of the profiles at 15,000/s:
+
+- The extent nodes' log cache took fresh memory for every chunk, and was the largest source of garbage. A chunk that nobody
+  has read is now reused. Adding to the cache fell from 0.38% to 0.25%.
+- The owner named each command's tenant with `unique.Make`, whose weak pointers are slow to follow. With a small direct-mapped
+  cache, describing a command fell from 0.39% to 0.23%.
+- Each connection had its own copy of its account's name, which was cold at every request. Sharing it took the comparison from 0.18% to 0.03%.
+
+What remains is spread thinly. Against 711b7a7, the router's deadlines and clock readings add about 0.8% of the CPU, admission 0.8%,
+the extent node with its scheduler and disk checks 1.2%, and tables and their compression 1%. Clock reads come to 0.8% in all.
+The access log while it is off, routing by host name, attempt records, health observations and the check for a stalled range
+are each about 0.2% or less. As before, most of these samples are the first touch of a cache line.
+
+A wrong guess: the first profile, from a busy machine, put nearly a third of the increase in touching new heap, and we blamed the log
+cache's garbage. On the quiet machine the new builds spent less there than the old one (1.6 and 2.2% against 3.3%). It is a cost of
+a young process, and varies with when the collector runs.
