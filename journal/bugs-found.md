@@ -306,3 +306,12 @@ A reviewer accepted the change, but found that the limit of 4 s is too loose to 
 **Symptom.** `strake chaos --seed 170105` panicked in `read-back`. While `kill-all` had the nodes down, a test's cluster on the same machine took their ports, and answered the last reads with `TableNotFound`.
 **Cause.** The check took every refusal for that of one key, and a query names none. Had a table really been lost, the run would have failed, but with no report.
 **Fix.** A refused query counts as a loss (`TestDoctoredHistoriesFail`). Tests take their ports from 24000 up, so keep other clusters below that.
+
+## A leader that could call nobody kept its office
+
+**Symptom.** In an independent check, `strake chaos` (seed 170105, commit a84cf23) dropped the leader's own calls for 94 s, just after a failover, and `gap` failed: some ranges
+refused writes for 91 s. Nothing was lost. `TestALeaderWhoseOwnCallsAreDropped`.
+**Cause.** Heartbeats and Raft still got through, so the leader saw no silence, which was its only reason to doubt itself. It could not allocate or seal an extent, and ranges stopped
+as they used up their spares. An earlier run had passed with this fault, which there lasted only 14 s.
+**Fix.** Each second the leader calls one node that it hears in each rack. After three checks in a row that reach fewer than three, it hands on if another coordinator reaches them,
+or if it cannot ask any. With an owner killed at the same moment, the test is served again in 5.4 s. The probes are small, so they may not notice a link that drops only large packets.

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -25,14 +27,19 @@ const (
 	// should know before its partition manager has given every range to the few nodes that it hears.
 	doubtAfter   = time.Second
 	probeTimeout = 500 * time.Millisecond
+
+	// Heartbeats show only that the leader can be called. Its own calls are in doubt
+	// once this many checks in a row have reached too few of the racks that it hears.
+	maxFailedProbes = 3
 )
 
 // countReachable asks a coordinator how many of the nodes at these addresses answer it.
 var countReachable = rpc.Procedure[[]string, int]{ID: 0x0106, Name: "coordinator.count-reachable"}
 
 // watchSilence deals with the two ways in which the leader may itself be the cause of nodes'
-// silence: they do not know its address, or it is cut off from them.
+// silence: they do not know its address, or it is cut off from them, in either direction.
 func (p *process) watchSilence(term context.Context, member *etcd.Coordinator) {
+	failedProbes := 0
 	for wait.Sleep(term, silenceCheckInterval) == nil {
 		status, err := stream.Status.Call(term, p.endpoint.Peer(p.self.Addr), rpc.None{})
 		if err != nil {
@@ -42,9 +49,18 @@ func (p *process) watchSilence(term context.Context, member *etcd.Coordinator) {
 		if deaf(status.Nodes) {
 			p.log.Warn("no storage node has been heard from lately; handing leadership on")
 			member.Abdicate()
-		} else if samples := racksToProbe(status.Nodes); len(samples) > 0 && p.anotherReachesMore(term, samples) {
-			p.log.Warn("another coordinator reaches three racks, and this one does not; handing leadership on")
-			member.Abdicate()
+		} else if samples := racksToProbe(status.Nodes); len(samples) > 0 {
+			if reach := p.compareReach(term, samples); reach.own < stream.Replicas && reach.anotherDoes {
+				p.log.Warn("another coordinator reaches three racks, and this one does not; handing leadership on")
+				member.Abdicate()
+			}
+		} else if heard := sampleRacks(status.Nodes, doubtAfter); len(heard) < stream.Replicas || p.reachesEnough(term, heard) {
+			failedProbes = 0
+		} else if failedProbes++; failedProbes >= maxFailedProbes {
+			if reach := p.compareReach(term, heard); reach.own < stream.Replicas && (reach.anotherDoes || !reach.anotherAnswers) {
+				p.log.Warn("storage nodes can call this coordinator, but it cannot call them; handing leadership on")
+				member.Abdicate()
+			}
 		}
 	}
 }
@@ -72,45 +88,57 @@ func deaf(nodes []stream.NodeStatus) bool {
 
 // racksToProbe returns the address of a random node in each rack, if too few racks
 // have been heard from to take writes, and there are enough that might.
-func racksToProbe(nodes []stream.NodeStatus) (addrs []string) {
-	sampled, heard := map[string]bool{}, map[string]bool{}
-	for _, i := range rand.Perm(len(nodes)) {
-		n := nodes[i]
-		if n.Duty == stream.Removed {
-			continue
-		}
-		if n.Silence < doubtAfter {
-			heard[n.Node.Rack] = true
-		}
-		if !sampled[n.Node.Rack] {
-			sampled[n.Node.Rack], addrs = true, append(addrs, n.Node.Addr)
-		}
-	}
-	if len(heard) >= stream.Replicas || len(addrs) < stream.Replicas {
+func racksToProbe(nodes []stream.NodeStatus) []string {
+	addrs := sampleRacks(nodes, math.MaxInt64)
+	if len(sampleRacks(nodes, doubtAfter)) >= stream.Replicas || len(addrs) < stream.Replicas {
 		return nil
 	}
 	return addrs
 }
 
-// anotherReachesMore reports whether three of the nodes answer another coordinator, but
-// not this one. If their racks are really down, a new leader would only add to the trouble.
-func (p *process) anotherReachesMore(ctx context.Context, addrs []string) bool {
+// sampleRacks returns, for each rack that has one, the address of a random node that has been silent for less than limit.
+func sampleRacks(nodes []stream.NodeStatus, limit time.Duration) []string {
+	byRack := map[string]string{}
+	for _, i := range rand.Perm(len(nodes)) {
+		if n := nodes[i]; n.Duty != stream.Removed && n.Silence < limit {
+			byRack[n.Node.Rack] = n.Node.Addr
+		}
+	}
+	return slices.Collect(maps.Values(byRack))
+}
+
+func (p *process) reachesEnough(ctx context.Context, addrs []string) bool {
+	reached, _ := p.probe(ctx, addrs)
+	return reached >= stream.Replicas
+}
+
+// reach is what the coordinators found when each called the same nodes.
+type reach struct {
+	own            int  // How many answered this coordinator.
+	anotherDoes    bool // Three answered another.
+	anotherAnswers bool // This one could ask another at all.
+}
+
+// compareReach has every coordinator call the nodes. If their racks are
+// really down, a new leader would only add to the trouble.
+func (p *process) compareReach(ctx context.Context, addrs []string) reach {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout*3/2)
 	defer cancel()
 	var asking sync.WaitGroup
-	var anotherDoes atomic.Bool
+	var anotherDoes, anotherAnswers atomic.Bool
 	for _, seat := range p.roster.Current().Seats {
 		if seat.ID != p.self.ID {
 			asking.Go(func() {
-				if reached, err := countReachable.Call(ctx, p.endpoint.Peer(seat.Addr), addrs); err == nil && reached >= stream.Replicas {
-					anotherDoes.Store(true)
+				if reached, err := countReachable.Call(ctx, p.endpoint.Peer(seat.Addr), addrs); err == nil {
+					anotherAnswers.Store(true)
+					anotherDoes.CompareAndSwap(false, reached >= stream.Replicas)
 				}
 			})
 		}
 	}
-	reached, _ := p.probe(ctx, addrs)
+	own, _ := p.probe(ctx, addrs)
 	asking.Wait()
-	return anotherDoes.Load() && reached < stream.Replicas
+	return reach{own, anotherDoes.Load(), anotherAnswers.Load()}
 }
 
 // probe serves countReachable. Any node takes the roster, and is none the worse for it.

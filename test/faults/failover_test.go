@@ -164,6 +164,29 @@ func TestALeaderThatOnlyItsOwnRackCanReach(t *testing.T) {
 	}
 }
 
+// The leader keeps its majority and hears every heartbeat, but can neither seal nor allocate.
+func TestALeaderWhoseOwnCallsAreDropped(t *testing.T) {
+	c := startCluster(t, 4)
+	createParcels(t, c.Clients())
+	leader, owner := c.Status().Leaders.PartitionManager, c.Locate("table", "parcels", "depot").Owner
+	dropped := fault.State{Links: map[string]fault.Link{}}
+	for _, n := range slices.Concat(c.With(admin.Frontend), c.With(admin.Coordinator)) {
+		if n.ID != leader {
+			dropped.Links[n.Addr] = fault.Link{Out: fault.AllPackets}
+		}
+	}
+	other := slices.DeleteFunc(c.IDs(admin.Frontend), func(id string) bool { return id == owner })[0]
+	setFaults(t, c, dropped, leader)
+	cutAt, clients := time.Now(), c.ClientsVia(other, cluster.NoRetries)
+	c.Kill(owner)
+	c.AwaitStatus("another leader", func(s *admin.Status) bool { return s.Leaders.PartitionManager != leader && s.Serving() })
+	c.Await("writes to succeed", func() error { return expect(writeToEach(t.Context(), clients), allOK) })
+	took := time.Since(cutAt)
+	if t.Logf("the range was served again after %s", took); took > check.MaxGap {
+		t.Error("that is too long")
+	}
+}
+
 func TestANodeThatIsToldToStopHandsItsRangesOver(t *testing.T) {
 	c := startCluster(t, 4)
 	c.JSON(nil, "balancer", "off")
