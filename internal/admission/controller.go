@@ -202,9 +202,6 @@ func (c *Controller) spend(decided []decision, budget int64, now time.Time) (_ [
 		default:
 			budget, c.spent[flow] = budget-e.Cost, c.spent[flow]+e.Cost
 			c.ledger.record(&e.Work, now.Sub(e.Since), true)
-			if e.Class < Bulk {
-				c.shedders[e.Class].served++
-			}
 			decided = append(decided, decision{waiter: c.queue.Take(e)})
 		}
 	}
