@@ -10,8 +10,8 @@ import (
 // What clients ask of the stream manager. Each is safe to repeat. Those that
 // name a set fail with Fenced if it has a later epoch or no longer exists.
 var (
-	// Acquire raises the set's epoch, fences and seals every open extent that
-	// the set writes, waits out their leases, and returns what the set holds. It
+	// Acquire raises the set's epoch, fences and seals every extent that
+	// earlier owners have open, waits out their leases, and returns what the set holds. It
 	// fails with Unavailable while too few replicas answer to choose a length.
 	Acquire = rpc.Procedure[Owner, SetState]{ID: 0x0301, Name: "streams.acquire"}
 

@@ -53,6 +53,7 @@ func (t turn) all() {
 		case unassigned:
 			t.assign(o)
 		case acquiring:
+			t.allocate(o)
 			t.replay(o)
 		case securing:
 			t.secure(o)
@@ -254,8 +255,8 @@ func (s *state) acknowledge(log records) violation {
 	return ""
 }
 
-// keepLog is what Log does with its open extents. It may send to any of them at any time.
-func (t turn) keepLog(o int8) {
+// allocate is Set.allocate, which need not wait for the takeover to end.
+func (t turn) allocate(o int8) {
 	me := t.from.owners[o]
 	if me.allocated < t.owners[o].extents && (t.from.owns(o) || t.flaw == allocationIgnoresEpoch) {
 		t.do("%s allocates an extent", o, func(s *state) {
@@ -267,6 +268,11 @@ func (t turn) keepLog(o int8) {
 			s.owners[o].allocated++
 		})
 	}
+}
+
+// keepLog is what Log does with its open extents. It may send to any of them at any time.
+func (t turn) keepLog(o int8) {
+	t.allocate(o)
 	for x, e := range t.from.extents {
 		if x := int8(x); e.status != unallocated && e.writer == o && !e.retired {
 			t.send(x)

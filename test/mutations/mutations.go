@@ -31,7 +31,7 @@ var mutations = []mutation{
 	{2, "a fence does not outlast a restart",
 		one("stream/extent/recover.go", "sealed: e.sealed, length: e.length,", "sealed: e.sealed, writable: !e.sealed, end: e.length, length: e.length,")},
 	{2, "a takeover fences one extent, and not the spare",
-		one("stream/manager/acquire.go", "open = describeAll(s.writing())", "open = describeAll(s.writing()); open = open[:min(1, len(open))]")},
+		one("stream/manager/acquire.go", "m.fence(ctx, open), nil", "m.fence(ctx, open[:min(1, len(open))]), nil")},
 	{2, "allocations and commits do not check the epoch",
 		one("stream/manager/set.go", "case owner.Epoch < s.epoch:", "case false:")},
 	{2, "requests do not check the epoch",

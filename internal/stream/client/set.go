@@ -134,9 +134,6 @@ func (s *Set) Refresh(ids []stream.ExtentID) error {
 
 // allocate makes one attempt to add an open extent, away from suspect nodes.
 func (s *Set) allocate(ctx context.Context, request stream.AllocateRequest) (*location, error) {
-	if !wait.For(ctx, s.sealed) { // The takeover would seal the new extent too.
-		return nil, context.Cause(ctx)
-	}
 	request.Avoid = s.client.suspects.avoided(s.client.uptime())
 	if self := s.client.config.Self.ID; request.Near == "" && !slices.Contains(request.Avoid, self) {
 		request.Prefer = []string{self}

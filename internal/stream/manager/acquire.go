@@ -40,27 +40,34 @@ func (m *Manager) beginAcquire(ctx context.Context, owner stream.Owner) (stream.
 	return state, err
 }
 
-// depose raises the epoch, unless that has been done, and fences the set's open extents.
-func (m *Manager) depose(ctx context.Context, owner stream.Owner) (f *fencing, err error) {
+// depose raises the epoch, unless that has been done, and fences the extents that earlier owners have open.
+//
+// The fences do not wait for the new epoch to be durable. A fence alone changes no record, and costs an
+// owner that stays no more than a failed replica does. Seals and answers follow the epoch into etcd.
+func (m *Manager) depose(ctx context.Context, owner stream.Owner) (*fencing, error) {
 	var open []stream.Extent
-	err = m.decide(ctx, func() error {
-		if s := m.sets[owner.Set]; s != nil && owner.Epoch > s.epoch && !m.isFromBeforeRecovery(owner) {
-			if m.mayHaveForgottenOwner(s) {
-				return rpc.Errorf(rpc.Unavailable, "the writers from before the coordinators' recovery are still being fenced")
-			}
-			m.raise(s, owner.Epoch)
+	var err error
+	m.locked(func() {
+		var s *set
+		if s, err = m.passTo(owner); err == nil {
+			open = describeAll(slices.DeleteFunc(s.writing(), s.allocatedInEpoch))
 		}
-		s, err := m.owned(owner)
-		if err == nil {
-			open = describeAll(s.writing())
-		}
-		return err
 	})
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(m.term.Sync(ctx), err)
 	}
-	// The new epoch is durable, so the old owner can add no extent to these.
 	return m.fence(ctx, open), nil
+}
+
+// passTo makes owner's epoch the set's latest, if it is newer.
+func (m *Manager) passTo(owner stream.Owner) (*set, error) {
+	if s := m.sets[owner.Set]; s != nil && owner.Epoch > s.epoch && !m.isFromBeforeRecovery(owner) {
+		if m.mayHaveForgottenOwner(s) {
+			return nil, rpc.Errorf(rpc.Unavailable, "the writers from before the coordinators' recovery are still being fenced")
+		}
+		m.raise(s, owner.Epoch)
+	}
+	return m.owned(owner)
 }
 
 // stateFor ends a takeover. That it has been overtaken matters more than any failure to seal.

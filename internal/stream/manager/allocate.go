@@ -41,8 +41,9 @@ func (m *Manager) allocate(ctx context.Context, request stream.AllocateRequest) 
 	}
 	a, first := m.beginAllocation(request)
 	if first {
-		e, err := m.makeExtent(ctx, request)
-		m.locked(func() { a.extent, a.err = e, err })
+		if err := m.makeExtent(ctx, request, a); err != nil {
+			m.locked(func() { a.err = err })
+		}
 		close(a.done)
 	}
 	if a != nil {
@@ -86,10 +87,10 @@ func (m *Manager) beginAllocation(request stream.AllocateRequest) (a *allocation
 	return a, true
 }
 
-func (m *Manager) makeExtent(ctx context.Context, request stream.AllocateRequest) (*extent, error) {
+func (m *Manager) makeExtent(ctx context.Context, request stream.AllocateRequest, a *allocation) error {
 	id, err := m.newID(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	c := m.beginCreation(id, request)
 	nodes, err := c.run(ctx)
@@ -98,19 +99,20 @@ func (m *Manager) makeExtent(ctx context.Context, request stream.AllocateRequest
 	defer m.mu.Unlock()
 	defer c.end()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// A new owner may have acquired the set meanwhile, and would not fence this extent.
 	s, err := m.owned(request.Owner)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	e := &extent{id: id, kind: request.Kind, writer: s.id, writerLists: true, nodes: nodes}
 	e.checkRacks()
 	m.addExtent(e)
 	s.list(e)
 	m.term.Submit(e.op())
-	return e, nil
+	a.extent = e
+	return nil
 }
 
 func (m *Manager) newID(ctx context.Context) (stream.ExtentID, error) {

@@ -42,6 +42,11 @@ func (s *set) writing() (open []*extent) {
 	return open
 }
 
+// allocatedInEpoch reports whether the present owner is known to have allocated e. A new term does not know.
+func (s *set) allocatedInEpoch(e *extent) bool {
+	return slices.ContainsFunc(s.allocations, func(a *allocation) bool { return a.extent == e })
+}
+
 // claimed finds the set of an owner whose epoch is its latest, even if released.
 func (m *Manager) claimed(owner stream.Owner) (*set, error) {
 	s := m.sets[owner.Set]
