@@ -19,9 +19,10 @@ const (
 	announceAfter = 50 * time.Millisecond
 )
 
-// leaseFor is the lease to ask for. It must outlast the call that brings it, and the next.
+// leaseFor is the lease to ask for. It must outlast the call that brings it, and the next. It
+// goes by their mean alone: the outliers of an owner that keeps pausing would make its takeover wait.
 func leaseFor(calls *responseTime) time.Duration {
-	return min(minLease+2*calls.hedgeDelay(), stream.MaxLease)
+	return min(minLease+2*time.Duration(calls.typical.Load()), stream.MaxLease)
 }
 
 // lease proves that no later owner has been able to write.
