@@ -96,8 +96,9 @@ var (
 	Release = rpc.Procedure[Order, rpc.None]{ID: 0x0412, Name: "range.release"}
 
 	// Yield is Release for a range that keeps its bounds. If its log is short it is sealed and
-	// left for the next owner to replay, which is quicker than a flush.
-	Yield = rpc.Procedure[Order, rpc.None]{ID: 0x041b, Name: "range.yield"}
+	// left for the next owner to replay, which is quicker than a flush. The answer is then the commit
+	// of those seals, which the manager makes together with the next assignment. Otherwise it is nil.
+	Yield = rpc.Procedure[Order, *stream.CommitRequest]{ID: 0x041b, Name: "range.yield"}
 
 	// Middle returns a boundary near the middle of a range's rows, strictly inside
 	// its bounds. It fails with Invalid if the range has no such partition key.

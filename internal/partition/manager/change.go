@@ -40,6 +40,7 @@ type change struct {
 	sources []*entry
 	at      [][]byte // Where to split; nil for the middle.
 	parts   []part
+	seals   *stream.CommitRequest // What the owner of a moving range has left to commit, if anything.
 
 	// done is closed when the change has been committed, or has failed with err.
 	done chan struct{}
@@ -86,11 +87,11 @@ func (m *Manager) carryOut(ctx context.Context, c *change, targets []target) err
 				r.enter(partition.Closing, time.Now())
 			}
 		})
-		stop := partition.Release
 		if c.kind == partition.EventMove {
-			stop = partition.Yield
+			c.seals, err = partition.Yield.Call(ctx, targets[0].peer, targets[0].order)
+		} else {
+			err = command(ctx, partition.Release, targets)
 		}
-		err = command(ctx, stop, targets)
 	}
 
 	m.mu.Lock()
@@ -156,6 +157,11 @@ func (m *Manager) commit(c *change, now time.Time) error {
 	}
 	results := c.sources
 	if c.kind == partition.EventMove {
+		if c.seals != nil {
+			if err := m.streams.Commit(*c.seals); err != nil {
+				m.Log.Warn("the next owner must fence a log that was handed over", "range", results[0].ID, "error", err)
+			}
+		}
 		results[0].PlacedByHand = c.byHand
 		m.assign(results[0], c.parts[0].server, now)
 	} else {

@@ -146,6 +146,8 @@ func (s streams) Writable() bool {
 	return !s.unwritable
 }
 
+func (streams) Commit(stream.CommitRequest) error { return nil }
+
 func (s streams) Relink(from []stream.Owner, _ []stream.SetID, also ...coordinator.Op) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -268,7 +270,10 @@ func (c *cluster) startServer(id string, clockSkew time.Duration) {
 	partition.Open.Serve(endpoint, s.open)
 	partition.Checkpoint.Serve(endpoint, s.checkpoint)
 	partition.Release.Serve(endpoint, s.release)
-	partition.Yield.Serve(endpoint, s.release)
+	partition.Yield.Serve(endpoint, func(ctx context.Context, order partition.Order) (*stream.CommitRequest, error) {
+		_, err := s.release(ctx, order)
+		return nil, err
+	})
 	partition.Middle.Serve(endpoint, func(context.Context, partition.Order) ([]byte, error) { return []byte("middle"), nil })
 	partition.Describe.Serve(endpoint, func(context.Context, partition.Claim) (partition.Description, error) {
 		return partition.Description{LogReplicas: []string{"x", "y", "z"}}, nil

@@ -49,6 +49,9 @@ type Streams interface {
 	// transaction with the given ops.
 	Relink(from []stream.Owner, to []stream.SetID, also ...coordinator.Op) error
 
+	// Commit submits an owner's change to its set.
+	Commit(stream.CommitRequest) error
+
 	// Writable reports whether enough racks are up to hold a new extent.
 	Writable() bool
 }

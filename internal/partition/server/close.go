@@ -6,6 +6,7 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/stream"
 )
 
 // releaseTimeout bounds a release. The next owner can always take over without one,
@@ -23,11 +24,16 @@ func (r *Range) release(context.Context) (rpc.None, error) {
 
 // yield hands the range back with its log sealed, so that the next owner has nothing to fence and
 // no lease to wait for. The little that it replays tells it what became of the latest writes too.
-func (r *Range) yield(ctx context.Context) (rpc.None, error) {
+func (r *Range) yield(context.Context) (*stream.CommitRequest, error) {
 	if r.unflushedBytes() > maxYieldedLogBytes || r.tree.Stats().FrozenBytes > 0 {
-		return r.release(ctx)
+		return nil, r.stopAnd(r.flushAndRelease)
 	}
-	return rpc.None{}, r.stopAnd(r.sealLog)
+	var seals stream.CommitRequest
+	err := r.stopAnd(func() (err error) {
+		seals, err = r.sealLog()
+		return err
+	})
+	return &seals, err
 }
 
 // stopAnd stops serving, and closes the range once handBack is over.
@@ -61,16 +67,14 @@ func (r *Range) flushAndRelease() error {
 	})
 }
 
-func (r *Range) sealLog() error {
+func (r *Range) sealLog() (stream.CommitRequest, error) {
 	r.mu.Lock()
 	durable := r.whenDurableLocked()
 	r.mu.Unlock()
 	if err := awaitDurable(r.ctx, durable); err != nil {
-		return err
+		return stream.CommitRequest{}, err
 	}
-	r.log.Seal()
-	r.blobs.Close()
-	return r.set.Commit(nil, nil)
+	return r.set.Yield(r.log, r.blobs)
 }
 
 // close fails everything that is still waiting.

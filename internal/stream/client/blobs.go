@@ -258,14 +258,20 @@ func (w *BlobWriter) SealAll(ctx context.Context) (used []stream.ExtentID, err e
 
 // Close seals every extent at what has been acknowledged so far. The caller
 // must refer to no span that a Write returns afterwards.
-func (w *BlobWriter) Close() {
+func (w *BlobWriter) Close() { w.close() }
+
+// close returns the extents that hold nothing. A release drops them unasked.
+func (w *BlobWriter) close() (empty []stream.ExtentID) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for extent := range w.unsealed {
-		if extent.acknowledged > 0 { // The release drops the others.
+		if extent.acknowledged > 0 {
 			w.set.seal(extent.id(), extent.acknowledged)
+		} else {
+			empty = append(empty, extent.id())
 		}
 	}
 	w.closed, w.open = true, nil
 	clear(w.unsealed)
+	return empty
 }

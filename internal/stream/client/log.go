@@ -133,8 +133,8 @@ func (l *Log) Close() {
 	l.allocationWanted.Notify()
 }
 
-// Seal is Close for a log whose records are all durable. The set's next commit seals its extents.
-func (l *Log) Seal() {
+// seal is Close for a log whose records are all durable. The set's next commit seals its extents.
+func (l *Log) seal() {
 	l.Close()
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -21,6 +21,22 @@ func (s *Set) Release(root []byte, drop []stream.ExtentID) error {
 	return s.commit(stream.CommitRequest{Root: root, Drop: drop, Release: true})
 }
 
+// Yield ends the set, whose log must have no record that is not durable. It returns a last commit, for
+// another to deliver, which leaves no extent open. If that is lost, the next owner fences them.
+func (s *Set) Yield(log *Log, blobs *BlobWriter) (stream.CommitRequest, error) {
+	if err := s.turn.Acquire(s.ctx); err != nil { // First, so that no part of it goes in a commit of its own.
+		return stream.CommitRequest{}, err
+	}
+	defer s.turn.Release()
+	defer s.end(rpc.Errorf(rpc.NotOwner, "set %d was yielded", s.owner.Set))
+	log.seal()
+	s.Drop(blobs.close()...)
+	s.sequence++
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return stream.CommitRequest{Owner: s.owner, Sequence: s.sequence, Seal: slices.Clone(s.seals), Drop: slices.Clone(s.drops)}, nil
+}
+
 // Link lists Blobs extents of other sets in this one too.
 func (s *Set) Link(ids []stream.ExtentID) error {
 	ids = slices.DeleteFunc(slices.Clone(ids), s.Lists)

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -32,23 +33,30 @@ func (m *Manager) submit(c change) {
 }
 
 func (m *Manager) commit(ctx context.Context, request stream.CommitRequest) (rpc.None, error) {
-	return rpc.None{}, m.decide(ctx, func() error {
-		if request.Sequence == 0 {
-			return rpc.Errorf(rpc.Invalid, "the commits of an epoch are numbered from 1")
-		}
-		// A repeat succeeds, even if the first released the set.
-		if s, err := m.claimed(request.Owner); err != nil || request.Sequence <= s.sequence {
-			return err
-		}
-		s, err := m.owned(request.Owner)
-		if err == nil {
-			err = m.checkCommit(s, request)
-		}
-		if err == nil {
-			m.applyCommit(s, request)
-		}
+	err := m.Commit(request)
+	return rpc.None{}, cmp.Or(m.term.Sync(ctx), err)
+}
+
+// Commit is stream.Commit for a caller in this process. It does not block, and the change is durable
+// after the term's next Sync.
+func (m *Manager) Commit(request stream.CommitRequest) error {
+	if request.Sequence == 0 {
+		return rpc.Errorf(rpc.Invalid, "the commits of an epoch are numbered from 1")
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	// A repeat succeeds, even if the first released the set.
+	if s, err := m.claimed(request.Owner); err != nil || request.Sequence <= s.sequence {
 		return err
-	})
+	}
+	s, err := m.owned(request.Owner)
+	if err == nil {
+		err = m.checkCommit(s, request)
+	}
+	if err == nil {
+		m.applyCommit(s, request)
+	}
+	return err
 }
 
 func (m *Manager) checkCommit(s *set, request stream.CommitRequest) error {
