@@ -16,6 +16,9 @@ import (
 const (
 	generatorGCPercent = 400
 	generatorHeapBytes = 4 << 30
+
+	// A quarter of that is room for the clients that pile up during a gap.
+	generatorBurstDivisor = 4
 )
 
 // AimAt fills in the options that follow from a cluster of Strake's.
@@ -82,5 +85,6 @@ func (o *Options) TuneProcess(cpus int) {
 	runtime.GOMAXPROCS(cmp.Or(cpus, share))
 	debug.SetGCPercent(generatorGCPercent)
 	host.ShortenTimeSlices()
-	host.PrepareHeap(min(generatorHeapBytes, int64(node.MachineMemory()/4)))
+	heapBytes := min(generatorHeapBytes, int64(node.MachineMemory()/4))
+	host.PrepareHeap(heapBytes, heapBytes/generatorBurstDivisor)
 }

@@ -22,6 +22,9 @@ const (
 	lookAhead      = time.Second
 	maxAheadBytes  = 128 << 20
 
+	// A process whose heap has grown by less has too little load for much to pile up.
+	busyHeapBytes = 192 << 20
+
 	minPageBytes = 4 << 10
 )
 
@@ -29,7 +32,10 @@ const (
 // which many systems give only on request. Go has no setting for it, but reuses
 // address space: so this reserves that much, marks it, and hands it back. Call it
 // at the start, before setting a memory limit.
-func PrepareHeap(heapBytes int64) {
+//
+// A busy process also keeps burstBytes ready beyond its heap. Requests that pile up during a failover
+// take memory faster than a virtual machine supplies it, and Go waits for that with its locks held.
+func PrepareHeap(heapBytes, burstBytes int64) {
 	if plain {
 		return
 	}
@@ -42,14 +48,14 @@ func PrepareHeap(heapBytes int64) {
 	}
 	debug.SetGCPercent(percent)
 	debug.FreeOSMemory()
-	go touchAhead(pieces)
+	go touchAhead(pieces, burstBytes)
 }
 
 // touchAhead has the kernel supply pieces of the heap shortly before Go, which takes
 // the lowest free address, reaches them. On a virtual machine the first touch of
 // a huge page can take several milliseconds, and a request would otherwise wait
-// for that, perhaps holding a lock. A heap that is not growing gets nothing.
-func touchAhead(pieces []uintptr) {
+// for that, perhaps holding a lock. A small heap that is not growing gets nothing.
+func touchAhead(pieces []uintptr, burstBytes int64) {
 	start := heapInUse()
 	before, touched := start, 0
 	var records bookkeeping
@@ -58,6 +64,9 @@ func touchAhead(pieces []uintptr) {
 		records.populate()
 		now := max(before, heapInUse())
 		ahead := min((now-before)*int64(lookAhead/growthInterval), maxAheadBytes)
+		if now-start >= busyHeapBytes {
+			ahead = max(ahead, burstBytes)
+		}
 		for before = now; touched < len(pieces) && int64(touched+1)*reservationBytes <= now-start+ahead; touched++ {
 			touch(pieces[touched], reservationBytes)
 		}

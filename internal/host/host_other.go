@@ -9,7 +9,7 @@ import (
 )
 
 // PrepareHeap does nothing on this system.
-func PrepareHeap(int64) {}
+func PrepareHeap(_, _ int64) {}
 
 // ShortenTimeSlices does nothing on this system.
 func ShortenTimeSlices() {}

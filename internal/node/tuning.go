@@ -29,6 +29,9 @@ const (
 
 	// Huge pages round memory up, which a small budget cannot spare.
 	minHugePageBudget = 512 << 20
+
+	// A failover brings a node thousands of waiting requests, and the logs of a few ranges.
+	burstDivisor, maxBurstBytes = 8, 256 << 20
 )
 
 // MachineMemory is the size of this machine's memory, or a modest guess where
@@ -77,7 +80,7 @@ func tuneRuntime(config *Config) {
 		return
 	}
 	if config.memoryBudget() >= minHugePageBudget && unset("GOMEMLIMIT") {
-		host.PrepareHeap(config.memoryBudget())
+		host.PrepareHeap(config.memoryBudget(), min(config.memoryBudget()/burstDivisor, maxBurstBytes))
 	}
 	if unset("GOGC") {
 		paceCollector(0)
