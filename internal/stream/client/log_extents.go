@@ -216,6 +216,7 @@ func (l *Log) retireLocked(e *logExtent) {
 	if e.acknowledged == 0 {
 		l.set.Drop(e.id())
 	} else {
+		l.announceLeftLocked(e) // The seal may wait for a checkpoint.
 		l.set.seal(e.id(), e.acknowledged)
 		l.retired = append(l.retired, retiredExtent{e.id(), min(e.sentThrough, l.durable)})
 	}

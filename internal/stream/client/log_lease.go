@@ -139,6 +139,15 @@ func (l *Log) announceIfIdle() {
 	}
 }
 
+// announceLeftLocked is for an extent that appends no longer go to. Its last ones would otherwise be in doubt
+// at a takeover, and so would all the records after them, which could then not be replayed while the lease runs out.
+func (l *Log) announceLeftLocked(e *logExtent) {
+	if e.announced < e.acknowledged && !l.closed {
+		e.announced = e.acknowledged
+		go l.announce(e)
+	}
+}
+
 // announce tells an extent's replicas how much is acknowledged, and gives it up if one refuses.
 func (l *Log) announce(e *logExtent) {
 	l.mu.Lock()
@@ -147,9 +156,9 @@ func (l *Log) announce(e *logExtent) {
 	l.mu.Unlock()
 	for i, replica := range e.replicas {
 		stream.Vouch.Send(replica.peer, request, func(err error) {
-			if err != nil {
-				l.mu.Lock()
-				defer l.mu.Unlock()
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			if err != nil && !e.retired { // A retired one may have been sealed by now.
 				l.failLocked(e, i, err)
 			}
 		})

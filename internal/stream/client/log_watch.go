@@ -34,6 +34,9 @@ func (l *Log) watch(delay, now time.Duration) (waiting bool) {
 		if len(e.flights) > 0 { // Each replica answers in order, so the oldest is the latest.
 			e.flights[0].judge(e.location, delay, now)
 		}
+		if e != l.tail {
+			l.announceLeftLocked(e)
+		}
 	}
 	if l.steerLocked(now) {
 		l.scheduleLocked()

@@ -119,6 +119,15 @@ func (s *story) do(command string, words []string, o *owner) string {
 	case "roll":
 		s.must(o.log.Roll(s.ctx))
 		s.must(o.set.Commit([]byte("root"), nil))
+	case "roll-without-commit":
+		s.must(o.log.Roll(s.ctx))
+	case "yield":
+		last, err := o.set.Yield(o.log, o.blobs)
+		s.must(err)
+		_, err = stream.Commit.Call(s.ctx, o.set.client.config.Leader, last)
+		s.must(err)
+	case "appends":
+		return fmt.Sprint(o.set.client.Stats().LogAppends)
 	case "extents":
 		return s.extents(o)
 	case "counts":
