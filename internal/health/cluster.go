@@ -164,5 +164,6 @@ func (n *node) verdict(now time.Time) Verdict {
 	return Verdict{
 		Node: n.member, State: n.state, Seen: n.seen, For: now.Sub(n.since), Left: n.probationLeft(now),
 		SlowSince: n.network.since, Failures: n.failures,
+		Suspected: n.suspicion() == Limping || len(n.unanswered) > 0, Refuses: racksAgree(n.unanswered) && !n.isSilent(),
 	}
 }

@@ -48,6 +48,8 @@ type Verdict struct {
 	For       time.Duration // How long it has been in this state.
 	Left      time.Duration // Of its probation, while it is Recovering.
 	SlowSince time.Time     // When its callers began to find it slow, if it is Limping.
+	Suspected bool          // Its callers have begun to find it slow or silent, whatever its State.
+	Refuses   bool          // It is Unreachable because it takes no connections, as when its process has ended.
 	Failures  int           // Since it was last healthy for long.
 }
 

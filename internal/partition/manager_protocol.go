@@ -24,7 +24,7 @@ type ServerReport struct {
 	Boot      uint64        // Random, and new at each start.
 	WallClock int64         // Unix nanoseconds, uncorrected.
 	RoundTrip time.Duration // Of the heartbeat before, which is how late this one may be.
-	Swamped   bool          // Its jobs wait long for a processor.
+	Swamped   bool          // Its jobs wait long for a processor, or for their logs.
 	Ranges    []RangeReport
 
 	Processors     int     // That it may use.

@@ -25,6 +25,7 @@ type shape struct {
 	Racks, NodesPerRack int
 	MoreDisks           int           // That each node has besides one.
 	MemoryBytes         int64         // Of each partition server.
+	FullJournals        bool          // Extent nodes have journals of the usual size.
 	Latency             time.Duration // The most that a healthy hop or sync takes.
 }
 

@@ -86,7 +86,11 @@ func (n *node) start() {
 
 func (n *node) run(ctx context.Context, p *process, disks []extent.Disk) {
 	log, leader := n.c.log.With("node", n.addr), coordinator.NewLeader(p.endpoint, coordinatorAddrs)
-	extents, err := extent.Open(extent.Config{Self: n.member, Disks: disks, Endpoint: p.endpoint, Leader: leader, Log: log, LogCacheBytes: 256 << 10, Limits: journalLimits})
+	limits := journalLimits
+	if n.c.FullJournals {
+		limits = extent.Limits{}
+	}
+	extents, err := extent.Open(extent.Config{Self: n.member, Disks: disks, Endpoint: p.endpoint, Leader: leader, Log: log, LogCacheBytes: 256 << 10, Limits: limits})
 	if err != nil {
 		log.Error("the process exits", "error", err)
 		p.exited.Store(true)

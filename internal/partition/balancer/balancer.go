@@ -28,6 +28,7 @@ const NoServer = -1
 type Snapshot struct {
 	Servers []Server // Ranges name them by index.
 	Ranges  []Range  // In key order.
+	Limit   float64  // A Demand.Load that has lately proved too much for a server, or zero.
 }
 
 // Server is what the balancer knows of a server.

@@ -148,7 +148,7 @@ func decide(servers []Server, ranges []Range) string {
 	for i := 1; i < len(ranges); i++ {
 		ranges[i-1].Bounds.End = ranges[i].Bounds.Start
 	}
-	return describe(DefaultPolicy().Decide(Snapshot{servers, ranges}).Actions)
+	return describe(DefaultPolicy().Decide(Snapshot{Servers: servers, Ranges: ranges}).Actions)
 }
 
 func TestDecisionsByCapacity(t *testing.T) {
@@ -213,13 +213,13 @@ func TestRehome(t *testing.T) {
 		"not after the last":   {[]Range{at("", 0, 0, func(r *Range) { r.Age = 0 }), at("", 1, 0), at("", NoServer, 0)}, []int{2}, []int{1}},
 		"not where it failed":  {[]Range{at("", 0, 0), at("", 1, 900)}, []int{0}, []int{1}},
 	} {
-		if got := Rehome(Snapshot{[]Server{sound, sound}, tc.ranges}, tc.homeless); !slices.Equal(got, tc.want) {
+		if got := Rehome(Snapshot{Servers: []Server{sound, sound}, Ranges: tc.ranges}, tc.homeless); !slices.Equal(got, tc.want) {
 			t.Errorf("%s: got %v, want %v", name, got, tc.want)
 		}
 	}
 	ranges := []Range{at("", 0, 500), at("", 1, 300), at("", NoServer, 100)}
 	for _, other := range []Server{swamped, slow} {
-		if got := Rehome(Snapshot{[]Server{sound, other}, ranges}, []int{2}); got[0] != 0 {
+		if got := Rehome(Snapshot{Servers: []Server{sound, other}, Ranges: ranges}, []int{2}); got[0] != 0 {
 			t.Errorf("a range went to %+v", other)
 		}
 	}

@@ -59,7 +59,8 @@ func (p Policy) newScale(snapshot Snapshot) *scale {
 	for _, server := range snapshot.Servers {
 		capacity += server.Capacity / float64(count)
 	}
-	needed := p.serversNeeded(total, min(capacity, provenCapacity(snapshot)))
+	// A gauge knows only of processors. An overload shows the limit of whatever ran out first, such as a link.
+	needed := p.serversNeeded(total, min(capacity, provenCapacity(snapshot), cmp.Or(snapshot.Limit, capacity)))
 	s := &scale{
 		ranges: snapshot.Ranges, servers: snapshot.Servers,
 		quiet: needed < 1, ebbing: latest < ebbFraction*total.Requests, sparse: needed < float64(count),

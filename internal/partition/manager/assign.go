@@ -11,7 +11,7 @@ import (
 
 // assign gives a range to a server under a new epoch.
 func (m *Manager) assign(r *entry, to *server, now time.Time) {
-	r.owner, r.Owner, r.fledLive = to, to.member, false
+	r.owner, r.Owner, r.fledLimp = to, to.member, false
 	r.Epoch = m.epochAfter(r.Epoch)
 	m.term.Submit(r.put())
 	m.launch([]*entry{r}, now)
@@ -30,6 +30,7 @@ func (m *Manager) launch(run []*entry, now time.Time) {
 		ctx, interrupt := context.WithCancelCause(m.term.Context())
 		r.interrupt, r.lost, r.boot, r.assignedAt = interrupt, "", r.owner.boot, now
 		r.state, r.since = partition.Opening, now
+		r.owner.load.latest[0] += r.load(now) // Its backlog may silence the server before the next heartbeat.
 		request := partition.OpenRequest{Manager: m.term.Epoch(), Boot: r.boot, Range: r.Range}
 		go func() {
 			defer interrupt(nil)

@@ -100,6 +100,7 @@ func (m *Manager) reserves(owners map[*server]int) (addrs []string) {
 // snapshot describes the cluster as if only the given servers were in it.
 func (m *Manager) snapshot(servers []*server, now time.Time) balancer.Snapshot {
 	snapshot := balancer.Snapshot{Servers: make([]balancer.Server, len(servers)), Ranges: make([]balancer.Range, len(m.ranges))}
+	snapshot.Limit = m.limit.value(m.proven, now)
 	numbers := make(map[*server]int, len(servers))
 	capacities := capacitiesOf(servers)
 	for i, s := range servers {

@@ -22,9 +22,8 @@ const (
 	minWidespreadRacks = 5
 	reliefInterval     = time.Second
 
-	// A range whose next owner is in trouble this soon may be the cause, for instance by filling its owners'
-	// links. Only a split cures that, and each failover puts it off. So the range stays where it is for as
-	// long as its owner limps.
+	// A range whose next owner limps this soon may be the cause, in some way that its load does not show.
+	// It stays where it is for as long as that owner limps.
 	followedWithin = 4 * time.Second
 )
 
@@ -60,13 +59,13 @@ func (r *entry) diagnose(c climate) ailment {
 		return neverAssigned
 	case r.lost != "":
 		return ailment(r.lost)
-	case r.owner.isDown() && !r.maySwampOwner(c.now):
+	case r.owner.isDown():
 		return ownerDown
 	case r.boot != 0 && r.boot != r.owner.boot:
 		return ownerRestarted
 	case r.missing(c.now):
 		return notReported
-	case r.owner.health == health.Limping && c.refuge && !r.busy() && !r.troubleFollowed(r.owner.limpingSince):
+	case r.owner.health == health.Limping && c.refuge && !r.busy() && !r.limpFollowed():
 		return ownerLimps
 	}
 	stuckFor := min(c.now.Sub(r.since), c.now.Sub(c.lastOutage))
@@ -86,15 +85,9 @@ func (r *entry) diagnose(c climate) ailment {
 	return healthy
 }
 
-// maySwampOwner reports whether an owner that sends heartbeats, but answers no caller, should be given time to split the range.
-func (r *entry) maySwampOwner(now time.Time) bool {
-	suspect := r.meter.Surging() || r.troubleFollowed(r.owner.downSince)
-	return r.owner.beating && suspect && now.Sub(r.owner.downSince) < handoverPatience
-}
-
-// troubleFollowed reports whether the owner's trouble began just after it took the range from one that was alive too.
-func (r *entry) troubleFollowed(began time.Time) bool {
-	return r.fledLive && began.Sub(r.assignedAt) < followedWithin
+// limpFollowed reports whether the owner began to limp just after it took the range from one that did too.
+func (r *entry) limpFollowed() bool {
+	return r.fledLimp && r.owner.limpingSince.Sub(r.assignedAt) < followedWithin
 }
 
 // missing reports whether a heartbeat that should list the range has not. The

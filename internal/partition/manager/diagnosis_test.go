@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
-	"strake/internal/coordinator/liveness"
 	"strake/internal/partition"
 )
 
@@ -54,26 +53,5 @@ func TestLiveServersAreRelievedOneAtATime(t *testing.T) {
 	}
 	if want := int(lasting / reliefInterval); relieved != want {
 		t.Errorf("%d servers were relieved in %v, want %d", relieved, lasting, want)
-	}
-}
-
-func TestARangeThatSwampsEachOwnerIsNotPassedRound(t *testing.T) {
-	for name, tc := range map[string]struct {
-		fledLive, beating bool
-		ownedFor, downFor time.Duration
-		want              ailment
-	}{
-		"its first owner is cut off":      {false, true, time.Second, 0, ownerDown},
-		"the next goes silent at once":    {true, true, time.Second, 0, healthy},
-		"and its heartbeats stop too":     {true, false, time.Second, 0, ownerDown},
-		"and it stays silent":             {true, true, 7 * time.Second, 6 * time.Second, ownerDown},
-		"the next goes silent much later": {true, true, time.Minute, 0, ownerDown},
-	} {
-		now := time.Now()
-		owner := &server{presence: liveness.Down, beating: tc.beating, downSince: now.Add(-tc.downFor)}
-		r := &entry{owner: owner, state: partition.Serving, fledLive: tc.fledLive, assignedAt: now.Add(-tc.ownedFor)}
-		if got := r.diagnose(climate{now: now}); got != tc.want {
-			t.Errorf("%s: got %q, want %q", name, got, tc.want)
-		}
 	}
 }

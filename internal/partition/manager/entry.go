@@ -24,7 +24,7 @@ type entry struct {
 	owner      *server // Nil before its first assignment.
 	boot       uint64  // The run of the owner that has it; 0 until that is known.
 	assignedAt time.Time
-	fledLive   bool // It was taken from its last owner, who was still sending heartbeats.
+	fledLimp   bool // It was taken from its last owner because that one limped.
 
 	// interrupt is set while an operation has the range, and makes that give up.
 	interrupt context.CancelCauseFunc
@@ -78,9 +78,10 @@ func (r *entry) observe(report partition.RangeReport, now time.Time) {
 		r.failures = 0
 	}
 	demand := balancer.Demand{Requests: report.RequestsPerSecond, Load: report.Load}
+	throttled := r.busy() && demand.Load < r.meter.Demand().Load // As the owner does to prepare for a change.
 	if inherited {
 		r.meter = balancer.NewMeter(demand)
-	} else if r.state == partition.Serving && now.Sub(r.since) >= warmUp {
+	} else if r.state == partition.Serving && now.Sub(r.since) >= warmUp && !throttled {
 		calm := !r.meter.Surging()
 		r.meter.Observe(demand, now.Sub(r.reportedAt))
 		if calm && r.meter.Surging() { // The next report will show all of the surge, and where it falls.

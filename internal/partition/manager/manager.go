@@ -115,10 +115,12 @@ type Manager struct {
 
 	sampleAbove  balancer.Demand // A range that reaches this is sampled for the balancer,
 	watchAbove   float64         // and one with this much load for the list of hot keys.
+	proven       float64         // See provenLoad.
 	balanceDue   bool            // A surge has been sampled, and each moment adds to its backlog.
 	lastOutage   time.Time       // When ranges last had a reason to be stuck wherever they were.
 	lastFailover time.Time
 	lastEbb      time.Time
+	limit        limit
 	relief       relief
 }
 

@@ -26,6 +26,7 @@ func (m *Manager) reconcile(now time.Time) {
 	for _, s := range m.roster {
 		m.review(s)
 	}
+	m.proven = m.provenLoad()
 	climate := m.survey(now)
 	var homeless []int
 	var ailments []ailment
@@ -92,7 +93,7 @@ func (m *Manager) failOver(indexes []int, ailments []ailment, now time.Time) {
 		}
 		r.PlacedByHand = r.PlacedByHand && to == from
 		m.assign(r, to, now)
-		r.fledLive = from != nil && from.beating && ailments[i] != ownerRestarted
+		r.fledLimp = ailments[i] == ownerLimps
 		if from != nil {
 			m.record(partition.Event{
 				Kind: partition.EventFailover, Reason: string(ailments[i]), Server: from.member.ID,

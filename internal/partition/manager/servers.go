@@ -37,16 +37,16 @@ type server struct {
 	formerBoot   uint64
 	beats        uint64
 	presence     liveness.State // By its heartbeats, or Down if its callers cannot reach it.
-	beating      bool           // Its heartbeats are on time, whatever its callers say.
-	downSince    time.Time
 	health       health.State
-	relieved     int // Of how many ranges, since it was last healthy.
+	troubled     bool // Its callers find it slow or silent, whether or not that is held against it.
+	relieved     int  // Of how many ranges, since it was last healthy.
 	limpingSince time.Time
 	swampedAt    time.Time // When it last said that it was swamped.
 	stuckAt      time.Time // When it was last seen alive with a range that made no progress.
 
 	clock clockVote
 	gauge balancer.Gauge
+	load  loadRecord
 }
 
 // isUp reports whether the server is being heard, and not merely expected.
@@ -88,9 +88,11 @@ func (m *Manager) heartbeat(_ context.Context, report partition.ServerReport) (p
 	m.hear(s, report, now)
 
 	orders := partition.ServerOrders{Manager: m.term.Epoch(), ClusterTime: m.clock.at(now)}
+	var load float64
 	for _, reported := range report.Ranges {
 		if r := m.byID[reported.Claim.Range]; r != nil && r.Claim() == reported.Claim && r.owner == s {
 			r.observe(reported, now)
+			load += r.load(now)
 			if reported.Samples != nil && r.meter.Surging() {
 				m.balanceDue = true
 			}
@@ -100,6 +102,9 @@ func (m *Manager) heartbeat(_ context.Context, report partition.ServerReport) (p
 		} else if m.routes.supersedes(reported.Claim) {
 			orders.Abandon = append(orders.Abandon, reported.Claim)
 		}
+	}
+	if s.load.observe(load, s.troubled || report.Swamped, m.proven, now); s.load.overloadBeats >= provingBeats {
+		m.limit.note(load, now)
 	}
 	return orders, nil
 }
@@ -142,7 +147,10 @@ func (m *Manager) wantsSamples(r *entry, now time.Time) bool {
 func (m *Manager) review(s *server) {
 	verdict, wasDown, wasLimping := m.Health.Verdict(s.member.Addr), s.isDown(), s.health == health.Limping
 	s.presence, s.health = m.liveness.State(s.member.ID), verdict.State
-	s.beating = s.isUp()
+	s.troubled = verdict.Suspected || verdict.State >= health.Limping
+	if s.load.excuses(verdict, m.liveness.Silence(s.member.ID), m.proven, time.Now()) {
+		s.health = health.Recovering
+	}
 	event := partition.Event{Server: s.member.ID, Reason: verdict.Seen}
 	switch s.health {
 	case health.Unreachable:
@@ -152,7 +160,6 @@ func (m *Manager) review(s *server) {
 	}
 	switch {
 	case s.isDown() && !wasDown:
-		s.downSince = time.Now()
 		if event.Kind = partition.EventServerDown; s.health != health.Unreachable {
 			event.Reason = "it has sent no heartbeat for " + m.liveness.Silence(s.member.ID).String()
 		}

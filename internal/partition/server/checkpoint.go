@@ -30,17 +30,17 @@ func (r *Range) runCheckpoints() {
 }
 
 // checkpointNow flushes ahead of a release, so that the release has little left to do. A swamped
-// server skips it: its clients are waiting anyway, and the flush goes far faster once the range has
-// stopped serving them.
-func (r *Range) checkpointNow(context.Context) (rpc.None, error) {
-	if r.server.isSwamped() {
+// server skips it, unless its flushes are behind: its clients are waiting anyway, and the flush goes
+// far faster once the range has stopped serving them.
+func (r *Range) checkpointNow(context.Context) (_ rpc.None, err error) {
+	if r.server.isSwamped() && r.tree.Stats().FrozenBytes == 0 {
 		return rpc.None{}, nil
 	}
-	r.upkeep.awaited.Add(1)
-	defer r.upkeep.awaited.Add(-1)
+	defer r.throttleWrites()()
 	// A busy range takes in much during a long flush, and less during the shorter one after that.
-	err := r.rollAndCheckpoint()
-	for n := 1; err == nil && n < maxFlushesBeforeRelease && r.unflushedBytes() > littleLogBytes; n++ {
+	for n := 0; err == nil && n < maxFlushesBeforeRelease && (n == 0 || r.unflushedBytes() > littleLogBytes); n++ {
+		stats := r.tree.Stats()
+		r.addCredit((stats.ActiveBytes + stats.FrozenBytes) / flushedPerWritten)
 		err = r.rollAndCheckpoint()
 	}
 	if err != nil {

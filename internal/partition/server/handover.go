@@ -1,35 +1,89 @@
 package server
 
 import (
+	"context"
 	"time"
 
 	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 // holdWhileOpening is how long requests may wait here for a range to open.
 // After that they go back to the router, which can see whether it has moved on.
 const holdWhileOpening = time.Second
 
-// hold keeps a request for a range that is opening or being released, and reports
+// Writes that fill the owner's link or its disk would keep up with the flushes before a handover for ever, and
+// the range that most needs a split would never get one. So during each flush a range takes in only a part of
+// what it is flushing, and beyond that a trickle, in case the flush is stuck.
+const (
+	flushedPerWritten     = 3
+	trickleBytesPerSecond = 64 << 10
+	trickleInterval       = 50 * time.Millisecond
+
+	// releaseDelay is how long the order to release may take to follow the last flush.
+	releaseDelay = time.Second
+)
+
+// hold keeps a request for a range that is changing hands, and reports
 // whether it did. Refused at once, it would be back within milliseconds, and the
 // refusals to hundreds of routers would leave no time for the handover.
 func (r *Range) hold(j *job) (held bool, err error) {
-	if r.state() == partition.Serving { // Nearly always, and then no lock is needed.
+	if !r.isAwaited() { // Nearly always, and then no lock is needed.
 		return false, nil
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch state := r.state(); {
-	case state == partition.Serving:
-		return false, nil
 	case r.ctx.Err() != nil:
 		return false, r.notOwner()
+	case state == partition.Serving && (j.command.Effect == partition.Reads || !r.isAwaited()):
+		return false, nil
+	case state == partition.Serving && r.credit > 0:
+		r.credit -= int64(j.request.Size())
+		return false, nil
 	case state == partition.Opening && r.overdue:
 		return false, r.stillOpening()
 	}
 	r.held = append(r.held, j)
 	return true, nil
+}
+
+// throttleWrites makes writes need credit, from now until releaseDelay after the returned function is called.
+func (r *Range) throttleWrites() (end func()) {
+	ctx, stop := context.WithCancel(r.ctx)
+	r.mu.Lock()
+	r.credit = littleLogBytes
+	r.upkeep.awaited.Add(1)
+	r.mu.Unlock()
+	go func() {
+		for wait.Sleep(ctx, trickleInterval) == nil {
+			r.addCredit(int64(trickleBytesPerSecond * trickleInterval / time.Second))
+		}
+		r.upkeep.awaited.Add(-1)
+		r.addCredit(0)
+	}()
+	return func() { time.AfterFunc(releaseDelay, stop) }
+}
+
+// addCredit starts the held writes that need wait no longer.
+func (r *Range) addCredit(bytes int64) {
+	now, n := r.server.clock.uptime(), 0
+	r.mu.Lock()
+	for r.credit += bytes; n < len(r.held) && r.state() == partition.Serving; n++ {
+		if j := r.held[n]; !j.expired(now) && r.isAwaited() {
+			if r.credit <= 0 {
+				break
+			}
+			r.credit -= int64(j.request.Size())
+		}
+	}
+	started := r.held[:n]
+	r.held = r.held[n:]
+	r.mu.Unlock()
+	for _, j := range started {
+		j.ticket.Start(j)
+	}
 }
 
 // stopHolding sends the held requests back, when opening has taken too long.

@@ -34,8 +34,19 @@ func (s *Server) report(sample []partition.RangeID, roundTrip time.Duration) par
 	report.Swamped = s.isSwamped()
 	for id, r := range s.allRanges() {
 		report.Ranges = append(report.Ranges, r.report(slices.Contains(sample, id)))
+		report.Swamped = r.logIsBehind() || report.Swamped
 	}
 	return report
+}
+
+// logIsBehind reports whether a write that the range had taken by the last heartbeat has yet to become durable.
+func (r *Range) logIsBehind() (behind bool) {
+	if r.state() == partition.Serving {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		behind, r.appliedAtBeat = r.durable < r.appliedAtBeat, r.applied
+	}
+	return behind
 }
 
 func (s *Server) idleProcessors() float64 {

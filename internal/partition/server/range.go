@@ -48,13 +48,16 @@ type Range struct {
 
 	// mu orders writes: the log and the memtable get them in the same order.
 	mu        sync.Mutex
-	held      []*job   // Arrived while opening or being released.
+	held      []*job   // Arrived while opening or being released, or are writes that wait for credit.
+	credit    int64    // The bytes of writes that may begin while a checkpoint is awaited.
 	overdue   bool     // Opening has taken too long to hold any more.
 	applied   uint64   // The last record in the memtable, which writes see.
 	durable   uint64   // The last that is on three replicas, which reads see.
 	answers   []answer // Waiting for records to become durable, in their order.
 	unflushed unflushedWrites
 	attempts  *attempts.History
+
+	appliedAtBeat uint64
 }
 
 func newRange(s *Server, assigned partition.Range) *Range {

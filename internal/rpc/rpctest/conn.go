@@ -61,7 +61,12 @@ func (c *conn) Write(b []byte) (int, error) {
 	if wait.Closed(c.closed) {
 		return 0, net.ErrClosed
 	}
-	c.out.put(b, c.network.latencyOf(c.out.route))
+	for rest := b; len(rest) > 0; {
+		sent, queued := c.network.carry(c.out.route, len(rest))
+		c.out.put(rest[:sent], queued+c.network.latencyOf(c.out.route))
+		time.Sleep(queued)
+		rest = rest[sent:]
+	}
 	return len(b), nil
 }
 

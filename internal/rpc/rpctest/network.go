@@ -29,6 +29,7 @@ type Network struct {
 	filters    []Filter
 	mended     chan struct{} // Closed, and replaced, whenever a cut ends.
 	handshakes map[string]time.Duration
+	links      map[string]*link // Those that are narrow.
 	latency    func(from, to string) time.Duration
 }
 
@@ -36,7 +37,7 @@ type route struct{ from, to string }
 
 // NewNetwork makes a network without faults.
 func NewNetwork() *Network {
-	return &Network{listeners: map[string]*listener{}, handshakes: map[string]time.Duration{}, mended: make(chan struct{})}
+	return &Network{listeners: map[string]*listener{}, handshakes: map[string]time.Duration{}, links: map[string]*link{}, mended: make(chan struct{})}
 }
 
 // Endpoint makes an endpoint that listens at addr, in place of any earlier one,
