@@ -27,6 +27,9 @@ order are listed as damaged. So they are repaired at once, onto the same node if
 ## What needed care
 
 - **A disk that returns** may hold extents that have since been copied to its neighbours. The better replica stays. One that is being written always does.
+  At first a replica on a disk that was out of order counted as damaged here too, so an old copy, attached during a hang, destroyed the only one with the last appends.
+  Now a hung disk keeps whatever the newcomer lacks, and a failed one gives way but removes no file.
+- **A journal's stamps** came from the node's boot, so every disk had the same ones, and believed a page that was meant for another. They are now drawn each time that a disk is opened.
 - **Leases.** A store that is opened while the node runs answers a fence as a restarted node does, with a whole lease to wait out.
 - **An empty directory** may be a new disk, or the mount point of one that has dropped off. So a failed disk is opened again only when the operator touches `node.toml`.
 - **Directories on one file system**, as under `strake up --disks`, would each report all of its free space. They are given equal parts.

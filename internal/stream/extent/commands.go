@@ -154,15 +154,24 @@ func (s *store) applySettlement(request stream.SettleRequest) (response stream.S
 	return response, nil
 }
 
-// inventory lists the replicas in no order. Those on a disk that is out of order count as damaged.
+// inventory is states, but the replicas on a disk that is out of order count as damaged.
 func (s *store) inventory() []stream.ReplicaState {
+	states := s.states()
+	if s.status().Failure != "" {
+		for i := range states {
+			states[i].Damaged = true
+		}
+	}
+	return states
+}
+
+// states lists the replicas in no order.
+func (s *store) states() []stream.ReplicaState {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	states := make([]stream.ReplicaState, 0, len(s.replicas))
 	for _, r := range s.replicas {
-		state := r.state()
-		state.Damaged = state.Damaged || s.failure != nil || s.hung
-		states = append(states, state)
+		states = append(states, r.state())
 	}
 	return states
 }

@@ -119,16 +119,31 @@ func dropDuplicates(newcomer *store, others []*store) {
 		arrived[r.Extent] = r
 	}
 	for _, other := range others {
-		for _, r := range other.inventory() {
-			switch rival, both := arrived[r.Extent]; {
+		status := other.status()
+		for _, held := range other.states() {
+			switch rival, both := arrived[held.Extent]; {
 			case !both:
-			case r.Writable && !r.Damaged || compareWorth(r, rival) >= 0:
-				newcomer.discard(r.Extent)
+			case supplants(rival, held, status):
+				other.discard(held.Extent)
 			default:
-				other.discard(r.Extent)
+				newcomer.discard(held.Extent)
 			}
 		}
 	}
+}
+
+// supplants reports whether a replica that has arrived should stay, in place of one that a disk held.
+func supplants(arrived, held stream.ReplicaState, disk stream.DiskStatus) bool {
+	switch {
+	case disk.Failure != "" && !disk.Hung:
+		// It may only remember the replica. It removes no file, so what it does have is weighed when it is next opened.
+		return true
+	case held.Writable:
+		return false
+	case disk.Hung && !arrived.Damaged && arrived.Length >= held.Length:
+		return true
+	}
+	return compareWorth(arrived, held) > 0
 }
 
 // Disks describes each disk. Those that share a volume each show an equal part of its free space.

@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -123,5 +124,86 @@ func TestADiskThatReturnsUnderAnotherNameKeepsItsOpenReplicas(t *testing.T) {
 			r.t.Fatalf("got %+v", got)
 		}
 		r.wantStored(1, stored)
+	})
+}
+
+// A copy of a disk is attached beside the original, which has taken more appends and then gone bad.
+func TestAnOldCopyDoesNotDestroyTheReplicaOnADiskThatIsOutOfOrder(t *testing.T) {
+	const outage = time.Minute
+	withAnOldCopy := func(r *rig, spoil func()) (stored []byte) {
+		stored = r.grow(1, nil, 100)
+		old := disktest.NewMemory(2)
+		old.Restore(r.disk.Snapshot())
+		stored = r.grow(1, stored, 100)
+		spoil()
+		time.Sleep(outage / 2)
+		if disks := r.node.Disks(); disks[0].Failure == "" {
+			r.t.Fatalf("the disks are %+v", disks)
+		}
+		r.attach("old", old)
+		time.Sleep(outage)
+		return stored
+	}
+	t.Run("it hangs for a while", func(t *testing.T) {
+		onBothPaths(t, func(r *rig) {
+			stored := withAnOldCopy(r, func() { r.disk.Stall(outage) })
+			r.wantFence(1, stream.Continuous, len(stored))
+			r.wantStored(1, stored)
+		})
+	})
+	t.Run("it fails, and is opened again", func(t *testing.T) {
+		onBothPaths(t, func(r *rig) {
+			stored := withAnOldCopy(r, func() { r.disk.FailSyncs(true) })
+			r.disk.FailSyncs(false)
+			r.ok(r.node.Release(""))
+			r.ok(r.tree.Close())
+			r.attach("", r.disk)
+			r.wantFence(1, stream.Restarted, len(stored))
+			r.wantStored(1, stored)
+		})
+	})
+}
+
+func TestSupplants(t *testing.T) {
+	open := func(length int64) stream.ReplicaState { return stream.ReplicaState{Length: length} }
+	sealed, writable, damaged := stream.ReplicaState{Length: 5, Sealed: true}, stream.ReplicaState{Length: 5, Writable: true}, stream.ReplicaState{Length: 9, Damaged: true}
+	working, hung, failed := stream.DiskStatus{}, stream.DiskStatus{Failure: "hung", Hung: true}, stream.DiskStatus{Failure: "failed"}
+	for name, tc := range map[string]struct {
+		arrived, held stream.ReplicaState
+		disk          stream.DiskStatus
+		want          bool
+	}{
+		"the better one stays":                     {sealed, open(9), working, true},
+		"or else the one that was there":           {sealed, sealed, working, false},
+		"one that is being written always stays":   {sealed, writable, working, false},
+		"even while its disk hangs":                {sealed, writable, hung, false},
+		"a hung disk keeps what only it has":       {open(4), sealed, hung, false},
+		"and its good bytes beat damaged ones":     {damaged, sealed, hung, false},
+		"but it may never answer, so a tie leaves": {open(5), sealed, hung, true},
+		"a failed disk may only remember":          {open(4), writable, failed, true},
+	} {
+		if got := supplants(tc.arrived, tc.held, tc.disk); got != tc.want {
+			t.Errorf("%s: got %t", name, got)
+		}
+	}
+}
+
+// Disks may share a controller or a file system, so a page can land on the wrong one.
+func TestAJournalDoesNotBelieveThePagesOfAnotherDisk(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		second := disktest.NewMemory(2)
+		r.attach("second", second)
+		r.create(stream.Log, 1)
+		r.grow(1, nil, 100)
+		r.ok(r.node.Release("second"))
+		second.Crash()
+		tree, err := second.Mount()
+		r.ok(err)
+		from, to := allFiles(r.t, r.tree), allFiles(r.t, tree)
+		overwrite(r.t, tree, slices.Min(slices.Collect(maps.Keys(to))), 0, from[slices.Min(slices.Collect(maps.Keys(from)))])
+		r.ok(r.node.Release(""))
+		r.node.Detach("")
+		r.ok(r.node.Attach(Disk{Name: "second", FS: tree}))
+		r.wantFence(1, stream.Missing, 0)
 	})
 }

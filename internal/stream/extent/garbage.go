@@ -18,7 +18,9 @@ func (s *store) removeGarbage() {
 	for range wait.Beats(s.ctx, upkeepInterval) {
 		s.mu.Lock()
 		garbage, short := s.garbage, s.roomLocked(stream.Blobs, s.freeBytes) < stream.ReserveBytes(s.fileBytes)
-		s.garbage = nil
+		if s.garbage = nil; s.failure != nil {
+			garbage = nil // See supplants. What really is garbage will be found again when the disk is next opened.
+		}
 		s.mu.Unlock()
 		began := time.Now()
 		schedule := func(step func() error) error {

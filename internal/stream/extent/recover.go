@@ -47,7 +47,7 @@ func (s *store) recoverState() (err error) {
 	}
 	catalog, limits := newCatalog(), s.limits
 	s.journal, err = journal.Open(journal.Config{
-		FS: s.fs, Boot: s.node.Boot, MinSegmentBytes: limits.MinSegmentBytes, MaxSegmentBytes: limits.MaxSegmentBytes,
+		FS: s.fs, Opening: s.opening, MinSegmentBytes: limits.MinSegmentBytes, MaxSegmentBytes: limits.MaxSegmentBytes,
 	}, catalog)
 	if err != nil {
 		return err

@@ -35,8 +35,8 @@ var (
 
 // Config is the argument of Open.
 type Config struct {
-	FS   disk.FS
-	Boot uint64 // Random, and new at each start.
+	FS      disk.FS
+	Opening uint64 // Random, and new at each Open: no other disk, and no earlier state of this one, may have its stamps.
 
 	// Segments start small, so that a quiet node costs little, and grow under load.
 	MinSegmentBytes, MaxSegmentBytes int64

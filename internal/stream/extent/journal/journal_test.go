@@ -57,7 +57,7 @@ func (f *fixture) ok(err error) {
 func (f *fixture) open(to Replayer) (err error) {
 	f.boots++
 	const size = segmentPages * disk.PageBytes
-	f.Journal, err = Open(Config{FS: f.tree, Boot: f.boots << 32, MinSegmentBytes: size, MaxSegmentBytes: size}, to)
+	f.Journal, err = Open(Config{FS: f.tree, Opening: f.boots << 32, MinSegmentBytes: size, MaxSegmentBytes: size}, to)
 	return err
 }
 

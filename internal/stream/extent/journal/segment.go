@@ -100,7 +100,7 @@ func (j *Journal) nextChore(freeBytes int64) func() error {
 }
 
 func (j *Journal) newSegment(size int64) *segment {
-	s := &segment{number: j.nextSegment, stamp: j.config.Boot + j.nextSegment, size: size}
+	s := &segment{number: j.nextSegment, stamp: j.config.Opening + j.nextSegment, size: size}
 	s.name = path.Join(dir, fmt.Sprintf(nameLayout, s.number, s.stamp))
 	j.nextSegment++
 	return s
