@@ -315,3 +315,10 @@ refused writes for 91 s. Nothing was lost. `TestALeaderWhoseOwnCallsAreDropped`.
 as they used up their spares. An earlier run had passed with this fault, which there lasted only 14 s.
 **Fix.** Each second the leader calls one node that it hears in each rack. After three checks in a row that reach fewer than three, it hands on if another coordinator reaches them,
 or if it cannot ask any. With an owner killed at the same moment, the test is served again in 5.4 s. The probes are small, so they may not notice a link that drops only large packets.
+
+## A verdict outlived its judge
+
+**Symptom.** `TestServingGoesOnWithoutCoordinators` failed once on an overloaded machine. Its output was lost, so this was found by reading, and may not be what happened.
+**Cause.** Only the leader lifts a verdict. A node that was called limping or unreachable just before the coordinators died failed `/readyz` for as long as they stayed away, however well it was.
+**Fix.** For a node that reaches its peers, a verdict lapses 10 s after the judge was last heard. `TestAVerdictDoesNotOutliveItsJudgeForLong`.
+The test has another way to fail there, which is no bug: a range that is changing hands at the moment of the kill is not settled, and stays closed.

@@ -190,6 +190,21 @@ func TestAFaultyNodeIsFoundAndNoOther(t *testing.T) {
 	}
 }
 
+func TestAVerdictDoesNotOutliveItsJudgeForLong(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.slow(by(60*time.Millisecond), victim)
+		w.await(Limping, longEnough)
+		time.Sleep(time.Second)
+		w.endpoint.Close()
+		w.slow(nil)
+		for _, want := range []State{Limping, Healthy} {
+			if time.Sleep(verdictLife * 2 / 3); w.monitors[victim].Own() != want {
+				t.Errorf("the victim takes itself for %v, want %v", w.monitors[victim].Own(), want)
+			}
+		}
+	})
+}
+
 func TestACallersDoubtHastensTheVerdict(t *testing.T) {
 	doubt := func(w *world) {
 		w.monitors["n1"].Peer(victim).Doubt()

@@ -13,8 +13,13 @@ import (
 	"strake/internal/wait"
 )
 
-// closeInterval is how often a monitor probes while it doubts some peer.
-const closeInterval = 25 * time.Millisecond
+const (
+	// closeInterval is how often a monitor probes while it doubts some peer.
+	closeInterval = 25 * time.Millisecond
+
+	// verdictLife outlasts a change of leader.
+	verdictLife = 10 * time.Second
+)
 
 // Config is what a Monitor needs.
 type Config struct {
@@ -88,13 +93,17 @@ func (m *Monitor) Usual(kind Kind) time.Duration {
 }
 
 // Own is the judge's latest verdict on this node. A node that reaches neither the judge nor any
-// of the peers that it probes does not need to be told that it is Unreachable.
+// of the peers that it probes does not need to be told that it is Unreachable. For one that
+// reaches its peers a verdict lapses, since with no judge nobody would ever lift it.
 func (m *Monitor) Own() State {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	answers := func(w *watch) bool { return w.reach < silent }
-	if m.Uptime()-m.advisedAt > reportTimeout && len(m.watches) > 0 && !slices.ContainsFunc(m.watches, answers) {
+	switch age := m.Uptime() - m.advisedAt; {
+	case age > reportTimeout && len(m.watches) > 0 && !slices.ContainsFunc(m.watches, answers):
 		return Unreachable
+	case age > verdictLife:
+		return Healthy
 	}
 	return m.standing.State
 }
