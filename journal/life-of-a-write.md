@@ -44,6 +44,35 @@ A second deadline, for delivery only, would have spared jobs that queue for over
 The check and the append are under one lock. If the process stops between them, nothing else enters that log, and a new owner fences it off. If there is no new owner, the record is appended late but in
 its place, ahead of everything sent since. That is why the promise is about a write's place in the log, and not about when it reaches the disks.
 
+## The write that the client's own kernel kept
+
+**A write on a connection that has been quiet for a second waits until the client's machine has acknowledged `HTTP/1.1 `, the start of its own answer.**
+
+On real machines, with one rack's link held to 5 Mbit/s, writes whose clients had hung up were applied 24 to 30 s after they were sent. The logs were lost, so it was done again in
+network namespaces, with a token bucket and a packet capture at the front-end.
+
+- *Five racks under `strake chaos` and `depots`, one capped for 40 s.* Judged as if the client's link were sound, `life` failed for two appends, and `answer-time` 362 times.
+  Both appends were sent 6 s before their last byte arrived, and were answered 6.9 s after it. Their FINs came 0.7 s after the hang-up. Of 45 writes whose FIN came with or before their last byte, 44 were answered 503 and one not at all.
+  By its access log the front-end took at most 9.00 s over a small request; the rest was spent on the link. So no promise was broken.
+- *200 clients, each sending "loaded" into a flooded link, closing after 3 s, and writing "delivered" by another way.* **108 arrived after the close, and all 108 blobs ended as "loaded".** Those that we traced came at 6.8 s and at 26.7 s, by TCP's
+  backed-off retransmission, and were answered within 4 ms. No FIN had been sent: after a timeout a sender has one segment in flight. The client's reset came 50 ms later.
+
+That kept the letter of the promise, and any cut of some seconds between a client and a front-end would do the same.
+
+| option | why not |
+| --- | --- |
+| Count a small request's life from its first byte | These came in one segment, as most do. |
+| `TCP_INFO`, or TCP's timestamps | A receiver cannot tell a retransmitted last segment from a first sending after a pause. |
+| `x-ms-date`, against the offset that the connection has shown so far | A new connection has shown none, a signature needs no date, and a client's clock may step. |
+| Keepalives that end the connection within 10 s | They catch a cut, but not a lossy link, on which a probe gets through while the request backs off. |
+| Close idle connections after 10 s, or refuse their writes | Sound, but ordinary clients would see errors. |
+| An unasked `100 Continue`, to draw a reset | The right idea, but a client's parser need not expect it. |
+
+A request cannot have been sent before the previous answer was, or before the handshake. So a busy connection proves its client's presence for nothing. For a quiet one, every answer begins with the same nine bytes,
+and a closed socket answers data with a reset and never acknowledges it. If the first few are not acknowledged at once the rest follow, since two segments are not left to a delayed acknowledgement. (That was tried only with Linux clients.)
+
+With it, the same experiment left **none of 200** as "loaded", though 106 arrived after their clients had closed. The `life` check now holds a hang-up to 10 s even when it cannot see the faults, where it used to hold it to nothing.
+
 ## Left open
 
 A table's delete that is answered 500 has left a mark, and will be finished by whoever meets it. Making that revocable needs two passes over the table's ranges within one request's life, with the

@@ -23,6 +23,9 @@ const (
 type Caller interface {
 	// Arrived is no later than when the last byte of the request reached this machine.
 	Arrived() time.Time
+	// Confirm reports whether the client was still there a second ago or less, or since its request
+	// arrived. Finding out may take a round trip, which it waits for until the deadline.
+	Confirm(deadline time.Time) bool
 	// Left reports whether the client has hung up.
 	Left() bool
 	// Leaving is closed soon after the client hangs up. It is nil if that cannot be seen.

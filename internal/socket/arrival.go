@@ -10,6 +10,14 @@ type Origin interface {
 	// earlier bytes unread.
 	ReceivedAfter() time.Time
 
+	// ConnectedAfter returns a time before which the peer had not heard that it was connected. It is
+	// zero if the handshake had to be repeated.
+	ConnectedAfter() time.Time
+
+	// Delivered returns how many bytes have been written, and how many of those the peer's machine has
+	// acknowledged. It costs a system call, and waits for a Write that is under way.
+	Delivered() (written, acknowledged int64)
+
 	// PeerClosed is closed soon after the peer has closed or reset its side of the connection.
 	PeerClosed() <-chan struct{}
 

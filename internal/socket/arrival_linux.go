@@ -14,6 +14,22 @@ func (c *conn) ReceivedAfter() time.Time {
 	return c.poller.started.Add(time.Duration(c.receivedAfter.Load()))
 }
 
+// ConnectedAfter implements Origin.
+func (c *conn) ConnectedAfter() time.Time { return c.connectedAfter }
+
+// Delivered implements Origin. A kernel that cannot tell is taken to have delivered everything.
+func (c *conn) Delivered() (written, acknowledged int64) {
+	c.writing.turn.Lock()
+	defer c.writing.turn.Unlock()
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if c.closed.Load() {
+		return c.written, 0
+	}
+	unacknowledged, _ := unix.IoctlGetInt(c.fd, unix.SIOCOUTQ)
+	return c.written, c.written - int64(unacknowledged)
+}
+
 // PeerClosed implements Origin.
 func (c *conn) PeerClosed() <-chan struct{} { return c.peerClosed }
 
@@ -32,16 +48,19 @@ func (c *conn) ProbePeerClosed() bool {
 	}
 }
 
-// establishedAfter bounds when a connection on which nothing has been sent was made. It may have
+// dateHandshake bounds when a connection on which nothing has been sent was made. It may have
 // waited to be accepted for any length of time, with its request inside.
-func (c *conn) establishedAfter() time.Duration {
-	now := time.Since(c.poller.started)
+func (c *conn) dateHandshake() {
+	c.arrivals.after = time.Since(c.poller.started)
 	info, err := unix.GetsockoptTCPInfo(c.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return now
+		return
 	}
-	// The kernel counts the handshake as the last sending.
-	return now - time.Duration(max(info.Last_data_sent, info.Last_data_recv))*time.Millisecond - kernelTick
+	// The kernel counts the handshake as the last sending, and its round trip is the only one so far.
+	c.arrivals.after -= time.Duration(max(info.Last_data_sent, info.Last_data_recv))*time.Millisecond + kernelTick
+	if info.Total_retrans == 0 && info.Rtt > 0 {
+		c.connectedAfter = c.poller.started.Add(c.arrivals.after - time.Duration(info.Rtt)*time.Microsecond)
+	}
 }
 
 // beforeRead returns a time no later than now, for afterRead.

@@ -42,7 +42,7 @@ func Adopt(original net.Conn) net.Conn {
 	if c.fd, err = duplicate(tcp); err != nil {
 		return original
 	}
-	c.arrivals.after = c.establishedAfter()
+	c.dateHandshake()
 	if p.add(c) != nil {
 		c.Close()
 		return original
@@ -80,6 +80,9 @@ type conn struct {
 	noEventUntil  atomic.Int64 // Set by the first event since the last read.
 	receivedAfter atomic.Int64
 	peerClosed    chan struct{} // Closed as ending is set.
+
+	connectedAfter time.Time
+	written        int64 // Guarded by writing.turn.
 
 	mu sync.RWMutex // Shared by system calls, so that Close cannot free fd under them.
 	fd int
@@ -245,6 +248,7 @@ func (c *conn) writeAll(buffers net.Buffers) (written int, err error) {
 			runtime.Gosched()
 		}
 	}
+	c.written += int64(written)
 	return written, c.failure("write", err)
 }
 

@@ -145,6 +145,8 @@ var mutations = []mutation{
 		one("partition/router/execution.go", "e.caller.Arrived().Add(", "now.Add(")},
 	{14, "a write is sent for a client that has hung up",
 		one("partition/router/execution.go", "e.caller != nil && e.caller.Left()", "false")},
+	{14, "a write is sent for a client that may have hung up unseen",
+		one("partition/router/router.go", "e.caller != nil && !e.caller.Confirm(e.deadline)", "false")},
 	{14, "an unknown outcome is reported while its attempt lives",
 		one("partition/router/resolve.go", "return d.deadline", "return time.Now()")},
 

@@ -34,6 +34,7 @@ func asCaller(ctx context.Context, inSocket, patience time.Duration) context.Con
 }
 
 func (c *caller) Arrived() time.Time       { return c.arrived }
+func (c *caller) Confirm(time.Time) bool   { return true }
 func (c *caller) Left() bool               { return wait.Closed(c.left) }
 func (c *caller) Leaving() <-chan struct{} { return c.left }
 

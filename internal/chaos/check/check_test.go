@@ -315,6 +315,15 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 	}
 }
 
+func TestAHangUpEndsALifeWhateverTheNetworkDid(t *testing.T) {
+	s, unseen := honestStory(), options
+	unseen.UnseenFaults = true
+	s.bringBack(func(op *Op) { op.Status, op.HungUp, op.Call, op.Return = 0, true, 1, 2 })
+	if failed := notPassed(&s.History, unseen); !slices.Contains(failed, "life "+string(Failed)) {
+		t.Errorf("got only %q", failed)
+	}
+}
+
 func TestNothingToSeeIsNoPass(t *testing.T) {
 	for _, v := range All(new(history.History), options) {
 		if v.Result != Undecided {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// MaxLife is how long after its arrival a write may be applied.
+	// MaxLife is how long after its arrival, or its client's hanging up, a write may be applied.
 	MaxLife = 10 * time.Second
 
 	// afterHangUp is what a write may live on for, besides as long again as its client had waited.
@@ -27,6 +27,9 @@ func endOfLife(op history.Op, options Options) time.Duration {
 	end := never
 	if op.Status == http.StatusInternalServerError {
 		end = op.Return
+	}
+	if op.HungUp {
+		end = min(end, op.Return+MaxLife+transitAllowance)
 	}
 	// The network may have held up a request or a hang-up, and so may the front-end's window a large body.
 	if options.UnseenFaults || op.Large {

@@ -3,6 +3,7 @@ package httpd
 import (
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -21,7 +22,7 @@ type Answer struct {
 
 // AppendStatusLine appends the first line of a response.
 func AppendStatusLine(b []byte, status int) []byte {
-	b = strconv.AppendInt(append(b, "HTTP/1.1 "...), int64(status), 10)
+	b = strconv.AppendInt(append(b, statusLineStart...), int64(status), 10)
 	return append(append(append(b, ' '), http.StatusText(status)...), "\r\n"...)
 }
 
@@ -40,7 +41,7 @@ func (x *Exchange) Send(a Answer) (length int64, err error) {
 	if a.Download == nil && x.Method != http.MethodHead {
 		a.Length = int64(len(a.Body))
 	}
-	x.head = x.appendHead(x.head[:0], &a)
+	x.head = slices.Delete(x.appendHead(x.head[:0], &a), 0, c.caller.presence.beginAnswer())
 	if x.Method != http.MethodHead && !bodiless(a.Status) {
 		length = a.Length
 	}

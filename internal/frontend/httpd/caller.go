@@ -2,6 +2,7 @@ package httpd
 
 import (
 	"context"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -15,9 +16,11 @@ import (
 const probeAfter = 10 * time.Millisecond
 
 // caller is the client at the other end of a connection, as a partition.Caller for the request
-// that is being answered. Only the connection's goroutine changes it.
+// that is being answered. Only the connection's goroutine changes it, apart from its presence.
 type caller struct {
-	origin socket.Origin // Nil on a system that cannot tell.
+	conn     net.Conn      // With any TLS.
+	origin   socket.Origin // Nil on a system that cannot tell.
+	presence presence
 
 	identified  atomic.Bool // The request has shown a credential.
 	headArrived time.Time
@@ -31,6 +34,7 @@ type caller struct {
 func (c *caller) begin() {
 	c.copied = time.Time{}
 	c.identified.Store(false)
+	c.presence.beginRequest()
 }
 
 // attachTo returns limit with this caller.

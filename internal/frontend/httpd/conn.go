@@ -41,9 +41,11 @@ func (s *Server) accept(listener net.Listener) (*conn, error) {
 	peer, _ := netip.ParseAddrPort(inner.RemoteAddr().String()) // Without one, a peer is trusted with nothing.
 	inner = socket.Adopt(inner)
 	c := &conn{Conn: inner, out: outlet{Conn: inner}, id: rand.Uint64(), peer: peer.Addr().Unmap()}
-	c.caller.origin, _ = inner.(socket.Origin)
 	if s.tls != nil {
 		c.Conn = tls.Server(&c.out, s.tls)
+	}
+	if origin, ok := inner.(socket.Origin); ok {
+		c.caller.conn, c.caller.origin, c.caller.presence.at = c.Conn, origin, origin.ConnectedAfter()
 	}
 	c.in = bufio.NewReaderSize(c, SmallBodyBytes)
 	c.member = s.connections.Admit(inner)

@@ -10,7 +10,7 @@
 //  4. A stale map costs time, never a wrong answer: owners check each claim.
 //  5. A large body is not sent until its owner has reserved memory for it, and only a tiny one is repeated unasked.
 //  6. When Execute returns, a write has taken its place in a log or never will.
-//  7. A write is not sent once its caller has left, or has waited for partition.MaxLife.
+//  7. A write is not sent until its caller is known to be there, nor once that has left or has waited for partition.MaxLife.
 package router
 
 import (
@@ -102,6 +102,9 @@ func (r *Router) Stats() Stats {
 // Execute implements partition.Executor.
 func (r *Router) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
 	e := r.begin(ctx, command, request)
+	if e.caller != nil && !e.caller.Confirm(e.deadline) {
+		return nil, errAbandoned
+	}
 	pause := firstPause
 	for {
 		route := r.table.Load().find(request.Key)

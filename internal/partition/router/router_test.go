@@ -132,6 +132,24 @@ func TestOutcomes(t *testing.T) {
 	}
 }
 
+// absentCaller has sent a request that looks new, but does not answer.
+type absentCaller struct{}
+
+func (absentCaller) Arrived() time.Time       { return time.Now() }
+func (absentCaller) Confirm(time.Time) bool   { return false }
+func (absentCaller) Left() bool               { return false }
+func (absentCaller) Leaving() <-chan struct{} { return nil }
+
+func TestOnlyWritesNeedTheirCallerToBeThere(t *testing.T) {
+	r, manager := start(t, newOwner(t, rpctest.NewNetwork(), "self", succeed))
+	manager <- ownedBy("self", 1)
+	for command, want := range map[*partition.Command]rpc.Code{read: rpc.OK, write: rpc.Expired} {
+		if _, err := r.Execute(partition.WithCaller(t.Context(), absentCaller{}), command, partition.Request{}); rpc.CodeOf(err) != want {
+			t.Errorf("a command with effect %v got %v", command.Effect, err)
+		}
+	}
+}
+
 func TestARefusalIsAnAnswer(t *testing.T) {
 	refusal := &partition.Refusal{Code: "NoSuchRow", Detail: "k"}
 	endpoint := newOwner(t, rpctest.NewNetwork(), "self", func(call rpc.Call, _ []byte) { call.Fail(refusal.AsError()) })

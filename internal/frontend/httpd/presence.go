@@ -1,0 +1,83 @@
+package httpd
+
+import (
+	"sync"
+	"time"
+
+	"strake/internal/wait"
+)
+
+const (
+	// statusLineStart is how every answer begins, so it can be sent before the rest is known.
+	statusLineStart = "HTTP/1.1 "
+
+	// presenceLife is for how long a client that was known to be there is taken to be there still.
+	// With partition.MaxLife it makes the ten seconds that clients are promised.
+	presenceLife = time.Second
+
+	minAcknowledgementPoll = 100 * time.Microsecond
+)
+
+// presence is what a connection knows of whether its client has closed it.
+//
+// A client's kernel goes on sending a request after the client has given up and closed, for minutes
+// if the link is bad, and the close comes only behind it. Nothing in such a request shows its age.
+// But it was not sent before the previous answer was, which settles the matter on a busy connection.
+// On a quiet one we send the start of the answer early: a closed socket does not acknowledge data.
+type presence struct {
+	mu        sync.Mutex
+	at        time.Time // The client had not closed by then, or it could not have sent the next request.
+	answering bool      // Nothing more may be sent early.
+	sentEarly int       // How much of statusLineStart.
+	proof     int64     // The client is there if it acknowledges this many of the connection's bytes.
+}
+
+func (p *presence) beginRequest() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.answering, p.sentEarly = false, 0
+}
+
+// beginAnswer returns how much of the answer has gone already.
+func (p *presence) beginAnswer() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.at, p.answering = time.Now(), true
+	return p.sentEarly
+}
+
+// Confirm implements partition.Caller.
+func (c *caller) Confirm(deadline time.Time) bool {
+	began := time.Now()
+	proof, err := c.ask(began, deadline)
+	for proof > 0 && err == nil && !wait.Closed(c.Leaving()) && time.Now().Before(deadline) {
+		if _, acknowledged := c.origin.Delivered(); acknowledged >= proof {
+			return true
+		}
+		time.Sleep(min(max(time.Since(began)/4, minAcknowledgementPoll), time.Until(deadline)))
+	}
+	return proof == 0 && err == nil
+}
+
+// ask returns how many bytes the client must acknowledge, which is none if it was there a moment ago.
+func (c *caller) ask(now, deadline time.Time) (proof int64, err error) {
+	p := &c.presence
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case p.sentEarly > 0:
+		return p.proof, nil
+	case c.origin == nil || p.answering || now.Sub(p.at) < presenceLife:
+		return 0, nil
+	}
+	_ = c.conn.SetWriteDeadline(deadline) // Whatever makes this fail will fail the write.
+	p.sentEarly, err = c.conn.Write([]byte(statusLineStart[:len(statusLineStart)/2]))
+	var acknowledged int64
+	if p.proof, acknowledged = c.origin.Delivered(); err == nil && acknowledged < p.proof {
+		// A receiver may put off acknowledging one segment, but not two.
+		var n int
+		n, err = c.conn.Write([]byte(statusLineStart[p.sentEarly:]))
+		p.sentEarly += n
+	}
+	return p.proof, err
+}
