@@ -30,6 +30,9 @@ type Health struct {
 	CertificateExpiry int64 // Of the first of its certificates, in Unix seconds; or 0 without TLS.
 }
 
+// Ready reports whether a load balancer should send the node requests.
+func (h Health) Ready() bool { return h.Waiting == "" && h.State < health.Limping }
+
 // probe asks those nodes that seem to be up whether they agree.
 func (c *Client) probe(ctx context.Context, nodes []NodeStatus) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout+time.Duration(len(nodes))*probeTimePerNode)

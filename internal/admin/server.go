@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"strake/internal/admission"
-	"strake/internal/health"
 )
 
 const (
@@ -72,7 +71,7 @@ func newHandler(config ServerConfig) http.Handler {
 	all.Handle("/", guard(config.Token, private))
 	all.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
 	all.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if own := config.Health(); own.Waiting != "" || own.State >= health.Limping {
+		if !config.Health().Ready() {
 			http.Error(w, "not ready", http.StatusServiceUnavailable)
 			return
 		}

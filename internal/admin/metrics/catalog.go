@@ -18,7 +18,7 @@ import (
 
 func (s sink) node(h admin.Health) {
 	s.gauge("node_info", "Names the node and its build.", 1, labels{"node": h.ID, "rack": h.Rack, "version": h.Version})
-	s.gauge("node_ready", "Whether all of the node's roles serve, as /readyz says.", oneIf(h.Waiting == ""))
+	s.gauge("node_ready", "Whether the node is ready for requests, as /readyz says.", oneIf(h.Ready()))
 	if h.CertificateExpiry != 0 {
 		s.gauge("certificate_expiry_timestamp_seconds", "When the first of the node's certificates expires.", float64(h.CertificateExpiry))
 	}
@@ -50,7 +50,7 @@ func (s sink) router(r router.Stats) {
 	s.gauge("router_held_commands", "Commands that wait for their range to be served.", float64(r.Held))
 	s.counter("router_resent_commands", "Attempts after a command's first.", float64(r.Resent))
 	s.counter("router_doubted_writes", "Attempts at writes that went unanswered, and were asked about.", float64(r.Doubted))
-	s.counter("router_unresolved_writes", "Those of them whose outcome stayed unknown.", float64(r.Unresolved))
+	s.counter("router_unresolved_writes", "Doubted writes whose outcome stayed unknown.", float64(r.Unresolved))
 }
 
 func (s sink) server(p server.Stats) {
@@ -79,20 +79,20 @@ func (s sink) streams(c client.Stats) {
 }
 
 func (s sink) extents(e extent.Stats) {
-	s.gauge("extent_replicas", "Replicas on this disk.", float64(e.Replicas))
+	s.gauge("extent_replicas", "Replicas on this node.", float64(e.Replicas))
 	s.gauge("extent_damaged_replicas", "Replicas that failed a checksum, and await replacement.", float64(e.DamagedReplicas))
-	s.gauge("extent_running_copies", "Replicas being copied to this disk.", float64(e.RunningCopies))
+	s.gauge("extent_running_copies", "Replicas being copied to this node.", float64(e.RunningCopies))
 	s.gauge("extent_used_bytes", "Space in use, the journal included.", float64(e.UsedBytes))
 	s.gauge("extent_journal_bytes", "Space in use by the journal.", float64(e.JournalBytes))
 	s.gauge("extent_free_bytes", "Space that is free.", float64(e.FreeBytes))
-	s.gauge("extent_disk_failed", "Whether the disk has failed, and takes no writes.", oneIf(e.Failed))
+	s.gauge("extent_disk_failed", "Whether some disk has failed or is hung.", oneIf(e.Failed))
 	s.counter("extent_appends", "Appends taken.", float64(e.Appends))
 	s.counter("extent_appended_bytes", "Bytes appended.", float64(e.AppendedBytes))
 	s.counter("extent_reads", "Reads served.", float64(e.Reads))
 	s.counter("extent_read_bytes", "Bytes read.", float64(e.ReadBytes))
 	s.counter("extent_journal_syncs", "Syncs of the journal.", float64(e.JournalSyncs))
 	s.counter("extent_journal_written_bytes", "Bytes written to the journal, with headers and padding.", float64(e.JournalWrittenBytes))
-	s.counter("extent_journal_padding_bytes", "Of those, the bytes that fill out each batch's last page.", float64(e.JournalPaddingBytes))
+	s.counter("extent_journal_padding_bytes", "Bytes written to the journal to fill out each batch's last page.", float64(e.JournalPaddingBytes))
 	s.counter("extent_journal_zeroed_bytes", "Bytes written to prepare new segments of the journal.", float64(e.JournalZeroedBytes))
 	s.counter("extent_file_padding_bytes", "Bytes written to files only because they share a page with an append.", float64(e.FilePaddingBytes))
 	s.gauge("extent_io_budget_bytes", "What the disks' schedulers let be in flight beside the journal.", float64(e.BudgetBytes))
@@ -102,8 +102,8 @@ func (s sink) extents(e extent.Stats) {
 	}
 	s.counter("extent_file_syncs", "Syncs of replicas' files.", float64(e.FileSyncs))
 	s.counter("extent_spilled_bytes", "Bytes of logs moved from the journal to files.", float64(e.SpilledBytes))
-	s.counter("extent_copied_bytes", "Bytes copied to this disk, for repair or balance.", float64(e.CopiedBytes))
-	s.counter("extent_checked_bytes", "Bytes read to check them.", float64(e.CheckedBytes))
+	s.counter("extent_copied_bytes", "Bytes copied to this node, for repair or balance.", float64(e.CopiedBytes))
+	s.counter("extent_checked_bytes", "Bytes read by the scrub and by strake verify.", float64(e.CheckedBytes))
 }
 
 func (s sink) coordinator(c coordinator.Condition) {
@@ -134,7 +134,7 @@ func (s sink) cluster(c *admin.Status) {
 	s.gauge("cluster_ranges", "Ranges.", float64(len(c.Ranges)))
 	s.gauge("cluster_extents", "Extents.", float64(c.Extents.Total))
 	s.gauge("cluster_under_replicated_extents", "Extents with fewer than three good copies on nodes that are up.", float64(c.Extents.UnderReplicated))
-	s.gauge("cluster_lost_extents", "Extents with none.", float64(c.Extents.Lost))
+	s.gauge("cluster_lost_extents", "Extents with no good copy on a node that is up.", float64(c.Extents.Lost))
 	s.gauge("cluster_stored_bytes", "Bytes in sealed extents, counting one copy of each.", float64(c.Extents.Bytes))
 	s.gauge("cluster_free_bytes", "Free space on the nodes that are up.", float64(c.Space.FreeBytes))
 	s.gauge("cluster_room_bytes", "What clients could still store.", float64(c.Space.RoomBytes))
@@ -148,6 +148,6 @@ func (s sink) admission(all []admission.Stats) {
 		whose := labels{"resource": a.Resource, "account": strings.ToValidUTF8(a.Tenant, "?"), "class": a.Class.String()}
 		s.counter("admission_waited", "Work that was admitted after waiting its turn.", float64(a.Waited), whose)
 		s.counter("admission_refused", "Work that was refused for overload.", float64(a.Refused), whose)
-		s.counter("admission_wait_seconds", "Time that both kinds spent waiting.", a.WaitTime.Seconds(), whose)
+		s.counter("admission_wait_seconds", "Time that work spent waiting, whether it was then admitted or refused.", a.WaitTime.Seconds(), whose)
 	}
 }

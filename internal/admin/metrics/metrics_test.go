@@ -1,0 +1,60 @@
+package metrics
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"strake/internal/admin"
+	"strake/internal/admission"
+	"strake/internal/coordinator"
+	"strake/internal/frontend/rest"
+	"strake/internal/partition/router"
+	"strake/internal/partition/server"
+	"strake/internal/stream/client"
+	"strake/internal/stream/extent"
+	"strake/test/must"
+)
+
+var rewrite = flag.Bool("rewrite", false, "bring the table in docs/metrics.md up to date")
+
+func zero[T any]() (none T) { return none }
+
+// everyRole is a node that has every metric.
+var everyRole = Sources{
+	Health: func() admin.Health {
+		return admin.Health{CertificateExpiry: 1, Traffic: map[rest.Kind]rest.Stats{rest.Blob: {}}}
+	},
+	Admission:   func() []admission.Stats { return make([]admission.Stats, 1) },
+	Router:      zero[router.Stats],
+	Server:      zero[server.Stats],
+	Streams:     zero[client.Stats],
+	Extents:     zero[extent.Stats],
+	Coordinator: zero[coordinator.Condition],
+	Cluster:     func(context.Context) *admin.Status { return new(admin.Status) },
+}
+
+func TestTheManualListsEveryMetric(t *testing.T) {
+	const manual, heading = "../../../docs/metrics.md", "| metric | type | labels | meaning |\n| --- | --- | --- | --- |\n"
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(everyRole)
+	var table strings.Builder
+	for _, family := range must.Get(registry.Gather()) {
+		var names []string
+		for _, label := range family.GetMetric()[0].GetLabel() {
+			names = append(names, label.GetName())
+		}
+		fmt.Fprintf(&table, "| `%s` | %s | %s | %s |\n", family.GetName(), strings.ToLower(family.GetType().String()), strings.Join(names, ", "), family.GetHelp())
+	}
+	prose, listed, _ := strings.Cut(string(must.Get(os.ReadFile(manual))), heading)
+	if *rewrite {
+		must.Succeed(t, os.WriteFile(manual, []byte(prose+heading+table.String()), 0o644))
+	} else if listed != table.String() {
+		t.Error("docs/metrics.md is out of date; run: go test ./internal/admin/metrics -rewrite")
+	}
+}
