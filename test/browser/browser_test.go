@@ -91,6 +91,14 @@ func (p page) point(selector string, x, y float64) {
 	p.do(chromedp.MouseEvent(input.DispatchMouseEventTypeMouseMoved, box["x"]+x*box["width"], box["y"]+y*box["height"]))
 }
 
+// showOnAPhone wants everything to fit a narrow screen.
+func (p page) showOnAPhone(screenshot string) {
+	p.t.Helper()
+	p.do(chromedp.EmulateViewport(360, 740))
+	p.await("document.documentElement.scrollWidth <= innerWidth")
+	p.screenshot(screenshot)
+}
+
 func (p page) screenshot(name string) {
 	p.t.Helper()
 	const png = 100

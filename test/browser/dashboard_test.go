@@ -4,14 +4,21 @@ package browser_test
 
 import (
 	"bufio"
+	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"strake/internal/admin"
+	"strake/internal/fault"
+	"strake/internal/local"
+	"strake/internal/node"
 	"strake/test/cluster"
+	"strake/test/must"
 )
 
 func TestDuringTheDemo(t *testing.T) {
@@ -41,6 +48,34 @@ func TestDuringTheDemo(t *testing.T) {
 	p.awaitText("#events", "repairing")
 	p.awaitText("#level", "Healthy")
 	p.screenshot("mended")
+}
+
+func TestALimpingNodeAndAFailedDisk(t *testing.T) {
+	const limping = "r2n1"
+	c := cluster.Start(t, cluster.Options{Racks: 5, Flags: []string{"--allow-faults", "--disks", "2"}})
+	p := open(t, c.Dashboard)
+	p.awaitText("#level", "Healthy")
+	p.await(`/[1-9].* free/.test($("#figures").innerText)`)
+
+	slow, _ := c.Node(limping)
+	for _, id := range c.IDs(admin.Extent) {
+		config := must.Get(node.LoadConfig(filepath.Join(c.Dir, id, local.ConfigFile)))
+		must.Succeed(t, fault.Set(config.FaultFile, fault.State{Links: map[string]fault.Link{slow.Addr: {Delay: 40 * time.Millisecond}}}))
+	}
+	p.awaitText("#causes", "Node "+limping+" is limping")
+	p.point(".node.ailing", 0.5, 0.5)
+	p.awaitText("#tip", "limping")
+	p.screenshot("limping")
+
+	first, _ := c.Node("r1n1")
+	c.Await("the files to go", func() error { return os.RemoveAll(first.Disks[1]) })
+	p.awaitText("#causes", first.Disks[1])
+	p.point(".node.ailing", 0.5, 0.5)
+	p.await(fmt.Sprintf(`$("#tip").innerText.split(%q)[1]?.includes(" free")`, first.Disks[0]))
+	p.screenshot("failed-disk")
+
+	p.point("h1", 0.5, 0.5)
+	p.showOnAPhone("failed-disk-narrow")
 }
 
 func TestWithAPasswordAndThenWithoutALeader(t *testing.T) {

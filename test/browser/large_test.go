@@ -72,6 +72,9 @@ func largeCluster() *dashboard.History {
 		for bucket, n := range []uint64{2: 30, 3: 80, 4: 45, 5: 9, 6: random.Uint64N(4)} {
 			counts.Latency[bucket], counts.Requests, counts.BytesOut = counts.Latency[bucket]+n, counts.Requests+n, counts.BytesOut+4000*n
 		}
+		if frame >= lostFrom {
+			counts.Busy += 2
+		}
 		for i := range racks * nodesPerRack {
 			if n := &status.Nodes[len(roster.Seats)+i]; n.State == admin.Up {
 				n.Traffic = map[rest.Kind]rest.Stats{rest.Blob: counts, rest.Queue: counts, rest.Table: counts}
@@ -114,6 +117,7 @@ func TestSixHundredNodes(t *testing.T) {
 	p := open(t, server.URL)
 	p.awaitText("#causes", "Rack r13 (30 nodes) is down.")
 	p.awaitText("#repair", "min left")
+	p.awaitText("#figures", "turned away")
 	p.awaitText("#keys", hostileKey)
 	p.await(`$$(".node").length == 605 && $("#racks").getBoundingClientRect().bottom < innerHeight`)
 	p.point(".node.ailing", 0.5, 0.5)
@@ -122,7 +126,6 @@ func TestSixHundredNodes(t *testing.T) {
 	t.Log("a redraw takes", run(p, chromedp.Evaluate[float64](`(t => (dispatchEvent(new Event("resize")), performance.now() - t))(performance.now())`)), "ms")
 
 	p.point("h1", 0.5, 0.5)
-	p.do(chromedp.EmulateViewport(420, 800))
-	p.await("document.documentElement.scrollWidth <= innerWidth")
-	p.screenshot("600-nodes-narrow")
+	p.showOnAPhone("600-nodes-narrow")
+	p.await(`new Set($$("#keys code").map((key) => key.innerText)).size == 10 && $$("#keys code").every((key) => key.scrollWidth <= key.clientWidth)`)
 }

@@ -11,6 +11,7 @@ import (
 type Traffic struct {
 	PerSecond       map[rest.Kind]float64 `json:"per_second"`
 	ErrorsPerSecond float64               `json:"errors_per_second"` // Of status 5xx.
+	BusyPerSecond   float64               `json:"busy_per_second"`   // Those of them that were turned away with 503.
 	BytesPerSecond  float64               `json:"bytes_per_second"`
 
 	// In milliseconds, estimated within buckets that double in width.
@@ -35,6 +36,7 @@ func trafficBetween(earlier, later []admin.NodeStatus, elapsed time.Duration) *T
 			}
 			t.PerSecond[kind] += rate(now.Requests, then.Requests)
 			t.ErrorsPerSecond += rate(now.Busy+now.Failed, then.Busy+then.Failed)
+			t.BusyPerSecond += rate(now.Busy, then.Busy)
 			t.BytesPerSecond += rate(now.BytesIn+now.BytesOut, then.BytesIn+then.BytesOut)
 			for i := range latency {
 				latency[i] += rate(now.Latency[i], then.Latency[i])

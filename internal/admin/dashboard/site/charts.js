@@ -23,7 +23,7 @@ export function drawRates(frames) {
   });
   drawSeries(plot, frames.filter((f) => f.traffic?.errors_per_second), "errors", (t) => y(t.errors_per_second));
   plot.explain(({ time, traffic: t }) => t && [
-    clock(time), ...services.map((s) => `${s} ${whole(rateOf(t, [s]))}`), `5xx ${whole(t.errors_per_second)}`,
+    clock(time), ...services.map((s) => `${s} ${whole(rateOf(t, [s]))}`), `5xx ${whole(t.errors_per_second)}, of which 503 ${whole(t.busy_per_second)}`,
   ]);
 }
 

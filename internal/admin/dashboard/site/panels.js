@@ -37,7 +37,7 @@ export function showFigures(overview, traffic) {
   const figures = [
     ["Requests a second", traffic && whole(totalRate(traffic)), traffic && `${bytes(traffic.bytes_per_second)}/s`],
     ["Slowest 1%", traffic?.p99 && millis(traffic.p99), traffic?.p50 && `median ${millis(traffic.p50)}`],
-    ["Errors a second", traffic && whole(traffic.errors_per_second), "5xx"],
+    ["Errors a second", traffic && whole(traffic.errors_per_second), traffic?.errors_per_second ? `${whole(traffic.busy_per_second)} turned away (503)` : "5xx"],
     ["Nodes up", whole(disks.length), `of ${whole(nodes.length)}`],
     ["Ranges", whole(overview.ranges), overview.balancing ? "balancer on" : "balancer off"],
     ["On disk", bytes(overview.space.used_bytes), `${bytes(overview.space.free_bytes)} free`],
