@@ -247,7 +247,20 @@ func underReplicated(s *Status) string {
 	if s.Repair.BytesLeft > 0 {
 		text += ", with " + s.Repair.String()
 	}
-	return text + "."
+	return strings.TrimSpace(text + ". " + nodesAwaited(s))
+}
+
+// nodesAwaited says why repair may not have begun.
+func nodesAwaited(s *Status) string {
+	var awaited []string
+	var longest time.Duration
+	for _, n := range s.Streams.Nodes {
+		if n.AwaitedFor > 0 && n.Replicas > 0 {
+			awaited, longest = append(awaited, n.Node.ID), max(longest, n.AwaitedFor)
+		}
+	}
+	format := "Repair waits up to " + roughly(int64(longest.Seconds())+1) + " more for %s to return."
+	return sentence(awaited, format, format)
 }
 
 func clocksOff(s *Status) string {

@@ -66,6 +66,10 @@ func TestVerdict(t *testing.T) {
 				m.Nodes[i].Full = true
 			}
 		}, Degraded, "The disks of r1n1, r1n2, r2n1, r2n2 and 3 more are full."},
+		"a reboot": {func(m *managers) {
+			m.kill(0)
+			m.Nodes[0].Replicas, m.Nodes[0].AwaitedFor, m.Extents.UnderReplicated = 9, 5*time.Minute, 9
+		}, Degraded, "Node r1n1 is down. 9 extents are short of copies. Repair waits up to 5 min more for r1n1 to return."},
 		"repair": {func(m *managers) {
 			m.Extents.UnderReplicated, m.Repair = 1200, stream.RepairProgress{BytesLeft: 600 << 30, BytesPerSecond: 1 << 30}
 		}, Degraded, "1,200 extents are short of copies, with 600 GiB to copy in about 10 min."},

@@ -54,12 +54,20 @@ type verification struct {
 	Left int64           `json:"-"`
 }
 
-// verifyStateFile lies in the cluster's directory while a verification is unfinished.
-const verifyStateFile = "verify.state"
+const (
+	// verifyStateFile lies in the cluster's directory while a verification is unfinished.
+	verifyStateFile = "verify.state"
+
+	// What was read before a longer pause says too little of the present.
+	longestVerifyPause = 24 * time.Hour
+)
 
 // verifyAll goes on from where an earlier run was interrupted, unless it is to restart.
 func verifyAll(cmd *cobra.Command, client *admin.Client, restart bool) (v stream.Verification, err error) {
 	stateFile, progress := filepath.Join(client.Cluster.Dir, verifyStateFile), newProgress(cmd)
+	if info, err := os.Stat(stateFile); err == nil && time.Since(info.ModTime()) > longestVerifyPause {
+		restart = true
+	}
 	if saved, err := os.ReadFile(stateFile); err == nil && !restart && wire.Unmarshal(saved, &v) == nil {
 		progress.say("Going on after the %d extents that an earlier run read; --restart would begin again.", v.Extents)
 	}
@@ -71,6 +79,8 @@ func verifyAll(cmd *cobra.Command, client *admin.Client, restart bool) (v stream
 	})
 	if err == nil {
 		_ = os.Remove(stateFile) // There is none if one page was enough.
+	} else if v.Next != 0 {
+		err = fmt.Errorf("%w; run it again to go on after the %d extents that have been read", err, v.Extents)
 	}
 	return v, err
 }

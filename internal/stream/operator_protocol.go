@@ -105,6 +105,9 @@ type NodeStatus struct {
 
 	// NeededReplicas is, for a node that is draining, how many of its extents lack a copy elsewhere.
 	NeededReplicas int64
+
+	// AwaitedFor is, for a node that is absent, how much longer repair will wait for it.
+	AwaitedFor time.Duration
 }
 
 // ExtentCounts sums up the extents.

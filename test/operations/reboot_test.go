@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,6 +39,9 @@ func TestARebootCopiesNothing(t *testing.T) {
 	c.Terminate(rebooted)
 	for began := time.Now(); time.Since(began) < longerThanAnyNodeIsAwaited; {
 		l.awaitRounds(c)
+	}
+	if output, _ := c.Run("status"); !strings.Contains(output, " min more for "+rebooted+" to return") {
+		t.Errorf("strake status does not say why nothing is copied:\n%s", output)
 	}
 	c.StartNodes(rebooted)
 	awaitHealthy(c)

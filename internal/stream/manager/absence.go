@@ -36,6 +36,14 @@ func (n *node) repairDelay() time.Duration {
 	return max(byRisk, n.announcedAbsence)
 }
 
+// awaitedFor is what is left of an absent node's repairDelay.
+func (m *Manager) awaitedFor(n *node) time.Duration {
+	if m.conditionOf(n) != away {
+		return 0
+	}
+	return n.absentSince + n.repairDelay() - m.now
+}
+
 func (n *node) disksAreDead() bool {
 	return n.failed && !slices.ContainsFunc(n.disks, func(disk stream.DiskStatus) bool { return disk.Hung })
 }
