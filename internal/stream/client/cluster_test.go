@@ -76,9 +76,9 @@ func (c *cluster) listen(ctx context.Context, addr string) *rpc.Endpoint {
 	return endpoint
 }
 
-func (c *cluster) start(name string) {
+func (c *cluster) start(name string, disk *disktest.Memory) {
 	ctx, stop := context.WithCancel(c.ctx)
-	self, endpoint, disk := coordinator.Member{ID: name, Rack: name, Addr: name}, c.listen(ctx, name), disktest.NewMemory(1)
+	self, endpoint := coordinator.Member{ID: name, Rack: name, Addr: name}, c.listen(ctx, name)
 	disk.SetLatency(syncLatency)
 	fs, err := disk.Mount()
 	c.must(err)
@@ -96,7 +96,7 @@ func (c *cluster) do(command string, words []string) {
 	switch command {
 	case "cluster":
 		for _, name := range words {
-			c.start(name)
+			c.start(name, disktest.NewMemory(1))
 		}
 		time.Sleep(time.Second) // They all report.
 	case "wait":
@@ -134,6 +134,10 @@ func (c *cluster) harm(how, node string, by time.Duration) {
 		c.network.Isolate(node)
 	case "kill":
 		c.nodes[node].kill()
+	case "restart":
+		c.nodes[node].disk.Crash()
+		c.nodes[node].kill()
+		c.start(node, c.nodes[node].disk)
 	default:
 		c.Fatalf("there is no command %q", how)
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"strconv"
@@ -28,10 +29,13 @@ import (
 //	await                waits for all that was sent
 //	read                 checks the lease, as an owner does after a read
 //	blob, table          writes one, and reads it back
+//	reread a             reads the last of those again, from that node
+//	garble a b           flips a bit of it on those nodes' disks
 //	roll                 does to the log what a checkpoint does
+//	checkpoint           is roll, and drops the records so far
 //	extents              shows the manager's record of the set's logs
 //	counts               shows the owner's hedges, and the extents that it gave up
-//	slow-disk b 100ms    and stall b, kill b, cut a b, delay b 60ms, heal, wait 1s
+//	slow-disk b 100ms    and stall b, kill b, restart b, cut a b, delay b 60ms, heal, wait 1s
 //
 // A command may end in on=a, to be run by an earlier owner, and within=10ms, to bound its time.
 func TestStories(t *testing.T) {
@@ -54,6 +58,9 @@ type story struct {
 	owners map[string]*owner // By node.
 	latest string
 	epoch  stream.Epoch
+
+	span    stream.Span // Of the last blob or table.
+	payload []byte
 }
 
 type owner struct {
@@ -116,9 +123,16 @@ func (s *story) do(command string, words []string, o *owner) string {
 			id, err := o.set.WriteTable(ctx, payload)
 			return stream.Span{Extent: id, Length: int64(len(payload))}, err
 		})
+	case "reread":
+		return s.reread(s.nodes[words[0]].client)
+	case "garble":
+		return s.garble(words)
+	case "checkpoint":
+		s.must(o.log.Roll(s.ctx))
+		s.must(o.set.Commit(strconv.AppendUint(nil, o.sent, 10), o.log.Unneeded(o.sent)))
 	case "roll":
 		s.must(o.log.Roll(s.ctx))
-		s.must(o.set.Commit([]byte("root"), nil))
+		s.must(o.set.Commit([]byte("0"), nil))
 	case "roll-without-commit":
 		s.must(o.log.Roll(s.ctx))
 	case "yield":
@@ -141,13 +155,14 @@ func (s *story) do(command string, words []string, o *owner) string {
 
 func (s *story) open(node string) string {
 	s.epoch++
-	set, _, err := s.nodes[node].client.Acquire(s.ctx, stream.Owner{Set: storySet, Epoch: s.epoch})
+	set, roots, err := s.nodes[node].client.Acquire(s.ctx, stream.Owner{Set: storySet, Epoch: s.epoch})
 	s.must(err)
+	covered, _ := strconv.ParseUint(string(bytes.Join(roots, nil)), 10, 64) // With no root, it is 0.
 	o := &owner{set: set, blobs: set.OpenBlobs()}
 	replayed := []string{"replayed:"}
 	giveUp := time.AfterFunc(patience, func() { set.end(context.DeadlineExceeded) })
 	defer giveUp.Stop()
-	o.log, err = set.OpenLog(0, func(record []byte) error {
+	o.log, err = set.OpenLog(covered, func(record []byte) error {
 		if len(record) >= 1<<10 {
 			record = fmt.Appendf(nil, "(%d KiB of x)", bytes.Count(record, []byte("x"))>>10)
 		}
@@ -188,17 +203,41 @@ func (o *owner) read() string {
 }
 
 func (s *story) stored(o *owner, size int, write func(context.Context, []byte) (stream.Span, error)) string {
-	payload := bytes.Repeat([]byte{byte(time.Now().UnixMilli())}, size)
+	payload := make([]byte, size)
+	_, _ = rand.Read(payload) // It never fails.
 	span, err := write(s.ctx, payload)
 	s.must(err)
-	if got, err := o.set.client.Read(s.ctx, nil, span, 0, span.Length); err != nil || !bytes.Equal(got, payload) {
-		return fmt.Sprintf("it does not read back: %v", err)
+	s.span, s.payload = span, payload
+	if outcome := s.reread(o.set.client); outcome != intact {
+		return outcome
 	}
 	nodes := o.set.client.locations.get(span.Extent).nodes()
 	if harmed := slices.DeleteFunc(nodes, func(node string) bool { return !s.harmed[node] }); len(harmed) > 0 {
 		return "stored, with a replica on " + sorted(harmed)
 	}
 	return "stored on sound nodes"
+}
+
+const intact = "it is intact"
+
+func (s *story) reread(reader *Client) string {
+	switch got, err := reader.Read(s.ctx, nil, s.span, 0, s.span.Length); {
+	case err != nil:
+		return "the read fails"
+	case !bytes.Equal(got, s.payload):
+		return "the read gives other bytes"
+	}
+	return intact
+}
+
+func (s *story) garble(nodes []string) string {
+	start, garbled := s.payload[:64], 0
+	for _, node := range nodes {
+		if s.nodes[node].disk.Replace(start, append([]byte{start[0] ^ 1}, start[1:]...)) {
+			garbled++
+		}
+	}
+	return fmt.Sprint("good replicas garbled: ", garbled)
 }
 
 func (s *story) extents(o *owner) string {
