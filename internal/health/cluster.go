@@ -27,6 +27,7 @@ type cluster struct {
 		rack string
 	}
 	changed []*node // Whose state has changed, until the caller takes them.
+	alerted bool    // Some node has become overdue, until the caller takes note.
 }
 
 type node struct {
@@ -39,6 +40,7 @@ type node struct {
 	bytesPerSecond int64
 	silentSince    time.Time // Zero unless callers in enough racks find it silent.
 	falseAlarmAt   time.Time // When such a silence last ended within maxSilence.
+	overdue        bool      // See Verdict.Overdue.
 	place          int       // In the ring, or -1.
 }
 
@@ -135,6 +137,9 @@ func (c *cluster) judge(n *node, now time.Time) {
 		charge.state = Healthy
 	}
 	c.set(n, n.advance(charge, n.suspicion(), n.isReporting(now), now))
+	wasOverdue := n.overdue
+	n.overdue = n.state < Unreachable && racksAgree(n.awaiting) && !c.isSaturated()
+	c.alerted = c.alerted || n.overdue && !wasOverdue
 }
 
 // blame puts a healthy node on probation.
@@ -165,5 +170,6 @@ func (n *node) verdict(now time.Time) Verdict {
 		Node: n.member, State: n.state, Seen: n.seen, For: now.Sub(n.since), Left: n.probationLeft(now),
 		SlowSince: n.network.since, Failures: n.failures,
 		Suspected: n.suspicion() == Limping || len(n.unanswered) > 0, Refuses: racksAgree(n.unanswered) && !n.isSilent(),
+		Overdue: n.overdue,
 	}
 }

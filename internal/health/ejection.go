@@ -49,6 +49,11 @@ func (p *Peer) Overdue(kind Kind) { p.ejections[kind].overdue.Add(1) }
 func (p *Peer) AnsweredLate(kind Kind, by time.Duration) {
 	p.avoidFor(kind, min(ejectionFactor*by, MaxEjection))
 	p.ejections[kind].overdue.Add(-1)
+	p.Late(kind, by)
+}
+
+// Late has the peer probed if a call has been overdue for long, whether or not it has ended.
+func (p *Peer) Late(kind Kind, by time.Duration) {
 	if by > harmfulAbove[Append] {
 		p.Doubt()
 		if kind == Append {

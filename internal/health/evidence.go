@@ -40,6 +40,7 @@ type witness struct{ id, rack string }
 // evidence is what credible callers have lately said against one node.
 type evidence struct {
 	unanswered     map[witness]silence
+	awaiting       map[witness]time.Time // Those that find it overdue, or worse.
 	network, disk  history
 	lateAt, slowAt [kindCount]time.Time
 	isolatedSince  time.Time // Zero unless its own last report found most of its peers silent.
@@ -67,6 +68,14 @@ func (e *evidence) note(from witness, f finding, now time.Time) {
 	} else {
 		delete(e.unanswered, from)
 	}
+	if f.Reach >= overdue {
+		if e.awaiting == nil {
+			e.awaiting = map[witness]time.Time{}
+		}
+		e.awaiting[from] = now
+	} else {
+		delete(e.awaiting, from)
+	}
 	for kind, late := range f.Late {
 		if late {
 			e.lateAt[kind] = now
@@ -91,6 +100,7 @@ func (e *evidence) note(from witness, f finding, now time.Time) {
 // age begins the next interval.
 func (e *evidence) age(now time.Time) {
 	maps.DeleteFunc(e.unanswered, func(_ witness, s silence) bool { return now.Sub(s.at) > findingLife })
+	maps.DeleteFunc(e.awaiting, func(_ witness, at time.Time) bool { return now.Sub(at) > findingLife })
 	for _, h := range []*history{&e.network, &e.disk} {
 		h.intervals = h.intervals << 1 & (1<<windowIntervals - 1)
 		maps.DeleteFunc(h.witnesses, func(_ witness, at time.Time) bool { return now.Sub(at) > windowIntervals*interval })

@@ -50,6 +50,7 @@ type Verdict struct {
 	SlowSince time.Time     // When its callers began to find it slow, if it is Limping.
 	Suspected bool          // Its callers have begun to find it slow or silent, whatever its State.
 	Refuses   bool          // It is Unreachable because it takes no connections, as when its process has ended.
+	Overdue   bool          // Callers in two racks have waited a third of the time that would make it Unreachable.
 	Failures  int           // Since it was last healthy for long.
 }
 

@@ -116,9 +116,11 @@ func (s *session) change(step func(*cluster)) {
 	for _, n := range s.cluster.changed {
 		s.log.Info("a node's health has changed",
 			"peer", cmp.Or(n.member.ID, n.member.Addr), "state", n.state, "seen", n.seen, "failures", n.failures)
+	}
+	if len(s.cluster.changed) > 0 || s.cluster.alerted {
 		for _, signal := range s.listeners {
 			signal.Notify()
 		}
 	}
-	s.cluster.changed = nil
+	s.cluster.changed, s.cluster.alerted = nil, false
 }

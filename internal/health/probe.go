@@ -204,7 +204,7 @@ func (m *Monitor) countWaiting(passed time.Duration) {
 	}
 }
 
-// reviewLocked brings a peer's reach up to date, and tells the judge at once if it has stopped or begun answering.
+// reviewLocked brings a peer's reach up to date, and tells the judge at once if it is overdue, or has stopped or begun answering.
 func (m *Monitor) reviewLocked(w *watch) {
 	was := w.reach
 	w.reach = reachOf(w.waited, w.refused, m.Usual(Probe), m.backlog.Load().with(w.peer.backlog).peak)
@@ -212,7 +212,7 @@ func (m *Monitor) reviewLocked(w *watch) {
 		w.reach = max(w.reach, overdue)
 	}
 	w.peer.unanswering.Store(w.reach >= silent && slices.Contains(m.watches, w))
-	if (was >= silent) != (w.reach >= silent) {
+	if (was >= silent) != (w.reach >= silent) || was < overdue && w.reach >= overdue {
 		m.reportDue.Notify()
 	}
 }

@@ -87,6 +87,10 @@ var (
 	// server has let go, and the range needs a new epoch.
 	Open = rpc.Procedure[OpenRequest, rpc.None]{ID: 0x0410, Name: "range.open"}
 
+	// StandBy has a server prepare for an Open of that claim, which may follow within StandbyLife. It
+	// answers at once, and the claim is not yet anybody's.
+	StandBy = rpc.Procedure[OpenRequest, rpc.None]{ID: 0x041c, Name: "range.stand-by"}
+
 	// Checkpoint flushes a range while it serves, so that a Release is quick.
 	// A server that is swamped succeeds at once, and leaves the work to the Release.
 	Checkpoint = rpc.Procedure[Order, rpc.None]{ID: 0x0411, Name: "range.checkpoint"}
@@ -114,7 +118,10 @@ var (
 	Collect = rpc.Procedure[Claim, rpc.None]{ID: 0x0415, Name: "range.collect"}
 )
 
-// OpenRequest is the argument of Open.
+// StandbyLife outlasts the longest silence that an owner is allowed.
+const StandbyLife = 4 * time.Second
+
+// OpenRequest is the argument of Open and of StandBy.
 type OpenRequest struct {
 	Manager coordinator.Epoch
 	Boot    uint64 // The run of the server that is meant; any other refuses.

@@ -19,6 +19,9 @@ var (
 	// running it seals nothing, and its answer is Provisional. Acquire must then follow.
 	BeginAcquire = rpc.Procedure[Owner, SetState]{ID: 0x030f, Name: "streams.begin-acquire"}
 
+	// Preview returns what a set holds, and changes nothing. The answer may not be durable yet.
+	Preview = rpc.Procedure[SetID, SetState]{ID: 0x030a, Name: "streams.preview"}
+
 	// Allocate adds an open extent to the set. It fails with Unavailable when
 	// fewer than three racks are up, and with Full when they have no room.
 	Allocate = rpc.Procedure[AllocateRequest, Extent]{ID: 0x0302, Name: "streams.allocate"}

@@ -30,6 +30,10 @@ var (
 	// the disk. It fails as an append would, except that a full disk is no obstacle.
 	Vouch = rpc.Procedure[VouchRequest, rpc.None]{ID: 0x0205, Name: "extent.vouch"}
 
+	// Acknowledged answers with how much of an extent its writer has said is on all three replicas.
+	// It fails as an append would.
+	Acknowledged = rpc.Procedure[ExtentID, int64]{ID: 0x0208, Name: "extent.acknowledged"}
+
 	// Suspect asks the node to check a replica that gave a reader bad bytes.
 	Suspect = rpc.Procedure[ExtentID, rpc.None]{ID: 0x0206, Name: "extent.suspect"}
 

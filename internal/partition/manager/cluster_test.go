@@ -241,6 +241,7 @@ type server struct {
 	backlog   atomic.Int64
 
 	held        map[partition.Claim]*holding
+	stoodBy     []partition.Claim
 	cutFromData bool // It reaches the manager, but no extent node.
 	clusterTime time.Time
 }
@@ -268,6 +269,10 @@ func (c *cluster) startServer(id string, clockSkew time.Duration) {
 	})
 	endpoint := c.listen(ctx, id)
 	partition.Open.Serve(endpoint, s.open)
+	partition.StandBy.Serve(endpoint, func(_ context.Context, request partition.OpenRequest) (rpc.None, error) {
+		c.with(func() { s.stoodBy = append(s.stoodBy, request.Range.Claim()) })
+		return rpc.None{}, nil
+	})
 	partition.Checkpoint.Serve(endpoint, s.checkpoint)
 	partition.Release.Serve(endpoint, s.release)
 	partition.Yield.Serve(endpoint, func(ctx context.Context, order partition.Order) (*stream.CommitRequest, error) {

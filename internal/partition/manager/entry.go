@@ -26,6 +26,8 @@ type entry struct {
 	assignedAt time.Time
 	fledLimp   bool // It was taken from its last owner because that one limped.
 
+	successor successor
+
 	// interrupt is set while an operation has the range, and makes that give up.
 	interrupt context.CancelCauseFunc
 

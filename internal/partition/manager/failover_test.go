@@ -69,6 +69,23 @@ func TestAStalledOwnerIsToldToAbandon(t *testing.T) {
 	})
 }
 
+func TestASilentServersRangesGoToThoseThatStoodBy(t *testing.T) {
+	simulate(t, 5, func(c *cluster) {
+		owner := c.must(c.split("", "b", "c", "d", "e", "f"))[0].Owner.ID
+		time.Sleep(2 * time.Second) // They probe each other.
+		c.network.Isolate(owner)
+		c.gap("a")
+		c.awaitServing()
+		for _, r := range c.status().Ranges {
+			c.with(func() {
+				if !slices.Contains(c.servers[r.Owner.ID].stoodBy, r.Claim()) {
+					t.Errorf("%s was given %v unprepared", r.Owner.ID, r.Claim())
+				}
+			})
+		}
+	})
+}
+
 func TestADeadServersRangesAreSpread(t *testing.T) {
 	simulate(t, 4, func(c *cluster) {
 		owner := c.must(c.split("", "b", "c", "d", "e", "f"))[0].Owner.ID

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -43,6 +44,7 @@ func (m *Manager) reconcile(now time.Time) {
 	if len(homeless) > 0 && !m.awaitsServers(now) {
 		m.failOver(homeless, ailments, now)
 	}
+	m.nameSuccessors(now)
 	if len(m.settings.Drains) > 0 {
 		m.evacuate(now)
 	}
@@ -79,7 +81,7 @@ func (m *Manager) failOver(indexes []int, ailments []ailment, now time.Time) {
 	}
 	chosen := balancer.Rehome(m.snapshot(candidates, now), indexes)
 	for i, index := range indexes {
-		r, to := m.ranges[index], candidates[chosen[i]]
+		r, to := m.ranges[index], cmp.Or(m.ranges[index].successorAmong(candidates, now), candidates[chosen[i]])
 		from := r.owner
 		if ailments[i] == ownerRestarted || ailments[i] == notReported {
 			if from.isUp() && !m.isDrained(from) && r.failures == 0 {

@@ -37,6 +37,7 @@ type server struct {
 	formerBoot   uint64
 	beats        uint64
 	presence     liveness.State // By its heartbeats, or Down if its callers cannot reach it.
+	overdue      bool           // Its callers may be about to find it unreachable.
 	health       health.State
 	troubled     bool // Its callers find it slow or silent, whether or not that is held against it.
 	relieved     int  // Of how many ranges, since it was last healthy.
@@ -151,6 +152,7 @@ func (m *Manager) review(s *server) {
 	if s.load.excuses(verdict, m.liveness.Silence(s.member.ID), m.proven, time.Now()) {
 		s.health = health.Recovering
 	}
+	s.overdue = verdict.Overdue
 	event := partition.Event{Server: s.member.ID, Reason: verdict.Seen}
 	switch s.health {
 	case health.Unreachable:

@@ -34,3 +34,6 @@ func divide(memoryBytes int64) budget {
 		tableBytes:    min(max(memoryBytes/64, minTableBytes), maxTableBytes),
 	}
 }
+
+// isTight reports whether a server whose memtables take so much would soon have to stall writes.
+func (b budget) isTight(memtableBytes int64) bool { return memtableBytes > b.memtableBytes*3/4 }

@@ -62,6 +62,7 @@ func (r *Range) logWrites(j *job, tx *tx) {
 	if err := r.apply(sequence, &tx.record, tx.began); err != nil {
 		panic(fmt.Sprintf("server: record %d of range %d is in the log but does not apply: %v", sequence, r.claim.Range, err))
 	}
+	r.collector.Expect(tx.record.nextExpiry.time())
 	if !j.isOwn() {
 		r.attempts.Add(j.attempt, sequence, tx.record.reply)
 	}
@@ -78,7 +79,6 @@ func (r *Range) apply(sequence uint64, record *record, now time.Duration) error 
 		return err
 	}
 	r.applied = sequence
-	r.collector.Expect(record.nextExpiry.time())
 	s, bytes := r.server, int64(len(record.batch))
 	s.memtableBytes.Add(bytes)
 	if r.unflushed.add(bytes, now, s.counters.loggedBytes.Add(bytes), s.budget.flushBytes) {

@@ -7,27 +7,29 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/attempts"
 	"strake/internal/partition/lsm"
-	"strake/internal/stream"
 	"strake/internal/wait"
 )
 
 // open takes the range over from whoever had it, dead or alive.
-func (r *Range) open() error {
+func (r *Range) open(prepared *standby) error {
 	began := time.Now()
 	if !wait.For(r.ctx, r.server.clock.checked) {
 		return context.Cause(r.ctx)
 	}
-	set, roots, err := r.server.config.Streams.Acquire(r.ctx, stream.Owner{Set: stream.SetID(r.claim.Range), Epoch: r.claim.Epoch})
+	set, roots, err := r.server.config.Streams.Acquire(r.ctx, r.owner())
 	if err != nil {
 		return err
 	}
 	acquired := time.Now()
 	context.AfterFunc(set.Context(), func() { r.end(context.Cause(set.Context())) })
-	r.set, r.tables = set, newTableStore(r.server.config.Streams, set)
-	r.blobs = set.OpenBlobs()
-	r.collector = r.newCollector()
-	if err := r.restore(roots); err != nil {
-		return err
+	preview := prepared.finish()
+	r.set, r.blobs = set, set.OpenBlobs()
+	r.tables.own(set)
+	resumed := preview != nil && set.Resume(preview, roots)
+	if !resumed {
+		if err := r.restore(roots); err != nil {
+			return err
+		}
 	}
 	go r.warm()
 	restored := time.Now()
@@ -37,12 +39,15 @@ func (r *Range) open() error {
 	}
 	r.log, r.durable = log, r.applied
 	r.tree.SetDurable(r.durable)
-	r.logger.Info("serving a range", "bounds", r.bounds, "log_bytes", r.unflushed.bytes,
+	r.collector = r.newCollector()
+	r.collector.Expect(r.expiry.time())
+	r.logger.Info("serving a range", "bounds", r.bounds, "log_bytes", r.unflushed.bytes, "stood_by", resumed,
 		"acquiring", acquired.Sub(began), "replaying", time.Since(restored))
 	return nil
 }
 
 // restore takes up the checkpoint: the tables, the floors, the time, and where in the log they stand.
+// It replaces whatever a standby has restored and replayed.
 func (r *Range) restore(roots [][]byte) error {
 	inherited, manifests, err := mergeRoots(roots)
 	if err != nil {
@@ -59,7 +64,8 @@ func (r *Range) restore(roots [][]byte) error {
 	r.clock.Store(uint64(inherited.Clock))
 	r.attempts = attempts.Open(r.claim, inherited.Attempts, r.server.clock.uptime())
 	r.floors.Store((*floors)(&inherited.Floors))
-	r.collector.Expect(inherited.NextExpiry.time())
+	r.expiry, r.unflushed.bytes = inherited.NextExpiry, 0
+	r.upkeep.checkpointWanted.Clear()
 	return nil
 }
 
@@ -73,6 +79,7 @@ func (r *Range) replay(encoded []byte) error {
 		r.attempts.Inherit(record.attempt, record.reply)
 	}
 	r.clock.Store(max(r.clock.Load(), uint64(record.at)))
+	r.expiry = earliest(r.expiry, record.nextExpiry)
 	return r.apply(r.applied+1, &record, r.server.clock.uptime())
 }
 

@@ -11,6 +11,7 @@ import (
 // serveOrders registers what the partition manager may ask of this server.
 func (s *Server) serveOrders(endpoint *rpc.Endpoint) {
 	partition.Open.Serve(endpoint, s.open)
+	partition.StandBy.Serve(endpoint, s.standBy)
 	partition.Checkpoint.Serve(endpoint, onRangeForManager(s, (*Range).checkpointNow))
 	partition.Release.Serve(endpoint, onRangeForManager(s, (*Range).release))
 	partition.Yield.Serve(endpoint, onRangeForManager(s, (*Range).yield))

@@ -36,7 +36,7 @@ type priorities struct{ flush, compaction admission.Class }
 func prioritize(b backlog, limits budget) priorities {
 	p := priorities{admission.Flush, admission.Compaction}
 	// Each of these is well short of the point at which writes would have to wait.
-	if b.awaited || b.activeBytes >= limits.flushBytes || b.memtableBytes > limits.memtableBytes*3/4 {
+	if b.awaited || b.activeBytes >= limits.flushBytes || limits.isTight(b.memtableBytes) {
 		p.flush = admission.Command
 	}
 	if b.compactionBehind {

@@ -13,6 +13,7 @@ import (
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
 	"strake/internal/rpc"
+	"strake/internal/stream"
 	"strake/internal/stream/client"
 	"strake/internal/wait"
 )
@@ -39,6 +40,7 @@ type Range struct {
 	tables    *tableStore
 	tree      *lsm.Tree
 	collector *collector.Collector
+	expiry    ticks // No row that the range inherited expires earlier.
 
 	latches latches
 	load    loadMeter
@@ -62,7 +64,7 @@ type Range struct {
 
 func newRange(s *Server, assigned partition.Range) *Range {
 	r := &Range{
-		server: s, claim: assigned.Claim(), bounds: assigned.Bounds, opened: make(chan struct{}),
+		server: s, claim: assigned.Claim(), bounds: assigned.Bounds, opened: make(chan struct{}), tables: newTableStore(s.config.Streams),
 		logger: s.config.Log.With("range", assigned.ID, "epoch", assigned.Epoch),
 	}
 	r.ctx, r.end = context.WithCancelCause(s.ctx)
@@ -72,6 +74,10 @@ func newRange(s *Server, assigned partition.Range) *Range {
 	r.upkeep.began, r.unflushed.last = now, now
 	r.load.start(now)
 	return r
+}
+
+func (r *Range) owner() stream.Owner {
+	return stream.Owner{Set: stream.SetID(r.claim.Range), Epoch: r.claim.Epoch}
 }
 
 func (r *Range) state() partition.RangeState { return partition.RangeState(r.phase.Load()) }
@@ -96,10 +102,10 @@ func (r *Range) notOwner() error {
 	return rpc.Errorf(rpc.NotOwner, "range %d is being handed over", r.claim.Range)
 }
 
-// run is the range's whole life on this server.
-func (r *Range) run() {
+// run is the range's whole life on this server. It may have been a standby before.
+func (r *Range) run(prepared *standby) {
 	holdTimer := time.AfterFunc(holdWhileOpening, r.stopHolding)
-	err := r.open()
+	err := r.open(prepared)
 	holdTimer.Stop()
 	if err != nil {
 		r.end(err)

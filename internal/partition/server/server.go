@@ -83,9 +83,10 @@ type Server struct {
 
 	ranges atomic.Pointer[map[partition.RangeID]*Range] // Replaced under mu, never changed.
 
-	mu      sync.Mutex
-	manager coordinator.Epoch                  // The highest that has been heard from.
-	opened  map[partition.RangeID]stream.Epoch // The highest epoch ever opened here.
+	mu       sync.Mutex
+	manager  coordinator.Epoch                  // The highest that has been heard from.
+	opened   map[partition.RangeID]stream.Epoch // The highest epoch ever opened here.
+	standbys map[partition.Claim]*standby
 }
 
 // New makes a server, which takes no range until Run is called.
@@ -93,7 +94,7 @@ func New(config Config) *Server {
 	s := &Server{
 		config: config, boot: rand.Uint64(), budget: divide(config.MemoryBytes), clock: newClusterClock(config.WallClock),
 		flushing: wait.NewSlots(maxFlushes), compacting: wait.NewSlots(maxCompactions), collecting: wait.NewSlots(1),
-		surveyNow: wait.NewSignal(), opened: map[partition.RangeID]stream.Epoch{},
+		surveyNow: wait.NewSignal(), opened: map[partition.RangeID]stream.Epoch{}, standbys: map[partition.Claim]*standby{},
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.cache = lsm.NewCache(s.budget.cacheBytes)
@@ -158,10 +159,17 @@ func (s *Server) adopt(assigned partition.Range) {
 	if old := ranges[assigned.ID]; old != nil {
 		old.end(rpc.Errorf(rpc.NotOwner, "superseded by epoch %d", assigned.Epoch))
 	}
-	r := newRange(s, assigned)
+	var r *Range
+	prepared := s.standbys[assigned.Claim()]
+	if prepared != nil {
+		r = prepared.r
+		delete(s.standbys, r.claim)
+	} else {
+		r = newRange(s, assigned)
+	}
 	ranges[assigned.ID] = r
 	s.ranges.Store(&ranges)
-	go r.run()
+	go r.run(prepared)
 }
 
 func (s *Server) forget(r *Range) {

@@ -29,12 +29,16 @@ type tableStore struct {
 	lingering bool
 }
 
-func newTableStore(streams *client.Client, set *client.Set) *tableStore {
-	s := &tableStore{streams: streams, set: set, settled: map[lsm.TableID]bool{}}
+// newTableStore returns a store that can only read, until it is given its set.
+func newTableStore(streams *client.Client) *tableStore {
+	return &tableStore{streams: streams, settled: map[lsm.TableID]bool{}}
+}
+
+func (s *tableStore) own(set *client.Set) {
+	s.set = set
 	for _, extent := range set.Extents(stream.Rows) {
 		s.settled[lsm.TableID(extent.ID)], s.lingering = true, true
 	}
-	return s
 }
 
 // written is what one flush or compaction has stored.

@@ -39,8 +39,13 @@ type replayedExtent struct {
 func newReplay(s *Set, after uint64, apply func(record []byte) error) *replay {
 	r := &replay{set: s, apply: apply, last: after}
 	for _, extent := range s.Extents(stream.Log) {
-		r.extents = append(r.extents, replayedExtent{id: extent.ID})
+		read := replayedExtent{id: extent.ID}
+		if i := slices.IndexFunc(s.previewed, func(e replayedExtent) bool { return e.id == extent.ID }); i >= 0 {
+			read = s.previewed[i]
+		}
+		r.extents = append(r.extents, read)
 	}
+	s.previewed = nil
 	return r
 }
 

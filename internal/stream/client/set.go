@@ -21,6 +21,7 @@ type Set struct {
 	sealed       chan struct{} // Closed once the old owner's extents are, and its lease is over.
 	commitWanted wait.Signal   // There are seals or drops that should not wait for a commit.
 
+	previewed []replayedExtent // How far the log has been read before OpenLog. See Resume.
 	releasing atomic.Bool
 
 	turn     wait.Slots // Held for the whole of a commit.

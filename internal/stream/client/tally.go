@@ -89,7 +89,13 @@ func (t *tally) judge(extent *location, delay, now time.Duration) bool {
 		allowed *= delaysForSeveral
 	}
 	switch {
-	case t.late || t.complete() || now-t.waitingSince() < allowed+t.transfer:
+	case t.late:
+		for i, replica := range extent.replicas {
+			if !t.answered[i] {
+				replica.health.Late(health.Append, now-t.waitingSince())
+			}
+		}
+	case t.complete() || now-t.waitingSince() < allowed+t.transfer:
 	case t.dueAt <= t.waitingSince():
 		t.dueAt = now
 	case now > t.dueAt:

@@ -156,3 +156,14 @@ func (s *store) vouch(request stream.VouchRequest) error {
 	}
 	return err
 }
+
+func (n *Node) acknowledged(id stream.ExtentID) (int64, error) {
+	s := n.storeOf(id)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r, err := s.writableLocked(id)
+	if err != nil {
+		return 0, err
+	}
+	return r.acknowledged, nil
+}

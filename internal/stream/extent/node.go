@@ -100,6 +100,7 @@ func (n *Node) register() {
 	endpoint.Handle(stream.ReadBulk, n.receiveRead)
 	endpoint.Handle(rpc.Method(stream.Vouch), n.vouch)
 	endpoint.Handle(health.SyncProbe, n.answerSyncProbe)
+	serve(n, stream.Acknowledged, n.acknowledged)
 	serve(n, stream.Suspect, n.suspect)
 	serve(n, stream.RelayHold, n.relayHold)
 	serve(n, stream.Create, n.create)

@@ -91,6 +91,16 @@ func (m *Manager) raise(s *set, epoch stream.Epoch) {
 	m.submit(c)
 }
 
+func (m *Manager) preview(_ context.Context, id stream.SetID) (stream.SetState, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := m.sets[id]
+	if s == nil {
+		return stream.SetState{}, rpc.Errorf(rpc.NotFound, "set %d does not exist", id)
+	}
+	return stream.SetState{Roots: s.roots, Extents: describeAll(s.extents)}, nil
+}
+
 func (m *Manager) confirm(ctx context.Context, owner stream.Owner) (rpc.None, error) {
 	return rpc.None{}, m.decide(ctx, func() error {
 		_, err := m.owned(owner)

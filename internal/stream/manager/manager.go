@@ -63,6 +63,7 @@ func NewService(config Config) *Service {
 	endpoint, office := config.Endpoint, &s.office
 	coordinator.Serve(endpoint, office, stream.Acquire, (*Manager).acquire)
 	coordinator.Serve(endpoint, office, stream.BeginAcquire, (*Manager).beginAcquire)
+	coordinator.Serve(endpoint, office, stream.Preview, (*Manager).preview)
 	coordinator.Serve(endpoint, office, stream.Allocate, (*Manager).allocate)
 	coordinator.Serve(endpoint, office, stream.Commit, (*Manager).commit)
 	coordinator.Serve(endpoint, office, stream.Confirm, (*Manager).confirm)

@@ -1,0 +1,54 @@
+package manager
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/partition/balancer"
+)
+
+// successor is the server that has been asked to stand by for a range.
+type successor struct {
+	server *server
+	claim  partition.Claim // That the range had then.
+	until  time.Time
+}
+
+// successorAmong returns the range's successor, if it still stands by and is one of the candidates.
+func (r *entry) successorAmong(candidates []*server, now time.Time) *server {
+	if s := r.successor; s.claim == r.Claim() && now.Before(s.until) && slices.Contains(candidates, s.server) {
+		return s.server
+	}
+	return nil
+}
+
+// nameSuccessors has other servers replay the logs of those that are overdue, in the time that it takes to
+// be sure that they have stopped. Nothing is recorded and nobody is disturbed, so a false alarm costs only that work.
+func (m *Manager) nameSuccessors(now time.Time) {
+	var threatened []int
+	for i, r := range m.ranges {
+		if r.owner != nil && r.owner.overdue && !r.owner.isDown() && !r.busy() && !now.Before(r.successor.until) {
+			threatened = append(threatened, i)
+		}
+	}
+	if len(threatened) == 0 {
+		return
+	}
+	candidates := slices.DeleteFunc(m.candidates(), func(s *server) bool { return s.overdue })
+	if len(candidates) == 0 {
+		return
+	}
+	for i, chosen := range balancer.Rehome(m.snapshot(candidates, now), threatened) {
+		r, to := m.ranges[threatened[i]], candidates[chosen]
+		r.successor = successor{to, r.Claim(), now.Add(partition.StandbyLife)}
+		request := partition.OpenRequest{Manager: m.term.Epoch(), Boot: to.boot, Range: r.Range}
+		request.Range.Owner, request.Range.Epoch = to.member, m.epochAfter(r.Epoch)
+		go func() {
+			ctx, cancel := context.WithTimeout(m.term.Context(), partition.StandbyLife)
+			defer cancel()
+			_, _ = partition.StandBy.Call(ctx, m.Endpoint.Peer(request.Range.Owner.Addr), request) // A takeover can do without.
+		}()
+	}
+}

@@ -1,0 +1,104 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/stream/client"
+)
+
+var errNoRoomToStandBy = errors.New("the memory is needed for ranges that are being served")
+
+// standby is a range that this server may soon be given, because its owner seems to have stopped. It
+// has the checkpoint restored and the log replayed, so that a takeover has little left to do. It
+// holds no claim, and nothing can reach it until it is adopted.
+type standby struct {
+	r     *Range
+	bytes atomic.Int64 // Of its memtable.
+
+	stop    context.CancelFunc
+	stopped chan struct{}
+	preview *client.Preview // Set before stopped is closed, unless the replay came to nothing.
+}
+
+// standBy is partition.StandBy.
+func (s *Server) standBy(_ context.Context, request partition.OpenRequest) (rpc.None, error) {
+	if err := s.checkManager(request.Manager); err != nil {
+		return rpc.None{}, err
+	}
+	if s.isSwamped() {
+		return rpc.None{}, rpc.Errorf(rpc.Busy, "%s has no processor to spare", s.config.Self.ID)
+	}
+	claim := request.Range.Claim()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if claim.Epoch <= s.opened[claim.Range] || s.standbys[claim] != nil {
+		return rpc.None{}, nil
+	}
+	b := &standby{r: newRange(s, request.Range), stopped: make(chan struct{})}
+	var ctx context.Context
+	ctx, b.stop = context.WithCancel(b.r.ctx)
+	s.standbys[claim] = b
+	go b.run(ctx)
+	time.AfterFunc(partition.StandbyLife, func() { s.dismiss(b) })
+	return rpc.None{}, nil
+}
+
+// dismiss frees a standby, unless it has been adopted.
+func (s *Server) dismiss(b *standby) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.standbys[b.r.claim] == b {
+		delete(s.standbys, b.r.claim)
+		b.r.end(rpc.Errorf(rpc.NotOwner, "it was not given the range"))
+	}
+}
+
+func (s *Server) standbyBytes() (sum int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, b := range s.standbys {
+		sum += b.bytes.Load()
+	}
+	return sum
+}
+
+func (b *standby) run(ctx context.Context) {
+	defer close(b.stopped)
+	r := b.r
+	preview, err := r.server.config.Streams.Preview(ctx, r.owner())
+	if err == nil {
+		err = r.restore(preview.Roots)
+	}
+	if err == nil {
+		go r.tree.Warm(ctx) // The takeover tries again, and reports any failure.
+		err = preview.Replay(r.applied, b.replay)
+	}
+	if err != nil {
+		r.logger.Debug("could not stand by for a range", "error", err)
+		return
+	}
+	b.preview = preview
+}
+
+func (b *standby) replay(encoded []byte) error {
+	if s := b.r.server; s.budget.isTight(s.memtableBytes.Load()) {
+		return errNoRoomToStandBy
+	}
+	b.bytes.Add(int64(len(encoded)))
+	return b.r.replay(encoded)
+}
+
+// finish stops the standby's work, and returns its preview if that is of any use. The standby may be nil.
+func (b *standby) finish() *client.Preview {
+	if b == nil {
+		return nil
+	}
+	b.stop()
+	<-b.stopped
+	return b.preview
+}
