@@ -106,6 +106,13 @@ func (c *Controller) Admit(ctx context.Context, work Work) error {
 	return ctx.Err()
 }
 
+// Refuse waits for the turn to tell one of tenant's clients that it has been refused. Even that costs two
+// system calls, so a crowd that was refused at once and came straight back would leave no time to serve
+// anyone. Refusals get a small share of a busy processor, and all of an idle one.
+func (c *Controller) Refuse(tenant string, cost time.Duration) {
+	_ = c.Admit(context.Background(), Work{Class: Refusal, Tenant: tenant, Cost: int64(cost), Deadline: time.Now().Add(maxWait)}) // Then it goes anyway.
+}
+
 type verdict chan error
 
 func (v verdict) Admitted(err error) { v <- err }

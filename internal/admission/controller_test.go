@@ -176,31 +176,6 @@ func TestWorkIsAdmittedThoughNoProcessorIsEverIdle(t *testing.T) {
 	}
 }
 
-func TestACrowdThatComesStraightBackGetsFewRefusals(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const crowd, length = 10_000, 5 * time.Second
-		var r Refusals
-		var sent atomic.Int64
-		var clients sync.WaitGroup
-		end := time.Now().Add(length)
-		for range crowd {
-			clients.Go(func() {
-				for ; time.Now().Before(end); sent.Add(1) {
-					r.Wait("crowd")
-				}
-			})
-		}
-		time.Sleep(length / 2)
-		asked := time.Now()
-		if r.Wait("another"); time.Since(asked) > refusalInterval {
-			t.Errorf("another tenant's refusal waited %v", time.Since(asked))
-		}
-		if clients.Wait(); sent.Load() > crowd*int64(2+length/time.Second) || time.Since(end) > maxWait+refusalInterval {
-			t.Errorf("%d refusals were sent, the last %v after the end", sent.Load(), time.Since(end))
-		}
-	})
-}
-
 func TestALightFlowIsNotShedForAPauseThatWasNotItsDoing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNode()

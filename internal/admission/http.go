@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"time"
 
 	"golang.org/x/net/netutil"
 )
@@ -26,6 +27,21 @@ func ServeHTTP(server *http.Server, inner net.Listener, config *tls.Config) erro
 		return context.WithValue(ctx, connKey{}, c)
 	}
 	return server.Serve(inner)
+}
+
+// handshakeCost is about what the server's side of a TLS handshake takes.
+const handshakeCost = 500 * time.Microsecond
+
+// Handshakes returns settings under which each TLS handshake waits its turn, as the tenant's work. They come in
+// bursts: clients open connections when answers are slow, and every front-end dials a hot range's new owner at once.
+func (c *Controller) Handshakes(config *tls.Config, tenant string) *tls.Config {
+	if config = config.Clone(); config != nil {
+		// This is called between the client's first message and the work, so a slow client delays nobody.
+		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			return nil, c.Admit(hello.Context(), Work{Class: Bulk, Tenant: tenant, Cost: int64(handshakeCost), Deadline: time.Now().Add(maxWait)})
+		}
+	}
+	return config
 }
 
 // Trust says that r has shown a credential, if it came by a port of ServeHTTP.

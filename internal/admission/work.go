@@ -54,6 +54,7 @@ const (
 	Repair                  // Copying an extent that is short of replicas.
 	Compaction              // Also the collection of garbage, and moving replicas for balance.
 	Scrub                   // Also deleting.
+	Refusal                 // Telling a client that its request was refused. See Controller.Refuse.
 
 	Classes = iota
 )
@@ -72,6 +73,7 @@ var classes = [Classes]struct {
 	Repair:     {"repair", 8},
 	Compaction: {"compaction", 4},
 	Scrub:      {"scrub", 1},
+	Refusal:    {"refusal", 4},
 }
 
 func (c Class) String() string { return classes[c].name }

@@ -5,8 +5,8 @@ import (
 	"context"
 
 	"strake/internal/admin"
+	"strake/internal/admission"
 	"strake/internal/backup"
-	"strake/internal/certs"
 	"strake/internal/frontend"
 	"strake/internal/health"
 	"strake/internal/host"
@@ -75,7 +75,7 @@ func (p *process) addFrontend(streams *client.Client) error {
 	(&backup.Worker{Streams: streams, Executor: routes, Requests: p.countRequests}).Serve(p.endpoint)
 	config := frontend.Config{
 		Executor: routes, Streams: streams, Announce: account.AnnounceTo(p.leader), Admission: p.admission,
-		TLS: certs.Paced(p.publicTLS), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, AccessLog: p.accessLog, Log: log,
+		TLS: p.admission.Handshakes(p.publicTLS, admission.Anonymous), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, AccessLog: p.accessLog, Log: log,
 	}
 	for _, a := range p.config.Accounts {
 		decoded, err := a.decode()

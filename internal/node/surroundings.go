@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"strake/internal/admin"
-	"strake/internal/certs"
 	"strake/internal/disk"
 	"strake/internal/fault"
 	"strake/internal/rpc"
@@ -24,7 +23,7 @@ type surroundings struct {
 
 // findSurroundings gives the real ones, unless the configuration asks for faults.
 func (p *process) findSurroundings() error {
-	p.outside = surroundings{network: rpc.TCP{TLS: certs.Paced(p.internalTLS)}, wallClock: time.Now, disk: func(real disk.FS) disk.FS { return real }}
+	p.outside = surroundings{network: rpc.TCP{TLS: p.admission.Handshakes(p.internalTLS, "")}, wallClock: time.Now, disk: func(real disk.FS) disk.FS { return real }}
 	if p.config.FaultFile == "" {
 		return nil
 	}

@@ -141,7 +141,7 @@ func (x *Exchange) awaitTurnToAnswer(status int) {
 		x.claims.release()
 	}
 	if (busy || x.Admit("", "") != nil) && time.Since(x.Began) < timeLimit/2 {
-		x.server.refusals.Wait(cmp.Or(x.claims.queuedAs, x.tenant()))
+		x.server.controller.Refuse(cmp.Or(x.claims.queuedAs, x.tenant()), requestCost)
 	}
 }
 

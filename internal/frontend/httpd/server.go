@@ -52,7 +52,6 @@ type Server struct {
 	controller                   *admission.Controller
 	connections                  *admission.Connections
 	requests, transfers, answers *admission.Pool
-	refusals                     admission.Refusals
 }
 
 // NewServer makes a server, which speaks HTTPS if it is given a TLS configuration.
