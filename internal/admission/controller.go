@@ -197,10 +197,6 @@ func (c *Controller) decide(decided []decision, now time.Time) (_ []decision, mo
 func (c *Controller) spend(decided []decision, budget int64, now time.Time) (_ []decision, left int64) {
 	clear(c.spent)
 	for e := c.queue.Next(); e != nil && budget > 0; e = c.queue.Next() {
-		// Adaptive LIFO: behind a long queue the newest request goes first, since it can still be served promptly.
-		if e.Class == Request && c.queue.Len(Request) > minBacklog/4 && waitOf(c.queue.Oldest(Request), now) > 2*targetWait {
-			e = c.queue.byClass[Request].newest
-		}
 		flow := e.Flow
 		if e.Class >= Bulk {
 			flow = 0

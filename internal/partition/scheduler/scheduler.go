@@ -65,11 +65,6 @@ func New(controller *admission.Controller, poolBytes int64) *Scheduler {
 // Close ends the goroutines that are kept for reuse. Tasks are still run.
 func (s *Scheduler) Close() { s.workers.dismiss() }
 
-// MaySpare reports whether there is a processor to spare for copying so many bytes, which somebody else could do instead.
-func (s *Scheduler) MaySpare(bytes int64) bool {
-	return s.controller.TryAdmit(admission.Request, time.Duration(bytes))
-}
-
 // Task is a command that has been let in.
 type Task interface {
 	// Run is called on a goroutine of its own, and may block.

@@ -99,17 +99,3 @@ func TestACommandThatHasWaitedTooLongIsRefusedAndNotRun(t *testing.T) {
 		}
 	})
 }
-
-func TestOnlyAServerWithTimeToSpareTakesOnOptionalWork(t *testing.T) {
-	const blobBytes = 64 << 10
-	synctest.Test(t, func(t *testing.T) {
-		s, occupant := newBusy(t)
-		if s.MaySpare(blobBytes) {
-			t.Error("it took it on with no processor to spare")
-		}
-		close(occupant)
-		if synctest.Wait(); !s.MaySpare(blobBytes) {
-			t.Error("it declined while idle")
-		}
-	})
-}

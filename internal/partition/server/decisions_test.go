@@ -26,6 +26,20 @@ func TestAMergeKeepsTheStrictestOfEachRoot(t *testing.T) {
 	}
 }
 
+func TestAServerRelaysItsAllowanceAndNoMore(t *testing.T) {
+	const blobBytes, offered, processors = 64 << 10, 10_000, 2
+	var r relay
+	relayed := 0
+	for i := range offered {
+		if r.take(blobBytes, processors, time.Hour+time.Duration(i)*time.Second/offered) {
+			relayed += blobBytes
+		}
+	}
+	if allowed := processors * relayBytesPerSecond; relayed < allowed || relayed > allowed*12/10 {
+		t.Errorf("relayed %d bytes in a second, of an allowance of %d", relayed, allowed)
+	}
+}
+
 func TestWhenAFlushIsDue(t *testing.T) {
 	const kib, mib = 1 << 10, 1 << 20
 	for name, tc := range map[string]struct {

@@ -71,6 +71,7 @@ type Server struct {
 	cache      *lsm.Cache
 	scheduler  *scheduler.Scheduler
 	spareTxs   sync.Pool
+	relay      relay
 	counters   counters
 	joined     atomic.Bool
 

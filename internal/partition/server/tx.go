@@ -219,7 +219,8 @@ func (t *tx) ReadBlob(dst []byte, span stream.Span, offset, length int64) ([]byt
 }
 
 func (t *tx) MayRelay(bytes int64) bool {
-	return t.r.server.scheduler.MaySpare(bytes)
+	s := t.r.server
+	return s.relay.take(bytes, s.processors, t.began)
 }
 
 func (t *tx) Locate(spans []stream.Span) []stream.Extent {
