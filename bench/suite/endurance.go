@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"strake/bench"
+	"strake/internal/disk"
 	"strake/internal/wait"
 )
 
@@ -23,6 +24,7 @@ const (
 	beyondMemoryFactor = 10
 	beyondRowBytes     = 1 << 10
 	cachedRows         = 20_000
+	shareOfRandomReads = 0.8 // The most that is asked of the disk.
 	evictionInterval   = 200 * time.Millisecond
 
 	overwrittenBlobs = 64
@@ -114,11 +116,20 @@ func beyondMemory(t *trial) error {
 		if err := wait.Sleep(t.ctx, t.rest); err != nil {
 			return err
 		}
+		rate := t.peak * 2 / 3
+		if rows != cachedRows {
+			reads, err := measureRandomReads(t.ctx, t.dir, disk.PageBytes)
+			if err != nil {
+				return err
+			}
+			t.say("the disk gives %.0f random reads of a page a second", reads)
+			rate = min(rate, int(reads*shareOfRandomReads))
+		}
 		t.say("%d rows:", rows)
 		ctx, stop := context.WithCancel(t.ctx)
 		var evicting sync.WaitGroup
 		evicting.Go(func() { keepOutOfPageCache(ctx, t.dir) })
-		micros = append(micros, t.measureAtLength(g, t.plan(t.peak*2/3)).Summary.ServerMicros)
+		micros = append(micros, t.measureAtLength(g, t.plan(rate)).Summary.ServerMicros)
 		stop()
 		evicting.Wait()
 	}

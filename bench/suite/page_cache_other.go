@@ -2,7 +2,12 @@
 
 package main
 
-import "os"
+import (
+	"errors"
+	"os"
+)
 
 // evictPages has no portable form, so elsewhere the page cache serves the reads.
 func evictPages(*os.File) {}
+
+func openDirect(string) (*os.File, error) { return nil, errors.ErrUnsupported }
