@@ -63,6 +63,7 @@ type Client struct {
 	sets      sync.Map // Its keys are the *Set that have not ended.
 	suspects  suspects
 	rounds    rounds
+	hedges    hedgeBudget // For reads.
 	counters  counters
 
 	appendTime, vouchTime, blobTime responseTime

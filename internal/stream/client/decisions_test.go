@@ -147,3 +147,26 @@ func TestAReplayInPartsDoesNotCrossARecoveryEarly(t *testing.T) {
 		t.Errorf("applied %v (%v, %v)", applied, early, err)
 	}
 }
+
+func TestHedgedReadsKeepToABudget(t *testing.T) {
+	var budget hedgeBudget
+	allowed := func(from, to, hedgesPerRead int64) (hedges int64) {
+		for reads := from; reads < to; reads++ {
+			for range hedgesPerRead {
+				if budget.spend(reads) {
+					hedges++
+				}
+			}
+		}
+		return hedges
+	}
+	if got := allowed(0, 1, 5000); got != maxSavedHedges {
+		t.Errorf("a replica stalls with thousands of reads in hand: %d hedges", got)
+	}
+	if got := allowed(1, 100_001, 1); got != 100_000/readsPerHedge {
+		t.Errorf("every read is slow: %d hedges", got)
+	}
+	if got := allowed(1_000_000, 1_000_001, 5000); got != maxSavedHedges {
+		t.Errorf("after a long calm: %d hedges", got)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"strake/internal/buffer"
@@ -20,6 +21,11 @@ const (
 	hedgeBytesPerSecond = 40 << 20
 	backgroundPatience  = 2 * time.Second
 	readTimeout         = 5 * time.Second
+
+	// When every disk is behind, hedges only add to their queues. So one read in readsPerHedge may
+	// be hedged, up to maxSavedHedges at once. Any other waits overBudgetFactor times as long first.
+	readsPerHedge, maxSavedHedges = 20, 1000
+	overBudgetFactor              = 10
 
 	// A read of bulkReadBytes or more takes the bulk lane.
 	bulkReadBytes = 32 << 10
@@ -122,6 +128,9 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 			}
 		}
 		result, ok := wait.Within(ctx, results, patience)
+		if !ok && asked < len(order) && !inBackground(request.Class) && !c.hedges.spend(c.counters.reads.Load()) {
+			result, ok = wait.Within(ctx, results, min(overBudgetFactor*patience, readTimeout))
+		}
 		if !ok && (ctx.Err() != nil || asked == len(order)) {
 			return rpc.Errorf(rpc.Unavailable, "reading extent %d: no replica answered in time", request.Extent)
 		}
@@ -139,6 +148,23 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 		}
 	}
 	return rpc.Errorf(rpc.Unavailable, "reading extent %d: %v", request.Extent, failure)
+}
+
+// hedgeBudget is a token bucket that is filled by reads, and starts full.
+type hedgeBudget struct {
+	mu     sync.Mutex
+	fullAt int64 // The count of reads at which it will be full again.
+}
+
+// spend reports whether a hedge is within the budget, after so many reads in all.
+func (b *hedgeBudget) spend(reads int64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.fullAt-reads >= maxSavedHedges*readsPerHedge {
+		return false
+	}
+	b.fullAt = max(b.fullAt, reads) + readsPerHedge
+	return true
 }
 
 // offer gives accept one replica's answer, and holds any failure against that replica.
