@@ -102,12 +102,13 @@ func describePeriod(stage *bench.Stage, probe *syncProbe, from, to int, before, 
 		after["extent_used_bytes"]/1e6, peakMiB(resident[min(from, len(resident)):min(to, len(resident))]), done["partition_stalled_writes"], misses(s))
 }
 
-// beyondMemory runs one mix on rows that fit in the caches, and then on rows that take ten times
-// the nodes' memory. The machine has more, so their extents are kept out of its page cache.
+// beyondMemory runs one mix on rows that take ten times the nodes' memory, and then at the same rate
+// on rows that fit in the caches. The machine has more, so the extents are kept out of its page cache.
 func beyondMemory(t *trial) error {
 	flags := []string{"--racks", fmt.Sprint(beyondMemoryNodes), "--nodes-per-rack", "1", "--memory", fmt.Sprint(t.beyondMemoryMiB, "MiB")}
 	var micros []float64
-	for _, rows := range []int{cachedRows, beyondMemoryFactor * beyondMemoryNodes * t.beyondMemoryMiB << 20 / beyondRowBytes} {
+	rate := t.peak * 2 / 3
+	for _, rows := range []int{beyondMemoryFactor * beyondMemoryNodes * t.beyondMemoryMiB << 20 / beyondRowBytes, cachedRows} {
 		shape := bench.Shape{Objects: rows, Partitions: rows / 100, Bytes: beyondRowBytes, Reads: 0.85, Misses: 0.1, Scans: 0.05}
 		g, err := t.prepare(bench.Options{Workload: "rows", Shape: shape}, flags...)
 		if err != nil {
@@ -116,7 +117,6 @@ func beyondMemory(t *trial) error {
 		if err := wait.Sleep(t.ctx, t.rest); err != nil {
 			return err
 		}
-		rate := t.peak * 2 / 3
 		if rows != cachedRows {
 			reads, err := measureRandomReads(t.ctx, t.dir, disk.PageBytes)
 			if err != nil {
@@ -133,7 +133,7 @@ func beyondMemory(t *trial) error {
 		stop()
 		evicting.Wait()
 	}
-	t.say("%.2f times the CPU of cached rows", micros[1]/micros[0])
+	t.say("%.2f times the CPU of cached rows", micros[0]/micros[1])
 	return nil
 }
 
