@@ -37,6 +37,7 @@ type sendQueue struct {
 	copied []byte
 	bodies []uncopiedBody
 	size   int
+	frames int
 }
 
 type uncopiedBody struct {
@@ -79,6 +80,7 @@ func (o *outbox) push(id uint64, tag uint16, head, body []byte, recycle bool) {
 		o.changed.Broadcast()
 	}
 	q.size += headerBytes + size
+	q.frames++
 }
 
 func (o *outbox) full() bool {
@@ -109,8 +111,12 @@ func (o *outbox) drainTo(conn net.Conn, traffic *atomic.Int64) {
 	defer o.close()
 	var sending sendQueue
 	var pieces net.Buffers
-	for o.awaitFrames() {
-		runtime.Gosched() // Goroutines that are ready to run may have frames to add.
+	for batching := false; o.awaitFrames(); {
+		// Goroutines that are ready to run may have frames to add. But yielding wakes another
+		// thread, which is wasted on a connection whose frames have been coming singly.
+		if batching {
+			runtime.Gosched()
+		}
 		o.mu.Lock()
 		sending, o.waiting = o.waiting, sending
 		o.changed.Broadcast()
@@ -121,6 +127,7 @@ func (o *outbox) drainTo(conn net.Conn, traffic *atomic.Int64) {
 			return
 		}
 		traffic.Add(int64(sending.size))
+		batching = sending.frames > 1
 		clear(pieces)
 		sending.reset()
 	}
