@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"time"
 
@@ -9,57 +10,78 @@ import (
 )
 
 const (
-	fitInterval = 100 * time.Millisecond
+	// A process takes more processors within widenInterval of needing them, and gives them up
+	// only after a whole narrowInterval, since each change stops all its goroutines.
+	widenInterval, narrowInterval = 100 * time.Millisecond, 2 * time.Second
 
-	// A process keeps to one processor once it has used less than narrowBelow of one for narrowAfter, while
-	// more than crowdedAbove of its machine was in use. It takes them all again as soon as it uses more than widenAbove.
-	narrowBelow, widenAbove = 0.35, 0.6
-	narrowAfter             = 2 * time.Second
-	crowdedAbove            = 0.6
+	// A machine is crowded once this share of it is in use, and until half of that is.
+	crowdedAbove = 0.6
 
-	// On a crowded machine a process may be given too little time to pass widenAbove. Then its backlog shows its need.
+	// On a crowded machine a process may be given too little time to show its need. Then its backlog does.
 	widenBacklog = 10 * time.Millisecond
 )
 
-// FitProcessors has the process run on one processor while that is ample and others need the
-// machine, until ctx ends. Backlog says how long its work has been waiting.
+// FitProcessors has the process run on no more processors than it needs while others want the
+// machine, until ctx ends. Backlog says how long its work has been waiting. Crowded is told
+// regularly whether the machine is.
 //
 // Each time one goroutine wakes another, Go wakes a thread to look for work, if it has a processor
-// to spare. In a process that serves a trickle that thread seldom finds any, and it takes time
-// from the neighbours. Where there is time to spare it is left alone, since it shortens the slowest answers.
+// to spare. That thread seldom finds any, and it takes time from the neighbours. Where there is time
+// to spare it is left alone, since it shortens the slowest answers.
 //
 // Whatever is sized by GOMAXPROCS must be made before this is called.
-func FitProcessors(ctx context.Context, backlog func() time.Duration) {
+func FitProcessors(ctx context.Context, backlog func() time.Duration, crowded func(bool)) {
 	all := runtime.GOMAXPROCS(0)
-	for ctx.Err() == nil {
-		before := readUsage()
-		if wait.Sleep(ctx, narrowAfter) == nil && readUsage().mayNarrowSince(before) && backlog() < widenBacklog {
-			runtime.GOMAXPROCS(1)
-			awaitNeed(ctx, backlog)
-			runtime.GOMAXPROCS(all)
+	f := fit{all: all, processors: all}
+	for recent, earlier := readUsage(), readUsage(); wait.Sleep(ctx, f.interval()) == nil; {
+		before, now := f.processors, usage{at: time.Now(), process: processTime()}
+		f.widen(now.processShareSince(recent), backlog())
+		if recent = now; now.at.Sub(earlier.at) >= narrowInterval {
+			now = readUsage()
+			f.narrow(now.processShareSince(earlier), now.machineShareSince(earlier))
+			crowded(f.crowded)
+			earlier = now
+		}
+		if f.processors != before {
+			runtime.GOMAXPROCS(f.processors)
 		}
 	}
 }
 
-func (u usage) mayNarrowSince(earlier usage) bool {
-	return u.processShareSince(earlier) < narrowBelow && u.machineShareSince(earlier) > crowdedAbove
+// fit chooses a number of processors. What a process uses is counted in processors.
+type fit struct {
+	all, processors int
+	crowded         bool
+	strained        bool // It has had too few since it last thought of narrowing.
 }
 
-// awaitNeed returns once one processor is not enough, or the machine has emptied.
-func awaitNeed(ctx context.Context, backlog func() time.Duration) {
-	machine := readUsage()
-	for last := machine; wait.Sleep(ctx, fitInterval) == nil; {
-		now := usage{at: time.Now(), process: processTime()}
-		if now.processShareSince(last) > widenAbove || backlog() >= widenBacklog {
-			return
-		}
-		if last = now; now.at.Sub(machine.at) >= narrowAfter {
-			earlier := machine
-			if machine = readUsage(); machine.machineShareSince(earlier) < crowdedAbove/2 {
-				return
-			}
-		}
+func (f *fit) interval() time.Duration {
+	if f.processors < f.all {
+		return widenInterval
 	}
+	return narrowInterval
+}
+
+// ampleFor leaves a fifth for bursts, and over half a processor more, which matters when there are few.
+func ampleFor(used float64) int { return int(math.Ceil(1.25*used + 0.55)) }
+
+func (f *fit) widen(used float64, backlog time.Duration) {
+	const hysteresis = 0.3
+	if backlog >= widenBacklog {
+		f.processors, f.strained = f.all, true
+	} else if ampleFor(used-hysteresis) > f.processors {
+		f.processors, f.strained = min(ampleFor(used), f.all), true
+	}
+}
+
+func (f *fit) narrow(used, machineShare float64) {
+	f.crowded = machineShare > crowdedAbove || f.crowded && machineShare > crowdedAbove/2
+	if !f.crowded {
+		f.processors = f.all
+	} else if !f.strained {
+		f.processors = min(f.processors, ampleFor(used))
+	}
+	f.strained = false
 }
 
 // processShareSince is in processors.

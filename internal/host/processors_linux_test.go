@@ -2,35 +2,44 @@ package host
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 )
 
-func TestOnlyAQuietProcessOnACrowdedMachineKeepsToOneProcessor(t *testing.T) {
-	before := usage{at: time.Now()}
+func TestAProcessGivesUpProcessorsOnlyOnACrowdedMachine(t *testing.T) {
 	for name, tc := range map[string]struct {
-		after usage
-		want  bool
+		used, machineShare float64
+		want               int
 	}{
-		"a trickle among many":    {usage{process: 200 * time.Millisecond, busyTicks: 700, allTicks: 800}, true},
-		"a trickle by itself":     {usage{process: 200 * time.Millisecond, busyTicks: 20, allTicks: 800}, false},
-		"half busy among many":    {usage{process: 500 * time.Millisecond, busyTicks: 700, allTicks: 800}, false},
-		"the system does not say": {usage{}, false},
+		"a trickle among many":    {0.2, 0.9, 1},
+		"a trickle by itself":     {0.2, 0.03, 8},
+		"half busy among many":    {0.5, 0.9, 2},
+		"busy among many":         {2, 0.9, 4},
+		"the crowd is its own":    {7, 0.9, 8},
+		"the system does not say": {0, 0, 8},
 	} {
-		if tc.after.at = before.at.Add(time.Second); tc.after.mayNarrowSince(before) != tc.want {
-			t.Errorf("%s: want %t", name, tc.want)
+		f := fit{all: 8, processors: 8}
+		if f.narrow(tc.used, tc.machineShare); f.processors != tc.want {
+			t.Errorf("%s: %d processors, want %d", name, f.processors, tc.want)
 		}
 	}
 }
 
-func TestABacklogEndsTheUseOfOneProcessorAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		began := time.Now()
-		awaitNeed(t.Context(), func() time.Duration { return time.Second })
-		if took := time.Since(began); took > fitInterval {
-			t.Errorf("it took %v", took)
+func TestAProcessTakesProcessorsBackAtOnce(t *testing.T) {
+	for name, tc := range map[string]struct {
+		used    float64
+		backlog time.Duration
+		want    int
+	}{
+		"a little more than before": {0.5, 0, 1},
+		"nearly all that it has":    {0.7, 0, 2},
+		"starved, with a backlog":   {0.2, time.Second, 8},
+	} {
+		f := fit{all: 8, processors: 1, crowded: true}
+		f.widen(tc.used, tc.backlog)
+		if f.narrow(0.2, 0.9); f.processors != tc.want || f.processors < f.all && f.interval() != widenInterval {
+			t.Errorf("%s: %d processors, want %d", name, f.processors, tc.want)
 		}
-	})
+	}
 }
 
 func TestIdleProcessorsAreTheLesserOfOursAndTheMachines(t *testing.T) {

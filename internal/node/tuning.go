@@ -10,6 +10,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/host"
+	"strake/internal/socket"
 )
 
 const (
@@ -90,10 +91,10 @@ func tuneRuntime(config *Config) {
 	}
 }
 
-// addTuning lets a storage node that is nearly idle leave a crowded machine's processors to its neighbours.
+// addTuning has a storage node spare the processors of a crowded machine.
 func (p *process) addTuning() error {
 	if !p.config.Has(admin.Coordinator) && os.Getenv("GOMAXPROCS") == "" {
-		p.parts = append(p.parts, part{name: "tuning", run: infallible(func(ctx context.Context) { host.FitProcessors(ctx, p.admission.Delay) })})
+		p.parts = append(p.parts, part{name: "tuning", run: infallible(func(ctx context.Context) { host.FitProcessors(ctx, p.admission.Delay, socket.SetScarce) })})
 	}
 	return nil
 }

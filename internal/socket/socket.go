@@ -8,12 +8,13 @@
 //
 // Invariants:
 //  1. An adopted connection behaves as the net.Conn that it replaces.
-//  2. Batching delays an event by at most maxPollInterval, and only under load.
+//  2. Batching delays an event by at most maxPollInterval, and only under load. See SetScarce.
 //  3. Bytes are never taken for newer than they are, however long the process has stalled.
 package socket
 
 import (
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -37,6 +38,12 @@ const (
 	idlePollInterval = time.Second
 )
 
+var scarce atomic.Bool
+
+// SetScarce says whether processors are scarce. While they are, batches gather for twice as long,
+// since the time that this saves would otherwise be lost in waiting for one.
+func SetScarce(is bool) { scarce.Store(is) }
+
 // pace decides how long a poller lets events gather.
 type pace struct {
 	windowStart time.Duration
@@ -51,6 +58,9 @@ func (p *pace) observe(events int, now time.Duration) (interval time.Duration) {
 	if elapsed := now - p.windowStart; elapsed >= paceWindow {
 		if float64(p.events) >= busyEventsPerSecond*elapsed.Seconds() {
 			interval = min(max(batchEvents*elapsed/time.Duration(p.events), minPollInterval), maxPollInterval)
+		}
+		if scarce.Load() {
+			interval *= 2
 		}
 		*p = pace{windowStart: now, interval: interval, active: float64(p.events) >= activeEventsPerSecond*elapsed.Seconds()}
 	}
