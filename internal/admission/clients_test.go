@@ -121,7 +121,7 @@ func TestAStormOfHandshakesGetsOnlyItsTurns(t *testing.T) {
 		want    int64
 	}{
 		"with processors to spare": {0, clients},
-		"without":                  {maxWait * 3 / 8, 2},
+		"without":                  {maxWait * 3 / 4, int64(quantum / handshakeCost)},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			n := newNode()
@@ -142,7 +142,9 @@ func TestAStormOfHandshakesGetsOnlyItsTurns(t *testing.T) {
 				})
 			}
 			time.Sleep(tc.backlog)
-			n.run(2*maxWait, func() { time.Sleep(tc.backlog) })
+			for range clients {
+				n.run(testCost, func() { time.Sleep(tc.backlog) })
+			}
 			if group.Wait(); done.Load() != tc.want {
 				t.Errorf("%s: %d handshakes were made, want %d", name, done.Load(), tc.want)
 			}

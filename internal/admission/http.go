@@ -29,8 +29,9 @@ func ServeHTTP(server *http.Server, inner net.Listener, config *tls.Config) erro
 	return server.Serve(inner)
 }
 
-// handshakeCost is about what the server's side of a TLS handshake takes.
-const handshakeCost = 500 * time.Microsecond
+// handshakeCost is a fifth of what a handshake takes, so that several fit in a round. At one a round, a busy
+// server that hundreds of routers had dialled dropped most of them, and its logs could reach no new replica.
+const handshakeCost = quantum / 5
 
 // Handshakes returns settings under which each TLS handshake waits its turn, as the tenant's work. They come in
 // bursts: clients open connections when answers are slow, and every front-end dials a hot range's new owner at once.
