@@ -96,6 +96,9 @@ func (r *Router) attempt(e *execution, route *route) ([]byte, error) {
 		if !answered {
 			d.answered = c.answered
 		}
+		if o.err == errSuperseded {
+			r.awaitTurn(e)
+		}
 		o = r.settle(e, d)
 	}
 	if e.writes() && rpc.CodeOf(o.err) == rpc.Expired {

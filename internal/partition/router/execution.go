@@ -14,6 +14,7 @@ var errAbandoned = rpc.Errorf(rpc.Expired, "the client has hung up, or its reque
 // execution is one call of Execute.
 type execution struct {
 	tried *route // By the latest attempt.
+	turn  *turn  // In the backlog of a route, if it has had to change routes.
 
 	ctx     context.Context
 	command *partition.Command
@@ -41,6 +42,8 @@ func (r *Router) begin(ctx context.Context, command *partition.Command, request 
 }
 
 func (e *execution) writes() bool { return e.command.Effect != partition.Reads }
+
+func (e *execution) inquires() bool { return e.command == partition.Resolve }
 
 func (e *execution) isOver() bool { return e.ctx.Err() != nil || wait.Closed(e.expired) }
 

@@ -105,6 +105,7 @@ func (r *Router) Execute(ctx context.Context, command *partition.Command, reques
 	if e.caller != nil && !e.caller.Confirm(e.deadline) {
 		return nil, errAbandoned
 	}
+	defer e.leaveTurn()
 	pause := firstPause
 	for {
 		route := r.table.Load().find(request.Key)
@@ -121,6 +122,7 @@ func (r *Router) Execute(ctx context.Context, command *partition.Command, reques
 			route.noteSuccess()
 			return nil, partition.ParseRefusal(err)
 		case rpc.Busy:
+			e.leaveTurn()
 			longest := min(route.noteShed(time.Now())/2, maxShedPause)
 			_ = r.hold(&e, route, longest-rand.N(longest/2+1), err) // However that ends, the answer is the same.
 		}
@@ -173,6 +175,9 @@ func (r *Router) hold(e *execution, tried *route, pause time.Duration, cause err
 	case <-timer.C:
 	case <-e.expired:
 	case <-e.ctx.Done():
+	}
+	if tried.isSuperseded() && !e.inquires() && rpc.CodeOf(cause) != rpc.Busy {
+		r.awaitTurn(e)
 	}
 	// With no time left, another attempt could only turn "not applied" into "unknown".
 	if e.isOver() {

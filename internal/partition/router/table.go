@@ -33,6 +33,8 @@ type route struct {
 	polled atomic.Bool
 	served atomic.Pointer[chan struct{}]
 
+	backlog backlog // Of the requests that were sent along earlier routes.
+
 	// When its owner began to shed its requests, and last did, in Unix nanoseconds.
 	shedSince, shedAt atomic.Int64
 
