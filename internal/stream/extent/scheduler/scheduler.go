@@ -12,6 +12,7 @@ package scheduler
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -27,6 +28,11 @@ const (
 
 	// maxRest keeps one very slow step from stopping its class for long.
 	maxRest = 500 * time.Millisecond
+
+	// However small the budget, repair keeps to this rate, or to a quarter of the time if that is less. Far fewer
+	// steps already meet the slowest hundredth of the syncs, so more rest would only leave extents short for longer.
+	minRepairBytesPerSecond = 20 << 20
+	restsPerRepairStep      = 3
 )
 
 // guarantees are the bytes that a class may have in flight whatever the budget. These classes are work
@@ -123,12 +129,21 @@ func (s *Scheduler) release(work admission.Work, took time.Duration) {
 	s.noteDemand()
 	s.budget.review(time.Now())
 	rest := min(took*time.Duration(work.Cost)/time.Duration(s.budget.bytes)-took, maxRest)
+	if work.Class == admission.Repair {
+		rest = min(rest, longestRepairRest(work.Cost, took))
+	}
 	if !elastic(work.Class) || rest <= 0 {
 		s.count(work, -1)
 		s.grant()
 		return
 	}
 	time.AfterFunc(rest, func() { s.release(work, 0) })
+}
+
+// longestRepairRest varies by half either way, or nodes that share a disk would keep in step after each pause.
+func longestRepairRest(bytes int64, took time.Duration) time.Duration {
+	mean := max(time.Duration(bytes)*time.Second/minRepairBytesPerSecond-took, restsPerRepairStep*took)
+	return mean/2 + rand.N(mean+1)
 }
 
 func (s *Scheduler) noteDemand() {

@@ -109,7 +109,7 @@ func TestSyncsStayQuickAndTheDiskStaysUsed(t *testing.T) {
 		leastShare float64
 	}{
 		"a quick disk":             {scene{2 << 30, 100 * us, 1, repair, false, nil}, 500 * us, 0.3},
-		"a slow one":               {scene{100 << 20, 500 * us, 1, repair, false, nil}, 4 * ms, 0.04},
+		"a slow one":               {scene{100 << 20, 500 * us, 1, repair, false, nil}, 4 * ms, 0.15},
 		"a distant one":            {scene{500 << 20, 5 * ms, 1, repair, false, nil}, 10 * ms, 0.5},
 		"one that ten nodes share": {scene{500 << 20, 300 * us, 10, repair, false, nil}, 2 * ms, 0.2},
 		"one that has slowed":      {scene{500 << 20, 300 * us, 1, repair, false, slower}, 25 * ms, 0.4},
