@@ -72,6 +72,10 @@ A request cannot have been sent before the previous answer was, or before the ha
 and a closed socket answers data with a reset and never acknowledges it. If the first few are not acknowledged at once the rest follow, since two segments are not left to a delayed acknowledgement. (That was tried only with Linux clients.)
 
 With it, the same experiment left **none of 200** as "loaded", though 106 arrived after their clients had closed. The `life` check now holds a hang-up to 10 s even when it cannot see the faults, where it used to hold it to nothing.
+It passed on the five racks, with a shorter queue and more loss than before. `answer-time` failed again, 97 times, and again the front-end's own longest was 9.00 s.
+
+On loopback a write after a pause took 1.6 to 3.3 ms, where it had taken 1.5 to 2.3; the difference is one tick of an idle process's timers. Over a network it is a round trip.
+Go, Python, Node, Java and curl read such an answer as any other. A client that expects a whole status line from one `recv` would not.
 
 ## Left open
 

@@ -142,11 +142,11 @@ var mutations = []mutation{
 	{14, "a write's life is counted from its receipt",
 		one("partition/life.go", "min(a.Sent.Uptime, now.Uptime) + a.Timeout", "now.Uptime + a.Timeout")},
 	{14, "the time that a request spent in a socket is not counted",
-		one("partition/router/execution.go", "e.caller.Arrived().Add(", "now.Add(")},
+		one("partition/router/execution.go", "e.caller.Arrived().Add(", "time.Now().Add(")},
 	{14, "a write is sent for a client that has hung up",
 		one("partition/router/execution.go", "e.caller != nil && e.caller.Left()", "false")},
 	{14, "a write is sent for a client that may have hung up unseen",
-		one("partition/router/router.go", "e.caller != nil && !e.caller.Confirm(e.deadline)", "false")},
+		one("partition/router/router.go", "e.caller != nil && !e.caller.Confirm(e.endOfLife())", "false")},
 	{14, "an unknown outcome is reported while its attempt lives",
 		one("partition/router/resolve.go", "return d.deadline", "return time.Now()")},
 

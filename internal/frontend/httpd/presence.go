@@ -49,7 +49,10 @@ func (p *presence) beginAnswer() int {
 // Confirm implements partition.Caller.
 func (c *caller) Confirm(deadline time.Time) bool {
 	began := time.Now()
-	proof, err := c.ask(began, deadline)
+	if !began.Before(deadline) {
+		return false
+	}
+	proof, err := c.ask(began)
 	for proof > 0 && err == nil && !wait.Closed(c.Leaving()) && time.Now().Before(deadline) {
 		if _, acknowledged := c.origin.Delivered(); acknowledged >= proof {
 			return true
@@ -60,7 +63,7 @@ func (c *caller) Confirm(deadline time.Time) bool {
 }
 
 // ask returns how many bytes the client must acknowledge, which is none if it was there a moment ago.
-func (c *caller) ask(now, deadline time.Time) (proof int64, err error) {
+func (c *caller) ask(now time.Time) (proof int64, err error) {
 	p := &c.presence
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -70,7 +73,8 @@ func (c *caller) ask(now, deadline time.Time) (proof int64, err error) {
 	case c.origin == nil || p.answering || now.Sub(p.at) < presenceLife:
 		return 0, nil
 	}
-	_ = c.conn.SetWriteDeadline(deadline) // Whatever makes this fail will fail the write.
+	// A write that timed out would leave TLS unable to send the refusal. It waits only for a client that reads no answers.
+	_ = c.conn.SetWriteDeadline(now.Add(maxStall))
 	p.sentEarly, err = c.conn.Write([]byte(statusLineStart[:len(statusLineStart)/2]))
 	var acknowledged int64
 	if p.proof, acknowledged = c.origin.Delivered(); err == nil && acknowledged < p.proof {

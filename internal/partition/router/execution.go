@@ -81,13 +81,17 @@ func (r *Router) envelope(e *execution, route *route) (envelope partition.Envelo
 func (e *execution) attemptDeadline(now time.Time) (time.Time, error) {
 	deadline := e.deadline
 	if e.caller != nil {
-		deadline = earlier(deadline, now.Add(partition.TransferTime(len(e.request.Body))+now.Sub(e.began)))
-		deadline = earlier(deadline, e.caller.Arrived().Add(partition.MaxLife))
+		deadline = earlier(e.endOfLife(), now.Add(partition.TransferTime(len(e.request.Body))+now.Sub(e.began)))
 	}
 	if !now.Before(deadline) || e.caller != nil && e.caller.Left() {
 		return deadline, errAbandoned
 	}
 	return deadline, nil
+}
+
+// endOfLife is the latest that a write with a caller may take its place in a log.
+func (e *execution) endOfLife() time.Time {
+	return earlier(e.deadline, e.caller.Arrived().Add(partition.MaxLife))
 }
 
 func earlier(a, b time.Time) time.Time {

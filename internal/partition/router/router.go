@@ -102,7 +102,7 @@ func (r *Router) Stats() Stats {
 // Execute implements partition.Executor.
 func (r *Router) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
 	e := r.begin(ctx, command, request)
-	if e.caller != nil && !e.caller.Confirm(e.deadline) {
+	if e.caller != nil && !e.caller.Confirm(e.endOfLife()) {
 		return nil, errAbandoned
 	}
 	defer e.leaveTurn()
