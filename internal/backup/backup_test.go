@@ -3,9 +3,11 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -126,5 +128,52 @@ func TestPruningNeverHarmsABackupThatIsKept(t *testing.T) {
 				t.Errorf("seed %d: no backup is left", seed)
 			}
 		})
+	}
+}
+
+func backupID(n int) ID { return ID(fmt.Sprintf("20270101T00000%d.000Z-AAAA", n)) }
+
+func TestABackupThatLacksAFileDoesNotCountAsKept(t *testing.T) {
+	a, ctx := newArchive(t), t.Context()
+	for n := range 3 { // Each has a file of its own.
+		f := extentFile{ID: stream.ExtentID(n), Length: 1, CopiedBy: backupID(n)}
+		must.Succeed(t, a.write(ctx, f.name(), 1, bytes.NewReader([]byte{7})))
+		must.Succeed(t, a.writeManifest(ctx, listing{ID: backupID(n)}, &manifest{Ranges: []rangeState{{Extents: []extentFile{f}}}}))
+	}
+	must.Succeed(t, a.place.Remove(ctx, extentFile{ID: 2, CopiedBy: backupID(2)}.name()))
+	if pruned := must.Get(a.Prune(ctx, 1, nil)).Backups; !slices.Equal(pruned, []ID{backupID(0)}) {
+		t.Errorf("%v were pruned, and the second is the last that is whole", pruned)
+	}
+}
+
+// intercepted lets a test act, or fail the call, before each listing.
+type intercepted struct {
+	place.Place
+	beforeList func() error
+}
+
+func (p intercepted) List(ctx context.Context, folder string) (map[string]int64, error) {
+	if err := p.beforeList(); err != nil {
+		return nil, err
+	}
+	return p.Place.List(ctx, folder)
+}
+
+// A prune takes the new backup for the one to keep, and then its maker cannot list the manifests.
+func TestAFailedListingDoesNotTakeTheLastBackupAway(t *testing.T) {
+	a, ctx := newArchive(t), t.Context()
+	must.Succeed(t, backUp(ctx, a, backupID(0)))
+	err := backUp(ctx, &Archive{place: intercepted{a.place, func() error {
+		if _, _, err := a.find(ctx, backupID(1)); err != nil {
+			return nil
+		}
+		must.Get(a.Prune(ctx, 1, nil))
+		return errors.New("the place does not answer")
+	}}}, backupID(1))
+	if err == nil {
+		t.Error("the failure went unreported")
+	}
+	if _, m, err := a.find(ctx, ""); err != nil || a.checkPresent(ctx, filesOf(m.Ranges)) != nil {
+		t.Errorf("no whole backup is left: %v", err)
 	}
 }

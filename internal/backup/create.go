@@ -209,11 +209,11 @@ func (a *Archive) complete(ctx context.Context, id ID, m *manifest) error {
 		return err
 	}
 	all, err := a.listings(ctx)
-	if err == nil && !slices.ContainsFunc(all, func(l listing) bool { return l.name() == pending.name() }) {
-		err = fmt.Errorf("backup %s was pruned while it was being made", id)
+	if err != nil { // The manifest stays, since a prune may have kept this backup in place of all others.
+		return fmt.Errorf("backup %s has been written, but may have been pruned meanwhile, so verify it: %w", id, err)
 	}
-	if err != nil {
-		return errors.Join(err, a.place.Remove(ctx, whole.name()))
+	if !slices.ContainsFunc(all, func(l listing) bool { return l.name() == pending.name() }) {
+		return errors.Join(fmt.Errorf("backup %s was pruned while it was being made", id), a.place.Remove(ctx, whole.name()))
 	}
 	return a.place.Remove(ctx, pending.name())
 }

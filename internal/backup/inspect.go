@@ -73,6 +73,10 @@ func (a *Archive) checkPresent(ctx context.Context, files []extentFile) error {
 	if err != nil {
 		return err
 	}
+	return a.checkListed(sizes, files)
+}
+
+func (a *Archive) checkListed(sizes map[string]int64, files []extentFile) error {
 	for _, f := range files {
 		if size, exists := sizes[f.name()]; !exists {
 			return a.damage(f.name(), "is missing")

@@ -19,8 +19,8 @@ type Pruned struct {
 }
 
 // Prune removes the backups with the given IDs and, unless keep is 0, all but that many of each cluster's
-// latest. It also removes the unfinished ones that a complete one has overtaken, and then every file that
-// no backup needs. It may be interrupted, and may run beside backups and other prunes.
+// latest, of which one that lacks a file is not counted. It also removes the unfinished ones that a complete one has
+// overtaken, and then every file that no backup needs. It may be interrupted, and may run beside backups and other prunes.
 func (a *Archive) Prune(ctx context.Context, keep int, ids []ID) (Pruned, error) {
 	pruned := Pruned{Backups: []ID{}}
 	sizes, err := a.place.List(ctx, extentFolder) // First, so that each file's manifest exists by the time those are listed.
@@ -29,7 +29,7 @@ func (a *Archive) Prune(ctx context.Context, keep int, ids []ID) (Pruned, error)
 	}
 	var doomed []listing
 	err = a.untilStable(ctx, func(all []listing) (err error) {
-		doomed, err = a.superseded(ctx, all, keep, ids)
+		doomed, err = a.superseded(ctx, all, sizes, keep, ids)
 		return err
 	})
 	if err != nil {
@@ -53,13 +53,13 @@ func (a *Archive) Prune(ctx context.Context, keep int, ids []ID) (Pruned, error)
 	return pruned, removing.Wait()
 }
 
-func (a *Archive) superseded(ctx context.Context, all []listing, keep int, ids []ID) (doomed []listing, err error) {
+func (a *Archive) superseded(ctx context.Context, all []listing, sizes map[string]int64, keep int, ids []ID) (doomed []listing, err error) {
 	for _, id := range ids {
 		if !slices.ContainsFunc(all, func(l listing) bool { return l.ID == id }) {
 			return nil, fmt.Errorf("%s has no backup %s", a.place, id)
 		}
 	}
-	later := map[uint64]int{} // Complete backups, by cluster.
+	later := map[uint64]int{} // Whole backups, by cluster.
 	for _, l := range slices.Backward(all) {
 		if slices.Contains(ids, l.ID) {
 			doomed = append(doomed, l)
@@ -71,7 +71,7 @@ func (a *Archive) superseded(ctx context.Context, all []listing, keep int, ids [
 		}
 		if n := later[m.Cluster]; l.Pending && n > 0 || keep > 0 && n >= keep {
 			doomed = append(doomed, l)
-		} else if !l.Pending {
+		} else if !l.Pending && a.checkListed(sizes, filesOf(m.Ranges)) == nil {
 			later[m.Cluster]++
 		}
 	}
