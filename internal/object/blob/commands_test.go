@@ -12,6 +12,7 @@ import (
 	"strake/internal/object/objecttest"
 	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/stream"
 )
 
 // fixture is a blob in a container of its own.
@@ -186,4 +187,29 @@ func TestAWriteEndsALapsedLease(t *testing.T) {
 	if _, err := f.ref.Lease(f.Context(), LeaseRequest{Action: Renew, ID: "a"}, Conditions{}); codeOf(err) != codeOf(errLeaseMismatch) {
 		t.Errorf("renewing after another's write gave %v", err)
 	}
+}
+
+// A restore parks a span for each chunk of a blob. Under the longest name, a few thousand outweigh one command.
+func TestMoreParkedSpansThanOneCommandCanDeleteStillGo(t *testing.T) {
+	f := newFixture(t)
+	boundary, err := Locate(f.Context(), f.store, "account", "scans", strings.Repeat("n", 1024))
+	f.ok(boundary, err)
+	run := func(step func(partition.Tx, *Parking) error) {
+		command := &partition.Command{Effect: partition.Writes, Bulk: true, Run: func(tx partition.Tx, _ partition.Request) ([]byte, error) {
+			tx.Lock(boundary)
+			return nil, step(tx, ParkingOf(tx, boundary, "id"))
+		}}
+		f.ok(f.store.Execute(f.Context(), command, partition.Request{Key: boundary}))
+	}
+	for place := range uint64(3 * partition.MaxWriteBytes / len(boundary)) {
+		run(func(_ partition.Tx, p *Parking) error {
+			p.Put(place, stream.Span{Extent: 1, Length: 1})
+			return nil
+		})
+	}
+	run(func(_ partition.Tx, p *Parking) error { return p.Clear() })
+	for range 3 {
+		f.collectAfter(uploadLife)
+	}
+	f.expectRows(0)
 }

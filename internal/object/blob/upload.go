@@ -88,16 +88,25 @@ var abandonCommand = define(partition.Command{Op: 0x45, Name: "blob.abandon", Ef
 func (b *rows) uploadKey(d *Body) []byte { return wire.AppendBytes(b.key(uploadRow), d.UploadID) }
 
 // takeUpload deletes the upload at key and returns its chunks. It cannot retire
-// them, since one that was sent twice may yet arrive.
+// them, since one that was sent twice may yet arrive. The upload's own row goes last: if the
+// chunks are more than one command may delete, it stays, and its expiry takes the rest.
 func (b *rows) takeUpload(key []byte) (chunks []Piece, err error) {
+	var begun bool
 	cursor := b.tx.Scan(keys.Prefixed(key))
 	for cursor.Next() {
+		if len(cursor.Key()) == len(key) {
+			begun = true
+			continue
+		}
 		pieces, err := parseCurrent(cursor, &none{})
 		if err != nil {
 			return nil, err
 		}
 		chunks = append(chunks, pieces...)
 		b.delete(cursor.Key())
+	}
+	if begun {
+		b.delete(key)
 	}
 	return chunks, cursor.Err()
 }
@@ -164,7 +173,7 @@ func (p *Parking) Get(place uint64) (stream.Span, error) {
 	return pieces[0].Span, nil
 }
 
-// Clear lets go of all the spans.
+// Clear lets go of the spans. Those that are too many for one command expire.
 func (p *Parking) Clear() error {
 	_, err := p.rows.takeUpload(p.upload)
 	return err
