@@ -21,6 +21,7 @@ func rangeCommand() *cobra.Command {
 		onRange("merge RANGE", "Join a range with its right neighbour", mergeRange),
 		moveCommand(),
 		onRange("collect RANGE", "Compact a range and collect its garbage now", collectRange),
+		reopenCommand(),
 	)
 }
 
@@ -28,23 +29,25 @@ func rangeCommand() *cobra.Command {
 type rangeChange func(context.Context, *admin.Client, partition.RangeID) ([]partition.RangeStatus, error)
 
 func onRange(use, short string, change rangeChange) *cobra.Command {
-	return onLeader(&cobra.Command{Use: use, Short: short, Args: operands(1)}, func(cmd *cobra.Command, client *admin.Client, args []string) error {
-		id, err := strconv.ParseUint(args[0], 10, 64)
-		if err != nil {
-			return fmt.Errorf("%q is not a range; strake status lists them", args[0])
-		}
-		stop := reportWhileWaiting(cmd, func(context.Context) string { return fmt.Sprint("still working on range ", id) })
-		changed, err := change(cmd.Context(), client, partition.RangeID(id))
-		stop()
-		if rpc.CodeOf(err) == rpc.Unknown {
-			return fmt.Errorf("%w; strake status shows whether it took effect", err)
-		}
-		if err != nil {
-			return err
-		}
-		ranges := admin.DescribeRanges(changed)
-		return show(cmd, map[string]any{"ranges": ranges}, func(w io.Writer) { printRanges(w, ranges) })
-	})
+	return onLeader(&cobra.Command{Use: use, Short: short, Args: operands(1)}, change.act)
+}
+
+func (change rangeChange) act(cmd *cobra.Command, client *admin.Client, args []string) error {
+	id, err := strconv.ParseUint(args[0], 10, 64)
+	if err != nil {
+		return fmt.Errorf("%q is not a range; strake status lists them", args[0])
+	}
+	stop := reportWhileWaiting(cmd, func(context.Context) string { return fmt.Sprint("still working on range ", id) })
+	changed, err := change(cmd.Context(), client, partition.RangeID(id))
+	stop()
+	if rpc.CodeOf(err) == rpc.Unknown {
+		return fmt.Errorf("%w; strake status shows whether it took effect", err)
+	}
+	if err != nil {
+		return err
+	}
+	ranges := admin.DescribeRanges(changed)
+	return show(cmd, map[string]any{"ranges": ranges}, func(w io.Writer) { printRanges(w, ranges) })
 }
 
 func splitCommand() *cobra.Command {

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"strake/internal/admin"
+	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -37,8 +39,8 @@ with their disks if you can. If they are gone for good, run this.
 If a replica that answers has the disk that it last wrote, nothing is lost. If its disk is an older
 copy, or none of them has the extent, the writes since are lost, though they were acknowledged. The
 cluster cannot tell which it is. A range then goes back to how it was before those writes; or, if
-later ones have survived, stays closed rather than skip some. A blob whose bytes are lost fails to
-read. A replica that returns afterwards is cut to the new length.`,
+later ones have survived, stays closed until strake range reopen gives those up too. A blob whose
+bytes are lost fails to read. A replica that returns afterwards is cut to the new length.`,
 	}
 	return onLeader(cmd, dangerous(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		forced, err := stream.ForceSeals.Call(cmd.Context(), client.Leader, rpc.None{})
@@ -47,6 +49,22 @@ read. A replica that returns afterwards is cut to the new length.`,
 		}
 		return report(cmd, map[string]int64{"sealed": forced}, "Extents sealed by force: %d. The leader's log gives their lengths.", forced)
 	}))
+}
+
+func reopenCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "reopen RANGE --accept-data-loss", Short: "Serve a range whose log has a gap, as it was before the gap", Args: operands(1),
+		Long: `Serve a range whose log has a gap, as it was before the gap.
+
+After strake extent force-seal, a log may lack some writes and still have later ones. Its range then
+stays closed, and the leader's log says that "the log has a gap". This gives up every write from the
+first that is missing, for good, though they were acknowledged. The range goes back to one instant,
+and shows no mixture. If its log has no gap, nothing is lost.`,
+	}
+	reopen := func(ctx context.Context, client *admin.Client, id partition.RangeID) ([]partition.RangeStatus, error) {
+		return partition.Reopen.Call(ctx, client.Leader, id)
+	}
+	return onLeader(cmd, dangerous(cmd, rangeChange(reopen).act))
 }
 
 func writeOffCommand() *cobra.Command {

@@ -28,6 +28,9 @@ var (
 	// Move hands a range to another server.
 	Move = rpc.Procedure[MoveRequest, []RangeStatus]{ID: 0x0514, Name: "ranges.move"}
 
+	// Reopen lets a range that nobody serves give up whatever follows a gap in its log, and answers once it is served.
+	Reopen = rpc.Procedure[RangeID, []RangeStatus]{ID: 0x051a, Name: "ranges.reopen"}
+
 	// Drain keeps ranges off a server, and answers once it owns none. It fails
 	// with Unavailable if no other server could take them.
 	Drain = rpc.Procedure[DrainRequest, rpc.None]{ID: 0x0515, Name: "ranges.drain"}

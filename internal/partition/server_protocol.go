@@ -126,6 +126,7 @@ type OpenRequest struct {
 	Manager coordinator.Epoch
 	Boot    uint64 // The run of the server that is meant; any other refuses.
 	Range   Range
+	SkipGap bool // An operator has given up whatever follows a gap in the range's log.
 }
 
 // Order names the range that a manager's command is about.

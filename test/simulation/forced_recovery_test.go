@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
+	"strake/internal/disk/disktest"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -74,5 +75,48 @@ func TestARangeGoesBackToAGapThatARecoveryLeftInItsLog(t *testing.T) {
 			c.Errorf("the ledger is at %d, and was at %d when the survivor last heard", v.Head, known.Head)
 		}
 		c.checkLaterWritesLast()
+	})
+}
+
+// The log has moved on from an extent, all three replicas of which are then lost before it has been sealed.
+func TestARangeWithAGapInItsLogStaysClosedUntilItIsReopened(t *testing.T) {
+	scenario(t, 6, func(c *cluster) {
+		must(c.writeUnrecorded())
+		c.reshape("move", nil, c.another(1).addr)
+		time.Sleep(time.Second)
+		known := must(c.writeUnrecorded())
+		c.reshape("collect", nil, "")
+		time.Sleep(time.Second)
+		r := c.rangeOf(ledgerKey(1))
+		first := c.logReplicas(r)
+		must(c.writeUnrecorded())
+		c.killLeader()
+		first[0].replaceDisk(disktest.Image{})
+		must(c.writeUnrecorded()) // This is the write that survives.
+		first[1].replaceDisk(disktest.Image{})
+		c.node(r.Owner.ID).replaceDisk(disktest.Image{})
+		c.heal()
+		c.elect(0)
+		for range 3 * maxGap / time.Second {
+			_, _ = ask(c, stream.ForceSeals, rpc.None{}) // The next turn tries again.
+			time.Sleep(time.Second)
+		}
+		if status := c.ranges()[0]; status.Condition == partition.RangeServing {
+			c.Fatal("the range is served without an operator's word")
+		}
+		must(ask(c, partition.Reopen, r.ID))
+		if v, _, err := c.operator.run(c.ctx, readLedger, 1, order{}); err != nil || v.Head != known.Head {
+			c.Fatalf("the ledger is at %d (%v), and was at %d before the gap", v.Head, err, known.Head)
+		}
+		if _, err := ask(c, partition.Reopen, r.ID); rpc.CodeOf(err) != rpc.Invalid {
+			c.Errorf("reopening a range that is served: %v", err)
+		}
+		written := must(c.writeUnrecorded()) // It takes the number of the first that was lost.
+		old := c.rangeOf(ledgerKey(1))
+		c.owner(1).cutPower()
+		c.awaitNewOwner(old)
+		if v, _, err := c.operator.run(c.ctx, readLedger, 1, order{}); err != nil || v.Head != written.Head {
+			c.Errorf("the ledger is at %d (%v), and was at %d", v.Head, err, written.Head)
+		}
 	})
 }

@@ -41,6 +41,7 @@ type entry struct {
 	lost     string // Why the range needs a new epoch, if an operation found that it does.
 	failures int    // Of recent assignments.
 	failedAt time.Time
+	skipGap  bool // While an operator's command to reopen it runs.
 
 	report     partition.RangeReport // The latest, without its samples.
 	reportedAt time.Time

@@ -52,7 +52,7 @@ type Streams interface {
 	// Commit submits an owner's change to its set.
 	Commit(stream.CommitRequest) error
 
-	// Writable reports whether enough racks are up to hold a new extent.
+	// Writable reports whether a new owner could get extents.
 	Writable() bool
 }
 
@@ -78,6 +78,7 @@ func NewService(config Config) *Service {
 	coordinator.Serve(endpoint, office, partition.Split, (*Manager).split)
 	coordinator.Serve(endpoint, office, partition.Merge, (*Manager).merge)
 	coordinator.Serve(endpoint, office, partition.Move, (*Manager).move)
+	coordinator.Serve(endpoint, office, partition.Reopen, (*Manager).reopen)
 	coordinator.Serve(endpoint, office, partition.Drain, (*Manager).drain)
 	coordinator.Serve(endpoint, office, partition.Undrain, (*Manager).undrain)
 	coordinator.Serve(endpoint, office, partition.SetBalancing, (*Manager).setBalancing)

@@ -80,6 +80,34 @@ func (m *Manager) move(ctx context.Context, request partition.MoveRequest) ([]pa
 	return results, err
 }
 
+// reopen only marks the range, since one that cannot be opened is assigned again and again.
+func (m *Manager) reopen(ctx context.Context, id partition.RangeID) (results []partition.RangeStatus, err error) {
+	var r *entry
+	m.locked(func() {
+		if r = m.byID[id]; r == nil {
+			err = rpc.Errorf(rpc.NotFound, "there is no range %d", id)
+		} else if r.settled() {
+			err = rpc.Errorf(rpc.Invalid, "range %d is served, so its log has no gap", id)
+		} else {
+			r.skipGap = true
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer m.locked(func() { r.skipGap = false })
+	ctx, cancel := context.WithTimeout(ctx, operatorPatience)
+	defer cancel()
+	err = m.await(ctx, func() (bool, error) {
+		results = describeAll([]*entry{r})
+		return r.settled(), nil
+	})
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Unknown, "range %d is still not served, so it may lack more than a part of its log: %v", id, err)
+	}
+	return results, nil
+}
+
 // obey makes the change that plan gives for a range, once all that it needs are
 // ready. It returns the ranges that then stand in that place, when they serve.
 func (m *Manager) obey(ctx context.Context, id partition.RangeID, plan func(*entry) (*change, error)) ([]partition.RangeStatus, error) {

@@ -33,6 +33,9 @@ func (r *Range) open(prepared *standby) error {
 	}
 	go r.warm()
 	restored := time.Now()
+	if r.skipGap {
+		set.SkipGap()
+	}
 	log, err := set.OpenLog(r.applied, r.replay, r.madeDurable)
 	if err != nil {
 		return err
@@ -41,6 +44,11 @@ func (r *Range) open(prepared *standby) error {
 	r.tree.SetDurable(r.durable)
 	r.collector = r.newCollector()
 	r.collector.Expect(r.expiry.time())
+	if r.skipGap { // The records after the gap must be gone before their numbers are used again.
+		if err := r.checkpoint(r.ctx); err != nil {
+			return err
+		}
+	}
 	r.logger.Info("serving a range", "bounds", r.bounds, "log_bytes", r.unflushed.bytes, "stood_by", resumed,
 		"acquiring", acquired.Sub(began), "replaying", time.Since(restored))
 	return nil

@@ -33,6 +33,8 @@ type Range struct {
 	phase  atomic.Uint32 // A partition.RangeState; changes under mu.
 	opened chan struct{} // Closed when it starts to serve.
 
+	skipGap bool // As in its partition.OpenRequest.
+
 	// Set while opening, and constant afterwards.
 	set       *client.Set
 	log       *client.Log

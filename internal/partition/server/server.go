@@ -148,7 +148,7 @@ func (s *Server) find(claim partition.Claim) (*Range, error) {
 }
 
 // adopt starts to open a range, unless this claim or a later one has been here before.
-func (s *Server) adopt(assigned partition.Range) {
+func (s *Server) adopt(assigned partition.Range, skipGap bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if assigned.Epoch <= s.opened[assigned.ID] {
@@ -167,6 +167,7 @@ func (s *Server) adopt(assigned partition.Range) {
 	} else {
 		r = newRange(s, assigned)
 	}
+	r.skipGap = skipGap
 	ranges[assigned.ID] = r
 	s.ranges.Store(&ranges)
 	go r.run(prepared)

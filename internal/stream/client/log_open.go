@@ -38,6 +38,10 @@ func (s *Set) OpenLog(after uint64, apply func(record []byte) error, onDurable f
 	return l, nil
 }
 
+// SkipGap makes OpenLog, which must follow it, end the log at a gap and not fail. The caller must drop
+// the earlier owners' extents before it appends anything.
+func (s *Set) SkipGap() { s.skipsGap = true }
+
 // continueAfter takes the log up where a replay ended. The last records may never have been
 // acknowledged, and have one copy. They are appended again under their own numbers, just as if this
 // log had sent them to an extent that failed.

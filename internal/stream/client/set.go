@@ -22,6 +22,8 @@ type Set struct {
 	commitWanted wait.Signal   // There are seals or drops that should not wait for a commit.
 
 	previewed []replayedExtent // How far the log has been read before OpenLog. See Resume.
+	skipsGap  bool             // Set before the log is opened.
+
 	releasing atomic.Bool
 
 	turn     wait.Slots // Held for the whole of a commit.
