@@ -42,6 +42,14 @@ groups:
           summary: "The coordinators were recovered from metadata that may have been behind."
           runbook: docs/operations.md#writes-forgotten
 
+      - alert: StrakeMirrorShort
+        expr: max(strake_cluster_problem{cause="mirror-short"}) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Too few storage nodes hold the metadata from which the coordinators could be rebuilt."
+          runbook: docs/operations.md#mirror-short
+
       - alert: StrakeReplicasUnexplained
         expr: max(strake_cluster_problem{cause="replicas-unexplained"}) == 1
         for: 1m

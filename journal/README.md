@@ -90,6 +90,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | entry | what it decided |
 | --- | --- |
 | [backups](backups.md) | A backup copies sealed extents as they are, a restore writes rows afresh, and pruning needs no lock. |
+| [rebuild](rebuild.md) | The managers' changes are mirrored to log extents in four racks before they are acted on, so the coordinators can lose every disk. |
 | [the-roster](the-roster.md) | Removed nodes and the cluster's format spread by gossip, with the list of coordinators. |
 
 ## Watching and checking

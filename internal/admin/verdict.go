@@ -20,6 +20,9 @@ const (
 	// notableClockOffset is far beyond what a working time service leaves.
 	notableClockOffset = 2 * time.Second
 
+	// routineMirroring is several times what a new leader takes to mirror five million extents.
+	routineMirroring = 5 * time.Minute
+
 	maxNamed = 4
 )
 
@@ -67,6 +70,7 @@ var checks = []struct {
 	{"coordinators-down", Degraded, coordinatorsDown},
 	{"disk-full", Degraded, disksFull},
 	{"under-replicated", Degraded, underReplicated},
+	{"mirror-short", Degraded, mirrorShort},
 	{"clock-offset", Degraded, clocksOff},
 	{"certificates-expiring", Degraded, certificatesExpiring},
 }
@@ -124,6 +128,10 @@ func sealsWaiting(s *Status) string {
 func writesForgotten(s *Status) string {
 	if s.Streams.Unexplained == 0 || s.Streams.Manager.Floor() == 0 {
 		return ""
+	}
+	if s.Streams.UnexplainedBytes == 0 {
+		return "The coordinators were recovered, and have no record of " + count(s.Streams.Unexplained, "empty replica", "empty replicas") +
+			". After a rebuild that read enough nodes, those were just being made, and nothing is lost. See strake extent drop-unexplained --help."
 	}
 	return "The coordinators were recovered, and have no record of " + count(s.Streams.Unexplained, "replica", "replicas") +
 		": ranges may have lost their latest writes. See strake extent drop-unexplained --help."
@@ -261,6 +269,14 @@ func nodesAwaited(s *Status) string {
 	}
 	format := "Repair waits up to " + roughly(int64(longest.Seconds())+1) + " more for %s to return."
 	return sentence(awaited, format, format)
+}
+
+func mirrorShort(s *Status) string {
+	if s.Streams.Mirror.ShortFor < routineMirroring {
+		return ""
+	}
+	return "Only " + count(len(s.Streams.Mirror.Nodes), "storage node is", "storage nodes are") +
+		" known to hold all of the coordinators' metadata, so it might not be possible to rebuild that."
 }
 
 func clocksOff(s *Status) string {

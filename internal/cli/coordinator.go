@@ -13,7 +13,7 @@ import (
 )
 
 func coordinatorCommand() *cobra.Command {
-	return group("coordinator", "See, replace or recover the coordinators", listCommand(), replaceCommand(), recoverCommand())
+	return group("coordinator", "See, replace or recover the coordinators", listCommand(), replaceCommand(), rebuildCommand(), recoverCommand())
 }
 
 type coordinatorRow struct {
@@ -82,8 +82,9 @@ func recoverCommand() *cobra.Command {
 		Long: `Make waiting coordinators go on from the best log that they can reach.
 
 Coordinators wait when too few of them answer, or have their disks, to prove that they hold every
-committed change. Bring the others back if you can. If you cannot, start a majority, with empty
-disks where need be, and run this.
+committed change. Bring the others back if you can. If you cannot, use strake coordinator rebuild,
+which loses nothing. This is for when too few storage nodes are left for that: start a majority,
+with empty disks where need be, and run it. It replaces the metadata that the storage nodes keep.
 
 If one of those that answer was up to date when the cluster stopped, nothing is lost. If none was,
 the cluster goes back to the metadata of the best of them, and ranges written since may lose those

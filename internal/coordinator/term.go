@@ -81,6 +81,8 @@ func (s Standby) Apply(op Op) error {
 
 // Term is one coordinator's time as leader.
 type Term interface {
+	History
+
 	Epoch() Epoch
 
 	// Context ends when the term does.

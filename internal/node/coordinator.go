@@ -45,7 +45,7 @@ func (p *process) addCoordinator() error {
 			if err != nil {
 				return err
 			}
-			register.Lead(term)
+			register.Lead(streamManager.Term()) // A version that a rebuild forgot would let a replaced key work on.
 			recorder.Start(term, rangeManager.Status)
 			go p.watchSilence(term.Context(), member)
 			p.watchAccounts(term.Context())

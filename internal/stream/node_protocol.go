@@ -138,6 +138,18 @@ var (
 	Inspect = rpc.Procedure[[]ExtentID, []Inspection]{ID: 0x0215, Name: "extent.inspect", Lane: rpc.Bulk}
 )
 
+// ListMirror asks a node, which needs no manager to answer, for its replicas from FirstMirrorID on.
+var ListMirror = rpc.Procedure[rpc.None, MirrorReport]{ID: 0x021a, Name: "extent.list-mirror", Lane: rpc.Bulk}
+
+// MirrorReport answers ListMirror.
+type MirrorReport struct {
+	Replicas   []ReplicaState
+	Founding   uint64            // Of the coordinators that the node has joined.
+	Manager    coordinator.Epoch // The highest that it has seen.
+	DataBytes  int64             // In its other replicas.
+	DiskFailed bool              // So it may have had more.
+}
+
 // CreateRequest is the argument of Create.
 type CreateRequest struct {
 	Manager coordinator.Epoch

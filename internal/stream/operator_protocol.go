@@ -76,15 +76,23 @@ type ClusterStatus struct {
 
 	// Unexplained counts the replicas that are kept because the records say neither who needs them,
 	// nor that they were deleted.
-	Unexplained int64
+	Unexplained, UnexplainedBytes int64
 	// Unfenced names the nodes that have been down since a forced recovery of the coordinators, if they are in enough
 	// racks to be serving an owner from before it. Takeovers wait for them.
 	Unfenced []string
+
+	Mirror MirrorStatus
 
 	BalanceBytesLeft int64 // What the nodes that hold far less than their share have yet to be given.
 
 	RoomBytes int64 // How much more could be stored, counting one copy.
 	RoomKnown bool  // Three racks have reported.
+}
+
+// MirrorStatus describes the copy of the managers' state on the extent nodes.
+type MirrorStatus struct {
+	Nodes    []string      // Those that are known to hold all of it. A new term knows of none until its first snapshot.
+	ShortFor time.Duration // For how long those have been fewer than Replicas, if they are.
 }
 
 // NodeStatus describes one extent node.

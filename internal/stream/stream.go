@@ -32,6 +32,10 @@ const MaxLease = 600 * time.Millisecond
 // ExtentID names an extent. IDs start at 1 and are never reused.
 type ExtentID uint64
 
+// FirstMirrorID begins the IDs of the extents that hold a copy of the managers' own state. No set lists
+// those, and no Inventory does. See package mirror.
+const FirstMirrorID ExtentID = 1 << 62
+
 // SetID names a set: the extents of one owner, which change together, and a small opaque root that
 // says what is in them. Each range of the layer above has one set.
 type SetID uint64

@@ -172,6 +172,10 @@ var mutations = []mutation{
 		one("stream/manager/reconcile.go", "if e.unclaimed() {", "if e.unclaimed() { m.condemn(e)")},
 	{16, "a deletion leaves no record",
 		one("stream/manager/garbage.go", "append(m.deleted.add(e.id), e.op())...", "e.op()")},
+	{16, "the managers act on changes that the nodes could not rebuild",
+		one("stream/mirror/mirror.go", "return sequence <= max(m.mirrored, m.excused)", "return true")},
+	{16, "the mirror's earlier replicas go before its snapshot is taken",
+		one("stream/mirror/snapshots.go", "chunks, bytes := 0, 0", "m.deleteBelow(ctx, first); chunks, bytes := 0, 0")},
 
 	{17, "heartbeats alone keep an owner",
 		one("partition/manager/servers.go", "s.presence = liveness.Down", "")},

@@ -28,7 +28,7 @@ const (
 )
 
 // node says to the managers all that a storage node would, over real connections,
-// but keeps only lists of its replicas and ranges.
+// but keeps only lists of its replicas and ranges, and its part of the mirror.
 type node struct {
 	fleet    *fleet
 	member   coordinator.Member
@@ -40,10 +40,13 @@ type node struct {
 	mu       sync.Mutex
 	replicas map[stream.ExtentID]stream.ReplicaState
 	ranges   map[partition.Claim]partition.RangeState
+	mirror   map[stream.ExtentID][]byte
+	manager  coordinator.Epoch
 }
 
 func (n *node) start() {
 	n.serveExtents()
+	n.serveMirror()
 	n.serveRanges()
 	go n.every(stream.HeartbeatInterval, func(ctx context.Context) {
 		_, _ = stream.Heartbeat.Call(ctx, n.leader, stream.NodeReport{Node: n.member, Boot: 1, FreeBytes: 1 << 42})
@@ -89,7 +92,11 @@ func answer[Request, Response any](n *node, procedure rpc.Procedure[Request, Res
 func (n *node) serveExtents() {
 	answer(n, stream.Create, 0, func(request stream.CreateRequest) (_ rpc.None) {
 		for _, id := range request.Extents {
-			n.replicas[id] = stream.ReplicaState{Extent: id, Writable: true}
+			if id >= stream.FirstMirrorID {
+				n.mirror[id], n.manager = nil, request.Manager
+			} else {
+				n.replicas[id] = stream.ReplicaState{Extent: id, Writable: true}
+			}
 		}
 		return
 	})
@@ -105,6 +112,7 @@ func (n *node) serveExtents() {
 		}
 		for _, id := range request.Delete {
 			delete(n.replicas, id)
+			delete(n.mirror, id)
 		}
 		return
 	})

@@ -3,6 +3,7 @@ package coordinatortest
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -25,6 +26,7 @@ type Memory struct {
 type stored struct {
 	snapshot          []coordinator.Op
 	previous, changes [][]coordinator.Op
+	sequence          uint64 // Of the last change.
 }
 
 // Survivor notes what is stored now. The returned function is a forced recovery
@@ -32,7 +34,7 @@ type stored struct {
 func (m *Memory) Survivor() (recoverFrom func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	known := stored{m.snapshot, m.previous, slices.Clone(m.changes)}
+	known := stored{m.snapshot, m.previous, slices.Clone(m.changes), m.sequence}
 	return func() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -41,20 +43,47 @@ func (m *Memory) Survivor() (recoverFrom func()) {
 	}
 }
 
+// Rebuild ends the current term, and the next begins with that state.
+func (m *Memory) Rebuild(rebuild coordinator.Rebuild) (err error) {
+	decode := func(encoded []byte) (ops []coordinator.Op) {
+		err = errors.Join(err, coordinator.DecodeOps(encoded, func(op coordinator.Op) error {
+			ops = append(ops, op)
+			return nil
+		}))
+		return ops
+	}
+	rebuilt := stored{sequence: rebuild.State.Last()}
+	for _, chunk := range rebuild.State.Chunks {
+		rebuilt.snapshot = append(rebuilt.snapshot, decode(chunk)...)
+	}
+	for _, change := range rebuild.State.Changes {
+		rebuilt.changes = append(rebuilt.changes, decode(change))
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.current.end()
+	m.stored, m.floor = rebuilt, coordinator.Epoch(rebuild.Recovery*coordinator.RecoveryStride)
+	return err
+}
+
 // Begin ends the current term and starts the next, which lasts no longer than ctx.
 func (m *Memory) Begin(ctx context.Context) coordinator.Term {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	next := &memoryTerm{memory: m, epoch: 1}
+	next := &memoryTerm{memory: m, epoch: 1, committed: m.sequence}
 	next.ctx, next.end = context.WithCancel(ctx)
 	if m.current != nil {
 		m.current.end()
 		next.epoch = max(m.current.epoch+1, m.floor)
 	}
 	m.current = next
-	records := coordinator.Net(slices.Concat(m.snapshot, slices.Concat(m.previous...)))
-	m.stored = stored{snapshot: slices.DeleteFunc(records, func(op coordinator.Op) bool { return op.Value == nil }), previous: m.changes}
+	m.stored = stored{snapshot: fold(m.snapshot, m.previous), previous: m.changes, sequence: m.sequence}
 	return next
+}
+
+func fold(snapshot []coordinator.Op, changes [][]coordinator.Op) []coordinator.Op {
+	records := coordinator.Net(slices.Concat(snapshot, slices.Concat(changes...)))
+	return slices.DeleteFunc(records, func(op coordinator.Op) bool { return op.Value == nil })
 }
 
 // Load gives the followers what a standby would have been given, had it started with the term
@@ -77,6 +106,7 @@ type memoryTerm struct {
 	ctx       context.Context
 	end       context.CancelFunc
 	submitted []coordinator.Op
+	committed uint64
 }
 
 func (t *memoryTerm) Epoch() coordinator.Epoch { return t.epoch }
@@ -96,7 +126,41 @@ func (t *memoryTerm) Sync(context.Context) error {
 	}
 	if len(t.submitted) > 0 {
 		t.memory.changes = append(t.memory.changes, coordinator.Net(t.submitted))
+		t.memory.sequence++
+		t.committed++
 	}
 	t.submitted = nil
 	return nil
+}
+
+func (t *memoryTerm) Committed() uint64 {
+	t.memory.mu.Lock()
+	defer t.memory.mu.Unlock()
+	return t.committed
+}
+
+func (t *memoryTerm) Change(_ context.Context, sequence uint64) ([]byte, error) {
+	t.memory.mu.Lock()
+	defer t.memory.mu.Unlock()
+	age := int(t.committed - sequence)
+	for _, changes := range [...][][]coordinator.Op{t.memory.changes, t.memory.previous} {
+		if t.ctx.Err() == nil && age < len(changes) {
+			return coordinator.EncodeOps(changes[len(changes)-1-age]), nil
+		}
+		age -= len(changes)
+	}
+	return nil, errors.New("the change has been folded into the snapshot, or the term has ended")
+}
+
+func (t *memoryTerm) Snapshot(_ context.Context, emit func(chunk []byte) error) (sequence uint64, err error) {
+	const recordsPerChunk = 64 // Few, so that a small cluster's snapshot has several.
+	t.memory.mu.Lock()
+	known, err := t.memory.stored, t.ctx.Err()
+	t.memory.mu.Unlock()
+	for records := range slices.Chunk(fold(known.snapshot, slices.Concat(known.previous, known.changes)), recordsPerChunk) {
+		if err == nil {
+			err = emit(coordinator.EncodeOps(records))
+		}
+	}
+	return known.sequence, err
 }

@@ -81,7 +81,11 @@ type Coordinator struct {
 	waiting      atomic.Pointer[string]
 	permit       atomic.Pointer[permit]
 	startFailure atomic.Pointer[startFailure]
+	haltedUntil  atomic.Pointer[time.Time]
 	abdicate     chan struct{}
+
+	replacing sync.Mutex // Held while the next disk is built, and before diskMu.
+	received  []byte     // The pieces of a rebuild so far.
 
 	diskMu    sync.Mutex // Held while the disk is read, or replaced and started.
 	inspected *report    // Of the disk, while etcd does not run on it.
@@ -104,6 +108,8 @@ func New(config Config) (*Coordinator, error) {
 	c.setWaiting(askingOthers)
 	coordinator.Hello.Serve(config.Endpoint, c.serveHello)
 	coordinator.ForceRecovery.Serve(config.Endpoint, c.serveForceRecovery)
+	coordinator.Halt.Serve(config.Endpoint, c.serveHalt)
+	coordinator.Install.Serve(config.Endpoint, c.serveInstall)
 	coordinator.Founding.Serve(config.Endpoint, c.serveFounding)
 	tellOfTerm.Serve(config.Endpoint, c.serveTerm)
 	askForReport.Serve(config.Endpoint, c.serveReport)
@@ -113,7 +119,7 @@ func New(config Config) (*Coordinator, error) {
 }
 
 // Run rejoins the others and then takes part, until ctx ends or the member fails. Whenever
-// its disk turns out to be damaged, it rejoins as if it had been restarted.
+// its disk turns out to be damaged, or it is halted, it rejoins as if it had been restarted.
 func (c *Coordinator) Run(ctx context.Context) error {
 	defer c.exports.closeAll()
 	for {
@@ -125,21 +131,23 @@ func (c *Coordinator) Run(ctx context.Context) error {
 		m := c.member.Load()
 		c.setWaiting("no leader is elected; that takes a majority of the coordinators")
 		err := c.takePart(ctx, m)
-		if m.leads() {
+		if m.leads() && err != errHalted {
 			c.handOver(context.WithoutCancel(ctx), m, toAny)
 		}
-		if !errors.Is(err, errDamaged) {
+		if !errors.Is(err, errDamaged) && err != errHalted {
 			m.stop()
 			return err
 		}
-		c.config.Log.Error("this coordinator stops voting, and will copy the state from the others", "error", err)
+		if err != errHalted {
+			c.config.Log.Error("this coordinator stops voting, and will copy the state from the others", "error", err)
+		}
 		if discardErr := c.discard(m); discardErr != nil {
 			return fmt.Errorf("%w, and %w", err, discardErr)
 		}
 	}
 }
 
-// discard stops a damaged member, and leaves its disk to be inspected again.
+// discard stops a member, and leaves its disk to be inspected again.
 func (c *Coordinator) discard(m *member) error {
 	c.diskMu.Lock()
 	defer c.diskMu.Unlock()

@@ -35,6 +35,9 @@ func (c *Coordinator) takePart(ctx context.Context, m *member) error {
 		if err := c.checkSeat(); err != nil {
 			return err
 		}
+		if c.halted() {
+			return errHalted
+		}
 		current = c.review(ctx, m, current)
 		pause := standbyCheckInterval
 		if current != nil || m.leads() && c.trouble(m) == "" {

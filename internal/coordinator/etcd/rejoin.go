@@ -55,6 +55,9 @@ func (c *Coordinator) rejoin(ctx context.Context) error {
 			return err
 		}
 		d := decide(reports, self, c.permitted())
+		if c.halted() {
+			d = decision{reason: errHalted.Error()}
+		}
 		if d.reason != reason {
 			reason, since, logged = d.reason, time.Now(), time.Time{}
 		}
@@ -166,6 +169,11 @@ var errNoImage = errors.New("no usable copy of the state")
 
 // catchUp obtains the image that d names, installs it and starts etcd.
 func (c *Coordinator) catchUp(ctx context.Context, d decision, donor report) error {
+	c.replacing.Lock()
+	defer c.replacing.Unlock()
+	if c.halted() { // Since the decision was made.
+		return fmt.Errorf("%w: %v", errNoImage, errHalted)
+	}
 	began := time.Now()
 	roster := c.config.Roster.Current()
 	im, source := foundingImage(), "nobody: the cluster is new"
@@ -202,6 +210,7 @@ func (c *Coordinator) catchUp(ctx context.Context, d decision, donor report) err
 func (c *Coordinator) serveForceRecovery(_ context.Context, recovery uint64) (rpc.None, error) {
 	c.config.Log.Warn("an operator has allowed a recovery that may lose committed changes", "recovery", recovery)
 	c.permit.Store(&permit{recovery, time.Now().Add(permitDuration)})
+	c.haltedUntil.Store(nil)
 	return rpc.None{}, nil
 }
 

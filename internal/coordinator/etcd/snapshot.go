@@ -8,7 +8,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"strake/internal/coordinator"
 	"strake/internal/wait"
 )
 
@@ -70,21 +69,11 @@ func (t *term) takeSnapshot(g guard) error {
 
 func (t *term) writeChunks(g guard) (snapshot, error) {
 	taken := snapshot{Sequence: g.Sequence, Written: g.Written}
-	var chunk opEncoder
-	flush := func() error {
-		request := putOp(chunkKey(taken.Sequence, taken.Chunks), chunk.encoded)
-		taken.Chunks, taken.Bytes, chunk = taken.Chunks+1, taken.Bytes+uint64(len(chunk.encoded)), opEncoder{}
+	err := t.member.scanChunks(t.ctx, g, func(chunk []byte) error {
+		request := putOp(chunkKey(taken.Sequence, taken.Chunks), chunk)
+		taken.Chunks, taken.Bytes = taken.Chunks+1, taken.Bytes+uint64(len(chunk))
 		return t.step(change{requests: []*pb.RequestOp{request}})
-	}
-	err := t.member.scan(t.ctx, g, func(op coordinator.Op) error {
-		if chunk.add(op); len(chunk.encoded) < snapshotChunkBytes {
-			return nil
-		}
-		return flush()
 	})
-	if err == nil {
-		err = flush()
-	}
 	return taken, err
 }
 

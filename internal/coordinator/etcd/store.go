@@ -63,7 +63,7 @@ func (m *member) readOps(ctx context.Context, base snapshot, key string, visit f
 	if err != nil {
 		return err
 	}
-	return decodeOps(encoded, visit)
+	return coordinator.DecodeOps(encoded, visit)
 }
 
 func (m *member) explainAbsence(ctx context.Context, base snapshot, key string) error {
@@ -119,4 +119,19 @@ func (m *member) scan(ctx context.Context, g guard, visit func(coordinator.Op) e
 		err = visitChanged()
 	}
 	return err
+}
+
+// scanChunks is scan, with the records encoded in chunks. It emits at least one.
+func (m *member) scanChunks(ctx context.Context, g guard, emit func(chunk []byte) error) error {
+	var chunk coordinator.OpEncoder
+	err := m.scan(ctx, g, func(op coordinator.Op) (err error) {
+		if chunk.Add(op); len(chunk.Encoded) >= snapshotChunkBytes {
+			err, chunk = emit(chunk.Encoded), coordinator.OpEncoder{}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return emit(chunk.Encoded)
 }

@@ -89,6 +89,21 @@ func (t *term) end(cause error) {
 func (t *term) Epoch() coordinator.Epoch { return t.epoch }
 func (t *term) Context() context.Context { return t.ctx }
 
+func (t *term) Committed() uint64 { return t.committed().Sequence }
+
+func (t *term) Change(ctx context.Context, sequence uint64) ([]byte, error) {
+	kv, err := t.member.first(ctx, []byte(changeKey(sequence)), nil)
+	if kv == nil {
+		return nil, cmp.Or(err, errOvertaken)
+	}
+	return openRecord(kv.Key, kv.Value)
+}
+
+func (t *term) Snapshot(ctx context.Context, emit func(chunk []byte) error) (uint64, error) {
+	g := t.committed()
+	return g.Sequence, t.member.scanChunks(ctx, g, emit)
+}
+
 func (t *term) Submit(ops ...coordinator.Op) {
 	if len(ops) == 0 {
 		return
@@ -200,7 +215,7 @@ func (t *term) committed() guard {
 }
 
 func (t *term) commit(ctx context.Context, c change) error {
-	last, encoded := t.committed(), encodeOps(coordinator.Net(c.ops))
+	last, encoded := t.committed(), coordinator.EncodeOps(coordinator.Net(c.ops))
 	next := guard{
 		Epoch: t.epoch, Founding: t.founding, Sequence: last.Sequence + 1, Written: last.Written + uint64(len(encoded)),
 		Snapshot: *cmp.Or(c.snapshot, &last.Snapshot),

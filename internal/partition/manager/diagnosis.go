@@ -31,14 +31,15 @@ const (
 type ailment string
 
 const (
-	healthy        ailment = ""
-	neverAssigned  ailment = "it has had no owner"
-	ownerDown      ailment = "its owner is down"
-	ownerLimps     ailment = "its owner is limping"
-	ownerRestarted ailment = "its owner has restarted"
-	notReported    ailment = "its owner no longer reports it"
-	cannotWrite    ailment = "its owner cannot write, though others could"
-	handoverStuck  ailment = "its owner is taking too long to open or close it"
+	healthy          ailment = ""
+	neverAssigned    ailment = "it has had no owner"
+	ownerDown        ailment = "its owner is down"
+	ownerLimps       ailment = "its owner is limping"
+	ownerRestarted   ailment = "its owner has restarted"
+	notReported      ailment = "its owner no longer reports it"
+	cannotWrite      ailment = "its owner cannot write, though others could"
+	handoverStuck    ailment = "its owner is taking too long to open or close it"
+	predatesRecovery ailment = "the coordinators have been recovered"
 )
 
 // blamesLiveOwner reports whether the ailment is only that a live owner is slow.

@@ -19,6 +19,10 @@ const (
 
 	// outageAftermath is how long after an outage a failure is still put down to it.
 	outageAftermath = time.Second
+
+	// After a forced recovery every range needs a new owner. They take turns, since so many
+	// takeovers at once would starve the managers of heartbeats, and all time out.
+	maxRecoveringAtOnce = 512
 )
 
 // reconcile compares each range with what is known of its owner, and starts
@@ -31,10 +35,12 @@ func (m *Manager) reconcile(now time.Time) {
 	climate := m.survey(now)
 	var homeless []int
 	var ailments []ailment
+	busy := m.countBusy()
 	for i, r := range m.ranges {
 		switch ailment := r.diagnose(climate); {
 		case ailment == healthy:
 		case climate.widespread && ailment.blamesLiveOwner() && !m.relief.covers(r.owner, now):
+		case ailment == predatesRecovery && busy+len(homeless) >= maxRecoveringAtOnce:
 		case r.busy():
 			r.interrupt(errors.New(string(ailment)))
 		case now.Sub(r.failedAt) >= r.retryDelay(climate):
@@ -48,6 +54,15 @@ func (m *Manager) reconcile(now time.Time) {
 	if len(m.settings.Drains) > 0 {
 		m.evacuate(now)
 	}
+}
+
+func (m *Manager) countBusy() (n int) {
+	for _, r := range m.ranges {
+		if r.busy() {
+			n++
+		}
+	}
+	return n
 }
 
 // awaitsServers reports whether a new manager has yet to hear from servers that are probably well. The

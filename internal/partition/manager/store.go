@@ -127,7 +127,7 @@ func (m *Manager) inherit(stored record) {
 	}
 	// Its owner may be writing to a log of which the record is lost, and that no later owner would read.
 	if r.owner != nil && uint64(r.Epoch) < m.term.Epoch().Floor() {
-		r.lost = "the coordinators have been recovered"
+		r.lost = string(predatesRecovery)
 	}
 	m.ranges = append(m.ranges, r)
 	m.byID[r.ID] = r

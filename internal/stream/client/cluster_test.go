@@ -50,7 +50,7 @@ func newCluster(ctx context.Context, t *testing.T) *cluster {
 		delay, _ := c.delays.LoadOrStore(from, time.Duration(0))
 		return hopLatency + delay.(time.Duration)
 	})
-	service := manager.NewService(manager.Config{Endpoint: c.listen(ctx, managerAddr), Log: quiet})
+	service := manager.NewService(manager.Config{Endpoint: c.listen(ctx, managerAddr), Log: quiet, NoMirror: true})
 	streams, err := service.Standby().Lead(new(coordinatortest.Memory).Begin(ctx))
 	c.must(err)
 	c.must(streams.Relink(nil, []stream.SetID{storySet}))

@@ -156,8 +156,25 @@ func (n *Node) inventory(manager coordinator.Epoch) (states []stream.ReplicaStat
 	for _, s := range n.stores() {
 		states = append(states, s.inventory()...)
 	}
+	states = slices.DeleteFunc(states, func(r stream.ReplicaState) bool { return r.Extent >= stream.FirstMirrorID })
 	slices.SortFunc(states, func(a, b stream.ReplicaState) int { return cmp.Or(cmp.Compare(a.Extent, b.Extent), compareWorth(b, a)) })
 	return slices.CompactFunc(states, func(a, b stream.ReplicaState) bool { return a.Extent == b.Extent }), nil
+}
+
+func (n *Node) listMirror(rpc.None) (stream.MirrorReport, error) {
+	report := stream.MirrorReport{Founding: n.config.Endpoint.Identity().Founding}
+	for _, s := range n.stores() {
+		report.Manager = max(report.Manager, s.managerEpoch())
+		report.DiskFailed = report.DiskFailed || s.status().Failure != ""
+		for _, r := range s.inventory() {
+			if r.Extent >= stream.FirstMirrorID {
+				report.Replicas = append(report.Replicas, r)
+			} else {
+				report.DataBytes += r.Length
+			}
+		}
+	}
+	return report, nil
 }
 
 // compareWorth orders two replicas of one extent.

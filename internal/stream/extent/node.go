@@ -108,6 +108,7 @@ func (n *Node) register() {
 	serve(n, stream.Settle, n.settle)
 	serve(n, stream.Copy, n.copyExtent)
 	serve(n, stream.Inventory, n.inventory)
+	serve(n, stream.ListMirror, n.listMirror)
 	serve(n, stream.Inspect, n.inspect)
 }
 

@@ -102,7 +102,7 @@ func (m *Manager) preview(_ context.Context, id stream.SetID) (stream.SetState, 
 }
 
 func (m *Manager) confirm(ctx context.Context, owner stream.Owner) (rpc.None, error) {
-	return rpc.None{}, m.decide(ctx, func() error {
+	return rpc.None{}, m.consult(ctx, func() error {
 		_, err := m.owned(owner)
 		return err
 	})

@@ -128,7 +128,7 @@ func (m *Manager) newID(ctx context.Context) (stream.ExtentID, error) {
 	if id < durable {
 		return id, nil
 	}
-	if err := m.term.Sync(ctx); err != nil {
+	if err := m.mirror.Term.Sync(ctx); err != nil { // A rebuild passes every ID, and so needs no record of this.
 		return 0, err
 	}
 	m.locked(func() { m.ids.durable = max(m.ids.durable, reserved) })

@@ -24,7 +24,7 @@ func (m *Manager) condemn(e *extent) {
 }
 
 func (m *Manager) hold(ctx context.Context, ids []stream.ExtentID) (rpc.None, error) {
-	return rpc.None{}, m.decide(ctx, func() error {
+	return rpc.None{}, m.consult(ctx, func() error {
 		for _, id := range ids {
 			if e := m.extents[id]; e != nil {
 				m.heldUntil[e] = m.now + stream.HoldDuration

@@ -12,7 +12,7 @@
 // node into line with the record (settle.go, inventory.go).
 //
 // Invariants:
-//  1. No answer and no command rests on a change that is not yet durable.
+//  1. No answer and no command rests on a change that is not yet durable, and mirrored on the nodes.
 //  2. An extent ID is used once, even if its extent is never recorded.
 //  3. A replica is recorded only after it exists, in a rack of its own.
 //  4. A sealed length is recorded once, after the writer's leases have run out.
@@ -38,6 +38,7 @@ import (
 	"strake/internal/health"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/stream/mirror"
 	"strake/internal/wait"
 )
 
@@ -48,6 +49,9 @@ type Config struct {
 	Endpoint *rpc.Endpoint
 	Health   *health.Judge // Started for each term before the manager is. If nil, only heartbeats count.
 	Log      *slog.Logger
+
+	// NoMirror keeps the manager's own writes off the nodes' disks, for tests that time those exactly.
+	NoMirror bool
 }
 
 // Service answers the stream manager's procedures on one coordinator, through
@@ -87,7 +91,8 @@ func NewService(config Config) *Service {
 
 // Manager is the stream manager of one term.
 type Manager struct {
-	term     coordinator.Term
+	term     coordinator.Term // It is the mirror, so nothing is acted on that the extent nodes could not rebuild.
+	mirror   *mirror.Mirror
 	endpoint *rpc.Endpoint
 	judge    *health.Judge
 	log      *slog.Logger
@@ -156,6 +161,9 @@ func (m *Manager) begin(term coordinator.Term) {
 	m.ids = idSource{first: first, next: first, reserved: first, durable: first}
 }
 
+// Term returns the manager's term, whose Sync also waits until the extent nodes have mirrored the changes.
+func (m *Manager) Term() coordinator.Term { return m.term }
+
 func (m *Manager) run() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
@@ -204,6 +212,13 @@ func (m *Manager) decide(ctx context.Context, step func() error) (err error) {
 		return syncErr
 	}
 	return err
+}
+
+// consult is decide for a step that changes nothing stored, and whose answer no write builds on. It does
+// not wait for the mirror, so reads and operators are served at once while no node can write.
+func (m *Manager) consult(ctx context.Context, step func() error) (err error) {
+	m.locked(func() { err = step() })
+	return cmp.Or(m.mirror.Term.Sync(ctx), err)
 }
 
 // command calls a node, for no longer than timeout.

@@ -36,8 +36,8 @@ type node struct {
 	replicas     []*extent
 	openReplicas int64
 	sealedBytes  int64
-	unexplained  []stream.ExtentID // As of its last inventory.
-	oldLeasesEnd time.Time         // Of writers from before a forced recovery; zero until this term has fenced them here.
+	unexplained  []stream.ReplicaState // As of its last inventory.
+	oldLeasesEnd time.Time             // Of writers from before a forced recovery; zero until this term has fenced them here.
 
 	// These come from its last heartbeat, and are zero before the term's first.
 	boot                 uint64
@@ -171,10 +171,13 @@ func (m *Manager) countRacks(qualifies func(*node) bool) int {
 	return len(found)
 }
 
-// Writable reports whether three racks have a node that can take new extents.
-// It does not block.
+// Writable reports whether three racks have a node that can take new extents, and no takeover
+// must wait for the writers from before a forced recovery. It does not block.
 func (m *Manager) Writable() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.forgottenBelow() > 0 && m.countRacks((*node).mayServeOldOwner) == stream.Replicas && m.somePredatesRecovery() {
+		return false
+	}
 	return m.countRacks(func(n *node) bool { return n.eligible() && n.state == liveness.Up }) == stream.Replicas
 }

@@ -24,14 +24,16 @@ func (m *Manager) announce(format string, args ...any) {
 }
 
 func (m *Manager) status(ctx context.Context, _ rpc.None) (status stream.ClusterStatus, err error) {
-	err = m.decide(ctx, func() error {
+	err = m.consult(ctx, func() error {
 		status = stream.ClusterStatus{
 			Manager: m.term.Epoch(), Extents: m.counts, Repair: m.repairProgress(), Full: m.full, Events: slices.Clone(m.events),
 			BalanceBytesLeft: m.repair.balanceBytesLeft, Unfenced: nodeIDs(m.unfenced()),
 		}
 		status.RoomBytes, status.RoomKnown = m.room()
 		for _, n := range m.nodes {
-			status.Unexplained += int64(len(n.unexplained))
+			for _, replica := range n.unexplained {
+				status.Unexplained, status.UnexplainedBytes = status.Unexplained+1, status.UnexplainedBytes+replica.Length
+			}
 			if !n.reconciled { // Its replicas are presumed good, but must not be reported so.
 				status.Extents.UnderReplicated = max(status.Extents.UnderReplicated, int64(len(n.replicas)))
 			}
@@ -43,12 +45,13 @@ func (m *Manager) status(ctx context.Context, _ rpc.None) (status stream.Cluster
 		}
 		return nil
 	})
+	status.Mirror = m.mirror.Status()
 	slices.SortFunc(status.Nodes, func(a, b stream.NodeStatus) int { return cmp.Compare(a.Node.ID, b.Node.ID) })
 	return status, err
 }
 
 func (m *Manager) openLogs(ctx context.Context, id stream.SetID) (logs []stream.Extent, err error) {
-	err = m.decide(ctx, func() error {
+	err = m.consult(ctx, func() error {
 		s := m.sets[id]
 		if s == nil {
 			return rpc.Errorf(rpc.NotFound, "set %d does not exist", id)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"strake/internal/coordinator"
 	"strake/internal/coordinator/liveness"
 	"strake/internal/health"
 	"strake/internal/stream"
@@ -161,4 +162,20 @@ func place(nodes []*node, w wishes, taken racks, tried []*node, now time.Duratio
 		chosen, taken = append(chosen, n), append(taken, n.Rack)
 	}
 	return chosen
+}
+
+// mirrorNodes lists those that may hold the mirror. Slow and departing ones will do if the rest are in too few racks.
+func (m *Manager) mirrorNodes() (members []coordinator.Member) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	limit := slow
+	if m.countRacks(func(n *node) bool { return objectionTo(n, m.now) < limit }) < stream.Replicas {
+		limit = suspected
+	}
+	for _, n := range m.nodes {
+		if objectionTo(n, m.now) < limit {
+			members = append(members, n.Member)
+		}
+	}
+	return members
 }

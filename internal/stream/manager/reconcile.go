@@ -21,7 +21,7 @@ type reconciliation struct {
 	lapses int
 	held   []stream.ReplicaState
 
-	unexplained []stream.ExtentID
+	unexplained []stream.ReplicaState
 	missing     int
 }
 
@@ -67,13 +67,13 @@ func (r *reconciliation) checkHeld(held []stream.ReplicaState) {
 		case e == nil && (m.deleted.has(id) || id >= m.forgottenBelow() && holdsNothing(replica)):
 			n.discard(id, false)
 		case e == nil:
-			r.unexplained = append(r.unexplained, id)
+			r.unexplained = append(r.unexplained, replica)
 		case e.slot(n) < 0:
 			n.discard(id, e.sealed && !replica.Damaged && replica.Length >= e.length)
 		default:
 			m.reconcileReplica(e, n, replica)
 			if e.unclaimed() {
-				r.unexplained = append(r.unexplained, id)
+				r.unexplained = append(r.unexplained, replica)
 			}
 		}
 	}

@@ -72,18 +72,22 @@ func (m *Manager) predatesRecovery(s *set) bool {
 	return max(uint64(s.id), uint64(s.epoch)) < m.term.Epoch().Floor()
 }
 
+func (m *Manager) somePredatesRecovery() bool {
+	for _, s := range m.sets {
+		if m.predatesRecovery(s) {
+			return true
+		}
+	}
+	return false
+}
+
 // unfenced lists the nodes for which takeovers will wait until one returns, or an operator writes them off.
 func (m *Manager) unfenced() (nodes []*node) {
 	awaited := func(n *node) bool { return !n.present() && n.oldLeasesEnd.IsZero() && n.mayServeOldOwner() }
-	if m.forgottenBelow() == 0 || m.countRacks(awaited) < stream.Replicas {
+	if m.forgottenBelow() == 0 || m.countRacks(awaited) < stream.Replicas || !m.somePredatesRecovery() {
 		return nil
 	}
-	for _, s := range m.sets {
-		if m.predatesRecovery(s) {
-			return slices.DeleteFunc(slices.Clone(m.nodes), func(n *node) bool { return !awaited(n) })
-		}
-	}
-	return nil
+	return slices.DeleteFunc(slices.Clone(m.nodes), func(n *node) bool { return !awaited(n) })
 }
 
 func nodeIDs(nodes []*node) (ids []string) {

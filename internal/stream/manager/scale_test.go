@@ -17,6 +17,7 @@ import (
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
+	"strake/internal/wire"
 )
 
 // scale is the size of a simulated cluster. Each set has three open extents:
@@ -107,8 +108,13 @@ func simulate[Request, Response any](f *fleet, n *simulated, procedure rpc.Proce
 
 func (f *fleet) run(n *simulated) {
 	n.endpoint = f.network.Endpoint(f, n.member.Addr)
+	for _, method := range []rpc.Method{stream.Append, rpc.Method(stream.Vouch)} { // Only the mirror makes these calls.
+		n.endpoint.Handle(method, func(call rpc.Call, _ []byte) { call.Reply(wire.Marshal(rpc.None{})) })
+	}
 	simulate(f, n, stream.Create, 0, func(request stream.CreateRequest) (_ rpc.None) {
-		n.replicas[request.Extents[0]] = stream.ReplicaState{Extent: request.Extents[0], Writable: true}
+		if id := request.Extents[0]; id < stream.FirstMirrorID {
+			n.replicas[id] = stream.ReplicaState{Extent: id, Writable: true}
+		}
 		return
 	})
 	simulate(f, n, stream.Fence, 0, func(request stream.FenceRequest) (reports []stream.FenceReport) {

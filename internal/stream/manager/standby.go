@@ -10,6 +10,7 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/stream"
+	"strake/internal/stream/mirror"
 	"strake/internal/wire"
 )
 
@@ -19,6 +20,7 @@ type Standby struct {
 	service *Service
 	m       *Manager // It has no term yet, and only its stored fields and its counts are kept true.
 
+	mirror    mirror.Standby
 	nodes     map[uint64]*node
 	slabs     extentSlabs
 	unsettled map[*extent]bool // Open, doubtful or dropped: those that a new term must look at.
@@ -42,7 +44,12 @@ func (s *Standby) Lead(term coordinator.Term) (*Manager, error) {
 		return nil, fmt.Errorf("the stream manager's state is incomplete: %w", err)
 	}
 	m := s.m
-	m.begin(term)
+	config := mirror.Config{Endpoint: m.endpoint, Log: m.log, Nodes: m.mirrorNodes}
+	if s.service.config.NoMirror {
+		config.Nodes = func() []coordinator.Member { return nil }
+	}
+	m.mirror = s.mirror.Lead(term, config)
+	m.begin(m.mirror)
 	for _, n := range slices.SortedFunc(maps.Values(s.nodes), func(a, b *node) int { return cmp.Compare(a.number, b.number) }) {
 		m.addNode(n)
 	}
@@ -61,6 +68,7 @@ func (s *Standby) Lead(term coordinator.Term) (*Manager, error) {
 		"term", term.Epoch(), "nodes", len(m.nodes), "sets", len(m.sets), "extents", len(m.extents))
 	s.service.office.Occupy(term, m)
 	go m.run()
+	go m.mirror.Run()
 	return m, nil
 }
 
@@ -82,7 +90,7 @@ func (s *Standby) checkWhole() error {
 // Apply implements coordinator.Follower.
 func (s *Standby) Apply(op coordinator.Op) error {
 	if !strings.HasPrefix(op.Key, keyPrefix) {
-		return nil
+		return s.mirror.Apply(op)
 	}
 	recordType, number, err := parseKey(op.Key)
 	if err == nil && op.Value == nil {

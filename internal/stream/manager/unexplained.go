@@ -35,8 +35,8 @@ func (m *Manager) dropUnexplained(ctx context.Context, _ rpc.None) (dropped int6
 			if !n.present() {
 				continue
 			}
-			for _, id := range n.unexplained {
-				if e := m.extents[id]; e == nil {
+			for _, replica := range n.unexplained {
+				if e, id := m.extents[replica.Extent], replica.Extent; e == nil {
 					m.term.Submit(m.deleted.add(id)...)
 					n.discard(id, false)
 				} else if e.unclaimed() {

@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+	"strake/internal/stream/mirror"
+	"strake/internal/wait"
+	"strake/internal/wire"
+)
+
+const (
+	rebuildPieceBytes = 4 << 20
+	rebuildTimeout    = 5 * time.Minute
+)
+
+// ReadMirror asks every extent node for what it holds of the managers' state.
+func (c *Client) ReadMirror(ctx context.Context) (mirror.Finding, error) {
+	var nodes []coordinator.Member
+	for _, n := range c.Cluster.Nodes {
+		if n.Has(Extent) {
+			nodes = append(nodes, coordinator.Member{ID: n.ID, Rack: n.Rack, Addr: n.Addr})
+		}
+	}
+	return mirror.Read(ctx, c.Endpoint, nodes)
+}
+
+// Rebuild makes the coordinators go on from that state, and returns once one of them leads. If it is interrupted it can be repeated.
+func (c *Client) Rebuild(ctx context.Context, rebuild coordinator.Rebuild) error {
+	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
+	defer cancel()
+	var seats []coordinator.Seat
+	for _, state := range c.Coordinators(ctx) {
+		if state.Err == nil {
+			seats, rebuild.Recovery = append(seats, state.Seat), max(rebuild.Recovery, state.Condition.Recoveries+1)
+		}
+	}
+	if quorum := c.Roster.Current().Quorum(); len(seats) < quorum {
+		return fmt.Errorf("%d coordinators must be running, with empty disks if need be, and %d are", quorum, len(seats))
+	}
+	err := tellEach(ctx, c, seats, coordinator.Halt, rebuild.Founding)
+	encoded := wire.Marshal(rebuild)
+	for offset := 0; err == nil && offset < len(encoded); offset += rebuildPieceBytes {
+		piece := coordinator.Piece{Offset: offset, TotalBytes: len(encoded), Bytes: encoded[offset:min(offset+rebuildPieceBytes, len(encoded))]}
+		err = tellEach(ctx, c, seats, coordinator.Install, piece)
+	}
+	if err == nil {
+		err = tellEach(ctx, c, seats, coordinator.ForceRecovery, rebuild.Recovery)
+	}
+	for err == nil && c.AwaitLeader(ctx) != nil { // A large state takes a while to load.
+		err = wait.Sleep(ctx, retryPause)
+	}
+	return err
+}
+
+func tellEach[Request any](ctx context.Context, c *Client, seats []coordinator.Seat, p rpc.Procedure[Request, rpc.None], request Request) error {
+	var calls errgroup.Group
+	for _, seat := range seats {
+		calls.Go(func() error {
+			_, err := p.Call(ctx, c.Endpoint.Peer(seat.Addr), request)
+			return err
+		})
+	}
+	return calls.Wait()
+}

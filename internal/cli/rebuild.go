@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"strake/internal/admin"
+	"strake/internal/coordinator"
+	"strake/internal/stream/mirror"
+)
+
+type rebuildReport struct {
+	Rebuilt    bool     `json:"rebuilt"`
+	LastChange uint64   `json:"last_change"`
+	Doubt      string   `json:"doubt,omitempty"`
+	Unread     []string `json:"unread"`
+	Strangers  []string `json:"strangers"`
+}
+
+func rebuildCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "rebuild", Short: "Give coordinators that have lost their disks the metadata that the storage nodes keep", Args: cobra.NoArgs,
+		Long: `Give coordinators that have lost their disks the metadata that the storage nodes keep.
+
+Start every storage node that you have, and a majority of the coordinators, with empty disks where
+need be. It does not matter if those have begun an empty cluster. Their state is replaced, every
+range gets a new owner, and no epoch or ID is used twice. It is refused while the coordinators
+have the cluster's metadata and a leader. If it is interrupted, run it again.
+
+No acknowledged write is lost if the nodes that cannot be read are all in one rack. If they are in
+more, the latest changes may be on just those, and this goes on only with --accept-data-loss.
+Once every node is up, strake status then says writes-forgotten if any writes were.`,
+	}
+	dryRun := cmd.Flags().Bool("dry-run", false, "only read the storage nodes, which is harmless at any time")
+	accepted := cmd.Flags().Bool("accept-data-loss", false, "go on even if the latest changes may be missing")
+	return onCluster(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		found, err := client.ReadMirror(cmd.Context())
+		if err != nil {
+			return fmt.Errorf("%w; these could not be read: %s", err, strings.Join(memberIDs(found.Unread), ", "))
+		}
+		r := rebuildReport{!*dryRun, found.State.Last(), doubtAbout(found), memberIDs(found.Unread), memberIDs(found.Strangers)}
+		if r.Rebuilt && r.Doubt != "" && !*accepted {
+			return fmt.Errorf("%s: bring back %s, or else give --accept-data-loss", r.Doubt, strings.Join(r.Unread, ", "))
+		}
+		if r.Rebuilt {
+			if err := client.Rebuild(cmd.Context(), found.Rebuild); err != nil {
+				return err
+			}
+		}
+		return show(cmd, r, r.write)
+	})
+}
+
+func doubtAbout(found mirror.Finding) string {
+	if found.Gap {
+		return fmt.Sprintf("the changes that follow number %d are missing, though later ones are not", found.State.Last())
+	}
+	if racks := found.UnreadRacks(); len(racks) > 1 {
+		return fmt.Sprintf("the latest changes may be missing, since nodes in %d racks could not be read", len(racks))
+	}
+	return ""
+}
+
+func (r rebuildReport) write(w io.Writer) {
+	fmt.Fprintf(w, "The storage nodes hold the metadata up to change %d.\n", r.LastChange)
+	if len(r.Unread) > 0 {
+		fmt.Fprintf(w, "Not read: %s.\n", strings.Join(r.Unread, ", "))
+	}
+	if r.Doubt != "" {
+		fmt.Fprintf(w, "Note that %s.\n", r.Doubt)
+	}
+	if r.Rebuilt {
+		fmt.Fprintln(w, "The coordinators have it, and a leader. All is back once strake status shows every range served.")
+	}
+	if len(r.Strangers) > 0 {
+		fmt.Fprintf(w, "These joined the empty cluster that the coordinators began: %s. Stop them, empty their disks, and start them after the rebuild.\n",
+			strings.Join(r.Strangers, ", "))
+	}
+}
+
+func memberIDs(members []coordinator.Member) []string {
+	ids := []string{}
+	for _, member := range members {
+		ids = append(ids, member.ID)
+	}
+	return ids
+}

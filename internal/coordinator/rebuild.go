@@ -1,0 +1,54 @@
+package coordinator
+
+import (
+	"context"
+
+	"strake/internal/rpc"
+)
+
+// History lets a term's leader read back what has been committed, to keep a copy elsewhere.
+// Changes are numbered from the cluster's founding, and are encoded by an OpEncoder.
+type History interface {
+	// Committed is the number of the last change that is known to be durable. It covers every Sync that has returned.
+	Committed() uint64
+
+	// Change returns a committed change. It fails if that has been folded into a snapshot.
+	Change(ctx context.Context, sequence uint64) ([]byte, error)
+
+	// Snapshot emits, in chunks, all records as they stood after the change that it returns.
+	// That change is no earlier than Committed was when it began.
+	Snapshot(ctx context.Context, emit func(chunk []byte) error) (sequence uint64, err error)
+}
+
+// State is all that the managers have stored: a snapshot, and every change since.
+type State struct {
+	Sequence        uint64 // Of the last change in the snapshot.
+	Chunks, Changes [][]byte
+}
+
+// Last is the number of the last change.
+func (s State) Last() uint64 { return s.Sequence + uint64(len(s.Changes)) }
+
+// Rebuild is what coordinators that have lost their disks are given to go on from.
+type Rebuild struct {
+	Founding uint64 // That of the cluster's storage nodes.
+	Recovery uint64 // As for ForceRecovery.
+	State    State
+}
+
+// The steps of a rebuild, each of which is taken with all coordinators that answer before the next.
+// ForceRecovery is the last.
+var (
+	// Halt stops a coordinator from voting until ForceRecovery, or for some minutes. It takes the storage
+	// nodes' founding, and is refused by a coordinator that still has that cluster's state and a leader.
+	Halt = rpc.Procedure[uint64, rpc.None]{ID: 0x0107, Name: "coordinator.halt"}
+
+	// Install gives a halted coordinator the next piece of an encoded Rebuild. With the last, that replaces its disk's state.
+	Install = rpc.Procedure[Piece, rpc.None]{ID: 0x0108, Name: "coordinator.install", Lane: rpc.Bulk}
+)
+
+// Piece is the argument of Install.
+type Piece struct {
+	Offset, TotalBytes int
+	Bytes              []byte
+}

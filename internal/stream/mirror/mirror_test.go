@@ -1,0 +1,230 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/coordinator/coordinatortest"
+	"strake/internal/disk/disktest"
+	"strake/internal/rpc"
+	"strake/internal/rpc/rpctest"
+	"strake/internal/stream"
+	"strake/internal/stream/extent"
+	"strake/test/must"
+)
+
+var quiet = slog.New(slog.DiscardHandler)
+
+// cluster is a mirror and real extent nodes, one in each rack, in virtual time.
+type cluster struct {
+	*testing.T
+	network  *rpctest.Network
+	endpoint *rpc.Endpoint
+	store    coordinatortest.Memory
+	mirror   *Mirror
+	endTerm  context.CancelFunc
+	members  []coordinator.Member
+	disks    map[string]*disktest.Memory
+	written  map[string]string
+}
+
+func withCluster(t *testing.T, racks int, test func(*cluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		c := &cluster{T: t, network: rpctest.NewNetwork(), disks: map[string]*disktest.Memory{}, written: map[string]string{}}
+		c.endpoint = c.network.Endpoint(t, "leader")
+		defer time.Sleep(time.Minute) // Timers that outlive their connections run out.
+		defer c.endpoint.Close()
+		defer stop()
+		for i := range racks {
+			id := string(rune('a' + i))
+			self, endpoint := coordinator.Member{ID: id, Rack: id, Addr: id}, c.network.Endpoint(t, id)
+			c.members, c.disks[id] = append(c.members, self), disktest.NewMemory(uint64(i))
+			endpoint.Identify(rpc.Identity{Founding: 1})
+			context.AfterFunc(ctx, endpoint.Close)
+			node := must.Get(extent.Open(extent.Config{
+				Self: self, Disks: []extent.Disk{{FS: must.Get(c.disks[id].Mount())}}, Endpoint: endpoint, Leader: endpoint.Peer("leader"), Log: quiet,
+			}))
+			go func() { _ = node.Run(ctx) }()
+		}
+		c.newTerm()
+		defer func() { c.endTerm() }()
+		c.write()
+		time.Sleep(3 * leastDelay)
+		test(c)
+	})
+}
+
+func (c *cluster) newTerm() {
+	ctx, end := context.WithCancel(c.Context())
+	term, standby := c.store.Begin(ctx), new(Standby)
+	must.Succeed(c, c.store.Load(standby))
+	c.mirror = standby.Lead(term, Config{Endpoint: c.endpoint, Log: quiet, Nodes: func() []coordinator.Member { return slices.Clone(c.members) }})
+	c.endTerm = end
+	go c.mirror.Run()
+}
+
+func (c *cluster) submit(bytes int) {
+	key := "key" + strconv.Itoa(len(c.written))
+	c.written[key] = fmt.Sprintf("%0*d", bytes, c.mirror.Epoch())
+	c.mirror.Submit(coordinator.Op{Key: key, Value: []byte(c.written[key])})
+}
+
+// write returns how long the Sync took.
+func (c *cluster) write() time.Duration {
+	began := time.Now()
+	c.submit(100)
+	must.Succeed(c, c.mirror.Sync(c.Context()))
+	return time.Since(began)
+}
+
+func (c *cluster) read(without ...string) Finding {
+	asked := slices.DeleteFunc(slices.Clone(c.members), func(n coordinator.Member) bool { return slices.Contains(without, n.ID) })
+	return must.Get(Read(c.Context(), c.endpoint, asked))
+}
+
+// checkWhole ends the term first, so that nothing more reaches the nodes.
+func (c *cluster) checkWhole(without ...string) {
+	c.Helper()
+	c.endTerm()
+	found, records := c.read(without...), map[string]string{}
+	for _, ops := range slices.Concat(found.State.Chunks, found.State.Changes) {
+		must.Succeed(c, coordinator.DecodeOps(ops, func(op coordinator.Op) error {
+			records[op.Key] = string(op.Value)
+			return nil
+		}))
+	}
+	if delete(records, recordKey); found.Gap || !maps.Equal(records, c.written) {
+		c.Errorf("without %v, the mirror has %d of %d records; with a gap: %t", without, len(records), len(c.written), found.Gap)
+	}
+}
+
+func TestAnyTwoRacksMayBeMissing(t *testing.T) {
+	withCluster(t, 5, func(c *cluster) {
+		for _, disk := range c.disks {
+			disk.SetLatency(5 * time.Millisecond)
+		}
+		c.submit(3 * readBytes) // One entry that takes many appends, and many reads.
+		c.write()
+		for i, a := range c.members {
+			for _, b := range c.members[:i] {
+				c.checkWhole(a.ID, b.ID)
+			}
+		}
+	})
+}
+
+func TestSlowNodesDoNotHoldUpTheManagers(t *testing.T) {
+	for slow, limit := range []time.Duration{0, 0, 3 * blockingAfter, 3 * blockingAfter} {
+		withCluster(t, 7, func(c *cluster) {
+			stalled := c.mirror.Status().Nodes[:slow]
+			for _, id := range stalled {
+				c.network.Isolate(id)
+			}
+			if took := c.write(); took > limit {
+				c.Errorf("with %d nodes stalled, a Sync took %v", slow, took)
+			}
+			time.Sleep(time.Minute)
+			if whole := c.mirror.Status().Nodes; len(whole) < stream.Replicas {
+				c.Errorf("with %v stalled, the mirror is on %v", stalled, whole)
+			}
+			c.checkWhole(stalled...)
+		})
+	}
+}
+
+func TestTheManagersGoOnWithoutAnyNodeAndTheMirrorCatchesUp(t *testing.T) {
+	withCluster(t, 4, func(c *cluster) {
+		c.network.Isolate("leader")
+		if took := c.write(); took > syncPatience+blockingAfter || len(c.mirror.Status().Nodes) > 0 {
+			c.Errorf("a Sync took %v, and the mirror is said to be on %v", took, c.mirror.Status().Nodes)
+		}
+		for range 3 { // The coordinators fold away changes that the mirror never had.
+			c.newTerm()
+			c.write()
+		}
+		c.network.Heal()
+		time.Sleep(3 * callTimeout)
+		c.checkWhole()
+	})
+}
+
+func TestANewTermSendsWhatTheLastOneHadOnlyCommitted(t *testing.T) {
+	withCluster(t, 4, func(c *cluster) {
+		c.submit(100)
+		must.Succeed(c, c.mirror.Term.Sync(c.Context()))
+		c.newTerm()
+		c.write()
+		c.checkWhole()
+	})
+}
+
+func TestChangesFromBeforeAForcedRecoveryAreNotMixedIn(t *testing.T) {
+	withCluster(t, 4, func(c *cluster) {
+		recoverFrom, known := c.store.Survivor(), maps.Clone(c.written)
+		for range 20 {
+			c.write()
+		}
+		recoverFrom()
+		c.network.Isolate("a") // It keeps the replica from before.
+		c.written = known
+		c.newTerm()
+		time.Sleep(time.Second)
+		c.write()
+		c.endTerm()
+		c.network.Heal()
+		if c.checkWhole(); c.read().Recovery != 2 {
+			c.Errorf("the next recovery would be number %d", c.read().Recovery)
+		}
+	})
+}
+
+func TestMissingChangesAreReported(t *testing.T) {
+	withCluster(t, 4, func(c *cluster) {
+		all := c.members
+		c.members = all[1:] // The first keeps its snapshot, and misses a change.
+		time.Sleep(2 * tickInterval)
+		c.write()
+		c.members = all
+		c.write()
+		time.Sleep(shunDuration + tickInterval) // It has a new replica, and no new snapshot yet.
+		c.write()
+		time.Sleep(blockingAfter)
+		c.endTerm()
+		if !c.read("b", "c", "d").Gap {
+			c.Error("a node that missed some changes passes for a whole mirror")
+		}
+		c.checkWhole()
+	})
+}
+
+func TestTheMirrorDoesNotGrowWithItsChanges(t *testing.T) {
+	withCluster(t, 5, func(c *cluster) {
+		for i := range 600 {
+			c.written["large"] = fmt.Sprintf("%0*d", 100_000, i)
+			c.mirror.Submit(coordinator.Op{Key: "large", Value: []byte(c.written["large"])})
+			if c.write(); i%200 == 0 {
+				c.newTerm()
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		var held int64
+		for _, n := range c.members {
+			for _, r := range must.Get(call(c.Context(), c.endpoint.Peer(n.Addr), stream.ListMirror, rpc.None{})).Replicas {
+				held += r.Length
+			}
+		}
+		if held > Width*leastChangeBytes*3/2 {
+			c.Errorf("the nodes hold %d bytes", held)
+		}
+		c.checkWhole()
+	})
+}

@@ -1,0 +1,85 @@
+package mirror
+
+import (
+	"slices"
+	"time"
+
+	"strake/internal/stream"
+	"strake/internal/wire"
+)
+
+// entry is the unit of a replica, in which each follows its length. It is CBOR.
+type entry struct {
+	_        struct{} `cbor:",toarray"`
+	Format   uint8
+	Kind     entryKind
+	Sequence uint64          // Of a change, or of the last change in a snapshot that ends.
+	Snapshot stream.ExtentID // Names a snapshot, by the first replica that was made for it.
+	Index    int             // Of a chunk. At a snapshot's end, the number of its chunks.
+	Ops      []byte
+}
+
+const entryFormat = 1
+
+type entryKind uint8
+
+// The numbers are stored.
+const (
+	changeEntry entryKind = 1
+	chunkEntry  entryKind = 2
+	endEntry    entryKind = 3 // All chunks of a snapshot are durable.
+)
+
+// entryOverheadBytes is about what an entry takes in a replica, beyond its ops.
+const entryOverheadBytes = 32
+
+// queue holds the entries that some replica lacks. A position counts entries from the start of the term.
+type queue struct {
+	entries     []queuedEntry
+	first       int // The position of entries[0].
+	durable     int // Those before it are on enough replicas.
+	queuedBytes int
+}
+
+type queuedEntry struct {
+	encoded []byte
+	change  uint64    // Its number, if it is one.
+	synced  time.Time // By the first replica to do so.
+}
+
+func (q *queue) end() int { return q.first + len(q.entries) }
+
+func (q *queue) push(e entry) {
+	e.Format = entryFormat
+	queued := queuedEntry{encoded: wire.AppendBytes(nil, wire.Marshal(e))}
+	if e.Kind == changeEntry {
+		queued.change = e.Sequence
+	}
+	q.entries, q.queuedBytes = append(q.entries, queued), q.queuedBytes+len(queued.encoded)
+}
+
+func (q *queue) from(position int) []queuedEntry { return q.entries[position-q.first:] }
+
+// advanceLocked moves the queue up to what the replicas have.
+func (m *Mirror) advanceLocked() {
+	var positions []int
+	for _, r := range m.replicas {
+		positions = append(positions, r.position)
+	}
+	for durable := quorumPosition(positions); m.durable < durable; m.durable++ {
+		m.mirrored = max(m.mirrored, m.from(m.durable)[0].change)
+	}
+	for needed := slices.Min(append(positions, m.durable)); m.first < needed; m.first++ {
+		m.queuedBytes -= len(m.entries[0].encoded)
+		m.entries[0], m.entries = queuedEntry{}, m.entries[1:]
+	}
+}
+
+// quorumPosition is how far all replicas but the slowest have come, so that no one node can hold up the managers.
+func quorumPosition(positions []int) int {
+	if len(positions) == 0 {
+		return 0
+	}
+	slices.Sort(positions)
+	return positions[min(1, len(positions)-1)]
+}

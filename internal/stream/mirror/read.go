@@ -1,0 +1,184 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/wire"
+)
+
+const readBytes = 4 << 20
+
+// Finding is what Read makes of the nodes' disks.
+type Finding struct {
+	coordinator.Rebuild
+
+	// Unread are the nodes that did not answer, have no data, or could not give all that they hold of the
+	// mirror. If they are in one rack, and the mirror has no Gap, it holds every change that was acted on.
+	Unread []coordinator.Member
+	// Strangers have joined coordinators of another founding, as a node with an empty disk does. They are also Unread.
+	Strangers []coordinator.Member
+	// Gap means that changes were made after the State, and that some before those could not be read.
+	Gap bool
+}
+
+// UnreadRacks lists the racks of the Unread nodes.
+func (f Finding) UnreadRacks() (racks []string) {
+	for _, n := range f.Unread {
+		racks = append(racks, n.Rack)
+	}
+	slices.Sort(racks)
+	return slices.Compact(racks)
+}
+
+// Read puts together the latest state that the nodes hold. It changes nothing.
+func Read(ctx context.Context, endpoint *rpc.Endpoint, nodes []coordinator.Member) (f Finding, err error) {
+	reports, whole := make([]stream.MirrorReport, len(nodes)), make([]bool, len(nodes))
+	forEach(nodes, func(i int, n coordinator.Member) {
+		report, err := call(ctx, endpoint.Peer(n.Addr), stream.ListMirror, rpc.None{})
+		reports[i], whole[i] = report, err == nil && !report.DiskFailed && report.Manager != 0
+	})
+	f.Founding = foundingOf(reports)
+	found := &entries{ops: map[entryKey][]byte{}}
+	forEach(nodes, func(i int, n coordinator.Member) {
+		if reports[i].Founding == f.Founding {
+			for _, r := range reports[i].Replicas {
+				whole[i] = found.readReplica(ctx, endpoint.Peer(n.Addr), r) == nil && !r.Damaged && whole[i]
+			}
+		}
+	})
+	for i, report := range reports {
+		if report.Founding != f.Founding || !whole[i] {
+			f.Unread = append(f.Unread, nodes[i])
+		}
+		if report.Founding != f.Founding && report.Founding != 0 {
+			f.Strangers = append(f.Strangers, nodes[i])
+		}
+		f.Recovery = max(f.Recovery, uint64(report.Manager)/coordinator.RecoveryStride+1)
+	}
+	f.State, f.Gap, err = found.assemble()
+	return f, cmp.Or(ctx.Err(), err)
+}
+
+func forEach(nodes []coordinator.Member, visit func(int, coordinator.Member)) {
+	var calls errgroup.Group
+	calls.SetLimit(parallelCalls)
+	for i, n := range nodes {
+		calls.Go(func() error {
+			visit(i, n)
+			return nil
+		})
+	}
+	_ = calls.Wait() // None fails.
+}
+
+// foundingOf picks that of the cluster with most data. Coordinators that lose all their disks found an empty one.
+func foundingOf(reports []stream.MirrorReport) (founding uint64) {
+	bytes := map[uint64]int64{}
+	for _, report := range reports {
+		if bytes[report.Founding] += report.DataBytes + 1; report.Founding != 0 && (founding == 0 || bytes[report.Founding] > bytes[founding]) {
+			founding = report.Founding
+		}
+	}
+	return founding
+}
+
+// entries holds one copy of each entry that has been read.
+type entries struct {
+	mu   sync.Mutex
+	ops  map[entryKey][]byte
+	ends []entry
+}
+
+// entryKey names a change or a chunk. After a forced recovery the numbers of changes may be used again.
+type entryKey struct {
+	snapshot   stream.ExtentID
+	recoveries uint64
+	number     uint64
+}
+
+func recoveriesBefore(id stream.ExtentID) uint64 {
+	return uint64(id-stream.FirstMirrorID) / coordinator.RecoveryStride
+}
+
+// readReplica takes the entries up to the first bad block. The last entry may be cut short, if its leader died.
+func (es *entries) readReplica(ctx context.Context, peer *rpc.Peer, replica stream.ReplicaState) (err error) {
+	var bytes []byte
+	for blocks := (stream.BlockReader{At: stream.Position{Extent: replica.Extent}}); err == nil && blocks.At.Offset < replica.Length; {
+		request := stream.ReadRequest{Extent: replica.Extent, Offset: blocks.At.Offset, Length: min(readBytes, replica.Length-blocks.At.Offset)}
+		reading, cancel := context.WithTimeout(ctx, callTimeout)
+		blocks.Rest, err = peer.Call(reading, stream.ReadBulk, nil, request.AppendTo(nil))
+		cancel()
+		for ends := request.Offset+request.Length == replica.Length; err == nil && (len(blocks.Rest) >= stream.BlockBytes || ends && len(blocks.Rest) > 0); {
+			var part []byte
+			part, _, err = blocks.Next()
+			bytes = append(bytes, part...)
+		}
+		var malformed error
+		bytes, malformed = es.take(replica.Extent, bytes)
+		err = cmp.Or(err, malformed)
+	}
+	return err
+}
+
+// take keeps the whole entries with which bytes begins, and returns the rest.
+func (es *entries) take(from stream.ExtentID, bytes []byte) (rest []byte, err error) {
+	es.mu.Lock()
+	defer es.mu.Unlock()
+	for r := wire.NewReader(bytes); ; bytes = bytes[len(bytes)-r.Len():] {
+		var e entry
+		if encoded := r.Bytes(); r.Err() != nil {
+			return slices.Clone(bytes), nil
+		} else if err := wire.Unmarshal(encoded, &e); err != nil {
+			return nil, err
+		}
+		switch {
+		case e.Format != entryFormat:
+			return nil, fmt.Errorf("the mirror has format %d, and this version knows only %d", e.Format, entryFormat)
+		case e.Kind == changeEntry:
+			es.ops[entryKey{recoveries: recoveriesBefore(from), number: e.Sequence}] = e.Ops
+		case e.Kind == chunkEntry:
+			es.ops[entryKey{snapshot: e.Snapshot, number: uint64(e.Index)}] = e.Ops
+		case e.Kind == endEntry:
+			es.ends = append(es.ends, e)
+		}
+	}
+}
+
+// run returns the ops of the entries that are numbered from key on, up to the first that is missing.
+func (es *entries) run(key entryKey) (ops [][]byte) {
+	for next, found := es.ops[key]; found; next, found = es.ops[key] {
+		ops, key.number = append(ops, next), key.number+1
+	}
+	return ops
+}
+
+// assemble takes the latest snapshot that is complete, and the changes that follow it.
+func (es *entries) assemble() (state coordinator.State, gap bool, err error) {
+	slices.SortFunc(es.ends, func(a, b entry) int { return cmp.Compare(b.Snapshot, a.Snapshot) })
+	for _, end := range es.ends {
+		recoveries := recoveriesBefore(end.Snapshot)
+		state = coordinator.State{
+			Sequence: end.Sequence,
+			Chunks:   es.run(entryKey{snapshot: end.Snapshot}),
+			Changes:  es.run(entryKey{recoveries: recoveries, number: end.Sequence + 1}),
+		}
+		if len(state.Chunks) != end.Index {
+			continue
+		}
+		for key := range es.ops {
+			gap = gap || key.snapshot == 0 && cmp.Or(cmp.Compare(key.recoveries, recoveries), cmp.Compare(key.number, state.Last())) > 0
+		}
+		return state, gap || es.ends[0].Sequence > state.Last(), nil
+	}
+	return coordinator.State{}, false, errors.New("the nodes that answer hold no complete snapshot of the metadata")
+}

@@ -1,0 +1,206 @@
+package mirror
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/wait"
+)
+
+const (
+	// Width is the number of replicas, where there are racks enough. All but one is then as many copies as an extent has.
+	Width = stream.Replicas + 1
+
+	// A replica is given up if a call fails, or if it lacks an entry for lateAfter while another has it:
+	// much sooner if it is needed. Its node is then passed over for a while, unless there is no other.
+	lateAfter     = 500 * time.Millisecond
+	blockingAfter = 10 * time.Millisecond
+	creatingTime  = 100 * time.Millisecond
+	callTimeout   = 10 * time.Second
+	shunDuration  = 2 * time.Second
+
+	// An idle replica is asked this often whether its node still has it.
+	probeInterval = time.Second
+
+	maxAppendBytes = 1 << 20
+	idBlock        = 1024
+)
+
+// replica is an extent on one node, which holds the queue's entries from some position on.
+type replica struct {
+	node     coordinator.Member
+	id       stream.ExtentID
+	stop     context.CancelFunc
+	began    time.Time
+	position int // It has synced the entries before this one, or they were durable when it began.
+}
+
+func (m *Mirror) width() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.replicas)
+}
+
+func (m *Mirror) keepReplicas() {
+	for ctx := m.Context(); ctx.Err() == nil; wait.Within(ctx, m.troubled, tickInterval) {
+		m.place(false)
+		_ = wait.Sleep(ctx, blockingAfter) // The loop sees the term's end.
+	}
+}
+
+// place gives up the replicas that are late or on unfit nodes, or all if afresh, and begins others.
+// It returns the lowest ID that those may have, or 0 if the term has ended.
+func (m *Mirror) place(afresh bool) (first stream.ExtentID) {
+	if m.placing.Acquire(m.Context()) != nil {
+		return 0
+	}
+	defer m.placing.Release()
+	if m.reserveIDs() != nil {
+		return 0
+	}
+	first, nodes := m.nextID, m.config.Nodes()
+	m.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	m.change(func() {
+		now := time.Now()
+		maps.DeleteFunc(m.shunned, func(_ string, until time.Time) bool { return now.After(until) })
+		for _, r := range slices.Clone(m.replicas) {
+			if !slices.Contains(nodes, r.node) || m.isLateLocked(r, now) {
+				m.failLocked(r)
+			} else if afresh {
+				m.removeLocked(r)
+				nodes = slices.Insert(nodes, 0, r.node) // It is known to work, and is connected.
+			}
+		}
+		m.fillLocked(slices.DeleteFunc(slices.Clone(nodes), func(n coordinator.Member) bool { return now.Before(m.shunned[n.ID]) }))
+		if len(m.replicas) == 0 && now.Sub(m.lastBegun) > creatingTime {
+			m.fillLocked(nodes)
+		}
+	})
+	return first
+}
+
+// reserveIDs makes sure that no later term uses the next few.
+func (m *Mirror) reserveIDs() error {
+	m.mu.Lock()
+	short := m.nextID+Width > m.record.Reserved
+	if short {
+		m.record.Reserved += idBlock
+		m.submitRecordLocked()
+	}
+	m.mu.Unlock()
+	if short {
+		return m.Term.Sync(m.Context())
+	}
+	return m.Context().Err()
+}
+
+// isLateLocked allows a new replica the time to be created.
+func (m *Mirror) isLateLocked(r *replica, now time.Time) bool {
+	lag := func(position int) time.Duration {
+		if lacked := m.from(position); len(lacked) > 0 && !lacked[0].synced.IsZero() {
+			return now.Sub(lacked[0].synced)
+		}
+		return 0
+	}
+	blocks := r.position <= m.durable && lag(m.durable) > blockingAfter
+	return now.Sub(r.began) > creatingTime && (blocks || lag(r.position) > lateAfter)
+}
+
+// fillLocked begins replicas on the first of the nodes that are in other racks.
+func (m *Mirror) fillLocked(nodes []coordinator.Member) {
+	for _, n := range nodes {
+		if len(m.replicas) < Width && !slices.ContainsFunc(m.replicas, func(r *replica) bool { return r.node.Rack == n.Rack }) {
+			ctx, stop := context.WithCancel(m.Context())
+			r := &replica{node: n, id: m.nextID, stop: stop, began: time.Now(), position: m.durable}
+			m.nextID, m.lastBegun, m.replicas = m.nextID+1, r.began, append(m.replicas, r)
+			go m.keep(ctx, r)
+		}
+	}
+}
+
+func (m *Mirror) removeLocked(r *replica) {
+	r.stop()
+	m.replicas = slices.DeleteFunc(m.replicas, func(other *replica) bool { return other == r })
+}
+
+func (m *Mirror) failLocked(r *replica) {
+	m.removeLocked(r)
+	m.shunned[r.node.ID] = time.Now().Add(shunDuration)
+}
+
+// keep writes a replica until that fails, or it is given up.
+func (m *Mirror) keep(ctx context.Context, r *replica) {
+	w := &writer{peer: m.config.Endpoint.Peer(r.node.Addr), at: stream.Position{Extent: r.id}}
+	_, err := call(ctx, w.peer, stream.Create, stream.CreateRequest{Manager: m.Epoch(), Kind: stream.Log, Extents: []stream.ExtentID{r.id}})
+	for err == nil {
+		batch, entries := m.nextBatch(ctx, r)
+		if err = w.write(ctx, batch); err == nil && entries > 0 {
+			m.change(func() { m.noteSyncedLocked(ctx, r, entries) })
+		}
+	}
+	if ctx.Err() == nil {
+		m.config.Log.Debug("a replica of the mirror has failed", "node", r.node.ID, "error", err)
+		m.change(func() { m.failLocked(r) })
+		m.troubled.Notify()
+	}
+	if w.at.Offset == 0 { // Nothing counts on it, and such replicas would pile up while every disk is full.
+		_, _ = call(m.Context(), w.peer, stream.Settle, stream.SettleRequest{Manager: m.Epoch(), Delete: []stream.ExtentID{r.id}})
+	}
+}
+
+func (m *Mirror) noteSyncedLocked(ctx context.Context, r *replica, entries int) {
+	for ; ctx.Err() == nil && entries > 0; entries-- { // The queue has moved on without a replica that was given up.
+		if e := &m.from(r.position)[0]; e.synced.IsZero() {
+			e.synced = time.Now()
+		}
+		r.position++
+	}
+}
+
+// nextBatch returns entries that the replica lacks, or none if it has been idle for probeInterval.
+func (m *Mirror) nextBatch(ctx context.Context, r *replica) (batch []byte, entries int) {
+	ctx, cancel := context.WithTimeout(ctx, probeInterval)
+	defer cancel()
+	m.await(ctx, func() bool {
+		for ; ctx.Err() == nil && r.position+entries < m.end() && len(batch) < maxAppendBytes; entries++ {
+			batch = append(batch, m.from(r.position)[entries].encoded...)
+		}
+		return entries > 0
+	})
+	return batch, entries
+}
+
+// writer appends to one extent on one node.
+type writer struct {
+	peer *rpc.Peer
+	at   stream.Position
+}
+
+// write returns once the bytes are synced. Given none, it checks that the node would take some.
+func (w *writer) write(ctx context.Context, bytes []byte) error {
+	if len(bytes) == 0 {
+		_, err := call(ctx, w.peer, stream.Vouch, stream.VouchRequest{Extent: w.at.Extent})
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for payload := range slices.Chunk(bytes, maxAppendBytes) {
+		header, blocks := stream.AppendHeader{Extent: w.at.Extent, Offset: w.at.Offset}, stream.AppendBlocks(nil, payload, w.at)
+		if _, err := w.peer.Call(ctx, stream.Append, header.AppendTo(nil), blocks); err != nil {
+			return err
+		}
+		w.at = w.at.Plus(len(blocks))
+	}
+	return nil
+}
+
+func call[Request, Response any](ctx context.Context, peer *rpc.Peer, procedure rpc.Procedure[Request, Response], request Request) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return procedure.Call(ctx, peer, request)
+}

@@ -1,0 +1,151 @@
+package mirror
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/wait"
+)
+
+const (
+	// A snapshot is wanted once the changes since the last one outweigh it, and these.
+	leastChangeBytes = 8 << 20
+
+	// Unless the mirror has a gap, a snapshot is put off for longer the larger it is. That bounds
+	// their share of the leader's time, and lets the failovers that a failure has caused go first.
+	leastDelay          = time.Second
+	bytesPerDelaySecond = 4 << 20
+
+	chunkPause    = 10 * time.Millisecond
+	parallelCalls = 32
+)
+
+// snapshots is what decides when the next is taken.
+type snapshots struct {
+	gapEnd      uint64          // Unless it is 0, the mirror is of no use without a snapshot that reaches the change before it.
+	wholeBelow  stream.ExtentID // The replicas with lower IDs hold a snapshot of this term, and all since.
+	changeBytes int             // Since that snapshot.
+	shortSince  time.Time       // Since when there have been too few such replicas; zero if there are enough.
+}
+
+// Status never waits for a node.
+func (m *Mirror) Status() (status stream.MirrorStatus) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	status.Nodes = m.wholeLocked()
+	if !m.shortSince.IsZero() {
+		status.ShortFor = time.Since(m.shortSince)
+	}
+	return status
+}
+
+// wholeLocked names the nodes from any one of which the state could be rebuilt.
+func (m *Mirror) wholeLocked() (nodes []string) {
+	for _, r := range m.replicas {
+		if r.id < m.wholeBelow && m.gapEnd == 0 && m.mirrored >= m.excused {
+			nodes = append(nodes, r.node.ID)
+		}
+	}
+	return nodes
+}
+
+func (m *Mirror) keepSnapshots() {
+	var wantedSince time.Time
+	for ctx := m.Context(); ctx.Err() == nil; _ = wait.Sleep(ctx, tickInterval) {
+		switch wanted, delay := m.reviewSnapshots(); {
+		case !wanted:
+			wantedSince = time.Now()
+		case wantedSince.IsZero() && delay > 0:
+			wantedSince = time.Now()
+		case time.Since(wantedSince) >= delay:
+			if err := m.takeSnapshot(ctx); err != nil && ctx.Err() == nil {
+				m.config.Log.Info("a snapshot for the mirror failed, and will be tried again", "error", err)
+			}
+			wantedSince = time.Now()
+		}
+	}
+}
+
+func (m *Mirror) reviewSnapshots() (wanted bool, delay time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	whole := len(m.wholeLocked())
+	if whole >= stream.Replicas {
+		m.shortSince = time.Time{}
+	} else if m.shortSince.IsZero() {
+		m.shortSince = time.Now()
+	}
+	if m.gapEnd != 0 {
+		return true, 0
+	}
+	outweighed := m.changeBytes >= max(leastChangeBytes, m.record.SnapshotBytes)
+	return outweighed || whole < len(m.replicas), leastDelay + time.Duration(m.record.SnapshotBytes)*time.Second/bytesPerDelaySecond
+}
+
+// takeSnapshot begins new replicas first, so that they have every change after the snapshot.
+func (m *Mirror) takeSnapshot(ctx context.Context) error {
+	first := m.place(true)
+	if first == 0 {
+		return context.Cause(ctx)
+	}
+	var begunBelow stream.ExtentID
+	m.change(func() { begunBelow, m.changeBytes = m.nextID, 0 })
+	chunks, bytes := 0, 0
+	sequence, err := m.Snapshot(ctx, func(chunk []byte) error {
+		m.write(ctx, entry{Kind: chunkEntry, Snapshot: first, Index: chunks, Ops: chunk})
+		chunks, bytes = chunks+1, bytes+len(chunk)
+		return wait.Sleep(ctx, chunkPause)
+	})
+	if err != nil || !m.write(ctx, entry{Kind: endEntry, Snapshot: first, Index: chunks, Sequence: sequence}) {
+		return err
+	}
+	m.change(func() {
+		if m.wholeBelow, m.record.SnapshotBytes = begunBelow, bytes; sequence+1 >= m.gapEnd {
+			m.gapEnd = 0
+		}
+	})
+	go m.deleteBelow(ctx, first)
+	return nil
+}
+
+// write reports whether the entry became durable before the term ended.
+func (m *Mirror) write(ctx context.Context, e entry) bool {
+	var end int
+	m.change(func() {
+		m.push(e)
+		end = m.end()
+	})
+	return m.await(ctx, func() bool { return m.durable >= end })
+}
+
+// deleteBelow asks every node, since any may have served an earlier term, or have an old disk.
+// What one that does not answer still holds goes after a later snapshot.
+func (m *Mirror) deleteBelow(ctx context.Context, first stream.ExtentID) {
+	var calls errgroup.Group
+	calls.SetLimit(parallelCalls)
+	for _, n := range m.config.Nodes() {
+		calls.Go(func() error { return m.deleteAt(ctx, n, first) })
+	}
+	if err := calls.Wait(); err != nil {
+		m.config.Log.Debug("not all earlier replicas of the mirror were deleted", "error", err)
+	}
+}
+
+func (m *Mirror) deleteAt(ctx context.Context, n coordinator.Member, first stream.ExtentID) error {
+	peer, request := m.config.Endpoint.Peer(n.Addr), stream.SettleRequest{Manager: m.Epoch()}
+	report, err := call(ctx, peer, stream.ListMirror, rpc.None{})
+	for _, r := range report.Replicas {
+		if r.Extent < first {
+			request.Delete = append(request.Delete, r.Extent)
+		}
+	}
+	if len(request.Delete) > 0 {
+		_, err = call(ctx, peer, stream.Settle, request)
+	}
+	return err
+}

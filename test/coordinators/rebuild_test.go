@@ -1,0 +1,188 @@
+package coordinators
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
+
+	"strake/internal/admin"
+	"strake/internal/coordinator"
+	"strake/internal/stream/mirror"
+	"strake/test/cluster"
+	"strake/test/must"
+)
+
+type rebuildReport struct {
+	Doubt             string
+	Unread, Strangers []string
+}
+
+func awaitMirror(c *cluster.Cluster) []string {
+	return c.AwaitStatus("a whole mirror", func(s *admin.Status) bool { return len(s.Streams.Mirror.Nodes) == mirror.Width }).Streams.Mirror.Nodes
+}
+
+// loseCoordinators leaves them running on empty disks, on which they found an empty cluster.
+func loseCoordinators(c *cluster.Cluster) {
+	c.Wipe(all...)
+	c.StartNodes(all...)
+	c.Reload() // Our client would not believe a leader whose epoch has gone back.
+	c.Status()
+}
+
+// past is what a cluster has been through: splits, a merge, collections, a deleted container and a replaced key.
+type past struct {
+	*cluster.Cluster
+	ledger     *cluster.Ledger
+	document   []byte
+	revokedKey string
+}
+
+func makePast(t *testing.T, c *cluster.Cluster, ledger *cluster.Ledger) *past {
+	p := &past{Cluster: c, ledger: ledger, revokedKey: c.SecondKey}
+	blobs, ctx := c.Clients().Blobs, t.Context()
+	for _, name := range []string{"documents", "gone"} {
+		must.Get(blobs.CreateContainer(ctx, name, nil))
+		must.Get(blobs.UploadBuffer(ctx, name, "first", []byte("first"), nil))
+	}
+	for i := range byte(4) {
+		p.document = must.Get(io.ReadAll(io.LimitReader(rand.NewChaCha8([32]byte{i}), 1<<20)))
+		must.Get(blobs.UploadBuffer(ctx, "documents", "overwritten", p.document, nil))
+	}
+	c.JSON(nil, "range", "merge", c.Status().Ranges[0].ID)
+	c.JSON(nil, "range", "collect", c.Status().Ranges[0].ID)
+	ledger.Record()
+	must.Get(blobs.DeleteContainer(ctx, "gone", nil))
+	c.JSON(nil, "account", "rotate", c.Account, "key2")
+	return p
+}
+
+func (p *past) check(t *testing.T) {
+	p.AwaitStatus("every range to have a new owner", func(s *admin.Status) bool {
+		return s.Serving() && !slices.ContainsFunc(s.Ranges, func(r admin.RangeStatus) bool { return r.Epoch < coordinator.RecoveryStride })
+	})
+	p.ledger.Check(t)
+	blobs, ctx := p.Clients().Blobs, t.Context()
+	if got := must.Get(io.ReadAll(must.Get(blobs.DownloadStream(ctx, "documents", "overwritten", nil)).Body)); !bytes.Equal(got, p.document) {
+		t.Error("the document is not the last that was written")
+	}
+	if _, err := blobs.DownloadStream(ctx, "gone", "first", nil); !bloberror.HasCode(err, bloberror.ContainerNotFound) {
+		t.Errorf("reading from the deleted container: %v", err)
+	}
+	must.Get(blobs.CreateContainer(ctx, "gone", nil))
+	if _, err := blobs.DownloadStream(ctx, "gone", "first", nil); !bloberror.HasCode(err, bloberror.BlobNotFound) {
+		t.Errorf("reading from a new container of that name: %v", err)
+	}
+	must.Get(blobs.DeleteContainer(ctx, "gone", nil))
+	revoked := p.Connect(strings.Replace(p.ConnectionString, p.Key, p.revokedKey, 1), cluster.NoRetries).Blobs
+	p.Await("the replaced key to be refused", func() error {
+		if _, err := revoked.DownloadStream(ctx, "documents", "first", nil); !bloberror.HasCode(err, bloberror.AuthenticationFailed) {
+			return fmt.Errorf("it gets %v", err)
+		}
+		return nil
+	})
+	p.ledger.Record()
+	if s := p.Status().Streams; s.UnexplainedBytes > 0 {
+		t.Errorf("no record explains %d bytes", s.UnexplainedBytes)
+	}
+}
+
+// The owners outlive the coordinators and go on writing. Then it all happens again, with every machine stopped.
+func TestRebuildWithTheStorageNodesIntact(t *testing.T) {
+	c, ledger := startFive(t)
+	p := makePast(t, c, ledger)
+	if _, err := c.Run("coordinator", "rebuild"); err == nil || !strings.Contains(err.Error(), "nothing to rebuild") {
+		t.Fatalf("rebuilding a healthy cluster: %v", err)
+	}
+	loseCoordinators(c)
+	must.Get(c.Clients().Blobs.UploadBuffer(t.Context(), "documents", "meanwhile", []byte("meanwhile"), nil))
+	c.JSON(nil, "coordinator", "rebuild")
+	p.check(t)
+	must.Get(c.Clients().Blobs.DownloadBuffer(t.Context(), "documents", "meanwhile", make([]byte, 100), nil))
+
+	c.Kill(c.IDs("")...)
+	loseCoordinators(c)
+	c.StartNodes(c.IDs(admin.Extent)...)
+	c.Await("the nodes to answer", func() error {
+		var report rebuildReport
+		if _, err := c.Run("coordinator", "rebuild", "--dry-run"); err != nil {
+			return err
+		}
+		if c.JSON(&report, "coordinator", "rebuild", "--dry-run"); len(report.Unread) > 0 {
+			return errors.New(report.Unread[0] + " does not")
+		}
+		return nil
+	})
+	c.JSON(nil, "coordinator", "rebuild")
+	p.check(t)
+	c.Restart(all...) // What was installed is a disk like any other.
+	p.check(t)
+	c.AwaitVerified()
+}
+
+// Of the four nodes that hold the mirror, one is lost with its rack, and one goes back to before all that the test checks.
+func TestRebuildWithARackMissingAndAnOldDisk(t *testing.T) {
+	c, ledger := startFive(t)
+	holders := slices.DeleteFunc(awaitMirror(c), func(id string) bool { return id == "r1n1" }) // The clients' front-end.
+	c.Pause(holders[0])
+	age := c.SaveDisk(holders[0])
+	c.Resume(holders[0])
+	p := makePast(t, c, ledger)
+	awaitMirror(c)
+
+	lost, _ := c.Node(holders[1])
+	c.Wipe(slices.Concat(all, c.Rack(lost.Rack))...)
+	age()
+	left := slices.DeleteFunc(slices.Clone(all), func(id string) bool { return slices.Contains(c.Rack(lost.Rack), id) })
+	c.StartNodes(left...)
+	checkWaiting(t, c, "a new cluster starts once all its coordinators have")
+	if _, err := c.Run("coordinator", "rebuild"); err == nil || !strings.Contains(err.Error(), "nodes in 2 racks could not be read") {
+		t.Fatalf("rebuilding without two racks: %v", err)
+	}
+	c.StartNodes(holders[0])
+	c.Await("the rebuild", func() error {
+		_, err := c.Run("coordinator", "rebuild")
+		return err
+	})
+	p.check(t)
+	c.StartNodes(c.Rack(lost.Rack)...)
+	c.AwaitVerified()
+}
+
+// A node whose disk was emptied too joins the empty cluster, and must not be taken for the real one.
+func TestRebuildNamesANodeThatHasJoinedTheEmptyCluster(t *testing.T) {
+	c, ledger := startFive(t)
+	awaitMirror(c)
+	c.Kill(all...)
+	c.Wipe("r3n1")
+	loseCoordinators(c)
+	c.StartNodes("r3n1")
+	c.AwaitStatus("it to hold the empty cluster's mirror", func(s *admin.Status) bool { return len(s.Streams.Mirror.Nodes) == 1 })
+	var report rebuildReport
+	if c.JSON(&report, "coordinator", "rebuild"); !slices.Equal(report.Strangers, []string{"r3n1"}) || report.Doubt != "" {
+		t.Errorf("the report is %+v", report)
+	}
+	ledger.Check(t)
+	c.Wipe("r3n1")
+	c.StartNodes("r3n1")
+	c.AwaitHealthy()
+	c.AwaitVerified()
+}
+
+// One coordinator keeps a disk from long ago. Going on from that would lose writes.
+func TestRebuildOverASurvivorThatIsBehind(t *testing.T) {
+	c, ledger := startFive(t)
+	c.Kill("c5")
+	p := makePast(t, c, ledger)
+	c.Wipe("c1", "c2", "c3", "c4")
+	c.StartNodes(all...)
+	checkWaiting(t, c, "have lost their disks")
+	c.JSON(nil, "coordinator", "rebuild")
+	p.check(t)
+}

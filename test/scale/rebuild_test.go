@@ -1,0 +1,75 @@
+//go:build scale
+
+package scale
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"strake/internal/admin"
+	"strake/internal/coordinator"
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/stream/mirror"
+	"strake/test/must"
+)
+
+// TestRebuildAtFullSize loses all five coordinators' disks.
+func TestRebuildAtFullSize(t *testing.T) {
+	f := startFleet(t)
+	f.report("making the ranges", f.spreadRanges)
+	f.report("making the extents", func() { f.fill(*fleetExtents) })
+	before := f.awaitStreams("a status", func(stream.ClusterStatus) bool { return true }).Extents
+	founding := must.Get(coordinator.Founding.Call(t.Context(), f.Admin.Leader, rpc.None{}))
+	f.Wipe(f.IDs(admin.Coordinator)...)
+	var members []coordinator.Member
+	for _, n := range f.nodes {
+		n.endpoint.Identify(rpc.Identity{Cluster: admin.WireID(f.ID), Founding: founding}) // As a real node does when it joins.
+		members = append(members, n.member)
+	}
+	f.StartNodes(f.IDs(admin.Coordinator)...)
+	f.Reload()
+
+	began := time.Now()
+	found := must.Get(mirror.Read(t.Context(), f.Admin.Endpoint, members))
+	t.Logf("%v: read %d chunks and %d changes; gap: %t", time.Since(began), len(found.State.Chunks), len(found.State.Changes), found.Gap)
+	f.must(f.Admin.Rebuild(t.Context(), found.Rebuild))
+	t.Logf("%v: a coordinator leads", time.Since(began))
+	awaitAnswer(f, "every range to have a new owner", partition.Status, func(s partition.ClusterStatus) bool {
+		return !slices.ContainsFunc(s.Ranges, func(r partition.RangeStatus) bool {
+			return r.Condition != partition.RangeServing || r.Epoch < coordinator.RecoveryStride
+		})
+	})
+	t.Logf("%v: every range has a new owner", time.Since(began))
+	after := f.awaitStreams("all inventories", func(s stream.ClusterStatus) bool { return countUp(s) == fleetNodes })
+	if t.Logf("the extents were %+v, and are %+v", before, after.Extents); after.Extents.Bytes != before.Bytes || after.UnexplainedBytes > 0 {
+		t.Errorf("%d bytes are unexplained", after.UnexplainedBytes)
+	}
+}
+
+func (n *node) serveMirror() {
+	n.mirror = map[stream.ExtentID][]byte{}
+	answer(n, stream.Vouch, 0, func(stream.VouchRequest) (_ rpc.None) { return })
+	answer(n, stream.ListMirror, 0, func(rpc.None) stream.MirrorReport {
+		report := stream.MirrorReport{Founding: n.endpoint.Identity().Founding, Manager: n.manager}
+		for id, blocks := range n.mirror {
+			report.Replicas = append(report.Replicas, stream.ReplicaState{Extent: id, Length: int64(len(blocks))})
+		}
+		return report
+	})
+	n.endpoint.Handle(stream.Append, func(call rpc.Call, body []byte) {
+		header, blocks, _ := stream.ParseAppend(body)
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.mirror[header.Extent] = append(n.mirror[header.Extent], blocks...)
+		call.Reply(nil)
+	})
+	n.endpoint.Handle(stream.ReadBulk, func(call rpc.Call, body []byte) {
+		request := must.Get(stream.ParseRead(body))
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		call.Reply(n.mirror[request.Extent][request.Offset:][:request.Length])
+	})
+}
