@@ -80,7 +80,8 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [cold-reads](cold-reads.md) | A full cache takes a block at its second miss, and a scan reads a page of rows at once. |
 | [cpu-in-commands](cpu-in-commands.md) | A skiplist for each partition key, and a cache without a map, since the time goes on cache misses. |
 | [overload-at-scale](overload-at-scale.md) | A starved front-end keeps its backlog outside, and handshakes take turns, so that overload is not taken for failure. |
-| [two-hundred-machines](two-hundred-machines.md) | Logs are bounded, and routers keep a crowd from a swamped owner; a hot depot on small machines is still not survived. |
+| [two-hundred-machines](two-hundred-machines.md) | Logs are bounded, and routers keep a crowd from a swamped owner; a hot depot on small machines was still not survived. |
+| [swamped-owners](swamped-owners.md) | A slow owner loses its ranges only if some server has carried its load, and the flush before a split throttles writes. |
 | [scale](scale.md) | What had to change for 600 servers: ranges hold requests as they close, and changes of the map are paced. |
 | [capacity](capacity.md) | Load goes to only as many servers as it needs, by their measured capacity; a quiet node on a crowded machine keeps to one processor; no relays. |
 | [dialling](dialling.md) | Routers connect ahead of need, and a burst of handshakes or of false alarms starts no failovers. |

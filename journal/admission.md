@@ -117,7 +117,7 @@ reservations, and we have not found where.
 
 ## A backlog after a failover: tried, and not kept
 
-At 100,000 requests/s, [some failovers](health.md#at-100000-requestss) are followed by refusals, and their gap is then 2 to 4 s. **That is not mended.**
+At 100,000 requests/s, [some failovers](health.md#at-100000-requestss) are followed by refusals, and their gap is then 2 to 4 s. **This attempt did not mend that;** [a later one](#refusals-as-work-and-what-else-was-tried-on-a-quiet-machine) is in the code.
 
 Virtual time shows one way in which it comes about. A backlog that arrives whole is seen to shrink, and is not shed. But clients that have fallen behind keep all their
 connections busy until they have caught up, so the queue that shrinks is their own, and the node's stands still. Once shedding starts, the held refusals tie up those
@@ -147,6 +147,34 @@ The first run was overloaded before its fault, with a gap of 5,636 ms. In the ot
 The changes would also let a sudden crowd wait for a second or more before any is shed, and we did not time `overload` with them. So they were left out. The next attempt needs a load under which
 the old code sheds reliably after a failover, and `overload` beside it.
 
+## Refusals as work, and what else was tried on a quiet machine
+
+**A refusal is now the controller's lowest class of work, and a backlog is borne for 2 s unless it means a wait of 250 ms** (b9df6d7). Refusals had had a queue and a pace of their own, which went on holding them for 2 s
+after a burst was over. Now they get an eighth of what requests do while the processors are short, and all go out once one is idle. In virtual time, clients that catch up on 200 ms of backlog meet no refusal.
+
+Each row is one run of `overload` for 8 s, with four clusters at once on 32 cores and the data in memory. One binary's best ranged from 20,000 to 26,000/s.
+
+| | completed at twice the best | served: p50 | p99 in the first second, and the median of the others |
+| --- | --- | --- | --- |
+| before | 93% | 46 ms | 770, 88 ms |
+| **refusals as work** | 101% | 44 | 524, 88 |
+| and refused after 10 ms, not 20 | 86% | 41 | 516, 88 |
+| after 5 ms | 84% | 31 | 557, 72 |
+| after 5 ms, with rounds half as long | 78% | 19 | 500, 40 |
+| after 10 ms, and shedding begins after 50 ms | 88% | 38 | 541, 76 |
+| after 10 ms, with adaptive LIFO: the newest goes first once the oldest has waited 40 ms (e5a4948) | 88% | 39 | 524, 81 |
+
+**No order of service changes the first second,** and that second sets the p99 of a whole run. In it each node accepts 4,000 connections, which happens before any queue of ours. Refusing a new connection's first request
+for the time that it spent in the kernel would meet the target. It would also refuse innocent accounts, and make every such client wait longer, so we did not. Shorter waits after that are bought with throughput, and we kept the throughput.
+
+A profile of the flood beside one of the closed loop put the crowd's cost at about a tenth of the processors: reading and answering what is refused, the queue, and regrowing stacks and heap. No one part is over 2.5%.
+
+**TLS handshakes** now wait in the same queue, as bulk work. Charged at their true cost, one fitted in each round. With 360 nodes of a fifteenth of a core, new owners then dropped most of their callers' handshakes, their own logs could reach
+no new replica, and one gap was 13.6 s. With five in a round the gap was [2.6 s](../docs/scale.md#600-nodes-with-far-too-few-processors).
+
+**The limit on the blobs that an owner relays stays.** We let it relay whenever the controller had credit (e5a4948), which needs no constant. But it then relays until it is saturated. In one run each of `surge-blobs`,
+the prefix's p99 was 9 to 18 ms for five seconds and then 5 to 7, against 24 for one second and then 4 to 6.
+
 ## Less code?
 
 Fewer constants and mechanisms, but not fewer lines. Counted without tests, over the files that hold either design, and the owner's path from a request's arrival to its command:
@@ -159,9 +187,12 @@ Fewer constants and mechanisms, but not fewer lines. Counted without tests, over
 The new count includes what the old design did not do: counts for each account, reservations that are kept, memory for answers and long heads, slices of scans and
 transfers, and the queue and classes that disks, flushes and compactions use too. The old count leaves out about a hundred lines that were scattered through other files.
 
+Counted again at fa5fe95, without the owner's path and with the handshakes and the relay limit on both sides: 711b7a7 has 1,436 lines, 1,087 of code and 53 numeric constants. Now there are 1,626, 1,219 and 29.
+**So there is still more code than there was.**
+
 ## Not carried over, or not done
 
 - A range that has just opened has no slow start. It is one group in the queue, so its backlog takes one turn among its neighbours'. We did not time a surge without it.
 - Uploads in hand at an owner are bounded by 64 MiB, not by how quickly they finish. Four times that changed nothing for 16 MiB puts.
-- TLS handshakes still take turns by a rule of their own, and the bytes that an owner relays by another. Nothing here was run on hundreds of nodes.
+- The bytes that an owner relays have a limit of their own, and a router holds an owner's refusals by a rule of its own.
 - An owner learns that a client has left only by its command's deadline.

@@ -32,3 +32,5 @@ The patience for a surging range, and the holding of refusals, were written afte
 - Split at the failover. The manager has the samples, and a failover already does without the owner. A swamped owner need then do nothing at all.
 - A window for each route, so that what hundreds of routers send to one owner follows what it answers. We did not add one blind, since it would move the queue from the owner, which is fair between keys, to the routers, which are not.
 - Compare a busy owner only with other busy nodes. At 50,000/s several nodes every few seconds were judged to limp, at 15 to 60 ms against 2 to 4, and lost their ranges.
+
+[A later entry](swamped-owners.md) reproduces the failure on one machine, and says what became of these.

@@ -1,0 +1,62 @@
+# Telling an overloaded owner from a sick one
+
+**Decision.** An owner that its callers find slow or silent, and that still sends heartbeats, loses its ranges only if some server has carried about as much load and stayed well.
+Otherwise it is overloaded: it keeps them, and the balancer takes that load for a server's limit. And the flush before a handover throttles the range's writes, so that it ends.
+This replaces the patience for a surging range that [the run on 200 machines](two-hundred-machines.md) led to.
+
+## Reproducing it
+
+Thirty nodes with TLS on one machine, each in a network namespace with its link held to 50 or 200 Mbit/s by `tc`, or in a control group with a quarter of a processor. The data was in memory.
+A bulk import into a fresh range then failed at the first try, in four ways. Only the first had been suspected.
+
+1. **A full link delays probes,** and nothing excuses that, since the node has processors to spare. It was judged to limp after 1.3 s, and the next owner was after 1.5 s.
+2. **The flush before the split never ended.** It shared the link with the writes, so each round left as much as it had flushed. The split was given up after 20 s. This alone kept a range whole, with no failover at all.
+3. **The log grew meanwhile,** until a next owner could not replay it in its 5 s, nor the one after in its 10.
+4. **The balancer thought the cluster quiet.** Twenty batches a second cost a hundredth of a processor, and it knew of no other limit.
+
+## What we considered
+
+| option | |
+| --- | --- |
+| split at the failover, without the owner | Every part would replay the whole log, from the same three narrow links. It would also change how tails are shared. Not built. |
+| a window for each route | It would keep the link's queue short, which is the root of it. But 600 routers with a window of one batch each still fill a link, so the owner would have to hand out the credit. Not built. |
+| compare a busy owner only with busy nodes, by their traffic | The judge's own tests are a megabyte a second, and a node with a quarter of a processor is swamped by less. We kept the idea, and moved it to the partition manager, which knows each server's load. |
+| **a load must be proven** | **Chosen.** A failover helps only if another server would do better. |
+
+A load is proven once a server has carried it for 1.5 s with no complaint against it. A server in trouble vouches only for itself, so a load that is too much for all is not passed round.
+The judge is unchanged: it still calls such a node limping, and logs and reads rightly avoid it. Only what is done to its ranges differs. A process that refuses connections is never excused, nor a silence of over 5 s.
+
+## Wrong guesses
+
+- **Skipping the flush for an overloaded owner,** and giving its release as long as it took. A split then came in 5 s, but moves from the same server stopped their ranges for up to 14 s. Writes are throttled instead: during each flush
+  a range takes in a third of what it is flushing, and 64 KiB/s. Reads go on.
+- **A trickle of 256 KiB/s** was a quarter of the link, once logged and flushed three times each, and the split took 19 s in simulation.
+- **A throttled range looked cold,** so its parts were given tiny weights and split again into hundreds. The manager now ignores a fall in load during a change.
+- **Probes can stay quick on a full link,** if the switch is fair. The load then counted as proven. An owner now also says that it is swamped when a write has not been durable for a whole heartbeat.
+- **The greatest overload is a poor limit,** since it includes what was shed. With a quarter of a processor each, the load then took 13 s to spread. It is the least.
+- **Skipping the flush only for small ranges** of an overloaded owner changed nothing that we could see, in two runs against two.
+
+## Before and after
+
+One run each, side by side. `depots` has 100 depots, and one draws 40% from 5 s on.
+
+| | 7b770ee | fa5fe95 |
+| --- | --- | --- |
+| 50 Mbit/s: 100,000 rows of 1 KiB are imported by 128 clients | not in 75 s; never split | in 35 s; 23 splits, no failover |
+| 200 Mbit/s: `depots` at 7,000/s, straight after its import | never split, and never caught up | 35 splits and 3 failovers; caught up after 12 s, and then a p99 of 24 ms |
+| a quarter of a processor: the same at 8,000/s, which is about all that they carry | 8 failovers; caught up after 7 s | none, but **caught up only after 15 s**, through 54 splits and 70 moves |
+
+Two earlier builds of this design held that last rate in every second, with no failover and with one. At 7,000/s, after 9 s of warm-up, the surge raised the p99 from about 30 ms to 84 and 139 in two runs, and
+it was about 40 a second later.
+
+`TestARangeThatSwampsItsOwnerIsSplitAndNotPassedRound` has narrow links in virtual time. Without these changes its import has 3 failovers and a gap of 17 s. With them it has none, and a gap of 1 to 2 s.
+
+Owners that really limp are relieved as before. At 10,000 requests/s, one run each, the p99 from 3 s on was 1.57 times what it had been for one that ran half of the time, 1.12 with a delay, 1.15 with loss and 1.35 with a narrow link.
+
+## Not solved
+
+- **A narrow link is used badly.** Nothing bounds the bytes in flight by what the link carries, so its queue is seconds long, appends are hedged and tables are begun again. The import above made about 3 MB/s, where
+  one link would carry 2. Offered 20,000/s at 200 Mbit/s, the cluster split its ranges 47 times and never caught up.
+- A server that is slow at much the same load as its well peers still loses its ranges, even if all are near their limit.
+- A server that is sick from the start, and is given one key with more load than any other server has, keeps it.
+- None of this has been run on hundreds of machines.
