@@ -66,7 +66,7 @@ func (r *entry) diagnose(c climate) ailment {
 		return ownerRestarted
 	case r.missing(c.now):
 		return notReported
-	case r.owner.health == health.Limping && c.refuge && !r.busy() && !r.limpFollowed():
+	case r.owner.health == health.Limping && c.refuge && !r.isChangingHands() && !r.limpFollowed():
 		return ownerLimps
 	}
 	stuckFor := min(c.now.Sub(r.since), c.now.Sub(c.lastOutage))
@@ -85,6 +85,9 @@ func (r *entry) diagnose(c climate) ailment {
 	}
 	return healthy
 }
+
+// isChangingHands is false while a planned change is only being prepared, which could take a limping owner very long.
+func (r *entry) isChangingHands() bool { return r.busy() && r.state != partition.Serving }
 
 // limpFollowed reports whether the owner began to limp just after it took the range from one that did too.
 func (r *entry) limpFollowed() bool {

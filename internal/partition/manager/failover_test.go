@@ -456,6 +456,27 @@ func TestALimpingServerLosesItsRangesAndGetsNoneBack(t *testing.T) {
 	})
 }
 
+func TestAMoveThatALimpingServerCannotPrepareDoesNotKeepTheRangeThere(t *testing.T) {
+	simulate(t, 5, func(c *cluster) {
+		victim := c.rangeAt("k").Owner.ID
+		c.with(func() {
+			c.onOrder = func(procedure string, _ *server) {
+				if procedure == "checkpoint" {
+					time.Sleep(30 * time.Second)
+				}
+			}
+		})
+		to := "s0"
+		if victim == to {
+			to = "s1"
+		}
+		go c.move("k", to)
+		time.Sleep(time.Second)
+		c.slow(victim)
+		c.eventually(2500*time.Millisecond, "the range has left", func() bool { return c.rangeAt("k").Owner.ID != victim })
+	})
+}
+
 func TestARangeThatMakesEachOwnerSlowIsNotPassedAround(t *testing.T) {
 	simulate(t, 8, func(c *cluster) {
 		before := c.rangeAt("k")

@@ -20,9 +20,9 @@ const (
 )
 
 // leaseFor is the lease to ask for. It must outlast the call that brings it, and the next. It
-// goes by their mean alone: the outliers of an owner that keeps pausing would make its takeover wait.
+// grows only for slowness that has lasted, or an owner that has begun to limp would delay its own takeover.
 func leaseFor(calls *responseTime) time.Duration {
-	return min(minLease+2*time.Duration(calls.typical.Load()), stream.MaxLease)
+	return min(minLease+2*time.Duration(calls.lasting.Load()), stream.MaxLease)
 }
 
 // lease proves that no later owner has been able to write.

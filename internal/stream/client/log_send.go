@@ -86,7 +86,7 @@ func (l *Log) answered(e *logExtent, f *flight, replica int, err error) {
 		l.failLocked(e, replica, err)
 	case e.retired || l.closed:
 	case f.answers == stream.Replicas-1 && !f.round.timed.Swap(true):
-		c.appendTime.note(now - f.sentAt)
+		c.appendTime.note(now-f.sentAt, now)
 	case f.complete():
 		l.leaveWindowLocked(f)
 		l.grantLocked(e, f.sentAt, f.round.lease)

@@ -85,7 +85,7 @@ func (l *Log) vouched(v *vouching, p *poll, granted time.Duration, replica int, 
 	case p.extent.retired || l.closed:
 		v.news.Notify()
 	case p.answers == stream.Replicas-1:
-		l.set.client.vouchTime.note(now - p.sentAt)
+		l.set.client.vouchTime.note(now-p.sentAt, now)
 	case p.complete():
 		l.grantLocked(p.extent, p.sentAt, granted)
 		v.vouched.Store(true)

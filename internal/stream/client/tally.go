@@ -18,6 +18,9 @@ const (
 	// A writer looks for late calls this many times in a hedge delay.
 	looksPerDelay = 4
 
+	// lastingWindow is longer than it takes to find that a node limps.
+	lastingWindow = 2 * time.Second
+
 	// slowTransferBytesPerSecond is the rate at which bytes may travel without seeming late.
 	slowTransferBytesPerSecond = 100 << 20
 )
@@ -28,17 +31,26 @@ const (
 type responseTime struct {
 	mu              sync.Mutex
 	mean, deviation time.Duration
-	typical, bound  atomic.Int64 // The mean, and that with its deviations, for readers without the lock.
+	bound           atomic.Int64
+
+	// lasting is the least that the mean has been in this window and the one before.
+	lasting             atomic.Int64
+	leastNow, leastLast time.Duration
+	windowBegan         time.Duration // As Client.uptime.
 }
 
-func (r *responseTime) note(took time.Duration) {
+func (r *responseTime) note(took, now time.Duration) {
 	const meanGain, deviationGain, deviations = 8, 4, 4
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.deviation += ((took - r.mean).Abs() - r.deviation) / deviationGain
 	r.mean += (took - r.mean) / meanGain
-	r.typical.Store(int64(r.mean))
 	r.bound.Store(int64(r.mean + deviations*r.deviation))
+	if now-r.windowBegan >= lastingWindow {
+		r.leastNow, r.leastLast, r.windowBegan = r.mean, r.leastNow, now
+	}
+	r.leastNow = min(r.leastNow, r.mean)
+	r.lasting.Store(int64(min(r.leastNow, r.leastLast)))
 }
 
 // hedgeDelay is how far the last replica may lag the second.
