@@ -104,11 +104,19 @@ func underFault(aim target, hurt harm, upFlags ...string) func(*trial) error {
 		t.keep(g, "", stage)
 		counted := t.count(victims...).since(before)
 		calm, struck := stage.Between(0, calmSeconds-1), stage.Between(calmSeconds-1, len(stage.Seconds))
-		t.say("%s at %d/s: gap %.0f ms (%.0f before), p99 %.1f (%.1f before), %d retries, %d failed, %.0f hedges, %.0f log switches%s",
+		t.say("%s at %d/s: gap %.0f ms (%.0f before), p99 %.1f (%.1f before), %d retries, %d failed, %.0f hedges, %.0f log switches%s%s",
 			victims[0].ID, rate, struck.Gap, calm.Gap, struck.All.P99, calm.All.P99, stage.Retries, stage.Failed,
-			counted["stream_hedged_appends"], counted["stream_log_switches"], repair.describe(stage))
+			counted["stream_hedged_appends"], counted["stream_log_switches"], repair.describe(stage), wholeRun(stage))
 		return nil
 	}
+}
+
+// wholeRun judges a stage that is long enough for the latency targets to apply, fault and all.
+func wholeRun(stage *bench.Stage) string {
+	if stage.Duration < time.Minute {
+		return ""
+	}
+	return fmt.Sprintf("; over %d s, p99 %.1f%s", seconds(stage.Duration), stage.Summary.All.P99, cmp.Or(misses(stage.Summary), ", within the targets"))
 }
 
 // repairWatch finds the seconds after a fault in which every range was served and replicas were being copied.

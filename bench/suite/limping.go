@@ -45,9 +45,9 @@ func underLimp(hurt harm, upFlags ...string) func(*trial) error {
 		t.keep(g, "", stage)
 		calm, struck := stage.Between(0, calmSeconds-1), stage.Between(calmSeconds-1, calmSeconds+reliefSeconds)
 		after := stage.Between(calmSeconds+reliefSeconds, len(stage.Seconds))
-		t.say("%s at %d/s: p99 %.1f before, %.1f for %d s, then %.1f (%.2f times); gap %.0f ms (%.0f before), %d retries, %d failed",
+		t.say("%s at %d/s: p99 %.1f before, %.1f for %d s, then %.1f (%.2f times); gap %.0f ms (%.0f before), %d retries, %d failed%s",
 			victims[0].ID, rate, calm.All.P99, struck.All.P99, reliefSeconds, after.All.P99, after.All.P99/calm.All.P99,
-			max(struck.Gap, after.Gap), calm.Gap, stage.Retries, stage.Failed)
+			max(struck.Gap, after.Gap), calm.Gap, stage.Retries, stage.Failed, wholeRun(stage))
 		return nil
 	}
 }
