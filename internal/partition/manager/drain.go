@@ -13,7 +13,10 @@ import (
 
 const (
 	drainPatience = 5 * time.Minute
-	maxDrainMoves = 4 // At once, from one server.
+
+	// Each move brings an urgent flush and a cold cache, which slow the others' handovers. So a server
+	// makes one at a time for each rangesPerDrainMove that it still has, up to maxDrainMoves.
+	rangesPerDrainMove, maxDrainMoves = 8, 4
 )
 
 func (m *Manager) drain(ctx context.Context, request partition.DrainRequest) (rpc.None, error) {
@@ -101,7 +104,7 @@ func (m *Manager) isDrained(s *server) bool {
 
 // evacuate moves ranges off drained servers, a few at a time.
 func (m *Manager) evacuate(now time.Time) {
-	moving := map[*server]int{}
+	moving, left := map[*server]int{}, m.rangeCounts()
 	for _, r := range m.ranges {
 		if r.busy() {
 			moving[r.owner]++
@@ -109,7 +112,8 @@ func (m *Manager) evacuate(now time.Time) {
 	}
 	var leaving []int
 	for i, r := range m.ranges {
-		if r.settled() && m.isDrained(r.owner) && moving[r.owner] < maxDrainMoves && now.After(r.restUntil) {
+		atOnce := min(1+(left[r.owner]-1)/rangesPerDrainMove, maxDrainMoves)
+		if r.settled() && m.isDrained(r.owner) && moving[r.owner] < atOnce && now.After(r.restUntil) {
 			leaving = append(leaving, i)
 			moving[r.owner]++
 		}
