@@ -45,6 +45,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [accounts-range](accounts-range.md) | The coordinators vouch for a front-end's copy of the accounts while their range is not served. |
 | [failover-time](failover-time.md) | A new owner loads its filters while it replays, reads from silent nodes last, and flushes without yielding. |
 | [quick-takeover](quick-takeover.md) | Appends renew a short lease, replay overlaps it and reads from memory, and a doubtful tail is appended again, not flushed. |
+| [after-a-failover](after-a-failover.md) | Successors replay an overdue owner's log, routers send them the backlog in parts, and memory is kept ready for it. |
 | [life-of-a-write](life-of-a-write.md) | A write's deadline is on its owner's monotonic clock, counted from when its bytes were last seen to be missing. |
 | [handover](handover.md) | A range that moves seals a short log for its next owner, and does not flush while requests wait. |
 | [writes-in-doubt](writes-in-doubt.md) | Records hold their attempt's ID and reply, so a failover costs no error; a checkpoint keeps only a horizon. |

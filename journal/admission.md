@@ -123,7 +123,7 @@ Virtual time shows one way in which it comes about. A backlog that arrives whole
 connections busy until they have caught up, so the queue that shrinks is their own, and the node's stands still. Once shedding starts, the held refusals tie up those
 connections, and what comes back comes in lumps and is refused again.
 
-We tried two changes together. A refusal was held for at most 100 ms plus twice what the crowd had lasted. And shedding began only if the backlog grew by half of what was
+We tried two changes together (3dde84c). A refusal was held for at most 100 ms plus twice what the crowd had lasted. And shedding began only if the backlog grew by half of what was
 served in two intervals running, or had stood for 5 s, or for less in proportion if it was over 200 ms of work. In virtual time, a node that serves 10,000 requests/s was offered 7,000, and a backlog:
 
 | backlog | connections | longest wait now (refusals) | with both changes |
@@ -145,7 +145,7 @@ On a machine of 32 cores we then ran `owner-stalls` with `-depots 3000 -warmup 7
 
 The first run was overloaded before its fault, with a gap of 5,636 ms. In the other four the old code refused nothing, so there was nothing to mend, and **no gain was seen**.
 The changes would also let a sudden crowd wait for a second or more before any is shed, and we did not time `overload` with them. So they were left out. The next attempt needs a load under which
-the old code sheds reliably after a failover, and `overload` beside it.
+the old code sheds reliably after a failover, and `overload` beside it. [A later entry](after-a-failover.md) found what had set the shedding off.
 
 ## Refusals as work, and what else was tried on a quiet machine
 

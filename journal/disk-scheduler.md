@@ -87,7 +87,7 @@ Eight clients put blobs of 16 MiB to three nodes on the 8-core machine, alone an
 ## What it costs
 
 - Large uploads are about a fifth slower when they have the cluster to themselves, since their own commits are syncs to protect.
-- Repair yields. On a disk where any step doubles a sync it gets a sixteenth of the time, unless an extent is down to one copy.
+- Repair yields. On a disk where any step doubles a sync it gets a sixteenth of the time, unless an extent is down to one copy. It was [later given a least rate](after-a-failover.md#repair).
 - Background work stops for an eighth of the time while the journal is in use.
 - A table's writer can no longer tell a slow replica from a queue. It waits for any node that is judged healthy.
 - A fence would have waited behind a compaction's queued appends. It now fails those that are waiting for their turn.

@@ -13,6 +13,7 @@
 //
 // Invariants:
 //  1. No answer and no command rests on a change that is not yet durable, and mirrored on the nodes.
+//     Only a takeover's fences, which are always safe, and a preview, which is checked later, do not wait.
 //  2. An extent ID is used once, even if its extent is never recorded.
 //  3. A replica is recorded only after it exists, in a rack of its own.
 //  4. A sealed length is recorded once, after the writer's leases have run out.
