@@ -28,10 +28,10 @@ The judge is unchanged: it still calls such a node limping, and logs and reads r
 
 ## Wrong guesses
 
-- **Skipping the flush for an overloaded owner,** and giving its release as long as it took. A split then came in 5 s, but moves from the same server stopped their ranges for up to 14 s. Writes are throttled instead: during each flush
+- **Skipping the flush for an overloaded owner,** and giving its release as long as it took. A split then came in 5 s, but later changes on a server with other busy ranges stopped theirs for 8 s or more. Writes are throttled instead: during each flush
   a range takes in a third of what it is flushing, and 64 KiB/s. Reads go on.
 - **A trickle of 256 KiB/s** was a quarter of the link, once logged and flushed three times each, and the split took 19 s in simulation.
-- **A throttled range looked cold,** so its parts were given tiny weights and split again into hundreds. The manager now ignores a fall in load during a change.
+- **A throttled range looked cold,** so its parts were given tiny weights and split again into dozens. The manager now ignores a fall in load during a change.
 - **Probes can stay quick on a full link,** if the switch is fair. The load then counted as proven. An owner now also says that it is swamped when a write has not been durable for a whole heartbeat.
 - **The greatest overload is a poor limit,** since it includes what was shed. With a quarter of a processor each, the load then took 13 s to spread. It is the least.
 - **Skipping the flush only for small ranges** of an overloaded owner changed nothing that we could see, in two runs against two.
