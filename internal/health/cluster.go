@@ -36,6 +36,7 @@ type node struct {
 	evidence
 	heardAt        time.Time // Zero if it has never reported.
 	backlog        time.Duration
+	overloaded     bool
 	typical        time.Duration
 	bytesPerSecond int64
 	silentSince    time.Time // Zero unless callers in enough racks find it silent.
@@ -66,7 +67,7 @@ func (c *cluster) hear(r report, now time.Time) {
 		c.set(from, record{state: Recovering, since: now, failures: r.Standing.Failures, seen: "it failed under the last leader"})
 	}
 	from.member, from.heardAt, from.backlog, from.typical = r.From, now, r.Backlog, r.Typical
-	from.bytesPerSecond = r.BytesPerSecond
+	from.bytesPerSecond, from.overloaded = r.BytesPerSecond, r.Overloaded
 	probed, answering, isolated := c.survey(r.Findings, now)
 	if !isolated {
 		from.isolatedSince = time.Time{}

@@ -89,6 +89,23 @@ func (j *Judge) Overloaded() (overloaded bool) {
 	return overloaded
 }
 
+// Full reports whether most nodes have had no processor to spare, as when they share one busy machine.
+// That is less than Overloaded, since the kernel still wakes the idle ones among them promptly.
+func (j *Judge) Full() (full bool) {
+	if s := j.office.Holder(); s != nil {
+		s.change(func(c *cluster) {
+			count := 0
+			for _, n := range c.ring {
+				if n.overloaded {
+					count++
+				}
+			}
+			full = 2*count > len(c.ring)
+		})
+	}
+	return full
+}
+
 // Blame puts a node on probation for a failure that only a manager has seen.
 func (j *Judge) Blame(addr, seen string) {
 	if s := j.office.Holder(); s != nil {

@@ -47,6 +47,8 @@ type Monitor struct {
 	usual   [kindCount]atomic.Int64
 	backlog atomic.Pointer[backlog]
 
+	overloads atomic.Uint32 // A bit for each interval, the latest lowest.
+
 	mu      sync.Mutex
 	peers   []*Peer
 	watches []*watch
@@ -134,6 +136,9 @@ func (m *Monitor) Run(ctx context.Context) {
 			worstLateness = 0
 		} else if m.config.Backlog != nil {
 			worstLateness = max(worstLateness, m.config.Backlog())
+		}
+		if m.overloads.Store(m.overloads.Load() << 1); overloaded {
+			m.overloads.Or(1)
 		}
 		m.backlog.Store(new(m.backlog.Load().next(worstLateness)))
 		if eventful := m.endInterval(); eventful || intervals%intervalsPerReport == 0 {

@@ -28,6 +28,7 @@ type report struct {
 	From           coordinator.Member
 	Standing       standing // As it was last told, so that a new judge does not forgive it.
 	Backlog        time.Duration
+	Overloaded     bool          // It has often had no processor to spare in the last few seconds, whatever its backlog.
 	Typical        time.Duration // Its probes' mean in the last interval, for the median peer.
 	BytesPerSecond int64         // Its traffic with other nodes, over about a second.
 	Findings       []finding

@@ -2,6 +2,7 @@ package health
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -31,6 +32,7 @@ func (m *Monitor) takeReport() report {
 	defer m.mu.Unlock()
 	r := report{
 		From: m.config.Self, Standing: m.standing, Typical: m.typical, Backlog: m.backlog.Load().peak, BytesPerSecond: m.bytesPerSecond,
+		Overloaded: bits.OnesCount16(uint16(m.overloads.Load())) >= slowIntervals-1, // Sooner than it could be found slow.
 	}
 	reaches := map[*Peer]reach{}
 	for _, w := range m.watches {

@@ -508,3 +508,24 @@ func TestAPartlyCutServerIsGivenNoRanges(t *testing.T) {
 		}
 	})
 }
+
+// The owner's own backlog is too short to explain its slowness, as when the kernel keeps it waiting.
+func TestABusyServerIsNotFailedOverWhileNobodyHasAProcessorToSpare(t *testing.T) {
+	simulate(t, 5, func(c *cluster) {
+		c.with(func() { c.demand = func(keys.Interval) (float64, [][]byte) { return 20_000, nil } })
+		setBacklogs := func(backlog time.Duration) {
+			for i := range 5 {
+				c.server(fmt.Sprint("s", i)).backlog.Store(int64(backlog))
+			}
+		}
+		setBacklogs(time.Microsecond)
+		time.Sleep(10 * time.Second)
+		before := c.rangeAt("k")
+		c.slow(before.Owner.ID)
+		if time.Sleep(20 * time.Second); c.rangeAt("k").Epoch != before.Epoch {
+			c.t.Fatalf("it lost its range: %+v", c.status().Events)
+		}
+		setBacklogs(0)
+		c.eventually(5*time.Second, "it is relieved once there is room", func() bool { return c.rangeAt("k").Owner != before.Owner })
+	})
+}

@@ -1,11 +1,13 @@
 package manager
 
 import (
+	"net"
 	"slices"
 	"time"
 
 	"strake/internal/health"
 	"strake/internal/partition"
+	"strake/internal/partition/balancer"
 )
 
 // To its callers, a server that has been given too much looks just like a sick one. But a failover helps only if
@@ -78,6 +80,24 @@ func (m *Manager) provenLoad() (most float64) {
 		}
 	}
 	return most
+}
+
+// isCrowdedOut reports whether a server limps for being busy while there are no processors to be had. So would any other.
+func (m *Manager) isCrowdedOut(s *server) bool {
+	return s.health == health.Limping && m.full && s.load.latest[0] >= balancer.DefaultPolicy().MinShare.Load
+}
+
+// hasRoomBeyond reports whether spreading the load wider could relieve a server. Most others must be on
+// other machines, with processors to spare: on its own machine they would only add to the cost of a request.
+func (m *Manager) hasRoomBeyond(s *server) bool {
+	beside := 0
+	if host, _, err := net.SplitHostPort(s.member.Addr); err == nil {
+		beside = len(m.serversWhere(func(other *server) bool {
+			otherHost, _, _ := net.SplitHostPort(other.member.Addr)
+			return otherHost == host
+		}))
+	}
+	return !m.full && 2*beside <= len(m.roster)
 }
 
 // limit is the least load that has lately overloaded a server, for as long as it takes to prove one.

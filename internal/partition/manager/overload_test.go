@@ -1,9 +1,11 @@
 package manager
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"strake/internal/coordinator"
 	"strake/internal/health"
 	"strake/internal/partition"
 )
@@ -42,6 +44,25 @@ func TestTroubleIsPutDownToLoadOnlyIfNoServerHasCarriedAsMuch(t *testing.T) {
 		}
 		if got := record.excuses(tc.verdict, tc.silence, tc.others, now.Add(tc.silence)); got != tc.want {
 			t.Errorf("%s: excused is %t", name, got)
+		}
+	}
+}
+
+func TestLoadIsSpreadWiderOnlyToOtherMachinesWithRoom(t *testing.T) {
+	for name, tc := range map[string]struct {
+		machines   int
+		full, want bool
+	}{
+		"one machine":           {1, false, false},
+		"many":                  {20, false, true},
+		"many, and all as busy": {20, true, false},
+	} {
+		m := &Manager{full: tc.full}
+		for i := range 60 {
+			m.roster = append(m.roster, &server{member: coordinator.Member{Addr: fmt.Sprintf("10.0.0.%d:%d", i%tc.machines, i)}})
+		}
+		if got := m.hasRoomBeyond(m.roster[0]); got != tc.want {
+			t.Errorf("%s: got %t", name, got)
 		}
 	}
 }

@@ -31,7 +31,7 @@ func (m *Manager) reconcile(now time.Time) {
 	for _, s := range m.roster {
 		m.review(s)
 	}
-	m.proven = m.provenLoad()
+	m.proven, m.full = m.provenLoad(), m.Health.Full()
 	climate := m.survey(now)
 	var homeless []int
 	var ailments []ailment

@@ -104,7 +104,7 @@ func (m *Manager) heartbeat(_ context.Context, report partition.ServerReport) (p
 			orders.Abandon = append(orders.Abandon, reported.Claim)
 		}
 	}
-	if s.load.observe(load, s.troubled || report.Swamped, m.proven, now); s.load.overloadBeats >= provingBeats {
+	if s.load.observe(load, s.troubled || report.Swamped, m.proven, now); s.load.overloadBeats >= provingBeats && m.hasRoomBeyond(s) {
 		m.limit.note(load, now)
 	}
 	return orders, nil
@@ -149,7 +149,7 @@ func (m *Manager) review(s *server) {
 	verdict, wasDown, wasLimping := m.Health.Verdict(s.member.Addr), s.isDown(), s.health == health.Limping
 	s.presence, s.health = m.liveness.State(s.member.ID), verdict.State
 	s.troubled = verdict.Suspected || verdict.State >= health.Limping
-	if s.load.excuses(verdict, m.liveness.Silence(s.member.ID), m.proven, time.Now()) {
+	if s.load.excuses(verdict, m.liveness.Silence(s.member.ID), m.proven, time.Now()) || m.isCrowdedOut(s) {
 		s.health = health.Recovering
 	}
 	s.overdue = verdict.Overdue
