@@ -35,6 +35,8 @@ The judge is unchanged: it still calls such a node limping, and logs and reads r
 - **Probes can stay quick on a full link,** if the switch is fair. The load then counted as proven. An owner now also says that it is swamped when a write has not been durable for a whole heartbeat.
 - **The greatest overload is a poor limit,** since it includes what was shed. With a quarter of a processor each, the load then took 13 s to spread. It is the least.
 - **Skipping the flush only for small ranges** of an overloaded owner changed nothing that we could see, in two runs against two.
+- **Spreading is no cure on one machine.** With 60 nodes that filled one, the limit spread the load over 33 owners, which made each request dearer, and busy owners were failed over in three runs of five.
+  The limit now applies only if most servers are on other machines and have processors to spare, and while most have none, no busy owner loses its ranges for limping.
 
 ## Before and after
 
