@@ -84,7 +84,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [two-hundred-machines](two-hundred-machines.md) | Logs are bounded, and routers keep a crowd from a swamped owner; a hot depot on small machines was still not survived. |
 | [swamped-owners](swamped-owners.md) | A slow owner loses its ranges only if some server has carried its load, and the flush before a split throttles writes. |
 | [scale](scale.md) | What had to change for 600 servers: ranges hold requests as they close, and changes of the map are paced. |
-| [capacity](capacity.md) | Load goes to only as many servers as it needs, by their measured capacity; a quiet node on a crowded machine keeps to one processor; no relays. |
+| [capacity](capacity.md) | Load goes to only as many servers as it needs, by their measured capacity; a node on a crowded machine keeps to the processors that it needs; no relays. |
 | [dialling](dialling.md) | Routers connect ahead of need, and a burst of handshakes or of false alarms starts no failovers. |
 
 ## Running it for years

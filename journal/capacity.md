@@ -1,8 +1,8 @@
 # Using only as many servers as the load needs
 
 **Decision.** The balancer divides the load among as many servers as it takes to fill each to a quarter of what it can carry, but at least
-ten, and never into shares of under 500 requests/s. Shares are in proportion to measured capacity. A node that serves only a trickle on a
-crowded machine runs on one processor. There are no relays. **This does not reach the goal**: at 60,000 requests/s a request on 60 nodes costs
+ten, and never into shares of under 500 requests/s. Shares are in proportion to measured capacity. A node on a
+crowded machine runs on no more processors than it needs. There are no relays. **This does not reach the goal**: at 60,000 requests/s a request on 60 nodes costs
 twice what it does on three, where 1.5 times was wanted, and that cluster misses the latency targets.
 
 ## Where the cost of many nodes goes
@@ -81,6 +81,40 @@ In that sitting 60 nodes that all owned ranges sent 9.4 packets a request, and t
 **A hot depot** that took 80% of 42,000 requests/s, on eight partition servers of one processor, had a p99 of 15 ms in its first second and at most 10 from the second on, against
 5 to 8 before; likewise when it jumped. That is one run on one machine. On eight machines of 2 cores we could not tell: at 13,000/s the surge was lost in the noise, and at
 18,000/s both builds were near collapse before it. The new one was no better there, and had 15 to 39 needless failovers a run, before health learnt to leave a busy node alone.
+
+## Any number of processors (8a5c4bd)
+
+Keeping to one processor was a special case. Ten nodes that use two processors each were given six, and their idle threads took time from each other. Settings were switched every 3 s within one
+run of `depots` with documents of 4 KiB, at 100,000/s on ten nodes, twice each:
+
+| | CPU µs | kept |
+| --- | --- | --- |
+| six processors, polling every 200 µs | 208 in one run and 204 in the other | |
+| four; three; two | 201; 196; 175 | yes: a fifth more than is used, and half a processor |
+| polling every 400 µs; every 800 | 194; 188, with a median 1.3 ms longer | 400, while the machine is crowded |
+| three processors, pinned to three cores | 183 | no: it means nothing where a node has its own machine |
+| no admission control; no hedged appends | 205; 206 | they cost nothing that shows |
+| no yield before a connection's write | 2% less, with as few packets | only where frames have been coming singly |
+| a log's rounds at most 0.5 ms apart, not 2 | 2% more; writes 0.5 ms quicker on average, with the same tail | no |
+
+By turns with the commit before, three runs each of `depots` at 100,000/s: 187, 183 and 194 µs against 207, 200 and 211. p99 was 26, 176 and 18 ms against 885, 31 and 37. The host took 8 to 11% of the
+time in the first two pairs. Sixty nodes gained nothing, since their front-ends already had one processor each.
+
+**A regression that was mostly the order of the runs.** This round's builds had seemed to have twice the p99 of 711b7a7. The first run on a fresh virtual machine is the worst whichever build it is,
+because the host has yet to supply its memory: touching 4 MiB took 18 ms in a first run and under 1 ms later. After that, at 80,000/s, p99 was 12.3 and 11.0 ms against 11.0 and 9.2, for 5% more CPU.
+
+## The floor pays the same
+
+The floor has our hops and syncs and nothing else. At 60,000 requests/s on one 32-core machine, one run each:
+
+| CPU µs a request | 3 nodes | 60 nodes |
+| --- | --- | --- |
+| the floor | 169 | 352 on two processors each, and 294 on one; neither kept up |
+| Strake, on that kind of machine | 174 to 202 | 344 to 375; p99 11 to 15 ms at best, and seconds behind at worst, since it fills the machine |
+
+In a profile of the sixty, the 47 nodes that own nothing took 176 µs for each request that they were given, which is what all of a request costs on three nodes. Checking a signature took
+twice as long as on three busy nodes, though it is the same code: a process that wakes once a millisecond finds nothing in the caches. No routing inside the cluster can change how often a client
+wakes a front-end.
 
 ## Relays, which we did not build
 

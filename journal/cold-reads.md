@@ -33,9 +33,12 @@ made new memory for everything that it read or unpacked.
 bytes, 4% on unpacking, and under 2% on the cache and the heap. So smaller blocks and page-aligned blocks were not built either: they shorten
 only the unpacking. At so low a rate waking threads weighs on both columns, and flatters their ratio.
 
-## The target is missed
+## At the full rate, the limit is the disk
 
-One run of 20 s at 25f7111 on a 32-core machine, with three nodes of 256 MiB, 7.9 million rows and 100,000 requests/s offered. Cached rows held
-the targets at 119 µs a request. **Cold rows reached 63,600/s and fell 12 s behind, at 274 µs, which is 2.3 times as much.** The run began ten
-seconds after the load, so compaction was still writing 37 MB/s, and the host was short of processors. We did not measure that disk's
-random reads, so we cannot say that they were the limit. The next step is a profile at this rate.
+With three nodes of 256 MiB on a 32-core machine, 7.9 million rows and 100,000 requests/s offered, cold rows reached 63,600/s on one machine and 45,700 on another, and fell over 10 s behind
+at 2.3 and 2.8 times the CPU of cached ones. We took that for a cost in our own code. Then we measured the disk: it gives 77,000 random reads of a page a second, and 66,000 of 24 KiB.
+The benchmark now asks for four fifths of that, and runs the cached rows at the same rate, since a request is dearer at a lower one.
+
+The overloaded run did show a fault. One read in six was *hedged*, because it had waited 20 ms, and each hedge went to another replica's queue on the same full disk and ejected the
+first. Past 256 reads in hand a disk also falls back on threads and the page cache, at three times the CPU. So an overload fed itself. Hedges now have a budget of one read in twenty, as
+retries do in gRPC, with a thousand saved up for a replica that stalls.

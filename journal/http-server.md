@@ -77,7 +77,16 @@ On a quiet 32-core machine, with batching and the mark bits switched off togethe
 | ten nodes at 100,000/s: CPU µs | 204, 207, 205 | 203, 200, 206 |
 | CPU of a collection with about 0.7 GB live, ms: the median of nine, and their range | 48 (34 to 64) | 60 (26 to 75) |
 
-**Batching no longer clearly pays.** It saves 3% of the CPU at a moderate load, for 0.7 ms on every request, and nothing at a high one. It should go, once that has been tried
-on a large cluster, where each connection carries a trickle. The poller itself must stay, since [a write's life](life-of-a-write.md) rests on it.
-The mark bits save perhaps a fifth of a collection at this size. [Their large gain](memory-stalls.md) was with 1 to 2 GB live, which these short runs did not reach. Neither has been removed.
+From that we concluded that batching no longer paid, and should go. **That was wrong:** those runs were different clusters, which differ by more than the effect. Switched on and off every 3 s within
+one run, three times each, on a quiet 32-core machine at 8a5c4bd:
+
+| | CPU µs: with, without | the median, ms | p99 of the median second |
+| --- | --- | --- | --- |
+| ten nodes at 80,000/s | 218, 235 | 4.4, 3.3 | 9.0, 8.7 |
+| three nodes at 110,000/s | 140, 155 | 3.3, 2.5 | 6.8, 7.4 |
+
+So it saves 7 to 10% of the CPU for a millisecond at the median and nothing in the tail, and processors are what limits the rate. It stays.
+
+The mark bits were tried by turns, three runs each, on three nodes at 110,000/s. With 0.6 to 1.2 GB live, the last collection on each node marked for 6 to 14 ms (median 9) with them
+and 13 to 18 (median 15) without, for 33 to 54 ms of CPU against 61 to 85. Requests wait while they help, so that stays too.
 An operator can switch off the mark bits, with all else that relies on the runtime's internals, by `plain_runtime`.
