@@ -21,18 +21,30 @@ type wantedCompaction struct {
 	debtBytes int64
 }
 
-// isBehind reports whether a server's compactions should be raised: reads are suffering, or those
-// that are pressing come to more than a flush. A range of queues is often pressing, but tiny.
-func isBehind(wanted []wantedCompaction, limits budget) bool {
+// compactionLag is how far a server's compactions have fallen behind.
+type compactionLag = int32
+
+const (
+	keepingUp      compactionLag = iota
+	behind                       // They may no longer yield the disk to the logs.
+	readsSuffering               // Nor may they rest.
+)
+
+// lagOf lets the debt that is pressing grow as large as the memtables may, which sees a server through
+// a burst of writes or a spell of a slow disk. A range of queues is often pressing, but tiny.
+func lagOf(wanted []wantedCompaction, limits budget) compactionLag {
 	var pressingBytes int64
 	for _, w := range wanted {
 		if w.urgency >= 1 {
-			return true
+			return readsSuffering
 		} else if w.urgency >= pressingUrgency {
 			pressingBytes += w.debtBytes
 		}
 	}
-	return pressingBytes > limits.flushBytes
+	if pressingBytes > limits.memtableBytes {
+		return behind
+	}
+	return keepingUp
 }
 
 // compactionSchedule says when a server's compactions start. Only its survey uses it.

@@ -27,15 +27,15 @@ func TestWhenCompactionIsBehind(t *testing.T) {
 	limits := divide(1 << 30)
 	for name, tc := range map[string]struct {
 		wantedCompaction
-		want bool
+		want compactionLag
 	}{
-		"large, and can wait": {wantedCompaction{urgency: 0.5, debtBytes: 1 << 30}, false},
-		"pressing, but tiny":  {wantedCompaction{urgency: 0.9, debtBytes: 1 << 20}, false},
-		"garbage piles up":    {wantedCompaction{urgency: 0.9, debtBytes: 1 << 30}, true},
-		"reads are suffering": {wantedCompaction{urgency: 1, debtBytes: 1 << 20}, true},
+		"large, and can wait": {wantedCompaction{urgency: 0.5, debtBytes: 1 << 30}, keepingUp},
+		"pressing, but tiny":  {wantedCompaction{urgency: 0.9, debtBytes: 1 << 20}, keepingUp},
+		"garbage piles up":    {wantedCompaction{urgency: 0.9, debtBytes: 1 << 30}, behind},
+		"reads are suffering": {wantedCompaction{urgency: 1, debtBytes: 1 << 20}, readsSuffering},
 	} {
-		if got := isBehind([]wantedCompaction{tc.wantedCompaction}, limits); got != tc.want {
-			t.Errorf("%s: got %t", name, got)
+		if got := lagOf([]wantedCompaction{tc.wantedCompaction}, limits); got != tc.want {
+			t.Errorf("%s: got %d", name, got)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"strake/internal/partition"
@@ -14,9 +15,11 @@ import (
 const holdWhileOpening = time.Second
 
 // Writes that fill the owner's link or its disk would keep up with the flushes before a handover for ever, and
-// the range that most needs a split would never get one. So during each flush a range takes in only a part of
-// what it is flushing, and beyond that a trickle, in case the flush is stuck.
+// the range that most needs a split would never get one. So once they have lasted throttleAfter, a range takes in
+// during each flush only a part of what it is flushing, and beyond that a trickle, in case the flush is stuck.
+// Any sooner, a disk that is merely slow would turn a split that nobody need feel into a stall.
 const (
+	throttleAfter         = 2 * time.Second
 	flushedPerWritten     = 3
 	trickleBytesPerSecond = 64 << 10
 	trickleInterval       = 50 * time.Millisecond
@@ -49,14 +52,19 @@ func (r *Range) hold(j *job) (held bool, err error) {
 	return true, nil
 }
 
-// throttleWrites makes writes need credit, from now until releaseDelay after the returned function is called.
+// throttleWrites makes writes need credit, from throttleAfter until releaseDelay after the returned function is called.
 func (r *Range) throttleWrites() (end func()) {
 	ctx, stop := context.WithCancel(r.ctx)
 	r.mu.Lock()
-	r.credit = littleLogBytes
+	r.credit = math.MaxInt64 / 2
 	r.upkeep.awaited.Add(1)
 	r.mu.Unlock()
 	go func() {
+		if wait.Sleep(ctx, throttleAfter) == nil {
+			r.mu.Lock()
+			r.credit = littleLogBytes
+			r.mu.Unlock()
+		}
 		for wait.Sleep(ctx, trickleInterval) == nil {
 			r.addCredit(int64(trickleBytesPerSecond * trickleInterval / time.Second))
 		}

@@ -14,7 +14,7 @@ const (
 	// its siblings just as the load that split them arrives, and again at each further split.
 	frugalAfterOpen = 2 * time.Minute
 
-	// Upkeep that has not been raised rests this many times as long as it works. Admission would give
+	// Upkeep that nobody is waiting for rests this many times as long as it works. Admission would give
 	// it every idle processor, which other programs on the machine, and the next burst, may need.
 	restsPerSlice = 3
 )
@@ -25,8 +25,8 @@ type backlog struct {
 	activeBytes int64 // Of its memtable.
 
 	// Of the whole server, whose ranges take turns.
-	memtableBytes    int64
-	compactionBehind bool
+	memtableBytes int64
+	compactionLag compactionLag
 }
 
 // priorities are the classes in which a range's upkeep waits for processors and disks.
@@ -39,7 +39,7 @@ func prioritize(b backlog, limits budget) priorities {
 	if b.awaited || b.activeBytes >= limits.flushBytes || limits.isTight(b.memtableBytes) {
 		p.flush = admission.Command
 	}
-	if b.compactionBehind {
+	if b.compactionLag >= behind {
 		p.compaction = admission.Flush
 	}
 	return p
@@ -48,7 +48,7 @@ func prioritize(b backlog, limits budget) priorities {
 // priorities is asked for in inner loops, so it must not contend with writes for r.mu.
 func (r *Range) priorities() priorities {
 	s := r.server
-	return prioritize(backlog{r.isAwaited(), r.tree.Stats().ActiveBytes, s.memtableBytes.Load(), s.compactionBehind.Load()}, s.budget)
+	return prioritize(backlog{r.isAwaited(), r.tree.Stats().ActiveBytes, s.memtableBytes.Load(), s.compactionLag.Load()}, s.budget)
 }
 
 func (r *Range) flushClass() admission.Class      { return r.priorities().flush }
@@ -62,16 +62,17 @@ func (r *Range) yieldFlush(ctx context.Context, worked time.Duration) error {
 	if r.state() != partition.Serving { // The range's own requests are held until it is done.
 		return nil
 	}
-	return r.awaitTurn(ctx, r.flushClass(), admission.Flush, worked)
+	class := r.flushClass()
+	return r.awaitTurn(ctx, class, class == admission.Flush, worked)
 }
 
 func (r *Range) yieldCompaction(ctx context.Context, worked time.Duration) error {
-	return r.awaitTurn(ctx, r.compactionClass(), admission.Compaction, worked)
+	return r.awaitTurn(ctx, r.compactionClass(), r.server.compactionLag.Load() < readsSuffering, worked)
 }
 
 // awaitTurn goes on even if it is refused, as work in a request's class may be.
-func (r *Range) awaitTurn(ctx context.Context, class, usual admission.Class, worked time.Duration) error {
-	if class == usual {
+func (r *Range) awaitTurn(ctx context.Context, class admission.Class, rests bool, worked time.Duration) error {
+	if rests {
 		time.Sleep(restsPerSlice * worked)
 	}
 	_ = r.server.config.Admission.Admit(ctx, admission.Work{Class: class, Cost: int64(worked)})

@@ -14,7 +14,7 @@ func TestUpkeepIsRaisedBeforeWritesMustWaitForIt(t *testing.T) {
 		want priorities
 	}{
 		"a light load":                        {backlog{}, priorities{admission.Flush, admission.Compaction}},
-		"runs or garbage are piling up":       {backlog{compactionBehind: true}, priorities{admission.Flush, admission.Flush}},
+		"runs or garbage are piling up":       {backlog{compactionLag: behind}, priorities{admission.Flush, admission.Flush}},
 		"the next memtable is full already":   {backlog{activeBytes: limits.flushBytes}, urgentFlush},
 		"the server is running out of memory": {backlog{memtableBytes: limits.memtableBytes}, urgentFlush},
 		"the manager is waiting":              {backlog{awaited: true}, urgentFlush},

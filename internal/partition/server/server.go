@@ -77,7 +77,7 @@ type Server struct {
 
 	flushing, compacting, collecting wait.Slots
 	memtableBytes                    atomic.Int64 // Of all ranges; exact at each survey, and an estimate between.
-	compactionBehind                 atomic.Bool  // At the last survey.
+	compactionLag                    atomic.Int32 // At the last survey.
 	compactionSchedule               compactionSchedule
 	surveyNow                        wait.Signal
 

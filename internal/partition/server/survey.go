@@ -50,7 +50,7 @@ func (s *Server) survey() {
 		}
 	}
 	s.memtableBytes.Store(active + frozen + s.standbyBytes())
-	s.compactionBehind.Store(isBehind(compactions, s.budget))
+	s.compactionLag.Store(lagOf(compactions, s.budget))
 	compactions = slices.DeleteFunc(compactions, func(w wantedCompaction) bool { return w.r.upkeep.compactionDue.Load() })
 	for _, due := range s.compactionSchedule.due(compactions, now) {
 		due.r.upkeep.compactionDue.Store(true)
