@@ -36,7 +36,8 @@ The judge is unchanged: it still calls such a node limping, and logs and reads r
 - **The greatest overload is a poor limit,** since it includes what was shed. With a quarter of a processor each, the load then took 13 s to spread. It is the least.
 - **Skipping the flush only for small ranges** of an overloaded owner changed nothing that we could see, in two runs against two.
 - **Spreading is no cure on one machine.** With 60 nodes that filled one, the limit spread the load over 33 owners, which made each request dearer, and busy owners were failed over in three runs of five.
-  The limit now applies only if most servers are on other machines and have processors to spare, and while most have none, no busy owner loses its ranges for limping.
+  The limit now applies only if most servers are on other machines and have processors to spare, and while most have none, no busy owner loses its ranges for limping. Held to 18 cores,
+  60 nodes then stayed on 10 to 15 owners in five runs. **But in two of the three whose logs we kept, one owner was still failed over.** Those cores may have been just short of the 90% at which a node counts as having none to spare.
 
 ## Before and after
 
