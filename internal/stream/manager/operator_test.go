@@ -103,6 +103,10 @@ func TestANodeWithALastCopyCannotBeRemoved(t *testing.T) {
 func TestADrainKnowsWhenItsCopiesAreNeeded(t *testing.T) {
 	withCluster(t, 5, 1, func(c *cluster) {
 		c.write(stream.Rows, "a1", "b1", "c1")
+		for _, target := range []string{"d1", "e1"} { // Or repair might be over before the drain.
+			c.network.Cut(target, "a1")
+			c.network.Cut(target, "c1")
+		}
 		c.nodes["b1"].disk.Vanish()
 		c.await("the loss to be noticed", 2*time.Second, func() bool { return c.nodeStatus("b1").Failed })
 		call(c.office, stream.Drain, stream.Selection{Node: "a1"})
@@ -111,6 +115,7 @@ func TestADrainKnowsWhenItsCopiesAreNeeded(t *testing.T) {
 		}
 		_, err := try(c.office, stream.Drain, stream.Selection{Node: "c1"})
 		wantCode(c, "draining down to two working racks", err, rpc.Invalid)
+		c.network.Heal()
 		c.await("repair", 2*repairDelay, func() bool { return c.nodeStatus("a1").NeededReplicas == 0 })
 	})
 }

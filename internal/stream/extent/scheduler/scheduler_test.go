@@ -114,7 +114,7 @@ func TestSyncsStayQuickAndTheDiskStaysUsed(t *testing.T) {
 		"one that ten nodes share": {scene{500 << 20, 300 * us, 10, repair, false, nil}, 2 * ms, 0.2},
 		"one that has slowed":      {scene{500 << 20, 300 * us, 1, repair, false, slower}, 25 * ms, 0.4},
 		"nobody is appending":      {scene{500 << 20, 5 * ms, 1, repair, true, nil}, 0, 0.95},
-		"large uploads":            {scene{500 << 20, 300 * us, 1, []admission.Class{admission.Bulk}, false, nil}, 3 * ms, 0.8},
+		"large uploads":            {scene{500 << 20, 300 * us, 1, []admission.Class{admission.Bulk}, false, nil}, 3*ms + 16*us, 0.8}, // Three steps, and the sync itself.
 	} {
 		p99, shares := tc.play(t)
 		share := shares[tc.classes[0]]
