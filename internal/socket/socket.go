@@ -8,7 +8,7 @@
 //
 // Invariants:
 //  1. An adopted connection behaves as the net.Conn that it replaces.
-//  2. Batching delays an event by at most maxPollInterval, and only under load. See SetScarce.
+//  2. Batching delays an event by at most longestInterval, and only under load.
 //  3. Bytes are never taken for newer than they are, however long the process has stalled.
 package socket
 
@@ -40,9 +40,16 @@ const (
 
 var scarce atomic.Bool
 
-// SetScarce says whether processors are scarce. While they are, batches gather for twice as long,
+// SetScarce says whether processors are scarce. While they are, a batch may gather for twice as long,
 // since the time that this saves would otherwise be lost in waiting for one.
 func SetScarce(is bool) { scarce.Store(is) }
+
+func longestInterval() time.Duration {
+	if scarce.Load() {
+		return 2 * maxPollInterval
+	}
+	return maxPollInterval
+}
 
 // pace decides how long a poller lets events gather.
 type pace struct {
@@ -57,10 +64,7 @@ func (p *pace) observe(events int, now time.Duration) (interval time.Duration) {
 	p.events += events
 	if elapsed := now - p.windowStart; elapsed >= paceWindow {
 		if float64(p.events) >= busyEventsPerSecond*elapsed.Seconds() {
-			interval = min(max(batchEvents*elapsed/time.Duration(p.events), minPollInterval), maxPollInterval)
-		}
-		if scarce.Load() {
-			interval *= 2
+			interval = min(max(batchEvents*elapsed/time.Duration(p.events), minPollInterval), longestInterval())
 		}
 		*p = pace{windowStart: now, interval: interval, active: float64(p.events) >= activeEventsPerSecond*elapsed.Seconds()}
 	}
