@@ -29,7 +29,7 @@ The judge is unchanged: it still calls such a node limping, and logs and reads r
 ## Wrong guesses
 
 - **Skipping the flush for an overloaded owner,** and giving its release as long as it took. A split then came in 5 s, but later changes on a server with other busy ranges stopped theirs for 8 s or more. Writes are throttled instead: during each flush
-  a range takes in a third of what it is flushing, and 64 KiB/s. Reads go on.
+  a range takes in a third of what it is flushing, and 64 KiB/s. Reads go on. Since 78cb778 that begins only after 2 s; the runs below were made before it.
 - **A trickle of 256 KiB/s** was a quarter of the link, once logged and flushed three times each, and the split took 19 s in simulation.
 - **A throttled range looked cold,** so its parts were given tiny weights and split again into dozens. The manager now ignores a fall in load during a change.
 - **Probes can stay quick on a full link,** if the switch is fair. The load then counted as proven. An owner now also says that it is swamped when a write has not been durable for a whole heartbeat.
