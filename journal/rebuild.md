@@ -31,6 +31,9 @@ The mirror is on in nearly all tests of the layers above, and those found more t
 - **Two slow nodes** held an allocation up for 743 ms, where a story of the log's allowed 60. We had given a late replica half a second. One that is needed for the quorum now has 10 ms from when another has the entry.
 - **With every disk full,** reads took 18 s, since each confirmation of an owner waited its full second for the mirror. Answers that no write builds on no longer wait.
 - **A new cluster** had one replica for its first quarter of a second, so one slow node did stall it.
+- **One quick rack** was a quorum by itself, as a review found. With three racks, two replicas that were 10 ms late were both given up, and "all but one" of the last was that one. A rebuild
+  without its rack then lacked changes that had been acted on, and saw no gap. A quorum is now two racks at least. And with 100 racks whose disks took 120 ms, each replacement was given up before it could answer, until
+  the managers' second of patience ran out. So what a late replica syncs now counts, and it stays for as long as a change waits for it.
 - One story has all disks exactly as slow as each other, which the mirror's appends upset. The client's tests run without it.
 
 ## At full size

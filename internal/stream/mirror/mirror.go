@@ -8,8 +8,8 @@
 //
 // Invariants:
 //  1. Only committed changes are mirrored, so copies never disagree, whichever leader wrote them.
-//  2. A Sync returns once all but one of the replicas have every change that it covers, unless there
-//     is no node to take one, or that has taken longer than syncPatience.
+//  2. A Sync returns once all but one of the replicas have every change that it covers, and two racks do
+//     if two could. It does not wait if there is no node to take one, nor for longer than syncPatience.
 //  3. A replica is never repaired. It is replaced by one that starts at the present change, and
 //     a new snapshot follows.
 //  4. Earlier replicas are deleted only when later ones hold a snapshot and every change since.
@@ -88,6 +88,7 @@ type Mirror struct {
 	record    record
 	progress  chan struct{} // Closed, and replaced, whenever the queue or its replicas change.
 	replicas  []*replica
+	copies    int // The fewest that are a quorum: leastCopies, unless the nodes are in fewer racks.
 	lastBegun time.Time
 	shunned   map[string]time.Time // By node ID, until when.
 	queue
@@ -166,6 +167,9 @@ func (m *Mirror) queueChanges() {
 	ctx := m.Context()
 	for m.queued < m.Committed() && m.await(ctx, func() bool { return m.queuedBytes < maxQueuedBytes }) {
 		ops, err := m.Change(ctx, m.queued+1)
+		if ctx.Err() != nil { // A skip would pass the change off as mirrored.
+			return
+		}
 		m.change(func() {
 			if err != nil {
 				m.config.Log.Info("the mirror has missed a change, and needs a new snapshot", "error", err)

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,7 +46,7 @@ func withCluster(t *testing.T, racks int, test func(*cluster)) {
 		defer c.endpoint.Close()
 		defer stop()
 		for i := range racks {
-			id := string(rune('a' + i))
+			id := string(rune('a'+i%26)) + strings.Repeat("+", i/26)
 			self, endpoint := coordinator.Member{ID: id, Rack: id, Addr: id}, c.network.Endpoint(t, id)
 			c.members, c.disks[id] = append(c.members, self), disktest.NewMemory(uint64(i))
 			endpoint.Identify(rpc.Identity{Founding: 1})
@@ -139,6 +140,57 @@ func TestSlowNodesDoNotHoldUpTheManagers(t *testing.T) {
 			c.checkWhole(stalled...)
 		})
 	}
+}
+
+func TestTheQuickestRackAloneIsNoQuorum(t *testing.T) {
+	const latency = creatingTime + 2*blockingAfter // So a replacement is late too.
+	for _, racks := range []int{stream.Replicas, Width, 100} {
+		for writes := 1; writes < 40; writes += 12 { // Some follow a new snapshot.
+			withCluster(t, racks, func(c *cluster) {
+				quick := c.mirror.Status().Nodes[0]
+				for id, disk := range c.disks {
+					if id != quick {
+						disk.SetLatency(latency)
+					}
+				}
+				for range writes {
+					time.Sleep(creatingTime)
+					if took := c.write(); took >= syncPatience {
+						c.Errorf("on %d racks, a Sync took %v", racks, took)
+					}
+				}
+				c.checkWhole(quick)
+			})
+		}
+	}
+}
+
+// deposed is a term that ends as its first change is read back, before the Sync of that has returned.
+type deposed struct {
+	coordinator.Term
+	end context.CancelFunc
+}
+
+func (d deposed) Sync(ctx context.Context) error {
+	defer time.Sleep(2 * tickInterval)
+	return d.Term.Sync(ctx)
+}
+
+func (d deposed) Change(ctx context.Context, sequence uint64) ([]byte, error) {
+	d.end()
+	return d.Term.Change(ctx, sequence)
+}
+
+func TestAChangeIsNotSkippedBecauseItsTermHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, end := context.WithCancel(t.Context())
+		term := deposed{new(coordinatortest.Memory).Begin(ctx), end}
+		m := new(Standby).Lead(term, Config{Log: quiet, Nodes: func() []coordinator.Member { return make([]coordinator.Member, 1) }})
+		time.AfterFunc(tickInterval, m.queueChanges)
+		if m.Submit(coordinator.Op{Key: "key", Value: []byte("value")}); m.Sync(t.Context()) == nil {
+			t.Error("a change that no node has may be acted on")
+		}
+	})
 }
 
 func TestTheManagersGoOnWithoutAnyNodeAndTheMirrorCatchesUp(t *testing.T) {

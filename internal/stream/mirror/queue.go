@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -62,24 +63,24 @@ func (q *queue) from(position int) []queuedEntry { return q.entries[position-q.f
 
 // advanceLocked moves the queue up to what the replicas have.
 func (m *Mirror) advanceLocked() {
-	var positions []int
+	needed, byRack := m.end(), map[string]int{}
 	for _, r := range m.replicas {
-		positions = append(positions, r.position)
+		needed, byRack[r.node.Rack] = min(needed, r.position), max(byRack[r.node.Rack], r.position)
 	}
-	for durable := quorumPosition(positions); m.durable < durable; m.durable++ {
+	quorum := max(m.timelyLocked()-1, m.copies, 1) // All but the slowest, so that no one node can hold up the managers.
+	for durable := quorumPosition(slices.Sorted(maps.Values(byRack)), quorum); m.durable < durable; m.durable++ {
 		m.mirrored = max(m.mirrored, m.from(m.durable)[0].change)
 	}
-	for needed := slices.Min(append(positions, m.durable)); m.first < needed; m.first++ {
+	for ; m.first < min(needed, m.durable); m.first++ {
 		m.queuedBytes -= len(m.entries[0].encoded)
 		m.entries[0], m.entries = queuedEntry{}, m.entries[1:]
 	}
 }
 
-// quorumPosition is how far all replicas but the slowest have come, so that no one node can hold up the managers.
-func quorumPosition(positions []int) int {
-	if len(positions) == 0 {
+// quorumPosition is how far a quorum of the positions, which are in order, have come.
+func quorumPosition(positions []int, quorum int) int {
+	if len(positions) < quorum {
 		return 0
 	}
-	slices.Sort(positions)
-	return positions[min(1, len(positions)-1)]
+	return positions[len(positions)-quorum]
 }

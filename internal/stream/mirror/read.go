@@ -32,13 +32,7 @@ type Finding struct {
 }
 
 // UnreadRacks lists the racks of the Unread nodes.
-func (f Finding) UnreadRacks() (racks []string) {
-	for _, n := range f.Unread {
-		racks = append(racks, n.Rack)
-	}
-	slices.Sort(racks)
-	return slices.Compact(racks)
-}
+func (f Finding) UnreadRacks() []string { return racksOf(f.Unread) }
 
 // Read puts together the latest state that the nodes hold. It changes nothing.
 func Read(ctx context.Context, endpoint *rpc.Endpoint, nodes []coordinator.Member) (f Finding, err error) {

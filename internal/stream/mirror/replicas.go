@@ -16,7 +16,10 @@ const (
 	// Width is the number of replicas, where there are racks enough. All but one is then as many copies as an extent has.
 	Width = stream.Replicas + 1
 
-	// A replica is given up if a call fails, or if it lacks an entry for lateAfter while another has it:
+	// However slow the others are, one rack is no quorum while a second could take the mirror.
+	leastCopies = 2
+
+	// A replica is replaced if a call fails, or if it lacks an entry for lateAfter while another has it:
 	// much sooner if it is needed. Its node is then passed over for a while, unless there is no other.
 	lateAfter     = 500 * time.Millisecond
 	blockingAfter = 10 * time.Millisecond
@@ -37,7 +40,8 @@ type replica struct {
 	id       stream.ExtentID
 	stop     context.CancelFunc
 	began    time.Time
-	position int // It has synced the entries before this one, or they were durable when it began.
+	position int  // It has synced the entries before this one, or they were durable when it began.
+	late     bool // Another may take its place. Until it is given up, what it syncs still counts.
 }
 
 func (m *Mirror) width() int {
@@ -53,7 +57,7 @@ func (m *Mirror) keepReplicas() {
 	}
 }
 
-// place gives up the replicas that are late or on unfit nodes, or all if afresh, and begins others.
+// place replaces the replicas that are late or on unfit nodes, or all if afresh.
 // It returns the lowest ID that those may have, or 0 if the term has ended.
 func (m *Mirror) place(afresh bool) (first stream.ExtentID) {
 	if m.placing.Acquire(m.Context()) != nil {
@@ -68,20 +72,33 @@ func (m *Mirror) place(afresh bool) (first stream.ExtentID) {
 	m.change(func() {
 		now := time.Now()
 		maps.DeleteFunc(m.shunned, func(_ string, until time.Time) bool { return now.After(until) })
+		m.copies = min(leastCopies, len(racksOf(nodes)))
 		for _, r := range slices.Clone(m.replicas) {
-			if !slices.Contains(nodes, r.node) || m.isLateLocked(r, now) {
+			if !r.late && m.isLateLocked(r, now) {
+				r.late, m.shunned[r.node.ID] = true, now.Add(shunDuration)
+			}
+			if !slices.Contains(nodes, r.node) || r.late && (afresh || !m.mayNeedLocked(r)) {
 				m.failLocked(r)
 			} else if afresh {
 				m.removeLocked(r)
 				nodes = slices.Insert(nodes, 0, r.node) // It is known to work, and is connected.
 			}
 		}
+		rested := now.Sub(m.lastBegun) > creatingTime
 		m.fillLocked(slices.DeleteFunc(slices.Clone(nodes), func(n coordinator.Member) bool { return now.Before(m.shunned[n.ID]) }))
-		if len(m.replicas) == 0 && now.Sub(m.lastBegun) > creatingTime {
+		if rested && m.timelyLocked() < m.copies {
 			m.fillLocked(nodes)
 		}
 	})
 	return first
+}
+
+func racksOf(nodes []coordinator.Member) (racks []string) {
+	for _, n := range nodes {
+		racks = append(racks, n.Rack)
+	}
+	slices.Sort(racks)
+	return slices.Compact(racks)
 }
 
 // reserveIDs makes sure that no later term uses the next few.
@@ -111,10 +128,25 @@ func (m *Mirror) isLateLocked(r *replica, now time.Time) bool {
 	return now.Sub(r.began) > creatingTime && (blocks || lag(r.position) > lateAfter)
 }
 
+// mayNeedLocked reports whether a late replica could still complete a quorum. Its replacement may be no quicker.
+func (m *Mirror) mayNeedLocked(r *replica) bool {
+	return r.position >= m.durable && (m.durable < m.end() || m.timelyLocked() < m.copies)
+}
+
+func (m *Mirror) timelyLocked() (count int) {
+	for _, r := range m.replicas {
+		if !r.late {
+			count++
+		}
+	}
+	return count
+}
+
 // fillLocked begins replicas on the first of the nodes that are in other racks.
 func (m *Mirror) fillLocked(nodes []coordinator.Member) {
 	for _, n := range nodes {
-		if len(m.replicas) < Width && !slices.ContainsFunc(m.replicas, func(r *replica) bool { return r.node.Rack == n.Rack }) {
+		taken := func(r *replica) bool { return r.node == n || r.node.Rack == n.Rack && !r.late }
+		if m.timelyLocked() < Width && !slices.ContainsFunc(m.replicas, taken) {
 			ctx, stop := context.WithCancel(m.Context())
 			r := &replica{node: n, id: m.nextID, stop: stop, began: time.Now(), position: m.durable}
 			m.nextID, m.lastBegun, m.replicas = m.nextID+1, r.began, append(m.replicas, r)
