@@ -34,7 +34,7 @@ The mirror is on in nearly all tests of the layers above, and those found more t
 - **One quick rack** was a quorum by itself, as a review found. With three racks, two replicas that were 10 ms late were both given up, and "all but one" of the last was that one. A rebuild
   without its rack then lacked changes that had been acted on, and saw no gap. A quorum is now two racks at least. And with 100 racks whose disks took 120 ms, each replacement was given up before it could answer, until
   the managers' second of patience ran out. So what a late replica syncs now counts, and it stays for as long as a change waits for it.
-- One story has all disks exactly as slow as each other, which the mirror's appends upset. The client's tests run without it.
+- Four of the client's stories need all disks to be equally busy, which the mirror's appends upset. They run without it.
 
 ## At full size
 

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"log/slog"
+	"path"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -44,13 +46,16 @@ type machine struct {
 	kill   func()
 }
 
+// unmirrored are the stories that name nodes whose choice rests on all disks being equally busy.
+var unmirrored = []string{"limping_owners_lease", "nobody_is_late_when_all_are_slow", "replay_after_a_checkpoint", "restarted_replicas"}
+
 func newCluster(ctx context.Context, t *testing.T) *cluster {
 	c := &cluster{T: t, ctx: ctx, network: rpctest.NewNetwork(), nodes: map[string]*machine{}, harmed: map[string]bool{}}
 	c.network.SetLatency(func(from, _ string) time.Duration {
 		delay, _ := c.delays.LoadOrStore(from, time.Duration(0))
 		return hopLatency + delay.(time.Duration)
 	})
-	service := manager.NewService(manager.Config{Endpoint: c.listen(ctx, managerAddr), Log: quiet, NoMirror: true})
+	service := manager.NewService(manager.Config{Endpoint: c.listen(ctx, managerAddr), Log: quiet, NoMirror: slices.Contains(unmirrored, path.Base(t.Name()))})
 	streams, err := service.Standby().Lead(new(coordinatortest.Memory).Begin(ctx))
 	c.must(err)
 	c.must(streams.Relink(nil, []stream.SetID{storySet}))
