@@ -63,7 +63,7 @@ A router now keeps only a part of a range's backlog under way. New requests go p
 | a sixteenth, and at least 32 | 475, 426 | 15,000, 8,000 | up to half late, for 60 to 140 ms |
 | a sixty-fourth, and at least 8 | 434 | 10,000 | hardly touched, but the backlog lasted 300 ms |
 
-We took the middle of the last two. A fixed window would make the drain as many round trips as the backlog is long, which is too slow on a distant network. Since the oldest go first, the gap is little more than the outage.
+We took the middle of the last two, a thirty-second. With at least 16, a backlog of 56 took four round trips and failed a simulated failover's limit, so it is at least 32, which was not timed again. A fixed window would make the drain as many round trips as the backlog is long, which is too slow on a distant network. Since the oldest go first, the gap is little more than the outage.
 
 ## Smaller waits
 

@@ -14,8 +14,8 @@ import (
 const (
 	drainPatience = 5 * time.Minute
 
-	// Each move brings an urgent flush and a cold cache, which slow the others' handovers. So a server
-	// makes one at a time for each rangesPerDrainMove that it still has, up to maxDrainMoves.
+	// Moving a busy range brings an urgent flush and a cold cache, which slow the others' handovers. So a server
+	// makes one such move at a time for each rangesPerDrainMove that it still has, up to maxDrainMoves.
 	rangesPerDrainMove, maxDrainMoves = 8, 4
 )
 
@@ -112,7 +112,10 @@ func (m *Manager) evacuate(now time.Time) {
 	}
 	var leaving []int
 	for i, r := range m.ranges {
-		atOnce := min(1+(left[r.owner]-1)/rangesPerDrainMove, maxDrainMoves)
+		atOnce := maxDrainMoves
+		if isBusy(r.load(now)) {
+			atOnce = min(1+(left[r.owner]-1)/rangesPerDrainMove, atOnce)
+		}
 		if r.settled() && m.isDrained(r.owner) && moving[r.owner] < atOnce && now.After(r.restUntil) {
 			leaving = append(leaving, i)
 			moving[r.owner]++

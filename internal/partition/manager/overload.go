@@ -84,8 +84,10 @@ func (m *Manager) provenLoad() (most float64) {
 
 // isCrowdedOut reports whether a server limps for being busy while there are no processors to be had. So would any other.
 func (m *Manager) isCrowdedOut(s *server) bool {
-	return s.health == health.Limping && m.full && s.load.latest[0] >= balancer.DefaultPolicy().MinShare.Load
+	return s.health == health.Limping && m.full && isBusy(s.load.latest[0])
 }
+
+func isBusy(load float64) bool { return load >= balancer.DefaultPolicy().MinShare.Load }
 
 // hasRoomBeyond reports whether spreading the load wider could relieve a server. Most others must be on
 // other machines, with processors to spare: on its own machine they would only add to the cost of a request.

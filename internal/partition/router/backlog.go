@@ -8,7 +8,7 @@ import (
 
 // A backlog has this many requests under way, or this fraction of the most that have waited. So it
 // takes at most about that many round trips, however long it is and however far away the owner.
-const minBacklogWindow, backlogRoundTrips = 16, 32
+const minBacklogWindow, backlogRoundTrips = 32, 32
 
 // backlog paces the requests that were waiting for a range when it changed owners, and sends the
 // oldest first. All at once they would find a cold cache, and fill the run queues of both processes,
