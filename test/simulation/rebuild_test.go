@@ -168,6 +168,10 @@ func TestARebuildAfterAStormLosesNothing(t *testing.T) {
 				}
 			}
 			c.leaders.changesLeft.Store(0)
+			for _, n := range c.nodes { // The storm was cut short, and heal leaves these faults to end by themselves.
+				n.disk.SetReadOnly(false)
+				n.disk.FailLookups("", nil)
+			}
 			c.heal()
 			time.Sleep(maxGap)
 			c.heal() // For those that have found their disks bad since.
