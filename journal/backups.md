@@ -34,3 +34,19 @@ Files are sealed with AES-GCM even without a key. That leaves one code path, and
 
 `TestBackupsTakenDuringFaultsAgreeWithTheHistory` restores backups that a kill, a pause or a cut interrupted. It adds what they hold to the history, as reads that lasted as long as the backup did, and the
 usual search for a linearization does the rest. With those times shifted by 2 s, five of the checks fail.
+
+## Speed
+
+[The figures](../docs/backups.md#how-fast) are from two runs, and include an extrapolation to 300 TB. A backup outruns one writer to the same disk, since its files are written side by side. A restore makes 168 MB/s into three copies, which is 1.5 times what one writer
+puts there. We do not know why the idle backup was 1,731 MB/s once and 709 the other time: the machines differed.
+
+Under load the p99 rose by more than the quarter that we aim for in three backups of six, and by 48% at worst. Each was compared with only 7 s without one in the later run, where those baselines themselves ran from 8.5 to 10.8 ms. The place shares the cluster's
+one disk, which it would not in use. We did not try a longer rest between copies.
+
+## Three faults that a review suspected
+
+All were real, and each has a test that failed first.
+
+- `prune --keep` counted a backup that lacked a file, and so could remove the last whole one. It now counts only those whose files are all listed.
+- A backup whose last listing failed removed its own manifest. A prune may just have kept that backup in place of all others, which left none. The manifest now stays, and the error says to verify it.
+- A restore parks a row for each chunk of a large blob. Deleting more of those than one command may write dropped the rest silently, after deleting the row whose expiry would have cleared them. That row now goes last.

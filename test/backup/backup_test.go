@@ -199,6 +199,35 @@ func TestBackupsAreIncrementalAndRestoreIntoAnotherShape(t *testing.T) {
 	}
 }
 
+func TestWhatIsKeptOfDeletedBlobsIsRestored(t *testing.T) {
+	t.Parallel()
+	source, target, place, ctx := start(t), start(t), t.TempDir(), t.Context()
+	source.JSON(nil, "account", "protect", source.Account, "--versioning", "--keep-containers", "7d")
+	blobs := source.Clients().Blobs
+	var version *string
+	for _, name := range []string{"scans", "deleted"} {
+		must.Get(blobs.CreateContainer(ctx, name, nil))
+		source.Await("versioning to begin", func() error {
+			if version = must.Get(blobs.UploadBuffer(ctx, name, "b", []byte("first"), nil)).VersionID; version == nil {
+				return errors.New("the blob has no version")
+			}
+			return nil
+		})
+		must.Get(blobs.DeleteBlob(ctx, name, "b", nil))
+	}
+	must.Get(blobs.DeleteContainer(ctx, "deleted", nil))
+	create(source, place)
+	target.JSON(nil, "backup", "restore", "--from", place)
+
+	restored := target.Clients().Blobs
+	listed := must.Get(restored.NewListContainersPager(&azblob.ListContainersOptions{Include: azblob.ListContainersInclude{Deleted: true}}).NextPage(ctx))
+	must.Get(restored.ServiceClient().RestoreContainer(ctx, "deleted", *listed.ContainerItems[0].Version, nil))
+	earlier := must.Get(restored.ServiceClient().NewContainerClient("deleted").NewBlobClient("b").WithVersionID(*version))
+	if got := must.Get(io.ReadAll(must.Get(earlier.DownloadStream(ctx, nil)).Body)); string(got) != "first" {
+		t.Errorf("the version holds %q", got)
+	}
+}
+
 func TestAnEncryptedBackupInAnotherClustersContainer(t *testing.T) {
 	t.Parallel()
 	source, vault, target := start(t), start(t, "--tls"), start(t)
