@@ -22,7 +22,25 @@ With committed changes only, any two copies of a number agree, and a deposed lea
 
 **Files of its own on each node.** We used log extents instead, with IDs from 2^62 that no inventory lists. They share the journal's syncs, and get its checksums, its scrub and its many disks. The node gained one procedure.
 
-**Three replicas that all must answer,** like any other extent. One slow node would then hold up every failover. With four and a quorum of three, it costs nothing.
+**Three replicas that all must answer,** like any other extent. One slow node would then hold up every failover. With four and a quorum of three, it does not.
+
+## What it costs
+
+A takeover and an allocation each wait for one more sync. Commits did too at first. They now wait only if they link an extent, since a forgotten checkpoint leaves the earlier root and its log in place.
+
+Five nodes on one machine of 32 cores ran `depots` at about 70,000 requests/s, with the mirror and with it switched off. The figures are gaps in milliseconds.
+
+| | without | with, while commits waited | with |
+| --- | --- | --- | --- |
+| the owner is killed | 131, 139, 143 | | 135, 143 |
+| move | 20 to 30; 16 to 21 | 22 to 32 | 20 to 31 |
+| split | 31 to 36; 28 to 38 | 41 to 56 | 35 to 52 |
+| merge | 30 to 45; 25 to 31 | 38 to 57 | 34 to 43 |
+| p99 of the whole stage, with its twelve changes | 8.1; 6.0 | 8.7 | 7.3 |
+| server CPU a request, µs | 216; 226 | 211 | 226 |
+
+Each of the planned changes was made four times in a run. So a move takes about 5 ms longer, and a split or a merge about 10. The runs with the mirror happened to change larger ranges (95 and 138 MiB, against 72 and 81), which may be
+part of that. The p99 was higher with the mirror in both pairs. Two pairs cannot tell that from noise, and **the steady main job was not compared.**
 
 ## What the tests taught
 
@@ -34,7 +52,32 @@ The mirror is on in nearly all tests of the layers above, and those found more t
 - **One quick rack** was a quorum by itself, as a review found. With three racks, two replicas that were 10 ms late were both given up, and "all but one" of the last was that one. A rebuild
   without its rack then lacked changes that had been acted on, and saw no gap. A quorum is now two racks at least. And with 100 racks whose disks took 120 ms, each replacement was given up before it could answer, until
   the managers' second of patience ran out. So what a late replica syncs now counts, and it stays for as long as a change waits for it.
+- **The quorum shrank with the replicas.** It was all but one of those that had not failed. When the coordinators were lost in the middle of random storms, 2 of about 275 seeds ended with a gap in the mirror. In the one that we traced, one node was back first after a power
+  cut to all, took some changes alone, and later got an old disk. The quorum now follows the racks that are up, and is never one. With one rack up the managers do not wait, and the changes stay queued. Those two seeds then passed.
 - Four of the client's stories need all disks to be equally busy, which the mirror's appends upset. They run without it.
+
+With the wait for the mirror taken out, six of its own tests fail, but the simulation's rebuilds do not: the mirror is then behind by only a moment, which a random loss seldom hits.
 
 ## At full size
 
+`TestRebuildAtFullSize` has five real coordinators, 1,000 simulated nodes that keep the mirror in memory, and 20,000 ranges. The machine was shared.
+
+Its first run never finished, through a fault that any forced recovery had. The partition manager gave out all 20,000 ranges at once, while the stream manager refused every takeover until the nodes were fenced. The retries
+starved the leader of heartbeats. Such ranges now go 512 at a time, and the wait for the fences counts as an outage, for which no server is blamed.
+
+| extents | the mirror is read in | from the start of the install: a leader | a new snapshot in the mirror | every range has a new owner |
+| --- | --- | --- | --- | --- |
+| 80,000 | 0.8 s | 4.5 s | not measured | 19 s |
+| five million, 182 MiB | 0.5 s | 20 s; 23 s | 41 s | 57 s; 60 s |
+
+Making five million extents takes longer than we had the machine for. So for the second row the records of 20,000 were copied 250 times over, in the state and on the nodes, before the rebuild. The read that is timed is of
+the snapshot that the new leader then made. Real nodes would read it from disk.
+
+In those runs fewer than three replicas lasted from one snapshot to the next, probably because the simulated nodes share one busy process. That loses nothing, since a replica that is replaced keeps what it has. So a finished
+snapshot now also counts against the `mirror-short` verdict.
+
+## What is left
+
+- Until the first snapshot after a rebuild or a forced recovery, which took 18 s above, a second loss goes back to the state before the first. The command then asks for `--accept-data-loss`.
+- A large cluster usually has dead nodes in two racks, so the command will usually want that flag. It could know better if each entry named the other replicas.
+- A node with an empty disk joins the empty cluster that such coordinators found, and must be emptied again.

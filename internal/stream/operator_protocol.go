@@ -92,7 +92,7 @@ type ClusterStatus struct {
 // MirrorStatus describes the copy of the managers' state on the extent nodes.
 type MirrorStatus struct {
 	Nodes    []string      // Those that are known to hold all of it. A new term knows of none until its first snapshot.
-	ShortFor time.Duration // For how long those have been fewer than Replicas, if they are.
+	ShortFor time.Duration // For how long those have been fewer than Replicas, with no new snapshot.
 }
 
 // NodeStatus describes one extent node.

@@ -163,7 +163,7 @@ func TestRebuildNamesANodeThatHasJoinedTheEmptyCluster(t *testing.T) {
 	c.Wipe("r3n1")
 	loseCoordinators(c)
 	c.StartNodes("r3n1")
-	c.AwaitStatus("it to hold the empty cluster's mirror", func(s *admin.Status) bool { return len(s.Streams.Mirror.Nodes) == 1 })
+	c.AwaitStatus("it to join", func(s *admin.Status) bool { return s.Node("r3n1").State == admin.Up })
 	var report rebuildReport
 	if c.JSON(&report, "coordinator", "rebuild"); !slices.Equal(report.Strangers, []string{"r3n1"}) || report.Doubt != "" {
 		t.Errorf("the report is %+v", report)

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,6 +32,14 @@ func (c *cluster) rebuild() {
 	c.log.Warn("REBUILT", "change", found.State.Last(), "unread", found.Unread)
 	c.elect(0)
 	c.count("rebuilds", 1)
+}
+
+func (c *cluster) killCoordinators() {
+	for _, stop := range c.leaders.processes {
+		if stop != nil {
+			stop()
+		}
+	}
 }
 
 func (c *cluster) awaitMirror(racks int) (holders []string) {
@@ -160,13 +169,11 @@ func TestARebuildAfterAStormLosesNothing(t *testing.T) {
 			stopLoad := load{MaxBlobBytes: 10 << 10, MaxPadding: 2000}.start(c, seed)
 			defer stopLoad()
 			storm := newStorm(c, random, drawFaults(random))
-			storm.after(stormDuration/2+upTo(random, stormDuration/2), func() { storm.agenda = nil })
+			lostAt := time.Now().Add(stormDuration/2 + upTo(random, stormDuration/2))
+			storm.agenda = slices.DeleteFunc(storm.agenda, func(e event) bool { return e.at.After(lostAt) })
+			storm.after(time.Until(lostAt), c.killCoordinators)
 			storm.rage()
-			for _, stop := range c.leaders.processes {
-				if stop != nil {
-					stop()
-				}
-			}
+			c.killCoordinators() // The end of a fault may have elected one.
 			c.leaders.changesLeft.Store(0)
 			for _, n := range c.nodes { // The storm was cut short, and heal leaves these faults to end by themselves.
 				n.disk.SetReadOnly(false)

@@ -32,9 +32,14 @@ func (m *Manager) submit(c change) {
 	m.term.Submit(ops...)
 }
 
+// commit waits for the mirror only if rows are about to refer to what it links. If a rebuild forgets any other
+// commit, the earlier root and its log are still there, since no node is told of a change before the mirror has it.
 func (m *Manager) commit(ctx context.Context, request stream.CommitRequest) (rpc.None, error) {
-	err := m.Commit(request)
-	return rpc.None{}, cmp.Or(m.term.Sync(ctx), err)
+	term, err := m.mirror.Term, m.Commit(request)
+	if len(request.Link) > 0 {
+		term = m.mirror
+	}
+	return rpc.None{}, cmp.Or(term.Sync(ctx), err)
 }
 
 // Commit is stream.Commit for a caller in this process. It does not block, and the change is durable

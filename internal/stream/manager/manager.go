@@ -12,7 +12,8 @@
 // node into line with the record (settle.go, inventory.go).
 //
 // Invariants:
-//  1. No answer and no command rests on a change that is not yet durable, and mirrored on the nodes.
+//  1. No answer and no command rests on a change that is not yet durable. Commands, and answers that
+//     writes will depend on, also wait until the change is in the mirror.
 //     Only a takeover's fences, which are always safe, and a preview, which is checked later, do not wait.
 //  2. An extent ID is used once, even if its extent is never recorded.
 //  3. A replica is recorded only after it exists, in a rack of its own.

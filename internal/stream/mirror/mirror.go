@@ -8,8 +8,8 @@
 //
 // Invariants:
 //  1. Only committed changes are mirrored, so copies never disagree, whichever leader wrote them.
-//  2. A Sync returns once all but one of the replicas have every change that it covers, and two racks do
-//     if two could. It does not wait if there is no node to take one, nor for longer than syncPatience.
+//  2. A Sync returns once replicas in a quorum of racks have every change that it covers. It does not
+//     wait if too few racks are up for a quorum, nor for longer than syncPatience.
 //  3. A replica is never repaired. It is replaced by one that starts at the present change, and
 //     a new snapshot follows.
 //  4. Earlier replicas are deleted only when later ones hold a snapshot and every change since.
@@ -88,7 +88,7 @@ type Mirror struct {
 	record    record
 	progress  chan struct{} // Closed, and replaced, whenever the queue or its replicas change.
 	replicas  []*replica
-	copies    int // The fewest that are a quorum: leastCopies, unless the nodes are in fewer racks.
+	quorum    int // Of racks.
 	lastBegun time.Time
 	shunned   map[string]time.Time // By node ID, until when.
 	queue
@@ -104,7 +104,7 @@ func (s *Standby) Lead(term coordinator.Term, config Config) *Mirror {
 	m := &Mirror{
 		Term: term, config: config, committed: wait.NewSignal(), troubled: wait.NewSignal(),
 		placing: wait.NewSlots(1), random: rand.New(rand.NewPCG(uint64(term.Epoch()), 0)),
-		record: s.record, progress: make(chan struct{}), shunned: map[string]time.Time{},
+		record: s.record, quorum: leastQuorum, progress: make(chan struct{}), shunned: map[string]time.Time{},
 	}
 	// A forced recovery may have taken the state back, so the changes in the mirror no longer lead up to it.
 	if first := stream.FirstMirrorID + stream.ExtentID(term.Epoch().Floor()); m.record.Reserved <= first {
@@ -143,7 +143,7 @@ func (m *Mirror) Sync(ctx context.Context) error {
 		m.troubled.Notify()
 	}
 	for began := time.Now(); time.Since(began) < syncPatience; m.troubled.Notify() {
-		if width == 0 && len(m.config.Nodes()) == 0 || m.awaitChange(ctx, wanted) {
+		if width < leastQuorum && len(racksOf(m.config.Nodes())) < leastQuorum || m.awaitChange(ctx, wanted) {
 			return nil
 		}
 		if ctx.Err() != nil || m.Context().Err() != nil {

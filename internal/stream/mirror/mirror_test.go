@@ -185,11 +185,37 @@ func TestAChangeIsNotSkippedBecauseItsTermHasEnded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, end := context.WithCancel(t.Context())
 		term := deposed{new(coordinatortest.Memory).Begin(ctx), end}
-		m := new(Standby).Lead(term, Config{Log: quiet, Nodes: func() []coordinator.Member { return make([]coordinator.Member, 1) }})
+		m := new(Standby).Lead(term, Config{Log: quiet, Nodes: func() []coordinator.Member { return []coordinator.Member{{Rack: "a"}, {Rack: "b"}} }})
 		time.AfterFunc(tickInterval, m.queueChanges)
 		if m.Submit(coordinator.Op{Key: "key", Value: []byte("value")}); m.Sync(t.Context()) == nil {
 			t.Error("a change that no node has may be acted on")
 		}
+	})
+}
+
+func TestReplicasThatFailDoNotLowerTheQuorum(t *testing.T) {
+	withCluster(t, 5, func(c *cluster) {
+		for _, id := range c.mirror.Status().Nodes[:3] {
+			c.disks[id].FailSyncs(true)
+		}
+		if c.write(); len(c.mirror.Status().Nodes) > 0 {
+			c.Errorf("a change that two nodes have counts as mirrored, on %v", c.mirror.Status().Nodes)
+		}
+	})
+}
+
+func TestChangesMadeWithOneRackUpReachTheOthersLater(t *testing.T) {
+	withCluster(t, 4, func(c *cluster) {
+		all := c.members
+		c.members = all[:1]
+		time.Sleep(3 * leastDelay)
+		if took := c.write(); took > 0 {
+			c.Errorf("a Sync took %v", took)
+		}
+		time.Sleep(3 * leastDelay)
+		c.members = all
+		c.write()
+		c.checkWhole("a")
 	})
 }
 

@@ -67,8 +67,7 @@ func (m *Mirror) advanceLocked() {
 	for _, r := range m.replicas {
 		needed, byRack[r.node.Rack] = min(needed, r.position), max(byRack[r.node.Rack], r.position)
 	}
-	quorum := max(m.timelyLocked()-1, m.copies, 1) // All but the slowest, so that no one node can hold up the managers.
-	for durable := quorumPosition(slices.Sorted(maps.Values(byRack)), quorum); m.durable < durable; m.durable++ {
+	for durable := quorumPosition(slices.Sorted(maps.Values(byRack)), m.quorum); m.durable < durable; m.durable++ {
 		m.mirrored = max(m.mirrored, m.from(m.durable)[0].change)
 	}
 	for ; m.first < min(needed, m.durable); m.first++ {

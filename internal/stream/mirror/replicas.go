@@ -16,8 +16,9 @@ const (
 	// Width is the number of replicas, where there are racks enough. All but one is then as many copies as an extent has.
 	Width = stream.Replicas + 1
 
-	// However slow the others are, one rack is no quorum while a second could take the mirror.
-	leastCopies = 2
+	// The quorum leaves one of the racks that are up to spare, so that no one node can hold up the managers.
+	// But no entry leaves the queue while it is on one disk alone, since that may turn out to be old.
+	leastQuorum = 2
 
 	// A replica is replaced if a call fails, or if it lacks an entry for lateAfter while another has it:
 	// much sooner if it is needed. Its node is then passed over for a while, unless there is no other.
@@ -72,7 +73,7 @@ func (m *Mirror) place(afresh bool) (first stream.ExtentID) {
 	m.change(func() {
 		now := time.Now()
 		maps.DeleteFunc(m.shunned, func(_ string, until time.Time) bool { return now.After(until) })
-		m.copies = min(leastCopies, len(racksOf(nodes)))
+		m.quorum = max(min(len(racksOf(nodes)), Width)-1, leastQuorum)
 		for _, r := range slices.Clone(m.replicas) {
 			if !r.late && m.isLateLocked(r, now) {
 				r.late, m.shunned[r.node.ID] = true, now.Add(shunDuration)
@@ -86,7 +87,7 @@ func (m *Mirror) place(afresh bool) (first stream.ExtentID) {
 		}
 		rested := now.Sub(m.lastBegun) > creatingTime
 		m.fillLocked(slices.DeleteFunc(slices.Clone(nodes), func(n coordinator.Member) bool { return now.Before(m.shunned[n.ID]) }))
-		if rested && m.timelyLocked() < m.copies {
+		if rested && m.timelyLocked() < m.quorum {
 			m.fillLocked(nodes)
 		}
 	})
@@ -130,7 +131,7 @@ func (m *Mirror) isLateLocked(r *replica, now time.Time) bool {
 
 // mayNeedLocked reports whether a late replica could still complete a quorum. Its replacement may be no quicker.
 func (m *Mirror) mayNeedLocked(r *replica) bool {
-	return r.position >= m.durable && (m.durable < m.end() || m.timelyLocked() < m.copies)
+	return r.position >= m.durable && (m.durable < m.end() || m.timelyLocked() < m.quorum)
 }
 
 func (m *Mirror) timelyLocked() (count int) {

@@ -30,7 +30,7 @@ type snapshots struct {
 	gapEnd      uint64          // Unless it is 0, the mirror is of no use without a snapshot that reaches the change before it.
 	wholeBelow  stream.ExtentID // The replicas with lower IDs hold a snapshot of this term, and all since.
 	changeBytes int             // Since that snapshot.
-	shortSince  time.Time       // Since when there have been too few such replicas; zero if there are enough.
+	shortSince  time.Time       // Since when there have been too few such replicas, and no new snapshot; or zero.
 }
 
 // Status never waits for a node.
@@ -105,8 +105,13 @@ func (m *Mirror) takeSnapshot(ctx context.Context) error {
 		return err
 	}
 	m.change(func() {
-		if m.wholeBelow, m.record.SnapshotBytes = begunBelow, bytes; sequence+1 >= m.gapEnd {
+		m.wholeBelow, m.record.SnapshotBytes = begunBelow, bytes
+		if m.gapEnd != 0 && sequence+1 >= m.gapEnd {
+			m.config.Log.Info("the storage nodes have a whole mirror of the metadata", "bytes", bytes)
 			m.gapEnd = 0
+		}
+		if len(m.replicas) >= stream.Replicas { // Those that were replaced meanwhile still have their part.
+			m.shortSince = time.Time{}
 		}
 	})
 	go m.deleteBelow(ctx, first)
