@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,17 +79,33 @@ func TestARangeGoesBackToAGapThatARecoveryLeftInItsLog(t *testing.T) {
 	})
 }
 
+func (c *cluster) shareATable(nodes ...*node) bool {
+	elsewhere := func(replica coordinator.Member) bool { return !slices.Contains(nodes, c.node(replica.ID)) }
+	for _, held := range must(call(c, c.operator.endpoint.Peer(nodes[0].addr), stream.Inventory, 0)) {
+		for _, e := range must(ask(c, stream.Locate, []stream.ExtentID{held.Extent})) {
+			if e.Kind == stream.Rows && !slices.ContainsFunc(e.Replicas, elsewhere) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // The log has moved on from an extent, all three replicas of which are then lost before it has been sealed.
 func TestARangeWithAGapInItsLogStaysClosedUntilItIsReopened(t *testing.T) {
 	scenario(t, 6, func(c *cluster) {
 		must(c.writeUnrecorded())
 		c.reshape("move", nil, c.another(1).addr)
 		time.Sleep(time.Second)
-		known := must(c.writeUnrecorded())
-		c.reshape("collect", nil, "")
-		time.Sleep(time.Second)
 		r := c.rangeOf(ledgerKey(1))
-		first := c.logReplicas(r)
+		var known view
+		var first []*node
+		for first == nil || c.shareATable(first[0], first[1], c.node(r.Owner.ID)) { // Only the log is to be lost.
+			known = must(c.writeUnrecorded())
+			c.reshape("collect", nil, "")
+			time.Sleep(2 * time.Second)
+			first = c.logReplicas(r)
+		}
 		must(c.writeUnrecorded())
 		c.killLeader()
 		first[0].replaceDisk(disktest.Image{})

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,6 +34,7 @@ type cluster struct {
 	mirror   *Mirror
 	endTerm  context.CancelFunc
 	members  []coordinator.Member
+	up       atomic.Pointer[[]coordinator.Member] // Those that the mirror may use.
 	disks    map[string]*disktest.Memory
 	written  map[string]string
 }
@@ -56,6 +58,7 @@ func withCluster(t *testing.T, racks int, test func(*cluster)) {
 			}))
 			go func() { _ = node.Run(ctx) }()
 		}
+		c.up.Store(&c.members)
 		c.newTerm()
 		defer func() { c.endTerm() }()
 		c.write()
@@ -68,7 +71,7 @@ func (c *cluster) newTerm() {
 	ctx, end := context.WithCancel(c.Context())
 	term, standby := c.store.Begin(ctx), new(Standby)
 	must.Succeed(c, c.store.Load(standby))
-	c.mirror = standby.Lead(term, Config{Endpoint: c.endpoint, Log: quiet, Nodes: func() []coordinator.Member { return slices.Clone(c.members) }})
+	c.mirror = standby.Lead(term, Config{Endpoint: c.endpoint, Log: quiet, Nodes: func() []coordinator.Member { return slices.Clone(*c.up.Load()) }})
 	c.endTerm = end
 	go c.mirror.Run()
 }
@@ -206,14 +209,13 @@ func TestReplicasThatFailDoNotLowerTheQuorum(t *testing.T) {
 
 func TestChangesMadeWithOneRackUpReachTheOthersLater(t *testing.T) {
 	withCluster(t, 4, func(c *cluster) {
-		all := c.members
-		c.members = all[:1]
+		c.up.Store(new(c.members[:1]))
 		time.Sleep(3 * leastDelay)
 		if took := c.write(); took > 0 {
 			c.Errorf("a Sync took %v", took)
 		}
 		time.Sleep(3 * leastDelay)
-		c.members = all
+		c.up.Store(&c.members)
 		c.write()
 		c.checkWhole("a")
 	})
@@ -267,11 +269,10 @@ func TestChangesFromBeforeAForcedRecoveryAreNotMixedIn(t *testing.T) {
 
 func TestMissingChangesAreReported(t *testing.T) {
 	withCluster(t, 4, func(c *cluster) {
-		all := c.members
-		c.members = all[1:] // The first keeps its snapshot, and misses a change.
+		c.up.Store(new(c.members[1:])) // The first keeps its snapshot, and misses a change.
 		time.Sleep(2 * tickInterval)
 		c.write()
-		c.members = all
+		c.up.Store(&c.members)
 		c.write()
 		time.Sleep(shunDuration + tickInterval) // It has a new replica, and no new snapshot yet.
 		c.write()
