@@ -129,6 +129,9 @@ type CommitRequest struct {
 	// all its log. Log extents and any that the set still has open are dropped.
 	// Only a released set can be relinked.
 	Release bool
+
+	// Mirrored has the answer wait until a rebuild could not forget the commit, as one with a Link always does.
+	Mirrored bool
 }
 
 // Usage is how many stored bytes of an extent are still needed.

@@ -76,6 +76,7 @@ func (s *Set) commit(request stream.CommitRequest) error {
 	defer s.turn.Release()
 	s.sequence++
 	request.Owner, request.Sequence = s.owner, s.sequence
+	request.Mirrored = s.skipsGap // Records from after the gap would clash with new ones, if a rebuild brought them back.
 
 	// An extent that is being linked again may have been dropped earlier.
 	relinked := func(id stream.ExtentID) bool { return slices.Contains(request.Link, id) }

@@ -32,11 +32,11 @@ func (m *Manager) submit(c change) {
 	m.term.Submit(ops...)
 }
 
-// commit waits for the mirror only if rows are about to refer to what it links. If a rebuild forgets any other
-// commit, the earlier root and its log are still there, since no node is told of a change before the mirror has it.
+// commit waits for the mirror only if rows are about to refer to what it links, or it is asked to. If a rebuild forgets
+// any other commit, the earlier root and its log are still there, since no node is told of a change before the mirror has it.
 func (m *Manager) commit(ctx context.Context, request stream.CommitRequest) (rpc.None, error) {
 	term, err := m.mirror.Term, m.Commit(request)
-	if len(request.Link) > 0 {
+	if len(request.Link) > 0 || request.Mirrored {
 		term = m.mirror
 	}
 	return rpc.None{}, cmp.Or(term.Sync(ctx), err)

@@ -201,3 +201,20 @@ func TestAPinKeepsExtentsUntilItIsAbandoned(t *testing.T) {
 		wantCode(c, "renewing a pin that has expired", err, rpc.NotFound)
 	})
 }
+
+func TestACommitWaitsForTheMirrorOnlyIfItMust(t *testing.T) {
+	const syncTime = 50 * time.Millisecond
+	for _, mirrored := range []bool{false, true} {
+		withCluster(t, 4, 1, func(c *cluster) {
+			c.allocate(stream.Log)
+			for _, n := range c.nodes {
+				n.disk.SetLatency(syncTime)
+			}
+			began := time.Now()
+			c.commit(stream.CommitRequest{Root: []byte("root"), Mirrored: mirrored})
+			if took := time.Since(began); took > 0 != mirrored {
+				c.Errorf("with Mirrored %t, it took %v", mirrored, took)
+			}
+		})
+	}
+}
