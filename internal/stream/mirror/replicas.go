@@ -1,10 +1,14 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
@@ -31,8 +35,9 @@ const (
 	// An idle replica is asked this often whether its node still has it.
 	probeInterval = time.Second
 
-	maxAppendBytes = 1 << 20
-	idBlock        = 1024
+	maxAppendBytes     = 1 << 20
+	maxAppendsInFlight = 4
+	idBlock            = 1024
 )
 
 // replica is an extent on one node, which holds the queue's entries from some position on.
@@ -42,6 +47,7 @@ type replica struct {
 	stop     context.CancelFunc
 	began    time.Time
 	position int  // It has synced the entries before this one, or they were durable when it began.
+	sent     int  // It has been sent those before this one.
 	late     bool // Another may take its place. Until it is given up, what it syncs still counts.
 }
 
@@ -149,7 +155,7 @@ func (m *Mirror) fillLocked(nodes []coordinator.Member) {
 		taken := func(r *replica) bool { return r.node == n || r.node.Rack == n.Rack && !r.late }
 		if m.timelyLocked() < Width && !slices.ContainsFunc(m.replicas, taken) {
 			ctx, stop := context.WithCancel(m.Context())
-			r := &replica{node: n, id: m.nextID, stop: stop, began: time.Now(), position: m.durable}
+			r := &replica{node: n, id: m.nextID, stop: stop, began: time.Now(), position: m.durable, sent: m.durable}
 			m.nextID, m.lastBegun, m.replicas = m.nextID+1, r.began, append(m.replicas, r)
 			go m.keep(ctx, r)
 		}
@@ -168,21 +174,77 @@ func (m *Mirror) failLocked(r *replica) {
 
 // keep writes a replica until that fails, or it is given up.
 func (m *Mirror) keep(ctx context.Context, r *replica) {
-	w := &writer{peer: m.config.Endpoint.Peer(r.node.Addr), at: stream.Position{Extent: r.id}}
-	_, err := call(ctx, w.peer, stream.Create, stream.CreateRequest{Manager: m.Epoch(), Kind: stream.Log, Extents: []stream.ExtentID{r.id}})
-	for err == nil {
-		batch, entries := m.nextBatch(ctx, r)
-		if err = w.write(ctx, batch); err == nil && entries > 0 {
-			m.change(func() { m.noteSyncedLocked(ctx, r, entries) })
-		}
+	peer, synced := m.config.Endpoint.Peer(r.node.Addr), false
+	_, err := call(ctx, peer, stream.Create, stream.CreateRequest{Manager: m.Epoch(), Kind: stream.Log, Extents: []stream.ExtentID{r.id}})
+	if err == nil {
+		flights := make(chan flight, maxAppendsInFlight)
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return m.send(ctx, r, peer, flights) })
+		group.Go(func() (err error) {
+			for err == nil {
+				var entries int
+				if entries, err = awaitNext(ctx, flights); err == nil {
+					synced = true
+					m.change(func() { m.noteSyncedLocked(ctx, r, entries) })
+				}
+			}
+			return err
+		})
+		err = group.Wait()
 	}
 	if ctx.Err() == nil {
 		m.config.Log.Debug("a replica of the mirror has failed", "node", r.node.ID, "error", err)
 		m.change(func() { m.failLocked(r) })
 		m.troubled.Notify()
 	}
-	if w.at.Offset == 0 { // Nothing counts on it, and such replicas would pile up while every disk is full.
-		_, _ = call(m.Context(), w.peer, stream.Settle, stream.SettleRequest{Manager: m.Epoch(), Delete: []stream.ExtentID{r.id}})
+	if !synced { // Nothing counts on it, and such replicas would pile up while every disk is full.
+		_, _ = call(m.Context(), peer, stream.Settle, stream.SettleRequest{Manager: m.Epoch(), Delete: []stream.ExtentID{r.id}})
+	}
+}
+
+// flight is an append that has been sent.
+type flight struct {
+	entries int // Those that end with it.
+	outcome chan error
+}
+
+// send appends entries as they come, without waiting for earlier ones to be synced. While there
+// are none, it checks that the node would take some.
+func (m *Mirror) send(ctx context.Context, r *replica, peer *rpc.Peer, flights chan<- flight) error {
+	for at := (stream.Position{Extent: r.id}); ; {
+		batch, entries := m.nextBatch(ctx, r)
+		if entries == 0 {
+			if _, err := call(ctx, peer, stream.Vouch, stream.VouchRequest{Extent: r.id}); err != nil || ctx.Err() != nil {
+				return cmp.Or(err, ctx.Err())
+			}
+		}
+		for len(batch) > 0 {
+			payload, f := batch[:min(len(batch), maxAppendBytes)], flight{outcome: make(chan error, 1)}
+			if batch = batch[len(payload):]; len(batch) == 0 {
+				f.entries = entries
+			}
+			select {
+			case flights <- f:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			header, blocks := stream.AppendHeader{Extent: r.id, Offset: at.Offset}, stream.AppendBlocks(nil, payload, at)
+			peer.Send(stream.Append, header.AppendTo(nil), blocks, func(_ rpc.Reply, err error) { f.outcome <- err })
+			at = at.Plus(len(blocks))
+		}
+	}
+}
+
+// awaitNext returns once the oldest flight has been synced.
+func awaitNext(ctx context.Context, flights <-chan flight) (entries int, err error) {
+	select {
+	case f := <-flights:
+		if err, answered := wait.Within(ctx, f.outcome, callTimeout); answered {
+			return f.entries, err
+		}
+		return 0, errors.New("an append was not answered")
+	case <-ctx.Done():
+		return 0, ctx.Err()
 	}
 }
 
@@ -195,41 +257,18 @@ func (m *Mirror) noteSyncedLocked(ctx context.Context, r *replica, entries int) 
 	}
 }
 
-// nextBatch returns entries that the replica lacks, or none if it has been idle for probeInterval.
+// nextBatch returns entries that the replica has not been sent, or none if it has been idle for probeInterval.
 func (m *Mirror) nextBatch(ctx context.Context, r *replica) (batch []byte, entries int) {
 	ctx, cancel := context.WithTimeout(ctx, probeInterval)
 	defer cancel()
 	m.await(ctx, func() bool {
-		for ; ctx.Err() == nil && r.position+entries < m.end() && len(batch) < maxAppendBytes; entries++ {
-			batch = append(batch, m.from(r.position)[entries].encoded...)
+		for ; ctx.Err() == nil && r.sent < m.end() && len(batch) < maxAppendBytes; entries++ {
+			batch = append(batch, m.from(r.sent)[0].encoded...)
+			r.sent++
 		}
 		return entries > 0
 	})
 	return batch, entries
-}
-
-// writer appends to one extent on one node.
-type writer struct {
-	peer *rpc.Peer
-	at   stream.Position
-}
-
-// write returns once the bytes are synced. Given none, it checks that the node would take some.
-func (w *writer) write(ctx context.Context, bytes []byte) error {
-	if len(bytes) == 0 {
-		_, err := call(ctx, w.peer, stream.Vouch, stream.VouchRequest{Extent: w.at.Extent})
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	for payload := range slices.Chunk(bytes, maxAppendBytes) {
-		header, blocks := stream.AppendHeader{Extent: w.at.Extent, Offset: w.at.Offset}, stream.AppendBlocks(nil, payload, w.at)
-		if _, err := w.peer.Call(ctx, stream.Append, header.AppendTo(nil), blocks); err != nil {
-			return err
-		}
-		w.at = w.at.Plus(len(blocks))
-	}
-	return nil
 }
 
 func call[Request, Response any](ctx context.Context, peer *rpc.Peer, procedure rpc.Procedure[Request, Response], request Request) (Response, error) {
