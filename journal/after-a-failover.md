@@ -73,6 +73,7 @@ We took the middle of the last two, a thirty-second. With at least 16, a backlog
 - **A limping owner lengthened its own lease**, since its calls were slow: its successors waited 270 ms for one that ran half of the time, and 450 for one that lost packets. A first cure went by the mean in place of the outliers (108aafc), which mended
   only the first. A lease now grows for slowness that has lasted 2 to 4 s, by when a limp has been found.
 - **One append in doubt put all later ones in doubt.** An extent that the log had left never heard that its last append was acknowledged. One takeover appended 10,946 records again for that.
+- **A drain** made four moves at once, and their urgent flushes slowed each other's handovers: gaps of 160 and 72 ms. One at a time (12dfcc3) gave 50 and 57, in another run at 95,000/s, and the drain took 1 s in place of 0.4.
 - **A move that a limping owner was preparing** kept its range there for 20 s.
 
 ## Repair
