@@ -44,6 +44,9 @@ func (c *Client) Rebuild(ctx context.Context, rebuild coordinator.Rebuild) error
 		return fmt.Errorf("%d coordinators must be running, with empty disks if need be, and %d are", quorum, len(seats))
 	}
 	err := tellEach(ctx, c, seats, coordinator.Halt, rebuild.Founding)
+	if err == nil {
+		err = c.checkStillLatest(ctx, rebuild)
+	}
 	encoded := wire.Marshal(rebuild)
 	for offset := 0; err == nil && offset < len(encoded); offset += rebuildPieceBytes {
 		piece := coordinator.Piece{Offset: offset, TotalBytes: len(encoded), Bytes: encoded[offset:min(offset+rebuildPieceBytes, len(encoded))]}
@@ -54,6 +57,15 @@ func (c *Client) Rebuild(ctx context.Context, rebuild coordinator.Rebuild) error
 	}
 	for err == nil && c.AwaitLeader(ctx) != nil { // A large state takes a while to load.
 		err = wait.Sleep(ctx, retryPause)
+	}
+	return err
+}
+
+// checkStillLatest is for once the coordinators are halted. They may have been working when the mirror was read.
+func (c *Client) checkStillLatest(ctx context.Context, rebuild coordinator.Rebuild) error {
+	found, err := c.ReadMirror(ctx)
+	if err == nil && found.State.Last() > rebuild.State.Last() {
+		return fmt.Errorf("the metadata went on to change %d while it was being read; the coordinators are halted now, so run this again", found.State.Last())
 	}
 	return err
 }

@@ -46,6 +46,8 @@ func (c *Coordinator) serveHalt(ctx context.Context, founding uint64) (rpc.None,
 			return rpc.None{}, err
 		}
 	}
+	c.diskMu.Lock() // The member's end empties the scratch directory, in which an install would be working.
+	defer c.diskMu.Unlock()
 	identity := c.config.Endpoint.Identity()
 	identity.Founding = 0 // As after a restart, until it leads.
 	c.config.Endpoint.Identify(identity)
