@@ -26,7 +26,8 @@ With committed changes only, any two copies of a number agree, and a deposed lea
 
 ## What it costs
 
-A takeover and an allocation each wait for one more sync. Commits did too at first. They now wait only if they link an extent, since a forgotten checkpoint leaves the earlier root and its log in place.
+An allocation waits for one more sync. Commits and takeovers did too at first. A commit now waits only if it links an extent, since a forgotten checkpoint leaves the earlier root and its log in place. A takeover does not wait, since its owner
+writes only to what it then allocates. The simulation's drain, whose writes may take 15 ms, had been failing 7 runs in 60. With four appends in flight for each replica it failed 4 in 300, and without the takeover's wait **1 in 400, which is not yet none**.
 
 Five nodes on one machine of 32 cores ran `depots` at about 70,000 requests/s, with the mirror and with it switched off. The figures are gaps in milliseconds.
 

@@ -70,9 +70,10 @@ func (m *Manager) passTo(owner stream.Owner) (*set, error) {
 	return m.owned(owner)
 }
 
-// stateFor ends a takeover. That it has been overtaken matters more than any failure to seal.
+// stateFor ends a takeover. That it has been overtaken matters more than any failure to seal. It need not
+// wait for the mirror: the new owner can write only to extents that it allocates, and that does.
 func (m *Manager) stateFor(ctx context.Context, owner stream.Owner, f *fencing, sealErr error) (state stream.SetState, err error) {
-	err = m.decide(ctx, func() error {
+	err = m.consult(ctx, func() error {
 		s, err := m.owned(owner)
 		if err == nil && sealErr == nil {
 			state = stream.SetState{Roots: s.roots, Extents: describeAll(s.extents), Silent: silentHolders(s.extents, f)}
