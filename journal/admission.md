@@ -175,6 +175,21 @@ no new replica, and one gap was 13.6 s. With five in a round the gap was [2.6 s]
 **The limit on the blobs that an owner relays stays.** We let it relay whenever the controller had credit (e5a4948), which needs no constant. But it then relays until it is saturated. In one run each of `surge-blobs`,
 the prefix's p99 was 9 to 18 ms for five seconds and then 5 to 7, against 24 for one second and then 4 to 6.
 
+## What a saturated small node pays
+
+Three nodes of one processor, in a closed loop of 512 clients, did 23,500 and 24,000 requests/s at 711b7a7, and 20,400 and 21,300 at 7ac5fb4. Settings were then switched every 3 s within one run, twice each:
+
+| | thousands a second | p99, ms |
+| --- | --- | --- |
+| as it is | 21 | 64 |
+| everything is admitted at once | 23 | 48 |
+| a round never ends early | 22 | 59 |
+| and rounds are three times as long | 21 | 53 |
+| a connection always yields before it writes | 19 | 85 |
+
+These differ by little more than a flush in the wrong 3 s would make them. But they put most of the loss in admission, while the profile has no function of it among the first hundred: so it is probably
+smaller batches, and not the queue's own work. A round ends as soon as long-running work has had its quantum. Passing over that work instead is the next thing to try. It would change the classes' shares, so we did not do it untested.
+
 ## Less code?
 
 Fewer constants and mechanisms, but not fewer lines. Counted without tests, over the files that hold either design, and the owner's path from a request's arrival to its command:

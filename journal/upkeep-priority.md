@@ -33,13 +33,24 @@ background work every idle processor, while the nodes of one machine, and their 
 ## Falling behind
 
 In the runs on 32 cores debt rose from 0.4 to 2.7 GB, for the disk's scheduler was resting compaction, and it was raised only at twenty runs. Tiering goes
-first past twelve, so a range could have stayed there and never been cleaned. All of a server's compactions are now raised once those that are pressing (twelve
+first past twelve, so a range could have stayed there and never been cleaned. All of a server's compactions were then raised once those that are pressing (twelve
 runs, or 30% garbage) come to more than one flush. The size matters, since a range of queues is nearly all garbage after every flush.
 
 The collector had the same fault. An evacuation reads in the lowest classes, and no extent is dropped until it ends. It is raised once uploads have overtaken it.
 
 Beside four writers that saturate the disk, three runs each of `TestDiskUseLevelsOffUnderChurn` peaked at 1,139, 1,024 and 996 MiB before that, and at
 1,041, 1,042 and 924 after. Its bound is 1,106. On a machine that was overloaded several times over it had reached 1,699, and was not tried there again.
+
+## A slow disk and a split
+
+On three nodes at 115,000 requests/s with the hot depot, by turns with 711b7a7, p99 was 1,081, 451 and 999 ms against 688, 9.5 and 17. Each bad run had a slow disk, and ours lost about a second just as the hot depot split. Two things were ours:
+
+- **Compaction was nearly always raised.** The counters showed 1 to 8 MB/s in its own class and hundreds in that of flushes. One flush's worth of pressing debt is what any busy server has. So it never rested, and never yielded the disk.
+  It is now raised in two steps (78cb778): it stops yielding the disk when that debt is as large as the memtables may be, and stops resting only when reads suffer.
+- **Writes were throttled from the start of the flush before a split.** That is for [an owner whose link is full](swamped-owners.md), and now begins after 2 s.
+
+Afterwards compaction did run in its own class. But **the second was still lost**: 606, 1,704 and 1,212 ms against 3,736, 344 and 117, on a noisier host. In all six of our runs the disk slowed after 17 or 18 GB, which is when the depot splits, and in the old build's later or not at all.
+On another machine it was the other way round, and ours held the targets. We suspected our journal, which now keeps about 1.05 GB where it kept 0.5 to 0.9, so that the host's cache absorbs less of it. That is not tested. Reusing the most recently freed segment first would show it.
 
 ## Where it ends
 
