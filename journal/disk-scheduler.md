@@ -101,4 +101,4 @@ owner's (d4cb7a7), and took it back: we saw no gain beyond the noise, and a rang
 
 The counters now name every byte. In the 32-core runs, of what the journals wrote, 6 to 10% was padding, and no log was spilled. Padding stays: these disks have sectors of 4 KiB, and a smaller unit would rewrite
 acknowledged bytes. New segments took another 47% in zeros, mostly while the journals first grew. Segments used to be removed once sixteen were waiting, only to be made again, so now
-as many are kept as 30 s of the load would fill. What that saves in a long run has not been measured.
+as many are kept as 10 s of the load would fill. What that saves in a long run has not been measured.

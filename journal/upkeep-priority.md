@@ -46,11 +46,13 @@ Beside four writers that saturate the disk, three runs each of `TestDiskUseLevel
 On three nodes at 115,000 requests/s with the hot depot, by turns with 711b7a7, p99 was 1,081, 451 and 999 ms against 688, 9.5 and 17. Each bad run had a slow disk, and ours lost about a second just as the hot depot split. Two things were ours:
 
 - **Compaction was nearly always raised.** The counters showed 1 to 8 MB/s in its own class and hundreds in that of flushes. One flush's worth of pressing debt is what any busy server has. So it never rested, and never yielded the disk.
-  It is now raised in two steps (78cb778): it stops yielding the disk when that debt is as large as the memtables may be, and stops resting only when reads suffer.
+  It is now raised in two steps (78cb778): it stops yielding the disk when that debt is half of the server's tables, and stops resting only when reads suffer.
+  The first bound was the memtables' budget. With that, and 333 MiB in journals, `TestDiskUseLevelsOffUnderChurn` reached 1,118 MiB against its 1,106.
 - **Writes were throttled from the start of the flush before a split.** That is for [an owner whose link is full](swamped-owners.md), and now begins after 2 s.
 
 Afterwards compaction did run in its own class. But **the second was still lost**: 606, 1,704 and 1,212 ms against 3,736, 344 and 117, on a noisier host. In all six of our runs the disk slowed after 17 or 18 GB, which is when the depot splits, and in the old build's later or not at all.
-On another machine it was the other way round, and ours held the targets. We suspected our journal, which now keeps about 1.05 GB where it kept 0.5 to 0.9, so that the host's cache absorbs less of it. That is not tested. Reusing the most recently freed segment first would show it.
+On another machine it was the other way round, and ours held the targets. We suspected our journal, which then kept about 1.05 GB where it kept 0.5 to 0.9, so that the host's cache absorbs less of it. That is not tested. It now keeps spare segments for 10 s of load and not 30. But a likelier cause is [the mirror](rebuild.md). It is a quiet log that is never dropped, so on its nodes every segment stays for the 20 s after which
+sparse ones are copied aside, and at this rate that is the journal's whole GiB. That copy now begins at one segment and not four, which helps only quiet nodes. Taking the longest nearly empty prefix, whatever its age, is the next thing to try.
 
 ## Where it ends
 

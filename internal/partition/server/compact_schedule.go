@@ -30,9 +30,9 @@ const (
 	readsSuffering               // Nor may they rest.
 )
 
-// lagOf lets the debt that is pressing grow as large as the memtables may, which sees a server through
-// a burst of writes or a spell of a slow disk. A range of queues is often pressing, but tiny.
-func lagOf(wanted []wantedCompaction, limits budget) compactionLag {
+// lagOf lets the debt that is pressing grow to half of a server's tables, which sees it through a burst of
+// writes or a spell of a slow disk. A range of queues is often pressing, but less than a flush.
+func lagOf(wanted []wantedCompaction, tableBytes int64, limits budget) compactionLag {
 	var pressingBytes int64
 	for _, w := range wanted {
 		if w.urgency >= 1 {
@@ -41,7 +41,7 @@ func lagOf(wanted []wantedCompaction, limits budget) compactionLag {
 			pressingBytes += w.debtBytes
 		}
 	}
-	if pressingBytes > limits.memtableBytes {
+	if pressingBytes > max(tableBytes/2, limits.flushBytes) {
 		return behind
 	}
 	return keepingUp

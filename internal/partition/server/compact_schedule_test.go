@@ -29,12 +29,13 @@ func TestWhenCompactionIsBehind(t *testing.T) {
 		wantedCompaction
 		want compactionLag
 	}{
-		"large, and can wait": {wantedCompaction{urgency: 0.5, debtBytes: 1 << 30}, keepingUp},
-		"pressing, but tiny":  {wantedCompaction{urgency: 0.9, debtBytes: 1 << 20}, keepingUp},
-		"garbage piles up":    {wantedCompaction{urgency: 0.9, debtBytes: 1 << 30}, behind},
-		"reads are suffering": {wantedCompaction{urgency: 1, debtBytes: 1 << 20}, readsSuffering},
+		"large, and can wait":   {wantedCompaction{urgency: 0.5, debtBytes: 1 << 30}, keepingUp},
+		"pressing, but tiny":    {wantedCompaction{urgency: 0.9, debtBytes: 1 << 20}, keepingUp},
+		"pressing, and a tenth": {wantedCompaction{urgency: 0.9, debtBytes: 100 << 20}, keepingUp},
+		"garbage piles up":      {wantedCompaction{urgency: 0.9, debtBytes: 1 << 30}, behind},
+		"reads are suffering":   {wantedCompaction{urgency: 1, debtBytes: 1 << 20}, readsSuffering},
 	} {
-		if got := lagOf([]wantedCompaction{tc.wantedCompaction}, limits); got != tc.want {
+		if got := lagOf([]wantedCompaction{tc.wantedCompaction}, 1<<30, limits); got != tc.want {
 			t.Errorf("%s: got %d", name, got)
 		}
 	}

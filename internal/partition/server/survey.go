@@ -32,7 +32,7 @@ func (s *Server) survey() {
 	}
 	var holdings []holding
 	var compactions []wantedCompaction
-	var active, frozen int64
+	var active, frozen, tables int64
 	now := s.clock.uptime()
 	ranges := s.allRanges()
 	logs := logTotals{len(ranges), s.counters.loggedBytes.Load()}
@@ -43,6 +43,7 @@ func (s *Server) survey() {
 			holdings = append(holdings, holding{r, stats.ActiveBytes})
 			active += stats.ActiveBytes
 			frozen += stats.FrozenBytes
+			tables += stats.TableBytes
 			r.promptUpkeep(now, logs)
 			if wanted := r.wantedCompaction(); wanted.urgency > 0 {
 				compactions = append(compactions, wanted)
@@ -50,7 +51,7 @@ func (s *Server) survey() {
 		}
 	}
 	s.memtableBytes.Store(active + frozen + s.standbyBytes())
-	s.compactionLag.Store(lagOf(compactions, s.budget))
+	s.compactionLag.Store(lagOf(compactions, tables, s.budget))
 	compactions = slices.DeleteFunc(compactions, func(w wantedCompaction) bool { return w.r.upkeep.compactionDue.Load() })
 	for _, due := range s.compactionSchedule.due(compactions, now) {
 		due.r.upkeep.compactionDue.Store(true)

@@ -330,7 +330,7 @@ func TestSpillHorizon(t *testing.T) {
 }
 
 func TestSparseHorizon(t *testing.T) {
-	now, limits := time.Now(), Limits{JournalBytes: 1600, JournalAge: time.Minute}
+	now, limits := time.Now(), Limits{JournalBytes: 100 * earlyBytesDivisor, JournalAge: time.Minute}
 	for name, tc := range map[string]struct {
 		ageSeconds []time.Duration // Of segments of 64 bytes, numbered from 1.
 		liveBytes  int64

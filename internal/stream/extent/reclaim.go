@@ -21,7 +21,7 @@ const (
 	// Those older than 1/earlyAgeDivisor of that age are spilled early if they make up
 	// 1/earlyBytesDivisor of Limits.JournalBytes, and no more than 1/sparseDivisor of them is still
 	// needed.
-	earlyAgeDivisor, earlyBytesDivisor = 3, 16
+	earlyAgeDivisor, earlyBytesDivisor = 3, 64
 	sparseDivisor                      = 64
 )
 

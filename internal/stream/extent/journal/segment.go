@@ -18,6 +18,8 @@ const (
 	quietAfter   = 30 * time.Second
 	resizeFactor = 4
 
+	// Recycled segments are kept for as much as the load would fill in readyFor.
+	readyFor         = 10 * time.Second
 	maxReadySegments = 64
 	zeroChunkBytes   = 256 << 10
 
@@ -58,7 +60,7 @@ func resize(size int64, lasted time.Duration, c Config) int64 {
 // worthKeeping reports whether to recycle one more segment, given how long the last took to fill. Logs are
 // deleted in bursts, and a segment that is removed now must be written with zeros if it is needed again.
 func worthKeeping(ready int, size int64, lasted time.Duration, freeBytes int64) bool {
-	return ready < maxReadySegments && time.Duration(ready)*lasted < quietAfter && int64(ready)*size <= freeBytes/freeSpaceDivisor
+	return ready < maxReadySegments && time.Duration(ready)*lasted < readyFor && int64(ready)*size <= freeBytes/freeSpaceDivisor
 }
 
 // Tend keeps a segment ready for the writer, recycles or removes those that
