@@ -2,12 +2,14 @@
 CORES    := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 PACKAGES := $(shell echo $$(( $(CORES) >= 8 ? $(CORES) / 4 : 1 )))
 TESTS    := $(shell echo $$(( $(CORES) >= 8 ? 4 : 2 )))
+# With the race detector the simulation takes minutes on one core, which a large machine can spare meanwhile.
+STAGES   := $(shell echo $$(( $(CORES) >= 8 ? 2 : 1 )))
 
 # Go's race detector can crash when several threads run timers in virtual time (golang/go#78156).
 VIRTUAL_TIME = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | grep testing/synctest | cut -d' ' -f1)
 REAL_TIME    = $(filter-out $(VIRTUAL_TIME),$(shell go list ./...))
 
-.PHONY: build run test lint conformance simulate mutations browser scale bench release
+.PHONY: build run test test-real-time test-simulation lint conformance simulate mutations browser scale bench release
 
 build: ## Leave one static binary at bin/strake.
 	CGO_ENABLED=0 go build -o bin/strake ./cmd/strake
@@ -21,9 +23,15 @@ lint: ## Check the format, and run the linters.
 	go tool staticcheck ./...
 
 test: lint build ## Lint, run every test with the race detector, and then the model and the simulation in full without it.
-	go test -race -count=1 -timeout 60m -cpu 1 $(VIRTUAL_TIME)
-	STRAKE_BINARY=$(CURDIR)/bin/strake go test -race -count=1 -timeout 60m -p $(PACKAGES) -parallel $(TESTS) $(REAL_TIME)
+	go test -race -count=1 -timeout 60m -cpu 1 $(filter-out strake/test/simulation,$(VIRTUAL_TIME))
+	$(MAKE) --no-print-directory -j $(STAGES) test-real-time test-simulation
 	go test -count=1 -timeout 60m -p 1 -tags invariants ./internal/host ./test/model ./test/simulation
+
+test-real-time:
+	STRAKE_BINARY=$(CURDIR)/bin/strake go test -race -count=1 -timeout 60m -p $(PACKAGES) -parallel $(TESTS) $(REAL_TIME)
+
+test-simulation:
+	go test -race -count=1 -timeout 60m -cpu 1 ./test/simulation
 
 simulate: ## Run 10,000 seeds of the simulation; SEEDS, FIRST_SEED and WORKERS change that.
 	go test -count=1 -timeout 0 -v -tags invariants -run TestRandomFaults ./test/simulation \
