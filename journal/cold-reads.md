@@ -42,3 +42,6 @@ The benchmark now asks for four fifths of that, and runs the cached rows at the 
 The overloaded run did show a fault. One read in six was *hedged*, because it had waited 20 ms, and each hedge went to another replica's queue on the same full disk and ejected the
 first. Past 256 reads in hand a disk also falls back on threads and the page cache, at three times the CPU. So an overload fed itself. Hedges now have a budget of one read in twenty, as
 retries do in gRPC, with a thousand saved up for a replica that stalls.
+
+That did not reach the target. At 080ea87, offered four fifths of a disk that gave 105,000 reads a second, 7.9 million rows did 73,400 of 84,000/s, at 1.8 times the CPU of cached ones. A request made 0.85 reads,
+but they are of two pages or more, and the disk took 65 MB/s of writes meanwhile. With half as many rows and no compaction left to do, four fifths of another disk had held a p99 of 3.6 ms for the 5 s before we began to trace it.
