@@ -1,9 +1,12 @@
 package cluster
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"strake/internal/admin"
@@ -117,8 +120,24 @@ func (c *Cluster) KillAll() {
 	c.Kill(c.IDs("")...)
 }
 
-// Pause freezes nodes with SIGSTOP.
-func (c *Cluster) Pause(ids ...string) { c.signal(syscall.SIGSTOP, ids) }
+// Pause freezes nodes with SIGSTOP, and waits until they are frozen. The signal goes to one thread,
+// and until that gets a processor the others go on serving.
+func (c *Cluster) Pause(ids ...string) {
+	c.t.Helper()
+	for id, pid := range c.signal(syscall.SIGSTOP, ids) {
+		c.Await(id+" to freeze", func() error { return unless(!hasRunningThread(pid), "it is running") })
+	}
+}
+
+// hasRunningThread is false on systems that do not tell.
+func hasRunningThread(pid int) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", pid))
+	return slices.ContainsFunc(threads, func(file string) bool {
+		stat, _ := os.ReadFile(file)
+		afterName := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+		return len(afterName) > 0 && bytes.ContainsAny(afterName[0], "RS") // One that waits for a disk stops as it returns.
+	})
+}
 
 // Resume wakes paused nodes.
 func (c *Cluster) Resume(ids ...string) { c.signal(syscall.SIGCONT, ids) }
