@@ -39,10 +39,11 @@ type node struct {
 	overloaded     bool
 	typical        time.Duration
 	bytesPerSecond int64
-	silentSince    time.Time // Zero unless callers in enough racks find it silent.
-	falseAlarmAt   time.Time // When such a silence last ended within maxSilence.
-	overdue        bool      // See Verdict.Overdue.
-	place          int       // In the ring, or -1.
+	silentSince    time.Time                  // Zero unless callers in enough racks find it silent.
+	wasSuspected   bool                       // Of limping, when it was last judged.
+	falseAlarmAt   [Unreachable + 1]time.Time // When each trouble last ended by itself.
+	overdue        bool                       // See Verdict.Overdue.
+	place          int                        // In the ring, or -1.
 }
 
 func newCluster() *cluster { return &cluster{nodes: map[string]*node{}, testSpacing: 1} }
@@ -133,7 +134,7 @@ func (c *cluster) tick(now time.Time) {
 
 func (c *cluster) judge(n *node, now time.Time) {
 	charge := n.weigh(now)
-	n.followSilence(now)
+	n.followAlarms(now)
 	if charge.state > n.state && (n.isLimpingOn(now) || c.isShared(charge.state, n, now)) {
 		charge.state = Healthy
 	}

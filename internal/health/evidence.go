@@ -20,8 +20,9 @@ const (
 	slowIntervals    = 5
 	suspectIntervals = 2
 
-	// A sound disk that is busy has slow syncs often, and writers avoid a slow one without waiting for a verdict.
-	slowDiskIntervals = 10
+	// Where sound nodes are often slow for a while, it takes lastingIntervals. That is always so of disks,
+	// and writers avoid a slow one without waiting for a verdict.
+	lastingIntervals = 10
 
 	// isolatedAfter is how long a node must fail to reach most of its peers to be charged with that.
 	// It is longer than those peers would be taken for reporting, if it were they that had failed.
@@ -126,7 +127,7 @@ func (e *evidence) weigh(now time.Time) charge {
 		return charge{Unreachable, "it cannot reach most of its peers, though others can"}
 	case e.network.count() >= slowIntervals:
 		return charge{Limping, e.network.describe()}
-	case e.disk.count() >= slowDiskIntervals && e.network.count() < suspectIntervals:
+	case e.disk.count() >= lastingIntervals && e.network.count() < suspectIntervals:
 		return charge{SlowDisk, e.disk.describe()}
 	}
 	return charge{}

@@ -272,6 +272,25 @@ func TestNobodyIsCondemned(t *testing.T) {
 	}
 }
 
+func TestWhereNodesTakeTurnsToBeSlowOnlyALastingLimpIsBelieved(t *testing.T) {
+	simulate(t, func(w *world) {
+		slowFor := func(intervals time.Duration, node string) {
+			w.slow(by(60*time.Millisecond), node)
+			w.holdFor(intervals*interval, Healthy)
+			w.slow(nil)
+		}
+		for _, node := range []string{"n3", "n6", "n9"} {
+			slowFor(suspectIntervals+1, node)
+		}
+		w.holdFor(windowIntervals*interval, Healthy)
+		slowFor(slowIntervals+2, victim)
+		w.holdFor(windowIntervals*interval, Healthy)
+
+		w.slow(by(60*time.Millisecond), victim)
+		w.await(Limping, windowIntervals*interval)
+	})
+}
+
 func TestSickCallersCondemnOnlyThemselves(t *testing.T) {
 	simulate(t, func(w *world) {
 		for other := range w.monitors {

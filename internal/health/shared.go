@@ -9,8 +9,8 @@ const (
 	// One with this backlog has lately had no processor to spare.
 	saturatedBacklog = 5 * time.Millisecond
 
-	// When minFalseAlarms nodes have been silent only briefly within falseAlarmMemory, the network
-	// or the processors are congested, and a silence must last for maxSilence more to be believed.
+	// When minFalseAlarms nodes have been in the same trouble only briefly within falseAlarmMemory, the
+	// network or the processors are congested, and that trouble must last longer to be believed.
 	minFalseAlarms   = 3
 	falseAlarmMemory = 10 * time.Second
 
@@ -22,30 +22,38 @@ const (
 // isShared reports whether a charge had better be dropped, because the trouble is not the accused's alone.
 func (c *cluster) isShared(trouble State, accused *node, now time.Time) bool {
 	return trouble != Unreachable && c.isSaturated() ||
-		c.isLikelyFalseAlarm(accused, now) || c.isCatchingUp(trouble, accused, now) || c.isWidespread(trouble, accused, now)
+		c.isLikelyFalseAlarm(trouble, accused, now) || c.isCatchingUp(trouble, accused, now) || c.isWidespread(trouble, accused, now)
 }
 
-func (n *node) followSilence(now time.Time) {
+// followAlarms notes when a silence, or a suspicion of limping, ends by itself.
+func (n *node) followAlarms(now time.Time) {
 	switch silent := n.isSilent(); {
 	case silent && n.silentSince.IsZero():
 		n.silentSince = now
 	case !silent && !n.silentSince.IsZero():
 		if now.Sub(n.silentSince) < maxSilence {
-			n.falseAlarmAt = now
+			n.falseAlarmAt[Unreachable] = now
 		}
 		n.silentSince = time.Time{}
 	}
+	suspected := n.suspicion() == Limping
+	if n.wasSuspected && !suspected && n.state == Healthy {
+		n.falseAlarmAt[Limping] = now
+	}
+	n.wasSuspected = suspected
 }
 
-// isLikelyFalseAlarm reports whether the accused has only just fallen silent, as several others have lately done and recovered.
-// Too few are silent at any one time for isWidespread to see that. Each failover would add to the congestion.
-func (c *cluster) isLikelyFalseAlarm(accused *node, now time.Time) bool {
-	if accused.silentSince.IsZero() || now.Sub(accused.silentSince) >= maxSilence {
+// isLikelyFalseAlarm reports whether the accused's trouble is new, and several others have lately had it and recovered.
+// Too few have it at any one time for isWidespread to see that. Each failover would add to the congestion.
+func (c *cluster) isLikelyFalseAlarm(trouble State, accused *node, now time.Time) bool {
+	isNew := trouble == Limping && accused.network.count() < lastingIntervals ||
+		trouble == Unreachable && !accused.silentSince.IsZero() && now.Sub(accused.silentSince) < maxSilence
+	if !isNew {
 		return false
 	}
 	alarms := 0
 	for _, n := range c.ring {
-		if now.Sub(n.falseAlarmAt) < falseAlarmMemory {
+		if now.Sub(n.falseAlarmAt[trouble]) < falseAlarmMemory {
 			alarms++
 		}
 	}

@@ -52,9 +52,7 @@ type usage struct {
 }
 
 func (u usage) overloadedSince(earlier usage, processors int) bool {
-	allowed := u.at.Sub(earlier.at) * time.Duration(processors)
-	return float64(u.process-earlier.process) > fullProcessShare*float64(allowed) ||
-		float64(u.busyTicks-earlier.busyTicks) > fullMachineShare*float64(u.allTicks-earlier.allTicks)
+	return u.processShareSince(earlier) > fullProcessShare*float64(processors) || u.machineShareSince(earlier) > fullMachineShare
 }
 
 func (u usage) idleSince(earlier usage, processors int) float64 {
