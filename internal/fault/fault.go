@@ -12,6 +12,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,8 @@ type Link struct {
 	// These apply to each direction of each connection between nodes, but not to etcd's.
 	ResentPercent  int `json:"resent_percent,omitempty"` // Of writes, which arrive only after TCP's retransmission timeout.
 	BytesPerSecond int `json:"bytes_per_second,omitempty"`
+
+	Bottleneck Bottleneck `json:"bottleneck,omitzero"` // Nor does this.
 }
 
 // Loss says which packets fail to cross a link in one direction. Each includes those before it.
@@ -96,13 +99,14 @@ type Injector struct {
 // period is a state, and the time for which it holds.
 type period struct {
 	State
-	over chan struct{}
+	queues map[string]*queues // Of every bottleneck so far, by file.
+	over   chan struct{}
 }
 
 // Open reads the file at path, which need not exist yet.
 func Open(path string, log *slog.Logger) (*Injector, error) {
 	i := &Injector{path: path, log: log}
-	i.current.Store(&period{over: make(chan struct{})})
+	i.current.Store(&period{queues: map[string]*queues{}, over: make(chan struct{})})
 	return i, i.reload()
 }
 
@@ -126,9 +130,16 @@ func (i *Injector) reload() error {
 	if bytes.Equal(encoded, i.encoded) {
 		return nil
 	}
-	next := &period{over: make(chan struct{})}
+	next := &period{queues: maps.Clone(i.current.Load().queues), over: make(chan struct{})}
 	if err := json.Unmarshal(encoded, &next.State); err != nil {
 		return err
+	}
+	for _, link := range next.Links {
+		if file := link.Bottleneck.File; file != "" && next.queues[file] == nil {
+			if next.queues[file], err = mapQueues(file); err != nil {
+				return err
+			}
+		}
 	}
 	i.log.Warn("injecting faults", "state", string(encoded))
 	i.encoded = encoded

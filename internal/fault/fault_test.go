@@ -112,6 +112,30 @@ func TestALargePacketHoldsUpItsConnectionAndNoOther(t *testing.T) {
 	})
 }
 
+func TestProcessesShareABottleneck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bytesPerSecond = 1000
+		narrow := Bottleneck{File: filepath.Join(t.TempDir(), "link"), BytesPerSecond: bytesPerSecond}
+		send := func(bytes int) net.Conn {
+			injector, set := open(t)
+			set(State{Links: map[string]Link{"peer": {Bottleneck: narrow}}})
+			conn, err := injector.Network(echoes{received: make(chan int64, 1)}).Dial(t.Context(), "peer")
+			must(t, err)
+			t.Cleanup(func() { conn.Close() })
+			_, err = conn.Write(make([]byte, bytes))
+			must(t, err)
+			synctest.Wait()
+			return conn
+		}
+		began, large := time.Now(), send(bytesPerSecond)
+		go io.Copy(io.Discard, large)
+		_, err := send(1).Read(make([]byte, 1))
+		if took := time.Since(began); err != nil || took != 2*time.Second+time.Millisecond {
+			t.Errorf("a byte behind a second's worth, each way, took %v: %v", took, err)
+		}
+	})
+}
+
 func TestDisksFailAndMend(t *testing.T) {
 	injector, set := open(t)
 	mounted, err := disktest.NewMemory(1).Mount()

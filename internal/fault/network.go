@@ -22,14 +22,20 @@ const (
 // retransmissionTimeout is the least that Linux waits.
 const retransmissionTimeout = 200 * time.Millisecond
 
-type direction func(Link) Loss
+type direction bool
 
-func outward(l Link) Loss { return l.Out }
-func inward(l Link) Loss  { return l.In }
+const outward, inward direction = false, true
+
+func (l Link) loss(way direction) Loss {
+	if way == inward {
+		return l.In
+	}
+	return l.Out
+}
 
 // cross waits until so many bytes, sent to or from addr at that time, arrive.
 func (i *Injector) cross(ctx context.Context, addr string, way direction, bytes int, sent time.Time) error {
-	state, err := i.await(ctx, func(s State) bool { return !way(s.Links[addr]).drops(bytes) })
+	state, err := i.await(ctx, func(s State) bool { return !s.Links[addr].loss(way).drops(bytes) })
 	if err != nil {
 		return err
 	}
@@ -74,17 +80,22 @@ func (n network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 // relay carries bytes one way, and then the end of the connection.
 func (i *Injector) relay(from, to net.Conn, addr string, way direction) {
 	type packet struct {
-		bytes []byte
-		sent  time.Time
+		bytes        []byte
+		sent, passed time.Time
 	}
 	packets := make(chan packet, packetsInFlight)
 	go func() {
 		defer close(packets)
-		for buffer := make([]byte, packetBytes); ; {
+		for buffer, queued := make([]byte, packetBytes), 0; ; {
 			n, err := from.Read(buffer)
-			packets <- packet{bytes.Clone(buffer[:n]), time.Now()}
+			passed := i.enqueue(addr, way, n)
+			packets <- packet{bytes.Clone(buffer[:n]), time.Now(), passed}
 			if err != nil {
 				return
+			}
+			if queued += n; queued >= windowBytes {
+				i.awaitPassage(addr, passed)
+				queued = 0
 			}
 		}
 	}()
@@ -94,6 +105,7 @@ func (i *Injector) relay(from, to net.Conn, addr string, way direction) {
 		if len(p.bytes) == 0 {
 			continue
 		}
+		i.awaitPassage(addr, p.passed)
 		time.Sleep(i.current.Load().Links[addr].hindrance(len(p.bytes), p.sent))
 		if _, err := to.Write(p.bytes); err != nil {
 			to.Close() // That ends the other relay, which closes from.

@@ -29,6 +29,7 @@ const (
 	CutPartly      Kind = "cut-partly"  // From some other nodes.
 	Firewall       Kind = "firewall"    // Calls to its port are dropped while its own get through, or the reverse.
 	SmallMTU       Kind = "small-mtu"   // Large packets to it, or from it, are dropped.
+	NarrowLink     Kind = "narrow-link" // All its traffic, or that with two racks, shares a few Mbit/s.
 	Slow           Kind = "slow"
 	ClockJump      Kind = "clock-jump"
 	EmptyDisk      Kind = "empty-disk"
@@ -50,7 +51,7 @@ const (
 
 // Kinds lists them all.
 var Kinds = []Kind{
-	Kill, Pause, Cut, CutOneWay, CutPartly, Firewall, SmallMTU, Slow, ClockJump,
+	Kill, Pause, Cut, CutOneWay, CutPartly, Firewall, SmallMTU, NarrowLink, Slow, ClockJump,
 	EmptyDisk, OldDisk, TornTail, FlippedBits, MisplacedPages, LyingDisk,
 	HungDisk, VanishedDisk, ReadOnlyDisk, FailedSync, FullDisk, LoseRack, KillAll, Havoc, Reshape,
 }
@@ -100,6 +101,8 @@ func (i *injection) harm(kind Kind, victims []string) error {
 		return i.cut(kind, victims)
 	case Firewall, SmallMTU:
 		return i.filter(kind, victims)
+	case NarrowLink:
+		return i.narrow(victims)
 	case Slow:
 		return i.slow(victims)
 	case ClockJump:

@@ -1,7 +1,9 @@
 package nemesis
 
 import (
+	"cmp"
 	"fmt"
+	"path/filepath"
 	"slices"
 
 	"strake/internal/admin"
@@ -11,7 +13,8 @@ import (
 // disturbLinks applies link, as the victims see it, to all traffic between each of them and each of the others.
 func (i *injection) disturbLinks(victims, others []string, link fault.Link) upset {
 	there := i.disturbCalls(victims, others, link, true)
-	back := i.disturbCalls(others, victims, fault.Link{In: link.Out, Out: link.In, Delay: link.Delay}, true)
+	link.In, link.Out, link.Bottleneck.Reversed = link.Out, link.In, link.Bottleneck.File != ""
+	back := i.disturbCalls(others, victims, link, true)
 	return func(n admin.Node, state *fault.State) {
 		there(n, state)
 		back(n, state)
@@ -28,7 +31,10 @@ func (i *injection) disturbCalls(callers, callees []string, link fault.Link, raf
 			}
 			for _, addr := range addrs {
 				before := state.Links[addr]
-				state.Links[addr] = fault.Link{In: max(before.In, link.In), Out: max(before.Out, link.Out), Delay: before.Delay + link.Delay}
+				state.Links[addr] = fault.Link{
+					In: max(before.In, link.In), Out: max(before.Out, link.Out), Delay: before.Delay + link.Delay,
+					Bottleneck: cmp.Or(before.Bottleneck, link.Bottleneck),
+				}
 			}
 		}
 	})
@@ -70,4 +76,28 @@ func (i *injection) filter(kind Kind, victims []string) error {
 		"packets to it":   i.disturbLinks(victims, others, fault.Link{In: loss}),
 		"packets from it": i.disturbLinks(victims, others, fault.Link{Out: loss}),
 	}[i.record.Detail], i.wait)
+}
+
+// narrow takes a coordinator to share its machine with a storage node, whose traffic then fills the link.
+func (i *injection) narrow(victims []string) error {
+	const bytesPerMegabit = 1_000_000 / 8
+	first := i.node(victims[0])
+	if beside := i.where(func(n admin.Node) bool { return n.Rack == first.Rack && !n.Has(admin.Coordinator) }); len(victims) == 1 && first.Has(admin.Coordinator) && len(beside) > 0 {
+		victims = []string{first.ID, beside[0]}
+		i.record.Nodes = victims
+	}
+	others, megabits := i.allBut(victims), pick(i.random, []int{2, 2, 10})
+	if i.random.IntN(2) == 0 {
+		var racks []string
+		for _, n := range i.cluster.Nodes {
+			if n.Rack != first.Rack && !slices.Contains(racks, n.Rack) {
+				racks = append(racks, n.Rack)
+			}
+		}
+		i.random.Shuffle(len(racks), func(a, b int) { racks[a], racks[b] = racks[b], racks[a] })
+		others = slices.DeleteFunc(others, func(id string) bool { return !slices.Contains(racks[:min(2, len(racks))], i.node(id).Rack) })
+	}
+	i.record.Detail = fmt.Sprintf("%d Mbit/s to %s", megabits, others)
+	link := fault.Link{Bottleneck: fault.Bottleneck{File: filepath.Join(i.cluster.Dir, first.ID, "bottleneck"), BytesPerSecond: megabits * bytesPerMegabit}}
+	return i.upsetting(i.disturbLinks(victims, others, link), i.wait)
 }

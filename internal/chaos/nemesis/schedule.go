@@ -35,14 +35,14 @@ type Round struct {
 // through all the kinds, but for Reshape, before it repeats one.
 func Schedule(seed uint64, kinds []Kind) iter.Seq[Round] {
 	kinds = slices.DeleteFunc(slices.Clone(kinds), func(k Kind) bool { return k == Reshape })
-	beside := slices.DeleteFunc(slices.Clone(kinds), func(k Kind) bool { return k.wide() })
+	beside := slices.DeleteFunc(slices.Clone(kinds), func(k Kind) bool { return k.wide() || k == NarrowLink }) // On a coordinator, that harms a storage node too.
 	return func(yield func(Round) bool) {
 		for random := rand.New(rand.NewPCG(seed, 2)); len(kinds) > 0; {
 			for _, i := range random.Perm(len(kinds)) {
 				first := draw(random, kinds[i], Owner, Owner, LogReplica, StorageNode, Leader, Leader, Coordinator, Rack)
 				round := Round{Faults: []Fault{first}}
 				// A coordinator's fault may overlap a storage node's, since neither takes a second copy of anything.
-				if storage := []Target{Owner, LogReplica, StorageNode}; !first.Kind.wide() && slices.Contains(storage, first.Target) && random.IntN(2) == 0 {
+				if storage := []Target{Owner, LogReplica, StorageNode}; len(beside) > 0 && !first.Kind.wide() && slices.Contains(storage, first.Target) && random.IntN(2) == 0 {
 					round.Faults = append(round.Faults, draw(random, pick(random, beside), Leader, Leader, Coordinator))
 					round.Stagger = between(random, 0, maxStagger)
 				}
@@ -68,6 +68,8 @@ func draw(random *rand.Rand, kind Kind, targets ...Target) Fault {
 		f.Target = pick(random, []Target{Nobody, Rack, StorageNode, Leader})
 	case kind == Havoc:
 		f.Target, f.Hold = pick(random, []Target{Nobody, LogReplica, Leader}), longHold
+	case kind == NarrowLink:
+		f.Hold = pick(random, []time.Duration{f.Hold, longHold, 2 * longHold})
 	case kind == Firewall || kind == SmallMTU:
 		f.Hold = pick(random, []time.Duration{f.Hold, longHold, longHold, between(random, longHold, maxLastingHold)})
 	case random.IntN(4) == 0:
