@@ -12,6 +12,9 @@ const (
 	leaveAfter  = 5 * time.Second
 	forgetAfter = time.Hour
 
+	// Its callers can vouch for it for this long. Meanwhile nobody would hear of a failure of its disks.
+	maxVouching = time.Minute
+
 	maxNodes = 10_000
 )
 
@@ -49,6 +52,14 @@ type node struct {
 func newCluster() *cluster { return &cluster{nodes: map[string]*node{}, testSpacing: 1} }
 
 func (n *node) isReporting(now time.Time) bool { return now.Sub(n.heardAt) <= findingLife }
+
+func (n *node) isVouchedFor(now time.Time) bool {
+	return !n.isReporting(now) && now.Sub(n.heardAt) < maxVouching && racksAgree(n.answering)
+}
+
+func (n *node) belongsInRing(now time.Time) bool {
+	return now.Sub(n.heardAt) < leaveAfter || n.isVouchedFor(now)
+}
 
 // node returns nil if the address is new and there is no room for it.
 func (c *cluster) node(addr string, now time.Time) *node {
@@ -121,7 +132,7 @@ func (c *cluster) tick(now time.Time) {
 			delete(c.nodes, addr)
 		}
 		n.age(now)
-		ringChanged = ringChanged || (n.place >= 0) != (now.Sub(n.heardAt) < leaveAfter)
+		ringChanged = ringChanged || (n.place >= 0) != n.belongsInRing(now)
 	}
 	if ringChanged {
 		c.arrangeRing(now)
@@ -172,6 +183,6 @@ func (n *node) verdict(now time.Time) Verdict {
 		Node: n.member, State: n.state, Seen: n.seen, For: now.Sub(n.since), Left: n.probationLeft(now),
 		SlowSince: n.network.since, Failures: n.failures,
 		Suspected: n.suspicion() == Limping || len(n.unanswered) > 0, Refuses: racksAgree(n.unanswered) && !n.isSilent(),
-		Overdue: n.overdue,
+		Overdue: n.overdue, Vouched: n.isVouchedFor(now),
 	}
 }

@@ -42,6 +42,7 @@ type witness struct{ id, rack string }
 type evidence struct {
 	unanswered     map[witness]silence
 	awaiting       map[witness]time.Time // Those that find it overdue, or worse.
+	answering      map[witness]time.Time // Those that have said the opposite.
 	network, disk  history
 	lateAt, slowAt [kindCount]time.Time
 	isolatedSince  time.Time // Zero unless its own last report found most of its peers silent.
@@ -77,6 +78,14 @@ func (e *evidence) note(from witness, f finding, now time.Time) {
 	} else {
 		delete(e.awaiting, from)
 	}
+	if f.Reach == answers {
+		if e.answering == nil {
+			e.answering = map[witness]time.Time{}
+		}
+		e.answering[from] = now
+	} else if f.Reach != overdue {
+		delete(e.answering, from)
+	}
 	for kind, late := range f.Late {
 		if late {
 			e.lateAt[kind] = now
@@ -101,7 +110,9 @@ func (e *evidence) note(from witness, f finding, now time.Time) {
 // age begins the next interval.
 func (e *evidence) age(now time.Time) {
 	maps.DeleteFunc(e.unanswered, func(_ witness, s silence) bool { return now.Sub(s.at) > findingLife })
-	maps.DeleteFunc(e.awaiting, func(_ witness, at time.Time) bool { return now.Sub(at) > findingLife })
+	for _, findings := range []map[witness]time.Time{e.awaiting, e.answering} {
+		maps.DeleteFunc(findings, func(_ witness, at time.Time) bool { return now.Sub(at) > findingLife })
+	}
 	for _, h := range []*history{&e.network, &e.disk} {
 		h.intervals = h.intervals << 1 & (1<<windowIntervals - 1)
 		maps.DeleteFunc(h.witnesses, func(_ witness, at time.Time) bool { return now.Sub(at) > windowIntervals*interval })

@@ -51,6 +51,7 @@ type Verdict struct {
 	Suspected bool          // Its callers have begun to find it slow or silent, whatever its State.
 	Refuses   bool          // It is Unreachable because it takes no connections, as when its process has ended.
 	Overdue   bool          // Callers in two racks have waited a third of the time that would make it Unreachable.
+	Vouched   bool          // Its reports have stopped, but it answers callers in two racks. The leader's link may be at fault.
 	Failures  int           // Since it was last healthy for long.
 }
 

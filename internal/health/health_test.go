@@ -223,6 +223,24 @@ func TestACallersDoubtHastensTheVerdict(t *testing.T) {
 	})
 }
 
+func TestCallersVouchForANodeThatTheJudgeCannotHear(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.network.Cut(victim, judgeAddr)
+		for _, step := range []struct {
+			after time.Duration
+			want  bool
+		}{{0, false}, {2 * findingLife, true}, {maxVouching / 2, true}, {maxVouching / 2, false}} {
+			if time.Sleep(step.after); w.judge.Verdict(victim).Vouched != step.want {
+				w.Errorf("after %v more, vouched is not %t", step.after, step.want)
+			}
+		}
+		w.stops["n1"]()
+		if time.Sleep(2 * findingLife); w.judge.Verdict("n1").Vouched {
+			w.Error("they vouch for a dead node")
+		}
+	})
+}
+
 func TestNobodyIsCondemned(t *testing.T) {
 	all := []string{"n0", "n1", "n2", "n3", "n4", "n5", "n6", "n7", "n8", "n9"}
 	for name, disturb := range map[string]func(*world){

@@ -24,7 +24,7 @@ const (
 func (c *cluster) arrangeRing(now time.Time) {
 	c.ring = c.ring[:0]
 	for _, n := range c.nodes {
-		if n.place = -1; now.Sub(n.heardAt) < leaveAfter {
+		if n.place = -1; n.belongsInRing(now) {
 			c.ring = append(c.ring, n)
 		}
 	}

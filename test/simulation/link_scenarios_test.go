@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
+	"strake/internal/stream"
 )
 
 const (
@@ -41,4 +44,27 @@ func TestAnOwnersLinksFailPartlyForMinutes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANodeThatOnlyTheLeaderCannotHearIsNotRepaired(t *testing.T) {
+	scenario(t, 5, func(c *cluster) {
+		c.mustWrite(0)
+		unheard := c.logReplicas(c.rangeOf(ledgerKey(0)))[0]
+		c.network.Cut(unheard.addr, c.leaders.addr())
+		for began := time.Now(); time.Since(began) < 30*time.Second; time.Sleep(time.Second) {
+			c.mustWrite(0)
+		}
+		status, err := stream.Status.Call(c.ctx, c.operator.leader, rpc.None{})
+		for _, event := range status.Events {
+			if strings.Contains(event.Text, "is down") || strings.Contains(event.Text, "repairing") {
+				c.Errorf("the stream manager says: %s", event.Text)
+			}
+		}
+		if err != nil {
+			c.Error(err)
+		}
+		c.heal()
+		c.checkService()
+		c.checkRepair()
+	})
 }

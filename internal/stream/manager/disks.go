@@ -29,7 +29,7 @@ func (n *node) neededReplicas() (count int64) {
 	for _, e := range n.replicas {
 		lacking := false
 		for slot, other := range e.nodes {
-			lacking = lacking || other != n && (e.broken[slot] || !other.present() || !other.reconciled)
+			lacking = lacking || other != n && (e.broken[slot] || !other.confirmed())
 		}
 		if lacking && !e.broken[e.slot(n)] {
 			count++

@@ -46,6 +46,7 @@ type node struct {
 	disks                []stream.DiskStatus
 
 	state        liveness.State
+	unheard      bool // Its heartbeats have stopped, whatever its callers say.
 	health       health.State
 	condition    condition // Of any replica here that is not known to be broken.
 	absentSince  time.Duration
@@ -67,6 +68,9 @@ func newNode(number uint64, member coordinator.Member) *node {
 
 // present reports whether the node can be expected to carry out commands.
 func (n *node) present() bool { return n.reachable() && !n.failed }
+
+// confirmed reports whether the node is known to have its replicas, and not only presumed to.
+func (n *node) confirmed() bool { return n.present() && n.reconciled && !n.unheard }
 
 // reachable reports whether the node can be expected to serve its replicas.
 func (n *node) reachable() bool { return n.state != liveness.Down && !n.foreign }
@@ -101,6 +105,7 @@ func (m *Manager) review(n *node) {
 	wasState, wasCondition := n.state, n.condition
 	verdict := m.judge.Verdict(n.Addr)
 	n.state, n.health = presence(m.liveness.State(n), verdict), verdict.State
+	n.unheard = m.liveness.State(n) == liveness.Down
 	if !n.present() && wasCondition > away {
 		n.absentSince = m.now
 		n.forgetChores()
@@ -133,9 +138,11 @@ func (m *Manager) reviewAll() {
 }
 
 // presence takes a node that its callers cannot reach for one whose heartbeats stopped at that moment,
-// except that it is suspect at once.
+// except that it is suspect at once. One that only the manager does not hear is no worse than suspect.
 func presence(byHeartbeats liveness.State, verdict health.Verdict) liveness.State {
 	switch {
+	case verdict.State != health.Unreachable && verdict.Vouched:
+		return min(byHeartbeats, liveness.Suspect)
 	case verdict.State != health.Unreachable:
 		return byHeartbeats
 	case verdict.For >= livenessLimits.DownAfter:

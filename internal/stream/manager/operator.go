@@ -38,7 +38,7 @@ func (m *Manager) status(ctx context.Context, _ rpc.None) (status stream.Cluster
 				status.Extents.UnderReplicated = max(status.Extents.UnderReplicated, int64(len(n.replicas)))
 			}
 			status.Nodes = append(status.Nodes, stream.NodeStatus{
-				Node: n.Member, Up: n.present() && n.reconciled, Silence: m.liveness.Silence(n),
+				Node: n.Member, Up: n.confirmed(), Silence: m.liveness.Silence(n),
 				Failed: n.failed, Disks: n.disks, Full: n.full(), Duty: n.duty, UsedBytes: n.usedBytes, FreeBytes: n.freeBytes,
 				Replicas: int64(len(n.replicas)), OpenReplicas: n.openReplicas, NeededReplicas: n.neededReplicas(), AwaitedFor: m.awaitedFor(n),
 			})
