@@ -10,6 +10,7 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/etcd"
 	"strake/internal/health"
+	"strake/internal/host"
 	"strake/internal/object/account"
 	rangemanager "strake/internal/partition/manager"
 	streammanager "strake/internal/stream/manager"
@@ -26,13 +27,13 @@ func (p *process) addCoordinator() error {
 	recorder := dashboard.NewService(p.adminClient())
 	config := etcd.Config{
 		ID: p.self.ID, Dir: filepath.Join(p.config.DataDir, "coordinator"), Roster: p.roster,
+		Nodes: streams.NodesToProbe, Backlog: host.SchedulingDelay(),
 		WrapRaft: p.outside.raft, StallDisk: p.outside.stallDisk,
 		Endpoint: p.endpoint, RaftBind: p.config.Network.bind(p.config.Network.RaftPort), Log: p.log.With("role", admin.Coordinator),
 	}
 	if t := p.config.TLS; t != nil {
 		config.TLS = &etcd.TLS{Config: p.internalTLS, CAFile: t.CAFile, CertFile: t.CertFile, KeyFile: t.KeyFile}
 	}
-	var member *etcd.Coordinator
 	config.Standby = func() coordinator.Standby {
 		streamStandby, rangeStandby, register := streams.Standby(), ranges.Standby(), accounts.Standby()
 		return coordinator.Standby{Followers: []coordinator.Follower{streamStandby, rangeStandby, register}, Lead: func(term coordinator.Term) error {
@@ -47,7 +48,7 @@ func (p *process) addCoordinator() error {
 			}
 			register.Lead(streamManager.Term()) // A version that a rebuild forgot would let a replaced key work on.
 			recorder.Start(term, rangeManager.Status)
-			go p.watchSilence(term.Context(), member)
+			go p.remindOfRoster(term.Context())
 			p.watchAccounts(term.Context())
 			return nil
 		}}
@@ -56,7 +57,6 @@ func (p *process) addCoordinator() error {
 	if err != nil {
 		return err
 	}
-	countReachable.Serve(p.endpoint, p.probe)
 	p.sources.Coordinator, p.sources.Cluster = member.Condition, recorder.Status
 	p.parts = append(p.parts, part{name: "coordinator's reserve", run: infallible(member.KeepReserve)})
 	p.parts = append(p.parts, part{"coordinator", member.Run, func() string {

@@ -5,19 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"strake/internal/admin"
 	"strake/internal/certs"
 	"strake/internal/coordinator"
+	"strake/internal/coordinator/links"
 	"strake/internal/rpc"
+	"strake/internal/stream"
 	"strake/internal/wait"
 )
 
 const (
 	gossipInterval = 2 * time.Second
 	gossipTimeout  = time.Second
+	remindInterval = time.Second
 	warnEvery      = 30 * time.Second
 )
 
@@ -27,6 +31,7 @@ func (p *process) addMembership() error {
 		p.roster.Hear(roster)
 		return rpc.None{}, nil
 	})
+	links.Answer(p.endpoint, p.roster)
 	p.parts = append(p.parts, part{name: "gossip", run: p.gossip}, part{name: "membership", run: p.enforceRoster})
 	if !p.config.Has(admin.Extent) && !p.config.Has(admin.Partition) && !p.config.Has(admin.Frontend) {
 		return nil
@@ -115,4 +120,24 @@ func (p *process) gossip(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// remindOfRoster has the leader tell the roster to silent nodes, whose every known coordinator may have been replaced.
+func (p *process) remindOfRoster(term context.Context) {
+	for wait.Sleep(term, remindInterval) == nil {
+		roster := p.roster.Current()
+		if roster.Version <= 1 {
+			continue
+		}
+		status, _ := stream.Status.Call(term, p.endpoint.Peer(p.self.Addr), rpc.None{}) // It fails only with the term.
+		ctx, cancel := context.WithTimeout(term, gossipTimeout)
+		var telling sync.WaitGroup
+		for _, n := range status.Nodes {
+			if n.Silence > remindInterval/2 && n.Duty != stream.Removed {
+				telling.Go(func() { _, _ = coordinator.TellRoster.Call(ctx, p.endpoint.Peer(n.Node.Addr), roster) }) // Most are simply down.
+			}
+		}
+		telling.Wait()
+		cancel()
+	}
 }

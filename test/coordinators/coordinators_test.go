@@ -337,11 +337,15 @@ func TestFailover(t *testing.T) {
 	ledger.Check(t)
 }
 
-func TestLeaderThatHearsNoNodeHandsOver(t *testing.T) {
+// No other coordinator hears them either.
+func TestTheLeadStaysWhileEveryNodeIsPaused(t *testing.T) {
 	c, ledger := startFive(t)
-	leader := c.Status().Leaders.StreamManager
+	epoch := c.Status().Streams.Manager
 	c.Pause(c.IDs(admin.Extent)...)
-	c.AwaitStatus("another leader", func(s *admin.Status) bool { return s.Leaders.StreamManager != leader })
+	status := c.AwaitStatus("a long silence", func(s *admin.Status) bool { return s.Streams.Nodes[0].Silence > 6*time.Second })
+	if status.Streams.Manager > epoch+1 { // A busy machine may cause one election.
+		t.Errorf("the lead has gone round, from term %d to %d", epoch, status.Streams.Manager)
+	}
 	c.Resume(c.IDs(admin.Extent)...)
 	c.AwaitHealthy()
 	ledger.Check(t)

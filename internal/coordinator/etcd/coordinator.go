@@ -16,7 +16,7 @@
 //  3. A new cluster is founded only if every member answers and none has data.
 //  4. A database is believed, and copied, only if every record that its guard implies is there
 //     and passes its checksum. A member that finds its own damaged stops voting, and rejoins.
-//  5. A member that cannot run the managers leads only while no other can.
+//  5. A member that cannot run the managers, or whose links are bad, leads only while no other can.
 package etcd
 
 import (
@@ -31,6 +31,7 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
+	"strake/internal/coordinator/links"
 	"strake/internal/rpc"
 	"strake/internal/wait"
 )
@@ -58,6 +59,10 @@ type Config struct {
 	// StallDisk, if not nil, is called now and then with the database locked, to inject faults.
 	StallDisk func(context.Context)
 
+	// Nodes and Backlog are as in links.Config.
+	Nodes   func() []string
+	Backlog func() time.Duration
+
 	// Standby makes managers that have no state yet.
 	Standby func() coordinator.Standby
 }
@@ -75,6 +80,7 @@ type Coordinator struct {
 	seat    coordinator.Seat
 	disk    disk
 	exports exports
+	links   *links.Monitor
 
 	member       atomic.Pointer[member] // Nil until it has rejoined.
 	term         atomic.Pointer[term]   // Set once the managers have started.
@@ -82,7 +88,6 @@ type Coordinator struct {
 	permit       atomic.Pointer[permit]
 	startFailure atomic.Pointer[startFailure]
 	haltedUntil  atomic.Pointer[time.Time]
-	abdicate     chan struct{}
 
 	replacing sync.Mutex // Held while the next disk is built, and before diskMu.
 	received  []byte     // The pieces of a rebuild so far.
@@ -98,7 +103,7 @@ func New(config Config) (*Coordinator, error) {
 	if index < 0 {
 		return nil, fmt.Errorf("%s has no seat among the coordinators", config.ID)
 	}
-	c := &Coordinator{config: config, seat: roster.Seats[index], disk: disk(config.Dir), abdicate: make(chan struct{})}
+	c := &Coordinator{config: config, seat: roster.Seats[index], disk: disk(config.Dir)}
 	if err := c.checkSeat(); err != nil {
 		return nil, err
 	}
@@ -106,6 +111,9 @@ func New(config Config) (*Coordinator, error) {
 		return nil, err
 	}
 	c.setWaiting(askingOthers)
+	c.links = links.NewMonitor(links.Config{
+		ID: config.ID, Endpoint: config.Endpoint, Roster: config.Roster, Standing: c.standing, Nodes: config.Nodes, Backlog: config.Backlog,
+	})
 	coordinator.Hello.Serve(config.Endpoint, c.serveHello)
 	coordinator.ForceRecovery.Serve(config.Endpoint, c.serveForceRecovery)
 	coordinator.Halt.Serve(config.Endpoint, c.serveHalt)
@@ -122,6 +130,9 @@ func New(config Config) (*Coordinator, error) {
 // its disk turns out to be damaged, or it is halted, it rejoins as if it had been restarted.
 func (c *Coordinator) Run(ctx context.Context) error {
 	defer c.exports.closeAll()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go c.links.Run(ctx)
 	for {
 		if err := c.rejoin(ctx); ctx.Err() != nil && c.member.Load() == nil {
 			return nil
@@ -132,7 +143,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 		c.setWaiting("no leader is elected; that takes a majority of the coordinators")
 		err := c.takePart(ctx, m)
 		if m.leads() && err != errHalted {
-			c.handOver(context.WithoutCancel(ctx), m, toAny)
+			c.handOver(context.WithoutCancel(ctx), m, c.anySuccessor(context.WithoutCancel(ctx)))
 		}
 		if !errors.Is(err, errDamaged) && err != errHalted {
 			m.stop()
@@ -167,16 +178,6 @@ func (c *Coordinator) discard(m *member) error {
 	return c.disk.tidy()
 }
 
-// Abdicate asks a leading coordinator to hand over to another. One that is too
-// busy to hear is left as it is.
-func (c *Coordinator) Abdicate() {
-	const patience = time.Second
-	select {
-	case c.abdicate <- struct{}{}:
-	case <-time.After(patience):
-	}
-}
-
 // Condition says how the coordinator is.
 func (c *Coordinator) Condition() coordinator.Condition {
 	condition := coordinator.Condition{ID: c.seat.ID, Roster: c.config.Roster.Current(), Leading: c.leading() != nil}
@@ -195,6 +196,15 @@ func (c *Coordinator) Condition() coordinator.Condition {
 		condition.Waiting = *c.waiting.Load()
 	}
 	return condition
+}
+
+func (c *Coordinator) standing() links.Standing {
+	m := c.member.Load()
+	if m == nil || !m.hasLeader() {
+		return links.Standing{}
+	}
+	leading, f := c.leading() != nil, m.follower.Load()
+	return links.Standing{Voting: true, Leading: leading, Able: (leading || f != nil && f.warm.Load()) && c.localTrouble(m) == ""}
 }
 
 func (c *Coordinator) leading() *term {

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
+	"strake/internal/coordinator/links"
+	"strake/internal/fault"
 	"strake/internal/rpc"
 	"strake/internal/wait"
 )
@@ -131,11 +133,19 @@ func (g *group) startAll() {
 func (g *group) start(i int) {
 	seat := g.roster.Seats[i]
 	log := slog.New(slog.NewTextHandler(g.t.Output(), nil)).With("node", seat.ID)
-	endpoint := rpc.NewEndpoint(seat.Addr, rpc.TCP{}, log)
+	injector, err := fault.Open(g.faultFile(i), log)
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	endpoint := rpc.NewEndpoint(seat.Addr, injector.Network(rpc.TCP{}), log)
 	endpoint.Identify(rpc.Identity{Cluster: 1})
+	roster := coordinator.NewRosterKeeper(g.roster, nil)
+	links.Answer(endpoint, roster)
 	c, err := New(Config{
-		ID: seat.ID, Dir: g.dirs[i], Roster: coordinator.NewRosterKeeper(g.roster, nil), Endpoint: endpoint, RaftBind: seat.RaftAddr, Log: log,
-		Standby: func() coordinator.Standby { return g.newStandby(i) },
+		Nodes: func() []string { return nil }, Backlog: func() time.Duration { return 0 },
+		ID: seat.ID, Dir: g.dirs[i], Roster: roster, Endpoint: endpoint, RaftBind: seat.RaftAddr, Log: log,
+		WrapRaft: injector.Raft,
+		Standby:  func() coordinator.Standby { return g.newStandby(i) },
 		StallDisk: func(ctx context.Context) {
 			for g.faults[i].diskHangs.Load() && wait.Sleep(ctx, 10*time.Millisecond) == nil {
 			}
@@ -147,6 +157,7 @@ func (g *group) start(i int) {
 	g.await("a port", func() bool { return endpoint.Listen(seat.Addr) == nil })
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan error)
+	go injector.Run(ctx)
 	go func() { stopped <- c.Run(ctx) }()
 	g.runs[i], g.stops[i] = c, func() {
 		cancel()
@@ -156,6 +167,8 @@ func (g *group) start(i int) {
 		endpoint.Close()
 	}
 }
+
+func (g *group) faultFile(i int) string { return g.dirs[i] + ".faults" }
 
 func (g *group) stop(i int) {
 	if stop := g.stops[i]; stop != nil {

@@ -2,51 +2,80 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 const (
 	successorTimeout = 250 * time.Millisecond
 	handOverTimeout  = time.Second
+
+	// abstainFor gives the other members time for two rounds of an election.
+	abstainFor = 4 * electionTicks * heartbeatInterval
+
+	noSeat = -1
 )
 
-// successors says to whom a member may hand the lead.
-type successors bool
-
-const (
-	toFit successors = false // Only to one that could take over at once.
-	toAny successors = true  // To such a one if there is any, and else to any other.
-)
-
-// handOver offers the Raft leadership to one other member, and reports whether that one took it.
-// If not, the caller either tries again later or stops, which causes an election.
-func (c *Coordinator) handOver(ctx context.Context, m *member, to successors) bool {
-	roster := c.config.Roster.Current()
-	var others []int
-	for _, index := range rand.Perm(len(roster.Seats)) { // So that two members cannot pass it back and forth for good.
-		if roster.Seats[index].ID != c.seat.ID {
-			others = append(others, index)
-		}
+// giveWay has a leader that is in trouble resign if another may do better, and reports whether it has.
+func (c *Coordinator) giveWay(ctx context.Context, m *member) bool {
+	reason, advice := c.trouble(m), c.links.Advice()
+	successor := c.config.Roster.Current().Index(advice.Successor)
+	if successor == noSeat {
+		successor = c.fitSuccessor(ctx)
 	}
-	successor, found := c.findFit(ctx, roster, others)
-	if !found && (to == toFit || len(others) == 0) {
-		return false
-	} else if !found {
-		successor = others[0]
+	if successor != noSeat {
+		return c.resign(ctx, m, successor, reason, advice.Dispensable)
 	}
-	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
-	defer cancel()
-	return m.server.MoveLeader(ctx, uint64(m.server.MemberID()), uint64(memberID(successor))) == nil
+	return c.links.ResignBlindly() && c.resign(ctx, m, c.otherSeats()[0], reason, true)
 }
 
-// findFit returns the first of the seats whose coordinator says that it is fit to lead.
-func (c *Coordinator) findFit(ctx context.Context, roster coordinator.Roster, seats []int) (index int, found bool) {
+// resign reports whether the lead has gone. Handing it over fails if the successor cannot be sent the end of
+// the log. A dispensable member then falls silent, so that the others hold an election which it cannot win.
+func (c *Coordinator) resign(ctx context.Context, m *member, successor int, reason string, dispensable bool) bool {
+	c.config.Log.Warn("giving up the lead", "reason", reason)
+	if c.handOver(ctx, m, successor); !m.leads() || !dispensable {
+		return !m.leads()
+	}
+	c.leading().end(errors.New(reason))
+	m.server.PauseSending()
+	defer m.server.ResumeSending()
+	_ = wait.Sleep(ctx, abstainFor)
+	return true
+}
+
+// handOver offers the Raft leadership to a seat, and reports whether that took it.
+func (c *Coordinator) handOver(ctx context.Context, m *member, successor int) bool {
+	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
+	defer cancel()
+	return successor != noSeat && m.server.MoveLeader(ctx, uint64(m.server.MemberID()), uint64(memberID(successor))) == nil
+}
+
+// otherSeats are in a random order, so that two members cannot pass the lead back and forth for good.
+func (c *Coordinator) otherSeats() []int {
+	roster := c.config.Roster.Current()
+	return slices.DeleteFunc(rand.Perm(len(roster.Seats)), func(index int) bool { return roster.Seats[index].ID == c.seat.ID })
+}
+
+// anySuccessor prefers one that is fit.
+func (c *Coordinator) anySuccessor(ctx context.Context) int {
+	successor, others := c.fitSuccessor(ctx), c.otherSeats()
+	if successor == noSeat && len(others) > 0 {
+		return others[0]
+	}
+	return successor
+}
+
+// fitSuccessor returns a seat whose coordinator says that it is fit to lead, or noSeat.
+func (c *Coordinator) fitSuccessor(ctx context.Context) int {
 	ctx, cancel := context.WithTimeout(ctx, successorTimeout)
 	defer cancel()
+	roster, seats := c.config.Roster.Current(), c.otherSeats()
 	answers := make([]chan bool, len(seats))
 	for i, index := range seats {
 		answers[i] = make(chan bool, 1)
@@ -57,10 +86,10 @@ func (c *Coordinator) findFit(ctx context.Context, roster coordinator.Roster, se
 	}
 	for i, index := range seats {
 		if <-answers[i] {
-			return index, true
+			return index
 		}
 	}
-	return 0, false
+	return noSeat
 }
 
 // tellOfTerm ends any earlier term. A member whose Raft log hangs cannot hear of an election, and

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,8 +51,6 @@ func (c *Coordinator) takePart(ctx context.Context, m *member) error {
 			return err
 		case <-m.server.StopNotify():
 			return errors.New("etcd has stopped")
-		case <-c.abdicate:
-			c.handOver(ctx, m, toAny)
 		case <-elected:
 		case <-time.After(pause):
 		}
@@ -65,7 +64,7 @@ func (c *Coordinator) review(ctx context.Context, m *member, current *term) *ter
 	}
 	if current != nil && current.ctx.Err() != nil {
 		c.config.Log.Warn("no longer leading", "epoch", current.epoch, "reason", context.Cause(current.ctx))
-		m.noteDamage(context.Cause(current.ctx))
+		c.noteEnd(ctx, m, context.Cause(current.ctx))
 		current = nil
 	}
 	if current == nil && m.follower.Load() == nil {
@@ -75,13 +74,22 @@ func (c *Coordinator) review(ctx context.Context, m *member, current *term) *ter
 		return current
 	}
 	switch ready := current != nil || m.follower.Load().warm.Load(); {
-	case (!ready || c.trouble(m) != "") && c.handOver(ctx, m, toFit):
+	case c.trouble(m) != "" && c.giveWay(ctx, m):
+	case !ready && c.handOver(ctx, m, c.fitSuccessor(ctx)):
 	case current != nil:
 		m.readdress(ctx, c.config.Roster.Current())
 	case ready:
 		return c.beginTerm(ctx, m)
 	}
 	return current
+}
+
+// noteEnd acts on the reason for which a term has ended. If it could not commit, the probes may have
+// missed whatever holds up Raft's entries. Another member can do no worse.
+func (c *Coordinator) noteEnd(ctx context.Context, m *member, cause error) {
+	if m.noteDamage(cause); errors.Is(cause, errNoCommit) && m.leads() {
+		c.resign(ctx, m, c.anySuccessor(ctx), cause.Error(), c.links.Advice().Dispensable)
+	}
 }
 
 // beginTerm claims a term and starts the managers. It returns nil if that fails.
@@ -93,7 +101,7 @@ func (c *Coordinator) beginTerm(ctx context.Context, m *member) *term {
 	}
 	if cause := context.Cause(t.ctx); cause != nil {
 		c.config.Log.Warn("cannot lead", "reason", cause)
-		m.noteDamage(cause)
+		c.noteEnd(ctx, m, cause)
 		return nil
 	}
 	c.term.Store(t)
@@ -122,6 +130,10 @@ func (c *Coordinator) startManagers(t *term) {
 
 // trouble says why m should not lead, if there is a reason.
 func (c *Coordinator) trouble(m *member) string {
+	return cmp.Or(c.localTrouble(m), c.links.Advice().Trouble)
+}
+
+func (c *Coordinator) localTrouble(m *member) string {
 	if text := m.prober.trouble(); text != "" {
 		return text
 	}

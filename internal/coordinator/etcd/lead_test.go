@@ -6,6 +6,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"strake/internal/fault"
 )
 
 func (g *group) awaitTrouble(i int, complaint string) {
@@ -14,7 +17,7 @@ func (g *group) awaitTrouble(i int, complaint string) {
 }
 
 func TestAMemberThatCannotRunTheManagersGivesUpTheLead(t *testing.T) {
-	for complaint, fault := range map[string]func(*group, int) *atomic.Bool{
+	for complaint, harm := range map[string]func(*group, int) *atomic.Bool{
 		"knows no such record": func(g *group, i int) *atomic.Bool { return &g.faults[i].cannotLoad },
 		"has a hole":           func(g *group, i int) *atomic.Bool { return &g.faults[i].cannotLead },
 	} {
@@ -22,7 +25,7 @@ func TestAMemberThatCannotRunTheManagersGivesUpTheLead(t *testing.T) {
 			g := startGroup(t, 3)
 			g.commit(put("key", "value"))
 			victim := g.leader()
-			fault(g, victim).Store(true)
+			harm(g, victim).Store(true)
 			g.await("it to be elected, and to say why it cannot lead", func() bool {
 				if m := g.term(); g.leader() == victim {
 					m.end(errors.New("as at any election"))
@@ -50,6 +53,32 @@ func TestAMemberWhoseDiskHangsGivesUpTheLead(t *testing.T) {
 	}
 	g.faults[victim].diskHangs.Store(false)
 	g.await("it to be fit again", func() bool { return g.runs[victim].Condition().FitToLead() })
+}
+
+// Its heartbeats arrive, and its entries do not, so Raft neither elects another nor can hand the lead over.
+func TestALeaderThatCanSendOnlySmallPacketsIsReplaced(t *testing.T) {
+	for name, onlyRaft := range map[string]bool{"on every port": false, "where no probe shows it": true} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, 5)
+			old, victim := g.term(), g.leader()
+			state := fault.State{Links: map[string]fault.Link{}}
+			for _, seat := range g.roster.Seats {
+				if state.Links[seat.RaftAddr] = (fault.Link{Out: fault.LargePackets}); !onlyRaft {
+					state.Links[seat.Addr] = state.Links[seat.RaftAddr]
+				}
+			}
+			if err := fault.Set(g.faultFile(victim), state); err != nil {
+				t.Fatal(err)
+			}
+			began := time.Now()
+			g.await("its term to end", func() bool {
+				old.Submit(put("key", strings.Repeat("x", 2*fault.SmallPacketBytes)))
+				return old.Sync(t.Context()) != nil
+			})
+			g.await("another leader", func() bool { return g.latest.Load().member != old.member })
+			t.Logf("another led after %v", time.Since(began))
+		})
+	}
 }
 
 // An idle term whose member heard of no election would otherwise stand until it next had to commit.

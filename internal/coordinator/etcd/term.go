@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	claimTimeout = 2 * time.Second
+	claimTimeout  = 2 * time.Second
+	commitTimeout = 5 * time.Second // Less than etcd's own.
 
 	// A transaction takes whole changes until it is this large.
 	batchBytes = 1 << 20
@@ -28,7 +29,10 @@ const (
 	opOverheadBytes = 32
 )
 
-var errSuperseded = errors.New("a later term has begun")
+var (
+	errSuperseded = errors.New("a later term has begun")
+	errNoCommit   = errors.New("no majority has taken its change in time")
+)
 
 // term implements coordinator.Term as an ordered group commit.
 type term struct {
@@ -59,7 +63,7 @@ type change struct {
 func claim(ctx context.Context, m *member) *term {
 	t := &term{member: m, wake: wait.NewSignal(), snapshotDue: wait.NewSignal()}
 	t.ctx, t.cancel = context.WithCancelCause(ctx)
-	ctx, cancel := context.WithTimeout(t.ctx, claimTimeout)
+	ctx, cancel := context.WithTimeoutCause(t.ctx, claimTimeout, errNoCommit)
 	defer cancel()
 	last, err := m.readLatestGuard(ctx)
 	if err == nil {
@@ -71,7 +75,7 @@ func claim(ctx context.Context, m *member) *term {
 		err = t.commit(ctx, change{})
 	}
 	if err != nil {
-		t.end(fmt.Errorf("claiming a term: %w", err))
+		t.end(fmt.Errorf("claiming a term: %w", cmp.Or(context.Cause(ctx), err)))
 	} else {
 		go t.run()
 		go t.keepSnapshots()
@@ -220,9 +224,11 @@ func (t *term) commit(ctx context.Context, c change) error {
 		Epoch: t.epoch, Founding: t.founding, Sequence: last.Sequence + 1, Written: last.Written + uint64(len(encoded)),
 		Snapshot: *cmp.Or(c.snapshot, &last.Snapshot),
 	}
+	ctx, cancel := context.WithTimeoutCause(ctx, commitTimeout, errNoCommit)
+	defer cancel()
 	response, err := t.member.server.Txn(ctx, last.transaction(next, encoded, c.requests))
 	if err != nil {
-		return fmt.Errorf("committing: %w", err)
+		return fmt.Errorf("committing: %w", cmp.Or(context.Cause(ctx), err))
 	}
 	if !response.Succeeded {
 		return errSuperseded

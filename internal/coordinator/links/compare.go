@@ -1,0 +1,129 @@
+// Package links tells a coordinator whether its own links are what is wrong.
+//
+// Raft's heartbeats are small, and need only a majority. So they keep a leader in office that can
+// commit nothing, or that cannot hear half of the racks. A leader cannot tell that from a failure of
+// those racks either. Another coordinator can: all of them probe the same targets, and compare.
+//
+// Invariants:
+//  1. Safety never rests on a comparison. A wrong one costs a change of leader.
+//  2. A target that is slow or dead for every coordinator counts against none.
+//  3. Each time that a leader gives way, the next one bears twice as much.
+//  4. What a coordinator sends does not grow with the cluster, and its reports fit in one small packet.
+package links
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	roundInterval = 500 * time.Millisecond
+
+	// A link is bad if its last probe was late, and lateRounds of the last windowRounds were.
+	// One pause does not reach that, and a lossy link soon does.
+	windowRounds = 6
+	lateRounds   = 3
+
+	// A probe is late beyond lateAfter, and beyond outlierFactor times the slowest that the other
+	// coordinator has lately sent to the same target. It waits about waitsPerProbe times for a processor.
+	lateAfter     = 100 * time.Millisecond
+	outlierFactor = 4
+	waitsPerProbe = 10
+
+	// maxDoublings of lateAfter still leave time for a failover after a leader has given way.
+	maxDoublings = 4
+
+	// A coordinator is worse off than another if it has minExcess more bad links. A lossy target would
+	// often make one link look bad by chance, so one is enough only if it has been silent for deadAfter.
+	minExcess = 2
+	deadAfter = 2 * time.Second
+)
+
+// Standing is a coordinator's state in all but its links.
+type Standing struct {
+	Voting  bool
+	Able    bool // It leads, or could at once.
+	Leading bool
+}
+
+// report is what one coordinator tells the others after each round.
+type report struct {
+	_  struct{} `cbor:",toarray"`
+	ID string
+
+	// Echo is the last Round that the sender had heard from the receiver, which thus knows how old the report may be.
+	Round, Echo int
+
+	Standing
+	Troubled     bool
+	Resignations int           // How often it has lately given up the lead because of its links.
+	Backlog      time.Duration // The longest that its work has waited for a processor, in the window.
+	Links        []link
+}
+
+// link has the times of the latest probes of one target, oldest first. One that
+// has had no answer counts for as long as the target has been silent.
+type link struct {
+	_      struct{} `cbor:",toarray"`
+	Addr   string
+	Millis []uint16
+}
+
+// isBad compares the link with another coordinator's to the same target, as that was up to age rounds
+// ago. The link must have been late by then, or the target may have failed for both since.
+func (l link) isBad(other link, age int, limit time.Duration) bool {
+	if len(l.Millis) < max(lateRounds, age+1) || len(other.Millis) < lateRounds {
+		return false
+	}
+	limit = max(limit, outlierFactor*millis(slices.Max(other.Millis)))
+	sorted := slices.Sorted(slices.Values(l.Millis))
+	return l.latest() > limit && millis(sorted[len(sorted)-lateRounds]) > limit && millis(slices.Max(l.Millis[:len(l.Millis)-age])) > limit
+}
+
+func (l link) latest() time.Duration { return millis(l.Millis[len(l.Millis)-1]) }
+
+func millis(n uint16) time.Duration { return time.Duration(n) * time.Millisecond }
+
+// badLinks lists the targets that other reaches much better than r does, and weighs them.
+func (r report) badLinks(other report, age int, limit time.Duration) (addrs []string, weight int) {
+	for _, l := range r.Links {
+		i := slices.IndexFunc(other.Links, func(o link) bool { return o.Addr == l.Addr })
+		if i < 0 || !l.isBad(other.Links[i], age, limit+waitsPerProbe*r.Backlog) {
+			continue
+		}
+		addrs, weight = append(addrs, l.Addr), weight+1
+		if l.latest() >= deadAfter {
+			weight += minExcess - 1
+		}
+	}
+	return addrs, weight
+}
+
+// finding says that another coordinator is better placed to lead.
+type finding struct {
+	better string   // Its ID, or empty if there is none.
+	fit    bool     // It has found no fault with its own links.
+	addrs  []string // What it reaches better.
+}
+
+// compare finds the coordinator whose links excel own's by most, by preference one that is fit.
+func compare(own report, others []report) (best finding) {
+	limit := lateAfter
+	if own.Leading { // Its own work may be what slows it, and would slow any successor.
+		resignations := own.Resignations
+		for _, other := range others {
+			resignations += other.Resignations
+		}
+		limit <<= min(max(resignations, 0), maxDoublings)
+	}
+	most := 0
+	for _, other := range others {
+		addrs, worse := own.badLinks(other, own.Round-other.Echo, limit)
+		_, better := other.badLinks(own, 0, lateAfter)
+		excess, fit := worse-better, !other.Troubled
+		if other.Able && excess >= minExcess && (fit && !best.fit || fit == best.fit && excess > most) {
+			best, most = finding{other.ID, fit, addrs}, excess
+		}
+	}
+	return best
+}

@@ -1,0 +1,221 @@
+package links
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc/rpctest"
+	"strake/internal/wire"
+)
+
+const (
+	anywhere    = rpctest.Anywhere
+	smallPacket = 1400
+)
+
+// world is five racks, each with a coordinator and a node, in virtual time. The lead passes as the monitors advise.
+type world struct {
+	network  *rpctest.Network
+	monitors map[string]*Monitor
+	leader   atomic.Value
+	backlog  atomic.Int64 // The leader's.
+	changes  int
+}
+
+func simulate(t *testing.T, test func(w *world)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		defer time.Sleep(time.Minute)
+		defer stop()
+		w := &world{network: rpctest.NewNetwork(), monitors: map[string]*Monitor{}}
+		w.leader.Store("c1")
+		var seats []coordinator.Seat
+		var nodes []string
+		for rack := 1; rack <= 5; rack++ {
+			seats, nodes = append(seats, coordinator.Seat{ID: fmt.Sprint("c", rack), Addr: fmt.Sprint("c", rack)}), append(nodes, fmt.Sprint("n", rack))
+		}
+		roster := coordinator.NewRosterKeeper(coordinator.Roster{Seats: seats}, nil)
+		for _, addr := range append(roster.Current().Addrs(), nodes...) {
+			endpoint := w.network.Endpoint(t, addr)
+			context.AfterFunc(ctx, endpoint.Close)
+			if Answer(endpoint, roster); addr[0] == 'c' {
+				w.monitors[addr] = w.newMonitor(Config{ID: addr, Endpoint: endpoint, Roster: roster, Nodes: func() []string { return nodes }})
+				go w.monitors[addr].Run(ctx)
+				time.Sleep(93 * time.Millisecond)
+			}
+		}
+		w.pass(5 * time.Second)
+		test(w)
+	})
+}
+
+func (w *world) newMonitor(config Config) *Monitor {
+	config.Standing = func() Standing { return Standing{Voting: true, Able: true, Leading: w.leader.Load() == config.ID} }
+	config.Backlog = func() time.Duration {
+		if w.leader.Load() != config.ID {
+			return 0
+		}
+		return time.Duration(w.backlog.Load())
+	}
+	return NewMonitor(config)
+}
+
+func (w *world) pass(d time.Duration) {
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		leader := w.leader.Load().(string)
+		successor := w.monitors[leader].Advice().Successor
+		if successor == "" && w.monitors[leader].ResignBlindly() {
+			successor = fmt.Sprint("c", int(leader[1]-'0')%5+1)
+		}
+		if successor != "" {
+			w.leader.Store(successor)
+			w.changes++
+		}
+	}
+}
+
+func (w *world) block(filters ...rpctest.Filter) {
+	for _, f := range filters {
+		w.network.Block(f)
+	}
+}
+
+// delay adds to each write between one of some and one of others, or any host if there are no others.
+func (w *world) delay(by func() time.Duration, some, others string) {
+	among := func(addr, list string) bool { return list == "" || slices.Contains(strings.Fields(list), addr) }
+	w.network.SetLatency(func(from, to string) time.Duration {
+		if among(from, some) && among(to, others) || among(to, some) && among(from, others) {
+			return by()
+		}
+		return 0
+	})
+}
+
+func always(d time.Duration) func() time.Duration { return func() time.Duration { return d } }
+
+// lossy has one write in five wait for a retransmission.
+func lossy() func() time.Duration {
+	var mu sync.Mutex
+	random := rand.New(rand.NewPCG(1, 2))
+	return func() time.Duration {
+		mu.Lock()
+		defer mu.Unlock()
+		if random.IntN(5) > 0 {
+			return 0
+		}
+		return 200 * time.Millisecond
+	}
+}
+
+func TestALeaderWithBadLinksGivesWayOnce(t *testing.T) {
+	type f = rpctest.Filter
+	const soon = 3 * time.Second
+	for name, tc := range map[string]struct {
+		harm   func(*world)
+		within time.Duration
+	}{
+		"calls to it":           {func(w *world) { w.block(f{From: anywhere, To: "c1", CallsOnly: true}) }, soon},
+		"calls from it":         {func(w *world) { w.block(f{From: "c1", To: anywhere, CallsOnly: true}) }, soon},
+		"all but Raft":          {func(w *world) { w.network.Isolate("c1") }, soon},
+		"large packets to it":   {func(w *world) { w.block(f{From: anywhere, To: "c1", OverBytes: smallPacket}) }, soon},
+		"large packets from it": {func(w *world) { w.block(f{From: "c1", To: anywhere, OverBytes: smallPacket}) }, soon},
+		"calls from one node":   {func(w *world) { w.block(f{From: "n2", To: "c1", CallsOnly: true}) }, soon},
+		"slow":                  {func(w *world) { w.delay(always(30*time.Millisecond), "c1", "") }, soon},
+		"very slow":             {func(w *world) { w.delay(always(600*time.Millisecond), "c1", "") }, soon},
+		"narrow":                {func(w *world) { w.network.SetBandwidth("c1", 20_000) }, soon},
+		"full, to two racks":    {func(w *world) { w.delay(always(300*time.Millisecond), "c1 n1", "c2 n2 c3 n3") }, soon},
+		"lossy":                 {func(w *world) { w.delay(lossy(), "c1", "") }, 3 * soon},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(w *world) {
+				tc.harm(w)
+				if w.pass(tc.within); w.leader.Load() == "c1" {
+					t.Fatal("it still leads")
+				}
+				if w.pass(30 * time.Second); w.changes != 1 {
+					t.Errorf("the lead has passed %d times", w.changes)
+				}
+				if name != "lossy" && w.monitors["c1"].Advice().Trouble == "" {
+					t.Error("it would lead again")
+				}
+				w.network.Heal()
+				w.network.SetLatency(nil)
+				w.network.SetBandwidth("c1", 1<<30)
+				if w.pass(10 * time.Second); w.monitors["c1"].Advice().Trouble != "" {
+					t.Error("it has not recovered")
+				}
+			})
+		})
+	}
+}
+
+func TestOtherTroubleLeavesTheLeadAlone(t *testing.T) {
+	for name, harm := range map[string]func(*world){
+		"two racks are cut off": func(w *world) {
+			for _, addr := range []string{"c2", "n2", "c3", "n3"} {
+				w.network.Isolate(addr)
+			}
+		},
+		"every node is cut off": func(w *world) {
+			for rack := 1; rack <= 5; rack++ {
+				w.network.Isolate(fmt.Sprint("n", rack))
+			}
+		},
+		"another rack is slow": func(w *world) { w.delay(always(300*time.Millisecond), "c2 n2", "") },
+		"a node is lossy":      func(w *world) { w.delay(lossy(), "n2", "") },
+		"all are slow":         func(w *world) { w.delay(always(200*time.Millisecond), "", "") },
+		"all lose large packets": func(w *world) {
+			w.block(rpctest.Filter{From: anywhere, To: anywhere, OverBytes: smallPacket})
+		},
+		"the leader is busy": func(w *world) {
+			w.backlog.Store(int64(20 * time.Millisecond))
+			w.delay(always(50*time.Millisecond), "c1", "")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(w *world) {
+				harm(w)
+				w.pass(30 * time.Second)
+				w.network.Heal()
+				w.network.SetLatency(nil)
+				if w.pass(10 * time.Second); w.changes > 0 {
+					t.Errorf("the lead has passed %d times", w.changes)
+				}
+			})
+		})
+	}
+}
+
+func TestTroubleThatFollowsTheLeadIsSoonBorne(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.network.SetLatency(func(from, _ string) time.Duration {
+			if from == w.leader.Load() {
+				return 150 * time.Millisecond
+			}
+			return 0
+		})
+		if w.pass(time.Minute); w.changes > 2 {
+			t.Errorf("the lead has passed %d times", w.changes)
+		}
+	})
+}
+
+func TestAReportFitsInASmallPacket(t *testing.T) {
+	r := report{ID: "coordinator-5", Round: 1 << 30, Echo: 1 << 30, Backlog: time.Second}
+	for range 4 + maxNodes {
+		r.Links = append(r.Links, link{Addr: strings.Repeat("h", 100), Millis: slices.Repeat([]uint16{60_000}, windowRounds)})
+	}
+	const framing = 100 // With TLS.
+	if bytes := len(wire.Marshal(r)); bytes+framing > smallPacket {
+		t.Errorf("it has %d bytes", bytes)
+	}
+}

@@ -1,0 +1,246 @@
+package links
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+	"strake/internal/wait"
+)
+
+const (
+	// maxNodes is how many storage nodes are probed, beside the coordinators.
+	maxNodes = 6
+
+	// reportRounds is how long a report may take to come. A coordinator that gets none in that time is isolated.
+	reportRounds = 4
+
+	// isolationBackOff multiplies how long an isolated coordinator waits each time before it resigns again.
+	isolationBackOff = 4
+
+	resignationMemory = 5 * time.Minute
+)
+
+// exchange carries a report each way, so calls need get through in only one direction.
+var exchange = rpc.Procedure[report, report]{ID: 0x0122, Name: "links.exchange"}
+
+// Config is what a Monitor needs.
+type Config struct {
+	ID       string // Of its seat.
+	Endpoint *rpc.Endpoint
+	Roster   *coordinator.RosterKeeper
+	Standing func() Standing
+
+	// Nodes gives the addresses of storage nodes in different racks, those in most doubt first.
+	// It is asked only of the leader, whose choice the others follow.
+	Nodes func() []string
+
+	// Backlog is how long work has waited for a processor since it was last called.
+	Backlog func() time.Duration
+}
+
+// Advice is what follows from the latest comparison.
+type Advice struct {
+	Trouble   string // Why this coordinator should not lead, in words for an operator.
+	Successor string // One with better links that is fit to, if any is known.
+
+	// Dispensable means that the other coordinators are known to have a quorum without this one.
+	Dispensable bool
+}
+
+// Monitor probes and compares for one coordinator.
+type Monitor struct {
+	config Config
+
+	mu       sync.Mutex
+	round    int
+	nodes    []string
+	targets  []*target
+	backlogs []time.Duration
+	own      report
+	others   map[string]report
+	rounds   map[string]int // Of the last report from each other coordinator, however late it came.
+	heardIn  int            // The last round in which any report came, or none could be expected.
+	patience int            // The rounds of isolation after which it may resign.
+
+	finding      finding
+	foundIn      int
+	resignations []time.Time
+}
+
+// NewMonitor makes a monitor, and serves its procedure. Its endpoint must also Answer.
+func NewMonitor(config Config) *Monitor {
+	m := &Monitor{config: config, own: report{ID: config.ID}, others: map[string]report{}, rounds: map[string]int{}, patience: reportRounds}
+	exchange.Serve(config.Endpoint, func(_ context.Context, r report) (report, error) {
+		m.hear(r)
+		return m.reportTo(r.ID), nil
+	})
+	return m
+}
+
+// Advice does not block.
+func (m *Monitor) Advice() (a Advice) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	voting := 0
+	for _, other := range m.others {
+		if other.Voting {
+			voting++
+		}
+	}
+	a.Dispensable = voting >= m.config.Roster.Current().Quorum()
+	if f := m.finding; f.better != "" {
+		a.Trouble = fmt.Sprintf("its links to %s are much worse than those of %s", strings.Join(f.addrs, ", "), f.better)
+		if other := m.others[f.better]; other.Able && !other.Troubled {
+			a.Successor = f.better
+		}
+	} else if m.round-m.heardIn >= reportRounds {
+		a.Trouble = "it exchanges Raft's heartbeats with the other coordinators, and nothing else"
+	}
+	return a
+}
+
+// ResignBlindly reports whether an isolated leader should give way, though it knows of nobody who is
+// better off. Since all may be isolated, each yes makes the next take longer, until some report comes.
+func (m *Monitor) ResignBlindly() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	due := m.round-m.heardIn >= m.patience
+	if due {
+		m.patience *= isolationBackOff
+	}
+	return due
+}
+
+// Run probes and reports until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	var calling sync.WaitGroup
+	defer calling.Wait()
+	for {
+		roster := m.config.Roster.Current()
+		seats := slices.DeleteFunc(slices.Clone(roster.Seats), func(s coordinator.Seat) bool { return s.ID == m.config.ID })
+		for _, t := range m.beginRound(seats) {
+			m.probe(t)
+		}
+		if wait.Sleep(ctx, roundInterval) != nil {
+			return
+		}
+		standing := m.config.Standing()
+		m.endRound(standing, m.config.Backlog(), len(seats))
+		for _, seat := range seats {
+			calling.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, reportRounds*roundInterval)
+				defer cancel()
+				if r, err := exchange.Call(ctx, m.config.Endpoint.Peer(seat.Addr), m.reportTo(seat.ID)); err == nil {
+					m.hear(r)
+				}
+			})
+		}
+		if standing.Leading {
+			m.choose(m.config.Nodes())
+		}
+	}
+}
+
+func (m *Monitor) choose(nodes []string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.nodes = nodes[:min(len(nodes), maxNodes)]
+}
+
+// beginRound returns the targets that are due a probe.
+func (m *Monitor) beginRound(seats []coordinator.Seat) (due []*target) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	former := m.targets
+	m.targets = nil
+	for _, addr := range append(coordinator.Roster{Seats: seats}.Addrs(), m.nodes...) {
+		t := &target{link: link{Addr: addr}}
+		if i := slices.IndexFunc(former, func(t *target) bool { return t.Addr == addr }); i >= 0 {
+			t = former[i]
+		}
+		if m.targets = append(m.targets, t); !t.inFlight {
+			t.inFlight, due = true, append(due, t)
+		}
+	}
+	return due
+}
+
+func (m *Monitor) probe(t *target) {
+	sentAt := time.Now()
+	m.config.Endpoint.Peer(t.Addr).Send(probe, []byte(m.config.ID), padding[:], func(_ rpc.Reply, err error) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		t.inFlight, t.answered, t.took = false, err == nil, time.Since(sentAt)
+	})
+}
+
+// endRound compares this coordinator with the others, and makes its next report.
+func (m *Monitor) endRound(standing Standing, backlog time.Duration, otherSeats int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.round++; !standing.Voting || otherSeats == 0 {
+		m.heardIn = m.round
+	}
+	m.backlogs = slide(m.backlogs, backlog)
+	m.resignations = slices.DeleteFunc(m.resignations, func(at time.Time) bool { return time.Since(at) > resignationMemory })
+	own := report{ID: m.config.ID, Round: m.round, Standing: standing, Resignations: len(m.resignations), Backlog: slices.Max(m.backlogs)}
+	for _, t := range m.targets {
+		t.endRound()
+		own.Links = append(own.Links, t.link)
+	}
+	var others []report
+	for id, other := range m.others {
+		if m.round-other.Echo >= windowRounds {
+			delete(m.others, id)
+		} else {
+			others = append(others, other)
+		}
+	}
+	// A finding stands for a window, since a lossy link looks bad only now and then.
+	if found := compare(own, others); found.better != "" {
+		if standing.Leading && m.finding.better == "" {
+			m.resignations = append(m.resignations, time.Now())
+		}
+		m.finding, m.foundIn = found, m.round
+	} else if m.round-m.foundIn >= windowRounds {
+		m.finding = finding{}
+	}
+	own.Troubled = m.finding.better != ""
+	m.own = own
+}
+
+func (m *Monitor) reportTo(id string) report {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r := m.own
+	r.Echo = m.rounds[id]
+	return r
+}
+
+func (m *Monitor) hear(r report) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	roster := m.config.Roster.Current()
+	if roster.Index(r.ID) < 0 || r.ID == m.config.ID {
+		return
+	}
+	m.rounds[r.ID] = r.Round
+	if age := m.round - r.Echo; age < 0 || age >= reportRounds || r.Echo < m.others[r.ID].Echo {
+		return
+	}
+	m.others[r.ID], m.heardIn, m.patience = r, m.round, reportRounds
+	if r.Leading && !m.own.Leading {
+		m.nodes = nil
+		for _, l := range r.Links {
+			if len(m.nodes) < maxNodes && !slices.Contains(roster.Addrs(), l.Addr) {
+				m.nodes = append(m.nodes, l.Addr)
+			}
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package links
+
+import (
+	"bytes"
+	"math"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+)
+
+// A probe is a large call to a target, which answers only after a large call back. So it fails with a
+// firewall or a small MTU in either direction. Both keep off the control lane, which carries the reports.
+var (
+	probe    = rpc.Method{ID: 0x0120, Name: "links.probe", Lane: rpc.Bulk} // The caller's seat, and then zeros.
+	callBack = rpc.Method{ID: 0x0121, Name: "links.call-back", Lane: rpc.Bulk}
+)
+
+// padding is more than one Ethernet frame holds.
+var padding [2000]byte
+
+// Answer has a node of any role answer the coordinators' probes.
+func Answer(endpoint *rpc.Endpoint, roster *coordinator.RosterKeeper) {
+	endpoint.Handle(callBack, func(call rpc.Call, _ []byte) { call.Reply(nil) })
+	endpoint.Handle(probe, func(call rpc.Call, body []byte) {
+		id, _, _ := bytes.Cut(body, []byte{0})
+		current := roster.Current()
+		seat := current.Index(string(id))
+		if seat < 0 {
+			call.Fail(rpc.Errorf(rpc.Invalid, "only a coordinator is called back"))
+			return
+		}
+		endpoint.Peer(current.Seats[seat].Addr).Send(callBack, nil, padding[:], func(_ rpc.Reply, err error) {
+			if err != nil {
+				call.Fail(err)
+			} else {
+				call.Reply(nil)
+			}
+		})
+	})
+}
+
+// target is probed once at a time. The monitor's lock guards it.
+type target struct {
+	link
+	inFlight bool
+	answered bool // In this round,
+	took     time.Duration
+	silence  time.Duration // Counted in rounds, so that this process's own pauses do not add to it.
+}
+
+func (t *target) endRound() {
+	if t.silence += roundInterval; t.answered {
+		t.silence = 0
+	} else {
+		t.took = t.silence
+	}
+	t.answered = false
+	t.Millis = slide(t.Millis, uint16(min(t.took.Milliseconds(), math.MaxUint16)))
+}
+
+// slide returns a new window, since reports share the old one.
+func slide[T any](window []T, next T) []T {
+	kept := window[max(0, len(window)+1-windowRounds):]
+	return append(kept[:len(kept):len(kept)], next)
+}
