@@ -38,6 +38,13 @@ func (p Procedure[Request, Response]) Call(ctx context.Context, callee Caller, r
 	return response, err
 }
 
+// CallWithin is Call, for no longer than timeout.
+func (p Procedure[Request, Response]) CallWithin(ctx context.Context, timeout time.Duration, callee Caller, request Request) (Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return p.Call(ctx, callee, request)
+}
+
 // Serve answers the procedure on e, each request in a goroutine of its own.
 func (p Procedure[Request, Response]) Serve(e *Endpoint, serve func(context.Context, Request) (Response, error)) {
 	var calls, bytes atomic.Int64

@@ -115,7 +115,5 @@ func (c *Client) uptime() time.Duration { return c.config.Health.Uptime() }
 func askManager[Request, Response any](
 	ctx context.Context, c *Client, procedure rpc.Procedure[Request, Response], request Request,
 ) (Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, managerTimeout)
-	defer cancel()
-	return procedure.Call(ctx, c.config.Leader, request)
+	return procedure.CallWithin(ctx, managerTimeout, c.config.Leader, request)
 }

@@ -114,9 +114,7 @@ func (n *Node) sendHeartbeats() {
 }
 
 func (n *Node) relayHold(ids []stream.ExtentID) (rpc.None, error) {
-	ctx, cancel := context.WithTimeout(n.ctx, stream.Reprieve)
-	defer cancel()
-	return stream.Hold.Call(ctx, n.config.Leader, ids)
+	return stream.Hold.CallWithin(n.ctx, stream.Reprieve, n.config.Leader, ids)
 }
 
 func (n *Node) report() stream.NodeReport {

@@ -51,7 +51,7 @@ func (m *Manager) copy(plan copyPlan, boot uint64, peer *rpc.Peer, request strea
 	if m.term.Sync(ctx) != nil {
 		return // The term is over.
 	}
-	_, err := command(ctx, copyTimeout+timeToMove(length, slowestBytesPerSecond), peer, stream.Copy, request)
+	_, err := stream.Copy.CallWithin(ctx, copyTimeout+timeToMove(length, slowestBytesPerSecond), peer, request)
 	m.locked(func() {
 		m.finishCopy(plan, err)
 		if plan.target.boot != boot { // It may have come back without the copy.

@@ -155,7 +155,7 @@ func (c *creation) refusal(racks int) error {
 func (c *creation) ask(a *createAttempt, peer *rpc.Peer) {
 	m := c.m
 	request := stream.CreateRequest{Manager: m.term.Epoch(), Kind: c.wishes.kind, Extents: []stream.ExtentID{c.id}}
-	_, err := command(m.term.Context(), createTimeout, peer, stream.Create, request)
+	_, err := stream.Create.CallWithin(m.term.Context(), createTimeout, peer, request)
 	m.locked(func() {
 		a.answered, a.err = true, err
 		if err != nil {

@@ -32,7 +32,7 @@ func (m *Manager) takeInventory(n *node) {
 		peer, lapses, began = m.peer(n), n.lapses, m.now
 		n.inventoryAt, n.touched = never, map[stream.ExtentID]bool{}
 	})
-	held, err := command(ctx, inventoryTimeout, peer, stream.Inventory, m.term.Epoch())
+	held, err := stream.Inventory.CallWithin(ctx, inventoryTimeout, peer, m.term.Epoch())
 	if err == nil {
 		err = m.fenceUnrecorded(ctx, n, peer, held)
 	}

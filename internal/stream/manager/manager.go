@@ -223,15 +223,6 @@ func (m *Manager) consult(ctx context.Context, step func() error) (err error) {
 	return cmp.Or(m.mirror.Term.Sync(ctx), err)
 }
 
-// command calls a node, for no longer than timeout.
-func command[Request, Response any](
-	ctx context.Context, timeout time.Duration, peer *rpc.Peer, procedure rpc.Procedure[Request, Response], request Request,
-) (Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return procedure.Call(ctx, peer, request)
-}
-
 // due lists up to limit of the extents whose time in schedule has come.
 func (m *Manager) due(schedule map[*extent]time.Duration, limit int) (extents []*extent) {
 	for e, at := range schedule {

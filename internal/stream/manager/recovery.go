@@ -32,7 +32,7 @@ func (m *Manager) fenceUnrecorded(ctx context.Context, n *node, peer *rpc.Peer, 
 		}
 	})
 	if len(request.Extents) > 0 {
-		reports, err := command(ctx, fenceTimeout, peer, stream.Fence, request)
+		reports, err := stream.Fence.CallWithin(ctx, fenceTimeout, peer, request)
 		if err != nil {
 			return err
 		}

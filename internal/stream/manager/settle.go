@@ -164,7 +164,7 @@ func (m *Manager) settle(n *node, peer *rpc.Peer, request stream.SettleRequest) 
 	if m.term.Sync(ctx) != nil {
 		return // The term is over.
 	}
-	response, err := command(ctx, settleTimeout, peer, stream.Settle, request)
+	response, err := stream.Settle.CallWithin(ctx, settleTimeout, peer, request)
 
 	m.mu.Lock()
 	defer m.mu.Unlock()

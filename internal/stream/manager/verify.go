@@ -125,7 +125,7 @@ func (m *Manager) inspectNode(ctx context.Context, n *node, readings []*reading)
 			batch[readings[0].record.ID] = readings[0]
 			bytes += readings[0].record.Length
 		}
-		found, err := command(ctx, inspectTimeout, peer, stream.Inspect, slices.Sorted(maps.Keys(batch)))
+		found, err := stream.Inspect.CallWithin(ctx, inspectTimeout, peer, slices.Sorted(maps.Keys(batch)))
 		if err != nil {
 			return
 		}

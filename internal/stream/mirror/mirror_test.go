@@ -297,7 +297,7 @@ func TestTheMirrorDoesNotGrowWithItsChanges(t *testing.T) {
 		}
 		var held int64
 		for _, n := range c.members {
-			for _, r := range must.Get(call(c.Context(), c.endpoint.Peer(n.Addr), stream.ListMirror, rpc.None{})).Replicas {
+			for _, r := range must.Get(stream.ListMirror.CallWithin(c.Context(), callTimeout, c.endpoint.Peer(n.Addr), rpc.None{})).Replicas {
 				held += r.Length
 			}
 		}

@@ -38,7 +38,7 @@ func (f Finding) UnreadRacks() []string { return racksOf(f.Unread) }
 func Read(ctx context.Context, endpoint *rpc.Endpoint, nodes []coordinator.Member) (f Finding, err error) {
 	reports, whole := make([]stream.MirrorReport, len(nodes)), make([]bool, len(nodes))
 	forEach(nodes, func(i int, n coordinator.Member) {
-		report, err := call(ctx, endpoint.Peer(n.Addr), stream.ListMirror, rpc.None{})
+		report, err := stream.ListMirror.CallWithin(ctx, callTimeout, endpoint.Peer(n.Addr), rpc.None{})
 		reports[i], whole[i] = report, err == nil && !report.DiskFailed && report.Manager != 0
 	})
 	f.Founding = foundingOf(reports)

@@ -175,7 +175,7 @@ func (m *Mirror) failLocked(r *replica) {
 // keep writes a replica until that fails, or it is given up.
 func (m *Mirror) keep(ctx context.Context, r *replica) {
 	peer, synced := m.config.Endpoint.Peer(r.node.Addr), false
-	_, err := call(ctx, peer, stream.Create, stream.CreateRequest{Manager: m.Epoch(), Kind: stream.Log, Extents: []stream.ExtentID{r.id}})
+	_, err := stream.Create.CallWithin(ctx, callTimeout, peer, stream.CreateRequest{Manager: m.Epoch(), Kind: stream.Log, Extents: []stream.ExtentID{r.id}})
 	if err == nil {
 		flights := make(chan flight, maxAppendsInFlight)
 		group, ctx := errgroup.WithContext(ctx)
@@ -198,7 +198,7 @@ func (m *Mirror) keep(ctx context.Context, r *replica) {
 		m.troubled.Notify()
 	}
 	if !synced { // Nothing counts on it, and such replicas would pile up while every disk is full.
-		_, _ = call(m.Context(), peer, stream.Settle, stream.SettleRequest{Manager: m.Epoch(), Delete: []stream.ExtentID{r.id}})
+		_, _ = stream.Settle.CallWithin(m.Context(), callTimeout, peer, stream.SettleRequest{Manager: m.Epoch(), Delete: []stream.ExtentID{r.id}})
 	}
 }
 
@@ -214,7 +214,7 @@ func (m *Mirror) send(ctx context.Context, r *replica, peer *rpc.Peer, flights c
 	for at := (stream.Position{Extent: r.id}); ; {
 		batch, entries := m.nextBatch(ctx, r)
 		if entries == 0 {
-			if _, err := call(ctx, peer, stream.Vouch, stream.VouchRequest{Extent: r.id}); err != nil || ctx.Err() != nil {
+			if _, err := stream.Vouch.CallWithin(ctx, callTimeout, peer, stream.VouchRequest{Extent: r.id}); err != nil || ctx.Err() != nil {
 				return cmp.Or(err, ctx.Err())
 			}
 		}
@@ -269,10 +269,4 @@ func (m *Mirror) nextBatch(ctx context.Context, r *replica) (batch []byte, entri
 		return entries > 0
 	})
 	return batch, entries
-}
-
-func call[Request, Response any](ctx context.Context, peer *rpc.Peer, procedure rpc.Procedure[Request, Response], request Request) (Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	return procedure.Call(ctx, peer, request)
 }

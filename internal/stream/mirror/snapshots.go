@@ -143,14 +143,14 @@ func (m *Mirror) deleteBelow(ctx context.Context, first stream.ExtentID) {
 
 func (m *Mirror) deleteAt(ctx context.Context, n coordinator.Member, first stream.ExtentID) error {
 	peer, request := m.config.Endpoint.Peer(n.Addr), stream.SettleRequest{Manager: m.Epoch()}
-	report, err := call(ctx, peer, stream.ListMirror, rpc.None{})
+	report, err := stream.ListMirror.CallWithin(ctx, callTimeout, peer, rpc.None{})
 	for _, r := range report.Replicas {
 		if r.Extent < first {
 			request.Delete = append(request.Delete, r.Extent)
 		}
 	}
 	if len(request.Delete) > 0 {
-		_, err = call(ctx, peer, stream.Settle, request)
+		_, err = stream.Settle.CallWithin(ctx, callTimeout, peer, request)
 	}
 	return err
 }
