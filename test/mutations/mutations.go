@@ -174,6 +174,8 @@ var mutations = []mutation{
 		one("stream/manager/garbage.go", "append(m.deleted.add(e.id), e.op())...", "e.op()")},
 	{16, "the managers act on changes that the nodes could not rebuild",
 		one("stream/mirror/mirror.go", "return sequence <= max(m.mirrored, m.excused)", "return true")},
+	{16, "an owner is told of seals that the nodes could not rebuild",
+		one("stream/manager/acquire.go", "err = durably(ctx,", "err = m.consult(ctx,")},
 	{16, "the mirror's earlier replicas go before its snapshot is taken",
 		one("stream/mirror/snapshots.go", "chunks, bytes := 0, 0", "m.deleteBelow(ctx, first); chunks, bytes := 0, 0")},
 

@@ -18,7 +18,7 @@ func (m *Manager) acquire(ctx context.Context, owner stream.Owner) (stream.SetSt
 	if err != nil {
 		return stream.SetState{}, err
 	}
-	return m.stateFor(ctx, owner, f, m.sealFenced(ctx, f))
+	return m.stateFor(ctx, m.decide, owner, f, m.sealFenced(ctx, f))
 }
 
 // beginAcquire lets the new owner replay what was acknowledged while the leases run out.
@@ -27,10 +27,13 @@ func (m *Manager) beginAcquire(ctx context.Context, owner stream.Owner) (stream.
 	if err != nil {
 		return stream.SetState{}, err
 	}
-	if time.Until(f.leasesEnd()) <= 0 {
-		return m.stateFor(ctx, owner, f, m.sealFenced(ctx, f))
+	switch {
+	case len(f.extents) == 0: // As after a move or a split.
+		return m.stateFor(ctx, m.consult, owner, f, nil)
+	case time.Until(f.leasesEnd()) <= 0:
+		return m.stateFor(ctx, m.decide, owner, f, m.sealFenced(ctx, f))
 	}
-	state, err := m.stateFor(ctx, owner, f, nil)
+	state, err := m.stateFor(ctx, m.consult, owner, f, nil)
 	state.Provisional = true
 	for i, e := range state.Extents {
 		if heard := f.evidence[e.ID]; heard != nil && !e.Sealed {
@@ -70,10 +73,15 @@ func (m *Manager) passTo(owner stream.Owner) (*set, error) {
 	return m.owned(owner)
 }
 
-// stateFor ends a takeover. That it has been overtaken matters more than any failure to seal. It need not
-// wait for the mirror: the new owner can write only to extents that it allocates, and that does.
-func (m *Manager) stateFor(ctx context.Context, owner stream.Owner, f *fencing, sealErr error) (state stream.SetState, err error) {
-	err = m.consult(ctx, func() error {
+// stateFor answers a takeover. That it has been overtaken matters more than any failure to seal.
+//
+// An answer that tells of seals must go through decide. The owner, which may have allocated its log by now,
+// uses again the numbers of any records that a seal left out. If a rebuild forgot that seal and chose a
+// longer one, those records would be replayed in place of acknowledged ones.
+func (m *Manager) stateFor(
+	ctx context.Context, durably func(context.Context, func() error) error, owner stream.Owner, f *fencing, sealErr error,
+) (state stream.SetState, err error) {
+	err = durably(ctx, func() error {
 		s, err := m.owned(owner)
 		if err == nil && sealErr == nil {
 			state = stream.SetState{Roots: s.roots, Extents: describeAll(s.extents), Silent: silentHolders(s.extents, f)}

@@ -8,6 +8,7 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/stream/mirror"
 )
 
 // recovered is a term that follows a forced recovery of the coordinators.
@@ -22,6 +23,52 @@ func (c *cluster) recoverWithout(forgotten stream.Extent) {
 	c.must(term.Sync(c.Context()))
 	c.begin(term)
 	c.owner.Epoch += coordinator.RecoveryStride // As the partition manager's do.
+}
+
+// rebuild goes on from what the nodes have of the mirror at this instant.
+func (c *cluster) rebuild() {
+	var members []coordinator.Member
+	for _, s := range c.nodes {
+		members = append(members, s.Member)
+	}
+	c.store.Begin(c.Context())
+	found, err := mirror.Read(c.Context(), c.client, members)
+	c.must(err)
+	c.must(c.store.Rebuild(found.Rebuild))
+	c.newTerm()
+	c.owner.Epoch += coordinator.RecoveryStride
+}
+
+// The new owner gives its first record the number of one that the seal left out. Were the seal chosen
+// again, with the longest replica, that one would be replayed in place of a write that was acknowledged.
+func TestARebuildKeepsASealThatAnOwnerHasBeenToldOf(t *testing.T) {
+	for name, lease := range map[string]time.Duration{"at once": 0, "after it has allocated its log": stream.MaxLease} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 4, 1, func(c *cluster) {
+				c.await("the mirror", time.Minute, func() bool { return len(c.status().Mirror.Nodes) == mirror.Width })
+				log, _ := c.openLog()
+				c.append(log, 2, log.Replicas[0])
+				for _, replica := range log.Replicas {
+					_, err := stream.Vouch.Call(c.Context(), c.client.Peer(replica.Addr), stream.VouchRequest{Extent: log.ID, Lease: lease})
+					c.must(err)
+				}
+				if state := call(c.office, stream.BeginAcquire, c.nextOwner()); state.Provisional != (lease > 0) {
+					c.Fatalf("the takeover began with %+v", state)
+				} else if state.Provisional {
+					c.allocate(stream.Log)
+					call(c.office, stream.Acquire, c.owner)
+				}
+				c.rebuild()
+				c.kill("a1", "b1", "c1")
+				c.start("a1", "b1", "c1")
+				c.await("a takeover", time.Minute, func() bool {
+					_, err := try(c.office, stream.Acquire, c.nextOwner())
+					return err == nil
+				})
+				c.wantSealed(log, 2)
+			})
+		})
+	}
 }
 
 func TestExtentsForgottenInAForcedRecoveryAreKept(t *testing.T) {
