@@ -146,6 +146,8 @@ func (s streams) Writable() bool {
 	return !s.unwritable
 }
 
+func (streams) Avoid(string) {}
+
 func (streams) Commit(stream.CommitRequest) error { return nil }
 
 func (s streams) Relink(from []stream.Owner, _ []stream.SetID, also ...coordinator.Op) error {

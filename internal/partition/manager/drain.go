@@ -126,6 +126,8 @@ func (m *Manager) evacuate(now time.Time) {
 		return
 	}
 	for i, chosen := range balancer.Rehome(m.snapshot(candidates, now), leaving) {
+		// It may stop as soon as its last range has gone, before that one's log has a spare without it.
+		m.streams.Avoid(m.ranges[leaving[i]].owner.member.ID)
 		m.start(&change{
 			kind: partition.EventMove, reason: "its server is being drained",
 			sources: []*entry{m.ranges[leaving[i]]}, parts: []part{{candidates[chosen], 1}},

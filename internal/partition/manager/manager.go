@@ -54,6 +54,9 @@ type Streams interface {
 
 	// Writable reports whether a new owner could get extents.
 	Writable() bool
+
+	// Avoid keeps new extents off a node for a moment, if there are others to take them.
+	Avoid(node string)
 }
 
 // Service answers for the partition manager on a coordinator, leading or not.

@@ -92,6 +92,15 @@ func (m *Manager) peer(n *node) *rpc.Peer { return m.endpoint.Peer(n.Addr) }
 
 func (m *Manager) shun(n *node) { n.shunnedUntil = m.now + shunDuration }
 
+// Avoid makes a node a second choice for new extents, as if it had just failed a command. It does not block.
+func (m *Manager) Avoid(id string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if n := m.nodesByID[id]; n != nil {
+		m.shun(n)
+	}
+}
+
 // store records a change to a node. A stranger's is left for its admission.
 func (m *Manager) store(n *node) {
 	if n.admitted {
