@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -176,4 +177,34 @@ func TestAFailedListingDoesNotTakeTheLastBackupAway(t *testing.T) {
 	if _, m, err := a.find(ctx, ""); err != nil || a.checkPresent(ctx, filesOf(m.Ranges)) != nil {
 		t.Errorf("no whole backup is left: %v", err)
 	}
+}
+
+// lateRemoval lets a test act after a prune has chosen a file, and before that goes.
+type lateRemoval struct {
+	place.Place
+	meanwhile func()
+}
+
+func (p lateRemoval) Remove(ctx context.Context, name string) error {
+	if strings.HasPrefix(name, extentFolder) {
+		p.meanwhile()
+	}
+	return p.Place.Remove(ctx, name)
+}
+
+// One backup proposes to share a file too late, and has yet to find that out when another reads its proposal.
+func TestABackupDoesNotTrustWhatAnUnfinishedOneShares(t *testing.T) {
+	a, ctx := newArchive(t), t.Context()
+	must.Succeed(t, backUp(ctx, a, backupID(0)))
+	_, first, err := a.find(ctx, backupID(0))
+	must.Succeed(t, err)
+	var meanwhile error
+	pruning := &Archive{place: lateRemoval{a.place, func() {
+		meanwhile = errors.Join(a.writeManifest(ctx, listing{ID: backupID(1), Pending: true}, first), backUp(ctx, a, backupID(2)))
+	}}}
+	must.Get(pruning.Prune(ctx, 0, []ID{backupID(0)}))
+	must.Succeed(t, meanwhile)
+	_, last, err := a.find(ctx, backupID(2))
+	must.Succeed(t, err)
+	must.Succeed(t, a.checkPresent(ctx, filesOf(last.Ranges)))
 }

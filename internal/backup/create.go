@@ -125,7 +125,8 @@ func (a *Archive) propose(ctx context.Context, id ID, m *manifest, s *survey) er
 	}
 }
 
-// copiesOf returns the files of a cluster's extents that other manifests name, and those manifests.
+// copiesOf returns the files of a cluster's extents that other manifests name, and those manifests. A pending
+// one counts only for what it has copied itself: it may have named the rest after a prune had chosen them.
 func (a *Archive) copiesOf(ctx context.Context, cluster uint64, except ID) (copied map[stream.ExtentID]extentFile, sources []listing, err error) {
 	all, listErr := a.listings(ctx)
 	sizes, err := a.place.List(ctx, extentFolder)
@@ -139,7 +140,7 @@ func (a *Archive) copiesOf(ctx context.Context, cluster uint64, except ID) (copi
 			continue // At worst, something is copied again.
 		}
 		for _, f := range filesOf(m.Ranges) {
-			if sizes[f.name()] == storedBytes(f.Length) {
+			if sizes[f.name()] == storedBytes(f.Length) && (!l.Pending || f.CopiedBy == l.ID) {
 				copied[f.ID] = f
 			}
 		}
