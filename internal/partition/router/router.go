@@ -124,7 +124,7 @@ func (r *Router) Execute(ctx context.Context, command *partition.Command, reques
 		case rpc.Busy:
 			e.leaveTurn()
 			longest := min(route.noteShed(time.Now())/2, maxShedPause)
-			_ = r.hold(&e, route, longest-rand.N(longest/2+1), err) // However that ends, the answer is the same.
+			_ = r.hold(&e, route, longest-rand.N(longest/2+1), nil, err) // However that ends, the answer is the same.
 		}
 		if !mayResend(command.Effect, code) || err == errAbandoned {
 			return nil, err
@@ -147,25 +147,30 @@ func mayResend(effect partition.Effect, code rpc.Code) bool {
 	return false
 }
 
-// backOff is hold, and returns the pause that should follow the next failure.
+// backOff is hold, and returns the pause that should follow the next failure. Of the requests that have
+// waited long, one polls the route. The others follow when that one is served.
 func (r *Router) backOff(e *execution, tried *route, pause time.Duration, cause error) (time.Duration, error) {
-	if err := r.hold(e, tried, pause, cause); err != nil || tried.isSuperseded() {
+	next := min(2*pause, maxPause)
+	var served <-chan struct{}
+	if outlastedQuickRetries := pause >= maxPause; outlastedQuickRetries {
+		if isPoller := tried.polled.CompareAndSwap(false, true); isPoller {
+			defer tried.polled.Store(false)
+		} else {
+			pause, served = followerPause, tried.nextSuccess()
+		}
+	}
+	if err := r.hold(e, tried, pause, served, cause); err != nil || tried.isSuperseded() {
 		return firstPause, err
 	}
-	return min(2*pause, maxPause), nil
+	return next, nil
 }
 
-// hold waits until a request that had no effect is worth sending again.
-func (r *Router) hold(e *execution, tried *route, pause time.Duration, cause error) error {
+// hold waits until a request that had no effect is worth sending again: for the pause, or until
+// its route changes, or served is closed.
+func (r *Router) hold(e *execution, tried *route, pause time.Duration, served <-chan struct{}, cause error) error {
 	defer r.held.Add(-1)
 	if r.held.Add(1) > maxHeldRequests {
 		return rpc.Errorf(rpc.Busy, "too many requests are waiting for their ranges: %v", cause)
-	}
-	var served <-chan struct{}
-	if pause == maxPause && !tried.polled.Swap(true) {
-		defer tried.polled.Store(false)
-	} else if pause == maxPause {
-		pause, served = followerPause, tried.nextSuccess()
 	}
 	timer := time.NewTimer(pause)
 	defer timer.Stop()

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"strake/internal/partition"
@@ -40,7 +39,7 @@ func (r *Range) hold(j *job) (held bool, err error) {
 	switch state := r.state(); {
 	case r.ctx.Err() != nil:
 		return false, r.notOwner()
-	case state == partition.Serving && (j.command.Effect == partition.Reads || !r.isAwaited()):
+	case state == partition.Serving && (j.command.Effect == partition.Reads || r.throttles == 0):
 		return false, nil
 	case state == partition.Serving && r.credit > 0:
 		r.credit -= int64(j.request.Size())
@@ -55,23 +54,28 @@ func (r *Range) hold(j *job) (held bool, err error) {
 // throttleWrites makes writes need credit, from throttleAfter until releaseDelay after the returned function is called.
 func (r *Range) throttleWrites() (end func()) {
 	ctx, stop := context.WithCancel(r.ctx)
-	r.mu.Lock()
-	r.credit = math.MaxInt64 / 2
 	r.upkeep.awaited.Add(1)
-	r.mu.Unlock()
 	go func() {
+		defer r.upkeep.awaited.Add(-1)
 		if wait.Sleep(ctx, throttleAfter) == nil {
-			r.mu.Lock()
-			r.credit = littleLogBytes
-			r.mu.Unlock()
+			r.throttle(ctx)
 		}
-		for wait.Sleep(ctx, trickleInterval) == nil {
-			r.addCredit(int64(trickleBytesPerSecond * trickleInterval / time.Second))
-		}
-		r.upkeep.awaited.Add(-1)
-		r.addCredit(0)
 	}()
 	return func() { time.AfterFunc(releaseDelay, stop) }
+}
+
+// throttle lasts until ctx ends, and then starts the writes that it has held.
+func (r *Range) throttle(ctx context.Context) {
+	r.mu.Lock()
+	r.throttles, r.credit = r.throttles+1, littleLogBytes
+	r.mu.Unlock()
+	for wait.Sleep(ctx, trickleInterval) == nil {
+		r.addCredit(int64(trickleBytesPerSecond * trickleInterval / time.Second))
+	}
+	r.mu.Lock()
+	r.throttles--
+	r.mu.Unlock()
+	r.addCredit(0)
 }
 
 // addCredit starts the held writes that need wait no longer.
@@ -79,7 +83,7 @@ func (r *Range) addCredit(bytes int64) {
 	now, n := r.server.clock.uptime(), 0
 	r.mu.Lock()
 	for r.credit += bytes; n < len(r.held) && r.state() == partition.Serving; n++ {
-		if j := r.held[n]; !j.expired(now) && r.isAwaited() {
+		if j := r.held[n]; !j.expired(now) && r.throttles > 0 {
 			if r.credit <= 0 {
 				break
 			}

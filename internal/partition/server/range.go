@@ -53,7 +53,8 @@ type Range struct {
 	// mu orders writes: the log and the memtable get them in the same order.
 	mu        sync.Mutex
 	held      []*job   // Arrived while opening or being released, or are writes that wait for credit.
-	credit    int64    // The bytes of writes that may begin while a checkpoint is awaited.
+	throttles int      // Awaited checkpoints that have lasted so long that writes need credit.
+	credit    int64    // The bytes of writes that may begin meanwhile.
 	overdue   bool     // Opening has taken too long to hold any more.
 	applied   uint64   // The last record in the memtable, which writes see.
 	durable   uint64   // The last that is on three replicas, which reads see.
