@@ -79,15 +79,19 @@ func (r *Range) awaitTurn(ctx context.Context, class admission.Class, rests bool
 	return ctx.Err()
 }
 
-// compactionMode says which compactions are worth doing.
 func (r *Range) compactionMode() lsm.Mode {
 	now := r.server.clock.uptime()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return chooseMode(r.unflushed.idle(now), now-r.upkeep.began)
+}
+
+// chooseMode says which compactions are worth doing in a range that has been open for so long.
+func chooseMode(idle bool, age time.Duration) lsm.Mode {
 	switch {
-	case r.unflushed.idle(now):
+	case idle:
 		return lsm.Idle
-	case now-r.upkeep.began < frugalAfterOpen:
+	case age < frugalAfterOpen:
 		return lsm.Frugal
 	}
 	return lsm.Needed

@@ -2,8 +2,11 @@ package server
 
 import (
 	"testing"
+	"time"
 
 	"strake/internal/admission"
+	"strake/internal/partition"
+	"strake/internal/partition/lsm"
 )
 
 func TestUpkeepIsRaisedBeforeWritesMustWaitForIt(t *testing.T) {
@@ -23,4 +26,41 @@ func TestUpkeepIsRaisedBeforeWritesMustWaitForIt(t *testing.T) {
 			t.Errorf("%s: got %+v, want %+v", name, got, tc.want)
 		}
 	}
+}
+
+func TestWhichCompactionsAreWorthDoing(t *testing.T) {
+	for name, tc := range map[string]struct {
+		idle bool
+		age  time.Duration
+		want lsm.Mode
+	}{
+		"a range at work":                            {false, frugalAfterOpen, lsm.Needed},
+		"a new range keeps its parent's tables":      {false, frugalAfterOpen - 1, lsm.Frugal},
+		"an idle range tidies up, even if it is new": {true, 0, lsm.Idle},
+	} {
+		if got := chooseMode(tc.idle, tc.age); got != tc.want {
+			t.Errorf("%s: got %v, want %v", name, got, tc.want)
+		}
+	}
+}
+
+func TestUpkeepRestsOnlyWhileNobodyWaitsForIt(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		r := b.open()
+		expect := func(what string, yield lsm.Yield, want time.Duration) {
+			began := time.Now()
+			if b.must(yield(b.Context(), time.Microsecond)); time.Since(began) != want {
+				b.Errorf("%s rested for %v, want %v", what, time.Since(began), want)
+			}
+		}
+		expect("a flush", r.yieldFlush, restsPerSlice*time.Microsecond)
+		expect("a compaction", r.yieldCompaction, restsPerSlice*time.Microsecond)
+		r.server.compactionLag.Store(readsSuffering)
+		expect("a compaction that reads need", r.yieldCompaction, 0)
+		r.upkeep.awaited.Add(1)
+		expect("a flush that the manager awaits", r.yieldFlush, 0)
+		r.upkeep.awaited.Add(-1)
+		r.phase.Store(uint32(partition.Closing))
+		expect("a flush that requests await", r.yieldFlush, 0)
+	})
 }
