@@ -17,6 +17,7 @@ import (
 const (
 	rebuildPieceBytes = 4 << 20
 	rebuildTimeout    = 5 * time.Minute
+	resumeTimeout     = 10 * time.Second
 )
 
 // ReadMirror asks every extent node for what it holds of the managers' state.
@@ -43,6 +44,19 @@ func (c *Client) Rebuild(ctx context.Context, rebuild coordinator.Rebuild) error
 	if quorum := c.Roster.Current().Quorum(); len(seats) < quorum {
 		return fmt.Errorf("%d coordinators must be running, with empty disks if need be, and %d are", quorum, len(seats))
 	}
+	err := c.replaceState(ctx, seats, rebuild)
+	if err != nil { // Some may be halted, and the cluster may need them. Those that miss this resume by themselves, later.
+		resuming, cancel := context.WithTimeout(context.WithoutCancel(ctx), resumeTimeout)
+		defer cancel()
+		_ = tellEach(resuming, c, seats, coordinator.Resume, rpc.None{})
+	}
+	for err == nil && c.AwaitLeader(ctx) != nil { // A large state takes a while to load.
+		err = wait.Sleep(ctx, retryPause)
+	}
+	return err
+}
+
+func (c *Client) replaceState(ctx context.Context, seats []coordinator.Seat, rebuild coordinator.Rebuild) error {
 	err := tellEach(ctx, c, seats, coordinator.Halt, rebuild.Founding)
 	if err == nil {
 		err = c.checkStillLatest(ctx, rebuild)
@@ -55,9 +69,6 @@ func (c *Client) Rebuild(ctx context.Context, rebuild coordinator.Rebuild) error
 	if err == nil {
 		err = tellEach(ctx, c, seats, coordinator.ForceRecovery, rebuild.Recovery)
 	}
-	for err == nil && c.AwaitLeader(ctx) != nil { // A large state takes a while to load.
-		err = wait.Sleep(ctx, retryPause)
-	}
 	return err
 }
 
@@ -65,7 +76,7 @@ func (c *Client) Rebuild(ctx context.Context, rebuild coordinator.Rebuild) error
 func (c *Client) checkStillLatest(ctx context.Context, rebuild coordinator.Rebuild) error {
 	found, err := c.ReadMirror(ctx)
 	if err == nil && found.State.Last() > rebuild.State.Last() {
-		return fmt.Errorf("the metadata went on to change %d while it was being read; the coordinators are halted now, so run this again", found.State.Last())
+		return fmt.Errorf("the metadata went on to change %d while it was being read; see whether the coordinators work after all, and else run this again", found.State.Last())
 	}
 	return err
 }

@@ -39,9 +39,12 @@ type Rebuild struct {
 // The steps of a rebuild, each of which is taken with all coordinators that answer before the next.
 // ForceRecovery is the last.
 var (
-	// Halt stops a coordinator from voting until ForceRecovery, or for some minutes. It takes the storage
+	// Halt stops a coordinator from voting until ForceRecovery or Resume, or for some minutes. It takes the storage
 	// nodes' founding, and is refused by a coordinator that still has that cluster's state and a leader.
 	Halt = rpc.Procedure[uint64, rpc.None]{ID: 0x0107, Name: "coordinator.halt"}
+
+	// Resume ends a Halt, for a rebuild that has failed.
+	Resume = rpc.Procedure[rpc.None, rpc.None]{ID: 0x0109, Name: "coordinator.resume"}
 
 	// Install gives a halted coordinator the next piece of an encoded Rebuild. With the last, that replaces its disk's state.
 	Install = rpc.Procedure[Piece, rpc.None]{ID: 0x0108, Name: "coordinator.install", Lane: rpc.Bulk}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +16,9 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/coordinator"
+	"strake/internal/fault"
+	"strake/internal/local"
+	"strake/internal/node"
 	"strake/internal/stream/mirror"
 	"strake/test/cluster"
 	"strake/test/must"
@@ -185,4 +190,61 @@ func TestRebuildOverASurvivorThatIsBehind(t *testing.T) {
 	checkWaiting(t, c, "have lost their disks")
 	c.JSON(nil, "coordinator", "rebuild")
 	p.check(t)
+}
+
+// The coordinators were still working when the mirror was read, and so a range was split after that.
+func TestRebuildRefusesAStateThatHasMovedOn(t *testing.T) {
+	c, ledger := startFive(t)
+	awaitMirror(c)
+	early := must.Get(c.Admin.ReadMirror(t.Context()))
+	ledger.Record()
+	loseCoordinators(c)
+	if err := c.Admin.Rebuild(t.Context(), early.Rebuild); err == nil || !strings.Contains(err.Error(), "while it was being read") {
+		t.Fatalf("rebuilding from an early state: %v", err)
+	}
+	awaitVoting(t, c)
+	c.JSON(nil, "coordinator", "rebuild")
+	ledger.Check(t)
+}
+
+// One coordinator of a healthy cluster is cut off from the rest, and so knows no reason not to halt.
+func TestARebuildThatIsRefusedLeavesNobodyHalted(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Flags: []string{"--allow-faults"}})
+	c.AwaitStatus("a mirror", func(s *admin.Status) bool { return len(s.Streams.Mirror.Nodes) > 0 })
+	const loner = "c3"
+	cut := fault.State{Links: map[string]fault.Link{}}
+	for _, n := range c.With(admin.Coordinator) {
+		if n.ID != loner {
+			cut.Links[n.Addr] = fault.Link{In: fault.AllPackets, Out: fault.AllPackets}
+		}
+	}
+	faultFile := must.Get(node.LoadConfig(filepath.Join(c.Dir, loner, local.ConfigFile))).FaultFile
+	c.Kill(loner)
+	must.Succeed(t, fault.Set(faultFile, cut))
+	c.StartNodes(loner)
+	c.AwaitStatus("the others to lead", (*admin.Status).Serving)
+	c.Await("it to accept a halt that the others refuse", func() error {
+		_, err := c.Run("coordinator", "rebuild")
+		if err == nil {
+			t.Fatal("a healthy cluster was rebuilt")
+		}
+		if !bytes.Contains(must.Get(os.ReadFile(c.LogFile(loner))), []byte("an operator is rebuilding")) {
+			return err
+		}
+		return nil
+	})
+	must.Succeed(t, fault.Set(faultFile, fault.State{}))
+	awaitVoting(t, c)
+}
+
+func awaitVoting(t *testing.T, c *cluster.Cluster) {
+	c.Await("every coordinator to vote", func() error {
+		for _, state := range c.Admin.Coordinators(t.Context()) {
+			if !state.Condition.Voting {
+				return fmt.Errorf("%s says %q (%v)", state.Seat.ID, state.Condition.Waiting, state.Err)
+			}
+		}
+		return nil
+	})
 }

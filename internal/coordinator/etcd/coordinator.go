@@ -117,6 +117,7 @@ func New(config Config) (*Coordinator, error) {
 	coordinator.Hello.Serve(config.Endpoint, c.serveHello)
 	coordinator.ForceRecovery.Serve(config.Endpoint, c.serveForceRecovery)
 	coordinator.Halt.Serve(config.Endpoint, c.serveHalt)
+	coordinator.Resume.Serve(config.Endpoint, c.serveResume)
 	coordinator.Install.Serve(config.Endpoint, c.serveInstall)
 	coordinator.Founding.Serve(config.Endpoint, c.serveFounding)
 	tellOfTerm.Serve(config.Endpoint, c.serveTerm)

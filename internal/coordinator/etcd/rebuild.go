@@ -21,7 +21,7 @@ import (
 // A rebuild replaces the state of the coordinators with one from outside. They may have founded an
 // empty cluster meanwhile, and would copy that from each other, so all are halted before any is given it.
 
-// haltDuration ends the halt of a rebuild that was abandoned.
+// haltDuration ends the halt of a rebuild whose command has died.
 const haltDuration = 10 * time.Minute
 
 var errHalted = errors.New("halted for strake coordinator rebuild; if that was interrupted, run it again")
@@ -42,6 +42,9 @@ func (c *Coordinator) serveHalt(ctx context.Context, founding uint64) (rpc.None,
 	c.haltedUntil.Store(new(time.Now().Add(haltDuration)))
 	c.replacing.Unlock()
 	for c.member.Load() != nil {
+		if !c.halted() {
+			return rpc.None{}, rpc.Errorf(rpc.Stale, "%s was told to resume", c.seat.ID)
+		}
 		if err := wait.Sleep(ctx, surveyInterval); err != nil {
 			return rpc.None{}, err
 		}
@@ -51,6 +54,17 @@ func (c *Coordinator) serveHalt(ctx context.Context, founding uint64) (rpc.None,
 	identity := c.config.Endpoint.Identity()
 	identity.Founding = 0 // As after a restart, until it leads.
 	c.config.Endpoint.Identify(identity)
+	return rpc.None{}, nil
+}
+
+func (c *Coordinator) serveResume(context.Context, rpc.None) (rpc.None, error) {
+	c.replacing.Lock()
+	defer c.replacing.Unlock()
+	if c.halted() {
+		c.config.Log.Warn("the rebuild has been called off")
+	}
+	c.haltedUntil.Store(nil)
+	c.received = nil
 	return rpc.None{}, nil
 }
 
