@@ -27,15 +27,15 @@ func backUpAndRestore(t *trial) error {
 	if err != nil {
 		return err
 	}
-	place, plan := filepath.Join(t.dir, "backups"), t.plan(t.peak/3)
-	for range turns {
+	places, plan := filepath.Join(t.dir, "backups"), t.plan(t.peak/3)
+	var place string
+	for turn := range turns {
+		place = filepath.Join(places, fmt.Sprint(turn)) // Removing the last would slow the disk more than a backup does.
 		var made backup.Report
 		var took time.Duration
 		quiet := g.Measure(plan)
 		busy := t.measureWhile(g, plan, func(context.Context) (err error) {
-			if err = os.RemoveAll(place); err == nil {
-				took, err = t.timeCommand(&made, "backup", "create", "--to", place)
-			}
+			took, err = t.timeCommand(&made, "backup", "create", "--to", place)
 			return err
 		})
 		during := busy.Between(0, min(len(busy.Seconds), seconds(took)+1))
@@ -45,7 +45,7 @@ func backUpAndRestore(t *trial) error {
 	var made backup.Report
 	_, err = t.timeCommand(&made, "backup", "create", "--to", place)
 	t.say("the next copies %d of %d MB, of which %d is compaction's", made.BytesCopied/1e6, made.Bytes/1e6, made.CompactionBytes/1e6)
-	return errors.Join(err, os.RemoveAll(place), t.timeBothWays(place))
+	return errors.Join(err, os.RemoveAll(places), t.timeBothWays(place))
 }
 
 func (t *trial) timeBothWays(place string) error {

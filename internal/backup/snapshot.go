@@ -20,10 +20,7 @@ import (
 	"strake/internal/wait"
 )
 
-const (
-	snapshotsAtOnce = 64
-	extentsPerCall  = 4096
-)
+const extentsPerCall = 4096
 
 // pin keeps the cluster's extents until end is called. Nothing but progress depends on it: if it
 // expires, and an extent goes before it has been copied, the backup fails.
@@ -95,8 +92,7 @@ func (s *survey) step(ctx context.Context) error {
 	if !ranges.Covers() {
 		return errors.New("the cluster has no ranges yet")
 	}
-	var asking errgroup.Group
-	asking.SetLimit(snapshotsAtOnce)
+	var asking errgroup.Group // All at once, since each owner spreads its own snapshots out.
 	gaps := s.gaps
 	s.gaps = nil
 	for _, gap := range gaps {

@@ -105,3 +105,24 @@ func TestABurstBetweenCloseReportsDoesNotLowerTheRate(t *testing.T) {
 		t.Errorf("got %v requests a second, want %v", report.RequestsPerSecond, want)
 	}
 }
+
+func TestSnapshotsAreSpreadOutOnlyOnABusyServer(t *testing.T) {
+	const now, ranges = time.Hour, 20
+	seconds := map[time.Duration]int{}
+	for id := range partition.RangeID(ranges) {
+		delay := snapshotDelay(now, id, 2*maxPinnedBytes)
+		seconds[delay/time.Second]++
+		writes, busy := unflushedWrites{bytes: 1 << 20, first: now, last: now + delay}, logTotals{ranges, maxPinnedBytes}
+		if !writes.due(now+delay, busy, id) || writes.due(now+delay-1, busy, id) {
+			t.Errorf("range %d takes its snapshot after %v, which is not when it would flush", id, delay)
+		}
+		if delay := snapshotDelay(now, id, 100<<10); delay > 100*time.Millisecond {
+			t.Errorf("range %d of a quiet server waits for %v", id, delay)
+		}
+	}
+	for second, count := range seconds {
+		if count > 3 {
+			t.Errorf("%d of %d ranges take theirs in second %d", count, ranges, second)
+		}
+	}
+}

@@ -2,11 +2,13 @@ package server
 
 import (
 	"context"
+	"time"
 
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 // snapshot commits a checkpoint, and describes it. The commit proves that this server still owns
@@ -16,22 +18,32 @@ func (r *Range) snapshot(ctx context.Context) (s partition.Snapshot, err error) 
 		s.Root = root
 		return r.set.Commit(root, drop)
 	}
+	checkpoint := func() (err error) {
+		if err = r.roll(); err == nil {
+			err = r.flush(r.ctx)
+		}
+		if err == nil {
+			s.Blobs, err = r.blobs.SealAll(ctx)
+		}
+		if err != nil {
+			r.upkeep.checkpointWanted.Notify() // It may have left memtables frozen.
+			return err
+		}
+		return r.commitRoot(r.ctx, commit)
+	}
+	if err := wait.Sleep(r.ctx, snapshotDelay(r.server.clock.uptime(), r.claim.Range, r.server.memtableBytes.Load())); err != nil {
+		return s, r.notOwner()
+	}
 	err = r.collector.Pause(ctx, func() error {
-		return withSlot(ctx, r.upkeep.flushTurn, func() (err error) {
-			if err = r.roll(); err == nil {
-				err = r.flush(r.ctx)
-			}
-			if err == nil {
-				s.Blobs, err = r.blobs.SealAll(ctx)
-			}
-			if err != nil {
-				r.upkeep.checkpointWanted.Notify() // It may have left memtables frozen.
-				return err
-			}
-			return r.commitRoot(r.ctx, commit)
-		})
+		return withSlot(ctx, r.server.flushing, func() error { return withSlot(ctx, r.upkeep.flushTurn, checkpoint) })
 	})
 	return s, err
+}
+
+// snapshotDelay spreads out the snapshots of a backup, which asks all ranges at once. On a busy server each is
+// taken at the moment when its range would flush anyway. The less a server has to flush, the sooner they all are.
+func snapshotDelay(now time.Duration, id partition.RangeID, memtableBytes int64) time.Duration {
+	return time.Duration(float64(untilFlushMoment(now, id)) * min(1, float64(memtableBytes)/maxPinnedBytes))
 }
 
 func (r *Range) sealBlobs(ctx context.Context) ([]stream.ExtentID, error) {

@@ -50,12 +50,16 @@ func (u *unflushedWrites) add(bytes int64, now time.Duration, serverLogged, limi
 
 func (u unflushedWrites) idle(now time.Duration) bool { return now-u.last >= idleAfter }
 
-// due reports whether it is time to flush. Each range has its own moment in the flushPeriod, so
-// that a server's ranges do not all flush at once.
-func (u unflushedWrites) due(now time.Duration, server logTotals, id partition.RangeID) bool {
+// untilFlushMoment is how long it is until a range's own moment in the flushPeriod, which keeps
+// a server's ranges from all flushing at once.
+func untilFlushMoment(now time.Duration, id partition.RangeID) time.Duration {
 	const moments, stride = 64, 39 // Neighbouring IDs land far apart.
-	offset := flushPeriod * time.Duration(id*stride%moments) / moments
-	momentPassed := (now+offset)/flushPeriod > (u.first+offset)/flushPeriod
+	return flushPeriod - (now+flushPeriod*time.Duration(id*stride%moments)/moments)%flushPeriod
+}
+
+// due reports whether it is time to flush.
+func (u unflushedWrites) due(now time.Duration, server logTotals, id partition.RangeID) bool {
+	momentPassed := now-u.first >= untilFlushMoment(u.first, id)
 	pinsMuch := u.bytes >= int64(server.ranges)*sizeableBytesPerRange && server.loggedBytes-u.loggedBefore >= maxPinnedBytes
 	return u.bytes > 0 && (u.idle(now) || now-u.first >= maxUnflushedAge || pinsMuch && momentPassed)
 }
