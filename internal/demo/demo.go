@@ -5,6 +5,7 @@
 package demo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"strake/internal/chaos"
 	"strake/internal/chaos/nemesis"
 	"strake/internal/partition"
+	"strake/internal/rpc"
 	"strake/internal/wait"
 )
 
@@ -123,7 +125,7 @@ func (s *show) say(format string, args ...any) {
 
 // watch runs an act, and then says what the managers did during it.
 func (s *show) watch(ctx context.Context, act func() error) error {
-	since := time.Now().UnixNano()
+	since := time.Now()
 	if err := act(); err != nil {
 		return err
 	}
@@ -131,29 +133,68 @@ func (s *show) watch(ctx context.Context, act func() error) error {
 	if err != nil {
 		return err
 	}
-	did := map[partition.EventKind]int{}
-	for _, event := range status.Partitions.Events {
-		if event.Time >= since {
-			did[event.Kind]++
-		}
-	}
+	did := countEvents(status, since)
 	s.say("  Splits: %d, moves: %d, failovers: %d. Ranges now: %d.",
 		did[partition.EventSplit], did[partition.EventMove], did[partition.EventFailover], len(status.Ranges))
 	return nil
 }
 
-func (s *show) mostOfAnAct(ctx context.Context) error {
-	return s.watch(ctx, func() error { return wait.Sleep(ctx, s.Act*9/10) })
+func countEvents(status *admin.Status, since time.Time) map[partition.EventKind]int {
+	counts := map[partition.EventKind]int{}
+	for _, event := range status.Partitions.Events {
+		if event.Time >= since.UnixNano() {
+			counts[event.Kind]++
+		}
+	}
+	return counts
+}
+
+// shareOut gives the balancer most of an act to split a range. It rightly splits none at the rate that a small machine carries.
+func (s *show) shareOut(ctx context.Context) error {
+	return s.watch(ctx, func() error {
+		began := time.Now()
+		if err := wait.Sleep(ctx, s.Act*2/3); err != nil {
+			return err
+		}
+		status, err := s.Admin.Status(ctx)
+		if err == nil && countEvents(status, began)[partition.EventSplit] == 0 {
+			err = s.splitByHand(ctx, status)
+		}
+		return cmp.Or(err, wait.Sleep(ctx, time.Until(began.Add(s.Act*9/10))))
+	})
+}
+
+// splitByHand splits the busiest range that has a middle, and moves one half to the node with the fewest ranges.
+func (s *show) splitByHand(ctx context.Context, status *admin.Status) error {
+	ranges := slices.Clone(status.Partitions.Ranges)
+	slices.SortFunc(ranges, func(a, b partition.RangeStatus) int { return cmp.Compare(b.RequestsPerSecond, a.RequestsPerSecond) })
+	for _, r := range ranges {
+		halves, err := partition.Split.Call(ctx, s.Admin.Leader, partition.SplitRequest{Range: r.ID})
+		if code := rpc.CodeOf(err); code == rpc.Invalid || code == rpc.NotFound { // It has one key, or has just been changed.
+			continue
+		} else if err != nil {
+			return err
+		}
+		others := slices.DeleteFunc(harmable(status), func(n admin.NodeStatus) bool { return n.ID == r.Owner.ID })
+		to := slices.MinFunc(others, func(a, b admin.NodeStatus) int { return a.Ranges - b.Ranges })
+		s.say("  At this rate the balancer sees no need, so an operator splits the busiest range, and moves half of it to %s.", to.ID)
+		_, err = partition.Move.Call(ctx, s.Admin.Leader, partition.MoveRequest{Range: halves[len(halves)-1].ID, To: to.ID})
+		if code := rpc.CodeOf(err); code != rpc.Unavailable && code != rpc.NotFound { // Or else the manager has placed it elsewhere.
+			return err
+		}
+		return nil
+	}
+	return nil
 }
 
 func (s *show) ordinaryDay(ctx context.Context) error {
 	s.say("An ordinary day. %d depots send %s requests a second, and ranges split to share them out.", depots, humanize.Comma(int64(s.rate)))
-	return s.mostOfAnAct(ctx)
+	return s.shareOut(ctx)
 }
 
 func (s *show) hotDepot(ctx context.Context) error {
-	s.say("A hot depot. One depot suddenly draws 40%% of the requests; its ranges split and move while they serve.")
-	return s.mostOfAnAct(ctx)
+	s.say("A hot depot. One depot suddenly draws 40%% of the requests, and ranges split and move while they serve.")
+	return s.shareOut(ctx)
 }
 
 func (s *show) stalledOwner(ctx context.Context) error {
@@ -183,18 +224,19 @@ func (s *show) harm(ctx context.Context, fault nemesis.Fault) error {
 	})
 }
 
-// busiestNode spares the first rack, which serves the dashboard.
-func (s *show) busiestNode(ctx context.Context) (busiest admin.NodeStatus, err error) {
+// harmable leaves out the first rack, which serves the dashboard.
+func harmable(status *admin.Status) []admin.NodeStatus {
+	return slices.DeleteFunc(slices.Clone(status.Nodes), func(n admin.NodeStatus) bool { return !n.IsStorage() || n.Rack == status.Nodes[0].Rack })
+}
+
+func (s *show) busiestNode(ctx context.Context) (admin.NodeStatus, error) {
 	status, err := s.Admin.Status(ctx)
 	if err != nil {
-		return busiest, err
+		return admin.NodeStatus{}, err
 	}
-	for _, n := range slices.Backward(status.Nodes) {
-		if n.IsStorage() && n.Rack != status.Nodes[0].Rack && n.RequestsPerSecond >= busiest.RequestsPerSecond {
-			busiest = n
-		}
-	}
-	return busiest, nil
+	return slices.MaxFunc(harmable(status), func(a, b admin.NodeStatus) int {
+		return cmp.Or(cmp.Compare(a.RequestsPerSecond, b.RequestsPerSecond), a.Ranges-b.Ranges)
+	}), nil
 }
 
 func (s *show) conclude(traffic *bench.Stage, checks *chaos.Report) error {

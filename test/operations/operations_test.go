@@ -150,4 +150,7 @@ func TestDemo(t *testing.T) {
 			t.Fatalf("no %q: %v\n%s", line, err, output)
 		}
 	}
+	if told, _, _ := strings.Cut(output, "A stalled owner"); strings.Contains(told, "Splits: 0") {
+		t.Errorf("an act told of splits, and had none:\n%s", output)
+	}
 }
