@@ -2,7 +2,9 @@
 package backup_test
 
 import (
+	"bufio"
 	"bytes"
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -11,11 +13,16 @@ import (
 	"io/fs"
 	"maps"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,9 +38,10 @@ import (
 )
 
 type made struct {
-	ID          string
-	Bytes       int64
-	BytesCopied int64 `json:"bytes_copied"`
+	ID              string
+	Bytes           int64
+	BytesCopied     int64 `json:"bytes_copied"`
+	CompactionBytes int64 `json:"compaction_bytes"`
 }
 
 func start(t *testing.T, flags ...string) *cluster.Cluster {
@@ -334,4 +342,59 @@ func TestAnInterruptedBackupOrRestoreGoesOn(t *testing.T) {
 	target.Restart(target.Nodes[0].ID)
 	target.JSON(nil, "backup", "restore", "--from", place)
 	expectContents(t, restored, contents(t, clients))
+}
+
+func TestABackupSaysHowMuchOfItWasCompactions(t *testing.T) {
+	t.Parallel()
+	c, place := start(t), t.TempDir()
+	clients := c.Clients()
+	fill(t, clients)
+	create(c, place)
+	addEntities(t, clients, "Parcels", "later", 50)
+	if flushed := create(c, place); flushed.BytesCopied == 0 || flushed.CompactionBytes > 0 {
+		t.Errorf("after some new rows, the backup is %+v", flushed)
+	}
+	for _, r := range c.Status().Ranges {
+		c.JSON(nil, "range", "collect", r.ID)
+	}
+	const blobBytes, leastRowBytes = 1 << 20, 1000 * 16
+	must.Get(clients.Blobs.UploadBuffer(t.Context(), "scans", "later", noise(blobBytes), nil))
+	if rewritten := create(c, place); rewritten.CompactionBytes < leastRowBytes || rewritten.BytesCopied-rewritten.CompactionBytes < blobBytes {
+		t.Errorf("after a compaction and a new blob, the backup is %+v", rewritten)
+	}
+}
+
+// The place is a container behind a proxy, which holds one file back until the command has said how far it is.
+func TestALongBackupShowsItsProgress(t *testing.T) {
+	t.Parallel()
+	source, vault := start(t), start(t)
+	fill(t, source.Clients())
+	backups := vault.Clients().Blobs.ServiceClient().NewContainerClient("backups")
+	must.Get(backups.Create(t.Context(), nil))
+	place := must.Get(url.Parse(must.Get(backups.GetSASURL(sas.ContainerPermissions{Read: true, Write: true, Create: true, List: true, Delete: true}, time.Now().Add(time.Hour), nil))))
+	stalled, resume := context.WithTimeout(t.Context(), cluster.Patience)
+	defer resume()
+	var files atomic.Int64
+	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: place.Scheme, Host: place.Host})
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/extents/") && files.Add(1) == 1 {
+			<-stalled.Done()
+		}
+		forward.ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	place.Host = proxy.Listener.Addr().String()
+
+	command := exec.Command(cluster.Binary(t), "backup", "create", "--to", place.String(), "--dir", source.Dir)
+	lines := bufio.NewScanner(must.Get(command.StdoutPipe()))
+	must.Succeed(t, command.Start())
+	progress, shown := regexp.MustCompile(`^\d+s: copying, [1-9][\d.]* \w*B of 1\d MiB, on 3 nodes$`), []string{}
+	for lines.Scan() {
+		if shown = append(shown, lines.Text()); progress.MatchString(lines.Text()) {
+			resume()
+		}
+	}
+	if err := command.Wait(); err != nil || !slices.ContainsFunc(shown, progress.MatchString) || !strings.Contains(shown[len(shown)-1], "is complete") {
+		t.Errorf("it ended with %v, after showing %q", err, shown)
+	}
 }
