@@ -255,6 +255,9 @@ func underReplicated(s *Status) string {
 	if s.Repair.BytesLeft > 0 {
 		text += ", with " + s.Repair.String()
 	}
+	if repair := s.Streams.Repair; repair.LacksRoom && repair.Copying == 0 {
+		return text + ". Repair has stopped for want of room: bring nodes back, add some, or remove those that are gone for good."
+	}
 	return strings.TrimSpace(text + ". " + nodesAwaited(s))
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
+	"sync"
 	"syscall"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 )
 
 // FS disturbs the calls that go through inner.
-func (i *Injector) FS(inner disk.FS) disk.FS { return files{inner, i} }
+func (i *Injector) FS(inner disk.FS) disk.FS { return files{inner, i, new(sync.Map)} }
 
 // LimitProcess fails every write of the process to any file from when its disk
 // is to fail or fill, for the sake of etcd, which opens its files by itself. Only
@@ -72,6 +73,12 @@ func (i *Injector) beforeSync() error {
 type files struct {
 	disk.FS
 	injector *Injector
+	dirs     *sync.Map // Has the name of each that has been made.
+}
+
+func (f files) MakeDir(dir string) error {
+	f.dirs.Store(dir, nil)
+	return f.FS.MakeDir(dir)
 }
 
 func (f files) Create(name string) (disk.File, error) {
@@ -110,8 +117,20 @@ func (f files) FreeBytes() (int64, error) {
 		return 0, nil
 	} else if state.FreeBytes > 0 {
 		return state.FreeBytes, nil
+	} else if state.Capacity > 0 {
+		return max(0, state.Capacity-f.usedBytes()), nil
 	}
 	return f.FS.FreeBytes()
+}
+
+func (f files) usedBytes() (sum int64) {
+	for dir := range f.dirs.Range {
+		entries, _ := f.List(dir.(string)) // What cannot be listed takes no room.
+		for _, entry := range entries {
+			sum += entry.Size
+		}
+	}
+	return sum
 }
 
 type file struct {

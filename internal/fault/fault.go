@@ -39,6 +39,7 @@ type State struct {
 	LowOnSpace bool          `json:"low_on_space,omitempty"` // The disk reports no room, but takes writes.
 	DiskFull   bool          `json:"disk_full,omitempty"`    // It takes none.
 	FreeBytes  int64         `json:"free_bytes,omitempty"`   // If not zero, what it reports as free.
+	Capacity   int64         `json:"capacity,omitempty"`     // If not zero, it reports as free what its files leave of this many bytes.
 }
 
 // Link is what is wrong between a node and one other. As with TCP, bytes that

@@ -133,7 +133,8 @@ type RepairProgress struct {
 	Copying        int64 // Copies in flight, including moves for balance.
 	BytesLeft      int64 // To bring every sealed extent to three copies on nodes that are staying.
 	BytesCopied    int64 // In this term.
-	BytesPerSecond int64 // Lately.
+	BytesPerSecond int64 // Lately; or 0, if too little has been copied to tell.
+	LacksRoom      bool  // Some copy is waiting for a node with room for it.
 }
 
 // Event is something that an operator would want to know had happened.

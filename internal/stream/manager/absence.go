@@ -60,5 +60,5 @@ func (e *extent) mayRecoverByItself() bool {
 
 // hasHeadroom reports whether the node could take the extent, and still be far from full.
 func (n *node) hasHeadroom(e *extent) bool {
-	return n.freeBytes-e.length > n.reserveBytes()+n.capacityBytes()/headroomDivisor
+	return n.freeAfterCopying(e) > n.reserveBytes()+n.capacityBytes()/headroomDivisor
 }

@@ -42,6 +42,7 @@ type node struct {
 	// These come from its last heartbeat, and are zero before the term's first.
 	boot                 uint64
 	usedBytes, freeBytes int64
+	bytesArriving        int64 // In copies that are in flight.
 	failed               bool
 	disks                []stream.DiskStatus
 

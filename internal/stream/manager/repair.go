@@ -22,6 +22,7 @@ const (
 	maxCopyBackoff = 6 // Doublings of firstCopyRetry.
 
 	rateWindow, minRateWindow = time.Minute, 2 * time.Second
+	leastSampleDivisor        = 100
 )
 
 // repairState is the queue of extents to copy, and the copies in flight.
@@ -30,9 +31,10 @@ type repairState struct {
 	copying map[*extent]*node // To that node. One copy of an extent is made at a time.
 	retryAt map[*extent]time.Duration
 
-	bytesLeft, bytesCopied int64
-	balanceBytesLeft       int64
-	rate                   copyRate
+	bytesLeft, bytesCopying, bytesCopied int64
+	lacksRoom                            bool // The last round of planning passed an extent over for that reason.
+	balanceBytesLeft                     int64
+	rate                                 copyRate
 
 	aging aging
 }
@@ -40,17 +42,23 @@ type repairState struct {
 // copyRate is a moving average over the present spell of copying. What was left of an earlier spell's,
 // or the first moments of this one, would give an estimate that is out by orders of magnitude.
 type copyRate struct {
-	counted        int64
-	bytes, seconds float64
+	counted, spellBytes int64
+	bytes, seconds      float64
 }
 
 func (r *copyRate) tick(copied int64, copying bool) {
 	const decay = 1 - float64(tickInterval)/float64(rateWindow)
 	r.bytes, r.seconds = r.bytes*decay+float64(copied-r.counted), r.seconds*decay+tickInterval.Seconds()
-	if !copying && copied == r.counted {
-		r.bytes, r.seconds = 0, 0
+	if r.spellBytes += copied - r.counted; !copying && copied == r.counted {
+		r.bytes, r.seconds, r.spellBytes = 0, 0, 0
 	}
 	r.counted = copied
+}
+
+// predicts reports whether enough has been copied to go by. A copy counts only once it is complete, and the
+// first to be so are the smallest, which say nothing of how long the rest will take.
+func (r *copyRate) predicts(bytesCopying, bytesLeft int64) bool {
+	return r.spellBytes >= max(bytesCopying, bytesLeft/leastSampleDivisor)
 }
 
 func (r *copyRate) bytesPerSecond() int64 {
@@ -83,6 +91,7 @@ func (m *Manager) tickRepair() {
 func (m *Manager) startCopies() {
 	var targets []*node
 	waiting := false
+	m.repair.lacksRoom = false
 	for u := critical; u > needless; u-- {
 		if len(m.repair.queues[u]) == 0 {
 			m.repair.queues[u] = nil
@@ -163,20 +172,26 @@ func (m *Manager) planRepair(e *extent, targets []*node) (plan copyPlan, ok bool
 		return plan, false
 	}
 	standsIn := h.urgency() == pressing && e.mayRecoverByItself()
+	tooFull := false
 	plan.target = pick(targets, func(n *node) objection {
-		if _, useful := h.victim(racks, n.Rack); !useful || !n.accepts(e) || standsIn && !n.hasHeadroom(e) {
+		if _, useful := h.victim(racks, n.Rack); !useful || n.barred[e.id] {
+			return ruledOut
+		}
+		if !n.hasRoom(e) || standsIn && !n.hasHeadroom(e) {
+			tooFull = true
 			return ruledOut
 		}
 		return objectionTo(n, m.now)
 	}, m.random)
+	m.repair.lacksRoom = m.repair.lacksRoom || tooFull && plan.target == nil
 	return plan, plan.target != nil
 }
 
-// accepts reports whether a copy of e would fit on the node, and be safe there.
-// Repair may take half of a reserve; deletions need the rest to make more room.
-func (n *node) accepts(e *extent) bool {
-	return !n.barred[e.id] && n.freeBytes-e.length > n.reserveBytes()/2
-}
+// hasRoom lets repair take half of a reserve. Deletions need the rest to make more room.
+func (n *node) hasRoom(e *extent) bool { return n.freeAfterCopying(e) > n.reserveBytes()/2 }
+
+// freeAfterCopying counts the copies that are on their way too.
+func (n *node) freeAfterCopying(e *extent) int64 { return n.freeBytes - n.bytesArriving - e.length }
 
 // adopt records a whole replica on n, if it is better than one on record.
 func (m *Manager) adopt(e *extent, n *node) bool {
@@ -203,7 +218,9 @@ func (m *Manager) replace(e *extent, slot int, n *node) {
 
 func (m *Manager) repairProgress() stream.RepairProgress {
 	r := &m.repair
-	return stream.RepairProgress{
-		Copying: int64(len(r.copying)), BytesLeft: r.bytesLeft, BytesCopied: r.bytesCopied, BytesPerSecond: r.rate.bytesPerSecond(),
+	p := stream.RepairProgress{Copying: int64(len(r.copying)), BytesLeft: r.bytesLeft, BytesCopied: r.bytesCopied, LacksRoom: r.lacksRoom}
+	if r.rate.predicts(r.bytesCopying, r.bytesLeft) {
+		p.BytesPerSecond = r.rate.bytesPerSecond()
 	}
+	return p
 }

@@ -26,7 +26,7 @@ export function showRepair({ repair, repair_peak: peak, space }) {
     byId("repair-text").replaceChildren(`Rebalancing: ${bytes(space.balance_bytes_left)} to go`);
     return;
   }
-  const pace = repair.seconds_left ? `about ${duration(repair.seconds_left)} left, at ${bytes(repair.bytes_per_second)}/s` : "not copying yet";
+  const pace = repair.seconds_left ? `about ${duration(repair.seconds_left)} left, at ${bytes(repair.bytes_per_second)}/s` : repair.copying ? "copying" : "not copying";
   byId("repair-text").replaceChildren(`Repair: ${bytes(repair.bytes_left)} to go `, small(`· ${pace}`));
   byId("repair-bar").value = peak ? 1 - repair.bytes_left / peak : 0;
 }

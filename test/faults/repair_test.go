@@ -1,0 +1,79 @@
+package faults
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"strake/internal/admin"
+	"strake/internal/fault"
+	"strake/test/cluster"
+	"strake/test/must"
+)
+
+// storeDocuments spreads them over many ranges, and so over many extents.
+func storeDocuments(t *testing.T, c *cluster.Cluster, totalBytes int) {
+	const documentBytes, ranges = 1 << 20, 32
+	var at [][]byte
+	for i := range ranges {
+		at = append(at, fmt.Appendf(nil, "%s/blob/parcels/1/%02d", c.Account, i))
+	}
+	must.Succeed(t, c.Admin.ScatterAt(t.Context(), at))
+	blobs, noise := c.Clients().Blobs, rand.NewChaCha8([32]byte{})
+	for i := range totalBytes / documentBytes {
+		must.Get(blobs.UploadBuffer(t.Context(), "parcels", fmt.Sprintf("%02d-%d", i%ranges, i), must.Get(io.ReadAll(io.LimitReader(noise, documentBytes))), nil))
+	}
+}
+
+// Two nodes of five vanish, and the rest have too little room for all their replicas. When they are given
+// more, repair says how long it will take.
+func TestRepairLeavesRoomWhenManyNodesVanishAndThenKnowsItsTime(t *testing.T) {
+	const dataBytes, settling = 320 << 20, 5 * time.Second
+	c, survivors := startCluster(t, 5), []string{"r1n1", "r2n1", "r3n1"}
+	createParcels(t, c.Clients())
+	storeDocuments(t, c, dataBytes)
+	for _, id := range survivors {
+		setFaults(t, c, fault.State{Capacity: c.Status().Node(id).UsedBytes + dataBytes*45/100}, id)
+	}
+	c.Kill("r4n1", "r5n1")
+
+	left, changedAt := int64(0), time.Now()
+	status := c.AwaitStatus("repair to stop", func(s *admin.Status) bool {
+		for _, n := range s.Streams.Nodes {
+			if n.Full {
+				t.Fatalf("%s is full, with %d MiB used and %d free", n.Node.ID, n.UsedBytes>>20, n.FreeBytes>>20)
+			}
+			if n.AwaitedFor > 0 || s.Repair.BytesLeft != left {
+				left, changedAt = s.Repair.BytesLeft, time.Now()
+			}
+		}
+		return left > 0 && time.Since(changedAt) > settling
+	})
+	if t.Logf("there is room for %d MiB more", status.Space.RoomBytes>>20); status.Space.RoomBytes < dataBytes/32 {
+		t.Error("that is too little")
+	}
+	if output, _ := c.Run("status"); status.Repair.SecondsLeft > 0 || !strings.Contains(output, "for want of room") {
+		t.Errorf("strake status does not say that repair has stopped, and why:\n%s", output)
+	}
+	must.Succeed(t, expect(writeToEach(t.Context(), c.Clients()), allOK))
+
+	setFaults(t, c, fault.State{SyncDelay: 100 * time.Millisecond}, survivors...) // Or it would be over before there is an estimate.
+	estimates := map[time.Time]time.Duration{}
+	c.AwaitStatus("repair to end", func(s *admin.Status) bool {
+		if s.Repair.SecondsLeft > 0 {
+			estimates[time.Now()] = time.Duration(s.Repair.SecondsLeft) * time.Second
+		}
+		return s.Repair.BytesLeft == 0
+	})
+	if len(estimates) == 0 {
+		t.Error("it gave no estimate")
+	}
+	for at, estimate := range estimates {
+		if took := time.Since(at); estimate > 10*took+time.Minute {
+			t.Fatalf("what took %v was estimated at %v", took, estimate)
+		}
+	}
+}
