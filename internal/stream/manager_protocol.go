@@ -155,6 +155,8 @@ type NodeReport struct {
 	Failed    bool  // None of its disks takes writes.
 	Disks     []DiskStatus
 	Damaged   []ExtentID // Replicas found bad, repeated until they are replaced or deleted.
+
+	FetchedBytes int64 // For copies since it started, those in flight included.
 }
 
 // DiskStatus describes one of a node's disks.

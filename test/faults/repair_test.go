@@ -72,7 +72,7 @@ func TestRepairLeavesRoomWhenManyNodesVanishAndThenKnowsItsTime(t *testing.T) {
 		t.Error("it gave no estimate")
 	}
 	for at, estimate := range estimates {
-		if took := time.Since(at); estimate > 10*took+time.Minute {
+		if took := time.Since(at); estimate > 5*took+10*time.Second {
 			t.Fatalf("what took %v was estimated at %v", took, estimate)
 		}
 	}

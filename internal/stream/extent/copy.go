@@ -93,6 +93,7 @@ func (s *store) fill(ctx context.Context, class admission.Class, extent stream.E
 			return err
 		}
 		offset += int64(len(blocks))
+		s.fetchedBytes.Add(int64(len(blocks)))
 		if rest > 0 && s.stats().Appends > appends {
 			_ = wait.Sleep(ctx, rest) // The next fetch notices an end.
 		}

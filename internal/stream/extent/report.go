@@ -126,6 +126,7 @@ func (n *Node) report() stream.NodeReport {
 		}
 	}
 	for _, s := range n.stores() {
+		report.FetchedBytes += s.fetchedBytes.Load()
 		s.mu.Lock()
 		report.Damaged = slices.AppendSeq(report.Damaged, maps.Keys(s.damaged))
 		s.mu.Unlock()

@@ -63,6 +63,8 @@ type store struct {
 	files     *fileCache
 	scheduler *scheduler.Scheduler
 
+	fetchedBytes atomic.Int64 // For copies, piece by piece.
+
 	ctx     context.Context // Ends when the store is stopped.
 	cancel  context.CancelFunc
 	running sync.WaitGroup // Added to only under mu, while not closed.

@@ -35,10 +35,6 @@ func (p copyPlan) occupy(sign int) {
 	}
 }
 
-func (m *Manager) countInFlight(target *node, bytes int64) {
-	target.bytesArriving, m.repair.bytesCopying = target.bytesArriving+bytes, m.repair.bytesCopying+bytes
-}
-
 func (m *Manager) startCopy(plan copyPlan) {
 	request := stream.CopyRequest{Manager: m.term.Epoch(), Extent: plan.extent.describe(), Class: plan.class}
 	request.Extent.Replicas = request.Extent.Replicas[:0]
@@ -47,7 +43,7 @@ func (m *Manager) startCopy(plan copyPlan) {
 	}
 	m.repair.copying[plan.extent] = plan.target
 	plan.occupy(+1)
-	m.countInFlight(plan.target, +request.Extent.Length)
+	plan.target.bytesArriving += request.Extent.Length
 	go m.copy(plan, plan.target.boot, m.peer(plan.target), request)
 }
 
@@ -58,7 +54,7 @@ func (m *Manager) copy(plan copyPlan, boot uint64, peer *rpc.Peer, request strea
 	}
 	_, err := stream.Copy.CallWithin(ctx, copyTimeout+timeToMove(length, slowestBytesPerSecond), peer, request)
 	m.locked(func() {
-		m.countInFlight(plan.target, -length)
+		plan.target.bytesArriving -= length
 		if n := plan.target; err == nil { // Its next heartbeat will say so, but many copies may be planned before that.
 			n.usedBytes, n.freeBytes = n.usedBytes+length, max(0, n.freeBytes-length)
 		}

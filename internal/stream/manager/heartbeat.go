@@ -18,7 +18,10 @@ func (m *Manager) heartbeat(_ context.Context, report stream.NodeReport) (stream
 	m.liveness.Beat(n)
 	if report.Boot != n.boot {
 		m.noteBoot(n, report.Boot)
+	} else {
+		m.repair.bytesFetched += max(0, report.FetchedBytes-n.fetchedBytes)
 	}
+	n.fetchedBytes = report.FetchedBytes
 	m.noteDisks(n, report.Disks)
 	n.usedBytes, n.freeBytes, n.failed = report.UsedBytes, report.FreeBytes, report.Failed
 	m.review(n)

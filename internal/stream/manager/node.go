@@ -43,6 +43,7 @@ type node struct {
 	boot                 uint64
 	usedBytes, freeBytes int64
 	bytesArriving        int64 // In copies that are in flight.
+	fetchedBytes         int64 // As in its last report.
 	failed               bool
 	disks                []stream.DiskStatus
 

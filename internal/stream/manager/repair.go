@@ -31,10 +31,11 @@ type repairState struct {
 	copying map[*extent]*node // To that node. One copy of an extent is made at a time.
 	retryAt map[*extent]time.Duration
 
-	bytesLeft, bytesCopying, bytesCopied int64
-	lacksRoom                            bool // The last round of planning passed an extent over for that reason.
-	balanceBytesLeft                     int64
-	rate                                 copyRate
+	bytesLeft, bytesCopied int64
+	bytesFetched           int64 // It counts copies as they go. Those that end first are the smallest, and so give no rate.
+	lacksRoom              bool  // The last round of planning passed an extent over for that reason.
+	balanceBytesLeft       int64
+	rate                   copyRate
 
 	aging aging
 }
@@ -55,10 +56,9 @@ func (r *copyRate) tick(copied int64, copying bool) {
 	r.counted = copied
 }
 
-// predicts reports whether enough has been copied to go by. A copy counts only once it is complete, and the
-// first to be so are the smallest, which say nothing of how long the rest will take.
-func (r *copyRate) predicts(bytesCopying, bytesLeft int64) bool {
-	return r.spellBytes >= max(bytesCopying, bytesLeft/leastSampleDivisor)
+// predicts reports whether enough has been copied to go by.
+func (r *copyRate) predicts(bytesLeft int64) bool {
+	return r.spellBytes >= bytesLeft/leastSampleDivisor
 }
 
 func (r *copyRate) bytesPerSecond() int64 {
@@ -78,7 +78,7 @@ func (m *Manager) queueRepair(e *extent, u urgency) {
 
 func (m *Manager) tickRepair() {
 	r := &m.repair
-	r.rate.tick(r.bytesCopied, len(r.copying) > 0)
+	r.rate.tick(r.bytesFetched, len(r.copying) > 0)
 	r.aging.advance(m.now, m.ids.next)
 	for _, e := range m.due(r.retryAt, math.MaxInt) {
 		delete(r.retryAt, e)
@@ -219,7 +219,7 @@ func (m *Manager) replace(e *extent, slot int, n *node) {
 func (m *Manager) repairProgress() stream.RepairProgress {
 	r := &m.repair
 	p := stream.RepairProgress{Copying: int64(len(r.copying)), BytesLeft: r.bytesLeft, BytesCopied: r.bytesCopied, LacksRoom: r.lacksRoom}
-	if r.rate.predicts(r.bytesCopying, r.bytesLeft) {
+	if r.rate.predicts(r.bytesLeft) {
 		p.BytesPerSecond = r.rate.bytesPerSecond()
 	}
 	return p
