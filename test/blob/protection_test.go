@@ -26,6 +26,7 @@ func TestProtection(t *testing.T) {
 	for name, test := range map[string]func(*fixture){
 		"Versions":   testAMistakeIsUndoneFromAVersion,
 		"Access":     testVersionsNeedPermissionsOfTheirOwn,
+		"Archive":    testOnlyTheCurrentVersionLeavesTheArchiveTier,
 		"Containers": testADeletedContainerIsRestoredWhole,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -93,6 +94,20 @@ func testVersionsNeedPermissionsOfTheirOwn(f *fixture) {
 	}
 }
 
+func testOnlyTheCurrentVersionLeavesTheArchiveTier(f *fixture) {
+	earlier := f.currentVersion(f.put("b", []byte("first")))
+	current := f.currentVersion(f.put("b", []byte("second")))
+	for _, version := range []*blob.Client{earlier, current} {
+		f.ok(version.SetTier(f.Context(), blob.AccessTierArchive, nil))
+	}
+	_, err := earlier.SetTier(f.Context(), blob.AccessTierHot, nil)
+	f.refused(err, bloberror.BlobArchived)
+	f.ok(current.SetTier(f.Context(), blob.AccessTierHot, nil))
+	copied := f.put("copy", nil)
+	f.ok(copied.StartCopyFromURL(f.Context(), earlier.URL(), &blob.StartCopyFromURLOptions{Tier: new(blob.AccessTierHot)}))
+	f.expect(copied, []byte("first"))
+}
+
 func (f *fixture) deletedContainers() []*service.ContainerItem {
 	options := &service.ListContainersOptions{Prefix: &f.name, Include: service.ListContainersInclude{Deleted: true}}
 	return must.Get(f.Blobs.NewListContainersPager(options).NextPage(f.Context())).ContainerItems
@@ -114,6 +129,8 @@ func TestSoftDeleteIsSetThroughTheServiceProperties(t *testing.T) {
 	f := newFixture(t, cluster.Start(t, cluster.Options{Racks: 3}))
 	policy := &service.RetentionPolicy{Enabled: new(true), Days: new(int32(3))}
 	f.ok(f.Blobs.ServiceClient().SetProperties(t.Context(), &service.SetPropertiesOptions{DeleteRetentionPolicy: policy}))
+	_, err := f.Blobs.ServiceClient().SetProperties(t.Context(), &service.SetPropertiesOptions{DeleteRetentionPolicy: &service.RetentionPolicy{}})
+	f.refused(err, bloberror.InvalidXMLDocument)
 	client := f.put("b", []byte("data"))
 	f.ok(client.Delete(t.Context(), nil))
 	f.ok(client.Undelete(t.Context(), nil))

@@ -2,6 +2,7 @@ package properties
 
 import (
 	"encoding/xml"
+	"errors"
 	"time"
 
 	"strake/internal/frontend/rest"
@@ -17,6 +18,22 @@ type softDelete struct {
 	XMLName xml.Name `xml:"DeleteRetentionPolicy"`
 	retention
 	AllowPermanentDelete bool
+}
+
+// UnmarshalXML insists on Enabled, as Azure does. An empty section would otherwise switch soft delete off.
+func (s *softDelete) UnmarshalXML(d *xml.Decoder, start xml.StartElement) error {
+	var given struct {
+		Enabled              *bool
+		Days                 int
+		AllowPermanentDelete bool
+	}
+	if err := d.DecodeElement(&given, &start); err != nil {
+		return err
+	} else if given.Enabled == nil {
+		return errors.New("a DeleteRetentionPolicy must say whether it is Enabled")
+	}
+	*s = softDelete{retention: retention{*given.Enabled, given.Days}, AllowPermanentDelete: given.AllowPermanentDelete}
+	return nil
 }
 
 func softDeleteOf(p blob.Protection) softDelete {

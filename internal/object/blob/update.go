@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"bytes"
 	"context"
 	"math"
 
@@ -159,6 +160,9 @@ var setTierCommand = define(partition.Command{Op: 0x4a, Name: "blob.set-tier", E
 		}
 		if h.Type != BlockBlob {
 			return "", errWrongTier
+		}
+		if h.Tier == Archive && a.tier != Archive && !bytes.Equal(h.key, b.key(headRow)) { // An earlier state must be copied out.
+			return "", errArchived
 		}
 		previous := h.Tier
 		h.Tier, h.TierChanged = a.tier, b.now
