@@ -52,6 +52,13 @@ def live(package, files, report, selection, workers=0):
     return command, tools.sdk_tests(package), PYTHONPATH
 
 
+def live_go_blob(report, selection):
+    """Most of its time goes on sleeping, so it has many workers."""
+    source, binaries = tools.azblob_tests()
+    command = pytest(report, selection or "not Large", "-c", os.devnull, "--rootdir=.", "--numprocesses=32", "--dist=worksteal", "test_azblob.py")
+    return command, tools.HERE / "live", {**PYTHONPATH, "AZBLOB_SOURCE": str(source), "AZBLOB_TESTS": str(binaries)}
+
+
 # Each suite returns its command, the folder to run it in, and its additions to the environment.
 SUITES = {
     "python": partial(script, "test_python_sdks.py"),
@@ -76,7 +83,12 @@ HOSTED_SUITES = {
     "duckdb": partial(script, "test_duckdb.py"),
     "haproxy": partial(script, "test_haproxy.py"),
 }
-ALL_SUITES = SUITES | HOSTED_SUITES
+
+# This insists on Azure's very domain.
+AZURE_DOMAIN_SUITES = {"live-go-blob": live_go_blob}
+
+ALL_SUITES = SUITES | HOSTED_SUITES | AZURE_DOMAIN_SUITES
+GROUPS = (SUITES, []), (HOSTED_SUITES, ["--tls", "--domain", DOMAIN]), (AZURE_DOMAIN_SUITES, ["--tls", "--domain", "core.windows.net"])
 
 
 @contextlib.contextmanager
@@ -114,6 +126,7 @@ def environment(folder, hosted):
     cluster = json.loads(Path(folder, "cluster.json").read_text())
     front = next(node for node in cluster["nodes"] if "blob" in node)
     variables = {
+        "STRAKE_BINARY": str(tools.REPOSITORY / "bin/strake"),
         "STRAKE_DIR": str(folder),
         "STRAKE_ACCOUNT": cluster["account"],
         "STRAKE_KEY": cluster["key"],
@@ -180,7 +193,7 @@ def main():
         parser.error(f"no such suite: {', '.join(sorted(unknown))}")
     LOGS.mkdir(parents=True, exist_ok=True)
     expected = []
-    for group, flags in (SUITES, []), (HOSTED_SUITES, ["--tls", "--domain", DOMAIN]):
+    for group, flags in GROUPS:
         if not (chosen := [suite for suite in options.suites or group if suite in group]):
             continue
         with contextlib.nullcontext(options.cluster) if options.cluster else started_cluster(options.port, flags) as folder:

@@ -1,6 +1,7 @@
 """Installs the clients that the suites need into a cache, each on first use."""
 
 import hashlib
+import json
 import os
 import shutil
 import subprocess
@@ -15,6 +16,7 @@ CACHE = Path(os.environ.get("STRAKE_CONFORMANCE_CACHE", REPOSITORY / ".cache" / 
 REQUIREMENTS = (HERE / "requirements.txt").read_text()
 AZURE_CLI = "azure-cli==2.91.0"
 RCLONE = "github.com/rclone/rclone@v1.76.1"
+AZBLOB = "github.com/Azure/azure-sdk-for-go/sdk/storage/azblob@v1.8.4"
 JAVASCRIPT_SDKS = ["@azure/data-tables@13.3.2", "@azure/storage-blob@12.32.0", "@azure/storage-queue@12.30.0"]
 
 
@@ -59,6 +61,13 @@ def rclone():
         _run("go", "install", RCLONE, env={**os.environ, "GOBIN": str(folder)})
 
     return _cached("rclone", RCLONE, install) / "rclone"
+
+
+def azblob_tests():
+    """Returns the Go Blob SDK's source, and a folder with the test program of each of its public packages."""
+    source = Path(json.loads(subprocess.check_output(["go", "mod", "download", "-json", AZBLOB]))["Dir"])
+    packages = [".", "./appendblob", "./blob", "./blockblob", "./container", "./lease", "./pageblob", "./service"]
+    return source, _cached("azblob", AZBLOB, lambda folder: _run("go", "test", "-c", "-o", f"{folder}/", *packages, cwd=source))
 
 
 def javascript():
