@@ -2,14 +2,17 @@
 CORES    := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 PACKAGES := $(shell echo $$(( $(CORES) >= 8 ? $(CORES) / 4 : 1 )))
 TESTS    := $(shell echo $$(( $(CORES) >= 8 ? 4 : 2 )))
-# With the race detector the simulation takes minutes on one core, which a large machine can spare meanwhile.
-STAGES   := $(shell echo $$(( $(CORES) >= 8 ? 2 : 1 )))
+# make test has three stages, which a large machine runs side by side.
+STAGES   := $(shell echo $$(( $(CORES) >= 16 ? 3 : $(CORES) >= 8 ? 2 : 1 )))
+# The fault tests mostly wait, and would be the last to end.
+FAULT_TESTS := $(shell echo $$(( $(CORES) >= 24 ? 6 : $(TESTS) )))
+SIMULATIONS := $(shell echo $$(( $(CORES) >= 8 ? 4 : $(CORES) >= 2 ? 2 : 1 )))
 
 # Go's race detector can crash when several threads run timers in virtual time (golang/go#78156).
 VIRTUAL_TIME = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | grep testing/synctest | cut -d' ' -f1)
 REAL_TIME    = $(filter-out $(VIRTUAL_TIME),$(shell go list ./...))
 
-.PHONY: build run test test-real-time test-simulation lint conformance simulate mutations browser scale bench release
+.PHONY: build run test test-simulation test-packages test-faults lint conformance simulate mutations browser scale bench release
 
 build: ## Leave one static binary at bin/strake.
 	CGO_ENABLED=0 go build -o bin/strake ./cmd/strake
@@ -22,16 +25,29 @@ lint: ## Check the format, and run the linters.
 	go vet ./...
 	go tool staticcheck ./...
 
-test: lint build ## Lint, run every test with the race detector, and then the model and the simulation in full without it.
-	go test -race -count=1 -timeout 60m -cpu 1 $(filter-out strake/test/simulation,$(VIRTUAL_TIME))
-	$(MAKE) --no-print-directory -j $(STAGES) test-real-time test-simulation
-	go test -count=1 -timeout 60m -p 1 -tags invariants ./internal/host ./test/model ./test/simulation
+RACE_TEST = STRAKE_BINARY=$(CURDIR)/bin/strake go test -race -count=1 -timeout 60m
 
-test-real-time:
-	STRAKE_BINARY=$(CURDIR)/bin/strake go test -race -count=1 -timeout 60m -p $(PACKAGES) -parallel $(TESTS) $(REAL_TIME)
+# All is compiled first, so that no compiler runs beside the tests that have deadlines.
+test: lint build ## Lint, run every test with the race detector, and the model and the simulation in full without it.
+	go list -race -test -export ./... >/dev/null
+	$(MAKE) --no-print-directory -j $(STAGES) test-simulation test-packages test-faults
 
+test-packages:
+	go test -count=1 ./internal/host
+	$(RACE_TEST) -cpu 1 $(filter-out strake/test/simulation,$(VIRTUAL_TIME))
+	$(RACE_TEST) -p $(PACKAGES) -parallel $(TESTS) $(filter-out strake/test/faults,$(REAL_TIME))
+
+test-faults:
+	$(RACE_TEST) -parallel $(FAULT_TESTS) ./test/faults
+
+# A simulation has one thread, so each of the tests gets a process. They have no deadlines, and give way to those that have.
 test-simulation:
-	go test -race -count=1 -timeout 60m -cpu 1 ./test/simulation
+	nice go test -race -c -o bin/test/simulation ./test/simulation
+	bin/test/simulation -test.list . >bin/test/simulation.list
+	nice xargs -P $(SIMULATIONS) -I NAME bin/test/simulation -test.timeout 60m -test.run '^NAME$$' <bin/test/simulation.list >bin/test/simulation.log 2>&1 || \
+		{ grep -vx PASS bin/test/simulation.log; exit 1; }
+	@echo "ok  	strake/test/simulation	$$(grep -cx PASS bin/test/simulation.log) tests with the race detector"
+	nice go test -count=1 -timeout 60m -p 1 -tags invariants ./test/model ./test/simulation
 
 simulate: ## Run 10,000 seeds of the simulation; SEEDS, FIRST_SEED and WORKERS change that.
 	go test -count=1 -timeout 0 -v -tags invariants -run TestRandomFaults ./test/simulation \
