@@ -20,7 +20,8 @@ type cachedFile struct {
 
 	// A read that must not wait still starts the disk on what is missing, and fills the cache with
 	// it. So once one has missed, the cache is asked first what it has.
-	missed atomic.Bool
+	missed       atomic.Bool
+	missesInARow atomic.Int64
 
 	opening  sync.Once
 	direct   osFile // With no File if the file system has no direct I/O.
@@ -30,15 +31,25 @@ type cachedFile struct {
 // noCachestat is set on kernels before 6.5, which cannot say what they have cached.
 var noCachestat atomic.Bool
 
+// A file that has missed coldAfter times in a row is taken to be cold, and asked about only that often.
+const coldAfter = 16
+
 func (f *cachedFile) ReadCached(p []byte, offset int64) bool {
+	if misses := f.missesInARow.Load(); misses > coldAfter && misses%coldAfter != 0 {
+		f.missesInARow.Add(1)
+		return false
+	}
 	n, _ := f.with("read", func(fd uintptr) (int, error) {
 		if f.missed.Load() && !isCached(fd, offset, int64(len(p))) {
 			return 0, nil
 		}
 		return unix.Preadv2(int(fd), [][]byte{p}, offset, unix.RWF_NOWAIT)
 	})
-	if n < len(p) && !f.missed.Load() {
+	if n < len(p) {
 		f.missed.Store(true)
+		f.missesInARow.Add(1)
+	} else if f.missesInARow.Load() > 0 {
+		f.missesInARow.Store(0)
 	}
 	return n == len(p)
 }

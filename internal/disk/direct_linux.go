@@ -44,7 +44,7 @@ type directRead struct {
 	_            uint64
 	flags, event uint32
 
-	memory, wanted []byte // The second is the part of the first that goes to dst.
+	memory, wanted []byte // The second is the part of the first that goes to dst. With no memory it is dst.
 	dst            []byte
 	done           func(error)
 }
@@ -60,7 +60,11 @@ const notifyByEventFD = 1 // IOCB_FLAG_RESFD.
 func (d *directReader) start(fd int, p []byte, offset int64, done func(error)) bool {
 	skip := int(offset % PageBytes)
 	length := (skip + len(p) + PageBytes - 1) / PageBytes * PageBytes
-	memory, pages := borrowPages(length)
+	var memory []byte
+	pages := p
+	if length != len(p) || uintptr(unsafe.Pointer(&p[0]))%PageBytes != 0 {
+		memory, pages = borrowPages(length)
+	}
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -154,7 +158,7 @@ func (d *directReader) finish(index uint64, result int64) {
 		err = os.NewSyscallError("direct read", unix.Errno(-result))
 	case uint64(result) < skipped+uint64(len(r.dst)):
 		err = io.EOF
-	default:
+	case r.memory != nil:
 		copy(r.dst, r.wanted)
 	}
 	buffer.Put(r.memory)

@@ -128,12 +128,26 @@ func (w *Response) AppendMessage(b []byte) []byte {
 	return append(append(b, "\r\n"...), body...)
 }
 
-// Reset empties the response, keeping its memory.
+// Grow makes room for n more bytes of Body, in recycled memory.
+func (w *Response) Grow(n int) {
+	if cap(w.Body)-len(w.Body) < n {
+		w.Body = append(buffer.Get(len(w.Body) + n)[:0], w.Body...)
+	}
+}
+
+// maxKeptBytes bounds the memory that a response keeps. Any request may get it next, and hold it while it waits.
+const maxKeptBytes = 16 << 10
+
+// Reset empties the response for another request.
 func (w *Response) Reset() {
 	if w.download != nil {
 		w.download.Close()
 	}
 	buffer.Put(w.recycled)
+	if cap(w.Body) > maxKeptBytes {
+		buffer.Put(w.Body)
+		w.Body = nil
+	}
 	*w = Response{Body: w.Body[:0], headers: w.headers[:0], lines: w.lines[:0]}
 }
 

@@ -17,9 +17,6 @@ import (
 )
 
 const (
-	// maxPooledBytes is the largest buffer that is kept for another request.
-	maxPooledBytes = 256 << 10
-
 	logLinesPerSecond = 2
 	logBurstLines     = 20
 )
@@ -96,7 +93,6 @@ func (s *Server) exchange(service *Service, x *httpd.Exchange) {
 	if errors.Is(err, httpd.ErrPanic) && s.logLimit.Allow() {
 		s.log.Warn("download failed", "request_id", r.ID, "service", r.Service, "path", r.RawPath, "error", err)
 	}
-	if w.Reset(); cap(w.Body) <= maxPooledBytes {
-		s.calls.Put(c)
-	}
+	w.Reset()
+	s.calls.Put(c)
 }

@@ -2,7 +2,6 @@ package table
 
 import (
 	"encoding/base64"
-	"slices"
 	"strconv"
 
 	"strake/internal/frontend/rest"
@@ -113,7 +112,7 @@ func (c *call) makeRoom(entities []entity.Entity) error {
 	if err := c.r.Cover(size); err != nil {
 		return err
 	}
-	c.w.Body = slices.Grow(c.w.Body, size)
+	c.w.Grow(size)
 	return nil
 }
 

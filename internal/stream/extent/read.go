@@ -2,7 +2,6 @@ package extent
 
 import (
 	"errors"
-	"math/rand/v2"
 
 	"strake/internal/admission"
 	"strake/internal/buffer"
@@ -17,7 +16,6 @@ const (
 	maxInlineBytes = 512 << 10
 
 	smallReadBytes = 64 << 10
-	cachedOneIn    = 16
 )
 
 // errMoved means that the bytes went elsewhere during a read, which is worth repeating.
@@ -41,23 +39,12 @@ func (n *Node) receiveRead(call rpc.Call, body []byte) {
 			call.Give(job.dst)
 			return
 		}
-		if q.Kept && s.poolFor(q) == &s.smallReads && s.readDirectly(f, job) {
+		if q.Kept && s.poolFor(q) == &s.smallReads {
+			s.directReads.submit(f, job)
 			return
 		}
 	}
 	s.poolFor(q).submit(job)
-}
-
-// readDirectly starts a small read that needs neither a worker nor the page cache. Now and then it
-// declines, so that blocks which are read often do find their way into memory that is to spare.
-func (s *store) readDirectly(f *file, job readJob) bool {
-	return rand.IntN(cachedOneIn) > 0 && s.files.startRead(f, job.dst, job.request.Offset, func(err error) {
-		if err == nil {
-			job.call.Give(job.dst)
-		} else {
-			s.smallReads.submit(job) // A worker finds out what is wrong.
-		}
-	})
 }
 
 func (s *store) poolFor(q stream.ReadRequest) *readPool {

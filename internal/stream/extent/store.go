@@ -70,6 +70,7 @@ type store struct {
 	running sync.WaitGroup // Added to only under mu, while not closed.
 
 	smallReads, bulkReads, backgroundReads readPool
+	directReads                            directReads
 	suspects                               chan *replica
 	copySlots                              wait.Slots
 
@@ -130,6 +131,7 @@ func openStore(node *Config, d Disk) (*store, error) {
 	}
 	s.files = newFileCache(s.fs)
 	s.roundDue.L, s.drained.L = &s.mu, &s.mu
+	s.directReads.store = s
 	s.smallReads.init(s, smallReadWorkers)
 	s.bulkReads.init(s, bulkReadWorkers)
 	s.backgroundReads.init(s, bulkReadWorkers)

@@ -1,0 +1,91 @@
+package extent
+
+import (
+	"math/rand/v2"
+	"sync"
+
+	"strake/internal/buffer"
+)
+
+const (
+	// maxDirectReads keeps a disk busy. More would only lengthen the queue in which its journal's syncs wait.
+	maxDirectReads = 128
+
+	// One read in cachedOneIn goes through the page cache, so that blocks which are read often
+	// do find their way into memory that is to spare.
+	cachedOneIn = 16
+)
+
+// directReads are small reads that need neither a worker nor the page cache. Those that the disk
+// has no room for wait in order, and hold no memory, so a read costs no more when the disk is behind.
+type directReads struct {
+	store *store
+
+	mu       sync.Mutex
+	inFlight int
+	waiting  []directRead
+}
+
+type directRead struct {
+	readJob
+	file *file
+}
+
+func (d *directReads) submit(f *file, job readJob) {
+	if rand.IntN(cachedOneIn) == 0 {
+		d.store.smallReads.submit(job)
+		return
+	}
+	d.mu.Lock()
+	switch {
+	case d.inFlight < maxDirectReads:
+		d.inFlight++
+		d.mu.Unlock()
+		d.start(directRead{job, f})
+	case len(d.waiting) < maxQueuedReads:
+		buffer.Put(job.dst)
+		job.dst = nil
+		d.waiting = append(d.waiting, directRead{job, f})
+		d.mu.Unlock()
+	default:
+		d.mu.Unlock()
+		job.call.Fail(errBusy)
+	}
+}
+
+// start fills one place in flight: with r, or if that cannot be read directly, with the next that can.
+func (d *directReads) start(r directRead) {
+	for more := true; more; r, more = d.next() {
+		job := r.readJob
+		if job.dst == nil {
+			job.dst = buffer.Get(int(job.request.Length))
+		}
+		if d.store.files.startRead(r.file, job.dst, job.request.Offset, func(err error) { d.finish(job, err) }) {
+			return
+		}
+		d.store.smallReads.submit(job)
+	}
+}
+
+func (d *directReads) finish(job readJob, err error) {
+	if r, more := d.next(); more {
+		d.start(r)
+	}
+	if err == nil {
+		job.call.Give(job.dst)
+	} else {
+		d.store.smallReads.submit(job) // A worker finds out what is wrong.
+	}
+}
+
+// next gives up the caller's place in flight if nothing waits for it.
+func (d *directReads) next() (r directRead, ok bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.waiting) == 0 {
+		d.inFlight--
+		return r, false
+	}
+	r, d.waiting[0], d.waiting = d.waiting[0], directRead{}, d.waiting[1:]
+	return r, true
+}
