@@ -64,6 +64,7 @@ type Client struct {
 	suspects  suspects
 	rounds    rounds
 	hedges    hedgeBudget // For reads.
+	rowReads  wait.Slots
 	counters  counters
 
 	appendTime, vouchTime, blobTime responseTime
@@ -79,7 +80,7 @@ func New(config Config) *Client {
 	if config.Health == nil {
 		config.Health = health.NewMonitor(health.Config{Endpoint: config.Endpoint})
 	}
-	c := &Client{config: config, held: map[stream.ExtentID]int{}}
+	c := &Client{config: config, rowReads: wait.NewSlots(maxRowReads), held: map[stream.ExtentID]int{}}
 	c.rounds.wake, c.rounds.ample = wait.NewSignal(), wait.NewSignal()
 	return c
 }

@@ -133,6 +133,8 @@ func (c *cluster) harm(how, node string, by time.Duration) {
 	switch how {
 	case "slow-disk":
 		c.nodes[node].disk.SetLatency(by)
+	case "cold-disk":
+		c.nodes[node].disk.SetCold(true)
 	case "delay":
 		c.delays.Store(node, by)
 	case "stall":

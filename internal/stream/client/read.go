@@ -27,6 +27,14 @@ const (
 	readsPerHedge, maxSavedHedges = 20, 1000
 	overBudgetFactor              = 10
 
+	// A late replica is ejected only if another then answers this many times as quickly. Otherwise
+	// they are all behind, and reading from afar would cost more and gain nothing.
+	overtakingFactor = 2
+
+	// maxRowReads bounds the reads of rows that are in flight, and not yet hedged. The rest wait here, before
+	// they choose a replica. At a disk they would seem to be its slowness, and drive reads to the others and back.
+	maxRowReads = 192
+
 	// A read of bulkReadBytes or more takes the bulk lane.
 	bulkReadBytes = 32 << 10
 	// maxReadBlocks bounds one request to a replica.
@@ -94,7 +102,7 @@ func (c *Client) readStored(ctx context.Context, request stream.ReadRequest, acc
 }
 
 type readResult struct {
-	from    replica
+	rank    int // In the order of asking.
 	askedAt time.Duration
 	stored  []byte
 	err     error
@@ -107,7 +115,19 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 	if request.Length >= bulkReadBytes {
 		method = stream.ReadBulk
 	}
-	order := c.readOrder(extent)
+	holdsSlot := request.Kept && !inBackground(request.Class)
+	if holdsSlot && c.rowReads.Acquire(ctx) != nil {
+		return rpc.Errorf(rpc.Unavailable, "reading extent %d: its turn did not come in time", request.Extent)
+	}
+	release := func() {
+		if holdsSlot {
+			holdsSlot = false
+			c.rowReads.Release()
+		}
+	}
+	defer release()
+
+	order, began := c.readOrder(extent), c.uptime()
 	results := make(chan readResult, len(order))
 	transfer := time.Duration(request.Length) * time.Second / hedgeBytesPerSecond
 	patience := max(hedgeAfter, c.config.Health.Usual(health.Read)) + transfer
@@ -118,9 +138,9 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 
 	for asked, answered := 0, 0; answered < len(order); {
 		if asked < len(order) {
-			from, askedAt := order[asked], c.uptime()
-			from.peer.Send(method, request.AppendTo(nil), nil, func(reply rpc.Reply, err error) {
-				results <- readResult{from, askedAt, reply.Keep(), err}
+			rank, askedAt := asked, c.uptime()
+			order[rank].peer.Send(method, request.AppendTo(nil), nil, func(reply rpc.Reply, err error) {
+				results <- readResult{rank, askedAt, reply.Keep(), err}
 			})
 			asked++
 			if asked == len(order) {
@@ -131,18 +151,24 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 		if !ok && asked < len(order) && !inBackground(request.Class) && !c.hedges.spend(c.counters.reads.Load()) {
 			result, ok = wait.Within(ctx, results, min(overBudgetFactor*patience, readTimeout))
 		}
-		if !ok && (ctx.Err() != nil || asked == len(order)) {
+		if release(); !ok && (ctx.Err() != nil || asked == len(order)) {
 			return rpc.Errorf(rpc.Unavailable, "reading extent %d: no replica answered in time", request.Extent)
 		}
 		if !ok {
 			c.counters.hedgedReads.Add(1)
-			order[asked-1].health.Eject(health.Read, briefEjection)
+			order[asked-1].health.Doubt()
 			continue
 		}
 		answered++
-		if failure = c.offer(result, request.Extent, accept); failure == nil {
+		if failure = c.offer(order[result.rank], result, request.Extent, accept); failure == nil {
+			took := c.uptime() - result.askedAt
 			if !inBackground(request.Class) {
-				result.from.health.Observe(health.Read, c.uptime()-result.askedAt-transfer)
+				order[result.rank].health.Observe(health.Read, took-transfer)
+			}
+			if result.askedAt-began > overtakingFactor*took {
+				for _, overtaken := range order[:result.rank] {
+					overtaken.health.Eject(health.Read, briefEjection)
+				}
 			}
 			return nil
 		}
@@ -168,14 +194,14 @@ func (b *hedgeBudget) spend(reads int64) bool {
 }
 
 // offer gives accept one replica's answer, and holds any failure against that replica.
-func (c *Client) offer(result readResult, id stream.ExtentID, accept func([]byte) error) error {
+func (c *Client) offer(from replica, result readResult, id stream.ExtentID, accept func([]byte) error) error {
 	if result.err != nil {
-		result.from.health.Eject(health.Read, briefEjection)
+		from.health.Eject(health.Read, briefEjection)
 		return result.err
 	}
 	err := accept(result.stored)
 	if err != nil {
-		go c.reportSuspect(result.from, id)
+		go c.reportSuspect(from, id)
 	}
 	return err
 }

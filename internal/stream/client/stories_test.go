@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"strake/internal/health"
 	"strake/internal/stream"
 )
 
@@ -30,12 +31,13 @@ import (
 //	read                 checks the lease, as an owner does after a read
 //	blob, table          writes one, and reads it back
 //	reread a             reads the last of those again, from that node
+//	avoided a            shows whose replicas that node reads last
 //	garble a b           flips a bit of it on those nodes' disks
 //	roll                 does to the log what a checkpoint does
 //	checkpoint           is roll, and drops the records so far
 //	extents              shows the manager's record of the set's logs
 //	counts               shows the owner's hedges, and the extents that it gave up
-//	slow-disk b 100ms    and stall b, kill b, restart b, cut a b, delay b 60ms, heal, wait 1s
+//	slow-disk b 100ms    and cold-disk b, stall b, kill b, restart b, cut a b, delay b 60ms, heal, wait 1s
 //
 // A command may end in on=a, to be run by an earlier owner, and within=10ms, to bound its time.
 func TestStories(t *testing.T) {
@@ -125,6 +127,8 @@ func (s *story) do(command string, words []string, o *owner) string {
 		})
 	case "reread":
 		return s.reread(s.nodes[words[0]].client)
+	case "avoided":
+		return s.avoided(s.nodes[words[0]].client)
 	case "garble":
 		return s.garble(words)
 	case "checkpoint":
@@ -228,6 +232,16 @@ func (s *story) reread(reader *Client) string {
 		return "the read gives other bytes"
 	}
 	return intact
+}
+
+func (s *story) avoided(reader *Client) string {
+	avoided := []string{"avoided:"}
+	for _, r := range reader.locations.get(s.span.Extent).replicas {
+		if r.health.AvoidedUntil(health.Read) > reader.uptime() {
+			avoided = append(avoided, r.node)
+		}
+	}
+	return strings.Join(avoided, " ")
 }
 
 func (s *story) garble(nodes []string) string {

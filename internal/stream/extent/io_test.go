@@ -3,6 +3,7 @@ package extent
 import (
 	"bytes"
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,6 +52,35 @@ func TestColdReadsGiveTheSameBytesInEveryClass(t *testing.T) {
 			if err != nil || !bytes.Equal(got, stored[q.Offset:][:q.Length]) {
 				r.t.Fatalf("%+v gave the wrong bytes (error: %v)", q, err)
 			}
+		}
+	})
+}
+
+func TestColdReadsThatTheDiskHasNoRoomForWaitInOrder(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		const latency, turns = 10 * time.Millisecond, 8
+		r.create(stream.Rows, 1)
+		stored := r.grow(1, nil, 300<<10)
+		r.disk.SetCold(true)
+		r.disk.SetLatency(latency)
+		began := time.Now()
+		var reading sync.WaitGroup
+		for i := range turns * maxDirectReads {
+			q := stream.ReadRequest{Extent: 1, Kept: true, Offset: int64(i), Length: 100}
+			reading.Add(1)
+			r.peer().Send(stream.Read, q.AppendTo(nil), nil, func(reply rpc.Reply, err error) {
+				defer reading.Done()
+				if err != nil || !bytes.Equal(reply.Body, stored[i:][:q.Length]) {
+					r.t.Errorf("%+v gave the wrong bytes (error: %v)", q, err)
+				}
+				if took := time.Since(began); took > time.Duration(i/maxDirectReads+2)*latency {
+					r.t.Errorf("read %d took %v", i, took)
+				}
+			})
+		}
+		reading.Wait()
+		if took := time.Since(began); took < turns/2*latency {
+			r.t.Errorf("it all took %v, so the disk had most of the reads at once", took)
 		}
 	})
 }

@@ -11,8 +11,8 @@ const (
 	// maxDirectReads keeps a disk busy. More would only lengthen the queue in which its journal's syncs wait.
 	maxDirectReads = 128
 
-	// One read in cachedOneIn goes through the page cache, so that blocks which are read often
-	// do find their way into memory that is to spare.
+	// While the disk keeps up, one read in cachedOneIn goes through the page cache, so that blocks
+	// which are read often do find their way into memory that is to spare.
 	cachedOneIn = 16
 )
 
@@ -32,12 +32,11 @@ type directRead struct {
 }
 
 func (d *directReads) submit(f *file, job readJob) {
-	if rand.IntN(cachedOneIn) == 0 {
-		d.store.smallReads.submit(job)
-		return
-	}
 	d.mu.Lock()
 	switch {
+	case len(d.waiting) == 0 && rand.IntN(cachedOneIn) == 0:
+		d.mu.Unlock()
+		d.store.smallReads.submit(job)
 	case d.inFlight < maxDirectReads:
 		d.inFlight++
 		d.mu.Unlock()
