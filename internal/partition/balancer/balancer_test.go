@@ -225,6 +225,18 @@ func TestRehome(t *testing.T) {
 	}
 }
 
+func TestThePartsOfAnOverloadingRangeEachGetAnotherServer(t *testing.T) {
+	snapshot := Snapshot{Servers: slices.Repeat([]Server{sound}, 20), Ranges: []Range{at("", 0, 1500)}}
+	servers := SpreadParts(snapshot, 0, slices.Repeat([]float64{1.0 / 12}, 12))
+	if slices.Sort(servers); servers[0] == 0 || len(slices.Compact(servers)) < DefaultPolicy().MinServers {
+		t.Errorf("they went to %v", servers)
+	}
+	snapshot.Servers = snapshot.Servers[:1]
+	if servers := SpreadParts(snapshot, 0, []float64{0.5, 0.5}); !slices.Equal(servers, []int{0, 0}) {
+		t.Errorf("with no other server they went to %v", servers)
+	}
+}
+
 func TestCutsAreAlwaysValid(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	key := func() (key []byte) {

@@ -96,6 +96,21 @@ func (d *decision) worthSplitting(i int, profile Profile) bool {
 	return d.ranges[i].Demand.Load >= harmfulLoad && (!followsHotKey || d.ranges[i].Age >= chaseDelay)
 }
 
+// SpreadParts finds other servers for the parts of a range that has overloaded its owner. What such a range
+// draws is only what the owner could take, so its parts are spread as widely as a cluster's whole load would be.
+func SpreadParts(snapshot Snapshot, i int, fractions []float64) (servers []int) {
+	policy := DefaultPolicy()
+	s := policy.newScale(snapshot)
+	whole := max(s.weights[i], float64(policy.MinServers))
+	servers = make([]int, len(fractions))
+	for _, p := range heaviestFirst(upTo(len(fractions)), fractions) {
+		weight := fractions[p] * whole
+		servers[p] = s.bestFor(weight, snapshot.Ranges[i].Server)
+		s.put(servers[p], weight)
+	}
+	return servers
+}
+
 // placeParts finds servers for the parts of a range. Its owner, whose cache is
 // warm, keeps what it has room for. It also keeps the growing part, if there is one:
 // that will draw more than it has so far, and should not trouble one server after another.

@@ -47,17 +47,7 @@ func (m *Manager) balance(now time.Time) {
 	m.chooseWatched()
 	owners := m.rangeCounts()
 	m.routes.setReserves(m.reserves(owners))
-	var servers []*server
-	if !m.settings.BalancerOff {
-		// A server on probation stays in the picture while it has ranges to be relieved of, but is given none.
-		servers = rackByRack(m.serversWhere(func(s *server) bool {
-			return m.isTrusted(s) || m.isWilling(s) && owners[s] > 0
-		}))
-	}
-	snapshot := m.snapshot(servers, now)
-	for i, s := range servers {
-		snapshot.Servers[i].Barred = !m.isTrusted(s)
-	}
+	servers, snapshot := m.balancersView(owners, now)
 	plan := balancer.DefaultPolicy().Decide(snapshot)
 	m.sampleAbove = plan.SampleAbove
 	if plan.Ebbing {
@@ -83,6 +73,38 @@ func (m *Manager) balance(now time.Time) {
 			c.parts = append(c.parts, part{servers[p.Server], p.Fraction})
 		}
 		m.start(c)
+	}
+}
+
+// balancersView returns the servers that the balancer may consider, and the cluster as it is to see it.
+func (m *Manager) balancersView(owners map[*server]int, now time.Time) (servers []*server, snapshot balancer.Snapshot) {
+	if !m.settings.BalancerOff {
+		// A server on probation stays in the picture while it has ranges to be relieved of, but is given none.
+		servers = rackByRack(m.serversWhere(func(s *server) bool {
+			return m.isTrusted(s) || m.isWilling(s) && owners[s] > 0
+		}))
+	}
+	snapshot = m.snapshot(servers, now)
+	for i, s := range servers {
+		snapshot.Servers[i].Barred = !m.isTrusted(s)
+	}
+	return servers, snapshot
+}
+
+// placeAgain is for a split whose owner has proved to be overloaded. The plan gave its parts to as few servers
+// as seemed enough before that. Each would be overloaded in turn, and take seconds to flush for the next split.
+func (m *Manager) placeAgain(c *change, now time.Time) {
+	servers, snapshot := m.balancersView(m.rangeCounts(), now)
+	i := m.ranges.Find(c.bounds().Start)
+	if snapshot.Limit == 0 || snapshot.Ranges[i].Server == balancer.NoServer {
+		return
+	}
+	fractions := make([]float64, len(c.parts))
+	for p, planned := range c.parts {
+		fractions[p] = planned.fraction
+	}
+	for p, placed := range balancer.SpreadParts(snapshot, i, fractions) {
+		c.parts[p].server = servers[placed]
 	}
 }
 

@@ -150,6 +150,9 @@ func (m *Manager) giveUp(c *change, stopped bool, cause error, now time.Time) {
 
 func (m *Manager) commit(c *change, now time.Time) error {
 	former := c.sources[0].owner
+	if c.kind == partition.EventSplit && !c.byHand && former.load.isOverloaded(now) {
+		m.placeAgain(c, now)
+	}
 	for i, p := range c.parts {
 		if !p.server.isUp() {
 			c.parts[i].server = former
