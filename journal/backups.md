@@ -26,6 +26,9 @@ all ranges are first told to refuse the restore's writes.
 We first planned lock files. A lock that a dead process leaves needs a clock to break, and a prune that has only stalled would then wake and delete files that a new backup had just decided to share.
 With names that are never used twice, a file that no manifest names can never be wanted again, and any plan to delete it stays right. `TestPruningNeverHarmsABackupThatIsKept` runs two backups and two prunes with random stalls.
 
+It once failed, and was right. A backup names the files that it would share, and only then checks that their source is still there. A second backup that read that proposal in between trusted it, while a
+prune was about to remove those files. An unfinished backup now counts only for what it has copied itself (`TestABackupDoesNotTrustWhatAnUnfinishedOneShares`). One such gap is left: a backup that is pruned by its ID while it is being made shows a whole manifest for a moment.
+
 ## One way to store a file
 
 Files are sealed with AES-GCM even without a key. That leaves one code path, and gives a plain backup the same checks against renamed, cut and reordered files.
@@ -37,11 +40,23 @@ usual search for a linearization does the rest. With those times shifted by 2 s,
 
 ## Speed
 
-[The figures](../docs/backups.md#how-fast) are from two runs, and include an extrapolation to 300 TB. A backup outruns one writer to the same disk, since its files are written side by side. A restore makes 168 MB/s into three copies, which is 1.5 times what one writer
+[The figures](../docs/backups.md#how-fast) include an extrapolation to 300 TB. A backup outruns one writer to the same disk, since its files are written side by side. A restore makes 168 MB/s into three copies, which is 1.5 times what one writer
 puts there. We do not know why the idle backup was 1,731 MB/s once and 709 the other time: the machines differed.
 
-Under load the p99 rose by more than the quarter that we aim for in three backups of six, and by 48% at worst. Each was compared with only 7 s without one in the later run, where those baselines themselves ran from 8.5 to 10.8 ms. The place shares the cluster's
-one disk, which it would not in use. We did not try a longer rest between copies.
+Under load the p99 at first rose by more than the quarter that we aim for in three backups of six, and by 48% at worst. We blamed the copying, and meant to put it under the disk's scheduler. A table of each second's p99 said otherwise:
+
+| at 50,000 requests/s, where a second's p99 is usually 8 to 11 ms | ms |
+| --- | --- |
+| the second in which the snapshots are taken | 34; 27 |
+| while extents are copied | 7 to 16 |
+| while the benchmark removed its last backup, which it did inside the timed part | 20 to 28, for 3 s |
+
+Those runs had timed only a backup's first 7 s, which had both. Their 200 to 400 MB/s were probably made mostly after the load had ended.
+
+A snapshot made every range roll its log and flush in the same second. Ranges already have a moment each in a period of 10 s, which keeps their own flushes apart. **A snapshot now waits for that moment,** and takes one of the server's
+slots for flushes, so it mostly replaces a flush that was due. The wait shrinks with what the server has to flush, so a quiet cluster has none to speak of. Three runs then gave 1.03, 0.92 and 1.06.
+
+The copying keeps its rule of resting 31 times as long as it works, since no disk's scheduler can see a place that is across a network. Resting 15 times as long made 102 and 136 MB/s in place of 60, at 1.03 and 1.19. That is too near the limit.
 
 ## Three faults that a review suspected
 

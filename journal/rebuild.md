@@ -26,8 +26,9 @@ With committed changes only, any two copies of a number agree, and a deposed lea
 
 ## What it costs
 
-An allocation waits for one more sync. Commits and takeovers did too at first. A commit now waits only if it links an extent, since a forgotten checkpoint leaves the earlier root and its log in place. A takeover does not wait, since its owner
-writes only to what it then allocates. The simulation's drain, whose writes may take 15 ms, had been failing 7 runs in 60. With four appends in flight for each replica it failed 4 in 300, and without the takeover's wait **1 in 400, which is not yet none**.
+An allocation waits for one more sync. Commits and takeovers did too at first. A commit now waits only if it links an extent, since a forgotten checkpoint leaves the earlier root and its log in place. A takeover waits only if it
+has extents to seal, which one after a move or a split has not. The simulation's drain, whose writes may take 15 ms, had been failing 7 runs in 60. With four appends in flight for each replica it failed 4 in 300, and without the takeover's wait 1 in 400.
+That last one was no fault of the mirror's. The range that left last put its new log on the node that was about to stop, and a write then waited for a second allocation. New extents now avoid a server while it is drained, and 2,100 runs passed.
 
 Five nodes on one machine of 32 cores ran `depots` at about 70,000 requests/s, with the mirror and with it switched off. The figures are gaps in milliseconds.
 
@@ -55,6 +56,9 @@ The mirror is on in nearly all tests of the layers above, and those found more t
   the managers' second of patience ran out. So what a late replica syncs now counts, and it stays for as long as a change waits for it.
 - **The quorum shrank with the replicas.** It was all but one of those that had not failed. When the coordinators were lost in the middle of random storms, 2 of about 275 seeds ended with a gap in the mirror. In the one that we traced, one node was back first after a power
   cut to all, took some changes alone, and later got an old disk. The quorum now follows the racks that are up, and is never one. With one rack up the managers do not wait, and the changes stay queued. Those two seeds then passed.
+- **For a while no takeover waited,** on the argument that its owner writes only to what it then allocates. A review saw that the owner allocates while the old lease runs out, which is *before* the seal. The seal then had up to
+  a quarter of a second to reach the mirror. A rebuild within it could seal the old log at a greater length, and replay a record that was never acknowledged in place of the new owner's of the same number
+  (`TestARebuildKeepsASealThatAnOwnerHasBeenToldOf`). The same review found nothing wrong with the appends in flight: a replica's position advances only in their order, and any failure ends it.
 - Four of the client's stories need all disks to be equally busy, which the mirror's appends upset. They run without it.
 
 With the wait for the mirror taken out, six of its own tests fail, but the simulation's rebuilds do not: the mirror is then behind by only a moment, which a random loss seldom hits.

@@ -52,6 +52,20 @@ The price is that a cluster over nine tenths full stays at two copies until the 
 A node below half of its share is filled to nine tenths, from nodes that stay fuller than it. The first draft began and
 stopped at three quarters. We widened that, without measuring, because owners keep their own tables and so are uneven by design.
 
+## Room, and the time left
+
+Both had passed their tests in virtual time, and both were wrong on real processes. `TestRepairLeavesRoomWhenManyNodesVanishAndThenKnowsItsTime` kills two nodes of five, whose disks have about 350 MiB.
+
+**Repair left room for 267 KiB,** where it should have stopped a tenth short of each disk's reserve. It went by the last heartbeat, and so counted neither the copies in flight nor those that had ended since. Counting both leaves 20 to 42 MiB.
+
+**Eight seconds of copying were put at 194 hours.** The rate counted a copy when it ended, and the first to end are empty logs.
+
+| the rate is of | the worst estimate, and what it then took |
+| --- | --- |
+| copies that have ended, once those outweigh the ones in flight | 42 s for 6 s, in three runs |
+| likewise, over the last quarter of the time so far | 4 min for 10 s, in five: large copies end in waves |
+| **the bytes that nodes have fetched, which their heartbeats report** | within five times and 10 s, in five runs; in samples of those, 8 s for 3 |
+
 ## What random faults found
 
 `TestAcknowledgedBytesSurviveRandomFaults` kills nodes, cuts links one way, swaps in old disks and ends terms. Run with

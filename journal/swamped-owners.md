@@ -56,6 +56,20 @@ it was about 40 a second later.
 
 Owners that really limp are relieved as before. At 10,000 requests/s, one run each, the p99 from 3 s on was 1.57 times what it had been for one that ran half of the time, 1.12 with a delay, 1.15 with loss and 1.35 with a narrow link.
 
+## Where the parts go
+
+That test of small writes failed about 1 run in 80. The first split is planned before the overload is known, for three servers, and ends 7 s later. Each of the three was then overloaded in turn, and throttled its ranges for seconds to split them again.
+The parts of such a split are now placed when it is committed. The figures are how many links' worth the cluster carries from 15 to 20 s; the test wants 0.5.
+
+| placed | runs | least | median |
+| --- | --- | --- | --- |
+| as planned | 16 | 0.7 | 1.7 |
+| again, by the limit that is known by then | 16 | 0.8 | 2.6 |
+| likewise, and none on the overloaded owner | 24 | 0.6 | 1.6 |
+| **likewise, as if the range drew ten servers' shares** | 24 | 1.9 | 3.3 |
+
+We first blamed the parts that stayed with the owner. But what an overloaded range is seen to draw is only what its owner could take, so it says nothing of how many servers are needed. This has run only in virtual time.
+
 ## Not solved
 
 - **A narrow link is used badly.** Nothing bounds the bytes in flight by what the link carries, so its queue is seconds long, appends are hedged and tables are begun again. The import above made about 3 MB/s, where
