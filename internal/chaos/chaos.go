@@ -13,6 +13,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,8 +25,7 @@ import (
 	"strake/internal/frontend/auth"
 	"strake/internal/object/account"
 	"strake/internal/object/blob"
-	"strake/internal/partition"
-	"strake/internal/rpc"
+	"strake/internal/stream"
 	"strake/internal/wait"
 )
 
@@ -35,7 +35,6 @@ const (
 	prepareTimeout  = 5 * time.Minute
 	readBackTimeout = 3 * time.Minute
 	searchTimeout   = time.Minute
-	mapInterval     = 500 * time.Millisecond
 	reshapeRest     = time.Second
 )
 
@@ -71,7 +70,8 @@ type Run struct {
 	load       *load.Load
 	stop       context.CancelFunc
 	background sync.WaitGroup
-	troubles   []string // Why the cluster did not mend.
+	starts     atomic.Pointer[[][]byte] // Of the ranges, when they were last seen.
+	troubles   []string                 // Why the cluster did not mend.
 }
 
 // Begin creates what the load needs, and starts it. The caller must call Finish.
@@ -88,6 +88,7 @@ func Begin(ctx context.Context, options Options) (*Run, error) {
 	r.background.Go(func() { r.load.Run(ctx) })
 	if options.Admin != nil {
 		r.background.Go(func() { r.watchRanges(ctx) })
+		r.background.Go(func() { r.probeRanges(ctx) })
 	}
 	if slices.Contains(options.Faults, nemesis.Reshape) {
 		r.background.Go(func() { r.Nemesis.Reshape(ctx, options.Seed, reshapeRest) })
@@ -119,7 +120,7 @@ func (r *Run) prepare(ctx context.Context) (err error) {
 	}
 	if len(o.Faults) > 0 {
 		r.Nemesis, err = nemesis.New(nemesis.Config{Admin: o.Admin, Recorder: r.Recorder, Log: o.Log, BusyKeys: r.load.BusyKeys(), NodeAttributes: o.NodeAttributes})
-		if err != nil {
+		if err := cmp.Or(err, checkRacks(o.Admin.Cluster, o.Faults)); err != nil {
 			return err
 		}
 	}
@@ -130,6 +131,17 @@ func (r *Run) prepare(ctx context.Context) (err error) {
 	}
 	if err := o.Admin.Scatter(ctx, o.Admin.Cluster.Account, r.load.Boundaries(o.Ranges)); err != nil {
 		return fmt.Errorf("spreading the keys over ranges: %w", err)
+	}
+	return nil
+}
+
+func checkRacks(cluster *admin.Cluster, faults []nemesis.Kind) error {
+	racks := map[string]bool{}
+	for _, n := range cluster.With(admin.Extent) {
+		racks[n.Rack] = true
+	}
+	if len(racks) <= stream.Replicas && slices.Contains(faults, nemesis.LoseRack) {
+		return fmt.Errorf("lose-rack waits for a repair that %d racks cannot make; use a cluster of four, or name the other --faults", len(racks))
 	}
 	return nil
 }
@@ -147,24 +159,6 @@ func (r *Run) protect(ctx context.Context) error {
 		return err
 	}
 	return wait.Sleep(ctx, auth.SpreadTime)
-}
-
-// watchRanges records the range map whenever it is seen to have changed.
-func (r *Run) watchRanges(ctx context.Context) {
-	var last []history.Range
-	for rest := mapInterval; wait.Sleep(ctx, rest) == nil; {
-		asking, cancel := context.WithTimeout(ctx, check.MaxGap)
-		status, err := partition.Status.Call(asking, r.options.Admin.Leader, rpc.None{})
-		cancel()
-		var ranges []history.Range
-		for _, described := range admin.DescribeRanges(status.Ranges) {
-			ranges = append(ranges, history.Range{ID: described.ID, Start: described.Start, End: described.End, Owner: described.Owner, Epoch: described.Epoch})
-		}
-		if err == nil && (last == nil || !slices.Equal(ranges, last)) {
-			r.Recorder.Map(history.RangeMap{At: r.Recorder.Now(), Ranges: ranges})
-			last, rest = ranges, mapInterval+time.Duration(len(ranges))*time.Millisecond
-		}
-	}
 }
 
 // Play injects a round of faults, and reports whether the cluster then mended.

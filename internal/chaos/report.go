@@ -41,7 +41,9 @@ type Gap struct {
 func summarize(h *history.History) *Report {
 	r := &Report{Passed: true, Attempts: map[history.Outcome]int{}, Faults: map[string]int{}}
 	for _, op := range h.Ops {
-		r.Attempts[op.Outcome]++
+		if op.Family != history.Ranges {
+			r.Attempts[op.Outcome]++
+		}
 	}
 	faults := slices.DeleteFunc(slices.Clone(h.Faults), func(f history.Fault) bool { return f.Frozen || f.Outage })
 	for _, f := range faults {

@@ -43,3 +43,10 @@ func TestChaosCommandOnlyWatchesOtherClusters(t *testing.T) {
 	runChaos(t, append(watch, "--dir", c.Dir)...)
 	runChaos(t, append(watch, "--connection-string", c.ConnectionStringVia(c.With(admin.Frontend)[1]), "--ca-file", c.CAFile)...)
 }
+
+func TestChaosCommandWillNotLoseOneOfThreeRacks(t *testing.T) {
+	c := startCluster(t, 3)
+	if _, err := c.Run("chaos", "--out", t.TempDir()); err == nil || !strings.Contains(err.Error(), "lose-rack waits for a repair") {
+		t.Errorf("asked for every fault, it said %v", err)
+	}
+}

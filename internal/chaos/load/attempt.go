@@ -47,7 +47,7 @@ type exchangeKey struct{}
 func exchangeOf(ctx context.Context) *exchange { return ctx.Value(exchangeKey{}).(*exchange) }
 
 // witness stands between the SDK and the network.
-type witness struct{ client *http.Client }
+type witness struct{ connections *connections }
 
 // A batch is answered with 202 even if it fails.
 var failedBatch = regexp.MustCompile(`(?s)HTTP/1\.1 ([45]\d\d) .*"code":"(\w+)"`)
@@ -56,7 +56,7 @@ func (w witness) Do(r *http.Request) (*http.Response, error) {
 	e := exchangeOf(r.Context())
 	ctx, cancel := context.WithTimeout(r.Context(), e.timeout)
 	defer cancel()
-	response, err := w.client.Do(r.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+	response, err := w.connections.clientFor(r).Do(r.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(httptrace.GotConnInfo) { e.connected.Store(true) },
 		WroteRequest: func(wrote httptrace.WroteRequestInfo) {
 			if wrote.Err == nil {

@@ -13,7 +13,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	mathrand "math/rand/v2"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -56,7 +55,7 @@ type Config struct {
 type Load struct {
 	Config
 	prefix    string // Of every name, so that runs can share a cluster.
-	http      *http.Client
+	http      *connections
 	frontends []*frontend
 	workloads []*workload
 	lastValue atomic.Uint64
@@ -86,9 +85,7 @@ func New(config Config) (*Load, error) {
 	run := make([]byte, 4)
 	rand.Read(run)
 	l := &Load{Config: config, prefix: "chaos" + hex.EncodeToString(run)}
-	l.http = &http.Client{Transport: &http.Transport{
-		TLSClientConfig: config.TLS, MaxIdleConnsPerHost: 64, IdleConnTimeout: 30 * time.Second, DisableCompression: true,
-	}}
+	l.http = newConnections(config.TLS)
 	for _, described := range config.Frontends {
 		f, err := connect(described, witness{l.http})
 		if err != nil {
@@ -101,7 +98,7 @@ func New(config Config) (*Load, error) {
 }
 
 // Close ends the load's connections.
-func (l *Load) Close() { l.http.CloseIdleConnections() }
+func (l *Load) Close() { l.http.close() }
 
 func slotName(slot int) string { return fmt.Sprintf("%05d", slot) }
 

@@ -124,6 +124,14 @@ func (c *Catalog) finishDelete(ctx context.Context, account string, a answer) er
 	return err
 }
 
+// Touch has the range of a key log a write that changes nothing, to show that it can.
+func Touch(ctx context.Context, executor partition.Executor, key []byte) error {
+	const scope, keep = "$touch", true // A floor of 0 admits every request.
+	args := wire.AppendBool(wire.AppendBytes(wire.AppendUint(wire.AppendBytes(nil, scope), 0), scope), keep)
+	_, err := executor.Execute(ctx, evict, partition.Request{Key: key, Args: args})
+	return err
+}
+
 // ResumeDeletes finishes the deletes in an account that were begun and then left.
 func (c *Catalog) ResumeDeletes(ctx context.Context, account string) error {
 	names, err := c.executor.Execute(ctx, listDeleted, partition.Request{Key: c.service.entryKey(account, "")})
