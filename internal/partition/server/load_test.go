@@ -18,6 +18,9 @@ func TestLongKeysGiveShortSamples(t *testing.T) {
 		last = fmt.Appendf(nil, "%04d", i)
 		meter.charge(append(last, bytes.Repeat([]byte("z"), 30_000)...), usage{}, 0)
 	}
+	if covered := (usage{scan: &cursor{end: bytes.Repeat([]byte("z"), 30_000)}}).scanned(last); len(covered.End) > maxSampleBytes {
+		t.Errorf("a scan is said to end at a key of %d bytes", len(covered.End))
+	}
 	var report partition.RangeReport
 	meter.fill(&report, time.Second, true)
 	total := 0
