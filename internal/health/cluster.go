@@ -37,16 +37,17 @@ type node struct {
 	member coordinator.Member
 	record
 	evidence
-	heardAt        time.Time // Zero if it has never reported.
-	backlog        time.Duration
-	overloaded     bool
-	typical        time.Duration
-	bytesPerSecond int64
-	silentSince    time.Time                  // Zero unless callers in enough racks find it silent.
-	wasSuspected   bool                       // Of limping, when it was last judged.
-	falseAlarmAt   [Unreachable + 1]time.Time // When each trouble last ended by itself.
-	overdue        bool                       // See Verdict.Overdue.
-	place          int                        // In the ring, or -1.
+	heardAt         time.Time // Zero if it has never reported.
+	backlog         time.Duration
+	overloaded      bool
+	typical         time.Duration
+	bytesPerSecond  int64
+	latestPerSecond int64
+	silentSince     time.Time                  // Zero unless callers in enough racks find it silent.
+	wasSuspected    bool                       // Of limping, when it was last judged.
+	falseAlarmAt    [Unreachable + 1]time.Time // When each trouble last ended by itself.
+	overdue         bool                       // See Verdict.Overdue.
+	place           int                        // In the ring, or -1.
 }
 
 func newCluster() *cluster { return &cluster{nodes: map[string]*node{}, testSpacing: 1} }
@@ -79,7 +80,7 @@ func (c *cluster) hear(r report, now time.Time) {
 		c.set(from, record{state: Recovering, since: now, failures: r.Standing.Failures, seen: "it failed under the last leader"})
 	}
 	from.member, from.heardAt, from.backlog, from.typical = r.From, now, r.Backlog, r.Typical
-	from.bytesPerSecond, from.overloaded = r.BytesPerSecond, r.Overloaded
+	from.bytesPerSecond, from.latestPerSecond, from.overloaded = r.BytesPerSecond, r.LatestPerSecond, r.Overloaded
 	probed, answering, isolated := c.survey(r.Findings, now)
 	if !isolated {
 		from.isolatedSince = time.Time{}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -385,6 +386,40 @@ func TestANarrowLinkIsToldFromABusyOne(t *testing.T) {
 			}
 			w.await(want, 0)
 		})
+	}
+}
+
+// Its traffic of a second ago does not show that its link is full now.
+func TestTheBusiestNodeIsSoonFoundOutWhenItsLinkNarrows(t *testing.T) {
+	for phase := range 2 * intervalsPerReport {
+		simulate(t, func(w *world) {
+			for range 2*intervalsPerReport + phase {
+				w.monitors[victim].Peer("n5").link.Send(rpc.Method{ID: 1, Lane: rpc.Bulk}, nil, make([]byte, 8<<20), func(rpc.Reply, error) {})
+				time.Sleep(interval)
+			}
+			w.slowTransfers(3 * time.Second)
+			for _, caller := range w.monitors {
+				caller.Peer(victim).Doubt()
+			}
+			w.await(Limping, 2500*time.Millisecond) // Its callers are to feel nothing after 3 s.
+		})
+	}
+}
+
+func TestANodeThatFallsSilentAgainAndAgainIsLimping(t *testing.T) {
+	for between, want := range map[time.Duration][]State{
+		time.Second:   {Recovering, Recovering, Limping, Limping},
+		2 * trialTime: {Recovering, Recovering, Recovering, Recovering},
+	} {
+		var r record
+		var got []State
+		for now := time.Now(); len(got) < len(want); now = now.Add(between) {
+			r = r.advance(charge{state: Unreachable}, Healthy, true, now).advance(charge{}, Healthy, true, now)
+			got = append(got, r.state)
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("after silences %v apart it is %v", between, got)
+		}
 	}
 }
 

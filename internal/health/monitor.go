@@ -54,10 +54,10 @@ type Monitor struct {
 	watches []*watch
 	slow    map[*Peer][]slowness // Not yet reported.
 
-	typical                 time.Duration // See report.Typical.
-	traffic, bytesPerSecond int64
-	standing                standing
-	advisedAt               time.Duration
+	typical                                  time.Duration // See report.Typical.
+	traffic, bytesPerSecond, latestPerSecond int64
+	standing                                 standing
+	advisedAt                                time.Duration
 }
 
 // NewMonitor makes a monitor.
@@ -171,11 +171,14 @@ func (m *Monitor) endInterval() (eventful bool) {
 	}
 	// Each interval adds its bytes and lets the same share of the rate go, so a steady rate is kept.
 	traffic := m.config.Endpoint.Traffic()
+	m.latestPerSecond = (traffic - m.traffic) * int64(time.Second/interval)
 	m.traffic, m.bytesPerSecond = traffic, m.bytesPerSecond+traffic-m.traffic-m.bytesPerSecond/int64(time.Second/interval)
 	for kind := range Kind(kindCount) {
 		m.compareLocked(kind, now)
 	}
-	return len(m.slow) > 0 || len(m.watches) == 0 || slices.ContainsFunc(m.watches, func(w *watch) bool { return w.reach >= silent || w.reported >= silent })
+	return len(m.slow) > 0 || len(m.watches) == 0 || slices.ContainsFunc(m.watches, func(w *watch) bool {
+		return w.reach >= silent || w.reported >= silent || w.peer.isDoubted(now) // The answer may ask for tests.
+	})
 }
 
 func (m *Monitor) compareLocked(kind Kind, now time.Duration) {

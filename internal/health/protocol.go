@@ -25,13 +25,14 @@ var (
 
 // report is what one process has lately seen of others.
 type report struct {
-	From           coordinator.Member
-	Standing       standing // As it was last told, so that a new judge does not forgive it.
-	Backlog        time.Duration
-	Overloaded     bool          // It has often had no processor to spare in the last few seconds, whatever its backlog.
-	Typical        time.Duration // Its probes' mean in the last interval, for the median peer.
-	BytesPerSecond int64         // Its traffic with other nodes, over about a second.
-	Findings       []finding
+	From            coordinator.Member
+	Standing        standing // As it was last told, so that a new judge does not forgive it.
+	Backlog         time.Duration
+	Overloaded      bool          // It has often had no processor to spare in the last few seconds, whatever its backlog.
+	Typical         time.Duration // Its probes' mean in the last interval, for the median peer.
+	BytesPerSecond  int64         // Its traffic with other nodes, over about a second.
+	LatestPerSecond int64         // The same, in the last interval alone.
+	Findings        []finding
 }
 
 // finding is what a caller has seen of one peer.

@@ -13,6 +13,10 @@ const (
 	// trialTime is how long a node must pass tests of its bandwidth, to stop limping and again to end
 	// its probation. A narrow link looks sound as soon as the load has been taken off it.
 	trialTime = 3 * time.Second
+
+	// A node that is unreachable again within trialTime, this often in a row, is limping in between.
+	// So is one behind a link that fills whenever the node is used.
+	relapsesToLimp = 2
 )
 
 // record is a node's history in the judge's eyes.
@@ -21,6 +25,7 @@ type record struct {
 	since    time.Time
 	seen     string
 	failures int
+	relapses int
 	limped   bool // It was limping when it became unreachable.
 }
 
@@ -56,8 +61,11 @@ func (r record) condemn(c charge, now time.Time) record {
 	if r.state == Healthy || r.state == Recovering && now.Sub(r.since) > findingLife {
 		r.failures++
 	}
-	r.limped = r.state == Limping
-	if !r.limped { // What made it limp says more than a spell of silence does.
+	if r.relapses++; r.state != Recovering || now.Sub(r.since) >= trialTime {
+		r.relapses = 0
+	}
+	r.limped = r.state == Limping || r.relapses >= relapsesToLimp
+	if r.state != Limping { // What made it limp says more than a spell of silence does.
 		r.seen = c.seen
 	}
 	return r.enter(c.state, now)

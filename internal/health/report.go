@@ -31,7 +31,8 @@ func (m *Monitor) takeReport() report {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r := report{
-		From: m.config.Self, Standing: m.standing, Typical: m.typical, Backlog: m.backlog.Load().peak, BytesPerSecond: m.bytesPerSecond,
+		From: m.config.Self, Standing: m.standing, Typical: m.typical, Backlog: m.backlog.Load().peak,
+		BytesPerSecond: m.bytesPerSecond, LatestPerSecond: m.latestPerSecond,
 		Overloaded: bits.OnesCount16(uint16(m.overloads.Load())) >= slowIntervals-1, // Sooner than it could be found slow.
 	}
 	reaches := map[*Peer]reach{}

@@ -84,8 +84,9 @@ func (n *node) transferPeriod(now time.Time) uint8 {
 }
 
 // isBusy reports whether a node's link carries so much that a slow transfer would say nothing against it.
+// It must still be carrying that, or the busiest node would be the last to be found out when its link narrows.
 func (c *cluster) isBusy(n *node) bool {
-	return n.bytesPerSecond > max(minBusyBytesPerSecond, c.mostBytesPerSecond/2)
+	return min(n.bytesPerSecond, n.latestPerSecond) > max(minBusyBytesPerSecond, c.mostBytesPerSecond/2)
 }
 
 // spaceTests keeps what testsFor goes by up to date.
