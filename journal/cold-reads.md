@@ -1,6 +1,7 @@
 # Reading rows that are not cached
 
-**A full cache takes a block only at its second miss. Blocks that it does not take pass through reused buffers, and a scan's first read covers a page of rows.**
+**A full cache takes a block only at its second miss. Blocks that it does not take pass through reused buffers, and a scan's first read covers a page of rows.
+Reads that the disks have no room for wait at their owner, before they choose a replica.**
 
 ## The problem
 
@@ -45,3 +46,26 @@ retries do in gRPC, with a thousand saved up for a replica that stalls.
 
 That did not reach the target. At 080ea87, offered four fifths of a disk that gave 105,000 reads a second, 7.9 million rows did 73,400 of 84,000/s, at 1.8 times the CPU of cached ones. A request made 0.85 reads,
 but they are of two pages or more, and the disk took 65 MB/s of writes meanwhile. With half as many rows and no compaction left to do, four fifths of another disk had held a p99 of 3.6 ms for the 5 s before we began to trace it.
+
+## An overload that still fed itself
+
+We then kept one set of 4 million rows, on three nodes of 256 MiB, and restarted each build on it, with the whole rate offered at once. That disk gave 127,000 reads of 4 KiB a second, 99,000 of 8 and 73,000 of 12. Ours average 9.
+One run of 8 s for each figure, on a 32-core machine:
+
+| | 65,000/s offered: p99, CPU µs | far more offered: completed | hedged reads a second |
+| --- | --- | --- | --- |
+| 7a8f567 | 918 ms, 311 | 61,700/s | 3,060 |
+| reads that the disk has no room for wait in order, and not for a thread (38635dc) | 1,180 ms, 298 | 53,800 | 3,100 |
+| and none goes through the page cache | 1,147 ms, 322 | 61,400 | 2,740 |
+| and no read is hedged | 13.8 ms, 253 | 70,600 | 0 |
+| hedges again, but a replica is ejected only if the hedge overtakes it | 385 ms, 316 | 65,100 | 2,440 |
+| **and an owner has only 192 reads in flight (4a283f5)** | 13.1 ms, 263 | 62,500, and 78,200 in a second run | 70 to 210 |
+
+**We had blamed the threads, and it was the ejections.** The budget bounded the hedges, but each one still sent all of a node's reads elsewhere for a second. That cost a hop, made the next disk's queue the long one, and so justified the next ejection.
+A replica cannot be judged by a wait that its caller's own backlog makes. With that backlog kept at the owner, a disk that is merely busy answers in 10 ms, and one that has stalled is still left after 20.
+
+The 78,200 made 86,700 reads a second, which is about all that the disk gives at that size. A request makes 1.08 of them and not 0.85, because compaction yields the disk and a range then has ten runs, each of which a scan must read.
+Blocks that are aligned to pages would save a fifth of the disk's time, and waste a tenth of the bytes written, which limit the main job. We did not build them.
+
+The heap showed another fault. Each pooled response kept the largest buffer that it had ever needed, so after a few scans every waiting request held 26 KiB. It now keeps 16 at most.
+The nodes still take 1,300 to 1,500 MiB of their 768 while 4,096 clients wait on them, where it was 1,700.

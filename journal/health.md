@@ -77,6 +77,16 @@ Writers lose nothing by the wait, since they avoid a late replica by themselves.
 charged with slowness while most nodes have no processor to spare. A third run, at c50bf9b, had no verdict at all. The first had moved no range either, so one run shows little.
 The faults above were measured before this rule.
 
+**A saturated machine is not 90% busy.** Ten minutes at saturation later caused 23 failovers, where there had been none. The rule above had stopped applying: once idle threads were [fewer](capacity.md#any-number-of-processors-8a5c4bd),
+a saturated machine was 78 to 86% busy, with twice as many threads ready to run as it had cores. Each false verdict was of a mean of 11 to 15 ms against the peers' 2, which is also what a node that runs half of the time shows.
+
+| option | | |
+| --- | --- | --- |
+| call a machine full from 80% | Five nodes within the targets reach 78%, and 83 just after a failover. A full machine also lengthens the silence that is allowed, so the gaps would pay. | not built |
+| go by the kernel's pressure, or its count of threads that are ready | Saturation had 45 to 55% and 60 to 80; 100,000 requests/s up to 35% and 50. Neither knows that a process is confined to some of the cores. | not built |
+| ask that a pause be four times the longest that a typical peer has lately had | That was 13 to 48 ms at saturation, and 2 beside a real limp, so it tells them apart. But one hiccup of the whole cluster would hide a limp for 8 s. | dropped unrun |
+| **believe only a lasting limp where three nodes have been suspected, and have recovered, within 10 s** | At saturation nearly every node takes its turn. It is the rule that silence already had, and costs a real limp 1.25 s more, only in such a cluster. | de9effd |
+
 **A dial is not a delay.** At 240 nodes with TLS, routers that doubted a new owner all dialled it, and took their own handshakes for its silence. See 40c3cab.
 
 ## Not solved
