@@ -4,6 +4,9 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"strake/test/must"
 )
@@ -20,5 +23,32 @@ func TestABlockingCallGivesTheSameWithAPlainRuntime(t *testing.T) {
 		if _, err := Block(syscall.SYS_FSYNC, ^uintptr(0), 0, 0, 0); err != syscall.EBADF {
 			t.Errorf("plain %t: a sync of no file gave %v", plain, err)
 		}
+	}
+}
+
+func TestOnlyCallsThatDoNotSleepKeepTheirProcessor(t *testing.T) {
+	time.Sleep(time.Millisecond) // A thread that has never slept cannot tell.
+	timer := uintptr(must.Get(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)))
+	defer unix.Close(int(timer))
+	keepsAfter := func(wait time.Duration) bool {
+		for range 100 {
+			if err := unix.TimerfdSettime(int(timer), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(wait))}, nil); err != nil {
+				t.Fatal(err)
+			}
+			if wait < quickCall/10 {
+				time.Sleep(time.Millisecond) // It has rung by then.
+			}
+			must.Get(BlockOn(syscall.SYS_READ, timer, make([]byte, 8), 8, 0))
+			if streakOf(syscall.SYS_READ, timer).Load() >= minQuickStreak {
+				return true
+			}
+		}
+		return false
+	}
+	if !keepsAfter(time.Nanosecond) {
+		t.Error("calls that return at once give up their processor")
+	}
+	if keepsAfter(quickCall * 3 / 4) {
+		t.Error("calls that sleep keep their processor")
 	}
 }
