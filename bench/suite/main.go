@@ -32,6 +32,7 @@ type settings struct {
 	depots                 int
 	rest, warmup, duration time.Duration
 	faultDuration          time.Duration
+	calmDuration           time.Duration
 	churnDuration          time.Duration
 	saturationDuration     time.Duration
 	churnRows, coldRows    int
@@ -70,6 +71,7 @@ func main() {
 	flag.DurationVar(&s.warmup, "warmup", 15*time.Second, "load before anything is timed")
 	flag.DurationVar(&s.duration, "duration", time.Minute, "how long a rate or a surge is timed")
 	flag.DurationVar(&s.faultDuration, "fault-duration", 15*time.Second, "how long the load goes on after a fault; three times this after a rack's")
+	flag.DurationVar(&s.calmDuration, "calm-duration", 15*time.Second, "how long the throttling sections time the load before and after an overload")
 	flag.DurationVar(&s.churnDuration, "churn-duration", 20*time.Minute, "how long the churn lasts")
 	flag.IntVar(&s.churnRows, "churn-rows", 5_000_000, "how many rows of 1 KiB it churns")
 	flag.DurationVar(&s.saturationDuration, "saturation-duration", 10*time.Minute, "how long the cluster is kept saturated")

@@ -22,7 +22,6 @@ import (
 const (
 	hotKeyClients    = 4000
 	overloadDuration = 30 * time.Second
-	calmDuration     = 15 * time.Second
 	recoverySeconds  = 2
 
 	floodPreparation = 4 * time.Second
@@ -40,7 +39,7 @@ func overload(times int) func(*trial) error {
 		if err != nil {
 			return err
 		}
-		length := min(t.duration, calmDuration)
+		length := min(t.duration, t.calmDuration)
 		best := g.Measure(bench.Plan{Warmup: t.warmup, Duration: length})
 		capacity := int(best.Summary.Rate)
 		t.say("512 clients: %s", figures(best))
@@ -112,7 +111,7 @@ func hotKey(t *trial) error {
 	if err != nil {
 		return err
 	}
-	length := min(t.duration, calmDuration)
+	length := min(t.duration, t.calmDuration)
 	best := hot.Measure(bench.Plan{Warmup: t.warmup, Duration: length / 3})
 	t.say("the key alone, 512 clients: %.0f/s, %d retries", best.Summary.Rate, best.Retries)
 	plan := bench.Plan{Rate: int(best.Summary.Rate / 10), Warmup: changeInterval * time.Second, Duration: length}
