@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"context"
 	"io"
 	"slices"
 	"strings"
@@ -72,10 +73,7 @@ func (s *Connections) Admit(closer io.Closer) *Connection {
 			return c
 		}
 		s.crowded.Add(1)
-		select {
-		case <-s.left:
-		case <-time.After(sweepInterval):
-		}
+		wait.Within(context.Background(), s.left, sweepInterval)
 		s.crowded.Add(-1)
 	}
 }

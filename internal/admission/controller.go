@@ -10,16 +10,16 @@ import (
 )
 
 const (
-	// Whenever a processor runs out of work it is given up to a round of more. That bounds the run queue
-	// in which heartbeats and appends wait, and it is the batch over which the system calls and syncs of
-	// a busy process are shared. The round ends early when one flow has had a quantum, so that the
-	// neighbours of a hot key wait for little of it. All long-running work counts as one flow for that.
+	// Each time Go's run queue has turned over, it is given up to a round of more work, or half that while
+	// requests are being shed. That bounds the wait of heartbeats and appends, and it is the batch over which the
+	// system calls and syncs of a busy process are shared. The round ends early when one flow has had a quantum,
+	// so that the neighbours of a hot key wait for little of it. All long-running work counts as one flow for that.
 	round   = 5 * time.Millisecond
 	quantum = 500 * time.Microsecond
-	maxDebt = int64(round) / 2
+	maxDebt = int64(round) / 4
 
-	// A processor has run out of work if yielding it takes less than idleYield. One that is kept busy
-	// by work that never asks for admission counts as idle after maxYields, so that nothing starves.
+	// If that leaves work waiting, the next round waits for a yield that takes less than idleYield, or for maxYields.
+	// It must not always do so: a process with little to run spends the spare time on smaller batches, and seldom idles.
 	idleYield = 20 * time.Microsecond
 	maxYields = 4
 )
@@ -40,14 +40,13 @@ type Controller struct {
 	backlogged  [Bulk]atomic.Bool     // Work of this class or a more urgent one is waiting, and must not be overtaken.
 	extra       [Classes]atomic.Int64 // See grantExtra.
 	dispatching atomic.Bool
-	verdicts    sync.Pool
+	behind      atomic.Bool // The last round left work waiting.
+	ledger      ledger
 
 	mu       sync.Mutex
 	queue    Queue[Waiter]
 	shedders [Bulk]shedder
 	spent    map[uint64]int64 // By each flow, in this round.
-	ledger   ledger
-	pools    []*Pool
 }
 
 // Waiter is work that waits without a goroutine.
@@ -58,9 +57,8 @@ type Waiter interface {
 
 // New returns the controller for a process.
 func New() *Controller {
-	c := &Controller{burst: int64(round) * int64(runtime.GOMAXPROCS(0)), spent: map[uint64]int64{}}
+	c := &Controller{burst: int64(round) * int64(runtime.GOMAXPROCS(0)), spent: map[uint64]int64{}, ledger: ledger{index: map[Stats]int{}}}
 	c.credit.Store(c.burst)
-	c.verdicts.New = func() any { return make(verdict, 1) }
 	return c
 }
 
@@ -97,8 +95,7 @@ func (c *Controller) Admit(ctx context.Context, work Work) error {
 	if work.Tenant == "" && c.extra[work.Class].Add(-work.Cost) > 0 {
 		return ctx.Err()
 	}
-	verdict := c.verdicts.Get().(verdict)
-	defer c.verdicts.Put(verdict)
+	verdict := make(verdict, 1)
 	c.Submit(work, verdict)
 	if err := <-verdict; err != nil {
 		return err
@@ -118,15 +115,10 @@ type verdict chan error
 func (v verdict) Admitted(err error) { v <- err }
 
 // Delay is how long the oldest small request has been waiting for a processor.
-func (c *Controller) Delay() (longest time.Duration) {
+func (c *Controller) Delay() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for class := range Bulk {
-		if e := c.queue.Oldest(class); e != nil {
-			longest = max(longest, time.Since(e.Since))
-		}
-	}
-	return longest
+	return max(c.queue.Waited(Command, time.Now()), c.queue.Waited(Request, time.Now()))
 }
 
 func (c *Controller) noteBacklog() {
@@ -140,27 +132,21 @@ func (c *Controller) wake() {
 	}
 }
 
-// dispatch runs for as long as work waits or credit is wanting.
+// dispatch runs for as long as work waits or credit is wanting. A goroutine that yields goes behind all
+// those that are ready to run. Go now and then lets it go ahead of them, but not twice running.
 func (c *Controller) dispatch() {
 	var decided []decision
-	for more := true; more; {
-		awaitIdleProcessor()
+	for more := true; more; clear(decided) {
+		runtime.Gosched()
+		for range maxYields {
+			start := time.Now()
+			if runtime.Gosched(); !c.behind.Load() || time.Since(start) < idleYield {
+				break
+			}
+		}
 		decided, more = c.decide(decided[:0], time.Now())
 		for _, d := range decided {
 			d.waiter.Admitted(d.err)
-		}
-		clear(decided)
-	}
-}
-
-// awaitIdleProcessor relies on a goroutine that yields going behind all those that are ready to run.
-// The first yield proves nothing: Go now and then lets such a goroutine go ahead, but not twice running.
-func awaitIdleProcessor() {
-	runtime.Gosched()
-	for range maxYields {
-		start := time.Now()
-		if runtime.Gosched(); time.Since(start) < idleYield {
-			return
 		}
 	}
 }
@@ -175,21 +161,25 @@ type decision struct {
 func (c *Controller) decide(decided []decision, now time.Time) (_ []decision, more bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	saved := c.credit.Load()
-	decided, left := c.spend(decided, int64(round)+min(0, max(saved, -maxDebt)), now)
+	saved, budget := c.credit.Load(), int64(round)
+	if now.Before(c.shedders[Request].shedding) {
+		budget /= 2
+	}
+	decided, left := c.spend(decided, budget+min(0, max(saved, -maxDebt)), now)
 	credit := min(max(saved, 0)+max(left, 0), c.burst)
 	c.credit.Store(credit)
 
 	for class := range Bulk {
-		for c.shedders[class].sheds(waitOf(c.queue.Oldest(class), now), c.queue.Len(class), now) {
+		for c.shedders[class].sheds(c.queue.Waited(class, now), c.queue.Len(class), now) {
 			decided = append(decided, c.refuse(c.queue.Oldest(class), now))
 		}
 	}
 	c.noteBacklog()
-	c.grantExtra(int64(round) - left)
+	c.grantExtra(budget - left)
+	c.behind.Store(c.queue.Next() != nil)
 
 	// Submit pushes under the lock before it wakes, so no work is left without a dispatcher.
-	more = c.queue.Next() != nil || credit < c.burst
+	more = c.behind.Load() || credit < c.burst
 	c.dispatching.Store(more)
 	return decided, more
 }
@@ -208,7 +198,7 @@ func (c *Controller) spend(decided []decision, budget int64, now time.Time) (_ [
 			return decided, budget
 		default:
 			budget, c.spent[flow] = budget-e.Cost, c.spent[flow]+e.Cost
-			c.ledger.record(&e.Work, now.Sub(e.Since), true)
+			c.ledger.record("processors", &e.Work, now.Sub(e.Since), nil)
 			decided = append(decided, decision{waiter: c.queue.Take(e)})
 		}
 	}
@@ -228,13 +218,6 @@ func (c *Controller) grantExtra(spent int64) {
 }
 
 func (c *Controller) refuse(e *Entry[Waiter], now time.Time) decision {
-	c.ledger.record(&e.Work, now.Sub(e.Since), false)
+	c.ledger.record("processors", &e.Work, now.Sub(e.Since), ErrOverloaded)
 	return decision{c.queue.Remove(e), ErrOverloaded}
-}
-
-func waitOf[T any](e *Entry[T], now time.Time) time.Duration {
-	if e == nil {
-		return 0
-	}
-	return now.Sub(e.Since)
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -16,17 +17,37 @@ const maxAnonymous, minTrusted = 512, 256
 // ServeHTTP is server.Serve, with TLS if there is a config. A connection is anonymous, and so may be
 // closed to make room for another, until a handler calls Trust.
 func ServeHTTP(server *http.Server, inner net.Listener, config *tls.Config) error {
-	inner = listener{netutil.LimitListener(inner, maxAnonymous+minTrusted), NewConnections(maxAnonymous, maxAnonymous)}
+	inner = netutil.LimitListener(inner, maxAnonymous+minTrusted)
 	if config != nil {
 		inner = tls.NewListener(inner, config)
 	}
+	anonymous := NewConnections(maxAnonymous, maxAnonymous)
+	var members sync.Map
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
-		if secured, ok := c.(*tls.Conn); ok {
-			c = secured.NetConn()
+		plain := c
+		if secured, ok := c.(*tls.Conn); ok { // Closing that would write to it.
+			plain = secured.NetConn()
 		}
-		return context.WithValue(ctx, connKey{}, c)
+		member := anonymous.Admit(plain)
+		members.Store(c, member)
+		return context.WithValue(ctx, memberKey{}, member)
+	}
+	server.ConnState = func(c net.Conn, state http.ConnState) {
+		if state == http.StateClosed || state == http.StateHijacked {
+			member, _ := members.LoadAndDelete(c)
+			member.(*Connection).Leave()
+		}
 	}
 	return server.Serve(inner)
+}
+
+type memberKey struct{}
+
+// Trust says that r has shown a credential, if it came by a port of ServeHTTP.
+func Trust(r *http.Request) {
+	if member, ok := r.Context().Value(memberKey{}).(*Connection); ok {
+		member.Leave()
+	}
 }
 
 // handshakeCost is a fifth of what a handshake takes, so that several fit in a round. At one a round, a busy
@@ -43,36 +64,4 @@ func (c *Controller) Handshakes(config *tls.Config, tenant string) *tls.Config {
 		}
 	}
 	return config
-}
-
-// Trust says that r has shown a credential, if it came by a port of ServeHTTP.
-func Trust(r *http.Request) {
-	if c, ok := r.Context().Value(connKey{}).(*conn); ok {
-		c.member.Leave()
-	}
-}
-
-type connKey struct{}
-
-type listener struct {
-	net.Listener
-	anonymous *Connections
-}
-
-func (l listener) Accept() (net.Conn, error) {
-	inner, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return &conn{inner, l.anonymous.Admit(inner)}, nil
-}
-
-type conn struct {
-	net.Conn
-	member *Connection
-}
-
-func (c *conn) Close() error {
-	c.member.Leave()
-	return c.Conn.Close()
 }

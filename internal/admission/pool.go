@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"strake/internal/wait"
 )
 
 // A tenant gets more only while it holds at most tenantRatio times what would be left free.
@@ -20,25 +18,21 @@ const lendingDivisor = 16
 // holds, the more it must leave free. So one that holds little always finds room beside one that takes
 // all it can, and tenants that all press hard end up with equal shares.
 type Pool struct {
-	name string
-	size int64
-	lent atomic.Int64
+	name   string
+	size   int64
+	lent   atomic.Int64
+	ledger *ledger
 
 	mu      sync.Mutex
 	free    int64
 	tenants map[string]int64
 	flows   map[uint64]int64
-	queue   Queue[chan struct{}]
-	ledger  ledger
+	queue   Queue[chan Hold]
 }
 
 // NewPool makes a pool of that size, whose counts are among the controller's Stats.
 func (c *Controller) NewPool(name string, size int64) *Pool {
-	p := &Pool{name: name, size: size, free: size, tenants: map[string]int64{}, flows: map[uint64]int64{}}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.pools = append(c.pools, p)
-	return p
+	return &Pool{name: name, size: size, ledger: &c.ledger, free: size, tenants: map[string]int64{}, flows: map[uint64]int64{}}
 }
 
 // Hold is what some work has of a Pool. The zero Hold is nothing.
@@ -60,7 +54,7 @@ func (p *Pool) TryAcquire(work Work) (Hold, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.fits(&work) || work.Flow != 0 && 2*p.flows[work.Flow] > max(0, p.free-work.Cost) {
-		p.ledger.record(&work, 0, false)
+		p.ledger.record(p.name, &work, 0, ErrOverloaded)
 		return Hold{}, ErrOverloaded
 	}
 	return p.take(&work), nil
@@ -73,22 +67,23 @@ func (p *Pool) Acquire(ctx context.Context, work Work) (Hold, error) {
 	if p.queue.Next() == nil && p.fits(&work) {
 		return p.take(&work), nil
 	}
-	granted := make(chan struct{})
+	granted := make(chan Hold, 1)
 	e := p.queue.Push(work, granted, time.Now())
 	p.grant()
 
 	p.mu.Unlock()
 	select {
-	case <-granted:
+	case hold := <-granted:
+		granted <- hold
 	case <-ctx.Done():
 	case <-work.Abandoned:
 	}
 	p.mu.Lock()
 
-	if wait.Closed(granted) {
-		return p.holdOf(&work), nil
+	if len(granted) > 0 { // Perhaps since ctx ended.
+		return <-granted, nil
 	}
-	p.ledger.record(&work, time.Since(e.Since), false)
+	p.ledger.record(p.name, &work, time.Since(e.Since), ErrOverloaded)
 	p.queue.Remove(e)
 	p.grant()
 	return Hold{}, ErrOverloaded
@@ -115,18 +110,14 @@ func (p *Pool) fits(work *Work) bool {
 // grant does not let a tenant's lesser work overtake the work whose turn it is, which would starve that.
 func (p *Pool) grant() {
 	for e := p.queue.NextIf(p.fits); e != nil; e = p.queue.NextIf(p.fits) {
-		p.take(&e.Work)
-		p.ledger.record(&e.Work, time.Since(e.Since), true)
-		close(p.queue.Take(e))
+		e.Value <- p.take(&e.Work)
+		p.ledger.record(p.name, &e.Work, time.Since(e.Since), nil)
+		p.queue.Take(e)
 	}
 }
 
-func (p *Pool) holdOf(work *Work) Hold {
-	return Hold{pool: p, tenant: work.Tenant, flow: work.Flow, amount: work.Cost}
-}
-
 func (p *Pool) take(work *Work) Hold {
-	h := p.holdOf(work)
+	h := Hold{pool: p, tenant: work.Tenant, flow: work.Flow, amount: work.Cost}
 	p.count(h, h.amount)
 	return h
 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -77,7 +78,7 @@ func TestWorkStopsWaitingWhenItsCallerLeaves(t *testing.T) {
 		if _, err := p.Acquire(t.Context(), work); err == nil || c.Admit(t.Context(), work) == nil {
 			t.Error("it was admitted")
 		}
-		if stats := c.Stats(); len(stats) != 2 || stats[1] != (Stats{Resource: "memory", Tenant: "account", Class: Bulk, Refused: 1}) {
+		if stats := c.Stats(); len(stats) != 2 || !slices.Contains(stats, Stats{Resource: "memory", Tenant: "account", Class: Bulk, Refused: 1}) {
 			t.Errorf("an operator is told %+v", stats)
 		}
 	})

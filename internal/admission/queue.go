@@ -1,7 +1,9 @@
 package admission
 
 import (
-	"container/heap"
+	"container/list"
+	"slices"
+	"sort"
 	"time"
 )
 
@@ -17,8 +19,7 @@ type Queue[T any] struct {
 	root    Entry[T]
 	nodes   map[name[T]]*Entry[T]
 	spare   []*Entry[T]
-	pushed  uint64
-	byClass [Classes]arrivals[T]
+	byClass [Classes]list.List // The entries, in the order in which they came.
 }
 
 // Entry is work that waits in a Queue. The nodes above the entries are of the same type.
@@ -27,14 +28,12 @@ type Entry[T any] struct {
 	Value T
 	Since time.Time
 
-	name         name[T]
-	index        int    // Among its parent's children.
-	order        uint64 // Of equals, the one that has waited longer goes first.
-	weight       float64
-	start, due   float64 // In its parent's virtual time.
-	now          float64 // Its own virtual time.
-	children     byDue[T]
-	older, newer *Entry[T] // In its class.
+	name       name[T]
+	weight     float64
+	start, due float64     // In its parent's virtual time.
+	now        float64     // Its own virtual time.
+	children   []*Entry[T] // By when they are due. Of equals, the one that has waited longer goes first.
+	arrival    *list.Element
 }
 
 // name identifies a node by its parent, and by what tells it from its siblings.
@@ -44,32 +43,16 @@ type name[T any] struct {
 	number uint64
 }
 
-// arrivals lists the entries of a class in the order in which they came.
-type arrivals[T any] struct {
-	oldest, newest *Entry[T]
-	count          int
-}
-
 // Push adds work. The entry is the caller's to look at or Remove until it has left the queue.
 func (q *Queue[T]) Push(work Work, value T, now time.Time) *Entry[T] {
-	parent := &q.root
-	parent = q.child(name[T]{parent: parent, number: uint64(work.Class)}, classes[work.Class].weight, work.Cost)
+	parent := q.child(name[T]{parent: &q.root, number: uint64(work.Class)}, classes[work.Class].weight, work.Cost)
 	parent = q.child(name[T]{parent: parent, tenant: work.Tenant}, 1, work.Cost)
 	parent = q.child(name[T]{parent: parent, number: work.Group}, 1, work.Cost)
 	parent = q.child(name[T]{parent: parent, number: work.Flow}, 1, work.Cost)
 
 	e := q.newNode(name[T]{parent: parent})
-	e.Work, e.Value, e.Since = work, value, now
-	heap.Push(&parent.children, e)
-
-	list := &q.byClass[work.Class]
-	if e.older = list.newest; e.older == nil {
-		list.oldest = e
-	} else {
-		e.older.newer = e
-	}
-	list.newest = e
-	list.count++
+	e.Work, e.Value, e.Since, e.arrival = work, value, now, q.byClass[work.Class].PushBack(e)
+	parent.children = append(parent.children, e)
 	return e
 }
 
@@ -79,7 +62,7 @@ func (q *Queue[T]) child(n name[T], weight float64, cost int64) *Entry[T] {
 	if node == nil {
 		node = q.newNode(n)
 		node.weight, node.start, node.due = weight, n.parent.now, n.parent.now+float64(cost)/weight
-		heap.Push(&n.parent.children, node)
+		n.parent.insert(node)
 		if q.nodes == nil {
 			q.nodes = map[name[T]]*Entry[T]{}
 		}
@@ -94,77 +77,64 @@ func (q *Queue[T]) newNode(n name[T]) (node *Entry[T]) {
 	} else {
 		node = new(Entry[T])
 	}
-	q.pushed++
-	node.name, node.order = n, q.pushed
+	node.name = n
 	return node
 }
 
 // Len is the number of entries in a class.
-func (q *Queue[T]) Len(class Class) int { return q.byClass[class].count }
+func (q *Queue[T]) Len(class Class) int { return q.byClass[class].Len() }
 
 // Oldest returns the entry of a class that has waited longest, or nil. The queue is fair, so that
 // entry belongs to whoever is asking for more than their share.
-func (q *Queue[T]) Oldest(class Class) *Entry[T] { return q.byClass[class].oldest }
+func (q *Queue[T]) Oldest(class Class) *Entry[T] {
+	if first := q.byClass[class].Front(); first != nil {
+		return first.Value.(*Entry[T])
+	}
+	return nil
+}
+
+// Waited is how long the Oldest has waited, or zero.
+func (q *Queue[T]) Waited(class Class, now time.Time) time.Duration {
+	if e := q.Oldest(class); e != nil {
+		return now.Sub(e.Since)
+	}
+	return 0
+}
 
 // Next returns the entry whose turn it is, or nil if the queue is empty.
-func (q *Queue[T]) Next() *Entry[T] {
-	if len(q.root.children) == 0 {
-		return nil
-	}
-	return q.root.first()
-}
+func (q *Queue[T]) Next() *Entry[T] { return q.NextIf(func(*Work) bool { return true }) }
 
 // NextIf is like Next, but passes over each tenant whose next entry is not eligible.
 func (q *Queue[T]) NextIf(eligible func(*Work) bool) *Entry[T] {
-	var bestClass, bestTenant *Entry[T]
 	for _, class := range q.root.children {
 		for _, tenant := range class.children {
-			sooner := bestClass == nil || class.before(bestClass) || class == bestClass && tenant.before(bestTenant)
-			if sooner && eligible(&tenant.first().Work) {
-				bestClass, bestTenant = class, tenant
+			if e := tenant.first(); eligible(&e.Work) {
+				return e
 			}
 		}
 	}
-	if bestTenant == nil {
-		return nil
-	}
-	return bestTenant.first()
+	return nil
 }
 
 // Take removes an entry that is to be served, and charges its cost to all the nodes above it.
 func (q *Queue[T]) Take(e *Entry[T]) T {
 	for node := e.name.parent; node != &q.root; node = node.name.parent {
-		parent := node.name.parent
-		parent.now = max(parent.now, node.due)
+		node.name.parent.now = max(node.name.parent.now, node.due)
 		node.start += float64(e.Cost) / node.weight
-		q.pushed++
-		node.order = q.pushed
 	}
 	return q.Remove(e)
 }
 
 // Remove takes out an entry that will not be served.
 func (q *Queue[T]) Remove(e *Entry[T]) T {
-	list, value := &q.byClass[e.Class], e.Value
-	if e.older == nil {
-		list.oldest = e.newer
-	} else {
-		e.older.newer = e.newer
-	}
-	if e.newer == nil {
-		list.newest = e.older
-	} else {
-		e.newer.older = e.older
-	}
-	list.count--
-
+	value := e.Value
+	q.byClass[e.Class].Remove(e.arrival)
 	for node := e; node != &q.root; {
 		parent := node.name.parent
-		if len(node.children) > 0 {
+		if parent.drop(node); len(node.children) > 0 {
 			node.due = node.start + float64(node.first().Cost)/node.weight
-			heap.Fix(&parent.children, node.index)
+			parent.insert(node)
 		} else {
-			heap.Remove(&parent.children, node.index)
 			delete(q.nodes, node.name)
 			*node = Entry[T]{children: node.children}
 			q.spare = append(q.spare, node)
@@ -184,27 +154,17 @@ func (e *Entry[T]) first() *Entry[T] {
 	return e
 }
 
-func (e *Entry[T]) before(other *Entry[T]) bool {
-	return e.due < other.due || e.due == other.due && e.order < other.order
+// insert and drop move few children, since those come near the end and leave near the start.
+func (e *Entry[T]) insert(child *Entry[T]) {
+	at := sort.Search(len(e.children), func(i int) bool { return e.children[i].due > child.due })
+	e.children = slices.Insert(e.children, at, child)
 }
 
-// byDue implements heap.Interface.
-type byDue[T any] []*Entry[T]
-
-func (h byDue[T]) Len() int           { return len(h) }
-func (h byDue[T]) Less(i, j int) bool { return h[i].before(h[j]) }
-
-func (h byDue[T]) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].index, h[j].index = i, j
-}
-
-func (h *byDue[T]) Push(e any) {
-	e.(*Entry[T]).index = len(*h)
-	*h = append(*h, e.(*Entry[T]))
-}
-
-func (h *byDue[T]) Pop() any {
-	*h = (*h)[:len(*h)-1]
-	return nil
+func (e *Entry[T]) drop(child *Entry[T]) {
+	if at := slices.Index(e.children, child); at < len(e.children)/2 {
+		copy(e.children[1:], e.children[:at])
+		e.children = e.children[1:]
+	} else {
+		e.children = slices.Delete(e.children, at, at+1)
+	}
 }

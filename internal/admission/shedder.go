@@ -31,14 +31,14 @@ type shedder struct {
 // sheds reports whether to refuse the oldest of backlog requests, which has waited so long.
 func (s *shedder) sheds(waited time.Duration, backlog int, now time.Time) bool {
 	switch {
-	case waited <= targetWait, backlog <= minBacklog:
+	case waited <= targetWait:
 		*s = shedder{shedding: s.shedding}
 	case s.since.IsZero():
 		s.since, s.countedAt, s.backlog = now, now, backlog
 	case now.Sub(s.countedAt) >= shedInterval:
 		s.standing, s.countedAt, s.backlog = backlog >= s.backlog, now, backlog
 	}
-	if waited > targetWait && now.Before(s.shedding) || s.standing && (waited > burstWait || now.Sub(s.since) > maxWait) {
+	if waited > targetWait && now.Before(s.shedding) || s.standing && backlog > minBacklog && (waited > burstWait || now.Sub(s.since) > maxWait) {
 		s.shedding = now.Add(shedMemory)
 		return true
 	}

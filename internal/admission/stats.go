@@ -1,62 +1,47 @@
 package admission
 
 import (
+	"slices"
 	"strings"
+	"sync"
 	"time"
 )
 
 // Stats says what one tenant's work of one class has met with at one resource, since the process
 // started. Work that was admitted at once is not counted.
 type Stats struct {
-	Resource string // "processors", or the name of a Pool.
-	Tenant   string
-	Class    Class
-
-	Waited, Refused int64
-	WaitTime        time.Duration // Of both kinds.
+	Resource, Tenant string // The resource is "processors", or the name of a Pool.
+	Class            Class
+	Waited, Refused  int64
+	WaitTime         time.Duration // Of both kinds.
 }
 
-type account struct {
-	tenant string
-	class  Class
+// ledger has the counts of a controller and of all its pools.
+type ledger struct {
+	mu    sync.Mutex
+	index map[Stats]int // By an entry with no counts.
+	all   []Stats
 }
 
-// ledger is guarded by the lock of the resource that it belongs to.
-type ledger map[account]*Stats
-
-func (l *ledger) record(work *Work, waited time.Duration, admitted bool) {
-	s := (*l)[account{work.Tenant, work.Class}]
-	if s == nil {
-		if *l == nil {
-			*l = ledger{}
-		}
-		s = &Stats{Tenant: strings.Clone(work.Tenant), Class: work.Class}
-		(*l)[account{s.Tenant, s.Class}] = s
+func (l *ledger) record(resource string, work *Work, waited time.Duration, verdict error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	key := Stats{Resource: resource, Tenant: work.Tenant, Class: work.Class}
+	i, known := l.index[key]
+	if !known {
+		key.Tenant = strings.Clone(key.Tenant)
+		i, l.index[key], l.all = len(l.all), len(l.all), append(l.all, key)
 	}
-	if s.WaitTime += waited; admitted {
-		s.Waited++
+	if l.all[i].WaitTime += waited; verdict == nil {
+		l.all[i].Waited++
 	} else {
-		s.Refused++
+		l.all[i].Refused++
 	}
 }
 
-func (l ledger) appendTo(all []Stats, resource string) []Stats {
-	for _, s := range l {
-		all = append(all, *s)
-		all[len(all)-1].Resource = resource
-	}
-	return all
-}
-
-// Stats returns the counts of the processors and of every Pool, in no order.
+// Stats returns the counts of the processors and of every Pool.
 func (c *Controller) Stats() []Stats {
-	c.mu.Lock()
-	all, pools := c.ledger.appendTo(nil, "processors"), c.pools
-	c.mu.Unlock()
-	for _, p := range pools {
-		p.mu.Lock()
-		all = p.ledger.appendTo(all, p.name)
-		p.mu.Unlock()
-	}
-	return all
+	c.ledger.mu.Lock()
+	defer c.ledger.mu.Unlock()
+	return slices.Clone(c.ledger.all)
 }

@@ -73,7 +73,7 @@ var classes = [Classes]struct {
 	Repair:     {"repair", 8},
 	Compaction: {"compaction", 4},
 	Scrub:      {"scrub", 1},
-	Refusal:    {"refusal", 4},
+	Refusal:    {"refusal", 1},
 }
 
 func (c Class) String() string { return classes[c].name }

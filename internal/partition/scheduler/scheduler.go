@@ -10,7 +10,9 @@ package scheduler
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -45,20 +47,18 @@ var (
 type Scheduler struct {
 	controller               *admission.Controller
 	commands, uploads, scans *admission.Pool
-	reservations             reservations
+	reservations             sync.Map // From a partition.Reservation to the Hold that is kept for a large request on its way.
 	workers                  workers
-	tenants                  names
 }
 
 // New makes a scheduler, each of whose pools has up to poolBytes.
 func New(controller *admission.Controller, poolBytes int64) *Scheduler {
 	poolBytes = min(poolBytes, maxPoolBytes)
 	return &Scheduler{
-		controller:   controller,
-		reservations: reservations{byID: map[partition.Reservation]reservation{}},
-		commands:     controller.NewPool("commands", poolBytes),
-		uploads:      controller.NewPool("uploads", poolBytes),
-		scans:        controller.NewPool("scans", min(poolBytes, int64(runtime.GOMAXPROCS(0)+2)*scanBytes)),
+		controller: controller,
+		commands:   controller.NewPool("commands", poolBytes),
+		uploads:    controller.NewPool("uploads", poolBytes),
+		scans:      controller.NewPool("scans", min(poolBytes, int64(runtime.GOMAXPROCS(0)+2)*scanBytes)),
 	}
 }
 
@@ -89,7 +89,7 @@ func (s *Scheduler) describe(e *partition.Envelope, size int, deadline time.Time
 	}
 	if !e.Request.Anonymous {
 		tenant, _, _ := bytes.Cut(keys.Tenant(e.Request.Key), []byte{0}) // The cluster's own keys have no slash.
-		work.Tenant = s.tenants.intern(tenant)
+		work.Tenant = string(tenant)
 	}
 	if size > partition.SmallRequestBytes {
 		work.Class = admission.Bulk
@@ -97,12 +97,34 @@ func (s *Scheduler) describe(e *partition.Envelope, size int, deadline time.Time
 	return work
 }
 
+// Reserve waits until ctx ends for the turn of a large request, which has yet to be sent. Its memory
+// is then kept for it until it comes, is cancelled, or has had the time that sending it could take.
+func (s *Scheduler) Reserve(ctx context.Context, e *partition.Envelope, bytes int) (partition.Reservation, error) {
+	hold, err := s.uploads.Acquire(ctx, s.describe(e, bytes, time.Time{}))
+	if err != nil {
+		return 0, errNoRoom
+	}
+	id := partition.Reservation(rand.Uint64() | 1)
+	s.reservations.Store(id, hold)
+	time.AfterFunc(partition.TransferTime(bytes), func() { s.Cancel(id) })
+	return id, nil
+}
+
+// Cancel frees a reservation, unless it has been used or freed already.
+func (s *Scheduler) Cancel(id partition.Reservation) { new(s.redeem(id)).Release() }
+
+func (s *Scheduler) redeem(id partition.Reservation) admission.Hold {
+	kept, _ := s.reservations.LoadAndDelete(id)
+	hold, _ := kept.(admission.Hold)
+	return hold
+}
+
 // Enter takes a request's memory. The request is here already, so it cannot wait for that.
 func (s *Scheduler) Enter(e *partition.Envelope, deadline time.Time) (t Ticket, err error) {
 	t = Ticket{scheduler: s, work: s.describe(e, e.Request.Size(), deadline)}
 	pool, refusal := s.commands, errOverloaded
 	if t.work.Class == admission.Bulk {
-		pool, refusal, t.request = s.uploads, errNoRoom, s.reservations.take(e.Reservation)
+		pool, refusal, t.request = s.uploads, errNoRoom, s.redeem(e.Reservation)
 	}
 	if t.request == (admission.Hold{}) {
 		if t.request, err = pool.TryAcquire(t.work); err != nil {

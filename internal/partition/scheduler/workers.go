@@ -14,34 +14,33 @@ type workers struct {
 
 func (w *workers) run(task Task) {
 	w.mu.Lock()
-	if len(w.idle) == 0 {
+	if last := len(w.idle) - 1; last >= 0 {
+		inbox := w.idle[last]
+		w.idle = w.idle[:last]
 		w.mu.Unlock()
-		go w.work(task)
+		inbox <- task
 		return
 	}
-	inbox := w.idle[len(w.idle)-1]
-	w.idle = w.idle[:len(w.idle)-1]
 	w.mu.Unlock()
-	inbox <- task
+	go w.work(task)
 }
 
 func (w *workers) work(task Task) {
 	for inbox := make(chan Task, 1); task != nil; task = <-inbox {
-		if task.Run(); !w.rest(inbox) {
-			return
-		}
+		task.Run()
+		w.rest(inbox)
 	}
 }
 
-// rest offers a worker for reuse, and reports false if it should end instead.
-func (w *workers) rest(inbox chan Task) bool {
+// rest offers a worker for reuse, or else ends it.
+func (w *workers) rest(inbox chan Task) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.dismissed || len(w.idle) >= maxIdleWorkers {
-		return false
+		close(inbox)
+	} else {
+		w.idle = append(w.idle, inbox)
 	}
-	w.idle = append(w.idle, inbox)
-	return true
 }
 
 func (w *workers) dismiss() {

@@ -28,10 +28,10 @@ func TestAMergeKeepsTheStrictestOfEachRoot(t *testing.T) {
 
 func TestAServerRelaysItsAllowanceAndNoMore(t *testing.T) {
 	const blobBytes, offered, processors = 64 << 10, 10_000, 2
-	var r relay
+	r, began := newRelayLimit(processors), time.Now()
 	relayed := 0
 	for i := range offered {
-		if r.take(blobBytes, processors, time.Hour+time.Duration(i)*time.Second/offered) {
+		if r.AllowN(began.Add(time.Duration(i)*time.Second/offered), blobBytes) {
 			relayed += blobBytes
 		}
 	}

@@ -31,6 +31,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"strake/internal/admission"
 	"strake/internal/coordinator"
 	"strake/internal/partition"
@@ -71,7 +73,7 @@ type Server struct {
 	cache      *lsm.Cache
 	scheduler  *scheduler.Scheduler
 	spareTxs   sync.Pool
-	relay      relay
+	relay      *rate.Limiter
 	counters   counters
 	joined     atomic.Bool
 
@@ -99,6 +101,7 @@ func New(config Config) *Server {
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.cache = lsm.NewCache(s.budget.cacheBytes)
 	s.processors = runtime.GOMAXPROCS(0)
+	s.relay = newRelayLimit(s.processors)
 	s.scheduler = scheduler.New(config.Admission, s.budget.requestBytes)
 	s.spareTxs.New = func() any { return &tx{turn: make(chan struct{}, 1)} }
 	s.ranges.Store(&map[partition.RangeID]*Range{})

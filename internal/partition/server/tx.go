@@ -219,8 +219,7 @@ func (t *tx) ReadBlob(dst []byte, span stream.Span, offset, length int64) ([]byt
 }
 
 func (t *tx) MayRelay(bytes int64) bool {
-	s := t.r.server
-	return s.relay.take(bytes, s.processors, t.began)
+	return t.r.server.relay.AllowN(time.Now(), int(bytes))
 }
 
 func (t *tx) Locate(spans []stream.Span) []stream.Extent {
