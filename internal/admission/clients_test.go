@@ -49,7 +49,6 @@ func (c *clients) send(due time.Time) {
 }
 
 func (c *clients) retry(due time.Time) {
-	c.Refuse("crowd", testCost)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.retries++

@@ -103,9 +103,9 @@ func (c *Controller) Admit(ctx context.Context, work Work) error {
 	return ctx.Err()
 }
 
-// Refuse waits for the turn to tell one of tenant's clients that it has been refused. Even that costs two
-// system calls, so a crowd that was refused at once and came straight back would leave no time to serve
-// anyone. Refusals get a small share of a busy processor, and all of an idle one.
+// Refuse waits for the turn to tell one of tenant's clients that it has been refused, other than by Admit. Even that
+// costs two system calls, so a crowd that was refused at once and came straight back would leave no time
+// to serve anyone. Refusals get a small share of a busy processor, and all of an idle one.
 func (c *Controller) Refuse(tenant string, cost time.Duration) {
 	_ = c.Admit(context.Background(), Work{Class: Refusal, Tenant: tenant, Cost: int64(cost), Deadline: time.Now().Add(maxWait)}) // Then it goes anyway.
 }
@@ -171,7 +171,12 @@ func (c *Controller) decide(decided []decision, now time.Time) (_ []decision, mo
 
 	for class := range Bulk {
 		for c.shedders[class].sheds(c.queue.Waited(class, now), c.queue.Len(class), now) {
-			decided = append(decided, c.refuse(c.queue.Oldest(class), now))
+			work := c.queue.Oldest(class).Work
+			if d := c.refuse(c.queue.Oldest(class), now); class == Request { // Its client is told as Refuse would, but with no waking in between.
+				c.queue.Push(Work{Class: Refusal, Tenant: work.Tenant, Cost: work.Cost, Deadline: now.Add(maxWait)}, d.waiter, now)
+			} else {
+				decided = append(decided, d)
+			}
 		}
 	}
 	c.noteBacklog()
@@ -198,8 +203,12 @@ func (c *Controller) spend(decided []decision, budget int64, now time.Time) (_ [
 			return decided, budget
 		default:
 			budget, c.spent[flow] = budget-e.Cost, c.spent[flow]+e.Cost
+			var err error
+			if e.Class == Refusal {
+				err = ErrOverloaded
+			}
 			c.ledger.record("processors", &e.Work, now.Sub(e.Since), nil)
-			decided = append(decided, decision{waiter: c.queue.Take(e)})
+			decided = append(decided, decision{c.queue.Take(e), err})
 		}
 	}
 	return decided, budget

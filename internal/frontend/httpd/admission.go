@@ -22,12 +22,12 @@ const (
 
 // claims are what a request holds until its answer has gone, and who pays for it.
 type claims struct {
-	account     string // Empty until its signature has been found good.
-	queuedAs    string // The tenant as which it had its turn at a processor. Empty until then.
-	counted     bool
-	overShare   bool
-	answerBytes int64
-	holds       []admission.Hold
+	account            string // Empty until its signature has been found good.
+	queuedAs           string // The tenant as which it had its turn at a processor. Empty until then.
+	counted, overShare bool
+	shed               bool // Its refusal has waited its turn.
+	answerBytes        int64
+	holds              []admission.Hold
 }
 
 // keep notes a hold, unless there was none to be had.
@@ -124,7 +124,9 @@ func (x *Exchange) Admit(tenant, flow string) error {
 	if flow != "" {
 		work.Flow = xxhash.Sum64String(flow)
 	}
-	return x.server.controller.Admit(context.Background(), work)
+	err := x.server.controller.Admit(context.Background(), work)
+	x.claims.shed = err != nil
+	return err
 }
 
 // IsAnonymous reports whether ctx was made for a request that has shown no credential.
@@ -136,11 +138,9 @@ func IsAnonymous(ctx context.Context) bool {
 // awaitTurnToAnswer keeps requests that were refused, for whatever reason, from taking more than
 // their share by coming straight back.
 func (x *Exchange) awaitTurnToAnswer(status int) {
-	busy := status == http.StatusServiceUnavailable
-	if busy {
-		x.claims.release()
-	}
-	if (busy || x.Admit("", "") != nil) && time.Since(x.Began) < timeLimit/2 {
+	if status != http.StatusServiceUnavailable {
+		_ = x.Admit("", "") // Either way it has waited.
+	} else if x.claims.release(); !x.claims.shed && time.Since(x.Began) < timeLimit/2 {
 		x.server.controller.Refuse(cmp.Or(x.claims.queuedAs, x.tenant()), requestCost)
 	}
 }

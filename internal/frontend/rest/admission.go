@@ -15,10 +15,10 @@ func (r *Request) Admit() error {
 	if r.parent != nil || r.exchange == nil {
 		return nil
 	}
-	if err := r.exchange.CountInFlight(); err != nil {
+	if err := r.exchange.Admit("", r.flow()); err != nil {
 		return err
 	}
-	return r.exchange.Admit("", r.flow())
+	return r.exchange.CountInFlight()
 }
 
 // admitEarly has a request wait for its turn before anything is spent on it, where its tenant is clear enough.

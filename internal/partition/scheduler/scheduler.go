@@ -48,7 +48,6 @@ type Scheduler struct {
 	controller               *admission.Controller
 	commands, uploads, scans *admission.Pool
 	reservations             sync.Map // From a partition.Reservation to the Hold that is kept for a large request on its way.
-	workers                  workers
 }
 
 // New makes a scheduler, each of whose pools has up to poolBytes.
@@ -61,9 +60,6 @@ func New(controller *admission.Controller, poolBytes int64) *Scheduler {
 		scans:      controller.NewPool("scans", min(poolBytes, int64(runtime.GOMAXPROCS(0)+2)*scanBytes)),
 	}
 }
-
-// Close ends the goroutines that are kept for reuse. Tasks are still run.
-func (s *Scheduler) Close() { s.workers.dismiss() }
 
 // Task is a command that has been let in.
 type Task interface {
@@ -151,8 +147,19 @@ func (t *Ticket) Admitted(err error) {
 	if err != nil {
 		t.task.Refuse(errOverloaded)
 	} else {
-		t.scheduler.workers.run(t.task)
+		go func(task Task) { growStack(0); task.Run() }(t.task)
 	}
+}
+
+// growStack has a new goroutine's stack grow to what a command needs while there is nothing on it to copy.
+//
+//go:noinline
+func growStack(i int) byte {
+	if i == 0 { // The frame is never cleared.
+		return 0
+	}
+	var frame [8 << 10]byte
+	return frame[i]
 }
 
 // ReserveAnswer waits for memory for the answer of a long scan, unless it has that already.

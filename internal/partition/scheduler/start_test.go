@@ -48,7 +48,6 @@ func (o occupant) submit(s *Scheduler, cost time.Duration) {
 // newBusy returns a scheduler whose processors are all taken until the occupant is closed.
 func newBusy(t *testing.T) (*Scheduler, occupant) {
 	s, o := New(admission.New(), maxPoolBytes), make(occupant)
-	t.Cleanup(s.Close)
 	for tries := 0; s.controller.TryAdmit(admission.Command, time.Hour); tries++ {
 		if tries == 10_000 {
 			close(o)

@@ -130,7 +130,6 @@ func (s *Server) Run(ctx context.Context) {
 	group.Go(s.runHeartbeats)
 	group.Go(s.runSurveys)
 	group.Wait()
-	s.scheduler.Close()
 }
 
 // Ready reports whether the partition manager has heard from this server.
