@@ -100,7 +100,7 @@ func course(stage *bench.Stage) string {
 	return fmt.Sprintf("p50 %.1f p99 %.1f ms; by seconds%s; 5 s windows over target %v; %d retries", s.All.P50, s.All.P99, eachSecond(stage, ofAll), s.RestMisses, stage.Retries)
 }
 
-// hotKey times a trickle of requests alone, and then beside twice what one partition key can carry.
+// hotKey times a trickle of requests alone, and then beside half and twice what one partition key can carry.
 // Each node has few processors, so that the key swamps its server and not the machine.
 func hotKey(t *trial) error {
 	hot, err := t.prepare(bench.Options{Workload: "rows", Shape: oneKey}, "--cpus", t.hotKeyCPUs)
@@ -116,12 +116,21 @@ func hotKey(t *trial) error {
 	t.say("the key alone, 512 clients: %.0f/s, %d retries", best.Summary.Rate, best.Retries)
 	plan := bench.Plan{Rate: int(best.Summary.Rate / 10), Warmup: changeInterval * time.Second, Duration: length}
 	t.say("its neighbours alone: %s", course(rest.Measure(plan)))
+	if err := t.besideOneKey(rest, plan, 0.5, best.Summary.Rate); err != nil {
+		return err
+	}
+	return t.besideOneKey(rest, plan, 2, best.Summary.Rate)
+}
+
+// besideOneKey runs plan while a key is offered so many times its best.
+func (t *trial) besideOneKey(rest *bench.Generator, plan bench.Plan, times, best float64) error {
+	length := plan.Duration
 	var flood *bench.Stage
 	var company float64
 	from := time.Now().Add(floodPreparation).Truncate(time.Second)
 	var flooding errgroup.Group
 	flooding.Go(func() (err error) {
-		flood, err = t.floodOneKey(int(2*best.Summary.Rate), from, length)
+		flood, err = t.floodOneKey(int(times*best), from, length)
 		return err
 	})
 	plan.Warmup = time.Until(from)
@@ -136,8 +145,8 @@ func hotKey(t *trial) error {
 		return err
 	}
 	t.keep(rest, "", stage)
-	t.say("another key at twice that best: %.0f/s completed, %d refused; other ranges on its server draw %.0f/s; its neighbours: %s",
-		flood.Summary.Rate, flood.Retries, company, course(stage))
+	t.say("another key at %v times that best: %.0f/s completed, %d refused; other ranges on its server draw %.0f/s; its neighbours: %s",
+		times, flood.Summary.Rate, flood.Retries, company, course(stage))
 	return nil
 }
 
