@@ -145,7 +145,7 @@ func readsBesideBulk(t *trial) error {
 			return g.Report(beside).Err()
 		})
 		t.keep(reads, "-"+bulk.name, stage)
-		t.say("row reads beside %.0f %s/s: %s", beside.Summary.Rate, bulk.name, figures(stage))
+		t.say("row reads beside %.0f %s/s, of which the longest took %.0f ms: %s", beside.Summary.Rate, bulk.name, beside.Summary.All.Worst, figures(stage))
 	}
 	return nil
 }

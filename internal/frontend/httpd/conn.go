@@ -73,7 +73,7 @@ func (c *conn) rest() {
 	c.member.End()
 	if c.in.Buffered() > 0 {
 		// A client that pipelines never makes us wait for the network. If its range is on this
-		// node, the connection and its worker would pass one processor between them for 10 ms.
+		// node, the connection and its commands would pass one processor between them for 10 ms.
 		runtime.Gosched()
 	}
 	patience := idleTimeout
