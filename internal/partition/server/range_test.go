@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"reflect"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -55,9 +56,16 @@ func TestABurstOfLargeWritesIsLoggedOnOneExtent(t *testing.T) {
 		b.network.Cut(serverAddr, "a") // Everything waits for a moment.
 		time.AfterFunc(100*time.Millisecond, b.network.Heal)
 		var writes errgroup.Group
-		for i := range 24 {
+		const burst = 24
+		var admitted sync.WaitGroup // All are, before the first few would stall the rest for want of a flush.
+		admitted.Add(burst)
+		for i := range burst {
 			writes.Go(func() error {
-				return r.write(func(tx partition.Tx) { tx.Put(fmt.Append(nil, i), partition.Row{Value: value}) })
+				return r.write(func(tx partition.Tx) {
+					admitted.Done()
+					admitted.Wait()
+					tx.Put(fmt.Append(nil, i), partition.Row{Value: value})
+				})
 			})
 		}
 		b.must(writes.Wait())
