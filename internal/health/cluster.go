@@ -94,7 +94,8 @@ func (c *cluster) hear(r report, now time.Time) {
 			if !credible {
 				f = finding{}
 			}
-			n.note(witness{r.From.ID, r.From.Rack}, f, now)
+			n.crowd = len(c.ring) / neighboursPerNode
+			n.note(witness{r.From.ID, r.From.Rack}, c.isNeighbour(from, n), f, now)
 			c.judge(n, now)
 		}
 	}
@@ -152,7 +153,7 @@ func (c *cluster) judge(n *node, now time.Time) {
 	}
 	c.set(n, n.advance(charge, n.suspicion(), n.isReporting(now), now))
 	wasOverdue := n.overdue
-	n.overdue = n.state < Unreachable && racksAgree(n.awaiting) && !c.isSaturated()
+	n.overdue = n.state < Unreachable && n.isAgreed(n.awaiting) && !c.isSaturated()
 	c.alerted = c.alerted || n.overdue && !wasOverdue
 }
 
@@ -183,7 +184,7 @@ func (n *node) verdict(now time.Time) Verdict {
 	return Verdict{
 		Node: n.member, State: n.state, Seen: n.seen, For: now.Sub(n.since), Left: n.probationLeft(now),
 		SlowSince: n.network.since, Failures: n.failures,
-		Suspected: n.suspicion() == Limping || len(n.unanswered) > 0, Refuses: racksAgree(n.unanswered) && !n.isSilent(),
+		Suspected: n.suspicion() == Limping || len(n.unanswered) > 0, Refuses: n.isAgreed(n.unanswered) && !n.isSilent(),
 		Overdue: n.overdue, Vouched: n.isVouchedFor(now),
 	}
 }

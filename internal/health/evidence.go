@@ -41,16 +41,18 @@ type witness struct{ id, rack string }
 // evidence is what credible callers have lately said against one node.
 type evidence struct {
 	unanswered     map[witness]silence
-	awaiting       map[witness]time.Time // Those that find it overdue, or worse.
+	awaiting       map[witness]silence   // Those that find it overdue, or worse.
 	answering      map[witness]time.Time // Those that have said the opposite.
+	crowd          int                   // How many callers must find it silent, if its neighbours do not.
 	network, disk  history
 	lateAt, slowAt [kindCount]time.Time
 	isolatedSince  time.Time // Zero unless its own last report found most of its peers silent.
 }
 
 type silence struct {
-	at    time.Time
-	reach reach
+	at          time.Time
+	reach       reach
+	byNeighbour bool
 }
 
 // history has the intervals in which a node was an outlier in one respect.
@@ -61,20 +63,20 @@ type history struct {
 	latest    slowness
 }
 
-func (e *evidence) note(from witness, f finding, now time.Time) {
+func (e *evidence) note(from witness, isNeighbour bool, f finding, now time.Time) {
 	if f.Reach >= silent {
 		if e.unanswered == nil {
 			e.unanswered = map[witness]silence{}
 		}
-		e.unanswered[from] = silence{now, f.Reach}
+		e.unanswered[from] = silence{now, f.Reach, isNeighbour}
 	} else {
 		delete(e.unanswered, from)
 	}
 	if f.Reach >= overdue {
 		if e.awaiting == nil {
-			e.awaiting = map[witness]time.Time{}
+			e.awaiting = map[witness]silence{}
 		}
-		e.awaiting[from] = now
+		e.awaiting[from] = silence{now, f.Reach, isNeighbour}
 	} else {
 		delete(e.awaiting, from)
 	}
@@ -95,8 +97,10 @@ func (e *evidence) note(from witness, f finding, now time.Time) {
 		if slow.Kind >= kindCount {
 			continue
 		}
+		if e.slowAt[slow.Kind] = now; !isNeighbour { // Its watchers will look into it.
+			continue
+		}
 		h := e.historyOf(slow.Kind)
-		e.slowAt[slow.Kind] = now
 		if h.witnesses == nil {
 			h.witnesses = map[witness]time.Time{}
 		}
@@ -109,10 +113,10 @@ func (e *evidence) note(from witness, f finding, now time.Time) {
 
 // age begins the next interval.
 func (e *evidence) age(now time.Time) {
-	maps.DeleteFunc(e.unanswered, func(_ witness, s silence) bool { return now.Sub(s.at) > findingLife })
-	for _, findings := range []map[witness]time.Time{e.awaiting, e.answering} {
-		maps.DeleteFunc(findings, func(_ witness, at time.Time) bool { return now.Sub(at) > findingLife })
+	for _, silences := range []map[witness]silence{e.unanswered, e.awaiting} {
+		maps.DeleteFunc(silences, func(_ witness, s silence) bool { return now.Sub(s.at) > findingLife })
 	}
+	maps.DeleteFunc(e.answering, func(_ witness, at time.Time) bool { return now.Sub(at) > findingLife })
 	for _, h := range []*history{&e.network, &e.disk} {
 		h.intervals = h.intervals << 1 & (1<<windowIntervals - 1)
 		maps.DeleteFunc(h.witnesses, func(_ witness, at time.Time) bool { return now.Sub(at) > windowIntervals*interval })
@@ -132,7 +136,7 @@ func (e *evidence) weigh(now time.Time) charge {
 	switch {
 	case e.isSilent():
 		return charge{Unreachable, "it does not answer " + names(e.unanswered)}
-	case racksAgree(e.unanswered):
+	case e.isAgreed(e.unanswered):
 		return charge{Unreachable, "it takes no connections from " + names(e.unanswered)}
 	case !e.isolatedSince.IsZero() && now.Sub(e.isolatedSince) >= isolatedAfter:
 		return charge{Unreachable, "it cannot reach most of its peers, though others can"}
@@ -148,10 +152,19 @@ func (e *evidence) weigh(now time.Time) charge {
 func (e *evidence) isSilent() bool {
 	for _, s := range e.unanswered {
 		if s.reach == silent {
-			return racksAgree(e.unanswered)
+			return e.isAgreed(e.unanswered)
 		}
 	}
 	return false
+}
+
+// isAgreed reports whether silences are to be believed: those of its neighbours in two racks, or of a crowd in two.
+func (e *evidence) isAgreed(silences map[witness]silence) bool {
+	if len(silences) < e.crowd {
+		silences = maps.Clone(silences)
+		maps.DeleteFunc(silences, func(_ witness, s silence) bool { return !s.byNeighbour })
+	}
+	return racksAgree(silences)
 }
 
 // suspicion is the gravest slowness of which there is some evidence.

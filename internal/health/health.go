@@ -12,7 +12,7 @@
 //  3. Trouble that many nodes share condemns none of them.
 //  4. A node is not blamed for a delay that its own backlog explains.
 //  5. A node regains trust only by a probation, which doubles each time that it fails again.
-//  6. What a process sends and keeps for probing does not grow with the cluster.
+//  6. What a process sends and keeps for probing does not grow with the cluster, and what one gets grows little.
 package health
 
 import (

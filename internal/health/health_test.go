@@ -310,6 +310,64 @@ func TestWhereNodesTakeTurnsToBeSlowOnlyALastingLimpIsBelieved(t *testing.T) {
 	})
 }
 
+// grow brings the cluster to that many nodes, and returns those that are not the victim's neighbours.
+func (w *world) grow(nodes int) (distant []string) {
+	for i := len(w.monitors); i < nodes; i++ {
+		w.start(i)
+	}
+	time.Sleep(assignmentLife + 2*time.Second)
+	w.judge.office.Holder().change(func(c *cluster) {
+		for _, n := range c.ring {
+			if !c.isNeighbour(n, c.nodes[victim]) {
+				distant = append(distant, n.member.Addr)
+			}
+		}
+	})
+	return distant
+}
+
+// doubting has some callers doubt the victim for a time, through which it must stay in that state.
+func (w *world) doubting(duration time.Duration, state State, callers []string) {
+	w.Helper()
+	for range duration / interval {
+		for _, caller := range callers {
+			w.monitors[caller].Peer(victim).Doubt()
+		}
+		w.holdFor(interval, state)
+	}
+}
+
+func TestInALargeClusterDistantCallersNeitherSwampANodeNorCondemnItAlone(t *testing.T) {
+	simulate(t, func(w *world) {
+		const nodes = 10 * neighboursPerNode
+		distant := w.grow(nodes)
+		var messages atomic.Int64
+		w.mu.Lock()
+		w.delay = func(_, to string) time.Duration {
+			if to == victim {
+				messages.Add(1)
+			}
+			return 0
+		}
+		w.mu.Unlock()
+		w.doubting(2*time.Second, Healthy, distant)
+		if perInterval := messages.Load() / int64(2*time.Second/interval); perInterval > 2*nodes {
+			t.Errorf("the victim got %d messages in each interval", perInterval)
+		}
+
+		few, crowd := distant[:2], distant[:nodes/neighboursPerNode]
+		for _, caller := range few {
+			w.network.Cut(caller, victim)
+		}
+		w.doubting(2*time.Second, Healthy, few)
+		for _, caller := range crowd {
+			w.network.Cut(caller, victim)
+			w.monitors[caller].Peer(victim).Doubt()
+		}
+		w.await(Unreachable, time.Second)
+	})
+}
+
 func TestSickCallersCondemnOnlyThemselves(t *testing.T) {
 	simulate(t, func(w *world) {
 		for other := range w.monitors {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// closeInterval is how often a monitor probes while it doubts some peer.
+	// closeInterval is how often a monitor probes, at most, while it doubts some peer.
 	closeInterval = 25 * time.Millisecond
 
 	// verdictLife outlasts a change of leader.
@@ -57,7 +57,8 @@ type Monitor struct {
 	typical                                  time.Duration // See report.Typical.
 	traffic, bytesPerSecond, latestPerSecond int64
 	standing                                 standing
-	advisedAt                                time.Duration
+	advisedAt, probedAt                      time.Duration
+	nodes                                    int // See advice.Nodes.
 }
 
 // NewMonitor makes a monitor.
@@ -126,9 +127,9 @@ func (m *Monitor) Run(ctx context.Context) {
 		end := m.Uptime().Truncate(interval) + interval
 		var worstLateness time.Duration
 		for first := true; m.Uptime() < end && ctx.Err() == nil; first = false {
-			step := end - m.Uptime()
-			if closely := m.sendProbes(first, intervals); closely || overloaded {
-				step = min(step, closeInterval)
+			step := min(end-m.Uptime(), m.sendProbes(first, intervals))
+			if overloaded {
+				step = min(step, max(closeInterval, m.Usual(Probe)))
 			}
 			worstLateness = max(worstLateness, m.pass(ctx, step))
 		}

@@ -34,6 +34,7 @@ type watch struct {
 	dialled  [kindCount]bool // The last probe of that kind had to wait for a connection, so its time says nothing.
 	lacks    [kindCount]bool // It does not serve that kind of probe.
 	age      [kindCount]int  // Intervals that have ended since the last test of each kind was sent.
+	urgent   bool            // It has just come into doubt, and the next probe is not to wait for the others.
 	failed   bool            // The last probe.
 	refused  bool            // And its connection was refused.
 	waited   time.Duration   // Since the first probe that is still unanswered.
@@ -98,20 +99,43 @@ func (m *Monitor) investigate(p *Peer) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if len(m.watches) < maxWatches {
-		m.watchLocked(p)
+		m.watchLocked(p).urgent = true
 	}
 	m.wake.Notify()
 }
 
-// sendProbes probes every watched peer, at the start of an interval or while any needs a close watch.
+// periodLocked is how often to probe. Every node may doubt the same busy peer at once, so those that
+// were not asked to watch it probe less often in a larger cluster. All do when answers are slow, or
+// the probes would keep them so.
+func (m *Monitor) periodLocked(now time.Duration) time.Duration {
+	period := interval
+	for _, w := range m.watches {
+		if !w.needsCloseWatch(now) {
+			continue
+		}
+		if w.assignment.Addr != "" {
+			period = closeInterval
+		}
+		period = min(period, closeInterval*time.Duration(max(1, m.nodes/neighboursPerNode)))
+	}
+	return min(max(period, m.Usual(Probe)), interval)
+}
+
+// sendProbes probes every watched peer if it is time, and returns how long it will be until then again.
 // They are probed together, so that a pause of this process delays all their answers alike.
-func (m *Monitor) sendProbes(startsInterval bool, intervals int) (closely bool) {
+func (m *Monitor) sendProbes(startsInterval bool, intervals int) (untilNext time.Duration) {
 	var sends []func()
 	m.mu.Lock()
 	now := m.Uptime()
-	closely = slices.ContainsFunc(m.watches, func(w *watch) bool { return w.needsCloseWatch(now) })
+	period := m.periodLocked(now)
+	due := startsInterval || now-m.probedAt >= period
+	if due {
+		m.probedAt = now
+	}
+	untilNext = m.probedAt + period - now
 	for _, w := range m.watches {
-		if !w.inFlight[Probe] && (startsInterval || closely) {
+		if !w.inFlight[Probe] && (due || w.urgent) {
+			w.urgent = false
 			bytes := 0
 			if w.failed || startsInterval && intervals%intervalsPerPadding == 0 {
 				bytes = paddingBytes
@@ -131,7 +155,7 @@ func (m *Monitor) sendProbes(startsInterval bool, intervals int) (closely bool) 
 	for _, send := range sends {
 		send()
 	}
-	return closely
+	return untilNext
 }
 
 // testedLocked picks the peers that the judge wants tested, and a healthy one to compare them with.
@@ -185,6 +209,7 @@ func (m *Monitor) probed(w *watch, kind Kind, took time.Duration, backlog backlo
 	if answered {
 		w.waited, w.peer.backlog = 0, backlog
 	} else if !w.failed {
+		w.urgent = true
 		m.wake.Notify() // A broken connection is tried again at once, to learn whether the process has died.
 	}
 	w.failed, w.refused = !answered, code == rpc.Unreachable && w.peer.link.Stage(w.probe().Lane) == rpc.Dialling

@@ -68,6 +68,7 @@ type slowness struct {
 // advice answers a report.
 type advice struct {
 	Watch     []assignment
+	Nodes     int        // In the ring.
 	Standings []standing // Of the nodes that are not healthy.
 }
 

@@ -60,7 +60,7 @@ func (m *Monitor) follow(a advice) {
 			own = s
 		}
 	}
-	m.standing, m.advisedAt = own, m.Uptime()
+	m.standing, m.advisedAt, m.nodes = own, m.Uptime(), a.Nodes
 	for _, p := range m.peers {
 		p.verdict.Store(uint32(states[p]))
 	}

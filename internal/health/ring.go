@@ -12,6 +12,10 @@ const (
 	watchersPerNode = 4
 	testersPerNode  = 2
 
+	// A node's neighbours are those that precede it in the ring, its watchers first. In a large cluster some
+	// two callers can always be found against a busy node, so the others' word counts for less.
+	neighboursPerNode = 16
+
 	// A link that carries less than this is not busy, even if no other carries more.
 	minBusyBytesPerSecond = 5 << 20
 
@@ -46,16 +50,21 @@ func (c *cluster) arrangeRing(now time.Time) {
 	}
 }
 
+// isNeighbour is true of a node that has yet to get its place.
+func (c *cluster) isNeighbour(from, of *node) bool {
+	return from.place < 0 || of.place < 0 || (of.place-from.place+len(c.ring))%len(c.ring) <= neighboursPerNode
+}
+
 // advise has a node probe those that follow it in the ring.
 func (c *cluster) advise(addr string, now time.Time) advice {
-	a := advice{Standings: c.standings}
+	a := advice{Nodes: len(c.ring), Standings: c.standings}
 	watcher := c.nodes[addr]
 	if watcher == nil || watcher.place < 0 {
 		return a
 	}
 	for step := 1; step <= min(watchersPerNode, len(c.ring)-1); step++ {
 		n := c.ring[(watcher.place+step)%len(c.ring)]
-		given := assignment{Addr: n.member.Addr, Closely: n.state == Limping || n.network.intervals != 0}
+		given := assignment{Addr: n.member.Addr, Closely: n.state == Limping || n.network.intervals != 0 || now.Sub(n.slowAt[Probe]) < doubtFor}
 		if step <= testersPerNode {
 			given.Tests = c.testsFor(n, now)
 		}

@@ -14,9 +14,13 @@ import (
 // Work queues for processors from these shares of them on. A machine has more of them to even out bursts.
 const fullProcessShare, fullMachineShare = 0.85, 0.9
 
+// The kernel leaves a sixth of a machine idle even while threads queue for the rest. So a crowded one
+// is also full when it has this many threads ready to run for each processor.
+const fullRunQueue = 3
+
 // Overloaded returns a function that reports whether, since it was last called, this process has
-// used nearly all the processors that Go allows it, or those that it may run on were hardly ever
-// idle. A process that is paused or throttled is neither. The function is not safe for concurrent use.
+// used nearly all the processors that Go allows it, or those that it may run on had none to
+// spare. A process that is paused or throttled is neither. The function is not safe for concurrent use.
 func Overloaded() func() bool {
 	last, processors := readUsage(), runtime.GOMAXPROCS(0)
 	return func() bool {
@@ -44,15 +48,18 @@ func IdleProcessors() func() float64 {
 	}
 }
 
-// usage is cumulative. Whatever the system does not tell stays zero.
+// usage is cumulative, but for the run queue. Whatever the system does not tell stays zero.
 type usage struct {
 	at                  time.Time
 	process             time.Duration
-	busyTicks, allTicks int64 // Of the processors that this process may run on.
+	busyTicks, allTicks int64   // Of the processors that this process may run on.
+	runQueue            float64 // Threads that are ready to run, for each of the machine's processors.
 }
 
 func (u usage) overloadedSince(earlier usage, processors int) bool {
-	return u.processShareSince(earlier) > fullProcessShare*float64(processors) || u.machineShareSince(earlier) > fullMachineShare
+	machine := u.machineShareSince(earlier)
+	return u.processShareSince(earlier) > fullProcessShare*float64(processors) ||
+		machine > fullMachineShare || machine > crowdedAbove && u.runQueue > fullRunQueue
 }
 
 func (u usage) idleSince(earlier usage, processors int) float64 {
@@ -77,8 +84,16 @@ func readUsage() usage {
 	var allowed unix.CPUSet
 	if stat, err := os.ReadFile("/proc/stat"); err == nil && unix.SchedGetaffinity(0, &allowed) == nil {
 		u.busyTicks, u.allTicks = countTicks(stat, allowed.IsSet)
+		u.runQueue = runQueueOf(stat)
 	}
 	return u
+}
+
+func runQueueOf(stat []byte) float64 {
+	_, rest, _ := bytes.Cut(stat, []byte("\nprocs_running "))
+	count, _, _ := bytes.Cut(rest, []byte("\n"))
+	threads, _ := strconv.Atoi(string(count))
+	return float64(threads) / float64(max(1, bytes.Count(stat, []byte("\ncpu"))))
 }
 
 // countTicks sums the lines of /proc/stat that describe the chosen processors.

@@ -10,7 +10,11 @@ func TestOnlyTheChosenProcessorsTicksCount(t *testing.T) {
 cpu0 100 0 0 300 0 0 0 0 0 0
 cpu1 11 0 22 33 4 0 5 6 0 0
 intr 1 2 3 4 5 6 7 8 9
+procs_running 5
 `
+	if got := runQueueOf([]byte(stat)); got != 2.5 {
+		t.Errorf("the run queue is %v", got)
+	}
 	if busy, all := countTicks([]byte(stat), func(processor int) bool { return processor == 1 }); busy != 38 || all != 75 {
 		t.Errorf("%d of %d ticks were busy", busy, all)
 	}
@@ -24,6 +28,8 @@ func TestWhatCountsAsOverload(t *testing.T) {
 	}{
 		"it uses all that Go allows":     {usage{process: 1900 * time.Millisecond, busyTicks: 190, allTicks: 800}, true},
 		"its machine is never idle":      {usage{process: 300 * time.Millisecond, busyTicks: 795, allTicks: 800}, true},
+		"threads queue on its machine":   {usage{busyTicks: 680, allTicks: 800, runQueue: 12}, true},
+		"a burst on a quiet machine":     {usage{busyTicks: 200, allTicks: 800, runQueue: 12}, false},
 		"it is paused half of the time":  {usage{process: time.Second, busyTicks: 600, allTicks: 800}, false},
 		"the system tells nothing of it": {usage{}, false},
 	} {
