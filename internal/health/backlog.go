@@ -32,7 +32,6 @@ func (b backlog) appendTo(answer []byte) []byte {
 	return wire.AppendUint(wire.AppendUint(answer, uint64(b.recent)), uint64(b.peak))
 }
 
-func parseBacklog(answer []byte) backlog {
-	r := wire.NewReader(answer)
+func readBacklog(r *wire.Reader) backlog {
 	return backlog{time.Duration(min(r.Uint(), uint64(maxPeak))), time.Duration(min(r.Uint(), uint64(maxPeak)))}
 }

@@ -224,6 +224,18 @@ func TestACallersDoubtHastensTheVerdict(t *testing.T) {
 	})
 }
 
+// Only its heartbeats would show that otherwise, and each new leader times those afresh.
+func TestANodeThatCanCallNobodySaysSoToItsCallers(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.network.Block(rpctest.Filter{From: victim, To: rpctest.Anywhere, CallsOnly: true})
+		w.await(Unreachable, 2*time.Second)
+		w.newTerm()
+		w.await(Unreachable, time.Second)
+		w.network.Heal()
+		w.await(Healthy, 2*longEnough)
+	})
+}
+
 func TestCallersVouchForANodeThatTheJudgeCannotHear(t *testing.T) {
 	simulate(t, func(w *world) {
 		w.network.Cut(victim, judgeAddr)

@@ -47,6 +47,7 @@ type Monitor struct {
 	usual   [kindCount]atomic.Int64
 	backlog atomic.Pointer[backlog]
 
+	cutOff    atomic.Bool   // It could call nobody, at the end of the last interval.
 	overloads atomic.Uint32 // A bit for each interval, the latest lowest.
 
 	mu      sync.Mutex
@@ -101,14 +102,18 @@ func (m *Monitor) Usual(kind Kind) time.Duration {
 func (m *Monitor) Own() State {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	answers := func(w *watch) bool { return w.reach < silent }
-	switch age := m.Uptime() - m.advisedAt; {
-	case age > reportTimeout && len(m.watches) > 0 && !slices.ContainsFunc(m.watches, answers):
+	switch {
+	case m.isCutOffLocked():
 		return Unreachable
-	case age > verdictLife:
+	case m.Uptime()-m.advisedAt > verdictLife:
 		return Healthy
 	}
 	return m.standing.State
+}
+
+func (m *Monitor) isCutOffLocked() bool {
+	answers := func(w *watch) bool { return w.reach < silent }
+	return m.Uptime()-m.advisedAt > reportTimeout && len(m.watches) > 0 && !slices.ContainsFunc(m.watches, answers)
 }
 
 // Uptime is the monotonic clock, as a number that fits an atomic.
@@ -170,6 +175,7 @@ func (m *Monitor) endInterval() (eventful bool) {
 	for _, w := range m.watches {
 		w.observeUnfinishedTests()
 	}
+	m.cutOff.Store(m.isCutOffLocked())
 	// Each interval adds its bytes and lets the same share of the rate go, so a steady rate is kept.
 	traffic := m.config.Endpoint.Traffic()
 	m.latestPerSecond = (traffic - m.traffic) * int64(time.Second/interval)
@@ -178,7 +184,7 @@ func (m *Monitor) endInterval() (eventful bool) {
 		m.compareLocked(kind, now)
 	}
 	return len(m.slow) > 0 || len(m.watches) == 0 || slices.ContainsFunc(m.watches, func(w *watch) bool {
-		return w.reach >= silent || w.reported >= silent || w.peer.isDoubted(now) // The answer may ask for tests.
+		return w.reach >= silent || w.cutOff || w.reported >= silent || w.peer.isDoubted(now) // The answer may ask for tests.
 	})
 }
 

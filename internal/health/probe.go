@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"strake/internal/rpc"
+	"strake/internal/wire"
 )
 
 const (
@@ -37,6 +38,7 @@ type watch struct {
 	urgent   bool            // It has just come into doubt, and the next probe is not to wait for the others.
 	failed   bool            // The last probe.
 	refused  bool            // And its connection was refused.
+	cutOff   bool            // Its answer said that the peer can call nobody.
 	waited   time.Duration   // Since the first probe that is still unanswered.
 
 	reach, reported reach
@@ -190,12 +192,12 @@ func (m *Monitor) prepareLocked(w *watch, kind Kind, method rpc.Method, bytes in
 	return func() {
 		sentAt := m.Uptime()
 		w.peer.link.Send(method, nil, padding[:bytes], func(reply rpc.Reply, err error) {
-			m.probed(w, kind, m.Uptime()-sentAt, parseBacklog(reply.Body), rpc.CodeOf(err))
+			m.probed(w, kind, m.Uptime()-sentAt, reply.Body, rpc.CodeOf(err))
 		})
 	}
 }
 
-func (m *Monitor) probed(w *watch, kind Kind, took time.Duration, backlog backlog, code rpc.Code) {
+func (m *Monitor) probed(w *watch, kind Kind, took time.Duration, answer []byte, code rpc.Code) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	w.inFlight[kind], w.lacks[kind] = false, code == rpc.Unavailable
@@ -207,7 +209,8 @@ func (m *Monitor) probed(w *watch, kind Kind, took time.Duration, backlog backlo
 		return
 	}
 	if answered {
-		w.waited, w.peer.backlog = 0, backlog
+		r := wire.NewReader(answer)
+		w.waited, w.peer.backlog, w.cutOff = 0, readBacklog(&r), r.Bool()
 	} else if !w.failed {
 		w.urgent = true
 		m.wake.Notify() // A broken connection is tried again at once, to learn whether the process has died.
@@ -243,6 +246,6 @@ func (m *Monitor) reviewLocked(w *watch) {
 }
 
 func (m *Monitor) answerProbe(call rpc.Call, body []byte) {
-	answer := m.backlog.Load().appendTo(nil)
+	answer := wire.AppendBool(m.backlog.Load().appendTo(nil), m.cutOff.Load())
 	call.Reply(append(answer, padding[:min(len(body), len(padding))]...))
 }

@@ -11,7 +11,7 @@ var (
 	// exchange is a monitor's regular call to the judge.
 	exchange = rpc.Procedure[report, advice]{ID: 0x0701, Name: "health.report"}
 
-	// probe is answered with the callee's backlog, and then
+	// probe is answered with the callee's backlog, whether it is cut off, and then
 	// as much padding as it was sent. It takes the control lane, so that it does not wait behind
 	// the data of a node that is merely popular.
 	probe = rpc.Method{ID: 0x0702, Name: "health.probe", Lane: rpc.Control}

@@ -37,7 +37,10 @@ func (m *Monitor) takeReport() report {
 	}
 	reaches := map[*Peer]reach{}
 	for _, w := range m.watches {
-		reaches[w.peer], w.reported = w.reach, w.reach
+		if w.reported = w.reach; w.cutOff { // It cannot tell the judge so, and is of no more use than a silent one.
+			w.reported = max(w.reach, silent)
+		}
+		reaches[w.peer] = w.reported
 	}
 	for _, p := range m.peers {
 		f := finding{Addr: p.link.Addr(), Reach: reaches[p], Slow: m.slow[p]}
