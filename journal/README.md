@@ -14,6 +14,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [language](language.md) | Go, though Rust was quicker: it fits the budget, and puts etcd inside the one binary. |
 | [transport](transport.md) | An RPC layer of our own, since gRPC cost more CPU and cannot say whether a request left. |
 | [coordinators](coordinators.md) | The Raft leader runs both managers, without etcd's leases, and a coordinator catches up before it votes. |
+| [leaders-links](leaders-links.md) | The coordinators compare their links, and a leader with bad ones gives way, by falling silent if it must. |
 | [metadata](metadata.md) | The managers' records are a checked log and snapshot inside etcd, and every standby keeps them in memory. |
 
 ## Streams

@@ -1,6 +1,6 @@
 # Coordinators: who leads, and how one comes back
 
-[A later entry](metadata.md) changed how the records are stored and loaded, and made elections quicker.
+[A later entry](metadata.md) changed how the records are stored and loaded, and made elections quicker. [Another](leaders-links.md) changed when a leader hands over.
 
 Figures marked *spike* are from throwaway code written before this repository. The rest were taken on a 32-core
 machine that was busy with other work, at load averages of 40 to 80.
