@@ -58,7 +58,7 @@ func (i *injection) cut(kind Kind, victims []string) error {
 		})
 		others = slices.DeleteFunc(others, spared)
 	}
-	i.record.Detail = fmt.Sprintf("%+v to %s", link, others)
+	i.record.Detail = fmt.Sprintf("%s to, and %s from, %s", link.Out, link.In, others)
 	return i.upsetting(i.disturbLinks(victims, others, link), i.wait)
 }
 
