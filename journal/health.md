@@ -89,6 +89,12 @@ a saturated machine was 78 to 86% busy, with twice as many threads ready to run 
 
 **A dial is not a delay.** At 240 nodes with TLS, routers that doubted a new owner all dialled it, and took their own handshakes for its silence. See 40c3cab.
 
+**The busiest node was the last to be found out.** With its link cut to 10 Mbit/s by a relay, one run in two had missed the 3 s. A node that carries half as much as the busiest is not tested, and that went by
+an average over a second, which the victim had to live down first. Its callers' doubts, and the judge's order to test, each also waited for a routine report. In virtual time the verdict took 3.4 to 3.7 s
+(`TestTheBusiestNodeIsSoonFoundOutWhenItsLinkNarrows`). The last interval's traffic must now be high too, and a caller with doubts reports every interval: 1.9 to 2.2 s.
+On five real processes at 40,000 requests/s the p99 from 3 s on was then 0.95, 0.82 and 1.10 times what it had been, with gaps of 1.7 to 1.9 s. But two runs before the change met the target too, at 1.25 and 1.13 with gaps of 2.1 and 1.6 s.
+Their victims were not the nodes with most traffic.
+
 ## Not solved
 
 - A link that fails between one front-end and one owner, or one rack and one owner, moves nothing. That front-end answers 503 for those ranges.

@@ -32,13 +32,15 @@ A member with bad links may still campaign, since etcd cannot be told to vote an
 
 ## Measured
 
-On one machine that was busy with other work, five racks of one node, under `strake chaos` and 3,000 requests/s of `depots`. One run each, side by side for the first.
+On one machine that was busy with other work, five racks of one node, under `strake chaos` and 3,000 requests/s of `depots`. The first two rows were run side by side.
 
 | | before | after |
 | --- | --- | --- |
 | the leader's rack shares 2 Mbit/s to two others for 25 s, and then another rack does: longest gap | 18.3 s | 2.5 s |
-| the same: gap of `depots`, which waits 4 s before it tries another front-end | 18.4 s | 7.5 s |
-| seed 270108, with a small MTU at the leader and a hung disk: gap of `depots` | 14.4 and 15.2 s, in the independent check | 4.9 s |
+| the same: gap of `depots`, which waits 4 s before it tries another front-end | 18.4 s | 7.5 s, and 8.1 in a second run |
+| seed 270108, with a small MTU at the leader and a hung disk: gap of `depots` | 14.4 and 15.2 s, in the independent check | 4.9 and 3.3 s |
+
+Thirty seconds at saturation, 244,000 requests/s on ten nodes, made no leader give way.
 
 In `TestALeaderBehindABadLinkGivesWay` another coordinator leads 2.3 to 3.3 s after the fault, or 4.0 to 4.2 s when the old one has to fall silent. With the MTU too small on Raft's port alone, which no probe shows, it takes 6 to 7 s.
 The older tests of a leader that hears only its own rack, or can call nobody, are served again in 2.4 to 2.7 s, where they took 5 to 7.

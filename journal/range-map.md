@@ -20,3 +20,8 @@ We thought of fetching routes on demand and keeping them by their epochs. That n
 win; and the first request to each range would wait for the manager.
 
 `strake status` still takes the whole map in one frame, which holds some 100,000 ranges of ordinary keys.
+
+## The tests can fail
+
+Each fix was taken out by hand. Without short samples `TestLongKeysGiveShortSamples` fails, and without pieces `TestARouterServesBeforeItHasAllOfAMapThatFitsNoFrame` does. Nothing noticed
+when the end of a sampled scan was left long, so the first test now checks that too.
