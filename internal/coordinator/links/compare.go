@@ -7,7 +7,7 @@
 // Invariants:
 //  1. Safety never rests on a comparison. A wrong one costs a change of leader.
 //  2. A target that is slow or dead for every coordinator counts against none.
-//  3. Each time that a leader gives way, the next one bears twice as much.
+//  3. Each time that a leader gives way, the next one bears twice as much, up to maxDoublings times.
 //  4. What a coordinator sends does not grow with the cluster, and its reports fit in one small packet.
 package links
 

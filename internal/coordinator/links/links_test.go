@@ -209,6 +209,21 @@ func TestTroubleThatFollowsTheLeadIsSoonBorne(t *testing.T) {
 	})
 }
 
+// It knows of no leader during each election, which says nothing about its links.
+func TestALongIsolatedCoordinatorGivesWayHoweverOftenItIsElected(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.network.Isolate("c1")
+		for term := 1; term <= 3; term++ {
+			w.leader.Store("c1")
+			if w.pass(3 * time.Second); w.leader.Load() == "c1" {
+				t.Fatalf("it keeps the lead in its term %d", term)
+			}
+			w.pass(20 * time.Second)
+			w.monitors["c1"].endRound(Standing{}, 0, len(w.monitors)-1)
+		}
+	})
+}
+
 func TestAReportFitsInASmallPacket(t *testing.T) {
 	r := report{ID: "coordinator-5", Round: 1 << 30, Echo: 1 << 30, Backlog: time.Second}
 	for range 4 + maxNodes {

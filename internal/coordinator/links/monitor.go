@@ -99,11 +99,13 @@ func (m *Monitor) Advice() (a Advice) {
 		if other := m.others[f.better]; other.Able && !other.Troubled {
 			a.Successor = f.better
 		}
-	} else if m.round-m.heardIn >= reportRounds {
+	} else if m.isIsolatedLocked() {
 		a.Trouble = "it exchanges Raft's heartbeats with the other coordinators, and nothing else"
 	}
 	return a
 }
+
+func (m *Monitor) isIsolatedLocked() bool { return m.round-m.heardIn >= reportRounds }
 
 // ResignBlindly reports whether an isolated leader should give way, though it knows of nobody who is
 // better off. Since all may be isolated, each yes makes the next take longer, until some report comes.
@@ -184,7 +186,9 @@ func (m *Monitor) probe(t *target) {
 func (m *Monitor) endRound(standing Standing, backlog time.Duration, otherSeats int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.round++; !standing.Voting || otherSeats == 0 {
+	// One that is not voting may have nobody to hear from. But an election does not end an isolation.
+	excused := otherSeats == 0 || !standing.Voting && !m.isIsolatedLocked()
+	if m.round++; excused {
 		m.heardIn = m.round
 	}
 	m.backlogs = slide(m.backlogs, backlog)
