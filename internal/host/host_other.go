@@ -14,6 +14,9 @@ func PrepareHeap(_, _ int64) {}
 // ShortenTimeSlices does nothing on this system.
 func ShortenTimeSlices() {}
 
+// RaisePriority does nothing on this system.
+func RaisePriority() {}
+
 // Overloaded cannot tell on this system, and its function always reports false.
 func Overloaded() func() bool { return func() bool { return false } }
 

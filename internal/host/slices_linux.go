@@ -23,6 +23,15 @@ func ShortenTimeSlices() {
 	}
 }
 
+// RaisePriority asks that the process get processors ahead of others, however many threads those have
+// ready. The kernel grants that only to root, or within RLIMIT_NICE. Threads that start later inherit it.
+func RaisePriority() {
+	const nice = -15
+	for _, id := range threads() {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, id, nice)
+	}
+}
+
 func threads() (ids []int) {
 	tasks, _ := os.ReadDir("/proc/self/task")
 	for _, task := range tasks {

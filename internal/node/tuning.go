@@ -77,8 +77,10 @@ func tuneRuntime(config *Config) {
 		host.UsePlainRuntime()
 	}
 	host.ShortenTimeSlices()
-	if config.Has(admin.Coordinator) { // The managers' memory grows with the cluster, and has no budget.
-		return
+	if config.Has(admin.Coordinator) {
+		// Storage nodes that overload its machine would have it miss their heartbeats, and call them all down.
+		host.RaisePriority()
+		return // The managers' memory grows with the cluster, and has no budget.
 	}
 	if config.memoryBudget() >= minHugePageBudget && unset("GOMEMLIMIT") {
 		host.PrepareHeap(config.memoryBudget(), min(config.memoryBudget()/burstDivisor, maxBurstBytes))
