@@ -50,7 +50,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [life-of-a-write](life-of-a-write.md) | A write's deadline is on its owner's monotonic clock, counted from when its bytes were last seen to be missing. |
 | [handover](handover.md) | A range that moves seals a short log for its next owner, and does not flush while requests wait. |
 | [writes-in-doubt](writes-in-doubt.md) | Records hold their attempt's ID and reply, so a failover costs no error; a checkpoint keeps only a horizon. |
-| [admission](admission.md) | All work waits in one fair queue, and is let in whenever a processor runs dry. It replaced most of throttling, neighbours and overload-at-scale. |
+| [admission](admission.md) | All work waits in one fair queue, and is let in a round at a time. It replaced most of throttling, neighbours and overload-at-scale. |
 | [throttling](throttling.md) | A hot key is held to a backlog, not a rate; a backlog runs a few jobs at a time and is answered in convoys; and the limits that spot slow nodes stretch under load. |
 | [split-policy](split-policy.md) | A hot range splits many ways at once, within half a second of a surge, into parts of a quarter of a server's share, but not through a much-listed page or where keys are being added. |
 | [balancing](balancing.md) | A range weighs the larger of its shares of requests and CPU, and limits with inertia keep it from moving by chance. |
@@ -75,7 +75,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | --- | --- |
 | [baseline](baseline.md) | Not a decision: the first commit that ran the main job, and its figures beside later ones. |
 | [waking-threads](waking-threads.md) | Short time slices, huge pages and a batching poller stay; spinning, pinning and ticks do not. |
-| [blocked-processors](blocked-processors.md) | Disk calls give up their processor first, in place of a calmer monitor, and the heap is touched ahead of need. |
+| [blocked-processors](blocked-processors.md) | Disk calls that sleep give up their processor first, in place of a calmer monitor, and the heap is touched ahead of need. |
 | [memory-stalls](memory-stalls.md) | Cached blocks lie in slabs, and the heap and its mark bits are touched ahead without a lock, so that a collection no longer stops its node. |
 | [bytes-written](bytes-written.md) | Logs and tables are packed, the journal is a small ring, and compaction takes its time; values do not stay in the log. |
 | [upkeep-priority](upkeep-priority.md) | Flushes and compactions wait for admission, rest until they fall behind, and start at a rate that follows their debt. |

@@ -1,6 +1,6 @@
 # One admission controller
 
-All work waits in one hierarchical fair queue, and a process lets in a few milliseconds of it whenever a processor runs dry. What has waited 20 ms
+All work waits in one hierarchical fair queue, and a process lets in a few milliseconds of it at a time. What has waited 20 ms
 behind a backlog that will not shrink is refused, and the refusals are paced. This replaces the mechanisms of [throttling](throttling.md),
 [neighbours](neighbours.md) and [overload at scale](overload-at-scale.md), whose last commit is 770cd13. [The architecture](../docs/architecture.md#under-overload) has the picture.
 
@@ -187,23 +187,91 @@ Three nodes of one processor, in a closed loop of 512 clients, did 23,500 and 24
 | and rounds are three times as long | 21 | 53 |
 | a connection always yields before it writes | 19 | 85 |
 
-These differ by little more than a flush in the wrong 3 s would make them. But they put most of the loss in admission, while the profile has no function of it among the first hundred: so it is probably
-smaller batches, and not the queue's own work. A round ends as soon as long-running work has had its quantum. Passing over that work instead is the next thing to try. It would change the classes' shares, so we did not do it untested.
+These differ by little more than a flush in the wrong 3 s would make them. We guessed that bulk work was ending rounds early. **It was not that.**
+
+## Where the time really went
+
+Five such clusters then ran at once, each switching between the variants every second in an order of its own. We fitted a factor to each second, cluster and variant, which leaves an error of about 2%.
+Execution traces found two causes that no profile showed. One was [the handing over of the processor for quick disk calls](blocked-processors.md#calls-that-do-not-sleep), which 711b7a7 did too. The other was our test for idleness.
+
+**A process with little to run seldom idles. It spends the spare time on smaller batches.** So no yield came back at once, a round went out only every 12 ms, after the fifth, and three quarters of one node's requests
+waited 15 ms in the queue for a processor that had time for them. The controller now waits for idleness only if its last round left work waiting (250e18d). Otherwise it yields twice.
+
+| 512 clients | requests/s | p99, ms |
+| --- | --- | --- |
+| always wait for idleness | as before | 76 to 80 |
+| everything is admitted at once | +13% | 46 |
+| three yields, two, or one | +4, +9, +7% | 65, 49, 49 |
+| **wait for idleness only after a round that left work waiting** | +7% | 58 |
+| only while shedding, or beside a hot key | +8 to 14% | 50 |
+| bulk work does not end a round while requests wait | -6 to +5% | 66 to 73 |
+| a connection always yields before it writes | +7% once, and -1% | 70, 83 |
+| polling each millisecond; log rounds of 6 ms; no `select` in the router's first wait | -1, -3, 0% | 64, 73, 68 |
+| a new goroutine for each command, in place of a pool of them (16b81b8) | -1%; -3% unless its stack is grown at once | no change |
+
+The quickest rule would have let one account's thousand clients lengthen the run queue for everybody, for as long as none was shed. So we took the other.
+
+Under a crowd, what matters is the credit for each yield:
+
+| credit a yield | completed | served: p50, and p99 in the median second |
+| --- | --- | --- |
+| 5 ms | +9% | 111, 258 ms |
+| 2.5 | +8% | 78, 158 |
+| 1, as it was | | 43 to 53, 94 to 104 |
+| **0.5: rounds are halved while shedding** | +3% | 35, 70 |
+| 1, and refused after 10 ms, not 20 | -2% | 48, 99 |
+
+**A shed request now goes to the class of refusals without being woken** (16b81b8). Before (250e18d), it woke, built its answer and queued again, and the 2,900 that were shed at the onset stopped the node for 60 ms.
+That completes 5% more. Releasing refusals at an even pace, in place of each after 2 s, showed no gain in one run, and was left out.
+
+### What stays out of reach
+
+The machine's speed changed with its host's other work: the same closed loop did 23,000 requests/s while we made these comparisons, and up to 56,000 an hour later. The reckoning here is for the slow state.
+
+**90% at twice the best.** A crowd that is not being served must be either waiting for a refusal or about to retry. So 12,000 clients that are held for 2 s cost 6,000 to 7,000 refusals a second, whatever the design.
+By the difference between profiles one costs about 50 µs, of which its two system calls take about 20. That is 11% of three processors. Waiting in the queue costs 11 µs for each request served, or 7%, mostly in cache misses.
+That leaves about 82%. The refusals are as many on a quicker processor, so there they weigh less. Refusing at once would take all the processors, and reaching 90% would take a hold of about 7 s, which is longer than clients wait. Not reading a socket until its turn would save one wake of the three, about 4% by our estimate,
+but a front-end could then no longer tell a hot key's requests from others. We did not build it.
+
+**A p99 of 100 ms over a whole flood.** Most seconds now meet it, and on the quick machine whole runs did. Two things do not, and on the slow one each is about 1% of a run of 30 s. For its first 250 ms of backlog a crowd cannot be told from clients that are catching up after a failover, whom we must not refuse.
+And one garbage collection took 170 ms of a node's only processor while it held 6,000 refusals, against 9 ms for half that heap with no crowd: each held request has a goroutine, whose stack is scanned and shrunk. Holding them without goroutines is the next thing to try.
+
+**A hot key's neighbours.** Their p99 is 1.3 to 2.0 times what it was beside a key that is offered only *half* of what it can take, when nothing is refused. So no rule for overload could meet that target. A busy process polls its sockets in batches, which is our guess at why.
+
+### The result, at 1d55334
+
+[The performance page](../docs/performance.md#when-the-load-moves) has these in full.
+
+| | target | three runs | |
+| --- | --- | --- | --- |
+| the closed loop, beside 711b7a7, with the clusters moved round the cores each second | no slower | 35,900/s against 35,300. At 7a8f567 it was 15,900 against 19,900. | level; but see below |
+| completed at twice the best | 90% | 85, 93, 90%; on a slower machine 74, 83, 72% | **missed** |
+| at five times | 90% | 96, 84, 92% | **two of three** |
+| p99 of what was served, at twice and five times | 100 ms | 68, 63, 60 and 90, 90, 66 ms; on a slower machine 78, 92, 102 | met while the machine was quick |
+| p99 afterwards | 1.25 times | 4.8, 10.5, 4.3 and 4.0, 1.2, 12.3 | **missed** |
+| the light mix at 200,000/s | no idle processor, and nobody starves | all served, with a gap of 92 to 98 ms; five to nine cores idle | the second half is met |
+| a hot key's neighbours | 1.25 times | 2.9, 2.2, 2.6 | **missed** |
+| a hot blob prefix; bulk uploads | small requests keep their targets | no window over; p99 1.7 to 1.9 ms | met |
+
+**Where a cluster runs matters as much as which build it is.** Left on fixed cores, the new build was 13% quicker than 711b7a7 in one turn, and 10, 17, 7 and 3% slower in four others; with two processors a node it was 22 and 2% slower.
+So "no slower" rests on the one turn that moved them, and those others lean against it. Its profiles have the new build spending 4 µs more of 85 in HTTP, the router and admission, and 3 less on threads and disk calls.
+
+**The recovery is not explained.** After the quick floods, p99 was back to 7 to 17 ms in the second second, and in five runs of six rose to 68 to 164 ms in the fourth or fifth. The nodes were near their memory budgets by the end, so we suspect a collection or
+compactions that had been put off. 711b7a7 had 2.0 and 7.8 beside them. Four traced runs at 26,000 to 31,000/s did not show it: their seconds ranged from 5 to 31 ms afterwards, and from 9 to 33 before. One of them had a p99 of 1.6 s for its first two seconds.
 
 ## Less code?
 
-Fewer constants and mechanisms, but not fewer lines. Counted without tests, over the files that hold either design, and the owner's path from a request's arrival to its command:
+Counted without tests, over the files that hold either design, with the handshakes and the relay limit on both sides:
 
-| | lines | of which code | named constants | fair queues or shares |
+| | lines | of which code | numeric constants | fair queues or shares |
 | --- | --- | --- | --- | --- |
-| 711b7a7: lobby, allowances, connections, the blobs' pacer, door, offers, gate, line, workers, convoys, outflow, ramp, scan slots | 1,533 | 1,182 | 50 | 6 |
-| now: `admission`, `partition/scheduler`, their glue in `httpd`, `rest`, the router and the server | 1,867 | 1,434 | 31 | 2: `Queue` and `Pool` |
+| 711b7a7: lobby, allowances, connections, the pacers of blobs and handshakes, door, offers, gate, line, workers, convoys, outflow, ramp, relay, scan slots | 1,436 | 1,087 | 53 | 6 |
+| fa5fe95: `admission`, `partition/scheduler`, the files `admission.go` of `httpd` and `rest`, the router's `reserve.go` and the server's `relay.go` | 1,626 | 1,219 | 29 | 2: `Queue` and `Pool` |
+| 1d55334, likewise | 1,424 | 1,056 | 28 | 2 |
 
+So there is **less code, but only just.** The last 200 lines were a pool of goroutines, a cache of names, a heap, a linked list and a token bucket of our own, a ledger for each pool, and wrappers round `net/http`'s connections. None was moved elsewhere.
 The new count includes what the old design did not do: counts for each account, reservations that are kept, memory for answers and long heads, slices of scans and
 transfers, and the queue and classes that disks, flushes and compactions use too. The old count leaves out about a hundred lines that were scattered through other files.
-
-Counted again at fa5fe95, without the owner's path and with the handshakes and the relay limit on both sides: 711b7a7 has 1,436 lines, 1,087 of code and 53 numeric constants. Now there are 1,626, 1,219 and 29.
-**So there is still more code than there was.**
 
 ## Not carried over, or not done
 

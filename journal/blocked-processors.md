@@ -19,6 +19,21 @@ nothing to do and slows down by itself, so the trick that needed privilege is go
 
 We kept four, which leaves one for the collector or a flush. Asynchronous I/O would save about 3% more by our estimate, and was not built.
 
+### Calls that do not sleep
+
+Traces of saturated nodes of one processor, with their data in memory, showed that processor **idle for 11 to 15% of the time while goroutines were ready to run.** It was handed over 600 to 800 times a second,
+mostly for writes of 40 µs. A call that sleeps frees its core for the thread that takes over. One that only copies does not, and that thread then waited for up to several milliseconds.
+A call now keeps its processor if the last four of its kind on that descriptor did not sleep, which `getrusage` tells, and took under 1 ms (73c029a).
+
+| a call keeps its processor if recent ones | requests/s, switched each second |
+| --- | --- |
+| never | as before |
+| took under 100, 200 or 800 µs on average | 17, 22 and 28% more, each ±2 |
+| did not sleep | within 1% of 800 µs |
+
+We went by sleeping, since a real disk's sync can take under 800 µs too. **The gain is for few processors and files in memory.** Three wide nodes on a disk did 133,000/s with it and 137,000 without, which five seconds of each cannot tell apart.
+Small nodes on a disk were not compared. The price is that a write which stalls after a quick streak holds its processor until Go's monitor notices.
+
 ## The first touch of memory
 
 A twentieth of the whole machine went on page faults: 6 ms for each huge page, taken by whichever request reached it first, perhaps with a lock held.
