@@ -98,5 +98,6 @@ Their victims were not the nodes with most traffic.
 ## Not solved
 
 - A link that fails between one front-end and one owner, or one rack and one owner, moves nothing. That front-end answers 503 for those ranges.
+- Large clusters needed [rules of their own](probe-storms.md).
 - A node that adds less than 20 ms, or pauses for less than 40, is left alone. So is one that limps while it is really overloaded.
 - The rules for a range that is stuck on a live server, and the stream manager's second of doubt after a failed command, are still separate.

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -133,9 +134,18 @@ type Condition struct {
 	Waiting    string // Why it is not Voting, in words for an operator.
 	Recoveries uint64 // Forced recoveries that its disk knows of.
 
-	Warm    bool   // It stands by with the managers' state in memory.
-	Trouble string // Why it should not lead, even if it votes, in words for an operator.
-	Store   StoreStats
+	Warm      bool   // It stands by with the managers' state in memory.
+	Trouble   string // Why it should not lead, even if it votes, in words for an operator.
+	LinksOnly bool   // That is only that another has better links. The fault may be at their far end.
+	Store     StoreStats
+}
+
+// Unready says why the coordinator is not doing its part, if it is not. One that merely should not lead is.
+func (c Condition) Unready() string {
+	if c.LinksOnly {
+		return c.Waiting
+	}
+	return cmp.Or(c.Trouble, c.Waiting)
 }
 
 // FitToLead reports whether the coordinator could take over at once.

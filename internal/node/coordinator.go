@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"path/filepath"
 
@@ -59,10 +58,7 @@ func (p *process) addCoordinator() error {
 	}
 	p.sources.Coordinator, p.sources.Cluster = member.Condition, recorder.Status
 	p.parts = append(p.parts, part{name: "coordinator's reserve", run: infallible(member.KeepReserve)})
-	p.parts = append(p.parts, part{"coordinator", member.Run, func() string {
-		condition := member.Condition()
-		return cmp.Or(condition.Trouble, condition.Waiting)
-	}})
+	p.parts = append(p.parts, part{"coordinator", member.Run, func() string { return member.Condition().Unready() }})
 	return nil
 }
 

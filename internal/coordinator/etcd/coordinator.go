@@ -186,6 +186,7 @@ func (c *Coordinator) Condition() coordinator.Condition {
 		condition.Voting = m.hasLeader()
 		condition.Recoveries = m.recoveries()
 		condition.Trouble = c.trouble(m)
+		condition.LinksOnly = condition.Trouble != "" && c.localTrouble(m) == ""
 		if f := m.follower.Load(); f != nil {
 			condition.Warm = f.warm.Load()
 		}

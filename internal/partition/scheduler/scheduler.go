@@ -155,7 +155,7 @@ func (t *Ticket) Admitted(err error) {
 //
 //go:noinline
 func growStack(i int) byte {
-	if i == 0 { // The frame is never cleared.
+	if i == 0 { // Callers pass 0. The stack has grown on entry, and clearing the frame would only cost time.
 		return 0
 	}
 	var frame [8 << 10]byte

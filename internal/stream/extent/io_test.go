@@ -65,7 +65,7 @@ func TestColdReadsThatTheDiskHasNoRoomForWaitInOrder(t *testing.T) {
 		r.disk.SetLatency(latency)
 		began := time.Now()
 		var reading sync.WaitGroup
-		for i := range turns * maxDirectReads {
+		for i := range turns * readQueueDepth {
 			q := stream.ReadRequest{Extent: 1, Kept: true, Offset: int64(i), Length: 100}
 			reading.Add(1)
 			r.peer().Send(stream.Read, q.AppendTo(nil), nil, func(reply rpc.Reply, err error) {
@@ -73,7 +73,7 @@ func TestColdReadsThatTheDiskHasNoRoomForWaitInOrder(t *testing.T) {
 				if err != nil || !bytes.Equal(reply.Body, stored[i:][:q.Length]) {
 					r.t.Errorf("%+v gave the wrong bytes (error: %v)", q, err)
 				}
-				if took := time.Since(began); took > time.Duration(i/maxDirectReads+2)*latency {
+				if took := time.Since(began); took > time.Duration(i/readQueueDepth+2)*latency {
 					r.t.Errorf("read %d took %v", i, took)
 				}
 			})

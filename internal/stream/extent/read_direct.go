@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// maxDirectReads keeps a disk busy. More would only lengthen the queue in which its journal's syncs wait.
-	maxDirectReads = 128
+	// readQueueDepth keeps a disk busy. More would only lengthen the queue in which its journal's syncs wait.
+	readQueueDepth = 128
 
 	// While the disk keeps up, one read in cachedOneIn goes through the page cache, so that blocks
 	// which are read often do find their way into memory that is to spare.
@@ -23,10 +23,10 @@ type directReads struct {
 
 	mu       sync.Mutex
 	inFlight int
-	waiting  []directRead
+	waiting  []waitingRead
 }
 
-type directRead struct {
+type waitingRead struct {
 	readJob
 	file *file
 }
@@ -37,14 +37,14 @@ func (d *directReads) submit(f *file, job readJob) {
 	case len(d.waiting) == 0 && rand.IntN(cachedOneIn) == 0:
 		d.mu.Unlock()
 		d.store.smallReads.submit(job)
-	case d.inFlight < maxDirectReads:
+	case d.inFlight < readQueueDepth:
 		d.inFlight++
 		d.mu.Unlock()
-		d.start(directRead{job, f})
+		d.start(waitingRead{job, f})
 	case len(d.waiting) < maxQueuedReads:
 		buffer.Put(job.dst)
 		job.dst = nil
-		d.waiting = append(d.waiting, directRead{job, f})
+		d.waiting = append(d.waiting, waitingRead{job, f})
 		d.mu.Unlock()
 	default:
 		d.mu.Unlock()
@@ -53,7 +53,7 @@ func (d *directReads) submit(f *file, job readJob) {
 }
 
 // start fills one place in flight: with r, or if that cannot be read directly, with the next that can.
-func (d *directReads) start(r directRead) {
+func (d *directReads) start(r waitingRead) {
 	for more := true; more; r, more = d.next() {
 		job := r.readJob
 		if job.dst == nil {
@@ -78,13 +78,13 @@ func (d *directReads) finish(job readJob, err error) {
 }
 
 // next gives up the caller's place in flight if nothing waits for it.
-func (d *directReads) next() (r directRead, ok bool) {
+func (d *directReads) next() (r waitingRead, ok bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if len(d.waiting) == 0 {
 		d.inFlight--
 		return r, false
 	}
-	r, d.waiting[0], d.waiting = d.waiting[0], directRead{}, d.waiting[1:]
+	r, d.waiting[0], d.waiting = d.waiting[0], waitingRead{}, d.waiting[1:]
 	return r, true
 }
