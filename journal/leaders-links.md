@@ -6,7 +6,7 @@ If Raft cannot carry that out, it falls silent for an election. [The architectur
 ## The problem
 
 Raft's heartbeats are small and need only a majority. Each independent check found another link over which they keep a useless leader in office, and each got a rule:
-for a leader that heard no storage node, one that heard fewer than three racks, and one that could call nobody. The last check found [two more](../docs/promises.md#two-known-misses).
+for a leader that heard no storage node, one that heard fewer than three racks, and one that could call nobody. The check of 019f24b found two more, with gaps of 14 s (`small-mtu`, seed 270108) and 19 s (seed 270106).
 
 - With a small MTU, heartbeats arrive and entries do not. No rule fired, since all their probes were small. Nor would one have helped: Raft hands the lead only to a member that has the whole log.
 - With 2 Mbit/s to two racks of five, the leader still heard three. On one machine that could not be shown, since `internal/fault` narrowed each connection apart. Given one queue
@@ -59,6 +59,27 @@ reports after a second cured that at the cut, but not at its end, when TCP deliv
 - The stream manager called a node down whenever its heartbeats stopped. While callers in two racks vouch for it, it is now only suspect, and is not repaired. That lasts a minute at most, since nobody would hear of its disks.
 - The node beside the leader was unreachable and recovering by turns, once a second, as its link filled and drained. From the third time on it is now limping in between.
 - An owner that could call nobody was found only by 4 s without heartbeats. A change of leader began that count again, for a gap of 8.9 s (seed 270303). It now says so in its answers to probes.
+
+## Runs of `strake chaos`
+
+These were the author's, on one busy machine. [The independent check](../docs/promises.md#the-last-independent-check) came after them.
+
+| commit | racks × nodes | faults | seed | attempts | longest gap | gap of `depots` | checks |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2d788bd | 5 × 1 | limping ‡ | 270108 | 107,365 | 3.5 s | 3.3 s | passed |
+| 2d788bd | 5 × 1 | 2 Mbit/s between the leader's rack and two others, and then another's | 270106 | 78,705 | 2.5 s | 8.1 s | passed |
+| 2d788bd | 5 × 2, `--soft-delete` | all | 270304 | 104,203 | 2.8 s | 3.5 s | passed |
+| 2d788bd | 4 × 1 | all | 270305 | 75,142 | 2.5 s | 2.5 s | passed |
+| 2d788bd | 5 × 1 | all | 270303 | 111,947 | 4.5 s | 7.7 s | passed |
+| e5acf3c | 5 × 1 | all | 270303 | 131,911 | **8.9 s** | 9.7 s | passed |
+| e5acf3c | 5 × 1, three disks, `--versioning` | all | 270301 | 133,801 | 3.1 s | 8.1 s | passed |
+| just before it | 5 × 1 | limping ‡ | 270108 | 120,427 | 3.7 s | 4.9 s | passed |
+| just before it | 5 × 1 | `narrow-link,reshape` | 270201 | 97,318 | 6.2 s | 9.7 s | passed |
+
+Each lasted 72 to 150 s, so a run of all the faults met about half of the kinds. The 8.9 s was an owner that could call nobody, and a change of leader just before its heartbeats were missed; 2d788bd is the remedy (`TestANodeThatCanCallNobodySaysSoToItsCallers`).
+Seed 270302 was run twice, and both times a time limit outside the test stopped its cluster. The first time that was under load, so the run shows nothing. The second time every check of the history passed, and `replicas` and `nodes` could not be judged.
+
+‡ `--faults slow,firewall,small-mtu,hung-disk,cut-partly,reshape`, and a hot key.
 
 ## Not solved
 
