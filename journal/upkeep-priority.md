@@ -54,6 +54,9 @@ Afterwards compaction did run in its own class. But **the second was still lost*
 On another machine it was the other way round, and ours held the targets. We suspected our journal, which then kept about 1.05 GB where it kept 0.5 to 0.9, so that the host's cache absorbs less of it. That is not tested. It now keeps spare segments for 10 s of load and not 30. But a likelier cause is [the mirror](rebuild.md). It is a quiet log that is never dropped, so on its nodes every segment stays for the 20 s after which
 sparse ones are copied aside, and at this rate that is the journal's whole GiB. That copy now begins at one segment and not four, which helps only quiet nodes. Taking the longest nearly empty prefix, whatever its age, is the next thing to try.
 
+That was then reckoned to gain a third at most, since busy logs live for 10 s anyway, and was not built. Three later runs at 150,000/s (ebfd538) showed two other leads. Zeroing new segments cost 210 to 344 bytes a request, where it
+had cost under 67 when spare ones were kept for 30 s. And each run stalled tens or hundreds of thousands of writes for flushes.
+
 ## Where it ends
 
 One run each, on three nodes of one machine.
@@ -66,4 +69,4 @@ One run each, on three nodes of one machine.
 The first missed the 15 ms of row writes and queue calls in three periods of fifteen, by at most 1.4 ms. It wrote 6,276 bytes a request, where three
 copies take 2,343: journals 1,407 and their padding 1,142, flushes 864, compactions 1,493, blobs 1,243 and the rest 129. No blob was rewritten.
 In the second, slow seconds had four times the heap collections of the others, and 1.7 times the compaction. **Neither is at the rate that was wanted**:
-150,000/s missed the targets, and the highest rate that a disk sustains for 30 minutes has not been found.
+150,000/s missed the targets. [A later run](../docs/performance.md#the-present-build) of 30 minutes at 80,000/s was level, and missed them in the nine minutes in which the disk stalled.
