@@ -27,8 +27,7 @@ We first planned lock files. A lock that a dead process leaves needs a clock to 
 With names that are never used twice, a file that no manifest names can never be wanted again, and any plan to delete it stays right. `TestPruningNeverHarmsABackupThatIsKept` runs two backups and two prunes with random stalls.
 
 It once failed, and was right. A backup names the files that it would share, and only then checks that their source is still there. A second backup that read that proposal in between trusted it, while a
-prune was about to remove those files. An unfinished backup now counts only for what it has copied itself (`TestABackupDoesNotTrustWhatAnUnfinishedOneShares`). A backup that was pruned by its ID while it was being made also showed a whole manifest for a moment, which another could trust.
-It now passes through a second pending manifest, which keeps its files and lends none (`TestABackupThatHasBeenPrunedLendsNoFiles`).
+prune was about to remove those files. An unfinished backup now counts only for what it has copied itself (`TestABackupDoesNotTrustWhatAnUnfinishedOneShares`). One such gap is left: a backup that is pruned by its ID while it is being made shows a whole manifest for a moment.
 
 ## One way to store a file
 

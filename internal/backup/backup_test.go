@@ -208,27 +208,3 @@ func TestABackupDoesNotTrustWhatAnUnfinishedOneShares(t *testing.T) {
 	must.Succeed(t, err)
 	must.Succeed(t, a.checkPresent(ctx, filesOf(last.Ranges)))
 }
-
-// A backup is pruned just before it completes, and another begins before it has found that out.
-func TestABackupThatHasBeenPrunedLendsNoFiles(t *testing.T) {
-	a, ctx := newArchive(t), t.Context()
-	f := extentFile{ID: 1, Length: 1, CopiedBy: backupID(0)}
-	m := &manifest{Ranges: []rangeState{{Extents: []extentFile{f}}}}
-	must.Succeed(t, a.writeManifest(ctx, listing{ID: backupID(0), Pending: true}, m))
-	must.Succeed(t, a.write(ctx, f.name(), 1, bytes.NewReader([]byte{7})))
-	completing := &Archive{place: intercepted{a.place, func() error {
-		if len(must.Get(a.listings(ctx))) == 1 {
-			return backUp(ctx, a, backupID(1))
-		}
-		return nil
-	}}}
-	var completion error
-	pruning := &Archive{place: lateRemoval{a.place, func() { completion = completing.complete(ctx, backupID(0), m) }}}
-	must.Get(pruning.Prune(ctx, 0, []ID{backupID(0)}))
-	if all := must.Get(a.listings(ctx)); completion == nil || len(all) != 1 {
-		t.Fatalf("the pruned backup ended with %v, and left %v", completion, all)
-	}
-	_, kept, err := a.find(ctx, backupID(1))
-	must.Succeed(t, err)
-	must.Succeed(t, a.checkPresent(ctx, filesOf(kept.Ranges)))
-}

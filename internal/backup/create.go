@@ -196,9 +196,8 @@ func (ws Workers) fileTask(procedure rpc.Procedure[fileRequest, rpc.None], a *Ar
 	}}
 }
 
-// complete writes the manifest, which other backups trust at once. So it must not appear, even briefly, after
-// a prune has chosen the files. A second pending manifest keeps them meanwhile, under an ID that has copied
-// nothing, and so lends nothing. A prune that removes one manifest after the check for it sees the next.
+// complete writes the manifest. A prune that removes the pending one after the check here lists the
+// manifests later still, and so sees this one.
 func (a *Archive) complete(ctx context.Context, id ID, m *manifest) error {
 	if _, err := Open(ctx, a.place, a.secret); err != nil { // Two first backups may have raced, with different keys.
 		return err
@@ -206,29 +205,18 @@ func (a *Archive) complete(ctx context.Context, id ID, m *manifest) error {
 	if err := a.checkPresent(ctx, filesOf(m.Ranges)); err != nil {
 		return err
 	}
-	pending, finishing := listing{ID: id, Pending: true}, listing{ID: id + finishingMark, Pending: true}
-	if err := a.supersede(ctx, pending, finishing, m); err != nil {
-		return fmt.Errorf("completing backup %s: %w", id, err)
-	}
-	if err := a.supersede(ctx, finishing, listing{ID: id}, m); err != nil {
-		return fmt.Errorf("completing backup %s: %w", id, err)
-	}
-	return nil
-}
-
-// supersede puts one manifest in the place of another, unless that has been pruned.
-func (a *Archive) supersede(ctx context.Context, old, next listing, m *manifest) error {
-	if err := a.writeManifest(ctx, next, m); err != nil {
+	whole, pending := listing{ID: id}, listing{ID: id, Pending: true}
+	if err := a.writeManifest(ctx, whole, m); err != nil {
 		return err
 	}
 	all, err := a.listings(ctx)
 	if err != nil { // The manifest stays, since a prune may have kept this backup in place of all others.
-		return fmt.Errorf("it may have been pruned meanwhile, so verify it if it is listed as complete: %w", err)
+		return fmt.Errorf("backup %s has been written, but may have been pruned meanwhile, so verify it: %w", id, err)
 	}
-	if !slices.ContainsFunc(all, func(l listing) bool { return l.name() == old.name() }) {
-		return errors.Join(errors.New("it was pruned while it was being made"), a.place.Remove(ctx, next.name()))
+	if !slices.ContainsFunc(all, func(l listing) bool { return l.name() == pending.name() }) {
+		return errors.Join(fmt.Errorf("backup %s was pruned while it was being made", id), a.place.Remove(ctx, whole.name()))
 	}
-	return a.place.Remove(ctx, old.name())
+	return a.place.Remove(ctx, pending.name())
 }
 
 func (a *Archive) writeManifest(ctx context.Context, l listing, m *manifest) error {

@@ -31,7 +31,6 @@ import (
 
 const (
 	manifestFolder, extentFolder = "manifests", "extents"
-	finishingMark                = "z" // Ends the ID of the second pending manifest. See complete.
 	pendingSuffix                = ".pending"
 )
 
