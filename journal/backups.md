@@ -27,7 +27,10 @@ We first planned lock files. A lock that a dead process leaves needs a clock to 
 With names that are never used twice, a file that no manifest names can never be wanted again, and any plan to delete it stays right. `TestPruningNeverHarmsABackupThatIsKept` runs two backups and two prunes with random stalls.
 
 It once failed, and was right. A backup names the files that it would share, and only then checks that their source is still there. A second backup that read that proposal in between trusted it, while a
-prune was about to remove those files. An unfinished backup now counts only for what it has copied itself (`TestABackupDoesNotTrustWhatAnUnfinishedOneShares`). One such gap is left: a backup that is pruned by its ID while it is being made shows a whole manifest for a moment.
+prune was about to remove those files. An unfinished backup now counts only for what it has copied itself (`TestABackupDoesNotTrustWhatAnUnfinishedOneShares`). A backup that was pruned by its ID while it was being made also showed a whole manifest for a moment, which another could trust.
+
+We first had it pass through a second pending manifest (0556e1b, whose test shows the loss). A review found that worse. A directory's listing can miss a manifest that is being replaced, and with two replacements
+both of an ordinary prune's listings could. So `--id` now simply refuses an unfinished backup that no complete one has overtaken. An overtaken one that is pruned, and then dies in its last step, can still be listed as complete. `verify` and `restore` refuse it.
 
 ## One way to store a file
 

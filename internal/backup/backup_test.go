@@ -208,3 +208,15 @@ func TestABackupDoesNotTrustWhatAnUnfinishedOneShares(t *testing.T) {
 	must.Succeed(t, err)
 	must.Succeed(t, a.checkPresent(ctx, filesOf(last.Ranges)))
 }
+
+func TestABackupThatMayBeRunningIsPrunedOnlyOnceItIsOvertaken(t *testing.T) {
+	a, ctx, running := newArchive(t), t.Context(), []ID{backupID(0)}
+	must.Succeed(t, a.writeManifest(ctx, listing{ID: running[0], Pending: true}, new(manifest)))
+	if _, err := a.Prune(ctx, 0, running); err == nil || len(must.Get(a.listings(ctx))) != 1 {
+		t.Fatalf("it was pruned (error: %v)", err)
+	}
+	must.Succeed(t, backUp(ctx, a, backupID(1)))
+	if pruned := must.Get(a.Prune(ctx, 0, running)).Backups; !slices.Equal(pruned, running) {
+		t.Errorf("%v were pruned", pruned)
+	}
+}

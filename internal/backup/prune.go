@@ -53,6 +53,8 @@ func (a *Archive) Prune(ctx context.Context, keep int, ids []ID) (Pruned, error)
 	return pruned, removing.Wait()
 }
 
+// superseded refuses to remove a backup that may yet be the latest to complete. That one would show a whole manifest
+// before it learnt of its removal, and another could then count on files that are about to go.
 func (a *Archive) superseded(ctx context.Context, all []listing, sizes map[string]int64, keep int, ids []ID) (doomed []listing, err error) {
 	for _, id := range ids {
 		if !slices.ContainsFunc(all, func(l listing) bool { return l.ID == id }) {
@@ -61,11 +63,15 @@ func (a *Archive) superseded(ctx context.Context, all []listing, sizes map[strin
 	}
 	later := map[uint64]int{} // Whole backups, by cluster.
 	for _, l := range slices.Backward(all) {
+		m, err := a.readManifest(ctx, l)
 		if slices.Contains(ids, l.ID) {
+			if err == nil && later[m.Cluster] == 0 && !isComplete(all, l.ID) {
+				return nil, fmt.Errorf("backup %s may still be running. It is pruned once a later one is complete; "+
+					"if none will be, stop it, remove %s from %s, and prune again", l.ID, l.name(), a.place)
+			}
 			doomed = append(doomed, l)
 			continue
 		}
-		m, err := a.readManifest(ctx, l)
 		if err != nil {
 			return nil, fmt.Errorf("%w; nothing can be pruned until --id %s removes it", err, l.ID)
 		}
@@ -76,6 +82,10 @@ func (a *Archive) superseded(ctx context.Context, all []listing, sizes map[strin
 		}
 	}
 	return doomed, nil
+}
+
+func isComplete(all []listing, id ID) bool {
+	return slices.ContainsFunc(all, func(l listing) bool { return l.ID == id && !l.Pending })
 }
 
 // dropNeeded takes the files that some manifests name out of candidates.
