@@ -30,7 +30,9 @@ It once failed, and was right. A backup names the files that it would share, and
 prune was about to remove those files. An unfinished backup now counts only for what it has copied itself (`TestABackupDoesNotTrustWhatAnUnfinishedOneShares`). A backup that was pruned by its ID while it was being made also showed a whole manifest for a moment, which another could trust.
 
 We first had it pass through a second pending manifest (0556e1b, whose test shows the loss). A review found that worse. A directory's listing can miss a manifest that is being replaced, and with two replacements
-both of an ordinary prune's listings could. So `--id` now simply refuses an unfinished backup that no complete one has overtaken. An overtaken one that is pruned, and then dies in its last step, can still be listed as complete. `verify` and `restore` refuse it.
+both of an ordinary prune's listings could. So `--id` now simply refuses an unfinished backup that no complete one has overtaken. 
+**That narrows the gap, and does not close it.** An overtaken backup that is pruned in its last step still shows a whole manifest: for a moment, or for good if it dies then. Once its files have gone, `verify` and `restore` refuse it.
+A new backup never looks past a later complete one, even if it cannot read that. But if the later one is removed by its ID while that first prune is stalled, the new backup can share files that are about to go. A prune would have to leave a mark until it had finished.
 
 ## One way to store a file
 

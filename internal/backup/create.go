@@ -136,6 +136,9 @@ func (a *Archive) copiesOf(ctx context.Context, cluster uint64, except ID) (copi
 	copied = map[stream.ExtentID]extentFile{}
 	for _, l := range slices.Backward(all) {
 		m, err := a.readManifest(ctx, l)
+		if err != nil && !l.Pending {
+			break // It may have overtaken an older one, whose files a prune has then chosen.
+		}
 		if err != nil || l.ID == except || m.Cluster != cluster {
 			continue // At worst, something is copied again.
 		}

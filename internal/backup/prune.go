@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+
+	"strake/internal/rpc"
 )
 
 const removalsAtOnce = 32
@@ -65,7 +67,8 @@ func (a *Archive) superseded(ctx context.Context, all []listing, sizes map[strin
 	for _, l := range slices.Backward(all) {
 		m, err := a.readManifest(ctx, l)
 		if slices.Contains(ids, l.ID) {
-			if err == nil && later[m.Cluster] == 0 && !isComplete(all, l.ID) {
+			overtaken := err == nil && later[m.Cluster] > 0
+			if !overtaken && !isComplete(all, l.ID) && rpc.CodeOf(err) != rpc.Corrupt {
 				return nil, fmt.Errorf("backup %s may still be running. It is pruned once a later one is complete; "+
 					"if none will be, stop it, remove %s from %s, and prune again", l.ID, l.name(), a.place)
 			}
