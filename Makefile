@@ -12,7 +12,7 @@ SIMULATIONS := $(shell echo $$(( $(CORES) >= 8 ? 4 : $(CORES) >= 2 ? 2 : 1 )))
 VIRTUAL_TIME = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | grep testing/synctest | cut -d' ' -f1)
 REAL_TIME    = $(filter-out $(VIRTUAL_TIME),$(shell go list ./...))
 
-.PHONY: build run test test-simulation test-packages test-faults lint conformance simulate mutations browser scale bench release
+.PHONY: build run test test-simulation test-packages test-faults test-slow lint conformance simulate mutations browser scale bench release
 
 build: ## Leave one static binary at bin/strake.
 	CGO_ENABLED=0 go build -o bin/strake ./cmd/strake
@@ -22,8 +22,8 @@ run: build ## Run a cluster on this machine, in .strake/.
 
 lint: ## Check the format, and run the linters.
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' ./...) | sort -u); test -z "$$unformatted" || { echo "not formatted:" $$unformatted; exit 1; }
-	go vet ./...
-	go tool staticcheck ./...
+	go vet -tags slow ./...
+	go tool staticcheck -tags slow ./...
 
 RACE_TEST = STRAKE_BINARY=$(CURDIR)/bin/strake go test -race -count=1 -timeout 60m
 
@@ -39,6 +39,9 @@ test-packages:
 
 test-faults:
 	$(RACE_TEST) -parallel $(FAULT_TESTS) ./test/faults
+
+test-slow: build ## Run the tests that are timed, or take minutes or gigabytes. They need a quiet machine.
+	STRAKE_BINARY=$(CURDIR)/bin/strake go test -tags slow -count=1 -timeout 60m -v -parallel $(TESTS) ./test/slow
 
 # A simulation has one thread, so each of the tests gets a process. They have no deadlines, and give way to those that have.
 test-simulation:
