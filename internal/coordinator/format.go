@@ -8,8 +8,8 @@ type Format int
 
 // The formats that this build reads and writes. A new cluster has the newest.
 const (
-	OldestFormat Format = 2
-	NewestFormat Format = 2
+	OldestFormat Format = 3
+	NewestFormat Format = 3
 )
 
 // Check fails unless this build can take part in a cluster with that format.
