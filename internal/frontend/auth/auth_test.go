@@ -252,8 +252,8 @@ func TestSignaturesOfEveryVersion(t *testing.T) {
 			service      rest.Kind
 			target, text string
 		}{
-			{rest.Blob, "box/a%20b?sr=b&sv=2012-02-12&" + terms, "r||2100-01-01|" + path + "/a b||2012-02-12"},
-			{rest.Blob, "box/b?sr=c&sv=2013-08-15&rsct=T&" + terms, "r||2100-01-01|" + path + "||2013-08-15|||||T"},
+			{rest.Blob, "box/a%20b?sr=b&sv=2015-02-21&" + terms, "r||2100-01-01|/blob" + path + "/a b||2015-02-21|||||"},
+			{rest.Blob, "box/b?sr=c&sv=2015-02-21&rsct=T&" + terms, "r||2100-01-01|/blob" + path + "||2015-02-21|||||T"},
 			{rest.Blob, "box/b?sr=c&sv=2015-02-21&" + terms, "r||2100-01-01|/blob" + path + "||2015-02-21|||||"},
 			{rest.Blob, "box/b?sr=c&sv=2015-04-05&sip=127.0.0.1&" + terms, "r||2100-01-01|/blob" + path + "||127.0.0.1||2015-04-05|||||"},
 			{rest.Blob, "box/b?sr=bs&snapshot=S&sv=2018-11-09&" + terms, "r||2100-01-01|/blob" + path + "/b||||2018-11-09|bs|S|||||"},

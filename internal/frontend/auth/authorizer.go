@@ -11,6 +11,7 @@
 //     that cannot find out in that time refuses everybody.
 //  4. Strangers cannot make a cache grow, or flood the owner of what it caches.
 //  5. Dates and expiry go by the cluster's time, never by this machine's clock.
+//  6. Of the ways in which a signed string can be divided into fields, at most one is accepted.
 package auth
 
 import (

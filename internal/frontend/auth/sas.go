@@ -13,9 +13,7 @@ import (
 
 // The versions of shared access signatures in which the string to sign changed.
 const (
-	firstVersion           = "2012-02-12"
-	overridesSince         = "2013-08-15"
-	servicePrefixSince     = "2015-02-21"
+	firstVersion           = "2015-02-21" // Earlier ones do not name their service, so a table's can pass for a container's.
 	addressesSince         = "2015-04-05" // And account signatures.
 	snapshotsSince         = "2018-11-09"
 	directoriesSince       = "2020-02-10"
@@ -66,6 +64,9 @@ func (a *Authorizer) bySignature(r *rest.Request) (Grant, error) {
 // verifiedToken returns the token in r's query, if it was signed for that spelling of r's path.
 func (a *Authorizer) verifiedToken(r *rest.Request, path string) (*token, error) {
 	t, lines, err := readToken(r, path)
+	if err == nil {
+		err = checkLines(r, t, lines)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +84,7 @@ func readToken(r *rest.Request, path string) (*token, []string, error) {
 	version := r.Query("sv")
 	switch {
 	case !rest.ValidVersion(version) || version < firstVersion:
-		return nil, nil, failed("The signature's version, sv, is missing or not valid.")
+		return nil, nil, failed("The signature's version, sv, is missing, not valid, or earlier than " + firstVersion + ".")
 	case r.Query("skoid") != "":
 		return nil, nil, failed("User delegation signatures are not supported.")
 	case r.Query("ses") != "":
@@ -121,10 +122,7 @@ func readServiceToken(r *rest.Request, path, version string) (*token, []string, 
 		tail = parameters(r, "spk", "srk", "epk", "erk")
 		t.keys = KeyRange{tail[0], tail[1], tail[2], tail[3]}
 	}
-	signedPath = "/" + r.Account + "/" + signedPath
-	if version >= servicePrefixSince {
-		signedPath = "/" + string(r.Service) + signedPath
-	}
+	signedPath = "/" + string(r.Service) + "/" + r.Account + "/" + signedPath
 	lines := append(parameters(r, "sp", "st", "se"), signedPath, r.Query("si"))
 	if version >= addressesSince {
 		lines = append(lines, parameters(r, "sip", "spr")...)
@@ -151,13 +149,11 @@ func (t *token) readBlobFields(r *rest.Request, version string) (lines []string,
 	if version >= encryptionScopingSince {
 		lines = append(lines, "")
 	}
-	if version >= overridesSince {
-		for _, o := range overridable {
-			value := r.Query(o.parameter)
-			lines = append(lines, value)
-			if value != "" {
-				t.overrides = append(t.overrides, rest.Field{Name: o.header, Value: value})
-			}
+	for _, o := range overridable {
+		value := r.Query(o.parameter)
+		lines = append(lines, value)
+		if value != "" {
+			t.overrides = append(t.overrides, rest.Field{Name: o.header, Value: value})
 		}
 	}
 	return lines, nil

@@ -42,7 +42,7 @@ func (a *Authorizer) checkSharedKey(r *rest.Request, lite bool, signature string
 			r.Service != rest.Table && k.signed(text.build(r, r.Account, form{lite: lite, byteOrder: true}), signature)
 	})
 	if err != nil || ok {
-		return err
+		return cmp.Or(err, text.ambiguity)
 	}
 	return failed("The signature is not that of any of the account's keys. The string to sign was '" +
 		string(text.build(r, r.Account, form{lite: lite})) + "'.")
@@ -76,13 +76,15 @@ type form struct {
 type canonicalText struct {
 	b      []byte
 	fields []rest.Field
+
+	ambiguity error // Set if another request has the same string.
 }
 
 var texts = sync.Pool{New: func() any { return new(canonicalText) }}
 
 // build returns r's string to sign, which is good until the next call.
 func (t *canonicalText) build(r *rest.Request, account string, f form) []byte {
-	t.b = t.b[:0]
+	t.b, t.ambiguity = t.b[:0], nil
 	switch {
 	case r.Service == rest.Table && f.lite:
 		t.lines(requestDate(r))
@@ -143,6 +145,7 @@ func (t *canonicalText) serviceHeaders(r *rest.Request, f form) {
 		order = compareAsBytes
 	}
 	slices.SortStableFunc(t.fields, order)
+	t.ambiguity = checkHeaders(t.fields)
 	for i, h := range t.fields {
 		if i > 0 && strings.EqualFold(h.Name, t.fields[i-1].Name) {
 			t.b[len(t.b)-1] = ','
@@ -159,6 +162,7 @@ func (t *canonicalText) parameters(r *rest.Request) {
 	slices.SortFunc(t.fields, func(a, b rest.Field) int {
 		return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.Value, b.Value))
 	})
+	t.ambiguity = cmp.Or(t.ambiguity, checkParameters(t.fields))
 	for i, p := range t.fields {
 		if i > 0 && p.Name == t.fields[i-1].Name {
 			t.b = append(t.b, ',')
