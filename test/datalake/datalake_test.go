@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -36,6 +37,9 @@ func TestAPI(t *testing.T) {
 	c := start(t, 3)
 	for name, test := range map[string]func(*fixture){
 		"Flush":              testAFlushTakesExactlyWhatIsContiguous,
+		"RefusedAppends":     testARefusedAppendChangesNothing,
+		"RepeatedAppends":    testAnAppendMayBeRepeatedButNotReplaced,
+		"RacingAppends":      testOfTwoAppendsAtOnePositionTheAcknowledgedOneStays,
 		"BlobsAreFiles":      testABlobCanBeExtendedAsAFile,
 		"Directories":        testDirectoriesOutliveTheirFilesAndNeverReplaceOne,
 		"Listing":            testADirectoryIsListedOnceAtAnyPageSize,
@@ -176,4 +180,20 @@ func (f *fixture) lists(query, want string) {
 	if got := f.list(query); got != want {
 		f.Fatalf("%s lists %q, want %q", query, got, want)
 	}
+}
+
+// race makes the requests at once, and returns their answers.
+func race(requests ...func() answer) []answer {
+	answers := make([]answer, len(requests))
+	var all sync.WaitGroup
+	for i, request := range requests {
+		all.Go(func() { answers[i] = request() })
+	}
+	all.Wait()
+	return answers
+}
+
+// later returns a request for race to make.
+func (f *fixture) later(line, body string, headers ...string) func() answer {
+	return func() answer { return f.send(line, body, headers...) }
 }

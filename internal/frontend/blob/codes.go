@@ -73,6 +73,7 @@ var codes = rest.Codes{
 
 	"InvalidPageRange": {Status: 416, Message: "The page range specified is invalid."},
 
+	blob.Changed:    {Status: 503, Message: "The blob was changed while the request was being served. Nothing has been applied."},
 	"UploadExpired": {Status: 503, Message: "The request body arrived too slowly, and was not kept."},
 }
 

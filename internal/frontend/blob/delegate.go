@@ -27,10 +27,14 @@ func ParseWrite(r *rest.Request, grant auth.Grant, ref blob.Ref) (WriteOptions, 
 	return options, c.invalid
 }
 
-// PayloadLength is how many bytes a request whose body has been accepted brought, less any framing.
-func PayloadLength(r *rest.Request) int64 {
-	if c := (&call{r: r}); c.structured() {
-		return c.number("x-ms-structured-content-length").Value
+// ReceiveBlock takes in a request's body as Put Block does, and has commit make it part of the blob.
+// The sum is the body's CRC-64.
+func (s *Service) ReceiveBlock(w *rest.Response, r *rest.Request, ref blob.Ref, commit func(body blob.Body, sum uint64) error) error {
+	c := &call{Service: s, w: w, r: r, ref: ref}
+	p, err := c.openBlock(maxBlockBytes)
+	if err != nil {
+		return err
 	}
-	return r.ContentLength
+	defer p.Close()
+	return c.receive(p, func(body blob.Body) error { return commit(body, uint64(p.crc64)) })
 }

@@ -24,6 +24,7 @@ var codes = rest.Codes{
 	"RenameDestinationParentPathNotFound": {Status: 404, Message: "The parent directory of the destination path does not exist."},
 	"SourcePathNotFound":                  {Status: 404, Message: "The source path for a rename operation does not exist."},
 
+	"AppendPositionTaken":                    {Status: 409, Message: "Other bytes have been appended at this position, and not flushed. A flush at the file's present length discards them."},
 	"DirectoryNotEmpty":                      {Status: 409, Message: "The recursive query parameter value must be true to delete a non-empty directory."},
 	"FilesystemAlreadyExists":                {Status: 409, Message: "The specified filesystem already exists."},
 	"InvalidSourceOrDestinationResourceType": {Status: 409, Message: "The source and destination resource type must be identical."},

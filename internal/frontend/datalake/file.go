@@ -2,7 +2,6 @@ package datalake
 
 import (
 	"cmp"
-	"encoding/base64"
 	"math"
 	"net/http"
 
@@ -115,11 +114,13 @@ func (c *call) position() (int64, error) {
 
 // append stores the body as an uncommitted block, which is as durable as any other write.
 func (c *call) append() error {
-	options, optionsErr := c.options("w")
-	position, positionErr := c.position()
-	thenFlush, flushErr := c.flag("flush")
-	if err := cmp.Or(optionsErr, positionErr, flushErr); err != nil {
+	flush, position, flushErr := c.parseFlush()
+	thenFlush, flagErr := c.flag("flush")
+	if err := cmp.Or(flushErr, flagErr); err != nil {
 		return err
+	}
+	if !thenFlush { // As in Azure, HTTP's conditions are for flushes.
+		flush = blob.Flush{Conditions: blob.Conditions{LeaseID: flush.Conditions.LeaseID}}
 	}
 	status, err := c.path.Stat(c.r.Context(), 0, blob.Conditions{})
 	switch {
@@ -127,40 +128,38 @@ func (c *call) append() error {
 		return err
 	case kindOf(&status.Properties) != file:
 		return errConflict
-	case position < status.Size:
-		return rest.Fail("InvalidFlushPosition", "The file is longer than that already.")
 	}
-	id := base64.StdEncoding.EncodeToString(blob.PositionID(position))
-	if err := c.delegate(http.MethodPut, "comp", "block", "blockid", id); err != nil {
+	err = c.blobs.ReceiveBlock(c.w, c.r, c.path, func(body blob.Body, sum uint64) error {
+		a := &blob.FileAppend{Flush: flush, ThenFlush: thenFlush, Position: position, Body: body, Sum: sum}
+		receipt, err := c.path.IfSame(&status.Properties).AppendToFile(c.r.Context(), a)
+		if thenFlush {
+			blobapi.SetVersion(c.w, receipt.Modified)
+		}
 		return err
-	}
+	})
 	c.w.Status = http.StatusAccepted
-	if !thenFlush {
-		return nil
-	}
-	c.w.DeleteHeader(encryptedHeader) // The flush sets it again.
-	return c.flushTo(position+blobapi.PayloadLength(c.r), http.StatusAccepted, options)
+	return err
+}
+
+// parseFlush authorizes an append or a flush, and reads what they have in common.
+func (c *call) parseFlush() (flush blob.Flush, position int64, err error) {
+	options, optionsErr := c.options("w")
+	position, positionErr := c.position()
+	retain, retainErr := c.flag("retainuncommitteddata")
+	flush = blob.Flush{Conditions: options.Target, Length: position, Retain: retain, Headers: options.Headers}
+	return flush, position, cmp.Or(optionsErr, positionErr, retainErr)
 }
 
 func (c *call) flush() error {
-	options, optionsErr := c.options("w")
-	length, lengthErr := c.position()
-	if err := cmp.Or(optionsErr, lengthErr); err != nil {
+	flush, _, err := c.parseFlush()
+	if err != nil {
 		return err
 	}
 	if c.r.ContentLength != 0 {
 		return rest.Fail("InvalidInput", "A flush has no body.")
 	}
-	return c.flushTo(length, http.StatusOK, options)
-}
-
-func (c *call) flushTo(length int64, status int, options blobapi.WriteOptions) error {
-	retain, err := c.flag("retainuncommitteddata")
-	if err != nil {
-		return err
-	}
-	receipt, err := c.path.Flush(c.r.Context(), &blob.Flush{Conditions: options.Target, Length: length, Retain: retain, Headers: options.Headers})
-	return c.answer(status, receipt, err)
+	receipt, err := c.path.Flush(c.r.Context(), &flush)
+	return c.answer(http.StatusOK, receipt, err)
 }
 
 func (c *call) lease() error { return c.delegate(http.MethodPut, "comp", "lease") }

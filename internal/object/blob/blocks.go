@@ -125,28 +125,37 @@ func (b *rows) putBlock(a *putBlockArgs) error {
 	}
 	if pieces, err = b.claimBody(&a.body, pieces); err != nil {
 		return err
+	} else if len(a.id) == 0 || len(pieces) == 0 {
+		return errBlockIDLength
 	}
+	pieces[0].blockID = a.id
+	return b.stageBlock(pieces)
+}
+
+// stageBlock stores an uncommitted block, in the place of any that has its ID.
+func (b *rows) stageBlock(k block) error {
 	s, err := b.stage()
 	if err != nil {
 		return err
 	}
+	id := k[0].blockID
 	if s.blocks == 0 {
-		s = stage{id: b.now, idBytes: len(a.id)}
+		s = stage{id: b.now, idBytes: len(id)}
 	}
-	key := b.blockKey(s, a.id)
+	key := b.blockKey(s, id)
 	_, replacing, err := b.tx.Get(key)
 	switch {
 	case err != nil:
 		return err
-	case len(a.id) != s.idBytes || len(a.id) == 0 || len(pieces) == 0:
+	case len(id) != s.idBytes:
 		return errBlockIDLength
 	case !replacing && s.blocks == maxStagedBlocks:
 		return errTooManyBlocks
 	case !replacing:
 		s.blocks++
 	}
-	s.modified, pieces[0].blockID = b.now, a.id
-	b.put(key, &none{}, pieces, 0)
+	s.modified = b.now
+	b.put(key, &none{}, k, 0)
 	b.put(b.key(stageRow), &s, nil, stageLife)
 	return nil
 }

@@ -18,7 +18,7 @@ func Commands() []*partition.Command {
 		reviseCommand, setMetadataCommand, setTagsCommand, setTierCommand, leaseCommand,
 		putBlockCommand, putBlockListCommand, blockListCommand,
 		appendCommand, sealCommand,
-		flushCommand, describeCommand, deletableCommand,
+		appendToFileCommand, flushCommand, describeCommand, deletableCommand,
 		putPagesCommand, pageRangesCommand,
 		snapshotCommand, copyCommand,
 		deleteContainerCommand, setContainerMetadataCommand, setContainerAccessCommand, leaseContainerCommand,
@@ -53,17 +53,21 @@ type Ref struct {
 	Container Container
 	Name      string
 	Version   Ticks // If not zero, only what may be done to a snapshot may be done.
+
+	premise premise
 }
 
 // addressing is what a Ref adds to every command, ahead of its own arguments.
 type addressing struct {
 	version    Ticks
 	protection Protection
+	premise    premise
 }
 
 func (a *addressing) code(c *codec) {
 	number(c, &a.version)
 	a.protection.code(c)
+	a.premise.code(c)
 }
 
 // Locate returns the boundary of a blob's rows. Only its container need exist.
@@ -79,7 +83,7 @@ func Locate(ctx context.Context, executor partition.Executor, account, container
 func (r Ref) execute(ctx context.Context, command *partition.Command, args message, body []byte) ([]byte, error) {
 	key := keys.AppendEscaped(make([]byte, 0, len(r.Name)), r.Name)
 	c := codec{out: make([]byte, 0, usualMessageBytes)}
-	(&addressing{r.Version, r.Container.Protection}).code(&c)
+	(&addressing{r.Version, r.Container.Protection, r.premise}).code(&c)
 	args.code(&c)
 	return r.Container.execute(ctx, command, partition.Request{Key: key, Args: c.out, Body: body, Recycle: body})
 }

@@ -43,6 +43,11 @@ func flush(b *rows, a *Flush) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, err
 	}
+	return b.flush(h, a, nil)
+}
+
+// flush extends the file by its staged blocks, and then by last, if the same command has brought one.
+func (b *rows) flush(h *head, a *Flush, last block) (Receipt, error) {
 	s, err := b.stage()
 	if err != nil {
 		return Receipt{}, err
@@ -53,7 +58,13 @@ func flush(b *rows, a *Flush) (Receipt, error) {
 			return Receipt{}, err
 		}
 	}
-	added, used, ok := chooseAppends(staged, h.Size, a.Length)
+	added, used, ok := chooseAppends(staged, h.Size, a.Length-sizeOf(last))
+	if last != nil {
+		if used < len(staged) && last.repeats(staged[used][0]) {
+			used++
+		}
+		added, ok = append(added, last), ok && (used == len(staged) || !liesBelow(staged[used], a.Length))
+	}
 	if h.Blocks += int64(len(added)); !ok {
 		return Receipt{}, errFlushPosition
 	} else if h.Blocks > MaxBlocks {
@@ -74,12 +85,14 @@ func flush(b *rows, a *Flush) (Receipt, error) {
 
 func positionOf(k block) int64 { return int64(binary.BigEndian.Uint64(k[0].blockID)) }
 
+func liesBelow(k block, position int64) bool { return uint64(positionOf(k)) < uint64(position) }
+
 // chooseAppends returns the blocks that take a file from size to length with no gap and no
-// overlap, and how many of staged lie below length. Any that lie below size are repeats
-// of appends that have been flushed already.
+// overlap, and how many of staged lie below length. Any that lie below size are no
+// appends, but were put as blocks.
 func chooseAppends(staged []block, size, length int64) (added []block, used int, ok bool) {
 	end := size
-	for ; used < len(staged) && uint64(positionOf(staged[used])) < uint64(length); used++ {
+	for ; used < len(staged) && liesBelow(staged[used], length); used++ {
 		switch k := staged[used]; {
 		case positionOf(k) == end:
 			added, end = append(added, k), end+sizeOf(k)

@@ -81,6 +81,9 @@ func (b *rows) findHead(snapshot Ticks) (*head, error) {
 	if h != nil && h.Deleted != 0 {
 		b.softDeleted, h = h, nil
 	}
+	if err == nil && !b.premise.holds(h) {
+		return nil, errChanged
+	}
 	return h, err
 }
 

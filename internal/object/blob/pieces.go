@@ -17,6 +17,7 @@ type Piece struct {
 	Skip   int64
 
 	blockID []byte // Set on the first piece of each block of a block blob.
+	sum     uint64 // Beside the ID of a block that was appended to a file, the checksum of the whole block.
 	written Ticks  // In a page blob, when. Spans move, so they cannot tell pages apart.
 	cleared bool   // It has no bytes, and only records when pages were cleared.
 }
@@ -45,8 +46,11 @@ func (p *Piece) codeStored(c *codec) {
 	number(c, &p.Length)
 	c.bytes(&p.Inline)
 	number(c, &p.Skip)
-	c.bytes(&p.blockID)
-	number(c, &p.written)
+	if c.bytes(&p.blockID); len(p.blockID) > 0 { // Page blobs have no blocks.
+		number(c, &p.sum)
+	} else {
+		number(c, &p.written)
+	}
 	c.flag(&p.cleared)
 }
 

@@ -16,6 +16,7 @@ var (
 	errWrongTier     = refuse("InvalidBlobTier")
 	errSnapshots     = refuse("SnapshotsPresent")
 	errTooFragmented = refuse("BlobTooFragmented")
+	errChanged       = refuse(Changed)
 	errUploadLost    = refuse("UploadExpired")
 
 	errCurrentVersion = refuse("OperationNotAllowedOnRootBlob")
@@ -29,6 +30,7 @@ var (
 	errBlockIDLength   = refuse("InvalidBlobOrBlock")
 	errTooManyBlocks   = refuse("BlockCountExceedsLimit")
 	errFlushPosition   = refuse("InvalidFlushPosition")
+	errPositionTaken   = refuse("AppendPositionTaken")
 	errSealed          = refuse("BlobIsSealed")
 	errAppendPosition  = refuse("AppendPositionConditionNotMet")
 	errMaxSize         = refuse("MaxBlobSizeConditionNotMet")
@@ -51,6 +53,9 @@ var (
 )
 
 func refuse(code string) error { return &partition.Refusal{Code: code} }
+
+// Changed is the refusal of a command whose premise no longer holds.
+const Changed = "BlobChanged"
 
 // Two refusals have a detail, which belongs in a header of the response.
 const (
