@@ -40,6 +40,7 @@ func TestAPI(t *testing.T) {
 		"Tags":                   testFindingByTags,
 		"Batch":                  testBatch,
 		"CopySources":            testCopySources,
+		"SelfCopies":             testACopyOntoItselfUndoesNoWrite,
 		"Signatures":             testSignaturesGuardEveryOperation,
 		"DirectorySignatures":    testADirectorysSignatureStaysWithinIt,
 		"ErrorCodes":             testErrorCodesAreAzures,

@@ -41,7 +41,19 @@ func (c *call) inherit(a *blob.Attributes, from *blob.Properties) error {
 
 // copyBlob serves both Copy Blob and Copy Blob From URL. The new blob shares
 // the bytes of the source, so the copy is over when it is answered.
-func (c *call) copyBlob() error {
+func (c *call) copyBlob() (err error) {
+	const maxAttempts = 3 // Of a copy onto itself, which other writers may overtake.
+	target := c.ref
+	for range maxAttempts {
+		if err = c.attemptCopy(); rest.CodeOf(err) != blob.Changed {
+			break
+		}
+		c.ref = target
+	}
+	return err
+}
+
+func (c *call) attemptCopy() error {
 	k, chosen, seal := c.writeConditions(), c.attributes(blob.Headers{}), c.choice("x-ms-seal-blob", "true", "false")
 	sums := c.checksums("x-ms-source-content-md5", "x-ms-source-content-crc64")
 	s, err := c.findSource(true)
@@ -53,6 +65,7 @@ func (c *call) copyBlob() error {
 		return err
 	}
 	defer c.Hold(content)()
+	c.relyOn(s, content)
 
 	p := content.Properties
 	switch {
@@ -77,12 +90,15 @@ func (c *call) copyBlob() error {
 	p.Origin = blob.Origin{ID: uuid.NewString(), Source: withoutSignature(c.r.Header(sourceHeader))}
 
 	receipt, err := c.ref.Copy(c.r.Context(), p, content.Pieces, k)
+	if err != nil {
+		return err
+	}
 	c.w.SetHeader("x-ms-copy-id", p.Origin.ID)
 	c.w.SetHeader("x-ms-copy-status", "success")
 	if c.flag("x-ms-requires-sync") {
 		setDigest(c.w, "Content-MD5", p.ContentMD5)
 	}
-	return c.answer(http.StatusAccepted, receipt, err)
+	return c.answer(http.StatusAccepted, receipt, nil)
 }
 
 // locate finds all of a copy's source, and fails with the codes that Copy Blob has.

@@ -4,7 +4,7 @@
 //
 // Invariants:
 //  1. A request is wholly parsed, and its body checked, before the one command
-//     that gives it effect is sent. That command is never sent again from here.
+//     that gives it effect is sent. That command is never sent again from here, unless it was refused.
 //  2. A transfer of any length holds a bounded amount of memory.
 //  3. No request is ever made of a URL that a client supplies.
 //  4. What is not supported is refused, never ignored.

@@ -141,6 +141,16 @@ func sourceFailure(err error) error {
 	}
 }
 
+// relyOn keeps a blob that is its own source from undoing a write that comes between the reading
+// and the writing. A snapshot or a previous version is meant to undo those.
+func (c *call) relyOn(s source, content *blob.Content) {
+	from, to := s.ref, c.ref
+	same := from.Container.Account == to.Container.Account && from.Container.Name == to.Container.Name && from.Name == to.Name
+	if same && s.snapshot == 0 && content.Superseded == 0 {
+		c.ref = to.IfUnchanged(&content.Properties)
+	}
+}
+
 // openSource starts on the payload of a From URL operation. Those promise
 // checksums of what they copy, so they read the bytes and write them anew.
 func (c *call) openSource() (*payload, error) {
@@ -154,6 +164,7 @@ func (c *call) openSource() (*payload, error) {
 	if err != nil {
 		return nil, sourceFailure(err)
 	}
+	c.relyOn(s, content)
 	reader, err := c.open(content)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"strake/internal/partition"
@@ -81,9 +82,6 @@ func (b *rows) findHead(snapshot Ticks) (*head, error) {
 	if h != nil && h.Deleted != 0 {
 		b.softDeleted, h = h, nil
 	}
-	if err == nil && !b.premise.holds(h) {
-		return nil, errChanged
-	}
 	return h, err
 }
 
@@ -120,7 +118,7 @@ func (b *rows) writable(k *Conditions, want Type) (*head, error) {
 	case h.Tier == Archive:
 		return nil, errArchived
 	}
-	return h, k.admitWrite(&h.Properties, b.now)
+	return h, cmp.Or(k.admitWrite(&h.Properties, b.now), b.premise.check(&h.Properties))
 }
 
 // replaceable locks the blob, and returns its head, which is nil if there is
@@ -132,9 +130,9 @@ func (b *rows) replaceable(k *Conditions) (*head, error) {
 	case err != nil:
 		return nil, err
 	case old == nil:
-		return nil, k.admitCreate(nil, b.now)
+		return nil, cmp.Or(k.admitCreate(nil, b.now), b.premise.check(&Properties{}))
 	}
-	return old, k.admitCreate(&old.Properties, b.now)
+	return old, cmp.Or(k.admitCreate(&old.Properties, b.now), b.premise.check(&old.Properties))
 }
 
 // replace puts a new blob in the place of old, which may be nil. The lease and

@@ -2,23 +2,42 @@ package blob
 
 // A premise is what a request of several commands has read of a blob, and relies on when it writes.
 // It is no condition of the client's, so one that has ceased to hold is a reason to begin again.
+// The zero Properties stand for no blob.
 type premise struct {
-	created Optional // In Ticks. Zero means that there was no blob.
+	created Optional // In Ticks.
+	state   string   // From stateOf.
 }
 
-func (p *premise) code(c *codec) { p.created.code(c) }
+func (p *premise) code(c *codec) {
+	p.created.code(c)
+	text(c, &p.state)
+}
 
-// holds takes the blob's head, which is nil if there is none.
-func (p *premise) holds(h *head) bool {
-	if h == nil {
-		h = &head{}
+func (p *premise) check(now *Properties) error {
+	if p.created.Set && Ticks(p.created.Value) != now.Created || p.state != "" && p.state != stateOf(now) {
+		return errChanged
 	}
-	return !p.created.Set || Ticks(p.created.Value) == h.Created
+	return nil
 }
 
-// IfSame returns a Ref whose commands are refused with Changed unless the blob is the one that
-// was seen, however it has been written since. The zero Properties stand for no blob.
+// stateOf is the ETag, and what a copy reads that changes without it.
+func stateOf(p *Properties) string {
+	var c codec
+	number(&c, &p.Modified)
+	list(&c, &p.Tags, (*Tag).code)
+	text(&c, &p.Tier)
+	return string(c.out)
+}
+
+// IfSame returns a Ref whose writes are refused with Changed unless the blob is the one that
+// was seen, however it has been written since.
 func (r Ref) IfSame(seen *Properties) Ref {
 	r.premise.created = Optional{true, int64(seen.Created)}
+	return r
+}
+
+// IfUnchanged is like IfSame, but the blob must also be as it was seen.
+func (r Ref) IfUnchanged(seen *Properties) Ref {
+	r.premise.state = stateOf(seen)
 	return r
 }

@@ -53,7 +53,9 @@ func (f *fixture) expectHistory(want string) {
 	}
 }
 
-func (f *fixture) version(id Ticks) Ref { return Ref{Container: f.ref.Container, Name: f.ref.Name, Version: id} }
+func (f *fixture) version(id Ticks) Ref {
+	return Ref{Container: f.ref.Container, Name: f.ref.Name, Version: id}
+}
 
 func (f *fixture) refused(err, want error) {
 	f.Helper()
