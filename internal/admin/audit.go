@@ -20,7 +20,7 @@ func (c *Client) Audit(ctx context.Context, command Command) (await func()) {
 	roster := c.Roster.Current()
 	answered := make(chan struct{}, len(roster.Seats))
 	for _, seat := range roster.Seats {
-		TellCommand.Send(c.Endpoint.Peer(seat.Addr), command, func(error) { answered <- struct{}{} })
+		TellCommand.Send(seat.Peer(c.Endpoint), command, func(error) { answered <- struct{}{} })
 	}
 	return func() {
 		defer cancel()

@@ -94,7 +94,7 @@ func (c *Client) Coordinators(ctx context.Context) []CoordinatorState {
 	var asking sync.WaitGroup
 	for i, seat := range roster.Seats {
 		asking.Go(func() {
-			condition, err := coordinator.Hello.Call(ctx, c.Endpoint.Peer(seat.Addr), roster)
+			condition, err := coordinator.Hello.Call(ctx, seat.Peer(c.Endpoint), roster)
 			c.Roster.Hear(condition.Roster)
 			states[i] = CoordinatorState{seat, condition, err}
 		})
@@ -106,20 +106,20 @@ func (c *Client) Coordinators(ctx context.Context) []CoordinatorState {
 // ShutOut adds nodes that hold nothing any more to the roster's removals. They stop, and the others refuse their certificates.
 func (c *Client) ShutOut(ctx context.Context, ids []string) error {
 	roster := c.Roster.Current()
-	var addrs []string
+	var leaving []Node
 	for _, id := range ids {
 		if roster.Index(id) >= 0 {
 			continue // It is still a coordinator.
 		}
 		n, _ := c.Cluster.Node(id)
-		roster.Removed, addrs = append(slices.Clip(roster.Removed), coordinator.Removal{ID: id, KeyID: n.KeyID}), append(addrs, n.Addr)
+		roster.Removed, leaving = append(slices.Clip(roster.Removed), coordinator.Removal{ID: id, KeyID: n.KeyID}), append(leaving, n)
 	}
 	// They are told first, since afterwards nobody will speak to them. They may well be dead.
 	telling, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	var told sync.WaitGroup
-	for _, addr := range addrs {
-		told.Go(func() { _, _ = coordinator.TellRoster.Call(telling, c.Endpoint.Peer(addr), roster) })
+	for _, n := range leaving {
+		told.Go(func() { _, _ = coordinator.TellRoster.Call(telling, n.Member().Peer(c.Endpoint), roster) })
 	}
 	told.Wait()
 	return c.spread(ctx, roster)

@@ -89,6 +89,11 @@ type Node struct {
 // Has reports whether the node plays role.
 func (n Node) Has(role Role) bool { return slices.Contains(n.Roles, role) }
 
+// Member is the node as the managers know it.
+func (n Node) Member() coordinator.Member {
+	return coordinator.Member{ID: n.ID, Rack: n.Rack, Addr: n.Addr}
+}
+
 // Load reads the description of the cluster in dir.
 func Load(dir string) (*Cluster, error) {
 	for _, name := range []string{ClusterFile, LayoutFile} {

@@ -85,7 +85,7 @@ func tellEach[Request any](ctx context.Context, c *Client, seats []coordinator.S
 	var calls errgroup.Group
 	for _, seat := range seats {
 		calls.Go(func() error {
-			_, err := p.Call(ctx, c.Endpoint.Peer(seat.Addr), request)
+			_, err := p.Call(ctx, seat.Peer(c.Endpoint), request)
 			return err
 		})
 	}

@@ -96,7 +96,7 @@ func (ws Workers) reaching(ctx context.Context, a *Archive, nodes []coordinator.
 	var asking sync.WaitGroup
 	for i, node := range nodes {
 		asking.Go(func() {
-			if _, err := reach.Call(ctx, ws.Endpoint.Peer(node.Addr), a.access()); err != nil {
+			if _, err := reach.Call(ctx, node.Peer(ws.Endpoint), a.access()); err != nil {
 				nodes[i] = coordinator.Member{}
 			}
 		})
@@ -128,7 +128,7 @@ func (r *round) run(ctx context.Context, endpoint *rpc.Endpoint, nodes []coordin
 	working, ctx := errgroup.WithContext(ctx)
 	for _, node := range nodes {
 		for range perNode {
-			working.Go(func() error { return r.work(ctx, node, endpoint.Peer(node.Addr), near[node.ID]) })
+			working.Go(func() error { return r.work(ctx, node, node.Peer(endpoint), near[node.ID]) })
 		}
 	}
 	err := working.Wait()

@@ -104,7 +104,7 @@ func (s *survey) step(ctx context.Context) error {
 	// A range may refer to a blob extent that another still writes, after a split or a copy.
 	for i := 0; s.unsealed && i < len(ranges); i++ {
 		asking.Go(func() error {
-			_, _ = partition.SealBlobs.Call(ctx, s.endpoint.Peer(ranges[i].Owner.Addr), ranges[i].Claim())
+			_, _ = partition.SealBlobs.Call(ctx, ranges[i].Owner.Peer(s.endpoint), ranges[i].Claim())
 			return nil
 		})
 	}
@@ -115,7 +115,7 @@ func (s *survey) step(ctx context.Context) error {
 }
 
 func (s *survey) snapshot(ctx context.Context, r partition.Range, bounds keys.Interval) error {
-	taken, err := partition.TakeSnapshot.Call(ctx, s.endpoint.Peer(r.Owner.Addr), r.Claim())
+	taken, err := partition.TakeSnapshot.Call(ctx, r.Owner.Peer(s.endpoint), r.Claim())
 	tables, tablesErr := server.SnapshotTables(taken.Root)
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -106,7 +106,7 @@ Either way epochs and IDs jump, so that none is used twice.`,
 			return fmt.Errorf("%d coordinators must be running, with empty disks if need be, and %d are", quorum, len(waiting))
 		}
 		for _, seat := range waiting {
-			if _, err := coordinator.ForceRecovery.Call(cmd.Context(), client.Endpoint.Peer(seat.Addr), recovery); err != nil {
+			if _, err := coordinator.ForceRecovery.Call(cmd.Context(), seat.Peer(client.Endpoint), recovery); err != nil {
 				return err
 			}
 		}

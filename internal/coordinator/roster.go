@@ -17,6 +17,9 @@ type Seat struct {
 	RaftAddr string `json:"raft_address" toml:"raft_address"` // Where its etcd hears from the others.
 }
 
+// Peer is for calls from e that only this coordinator may take.
+func (s Seat) Peer(e *rpc.Endpoint) *rpc.Peer { return e.Peer(s.Addr).Named(s.ID) }
+
 // Roster lists the coordinators. Only an operator makes a new one. It spreads by
 // gossip rather than through etcd, because it is needed to find etcd, and when
 // etcd has lost its majority.

@@ -17,6 +17,8 @@ import (
 	"context"
 	"maps"
 	"slices"
+
+	"strake/internal/rpc"
 )
 
 // Epoch numbers the terms. Nodes refuse commands from an epoch below the
@@ -104,3 +106,6 @@ type Member struct {
 	Rack string
 	Addr string // Of its rpc endpoint.
 }
+
+// Peer is for calls from e that only this node may take.
+func (m Member) Peer(e *rpc.Endpoint) *rpc.Peer { return e.Peer(m.Addr).Named(m.ID) }

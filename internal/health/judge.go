@@ -66,6 +66,14 @@ func (j *Judge) Verdict(addr string) (v Verdict) {
 	return v
 }
 
+// VerdictOn is Verdict, unless that is on another node, which now has the address.
+func (j *Judge) VerdictOn(member coordinator.Member) Verdict {
+	if v := j.Verdict(member.Addr); v.Node.ID == "" || v.Node.ID == member.ID {
+		return v
+	}
+	return Verdict{}
+}
+
 // Verdicts lists those on nodes that are not healthy, by address.
 func (j *Judge) Verdicts() (verdicts []Verdict) {
 	if s := j.office.Holder(); s != nil {

@@ -82,7 +82,7 @@ func RenewNodes(ctx context.Context, client *admin.Client, validity time.Duratio
 func renewNode(ctx context.Context, client *admin.Client, n admin.Node, authority certs.Pair, validity time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	defer cancel()
-	folder, peer := filepath.Join(client.Cluster.Dir, n.ID), client.Endpoint.Peer(n.Addr)
+	folder, peer := filepath.Join(client.Cluster.Dir, n.ID), n.Member().Peer(client.Endpoint)
 	old, err := certs.Read(filepath.Join(folder, nodeCertFile))
 	hasFolder := !errors.Is(err, os.ErrNotExist)
 	if !hasFolder {

@@ -20,7 +20,10 @@ func (p *process) addCoordinator() error {
 		return nil
 	}
 	judge := health.NewJudge(p.endpoint, p.log.With("role", "health"))
-	streams := streammanager.NewService(streammanager.Config{Endpoint: p.endpoint, Health: judge, Log: p.log.With("role", "stream-manager")})
+	streams := streammanager.NewService(streammanager.Config{
+		Endpoint: p.endpoint, Health: judge, Log: p.log.With("role", "stream-manager"),
+		ShutOut: func(id string) bool { return p.roster.Current().Removes(id) },
+	})
 	ranges := rangemanager.NewService(rangemanager.Config{Endpoint: p.endpoint, Health: judge, WallClock: p.outside.wallClock, Log: p.log.With("role", "partition-manager")})
 	accounts := account.NewRegisterService(p.endpoint)
 	recorder := dashboard.NewService(p.adminClient())

@@ -106,7 +106,7 @@ func (p *process) gossip(ctx context.Context) error {
 		roster := p.roster.Current()
 		seat := roster.Seats[turn%len(roster.Seats)]
 		attempt, cancel := context.WithTimeout(ctx, gossipTimeout)
-		condition, err := coordinator.Hello.Call(attempt, p.endpoint.Peer(seat.Addr), roster)
+		condition, err := coordinator.Hello.Call(attempt, seat.Peer(p.endpoint), roster)
 		cancel()
 		p.roster.Hear(condition.Roster)
 		if delete(refusing, seat.ID); certs.RefusedAsRevoked(err) {
@@ -129,12 +129,12 @@ func (p *process) remindOfRoster(term context.Context) {
 		if roster.Version <= 1 {
 			continue
 		}
-		status, _ := stream.Status.Call(term, p.endpoint.Peer(p.self.Addr), rpc.None{}) // It fails only with the term.
+		status, _ := stream.Status.Call(term, p.self.Peer(p.endpoint), rpc.None{}) // It fails only with the term.
 		ctx, cancel := context.WithTimeout(term, gossipTimeout)
 		var telling sync.WaitGroup
 		for _, n := range status.Nodes {
 			if n.Silence > remindInterval/2 && n.Duty != stream.Removed {
-				telling.Go(func() { _, _ = coordinator.TellRoster.Call(ctx, p.endpoint.Peer(n.Node.Addr), roster) }) // Most are simply down.
+				telling.Go(func() { _, _ = coordinator.TellRoster.Call(ctx, n.Node.Peer(p.endpoint), roster) }) // Most are simply down.
 			}
 		}
 		telling.Wait()

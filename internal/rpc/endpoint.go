@@ -12,6 +12,7 @@
 //     the request never left.
 //  4. Lanes have separate connections, so control traffic never waits behind data.
 //  5. Strangers can neither keep a caller out nor take much memory. A caller that has greeted is trusted.
+//  6. A request that names a node is served by no other.
 package rpc
 
 import (
@@ -59,6 +60,7 @@ type Endpoint struct {
 	cancel  context.CancelFunc
 
 	identity atomic.Pointer[Identity]
+	name     atomic.Pointer[string]
 	traffic  atomic.Int64
 	handlers sync.Map // Method ID to Handler.
 	peers    sync.Map // Address to *Peer.
@@ -134,6 +136,7 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 	out := newOutbox()
 	defer out.close()
 	go out.drainTo(conn, &e.traffic)
+	var named string
 	_ = readFrames(conn, func(f frame) { // The caller learns of a broken connection by itself.
 		if e.Identity().admit(caller) != nil { // We have learnt our founding since the greeting.
 			conn.Close()
@@ -145,11 +148,16 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 			call.owned = f.body
 			e.traffic.Add(int64(len(f.body)))
 		}
-		if f.tag == pingTag {
+		switch {
+		case f.tag == pingTag:
 			call.Reply(nil)
-			return
+		case f.tag == nameTag:
+			named = string(f.body)
+		case f.tag&nameTag != 0 && e.checkName(named) != nil:
+			call.Fail(e.checkName(named))
+		default:
+			e.dispatch(f.tag&^nameTag, call, f.body)
 		}
-		e.dispatch(f.tag, call, f.body)
 	})
 }
 

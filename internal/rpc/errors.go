@@ -13,7 +13,7 @@ type Code uint8
 const (
 	OK          Code = 0  // There was no failure.
 	Unknown     Code = 1  // The request may have been applied, or may yet be.
-	Unreachable Code = 2  // The request never left this node.
+	Unreachable Code = 2  // The request never left this node, or never reached the node that it names.
 	Busy        Code = 3  // The receiver is shedding load.
 	Unavailable Code = 4  // The receiver cannot do this at present.
 	NotLeader   Code = 5  // The receiver is not the leading coordinator.

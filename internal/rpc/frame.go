@@ -16,6 +16,10 @@ const (
 
 	pingTag = 0 // In place of a method, it asks only for an empty reply.
 
+	// In place of a method, nameTag says that the body is a node's name, and asks for no reply.
+	// Added to a method, it says that the request is for the node last named on the connection.
+	nameTag = 0x8000
+
 	// MaxBodyBytes bounds a request or a reply.
 	MaxBodyBytes = 32 << 20
 

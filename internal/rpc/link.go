@@ -32,13 +32,14 @@ type link struct {
 	mu       sync.Mutex
 	pending  map[uint64]Done
 	lastID   uint64
+	named    string // The node that was last named.
 	broken   error
 	hangUp   func() error // Nil until connected.
 	watching bool
 	silence  time.Duration // Counted in ticks, so that our own pauses do not add to it.
 }
 
-func (l *link) send(method uint16, head, body []byte, done Done) error {
+func (l *link) send(node string, method uint16, head, body []byte, done Done) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.broken != nil {
@@ -46,6 +47,12 @@ func (l *link) send(method uint16, head, body []byte, done Done) error {
 	}
 	if l.out.full() {
 		return Errorf(Busy, "too much is already queued for %s", l.peer.addr)
+	}
+	if node != "" {
+		if method |= nameTag; node != l.named {
+			l.named = node
+			l.out.push(0, nameTag, []byte(node), nil, false)
+		}
 	}
 	l.lastID++
 	l.pending[l.lastID] = done

@@ -24,14 +24,15 @@ type Done func(Reply, error)
 type Peer struct {
 	endpoint *Endpoint
 	addr     string
-	links    [laneCount]atomic.Pointer[link]
+	links    *[laneCount]atomic.Pointer[link]
+	node     string // Empty if whoever has the address will do.
 }
 
 // Peer returns the peer at addr. It connects when first used, or when told to.
 func (e *Endpoint) Peer(addr string) *Peer {
 	peer, ok := e.peers.Load(addr)
 	if !ok {
-		peer, _ = e.peers.LoadOrStore(addr, &Peer{endpoint: e, addr: addr})
+		peer, _ = e.peers.LoadOrStore(addr, &Peer{endpoint: e, addr: addr, links: new([laneCount]atomic.Pointer[link])})
 	}
 	return peer.(*Peer)
 }
@@ -56,10 +57,14 @@ func (p *Peer) Send(method Method, head, body []byte, done Done) {
 	case p.endpoint.ctx.Err() != nil:
 		done(Reply{}, Errorf(Unreachable, "%s: this node is shutting down", method.Name))
 	case p.Local():
+		if err := p.endpoint.checkName(p.node); err != nil {
+			done(Reply{}, err)
+			return
+		}
 		request := buffer.Join(head, body)
 		p.endpoint.dispatch(method.ID, Call{local: done, owned: request}, request)
 	default:
-		if err := p.link(method.Lane).send(method.ID, head, body, done); err != nil {
+		if err := p.link(method.Lane).send(p.node, method.ID, head, body, done); err != nil {
 			done(Reply{}, err)
 		}
 	}

@@ -47,7 +47,7 @@ func (n *Nemesis) reshapeOnce(ctx context.Context, random *rand.Rand) (done bool
 	switch draw := random.IntN(10); {
 	case draw < 2:
 		record.Kind = "collect"
-		_, err = partition.Collect.Call(ctx, n.Admin.Endpoint.Peer(r.Owner.Addr), r.Claim())
+		_, err = partition.Collect.Call(ctx, r.Owner.Peer(n.Admin.Endpoint), r.Claim())
 	case draw < 4:
 		record.Kind = "move"
 		_, err = partition.Move.Call(ctx, n.Admin.Leader, partition.MoveRequest{Range: r.ID, To: pick(random, servers).Node.ID})

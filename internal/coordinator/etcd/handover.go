@@ -80,7 +80,7 @@ func (c *Coordinator) fitSuccessor(ctx context.Context) int {
 	for i, index := range seats {
 		answers[i] = make(chan bool, 1)
 		go func() {
-			condition, err := coordinator.Hello.Call(ctx, c.config.Endpoint.Peer(roster.Seats[index].Addr), roster)
+			condition, err := coordinator.Hello.Call(ctx, roster.Seats[index].Peer(c.config.Endpoint), roster)
 			answers[i] <- err == nil && condition.FitToLead()
 		}()
 	}
@@ -102,7 +102,7 @@ func (c *Coordinator) deposeOthers(t *term) {
 			go func() {
 				ctx, cancel := context.WithTimeout(t.ctx, handOverTimeout)
 				defer cancel()
-				_, _ = tellOfTerm.Call(ctx, c.config.Endpoint.Peer(seat.Addr), t.epoch) // Otherwise its next commit times out.
+				_, _ = tellOfTerm.Call(ctx, seat.Peer(c.config.Endpoint), t.epoch) // Otherwise its next commit times out.
 			}()
 		}
 	}

@@ -100,7 +100,7 @@ func (c *Coordinator) survey(ctx context.Context, self int, raiseTo uint64) []re
 			continue
 		}
 		go func() {
-			response, err := askForReport.Call(ctx, c.config.Endpoint.Peer(seat.Addr), reportRequest{roster, raiseTo})
+			response, err := askForReport.Call(ctx, seat.Peer(c.config.Endpoint), reportRequest{roster, raiseTo})
 			c.config.Roster.Hear(response.Roster)
 			if err != nil || response.Report.ID != seat.ID {
 				response.Report = report{ID: seat.ID}

@@ -52,7 +52,7 @@ type chunkRequest struct {
 func (c *Coordinator) fetchImage(ctx context.Context, donor coordinator.Seat, barrier bool) (im image, err error) {
 	ctx, cancel := context.WithTimeout(ctx, imageTimeout)
 	defer cancel()
-	peer := c.config.Endpoint.Peer(donor.Addr)
+	peer := donor.Peer(c.config.Endpoint)
 	m, err := askForImage.Call(ctx, peer, imageRequest{c.seat, barrier})
 	if err != nil {
 		return im, err

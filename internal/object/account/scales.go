@@ -42,7 +42,7 @@ func (s Scales) Weigh(ctx context.Context) (weights partition.Weights, complete 
 		asking.Go(func() (err error) {
 			ctx, cancel := context.WithTimeout(ctx, weighTimeout)
 			defer cancel()
-			shared[i], err = partition.Weigh.Call(ctx, s.Endpoint.Peer(r.Owner.Addr), r.Claim())
+			shared[i], err = partition.Weigh.Call(ctx, r.Owner.Peer(s.Endpoint), r.Claim())
 			return err
 		})
 	}

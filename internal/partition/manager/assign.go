@@ -45,7 +45,7 @@ func (m *Manager) open(ctx context.Context, request partition.OpenRequest, stage
 		return err
 	}
 	m.routes.publish(staged)
-	_, err := partition.Open.Call(ctx, m.Endpoint.Peer(request.Range.Owner.Addr), request)
+	_, err := partition.Open.Call(ctx, request.Range.Owner.Peer(m.Endpoint), request)
 	return err
 }
 

@@ -69,7 +69,7 @@ func (m *Manager) start(c *change) {
 	targets := make([]target, len(c.sources))
 	for i, r := range c.sources {
 		r.interrupt = interrupt
-		targets[i] = target{m.Endpoint.Peer(r.owner.member.Addr), partition.Order{Manager: m.term.Epoch(), Claim: r.Claim()}}
+		targets[i] = target{r.owner.member.Peer(m.Endpoint), partition.Order{Manager: m.term.Epoch(), Claim: r.Claim()}}
 	}
 	go func() {
 		defer close(c.done)

@@ -146,7 +146,7 @@ func (m *Manager) wantsSamples(r *entry, now time.Time) bool {
 
 // review brings a server up to date with its heartbeats and with the verdict on its health.
 func (m *Manager) review(s *server) {
-	verdict, wasDown, wasLimping := m.Health.Verdict(s.member.Addr), s.isDown(), s.health == health.Limping
+	verdict, wasDown, wasLimping := m.Health.VerdictOn(s.member), s.isDown(), s.health == health.Limping
 	s.presence, s.health = m.liveness.State(s.member.ID), verdict.State
 	s.troubled = verdict.Suspected || verdict.State >= health.Limping
 	if s.load.excuses(verdict, m.liveness.Silence(s.member.ID), m.proven, time.Now()) || m.isCrowdedOut(s) {

@@ -165,6 +165,6 @@ func (m *Manager) locate(ctx context.Context, key []byte) (partition.Location, e
 func (m *Manager) logReplicas(ctx context.Context, r partition.Range) []string {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
-	description, _ := partition.Describe.Call(ctx, m.Endpoint.Peer(r.Owner.Addr), r.Claim())
+	description, _ := partition.Describe.Call(ctx, r.Owner.Peer(m.Endpoint), r.Claim())
 	return description.LogReplicas
 }

@@ -48,7 +48,7 @@ func (m *Manager) nameSuccessors(now time.Time) {
 		go func() {
 			ctx, cancel := context.WithTimeout(m.term.Context(), partition.StandbyLife)
 			defer cancel()
-			_, _ = partition.StandBy.Call(ctx, m.Endpoint.Peer(request.Range.Owner.Addr), request) // A takeover can do without.
+			_, _ = partition.StandBy.Call(ctx, request.Range.Owner.Peer(m.Endpoint), request) // A takeover can do without.
 		}()
 	}
 }

@@ -110,7 +110,7 @@ func (c *Client) Known(spans []stream.Span) []stream.Extent {
 func (c *Client) learn(extent stream.Extent) *location {
 	l := &location{extent: extent}
 	for _, member := range extent.Replicas {
-		r := replica{member.ID, c.config.Endpoint.Peer(member.Addr), c.config.Health.Peer(member.Addr)}
+		r := replica{member.ID, member.Peer(c.config.Endpoint), c.config.Health.Peer(member.Addr)}
 		c.suspects.byNode.Store(member.ID, r.health)
 		if r.peer.Local() {
 			l.replicas = append(l.replicas, r)

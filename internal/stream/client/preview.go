@@ -46,7 +46,7 @@ func (c *Client) acknowledged(ctx context.Context, e stream.Extent) int64 {
 	answers := make(chan int64, len(e.Replicas))
 	for _, replica := range e.Replicas {
 		go func() {
-			length, err := stream.Acknowledged.Call(ctx, c.config.Endpoint.Peer(replica.Addr), e.ID)
+			length, err := stream.Acknowledged.Call(ctx, replica.Peer(c.config.Endpoint), e.ID)
 			if err != nil {
 				length = -1
 			}

@@ -25,7 +25,7 @@ func sourcesOf(extent stream.Extent, class admission.Class, self string, endpoin
 	s := &sources{extent: extent, class: class}
 	for _, member := range extent.Replicas {
 		if member.ID != self {
-			s.peers = append(s.peers, endpoint.Peer(member.Addr))
+			s.peers = append(s.peers, member.Peer(endpoint))
 		}
 	}
 	// What is here already is being replaced, but may have the only good copy of some blocks.

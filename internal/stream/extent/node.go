@@ -94,6 +94,7 @@ func Open(config Config) (*Node, error) {
 
 func (n *Node) register() {
 	endpoint := n.config.Endpoint
+	endpoint.SetName(n.config.Self.ID)
 	endpoint.Handle(stream.Append, n.receiveAppend)
 	endpoint.Handle(stream.AppendBulk, n.receiveAppend)
 	endpoint.Handle(stream.Read, n.receiveRead)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,12 +35,16 @@ type office struct {
 	service  *Service
 	manager  *Manager
 	client   *rpc.Endpoint
+	shutOut  sync.Map // Its keys are nodes.
 }
 
 func newOffice(t testing.TB) *office {
 	o := &office{TB: t, network: rpctest.NewNetwork()}
 	o.endpoint, o.client = o.network.Endpoint(t, coordinatorAddr), o.network.Endpoint(t, "client")
-	o.service = NewService(Config{Endpoint: o.endpoint, Log: quiet})
+	o.service = NewService(Config{Endpoint: o.endpoint, Log: quiet, ShutOut: func(id string) bool {
+		_, is := o.shutOut.Load(id)
+		return is
+	}})
 	return o
 }
 

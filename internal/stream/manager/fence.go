@@ -97,7 +97,7 @@ func (m *Manager) fence(ctx context.Context, extents []stream.Extent) *fencing {
 	for id, call := range f.pending {
 		go func() {
 			request := stream.FenceRequest{Manager: m.term.Epoch(), Extents: call.extents}
-			reports, err := stream.Fence.CallWithin(ctx, fenceTimeout, m.endpoint.Peer(call.node.Addr), request)
+			reports, err := stream.Fence.CallWithin(ctx, fenceTimeout, call.node.Peer(m.endpoint), request)
 			if err != nil {
 				m.log.Debug("a fence went unanswered", "node", id, "error", err)
 				reports = nil

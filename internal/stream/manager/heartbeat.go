@@ -40,6 +40,8 @@ func (m *Manager) identify(member coordinator.Member) (*node, error) {
 	switch {
 	case member.ID == "" || member.Rack == "" || member.Addr == "":
 		return nil, rpc.Errorf(rpc.Invalid, "a node needs an ID, a rack and an address")
+	case m.shutOut(member.ID):
+		return nil, rpc.Errorf(rpc.Invalid, "node %s has been removed from the cluster for good", member.ID)
 	case n == nil && len(m.nodes) >= maxNodes:
 		return nil, rpc.Errorf(rpc.Invalid, "the cluster has %d nodes already", maxNodes)
 	case n == nil:

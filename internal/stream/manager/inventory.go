@@ -18,6 +18,14 @@ const (
 
 const inventoryTimeout = 30 * time.Second
 
+// inventoryInterval bounds the time for which a node can lack a replica, and the manager not know.
+const inventoryInterval = 10 * time.Minute
+
+// routineInterval differs from node to node, so that their inventories drift apart.
+func (n *node) routineInterval() time.Duration {
+	return inventoryInterval - time.Minute - time.Duration(n.number%600)*100*time.Millisecond
+}
+
 // takeInventory compares what a node holds with the record.
 func (m *Manager) takeInventory(n *node) {
 	ctx := m.term.Context()
@@ -28,15 +36,19 @@ func (m *Manager) takeInventory(n *node) {
 	var peer *rpc.Peer
 	var lapses int
 	var began time.Duration
+	var routine bool
 	m.locked(func() {
 		peer, lapses, began = m.peer(n), n.lapses, m.now
-		n.inventoryAt, n.touched = never, map[stream.ExtentID]bool{}
+		if routine = n.inventoryAt > m.now; !routine {
+			n.inventoryAt = never
+		}
+		n.routineAt, n.touched = m.now+n.routineInterval(), map[stream.ExtentID]bool{}
 	})
 	held, err := stream.Inventory.CallWithin(ctx, inventoryTimeout, peer, m.term.Epoch())
 	if err == nil {
 		err = m.fenceUnrecorded(ctx, n, peer, held)
 	}
-	r := reconciliation{m: m, node: n, lapses: lapses, held: held}
+	r := reconciliation{m: m, node: n, lapses: lapses, held: held, routine: routine}
 	if err == nil {
 		m.admit(n, held)
 		r.run()
@@ -44,7 +56,11 @@ func (m *Manager) takeInventory(n *node) {
 	m.locked(func() {
 		if err != nil {
 			m.log.Debug("a node gave no inventory", "node", n.ID, "error", err)
-			n.inventoryAt = m.now + shunDuration
+			if routine {
+				n.routineAt = m.now + shunDuration
+			} else {
+				n.inventoryAt = m.now + shunDuration
+			}
 		} else if r.stands() {
 			r.finish()
 			m.awaitQuiet(n, began)

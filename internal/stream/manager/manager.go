@@ -25,6 +25,7 @@
 //  6. A node holding replicas that this cluster cannot have made gets no commands.
 //  7. Work grows with what changes and with the number of nodes. Only a new
 //     Standby, the inventories and Verify go through all extents.
+//  8. A command names its node. One that has been shut out never serves again.
 package manager
 
 import (
@@ -52,6 +53,9 @@ type Config struct {
 	Health   *health.Judge // Started for each term before the manager is. If nil, only heartbeats count.
 	Log      *slog.Logger
 
+	// ShutOut reports whether a node has been removed from the cluster for good. If nil, none has. It must not block.
+	ShutOut func(id string) bool
+
 	// NoMirror keeps the manager's own writes off the nodes' disks, for tests that time those exactly.
 	NoMirror bool
 }
@@ -65,6 +69,9 @@ type Service struct {
 
 // NewService registers the procedures, which answer NotLeader outside a term.
 func NewService(config Config) *Service {
+	if config.ShutOut == nil {
+		config.ShutOut = func(string) bool { return false }
+	}
 	s := &Service{config: config}
 	endpoint, office := config.Endpoint, &s.office
 	coordinator.Serve(endpoint, office, stream.Acquire, (*Manager).acquire)
@@ -97,6 +104,7 @@ type Manager struct {
 	mirror   *mirror.Mirror
 	endpoint *rpc.Endpoint
 	judge    *health.Judge
+	shutOut  func(id string) bool
 	log      *slog.Logger
 
 	inventorySlots wait.Slots
@@ -136,6 +144,7 @@ func newManager(config Config) *Manager {
 	return &Manager{
 		endpoint:       config.Endpoint,
 		judge:          cmp.Or(config.Health, new(health.Judge)),
+		shutOut:        config.ShutOut,
 		verdictChanged: wait.NewSignal(),
 		log:            config.Log,
 		inventorySlots: wait.NewSlots(maxInventories),

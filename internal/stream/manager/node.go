@@ -90,7 +90,7 @@ func (m *Manager) addNode(n *node) {
 	n.condition = m.conditionOf(n)
 }
 
-func (m *Manager) peer(n *node) *rpc.Peer { return m.endpoint.Peer(n.Addr) }
+func (m *Manager) peer(n *node) *rpc.Peer { return n.Peer(m.endpoint) }
 
 func (m *Manager) shun(n *node) { n.shunnedUntil = m.now + shunDuration }
 
@@ -113,8 +113,11 @@ func (m *Manager) store(n *node) {
 // review brings a node's condition, and with it the health of its extents, up
 // to date with what is known of it.
 func (m *Manager) review(n *node) {
+	if n.staying() && m.shutOut(n.ID) { // It was undrained just then, or the record has gone back.
+		m.assign(n, stream.Leaving)
+	}
 	wasState, wasCondition := n.state, n.condition
-	verdict := m.judge.Verdict(n.Addr)
+	verdict := m.judge.VerdictOn(n.Member)
 	n.state, n.health = presence(m.liveness.State(n), verdict), verdict.State
 	n.unheard = m.liveness.State(n) == liveness.Down
 	if !n.present() && wasCondition > away {

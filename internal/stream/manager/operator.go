@@ -111,12 +111,13 @@ func (m *Manager) steer(ctx context.Context, selection stream.Selection, duty st
 	})
 }
 
+// selected leaves out the nodes that have been shut out, whose records are kept for ever.
 func (m *Manager) selected(selection stream.Selection) (nodes []*node, err error) {
 	if (selection.Node == "") == (selection.Rack == "") {
 		return nil, rpc.Errorf(rpc.Invalid, "name either a node or a rack")
 	}
 	for _, n := range m.nodes {
-		if n.ID == selection.Node || n.Rack == selection.Rack {
+		if (n.ID == selection.Node || n.Rack == selection.Rack) && !m.shutOut(n.ID) {
 			nodes = append(nodes, n)
 		}
 	}

@@ -21,6 +21,9 @@ type reconciliation struct {
 	lapses int
 	held   []stream.ReplicaState
 
+	// routine means that nothing has happened to the node, so nothing has mended what was found to be broken.
+	routine bool
+
 	unexplained []stream.ReplicaState
 	missing     int
 }
@@ -71,7 +74,9 @@ func (r *reconciliation) checkHeld(held []stream.ReplicaState) {
 		case e.slot(n) < 0:
 			n.discard(id, e.sealed && !replica.Damaged && replica.Length >= e.length)
 		default:
-			m.reconcileReplica(e, n, replica)
+			if !r.routine || !e.broken[e.slot(n)] {
+				m.reconcileReplica(e, n, replica)
+			}
 			if e.unclaimed() {
 				r.unexplained = append(r.unexplained, replica)
 			}
@@ -82,7 +87,7 @@ func (r *reconciliation) checkHeld(held []stream.ReplicaState) {
 func (r *reconciliation) checkRecorded(extents []*extent) {
 	for _, e := range extents {
 		_, held := slices.BinarySearchFunc(r.held, e.id, func(replica stream.ReplicaState, id stream.ExtentID) int { return cmp.Compare(replica.Extent, id) })
-		if !held && !r.node.touched[e.id] {
+		if !held && !r.node.touched[e.id] && !(r.routine && e.broken[e.slot(r.node)]) {
 			r.missing++
 			r.m.markBroken(e, r.node)
 		}
@@ -93,7 +98,7 @@ func (r *reconciliation) checkRecorded(extents []*extent) {
 func (r *reconciliation) finish() {
 	n := r.node
 	n.reconciled, n.unexplained = true, r.unexplained
-	if len(r.unexplained) > 0 {
+	if len(r.unexplained) > 0 && !r.routine {
 		r.m.announce("node %s holds %d replicas that no record explains; they are kept", n.ID, len(r.unexplained))
 	}
 	if r.missing > 0 {

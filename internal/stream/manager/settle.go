@@ -26,8 +26,9 @@ const (
 type chores struct {
 	tending     bool // A call is in flight.
 	inventoryAt time.Duration
-	reconciled  bool // An inventory has been taken since it last started or came back.
-	lapses      int  // Times that reconciled was cleared, to spot one during an inventory.
+	routineAt   time.Duration // When an inventory is due though nothing has happened.
+	reconciled  bool          // An inventory has been taken since it last started or came back.
+	lapses      int           // Times that reconciled was cleared, to spot one during an inventory.
 
 	unsealed map[stream.ExtentID]bool // Sealed extents of which it has yet to be told.
 	unwanted map[stream.ExtentID]bool // True if the replica is whole, and so may be adopted.
@@ -95,7 +96,7 @@ func (m *Manager) tend(n *node) {
 	if n.tending || !m.liveness.Heard(n) {
 		return
 	}
-	if n.inventoryAt <= m.now && n.state != liveness.Down && !n.failed {
+	if due := n.inventoryAt <= m.now || n.reconciled && n.routineAt <= m.now; due && n.state != liveness.Down && !n.failed {
 		n.tending = true
 		go m.takeInventory(n)
 		return

@@ -38,7 +38,7 @@ func (f Finding) UnreadRacks() []string { return racksOf(f.Unread) }
 func Read(ctx context.Context, endpoint *rpc.Endpoint, nodes []coordinator.Member) (f Finding, err error) {
 	reports, whole := make([]stream.MirrorReport, len(nodes)), make([]bool, len(nodes))
 	forEach(nodes, func(i int, n coordinator.Member) {
-		report, err := stream.ListMirror.CallWithin(ctx, callTimeout, endpoint.Peer(n.Addr), rpc.None{})
+		report, err := stream.ListMirror.CallWithin(ctx, callTimeout, n.Peer(endpoint), rpc.None{})
 		reports[i], whole[i] = report, err == nil && !report.DiskFailed && report.Manager != 0
 	})
 	f.Founding = foundingOf(reports)
@@ -46,7 +46,7 @@ func Read(ctx context.Context, endpoint *rpc.Endpoint, nodes []coordinator.Membe
 	forEach(nodes, func(i int, n coordinator.Member) {
 		if reports[i].Founding == f.Founding {
 			for _, r := range reports[i].Replicas {
-				whole[i] = found.readReplica(ctx, endpoint.Peer(n.Addr), r) == nil && !r.Damaged && whole[i]
+				whole[i] = found.readReplica(ctx, n.Peer(endpoint), r) == nil && !r.Damaged && whole[i]
 			}
 		}
 	})

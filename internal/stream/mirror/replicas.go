@@ -174,7 +174,7 @@ func (m *Mirror) failLocked(r *replica) {
 
 // keep writes a replica until that fails, or it is given up.
 func (m *Mirror) keep(ctx context.Context, r *replica) {
-	peer, synced := m.config.Endpoint.Peer(r.node.Addr), false
+	peer, synced := r.node.Peer(m.config.Endpoint), false
 	_, err := stream.Create.CallWithin(ctx, callTimeout, peer, stream.CreateRequest{Manager: m.Epoch(), Kind: stream.Log, Extents: []stream.ExtentID{r.id}})
 	if err == nil {
 		flights := make(chan flight, maxAppendsInFlight)

@@ -142,7 +142,7 @@ func (m *Mirror) deleteBelow(ctx context.Context, first stream.ExtentID) {
 }
 
 func (m *Mirror) deleteAt(ctx context.Context, n coordinator.Member, first stream.ExtentID) error {
-	peer, request := m.config.Endpoint.Peer(n.Addr), stream.SettleRequest{Manager: m.Epoch()}
+	peer, request := n.Peer(m.config.Endpoint), stream.SettleRequest{Manager: m.Epoch()}
 	report, err := stream.ListMirror.CallWithin(ctx, callTimeout, peer, rpc.None{})
 	for _, r := range report.Replicas {
 		if r.Extent < first {

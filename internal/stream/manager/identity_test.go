@@ -1,0 +1,87 @@
+package manager
+
+import (
+	"testing"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+func (c *cluster) empty(id string) {
+	c.Helper()
+	call(c.office, stream.Remove, stream.Selection{Node: id})
+	c.await("the removal", time.Minute, func() bool { return c.nodeStatus(id).Duty == stream.Removed })
+}
+
+func TestANodeMakesNoReplicasForTheDeadOneWhoseAddressItHas(t *testing.T) {
+	withCluster(t, 4, 1, func(c *cluster) {
+		c.kill("a1")
+		c.add(coordinator.Member{ID: "b2", Rack: "b", Addr: "a1"})
+		c.newTerm() // It presumes for a while that every node is up.
+		for range 20 {
+			if e := c.allocate(stream.Blobs, "a1"); on(e, "a1") {
+				c.Fatalf("a dead node is on record for %+v", e)
+			}
+		}
+	})
+}
+
+func TestANodeThatIsShutOutNeitherServesNorBlocksItsRack(t *testing.T) {
+	withCluster(t, 4, 2, func(c *cluster) {
+		c.writeMany(10)
+		c.empty("a1")
+		c.shutOut.Store("a1", true)
+		for _, step := range []rpc.Procedure[stream.Selection, rpc.None]{stream.Drain, stream.Undrain, stream.Remove, stream.Remove, stream.Undrain} {
+			call(c.office, step, stream.Selection{Rack: "a"})
+			_, err := try(c.office, step, stream.Selection{Node: "a1"})
+			wantCode(c, step.Name, err, rpc.NotFound)
+			if duty := c.nodeStatus("a1").Duty; duty != stream.Removed {
+				c.Fatalf("after %s the node is %v", step.Name, duty)
+			}
+		}
+		c.await("its heartbeats to count for nothing", 5*time.Second, func() bool { return !c.nodeStatus("a1").Up })
+	})
+}
+
+func TestANodeThatIsUndrainedAsItIsShutOutLeavesAgain(t *testing.T) {
+	withCluster(t, 4, 1, func(c *cluster) {
+		c.empty("a1")
+		call(c.office, stream.Undrain, stream.Selection{Node: "a1"})
+		if e := c.write(stream.Rows, "a1"); !on(e, "a1") {
+			c.Fatal("a removal that had not shut the node out was not taken back")
+		}
+		c.shutOut.Store("a1", true)
+		c.await("its replica to move", 5*time.Second, func() bool { return c.nodeStatus("a1").Duty == stream.Removed })
+	})
+}
+
+func TestAReplicaThatVanishesUnseenIsMadeAgain(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		for range 2 {
+			e := c.write(stream.Rows)
+			time.Sleep(time.Second)
+			_, err := stream.Settle.Call(c.Context(), c.client.Peer("a1"), stream.SettleRequest{Manager: c.status().Manager, Delete: []stream.ExtentID{e.ID}})
+			c.must(err)
+			if time.Sleep(inventoryInterval); !c.holds("a1", e.ID) {
+				c.Fatalf("after %v the replica is still missing: %+v", inventoryInterval, c.status().Extents)
+			}
+		}
+	})
+}
+
+func TestARoutineInventoryMendsNothing(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		e := c.write(stream.Rows)
+		time.Sleep(time.Second)
+		m := c.manager
+		m.locked(func() { // As Verify does with a replica that differs, though its node sees nothing wrong.
+			m.markBroken(m.extents[e.ID], m.nodesByID["a1"])
+			m.repair.retryAt[m.extents[e.ID]] = never
+		})
+		if time.Sleep(inventoryInterval); c.status().Extents.UnderReplicated != 1 {
+			c.Errorf("a broken replica counts again: %+v", c.status().Extents)
+		}
+	})
+}
