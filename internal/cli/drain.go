@@ -56,7 +56,8 @@ func (c *chosen) resolve(ctx context.Context) error {
 			continue
 		}
 		c.ids = append(c.ids, n.ID)
-		c.hasDisks = c.hasDisks || slices.Contains(n.Roles, admin.Extent)
+		// The stream manager has no record of a node that never started.
+		c.hasDisks = c.hasDisks || slices.ContainsFunc(status.Streams.Nodes, func(disks stream.NodeStatus) bool { return disks.Node.ID == n.ID })
 		if slices.Contains(n.Roles, admin.Partition) {
 			c.servers = append(c.servers, n.ID)
 		}

@@ -88,6 +88,7 @@ func (r Roster) Quorum() int { return len(r.Seats)/2 + 1 }
 type RosterKeeper struct {
 	mu      sync.Mutex // Held during a change, which may wait for a disk.
 	current atomic.Pointer[Roster]
+	next    atomic.Pointer[chan struct{}]
 	changed func(Roster)
 }
 
@@ -95,11 +96,15 @@ type RosterKeeper struct {
 func NewRosterKeeper(initial Roster, changed func(Roster)) *RosterKeeper {
 	k := &RosterKeeper{changed: changed}
 	k.current.Store(&initial)
+	k.next.Store(new(make(chan struct{})))
 	return k
 }
 
 // Current returns the newest roster, which must not be changed.
 func (k *RosterKeeper) Current() Roster { return *k.current.Load() }
+
+// NextChange returns a channel that is closed once Current has changed.
+func (k *RosterKeeper) NextChange() <-chan struct{} { return *k.next.Load() }
 
 // Hear adopts whatever is new in heard.
 func (k *RosterKeeper) Hear(heard Roster) {
@@ -107,6 +112,7 @@ func (k *RosterKeeper) Hear(heard Roster) {
 	defer k.mu.Unlock()
 	if merged, changed := k.Current().Merge(heard); changed {
 		k.current.Store(&merged)
+		close(*k.next.Swap(new(make(chan struct{}))))
 		k.changed(merged)
 	}
 }

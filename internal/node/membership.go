@@ -60,13 +60,12 @@ func checkMembership(roster coordinator.Roster, id string) error {
 	return nil
 }
 
-// enforceRoster hangs up on the nodes that have been removed, and fails if this is one, or its build is too old.
+// enforceRoster fails if this node has been removed, or its build is too old.
 func (p *process) enforceRoster(ctx context.Context) error {
 	for wait.For(ctx, p.rosterChanged) {
 		if err := checkMembership(p.roster.Current(), p.config.ID); err != nil {
 			return err
 		}
-		p.endpoint.HangUp(p.hasRevokedPeer)
 	}
 	return nil
 }

@@ -124,6 +124,7 @@ func newProcess(config *Config, log *slog.Logger) (p *process, err error) {
 	p.roster = coordinator.NewRosterKeeper(known.Roster, func(roster coordinator.Roster) {
 		log.Info("the roster has changed", "coordinators", roster.Addrs(), "format", roster.Format, "removed_nodes", len(roster.Removed))
 		p.leader.SetCoordinators(roster.Addrs())
+		p.endpoint.HangUp(p.hasRevokedPeer) // Before the label, whose disk may hang.
 		p.label.update(func(l *label) { l.Roster = roster })
 		p.rosterChanged.Notify()
 	})

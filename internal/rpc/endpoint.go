@@ -64,7 +64,8 @@ type Endpoint struct {
 	traffic  atomic.Int64
 	handlers sync.Map // Method ID to Handler.
 	peers    sync.Map // Address to *Peer.
-	callers  sync.Map // The net.Conn of each caller that has greeted.
+	conns    sync.Map // Each net.Conn that has been greeted, whoever dialled.
+	unwanted atomic.Pointer[func(net.Conn) bool]
 }
 
 // NewEndpoint makes the endpoint that others know as addr. A program that only
@@ -98,13 +99,22 @@ func (e *Endpoint) Listen(bind string) error {
 // Close breaks every connection and fails every call in flight.
 func (e *Endpoint) Close() { e.cancel() }
 
-// HangUp breaks those of the callers' connections that are unwanted.
+// HangUp breaks the connections that are unwanted, whoever dialled. Those that have yet to finish
+// their greeting are put to the same test when they do.
 func (e *Endpoint) HangUp(unwanted func(net.Conn) bool) {
-	for key := range e.callers.Range {
+	e.unwanted.Store(&unwanted)
+	for key := range e.conns.Range {
 		if conn := key.(net.Conn); unwanted(conn) {
 			go conn.Close() // Closing a TLS connection writes to it.
 		}
 	}
+}
+
+// track puts conn within the reach of HangUp, and then reports whether it is still wanted.
+func (e *Endpoint) track(conn net.Conn) (wanted bool) {
+	e.conns.Store(conn, nil)
+	unwanted := e.unwanted.Load()
+	return unwanted == nil || !(*unwanted)(conn)
 }
 
 func (e *Endpoint) accept(listener net.Listener) {
@@ -131,8 +141,10 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 		e.log.Debug("refused a connection", "from", conn.RemoteAddr(), "error", err)
 		return
 	}
-	e.callers.Store(conn, nil)
-	defer e.callers.Delete(conn)
+	defer e.conns.Delete(conn)
+	if !e.track(conn) {
+		return
+	}
 	out := newOutbox()
 	defer out.close()
 	go out.drainTo(conn, &e.traffic)

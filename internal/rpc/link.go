@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,7 +76,10 @@ func (l *link) run() {
 		defer conn.Close()
 		defer context.AfterFunc(endpoint.ctx, func() { conn.Close() })()
 		l.stage.Store(uint32(Accepted))
-		err = greet(conn, endpoint.Identity())
+		defer endpoint.conns.Delete(conn)
+		if err = greet(conn, endpoint.Identity()); err == nil && !endpoint.track(conn) {
+			err = errors.New("the peer is no longer wanted")
+		}
 	}
 	if err != nil {
 		l.fail(Unreachable, err)

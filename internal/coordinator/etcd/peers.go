@@ -33,7 +33,7 @@ func (c *Coordinator) servePeers(server *http.Server, listener net.Listener) {
 }
 
 func (c *Coordinator) newPeerServer(raft http.Handler) *http.Server {
-	handler := c.membersOnly(raft)
+	handler := c.unlessRevoked(c.membersOnly(raft))
 	if c.config.WrapRaft != nil {
 		handler = c.config.WrapRaft(handler)
 	}
@@ -61,10 +61,15 @@ func (c *Coordinator) membersOnly(next http.Handler) http.Handler {
 		case r.Header.Get("X-Etcd-Cluster-ID") == cluster && (from == "" || slices.ContainsFunc(c.config.Roster.Current().Seats, seated)):
 			admission.Trust(r)
 			next.ServeHTTP(w, r)
-		default: // Not 403, which tells a member to shut down for good.
-			_ = http.NewResponseController(w).SetReadDeadline(time.Now()) // Its body is not worth waiting for.
-			w.Header().Set("Connection", "close")
-			http.Error(w, "not on the roster", http.StatusServiceUnavailable)
+		default:
+			refusePeer(w)
 		}
 	})
+}
+
+// refusePeer does not answer 403, which tells a member to shut down for good.
+func refusePeer(w http.ResponseWriter) {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now()) // Its body is not worth waiting for.
+	w.Header().Set("Connection", "close")
+	http.Error(w, "not on the roster", http.StatusServiceUnavailable)
 }

@@ -31,6 +31,9 @@ func (m *Manager) drain(ctx context.Context, request partition.DrainRequest) (rp
 	var leaving []keys.Interval
 	err := m.await(ctx, func() (bool, error) {
 		s := m.servers[request.Server]
+		if s == nil { // It owns nothing, or it would be known.
+			return true, nil
+		}
 		if !m.isDrained(s) && !request.UntilRestart {
 			return false, rpc.Errorf(rpc.Unavailable, "server %s was undrained meanwhile", request.Server)
 		}
@@ -58,12 +61,13 @@ func (m *Manager) stillLeaving(s *server, earlier []keys.Interval) []keys.Interv
 	return leaving
 }
 
+// markDrained also takes a server that this term has not heard from. That may be dead, and must get no range if it returns.
 func (m *Manager) markDrained(request partition.DrainRequest) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	s, err := m.serverNamed(request.Server)
-	if err != nil {
-		return err
+	s := m.servers[request.Server]
+	if s == nil {
+		s = new(server)
 	}
 	if !slices.ContainsFunc(m.roster, func(other *server) bool { return other != s && m.isWilling(other) }) {
 		return rpc.Errorf(rpc.Unavailable, "no other server could take the ranges of %s", request.Server)
@@ -82,18 +86,12 @@ func (m *Manager) undrain(ctx context.Context, id string) (rpc.None, error) {
 	if err := m.awaitRollCall(ctx); err != nil {
 		return rpc.None{}, err
 	}
-	var err error
 	m.locked(func() {
-		if _, drained := m.settings.Drains[id]; !drained {
-			_, err = m.serverNamed(id)
-			return
+		if _, drained := m.settings.Drains[id]; drained {
+			delete(m.settings.Drains, id)
+			m.term.Submit(m.settings.put())
 		}
-		delete(m.settings.Drains, id)
-		m.term.Submit(m.settings.put())
 	})
-	if err != nil {
-		return rpc.None{}, err
-	}
 	return rpc.None{}, m.term.Sync(ctx)
 }
 

@@ -235,3 +235,23 @@ func TestRoutersConnectToAFewServersAheadOfNeed(t *testing.T) {
 		}
 	})
 }
+
+func TestAServerThatDiedUnderAnEarlierLeaderCanBeDrained(t *testing.T) {
+	simulate(t, 3, func(c *cluster) {
+		c.must(c.move("", "s0"))
+		c.server("s1").kill()
+		c.server("s2").kill()
+		c.newTerm()
+		c.awaitServing()
+		_, drainErr := partition.Drain.Call(c.ctx, c.leader, partition.DrainRequest{Server: "s1"})
+		_, undrainErr := partition.Undrain.Call(c.ctx, c.leader, "s2") // As when its rack is undrained.
+		if drainErr != nil || undrainErr != nil {
+			c.t.Fatal(drainErr, undrainErr)
+		}
+		c.startServer("s1", 0)
+		c.eventually(time.Second, "it to return", func() bool { return len(c.status().Servers) == 2 })
+		if servers := c.status().Servers; !servers[1].Drained {
+			c.t.Errorf("after its return: %+v", servers)
+		}
+	})
+}

@@ -1,0 +1,49 @@
+package etcd
+
+import (
+	"net/http"
+	"sync"
+	"time"
+
+	"strake/internal/certs"
+)
+
+// unlessRevoked refuses a caller whose certificate has been revoked since its handshake, and cuts short
+// what it is doing at that moment: a stream of Raft's messages is one request that never ends.
+func (c *Coordinator) unlessRevoked(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.TLS == nil || len(r.TLS.PeerCertificates) == 0 {
+			next.ServeHTTP(w, r)
+			return
+		}
+		key, changed := certs.KeyID(r.TLS.PeerCertificates[0]), c.config.Roster.NextChange()
+		if c.config.Roster.Current().Revokes(key) {
+			refusePeer(w)
+			return
+		}
+		var watching sync.WaitGroup
+		served := make(chan struct{})
+		defer watching.Wait()
+		defer close(served)
+		watching.Go(func() {
+			if c.awaitRevocation(key, changed, served) {
+				conn := http.NewResponseController(w)
+				_, _ = conn.SetReadDeadline(time.Now()), conn.SetWriteDeadline(time.Now())
+			}
+		})
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (c *Coordinator) awaitRevocation(key string, changed, served <-chan struct{}) bool {
+	for {
+		select {
+		case <-served:
+			return false
+		case <-changed:
+		}
+		if changed = c.config.Roster.NextChange(); c.config.Roster.Current().Revokes(key) {
+			return true
+		}
+	}
+}
