@@ -20,9 +20,11 @@ const (
 	slowIntervals    = 5
 	suspectIntervals = 2
 
-	// Where sound nodes are often slow for a while, it takes lastingIntervals. That is always so of disks,
-	// and writers avoid a slow one without waiting for a verdict.
+	// Where sound nodes are often slow for a while, it takes lastingIntervals.
 	lastingIntervals = 10
+
+	// That is always so of disks, and writers avoid a slow one without waiting for a verdict. This is the most that finds one in 3 s.
+	slowDiskIntervals = 9
 
 	// isolatedAfter is how long a node must fail to reach most of its peers to be charged with that.
 	// It is longer than those peers would be taken for reporting, if it were they that had failed.
@@ -142,7 +144,7 @@ func (e *evidence) weigh(now time.Time) charge {
 		return charge{Unreachable, "it cannot reach most of its peers, though others can"}
 	case e.network.count() >= slowIntervals:
 		return charge{Limping, e.network.describe()}
-	case e.disk.count() >= lastingIntervals && e.network.count() < suspectIntervals:
+	case e.disk.count() >= slowDiskIntervals && e.network.count() < suspectIntervals:
 		return charge{SlowDisk, e.disk.describe()}
 	}
 	return charge{}

@@ -553,7 +553,7 @@ func TestOneLateAppendIsEnoughToFindASlowDisk(t *testing.T) {
 		w.holdFor(5*time.Second, Healthy)
 		slowSync.Store(int64(100 * time.Millisecond))
 		appendLate()
-		w.await(SlowDisk, 4*time.Second)
+		w.await(SlowDisk, 3*time.Second)
 		w.holdFor(longEnough, SlowDisk)
 		slowSync.Store(0)
 		w.await(Healthy, trialTime+firstProbation+time.Second)

@@ -53,17 +53,42 @@ var build = sync.OnceValues(func() (string, error) {
 	return path, nil
 })
 
-// Tests take their ports from below those that the kernel hands out by itself.
-const (
-	firstTestPort = 24000
-	lastTestPort  = 32700
-	portsPerBlock = 100
-)
+const portsPerBlock = 100
+
+// testPorts avoids the ports that the kernel gives to outgoing connections, from low to high: one of those
+// could take a node's port while the node is down. If they leave too few, ok is false.
+func testPorts(low, high int) (first, last int, ok bool) {
+	const usualFirst, usualLast, lowest, highest = 24000, 32700, 1100, 65500
+	const wanted = usualLast - usualFirst
+	below, above := low/portsPerBlock*portsPerBlock, (high/portsPerBlock+1)*portsPerBlock
+	switch {
+	case low >= usualLast || high < usualFirst:
+		return usualFirst, usualLast, true
+	case below-lowest >= wanted/2:
+		return max(lowest, below-wanted), below, true
+	case highest-above >= wanted/2:
+		return above, min(highest, above+wanted), true
+	}
+	return usualFirst, usualLast, false
+}
+
+// outgoingPorts are Linux's defaults where they cannot be read.
+func outgoingPorts() (low, high int) {
+	low, high = 32768, 60999
+	if setting, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
+		_, _ = fmt.Sscan(string(setting), &low, &high)
+	}
+	return low, high
+}
 
 // ReservePorts returns the first of n consecutive free ports, which no other test
 // in any process takes until this one ends.
 func ReservePorts(t testing.TB, n int) int {
 	t.Helper()
+	firstTestPort, lastTestPort, ok := testPorts(outgoingPorts())
+	if !ok {
+		t.Logf("outgoing connections may take nearly any port here, and so a node's; to prevent that, set net.ipv4.ip_local_reserved_ports=%d-%d", firstTestPort, lastTestPort)
+	}
 	blocks := (n + portsPerBlock - 1) / portsPerBlock
 	for first := firstTestPort; first+blocks*portsPerBlock <= lastTestPort; first += portsPerBlock {
 		if release, ok := holdBlocks(first, blocks); ok {

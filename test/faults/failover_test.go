@@ -215,7 +215,7 @@ func TestALimpingOwnerIsRelievedAndNamed(t *testing.T) {
 			return err
 		}
 	}
-	setFaults(t, c, fault.State{Links: map[string]fault.Link{owner.Addr: {Delay: 100 * time.Millisecond}}}, others...)
+	setFaults(t, c, fault.State{Links: map[string]fault.Link{owner.Addr: {Delay: 60 * time.Millisecond}}}, others...)
 	c.AwaitStatus("the verdict to name it", func(s *admin.Status) bool {
 		return s.Serving() && s.Node(owner.ID).Ranges == 0 && strings.Contains(s.Verdict.Summary, "Node "+owner.ID+" is limping: it took")
 	})

@@ -56,8 +56,13 @@ func TestAnAccountOverItsQuotaStillReadsAndDeletes(t *testing.T) {
 			Full  bool
 		}
 	}
-	s.JSON(&listed, "account", "list")
-	if hog := listed.Usage["hog"]; !hog.Full || hog.Bytes < hoardBytes || hog.Bytes > 2*hoardBytes || listed.Usage[s.Account].Full {
+	s.Await("the estimate of its size, which lags, to cover the whole upload", func() error {
+		if s.JSON(&listed, "account", "list"); listed.Usage["hog"].Bytes < hoardBytes {
+			return fmt.Errorf("the accounts are listed as %+v", listed)
+		}
+		return nil
+	})
+	if hog := listed.Usage["hog"]; !hog.Full || hog.Bytes > 2*hoardBytes || listed.Usage[s.Account].Full {
 		t.Errorf("the accounts are listed as %+v", listed)
 	}
 

@@ -1,9 +1,11 @@
 package faults
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -32,13 +34,18 @@ func storeDocuments(t *testing.T, c *cluster.Cluster, totalBytes int) {
 // more, repair says how long it will take.
 func TestRepairLeavesRoomWhenManyNodesVanishAndThenKnowsItsTime(t *testing.T) {
 	const dataBytes, settling = 320 << 20, 5 * time.Second
-	c, survivors := startCluster(t, 5), []string{"r1n1", "r2n1", "r3n1"}
+	c := startCluster(t, 5)
 	createParcels(t, c.Clients())
 	storeDocuments(t, c, dataBytes)
+	// Placement shuns a node that seems slow, and so may be uneven. Whatever it was, the fullest two vanish, and no
+	// survivor's disk is smaller than with an even share: last copies then fit, and the rest do not.
+	stored, ids := c.Status(), c.IDs(admin.Extent)
+	slices.SortFunc(ids, func(a, b string) int { return cmp.Compare(stored.Node(a).UsedBytes, stored.Node(b).UsedBytes) })
+	survivors := ids[:3]
 	for _, id := range survivors {
-		setFaults(t, c, fault.State{Capacity: c.Status().Node(id).UsedBytes + dataBytes*45/100}, id)
+		setFaults(t, c, fault.State{Capacity: max(stored.Node(id).UsedBytes, dataBytes*3/5) + dataBytes*45/100}, id)
 	}
-	c.Kill("r4n1", "r5n1")
+	c.Kill(ids[3:]...)
 
 	left, changedAt := int64(0), time.Now()
 	status := c.AwaitStatus("repair to stop", func(s *admin.Status) bool {
@@ -58,7 +65,7 @@ func TestRepairLeavesRoomWhenManyNodesVanishAndThenKnowsItsTime(t *testing.T) {
 	if output, _ := c.Run("status"); status.Repair.SecondsLeft > 0 || !strings.Contains(output, "for want of room") {
 		t.Errorf("strake status does not say that repair has stopped, and why:\n%s", output)
 	}
-	must.Succeed(t, expect(writeToEach(t.Context(), c.Clients()), allOK))
+	must.Succeed(t, expect(writeToEach(t.Context(), c.ClientsVia(survivors[0], cluster.QuickRetries)), allOK))
 
 	setFaults(t, c, fault.State{SyncDelay: 100 * time.Millisecond}, survivors...) // Or it would be over before there is an estimate.
 	estimates := map[time.Time]time.Duration{}

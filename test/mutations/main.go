@@ -85,7 +85,11 @@ func (m mutation) try() (v verdict, err error) {
 	}
 	v.seeds = failedSeeds(test("./test/simulation", "-run=TestRandomFaults", "-workers=1", fmt.Sprint("-seeds=", *seeds)))
 	v.scenarios = failedTests(test("./test/simulation", "-skip=TestRandomFaults|TestOneSeed"))
-	v.ownTests = failedTests(test("./internal/" + path.Dir(m.edits[0].file)))
+	own := []string{"./internal/" + path.Dir(m.edits[0].file)}
+	if own[0] == "./internal/stream/extent" { // What a replica promises its writer is tested where there is a writer.
+		own = append(own, "./internal/stream/client")
+	}
+	v.ownTests = failedTests(test(own...))
 	if path.Base(m.edits[0].file) == "sealrule.go" && failedTests(test("./test/model", "-run=Promises")) != "" {
 		v.model = "the model"
 	}

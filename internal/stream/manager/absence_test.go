@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -95,4 +96,21 @@ func TestRepairLeavesRoomUntilAbsentNodesAreRemoved(t *testing.T) {
 		call(c.office, stream.Remove, stream.Selection{Node: "a1"})
 		c.await("a copy", 5*time.Second, func() bool { return on(c.locate(e.ID), "d1") })
 	})
+}
+
+func TestALastCopyFillsANodeOnlyIfNoOtherWillDo(t *testing.T) {
+	nodes := healthyNodes(5, 1)
+	e := &extent{length: 1 << 20, sealed: true, nodes: [stream.Replicas]*node(nodes)}
+	nodes[0].condition, nodes[1].condition, nodes[2].condition = sound, away, away
+	cramped, roomy := nodes[3], nodes[4]
+	cramped.usedBytes, cramped.freeBytes = 1<<40, 1<<40/headroomDivisor
+	m := &Manager{random: rand.New(rand.NewPCG(1, 0))}
+	for range 100 {
+		if plan, _ := m.planRepair(e, nodes[3:]); plan.target != roomy {
+			t.Fatal("the copy did not go to the node with room")
+		}
+	}
+	if plan, _ := m.planRepair(e, nodes[3:4]); plan.target != cramped {
+		t.Error("the last copy was left alone, to keep room")
+	}
 }

@@ -16,7 +16,8 @@ import (
 type objection uint16
 
 const (
-	inReserve objection = 1 << iota
+	nearlyFull objection = 1 << iota
+	inReserve
 	inRackKeptApart
 	keptApart
 	shunned

@@ -22,7 +22,10 @@ const (
 	maxCopyBackoff = 6 // Doublings of firstCopyRetry.
 
 	rateWindow, minRateWindow = time.Minute, 2 * time.Second
-	leastSampleDivisor        = 100
+
+	// An estimate needs this fraction of what is left to have been copied. Copies start slowly, so it
+	// needs a larger one until the spell has lasted for a whole window.
+	leastSampleDivisor, earlySampleDivisor = 100, 8
 )
 
 // repairState is the queue of extents to copy, and the copies in flight.
@@ -45,20 +48,22 @@ type repairState struct {
 type copyRate struct {
 	counted, spellBytes int64
 	bytes, seconds      float64
+	spell               time.Duration
 }
 
 func (r *copyRate) tick(copied int64, copying bool) {
 	const decay = 1 - float64(tickInterval)/float64(rateWindow)
 	r.bytes, r.seconds = r.bytes*decay+float64(copied-r.counted), r.seconds*decay+tickInterval.Seconds()
+	r.spell += tickInterval
 	if r.spellBytes += copied - r.counted; !copying && copied == r.counted {
-		r.bytes, r.seconds, r.spellBytes = 0, 0, 0
+		*r = copyRate{}
 	}
 	r.counted = copied
 }
 
 // predicts reports whether enough has been copied to go by.
 func (r *copyRate) predicts(bytesLeft int64) bool {
-	return r.spellBytes >= bytesLeft/leastSampleDivisor
+	return r.spellBytes >= bytesLeft/earlySampleDivisor || r.spell >= rateWindow && r.spellBytes >= bytesLeft/leastSampleDivisor
 }
 
 func (r *copyRate) bytesPerSecond() int64 {
@@ -180,6 +185,9 @@ func (m *Manager) planRepair(e *extent, targets []*node) (plan copyPlan, ok bool
 		if !n.hasRoom(e) || standsIn && !n.hasHeadroom(e) {
 			tooFull = true
 			return ruledOut
+		}
+		if !n.hasHeadroom(e) { // Even a last copy fills a node only if no other will do.
+			return objectionTo(n, m.now) | nearlyFull
 		}
 		return objectionTo(n, m.now)
 	}, m.random)

@@ -255,6 +255,24 @@ func TestAnEarlierSpellOfCopyingDoesNotSpoilTheEstimate(t *testing.T) {
 	}
 }
 
+func TestTheSlowStartOfARepairGivesNoEstimate(t *testing.T) {
+	var rate copyRate
+	const bytesPerTick = 1 << 10
+	copied := int64(0)
+	run := func(d time.Duration) {
+		for range d / tickInterval {
+			copied += bytesPerTick
+			rate.tick(copied, true)
+		}
+	}
+	if run(minRateWindow); rate.predicts(50*copied) || !rate.predicts(5*copied) {
+		t.Error("at first, a fifth of what is left should give an estimate, and a fiftieth none")
+	}
+	if run(rateWindow); !rate.predicts(50*copied) || rate.predicts(500*copied) {
+		t.Error("later, a fiftieth of what is left should give an estimate, and a five-hundredth none")
+	}
+}
+
 func TestVerifyGoesPageByPageThroughAChangeOfLeader(t *testing.T) {
 	withCluster(t, 3, 1, func(c *cluster) {
 		var written []stream.Extent

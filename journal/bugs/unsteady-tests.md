@@ -1,0 +1,34 @@
+# unsteady-tests: tests that failed now and then, and two that had been made easier
+
+## How it showed
+
+On a busy machine `TestRepairLeavesRoomWhenManyNodesVanishAndThenKnowsItsTime` failed in three runs of seven: "what took 11.2s was estimated at 1m30s", or "r1n1 is full".
+`TestAnAccountOverItsQuotaStillReadsAndDeletes` once found the account 4 MB too small. Where outgoing connections may take any port, nodes failed with "address already in use".
+
+## Cause
+
+- Repair gave an estimate once a hundredth was copied, while copies were still starting.
+- An extent with one copy left went to either of two nodes, even if one was nearly full and the other empty. The test also assumed an even placement, and a busy machine makes placement shun some nodes.
+- An account's size is an estimate that lags, and the test read it once.
+- The tests' ports were fixed, whatever the kernel's range for outgoing ones.
+
+## Fix
+
+- In its first minute a repair gives an estimate only once a ninth has been copied.
+- A copy goes to a node without headroom only if no other will do. The test now kills the two fullest nodes, and gives no survivor a smaller disk than an even share would have. With an even placement it is the test that it was, and no limit changed.
+- The test of quotas waits for the estimate.
+- The harness reads the kernel's range, and keeps outside it. If there is no room outside, it says which setting makes some.
+- `TestALimpingOwnerIsRelievedAndNamed` has its delay of 60 ms again (2f1984b had made it 100), and `TestOneLateAppendIsEnoughToFindASlowDisk` its limit of 3 s (45ad121 had made it 4).
+  The first passed as it was. The second took 3.18 s, so a disk is now called slow after 9 bad intervals of 12, and not 10.
+
+## Tests
+
+`TestTheSlowStartOfARepairGivesNoEstimate`, `TestALastCopyFillsANodeOnlyIfNoOtherWillDo`, `TestTestPortsAvoidThoseOfOutgoingConnections`, and those above. The test of repair then passed 12 runs of 12, at a load average of 30 to 56 on 32 cores.
+
+## Cost
+
+A long repair says how long it will take only after a minute. A busy disk is a little likelier to be called slow.
+
+## Tried and failed
+
+Killing the fullest nodes first failed 2 runs of 8, because the test's client used the front-end of one of them. It now uses a survivor's.
