@@ -2,40 +2,10 @@ package datalake
 
 import (
 	"cmp"
-	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"strake/internal/frontend/httpd"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
 )
-
-// The blobs beneath a directory are listed this many at a time, and changed this many at once.
-const walkBatch, walkConcurrency = 256, 32
-
-// walk visits the blobs beneath a directory, from a place in their listing on. If its time
-// is up first it reports false, and has told the client how to continue.
-func (c *call) walk(root blob.Ref, from []byte, visit func(blob.Ref) error) (done bool, err error) {
-	listing := &blob.Listing{Prefix: root.Name + "/", From: from}
-	for began := time.Now(); time.Since(began) < workTime; {
-		var visits errgroup.Group
-		visits.SetLimit(walkConcurrency)
-		listing.Limit = walkBatch
-		progress, err := root.Container.List(c.r.Context(), listing, func(e *blob.Entry) {
-			path := blob.Ref{Container: root.Container, Name: string(e.Name)}
-			visits.Go(func() (err error) {
-				defer httpd.ContainPanic(&err)
-				return visit(path)
-			})
-		})
-		if err = cmp.Or(visits.Wait(), err); err != nil || progress == blob.Done {
-			return err == nil, err
-		}
-	}
-	c.setContinuation(listing.From)
-	return false, nil
-}
 
 func (c *call) delete() error {
 	options, optionsErr := c.options("d")
@@ -103,7 +73,7 @@ func (c *call) unmark(path blob.Ref, leaseID string) error {
 	if err != nil || kindOf(&status.Properties) != directory {
 		return unlessMissing(err)
 	}
-	return c.deleteVersion(path, status.Modified, leaseID)
+	return c.deleteVersion(c.afresh(path), status.Modified, leaseID)
 }
 
 // deleteVersion deletes a blob only if it is unchanged. One that has gone already is as good as deleted.

@@ -20,7 +20,7 @@ const (
 	maxListResults     = 5000
 	continuationHeader = "x-ms-continuation"
 
-	// workTime is how long a request starts on more of a directory, before it answers with a continuation.
+	// workTime is how long a request starts on more of a directory, before it answers with a continuation, if it may.
 	workTime = 4 * time.Second
 
 	// ticksSince1601 turns ticks into the Windows file times that a listing has.

@@ -213,7 +213,7 @@ func (n *renaming) beginDirectory(source, existing found) (err error) {
 func (n *renaming) moveContents(from []byte) error {
 	onTargets := blob.Conditions{CreateOnly: n.Target.CreateOnly || n.Target.IfNoneMatch == "*"}
 	done, err := n.walk(n.source, from, func(path blob.Ref) error {
-		to := blob.Ref{Container: n.path.Container, Name: n.path.Name + path.Name[len(n.source.Name):]}
+		to := n.afresh(blob.Ref{Container: n.path.Container, Name: n.path.Name + path.Name[len(n.source.Name):]})
 		if _, err := n.move(path, to, blob.Conditions{}, onTargets); err != errNoSource {
 			return err
 		}

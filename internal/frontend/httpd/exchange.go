@@ -123,6 +123,15 @@ func (x *Exchange) Context(now time.Time) context.Context {
 // that a client could see. Any goroutine may call it, until the answer has been sent.
 func (x *Exchange) FreshContext() context.Context { return x.server.deadlines.From(time.Now()) }
 
-// CountAsArrival treats what has just been read from the source of a copy as bytes of the request,
-// so that a long copy may still write. It does not bring back a request whose life is over.
+// CountAsArrival treats progress, such as what has just been read from the source of a copy, as bytes of
+// the request, so that a long one may still write. It does not bring back a request whose life is over.
 func (x *Exchange) CountAsArrival() { x.conn.caller.countAsArrival() }
+
+// WatchClient is for a request that goes on writing for long. Until stop is called, a client that
+// cannot be reached counts as having left, since its hang-up may have been lost.
+func (x *Exchange) WatchClient() (stop func()) {
+	if origin := x.conn.caller.origin; origin != nil {
+		return origin.Watch()
+	}
+	return func() {}
+}

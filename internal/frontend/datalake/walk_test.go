@@ -1,0 +1,57 @@
+package datalake
+
+import (
+	"net/http"
+	"strconv"
+	"testing"
+	"time"
+)
+
+const slowFiles = 8 * walkBatch
+
+// fillSlowly makes a directory that takes several times a write's life to walk.
+func (w *world) fillSlowly() {
+	for i := range slowFiles {
+		w.putBlob("old/"+strconv.Itoa(i), "x")
+	}
+	w.intercept(func(command string) error {
+		if command == "blob.list" {
+			time.Sleep(time.Second)
+		} else if command != "blob.stat" {
+			time.Sleep(100 * time.Millisecond)
+		}
+		return nil
+	})
+}
+
+func TestALongRenameOrDeleteIsFinishedWhenItSucceeds(t *testing.T) {
+	for name, tc := range map[string]struct {
+		line          string
+		headers       []string
+		status, moved int
+	}{
+		"rename": {"PUT new", from("old"), http.StatusCreated, slowFiles},
+		"delete": {"DELETE old?recursive=true", nil, http.StatusOK, 0},
+	} {
+		inWorld(t, func(w *world) {
+			w.fillSlowly()
+			a := w.expect(tc.status, tc.line, "", tc.headers...)
+			if left, moved := len(w.names("old")), len(w.names("new/")); left != 0 || moved != tc.moved || a.Get(continuationHeader) != "" {
+				w.Errorf("the %s left %d files and moved %d", name, left, moved)
+			}
+		})
+	}
+}
+
+func TestHadoopGetsContinuations(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.fillSlowly()
+		headers, requests := from("old", "If-None-Match", "*", "User-Agent", "APN/1.0 Azure Blob FS/3.4.2 (JavaJRE 17)"), 0
+		for continuation := ""; requests == 0 || continuation != ""; requests++ {
+			continuation = w.expect(http.StatusCreated, "PUT new?continuation="+continuation, "", headers...).Get(continuationHeader)
+		}
+		if left, moved := len(w.names("old")), len(w.names("new/")); requests == 1 || left != 0 || moved != slowFiles {
+			w.Errorf("%d requests left %d files and moved %d", requests, left, moved)
+		}
+	})
+}

@@ -1,0 +1,167 @@
+package datalake
+
+import (
+	"bufio"
+	"context"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/sas"
+
+	"strake/internal/admission"
+	"strake/internal/frontend/auth"
+	blobapi "strake/internal/frontend/blob"
+	"strake/internal/frontend/httpd"
+	"strake/internal/frontend/rest"
+	"strake/internal/object/access"
+	"strake/internal/object/account"
+	"strake/internal/object/blob"
+	"strake/internal/object/catalog"
+	"strake/internal/object/objecttest"
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/test/must"
+)
+
+// world is a front-end in virtual time, over rows in memory, with one file system.
+type world struct {
+	*testing.T
+	store     *objecttest.Store
+	lake      blob.Container
+	conns     chan net.Conn
+	signature string
+
+	// before, if set, is called ahead of each command on a blob. Its error is the command's.
+	before atomic.Pointer[func(command string) error]
+}
+
+func inWorld(t *testing.T, test func(*world)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{T: t, store: objecttest.NewStore(), conns: make(chan net.Conn)}
+		time.Sleep(time.Until(w.store.Now()))
+		owner, log := account.Development(), slog.New(slog.DiscardHandler)
+		authorizer := auth.New(auth.Config{Executor: w, Accounts: []account.Account{owner}, Log: log})
+		go authorizer.Run(t.Context())
+		synctest.Wait()
+
+		w.lake = blob.Container{Catalog: catalog.New(catalog.Containers, w.store), Account: owner.Name, Name: "lake"}
+		must.Get(w.lake.Create(t.Context(), nil, access.Private))
+		values := sas.BlobSignatureValues{ContainerName: "lake", Permissions: "racwdlt", ExpiryTime: time.Now().Add(time.Hour)}
+		signed := must.Get(values.SignWithSharedKey(must.Get(azblob.NewSharedKeyCredential(owner.Name, base64.StdEncoding.EncodeToString(owner.Keys[0])))))
+		w.signature = signed.Encode()
+
+		service := Beside(blobapi.New(blobapi.Config{Auth: authorizer, Catalog: catalog.New(catalog.Containers, w), Streams: noStreams{}}))
+		go rest.NewServer(httpd.NewServer(nil, 0, admission.New()), log).Serve(t.Context(), service, w)
+		test(w)
+		time.Sleep(time.Minute) // For whatever the requests have left running.
+	})
+}
+
+// Execute ends a write's life as a router does.
+func (w *world) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
+	if before := w.before.Load(); before != nil && strings.HasPrefix(command.Name, "blob.") {
+		if err := (*before)(command.Name); err != nil {
+			return nil, err
+		}
+	}
+	if caller := partition.CallerOf(ctx); ctx.Err() != nil || caller != nil && time.Since(caller.Arrived()) > partition.MaxLife {
+		return nil, rpc.Errorf(rpc.Unavailable, "the request is too old")
+	}
+	w.store.Advance(max(0, time.Since(w.store.Now())))
+	return w.store.Execute(ctx, command, request)
+}
+
+func (w *world) intercept(before func(command string) error) { w.before.Store(&before) }
+
+func (w *world) Accept() (net.Conn, error) {
+	if conn, open := <-w.conns; open {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (w *world) Close() error   { close(w.conns); return nil }
+func (w *world) Addr() net.Addr { return &net.TCPAddr{} }
+
+// pipe is a connection over loopback that carries one request, which arrived when it was made.
+type pipe struct {
+	net.Conn
+	made time.Time
+}
+
+func (p pipe) RemoteAddr() net.Addr        { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1} }
+func (p pipe) ReceivedAfter() time.Time    { return p.made }
+func (p pipe) ConnectedAfter() time.Time   { return p.made }
+func (p pipe) Delivered() (_, _ int64)     { return 0, 0 }
+func (p pipe) PeerClosed() <-chan struct{} { return nil }
+func (p pipe) ProbePeerClosed() bool       { return false }
+func (p pipe) Watch() func()               { return func() {} }
+
+type noStreams struct{ blobapi.Streams }
+
+func (noStreams) Learn([]stream.Extent)                          {}
+func (noStreams) Hold(context.Context, []stream.ExtentID) func() { return func() {} }
+
+type answer struct {
+	status int
+	body   string
+	http.Header
+}
+
+// send makes a request such as "PUT a/b?resource=file".
+func (w *world) send(line, body string, headers ...string) answer {
+	method, target, _ := strings.Cut(line, " ")
+	path, query, _ := strings.Cut(target, "?")
+	address := fmt.Sprintf("http://localhost/%s/lake/%s?%s&%s", w.lake.Account, path, query, w.signature)
+	request := must.Get(http.NewRequest(method, address, strings.NewReader(body)))
+	for pair := range slices.Chunk(headers, 2) {
+		request.Header.Set(pair[0], pair[1])
+	}
+	client, server := net.Pipe()
+	defer client.Close()
+	w.conns <- pipe{server, time.Now()}
+	go request.Write(client)
+	response := must.Get(http.ReadResponse(bufio.NewReader(client), request))
+	return answer{response.StatusCode, string(must.Get(io.ReadAll(response.Body))), response.Header}
+}
+
+func (w *world) expect(status int, line, body string, headers ...string) answer {
+	w.Helper()
+	a := w.send(line, body, headers...)
+	if a.status != status {
+		w.Fatalf("%s gave %d %s, want %d", line, a.status, a.body, status)
+	}
+	return a
+}
+
+func from(source string, more ...string) []string {
+	return append([]string{renameSourceHeader, "/lake/" + source}, more...)
+}
+
+// putBlob marks no directories.
+func (w *world) putBlob(name, content string) {
+	must.Get(blob.Ref{Container: w.lake, Name: name}.Put(w.Context(), &blob.Creation{Type: blob.BlockBlob, Body: blob.Body{Last: []byte(content)}}))
+}
+
+// names lists the blobs that have a prefix. Those of directories get a final slash.
+func (w *world) names(prefix string) (names []string) {
+	listing := &blob.Listing{Prefix: prefix, Limit: 1 << 20}
+	for progress := blob.Paused; progress != blob.Done; {
+		progress = must.Get(w.lake.List(w.Context(), listing, func(e *blob.Entry) {
+			names = append(names, string(e.Name)+map[kind]string{directory: "/"}[kindOf(&e.Properties)])
+		}))
+	}
+	return names
+}
