@@ -93,8 +93,10 @@ func (s *store) checkOnce(id stream.ExtentID, class admission.Class) (stream.Ins
 	switch {
 	case r.gone || r.length < found.Length:
 		return found, errMoved
-	case rpc.CodeOf(err) == rpc.Corrupt:
+	case errors.Is(err, stream.ErrBadBlock):
 		s.damageLocked(r, end, err)
+	case rpc.CodeOf(err) == rpc.Corrupt:
+		s.distrustLocked(r, end, err)
 	case err != nil:
 		return found, err
 	}

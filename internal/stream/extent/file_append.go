@@ -93,9 +93,12 @@ func (s *store) fileFailedLocked(r *replica, cause error) error {
 		return cause
 	case errors.Is(cause, errFileGone):
 		return notFound(r.id)
-	case errors.Is(cause, errNotDurable) || disk.IsFault(cause):
+	case errors.Is(cause, errNotDurable):
 		s.damageLocked(r, r.length, cause)
 		s.requestRoundLocked() // Without the note, the next run would believe the page cache.
+		return rpc.Errorf(rpc.Unknown, "extent %d: %v", r.id, cause)
+	case disk.IsFault(cause): // The file could not be opened.
+		s.distrustLocked(r, r.length, cause)
 		return rpc.Errorf(rpc.Unknown, "extent %d: %v", r.id, cause)
 	case disk.IsFull(cause):
 		return errFull

@@ -12,9 +12,9 @@ import (
 	"strake/internal/wait"
 )
 
-// A disk can go bad in three ways. One that fails a write, or no longer has the store's files, has
-// failed, and takes no more writes. One that leaves a call unanswered is hung, until it answers.
-// One that fails a read has only damaged that replica.
+// A disk can go bad in three ways. One that fails a write, no longer has the store's files, or cannot give
+// its journal, has failed, and takes no more writes. One that leaves a call unanswered is hung, until it
+// answers. One that fails any other read has only damaged that replica, and only until it is next opened.
 const (
 	hungAfter = 5 * time.Second
 

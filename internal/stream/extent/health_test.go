@@ -126,7 +126,7 @@ func TestFileOfUnknownSizeIsNotTakenForEmpty(t *testing.T) {
 			r.disk.FailLookups(map[string]string{filesDir: "extents/2-", "journal": "journal/0000000000000000"}[dir], syscall.EIO)
 			r.crashAndRestart()
 			r.wantFence(2, stream.Damaged, 0)
-			r.wantFailed(false)
+			r.wantFailed(dir == "journal")
 		})
 	}
 }

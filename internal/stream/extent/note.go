@@ -21,8 +21,8 @@ type note struct {
 }
 
 func noteRecord(r *replica) journal.Record {
-	data := wire.AppendBool(wire.AppendBool(wire.AppendBool(nil, r.isLog), r.sealed), r.damaged)
-	data = wire.AppendInt(wire.AppendInt(data, r.fileBytes), r.goodBytes)
+	data := wire.AppendBool(wire.AppendBool(wire.AppendBool(nil, r.isLog), r.sealed), r.lost)
+	data = wire.AppendInt(wire.AppendInt(data, r.fileBytes), r.keptBytes)
 	return journal.Record{Type: recordNote, Extent: uint64(r.id), Offset: r.length, Data: data}
 }
 

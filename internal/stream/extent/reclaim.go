@@ -3,6 +3,7 @@ package extent
 import (
 	"errors"
 	"fmt"
+	"io"
 	"sort"
 	"time"
 
@@ -115,7 +116,7 @@ func (s *store) spill(below uint64) error {
 	return nil
 }
 
-// spillReplica copies pieces to r's file. Where the journal has lost bytes the
+// spillReplica copies pieces to r's file. Where a segment has been cut short the
 // file is left with zeros, which fail their checksums.
 func (s *store) spillReplica(class admission.Class, r *replica, pieces []piece) error {
 	for len(pieces) > 0 && s.ctx.Err() == nil {
@@ -125,8 +126,8 @@ func (s *store) spillReplica(class admission.Class, r *replica, pieces []piece) 
 		places, _ := locate(run, from, to)
 		stored := make([]byte, to-from)
 		readErr := s.readJournal(class, stored, places)
-		if readErr != nil && !disk.IsFault(readErr) {
-			return readErr
+		if readErr != nil && !errors.Is(readErr, io.EOF) {
+			return s.leaveInJournal(r, from, readErr)
 		}
 		err := s.writeFile(s.ctx, access{class, throughCache}, r.file, from, stored)
 		if err != nil && !errors.Is(err, errFileGone) {
@@ -144,6 +145,21 @@ func (s *store) spillReplica(class admission.Class, r *replica, pieces []piece) 
 		if gone {
 			break
 		}
+	}
+	return nil
+}
+
+// leaveInJournal keeps pieces that could not be read, and so their segments, until they can be or
+// the replica has been replaced. If the journal fills up first, it is the disk that needs replacing.
+func (s *store) leaveInJournal(r *replica, from int64, cause error) error {
+	if !disk.IsFault(cause) {
+		return cause
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.distrustLocked(r, from, cause)
+	if errors.Is(s.logRefusal, errBusy) {
+		s.failLocked(cause)
 	}
 	return nil
 }

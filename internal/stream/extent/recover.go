@@ -53,6 +53,9 @@ func (s *store) recoverState() (err error) {
 		return err
 	}
 	s.manager = catalog.manager
+	if err := s.journal.Unread(); err != nil {
+		s.failLocked(err) // What is made of the rest must not be noted, and nothing may be removed by it.
+	}
 
 	var scans errgroup.Group
 	scans.SetLimit(parallelScans)
@@ -160,12 +163,15 @@ func (s *store) restoreNoted(id stream.ExtentID, e *entry, losses int, f foundFi
 		s.damageLocked(r, e.goodBytes, errKnownDamage)
 	}
 	switch covered := e.covered(); {
-	case f.size < e.fileBytes || f.err != nil:
-		s.damageLocked(r, 0, cmp.Or(f.err, errShortFile))
+	case f.size < e.fileBytes && f.err == nil:
+		s.damageLocked(r, 0, errShortFile)
 	case covered < e.length:
 		s.damageLocked(r, covered, errJournalGap)
 	case e.isLog && !e.sealed && e.losses < losses:
 		s.damageLocked(r, covered, errJournalLoss)
+	}
+	if f.err != nil {
+		s.distrustLocked(r, 0, f.err)
 	}
 	if r.damaged && !r.sealed && f.size > r.length { // Its file is not scanned, but may have good blocks to give.
 		r.length = f.size
@@ -188,16 +194,20 @@ func (s *store) recoverFile(r *replica, size int64) error {
 	if cause != nil && rpc.CodeOf(cause) != rpc.Corrupt && !disk.IsFault(cause) {
 		return fmt.Errorf("reading %s: %w", r.file.name.path(), cause)
 	}
-	damaged := end < synced || disk.IsFault(cause)
-	if !damaged && size > synced {
+	unread := disk.IsFault(cause)
+	damaged := end < synced
+	if !unread && !damaged && size > synced {
 		cause = s.files.write(r.file, true, func(f disk.File) error { return f.Truncate(end) })
 		damaged = cause != nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if damaged {
+	switch {
+	case unread:
+		s.distrustLocked(r, min(end, synced), cause)
+	case damaged:
 		s.damageLocked(r, min(end, synced), cause)
-	} else if !r.isLog {
+	case !r.isLog:
 		r.length = end
 		s.setFileBytesLocked(r, end)
 	}

@@ -28,6 +28,10 @@ type replica struct {
 	damaged   bool
 	goodBytes int64 // If damaged: a prefix that is not.
 
+	// The same, for the damage that is certain and so is noted. A read that failed may succeed in the next run.
+	lost      bool
+	keptBytes int64
+
 	length    int64 // Synced, and ending where a payload does.
 	fileBytes int64
 	pieces    []piece // In order, and with no gaps unless damaged. Elements never change.
@@ -143,6 +147,18 @@ func (s *store) sealLocked(r *replica, length int64) {
 
 // damageLocked notes that only the first goodBytes of a replica can be trusted.
 func (s *store) damageLocked(r *replica, goodBytes int64, cause error) {
+	s.distrustLocked(r, goodBytes, cause)
+	if r.gone || r.lost && r.keptBytes <= goodBytes {
+		return
+	}
+	r.lost, r.keptBytes = true, goodBytes
+	if s.noted[r.id] == r {
+		s.noteLocked(r)
+	}
+}
+
+// distrustLocked has a replica count as damaged for this run only, since the rest could not be read.
+func (s *store) distrustLocked(r *replica, goodBytes int64, cause error) {
 	if r.gone || r.damaged && r.goodBytes <= goodBytes {
 		return
 	}
@@ -151,9 +167,6 @@ func (s *store) damageLocked(r *replica, goodBytes int64, cause error) {
 	}
 	r.damaged, r.goodBytes, r.writable = true, goodBytes, false
 	s.damaged[r.id] = true
-	if s.noted[r.id] == r {
-		s.noteLocked(r)
-	}
 }
 
 func (s *store) removeLocked(r *replica) {

@@ -9,6 +9,7 @@
 //  2. Segments are released oldest first, so a gap in the numbers is a loss.
 //  3. Each use of a segment has a stamp of its own, in its name. A batch is believed only at
 //     the offset, and under the stamp, for which it was written.
+//  4. A journal that could not be read in full is not changed.
 package journal
 
 import (
@@ -52,6 +53,7 @@ type Place struct {
 type Journal struct {
 	config       Config
 	needsTending wait.Signal
+	unread       error
 
 	nextBatch   uint64 // Write's own.
 	nextSegment uint64 // Tend's own.

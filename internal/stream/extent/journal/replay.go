@@ -2,6 +2,7 @@ package journal
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"path"
@@ -28,7 +29,7 @@ type Replayer interface {
 }
 
 // Open replays the journal, whatever state its files are in. It takes no batch
-// until Tend has made a segment ready.
+// until Tend has made a segment ready, which Tend refuses to do if there is something Unread.
 func Open(config Config, replayer Replayer) (*Journal, error) {
 	if err := config.FS.MakeDir(dir); err != nil {
 		return nil, err
@@ -45,7 +46,7 @@ func Open(config Config, replayer Replayer) (*Journal, error) {
 			return nil, fmt.Errorf("%s: %w", path.Join(dir, file.Name), err)
 		}
 	}
-	j.nextBatch = r.next
+	j.nextBatch, j.unread = r.next, r.unread
 	if len(j.filled) > 0 {
 		// A killed process may have left its last batch in the page cache. If the
 		// disk cannot sync, the first write will say so.
@@ -53,6 +54,10 @@ func Open(config Config, replayer Replayer) (*Journal, error) {
 	}
 	return j, nil
 }
+
+// Unread says why Open could not read some segment, if it could not. The replayer was told that
+// records are Lost, but they may be there the next time, so such a journal is only for reading.
+func (j *Journal) Unread() error { return j.unread }
 
 func (j *Journal) recoverSegment(file disk.Entry, r *replay) (err error) {
 	s := &segment{name: path.Join(dir, file.Name), size: file.Size / disk.PageBytes * disk.PageBytes, filledAt: time.Now()}
@@ -64,13 +69,8 @@ func (j *Journal) recoverSegment(file disk.Entry, r *replay) (err error) {
 	if err = file.Err; err == nil {
 		s.reader, err = j.config.FS.Open(s.name)
 	}
-	if disk.IsFault(err) {
-		r.to.Lost()
-		s.size = 0 // Too small to be worth recycling.
-		j.released = append(j.released, s)
-		return nil
-	} else if err != nil {
-		return err
+	if err != nil {
+		return r.skip(s, err)
 	}
 	found, err := r.segment(s, file.Size)
 	if found {
@@ -86,6 +86,7 @@ type replay struct {
 	to      Replayer
 	started bool
 	next    uint64 // The number that the next batch should have.
+	unread  error
 
 	// The last batch, if it was flawed and nothing yet shows that it was acknowledged.
 	doubted     bool
@@ -93,12 +94,25 @@ type replay struct {
 	salvagedAll bool
 }
 
+// skip goes on without the rest of a segment that the disk will not give. Any other error ends the replay.
+func (r *replay) skip(s *segment, cause error) error {
+	if !disk.IsFault(cause) {
+		return cause
+	}
+	r.to.Lost()
+	r.unread = cmp.Or(r.unread, fmt.Errorf("%s cannot be read: %w", s.name, cause))
+	return nil
+}
+
 // segment looks for a batch at every page, since damage may hide where one ends.
 func (r *replay) segment(s *segment, size int64) (found bool, err error) {
-	in := bufio.NewReaderSize(io.NewSectionReader(s.reader, 0, size), int(min(size, maxRunBytes)))
+	in := bufio.NewReaderSize(io.NewSectionReader(s.reader, 0, size), max(batchHeaderBytes, int(min(size, maxRunBytes))))
 	var stored []byte
 	for at := int64(0); at < size; at += int64(len(stored)) {
-		page, _ := in.Peek(batchHeaderBytes) // The read below meets any error again.
+		page, err := in.Peek(int(min(batchHeaderBytes, size-at)))
+		if err != nil {
+			return true, r.skip(s, err)
+		}
 		header, ok, err := parseBatchHeader(page, address(s.stamp, at))
 		if err != nil {
 			return found, err
@@ -106,8 +120,7 @@ func (r *replay) segment(s *segment, size int64) (found bool, err error) {
 		length := int(min(int64(padded(max(1, header.size))), size-at))
 		stored = slices.Grow(stored[:0], length)[:length]
 		if _, err := io.ReadFull(in, stored); err != nil {
-			r.to.Lost()
-			return true, nil
+			return true, r.skip(s, err)
 		}
 		if ok {
 			found = true

@@ -66,6 +66,9 @@ func worthKeeping(ready int, size int64, lasted time.Duration, freeBytes int64) 
 // Tend keeps a segment ready for the writer, recycles or removes those that
 // were released, and shrinks a quiet journal. It may be called again after a failure.
 func (j *Journal) Tend(freeBytes int64) error {
+	if j.unread != nil {
+		return j.unread
+	}
 	for {
 		step := j.nextChore(freeBytes)
 		if step == nil {
