@@ -9,6 +9,10 @@ const (
 	// much memory there is, since that is what its next owner must replay, and what a split must flush.
 	maxFlushBytes, maxUnflushedBytes = 32 << 20, 2*maxFlushBytes + maxFlushBytes/2
 
+	// Flushes go by what is logged and stalls by memory, of which small rows and discards take many times more.
+	// So a range also flushes when its memtable takes this much.
+	maxActiveBytes = maxUnflushedBytes / 2
+
 	maxTableBytes   = 16 << 20
 	minTableBytes   = 1 << 20
 	minRequestBytes = 24 << 20

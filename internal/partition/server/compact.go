@@ -12,8 +12,10 @@ func (r *Range) runCompactions() {
 	if !wait.For(ctx, r.upkeep.warmed) {
 		return
 	}
-	if r.tree.CompactionUrgency(lsm.Frugal) < 1 {
-		_ = wait.Sleep(ctx, settleAfterOpen)
+	for range settleAfterOpen / surveyInterval {
+		if r.tree.CompactionUrgency(lsm.Frugal) >= 1 || wait.Sleep(ctx, surveyInterval) != nil {
+			break
+		}
 	}
 	for wait.For(ctx, r.upkeep.compactionWanted) {
 		if !r.upkeep.compactionDue.Load() {

@@ -24,7 +24,7 @@ func (s *Server) runSurveys() {
 }
 
 // survey starts whatever background work each range is due. It also has the ranges with the largest
-// memtables flush, until the rest take half of the budget.
+// memtables flush, until the rest take half of what the standbys leave of the budget.
 func (s *Server) survey() {
 	type holding struct {
 		r     *Range
@@ -50,7 +50,8 @@ func (s *Server) survey() {
 			}
 		}
 	}
-	s.memtableBytes.Store(active + frozen + s.standbyBytes())
+	standing := s.standbyBytes()
+	s.memtableBytes.Store(active + frozen + standing)
 	s.compactionLag.Store(lagOf(compactions, tables, s.budget))
 	compactions = slices.DeleteFunc(compactions, func(w wantedCompaction) bool { return w.r.upkeep.compactionDue.Load() })
 	for _, due := range s.compactionSchedule.due(compactions, now) {
@@ -60,7 +61,7 @@ func (s *Server) survey() {
 
 	slices.SortFunc(holdings, func(a, b holding) int { return cmp.Compare(b.bytes, a.bytes) })
 	for _, largest := range holdings {
-		if active <= s.budget.memtableBytes/2 {
+		if active <= max(0, s.budget.memtableBytes-standing)/2 {
 			break
 		}
 		largest.r.upkeep.checkpointWanted.Notify()

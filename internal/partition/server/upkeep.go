@@ -52,10 +52,11 @@ func (r *Range) promptUpkeep(now time.Duration, logs logTotals) {
 	unflushed := r.unflushed
 	r.mu.Unlock()
 
-	if unflushed.due(now, logs, r.claim.Range) || r.log.Retired() >= maxRetiredLogExtents {
+	stats := r.tree.Stats()
+	if unflushed.due(now, logs, r.claim.Range) || stats.ActiveBytes >= maxActiveBytes || r.log.Retired() >= maxRetiredLogExtents {
 		r.upkeep.checkpointWanted.Notify()
 	}
-	r.upkeep.overgrown.Store(r.tree.Stats().Runs >= maxRuns)
+	r.upkeep.overgrown.Store(stats.Runs >= maxRuns)
 	if r.tables.hasLingering() {
 		r.upkeep.compactionWanted.Notify()
 	}
