@@ -11,17 +11,18 @@ import (
 	"golang.org/x/net/netutil"
 )
 
-// A port that ServeHTTP answers on has room for this many anonymous connections, and at least this many more.
-const maxAnonymous, minTrusted = 512, 256
+// A port that ServeHTTP answers on has room for this many connections, of which two thirds may be anonymous.
+const maxHTTPConnections = 768
 
 // ServeHTTP is server.Serve, with TLS if there is a config. A connection is anonymous, and so may be
 // closed to make room for another, until a handler calls Trust.
 func ServeHTTP(server *http.Server, inner net.Listener, config *tls.Config) error {
-	inner = netutil.LimitListener(inner, maxAnonymous+minTrusted)
+	limit := min(maxHTTPConnections, httpShare.Descriptors())
+	inner = netutil.LimitListener(inner, limit)
 	if config != nil {
 		inner = tls.NewListener(inner, config)
 	}
-	anonymous := NewConnections(maxAnonymous, maxAnonymous)
+	anonymous := NewConnections(limit*2/3, limit*2/3)
 	var members sync.Map
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
 		plain := c

@@ -104,6 +104,15 @@ func IsFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
 }
 
+// IsShortage reports whether err means that a file was not opened, for want of descriptors or memory.
+// That passes. If it comes from SyncDir, no sync was tried, and so none has failed.
+func IsShortage(err error) bool {
+	if failure, ok := errors.AsType[*fs.PathError](err); ok && failure.Op == "open" && errors.Is(err, syscall.ENOMEM) {
+		return true
+	}
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
 // IsFault reports whether err is the disk's doing: it has lost what it was given, or no longer works.
 // File systems have many ways to say that, so it is any error of theirs but the few that pass.
 func IsFault(err error) bool {

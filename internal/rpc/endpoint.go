@@ -119,7 +119,8 @@ func (e *Endpoint) track(conn net.Conn) (wanted bool) {
 
 func (e *Endpoint) accept(listener net.Listener) {
 	const pauseAfterError = 50 * time.Millisecond
-	greeting := admission.NewConnections(maxGreetings, maxGreetings)
+	limit := min(maxGreetings, admission.GreetingShare.Descriptors())
+	greeting := admission.NewConnections(limit, limit)
 	for {
 		conn, err := listener.Accept()
 		if err == nil {

@@ -53,6 +53,8 @@ type member struct {
 	scheme    string
 	startTerm uint64
 
+	stopPurging func()
+
 	follower atomic.Pointer[follower] // Nil while the managers are in office.
 	prober   prober
 	damage   chan error // Takes the first sign that the disk cannot be trusted.
@@ -87,6 +89,7 @@ func (c *Coordinator) startMember(term uint64) (*member, error) {
 	}
 	server.Start()
 	m := &member{server: server, scheme: c.scheme(), startTerm: term, damage: make(chan error, 1)}
+	m.stopPurging = startPurging(c.disk.current(), c.config.Log)
 	m.peers = c.newPeerServer(etcdhttp.NewPeerHandler(settings.Logger, server))
 	go c.servePeers(m.peers, listener)
 	return m, nil
@@ -109,8 +112,6 @@ func (c *Coordinator) serverConfig() config.ServerConfig {
 
 		SnapshotCount:          entriesBetweenSnapshots,
 		SnapshotCatchUpEntries: entriesKeptForCatchUp,
-		MaxSnapFiles:           keptFiles,
-		MaxWALFiles:            keptFiles,
 		MaxRequestBytes:        maxRequestBytes,
 		BackendFreelistType:    bolt.FreelistMapType,
 		QuotaBackendBytes:      -1, // Reaching a quota would refuse the deletes that make room.
@@ -130,6 +131,7 @@ func (m *member) stop() {
 	m.stopped = true
 	m.inUse.Unlock()
 	m.server.HardStop()
+	m.stopPurging()
 	m.peers.Close()
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
+	fsys "strake/internal/disk"
 	"strake/internal/rpc"
 	"strake/internal/wait"
 )
@@ -132,7 +133,11 @@ func (c *Coordinator) report(ctx context.Context, raiseTo uint64) (report, error
 	m := c.member.Load()
 	if m == nil {
 		if c.inspected == nil {
-			c.inspected = new(c.inspect())
+			r := c.inspect()
+			if r.Standing == absent {
+				return r, nil
+			}
+			c.inspected = &r
 		}
 		return *c.inspected, nil
 	}
@@ -151,13 +156,15 @@ func (c *Coordinator) report(ctx context.Context, raiseTo uint64) (report, error
 	return report{ID: c.seat.ID, Standing: running, Term: log.Term, End: log.end()}, err
 }
 
-// inspect reads all of a disk that etcd does not run on.
+// inspect reads all of a disk that etcd does not run on. Without the descriptors to do so, it has no answer yet.
 func (c *Coordinator) inspect() report {
 	if _, err := os.Stat(c.disk.current()); errors.Is(err, os.ErrNotExist) {
 		return report{ID: c.seat.ID, Standing: empty}
 	}
 	log, err := c.disk.check()
-	if err != nil {
+	if fsys.IsShortage(err) {
+		return report{ID: c.seat.ID, Standing: absent}
+	} else if err != nil {
 		c.config.Log.Error("this disk is damaged, and has no say", "error", err)
 		return report{ID: c.seat.ID, Standing: damaged}
 	}
@@ -186,6 +193,9 @@ func (c *Coordinator) catchUp(ctx context.Context, d decision, donor report) err
 		source = donor.ID
 	}
 	staged, err := c.stage(im, roster, d.term)
+	if fsys.IsShortage(err) {
+		return fmt.Errorf("%w: %v", errNoImage, err)
+	}
 	if errors.Is(err, errDamaged) || err == nil && staged.end().compare(donor.End) < 0 {
 		return fmt.Errorf("%w from %s: it is damaged or has gone back (%v)", errNoImage, donor.ID, err)
 	}

@@ -7,11 +7,11 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"syscall"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
+	fsys "strake/internal/disk"
 	"strake/internal/wait"
 )
 
@@ -88,7 +88,7 @@ func (d disk) withStopped(use stateUser) error {
 func (m *member) withRunning(ctx context.Context, dir string, use stateUser) error {
 	// With the log read first, the database is at or beyond where the log begins.
 	log, err := readLog(dir)
-	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) { // That is no fault of the disk's.
+	if fsys.IsShortage(err) { // That is no fault of the disk's.
 		return err
 	} else if err != nil {
 		return fmt.Errorf("%w: %v", errDamaged, err)

@@ -56,7 +56,7 @@ type Server struct {
 
 // NewServer makes a server, which speaks HTTPS if it is given a TLS configuration.
 func NewServer(tls *tls.Config, memoryBytes int64, controller *admission.Controller) *Server {
-	connections := int(min(max(memoryBytes/3/connectionBytes, minConnections), maxConnections))
+	connections := min(max(int(memoryBytes/3/connectionBytes), minConnections), maxConnections, admission.ClientShare.Descriptors())
 	transferBytes := min(max(memoryBytes/4, minTransferBytes), maxTransferBytes)
 	return &Server{
 		tls: tls, deadlines: wait.Deadlines{Limit: timeLimit}, exchanges: sync.Pool{New: func() any { return new(Exchange) }},

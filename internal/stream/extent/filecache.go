@@ -7,6 +7,7 @@ import (
 	"sync"
 	"syscall"
 
+	"strake/internal/admission"
 	"strake/internal/disk"
 )
 
@@ -37,15 +38,18 @@ type file struct {
 // fileCache bounds the files that are open, and lets them be renamed and
 // removed while others read.
 type fileCache struct {
-	fs disk.FS
+	fs      disk.FS
+	maxIdle int
 
 	mu      sync.Mutex
 	changed sync.Cond
 	open    list.List // Of *file, most recently used first.
 }
 
-func newFileCache(fs disk.FS) *fileCache {
-	c := &fileCache{fs: fs}
+// newFileCache makes the cache of one of a node's disks.
+func newFileCache(fs disk.FS, disks int) *fileCache {
+	const descriptorsEach = 2 // One is for direct reads and writes.
+	c := &fileCache{fs: fs, maxIdle: min(maxIdleFiles, admission.IdleFilesShare.Descriptors()/descriptorsEach/max(1, disks))}
 	c.changed.L = &c.mu
 	return c
 }
@@ -127,13 +131,22 @@ func (c *fileCache) syncName(f *file) error {
 	if durable {
 		return nil
 	}
-	if err := c.fs.SyncDir(filesDir); err != nil {
-		return fmt.Errorf("%w: %v", errNotDurable, err)
+	if err := c.syncNames(); err != nil {
+		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	f.durable = true
 	return nil
+}
+
+// syncNames may be tried again unless it gives errNotDurable.
+func (c *fileCache) syncNames() error {
+	err := c.fs.SyncDir(filesDir)
+	if err == nil || disk.IsShortage(err) {
+		return err
+	}
+	return fmt.Errorf("%w: %v", errNotDurable, err)
 }
 
 // seal cuts a synced file to length and puts that in its name. The caller syncs
@@ -272,7 +285,7 @@ func (c *fileCache) whileBusyLocked(f *file, io func() error) error {
 }
 
 func (c *fileCache) evictLocked() disk.File {
-	if c.open.Len() < maxIdleFiles {
+	if c.open.Len() < c.maxIdle {
 		return nil
 	}
 	for e := c.open.Back(); e != nil; e = e.Prev() {

@@ -1,7 +1,9 @@
 package extent
 
 import (
+	"io/fs"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -155,5 +157,48 @@ func TestDamagedReplicaIsEmptyOnlyIfItsFileIs(t *testing.T) {
 			r.t.Errorf("the inventory says %+v", got)
 		}
 		r.wantFence(1, stream.Damaged, 0)
+	})
+}
+
+// scarce can open nothing while descriptors are short, or only no directory.
+type scarce struct {
+	disk.FS
+	files, dirs *atomic.Bool
+}
+
+var errNoDescriptor = &fs.PathError{Op: "open", Err: syscall.EMFILE}
+
+func (s scarce) SyncDir(dir string) error {
+	if s.dirs.Load() {
+		return errNoDescriptor
+	}
+	return s.FS.SyncDir(dir)
+}
+
+func (s scarce) Open(name string) (disk.File, error) {
+	if s.files.Load() {
+		return nil, errNoDescriptor
+	}
+	return s.FS.Open(name)
+}
+
+func TestShortageOfDescriptorsLeavesNoHarm(t *testing.T) {
+	forSeeds(t, 20, func(w *workload) {
+		tree := scarce{w.tree, new(atomic.Bool), new(atomic.Bool)}
+		w.reopen(tree)
+		w.run(50)
+		tree.dirs.Store(true)
+		tree.files.Store(w.random.IntN(2) == 0)
+		w.run(100)
+		if w.random.IntN(2) == 0 { // Otherwise the power fails while the names are still not durable.
+			tree.dirs.Store(false)
+			tree.files.Store(false)
+			time.Sleep(time.Minute)
+		}
+		if got := w.nextHeartbeat(); got.Failed || len(got.Damaged) > 0 {
+			w.t.Fatalf("reported %+v", got)
+		}
+		w.crashAndRestart()
+		w.verifyAll()
 	})
 }

@@ -2,7 +2,6 @@ package extent
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"sort"
 	"time"
@@ -197,8 +196,8 @@ func (s *store) finishSeals() error {
 	if len(lengths) == 0 {
 		return failures
 	}
-	if err := s.fs.SyncDir(filesDir); err != nil {
-		return fmt.Errorf("%w: %v", errNotDurable, err)
+	if err := s.files.syncNames(); err != nil {
+		return errors.Join(err, failures)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

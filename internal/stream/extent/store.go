@@ -129,7 +129,7 @@ func openStore(node *Config, d Disk) (*store, error) {
 		next:       new(round),
 		logCache:   logCache{limit: node.LogCacheBytes}, // Logs go to one disk at a time.
 	}
-	s.files = newFileCache(s.fs)
+	s.files = newFileCache(s.fs, len(node.Disks))
 	s.roundDue.L, s.drained.L = &s.mu, &s.mu
 	s.directReads.store = s
 	s.smallReads.init(s, smallReadWorkers)

@@ -56,7 +56,8 @@ type Journal struct {
 	unread       error
 
 	nextBatch   uint64 // Write's own.
-	nextSegment uint64 // Tend's own.
+	nextSegment uint64 // Tend's own,
+	unsynced    bool   // as is this: a name has changed, and the directory could not be opened.
 	zeroedBytes atomic.Int64
 
 	// A segment goes from ready to current to filled to released, and round again.

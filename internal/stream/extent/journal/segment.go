@@ -85,6 +85,8 @@ func (j *Journal) nextChore(freeBytes int64) func() error {
 	defer j.mu.Unlock()
 	quiet := time.Since(j.rolledAt) > quietAfter
 	switch {
+	case j.unsynced:
+		return j.syncNames
 	case len(j.released) > 0:
 		s := j.released[0]
 		j.released = j.released[1:]
@@ -146,7 +148,7 @@ func (j *Journal) openForWriting(s *segment) (err error) {
 // makeReady hands s to the writer once its name is durable, unless preparing it failed.
 func (j *Journal) makeReady(s *segment, err error) error {
 	if err == nil {
-		err = j.config.FS.SyncDir(dir)
+		err = j.syncNames()
 	}
 	if err != nil {
 		_ = j.remove(s) // It holds no batch, so the next start can use it if it stays.
@@ -164,5 +166,12 @@ func (j *Journal) remove(s *segment) error {
 	if err := j.config.FS.Remove(s.name); err != nil {
 		return err
 	}
-	return j.config.FS.SyncDir(dir)
+	return j.syncNames()
+}
+
+// syncNames is Tend's first chore for as long as it has not been tried.
+func (j *Journal) syncNames() error {
+	err := j.config.FS.SyncDir(dir)
+	j.unsynced = disk.IsShortage(err)
+	return err
 }
