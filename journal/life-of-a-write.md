@@ -68,7 +68,7 @@ That kept the letter of the promise, and any cut of some seconds between a clien
 | Close idle connections after 10 s, or refuse their writes | Sound, but ordinary clients would see errors. |
 | An unasked `100 Continue`, to draw a reset | The right idea, but a client's parser need not expect it. |
 
-A request cannot have been sent before the previous answer was, or before the handshake. So a busy connection proves its client's presence for nothing. For a quiet one, every answer begins with the same nine bytes,
+A request cannot have been sent before the handshake, and [unless it is pipelined](bugs/pipelined-write.md) it acknowledges the previous answer. So a busy connection proves its client's presence for nothing. For a quiet one, every answer begins with the same nine bytes,
 and a closed socket answers data with a reset and never acknowledges it. If the first few are not acknowledged at once the rest follow, since two segments are not left to a delayed acknowledgement. (That was tried only with Linux clients.)
 
 With it, the same experiment left **none of 200** as "loaded", though 106 arrived after their clients had closed. The `life` check now holds a hang-up to 10 s even when it cannot see the faults, where it used to hold it to nothing.

@@ -22,11 +22,13 @@ const (
 //
 // A client's kernel goes on sending a request after the client has given up and closed, for minutes
 // if the link is bad, and the close comes only behind it. Nothing in such a request shows its age.
-// But it was not sent before the previous answer was, which settles the matter on a busy connection.
-// On a quiet one we send the start of the answer early: a closed socket does not acknowledge data.
+// But a closed socket does not acknowledge data. On a busy connection a request brings the acknowledgement
+// of the previous answer with it, unless it was pipelined. Otherwise we send the start of the answer early.
 type presence struct {
 	mu        sync.Mutex
-	at        time.Time // The client had not closed by then, or it could not have sent the next request.
+	at        time.Time // The client had not closed by then.
+	answered  time.Time // When the last answer began. That shows nothing until it has been acknowledged.
+	asked     time.Time // When the start of this one was sent early.
 	answering bool      // Nothing more may be sent early.
 	sentEarly int       // How much of statusLineStart.
 	proof     int64     // The client is there if it acknowledges this many of the connection's bytes.
@@ -42,8 +44,14 @@ func (p *presence) beginRequest() {
 func (p *presence) beginAnswer() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.at, p.answering = time.Now(), true
+	p.answered, p.answering = time.Now(), true
 	return p.sentEarly
+}
+
+func (p *presence) noteProof() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.at = p.asked
 }
 
 // Confirm implements partition.Caller.
@@ -55,6 +63,7 @@ func (c *caller) Confirm(deadline time.Time) bool {
 	proof, err := c.ask(began)
 	for proof > 0 && err == nil && !wait.Closed(c.Leaving()) && time.Now().Before(deadline) {
 		if _, acknowledged := c.origin.Delivered(); acknowledged >= proof {
+			c.presence.noteProof()
 			return true
 		}
 		time.Sleep(min(max(time.Since(began)/4, minAcknowledgementPoll), time.Until(deadline)))
@@ -72,7 +81,13 @@ func (c *caller) ask(now time.Time) (proof int64, err error) {
 		return p.proof, nil
 	case c.origin == nil || p.answering || now.Sub(p.at) < presenceLife:
 		return 0, nil
+	case now.Sub(p.answered) < presenceLife:
+		if written, acknowledged := c.origin.Delivered(); acknowledged == written {
+			p.at = p.answered
+			return 0, nil
+		}
 	}
+	p.asked = now
 	// A write that timed out would leave TLS unable to send the refusal. It waits only for a client that reads no answers.
 	_ = c.conn.SetWriteDeadline(now.Add(maxStall))
 	p.sentEarly, err = c.conn.Write([]byte(statusLineStart[:len(statusLineStart)/2]))

@@ -108,3 +108,38 @@ func TestAWriteThatComesLateNeedsItsClientToBeThere(t *testing.T) {
 		})
 	}
 }
+
+// A read and a write are lost on their way, and come again after their client has closed. The read's answer is fresh, but proves nothing.
+func TestAPipelinedWriteThatComesLateNeedsItsClientToBeThere(t *testing.T) {
+	const read, write = "GET /acct/c HTTP/1.1\r\nHost: h\r\n\r\n", "PUT /acct/c HTTP/1.1\r\nHost: h\r\nContent-Length: 6\r\n\r\nloaded"
+	for name, hangsUp := range map[string]bool{"the client waits on": false, "it has hung up": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			link := badLink{must.Get(net.Listen("tcp", "127.0.0.1:0")), t, make(chan int, 1)}
+			allowed := make(chan bool, 1)
+			go newServer(nil).Serve(t.Context(), link, func(x *Exchange) {
+				x.Identify("acct")
+				if caller := partition.CallerOf(x.Context(x.Began)); x.Method == http.MethodPut {
+					allowed <- caller.Confirm(x.Began.Add(2*time.Second)) && !caller.Left()
+				}
+				echoBody(x)
+			})
+			raw := must.Get(net.Dial("tcp", link.Addr().String()))
+			defer raw.Close()
+			server := <-link.server
+			defer unix.Close(server)
+			c := &client{T: t, conn: raw, in: bufio.NewReader(raw)}
+
+			link.lose(server, ack)
+			c.send(read + write)
+			time.Sleep(presenceLife)
+			if hangsUp {
+				raw.Close()
+			}
+			link.lose(server, fin|rst)
+			if got := <-allowed; got == hangsUp {
+				t.Errorf("the write may be applied: %t", got)
+			}
+		})
+	}
+}
