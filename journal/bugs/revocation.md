@@ -6,10 +6,15 @@
 and served again when it was started. One that had been added and never started could not be removed either. After a removal that did
 succeed, the node's certificate was still served on connections that had not yet greeted, and on any connection to a Raft port.
 
+**Keys.** Two table batches were begun, kept open with padding, and finished 45 s after their key had been replaced. One read a row that had been written since, and the other
+deleted it. Uploads and downloads went on likewise, also after their stored policy had been removed.
+
 ## Cause
 
 **Nodes.** A new partition manager knows only the servers that own ranges or send heartbeats, and refused to drain any other. The command asked the stream
 manager about nodes of which it had no record. Certificates were checked at the handshake, and once more for the callers that had greeted when the roster changed.
+
+**Keys.** A request was authenticated once, at its head, and a client decides how long the rest takes.
 
 ## Fix
 
@@ -17,14 +22,23 @@ manager about nodes of which it had no record. Certificates were checked at the 
 only about nodes that it knows. An endpoint checks each connection again once it has been greeted, and also breaks those that it dialled itself.
 The Raft port checks at every request, and cuts short the requests in hand, which is what its streams are.
 
+**Keys.** A grant remembers its key, its policy, or that its container was public. Every 2 s an upload, a download or a copy looks whether that still holds, and an upload looks before it
+hands on the bytes that it has waited for. If not, the answer is 403, or the download is cut. A policy that was only renewed or widened stops nothing. Nor does a request's date, or a signature's
+own expiry: an honest upload may outlast those.
+
 ## Tests
 
 **Nodes.** `TestAServerThatDiedUnderAnEarlierLeaderCanBeDrained`, `TestHangUpMissesNoConnection`, `TestARevokedCertificateLosesItsOpenRaftConnections`,
 and `TestNodesThatTheLeaderNeverHeardAreRemoved` in `test/operations`.
 
+**Keys.** `TestAccess/KeyUnderWay` and `TestAccess/PolicyUnderWay` in `test/auth`, and `TestWhatStopsARequestThatIsUnderWay`.
+
 ## Cost
 
 **Nodes.** A goroutine for each request in hand at a Raft port.
+
+**Keys.** Two small allocations for a Blob request. A transfer under a policy, or of a public blob, reads its container's rules every 2 s, and pauses while their range fails over.
+Any transfer ends once its front-end has been unable to confirm the key or the rules for about 27 s.
 
 ## Tried and failed
 

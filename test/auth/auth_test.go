@@ -20,6 +20,8 @@ func TestAccess(t *testing.T) {
 	for name, test := range map[string]func(*fixture){
 		"Accounts":          testAccountsAreApart,
 		"Rotation":          testRotatingAKeyRevokesOnlyThatKey,
+		"KeyUnderWay":       testAReplacedKeyStopsRequestsThatAreUnderWay,
+		"PolicyUnderWay":    testARemovedPolicyStopsRequestsThatAreUnderWay,
 		"Unsigned":          testUnsignedRequestsAreRefused,
 		"ServiceSignatures": testServiceSignaturesGuardEveryOperation,
 		"AccountSignatures": testAccountSignaturesGuardEveryOperation,

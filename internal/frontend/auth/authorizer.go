@@ -7,8 +7,8 @@
 // Invariants:
 //  1. A grant is for the account in the request's path, and no other.
 //  2. Whatever a Need does not name is refused to all but the holders of a key.
-//  3. A replaced key or a changed policy stops working within 30 s. A front-end
-//     that cannot find out in that time refuses everybody.
+//  3. A replaced key or a changed policy stops working within 30 s, for requests that are
+//     under way too. A front-end that cannot find out in that time refuses everybody.
 //  4. Strangers cannot make a cache grow, or flood the owner of what it caches.
 //  5. Dates and expiry go by the cluster's time, never by this machine's clock.
 //  6. Of the ways in which a signed string can be divided into fields, at most one is accepted.
@@ -35,9 +35,13 @@ type Resource struct {
 	Name    string // In lower case.
 }
 
-// resource copies the names, so that a cache does not keep the request's memory.
 func resource(r *rest.Request, name string) Resource {
-	return Resource{r.Service, strings.Clone(r.Account), strings.Clone(strings.ToLower(name))}
+	return Resource{r.Service, r.Account, name}.detached()
+}
+
+// detached copies the names, so that a cache does not keep a request's memory.
+func (r Resource) detached() Resource {
+	return Resource{r.Service, strings.Clone(r.Account), strings.Clone(strings.ToLower(r.Name))}
 }
 
 // Config is what an Authorizer needs.
@@ -115,7 +119,8 @@ func (a *Authorizer) Forget(r *rest.Request, name string) {
 	a.public.Forget(changed)
 }
 
-// Authenticate checks the request's credentials. The grant is good for as long as r is.
+// Authenticate checks the request's credentials. The grant is good for as long as r is, and r's
+// transfers fail once those have been revoked.
 func (a *Authorizer) Authenticate(r *rest.Request) (Grant, error) {
 	grant, err := a.grant(r)
 	if err == nil {
@@ -124,6 +129,7 @@ func (a *Authorizer) Authenticate(r *rest.Request) (Grant, error) {
 	if err != nil {
 		return Grant{}, err
 	}
+	a.guard(r, grant)
 	return grant, nil
 }
 

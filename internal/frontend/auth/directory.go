@@ -138,15 +138,19 @@ func newKeyring(a account.Account) *keyring {
 	return ring
 }
 
-// verify reports whether signed accepts one of the keys of the request's account.
+// verify returns the key of the request's account that signed accepts, or nil.
 // Before saying no it looks again, so that a new account or key works at once.
-func (d *directory) verify(r *rest.Request, signed func(*key) bool) (bool, error) {
-	v := d.current.Load()
-	if v.usable() && v.verify(r, signed) {
-		return true, nil
+func (d *directory) verify(r *rest.Request, signed func(*key) bool) (*key, error) {
+	if v := d.current.Load(); v.usable() {
+		if k := v.verify(r, signed); k != nil {
+			return k, nil
+		}
 	}
 	v, err := d.refresh(r.Context())
-	return err == nil && v.verify(r, signed), err
+	if err != nil {
+		return nil, err
+	}
+	return v.verify(r, signed), nil
 }
 
 // refresh returns a view that was asked for after the call began.
@@ -166,16 +170,16 @@ func (d *directory) refresh(ctx context.Context) (*view, error) {
 	return v, nil
 }
 
-func (v *view) verify(r *rest.Request, signed func(*key) bool) bool {
+func (v *view) verify(r *rest.Request, signed func(*key) bool) *key {
 	ring := v.accounts[r.Account]
 	if ring == nil || ring.loopbackOnly && !r.Peer.IsLoopback() {
-		return false
+		return nil
 	}
 	for _, k := range ring.keys {
 		if signed(k) {
 			r.MarkSigned()
-			return true
+			return k
 		}
 	}
-	return false
+	return nil
 }

@@ -30,6 +30,7 @@ type Need struct {
 type Grant struct {
 	owner bool
 	token *token
+	key   *key // That signed either.
 
 	public    access.Public
 	container string
@@ -62,7 +63,7 @@ func (t *token) allow(need Need, name string) error {
 		return rest.Fail("AuthorizationResourceTypeMismatch", "")
 	case t.levels == "" && (name == "" || strings.ToLower(name) != t.resource):
 		return rest.Fail("AuthorizationFailure", "The signature is for another resource.")
-	case !strings.ContainsAny(t.permissions, enough):
+	case !strings.ContainsAny(t.terms.Permissions, enough):
 		return rest.Fail("AuthorizationPermissionMismatch", "")
 	}
 	return nil
@@ -71,7 +72,7 @@ func (t *token) allow(need Need, name string) error {
 // Has reports whether the grant includes a permission, for an operation that has
 // been allowed and does more for those who have it.
 func (g Grant) Has(permission byte) bool {
-	return g.owner || g.token != nil && strings.IndexByte(g.token.permissions, permission) >= 0
+	return g.owner || g.token != nil && strings.IndexByte(g.token.terms.Permissions, permission) >= 0
 }
 
 // Anonymous reports whether the request had no credentials.

@@ -10,7 +10,10 @@ import (
 
 // key signs with one secret. Its HMAC states are pooled, since setting one up
 // costs as much as signing a request.
-type key struct{ states sync.Pool }
+type key struct {
+	secret []byte
+	states sync.Pool
+}
 
 type keyState struct {
 	mac       hash.Hash
@@ -20,7 +23,7 @@ type keyState struct {
 }
 
 func newKey(secret []byte) *key {
-	return &key{states: sync.Pool{New: func() any { return &keyState{mac: hmac.New(sha256.New, secret)} }}}
+	return &key{secret: secret, states: sync.Pool{New: func() any { return &keyState{mac: hmac.New(sha256.New, secret)} }}}
 }
 
 // signed reports whether signature is this key's, over text.

@@ -22,7 +22,8 @@ const (
 
 // token is what a shared access signature allows, once it has been checked.
 type token struct {
-	permissions string
+	key        *key
+	own, terms access.Policy // As it gives them, and together with those of the policy that it names.
 
 	// An account's signature names levels, and a service's one resource.
 	levels    string
@@ -50,15 +51,13 @@ func (a *Authorizer) bySignature(r *rest.Request) (Grant, error) {
 	if err != nil {
 		return Grant{}, err
 	}
-	terms, err := a.terms(r, t)
-	if err != nil {
+	if t.terms, err = a.terms(r, t); err != nil {
 		return Grant{}, err
 	}
-	t.permissions = terms.Permissions
-	if err := checkUse(r, t, terms, a.Now()); err != nil {
+	if err := checkUse(r, t, t.terms, a.Now()); err != nil {
 		return Grant{}, err
 	}
-	return Grant{token: t}, nil
+	return Grant{token: t, key: t.key}, nil
 }
 
 // verifiedToken returns the token in r's query, if it was signed for that spelling of r's path.
@@ -72,8 +71,8 @@ func (a *Authorizer) verifiedToken(r *rest.Request, path string) (*token, error)
 	}
 	text := strings.Join(lines, "\n")
 	signature := strings.ReplaceAll(r.Query("sig"), " ", "+") // Some clients leave it unescaped.
-	ok, err := a.directory.verify(r, func(k *key) bool { return k.signed([]byte(text), signature) })
-	if err == nil && !ok {
+	t.key, err = a.directory.verify(r, func(k *key) bool { return k.signed([]byte(text), signature) })
+	if err == nil && t.key == nil {
 		err = failed("The signature is not that of any of the account's keys. The string to sign was '" + text + "'.")
 	}
 	return t, err
@@ -193,19 +192,27 @@ func (a *Authorizer) terms(r *rest.Request, t *token) (access.Policy, error) {
 	if !startOK || !expiryOK {
 		return access.Policy{}, failed("The signature's start or expiry is not a time in ISO 8601.")
 	}
-	own := access.Policy{ID: r.Query("si"), Start: start, Expiry: expiry, Permissions: r.Query("sp")}
-	if own.ID == "" {
-		return own, nil
+	t.own = access.Policy{ID: r.Query("si"), Start: start, Expiry: expiry, Permissions: r.Query("sp")}
+	if t.own.ID == "" {
+		return t.own, nil
 	}
 	rules, err := a.policies.Get(r.Context(), resource(r, t.resource))
 	if err != nil {
 		return access.Policy{}, err
 	}
-	i := slices.IndexFunc(rules.Policies, func(p access.Policy) bool { return p.ID == own.ID })
-	if i < 0 {
+	terms, found := withPolicy(t.own, rules)
+	if !found {
 		return access.Policy{}, failed("The signature names a stored access policy that does not exist.")
 	}
-	return stricter(own, rules.Policies[i]), nil
+	return terms, nil
+}
+
+func withPolicy(own access.Policy, rules access.Rules) (terms access.Policy, found bool) {
+	i := slices.IndexFunc(rules.Policies, func(p access.Policy) bool { return p.ID == own.ID })
+	if i < 0 {
+		return access.Policy{}, false
+	}
+	return stricter(own, rules.Policies[i]), true
 }
 
 func optionalTime(text string) (t time.Time, ok bool) {

@@ -24,27 +24,28 @@ func (a *Authorizer) bySharedKey(r *rest.Request, authorization string) (Grant, 
 	case name != r.Account:
 		return Grant{}, failed("The Authorization header names another account than the URL does.")
 	default:
-		if err := a.checkSharedKey(r, lite, signature); err != nil {
+		k, err := a.checkSharedKey(r, lite, signature)
+		if err != nil {
 			return Grant{}, err
 		}
 		if err := checkDate(requestDate(r), a.Now()); err != nil {
 			return Grant{}, err
 		}
-		return Grant{owner: true}, nil
+		return Grant{owner: true, key: k}, nil
 	}
 }
 
-func (a *Authorizer) checkSharedKey(r *rest.Request, lite bool, signature string) error {
+func (a *Authorizer) checkSharedKey(r *rest.Request, lite bool, signature string) (*key, error) {
 	text := texts.Get().(*canonicalText)
 	defer texts.Put(text)
-	ok, err := a.directory.verify(r, func(k *key) bool {
+	used, err := a.directory.verify(r, func(k *key) bool {
 		return k.signed(text.build(r, r.Account, form{lite: lite}), signature) ||
 			r.Service != rest.Table && k.signed(text.build(r, r.Account, form{lite: lite, byteOrder: true}), signature)
 	})
-	if err != nil || ok {
-		return cmp.Or(err, text.ambiguity)
+	if err != nil || used != nil {
+		return used, cmp.Or(err, text.ambiguity)
 	}
-	return failed("The signature is not that of any of the account's keys. The string to sign was '" +
+	return nil, failed("The signature is not that of any of the account's keys. The string to sign was '" +
 		string(text.build(r, r.Account, form{lite: lite})) + "'.")
 }
 

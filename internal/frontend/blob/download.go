@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"io"
 
@@ -23,6 +24,7 @@ type download struct {
 	streams      Streams
 	freshContext func() context.Context
 	progressed   func()
+	recheck      func() error
 	release      func()
 
 	unasked blob.Range
@@ -43,8 +45,8 @@ func (c *call) open(content *blob.Content) (*download, error) {
 		return &download{ready: content.Data, release: func() {}}, nil
 	}
 	d := &download{
-		streams: c.Streams, freshContext: c.r.FreshContext, progressed: c.r.CountAsArrival, release: c.Hold(content),
-		unasked: content.Range, pieces: content.Pieces,
+		streams: c.Streams, freshContext: c.r.FreshContext, progressed: c.r.CountAsArrival, recheck: c.r.Recheck,
+		release: c.Hold(content), unasked: content.Range, pieces: content.Pieces,
 	}
 	if err := c.r.Reserve(min(content.Range.Len(), windowsAhead*windowBytes)); err != nil {
 		d.Close()
@@ -116,7 +118,7 @@ func (d *download) fill() error {
 	next := <-d.asked[0]
 	d.progressed()
 	d.asked, d.ready, d.window = d.asked[1:], next.data, next.data
-	return next.err
+	return cmp.Or(next.err, d.recheck())
 }
 
 func (d *download) Read(b []byte) (int, error) {

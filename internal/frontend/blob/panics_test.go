@@ -15,7 +15,7 @@ import (
 // The parts that these calls need are missing, so each panics on a goroutine that the server does not guard.
 func TestAPanicOnAnotherGoroutineFailsOnlyItsRequest(t *testing.T) {
 	d := &download{
-		progressed: func() {}, freshContext: func() context.Context { return t.Context() },
+		progressed: func() {}, recheck: func() error { return nil }, freshContext: func() context.Context { return t.Context() },
 		unasked: blob.Range{To: 1}, pieces: []blob.Piece{{Length: 1, Span: stream.Span{Extent: 1, Length: 1}}},
 	}
 	if _, err := d.WriteTo(io.Discard); err == nil {

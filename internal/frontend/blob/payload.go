@@ -138,6 +138,9 @@ func (c *call) finish(p *payload, body blob.Body, commit func(blob.Body) error) 
 	if body.Last, err = p.readLast(p.length - body.Uploaded); err != nil {
 		return err
 	}
+	if err := c.r.Recheck(); err != nil {
+		return err
+	}
 	if p.length > unreservedBytes {
 		c.r.Renew()
 	}

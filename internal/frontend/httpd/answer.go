@@ -73,7 +73,7 @@ func (x *Exchange) appendHead(b []byte, a *Answer) []byte {
 // write takes one system call, unless the body is long.
 func (x *Exchange) write(a *Answer, length int64) error {
 	if length > maxJoinedBytes || length > 0 && a.Download != nil {
-		x.download = download{conn: x.conn, head: x.head, left: length, pace: pace{x: x}}
+		x.download = download{conn: x.conn, head: x.head, left: length, pace: pace{x: x}, guards: &x.guards}
 		return x.download.send(a)
 	}
 	x.head = append(x.head, a.Body[:length]...)

@@ -17,12 +17,14 @@ type download struct {
 	head []byte // It goes with the start of the body.
 	left int64
 	pace pace
+
+	guards *guards
 }
 
 func (d *download) send(a *Answer) (err error) {
 	defer ContainPanic(&err)
-	d.conn.out.patient, d.conn.out.patience = true, patience{}
-	defer func() { d.conn.out.patient = false }()
+	d.conn.out.patient, d.conn.out.patience, d.conn.out.guards = true, patience{}, d.guards
+	defer func() { d.conn.out.patient, d.conn.out.guards = false, nil }()
 	if a.Download != nil {
 		_, err = a.Download.WriteTo(d)
 	} else {
@@ -59,6 +61,7 @@ type outlet struct {
 	net.Conn
 	patient  bool // A download is under way, so patience takes the place of the write deadline.
 	patience patience
+	guards   *guards
 	pieces   [2][]byte
 }
 
@@ -73,6 +76,9 @@ func (o *outlet) Write(b []byte) (int, error) {
 func (o *outlet) send(head, body []byte) (written int, err error) {
 	defer clear(o.pieces[:])
 	for {
+		if err := o.guards.recheck(); err != nil {
+			return written, err
+		}
 		start := time.Now()
 		if err := o.SetWriteDeadline(start.Add(min(progressInterval, maxStall-o.patience.spent))); err != nil {
 			return written, err

@@ -31,6 +31,7 @@ type Exchange struct {
 	upload      upload
 	download    download
 	claims      claims
+	guards      guards
 }
 
 // exchange reads a request that has begun to arrive, and answers it. It reports
@@ -47,6 +48,7 @@ func (s *Server) exchange(c *conn, handle Handler) (again bool) {
 
 	err := x.receive()
 	x.Began = time.Now()
+	x.guards.asked = x.Began
 	switch {
 	case errors.Is(err, ErrMalformed), errors.Is(err, ErrHeadTooLong):
 		x.Malformed, x.persistence, c.unread = err, closes, true
@@ -83,7 +85,7 @@ func (x *Exchange) receive() (err error) {
 	}
 
 	x.ContentLength, x.persistence = f.length, f.persistence
-	x.upload = upload{conn: c, stream: c.in, length: f.length, pace: pace{x: x}}
+	x.upload = upload{conn: c, stream: c.in, length: f.length, pace: pace{x: x}, guards: &x.guards}
 	if f.length < 0 {
 		x.upload.stream = newChunkedBody(c.in)
 	}
@@ -106,7 +108,7 @@ func cutShort(err error) error {
 }
 
 // Body returns the body as a stream. It ends in io.EOF only if all of it arrived, and otherwise in
-// ErrBodyTooSlow or ErrBodyCutShort. What is left unread is discarded.
+// ErrBodyTooSlow, ErrBodyCutShort or a guard's error. What is left unread is discarded.
 func (x *Exchange) Body() io.Reader { return &x.upload }
 
 // Received is how much of the body has been read.

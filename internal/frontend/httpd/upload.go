@@ -20,6 +20,7 @@ type upload struct {
 	received int64
 	patience patience
 	pace     pace
+	guards   *guards
 	failure  error // It is final, since where the body ends is no longer known.
 }
 
@@ -37,6 +38,9 @@ func (u *upload) Read(b []byte) (n int, err error) {
 	default:
 		n, err = u.patience.transfer(u.conn.SetReadDeadline, u.stream.Read, b)
 		u.pace.count(n)
+		if u.failure = u.guards.recheck(); u.failure != nil {
+			return 0, u.failure // With the last bytes, io.ReadFull would drop the error.
+		}
 	}
 	u.received += int64(n)
 	if err == io.EOF && u.length < 0 {

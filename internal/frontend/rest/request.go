@@ -64,6 +64,7 @@ type Request struct {
 	ctx           context.Context
 	body          io.Reader
 	accountInHost bool
+	inBatch       bool
 }
 
 // NewRequest makes a request without a body that came by no connection, for tests.
@@ -167,3 +168,15 @@ func (r *Request) WatchClient() (stop func()) { return r.exchange.WatchClient() 
 
 // FreshContext is httpd.Exchange.FreshContext.
 func (r *Request) FreshContext() context.Context { return r.exchange.FreshContext() }
+
+// MayLast reports whether the request may have a transfer that outlasts its time limit. A part of a batch has
+// none, but the source of a copy does.
+func (r *Request) MayLast() bool {
+	return r.exchange != nil && !r.inBatch && (r.Service == Blob || r.ContentLength < 0 || r.ContentLength > httpd.SmallBodyBytes)
+}
+
+// Guard is httpd.Exchange.Guard, for a request that MayLast.
+func (r *Request) Guard(check func() error) { r.exchange.Guard(check) }
+
+// Recheck is httpd.Exchange.Recheck.
+func (r *Request) Recheck() error { return r.exchange.Recheck() }

@@ -23,6 +23,7 @@ func (r *Request) Subrequest(message []byte) (*Request, error) {
 		return nil, Fail("InvalidInput", "A part of the batch is not an HTTP request.")
 	}
 	sub := r.child(method)
+	sub.inBatch = true
 	var err error
 	if sub.Headers, err = httpd.AppendHeaders(nil, headers); err != nil {
 		return nil, err
