@@ -70,7 +70,34 @@ func (c *call) subrequests(parts []part) ([]*rest.Request, error) {
 			return nil, rest.Fail("InvalidInput", "A batch holds either Delete Blob or Set Blob Tier requests.")
 		}
 	}
-	return requests, nil
+	return requests, settlePaths(requests, c.ref.Container.Name)
+}
+
+// settlePaths decides, for a whole batch, whether its paths start with the account. Some SDKs put it there and
+// some do not, which is in doubt when the batch's container is named like the account.
+func settlePaths(requests []*rest.Request, container string) error {
+	within := func(path string) bool { return container != "" && strings.HasPrefix(path, container+"/") }
+	var withAccount, withoutAccount, inDoubt bool
+	for _, r := range requests {
+		switch whole := r.WholePath(); {
+		case whole == r.Path:
+		case within(whole) && within(r.Path):
+			inDoubt = true
+		case within(whole):
+			withoutAccount = true
+		case within(r.Path):
+			withAccount = true
+		}
+	}
+	switch {
+	case withoutAccount && !withAccount:
+		for _, r := range requests {
+			r.Path = r.WholePath()
+		}
+	case inDoubt:
+		return rest.Fail("InvalidInput", "The container is named like its account, and the batch's paths could be read with or without that. Name the account in the host.")
+	}
+	return nil
 }
 
 // batch runs requests that are authorized, and succeed or fail, each by itself.

@@ -32,14 +32,19 @@ func (r *Request) Subrequest(message []byte) (*Request, error) {
 		return nil, err
 	}
 	if sub.Account != r.Account || r.accountInHost {
-		path, _ := url.PathUnescape(sub.RawPath[1:]) // It has just been parsed.
-		sub.Account, sub.Path = r.Account, path
+		sub.Account, sub.Path = r.Account, sub.WholePath()
 	}
 	if n, err := strconv.Atoi(sub.Header("Content-Length")); err == nil && n >= 0 && n < len(body) {
 		body = body[:n]
 	}
 	sub.body, sub.ContentLength = bytes.NewReader(body), int64(len(body))
 	return sub, nil
+}
+
+// WholePath is what Path would be if the request's path did not start with an account.
+func (r *Request) WholePath() string {
+	path, _ := url.PathUnescape(r.RawPath[1:]) // It has been parsed before.
+	return path
 }
 
 // Source returns the GET that the same peer would make of a URL, such as the
