@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
@@ -68,6 +69,12 @@ func (c *call) getBlob() error {
 		return c.invalid
 	}
 	content, err := c.ref.Read(c.r.Context(), snapshot, within, k)
+	if validator := c.r.Header("If-Range"); validator != "" && within != (blob.Range{}) {
+		if whole, wholeErr := c.wholeIfChanged(validator, content, err, snapshot, k); whole != nil || wholeErr != nil {
+			content, err, within = whole, wholeErr, blob.Range{}
+			proof.md5, proof.crc64 = false, false // Those are for ranges.
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -81,6 +88,22 @@ func (c *call) getBlob() error {
 	}
 	c.grant.Override(c.w)
 	return c.sendContent(content, proof)
+}
+
+// wholeIfChanged follows the read of a range, which gave part or partErr. It returns the whole blob unless that is
+// the one that If-Range names. A date names none, since a blob can change twice in a second.
+func (c *call) wholeIfChanged(validator string, part *blob.Content, partErr error, snapshot blob.Ticks, k blob.Conditions) (*blob.Content, error) {
+	named := func(content *blob.Content) bool {
+		return strings.Trim(validator, `"`) == string(content.Modified.AppendETag(nil))
+	}
+	if partErr == nil && named(part) || partErr != nil && rest.CodeOf(partErr) != blob.InvalidRange {
+		return nil, nil
+	}
+	whole, err := c.ref.Read(c.r.Context(), snapshot, blob.Range{}, k)
+	if err != nil || partErr != nil && named(whole) {
+		return nil, err
+	}
+	return whole, nil
 }
 
 func setContentRange(w *rest.Response, within blob.Range, size int64) {

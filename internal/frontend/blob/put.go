@@ -115,6 +115,7 @@ func (c *call) deleteBlob() error {
 	if c.r.Query("deletetype") != "" {
 		return c.purge(d.Snapshot)
 	}
-	c.w.SetBool("x-ms-delete-type-permanent", c.ref.Container.Protection.KeepBlobs == 0)
-	return c.ref.Delete(c.r.Context(), d)
+	kept, err := c.ref.DeleteAndTell(c.r.Context(), d)
+	c.w.SetBool("x-ms-delete-type-permanent", !kept)
+	return err
 }

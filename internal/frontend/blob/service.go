@@ -89,6 +89,9 @@ func (s *Service) ServeAs(w *rest.Response, r *rest.Request, grant auth.Grant) e
 	if err := RefuseUnsupported(r); err != nil {
 		return err
 	}
+	if err := refuseEmptySelectors(r); err != nil {
+		return err
+	}
 	if !op.snapshots && r.Query("snapshot") != "" {
 		return rest.Fail("InvalidQueryParameterValue", "A snapshot cannot be changed.")
 	}
@@ -100,6 +103,16 @@ func (s *Service) ServeAs(w *rest.Response, r *rest.Request, grant auth.Grant) e
 	}
 	if err := op.run(c); err != nil {
 		return withHeaders(err)
+	}
+	return nil
+}
+
+// refuseEmptySelectors keeps a request for a snapshot or a version whose ID has gone missing from acting on the blob itself.
+func refuseEmptySelectors(r *rest.Request) error {
+	for _, p := range r.Params {
+		if p.Value == "" && (p.Name == "snapshot" || p.Name == "versionid") {
+			return rest.InvalidQuery(p.Name, "")
+		}
 	}
 	return nil
 }

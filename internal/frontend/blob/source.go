@@ -46,7 +46,7 @@ func (c *call) findSource(vouch bool) (source, error) {
 	switch {
 	case c.invalid != nil:
 		return s, c.invalid
-	case err != nil || level != onBlob || from.invalid != nil || r.Query("comp") != "":
+	case err != nil || level != onBlob || from.invalid != nil || r.Query("comp") != "" || refuseEmptySelectors(r) != nil:
 		return s, rest.InvalidHeader(sourceHeader, withoutSignature(address))
 	}
 	if err := RefuseUnsupported(r); err != nil {

@@ -111,8 +111,8 @@ func refuseUnsupported(r *rest.Request) error {
 		}
 	}
 	for _, name := range []string{"snapshot", "versionid", "deletetype"} { // Likewise.
-		if r.Query(name) != "" {
-			return rest.InvalidQuery(name, r.Query(name))
+		if value, given := r.LookupQuery(name); given {
+			return rest.InvalidQuery(name, value)
 		}
 	}
 	return blobapi.RefuseUnsupported(r)

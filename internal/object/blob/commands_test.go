@@ -152,7 +152,7 @@ func TestWritesToALongBlobStaySmall(t *testing.T) {
 				t.Fatalf("write %d to a %s cost %+v", i, kind, work)
 			}
 		}
-		f.ok(f.put(Creation{Type: BlockBlob}))
+		f.ok(f.put(Creation{Type: kind}))
 		f.expectRows(1)
 	}
 }

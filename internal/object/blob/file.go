@@ -65,11 +65,15 @@ func (b *rows) flush(h *head, a *Flush, last block) (Receipt, error) {
 		}
 		added, ok = append(added, last), ok && (used == len(staged) || !liesBelow(staged[used], a.Length))
 	}
-	if h.Blocks += int64(len(added)); !ok {
+	if !ok {
 		return Receipt{}, errFlushPosition
-	} else if h.Blocks > MaxBlocks {
+	} else if h.Blocks+int64(len(added)) > MaxBlocks {
 		return Receipt{}, errTooManyBlocks
 	}
+	if err := b.branch(h); err != nil {
+		return Receipt{}, err
+	}
+	h.Blocks += int64(len(added))
 	for _, k := range added {
 		h.tail = appendMoved(h.tail, k, positionOf(k))
 	}

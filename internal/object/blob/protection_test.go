@@ -198,3 +198,44 @@ func (f *fixture) readEveryHead() {
 		}
 	}
 }
+
+func TestAFlushLeavesAVersionAsItWas(t *testing.T) {
+	for _, text := range []string{"hello", strings.Repeat("in segments ", 100)} {
+		f := newFixture(t)
+		f.ref.Container.Protection.Versioning = true
+		old, size := f.write(text), int64(len(text))
+		f.ok(nil, f.ref.PutBlock(t.Context(), PositionID(size), Body{Last: []byte("!")}, Conditions{}))
+		_, err := f.ref.Flush(t.Context(), &Flush{Length: size + 2})
+		f.refused(err, errFlushPosition)
+		flushed, err := f.ref.Flush(t.Context(), &Flush{Length: size + 1})
+		f.ok(flushed, err)
+		f.expectHistory(fmt.Sprintf("version%d blob%d", size, size+1))
+		for id, want := range map[Ticks]string{old.Version: text, flushed.Version: text + "!"} {
+			content, err := f.version(id).Read(t.Context(), 0, Range{}, Conditions{})
+			if f.ok(content, err); content.Size != int64(len(want)) || !content.Served() && sizeOf(content.Pieces) != content.Size {
+				t.Errorf("a version has %d bytes in %d pieces, want %d", content.Size, len(content.Pieces), len(want))
+			}
+		}
+	}
+}
+
+func TestADeleteSaysWhetherItsBlobIsKept(t *testing.T) {
+	for name, tc := range map[string]struct {
+		atWrite, atDelete Protection
+		kept              bool
+	}{
+		"no protection":            {},
+		"soft delete":              {atDelete: Protection{KeepBlobs: keep}, kept: true},
+		"versioning":               {atDelete: Protection{Versioning: true}, kept: true},
+		"versioning is turned off": {atWrite: Protection{Versioning: true}, kept: true},
+	} {
+		f := newFixture(t)
+		f.ref.Container.Protection = tc.atWrite
+		f.write("a")
+		f.ref.Container.Protection = tc.atDelete
+		kept, err := f.ref.DeleteAndTell(t.Context(), &Deletion{})
+		if f.ok(kept, err); kept != tc.kept || kept != (len(f.entries()) > 0) {
+			t.Errorf("%s: it is said to be kept: %t", name, kept)
+		}
+	}
+}

@@ -31,7 +31,7 @@ func (a *Creation) code(c *codec) {
 	number(c, &a.Sequence)
 }
 
-// Put creates the blob, or replaces it.
+// Put creates the blob, or replaces one of the same type.
 func (r Ref) Put(ctx context.Context, creation *Creation) (Receipt, error) {
 	return r.write(ctx, putCommand, creation, creation.Body.Last)
 }
@@ -48,6 +48,9 @@ func put(b *rows, a *Creation) (_ Receipt, err error) {
 	old, err := b.replaceable(&a.Conditions)
 	if err != nil {
 		return Receipt{}, err
+	}
+	if old != nil && old.Type != a.Type {
+		return Receipt{}, errWrongType
 	}
 	if pieces, err = b.claimBody(&a.Body, pieces); err != nil {
 		return Receipt{}, err
@@ -85,13 +88,28 @@ func (a *Deletion) code(c *codec) {
 
 // Delete removes the blob, or snapshots of it.
 func (r Ref) Delete(ctx context.Context, deletion *Deletion) error {
-	return r.call(ctx, deleteCommand, deletion, nil, &none{})
+	_, err := r.DeleteAndTell(ctx, deletion)
+	return err
 }
 
-var deleteCommand = define(partition.Command{Op: 0x46, Name: "blob.delete", Effect: partition.Deletes},
-	func(b *rows, a *Deletion) (none, error) { return none{}, b.deleteBlob(a) })
+// DeleteAndTell is Delete, and reports whether what it deleted is kept: softly, or as a version.
+func (r Ref) DeleteAndTell(ctx context.Context, deletion *Deletion) (kept bool, err error) {
+	var reply deleted
+	err = r.call(ctx, deleteCommand, deletion, nil, &reply)
+	return reply.asVersion || r.Container.Protection.KeepBlobs > 0, err
+}
 
-func (b *rows) deleteBlob(a *Deletion) error {
+type deleted struct{ asVersion bool }
+
+func (d *deleted) code(c *codec) { c.flag(&d.asVersion) }
+
+var deleteCommand = define(partition.Command{Op: 0x46, Name: "blob.delete", Effect: partition.Deletes},
+	func(b *rows, a *Deletion) (reply deleted, err error) {
+		err = b.deleteBlob(a, &reply)
+		return reply, err
+	})
+
+func (b *rows) deleteBlob(a *Deletion, reply *deleted) error {
 	b.lock()
 	h, err := b.findHead(a.Snapshot)
 	switch {
@@ -123,6 +141,7 @@ func (b *rows) deleteBlob(a *Deletion) error {
 	}
 	b.delete(h.key)
 	b.keepVersion(*h)
+	reply.asVersion = true
 	return nil
 }
 

@@ -94,6 +94,9 @@ func (d *Decoder) member(name []byte, value token) error {
 	if at := bytes.IndexByte(name, '@'); at >= 0 {
 		name, annotation = name[:at], name[at:]
 	}
+	if len(annotation) > 0 && !hasPrefix(annotation, "@odata.") {
+		return entity.PropertyNameInvalid
+	}
 	if hasPrefix(name, "odata.") || len(annotation) > 0 && string(annotation) != typeAnnotation {
 		return nil // Clients send back the metadata that they were given.
 	}
@@ -155,11 +158,20 @@ func (d *Decoder) appendProperty(f *field) error {
 	switch {
 	case !ok:
 		return fmt.Errorf("the value of %s is not a valid %s", f.name, declared)
+	case f.declared == 0 && declared == entity.Double && losesDigits(f.token.text, v.Float()):
+		return fmt.Errorf("the value of %s is an integer that a Double cannot hold, so it needs the type Edm.Int64", f.name)
 	case declared == entity.DateTime && (entity.Ticks(v.Int) < entity.MinTicks || entity.Ticks(v.Int) > entity.MaxTicks):
 		return entity.OutOfRange
 	}
 	d.properties = d.properties.Append(f.name, v)
 	return v.Check()
+}
+
+// losesDigits reports whether a number is an integer, and is neither exactly f nor the shortest way to write it.
+func losesDigits(number []byte, f float64) bool {
+	const exactBelow = 1 << 53
+	return math.Abs(f) >= exactBelow && !bytes.ContainsAny(number, ".eE") &&
+		string(number) != strconv.FormatFloat(f, 'f', 0, 64) && string(number) != strconv.FormatFloat(f, 'f', -1, 64)
 }
 
 func (t token) inferredType() entity.Type {

@@ -83,6 +83,26 @@ func TestDecoderRefuses(t *testing.T) {
 	}
 }
 
+func TestWhatIsAcceptedCanBeReadBack(t *testing.T) {
+	for given, accepted := range map[string]bool{
+		`{"price@close":5}`: false,
+		`{"bob@example.com":"admin","bob@example.com@odata.type":"Edm.String"}`: false,
+		`{"@odata.etag":"x","a":1,"a@odata.other":"x"}`:                         true,
+		`{"a":9007199254740993}`:                                                false,
+		`{"a":-9007199254740993}`:                                               false,
+		`{"a":1152921504606846976}`:                                             true,
+		`{"a":1152921504606847000}`:                                             true, // As JavaScript writes the same Double.
+		`{"a":9007199254740993,"a@odata.type":"Edm.Double"}`:                    true,
+		`{"RowKey":"\ud800"}`:                                                   false,
+		`{"RowKey":"\ude00\ud83d"}`:                                             false,
+		`{"RowKey":"\ud83d\ude00"}`:                                             true,
+	} {
+		if _, err := new(Decoder).Entity([]byte(given)); (err == nil) != accepted {
+			t.Errorf("%s: got %v", given, err)
+		}
+	}
+}
+
 func TestMetadataLevels(t *testing.T) {
 	e, err := new(Decoder).Entity([]byte(`{"PartitionKey":"it's","RowKey":"é \"","n":"1","n@odata.type":"Edm.Int64"}`))
 	if err != nil {

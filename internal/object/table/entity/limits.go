@@ -41,6 +41,9 @@ func CheckKey(key []byte) error {
 			return OutOfRange
 		}
 	}
+	if hasLoneSurrogate(key) { // No URL could name it, so its entity could never be deleted.
+		return OutOfRange
+	}
 	return nil
 }
 

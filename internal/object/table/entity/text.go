@@ -57,6 +57,17 @@ func DecodeRune(text []byte) (r rune, size int) {
 	return first, surrogateBytes
 }
 
+func hasLoneSurrogate(text []byte) bool {
+	for len(text) > 0 {
+		r, size := DecodeRune(text)
+		if utf16.IsSurrogate(r) {
+			return true
+		}
+		text = text[size:]
+	}
+	return false
+}
+
 func leadingSurrogate(text []byte) (rune, bool) {
 	if len(text) < surrogateBytes || text[0] != 0xed || text[1] < 0xa0 {
 		return 0, false

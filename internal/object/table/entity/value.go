@@ -82,11 +82,26 @@ func Compare(a, b Value) (order int, ordered bool) {
 		return bytes.Compare(a.Bytes, b.Bytes), true
 	case a.Type == b.Type && a.Type != Double, a.Type.integer() && b.Type.integer():
 		return cmp.Compare(a.Int, b.Int), true
-	case (a.Type == Double || a.Type.integer()) && (b.Type == Double || b.Type.integer()):
+	case a.Type == Double && b.Type == Double:
 		x, y := a.Float(), b.Float()
 		return cmp.Compare(x, y), !math.IsNaN(x) && !math.IsNaN(y)
+	case a.Type.integer() && b.Type == Double:
+		return compareExactly(a.Int, b.Float()), !math.IsNaN(b.Float())
+	case a.Type == Double && b.Type.integer():
+		return -compareExactly(b.Int, a.Float()), !math.IsNaN(a.Float())
 	}
 	return 0, false
+}
+
+// compareExactly allows for several integers having the same nearest Double.
+func compareExactly(n int64, f float64) int {
+	if order := cmp.Compare(float64(n), f); order != 0 {
+		return order
+	}
+	if f >= 1<<63 {
+		return -1
+	}
+	return cmp.Compare(n, int64(f))
 }
 
 // guidGroups are the sizes, in bytes, of the groups between a GUID's hyphens.

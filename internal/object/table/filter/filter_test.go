@@ -60,6 +60,12 @@ var verdicts = map[string]bool{
 	"small lt ratio":           true,
 	"true or false and false":  true,
 	"not small eq 0 and false": false,
+
+	"large eq 1152921504606846976.0":                                    false,
+	"large gt 1152921504606846976.0 and 1152921504606846976.0 lt large": true,
+	"9223372036854775807 lt 9223372036854775808.0":                      true,
+	"ratio lt INF and ratio gt -INF and large lt INF":                   true,
+	"ratio eq NaN or ratio ne NaN or small lt NaN":                      false,
 }
 
 func TestMatches(t *testing.T) {
@@ -78,6 +84,7 @@ func TestParseRefuses(t *testing.T) {
 		"aaa bbb ccc", "(1)", "1 === 1", `"a" eq "a"`, "a eq", "a eq 1 eq 1", "a eq eq 1", "a eq 1 and and b eq 1",
 		"(a eq 1", "a eq 1)", "()", "a eq 'open", "a eq null", "a eq 1x", "a eq 1.5L", "a eq 1e999", "a eq '\xff'",
 		"a eq guid'123'", "a eq X'abc'", "a eq datetime'yesterday'", "a eq time'12:00'",
+		"True eq 5", "False", "1 lt INF", "NaN eq 1",
 		strings.Repeat("(", 100_000), strings.Repeat("not ", 100_000) + "a", strings.Repeat("a or ", maxComparisons) + "a",
 	} {
 		if _, err := Parse([]byte(text)); err == nil {

@@ -3,6 +3,7 @@ package filter
 import (
 	"bytes"
 	"encoding/hex"
+	"math"
 	"strconv"
 	"strings"
 
@@ -66,6 +67,9 @@ func (p *parser) number() entity.Value {
 	digits := string(p.text[start:p.at])
 	suffix := p.text[p.at:][:entity.NameLength(p.text[p.at:])]
 	p.at += len(suffix)
+	if digits == "-" && string(suffix) == "INF" {
+		return entity.DoubleValue(math.Inf(-1))
+	}
 	if n, err := strconv.ParseInt(digits, 10, 64); err == nil && (len(suffix) == 0 || isWord(suffix, "l")) {
 		return entity.Value{Type: entity.Int64, Int: n}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 
 	"strake/internal/object/table/entity"
 )
@@ -110,12 +111,17 @@ func (p *parser) comparison() expression {
 	if p.comparisons > maxComparisons {
 		p.fail("too many comparisons")
 	}
+	doubtful := mayBeProperty(p.word())
 	left := p.operand()
 	for _, candidate := range operators {
 		if !p.takeWord(candidate.word) {
 			continue
 		}
+		doubtful = doubtful || mayBeProperty(p.word())
 		right := p.operand()
+		if doubtful && left.property == nil && right.property == nil {
+			p.fail(doubtfulLiteral)
+		}
 		if left.property == nil { // Planning looks for keys on the left.
 			return &comparison{right, left, candidate.operator.mirrored()}
 		}
@@ -126,6 +132,8 @@ func (p *parser) comparison() expression {
 	}
 	if left.literal.Type != entity.Boolean {
 		p.fail("expected a comparison")
+	} else if doubtful {
+		p.fail(doubtfulLiteral)
 	}
 	return constant(left.literal.Int != 0)
 }
@@ -140,12 +148,24 @@ func (p *parser) operand() operand {
 		return operand{literal: p.number()}
 	case isWord(word, "true"), isWord(word, "false"):
 		return operand{literal: entity.BooleanValue(isWord(word, "true"))}
+	case string(word) == "INF":
+		return operand{literal: entity.DoubleValue(math.Inf(1))}
+	case string(word) == "NaN":
+		return operand{literal: entity.DoubleValue(math.NaN())}
 	case reserved(word):
 		p.fail("expected a property or a literal")
 	case p.sees('('):
 		p.failWith(ErrFunction)
 	}
 	return operand{property: word}
+}
+
+const doubtfulLiteral = "a property that is named like a literal cannot be filtered by"
+
+// mayBeProperty reports whether a word is read as a literal, though an entity may well have a property of that name.
+func mayBeProperty(word []byte) bool {
+	return isWord(word, "true") && string(word) != "true" || isWord(word, "false") && string(word) != "false" ||
+		string(word) == "INF" || string(word) == "NaN"
 }
 
 func reserved(word []byte) bool {

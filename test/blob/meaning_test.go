@@ -1,0 +1,96 @@
+package blob_test
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
+
+	"strake/test/must"
+)
+
+// Python's SDK leaves the account out of a batch's paths, and the others put it in.
+func testABatchDeletesOnlyWhatItNames(f *fixture) {
+	account := f.cluster.Account
+	f.name, f.container = account, f.Blobs.ServiceClient().NewContainerClient(account)
+	f.ok(f.container.Create(f.Context(), nil))
+	all, signature := []string{account + "/logo", "logo", "old"}, f.signature("", "d", time.Hour)
+	for name, tc := range map[string]struct {
+		paths, left []string
+		status      int
+	}{
+		"one reading":            {[]string{"old"}, all[:2], http.StatusAccepted},
+		"two readings":           {[]string{account + "/logo"}, all, http.StatusBadRequest},
+		"one part says which is": {[]string{account + "/logo", "old"}, []string{"logo"}, http.StatusAccepted},
+	} {
+		for _, name := range all {
+			f.put(name, nil)
+		}
+		var parts strings.Builder
+		for _, path := range tc.paths {
+			parts.WriteString("--b\r\nContent-Type: application/http\r\n\r\nDELETE /" + account + "/" + path + "?" + signature + " HTTP/1.1\r\n\r\n\r\n")
+		}
+		status, _ := f.send("POST", "?restype=container&comp=batch&"+signature, parts.String()+"--b--\r\n", "Content-Type", "multipart/mixed; boundary=b")
+		var left []string
+		for _, item := range must.Get(f.container.NewListBlobsFlatPager(nil).NextPage(f.Context())).Segment.BlobItems {
+			left = append(left, *item.Name)
+		}
+		if status != tc.status || !slices.Equal(left, tc.left) {
+			f.Errorf("%s: got %d, and %q are left", name, status, left)
+		}
+	}
+}
+
+func testPutBlobKeepsToABlobsType(f *fixture) {
+	client := f.put("block", []byte("precious"))
+	f.refused(errorOf(f.container.NewAppendBlobClient("block").Create(f.Context(), nil)), bloberror.InvalidBlobType)
+	f.refused(errorOf(f.container.NewPageBlobClient("block").Create(f.Context(), 512, nil)), bloberror.InvalidBlobType)
+	f.expect(client, []byte("precious"))
+	for range 2 {
+		f.ok(f.container.NewAppendBlobClient("log").Create(f.Context(), nil))
+	}
+	f.refused(errorOf(f.container.NewBlockBlobClient("log").Upload(f.Context(), body(nil), nil)), bloberror.InvalidBlobType)
+}
+
+func testAResumedDownloadIsOfOneBlob(f *fixture) {
+	describe := func(client *blob.Client) blob.GetPropertiesResponse {
+		return must.Get(client.GetProperties(f.Context(), nil))
+	}
+	old := describe(f.put("b", []byte("AAAAAAAAAAAA")))
+	current := describe(f.put("b", []byte("BBBBBBBB")))
+	for _, tc := range []struct {
+		validator, within string
+		status            int
+		length            int64
+	}{
+		{string(*current.ETag), "bytes=6-", http.StatusPartialContent, 2},
+		{string(*old.ETag), "bytes=6-", http.StatusOK, 8},
+		{string(*old.ETag), "bytes=10-", http.StatusOK, 8},
+		{"W/" + string(*current.ETag), "bytes=6-", http.StatusOK, 8},
+		{old.LastModified.UTC().Format(http.TimeFormat), "bytes=6-", http.StatusOK, 8},
+		{string(*current.ETag), "bytes=10-", http.StatusRequestedRangeNotSatisfiable, 0},
+	} {
+		got := f.Send(f.Context(), "GET", f.container.URL()+"/b?"+f.signature("b", "r", time.Hour), "", "If-Range", tc.validator, "Range", tc.within)
+		if got.StatusCode != tc.status || tc.length > 0 && got.ContentLength != tc.length {
+			f.Errorf("%+v: got %s and %d bytes", tc, got.Status, got.ContentLength)
+		}
+	}
+}
+
+func testAnEmptyVersionIsNotTheBlob(f *fixture) {
+	signature := f.signature("", "rwdx", time.Hour)
+	for _, query := range []string{"snapshot=", "versionid=", "versionid=&recursive=false"} {
+		client := f.put("b", []byte("base"))
+		if status, _ := f.send("DELETE", "/b?"+query+"&"+signature, ""); status != http.StatusBadRequest {
+			f.Errorf("a delete with %s got %d", query, status)
+			continue
+		}
+		f.expect(client, []byte("base"))
+		if status, _ := f.send("PUT", "/copy?"+signature, "", "x-ms-copy-source", client.URL()+"?"+query); status != http.StatusBadRequest {
+			f.Errorf("a copy from %s got %d", query, status)
+		}
+	}
+}
