@@ -6,6 +6,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os/signal"
@@ -19,6 +20,9 @@ import (
 )
 
 const defaultDir = ".strake"
+
+// errNowhereToSay is a failure whose report would keep the process from ending.
+var errNowhereToSay = errors.New("standard error is blocked")
 
 // Main runs the command in args and returns the process's exit status.
 func Main(args []string, stdout, stderr io.Writer) int {
@@ -42,7 +46,9 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	root.SetArgs(args)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
-	if err := root.ExecuteContext(ctx); err != nil {
+	if err := root.ExecuteContext(ctx); errors.Is(err, errNowhereToSay) {
+		return 1
+	} else if err != nil {
 		fmt.Fprintln(stderr, "strake:", strings.Join(strings.Fields(err.Error()), " "))
 		return 1
 	}

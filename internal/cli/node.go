@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +14,9 @@ import (
 	"strake/internal/local"
 	"strake/internal/node"
 )
+
+// lastLinesPatience is how long a node that has stopped waits for its log.
+const lastLinesPatience = 500 * time.Millisecond
 
 func nodeCommand() *cobra.Command {
 	var path, dataDir string
@@ -29,11 +33,15 @@ func nodeCommand() *cobra.Command {
 				config.DataDir = dataDir
 			}
 			signal.Ignore(syscall.SIGPIPE) // Losing the log's reader is no reason to die.
-			log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: config.LogLevel})).With("node", config.ID)
+			queue := node.NewLogQueue(cmd.ErrOrStderr())
+			log := slog.New(slog.NewTextHandler(queue, &slog.HandlerOptions{Level: config.LogLevel})).With("node", config.ID)
 			// SIGTERM is for one node, and SIGINT for all those of a terminal or of strake up.
 			hurry, stop := signal.NotifyContext(context.WithoutCancel(cmd.Context()), syscall.SIGINT)
 			defer stop()
-			if err := node.Run(cmd.Context(), hurry, config, log); err != nil {
+			err = node.Run(cmd.Context(), hurry, config, log)
+			if flushed := queue.Flush(lastLinesPatience); err != nil && !flushed {
+				return errNowhereToSay
+			} else if err != nil {
 				return fmt.Errorf("node %s: %w", config.ID, err)
 			}
 			return nil

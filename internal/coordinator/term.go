@@ -69,6 +69,10 @@ type Standby struct {
 	// Lead starts the managers on what the Followers hold, which is all that was stored when
 	// the term began. It is called at most once. If it fails, so does the term.
 	Lead func(Term) error
+
+	// Pulse, if it is set, is called again and again once Lead has succeeded. It returns when the managers
+	// have shown that they are at work, or the term has ended. If it hangs, the term is ended.
+	Pulse func()
 }
 
 // Apply gives an op to each of the Followers.

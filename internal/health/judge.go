@@ -47,6 +47,9 @@ func (j *Judge) Start(term coordinator.Term) {
 	}()
 }
 
+// Pulse returns once the judge is free to work.
+func (j *Judge) Pulse() { j.Verdict("") }
+
 // Notify has signal notified whenever a verdict changes, for the rest of the term.
 func (j *Judge) Notify(signal wait.Signal) {
 	if s := j.office.Holder(); s != nil {

@@ -38,7 +38,8 @@ func (p *process) addCoordinator() error {
 	}
 	config.Standby = func() coordinator.Standby {
 		streamStandby, rangeStandby, register := streams.Standby(), ranges.Standby(), accounts.Standby()
-		return coordinator.Standby{Followers: []coordinator.Follower{streamStandby, rangeStandby, register}, Lead: func(term coordinator.Term) error {
+		var pulse func()
+		return coordinator.Standby{Pulse: func() { pulse() }, Followers: []coordinator.Follower{streamStandby, rangeStandby, register}, Lead: func(term coordinator.Term) error {
 			judge.Start(term)
 			streamManager, err := streamStandby.Lead(term)
 			if err != nil {
@@ -47,6 +48,11 @@ func (p *process) addCoordinator() error {
 			rangeManager, err := rangeStandby.Lead(term, streamManager)
 			if err != nil {
 				return err
+			}
+			pulse = func() {
+				judge.Pulse()
+				streamManager.Pulse()
+				rangeManager.Pulse()
 			}
 			register.Lead(streamManager.Term()) // A version that a rebuild forgot would let a replaced key work on.
 			recorder.Start(term, rangeManager.Status)

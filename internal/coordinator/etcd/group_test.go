@@ -30,7 +30,7 @@ type group struct {
 	stops  []func()
 	runs   []*Coordinator
 	latest atomic.Pointer[office]
-	faults [5]struct{ cannotLoad, cannotLead, diskHangs atomic.Bool }
+	faults [5]struct{ cannotLoad, cannotLead, diskHangs, managersHang atomic.Bool }
 
 	keepsNothing bool // Its standbys have no followers.
 }
@@ -71,6 +71,9 @@ func (g *group) newStandby(i int) coordinator.Standby {
 		}
 		g.latest.Store(&office{t.(*term), r})
 		return nil
+	}, Pulse: func() {
+		for g.faults[i].managersHang.Load() && wait.Sleep(g.t.Context(), 10*time.Millisecond) == nil {
+		}
 	}}
 }
 

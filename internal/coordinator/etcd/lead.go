@@ -17,7 +17,7 @@ const (
 	unfitFor = time.Minute
 )
 
-// startFailure is why the managers last failed to start.
+// startFailure is why the managers last failed to start, or to go on.
 type startFailure struct {
 	cause error
 	at    time.Time
@@ -122,6 +122,9 @@ func (c *Coordinator) startManagers(t *term) {
 	}
 	if err == nil {
 		c.startFailure.Store(nil)
+		if standby.Pulse != nil {
+			go c.watchManagers(t, standby.Pulse)
+		}
 	} else if t.ctx.Err() == nil { // The loss of the term is no fault of the managers'.
 		c.startFailure.Store(&startFailure{err, time.Now()})
 		t.end(fmt.Errorf("starting the managers: %w", err))
@@ -138,7 +141,7 @@ func (c *Coordinator) localTrouble(m *member) string {
 		return text
 	}
 	if failure := c.startFailure.Load(); failure != nil && time.Since(failure.at) < unfitFor {
-		return fmt.Sprintf("its managers cannot start: %v", failure.cause)
+		return fmt.Sprintf("its managers cannot run: %v", failure.cause)
 	}
 	if f := m.follower.Load(); f != nil {
 		return f.trouble()

@@ -55,6 +55,14 @@ func TestAMemberWhoseDiskHangsGivesUpTheLead(t *testing.T) {
 	g.await("it to be fit again", func() bool { return g.runs[victim].Condition().FitToLead() })
 }
 
+func TestAMemberWhoseManagersHangGivesUpTheLead(t *testing.T) {
+	g := startGroup(t, 3)
+	victim := g.leader()
+	g.faults[victim].managersHang.Store(true)
+	g.awaitTrouble(victim, "they have stopped")
+	g.await("another leader", func() bool { return g.leader() != victim })
+}
+
 // Its heartbeats arrive, and its entries do not, so Raft neither elects another nor can hand the lead over.
 func TestALeaderThatCanSendOnlySmallPacketsIsReplaced(t *testing.T) {
 	for name, onlyRaft := range map[string]bool{"on every port": false, "where no probe shows it": true} {

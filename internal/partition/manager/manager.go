@@ -105,6 +105,7 @@ type Manager struct {
 	streams Streams
 	routes  *publisher
 	wake    wait.Signal // Asks for a reconciliation ahead of the next tick.
+	pulse   chan struct{}
 
 	mu       sync.Mutex
 	settings settings
@@ -135,6 +136,7 @@ func (s *Standby) Lead(term coordinator.Term, streams Streams) (*Manager, error)
 	m := &Manager{
 		Config: s.service.config, term: term, began: now, streams: streams,
 		wake:       wait.NewSignal(),
+		pulse:      make(chan struct{}),
 		byID:       map[partition.RangeID]*entry{},
 		servers:    map[string]*server{},
 		liveness:   liveness.New[string](livenessLimits),
@@ -163,6 +165,7 @@ func (m *Manager) run() {
 		select {
 		case <-m.term.Context().Done():
 			return
+		case <-m.pulse:
 		case <-m.wake:
 			m.locked(func() { m.reconcile(time.Now()) })
 		case <-ticker.C:
@@ -184,6 +187,14 @@ func (m *Manager) tick(now time.Time, balance bool) {
 		m.balance(now)
 	}
 	m.signalProgress()
+}
+
+// Pulse returns once the manager's loop has come round, or its term has ended.
+func (m *Manager) Pulse() {
+	select {
+	case m.pulse <- struct{}{}:
+	case <-m.term.Context().Done():
+	}
 }
 
 func (m *Manager) locked(f func()) {

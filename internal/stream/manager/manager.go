@@ -109,6 +109,7 @@ type Manager struct {
 
 	inventorySlots wait.Slots
 	copyEnded      wait.Signal
+	pulse          chan struct{}
 	verdictChanged wait.Signal
 
 	mu     sync.Mutex
@@ -149,6 +150,7 @@ func newManager(config Config) *Manager {
 		log:            config.Log,
 		inventorySlots: wait.NewSlots(maxInventories),
 		copyEnded:      wait.NewSignal(),
+		pulse:          make(chan struct{}),
 		nodesByID:      map[string]*node{},
 		liveness:       liveness.New[*node](livenessLimits),
 		sets:           map[stream.SetID]*set{},
@@ -185,6 +187,7 @@ func (m *Manager) run() {
 			return
 		case <-ticker.C:
 			m.locked(m.tick)
+		case <-m.pulse:
 		case <-m.verdictChanged:
 			m.locked(m.reviewAll)
 		case <-m.copyEnded:
@@ -207,6 +210,14 @@ func (m *Manager) tick() {
 	m.startSeals()
 	m.tickRepair()
 	m.audit()
+}
+
+// Pulse returns once the manager's loop has come round, or its term has ended.
+func (m *Manager) Pulse() {
+	select {
+	case m.pulse <- struct{}{}:
+	case <-m.term.Context().Done():
+	}
 }
 
 func (m *Manager) locked(change func()) {

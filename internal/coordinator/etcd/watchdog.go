@@ -1,0 +1,38 @@
+package etcd
+
+import (
+	"errors"
+	"time"
+
+	"strake/internal/wait"
+)
+
+// Managers have stopped if they miss this many checks in a row. Counting checks, and not time, excuses a process that was frozen as a whole.
+const (
+	pulseInterval   = 250 * time.Millisecond
+	maxMissedPulses = 16
+)
+
+var errManagersStopped = errors.New("they have stopped, and so lost the last term")
+
+// watchManagers ends the term if its managers stop, whatever the cause. Raft would go on, and nothing would fail over.
+func (c *Coordinator) watchManagers(t *term, pulse func()) {
+	beat := wait.NewSignal()
+	go func() {
+		for wait.Sleep(t.ctx, pulseInterval/2) == nil {
+			pulse()
+			beat.Notify()
+		}
+	}()
+	for missed := 0; wait.Sleep(t.ctx, pulseInterval) == nil; {
+		select {
+		case <-beat:
+			missed = 0
+		default:
+			if missed++; missed == maxMissedPulses {
+				c.startFailure.Store(&startFailure{errManagersStopped, time.Now()})
+				t.end(errors.New("its managers have stopped"))
+			}
+		}
+	}
+}
