@@ -1,7 +1,7 @@
 # The Data Lake API, with no directory tree
 
 **Decision.** Paths are blobs. An append is an uncommitted block named by its position, and a flush is one command that adds such blocks
-to the blob. A rename is a copy, which moves no bytes, and then a delete that holds only if the source's ETag is unchanged.
+to the blob. A rename is a claim on the source, a copy, which moves no bytes, and then a delete that holds only if the claim still does.
 
 Analytics engines reach Azure through `ACCOUNT.dfs.`. We took such a host for a path-style request and answered 403, so Hadoop could not start,
 and Iceberg's deletes silently left their files. Nothing here was timed: the options differ in what they can lose, not in speed.
@@ -23,8 +23,8 @@ big-endian, so the blocks are already in order. A gap or an overlap refuses the 
 Source and destination are two partition keys, perhaps on two servers, and Strake has no transactions across those. We chose the order that can
 only ever leave two copies: copy, then delete.
 
-- **The delete names the ETag that was copied.** Otherwise it could remove a write made in between. That also makes renames in a circle safe. For both of A to B and
-  B to A to delete, neither source may have changed since it was read, but each rename's copy changes the other's source.
+- **The delete names [the claim](bugs/rename-race.md).** Otherwise it could remove a write made in between. That also makes renames in a circle safe. For both of A to B and
+  B to A to delete, neither source may have been written since it was claimed, but each rename's copy writes the other's source.
 - **The delete is tried first, as a read.** A lease or a snapshot would refuse it, and by then the copy would exist. A 4xx must mean that nothing changed.
 - **Any failure after the first change is a 500,** for the same reason, even if its cause is a plain refusal such as a leased file halfway through a directory.
   We thought of answering success with a continuation instead. Microsoft's Python SDK does not follow a rename's continuation, and would take it for done.
@@ -36,7 +36,7 @@ a lookup on every read, so it was not built.
 ## Directories
 
 We first meant to keep only common prefixes. But a directory would then vanish with its last file, and Hadoop's contract says that it stays. So creating a path also
-marks the directories above it, with the empty `hdi_isfolder` blobs that Azure's own clients know. It stops at the nearest one that is marked, which is nearly always the parent.
+marks the directories above it, with the empty `hdi_isfolder` blobs that Azure's own clients know.
 Prefixes count as directories too, so files that were written as blobs can be read as paths.
 
 A listing must show a directory once though it may be there twice, as `a` and as `a/`. Those are not neighbours, since `a.txt` sorts between them, so they can fall on different pages.

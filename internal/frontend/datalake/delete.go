@@ -31,9 +31,6 @@ func (c *call) delete() error {
 	case !recursive:
 		return rest.Fail("DirectoryNotEmpty", "")
 	}
-	if err := c.checkDirectory(c.path, existing, options.Target); err != nil {
-		return err
-	}
 	return c.deleteDirectory(nil, options.Target)
 }
 
@@ -53,33 +50,35 @@ func (c *call) checkDirectory(path blob.Ref, existing found, k blob.Conditions) 
 	return k.AdmitUnleased(existing.Modified)
 }
 
-// deleteDirectory deletes the directory's own blob last, so that it is seen until it is empty.
+// deleteDirectory claims the directory, so that no rename of it saves some of its files.
 func (c *call) deleteDirectory(from []byte, k blob.Conditions) error {
 	if c.grant.OneObject() {
 		return errBeyondSignature
 	}
-	done, err := c.walk(c.path, from, func(path blob.Ref) error {
-		return unlessMissing(c.progress.note(path.Delete(c.r.Context(), &blob.Deletion{})))
+	return c.withClaim(c.path, c.continuedClaim(), func(claimed *claim) error {
+		if len(from) == 0 {
+			if err := c.checkClaimedDirectory(k); err != nil {
+				return err
+			}
+		}
+		return claimed.walk(from, k.LeaseID, func(path blob.Ref) error {
+			return unlessMissing(c.progress.note(path.Delete(c.r.Context(), &blob.Deletion{})))
+		})
 	})
-	if !done {
+}
+
+// checkClaimedDirectory looks the request's path up again, since its claim may have had to wait for a rename.
+func (c *call) checkClaimedDirectory(k blob.Conditions) error {
+	switch existing, err := lookUp(c.r.Context(), c.path); {
+	case err != nil:
 		return err
+	case existing.kind == absent:
+		return errNotFound
+	case existing.kind == file:
+		return errRaced
+	default:
+		return c.checkDirectory(c.path, existing, k)
 	}
-	return c.unmark(c.path, k.LeaseID)
-}
-
-// unmark deletes a directory's blob, if it has one, but never a file that has taken its name.
-func (c *call) unmark(path blob.Ref, leaseID string) error {
-	status, err := path.Stat(c.r.Context(), 0, blob.Conditions{})
-	if err != nil || kindOf(&status.Properties) != directory {
-		return unlessMissing(err)
-	}
-	return c.deleteVersion(c.afresh(path), status.Modified, leaseID)
-}
-
-// deleteVersion deletes a blob only if it is unchanged. One that has gone already is as good as deleted.
-func (c *call) deleteVersion(path blob.Ref, modified blob.Ticks, leaseID string) error {
-	k := blob.Conditions{IfMatch: string(modified.AppendETag(nil)), LeaseID: leaseID}
-	return unlessMissing(c.progress.note(path.Delete(c.r.Context(), &blob.Deletion{Conditions: k})))
 }
 
 func unlessMissing(err error) error {

@@ -67,6 +67,11 @@ func isMissing(err error) bool { return rest.CodeOf(err) == "BlobNotFound" }
 // isTaken reports whether a write that could only create found a blob in its way.
 func isTaken(err error) bool { return rest.CodeOf(err) == "UnauthorizedBlobOverwrite" }
 
+// isOccupied reports whether a create found a blob in its way, at its path or above.
+func isOccupied(err error) bool {
+	return isTaken(err) || slices.Contains([]string{"PathAlreadyExists", "PathConflict"}, rest.CodeOf(explain(err)))
+}
+
 // errExists says what is in the way, which lets Hadoop take an existing directory for success.
 func errExists(existing kind) error {
 	return &rest.Error{Code: "PathAlreadyExists", Headers: []rest.Field{{Name: "x-ms-existing-resource-type", Value: string(existing)}}}

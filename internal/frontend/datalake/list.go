@@ -60,7 +60,8 @@ func describePath(name string, is kind, p *blob.Properties) listedPath {
 
 // continuation returns the place in a listing at which an earlier request stopped, if any.
 func (c *call) continuation() ([]byte, error) {
-	from, err := base64.RawURLEncoding.DecodeString(c.r.Query("continuation"))
+	place, _, _ := strings.Cut(c.r.Query("continuation"), claimSeparator)
+	from, err := base64.RawURLEncoding.DecodeString(place)
 	if err != nil {
 		return nil, rest.InvalidQuery("continuation", c.r.Query("continuation"))
 	}

@@ -65,38 +65,3 @@ func parentOf(path blob.Ref) (blob.Ref, bool) {
 	path.Name = strings.TrimRight(path.Name[:max(0, strings.LastIndexByte(path.Name, '/'))], "/")
 	return path, path.Name != ""
 }
-
-// unmarkedParents returns the directories above path, up to the nearest that has a blob. That must not be a file.
-func unmarkedParents(ctx context.Context, path blob.Ref) (parents []blob.Ref, err error) {
-	if strings.Count(path.Name, "/") >= maxDepth {
-		return nil, rest.Fail("OutOfRangeInput", "The path has too many segments.")
-	}
-	for parent, more := parentOf(path); more; parent, more = parentOf(parent) {
-		status, err := parent.Stat(ctx, 0, blob.Conditions{})
-		switch {
-		case isMissing(err):
-			parents = append(parents, parent)
-		case err != nil:
-			return nil, err
-		case kindOf(&status.Properties) == file:
-			return nil, errConflict
-		default:
-			return parents, nil
-		}
-	}
-	return parents, nil
-}
-
-// mark makes a directory's blob. It never replaces another, which could be a file.
-func mark(ctx context.Context, path blob.Ref, attributes blob.Attributes, k blob.Conditions) (blob.Receipt, error) {
-	k.CreateOnly = true
-	return path.Put(ctx, &blob.Creation{Conditions: k, Attributes: attributes, Type: blob.BlockBlob})
-}
-
-// markParents has directories outlive what is in them. It may fail unnoticed, since they
-// exist without their blobs for as long as something does lie beneath them.
-func markParents(ctx context.Context, parents []blob.Ref) {
-	for _, parent := range parents {
-		_, _ = mark(ctx, parent, attributesOf(blob.Headers{}, bareMark), blob.Conditions{})
-	}
-}

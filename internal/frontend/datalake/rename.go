@@ -22,6 +22,7 @@ type renaming struct {
 	blobapi.WriteOptions
 	source      blob.Ref
 	sourceGrant auth.Grant
+	merging     bool // The destination is a directory that may have had blobs beneath it already.
 }
 
 func (c *call) rename() error {
@@ -37,12 +38,13 @@ func (c *call) rename() error {
 	}
 	c.w.Status = http.StatusCreated
 	if len(from) == 0 {
-		return n.begin()
+		return n.claimSource()
 	}
 	if err := n.checkDirectories(); err != nil {
 		return err
 	}
-	return n.moveContents(from)
+	n.merging = n.Target.IfNoneMatch != "*"
+	return n.withClaim(n.source, n.continuedClaim(), func(source *claim) error { return n.moveContents(source, from) })
 }
 
 // findSource resolves and authorizes x-ms-rename-source. It has a signature of its own, or
@@ -82,8 +84,21 @@ func (n *renaming) findSource() error {
 	return cmp.Or(allow("r"), allow("d"))
 }
 
+// claimSource comes before any look at the source. So of two renames, the second finds that it has gone.
+func (n *renaming) claimSource() error {
+	claimed := false
+	err := n.withClaim(n.source, "", func(source *claim) error {
+		claimed = true
+		return n.begin(source)
+	})
+	if !claimed && rest.CodeOf(err) == "ContainerNotFound" {
+		return errNoSource
+	}
+	return err
+}
+
 // begin makes every check that it can before it changes anything.
-func (n *renaming) begin() error {
+func (n *renaming) begin(claimed *claim) error {
 	ctx := n.r.Context()
 	source, err := lookUp(ctx, n.source)
 	if err == nil && source.kind == absent || rest.CodeOf(err) == "ContainerNotFound" {
@@ -96,13 +111,33 @@ func (n *renaming) begin() error {
 		return err
 	}
 	if source.kind == directory {
-		return n.beginDirectory(source, existing)
+		return n.beginDirectory(claimed, source, existing)
 	}
 	if n.source.Container.Name == n.path.Container.Name && n.source.Name == n.path.Name {
 		status, err := n.source.Deletable(ctx, n.Source)
 		return n.answer(http.StatusCreated, blob.Receipt{Modified: status.Modified}, aboutSource(err))
 	}
-	receipt, err := n.move(n.source, n.path, n.Source, n.Target)
+	return n.move(claimed, n.Source, func(m *blob.Movable) error {
+		return again(func() (err error) {
+			if err = n.receiveFile(m, existing); rest.CodeOf(err) == blob.Changed {
+				var lookErr error
+				existing, lookErr = n.checkDestination(file)
+				return cmp.Or(lookErr, err)
+			}
+			return err
+		})
+	})
+}
+
+// receiveFile puts the source at the request's path, in the place of what was found there.
+func (n *renaming) receiveFile(m *blob.Movable, existing found) error {
+	receipt, err := n.path.IfSame(&existing.Properties).Receive(n.r.Context(), m, n.Target)
+	if n.progress.note(err) != nil {
+		return err
+	}
+	if !existing.hasBlob() {
+		err = n.confirm(file, receipt, nil)
+	}
 	return n.answer(http.StatusCreated, receipt, err)
 }
 
@@ -129,33 +164,21 @@ func (n *renaming) checkDestination(source kind) (found, error) {
 	case above.kind == file:
 		return existing, errConflict
 	}
-	return existing, nil
+	_, err = unmarkedParents(n.r.Context(), n.path)
+	return existing, err
 }
 
-// move copies one blob, which moves no bytes, and then deletes it if it is still the one that was copied.
-func (n *renaming) move(from, to blob.Ref, onSource, onTarget blob.Conditions) (blob.Receipt, error) {
-	ctx := n.r.Context()
-	if err := blobapi.CheckNames(to); err != nil {
-		return blob.Receipt{}, err
-	}
-	status, err := from.Deletable(ctx, onSource)
+// move has receive copy a claimed blob, which moves no bytes, and then deletes it.
+func (n *renaming) move(source *claim, k blob.Conditions, receive func(*blob.Movable) error) error {
+	m, err := source.on.Movable(n.r.Context(), k)
 	if err != nil {
-		return blob.Receipt{}, aboutSource(err)
+		return aboutSource(err)
 	}
-	content, err := from.Locate(ctx, 0, blob.Conditions{IfMatch: string(status.Modified.AppendETag(nil))})
-	if rest.CodeOf(err) == "ConditionNotMet" {
-		return blob.Receipt{}, rest.Fail("ServerBusy", "The source is being changed.")
-	} else if err != nil {
-		return blob.Receipt{}, aboutSource(err)
+	defer n.blobs.Hold(&m.Content)()
+	if err := receive(m); err != nil {
+		return err
 	}
-	defer n.blobs.Hold(content)()
-	isDirectory := kindOf(&content.Properties) == directory
-	onTarget.CreateOnly = onTarget.CreateOnly || isDirectory
-	receipt, err := to.Copy(ctx, content.Properties, content.Pieces, onTarget)
-	if merged := isTaken(err) && isDirectory; n.progress.note(err) != nil && !merged {
-		return receipt, err
-	}
-	return receipt, n.deleteVersion(from, status.Modified, onSource.LeaseID)
+	return source.deleteClaimed(k.LeaseID)
 }
 
 func aboutSource(err error) error {
@@ -166,61 +189,4 @@ func aboutSource(err error) error {
 		return rest.Fail("SourceConditionNotMet", "")
 	}
 	return err
-}
-
-// checkDirectories refuses to move a directory into itself, or with a signature for one file.
-func (n *renaming) checkDirectories() error {
-	within := func(inner, outer blob.Ref) bool {
-		return inner.Container.Name == outer.Container.Name && strings.HasPrefix(inner.Name+"/", outer.Name+"/")
-	}
-	switch {
-	case n.grant.OneObject() || n.sourceGrant.OneObject():
-		return errBeyondSignature
-	case within(n.path, n.source):
-		return rest.Fail("InvalidRenameSourcePath", "")
-	case within(n.source, n.path): // One of the source's blobs could be moved onto another.
-		return errExists(directory)
-	}
-	return nil
-}
-
-// beginDirectory makes the destination first, so that of two renames that must not replace it only one goes on.
-func (n *renaming) beginDirectory(source, existing found) (err error) {
-	if err := n.checkDirectories(); err != nil {
-		return err
-	}
-	if err := n.checkDirectory(n.source, source, n.Source); err != nil {
-		return aboutSource(err)
-	}
-	if source.implicit {
-		source.Attributes = attributesOf(blob.Headers{}, bareMark)
-	}
-	receipt := blob.Receipt{Modified: existing.Modified}
-	if existing.kind == absent {
-		if receipt, err = mark(n.r.Context(), n.path, source.Attributes, n.Target); isTaken(n.progress.note(err)) {
-			err = errExists(directory)
-		}
-	} else {
-		err = n.checkDirectory(n.path, existing, n.Target)
-	}
-	if err := n.answer(http.StatusCreated, receipt, err); err != nil {
-		return err
-	}
-	return n.moveContents(nil)
-}
-
-// moveContents moves what lies beneath the source, and then deletes the source's own blob.
-func (n *renaming) moveContents(from []byte) error {
-	onTargets := blob.Conditions{CreateOnly: n.Target.CreateOnly || n.Target.IfNoneMatch == "*"}
-	done, err := n.walk(n.source, from, func(path blob.Ref) error {
-		to := n.afresh(blob.Ref{Container: n.path.Container, Name: n.path.Name + path.Name[len(n.source.Name):]})
-		if _, err := n.move(path, to, blob.Conditions{}, onTargets); err != errNoSource {
-			return err
-		}
-		return nil // Somebody has deleted it since it was listed.
-	})
-	if !done {
-		return err
-	}
-	return n.unmark(n.source, n.Source.LeaseID)
 }

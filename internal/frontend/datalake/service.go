@@ -5,8 +5,8 @@
 // An operation that the Blob API has too is rewritten into that one, and the Blob service answers it.
 //
 // Invariants:
-//  1. An operation on a file is one command, but for a rename, which is a copy and then a delete.
-//  2. A rename deletes a blob only after its copy is durable, and only if it is still what was copied.
+//  1. An operation on a file is one command, but for a rename, which is a claim, a copy and then a delete.
+//  2. A rename deletes a blob only after its copy is durable, and only if nobody has written it since its claim.
 //  3. A request that fails after it may have changed something gets 500, never a 4xx or a 503.
 //  4. An unfinished rename or delete gets a 2xx only if its client is known to follow continuations.
 package datalake

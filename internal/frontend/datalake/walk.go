@@ -1,7 +1,10 @@
 package datalake
 
 import (
-	"cmp"
+	"encoding/base64"
+	"maps"
+	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,23 +24,53 @@ func (c *call) followsContinuations() bool {
 	return strings.Contains(c.r.Header("User-Agent"), "Azure Blob FS/")
 }
 
-// walk visits the blobs beneath a directory, from a place in their listing on, for as long as it makes
-// progress and the client waits. It reports false if it has told the client how to continue instead.
-func (c *call) walk(root blob.Ref, from []byte, visit func(blob.Ref) error) (done bool, err error) {
-	defer c.r.WatchClient()()
-	listing := &blob.Listing{Prefix: root.Name + "/", From: from}
-	for began := time.Now(); time.Since(began) < workTime || !c.followsContinuations(); {
-		var paths []blob.Ref
-		listing.Limit, root = walkBatch, c.afresh(root)
-		progress, err := root.Container.List(c.r.Context(), listing, func(e *blob.Entry) {
-			paths = append(paths, blob.Ref{Container: root.Container, Name: string(e.Name)})
-		})
-		if err = cmp.Or(err, c.visitAll(paths, visit)); err != nil || progress == blob.Done {
-			return err == nil, err
+// A walk's continuation is a place in a listing, this, and the ID of its claim.
+const claimSeparator = "."
+
+// continuedClaim is the ID in the request's continuation, if it has one.
+func (c *call) continuedClaim() string {
+	const maxIDBytes = 64
+	_, id, _ := strings.Cut(c.r.Query("continuation"), claimSeparator)
+	return id[:min(len(id), maxIDBytes)]
+}
+
+// walk visits the blobs beneath a claimed directory, from a place in their listing on, for as long as it makes
+// progress and the client waits. It deletes the directory's own blob last, so that it is seen until it is empty.
+func (k *claim) walk(from []byte, leaseID string, visit func(blob.Ref) error) error {
+	defer k.r.WatchClient()()
+	listing := &blob.Listing{Prefix: k.on.Name + "/", From: from}
+	for began := time.Now(); time.Since(began) < workTime || !k.followsContinuations(); {
+		waves, progress, err := k.nextBatch(listing)
+		if err != nil {
+			return err
+		}
+		for _, depth := range slices.Sorted(maps.Keys(waves)) {
+			if err := k.visitAll(waves[depth], visit); err != nil {
+				return err
+			}
+		}
+		if progress == blob.Done {
+			return k.unmark(leaseID)
 		}
 	}
-	c.setContinuation(listing.From)
-	return false, nil
+	k.ended = true
+	k.w.SetHeader(continuationHeader, base64.RawURLEncoding.EncodeToString(listing.From)+claimSeparator+k.id)
+	return nil
+}
+
+// nextBatch groups directories by their depth, and puts files last. In that order nothing
+// is moved beneath a directory that turns out to clash with a file.
+func (k *claim) nextBatch(listing *blob.Listing) (waves map[int][]blob.Ref, progress blob.Progress, err error) {
+	container := k.afresh(k.on).Container
+	listing.Limit, waves = walkBatch, map[int][]blob.Ref{math.MaxInt: nil}
+	progress, err = container.List(k.r.Context(), listing, func(e *blob.Entry) {
+		path, depth := blob.Ref{Container: container, Name: string(e.Name)}, math.MaxInt
+		if kindOf(&e.Properties) == directory {
+			depth = strings.Count(path.Name, "/")
+		}
+		waves[depth] = append(waves[depth], path)
+	})
+	return waves, progress, err
 }
 
 // afresh returns the path with what its account keeps now, which may change during a long request.
@@ -46,14 +79,14 @@ func (c *call) afresh(path blob.Ref) blob.Ref {
 	return path
 }
 
-// visitAll gives the request a new time limit if all the visits succeed.
-func (c *call) visitAll(paths []blob.Ref, visit func(blob.Ref) error) error {
+// visitAll gives the request and its claim a new life if all the visits succeed.
+func (k *claim) visitAll(paths []blob.Ref, visit func(blob.Ref) error) error {
 	if err := inParallel(paths, visit); err != nil {
 		return err
 	}
-	c.r.CountAsArrival()
-	c.r.Renew()
-	return nil
+	k.r.CountAsArrival()
+	k.r.Renew()
+	return k.renew()
 }
 
 func inParallel(paths []blob.Ref, visit func(blob.Ref) error) error {

@@ -120,6 +120,8 @@ type answer struct {
 	http.Header
 }
 
+func (a answer) succeeded() bool { return a.status < 300 }
+
 // send makes a request such as "PUT a/b?resource=file".
 func (w *world) send(line, body string, headers ...string) answer {
 	method, target, _ := strings.Cut(line, " ")

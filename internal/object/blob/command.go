@@ -20,7 +20,7 @@ func Commands() []*partition.Command {
 		appendCommand, sealCommand,
 		appendToFileCommand, flushCommand, describeCommand, deletableCommand,
 		putPagesCommand, pageRangesCommand,
-		snapshotCommand, copyCommand,
+		snapshotCommand, copyCommand, claimCommand, releaseCommand, movableCommand,
 		deleteContainerCommand, setContainerMetadataCommand, setContainerAccessCommand, leaseContainerCommand,
 	}
 }
@@ -37,6 +37,8 @@ func Expire(tx partition.Tx, key []byte) error {
 	switch name[0] {
 	case stageRow:
 		_, err = b.dropStage()
+	case claimRow:
+		b.delete(key)
 	case uploadRow:
 		_, err = b.takeUpload(key)
 	default:
@@ -55,6 +57,7 @@ type Ref struct {
 	Version   Ticks // If not zero, only what may be done to a snapshot may be done.
 
 	premise premise
+	claimID string
 }
 
 // addressing is what a Ref adds to every command, ahead of its own arguments.
@@ -62,12 +65,14 @@ type addressing struct {
 	version    Ticks
 	protection Protection
 	premise    premise
+	claimID    string
 }
 
 func (a *addressing) code(c *codec) {
 	number(c, &a.version)
 	a.protection.code(c)
 	a.premise.code(c)
+	text(c, &a.claimID)
 }
 
 // Locate returns the boundary of a blob's rows. Only its container need exist.
@@ -83,9 +88,11 @@ func Locate(ctx context.Context, executor partition.Executor, account, container
 func (r Ref) execute(ctx context.Context, command *partition.Command, args message, body []byte) ([]byte, error) {
 	key := keys.AppendEscaped(make([]byte, 0, len(r.Name)), r.Name)
 	c := codec{out: make([]byte, 0, usualMessageBytes)}
-	(&addressing{r.Version, r.Container.Protection, r.premise}).code(&c)
+	(&addressing{r.Version, r.Container.Protection, r.premise, r.claimID}).code(&c)
 	args.code(&c)
-	return r.Container.execute(ctx, command, partition.Request{Key: key, Args: c.out, Body: body, Recycle: body})
+	return awaitingClaims(ctx, func() ([]byte, error) {
+		return r.Container.execute(ctx, command, partition.Request{Key: key, Args: c.out, Body: body, Recycle: body})
+	})
 }
 
 func (r Ref) call(ctx context.Context, command *partition.Command, args message, body []byte, reply message) error {

@@ -76,6 +76,9 @@ func (k *Conditions) AdmitUnleased(modified Ticks) error {
 	return k.admitWrite(&Properties{Modified: modified}, modified)
 }
 
+// AdmitNew decides whether a blob may be made where there is none.
+func (k *Conditions) AdmitNew() error { return k.admitCreate(nil, 0) }
+
 // check applies the conditions of a write, but for its lease, to something that
 // exists. An ETag condition overrides the date condition of the same sense.
 func (k *Conditions) check(modified Ticks, tags []Tag) error {

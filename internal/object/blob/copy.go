@@ -50,24 +50,26 @@ type copyArgs struct {
 	Conditions
 	properties Properties
 	pieces     []Piece
+	staged     []Piece // Of uncommitted blocks.
 }
 
 func (a *copyArgs) code(c *codec) {
 	a.Conditions.code(c)
 	a.properties.code(c)
 	list(c, &a.pieces, (*Piece).code)
+	list(c, &a.staged, (*Piece).code)
 }
 
 // Copy makes the blob of another's pieces, as Locate returned them. The caller
 // holds their extents meanwhile. The times and the lease in p are ignored.
 func (r Ref) Copy(ctx context.Context, p Properties, pieces []Piece, k Conditions) (Receipt, error) {
-	return r.write(ctx, copyCommand, &copyArgs{k, p, pieces}, nil)
+	return r.write(ctx, copyCommand, &copyArgs{k, p, pieces, nil}, nil)
 }
 
 var copyCommand = define(partition.Command{Op: 0x69, Name: "blob.copy", Effect: partition.Writes, Bulk: true}, copyBlob)
 
 func copyBlob(b *rows, a *copyArgs) (Receipt, error) {
-	if spans := spansOf(a.pieces); len(spans) > 0 {
+	if spans := append(spansOf(a.pieces), spansOf(a.staged)...); len(spans) > 0 {
 		if err := b.tx.Adopt(spans); err != nil {
 			return Receipt{}, err
 		}
@@ -86,5 +88,7 @@ func copyBlob(b *rows, a *copyArgs) (Receipt, error) {
 		}
 	}
 	a.properties.Origin.Completed, a.properties.Origin.Size = b.now, a.properties.Size
-	return b.replace(old, a.properties, a.pieces)
+	receipt, err := b.replace(old, a.properties, a.pieces)
+	b.restage(blocksOf(a.staged))
+	return receipt, err
 }

@@ -167,12 +167,20 @@ func (r Ref) Deletable(ctx context.Context, k Conditions) (status Status, err er
 
 var deletableCommand = define(partition.Command{Op: 0x4d, Name: "blob.deletable", Effect: partition.Reads},
 	func(b *rows, k *Conditions) (Status, error) {
-		h, err := b.head(0)
+		h, err := b.deletable(k)
 		if err != nil {
 			return Status{}, err
 		}
-		if err := k.admitWrite(&h.Properties, b.now); err != nil {
-			return Status{}, err
-		}
-		return Status{h.Properties, b.now}, b.sweepSnapshots(BlobAlone)
+		return Status{h.Properties, b.now}, nil
 	})
+
+func (b *rows) deletable(k *Conditions) (*head, error) {
+	h, err := b.head(0)
+	if err != nil {
+		return nil, err
+	}
+	if err := k.admitWrite(&h.Properties, b.now); err != nil {
+		return nil, err
+	}
+	return h, b.sweepSnapshots(BlobAlone)
+}

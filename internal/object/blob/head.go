@@ -50,15 +50,18 @@ func (b *rows) headKey(snapshot Ticks) []byte {
 	return b.key(headRow)
 }
 
-// loadHead returns the head at key, even a soft-deleted one, or nil.
+// loadHead returns the head at key, even a soft-deleted one, or nil. Every writer comes this way,
+// so it is here that a claim stops them.
 func (b *rows) loadHead(key []byte) (*head, error) {
 	h := &head{key: key}
 	tail, found, err := b.get(key, h)
 	if err != nil || !found {
 		return nil, err
 	}
-	h.tail = tail
-	return h, nil
+	if h.tail = tail; b.locked && bytes.Equal(key, b.key(headRow)) {
+		err = b.admitPastClaim()
+	}
+	return h, err
 }
 
 // parseHead is loadHead for a cursor's row.

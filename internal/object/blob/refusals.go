@@ -17,6 +17,7 @@ var (
 	errSnapshots     = refuse("SnapshotsPresent")
 	errTooFragmented = refuse("BlobTooFragmented")
 	errChanged       = refuse(Changed)
+	errClaimed       = refuse(Claimed)
 	errUploadLost    = refuse("UploadExpired")
 
 	errCurrentVersion = refuse("OperationNotAllowedOnRootBlob")
@@ -54,8 +55,11 @@ var (
 
 func refuse(code string) error { return &partition.Refusal{Code: code} }
 
-// Changed is the refusal of a command whose premise no longer holds.
-const Changed = "BlobChanged"
+// Two refusals are owed to another writer, and pass.
+const (
+	Changed = "BlobChanged"    // The command's premise no longer holds.
+	Claimed = "BlobBeingMoved" // Another request has a claim on the blob.
+)
 
 // Two refusals have a detail, which belongs in a header of the response.
 const (

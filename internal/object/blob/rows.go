@@ -16,6 +16,7 @@ const (
 	versionRow  = 'b'
 	headRow     = 'c'
 	stageRow    = 'd'
+	claimRow    = 'e'
 	segmentRow  = 'p'
 	blockRow    = 's'
 	uploadRow   = 'u'
@@ -79,6 +80,7 @@ type rows struct {
 	boundary []byte
 	body     []byte // Of the request.
 	now      Ticks
+	locked   bool
 	written  int // Bytes, as charged.
 	layouts  int // How many have been made.
 
@@ -89,7 +91,7 @@ type rows struct {
 // lock excludes other writers of the blob.
 func (b *rows) lock() {
 	b.tx.Lock(b.boundary)
-	b.now = TicksOf(b.tx.Now())
+	b.now, b.locked = TicksOf(b.tx.Now()), true
 }
 
 // key names a row by its kind and by numbers, which sort in numeric order.

@@ -1,0 +1,79 @@
+package datalake
+
+import (
+	"cmp"
+	"crypto/rand"
+	"time"
+
+	"strake/internal/frontend/httpd"
+	"strake/internal/frontend/rest"
+	"strake/internal/object/blob"
+	"strake/internal/rpc"
+)
+
+// renewalInterval leaves a claim nearly all of its life for the next batch of a walk.
+const renewalInterval = time.Second
+
+// claim keeps others from writing, renaming or deleting a path that a request is taking away.
+// A directory's does not cover what lies beneath it.
+type claim struct {
+	*call
+	on      blob.Ref
+	id      string
+	renewed time.Time
+	ended   bool // By a delete, or for this request alone by a continuation.
+}
+
+// withClaim calls work while it has a claim on path. The ID is empty unless an earlier request had it.
+func (c *call) withClaim(path blob.Ref, id string, work func(*claim) error) error {
+	id = cmp.Or(id, rand.Text())
+	k := &claim{call: c, on: path.Claiming(id), id: id}
+	err := k.renew()
+	if rest.CodeOf(err) != "" {
+		return err
+	}
+	defer k.release()
+	if err != nil {
+		return err
+	}
+	return work(k)
+}
+
+func (k *claim) renew() error {
+	if time.Since(k.renewed) < renewalInterval {
+		return nil
+	}
+	k.renewed = time.Now()
+	err := k.on.Claim(k.r.Context())
+	if err != nil && rest.CodeOf(err) == "" && !rpc.NotApplied(err) { // Even if it was taken, it changes nothing.
+		return rpc.Errorf(rpc.Unavailable, "claiming a path: %v", err)
+	}
+	return err
+}
+
+// release does not delay the answer. If it fails, the claim lapses.
+func (k *claim) release() {
+	if !k.ended {
+		path, ctx := k.on, k.r.FreshContext()
+		go func() {
+			defer httpd.ContainPanic(new(error))
+			_ = path.Release(ctx)
+		}()
+	}
+}
+
+// deleteClaimed fails if anybody has written or deleted the blob since it was claimed.
+func (k *claim) deleteClaimed(leaseID string) error {
+	err := k.afresh(k.on).Delete(k.r.Context(), &blob.Deletion{Conditions: blob.Conditions{LeaseID: leaseID}})
+	k.ended = err == nil
+	return k.progress.note(err)
+}
+
+// unmark deletes a directory's blob, if it has one, but never a file that has taken its name.
+func (k *claim) unmark(leaseID string) error {
+	status, err := k.on.Stat(k.r.Context(), 0, blob.Conditions{})
+	if err != nil || kindOf(&status.Properties) != directory {
+		return unlessMissing(err)
+	}
+	return k.deleteClaimed(leaseID)
+}

@@ -1,0 +1,109 @@
+package datalake
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/object/blob"
+)
+
+// This file keeps a name from becoming both a file and a directory. The directories above a new path get
+// their blobs first, and no write replaces a blob that it has not seen, so a name's own row decides who has it.
+// But a directory may be deleted before its new child arrives. So whoever adds a name also looks
+// again afterwards: of two that clash, at least one sees the other, and withdraws.
+
+// errRaced says that a name was taken after it had been looked up.
+var errRaced = rest.Fail(blob.Changed, "")
+
+// again repeats an attempt that another writer has overtaken before it could change anything.
+func again(attempt func() error) (err error) {
+	const maxAttempts = 4
+	for range maxAttempts {
+		if err = attempt(); rest.CodeOf(err) != blob.Changed {
+			break
+		}
+	}
+	return err
+}
+
+// hasBlob reports whether a write to the path replaces a blob, and so adds no name.
+func (f *found) hasBlob() bool { return f.kind != absent && !f.implicit }
+
+// unmarkedParents returns the directories above path that have no blob, from the top down. None may be a file.
+func unmarkedParents(ctx context.Context, path blob.Ref) ([]blob.Ref, error) {
+	if strings.Count(path.Name, "/") >= maxDepth {
+		return nil, rest.Fail("OutOfRangeInput", "The path has too many segments.")
+	}
+	var parents []blob.Ref
+	for parent, more := parentOf(path); more; parent, more = parentOf(parent) {
+		parents = append(parents, parent)
+	}
+	slices.Reverse(parents)
+	var marked sync.Map
+	err := inParallel(parents, func(parent blob.Ref) error {
+		err := checkMark(ctx, parent)
+		marked.Store(parent.Name, err == nil)
+		return unlessMissing(err)
+	})
+	return slices.DeleteFunc(parents, func(parent blob.Ref) bool { is, _ := marked.Load(parent.Name); return is == true }), err
+}
+
+// checkMark fails unless the path has a directory's blob.
+func checkMark(ctx context.Context, path blob.Ref) error {
+	status, err := path.Stat(ctx, 0, blob.Conditions{})
+	if err == nil && kindOf(&status.Properties) == file {
+		return errConflict
+	}
+	return err
+}
+
+// mark makes a directory's blob. It never replaces another, which could be a file.
+func mark(ctx context.Context, path blob.Ref, attributes blob.Attributes, k blob.Conditions) (blob.Receipt, error) {
+	k.CreateOnly = true
+	return path.Put(ctx, &blob.Creation{Conditions: k, Attributes: attributes, Type: blob.BlockBlob})
+}
+
+// addition is a blob that a request has made where there was none.
+type addition struct {
+	path     blob.Ref
+	modified blob.Ticks
+}
+
+// markParents also has directories outlive what is in them.
+func markParents(ctx context.Context, parents []blob.Ref) (added []addition, err error) {
+	for _, parent := range parents {
+		receipt, err := mark(ctx, parent, attributesOf(blob.Headers{}, bareMark), blob.Conditions{})
+		if err == nil {
+			added = append(added, addition{parent, receipt.Modified})
+		} else if isTaken(err) || rest.CodeOf(err) == blob.Claimed {
+			err = unlessMissing(checkMark(ctx, parent))
+		}
+		if err != nil {
+			return added, err
+		}
+	}
+	return added, nil
+}
+
+// confirm looks again at what lies above and beneath the request's path, which it has just added.
+// If that clashes it deletes the path, and any marks that it has made beneath a file.
+func (c *call) confirm(is kind, receipt blob.Receipt, marks []addition) error {
+	ctx := c.r.Context()
+	_, err := unmarkedParents(ctx, c.path)
+	if err == nil && is == file {
+		var beneath found
+		if beneath, err = lookBeneath(ctx, c.path); beneath.kind != absent {
+			err, marks = errConflict, nil
+		}
+	}
+	if err != errConflict {
+		return err
+	}
+	for _, a := range slices.Backward(append(marks, addition{c.path, receipt.Modified})) {
+		_ = a.path.Delete(ctx, &blob.Deletion{Conditions: blob.Conditions{IfMatch: string(a.modified.AppendETag(nil))}})
+	}
+	return err
+}

@@ -1,0 +1,102 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/wait"
+)
+
+const (
+	// claimLife is longer than that of any write of the claimant's, so that none comes after it.
+	claimLife = partition.MaxLife + time.Second
+
+	// A writer that meets a claim tries again after pauses that double from the first to the last.
+	firstClaimPause, lastClaimPause = 2 * time.Millisecond, 512 * time.Millisecond
+)
+
+// A claim keeps a blob as it is while a request of several commands moves it. Only writers see it.
+// It lapses in case its front-end has died. No clock is trusted with more than that: whoever writes
+// past a claim removes it, and the claimant's own delete is then refused.
+type claim struct {
+	id    string
+	since Ticks
+}
+
+func (k *claim) code(c *codec) {
+	text(c, &k.id)
+	number(c, &k.since)
+}
+
+func (b *rows) loadClaim() (k claim, live bool, err error) {
+	_, found, err := b.get(b.key(claimRow), &k)
+	return k, found && b.now.Time().Sub(k.since.Time()) < claimLife, err
+}
+
+// admitPastClaim decides whether a blob that exists may be written.
+func (b *rows) admitPastClaim() error {
+	switch held, live, err := b.loadClaim(); {
+	case err != nil:
+		return err
+	case b.claimID != "" && b.claimID != held.id:
+		return errChanged
+	case b.claimID == "" && live:
+		return errClaimed
+	case held.id != "":
+		b.delete(b.key(claimRow))
+	}
+	return nil
+}
+
+// Claiming returns a Ref for the claim with a random ID. A write by it ends the claim, and is
+// refused with Changed if that has been lost.
+func (r Ref) Claiming(id string) Ref {
+	r.claimID = id
+	return r
+}
+
+// Claim takes or renews the Ref's claim. The blob need not exist, and may still be created.
+func (r Ref) Claim(ctx context.Context) error {
+	return r.call(ctx, claimCommand, &none{}, nil, &none{})
+}
+
+// A claim counts among the deletes, since deleting a directory begins with one.
+var claimCommand = define(partition.Command{Op: 0x6a, Name: "blob.claim", Effect: partition.Deletes},
+	func(b *rows, _ *none) (none, error) {
+		b.lock()
+		held, live, err := b.loadClaim()
+		if live && held.id != b.claimID {
+			return none{}, errClaimed
+		}
+		b.put(b.key(claimRow), &claim{b.claimID, b.now}, nil, claimLife)
+		return none{}, err
+	})
+
+// Release ends the Ref's claim, if it still has it.
+func (r Ref) Release(ctx context.Context) error {
+	return r.call(ctx, releaseCommand, &none{}, nil, &none{})
+}
+
+var releaseCommand = define(partition.Command{Op: 0x6b, Name: "blob.release", Effect: partition.Deletes},
+	func(b *rows, _ *none) (none, error) {
+		b.lock()
+		held, _, err := b.loadClaim()
+		if held.id == b.claimID {
+			b.delete(b.key(claimRow))
+		}
+		return none{}, err
+	})
+
+// awaitingClaims sends a command again while it meets a claim. Most last for milliseconds, and an
+// SDK that got 503 would wait for many seconds.
+func awaitingClaims(ctx context.Context, send func() ([]byte, error)) ([]byte, error) {
+	for pause := firstClaimPause; ; pause *= 2 {
+		reply, err := send()
+		refusal, refused := errors.AsType[*partition.Refusal](err)
+		if !refused || refusal.Code != Claimed || pause > lastClaimPause || wait.Sleep(ctx, pause) != nil {
+			return reply, err
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package blob
+
+import (
+	"context"
+
+	"strake/internal/partition"
+)
+
+// Movable is all that a rename takes with it. Its pieces are the blob's, and then those of its uncommitted blocks.
+type Movable struct {
+	Content
+	committed int // How many of the pieces.
+}
+
+func (m *Movable) code(c *codec) {
+	m.Content.code(c)
+	number(c, &m.committed)
+}
+
+// Movable locates the blob, or returns the refusal that deleting it alone would get.
+func (r Ref) Movable(ctx context.Context, k Conditions) (*Movable, error) {
+	m := new(Movable)
+	return m, r.call(ctx, movableCommand, &k, nil, m)
+}
+
+var movableCommand = define(partition.Command{Op: 0x6c, Name: "blob.movable", Effect: partition.Reads, Bulk: true}, movable)
+
+func movable(b *rows, k *Conditions) (m Movable, err error) {
+	h, err := b.deletable(k)
+	if err != nil {
+		return m, err
+	}
+	if m.Pieces, err = b.pieces(&h.layout, 0, h.Size); err != nil {
+		return m, err
+	}
+	m.Status, m.Pieces = Status{h.Properties, b.now}, withoutCleared(m.Pieces)
+	m.committed = len(m.Pieces)
+	if m.Pieces, err = b.appendStaged(m.Pieces); err != nil {
+		return m, err
+	}
+	m.Extents = b.tx.Locate(spansOf(m.Pieces))
+	return m, nil
+}
+
+// appendStaged appends the pieces of all uncommitted blocks.
+func (b *rows) appendStaged(pieces []Piece) ([]Piece, error) {
+	s, err := b.stage()
+	if err != nil || s.blocks == 0 {
+		return pieces, err
+	}
+	staged, err := b.stagedBlocks(s)
+	for _, k := range staged {
+		if pieces = append(pieces, k...); len(pieces) > maxPieces {
+			return nil, errTooFragmented
+		}
+	}
+	return pieces, err
+}
+
+// Receive is Copy for a blob that is being moved here.
+func (r Ref) Receive(ctx context.Context, m *Movable, k Conditions) (Receipt, error) {
+	return r.write(ctx, copyCommand, &copyArgs{k, m.Properties, m.Pieces[:m.committed], m.Pieces[m.committed:]}, nil)
+}
+
+// restage makes blocks the only uncommitted ones of a blob whose stage has just been dropped.
+func (b *rows) restage(blocks []block) {
+	if len(blocks) == 0 {
+		return
+	}
+	s := stage{id: b.now, modified: b.now, blocks: len(blocks), idBytes: len(blocks[0][0].blockID)}
+	for _, k := range blocks {
+		b.put(b.blockKey(s, k[0].blockID), &none{}, k, 0)
+	}
+	b.put(b.key(stageRow), &s, nil, stageLife)
+}

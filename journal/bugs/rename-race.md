@@ -1,0 +1,38 @@
+# rename-race: a rename did not exclude other requests, and a name could become both a file and a directory
+
+## How it showed
+
+With no fault, and two clients. Two renames of one file both got 201. A delete got 202, and the file lived on under its new name. Tags that got 204 were lost, and so were appends that had not been flushed.
+One client created the file `x` and another `x/y`, and both succeeded.
+
+## Cause
+
+A rename read its source, copied it, and deleted it if its ETag was the same or it had gone. Tags, tiers and unflushed appends leave the ETag alone. A create checked its parents, wrote, and marked them afterwards.
+
+## Fix
+
+A rename first claims its source, by a row beside the blob's head that every writer looks at. Others wait for up to a second, and then get 503. The final delete needs the claim, which lapses after 10 s and is removed by
+whoever then writes, so no clock decides whether a rename succeeded. The copy takes the uncommitted blocks along. A directory's rename or recursive delete claims the directory too, and renews that as it goes.
+
+A create marks its parents first, and no write replaces a blob that it has not seen, so the row of a name decides what it is. Since a directory can be deleted before its new child arrives,
+whoever adds a name looks above and beneath it again afterwards, and withdraws with 500 if they clash. A merge of directories stops where a file meets a directory.
+
+## Tests
+
+`race_test.go` in `internal/frontend/datalake` holds one request up ahead of each of its commands in turn, and makes the other meanwhile.
+
+## Cost
+
+- A rename takes three writes for each blob, not two. Every write to a blob that exists reads one more row.
+- A Data Lake create reads every directory above it twice, and lists beneath a new file. It fails if it cannot mark a parent.
+- If a front-end dies during a rename, the sources that it had claimed cannot be written for up to 10 s. Of two recursive deletes of one directory, the second gets 503 until the first has ended.
+- Blobs have a new kind of row, and three new commands.
+
+## Tried and failed
+
+We thought of having the loser of two renames remove its copy. That can lose the file if both have one destination, and cannot bring back a file that the copy replaced.
+
+## Left
+
+A directory's rename does not mark the directories within it that have no blob, as those made by the Blob API have not. A file that is created under such a name at the destination, during the rename, is not noticed,
+and the name is then both. Nothing is lost. Marking them would refuse to move a source in which the Blob API has made a name both already. `TestNoFileTakesTheNameOfADirectoryThatARenameIsBringing` shows it.
