@@ -11,8 +11,8 @@ spans any number of ranges, which split and move meanwhile. This was settled by 
 | Leave a marker for each deleted name in each range | Markers can never be dropped, since a cache may be of any age. |
 
 **Chosen: a generation in the keys, and one floor in each range** for each account and service. A request carries the
-version of the catalog at which its front-end saw the name. A delete marks the entry, raises the floor and discards the
-rows in each range that the name overlaps, and removes the entry. A request on a cached name is one command, and the cache
+version of the catalog at which its front-end saw the name. A delete closes the entry, raises the floor in each range that
+the name overlaps, commits, and discards the rows. A request on a cached name is one command, and the cache
 never expires.
 
 The price is that the floor is shared. Deleting one table makes each front-end look up, once, every other table that it
@@ -20,17 +20,22 @@ uses in the same ranges.
 
 ## What makes it linearizable
 
-Between the mark and the last floor, old caches can still read and write. So the delete takes effect at the *removal* of the
-entry, and nobody may be told "gone" before that. Whoever meets a marked entry (a look-up, a create, a listing, another
-delete) finishes the delete and asks again. That is also how a delete survives its front-end. For one that nobody asks
-about, each front-end checks one account every 15 s. A row's expiry could not do this, since it runs inside one range.
+Between the closing and the last floor, old caches can still read and write. So nothing is decided until then: the delete takes
+effect at the *commit*, which only its own request sends, and which checks its conditions again. A delete that cannot reach every
+range within 5 s is answered 503, and has changed nothing. It visits 64 ranges at a time.
+
+A request that the floor turns away finds the closure, and waits. It calls the closure off if the delete has given up, or after 6 s.
+That is a write to the same row as the commit, so one of them wins, and no clock decides which. While nobody has called it off,
+the next attempt goes on from where the last one stopped. The first design had no way back from its mark, and [lost writes](bugs/delete-after-500.md).
+
+The commit frees the name, and leaves a marked entry in a row of its own. The delete then discards the rows. In case it is
+interrupted, each front-end looks at one account every 15 s. A row's expiry could not do this, since it runs inside one range.
 
 Three details each have a test in `internal/object/catalog`:
 
-- A delete that fails after its mark is an unknown outcome, never a 503. A request that fails while finishing *another's*
-  delete has not been applied, even if the step that failed was a write.
-- A slow deleter may wake after the name has been made again. Its discards name the old generation's keys, and its removal checks the generation.
-- The delete is interrupted before and after each of its steps, a range is split, and no cache may then reach a row.
+- A request that fails while calling off or finishing *another's* delete has not been applied, even if the step that failed was a write.
+- A slow deleter may wake after the name has been made again. Its commit names its closure, and its discards the old generation's keys.
+- The delete is interrupted before and after each of its steps. Either no cache can then reach a row, or no row is lost.
 
 ## Queues and accounts
 

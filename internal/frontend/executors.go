@@ -31,6 +31,16 @@ func (e withinQuota) Execute(ctx context.Context, command *partition.Command, re
 	return e.Executor.Execute(ctx, command, request)
 }
 
+// mapped keeps partition.Boundaries working for an executor that wraps another.
+type mapped struct {
+	partition.Executor
+	inner partition.Executor
+}
+
+func (e mapped) Boundaries(within keys.Interval) [][]byte {
+	return partition.Boundaries(e.inner, within)
+}
+
 // readsNeverApply turns a read's unknown outcome into "not applied", which is always true of a
 // read. The client then gets a 503, which it may retry, and not a 500.
 type readsNeverApply struct{ partition.Executor }

@@ -2,10 +2,12 @@ package partition
 
 import (
 	"context"
+
+	"strake/internal/partition/keys"
 )
 
 // Op identifies a command on the wire: 0x0x this layer's own, 0x1x catalog and accounts, 0x2x tables,
-// 0x3x queues, 0x40 to 0x7f blobs, 0x8x ingestion.
+// 0x3x queues, 0x40 to 0x7f blobs, 0x8x ingestion, 0x9x more of the catalog.
 type Op uint8
 
 // Effect says what a command may do to the rows.
@@ -91,6 +93,15 @@ type Executor interface {
 	// A write that has not taken its place in a log when Execute returns never will.
 	// One that is made for a Caller also ends with that caller's life.
 	Execute(ctx context.Context, command *Command, request Request) ([]byte, error)
+}
+
+// Boundaries returns where ranges start inside an interval, in order, if the executor has a method
+// of this name. The answer may be out of date, so it serves only to divide work.
+func Boundaries(executor Executor, within keys.Interval) [][]byte {
+	if mapped, ok := executor.(interface{ Boundaries(keys.Interval) [][]byte }); ok {
+		return mapped.Boundaries(within)
+	}
+	return nil
 }
 
 // Application is what the layer above gives a server to run.

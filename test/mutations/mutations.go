@@ -121,7 +121,7 @@ var mutations = []mutation{
 	{12, "a new owner forgets the floors",
 		one("partition/server/formats.go", "range part.Floors {", "range floors(nil) {")},
 	{12, "a delete reaches only the first range",
-		one("object/catalog/catalog.go", "left.Start = end", "left.Start = end[:0]")},
+		one("object/catalog/floors.go", "left.Start = end", "left.Start = end[:0]")},
 
 	{13, "a server takes any number of requests",
 		one("partition/scheduler/scheduler.go", "pool.TryAcquire(t.work); err != nil {", "pool.TryAcquire(t.work); err != nil && t.work.Cost > maxPoolBytes {")},

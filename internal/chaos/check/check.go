@@ -90,7 +90,7 @@ func All(h *history.History, options Options) []Verdict {
 		each("pages", "writes to a page blob are whole and linearizable", linearizable, history.Pages),
 		each("appends", "an append lands once, where it was told", appends, history.Appends),
 		each("messages", "delivered, hidden, back unless deleted, gone if deleted", messages, history.Queues),
-		each("names", "a deleted table, container or queue is gone, and a new one empty", names, history.Names),
+		each("names", "a deleted table, container or queue is gone, and a new one empty", names(options), history.Names),
 		each("listings", "paged scans and listings miss and repeat nothing", listings, history.Listings),
 		each("outcomes", "503 and 4xx are not applied, and 500 at most once", outcomes),
 		each("life", "a write that was given up on does not come back", lives(options), lifeFamilies...),

@@ -148,6 +148,13 @@ func (s *story) tellQueue() {
 	s.add("final", final(receive()))
 }
 
+// failDeleteOfName has the name's delete be sent at that time and get a 500, and yet take effect later.
+func (s *story) failDeleteOfName(at time.Duration) {
+	op := s.op("names delete")
+	*op = answered(*op, 500, "OperationTimedOut")
+	op.Call, op.Return = at, at+second/10
+}
+
 func (s *story) tellNamesAndListings() {
 	page := func(after string, last bool, items ...Item) Op {
 		return Op{Verb: history.Read, Page: &history.Page{After: after, Began: s.now + second, Last: last}, Items: items}
@@ -223,6 +230,9 @@ func TestHonestHistoriesPass(t *testing.T) {
 		"a write that was hung up on comes a moment late": func(s *story) {
 			s.bringBack(func(op *Op) { op.Status, op.HungUp, op.Return = 0, true, op.Call+second })
 		},
+		"a delete of unknown outcome may have taken a write that it overlaps": func(s *story) {
+			s.failDeleteOfName(s.op("names put").Call)
+		},
 		"a delete of unknown outcome may have taken the message": func(s *story) {
 			*s.op("queues delete") = answered(*s.op("queues delete"), 500, "InternalError")
 		},
@@ -247,64 +257,68 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 	}
 	// Each name begins with the check that must fail.
 	for name, doctor := range map[string]func(*story){
-		"rows: a stale read":                   shows("rows get", version("a", 1)),
-		"rows: a lost update":                  shows("rows late update"),
-		"rows: half a batch":                   shows("rows page", version("a", 5), Item{Key: "b"}),
-		"rows: a 412 that was never true":      gets("rows unseen", 503, "ServerBusy"),
-		"rows: a timeout that applies twice":   shows("rows final", version("a", 11), version("b", 7)),
-		"rows: a 404 of a row that is there":   gets("rows late update", 404, "ResourceNotFound"),
-		"blobs: back after its delete":         shows("blobs final", version("", 1)),
-		"leases: two holders":                  shows("leases rival"),
-		"leases: a write by another":           func(s *story) { s.op("leases write").Steps[0].Expect = 21 },
-		"copies: gone with its source":         gets("copies final", 404, "BlobNotFound"),
-		"read-back: an old value":              shows("rows final", version("a", 11), version("b", 6)),
-		"read-back: no value":                  gets("copies final", 404, "BlobNotFound"),
-		"read-back: no table":                  gets("rows final", 404, "TableNotFound"),
-		"read-back: no answer":                 gets("rows final", 503, "ServerBusy"),
-		"outcomes: a 503 that was applied":     shows("rows page", version("a", 4)),
-		"outcomes: a 412 that was applied":     shows("rows page", version("a", 3)),
-		"outcomes: garbled bytes":              shows("blobs get", Item{Value: history.Garbled}),
-		"outcomes: another object's bytes":     shows("blobs get", version("", 9)),
-		"outcomes: a message enqueued twice":   shows("queues final", Item{Key: "other", Value: 1, Dequeues: 1}),
-		"life: back after its 500":             func(s *story) { s.bringBack(func(*Op) {}) },
-		"life: back after a hang-up":           func(s *story) { s.bringBack(func(op *Op) { op.Status, op.HungUp = 0, true }) },
-		"life: back after ten seconds":         func(s *story) { s.bringBack(func(op *Op) { op.Status, op.Call, op.Sent = 0, 1, 1 }) },
-		"life: appended after a later block":   func(s *story) { s.op("appends final").Items[1].Offset = 30 },
-		"versions: two ETags for one write":    func(s *story) { s.op("rows get").Items[0].ETag = "other" },
-		"versions: one ETag for two writes":    func(s *story) { s.op("rows insert").Items[0].ETag = version("a", 2).ETag },
-		"versions: time goes back":             func(s *story) { s.op("rows insert").Items[0].Stamp = 3 },
-		"versions: time stands still":          func(s *story) { s.op("rows insert").Items[0].Stamp = 2 },
-		"pages: back after a clear":            shows("pages final", version("1", 3)),
-		"appends: at another offset":           shows("appends third", Item{Value: 3, Offset: 10}),
-		"appends: twice":                       func(s *story) { op := s.op("appends final"); op.Items = append(op.Items, Item{Value: 2, Offset: 30}) },
-		"appends: a stale read":                shows("appends read", Item{Value: 1}),
-		"appends: rewritten":                   shows("appends read", Item{Value: 2}),
-		"messages: never delivered":            func(s *story) { s.op("queues put").Steps[0].Put = 2 },
-		"messages: not hidden":                 func(s *story) { s.op("queues first").Hide = time.Minute; gets("queues prolong", 503, "ServerBusy")(s) },
-		"messages: an update is forgotten":     func(s *story) { s.op("queues prolong").Hide = time.Minute },
-		"messages: an update is refused":       gets("queues prolong", 400, "PopReceiptMismatch"),
-		"messages: a receive is forgotten":     shows("queues second", Item{Key: "id", Value: 1, Dequeues: 1}),
-		"messages: hidden for too long":        func(s *story) { op := s.op("queues hidden"); op.Call, op.Return = op.Call+6*second, op.Return+6*second },
-		"messages: not back":                   gets("queues delete", 503, "ServerBusy"),
-		"messages: back after its delete":      shows("queues final", Item{Key: "id", Value: 1, Dequeues: 3}),
-		"messages: a good receipt is refused":  gets("queues delete", 404, "MessageNotFound"),
-		"names: written to after its delete":   shows("names gone"),
-		"names: the old contents are back":     shows("names empty", Item{Value: 1}),
-		"names: not there after its creation":  gets("names empty", 404, "TableNotFound"),
-		"names: a write is missing":            shows("names full"),
-		"listings: a key is missing":           shows("listings first page", version("b", 2)),
-		"listings: the end is missing":         shows("listings last page"),
-		"listings: a key is repeated":          shows("listings last page", version("b", 2), version("c", 3)),
-		"listings: a deleted key":              shows("listings last page", version("c", 3), version("d", 4)),
-		"answers: an undeserved refusal":       gets("rows late update", 403, "AuthenticationFailed"),
-		"answers: no Retry-After":              func(s *story) { s.op("rows busy").RetryAfter = false },
-		"answers: a success that's unreadable": func(s *story) { s.op("rows timeout").Status = 200 },
-		"answer-time: late":                    func(s *story) { s.op("rows page").Return += 10 * second },
-		"gap: long":                            func(s *story) { s.op("rows final").Due = second },
-		"gap: endless":                         gets("rows get", 503, "ServerBusy"),
-		"range-map: a hole":                    func(s *story) { s.Maps[0].Ranges[1].Start = "n" },
-		"range-map: no end":                    func(s *story) { s.Maps[0].Ranges = s.Maps[0].Ranges[:1] },
-		"range-map: two owners":                func(s *story) { s.Maps[1].Ranges[0].Owner = "n3" },
+		"rows: a stale read":                  shows("rows get", version("a", 1)),
+		"rows: a lost update":                 shows("rows late update"),
+		"rows: half a batch":                  shows("rows page", version("a", 5), Item{Key: "b"}),
+		"rows: a 412 that was never true":     gets("rows unseen", 503, "ServerBusy"),
+		"rows: a timeout that applies twice":  shows("rows final", version("a", 11), version("b", 7)),
+		"rows: a 404 of a row that is there":  gets("rows late update", 404, "ResourceNotFound"),
+		"blobs: back after its delete":        shows("blobs final", version("", 1)),
+		"leases: two holders":                 shows("leases rival"),
+		"leases: a write by another":          func(s *story) { s.op("leases write").Steps[0].Expect = 21 },
+		"copies: gone with its source":        gets("copies final", 404, "BlobNotFound"),
+		"read-back: an old value":             shows("rows final", version("a", 11), version("b", 6)),
+		"read-back: no value":                 gets("copies final", 404, "BlobNotFound"),
+		"read-back: no table":                 gets("rows final", 404, "TableNotFound"),
+		"read-back: no answer":                gets("rows final", 503, "ServerBusy"),
+		"outcomes: a 503 that was applied":    shows("rows page", version("a", 4)),
+		"outcomes: a 412 that was applied":    shows("rows page", version("a", 3)),
+		"outcomes: garbled bytes":             shows("blobs get", Item{Value: history.Garbled}),
+		"outcomes: another object's bytes":    shows("blobs get", version("", 9)),
+		"outcomes: a message enqueued twice":  shows("queues final", Item{Key: "other", Value: 1, Dequeues: 1}),
+		"life: back after its 500":            func(s *story) { s.bringBack(func(*Op) {}) },
+		"life: back after a hang-up":          func(s *story) { s.bringBack(func(op *Op) { op.Status, op.HungUp = 0, true }) },
+		"life: back after ten seconds":        func(s *story) { s.bringBack(func(op *Op) { op.Status, op.Call, op.Sent = 0, 1, 1 }) },
+		"life: appended after a later block":  func(s *story) { s.op("appends final").Items[1].Offset = 30 },
+		"versions: two ETags for one write":   func(s *story) { s.op("rows get").Items[0].ETag = "other" },
+		"versions: one ETag for two writes":   func(s *story) { s.op("rows insert").Items[0].ETag = version("a", 2).ETag },
+		"versions: time goes back":            func(s *story) { s.op("rows insert").Items[0].Stamp = 3 },
+		"versions: time stands still":         func(s *story) { s.op("rows insert").Items[0].Stamp = 2 },
+		"pages: back after a clear":           shows("pages final", version("1", 3)),
+		"appends: at another offset":          shows("appends third", Item{Value: 3, Offset: 10}),
+		"appends: twice":                      func(s *story) { op := s.op("appends final"); op.Items = append(op.Items, Item{Value: 2, Offset: 30}) },
+		"appends: a stale read":               shows("appends read", Item{Value: 1}),
+		"appends: rewritten":                  shows("appends read", Item{Value: 2}),
+		"messages: never delivered":           func(s *story) { s.op("queues put").Steps[0].Put = 2 },
+		"messages: not hidden":                func(s *story) { s.op("queues first").Hide = time.Minute; gets("queues prolong", 503, "ServerBusy")(s) },
+		"messages: an update is forgotten":    func(s *story) { s.op("queues prolong").Hide = time.Minute },
+		"messages: an update is refused":      gets("queues prolong", 400, "PopReceiptMismatch"),
+		"messages: a receive is forgotten":    shows("queues second", Item{Key: "id", Value: 1, Dequeues: 1}),
+		"messages: hidden for too long":       func(s *story) { op := s.op("queues hidden"); op.Call, op.Return = op.Call+6*second, op.Return+6*second },
+		"messages: not back":                  gets("queues delete", 503, "ServerBusy"),
+		"messages: back after its delete":     shows("queues final", Item{Key: "id", Value: 1, Dequeues: 3}),
+		"messages: a good receipt is refused": gets("queues delete", 404, "MessageNotFound"),
+		"names: written to after its delete":  shows("names gone"),
+		"names: the old contents are back":    shows("names empty", Item{Value: 1}),
+		"names: not there after its creation": gets("names empty", 404, "TableNotFound"),
+		"names: a delete took a write that followed its 500": func(s *story) {
+			s.failDeleteOfName(s.op("names put").Call - second/2)
+		},
+		"names: two deletes of one name succeed": func(s *story) { s.Ops = append(s.Ops, *s.op("names delete")) },
+		"names: a write is missing":              shows("names full"),
+		"listings: a key is missing":             shows("listings first page", version("b", 2)),
+		"listings: the end is missing":           shows("listings last page"),
+		"listings: a key is repeated":            shows("listings last page", version("b", 2), version("c", 3)),
+		"listings: a deleted key":                shows("listings last page", version("c", 3), version("d", 4)),
+		"answers: an undeserved refusal":         gets("rows late update", 403, "AuthenticationFailed"),
+		"answers: no Retry-After":                func(s *story) { s.op("rows busy").RetryAfter = false },
+		"answers: a success that's unreadable":   func(s *story) { s.op("rows timeout").Status = 200 },
+		"answer-time: late":                      func(s *story) { s.op("rows page").Return += 10 * second },
+		"gap: long":                              func(s *story) { s.op("rows final").Due = second },
+		"gap: endless":                           gets("rows get", 503, "ServerBusy"),
+		"range-map: a hole":                      func(s *story) { s.Maps[0].Ranges[1].Start = "n" },
+		"range-map: no end":                      func(s *story) { s.Maps[0].Ranges = s.Maps[0].Ranges[:1] },
+		"range-map: two owners":                  func(s *story) { s.Maps[1].Ranges[0].Owner = "n3" },
 	} {
 		s := honestStory()
 		doctor(s)

@@ -67,13 +67,33 @@ func (c *Catalog) Delete(ctx context.Context, account, name string) error {
 // Run runs a command made by EntryCommand, and returns the entry as the command
 // left it, and its reply. If the command set Deleting, the name is gone on return.
 func (c *Catalog) Run(ctx context.Context, account, name string, command *partition.Command, args []byte) (Entry, []byte, error) {
-	a, err := c.ask(ctx, account, name, command, args)
-	if err == nil && a.entry.Deleting {
-		if err := c.finishDelete(ctx, account, a); err != nil {
-			return Entry{}, nil, rpc.Errorf(rpc.Unknown, "%s is marked, and will yet be deleted: %v", name, err)
+	closing, cancel := context.WithTimeout(ctx, closeTime)
+	defer cancel()
+	var shut answer // The one whose closure this call has taken to the ranges.
+	a, err := c.ask(ctx, account, name, command, append(wire.AppendUint(nil, 0), args...))
+	for attempts := 1; err == nil && a.outcome == closed; attempts++ {
+		overtaken := attempts > 1 && a.entry.Generation != shut.entry.Generation
+		if shut = a; overtaken { // Another delete came first, so the name was missing for a moment.
+			err = &partition.Refusal{Code: c.service.NotFound}
+		} else if attempts == maxAttempts {
+			err = errChurn
+		} else if err = c.shutOut(closing, account, &shut); err == nil {
+			a, err = c.ask(ctx, account, name, command, append(wire.AppendUint(nil, shut.closure.version), args...))
 		}
 	}
-	return a.entry, a.reply, err
+	if err != nil {
+		if shut.outcome == closed {
+			_ = c.release(ctx, account, name, shut.closure, false) // It only spares others a wait.
+		}
+		return Entry{}, nil, err
+	}
+	if a.entry.Deleting {
+		c.forget(account, name)
+	}
+	if a.entry.Deleting && a.entry.Keep == 0 {
+		_ = c.finishDelete(ctx, account, a) // The name is gone, and ResumeDeletes frees what this does not.
+	}
+	return a.entry, a.reply, nil
 }
 
 // ask runs a command on one entry, after finishing any delete that is in its way.
@@ -86,7 +106,7 @@ func (c *Catalog) ask(ctx context.Context, account, name string, command *partit
 		}
 		a, err := parseAnswer(reply)
 		switch {
-		case err != nil, a.outcome == done:
+		case err != nil, a.outcome == done, a.outcome == closed:
 			return a, err
 		case a.outcome == missing:
 			c.forget(account, name)
@@ -102,37 +122,20 @@ func (c *Catalog) ask(ctx context.Context, account, name string, command *partit
 	return answer{}, errChurn
 }
 
-// finishDelete takes the steps that follow the marking of an entry. Each is
-// safe to repeat, at any later time. The ranges may split and merge meanwhile,
-// since their successors inherit the floor.
+// finishDelete discards the rows of a marked entry, and then the entry. That is safe to repeat, at any later time.
 func (c *Catalog) finishDelete(ctx context.Context, account string, a answer) error {
-	ctx = partition.WithCaller(ctx, nil) // The mark was the client's write. Its hanging up cannot take that back.
-	prefix := c.service.Prefix(account, a.entry.Name, a.entry.Generation)
-	args := wire.AppendBytes(wire.AppendUint(wire.AppendBytes(nil, c.service.Scope(account)), a.version), prefix)
-	args = wire.AppendBool(args, a.entry.Keep > 0)
-	for left := keys.Prefixed(prefix); len(left.Start) > 0 && !left.Empty(); {
-		end, err := c.executor.Execute(ctx, evict, partition.Request{Key: left.Start, Args: args})
-		if err != nil {
-			return err
-		}
-		left.Start = end
+	e := eviction{floor: partition.Guard{Scope: c.service.Scope(account), Version: a.version}, discard: true}
+	e.prefix = c.service.Prefix(account, a.entry.Name, a.entry.Generation)
+	if _, err := e.apply(ctx, c.executor, keys.Prefixed(e.prefix)); err != nil {
+		return err
 	}
-	c.forget(account, a.entry.Name)
-	_, err := c.executor.Execute(ctx, remove, partition.Request{
+	_, err := c.executor.Execute(partition.WithCaller(ctx, nil), remove, partition.Request{
 		Key: c.service.entryKey(account, a.entry.rowName()), Args: wire.AppendUint(nil, a.entry.markedAt),
 	})
 	return err
 }
 
-// Touch has the range of a key log a write that changes nothing, to show that it can.
-func Touch(ctx context.Context, executor partition.Executor, key []byte) error {
-	const scope, keep = "$touch", true // A floor of 0 admits every request.
-	args := wire.AppendBool(wire.AppendBytes(wire.AppendUint(wire.AppendBytes(nil, scope), 0), scope), keep)
-	_, err := executor.Execute(ctx, evict, partition.Request{Key: key, Args: args})
-	return err
-}
-
-// ResumeDeletes finishes the deletes in an account that were begun and then left.
+// ResumeDeletes discards the rows that deletes in an account have left behind.
 func (c *Catalog) ResumeDeletes(ctx context.Context, account string) error {
 	names, err := c.executor.Execute(ctx, listDeleted, partition.Request{Key: c.service.entryKey(account, "")})
 	for r := wire.NewReader(names); err == nil && r.Len() > 0; {

@@ -74,8 +74,13 @@ func failAt(store *objecttest.Store, n int, applied bool) {
 	}
 }
 
-// A delete is a mark, an eviction from each of four ranges, and a removal.
-const deleteSteps = 6
+// A delete is a closure, a floor in each of four ranges, and a commit. Four discards and a removal follow.
+const commitStep, deleteSteps = 6, 11
+
+// takesEffect reports whether a delete does so, if failAt interrupts it.
+func takesEffect(step int, applied bool) bool {
+	return step > commitStep || step == commitStep && applied
+}
 
 func TestOnceAnyoneIsToldATableIsGoneNoCacheReachesIt(t *testing.T) {
 	observers := map[string]func(*testing.T, *Catalog) (gone bool){
@@ -96,23 +101,26 @@ func TestOnceAnyoneIsToldATableIsGoneNoCacheReachesIt(t *testing.T) {
 	for name, observe := range observers {
 		for step := 1; step <= deleteSteps; step++ {
 			for _, applied := range []bool{false, true} {
-				if step == 1 && !applied {
-					continue // The delete never began.
+				if !takesEffect(step, applied) {
+					continue // See TestADeleteThatFailsDestroysNoLaterWrite.
 				}
 				t.Run(fmt.Sprintf("%s after step %d applied=%t", name, step, applied), func(t *testing.T) {
 					store, cached, prefix := spreadTable(t)
 					failAt(store, step, applied)
-					if err := New(Tables, store).Delete(t.Context(), "acct", "Rows"); rpc.CodeOf(err) != rpc.Unknown {
+					if err := New(Tables, store).Delete(t.Context(), "acct", "Rows"); (err == nil) != (step > commitStep) || err != nil && rpc.CodeOf(err) != rpc.Unknown {
 						t.Fatalf("an interrupted delete said %v", err)
 					}
 					store.Split(keys.AppendEscaped(prefix, "y"))
-					if !observe(t, New(Tables, store)) || store.Count(string(prefix)) != 0 {
-						t.Fatalf("the delete was not finished; %d rows are left", store.Count(string(prefix)))
+					if !observe(t, New(Tables, store)) {
+						t.Fatal("the table is still there")
 					}
 					for i, p := range partitions {
 						if got := use(t, cached[i], "Rows", p); got != "TableNotFound" {
 							t.Errorf("partition %s: %s", p, got)
 						}
+					}
+					if err := New(Tables, store).ResumeDeletes(t.Context(), "acct"); err != nil || store.Count(string(prefix)) != 0 {
+						t.Fatalf("%d rows are left: %v", store.Count(string(prefix)), err)
 					}
 				})
 			}
@@ -122,11 +130,19 @@ func TestOnceAnyoneIsToldATableIsGoneNoCacheReachesIt(t *testing.T) {
 
 func TestFailingToHelpIsNotAnUnknownOutcome(t *testing.T) {
 	store, _, _ := spreadTable(t)
-	failAt(store, 2, false)
+	failAt(store, commitStep+1, false)
 	_ = New(Tables, store).Delete(t.Context(), "acct", "Rows") // It is left marked.
+	failAt(store, 3, true)
+	if _, _, err := New(Tables, store).ListAll(t.Context(), "acct", "", "", 10); rpc.CodeOf(err) != rpc.Unavailable {
+		t.Errorf("failing to discard: %v", err)
+	}
+
+	store, _, _ = spreadTable(t)
+	failAt(store, 2, false)
+	_ = New(Tables, store).Delete(t.Context(), "acct", "Rows") // It is left closed.
 	failAt(store, 2, true)
-	if _, err := New(Tables, store).Create(t.Context(), "acct", Entry{Name: "Rows"}); rpc.CodeOf(err) != rpc.Unavailable {
-		t.Errorf("got %v", err)
+	if _, err := New(Tables, store).Refresh(t.Context(), "acct", "Rows"); rpc.CodeOf(err) != rpc.Unavailable {
+		t.Errorf("failing to call off: %v", err)
 	}
 }
 
@@ -153,14 +169,15 @@ func TestASlowDeleteLeavesTheNextTableAlone(t *testing.T) {
 		store.Intercept = func(_ *partition.Command, run func() ([]byte, error)) ([]byte, error) {
 			n++
 			if n == step {
+				_ = other.Delete(t.Context(), "acct", "Rows") // It overtakes the slow one, unless that has taken effect.
 				if _, err := other.Create(t.Context(), "acct", Entry{Name: "Rows"}); err != nil || use(t, other, "Rows", "a") != "false" {
 					t.Errorf("step %d: cannot use a new table: %v", step, err)
 				}
 			}
 			return run()
 		}
-		if err := New(Tables, store).Delete(t.Context(), "acct", "Rows"); err != nil {
-			t.Fatal(err)
+		if err := New(Tables, store).Delete(t.Context(), "acct", "Rows"); (err == nil) != (step > commitStep) {
+			t.Fatalf("step %d: %v", step, err)
 		}
 		if got := use(t, New(Tables, store), "Rows", "a"); got != "true" {
 			t.Errorf("step %d: the new table's row: %s", step, got)

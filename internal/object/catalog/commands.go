@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"strake/internal/object/access"
@@ -12,7 +13,7 @@ import (
 
 // Commands are the catalog's own. Those made by EntryCommand are their services' to list.
 func Commands() []*partition.Command {
-	return []*partition.Command{create, lookUp, list, listDeleted, mark, setAccess, evict, remove, restore, stage, publish}
+	return []*partition.Command{create, lookUp, list, listDeleted, mark, setAccess, evict, remove, restore, stage, publish, release}
 }
 
 var (
@@ -42,44 +43,54 @@ const (
 	missing outcome = 1
 	exists  outcome = 2 // So it cannot be created.
 	marked  outcome = 3 // Somebody else's delete must be finished first.
+	closed  outcome = 4 // The command would delete it, and must come again once its closure has shut caches out.
 )
 
 // answer is the reply of a command on one entry.
 type answer struct {
 	outcome outcome
 	version uint64
+	closure closure
 	entry   Entry
 	reply   []byte
 }
 
 func (a answer) encode(now time.Time) []byte {
 	b := wire.AppendInt(wire.AppendUint([]byte{byte(a.outcome)}, a.version), now.UnixNano())
-	return append(wire.AppendBytes(b, a.entry.append(nil)), a.reply...)
+	return append(wire.AppendBytes(a.closure.append(b), a.entry.append(nil)), a.reply...)
 }
 
 func parseAnswer(b []byte) (a answer, err error) {
 	r := wire.NewReader(b)
 	a.outcome, a.version = outcome(r.Byte()), r.Uint()
 	asOf := time.Unix(0, r.Int()).UTC()
+	a.closure = readClosure(&r)
 	a.entry, err = parseEntry(r.Bytes())
 	a.entry.AsOf, a.reply = asOf, r.Rest()
 	return a, err
 }
 
-// load reads the catalog's version and the entry at key.
+// readRow has read decode a row, if there is one.
+func readRow(tx partition.Tx, key []byte, read func(*wire.Reader)) error {
+	row, found, err := tx.Get(key)
+	if err != nil || !found {
+		return err
+	}
+	r := wire.NewReader(row.Value)
+	read(&r)
+	return r.Err()
+}
+
+// load reads the catalog's version, and the entry at key with its closure.
 func load(tx partition.Tx, key []byte) (a answer, err error) {
-	row, found, err := tx.Get(sibling(key, versionRow))
-	if err != nil {
+	if err := cmp.Or(
+		readRow(tx, sibling(key, versionRow), func(r *wire.Reader) { a.version = r.Uint() }),
+		readRow(tx, closureKey(key), func(r *wire.Reader) { a.closure = readClosure(r) }),
+	); err != nil {
 		return a, err
 	}
-	if found {
-		r := wire.NewReader(row.Value)
-		a.version = r.Uint()
-		if r.Err() != nil {
-			return a, r.Err()
-		}
-	}
-	if row, found, err = tx.Get(key); err != nil || !found {
+	row, found, err := tx.Get(key)
+	if err != nil || !found {
 		a.outcome = missing
 		return a, err
 	}
@@ -97,11 +108,12 @@ func (a *answer) raiseVersion(tx partition.Tx, key []byte) {
 	tx.Put(sibling(key, versionRow), partition.Row{Value: wire.AppendUint(nil, a.version)})
 }
 
-// mark begins a delete. The caller stores the entry.
+// mark stores the entry at key, a retained one's, as one whose rows are to be discarded.
 func (a *answer) mark(tx partition.Tx, key []byte) {
-	a.raiseVersion(tx, key)
-	a.entry.Deleting, a.entry.DeletedAt, a.entry.markedAt = true, tx.Now(), a.version
-	tx.Put(deletedKey(key), partition.Row{Value: []byte(a.entry.rowName())})
+	e := &a.entry
+	e.Deleting, e.Retained, e.Keep, e.DeletedAt, e.markedAt = true, true, 0, tx.Now(), a.version
+	tx.Put(key, partition.Row{Value: e.append(nil)})
+	tx.Put(deletedKey(key), partition.Row{Value: []byte(e.rowName())})
 }
 
 func runLookUp(tx partition.Tx, request partition.Request) ([]byte, error) {
@@ -132,6 +144,7 @@ func runCreate(tx partition.Tx, request partition.Request) ([]byte, error) {
 // EntryCommand makes a command for Catalog.Run. Change is called under the
 // entry's lock, and only if the entry exists. It may alter the entry's Modified,
 // Access and Properties, or set Deleting; unless it fails, the entry is stored.
+// A change that deletes is called at least twice, and only the last call counts.
 func EntryCommand(op partition.Op, name string, effect partition.Effect,
 	change func(tx partition.Tx, entry *Entry, args []byte) (reply []byte, err error)) *partition.Command {
 	run := func(tx partition.Tx, request partition.Request) ([]byte, error) {
@@ -140,44 +153,30 @@ func EntryCommand(op partition.Op, name string, effect partition.Effect,
 		if err != nil || a.outcome != done {
 			return a.encode(tx.Now()), err
 		}
-		if a.reply, err = change(tx, &a.entry, request.Args); err != nil {
+		r := wire.NewReader(request.Args)
+		shutOut := r.Uint()
+		switch a.reply, err = change(tx, &a.entry, r.Rest()); {
+		case err != nil:
 			return nil, err
+		case !a.entry.Deleting:
+			tx.Put(request.Key, partition.Row{Value: a.entry.append(nil)})
+		case shutOut != 0 && shutOut == a.closure.version:
+			a.commit(tx, request.Key)
+		default:
+			a.close(tx, request.Key)
 		}
-		if a.entry.Deleting {
-			a.mark(tx, request.Key)
-		}
-		tx.Put(request.Key, partition.Row{Value: a.entry.append(nil)})
 		return a.encode(tx.Now()), nil
 	}
 	return &partition.Command{Op: op, Name: name, Effect: effect, Run: run}
 }
 
-// runEvict shuts stale caches out of one range, and drops the range's share of a
-// deleted name unless that is to be kept. It replies with where the range ends.
-func runEvict(tx partition.Tx, request partition.Request) ([]byte, error) {
-	r := wire.NewReader(request.Args)
-	floor, prefix, keep := partition.Guard{Scope: r.Text(), Version: r.Uint()}, r.Bytes(), r.Bool()
-	if r.Err() != nil {
-		return nil, r.Err()
-	}
-	tx.Lock(prefix)
-	tx.RaiseFloor(floor)
-	if !keep {
-		tx.Discard(keys.Prefixed(prefix).Intersect(tx.Bounds()))
-	}
-	return append([]byte(nil), tx.Bounds().End...), nil
-}
-
-// runRemove ends a delete, unless another has: the name may be in use again by now.
+// runRemove drops a marked entry, unless another has.
 func runRemove(tx partition.Tx, request partition.Request) ([]byte, error) {
 	tx.Lock(keys.Boundary(request.Key))
 	a, err := load(tx, request.Key)
 	if r := wire.NewReader(request.Args); err == nil && a.outcome == marked && a.entry.markedAt == r.Uint() {
 		tx.Delete(request.Key)
 		tx.Delete(deletedKey(request.Key))
-		if a.entry.Keep > 0 {
-			retain(tx, request.Key, a.entry)
-		}
 	}
 	return nil, err
 }

@@ -5,19 +5,21 @@
 // number of ranges. Front-ends cache the generation with the version at which
 // they saw it, and guard each request with that version.
 //
-// A delete marks the entry and raises the version, raises the floor to that
-// version in every range that overlaps the name's keys, and then removes the
-// entry. It takes effect at that last step. Whoever meets a marked entry takes
-// the remaining steps before answering, so a delete outlives whoever began it.
+// A delete first closes the entry and raises the version, and then raises the floor to that
+// version in every range that overlaps the name's keys. So far it has changed nothing that a client
+// can see, and whoever wants the name may call it off. It takes effect by one more command, which
+// only its own request sends, and which moves the entry to a row of its own.
 //
-// A soft delete takes the same steps but discards no rows, and the last one moves the entry to a
-// row of its own. From there it is either restored, or expires and is marked once more.
+// There the entry is marked. Whoever meets a marked entry discards its rows and removes it, so that
+// much outlives whoever began it. After a soft delete it is retained, and marked only once it expires.
 //
 // Invariants:
 //  1. A generation stands for one set of rows. It returns only by a restore, and never once any of them has been discarded.
 //  2. A name is reported missing only once no range accepts a request that was
 //     guarded by a version at which the name existed.
 //  3. That a name is missing is never cached.
+//  4. A delete takes effect only while no range accepts a request for the name, so
+//     one that has failed destroys no write that is acknowledged afterwards.
 package catalog
 
 import (
@@ -54,7 +56,7 @@ type Entry struct {
 	Deleting bool
 	Keep     time.Duration
 
-	Retained  bool // It has been soft-deleted, at DeletedAt, and its name is free.
+	Retained  bool // It has been deleted, at DeletedAt, and its name is free.
 	DeletedAt time.Time
 	staged    bool   // It is retained only because a restore from a backup is still filling it.
 	markedAt  uint64 // The catalog's version when Deleting was set, which tells one delete from the next.
@@ -117,6 +119,7 @@ const (
 	versionRow  = "v"
 	entryRows   = "n" // And the name in lower case.
 	deletedRows = "d" // And the name: one for each marked entry.
+	closureRows = "c" // And the name.
 )
 
 // Scope is the partition key of an account's catalog, and the scope of its guards.
@@ -137,7 +140,12 @@ func (s Service) entryKey(account, name string) []byte {
 func sibling(key []byte, row string) []byte { return keys.AppendRow(keys.Boundary(key), row) }
 
 // deletedKey returns the key that lists an entry as marked.
-func deletedKey(entryKey []byte) []byte {
+func deletedKey(entryKey []byte) []byte { return companion(entryKey, deletedRows) }
+
+func closureKey(entryKey []byte) []byte { return companion(entryKey, closureRows) }
+
+// companion returns the key that an entry's name has among another kind of rows.
+func companion(entryKey []byte, kind string) []byte {
 	_, row := keys.Split(entryKey)
-	return sibling(entryKey, deletedRows+string(row[len(entryRows):]))
+	return sibling(entryKey, kind+string(row[len(entryRows):]))
 }

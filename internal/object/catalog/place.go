@@ -25,7 +25,7 @@ type Place struct {
 	catalog *Catalog
 	account string
 	scope   string
-	version atomic.Uint64 // Of the catalog, at some time when this generation was in it and unmarked.
+	version atomic.Uint64 // Of the catalog, at some time when this generation was in it and had no closure.
 }
 
 // With calls use with the name's place, and again if it fails with rpc.Stale
@@ -58,7 +58,7 @@ func (c *Catalog) Resolve(ctx context.Context, account, name string) (*Place, er
 // Refresh returns the name's place as it is now. It suits a request that could
 // not start again, such as one that streams its body.
 func (c *Catalog) Refresh(ctx context.Context, account, name string) (*Place, error) {
-	a, err := c.ask(ctx, account, name, lookUp, nil)
+	a, err := c.lookUpOpen(ctx, account, name)
 	if err != nil {
 		return nil, err
 	}

@@ -29,9 +29,8 @@ func Expire(tx partition.Tx, key []byte) error {
 	if e := a.entry; err != nil || !e.Retained || e.Deleting || e.DeletedAt.Add(e.Keep).After(tx.Now()) {
 		return err
 	}
-	a.entry.Keep = 0
+	a.raiseVersion(tx, key)
 	a.mark(tx, key)
-	tx.Put(key, partition.Row{Value: a.entry.append(nil)})
 	return nil
 }
 

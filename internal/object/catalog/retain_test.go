@@ -37,12 +37,16 @@ func expectEach(t *testing.T, cached []*Catalog, want string) {
 }
 
 func TestASoftDeleteHidesAllAndLosesNothingWhereverItIsInterrupted(t *testing.T) {
-	for step := 2; step <= deleteSteps; step++ {
+	for step := 1; step <= commitStep; step++ {
 		for _, applied := range []bool{false, true} {
 			t.Run(fmt.Sprintf("step %d applied=%t", step, applied), func(t *testing.T) {
 				store, cached, _ := spreadTable(t)
 				failAt(store, step, applied)
-				_ = deleteSoftly(t, store)
+				if _ = deleteSoftly(t, store); !takesEffect(step, applied) {
+					store.Advance(closureLife)
+					expectEach(t, cached, "true")
+					must.Succeed(t, deleteSoftly(t, store))
+				}
 				must.Succeed(t, New(Tables, store).ResumeDeletes(t.Context(), "acct"))
 				expectEach(t, cached, "TableNotFound")
 				if got := restoreFirst(t, store); got != "" {
@@ -57,10 +61,10 @@ func TestASoftDeleteHidesAllAndLosesNothingWhereverItIsInterrupted(t *testing.T)
 // A restored name has its old generation, so that cannot tell one delete from the next.
 func TestALateStepOfOneDeleteDoesNotEndTheNext(t *testing.T) {
 	store, cached, _ := spreadTable(t)
-	var lateRemoval func() ([]byte, error)
+	var lateCommit func() ([]byte, error)
 	store.Intercept = func(command *partition.Command, run func() ([]byte, error)) ([]byte, error) {
-		if command == remove {
-			lateRemoval = run
+		if command == markSoftly {
+			lateCommit = run
 		}
 		return run()
 	}
@@ -69,11 +73,11 @@ func TestALateStepOfOneDeleteDoesNotEndTheNext(t *testing.T) {
 	expectEach(t, cached, "true")
 
 	failAt(store, 2, false)
-	_ = deleteSoftly(t, store) // It is left marked, with no range told.
-	must.Get(lateRemoval())
-	if _, err := New(Tables, store).Get(t.Context(), "acct", "Rows"); describe(err) != "TableNotFound" {
-		t.Fatal(err)
-	}
+	_ = deleteSoftly(t, store) // It is left closed, with no range told.
+	must.Get(lateCommit())
+	must.Get(New(Tables, store).Get(t.Context(), "acct", "Rows"))
+	expectEach(t, cached, "true")
+	must.Succeed(t, deleteSoftly(t, store))
 	expectEach(t, cached, "TableNotFound")
 }
 

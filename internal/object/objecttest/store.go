@@ -81,6 +81,22 @@ func (s *Store) rangeOf(key []byte) *keyRange {
 	return s.ranges[slices.IndexFunc(s.ranges, func(r *keyRange) bool { return r.bounds.Contains(key) })]
 }
 
+// Mapped is a Store that tells where its ranges start, so that callers may visit them side by side.
+type Mapped struct{ *Store }
+
+// Boundaries implements partition.Boundaries.
+func (m Mapped) Boundaries(within keys.Interval) (starts [][]byte) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, r := range m.ranges {
+		if within.Contains(r.bounds.Start) && !bytes.Equal(r.bounds.Start, within.Start) {
+			starts = append(starts, r.bounds.Start)
+		}
+	}
+	slices.SortFunc(starts, bytes.Compare)
+	return starts
+}
+
 // TakeWork returns the work done since it was last called.
 func (s *Store) TakeWork() Work {
 	s.mu.Lock()

@@ -103,6 +103,18 @@ func (t *table) find(key []byte) *route {
 	return found
 }
 
+// Boundaries implements partition.Boundaries.
+func (r *Router) Boundaries(within keys.Interval) (starts [][]byte) {
+	routes := r.table.Load().routes
+	for _, route := range routes[routes.Find(within.Start)+1:] {
+		if !within.EndsAfter(route.Bounds.Start) {
+			break
+		}
+		starts = append(starts, route.Bounds.Start)
+	}
+	return starts
+}
+
 // request says what the table lacks.
 func (t *table) request() partition.MapRequest {
 	request := partition.MapRequest{Version: t.version}
