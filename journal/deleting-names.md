@@ -29,7 +29,7 @@ That is a write to the same row as the commit, so one of them wins, and no clock
 the next attempt goes on from where the last one stopped. The first design had no way back from its mark, and [lost writes](bugs/delete-after-500.md).
 
 The commit frees the name, and leaves a marked entry in a row of its own. The delete then discards the rows. In case it is
-interrupted, each front-end looks at one account every 15 s. A row's expiry could not do this, since it runs inside one range.
+interrupted, the next delete of that name does so too, and each front-end looks at one account every 15 s. A row's expiry could not do this, since it runs inside one range.
 
 Three details each have a test in `internal/object/catalog`:
 

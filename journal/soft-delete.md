@@ -13,7 +13,7 @@ Three copies faithfully replicate a wrong delete. These choices were made on pap
 | with the service's properties, where Azure's API puts it | Front-ends read those only for CORS. Every blob write would gain a lookup that can miss, and stop when that range does. |
 | **in the account's row** | chosen: every front-end has those at hand, and refuses to serve if they are stale |
 
-The price is a delay of some seconds, which Azure has too, and a hazard that we nearly missed. Clients can set soft delete, and the accounts' rows share one version. So the
+The price is that [a change must shut out the old copies](bugs/late-protection.md), and a hazard that we nearly missed. Clients can set soft delete, and the accounts' rows share one version. So the
 holder of a leaked key could keep overtaking the operator's attempts to replace it. An account's protection now changes at most once a second.
 
 ## Where a deleted blob lies
@@ -31,7 +31,7 @@ A blob that is overwritten every second for a week has more soft-deleted snapsho
 A container's delete already raised a guard in every range and then discarded the rows. A soft delete skips the discarding, and a restore gives the name its old generation back.
 That broke an assumption: the last step of a delete checked the generation, to know that it was ending its own delete. After a restore and a second delete, a late copy of that step
 would have ended the second before any range had been told, and stale front-ends would have gone on writing to a container that was reported missing. It now checks the catalog's version at the
-mark (`TestALateStepOfOneDeleteDoesNotEndTheNext`).
+delete's start (`TestALateStepOfOneDeleteDoesNotEndTheNext`).
 
 ## Expiry rules
 

@@ -22,7 +22,6 @@ import (
 	"strake/internal/chaos/history"
 	"strake/internal/chaos/load"
 	"strake/internal/chaos/nemesis"
-	"strake/internal/frontend/auth"
 	"strake/internal/object/account"
 	"strake/internal/object/blob"
 	"strake/internal/stream"
@@ -155,10 +154,8 @@ func (r *Run) protect(ctx context.Context) error {
 	defer cancel()
 	name := o.Admin.Cluster.Account
 	accounts := account.Registry{Executor: o.Admin.Executor(ctx), Announce: account.AnnounceTo(o.Admin.Leader), Configured: []account.Account{{Name: name}}}
-	if _, err := accounts.Protect(ctx, name, func(p *blob.Protection) { *p = o.Protection }); err != nil {
-		return err
-	}
-	return wait.Sleep(ctx, auth.SpreadTime)
+	_, err := accounts.Protect(ctx, name, func(p *blob.Protection) { *p = o.Protection })
+	return err
 }
 
 // Play injects a round of faults, and reports whether the cluster then mended.

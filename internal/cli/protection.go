@@ -11,11 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"strake/internal/frontend/auth"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/account"
 	"strake/internal/object/blob"
-	"strake/internal/wait"
 )
 
 const day = 24 * time.Hour
@@ -76,15 +74,12 @@ func protectCommand() *cobra.Command {
 				edit(p)
 			}
 		})
-		if err == nil {
-			err = wait.Sleep(cmd.Context(), auth.SpreadTime)
-		}
 		return showProtection(cmd, changed, err)
 	})
 	cmd.Long = cmd.Short + `.
 
-What is not mentioned stays as it is. A change has reached the front-ends when the command returns,
-but for one that cannot read the accounts just then, which follows within 30 s or stops serving.`
+What is not mentioned stays as it is. A change is in force when the command succeeds, also for
+uploads that are under way. That takes every range of the account's blobs, so if it fails, run it again.`
 	flags := cmd.Flags()
 	flags.BoolVar(&wanted.Versioning, "versioning", false, "keep a previous version at each overwrite and delete; --versioning=false stops that")
 	flags.Var((*period)(&wanted.KeepBlobs), "keep-blobs", "how long a deleted blob can be undeleted, such as 7d, or off")
@@ -110,7 +105,8 @@ func expireCommand() *cobra.Command {
 	cmd.Long = cmd.Short + `.
 
 It replaces any rule for the same prefix, and starts at once. It deletes as a client would, so what it
-deletes is kept as strake account protect says, and it leaves blobs that are leased or have snapshots.`
+deletes is kept as strake account protect says, and it leaves blobs that are leased or have snapshots.
+A rule that is removed or replaced deletes nothing once the command has succeeded.`
 	flags := cmd.Flags()
 	flags.Var((*period)(&rule.BlobAge), "blobs-after", "delete a blob this long after it was last modified, such as 90d")
 	flags.Var((*period)(&rule.VersionAge), "versions-after", "delete a previous version this long after it was replaced")

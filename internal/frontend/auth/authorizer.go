@@ -106,6 +106,16 @@ func (a *Authorizer) Protection(account string) blob.Protection {
 	return blob.Protection{}
 }
 
+// ProtectionSince implements blob.Protections.
+func (a *Authorizer) ProtectionSince(ctx context.Context, account string, version uint64) (blob.Protection, error) {
+	if a.directory.current.Load().snapshot.Version < version {
+		if err := a.Refresh(ctx); err != nil {
+			return blob.Protection{}, err
+		}
+	}
+	return a.Protection(account), nil
+}
+
 // Refresh returns once the accounts have been read again.
 func (a *Authorizer) Refresh(ctx context.Context) error {
 	_, err := a.directory.refresh(ctx)

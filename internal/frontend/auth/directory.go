@@ -23,9 +23,6 @@ const (
 
 	// loadPause bounds the loads that wrong names and signatures can cause.
 	loadPause = 50 * time.Millisecond
-
-	// SpreadTime is how long a change of the accounts takes to reach the front-ends, if nothing fails.
-	SpreadTime = refreshInterval + time.Second
 )
 
 // directory is a front-end's copy of all the accounts.

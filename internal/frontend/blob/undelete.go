@@ -10,7 +10,7 @@ import (
 
 // Container names one of an account's containers, with what the account keeps of its deletes.
 func (s *Service) Container(account, name string) blob.Container {
-	return blob.Container{Catalog: s.Catalog, Account: account, Name: name, Protection: s.Auth.Protection(account)}
+	return blob.Container{Catalog: s.Catalog, Account: account, Name: name, Protection: s.Auth.Protection(account), Protections: s.Auth}
 }
 
 // addressVersion finds which version, if any, the request is about. Anonymous callers see only what is
@@ -46,8 +46,6 @@ func (c *call) purge(snapshot blob.Ticks) error {
 		return rest.InvalidQuery("deletetype", kind)
 	case snapshot == 0 && c.ref.Version == 0:
 		return rest.Fail("InvalidOperation", "Only a snapshot or a version can be deleted permanently.")
-	case !c.ref.Container.Protection.PermanentDelete:
-		return rest.Fail("InvalidOperation", "The account does not allow permanent deletes.")
 	}
 	c.w.SetBool("x-ms-delete-type-permanent", true)
 	return c.ref.Purge(c.r.Context(), snapshot)

@@ -7,6 +7,7 @@ import (
 
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
+	"strake/internal/rpc"
 )
 
 // softDeleteSection is stored with the account and not with the others, since every front-end has that at hand.
@@ -61,11 +62,17 @@ func (s *Service) storeSoftDelete(r *rest.Request, section []byte) (changed bool
 	}
 	var p blob.Protection
 	wanted.applyTo(&p)
-	if current, err := s.loadSoftDelete(r); err != nil || current == softDeleteOf(p) {
+	current, err := s.loadSoftDelete(r)
+	switch {
+	case err != nil:
 		return false, err
+	case current != softDeleteOf(p):
+		_, err := s.accounts.Protect(r.Context(), r.Account, wanted.applyTo)
+		return err == nil, err
 	}
-	if _, err := s.accounts.Protect(r.Context(), r.Account, wanted.applyTo); err != nil {
-		return false, err
+	// An earlier request may have stored this, and then failed to put it in force.
+	if err := s.accounts.Enforce(r.Context(), r.Account); err != nil {
+		return false, rpc.Errorf(rpc.Unavailable, "%v", err)
 	}
-	return true, s.auth.Refresh(r.Context())
+	return false, nil
 }

@@ -2,6 +2,7 @@ package account
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -38,7 +39,7 @@ type pass struct {
 }
 
 // Run takes the passes that are due one step each, in turn, until ctx ends. It reads the accounts
-// before every step, so a rule stops as soon as it is removed, and heeds the latest protection.
+// before every step. If a rule or the protection changes during one, Registry.Enforce ends that step.
 func (l Lifecycle) Run(ctx context.Context) {
 	containers := catalog.New(catalog.Containers, l.Executor)
 	var known Snapshot
@@ -54,13 +55,24 @@ func (l Lifecycle) Run(ctx context.Context) {
 				continue
 			}
 			if r, _ := known.find(rule.account); slices.Contains(r.Rules, rule.Rule) {
-				container := blob.Container{Catalog: containers, Account: r.Name, Name: rule.Container, Protection: r.Protection}
+				container := blob.Container{Catalog: containers, Account: r.Name, Name: rule.Container, Protections: known}
 				if l.step(ctx, container, rule, p, known.now) {
 					pause = 0
 				}
 			}
 		}
 	}
+}
+
+var errOutdated = errors.New("the account's rules or protection may have changed")
+
+// ProtectionSince implements blob.Protections. It fails rather than look again, since the rule that is being applied may have gone too.
+func (s Snapshot) ProtectionSince(_ context.Context, account string, version uint64) (blob.Protection, error) {
+	if s.Version < version {
+		return blob.Protection{}, errOutdated
+	}
+	r, _ := s.find(account)
+	return r.Protection, nil
 }
 
 func (l Lifecycle) refresh(ctx context.Context, known *Snapshot) error {

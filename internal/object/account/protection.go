@@ -1,12 +1,15 @@
 package account
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"time"
 
 	"strake/internal/object/blob"
+	"strake/internal/object/catalog"
+	"strake/internal/rpc"
 	"strake/internal/wait"
 )
 
@@ -21,9 +24,9 @@ const (
 	protectionPause = time.Second
 )
 
-// Protect changes what an account keeps of the things that it deletes and overwrites.
+// Protect changes what an account keeps of the things that it deletes and overwrites. The change is in force on return.
 func (g Registry) Protect(ctx context.Context, name string, edit func(*blob.Protection)) (Account, error) {
-	return g.amend(ctx, name, func(r *record, now time.Time) error {
+	return g.amendInForce(ctx, name, func(r *record, now time.Time) error {
 		edit(&r.Protection)
 		if p := r.Protection; min(p.KeepBlobs, p.KeepContainers) < 0 || max(p.KeepBlobs, p.KeepContainers) > MaxKeep {
 			return fmt.Errorf("what is deleted can be kept for at most %d days", MaxKeep/(24*time.Hour))
@@ -35,12 +38,14 @@ func (g Registry) Protect(ctx context.Context, name string, edit func(*blob.Prot
 }
 
 // SetRule adds a rule, in place of any for the same container and prefix. One with no ages only removes that.
+// The old rule deletes nothing after the return.
 func (g Registry) SetRule(ctx context.Context, name string, rule blob.Rule) (Account, error) {
-	return g.amend(ctx, name, func(r *record, _ time.Time) error {
+	return g.amendInForce(ctx, name, func(r *record, _ time.Time) error {
 		others := slices.DeleteFunc(slices.Clone(r.Rules), func(old blob.Rule) bool { return old.Container == rule.Container && old.Prefix == rule.Prefix })
 		switch removal := rule.BlobAge <= 0 && rule.VersionAge <= 0; {
 		case removal && len(others) == len(r.Rules):
-			return fmt.Errorf("the account %s has no rule for %s/%s", name, rule.Container, rule.Prefix)
+			// An earlier removal may have been stored, and then failed to be put in force.
+			return cmp.Or(g.Enforce(ctx, name), fmt.Errorf("the account %s has no rule for %s/%s", name, rule.Container, rule.Prefix))
 		case removal:
 			r.Rules = others
 		case len(others) >= maxRules:
@@ -50,4 +55,25 @@ func (g Registry) SetRule(ctx context.Context, name string, rule blob.Rule) (Acc
 		}
 		return nil
 	})
+}
+
+func (g Registry) amendInForce(ctx context.Context, name string, edit func(r *record, now time.Time) error) (Account, error) {
+	changed, err := g.amend(ctx, name, edit)
+	if err != nil {
+		return Account{}, err
+	}
+	return changed, g.Enforce(ctx, name)
+}
+
+// Enforce puts an account's protection and rules in force, as they are stored now. Both travel with commands
+// from copies of any age, so the ranges of its blobs are made to turn away those that go by older ones.
+func (g Registry) Enforce(ctx context.Context, name string) error {
+	s, err := Load(ctx, g.Executor, Snapshot{})
+	if err == nil {
+		err = catalog.New(catalog.Containers, g.Executor).Enforce(ctx, name, s.Version)
+	}
+	if err != nil {
+		return rpc.Errorf(rpc.Unknown, "the settings of %s are stored, but may not be in force everywhere; try again: %v", name, err)
+	}
+	return nil
 }

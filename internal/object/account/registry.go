@@ -56,6 +56,11 @@ func (g Registry) Create(ctx context.Context, name string) (Account, error) {
 		if err := g.checkEmpty(ctx, name); err != nil {
 			return record{}, fmt.Errorf("an earlier account left data under that name: %w", err)
 		}
+		if reused { // The earlier account's rules must not reach the new one's blobs.
+			if err := catalog.New(catalog.Containers, g.Executor).Enforce(ctx, name, s.Version); err != nil {
+				return record{}, err
+			}
+		}
 		fresh := record{Name: name}
 		err := errors.Join(g.renew(&fresh, 0), g.renew(&fresh, 1), settings.Clear(ctx, g.Executor, name))
 		return fresh, err

@@ -87,11 +87,14 @@ func Locate(ctx context.Context, executor partition.Executor, account, container
 // execute gives up body, which may be recycled if the command succeeds.
 func (r Ref) execute(ctx context.Context, command *partition.Command, args message, body []byte) ([]byte, error) {
 	key := keys.AppendEscaped(make([]byte, 0, len(r.Name)), r.Name)
-	c := codec{out: make([]byte, 0, usualMessageBytes)}
-	(&addressing{r.Version, r.Container.Protection, r.premise, r.claimID}).code(&c)
-	args.code(&c)
+	encode := func(protection Protection) []byte {
+		c := codec{out: make([]byte, 0, usualMessageBytes)}
+		(&addressing{r.Version, protection, r.premise, r.claimID}).code(&c)
+		args.code(&c)
+		return c.out
+	}
 	return awaitingClaims(ctx, func() ([]byte, error) {
-		return r.Container.execute(ctx, command, partition.Request{Key: key, Args: c.out, Body: body, Recycle: body})
+		return r.Container.execute(ctx, command, partition.Request{Key: key, Body: body, Recycle: body}, encode)
 	})
 }
 

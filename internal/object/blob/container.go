@@ -16,15 +16,27 @@ import (
 type Container struct {
 	Catalog       *catalog.Catalog
 	Account, Name string
-	Protection    Protection // The account's.
+	Protection    Protection  // The account's, as last seen.
+	Protections   Protections // If not nil, what a write carries comes from here instead.
 }
 
-// execute runs a command whose key is relative to the container's prefix.
-func (t Container) execute(ctx context.Context, command *partition.Command, request partition.Request) (reply []byte, err error) {
+// protectionFor returns what a command is to carry, when the catalog asks for that version of the settings.
+func (t Container) protectionFor(ctx context.Context, command *partition.Command, settings uint64) (Protection, error) {
+	if t.Protections == nil || command.Effect == partition.Reads {
+		return t.Protection, nil
+	}
+	return t.Protections.ProtectionSince(ctx, t.Account, settings)
+}
+
+// execute runs a command whose key is relative to the container's prefix. Its arguments are made anew if the protection has changed.
+func (t Container) execute(ctx context.Context, command *partition.Command, request partition.Request, args func(Protection) []byte) (reply []byte, err error) {
 	relative := request.Key
-	err = t.Catalog.With(ctx, t.Account, t.Name, func(place *catalog.Place) (err error) {
-		request.Key = slices.Concat(place.Prefix, relative)
-		reply, err = place.Execute(ctx, command, request)
+	err = t.Catalog.With(ctx, t.Account, t.Name, func(place *catalog.Place) error {
+		protection, err := t.protectionFor(ctx, command, place.Settings)
+		if err == nil {
+			request.Key, request.Args = slices.Concat(place.Prefix, relative), args(protection)
+			reply, err = place.Execute(ctx, command, request)
+		}
 		return err
 	})
 	return reply, err
@@ -144,8 +156,10 @@ func defineOnContainer(c partition.Command, change func(*ContainerStatus, *conta
 
 // Delete removes the container and all its blobs, whatever leases they have.
 func (t Container) Delete(ctx context.Context, k Conditions) error {
-	_, err := t.change(ctx, deleteContainerCommand, &containerChange{Conditions: k, keep: t.Protection.KeepContainers})
-	return err
+	return t.Catalog.DeleteBy(ctx, t.Account, t.Name, deleteContainerCommand, func(settings uint64) ([]byte, error) {
+		protection, err := t.protectionFor(ctx, deleteContainerCommand, settings)
+		return encode(&containerChange{Conditions: k, keep: protection.KeepContainers}), err
+	})
 }
 
 var deleteContainerCommand = defineOnContainer(partition.Command{Op: 0x70, Name: "container.delete", Effect: partition.Deletes},

@@ -34,7 +34,7 @@ func (r Rule) expires(e *Entry) bool {
 // It returns where to go on, which is empty at the end. It deletes as a client would: a blob that has
 // changed, is leased or has snapshots is left, and the container's Protection keeps what it would keep.
 func (t Container) Sweep(ctx context.Context, rule Rule, from []byte) (next []byte, deleted int64, err error) {
-	var deleting errgroup.Group
+	deleting, unfailed := errgroup.WithContext(ctx)
 	var count atomic.Int64
 	deleting.SetLimit(sweepConcurrency)
 	listing := &Listing{Prefix: rule.Prefix, From: from, Limit: sweepBatch, Versions: rule.VersionAge > 0}
@@ -48,6 +48,9 @@ func (t Container) Sweep(ctx context.Context, rule Rule, from []byte) (next []by
 			ref.Version = e.Version
 		}
 		deleting.Go(func() error {
+			if err := unfailed.Err(); err != nil {
+				return err
+			}
 			err := ref.Delete(ctx, deletion)
 			if _, refused := errors.AsType[*partition.Refusal](err); refused {
 				return nil

@@ -87,7 +87,7 @@ func (t Container) List(ctx context.Context, l *Listing, visit func(*Entry)) (Pr
 	if start := keys.AppendEscaped(nil, l.Prefix); bytes.Compare(l.From, start) < 0 {
 		l.From = start
 	}
-	reply, err := t.execute(ctx, listCommand, partition.Request{Key: l.From, Args: encode(l)})
+	reply, err := t.execute(ctx, listCommand, partition.Request{Key: l.From}, func(Protection) []byte { return encode(l) })
 	if err != nil {
 		return 0, err
 	}

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"cmp"
+	"context"
 	"time"
 )
 
@@ -16,10 +17,17 @@ type Protection struct {
 	PermanentDelete bool // A soft-deleted snapshot or version may be deleted before its time.
 }
 
+// Protections tells what accounts keep.
+type Protections interface {
+	// ProtectionSince returns an account's Protection as of that version of the accounts, or a later one.
+	ProtectionSince(ctx context.Context, account string, version uint64) (Protection, error)
+}
+
 // code covers what a command on a blob needs.
 func (p *Protection) code(c *codec) {
 	c.flag(&p.Versioning)
 	number(c, &p.KeepBlobs)
+	c.flag(&p.PermanentDelete)
 }
 
 // History is a head's place among what is kept of its blob.

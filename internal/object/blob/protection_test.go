@@ -180,6 +180,7 @@ func (f *fixture) changeAtRandom(random *rand.Rand) {
 	case 6:
 		_ = f.version(e.Version).Delete(ctx, &Deletion{Snapshot: e.Snapshot})
 	case 7:
+		f.ref.Container.Protection.PermanentDelete = true
 		_ = f.version(e.Version).Purge(ctx, e.Snapshot)
 	case 8:
 		_ = f.ref.Undelete(ctx)

@@ -96,15 +96,16 @@ func (r Ref) Delete(ctx context.Context, deletion *Deletion) error {
 func (r Ref) DeleteAndTell(ctx context.Context, deletion *Deletion) (kept bool, err error) {
 	var reply deleted
 	err = r.call(ctx, deleteCommand, deletion, nil, &reply)
-	return reply.asVersion || r.Container.Protection.KeepBlobs > 0, err
+	return reply.kept, err
 }
 
-type deleted struct{ asVersion bool }
+type deleted struct{ kept bool }
 
-func (d *deleted) code(c *codec) { c.flag(&d.asVersion) }
+func (d *deleted) code(c *codec) { c.flag(&d.kept) }
 
 var deleteCommand = define(partition.Command{Op: 0x46, Name: "blob.delete", Effect: partition.Deletes},
 	func(b *rows, a *Deletion) (reply deleted, err error) {
+		reply.kept = b.protection.KeepBlobs > 0
 		err = b.deleteBlob(a, &reply)
 		return reply, err
 	})
@@ -141,7 +142,7 @@ func (b *rows) deleteBlob(a *Deletion, reply *deleted) error {
 	}
 	b.delete(h.key)
 	b.keepVersion(*h)
-	reply.asVersion = true
+	reply.kept = true
 	return nil
 }
 

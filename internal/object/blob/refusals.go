@@ -23,6 +23,8 @@ var (
 	errCurrentVersion = refuse("OperationNotAllowedOnRootBlob")
 	errNotSoftDeleted = refuse("BlobSnapshotNotSoftDeleted")
 
+	errNoPermanentDelete = &partition.Refusal{Code: "InvalidOperation", Detail: "The account does not allow permanent deletes."}
+
 	errCondition     = refuse("ConditionNotMet")
 	errTierCondition = refuse("AccessTierChangeTimeConditionNotMet")
 	errUnsatisfiable = refuse("UnsatisfiableCondition")

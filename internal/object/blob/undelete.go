@@ -72,6 +72,9 @@ func (r Ref) Purge(ctx context.Context, snapshot Ticks) error {
 
 var purgeCommand = define(partition.Command{Op: 0x4f, Name: "blob.purge", Effect: partition.Deletes},
 	func(b *rows, t *target) (none, error) {
+		if !b.protection.PermanentDelete {
+			return none{}, errNoPermanentDelete
+		}
 		b.lock()
 		switch h, err := b.loadHead(b.headKey(t.snapshot)); {
 		case err != nil:

@@ -60,17 +60,39 @@ func (c *Catalog) SetAccess(ctx context.Context, account, name string, rules acc
 
 // Delete removes a name and all that it holds.
 func (c *Catalog) Delete(ctx context.Context, account, name string) error {
-	_, _, err := c.Run(ctx, account, name, mark, nil)
+	return c.DeleteBy(ctx, account, name, mark, func(uint64) ([]byte, error) { return nil, nil })
+}
+
+// DeleteBy is Delete, by a command that was made by EntryCommand. If its arguments depend on the
+// account's settings, they must be those of the version that args is given, or later ones. See Enforce.
+func (c *Catalog) DeleteBy(ctx context.Context, account, name string, command *partition.Command, args func(settings uint64) ([]byte, error)) error {
+	_, err := c.run(ctx, account, name, command, args)
+	if err == nil || c.isNotFound(err) { // An earlier attempt may have taken effect, and left the rows.
+		c.forget(account, name)
+		_ = c.resumeDeletes(ctx, account, name+retainedMark) // The name is gone, and ResumeDeletes frees what this does not.
+	}
 	return err
 }
 
-// Run runs a command made by EntryCommand, and returns the entry as the command
-// left it, and its reply. If the command set Deleting, the name is gone on return.
+// Run runs a command made by EntryCommand, and returns the entry as the command left it, and its reply.
 func (c *Catalog) Run(ctx context.Context, account, name string, command *partition.Command, args []byte) (Entry, []byte, error) {
+	a, err := c.run(ctx, account, name, command, func(uint64) ([]byte, error) { return args, nil })
+	return a.entry, a.reply, err
+}
+
+// run takes a command that sets Deleting through its closure.
+func (c *Catalog) run(ctx context.Context, account, name string, command *partition.Command, args func(settings uint64) ([]byte, error)) (answer, error) {
 	closing, cancel := context.WithTimeout(ctx, closeTime)
 	defer cancel()
 	var shut answer // The one whose closure this call has taken to the ranges.
-	a, err := c.ask(ctx, account, name, command, append(wire.AppendUint(nil, 0), args...))
+	send := func() (answer, error) {
+		own, err := args(shut.settings)
+		if err != nil {
+			return answer{}, err
+		}
+		return c.ask(ctx, account, name, command, append(wire.AppendUint(wire.AppendUint(nil, shut.closure.version), shut.settings), own...))
+	}
+	a, err := send()
 	for attempts := 1; err == nil && a.outcome == closed; attempts++ {
 		overtaken := attempts > 1 && a.entry.Generation != shut.entry.Generation
 		if shut = a; overtaken { // Another delete came first, so the name was missing for a moment.
@@ -78,22 +100,13 @@ func (c *Catalog) Run(ctx context.Context, account, name string, command *partit
 		} else if attempts == maxAttempts {
 			err = errChurn
 		} else if err = c.shutOut(closing, account, &shut); err == nil {
-			a, err = c.ask(ctx, account, name, command, append(wire.AppendUint(nil, shut.closure.version), args...))
+			a, err = send()
 		}
 	}
-	if err != nil {
-		if shut.outcome == closed {
-			_ = c.release(ctx, account, name, shut.closure, false) // It only spares others a wait.
-		}
-		return Entry{}, nil, err
+	if err != nil && shut.outcome == closed {
+		_ = c.release(ctx, account, name, shut.closure, false) // It only spares others a wait.
 	}
-	if a.entry.Deleting {
-		c.forget(account, name)
-	}
-	if a.entry.Deleting && a.entry.Keep == 0 {
-		_ = c.finishDelete(ctx, account, a) // The name is gone, and ResumeDeletes frees what this does not.
-	}
-	return a.entry, a.reply, nil
+	return a, err
 }
 
 // ask runs a command on one entry, after finishing any delete that is in its way.
@@ -137,7 +150,12 @@ func (c *Catalog) finishDelete(ctx context.Context, account string, a answer) er
 
 // ResumeDeletes discards the rows that deletes in an account have left behind.
 func (c *Catalog) ResumeDeletes(ctx context.Context, account string) error {
-	names, err := c.executor.Execute(ctx, listDeleted, partition.Request{Key: c.service.entryKey(account, "")})
+	return c.resumeDeletes(ctx, account, "")
+}
+
+// resumeDeletes does so for the marked entries whose rows' names have a prefix.
+func (c *Catalog) resumeDeletes(ctx context.Context, account, prefix string) error {
+	names, err := c.executor.Execute(ctx, listDeleted, partition.Request{Key: c.service.entryKey(account, prefix)})
 	for r := wire.NewReader(names); err == nil && r.Len() > 0; {
 		if _, err = c.Get(ctx, account, r.Text()); c.isNotFound(err) {
 			err = nil

@@ -10,6 +10,7 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
+	"strake/test/must"
 )
 
 // touch writes a row, and replies with whether it was there before.
@@ -74,8 +75,8 @@ func failAt(store *objecttest.Store, n int, applied bool) {
 	}
 }
 
-// A delete is a closure, a floor in each of four ranges, and a commit. Four discards and a removal follow.
-const commitStep, deleteSteps = 6, 11
+// A delete is a closure, a floor in each of four ranges, and a commit. Three reads, four discards and a removal follow.
+const commitStep, deleteSteps = 6, 14
 
 // takesEffect reports whether a delete does so, if failAt interrupts it.
 func takesEffect(step int, applied bool) bool {
@@ -119,8 +120,11 @@ func TestOnceAnyoneIsToldATableIsGoneNoCacheReachesIt(t *testing.T) {
 							t.Errorf("partition %s: %s", p, got)
 						}
 					}
-					if err := New(Tables, store).ResumeDeletes(t.Context(), "acct"); err != nil || store.Count(string(prefix)) != 0 {
-						t.Fatalf("%d rows are left: %v", store.Count(string(prefix)), err)
+					if name != "delete" { // Which frees the rows by itself.
+						must.Succeed(t, New(Tables, store).ResumeDeletes(t.Context(), "acct"))
+					}
+					if left := store.Count(string(prefix)); left != 0 {
+						t.Fatalf("%d rows are left", left)
 					}
 				})
 			}

@@ -13,7 +13,7 @@ import (
 
 // Commands are the catalog's own. Those made by EntryCommand are their services' to list.
 func Commands() []*partition.Command {
-	return []*partition.Command{create, lookUp, list, listDeleted, mark, setAccess, evict, remove, restore, stage, publish, release}
+	return []*partition.Command{create, lookUp, list, listDeleted, mark, setAccess, evict, remove, restore, stage, publish, release, enforce}
 }
 
 var (
@@ -48,23 +48,24 @@ const (
 
 // answer is the reply of a command on one entry.
 type answer struct {
-	outcome outcome
-	version uint64
-	closure closure
-	entry   Entry
-	reply   []byte
+	outcome  outcome
+	version  uint64
+	settings uint64 // See Enforce.
+	closure  closure
+	entry    Entry
+	reply    []byte
 }
 
 func (a answer) encode(now time.Time) []byte {
 	b := wire.AppendInt(wire.AppendUint([]byte{byte(a.outcome)}, a.version), now.UnixNano())
-	return append(wire.AppendBytes(a.closure.append(b), a.entry.append(nil)), a.reply...)
+	return append(wire.AppendBytes(a.closure.append(wire.AppendUint(b, a.settings)), a.entry.append(nil)), a.reply...)
 }
 
 func parseAnswer(b []byte) (a answer, err error) {
 	r := wire.NewReader(b)
 	a.outcome, a.version = outcome(r.Byte()), r.Uint()
 	asOf := time.Unix(0, r.Int()).UTC()
-	a.closure = readClosure(&r)
+	a.settings, a.closure = r.Uint(), readClosure(&r)
 	a.entry, err = parseEntry(r.Bytes())
 	a.entry.AsOf, a.reply = asOf, r.Rest()
 	return a, err
@@ -81,10 +82,11 @@ func readRow(tx partition.Tx, key []byte, read func(*wire.Reader)) error {
 	return r.Err()
 }
 
-// load reads the catalog's version, and the entry at key with its closure.
+// load reads the catalog's versions, and the entry at key with its closure.
 func load(tx partition.Tx, key []byte) (a answer, err error) {
 	if err := cmp.Or(
 		readRow(tx, sibling(key, versionRow), func(r *wire.Reader) { a.version = r.Uint() }),
+		readRow(tx, sibling(key, settingsRow), func(r *wire.Reader) { a.settings = r.Uint() }),
 		readRow(tx, closureKey(key), func(r *wire.Reader) { a.closure = readClosure(r) }),
 	); err != nil {
 		return a, err
@@ -154,13 +156,13 @@ func EntryCommand(op partition.Op, name string, effect partition.Effect,
 			return a.encode(tx.Now()), err
 		}
 		r := wire.NewReader(request.Args)
-		shutOut := r.Uint()
+		shutOut, settings := r.Uint(), r.Uint()
 		switch a.reply, err = change(tx, &a.entry, r.Rest()); {
 		case err != nil:
 			return nil, err
 		case !a.entry.Deleting:
 			tx.Put(request.Key, partition.Row{Value: a.entry.append(nil)})
-		case shutOut != 0 && shutOut == a.closure.version:
+		case shutOut != 0 && shutOut == a.closure.version && settings == a.settings:
 			a.commit(tx, request.Key)
 		default:
 			a.close(tx, request.Key)
@@ -213,7 +215,7 @@ func runList(tx partition.Tx, request partition.Request) ([]byte, error) {
 }
 
 func runListDeleted(tx partition.Tx, request partition.Request) (names []byte, err error) {
-	cursor := tx.Scan(keys.Prefixed(sibling(request.Key, deletedRows)))
+	cursor := tx.Scan(keys.Prefixed(deletedKey(request.Key)))
 	for n := 0; n < maxListedDeletes && cursor.Next(); n++ {
 		names = wire.AppendBytes(names, cursor.Row().Value)
 	}

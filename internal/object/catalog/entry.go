@@ -117,6 +117,7 @@ func (e *Entry) rowName() string {
 // The rows of a catalog's partition.
 const (
 	versionRow  = "v"
+	settingsRow = "s"
 	entryRows   = "n" // And the name in lower case.
 	deletedRows = "d" // And the name: one for each marked entry.
 	closureRows = "c" // And the name.

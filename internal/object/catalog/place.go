@@ -21,6 +21,7 @@ type Place struct {
 	Name       string // As it was created.
 	Generation uint64
 	Prefix     []byte // See Service.Prefix.
+	Settings   uint64 // The least version of the account's settings that a command may carry. See Enforce.
 
 	catalog *Catalog
 	account string
@@ -29,7 +30,7 @@ type Place struct {
 }
 
 // With calls use with the name's place, and again if it fails with rpc.Stale
-// because the name has been deleted and created anew.
+// because the name has been deleted and created anew, or the account's settings have changed.
 func (c *Catalog) With(ctx context.Context, account, name string, use func(*Place) error) error {
 	for range maxAttempts {
 		place, err := c.Resolve(ctx, account, name)
@@ -65,7 +66,7 @@ func (c *Catalog) Refresh(ctx context.Context, account, name string) (*Place, er
 	account = strings.Clone(account) // It may be a small part of a large request.
 	place := &Place{
 		Name: a.entry.Name, Generation: a.entry.Generation, Prefix: c.service.Prefix(account, name, a.entry.Generation),
-		catalog: c, account: account, scope: c.service.Scope(account),
+		Settings: a.settings, catalog: c, account: account, scope: c.service.Scope(account),
 	}
 	place.version.Store(a.version)
 
@@ -89,7 +90,7 @@ func (c *Catalog) forget(account, name string) {
 
 // Execute implements partition.Executor for keys under Prefix, and supplies the
 // request's Guard. If the name has been deleted it fails as the catalog does, or
-// with rpc.Stale if the name is in use again.
+// with rpc.Stale if the name is in use again, or Settings is out of date.
 func (p *Place) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
 	for range maxAttempts {
 		request.Guard = partition.Guard{Scope: p.scope, Version: p.version.Load()}
@@ -102,7 +103,7 @@ func (p *Place) Execute(ctx context.Context, command *partition.Command, request
 		if lookUpErr != nil {
 			return nil, lookUpErr
 		}
-		if current.Generation != p.Generation {
+		if current.Generation != p.Generation || current.Settings != p.Settings {
 			return nil, err
 		}
 		p.version.Store(current.version.Load())
