@@ -42,8 +42,8 @@ Three details each have a test in `internal/object/catalog`:
 A queue is one partition key, so its header row is its catalog and creating one touches nothing shared. Creating 96,000
 took 2.4 s on three busy nodes. Delete and Clear abandon an *incarnation*, the prefix of the messages' keys.
 
-An account is deleted only when empty. Its name is free a minute later, once no front-end can still honour the old keys,
-and only if nothing was created under it in between. That spares every key in the system a generation for its account.
+An account is deleted only when empty, and [a floor keeps it so](bugs/deleted-account.md). Its name is free a minute later, once no front-end can still honour
+the old keys. That spares every key in the system a generation for its account.
 
 Keys are different from names: a revoked one must stop working within 30 s, and no range checks it. So each front-end reloads
 the accounts every 3 s, and answers 503 to everybody if it has failed to for 27 s. The range that holds the accounts is

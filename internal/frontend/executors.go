@@ -31,6 +31,19 @@ func (e withinQuota) Execute(ctx context.Context, command *partition.Command, re
 	return e.Executor.Execute(ctx, command, request)
 }
 
+// whileAccountExists keeps a deleted account empty, though this front-end may not have heard of the delete.
+type whileAccountExists struct {
+	partition.Executor
+	frontend *Frontend
+}
+
+func (e whileAccountExists) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
+	if command.Creates {
+		return e.frontend.auth.Create(ctx, e.Executor, command, request)
+	}
+	return e.Executor.Execute(ctx, command, request)
+}
+
 // mapped keeps partition.Boundaries working for an executor that wraps another.
 type mapped struct {
 	partition.Executor

@@ -27,6 +27,9 @@ type Command struct {
 	Effect Effect
 	Bulk   bool // Its request or its reply may be large.
 
+	// Creates says that it can add the first row of its tenant, and so rests on nothing but the tenant's existence.
+	Creates bool
+
 	// Run returns the reply. If it returns an error its writes are discarded: a
 	// *Refusal reaches the caller as an answer, and anything else as a failure
 	// that was not applied. The request is read-only, and is recycled once it has been answered.

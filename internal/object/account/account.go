@@ -9,6 +9,7 @@
 //     front-end has forgotten an earlier one of that name.
 //  3. The emulator's well-known key is good on loopback only, unless the configuration exposes it.
 //  4. The rows never have a version that was not first announced to the coordinators.
+//  5. A deleted account holds nothing.
 package account
 
 import (

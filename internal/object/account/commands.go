@@ -113,7 +113,13 @@ func (s Snapshot) store(ctx context.Context, executor partition.Executor, announ
 func (s Snapshot) catchUp(ctx context.Context, executor partition.Executor, announce Announcer) error {
 	highest, err := announce(ctx, s.Version)
 	if err == nil && highest > s.Version {
-		_, err = executor.Execute(ctx, store, partition.Request{Key: rowKey(versionRow), Args: wire.AppendUint(nil, s.Version)})
+		err = s.raiseVersion(ctx, executor)
 	}
+	return err
+}
+
+// raiseVersion changes no row. It is refused unless they are still as in s.
+func (s Snapshot) raiseVersion(ctx context.Context, executor partition.Executor) error {
+	_, err := executor.Execute(ctx, store, partition.Request{Key: rowKey(versionRow), Args: wire.AppendUint(nil, s.Version)})
 	return err
 }

@@ -98,7 +98,7 @@ func (g Registry) amend(ctx context.Context, name string, edit func(r *record, n
 	})
 }
 
-// Delete removes an account that holds nothing.
+// Delete removes an account that holds nothing. No front-end can add to it afterwards.
 func (g Registry) Delete(ctx context.Context, name string) error {
 	_, err := g.change(ctx, name, func(s Snapshot) (record, error) {
 		switch {
@@ -107,7 +107,7 @@ func (g Registry) Delete(ctx context.Context, name string) error {
 		case !includes(s.Accounts(nil), name):
 			return record{}, fmt.Errorf("there is no account %s", name)
 		}
-		return record{Name: name, Deleted: s.now.Unix()}, g.checkEmpty(ctx, name)
+		return record{Name: name, Deleted: s.now.Unix()}, g.keepEmpty(ctx, s, name)
 	})
 	return err
 }

@@ -10,7 +10,7 @@ import (
 )
 
 var (
-	create      = &partition.Command{Op: 0x30, Name: "queue.create", Effect: partition.Writes, Run: runCreate}
+	create      = &partition.Command{Op: 0x30, Name: "queue.create", Effect: partition.Writes, Creates: true, Run: runCreate}
 	list        = &partition.Command{Op: 0x31, Name: "queue.list", Effect: partition.Reads, Bulk: true, Run: runList}
 	describe    = command(0x32, "queue.describe", partition.Reads, runDescribe)
 	setMetadata = command(0x33, "queue.set-metadata", partition.Writes, runSetMetadata)

@@ -19,7 +19,7 @@ func Commands() []*partition.Command { return []*partition.Command{get, set, dro
 
 var (
 	get  = &partition.Command{Op: 0x1a, Name: "settings.get", Effect: partition.Reads, Run: runGet}
-	set  = &partition.Command{Op: 0x1b, Name: "settings.set", Effect: partition.Writes, Run: runSet}
+	set  = &partition.Command{Op: 0x1b, Name: "settings.set", Effect: partition.Writes, Creates: true, Run: runSet}
 	drop = &partition.Command{Op: 0x1c, Name: "settings.clear", Effect: partition.Deletes, Run: runClear}
 )
 

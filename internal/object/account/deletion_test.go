@@ -1,0 +1,30 @@
+package account
+
+import (
+	"testing"
+
+	"strake/internal/object/queue"
+	"strake/internal/partition"
+	"strake/test/must"
+)
+
+func TestAnAccountThatIsFilledWhileItIsBeingDeletedStays(t *testing.T) {
+	for _, before := range []string{"catalog.evict", "account.store"} {
+		store, g := newRegistry()
+		ctx := t.Context()
+		must.Get(g.Create(ctx, "acme"))
+		known := must.Get(Load(ctx, store, Snapshot{}))
+		store.Intercept = func(command *partition.Command, run func() ([]byte, error)) ([]byte, error) {
+			if command.Name == before {
+				store.Intercept = nil
+				if before == "account.store" { // The floor has been raised, so a front-end must do this first.
+					must.Succeed(t, known.Overtake(ctx, store, g.Announce))
+				}
+				_, _, err := queue.Client{Executor: store}.Create(ctx, queue.Name{Account: "acme", Queue: "jobs"}, nil)
+				expect(t, err, "")
+			}
+			return run()
+		}
+		expect(t, g.Delete(ctx, "acme"), "not empty")
+	}
+}
