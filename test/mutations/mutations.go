@@ -120,8 +120,10 @@ var mutations = []mutation{
 
 	{12, "a new owner forgets the floors",
 		one("partition/server/formats.go", "range part.Floors {", "range floors(nil) {")},
-	{12, "a delete reaches only the first range",
-		one("object/catalog/floors.go", "left.Start = end", "left.Start = end[:0]")},
+	{12, "a delete reaches only the first range", []edit{
+		{"object/catalog/floors.go", "left.Start = end", "left.Start = end[:0]"},
+		{"object/catalog/floors.go", "partition.Boundaries(executor, within)...", "partition.Boundaries(executor, within)[:0]..."},
+	}},
 
 	{13, "a server takes any number of requests",
 		one("partition/scheduler/scheduler.go", "pool.TryAcquire(t.work); err != nil {", "pool.TryAcquire(t.work); err != nil && t.work.Cost > maxPoolBytes {")},
