@@ -103,16 +103,26 @@ func (c *Client) Coordinators(ctx context.Context) []CoordinatorState {
 	return states
 }
 
-// ShutOut adds nodes that hold nothing any more to the roster's removals. They stop, and the others refuse their certificates.
-func (c *Client) ShutOut(ctx context.Context, ids []string) error {
+// Joined names the nodes that the managers know, and hears the latest roster. If no coordinator leads, it names none.
+func (c *Client) Joined(ctx context.Context) (ids []string, err error) {
+	if !slices.ContainsFunc(c.Coordinators(ctx), func(s CoordinatorState) bool { return s.Condition.Voting }) {
+		return nil, nil
+	}
+	status, err := c.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, n := range status.Nodes {
+		ids = append(ids, n.ID)
+	}
+	return ids, nil
+}
+
+// ShutOut adds nodes that hold nothing any more to the roster's removals. They stop, and the others refuse their keys.
+func (c *Client) ShutOut(ctx context.Context, leaving []Node) error {
 	roster := c.Roster.Current()
-	var leaving []Node
-	for _, id := range ids {
-		if roster.Index(id) >= 0 {
-			continue // It is still a coordinator.
-		}
-		n, _ := c.Cluster.Node(id)
-		roster.Removed, leaving = append(slices.Clip(roster.Removed), coordinator.Removal{ID: id, KeyID: n.KeyID}), append(leaving, n)
+	for _, n := range leaving {
+		roster.Removed = append(slices.Clip(roster.Removed), coordinator.Removal{ID: n.ID, KeyID: n.KeyID})
 	}
 	// They are told first, since afterwards nobody will speak to them. They may well be dead.
 	telling, cancel := context.WithTimeout(ctx, probeTimeout)

@@ -161,15 +161,28 @@ func rotateKey(cmd *cobra.Command, a accounts, args []string) error {
 			return err
 		}
 		if rotated.Name == a.cluster.Account {
-			encode := base64.StdEncoding.EncodeToString
-			a.cluster.SetKeys(encode(rotated.Keys[0]), encode(rotated.Keys[1]))
-			if err := local.Save(a.cluster); err != nil {
+			if err := recordKeys(a.cluster, rotated, slot); err != nil {
 				return fmt.Errorf("the key has been replaced, and strake account keys shows it, but %s still has the old one: %w", admin.ClusterFile, err)
 			}
 		}
 		return a.show(cmd, rotated)
 	}
 	return fmt.Errorf("usage: %s", cmd.UseLine())
+}
+
+// recordKeys leaves the other key alone if another command has recorded one meanwhile.
+func recordKeys(cluster *admin.Cluster, rotated account.Account, slot int) error {
+	before := []string{cluster.Key, cluster.SecondKey}
+	return local.Update(cluster, func() error {
+		keys := []string{cluster.Key, cluster.SecondKey}
+		for i := range keys {
+			if i == slot || keys[i] == before[i] {
+				keys[i] = base64.StdEncoding.EncodeToString(rotated.Keys[i])
+			}
+		}
+		cluster.SetKeys(keys[0], keys[1])
+		return nil
+	})
 }
 
 func deleteAccount(cmd *cobra.Command, a accounts, args []string) error {

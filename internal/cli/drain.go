@@ -22,7 +22,9 @@ import (
 type chosen struct {
 	client    *admin.Client
 	selection stream.Selection
+	status    *admin.Status
 	ids       []string
+	gone      []string // Those that have been shut out already, but are still in the description.
 	servers   []string // Those that serve partitions.
 	hasDisks  bool
 	progress  *progress
@@ -39,6 +41,12 @@ func onNodes(verb, short, outcome string, change func(context.Context, chosen) e
 		if err := c.resolve(cmd.Context()); err != nil {
 			return err
 		}
+		if verb == "remove" && len(c.ids) == 0 { // It was interrupted at its very end.
+			c.ids = c.gone
+		}
+		if len(c.ids) == 0 {
+			return fmt.Errorf("no storage node is called %q, or is in such a rack", c.selection.Node+c.selection.Rack)
+		}
 		if err := change(cmd.Context(), c); err != nil {
 			return err
 		}
@@ -47,9 +55,16 @@ func onNodes(verb, short, outcome string, change func(context.Context, chosen) e
 }
 
 func (c *chosen) resolve(ctx context.Context) error {
+	c.client.Coordinators(ctx) // For the latest roster.
 	status, err := c.client.Status(ctx)
 	if err != nil {
 		return err
+	}
+	c.status = status
+	for _, n := range c.client.Cluster.Nodes {
+		if (n.ID == c.selection.Node || n.Rack == c.selection.Rack) && c.client.Roster.Current().Removes(n.ID) {
+			c.gone = append(c.gone, n.ID)
+		}
 	}
 	for _, n := range status.Nodes {
 		if selected := n.ID == c.selection.Node || n.Rack == c.selection.Rack; !selected || !n.IsStorage() {
@@ -61,9 +76,6 @@ func (c *chosen) resolve(ctx context.Context) error {
 		if slices.Contains(n.Roles, admin.Partition) {
 			c.servers = append(c.servers, n.ID)
 		}
-	}
-	if len(c.ids) == 0 {
-		return fmt.Errorf("no storage node is called %q, or is in such a rack", c.selection.Node+c.selection.Rack)
 	}
 	return nil
 }
@@ -119,14 +131,34 @@ func drain(ctx context.Context, c chosen) error {
 	return c.tellDisks(ctx, stream.Drain) // It refuses if the other racks have become too few meanwhile.
 }
 
+// toShutOut gives the chosen nodes with their keys. It fails if one is unknown, since that node would keep its access.
+func (c chosen) toShutOut() (nodes []admin.Node, err error) {
+	roster := c.client.Roster.Current()
+	for _, id := range c.ids {
+		if roster.Index(id) >= 0 || roster.Removes(id) { // A coordinator stays one.
+			continue
+		}
+		key, err := local.KeyToRevoke(c.client.Cluster, roster, id)
+		if err != nil {
+			return nil, err
+		}
+		nodes = append(nodes, admin.Node{ID: id, Addr: c.status.Node(id).Addr, KeyID: key})
+	}
+	return nodes, nil
+}
+
 func remove(ctx context.Context, c chosen) error {
+	leaving, err := c.toShutOut()
+	if err != nil {
+		return err
+	}
 	if err := c.vacate(ctx, stream.Remove, false); err != nil {
 		return err
 	}
 	if err := c.await(ctx, "replicas", func(n stream.NodeStatus) (int64, bool) { return n.Replicas, n.Duty == stream.Removed }); err != nil {
 		return err
 	}
-	if err := c.client.ShutOut(ctx, c.ids); err != nil {
+	if err := c.client.ShutOut(ctx, leaving); err != nil {
 		return err
 	}
 	return local.Forget(c.client.Cluster, c.client.Roster.Current())

@@ -69,8 +69,11 @@ func addCommand() *cobra.Command {
 		for _, name := range *names {
 			roles = append(roles, admin.Role(name))
 		}
-		client.Coordinators(cmd.Context()) // For the latest roster.
-		added, err := local.AddNode(client.Cluster, client.Roster.Current(), site, roles)
+		joined, err := client.Joined(cmd.Context())
+		if err != nil {
+			return err
+		}
+		added, err := local.AddNode(client.Cluster, client.Roster.Current(), joined, site, roles)
 		if err != nil {
 			return err
 		}

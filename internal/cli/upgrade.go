@@ -43,8 +43,11 @@ func finalizeUpgrade(cmd *cobra.Command, client *admin.Client, _ []string) error
 	if err != nil {
 		return err
 	}
-	client.Cluster.Coordinators.Format = format
-	if err := local.Save(client.Cluster); err != nil {
+	err = local.Update(client.Cluster, func() error {
+		client.Cluster.Coordinators.Format = max(client.Cluster.Coordinators.Format, format)
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	return report(cmd, map[string]any{"format": format}, "The cluster has format %d, and a build that does not know it will refuse to run.", format)

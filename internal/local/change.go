@@ -23,8 +23,25 @@ type Site struct {
 }
 
 // AddNode writes the folder of a new storage node, and lists it in the cluster's
-// description. It joins when it is started.
-func AddNode(cluster *admin.Cluster, roster coordinator.Roster, site Site, roles []admin.Role) (admin.Node, error) {
+// description. It joins when it is started. Its name is not that of any of joined, which the description may lack.
+func AddNode(cluster *admin.Cluster, roster coordinator.Roster, joined []string, site Site, roles []admin.Role) (added admin.Node, err error) {
+	err = updateWith(cluster, roster, func() (err error) {
+		added, err = addNode(cluster, joined, site, roles)
+		return err
+	})
+	return added, err
+}
+
+// updateWith is Update, but first adds to the description's roster what is new in the one that the command has heard.
+func updateWith(cluster *admin.Cluster, heard coordinator.Roster, change func() error) error {
+	return Update(cluster, func() error {
+		cluster.Coordinators, _ = cluster.Coordinators.Merge(heard)
+		return change()
+	})
+}
+
+func addNode(cluster *admin.Cluster, joined []string, site Site, roles []admin.Role) (admin.Node, error) {
+	roster := cluster.Coordinators
 	if len(roles) == 0 {
 		roles = storageRoles
 	}
@@ -37,7 +54,7 @@ func AddNode(cluster *admin.Cluster, roster coordinator.Roster, site Site, roles
 		return admin.Node{}, err
 	}
 	hasOwnCertificate := config.TLS != nil && config.TLS.HTTPSCertFile != ""
-	config.ID, config.Roles = unusedID(cluster, roster, site.Rack), roles
+	config.ID, config.Roles = unusedID(cluster, joined, site.Rack), roles
 	if !config.Has(admin.Frontend) {
 		config.Accounts = nil
 	}
@@ -64,10 +81,11 @@ func readTemplate(cluster *admin.Cluster) (*node.Config, error) {
 }
 
 // unusedID names the next node of a rack.
-func unusedID(cluster *admin.Cluster, roster coordinator.Roster, rack string) string {
+func unusedID(cluster *admin.Cluster, joined []string, rack string) string {
 	for n := 1; ; n++ {
 		id := fmt.Sprintf("%sn%d", rack, n)
-		if _, taken := cluster.Node(id); !taken && !roster.Removes(id) {
+		_, noFolder := os.Lstat(filepath.Join(cluster.Dir, id, ConfigFile))
+		if _, taken := cluster.Node(id); !taken && noFolder != nil && !cluster.Coordinators.Removes(id) && !slices.Contains(joined, id) {
 			return id
 		}
 	}
@@ -75,12 +93,25 @@ func unusedID(cluster *admin.Cluster, roster coordinator.Roster, rack string) st
 
 // ReplaceCoordinator rewrites the folder of the coordinator id for another
 // machine, and gives the cluster's description the roster that follows this one.
-func ReplaceCoordinator(cluster *admin.Cluster, roster coordinator.Roster, id string, site Site) (admin.Node, error) {
+func ReplaceCoordinator(cluster *admin.Cluster, roster coordinator.Roster, id string, site Site) (replacement admin.Node, err error) {
+	err = updateWith(cluster, roster, func() (err error) {
+		replacement, err = replaceCoordinator(cluster, id, site)
+		return err
+	})
+	return replacement, err
+}
+
+func replaceCoordinator(cluster *admin.Cluster, id string, site Site) (admin.Node, error) {
+	roster := cluster.Coordinators
 	seat := roster.Index(id)
 	if seat < 0 {
 		return admin.Node{}, fmt.Errorf("%s is not a coordinator", id)
 	}
 	config, err := readTemplate(cluster)
+	if err != nil {
+		return admin.Node{}, err
+	}
+	oldKey, err := KeyToRevoke(cluster, roster, id)
 	if err != nil {
 		return admin.Node{}, err
 	}
@@ -92,8 +123,8 @@ func ReplaceCoordinator(cluster *admin.Cluster, roster coordinator.Roster, id st
 	}
 	roster.Version, roster.Seats = roster.Version+1, slices.Clone(roster.Seats)
 	roster.Seats[seat] = seatOf(config)
-	if old.KeyID != "" {
-		roster.Removed = append(slices.Clip(roster.Removed), coordinator.Removal{KeyID: old.KeyID})
+	if oldKey != "" {
+		roster.Removed = append(slices.Clip(roster.Removed), coordinator.Removal{KeyID: oldKey})
 	}
 	return record(cluster, config, roster)
 }
@@ -139,7 +170,7 @@ func nextPort(cluster *admin.Cluster, host string) int {
 	return max(lowest, next)
 }
 
-// record stores a node's configuration, and its entry in the cluster's description.
+// record stores a node's configuration, and enters it in the cluster's description.
 func record(cluster *admin.Cluster, config *node.Config, roster coordinator.Roster) (admin.Node, error) {
 	p, err := newPlan(cluster.Dir)
 	if err != nil {
@@ -152,30 +183,17 @@ func record(cluster *admin.Cluster, config *node.Config, roster coordinator.Rost
 	} else {
 		cluster.Nodes = append(cluster.Nodes, described)
 	}
-	if err := writeConfig(p.dir, config); err != nil {
-		return described, err
-	}
-	return described, Save(cluster)
+	return described, writeConfig(p.dir, config)
 }
 
 // Forget drops from the cluster's description the nodes that the roster has removed.
 func Forget(cluster *admin.Cluster, roster coordinator.Roster) error {
-	cluster.Coordinators = roster
-	cluster.Nodes = slices.DeleteFunc(cluster.Nodes, func(n admin.Node) bool { return roster.Removes(n.ID) })
-	if frontends := cluster.With(admin.Frontend); len(frontends) > 0 {
-		cluster.Dashboard = frontends[0].Admin
-		cluster.SetKeys(cluster.Key, cluster.SecondKey)
-	}
-	return Save(cluster)
-}
-
-// Save stores a cluster's description, and also the layout of a local one.
-func Save(cluster *admin.Cluster) error {
-	layout := filepath.Join(cluster.Dir, admin.LayoutFile)
-	if _, err := os.Stat(layout); err == nil {
-		if err := node.WriteFile(layout, cluster.Encode()); err != nil {
-			return err
+	return updateWith(cluster, roster, func() error {
+		cluster.Nodes = slices.DeleteFunc(cluster.Nodes, func(n admin.Node) bool { return cluster.Coordinators.Removes(n.ID) })
+		if frontends := cluster.With(admin.Frontend); len(frontends) > 0 {
+			cluster.Dashboard = frontends[0].Admin
+			cluster.SetKeys(cluster.Key, cluster.SecondKey)
 		}
-	}
-	return node.WriteFile(filepath.Join(cluster.Dir, admin.ClusterFile), cluster.Encode())
+		return nil
+	})
 }

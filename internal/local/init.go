@@ -79,7 +79,7 @@ func Init(options InitOptions) (*admin.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	return cluster, cmp.Or(p.writeTemplate(options), Save(cluster))
+	return cluster, cmp.Or(p.writeTemplate(options), save(cluster))
 }
 
 func planFromHosts(options InitOptions) (*plan, error) {

@@ -76,7 +76,19 @@ func RenewNodes(ctx context.Context, client *admin.Client, validity time.Duratio
 			return nil
 		})
 	}
-	return outcomes, renewing.Wait()
+	err = renewing.Wait()
+	return append(outcomes, undescribed(ctx, client)...), err
+}
+
+// undescribed reports the nodes that have joined, and that the description lacks. It cannot tell which keys are theirs.
+func undescribed(ctx context.Context, client *admin.Client) (outcomes []Renewed) {
+	joined, _ := client.Joined(ctx) // Renewal must work while nothing else does.
+	for _, id := range joined {
+		if _, described := client.Cluster.Node(id); !described {
+			outcomes = append(outcomes, Renewed{Node: id, Problem: "it is not in " + admin.ClusterFile + "; use the latest copy of this directory"})
+		}
+	}
+	return outcomes
 }
 
 func renewNode(ctx context.Context, client *admin.Client, n admin.Node, authority certs.Pair, validity time.Duration) error {

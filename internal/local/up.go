@@ -38,12 +38,8 @@ func Up(ctx context.Context, options Options, log *slog.Logger, ready func(*admi
 		return err
 	}
 	defer pidFile.Close()
-	cluster, err := layOut(options)
+	cluster, err := layOutUnannounced(options)
 	if err != nil {
-		return err
-	}
-	announcement := filepath.Join(cluster.Dir, admin.ClusterFile)
-	if err := os.Remove(announcement); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err := checkPorts(cluster); err != nil {
@@ -56,12 +52,30 @@ func Up(ctx context.Context, options Options, log *slog.Logger, ready func(*admi
 	} else if err != nil {
 		return err
 	}
-	if err := node.WriteFile(announcement, cluster.Encode()); err != nil {
+	announced := *cluster
+	if err := Update(&announced, func() error { return nil }); err != nil {
 		return err
 	}
-	ready(cluster)
+	ready(&announced)
 	<-ctx.Done()
 	return nil
+}
+
+// layOutUnannounced leaves only the layout, since admin.ClusterFile says that the cluster serves.
+func layOutUnannounced(options Options) (*admin.Cluster, error) {
+	lock, err := lockDescription(options.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	cluster, err := layOut(options)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(filepath.Join(cluster.Dir, admin.ClusterFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return cluster, nil
 }
 
 func awaitServing(ctx context.Context, cluster *admin.Cluster, log *slog.Logger) error {

@@ -172,6 +172,7 @@ type DiskStatus struct {
 // NodeOrders answers a heartbeat.
 type NodeOrders struct {
 	Manager coordinator.Epoch
+	Census  uint64 // Its Digest, or zero if there is none yet.
 }
 
 // ReserveBytes is how much of its capacity a disk keeps for the logs and tables that deleting data needs.

@@ -1,11 +1,16 @@
 package operations_test
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"strake/internal/admin"
 	"strake/internal/stream"
 	"strake/test/cluster"
+	"strake/test/must"
 )
 
 func addNode(c *cluster.Cluster, rack string) (added admin.Node) {
@@ -53,4 +58,39 @@ func TestNodesThatTheLeaderNeverHeardAreRemoved(t *testing.T) {
 			t.Errorf("%s is %v", n.Node.ID, n.Duty)
 		}
 	}
+}
+
+func TestAnOldDescriptionReusesNoNameAndRevokesWhatItRemoves(t *testing.T) {
+	t.Parallel()
+	c := start(t, "a", "b", "c")
+	description := filepath.Join(c.Dir, admin.ClusterFile)
+	old := must.Get(os.ReadFile(description))
+	forgotten := addNode(c, "a")
+	c.Reload()
+	c.StartNodes(forgotten.ID)
+	awaitHealthy(c)
+	c.Kill(forgotten.ID)
+	folder, elsewhere := filepath.Join(c.Dir, forgotten.ID), filepath.Join(c.Dir, "elsewhere")
+	must.Succeed(t, errors.Join(os.WriteFile(description, old, 0o600), os.Rename(folder, elsewhere)))
+
+	if output, err := c.Run("certs", "renew"); err == nil || !strings.Contains(output, forgotten.ID) {
+		t.Errorf("a renewal passed over %s: %v\n%s", forgotten.ID, err, output)
+	}
+	if added := addNode(c, "a"); added.ID == forgotten.ID {
+		t.Fatalf("the name %s was given twice", added.ID)
+	}
+	wantRefusal(t, c, "could not be revoked", "node", "remove", forgotten.ID)
+	if duty := c.Status().Node(forgotten.ID).Duty; duty != stream.Serving.String() {
+		t.Errorf("after a refusal the node is %s", duty)
+	}
+	must.Succeed(t, os.Rename(elsewhere, folder))
+	listing := must.Get(os.ReadFile(description))
+	c.JSON(nil, "node", "remove", forgotten.ID)
+	wantShutOut(t, c, forgotten)
+
+	// A removal that was interrupted before it wrote the description can be run again.
+	c.JSON(nil, "node", "remove", "an3")
+	must.Succeed(t, os.WriteFile(description, listing, 0o600))
+	c.JSON(nil, "node", "remove", "an3")
+	wantShutOut(t, c, forgotten)
 }

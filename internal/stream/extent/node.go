@@ -36,6 +36,7 @@ import (
 	"strake/internal/health"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 // Config is the argument of Open.
@@ -71,6 +72,9 @@ type Node struct {
 	// So an extent is never made on two disks at once.
 	placing sync.Mutex
 
+	census        atomic.Pointer[census] // The latest that a manager has given to this run.
+	censusChanged wait.Signal
+
 	ctx     context.Context // Ends when Run's does.
 	cancel  context.CancelFunc
 	mu      sync.Mutex
@@ -83,7 +87,7 @@ type Node struct {
 func Open(config Config) (*Node, error) {
 	config.Boot = cmp.Or(config.Boot, rand.Uint64())
 	config.Log = cmp.Or(config.Log, slog.Default())
-	n := &Node{config: config}
+	n := &Node{config: config, censusChanged: wait.NewSignal()}
 	if err := n.openDisks(); err != nil {
 		return nil, err
 	}
@@ -110,6 +114,7 @@ func (n *Node) register() {
 	serve(n, stream.Copy, n.copyExtent)
 	serve(n, stream.Inventory, n.inventory)
 	serve(n, stream.ListMirror, n.listMirror)
+	serve(n, stream.RecallCensus, n.recallCensus)
 	serve(n, stream.Inspect, n.inspect)
 }
 
@@ -138,6 +143,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.started = true
 	n.changing.Unlock()
 	n.running.Go(n.sendHeartbeats)
+	n.running.Go(n.fetchCensuses)
 	<-ctx.Done()
 
 	n.mu.Lock()

@@ -109,6 +109,7 @@ func (n *Node) sendHeartbeats() {
 		cancel()
 		if err == nil {
 			_ = n.obey(orders.Manager) // A superseded manager's answer teaches nothing.
+			n.noteCensus(orders.Census)
 		}
 	}
 }

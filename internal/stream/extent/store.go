@@ -65,6 +65,9 @@ type store struct {
 
 	fetchedBytes atomic.Int64 // For copies, piece by piece.
 
+	census        atomic.Pointer[census] // The one that the disk should have.
+	censusChanged wait.Signal
+
 	ctx     context.Context // Ends when the store is stopped.
 	cancel  context.CancelFunc
 	running sync.WaitGroup // Added to only under mu, while not closed.
@@ -129,7 +132,7 @@ func openStore(node *Config, d Disk) (*store, error) {
 		next:       new(round),
 		logCache:   logCache{limit: node.LogCacheBytes}, // Logs go to one disk at a time.
 	}
-	s.files = newFileCache(s.fs, len(node.Disks))
+	s.files, s.censusChanged = newFileCache(s.fs, len(node.Disks)), wait.NewSignal()
 	s.roundDue.L, s.drained.L = &s.mu, &s.mu
 	s.directReads.store = s
 	s.smallReads.init(s, smallReadWorkers)
@@ -166,6 +169,7 @@ func (s *store) start() {
 	s.running.Go(s.removeGarbage)
 	s.running.Go(s.checkSuspects)
 	s.running.Go(s.scrub)
+	s.running.Go(s.keepCensus)
 	s.running.Go(s.probe)
 	s.running.Go(s.watchForHangs)
 }

@@ -86,6 +86,7 @@ func NewService(config Config) *Service {
 	coordinator.Serve(endpoint, office, stream.ShareUsage, (*Manager).shareUsage)
 	coordinator.Serve(endpoint, office, stream.CheckSpace, (*Manager).checkSpace)
 	coordinator.Serve(endpoint, office, stream.Heartbeat, (*Manager).heartbeat)
+	coordinator.Serve(endpoint, office, stream.FetchCensus, (*Manager).fetchCensus)
 	coordinator.Serve(endpoint, office, stream.Status, (*Manager).status)
 	coordinator.Serve(endpoint, office, stream.Verify, (*Manager).verify)
 	coordinator.Serve(endpoint, office, stream.Drain, (*Manager).drain)
@@ -105,6 +106,7 @@ type Manager struct {
 	endpoint *rpc.Endpoint
 	judge    *health.Judge
 	shutOut  func(id string) bool
+	noMirror bool
 	log      *slog.Logger
 
 	inventorySlots wait.Slots
@@ -135,6 +137,10 @@ type Manager struct {
 	pins       pins
 	repair     repairState
 
+	census       stream.Census
+	censusDigest uint64
+	censusAt     time.Duration
+
 	counts    stream.ExtentCounts
 	full      bool
 	events    []stream.Event
@@ -146,6 +152,7 @@ func newManager(config Config) *Manager {
 		endpoint:       config.Endpoint,
 		judge:          cmp.Or(config.Health, new(health.Judge)),
 		shutOut:        config.ShutOut,
+		noMirror:       config.NoMirror,
 		verdictChanged: wait.NewSignal(),
 		log:            config.Log,
 		inventorySlots: wait.NewSlots(maxInventories),
@@ -204,6 +211,7 @@ func (m *Manager) tick() {
 		m.review(n)
 		m.tend(n)
 	}
+	m.takeCensus()
 	m.reviewSpace()
 	m.collectGarbage()
 	m.endDoubts()

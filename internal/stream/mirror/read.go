@@ -34,13 +34,9 @@ type Finding struct {
 // UnreadRacks lists the racks of the Unread nodes.
 func (f Finding) UnreadRacks() []string { return racksOf(f.Unread) }
 
-// Read puts together the latest state that the nodes hold. It changes nothing.
+// Read puts together the latest state that the nodes hold, and any others that those know of. It changes nothing.
 func Read(ctx context.Context, endpoint *rpc.Endpoint, nodes []coordinator.Member) (f Finding, err error) {
-	reports, whole := make([]stream.MirrorReport, len(nodes)), make([]bool, len(nodes))
-	forEach(nodes, func(i int, n coordinator.Member) {
-		report, err := stream.ListMirror.CallWithin(ctx, callTimeout, n.Peer(endpoint), rpc.None{})
-		reports[i], whole[i] = report, err == nil && !report.DiskFailed && report.Manager != 0
-	})
+	nodes, reports, whole := survey(ctx, endpoint, nodes)
 	f.Founding = foundingOf(reports)
 	found := &entries{ops: map[entryKey][]byte{}}
 	forEach(nodes, func(i int, n coordinator.Member) {

@@ -1,0 +1,77 @@
+package local
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"strake/internal/admin"
+	"strake/internal/coordinator"
+	"strake/test/must"
+)
+
+func initThreeRacks(t *testing.T) (dir string) {
+	hosts := filepath.Join(t.TempDir(), "hosts")
+	must.Succeed(t, os.WriteFile(hosts, []byte("h1 a\nh2 b\nh3 c\nh4 c"), 0o600))
+	return must.Get(Init(InitOptions{Dir: t.TempDir(), HostsFile: hosts, Account: "first", Port: DefaultPort})).Dir
+}
+
+func TestCommandsThatOverlapLoseNoneOfEachOthersChanges(t *testing.T) {
+	dir := initThreeRacks(t)
+	add := func(c *admin.Cluster) error {
+		_, err := AddNode(c, c.Coordinators, nil, Site{Host: "h5", Rack: "a"}, nil)
+		return err
+	}
+	replace := func(id string) func(*admin.Cluster) error {
+		return func(c *admin.Cluster) error {
+			_, err := ReplaceCoordinator(c, c.Coordinators, id, Site{Host: "new-" + id})
+			return err
+		}
+	}
+	remove := func(c *admin.Cluster) error {
+		roster := c.Coordinators
+		roster.Removed = []coordinator.Removal{{ID: "cn2"}}
+		return Forget(c, roster)
+	}
+	var running sync.WaitGroup
+	loaded := make(chan struct{})
+	for _, command := range []func(*admin.Cluster) error{add, add, add, replace("c1"), replace("c2"), remove} {
+		c := must.Get(admin.Load(dir))
+		running.Go(func() {
+			<-loaded
+			if err := command(c); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	close(loaded)
+	running.Wait()
+
+	c := must.Get(admin.Load(dir))
+	var got []string
+	for _, n := range c.Nodes {
+		got = append(got, n.ID)
+	}
+	if want := []string{"an1", "bn1", "cn1", "c1", "c2", "c3", "an2", "an3", "an4"}; !slices.Equal(got, want) {
+		t.Errorf("the nodes are %v, want %v", got, want)
+	}
+	if r := c.Coordinators; r.Version != 3 || len(r.Removed) != 3 || !r.Removes("cn2") {
+		t.Errorf("the roster is %+v", r)
+	}
+}
+
+func TestAnOldDescriptionRevokesACoordinatorsPresentKeyOrNothing(t *testing.T) {
+	dir := initThreeRacks(t)
+	old, c := must.Get(admin.Load(dir)), must.Get(admin.Load(dir))
+	second := must.Get(ReplaceCoordinator(c, c.Coordinators, "c1", Site{Host: "second"}))
+	if key, err := KeyToRevoke(old, c.Coordinators, "c1"); key != second.KeyID {
+		t.Errorf("with the folder, the key to revoke is %q and not %q: %v", key, second.KeyID, err)
+	}
+	must.Succeed(t, os.Rename(filepath.Join(dir, "c2", nodeCertFile), filepath.Join(dir, "c1", nodeCertFile)))
+	must.Succeed(t, save(old))
+	if _, err := ReplaceCoordinator(old, c.Coordinators, "c1", Site{Host: "third"}); err == nil {
+		t.Error("a coordinator was replaced, though its key is unknown")
+	}
+}

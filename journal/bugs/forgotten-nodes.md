@@ -1,0 +1,39 @@
+# forgotten-nodes: `cluster.json` lost nodes, and a rebuild then went back in time
+
+## How it showed
+
+Nodes that were added while `strake node remove` ran were dropped from `cluster.json` when it ended. A later rebuild asked only the nodes that were
+left in it, took an old mirror from one of them, and expressed no doubt: 200 of 300 acknowledged blobs were gone. An old copy of the operator's directory did the same.
+Removing such a node revoked nothing, `certs renew` passed over it, and `node add` gave its name to another machine.
+
+## Cause
+
+Each command wrote back the description that it had loaded at its start, with no lock. The rebuild, and the others, took that file for the only list of nodes.
+
+## Fix
+
+- Every change to the description locks the directory, reads the file again, and merges the roster (`local.Update`). The lock is held only for that.
+- Every extent node keeps a *census* of the extent nodes, on each of its disks. A heartbeat's answer says when it has changed. A rebuild asks every node
+  that any census names, and counts those that do not answer as unread, so it says when it may lack the latest state. It does not miss those that have been shut out.
+- `node remove` and `coordinator replace` fail before they change anything, unless the description or the node's folder has the key to revoke.
+- `node add` avoids the names that the managers know, and those that have a folder. `certs renew` fails for a node that has joined and is not described.
+
+## Tests
+
+- `internal/local`: those of `update_test.go`
+- `internal/stream/manager`: those of `census_test.go`
+- `test/operations`: `TestAnOldDescriptionReusesNoNameAndRevokesWhatItRemoves`
+
+## Cost
+
+A new file on each disk, two procedures, and a field in the heartbeat's answer. When a node joins, moves or is shut out, every node fetches and writes the census, at most once
+a second. A node whose certificate the operator no longer has cannot be removed.
+
+## Tried and failed
+
+Nothing. Taking the nodes from the metadata that the rebuild finds would not do: an old mirror knows only the old nodes.
+
+## Left
+
+A census reaches the disks a second or so after a node has joined. With an old description and no leader, `node add` cannot know of a name that has no folder;
+nor can it ever of a front-end that has no other role.
