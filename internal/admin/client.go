@@ -62,7 +62,7 @@ func Connect(cluster *Cluster) (*Client, error) {
 		network.TLS = operator.Mutual(authority, cluster.Coordinators.Revokes)
 	}
 	endpoint := rpc.NewEndpoint("", network, slog.New(slog.DiscardHandler))
-	endpoint.Identify(rpc.Identity{Cluster: WireID(cluster.ID)})
+	endpoint.Identify(rpc.Identity{Cluster: WireID(cluster.ID + cluster.Move)})
 	leader := coordinator.NewLeader(endpoint, cluster.Coordinators.Addrs())
 	roster := coordinator.NewRosterKeeper(cluster.Coordinators, func(r coordinator.Roster) { leader.SetCoordinators(r.Addrs()) })
 	return &Client{Cluster: cluster, Endpoint: endpoint, Leader: leader, Roster: roster}, nil

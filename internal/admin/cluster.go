@@ -62,6 +62,7 @@ type Cluster struct {
 	DomainConnectionString string `json:"domain_connection_string,omitempty"`
 
 	ID           string             `json:"cluster_id"`
+	Move         string             `json:"move,omitempty"` // Drawn when a local cluster is given other ports.
 	Coordinators coordinator.Roster `json:"coordinators"`
 	Nodes        []Node             `json:"nodes"`
 
@@ -172,7 +173,7 @@ func (c *Cluster) ClientTLS() (*tls.Config, error) {
 	return &tls.Config{RootCAs: pool}, err
 }
 
-// WireID is a cluster's ID as an rpc.Identity carries it. It is never zero.
+// WireID is a cluster's ID, followed by its Move, as an rpc.Identity carries it. It is never zero.
 func WireID(clusterID string) uint64 {
 	hash := fnv.New64a()
 	hash.Write([]byte(clusterID))

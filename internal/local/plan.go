@@ -42,6 +42,7 @@ type plan struct {
 	dir       string // Absolute.
 	binary    string
 	cluster   string
+	move      string
 	domain    string
 	accessLog *accesslog.Config
 	account   node.Account
@@ -109,7 +110,7 @@ func (p *plan) roster(version uint64) coordinator.Roster {
 
 // write stores each node's configuration, and returns the cluster's description.
 func (p *plan) write(roster coordinator.Roster) (*admin.Cluster, error) {
-	cluster := &admin.Cluster{Account: p.account.Name, Key: p.account.Keys[0], ID: p.cluster, Domain: p.domain, Coordinators: roster, Dir: p.dir}
+	cluster := &admin.Cluster{Account: p.account.Name, Key: p.account.Keys[0], ID: p.cluster, Move: p.move, Domain: p.domain, Coordinators: roster, Dir: p.dir}
 	if len(p.account.Keys) > 1 {
 		cluster.SecondKey = p.account.Keys[1]
 	}
@@ -120,7 +121,7 @@ func (p *plan) write(roster coordinator.Roster) (*admin.Cluster, error) {
 		}
 	}
 	for _, config := range p.nodes {
-		config.Coordinators = roster
+		config.Coordinators, config.Move = roster, p.move
 		if config.Has(admin.Frontend) {
 			config.BlobHosts = blobHosts
 		}

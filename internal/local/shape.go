@@ -2,6 +2,7 @@ package local
 
 import (
 	"cmp"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -147,6 +148,10 @@ func layOut(options Options) (*admin.Cluster, error) {
 	roster.Removed, roster.Format = earlier.Coordinators.Removed, cmp.Or(earlier.Coordinators.Format, roster.Format)
 	if !slices.Equal(roster.Seats, earlier.Coordinators.Seats) {
 		roster.Version++
+	}
+	// It may be a copy, and the original may run at the addresses that it has on record. The two must refuse each other.
+	if p.move = earlier.Move; len(earlier.Coordinators.Seats) > 0 && !slices.Equal(roster.Seats, earlier.Coordinators.Seats) {
+		p.move = hex.EncodeToString(randomBytes(8))
 	}
 	cluster, err := p.write(roster)
 	if err != nil {

@@ -32,6 +32,7 @@ const MinMemory Bytes = 16 << 20
 type Config struct {
 	Format  int          `toml:"format"`
 	Cluster string       `toml:"cluster" comment:"Nodes and disks of any other cluster are refused."`
+	Move    string       `toml:"move,omitempty" comment:"Drawn when strake up gives the cluster other ports. Nodes with another are refused."`
 	ID      string       `toml:"id"`
 	Rack    string       `toml:"rack" comment:"No two copies of anything are kept in one rack."`
 	Roles   []admin.Role `toml:"roles" comment:"Any of frontend, partition, extent and coordinator."`

@@ -87,7 +87,7 @@ func (p *process) join(ctx context.Context) bool {
 	for {
 		founding, err := coordinator.Founding.Call(ctx, p.leader, rpc.None{})
 		if err == nil {
-			p.endpoint.Identify(rpc.Identity{Cluster: admin.WireID(p.config.Cluster), Founding: founding})
+			p.endpoint.Identify(rpc.Identity{Cluster: admin.WireID(p.config.Cluster + p.config.Move), Founding: founding})
 			p.label.update(func(l *label) { l.Founding = founding })
 			return true
 		}

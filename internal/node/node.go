@@ -119,7 +119,7 @@ func newProcess(config *Config, log *slog.Logger) (p *process, err error) {
 	known := p.label.label
 	p.endpoint = rpc.NewEndpoint(p.self.Addr, p.outside.network, log)
 	p.endpoint.SetName(config.ID)
-	p.endpoint.Identify(rpc.Identity{Cluster: admin.WireID(config.Cluster), Founding: known.Founding})
+	p.endpoint.Identify(rpc.Identity{Cluster: admin.WireID(config.Cluster + config.Move), Founding: known.Founding})
 	p.leader = coordinator.NewLeader(p.endpoint, known.Roster.Addrs())
 	p.roster = coordinator.NewRosterKeeper(known.Roster, func(roster coordinator.Roster) {
 		log.Info("the roster has changed", "coordinators", roster.Addrs(), "format", roster.Format, "removed_nodes", len(roster.Removed))
