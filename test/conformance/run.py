@@ -36,6 +36,12 @@ def script(file, report, selection, **programs):
     return command, tools.HERE, {**PYTHONPATH, **{name: str(install()) for name, install in programs.items()}}
 
 
+def balancer(report, selection):
+    """It forwards and drops packets, so it gets a network of its own, in which it is root."""
+    command, folder, additions = script("test_balancer.py", report, selection)
+    return ["unshare", "--map-root-user", "--net", *command], folder, additions
+
+
 def javascript(report, selection):
     folder = tools.javascript()
     shutil.copy(tools.HERE / "clients" / "sdks.test.mjs", folder)
@@ -81,7 +87,7 @@ HOSTED_SUITES = {
     "live-datalake": partial(live, "azure-storage-file-datalake", "directory file file_system", workers=4),
     "hadoop": hadoop.contract_tests,
     "duckdb": partial(script, "test_duckdb.py"),
-    "haproxy": partial(script, "test_haproxy.py"),
+    "balancer": balancer,
 }
 
 # This insists on Azure's very domain.

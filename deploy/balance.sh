@@ -1,0 +1,56 @@
+#!/bin/bash
+# One address for all of a cluster's services, which front-ends tell apart by the host's name.
+#
+#     balance.sh 10.0.0.10:443 /etc/strake/ca.pem 10.0.1.1:10000 10.0.2.1:10000 10.0.3.1:10000
+#
+# Run it as root, on a machine that has that address and is neither a client nor a front-end. It needs nft and curl.
+# The kernel forwards packets, and does not end the connections. So it is the client itself that acknowledges
+# a front-end's bytes, which is how a front-end knows that a write has not been given up on.
+set -eu
+address=${1%:*} port=${1##*:} authority=$2
+shift 2
+
+# A node is asked on its admin port, which is its Blob port plus three.
+answers() { curl --silent --fail --noproxy '*' --max-time 1 --cacert "$authority" --output /dev/null "https://${1%:*}:$((${1##*:} + 3))/readyz"; }
+
+ready() {
+    for frontend; do
+        if answers "$frontend" || answers "$frontend"; then echo "$frontend"; fi &
+    done | sort
+}
+
+# Connections that are open stay where they are.
+forward_to() {
+    local frontend turn=0 turns=
+    for frontend; do
+        turns+="$turn : ${frontend%:*} . ${frontend##*:}, "
+        turn=$((turn + 1))
+    done
+    nft --file - <<END
+table ip strake
+delete table ip strake
+table ip strake {
+    chain arriving {
+        type nat hook prerouting priority dstnat
+        ip daddr $address tcp dport $port dnat ip addr . port to numgen inc mod $# map { $turns }
+    }
+    chain leaving {
+        type nat hook postrouting priority srcnat
+        ct status dnat ct original ip daddr $address masquerade
+    }
+}
+END
+    echo "forwarding to $*"
+}
+
+echo 1 >/proc/sys/net/ipv4/ip_forward
+current=
+while true; do
+    wanted=$(ready "$@")
+    wanted=${wanted:-$*} # If none is ready, their refusals say more than silence would.
+    if [ "$wanted" != "$current" ]; then
+        forward_to $wanted
+        current=$wanted
+    fi
+    sleep 0.5
+done

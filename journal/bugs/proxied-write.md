@@ -1,0 +1,38 @@
+# proxied-write: behind the recommended HAProxy, an abandoned write overwrote a later one
+
+## How it showed
+
+A client's packets were dropped for a while. It gave up, closed, waited 10 s, and wrote a new value. When the link healed its kernel sent the old request again, and
+through HAProxy the old value replaced the new one 15 times of 80. Without the proxy it never did.
+
+## Cause
+
+A front-end learns that a client is still there when the client's kernel acknowledges some bytes. A proxy's kernel acknowledges them in its place, even if TLS is passed through.
+
+## Fix
+
+We recommend and ship a balancer that forwards packets: `deploy/balance.sh`, which keeps nftables' NAT pointed at the front-ends that are ready. The HAProxy configuration is gone.
+
+No front-end can give the promise behind a proxy that ends TCP. Take two clients. One sends a write now, and waits. The other sent the same bytes a minute ago and closed, its kernel delivers them now,
+and its FIN and its resets are lost. The proxy passes on the same bytes at the same times for both, and nothing else: a client that waits for an answer sends only acknowledgements, and those
+end at the proxy. The first write must be applied, and the second must not be.
+
+## Tests
+
+The suite `balancer` of `make conformance`, with the script in a network namespace of its own. `test_a_write_that_was_given_up_on_does_not_come_back` fails with HAProxy in the script's place.
+
+## Cost
+
+The balancer needs root and nftables, and a machine that is neither a client nor a front-end. It takes IPv4 addresses, not names. A connection to a front-end that has just died is not tried at another,
+so for a second or two some clients must retry.
+
+## Tried and failed
+
+These were settled by argument, and none was built.
+
+| to make a proxy safe | why not |
+| --- | --- |
+| Send the early bytes, and wait for the hang-up that they provoke | The reset can be lost, so silence proves nothing. |
+| Have the proxy close connections that are quiet for a second | Clients would meet errors at every pause, and each late segment of a long body renews the time. |
+| Compare `x-ms-date` with that of earlier requests | A connection's first request has none before it, and a signature needs no date. |
+| Ask for a TLS key update | A client need not reply until it next writes. |
