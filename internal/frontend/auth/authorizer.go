@@ -133,6 +133,9 @@ func (a *Authorizer) Forget(r *rest.Request, name string) {
 // transfers fail once those have been revoked.
 func (a *Authorizer) Authenticate(r *rest.Request) (Grant, error) {
 	grant, err := a.grant(r)
+	if err == nil && !grant.Anonymous() {
+		err = a.checkBrowser(r)
+	}
 	if err == nil {
 		err = r.Admit()
 	}

@@ -41,6 +41,9 @@ func (r *Request) Subrequest(message []byte) (*Request, error) {
 	return sub, nil
 }
 
+// Nested reports whether the request is a part or a source of another, and so has none of its client's headers.
+func (r *Request) Nested() bool { return r.parent != nil }
+
 // WholePath is what Path would be if the request's path did not start with an account.
 func (r *Request) WholePath() string {
 	path, _ := url.PathUnescape(r.RawPath[1:]) // It has been parsed before.
