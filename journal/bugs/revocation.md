@@ -22,8 +22,8 @@ manager about nodes of which it had no record. Certificates were checked at the 
 only about nodes that it knows. An endpoint checks each connection again once it has been greeted, and also breaks those that it dialled itself.
 The Raft port checks at every request, and cuts short the requests in hand, which is what its streams are.
 
-**Keys.** A grant remembers its key, its policy, or that its container was public. Every 2 s an upload, a download or a copy looks whether that still holds, and an upload looks before it
-hands on the bytes that it has waited for. If not, the answer is 403, or the download is cut. A policy that was only renewed or widened stops nothing. Nor does a request's date, or a signature's
+**Keys.** A grant remembers its key, its policy, or that its container was public. Every 2 s an upload, a download, a copy or the walk of a directory looks whether that still holds, and an upload looks before it
+hands on the bytes that it has waited for. If not, the answer is 403, or 500 for a walk that has changed something, or the download is cut. A policy that was only renewed or widened stops nothing. Nor does a request's date, or a signature's
 own expiry: an honest upload may outlast those.
 
 ## Tests
@@ -31,7 +31,7 @@ own expiry: an honest upload may outlast those.
 **Nodes.** `TestAServerThatDiedUnderAnEarlierLeaderCanBeDrained`, `TestHangUpMissesNoConnection`, `TestARevokedCertificateLosesItsOpenRaftConnections`,
 and `TestNodesThatTheLeaderNeverHeardAreRemoved` in `test/operations`.
 
-**Keys.** `TestAccess/KeyUnderWay` and `TestAccess/PolicyUnderWay` in `test/auth`, and `TestWhatStopsARequestThatIsUnderWay`.
+**Keys.** `TestAccess/KeyUnderWay` and `TestAccess/PolicyUnderWay` in `test/auth`, `TestWhatStopsARequestThatIsUnderWay` and `TestALongDeleteStopsWhenItsKeyIsReplaced`.
 
 ## Cost
 

@@ -81,6 +81,9 @@ func (c *call) afresh(path blob.Ref) blob.Ref {
 
 // visitAll gives the request and its claim a new life if all the visits succeed.
 func (k *claim) visitAll(paths []blob.Ref, visit func(blob.Ref) error) error {
+	if err := k.r.Recheck(); err != nil {
+		return err
+	}
 	if err := inParallel(paths, visit); err != nil {
 		return err
 	}

@@ -1,10 +1,15 @@
 package datalake
 
 import (
+	"context"
+	"crypto/rand"
 	"net/http"
 	"strconv"
 	"testing"
 	"time"
+
+	"strake/internal/object/account"
+	"strake/test/must"
 )
 
 const slowFiles = 8 * walkBatch
@@ -52,6 +57,19 @@ func TestHadoopGetsContinuations(t *testing.T) {
 		}
 		if left, moved := len(w.names("old")), len(w.names("new/")); requests == 1 || left != 0 || moved != slowFiles {
 			w.Errorf("%d requests left %d files and moved %d", requests, left, moved)
+		}
+	})
+}
+
+func TestALongDeleteStopsWhenItsKeyIsReplaced(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.fillSlowly()
+		announce := func(_ context.Context, version uint64) (uint64, error) { return version, nil }
+		registry := account.Registry{Executor: w, Announce: announce, Configured: []account.Account{account.Development()}, Random: rand.Reader}
+		time.AfterFunc(5*time.Second, func() { must.Get(registry.Rotate(w.Context(), w.lake.Account, 0)) })
+		w.expect(http.StatusInternalServerError, "DELETE old?recursive=true", "")
+		if left := len(w.names("old")); left == 0 || left == slowFiles {
+			w.Errorf("%d files are left", left)
 		}
 	})
 }
