@@ -13,6 +13,7 @@ None needed a fault.
 7. A delete with an empty `snapshot=` or `versionid=` deleted the blob itself.
 8. A flush changed the bytes of a version.
 9. A delete said `x-ms-delete-type-permanent: true`, and kept the blob as a version.
+10. A Data Lake rename ignored `x-ms-properties` and its content headers.
 
 ## Cause
 
@@ -29,11 +30,12 @@ In each, input that was not understood was ignored or rounded, or a rule that ot
 7. An empty one gets 400, in any request and in a copy's source.
 8. A flush leaves a version behind, as other writes do.
 9. The owner says whether it kept the blob.
+10. The file or directory gets them. A rename onto itself, or into a directory that exists, gets 400 if they would change that.
 
 ## Tests
 
 `TestWhatIsAcceptedCanBeReadBack` (1 to 3); `TestMatches` and `TestParseRefuses` in the filter's package (4); `TestAPI/Types`, `IfRange` and `EmptySelectors` in `test/blob` (5 to 7);
-`TestAFlushLeavesAVersionAsItWas` (8); `TestADeleteSaysWhetherItsBlobIsKept` (9).
+`TestAFlushLeavesAVersionAsItWas` (8); `TestADeleteSaysWhetherItsBlobIsKept` (9); `TestARenameSetsThePropertiesThatItIsGiven` (10).
 
 ## Cost
 
@@ -42,3 +44,7 @@ With versioning on, each flush keeps a version, and copies the file's list of pi
 ## Tried and failed
 
 Nothing.
+
+## Left
+
+A Data Lake create under a signature for one file still marks the directories above it, as every create does. That loses nothing and gives no wrong answer: those directories exist by the file's name anyway.

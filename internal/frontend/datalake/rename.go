@@ -115,9 +115,12 @@ func (n *renaming) begin(claimed *claim) error {
 	}
 	if n.source.Container.Name == n.path.Container.Name && n.source.Name == n.path.Name {
 		status, err := n.source.Deletable(ctx, n.Source)
-		return n.answer(http.StatusCreated, blob.Receipt{Modified: status.Modified}, aboutSource(err))
+		return n.answer(http.StatusCreated, blob.Receipt{Modified: status.Modified}, cmp.Or(aboutSource(err), n.checkUnchanged(status.Properties)))
 	}
 	return n.move(claimed, n.Source, func(m *blob.Movable) error {
+		if _, err := n.relabel(&m.Properties); err != nil {
+			return err
+		}
 		return again(func() (err error) {
 			if err = n.receiveFile(m, existing); rest.CodeOf(err) == blob.Changed {
 				var lookErr error

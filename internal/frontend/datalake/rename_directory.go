@@ -1,6 +1,7 @@
 package datalake
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
 
@@ -36,6 +37,9 @@ func (n *renaming) beginDirectory(claimed *claim, source, existing found) (err e
 	if source.implicit {
 		source.Attributes = attributesOf(blob.Headers{}, bareMark)
 	}
+	if _, err := n.relabel(&source.Properties); err != nil {
+		return err
+	}
 	receipt := blob.Receipt{Modified: existing.Modified}
 	if existing.kind == absent {
 		if receipt, err = mark(n.r.Context(), n.path, source.Attributes, n.Target); isTaken(n.progress.note(err)) {
@@ -44,7 +48,7 @@ func (n *renaming) beginDirectory(claimed *claim, source, existing found) (err e
 			err = n.confirm(directory, receipt, nil)
 		}
 	} else {
-		n.merging, err = true, n.checkDirectory(n.path, existing, n.Target)
+		n.merging, err = true, cmp.Or(n.checkDirectory(n.path, existing, n.Target), n.checkUnchanged(existing.Properties))
 	}
 	if err := n.answer(http.StatusCreated, receipt, err); err != nil {
 		return err
