@@ -26,9 +26,9 @@ func rebuildCommand() *cobra.Command {
 		Long: `Give coordinators that have lost their disks the metadata that the storage nodes keep.
 
 Start every storage node that you have, and a majority of the coordinators, with empty disks where
-need be. It does not matter if those have begun an empty cluster. Their state is replaced, every
-range gets a new owner, and no epoch or ID is used twice. It is refused while the coordinators
-have the cluster's metadata and a leader. If it is interrupted, run it again.
+need be. Whatever state those have is replaced, every range gets a new owner, and no epoch or ID
+is used twice. It is refused while the coordinators have the cluster's metadata and a leader.
+If it is interrupted, run it again.
 
 No acknowledged write is lost if the nodes that cannot be read are all in one rack. If they are in
 more, the latest changes may be on just those, and this goes on only with --accept-data-loss.
@@ -76,8 +76,8 @@ func (r rebuildReport) write(w io.Writer) {
 		fmt.Fprintln(w, "The coordinators have it, and a leader. All is back once strake status shows every range served.")
 	}
 	if len(r.Strangers) > 0 {
-		fmt.Fprintf(w, "These joined the empty cluster that the coordinators began: %s. Stop them, empty their disks, and start them after the rebuild.\n",
-			strings.Join(r.Strangers, ", "))
+		fmt.Fprintf(w, "These belong to another founding, and are not used: %s. Keep their disks as they are, and %s.\n",
+			strings.Join(r.Strangers, ", "), coordinator.SeeFoundings)
 	}
 }
 

@@ -134,6 +134,9 @@ var TellRoster = rpc.Procedure[Roster, rpc.None]{ID: 0x0105, Name: "coordinator.
 // Founding asks the leader for the cluster's rpc.Identity.Founding.
 var Founding = rpc.Procedure[rpc.None, uint64]{ID: 0x0104, Name: "coordinator.founding"}
 
+// SeeFoundings ends each message that tells an operator of two foundings.
+const SeeFoundings = "see Foundings in docs/operations.md"
+
 // Condition answers Hello.
 type Condition struct {
 	ID         string

@@ -45,6 +45,9 @@ func Up(ctx context.Context, options Options, log *slog.Logger, ready func(*admi
 	if err := checkPorts(cluster); err != nil {
 		return err
 	}
+	if err := beginIfNew(cluster); err != nil {
+		return err
+	}
 	nodes := supervise(cluster, !options.NoRestart && !options.AllowFaults, log)
 	defer nodes.stop()
 	if err := awaitServing(ctx, cluster, log); ctx.Err() != nil {
@@ -76,6 +79,21 @@ func layOutUnannounced(options Options) (*admin.Cluster, error) {
 		return nil, err
 	}
 	return cluster, nil
+}
+
+// beginIfNew lets a cluster be founded if no node has a data directory, not even an empty one at which to mount a volume.
+func beginIfNew(cluster *admin.Cluster) error {
+	for _, n := range cluster.Nodes {
+		if _, err := os.Lstat(n.DataDir); !errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+	}
+	for _, n := range cluster.Nodes {
+		if err := node.BeginAnew(filepath.Join(cluster.Dir, n.ID), cluster.ID, n.ID); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func awaitServing(ctx context.Context, cluster *admin.Cluster, log *slog.Logger) error {

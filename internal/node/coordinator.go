@@ -28,7 +28,7 @@ func (p *process) addCoordinator() error {
 	accounts := account.NewRegisterService(p.endpoint)
 	recorder := dashboard.NewService(p.adminClient())
 	config := etcd.Config{
-		ID: p.self.ID, Dir: filepath.Join(p.config.DataDir, "coordinator"), Roster: p.roster,
+		ID: p.self.ID, Dir: filepath.Join(p.config.DataDir, "coordinator"), Roster: p.roster, Memory: coordinatorMemory{p},
 		Nodes: streams.NodesToProbe, Backlog: host.SchedulingDelay(),
 		WrapRaft: p.outside.raft, StallDisk: p.outside.stallDisk,
 		Endpoint: p.endpoint, RaftBind: p.config.Network.bind(p.config.Network.RaftPort), Log: p.log.With("role", admin.Coordinator),

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"path/filepath"
@@ -71,13 +72,13 @@ func (p *process) addExtentNode() (err error) {
 	return nil
 }
 
-// openDisk refuses, by its label, a disk of another node or cluster.
+// openDisk refuses, by its label, a disk of another node, cluster or founding.
 func (k *diskKeeper) openDisk(dir string, config *Config) extent.Disk {
 	d := extent.Disk{Name: dir, ForLogs: config.LogDisk != "" && dir == within(k.config.DataDir, config.LogDisk)}
 	if dir != filepath.Clean(k.config.DataDir) {
-		_, d.Err = openLabel(dir, k.config, k.log)
+		d.Err = k.checkLabel(dir)
 	} else if k.node != nil { // At the start, it has just been checked.
-		d.Err = k.label.restore()
+		d.Err = k.reopenDataDir()
 	}
 	if d.Err != nil {
 		return d
@@ -89,7 +90,23 @@ func (k *diskKeeper) openDisk(dir string, config *Config) extent.Disk {
 	return d
 }
 
+// checkLabel takes a disk that has lost its label for new only while the node runs, when the operator has touched node.toml.
+func (k *diskKeeper) checkLabel(dir string) error {
+	if err := k.known.checkDisk(dir, k.node != nil); err != nil {
+		return err
+	}
+	label, err := openLabel(dir, k.config, k.founding(), k.log)
+	if err != nil {
+		return err
+	}
+	k.known.noteDisk(dir)
+	k.diskLabels.Store(dir, label)
+	// Either the disk or the node may have a founding that the other lacks: the node may be joining just now.
+	return k.keepFounding(cmp.Or(label.current().Founding, k.founding()))
+}
+
 func (k *diskKeeper) close(dir string) {
+	k.diskLabels.Delete(dir)
 	if files := k.open[dir]; files != nil {
 		_ = files.Close() // It only gives up the lock.
 		delete(k.open, dir)
@@ -143,6 +160,9 @@ func (k *diskKeeper) update(config *Config) {
 			k.log.Info("a disk is in service", "disk", dir)
 		}
 	}
+	k.known.forgetDisks(func(dir, _ string) bool {
+		return slices.Contains(released, dir) && dir != filepath.Clean(k.config.DataDir)
+	})
 	for _, dir := range released {
 		k.node.Detach(dir)
 		k.log.Info("a disk is no longer used", "disk", dir)

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"strake/internal/coordinator"
@@ -32,44 +33,67 @@ type label struct {
 
 // labelKeeper holds a label and stores each change to it.
 type labelKeeper struct {
-	path string
-	log  *slog.Logger
+	dir string
+	log *slog.Logger
 
-	mu    sync.Mutex
-	label label
+	mu     sync.Mutex
+	label  label
+	stored bool // It has been on the disk.
 }
 
-// openLabel refuses a disk that belongs elsewhere. A label that is damaged is
-// made afresh, since all in it can be learnt again.
-func openLabel(dir string, config *Config, log *slog.Logger) (*labelKeeper, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
+var errDamagedLabel = errors.New("the disk's label is damaged")
+
+func isUnlabelled(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamagedLabel)
+}
+
+func lacksLabel(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, labelFile))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// readLabel refuses a disk that belongs elsewhere. Founding is the node's, or 0 for any.
+func readLabel(dir string, config *Config, founding uint64) (label, error) {
+	encoded, err := os.ReadFile(filepath.Join(dir, labelFile))
+	if err != nil {
+		return label{}, err
 	}
-	k := &labelKeeper{path: filepath.Join(dir, labelFile), log: log}
-	encoded, err := os.ReadFile(k.path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	switch l := &k.label; {
-	case json.Unmarshal(encoded, l) != nil || l.Checksum != l.checksum():
-		if err == nil {
-			log.Warn("the disk's label is damaged; writing a new one", "file", k.path)
-		}
-		*l = label{Format: cmp.Or(config.Coordinators.Format, coordinator.OldestFormat), Cluster: config.Cluster, Node: config.ID}
+	switch l := (label{}); {
+	case json.Unmarshal(encoded, &l) != nil || l.Checksum != l.checksum():
+		err = errDamagedLabel
 	case l.Format.Check() != nil:
-		return nil, fmt.Errorf("%s %w; it was left untouched: run the version that wrote it, or start with an empty directory", dir, l.Format.Check())
+		err = fmt.Errorf("%s %w; it was left untouched: run the version that wrote it, or give the node another directory", dir, l.Format.Check())
 	case l.Cluster != config.Cluster:
-		return nil, fmt.Errorf("%s is a disk of the cluster %s, not of %s", dir, l.Cluster, config.Cluster)
+		err = fmt.Errorf("%s is a disk of the cluster %s, not of %s", dir, l.Cluster, config.Cluster)
 	case l.Node != config.ID:
-		return nil, fmt.Errorf("%s is the disk of the node %s, not of %s", dir, l.Node, config.ID)
+		err = fmt.Errorf("%s is the disk of the node %s, not of %s", dir, l.Node, config.ID)
+	case l.Founding != founding && l.Founding != 0 && founding != 0:
+		err = fmt.Errorf("%s is a disk of the founding %d, and this node belongs to %d; it was left untouched: %s", dir, l.Founding, founding, coordinator.SeeFoundings)
+	default:
+		return l, nil
 	}
-	k.label.Roster.Format = k.label.Format // Which the checksum covers.
-	k.label.Roster, _ = config.Coordinators.Merge(k.label.Roster)
-	if err := checkMembership(k.label.Roster, config.ID); err != nil {
+	return label{}, err
+}
+
+// openLabel makes a label afresh if it is missing or damaged, since all in it can be learnt again.
+func openLabel(dir string, config *Config, founding uint64, log *slog.Logger) (*labelKeeper, error) {
+	l, err := readLabel(dir, config, founding)
+	if errors.Is(err, errDamagedLabel) {
+		log.Warn("the disk's label is damaged or empty; writing a new one", "dir", dir)
+	}
+	if isUnlabelled(err) {
+		l = label{Format: cmp.Or(config.Coordinators.Format, coordinator.OldestFormat), Cluster: config.Cluster, Node: config.ID}
+	} else if err != nil {
 		return nil, err
 	}
-	k.update(func(*label) {})
-	return k, nil
+	l.Founding = cmp.Or(l.Founding, founding)
+	l.Roster.Format = l.Format // Which the checksum covers.
+	l.Roster, _ = config.Coordinators.Merge(l.Roster)
+	if err := checkMembership(l.Roster, config.ID); err != nil {
+		return nil, err
+	}
+	k := &labelKeeper{dir: dir, log: log, label: l}
+	return k, k.create()
 }
 
 // checksum covers what must not be believed if it has been changed by accident.
@@ -82,32 +106,66 @@ func (l *label) checksum() uint32 {
 	return crc32.ChecksumIEEE(covered)
 }
 
-// restore writes the label again if its directory has been emptied, and fails if another is in its place.
-func (k *labelKeeper) restore() error {
+func (k *labelKeeper) current() label {
 	k.mu.Lock()
-	known := k.label
-	k.mu.Unlock()
-	if _, err := openLabel(filepath.Dir(k.path), &Config{Cluster: known.Cluster, ID: known.Node}, k.log); err != nil {
+	defer k.mu.Unlock()
+	return k.label
+}
+
+// create writes the label, whatever is in its place. It fails only if there can be no directory.
+func (k *labelKeeper) create() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if err := disk.MakeDirs(k.dir); err != nil {
 		return err
 	}
-	k.update(func(*label) {})
+	k.stored = false
+	k.storeLocked()
 	return nil
 }
 
-// update carries on if the label cannot be stored: a node with a full disk still serves reads.
+// stamp gives the label a founding, if it has none.
+func (k *labelKeeper) stamp(founding uint64) {
+	if founding != 0 && k.current().Founding == 0 {
+		k.update(func(l *label) { l.Founding = founding })
+	}
+}
+
+// update writes over no label but its own, and not where that has gone: a volume may have been mounted or unmounted since.
 func (k *labelKeeper) update(change func(*label)) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	before := k.label
 	change(&k.label)
+	switch found, err := readLabel(k.dir, &Config{Cluster: before.Cluster, ID: before.Node}, 0); {
+	case errors.Is(err, errDamagedLabel), errors.Is(err, fs.ErrNotExist) && !k.stored:
+		k.storeLocked()
+	case err != nil:
+		k.log.Error("cannot store the disk's label", "error", err)
+	case !slices.Contains([]uint64{0, before.Founding, k.label.Founding}, found.Founding):
+		k.log.Error("a disk of another founding has taken the place of this node's, and is left untouched", "dir", k.dir)
+	default:
+		k.storeLocked()
+	}
+}
+
+// storeLocked carries on if the label cannot be stored: a node with a full disk still serves reads.
+func (k *labelKeeper) storeLocked() {
 	k.label.Format = k.label.Roster.Format
 	k.label.Checksum = k.label.checksum()
-	encoded, err := json.MarshalIndent(k.label, "", "  ")
-	if err == nil {
-		err = WriteFile(k.path, append(encoded, '\n'))
-	}
-	if err != nil {
+	if err := writeJSON(filepath.Join(k.dir, labelFile), k.label); err != nil {
 		k.log.Error("cannot store the disk's label", "error", err)
+	} else {
+		k.stored = true
 	}
+}
+
+func writeJSON(path string, value any) error {
+	encoded, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return WriteFile(path, append(encoded, '\n'))
 }
 
 // WriteFile is disk.WriteFile for bytes.

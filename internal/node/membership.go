@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"strake/internal/admin"
 	"strake/internal/certs"
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/links"
@@ -33,7 +32,7 @@ func (p *process) addMembership() error {
 	})
 	links.Answer(p.endpoint, p.roster)
 	p.parts = append(p.parts, part{name: "gossip", run: p.gossip}, part{name: "membership", run: p.enforceRoster})
-	if !p.config.Has(admin.Extent) && !p.config.Has(admin.Partition) && !p.config.Has(admin.Frontend) {
+	if !p.config.storesOrServes() {
 		return nil
 	}
 	var joined atomic.Bool
@@ -80,15 +79,16 @@ func waitingUntil(done func() bool, reason string) func() string {
 }
 
 // join asks the leader for the number that the coordinators drew when the cluster was founded, and
-// records it in the disk's label. From then on the node refuses coordinators that have started
+// records it in every disk's label. From then on the node refuses coordinators that have started
 // afresh, to which all its replicas would look like garbage.
 func (p *process) join(ctx context.Context) bool {
 	const pause = 100 * time.Millisecond
 	for {
 		founding, err := coordinator.Founding.Call(ctx, p.leader, rpc.None{})
 		if err == nil {
-			p.endpoint.Identify(rpc.Identity{Cluster: admin.WireID(p.config.Cluster + p.config.Move), Founding: founding})
-			p.label.update(func(l *label) { l.Founding = founding })
+			err = p.keepFounding(founding)
+		}
+		if err == nil {
 			return true
 		}
 		if wait.Sleep(ctx, pause) != nil {

@@ -4,6 +4,7 @@
 //  1. One process at a time runs a node, and only on that node's own disk.
 //  2. If a role fails the process ends, so a node is never half alive.
 //  3. Roles stop in the reverse of the order in which they depend on each other.
+//  4. A node belongs to one founding, and takes no disk of another, nor a bare mount point for one of its own.
 package node
 
 import (
@@ -15,6 +16,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -42,7 +44,9 @@ type process struct {
 	config      *Config
 	log         *slog.Logger
 	self        coordinator.Member
-	label       *labelKeeper
+	known       *knownKeeper
+	label       *labelKeeper   // Of the data directory.
+	diskLabels  sync.Map       // The *labelKeeper of each other disk that is open, by its directory.
 	accessLog   *accesslog.Log // Nil unless it is configured.
 	credentials *credentials   // These three are nil without TLS.
 	internalTLS *tls.Config
@@ -81,8 +85,10 @@ func Run(ctx, hurry context.Context, config *Config, log *slog.Logger) error {
 	defer pidFile.Close()
 	awaitPorts(config)
 	tuneRuntime(config)
-	p, err := newProcess(config, log)
-	if err != nil {
+	p, err := newProcess(ctx, config, log)
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer p.endpoint.Close()
@@ -100,7 +106,7 @@ func Run(ctx, hurry context.Context, config *Config, log *slog.Logger) error {
 	return p.runParts(ctx, hurry)
 }
 
-func newProcess(config *Config, log *slog.Logger) (p *process, err error) {
+func newProcess(ctx context.Context, config *Config, log *slog.Logger) (p *process, err error) {
 	p = &process{config: config, log: log, rosterChanged: wait.NewSignal(), admission: admission.New()}
 	p.sources.Admission = p.admission.Stats
 	p.self = coordinator.Member{ID: config.ID, Rack: config.Rack, Addr: config.Network.Addr(config.Network.RPCPort)}
@@ -110,16 +116,17 @@ func newProcess(config *Config, log *slog.Logger) (p *process, err error) {
 		}
 		p.internalTLS, p.publicTLS = p.credentials.own.Mutual(p.credentials.authority, p.revoked), p.credentials.public.Server()
 	}
-	if p.label, err = openLabel(config.DataDir, config, log); err != nil {
+	if err := p.openDataDir(ctx); err != nil {
 		return nil, err
 	}
 	if err := p.findSurroundings(); err != nil {
 		return nil, err
 	}
-	known := p.label.label
+	known := p.label.current()
 	p.endpoint = rpc.NewEndpoint(p.self.Addr, p.outside.network, log)
 	p.endpoint.SetName(config.ID)
-	p.endpoint.Identify(rpc.Identity{Cluster: admin.WireID(config.Cluster + config.Move), Founding: known.Founding})
+	p.endpoint.Identify(rpc.Identity{Cluster: admin.WireID(config.Cluster + config.Move)})
+	p.identify()
 	p.leader = coordinator.NewLeader(p.endpoint, known.Roster.Addrs())
 	p.roster = coordinator.NewRosterKeeper(known.Roster, func(roster coordinator.Roster) {
 		log.Info("the roster has changed", "coordinators", roster.Addrs(), "format", roster.Format, "removed_nodes", len(roster.Removed))

@@ -66,6 +66,8 @@ type Endpoint struct {
 	peers    sync.Map // Address to *Peer.
 	conns    sync.Map // Each net.Conn that has been greeted, whoever dialled.
 	unwanted atomic.Pointer[func(net.Conn) bool]
+
+	metFounded atomic.Bool
 }
 
 // NewEndpoint makes the endpoint that others know as addr. A program that only
@@ -145,6 +147,9 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 	defer e.conns.Delete(conn)
 	if !e.track(conn) {
 		return
+	}
+	if caller.Founding != 0 {
+		e.metFounded.Store(true)
 	}
 	out := newOutbox()
 	defer out.close()

@@ -30,8 +30,8 @@ var errOtherCluster = errors.New("the peer belongs to another cluster")
 type Identity struct {
 	Cluster uint64 // From the configuration.
 
-	// Founding is drawn when the coordinators first meet. It differs if they all
-	// lose their disks and meet afresh: those managers would know of no extent,
+	// Founding is drawn when the coordinators first meet. It differs if they
+	// forget all and meet afresh: those managers would know of no extent,
 	// and delete every one that a node showed them.
 	Founding uint64
 }
@@ -57,6 +57,9 @@ func (e *Endpoint) Identity() Identity {
 	}
 	return Identity{}
 }
+
+// HasMetFounded reports whether any caller that was let in has had a founding.
+func (e *Endpoint) HasMetFounded() bool { return e.metFounded.Load() }
 
 // greet opens a connection that this endpoint has dialled.
 func greet(conn net.Conn, self Identity) error {

@@ -171,6 +171,31 @@ func (c *Cluster) Wipe(ids ...string) {
 	}
 }
 
+// Reinstall kills nodes and leaves them only their configurations, and any disks that those list.
+func (c *Cluster) Reinstall(ids ...string) {
+	c.t.Helper()
+	c.Kill(ids...)
+	for _, id := range ids {
+		n := c.node(id)
+		c.must(os.RemoveAll(filepath.Join(c.Dir, id, node.KnownFile)))
+		entries, _ := os.ReadDir(n.DataDir) // It may have been wiped.
+		for _, entry := range entries {
+			if path := filepath.Join(n.DataDir, entry.Name()); !slices.Contains(n.Disks, path) {
+				c.must(os.RemoveAll(path))
+			}
+		}
+	}
+}
+
+// BeginAnew wipes nodes and has them forget their founding, so that they take part in another.
+func (c *Cluster) BeginAnew(ids ...string) {
+	c.t.Helper()
+	c.Wipe(ids...)
+	for _, id := range ids {
+		c.must(node.BeginAnew(filepath.Join(c.Dir, id), c.ID, id))
+	}
+}
+
 // SaveDisk copies the disk of a node, which should be dead or paused. The
 // function that it returns kills the node and puts that old disk back.
 func (c *Cluster) SaveDisk(id string) (restore func()) {

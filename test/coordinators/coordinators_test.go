@@ -260,7 +260,7 @@ func TestAllDisksLostLeavesTheExtentsAlone(t *testing.T) {
 	for _, id := range all {
 		restores = append(restores, c.SaveDisk(id))
 	}
-	c.Wipe(all...)
+	c.BeginAnew(all...)
 	c.StartNodes(all...)
 	c.Reload() // Our client would not believe a leader whose epoch has gone back.
 	c.Restart("r2n1")
@@ -275,6 +275,7 @@ func TestAllDisksLostLeavesTheExtentsAlone(t *testing.T) {
 	if heard := c.Status().Streams.Nodes; len(heard) > 0 {
 		t.Fatalf("the new managers have heard from %+v", heard)
 	}
+	c.Reinstall(all...) // They would refuse their own disks, having been in another founding since.
 	for _, restore := range restores {
 		restore()
 	}

@@ -24,6 +24,8 @@ import (
 	"strake/test/must"
 )
 
+const awaitsRebuild = "no coordinator that answers has its metadata"
+
 type rebuildReport struct {
 	Doubt             string
 	Unread, Strangers []string
@@ -33,9 +35,23 @@ func awaitMirror(c *cluster.Cluster) []string {
 	return c.AwaitStatus("a whole mirror", func(s *admin.Status) bool { return len(s.Streams.Mirror.Nodes) == mirror.Width }).Streams.Mirror.Nodes
 }
 
-// loseCoordinators leaves them running on empty disks, on which they found an empty cluster.
+// loseCoordinators leaves them running on empty disks, and waiting for a rebuild.
 func loseCoordinators(c *cluster.Cluster) {
-	c.Wipe(all...)
+	ids := c.IDs(admin.Coordinator)
+	c.Wipe(ids...)
+	c.StartNodes(ids...)
+	c.Reload()
+	c.Await("the coordinators to ask for a rebuild", func() error {
+		if said, _ := c.Run("coordinator", "list"); strings.Count(said, awaitsRebuild) != len(ids) {
+			return errors.New(said)
+		}
+		return nil
+	})
+}
+
+// foundAnother leaves the coordinators leading an empty cluster.
+func foundAnother(c *cluster.Cluster) {
+	c.BeginAnew(all...)
 	c.StartNodes(all...)
 	c.Reload() // Our client would not believe a leader whose epoch has gone back.
 	c.Status()
@@ -146,7 +162,7 @@ func TestRebuildWithARackMissingAndAnOldDisk(t *testing.T) {
 	age()
 	left := slices.DeleteFunc(slices.Clone(all), func(id string) bool { return slices.Contains(c.Rack(lost.Rack), id) })
 	c.StartNodes(left...)
-	checkWaiting(t, c, "a new cluster starts once all its coordinators have")
+	checkWaiting(t, c, awaitsRebuild)
 	if _, err := c.Run("coordinator", "rebuild"); err == nil || !strings.Contains(err.Error(), "nodes in 2 racks could not be read") {
 		t.Fatalf("rebuilding without two racks: %v", err)
 	}
@@ -160,13 +176,13 @@ func TestRebuildWithARackMissingAndAnOldDisk(t *testing.T) {
 	c.AwaitVerified()
 }
 
-// A node whose disk was emptied too joins the empty cluster, and must not be taken for the real one.
+// A node that has forgotten everything too joins the empty cluster, and must not be taken for the real one.
 func TestRebuildNamesANodeThatHasJoinedTheEmptyCluster(t *testing.T) {
 	c, ledger := startFive(t)
 	awaitMirror(c)
 	c.Kill(all...)
-	c.Wipe("r3n1")
-	loseCoordinators(c)
+	c.BeginAnew("r3n1")
+	foundAnother(c)
 	c.StartNodes("r3n1")
 	c.AwaitStatus("it to join", func(s *admin.Status) bool { return s.Node("r3n1").State == admin.Up })
 	var report rebuildReport
@@ -174,7 +190,7 @@ func TestRebuildNamesANodeThatHasJoinedTheEmptyCluster(t *testing.T) {
 		t.Errorf("the report is %+v", report)
 	}
 	ledger.Check(t)
-	c.Wipe("r3n1")
+	c.BeginAnew("r3n1")
 	c.StartNodes("r3n1")
 	c.AwaitHealthy()
 	c.AwaitVerified()
@@ -198,7 +214,7 @@ func TestRebuildRefusesAStateThatHasMovedOn(t *testing.T) {
 	awaitMirror(c)
 	early := must.Get(c.Admin.ReadMirror(t.Context()))
 	ledger.Record()
-	loseCoordinators(c)
+	foundAnother(c)
 	if err := c.Admin.Rebuild(t.Context(), early.Rebuild); err == nil || !strings.Contains(err.Error(), "while it was being read") {
 		t.Fatalf("rebuilding from an early state: %v", err)
 	}

@@ -142,7 +142,7 @@ func makeSample(t *testing.T, path string, rounds int) {
 	layout := admin.Cluster{Account: c.Account, Key: c.Key, ID: c.ID, Coordinators: c.Coordinators}
 	must.Succeed(t, os.WriteFile(filepath.Join(c.Dir, admin.LayoutFile), layout.Encode(), 0o600))
 	must.Succeed(t, filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && slices.Contains([]string{admin.ClusterFile, "node.toml", "pid", "up.pid", "log", "up.log"}, entry.Name()) {
+		if err == nil && slices.Contains([]string{admin.ClusterFile, "node.toml", "known.json", "pid", "up.pid", "log", "up.log"}, entry.Name()) {
 			return os.Remove(path)
 		}
 		return err

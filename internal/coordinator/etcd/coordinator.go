@@ -13,7 +13,8 @@
 //  2. That holds with any one disk old, whichever members stop and start. It also
 //     holds with empty or damaged disks, of which a minority can be replaced
 //     while the rest run.
-//  3. A new cluster is founded only if every member answers and none has data.
+//  3. A new cluster is founded only if every member answers, none has data, and none knows of an
+//     earlier founding. Only a rebuild gives a member the state of another founding than its own.
 //  4. A database is believed, and copied, only if every record that its guard implies is there
 //     and passes its checksum. A member that finds its own damaged stops voting, and rejoins.
 //  5. A member that cannot run the managers, or whose links are bad, leads only while no other can.
@@ -47,6 +48,7 @@ const (
 type Config struct {
 	ID       string // Of its seat.
 	Dir      string
+	Memory   Memory
 	Roster   *coordinator.RosterKeeper
 	Endpoint *rpc.Endpoint // Already identified with its cluster.
 	RaftBind string        // The local address behind the seat's RaftAddr.

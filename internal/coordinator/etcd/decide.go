@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"strake/internal/coordinator"
 )
 
 // Raft terms jump to round numbers, which ordinary elections never reach.
@@ -51,6 +53,9 @@ type report struct {
 	Standing standing
 	Term     uint64   // If stopped or running.
 	End      position // Likewise.
+
+	Founding uint64 // Of its state, or else the one that it remembers, or 0.
+	Founded  bool   // It has seen signs of a founding, if not its number.
 }
 
 // action is what a rejoining member does next.
@@ -79,6 +84,7 @@ type census struct {
 	absent, lost []string // Lost are those whose disks are empty or damaged.
 	running      int
 	used         bool // Some disk shows that a leader was once elected.
+	founded      bool // Some member knows that there has been one, whatever the disks show.
 	best         int  // The report with the greatest log, our own among equals; or -1.
 	highestTerm  uint64
 }
@@ -86,6 +92,7 @@ type census struct {
 func takeCensus(reports []report, self int) census {
 	c := census{best: -1}
 	for i, r := range reports {
+		c.founded = c.founded || r.Founded || r.Founding != 0
 		switch r.Standing {
 		case absent:
 			c.absent = append(c.absent, r.ID)
@@ -119,8 +126,11 @@ func takeCensus(reports []report, self int) census {
 func decide(reports []report, self int, forced uint64) decision {
 	for i, r := range reports {
 		if r.Standing == led {
-			return decision{action: follow, donor: i}
+			return cmp.Or(refuseMixture(r, reports[self]), decision{action: follow, donor: i})
 		}
+	}
+	if refusal := refuseMixture(reports...); refusal.reason != "" {
+		return refusal
 	}
 	c := takeCensus(reports, self)
 	quorum := len(reports)/2 + 1
@@ -130,6 +140,9 @@ func decide(reports []report, self int, forced uint64) decision {
 	switch {
 	case c.running >= quorum:
 		return decision{reason: "the running coordinators are electing a leader"}
+	case !c.used && c.founded:
+		return decision{reason: "the cluster has been founded, and no coordinator that answers has its metadata: " +
+			"mount their disks or, if those are lost, run strake coordinator rebuild"}
 	case !c.used && len(c.absent) == 0:
 		return decision{action: found, term: term}
 	case !c.used:
@@ -161,6 +174,20 @@ func decide(reports []report, self int, forced uint64) decision {
 		d.grace = graceForLast
 	}
 	return d
+}
+
+// refuseMixture returns the zero decision unless two members are of different foundings. Their logs cannot
+// be compared, and nothing here can tell which is the one that matters.
+func refuseMixture(reports ...report) decision {
+	var first report
+	for _, r := range reports {
+		if first.Founding == 0 {
+			first = r
+		} else if r.Founding != 0 && r.Founding != first.Founding {
+			return decision{reason: fmt.Sprintf("%s and %s belong to different foundings: %s", first.ID, r.ID, coordinator.SeeFoundings)}
+		}
+	}
+	return decision{}
 }
 
 func list(ids []string) string { return strings.Join(ids, ", ") }

@@ -17,6 +17,11 @@ var (
 	old     = report{Standing: stopped, Term: 3, End: position{3, 95}}
 )
 
+func of(founding uint64, r report) report {
+	r.Founding = founding
+	return r
+}
+
 func runningAt(term uint64) report { return report{Standing: running, Term: term, End: current.End} }
 
 func TestDecide(t *testing.T) {
@@ -48,6 +53,14 @@ func TestDecide(t *testing.T) {
 		"all five, two of them lost":       {[]report{blank, broken, current, current, current}, 0, decision{}},
 		"two kept running":                 {[]report{old, runningAt(7), runningAt(7), old, old}, 0, decision{action: raise, donor: 1, term: restartTerms}},
 		"two kept running, and have moved": {[]report{old, runningAt(restartTerms), runningAt(restartTerms), old, old}, 0, adoptFrom(1, 0)},
+
+		"one remembers a founding":            {[]report{blank, of(1, blank), blank}, 0, decision{}},
+		"the same, even when forced":          {[]report{blank, of(1, blank), blank}, 1, decision{}},
+		"one has seen signs of a founding":    {[]report{blank, blank, {Standing: empty, Founded: true}}, 0, decision{}},
+		"the leader is of our founding":       {[]report{of(1, blank), of(2, current), of(1, voter)}, 0, decision{action: follow, donor: 2}},
+		"the leader is of another founding":   {[]report{of(1, current), gone, of(2, voter)}, 0, decision{}},
+		"the best log is of another founding": {[]report{of(1, lagging), of(2, current), of(2, current)}, 0, decision{}},
+		"force does not mix foundings":        {[]report{of(1, lagging), of(2, current), blank}, 1, decision{}},
 
 		"forced from one survivor":   {[]report{blank, lagging, blank, gone, gone}, 2, decision{action: adopt, donor: 1, term: 2 * recoveryTerms}},
 		"forced with no survivor":    {[]report{blank, broken, blank, gone, gone}, 1, decision{}},

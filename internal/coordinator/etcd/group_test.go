@@ -32,6 +32,8 @@ type group struct {
 	latest atomic.Pointer[office]
 	faults [5]struct{ cannotLoad, cannotLead, diskHangs, managersHang atomic.Bool }
 
+	memories [5]memory
+
 	keepsNothing bool // Its standbys have no followers.
 }
 
@@ -146,7 +148,7 @@ func (g *group) start(i int) {
 	links.Answer(endpoint, roster)
 	c, err := New(Config{
 		Nodes: func() []string { return nil }, Backlog: func() time.Duration { return 0 },
-		ID: seat.ID, Dir: g.dirs[i], Roster: roster, Endpoint: endpoint, RaftBind: seat.RaftAddr, Log: log,
+		ID: seat.ID, Dir: g.dirs[i], Memory: &g.memories[i], Roster: roster, Endpoint: endpoint, RaftBind: seat.RaftAddr, Log: log,
 		WrapRaft: injector.Raft,
 		Standby:  func() coordinator.Standby { return g.newStandby(i) },
 		StallDisk: func(ctx context.Context) {

@@ -69,14 +69,15 @@ func (d disk) read() (log raftLog, database string, err error) {
 	return log, database, nil
 }
 
-// check reads all of a member that is not running, and returns its log.
-func (d disk) check() (log raftLog, err error) {
+// check reads all of a member that is not running, and returns its log and its founding.
+func (d disk) check() (log raftLog, founding uint64, err error) {
 	err = d.withStopped(func(database *io.SectionReader, read raftLog) error {
 		log = read
-		applied, _, err := checkDatabase(database, log, func(_, _ []byte) {})
+		applied, g, err := checkDatabase(database, log, func(_, _ []byte) {})
 		if err != nil {
 			return err
 		}
+		founding = g.Founding
 		// Nothing else vouches for the database's own record of its place, and a wrong
 		// one could make this log look the best.
 		if rest, err := log.after(applied); err != nil || rest.end() != log.end() {
@@ -84,7 +85,7 @@ func (d disk) check() (log raftLog, err error) {
 		}
 		return nil
 	})
-	return log, err
+	return log, founding, err
 }
 
 func syncDirs(paths ...string) error {

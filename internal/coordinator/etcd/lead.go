@@ -113,6 +113,11 @@ func (c *Coordinator) beginTerm(ctx context.Context, m *member) *term {
 
 // startManagers ends the term if it fails.
 func (c *Coordinator) startManagers(t *term) {
+	if err := c.config.Memory.Keep(t.founding); err != nil { // Before anything is served.
+		c.startFailure.Store(&startFailure{err, time.Now()})
+		t.end(err)
+		return
+	}
 	identity := c.config.Endpoint.Identity()
 	identity.Founding = t.founding
 	c.config.Endpoint.Identify(identity)

@@ -3,10 +3,12 @@ package etcd
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -52,6 +54,7 @@ type member struct {
 	peers     *http.Server
 	scheme    string
 	startTerm uint64
+	dir       fs.FileInfo // That it was started on.
 
 	stopPurging func()
 
@@ -77,6 +80,10 @@ func raftURL(scheme string, seat coordinator.Seat) string { return scheme + "://
 
 // startMember starts etcd on a directory that was just installed at term.
 func (c *Coordinator) startMember(term uint64) (*member, error) {
+	dir, err := os.Stat(c.disk.current())
+	if err != nil {
+		return nil, err
+	}
 	listener, err := net.Listen("tcp", c.config.RaftBind)
 	if err != nil {
 		return nil, err
@@ -88,7 +95,7 @@ func (c *Coordinator) startMember(term uint64) (*member, error) {
 		return nil, err
 	}
 	server.Start()
-	m := &member{server: server, scheme: c.scheme(), startTerm: term, damage: make(chan error, 1)}
+	m := &member{server: server, scheme: c.scheme(), startTerm: term, dir: dir, damage: make(chan error, 1)}
 	m.stopPurging = startPurging(c.disk.current(), c.config.Log)
 	m.peers = c.newPeerServer(etcdhttp.NewPeerHandler(settings.Logger, server))
 	go c.servePeers(m.peers, listener)

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -78,7 +79,10 @@ func (c *Coordinator) probe(ctx context.Context, m *member) error {
 				return fmt.Errorf("%w: %s has vanished", errDamaged, path)
 			}
 		}
-		return writeMarker(dir, g.Sequence)
+		if now, err := os.Stat(dir); err == nil && !os.SameFile(now, m.dir) {
+			return fmt.Errorf("%w: another directory has taken the place of %s", errDamaged, dir)
+		}
+		return cmp.Or(c.config.Memory.Keep(g.Founding), writeMarker(dir, g.Sequence))
 	})
 }
 

@@ -18,8 +18,8 @@ import (
 	"strake/internal/wire"
 )
 
-// A rebuild replaces the state of the coordinators with one from outside. They may have founded an
-// empty cluster meanwhile, and would copy that from each other, so all are halted before any is given it.
+// A rebuild replaces the state of the coordinators with one from outside. If they had forgotten everything they may
+// have founded an empty cluster meanwhile, and would copy that from each other, so all are halted before any is given it.
 
 // haltDuration ends the halt of a rebuild whose command has died.
 const haltDuration = 10 * time.Minute
@@ -87,6 +87,9 @@ func (c *Coordinator) serveInstall(_ context.Context, piece coordinator.Piece) (
 
 // install leaves a disk whose log is ahead of any from before the rebuild, and the same on every member.
 func (c *Coordinator) install(rebuild coordinator.Rebuild) (err error) {
+	if err := c.config.Memory.CheckDisk(); err != nil {
+		return err
+	}
 	term, roster := rebuild.Recovery*recoveryTerms, c.config.Roster.Current()
 	im := image{log: raftLog{Base: position{Term: term, Index: term}}}
 	path := filepath.Join(c.disk.scratch(), "rebuilt")
@@ -101,6 +104,9 @@ func (c *Coordinator) install(rebuild coordinator.Rebuild) (err error) {
 		return err
 	}
 	if _, err := c.stage(im, roster, term); err != nil {
+		return err
+	}
+	if err := c.config.Memory.Replace(rebuild.Founding); err != nil {
 		return err
 	}
 	c.diskMu.Lock()

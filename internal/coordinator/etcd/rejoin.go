@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,7 +56,7 @@ func (c *Coordinator) rejoin(ctx context.Context) error {
 		if err := c.checkSeat(); err != nil {
 			return err
 		}
-		d := decide(reports, self, c.permitted())
+		d := c.hesitate(decide(reports, self, c.permitted()))
 		if c.halted() {
 			d = decision{reason: errHalted.Error()}
 		}
@@ -113,9 +114,14 @@ func (c *Coordinator) survey(ctx context.Context, self int, raiseTo uint64) []re
 	for range len(reports) - 1 {
 		a := <-answers
 		reports[a.index] = a.report
-		if a.report.Standing == led {
+		if a.report.Standing != led {
+			continue
+		}
+		// Reading our own disk takes a while, and with a leader only its founding matters.
+		if reports[self] = (report{ID: c.seat.ID, Founding: c.config.Memory.Founding()}); reports[self].Founding != 0 {
 			return reports
 		}
+		break
 	}
 	reports[self], _ = c.report(ctx, 0) // Only a running member's report can fail.
 	return reports
@@ -132,20 +138,23 @@ func (c *Coordinator) report(ctx context.Context, raiseTo uint64) (report, error
 	defer c.diskMu.Unlock()
 	m := c.member.Load()
 	if m == nil {
-		if c.inspected == nil {
+		if c.inspected == nil || c.inspected.Standing == empty { // A volume may have been mounted since.
 			r := c.inspect()
 			if r.Standing == absent {
 				return r, nil
 			}
 			c.inspected = &r
 		}
-		return *c.inspected, nil
+		r := *c.inspected
+		r.Founding, r.Founded = cmp.Or(r.Founding, c.config.Memory.Founding()), c.seemsFounded()
+		return r, nil
 	}
 	if trouble := m.prober.trouble(); trouble != "" { // It could not hand its state over.
 		return report{}, rpc.Errorf(rpc.Unavailable, "%s: %s", c.seat.ID, trouble)
 	}
-	if m.hasLeader() {
-		return report{ID: c.seat.ID, Standing: led}, nil
+	founding, err := c.foundingOf(ctx, m)
+	if err != nil || m.hasLeader() {
+		return report{ID: c.seat.ID, Standing: led, Founding: founding}, err
 	}
 	if raiseTo > 0 {
 		if err := m.raiseTerm(ctx, raiseTo); err != nil {
@@ -153,7 +162,7 @@ func (c *Coordinator) report(ctx context.Context, raiseTo uint64) (report, error
 		}
 	}
 	log, err := readLog(c.disk.current())
-	return report{ID: c.seat.ID, Standing: running, Term: log.Term, End: log.end()}, err
+	return report{ID: c.seat.ID, Standing: running, Term: log.Term, End: log.end(), Founding: founding}, err
 }
 
 // inspect reads all of a disk that etcd does not run on. Without the descriptors to do so, it has no answer yet.
@@ -161,14 +170,14 @@ func (c *Coordinator) inspect() report {
 	if _, err := os.Stat(c.disk.current()); errors.Is(err, os.ErrNotExist) {
 		return report{ID: c.seat.ID, Standing: empty}
 	}
-	log, err := c.disk.check()
+	log, founding, err := c.disk.check()
 	if fsys.IsShortage(err) {
 		return report{ID: c.seat.ID, Standing: absent}
 	} else if err != nil {
 		c.config.Log.Error("this disk is damaged, and has no say", "error", err)
 		return report{ID: c.seat.ID, Standing: damaged}
 	}
-	return report{ID: c.seat.ID, Standing: stopped, Term: log.Term, End: log.end()}
+	return report{ID: c.seat.ID, Standing: stopped, Term: log.Term, End: log.end(), Founding: founding}
 }
 
 // errNoImage marks a failure that leaves the disk as it was, and may pass.
@@ -180,6 +189,9 @@ func (c *Coordinator) catchUp(ctx context.Context, d decision, donor report) err
 	defer c.replacing.Unlock()
 	if c.halted() { // Since the decision was made.
 		return fmt.Errorf("%w: %v", errNoImage, errHalted)
+	}
+	if err := c.config.Memory.CheckDisk(); err != nil {
+		return fmt.Errorf("%w: %v", errNoImage, err)
 	}
 	began := time.Now()
 	roster := c.config.Roster.Current()

@@ -29,7 +29,7 @@ const (
 func (s *store) failLocked(cause error) {
 	if s.failure == nil {
 		s.failure = cause
-		s.log.Error("the disk has failed, and takes no more writes; check or replace it, then touch node.toml or restart the node", "error", cause)
+		s.log.Error("the disk has failed, and takes no more writes; check or replace it, then touch node.toml", "error", cause)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"strake/internal/coordinator"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -79,7 +80,7 @@ func (m *Manager) admit(n *node, held []stream.ReplicaState) {
 		foreign := slices.ContainsFunc(held, func(r stream.ReplicaState) bool { return !n.admitted || r.Extent >= m.ids.reserved })
 		if foreign && !n.foreign {
 			m.announce("node %s is not used: it holds replicas that the coordinators never made; "+
-				"restore their state, or empty its disk and restart it", n.ID)
+				"keep its disks as they are, and %s", n.ID, coordinator.SeeFoundings)
 		}
 		if foreign != n.foreign {
 			n.foreign = foreign

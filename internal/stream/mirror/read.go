@@ -25,7 +25,7 @@ type Finding struct {
 	// Unread are the nodes that did not answer, have no data, or could not give all that they hold of the
 	// mirror. If they are in one rack, and the mirror has no Gap, it holds every change that was acted on.
 	Unread []coordinator.Member
-	// Strangers have joined coordinators of another founding, as a node with an empty disk does. They are also Unread.
+	// Strangers belong to another founding. They are also Unread.
 	Strangers []coordinator.Member
 	// Gap means that changes were made after the State, and that some before those could not be read.
 	Gap bool
@@ -71,7 +71,7 @@ func forEach(nodes []coordinator.Member, visit func(int, coordinator.Member)) {
 	_ = calls.Wait() // None fails.
 }
 
-// foundingOf picks that of the cluster with most data. Coordinators that lose all their disks found an empty one.
+// foundingOf picks that of the cluster with most data. Coordinators that have forgotten everything may have founded an empty one.
 func foundingOf(reports []stream.MirrorReport) (founding uint64) {
 	bytes := map[uint64]int64{}
 	for _, report := range reports {

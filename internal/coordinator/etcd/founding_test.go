@@ -1,0 +1,118 @@
+package etcd
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+)
+
+// memory outlasts a member's restarts, and its disk.
+type memory struct {
+	founding atomic.Uint64
+	unsure   atomic.Bool
+}
+
+func (m *memory) Founding() uint64  { return m.founding.Load() }
+func (m *memory) SureToBeNew() bool { return !m.unsure.Load() }
+func (m *memory) CheckDisk() error  { return nil }
+
+func (m *memory) Keep(founding uint64) error {
+	if m.founding.CompareAndSwap(0, founding); founding != 0 && founding != m.Founding() {
+		return errors.New("it has known another founding")
+	}
+	return nil
+}
+
+func (m *memory) Replace(founding uint64) error {
+	m.founding.Store(founding)
+	return nil
+}
+
+func (g *group) awaitReason(i int, reason string) {
+	g.t.Helper()
+	g.await(reason, func() bool {
+		condition := g.runs[i].Condition()
+		if condition.Voting {
+			g.t.Fatalf("%s votes", condition.ID)
+		}
+		return strings.Contains(condition.Waiting, reason)
+	})
+}
+
+// unmount stops a member and takes its disk away. The function that it returns puts that back.
+func (g *group) unmount(i int) (mount func()) {
+	g.stop(i)
+	volume := g.dirs[i] + ".volume"
+	if err := os.Rename(g.dirs[i], volume); err != nil {
+		g.t.Fatal(err)
+	}
+	return func() {
+		if err := errors.Join(os.Rename(g.dirs[i], g.dirs[i]+".hidden"), os.Rename(volume, g.dirs[i])); err != nil {
+			g.t.Fatal(err)
+		}
+	}
+}
+
+func TestMembersWaitForDisksThatAreMountedLate(t *testing.T) {
+	g := startGroup(t, 3)
+	g.commit(put("k", "v"))
+	mounts := []func(){g.unmount(0), g.unmount(1), g.unmount(2)}
+	for i := range mounts {
+		g.start(i)
+	}
+	for i := range mounts {
+		g.awaitReason(i, "has been founded")
+	}
+	for _, mount := range mounts {
+		mount()
+	}
+	if stored := g.load("k"); stored["k"] != "v" {
+		t.Errorf("the members hold %v", stored)
+	}
+}
+
+func TestAMemberKeepsItsStateFromALeaderOfAnotherFounding(t *testing.T) {
+	g := startGroup(t, 3)
+	g.commit(put("k", "v"))
+	first := g.term().founding
+	mounts := []func(){g.unmount(0), g.unmount(1), g.unmount(2)}
+	for i := range mounts {
+		g.memories[i].founding.Store(0)
+	}
+	g.startAll()
+	g.term()
+
+	g.stop(0)
+	mounts[0]()
+	g.memories[0].founding.Store(0)
+	g.start(0)
+	g.awaitReason(0, "different foundings")
+	if _, founding, err := disk(g.dirs[0]).check(); err != nil || founding != first {
+		t.Errorf("its disk has the founding %d, and had %d: %v", founding, first, err)
+	}
+}
+
+func TestMembersThatHaveAllBeenReplacedFoundNothing(t *testing.T) {
+	g := newGroup(t, 3)
+	g.roster.Version += 3
+	for i := range g.runs {
+		g.memories[i].unsure.Store(true)
+		g.start(i)
+	}
+	g.awaitReason(0, "has been founded")
+}
+
+// The disk that appears is behind, and must not be marked with what the member has done since.
+func TestAMemberNoticesADiskThatIsMountedOverItsOwn(t *testing.T) {
+	g := startGroup(t, 3)
+	mount := g.unmount(0)
+	g.start(0)
+	g.await("it to vote", func() bool { return g.runs[0].Condition().Voting })
+	g.commit(put("k", "v"))
+	before := g.runs[0].member.Load()
+	mount()
+	g.await("it to stop", func() bool { return g.runs[0].member.Load() != before })
+	g.await("it to vote again", func() bool { return g.runs[0].Condition().Voting })
+}

@@ -1,0 +1,137 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"strake/internal/admin"
+	"strake/internal/disk"
+	"strake/internal/wait"
+)
+
+// A node belongs to one founding. It keeps the number beside node.toml and in the label of every disk, takes
+// it from whichever of those it still has, and uses no disk that names another. Only a rebuild changes it.
+
+const mountCheckInterval = 200 * time.Millisecond
+
+// openDataDir waits until the volume of the data directory is mounted. One that has only been emptied is a lost disk.
+func (p *process) openDataDir(ctx context.Context) (err error) {
+	if p.known, err = openKnown(p.config, p.log); err != nil {
+		return err
+	}
+	dir, warned := filepath.Clean(p.config.DataDir), time.Time{}
+	for err := p.known.checkDisk(dir, true); err != nil; err = p.known.checkDisk(dir, true) {
+		if time.Since(warned) > warnEvery {
+			p.log.Warn("waiting for the data directory", "dir", dir, "reason", err)
+			warned = time.Now()
+		}
+		if err := wait.Sleep(ctx, mountCheckInterval); err != nil {
+			return err
+		}
+	}
+	listed, emptied := append(p.config.DiskDirs(dir), dir), lacksLabel(dir)
+	p.known.forgetDisks(func(other, place string) bool {
+		return !slices.Contains(listed, other) || emptied && strings.HasPrefix(other, dir+"/") && place == disk.Place(other)
+	})
+	if p.label, err = openLabel(dir, p.config, p.founding(), p.log); err != nil {
+		return err
+	}
+	p.known.noteDisk(dir)
+	founding := p.label.current().Founding
+	if founding == 0 && p.config.Has(admin.Extent) {
+		founding, err = foundingOfDisks(p.config)
+	}
+	return cmp.Or(err, p.keepFounding(founding))
+}
+
+// foundingOfDisks is for a node that has lost all else. A label that cannot be read is reported when its disk is opened.
+func foundingOfDisks(config *Config) (founding uint64, err error) {
+	var witness string
+	for _, dir := range config.DiskDirs(config.DataDir) {
+		switch l, err := readLabel(dir, config, 0); {
+		case err != nil || l.Founding == 0:
+		case founding == 0:
+			founding, witness = l.Founding, dir
+		case founding != l.Founding:
+			return 0, fmt.Errorf("%s and %s are disks of different foundings, and were left untouched: list only those of the right one", witness, dir)
+		}
+	}
+	return founding, nil
+}
+
+// founding is 0 until the node has had one.
+func (p *process) founding() uint64 { return p.known.current().Founding }
+
+// keepFounding records the node's founding wherever that is missing, and refuses a second.
+func (p *process) keepFounding(founding uint64) error {
+	if founding == 0 {
+		return nil
+	}
+	p.known.update(func(k *known) { k.Founding, k.New = cmp.Or(k.Founding, founding), false })
+	if own := p.founding(); own != founding {
+		return fmt.Errorf("this node belongs to the founding %d, and not to %d", own, founding)
+	}
+	p.identify()
+	p.label.stamp(founding)
+	for _, label := range p.diskLabels.Range {
+		label.(*labelKeeper).stamp(founding)
+	}
+	return nil
+}
+
+// identify has a node that stores or serves refuse peers of other foundings. A coordinator does so only once it
+// has led: until then it must hear them, to say why it waits and to be rebuilt.
+func (p *process) identify() {
+	if p.endpoint != nil && p.config.storesOrServes() {
+		identity := p.endpoint.Identity()
+		identity.Founding = p.founding()
+		p.endpoint.Identify(identity)
+	}
+}
+
+func (c *Config) storesOrServes() bool {
+	return c.Has(admin.Extent) || c.Has(admin.Partition) || c.Has(admin.Frontend)
+}
+
+// reopenDataDir checks the data directory of a running node, which may have been emptied, unmounted or mounted since.
+func (p *process) reopenDataDir() error {
+	dir := filepath.Clean(p.config.DataDir)
+	if err := p.known.checkDisk(dir, true); err != nil {
+		return err
+	}
+	found, err := readLabel(dir, p.config, p.founding())
+	if isUnlabelled(err) {
+		err = p.label.create()
+	}
+	if err != nil {
+		return err
+	}
+	p.known.noteDisk(dir)
+	return p.keepFounding(found.Founding)
+}
+
+// coordinatorMemory is the etcd.Memory of a process.
+type coordinatorMemory struct{ *process }
+
+func (m coordinatorMemory) Founding() uint64           { return m.founding() }
+func (m coordinatorMemory) SureToBeNew() bool          { return m.known.current().New }
+func (m coordinatorMemory) CheckDisk() error           { return m.reopenDataDir() }
+func (m coordinatorMemory) Keep(founding uint64) error { return m.keepFounding(founding) }
+
+// Replace clears the label first, so that no crash leaves it at odds with the file beside node.toml.
+func (m coordinatorMemory) Replace(founding uint64) error {
+	if own := m.founding(); own != 0 && own != founding {
+		if m.config.Has(admin.Extent) {
+			return errors.New("this coordinator also holds the extents of another founding")
+		}
+		m.label.update(func(l *label) { l.Founding = 0 })
+		m.known.update(func(k *known) { k.Founding = founding })
+	}
+	return m.keepFounding(founding)
+}

@@ -1,0 +1,192 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"strake/internal/admin"
+	"strake/internal/disk"
+	"strake/internal/stream/extent"
+)
+
+// machine has a node's folder, its data directory, and two more disks.
+type machine struct {
+	*testing.T
+	config *Config
+}
+
+func newMachine(t *testing.T) machine {
+	top := t.TempDir()
+	return machine{t, &Config{
+		Cluster: "c", ID: "n", Roles: []admin.Role{admin.Extent}, path: filepath.Join(top, "node.toml"),
+		DataDir: filepath.Join(top, "data"), Disks: []string{filepath.Join(top, "a"), filepath.Join(top, "b")},
+	}}
+}
+
+func (m machine) ok(errs ...error) {
+	m.Helper()
+	if err := errors.Join(errs...); err != nil {
+		m.Fatal(err)
+	}
+}
+
+// start checks the labels as a node does, and returns what is wrong with each listed disk.
+func (m machine) start(ctx context.Context) (k *diskKeeper, disks []error, err error) {
+	k = &diskKeeper{process: &process{config: m.config, log: slog.New(slog.DiscardHandler)}}
+	if err := k.openDataDir(ctx); err != nil {
+		return k, nil, err
+	}
+	for _, dir := range m.config.DiskDirs(m.config.DataDir) {
+		disks = append(disks, k.checkLabel(dir))
+	}
+	return k, disks, nil
+}
+
+func (m machine) join(founding uint64) *diskKeeper {
+	m.Helper()
+	k, disks, err := m.start(m.Context())
+	m.ok(append(disks, err)...)
+	m.ok(k.keepFounding(founding))
+	return k
+}
+
+func (m machine) loseSystemDisk() {
+	m.ok(os.RemoveAll(m.config.DataDir), os.Remove(filepath.Join(filepath.Dir(m.config.path), KnownFile)))
+}
+
+func (m machine) wantFounding(dir string, want uint64) {
+	m.Helper()
+	if l, err := readLabel(dir, m.config, 0); err != nil || l.Founding != want {
+		m.Errorf("%s has the founding %d, want %d: %v", dir, l.Founding, want, err)
+	}
+}
+
+func (m machine) wantRefusal(err error, reason string) {
+	m.Helper()
+	if err == nil || !strings.Contains(err.Error(), reason) {
+		m.Errorf("got %v, want a refusal that says %q", err, reason)
+	}
+}
+
+// replace puts another machine's directory in the place of one of this one's.
+func (m machine) replace(dir, with string) { m.ok(os.RemoveAll(dir), os.Rename(with, dir)) }
+
+// mountable makes dir a link. Pointing that elsewhere changes its place, as unmounting a volume does.
+func (m machine) mountable(dir string) (unmount, mount func()) {
+	if disk.Place(dir) == "" {
+		m.Skip("this system does not say what is mounted")
+	}
+	volume, bare := m.TempDir(), m.TempDir()
+	link := func(to string) func() {
+		return func() { m.ok(os.Symlink(to, dir+".new"), os.Rename(dir+".new", dir)) }
+	}
+	link(volume)()
+	return link(bare), link(volume)
+}
+
+func TestANodeTakesItsFoundingFromWhateverItStillHas(t *testing.T) {
+	for name, lose := range map[string]func(machine){
+		"only the listed disks": machine.loseSystemDisk,
+		"only its folder": func(m machine) {
+			m.ok(os.RemoveAll(m.config.DataDir))
+			m.config.Disks = []string{"fresh"}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			m.join(7)
+			lose(m)
+			m.wantRefusal(m.join(0).keepFounding(9), "belongs to the founding 7")
+			for _, dir := range append(m.config.DiskDirs(m.config.DataDir), m.config.DataDir) {
+				m.wantFounding(dir, 7)
+			}
+		})
+	}
+}
+
+func TestAListedDiskOfAnotherFoundingIsRefused(t *testing.T) {
+	m, earlier := newMachine(t), newMachine(t)
+	m.join(9)
+	earlier.join(7)
+	m.replace(m.config.Disks[0], earlier.config.Disks[0])
+	_, disks, err := m.start(t.Context())
+	m.ok(err, disks[1])
+	m.wantRefusal(disks[0], "of the founding 7")
+
+	m.loseSystemDisk()
+	_, _, err = m.start(t.Context())
+	m.wantRefusal(err, "different foundings")
+	m.wantFounding(m.config.Disks[0], 7)
+	m.wantFounding(m.config.Disks[1], 9)
+}
+
+func TestADataDirectoryOfAnotherFoundingKeepsItsLabel(t *testing.T) {
+	m, earlier := newMachine(t), newMachine(t)
+	running := m.join(9)
+	earlier.join(7)
+	m.replace(m.config.DataDir, earlier.config.DataDir)
+	running.label.update(func(l *label) { l.Roster.Version++ })
+	m.wantRefusal(running.reopenDataDir(), "of the founding 7")
+	_, _, err := m.start(t.Context())
+	m.wantRefusal(err, "of the founding 7")
+	m.wantFounding(m.config.DataDir, 7)
+}
+
+func TestADiskThatHasLostItsLabelWaitsToBeCalledNew(t *testing.T) {
+	m := newMachine(t)
+	m.join(7)
+	m.ok(os.RemoveAll(m.config.Disks[0]), os.RemoveAll(m.config.Disks[1]))
+	m.start(t.Context()) // A restart says nothing.
+	k, disks, err := m.start(t.Context())
+	m.ok(err)
+	m.wantRefusal(disks[0], "lost its label")
+	m.wantRefusal(disks[1], "lost its label")
+
+	k.node = new(extent.Node) // It runs, and node.toml is touched.
+	m.ok(k.checkLabel(m.config.Disks[0]))
+	m.ok(os.Mkdir(m.config.Disks[1], 0o700), os.WriteFile(filepath.Join(m.config.Disks[1], labelFile), nil, 0o600))
+	m.join(7)
+	m.wantFounding(m.config.Disks[1], 7)
+}
+
+func TestDisksInsideAnEmptiedDataDirectoryAreLostWithIt(t *testing.T) {
+	m := newMachine(t)
+	m.config.Disks = []string{"disk1", "disk2"}
+	m.join(7)
+	m.ok(os.RemoveAll(m.config.DataDir))
+	m.join(7)
+}
+
+func TestABareMountPointIsNotTakenForItsDisk(t *testing.T) {
+	m := newMachine(t)
+	dir := m.config.Disks[0]
+	unmount, mount := m.mountable(dir)
+	k := m.join(7)
+	unmount()
+	k.node = new(extent.Node) // Touching node.toml may be meant for another disk.
+	m.wantRefusal(k.checkLabel(dir), "mount that")
+	mount()
+	m.ok(k.checkLabel(dir))
+}
+
+func TestANodeWaitsForItsDataDirectoryToBeMounted(t *testing.T) {
+	m := newMachine(t)
+	unmount, mount := m.mountable(m.config.DataDir)
+	running := m.join(7)
+	unmount()
+	running.label.update(func(l *label) { l.Roster.Version++ })
+	m.wantRefusal(running.reopenDataDir(), "mount that")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	if _, _, err := m.start(ctx); !errors.Is(err, context.DeadlineExceeded) || !lacksLabel(m.config.DataDir) {
+		t.Errorf("it started on the mount point: %v", err)
+	}
+	mount()
+	m.join(7)
+}

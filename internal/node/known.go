@@ -1,0 +1,133 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"strake/internal/disk"
+)
+
+// KnownFile lies beside node.toml.
+const KnownFile = "known.json"
+
+// known is what a node must remember even when it has none of its disks, since an
+// empty directory may be only the point at which one has yet to be mounted.
+type known struct {
+	Cluster  string            `json:"cluster"`
+	Node     string            `json:"node"`
+	Founding uint64            `json:"founding,string"`
+	New      bool              `json:"new,omitempty"`   // The cluster is sure to have had no founding yet.
+	Disks    map[string]string `json:"disks,omitempty"` // The disk.Place of each directory that has had a label.
+	Checksum uint32            `json:"checksum"`
+}
+
+func (k known) checksum() uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendln(nil, k.Cluster, k.Node, k.Founding, k.New, k.Disks))
+}
+
+func (k known) store(path string) error {
+	k.Checksum = k.checksum()
+	return writeJSON(path, k)
+}
+
+// BeginAnew has the node in folder forget its founding and its disks, and lets it take part in a founding at once.
+func BeginAnew(folder, cluster, id string) error {
+	return known{Cluster: cluster, Node: id, New: true}.store(filepath.Join(folder, KnownFile))
+}
+
+// knownKeeper stores each change to what is known.
+type knownKeeper struct {
+	path string
+	log  *slog.Logger
+
+	mu    sync.Mutex
+	known known // Its map is replaced, and never changed.
+}
+
+// openKnown starts afresh if the file is damaged or another node's. The disks' labels then tell it again.
+func openKnown(config *Config, log *slog.Logger) (*knownKeeper, error) {
+	folder := filepath.Dir(config.path)
+	k := &knownKeeper{path: filepath.Join(folder, KnownFile), log: log}
+	encoded, err := os.ReadFile(k.path)
+	missing := errors.Is(err, fs.ErrNotExist)
+	if missing {
+		err = unix.Access(folder, unix.W_OK)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the node must be able to keep %s: %w", k.path, err)
+	}
+	if r := &k.known; json.Unmarshal(encoded, r) != nil || r.Checksum != r.checksum() || r.Cluster != config.Cluster || r.Node != config.ID {
+		if !missing {
+			log.Warn("a file is damaged, or another node's; writing a new one", "file", k.path)
+		}
+		*r = known{Cluster: config.Cluster, Node: config.ID}
+	}
+	return k, nil
+}
+
+func (k *knownKeeper) current() known {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.known
+}
+
+// update carries on if the file cannot be stored, as a label's does.
+func (k *knownKeeper) update(change func(*known)) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	next := k.known
+	next.Disks = map[string]string{}
+	maps.Copy(next.Disks, k.known.Disks)
+	if change(&next); reflect.DeepEqual(next, k.known) {
+		return
+	}
+	k.known = next
+	if err := next.store(k.path); err != nil {
+		k.log.Error("cannot store what the node knows of its cluster and its disks", "file", k.path, "error", err)
+	}
+}
+
+// noteDisk records a directory once it has a label.
+func (k *knownKeeper) noteDisk(dir string) {
+	if !lacksLabel(dir) {
+		place := disk.Place(dir)
+		k.update(func(r *known) { r.Disks[dir] = place })
+	}
+}
+
+func (k *knownKeeper) forgetDisks(gone func(dir, place string) bool) {
+	disks := maps.Clone(k.current().Disks)
+	maps.DeleteFunc(disks, func(dir, place string) bool { return !gone(dir, place) }) // It may wait for a disk, so not under the lock.
+	k.update(func(r *known) {
+		for dir := range disks {
+			delete(r.Disks, dir)
+		}
+	})
+}
+
+var errUnmounted = errors.New("it has lost its label, and does not lie on the volume that it did")
+
+// checkDisk refuses a directory that has lost its label, unless it may be new and is no bare mount point.
+// An empty label counts as damaged and is replaced, so making one tells even a stopped node that a disk is new.
+func (k *knownKeeper) checkDisk(dir string, mayBeNew bool) error {
+	switch place, had := k.current().Disks[dir]; {
+	case !had || !lacksLabel(dir):
+		return nil
+	case place != disk.Place(dir):
+		return fmt.Errorf("%w: mount that; or, to use the directory as a new disk, touch %s", errUnmounted, filepath.Join(dir, labelFile))
+	case !mayBeNew:
+		return fmt.Errorf("it has lost its label: put its disk back; or, if this is a new disk, touch %s or the running node's node.toml", filepath.Join(dir, labelFile))
+	}
+	return nil
+}
