@@ -85,4 +85,4 @@ snapshot now also counts against the `mirror-short` verdict.
 
 - Until the first snapshot after a rebuild or a forced recovery, which took 18 s above, a second loss goes back to the state before the first. The command then asks for `--accept-data-loss`.
 - A large cluster usually has dead nodes in two racks, so the command will usually want that flag. It could know better if each entry named the other replicas.
-- A node with an empty disk joins the empty cluster that such coordinators found, and must be emptied again.
+- Coordinators that have lost their folders as well [may found an empty cluster](bugs/empty-cluster.md#left), which a node that has lost everything joins.

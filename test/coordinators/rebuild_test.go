@@ -24,7 +24,7 @@ import (
 	"strake/test/must"
 )
 
-const awaitsRebuild = "no coordinator that answers has its metadata"
+const awaitsRebuild = "no coordinator that answers has the cluster's metadata"
 
 type rebuildReport struct {
 	Doubt             string

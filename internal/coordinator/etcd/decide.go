@@ -26,6 +26,8 @@ const (
 // the last member is given graceForLast to answer.
 const graceForLast = 2 * time.Second
 
+const noMetadata = "no coordinator that answers has the cluster's metadata: mount their disks or, if those are lost, run strake coordinator rebuild"
+
 // position is the end of a Raft log. The greater of two holds every committed entry that the lesser
 // does.
 type position struct{ Term, Index uint64 }
@@ -140,9 +142,10 @@ func decide(reports []report, self int, forced uint64) decision {
 	switch {
 	case c.running >= quorum:
 		return decision{reason: "the running coordinators are electing a leader"}
+	case !c.used && c.founded && len(c.absent) > 0:
+		return decision{reason: fmt.Sprintf("no answer from %s, and %s", list(c.absent), noMetadata)}
 	case !c.used && c.founded:
-		return decision{reason: "the cluster has been founded, and no coordinator that answers has its metadata: " +
-			"mount their disks or, if those are lost, run strake coordinator rebuild"}
+		return decision{reason: "the cluster has been founded, and " + noMetadata}
 	case !c.used && len(c.absent) == 0:
 		return decision{action: found, term: term}
 	case !c.used:
