@@ -31,7 +31,7 @@ order are listed as damaged. So they are repaired at once, onto the same node if
   Now a hung disk keeps whatever the newcomer lacks, and a failed one gives way but removes no file.
 - **A journal's stamps** came from the node's boot, so every disk had the same ones, and believed a page that was meant for another. They are now drawn each time that a disk is opened.
 - **Leases.** A store that is opened while the node runs answers a fence as a restarted node does, with a whole lease to wait out.
-- **An empty directory** may be a new disk, or the mount point of one that has dropped off. So a failed disk is opened again only when the operator touches `node.toml`.
+- **An empty directory** may be a new disk, or the mount point of one that has dropped off. So a failed disk is opened again only when the operator touches `node.toml`, and [one without its label stays failed through a restart](bugs/empty-mount-point.md).
 - **Directories on one file system**, as under `strake up --disks`, would each report all of its free space. They are given equal parts.
 
 A third of the simulation's runs give each node three disks, and swap one while the node runs. One run of `strake chaos --disks 3`, of five minutes and 37 faults of disks, passed every check.

@@ -2,12 +2,15 @@ package coordinators
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"strake/internal/admin"
 	"strake/test/cluster"
+	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -73,4 +76,32 @@ func TestRebuildWithEverySystemDiskLost(t *testing.T) {
 	c.Restart(c.IDs("")...)
 	c.AwaitHealthy()
 	c.AwaitVerified()
+}
+
+// servedWhileForgotten stops every node, and starts the coordinators and some others with nothing left of the cluster.
+// It fails if the empty cluster that they found serves within the patience.
+func servedWhileForgotten(c *cluster.Cluster, patience time.Duration, ids ...string) error {
+	forgetful := slices.Concat(c.IDs(admin.Coordinator), ids)
+	c.Kill(c.IDs("")...)
+	c.Wipe(forgetful...)
+	c.Reinstall(forgetful...)
+	c.StartNodes(forgetful...)
+	c.Reload()
+	c.AwaitStatus("the nodes to join", func(s *admin.Status) bool { return len(s.Streams.Nodes) == len(ids) })
+	for began := time.Now(); time.Since(began) < patience; time.Sleep(100 * time.Millisecond) {
+		if first := c.Status().Ranges[0]; first.Owner != "" {
+			return fmt.Errorf("%s serves the first range of an empty cluster", first.Owner)
+		}
+	}
+	return nil
+}
+
+func TestAClusterThatHasNeverBeenWritableServesNothing(t *testing.T) {
+	c, _ := startWithLedger(t)
+	must.Succeed(t, servedWhileForgotten(c, 2*time.Second, "r1n1", "r2n1"))
+}
+
+func TestThreeRacksThatHaveForgottenEverythingServeNothing(t *testing.T) {
+	c, _ := startWithLedger(t)
+	known.Bug(t, "empty-cluster", servedWhileForgotten(c, 5*time.Second, "r1n1", "r2n1", "r3n1"))
 }

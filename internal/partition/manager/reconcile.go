@@ -39,6 +39,7 @@ func (m *Manager) reconcile(now time.Time) {
 	for i, r := range m.ranges {
 		switch ailment := r.diagnose(climate); {
 		case ailment == healthy:
+		case r.Epoch == 0 && !m.streams.Writable(): // A new cluster that cannot take a write may be a few nodes of a real one that have forgotten it.
 		case climate.widespread && ailment.blamesLiveOwner() && !m.relief.covers(r.owner, now):
 		case ailment == predatesRecovery && busy+len(homeless) >= maxRecoveringAtOnce:
 		case r.busy():

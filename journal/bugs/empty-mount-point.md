@@ -1,0 +1,37 @@
+# empty-mount-point: a disk that was not mounted was replaced by its mount point
+
+## How it showed
+
+Hosts were rebooted in turn, each without its listed disk, under a healthy verdict. Mounting the disks afterwards hid what had been written since, and extents were lost.
+
+## Cause
+
+At a start, any directory without a label was a new disk.
+
+## Fix
+
+`known.json` lists each directory that has had a label, with its path within its own file system. That path changes when a volume is not mounted, and not when it is emptied or replaced.
+
+| a known directory has no label | at the same place | at another |
+| --- | --- | --- |
+| a listed disk | failed, until `node.toml` is touched while the node runs | failed |
+| `data_dir`, and the disks inside it if it has none either | a lost disk, which is filled again | the node waits |
+
+Making an empty `label.json` says that a directory is new, in any case. Directories are now made durably too: their names were not synced in their parents.
+
+## Tests
+
+In `internal/node`: `TestADiskThatHasLostItsLabelWaitsToBeCalledNew`, `TestABareMountPointIsNotTakenForItsDisk`, `TestANodeWaitsForItsDataDirectoryToBeMounted`
+and `TestDisksInsideAnEmptiedDataDirectoryAreLostWithIt`. `TestPlaceAmong` in `internal/disk`.
+
+## Cost
+
+A restart alone no longer puts a replaced disk into service, so `strake chaos` now says that the disks that it empties are new. A node none of whose listed disks has a label does not start.
+
+## Tried and failed
+
+Nothing.
+
+## Left
+
+Only Linux says what is mounted. Elsewhere an unmounted `data_dir` counts as a lost disk. A node that has lost `known.json` knows no disk, and takes any empty directory for new.
