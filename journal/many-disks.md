@@ -38,5 +38,4 @@ A third of the simulation's runs give each node three disks, and swap one while 
 
 ## Not done
 
-Nothing moves replicas between a node's disks, so a disk that is taken off the list is repaired rather than drained. A disk that hangs keeps its node from
-starting until it is taken off the list. Every store has the same limits, whatever its size.
+Nothing moves replicas between a node's disks, so a disk that is taken off the list is repaired rather than drained. Every store has the same limits, whatever its size.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"strake/internal/admin"
@@ -45,6 +46,8 @@ func within(dataDir, dir string) string {
 type diskKeeper struct {
 	*process
 	node *extent.Node
+
+	mu   sync.Mutex
 	open map[string]disk.FS // By directory.
 }
 
@@ -58,7 +61,7 @@ func (p *process) addExtentNode() (err error) {
 	}
 	loadedAt := modifiedAt(p.config.path)
 	for _, dir := range p.config.DiskDirs(p.config.DataDir) {
-		config.Disks = append(config.Disks, k.openDisk(dir, p.config))
+		config.Disks = append(config.Disks, extent.Disk{Name: dir, Prepare: func() extent.Disk { return k.openDisk(dir, p.config, false) }})
 	}
 	if k.node, err = extent.Open(config); err != nil {
 		k.closeAll()
@@ -72,12 +75,12 @@ func (p *process) addExtentNode() (err error) {
 	return nil
 }
 
-// openDisk refuses, by its label, a disk of another node, cluster or founding.
-func (k *diskKeeper) openDisk(dir string, config *Config) extent.Disk {
+// openDisk refuses, by its label, a disk of another node, cluster or founding. It is asked for if node.toml has been touched.
+func (k *diskKeeper) openDisk(dir string, config *Config, asked bool) extent.Disk {
 	d := extent.Disk{Name: dir, ForLogs: config.LogDisk != "" && dir == within(k.config.DataDir, config.LogDisk)}
 	if dir != filepath.Clean(k.config.DataDir) {
-		d.Err = k.checkLabel(dir)
-	} else if k.node != nil { // At the start, it has just been checked.
+		d.Err = k.checkLabel(dir, asked)
+	} else if asked { // At the start, it has just been checked.
 		d.Err = k.reopenDataDir()
 	}
 	if d.Err != nil {
@@ -85,14 +88,17 @@ func (k *diskKeeper) openDisk(dir string, config *Config) extent.Disk {
 	}
 	files, err := disk.OS(filepath.Join(dir, extentsDir))
 	if d.Err = err; err == nil {
-		k.open[dir], d.FS, d.Volume = files, k.outside.disk(files), disk.Volume(dir)
+		d.FS, d.Volume = k.outside.disk(files), disk.Volume(dir)
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.open[dir] = files
 	}
 	return d
 }
 
-// checkLabel takes a disk that has lost its label for new only while the node runs, when the operator has touched node.toml.
-func (k *diskKeeper) checkLabel(dir string) error {
-	if err := k.known.checkDisk(dir, k.node != nil); err != nil {
+// checkLabel takes a disk that has lost its label for new only if it has been asked for.
+func (k *diskKeeper) checkLabel(dir string, asked bool) error {
+	if err := k.known.checkDisk(dir, asked); err != nil {
 		return err
 	}
 	label, err := openLabel(dir, k.config, k.founding(), k.log)
@@ -107,6 +113,8 @@ func (k *diskKeeper) checkLabel(dir string) error {
 
 func (k *diskKeeper) close(dir string) {
 	k.diskLabels.Delete(dir)
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	if files := k.open[dir]; files != nil {
 		_ = files.Close() // It only gives up the lock.
 		delete(k.open, dir)
@@ -114,9 +122,12 @@ func (k *diskKeeper) close(dir string) {
 }
 
 func (k *diskKeeper) closeAll() {
-	for dir := range k.open {
-		k.close(dir)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, files := range k.open {
+		_ = files.Close() // It only gives up the lock.
 	}
+	clear(k.open)
 }
 
 func modifiedAt(path string) time.Time {
@@ -156,7 +167,7 @@ func (k *diskKeeper) update(config *Config) {
 	}
 	for _, dir := range wanted {
 		working := slices.ContainsFunc(known, func(d stream.DiskStatus) bool { return d.Name == dir && d.Failure == "" })
-		if !working && k.release(dir) && k.node.Attach(k.openDisk(dir, config)) == nil {
+		if !working && k.release(dir) && k.node.Attach(k.openDisk(dir, config, true)) == nil {
 			k.log.Info("a disk is in service", "disk", dir)
 		}
 	}

@@ -12,7 +12,6 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/disk"
-	"strake/internal/stream/extent"
 )
 
 // machine has a node's folder, its data directory, and two more disks.
@@ -43,7 +42,7 @@ func (m machine) start(ctx context.Context) (k *diskKeeper, disks []error, err e
 		return k, nil, err
 	}
 	for _, dir := range m.config.DiskDirs(m.config.DataDir) {
-		disks = append(disks, k.checkLabel(dir))
+		disks = append(disks, k.checkLabel(dir, false))
 	}
 	return k, disks, nil
 }
@@ -148,8 +147,7 @@ func TestADiskThatHasLostItsLabelWaitsToBeCalledNew(t *testing.T) {
 	m.wantRefusal(disks[0], "lost its label")
 	m.wantRefusal(disks[1], "lost its label")
 
-	k.node = new(extent.Node) // It runs, and node.toml is touched.
-	m.ok(k.checkLabel(m.config.Disks[0]))
+	m.ok(k.checkLabel(m.config.Disks[0], true))
 	m.ok(os.Mkdir(m.config.Disks[1], 0o700), os.WriteFile(filepath.Join(m.config.Disks[1], labelFile), nil, 0o600))
 	m.join(7)
 	m.wantFounding(m.config.Disks[1], 7)
@@ -169,10 +167,9 @@ func TestABareMountPointIsNotTakenForItsDisk(t *testing.T) {
 	unmount, mount := m.mountable(dir)
 	k := m.join(7)
 	unmount()
-	k.node = new(extent.Node) // Touching node.toml may be meant for another disk.
-	m.wantRefusal(k.checkLabel(dir), "mount that")
+	m.wantRefusal(k.checkLabel(dir, true), "mount that") // Touching node.toml may be meant for another disk.
 	mount()
-	m.ok(k.checkLabel(dir))
+	m.ok(k.checkLabel(dir, true))
 }
 
 func TestANodeWaitsForItsDataDirectoryToBeMounted(t *testing.T) {

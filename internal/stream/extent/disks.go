@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"strake/internal/disk"
@@ -19,29 +18,14 @@ type Disk struct {
 	Err     error   // Why there is no FS, if there is none.
 	ForLogs bool    // It takes the logs, and other extents only if no other disk can.
 	Volume  uint64  // Disks with the same one share their free space, unless it is zero.
+
+	// Prepare, if not nil, gives the disk in full, and only Name is needed here. It is for Open, and for work that may hang with the disk.
+	Prepare func() Disk
 }
 
 var errReleased = errors.New("it has been taken out of service")
 
 func (n *Node) stores() []*store { return *n.attached.Load() }
-
-func (n *Node) openDisks() error {
-	stores := make([]*store, len(n.config.Disks))
-	failures := make([]error, len(stores))
-	var opening sync.WaitGroup
-	for i, d := range n.config.Disks {
-		opening.Go(func() { stores[i], failures[i] = openStore(&n.config, d) })
-	}
-	opening.Wait()
-	if !slices.Contains(failures, nil) {
-		return fmt.Errorf("opening the extents: %w", cmp.Or(errors.Join(failures...), errors.New("the node has no disk")))
-	}
-	for i, s := range stores {
-		dropDuplicates(s, stores[:i])
-	}
-	n.attached.Store(&stores)
-	return nil
-}
 
 // Attach brings a disk into service while the node runs, in place of any of that name, which must
 // have been released. If it cannot be opened, it is reported as failed.
@@ -52,9 +36,15 @@ func (n *Node) Attach(d Disk) error {
 		return errClosed
 	}
 	s, err := openStore(&n.config, d)
+	n.attachLocked(s)
+	return err
+}
+
+// attachLocked needs changing.
+func (n *Node) attachLocked(s *store) {
 	n.placing.Lock()
 	defer n.placing.Unlock()
-	others := n.storesBut(d.Name)
+	others := n.storesBut(s.name)
 	for _, other := range others {
 		_ = s.obey(other.managerEpoch()) // It keeps the highest.
 	}
@@ -63,12 +53,11 @@ func (n *Node) Attach(d Disk) error {
 		s.start()
 	}
 	// The order decides which disk takes the logs, so a disk keeps its place.
-	at := slices.IndexFunc(n.stores(), func(s *store) bool { return s.name == d.Name })
+	at := slices.IndexFunc(n.stores(), func(other *store) bool { return other.name == s.name })
 	if at < 0 {
 		at = len(others)
 	}
 	n.attached.Store(new(slices.Insert(others, at, s)))
-	return err
 }
 
 // Release stops using a disk, which counts as failed from then on. Its FS may then be closed.
@@ -80,7 +69,7 @@ func (n *Node) Release(name string) error {
 		return nil
 	}
 	s := n.stores()[at]
-	if s.status().Hung {
+	if s.stuck || s.status().Hung {
 		return fmt.Errorf("%s cannot be released while calls to it are unanswered", name)
 	}
 	s.mu.Lock()

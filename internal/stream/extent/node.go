@@ -88,10 +88,11 @@ func Open(config Config) (*Node, error) {
 	config.Boot = cmp.Or(config.Boot, rand.Uint64())
 	config.Log = cmp.Or(config.Log, slog.Default())
 	n := &Node{config: config, censusChanged: wait.NewSignal()}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
 	if err := n.openDisks(); err != nil {
+		n.cancel()
 		return nil, err
 	}
-	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.register()
 	return n, nil
 }

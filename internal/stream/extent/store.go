@@ -48,6 +48,8 @@ func (l Limits) withDefaults() Limits {
 // store is the replicas on one disk. It shares nothing with the node's other stores, so a disk that
 // fails or hangs takes only its own replicas with it, and a disk is complete in itself.
 type store struct {
+	stuck bool // It stands in for a disk that is still being opened.
+
 	scrubbedAt atomic.Int64 // As in stream.DiskStatus.
 
 	node      *Config
@@ -111,6 +113,11 @@ type store struct {
 // openStore recovers what a disk holds. The store makes progress once it is started.
 // With an error, it returns an empty store that has failed.
 func openStore(node *Config, d Disk) (*store, error) {
+	s := newStore(node, d)
+	return s, s.open(d.Err)
+}
+
+func newStore(node *Config, d Disk) *store {
 	s := &store{
 		node:       node,
 		name:       d.Name,
@@ -139,15 +146,19 @@ func openStore(node *Config, d Disk) (*store, error) {
 	s.bulkReads.init(s, bulkReadWorkers)
 	s.backgroundReads.init(s, bulkReadWorkers)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	err := d.Err
+	return s
+}
+
+// open takes the reason why there is no disk, if there is none.
+func (s *store) open(err error) error {
 	if err == nil {
 		err = s.recoverState()
 	}
 	if err != nil {
 		s.abandonRecovery(err)
-		return s, fmt.Errorf("%s: %w", d.Name, err)
+		return fmt.Errorf("%s: %w", s.name, err)
 	}
-	return s, nil
+	return nil
 }
 
 func (s *store) abandonRecovery(cause error) {

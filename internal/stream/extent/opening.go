@@ -1,0 +1,116 @@
+package extent
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"strake/internal/disk"
+	"strake/internal/wait"
+)
+
+var errStuck = errors.New("it stopped answering as it was opened")
+
+// opening is a disk that is being opened as the node starts.
+type opening struct {
+	disk  Disk
+	fs    atomic.Pointer[disk.Watched] // Nil while the disk is prepared.
+	turns int                          // Of hung, so far.
+
+	done  chan struct{} // The rest is set once this is closed.
+	store *store
+	err   error
+}
+
+func (o *opening) run(node *Config) {
+	d := o.disk
+	if d.Prepare != nil {
+		d = d.Prepare()
+	}
+	s := newStore(node, d)
+	o.fs.Store(s.fs)
+	o.store, o.err = s, s.open(d.Err)
+	close(o.done)
+}
+
+// hung is to be called at each upkeepInterval. A recovery that is long, but gets its answers, is not hung.
+func (o *opening) hung() bool {
+	o.turns++
+	waited := o.turns
+	if fs := o.fs.Load(); fs != nil {
+		waited = fs.Sample()
+	}
+	return time.Duration(waited)*upkeepInterval >= hungAfter
+}
+
+// awaitOpenings returns once every disk is done or, if one of them works, once the rest are hung.
+func awaitOpenings(openings []*opening, progress wait.Signal) {
+	ticker := time.NewTicker(upkeepInterval)
+	defer ticker.Stop()
+	for ticked := false; ; {
+		var waiting, hung int
+		var working bool
+		for _, o := range openings {
+			if wait.Closed(o.done) {
+				working = working || o.err == nil
+			} else if waiting++; ticked && o.hung() {
+				hung++
+			}
+		}
+		if waiting == 0 || working && hung == waiting {
+			return
+		}
+		select {
+		case <-progress:
+			ticked = false
+		case <-ticker.C:
+			ticked = true
+		}
+	}
+}
+
+// openDisks leaves a disk that hangs out of service until it answers.
+func (n *Node) openDisks() error {
+	var openings, late []*opening
+	progress := wait.NewSignal()
+	for _, d := range n.config.Disks {
+		o := &opening{disk: d, done: make(chan struct{})}
+		openings = append(openings, o)
+		go func() { o.run(&n.config); progress.Notify() }()
+	}
+	awaitOpenings(openings, progress)
+	stores, failures := make([]*store, len(openings)), make([]error, len(openings))
+	for i, o := range openings {
+		if wait.Closed(o.done) {
+			stores[i], failures[i] = o.store, o.err
+			dropDuplicates(o.store, stores[:i])
+		} else {
+			stores[i], failures[i] = openStore(&n.config, Disk{Name: o.disk.Name, Err: errStuck})
+			stores[i].stuck, late = true, append(late, o)
+		}
+	}
+	if !slices.Contains(failures, nil) {
+		return fmt.Errorf("opening the extents: %w", cmp.Or(errors.Join(failures...), errors.New("the node has no disk")))
+	}
+	n.attached.Store(&stores)
+	for _, o := range late {
+		go n.attachLate(o)
+	}
+	return nil
+}
+
+func (n *Node) attachLate(o *opening) {
+	<-o.done
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	if n.ctx.Err() != nil {
+		o.store.stop()
+		o.store.close()
+		return
+	}
+	o.store.log.Info("the disk is answering again")
+	n.attachLocked(o.store)
+}

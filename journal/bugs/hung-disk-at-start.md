@@ -1,0 +1,30 @@
+# hung-disk-at-start: one disk that hung kept its node from starting
+
+## How it showed
+
+A node with several disks did not start while one of them left its calls unanswered. The operator had to take that disk off the list.
+
+## Cause
+
+The node read each disk's label in turn, and then waited for every disk's recovery, without limit.
+
+## Fix
+
+Each disk's label and recovery have a goroutine of their own. Once one disk works, the node starts without those that have left a call unanswered for 5 s, and reports them as failed.
+Such a disk cannot be released, since its recovery may yet go on. When that ends it is put into service, as a disk that is added would be.
+
+## Tests
+
+`TestANodeStartsWithoutADiskThatHangs` and `TestANodeWaitsForItsOnlyDisk`, in `internal/stream/extent`.
+
+## Cost
+
+A disk that is only very slow at a start counts as failed for a while, so some of its replicas may be copied for nothing.
+
+## Tried and failed
+
+Nothing.
+
+## Left
+
+A node still waits for a hung `data_dir`. So does one that knows no founding yet for any of its disks, since the hung one may be the only one that names it.
