@@ -184,7 +184,7 @@ func TestRebuildNamesANodeThatHasJoinedTheEmptyCluster(t *testing.T) {
 	c.BeginAnew("r3n1")
 	foundAnother(c)
 	c.StartNodes("r3n1")
-	c.AwaitStatus("it to join", func(s *admin.Status) bool { return s.Node("r3n1").State == admin.Up })
+	c.AwaitStatus("it to join", func(s *admin.Status) bool { return len(s.Streams.Nodes) == 1 && s.Streams.Nodes[0].Up })
 	var report rebuildReport
 	if c.JSON(&report, "coordinator", "rebuild"); !slices.Equal(report.Strangers, []string{"r3n1"}) || report.Doubt != "" {
 		t.Errorf("the report is %+v", report)
