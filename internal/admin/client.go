@@ -103,21 +103,6 @@ func (c *Client) Coordinators(ctx context.Context) []CoordinatorState {
 	return states
 }
 
-// Joined names the nodes that the managers know, and hears the latest roster. If no coordinator leads, it names none.
-func (c *Client) Joined(ctx context.Context) (ids []string, err error) {
-	if !slices.ContainsFunc(c.Coordinators(ctx), func(s CoordinatorState) bool { return s.Condition.Voting }) {
-		return nil, nil
-	}
-	status, err := c.Status(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, n := range status.Nodes {
-		ids = append(ids, n.ID)
-	}
-	return ids, nil
-}
-
 // ShutOut adds nodes that hold nothing any more to the roster's removals. They stop, and the others refuse their keys.
 func (c *Client) ShutOut(ctx context.Context, leaving []Node) error {
 	roster := c.Roster.Current()

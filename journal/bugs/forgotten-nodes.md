@@ -16,7 +16,7 @@ Each command wrote back the description that it had loaded at its start, with no
 - Every extent node keeps a *census* of the extent nodes, on each of its disks. A heartbeat's answer says when it has changed. A rebuild asks every node
   that any census names, and counts those that do not answer as unread, so it says when it may lack the latest state. It does not miss those that have been shut out.
 - `node remove` and `coordinator replace` fail before they change anything, unless the description or the node's folder has the key to revoke.
-- `node add` avoids the names that the managers know, and those that have a folder. `certs renew` fails for a node that has joined and is not described.
+- `node add` avoids the names that the managers know, or without a leader the censuses, and those that have a folder. `certs renew` fails for a node that has joined and is not described.
 
 ## Tests
 
@@ -35,5 +35,5 @@ Nothing. Taking the nodes from the metadata that the rebuild finds would not do:
 
 ## Left
 
-A census reaches the disks a second or so after a node has joined. With an old description and no leader, `node add` cannot know of a name that has no folder;
+A census reaches the disks a second or so after a node has joined. With an old description and nothing running, `node add` cannot know of a name that has no folder;
 nor can it ever of a front-end that has no other role.

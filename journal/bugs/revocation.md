@@ -47,4 +47,4 @@ Nothing.
 ## Left
 
 **Nodes.** Clients know nothing of revocations, and trust a removed node's certificate until it expires. By reading, etcd does too when it dials:
-that matters only to somebody who has such a key, and can also answer at a coordinator's Raft address.
+that matters only to somebody who has such a key, and can also answer at a coordinator's Raft address. A replaced coordinator's old address counts as one until a leader has recorded the new.

@@ -1,13 +1,17 @@
 package operations_test
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"strake/internal/admin"
+	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/test/cluster"
 	"strake/test/must"
@@ -16,6 +20,10 @@ import (
 func addNode(c *cluster.Cluster, rack string) (added admin.Node) {
 	c.JSON(&added, "node", "add", "--host", "127.0.0.1", "--rack", rack)
 	return added
+}
+
+func allUp(s *admin.Status, ids ...string) bool {
+	return !slices.ContainsFunc(ids, func(id string) bool { return s.Node(id).State != admin.Up })
 }
 
 func wantShutOut(t *testing.T, c *cluster.Cluster, n admin.Node) {
@@ -36,9 +44,7 @@ func TestNodesThatTheLeaderNeverHeardAreRemoved(t *testing.T) {
 	c.Terminate(leader)
 	c.StartNodes(leader)
 	neverStarted := addNode(c, "d")
-	c.AwaitStatus("the others to report", func(s *admin.Status) bool {
-		return s.Node("an1").State == admin.Up && s.Node("bn1").State == admin.Up && s.Node("cn1").State == admin.Up
-	})
+	c.AwaitStatus("the others to report", func(s *admin.Status) bool { return allUp(s, "an1", "bn1", "cn1") })
 
 	c.JSON(nil, "node", "remove", dead.ID)
 	wantShutOut(t, c, dead)
@@ -79,6 +85,16 @@ func TestAnOldDescriptionReusesNoNameAndRevokesWhatItRemoves(t *testing.T) {
 	if added := addNode(c, "a"); added.ID == forgotten.ID {
 		t.Fatalf("the name %s was given twice", added.ID)
 	}
+	c.Await("a census with the forgotten node", func() error {
+		censuses, err := stream.RecallCensus.Call(t.Context(), c.Nodes[0].Member().Peer(c.Admin.Endpoint), rpc.None{})
+		return cmp.Or(err, unless(strings.Contains(fmt.Sprint(censuses), forgotten.ID)))
+	})
+	c.Kill(c.IDs(admin.Coordinator)...)
+	if added := addNode(c, "a"); added.ID == forgotten.ID {
+		t.Fatalf("with no leader, the name %s was given twice", added.ID)
+	}
+	c.StartNodes(c.IDs(admin.Coordinator)...)
+	c.AwaitStatus("the first nodes to report", func(s *admin.Status) bool { return allUp(s, "an1", "bn1", "cn1") })
 	wantRefusal(t, c, "could not be revoked", "node", "remove", forgotten.ID)
 	if duty := c.Status().Node(forgotten.ID).Duty; duty != stream.Serving.String() {
 		t.Errorf("after a refusal the node is %s", duty)

@@ -1,0 +1,49 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+const recallTimeout = 5 * time.Second
+
+// Joined names the nodes that the cluster knows, which the description may lack, and hears the latest roster.
+// If nothing runs, it names none.
+func (c *Client) Joined(ctx context.Context) (ids []string, err error) {
+	if !slices.ContainsFunc(c.Coordinators(ctx), func(s CoordinatorState) bool { return s.Condition.Voting }) {
+		return c.recalled(ctx), nil
+	}
+	status, err := c.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, n := range status.Nodes {
+		ids = append(ids, n.ID)
+	}
+	return ids, nil
+}
+
+// recalled names the nodes in the censuses of the extent nodes that answer.
+func (c *Client) recalled(ctx context.Context) (ids []string) {
+	nodes := c.Cluster.With(Extent)
+	censuses := make([][]stream.Census, len(nodes))
+	var asking sync.WaitGroup
+	for i, n := range nodes {
+		asking.Go(func() {
+			censuses[i], _ = stream.RecallCensus.CallWithin(ctx, recallTimeout, n.Member().Peer(c.Endpoint), rpc.None{})
+		})
+	}
+	asking.Wait()
+	for _, census := range slices.Concat(censuses...) {
+		for _, n := range census.Nodes {
+			ids = append(ids, n.ID)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
