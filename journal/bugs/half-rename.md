@@ -11,7 +11,7 @@ After 4 s a rename or a recursive delete answered with success and a continuatio
 ## Fix
 
 Both now walk to the end. Each batch that succeeds renews the request's time limit and the life of its writes; one that fails ends it with 500.
-The client's machine is probed each second meanwhile, so that a walk does not go on for minutes after a hang-up that was lost. Each batch goes by the protection that holds then.
+The client's machine is probed each second meanwhile, so that a walk does not go on for minutes after a hang-up that was lost. It also stops if its key or policy is revoked.
 
 Hadoop alone still gets continuations. It follows them, waits only 30 s for an answer, and cannot retry a rename, since it sends `If-None-Match: *`. It is known by `Azure Blob FS/` in its `User-Agent`.
 

@@ -64,7 +64,7 @@ func (k *claim) release() {
 
 // deleteClaimed fails if anybody has written or deleted the blob since it was claimed.
 func (k *claim) deleteClaimed(leaseID string) error {
-	err := k.afresh(k.on).Delete(k.r.Context(), &blob.Deletion{Conditions: blob.Conditions{LeaseID: leaseID}})
+	err := k.on.Delete(k.r.Context(), &blob.Deletion{Conditions: blob.Conditions{LeaseID: leaseID}})
 	k.ended = err == nil
 	return k.progress.note(err)
 }

@@ -59,7 +59,7 @@ func (n *renaming) beginDirectory(claimed *claim, source, existing found) (err e
 // moveContents moves what lies beneath the source, and then deletes the source's own blob.
 func (n *renaming) moveContents(source *claim, from []byte) error {
 	return source.walk(from, n.Source.LeaseID, func(path blob.Ref) error {
-		to := n.afresh(blob.Ref{Container: n.path.Container, Name: n.path.Name + path.Name[len(n.source.Name):]})
+		to := blob.Ref{Container: n.path.Container, Name: n.path.Name + path.Name[len(n.source.Name):]}
 		if err := blobapi.CheckNames(to); err != nil {
 			return err
 		}

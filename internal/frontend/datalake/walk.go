@@ -61,7 +61,7 @@ func (k *claim) walk(from []byte, leaseID string, visit func(blob.Ref) error) er
 // nextBatch groups directories by their depth, and puts files last. In that order nothing
 // is moved beneath a directory that turns out to clash with a file.
 func (k *claim) nextBatch(listing *blob.Listing) (waves map[int][]blob.Ref, progress blob.Progress, err error) {
-	container := k.afresh(k.on).Container
+	container := k.on.Container
 	listing.Limit, waves = walkBatch, map[int][]blob.Ref{math.MaxInt: nil}
 	progress, err = container.List(k.r.Context(), listing, func(e *blob.Entry) {
 		path, depth := blob.Ref{Container: container, Name: string(e.Name)}, math.MaxInt
@@ -71,12 +71,6 @@ func (k *claim) nextBatch(listing *blob.Listing) (waves map[int][]blob.Ref, prog
 		waves[depth] = append(waves[depth], path)
 	})
 	return waves, progress, err
-}
-
-// afresh returns the path with what its account keeps now, which may change during a long request.
-func (c *call) afresh(path blob.Ref) blob.Ref {
-	path.Container = c.blobs.Container(path.Container.Account, path.Container.Name)
-	return path
 }
 
 // visitAll gives the request and its claim a new life if all the visits succeed.

@@ -52,7 +52,7 @@ func inWorld(t *testing.T, test func(*world)) {
 		w := &world{T: t, store: objecttest.NewStore(), conns: make(chan net.Conn)}
 		time.Sleep(time.Until(w.store.Now()))
 		owner, log := account.Development(), slog.New(slog.DiscardHandler)
-		authorizer := auth.New(auth.Config{Executor: w, Accounts: []account.Account{owner}, Log: log})
+		authorizer := auth.New(auth.Config{Executor: w, Announce: noLeader, Accounts: []account.Account{owner}, Log: log})
 		go authorizer.Run(t.Context())
 		synctest.Wait()
 
@@ -64,9 +64,13 @@ func inWorld(t *testing.T, test func(*world)) {
 
 		service := Beside(blobapi.New(blobapi.Config{Auth: authorizer, Catalog: catalog.New(catalog.Containers, w), Streams: noStreams{}}))
 		go rest.NewServer(httpd.NewServer(nil, 0, admission.New()), log).Serve(t.Context(), service, w)
+		defer time.Sleep(time.Minute) // For whatever the requests have left running.
 		test(w)
-		time.Sleep(time.Minute) // For whatever the requests have left running.
 	})
+}
+
+func noLeader(context.Context, uint64) (uint64, error) {
+	return 0, rpc.Errorf(rpc.Unreachable, "no coordinator leads")
 }
 
 // Execute ends a write's life as a router does.
