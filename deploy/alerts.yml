@@ -162,6 +162,22 @@ groups:
           summary: "Extents have been short of copies for an hour."
           runbook: docs/operations.md#under-replicated
 
+      - alert: StrakeTimeUnknown
+        expr: max(strake_cluster_problem{cause="time-unknown"}) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The machines that are up cannot settle what time it is, so no range opens."
+          runbook: docs/operations.md#time-unknown
+
+      - alert: StrakeTimeInDoubt
+        expr: max(strake_cluster_problem{cause="time-in-doubt"}) == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Most machines' clocks disagree with the cluster's time."
+          runbook: docs/operations.md#time-in-doubt
+
       - alert: StrakeClockOffset
         expr: max(strake_cluster_problem{cause="clock-offset"}) == 1
         for: 15m

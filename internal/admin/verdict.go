@@ -17,8 +17,6 @@ import (
 const (
 	// A split, merge or move that takes longer than this is no longer routine.
 	routineHandover = 3 * time.Second
-	// notableClockOffset is far beyond what a working time service leaves.
-	notableClockOffset = 2 * time.Second
 
 	// routineMirroring is several times what a new leader takes to mirror five million extents.
 	routineMirroring = 5 * time.Minute
@@ -61,6 +59,7 @@ var checks = []struct {
 	{"too-few-racks", Critical, tooFewRacks},
 	{"cluster-full", Critical, clusterFull},
 	{"seal-waiting", Critical, sealsWaiting},
+	{"time-unknown", Critical, timeUnknown},
 	{"ranges-unserved", Critical, rangesUnserved},
 	{"writes-forgotten", Degraded, writesForgotten},
 	{"replicas-unexplained", Degraded, replicasUnexplained},
@@ -71,6 +70,7 @@ var checks = []struct {
 	{"disk-full", Degraded, disksFull},
 	{"under-replicated", Degraded, underReplicated},
 	{"mirror-short", Degraded, mirrorShort},
+	{"time-in-doubt", Degraded, timeInDoubt},
 	{"clock-offset", Degraded, clocksOff},
 	{"certificates-expiring", Degraded, certificatesExpiring},
 }
@@ -280,16 +280,6 @@ func mirrorShort(s *Status) string {
 	}
 	return "Only " + count(len(s.Streams.Mirror.Nodes), "storage node is", "storage nodes are") +
 		" known to hold all of the coordinators' metadata, so it might not be possible to rebuild that."
-}
-
-func clocksOff(s *Status) string {
-	var off []string
-	for _, server := range s.Partitions.Servers {
-		if server.Up && server.ClockOffset.Abs() > notableClockOffset {
-			off = append(off, fmt.Sprintf("%s (by %s)", server.Node.ID, server.ClockOffset.Round(time.Second)))
-		}
-	}
-	return sentence(off, "The clock of %s is wrong.", "The clocks of %s are wrong.")
 }
 
 // sentence puts the first few names into the form that fits their number. With none, it is empty.

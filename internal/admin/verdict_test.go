@@ -53,7 +53,11 @@ func TestVerdict(t *testing.T) {
 		"three racks":     {func(m *managers) { m.kill(0, 1, 2, 3, 4, 5) }, Critical, "Writes are refused: they need three racks, and 2 are working. Racks r1 (2 nodes), r2 (2 nodes) and r3 (2 nodes) are down."},
 		"a failed disk":   {func(m *managers) { m.kill(0); m.Nodes[0].Failed = true }, Degraded, "The disk of r1n1 has failed. Node r1n1 is down."},
 		"a lost extent":   {func(m *managers) { m.Extents.Lost = 1 }, Critical, "1 extent has no copy on any node that is up."},
-		"a wrong clock":   {func(m *managers) { m.Partitions.Servers[1].ClockOffset = -time.Minute }, Degraded, "The clock of r1n2 (by -1m0s) is wrong."},
+		"all clocks are wrong": {func(m *managers) { m.Partitions.TimeDoubt = -time.Hour }, Degraded, "The time is in doubt: most machines' clocks are 1h0m0s behind the cluster's," +
+			" which does not follow them. Mend them, or if they are right, see strake clock accept --help."},
+		"there is no time": {func(m *managers) { m.Partitions.TimeUnknown = true }, Critical, "The machines that are up cannot settle what time it is, so no range opens." +
+			" Start the others and mend their clocks, or see strake clock accept --help."},
+		"a wrong clock": {func(m *managers) { m.Partitions.Servers[1].ClockOffset = -time.Minute }, Degraded, "The clock of r1n2 (by -1m0s) is wrong."},
 		"a limping node": {func(m *managers) {
 			m.Partitions.Servers[0].Relieved = 2
 			m.Partitions.Health = []health.Verdict{{Node: m.Nodes[0].Node, State: health.Limping, Seen: "it was slow"}}

@@ -40,7 +40,7 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	root.PersistentFlags().Bool("json", false, "print JSON in place of tables")
 	root.AddCommand(
 		upCommand(), demoCommand(), initCommand(), nodeCommand(), statusCommand(), locateCommand(), verifyCommand(),
-		rangeCommand(), balancerCommand(), accountCommand(), coordinatorCommand(), extentCommand(), certsCommand(),
+		rangeCommand(), balancerCommand(), clockCommand(), accountCommand(), coordinatorCommand(), extentCommand(), certsCommand(),
 		backupCommand(), upgradeCommand(), benchCommand(), chaosCommand(), versionCommand(),
 	)
 	root.SetArgs(args)

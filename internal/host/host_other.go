@@ -25,3 +25,6 @@ func FitProcessors(ctx context.Context, _ func() time.Duration, _ func(bool)) { 
 
 // IdleProcessors takes all processors to be idle on this system.
 func IdleProcessors() func() float64 { return func() float64 { return float64(runtime.GOMAXPROCS(0)) } }
+
+// Uptime cannot tell on this system, and gives no name.
+func Uptime() (boot string, elapsed time.Duration) { return "", 0 }

@@ -49,7 +49,8 @@ func (p *process) addServing() error {
 func (p *process) addPartitionServer(streams *client.Client) {
 	s := server.New(server.Config{
 		Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Streams: streams, Application: object.Application(),
-		Admission: p.admission, MemoryBytes: p.config.serverMemory(), WallClock: p.outside.wallClock, Log: p.log.With("role", admin.Partition),
+		Admission: p.admission, MemoryBytes: p.config.serverMemory(), WallClock: p.outside.wallClock, Uptime: host.Uptime,
+		Log:            p.log.With("role", admin.Partition),
 		IdleProcessors: host.IdleProcessors(),
 	})
 	p.sources.Server = s.Stats

@@ -16,19 +16,29 @@ const (
 	HeartbeatInterval = 250 * time.Millisecond
 	// HeartbeatTimeout is how long it waits for the answer.
 	HeartbeatTimeout = time.Second
+
+	// ClockTolerance is how far apart clocks may be and still agree. It is far beyond what a working time service leaves.
+	ClockTolerance = 2 * time.Second
 )
 
 // ServerReport is a server's heartbeat. It lists every range that it holds.
 type ServerReport struct {
 	Node      coordinator.Member
-	Boot      uint64        // Random, and new at each start.
-	WallClock int64         // Unix nanoseconds, uncorrected.
+	Boot      uint64 // Random, and new at each start.
+	WallClock int64  // Unix nanoseconds, uncorrected.
+	Uptime    Uptime
 	RoundTrip time.Duration // Of the heartbeat before, which is how late this one may be.
 	Swamped   bool          // Its jobs wait long for a processor, or for their logs.
 	Ranges    []RangeReport
 
 	Processors     int     // That it may use.
 	IdleProcessors float64 // How many more it could have used since its last report.
+}
+
+// Uptime is a reading of a clock that nobody can set, and that outlasts the process.
+type Uptime struct {
+	Boot    string // Tells this run of the machine from every other.
+	Elapsed time.Duration
 }
 
 // RangeState is how far a server has got with a range.
@@ -65,9 +75,9 @@ type RangeReport struct {
 type ServerOrders struct {
 	Manager coordinator.Epoch
 
-	// ClusterTime is the median of the servers' wall clocks, in Unix nanoseconds.
-	// Servers tell time by it, so one wrong clock changes nothing.
+	// ClusterTime is what servers tell time by, in Unix nanoseconds, or 0 if the manager cannot say yet.
 	ClusterTime int64
+	TimeDoubt   time.Duration // As in ClusterStatus.
 
 	Abandon []Claim   // Reported claims that have been superseded.
 	Sample  []RangeID // Ranges whose next report should carry samples.

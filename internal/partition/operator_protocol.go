@@ -40,6 +40,9 @@ var (
 
 	// SetBalancing switches the balancer on or off. Failover and drains go on.
 	SetBalancing = rpc.Procedure[bool, rpc.None]{ID: 0x0517, Name: "ranges.set-balancing"}
+
+	// AcceptClocks sets the cluster's time to what most machines' clocks say, and answers with the step.
+	AcceptClocks = rpc.Procedure[rpc.None, time.Duration]{ID: 0x051f, Name: "ranges.accept-clocks"}
 )
 
 // SplitRequest is the argument of Split.
@@ -78,6 +81,9 @@ type ClusterStatus struct {
 	Ranges    []RangeStatus    // In key order.
 	HotKeys   []HotKey         // Hottest first.
 	Events    []Event          // The latest of this manager's term, oldest first.
+
+	TimeUnknown bool          // No range can open, since the machines that are up cannot settle what time it is.
+	TimeDoubt   time.Duration // How far most machines' clocks are ahead of the cluster's time, if beyond ClockTolerance.
 }
 
 // ServerStatus describes a partition server.

@@ -27,6 +27,10 @@ type Tx interface {
 	// the Now of every earlier write to these keys, under any owner.
 	Now() time.Time
 
+	// Present is the cluster's time, which unlike Now goes back if an operator sets it back. Doubt is how
+	// far most machines' clocks are ahead of it, or zero if they agree with it.
+	Present() (now time.Time, doubt time.Duration)
+
 	// Get returns a row whose Value is read-only and valid for good.
 	Get(key []byte) (row Row, found bool, err error)
 

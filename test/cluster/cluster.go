@@ -68,7 +68,14 @@ func Start(t testing.TB, options Options) *Cluster {
 		"up", "--dir", c.Dir, "--port", strconv.Itoa(port), "--racks", strconv.Itoa(racks), "--nodes-per-rack", strconv.Itoa(perRack),
 		"--memory", cmp.Or(options.Memory, "256MiB"), "--no-restart=" + strconv.FormatBool(!options.Restart),
 	}, options.Flags...)
-	c.Up()
+	c.launch()
+	if options.From != nil { // It may have been stopped for longer than the clocks' word is taken for.
+		c.Await("the clocks to be accepted", func() error {
+			_, err := c.Run("clock", "accept")
+			return err
+		})
+	}
+	c.AwaitHealthy()
 	return c
 }
 
@@ -95,6 +102,12 @@ func newCluster(t testing.TB) *Cluster {
 // Up runs strake up again, after Stop or KillAll, and waits as Start does.
 func (c *Cluster) Up() {
 	c.t.Helper()
+	c.launch()
+	c.AwaitHealthy()
+}
+
+func (c *Cluster) launch() {
+	c.t.Helper()
 	announcement := filepath.Join(c.Dir, admin.ClusterFile)
 	c.must(os.RemoveAll(announcement))
 	c.up = c.spawn(filepath.Join(c.Dir, "up.log"), Binary(c.t), c.upArgs...)
@@ -106,7 +119,6 @@ func (c *Cluster) Up() {
 		return err
 	})
 	c.Reload()
-	c.AwaitHealthy()
 }
 
 // Stop sends strake up a SIGTERM and waits for it to exit cleanly.

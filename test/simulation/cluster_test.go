@@ -53,8 +53,8 @@ type cluster struct {
 // host is what any machine can suffer, whatever runs on it.
 type host struct {
 	addr      string
-	clockSkew atomic.Int64
-	slowness  atomic.Int64 // The most that it adds to a hop.
+	clockSkew *atomic.Int64 // A coordinator shares that of a storage node.
+	slowness  atomic.Int64  // The most that it adds to a hop.
 }
 
 func (h *host) wallClock() time.Time { return time.Now().Add(time.Duration(h.clockSkew.Load())) }
@@ -110,7 +110,10 @@ func (c *cluster) build(seed uint64) {
 		c.nodes = append(c.nodes, c.newNode(coordinator.Member{ID: id, Rack: rack, Addr: id}, seed<<8+uint64(i)))
 	}
 	for _, addr := range slices.Concat(coordinatorAddrs, frontAddrs) {
-		c.hosts[addr] = &host{addr: addr}
+		c.hosts[addr] = &host{addr: addr, clockSkew: new(atomic.Int64)}
+	}
+	for i, addr := range coordinatorAddrs {
+		c.hosts[addr].clockSkew = c.nodes[i%len(c.nodes)].clockSkew
 	}
 	c.network.SetLatency(c.latency)
 	c.history.init(c)

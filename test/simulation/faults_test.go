@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"strake/internal/disk/disktest"
+	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
 	"strake/internal/stream"
@@ -173,9 +174,20 @@ var clockFaults = []fault{
 		b.wrongClock.clockSkew.Store(int64(oneOf(b.random, time.Hour, -time.Hour, 5*time.Second)))
 		return nil
 	}},
-	{"all clocks go back", func(b *blow) func() {
-		for _, h := range b.hosts {
-			h.clockSkew.Add(int64(-time.Minute))
+	// After a power cut to all, clocks that are under a day ahead would be believed. An operator accepts
+	// the steps back, so that ranges meet a time that falls.
+	{"all clocks jump", func(b *blow) func() {
+		if b.clocksStep == 0 {
+			b.clocksStep = oneOf(b.random, -time.Minute, -time.Minute, 48*time.Hour, 365*24*time.Hour)
+		}
+		for _, n := range b.nodes {
+			n.clockSkew.Add(int64(b.clocksStep))
+		}
+		if b.clocksStep < 0 {
+			b.orders.Go(func() {
+				time.Sleep(3 * time.Second) // The old votes run out.
+				_, _ = ask(b.cluster, partition.AcceptClocks, rpc.None{})
+			})
 		}
 		return nil
 	}},

@@ -34,11 +34,13 @@ type node struct {
 	disk   *disktest.Memory   // The one of those that faults strike.
 	backup disktest.Image     // What it comes back with as an old disk.
 
+	bootedAt  time.Time
 	process   *process // Nil while it is down.
 	destroyed bool
 }
 
 type process struct {
+	bootedAt time.Time // Of its machine.
 	endpoint *rpc.Endpoint
 	files    []disk.FS // Of each disk.
 	stop     context.CancelFunc
@@ -48,8 +50,12 @@ type process struct {
 	streams  *client.Client
 }
 
+func (p *process) uptime() (string, time.Duration) {
+	return p.bootedAt.String(), time.Since(p.bootedAt)
+}
+
 func (c *cluster) newNode(member coordinator.Member, seed uint64) *node {
-	n := &node{host: host{addr: member.Addr}, c: c, member: member}
+	n := &node{host: host{addr: member.Addr, clockSkew: new(atomic.Int64)}, c: c, member: member, bootedAt: time.Now()}
 	for i := range uint64(1 + c.MoreDisks) {
 		n.disks = append(n.disks, disktest.NewMemory(seed+i<<32))
 		n.disks[i].SetCapacity(diskBytes)
@@ -75,7 +81,7 @@ func (n *node) start() {
 		return
 	}
 	ctx, stop := context.WithCancel(n.c.ctx)
-	n.process = &process{endpoint: n.c.listen(ctx, n.addr), stop: stop}
+	n.process = &process{bootedAt: n.bootedAt, endpoint: n.c.listen(ctx, n.addr), stop: stop}
 	var disks []extent.Disk
 	for i, d := range n.disks {
 		n.process.files = append(n.process.files, must(d.Mount()))
@@ -102,7 +108,7 @@ func (n *node) run(ctx context.Context, p *process, disks []extent.Disk) {
 	p.streams = client.New(client.Config{Self: n.member, Endpoint: p.endpoint, Leader: leader, Health: monitor, Log: log})
 	ranges := server.New(server.Config{
 		Admission: admission.New(), Self: n.member, Endpoint: p.endpoint, Leader: leader, Streams: p.streams, Application: application(),
-		MemoryBytes: n.c.MemoryBytes, WallClock: n.wallClock, Log: log,
+		MemoryBytes: n.c.MemoryBytes, WallClock: n.wallClock, Uptime: p.uptime, Log: log,
 	})
 	p.extents.Store(extents)
 	p.server.Store(ranges)
@@ -142,6 +148,7 @@ func (n *node) tally() {
 // cutPower also loses what the node had sent but was yet to arrive.
 func (n *node) cutPower() {
 	n.kill()
+	n.bootedAt = time.Now()
 	for _, d := range n.disks {
 		d.Crash()
 	}

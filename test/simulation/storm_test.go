@@ -17,7 +17,8 @@ type storm struct {
 	*cluster
 	forgetfulRack string
 	wrongClock    *host
-	agenda        []event // In order of time.
+	clocksStep    time.Duration // What all clocks jump by, once they have.
+	agenda        []event       // In order of time.
 
 	relieved []stream.Selection // Nodes that were to be drained or removed.
 	orders   sync.WaitGroup

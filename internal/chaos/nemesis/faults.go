@@ -32,6 +32,7 @@ const (
 	NarrowLink     Kind = "narrow-link" // All its traffic, or that with two racks, shares a few Mbit/s.
 	Slow           Kind = "slow"
 	ClockJump      Kind = "clock-jump"
+	AllClocks      Kind = "all-clocks" // Every machine's clock jumps alike.
 	EmptyDisk      Kind = "empty-disk"
 	OldDisk        Kind = "old-disk"
 	TornTail       Kind = "torn-tail"
@@ -51,7 +52,7 @@ const (
 
 // Kinds lists them all.
 var Kinds = []Kind{
-	Kill, Pause, Cut, CutOneWay, CutPartly, Firewall, SmallMTU, NarrowLink, Slow, ClockJump,
+	Kill, Pause, Cut, CutOneWay, CutPartly, Firewall, SmallMTU, NarrowLink, Slow, ClockJump, AllClocks,
 	EmptyDisk, OldDisk, TornTail, FlippedBits, MisplacedPages, LyingDisk,
 	HungDisk, VanishedDisk, ReadOnlyDisk, FailedSync, FullDisk, LoseRack, KillAll, Havoc, Reshape,
 }
@@ -106,7 +107,9 @@ func (i *injection) harm(kind Kind, victims []string) error {
 	case Slow:
 		return i.slow(victims)
 	case ClockJump:
-		return i.jumpClock(victims)
+		return i.jumpClocks(i.machinesOf(victims), victims, 5*time.Second, 10*time.Minute, 48*time.Hour)
+	case AllClocks:
+		return i.jumpClocks(i.allBut(nil), victims, 5*time.Second, time.Hour, 10*365*24*time.Hour)
 	case EmptyDisk, OldDisk, TornTail, FlippedBits, MisplacedPages:
 		return i.spoilDisks(kind, victims, victims)
 	case LyingDisk, HungDisk, VanishedDisk, ReadOnlyDisk:
@@ -158,12 +161,12 @@ func (i *injection) slow(victims []string) error {
 	return i.upsetting(i.disturbLinks(victims, i.allBut(victims), fault.Link{Delay: delay}), i.wait)
 }
 
-// jumpClock may restart the victims too, since a process reads its clock when it starts.
-func (i *injection) jumpClock(victims []string) error {
-	offset := pick(i.random, []time.Duration{5 * time.Second, 10 * time.Minute, 48 * time.Hour}) * pick(i.random, []time.Duration{-1, 1})
+// jumpClocks may restart the victims too, since a process reads its clock when it starts.
+func (i *injection) jumpClocks(wrong, victims []string, sizes ...time.Duration) error {
+	offset := pick(i.random, sizes) * pick(i.random, []time.Duration{-1, 1})
 	restart := i.random.IntN(2) == 0
 	i.record.Detail = fmt.Sprintf("by %s, with restart %t", offset, restart)
-	return i.upsetting(only(victims, func(s *fault.State) { s.ClockOffset = offset }), func() error {
+	return i.upsetting(only(wrong, func(s *fault.State) { s.ClockOffset = offset }), func() error {
 		if restart {
 			return errors.Join(i.stopping(victims, nothing), i.wait())
 		}

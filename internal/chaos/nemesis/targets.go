@@ -38,6 +38,13 @@ func (n *Nemesis) where(wanted func(admin.Node) bool) (ids []string) {
 	return ids
 }
 
+// machinesOf returns the nodes that share a clock with any of ids. All run on this host, where a rack stands for a machine.
+func (n *Nemesis) machinesOf(ids []string) []string {
+	return n.where(func(other admin.Node) bool {
+		return slices.ContainsFunc(ids, func(id string) bool { return n.node(id).Rack == other.Rack })
+	})
+}
+
 func (n *Nemesis) aim(ctx context.Context, target Target, random *rand.Rand) (victims []string, err error) {
 	var candidates []string
 	switch target {

@@ -10,7 +10,8 @@
 //  3. A replaced key or a changed policy stops working within 30 s, for requests that are
 //     under way too. A front-end that cannot find out in that time refuses everybody.
 //  4. Strangers cannot make a cache grow, or flood the owner of what it caches.
-//  5. Dates and expiry go by the cluster's time, never by this machine's clock.
+//  5. Dates and expiry go by the cluster's time, never by this machine's clock. While that time is in
+//     doubt, a signature that may have expired is refused.
 //  6. Of the ways in which a signed string can be divided into fields, at most one is accepted.
 package auth
 
@@ -83,8 +84,16 @@ func (a *Authorizer) Ready() bool { return a.directory.current.Load().usable() }
 // Now is the cluster's time. It means nothing until the authorizer is Ready, as it
 // is once a request has been authenticated.
 func (a *Authorizer) Now() time.Time {
+	now, _ := a.times()
+	return now
+}
+
+// times returns the cluster's time, and that of most machines' clocks. They differ while the time is in doubt.
+func (a *Authorizer) times() (now, byClocks time.Time) {
 	v := a.directory.current.Load()
-	return v.snapshot.AsOf().Add(time.Since(v.loaded))
+	now, doubt := v.snapshot.Present()
+	now = now.Add(time.Since(v.loaded))
+	return now, now.Add(doubt)
 }
 
 // Accounts returns the names of the accounts, as last seen.

@@ -54,7 +54,11 @@ func (a *Authorizer) bySignature(r *rest.Request) (Grant, error) {
 	if t.terms, err = a.terms(r, t); err != nil {
 		return Grant{}, err
 	}
-	if err := checkUse(r, t, t.terms, a.Now()); err != nil {
+	now, byClocks := a.times()
+	if err = checkUse(r, t, t.terms, now); err == nil && !byClocks.Equal(now) {
+		err = checkUse(r, t, t.terms, byClocks)
+	}
+	if err != nil {
 		return Grant{}, err
 	}
 	return Grant{token: t, key: t.key}, nil

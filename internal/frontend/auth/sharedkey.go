@@ -28,7 +28,9 @@ func (a *Authorizer) bySharedKey(r *rest.Request, authorization string) (Grant, 
 		if err != nil {
 			return Grant{}, err
 		}
-		if err := checkDate(requestDate(r), a.Now()); err != nil {
+		// Either time may be the right one, and whoever has the key could sign with any date.
+		now, byClocks := a.times()
+		if err := checkDate(requestDate(r), now); err != nil && checkDate(requestDate(r), byClocks) != nil {
 			return Grant{}, err
 		}
 		return Grant{owner: true, key: k}, nil

@@ -76,6 +76,8 @@ type record struct {
 type Snapshot struct {
 	Version uint64 // Rises with every change.
 	now     time.Time
+	present time.Time
+	doubt   time.Duration
 	records []record
 }
 
@@ -117,5 +119,8 @@ func includes(accounts []Account, name string) bool {
 	return slices.ContainsFunc(accounts, func(a Account) bool { return a.Name == name })
 }
 
-// AsOf is the cluster's time when the rows were read.
+// AsOf is the time of the rows' range when they were read.
 func (s Snapshot) AsOf() time.Time { return s.now }
+
+// Present is as partition.Tx gave it when the rows were read.
+func (s Snapshot) Present() (now time.Time, doubt time.Duration) { return s.present, s.doubt }

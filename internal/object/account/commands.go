@@ -41,10 +41,12 @@ func readVersion(tx partition.Tx) (uint64, error) {
 	return r.Uint(), r.Err()
 }
 
-// runLoad replies with the version and the time, and the rows unless the caller has that version.
+// runLoad replies with the version and the times, and the rows unless the caller has that version.
 func runLoad(tx partition.Tx, request partition.Request) ([]byte, error) {
 	version, err := readVersion(tx)
 	reply := wire.AppendInt(wire.AppendUint(nil, version), tx.Now().UnixNano())
+	present, doubt := tx.Present()
+	reply = wire.AppendInt(wire.AppendInt(reply, present.UnixNano()), int64(doubt))
 	if known := wire.NewReader(request.Args); err != nil || known.Uint() == version {
 		return reply, err
 	}
@@ -78,7 +80,7 @@ func Load(ctx context.Context, executor partition.Executor, known Snapshot) (Sna
 		return Snapshot{}, err
 	}
 	r := wire.NewReader(reply)
-	s := Snapshot{Version: r.Uint(), now: time.Unix(0, r.Int())}
+	s := Snapshot{Version: r.Uint(), now: time.Unix(0, r.Int()), present: time.Unix(0, r.Int()), doubt: time.Duration(r.Int())}
 	if s.Version == known.Version {
 		s.records = known.records
 	}

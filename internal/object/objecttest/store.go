@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"strake/internal/partition"
@@ -27,6 +28,8 @@ type Work struct {
 
 // Store is a partition.Executor. Goroutines may share one.
 type Store struct {
+	Doubt atomic.Int64 // As in partition.Tx.Present.
+
 	// Intercept, if set, is called in place of each Execute, which it may pass on by calling run.
 	Intercept func(command *partition.Command, run func() ([]byte, error)) ([]byte, error)
 

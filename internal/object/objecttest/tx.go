@@ -148,3 +148,7 @@ func (c *cursor) Next() bool {
 	}
 	return false
 }
+
+func (t *tx) Present() (time.Time, time.Duration) {
+	return t.store.now, time.Duration(t.store.Doubt.Load())
+}

@@ -239,6 +239,7 @@ type server struct {
 	self      coordinator.Member
 	boot      uint64
 	clockSkew time.Duration
+	bootedAt  time.Time // Of its machine.
 	kill      context.CancelFunc
 	backlog   atomic.Int64
 
@@ -260,16 +261,22 @@ func (c *cluster) server(id string) (s *server) {
 }
 
 func (c *cluster) startServer(id string, clockSkew time.Duration) {
+	c.startOn(coordinator.Member{ID: id, Rack: id, Addr: id}, clockSkew, time.Now())
+}
+
+// startOn starts a server on a machine that booted at the given time.
+func (c *cluster) startOn(self coordinator.Member, clockSkew time.Duration, bootedAt time.Time) {
+	id := self.ID
 	ctx, kill := context.WithCancel(c.ctx)
 	s := &server{
-		cluster: c, self: coordinator.Member{ID: id, Rack: id, Addr: id}, clockSkew: clockSkew, kill: kill,
+		cluster: c, self: self, clockSkew: clockSkew, bootedAt: bootedAt, kill: kill,
 		held: map[partition.Claim]*holding{},
 	}
 	c.with(func() {
 		c.boots++
 		s.boot, c.servers[id] = c.boots, s
 	})
-	endpoint := c.listen(ctx, id)
+	endpoint := c.listen(ctx, self.Addr)
 	partition.Open.Serve(endpoint, s.open)
 	partition.StandBy.Serve(endpoint, func(_ context.Context, request partition.OpenRequest) (rpc.None, error) {
 		c.with(func() { s.stoodBy = append(s.stoodBy, request.Range.Claim()) })
@@ -427,6 +434,7 @@ func (s *server) report(sample []partition.RangeID) partition.ServerReport {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	report := partition.ServerReport{Node: s.self, Boot: s.boot, WallClock: time.Now().Add(s.clockSkew).UnixNano()}
+	report.Uptime = partition.Uptime{Boot: s.bootedAt.String(), Elapsed: time.Since(s.bootedAt)}
 	for claim, h := range s.held {
 		r := partition.RangeReport{Claim: claim, State: h.state}
 		if s.rowBytes != nil {

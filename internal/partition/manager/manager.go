@@ -39,7 +39,7 @@ const (
 type Config struct {
 	Endpoint  *rpc.Endpoint
 	Health    *health.Judge    // Started for each term before the manager is. If nil, only heartbeats count.
-	WallClock func() time.Time // This node's vote on the time; time.Now if nil.
+	WallClock func() time.Time // Dates events until the cluster's time is known; time.Now if nil.
 	Log       *slog.Logger
 }
 
@@ -85,6 +85,7 @@ func NewService(config Config) *Service {
 	coordinator.Serve(endpoint, office, partition.Drain, (*Manager).drain)
 	coordinator.Serve(endpoint, office, partition.Undrain, (*Manager).undrain)
 	coordinator.Serve(endpoint, office, partition.SetBalancing, (*Manager).setBalancing)
+	coordinator.Serve(endpoint, office, partition.AcceptClocks, (*Manager).acceptClocks)
 	endpoint.Handle(partition.WatchMap, func(call rpc.Call, body []byte) {
 		if m := office.Holder(); m != nil {
 			m.routes.watch(call, body)
@@ -140,7 +141,7 @@ func (s *Standby) Lead(term coordinator.Term, streams Streams) (*Manager, error)
 		byID:       map[partition.RangeID]*entry{},
 		servers:    map[string]*server{},
 		liveness:   liveness.New[string](livenessLimits),
-		clock:      clusterClock{origin: now},
+		clock:      clusterClock{origin: now, waitsFrom: now, stored: s.clock},
 		lastOutage: now,
 	}
 	if err := m.load(s); err != nil {
@@ -180,7 +181,7 @@ func (m *Manager) tick(now time.Time, balance bool) {
 	m.liveness.Tick()
 	m.reconcile(now)
 	if balance || !m.clock.isSet {
-		m.setClock(now)
+		m.keepTime(now)
 	}
 	if balance || m.balanceDue {
 		m.balanceDue = false

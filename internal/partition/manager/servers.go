@@ -45,7 +45,9 @@ type server struct {
 	swampedAt    time.Time // When it last said that it was swamped.
 	stuckAt      time.Time // When it was last seen alive with a range that made no progress.
 
-	clock clockVote
+	clock, uptime clockVote
+	machineBoot   string
+
 	gauge balancer.Gauge
 	load  loadRecord
 }
@@ -88,7 +90,7 @@ func (m *Manager) heartbeat(_ context.Context, report partition.ServerReport) (p
 	}
 	m.hear(s, report, now)
 
-	orders := partition.ServerOrders{Manager: m.term.Epoch(), ClusterTime: m.clock.at(now)}
+	orders := partition.ServerOrders{Manager: m.term.Epoch(), ClusterTime: m.clock.at(now), TimeDoubt: m.clock.doubt}
 	var load float64
 	for _, reported := range report.Ranges {
 		if r := m.byID[reported.Claim.Range]; r != nil && r.Claim() == reported.Claim && r.owner == s {
@@ -121,7 +123,8 @@ func (m *Manager) hear(s *server, report partition.ServerReport, now time.Time) 
 		s.swampedAt = now
 	}
 	if s.boot != report.Boot {
-		s.formerBoot, s.boot, s.clock = s.boot, report.Boot, clockVote{}
+		s.formerBoot, s.boot, s.machineBoot = s.boot, report.Boot, report.Uptime.Boot
+		s.clock, s.uptime = clockVote{}, clockVote{}
 		m.reconcileSoon()
 	}
 	if until := m.settings.Drains[s.member.ID]; until != 0 && until != s.boot {
@@ -134,6 +137,7 @@ func (m *Manager) hear(s *server, report partition.ServerReport, now time.Time) 
 	m.review(s)
 	s.measure(report)
 	s.clock.add(m.clock.offsetOf(report.WallClock, now), report.RoundTrip)
+	s.uptime.add(m.clock.offsetOf(int64(report.Uptime.Elapsed), now), report.RoundTrip)
 }
 
 func (m *Manager) wantsSamples(r *entry, now time.Time) bool {

@@ -63,6 +63,7 @@ func (m *Manager) Status() partition.ClusterStatus {
 	defer m.mu.Unlock()
 	return partition.ClusterStatus{
 		Manager: m.term.Epoch(), Balancing: !m.settings.BalancerOff, Health: m.Health.Verdicts(),
+		TimeUnknown: !m.clock.isSet && time.Since(m.began) > 2*voteTimeout, TimeDoubt: m.clock.doubt,
 		Servers: m.describeServers(), Ranges: describeAll(m.ranges), HotKeys: m.hotKeys(time.Now()), Events: slices.Clone(m.events),
 	}
 }

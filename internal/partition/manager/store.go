@@ -15,10 +15,11 @@ import (
 	"strake/internal/wire"
 )
 
-// The manager stores its settings under one key, and each range under another.
+// The manager stores its settings, the time and each range under a key of their own.
 // A value is a format byte and then CBOR.
 const (
 	settingsKey  = "ranges/settings"
+	clockKey     = "ranges/clock"
 	rangePrefix  = "ranges/map/"
 	storedFormat = 1
 )
@@ -31,6 +32,19 @@ type settings struct {
 	// Drains has the drained servers, each with the Boot at whose end its drain
 	// lapses, or 0 if it does not.
 	Drains map[string]uint64
+}
+
+// storedClock is what is stored of the cluster's time. Times are in Unix nanoseconds.
+type storedClock struct {
+	Time    int64                 // When it was stored. Zero until the cluster has a time.
+	Servers map[string]storedBoot // By ID.
+}
+
+// storedBoot says when, by the cluster's time, a server's machine last booted.
+type storedBoot struct {
+	Machine  string
+	Boot     string // As in partition.Uptime, or empty if BootedAt is not known.
+	BootedAt int64
 }
 
 // record is what is stored of a range.
@@ -54,6 +68,8 @@ func decode(key string, stored []byte, value any) error {
 
 func (s *settings) put() coordinator.Op { return coordinator.Op{Key: settingsKey, Value: encode(s)} }
 
+func (c *storedClock) put() coordinator.Op { return coordinator.Op{Key: clockKey, Value: encode(c)} }
+
 func (r *record) key() string            { return fmt.Sprintf("%s%016x", rangePrefix, uint64(r.ID)) }
 func (r *record) put() coordinator.Op    { return coordinator.Op{Key: r.key(), Value: encode(r)} }
 func (r *record) delete() coordinator.Op { return coordinator.Op{Key: r.key()} }
@@ -62,6 +78,7 @@ func (r *record) delete() coordinator.Op { return coordinator.Op{Key: r.key()} }
 type Standby struct {
 	service  *Service
 	settings settings
+	clock    storedClock
 	records  map[string]record // By key.
 }
 
@@ -74,6 +91,9 @@ func (s *Standby) Apply(op coordinator.Op) error {
 	case op.Key == settingsKey:
 		s.settings = settings{}
 		return decode(op.Key, op.Value, &s.settings)
+	case op.Key == clockKey:
+		s.clock = storedClock{}
+		return decode(op.Key, op.Value, &s.clock)
 	case !strings.HasPrefix(op.Key, rangePrefix):
 	case op.Value == nil:
 		delete(s.records, op.Key)

@@ -18,7 +18,7 @@ const (
 	// clockTolerance plus the reading's round trip.
 	clockTolerance = 10 * time.Millisecond
 
-	// Cluster time is the median of clocks that heartbeats report. When heartbeats are delayed it
+	// A new manager takes the time from clocks that heartbeats report. When heartbeats are delayed it
 	// sags for a moment, and then springs back. A clock that followed it down and up would cut
 	// timeouts short. So a fall of less than maxSag is followed slowly at first: each low reading
 	// in a row moves the clock by sagPerReading more than the last.
@@ -52,6 +52,8 @@ func earliest(a, b ticks) ticks {
 type clusterClock struct {
 	started time.Time
 	atStart atomic.Int64 // Cluster time at started, in Unix nanoseconds.
+
+	doubt atomic.Int64 // As in partition.ServerOrders.
 
 	sag time.Duration // What the last reading took off. Only the heartbeats take readings.
 
@@ -94,4 +96,26 @@ func (c *clusterClock) correct(unixNanos int64, askedAt time.Duration) {
 	if !wait.Closed(c.checked) {
 		close(c.checked)
 	}
+}
+
+// lead is the time of a range that was found to be ahead of the cluster's, and the server's uptime then.
+type lead struct {
+	at     ticks
+	uptime time.Duration
+}
+
+// timeAfter returns the time for a range whose last write was at last. A range's time cannot go back with
+// the cluster's. It runs at half speed until that has caught up, since its timeouts would otherwise stand still.
+func (r *Range) timeAfter(last ticks) ticks {
+	clock := r.server.clock
+	uptime := clock.uptime()
+	now := clock.at(uptime)
+	if l := r.lead.Load(); l != nil {
+		now = max(now, l.at+ticks(max(0, uptime-l.uptime)/2/tick))
+	}
+	if last > now+ticks(maxSag/tick) {
+		r.lead.Store(&lead{last, uptime})
+		return last
+	}
+	return now
 }

@@ -16,7 +16,7 @@ func (r *Range) newCollector() *collector.Collector {
 	s := r.server
 	return collector.New(collector.Config{
 		Rows: collectorRows{r}, Streams: s.config.Streams, Set: r.set, Blobs: r.blobs,
-		Expire: s.config.Application.Expire, Now: func() time.Time { return s.clock.now().time() },
+		Expire: s.config.Application.Expire, Now: func() time.Time { return r.timeAfter(ticks(r.clock.Load())).time() },
 		Copied: &s.counters.collectedBytes,
 	})
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"slices"
+	"strconv"
 	"time"
 
 	"strake/internal/partition"
@@ -21,6 +22,7 @@ func (s *Server) runHeartbeats() {
 		roundTrip = s.clock.uptime() - askedAt
 		if err == nil && s.checkManager(orders.Manager) == nil {
 			s.clock.correct(orders.ClusterTime, askedAt)
+			s.clock.doubt.Store(int64(orders.TimeDoubt))
 			s.abandon(orders.Abandon)
 			s.joined.Store(true)
 			sample = orders.Sample
@@ -31,12 +33,23 @@ func (s *Server) runHeartbeats() {
 func (s *Server) report(sample []partition.RangeID, roundTrip time.Duration) partition.ServerReport {
 	report := partition.ServerReport{Node: s.config.Self, Boot: s.boot, WallClock: s.config.WallClock().UnixNano(), RoundTrip: roundTrip}
 	report.Processors, report.IdleProcessors = s.processors, s.idleProcessors()
+	report.Uptime = s.machineUptime()
 	report.Swamped = s.isSwamped()
 	for id, r := range s.allRanges() {
 		report.Ranges = append(report.Ranges, r.report(slices.Contains(sample, id)))
 		report.Swamped = r.logIsBehind() || report.Swamped
 	}
 	return report
+}
+
+// machineUptime makes do with that of the process, where the machine's cannot be had.
+func (s *Server) machineUptime() partition.Uptime {
+	if s.config.Uptime != nil {
+		if boot, elapsed := s.config.Uptime(); boot != "" {
+			return partition.Uptime{Boot: boot, Elapsed: elapsed}
+		}
+	}
+	return partition.Uptime{Boot: strconv.FormatUint(s.boot, 16), Elapsed: s.clock.uptime()}
 }
 
 // logIsBehind reports whether a write that the range had taken by the last heartbeat has yet to become durable.

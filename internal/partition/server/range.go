@@ -47,6 +47,7 @@ type Range struct {
 	latches latches
 	load    loadMeter
 	clock   atomic.Uint64 // Ticks. No write so far has a later time.
+	lead    atomic.Pointer[lead]
 	floors  atomic.Pointer[floors]
 	upkeep  upkeep
 

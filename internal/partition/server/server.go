@@ -56,6 +56,9 @@ type Config struct {
 	WallClock   func() time.Time
 	Log         *slog.Logger
 
+	// Uptime is the machine's, as host.Uptime gives it. It may be nil.
+	Uptime func() (boot string, elapsed time.Duration)
+
 	// IdleProcessors says how many more processors the node could be using. Nil means all of them.
 	IdleProcessors func() float64
 }

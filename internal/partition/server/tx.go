@@ -109,11 +109,16 @@ func (t *tx) view() *lsm.Snapshot {
 
 func (t *tx) Now() time.Time { return t.now().time() }
 
+func (t *tx) Present() (time.Time, time.Duration) {
+	clock := t.r.server.clock
+	return clock.now().time(), time.Duration(clock.doubt.Load())
+}
+
 // now gives each command that may write a time of its own.
 func (t *tx) now() ticks {
 	for t.at == 0 {
 		last := t.r.clock.Load()
-		at := max(t.r.server.clock.now(), ticks(last)+1)
+		at := max(t.r.timeAfter(ticks(last)), ticks(last)+1)
 		if t.job.command.Effect == partition.Reads || t.r.clock.CompareAndSwap(last, uint64(at)) {
 			t.at = at
 		}

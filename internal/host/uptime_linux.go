@@ -1,0 +1,22 @@
+package host
+
+import (
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// It is read at the start, so that a later shortage of descriptors cannot change the answer.
+var bootID, _ = os.ReadFile("/proc/sys/kernel/random/boot_id")
+
+// Uptime returns a name for this run of the machine, and how long that has lasted, suspensions included.
+// The name is empty if the system does not say.
+func Uptime() (boot string, elapsed time.Duration) {
+	var now unix.Timespec
+	if unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) != nil {
+		return "", 0
+	}
+	return strings.TrimSpace(string(bootID)), time.Duration(now.Nano())
+}

@@ -1,0 +1,226 @@
+package manager_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/partition"
+	"strake/internal/rpc"
+)
+
+const day = 24 * time.Hour
+
+var threeServers = []string{"s0", "s1", "s2"}
+
+func (c *cluster) skew(by time.Duration, ids ...string) {
+	for _, id := range ids {
+		c.with(func() { c.servers[id].clockSkew = by })
+	}
+}
+
+func (c *cluster) killServers(ids ...string) {
+	for _, id := range ids {
+		c.server(id).kill()
+	}
+}
+
+// expectTime watches for a while that s0 is told the true time, plus off, or none. In the end it must have been told.
+func (c *cluster) expectTime(when string, off time.Duration) {
+	c.t.Helper()
+	var told time.Time
+	for range 100 {
+		time.Sleep(100 * time.Millisecond)
+		c.with(func() { told = c.servers["s0"].clusterTime })
+		if got := time.Until(told); told.Unix() > 0 && (got-off).Abs() > 2*time.Second {
+			c.t.Fatalf("%s: the time is off by %v, want %v", when, got, off)
+		}
+	}
+	if told.Unix() <= 0 {
+		c.t.Fatalf("%s: there is no time", when)
+	}
+}
+
+func (c *cluster) expectDoubt(want time.Duration) {
+	c.t.Helper()
+	if got := c.status().TimeDoubt; (got - want).Abs() > 2*time.Second {
+		c.t.Errorf("the time is in doubt by %v, want %v", got, want)
+	}
+}
+
+func (c *cluster) handOver() {
+	c.endTerm()
+	c.newTerm()
+}
+
+func (c *cluster) acceptClocks() error {
+	_, err := partition.AcceptClocks.Call(c.ctx, c.leader, rpc.None{})
+	time.Sleep(time.Second)
+	return err
+}
+
+// powerCut stops every machine for a while, and boots those that have a skew, from s0 on.
+func (c *cluster) powerCut(lasts time.Duration, skews ...time.Duration) {
+	c.endTerm()
+	c.killServers(threeServers...)
+	time.Sleep(lasts)
+	for i, skew := range skews {
+		c.startServer(threeServers[i], skew)
+	}
+	c.newTerm()
+}
+
+func TestAMinorityOfMachinesNeverMovesTheTime(t *testing.T) {
+	for _, skew := range []time.Duration{8 * day, -8 * day, 5 * time.Second} {
+		for name, tc := range map[string]struct {
+			machines    int
+			wrong, down []string
+		}{
+			"one of three":        {3, []string{"s1"}, []string{"s2"}},
+			"two of five":         {5, []string{"s1", "s2"}, []string{"s3", "s4"}},
+			"only the wrong stay": {5, []string{"s0", "s1"}, []string{"s2", "s3", "s4"}},
+		} {
+			t.Run(fmt.Sprint(name, " by ", skew), func(t *testing.T) {
+				simulate(t, tc.machines, func(c *cluster) {
+					time.Sleep(time.Second)
+					c.leaderSkew.Store(int64(skew))
+					c.skew(skew, tc.wrong...)
+					c.killServers(tc.down...)
+					c.expectTime("with some down", 0)
+					c.expectDoubt(0)
+					c.handOver()
+					c.expectTime("in a new term", 0)
+					if c.acceptClocks() == nil {
+						t.Error("an operator could accept the clocks of a minority")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAMachineHasOneVoteHoweverManyServersItRuns(t *testing.T) {
+	simulate(t, 3, func(c *cluster) {
+		for i := range 4 {
+			c.startOn(coordinator.Member{ID: fmt.Sprint("crowd", i), Rack: "s2", Addr: fmt.Sprint("crowded:", i)}, time.Hour, time.Now())
+		}
+		c.expectTime("with four servers of seven wrong", 0)
+		c.expectDoubt(0)
+	})
+}
+
+func TestTheTimeRunsOnWhileEveryClockIsWrong(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, 3650 * day, -3650 * day} {
+		simulate(t, 3, func(c *cluster) {
+			c.skew(skew, threeServers...)
+			c.expectTime("with every clock wrong", 0)
+			c.expectDoubt(skew)
+			c.network.SetLatency(func(from, _ string) time.Duration {
+				return map[string]time.Duration{"s1": 100 * time.Millisecond, "s2": 300 * time.Millisecond}[from]
+			})
+			for range 10 {
+				c.handOver()
+				c.expectTime("in a new term", 0)
+			}
+			c.network.SetLatency(func(_, _ string) time.Duration { return 0 })
+
+			survivor := c.server("s2")
+			c.powerCut(time.Minute, skew, skew)
+			c.startOn(survivor.self, skew, survivor.bootedAt)
+			c.expectTime("after a restart of every process, and of all machines but one", 0)
+			c.skew(0, threeServers...)
+			c.expectTime("with the clocks mended", 0)
+			c.expectDoubt(0)
+		})
+	}
+}
+
+func TestAnOperatorAcceptsATrueStep(t *testing.T) {
+	for _, step := range []time.Duration{100 * day, -time.Hour} {
+		simulate(t, 5, func(c *cluster) {
+			absent := c.server("s4")
+			time.Sleep(time.Second)
+			absent.kill()
+			c.skew(step, "s0", "s1", "s2", "s3")
+			c.expectTime("before the command", 0)
+			if err := c.acceptClocks(); err != nil {
+				t.Fatal(err)
+			}
+			c.expectTime("after it", step)
+			c.expectDoubt(0)
+			c.endTerm()
+			c.killServers("s1", "s2", "s3")
+			c.startOn(absent.self, step, absent.bootedAt)
+			c.newTerm()
+			c.expectTime("in a new term", step)
+		})
+	}
+}
+
+func TestTheTimeFollowsClocksThatDrift(t *testing.T) {
+	for _, perMinute := range []time.Duration{250 * time.Millisecond, -250 * time.Millisecond} {
+		simulate(t, 3, func(c *cluster) {
+			for minute := range time.Duration(12) {
+				c.skew(minute*perMinute, threeServers...)
+				time.Sleep(time.Minute)
+			}
+			c.expectTime("after twelve minutes", 12*perMinute)
+			c.expectDoubt(0)
+		})
+	}
+}
+
+func TestTheTimeAfterEveryMachineHasBooted(t *testing.T) {
+	const outage = time.Minute
+	for name, tc := range map[string]struct {
+		skews      []time.Duration
+		off, doubt time.Duration
+	}{
+		"right clocks":                {skews: []time.Duration{0, 0, 0}},
+		"one is missing":              {skews: []time.Duration{0, 0}},
+		"one is fast":                 {skews: []time.Duration{time.Hour, 0, 0}},
+		"one is slow":                 {skews: []time.Duration{-outage / 2, 0, 0}},
+		"all say that days have gone": {[]time.Duration{8 * day, 8 * day, 8 * day}, -outage, 8*day + outage},
+		"all are before the outage":   {[]time.Duration{-day, -day, -day}, -outage, -day + outage},
+		"all are plausibly wrong":     {skews: []time.Duration{time.Hour, time.Hour, time.Hour}, off: time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 3, func(c *cluster) {
+				time.Sleep(time.Second)
+				c.powerCut(outage, tc.skews...)
+				c.expectTime("after the outage", tc.off)
+				c.expectDoubt(tc.doubt)
+			})
+		})
+	}
+}
+
+func TestAMinorityCannotSetTheTimeAfterEveryMachineHasBooted(t *testing.T) {
+	for _, skews := range [][]time.Duration{{time.Hour}, {time.Hour, 0}, {-30 * time.Second, 0}} {
+		simulate(t, 3, func(c *cluster) {
+			time.Sleep(time.Second)
+			c.powerCut(time.Minute, skews...)
+			time.Sleep(10 * time.Second)
+			if !c.status().TimeUnknown {
+				t.Errorf("clocks that are off by %v have settled the time", skews)
+			}
+			for _, id := range threeServers[len(skews):] {
+				c.startServer(id, 0)
+			}
+			c.expectTime("with all up", 0)
+		})
+	}
+}
+
+func TestAnOperatorStartsTheTimeWithoutMostMachines(t *testing.T) {
+	simulate(t, 3, func(c *cluster) {
+		time.Sleep(time.Second)
+		c.powerCut(time.Minute, 0)
+		time.Sleep(5 * time.Second)
+		if err := c.acceptClocks(); err != nil {
+			t.Fatal(err)
+		}
+		c.expectTime("after the command", 0)
+	})
+}

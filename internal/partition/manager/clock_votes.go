@@ -1,0 +1,120 @@
+package manager
+
+import (
+	"net"
+	"slices"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/partition"
+)
+
+const (
+	readingsPerVote = 8
+
+	// maxLateness is how late a heartbeat is taken to be, at most, when the one before timed out.
+	maxLateness = 4 * time.Second
+)
+
+// clockVote is a server's latest few offsets.
+type clockVote struct {
+	readings [readingsPerVote]int64
+	count    int
+}
+
+// add lets a reading lower the vote only by what its delay cannot explain. It must
+// lower it by the rest, or a slow server would never take back a wrong vote.
+func (v *clockVote) add(offset int64, roundTrip time.Duration) {
+	lateness := roundTrip
+	if roundTrip >= partition.HeartbeatTimeout {
+		lateness = maxLateness
+	}
+	if v.count > 0 {
+		offset = max(offset, min(v.offset(), offset+int64(lateness)))
+	}
+	v.readings[v.count%readingsPerVote] = offset
+	v.count++
+}
+
+// offset is the highest reading, since a delayed heartbeat can only give a low one.
+func (v *clockVote) offset() int64 { return slices.Max(v.readings[:min(v.count, readingsPerVote)]) }
+
+// machineOf names what a server shares its clock with. Racks that are on one host, as in tests, stand for machines.
+func machineOf(member coordinator.Member) string {
+	host, _, err := net.SplitHostPort(member.Addr)
+	if err != nil {
+		host = member.Addr
+	}
+	return member.Rack + "/" + host
+}
+
+// poll is what the machines say of the time. Each has one voice, however many servers it runs.
+type poll struct {
+	machines  int     // All that are known, up or not.
+	clocks    []int64 // The offsets of the wall clocks of those that are up, in order.
+	witnesses []int64 // Likewise by the uptimes of those that have run since the time was stored.
+}
+
+// bounds returns what a majority of all machines say that the time is at least, and at most. Neither
+// bound can be pushed past the right time by a minority, whichever machines are down.
+func (p poll) bounds() (least, most int64, ok bool) {
+	majority := p.machines/2 + 1
+	if len(p.clocks) < majority {
+		return 0, 0, false
+	}
+	return p.clocks[len(p.clocks)-majority], p.clocks[majority-1], true
+}
+
+// nearest returns the time closest to offset that no majority contradicts.
+func (p poll) nearest(offset int64) int64 {
+	if least, most, ok := p.bounds(); ok {
+		return min(max(offset, least), most)
+	}
+	return offset
+}
+
+// agreed returns the time by the wall clocks alone, unless a minority could have chosen it.
+func (p poll) agreed() (offset int64, ok bool) {
+	least, most, ok := p.bounds()
+	return least, ok && (time.Duration(most-least) <= partition.ClockTolerance || len(p.clocks) == p.machines)
+}
+
+// witnessed returns the time by the uptimes. One that was paused is behind, so a tie goes to the later.
+func (p poll) witnessed() (offset int64, ok bool) {
+	if len(p.witnesses) == 0 {
+		return 0, false
+	}
+	return p.witnesses[len(p.witnesses)/2], true
+}
+
+func (m *Manager) takePoll() (p poll) {
+	known, voted := map[string]bool{}, map[string]bool{}
+	for id, stored := range m.clock.stored.Servers {
+		if !m.hasLeft(id) {
+			known[stored.Machine] = true
+		}
+	}
+	for _, s := range m.roster {
+		machine := machineOf(s.member)
+		if !m.hasLeft(s.member.ID) {
+			known[machine] = true
+		}
+		if !s.isUp() || voted[machine] {
+			continue
+		}
+		voted[machine], p.clocks = true, append(p.clocks, s.clock.offset())
+		if stored := m.clock.stored.Servers[s.member.ID]; stored.Boot != "" && stored.Boot == s.machineBoot {
+			p.witnesses = append(p.witnesses, stored.BootedAt+s.uptime.offset())
+		}
+	}
+	p.machines = len(known)
+	slices.Sort(p.clocks)
+	slices.Sort(p.witnesses)
+	return p
+}
+
+// hasLeft reports whether a server is gone and drained for good, as one that has been removed is.
+func (m *Manager) hasLeft(id string) bool {
+	until, drained := m.settings.Drains[id]
+	return drained && until == 0 && (m.servers[id] == nil || !m.servers[id].isUp())
+}

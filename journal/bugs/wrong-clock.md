@@ -1,0 +1,42 @@
+# wrong-clock: one machine's clock, or all clocks for three seconds, set the time for good
+
+## How it showed
+
+With the leader's machine eight days fast and another node restarting, or with every clock wrong for a moment, messages expired and rules deleted new blobs.
+After the clocks were mended every key got 403, timeouts stood still and backups could not be restored. The verdict was healthy.
+
+## Cause
+
+The time was the median of the processes that were up, so the leader's machine voted twice, and a step of any size was followed at once.
+A range's time never goes back, and front-ends judged dates by the first range's.
+
+## Fix
+
+- Each machine has one vote, and it takes a majority of all that are known, up or down.
+- The time runs on monotonic clocks. It is stored as the time at which each machine booted, so it outlasts leaders and processes. Wall clocks only trim it.
+- A step in either direction waits for `strake clock accept`, and the verdict is `time-in-doubt`. A step back is no safer than one forward: what is written meanwhile is old when the clocks are mended.
+- When every machine has booted, a majority's clocks are believed for an outage of up to a day. Otherwise the time goes on from where it was.
+- Front-ends go by the cluster's time and not a range's. A range that is ahead runs at half speed.
+
+[The promises](../../docs/promises.md#time) have the exact terms.
+
+## Tests
+
+`clock_test.go` of the partition manager, `TestARangeGoesOnWhenTheTimeIsSetBack`, `TestCredentialsWhileTheTimeIsInDoubt`, `TestWrongClocksCostNothingUntilAnOperatorAcceptsThem` and
+`TestEveryClockIsWrongUnderLoad`. In the simulation and `strake chaos` a machine's processes now share a clock, and all clocks can jump.
+
+## Cost
+
+- After every machine has booted, no range opens until most are up with clocks that agree, and 3 s later if any is missing.
+- A new cluster opens no range until three machines, or three racks, are up.
+- An outage of over a day, or a true step of over 10 s, needs an operator. Until then timestamps are off, and shared access signatures that are not valid at both times are refused.
+- The coordinators store one more record, once a minute. Heartbeats and the accounts' reply have new fields.
+
+## Tried and failed
+
+Nothing.
+
+## Left
+
+Clocks that are all wrong by under a day just when every machine boots, or by any amount when a cluster is founded, are believed: nothing else knows the time then.
+Asking an operator after every power cut would leave the time behind in the common case, and then age what was written meanwhile.
