@@ -31,6 +31,7 @@ type Cluster struct {
 	Workers
 	Leader   rpc.Caller
 	Accounts account.Registry
+	Served   []account.Account // Those that the front-ends are configured with, as far as they have said.
 	Build    string
 }
 
@@ -86,8 +87,13 @@ func (c Cluster) identify(ctx context.Context) (founding uint64, now int64, err 
 
 func (c Cluster) readNames(ctx context.Context, m *manifest) error {
 	accounts, err := account.Load(ctx, c.Accounts.Executor, account.Snapshot{})
+	if err != nil {
+		return err
+	}
 	m.Accounts, m.Ended = nil, accounts.AsOf().UnixNano()
-	for _, a := range accounts.Accounts(c.Accounts.Configured) {
+	known := accounts.Accounts(account.Union(c.Accounts.Configured, c.Served))
+	strays, err := c.Accounts.Strays(ctx, known)
+	for _, a := range slices.Concat(known, strays) {
 		state := accountState{Account: a}
 		for service, entries := range state.catalogs() {
 			names := catalog.New(service, c.Accounts.Executor)

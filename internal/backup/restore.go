@@ -16,8 +16,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"strake/internal/disk"
+	"strake/internal/object/account"
 	"strake/internal/object/catalog"
 	"strake/internal/object/ingest"
+	"strake/internal/object/queue"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
 	"strake/internal/wait"
@@ -66,6 +68,9 @@ type restore struct {
 // Restore fills an empty cluster from a backup, or adds one table or container to any cluster.
 // If it is interrupted, the same call goes on from where it was.
 func Restore(ctx context.Context, c Cluster, a *Archive, options RestoreOptions) (Summary, error) {
+	for _, served := range c.Served { // Without their keys, which stay the configuration's to give.
+		c.Accounts.Configured = account.Union(c.Accounts.Configured, []account.Account{{Name: served.Name}})
+	}
 	r := &restore{Cluster: c, RestoreOptions: options, archive: a}
 	founding, now, err := c.identify(ctx)
 	if err != nil {
@@ -83,7 +88,7 @@ func Restore(ctx context.Context, c Cluster, a *Archive, options RestoreOptions)
 		r.state = restoreState{Backup: id, Cluster: founding, Only: options.Only, Scope: "restore/" + rand.Text(), Next: map[int][]byte{}}
 		err = r.begin(ctx, time.Duration(m.Ended-now))
 	}
-	for _, step := range []func(context.Context) error{r.stage, r.load, r.publish} {
+	for _, step := range []func(context.Context) error{r.forgetDeletes, r.stage, r.load, r.publish} {
 		if err == nil {
 			err = step(ctx)
 		}
@@ -240,8 +245,42 @@ func (r *restore) publish(ctx context.Context) error {
 	if err := persist(ctx, func(ctx context.Context) error { return ingest.Fence(ctx, r.Accounts.Executor, r.state.Scope, written) }); err != nil {
 		return err
 	}
+	for _, a := range r.accounts {
+		if err := r.publishQueues(ctx, a.Name); err != nil {
+			return err
+		}
+	}
 	return r.eachName(ctx, func(ctx context.Context, i int, n stagedName, names *catalog.Catalog) error {
 		n.entry.Name, n.entry.Generation = n.as, r.state.Generations[i]
 		return names.Publish(ctx, n.account, n.entry)
 	})
+}
+
+func (r *restore) publishQueues(ctx context.Context, account string) (err error) {
+	queues := queue.Client{Executor: r.Accounts.Executor}
+	for from, more := "", true; more && err == nil; more = from != "" {
+		err = persist(ctx, func(ctx context.Context) error {
+			page, next, err := queues.List(ctx, account, "", from, entriesPerPage, false)
+			var ending errgroup.Group
+			ending.SetLimit(namesAtOnce)
+			for _, q := range page {
+				ending.Go(func() error { return queues.EndLoad(ctx, queue.Name{Account: account, Queue: q.Name}) })
+			}
+			if err = cmp.Or(err, ending.Wait()); err == nil {
+				from = next
+			}
+			return err
+		})
+	}
+	return err
+}
+
+// forgetDeletes flushes every range. Queues return under the keys that they had, and if one has just been deleted,
+// its range hides and drops all rows with those keys until then.
+func (r *restore) forgetDeletes(ctx context.Context) error {
+	if r.Only != (Selection{}) {
+		return nil
+	}
+	r.Progress.begin("preparing", 0)
+	return persist(ctx, newSurvey(r.Endpoint, r.Leader).cover)
 }

@@ -72,11 +72,15 @@ type survey struct {
 	unsealed  bool // The last step found some.
 }
 
-func takeSurvey(ctx context.Context, endpoint *rpc.Endpoint, leader rpc.Caller) (*survey, error) {
-	s := &survey{
+func newSurvey(endpoint *rpc.Endpoint, leader rpc.Caller) *survey {
+	return &survey{
 		endpoint: endpoint, leader: leader, gaps: []keys.Interval{{}},
 		extents: map[stream.ExtentID]stream.Extent{}, compacted: map[stream.ExtentID]bool{},
 	}
+}
+
+func takeSurvey(ctx context.Context, endpoint *rpc.Endpoint, leader rpc.Caller) (*survey, error) {
+	s := newSurvey(endpoint, leader)
 	err := persist(ctx, s.step)
 	slices.SortFunc(s.pieces, func(a, b piece) int { return bytes.Compare(a.bounds.Start, b.bounds.Start) })
 	return s, err
@@ -84,6 +88,14 @@ func takeSurvey(ctx context.Context, endpoint *rpc.Endpoint, leader rpc.Caller) 
 
 // step fails until there is no gap, and every extent is sealed.
 func (s *survey) step(ctx context.Context) error {
+	if err := s.cover(ctx); err != nil {
+		return err
+	}
+	return s.locate(ctx)
+}
+
+// cover fails until there is no gap.
+func (s *survey) cover(ctx context.Context) error {
 	status, err := partition.Status.Call(ctx, s.leader, rpc.None{})
 	if err != nil {
 		return err
@@ -108,10 +120,7 @@ func (s *survey) step(ctx context.Context) error {
 			return nil
 		})
 	}
-	if err := asking.Wait(); err != nil {
-		return err
-	}
-	return s.locate(ctx)
+	return asking.Wait()
 }
 
 func (s *survey) snapshot(ctx context.Context, r partition.Range, bounds keys.Interval) error {

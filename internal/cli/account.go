@@ -15,6 +15,7 @@ import (
 	"strake/internal/local"
 	"strake/internal/node"
 	"strake/internal/object/account"
+	"strake/internal/rpc"
 )
 
 func accountCommand() *cobra.Command {
@@ -34,6 +35,7 @@ type accounts struct {
 	account.Registry
 	cluster *admin.Cluster
 	scales  account.Scales
+	client  *admin.Client
 }
 
 func onAccounts(use, short string, act func(*cobra.Command, accounts, []string) error) *cobra.Command {
@@ -45,7 +47,7 @@ func onAccounts(use, short string, act func(*cobra.Command, accounts, []string) 
 		if err != nil {
 			return err
 		}
-		return act(cmd, accounts{registry, client.Cluster, account.Scales{Endpoint: client.Endpoint, Leader: client.Leader}}, args)
+		return act(cmd, accounts{registry, client.Cluster, account.Scales{Endpoint: client.Endpoint, Leader: client.Leader}, client}, args)
 	})
 }
 
@@ -58,6 +60,16 @@ func registryOf(ctx context.Context, client *admin.Client) (account.Registry, er
 	}
 	configured := []account.Account{{Name: client.Cluster.Account, Keys: [][]byte{first, second}}}
 	return account.Registry{Executor: client.Executor(ctx), Announce: account.AnnounceTo(client.Leader), Configured: configured, Random: rand.Reader}, nil
+}
+
+// servedAccounts returns the accounts in the front-ends' configuration. The cluster's own may have other keys there
+// than in the cluster's description.
+func servedAccounts(ctx context.Context, client *admin.Client) []account.Account {
+	var frontends []rpc.Caller
+	for _, n := range client.Cluster.With(admin.Frontend) {
+		frontends = append(frontends, client.Endpoint.Peer(n.Addr))
+	}
+	return account.AskConfigured(ctx, frontends)
 }
 
 func listAccounts(cmd *cobra.Command, a accounts, _ []string) error {
@@ -131,6 +143,7 @@ func createAccount(cmd *cobra.Command, a accounts, args []string) error {
 }
 
 func showKeys(cmd *cobra.Command, a accounts, args []string) error {
+	a.Configured = account.Union(servedAccounts(cmd.Context(), a.client), a.Configured)
 	found, err := a.find(cmd, args[0])
 	if err != nil {
 		return err
@@ -165,7 +178,10 @@ func rotateKey(cmd *cobra.Command, a accounts, args []string) error {
 				return fmt.Errorf("the key has been replaced, and strake account keys shows it, but %s still has the old one: %w", admin.ClusterFile, err)
 			}
 		}
-		return a.show(cmd, rotated)
+		if err := showKeys(cmd, a, args); err != nil {
+			return fmt.Errorf("the key has been replaced, and strake account keys shows it: %w", err)
+		}
+		return nil
 	}
 	return fmt.Errorf("usage: %s", cmd.UseLine())
 }

@@ -75,6 +75,7 @@ func withWorkers[T any](cmd *cobra.Command, client *admin.Client, act func(conte
 	if c.Accounts, err = registryOf(ctx, client); err != nil {
 		return result, err
 	}
+	c.Served = servedAccounts(ctx, client)
 	for _, n := range client.Cluster.With(admin.Frontend) {
 		c.Nodes = append(c.Nodes, coordinator.Member{ID: n.ID, Addr: n.Addr})
 	}

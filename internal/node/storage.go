@@ -85,6 +85,7 @@ func (p *process) addFrontend(streams *client.Client) error {
 		}
 		config.Accounts = append(config.Accounts, decoded)
 	}
+	account.ServeConfigured(p.endpoint, config.Accounts)
 	clients := p.config.Network.ForClients()
 	blob, blobErr := clients.listen(clients.BlobPort)
 	queue, queueErr := clients.listen(clients.QueuePort)

@@ -30,9 +30,10 @@ const KeyCount = 2
 type Account struct {
 	Name         string
 	Keys         [][]byte // Up to KeyCount. An empty one is not in use.
-	LoopbackOnly bool     // It has the emulator's key, and that is not exposed.
-	Quota        int64    // In bytes; 0 for the default, which follows the cluster's free space.
-	Full         bool     // It holds more than it may, and may add nothing.
+	Replaced     Replaced
+	LoopbackOnly bool  // It has the emulator's key, and that is not exposed.
+	Quota        int64 // In bytes; 0 for the default, which follows the cluster's free space.
+	Full         bool  // It holds more than it may, and may add nothing.
 
 	Protection blob.Protection
 	Rules      []blob.Rule
@@ -70,6 +71,8 @@ type record struct {
 	Protection blob.Protection
 	Protected  int64 // When that was last set, in Unix nanoseconds of the cluster's time.
 	Rules      []blob.Rule
+
+	Replaced Replaced
 }
 
 // Snapshot is all the rows at one instant.
@@ -88,7 +91,7 @@ func (s Snapshot) Accounts(configured []Account) []Account {
 		keys := make([][]byte, KeyCount)
 		copy(keys, a.Keys)
 		if r, found := s.find(a.Name); found && r.Amends {
-			a.Quota, a.Full, a.Protection, a.Rules = r.Quota, r.Full, r.Protection, r.Rules
+			a.Quota, a.Full, a.Protection, a.Rules, a.Replaced = r.Quota, r.Full, r.Protection, r.Rules, r.Replaced
 			for slot, key := range r.Keys {
 				if len(key) > 0 {
 					keys[slot] = key
@@ -101,7 +104,7 @@ func (s Snapshot) Accounts(configured []Account) []Account {
 	}
 	for _, r := range s.records {
 		if !r.Amends && r.Deleted == 0 && !includes(configured, r.Name) {
-			accounts = append(accounts, Account{Name: r.Name, Keys: r.Keys[:], Quota: r.Quota, Full: r.Full, Protection: r.Protection, Rules: r.Rules})
+			accounts = append(accounts, Account{Name: r.Name, Keys: r.Keys[:], Replaced: r.Replaced, Quota: r.Quota, Full: r.Full, Protection: r.Protection, Rules: r.Rules})
 		}
 	}
 	slices.SortFunc(accounts, func(a, b Account) int { return strings.Compare(a.Name, b.Name) })

@@ -12,7 +12,7 @@ import (
 )
 
 // Commands are those that run at the owner of the accounts' rows.
-func Commands() []*partition.Command { return []*partition.Command{load, store} }
+func Commands() []*partition.Command { return []*partition.Command{load, store, nextTenant} }
 
 var (
 	load = &partition.Command{Op: 0x18, Name: "account.load", Effect: partition.Reads, Run: runLoad}

@@ -1,7 +1,6 @@
 package account
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -72,7 +71,7 @@ func (g Registry) Rotate(ctx context.Context, name string, slot int) (Account, e
 	if slot < 0 || slot >= KeyCount {
 		return Account{}, fmt.Errorf("an account has only %d keys", KeyCount)
 	}
-	return g.amend(ctx, name, func(r *record, _ time.Time) error { return g.renew(r, slot) })
+	return g.amend(ctx, name, func(r *record, _ time.Time) error { return g.rotate(r, slot) })
 }
 
 // SetQuota limits the bytes that an account may hold. With 0 it has the default again.
@@ -107,7 +106,8 @@ func (g Registry) Delete(ctx context.Context, name string) error {
 		case !includes(s.Accounts(nil), name):
 			return record{}, fmt.Errorf("there is no account %s", name)
 		}
-		return record{Name: name, Deleted: s.now.Unix()}, g.keepEmpty(ctx, s, name)
+		old, _ := s.find(name)
+		return record{Name: name, Deleted: s.now.Unix(), Replaced: old.Replaced}, g.keepEmpty(ctx, s, name)
 	})
 	return err
 }
@@ -143,6 +143,8 @@ func (g Registry) renew(r *record, slot int) error {
 	return err
 }
 
+var errNotEmpty = errors.New("is not empty")
+
 func (g Registry) checkEmpty(ctx context.Context, name string) error {
 	for _, service := range []catalog.Service{catalog.Containers, catalog.Tables} {
 		entries, next, err := catalog.New(service, g.Executor).ListAll(ctx, name, "", "", 1)
@@ -150,30 +152,13 @@ func (g Registry) checkEmpty(ctx context.Context, name string) error {
 			return err
 		}
 		if len(entries) > 0 || next != "" {
-			return fmt.Errorf("the account %s is not empty: its %s service holds data, if only soft-deleted", name, service.Name)
+			return fmt.Errorf("the account %s %w: its %s service holds data, if only soft-deleted", name, errNotEmpty, service.Name)
 		}
 	}
 	queues, next, err := queue.Client{Executor: g.Executor}.List(ctx, name, "", "", 1, false)
 	if len(queues) > 0 || next != "" {
-		return fmt.Errorf("the account %s is not empty: it has queues", name)
+		return fmt.Errorf("the account %s %w: it has queues", name, errNotEmpty)
 	}
-	return err
-}
-
-// Import gives an account the keys and settings that it had in a backup. One that is configured keeps its
-// own keys, and one that had the emulator's gets a fresh key in its place.
-func (g Registry) Import(ctx context.Context, a Account) error {
-	_, err := g.change(ctx, a.Name, func(s Snapshot) (r record, err error) {
-		r, _ = s.find(a.Name)
-		r.Name, r.Amends, r.Deleted = a.Name, includes(g.Configured, a.Name), 0
-		r.Quota, r.Protection, r.Rules = a.Quota, a.Protection, a.Rules
-		for slot := 0; !r.Amends && slot < min(len(a.Keys), KeyCount) && err == nil; slot++ {
-			if r.Keys[slot] = a.Keys[slot]; bytes.Equal(a.Keys[slot], Development().Keys[0]) {
-				err = g.renew(&r, slot)
-			}
-		}
-		return r, err
-	})
 	return err
 }
 
@@ -187,6 +172,13 @@ func (g Registry) CheckEmpty(ctx context.Context) error {
 		if err := g.checkEmpty(ctx, a.Name); err != nil {
 			return err
 		}
+	}
+	if err != nil {
+		return err
+	}
+	strays, err := g.Strays(ctx, accounts)
+	if len(strays) > 0 {
+		return fmt.Errorf("the account %s %w", strays[0].Name, errNotEmpty)
 	}
 	return err
 }

@@ -5,6 +5,7 @@
 //  1. Every command can be repeated, so a Writer repeats those whose outcome is unknown.
 //  2. Spans that one blob's rows shared, as its snapshots do, are still shared.
 //  3. After Fence, no Writer with that scope changes anything, however long it was stalled.
+//  4. A queue stays as it is written until queue.Client.EndLoad, which must follow Fence.
 package ingest
 
 import (
@@ -14,6 +15,7 @@ import (
 	"sort"
 
 	"strake/internal/object/blob"
+	"strake/internal/object/queue"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -106,8 +108,10 @@ func (r *row) put(tx partition.Tx, fresh map[uint64]stream.Span, parkingID strin
 			}
 		}
 	}
-	tx.Put(r.Key, stored)
-	return nil
+	if stored, err = queue.AsLoading(r.Key, stored); err == nil {
+		tx.Put(r.Key, stored)
+	}
+	return err
 }
 
 func runRelease(tx partition.Tx, request partition.Request) ([]byte, error) {

@@ -9,13 +9,16 @@ import (
 	"strake/internal/wire"
 )
 
+// These run on a queue that is being restored, too.
+const describeOp, dropOp partition.Op = 0x32, 0x35
+
 var (
 	create      = &partition.Command{Op: 0x30, Name: "queue.create", Effect: partition.Writes, Creates: true, Run: runCreate}
 	list        = &partition.Command{Op: 0x31, Name: "queue.list", Effect: partition.Reads, Bulk: true, Run: runList}
-	describe    = command(0x32, "queue.describe", partition.Reads, runDescribe)
+	describe    = command(describeOp, "queue.describe", partition.Reads, runDescribe)
 	setMetadata = command(0x33, "queue.set-metadata", partition.Writes, runSetMetadata)
 	setAccess   = command(0x34, "queue.set-access", partition.Deletes, runSetAccess)
-	drop        = command(0x35, "queue.delete", partition.Deletes, runDrop)
+	drop        = command(dropOp, "queue.delete", partition.Deletes, runDrop)
 	empty       = command(0x36, "queue.clear", partition.Deletes, runEmpty)
 )
 
@@ -140,7 +143,7 @@ func runList(tx partition.Tx, request partition.Request) (reply []byte, err erro
 func Expire(tx partition.Tx, key []byte) error {
 	q, exists, err := open(tx, key, partition.Deletes)
 	defer q.close()
-	if err != nil || !exists {
+	if err != nil || !exists || q.loading {
 		return err
 	}
 	name, current := bytes.CutPrefix(key, q.incarnationKey())

@@ -13,7 +13,7 @@ import (
 
 // Commands are those that run at a queue's owner.
 func Commands() []*partition.Command {
-	return []*partition.Command{create, describe, setMetadata, setAccess, drop, empty, list, put, receive, peek, sweep, update, remove}
+	return []*partition.Command{create, describe, setMetadata, setAccess, drop, empty, list, put, receive, peek, sweep, update, remove, endLoad}
 }
 
 var (
@@ -68,6 +68,9 @@ func command(op partition.Op, name string, effect partition.Effect,
 		}
 		if !exists {
 			return nil, errNoQueue
+		}
+		if q.loading && op != describeOp && op != dropOp {
+			return nil, errLoading
 		}
 		return run(q, wire.NewReader(request.Args), request.Body)
 	}}

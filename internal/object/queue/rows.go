@@ -20,7 +20,7 @@
 //
 // Invariants:
 //  1. A message that has not expired is in the line or has one hold, never both.
-//  2. The header counts the line exactly, and none of it lies before the head.
+//  2. The header counts the line exactly, and none of it lies before the head, unless the queue is being restored.
 //  3. Each hold lies in one window, which counts it.
 //  4. An expired message is never delivered, collected or not.
 package queue
@@ -45,7 +45,7 @@ const (
 )
 
 // rowFormat starts every value.
-const rowFormat = 1
+const rowFormat = 2
 
 // ticks are a time in the cluster's units of 100 ns, since 1970.
 type ticks int64
@@ -104,13 +104,14 @@ type header struct {
 	waiting     uint64 // How many are in the line; deletes and expiry leave gaps.
 	delayed     uint64 // How many numbers with delayedBit have been used.
 	lineFirst   bool   // The last receive took nothing but lapsed holds, so it is the line's turn.
+	loading     bool   // A restore is writing the rows.
 	holds       windows
 }
 
 func (h *header) append(b []byte) []byte {
 	b = wire.AppendUint(h.incarnation.append(append(b, rowFormat)), h.head)
 	b = wire.AppendUint(wire.AppendUint(b, h.tail-h.head), h.waiting)
-	return h.holds.append(wire.AppendBool(wire.AppendUint(b, h.delayed), h.lineFirst))
+	return h.holds.append(wire.AppendBool(wire.AppendBool(wire.AppendUint(b, h.delayed), h.lineFirst), h.loading))
 }
 
 func (h *header) parse(row partition.Row) error {
@@ -120,6 +121,7 @@ func (h *header) parse(row partition.Row) error {
 	}
 	h.incarnation, h.head = readTicks(&r), r.Uint()
 	h.tail, h.waiting, h.delayed, h.lineFirst = h.head+r.Uint(), r.Uint(), r.Uint(), r.Bool()
+	h.loading = r.Bool()
 	h.holds.read(&r)
 	return r.Err()
 }

@@ -1,0 +1,46 @@
+package account
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/wire"
+)
+
+var nextTenant = &partition.Command{Op: 0x88, Name: "account.next-tenant", Effect: partition.Reads, Run: runNextTenant}
+
+// runNextTenant replies with the tenant of the first row from the request's key on, if the range has one, and with where to go on.
+func runNextTenant(tx partition.Tx, request partition.Request) ([]byte, error) {
+	cursor := tx.Scan(keys.Interval{Start: request.Key})
+	if !cursor.Next() {
+		return append(wire.AppendBytes(nil, ""), tx.Bounds().End...), cursor.Err()
+	}
+	tenant := bytes.Clone(keys.Tenant(keys.Boundary(cursor.Key())))
+	reply := wire.AppendBytes(nil, tenant)
+	return append(reply, keys.Prefixed(append(tenant, '/')).End...), nil // Names have no byte that sorts before the slash.
+}
+
+// Strays returns, without keys, the accounts that hold data and are not among the known ones. Only some
+// front-end's configuration names such an account, or once did.
+func (g Registry) Strays(ctx context.Context, known []Account) (strays []Account, err error) {
+	for from, more := []byte(nil), true; more; more = len(from) > 0 {
+		reply, err := g.Executor.Execute(ctx, nextTenant, partition.Request{Key: from})
+		if err != nil {
+			return nil, err
+		}
+		r := wire.NewReader(reply)
+		name := r.Text()
+		if from = r.Rest(); CheckName(name) != nil || includes(known, name) {
+			continue
+		}
+		if err := g.checkEmpty(ctx, name); errors.Is(err, errNotEmpty) {
+			strays = append(strays, Account{Name: name})
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return strays, nil
+}
