@@ -19,7 +19,7 @@ const (
 	markerFile = "strake-backups.json"
 
 	// format is the version of all that a place holds.
-	format = 1
+	format = 2
 
 	// MinSecretBytes keeps out passphrases, which would need a slow derivation.
 	MinSecretBytes = 32

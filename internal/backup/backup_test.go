@@ -140,6 +140,7 @@ func TestABackupThatLacksAFileDoesNotCountAsKept(t *testing.T) {
 		f := extentFile{ID: stream.ExtentID(n), Length: 1, CopiedBy: backupID(n)}
 		must.Succeed(t, a.write(ctx, f.name(), 1, bytes.NewReader([]byte{7})))
 		must.Succeed(t, a.writeManifest(ctx, listing{ID: backupID(n)}, &manifest{Ranges: []rangeState{{Extents: []extentFile{f}}}}))
+		must.Succeed(t, a.writeMark(ctx, backupID(n)))
 	}
 	must.Succeed(t, a.place.Remove(ctx, extentFile{ID: 2, CopiedBy: backupID(2)}.name()))
 	if pruned := must.Get(a.Prune(ctx, 1, nil)).Backups; !slices.Equal(pruned, []ID{backupID(0)}) {

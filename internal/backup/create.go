@@ -33,6 +33,8 @@ type Cluster struct {
 	Accounts account.Registry
 	Served   []account.Account // Those that the front-ends are configured with, as far as they have said.
 	Build    string
+
+	Coordinators []string // Their addresses.
 }
 
 // Report describes a backup that has been made.
@@ -52,7 +54,11 @@ func Create(ctx context.Context, c Cluster, a *Archive) (Report, error) {
 	}
 	defer endPin()
 	m := &manifest{Build: c.Build}
-	if m.Cluster, m.Began, err = c.identify(ctx); err != nil {
+	if m.Origin, m.Began, err = c.identify(ctx); err != nil {
+		return Report{}, err
+	}
+	var report Report
+	if report.ID, err = a.newID(ctx, time.Unix(0, m.Began)); err != nil {
 		return Report{}, err
 	}
 	s, err := takeSurvey(ctx, c.Endpoint, c.Leader)
@@ -64,7 +70,6 @@ func Create(ctx context.Context, c Cluster, a *Archive) (Report, error) {
 	if err := persist(ctx, func(ctx context.Context) error { return c.readNames(ctx, m) }); err != nil {
 		return Report{}, err
 	}
-	report := Report{ID: ID(time.Unix(0, m.Began).UTC().Format(idTimeLayout) + "-" + rand.Text()[:4])}
 	if err := a.propose(ctx, report.ID, m, s); err != nil {
 		return report, err
 	}
@@ -74,15 +79,27 @@ func Create(ctx context.Context, c Cluster, a *Archive) (Report, error) {
 	return report, a.complete(ctx, report.ID, m)
 }
 
-// identify returns the cluster's founding, and its time.
-func (c Cluster) identify(ctx context.Context) (founding uint64, now int64, err error) {
+// newID returns one that sorts after all that the place has, even if the clocks were ahead when those were made.
+func (a *Archive) newID(ctx context.Context, began time.Time) (ID, error) {
+	all, err := a.listings(ctx)
+	for _, l := range all {
+		if least := l.ID.time().Add(time.Millisecond); least.After(began) {
+			began = least
+		}
+	}
+	return ID(began.UTC().Format(idTimeLayout) + "-" + rand.Text()[:4]), err
+}
+
+// identify returns which cluster this is, and its time.
+func (c Cluster) identify(ctx context.Context) (o origin, now int64, err error) {
+	o.Coordinators = c.Coordinators
 	err = persist(ctx, func(ctx context.Context) (err error) {
 		accounts, loadErr := account.Load(ctx, c.Accounts.Executor, account.Snapshot{})
-		founding, err = coordinator.Founding.Call(ctx, c.Leader, rpc.None{})
+		o.Founding, err = coordinator.Founding.Call(ctx, c.Leader, rpc.None{})
 		now = accounts.AsOf().UnixNano()
 		return errors.Join(loadErr, err)
 	})
-	return founding, now, err
+	return o, now, err
 }
 
 func (c Cluster) readNames(ctx context.Context, m *manifest) error {
@@ -112,16 +129,16 @@ func (s *accountState) catalogs() map[catalog.Service]*[]catalog.Entry {
 	return map[catalog.Service]*[]catalog.Entry{catalog.Containers: &s.Containers, catalog.Tables: &s.Tables}
 }
 
-// propose writes the pending manifest, which keeps the files that the backup shares from being pruned.
+// propose writes the manifest, which keeps the files that the backup shares from being pruned.
 // If a manifest that named them has gone meanwhile, they may be about to go too, and it starts again.
 func (a *Archive) propose(ctx context.Context, id ID, m *manifest, s *survey) error {
 	for {
-		copied, sources, err := a.copiesOf(ctx, m.Cluster, id)
+		copied, sources, err := a.copiesOf(ctx, m.Origin, id)
 		if err != nil {
 			return err
 		}
 		m.Ranges = s.ranges(id, copied)
-		if err := a.writeManifest(ctx, listing{ID: id, Pending: true}, m); err != nil {
+		if err := a.writeManifest(ctx, listing{ID: id}, m); err != nil {
 			return err
 		}
 		remaining, err := a.listings(ctx)
@@ -133,7 +150,7 @@ func (a *Archive) propose(ctx context.Context, id ID, m *manifest, s *survey) er
 
 // copiesOf returns the files of a cluster's extents that other manifests name, and those manifests. A pending
 // one counts only for what it has copied itself: it may have named the rest after a prune had chosen them.
-func (a *Archive) copiesOf(ctx context.Context, cluster uint64, except ID) (copied map[stream.ExtentID]extentFile, sources []listing, err error) {
+func (a *Archive) copiesOf(ctx context.Context, cluster origin, except ID) (copied map[stream.ExtentID]extentFile, sources []listing, err error) {
 	all, listErr := a.listings(ctx)
 	sizes, err := a.place.List(ctx, extentFolder)
 	if err := errors.Join(listErr, err); err != nil {
@@ -145,7 +162,7 @@ func (a *Archive) copiesOf(ctx context.Context, cluster uint64, except ID) (copi
 		if err != nil && !l.Pending {
 			break // It may have overtaken an older one, whose files a prune has then chosen.
 		}
-		if err != nil || l.ID == except || m.Cluster != cluster {
+		if err != nil || l.ID == except || !m.Origin.is(cluster) {
 			continue // At worst, something is copied again.
 		}
 		for _, f := range filesOf(m.Ranges) {
@@ -164,8 +181,8 @@ func (s *survey) ranges(id ID, copied map[stream.ExtentID]extentFile) (ranges []
 	for _, p := range s.pieces {
 		r := rangeState{Bounds: p.bounds, Root: p.root}
 		for _, extent := range p.extents {
-			f := extentFile{ID: extent, Length: s.extents[extent].Length, CopiedBy: id}
-			if copied[extent].Length == f.Length {
+			f := extentFile{ID: extent, Length: s.extents[extent].Length, Stamp: s.extents[extent].Stamp, CopiedBy: id}
+			if copied[extent].Length == f.Length && copied[extent].Stamp == f.Stamp {
 				f = copied[extent]
 			}
 			if f.Length > 0 {
@@ -205,8 +222,7 @@ func (ws Workers) fileTask(procedure rpc.Procedure[fileRequest, rpc.None], a *Ar
 	}}
 }
 
-// complete writes the manifest. A prune that removes the pending one after the check here lists the
-// manifests later still, and so sees this one.
+// complete marks the backup. If a prune has removed its manifest, that does not bring it back.
 func (a *Archive) complete(ctx context.Context, id ID, m *manifest) error {
 	if _, err := Open(ctx, a.place, a.secret); err != nil { // Two first backups may have raced, with different keys.
 		return err
@@ -214,18 +230,17 @@ func (a *Archive) complete(ctx context.Context, id ID, m *manifest) error {
 	if err := a.checkPresent(ctx, filesOf(m.Ranges)); err != nil {
 		return err
 	}
-	whole, pending := listing{ID: id}, listing{ID: id, Pending: true}
-	if err := a.writeManifest(ctx, whole, m); err != nil {
+	if err := a.writeMark(ctx, id); err != nil {
 		return err
 	}
 	all, err := a.listings(ctx)
-	if err != nil { // The manifest stays, since a prune may have kept this backup in place of all others.
+	if err != nil { // The mark stays, since a prune may have kept this backup in place of all others.
 		return fmt.Errorf("backup %s has been written, but may have been pruned meanwhile, so verify it: %w", id, err)
 	}
-	if !slices.ContainsFunc(all, func(l listing) bool { return l.name() == pending.name() }) {
-		return errors.Join(fmt.Errorf("backup %s was pruned while it was being made", id), a.place.Remove(ctx, whole.name()))
+	if !slices.ContainsFunc(all, func(l listing) bool { return l.ID == id }) {
+		return errors.Join(fmt.Errorf("backup %s was pruned while it was being made", id), a.place.Remove(ctx, listing{ID: id}.markName()))
 	}
-	return a.place.Remove(ctx, pending.name())
+	return nil
 }
 
 func (a *Archive) writeManifest(ctx context.Context, l listing, m *manifest) error {

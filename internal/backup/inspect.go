@@ -13,6 +13,7 @@ const checksPerNode = 4
 // Summary describes a backup in an archive.
 type Summary struct {
 	ID       ID        `json:"id"`
+	Cluster  string    `json:"cluster"` // Its founding, and a coordinator's address.
 	Complete bool      `json:"complete"`
 	Began    time.Time `json:"began"`
 	Build    string    `json:"build"`
@@ -21,17 +22,14 @@ type Summary struct {
 }
 
 func (m *manifest) summary(l listing) Summary {
-	return Summary{ID: l.ID, Complete: !l.Pending, Began: time.Unix(0, m.Began).UTC(), Build: m.Build, Bytes: totalBytes(filesOf(m.Ranges))}
+	return Summary{ID: l.ID, Cluster: m.Origin.String(), Complete: !l.Pending, Began: time.Unix(0, m.Began).UTC(), Build: m.Build, Bytes: totalBytes(filesOf(m.Ranges))}
 }
 
 // List describes the backups, oldest first.
 func (a *Archive) List(ctx context.Context) ([]Summary, error) {
 	all, err := a.listings(ctx)
 	summaries := []Summary{}
-	for i, l := range all {
-		if i > 0 && all[i-1].ID == l.ID {
-			continue // It is complete, and its pending manifest was left behind.
-		}
+	for _, l := range all {
 		if m, err := a.readManifest(ctx, l); err != nil {
 			summaries = append(summaries, Summary{ID: l.ID, Problem: err.Error()})
 		} else {

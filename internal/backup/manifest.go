@@ -7,16 +7,20 @@
 //
 // Invariants:
 //  1. A backup is complete only once every file that its manifest names is durable.
-//  2. A file that no manifest names, complete or pending, is never named again. So pruning needs
-//     no lock, and does no harm however long it is stalled.
+//  2. A file that no manifest names, and no restore's hold, is never needed again. Whoever would need
+//     one first names it, and then checks that its source is still there. Completing a backup names
+//     nothing. So pruning needs no lock, and does no harm however long it is stalled.
 //  3. Every byte that is read from a place has been authenticated, with its file's name and its offset.
 //  4. A restore changes nothing until it has read all that it needs, and no table or container is
 //     visible until it is whole.
 package backup
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -31,17 +35,17 @@ import (
 
 const (
 	manifestFolder, extentFolder = "manifests", "extents"
-	pendingSuffix                = ".pending"
+	doneSuffix                   = ".done"
 )
 
-// ID names a backup. IDs sort by the time at which their backups began.
+// ID names a backup. IDs sort in the order in which their backups began.
 type ID string
 
 const idTimeLayout = "20060102T150405.000Z"
 
 // manifest describes a backup.
 type manifest struct {
-	Cluster  uint64 // Its founding, within which extent IDs are unique.
+	Origin   origin
 	Build    string
 	Began    int64 // The cluster's time, in Unix nanoseconds.
 	Ended    int64 // No row has a later time.
@@ -66,12 +70,13 @@ type extentFile struct {
 	_        struct{} `cbor:",toarray"`
 	ID       stream.ExtentID
 	Length   int64
+	Stamp    uint64 // The extent's.
 	CopiedBy ID
 }
 
 func (f extentFile) name() string { return fmt.Sprintf("%s/%s/%d", extentFolder, f.CopiedBy, f.ID) }
 
-// filesOf returns each of the ranges' files once.
+// filesOf returns each of the ranges' files once, in order.
 func filesOf(ranges []rangeState) []extentFile {
 	files := map[extentFile]bool{}
 	for _, r := range ranges {
@@ -79,7 +84,7 @@ func filesOf(ranges []rangeState) []extentFile {
 			files[f] = true
 		}
 	}
-	return slices.Collect(maps.Keys(files))
+	return slices.SortedFunc(maps.Keys(files), func(a, b extentFile) int { return cmp.Compare(a.ID, b.ID) })
 }
 
 func totalBytes(files []extentFile) (total int64) {
@@ -96,33 +101,59 @@ type listing struct {
 	stored  int64
 }
 
-func (l listing) name() string {
-	if l.Pending {
-		return manifestFolder + "/" + string(l.ID) + pendingSuffix
+func (l listing) name() string { return manifestFolder + "/" + string(l.ID) }
+
+// markName is that of the file which says that a backup is complete. Without the manifest it means nothing.
+func (l listing) markName() string { return l.name() + doneSuffix }
+
+// time is zero if the ID is malformed, as the name of a mark or of a temporary file is.
+func (id ID) time() time.Time {
+	began, random, _ := strings.Cut(string(id), "-")
+	if t, err := time.Parse(idTimeLayout, began); err == nil && !strings.Contains(random, ".") {
+		return t
 	}
-	return manifestFolder + "/" + string(l.ID)
+	return time.Time{}
 }
 
 // listings returns the manifests' files, oldest first.
 func (a *Archive) listings(ctx context.Context) (found []listing, err error) {
 	sizes, err := a.place.List(ctx, manifestFolder)
 	for _, name := range slices.Sorted(maps.Keys(sizes)) {
-		id, pending := strings.CutSuffix(strings.TrimPrefix(name, manifestFolder+"/"), pendingSuffix)
-		began, random, _ := strings.Cut(id, "-")
-		if _, err := time.Parse(idTimeLayout, began); err == nil && !strings.Contains(random, ".") { // Or else it is a temporary file.
-			found = append(found, listing{ID(id), pending, sizes[name]})
+		if id := ID(strings.TrimPrefix(name, manifestFolder+"/")); !id.time().IsZero() {
+			_, done := sizes[name+doneSuffix]
+			found = append(found, listing{id, !done, sizes[name]})
 		}
 	}
 	return found, err
 }
 
+func isComplete(all []listing, id ID) bool {
+	return slices.ContainsFunc(all, func(l listing) bool { return l.ID == id && !l.Pending })
+}
+
 func (a *Archive) readManifest(ctx context.Context, l listing) (*manifest, error) {
-	encoded := make([]byte, max(0, plainBytes(l.stored)))
-	if err := a.readAt(ctx, l.name(), int64(len(encoded)), encoded, 0); err != nil {
+	return a.readManifestFile(ctx, l.name(), l.stored)
+}
+
+func (a *Archive) readManifestFile(ctx context.Context, name string, stored int64) (*manifest, error) {
+	encoded := make([]byte, max(0, plainBytes(stored)))
+	if err := a.readAt(ctx, name, int64(len(encoded)), encoded, 0); err != nil {
 		return nil, err
 	}
 	m := new(manifest)
 	return m, wire.Unmarshal(encoded, m)
+}
+
+func (a *Archive) writeMark(ctx context.Context, id ID) error {
+	return a.write(ctx, listing{ID: id}.markName(), int64(len(id)), strings.NewReader(string(id)))
+}
+
+func (a *Archive) checkMark(ctx context.Context, l listing) error {
+	err := a.readAt(ctx, l.markName(), int64(len(l.ID)), make([]byte, len(l.ID)), 0)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return a.damage(l.markName(), "is too short")
+	}
+	return err
 }
 
 // find returns a complete backup: the latest, if id is empty.
@@ -134,8 +165,12 @@ func (a *Archive) find(ctx context.Context, id ID) (ID, *manifest, error) {
 	for _, l := range slices.Backward(all) {
 		if !l.Pending && (id == "" || id == l.ID) {
 			m, err := a.readManifest(ctx, l)
-			return l.ID, m, err
+			return l.ID, m, cmp.Or(err, a.checkMark(ctx, l))
 		}
 	}
-	return "", nil, fmt.Errorf("%s has no complete backup %s; strake backup list shows what it has", a.place, id)
+	return "", nil, a.noSuchBackup(id)
+}
+
+func (a *Archive) noSuchBackup(id ID) error {
+	return fmt.Errorf("%s has no complete backup %s; strake backup list shows what it has", a.place, id)
 }

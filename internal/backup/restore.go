@@ -19,7 +19,6 @@ import (
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
 	"strake/internal/object/ingest"
-	"strake/internal/object/queue"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
 	"strake/internal/wait"
@@ -39,6 +38,7 @@ type RestoreOptions struct {
 	ID        ID // Empty for the latest.
 	Only      Selection
 	StateFile string // Where the restore notes how far it has got, until it is over.
+	ReadOnly  bool   // The place cannot be written to, so the restore does without a hold.
 
 	// Scatter starts ranges at some keys, and spreads them over the servers.
 	Scatter func(ctx context.Context, boundaries [][]byte) error
@@ -59,6 +59,7 @@ type restore struct {
 	RestoreOptions
 	plan
 	archive *Archive
+	hold    hold
 
 	mu      sync.Mutex
 	state   restoreState
@@ -72,21 +73,28 @@ func Restore(ctx context.Context, c Cluster, a *Archive, options RestoreOptions)
 		c.Accounts.Configured = account.Union(c.Accounts.Configured, []account.Account{{Name: served.Name}})
 	}
 	r := &restore{Cluster: c, RestoreOptions: options, archive: a}
-	founding, now, err := c.identify(ctx)
+	target, now, err := c.identify(ctx)
 	if err != nil {
 		return Summary{}, err
 	}
-	resuming, err := r.loadState(founding)
+	resuming, err := r.loadState(target.Founding)
 	if err != nil {
 		return Summary{}, err
 	}
-	id, m, err := a.find(ctx, cmp.Or(r.state.Backup, options.ID))
+	m, err := r.open(ctx, target, resuming)
 	if err != nil {
 		return Summary{}, err
 	}
-	if r.plan, err = planRestore(m, options.Only); err == nil && !resuming {
-		r.state = restoreState{Backup: id, Cluster: founding, Only: options.Only, Scope: "restore/" + rand.Text(), Next: map[int][]byte{}}
+	id := r.hold.backup
+	if err = a.updateKeys(ctx, id, m); err == nil {
+		r.plan, err = planRestore(m, options.Only)
+	}
+	if err == nil && !resuming {
+		r.state = restoreState{Backup: id, Cluster: target.Founding, Only: options.Only, Scope: "restore/" + rand.Text(), Next: map[int][]byte{}}
 		err = r.begin(ctx, time.Duration(m.Ended-now))
+	}
+	if err != nil && !resuming { // Nothing has been changed.
+		return Summary{}, errors.Join(err, r.letGo(ctx))
 	}
 	for _, step := range []func(context.Context) error{r.forgetDeletes, r.stage, r.load, r.publish} {
 		if err == nil {
@@ -98,7 +106,39 @@ func Restore(ctx context.Context, c Cluster, a *Archive, options RestoreOptions)
 	}
 	summary := m.summary(listing{ID: id})
 	summary.Bytes = totalBytes(filesOf(r.ranges))
-	return summary, os.Remove(r.StateFile)
+	if err := os.Remove(r.StateFile); err != nil {
+		return summary, err
+	}
+	if err := r.letGo(ctx); err != nil {
+		return summary, fmt.Errorf("the restore is complete, but prunes will leave its backup until %s is removed: %w", r.hold.name(), err)
+	}
+	return summary, nil
+}
+
+// open finds the backup, and holds it. After an interruption the hold may be all that is left of its manifest.
+func (r *restore) open(ctx context.Context, target origin, resuming bool) (m *manifest, err error) {
+	id := cmp.Or(r.state.Backup, r.ID)
+	if id == "" {
+		if id, err = r.archive.choose(ctx, target, r.Only == Selection{}); err != nil {
+			return nil, err
+		}
+	}
+	if r.hold = holdFor(id, target.Founding, r.Only); resuming {
+		if m, err = r.archive.readHold(ctx, r.hold); m != nil || err != nil {
+			return m, err
+		}
+	}
+	if _, m, err = r.archive.find(ctx, id); err != nil || r.ReadOnly {
+		return m, err
+	}
+	return m, r.archive.take(ctx, r.hold, m)
+}
+
+func (r *restore) letGo(ctx context.Context) error {
+	if r.ReadOnly {
+		return nil
+	}
+	return r.archive.release(ctx, r.hold)
 }
 
 func (r *restore) loadState(founding uint64) (resuming bool, err error) {
@@ -254,33 +294,4 @@ func (r *restore) publish(ctx context.Context) error {
 		n.entry.Name, n.entry.Generation = n.as, r.state.Generations[i]
 		return names.Publish(ctx, n.account, n.entry)
 	})
-}
-
-func (r *restore) publishQueues(ctx context.Context, account string) (err error) {
-	queues := queue.Client{Executor: r.Accounts.Executor}
-	for from, more := "", true; more && err == nil; more = from != "" {
-		err = persist(ctx, func(ctx context.Context) error {
-			page, next, err := queues.List(ctx, account, "", from, entriesPerPage, false)
-			var ending errgroup.Group
-			ending.SetLimit(namesAtOnce)
-			for _, q := range page {
-				ending.Go(func() error { return queues.EndLoad(ctx, queue.Name{Account: account, Queue: q.Name}) })
-			}
-			if err = cmp.Or(err, ending.Wait()); err == nil {
-				from = next
-			}
-			return err
-		})
-	}
-	return err
-}
-
-// forgetDeletes flushes every range. Queues return under the keys that they had, and if one has just been deleted,
-// its range hides and drops all rows with those keys until then.
-func (r *restore) forgetDeletes(ctx context.Context) error {
-	if r.Only != (Selection{}) {
-		return nil
-	}
-	r.Progress.begin("preparing", 0)
-	return persist(ctx, newSurvey(r.Endpoint, r.Leader).cover)
 }

@@ -75,6 +75,9 @@ func withWorkers[T any](cmd *cobra.Command, client *admin.Client, act func(conte
 	if c.Accounts, err = registryOf(ctx, client); err != nil {
 		return result, err
 	}
+	for _, seat := range client.Cluster.Coordinators.Seats {
+		c.Coordinators = append(c.Coordinators, seat.Addr)
+	}
 	c.Served = servedAccounts(ctx, client)
 	for _, n := range client.Cluster.With(admin.Frontend) {
 		c.Nodes = append(c.Nodes, coordinator.Member{ID: n.ID, Addr: n.Addr})
@@ -130,6 +133,7 @@ func restoreBackupCommand() *cobra.Command {
 	container := cmd.Flags().String("container", "", "restore only this container")
 	accountName := cmd.Flags().String("account", "", "the account of that table or container (default: the cluster's own)")
 	as := cmd.Flags().String("as", "", "the name to give it (default: the one that it had)")
+	readOnly := cmd.Flags().Bool("read-only", false, "write nothing to the place; no prune may run there until the restore is over")
 	cmd.MarkFlagsMutuallyExclusive("table", "container")
 	return onLeader(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		only, err := selection(cmp.Or(*accountName, client.Cluster.Account), *table, *container, *as)
@@ -142,7 +146,7 @@ func restoreBackupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		options := backup.RestoreOptions{ID: backup.ID(*id), Only: only, StateFile: filepath.Join(client.Cluster.Dir, restoreStateFile), Scatter: client.ScatterAt}
+		options := backup.RestoreOptions{ID: backup.ID(*id), Only: only, StateFile: filepath.Join(client.Cluster.Dir, restoreStateFile), ReadOnly: *readOnly, Scatter: client.ScatterAt}
 		restored, err := withWorkers(cmd, client, func(ctx context.Context, c backup.Cluster) (backup.Summary, error) {
 			return backup.Restore(ctx, c, a, options)
 		})
@@ -188,13 +192,13 @@ func listBackupsCommand() *cobra.Command {
 			return err
 		}
 		return show(cmd, map[string]any{"backups": all}, func(w io.Writer) {
-			fmt.Fprintln(w, "ID\tBEGAN\tHOLDS\tSTATE")
+			fmt.Fprintln(w, "ID\tCLUSTER\tBEGAN\tHOLDS\tSTATE")
 			for _, b := range all {
 				state := cmp.Or(b.Problem, "unfinished")
 				if b.Complete {
 					state = "complete"
 				}
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", b.ID, b.Began.Format(time.DateTime), size(b.Bytes), state)
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", b.ID, b.Cluster, b.Began.Format(time.DateTime), size(b.Bytes), state)
 			}
 		})
 	})
@@ -244,6 +248,16 @@ func pruneBackupsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return report(cmd, pruned, "Removed %d backups, and freed %s.", len(pruned.Backups), size(pruned.BytesFreed))
+		return report(cmd, pruned, "Removed %d backups, and freed %s.%s", len(pruned.Backups), size(pruned.BytesFreed), describeSpared(pruned))
 	})
+}
+
+func describeSpared(pruned backup.Pruned) (text string) {
+	for _, id := range pruned.BeingRestored {
+		text += fmt.Sprintf("\nBackup %s stays, since it is being restored. If that has been given up, remove restores/%[1]s+* from the place.", id)
+	}
+	for _, name := range pruned.Damaged {
+		text += fmt.Sprintf("\n%s is damaged, so older backups may have been kept. Remove it, and make a new backup.", name)
+	}
+	return text
 }

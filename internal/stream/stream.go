@@ -68,6 +68,10 @@ type Extent struct {
 	// Acknowledged is how much is known to have been on all three replicas, if the
 	// extent is Doubtful or is about to be sealed by a takeover.
 	Acknowledged int64 `cbor:",omitempty"`
+
+	// Stamp is drawn at random when the extent is made. A copy of a cluster, or one that has been put back from
+	// snapshots, uses IDs again, and this tells the extents apart. Only Locate gives it.
+	Stamp uint64 `cbor:",omitempty"`
 }
 
 // Span locates the payload of one append, or of some consecutive blocks of it.

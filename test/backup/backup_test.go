@@ -324,7 +324,7 @@ func TestAnInterruptedBackupOrRestoreGoesOn(t *testing.T) {
 		t.Errorf("the backup began again: %+v", resumed)
 	}
 	must.Get(cluster.Run(t, "backup", "prune", "--from", place))
-	if manifests := filesIn(filepath.Join(place, "manifests")); len(manifests) != 1 {
+	if manifests := filesIn(filepath.Join(place, "manifests")); len(manifests) != 2 || manifests[1] != manifests[0]+".done" {
 		t.Errorf("after pruning there are %v", manifests)
 	}
 

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 
 	"strake/internal/rpc"
@@ -106,7 +107,8 @@ func (m *Manager) makeExtent(ctx context.Context, request stream.AllocateRequest
 	if err != nil {
 		return err
 	}
-	e := &extent{id: id, kind: request.Kind, writer: s.id, writerLists: true, nodes: nodes}
+	// The stamp is not from m.random, which is the same in a copy of the cluster.
+	e := &extent{id: id, stamp: rand.Uint64(), kind: request.Kind, writer: s.id, writerLists: true, nodes: nodes}
 	e.checkRacks()
 	m.addExtent(e)
 	s.list(e)

@@ -13,6 +13,7 @@ import (
 type extent struct {
 	// These are stored.
 	id           stream.ExtentID
+	stamp        uint64
 	writer       stream.SetID
 	length       int64
 	acknowledged int64 // If it is doubtful: how much of it is known not to be.
@@ -188,7 +189,9 @@ func (m *Manager) locate(ctx context.Context, ids []stream.ExtentID) (found []st
 	err = m.decide(ctx, func() error {
 		for _, id := range ids {
 			if e := m.extents[id]; e != nil {
-				found = append(found, e.describe())
+				described := e.describe()
+				described.Stamp = e.stamp
+				found = append(found, described)
 			}
 		}
 		return nil

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"encoding/binary"
 	"fmt"
 	"strconv"
 	"strings"
@@ -21,7 +22,7 @@ import (
 // alone, and the number of sets that list an extent is counted by the Standby.
 const (
 	keyPrefix    = "streams/"
-	recordFormat = 2
+	recordFormat = 3
 
 	nodeRecord    = "1-node"
 	setRecord     = "2-set"
@@ -75,6 +76,7 @@ func (e *extent) op() coordinator.Op {
 	b = wire.AppendBool(b, e.doubtful)
 	b = wire.AppendBool(b, e.dropped)
 	b = wire.AppendUint(b, uint64(e.length))
+	b = binary.BigEndian.AppendUint64(b, e.stamp)
 	for _, n := range e.nodes {
 		b = wire.AppendUint(b, n.number)
 	}
@@ -88,6 +90,9 @@ func (e *extent) op() coordinator.Op {
 func (e *extent) read(r *wire.Reader) (nodes [stream.Replicas]uint64) {
 	e.kind, e.writer = stream.Kind(r.Byte()), stream.SetID(r.Uint())
 	e.writerLists, e.sealed, e.doubtful, e.dropped, e.length = r.Bool(), r.Bool(), r.Bool(), r.Bool(), int64(r.Uint())
+	if b := r.Fixed(8); b != nil {
+		e.stamp = binary.BigEndian.Uint64(b)
+	}
 	for i := range nodes {
 		nodes[i] = r.Uint()
 	}

@@ -1,0 +1,94 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"strake/internal/object/account"
+	"strake/internal/rpc"
+)
+
+// origin tells one cluster's backups from another's.
+type origin struct {
+	Founding     uint64
+	Coordinators []string // Their addresses, since a copy of a cluster has the same founding.
+}
+
+// is allows for coordinators that have been replaced.
+func (o origin) is(other origin) bool {
+	shared := func(addr string) bool { return slices.Contains(other.Coordinators, addr) }
+	return o.Founding == other.Founding && (len(o.Coordinators) == 0 || slices.ContainsFunc(o.Coordinators, shared))
+}
+
+func (o origin) String() string {
+	if len(o.Coordinators) == 0 {
+		return fmt.Sprintf("%016x", o.Founding)
+	}
+	return fmt.Sprintf("%016x at %s", o.Founding, o.Coordinators[0])
+}
+
+// choose returns the backup that a restore means if it names none: the latest, if that leaves no doubt. Of several
+// clusters, a table or a container comes from the target itself. Everything does not, since the target is empty.
+func (a *Archive) choose(ctx context.Context, target origin, whole bool) (chosen ID, err error) {
+	err = a.untilStable(ctx, func(all []listing) error {
+		var latest origin
+		var several bool
+		chosen = ""
+		for _, l := range slices.Backward(all) {
+			if l.Pending {
+				continue
+			}
+			m, err := a.readManifest(ctx, l)
+			switch {
+			case err != nil:
+				return fmt.Errorf("%w; --id can choose another", err)
+			case !whole && m.Origin.is(target):
+				chosen = l.ID
+				return nil
+			case chosen == "":
+				chosen, latest = l.ID, m.Origin
+			}
+			several = several || !m.Origin.is(latest)
+		}
+		if several {
+			return fmt.Errorf("%s has backups of several clusters: choose one with --id, from strake backup list", a.place)
+		} else if chosen == "" {
+			return a.noSuchBackup("")
+		}
+		return nil
+	})
+	return chosen, err
+}
+
+// updateKeys replaces those of a backup's keys that a later backup knows to have been replaced.
+func (a *Archive) updateKeys(ctx context.Context, id ID, m *manifest) error {
+	return a.untilStable(ctx, func(all []listing) error {
+		for _, l := range all {
+			if l.ID <= id {
+				continue
+			}
+			later, err := a.readManifest(ctx, l)
+			if rpc.CodeOf(err) == rpc.Corrupt { // Damage to one backup must not cost the others.
+				continue
+			} else if err != nil {
+				return err
+			}
+			m.takeKeysOf(later)
+		}
+		return nil
+	})
+}
+
+func (m *manifest) takeKeysOf(later *manifest) {
+	if later.Origin.Founding != m.Origin.Founding {
+		return
+	}
+	byName := map[string]account.Account{}
+	for _, state := range later.Accounts {
+		byName[state.Account.Name] = state.Account
+	}
+	for i, state := range m.Accounts {
+		m.Accounts[i].Account = state.Account.WithKeysOf(byName[state.Account.Name])
+	}
+}

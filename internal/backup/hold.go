@@ -1,0 +1,108 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"strake/internal/wire"
+)
+
+const holdFolder = "restores"
+
+// hold is a restore's copy of a manifest. A prune leaves a backup that has one, and if it had already
+// chosen that backup, leaves its files. Nothing breaks a hold, since a restore may rest for days.
+type hold struct {
+	backup ID
+	by     string
+}
+
+// holdFor gives each run of one restore the same hold, so that one which is killed leaves none behind for good.
+func holdFor(id ID, founding uint64, only Selection) hold {
+	sum := sha256.Sum256(wire.Marshal([]any{founding, only.Service.Name, only.Account, only.Name, only.As}))
+	return hold{id, fmt.Sprintf("%x", sum[:8])}
+}
+
+func (h hold) name() string { return holdFolder + "/" + string(h.backup) + "+" + h.by }
+
+// holds returns them with the sizes of their files.
+func (a *Archive) holds(ctx context.Context) (map[hold]int64, error) {
+	sizes, err := a.place.List(ctx, holdFolder)
+	found := map[hold]int64{}
+	for name, size := range sizes {
+		if id, by, ok := strings.Cut(strings.TrimPrefix(name, holdFolder+"/"), "+"); ok && !strings.Contains(by, ".") { // Or else it is a temporary file.
+			found[hold{ID(id), by}] = size
+		}
+	}
+	return found, err
+}
+
+func inOrder(holds map[hold]int64) []hold {
+	return slices.SortedFunc(maps.Keys(holds), func(a, b hold) int { return strings.Compare(a.name(), b.name()) })
+}
+
+func holdOn(id ID, holds map[hold]int64) (hold, bool) {
+	for _, h := range inOrder(holds) {
+		if h.backup == id {
+			return h, true
+		}
+	}
+	return hold{}, false
+}
+
+// take writes the hold, and only then checks that the backup is still there. A prune that removes
+// the backup after that check lists the holds later still, and so sees this one.
+func (a *Archive) take(ctx context.Context, h hold, m *manifest) error {
+	encoded := wire.Marshal(m)
+	if err := a.write(ctx, h.name(), int64(len(encoded)), bytes.NewReader(encoded)); err != nil {
+		return fmt.Errorf("%w; a restore writes a file that keeps prunes off its backup. If no prune will run, --read-only does without", err)
+	}
+	all, err := a.listings(ctx)
+	if err == nil && !isComplete(all, h.backup) {
+		err = fmt.Errorf("backup %s has just been pruned", h.backup)
+	}
+	if err != nil {
+		return errors.Join(err, a.release(ctx, h))
+	}
+	return nil
+}
+
+func (a *Archive) release(ctx context.Context, h hold) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fileTimeout)
+	defer cancel()
+	return a.place.Remove(ctx, h.name())
+}
+
+// readHold returns nil if there is no such hold.
+func (a *Archive) readHold(ctx context.Context, h hold) (*manifest, error) {
+	holds, err := a.holds(ctx)
+	if stored, exists := holds[h]; err == nil && exists {
+		return a.readManifestFile(ctx, h.name(), stored)
+	}
+	return nil, err
+}
+
+// dropHeld takes the files that restores need out of candidates.
+func (a *Archive) dropHeld(ctx context.Context, candidates map[string]int64) error {
+	holds, err := a.holds(ctx)
+	if err != nil {
+		return err
+	}
+	for _, h := range inOrder(holds) {
+		m, err := a.readManifestFile(ctx, h.name(), holds[h])
+		if err != nil {
+			m, err = a.readHold(ctx, h) // Its restore may just have ended.
+		}
+		if err != nil {
+			return err
+		} else if m != nil {
+			dropFiles(candidates, m)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,133 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"strake/internal/rpc"
+)
+
+// retention decides which backups a prune removes.
+type retention struct {
+	*Archive
+	keep  int
+	ids   []ID
+	sizes map[string]int64    // Of the extents' files.
+	sound map[extentFile]bool // Of those that have been read.
+
+	held   map[hold]int64
+	kept   []*manifest // The whole backups that stay, latest first.
+	doomed []listing
+	spared []ID // They would have gone, but for a restore.
+}
+
+func (r *retention) decide(ctx context.Context, all []listing) (err error) {
+	for _, id := range r.ids {
+		if !slices.ContainsFunc(all, func(l listing) bool { return l.ID == id }) {
+			return fmt.Errorf("%s has no backup %s", r.place, id)
+		}
+	}
+	r.kept, r.doomed, r.spared = nil, nil, []ID{}
+	for _, l := range slices.Backward(all) {
+		m, err := r.readManifest(ctx, l)
+		if slices.Contains(r.ids, l.ID) {
+			err = r.considerNamed(l, m, err)
+		} else if err != nil {
+			err = fmt.Errorf("%w; nothing can be pruned until --id %s removes it", err, l.ID)
+		} else {
+			err = r.consider(ctx, l, m)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// later returns the whole backups of m's cluster that have been kept so far.
+func (r *retention) later(m *manifest) []*manifest {
+	return slices.DeleteFunc(slices.Clone(r.kept), func(kept *manifest) bool { return !kept.Origin.is(m.Origin) })
+}
+
+// considerNamed refuses a backup that is being restored, or may yet be the latest to complete.
+func (r *retention) considerNamed(l listing, m *manifest, readErr error) error {
+	if h, held := holdOn(l.ID, r.held); held {
+		return fmt.Errorf("backup %s is being restored; if that has been given up, remove %s from %s, and prune again", l.ID, h.name(), r.place)
+	}
+	if overtaken := readErr == nil && len(r.later(m)) > 0; l.Pending && !overtaken && rpc.CodeOf(readErr) != rpc.Corrupt {
+		return fmt.Errorf("backup %s may still be running. It is pruned once a later one is complete; "+
+			"if none will be, stop it, remove %s from %s, and prune again", l.ID, l.name(), r.place)
+	}
+	r.doomed = append(r.doomed, l)
+	return nil
+}
+
+// consider gives an unfinished backup the place that it would have if it were complete, as it soon may be.
+func (r *retention) consider(ctx context.Context, l listing, m *manifest) (err error) {
+	later := r.later(m)
+	surplus := (l.Pending || r.keep > 0) && len(later) >= max(r.keep, 1)
+	if _, held := holdOn(l.ID, r.held); surplus && held {
+		r.spared, surplus = append(r.spared, l.ID), false
+	}
+	whole := !l.Pending && r.checkListed(r.sizes, filesOf(m.Ranges)) == nil
+	if whole && !surplus && r.keep > 0 {
+		err = r.checkMark(ctx, l)
+		if whole = err == nil; rpc.CodeOf(err) == rpc.Corrupt {
+			err = nil
+		}
+	}
+	if surplus {
+		surplus, err = r.anyStandsIn(ctx, later, m)
+	}
+	if surplus {
+		r.doomed = append(r.doomed, l)
+	} else if whole {
+		r.kept = append(r.kept, m)
+	}
+	return err
+}
+
+// anyStandsIn reports whether one of the later backups is sound if m is. That takes reading only the
+// files that it does not share with m, of which the earliest has the fewest.
+func (r *retention) anyStandsIn(ctx context.Context, later []*manifest, m *manifest) (bool, error) {
+	shared := map[extentFile]bool{}
+	for _, f := range filesOf(m.Ranges) {
+		shared[f] = true
+	}
+	for _, other := range slices.Backward(later) {
+		own := slices.DeleteFunc(filesOf(other.Ranges), func(f extentFile) bool { return shared[f] })
+		if sound, err := r.allSound(ctx, own); sound || err != nil {
+			return sound, err
+		}
+	}
+	return false, nil
+}
+
+func (r *retention) allSound(ctx context.Context, files []extentFile) (bool, error) {
+	for _, f := range files {
+		if _, known := r.sound[f]; !known {
+			err := r.read(ctx, f.name(), f.Length, 0, f.Length, func([]byte) {})
+			if err != nil && rpc.CodeOf(err) != rpc.Corrupt {
+				return false, err
+			}
+			r.sound[f] = err == nil
+		}
+		if !r.sound[f] {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// damaged returns the names of the files that could not be read.
+func (r *retention) damaged() []string {
+	names := []string{}
+	for f, sound := range r.sound {
+		if !sound {
+			names = append(names, f.name())
+		}
+	}
+	slices.Sort(names)
+	return names
+}

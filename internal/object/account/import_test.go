@@ -1,0 +1,74 @@
+package account
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"strake/internal/object/catalog"
+	"strake/internal/object/queue"
+	"strake/internal/object/settings"
+	"strake/test/must"
+)
+
+func TestAnImportBringsBackNoReplacedKey(t *testing.T) {
+	first := Account{Name: "acme", Keys: [][]byte{[]byte("leaked"), []byte("second")}}
+	other := Account{Name: "acme", Keys: [][]byte{[]byte("one"), []byte("two")}}
+	_, source := newRegistry()
+	source.Configured = []Account{first}
+	rotated := must.Get(source.Rotate(t.Context(), "acme", 0))
+	for story, tc := range map[string]struct{ backup, described, onNodes, want Account }{
+		"the nodes have the old key":       {rotated, rotated, first, rotated},
+		"so has the cluster's description": {rotated, first, first, rotated},
+		"so has the backup":                {first, rotated, first, rotated},
+		"a cluster with keys of its own":   {rotated, other, other, other},
+	} {
+		_, g := newRegistry()
+		g.Configured = []Account{{Name: "acme", Keys: tc.described.Keys}}
+		must.Succeed(t, g.Import(t.Context(), tc.backup))
+		if g.Configured = []Account{tc.onNodes}; !slices.EqualFunc(must.Get(g.List(t.Context()))[0].Keys, tc.want.Keys, bytes.Equal) {
+			t.Errorf("%s: the front-ends accept the wrong keys", story)
+		}
+	}
+}
+
+func TestAnImportKnowsOfKeysThatWereReplacedAfterTheBackup(t *testing.T) {
+	_, g := newRegistry()
+	ctx := t.Context()
+	inBackup := must.Get(g.Create(ctx, "acme"))
+	must.Get(g.Rotate(ctx, "acme", 0))
+	for _, deleted := range []bool{false, true} {
+		if deleted {
+			must.Succeed(t, g.Delete(ctx, "acme"))
+		}
+		must.Succeed(t, g.Import(ctx, inBackup))
+		if keys := must.Get(g.List(ctx))[0].Keys; len(keys[0]) == 0 || bytes.Equal(keys[0], inBackup.Keys[0]) || !bytes.Equal(keys[1], inBackup.Keys[1]) {
+			t.Errorf("deleted: %t; it has the wrong keys", deleted)
+		}
+	}
+}
+
+func TestAccountsThatHoldDataAreFoundByTheirRows(t *testing.T) {
+	store, g := newRegistry()
+	ctx := t.Context()
+	must.Get(g.Create(ctx, "known"))
+	for _, name := range []string{"known", "stray", "stray0"} {
+		must.Get(catalog.New(catalog.Tables, store).Create(ctx, name, catalog.Entry{Name: "rows"}))
+	}
+	_, _, err := queue.Client{Executor: store}.Create(ctx, queue.Name{Account: "worker", Queue: "jobs"}, nil)
+	must.Succeed(t, err)
+	must.Succeed(t, settings.Set(ctx, store, "gone", "blob", settings.Sections{"Cors": []byte("old")}))
+	for _, at := range []string{"h", "i", "stray/table/"} {
+		store.Split([]byte(at))
+	}
+	var names []string
+	for _, a := range must.Get(g.Strays(ctx, must.Get(g.List(ctx)))) {
+		names = append(names, a.Name)
+	}
+	if !slices.Equal(names, []string{"stray", "stray0", "worker"}) {
+		t.Errorf("the strays are %v", names)
+	}
+	g.Configured = append(g.Configured, Account{Name: "known"})
+	must.Succeed(t, catalog.New(catalog.Tables, store).Delete(ctx, "known", "rows"))
+	expect(t, g.CheckEmpty(ctx), "stray is not empty")
+}

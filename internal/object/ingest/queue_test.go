@@ -1,0 +1,69 @@
+package ingest
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"strake/internal/object/objecttest"
+	"strake/internal/object/queue"
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+	"strake/test/must"
+)
+
+type storedRow struct {
+	key []byte
+	partition.Row
+}
+
+func rowsOf(t *testing.T, store *objecttest.Store) (rows []storedRow) {
+	dump := &partition.Command{Effect: partition.Reads, Run: func(tx partition.Tx, _ partition.Request) ([]byte, error) {
+		for cursor := tx.Scan(keys.Interval{}); cursor.Next(); {
+			row := cursor.Row()
+			row.Value = bytes.Clone(row.Value)
+			rows = append(rows, storedRow{bytes.Clone(cursor.Key()), row})
+		}
+		return nil, nil
+	}}
+	must.Get(store.Execute(t.Context(), dump, partition.Request{}))
+	return rows
+}
+
+// The collector passes after each batch, and the second load finds the rows of the first.
+func TestALoadThatIsRepeatedKeepsEveryLiveMessage(t *testing.T) {
+	const expiring, lasting = 3 * maxBatchRows, 20
+	source, target, ctx, jobs := objecttest.NewStore(), objecttest.NewStore(), t.Context(), queue.Name{Account: "acme", Queue: "jobs"}
+	original, restored := queue.Client{Executor: source}, queue.Client{Executor: target}
+	_, _, err := original.Create(ctx, jobs, nil)
+	must.Succeed(t, err)
+	for range expiring {
+		must.Get(original.Put(ctx, jobs, nil, 0, time.Minute))
+	}
+	for i := range lasting {
+		must.Get(original.Put(ctx, jobs, fmt.Append(nil, i), 0, queue.Forever))
+	}
+	target.Advance(time.Hour)
+	collect := func() { must.Succeed(t, target.Collect(queue.Expire, func() bool { return false })) }
+	for run := range 2 {
+		w := NewWriter(target, "restore", nil)
+		for i, r := range rowsOf(t, source) {
+			if must.Succeed(t, w.Add(ctx, r.key, r.Row)); run == 1 && i%maxBatchRows == 0 && i > 0 {
+				collect()
+			}
+		}
+		must.Succeed(t, w.Close(ctx))
+	}
+	if _, err := restored.Put(ctx, jobs, nil, 0, queue.Forever); rpc.CodeOf(err) != rpc.Busy {
+		t.Errorf("a message that another load would lose got %v", err)
+	}
+	must.Succeed(t, Fence(ctx, target, "restore", keys.Interval{}))
+	must.Succeed(t, restored.EndLoad(ctx, jobs))
+	collect()
+	_, count, err := restored.Describe(ctx, jobs)
+	if got := must.Get(restored.Receive(ctx, nil, jobs, 32, time.Hour)); err != nil || count != lasting || len(got) != lasting {
+		t.Errorf("the queue counts %d messages and gives %d, of %d: %v", count, len(got), lasting, err)
+	}
+}
