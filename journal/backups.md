@@ -31,8 +31,7 @@ prune was about to remove those files. An unfinished backup now counts only for 
 
 We first had it pass through a second pending manifest (0556e1b, whose test shows the loss). A review found that worse. A directory's listing can miss a manifest that is being replaced, and with two replacements
 both of an ordinary prune's listings could. So `--id` now simply refuses an unfinished backup that no complete one has overtaken. 
-**That narrows the gap, and does not close it.** An overtaken backup that is pruned in its last step still shows a whole manifest: for a moment, or for good if it dies then. Once its files have gone, `verify` and `restore` refuse it.
-A new backup never looks past a later complete one, even if it cannot read that. But if the later one is removed by its ID while that first prune is stalled, the new backup can share files that are about to go. A prune would have to leave a mark until it had finished.
+That only narrowed the gap. It is closed now that completing a backup writes a mark which names no files: see [the bug](bugs/prune.md).
 
 ## One way to store a file
 

@@ -29,10 +29,10 @@ const (
 // Cluster is what a backup is made from, or restored into.
 type Cluster struct {
 	Workers
-	Leader   rpc.Caller
-	Accounts account.Registry
-	Served   []account.Account // Those that the front-ends are configured with, as far as they have said.
-	Build    string
+	Leader    rpc.Caller
+	Accounts  account.Registry
+	Frontends []rpc.Caller
+	Build     string
 
 	Coordinators []string // Their addresses.
 }
@@ -108,7 +108,7 @@ func (c Cluster) readNames(ctx context.Context, m *manifest) error {
 		return err
 	}
 	m.Accounts, m.Ended = nil, accounts.AsOf().UnixNano()
-	known := accounts.Accounts(account.Union(c.Accounts.Configured, c.Served))
+	known := accounts.Accounts(account.Union(c.Accounts.Configured, account.AskConfigured(ctx, c.Frontends)))
 	strays, err := c.Accounts.Strays(ctx, known)
 	for _, a := range slices.Concat(known, strays) {
 		state := accountState{Account: a}

@@ -69,7 +69,7 @@ type restore struct {
 // Restore fills an empty cluster from a backup, or adds one table or container to any cluster.
 // If it is interrupted, the same call goes on from where it was.
 func Restore(ctx context.Context, c Cluster, a *Archive, options RestoreOptions) (Summary, error) {
-	for _, served := range c.Served { // Without their keys, which stay the configuration's to give.
+	for _, served := range account.AskConfigured(ctx, c.Frontends) { // Without their keys, which stay the configuration's to give.
 		c.Accounts.Configured = account.Union(c.Accounts.Configured, []account.Account{{Name: served.Name}})
 	}
 	r := &restore{Cluster: c, RestoreOptions: options, archive: a}
@@ -213,6 +213,9 @@ func (r *restore) stage(ctx context.Context) error {
 		if err := persist(ctx, func(ctx context.Context) error { return r.Accounts.Import(ctx, a) }); err != nil {
 			return err
 		}
+	}
+	if len(r.accounts) > 0 {
+		account.Spread(ctx, r.Frontends) // Before there is anything for a replaced key to read.
 	}
 	generations := make([]uint64, len(r.names))
 	err := r.eachName(ctx, func(ctx context.Context, i int, n stagedName, names *catalog.Catalog) (err error) {

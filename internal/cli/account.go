@@ -62,14 +62,11 @@ func registryOf(ctx context.Context, client *admin.Client) (account.Registry, er
 	return account.Registry{Executor: client.Executor(ctx), Announce: account.AnnounceTo(client.Leader), Configured: configured, Random: rand.Reader}, nil
 }
 
-// servedAccounts returns the accounts in the front-ends' configuration. The cluster's own may have other keys there
-// than in the cluster's description.
-func servedAccounts(ctx context.Context, client *admin.Client) []account.Account {
-	var frontends []rpc.Caller
+func frontendsOf(client *admin.Client) (frontends []rpc.Caller) {
 	for _, n := range client.Cluster.With(admin.Frontend) {
 		frontends = append(frontends, client.Endpoint.Peer(n.Addr))
 	}
-	return account.AskConfigured(ctx, frontends)
+	return frontends
 }
 
 func listAccounts(cmd *cobra.Command, a accounts, _ []string) error {
@@ -143,7 +140,8 @@ func createAccount(cmd *cobra.Command, a accounts, args []string) error {
 }
 
 func showKeys(cmd *cobra.Command, a accounts, args []string) error {
-	a.Configured = account.Union(servedAccounts(cmd.Context(), a.client), a.Configured)
+	// The keys that work are the front-ends', if those differ from the cluster's description.
+	a.Configured = account.Union(account.AskConfigured(cmd.Context(), frontendsOf(a.client)), a.Configured)
 	found, err := a.find(cmd, args[0])
 	if err != nil {
 		return err

@@ -78,7 +78,7 @@ func withWorkers[T any](cmd *cobra.Command, client *admin.Client, act func(conte
 	for _, seat := range client.Cluster.Coordinators.Seats {
 		c.Coordinators = append(c.Coordinators, seat.Addr)
 	}
-	c.Served = servedAccounts(ctx, client)
+	c.Frontends = frontendsOf(client)
 	for _, n := range client.Cluster.With(admin.Frontend) {
 		c.Nodes = append(c.Nodes, coordinator.Member{ID: n.ID, Addr: n.Addr})
 	}

@@ -104,6 +104,9 @@ func (f *Frontend) services() map[rest.Kind]*rest.Service {
 // Ready reports whether the front-end can authenticate requests.
 func (f *Frontend) Ready() bool { return f.auth.Ready() }
 
+// ReloadAccounts returns once the accounts have been read again.
+func (f *Frontend) ReloadAccounts(ctx context.Context) error { return f.auth.Refresh(ctx) }
+
 // Stats returns each service's counts.
 func (f *Frontend) Stats() map[rest.Kind]rest.Stats { return f.server.Stats() }
 

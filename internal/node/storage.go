@@ -85,7 +85,6 @@ func (p *process) addFrontend(streams *client.Client) error {
 		}
 		config.Accounts = append(config.Accounts, decoded)
 	}
-	account.ServeConfigured(p.endpoint, config.Accounts)
 	clients := p.config.Network.ForClients()
 	blob, blobErr := clients.listen(clients.BlobPort)
 	queue, queueErr := clients.listen(clients.QueuePort)
@@ -94,6 +93,7 @@ func (p *process) addFrontend(streams *client.Client) error {
 		return err
 	}
 	f := frontend.New(config)
+	account.ServeFrontend(p.endpoint, config.Accounts, f.ReloadAccounts)
 	p.sources.Router, p.traffic = routes.Stats, f.Stats
 	serve := func(ctx context.Context) error {
 		return f.Serve(ctx, frontend.Listeners{Blob: blob, Queue: queue, Table: table})

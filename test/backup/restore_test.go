@@ -135,7 +135,7 @@ func TestAQueueThatWasJustDeletedIsRestoredWithItsMessages(t *testing.T) {
 	}
 }
 
-// The restore holds the backup through its interruption, and a queue's expired messages are collected after it.
+// The restore holds the backup through its interruption.
 func TestABackupOutlastsPrunesWhileItIsRestored(t *testing.T) {
 	t.Parallel()
 	source, target, place := start(t), start(t), t.TempDir()
@@ -206,4 +206,22 @@ func TestAClusterThatWentBackInTimeSharesNoFileWithItsOtherSelf(t *testing.T) {
 		}
 		c.Stop()
 	}
+}
+
+func TestExpiredMessagesAreCollectedAfterARestore(t *testing.T) {
+	t.Parallel()
+	source, target, place, ctx := start(t), start(t), t.TempDir(), t.Context()
+	must.Get(source.Clients().Queues.CreateQueue(ctx, "work", nil))
+	for _, life := range []int32{-1, 2, 2} {
+		must.Get(source.Clients().Queues.NewQueueClient("work").EnqueueMessage(ctx, "job", &azqueue.EnqueueMessageOptions{TimeToLive: &life}))
+	}
+	create(source, place)
+	target.JSON(nil, "backup", "restore", "--from", place)
+	target.Await("the collector", func() error {
+		properties, err := target.Clients().Queues.NewQueueClient("work").GetProperties(ctx, nil)
+		if err == nil && *properties.ApproximateMessagesCount != 1 {
+			return fmt.Errorf("the queue counts %d messages", *properties.ApproximateMessagesCount)
+		}
+		return err
+	})
 }

@@ -9,13 +9,26 @@ import (
 	"strake/internal/rpc"
 )
 
-const askTimeout = 2 * time.Second
+const askTimeout, reloadTimeout = 2 * time.Second, 10 * time.Second
 
-var askConfigured = rpc.Procedure[rpc.None, []Account]{ID: 0x0628, Name: "accounts.configured"}
+var (
+	askConfigured = rpc.Procedure[rpc.None, []Account]{ID: 0x0628, Name: "accounts.configured"}
+	askToReload   = rpc.Procedure[rpc.None, rpc.None]{ID: 0x0629, Name: "accounts.reload"}
+)
 
-// ServeConfigured has a front-end tell which accounts its configuration names.
-func ServeConfigured(endpoint *rpc.Endpoint, configured []Account) {
+// ServeFrontend has a front-end tell which accounts its configuration names, and read the rows again when it is asked to.
+func ServeFrontend(endpoint *rpc.Endpoint, configured []Account, reload func(context.Context) error) {
 	askConfigured.Serve(endpoint, func(context.Context, rpc.None) ([]Account, error) { return configured, nil })
+	askToReload.Serve(endpoint, func(ctx context.Context, _ rpc.None) (rpc.None, error) { return rpc.None{}, reload(ctx) })
+}
+
+// Spread has the front-ends read the accounts again. One that does not answer follows as after any change, or stops serving.
+func Spread(ctx context.Context, frontends []rpc.Caller) {
+	var asking sync.WaitGroup
+	for _, frontend := range frontends {
+		asking.Go(func() { _, _ = askToReload.CallWithin(ctx, reloadTimeout, frontend, rpc.None{}) })
+	}
+	asking.Wait()
 }
 
 // AskConfigured returns the configured accounts of those front-ends that answer. Where they differ, the first prevails.

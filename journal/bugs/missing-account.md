@@ -1,0 +1,26 @@
+# missing-account: a complete backup lacked an account that only `node.toml` named
+
+## How it showed
+
+The front-ends had a second `[[accounts]]`. Its data was in no restore, though the backup was "complete" and "sound".
+
+## Cause
+
+A backup took the accounts from `cluster.json` and the accounts' rows.
+
+## Fix
+
+A backup also asks the front-ends for their accounts, and then goes through the tenants that have rows, so an account that holds data is found even if no front-end that names it is up. One whose keys are not known gets fresh ones in a restore, unless the target configures it.
+A whole restore looks for such accounts too, before it calls a cluster empty.
+
+## Tests
+
+`TestABackupHoldsAnAccountThatOnlyTheNodesName`, `TestAccountsThatHoldDataAreFoundByTheirRows`.
+
+## Cost
+
+One more read for each account and each empty range, and 2 s if a front-end hangs. A new command, `account.next-tenant`.
+
+## Tried and failed
+
+Nothing.

@@ -1,0 +1,35 @@
+# prune: prunes harmed backups that were kept, or being restored
+
+## How it showed
+
+- With overlapping backups and a prune, one was listed as complete and lacked a file; with an `--id` besides, even one whose `create` had succeeded.
+- `--keep 2` left one backup.
+- A prune removed a backup in the middle of its restore.
+- After the clocks had been ahead, `--keep 1` removed the latest backup.
+- `--keep` kept a backup with a damaged file, and removed the last sound one.
+
+## Cause
+
+Completing a backup wrote a second manifest, which named files after a prune could have concluded that nothing did. A restore left no trace in the place. IDs sorted by the clock. A prune read no file.
+
+## Fix
+
+- A backup has one manifest, written before it checks its sources. Completing it writes a mark that names nothing. A prune removes the manifest first, so a late mark means nothing.
+- An unfinished backup goes only when it would go if it were complete.
+- A restore writes a hold, which is a copy of the manifest, and then checks that the backup is still there. A prune leaves a backup that is held, and reads the holds last of all. No clock breaks a hold.
+- A new ID is later than all in the place, and is chosen before the snapshots.
+- A backup goes by `--keep` only if a later one is sound in all the files that the two do not share. Then that one is sound if it was.
+
+## Tests
+
+`TestNoInterleavingHarmsABackupThatIsKeptOrBeingRestored` runs the real code through the interleavings of ten scenes, with up to three to five stalls, or any number in the small ones. It takes a listing to be atomic, and no call to fail.
+Also `TestABackupThatHasBeenPrunedLendsNoFiles`, `TestABackupStaysUntilItsRestoreIsOver`, `TestABackupOutlastsPrunesWhileItIsRestored`, `TestARestoreFromAPlaceThatCannotBeWritten`, `TestANewBackupSortsLastAfterTheClocksWereAhead` and `TestADamagedBackupDoesNotTakeThePlaceOfTheLastSoundOne`.
+
+## Cost
+
+Backups have format 2. A prune reads about what one backup copied for each that it removes, a file at a time, on one machine. An interrupted backup stays longer. A restore must write to the place, or be given `--read-only`.
+The hold of a restore that is given up must be removed by hand. After wrong clocks, IDs stay ahead of the time until it has caught up.
+
+## Tried and failed
+
+A second pending manifest, and then refusing `--id` for a backup that may be running: see [backups](../backups.md#pruning-beside-a-backup).

@@ -1,0 +1,26 @@
+# restore-again: a restore that was run again emptied a queue
+
+## How it showed
+
+A queue had many messages that had expired since the backup. The restore was killed, and run again while the collector was removing them. It reported success, and the messages that never expire were gone.
+
+## Cause
+
+The second load put back the header with its full count, and rows that the collector had counted off. They were counted off again, and at zero the queue gave up the rest of its line.
+
+## Fix
+
+A restore writes each queue's header marked as loading. The collector leaves such a queue alone, and clients get 503 for all but a delete and its properties. The mark comes off only after every loader has been fenced, and that brings the collector back.
+Blobs need nothing of the kind: what expires among their rows owns all that is removed with it, and nothing is counted.
+
+## Tests
+
+`TestALoadThatIsRepeatedKeepsEveryLiveMessage`, `TestExpiredMessagesAreCollectedAfterARestore`.
+
+## Cost
+
+A queue's rows have format 2, with one more byte in the header. Queues cannot be used until the restore is over. The end of a restore takes one write for each queue.
+
+## Tried and failed
+
+Nothing.
