@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"strake/internal/admin"
+	"strake/internal/coordinator"
 	"strake/internal/local"
 	"strake/internal/node"
 	"strake/internal/object/account"
@@ -64,7 +65,7 @@ func registryOf(ctx context.Context, client *admin.Client) (account.Registry, er
 
 func frontendsOf(client *admin.Client) (frontends []rpc.Caller) {
 	for _, n := range client.Cluster.With(admin.Frontend) {
-		frontends = append(frontends, client.Endpoint.Peer(n.Addr))
+		frontends = append(frontends, coordinator.Member{ID: n.ID, Addr: n.Addr}.Peer(client.Endpoint))
 	}
 	return frontends
 }

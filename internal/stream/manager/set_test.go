@@ -148,7 +148,7 @@ func TestSharedUsageAddsUp(t *testing.T) {
 
 func TestUnknownRecordsAreRefused(t *testing.T) {
 	for complaint, op := range map[string]coordinator.Op{
-		"format 3":       {Key: recordKey(setRecord, firstSet), Value: []byte{3, 0, 0, 0}},
+		"format 4":       {Key: recordKey(setRecord, firstSet), Value: []byte{4, 0, 0, 0}},
 		"no such record": {Key: recordKey("novelty", firstSet), Value: newRecord()},
 		"malformed":      {Key: recordKey(extentRecord, firstSet), Value: newRecord()},
 	} {
