@@ -16,11 +16,12 @@ A change records the accounts' version in the account's catalog of containers, a
 A front-end that is turned away looks the container up again, learns that version, reads the accounts if its copy is older, and makes the
 command anew. A container's delete is checked in the catalog itself, and a permanent delete at the blob's owner. No clock has a part in it.
 
-A request that finds nothing to change does the same, since an earlier one may have failed halfway.
+A request that finds nothing to change does the same, since an earlier one may have failed halfway. So does a restore from a backup.
 
 ## Tests
 
-`TestProtectionIsInForceEverywhereOnceItIsConfirmed` and `TestAnUploadThatIsUnderWayHeedsANewProtection`, in `test/blob`.
+`TestProtectionIsInForceEverywhereOnceItIsConfirmed` and `TestAnUploadThatIsUnderWayHeedsANewProtection`, in `test/blob`,
+and `TestAnImportedProtectionShutsOutOlderCopies`, in `internal/object/account`.
 
 ## Cost
 

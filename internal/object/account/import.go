@@ -79,7 +79,10 @@ func (g Registry) Import(ctx context.Context, a Account) error {
 		}
 		return r, err
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return g.Enforce(ctx, a.Name)
 }
 
 // importKey makes a fresh key if the backup's is the emulator's, has been replaced, or was not known.
