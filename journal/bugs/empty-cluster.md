@@ -39,4 +39,4 @@ If every coordinator has lost its folder as well as its disk, and no node that r
 With such nodes in three racks it serves, and takes writes that a rebuild discards. It takes no real disk over. `TestThreeRacksThatHaveForgottenEverythingServeNothing` shows this.
 Those machines then hold exactly what they did before the first start, so none can tell. A fix would have every new cluster wait for all its nodes, or for a command.
 
-Raft's own port does not check the founding. So if two foundings exist, a running coordinator of one that the others cannot reach as they start may later get their entries.
+By reading, Raft's own port does not check the founding. So if two foundings exist, a running coordinator of one that the others cannot reach as they start may later get their entries.

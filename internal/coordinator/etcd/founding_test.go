@@ -3,6 +3,7 @@ package etcd
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -107,12 +108,19 @@ func TestMembersThatHaveAllBeenReplacedFoundNothing(t *testing.T) {
 // The disk that appears is behind, and must not be marked with what the member has done since.
 func TestAMemberNoticesADiskThatIsMountedOverItsOwn(t *testing.T) {
 	g := startGroup(t, 3)
+	g.await("a marker", func() bool { return readMarker(disk(g.dirs[0]).current()) > 0 })
 	mount := g.unmount(0)
+	kept := t.TempDir() // The member will replace the disk's files.
+	must(t, os.Link(filepath.Join(disk(g.dirs[0]+".volume").current(), markerFile), filepath.Join(kept, markerFile)))
+	marked := readMarker(kept)
 	g.start(0)
 	g.await("it to vote", func() bool { return g.runs[0].Condition().Voting })
 	g.commit(put("k", "v"))
 	before := g.runs[0].member.Load()
 	mount()
 	g.await("it to stop", func() bool { return g.runs[0].member.Load() != before })
+	if now := readMarker(kept); now != marked {
+		t.Errorf("the disk has change %d, and has been marked as having %d", marked, now)
+	}
 	g.await("it to vote again", func() bool { return g.runs[0].Condition().Voting })
 }
