@@ -54,8 +54,8 @@ func (p *process) openDataDir(ctx context.Context) (err error) {
 func foundingOfDisks(config *Config) (founding uint64, err error) {
 	var witness string
 	for _, dir := range config.DiskDirs(config.DataDir) {
-		switch l, err := readLabel(dir, config, 0); {
-		case err != nil || l.Founding == 0:
+		switch l, _ := readLabel(dir, config, 0); {
+		case l.Founding == 0:
 		case founding == 0:
 			founding, witness = l.Founding, dir
 		case founding != l.Founding:

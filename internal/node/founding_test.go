@@ -125,6 +125,22 @@ func TestAListedDiskOfAnotherFoundingIsRefused(t *testing.T) {
 	m.wantFounding(m.config.Disks[1], 9)
 }
 
+func TestADiskWithADamagedLabelStillNamesItsFounding(t *testing.T) {
+	m, earlier := newMachine(t), newMachine(t)
+	m.join(9)
+	earlier.join(7)
+	for _, dir := range earlier.config.Disks {
+		m.ok(os.WriteFile(filepath.Join(dir, labelFile), []byte("damaged"), 0o600))
+	}
+	m.replace(m.config.Disks[0], earlier.config.Disks[0])
+	_, disks, err := m.start(t.Context())
+	m.ok(err)
+	m.wantRefusal(disks[0], "of the founding 7")
+
+	earlier.loseSystemDisk()
+	m.wantRefusal(earlier.join(0).keepFounding(9), "belongs to the founding 7")
+}
+
 func TestADataDirectoryOfAnotherFoundingKeepsItsLabel(t *testing.T) {
 	m, earlier := newMachine(t), newMachine(t)
 	running := m.join(9)

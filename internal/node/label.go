@@ -14,11 +14,17 @@ import (
 	"slices"
 	"sync"
 
+	"strake/internal/admin"
 	"strake/internal/coordinator"
 	"strake/internal/disk"
 )
 
-const labelFile = "label.json"
+const (
+	labelFile = "label.json"
+
+	// A disk with extents also has its founding in the name of an empty directory, which outlasts damage to the label.
+	markPrefix = "founding-"
+)
 
 // label says whose disk a data directory is, and keeps the little that a node
 // learns about its cluster and must know again at its next start.
@@ -33,8 +39,9 @@ type label struct {
 
 // labelKeeper holds a label and stores each change to it.
 type labelKeeper struct {
-	dir string
-	log *slog.Logger
+	dir   string
+	marks bool
+	log   *slog.Logger
 
 	mu     sync.Mutex
 	label  label
@@ -53,7 +60,29 @@ func lacksLabel(dir string) bool {
 }
 
 // readLabel refuses a disk that belongs elsewhere. Founding is the node's, or 0 for any.
+// With an error that isUnlabelled, it still gives the disk's founding, if that is marked.
 func readLabel(dir string, config *Config, founding uint64) (label, error) {
+	l, err := readLabelFile(dir, config)
+	if isUnlabelled(err) {
+		l.Founding = readMark(dir)
+	}
+	if l.Founding != founding && l.Founding != 0 && founding != 0 {
+		return label{}, fmt.Errorf("%s is a disk of the founding %d, and this node belongs to %d; it was left untouched: %s", dir, l.Founding, founding, coordinator.SeeFoundings)
+	}
+	return l, err
+}
+
+func readMark(dir string) (founding uint64) {
+	entries, _ := os.ReadDir(dir) // A disk that cannot be listed cannot be opened either.
+	for _, entry := range entries {
+		if _, err := fmt.Sscanf(entry.Name(), markPrefix+"%d", &founding); err == nil {
+			break
+		}
+	}
+	return founding
+}
+
+func readLabelFile(dir string, config *Config) (label, error) {
 	encoded, err := os.ReadFile(filepath.Join(dir, labelFile))
 	if err != nil {
 		return label{}, err
@@ -67,8 +96,6 @@ func readLabel(dir string, config *Config, founding uint64) (label, error) {
 		err = fmt.Errorf("%s is a disk of the cluster %s, not of %s", dir, l.Cluster, config.Cluster)
 	case l.Node != config.ID:
 		err = fmt.Errorf("%s is the disk of the node %s, not of %s", dir, l.Node, config.ID)
-	case l.Founding != founding && l.Founding != 0 && founding != 0:
-		err = fmt.Errorf("%s is a disk of the founding %d, and this node belongs to %d; it was left untouched: %s", dir, l.Founding, founding, coordinator.SeeFoundings)
 	default:
 		return l, nil
 	}
@@ -82,7 +109,7 @@ func openLabel(dir string, config *Config, founding uint64, log *slog.Logger) (*
 		log.Warn("the disk's label is damaged or empty; writing a new one", "dir", dir)
 	}
 	if isUnlabelled(err) {
-		l = label{Format: cmp.Or(config.Coordinators.Format, coordinator.OldestFormat), Cluster: config.Cluster, Node: config.ID}
+		l = label{Format: cmp.Or(config.Coordinators.Format, coordinator.OldestFormat), Cluster: config.Cluster, Node: config.ID, Founding: l.Founding}
 	} else if err != nil {
 		return nil, err
 	}
@@ -92,7 +119,7 @@ func openLabel(dir string, config *Config, founding uint64, log *slog.Logger) (*
 	if err := checkMembership(l.Roster, config.ID); err != nil {
 		return nil, err
 	}
-	k := &labelKeeper{dir: dir, log: log, label: l}
+	k := &labelKeeper{dir: dir, marks: config.Has(admin.Extent), log: log, label: l}
 	return k, k.create()
 }
 
@@ -138,9 +165,7 @@ func (k *labelKeeper) update(change func(*label)) {
 	before := k.label
 	change(&k.label)
 	switch found, err := readLabel(k.dir, &Config{Cluster: before.Cluster, ID: before.Node}, 0); {
-	case errors.Is(err, errDamagedLabel), errors.Is(err, fs.ErrNotExist) && !k.stored:
-		k.storeLocked()
-	case err != nil:
+	case err != nil && (!isUnlabelled(err) || errors.Is(err, fs.ErrNotExist) && k.stored):
 		k.log.Error("cannot store the disk's label", "error", err)
 	case !slices.Contains([]uint64{0, before.Founding, k.label.Founding}, found.Founding):
 		k.log.Error("a disk of another founding has taken the place of this node's, and is left untouched", "dir", k.dir)
@@ -153,10 +178,12 @@ func (k *labelKeeper) update(change func(*label)) {
 func (k *labelKeeper) storeLocked() {
 	k.label.Format = k.label.Roster.Format
 	k.label.Checksum = k.label.checksum()
-	if err := writeJSON(filepath.Join(k.dir, labelFile), k.label); err != nil {
+	err := writeJSON(filepath.Join(k.dir, labelFile), k.label)
+	if k.stored = k.stored || err == nil; err == nil && k.marks && k.label.Founding != 0 {
+		err = disk.MakeDirs(filepath.Join(k.dir, fmt.Sprint(markPrefix, k.label.Founding)))
+	}
+	if err != nil {
 		k.log.Error("cannot store the disk's label", "error", err)
-	} else {
-		k.stored = true
 	}
 }
 

@@ -11,12 +11,12 @@ Only the label of `data_dir` named the founding.
 
 ## Fix
 
-Every disk's label names it. A node takes it from `known.json`, from `data_dir`, or else from its other disks, before it speaks to anyone. A disk of another founding is failed and left
+Every disk's label names it, and so does the name of an empty directory, in case the label is damaged. A node takes it from `known.json`, from `data_dir`, or else from its other disks, before it speaks to anyone. A disk of another founding is failed and left
 untouched, and a node whose disks alone disagree does not start. The rebuild, the leader's log, the refusal of a format and the runbook no longer advise emptying anything.
 
 ## Tests
 
-`TestRebuildWithEverySystemDiskLost` in `test/coordinators`. `TestANodeTakesItsFoundingFromWhateverItStillHas` and `TestAListedDiskOfAnotherFoundingIsRefused` in `internal/node`.
+`TestRebuildWithEverySystemDiskLost` in `test/coordinators`. `TestANodeTakesItsFoundingFromWhateverItStillHas`, `TestADiskWithADamagedLabelStillNamesItsFounding` and `TestAListedDiskOfAnotherFoundingIsRefused` in `internal/node`.
 
 ## Cost
 
@@ -25,7 +25,3 @@ None.
 ## Tried and failed
 
 Nothing.
-
-## Left
-
-A damaged label is written afresh with the node's founding. So a disk of another founding is accepted if its label is damaged as well.
