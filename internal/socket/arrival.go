@@ -23,9 +23,6 @@ type Origin interface {
 
 	// ProbePeerClosed asks the kernel what PeerClosed may not show yet. It costs a system call.
 	ProbePeerClosed() bool
-
-	// Watch has a peer that is silent for about five seconds count as one that has closed, until stop is called.
-	Watch() (stop func())
 }
 
 // A reader that stays behind notes how far it is behind this often, up to maxBacklogs times.

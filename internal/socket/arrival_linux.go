@@ -48,36 +48,6 @@ func (c *conn) ProbePeerClosed() bool {
 	}
 }
 
-// An option is a setting of a socket's, with its value.
-type option struct{ level, name, value int }
-
-// closeWatch has the kernel probe each second, and reset the connection when four probes get no answer.
-var closeWatch = []option{
-	{unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, 1}, {unix.IPPROTO_TCP, unix.TCP_KEEPCNT, 4},
-	{unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, 1}, {unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1},
-}
-
-// Watch implements Origin.
-func (c *conn) Watch() (stop func()) {
-	before := c.swapOptions(closeWatch)
-	return func() { c.swapOptions(before) }
-}
-
-// swapOptions sets options, and returns them as they were.
-func (c *conn) swapOptions(options []option) (before []option) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	if c.closed.Load() {
-		return nil
-	}
-	for _, o := range options {
-		if old, err := unix.GetsockoptInt(c.fd, o.level, o.name); err == nil && unix.SetsockoptInt(c.fd, o.level, o.name, o.value) == nil {
-			before = append(before, option{o.level, o.name, old})
-		}
-	}
-	return before
-}
-
 // dateHandshake bounds when a connection on which nothing has been sent was made. It may have
 // waited to be accepted for any length of time, with its request inside.
 func (c *conn) dateHandshake() {

@@ -37,7 +37,6 @@ func (c *call) continuedClaim() string {
 // walk visits the blobs beneath a claimed directory, from a place in their listing on, for as long as it makes
 // progress and the client waits. It deletes the directory's own blob last, so that it is seen until it is empty.
 func (k *claim) walk(from []byte, leaseID string, visit func(blob.Ref) error) error {
-	defer k.r.WatchClient()()
 	listing := &blob.Listing{Prefix: k.on.Name + "/", From: from}
 	for began := time.Now(); time.Since(began) < workTime || !k.followsContinuations(); {
 		waves, progress, err := k.nextBatch(listing)
@@ -81,7 +80,14 @@ func (k *claim) visitAll(paths []blob.Ref, visit func(blob.Ref) error) error {
 	if err := inParallel(paths, visit); err != nil {
 		return err
 	}
-	k.r.CountAsArrival()
+	return k.goOn()
+}
+
+// goOn follows progress. A request that can end with a continuation keeps the life that any other has.
+func (k *claim) goOn() error {
+	if !k.followsContinuations() {
+		k.r.Prolong()
+	}
 	k.r.Renew()
 	return k.renew()
 }

@@ -111,7 +111,6 @@ func (p pipe) ConnectedAfter() time.Time   { return p.made }
 func (p pipe) Delivered() (_, _ int64)     { return 0, 0 }
 func (p pipe) PeerClosed() <-chan struct{} { return nil }
 func (p pipe) ProbePeerClosed() bool       { return false }
-func (p pipe) Watch() func()               { return func() {} }
 
 type noStreams struct{ blobapi.Streams }
 
@@ -139,7 +138,11 @@ func (w *world) send(line, body string, headers ...string) answer {
 	defer client.Close()
 	w.conns <- pipe{server, time.Now()}
 	go request.Write(client)
-	response := must.Get(http.ReadResponse(bufio.NewReader(client), request))
+	in := bufio.NewReader(client)
+	response := must.Get(http.ReadResponse(in, request))
+	for response.StatusCode == http.StatusContinue {
+		response = must.Get(http.ReadResponse(in, request))
+	}
 	return answer{response.StatusCode, string(must.Get(io.ReadAll(response.Body))), response.Header}
 }
 

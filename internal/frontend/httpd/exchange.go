@@ -27,6 +27,7 @@ type Exchange struct {
 	server      *Server
 	conn        *conn
 	head        []byte // The request's, and then the answer's.
+	old         bool   // It is of HTTP/1.0.
 	persistence persistence
 	upload      upload
 	download    download
@@ -75,7 +76,7 @@ func (x *Exchange) receive() (err error) {
 	if err != nil {
 		return err
 	}
-	x.Method, x.Target = line.method, line.target
+	x.Method, x.Target, x.old = line.method, line.target, line.old
 	if x.Headers, err = AppendHeaders(x.Headers, headers); err != nil {
 		return err
 	}
@@ -91,7 +92,7 @@ func (x *Exchange) receive() (err error) {
 	}
 	if f.expectsContinue {
 		_ = c.SetWriteDeadline(time.Now().Add(maxStall)) // Whatever makes this fail will fail the write.
-		_, err = io.WriteString(c, "HTTP/1.1 100 Continue\r\n\r\n")
+		_, err = io.WriteString(c, interimAnswer)
 	}
 	if err == nil && 0 < f.length && f.length <= SmallBodyBytes {
 		_, err = c.in.Peek(int(f.length))
@@ -125,15 +126,14 @@ func (x *Exchange) Context(now time.Time) context.Context {
 // that a client could see. Any goroutine may call it, until the answer has been sent.
 func (x *Exchange) FreshContext() context.Context { return x.server.deadlines.From(time.Now()) }
 
-// CountAsArrival treats progress, such as what has just been read from the source of a copy, as bytes of
-// the request, so that a long one may still write. It does not bring back a request whose life is over.
+// CountAsArrival treats what has just been read from the source of a copy as bytes of the request,
+// so that a long copy may still write. It does not bring back a request whose life is over.
 func (x *Exchange) CountAsArrival() { x.conn.caller.countAsArrival() }
 
-// WatchClient is for a request that goes on writing for long. Until stop is called, a client that
-// cannot be reached counts as having left, since its hang-up may have been lost.
-func (x *Exchange) WatchClient() (stop func()) {
-	if origin := x.conn.caller.origin; origin != nil {
-		return origin.Watch()
+// Prolong lets a request that is making progress go on writing, for as long as its client shows that it
+// has not closed. Only the handler's goroutine may call it, and only while no write is under way.
+func (x *Exchange) Prolong() {
+	if !x.old { // HTTP/1.0 has no interim answers.
+		x.conn.caller.prolong()
 	}
-	return func() {}
 }

@@ -4,12 +4,19 @@ import (
 	"sync"
 	"time"
 
+	"strake/internal/partition"
 	"strake/internal/wait"
 )
 
 const (
 	// statusLineStart is how every answer begins, so it can be sent before the rest is known.
 	statusLineStart = "HTTP/1.1 "
+
+	// interimAnswer is the one that clients most surely pass over.
+	interimAnswer = statusLineStart + "100 Continue\r\n\r\n"
+
+	// prolongAfter is how much of its life a request uses before its client is asked for another.
+	prolongAfter = 3 * time.Second
 
 	// presenceLife is for how long a client that was known to be there is taken to be there still.
 	// With partition.MaxLife it makes the ten seconds that clients are promised.
@@ -99,4 +106,29 @@ func (c *caller) ask(now time.Time) (proof int64, err error) {
 		p.sentEarly += n
 	}
 	return p.proof, err
+}
+
+// prolong begins the request's life afresh if its client acknowledges new bytes. Probes
+// would not do, since a closed socket answers those until its close has got through.
+func (c *caller) prolong() {
+	now, arrived := time.Now(), c.Arrived()
+	if now.Sub(arrived) >= prolongAfter && c.forgetPresence(now) && c.Confirm(arrived.Add(partition.MaxLife)) {
+		c.copied = now
+	}
+}
+
+// forgetPresence makes an interim answer of what was sent early, so that the client can be asked again.
+func (c *caller) forgetPresence(now time.Time) bool {
+	p := &c.presence
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.sentEarly > 0 {
+		_ = c.conn.SetWriteDeadline(now.Add(maxStall))
+		if _, err := c.conn.Write([]byte(interimAnswer[p.sentEarly:])); err != nil {
+			c.conn.Close() // No answer can follow a part of that one.
+			return false
+		}
+	}
+	p.at, p.answered, p.sentEarly = time.Time{}, time.Time{}, 0
+	return true
 }

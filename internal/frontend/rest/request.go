@@ -163,8 +163,8 @@ func (r *Request) Renew() context.Context {
 // CountAsArrival is httpd.Exchange.CountAsArrival.
 func (r *Request) CountAsArrival() { r.exchange.CountAsArrival() }
 
-// WatchClient is httpd.Exchange.WatchClient.
-func (r *Request) WatchClient() (stop func()) { return r.exchange.WatchClient() }
+// Prolong is httpd.Exchange.Prolong.
+func (r *Request) Prolong() { r.exchange.Prolong() }
 
 // FreshContext is httpd.Exchange.FreshContext.
 func (r *Request) FreshContext() context.Context { return r.exchange.FreshContext() }
