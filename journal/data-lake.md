@@ -26,7 +26,7 @@ only ever leave two copies: copy, then delete.
 - **The delete names [the claim](bugs/rename-race.md).** Otherwise it could remove a write made in between. That also makes renames in a circle safe. For both of A to B and
   B to A to delete, neither source may have been written since it was claimed, but each rename's copy writes the other's source.
 - **The delete is tried first, as a read.** A lease or a snapshot would refuse it, and by then the copy would exist. A 4xx must mean that nothing changed.
-- **Any failure after the first change is a 500,** for the same reason, even if its cause is a plain refusal such as a leased file halfway through a directory.
+- **Any failure after the first change is a 500,** for the same reason, even if its cause is a plain refusal such as a file that is leased while its directory is being walked.
   We thought of answering success with a continuation instead. Microsoft's Python SDK does not follow a rename's continuation, and would take it for done.
 - **A directory's destination is made first,** so of two renames that must not replace it, one stops before it has moved anything.
 

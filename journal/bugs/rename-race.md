@@ -32,7 +32,13 @@ whoever adds a name looks above and beneath it again afterwards, and withdraws w
 
 We thought of having the loser of two renames remove its copy. That can lose the file if both have one destination, and cannot bring back a file that the copy replaced.
 
-## Left
+## Attempts to break it
 
-A directory's rename does not mark the directories within it that have no blob, as those made by the Blob API have not. A file that is created under such a name at the destination, during the rename, is not noticed,
-and the name is then both. Nothing is lost. Marking them would refuse to move a source in which the Blob API has made a name both already. `TestNoFileTakesTheNameOfADirectoryThatARenameIsBringing` shows it.
+- A file could take the name of an unmarked directory that a rename was bringing. Marking those would have refused a source in which the Blob API has made a name both already. Now each copy is followed by a look
+  at the directories between it and the destination, and is withdrawn if one is a file. A survey of the source tells first whether its own names clash, in which case that look is left out.
+  `TestNoFileTakesTheNameOfADirectoryThatARenameIsBringing` and `TestARenameKeepsTheShapeOfASourceWhoseNamesClash`.
+- A directory's rename, and a rename or a delete of its subdirectory or its destination, both succeeded and divided the files between them. Now the destination is claimed too, and each walk looks for
+  claims above and beneath its own before it changes anything. Both may get 503. `TestWalksThatOverlapDoNotDivideADirectory`.
+
+These cost a directory's rename three more writes, and a read for each directory between each file and the destination. There is a new command, which reads a claim.
+Files that had only unflushed appends were renamed from range to range amid collections, splits and kills of front-ends, and kept every byte.

@@ -24,3 +24,7 @@ A copy within one blob may get 503 while others write that blob, even at other o
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+Append Block and Put Block From URL onto their own blob raced with another writer, 300 times each, through two front-ends. Every outcome had a serial order.

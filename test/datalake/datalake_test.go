@@ -44,7 +44,7 @@ func TestAPI(t *testing.T) {
 		"Directories":        testDirectoriesOutliveTheirFilesAndNeverReplaceOne,
 		"Listing":            testADirectoryIsListedOnceAtAnyPageSize,
 		"RefusedRenames":     testARefusedRenameChangesNothing,
-		"InterruptedRenames": testADirectorysRenameThatStopsSaysSoAndResumes,
+		"ObstructedRenames":  testADirectorysRenameIsRefusedForALeaseWithin,
 		"RacingRenames":      testRenamesInACircleNeverLoseTheFile,
 		"RenameUnderWriter":  testARenameNeverDeletesWhatItDidNotCopy,
 		"Signatures":         testASignatureReachesNoFurtherThanItsPath,

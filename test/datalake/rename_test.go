@@ -51,13 +51,13 @@ func testARefusedRenameChangesNothing(f *fixture) {
 	f.holds("new", "leased")
 }
 
-func testADirectorysRenameThatStopsSaysSoAndResumes(f *fixture) {
+func testADirectorysRenameIsRefusedForALeaseWithin(f *fixture) {
 	for _, path := range []string{"old/a", "old/leased", "old/sub/b"} {
 		f.write(path, path)
 	}
 	f.lease("acquire", "old/leased")
-	f.expect("InternalError", "PUT new", "", f.from("old")...)
-	f.lists("recursive=true", "new/ new/a new/sub/ new/sub/b old/ old/leased")
+	f.expect("LeaseIdMissing", "PUT new", "", f.from("old")...)
+	f.lists("recursive=true", "old/ old/a old/leased old/sub/ old/sub/b")
 
 	f.lease("release", "old/leased")
 	f.expect("", "PUT new", "", f.from("old")...)

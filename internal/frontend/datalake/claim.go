@@ -15,20 +15,24 @@ import (
 const renewalInterval = time.Second
 
 // claim keeps others from writing, renaming or deleting a path that a request is taking away.
-// A directory's does not cover what lies beneath it.
+// A directory's does not cover what lies beneath it, but against other walks.
 type claim struct {
 	*call
 	on      blob.Ref
 	id      string
+	began   time.Time
 	renewed time.Time
 	ended   bool // By a delete, or for this request alone by a continuation.
+
+	target  *claim // On the destination of a directory's rename. It is renewed with this one.
+	clashes bool   // The Blob API has made a name beneath this directory both a file and a prefix.
 }
 
 // withClaim calls work while it has a claim on path. The ID is empty unless an earlier request had it.
 func (c *call) withClaim(path blob.Ref, id string, work func(*claim) error) error {
 	id = cmp.Or(id, rand.Text())
-	k := &claim{call: c, on: path.Claiming(id), id: id}
-	err := k.renew()
+	k := &claim{call: c, on: path.Claiming(id), id: id, began: time.Now()}
+	err := k.take()
 	if rest.CodeOf(err) != "" {
 		return err
 	}
@@ -40,9 +44,13 @@ func (c *call) withClaim(path blob.Ref, id string, work func(*claim) error) erro
 }
 
 func (k *claim) renew() error {
-	if time.Since(k.renewed) < renewalInterval {
+	if k == nil || time.Since(k.renewed) < renewalInterval {
 		return nil
 	}
+	return k.take()
+}
+
+func (k *claim) take() error {
 	k.renewed = time.Now()
 	err := k.on.Claim(k.r.Context())
 	if err != nil && rest.CodeOf(err) == "" && !rpc.NotApplied(err) { // Even if it was taken, it changes nothing.

@@ -60,6 +60,9 @@ func (c *call) deleteDirectory(from []byte, k blob.Conditions) error {
 			if err := c.checkClaimedDirectory(k); err != nil {
 				return err
 			}
+			if err := claimed.survey(func(blob.Ref, sighting) error { return nil }); err != nil {
+				return err
+			}
 		}
 		return claimed.walk(from, k.LeaseID, func(path blob.Ref) error {
 			return unlessMissing(c.progress.note(path.Delete(c.r.Context(), &blob.Deletion{})))

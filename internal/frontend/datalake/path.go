@@ -2,6 +2,7 @@ package datalake
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"strake/internal/frontend/rest"
@@ -64,4 +65,13 @@ func lookBeneath(ctx context.Context, path blob.Ref) (f found, err error) {
 func parentOf(path blob.Ref) (blob.Ref, bool) {
 	path.Name = strings.TrimRight(path.Name[:max(0, strings.LastIndexByte(path.Name, '/'))], "/")
 	return path, path.Name != ""
+}
+
+// parentsOf returns the directories above path, from the top down.
+func parentsOf(path blob.Ref) (parents []blob.Ref) {
+	for parent, more := parentOf(path); more; parent, more = parentOf(parent) {
+		parents = append(parents, parent)
+	}
+	slices.Reverse(parents)
+	return parents
 }

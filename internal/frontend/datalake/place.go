@@ -37,11 +37,7 @@ func unmarkedParents(ctx context.Context, path blob.Ref) ([]blob.Ref, error) {
 	if strings.Count(path.Name, "/") >= maxDepth {
 		return nil, rest.Fail("OutOfRangeInput", "The path has too many segments.")
 	}
-	var parents []blob.Ref
-	for parent, more := parentOf(path); more; parent, more = parentOf(parent) {
-		parents = append(parents, parent)
-	}
-	slices.Reverse(parents)
+	parents := parentsOf(path)
 	var marked sync.Map
 	err := inParallel(parents, func(parent blob.Ref) error {
 		err := checkMark(ctx, parent)
@@ -70,6 +66,11 @@ func mark(ctx context.Context, path blob.Ref, attributes blob.Attributes, k blob
 type addition struct {
 	path     blob.Ref
 	modified blob.Ticks
+}
+
+// withdraw deletes the blob, unless somebody has written it since.
+func (a addition) withdraw(ctx context.Context) {
+	_ = a.path.Delete(ctx, &blob.Deletion{Conditions: blob.Conditions{IfMatch: string(a.modified.AppendETag(nil))}})
 }
 
 // markParents also has directories outlive what is in them.
@@ -103,7 +104,7 @@ func (c *call) confirm(is kind, receipt blob.Receipt, marks []addition) error {
 		return err
 	}
 	for _, a := range slices.Backward(append(marks, addition{c.path, receipt.Modified})) {
-		_ = a.path.Delete(ctx, &blob.Deletion{Conditions: blob.Conditions{IfMatch: string(a.modified.AppendETag(nil))}})
+		a.withdraw(ctx)
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package datalake
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"strake/internal/rpc"
-	"strake/test/known"
 )
 
 type request func(*world) answer
@@ -237,12 +235,18 @@ func TestNoFileTakesTheNameOfADirectoryThatARenameIsBringing(t *testing.T) {
 	marked := func(w *world) { w.expect(http.StatusCreated, "PUT old/x/y?resource=file", "") }
 	atEachStep(t, marked, rename, create, func(w *world, _, _ answer) error { return w.clash() })
 
-	var symptom error
-	atEachStep(t, func(w *world) { w.putBlob("old/x/y", "x") }, rename, create, func(w *world, _, _ answer) error {
-		symptom = cmp.Or(symptom, w.clash())
-		return nil
-	})
-	known.Bug(t, "rename-race", symptom)
+	for _, blobs := range [][]string{{"old/x/y"}, {"old/x/y/z", "new/other"}} {
+		implicit := func(w *world) {
+			for _, name := range blobs {
+				w.putBlob(name, "x")
+			}
+		}
+		atEachStep(t, implicit, rename, create, func(w *world, _, _ answer) error {
+			kept := w.send("GET "+blobs[0], "").body == "x" || w.send("GET new"+blobs[0][3:], "").body == "x"
+			return errors.Join(w.clash(), wrongIf(!kept, "the file is lost"))
+		})
+		atEachStep(t, implicit, create, rename, func(w *world, _, _ answer) error { return w.clash() })
+	}
 }
 
 func TestARefusedCreateMarksNoDirectory(t *testing.T) {

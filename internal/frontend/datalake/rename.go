@@ -44,7 +44,10 @@ func (c *call) rename() error {
 		return err
 	}
 	n.merging = n.Target.IfNoneMatch != "*"
-	return n.withClaim(n.source, n.continuedClaim(), func(source *claim) error { return n.moveContents(source, from) })
+	return n.withClaim(n.source, n.continuedClaim(), func(source *claim) error {
+		source.clashes = strings.HasSuffix(n.r.Query("continuation"), clashSuffix)
+		return n.withTarget(source, func() error { return n.moveContents(source, from) })
+	})
 }
 
 // findSource resolves and authorizes x-ms-rename-source. It has a signature of its own, or
@@ -111,7 +114,7 @@ func (n *renaming) begin(claimed *claim) error {
 		return err
 	}
 	if source.kind == directory {
-		return n.beginDirectory(claimed, source, existing)
+		return n.beginDirectory(claimed, source)
 	}
 	if n.source.Container.Name == n.path.Container.Name && n.source.Name == n.path.Name {
 		status, err := n.source.Deletable(ctx, n.Source)

@@ -26,8 +26,15 @@ func (n *renaming) checkDirectories() error {
 	return nil
 }
 
-// beginDirectory makes the destination first, so that of two renames that must not replace it only one goes on.
-func (n *renaming) beginDirectory(claimed *claim, source, existing found) (err error) {
+// withTarget claims the destination too, so that no other walk takes half of what arrives, or has its files replaced.
+func (n *renaming) withTarget(source *claim, work func() error) error {
+	return n.withClaim(n.path, source.id, func(target *claim) error {
+		source.target, n.path = target, target.on
+		return work()
+	})
+}
+
+func (n *renaming) beginDirectory(claimed *claim, source found) error {
 	if err := n.checkDirectories(); err != nil {
 		return err
 	}
@@ -40,74 +47,62 @@ func (n *renaming) beginDirectory(claimed *claim, source, existing found) (err e
 	if _, err := n.relabel(&source.Properties); err != nil {
 		return err
 	}
-	receipt := blob.Receipt{Modified: existing.Modified}
-	if existing.kind == absent {
-		if receipt, err = mark(n.r.Context(), n.path, source.Attributes, n.Target); isTaken(n.progress.note(err)) {
-			err = errExists(directory)
-		} else if err == nil {
-			err = n.confirm(directory, receipt, nil)
-		}
-	} else {
-		n.merging, err = true, cmp.Or(n.checkDirectory(n.path, existing, n.Target), n.checkUnchanged(existing.Properties))
-	}
-	if err := n.answer(http.StatusCreated, receipt, err); err != nil {
-		return err
-	}
-	return n.moveContents(claimed, nil)
-}
-
-// moveContents moves what lies beneath the source, and then deletes the source's own blob.
-func (n *renaming) moveContents(source *claim, from []byte) error {
-	return source.walk(from, n.Source.LeaseID, func(path blob.Ref) error {
-		to := blob.Ref{Container: n.path.Container, Name: n.path.Name + path.Name[len(n.source.Name):]}
-		if err := blobapi.CheckNames(to); err != nil {
+	return n.withTarget(claimed, func() error {
+		if err := n.prepareDestination(claimed, source.Attributes); err != nil {
 			return err
 		}
-		err := n.withClaim(path, "", func(child *claim) error {
-			return n.move(child, blob.Conditions{}, func(m *blob.Movable) error {
-				return again(func() error { return n.receiveBeneath(to, m) })
-			})
-		})
-		if err == errNoSource { // Somebody has deleted it since it was listed.
-			return nil
-		}
-		return err
+		return n.moveContents(claimed, nil)
 	})
 }
 
-// receiveBeneath puts one of a directory's blobs in its new place. A directory merges with a directory,
-// and a file may replace a file.
-func (n *renaming) receiveBeneath(to blob.Ref, m *blob.Movable) error {
-	is := kindOf(&m.Properties)
-	existing, err := n.lookUpBeneath(to)
-	switch {
-	case err != nil:
+// prepareDestination looks the destination up again, since its claim may have had to wait, and makes it if all is clear.
+func (n *renaming) prepareDestination(source *claim, attributes blob.Attributes) error {
+	if err := n.awaitWalksAbove(n.path); err != nil {
 		return err
-	case existing.kind != absent && existing.kind != is:
-		return errConflict
-	case existing.hasBlob() && is == directory:
-		return nil
-	case existing.implicit:
-		existing = found{}
 	}
-	k := blob.Conditions{CreateOnly: is == file && (n.Target.CreateOnly || n.Target.IfNoneMatch == "*")}
-	_, err = to.IfSame(&existing.Properties).Receive(n.r.Context(), m, k)
-	return n.progress.note(err)
+	existing, err := n.checkDestination(directory)
+	if n.merging = existing.kind != absent; err == nil && n.merging {
+		err = cmp.Or(n.checkDirectory(n.path, existing, n.Target), n.checkUnchanged(existing.Properties))
+	}
+	if err == nil {
+		err = source.survey(n.checkArrival)
+	}
+	if err != nil || n.merging {
+		return n.answer(http.StatusCreated, blob.Receipt{Modified: existing.Modified}, err)
+	}
+	receipt, err := mark(n.r.Context(), n.path, attributes, n.Target)
+	if isTaken(n.progress.note(err)) {
+		err = errExists(directory)
+	} else if err == nil { // A write past a blob that was soft-deleted ends the claim.
+		err = cmp.Or(source.target.take(), n.confirm(directory, receipt, nil))
+	}
+	return n.answer(http.StatusCreated, receipt, err)
 }
 
-// lookUpBeneath looks above and beneath a path only in a merge. A new directory takes the source's
-// shape, even if the Blob API has made a name in that both a file and a prefix.
-func (n *renaming) lookUpBeneath(path blob.Ref) (found, error) {
-	ctx := n.r.Context()
-	if !n.merging {
-		status, err := path.Stat(ctx, 0, blob.Conditions{})
-		if err != nil {
-			return found{}, unlessMissing(err)
-		}
-		return found{kind: kindOf(&status.Properties), Status: status}, nil
+// placeOf returns where a path beneath the source goes.
+func (n *renaming) placeOf(path blob.Ref) blob.Ref {
+	return blob.Ref{Container: n.path.Container, Name: n.path.Name + path.Name[len(n.source.Name):]}
+}
+
+// checkArrival returns the refusal that a path beneath the source would meet in its new place.
+func (n *renaming) checkArrival(path blob.Ref, seen sighting) error {
+	to := n.placeOf(path)
+	if err := blobapi.CheckNames(to); err != nil || !n.merging {
+		return err
 	}
-	if _, err := unmarkedParents(ctx, path); err != nil {
-		return found{}, err
+	switch existing, err := lookUp(n.r.Context(), to); {
+	case err != nil || existing.kind == absent:
+		return err
+	case existing.kind != seen.kind:
+		return errConflict
+	case seen.kind == directory:
+		return to.AwaitUnclaimed(n.r.Context())
+	case n.Target.CreateOnly:
+		return rest.Fail("UnauthorizedBlobOverwrite", "")
+	case existing.Lease.State(existing.Now).Locked():
+		return rest.Fail("LeaseIdMissing", "")
+	case existing.Type != seen.blobType:
+		return rest.Fail("InvalidBlobType", "")
 	}
-	return lookUp(ctx, path)
+	return nil
 }

@@ -1,6 +1,7 @@
 package datalake
 
 import (
+	"cmp"
 	"encoding/base64"
 	"maps"
 	"math"
@@ -24,21 +25,26 @@ func (c *call) followsContinuations() bool {
 	return strings.Contains(c.r.Header("User-Agent"), "Azure Blob FS/")
 }
 
-// A walk's continuation is a place in a listing, this, and the ID of its claim.
-const claimSeparator = "."
+// hasTime reports whether a walk may start on more, of work that should take that long if it can be continued.
+func (k *claim) hasTime(limit time.Duration) bool {
+	return time.Since(k.began) < limit || !k.followsContinuations()
+}
+
+// A walk's continuation is a place in a listing, the separator, the ID of its claim, and the suffix if names clash.
+const claimSeparator, clashSuffix = ".", "~"
 
 // continuedClaim is the ID in the request's continuation, if it has one.
 func (c *call) continuedClaim() string {
 	const maxIDBytes = 64
 	_, id, _ := strings.Cut(c.r.Query("continuation"), claimSeparator)
-	return id[:min(len(id), maxIDBytes)]
+	return strings.TrimSuffix(id[:min(len(id), maxIDBytes)], clashSuffix)
 }
 
 // walk visits the blobs beneath a claimed directory, from a place in their listing on, for as long as it makes
 // progress and the client waits. It deletes the directory's own blob last, so that it is seen until it is empty.
 func (k *claim) walk(from []byte, leaseID string, visit func(blob.Ref) error) error {
 	listing := &blob.Listing{Prefix: k.on.Name + "/", From: from}
-	for began := time.Now(); time.Since(began) < workTime || !k.followsContinuations(); {
+	for first := true; first || k.hasTime(workTime); first = false {
 		waves, progress, err := k.nextBatch(listing)
 		if err != nil {
 			return err
@@ -52,9 +58,20 @@ func (k *claim) walk(from []byte, leaseID string, visit func(blob.Ref) error) er
 			return k.unmark(leaseID)
 		}
 	}
-	k.ended = true
-	k.w.SetHeader(continuationHeader, base64.RawURLEncoding.EncodeToString(listing.From)+claimSeparator+k.id)
+	k.pause(listing.From)
 	return nil
+}
+
+// pause leaves the walk, and its claims, to the client's next request.
+func (k *claim) pause(from []byte) {
+	continuation := base64.RawURLEncoding.EncodeToString(from) + claimSeparator + k.id
+	if k.clashes {
+		continuation += clashSuffix
+	}
+	if k.ended = true; k.target != nil {
+		k.target.ended = true
+	}
+	k.w.SetHeader(continuationHeader, continuation)
 }
 
 // nextBatch groups directories by their depth, and puts files last. In that order nothing
@@ -89,7 +106,7 @@ func (k *claim) goOn() error {
 		k.r.Prolong()
 	}
 	k.r.Renew()
-	return k.renew()
+	return cmp.Or(k.renew(), k.target.renew())
 }
 
 func inParallel(paths []blob.Ref, visit func(blob.Ref) error) error {

@@ -17,7 +17,7 @@ const (
 	firstClaimPause, lastClaimPause = 2 * time.Millisecond, 512 * time.Millisecond
 )
 
-// A claim keeps a blob as it is while a request of several commands moves it. Only writers see it.
+// A claim keeps a blob as it is while a request of several commands moves it. Readers pass it by.
 // It lapses in case its front-end has died. No clock is trusted with more than that: whoever writes
 // past a claim removes it, and the claimant's own delete is then refused.
 type claim struct {
@@ -85,6 +85,21 @@ var releaseCommand = define(partition.Command{Op: 0x6b, Name: "blob.release", Ef
 		held, _, err := b.loadClaim()
 		if held.id == b.claimID {
 			b.delete(b.key(claimRow))
+		}
+		return none{}, err
+	})
+
+// AwaitUnclaimed is refused as a write would be while there is a claim on the name.
+func (r Ref) AwaitUnclaimed(ctx context.Context) error {
+	return r.call(ctx, unclaimedCommand, &none{}, nil, &none{})
+}
+
+var unclaimedCommand = define(partition.Command{Op: 0x6d, Name: "blob.unclaimed", Effect: partition.Reads},
+	func(b *rows, _ *none) (none, error) {
+		b.now = TicksOf(b.tx.Now())
+		_, live, err := b.loadClaim()
+		if live {
+			return none{}, errClaimed
 		}
 		return none{}, err
 	})

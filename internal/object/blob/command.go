@@ -20,7 +20,7 @@ func Commands() []*partition.Command {
 		appendCommand, sealCommand,
 		appendToFileCommand, flushCommand, describeCommand, deletableCommand,
 		putPagesCommand, pageRangesCommand,
-		snapshotCommand, copyCommand, claimCommand, releaseCommand, movableCommand,
+		snapshotCommand, copyCommand, claimCommand, releaseCommand, unclaimedCommand, movableCommand,
 		deleteContainerCommand, setContainerMetadataCommand, setContainerAccessCommand, leaseContainerCommand,
 	}
 }

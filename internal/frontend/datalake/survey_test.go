@@ -1,0 +1,158 @@
+package datalake
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"strake/internal/object/blob"
+	"strake/test/must"
+)
+
+func leasing(action string) []string {
+	const id = "11111111-2222-3333-4444-555555555555"
+	return []string{"x-ms-lease-action", action, "x-ms-lease-duration", "-1", "x-ms-proposed-lease-id", id, "x-ms-lease-id", id}
+}
+
+func TestAWalkThatWouldMeetAnObstacleChangesNothing(t *testing.T) {
+	lease := leasing("acquire")
+	rename, remove := sending("PUT new", "", from("old")...), sending("DELETE old?recursive=true", "")
+	for name, tc := range map[string]struct {
+		obstacles, walks []request
+		code             string
+	}{
+		"a lease":    {[]request{sending("POST old/z/z", "", lease...)}, []request{rename, remove}, "LeaseIdMissing"},
+		"a snapshot": {[]request{sending("PUT old/z/z?comp=snapshot", "")}, []request{rename, remove}, "SnapshotsPresent"},
+		"a lease at the destination": {
+			[]request{sending("PUT new/z/z?resource=file", ""), sending("POST new/z/z", "", lease...)}, []request{rename}, "LeaseIdMissing",
+		},
+		"another type at the destination": {[]request{sending("PUT new/z/z", "", "x-ms-blob-type", "AppendBlob")}, []request{rename}, "InvalidBlobType"},
+		"a file at the destination":       {[]request{sending("PUT new/z?resource=file", "")}, []request{rename}, "PathConflict"},
+		"a directory at the destination":  {[]request{sending("PUT new/z/z/z?resource=file", "")}, []request{rename}, "PathConflict"},
+	} {
+		inWorld(t, func(w *world) {
+			for i := range walkBatch + 1 {
+				w.putBlob("old/"+strconv.Itoa(i), "x")
+			}
+			w.putBlob("old/z/z", "x")
+			for _, obstacle := range tc.obstacles {
+				if a := obstacle(w); !a.succeeded() {
+					w.Fatalf("making %s gave %d %s", name, a.status, a.body)
+				}
+			}
+			before := w.names("")
+			for _, walk := range tc.walks {
+				if code := walk(w).Get("x-ms-error-code"); code != tc.code || !slices.Equal(before, w.names("")) {
+					w.Errorf("with %s the answer was %q, and %d of %d names are left", name, code, len(w.names("old")), len(before))
+				}
+			}
+		})
+	}
+}
+
+func TestARenameThatStopsHalfwaySaysSoAndResumes(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for _, path := range []string{"old/a", "old/leased", "old/sub/b"} {
+			w.expect(http.StatusCreated, "PUT "+path+"?resource=file", "")
+			w.expect(http.StatusAccepted, "PATCH "+path+"?action=append&position=0&flush=true", path)
+		}
+		w.intercept(func(command string) error {
+			if command == "blob.put" { // The destination's mark follows the survey.
+				w.send("POST old/leased", "", leasing("acquire")...)
+			}
+			return nil
+		})
+		wantNames := func(want string) {
+			if got := strings.Join(w.names(""), " "); got != want {
+				w.Errorf("the names are %s, want %s", got, want)
+			}
+		}
+		w.expect(http.StatusInternalServerError, "PUT new", "", from("old")...)
+		wantNames("new/ new/a new/sub/ new/sub/b old/ old/leased")
+
+		w.expect(http.StatusOK, "POST old/leased", "", leasing("release")...)
+		w.expect(http.StatusCreated, "PUT new", "", from("old")...)
+		wantNames("new/ new/a new/leased new/sub/ new/sub/b")
+		if got := w.send("GET new/sub/b", "").body; got != "old/sub/b" {
+			w.Errorf("the file holds %q", got)
+		}
+	})
+}
+
+// homes returns the directories that have files.
+func (w *world) homes() (homes []string) {
+	for _, name := range w.names("") {
+		if !strings.HasSuffix(name, "/") {
+			homes = append(homes, name[:strings.LastIndexByte(name, '/')])
+		}
+	}
+	return slices.Compact(homes)
+}
+
+func TestWalksThatOverlapDoNotDivideADirectory(t *testing.T) {
+	renaming := func(source, to string) request { return sending("PUT "+to, "", from(source)...) }
+	for name, other := range map[string]request{
+		"a rename of its subdirectory":    renaming("old/s", "other"),
+		"a delete of its subdirectory":    sending("DELETE old/s?recursive=true", ""),
+		"a rename of its destination":     renaming("new", "other"),
+		"a delete of its destination":     sending("DELETE new?recursive=true", ""),
+		"a rename within its destination": renaming("new/s", "other"),
+	} {
+		for _, marked := range []bool{false, true} {
+			prepare := func(w *world) {
+				if marked {
+					w.expect(http.StatusCreated, "PUT old/s?resource=directory", "")
+				}
+				w.putBlob("old/s/1", "x")
+				w.putBlob("old/s/2", "x")
+			}
+			check := func(w *world, first, second answer) error {
+				homes := w.homes()
+				whole := len(homes) == 0 || len(homes) == 1 && len(w.names(homes[0]+"/")) == 2
+				return errors.Join(wrongIf(!whole, name+" has divided it"), wrongIf(first.status == 500 || second.status == 500, name+" has interrupted it"))
+			}
+			atEachStep(t, prepare, renaming("old", "new"), other, check)
+			atEachStep(t, prepare, other, renaming("old", "new"), check)
+		}
+	}
+}
+
+func TestARenameKeepsTheShapeOfASourceWhoseNamesClash(t *testing.T) {
+	for _, agent := range []string{"other", "Azure Blob FS/3.4.2"} {
+		inWorld(t, func(w *world) {
+			w.putBlob("old/a", "x")
+			w.putBlob("old/a-", "x")
+			for i := range 3 * walkBatch {
+				w.putBlob("old/a/"+strconv.Itoa(i), "x")
+			}
+			w.intercept(func(command string) error {
+				if command == "blob.copy" {
+					time.Sleep(300 * time.Millisecond)
+				}
+				return nil
+			})
+			for continuation, first := "", true; first || continuation != ""; first = false {
+				continuation = w.expect(http.StatusCreated, "PUT new?continuation="+continuation, "", from("old", "User-Agent", agent)...).Get(continuationHeader)
+			}
+			if moved := len(w.names("new/")); moved != 3*walkBatch+2 {
+				w.Errorf("%d files were moved", moved)
+			}
+		})
+	}
+}
+
+func TestADirectoryMayBeRenamedToANameThatWasSoftDeleted(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.putBlob("old/f", "x")
+		w.putBlob("new", "x")
+		keeping := w.lake
+		keeping.Protection = blob.Protection{KeepBlobs: time.Hour}
+		must.Succeed(w.T, blob.Ref{Container: keeping, Name: "new"}.Delete(w.Context(), &blob.Deletion{}))
+		w.expect(http.StatusCreated, "PUT new", "", from("old")...)
+		w.expect(http.StatusCreated, "PUT new?resource=directory", "")
+	})
+}
