@@ -9,6 +9,7 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
+	"strake/internal/stream"
 	"strake/internal/stream/mirror"
 	"strake/internal/wait"
 	"strake/internal/wire"
@@ -18,6 +19,7 @@ const (
 	rebuildPieceBytes = 4 << 20
 	rebuildTimeout    = 5 * time.Minute
 	resumeTimeout     = 10 * time.Second
+	outdatedPatience  = 2 * time.Second
 )
 
 // ReadMirror asks every extent node for what it holds of the managers' state.
@@ -57,7 +59,11 @@ func (c *Client) Rebuild(ctx context.Context, rebuild coordinator.Rebuild) error
 }
 
 func (c *Client) replaceState(ctx context.Context, seats []coordinator.Seat, rebuild coordinator.Rebuild) error {
-	err := tellEach(ctx, c, seats, coordinator.Halt, rebuild.Founding)
+	founding := rebuild.Founding
+	if c.leaderIsOutdated(ctx) {
+		founding = 0 // They have the cluster's state and a leader, and must halt all the same.
+	}
+	err := tellEach(ctx, c, seats, coordinator.Halt, founding)
 	if err == nil {
 		err = c.checkStillLatest(ctx, rebuild)
 	}
@@ -70,6 +76,11 @@ func (c *Client) replaceState(ctx context.Context, seats []coordinator.Seat, reb
 		err = tellEach(ctx, c, seats, coordinator.ForceRecovery, rebuild.Recovery)
 	}
 	return err
+}
+
+func (c *Client) leaderIsOutdated(ctx context.Context) bool {
+	status, err := stream.Status.CallWithin(ctx, outdatedPatience, c.Leader, rpc.None{})
+	return err == nil && status.Mirror.Outdated
 }
 
 // checkStillLatest is for once the coordinators are halted. They may have been working when the mirror was read.

@@ -54,12 +54,14 @@ var checks = []struct {
 	level    Level
 	describe func(*Status) string
 }{
+	{"coordinators-outdated", Critical, coordinatorsOutdated},
 	{"recovery-waiting", Critical, recoveryWaiting},
 	{"extents-lost", Critical, extentsLost},
 	{"too-few-racks", Critical, tooFewRacks},
 	{"cluster-full", Critical, clusterFull},
 	{"seal-waiting", Critical, sealsWaiting},
 	{"time-unknown", Critical, timeUnknown},
+	{"mirror-behind", Critical, mirrorBehind},
 	{"ranges-unserved", Critical, rangesUnserved},
 	{"writes-forgotten", Degraded, writesForgotten},
 	{"replicas-unexplained", Degraded, replicasUnexplained},
@@ -272,6 +274,24 @@ func nodesAwaited(s *Status) string {
 	}
 	format := "Repair waits up to " + roughly(int64(longest.Seconds())+1) + " more for %s to return."
 	return sentence(awaited, format, format)
+}
+
+func coordinatorsOutdated(s *Status) string {
+	if !s.Streams.Mirror.Outdated {
+		return ""
+	}
+	return "The coordinators have gone back to an old copy of the metadata, and serve nothing: run strake coordinator rebuild."
+}
+
+func mirrorBehind(s *Status) string {
+	if awaited := s.Streams.Mirror.Awaited; len(awaited) > 0 {
+		const format = "The coordinators have all restarted, and wait for %s to show that their metadata is the latest."
+		return sentence(awaited, format, format)
+	}
+	if s.Streams.Mirror.BehindFor == 0 {
+		return ""
+	}
+	return "The storage nodes have yet to take the latest changes to the metadata, so writes that need a new extent wait."
 }
 
 func mirrorShort(s *Status) string {

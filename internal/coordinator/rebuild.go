@@ -9,6 +9,9 @@ import (
 // History lets a term's leader read back what has been committed, to keep a copy elsewhere.
 // Changes are numbered from the cluster's founding, and are encoded by an OpEncoder.
 type History interface {
+	// Origin says what the term began with.
+	Origin() Origin
+
 	// Committed is the number of the last change that is known to be durable. It covers every Sync that has returned.
 	Committed() uint64
 
@@ -18,6 +21,15 @@ type History interface {
 	// Snapshot emits, in chunks, all records as they stood after the change that it returns.
 	// That change is no earlier than Committed was when it began.
 	Snapshot(ctx context.Context, emit func(chunk []byte) error) (sequence uint64, err error)
+}
+
+// Origin is what a term began with.
+type Origin struct {
+	Sequence uint64 // Of the last change before it.
+
+	// FullStops changes whenever the coordinators have had no leader to copy from, and so have had to
+	// believe their disks. Only then can their state have gone back.
+	FullStops uint64
 }
 
 // State is all that the managers have stored: a snapshot, and every change since.
@@ -41,6 +53,7 @@ type Rebuild struct {
 var (
 	// Halt stops a coordinator from voting until ForceRecovery or Resume, or for some minutes. It takes the storage
 	// nodes' founding, and is refused by a coordinator that still has that cluster's state and a leader.
+	// With 0, for a leader that has found its own state to be old, it is never refused.
 	Halt = rpc.Procedure[uint64, rpc.None]{ID: 0x0107, Name: "coordinator.halt"}
 
 	// Resume ends a Halt, for a rebuild that has failed.

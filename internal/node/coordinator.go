@@ -29,7 +29,7 @@ func (p *process) addCoordinator() error {
 	recorder := dashboard.NewService(p.adminClient())
 	config := etcd.Config{
 		ID: p.self.ID, Dir: filepath.Join(p.config.DataDir, "coordinator"), Roster: p.roster, Memory: coordinatorMemory{p},
-		Nodes: streams.NodesToProbe, Backlog: host.SchedulingDelay(),
+		Hindrance: streams.Hindrance, Nodes: streams.NodesToProbe, Backlog: host.SchedulingDelay(),
 		WrapRaft: p.outside.raft, StallDisk: p.outside.stallDisk,
 		Endpoint: p.endpoint, RaftBind: p.config.Network.bind(p.config.Network.RaftPort), Log: p.log.With("role", admin.Coordinator),
 	}
@@ -54,7 +54,7 @@ func (p *process) addCoordinator() error {
 				streamManager.Pulse()
 				rangeManager.Pulse()
 			}
-			register.Lead(streamManager.Term()) // A version that a rebuild forgot would let a replaced key work on.
+			register.Lead(term, streamManager.Term().Sync) // A version that a rebuild forgot would let a replaced key work on.
 			recorder.Start(term, rangeManager.Status)
 			go p.remindOfRoster(term.Context())
 			p.watchAccounts(term.Context())

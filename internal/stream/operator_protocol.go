@@ -93,6 +93,10 @@ type ClusterStatus struct {
 type MirrorStatus struct {
 	Nodes    []string      // Those that are known to hold all of it. A new term knows of none until its first snapshot.
 	ShortFor time.Duration // For how long those have been fewer than Replicas, with no new snapshot.
+
+	BehindFor time.Duration // For how long it has held back allocations, links, seals or deletions.
+	Awaited   []string      // After a full stop of the coordinators: the nodes whose part of it has yet to be read.
+	Outdated  bool          // It is later than the coordinators' own state, so they do nothing.
 }
 
 // NodeStatus describes one extent node.

@@ -264,3 +264,54 @@ func awaitVoting(t *testing.T, c *cluster.Cluster) {
 		return nil
 	})
 }
+
+func TestCoordinatorsFromOldCopiesServeNothingUntilTheyAreRebuilt(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{})
+	ledger, coordinators := cluster.NewLedger(c), c.IDs(admin.Coordinator)
+	ledger.Record()
+	var restores []func()
+	for _, id := range coordinators {
+		c.Pause(id)
+		restores = append(restores, c.SaveDisk(id))
+		c.Resume(id)
+	}
+	c.AwaitHealthy()
+	ledger.Record()
+	c.Kill(c.IDs("")...)
+	for _, restore := range restores {
+		restore()
+	}
+	c.StartNodes(c.IDs("")...)
+	c.Reload()
+	c.AwaitStatus("the verdict to say so", causedBy("coordinators-outdated"))
+	c.JSON(nil, "coordinator", "rebuild")
+	ledger.Check(t)
+}
+
+// Heartbeats and small calls get through, so only the mirror shows that anything is wrong.
+func TestALeaderThatCannotMirrorGivesWayAndNothingIsLost(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Racks: 5, Flags: []string{"--allow-faults"}})
+	ledger := cluster.NewLedger(c)
+	ledger.Record()
+	leader, narrow := c.AwaitHealthy().Leaders.StreamManager, fault.State{Links: map[string]fault.Link{}}
+	for _, n := range c.With(admin.Extent) {
+		narrow.Links[n.Addr] = fault.Link{Out: fault.LargePackets}
+	}
+	faultFile := must.Get(node.LoadConfig(filepath.Join(c.Dir, leader, local.ConfigFile))).FaultFile
+	must.Succeed(t, fault.Set(faultFile, narrow))
+	var boundaries [][]byte
+	for i := range 12 { // So many parts make a change that needs a large packet.
+		boundaries = append(boundaries, fmt.Appendf(nil, "zzz/%0200d", i))
+	}
+	c.Await("the splits", func() error { return c.Admin.ScatterAt(t.Context(), boundaries) })
+	ledger.Record()
+	c.AwaitStatus("another leader", func(s *admin.Status) bool { return s.Leaders.StreamManager != leader && s.Serving() })
+	ledger.Record()
+
+	must.Succeed(t, fault.Set(faultFile, fault.State{}))
+	loseCoordinators(c)
+	c.JSON(nil, "coordinator", "rebuild")
+	ledger.Check(t)
+}

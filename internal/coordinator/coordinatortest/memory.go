@@ -19,6 +19,9 @@ type Memory struct {
 	stored
 	current *memoryTerm
 	floor   coordinator.Epoch // Of the next term.
+
+	epoch     coordinator.Epoch // The last that is stored.
+	fullStops uint64
 }
 
 // stored keeps the changes of the last two terms apart from the rest, so that Load
@@ -40,6 +43,20 @@ func (m *Memory) Survivor() (recoverFrom func()) {
 		defer m.mu.Unlock()
 		m.current.end()
 		m.stored, m.floor = known, m.floor+coordinator.RecoveryStride
+	}
+}
+
+// Copy notes what is stored now. The returned function stops all coordinators, and puts that back on their disks.
+func (m *Memory) Copy() (putBack func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	known, epoch, floor := stored{m.snapshot, m.previous, slices.Clone(m.changes), m.sequence}, m.epoch, m.floor
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.current.end()
+		m.stored, m.epoch, m.floor = known, epoch, floor
+		m.fullStops++
 	}
 }
 
@@ -70,13 +87,13 @@ func (m *Memory) Rebuild(rebuild coordinator.Rebuild) (err error) {
 func (m *Memory) Begin(ctx context.Context) coordinator.Term {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	next := &memoryTerm{memory: m, epoch: 1, committed: m.sequence}
+	next := &memoryTerm{memory: m, epoch: 1, committed: m.sequence, origin: coordinator.Origin{Sequence: m.sequence, FullStops: m.fullStops}}
 	next.ctx, next.end = context.WithCancel(ctx)
 	if m.current != nil {
 		m.current.end()
-		next.epoch = max(m.current.epoch+1, m.floor)
+		next.epoch = max(m.epoch+1, m.floor)
 	}
-	m.current = next
+	m.current, m.epoch = next, next.epoch
 	m.stored = stored{snapshot: fold(m.snapshot, m.previous), previous: m.changes, sequence: m.sequence}
 	return next
 }
@@ -107,7 +124,10 @@ type memoryTerm struct {
 	end       context.CancelFunc
 	submitted []coordinator.Op
 	committed uint64
+	origin    coordinator.Origin
 }
+
+func (t *memoryTerm) Origin() coordinator.Origin { return t.origin }
 
 func (t *memoryTerm) Epoch() coordinator.Epoch { return t.epoch }
 func (t *memoryTerm) Context() context.Context { return t.ctx }

@@ -65,6 +65,9 @@ type Config struct {
 	Nodes   func() []string
 	Backlog func() time.Duration
 
+	// Hindrance, if not nil, says what keeps this coordinator's managers from working, if another's might.
+	Hindrance func() string
+
 	// Standby makes managers that have no state yet.
 	Standby func() coordinator.Standby
 }
@@ -89,6 +92,7 @@ type Coordinator struct {
 	waiting      atomic.Pointer[string]
 	permit       atomic.Pointer[permit]
 	startFailure atomic.Pointer[startFailure]
+	hindrance    atomic.Pointer[startFailure]
 	haltedUntil  atomic.Pointer[time.Time]
 
 	replacing sync.Mutex // Held while the next disk is built, and before diskMu.

@@ -73,6 +73,7 @@ func (c *Coordinator) review(ctx context.Context, m *member, current *term) *ter
 	if !m.leads() {
 		return current
 	}
+	c.noteHindrance()
 	switch ready := current != nil || m.follower.Load().warm.Load(); {
 	case c.trouble(m) != "" && c.giveWay(ctx, m):
 	case !ready && c.handOver(ctx, m, c.fitSuccessor(ctx)):
@@ -136,6 +137,16 @@ func (c *Coordinator) startManagers(t *term) {
 	}
 }
 
+// noteHindrance remembers it beyond the term, so that the lead does not go round and round if all have the same.
+func (c *Coordinator) noteHindrance() {
+	if c.config.Hindrance == nil {
+		return
+	}
+	if text := c.config.Hindrance(); text != "" {
+		c.hindrance.Store(&startFailure{errors.New(text), time.Now()})
+	}
+}
+
 // trouble says why m should not lead, if there is a reason.
 func (c *Coordinator) trouble(m *member) string {
 	return cmp.Or(c.localTrouble(m), c.links.Advice().Trouble)
@@ -147,6 +158,9 @@ func (c *Coordinator) localTrouble(m *member) string {
 	}
 	if failure := c.startFailure.Load(); failure != nil && time.Since(failure.at) < unfitFor {
 		return fmt.Sprintf("its managers cannot run: %v", failure.cause)
+	}
+	if failure := c.hindrance.Load(); failure != nil && time.Since(failure.at) < unfitFor {
+		return failure.cause.Error()
 	}
 	if f := m.follower.Load(); f != nil {
 		return f.trouble()

@@ -39,6 +39,7 @@ type term struct {
 	member      *member
 	epoch       coordinator.Epoch
 	founding    uint64
+	origin      coordinator.Origin
 	ctx         context.Context
 	cancel      context.CancelCauseFunc
 	wake        wait.Signal
@@ -69,6 +70,7 @@ func claim(ctx context.Context, m *member) *term {
 	if err == nil {
 		t.epoch = max(last.Epoch+1, coordinator.Epoch(m.recoveries()*coordinator.RecoveryStride))
 		t.founding, t.guard = last.Founding, last
+		t.origin = coordinator.Origin{Sequence: last.Sequence, FullStops: max(m.startTerm, m.server.Term()) / restartTerms}
 		if last.Sequence == 0 {
 			t.founding = rand.Uint64() | 1 // Never zero, which would match any.
 		}
@@ -92,6 +94,8 @@ func (t *term) end(cause error) {
 
 func (t *term) Epoch() coordinator.Epoch { return t.epoch }
 func (t *term) Context() context.Context { return t.ctx }
+
+func (t *term) Origin() coordinator.Origin { return t.origin }
 
 func (t *term) Committed() uint64 { return t.committed().Sequence }
 

@@ -56,7 +56,8 @@ func inWorld(t *testing.T, test func(*testing.T, *world)) {
 
 func newAnnouncer(t *testing.T) account.Announcer {
 	endpoint := rpc.NewEndpoint("leader", nil, nil)
-	account.NewRegisterService(endpoint).Standby().Lead(new(coordinatortest.Memory).Begin(t.Context()))
+	term := new(coordinatortest.Memory).Begin(t.Context())
+	account.NewRegisterService(endpoint).Standby().Lead(term, term.Sync)
 	return account.AnnounceTo(endpoint.Peer("leader"))
 }
 

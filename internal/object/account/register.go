@@ -15,6 +15,9 @@ import (
 // learn that its copy is current, and neither the rows' range nor the coordinators alone can stop it.
 const versionKey = "accounts/version"
 
+// securedKey holds the highest version that is known to outlast a rebuild of the coordinators.
+const securedKey = "accounts/secured"
+
 var announce = rpc.Procedure[uint64, uint64]{ID: 0x0620, Name: "accounts.announce"}
 
 // Announcer says that the rows have reached a version, or are about to, and returns the highest
@@ -40,9 +43,10 @@ func NewRegisterService(endpoint *rpc.Endpoint) *RegisterService {
 type Register struct {
 	service *RegisterService
 	term    coordinator.Term
+	secure  func(context.Context) error
 
-	mu      sync.Mutex
-	highest uint64
+	mu               sync.Mutex
+	highest, secured uint64
 }
 
 // Standby returns a register with no state.
@@ -50,30 +54,46 @@ func (s *RegisterService) Standby() *Register { return &Register{service: s} }
 
 // Apply implements coordinator.Follower.
 func (r *Register) Apply(op coordinator.Op) error {
-	if op.Key != versionKey {
-		return nil
-	}
 	stored := wire.NewReader(op.Value)
-	if r.highest = stored.Uint(); stored.Err() != nil {
-		return fmt.Errorf("%s: %w", versionKey, stored.Err())
+	switch op.Key {
+	case versionKey:
+		r.highest = stored.Uint()
+	case securedKey:
+		r.secured = stored.Uint()
+	}
+	if stored.Err() != nil {
+		return fmt.Errorf("%s: %w", op.Key, stored.Err())
 	}
 	return nil
 }
 
-// Lead has the register answer until term ends.
-func (r *Register) Lead(term coordinator.Term) {
-	r.term = term
+// Lead has the register answer until term ends. Secure is a Sync whose changes outlast a rebuild.
+func (r *Register) Lead(term coordinator.Term, secure func(context.Context) error) {
+	r.term, r.secure = term, secure
 	r.service.office.Occupy(term, r)
 }
 
 // announce syncs even if nothing has changed, because a deposed leader's answer may be too low.
+// Only a new version must be secured, so keys go on working while that cannot be done.
 func (r *Register) announce(ctx context.Context, version uint64) (uint64, error) {
 	r.mu.Lock()
 	if version > r.highest {
 		r.highest = version
 		r.term.Submit(coordinator.Op{Key: versionKey, Value: wire.AppendUint(nil, version)})
 	}
-	highest := r.highest
+	highest, secured := r.highest, r.secured
 	r.mu.Unlock()
-	return highest, r.term.Sync(ctx)
+	if version <= secured {
+		return highest, r.term.Sync(ctx)
+	}
+	if err := r.secure(ctx); err != nil {
+		return 0, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if highest > r.secured {
+		r.secured = highest
+		r.term.Submit(coordinator.Op{Key: securedKey, Value: wire.AppendUint(nil, highest)})
+	}
+	return highest, nil
 }

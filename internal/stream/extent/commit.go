@@ -38,7 +38,7 @@ func (r *round) answer(err error) {
 
 func (s *store) queueForJournalLocked(a pendingAppend, blocks []byte) error {
 	switch {
-	case s.logRefusal != nil:
+	case s.logRefusal != nil && a.replica.id < stream.FirstMirrorID: // The deletions that make room wait for the mirror.
 		return s.logRefusal
 	case s.next.batch.Len()+len(blocks) > maxRoundBytes:
 		return errBusy

@@ -2,6 +2,7 @@ package extent
 
 import (
 	"testing"
+	"time"
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -35,5 +36,19 @@ func TestBlobsLeaveRoomForTablesAndTablesForLogs(t *testing.T) {
 		r.wantCode("a new table", try(r, stream.Create, stream.CreateRequest{Kind: stream.Rows, Extents: []stream.ExtentID{3}}), rpc.Full)
 		r.create(stream.Log, 4)
 		r.grow(4, nil, 10000)
+	})
+}
+
+func TestAJournalThatRefusesLogsStillTakesTheMirror(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		r.create(stream.Log, 1, stream.FirstMirrorID)
+		r.disk.SetCapacity(r.disk.UsedBytes())
+		for at := 0; ; time.Sleep(upkeepInterval / 10) {
+			blocks := r.payload(1, at, 100)
+			if at += len(blocks); <-r.send(1, at-len(blocks), blocks) != nil {
+				break
+			}
+		}
+		r.grow(stream.FirstMirrorID, nil, 100)
 	})
 }

@@ -18,7 +18,7 @@ func (m *Manager) acquire(ctx context.Context, owner stream.Owner) (stream.SetSt
 	if err != nil {
 		return stream.SetState{}, err
 	}
-	return m.stateFor(ctx, m.decide, owner, f, m.sealFenced(ctx, f))
+	return m.sealedStateFor(ctx, owner, f)
 }
 
 // beginAcquire lets the new owner replay what was acknowledged while the leases run out.
@@ -29,11 +29,11 @@ func (m *Manager) beginAcquire(ctx context.Context, owner stream.Owner) (stream.
 	}
 	switch {
 	case len(f.extents) == 0: // As after a move or a split.
-		return m.stateFor(ctx, m.consult, owner, f, nil)
+		return m.stateFor(ctx, owner, f)
 	case time.Until(f.leasesEnd()) <= 0:
-		return m.stateFor(ctx, m.decide, owner, f, m.sealFenced(ctx, f))
+		return m.sealedStateFor(ctx, owner, f)
 	}
-	state, err := m.stateFor(ctx, m.consult, owner, f, nil)
+	state, err := m.stateFor(ctx, owner, f)
 	state.Provisional = true
 	for i, e := range state.Extents {
 		if heard := f.evidence[e.ID]; heard != nil && !e.Sealed {
@@ -57,7 +57,7 @@ func (m *Manager) depose(ctx context.Context, owner stream.Owner) (*fencing, err
 		}
 	})
 	if err != nil {
-		return nil, cmp.Or(m.term.Sync(ctx), err)
+		return nil, cmp.Or(m.mirror.Term.Sync(ctx), err)
 	}
 	return m.fence(ctx, open), nil
 }
@@ -73,28 +73,38 @@ func (m *Manager) passTo(owner stream.Owner) (*set, error) {
 	return m.owned(owner)
 }
 
-// stateFor answers a takeover. That it has been overtaken matters more than any failure to seal.
-//
-// An answer that tells of seals must go through decide. The owner, which may have allocated its log by now,
-// uses again the numbers of any records that a seal left out. If a rebuild forgot that seal and chose a
-// longer one, those records would be replayed in place of acknowledged ones.
-func (m *Manager) stateFor(
-	ctx context.Context, durably func(context.Context, func() error) error, owner stream.Owner, f *fencing, sealErr error,
-) (state stream.SetState, err error) {
-	err = durably(ctx, func() error {
-		s, err := m.owned(owner)
-		if err == nil && sealErr == nil {
-			state = stream.SetState{Roots: s.roots, Extents: describeAll(s.extents), Silent: silentHolders(s.extents, f)}
-		}
-		return cmp.Or(err, sealErr)
+// stateFor answers a takeover that has sealed nothing.
+func (m *Manager) stateFor(ctx context.Context, owner stream.Owner, f *fencing) (state stream.SetState, err error) {
+	err = m.consult(ctx, func() (err error) {
+		state, err = m.describeSet(owner, f)
+		return err
 	})
 	return state, err
+}
+
+// sealedStateFor seals what has been fenced, and then answers. That the takeover has been overtaken matters more than any failure to seal.
+func (m *Manager) sealedStateFor(ctx context.Context, owner stream.Owner, f *fencing) (state stream.SetState, err error) {
+	sealErr := m.sealFenced(ctx, f)
+	m.locked(func() { state, err = m.describeSet(owner, f) })
+	if err = cmp.Or(err, sealErr); err != nil {
+		return stream.SetState{}, cmp.Or(m.mirror.Term.Sync(ctx), err)
+	}
+	return state, m.mirrorSeals(ctx, owner)
+}
+
+func (m *Manager) describeSet(owner stream.Owner, f *fencing) (stream.SetState, error) {
+	s, err := m.owned(owner)
+	if err != nil {
+		return stream.SetState{}, err
+	}
+	return stream.SetState{Roots: s.roots, Extents: describeAll(s.extents), Silent: silentHolders(s.extents, f)}, nil
 }
 
 // raise begins an epoch. Open tables are dropped rather than sealed: no root
 // names one, and so it must not hold up a takeover.
 func (m *Manager) raise(s *set, epoch stream.Epoch) {
 	s.epoch, s.sequence, s.released, s.allocations = epoch, 0, false, nil
+	s.bare = true
 	c := change{set: s}
 	m.drop(&c, func(e *extent) bool { return e.kind == stream.Rows && !e.sealed })
 	m.submit(c)

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -50,17 +51,29 @@ func (m *Manager) allocate(ctx context.Context, request stream.AllocateRequest) 
 	if a != nil {
 		<-a.done // The first request is bounded by createTimeout.
 	}
-	err = m.decide(ctx, func() error {
-		switch _, err := m.owned(request.Owner); {
+	var s *set
+	var excuses int
+	m.locked(func() {
+		switch s, err = m.owned(request.Owner); {
 		case err != nil:
-			return err
 		case a == nil:
-			return rpc.Errorf(rpc.Stale, "set %d was acquired after this request was made", request.Owner.Set)
+			err = rpc.Errorf(rpc.Stale, "set %d was acquired after this request was made", request.Owner.Set)
 		case a.err != nil:
-			return a.err
+			err = a.err
+		default:
+			described, excuses = a.extent.describe(), s.excuses
 		}
-		described = a.extent.describe()
-		return nil
+	})
+	if err != nil {
+		return described, cmp.Or(m.mirror.Term.Sync(ctx), err)
+	}
+	err = m.outwaitMirror(ctx)
+	m.locked(func() {
+		if err == nil && s.excuses != excuses { // See excuseSeals.
+			err = rpc.Errorf(rpc.Unavailable, "set %d has seals that the mirror may lack", s.id)
+		} else if err == nil {
+			s.bare = false
+		}
 	})
 	return described, err
 }
@@ -89,6 +102,11 @@ func (m *Manager) beginAllocation(request stream.AllocateRequest) (a *allocation
 }
 
 func (m *Manager) makeExtent(ctx context.Context, request stream.AllocateRequest, a *allocation) error {
+	if m.mirror.Behind() { // Extents that nobody is told of would pile up.
+		if err := m.outwaitMirror(ctx); err != nil {
+			return err
+		}
+	}
 	id, err := m.newID(ctx)
 	if err != nil {
 		return err

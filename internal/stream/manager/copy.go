@@ -49,7 +49,7 @@ func (m *Manager) startCopy(plan copyPlan) {
 
 func (m *Manager) copy(plan copyPlan, boot uint64, peer *rpc.Peer, request stream.CopyRequest) {
 	ctx, length := m.term.Context(), request.Extent.Length
-	if m.term.Sync(ctx) != nil {
+	if !m.awaitMirror() {
 		return // The term is over.
 	}
 	_, err := stream.Copy.CallWithin(ctx, copyTimeout+timeToMove(length, slowestBytesPerSecond), peer, request)
@@ -63,7 +63,7 @@ func (m *Manager) copy(plan copyPlan, boot uint64, peer *rpc.Peer, request strea
 			plan.target.inventoryAt = m.now
 		}
 	})
-	if m.term.Sync(ctx) != nil {
+	if !m.awaitMirror() {
 		return
 	}
 	m.locked(func() { plan.occupy(-1) })

@@ -186,7 +186,7 @@ func (m *Manager) markBroken(e *extent, n *node) {
 }
 
 func (m *Manager) locate(ctx context.Context, ids []stream.ExtentID) (found []stream.Extent, err error) {
-	err = m.decide(ctx, func() error {
+	err = m.consult(ctx, func() error {
 		for _, id := range ids {
 			if e := m.extents[id]; e != nil {
 				described := e.describe()

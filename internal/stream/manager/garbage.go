@@ -15,8 +15,12 @@ const maxDeletionsPerTick = 2000
 // condemn schedules the deletion of an extent that its last set has dropped, which the caller
 // records. A front-end may still be reading a blob from it, so Blobs extents get a reprieve.
 func (m *Manager) condemn(e *extent) {
+	_, again := m.collectAt[e]
 	e.dropped, m.collectAt[e] = true, m.now
 	if e.kind == stream.Blobs {
+		if !again {
+			m.drops.fresh[e] = true
+		}
 		// This term knows nothing of the holds that were granted before its clock began.
 		const earlierHoldsEnd = stream.HoldDuration
 		m.collectAt[e] = max(m.now+stream.Reprieve, m.heldUntil[e], earlierHoldsEnd) + tickInterval // Part of this tick has passed.
@@ -51,7 +55,9 @@ func (m *Manager) collectGarbage() {
 		e.deleted = true
 		for slot, n := range e.nodes {
 			e.detach(slot)
-			n.discard(e.id, false)
+			if n.discard(e.id, false); n.present() && m.drops.mirrored(e) {
+				n.garbage[e.id] = true
+			}
 		}
 		delete(m.extents, e.id)
 		delete(m.collectAt, e)

@@ -93,7 +93,11 @@ func (m *Manager) admit(n *node, held []stream.ReplicaState) {
 			m.term.Submit(n.op())
 		}
 	})
-	if joining && m.term.Sync(m.term.Context()) == nil {
+	if !joining {
+		return
+	}
+	// The mirror needs members first. Nothing that is stored on this one counts until the mirror has it, and so this too.
+	if _, err := m.mirror.TrySync(m.term.Context()); err == nil {
 		m.locked(func() {
 			n.admitted = true
 			m.announce("node %s in rack %s has joined", n.ID, n.Rack)

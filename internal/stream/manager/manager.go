@@ -13,7 +13,7 @@
 //
 // Invariants:
 //  1. No answer and no command rests on a change that is not yet durable. Commands, and answers that
-//     writes will depend on, also wait until the change is in the mirror.
+//     writes will depend on, also wait until the change is in the mirror (mirrored.go).
 //     Only a takeover's fences, which are always safe, and a preview, which is checked later, do not wait.
 //  2. An extent ID is used once, even if its extent is never recorded.
 //  3. A replica is recorded only after it exists, in a rack of its own.
@@ -74,13 +74,13 @@ func NewService(config Config) *Service {
 	}
 	s := &Service{config: config}
 	endpoint, office := config.Endpoint, &s.office
-	coordinator.Serve(endpoint, office, stream.Acquire, (*Manager).acquire)
-	coordinator.Serve(endpoint, office, stream.BeginAcquire, (*Manager).beginAcquire)
+	coordinator.Serve(endpoint, office, stream.Acquire, ifLatest((*Manager).acquire))
+	coordinator.Serve(endpoint, office, stream.BeginAcquire, ifLatest((*Manager).beginAcquire))
 	coordinator.Serve(endpoint, office, stream.Preview, (*Manager).preview)
-	coordinator.Serve(endpoint, office, stream.Allocate, (*Manager).allocate)
-	coordinator.Serve(endpoint, office, stream.Commit, (*Manager).commit)
-	coordinator.Serve(endpoint, office, stream.Confirm, (*Manager).confirm)
-	coordinator.Serve(endpoint, office, stream.Locate, (*Manager).locate)
+	coordinator.Serve(endpoint, office, stream.Allocate, ifLatest((*Manager).allocate))
+	coordinator.Serve(endpoint, office, stream.Commit, ifLatest((*Manager).commit))
+	coordinator.Serve(endpoint, office, stream.Confirm, ifLatest((*Manager).confirm))
+	coordinator.Serve(endpoint, office, stream.Locate, ifLatest((*Manager).locate))
 	coordinator.Serve(endpoint, office, stream.Hold, (*Manager).hold)
 	coordinator.Serve(endpoint, office, stream.Pin, (*Manager).pin)
 	coordinator.Serve(endpoint, office, stream.ShareUsage, (*Manager).shareUsage)
@@ -135,6 +135,7 @@ type Manager struct {
 	heldUntil  map[*extent]time.Duration          // Extents that are being read.
 	usage      map[*extent]map[stream.SetID]int64 // The bytes that each set needs of a shared extent.
 	pins       pins
+	drops      drops
 	repair     repairState
 
 	census       stream.Census
@@ -168,6 +169,7 @@ func newManager(config Config) *Manager {
 		sealAt:         map[*extent]time.Duration{},
 		doubtful:       map[*extent]bool{},
 		pins:           pins{},
+		drops:          drops{fresh: map[*extent]bool{}},
 		heldUntil:      map[*extent]time.Duration{},
 		collectAt:      map[*extent]time.Duration{},
 		repair:         repairState{copying: map[*extent]*node{}, retryAt: map[*extent]time.Duration{}},
@@ -214,6 +216,7 @@ func (m *Manager) tick() {
 	m.takeCensus()
 	m.reviewSpace()
 	m.collectGarbage()
+	m.secureDrops()
 	m.endDoubts()
 	m.startSeals()
 	m.tickRepair()
@@ -235,13 +238,12 @@ func (m *Manager) locked(change func()) {
 }
 
 // decide runs step under the lock, and returns once all that it saw or changed
-// is durable. That goes for a refusal too: a deposed manager's may be false.
+// is durable and mirrored. A refusal need only be durable: a deposed manager's may be false.
 func (m *Manager) decide(ctx context.Context, step func() error) (err error) {
-	m.locked(func() { err = step() })
-	if syncErr := m.term.Sync(ctx); syncErr != nil {
-		return syncErr
+	if m.locked(func() { err = step() }); err != nil {
+		return cmp.Or(m.mirror.Term.Sync(ctx), err)
 	}
-	return err
+	return m.term.Sync(ctx)
 }
 
 // consult is decide for a step that changes nothing stored, and whose answer no write builds on. It does

@@ -12,7 +12,7 @@ import (
 // forceSeals ends the waits that the seal rule imposes.
 func (m *Manager) forceSeals(ctx context.Context, _ rpc.None) (forced int64, err error) {
 	var waiting []stream.Extent
-	err = m.decide(ctx, func() error {
+	err = m.consult(ctx, func() error {
 		for _, e := range m.extents {
 			if e.tally.unsealable {
 				waiting = append(waiting, e.describe())
@@ -56,7 +56,7 @@ func longestSurvivor(reports []stream.FenceReport) (r Ruling) {
 // writeOff takes the unfenced nodes to be switched off. That is not stored: the
 // takeovers that it lets through are, and they follow within seconds.
 func (m *Manager) writeOff(ctx context.Context, _ rpc.None) (ids []string, err error) {
-	err = m.decide(ctx, func() error {
+	err = m.consult(ctx, func() error {
 		nodes := m.unfenced()
 		for _, n := range nodes {
 			m.announce("node %s is taken to be switched off, by an operator's order", n.ID)

@@ -18,6 +18,9 @@ type set struct {
 	extents  []*extent // In order of ID.
 
 	allocations []*allocation // The epoch's latest, for those that are repeated.
+
+	bare    bool // The epoch began in this term, and its owner has been given no extent.
+	excuses int  // Answers that have told of seals which the mirror may lack.
 }
 
 // wrote reports whether the set lists e as its writer, rather than by a link.

@@ -32,6 +32,7 @@ type chores struct {
 
 	unsealed map[stream.ExtentID]bool // Sealed extents of which it has yet to be told.
 	unwanted map[stream.ExtentID]bool // True if the replica is whole, and so may be adopted.
+	garbage  map[stream.ExtentID]bool // Those of the unwanted that the mirror knows no set to list.
 
 	// quietAt is when unanswered commands will have had their effect, if any. An
 	// inventory is due then.
@@ -49,6 +50,7 @@ type chores struct {
 func (n *node) forgetChores() {
 	n.inventoryAt, n.reconciled = 0, false
 	n.lapses++
+	n.garbage = map[stream.ExtentID]bool{}
 	n.unsealed, n.unwanted = map[stream.ExtentID]bool{}, map[stream.ExtentID]bool{}
 }
 
@@ -163,7 +165,11 @@ func (e *extent) secure() bool {
 func (m *Manager) settle(n *node, peer *rpc.Peer, request stream.SettleRequest) {
 	ctx := m.term.Context()
 	if m.term.Sync(ctx) != nil {
-		return // The term is over.
+		m.locked(func() { request = n.withoutMirror(request) })
+		if len(request.Delete) == 0 || m.mirror.Term.Sync(ctx) != nil {
+			m.locked(func() { n.tending = false })
+			return
+		}
 	}
 	response, err := stream.Settle.CallWithin(ctx, settleTimeout, peer, request)
 
@@ -173,6 +179,7 @@ func (m *Manager) settle(n *node, peer *rpc.Peer, request stream.SettleRequest) 
 	for _, id := range request.Delete {
 		if err == nil {
 			delete(n.unwanted, id)
+			delete(n.garbage, id)
 		}
 		if rpc.CodeOf(err) != rpc.Unknown {
 			delete(n.barred, id)

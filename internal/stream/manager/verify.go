@@ -58,7 +58,7 @@ func (m *Manager) verify(ctx context.Context, request stream.VerifyRequest) (res
 	if ctx.Err() != nil {
 		return result, rpc.Errorf(rpc.Unavailable, "verification was cut short: %v", context.Cause(ctx))
 	}
-	return result, m.term.Sync(ctx)
+	return result, m.mirror.Term.Sync(ctx)
 }
 
 // toVerify returns the extents from one on, in order. It lists them once for each verification, not for each page.

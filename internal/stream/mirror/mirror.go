@@ -8,14 +8,17 @@
 //
 // Invariants:
 //  1. Only committed changes are mirrored, so copies never disagree, whichever leader wrote them.
-//  2. A Sync returns once replicas in a quorum of racks have every change that it covers. It does not
-//     wait if too few racks are up for a quorum, nor for longer than syncPatience.
+//  2. A Sync succeeds only once replicas in a quorum of racks have every change that it covers, and a
+//     snapshot that leads up to them (sync.go).
 //  3. A replica is never repaired. It is replaced by one that starts at the present change, and
 //     a new snapshot follows.
 //  4. Earlier replicas are deleted only when later ones hold a snapshot and every change since.
+//  5. After all coordinators have stopped, nothing is written or deleted until the nodes have been
+//     seen to hold no later state (check.go).
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -34,9 +37,6 @@ const (
 	tickInterval = 250 * time.Millisecond
 	noteInterval = 500 * time.Millisecond
 
-	// syncPatience keeps the managers working while no node can write, as when every disk is full.
-	syncPatience = time.Second
-
 	// maxQueuedBytes of entries wait for replicas. Later changes stay with the coordinators meanwhile.
 	maxQueuedBytes = 8 << 20
 
@@ -48,6 +48,7 @@ type record struct {
 	Reserved      stream.ExtentID // No replica has this ID, or a higher one.
 	Through       uint64          // The mirror could rebuild the state as of this change, unless it is 0.
 	SnapshotBytes int
+	doubt
 }
 
 // Standby follows the mirror's own record, and is a coordinator.Follower.
@@ -71,6 +72,11 @@ type Config struct {
 
 	// Nodes lists those that may hold a replica, in a slice that is the caller's to change.
 	Nodes func() []coordinator.Member
+	// Members likewise lists all that may ever have held one. If nil, it is Nodes.
+	Members func() []coordinator.Member
+
+	// Off makes a Sync wait only for the coordinators, for tests that give no Nodes.
+	Off bool
 }
 
 // Mirror is a coordinator.Term whose Sync also waits for the extent nodes.
@@ -80,6 +86,8 @@ type Mirror struct {
 	committed wait.Signal // There are changes to queue.
 	troubled  wait.Signal // There are too few replicas, or a Sync is held up.
 
+	latest chan struct{} // Closed once the state is known not to be an old copy.
+
 	placing wait.Slots // Held while replicas are chosen.
 	random  *rand.Rand
 	nextID  stream.ExtentID
@@ -88,27 +96,41 @@ type Mirror struct {
 	record    record
 	progress  chan struct{} // Closed, and replaced, whenever the queue or its replicas change.
 	replicas  []*replica
-	quorum    int // Of racks.
+	racks     int // Those that may hold a replica,
+	quorum    int // and how many of them must.
 	lastBegun time.Time
 	shunned   map[string]time.Time // By node ID, until when.
 	queue
 
 	queued   uint64 // The last change that has entered the queue,
-	mirrored uint64 // the last that is durable,
-	excused  uint64 // and the last that a Sync has given up waiting for.
+	mirrored uint64 // and the last that is durable.
 	snapshots
+	backlog
+
+	awaited  []coordinator.Member // Those that the check has yet to read.
+	outdated bool                 // As in the record, once that is durable.
 }
 
 // Lead returns the term that the managers should use. Its Sync needs Run.
 func (s *Standby) Lead(term coordinator.Term, config Config) *Mirror {
+	if config.Members == nil {
+		config.Members = config.Nodes
+	}
 	m := &Mirror{
-		Term: term, config: config, committed: wait.NewSignal(), troubled: wait.NewSignal(),
+		Term: term, config: config, latest: make(chan struct{}), committed: wait.NewSignal(), troubled: wait.NewSignal(),
 		placing: wait.NewSlots(1), random: rand.New(rand.NewPCG(uint64(term.Epoch()), 0)),
 		record: s.record, quorum: leastQuorum, progress: make(chan struct{}), shunned: map[string]time.Time{},
 	}
 	// A forced recovery may have taken the state back, so the changes in the mirror no longer lead up to it.
+	origin := term.Origin()
 	if first := stream.FirstMirrorID + stream.ExtentID(term.Epoch().Floor()); m.record.Reserved <= first {
-		m.record.Reserved, m.record.Through = first, 0
+		m.record.Reserved, m.record.Through, m.record.doubt = first, 0, doubt{FullStops: origin.FullStops}
+	} else if m.record.FullStops != origin.FullStops {
+		m.record.FullStops, m.record.Inherited = origin.FullStops, cmp.Or(m.record.Inherited, origin.Sequence)
+		m.submitRecordLocked()
+	}
+	if m.record.Inherited == 0 {
+		close(m.latest)
 	}
 	m.nextID, m.queued, m.mirrored, m.shortSince = m.record.Reserved, m.record.Through, m.record.Through, time.Now()
 	if m.record.Through == 0 {
@@ -119,6 +141,9 @@ func (s *Standby) Lead(term coordinator.Term, config Config) *Mirror {
 
 // Run works until the term ends.
 func (m *Mirror) Run() {
+	if !m.checkLatest() {
+		return
+	}
 	go m.keepReplicas()
 	go m.keepSnapshots()
 	go func() {
@@ -129,37 +154,6 @@ func (m *Mirror) Run() {
 	for ctx := m.Context(); ctx.Err() == nil; wait.Within(ctx, m.committed, tickInterval) {
 		m.queueChanges()
 	}
-}
-
-// Sync implements coordinator.Term.
-func (m *Mirror) Sync(ctx context.Context) error {
-	if err := m.Term.Sync(ctx); err != nil {
-		return err
-	}
-	wanted := m.Committed()
-	m.committed.Notify()
-	width := m.width()
-	if width < Width {
-		m.troubled.Notify()
-	}
-	for began := time.Now(); time.Since(began) < syncPatience; m.troubled.Notify() {
-		if width < leastQuorum && len(racksOf(m.config.Nodes())) < leastQuorum || m.awaitChange(ctx, wanted) {
-			return nil
-		}
-		if ctx.Err() != nil || m.Context().Err() != nil {
-			return rpc.Errorf(rpc.Unknown, "change %d has yet to reach the extent nodes", wanted)
-		}
-	}
-	m.config.Log.Warn("going on with a change that the extent nodes have yet to mirror", "change", wanted)
-	m.change(func() { m.excused = max(m.excused, wanted) })
-	return nil
-}
-
-// awaitChange waits only for as long as a replica may hold the others up.
-func (m *Mirror) awaitChange(ctx context.Context, sequence uint64) bool {
-	ctx, cancel := context.WithTimeout(ctx, blockingAfter)
-	defer cancel()
-	return m.await(ctx, func() bool { return sequence <= max(m.mirrored, m.excused) })
 }
 
 // queueChanges reads the committed changes back, which at first includes those that the last term may not have mirrored.
@@ -207,8 +201,14 @@ func (m *Mirror) submitRecordLocked() {
 func (m *Mirror) change(step func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	idle, durable := m.durable == m.end(), m.durable
 	step()
-	m.advanceLocked()
+	if m.advanceLocked(); idle || m.durable > durable {
+		m.answered = time.Now()
+	}
+	if m.hasLocked(m.missed) {
+		m.behindSince = time.Time{}
+	}
 	close(m.progress)
 	m.progress = make(chan struct{})
 }

@@ -68,10 +68,18 @@ func withCluster(t *testing.T, racks int, test func(*cluster)) {
 }
 
 func (c *cluster) newTerm() {
+	c.newTermAs(func(term coordinator.Term) coordinator.Term { return term })
+}
+
+func (c *cluster) newTermAs(wrap func(coordinator.Term) coordinator.Term) {
 	ctx, end := context.WithCancel(c.Context())
 	term, standby := c.store.Begin(ctx), new(Standby)
 	must.Succeed(c, c.store.Load(standby))
-	c.mirror = standby.Lead(term, Config{Endpoint: c.endpoint, Log: quiet, Nodes: func() []coordinator.Member { return slices.Clone(*c.up.Load()) }})
+	c.mirror = standby.Lead(wrap(term), Config{
+		Endpoint: c.endpoint, Log: quiet,
+		Nodes:   func() []coordinator.Member { return slices.Clone(*c.up.Load()) },
+		Members: func() []coordinator.Member { return slices.Clone(c.members) },
+	})
 	c.endTerm = end
 	go c.mirror.Run()
 }
@@ -82,12 +90,30 @@ func (c *cluster) submit(bytes int) {
 	c.mirror.Submit(coordinator.Op{Key: key, Value: []byte(c.written[key])})
 }
 
+// submitLarge makes one change of many records, since fmt pads none beyond a million bytes.
+func (c *cluster) submitLarge(bytes int) {
+	const each = 512 << 10
+	for range bytes / each {
+		c.submit(each)
+	}
+}
+
 // write returns how long the Sync took.
 func (c *cluster) write() time.Duration {
 	began := time.Now()
 	c.submit(100)
 	must.Succeed(c, c.mirror.Sync(c.Context()))
 	return time.Since(began)
+}
+
+// writeInVain makes a change that is committed, and whose Sync must fail in time.
+func (c *cluster) writeInVain() {
+	c.Helper()
+	began := time.Now()
+	c.submit(100)
+	if err := c.mirror.Sync(c.Context()); err == nil || time.Since(began) > syncLimit+blockingAfter {
+		c.Errorf("a Sync took %v, and gave %v", time.Since(began), err)
+	}
 }
 
 func (c *cluster) read(without ...string) Finding {
@@ -116,7 +142,7 @@ func TestAnyTwoRacksMayBeMissing(t *testing.T) {
 		for _, disk := range c.disks {
 			disk.SetLatency(5 * time.Millisecond)
 		}
-		c.submit(3 * readBytes) // One entry that takes many appends, and many reads.
+		c.submitLarge(3 * readBytes) // One entry that takes many appends, and many reads.
 		c.write()
 		for i, a := range c.members {
 			for _, b := range c.members[:i] {
@@ -201,7 +227,7 @@ func TestReplicasThatFailDoNotLowerTheQuorum(t *testing.T) {
 		for _, id := range c.mirror.Status().Nodes[:3] {
 			c.disks[id].FailSyncs(true)
 		}
-		if c.write(); len(c.mirror.Status().Nodes) > 0 {
+		if c.writeInVain(); len(c.mirror.Status().Nodes) > 0 {
 			c.Errorf("a change that two nodes have counts as mirrored, on %v", c.mirror.Status().Nodes)
 		}
 	})
@@ -211,9 +237,12 @@ func TestChangesMadeWithOneRackUpReachTheOthersLater(t *testing.T) {
 	withCluster(t, 4, func(c *cluster) {
 		c.up.Store(new(c.members[:1]))
 		time.Sleep(3 * leastDelay)
-		if took := c.write(); took > 0 {
-			c.Errorf("a Sync took %v", took)
+		c.submit(100)
+		began := time.Now()
+		if mirrored, err := c.mirror.TrySync(c.Context()); mirrored || err != nil || time.Since(began) > 0 {
+			c.Errorf("a TrySync took %v, and gave %t, %v", time.Since(began), mirrored, err)
 		}
+		c.writeInVain()
 		time.Sleep(3 * leastDelay)
 		c.up.Store(&c.members)
 		c.write()
@@ -221,18 +250,22 @@ func TestChangesMadeWithOneRackUpReachTheOthersLater(t *testing.T) {
 	})
 }
 
-func TestTheManagersGoOnWithoutAnyNodeAndTheMirrorCatchesUp(t *testing.T) {
+func TestNoSyncSucceedsWithoutAnyNodeAndTheMirrorCatchesUp(t *testing.T) {
 	withCluster(t, 4, func(c *cluster) {
 		c.network.Isolate("leader")
-		if took := c.write(); took > syncPatience+blockingAfter || len(c.mirror.Status().Nodes) > 0 {
-			c.Errorf("a Sync took %v, and the mirror is said to be on %v", took, c.mirror.Status().Nodes)
+		c.writeInVain()
+		if status := c.mirror.Status(); len(status.Nodes) > 0 || status.BehindFor == 0 {
+			c.Errorf("the mirror is said to be %+v", status)
 		}
 		for range 3 { // The coordinators fold away changes that the mirror never had.
 			c.newTerm()
-			c.write()
+			c.writeInVain()
 		}
 		c.network.Heal()
 		time.Sleep(3 * callTimeout)
+		if status := c.mirror.Status(); status.BehindFor > 0 {
+			c.Errorf("the mirror is said to be %+v", status)
+		}
 		c.checkWhole()
 	})
 }

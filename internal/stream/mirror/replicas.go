@@ -79,7 +79,8 @@ func (m *Mirror) place(afresh bool) (first stream.ExtentID) {
 	m.change(func() {
 		now := time.Now()
 		maps.DeleteFunc(m.shunned, func(_ string, until time.Time) bool { return now.After(until) })
-		m.quorum = max(min(len(racksOf(nodes)), Width)-1, leastQuorum)
+		m.racks = len(racksOf(nodes))
+		m.quorum = max(min(m.racks, Width)-1, leastQuorum)
 		for _, r := range slices.Clone(m.replicas) {
 			if !r.late && m.isLateLocked(r, now) {
 				r.late, m.shunned[r.node.ID] = true, now.Add(shunDuration)
@@ -194,7 +195,11 @@ func (m *Mirror) keep(ctx context.Context, r *replica) {
 	}
 	if ctx.Err() == nil {
 		m.config.Log.Debug("a replica of the mirror has failed", "node", r.node.ID, "error", err)
-		m.change(func() { m.failLocked(r) })
+		m.change(func() {
+			if m.failLocked(r); rpc.CodeOf(err) == rpc.Full {
+				m.answered = time.Now()
+			}
+		})
 		m.troubled.Notify()
 	}
 	if !synced { // Nothing counts on it, and such replicas would pile up while every disk is full.

@@ -37,7 +37,13 @@ type snapshots struct {
 func (m *Mirror) Status() (status stream.MirrorStatus) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	status.Nodes = m.wholeLocked()
+	status.Nodes, status.Outdated = m.wholeLocked(), m.outdated
+	for _, n := range m.awaited {
+		status.Awaited = append(status.Awaited, n.ID)
+	}
+	if !m.behindSince.IsZero() {
+		status.BehindFor = time.Since(m.behindSince)
+	}
 	if !m.shortSince.IsZero() {
 		status.ShortFor = time.Since(m.shortSince)
 	}
@@ -47,7 +53,7 @@ func (m *Mirror) Status() (status stream.MirrorStatus) {
 // wholeLocked names the nodes from any one of which the state could be rebuilt.
 func (m *Mirror) wholeLocked() (nodes []string) {
 	for _, r := range m.replicas {
-		if r.id < m.wholeBelow && m.gapEnd == 0 && m.mirrored >= m.excused {
+		if r.id < m.wholeBelow && m.hasLocked(m.missed) {
 			nodes = append(nodes, r.node.ID)
 		}
 	}

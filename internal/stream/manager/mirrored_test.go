@@ -1,0 +1,93 @@
+package manager
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"strake/internal/stream"
+)
+
+// jamMirror fills every disk, and then makes a change that is too large for what the journals have left.
+func (c *cluster) jamMirror() (free func()) {
+	for _, n := range c.nodes {
+		n.disk.SetCapacity(n.disk.UsedBytes())
+	}
+	c.commit(stream.CommitRequest{Root: make([]byte, 4<<20)})
+	return func() {
+		for _, n := range c.nodes {
+			n.disk.SetCapacity(1 << 30)
+		}
+		c.await("the mirror", time.Minute, func() bool { return c.status().Mirror.BehindFor == 0 })
+	}
+}
+
+func TestOnlyGarbageThatTheMirrorKnowsOfIsDeletedWhileItIsBehind(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		known, unknown, table := c.write(stream.Blobs), c.write(stream.Blobs), c.write(stream.Rows)
+		c.commit(stream.CommitRequest{Drop: []stream.ExtentID{known.ID}})
+		time.Sleep(2 * tickInterval)
+		free := c.jamMirror()
+		c.commit(stream.CommitRequest{Drop: []stream.ExtentID{unknown.ID, table.ID}})
+		time.Sleep(2 * (stream.HoldDuration + stream.Reprieve))
+		for id := range c.nodes {
+			if c.holds(id, known.ID) || !c.holds(id, unknown.ID) || !c.holds(id, table.ID) {
+				c.Errorf("%s holds %+v, and should have lost only %d", id, c.inventory(id), known.ID)
+			}
+		}
+		if _, err := try(c.office, stream.Allocate, stream.AllocateRequest{Owner: c.owner, Kind: stream.Log}); err == nil || c.status().Extents.Total > 0 {
+			c.Errorf("an allocation gave %v, and the extents are %+v", err, c.status().Extents)
+		}
+		free()
+		c.takeOver()
+		c.awaitOrder(2 * time.Minute)
+	})
+}
+
+func TestATakeoverGoesOnWithoutTheMirrorOnlyIfItsOwnerHasNoLog(t *testing.T) {
+	for _, hasLog := range []bool{false, true} {
+		withCluster(t, 3, 1, func(c *cluster) {
+			log, _ := c.openLog()
+			for _, replica := range log.Replicas {
+				_, err := stream.Vouch.Call(c.Context(), c.client.Peer(replica.Addr), stream.VouchRequest{Extent: log.ID, Lease: stream.MaxLease})
+				c.must(err)
+			}
+			if !call(c.office, stream.BeginAcquire, c.nextOwner()).Provisional {
+				c.Fatal("the takeover did not wait for the lease")
+			}
+			if hasLog {
+				call(c.office, stream.Allocate, stream.AllocateRequest{Owner: c.owner, Kind: stream.Log, Token: 1})
+			}
+			free := c.jamMirror()
+			state, err := try(c.office, stream.Acquire, c.owner)
+			if sealed := slices.ContainsFunc(state.Extents, func(e stream.Extent) bool { return e.Sealed }); sealed == hasLog {
+				c.Errorf("with a log %t, the takeover gave %+v, %v", hasLog, state.Extents, err)
+			}
+			if _, err := try(c.office, stream.Allocate, stream.AllocateRequest{Owner: c.owner, Kind: stream.Log}); err == nil {
+				c.Error("an owner got a log before the mirror had the seal of the last")
+			}
+			free()
+			call(c.office, stream.Acquire, c.owner)
+		})
+	}
+}
+
+func TestAManagerFromAnOldCopyServesNoOwner(t *testing.T) {
+	withCluster(t, 4, 1, func(c *cluster) {
+		c.write(stream.Blobs)
+		putBack := c.store.Copy()
+		later := c.write(stream.Blobs)
+		time.Sleep(time.Second) // Nobody waits for its seal to be mirrored.
+		putBack()
+		c.newTerm()
+		time.Sleep(time.Minute)
+		if _, err := try(c.office, stream.Acquire, c.nextOwner()); err == nil || !c.status().Mirror.Outdated {
+			c.Errorf("a takeover gave %v, and the mirror is said to be %+v", err, c.status().Mirror)
+		}
+		c.rebuild()
+		c.awaitUp(len(c.nodes))
+		if c.locate(later.ID).Length != later.Length {
+			c.Errorf("after a rebuild, extent %d is %+v", later.ID, c.locate(later.ID))
+		}
+	})
+}

@@ -1,0 +1,163 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"strake/internal/coordinator"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/wait"
+)
+
+// Coordinators that have all stopped may come back from old copies of their disks, and cannot tell.
+// Only the mirror can, which they would go on to replace. So after each full stop it is read first.
+
+// checkGrace is how long the nodes that are down get to come back, once one has answered.
+const checkGrace = 3 * time.Second
+
+var errOutdated = rpc.Errorf(rpc.Unavailable,
+	"the coordinators have gone back to an old state, and the storage nodes have a later one: run strake coordinator rebuild")
+
+// doubt is the part of the record that says whether the state is known to be the latest.
+type doubt struct {
+	FullStops uint64 // As in coordinator.Origin, when a term last began.
+	Inherited uint64 // Unless it is 0, the mirror has yet to be seen to end no later than this change.
+	Outdated  bool   // It has been seen to go further. Only a rebuild or a forced recovery undoes that.
+}
+
+// check is what the nodes have shown so far.
+type check struct {
+	mu        sync.Mutex
+	read      map[coordinator.Member]bool // Has all that have been asked.
+	reading   int
+	firstRead time.Time
+	last      uint64 // The highest change.
+	later     bool   // A node knows of a later epoch or recovery.
+}
+
+// mayGoOn takes any two of three: no change that was acted on can be on the unread nodes alone; the mirror
+// has been found where the state left it, and so has not moved on to those; and they have been waited for.
+func mayGoOn(unreadRacks int, found, waited bool) bool {
+	return unreadRacks <= 1 && (found || waited) || found && waited
+}
+
+// AwaitLatest returns nil once the state is known to be the latest. Until then nothing may rest on it.
+func (m *Mirror) AwaitLatest(ctx context.Context) error {
+	if wait.Closed(m.latest) {
+		return nil
+	}
+	if m.Status().Outdated {
+		return errOutdated
+	}
+	if wait.Within(ctx, m.latest, syncPatience); wait.Closed(m.latest) {
+		return nil
+	}
+	return rpc.Errorf(rpc.Unavailable, "the coordinators have restarted, and have yet to compare their state with the storage nodes' copy")
+}
+
+// checkLatest reports whether the term may write to the mirror. What it finds is durable before it counts,
+// since a leader that has been deposed would see later changes too.
+func (m *Mirror) checkLatest() bool {
+	if wait.Closed(m.latest) {
+		return true
+	}
+	outdated := m.record.Outdated || m.findLater()
+	if m.Context().Err() != nil {
+		return false
+	}
+	m.change(func() {
+		if m.record.Outdated = outdated; !outdated {
+			m.record.Inherited = 0
+		}
+		m.awaited = nil
+		m.submitRecordLocked()
+	})
+	if m.Term.Sync(m.Context()) != nil {
+		return false
+	}
+	if outdated {
+		m.config.Log.Error(errOutdated.Error())
+		m.change(func() { m.outdated = true })
+	} else {
+		m.change(func() { close(m.latest) })
+	}
+	return !outdated
+}
+
+// findLater asks the nodes until one has a change that the state lacks, enough have none, or the term ends.
+func (m *Mirror) findLater() bool {
+	ctx, cancel := context.WithCancel(m.Context())
+	defer cancel()
+	c := &check{read: map[coordinator.Member]bool{}}
+	for range wait.Beats(ctx, blockingAfter) {
+		members := m.config.Members()
+		c.mu.Lock()
+		for _, n := range members {
+			if _, asked := c.read[n]; !asked {
+				c.read[n] = false
+				go m.keepAsking(ctx, c, n)
+			}
+		}
+		unread := slices.DeleteFunc(members, func(n coordinator.Member) bool { return c.read[n] })
+		later := c.later || c.last > m.record.Inherited
+		waited := !c.firstRead.IsZero() && time.Since(c.firstRead) > checkGrace
+		enough := (c.reading == 0 || len(racksOf(unread)) <= 1) && mayGoOn(len(racksOf(unread)), c.last >= max(1, m.record.Through), waited)
+		c.mu.Unlock()
+		if later || enough {
+			return later
+		}
+		m.change(func() { m.awaited = unread })
+	}
+	return false
+}
+
+func (m *Mirror) keepAsking(ctx context.Context, c *check, n coordinator.Member) {
+	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; pause = tickInterval {
+		report, err := stream.ListMirror.CallWithin(ctx, callTimeout, n.Peer(m.config.Endpoint), rpc.None{})
+		if err == nil && m.readNode(ctx, c, n, report) {
+			return
+		}
+	}
+}
+
+// readNode reports whether the node has shown all that it will. One with a bad disk may have had more.
+func (m *Mirror) readNode(ctx context.Context, c *check, n coordinator.Member, report stream.MirrorReport) (final bool) {
+	c.mu.Lock()
+	c.reading++
+	c.mu.Unlock()
+	var last uint64
+	recoveries := uint64(m.Epoch()) / coordinator.RecoveryStride
+	later, whole := report.Manager > m.Epoch(), !report.DiskFailed
+	final = true
+	for _, r := range report.Replicas {
+		later = later || recoveriesBefore(r.Extent) > recoveries
+		if recoveriesBefore(r.Extent) == recoveries {
+			found := &entries{ops: map[entryKey][]byte{}}
+			err := found.readReplica(ctx, n.Peer(m.config.Endpoint), r)
+			last, whole = max(last, found.last()), whole && err == nil && !r.Damaged
+			final = final && (err == nil || rpc.CodeOf(err) == rpc.Corrupt)
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.reading--
+	c.read[n], c.last, c.later, c.firstRead = whole, max(c.last, last), c.later || later, cmp.Or(c.firstRead, time.Now())
+	return final
+}
+
+// last is the highest change that the entries hold, by itself or in a snapshot.
+func (es *entries) last() (last uint64) {
+	for key := range es.ops {
+		if key.snapshot == 0 {
+			last = max(last, key.number)
+		}
+	}
+	for _, end := range es.ends {
+		last = max(last, end.Sequence)
+	}
+	return last
+}

@@ -1,0 +1,46 @@
+# mirror-behind: three ways in which a rebuild lost acknowledged writes
+
+## How it showed
+
+1. Large packets from the coordinators to the storage nodes were lost. Clients were served, and the verdict was healthy. After the coordinators' disks were lost too, a rebuild reported no doubt, and 15 to 20 of 20 blobs were gone.
+2. A second rebuild, before the first snapshot after an earlier one, lacked changes that had been acted on.
+3. All coordinators were put back from old copies. Within 10 s they had replaced the mirror, which was whole and later.
+
+## Cause
+
+`Mirror.Sync` succeeded after a second whatever the nodes had, and at once with one rack up. It ignored a gap before the first snapshot. And a new term never asked how far the mirror went.
+
+## Fix
+
+`Sync` fails unless a rebuild would reach its changes. The verdict then says `mirror-behind`, and a leader whose entries get nowhere for 4 s gives way, unless the nodes are refusing them for want of room.
+
+The patience had been there for full disks. In its place:
+
+- A journal that refuses logs still takes the mirror's appends, in what is left of its last segment.
+- Blobs are deleted without the mirror if it already has their drop, since a rebuild would delete them too.
+- A takeover is answered without the mirror if its owner has no log yet. The owner serves reads, and its first allocation waits for the seals.
+- Refusals, locations and the accounts' version in use do not wait for the mirror.
+
+A state can go back only when all coordinators have stopped, which Raft's term shows. The next leader then reads the mirror before it writes to it or answers an owner. If that is later, it records so, the verdict says `coordinators-outdated`, and a rebuild is accepted.
+
+## Tests
+
+In `internal/stream/mirror`: `TestNoSyncSucceedsWithoutAnyNodeAndTheMirrorCatchesUp`, `TestNoSyncSucceedsBetweenARebuildAndItsFirstSnapshot`, `TestALeaderGivesWayOnlyIfAnotherMightReachTheNodes`,
+`TestCoordinatorsFromOldCopiesLeaveTheMirrorAlone` and `TestCoordinatorsWithTheLatestStateGoOnAfterAFullStop`. In `internal/stream/manager`: `TestOnlyGarbageThatTheMirrorKnowsOfIsDeletedWhileItIsBehind`,
+`TestATakeoverGoesOnWithoutTheMirrorOnlyIfItsOwnerHasNoLog` and `TestAManagerFromAnOldCopyServesNoOwner`. In `internal/stream/extent`: `TestAJournalThatRefusesLogsStillTakesTheMirror`.
+In `internal/object/account`: `TestOnlyANewVersionWaitsForTheMirror`.
+In `test/coordinators`: `TestALeaderThatCannotMirrorGivesWayAndNothingIsLost` and `TestCoordinatorsFromOldCopiesServeNothingUntilTheyAreRebuilt`.
+
+Three tests of the mirror required a `Sync` to succeed without it, and now require it to fail.
+
+## Cost
+
+Availability. Writes that need a new extent, repairs and operators' orders fail while the mirror is behind: when no coordinator can reach the nodes, and until the first snapshot after a rebuild or a forced recovery, which took 18 s at five million extents.
+After a full stop the leader reads the mirror first. That takes 3 s more if nodes are down in two racks, and lasts until one returns if all that hold the mirror are down.
+Disks with no room at all need an operator to free some, unless the leader knows of garbage whose drop was mirrored in its own term.
+
+Format: the mirror's record has three more fields, and the accounts have the record `accounts/secured`.
+
+## Tried and failed
+
+Nothing. A reserve of disk for the mirror was dropped unwritten: any reserve is used up by the changes that a full cluster goes on making, and deleting what the mirror knows of needs none.
