@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"strake/internal/admin"
 	"strake/internal/coordinator"
@@ -24,6 +25,8 @@ const (
 
 	// A disk with extents also has its founding in the name of an empty directory, which outlasts damage to the label.
 	markPrefix = "founding-"
+
+	labelRetryPause = 2 * time.Second
 )
 
 // label says whose disk a data directory is, and keeps the little that a node
@@ -46,6 +49,7 @@ type labelKeeper struct {
 	mu     sync.Mutex
 	label  label
 	stored bool // It has been on the disk.
+	owed   bool // It is about to be stored again.
 }
 
 var errDamagedLabel = errors.New("the disk's label is damaged")
@@ -166,7 +170,7 @@ func (k *labelKeeper) update(change func(*label)) {
 	change(&k.label)
 	switch found, err := readLabel(k.dir, &Config{Cluster: before.Cluster, ID: before.Node}, 0); {
 	case err != nil && (!isUnlabelled(err) || errors.Is(err, fs.ErrNotExist) && k.stored):
-		k.log.Error("cannot store the disk's label", "error", err)
+		k.noteFailureLocked(err)
 	case !slices.Contains([]uint64{0, before.Founding, k.label.Founding}, found.Founding):
 		k.log.Error("a disk of another founding has taken the place of this node's, and is left untouched", "dir", k.dir)
 	default:
@@ -183,7 +187,16 @@ func (k *labelKeeper) storeLocked() {
 		err = disk.MakeDirs(filepath.Join(k.dir, fmt.Sprint(markPrefix, k.label.Founding)))
 	}
 	if err != nil {
-		k.log.Error("cannot store the disk's label", "error", err)
+		k.noteFailureLocked(err)
+	}
+}
+
+// noteFailureLocked tries again if descriptors were short, since the label may not change again for months.
+func (k *labelKeeper) noteFailureLocked(err error) {
+	k.log.Error("cannot store the disk's label", "error", err)
+	if disk.IsShortage(err) && !k.owed {
+		k.owed = true
+		time.AfterFunc(labelRetryPause, func() { k.update(func(*label) { k.owed = false }) })
 	}
 }
 

@@ -16,12 +16,12 @@ Each kind of descriptor that an outsider can make a node hold has a share of the
 
 `disk.IsShortage` tells a sync that was never tried from one that failed. The first is tried again, and meanwhile the name does not count as durable, the replica's note is kept, and the journal removes no further segment. The second is as final as ever.
 
-A coordinator that cannot inspect its disk, or build the next one, asks again later. It does etcd's purge itself, and repeats one that fails.
+A coordinator that cannot inspect its disk, or build the next one, asks again later. It does etcd's purge itself, and repeats one that fails. A label that could not be stored is stored later.
 
 ## Tests
 
 `TestShortageOfDescriptorsLeavesNoHarm` in `internal/stream/extent`; `TestDiskThatIsInspectedWithoutDescriptorsIsNotCalledDamaged` and `TestPurgingGoesOnAfterAFailure` in `internal/coordinator/etcd`;
-`TestStrangersCannotUseUpTheDescriptors` in `test/hostile`; and `TestShortageOfDescriptorsOnEveryNodeLeavesNoHarm` in `test/slow`, which takes all descriptors from every process for 35 s.
+`TestALabelIsStoredOnceAShortageOfDescriptorsHasPassed` in `internal/node`; `TestStrangersCannotUseUpTheDescriptors` in `test/hostile`; and `TestShortageOfDescriptorsOnEveryNodeLeavesNoHarm` in `test/slow`, which takes all descriptors from every process for 35 s.
 
 ## Cost
 
