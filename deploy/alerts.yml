@@ -26,6 +26,22 @@ groups:
           summary: "Too few replicas answer to tell where an extent ends."
           runbook: docs/operations.md#seal-waiting
 
+      - alert: StrakeCoordinatorsOutdated
+        expr: max(strake_cluster_problem{cause="coordinators-outdated"}) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The coordinators have gone back to an old copy of the metadata, and must be rebuilt."
+          runbook: docs/operations.md#coordinators-outdated
+
+      - alert: StrakeMirrorBehind
+        expr: max(strake_cluster_problem{cause="mirror-behind"}) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Writes wait for the storage nodes to take the latest changes to the metadata."
+          runbook: docs/operations.md#mirror-behind
+
       - alert: StrakeRecoveryWaiting
         expr: max(strake_cluster_problem{cause="recovery-waiting"}) == 1
         for: 1m

@@ -29,6 +29,7 @@ In `internal/stream/mirror`: `TestNoSyncSucceedsWithoutAnyNodeAndTheMirrorCatche
 `TestCoordinatorsFromOldCopiesLeaveTheMirrorAlone` and `TestCoordinatorsWithTheLatestStateGoOnAfterAFullStop`. In `internal/stream/manager`: `TestOnlyGarbageThatTheMirrorKnowsOfIsDeletedWhileItIsBehind`,
 `TestATakeoverGoesOnWithoutTheMirrorOnlyIfItsOwnerHasNoLog` and `TestAManagerFromAnOldCopyServesNoOwner`. In `internal/stream/extent`: `TestAJournalThatRefusesLogsStillTakesTheMirror`.
 In `internal/object/account`: `TestOnlyANewVersionWaitsForTheMirror`.
+In `internal/coordinator/etcd`: `TestAMemberWhoseManagersAreHinderedGivesUpTheLead`.
 In `test/coordinators`: `TestALeaderThatCannotMirrorGivesWayAndNothingIsLost` and `TestCoordinatorsFromOldCopiesServeNothingUntilTheyAreRebuilt`.
 
 Three tests of the mirror required a `Sync` to succeed without it, and now require it to fail.

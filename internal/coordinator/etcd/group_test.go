@@ -30,7 +30,7 @@ type group struct {
 	stops  []func()
 	runs   []*Coordinator
 	latest atomic.Pointer[office]
-	faults [5]struct{ cannotLoad, cannotLead, diskHangs, managersHang atomic.Bool }
+	faults [5]struct{ cannotLoad, cannotLead, diskHangs, managersHang, hindered atomic.Bool }
 
 	memories [5]memory
 
@@ -151,6 +151,12 @@ func (g *group) start(i int) {
 		ID: seat.ID, Dir: g.dirs[i], Memory: &g.memories[i], Roster: roster, Endpoint: endpoint, RaftBind: seat.RaftAddr, Log: log,
 		WrapRaft: injector.Raft,
 		Standby:  func() coordinator.Standby { return g.newStandby(i) },
+		Hindrance: func() string {
+			if g.faults[i].hindered.Swap(false) { // As with a real one, it ends with the term.
+				return "its changes get nowhere"
+			}
+			return ""
+		},
 		StallDisk: func(ctx context.Context) {
 			for g.faults[i].diskHangs.Load() && wait.Sleep(ctx, 10*time.Millisecond) == nil {
 			}

@@ -101,3 +101,11 @@ func TestANewTermEndsOneThatRaftHasNotTold(t *testing.T) {
 	old.end(errors.New("as at any election"))
 	g.await("it to end", func() bool { return unaware.ctx.Err() != nil })
 }
+
+func TestAMemberWhoseManagersAreHinderedGivesUpTheLead(t *testing.T) {
+	g := startGroup(t, 3)
+	victim := g.leader()
+	g.faults[victim].hindered.Store(true)
+	g.await("another leader", func() bool { return g.leader() != victim })
+	g.awaitTrouble(victim, "its changes get nowhere")
+}
