@@ -9,6 +9,7 @@ On a busy machine `TestRepairLeavesRoomWhenManyNodesVanishAndThenKnowsItsTime` f
 
 - Repair gave an estimate once a hundredth was copied, while copies were still starting.
 - An extent with one copy left went to either of two nodes, even if one was nearly full and the other empty. The test also assumed an even placement, and a busy machine makes placement shun some nodes.
+- `TestANewManagerSpreadsADeadServersRanges...` failed 6 runs of 800. A new manager waited one heartbeat's interval for its servers, and one that lost a heartbeat to the change of leader needs longer.
 - An account's size is an estimate that lags, and the test read it once.
 - The tests' ports were fixed, whatever the kernel's range for outgoing ones.
 
@@ -16,6 +17,7 @@ On a busy machine `TestRepairLeavesRoomWhenManyNodesVanishAndThenKnowsItsTime` f
 
 - In its first minute a repair gives an estimate only once a ninth has been copied.
 - A copy goes to a node without headroom only if no other will do. The test now kills the two fullest nodes, and gives no survivor a smaller disk than an even share would have. With an even placement it is the test that it was, and no limit changed.
+- A new manager waits for two intervals. That test then passed 1,000 runs of 1,000.
 - The test of quotas waits for the estimate.
 - The harness reads the kernel's range, and keeps outside it. If there is no room outside, it says which setting makes some.
 - `TestALimpingOwnerIsRelievedAndNamed` has its delay of 60 ms again (2f1984b had made it 100), and `TestOneLateAppendIsEnoughToFindASlowDisk` its limit of 3 s (45ad121 had made it 4).
@@ -27,7 +29,7 @@ On a busy machine `TestRepairLeavesRoomWhenManyNodesVanishAndThenKnowsItsTime` f
 
 ## Cost
 
-A long repair says how long it will take only after a minute. A busy disk is a little likelier to be called slow.
+A long repair says how long it will take only after a minute. A busy disk is a little likelier to be called slow. When the leader and an owner die together, a failover may begin 250 ms later.
 
 ## Tried and failed
 

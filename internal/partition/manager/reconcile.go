@@ -68,8 +68,9 @@ func (m *Manager) countBusy() (n int) {
 
 // awaitsServers reports whether a new manager has yet to hear from servers that are probably well. The
 // first few to find it would otherwise be given all the ranges of a rack that died with the last leader.
+// A server takes a moment to find it, and may lose the heartbeat that was on its way to the last one.
 func (m *Manager) awaitsServers(now time.Time) bool {
-	return now.Sub(m.began) < partition.HeartbeatInterval && slices.ContainsFunc(m.roster, func(s *server) bool { return s.beats == 0 && !s.isDown() })
+	return now.Sub(m.began) < 2*partition.HeartbeatInterval && slices.ContainsFunc(m.roster, func(s *server) bool { return s.beats == 0 && !s.isDown() })
 }
 
 func (r *entry) retryDelay(c climate) time.Duration {
