@@ -44,7 +44,14 @@ Any transfer ends once its front-end has been unable to confirm the key or the r
 
 Nothing.
 
+## Attempts to break it
+
+**Nodes.** It broke where etcd dials. Somebody who answered at a coordinator's Raft address with a revoked key kept the streams that the members had opened to it,
+and they obeyed a forged message on them. Etcd has no setting for such a check, and cannot be given a dialler. So `internal/coordinator/etcd/dial.go` reaches its three
+HTTP clients by reflection before the server starts, and has them dial by the node's own settings, on connections that carry nothing once the key is revoked. Until then
+they trust nobody. With a version of etcd that has other fields, a coordinator with TLS refuses to start, and `TestAMemberTakesNoMessageFromARevokedKeyThatItDials` fails.
+Raft no longer heeds `HTTPS_PROXY`.
+
 ## Left
 
-**Nodes.** Clients know nothing of revocations, and trust a removed node's certificate until it expires. By reading, etcd does too when it dials:
-that matters only to somebody who has such a key, and can also answer at a coordinator's Raft address. A replaced coordinator's old address counts as one until a leader has recorded the new.
+**Nodes.** Clients know nothing of revocations, and trust a removed node's certificate until it expires.

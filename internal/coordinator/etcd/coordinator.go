@@ -72,8 +72,8 @@ type Config struct {
 	Standby func() coordinator.Standby
 }
 
-// TLS secures the traffic between members. Etcd dials by files, and we listen
-// by Config.
+// TLS secures the traffic between members. Both ends go by Config. Etcd is given
+// the files only to make clients that trust nobody (dial.go).
 type TLS struct {
 	Config                    *tls.Config
 	CAFile, CertFile, KeyFile string

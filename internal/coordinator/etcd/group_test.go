@@ -33,6 +33,7 @@ type group struct {
 	faults [5]struct{ cannotLoad, cannotLead, diskHangs, managersHang, hindered atomic.Bool }
 
 	memories [5]memory
+	files    []TLS // Nil without TLS.
 
 	keepsNothing bool // Its standbys have no followers.
 }
@@ -144,11 +145,12 @@ func (g *group) start(i int) {
 	}
 	endpoint := rpc.NewEndpoint(seat.Addr, injector.Network(rpc.TCP{}), log)
 	endpoint.Identify(rpc.Identity{Cluster: 1})
-	roster := coordinator.NewRosterKeeper(g.roster, nil)
+	roster := coordinator.NewRosterKeeper(g.roster, func(coordinator.Roster) {})
 	links.Answer(endpoint, roster)
 	c, err := New(Config{
 		Nodes: func() []string { return nil }, Backlog: func() time.Duration { return 0 },
 		ID: seat.ID, Dir: g.dirs[i], Memory: &g.memories[i], Roster: roster, Endpoint: endpoint, RaftBind: seat.RaftAddr, Log: log,
+		TLS:      g.tlsOf(i, roster),
 		WrapRaft: injector.Raft,
 		Standby:  func() coordinator.Standby { return g.newStandby(i) },
 		Hindrance: func() string {

@@ -90,6 +90,9 @@ func (c *Coordinator) startMember(term uint64) (*member, error) {
 	}
 	settings := c.serverConfig()
 	server, err := etcdserver.NewServer(settings)
+	if err == nil && c.config.TLS != nil {
+		err = c.takeOverDialling(server)
+	}
 	if err != nil {
 		listener.Close()
 		return nil, err
@@ -128,7 +131,7 @@ func (c *Coordinator) serverConfig() config.ServerConfig {
 		DowngradeCheckTime:          time.Hour,
 	}
 	if t := c.config.TLS; t != nil {
-		settings.PeerTLSInfo = transport.TLSInfo{TrustedCAFile: t.CAFile, CertFile: t.CertFile, KeyFile: t.KeyFile}
+		settings.PeerTLSInfo = transport.TLSInfo{TrustedCAFile: t.CAFile, CertFile: t.CertFile, KeyFile: t.KeyFile, AllowedCNs: []string{nobody}}
 	}
 	return settings
 }

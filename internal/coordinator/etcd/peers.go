@@ -18,6 +18,7 @@ const (
 	maxPeerHeadBytes = 8 << 10
 	peerHeadTimeout  = 5 * time.Second
 	peerIdleTimeout  = time.Minute
+	handshakeTimeout = 10 * time.Second
 )
 
 // openPaths are what etcd's members ask each other without naming their cluster.
