@@ -180,6 +180,7 @@ func (s *store) start() {
 	s.running.Go(s.removeGarbage)
 	s.running.Go(s.checkSuspects)
 	s.running.Go(s.scrub)
+	s.running.Go(s.callRoll)
 	s.running.Go(s.keepCensus)
 	s.running.Go(s.probe)
 	s.running.Go(s.watchForHangs)

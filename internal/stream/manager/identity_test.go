@@ -85,3 +85,32 @@ func TestARoutineInventoryMendsNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestARoutineInventoryAdoptsNoReplicaThatWasReplacedAsBroken(t *testing.T) {
+	withCluster(t, 4, 1, func(c *cluster) {
+		written := c.write(stream.Rows, "a1")
+		time.Sleep(time.Second)
+		m := c.manager
+		var e *extent
+		var replaced, other *node
+		m.locked(func() {
+			e = m.extents[written.ID]
+			replaced, other = e.nodes[0], e.nodes[1]
+			other.reconciled, other.inventoryAt = false, never // The old replica is kept while another is in doubt.
+			m.markBroken(e, replaced)
+			replaced.shunnedUntil = m.now + time.Minute
+		})
+		recorded := func() (is bool) {
+			m.locked(func() { is = e.slot(replaced) >= 0 })
+			return is
+		}
+		c.await("its replacement", time.Minute, func() bool { return !recorded() })
+		m.locked(func() {
+			m.markBroken(e, other)
+			m.repair.retryAt[e] = never
+		})
+		if time.Sleep(inventoryInterval); recorded() || !c.holds(replaced.ID, written.ID) {
+			c.Errorf("the broken replica counts again, or is gone: %+v", c.status().Extents)
+		}
+	})
+}

@@ -72,7 +72,9 @@ func (r *reconciliation) checkHeld(held []stream.ReplicaState) {
 		case e == nil:
 			r.unexplained = append(r.unexplained, replica)
 		case e.slot(n) < 0:
-			n.discard(id, e.sealed && !replica.Damaged && replica.Length >= e.length)
+			whole, known := n.unwanted[id]
+			condemned := r.routine && known && !whole
+			n.discard(id, !condemned && e.sealed && !replica.Damaged && replica.Length >= e.length)
 		default:
 			if !r.routine || !e.broken[e.slot(n)] {
 				m.reconcileReplica(e, n, replica)
