@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"strake/internal/coordinator"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -46,4 +47,19 @@ func (c *Client) recalled(ctx context.Context) (ids []string) {
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids)
+}
+
+// HearRoster learns the latest roster, which the description may lack. If too few coordinators answer to be sure of it, it asks every node.
+func (c *Client) HearRoster(ctx context.Context) {
+	if answering(c.Coordinators(ctx)) >= c.Roster.Current().Quorum() {
+		return
+	}
+	var asking sync.WaitGroup
+	for _, n := range c.Cluster.Nodes {
+		asking.Go(func() {
+			heard, _ := coordinator.TellRoster.CallWithin(ctx, recallTimeout, n.Member().Peer(c.Endpoint), c.Roster.Current())
+			c.Roster.Hear(heard)
+		})
+	}
+	asking.Wait()
 }

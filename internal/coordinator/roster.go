@@ -128,8 +128,8 @@ var (
 	ForceRecovery = rpc.Procedure[uint64, rpc.None]{ID: 0x0103, Name: "coordinator.force-recovery"}
 )
 
-// TellRoster gives any node the roster.
-var TellRoster = rpc.Procedure[Roster, rpc.None]{ID: 0x0105, Name: "coordinator.tell-roster"}
+// TellRoster gives any node the roster, and returns the one that it then has.
+var TellRoster = rpc.Procedure[Roster, Roster]{ID: 0x0105, Name: "coordinator.tell-roster"}
 
 // Founding asks the leader for the cluster's rpc.Identity.Founding.
 var Founding = rpc.Procedure[rpc.None, uint64]{ID: 0x0104, Name: "coordinator.founding"}

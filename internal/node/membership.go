@@ -26,9 +26,9 @@ const (
 
 // addMembership keeps the node's idea of its cluster up to date.
 func (p *process) addMembership() error {
-	coordinator.TellRoster.Serve(p.endpoint, func(_ context.Context, roster coordinator.Roster) (rpc.None, error) {
+	coordinator.TellRoster.Serve(p.endpoint, func(_ context.Context, roster coordinator.Roster) (coordinator.Roster, error) {
 		p.roster.Hear(roster)
-		return rpc.None{}, nil
+		return p.roster.Current(), nil
 	})
 	links.Answer(p.endpoint, p.roster)
 	p.parts = append(p.parts, part{name: "gossip", run: p.gossip}, part{name: "membership", run: p.enforceRoster})

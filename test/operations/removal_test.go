@@ -110,3 +110,28 @@ func TestAnOldDescriptionReusesNoNameAndRevokesWhatItRemoves(t *testing.T) {
 	c.JSON(nil, "node", "remove", "an3")
 	wantShutOut(t, c, forgotten)
 }
+
+func TestAnOldDescriptionReplacesNoCoordinatorWithoutRevokingItsPresentKey(t *testing.T) {
+	t.Parallel()
+	c := start(t, "a", "b", "c")
+	description, certificate := filepath.Join(c.Dir, admin.ClusterFile), filepath.Join(c.Dir, "c3", "node.pem")
+	old, oldCertificate := must.Get(os.ReadFile(description)), must.Get(os.ReadFile(certificate))
+	c.Kill("c3")
+	c.JSON(nil, "coordinator", "replace", "c3", "--host", "127.0.0.1")
+	c.Reload()
+	present, _ := c.Node("c3")
+	presentCertificate := must.Get(os.ReadFile(certificate))
+	c.Await("a storage node to hear of that", func() error {
+		label, err := os.ReadFile(filepath.Join(c.With(admin.Extent)[0].DataDir, "label.json"))
+		return cmp.Or(err, unless(strings.Contains(string(label), present.Addr)))
+	})
+	c.Kill("c1", "c2")
+	must.Succeed(t, errors.Join(os.WriteFile(description, old, 0o600), os.WriteFile(certificate, oldCertificate, 0o600)))
+
+	wantRefusal(t, c, "could not be revoked", "coordinator", "replace", "c3", "--host", "127.0.0.1")
+	must.Succeed(t, os.WriteFile(certificate, presentCertificate, 0o600))
+	c.JSON(nil, "coordinator", "replace", "c3", "--host", "127.0.0.1")
+	if roster := must.Get(admin.Load(c.Dir)).Coordinators; roster.Version != 3 || !roster.Revokes(present.KeyID) {
+		t.Errorf("the roster does not follow the cluster's: %+v", roster)
+	}
+}
