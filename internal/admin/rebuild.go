@@ -3,6 +3,8 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,7 +32,28 @@ func (c *Client) ReadMirror(ctx context.Context) (mirror.Finding, error) {
 			nodes = append(nodes, coordinator.Member{ID: n.ID, Rack: n.Rack, Addr: n.Addr})
 		}
 	}
+	for _, n := range c.callers(ctx) {
+		if !c.Roster.Current().Removes(n.ID) && !slices.ContainsFunc(nodes, func(listed coordinator.Member) bool { return listed.ID == n.ID }) {
+			nodes = append(nodes, n)
+		}
+	}
 	return mirror.Read(ctx, c.Endpoint, nodes)
+}
+
+// callers names the extent nodes that have called the coordinators that answer, some of them several times.
+func (c *Client) callers(ctx context.Context) []coordinator.Member {
+	states := c.Coordinators(ctx)
+	callers := make([][]coordinator.Member, len(states))
+	var asking sync.WaitGroup
+	for i, state := range states {
+		if state.Err == nil {
+			asking.Go(func() {
+				callers[i], _ = coordinator.Callers.CallWithin(ctx, recallTimeout, state.Seat.Peer(c.Endpoint), rpc.None{})
+			})
+		}
+	}
+	asking.Wait()
+	return slices.Concat(callers...)
 }
 
 // Rebuild makes the coordinators go on from that state, and returns once one of them leads. If it is interrupted it can be repeated.

@@ -19,6 +19,7 @@ func (p *process) addCoordinator() error {
 	if !p.config.Has(admin.Coordinator) {
 		return nil
 	}
+	coordinator.ServeCallers(p.endpoint)
 	judge := health.NewJudge(p.endpoint, p.log.With("role", "health"))
 	streams := streammanager.NewService(streammanager.Config{
 		Endpoint: p.endpoint, Health: judge, Log: p.log.With("role", "stream-manager"),

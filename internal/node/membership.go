@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/admin"
 	"strake/internal/certs"
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/links"
@@ -106,6 +107,9 @@ func (p *process) gossip(ctx context.Context) error {
 		seat := roster.Seats[turn%len(roster.Seats)]
 		attempt, cancel := context.WithTimeout(ctx, gossipTimeout)
 		condition, err := coordinator.Hello.Call(attempt, seat.Peer(p.endpoint), roster)
+		if err == nil && p.config.Has(admin.Extent) && p.endpoint.Identity().Founding != 0 {
+			_, _ = coordinator.Introduce.Call(attempt, seat.Peer(p.endpoint), p.self) // It is repeated at this seat's next turn.
+		}
 		cancel()
 		p.roster.Hear(condition.Roster)
 		if delete(refusing, seat.ID); certs.RefusedAsRevoked(err) {

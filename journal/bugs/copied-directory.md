@@ -25,3 +25,7 @@ One more field in `node.toml` and `cluster.json`, only after a move.
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+It held. The first case was run again. By reading, every move draws anew, also back to the first ports, and a copy that keeps its ports is refused them while the original runs.

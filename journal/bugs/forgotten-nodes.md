@@ -33,7 +33,18 @@ a second. A node whose certificate the operator no longer has cannot be removed.
 
 Nothing. Taking the nodes from the metadata that the rebuild finds would not do: an old mirror knows only the old nodes.
 
+## Attempts to break it
+
+- A rebuild from an old description still went back in time, with no doubt, if the listed nodes that answered had been down since before the others were added.
+  Their censuses are as old as their mirror; so is one on a disk that is full. Now an extent node also tells each coordinator in turn who it is, and a rebuild asks those callers too.
+  That costs two procedures, and a small call from each node every 2 s. `TestARebuildFindsRunningNodesThatNoListHas`
+- `coordinator replace` from an old directory, while no coordinator answered, revoked a key that was revoked already, and left the lost machine's valid. It also
+  made a second roster of the same version. Now it asks every node for the roster if most coordinators are down, for which `TellRoster` has gained an answer.
+  `TestAnOldDescriptionReplacesNoCoordinatorWithoutRevokingItsPresentKey`
+
 ## Left
 
-A census reaches the disks a second or so after a node has joined. With an old description and nothing running, `node add` cannot know of a name that has no folder;
+A rebuild cannot know of a node that is in no list and no census that it can read, and has not called a coordinator that runs. Nor can `coordinator replace`, with an old
+description and nothing running, know of an earlier replacement.
+With an old description and nothing running, `node add` cannot know of a name that has no folder;
 nor can it ever of a front-end that has no other role.

@@ -43,6 +43,16 @@ two comparisons of short strings. The leader goes through every replica once in 
 
 Nothing.
 
+## Attempts to break it
+
+- An inventory says what a node believes, so a file that was deleted behind its back was found only by the scrub, after weeks on a large disk. Now each disk looks up
+  every replica's file every five minutes, and reports one that is gone as damaged. That costs one `stat` for each, and was not measured at scale.
+  A heartbeat names up to 4,096, and the next inventory the rest. `TestAFileThatVanishesIsReportedLongBeforeTheScrubReturnsToIt`
+- A routine inventory did clear a finding of `strake verify`: a replica that had been replaced as broken, and was kept because another was in doubt, was taken for whole
+  and adopted. `TestARoutineInventoryAdoptsNoReplicaThatWasReplacedAsBroken`
+- The whole simulation passed with a routine inventory every 300 ms, racing its copies, seals and deletions.
+- By reading, what still goes by address does no harm: a range's command carries a claim, a probe's verdict names its node, and only the leader answers as one.
+
 ## Left
 
-An inventory says what a node believes. A file that is deleted behind its back is found by the scrub, whose pace is 4 MiB/s for each disk.
+A file that is changed or cut short, and not deleted, is found by a reader or by the scrub, whose pace is 4 MiB/s for each disk.

@@ -1,0 +1,52 @@
+package operations_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"strake/internal/admin"
+	"strake/test/cluster"
+	"strake/test/must"
+)
+
+func awaitMirrorOn(c *cluster.Cluster, ids ...string) {
+	c.AwaitStatus("the mirror on "+fmt.Sprint(ids), func(s *admin.Status) bool {
+		return !slices.ContainsFunc(ids, func(id string) bool { return !slices.Contains(s.Streams.Mirror.Nodes, id) })
+	})
+}
+
+func TestARebuildFindsRunningNodesThatNoListHas(t *testing.T) {
+	t.Parallel()
+	c := start(t, "a", "b", "c")
+	description := filepath.Join(c.Dir, admin.ClusterFile)
+	old := must.Get(os.ReadFile(description))
+	awaitMirrorOn(c, "an1", "bn1")
+	c.Kill("an1", "bn1") // Their censuses and their mirror stay as they are now.
+	added := []string{addNode(c, "a").ID, addNode(c, "b").ID}
+	c.Reload()
+	c.StartNodes(added...)
+	awaitMirrorOn(c, added...)
+	c.AwaitStatus("the new nodes to be ready", func(s *admin.Status) bool { return allUp(s, added...) })
+
+	coordinators := c.IDs(admin.Coordinator)
+	c.Kill(append([]string{"cn1"}, coordinators...)...)
+	c.Wipe(coordinators...)
+	c.StartNodes(append([]string{"an1", "bn1"}, coordinators...)...)
+	var latest, found struct {
+		LastChange uint64 `json:"last_change"`
+	}
+	c.JSON(&latest, "coordinator", "rebuild", "--dry-run")
+	must.Succeed(t, os.WriteFile(description, old, 0o600))
+	c.Await("a rebuild to find the latest change", func() error {
+		if _, err := c.Run("coordinator", "rebuild", "--dry-run"); err != nil {
+			return err
+		}
+		if c.JSON(&found, "coordinator", "rebuild", "--dry-run"); found != latest {
+			return fmt.Errorf("it finds %v, and the nodes hold %v", found, latest)
+		}
+		return nil
+	})
+}
