@@ -57,8 +57,7 @@ Under load the p99 at first rose by more than the quarter that we aim for in thr
 
 Those runs had timed only a backup's first 7 s, which had both. Their 200 to 400 MB/s were probably made mostly after the load had ended.
 
-A snapshot made every range roll its log and flush in the same second. Ranges already have a moment each in a period of 10 s, which keeps their own flushes apart. **A snapshot now waits for that moment,** and takes one of the server's
-slots for flushes, so it mostly replaces a flush that was due. The wait shrinks with what the server has to flush, so a quiet cluster has none to speak of. Three runs then gave 1.03, 0.92 and 1.06.
+A snapshot made every range roll its log and flush in the same second. Ranges already have a moment each in a period of 10 s, which keeps their own flushes apart. **A snapshot now waits for that moment,** so it mostly replaces a flush that was due. The wait shrinks with what the server has to flush, so a quiet cluster has none to speak of. Three runs then gave 1.03, 0.92 and 1.06.
 
 The copying keeps its rule of resting 31 times as long as it works, since no disk's scheduler can see a place that is across a network. Resting 15 times as long made 102 and 136 MB/s in place of 60, at 1.03 and 1.19. That is too near the limit.
 

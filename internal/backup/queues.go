@@ -35,5 +35,6 @@ func (r *restore) forgetDeletes(ctx context.Context) error {
 		return nil
 	}
 	r.Progress.begin("preparing", 0)
-	return persist(ctx, newSurvey(r.Endpoint, r.Leader).cover)
+	s := newSurvey(r.Endpoint, r.Leader)
+	return s.persist(ctx, s.cover)
 }

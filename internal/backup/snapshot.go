@@ -81,9 +81,18 @@ func newSurvey(endpoint *rpc.Endpoint, leader rpc.Caller) *survey {
 
 func takeSurvey(ctx context.Context, endpoint *rpc.Endpoint, leader rpc.Caller) (*survey, error) {
 	s := newSurvey(endpoint, leader)
-	err := persist(ctx, s.step)
+	err := s.persist(ctx, s.step)
 	slices.SortFunc(s.pieces, func(a, b piece) int { return bytes.Compare(a.bounds.Start, b.bounds.Start) })
 	return s, err
+}
+
+// persist goes on for as long as more snapshots come, since a server takes its own one at a time.
+func (s *survey) persist(ctx context.Context, step func(context.Context) error) error {
+	for most := 0; ; most = len(s.pieces) {
+		if err := persist(ctx, step); err == nil || len(s.pieces) <= most || ctx.Err() != nil {
+			return err
+		}
+	}
 }
 
 // step fails until there is no gap, and every extent is sealed.

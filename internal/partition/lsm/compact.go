@@ -21,11 +21,16 @@ const (
 
 // Compact does one compaction, if the mode calls for any. An error, or the end of
 // ctx, loses only its latest step. It may overlap Flush, but not itself.
-func (t *Tree) Compact(ctx context.Context, mode Mode) error {
+func (t *Tree) Compact(ctx context.Context, mode Mode) error { return t.CompactInSteps(ctx, mode, nil) }
+
+// CompactInSteps is Compact, which calls between, unless that is nil, after each step but the last.
+func (t *Tree) CompactInSteps(ctx context.Context, mode Mode, between func(context.Context) error) error {
 	t.measure(ctx)
 	defer t.measure(ctx)
 	v := t.view.Load()
-	return t.newCompaction(v.runs, t.policy.choose(v.shapes, mode)).run(ctx)
+	c := t.newCompaction(v.runs, t.policy.choose(v.shapes, mode))
+	c.between = between
+	return c.run(ctx)
 }
 
 // compaction merges adjacent runs into the oldest of them, from the lowest key to
@@ -37,6 +42,7 @@ type compaction struct {
 	inputs   []uint64 // The runs' IDs, newest first.
 	newest   uint64   // The ID of the tree's newest run when it began.
 	position []byte
+	between  func(context.Context) error
 
 	hasGarbage bool // Some of the inputs' tombstones may hide nothing any more.
 
@@ -63,6 +69,11 @@ func (c *compaction) run(ctx context.Context) error {
 		if done, err := c.step(ctx); done || err != nil {
 			return err
 		}
+		if c.between != nil {
+			if err := c.between(ctx); err != nil {
+				return err
+			}
+		}
 		if err := c.interlude().run(ctx); err != nil {
 			return err
 		}
@@ -74,7 +85,9 @@ func (c *compaction) run(ctx context.Context) error {
 func (c *compaction) interlude() *compaction {
 	v := c.tree.view.Load()
 	newer := sort.Search(len(v.runs), func(i int) bool { return v.runs[i].id <= c.inputs[0] })
-	return c.tree.newCompaction(v.runs, c.tree.policy.tier(v.shapes[:newer]))
+	merge := c.tree.newCompaction(v.runs, c.tree.policy.tier(v.shapes[:newer]))
+	merge.between = c.between
+	return merge
 }
 
 func (c *compaction) isInput(r run) bool { return slices.Contains(c.inputs, r.id) }

@@ -23,7 +23,9 @@ func (r *Range) runCompactions() {
 			continue
 		}
 		_ = r.retry(ctx, "compacting", func() error { // It fails only as the range closes.
-			return withSlot(ctx, r.server.compacting, func() error { return r.compact(ctx, r.compactionMode()) })
+			return r.server.compacting.with(ctx, func() int { return r.tree.Stats().Runs }, func(giveWay func(context.Context) error) error {
+				return r.compactInSteps(ctx, r.compactionMode(), giveWay)
+			})
 		})
 		r.upkeep.compactionDue.Store(false)
 		r.server.surveyNow.Notify()
@@ -36,8 +38,12 @@ func (r *Range) wantedCompaction() wantedCompaction {
 }
 
 func (r *Range) compact(ctx context.Context, mode lsm.Mode) error {
+	return r.compactInSteps(ctx, mode, nil)
+}
+
+func (r *Range) compactInSteps(ctx context.Context, mode lsm.Mode, between func(context.Context) error) error {
 	return withSlot(ctx, r.upkeep.compactTurn, func() error {
-		err := r.tables.track(ctx, r.compactionClass, &r.server.counters.compactedBytes, func(ctx context.Context) error { return r.tree.Compact(ctx, mode) })
+		err := r.tables.track(ctx, r.compactionClass, &r.server.counters.compactedBytes, func(ctx context.Context) error { return r.tree.CompactInSteps(ctx, mode, between) })
 		if err != nil {
 			return err
 		}

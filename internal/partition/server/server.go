@@ -80,11 +80,12 @@ type Server struct {
 	counters   counters
 	joined     atomic.Bool
 
-	flushing, compacting, collecting wait.Slots
-	memtableBytes                    atomic.Int64 // Of all ranges; exact at each survey, and an estimate between.
-	compactionLag                    atomic.Int32 // At the last survey.
-	compactionSchedule               compactionSchedule
-	surveyNow                        wait.Signal
+	flushing, snapshotting, collecting wait.Slots
+	compacting                         compactionSlots
+	memtableBytes                      atomic.Int64 // Of all ranges; exact at each survey, and an estimate between.
+	compactionLag                      atomic.Int32 // At the last survey.
+	compactionSchedule                 compactionSchedule
+	surveyNow                          wait.Signal
 
 	ranges atomic.Pointer[map[partition.RangeID]*Range] // Replaced under mu, never changed.
 
@@ -98,7 +99,7 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{
 		config: config, boot: rand.Uint64(), budget: divide(config.MemoryBytes), clock: newClusterClock(config.WallClock),
-		flushing: wait.NewSlots(maxFlushes), compacting: wait.NewSlots(maxCompactions), collecting: wait.NewSlots(1),
+		flushing: wait.NewSlots(maxFlushes), snapshotting: wait.NewSlots(1), collecting: wait.NewSlots(1),
 		surveyNow: wait.NewSignal(), opened: map[partition.RangeID]stream.Epoch{}, standbys: map[partition.Claim]*standby{},
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())

@@ -35,7 +35,8 @@ func (r *Range) snapshot(ctx context.Context) (s partition.Snapshot, err error) 
 		return s, r.notOwner()
 	}
 	err = r.collector.Pause(ctx, func() error {
-		return withSlot(ctx, r.server.flushing, func() error { return withSlot(ctx, r.upkeep.flushTurn, checkpoint) })
+		// A backup asks all ranges at once, so in the flushes' slots it would hold up the one that ends a stall.
+		return withSlot(ctx, r.server.snapshotting, func() error { return withSlot(ctx, r.upkeep.flushTurn, checkpoint) })
 	})
 	return s, err
 }

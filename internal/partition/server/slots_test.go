@@ -1,0 +1,90 @@
+package server
+
+import (
+	"crypto/rand"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/stream"
+)
+
+func (b *bench) openMore(count int) (ranges []*Range) {
+	for id := range partition.RangeID(count) {
+		assigned := partition.Range{ID: firstRange.ID + 1 + id, Epoch: 1}
+		b.must(b.streams.Relink(nil, []stream.SetID{stream.SetID(assigned.ID)}))
+		ranges = append(ranges, b.openRange(assigned))
+	}
+	return ranges
+}
+
+func putRandomRows(count int) func(partition.Tx) {
+	return func(tx partition.Tx) {
+		for range count {
+			value := make([]byte, 200)
+			rand.Read(value)
+			tx.Put([]byte(rand.Text()), partition.Row{Value: value})
+		}
+	}
+}
+
+func TestSnapshotsOfManyRangesDoNotHoldUpAFlush(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		busy, others := b.open(), b.openMore(60)
+		for _, r := range append(others, busy) {
+			b.must(r.write(putRandomRows(1)))
+		}
+		var left sync.WaitGroup
+		taken := make(chan error, len(others))
+		for _, r := range others {
+			left.Go(func() { _, err := r.snapshot(b.Context()); taken <- err })
+		}
+		time.Sleep(10 * syncLatency)
+		for busy.upkeep.checkpointWanted.Notify(); busy.tree.Stats().Runs == 0; {
+			time.Sleep(syncLatency)
+		}
+		if len(taken) > len(others)/4 {
+			t.Errorf("the flush waited for %d of %d snapshots", len(taken), len(others))
+		}
+		left.Wait()
+		for range others {
+			b.must(<-taken)
+		}
+	})
+}
+
+// Tiny tables make the compactions long.
+func TestLongCompactionsDoNotStallAnotherRange(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		small := b.open()
+		b.server.budget.tableBytes = 4 << 10
+		large := b.openMore(maxCompactions)
+		for _, r := range large {
+			b.must(r.upkeep.compactTurn.Acquire(b.Context()))
+			for range 8 {
+				b.must(r.write(putRandomRows(1000)))
+				b.must(r.rollAndCheckpoint())
+			}
+		}
+		time.Sleep(compactionHorizon) // They have the slots by now.
+		for _, r := range large {
+			r.upkeep.compactTurn.Release()
+		}
+		for i := range 2 * maxRuns {
+			b.writeSoon(small, func(tx partition.Tx) { tx.Put(fmt.Append(nil, i), partition.Row{Value: []byte("v")}) })
+			b.must(small.rollAndCheckpoint())
+		}
+		for _, r := range large {
+			if !r.upkeep.compactionDue.Load() {
+				t.Fatal("a compaction ended too soon to show anything")
+			}
+		}
+		for _, r := range large {
+			for r.upkeep.compactionDue.Load() { // One that has given way goes on.
+				time.Sleep(time.Second)
+			}
+		}
+	})
+}

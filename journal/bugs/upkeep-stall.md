@@ -1,0 +1,30 @@
+# upkeep-stall: a backup, or two long compactions, stalled a busy range
+
+## How it showed
+
+With hundreds of ranges on a server and slow syncs, a busy range took no writes for up to 19 s during a backup, which could then fail after two minutes. And while two ranges of a server compacted, a third reached 40 runs and refused writes until one of them ended.
+
+## Cause
+
+Snapshots queued for the two slots of flushes, ahead of the flush that would end a stall, and a backup gave all its snapshots two minutes. A compaction kept its slot through all its steps.
+
+## Fix
+
+- Snapshots have a slot of their own. A backup goes on for as long as every two minutes bring more of them.
+- A range with 20 runs or more goes ahead of others for a compaction's slot, and a running compaction gives its slot up between steps to such a range, if that has more runs than its own. So the wait is one step, which writes eight tables.
+
+## Tests
+
+`TestSnapshotsOfManyRangesDoNotHoldUpAFlush`, `TestLongCompactionsDoNotStallAnotherRange`, `TestASurveyGoesOnWhileSnapshotsCome`.
+
+## Cost
+
+A server takes its snapshots one at a time, so they can take twice as long, and it may run three flushes in place of two. Large compactions pause for crowded ranges.
+
+## Tried and failed
+
+Nothing.
+
+## Left
+
+A snapshot waits for its range's collection. By reading, one that lasts for minutes fails the backup, which says so and can be run again.
