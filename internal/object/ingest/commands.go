@@ -3,7 +3,7 @@
 //
 // Invariants:
 //  1. Every command can be repeated, so a Writer repeats those whose outcome is unknown.
-//  2. Spans that one blob's rows shared, as its snapshots do, are still shared.
+//  2. Bytes that one blob's rows shared, as its snapshots do, are still shared, within each maxHeldBytes of its rows.
 //  3. After Fence, no Writer with that scope changes anything, however long it was stalled.
 //  4. A queue stays as it is written until queue.Client.EndLoad, which must follow Fence.
 package ingest
@@ -39,7 +39,7 @@ type batch struct {
 	Rows      []row
 }
 
-// chunk is the bytes of one span.
+// chunk is the bytes of one span, or of several that overlap.
 type chunk struct {
 	_        struct{} `cbor:",toarray"`
 	Boundary []byte
@@ -52,7 +52,14 @@ type row struct {
 	_          struct{} `cbor:",toarray"`
 	Key, Value []byte
 	ExpiresAt  blob.Ticks
-	Chunks     []uint64
+	Parts      []part
+}
+
+// part is one of a row's spans, as a stretch of a chunk.
+type part struct {
+	_              struct{} `cbor:",toarray"`
+	Chunk          uint64
+	Offset, Length int64 // As in a span, but from the chunk's start.
 }
 
 // runWrite takes what lies in its range, and replies with where that ends.
@@ -96,17 +103,18 @@ func (b *batch) before(end []byte) ([]chunk, []row) {
 }
 
 func (r *row) put(tx partition.Tx, fresh map[uint64]stream.Span, parkingID string) (err error) {
-	stored := partition.Row{Value: r.Value, Spans: make([]stream.Span, len(r.Chunks))}
+	stored := partition.Row{Value: r.Value, Spans: make([]stream.Span, len(r.Parts))}
 	if r.ExpiresAt != 0 {
 		stored.ExpiresAt = r.ExpiresAt.Time()
 	}
-	for i, number := range r.Chunks {
-		var found bool
-		if stored.Spans[i], found = fresh[number]; !found {
-			if stored.Spans[i], err = blob.ParkingOf(tx, keys.Boundary(r.Key), parkingID).Get(number); err != nil {
+	for i, p := range r.Parts {
+		whole, found := fresh[p.Chunk]
+		if !found {
+			if whole, err = blob.ParkingOf(tx, keys.Boundary(r.Key), parkingID).Get(p.Chunk); err != nil {
 				return err
 			}
 		}
+		stored.Spans[i] = stream.Span{Extent: whole.Extent, Offset: whole.Offset + p.Offset, Length: p.Length}
 	}
 	if stored, err = queue.AsLoading(r.Key, stored); err == nil {
 		tx.Put(r.Key, stored)

@@ -23,6 +23,9 @@ const (
 	// A batch ends at any of these, or at partition.MaxBlobBytes of chunks.
 	maxBatchRows, maxBatchRowBytes, maxBatchChunks = 2048, 1 << 20, 64
 
+	// So much of one partition key's rows is held back, to see which of their spans overlap.
+	maxHeldBytes, heldSpanBytes, heldRowBytes = 16 << 20, 128, 128
+
 	maxAttempts = 20
 	retryPause  = 250 * time.Millisecond
 )
@@ -42,9 +45,16 @@ type Writer struct {
 	chunks              uint64 // How many there have been.
 
 	// Of the partition key that is being written.
-	boundary []byte
-	numbers  map[stream.Span]uint64
-	parked   bool
+	boundary  []byte
+	numbers   map[stream.Span]uint64
+	parked    bool
+	held      []heldRow
+	heldBytes int
+}
+
+type heldRow struct {
+	row
+	spans []stream.Span
 }
 
 // NewWriter makes one that gets the bytes of the rows' spans from readSpan.
@@ -64,12 +74,40 @@ func (w *Writer) Add(ctx context.Context, key []byte, stored partition.Row) erro
 	if !stored.ExpiresAt.IsZero() {
 		r.ExpiresAt = blob.TicksOf(stored.ExpiresAt)
 	}
-	for _, span := range stored.Spans {
-		if err := w.addChunk(ctx, span); err != nil {
+	if len(stored.Spans) == 0 && len(w.held) == 0 {
+		return w.addRow(ctx, r)
+	}
+	w.held = append(w.held, heldRow{r, slices.Clone(stored.Spans)})
+	if w.heldBytes += len(r.Key) + len(r.Value) + heldRowBytes + len(stored.Spans)*heldSpanBytes; w.heldBytes >= maxHeldBytes {
+		return w.addHeld(ctx)
+	}
+	return nil
+}
+
+func (w *Writer) addHeld(ctx context.Context) error {
+	held := w.held
+	w.held, w.heldBytes = nil, 0
+	var spans []stream.Span
+	for _, h := range held {
+		spans = append(spans, h.spans...)
+	}
+	unions := unionsOf(spans)
+	for _, h := range held {
+		for _, span := range h.spans {
+			union := unions[span]
+			if err := w.addChunk(ctx, union); err != nil {
+				return err
+			}
+			h.Parts = append(h.Parts, part{Chunk: w.numbers[union], Offset: span.Offset - union.Offset, Length: span.Length})
+		}
+		if err := w.addRow(ctx, h.row); err != nil {
 			return err
 		}
-		r.Chunks = append(r.Chunks, w.numbers[span])
 	}
+	return nil
+}
+
+func (w *Writer) addRow(ctx context.Context, r row) error {
 	w.batch.Rows, w.rowBytes = append(w.batch.Rows, r), w.rowBytes+len(r.Key)+len(r.Value)
 	if len(w.batch.Rows) >= maxBatchRows || w.rowBytes >= maxBatchRowBytes {
 		return w.send(ctx)
@@ -102,6 +140,9 @@ func (w *Writer) addChunk(ctx context.Context, span stream.Span) error {
 
 // endPartition lets go of parked chunks by a command of its own, so that the batch which uses them last can be repeated.
 func (w *Writer) endPartition(ctx context.Context) error {
+	if err := w.addHeld(ctx); err != nil {
+		return err
+	}
 	boundary, parked := w.boundary, w.parked
 	w.boundary, w.parked = nil, false
 	clear(w.numbers)
