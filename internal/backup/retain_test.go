@@ -86,6 +86,17 @@ func TestABackupThatHasBeenPrunedLendsNoFiles(t *testing.T) {
 	must.Succeed(t, errors.Join(err, a.checkPresent(ctx, filesOf(kept.Ranges))))
 }
 
+func TestAnUnfinishedBackupStaysIfItWouldWhenComplete(t *testing.T) {
+	a, ctx := newArchive(t), t.Context()
+	must.Succeed(t, a.writeManifest(ctx, listing{ID: backupID(0)}, new(manifest)))
+	for later := 1; later <= 2; later++ {
+		backUpFrom(t, a, later, manifest{})
+		if pruned := must.Get(a.Prune(ctx, 2, nil)).Backups; len(pruned) != later-1 {
+			t.Errorf("with %d later ones, of two to keep, %v were pruned", later, pruned)
+		}
+	}
+}
+
 func TestABackupStaysUntilItsRestoreIsOver(t *testing.T) {
 	a, ctx, first := newArchive(t), t.Context(), []ID{backupID(0)}
 	backUpFrom(t, a, 0, manifest{})

@@ -23,7 +23,7 @@ Completing a backup wrote a second manifest, which named files after a prune cou
 ## Tests
 
 `TestNoInterleavingHarmsABackupThatIsKeptOrBeingRestored` runs the real code through the interleavings of ten scenes, with up to three to five stalls, or any number in the small ones. It takes a listing to be atomic, and no call to fail.
-Also `TestABackupThatHasBeenPrunedLendsNoFiles`, `TestABackupStaysUntilItsRestoreIsOver`, `TestABackupOutlastsPrunesWhileItIsRestored`, `TestARestoreFromAPlaceThatCannotBeWritten`, `TestANewBackupSortsLastAfterTheClocksWereAhead` and `TestADamagedBackupDoesNotTakeThePlaceOfTheLastSoundOne`.
+Also `TestABackupThatHasBeenPrunedLendsNoFiles`, `TestAnUnfinishedBackupStaysIfItWouldWhenComplete`, `TestABackupStaysUntilItsRestoreIsOver`, `TestABackupOutlastsPrunesWhileItIsRestored`, `TestARestoreFromAPlaceThatCannotBeWritten`, `TestANewBackupSortsLastAfterTheClocksWereAhead` and `TestADamagedBackupDoesNotTakeThePlaceOfTheLastSoundOne`.
 
 ## Cost
 

@@ -46,12 +46,14 @@ func TestALoadThatIsRepeatedKeepsEveryLiveMessage(t *testing.T) {
 		must.Get(original.Put(ctx, jobs, fmt.Append(nil, i), 0, queue.Forever))
 	}
 	target.Advance(time.Hour)
-	collect := func() { must.Succeed(t, target.Collect(queue.Expire, func() bool { return false })) }
+	collect := func(spared int) {
+		must.Succeed(t, target.Collect(queue.Expire, func() bool { spared--; return spared >= 0 }))
+	}
 	for run := range 2 {
 		w := NewWriter(target, "restore", nil)
 		for i, r := range rowsOf(t, source) {
 			if must.Succeed(t, w.Add(ctx, r.key, r.Row)); run == 1 && i%maxBatchRows == 0 && i > 0 {
-				collect()
+				collect(1) // It takes many at once, so the first may well go last.
 			}
 		}
 		must.Succeed(t, w.Close(ctx))
@@ -61,7 +63,7 @@ func TestALoadThatIsRepeatedKeepsEveryLiveMessage(t *testing.T) {
 	}
 	must.Succeed(t, Fence(ctx, target, "restore", keys.Interval{}))
 	must.Succeed(t, restored.EndLoad(ctx, jobs))
-	collect()
+	collect(0)
 	_, count, err := restored.Describe(ctx, jobs)
 	if got := must.Get(restored.Receive(ctx, nil, jobs, 32, time.Hour)); err != nil || count != lasting || len(got) != lasting {
 		t.Errorf("the queue counts %d messages and gives %d, of %d: %v", count, len(got), lasting, err)
