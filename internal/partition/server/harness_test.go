@@ -44,7 +44,7 @@ func trueTime() int64 { return time.Now().UnixNano() }
 
 // withBench runs test beside a server whose wall clock is off by skew, and whose
 // heartbeats are answered with clusterTime.
-func withBench(t *testing.T, skew time.Duration, clusterTime func() int64, test func(*bench)) {
+func withBench(t *testing.T, skew time.Duration, clusterTime func() int64, test func(*bench), adjust ...func(*Server)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer time.Sleep(time.Minute) // Timers that outlive their connections run out.
@@ -54,7 +54,7 @@ func withBench(t *testing.T, skew time.Duration, clusterTime func() int64, test 
 		for _, rack := range []string{"a", "b", "c"} {
 			b.startExtentNode(ctx, coordinator.Member{ID: rack, Rack: rack, Addr: rack})
 		}
-		b.startServer(ctx, skew)
+		b.startServer(ctx, skew, adjust...)
 		time.Sleep(time.Second) // They all report.
 		test(b)
 	})
@@ -95,7 +95,7 @@ func (b *bench) startExtentNode(ctx context.Context, self coordinator.Member) {
 	go node.Run(ctx)
 }
 
-func (b *bench) startServer(ctx context.Context, skew time.Duration) {
+func (b *bench) startServer(ctx context.Context, skew time.Duration, adjust ...func(*Server)) {
 	self, endpoint := coordinator.Member{ID: serverAddr, Rack: "a", Addr: serverAddr}, b.listen(ctx, serverAddr)
 	leader := endpoint.Peer(coordinatorAddr)
 	streams := client.New(client.Config{Self: self, Endpoint: endpoint, Leader: leader, Log: quiet})
@@ -103,6 +103,9 @@ func (b *bench) startServer(ctx context.Context, skew time.Duration) {
 		Self: self, Endpoint: endpoint, Leader: leader, Streams: streams, Admission: admission.New(), MemoryBytes: 4 << 30, Log: quiet,
 		WallClock: func() time.Time { return time.Now().Add(skew) },
 	})
+	for _, change := range adjust {
+		change(b.server)
+	}
 	go streams.Run(ctx)
 	go b.server.Run(ctx)
 }

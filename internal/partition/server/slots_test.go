@@ -58,9 +58,7 @@ func TestSnapshotsOfManyRangesDoNotHoldUpAFlush(t *testing.T) {
 // Tiny tables make the compactions long.
 func TestLongCompactionsDoNotStallAnotherRange(t *testing.T) {
 	withBench(t, 0, trueTime, func(b *bench) {
-		small := b.open()
-		b.server.budget.tableBytes = 4 << 10
-		large := b.openMore(maxCompactions)
+		small, large := b.open(), b.openMore(maxCompactions)
 		for _, r := range large {
 			b.must(r.upkeep.compactTurn.Acquire(b.Context()))
 			for range 8 {
@@ -86,5 +84,5 @@ func TestLongCompactionsDoNotStallAnotherRange(t *testing.T) {
 				time.Sleep(time.Second)
 			}
 		}
-	})
+	}, func(s *Server) { s.budget.tableBytes = 4 << 10 })
 }
