@@ -32,3 +32,8 @@ and `TestAnImportedProtectionShutsOutOlderCopies`, in `internal/object/account`.
 ## Tried and failed
 
 Nothing. Waiting for the copies to age was rejected on paper: it bounds neither a stalled front-end nor a command that waits out a failover.
+
+## Attempts to break it
+
+A request to switch soft delete off got 500 and waited in the accounts' log. A request to switch it on then read the old row, found nothing to change, and was confirmed. The first took effect after that.
+Such a request now first waits for the accounts' log, and so fails while that range takes no writes. `TestAChangeThatFailedDoesNotOvertakeOneThatLooksNeedless` plays this on a model of the log.

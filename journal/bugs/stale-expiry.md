@@ -27,3 +27,8 @@ so the leader stops at its next step all the same. Any such change delays the ac
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+A removal was told that there was no such rule, while the request that added it had failed and still waited in the log. The rule then came into force.
+It is mended and tested [as for protection](late-protection.md#attempts-to-break-it).

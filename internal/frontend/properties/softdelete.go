@@ -62,6 +62,9 @@ func (s *Service) storeSoftDelete(r *rest.Request, section []byte) (changed bool
 	}
 	var p blob.Protection
 	wanted.applyTo(&p)
+	if err := s.accounts.Settle(r.Context()); err != nil {
+		return false, err
+	}
 	current, err := s.loadSoftDelete(r)
 	switch {
 	case err != nil:

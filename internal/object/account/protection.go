@@ -3,12 +3,15 @@ package account
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
+	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/wait"
 )
@@ -40,6 +43,9 @@ func (g Registry) Protect(ctx context.Context, name string, edit func(*blob.Prot
 // SetRule adds a rule, in place of any for the same container and prefix. One with no ages only removes that.
 // The old rule deletes nothing after the return.
 func (g Registry) SetRule(ctx context.Context, name string, rule blob.Rule) (Account, error) {
+	if err := g.Settle(ctx); err != nil {
+		return Account{}, err
+	}
 	return g.amendInForce(ctx, name, func(r *record, _ time.Time) error {
 		others := slices.DeleteFunc(slices.Clone(r.Rules), func(old blob.Rule) bool { return old.Container == rule.Container && old.Prefix == rule.Prefix })
 		switch removal := rule.BlobAge <= 0 && rule.VersionAge <= 0; {
@@ -55,6 +61,17 @@ func (g Registry) SetRule(ctx context.Context, name string, rule blob.Rule) (Acc
 		}
 		return nil
 	})
+}
+
+// Settle returns once every change that has failed is visible, or never will be. One may be waiting in a log
+// that is stuck, so whoever would conclude from the rows that there is nothing to change calls this first.
+func (g Registry) Settle(ctx context.Context) error {
+	// This is refused, and a write's refusal is given only once all earlier writes are durable.
+	err := Snapshot{Version: math.MaxUint64}.raiseVersion(partition.WithCaller(ctx, nil), g.Executor)
+	if _, refused := errors.AsType[*partition.Refusal](err); !refused {
+		return rpc.Errorf(rpc.Unavailable, "the accounts cannot be changed at present: %v", err)
+	}
+	return nil
 }
 
 func (g Registry) amendInForce(ctx context.Context, name string, edit func(r *record, now time.Time) error) (Account, error) {
