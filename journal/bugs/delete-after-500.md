@@ -32,3 +32,9 @@ A container of 7,000 ranges was deleted in 0.8 s, on one machine.
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+Its reproductions pass. A commit that waits in a stuck log, two deletes at once and a delete that is called off were followed through the code, and lose nothing.
+While the catalog's log is stuck a closure cannot be called off, so reads of that name may get 503 too. A queue's delete is one write in the queue's own range, and has no such steps.
+Floors did not hold [after a forced recovery](forgotten-names.md).

@@ -27,3 +27,7 @@ The delete logs a write in each range that the account's keys overlap, and each 
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+Its reproduction passes, and reading found no other command by which a client adds to an empty account. The accounts' version could go back [in a forced recovery](forgotten-names.md).

@@ -35,10 +35,10 @@ func rowKey(row string) []byte { return keys.AppendRow([]byte(partitionKey), row
 func readVersion(tx partition.Tx) (uint64, error) {
 	row, found, err := tx.Get(rowKey(versionRow))
 	if err != nil || !found {
-		return 0, err
+		return tx.LeastVersion(), err
 	}
 	r := wire.NewReader(row.Value)
-	return r.Uint(), r.Err()
+	return max(r.Uint(), tx.LeastVersion()), r.Err()
 }
 
 // runLoad replies with the version and the times, and the rows unless the caller has that version.

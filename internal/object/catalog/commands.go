@@ -91,6 +91,7 @@ func load(tx partition.Tx, key []byte) (a answer, err error) {
 	); err != nil {
 		return a, err
 	}
+	a.version = max(a.version, tx.LeastVersion())
 	row, found, err := tx.Get(key)
 	if err != nil || !found {
 		a.outcome = missing

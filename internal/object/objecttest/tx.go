@@ -91,6 +91,8 @@ func (t *tx) RaiseFloor(floor partition.Guard) {
 	t.write(func() { t.in.floors[floor.Scope] = max(t.in.floors[floor.Scope], floor.Version) })
 }
 
+func (t *tx) LeastVersion() uint64 { return 0 }
+
 func (t *tx) WriteBlob(data []byte) (stream.Span, error) {
 	if t.locked || len(data) > partition.MaxBlobBytes {
 		panic("objecttest: WriteBlob comes before Lock, and takes at most MaxBlobBytes")

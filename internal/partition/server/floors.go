@@ -1,6 +1,7 @@
 package server
 
 import (
+	"strake/internal/coordinator"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 )
@@ -25,4 +26,15 @@ func (f floors) raised(floor partition.Guard) floors {
 }
 
 // belowFloor reports whether the job rests on something that has since been deleted.
-func (r *Range) belowFloor(j *job) bool { return !r.floors.Load().admits(j.request.Guard) }
+func (r *Range) belowFloor(j *job) bool {
+	return !r.floors.Load().admits(j.request.Guard) || r.predatesRecovery(j.request.Guard)
+}
+
+// predatesRecovery reports whether a version was counted before a forced recovery, which may have undone what it stood for.
+func (r *Range) predatesRecovery(guard partition.Guard) bool {
+	return guard.Version != 0 && guard.Version < r.leastVersion()
+}
+
+func (r *Range) leastVersion() uint64 { return coordinator.Epoch(r.claim.Epoch).Floor() }
+
+func (t *tx) LeastVersion() uint64 { return t.r.leastVersion() }

@@ -44,7 +44,9 @@ func (r *Range) open(prepared *standby) error {
 	r.tree.SetDurable(r.durable)
 	r.collector = r.newCollector()
 	r.collector.Expect(r.expiry.time())
-	if r.skipGap { // The records after the gap must be gone before their numbers are used again.
+	// The records after a gap must be gone before their numbers are used again. So must a
+	// discard before its keys are, and a recovery may have brought back the name that had them.
+	if r.skipGap || r.hasOldDiscard {
 		if err := r.checkpoint(r.ctx); err != nil {
 			return err
 		}
@@ -88,6 +90,7 @@ func (r *Range) replay(encoded []byte) error {
 	}
 	r.clock.Store(max(r.clock.Load(), uint64(record.at)))
 	r.expiry = earliest(r.expiry, record.nextExpiry)
+	r.hasOldDiscard = r.hasOldDiscard || r.predatesRecovery(record.floor) // A name's rows are discarded along with a floor.
 	return r.apply(r.applied+1, &record, r.server.clock.uptime())
 }
 

@@ -35,6 +35,8 @@ type Range struct {
 
 	skipGap bool // As in its partition.OpenRequest.
 
+	hasOldDiscard bool // Its log may have one from before a forced recovery. Only for opening.
+
 	// Set while opening, and constant afterwards.
 	set       *client.Set
 	log       *client.Log
