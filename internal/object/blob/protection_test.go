@@ -240,3 +240,18 @@ func TestADeleteSaysWhetherItsBlobIsKept(t *testing.T) {
 		}
 	}
 }
+
+func TestAPurgeThatTheAccountDoesNotAllowIsRefused(t *testing.T) {
+	f := newFixture(t)
+	f.ref.Container.Protection = Protection{KeepBlobs: keep}
+	f.write("kept")
+	f.ok(f.ref.Snapshot(f.Context(), nil, Conditions{}))
+	f.ok(nil, f.ref.Delete(f.Context(), &Deletion{Sweep: WithSnapshots}))
+	for _, e := range f.entries() {
+		if e.Snapshot != 0 {
+			f.refused(f.ref.Purge(f.Context(), e.Snapshot), errNoPermanentDelete)
+			return
+		}
+	}
+	t.Error("no snapshot was kept")
+}
