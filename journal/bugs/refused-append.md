@@ -27,3 +27,7 @@ An append at the position of an unflushed one passes if it has the same sum, and
 ## Tried and failed
 
 We thought of letting an append replace a block that is old. A slow writer would then flush the other's bytes, and be told that its own were in the file.
+
+## Attempts to break it
+
+Appends of 10 bytes to 9 MiB were repeated, shortened and rivalled, with and without a flush, through another front-end and after a rename. Only the true repeats passed.

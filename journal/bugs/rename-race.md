@@ -39,6 +39,8 @@ We thought of having the loser of two renames remove its copy. That can lose the
   `TestNoFileTakesTheNameOfADirectoryThatARenameIsBringing` and `TestARenameKeepsTheShapeOfASourceWhoseNamesClash`.
 - A directory's rename, and a rename or a delete of its subdirectory or its destination, both succeeded and divided the files between them. Now the destination is claimed too, and each walk looks for
   claims above and beneath its own before it changes anything. Both may get 503. `TestWalksThatOverlapDoNotDivideADirectory`.
+- Properties that were given to an unmarked directory during its rename were acknowledged, and deleted with the source. Such a write now waits for the claim, and may then make the source anew, as an empty directory.
+  `TestARenameLosesNoPropertyThatAnUnmarkedDirectoryIsGiven`.
 
 These cost a directory's rename three more writes, and a read for each directory between each file and the destination. There is a new command, which reads a claim.
 Files that had only unflushed appends were renamed from range to range amid collections, splits and kills of front-ends, and kept every byte.

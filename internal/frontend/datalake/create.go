@@ -97,7 +97,8 @@ func (c *call) writeDirectory(options blobapi.WriteOptions, existing found) (blo
 	case err != nil:
 		return blob.Receipt{}, err
 	case !existing.hasBlob():
-		receipt, err := mark(c.r.Context(), c.path, attributesOf(options.Headers, metadata), options.Target)
+		// A rename that found no blob would leave these properties behind, and delete them.
+		receipt, err := mark(c.r.Context(), c.path.IfUnclaimed(), attributesOf(options.Headers, metadata), options.Target)
 		if isTaken(err) {
 			err = errRaced
 		}

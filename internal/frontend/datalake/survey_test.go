@@ -156,3 +156,11 @@ func TestADirectoryMayBeRenamedToANameThatWasSoftDeleted(t *testing.T) {
 		w.expect(http.StatusCreated, "PUT new?resource=directory", "")
 	})
 }
+
+func TestARenameLosesNoPropertyThatAnUnmarkedDirectoryIsGiven(t *testing.T) {
+	describe := sending("PATCH old?action=setProperties", "", propertiesHeader, "keep=eWVz")
+	atEachStep(t, func(w *world) { w.putBlob("old/f", "x") }, sending("PUT new", "", from("old")...), describe, func(w *world, rename, write answer) error {
+		kept := w.send("HEAD new", "").Get("x-ms-meta-keep")+w.send("HEAD old", "").Get("x-ms-meta-keep") == "yes"
+		return wrongIf(!rename.succeeded() || write.succeeded() != kept, "neither name has just what was acknowledged")
+	})
+}

@@ -129,6 +129,9 @@ func (b *rows) writable(k *Conditions, want Type) (*head, error) {
 func (b *rows) replaceable(k *Conditions) (*head, error) {
 	b.lock()
 	old, err := b.findHead(0)
+	if err == nil && old == nil && b.premise.unclaimed {
+		err = b.admitPastClaim()
+	}
 	switch {
 	case err != nil:
 		return nil, err

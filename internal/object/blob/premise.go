@@ -4,13 +4,15 @@ package blob
 // It is no condition of the client's, so one that has ceased to hold is a reason to begin again.
 // The zero Properties stand for no blob.
 type premise struct {
-	created Optional // In Ticks.
-	state   string   // From stateOf.
+	created   Optional // In Ticks.
+	state     string   // From stateOf.
+	unclaimed bool     // Even if there is no blob.
 }
 
 func (p *premise) code(c *codec) {
 	p.created.code(c)
 	text(c, &p.state)
+	c.flag(&p.unclaimed)
 }
 
 func (p *premise) check(now *Properties) error {
@@ -39,5 +41,11 @@ func (r Ref) IfSame(seen *Properties) Ref {
 // IfUnchanged is like IfSame, but the blob must also be as it was seen.
 func (r Ref) IfUnchanged(seen *Properties) Ref {
 	r.premise.state = stateOf(seen)
+	return r
+}
+
+// IfUnclaimed returns a Ref that waits for a claim even to create its blob.
+func (r Ref) IfUnclaimed() Ref {
+	r.premise.unclaimed = true
 	return r
 }
