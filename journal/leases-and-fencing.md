@@ -74,7 +74,7 @@ owner that is still reading, which we did not time. A planned move pays nothing,
 
 The lease stays. Every read would pay for the check, to save part of a second in a rare event. The price is an assumption:
 over 600 ms, an owner's monotonic clock must not run a tenth slower than a replica's, or stand still, as it may if a whole
-machine is suspended.
+machine is suspended. Since [suspended-owner](bugs/suspended-owner.md), its wall clock must do so too for harm to come of it.
 
 ## Two things that follow
 

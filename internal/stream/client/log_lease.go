@@ -31,9 +31,12 @@ func leaseFor(calls *responseTime) time.Duration {
 // this replica granted. The owner cannot know which replica that will be, so it needs a lease from
 // all three, but those of any one open extent will do. Every append renews it. A log that takes
 // none renews it on demand, and not by a timer.
+//
+// The monotonic clock stands still while a machine is suspended, so a lease also ends when the wall clock
+// says so. A wall clock that is wrong can then only cost a renewal.
 type lease struct {
-	renewAt, expiry atomic.Int64 // Of the latest grant.
-	renewing        atomic.Bool
+	renewAt, expiry, wallExpiry atomic.Int64 // Of the latest grant.
+	renewing                    atomic.Bool
 
 	// Guarded by Log.mu.
 	waiters    []func(error)
@@ -41,13 +44,16 @@ type lease struct {
 }
 
 // grant is the lease that the three replicas of one extent have given. Times are as Client.uptime.
-type grant struct{ renewAt, expiry time.Duration }
+type grant struct {
+	renewAt, expiry time.Duration
+	wallExpiry      int64 // In Unix nanoseconds.
+}
 
 // grantLocked notes a lease. The writer counts it from before it asked, and for less than it was
 // granted, which covers any plausible difference in clock rates.
-func (l *Log) grantLocked(e *logExtent, askedAt, granted time.Duration) {
-	if usable := granted * 9 / 10; askedAt+usable > e.lease.expiry {
-		e.lease = grant{askedAt + usable/2, askedAt + usable}
+func (l *Log) grantLocked(e *logExtent, asked *tally, granted time.Duration) {
+	if usable := granted * 9 / 10; asked.sentAt+usable > e.lease.expiry {
+		e.lease = grant{asked.sentAt + usable/2, asked.sentAt + usable, asked.sentByWall + int64(usable)}
 		l.reviseLeaseLocked()
 	}
 }
@@ -62,13 +68,14 @@ func (l *Log) reviseLeaseLocked() {
 	}
 	l.lease.renewAt.Store(int64(latest.renewAt))
 	l.lease.expiry.Store(int64(latest.expiry))
+	l.lease.wallExpiry.Store(latest.wallExpiry)
 }
 
 // Leased reports whether this process is certainly still the owner. A reader
 // asks after it has read, and falls back on WhenConfirmed.
 func (l *Log) Leased() bool {
 	now := int64(l.set.client.uptime())
-	leased := now < l.lease.expiry.Load()
+	leased := now < l.lease.expiry.Load() && time.Now().UnixNano() < l.lease.wallExpiry.Load()
 	if leased && now > l.lease.renewAt.Load() {
 		l.startRenewing()
 	}

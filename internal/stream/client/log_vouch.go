@@ -60,7 +60,7 @@ func (l *Log) pollTail(v *vouching, delay time.Duration) (promising bool) {
 		defer l.mu.Unlock()
 		return e != nil && !v.polls[i].late
 	}
-	p := &poll{tally{sentAt: now}, e}
+	p := &poll{tally{sentAt: now, sentByWall: time.Now().UnixNano()}, e}
 	v.polls = append(v.polls, p)
 	request := stream.VouchRequest{Extent: e.id(), Acknowledged: e.acknowledged, Lease: leaseFor(&l.set.client.vouchTime)}
 	e.announced = e.acknowledged
@@ -87,7 +87,7 @@ func (l *Log) vouched(v *vouching, p *poll, granted time.Duration, replica int, 
 	case p.answers == stream.Replicas-1:
 		l.set.client.vouchTime.note(now-p.sentAt, now)
 	case p.complete():
-		l.grantLocked(p.extent, p.sentAt, granted)
+		l.grantLocked(p.extent, &p.tally, granted)
 		v.vouched.Store(true)
 		v.news.Notify()
 	}
