@@ -69,6 +69,10 @@ type Extent struct {
 	// extent is Doubtful or is about to be sealed by a takeover.
 	Acknowledged int64 `cbor:",omitempty"`
 
+	// LogEnd, if not zero, is the length at which the writer of a log sealed it after the manager had, as
+	// Doubtful. What follows was never acknowledged, and is no part of the log.
+	LogEnd int64 `cbor:",omitempty"`
+
 	// Stamp is drawn at random when the extent is made. A copy of a cluster, or one that has been put back from
 	// snapshots, uses IDs again, and this tells the extents apart. Only Locate gives it.
 	Stamp uint64 `cbor:",omitempty"`

@@ -24,6 +24,7 @@ type history struct {
 	mu      sync.Mutex
 	writes  []attempt // By ID, less one.
 	ledgers [ledgers]ledgerHistory
+	overs   int // How many writes have been said to be over.
 }
 
 type referee interface {
@@ -39,24 +40,26 @@ type attempt struct {
 	version    uint64 // That it was seen to make.
 	notApplied bool
 	precedes   writeID // If not zero: it is applied ahead of this write and all later ones, or never.
+	overs      int     // history.overs as a read began, or once a write was over.
 }
 
 type ledgerHistory struct {
 	entries             map[uint64]entry
 	shown, acknowledged uint64
+	readAfter           map[int]uint64 // By attempt.overs, the lowest version that a read has shown.
 }
 
 func (h *history) init(r referee) {
 	h.referee = r
 	for i := range h.ledgers {
-		h.ledgers[i].entries = map[uint64]entry{}
+		h.ledgers[i].entries, h.ledgers[i].readAfter = map[uint64]entry{}, map[int]uint64{}
 	}
 }
 
 func (h *history) beginRead(ledger int) attempt {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return attempt{ledger: ledger, floor: h.ledgers[ledger].shown}
+	return attempt{ledger: ledger, floor: h.ledgers[ledger].shown, overs: h.overs}
 }
 
 func (h *history) beginWrite(ledger int) attempt {
@@ -83,7 +86,8 @@ func (h *history) over(a attempt) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if w := &h.writes[a.write-1]; w.precedes == 0 {
-		w.precedes = writeID(len(h.writes) + 1)
+		h.overs++
+		w.precedes, w.overs = writeID(len(h.writes)+1), h.overs
 	}
 }
 
@@ -118,6 +122,9 @@ func (h *history) observe(a attempt, v view) {
 		}
 	}
 	l.shown = max(l.shown, v.Head)
+	if lowest, ok := l.readAfter[a.overs]; a.write == 0 && (!ok || v.Head < lowest) {
+		l.readAfter[a.overs] = v.Head
+	}
 }
 
 func (v view) whole() bool {
@@ -147,6 +154,7 @@ func (h *history) admit(ledger int, e entry) {
 		h.referee.violation("one history", "%+v was begun after version %d of ledger %d was shown", e, w.floor, ledger)
 	}
 	w.version = e.Version
+	h.checkFinal(*w)
 	for _, other := range entries {
 		h.checkLife(e, other)
 		h.checkLife(other, e)
@@ -157,6 +165,15 @@ func (h *history) admit(ledger int, e entry) {
 	}
 	if ahead := time.Until(time.Unix(0, e.Time)); ahead > maxTimeAhead {
 		h.referee.violation("no wrong clock", "%+v of ledger %d is %v in the future", e, ledger, ahead)
+	}
+}
+
+// checkFinal requires every read that began once a write was over to have shown it.
+func (h *history) checkFinal(w attempt) {
+	for overs, head := range h.ledgers[w.ledger].readAfter {
+		if w.overs != 0 && overs >= w.overs && head < w.version {
+			h.referee.violation("final reads", "write %d made version %d of ledger %d, though a read after its failure showed %d", w.write, w.version, w.ledger, head)
+		}
 	}
 }
 

@@ -431,6 +431,35 @@ func TestTwoRacksServeReadsAndRefuseWrites(t *testing.T) {
 	}
 }
 
+func TestAWriteThatAReadHasDeniedNeverAppears(t *testing.T) {
+	for name, lose := range map[string]func(*node){
+		"a rack is down":    (*node).cutPower,
+		"a rack is cut off": func(n *node) { n.c.network.Isolate(n.addr) }, // The manager seals first.
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 3, func(c *cluster) {
+				c.mustWrite(0)
+				c.mustWrite(1)
+				lose(c.another(0))
+				if _, err := c.operator.write(c.ctx, 0, order{}); err == nil {
+					c.Fatal("two racks acknowledged a write")
+				}
+				began := time.Now()
+				if c.mustRead(1); time.Since(began) > time.Second {
+					c.Errorf("a read of another ledger took %v", time.Since(began))
+				}
+				denial := c.mustRead(0)
+				c.heal()
+				time.Sleep(time.Minute)
+				if now := c.mustRead(0); now.Head != denial.Head {
+					c.Errorf("the ledger was at %d after the write had failed, and is now at %d", denial.Head, now.Head)
+				}
+				c.checkService()
+			})
+		})
+	}
+}
+
 func TestAnOldDiskDoesNotDecideAfterAFullRestart(t *testing.T) {
 	scenario(t, 3, func(c *cluster) {
 		forgetful := c.nodes[0]

@@ -213,3 +213,30 @@ func TestMoreParkedSpansThanOneCommandCanDeleteStillGo(t *testing.T) {
 	}
 	f.expectRows(0)
 }
+
+func TestEveryReadThatShowsALeaseDependsOnItsEnd(t *testing.T) {
+	f := newFixture(t)
+	ctx, container, request := f.Context(), f.ref.Container, LeaseRequest{Action: Acquire, Proposed: "a", Seconds: 15}
+	f.ok(f.put(Creation{Type: BlockBlob}))
+	ofBlob, err := f.ref.Lease(ctx, request, Conditions{})
+	f.ok(ofBlob, err)
+	ofContainer, err := container.Lease(ctx, request, Conditions{})
+	f.ok(ofContainer, err)
+	for name, tc := range map[string]struct {
+		read  func()
+		lease Lease
+	}{
+		"a blob":      {func() { f.expectContent("") }, ofBlob.Lease},
+		"blobs":       {func() { f.ok(container.List(ctx, &Listing{Limit: 10}, func(*Entry) {})) }, ofBlob.Lease},
+		"a container": {func() { f.ok(container.Stat(ctx, "")) }, ofContainer.Lease},
+		"containers": {func() {
+			entries, _, err := container.Catalog.List(ctx, container.Account, "", "", 10)
+			f.ok(entries, err)
+		}, ofContainer.Lease},
+	} {
+		f.store.DependedOn.Store(0)
+		if tc.read(); f.store.DependedOn.Load() != tc.lease.Until.Time().UnixNano() {
+			t.Errorf("reading %s does not depend on the end of the lease", name)
+		}
+	}
+}

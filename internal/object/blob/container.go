@@ -64,6 +64,7 @@ func (s *ContainerStatus) code(c *codec) {
 
 func (s *ContainerStatus) store(entry *catalog.Entry) {
 	entry.Modified, entry.Access, entry.Properties = s.Modified.Time(), s.Access, appendEncoded([]byte{formatVersion}, s)
+	entry.Lapses = s.Lease.lapses()
 }
 
 // StatusOf describes the container that a catalog's entry stands for.

@@ -82,6 +82,9 @@ func (b *rows) findHead(snapshot Ticks) (*head, error) {
 	if b.now == 0 { // A read asks only now, so that it sees no lease from its future.
 		b.now = TicksOf(b.tx.Now())
 	}
+	if h != nil {
+		b.tx.DependOn(h.Lease.lapses())
+	}
 	if h != nil && h.Deleted != 0 {
 		b.softDeleted, h = h, nil
 	}

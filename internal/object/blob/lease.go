@@ -1,5 +1,7 @@
 package blob
 
+import "time"
+
 // Lease is the lease on a blob or a container. The zero Lease is none.
 // Time alone moves it from leased to expired and from breaking to broken.
 type Lease struct {
@@ -47,6 +49,14 @@ func (l Lease) State(now Ticks) LeaseState {
 		return Leased
 	}
 	return Expired
+}
+
+// lapses is when time alone changes the lease's state, or the zero time if it never does.
+func (l Lease) lapses() time.Time {
+	if l.Until == 0 {
+		return time.Time{}
+	}
+	return l.Until.Time()
 }
 
 // SecondsLeft is how long a lease that is breaking takes to break, to the nearest second.

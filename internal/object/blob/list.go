@@ -226,13 +226,14 @@ func (l *lister) matching(row partition.Row) ([]byte, error) {
 	if isDeleted(properties) && !l.Deleted {
 		return nil, err
 	}
-	if err != nil || l.filter == nil {
-		return properties, err
-	}
 	var p Properties
-	if _, err := decode(properties, &p); err != nil || !l.filter.Matches(p.Tags) {
+	if err == nil {
+		_, err = decode(properties, &p)
+	}
+	if err != nil || l.filter != nil && !l.filter.Matches(p.Tags) {
 		return nil, err
 	}
+	l.tx.DependOn(p.Lease.lapses())
 	return properties, nil
 }
 

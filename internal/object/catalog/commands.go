@@ -121,6 +121,7 @@ func (a *answer) mark(tx partition.Tx, key []byte) {
 
 func runLookUp(tx partition.Tx, request partition.Request) ([]byte, error) {
 	a, err := load(tx, request.Key)
+	tx.DependOn(a.entry.Lapses)
 	return a.encode(tx.Now()), err
 }
 
@@ -209,6 +210,8 @@ func runList(tx partition.Tx, request partition.Request) ([]byte, error) {
 			return append(wire.AppendBytes(reply, ""), row[len(entryRows):]...), nil
 		}
 		if shown {
+			entry, _ := parseEntry(cursor.Row().Value) // The caller refuses one that is malformed.
+			tx.DependOn(entry.Lapses)
 			reply, limit = wire.AppendBytes(reply, cursor.Row().Value), limit-1
 		}
 	}

@@ -49,7 +49,8 @@ type Entry struct {
 	Generation uint64
 	Modified   time.Time // Unique within the entry, so it can serve as an ETag.
 	Access     access.Rules
-	Properties []byte // The service's own.
+	Properties []byte    // The service's own.
+	Lapses     time.Time // If not zero, when time alone changes what Properties mean.
 
 	// Deleting, once set by an EntryCommand, deletes the name and all that it holds.
 	// If the command sets Keep too, they can be restored for that long.
@@ -73,7 +74,10 @@ func (e *Entry) append(b []byte) []byte {
 		b = wire.AppendUint(wire.AppendInt(wire.AppendInt(b, int64(e.Keep)), e.DeletedAt.UnixNano()), e.markedAt)
 		b = wire.AppendBool(b, e.staged)
 	}
-	return wire.AppendBytes(e.Access.Append(b), e.Properties)
+	if b = wire.AppendBytes(e.Access.Append(b), e.Properties); !e.Lapses.IsZero() {
+		b = wire.AppendInt(b, e.Lapses.UnixNano())
+	}
+	return b
 }
 
 // parseEntry decodes an entry, whose Properties alias b.
@@ -87,6 +91,9 @@ func parseEntry(b []byte) (Entry, error) {
 		e.Keep, e.DeletedAt, e.markedAt, e.staged = time.Duration(r.Int()), time.Unix(0, r.Int()).UTC(), r.Uint(), r.Bool()
 	}
 	e.Access, e.Properties = access.Read(&r), r.Bytes()
+	if r.Len() > 0 {
+		e.Lapses = time.Unix(0, r.Int()).UTC()
+	}
 	return e, r.Err()
 }
 

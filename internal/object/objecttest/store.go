@@ -28,7 +28,8 @@ type Work struct {
 
 // Store is a partition.Executor. Goroutines may share one.
 type Store struct {
-	Doubt atomic.Int64 // As in partition.Tx.Present.
+	Doubt      atomic.Int64 // As in partition.Tx.Present.
+	DependedOn atomic.Int64 // The last moment that a read gave to DependOn, in Unix nanoseconds.
 
 	// Intercept, if set, is called in place of each Execute, which it may pass on by calling run.
 	Intercept func(command *partition.Command, run func() ([]byte, error)) ([]byte, error)

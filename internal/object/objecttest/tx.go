@@ -154,3 +154,9 @@ func (c *cursor) Next() bool {
 func (t *tx) Present() (time.Time, time.Duration) {
 	return t.store.now, time.Duration(t.store.Doubt.Load())
 }
+
+func (t *tx) DependOn(moment time.Time) {
+	if t.effect == partition.Reads && !moment.IsZero() {
+		t.store.DependedOn.Store(moment.UnixNano())
+	}
+}

@@ -12,7 +12,9 @@ import (
 type answer struct {
 	job      *job
 	sequence uint64
-	wrote    bool // The record is its own, so the append has proved who owns the range.
+	wrote    bool  // The record is its own, so the append has proved who owns the range.
+	at       ticks // Of that record.
+	wide     bool  // As in its tx.
 }
 
 // conclude follows a job's command. It logs what the job wrote, and reports whether the answer must
@@ -24,7 +26,7 @@ func (r *Range) conclude(j *job, tx *tx) (waiting bool, err error) {
 		if r.belowFloor(j) {
 			return false, errBelowFloor
 		}
-		return false, nil
+		return r.concludeRead(j, tx)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -40,6 +42,10 @@ func (r *Range) conclude(j *job, tx *tx) (waiting bool, err error) {
 		}
 		r.answers = append(r.answers, answer{job: j, sequence: r.applied})
 		return true, nil
+	case !j.isOwn() && uint64(tx.now()) < r.passed.Load():
+		return false, errOvertaken
+	case !j.isOwn(): // Ahead of the check below, so that a read that comes after the deadline cannot miss it.
+		r.nextOverdue.Store(min(r.nextOverdue.Load(), int64(j.deadline)))
 	}
 	// This is the moment at which a write takes its place. The process may stall before the append,
 	// but it holds r.mu meanwhile, so no write can come between, and a new owner fences it off.
@@ -66,7 +72,7 @@ func (r *Range) logWrites(j *job, tx *tx) {
 	if !j.isOwn() {
 		r.attempts.Add(j.attempt, sequence, tx.record.reply)
 	}
-	r.answers = append(r.answers, answer{job: j, sequence: sequence, wrote: true})
+	r.answers = append(r.answers, answer{job: j, sequence: sequence, wrote: true, at: tx.record.at, wide: tx.wide})
 }
 
 // apply makes a record part of the latest state, for a command or for replay.

@@ -37,9 +37,13 @@ func (j *job) Run() {
 		waiting, err = r.conclude(j, tx)
 	}
 	tx.finish()
-	if err != nil {
+	switch {
+	case err == errOvertakes && !j.seesLatest:
+		j.seesLatest, j.refusal = true, nil
+		j.Run()
+	case err != nil:
 		j.fail(notApplied(err))
-	} else if !waiting {
+	case !waiting:
 		j.answerIfOwner()
 	}
 }

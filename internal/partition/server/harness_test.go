@@ -37,6 +37,7 @@ type bench struct {
 	*testing.T
 	network *rpctest.Network
 	server  *Server
+	disks   []*disktest.Memory
 	streams *streammanager.Manager
 }
 
@@ -87,12 +88,19 @@ func (b *bench) startCoordinator(ctx context.Context, clusterTime func() int64) 
 func (b *bench) startExtentNode(ctx context.Context, self coordinator.Member) {
 	memory := disktest.NewMemory(1)
 	memory.SetLatency(syncLatency)
+	b.disks = append(b.disks, memory)
 	fs, err := memory.Mount()
 	b.must(err)
 	endpoint := b.listen(ctx, self.Addr)
 	node, err := extent.Open(extent.Config{Self: self, Disks: []extent.Disk{{FS: fs}}, Endpoint: endpoint, Leader: endpoint.Peer(coordinatorAddr), Log: quiet})
 	b.must(err)
 	go node.Run(ctx)
+}
+
+func (b *bench) slowDisks(latency time.Duration) {
+	for _, d := range b.disks {
+		d.SetLatency(latency)
+	}
 }
 
 func (b *bench) startServer(ctx context.Context, skew time.Duration, adjust ...func(*Server)) {

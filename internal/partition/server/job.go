@@ -27,6 +27,8 @@ type job struct {
 	ticket   scheduler.Ticket
 	finished func(error)
 
+	seesLatest bool // It is a read that must not overtake pending writes.
+
 	reply   []byte
 	refusal *partition.Refusal
 }

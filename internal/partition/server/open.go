@@ -40,7 +40,7 @@ func (r *Range) open(prepared *standby) error {
 	if err != nil {
 		return err
 	}
-	r.log, r.durable = log, r.applied
+	r.log, r.durable, r.inherited = log, r.applied, r.applied
 	r.tree.SetDurable(r.durable)
 	r.collector = r.newCollector()
 	r.collector.Expect(r.expiry.time())

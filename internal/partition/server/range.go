@@ -44,7 +44,8 @@ type Range struct {
 	tables    *tableStore
 	tree      *lsm.Tree
 	collector *collector.Collector
-	expiry    ticks // No row that the range inherited expires earlier.
+	inherited uint64 // The last record of earlier owners.
+	expiry    ticks  // No row that the range inherited expires earlier.
 
 	latches latches
 	load    loadMeter
@@ -52,6 +53,11 @@ type Range struct {
 	lead    atomic.Pointer[lead]
 	floors  atomic.Pointer[floors]
 	upkeep  upkeep
+
+	// See pending.go. The first two change only under mu.
+	nextOverdue atomic.Int64  // No pending write has an earlier deadline.
+	passed      atomic.Uint64 // Ticks. A read has shown this moment as past.
+	awaited     atomic.Bool   // giveUpIfStuck is running.
 
 	// mu orders writes: the log and the memtable get them in the same order.
 	mu        sync.Mutex

@@ -34,6 +34,10 @@ type tx struct {
 	seen     uint64 // The last record in it.
 	at       ticks  // Zero until asked for.
 
+	wide                 bool    // It has read, or if it may write has written, beyond the partition of its request.
+	overdue              concern // As it began.
+	passed, passedBefore ticks   // The latest moment that it depends on, and Range.passed as it began.
+
 	record     record
 	blobUse    collector.Write
 	usage      usage
@@ -44,6 +48,9 @@ type tx struct {
 func beginTx(j *job, now time.Duration) *tx {
 	t := j.r.server.spareTxs.Get().(*tx)
 	t.r, t.job, t.began, t.sliceBegan = j.r, j, now, now
+	if j.command.Effect == partition.Reads {
+		t.overdue, t.passedBefore = j.r.overdueFor(j, now), ticks(j.r.passed.Load())
+	}
 	return t
 }
 
@@ -97,7 +104,7 @@ func (t *tx) Lock(names ...[]byte) {
 // the writes before it, durable or not; its answer then waits for them.
 func (t *tx) view() *lsm.Snapshot {
 	if !t.viewing {
-		if t.job.command.Effect == partition.Reads {
+		if t.job.command.Effect == partition.Reads && !t.job.seesLatest {
 			t.snapshot = t.r.tree.Durable(t.r.ctx)
 		} else {
 			t.snapshot = t.r.tree.Latest(t.r.ctx)
@@ -132,6 +139,9 @@ func (t *tx) Get(key []byte) (partition.Row, bool, error) {
 		return partition.Row{}, false, t.failure
 	}
 	t.usage.rowsRead++
+	if t.job.command.Effect == partition.Reads {
+		t.touch(key)
+	}
 	stored, found, err := t.view().Get(key)
 	if err != nil || !found {
 		return partition.Row{}, false, t.note(err)
@@ -156,6 +166,9 @@ func (t *tx) note(err error) error {
 
 func (t *tx) Scan(within keys.Interval) partition.Cursor {
 	within = within.Intersect(t.r.bounds)
+	if t.job.command.Effect == partition.Reads {
+		t.touchAll(within)
+	}
 	t.usage.scan = &cursor{tx: t, Iterator: t.view().Scan(within), end: within.End}
 	return t.usage.scan
 }
@@ -185,6 +198,7 @@ func (t *tx) Delete(key []byte) {
 
 func (t *tx) mayWrite(key []byte) bool {
 	t.usage.rowsWritten++
+	t.touch(key)
 	if t.job.command.Effect == partition.Reads || !t.r.bounds.Contains(key) {
 		t.breach("it may not write that key")
 	}
@@ -194,6 +208,7 @@ func (t *tx) mayWrite(key []byte) bool {
 func (t *tx) Discard(within keys.Interval) {
 	within = within.Intersect(t.r.bounds)
 	if !within.Empty() && t.mayWrite(within.Start) {
+		t.touchAll(within)
 		t.record.batch.Discard(within)
 		t.blobUse.Discarded = append(t.blobUse.Discarded, keys.Interval{Start: bytes.Clone(within.Start), End: bytes.Clone(within.End)})
 		t.blobUse.BlobsTouched = true

@@ -133,7 +133,13 @@ func (l *Log) Close() {
 	l.allocationWanted.Notify()
 }
 
-// seal is Close for a log whose records are all durable. The set's next commit seals its extents.
+// Abandon is Close, but once it has succeeded no owner will find the records that are not durable.
+func (l *Log) Abandon() error {
+	l.seal()
+	return l.set.commit(stream.CommitRequest{})
+}
+
+// seal is Close, and has the set's next commit seal the extents after the last durable record.
 func (l *Log) seal() {
 	l.Close()
 	l.mu.Lock()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -84,7 +85,7 @@ func (r *replay) run() (doubtful [][]byte, err error) {
 	if _, err := r.insist(certainLength); err != nil {
 		return nil, err
 	}
-	if doubtful, err = r.insist(func(e stream.Extent) int64 { return e.Length }); err != nil {
+	if doubtful, err = r.insist(func(e stream.Extent) int64 { return cmp.Or(e.LogEnd, e.Length) }); err != nil {
 		return nil, err
 	}
 	afterGap, err := r.applyRead(true)
@@ -95,6 +96,8 @@ func (r *replay) run() (doubtful [][]byte, err error) {
 // length that is called acknowledged may rest on an operator's order, and so none of it counts.
 func certainLength(e stream.Extent) int64 {
 	switch {
+	case e.LogEnd > 0:
+		return e.LogEnd
 	case e.Sealed && !e.Doubtful:
 		return e.Length
 	case e.Sealed && e.Acknowledged >= e.Length:

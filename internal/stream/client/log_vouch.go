@@ -93,6 +93,12 @@ func (l *Log) vouched(v *vouching, p *poll, granted time.Duration, replica int, 
 	}
 }
 
+// Confirm asks the manager whether this is still the set's owner.
+func (s *Set) Confirm() error {
+	_, err := askManager(s.ctx, s.client, stream.Confirm, s.owner)
+	return err
+}
+
 // askManager has the manager confirm the epoch, which grants no lease. A failure takes all of
 // confirmTimeout, and so paces the retries.
 func (l *Log) askManager(v *vouching) {

@@ -17,10 +17,16 @@ const (
 )
 
 // Stuck reports whether the log has lately been unable to make records durable.
-func (l *Log) Stuck() bool {
+func (l *Log) Stuck() bool { return l.StuckFor() > stuckAfter }
+
+// StuckFor is how long the log has wanted to make progress and made none.
+func (l *Log) StuckFor() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return !l.stuckAt.IsZero() && time.Since(l.stuckAt) > stuckAfter
+	if l.stuckAt.IsZero() {
+		return 0
+	}
+	return time.Since(l.stuckAt)
 }
 
 // watch looks for late appends, and reports whether any record is still waiting.

@@ -17,6 +17,7 @@ type extent struct {
 	writer       stream.SetID
 	length       int64
 	acknowledged int64 // If it is doubtful: how much of it is known not to be.
+	logEnd       int64 // As in stream.Extent.
 	nodes        [stream.Replicas]*node
 	kind         stream.Kind
 	writerLists  bool // The writer has not dropped it, though a relink may have retired the writer.
@@ -80,7 +81,7 @@ func (e *extent) describe() stream.Extent {
 	for i, n := range e.nodes {
 		members[i] = n.Member
 	}
-	described := stream.Extent{ID: e.id, Kind: e.kind, Replicas: members, Sealed: e.sealed, Length: e.length, Doubtful: e.doubtful}
+	described := stream.Extent{ID: e.id, Kind: e.kind, Replicas: members, Sealed: e.sealed, Length: e.length, Doubtful: e.doubtful, LogEnd: e.logEnd}
 	if e.doubtful {
 		described.Acknowledged = e.acknowledged
 	}

@@ -83,6 +83,9 @@ func (e *extent) op() coordinator.Op {
 	if e.doubtful {
 		b = wire.AppendUint(b, uint64(e.acknowledged))
 	}
+	if e.logEnd > 0 {
+		b = wire.AppendUint(b, uint64(e.logEnd))
+	}
 	return coordinator.Op{Key: recordKey(extentRecord, e.id), Value: b}
 }
 
@@ -98,6 +101,9 @@ func (e *extent) read(r *wire.Reader) (nodes [stream.Replicas]uint64) {
 	}
 	if e.doubtful {
 		e.acknowledged = int64(r.Uint())
+	}
+	if e.logEnd = 0; r.Len() > 0 {
+		e.logEnd = int64(r.Uint())
 	}
 	return nodes
 }
