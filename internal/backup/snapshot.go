@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -70,6 +71,9 @@ type survey struct {
 	extents   map[stream.ExtentID]stream.Extent
 	compacted map[stream.ExtentID]bool
 	unsealed  bool // The last step found some.
+
+	mostPieces int         // That there have ever been.
+	timeout    *time.Timer // Of the attempt.
 }
 
 func newSurvey(endpoint *rpc.Endpoint, leader rpc.Caller) *survey {
@@ -88,10 +92,29 @@ func takeSurvey(ctx context.Context, endpoint *rpc.Endpoint, leader rpc.Caller) 
 
 // persist goes on for as long as more snapshots come, since a server takes its own one at a time.
 func (s *survey) persist(ctx context.Context, step func(context.Context) error) error {
-	for most := 0; ; most = len(s.pieces) {
-		if err := persist(ctx, step); err == nil || len(s.pieces) <= most || ctx.Err() != nil {
+	for {
+		before := s.mostPieces
+		err := persist(ctx, func(context.Context) error { return s.attempt(ctx, step) })
+		if err == nil || s.mostPieces == before || ctx.Err() != nil {
 			return err
 		}
+	}
+}
+
+// attempt is not cut short while snapshots come. The servers would go on taking them for nobody, ahead of the next attempt's.
+func (s *survey) attempt(ctx context.Context, step func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.timeout = time.AfterFunc(giveUpAfter/2, cancel)
+	defer s.timeout.Stop()
+	return step(ctx)
+}
+
+// add is called with s.mu held.
+func (s *survey) add(p piece) {
+	if s.pieces = append(s.pieces, p); len(s.pieces) > s.mostPieces {
+		s.mostPieces = len(s.pieces)
+		s.timeout.Reset(giveUpAfter / 2)
 	}
 }
 
@@ -147,7 +170,7 @@ func (s *survey) snapshot(ctx context.Context, r partition.Range, bounds keys.In
 		s.compacted[stream.ExtentID(table.ID)] = table.Compacted
 	}
 	slices.Sort(extents)
-	s.pieces = append(s.pieces, piece{bounds, taken.Root, slices.Compact(extents)})
+	s.add(piece{bounds, taken.Root, slices.Compact(extents)})
 	return nil
 }
 

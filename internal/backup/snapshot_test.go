@@ -2,28 +2,31 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"testing/synctest"
-	"time"
+
+	"strake/internal/wait"
 )
 
 func TestASurveyGoesOnWhileSnapshotsCome(t *testing.T) {
 	const ranges = 20
 	for _, coming := range []int{ranges, ranges / 2} {
 		synctest.Test(t, func(t *testing.T) {
-			s := new(survey)
+			s, all := new(survey), coming == ranges
 			err := s.persist(t.Context(), func(ctx context.Context) error {
-				if time.Sleep(giveUpAfter / 3); len(s.pieces) < coming {
-					s.pieces = append(s.pieces, piece{})
-				}
-				if len(s.pieces) < ranges {
-					return errors.New("some ranges have given no snapshot")
+				for len(s.pieces) < ranges {
+					if err := wait.Sleep(ctx, giveUpAfter/3); err != nil {
+						coming = 0 // The server is busy with calls that have been given up.
+						return err
+					}
+					if len(s.pieces) < coming {
+						s.add(piece{})
+					}
 				}
 				return nil
 			})
-			if (err == nil) != (coming == ranges) {
-				t.Errorf("with %d of %d snapshots coming: %v", coming, ranges, err)
+			if (err == nil) != all {
+				t.Errorf("after %d of %d snapshots: %v", len(s.pieces), ranges, err)
 			}
 		})
 	}

@@ -10,7 +10,7 @@ Snapshots queued for the two slots of flushes, ahead of the flush that would end
 
 ## Fix
 
-- Snapshots have a slot of their own. A backup goes on for as long as every two minutes bring more of them.
+- Snapshots have a slot of their own. A backup waits for as long as more of them come.
 - A range with 20 runs or more goes ahead of others for a compaction's slot, and a running compaction gives its slot up between steps to such a range, if that has more runs than its own. So the wait is one step, which writes eight tables.
 
 ## Tests
@@ -19,11 +19,11 @@ Snapshots queued for the two slots of flushes, ahead of the flush that would end
 
 ## Cost
 
-A server takes its snapshots one at a time, so they can take twice as long, and it may run three flushes in place of two. Large compactions pause for crowded ranges.
+A server takes its snapshots one at a time, so they take longer: a backup of 990 ranges on three servers, with syncs of 50 ms, took 3 min 13 s, and paused the busy range for at most 0.8 s. A server may run three flushes in place of two. Large compactions pause for crowded ranges.
 
 ## Tried and failed
 
-Nothing.
+Asking again each minute for the snapshots that had not come. The servers went on with the calls that had been given up, and a backup of 990 ranges with syncs of 50 ms still failed.
 
 ## Left
 
