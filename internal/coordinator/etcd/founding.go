@@ -1,8 +1,11 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"time"
+
+	"strake/internal/coordinator"
 )
 
 // listenBeforeFounding lets the running nodes of an earlier founding call, as they do several times a second.
@@ -35,6 +38,29 @@ func (c *Coordinator) foundingOf(ctx context.Context, m *member) (uint64, error)
 	}
 	g, err := m.readGuard(ctx)
 	return g.Founding, err
+}
+
+// isKin reports whether Raft may hear a seat that started with that founding. It may have been silent when m started,
+// and Raft would take its log for one of ours. A founder started with none, and is asked. Two founders need
+// not ask each other, since no second founding is possible while one of them runs.
+func (c *Coordinator) isKin(ctx context.Context, m *member, seat coordinator.Seat, founding uint64) bool {
+	if _, shown := m.kin.Load(seat.ID); founding == 0 && (shown || m.founding == 0) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	if founding == 0 {
+		response, err := askForReport.Call(ctx, seat.Peer(c.config.Endpoint), reportRequest{Roster: c.config.Roster.Current()})
+		if response.Report.Founding == m.founding {
+			m.kin.Store(seat.ID, nil)
+		}
+		return err == nil && cmp.Or(response.Report.Founding, m.founding) == m.founding
+	}
+	if m.founding != 0 {
+		return founding == m.founding
+	}
+	own, err := c.foundingOf(ctx, m)
+	return err == nil && cmp.Or(own, founding) == founding
 }
 
 // hesitate delays a founding, unless the cluster is sure to be new.

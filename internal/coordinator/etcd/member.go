@@ -3,6 +3,7 @@ package etcd
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"net"
@@ -55,6 +56,8 @@ type member struct {
 	scheme    string
 	startTerm uint64
 	dir       fs.FileInfo // That it was started on.
+	founding  uint64      // As known when it started, so 0 for a founder.
+	kin       sync.Map    // The IDs of the founders that have shown themselves to be of its founding.
 
 	stopPurging func()
 
@@ -79,7 +82,7 @@ func (c *Coordinator) scheme() string {
 func raftURL(scheme string, seat coordinator.Seat) string { return scheme + "://" + seat.RaftAddr }
 
 // startMember starts etcd on a directory that was just installed at term.
-func (c *Coordinator) startMember(term uint64) (*member, error) {
+func (c *Coordinator) startMember(term, founding uint64) (*member, error) {
 	dir, err := os.Stat(c.disk.current())
 	if err != nil {
 		return nil, err
@@ -88,7 +91,7 @@ func (c *Coordinator) startMember(term uint64) (*member, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings := c.serverConfig()
+	settings := c.serverConfig(founding)
 	server, err := etcdserver.NewServer(settings)
 	if err == nil && c.config.TLS != nil {
 		err = c.takeOverDialling(server)
@@ -98,16 +101,16 @@ func (c *Coordinator) startMember(term uint64) (*member, error) {
 		return nil, err
 	}
 	server.Start()
-	m := &member{server: server, scheme: c.scheme(), startTerm: term, dir: dir, damage: make(chan error, 1)}
+	m := &member{server: server, scheme: c.scheme(), startTerm: term, dir: dir, founding: founding, damage: make(chan error, 1)}
 	m.stopPurging = startPurging(c.disk.current(), c.config.Log)
-	m.peers = c.newPeerServer(etcdhttp.NewPeerHandler(settings.Logger, server))
+	m.peers = c.newPeerServer(m, etcdhttp.NewPeerHandler(settings.Logger, server))
 	go c.servePeers(m.peers, listener)
 	return m, nil
 }
 
-func (c *Coordinator) serverConfig() config.ServerConfig {
+func (c *Coordinator) serverConfig(founding uint64) config.ServerConfig {
 	logger := newLogger(c.config.Log)
-	self := types.URLs{url.URL{Scheme: c.scheme(), Host: c.seat.RaftAddr}}
+	self := types.URLs{url.URL{Scheme: c.scheme(), Host: c.seat.RaftAddr, RawQuery: fmt.Sprint(founding)}} // Etcd sends this with every request.
 	settings := config.ServerConfig{
 		Name:              c.seat.ID,
 		DataDir:           c.disk.current(),

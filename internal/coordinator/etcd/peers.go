@@ -6,6 +6,8 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -33,8 +35,8 @@ func (c *Coordinator) servePeers(server *http.Server, listener net.Listener) {
 	_ = admission.ServeHTTP(server, listener, config)
 }
 
-func (c *Coordinator) newPeerServer(raft http.Handler) *http.Server {
-	handler := c.unlessRevoked(c.membersOnly(raft))
+func (c *Coordinator) newPeerServer(m *member, raft http.Handler) *http.Server {
+	handler := c.unlessRevoked(c.membersOnly(m, raft))
 	if c.config.WrapRaft != nil {
 		handler = c.config.WrapRaft(handler)
 	}
@@ -49,12 +51,15 @@ func (c *Coordinator) newPeerServer(raft http.Handler) *http.Server {
 
 // membersOnly refuses strangers, because etcd reads some bodies without limit and
 // would tell them the cluster's ID. It also refuses a machine that has been
-// replaced, which would otherwise speak with the same ID as its replacement.
-func (c *Coordinator) membersOnly(next http.Handler) http.Handler {
+// replaced, which would otherwise speak with the same ID as its replacement, and a member of another founding.
+func (c *Coordinator) membersOnly(m *member, next http.Handler) http.Handler {
 	cluster := types.ID(c.config.Endpoint.Identity().Cluster).String()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		from := r.Header.Get("X-PeerURLs")
-		seated := func(seat coordinator.Seat) bool { return raftURL(c.scheme(), seat) == from }
+		from, query, _ := strings.Cut(r.Header.Get("X-PeerURLs"), "?")
+		founding, _ := strconv.ParseUint(query, 10, 64) // Without one, the caller is treated as a founder.
+		seated := func(seat coordinator.Seat) bool {
+			return raftURL(c.scheme(), seat) == from && c.isKin(r.Context(), m, seat, founding)
+		}
 		switch {
 		case r.ContentLength == 0 && slices.Contains(openPaths, r.URL.Path):
 			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(peerHeadTimeout))

@@ -220,7 +220,7 @@ func (c *Coordinator) catchUp(ctx context.Context, d decision, donor report) err
 	if err := c.disk.promoteStaged(); err != nil {
 		return err
 	}
-	m, err := c.startMember(staged.Term)
+	m, err := c.startMember(staged.Term, cmp.Or(donor.Founding, c.config.Memory.Founding()))
 	if err != nil {
 		return fmt.Errorf("starting etcd: %w", err)
 	}

@@ -34,7 +34,7 @@ func TestARevokedCertificateLosesItsOpenRaftConnections(t *testing.T) {
 	roster, log := coordinator.NewRosterKeeper(coordinator.Roster{}, func(coordinator.Roster) {}), slog.New(slog.DiscardHandler)
 	own := &tls.Config{Certificates: []tls.Certificate{issue("c1")}, ClientAuth: tls.RequireAnyClientCert}
 	c := &Coordinator{config: Config{Roster: roster, Endpoint: rpc.NewEndpoint("", nil, log), TLS: &TLS{Config: own}, Log: log}}
-	listener, server := sure.Get(net.Listen("tcp", "127.0.0.1:0")), c.newPeerServer(http.HandlerFunc(endlessAnswers))
+	listener, server := sure.Get(net.Listen("tcp", "127.0.0.1:0")), c.newPeerServer(new(member), http.HandlerFunc(endlessAnswers))
 	go c.servePeers(server, listener)
 	defer server.Close()
 

@@ -1,0 +1,55 @@
+package etcd
+
+import (
+	"testing"
+	"time"
+
+	"strake/internal/fault"
+)
+
+// The last member goes on running with a second founding, and only Raft's port joins it to the others.
+func TestRaftDoesNotJoinMembersOfTwoFoundings(t *testing.T) {
+	const stray = 4
+	for name, restarts := range map[string]int{"that has run since its founding": 0, "whose log is ahead": 2} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, 5)
+			g.commit(put("k", "first"))
+			first := g.term().founding
+			var mounts []func()
+			for i := range g.runs {
+				mounts = append(mounts, g.unmount(i))
+				g.memories[i].founding.Store(0)
+			}
+			g.startAll()
+			for range restarts {
+				g.term()
+				g.stopAll()
+				g.startAll()
+			}
+			g.commit(put("k", "second"))
+			g.await("it to know its founding", func() bool { return g.memories[stray].Founding() != 0 })
+
+			cut := fault.State{Links: map[string]fault.Link{g.roster.Seats[stray].Addr: {Out: fault.AllPackets}}}
+			for i := range stray {
+				g.stop(i)
+				mounts[i]()
+				g.memories[i].founding.Store(first)
+				must(t, fault.Set(g.faultFile(i), cut))
+			}
+			apart := g.runs[stray].member.Load()
+			g.await("it to be alone", func() bool { return !apart.hasLeader() })
+			for i := range stray {
+				g.start(i)
+			}
+			g.commit(put("other", ""))
+			for range 200 {
+				if time.Sleep(10 * time.Millisecond); apart.hasLeader() {
+					t.Fatal("it shares a leader with the members of another founding")
+				}
+			}
+			if stored := g.load("k"); stored["k"] != "first" {
+				t.Errorf("the members hold %v", stored)
+			}
+		})
+	}
+}
