@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"os/signal"
+	"path/filepath"
 	"strings"
 	"syscall"
 
@@ -90,9 +91,23 @@ func onCluster(cmd *cobra.Command, act action) *cobra.Command {
 		}
 		defer client.Close()
 		defer audit(cmd, client, args)()
+		defer noteFounding(cmd, client)
 		return act(cmd, client, args)
 	}
 	return cmd
+}
+
+// noteFounding is for machines that are reinstalled from the cluster's directory, and would otherwise look new.
+func noteFounding(cmd *cobra.Command, client *admin.Client) {
+	if client.Leader.Addr() == "" {
+		return
+	}
+	for _, n := range client.Cluster.With(admin.Coordinator) {
+		if err := node.MarkFounded(filepath.Join(client.Cluster.Dir, n.ID), client.Cluster.ID); err != nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), "WARNING: cannot record that the cluster has been founded:", err)
+			return
+		}
+	}
 }
 
 // onLeader is onCluster for commands that need the managers.

@@ -82,10 +82,16 @@ func layOutUnannounced(options Options) (*admin.Cluster, error) {
 }
 
 // beginIfNew lets a cluster be founded if no node has a data directory, not even an empty one at which to mount a volume.
+// A cluster that has been founded is refused then: its directories may only have been moved.
 func beginIfNew(cluster *admin.Cluster) error {
 	for _, n := range cluster.Nodes {
 		if _, err := os.Lstat(n.DataDir); !errors.Is(err, fs.ErrNotExist) {
 			return nil
+		}
+	}
+	for _, n := range cluster.Nodes {
+		if node.RemembersFounding(filepath.Join(cluster.Dir, n.ID), cluster.ID, n.ID) {
+			return fmt.Errorf("this cluster has run before, and no node has its data directory, such as %s: put them back, or give another --dir for a new cluster", n.DataDir)
 		}
 	}
 	for _, n := range cluster.Nodes {

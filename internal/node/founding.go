@@ -121,6 +121,7 @@ type coordinatorMemory struct{ *process }
 
 func (m coordinatorMemory) Founding() uint64           { return m.founding() }
 func (m coordinatorMemory) SureToBeNew() bool          { return m.known.current().New }
+func (m coordinatorMemory) ToldOfOne() bool            { return m.known.markedFounded }
 func (m coordinatorMemory) CheckDisk() error           { return m.reopenDataDir() }
 func (m coordinatorMemory) Keep(founding uint64) error { return m.keepFounding(founding) }
 

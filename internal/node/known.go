@@ -18,8 +18,13 @@ import (
 	"strake/internal/disk"
 )
 
-// KnownFile lies beside node.toml.
-const KnownFile = "known.json"
+// These lie beside node.toml.
+const (
+	KnownFile = "known.json"
+
+	// foundedFile holds the cluster's ID. It is no KnownFile, so that a folder can be copied over a node's own and take nothing away.
+	foundedFile = "founded"
+)
 
 // known is what a node must remember even when it has none of its disks, since an
 // empty directory may be only the point at which one has yet to be mounted.
@@ -46,10 +51,42 @@ func BeginAnew(folder, cluster, id string) error {
 	return known{Cluster: cluster, Node: id, New: true}.store(filepath.Join(folder, KnownFile))
 }
 
+// MarkFounded keeps every later copy of a coordinator's folder from founding its cluster again. A folder
+// in which the node itself runs needs no mark.
+func MarkFounded(folder, cluster string) error {
+	if exists(filepath.Join(folder, KnownFile)) || !exists(folder) || isMarkedFounded(folder, cluster) {
+		return nil
+	}
+	return WriteFile(filepath.Join(folder, foundedFile), []byte(cluster))
+}
+
+func isMarkedFounded(folder, cluster string) bool {
+	mark, err := os.ReadFile(filepath.Join(folder, foundedFile))
+	return err == nil && string(mark) == cluster
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// RemembersFounding reports whether the node in folder has been in a founding of that cluster.
+func RemembersFounding(folder, cluster, id string) bool {
+	encoded, _ := os.ReadFile(filepath.Join(folder, KnownFile))
+	k, valid := decodeKnown(encoded, cluster, id)
+	return valid && k.Founding != 0
+}
+
+func decodeKnown(encoded []byte, cluster, id string) (k known, valid bool) {
+	err := json.Unmarshal(encoded, &k)
+	return k, err == nil && k.Checksum == k.checksum() && k.Cluster == cluster && k.Node == id
+}
+
 // knownKeeper stores each change to what is known.
 type knownKeeper struct {
-	path string
-	log  *slog.Logger
+	path          string
+	log           *slog.Logger
+	markedFounded bool
 
 	mu    sync.Mutex
 	known known // Its map is replaced, and never changed.
@@ -58,7 +95,7 @@ type knownKeeper struct {
 // openKnown starts afresh if the file is damaged or another node's. The disks' labels then tell it again.
 func openKnown(config *Config, log *slog.Logger) (*knownKeeper, error) {
 	folder := filepath.Dir(config.path)
-	k := &knownKeeper{path: filepath.Join(folder, KnownFile), log: log}
+	k := &knownKeeper{path: filepath.Join(folder, KnownFile), log: log, markedFounded: isMarkedFounded(folder, config.Cluster)}
 	encoded, err := os.ReadFile(k.path)
 	missing := errors.Is(err, fs.ErrNotExist)
 	if missing {
@@ -67,11 +104,12 @@ func openKnown(config *Config, log *slog.Logger) (*knownKeeper, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the node must be able to keep %s: %w", k.path, err)
 	}
-	if r := &k.known; json.Unmarshal(encoded, r) != nil || r.Checksum != r.checksum() || r.Cluster != config.Cluster || r.Node != config.ID {
+	var valid bool
+	if k.known, valid = decodeKnown(encoded, config.Cluster, config.ID); !valid {
 		if !missing {
 			log.Warn("a file is damaged, or another node's; writing a new one", "file", k.path)
 		}
-		*r = known{Cluster: config.Cluster, Node: config.ID}
+		k.known = known{Cluster: config.Cluster, Node: config.ID}
 	}
 	return k, nil
 }

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -101,6 +103,44 @@ func TestAClusterThatHasNeverBeenWritableServesNothing(t *testing.T) {
 	must.Succeed(t, servedWhileForgotten(c, 2*time.Second, "r1n1", "r2n1"))
 }
 
+// Every machine is given its folder from the operator's directory again, and has no other disk.
+func TestFoldersThatAreCopiedAgainDoNotFoundASecondCluster(t *testing.T) {
+	t.Parallel()
+	c := cluster.Init(t, []string{"a", "b", "c"})
+	t.Cleanup(func() { c.Kill(c.IDs("")...) }) // Only this description says where they run.
+	install := func() {
+		for i, n := range c.Nodes {
+			folder := filepath.Join(t.TempDir(), n.ID)
+			must.Succeed(t, os.CopyFS(folder, os.DirFS(filepath.Join(c.Dir, n.ID))))
+			c.Nodes[i].PIDFile = filepath.Join(folder, filepath.Base(n.PIDFile))
+			n.Command[len(n.Command)-1] = filepath.Join(folder, "node.toml")
+		}
+		c.StartNodes(c.IDs("")...)
+	}
+	install()
+	c.JSON(nil, "status", "--wait", cluster.Patience.String())
+	c.Kill(c.IDs("")...)
+	install()
+	checkWaiting(t, c, awaitsRebuild)
+}
+
+func TestUpRefusesAClusterWhoseDataDirectoriesAreAllAway(t *testing.T) {
+	c, ledger := startWithLedger(t)
+	c.Stop()
+	for _, n := range c.Nodes {
+		must.Succeed(t, os.Rename(n.DataDir, n.DataDir+".away"))
+	}
+	if _, err := c.Run("up"); err == nil || !strings.Contains(err.Error(), "put them back") {
+		t.Fatalf("strake up: %v", err)
+	}
+	for _, n := range c.Nodes {
+		must.Succeed(t, os.Rename(n.DataDir+".away", n.DataDir))
+	}
+	c.Up()
+	ledger.Check(t)
+}
+
+// Each machine holds just what it did before the cluster's first start.
 func TestThreeRacksThatHaveForgottenEverythingServeNothing(t *testing.T) {
 	c, _ := startWithLedger(t)
 	known.Bug(t, "empty-cluster", servedWhileForgotten(c, 5*time.Second, "r1n1", "r2n1", "r3n1"))

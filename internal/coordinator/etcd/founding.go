@@ -15,6 +15,7 @@ const listenBeforeFounding = 2 * time.Second
 type Memory interface {
 	Founding() uint64  // 0 if it has known none.
 	SureToBeNew() bool // Whoever set it up vouches that there has been none.
+	ToldOfOne() bool   // Whoever set it up has seen one.
 
 	// Keep records the founding of its state, and fails if it has known another. Replace is for a rebuild.
 	Keep(founding uint64) error
@@ -28,7 +29,8 @@ type Memory interface {
 // remember will call it, unless they cannot find it because every seat has been given to another machine.
 func (c *Coordinator) seemsFounded() bool {
 	roster := c.config.Roster.Current()
-	return !c.config.Memory.SureToBeNew() && (c.config.Endpoint.HasMetFounded() || roster.Version > uint64(len(roster.Seats)))
+	signs := c.config.Memory.ToldOfOne() || c.config.Endpoint.HasMetFounded() || roster.Version > uint64(len(roster.Seats))
+	return signs && !c.config.Memory.SureToBeNew()
 }
 
 // foundingOf is that of a running member, which has yet to record it in its first moments.
