@@ -14,7 +14,22 @@ func TestPlaceAmong(t *testing.T) {
 		"a space":                  {root + `40 32 8:1 / /mnt/a\040b rw` + "\n", "/mnt/a b/strake", "/strake"},
 		"the system does not say":  {"", "/mnt/a", ""},
 	} {
-		if got := placeAmong(tc.mounts, tc.path); got != tc.want {
+		if _, got := placeAmong(tc.mounts, tc.path); got != tc.want {
+			t.Errorf("%s: got %q, want %q", name, got, tc.want)
+		}
+	}
+}
+
+// The volume holds the directory under the very path at which it is bound.
+func TestAVolumeThatMirrorsItsPathIsToldFromItsMountPoint(t *testing.T) {
+	const root = "32 2 254:0 / / rw - ext4 /dev/vda rw\n"
+	for name, tc := range map[string]struct{ mounts, want string }{
+		"mounted":             {root + "40 32 8:1 /srv/a /srv/a rw - xfs /dev/sda1 rw\n", "/srv/a"},
+		"replaced":            {root + "40 32 8:2 /srv/a /srv/a rw - xfs /dev/sda2 rw\n", "/srv/a"},
+		"not mounted":         {root, "/"},
+		"a bare point, bound": {root + "40 32 254:0 /srv/a /srv/a rw - ext4 /dev/vda rw\n", "/"},
+	} {
+		if got, _ := placeAmong(tc.mounts, "/srv/a"); got != tc.want {
 			t.Errorf("%s: got %q, want %q", name, got, tc.want)
 		}
 	}

@@ -75,3 +75,22 @@ func TestANodeWaitsForItsOnlyDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestADiskThatAnswersLateGivesUpWhatWasMadeAgain(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		r.create(stream.Blobs, 1)
+		r.grow(1, nil, 100)
+		r.stop()
+		hung := r.mounted("hung", r.disk)
+		r.disk.Stall(time.Minute)
+		r.restartWith(hung, r.mounted("sound", disktest.NewMemory(2)))
+		r.nextHeartbeat()
+		r.create(stream.Blobs, 1)
+		stored := r.grow(1, nil, 50)
+		time.Sleep(time.Minute)
+		if late := r.node.stores()[0]; late.stuck || len(late.inventory()) > 0 {
+			r.t.Errorf("the disk is still stuck, or holds %+v", late.inventory())
+		}
+		r.wantStored(1, r.grow(1, stored, 50))
+	})
+}
