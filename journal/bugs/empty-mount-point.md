@@ -10,7 +10,7 @@ At a start, any directory without a label was a new disk.
 
 ## Fix
 
-`known.json` lists each directory that has had a label, with its path within its own file system. That path changes when a volume is not mounted, and not when it is emptied or replaced.
+`known.json` lists each directory that has had a label, with where its file system is mounted and its path within that. Those change when a volume is not mounted, and not when it is emptied or replaced.
 
 | a known directory has no label | at the same place | at another |
 | --- | --- | --- |
@@ -31,6 +31,11 @@ A restart alone no longer puts a replaced disk into service, so `strake chaos` n
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+A volume that held a `data_dir` under the very path at which it was bound, as `/volume/var/lib/strake` at `/var/lib/strake`, had the same place whether mounted or not. The node filled the
+bare mount point, and the verdict was healthy. The place now includes where the file system is mounted: `TestAVolumeThatMirrorsItsPathIsToldFromItsMountPoint`.
 
 ## Left
 

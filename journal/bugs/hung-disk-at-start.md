@@ -25,6 +25,10 @@ A disk that is only very slow at a start counts as failed for a while, so some o
 
 Nothing.
 
+## Attempts to break it
+
+A disk that answered late, with a replica that had been made again on another disk meanwhile, gave its own up: `TestADiskThatAnswersLateGivesUpWhatWasMadeAgain`.
+
 ## Left
 
 A node still waits for a hung `data_dir`. So does one that knows no founding yet for any of its disks, since the hung one may be the only one that names it.

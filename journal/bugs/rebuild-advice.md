@@ -25,3 +25,7 @@ None.
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+Nothing broke. Rebuilds after the loss of three machines' system disks, and of all, kept every blob. No test read the advice itself, so `TestRebuildNamesANodeThatHasJoinedTheEmptyCluster` now does.

@@ -185,6 +185,9 @@ func TestRebuildNamesANodeThatHasJoinedTheEmptyCluster(t *testing.T) {
 	foundAnother(c)
 	c.StartNodes("r3n1")
 	c.AwaitStatus("it to join", func(s *admin.Status) bool { return len(s.Streams.Nodes) == 1 && s.Streams.Nodes[0].Up })
+	if said, err := c.Run("coordinator", "rebuild", "--dry-run"); !strings.Contains(said, "Keep their disks") || strings.Contains(said, "empty") {
+		t.Errorf("the operator is told: %s%v", said, err)
+	}
 	var report rebuildReport
 	if c.JSON(&report, "coordinator", "rebuild"); !slices.Equal(report.Strangers, []string{"r3n1"}) || report.Doubt != "" {
 		t.Errorf("the report is %+v", report)
