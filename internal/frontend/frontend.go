@@ -64,7 +64,7 @@ type Frontend struct {
 func New(config Config) *Frontend {
 	f := &Frontend{config: config, server: rest.NewServer(httpd.NewServer(config.TLS, config.MemoryBytes, config.Admission), config.Log)}
 	f.server.AccessLog = config.AccessLog
-	executor := mapped{withinQuota{whileAccountExists{markingAnonymous{readsNeverApply{config.Executor}}, f}, f}, config.Executor}
+	executor := mapped{withinQuota{whileAccountExists{markingAnonymous{&withinRoom{Executor: readsNeverApply{config.Executor}}}, f}, f}, config.Executor}
 	f.config.Executor = executor
 	f.catalogs = map[rest.Kind]*catalog.Catalog{
 		rest.Blob:  catalog.New(catalog.Containers, executor),

@@ -30,6 +30,13 @@ type Command struct {
 	// Creates says that it can add the first row of its tenant, and so rests on nothing but the tenant's existence.
 	Creates bool
 
+	// Footprint is the memory that a caller needs for a reply and for what it makes of it. Every command
+	// whose reply to a client's request may be long has one. See Request.Room.
+	Footprint func(reply []byte) int
+
+	// Sifts says that it keeps few of the rows that it scans, and calls Tx.Reserve for those itself.
+	Sifts bool
+
 	// Run returns the reply. If it returns an error its writes are discarded: a
 	// *Refusal reaches the caller as an answer, and anything else as a failure
 	// that was not applied. The request is read-only, and is recycled once it has been answered.
@@ -62,6 +69,12 @@ type Request struct {
 	// Recycle is memory, such as that of Body, which the caller gives up if the request succeeds.
 	// Only the executor knows whether an attempt that it gave up on may still be reading it.
 	Recycle []byte
+
+	// Room is the memory that the caller has for the reply's Footprint, or zero for no limit. If that is
+	// too little the command is not applied, and fails with NeedsRoom.
+	Room int
+	// Kept is the Footprint of the earlier replies that the caller still has. It is not sent.
+	Kept int
 
 	Anonymous bool // Its caller has no credential, so it is not charged to the key's tenant.
 }

@@ -54,7 +54,7 @@ func (e *Envelope) AppendHead(b []byte) []byte {
 	b = wire.AppendUint(e.Attempt.appendTo(append(b, byte(e.Op))), uint64(e.Reservation))
 	b = wire.AppendBytes(wire.AppendBool(b, e.Request.Anonymous), e.Request.Key)
 	b = wire.AppendUint(wire.AppendBytes(b, e.Request.Guard.Scope), e.Request.Guard.Version)
-	return wire.AppendBytes(b, e.Request.Args)
+	return wire.AppendBytes(wire.AppendUint(b, uint64(e.Request.Room)), e.Request.Args)
 }
 
 // ParseEnvelope decodes a request, which aliases body.
@@ -65,7 +65,7 @@ func ParseEnvelope(body []byte) (Envelope, error) {
 		Op:          Op(r.Byte()),
 		Attempt:     readAttempt(&r),
 		Reservation: Reservation(r.Uint()),
-		Request:     Request{Anonymous: r.Bool(), Key: r.Bytes(), Guard: Guard{r.Text(), r.Uint()}, Args: r.Bytes(), Body: r.Rest()},
+		Request:     Request{Anonymous: r.Bool(), Key: r.Bytes(), Guard: Guard{r.Text(), r.Uint()}, Room: int(r.Uint()), Args: r.Bytes(), Body: r.Rest()},
 	}
 	return e, r.Err()
 }

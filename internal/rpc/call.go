@@ -30,6 +30,16 @@ func (c Call) Reply(body []byte) { c.reply(body, false) }
 // buffer pool's from now on.
 func (c Call) Give(body []byte) { c.reply(body, true) }
 
+// GiveThen is Give, and calls sent once the body has left this process or never will. That must not block.
+func (c Call) GiveThen(body []byte, sent func()) {
+	c.Give(body)
+	if c.local != nil {
+		sent()
+	} else {
+		c.out.whenSent(sent)
+	}
+}
+
 func (c Call) reply(body []byte, given bool) {
 	if c.local != nil {
 		c.local(Reply{Body: body, owned: given}, nil)

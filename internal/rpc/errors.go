@@ -26,6 +26,7 @@ const (
 	Full        Code = 12 // There is no disk space for it.
 	Refused     Code = 13 // The receiver considered it, and the message is its answer.
 	Expired     Code = 14 // Its deadline passed before it could be applied.
+	TooLarge    Code = 15 // Its answer needs more memory than the caller has set aside.
 )
 
 // Error is a failure with a Code.

@@ -26,10 +26,12 @@ const (
 // outbox queues frames for one connection and writes all that are waiting in
 // one system call.
 type outbox struct {
-	mu      sync.Mutex
-	changed sync.Cond
-	waiting sendQueue
-	closed  bool
+	mu       sync.Mutex
+	changed  sync.Cond
+	waiting  sendQueue
+	writing  bool     // Frames have been taken from waiting, and are on their way out.
+	watchers []func() // Of those frames. See whenSent.
+	closed   bool
 }
 
 // sendQueue is frames in order: their bytes, less the bodies that were too large to copy.
@@ -38,6 +40,8 @@ type sendQueue struct {
 	bodies []uncopiedBody
 	size   int
 	frames int
+
+	watchers []func()
 }
 
 type uncopiedBody struct {
@@ -83,6 +87,28 @@ func (o *outbox) push(id uint64, tag uint16, head, body []byte, recycle bool) {
 	q.frames++
 }
 
+// whenSent calls sent once all that has been pushed so far has been written, or never will be.
+func (o *outbox) whenSent(sent func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch {
+	case o.waiting.size > 0:
+		o.waiting.watchers = append(o.waiting.watchers, sent)
+	case o.writing:
+		o.watchers = append(o.watchers, sent)
+	default:
+		sent()
+	}
+}
+
+// endWrite is called with the lock held.
+func (o *outbox) endWrite() {
+	for _, sent := range o.watchers {
+		sent()
+	}
+	o.writing, o.watchers = false, nil
+}
+
 func (o *outbox) full() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -101,6 +127,8 @@ func (o *outbox) awaitRoom() {
 func (o *outbox) close() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.watchers = append(o.watchers, o.waiting.watchers...)
+	o.endWrite()
 	o.closed, o.waiting = true, sendQueue{}
 	o.changed.Broadcast()
 }
@@ -119,6 +147,7 @@ func (o *outbox) drainTo(conn net.Conn, traffic *atomic.Int64) {
 		}
 		o.mu.Lock()
 		sending, o.waiting = o.waiting, sending
+		o.writing, o.watchers = true, sending.watchers
 		o.changed.Broadcast()
 		o.mu.Unlock()
 
@@ -136,6 +165,7 @@ func (o *outbox) drainTo(conn net.Conn, traffic *atomic.Int64) {
 func (o *outbox) awaitFrames() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.endWrite()
 	for o.waiting.size == 0 && !o.closed {
 		o.changed.Wait()
 	}

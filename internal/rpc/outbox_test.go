@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"io"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -29,5 +30,25 @@ func TestAnswersDoNotPileUpForACallerThatTakesNone(t *testing.T) {
 	})
 	if answered != calls || kept == 0 || kept > mostKept {
 		t.Errorf("%d calls were answered, %d of them in full", answered, kept)
+	}
+}
+
+func TestAnAnswerIsReportedOnceItHasLeftOrNeverWill(t *testing.T) {
+	out, sent := newOutbox(), make(chan uint64, 3)
+	give := func(id uint64) { Call{out: out, id: id}.GiveThen(make([]byte, 1<<20), func() { sent <- id }) }
+	near, far := net.Pipe()
+	go out.drainTo(near, new(atomic.Int64))
+	give(1)
+	if _, err := io.CopyN(io.Discard, far, 1<<19); err != nil || len(sent) > 0 {
+		t.Fatalf("halfway, got %v and %d reports", err, len(sent))
+	}
+	give(2)
+	if _, err := io.CopyN(io.Discard, far, headerBytes+1<<19); err != nil || <-sent != 1 || len(sent) > 0 {
+		t.Fatalf("after the first, got %v and %d more reports", err, len(sent))
+	}
+	far.Close()
+	give(3)
+	if <-sent+<-sent != 2+3 {
+		t.Error("an answer was reported twice")
 	}
 }

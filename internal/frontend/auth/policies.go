@@ -24,6 +24,9 @@ var permissionLetters = map[rest.Kind]string{rest.Blob: "racwdxyltfmeopi", rest.
 // ReadPolicies parses the body of a request that sets an ACL. An empty one means no policies.
 func ReadPolicies(r *rest.Request) ([]access.Policy, error) {
 	body, err := r.ReadBody(maxPoliciesBytes)
+	if err == nil {
+		err = r.ReserveForXML(body)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,9 @@ const (
 	maxBatchBytes    = 4 << 20
 	maxBatchParts    = 256
 	batchConcurrency = 32
+
+	// A batch takes up to this many times its bytes, as parsed headers or as refusals that quote them twice.
+	batchGrowth = 24
 )
 
 // part is one request of a batch.
@@ -103,6 +106,9 @@ func settlePaths(requests []*rest.Request, container string) error {
 // batch runs requests that are authorized, and succeed or fail, each by itself.
 func (c *call) batch() error {
 	body, err := c.r.ReadBody(maxBatchBytes)
+	if err == nil {
+		err = c.r.ReserveAnswer(batchGrowth * len(body))
+	}
 	if err != nil {
 		return err
 	}

@@ -160,6 +160,9 @@ func (c *call) sendSummed(content *blob.Content, p proof) error {
 	if content.Range.Len() > maxSummedRangeBytes {
 		return rest.Fail("OutOfRangeInput", "A checksum can be had for a range of at most 4 MiB.")
 	}
+	if err := c.r.Cover(int(content.Range.Len())); err != nil {
+		return err
+	}
 	source, err := c.open(content)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package blob
 import (
 	"bytes"
 	"encoding/base64"
+	"errors"
 	"math"
 	"net/url"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"strake/internal/admission"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
 	"strake/internal/partition/keys"
@@ -89,8 +91,11 @@ func (p page) over(c *call) bool {
 // fill lists across ranges until the listing is done or the page is full. A full
 // page is known to have a successor, so that the last one is seldom empty.
 func (p page) fill(c *call, container blob.Container, l *blob.Listing, visit func(*blob.Entry)) (done bool, err error) {
-	for {
+	for begun := false; ; begun = true {
 		progress, err := container.List(c.r.Context(), l, visit)
+		if begun && errors.Is(err, admission.ErrOverloaded) { // There is no memory for more, and the client will ask for the rest.
+			return false, nil
+		}
 		if err != nil || progress != blob.Paused || p.over(c) {
 			return progress == blob.Done, err
 		}

@@ -167,6 +167,9 @@ func (c *call) document(limit int) ([]byte, checksums, error) {
 		return nil, sums, c.invalid
 	}
 	document, err := c.r.ReadBody(limit)
+	if err == nil {
+		err = c.r.ReserveForXML(document)
+	}
 	if err != nil {
 		return nil, sums, err
 	}

@@ -3,12 +3,14 @@ package datalake
 import (
 	"cmp"
 	"encoding/base64"
+	"errors"
 	"math"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/frontend/auth"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/access"
@@ -117,14 +119,19 @@ func (c *call) listChildless(path blob.Ref) ([]listedPath, error) {
 	return []listedPath{}, nil
 }
 
+// listedPathBytes is about what a listedPath takes, with its JSON, besides its name.
+const listedPathBytes = 768
+
 // listPage goes on with a listing until it is done, its page is full or its time is up.
 func (c *call) listPage(listing *blob.Listing) (paths []listedPath, err error) {
 	ctx, began, start := c.r.Context(), time.Now(), string(listing.From)
 	paths = []listedPath{}
 	marked := map[string]bool{} // The directories on this page that have blobs.
+	size := 0                   // Of the page in memory.
 	var unsure []string         // Prefixes whose blobs, if any, were on an earlier page.
 	visit := func(e *blob.Entry) {
 		name := strings.TrimRight(string(e.Name), "/")
+		size += listedPathBytes + 3*len(name)
 		is, beneath := kindOf(&e.Properties), len(name) < len(e.Name)
 		switch {
 		case len(name) <= len(listing.Prefix) && beneath, beneath && marked[name]:
@@ -138,6 +145,10 @@ func (c *call) listPage(listing *blob.Listing) (paths []listedPath, err error) {
 	}
 	for progress := blob.Paused; progress == blob.Paused && err == nil && time.Since(began) < workTime; {
 		progress, err = c.path.Container.List(ctx, listing, visit)
+		if err == nil && c.r.Cover(size) != nil || size > 0 && errors.Is(err, admission.ErrOverloaded) {
+			err = nil // There is no memory for more, and the client will ask for the rest.
+			break
+		}
 	}
 	for _, name := range unsure {
 		existing, lookErr := lookUp(ctx, blob.Ref{Container: c.path.Container, Name: name})

@@ -176,7 +176,9 @@ func (n *renaming) checkDestination(source kind) (found, error) {
 
 // move has receive copy a claimed blob, which moves no bytes, and then deletes it.
 func (n *renaming) move(source *claim, k blob.Conditions, receive func(*blob.Movable) error) error {
-	m, err := source.on.Movable(n.r.Context(), k)
+	ctx, release := n.r.Step()
+	defer release()
+	m, err := source.on.Movable(ctx, k)
 	if err != nil {
 		return aboutSource(err)
 	}

@@ -79,7 +79,9 @@ func (k *claim) pause(from []byte) {
 func (k *claim) nextBatch(listing *blob.Listing) (waves map[int][]blob.Ref, progress blob.Progress, err error) {
 	container := k.on.Container
 	listing.Limit, waves = walkBatch, map[int][]blob.Ref{math.MaxInt: nil}
-	progress, err = container.List(k.r.Context(), listing, func(e *blob.Entry) {
+	ctx, release := k.r.Step() // The visits may have to wait for memory, and so none is held meanwhile.
+	defer release()
+	progress, err = container.List(ctx, listing, func(e *blob.Entry) {
 		path, depth := blob.Ref{Container: container, Name: string(e.Name)}, math.MaxInt
 		if kindOf(&e.Properties) == directory {
 			depth = strings.Count(path.Name, "/")

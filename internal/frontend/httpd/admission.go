@@ -26,7 +26,6 @@ type claims struct {
 	queuedAs           string // The tenant as which it had its turn at a processor. Empty until then.
 	counted, overShare bool
 	shed               bool // Its refusal has waited its turn.
-	answerBytes        int64
 	holds              []admission.Hold
 }
 
@@ -49,6 +48,7 @@ func (c *claims) release() {
 func (x *Exchange) Identify(account string) {
 	if c := &x.claims; !c.counted {
 		c.account = account
+		x.Room().open(x.server.answers, x.bulk(0))
 		x.conn.caller.identified.Store(true)
 		x.conn.member.Identify(account)
 	}
@@ -79,25 +79,6 @@ func (x *Exchange) claimLongHead() error {
 // Reserve claims memory for a transfer's buffers. It waits its turn until ctx ends or the client leaves.
 func (x *Exchange) Reserve(ctx context.Context, bytes int64) error {
 	return x.claims.keep(x.server.transfers.Acquire(ctx, x.bulk(bytes)))
-}
-
-// ReserveAnswer is Reserve for an answer of that size in all.
-func (x *Exchange) ReserveAnswer(ctx context.Context, bytes int64) error {
-	lacking := max(0, bytes-x.claims.answerBytes)
-	x.claims.answerBytes += lacking
-	return x.claims.keep(x.server.answers.Acquire(ctx, x.bulk(lacking)))
-}
-
-// Cover is ReserveAnswer for an answer that is in memory already, and so cannot wait. It reports whether it could.
-func (x *Exchange) Cover(bytes int64) bool {
-	if bytes <= max(2*SmallBodyBytes, x.claims.answerBytes) {
-		return true
-	}
-	if x.claims.keep(x.server.answers.TryAcquire(x.bulk(bytes-x.claims.answerBytes))) != nil {
-		return false
-	}
-	x.claims.answerBytes = bytes
-	return true
 }
 
 // bulk gives each connection's transfer its own turn.
@@ -140,7 +121,10 @@ func IsAnonymous(ctx context.Context) bool {
 func (x *Exchange) awaitTurnToAnswer(status int) {
 	if status != http.StatusServiceUnavailable {
 		_ = x.Admit("", "") // Either way it has waited.
-	} else if x.claims.release(); !x.claims.shed && time.Since(x.Began) < timeLimit/2 {
+		return
+	}
+	x.Room().close()
+	if x.claims.release(); !x.claims.shed && time.Since(x.Began) < timeLimit/2 {
 		x.server.controller.Refuse(cmp.Or(x.claims.queuedAs, x.tenant()), requestCost)
 	}
 }

@@ -16,11 +16,12 @@ import (
 const probeAfter = 10 * time.Millisecond
 
 // caller is the client at the other end of a connection, as a partition.Caller for the request
-// that is being answered. Only the connection's goroutine changes it, apart from its presence.
+// that is being answered. Only the connection's goroutine changes it, apart from its presence and its room.
 type caller struct {
 	conn     net.Conn      // With any TLS.
 	origin   socket.Origin // Nil on a system that cannot tell.
 	presence presence
+	room     Room
 
 	identified  atomic.Bool // The request has shown a credential.
 	headArrived time.Time

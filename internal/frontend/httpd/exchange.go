@@ -45,6 +45,7 @@ func (s *Server) exchange(c *conn, handle Handler) (again bool) {
 	}
 	defer s.exchanges.Put(x)
 	defer x.claims.release()
+	defer x.Room().close()
 	c.caller.begin()
 
 	err := x.receive()
@@ -61,6 +62,7 @@ func (s *Server) exchange(c *conn, handle Handler) (again bool) {
 		return false
 	}
 	c.caller.headArrived = c.caller.Arrived()
+	x.Room().open(s.answers, x.bulk(0))
 	handle(x)
 	return x.persistence != closes
 }

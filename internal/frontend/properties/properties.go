@@ -110,6 +110,9 @@ func (s *Service) get(w *rest.Response, r *rest.Request) error {
 
 func (s *Service) set(w *rest.Response, r *rest.Request) error {
 	body, err := r.ReadBody(maxDocumentBytes)
+	if err == nil {
+		err = r.ReserveForXML(body)
+	}
 	if err != nil {
 		return err
 	}

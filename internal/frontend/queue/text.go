@@ -22,6 +22,9 @@ func readText(r *rest.Request) ([]byte, error) {
 	}
 	text, usual := parseUsualMessage(document)
 	if !usual {
+		if err := r.ReserveForXML(document); err != nil {
+			return nil, err
+		}
 		if text, err = parseAnyMessage(document); err != nil {
 			return nil, err
 		}

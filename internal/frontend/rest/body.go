@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"context"
 	"io"
 	"strconv"
 
@@ -62,11 +63,28 @@ func BodyTooLarge(limit int64) error {
 // to the request's tenant, so the request must have been authenticated.
 func (r *Request) Reserve(bytes int64) error { return r.exchange.Reserve(r.ctx, bytes) }
 
+// ReserveAnswer claims memory for a response, or for what a body decodes to, before that is built. It waits its
+// turn for as long as Context allows. A write calls it before it is applied, since nothing may refuse it afterwards.
+func (r *Request) ReserveAnswer(bytes int) error {
+	if r.exchange == nil {
+		return nil
+	}
+	return r.exchange.Room().Reserve(r.ctx, bytes)
+}
+
+// Step returns Context for one step of a long request. The memory of its replies is held only until release is called.
+func (r *Request) Step() (_ context.Context, release func()) {
+	if r.exchange == nil {
+		return r.ctx, func() {}
+	}
+	return r.exchange.RoomApart(r.ctx)
+}
+
 // Cover claims memory for a response's body of that size, which it holds however slowly the client reads.
 // It does not wait, since what the body is made from is in memory already. A handler that has changed
 // nothing returns its error, and is run again once there is room.
 func (r *Request) Cover(bytes int) error {
-	if !r.exchange.Cover(int64(bytes)) {
+	if r.exchange != nil && !r.exchange.Room().Cover(bytes) {
 		return noRoom(bytes)
 	}
 	return nil

@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"strake/internal/admission"
@@ -90,7 +92,22 @@ func (c Codes) Explain(err error) Error {
 		return c.Explain(Fail("InternalError", "The code "+e.Code+" is unknown."))
 	}
 	e.Status, e.Message = cmp.Or(e.Status, meaning.Status), cmp.Or(e.Message, meaning.Message)
+	e.Detail, e.Fields = abridge(e.Detail), slices.Clone(e.Fields)
+	for i := range e.Fields {
+		e.Fields[i].Value = abridge(e.Fields[i].Value)
+	}
 	return e
+}
+
+// maxQuotedBytes bounds each text in a refusal, which may quote the request. Even escaped, a refusal
+// is then a small answer, and needs no memory that it could be refused.
+const maxQuotedBytes = 2 << 10
+
+func abridge(text string) string {
+	if len(text) <= maxQuotedBytes {
+		return text
+	}
+	return strings.ToValidUTF8(text[:maxQuotedBytes], "") + "..."
 }
 
 var transportErrors = map[error]Error{

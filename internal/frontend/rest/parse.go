@@ -9,6 +9,9 @@ import (
 // Each lookup walks a request's parameters, and each of them takes far more memory than it does bytes to send.
 const maxParams = 256
 
+// maxHostBytes is the longest name that DNS allows, with a port. A response may repeat the host for each entity.
+const maxHostBytes = 255 + len(":65535")
+
 // parse fills in what the request's target and its Headers say.
 func (r *Request) parse(target string) error {
 	if version, found := r.lookupHeader("x-ms-version"); found {
@@ -16,6 +19,9 @@ func (r *Request) parse(target string) error {
 			return InvalidHeader("x-ms-version", version)
 		}
 		r.Version = version
+	}
+	if host := r.Header("Host"); len(host) > maxHostBytes && r.parent == nil {
+		return InvalidHeader("Host", host)
 	}
 	if host := authority(target); host != "" {
 		_, target, _ = strings.Cut(target, "://")

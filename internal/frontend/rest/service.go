@@ -52,12 +52,16 @@ func (s *Server) answer(service *Service, w *Response, r *Request, target string
 	if size, short := errors.AsType[noRoom](err); short && r.ContentLength == 0 {
 		w.Reset()
 		w.Body = nil
-		if err = r.exchange.ReserveAnswer(r.ctx, int64(size)); err == nil {
+		r.exchange.Room().Keep(0)
+		if err = r.ReserveAnswer(int(size)); err == nil {
 			err = s.handle(service, w, r)
 		}
 	}
 	if err != nil {
 		s.fail(service, w, r, err)
+	}
+	if w.download == nil { // Otherwise it still needs the reply that it is made from.
+		r.exchange.Room().Keep(cap(w.content()))
 	}
 	w.SetHeader("x-ms-request-id", r.ID)
 	w.SetHeader("x-ms-version", r.Version)
@@ -71,15 +75,15 @@ func (s *Server) answer(service *Service, w *Response, r *Request, target string
 
 func (s *Server) handle(service *Service, w *Response, r *Request) (err error) {
 	defer httpd.ContainPanic(&err)
-	// The response to a write is no larger than its body, which has been reserved.
-	if err := service.Handle(w, r); err != nil || r.Method != http.MethodGet {
+	if err := service.Handle(w, r); err != nil {
 		return err
 	}
-	if err = r.Cover(len(w.content())); err != nil && r.Service == Queue {
-		// Receiving messages has hidden them, so it can neither be run again nor be said to have done nothing.
-		return Fail("OperationTimedOut", "Too many long responses are waiting to be read.")
+	// What may have changed something is never refused here: it has reserved for its response beforehand.
+	// Receiving a queue's messages is such a request, though it is a GET.
+	if err := r.Cover(len(w.content())); r.Method == http.MethodGet && r.Service != Queue {
+		return err
 	}
-	return err
+	return nil
 }
 
 func (s *Server) fail(service *Service, w *Response, r *Request, err error) {

@@ -125,9 +125,35 @@ func PlainXML(text []byte) bool {
 	return true
 }
 
+// The decoder keeps all of an element's attributes, and each takes nodeBytes however short it is. So may an element.
+const maxAttributes, nodeBytes = 1 << 16, 128
+
+// countAttributes errs only towards too many. No value holds a '<', so each tag lies within one part between two of them.
+func countAttributes(document []byte) (n int) {
+	for part := range bytes.SplitSeq(document, []byte("<")) {
+		for {
+			at := bytes.IndexAny(part, `"'>`)
+			if at < 0 || part[at] == '>' {
+				break
+			}
+			_, part, _ = bytes.Cut(part[at+1:], part[at:at+1])
+			n++
+		}
+	}
+	return n
+}
+
+// ReserveForXML claims the memory that decoding a document may take.
+func (r *Request) ReserveForXML(document []byte) error {
+	return r.ReserveAnswer(nodeBytes * (bytes.Count(document, []byte("<")) + min(countAttributes(document), maxAttributes)))
+}
+
 // DecodeXML fills v from a document, by reflection, or fails with InvalidXmlDocument.
 func DecodeXML(document []byte, v any) error {
 	const byteOrderMark = "\ufeff"
+	if countAttributes(document) > maxAttributes {
+		return Fail("InvalidXmlDocument", "It has too many attributes.")
+	}
 	if err := xml.Unmarshal(bytes.TrimPrefix(document, []byte(byteOrderMark)), v); err != nil {
 		return Fail("InvalidXmlDocument", "")
 	}

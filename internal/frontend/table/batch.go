@@ -65,6 +65,13 @@ func (c *call) transaction(out *odata.BatchWriter) (culprit int, err error) {
 			return i, err
 		}
 	}
+	size := 0
+	for i := range c.writes {
+		size += c.answerBytes(&c.writes[i], c.operations[i].Body) + len(c.operations[i].ContentID)
+	}
+	if err := c.r.ReserveAnswer(size); err != nil {
+		return 0, err
+	}
 	timestamp, culprit, err := c.apply(name, partitionKey, c.changes...)
 	if err != nil {
 		return culprit, err
@@ -129,6 +136,9 @@ func (c *call) batchedQuery(out *odata.BatchWriter, o *odata.Operation) error {
 	inner := newCall(c.catalog, c.grant, &w, r)
 	defer inner.release()
 	if err := inner.route(); err != nil {
+		return err
+	}
+	if err := c.r.Cover(2 * len(w.Body)); err != nil { // It is copied.
 		return err
 	}
 	relay(out, o, &w)

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"encoding/base64"
 	"strconv"
 
@@ -44,7 +45,7 @@ func (c *call) getEntity(resource odata.Resource) error {
 	c.w.SetBytes("ETag", c.scratch)
 	c.encoder.Table, c.encoder.Selection = resource.Table, selection
 	c.sendJSON(c.encoder.AppendEntity(c.w.Body, &e.Entity))
-	return nil
+	return c.r.Cover(len(c.w.Body)) // It may have come as a POST.
 }
 
 // getIfMatching reads an entity that the client wants only if it passes a filter.
@@ -88,7 +89,9 @@ func (c *call) queryEntities(resource odata.Resource) error {
 		return err
 	}
 	defer page.Recycle()
-	if err := c.makeRoom(page.Entities); err != nil {
+	c.encoder.Table, c.encoder.Selection = resource.Table, q.Selection
+	body, err := c.encodePage(&page)
+	if err != nil {
 		return err
 	}
 	if page.Next != nil && q.Limit > 0 {
@@ -96,24 +99,39 @@ func (c *call) queryEntities(resource odata.Resource) error {
 		c.setToken("x-ms-continuation-NextPartitionKey", partition)
 		c.setToken("x-ms-continuation-NextRowKey", row)
 	}
-	c.encoder.Table, c.encoder.Selection = resource.Table, q.Selection
-	c.sendJSON(c.encoder.AppendEntities(c.w.Body, page.Entities))
+	c.sendJSON(body)
 	return nil
 }
 
-// makeRoom sizes the response for a page. A large one counts against the
-// front-end's memory until it has been sent, however slowly the client reads.
-func (c *call) makeRoom(entities []entity.Entity) error {
+// maxPageBytes ends a page whose JSON is far longer than its entities, as when $select names what they lack.
+const maxPageBytes = 8 << 20
+
+// encodePage returns the response for a page, or for its start, and then moves page.Next back. A large one counts
+// against the front-end's memory until it has been sent, however slowly the client reads.
+func (c *call) encodePage(page *table.Page) (body []byte, err error) {
 	const metadataBytes = 256
-	size := 0
-	for i := range entities {
-		size += metadataBytes + base64.StdEncoding.EncodedLen(len(entities[i].Properties))
+	covered := 0
+	for i := range page.Entities {
+		covered += metadataBytes + base64.StdEncoding.EncodedLen(len(page.Entities[i].Properties))
 	}
-	if err := c.r.Cover(size); err != nil {
-		return err
+	if err := c.r.Cover(covered); err != nil {
+		return nil, err
 	}
-	c.w.Grow(size)
-	return nil
+	c.w.Grow(covered)
+	body, n := c.encoder.AppendEntities(c.w.Body, page.Entities, func(length int) bool {
+		if length > covered {
+			covered = length + length/4
+			err = c.r.Cover(covered)
+		}
+		return err == nil && length < maxPageBytes
+	})
+	if err != nil { // It would otherwise start again for each step.
+		return nil, cmp.Or(c.r.Cover(max(covered, min(len(body)/n*len(page.Entities), maxPageBytes)*3/2)), err)
+	}
+	if n < len(page.Entities) {
+		page.Next = table.Position(page.Entities[n].PartitionKey, page.Entities[n].RowKey)
+	}
+	return body, nil
 }
 
 // parseQuery reads $filter, $select and $top.

@@ -119,7 +119,7 @@ func (c *call) queryTables() error {
 		c.setToken("x-ms-continuation-NextTableName", []byte(next))
 	}
 	c.sendJSON(c.encoder.AppendTables(c.w.Body, names))
-	return nil
+	return c.r.Cover(len(c.w.Body)) // It may have come as a POST.
 }
 
 // listTables returns up to limit names that match, and the name to go on from, if any.

@@ -37,6 +37,9 @@ func (c *call) writeEntity(method string, resource odata.Resource) error {
 	if err := c.allowChange(name, w.partitionKey, &w.change); err != nil {
 		return err
 	}
+	if err := c.r.ReserveAnswer(c.answerBytes(&w, body)); err != nil {
+		return err
+	}
 	timestamp, _, err := c.apply(name, w.partitionKey, w.change)
 	if err != nil {
 		return err
@@ -147,6 +150,19 @@ func (c *call) describe(setHeader func(name string, value []byte), w *write, tim
 		c.scratch = odata.AppendEntityPath(append(c.scratch[:0], c.encoder.Root...), w.table, w.partitionKey, w.change.RowKey)
 		w.preference.describe(setHeader, c.scratch)
 	}
+}
+
+// answerBytes bounds what the answer to a write takes, beyond the memory that was reserved for its body.
+func (c *call) answerBytes(w *write, body []byte) int {
+	const headerBytes, escapedBytes, addresses = 256, 6, 3
+	if !w.inserts() {
+		return headerBytes
+	}
+	size := headerBytes + addresses*(len(c.encoder.Root)+len(w.table)+escapedBytes*(len(w.partitionKey)+len(w.change.RowKey)))
+	if w.status() == http.StatusCreated {
+		size += headerBytes + addresses*escapedBytes*len(c.encoder.Root) + 2*len(body)
+	}
+	return size
 }
 
 // appendInserted appends the entity that an insert has made.

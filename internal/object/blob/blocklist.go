@@ -59,6 +59,9 @@ func putBlockList(b *rows, a *putBlockListArgs) (Receipt, error) {
 	if err != nil {
 		return Receipt{}, err
 	}
+	if err := b.reservePieces(min(len(a.choices)*max(longest(committed), longest(staged)), maxPieces)); err != nil {
+		return Receipt{}, err
+	}
 	pieces, err := assemble(a.choices, committed, staged)
 	if err != nil {
 		return Receipt{}, err
@@ -77,6 +80,14 @@ func (b *rows) blocks(h *head, s stage, which BlockSource) (committed, staged []
 		staged, err = b.stagedBlocks(s)
 	}
 	return committed, staged, err
+}
+
+// longest is the most pieces that any of the blocks has.
+func longest(blocks []block) (pieces int) {
+	for _, k := range blocks {
+		pieces = max(pieces, len(k))
+	}
+	return pieces
 }
 
 // assemble lays the chosen blocks end to end.

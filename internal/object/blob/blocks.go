@@ -62,6 +62,9 @@ func (b *rows) stagedBlocks(s stage) ([]block, error) {
 	cursor := b.tx.Scan(keys.Prefixed(prefix))
 	for cursor.Next() {
 		pieces, err := parseCurrent(cursor, &none{})
+		if err == nil {
+			err = b.reservePieces(len(pieces))
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -176,4 +179,7 @@ func (b *rows) blockBlobReplaceable(k *Conditions) (*head, error) {
 
 var putBlockListCommand = define(partition.Command{Op: 0x51, Name: "blob.put-block-list", Effect: partition.Writes, Bulk: true}, putBlockList)
 
-var blockListCommand = define(partition.Command{Op: 0x52, Name: "blob.block-list", Effect: partition.Reads, Bulk: true}, blockList)
+var blockListCommand = define(partition.Command{Op: 0x52, Name: "blob.block-list", Effect: partition.Reads, Bulk: true, Footprint: listFootprint}, blockList)
+
+// listFootprint is for blocks and page ranges, each of which is a few bytes in a reply and an element in XML.
+var listFootprint = partition.Times(32)

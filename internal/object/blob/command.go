@@ -141,6 +141,11 @@ func define[A, R any, PA pointer[A], PR pointer[R]](c partition.Command, run fun
 
 func begin(tx partition.Tx, request partition.Request, args message) (*rows, error) {
 	b := &rows{tx: tx, boundary: keys.Boundary(request.Key), body: request.Body}
+	if len(request.Args) > partition.SmallRequestBytes { // Only a list of pieces or of blocks is so long.
+		if err := tx.Reserve(pieceGrowth * len(request.Args)); err != nil {
+			return nil, err
+		}
+	}
 	c := codec{decoding: true, in: wire.NewReader(request.Args)}
 	b.addressing.code(&c)
 	if args.code(&c); c.in.Err() != nil {

@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"math"
 
 	"strake/internal/partition/keys"
@@ -94,12 +95,17 @@ func (b *rows) eachSegment(l *layout, from, to int64, visit func(bound int64, pi
 // somePieces returns the content from from up to reached, which is to unless
 // that would take many more than limit pieces.
 func (b *rows) somePieces(l *layout, from, to int64, limit int) (pieces []Piece, reached int64, err error) {
+	var noRoom error
 	err = b.eachSegment(l, from, to, func(bound int64, segment []Piece) bool {
+		had := len(pieces)
 		pieces, reached = appendWithin(pieces, segment, from, to), min(bound, to)
-		return len(pieces) <= limit
+		noRoom = b.reservePieces(len(pieces) - had)
+		return noRoom == nil && len(pieces) <= limit
 	})
-	return pieces, reached, err
+	return pieces, reached, cmp.Or(err, noRoom)
 }
+
+func (b *rows) reservePieces(n int) error { return b.tx.Reserve(n * gatheredPieceBytes) }
 
 // pieces returns the content from from up to to.
 func (b *rows) pieces(l *layout, from, to int64) ([]Piece, error) {

@@ -18,6 +18,9 @@ const (
 	maxListedBytes = 256 << 10
 
 	usualListedBytes = 16 << 10
+
+	// An entry in XML is up to about this many times as long as it is in a reply.
+	listedGrowth = 10
 )
 
 // Listing asks for some of a container's blobs, in the order of their names.
@@ -115,7 +118,7 @@ func (t Container) List(ctx context.Context, l *Listing, visit func(*Entry)) (Pr
 	return progress, c.in.Err()
 }
 
-var listCommand = &partition.Command{Op: 0x42, Name: "blob.list", Effect: partition.Reads, Run: listBlobs}
+var listCommand = &partition.Command{Op: 0x42, Name: "blob.list", Effect: partition.Reads, Sifts: true, Footprint: partition.Times(listedGrowth), Run: listBlobs}
 
 // lister walks the rows of one container in one range.
 type lister struct {
@@ -175,6 +178,9 @@ func (l *lister) walk(within keys.Interval) (next []byte, err error) {
 			return key, nil
 		}
 		l.Limit--
+		if err := l.tx.Reserve(2 * (len(key) + len(properties))); err != nil { // The reply is copied once.
+			return nil, err
+		}
 		if past := l.add(key, snapshot, properties); past != nil {
 			if !within.EndsAfter(past) || !l.tx.Bounds().EndsAfter(past) {
 				return past, nil

@@ -23,7 +23,7 @@ func (r Ref) Movable(ctx context.Context, k Conditions) (*Movable, error) {
 	return m, r.call(ctx, movableCommand, &k, nil, m)
 }
 
-var movableCommand = define(partition.Command{Op: 0x6c, Name: "blob.movable", Effect: partition.Reads, Bulk: true}, movable)
+var movableCommand = define(partition.Command{Op: 0x6c, Name: "blob.movable", Effect: partition.Reads, Bulk: true, Footprint: partition.Times(pieceGrowth)}, movable)
 
 func movable(b *rows, k *Conditions) (m Movable, err error) {
 	h, err := b.deletable(k)

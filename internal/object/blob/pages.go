@@ -108,7 +108,7 @@ func (r Ref) PageRanges(ctx context.Context, snapshot, previous Ticks, within Ra
 	return l, err
 }
 
-var pageRangesCommand = define(partition.Command{Op: 0x61, Name: "blob.page-ranges", Effect: partition.Reads, Bulk: true}, pageRanges)
+var pageRangesCommand = define(partition.Command{Op: 0x61, Name: "blob.page-ranges", Effect: partition.Reads, Bulk: true, Footprint: listFootprint}, pageRanges)
 
 func pageRanges(b *rows, a *pageRangesArgs) (PageList, error) {
 	h, err := b.readable(&a.target)

@@ -22,6 +22,14 @@ type Piece struct {
 	cleared bool   // It has no bytes, and only records when pages were cleared.
 }
 
+const (
+	// gatheredPieceBytes is the memory of a Piece in a list that grows, with its span and its place in a reply.
+	gatheredPieceBytes = 320
+
+	// A decoded Piece takes up to this many times its bytes in a reply, and those stay in memory too.
+	pieceGrowth = 12
+)
+
 // End is the offset just past the piece.
 func (p Piece) End() int64 { return p.Offset + p.Length }
 

@@ -129,7 +129,15 @@ func (r Ref) read(ctx context.Context, args *readArgs) (*Content, error) {
 	return content, err
 }
 
-var readCommand = &partition.Command{Op: 0x41, Name: "blob.read", Effect: partition.Reads, Bulk: true, Run: read}
+var readCommand = &partition.Command{Op: 0x41, Name: "blob.read", Effect: partition.Reads, Bulk: true, Footprint: readFootprint, Run: read}
+
+func readFootprint(reply []byte) int {
+	if len(reply) < dataLengthBytes {
+		return 0
+	}
+	data := int(binary.LittleEndian.Uint32(reply[len(reply)-dataLengthBytes:]))
+	return data + pieceGrowth*(len(reply)-data)
+}
 
 func read(tx partition.Tx, request partition.Request) ([]byte, error) {
 	var args readArgs
@@ -156,6 +164,8 @@ func read(tx partition.Tx, request partition.Request) ([]byte, error) {
 	content := Content{Status: Status{h.Properties, b.now}, Range: within}
 	if args.locateOnly || within.Len() > maxServedBytes || len(pieces) > maxServedPieces || within.Len() > alwaysServedBytes && !tx.MayRelay(within.Len()) {
 		content.Pieces, content.Extents = pieces, tx.Locate(spansOf(pieces))
+	} else if needed := int(within.Len()) + pieceGrowth*usualMessageBytes; 0 < request.Room && request.Room < needed {
+		return nil, partition.NeedsRoom(needed) // This spares a read of bytes that would not be sent.
 	} else if content.Data, err = Gather(pieces, within, tx.ReadBlob); err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ func Commands() []*partition.Command {
 var (
 	create      = &partition.Command{Op: 0x10, Name: "catalog.create", Effect: partition.Writes, Creates: true, Run: runCreate}
 	lookUp      = &partition.Command{Op: 0x11, Name: "catalog.look-up", Effect: partition.Reads, Run: runLookUp}
-	list        = &partition.Command{Op: 0x12, Name: "catalog.list", Effect: partition.Reads, Bulk: true, Run: runList}
+	list        = &partition.Command{Op: 0x12, Name: "catalog.list", Effect: partition.Reads, Bulk: true, Footprint: partition.Times(10), Run: runList}
 	listDeleted = &partition.Command{Op: 0x13, Name: "catalog.list-deleted", Effect: partition.Reads, Run: runListDeleted}
 	evict       = &partition.Command{Op: 0x14, Name: "catalog.evict", Effect: partition.Deletes, Run: runEvict}
 	remove      = &partition.Command{Op: 0x15, Name: "catalog.remove", Effect: partition.Deletes, Run: runRemove}

@@ -106,6 +106,8 @@ func (t *tx) ReadBlob(dst []byte, span stream.Span, offset, length int64) ([]byt
 	return append(dst, t.store.blobs[span.Extent-1][offset:offset+length]...), nil
 }
 
+func (t *tx) Reserve(int) error { return nil }
+
 func (t *tx) MayRelay(int64) bool { return true }
 
 func (t *tx) Locate([]stream.Span) []stream.Extent { return nil }

@@ -14,7 +14,7 @@ const describeOp, dropOp partition.Op = 0x32, 0x35
 
 var (
 	create      = &partition.Command{Op: 0x30, Name: "queue.create", Effect: partition.Writes, Creates: true, Run: runCreate}
-	list        = &partition.Command{Op: 0x31, Name: "queue.list", Effect: partition.Reads, Bulk: true, Run: runList}
+	list        = &partition.Command{Op: 0x31, Name: "queue.list", Effect: partition.Reads, Bulk: true, Footprint: partition.Times(10), Run: runList}
 	describe    = command(describeOp, "queue.describe", partition.Reads, runDescribe)
 	setMetadata = command(0x33, "queue.set-metadata", partition.Writes, runSetMetadata)
 	setAccess   = command(0x34, "queue.set-access", partition.Deletes, runSetAccess)

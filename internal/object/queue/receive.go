@@ -12,10 +12,22 @@ import (
 
 var (
 	// A full cluster must allow receives, or no message could be deleted.
-	receive = withoutTextsInLog(command(0x3a, "queue.receive", partition.Deletes, runReceive))
-	peek    = command(0x3b, "queue.peek", partition.Reads, runPeek)
-	sweep   = command(0x3c, "queue.sweep", partition.Deletes, runSweep)
+	receive = withoutTextsInLog(delivering(command(0x3a, "queue.receive", partition.Deletes, runReceive)))
+	peek    = delivering(command(0x3b, "queue.peek", partition.Reads, runPeek))
+	sweep   = delivering(command(0x3c, "queue.sweep", partition.Deletes, runSweep))
 )
+
+// delivering gives a command the footprint of its messages in XML. So a receive hides none that there is no memory to send.
+func delivering(c *partition.Command) *partition.Command {
+	c.Footprint = func(reply []byte) int {
+		escaped := 0
+		for _, special := range []byte("<>&\"\r") {
+			escaped += bytes.Count(reply, []byte{special})
+		}
+		return 3*len(reply) + len("&quot;")*escaped
+	}
+	return c
+}
 
 const (
 	// maxSkipped bounds the rows that one command passes over: those of messages

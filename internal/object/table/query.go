@@ -68,9 +68,9 @@ func (t Table) Query(ctx context.Context, q Query) (Page, error) {
 		command = largeQueryCommand
 	}
 	var page Page
-	room := scanLimits{q.Limit, maxPageBytes}
+	room, kept := scanLimits{q.Limit, maxPageBytes}, 0
 	for range maxRangesPerPage {
-		request := partition.Request{Key: slices.Concat(t.Prefix, start), Args: q.encode(len(t.Prefix), room)}
+		request := partition.Request{Key: slices.Concat(t.Prefix, start), Args: q.encode(len(t.Prefix), room), Kept: kept}
 		reply, err := t.Executor.Execute(ctx, command, request)
 		if err != nil && len(page.Entities) > 0 {
 			break // What has been read is a page, and the client will ask for the rest.
@@ -82,6 +82,7 @@ func (t Table) Query(ctx context.Context, q Query) (Page, error) {
 		if err != nil {
 			return Page{}, err
 		}
+		kept += footprint(reply)
 		start, room = page.Next, scanLimits{q.Limit - len(page.Entities), room.bytes - len(reply)}
 		if why != endOfRange || room.entities == 0 || room.bytes <= 0 {
 			break

@@ -96,7 +96,7 @@ func (s *scan) run(tx partition.Tx, from []byte) (why stop, next []byte, err err
 		within.End = s.key(s.end)
 	}
 	cursor := tx.Scan(within)
-	if why, next, err = s.walk(cursor); why != endOfRange || err != nil {
+	if why, next, err = s.walk(tx, cursor); why != endOfRange || err != nil {
 		return why, next, err
 	}
 	if rest, inTable := bytes.CutPrefix(tx.Bounds().End, s.prefix); inTable {
@@ -107,7 +107,7 @@ func (s *scan) run(tx partition.Tx, from []byte) (why stop, next []byte, err err
 	return endOfQuery, nil, nil
 }
 
-func (s *scan) walk(cursor partition.Cursor) (why stop, next []byte, err error) {
+func (s *scan) walk(tx partition.Tx, cursor partition.Cursor) (why stop, next []byte, err error) {
 	workPerRow := rowWork + comparisonWork*(s.filter.Comparisons()+s.plan.Size()+len(s.selection))
 	var e entity.Entity
 	for work := maxScanWork; cursor.Next(); work -= workPerRow {
@@ -136,7 +136,9 @@ func (s *scan) walk(cursor partition.Cursor) (why stop, next []byte, err error) 
 		if s.full() {
 			return endOfPage, position, nil
 		}
-		s.add(position, value, &e)
+		if err := s.add(tx, position, value, &e); err != nil {
+			return 0, nil, err
+		}
 		if s.full() {
 			work = min(work, lookaheadWork)
 		}
@@ -154,13 +156,17 @@ func (s *scan) key(position []byte) []byte { return slices.Concat(s.prefix, posi
 
 func (s *scan) full() bool { return s.count >= s.limits.entities || len(s.rows) >= s.limits.bytes }
 
-func (s *scan) add(position, value []byte, e *entity.Entity) {
+func (s *scan) add(tx partition.Tx, position, value []byte, e *entity.Entity) error {
 	if len(s.selection) > 0 {
 		s.value = appendSelected(s.value[:0], e, s.selection)
 		value = s.value
 	}
+	if err := tx.Reserve(2 * (len(position) + len(value))); err != nil { // In rows, and in the reply.
+		return err
+	}
 	s.rows = wire.AppendBytes(wire.AppendBytes(s.rows, position), value)
 	s.count++
+	return nil
 }
 
 func (s *scan) reply(why stop, next []byte) []byte {

@@ -26,13 +26,16 @@ import (
 
 // The same work has several commands where its size or its effect may differ.
 var (
-	getCommand        = &partition.Command{Op: 0x20, Name: "table.get", Effect: partition.Reads, Run: runGet}
-	queryCommand      = &partition.Command{Op: 0x21, Name: "table.query", Effect: partition.Reads, Run: runQuery}
-	largeQueryCommand = &partition.Command{Op: 0x22, Name: "table.query-large", Effect: partition.Reads, Bulk: true, Run: runQuery}
+	getCommand        = &partition.Command{Op: 0x20, Name: "table.get", Effect: partition.Reads, Footprint: footprint, Run: runGet}
+	queryCommand      = &partition.Command{Op: 0x21, Name: "table.query", Effect: partition.Reads, Sifts: true, Footprint: footprint, Run: runQuery}
+	largeQueryCommand = &partition.Command{Op: 0x22, Name: "table.query-large", Effect: partition.Reads, Bulk: true, Sifts: true, Footprint: footprint, Run: runQuery}
 	writeCommand      = &partition.Command{Op: 0x23, Name: "table.write", Effect: partition.Writes, Run: runWrite}
 	largeWriteCommand = &partition.Command{Op: 0x24, Name: "table.write-large", Effect: partition.Writes, Bulk: true, Run: runWrite}
 	deleteCommand     = &partition.Command{Op: 0x25, Name: "table.delete", Effect: partition.Deletes, Run: runWrite}
 )
+
+// footprint allows for a reply, and for its entities as usual JSON. The front-end counts any more as it writes them.
+var footprint = partition.Times(3)
 
 // Commands returns the commands that a server must know to serve tables.
 func Commands() []*partition.Command {

@@ -2,7 +2,7 @@
 // in, and when each of them runs. It knows nothing of what they do, and the server nothing of how it decides.
 //
 // Invariants:
-//  1. The requests in hand, and the answers that long scans are gathering, fit a fixed amount of memory.
+//  1. The requests in hand, what their commands gather, and the replies that wait to be sent, fit a fixed amount of memory.
 //  2. Small requests never wait for the memory of large ones.
 //  3. A task is either run or refused, once.
 package scheduler
@@ -32,7 +32,7 @@ const (
 	commandBytes = 4 << 10
 	commandCost  = 20 * time.Microsecond
 
-	// scanBytes is set aside for the answer of each long scan.
+	// scanBytes is set aside for each long scan, besides what it gathers.
 	scanBytes = 4 << 20
 )
 
@@ -45,9 +45,9 @@ var (
 
 // Scheduler admits one server's commands.
 type Scheduler struct {
-	controller               *admission.Controller
-	commands, uploads, scans *admission.Pool
-	reservations             sync.Map // From a partition.Reservation to the Hold that is kept for a large request on its way.
+	controller                        *admission.Controller
+	commands, uploads, scans, replies *admission.Pool
+	reservations                      sync.Map // From a partition.Reservation to the Hold that is kept for a large request on its way.
 }
 
 // New makes a scheduler, each of whose pools has up to poolBytes.
@@ -57,6 +57,7 @@ func New(controller *admission.Controller, poolBytes int64) *Scheduler {
 		controller: controller,
 		commands:   controller.NewPool("commands", poolBytes),
 		uploads:    controller.NewPool("uploads", poolBytes),
+		replies:    controller.NewPool("replies", poolBytes),
 		scans:      controller.NewPool("scans", min(poolBytes, int64(runtime.GOMAXPROCS(0)+2)*scanBytes)),
 	}
 }
@@ -71,10 +72,11 @@ type Task interface {
 
 // Ticket is a command's standing with the scheduler, from Enter to Leave.
 type Ticket struct {
-	scheduler       *Scheduler
-	task            Task
-	work            admission.Work // Its cost is its memory.
-	request, answer admission.Hold
+	scheduler     *Scheduler
+	task          Task
+	work          admission.Work // Its cost is its memory.
+	request, scan admission.Hold
+	memory        admission.Room // For what it gathers, and then for its reply.
 }
 
 // describe says whose a request is. A range is a group, so that a hot one delays only itself.
@@ -162,14 +164,14 @@ func growStack(i int) byte {
 	return frame[i]
 }
 
-// ReserveAnswer waits for memory for the answer of a long scan, unless it has that already.
-func (t *Ticket) ReserveAnswer(ctx context.Context) (err error) {
-	if t.answer != (admission.Hold{}) {
+// ReserveScan waits for a place among the long scans, unless it has one already.
+func (t *Ticket) ReserveScan(ctx context.Context) (err error) {
+	if t.scan != (admission.Hold{}) {
 		return nil
 	}
 	ctx, cancel := context.WithDeadline(ctx, t.work.Deadline)
 	defer cancel()
-	if t.answer, err = t.scheduler.scans.Acquire(ctx, t.bulk(scanBytes)); err != nil {
+	if t.scan, err = t.scheduler.scans.Acquire(ctx, t.bulk(scanBytes)); err != nil {
 		return errOverloaded
 	}
 	return nil
@@ -192,5 +194,5 @@ func (t *Ticket) bulk(cost int64) admission.Work {
 // Leave gives back all that the command holds, when it is answered.
 func (t *Ticket) Leave() {
 	t.request.Release()
-	t.answer.Release()
+	t.Keep(0)
 }

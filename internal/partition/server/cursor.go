@@ -11,7 +11,7 @@ import (
 
 const (
 	// A scan goes on in slices, and each waits for its turn at a processor. One that passes longScanRows
-	// waits for memory for its answer too.
+	// waits for a place among the long ones too.
 	scanSlice    = 250 * time.Microsecond
 	longScanRows = 256
 )
@@ -32,6 +32,9 @@ func (c *cursor) Next() bool {
 	}
 	c.tx.usage.rowsRead++
 	if c.tx.note(c.tx.yield()) != nil {
+		return false
+	}
+	if !c.tx.job.command.Sifts && c.tx.Reserve(copiesOfARow*len(c.Value())) != nil {
 		return false
 	}
 	var err error
@@ -66,7 +69,7 @@ func (t *tx) yield() error {
 		return nil
 	}
 	if t.usage.rowsRead > longScanRows {
-		if err := t.job.ticket.ReserveAnswer(t.r.ctx); err != nil {
+		if err := t.job.ticket.ReserveScan(t.r.ctx); err != nil {
 			return err
 		}
 	}

@@ -32,8 +32,16 @@ func (j *job) Run() {
 		r.load.charge(j.request.Key, tx.usage, now)
 	}
 
+	if err == errNoMemory {
+		needed := tx.reserved
+		tx.finish()
+		j.runAgainWith(needed)
+		return
+	}
+
 	waiting := false
 	if err == nil {
+		j.ticket.Keep(len(reply))
 		waiting, err = r.conclude(j, tx)
 	}
 	tx.finish()
@@ -60,6 +68,9 @@ func (tx *tx) runCommand() (reply []byte, err error) {
 		}
 	}()
 	reply, err = tx.job.command.Run(tx, tx.job.request)
+	if tx.failure == nil && err == nil {
+		tx.failure = tx.fitReply(reply)
+	}
 	if tx.failure != nil {
 		return nil, tx.failure
 	}

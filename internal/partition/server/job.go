@@ -67,13 +67,14 @@ func (j *job) succeed() {
 		j.finished(nil)
 		return
 	}
-	j.ticket.Leave()
 	switch {
 	case j.refusal != nil:
+		j.ticket.Leave()
 		j.call.Fail(j.refusal.AsError())
 	case len(j.reply) >= partition.LongReplyBytes:
-		j.call.Give(j.reply)
+		j.giveLongReply()
 	default:
+		j.ticket.Leave()
 		j.call.Reply(j.reply)
 	}
 	buffer.Put(j.envelope)

@@ -41,6 +41,7 @@ type tx struct {
 	record     record
 	blobUse    collector.Write
 	usage      usage
+	reserved   int           // Bytes of memory.
 	sliceBegan time.Duration // When it last got a processor.
 	failure    error         // A broken rule, or a read that the command must not mistake for an absent row.
 }
@@ -146,6 +147,9 @@ func (t *tx) Get(key []byte) (partition.Row, bool, error) {
 	if err != nil || !found {
 		return partition.Row{}, false, t.note(err)
 	}
+	if err := t.Reserve(copiesOfARow * len(stored)); err != nil {
+		return partition.Row{}, false, err
+	}
 	row, err := t.parse(stored)
 	return row, err == nil, err
 }
@@ -235,6 +239,9 @@ func (t *tx) WriteBlob(data []byte) (stream.Span, error) {
 }
 
 func (t *tx) ReadBlob(dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
+	if err := t.Reserve(int(length)); err != nil {
+		return nil, err
+	}
 	return t.r.server.config.Streams.Read(t.r.ctx, dst, span, offset, length)
 }
 

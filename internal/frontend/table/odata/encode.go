@@ -56,13 +56,15 @@ func (c *Encoder) AppendEntity(dst []byte, e *entity.Entity) []byte {
 	return c.appendMembers(c.appendContext(append(dst, '{'), c.Table, "/@Element"), e)
 }
 
-// AppendEntities appends a response that is a page of entities.
-func (c *Encoder) AppendEntities(dst []byte, entities []entity.Entity) []byte {
+// AppendEntities appends a response that is a page of entities, and returns how many it holds. After each
+// it asks whether to go on from the length that dst has reached.
+func (c *Encoder) AppendEntities(dst []byte, entities []entity.Entity, goOn func(length int) bool) (_ []byte, n int) {
 	dst = append(c.appendContext(append(dst, '{'), c.Table, ""), `"value":[`...)
-	for i := range entities {
-		dst = append(c.appendMembers(append(dst, '{'), &entities[i]), ',')
+	for more := true; more && n < len(entities); n++ {
+		dst = append(c.appendMembers(append(dst, '{'), &entities[n]), ',')
+		more = goOn(len(dst))
 	}
-	return append(closeWith(dst, ']'), '}')
+	return append(closeWith(dst, ']'), '}'), n
 }
 
 // AppendTable appends a response that is one table.

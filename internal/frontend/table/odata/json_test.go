@@ -129,7 +129,8 @@ func TestMetadataLevels(t *testing.T) {
 	}
 	selection, _ := ParseSelection([]byte("n, absent,RowKey,absent"))
 	encoder := Encoder{Level: NoMetadata, Selection: selection}
-	if got, want := string(encoder.AppendEntities(nil, []entity.Entity{e})), `{"value":[{"RowKey":"é \"","n":"1","absent":null}]}`; got != want {
+	page, _ := encoder.AppendEntities(nil, []entity.Entity{e}, func(int) bool { return true })
+	if got, want := string(page), `{"value":[{"RowKey":"é \"","n":"1","absent":null}]}`; got != want {
 		t.Errorf("a selection: got %s, want %s", got, want)
 	}
 }

@@ -1,0 +1,40 @@
+package admission
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"strake/test/must"
+)
+
+func TestARoomGivesBackAllThatItTook(t *testing.T) {
+	p := New().NewPool("memory", 900)
+	var r Room
+	for _, step := range []struct{ grow, shrink, free int64 }{{100, 100, 800}, {200, 150, 750}, {5000, 4000, 600}, {6000, 10, 890}, {20, 0, 900}} {
+		grew := p.Grow(&r, Work{Tenant: "account", Flow: 1, Cost: step.grow})
+		if r.Shrink(step.shrink); !grew || r.Bytes() != step.shrink || p.free != step.free {
+			t.Fatalf("%+v: grew %t, has %d, and %d are free", step, grew, r.Bytes(), p.free)
+		}
+	}
+	if len(p.tenants)+len(p.flows) > 0 {
+		t.Errorf("still held: %v, %v", p.tenants, p.flows)
+	}
+}
+
+func TestOnlyARoomInUseGrowsBeforeTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := New().NewPool("memory", 900)
+		first, second := must.Get(p.AwaitRoom(t.Context(), Work{Cost: 300})), must.Get(p.AwaitRoom(t.Context(), Work{Cost: 200}))
+		if p.GrowIfIdle(new(Room), Work{Cost: 10}) {
+			t.Error("memory that may not be needed was taken from a pool that is half full")
+		}
+		granted := make(chan Room)
+		go func() { granted <- must.Get(p.AwaitRoom(t.Context(), Work{Cost: 300})) }()
+		synctest.Wait()
+		if newcomer, begun := p.Grow(new(Room), Work{Cost: 10}), p.Grow(&second, Work{Cost: 210}); newcomer || !begun {
+			t.Errorf("a newcomer grew: %t; work that had begun: %t", newcomer, begun)
+		}
+		first.Shrink(0)
+		<-granted
+	})
+}

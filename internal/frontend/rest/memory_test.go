@@ -1,0 +1,46 @@
+package rest
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"strake/internal/frontend/httpd"
+)
+
+func TestARefusalIsSmallWhateverItQuotes(t *testing.T) {
+	c := serve(t, Blob, func(_ *Response, r *Request) error {
+		return &Error{Code: "AuthenticationFailed", Detail: r.Header("A"), Fields: []Field{{"Reason", r.Header("A")}}}
+	})
+	if got, body := c.ask("GET", "/acct/x", "A: "+strings.Repeat(`"`, 32000)+"\r\n", ""); got.StatusCode != http.StatusForbidden || len(body) > 4*httpd.SmallBodyBytes {
+		t.Errorf("got %s with %d bytes", got.Status, len(body))
+	}
+}
+
+func TestAHostLongerThanAnyNameIsRefused(t *testing.T) {
+	c := serve(t, Blob, echoBody)
+	for length, want := range map[int]int{255: http.StatusOK, 256: http.StatusBadRequest} {
+		c.send("GET /acct/x HTTP/1.1\r\nHost: " + strings.Repeat("h", length) + ":10000\r\n\r\n")
+		if got, _ := c.receive("GET"); got.StatusCode != want {
+			t.Errorf("%d bytes: got %s", length, got.Status)
+		}
+	}
+}
+
+func TestADocumentOfCountlessAttributesIsRefused(t *testing.T) {
+	attributes := strings.Repeat(` a=""`, 100_000)
+	for name, tc := range map[string]struct {
+		document string
+		ok       bool
+	}{
+		"a few":                       {`<a xmlns="x" b='y'/>`, true},
+		"the same as text":            {"<a>" + attributes + "</a>", true},
+		"countless":                   {"<a" + attributes + "/>", false},
+		"behind a quoted bracket":     {`<a b='">'` + attributes + "/>", false},
+		"behind a quote in a comment": {"<!-- ' --><a" + attributes + "/>", false},
+	} {
+		if err := DecodeXML([]byte(tc.document), new(struct{})); (err == nil) != tc.ok {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package scheduler
+
+import (
+	"context"
+	"sync"
+
+	"strake/internal/admission"
+)
+
+const (
+	// smallAnswerBytes is what a command may gather without asking.
+	smallAnswerBytes = 64 << 10
+
+	// A command that has to start again gets this many times what it had come to need, and at least
+	// minRetryBytes, so that it seldom starts a third time.
+	retryGrowth, minRetryBytes = 4, 1 << 20
+)
+
+// Cover reports whether the command may hold so many bytes in all. It never waits, since the command may have locks.
+func (t *Ticket) Cover(bytes int) bool {
+	return int64(bytes) <= max(smallAnswerBytes, t.memory.Bytes()) || t.scheduler.replies.Grow(&t.memory, t.bulk(int64(bytes+bytes/2)))
+}
+
+// AwaitMemory is for a command that Cover has stopped at so many bytes, and that holds nothing now.
+func (t *Ticket) AwaitMemory(ctx context.Context, bytes int) (err error) {
+	t.Keep(0)
+	ctx, cancel := context.WithDeadline(ctx, t.work.Deadline)
+	defer cancel()
+	if t.memory, err = t.scheduler.replies.AwaitRoom(ctx, t.bulk(int64(max(retryGrowth*bytes, minRetryBytes)))); err != nil {
+		return errOverloaded
+	}
+	return nil
+}
+
+// Keep says that the command has run, and has only a reply of this size left.
+func (t *Ticket) Keep(bytes int) {
+	t.scan.Release()
+	t.memory.Shrink(int64(bytes))
+}
+
+// LeaveMemory is Leave, but for the reply's memory. If there is any, it returns what gives that back.
+func (t *Ticket) LeaveMemory() (release func()) {
+	if t.memory.Bytes() > 0 {
+		kept := t.memory
+		t.memory, release = admission.Room{}, sync.OnceFunc(func() { kept.Shrink(0) })
+	}
+	t.Leave()
+	return release
+}

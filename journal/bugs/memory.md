@@ -1,0 +1,45 @@
+# memory: a few requests for large answers took a node to many times its budget
+
+## How it showed
+
+Ten small queries took a node of 256 MiB to 3 GiB. So did honest crowds that asked for large pages or rows, and downloads of a blob with many pieces.
+Refusals that quoted a long request, and XML with millions of attributes, took several times the budget. A receive that found no memory hid its messages and answered 500.
+
+## Cause
+
+An owner reserved memory only for scans of over 256 rows, and gave it back before the reply had left. A front-end counted an answer only once it was built,
+only for a GET that succeeded, and by an estimate that left out the host, `$select` and escaping. Nobody counted a blob's pieces.
+
+## Fix
+
+- A command whose reply may be long has a `Footprint`, and its request says how much `Room` the front-end has. If that is too little, the owner applies nothing and
+  says how much is needed. The request waits for that, holding nothing, and asks again. It starts with what like requests needed lately, if memory is plentiful.
+- Every command counts the bytes that it gathers, pieces included, against the owner's new pool `replies`. If that is short, it lets go of its locks and its snapshot,
+  waits, and starts again. So a page is still one snapshot, and no lock is held in a wait. The reply keeps its memory until it has been sent.
+- A write reserves for its answer before it is applied, and nothing refuses it afterwards. So do batches, and documents before they are decoded.
+- A page of entities is counted as it is written, and ends at 8 MiB of JSON. A refusal quotes at most 2 KiB in each text. A `Host` of over 261 bytes is refused, and so is a document with over 65,536 attributes.
+
+## Tests
+
+`TestNoCrowdTakesANodePastTwiceItsMemory` (slow; eight kinds of request, renames among them), `TestCommandsGatherNoMoreThanTheServerHasMemoryFor`, `TestAWriteWhoseReplyHasNoRoomIsNotApplied`,
+`TestAReceiveHidesNoMessageThatThereIsNoMemoryToSend`, `TestAPageEndsByTheLengthOfItsJSONAndLosesNoEntity`, `TestARefusalIsSmallWhateverItQuotes`, `TestAHostLongerThanAnyNameIsRefused`
+and `TestADocumentOfCountlessAttributesIsRefused`.
+
+With 2,000 clients on each of three nodes of 512 MiB, all asking for pages of 4 MB, the peak fell from 5,187 MiB to 549, and the pages served in 25 s rose from 130 to 6,111.
+
+## Cost
+
+- Protocol: the envelope of a command carries its room, and rpc has the code `TooLarge`.
+- Speed, which was not measured: an answer that needs over 32 KiB may take further trips to its owner, when it is larger than the last like it or memory is short.
+- Availability: one account can have only about two of the very largest answers in hand at a front-end. Slow readers of those make its other large requests wait, and get 503 after 7 s.
+  A query inside a batch may get 503 without waiting.
+
+## Tried and failed
+
+Building each answer to learn its size held the memory, but served only 223 pages: measuring crowded out serving. Stopping early and guessing upwards in steps served none,
+since the whole crowd climbed side by side. Now the first to climb tells the others, and a wait ends while there is still time to use what it gets.
+
+## Left
+
+- No answer counts for more than a third of its pool, or the largest could never be served. So up to three at once may hold more than they count for.
+- The `beyond-memory` benchmark, in which 4,096 clients waiting for cold reads took 1.7 to 2.2 times the budget, was not run again. Its answers are small, so this may not have changed it.
