@@ -15,7 +15,7 @@ On a busy machine `TestRepairLeavesRoomWhenManyNodesVanishAndThenKnowsItsTime` f
 
 ## Fix
 
-- In its first minute a repair gives an estimate only once a ninth has been copied.
+- In its first minute a repair gives an estimate only once half has been copied and the end is within 15 s, and goes by the last seconds if those were faster.
 - A copy goes to a node without headroom only if no other will do. The test now kills the two fullest nodes, and gives no survivor a smaller disk than an even share would have. With an even placement it is the test that it was, and no limit changed.
 - A new manager waits for two intervals. That test then passed 1,000 runs of 1,000.
 - The test of quotas waits for the estimate.
@@ -34,3 +34,8 @@ A long repair says how long it will take only after a minute. A busy disk is a l
 ## Tried and failed
 
 Killing the fullest nodes first failed 2 runs of 8, because the test's client used the front-end of one of them. It now uses a survivor's.
+
+## Attempts to break it
+
+With an estimate after a ninth, the test of repair still failed 4 runs of 5 at a load average of 44 to 73. Copies ran at 2 MiB/s for some 22 s, and then at 40, so what took 9 s was estimated at 113.
+Asking for half failed 1 run of 6, when the slow start lasted for 35 s. The rule above replaced both. The slow start itself is as it was. `TestNoEstimateGoesByASlowStart` plays such a run.

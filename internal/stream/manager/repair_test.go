@@ -265,11 +265,38 @@ func TestTheSlowStartOfARepairGivesNoEstimate(t *testing.T) {
 			rate.tick(copied, true)
 		}
 	}
-	if run(minRateWindow); rate.predicts(50*copied) || !rate.predicts(5*copied) {
-		t.Error("at first, a fifth of what is left should give an estimate, and a fiftieth none")
+	if run(2 * minRateWindow); rate.predicts(2*copied) || !rate.predicts(copied) {
+		t.Error("at first, as much as is left should give an estimate, and half of that none")
 	}
 	if run(rateWindow); !rate.predicts(50*copied) || rate.predicts(500*copied) {
 		t.Error("later, a fiftieth of what is left should give an estimate, and a five-hundredth none")
+	}
+}
+
+// Disks whose syncs have become slow hold copies back for a while, and then let them run.
+func TestNoEstimateGoesByASlowStart(t *testing.T) {
+	const total, slow, fast = 200 << 20, 2 << 20, 40 << 20 // The last two are per second.
+	for _, slowFor := range []time.Duration{10 * time.Second, 25 * time.Second, 40 * time.Second, 55 * time.Second} {
+		var rate copyRate
+		estimates, copied, now := map[time.Duration]time.Duration{}, int64(0), time.Duration(0)
+		for ; copied < total; now += tickInterval {
+			speed := int64(slow)
+			if now >= slowFor {
+				speed = fast
+			}
+			copied += speed / int64(time.Second/tickInterval)
+			if rate.tick(copied, true); rate.predicts(total-copied) && rate.bytesPerSecond() > 0 {
+				estimates[now] = time.Duration((total-copied)/rate.bytesPerSecond()) * time.Second
+			}
+		}
+		if len(estimates) == 0 {
+			t.Errorf("slow for %v: there was no estimate", slowFor)
+		}
+		for at, estimate := range estimates {
+			if took := now - at; estimate > 5*took+10*time.Second {
+				t.Fatalf("slow for %v: what took %v was estimated at %v", slowFor, took, estimate)
+			}
+		}
 	}
 }
 
