@@ -304,6 +304,12 @@ func TestALeaderThatCannotMirrorGivesWayAndNothingIsLost(t *testing.T) {
 	}
 	faultFile := must.Get(node.LoadConfig(filepath.Join(c.Dir, leader, local.ConfigFile))).FaultFile
 	must.Succeed(t, fault.Set(faultFile, narrow))
+	c.Await("the fault to begin", func() error {
+		if log, _ := os.ReadFile(c.LogFile(leader)); !strings.Contains(string(log), `\"out\":`) {
+			return errors.New("it has not")
+		}
+		return nil
+	})
 	var boundaries [][]byte
 	for i := range 12 { // So many parts make a change that needs a large packet.
 		boundaries = append(boundaries, fmt.Appendf(nil, "zzz/%0200d", i))
