@@ -14,9 +14,8 @@ A shared key's string has the same fault, with colons and commas too: `prefix=a,
 
 `internal/frontend/auth/ambiguity.go` accepts one division of a string, and refuses the rest with 403.
 
-- No field of a signature may hold a line feed, but for the path of a blob or a directory. Permissions are letters in lower case.
-- That path could still swallow the fields behind it, and so shed a policy, an address and a protocol. The real version, or the real resource, is then left on a
-  line of its own. So no later line of a name may look like a version or start with a slash, and only one field may look like a version.
+- No field of a signature may hold a line feed, nor may the name that it is for. Permissions are letters in lower case.
+- A name could still supply the extra lines of a later version, and leave the real version behind them. So in a blob's or a directory's signature only one field may look like a version.
 - Versions before 2015-02-21 are refused. They do not name their service: a table's signature with one line feed in a key is, byte for byte, a container's.
 - Under a shared key, no parameter's name may hold a colon or a line feed, no value a line feed and then a colon, and no parameter or `x-ms-` header
   may be repeated if only the first would count.
@@ -27,14 +26,19 @@ A shared key's string has the same fault, with colons and commas too: `prefix=a,
 
 ## Cost
 
-Signatures of versions from before 2015 no longer work. Neither do the rare honest requests that have the forms above; a container's signature still reaches a blob of any name.
+Signatures of versions from before 2015 no longer work. Neither do the rare honest requests that have the forms above. A blob whose name holds a line feed, which Azure's rules for names forbid,
+can have no signature of its own; a container's still reaches it.
 
 ## Tried and failed
 
 Nothing.
 
+## Attempts to break it
+
+It broke while a name could hold line feeds. With a line feed in a signed address or protocol, the string was that of a signature for the blob `name\npolicy`, with no policy and no address.
+Every such name has both readings, so none is accepted now. Shifts between versions, between kinds of signature, and from a signature to a shared key's string were worked through, and none is accepted.
+
 ## Left
 
-A server sees only the signed string. If an application signs a line feed where none can be, the string may be exactly that of an honest signature, and no server can tell.
-A line feed in a policy's name, an address or a protocol gives that of a blob whose name is the signed one, a line feed and more. In a header or a parameter under a shared key, it gives that of a
-request with one more header or parameter. SECURITY.md says which values may be a user's, and that requests signed with a shared key are not for handing out.
+Under a shared key, if an application signs a line feed in a header or a parameter, the string may be exactly that of an honest request with one more header or parameter. A server sees only that
+string, and could refuse it only by refusing the honest request. SECURITY.md says that such requests are not for handing out. `TestASignedValueDoesNotBecomeAnotherParameter` shows it.

@@ -11,48 +11,31 @@ import (
 // chose one of the values could present the same string divided in other places, with the same signature.
 // This file refuses all divisions but one.
 
-// Places among the lines of a service's signature.
-const (
-	resourceLine = 3
-	policyLine   = 4
-)
+// policyLine is the place of si among the lines of a service's signature.
+const policyLine = 4
 
-var errAmbiguousToken = failed("The signature could be read in another way: a field holds a line feed, or looks like another field.")
+var errAmbiguousToken = failed("The signature could be read in another way: a field or the name that it is for holds a line feed, or a field looks like another.")
 
 // checkLines refuses the lines of a shared access signature unless they are the only reading of their text.
+// Not even a name may hold a line feed: one in a signed address would push the policy into the name, and so shed it.
 func checkLines(r *rest.Request, t *token, lines []string) error {
 	if strings.ContainsFunc(r.Query("sp"), func(c rune) bool { return c < 'a' || c > 'z' }) {
 		return failed("The signature's permissions, sp, must be letters in lower case.")
 	}
-	namesPath := r.Service == rest.Blob && t.levels == "" && r.Query("sr") != "c"
+	versions := 0
 	for i, line := range lines {
-		if strings.Contains(line, "\n") && !(namesPath && i == resourceLine) {
+		if strings.Contains(line, "\n") {
 			return errAmbiguousToken
 		}
-	}
-	if namesPath && !endsPlainly(lines) {
-		return errAmbiguousToken
-	}
-	return nil
-}
-
-// endsPlainly reports whether it is clear where the path in a blob's or a directory's signature ends, though a
-// name may hold line feeds. A path that had swallowed other fields, or had been cut short, would leave the real
-// version or the real resource on a line of its own.
-func endsPlainly(lines []string) bool {
-	_, more, hasLineFeed := strings.Cut(lines[resourceLine], "\n")
-	for line := range strings.SplitSeq(more, "\n") {
-		if rest.ValidVersion(line) || strings.HasPrefix(line, "/") {
-			return false
-		}
-	}
-	versions := 0
-	for _, line := range lines[policyLine+1:] {
-		if rest.ValidVersion(line) {
+		if i > policyLine && rest.ValidVersion(line) {
 			versions++
 		}
 	}
-	return versions == 1 && !(hasLineFeed && rest.ValidVersion(lines[policyLine]))
+	// A later version has more lines. A name could supply those, but would leave the real version behind them.
+	if namesPath := r.Service == rest.Blob && t.levels == "" && r.Query("sr") != "c"; namesPath && versions != 1 {
+		return errAmbiguousToken
+	}
+	return nil
 }
 
 // checkParameters refuses a query, given in the order in which it is signed, that another would share a signature with.

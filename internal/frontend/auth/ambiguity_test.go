@@ -1,12 +1,14 @@
 package auth
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"strake/internal/frontend/rest"
 	"strake/internal/object/access"
+	"strake/test/known"
 )
 
 // Each text is what an application signed, with a bar for a line feed. Each target divides it in other places.
@@ -44,6 +46,12 @@ func TestASignatureCannotBeDividedInOtherPlaces(t *testing.T) {
 		"the path swallows the real resource": {rest.Blob,
 			terms + safe + "/a|" + box + "/b||||2020-12-06|b|||||||",
 			"safe/a|" + box + "/b" + plain},
+		"an address pushes the policy into the name": {rest.Blob,
+			terms + box + "/a|gone||||2020-12-06|b|||||||",
+			"box/a|gone" + plain},
+		"a protocol pushes the address there too": {rest.Blob,
+			terms + box + "/a|gone|10.0.0.1||||2020-12-06|d|||||||",
+			"box/a|gone|10.0.0.1/b?sp=r&se=2100-01-01&sr=d&sdd=1&sv=2020-12-06"},
 		"a table's first key swallows its last": {rest.Table,
 			terms + "/table/devstoreaccount1/box||||2019-02-02|a||||a|||",
 			"box()?tn=box&sp=r&se=2100-01-01&sv=2019-02-02&spk=a&erk=|a|||"},
@@ -73,7 +81,7 @@ func TestOddValuesThatHaveOneReadingKeepTheirSignatures(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.rules.Policies = []access.Policy{{ID: "2024-01-01"}}
 		for _, r := range []*rest.Request{
-			sas(t, rest.Blob, "box/a%0Ab%0A?sr=b&"+terms, signedTerms+"/blob/devstoreaccount1/box/a|b|||||2020-12-06|b|||||||"),
+			sas(t, rest.Blob, "box/a/b%0A?sr=d&sdd=1&"+terms, signedTerms+"/blob/devstoreaccount1/box/a||||2020-12-06|d|||||||"),
 			sas(t, rest.Blob, "box/a%0A2020-12-06?sr=c&"+terms, signedTerms+"/blob/devstoreaccount1/box||||2020-12-06|c|||||||"),
 			sas(t, rest.Blob, "box/2024-01-01?sr=b&si=2024-01-01&"+terms, signedTerms+"/blob/devstoreaccount1/box/2024-01-01|2024-01-01|||2020-12-06|b|||||||"),
 			sas(t, rest.Table, "box()?tn=box&spk=2024-01-01&"+terms, signedTerms+"/table/devstoreaccount1/box||||2020-12-06|2024-01-01|||"),
@@ -119,5 +127,20 @@ func TestASharedKeysSignatureFitsOneRequest(t *testing.T) {
 			r.Headers = append(r.Headers, rest.Field{Name: "Authorization", Value: "SharedKey devstoreaccount1:" + signature})
 			w.expect(name, r, tc.want)
 		}
+	})
+}
+
+// The application signs one parameter, whose value its user chose, and the user sends two.
+func TestASignedValueDoesNotBecomeAnotherParameter(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		date := rest.Field{Name: "x-ms-date", Value: string(rest.AppendTime(nil, time.Now()))}
+		meant := request(t, rest.Blob, "/devstoreaccount1/box/b?timeout=1%0Aversionid:V", date)
+		signature := sign(development.Keys[0], new(canonicalText).build(meant, meant.Account, form{}))
+		sent := request(t, rest.Blob, "/devstoreaccount1/box/b?timeout=1&versionid=V", date, rest.Field{Name: "Authorization", Value: "SharedKey devstoreaccount1:" + signature})
+		var symptom error
+		if _, err := w.Authenticate(sent); err == nil {
+			symptom = errors.New("a parameter that the application did not mean to sign was accepted")
+		}
+		known.Bug(t, "signature-fields", symptom)
 	})
 }
