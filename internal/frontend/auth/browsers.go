@@ -26,12 +26,21 @@ func (a *Authorizer) checkBrowser(r *rest.Request) error {
 		return errFromAnotherSite
 	}
 	// Without that it can still send a POST or a GET unasked, though it cannot read the answer. A queue's GET takes messages.
-	if r.Header("Sec-Fetch-Site") == "cross-site" && (r.Method == http.MethodPost || r.Method == http.MethodGet && r.Service == rest.Queue) {
+	if mayBeCrossSite(r) && (r.Method == http.MethodPost || r.Method == http.MethodGet && r.Service == rest.Queue) {
 		if origin, err := url.Parse(r.Header("Origin")); err != nil || origin.Host == "" || !isLocal(origin.Hostname()) {
 			return errFromAnotherSite
 		}
 	}
 	return nil
+}
+
+// mayBeCrossSite reports whether a page of another site may have sent r unasked. Old browsers never say, and new ones
+// only to hosts that they know for loopback. But such a page can neither add a header of Azure's, nor change the User-Agent.
+func mayBeCrossSite(r *rest.Request) bool {
+	if site := r.Header("Sec-Fetch-Site"); site != "" {
+		return site == "cross-site"
+	}
+	return strings.HasPrefix(r.Header("User-Agent"), "Mozilla/") && r.Header("Authorization") == "" && r.Header("x-ms-version") == ""
 }
 
 // isPrivate reports whether a host is out of a stranger's hands. A browser does not say which site

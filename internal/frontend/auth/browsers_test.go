@@ -31,3 +31,22 @@ func TestAWebPageCannotUseTheEmulatorsKey(t *testing.T) {
 		}
 	})
 }
+
+func TestABrowserThatDoesNotNameItsSiteCannotUseTheEmulatorsKey(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		for _, tc := range []struct{ agent, header, value, want string }{
+			{"Mozilla/5.0", "Accept", "image/*", denied},
+			{"Mozilla/5.0", "Origin", "http://attacker.com", denied},
+			{"Mozilla/5.0", "Origin", "http://localhost:3000", ""},
+			{"Mozilla/5.0", "Sec-Fetch-Site", "none", ""},
+			{"Mozilla/5.0 PowerShell/7.4", "x-ms-version", "2020-12-06", ""},
+			{"curl/8.0", "Accept", "*/*", ""},
+		} {
+			r := sas(t, rest.Queue, "box/messages?sv=2020-12-06&sp=r&se=2100-01-01", "r||2100-01-01|/queue/devstoreaccount1/box||||2020-12-06")
+			r.Headers = []rest.Field{{Name: "Host", Value: "[::ffff:7f00:1]:10001"}, {Name: "User-Agent", Value: tc.agent}, {Name: tc.header, Value: tc.value}}
+			if got := w.outcome(r, read, "box"); got != tc.want {
+				t.Errorf("%+v: got %q", tc, got)
+			}
+		}
+	})
+}
