@@ -15,17 +15,18 @@ settles it, the whole batch gets 400, and nothing is deleted.
 
 ## Tests
 
-`TestAPI/BatchPaths` in `test/blob`.
+`TestAPI/BatchPaths` and `TestAPI/ServiceBatchPaths` in `test/blob`.
 
 ## Cost
 
 In such a container, at a path-style address, SDKs that do send the account can no longer use a container's batch: `/media/media/x` is what Python sends for another blob.
-They can name the account in the host, or send the batch to the service.
+Nor can they send a batch to the service while that container exists. They can name the account in the host. At a path-style address, a batch for the service costs one more look-up.
 
 ## Tried and failed
 
 Nothing.
 
-## Left
+## Attempts to break it
 
-A batch that is sent to the service has no container to go by. A path there that starts with the account's name is taken to start with the account, as that of a request by itself is.
+It broke for a batch that is sent to the service: `/media/photos/x` deleted `x` in `photos`, though it may have meant `photos/x` in `media`. Such a batch now gets 400 if the account has a container
+of its own name, or of its secondary one, or if only some of the paths start with the account. Otherwise a path is read as that of a request by itself is.

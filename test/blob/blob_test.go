@@ -40,6 +40,7 @@ func TestAPI(t *testing.T) {
 		"Tags":                   testFindingByTags,
 		"Batch":                  testBatch,
 		"BatchPaths":             testABatchDeletesOnlyWhatItNames,
+		"ServiceBatchPaths":      testAServicesBatchDeletesOnlyWhatItNames,
 		"Types":                  testPutBlobKeepsToABlobsType,
 		"IfRange":                testAResumedDownloadIsOfOneBlob,
 		"EmptySelectors":         testAnEmptyVersionIsNotTheBlob,

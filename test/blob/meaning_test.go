@@ -8,6 +8,7 @@ import (
 
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/sas"
 
 	"strake/test/must"
 )
@@ -42,6 +43,34 @@ func testABatchDeletesOnlyWhatItNames(f *fixture) {
 			f.Errorf("%s: got %d, and %q are left", name, status, left)
 		}
 	}
+}
+
+// Without the account, the path is of a blob in the account's namesake. With it, it is of one in this container.
+func testAServicesBatchDeletesOnlyWhatItNames(f *fixture) {
+	account, signature := f.cluster.Account, f.signature("", "d", time.Hour)
+	address := must.Get(f.Blobs.ServiceClient().GetSASURL(sas.AccountResourceTypes{Service: true}, sas.AccountPermissions{Delete: true}, time.Now().Add(time.Hour), nil)) + "&comp=batch"
+	send := func(paths ...string) int {
+		var parts strings.Builder
+		for _, path := range paths {
+			parts.WriteString("--b\r\nContent-Type: application/http\r\n\r\nDELETE " + path + "?" + signature + " HTTP/1.1\r\n\r\n\r\n")
+		}
+		return f.Send(f.Context(), "POST", address, parts.String()+"--b--\r\n", "Content-Type", "multipart/mixed; boundary=b").StatusCode
+	}
+	client, namesake := f.put("logo", []byte("kept")), account+"-secondary"
+	path := "/" + namesake + "/" + f.name + "/logo"
+	if status := send(path, "/"+f.name+"/other"); status != http.StatusBadRequest {
+		f.Errorf("paths with and without the account got %d", status)
+	}
+	f.expect(client, []byte("kept"))
+	send(path)
+	f.refused(errorOf(client.GetProperties(f.Context(), nil)), bloberror.BlobNotFound)
+
+	f.put("logo", []byte("kept"))
+	f.ok(f.Blobs.CreateContainer(f.Context(), namesake, nil))
+	if status := send(path); status != http.StatusBadRequest {
+		f.Errorf("a path with two readings got %d", status)
+	}
+	f.expect(client, []byte("kept"))
 }
 
 func testPutBlobKeepsToABlobsType(f *fixture) {

@@ -73,13 +73,41 @@ func (c *call) subrequests(parts []part) ([]*rest.Request, error) {
 			return nil, rest.Fail("InvalidInput", "A batch holds either Delete Blob or Set Blob Tier requests.")
 		}
 	}
+	if c.ref.Container.Name == "" {
+		return requests, c.settleServicePaths(requests)
+	}
 	return requests, settlePaths(requests, c.ref.Container.Name)
+}
+
+var errPathsInDoubt = rest.Fail("InvalidInput", "A container is named like its account, and the batch's paths could be read with or without that. Name the account in the host.")
+
+// settleServicePaths is settlePaths for a batch that is sent to the service, and so may be for any container.
+func (c *call) settleServicePaths(requests []*rest.Request) error {
+	withoutAccount, starts := false, map[string]bool{}
+	for _, r := range requests {
+		if start, _, _ := strings.Cut(r.WholePath(), "/"); r.WholePath() == r.Path {
+			withoutAccount = true
+		} else {
+			starts[start] = true // The account's name, or its secondary one.
+		}
+	}
+	if withoutAccount && len(starts) > 0 {
+		return errPathsInDoubt
+	}
+	for name := range starts {
+		if _, err := c.Container(c.r.Account, name).Stat(c.r.Context(), ""); err == nil {
+			return errPathsInDoubt
+		} else if rest.CodeOf(err) != "ContainerNotFound" {
+			return err
+		}
+	}
+	return nil
 }
 
 // settlePaths decides, for a whole batch, whether its paths start with the account. Some SDKs put it there and
 // some do not, which is in doubt when the batch's container is named like the account.
 func settlePaths(requests []*rest.Request, container string) error {
-	within := func(path string) bool { return container != "" && strings.HasPrefix(path, container+"/") }
+	within := func(path string) bool { return strings.HasPrefix(path, container+"/") }
 	var withAccount, withoutAccount, inDoubt bool
 	for _, r := range requests {
 		switch whole := r.WholePath(); {
@@ -98,7 +126,7 @@ func settlePaths(requests []*rest.Request, container string) error {
 			r.Path = r.WholePath()
 		}
 	case inDoubt:
-		return rest.Fail("InvalidInput", "The container is named like its account, and the batch's paths could be read with or without that. Name the account in the host.")
+		return errPathsInDoubt
 	}
 	return nil
 }
