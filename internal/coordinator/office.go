@@ -21,7 +21,13 @@ type tenure[M any] struct {
 // Occupy seats manager until term ends.
 func (o *Office[M]) Occupy(term Term, manager *M) {
 	held := &tenure[M]{term, manager}
-	o.holder.Store(held)
+	for seated := false; !seated; {
+		before := o.holder.Load()
+		if term.Context().Err() != nil { // A start that hung must not unseat a later term's manager.
+			return
+		}
+		seated = o.holder.CompareAndSwap(before, held)
+	}
 	context.AfterFunc(term.Context(), func() { o.holder.CompareAndSwap(held, nil) })
 }
 

@@ -27,6 +27,14 @@ A line waits up to 1 ms for a log that had been keeping up, so that the last lin
 
 Nothing.
 
+## Attempts to break it
+
+It held with the leader's data and log both on a frozen disk, and with either manager's loop stuck under its lock: another led within 5 s. Coordinators that ran for a tenth or a seventieth
+of the time, or were frozen together for 6 s, kept their leader.
+
+It broke when the managers hung as they started, before anything watched them: there was no leader for the 45 s of the trial. After 8 s such a member now gives way to one that is fit, and waits on if there is
+none, since its start may only be slow. If that start ends after all, its managers take no office. The tests are a case of `TestAMemberThatCannotRunTheManagersGivesUpTheLead`, and `TestAManagerThatStartsAfterItsTermUnseatsNobody`.
+
 ## Left
 
 The Go runtime writes a panic itself. With a blocked log, a process that panics stays frozen in place of ending, and the others treat it as any frozen node.

@@ -30,7 +30,7 @@ type group struct {
 	stops  []func()
 	runs   []*Coordinator
 	latest atomic.Pointer[office]
-	faults [5]struct{ cannotLoad, cannotLead, diskHangs, managersHang, hindered atomic.Bool }
+	faults [5]struct{ cannotLoad, cannotLead, diskHangs, startHangs, managersHang, hindered atomic.Bool }
 
 	memories [5]memory
 	files    []TLS // Nil without TLS.
@@ -71,6 +71,10 @@ func (g *group) newStandby(i int) coordinator.Standby {
 	return coordinator.Standby{Followers: followers, Lead: func(t coordinator.Term) error {
 		if g.faults[i].cannotLead.Load() {
 			return errors.New("the stored range map has a hole")
+		}
+		if g.faults[i].startHangs.Load() {
+			<-g.t.Context().Done()
+			return g.t.Context().Err()
 		}
 		g.latest.Store(&office{t.(*term), r})
 		return nil

@@ -124,7 +124,7 @@ func (c *Coordinator) startManagers(t *term) {
 	c.config.Endpoint.Identify(identity)
 	standby, err := t.member.follower.Swap(nil).finish(t.ctx)
 	if err == nil {
-		err = standby.Lead(t)
+		err = c.watchStart(t, standby.Lead)
 	}
 	if err == nil {
 		c.startFailure.Store(nil)

@@ -19,6 +19,7 @@ func (g *group) awaitTrouble(i int, complaint string) {
 func TestAMemberThatCannotRunTheManagersGivesUpTheLead(t *testing.T) {
 	for complaint, harm := range map[string]func(*group, int) *atomic.Bool{
 		"knows no such record": func(g *group, i int) *atomic.Bool { return &g.faults[i].cannotLoad },
+		"their start hangs":    func(g *group, i int) *atomic.Bool { return &g.faults[i].startHangs },
 		"has a hole":           func(g *group, i int) *atomic.Bool { return &g.faults[i].cannotLead },
 	} {
 		t.Run(complaint, func(t *testing.T) {
