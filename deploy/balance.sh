@@ -1,17 +1,19 @@
 #!/bin/bash
 # One address for all of a cluster's services, which front-ends tell apart by the host's name.
 #
-#     balance.sh 10.0.0.10:443 /etc/strake/ca.pem 10.0.1.1:10000 10.0.2.1:10000 10.0.3.1:10000
+#     balance.sh 10.0.0.10:443 10.0.1.1:10000 10.0.2.1:10000 10.0.3.1:10000
 #
-# Run it as root, on a machine that has that address and is neither a client nor a front-end. It needs nft and curl.
+# Run it as root, on a machine that has that address and is neither a client nor a front-end. It needs nft, sysctl and curl.
+# It turns on the forwarding of IPv4, so let the machine's firewall forward these connections, and no others.
 # The kernel forwards packets, and does not end the connections. So it is the client itself that acknowledges
 # a front-end's bytes, which is how a front-end knows that a write has not been given up on.
 set -eu
-address=${1%:*} port=${1##*:} authority=$2
-shift 2
+address=${1%:*} port=${1##*:}
+shift
 
-# A node is asked on its admin port, which is its Blob port plus three.
-answers() { curl --silent --fail --noproxy '*' --max-time 1 --cacert "$authority" --output /dev/null "https://${1%:*}:$((${1##*:} + 3))/readyz"; }
+# A node is asked on its admin port, which is its Blob port plus three. Its certificate need not name its address, and is
+# not checked: nothing secret is sent, and clients check it for themselves.
+answers() { curl --silent --fail --noproxy '*' --max-time 1 --insecure --output /dev/null "https://${1%:*}:$((${1##*:} + 3))/readyz"; }
 
 ready() {
     for frontend; do
@@ -43,7 +45,7 @@ END
     echo "forwarding to $*"
 }
 
-echo 1 >/proc/sys/net/ipv4/ip_forward
+sysctl -qw net.ipv4.ip_forward=1
 current=
 while true; do
     wanted=$(ready "$@")

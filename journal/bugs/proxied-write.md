@@ -20,6 +20,7 @@ end at the proxy. The first write must be applied, and the second must not be.
 ## Tests
 
 The suite `balancer` of `make conformance`, with the script in a network namespace of its own. `test_a_write_that_was_given_up_on_does_not_come_back` fails with HAProxy in the script's place.
+`TestTheBalancerFollowsTheFrontendsThatAreReady` runs the script's checks without the kernel's part.
 
 ## Cost
 
@@ -36,3 +37,8 @@ These were settled by argument, and none was built.
 | Have the proxy close connections that are quiet for a second | Clients would meet errors at every pause, and each late segment of a long body renews the time. |
 | Compare `x-ms-date` with that of earlier requests | A connection's first request has none before it, and a signature needs no date. |
 | Ask for a TLS key update | A client need not reply until it next writes. |
+
+## Attempts to break it
+
+The argument and the forwarding held. The checks did not: they wanted a certificate that names the front-end's address, which an operator's own does not, nor that of a node that is known by its name.
+Every check then failed, and the script forwarded to all front-ends, dead ones too. It no longer checks the certificate, as clients do that for themselves.

@@ -68,7 +68,7 @@ def site(tmp_path_factory):
         frontends = {urlsplit(node["blob"]).netloc: nodes[node["id"]] for node in cluster["nodes"] if "blob" in node}
 
         authority, log = str(folder / "cluster/ca.pem"), folder / "log"
-        start(stack, *there, SCRIPT, f"{BALANCER}:443", authority, *frontends, stdout=stack.enter_context(open(log, "w")))
+        start(stack, *there, SCRIPT, f"{BALANCER}:443", *frontends, stdout=stack.enter_context(open(log, "w")))
         in_use = lambda: set(log.read_text().rpartition("forwarding to")[2].split())
         wait_for(lambda: in_use() == set(frontends))
 
