@@ -27,3 +27,7 @@ A connection that writes makes one more system call a second. One that pipelines
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+It held over TLS, with three reads ahead of each write: none of 20 came back.

@@ -52,6 +52,9 @@ HTTP clients by reflection before the server starts, and has them dial by the no
 they trust nobody. With a version of etcd that has other fields, a coordinator with TLS refuses to start, and `TestAMemberTakesNoMessageFromARevokedKeyThatItDials` fails.
 Raft no longer heeds `HTTPS_PROXY`.
 
+**Keys.** It held. An upload under a policy outlived three nodes' pauses of 5 s each, and got 403 when the policy was removed as they began. A copy of 3 GiB from another account got 403 within 4 s of
+that account's key being replaced, and left no blob.
+
 ## Left
 
 **Nodes.** Clients know nothing of revocations, and trust a removed node's certificate until it expires.

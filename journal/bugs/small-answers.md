@@ -39,11 +39,16 @@ In each, input that was not understood was ignored or rounded, or a rule that ot
 
 ## Cost
 
-With versioning on, each flush keeps a version, and copies the file's list of pieces. The reply to a blob's delete has one more byte. Requests that relied on the rest now get a 4xx.
+With versioning on, each flush keeps a version, and copies the file's list of pieces. That grows with the square of the flushes: 6,000 of one byte each left a cluster's disks with 2.2 GiB, where without versioning they had 0.25. The reply to a blob's delete has one more byte. Requests that relied on the rest now get a 4xx.
 
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+A rename whose source had an empty `versionid=` or `snapshot=` moved the file itself. It now gets 400: `TestARenameOfAnEmptyVersionDoesNotMoveTheFile`.
+A file of 2,600 appends was flushed 50 times under versioning. Every version kept its bytes, and so did the file once they had been deleted.
 
 ## Left
 

@@ -62,7 +62,7 @@ func (n *renaming) findSource() error {
 		return rest.Fail("InvalidSourceUri", "")
 	}
 	// A signature for a snapshot or a version would otherwise pass for one for the file.
-	if r.Query("snapshot")+r.Query("versionid") != "" {
+	if slices.ContainsFunc(r.Params, func(p rest.Field) bool { return p.Name == "snapshot" || p.Name == "versionid" }) {
 		return rest.Fail("InvalidSourceUri", "A snapshot or a version cannot be renamed.")
 	}
 	if n.sourceGrant = n.grant; n.grant.Allow(auth.Need{}, "") != nil {

@@ -25,3 +25,12 @@ func TestARenameSetsThePropertiesThatItIsGiven(t *testing.T) {
 		w.expect(http.StatusCreated, "PUT directory", "", from("old", given...)...) // As a second try would be.
 	})
 }
+
+func TestARenameOfAnEmptyVersionDoesNotMoveTheFile(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.putBlob("old", "x")
+		for _, query := range []string{"?versionid=", "?snapshot="} {
+			w.expect(http.StatusBadRequest, "PUT new", "", from("old"+query)...)
+		}
+	})
+}
