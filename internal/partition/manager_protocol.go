@@ -27,6 +27,7 @@ type ServerReport struct {
 	Boot      uint64 // Random, and new at each start.
 	WallClock int64  // Unix nanoseconds, uncorrected.
 	Uptime    Uptime
+	Answered  time.Duration // The Uptime of the heartbeat before, if that was answered.
 	RoundTrip time.Duration // Of the heartbeat before, which is how late this one may be.
 	Swamped   bool          // Its jobs wait long for a processor, or for their logs.
 	Ranges    []RangeReport

@@ -36,6 +36,12 @@ A range's time never goes back, and front-ends judged dates by the first range's
 
 Nothing.
 
+## Attempts to break it
+
+- **Broke:** a boot was dated by a late heartbeat, and prompt ones then put the time ahead by the difference, while the clocks were fast. The simulation found it.
+  A boot is now dated as early as a heartbeat's round trip allows. `TestLateHeartbeatsFromABootDoNotPutTheTimeAhead`.
+- **Broke:** going on from the stored time lost the wait for votes too, however long. It is counted now.
+
 ## Left
 
 Clocks that are all wrong by under a day just when every machine boots, or by any amount when a cluster is founded, are believed: nothing else knows the time then.

@@ -80,7 +80,8 @@ func (c *clusterClock) firstOffset(p poll, now time.Time) (offset int64, ok bool
 		return offset, true
 	}
 	offset, ok = p.agreed()
-	if last := c.offsetOf(c.stored.Time, now); offset < last || time.Duration(offset-last) > maxOutage {
+	// The time was stored before this term began, and so the wait for votes has passed since.
+	if last := c.stored.Time; offset < last || time.Duration(offset-last) > maxOutage {
 		offset = last // Too early a time deletes nothing, and can be mended.
 	}
 	return offset, ok
@@ -126,7 +127,7 @@ func (m *Manager) keepTime(now time.Time) {
 func (m *Manager) hasNewBoots() bool {
 	for _, s := range m.roster {
 		stored := m.clock.stored.Servers[s.member.ID]
-		if s.isUp() && (stored.Boot != s.machineBoot || stored.Machine != machineOf(s.member)) {
+		if s.isUp() && (s.uptime.hasMost && stored.Boot != s.machineBoot || stored.Machine != machineOf(s.member)) {
 			return true
 		}
 	}
@@ -139,18 +140,27 @@ func (m *Manager) storeTime(now time.Time) {
 	maps.Copy(next.Servers, c.stored.Servers)
 	maps.DeleteFunc(next.Servers, func(id string, _ storedBoot) bool { return m.hasLeft(id) })
 	for _, s := range m.roster {
-		if !s.isUp() {
-			continue
+		if s.isUp() {
+			next.Servers[s.member.ID] = c.bootOf(s)
 		}
-		old, boot := next.Servers[s.member.ID], storedBoot{machineOf(s.member), s.machineBoot, c.offset - s.uptime.offset()}
-		// A late heartbeat makes a boot seem later. Storing that each time would add the delays up.
-		if old.Boot == boot.Boot && time.Duration(boot.BootedAt-old.BootedAt) <= partition.HeartbeatTimeout {
-			boot.BootedAt = min(boot.BootedAt, old.BootedAt)
-		}
-		next.Servers[s.member.ID] = boot
 	}
 	c.stored, c.storedOffset, c.storedAt = next, c.offset, now
 	m.term.Submit(next.put())
+	go func() { _ = m.term.Sync(m.term.Context()) }() // An idle cluster has no other Sync to make it durable.
+}
+
+// bootOf never dates a boot later than it was. A late heartbeat makes it seem so, and prompt ones would then put
+// the time ahead. A stored date stands for as long as heartbeats allow it, or their delays would add up.
+func (c *clusterClock) bootOf(s *server) storedBoot {
+	boot := c.stored.Servers[s.member.ID]
+	earliest, latest := c.offset-s.uptime.most, c.offset-s.uptime.offset()
+	switch known := boot.Boot == s.machineBoot; {
+	case !known && !s.uptime.hasMost:
+		return storedBoot{Machine: machineOf(s.member)}
+	case !known || s.uptime.hasMost && boot.BootedAt < earliest:
+		boot.BootedAt = earliest
+	}
+	return storedBoot{machineOf(s.member), s.machineBoot, min(boot.BootedAt, latest)}
 }
 
 func (m *Manager) acceptClocks(ctx context.Context, _ rpc.None) (step time.Duration, err error) {

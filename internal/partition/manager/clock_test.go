@@ -224,3 +224,38 @@ func TestAnOperatorStartsTheTimeWithoutMostMachines(t *testing.T) {
 		c.expectTime("after the command", 0)
 	})
 }
+
+func TestLateHeartbeatsFromABootDoNotPutTheTimeAhead(t *testing.T) {
+	for _, late := range []time.Duration{300 * time.Millisecond, 800 * time.Millisecond} {
+		simulate(t, 3, func(c *cluster) {
+			c.skew(2*day, threeServers...)
+			time.Sleep(5 * time.Second)
+			c.killServers(threeServers...)
+			c.network.SetLatency(func(from, _ string) time.Duration {
+				return map[string]time.Duration{"s0": late, "s1": late, "s2": late}[from]
+			})
+			for _, id := range threeServers {
+				c.startServer(id, 2*day)
+			}
+			time.Sleep(10 * time.Second)
+			c.network.SetLatency(func(_, _ string) time.Duration { return 0 })
+			for range 2 {
+				c.expectTime("with prompt heartbeats", 0)
+				c.expectNotAhead()
+				c.handOver()
+			}
+		})
+	}
+}
+
+func (c *cluster) expectNotAhead() {
+	c.t.Helper()
+	for range 30 {
+		time.Sleep(10 * time.Millisecond)
+		var told time.Time
+		c.with(func() { told = c.servers["s0"].clusterTime })
+		if ahead := time.Until(told); ahead > 0 {
+			c.t.Fatalf("the time is ahead by %v", ahead)
+		}
+	}
+}

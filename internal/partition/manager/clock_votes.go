@@ -39,6 +39,24 @@ func (v *clockVote) add(offset int64, roundTrip time.Duration) {
 // offset is the highest reading, since a delayed heartbeat can only give a low one.
 func (v *clockVote) offset() int64 { return slices.Max(v.readings[:min(v.count, readingsPerVote)]) }
 
+// uptimeVote is a clockVote, which says what an offset is at least, and also knows what it is at most.
+type uptimeVote struct {
+	clockVote
+	lastUptime time.Duration
+	lastOffset int64
+	most       int64
+	hasMost    bool
+}
+
+// hear learns how late a heartbeat can have been only from the next, and only if it was answered.
+func (v *uptimeVote) hear(report partition.ServerReport, offset int64) {
+	if report.Answered != 0 && report.Answered == v.lastUptime {
+		v.most, v.hasMost = v.lastOffset+int64(report.RoundTrip), true
+	}
+	v.lastUptime, v.lastOffset = report.Uptime.Elapsed, offset
+	v.add(offset, report.RoundTrip)
+}
+
 // machineOf names what a server shares its clock with. Racks that are on one host, as in tests, stand for machines.
 func machineOf(member coordinator.Member) string {
 	host, _, err := net.SplitHostPort(member.Addr)

@@ -411,12 +411,15 @@ func (s *server) execute(call rpc.Call, body []byte) {
 
 func (s *server) sendHeartbeats(ctx context.Context, leader rpc.Caller) {
 	var orders partition.ServerOrders
-	var roundTrip time.Duration
+	var roundTrip, answered time.Duration
 	for ctx.Err() == nil {
 		attempt, cancel := context.WithTimeout(ctx, time.Second)
 		report, askedAt := s.report(orders.Sample), time.Now()
-		report.RoundTrip = roundTrip
-		orders, _ = partition.Heartbeat.Call(attempt, leader, report)
+		report.RoundTrip, report.Answered, answered = roundTrip, answered, 0
+		var err error
+		if orders, err = partition.Heartbeat.Call(attempt, leader, report); err == nil {
+			answered = report.Uptime.Elapsed
+		}
 		cancel()
 		roundTrip = time.Since(askedAt)
 		s.with(func() {

@@ -45,8 +45,9 @@ type server struct {
 	swampedAt    time.Time // When it last said that it was swamped.
 	stuckAt      time.Time // When it was last seen alive with a range that made no progress.
 
-	clock, uptime clockVote
-	machineBoot   string
+	clock       clockVote
+	uptime      uptimeVote
+	machineBoot string
 
 	gauge balancer.Gauge
 	load  loadRecord
@@ -124,7 +125,7 @@ func (m *Manager) hear(s *server, report partition.ServerReport, now time.Time) 
 	}
 	if s.boot != report.Boot {
 		s.formerBoot, s.boot, s.machineBoot = s.boot, report.Boot, report.Uptime.Boot
-		s.clock, s.uptime = clockVote{}, clockVote{}
+		s.clock, s.uptime = clockVote{}, uptimeVote{}
 		m.reconcileSoon()
 	}
 	if until := m.settings.Drains[s.member.ID]; until != 0 && until != s.boot {
@@ -137,7 +138,7 @@ func (m *Manager) hear(s *server, report partition.ServerReport, now time.Time) 
 	m.review(s)
 	s.measure(report)
 	s.clock.add(m.clock.offsetOf(report.WallClock, now), report.RoundTrip)
-	s.uptime.add(m.clock.offsetOf(int64(report.Uptime.Elapsed), now), report.RoundTrip)
+	s.uptime.hear(report, m.clock.offsetOf(int64(report.Uptime.Elapsed), now))
 }
 
 func (m *Manager) wantsSamples(r *entry, now time.Time) bool {

@@ -13,14 +13,17 @@ import (
 
 func (s *Server) runHeartbeats() {
 	var sample []partition.RangeID
-	var roundTrip time.Duration
+	var roundTrip, answered time.Duration
 	for range wait.Beats(s.ctx, partition.HeartbeatInterval) {
 		askedAt := s.clock.uptime()
 		ctx, cancel := context.WithTimeout(s.ctx, partition.HeartbeatTimeout)
-		orders, err := partition.Heartbeat.Call(ctx, s.config.Leader, s.report(sample, roundTrip))
+		report := s.report(sample, roundTrip)
+		report.Answered, answered = answered, 0
+		orders, err := partition.Heartbeat.Call(ctx, s.config.Leader, report)
 		cancel()
 		roundTrip = s.clock.uptime() - askedAt
 		if err == nil && s.checkManager(orders.Manager) == nil {
+			answered = report.Uptime.Elapsed
 			s.clock.correct(orders.ClusterTime, askedAt)
 			s.clock.doubt.Store(int64(orders.TimeDoubt))
 			s.abandon(orders.Abandon)
