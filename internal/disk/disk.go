@@ -66,7 +66,7 @@ type File interface {
 	io.WriterAt
 	io.Closer
 
-	// ReadCached fills p only if that needs no wait for the disk.
+	// ReadCached fills p only if the bytes are in memory. A file system may wait for its disk even so.
 	ReadCached(p []byte, offset int64) bool
 
 	// ReadDirect starts to fill p from the disk itself, past the page cache, and later calls done,

@@ -116,6 +116,11 @@ func (f watchedFile) ReadAt(p []byte, offset int64) (int, error) {
 	return f.File.ReadAt(p, offset)
 }
 
+func (f watchedFile) ReadCached(p []byte, offset int64) bool {
+	defer f.disk.begin().Add(-1)
+	return f.File.ReadCached(p, offset)
+}
+
 func (f watchedFile) WriteAt(p []byte, offset int64) (int, error) {
 	defer f.disk.begin().Add(-1)
 	return f.File.WriteAt(p, offset)

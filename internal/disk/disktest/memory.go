@@ -23,10 +23,11 @@ var ErrUnmounted = errors.New("the disk is no longer mounted")
 // Memory is a simulated disk. Each run of a process mounts it anew; the other
 // methods inject faults, and may be called at any time.
 type Memory struct {
-	mu      sync.Mutex
-	random  *rand.Rand
-	mounted *mount
-	cold    atomic.Bool
+	mu           sync.Mutex
+	random       *rand.Rand
+	mounted      *mount
+	cacheWakesAt atomic.Int64 // In Unix nanoseconds.
+	cold         atomic.Bool
 
 	dirs         map[string]bool
 	names        map[string]*inode
@@ -159,6 +160,12 @@ func (m *Memory) SetCold(cold bool) { m.cold.Store(cold) }
 // Stall holds up the same operations as SetLatency does, but only until a time from now.
 func (m *Memory) Stall(duration time.Duration) {
 	m.set(func() { m.stalledUntil = time.Now().Add(duration) })
+}
+
+// StallCache is Stall, for reads from the page cache too, as when each must first store its time of access.
+func (m *Memory) StallCache(duration time.Duration) {
+	m.Stall(duration)
+	m.cacheWakesAt.Store(time.Now().Add(duration).UnixNano())
 }
 
 // UsedBytes is the sum of the files' sizes.

@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"syscall"
+	"time"
 
 	"strake/internal/disk"
 )
@@ -193,6 +194,9 @@ func (f *memoryFile) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (f *memoryFile) ReadCached(p []byte, offset int64) bool {
+	if at := f.mount.memory.cacheWakesAt.Load(); at != 0 {
+		time.Sleep(time.Until(time.Unix(0, at)))
+	}
 	if f.mount.memory.cold.Load() {
 		return false
 	}

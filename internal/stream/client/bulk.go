@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -94,6 +95,16 @@ func (a *bulkAppend) outcome(lagAllowed time.Duration) (over bool, err error) {
 		}
 	}
 	return a.complete() || a.failure != nil, a.failure
+}
+
+// failIfStuck gives up on a last replica that is far behind the others, whatever the append's class.
+// Its node may well be healthy, if only one of its disks hangs.
+func (a *bulkAppend) failIfStuck() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.answers == stream.Replicas-1 && a.client.uptime()-a.secondAt > bulkTimeout {
+		a.failLocked(slices.Index(a.answered[:], false), rpc.Errorf(rpc.Unknown, "too slow"))
+	}
 }
 
 // isLate judges the append, and so makes suspects of the replicas that hold it up.

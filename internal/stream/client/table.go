@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/stream"
 	"strake/internal/wait"
 )
@@ -67,6 +68,9 @@ func awaitPiece(ctx context.Context, piece *bulkAppend, lagAllowed time.Duration
 		lagAllowed = bulkTimeout
 	}
 	for ctx.Err() == nil {
+		if classOf(ctx) <= admission.Flush { // Writes will soon be waiting for this table.
+			piece.failIfStuck()
+		}
 		second, _ := piece.times()
 		if over, err := piece.outcome(second + lagAllowed); over {
 			second, lag := piece.times()

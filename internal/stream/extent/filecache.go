@@ -54,7 +54,7 @@ func newFileCache(fs disk.FS, disks int) *fileCache {
 	return c
 }
 
-// readCached fills p if that needs no wait for the disk.
+// readCached fills p if the bytes are in memory.
 func (c *fileCache) readCached(f *file, p []byte, offset int64) bool {
 	c.mu.Lock()
 	handle := c.useLocked(f)

@@ -22,6 +22,7 @@
 //     that is still needed.
 //  6. A disk that fails, hangs or vanishes is reported, even while nobody uses it (health.go).
 //  7. Each disk is complete in itself, so these hold for it whatever becomes of the others (disks.go).
+//  8. No call waits for a disk on the goroutine that delivers it, so its caller can always turn to another node.
 package extent
 
 import (

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxInlineBytes keeps a read from the page cache from holding up its connection.
-	maxInlineBytes = 512 << 10
+	// maxQuickBytes keeps a read from the page cache from holding up the others.
+	maxQuickBytes = 512 << 10
 
 	smallReadBytes = 64 << 10
 )
@@ -24,7 +24,9 @@ var errMoved = rpc.Errorf(rpc.Unavailable, "the replica changed during the read"
 // maxMoves bounds those repeats: bytes can be spilled, and then replaced by a copy.
 const maxMoves = 3
 
-// receiveRead runs on the connection's reader. It answers on the spot if the page cache has the bytes.
+// receiveRead runs on the connection's reader, or on the goroutine of a caller in this process, which
+// may hold a range's latches. So it leaves even the page cache to a worker: a read from there can wait
+// for the disk too, as when the file system notes the time of access.
 func (n *Node) receiveRead(call rpc.Call, body []byte) {
 	q, err := stream.ParseRead(body)
 	if err != nil {
@@ -32,19 +34,34 @@ func (n *Node) receiveRead(call rpc.Call, body []byte) {
 		return
 	}
 	s := n.storeOf(q.Extent)
-	job := readJob{call: call, request: q}
-	if f := s.startRead(q); f != nil && q.Length <= maxInlineBytes {
-		job.dst = buffer.Get(int(q.Length))
-		if s.files.readCached(f, job.dst, q.Offset) {
-			call.Give(job.dst)
-			return
-		}
-		if q.Kept && s.poolFor(q) == &s.smallReads {
-			s.directReads.submit(f, job)
-			return
-		}
+	job := readJob{call: call, request: q, file: s.startRead(q)}
+	if job.file != nil && q.Length <= maxQuickBytes {
+		s.quickReads[q.Extent%quickReadPools].submit(job)
+	} else {
+		s.poolFor(q).submit(job)
 	}
-	s.poolFor(q).submit(job)
+}
+
+// answerFromCache passes the job on if the page cache lacks the bytes.
+func (s *store) answerFromCache(job readJob) {
+	q := job.request
+	job.dst = buffer.Get(int(q.Length))
+	switch {
+	case s.files.readCached(job.file, job.dst, q.Offset):
+		job.call.Give(job.dst)
+	case q.Kept && s.poolFor(q) == &s.smallReads:
+		s.directReads.submit(job)
+	default:
+		s.poolFor(q).submit(job)
+	}
+}
+
+func (s *store) answerFromDisk(job readJob) {
+	if stored, err := s.read(job.request, job.dst); err != nil {
+		job.call.Fail(err)
+	} else {
+		job.call.Give(stored)
+	}
 }
 
 func (s *store) poolFor(q stream.ReadRequest) *readPool {

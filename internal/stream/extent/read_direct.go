@@ -23,15 +23,10 @@ type directReads struct {
 
 	mu       sync.Mutex
 	inFlight int
-	waiting  []waitingRead
+	waiting  []readJob
 }
 
-type waitingRead struct {
-	readJob
-	file *file
-}
-
-func (d *directReads) submit(f *file, job readJob) {
+func (d *directReads) submit(job readJob) {
 	d.mu.Lock()
 	switch {
 	case len(d.waiting) == 0 && rand.IntN(cachedOneIn) == 0:
@@ -40,11 +35,11 @@ func (d *directReads) submit(f *file, job readJob) {
 	case d.inFlight < readQueueDepth:
 		d.inFlight++
 		d.mu.Unlock()
-		d.start(waitingRead{job, f})
+		d.start(job)
 	case len(d.waiting) < maxQueuedReads:
 		buffer.Put(job.dst)
 		job.dst = nil
-		d.waiting = append(d.waiting, waitingRead{job, f})
+		d.waiting = append(d.waiting, job)
 		d.mu.Unlock()
 	default:
 		d.mu.Unlock()
@@ -53,9 +48,9 @@ func (d *directReads) submit(f *file, job readJob) {
 }
 
 // start fills one place in flight: with r, or if that cannot be read directly, with the next that can.
-func (d *directReads) start(r waitingRead) {
+func (d *directReads) start(r readJob) {
 	for more := true; more; r, more = d.next() {
-		job := r.readJob
+		job := r // The callback outlasts this turn.
 		if job.dst == nil {
 			job.dst = buffer.Get(int(job.request.Length))
 		}
@@ -78,13 +73,13 @@ func (d *directReads) finish(job readJob, err error) {
 }
 
 // next gives up the caller's place in flight if nothing waits for it.
-func (d *directReads) next() (r waitingRead, ok bool) {
+func (d *directReads) next() (r readJob, ok bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if len(d.waiting) == 0 {
 		d.inFlight--
 		return r, false
 	}
-	r, d.waiting[0], d.waiting = d.waiting[0], waitingRead{}, d.waiting[1:]
+	r, d.waiting[0], d.waiting = d.waiting[0], readJob{}, d.waiting[1:]
 	return r, true
 }

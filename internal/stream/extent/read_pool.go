@@ -8,16 +8,18 @@ import (
 )
 
 const (
+	quickReadPools     = 16
 	smallReadWorkers   = 32
 	bulkReadWorkers    = 8
 	maxQueuedReads     = 8192
 	maxQueuedReadBytes = 512 << 20
 )
 
-// readPool has workers for reads that must wait, which start as needed and then stay. Each kind of
+// readPool has workers for reads, which start as needed and then stay. Each kind of
 // read has a pool, so that none waits for the workers of a slower kind. The store's lock guards it.
 type readPool struct {
 	store       *store
+	answer      func(readJob)
 	due         sync.Cond
 	queue       []readJob
 	queuedBytes int64
@@ -28,10 +30,13 @@ type readPool struct {
 type readJob struct {
 	call    rpc.Call
 	request stream.ReadRequest
-	dst     []byte // Nil unless the attempt on the spot made one.
+	file    *file  // Nil unless one holds all of the bytes.
+	dst     []byte // Nil unless the attempt at the page cache made one.
 }
 
-func (p *readPool) init(s *store, workers int) { p.store, p.due.L, p.unstarted = s, &s.mu, workers }
+func (p *readPool) init(s *store, workers int, answer func(readJob)) {
+	p.store, p.due.L, p.unstarted, p.answer = s, &s.mu, workers, answer
+}
 
 func (p *readPool) submit(job readJob) {
 	if err := p.enqueue(job); err != nil {
@@ -59,11 +64,7 @@ func (p *readPool) enqueue(job readJob) error {
 
 func (p *readPool) work() {
 	for job, ok := p.take(); ok; job, ok = p.take() {
-		if stored, err := p.store.read(job.request, job.dst); err != nil {
-			job.call.Fail(err)
-		} else {
-			job.call.Give(stored)
-		}
+		p.answer(job)
 	}
 }
 

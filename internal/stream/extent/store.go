@@ -74,6 +74,7 @@ type store struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup // Added to only under mu, while not closed.
 
+	quickReads                             [quickReadPools]readPool // Each has one worker, so an extent's reads keep their order.
 	smallReads, bulkReads, backgroundReads readPool
 	directReads                            directReads
 	suspects                               chan *replica
@@ -142,9 +143,12 @@ func newStore(node *Config, d Disk) *store {
 	s.files, s.censusChanged = newFileCache(s.fs, len(node.Disks)), wait.NewSignal()
 	s.roundDue.L, s.drained.L = &s.mu, &s.mu
 	s.directReads.store = s
-	s.smallReads.init(s, smallReadWorkers)
-	s.bulkReads.init(s, bulkReadWorkers)
-	s.backgroundReads.init(s, bulkReadWorkers)
+	for i := range s.quickReads {
+		s.quickReads[i].init(s, 1, s.answerFromCache)
+	}
+	s.smallReads.init(s, smallReadWorkers, s.answerFromDisk)
+	s.bulkReads.init(s, bulkReadWorkers, s.answerFromDisk)
+	s.backgroundReads.init(s, bulkReadWorkers, s.answerFromDisk)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -191,6 +195,9 @@ func (s *store) stop() {
 	s.mu.Lock()
 	s.closed = true
 	s.roundDue.Signal()
+	for i := range s.quickReads {
+		s.quickReads[i].due.Broadcast()
+	}
 	s.smallReads.due.Broadcast()
 	s.bulkReads.due.Broadcast()
 	s.backgroundReads.due.Broadcast()
