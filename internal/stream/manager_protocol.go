@@ -47,6 +47,13 @@ var (
 	// CheckSpace is answered from memory, cheaply enough for every server to poll.
 	CheckSpace = rpc.Procedure[rpc.None, Space]{ID: 0x0308, Name: "streams.space"}
 
+	// Borrow lets one set at a time put blobs in the disks' reserves, in order to empty extents. It
+	// answers with how many bytes it may write, which is zero while another set has the turn.
+	Borrow = rpc.Procedure[SetID, int64]{ID: 0x030b, Name: "streams.borrow"}
+
+	// EndBorrowing passes the turn on, which otherwise runs out.
+	EndBorrowing = rpc.Procedure[SetID, rpc.None]{ID: 0x030c, Name: "streams.end-borrowing"}
+
 	// Heartbeat is how an extent node joins the cluster and stays in it.
 	Heartbeat = rpc.Procedure[NodeReport, NodeOrders]{ID: 0x0307, Name: "streams.heartbeat"}
 )
@@ -151,7 +158,7 @@ type NodeReport struct {
 	Node      coordinator.Member
 	Boot      uint64 // Random, and new at each start: the manager then takes an Inventory.
 	UsedBytes int64
-	FreeBytes int64 // That replicas may still take.
+	FreeBytes int64 // That replicas may still take, on the disks that are not kept for logs.
 	Failed    bool  // None of its disks takes writes.
 	Disks     []DiskStatus
 	Damaged   []ExtentID // Replicas found bad, repeated until they are replaced or deleted.
@@ -178,10 +185,15 @@ type NodeOrders struct {
 // ReserveBytes is how much of its capacity a disk keeps for the logs and tables that deleting data needs.
 func ReserveBytes(capacityBytes int64) int64 { return min(capacityBytes/10, 1<<30) }
 
+// UnlentBytes is the part of a reserve that not even a set which has borrowed may fill with blobs.
+func UnlentBytes(reserveBytes int64) int64 { return reserveBytes / 4 }
+
 // Space says whether the cluster has room for more data.
 type Space struct {
 	// Full means that fewer than three racks have a node above its reserve. Owners
 	// then refuse writes that add data, and the reserve goes to deletes,
-	// checkpoints and compaction.
+	// checkpoints, compaction and the set that has borrowed it.
 	Full bool
+
+	RoomBytes int64 // How much more could be stored. Zero if that is not known.
 }

@@ -152,10 +152,14 @@ type MirrorReport struct {
 
 // CreateRequest is the argument of Create.
 type CreateRequest struct {
-	Manager coordinator.Epoch
-	Kind    Kind
-	Extents []ExtentID
+	Manager  coordinator.Epoch
+	Kind     Kind
+	Extents  []ExtentID
+	Borrowed bool // They may go where only the reserve is left. See Borrow.
 }
+
+// BorrowedClass marks an append to a Blobs extent as one that may use the reserve. See Borrow.
+const BorrowedClass = admission.Bulk
 
 // FenceRequest is the argument of Fence.
 type FenceRequest struct {

@@ -14,6 +14,7 @@ package collector
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,13 +50,15 @@ type Config struct {
 
 // Collector collects the garbage of one range, for as long as one owner has it.
 type Collector struct {
-	config Config
-	totals atomic.Pointer[totals] // Nil before the first census.
+	config   Config
+	totals   atomic.Pointer[totals] // Nil before the first census.
+	wasteful atomic.Bool            // The last census found extents that a full cluster would rewrite.
 
 	turn wait.Slots // Held for the whole of a collection.
 
 	// Guarded by turn.
 	moves       moves // The last evacuation.
+	borrowed    bool  // It writes in the disks' reserves.
 	uploads     recentWrites
 	copiedBytes atomic.Int64 // What it has itself written to the blob stream.
 	overtakenAt atomic.Int64 // The uploads, in all, at which the running collection has fallen behind.
@@ -76,7 +79,7 @@ func (c *Collector) Due() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.schedule.rested(now, written) &&
-		(c.watch.blobsTouched || c.schedule.recheckDue(now) || c.watch.hasExpired(c.config.Now()))
+		(c.watch.blobsTouched || c.schedule.recheckDue(now) || c.watch.hasExpired(c.config.Now()) || c.wasteful.Load() && c.config.Streams.Full())
 }
 
 // Collect runs one collection. The extents that it empties are dropped by the next. Unless it
@@ -155,15 +158,32 @@ func (c *Collector) findAndReclaim(ctx context.Context, recentBytes int64) (scan
 	if err := c.poolUse(used); err != nil {
 		return found.scanCost, false, err
 	}
+	emptied, err = c.rewrite(ctx, used, found.live, recentBytes)
+	return found.scanCost, emptied, err
+}
+
+// rewrite empties the extents that waste too much, or as many as there is room to.
+func (c *Collector) rewrite(ctx context.Context, used []extentUse, live coverage, recentBytes int64) (emptied bool, err error) {
+	empty := func(sparse map[stream.ExtentID]bool, borrowed bool) error {
+		c.moves, c.borrowed = planMoves(sparse, live, c.moves, c.config.Set.Lists), borrowed
+		if emptied = len(c.moves) > 0; !emptied {
+			return nil
+		}
+		return c.evacuate(ctx)
+	}
 	sparse, putOff := chooseSparse(used, c.moves, recentBytes)
 	if putOff {
 		c.recheckLater()
 	}
-	c.moves = planMoves(sparse, found.live, c.moves, c.config.Set.Lists)
-	if len(c.moves) == 0 {
-		return found.scanCost, false, nil
+	wasteful := len(chooseWithin(used, math.MaxInt64)) > 0
+	c.wasteful.Store(wasteful)
+	if streams := c.config.Streams; wasteful && (streams.Full() || mayFill(used, sparse, streams.RoomBytes())) {
+		c.Touch() // Whatever it gets, there is likely to be more to do.
+		err = c.config.Set.Borrow(func(bytes int64) error { return empty(chooseWithin(used, bytes), true) })
+	} else {
+		err = empty(sparse, false)
 	}
-	return found.scanCost, true, c.evacuate(ctx)
+	return emptied, err
 }
 
 // blobExtents lists the blob stream, with what is known of extents that were

@@ -115,7 +115,11 @@ func (c *Collector) copyOnce(ctx context.Context, m *move) error {
 	if err != nil {
 		return err
 	}
-	to, err := c.config.Blobs.Write(ctx, data)
+	write := c.config.Blobs.Write
+	if c.borrowed {
+		write = c.config.Blobs.WriteBorrowed
+	}
+	to, err := write(ctx, data)
 	if err != nil {
 		return err
 	}

@@ -23,6 +23,10 @@ const (
 
 	// maxEvacuationBytes bounds the live data that one collection copies.
 	maxEvacuationBytes = 2 << 30
+
+	// A collection that would copy more than 1/roomDivisor of the cluster's room waits for its turn to
+	// borrow. It then takes any extent of which 1/scarceWasteDivisor is waste.
+	roomDivisor, scarceWasteDivisor = 4, 32
 )
 
 // extentUse is how much of a sealed blob extent is needed.
@@ -63,8 +67,7 @@ func chooseSparse(used []extentUse, begun moves, recentBytes int64) (sparse map[
 	for _, use := range used {
 		live, waste = live+min(use.live, use.length), waste+use.waste()
 	}
-	fullness := func(use extentUse) float64 { return float64(use.live) / float64(use.length) }
-	emptiestFirst := slices.SortedFunc(slices.Values(used), func(a, b extentUse) int { return cmp.Compare(fullness(a), fullness(b)) })
+	emptiestFirst := sortByFullness(used)
 
 	excused := excuse(emptiestFirst, min(recentBytes, live))
 	for _, bytes := range excused {
@@ -80,6 +83,41 @@ func chooseSparse(used []extentUse, begun moves, recentBytes int64) (sparse map[
 		}
 	}
 	return sparse, len(excused) > 0
+}
+
+func sortByFullness(used []extentUse) []extentUse {
+	fullness := func(use extentUse) float64 { return float64(use.live) / float64(use.length) }
+	return slices.SortedFunc(slices.Values(used), func(a, b extentUse) int { return cmp.Compare(fullness(a), fullness(b)) })
+}
+
+// mayFill reports whether rewriting the sparse extents, as other ranges rewrite theirs, could fill the cluster.
+func mayFill(used []extentUse, sparse map[stream.ExtentID]bool, roomBytes int64) bool {
+	var copied int64
+	for _, use := range used {
+		if sparse[use.id] {
+			copied += use.live
+		}
+	}
+	return roomBytes > 0 && copied > roomBytes/roomDivisor
+}
+
+// chooseWithin picks the emptiest extents that can be emptied with borrowed room. Rows move in the order of
+// their keys, so none is empty until all nearly are. So it keeps half in hand, unless one extent needs more.
+func chooseWithin(used []extentUse, borrowedBytes int64) map[stream.ExtentID]bool {
+	sparse, limit := map[stream.ExtentID]bool{}, borrowedBytes
+	var copied, waste int64
+	for _, use := range sortByFullness(used) {
+		if use.waste() <= use.length/scarceWasteDivisor {
+			break
+		}
+		if waste += use.waste(); copied+use.live <= limit {
+			sparse[use.id], copied, limit = true, copied+use.live, borrowedBytes/2
+		}
+	}
+	if waste < minReclaimBytes {
+		return nil
+	}
+	return sparse
 }
 
 // excuse returns the waste of the extents that are left to empty by themselves, at most allowedBytes

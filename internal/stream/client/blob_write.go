@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -15,6 +16,7 @@ import (
 type blobWrite struct {
 	writer   *BlobWriter
 	payload  []byte
+	class    admission.Class
 	ended    wait.Signal
 	inFlight []blobAttempt // Oldest first.
 	attempts int
@@ -29,8 +31,17 @@ type blobAttempt struct {
 
 // Write durably appends payload. An attempt that fails or loses leaves only garbage.
 func (w *BlobWriter) Write(ctx context.Context, payload []byte) (stream.Span, error) {
+	return w.write(ctx, payload, admission.Command)
+}
+
+// WriteBorrowed is Write, within Set.Borrow.
+func (w *BlobWriter) WriteBorrowed(ctx context.Context, payload []byte) (stream.Span, error) {
+	return w.write(ctx, payload, stream.BorrowedClass)
+}
+
+func (w *BlobWriter) write(ctx context.Context, payload []byte, class admission.Class) (stream.Span, error) {
 	c := w.set.client
-	write := blobWrite{writer: w, payload: payload, ended: wait.NewSignal()}
+	write := blobWrite{writer: w, payload: payload, class: class, ended: wait.NewSignal()}
 	defer write.abandon()
 	for began := c.uptime(); ctx.Err() == nil; {
 		delay := c.blobTime.hedgeDelay()
@@ -71,7 +82,7 @@ func (b *blobWrite) attempt(hedging bool) bool {
 	if !b.writer.canTake(hedging) { // That spares the making of blocks.
 		return false
 	}
-	a, ok := b.writer.send(b.payload, hedging, b.ended)
+	a, ok := b.writer.send(b.payload, b.class, hedging, b.ended)
 	if ok {
 		b.inFlight, b.attempts = append(b.inFlight, a), b.attempts+1
 	}

@@ -81,7 +81,7 @@ func (w *BlobWriter) canTake(hedging bool) bool {
 }
 
 // send starts an append, which the caller must settle. It reports false if no extent will do.
-func (w *BlobWriter) send(payload []byte, hedging bool, ended wait.Signal) (blobAttempt, bool) {
+func (w *BlobWriter) send(payload []byte, class admission.Class, hedging bool, ended wait.Signal) (blobAttempt, bool) {
 	blocks := asBlocks(payload)
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -103,7 +103,7 @@ func (w *BlobWriter) send(payload []byte, hedging bool, ended wait.Signal) (blob
 	if (full || span.Offset == 0) && len(w.open) < openBlobExtents && w.allocating.Taken() == 0 {
 		go w.allocateAhead(openBlobExtents)
 	}
-	a := w.set.client.sendBulk(extent.location, span, admission.Command, blocks, ended)
+	a := w.set.client.sendBulk(extent.location, span, class, blocks, ended)
 	return blobAttempt{a, extent, transferTime(extent.sent - extent.acknowledged)}, true
 }
 

@@ -69,7 +69,8 @@ type Client struct {
 
 	appendTime, vouchTime, blobTime responseTime
 
-	full atomic.Bool
+	full      atomic.Bool
+	roomBytes atomic.Int64
 
 	mu   sync.Mutex
 	held map[stream.ExtentID]int // How many readers hold each.
@@ -94,12 +95,16 @@ func (c *Client) Run(ctx context.Context) {
 	for range wait.Beats(ctx, upkeepInterval) {
 		if space, err := askManager(ctx, c, stream.CheckSpace, rpc.None{}); err == nil {
 			c.full.Store(space.Full)
+			c.roomBytes.Store(space.RoomBytes)
 		}
 	}
 }
 
 // Full reports whether the cluster was lately out of room for new data.
 func (c *Client) Full() bool { return c.full.Load() }
+
+// RoomBytes is how much more the cluster could lately store. It is zero if that is not known.
+func (c *Client) RoomBytes() int64 { return c.roomBytes.Load() }
 
 // Stats returns the client's counters.
 func (c *Client) Stats() Stats {

@@ -122,6 +122,18 @@ func (s *Set) ShareUsage(usage []stream.Usage) ([]stream.Usage, error) {
 	return askManager(s.ctx, s.client, stream.ShareUsage, stream.UsageRequest{Set: s.owner.Set, Usage: usage})
 }
 
+// Borrow calls use with the bytes that BlobWriter.WriteBorrowed may take meanwhile, if it is this set's turn.
+func (s *Set) Borrow(use func(bytes int64) error) error {
+	bytes, err := askManager(s.ctx, s.client, stream.Borrow, s.owner.Set)
+	if err != nil || bytes == 0 {
+		return err
+	}
+	err = use(bytes)
+	// The set may have ended, and others should not have to wait for the turn to run out.
+	_, _ = askManager(context.WithoutCancel(s.ctx), s.client, stream.EndBorrowing, s.owner.Set)
+	return err
+}
+
 // Refresh learns which of the set's open extents others have since sealed.
 func (s *Set) Refresh(ids []stream.ExtentID) error {
 	extents, err := askManager(s.ctx, s.client, stream.Locate, ids)

@@ -25,6 +25,7 @@ type pendingAppend struct {
 	at           int64           // For a log: where in its round's batch the blocks are.
 	blocks       []byte          // For a file.
 	class        admission.Class // Likewise.
+	borrowed     bool            // Likewise.
 }
 
 func (a pendingAppend) end() int64 { return a.offset + a.size }
@@ -73,7 +74,7 @@ func (s *store) admit(call rpc.Call, header stream.AppendHeader, blocks []byte) 
 		}
 		call.Recycle() // The round has its own copy.
 	} else {
-		a.class = classOf(header.Class, a.size)
+		a.class, a.borrowed = classOf(header.Class, a.size), header.Class == stream.BorrowedClass
 		err = s.queueForFileLocked(a, blocks)
 	}
 	if err == nil {

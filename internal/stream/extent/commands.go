@@ -42,17 +42,17 @@ func (s *store) managerEpoch() coordinator.Epoch {
 }
 
 // create makes a replica, unless the store has it. It is durable once the store has been flushed.
-func (s *store) create(manager coordinator.Epoch, kind stream.Kind, id stream.ExtentID) error {
+func (s *store) create(manager coordinator.Epoch, p purpose, id stream.ExtentID) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := cmp.Or(s.obeyLocked(manager), s.outOfServiceLocked()); err != nil || s.replicas[id] != nil {
 		return err
 	}
-	if kind != stream.Log && s.roomLocked(kind, s.freeBytes) < s.limits.minFileBytes() {
+	if !s.hasRoomLocked(p) {
 		return errFull
 	}
 	name := fileName{extent: id, generation: s.newGenerationLocked(), stage: stageOpen}
-	r := &replica{id: id, isLog: kind == stream.Log, kind: kind, file: &file{name: name}, continuous: true, writable: true}
+	r := &replica{id: id, isLog: p.kind == stream.Log, kind: p.kind, file: &file{name: name}, continuous: true, writable: true}
 	s.addLocked(r)
 	s.noteLocked(r)
 	return nil

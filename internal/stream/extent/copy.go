@@ -57,7 +57,7 @@ func (s *store) startCopy(request stream.CopyRequest) (*copyJob, error) {
 		return s.copies[extent.ID], nil
 	case len(s.copies) >= maxWaitingCopies:
 		return nil, errBusy
-	case s.roomLocked(extent.Kind, s.freeBytes) < extent.Length:
+	case s.roomLocked(purpose{kind: extent.Kind}, s.freeBytes) < extent.Length:
 		return nil, errFull
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
@@ -86,7 +86,7 @@ func (s *store) fill(ctx context.Context, class admission.Class, extent stream.E
 			return err
 		}
 		rest := fetchRest(time.Since(start))
-		if err := s.checkRoom(extent.Kind, int64(len(blocks))); err != nil {
+		if err := s.checkRoom(purpose{kind: extent.Kind}, int64(len(blocks))); err != nil {
 			return err
 		}
 		if err := s.writeFile(ctx, access{class, diskOnly}, target, offset, blocks); err != nil {

@@ -31,13 +31,32 @@ func (n *Node) obey(manager coordinator.Epoch) (err error) {
 }
 
 // place chooses the store for a new replica.
-func (n *Node) place(isLog bool) *store {
+func (n *Node) place(p purpose) *store {
 	stores := n.stores()
+	disks := describe(stores)
+	forBlobs := blobDisks(stores, disks)
 	candidates := make([]candidate, len(stores))
-	for i, status := range describe(stores) {
-		candidates[i] = candidate{working: status.Failure == "", forLogs: stores[i].forLogs, freeBytes: status.FreeBytes}
+	for i, s := range stores {
+		candidates[i] = candidate{working: disks[i].Failure == "" && (p.kind != stream.Blobs || forBlobs[i]), forLogs: s.forLogs}
+		if s.hasRoom(p) {
+			candidates[i].freeBytes = disks[i].FreeBytes
+		}
 	}
-	return stores[chooseDisk(candidates, isLog, rand.Float64())]
+	return stores[chooseDisk(candidates, p.kind == stream.Log, rand.Float64())]
+}
+
+// blobDisks says which disks take blobs. One that is for logs keeps its room for the journal, unless no other works.
+func blobDisks(stores []*store, disks []stream.DiskStatus) []bool {
+	takes := make([]bool, len(stores))
+	for i, s := range stores {
+		takes[i] = disks[i].Failure == "" && !s.forLogs
+	}
+	if !slices.Contains(takes, true) {
+		for i := range stores {
+			takes[i] = disks[i].Failure == ""
+		}
+	}
+	return takes
 }
 
 // candidate is what placement knows of a disk.
@@ -98,12 +117,13 @@ func (n *Node) addReplicas(request stream.CreateRequest) (used map[*store]bool, 
 		return nil, err
 	}
 	used = map[*store]bool{}
+	p := purpose{request.Kind, request.Borrowed}
 	for _, id := range request.Extents {
 		s := n.storeOf(id)
 		if !s.holds(id) {
-			s = n.place(request.Kind == stream.Log)
+			s = n.place(p)
 		}
-		if err := s.create(request.Manager, request.Kind, id); err != nil {
+		if err := s.create(request.Manager, p, id); err != nil {
 			return nil, err
 		}
 		used[s] = true
@@ -209,7 +229,7 @@ func (n *Node) copyExtent(request stream.CopyRequest) (rpc.None, error) {
 func (n *Node) startCopy(request stream.CopyRequest) (*store, *copyJob, error) {
 	n.placing.Lock()
 	defer n.placing.Unlock()
-	target := n.place(false)
+	target := n.place(purpose{kind: request.Extent.Kind})
 	for _, s := range n.stores() {
 		if s.copying(request.Extent.ID) && s.status().Failure == "" {
 			target = s

@@ -77,10 +77,12 @@ func groupSize(queue []pendingAppend) (count int) {
 // writeGroup writes appends in the most urgent of their classes.
 func (s *store) writeGroup(ctx context.Context, r *replica, group []pendingAppend) error {
 	class, parts := group[0].class, make([][]byte, len(group))
+	p := purpose{kind: r.kind, borrowed: true}
 	for i, a := range group {
 		class, parts[i] = min(class, a.class), a.blocks
+		p.borrowed = p.borrowed && a.borrowed
 	}
-	if err := s.checkRoom(r.kind, group[len(group)-1].end()-group[0].offset); err != nil {
+	if err := s.checkRoom(p, group[len(group)-1].end()-group[0].offset); err != nil {
 		return err
 	}
 	return s.writeFile(ctx, access{class, throughCache}, r.file, group[0].offset, parts...)

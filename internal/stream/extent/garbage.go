@@ -17,7 +17,7 @@ const freeStepBytes = 1 << 20
 func (s *store) removeGarbage() {
 	for range wait.Beats(s.ctx, upkeepInterval) {
 		s.mu.Lock()
-		garbage, short := s.garbage, s.roomLocked(stream.Blobs, s.freeBytes) < stream.ReserveBytes(s.fileBytes)
+		garbage, short := s.garbage, s.roomLocked(purpose{kind: stream.Blobs}, s.freeBytes) < stream.ReserveBytes(s.fileBytes)
 		if s.garbage = nil; s.failure != nil {
 			garbage = nil // See supplants. What really is garbage will be found again when the disk is next opened.
 		}

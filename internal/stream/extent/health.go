@@ -113,7 +113,7 @@ func (s *store) status() stream.DiskStatus {
 // answerSyncProbe takes as long as an append to a log would.
 func (n *Node) answerSyncProbe(call rpc.Call, _ []byte) {
 	go func() {
-		if err := n.place(true).flush(); err != nil {
+		if err := n.place(purpose{kind: stream.Log}).flush(); err != nil {
 			call.Fail(err)
 		} else {
 			call.Reply(nil)

@@ -119,14 +119,15 @@ func (n *Node) relayHold(ids []stream.ExtentID) (rpc.None, error) {
 }
 
 func (n *Node) report() stream.NodeReport {
-	report := stream.NodeReport{Node: n.config.Self, Boot: n.config.Boot, Failed: true, Disks: n.Disks()}
-	for _, status := range report.Disks {
-		report.UsedBytes += status.UsedBytes
-		if status.Failure == "" {
-			report.Failed, report.FreeBytes = false, report.FreeBytes+status.FreeBytes
+	stores := n.stores()
+	report := stream.NodeReport{Node: n.config.Self, Boot: n.config.Boot, Failed: true, Disks: describe(stores)}
+	for i, takesBlobs := range blobDisks(stores, report.Disks) {
+		report.UsedBytes += report.Disks[i].UsedBytes
+		if takesBlobs {
+			report.Failed, report.FreeBytes = false, report.FreeBytes+report.Disks[i].FreeBytes
 		}
 	}
-	for _, s := range n.stores() {
+	for _, s := range stores {
 		report.FetchedBytes += s.fetchedBytes.Load()
 		s.mu.Lock()
 		report.Damaged = slices.AppendSeq(report.Damaged, maps.Keys(s.damaged))

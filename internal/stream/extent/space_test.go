@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"strake/internal/disk/disktest"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -50,5 +51,60 @@ func TestAJournalThatRefusesLogsStillTakesTheMirror(t *testing.T) {
 			}
 		}
 		r.grow(stream.FirstMirrorID, nil, 100)
+	})
+}
+
+func TestOnlyBorrowedBlobsGoBeyondHalfOfTheReserve(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		const capacity = 4 << 20
+		r.create(stream.Blobs, 1)
+		r.create(stream.Rows, 2)
+		r.disk.SetCapacity(capacity)
+		r.fill(1)
+		request := stream.CreateRequest{Kind: stream.Blobs, Extents: []stream.ExtentID{3}}
+		r.wantCode("an extent for uploads", try(r, stream.Create, request), rpc.Full)
+		request.Borrowed = true
+		call(r, stream.Create, request)
+		length := 0
+		for {
+			head, blocks := stream.AppendHeader{Extent: 3, Offset: int64(length), Class: stream.BorrowedClass}, r.payload(3, length, 4000)
+			if _, err := r.peer().Call(r.t.Context(), stream.Append, head.AppendTo(nil), blocks); err != nil {
+				break
+			}
+			length += len(blocks)
+		}
+		if left := r.fill(2); length < capacity/60 || left < capacity/60 {
+			t.Errorf("%d bytes were borrowed, which left %d for tables", length, left)
+		}
+	})
+}
+
+func TestALogDisksRoomIsNotReportedAsRoomForBlobs(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		const capacity = 4 << 20
+		tree, err := disktest.NewMemory(2).Mount()
+		r.ok(err)
+		r.ok(r.node.Attach(Disk{Name: "quick", FS: tree, ForLogs: true}))
+		r.create(stream.Blobs, 1)
+		r.disk.SetCapacity(capacity)
+		r.fill(1)
+		r.wantCode("more blobs", try(r, stream.Create, stream.CreateRequest{Kind: stream.Blobs, Extents: []stream.ExtentID{2}}), rpc.Full)
+		if free := r.nextHeartbeat().FreeBytes; free > stream.ReserveBytes(capacity) {
+			t.Errorf("the node refuses blobs, and reports %d bytes free", free)
+		}
+	})
+}
+
+func TestBlobsPassOverADiskThatHasRoomOnlyForTables(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		r.create(stream.Blobs, 1)
+		r.disk.SetCapacity(4 << 20)
+		r.fill(1)
+		second := disktest.NewMemory(2)
+		second.SetCapacity(1 << 20)
+		r.attach("second", second)
+		for id := range stream.ExtentID(100) {
+			r.create(stream.Blobs, 2+id)
+		}
 	})
 }

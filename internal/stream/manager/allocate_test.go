@@ -129,3 +129,28 @@ func TestAFullClusterKeepsItsReserveFromBlobs(t *testing.T) {
 		c.await("the deletion to make room", time.Minute, func() bool { return !isFull() })
 	})
 }
+
+func TestOneSetAtATimeBorrowsTheReserve(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		const otherSet = firstSet + 1
+		c.writeMany(100)
+		time.Sleep(time.Minute)
+		disk := c.nodes["a1"].disk
+		disk.SetCapacity(disk.UsedBytes() + stream.ReserveBytes(disk.UsedBytes())*3/4)
+		c.await("the cluster to be full", 10*time.Second, func() bool { return call(c.office, stream.CheckSpace, rpc.None{}).Full })
+		borrows := func(set stream.SetID) bool { return call(c.office, stream.Borrow, set) > 0 }
+		if !borrows(otherSet) || borrows(firstSet) {
+			c.Fatal("the first to ask must have the turn, and no other")
+		}
+		request := stream.AllocateRequest{Owner: c.owner, Kind: stream.Blobs}
+		_, err := try(c.office, stream.Allocate, request)
+		wantCode(c, "blobs out of turn", err, rpc.Full)
+
+		c.await("the turn to run out", 2*minLoanTime, func() bool { return borrows(firstSet) })
+		c.write(stream.Blobs)
+		call(c.office, stream.EndBorrowing, firstSet)
+		_, err = try(c.office, stream.Allocate, request)
+		wantCode(c, "blobs after the turn", err, rpc.Full)
+		c.await("the turn to pass on", 2*loanPause, func() bool { return borrows(otherSet) })
+	})
+}

@@ -36,7 +36,8 @@ func (m *Manager) beginCreation(id stream.ExtentID, request stream.AllocateReque
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.creating[id] = true
-	w := wishes{request.Kind, m.named(request.Prefer), m.named(request.Avoid), m.named(request.Apart), request.Strict}
+	borrowed := m.loan.isHeldBy(request.Owner.Set, m.now)
+	w := wishes{request.Kind, m.named(request.Prefer), m.named(request.Avoid), m.named(request.Apart), request.Strict, borrowed}
 	if request.Near != "" {
 		w.prefer = m.currentRing().near(request.Near, w, m.now)
 	}
@@ -154,7 +155,7 @@ func (c *creation) refusal(racks int) error {
 // ask may outlast the creation, and then clears up after itself.
 func (c *creation) ask(a *createAttempt, peer *rpc.Peer) {
 	m := c.m
-	request := stream.CreateRequest{Manager: m.term.Epoch(), Kind: c.wishes.kind, Extents: []stream.ExtentID{c.id}}
+	request := stream.CreateRequest{Manager: m.term.Epoch(), Kind: c.wishes.kind, Extents: []stream.ExtentID{c.id}, Borrowed: c.wishes.borrowed}
 	_, err := stream.Create.CallWithin(m.term.Context(), createTimeout, peer, request)
 	m.locked(func() {
 		a.answered, a.err = true, err

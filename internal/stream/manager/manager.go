@@ -85,6 +85,8 @@ func NewService(config Config) *Service {
 	coordinator.Serve(endpoint, office, stream.Pin, (*Manager).pin)
 	coordinator.Serve(endpoint, office, stream.ShareUsage, (*Manager).shareUsage)
 	coordinator.Serve(endpoint, office, stream.CheckSpace, (*Manager).checkSpace)
+	coordinator.Serve(endpoint, office, stream.Borrow, (*Manager).borrow)
+	coordinator.Serve(endpoint, office, stream.EndBorrowing, (*Manager).endBorrowing)
 	coordinator.Serve(endpoint, office, stream.Heartbeat, (*Manager).heartbeat)
 	coordinator.Serve(endpoint, office, stream.FetchCensus, (*Manager).fetchCensus)
 	coordinator.Serve(endpoint, office, stream.Status, (*Manager).status)
@@ -144,6 +146,8 @@ type Manager struct {
 
 	counts    stream.ExtentCounts
 	full      bool
+	roomBytes int64
+	loan      loan
 	events    []stream.Event
 	verifying []stream.ExtentID // In order, as they were when the latest verification began.
 }

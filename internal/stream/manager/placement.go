@@ -120,6 +120,11 @@ type wishes struct {
 	kind                 stream.Kind
 	prefer, avoid, apart []*node
 	strict               bool
+	borrowed             bool // Its set may put blobs in the reserves.
+}
+
+func (w wishes) lacksRoom(n *node) bool {
+	return w.kind == stream.Blobs && n.full() && !(w.borrowed && n.lendableBytes() > 0)
 }
 
 func (w wishes) objectionTo(n *node) (o objection) {
@@ -147,7 +152,7 @@ func (w wishes) refuses(nodes []*node) bool {
 func place(nodes []*node, w wishes, taken racks, tried []*node, now time.Duration, random *rand.Rand) (chosen []*node) {
 	taken = slices.Clip(taken)
 	unfit := func(n *node) objection {
-		if taken.has(n.Rack) || slices.Contains(tried, n) || w.kind == stream.Blobs && n.full() {
+		if taken.has(n.Rack) || slices.Contains(tried, n) || w.lacksRoom(n) {
 			return ruledOut
 		}
 		return objectionTo(n, now)

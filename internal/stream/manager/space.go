@@ -63,6 +63,7 @@ func roomIn(racks []int64) int64 {
 func (m *Manager) reviewSpace() {
 	wasFull := m.full
 	m.full = m.outOfSpace()
+	m.roomBytes, _ = m.room()
 	if m.full && !wasFull {
 		m.announce("the cluster is full: fewer than three racks have room; delete data or add nodes")
 	} else if wasFull && !m.full {
@@ -73,5 +74,5 @@ func (m *Manager) reviewSpace() {
 func (m *Manager) checkSpace(context.Context, rpc.None) (stream.Space, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return stream.Space{Full: m.full}, nil
+	return stream.Space{Full: m.full, RoomBytes: m.roomBytes}, nil
 }

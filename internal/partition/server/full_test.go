@@ -1,0 +1,110 @@
+package server
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/stream"
+)
+
+// The extents are small, to suit the disks.
+const fillerBytes, fillersPerExtent = 256 << 10, 6
+
+// filler is a blob that fills a cluster. Its keys are in no order, so every extent has some from all over its range.
+type filler struct {
+	r      *Range
+	number int
+}
+
+func (f filler) key() []byte {
+	return keys.AppendRow(fmt.Append(nil, "blob", f.number*7919%1009), "head")
+}
+
+func (f filler) data() []byte { return bytes.Repeat([]byte{byte(f.number)}, fillerBytes) }
+
+func (f filler) run(command func(tx partition.Tx, key []byte) error) error {
+	return f.r.runOwn("test", f.key(), func(tx partition.Tx) error {
+		tx.Lock(keys.Boundary(f.key()))
+		return command(tx, f.key())
+	})
+}
+
+func (f filler) put(tx partition.Tx, key []byte) error {
+	span, err := tx.WriteBlob(f.data())
+	tx.Put(key, partition.Row{Spans: []stream.Span{span}})
+	return err
+}
+
+func (f filler) delete(tx partition.Tx, key []byte) error {
+	_, _, err := tx.Get(key)
+	tx.Delete(key)
+	return err
+}
+
+func (f filler) check(tx partition.Tx, key []byte) error {
+	row, found, err := tx.Get(key)
+	var got []byte
+	if found {
+		got, err = tx.ReadBlob(nil, row.Spans[0], 0, fillerBytes)
+	}
+	if !bytes.Equal(got, f.data()) {
+		return fmt.Errorf("blob %d is wrong (error: %v)", f.number, err)
+	}
+	return nil
+}
+
+// fill writes to the ranges in turn until the nodes refuse, as uploads do that outrun the news of a full cluster.
+func (b *bench) fill(rangeCount int, capacity int64) (stored []filler) {
+	ranges := []*Range{b.open()}
+	for id := partition.RangeID(2); len(ranges) < rangeCount; id++ {
+		b.must(b.streams.Relink(nil, []stream.SetID{stream.SetID(id)}))
+		ranges = append(ranges, b.openRange(partition.Range{ID: id, Epoch: 1}))
+	}
+	for _, d := range b.disks {
+		d.SetCapacity(capacity)
+	}
+	for i := 0; ; i++ {
+		f := filler{ranges[i%rangeCount], i}
+		if f.run(f.put) != nil {
+			return stored
+		}
+		stored = append(stored, f)
+		if i/rangeCount%fillersPerExtent == fillersPerExtent-1 {
+			f.r.blobs.Roll()
+		}
+	}
+}
+
+func TestDeletingBlobsFromAllOverEndsAFullCluster(t *testing.T) {
+	for name, deleted := range map[string]func(number int) bool{
+		"most of them":                     func(number int) bool { return number%4 != 0 },
+		"too few to be worth it otherwise": func(number int) bool { return number%6 == 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withBench(t, 0, trueTime, func(b *bench) {
+				stored, streams := b.fill(5, 80<<20), b.server.config.Streams
+				if time.Sleep(time.Minute); !streams.Full() {
+					b.Fatalf("%d blobs did not fill the cluster", len(stored))
+				}
+				for _, f := range stored {
+					if deleted(f.number) {
+						b.must(f.run(f.delete))
+					}
+				}
+				if time.Sleep(5 * time.Minute); streams.Full() {
+					b.Fatalf("the cluster is still full, with %d bytes on a disk", b.disks[0].UsedBytes())
+				}
+				for _, f := range stored {
+					if !deleted(f.number) {
+						b.must(f.run(f.check))
+					}
+				}
+				b.must(stored[0].run(stored[0].put))
+			})
+		})
+	}
+}
