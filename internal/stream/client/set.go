@@ -192,6 +192,9 @@ func retryManager[Request, Response any](s *Set, procedure rpc.Procedure[Request
 		case rpc.OK, rpc.Fenced, rpc.NotFound, rpc.Invalid:
 			s.endIfFenced(err)
 			return response, err
+		case rpc.Corrupt: // Bytes that this owner relies on were given up. No later commit could succeed.
+			s.end(err)
+			return response, err
 		}
 		if wait.Sleep(s.ctx, retryPause) != nil {
 			return response, rpc.Errorf(rpc.Unknown, "%s: %v (last: %v)", procedure.Name, context.Cause(s.ctx), err)

@@ -112,6 +112,8 @@ func (s *store) finishCopy(ctx context.Context, extent stream.Extent, target *fi
 	delete(s.copies, extent.ID)
 	if ctx.Err() != nil {
 		err = rpc.Errorf(rpc.Unavailable, "the copy of extent %d was called off", extent.ID)
+	} else if err == nil {
+		err = s.outOfServiceLocked() // The inventory that follows a failure may be over, so the copy would count as good.
 	}
 	if err != nil {
 		s.garbage = append(s.garbage, target)

@@ -185,3 +185,18 @@ func TestMisplacedPageIsFoundAndNeverCopied(t *testing.T) {
 		})
 	}
 }
+
+func TestCopyFailsIfItsDiskHasFailedMeanwhile(t *testing.T) {
+	withSources(t, stream.Blobs, 1, func(a, b, target *rig, _ []byte, request stream.CopyRequest) {
+		a.disk.StallCache(2 * time.Second)
+		b.disk.StallCache(2 * time.Second)
+		copied := make(chan error)
+		go func() { copied <- try(target, stream.Copy, request) }()
+		time.Sleep(upkeepInterval / 10)
+		s := target.node.stores()[0]
+		s.mu.Lock()
+		s.failLocked(errNotDurable)
+		s.mu.Unlock()
+		target.wantCode("the copy", <-copied, rpc.Unavailable)
+	})
+}

@@ -114,3 +114,25 @@ func TestALastCopyFillsANodeOnlyIfNoOtherWillDo(t *testing.T) {
 		t.Error("the last copy was left alone, to keep room")
 	}
 }
+
+func TestANodeThatGoesWhileItsInventoryWaitsIsToldWhatItMissed(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		m, e := c.manager, c.allocate(stream.Blobs)
+		c.append(e, 0, e.Replicas...)
+		for range maxInventories {
+			c.must(m.inventorySlots.Acquire(c.Context()))
+		}
+		m.locked(func() { m.nodesByID["a1"].inventoryAt = m.now })
+		time.Sleep(time.Second)
+		c.nodes["a1"].mute.Store(true)
+		c.awaitUp(2)
+		time.Sleep(livenessLimits.DownAfter)
+		for range maxInventories {
+			m.inventorySlots.Release()
+		}
+		time.Sleep(time.Second)
+		c.commit(stream.CommitRequest{Seal: []stream.Seal{{Extent: e.ID, Length: piece}}})
+		c.nodes["a1"].mute.Store(false)
+		c.await("the seal to reach the node", 10*time.Second, func() bool { return c.inventory("a1")[0].Sealed })
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -110,7 +111,21 @@ type server struct {
 	coordinator.Member
 	disk     *disktest.Memory
 	endpoint *rpc.Endpoint
-	stop     func() // Nil unless it runs.
+	stop     func()      // Nil unless it runs.
+	mute     atomic.Bool // It sends no heartbeats, and still answers.
+}
+
+// mutable is a node's way to the manager.
+type mutable struct {
+	leader rpc.Caller
+	mute   *atomic.Bool
+}
+
+func (m mutable) Call(ctx context.Context, method rpc.Method, head, body []byte) ([]byte, error) {
+	if m.mute.Load() {
+		return nil, rpc.Errorf(rpc.Unreachable, "the node is mute")
+	}
+	return m.leader.Call(ctx, method, head, body)
 }
 
 func withCluster(t *testing.T, racks, perRack int, test func(*cluster)) {
@@ -148,7 +163,7 @@ func (c *cluster) start(ids ...string) {
 		c.must(err)
 		endpoint := c.network.Endpoint(c, s.Addr)
 		node, err := extentnode.Open(extentnode.Config{
-			Self: s.Member, Disks: []extentnode.Disk{{FS: fs}}, Endpoint: endpoint, Leader: endpoint.Peer(coordinatorAddr), Log: quiet,
+			Self: s.Member, Disks: []extentnode.Disk{{FS: fs}}, Endpoint: endpoint, Leader: mutable{endpoint.Peer(coordinatorAddr), &s.mute}, Log: quiet,
 			Limits: extentnode.Limits{ReserveBytes: 1},
 		})
 		c.must(err)

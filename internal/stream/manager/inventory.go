@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
+	"strake/internal/coordinator/liveness"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -27,6 +28,8 @@ func (n *node) routineInterval() time.Duration {
 	return inventoryInterval - time.Minute - time.Duration(n.number%600)*100*time.Millisecond
 }
 
+func (n *node) mayGiveInventory() bool { return n.state != liveness.Down && !n.failed }
+
 // takeInventory compares what a node holds with the record.
 func (m *Manager) takeInventory(n *node) {
 	ctx := m.term.Context()
@@ -39,12 +42,18 @@ func (m *Manager) takeInventory(n *node) {
 	var began time.Duration
 	var routine bool
 	m.locked(func() {
+		if n.tending = n.mayGiveInventory(); !n.tending { // It went during the wait, and owes one on its return.
+			return
+		}
 		peer, lapses, began = m.peer(n), n.lapses, m.now
 		if routine = n.inventoryAt > m.now; !routine {
 			n.inventoryAt = never
 		}
 		n.routineAt, n.touched = m.now+n.routineInterval(), map[stream.ExtentID]bool{}
 	})
+	if peer == nil {
+		return
+	}
 	held, err := stream.Inventory.CallWithin(ctx, inventoryTimeout, peer, m.term.Epoch())
 	if err == nil {
 		err = m.fenceUnrecorded(ctx, n, peer, held)

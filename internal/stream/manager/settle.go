@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"strake/internal/coordinator/liveness"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -98,7 +97,7 @@ func (m *Manager) tend(n *node) {
 	if n.tending || !m.liveness.Heard(n) {
 		return
 	}
-	if due := n.inventoryAt <= m.now || n.reconciled && n.routineAt <= m.now; due && n.state != liveness.Down && !n.failed {
+	if due := n.inventoryAt <= m.now || n.reconciled && n.routineAt <= m.now; due && n.mayGiveInventory() {
 		n.tending = true
 		go m.takeInventory(n)
 		return
