@@ -27,3 +27,13 @@ A container's entry holds the end of its lease, as an optional last field.
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+Under one owner it held, also when the time is set back. It did not hold across a change of owner: see below.
+
+## Left
+
+A read stores nothing. So if a range fails over, or is split or merged, and the new owner's time is still before the lease's end, the lease runs again for the difference.
+That takes a time that has gone back, as by `strake clock accept`, or a change of owner that is quicker than the two servers' clocks are apart.
+`TestALeaseThatWasShownAsOverStaysSoThoughTheTimeIsSetBack` shows it. No fix has been tried. The read would have to store the moment first: in the log, which it cannot while only two racks are up, or in the root, at the cost of a commit by the coordinators.

@@ -30,3 +30,10 @@ The stream manager's record of an extent has an optional last field.
 ## Tried and failed
 
 The owner's seal alone. With a node frozen and not killed the manager seals first, the write stayed in the log as a doubtful tail, and the range did not open again until the third rack returned.
+
+## Attempts to break it
+
+It held. The model now has the writer's seal that follows the manager's, and finds no flaw. In the simulation, 180 runs on three racks lost a rack for long enough that writes were given up,
+while owners, leaders and links failed. A rebuild of the coordinators after a denial did not bring the write back.
+
+With three racks and one disk that takes 8 s or a minute to sync, a range's reads stop for as long as that lasts. They did so for just as long without this fix.

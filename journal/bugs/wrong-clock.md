@@ -41,6 +41,9 @@ Nothing.
 - **Broke:** a boot was dated by a late heartbeat, and prompt ones then put the time ahead by the difference, while the clocks were fast. The simulation found it.
   A boot is now dated as early as a heartbeat's round trip allows. `TestLateHeartbeatsFromABootDoNotPutTheTimeAhead`.
 - **Broke:** going on from the stored time lost the wait for votes too, however long. It is counted now.
+- **Broke:** machines that came back from an outage at new addresses were counted twice, so there was no majority, and no range opened. `TestMachinesThatBootWithNewAddressesAreCountedOnce`.
+- **Broke:** while a new leader was waiting for votes, `strake clock accept` took the clock of one machine of five. It now does without a majority only after the wait, and if no uptime tells the time.
+  `TestAnOperatorCannotAcceptAMinorityWhileANewLeaderWaitsForVotes`.
 
 ## Left
 

@@ -386,6 +386,11 @@ func (t turn) sealByWriter(x int8) {
 			to := &s.extents[x]
 			to.status, to.length, to.certain = sealed, e.acknowledged, e.acknowledged
 		})
+	} else if e.status == sealed && e.doubtful && e.retired && t.from.owns(e.writer) && e.acknowledged < e.length {
+		t.do("the writer ends the log in extent %d, which the manager has sealed", x, func(s *state) { // Extent.LogEnd.
+			to := &s.extents[x]
+			to.length, to.certain = e.acknowledged, e.acknowledged
+		})
 	}
 }
 

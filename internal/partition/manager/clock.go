@@ -179,7 +179,8 @@ func (m *Manager) acceptClocks(ctx context.Context, _ rpc.None) (step time.Durat
 
 func (m *Manager) stepToClocks(now time.Time) (step time.Duration, err error) {
 	c, p := &m.clock, m.takePoll()
-	if !c.isSet { // Nothing else could start a cluster that has lost most of its machines.
+	// Nothing else could start a cluster that has lost most of its machines. Until the wait is over, it may not have.
+	if !c.isSet && len(p.witnesses) == 0 && now.Sub(c.waitsFrom) >= voteTimeout {
 		p.machines = len(p.clocks)
 	}
 	least, most, ok := p.bounds()

@@ -259,3 +259,33 @@ func (c *cluster) expectNotAhead() {
 		}
 	}
 }
+
+func TestMachinesThatBootWithNewAddressesAreCountedOnce(t *testing.T) {
+	simulate(t, 3, func(c *cluster) {
+		time.Sleep(time.Second)
+		c.powerCut(time.Minute)
+		for _, id := range threeServers {
+			c.startOn(coordinator.Member{ID: id, Rack: id, Addr: "moved-" + id}, 0, time.Now())
+		}
+		c.expectTime("at the new addresses", 0)
+	})
+}
+
+func TestAnOperatorCannotAcceptAMinorityWhileANewLeaderWaitsForVotes(t *testing.T) {
+	for _, heardAfter := range []time.Duration{0, 2 * time.Second, 10 * time.Second} {
+		simulate(t, 5, func(c *cluster) {
+			time.Sleep(2 * time.Second)
+			wrong := c.server("s0")
+			c.endTerm()
+			c.killServers("s0", "s1", "s2", "s3", "s4")
+			c.newTerm()
+			time.Sleep(heardAfter)
+			c.startOn(wrong.self, 8*day, wrong.bootedAt)
+			time.Sleep(1500 * time.Millisecond)
+			if c.acceptClocks() == nil {
+				t.Errorf("the clock of one machine of five was accepted, though its uptime told the time")
+			}
+			c.expectTime("after the command", 0)
+		})
+	}
+}

@@ -108,7 +108,7 @@ func (p poll) witnessed() (offset int64, ok bool) {
 func (m *Manager) takePoll() (p poll) {
 	known, voted := map[string]bool{}, map[string]bool{}
 	for id, stored := range m.clock.stored.Servers {
-		if !m.hasLeft(id) {
+		if m.servers[id] == nil && !m.hasLeft(id) { // The others are counted below, where they are now.
 			known[stored.Machine] = true
 		}
 	}

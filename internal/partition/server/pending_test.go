@@ -1,12 +1,15 @@
 package server
 
 import (
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
+	"strake/test/known"
 )
 
 var leithRow, hullRow = keys.AppendRow([]byte("leith"), "17"), keys.AppendRow([]byte("hull"), "17")
@@ -114,5 +117,27 @@ func TestAWriteThatIsStillRunningWhenALeaseIsShownAsOverIsNotApplied(t *testing.
 		if _, err := written(); got == "" && (err == nil || !rpc.NotApplied(err)) {
 			t.Errorf("after a read that did not show it, the write got %v", err)
 		}
+	})
+}
+
+func TestALeaseThatWasShownAsOverStaysSoThoughTheTimeIsSetBack(t *testing.T) {
+	var off atomic.Int64
+	withBench(t, 0, func() int64 { return trueTime() + off.Load() }, func(b *bench) {
+		r, leaseEnds := b.open(), time.Now().Add(time.Second)
+		time.Sleep(2 * time.Second)
+		_, err := b.start(r, partition.Reads, leithRow, time.Minute, getting(leithRow, leaseEnds))()
+		b.must(err)
+		off.Store(int64(-time.Minute))
+		time.Sleep(time.Second)
+		checkOver := func(r *Range) (symptom error) {
+			b.must(r.write(func(tx partition.Tx) {
+				if tx.Lock(); tx.Now().Before(leaseEnds) {
+					symptom = fmt.Errorf("the lease has %v to run again", leaseEnds.Sub(tx.Now()))
+				}
+			}))
+			return symptom
+		}
+		b.must(checkOver(r))
+		known.Bug(t, "lapsed-lease", checkOver(b.openRange(partition.Range{ID: firstRange.ID, Epoch: firstRange.Epoch + 1})))
 	})
 }
