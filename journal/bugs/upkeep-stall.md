@@ -25,6 +25,8 @@ A server takes its snapshots one at a time, so they take longer: a backup of 990
 
 Asking again each minute for the snapshots that had not come. The servers went on with the calls that had been given up, and a backup of 990 ranges with syncs of 50 ms still failed.
 
-## Left
+## Attempts to break it
 
-A snapshot waits for its range's collection. By reading, one that lasts for minutes fails the backup, which says so and can be run again.
+- A compaction took a slot and then waited for its range's turn, which an operator's `range collect` can have for minutes. Two of those stalled a third range as before. It now takes the turn first: `TestCompactionsThatWaitForTheirTurnHoldNoSlot`.
+- A collection of minutes kept a snapshot waiting until the backup gave up. A snapshot now ends a collection for which it has waited 30 s: `TestALongCollectionGivesWayToASnapshotAndThenGoesOn`. The next one repeats the scan, and keeps what was moved. A `range collect` that is ended so fails, and can be run again.
+- By reading, a range that closes while it waits for a slot, or has given way, passes its slot on.

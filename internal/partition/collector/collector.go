@@ -54,7 +54,8 @@ type Collector struct {
 	totals   atomic.Pointer[totals] // Nil before the first census.
 	wasteful atomic.Bool            // The last census found extents that a full cluster would rewrite.
 
-	turn wait.Slots // Held for the whole of a collection.
+	turn      wait.Slots                         // Held for the whole of a collection.
+	interrupt atomic.Pointer[context.CancelFunc] // Of the latest collection.
 
 	// Guarded by turn.
 	moves       moves // The last evacuation.
@@ -89,6 +90,9 @@ func (c *Collector) Collect(ctx context.Context, thorough bool) error {
 		return err
 	}
 	defer c.turn.Release()
+	ctx, interrupt := context.WithCancel(ctx)
+	defer interrupt()
+	c.interrupt.Store(&interrupt)
 	hurryAt := c.config.Blobs.Written()
 	uploaded := hurryAt - c.copiedBytes.Load()
 	c.overtakenAt.Store(uploaded + c.churnBytes())
@@ -108,9 +112,18 @@ func (c *Collector) Collect(ctx context.Context, thorough bool) error {
 	return err
 }
 
-// Pause calls f while no collection runs.
+// pausePatience is well within the time that a backup waits for a snapshot.
+const pausePatience = 30 * time.Second
+
+// Pause calls f while no collection runs. It ends one that keeps it waiting, whose work so far is kept.
 func (c *Collector) Pause(ctx context.Context, f func() error) error {
-	if err := c.turn.Acquire(ctx); err != nil {
+	impatient := time.AfterFunc(pausePatience, func() {
+		if interrupt := c.interrupt.Load(); interrupt != nil {
+			(*interrupt)()
+		}
+	})
+	err := c.turn.Acquire(ctx)
+	if impatient.Stop(); err != nil {
 		return err
 	}
 	defer c.turn.Release()

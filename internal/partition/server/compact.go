@@ -22,11 +22,7 @@ func (r *Range) runCompactions() {
 			_ = r.commitRoot(ctx, r.set.Commit) // It drops lingering tables. After a failure, the next commit does.
 			continue
 		}
-		_ = r.retry(ctx, "compacting", func() error { // It fails only as the range closes.
-			return r.server.compacting.with(ctx, func() int { return r.tree.Stats().Runs }, func(giveWay func(context.Context) error) error {
-				return r.compactInSteps(ctx, r.compactionMode(), giveWay)
-			})
-		})
+		_ = r.retry(ctx, "compacting", func() error { return r.compactInSlot(ctx) }) // It fails only as the range closes.
 		r.upkeep.compactionDue.Store(false)
 		r.server.surveyNow.Notify()
 	}
@@ -38,16 +34,23 @@ func (r *Range) wantedCompaction() wantedCompaction {
 }
 
 func (r *Range) compact(ctx context.Context, mode lsm.Mode) error {
-	return r.compactInSteps(ctx, mode, nil)
+	return withSlot(ctx, r.upkeep.compactTurn, func() error { return r.compactInSteps(ctx, mode, nil) })
+}
+
+// compactInSlot takes the range's turn first, so that it holds no slot while it waits for an operator's compaction.
+func (r *Range) compactInSlot(ctx context.Context) error {
+	return withSlot(ctx, r.upkeep.compactTurn, func() error {
+		return r.server.compacting.with(ctx, func() int { return r.tree.Stats().Runs }, func(giveWay func(context.Context) error) error {
+			return r.compactInSteps(ctx, r.compactionMode(), giveWay)
+		})
+	})
 }
 
 func (r *Range) compactInSteps(ctx context.Context, mode lsm.Mode, between func(context.Context) error) error {
-	return withSlot(ctx, r.upkeep.compactTurn, func() error {
-		err := r.tables.track(ctx, r.compactionClass, &r.server.counters.compactedBytes, func(ctx context.Context) error { return r.tree.CompactInSteps(ctx, mode, between) })
-		if err != nil {
-			return err
-		}
-		r.server.counters.compactions.Add(1)
-		return r.commitRoot(ctx, r.set.Commit)
-	})
+	err := r.tables.track(ctx, r.compactionClass, &r.server.counters.compactedBytes, func(ctx context.Context) error { return r.tree.CompactInSteps(ctx, mode, between) })
+	if err != nil {
+		return err
+	}
+	r.server.counters.compactions.Add(1)
+	return r.commitRoot(ctx, r.set.Commit)
 }

@@ -1,9 +1,11 @@
 package server
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -85,4 +87,60 @@ func TestLongCompactionsDoNotStallAnotherRange(t *testing.T) {
 			}
 		}
 	}, func(s *Server) { s.budget.tableBytes = 4 << 10 })
+}
+
+// An operator's compaction has the range's turn, and no slot.
+func TestCompactionsThatWaitForTheirTurnHoldNoSlot(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		small := b.open()
+		for _, r := range b.openMore(maxCompactions) {
+			b.must(r.upkeep.compactTurn.Acquire(b.Context()))
+			defer r.upkeep.compactTurn.Release()
+			for range 8 {
+				b.must(r.write(putRandomRows(10)))
+				b.must(r.rollAndCheckpoint())
+			}
+			if time.Sleep(compactionHorizon); !r.upkeep.compactionDue.Load() {
+				t.Fatal("no compaction is waiting")
+			}
+		}
+		for i := range 2 * maxRuns {
+			b.writeSoon(small, func(tx partition.Tx) { tx.Put(fmt.Append(nil, i), partition.Row{Value: []byte("v")}) })
+			b.must(small.rollAndCheckpoint())
+		}
+	})
+}
+
+func TestALongCollectionGivesWayToASnapshotAndThenGoesOn(t *testing.T) {
+	const rows, each = 1000, 10 * time.Second
+	var expired atomic.Int64
+	slowly := func(tx partition.Tx, key []byte) error {
+		time.Sleep(each)
+		tx.Lock(key)
+		tx.Delete(key)
+		expired.Add(1)
+		return nil
+	}
+	withBench(t, 0, trueTime, func(b *bench) {
+		r := b.open()
+		b.must(r.write(func(tx partition.Tx) {
+			for i := range rows {
+				tx.Put(fmt.Append(nil, i), partition.Row{Value: []byte("v"), ExpiresAt: tx.Now()})
+			}
+		}))
+		for expired.Load() == 0 {
+			time.Sleep(time.Second)
+		}
+		ctx, cancel := context.WithTimeout(b.Context(), time.Minute)
+		defer cancel()
+		_, err := r.snapshot(ctx)
+		if b.must(err); expired.Load() == rows {
+			t.Fatal("the collection ended too soon to show anything")
+		}
+		for began := time.Now(); expired.Load() < rows; time.Sleep(time.Second) {
+			if time.Since(began) > rows*each {
+				t.Fatalf("only %d rows have been collected", expired.Load())
+			}
+		}
+	}, func(s *Server) { s.config.Application.Expire = slowly })
 }
