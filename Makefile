@@ -28,7 +28,7 @@ lint: ## Check the format, and run the linters.
 RACE_TEST = STRAKE_BINARY=$(CURDIR)/bin/strake go test -race -count=1 -timeout 60m
 
 # All is compiled first, so that no compiler runs beside the tests that have deadlines.
-test: lint build ## Lint, run every test with the race detector, and the model and the simulation in full without it.
+test: lint build ## Lint, run every test with the race detector, and the model, the simulation and the search of prunes in full without it.
 	go list -race -test -export ./... >/dev/null
 	$(MAKE) --no-print-directory -j $(STAGES) test-simulation test-packages test-faults
 
@@ -50,7 +50,7 @@ test-simulation:
 	nice xargs -P $(SIMULATIONS) -I NAME bin/test/simulation -test.timeout 60m -test.run '^NAME$$' <bin/test/simulation.list >bin/test/simulation.log 2>&1 || \
 		{ grep -vx PASS bin/test/simulation.log; exit 1; }
 	@echo "ok  	strake/test/simulation	$$(grep -cx PASS bin/test/simulation.log) tests with the race detector"
-	nice go test -count=1 -timeout 60m -p 1 -tags invariants ./test/model ./test/simulation
+	nice go test -count=1 -timeout 60m -p 1 -tags invariants ./internal/backup ./test/model ./test/simulation
 
 simulate: ## Run 10,000 seeds of the simulation; SEEDS, FIRST_SEED and WORKERS change that.
 	go test -count=1 -timeout 0 -v -tags invariants -run TestRandomFaults ./test/simulation \

@@ -61,8 +61,9 @@ func (a *Archive) choose(ctx context.Context, target origin, whole bool) (chosen
 	return chosen, err
 }
 
-// updateKeys replaces those of a backup's keys that a later backup knows to have been replaced.
-func (a *Archive) updateKeys(ctx context.Context, id ID, m *manifest) error {
+// updateKeys replaces those of a backup's keys that a later backup knows to have been replaced. Another
+// cluster's counts only for a whole restore: it may have taken this one's place, which is then not serving.
+func (a *Archive) updateKeys(ctx context.Context, id ID, m *manifest, whole bool) error {
 	return a.untilStable(ctx, func(all []listing) error {
 		for _, l := range all {
 			if l.ID <= id {
@@ -74,21 +75,22 @@ func (a *Archive) updateKeys(ctx context.Context, id ID, m *manifest) error {
 			} else if err != nil {
 				return err
 			}
-			m.takeKeysOf(later)
+			if later.Origin.is(m.Origin) {
+				m.learnFrom(later, account.Account.WithKeysOf)
+			} else if whole {
+				m.learnFrom(later, account.Account.KnowingOf)
+			}
 		}
 		return nil
 	})
 }
 
-func (m *manifest) takeKeysOf(later *manifest) {
-	if later.Origin.Founding != m.Origin.Founding {
-		return
-	}
+func (m *manifest) learnFrom(later *manifest, learn func(a, later account.Account) account.Account) {
 	byName := map[string]account.Account{}
 	for _, state := range later.Accounts {
 		byName[state.Account.Name] = state.Account
 	}
 	for i, state := range m.Accounts {
-		m.Accounts[i].Account = state.Account.WithKeysOf(byName[state.Account.Name])
+		m.Accounts[i].Account = learn(state.Account, byName[state.Account.Name])
 	}
 }

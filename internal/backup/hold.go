@@ -22,10 +22,18 @@ type hold struct {
 	by     string
 }
 
-// holdFor gives each run of one restore the same hold, so that one which is killed leaves none behind for good.
-func holdFor(id ID, founding uint64, only Selection) hold {
+// holdFor names what is restored, and then the attempt, which keeps its scope when it is resumed. An attempt
+// that is refused must not take away the hold of one that goes on.
+func holdFor(id ID, founding uint64, only Selection, scope string) hold {
 	sum := sha256.Sum256(wire.Marshal([]any{founding, only.Service.Name, only.Account, only.Name, only.As}))
-	return hold{id, fmt.Sprintf("%x", sum[:8])}
+	attempt := sha256.Sum256([]byte(scope))
+	return hold{id, fmt.Sprintf("%x-%x", sum[:8], attempt[:8])}
+}
+
+// restores names what h's restore puts where.
+func (h hold) restores() hold {
+	h.by, _, _ = strings.Cut(h.by, "-")
+	return h
 }
 
 func (h hold) name() string { return holdFolder + "/" + string(h.backup) + "+" + h.by }
@@ -76,6 +84,27 @@ func (a *Archive) release(ctx context.Context, h hold) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fileTimeout)
 	defer cancel()
 	return a.place.Remove(ctx, h.name())
+}
+
+func (r *restore) letGo(ctx context.Context) error {
+	if r.ReadOnly {
+		return nil
+	}
+	return r.archive.release(ctx, r.hold)
+}
+
+// letAllGo ends a restore that has succeeded. Other attempts at it, which may have been killed, have no more use for their holds.
+func (r *restore) letAllGo(ctx context.Context) error {
+	if r.ReadOnly {
+		return nil
+	}
+	holds, err := r.archive.holds(ctx)
+	for _, h := range inOrder(holds) {
+		if h.restores() == r.hold.restores() {
+			err = errors.Join(err, r.archive.release(ctx, h))
+		}
+	}
+	return err
 }
 
 // readHold returns nil if there is no such hold.

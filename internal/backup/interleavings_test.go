@@ -1,3 +1,5 @@
+//go:build !race
+
 package backup
 
 import (
@@ -71,7 +73,7 @@ func restoring(n int) *command {
 		if err != nil {
 			return errRestoreHarmed
 		}
-		return r.letGo(ctx)
+		return r.letAllGo(ctx)
 	}}
 }
 

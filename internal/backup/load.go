@@ -29,11 +29,14 @@ type loadRequest struct {
 	Range    rangeState
 	Mappings []mapping // In order of From.
 	Start    []byte
+	Weigh    bool // Write nothing, and only say how many bytes of blobs would be written.
 }
 
 type loadReply struct {
 	Next  []byte // Where to start again, or nil at the end.
 	Bytes int64
+
+	BlobBytes int64 // Only if they were weighed.
 }
 
 var errSliceOver = errors.New("the slice of time is over")
@@ -43,7 +46,7 @@ func (w *Worker) loadRows(ctx context.Context, request loadRequest) (reply loadR
 	if err != nil {
 		return reply, err
 	}
-	l := loader{Worker: w, files: extentFiles{a, map[stream.ExtentID]extentFile{}}, scope: request.Scope, until: time.Now().Add(loadSlice)}
+	l := loader{Worker: w, files: extentFiles{a, map[stream.ExtentID]extentFile{}}, scope: request.Scope, weigh: request.Weigh, until: time.Now().Add(loadSlice)}
 	for _, f := range request.Range.Extents {
 		l.files.byID[f.ID] = f
 	}
@@ -65,6 +68,7 @@ type loader struct {
 	files    extentFiles
 	snapshot server.SnapshotReader
 	scope    string
+	weigh    bool
 	until    time.Time
 	boundary []byte // Of the last row.
 	reply    loadReply
@@ -73,6 +77,9 @@ type loader struct {
 // load stops only between partition keys, since the rows of one may share spans.
 func (l *loader) load(ctx context.Context, m mapping, within keys.Interval) error {
 	out := ingest.NewWriter(l.Executor, l.scope, l.files.readSpan)
+	if l.weigh {
+		out = ingest.NewWriter(scales{&l.reply.BlobBytes}, l.scope, func(context.Context, []byte, stream.Span) error { return nil })
+	}
 	renamed := slices.Clone(m.To)
 	err := l.snapshot.Scan(ctx, within, func(key []byte, row partition.Row) error {
 		if boundary := keys.Boundary(key); !bytes.Equal(boundary, l.boundary) {

@@ -69,7 +69,8 @@ type restore struct {
 // Restore fills an empty cluster from a backup, or adds one table or container to any cluster.
 // If it is interrupted, the same call goes on from where it was.
 func Restore(ctx context.Context, c Cluster, a *Archive, options RestoreOptions) (Summary, error) {
-	for _, served := range account.AskConfigured(ctx, c.Frontends) { // Without their keys, which stay the configuration's to give.
+	c.Accounts.Served = account.AskConfigured(ctx, c.Frontends)
+	for _, served := range c.Accounts.Served { // Without their keys, which stay the configuration's to give.
 		c.Accounts.Configured = account.Union(c.Accounts.Configured, []account.Account{{Name: served.Name}})
 	}
 	r := &restore{Cluster: c, RestoreOptions: options, archive: a}
@@ -81,16 +82,19 @@ func Restore(ctx context.Context, c Cluster, a *Archive, options RestoreOptions)
 	if err != nil {
 		return Summary{}, err
 	}
+	if !resuming {
+		r.state = restoreState{Cluster: target.Founding, Only: options.Only, Scope: "restore/" + rand.Text(), Next: map[int][]byte{}}
+	}
 	m, err := r.open(ctx, target, resuming)
 	if err != nil {
 		return Summary{}, err
 	}
 	id := r.hold.backup
-	if err = a.updateKeys(ctx, id, m); err == nil {
+	if err = a.updateKeys(ctx, id, m, options.Only == Selection{}); err == nil {
 		r.plan, err = planRestore(m, options.Only)
 	}
 	if err == nil && !resuming {
-		r.state = restoreState{Backup: id, Cluster: target.Founding, Only: options.Only, Scope: "restore/" + rand.Text(), Next: map[int][]byte{}}
+		r.state.Backup = id
 		err = r.begin(ctx, time.Duration(m.Ended-now))
 	}
 	if err != nil && !resuming { // Nothing has been changed.
@@ -109,7 +113,7 @@ func Restore(ctx context.Context, c Cluster, a *Archive, options RestoreOptions)
 	if err := os.Remove(r.StateFile); err != nil {
 		return summary, err
 	}
-	if err := r.letGo(ctx); err != nil {
+	if err := r.letAllGo(ctx); err != nil {
 		return summary, fmt.Errorf("the restore is complete, but prunes will leave its backup until %s is removed: %w", r.hold.name(), err)
 	}
 	return summary, nil
@@ -123,7 +127,7 @@ func (r *restore) open(ctx context.Context, target origin, resuming bool) (m *ma
 			return nil, err
 		}
 	}
-	if r.hold = holdFor(id, target.Founding, r.Only); resuming {
+	if r.hold = holdFor(id, target.Founding, r.Only, r.state.Scope); resuming {
 		if m, err = r.archive.readHold(ctx, r.hold); m != nil || err != nil {
 			return m, err
 		}
@@ -132,13 +136,6 @@ func (r *restore) open(ctx context.Context, target origin, resuming bool) (m *ma
 		return m, err
 	}
 	return m, r.archive.take(ctx, r.hold, m)
-}
-
-func (r *restore) letGo(ctx context.Context) error {
-	if r.ReadOnly {
-		return nil
-	}
-	return r.archive.release(ctx, r.hold)
 }
 
 func (r *restore) loadState(founding uint64) (resuming bool, err error) {
@@ -175,6 +172,9 @@ func (r *restore) begin(ctx context.Context, clockBehind time.Duration) error {
 	if err := r.verify(ctx, r.archive, r.ranges); err != nil {
 		return err
 	}
+	if err := r.checkFits(ctx); err != nil {
+		return err
+	}
 	// The check is made again, because reading a large backup takes hours.
 	if err := cmp.Or(wait.Sleep(ctx, clockBehind), r.checkRoom(ctx)); err != nil {
 		return err
@@ -198,7 +198,7 @@ func (r *restore) checkRoom(ctx context.Context) error {
 		if len(taken) > 0 && strings.EqualFold(taken[0].Name, r.Only.As) {
 			return fmt.Errorf("%s exists already; --as gives another name", taken[0].Name)
 		}
-		return err
+		return cmp.Or(err, r.Accounts.CheckNotReplaced(ctx, r.owner))
 	}
 	return cmp.Or(err, fmt.Errorf("the cluster has no account %s", r.Only.Account))
 }

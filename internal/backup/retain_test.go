@@ -185,8 +185,50 @@ func TestAnOlderBackupGetsTheKeysThatHaveReplacedItsOwn(t *testing.T) {
 	rotated := must.Get(g.Rotate(ctx, "acme", 0))
 	backUpFrom(t, a, 0, older)
 	backUpFrom(t, a, 1, manifest{Accounts: []accountState{{Account: rotated}}})
-	must.Succeed(t, a.updateKeys(ctx, backupID(0), &older))
+	must.Succeed(t, a.updateKeys(ctx, backupID(0), &older, true))
 	if !slices.EqualFunc(older.Accounts[0].Account.Keys, rotated.Keys, bytes.Equal) {
 		t.Error("the replaced key would come back")
+	}
+}
+
+// The other cluster may have been restored from the first and taken its place, or may be a copy that other people use.
+func TestAnotherClustersBackupRetiresKeysAndLendsNone(t *testing.T) {
+	registry := func() account.Registry {
+		return account.Registry{Executor: objecttest.NewStore(), Announce: func(_ context.Context, v uint64) (uint64, error) { return v, nil }, Random: rand.Reader}
+	}
+	for _, other := range []origin{duplicate, staging} {
+		a, ctx, source, target := newArchive(t), t.Context(), registry(), registry()
+		first := must.Get(source.Create(ctx, "acme"))
+		rotated := must.Get(source.Rotate(ctx, "acme", 0))
+		older := manifest{Origin: live, Accounts: []accountState{{Account: first}}}
+		backUpFrom(t, a, 0, older)
+		backUpFrom(t, a, 1, manifest{Origin: other, Accounts: []accountState{{Account: rotated}}})
+		must.Succeed(t, a.updateKeys(ctx, backupID(0), &older, true))
+		must.Succeed(t, target.Import(ctx, older.Accounts[0].Account))
+		if key := must.Get(target.List(ctx))[0].Keys[0]; bytes.Equal(key, first.Keys[0]) || bytes.Equal(key, rotated.Keys[0]) {
+			t.Errorf("after a backup of %s, the key is the replaced one (%t) or that cluster's", other, bytes.Equal(key, first.Keys[0]))
+		}
+	}
+}
+
+func TestARefusedRestoreLeavesTheHoldOfItsTwin(t *testing.T) {
+	a, ctx := newArchive(t), t.Context()
+	backUpFrom(t, a, 0, manifest{})
+	backUpFrom(t, a, 1, manifest{})
+	begin := func(scope string, only Selection) *restore {
+		r := &restore{archive: a, RestoreOptions: RestoreOptions{ID: backupID(0), Only: only}, state: restoreState{Scope: scope}}
+		must.Get(r.open(ctx, origin{}, false))
+		return r
+	}
+	running := begin("running", Selection{})
+	must.Succeed(t, begin("refused", Selection{}).letGo(ctx))
+	if pruned := must.Get(a.Prune(ctx, 1, nil)).Backups; len(pruned) > 0 {
+		t.Fatalf("%v was pruned during its restore", pruned)
+	}
+	begin("killed", Selection{})
+	other := begin("other", Selection{Name: "scans"})
+	must.Succeed(t, running.letAllGo(ctx))
+	if left := inOrder(must.Get(a.holds(ctx))); !slices.Equal(left, []hold{other.hold}) {
+		t.Errorf("the holds that are left are %v", left)
 	}
 }

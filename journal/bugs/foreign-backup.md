@@ -27,6 +27,11 @@ Once all coordinators have new addresses, the next backup copies everything, and
 
 Nothing.
 
+## Attempts to break it
+
+The stamps and the choice held. A copy's keys were taken for the original's: see [restored-key](restored-key.md).
+
 ## Left
 
-A copy that runs in another network, with the very same addresses, is taken for the original when backups are counted or chosen, as a cluster that was put back from snapshots must be. Its files are never confused.
+A copy that runs in another network, with the very same addresses, is taken for the original when backups are counted or chosen. So `--keep` can remove the original's backups in favour of the copy's. Its files are never confused.
+`TestACopyAtTheSameAddressesDoesNotPushOutTheOriginalsBackups` shows it, and is expected to fail. A cluster could store the ID of its last backup, and `--keep` count only a backup's descendants. That has not been tried.

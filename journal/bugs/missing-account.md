@@ -24,3 +24,7 @@ One more read for each account and each empty range, and 2 s if a front-end hang
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+It held, but for the keys of such an account: see [restored-key](restored-key.md).

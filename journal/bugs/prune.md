@@ -33,3 +33,10 @@ The hold of a restore that is given up must be removed by hand. After wrong cloc
 ## Tried and failed
 
 A second pending manifest, and then refusing `--id` for a backup that may be running: see [backups](../backups.md#pruning-beside-a-backup).
+
+## Attempts to break it
+
+- The search was run once with any one call failing, before or after its effect, and once with listings that miss or show whatever changed while they ran. Both had up to three stalls, and found no harm.
+- Two identical restores shared a hold, so the one that was refused let the other's backup go. Each attempt now has its own, and one that succeeds removes them all: `TestARefusedRestoreLeavesTheHoldOfItsTwin`.
+
+The search has one thread, and takes three minutes with the race detector, so `make test` runs it in full without.

@@ -23,3 +23,7 @@ One flush of each range of a cluster that is empty, or whose restore was interru
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+It held. Its reproduction passes. By reading, a resumed restore flushes again, so a delete between two runs is covered too.

@@ -24,3 +24,9 @@ A queue's rows have format 2, with one more byte in the header. Queues cannot be
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+- A client made a queue before the load reached it, and put messages. The load replaced its header, and those were lost. A load now refuses to replace a queue that is in service, and the restore goes on once that is deleted: `TestALoadReplacesNoQueueThatAClientHasMade`.
+- A backup of a half-restored cluster held queues with only some of their rows, which a restore then put into service. It now leaves them out, as it does the tables that were not yet published: `TestAQueueThatWasBackedUpHalfRestoredIsLeftOut`.
+- Not tried: by reading, a queue that a client deletes during its load, against the advice to keep clients away, can come back if its first batch is repeated, and then answers 500 until it is deleted again.

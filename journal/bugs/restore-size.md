@@ -24,7 +24,13 @@ Up to 16 MiB more memory for each of a node's four loads. The arguments of `inge
 
 Nothing.
 
+## Attempts to break it
+
+By reading, the unions hold while the collector moves a parked chunk, since it moves that whole and parts are counted from its start.
+
+A restore that could not fit still began, and filled the cluster. It now runs its loaders once without writing, and refuses if the blobs alone exceed the cluster's room: `TestARestoreThatWillNotFitChangesNothing`. That costs one more scan of the backup's rows, and two fields in `backup.load-rows`.
+
 ## Left
 
-Each copy of a blob is restored with bytes of its own, and nothing checks beforehand that they fit. A restore that runs out of room stops, and goes on when there is more.
+Each copy of a blob is restored with bytes of its own. The check beforehand counts neither rows nor quotas. A restore that runs out of room stops, and goes on when there is more.
 Sharing them needs a span to be passed from one partition key to another, across a loader's calls and the target's splits, while the collector moves it. That has not been tried.

@@ -26,6 +26,17 @@ An account's row grows by 9 bytes with each rotation, up to 256 of them. Front-e
 
 Only storing the keys left the old one working on the restored data for up to 3 s, until the front-ends next read the accounts.
 
+## Attempts to break it
+
+Four neighbours broke, and are mended.
+
+- A later backup counted only if it had the same founding, so a cluster that had been restored from this one, and had then replaced a key, was not heeded. Now it is, in a whole restore, and the account gets a fresh key.
+- A copy of the cluster has the same founding, and lent its own new keys to the original's data. It now causes a fresh key too. The cost is that a rotation in a copy, which shares the place, changes that key in a restore of an earlier backup of the original.
+- A replaced key stayed good if only the target's `node.toml` named the account. The import now sees those keys.
+- A restore of one container, on emptied machines, put the data under the replaced key. It is refused until that key is replaced there.
+
+The tests are `TestAnotherClustersBackupRetiresKeysAndLendsNone`, `TestAnImportRetiresAReplacedKeyThatOnlyTheNodesHave` and `TestARestoreBringsBackNoReplacedKey`.
+
 ## Left
 
 If a cluster is lost, a rotation after its last backup is recorded nowhere, unless it was of the first account. No restore can know of it. A front-end that the command cannot reach follows within 30 s.

@@ -17,6 +17,7 @@ import (
 	"strake/internal/admin"
 	"strake/internal/local"
 	"strake/test/cluster"
+	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -87,6 +88,7 @@ func TestARestoreBringsBackNoReplacedKey(t *testing.T) {
 	if firstKey(target, target.Account) != leaked {
 		t.Error("account keys hides that the empty cluster accepts the old key")
 	}
+	expectRefusal(t, "has been replaced")(target.Run("backup", "restore", "--from", place, "--container", "scans"))
 	target.JSON(nil, "backup", "restore", "--from", place)
 	if _, err := download(t, connectAs(target, target.Account, leaked), "one"); !bloberror.HasCode(err, bloberror.AuthenticationFailed) {
 		t.Errorf("the replaced key got %v", err)
@@ -224,4 +226,26 @@ func TestExpiredMessagesAreCollectedAfterARestore(t *testing.T) {
 		}
 		return err
 	})
+}
+
+// The copy stands for one that runs in another network, beside the original.
+func TestACopyAtTheSameAddressesDoesNotPushOutTheOriginalsBackups(t *testing.T) {
+	t.Parallel()
+	c, place, snapshot := start(t), t.TempDir(), t.TempDir()
+	c.Stop()
+	must.Succeed(t, os.CopyFS(snapshot, os.DirFS(c.Dir)))
+	var backups []made
+	for _, content := range []string{"original", "copy"} {
+		must.Succeed(t, errors.Join(os.RemoveAll(c.Dir), os.CopyFS(c.Dir, os.DirFS(snapshot))))
+		c.Up()
+		upload(t, c.Clients(), content)
+		backups = append(backups, create(c, place))
+		c.Stop()
+	}
+	must.Get(cluster.Run(t, "backup", "prune", "--from", place, "--keep", "1"))
+	var symptom error
+	if !strings.Contains(must.Get(cluster.Run(t, "backup", "list", "--from", place)), backups[0].ID) {
+		symptom = errors.New("the original's only backup has been pruned")
+	}
+	known.Bug(t, "foreign-backup", symptom)
 }

@@ -3,12 +3,19 @@ package backup_test
 import (
 	"bytes"
 	"fmt"
+	"path/filepath"
 	"testing"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/azcore/streaming"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/container"
 
+	"strake/internal/admin"
+	"strake/internal/fault"
+	"strake/internal/local"
+	"strake/internal/node"
+	"strake/internal/rpc"
+	"strake/internal/stream"
 	"strake/test/known"
 	"strake/test/must"
 )
@@ -55,4 +62,32 @@ func TestCopiesOfABlobShareItsBytesAfterARestore(t *testing.T) {
 			must.Get(in.NewBlobClient(fmt.Sprint("copy", i)).StartCopyFromURL(t.Context(), in.NewBlobClient("image").URL(), nil))
 		}
 	}))
+}
+
+func TestARestoreThatWillNotFitChangesNothing(t *testing.T) {
+	t.Parallel()
+	const copies, capacity = 200, 512 << 20
+	source, target, place, ctx := start(t), start(t, "--allow-faults"), t.TempDir(), t.Context()
+	for _, name := range []string{"images", "other"} {
+		must.Get(source.Clients().Blobs.CreateContainer(ctx, name, nil))
+		must.Get(source.Clients().Blobs.UploadBuffer(ctx, name, "image", noise(imageBytes), nil))
+	}
+	in := source.Clients().Blobs.ServiceClient().NewContainerClient("images")
+	for i := range copies {
+		must.Get(in.NewBlobClient(fmt.Sprint("copy", i)).StartCopyFromURL(ctx, in.NewBlobClient("image").URL(), nil))
+	}
+	create(source, place)
+	for _, id := range target.IDs(admin.Extent) {
+		config := must.Get(node.LoadConfig(filepath.Join(target.Dir, id, local.ConfigFile)))
+		must.Succeed(t, fault.Set(config.FaultFile, fault.State{Capacity: capacity}))
+	}
+	target.Await("the disks to shrink", func() error {
+		status, err := stream.Status.Call(ctx, target.Admin.Leader, rpc.None{})
+		if err == nil && (!status.RoomKnown || status.RoomBytes > capacity) {
+			return fmt.Errorf("there is room for %d bytes", status.RoomBytes)
+		}
+		return err
+	})
+	expectRefusal(t, "the blobs need 808 MiB")(target.Run("backup", "restore", "--from", place))
+	target.JSON(nil, "backup", "restore", "--from", place, "--container", "other") // Nothing is left to be resumed, and this fits.
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"slices"
 )
 
@@ -46,15 +47,40 @@ func (a Account) key(slot int) []byte {
 // Otherwise the copy has the same keys, or is of another account with the same name.
 func (a Account) WithKeysOf(later Account) Account {
 	if slices.ContainsFunc(a.Keys, later.Replaced.has) {
-		a.Keys, a.Replaced = later.Keys, later.Replaced
+		a.Keys, a.Replaced = later.Keys, a.Replaced.with(later.Replaced...)
 	}
 	return a
 }
 
+// KnowingOf is WithKeysOf for a copy in another cluster, whose keys may be other people's. An import makes fresh ones instead.
+func (a Account) KnowingOf(later Account) Account {
+	a.Replaced = a.WithKeysOf(later).Replaced
+	return a
+}
+
+// CheckNotReplaced fails if the front-ends accept a key that a backup of the account knows to have been replaced.
+func (g Registry) CheckNotReplaced(ctx context.Context, inBackup Account) error {
+	g.Configured = Union(g.Served, g.Configured)
+	accounts, err := g.List(ctx)
+	for _, a := range accounts {
+		if slot := slices.IndexFunc(a.Keys, inBackup.Replaced.has); a.Name == inBackup.Name && slot >= 0 {
+			return fmt.Errorf("the cluster accepts a key%d of %s that has been replaced, as the backups show; replace it here too", slot+1, a.Name)
+		}
+	}
+	return err
+}
+
+func keyAmong(accounts []Account, name string, slot int) []byte {
+	if i := slices.IndexFunc(accounts, func(a Account) bool { return a.Name == name }); i >= 0 {
+		return accounts[i].key(slot)
+	}
+	return nil
+}
+
 // ownKey is the one that a row has, or else the configured one.
 func (g Registry) ownKey(r *record, slot int) []byte {
-	if i := slices.IndexFunc(g.Configured, func(a Account) bool { return a.Name == r.Name }); i >= 0 && len(r.Keys[slot]) == 0 {
-		return g.Configured[i].key(slot)
+	if len(r.Keys[slot]) == 0 {
+		return keyAmong(g.Configured, r.Name, slot)
 	}
 	return r.Keys[slot]
 }
@@ -87,7 +113,9 @@ func (g Registry) Import(ctx context.Context, a Account) error {
 
 // importKey makes a fresh key if the backup's is the emulator's, has been replaced, or was not known.
 func (g Registry) importKey(r *record, slot int, a Account) error {
-	if own := g.ownKey(r, slot); (r.Amends || len(own) > 0) && !r.Replaced.has(own) {
+	own := g.ownKey(r, slot)
+	replaced := r.Replaced.has(own) || len(own) == 0 && r.Replaced.has(keyAmong(g.Served, r.Name, slot))
+	if (r.Amends || len(own) > 0) && !replaced {
 		r.Keys[slot] = own
 		return nil
 	}

@@ -72,3 +72,17 @@ func TestAccountsThatHoldDataAreFoundByTheirRows(t *testing.T) {
 	must.Succeed(t, catalog.New(catalog.Tables, store).Delete(ctx, "known", "rows"))
 	expect(t, g.CheckEmpty(ctx), "stray is not empty")
 }
+
+func TestAnImportRetiresAReplacedKeyThatOnlyTheNodesHave(t *testing.T) {
+	_, source := newRegistry()
+	onNodes := must.Get(source.Create(t.Context(), "acme"))
+	rotated := must.Get(source.Rotate(t.Context(), "acme", 0))
+	_, g := newRegistry()
+	g.Configured, g.Served = []Account{{Name: "acme"}}, []Account{onNodes}
+	expect(t, g.CheckNotReplaced(t.Context(), rotated), "key1 of acme")
+	must.Succeed(t, g.Import(t.Context(), rotated))
+	must.Succeed(t, g.CheckNotReplaced(t.Context(), rotated))
+	if g.Configured = g.Served; !slices.EqualFunc(must.Get(g.List(t.Context()))[0].Keys, rotated.Keys, bytes.Equal) {
+		t.Error("the front-ends accept the wrong keys")
+	}
+}

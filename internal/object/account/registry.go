@@ -28,6 +28,7 @@ type Registry struct {
 	Executor   partition.Executor
 	Announce   Announcer
 	Configured []Account
+	Served     []Account // As the front-ends' own configuration has them. Only a restore needs that.
 	Random     io.Reader // The source of keys: crypto/rand's Reader.
 }
 

@@ -116,7 +116,7 @@ func (r *row) put(tx partition.Tx, fresh map[uint64]stream.Span, parkingID strin
 		}
 		stored.Spans[i] = stream.Span{Extent: whole.Extent, Offset: whole.Offset + p.Offset, Length: p.Length}
 	}
-	if stored, err = queue.AsLoading(r.Key, stored); err == nil {
+	if stored, err = queue.AsLoading(tx, r.Key, stored); err == nil {
 		tx.Put(r.Key, stored)
 	}
 	return err

@@ -69,3 +69,47 @@ func TestALoadThatIsRepeatedKeepsEveryLiveMessage(t *testing.T) {
 		t.Errorf("the queue counts %d messages and gives %d, of %d: %v", count, len(got), lasting, err)
 	}
 }
+
+func load(t *testing.T, target *objecttest.Store, rows []storedRow) error {
+	w := NewWriter(target, "restore", nil)
+	for _, r := range rows {
+		if err := w.Add(t.Context(), r.key, r.Row); err != nil {
+			return err
+		}
+	}
+	return w.Close(t.Context())
+}
+
+func putInNew(t *testing.T, store *objecttest.Store, name queue.Name, texts ...string) {
+	queues := queue.Client{Executor: store}
+	_, _, err := queues.Create(t.Context(), name, nil)
+	must.Succeed(t, err)
+	for _, text := range texts {
+		must.Get(queues.Put(t.Context(), name, []byte(text), 0, queue.Forever))
+	}
+}
+
+func TestALoadReplacesNoQueueThatAClientHasMade(t *testing.T) {
+	source, target, jobs := objecttest.NewStore(), objecttest.NewStore(), queue.Name{Account: "acme", Queue: "jobs"}
+	putInNew(t, source, jobs, "old", "older")
+	target.Advance(time.Hour)
+	putInNew(t, target, jobs, "acknowledged")
+	if err := load(t, target, rowsOf(t, source)); rpc.CodeOf(err) != rpc.Invalid {
+		t.Errorf("the load got %v", err)
+	}
+	if got, err := (queue.Client{Executor: target}).Receive(t.Context(), nil, jobs, 32, time.Hour); len(got) != 1 {
+		t.Errorf("the client's queue gives %d messages: %v", len(got), err)
+	}
+}
+
+func TestAQueueThatWasBackedUpHalfRestoredIsLeftOut(t *testing.T) {
+	source, half, target := objecttest.NewStore(), objecttest.NewStore(), objecttest.NewStore()
+	putInNew(t, source, queue.Name{Account: "acme", Queue: "jobs"}, "one", "two")
+	must.Succeed(t, load(t, half, rowsOf(t, source)[:2]))
+	putInNew(t, half, queue.Name{Account: "acme", Queue: "whole"}, "three")
+	must.Succeed(t, load(t, target, rowsOf(t, half)))
+	rows := rowsOf(t, target)
+	if len(rows) != 2 || !bytes.Contains(rows[0].key, []byte("whole")) {
+		t.Errorf("%d rows were restored, from %q on", len(rows), rows[0].key)
+	}
+}

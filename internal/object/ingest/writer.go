@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"strake/internal/object/blob"
+	"strake/internal/object/queue"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -48,6 +49,7 @@ type Writer struct {
 	boundary  []byte
 	numbers   map[stream.Span]uint64
 	parked    bool
+	leftOut   bool
 	held      []heldRow
 	heldBytes int
 }
@@ -68,7 +70,11 @@ func (w *Writer) Add(ctx context.Context, key []byte, stored partition.Row) erro
 		if err := w.endPartition(ctx); err != nil {
 			return err
 		}
-		w.boundary = bytes.Clone(boundary)
+		// A queue that was itself being restored may lack rows. It did not exist yet, as that restore's tables did not.
+		w.boundary, w.leftOut = bytes.Clone(boundary), queue.IsLoading(key, stored)
+	}
+	if w.leftOut {
+		return nil
 	}
 	r := row{Key: bytes.Clone(key), Value: bytes.Clone(stored.Value)}
 	if !stored.ExpiresAt.IsZero() {

@@ -18,11 +18,27 @@ var (
 	endLoad = &partition.Command{Op: 0x3f, Name: "queue.end-load", Effect: partition.Deletes, Run: runEndLoad}
 )
 
-// AsLoading returns a row, of any kind, as a restore must write it.
-func AsLoading(key []byte, row partition.Row) (partition.Row, error) {
+func isHeader(key []byte) bool {
 	boundary, name := keys.Split(key)
-	if len(name) != 1 || name[0] != headerRow || !bytes.HasPrefix(boundary[len(keys.Tenant(boundary)):], []byte(service)) {
+	return len(name) == 1 && name[0] == headerRow && bytes.HasPrefix(boundary[len(keys.Tenant(boundary)):], []byte(service))
+}
+
+// IsLoading reports whether a row, of any kind, is the first of a queue that a restore had not finished.
+func IsLoading(key []byte, row partition.Row) bool {
+	var h header
+	return isHeader(key) && h.parse(row) == nil && h.loading
+}
+
+// AsLoading returns a row, of any kind, as a restore must write it. It refuses to replace a queue that is in service.
+func AsLoading(tx partition.Tx, key []byte, row partition.Row) (partition.Row, error) {
+	if !isHeader(key) {
 		return row, nil
+	}
+	if present, exists, err := tx.Get(key); err != nil {
+		return row, err
+	} else if exists && !IsLoading(key, present) {
+		return row, rpc.Errorf(rpc.Invalid, "a client has made %s during the restore; save its messages, delete it, and run the restore again",
+			keys.Boundary(key))
 	}
 	var h header
 	err := h.parse(row)

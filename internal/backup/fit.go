@@ -1,0 +1,61 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+)
+
+// scales stand in for a cluster, and add up the bytes of blobs that are sent to it.
+type scales struct{ total *int64 }
+
+func (s scales) Execute(_ context.Context, _ *partition.Command, request partition.Request) ([]byte, error) {
+	*s.total += int64(len(request.Body))
+	return nil, nil
+}
+
+// checkFits refuses a restore whose blobs alone need more room than the cluster has. The backup's
+// size does not tell, since it holds garbage, and since each copy of a blob gets bytes of its own.
+func (r *restore) checkFits(ctx context.Context) error {
+	need, err := r.weigh(ctx)
+	if err != nil {
+		return err
+	}
+	var status stream.ClusterStatus
+	err = persist(ctx, func(ctx context.Context) (err error) {
+		status, err = stream.Status.Call(ctx, r.Leader, rpc.None{})
+		return err
+	})
+	if err == nil && status.RoomKnown && need > status.RoomBytes {
+		return fmt.Errorf("the blobs need %d MiB, with every copy of a blob in full, and the cluster has room for %d MiB", need>>20, status.RoomBytes>>20)
+	}
+	return err
+}
+
+func (r *restore) weigh(ctx context.Context) (int64, error) {
+	var total atomic.Int64
+	var tasks []*task
+	mappings := r.mappings(make([]uint64, len(r.names)))
+	for _, source := range r.ranges {
+		request := loadRequest{Archive: r.archive.access(), Range: source, Mappings: overlapping(mappings, source.Bounds), Weigh: true}
+		tasks = append(tasks, &task{run: func(ctx context.Context, worker rpc.Caller) error {
+			for more := true; more; more = request.Start != nil {
+				reply, err := loadRows.Call(ctx, worker, request)
+				if err != nil {
+					return err
+				}
+				request.Start = reply.Next
+				total.Add(reply.BlobBytes)
+				r.Progress.done.Add(reply.BlobBytes)
+			}
+			return nil
+		}})
+	}
+	r.Progress.begin("weighing", 0)
+	err := r.share(ctx, r.archive, loadsPerNode, tasks)
+	return total.Load(), err
+}
