@@ -2,6 +2,7 @@ package coordinators
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
 
@@ -298,29 +300,91 @@ func TestALeaderThatCannotMirrorGivesWayAndNothingIsLost(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{Racks: 5, Flags: []string{"--allow-faults"}})
 	ledger := cluster.NewLedger(c)
 	ledger.Record()
-	leader, narrow := c.AwaitHealthy().Leaders.StreamManager, fault.State{Links: map[string]fault.Link{}}
-	for _, n := range c.With(admin.Extent) {
-		narrow.Links[n.Addr] = fault.Link{Out: fault.LargePackets}
-	}
-	faultFile := must.Get(node.LoadConfig(filepath.Join(c.Dir, leader, local.ConfigFile))).FaultFile
-	must.Succeed(t, fault.Set(faultFile, narrow))
-	c.Await("the fault to begin", func() error {
-		if log, _ := os.ReadFile(c.LogFile(leader)); !strings.Contains(string(log), `\"out\":`) {
-			return errors.New("it has not")
-		}
-		return nil
-	})
-	var boundaries [][]byte
-	for i := range 12 { // So many parts make a change that needs a large packet.
-		boundaries = append(boundaries, fmt.Appendf(nil, "zzz/%0200d", i))
-	}
-	c.Await("the splits", func() error { return c.Admin.ScatterAt(t.Context(), boundaries) })
+	leader := c.AwaitHealthy().Leaders.StreamManager
+	heal := keepLargeChangesFromTheMirror(t, c, leader)
+	c.Await("the splits", func() error { return makeLargeChange(t.Context(), c) })
 	ledger.Record()
 	c.AwaitStatus("another leader", func(s *admin.Status) bool { return s.Leaders.StreamManager != leader && s.Serving() })
 	ledger.Record()
 
-	must.Succeed(t, fault.Set(faultFile, fault.State{}))
+	heal()
 	loseCoordinators(c)
 	c.JSON(nil, "coordinator", "rebuild")
 	ledger.Check(t)
+}
+
+// The coordinators are lost while the mirror is behind, since none of them could do better than another.
+func TestARebuildFromAMirrorThatWasBehindLosesNoAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Racks: 4, Flags: []string{"--allow-faults"}})
+	c.JSON(nil, "balancer", "off")
+	blobs, coordinators := c.Clients().Blobs, c.IDs(admin.Coordinator)
+	must.Get(blobs.CreateContainer(t.Context(), "book", nil))
+	must.Get(blobs.UploadBuffer(t.Context(), "book", "early", []byte("early"), nil))
+	acknowledged, owner := []string{"early"}, c.Locate("blob", "book", "late").Range
+	awaitMirror(c)
+
+	heal := keepLargeChangesFromTheMirror(t, c, coordinators...)
+	const patience = 5 * time.Second
+	attempt := func(step func(context.Context) error) error {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		return step(ctx)
+	}
+	_ = attempt(func(ctx context.Context) error { return makeLargeChange(ctx, c) }) // Its parts can get no logs.
+	c.AwaitStatus("the verdict to say so", causedBy("mirror-behind"))
+	for _, name := range []string{"late1", "late2"} {
+		_, _ = c.Run("range", "collect", owner) // It moves on to new extents and drops the old ones, if it is let.
+		if attempt(func(ctx context.Context) error {
+			_, err := blobs.UploadBuffer(ctx, "book", name, []byte(name), nil)
+			return err
+		}) == nil {
+			acknowledged = append(acknowledged, name)
+		}
+	}
+
+	c.Kill(coordinators...)
+	heal()
+	loseCoordinators(c)
+	c.JSON(nil, "coordinator", "rebuild")
+	c.AwaitStatus("owners from after the rebuild", func(s *admin.Status) bool {
+		return s.Serving() && !slices.ContainsFunc(s.Ranges, func(r admin.RangeStatus) bool { return r.Epoch < coordinator.RecoveryStride })
+	})
+	for _, name := range acknowledged {
+		if got := must.Get(io.ReadAll(must.Get(blobs.DownloadStream(t.Context(), "book", name, nil)).Body)); string(got) != name {
+			t.Errorf("%s holds %q", name, got)
+		}
+	}
+}
+
+// keepLargeChangesFromTheMirror has those coordinators lose their large packets to the storage nodes.
+func keepLargeChangesFromTheMirror(t *testing.T, c *cluster.Cluster, ids ...string) (heal func()) {
+	narrow := fault.State{Links: map[string]fault.Link{}}
+	for _, n := range c.With(admin.Extent) {
+		narrow.Links[n.Addr] = fault.Link{Out: fault.LargePackets}
+	}
+	set := func(state fault.State) {
+		for _, id := range ids {
+			must.Succeed(t, fault.Set(must.Get(node.LoadConfig(filepath.Join(c.Dir, id, local.ConfigFile))).FaultFile, state))
+		}
+	}
+	set(narrow)
+	for _, id := range ids {
+		c.Await("the fault to begin", func() error {
+			if log, _ := os.ReadFile(c.LogFile(id)); !strings.Contains(string(log), `\"out\":`) {
+				return errors.New("it has not")
+			}
+			return nil
+		})
+	}
+	return func() { set(fault.State{}) }
+}
+
+// makeLargeChange splits a range into so many parts that the change needs a large packet.
+func makeLargeChange(ctx context.Context, c *cluster.Cluster) error {
+	var boundaries [][]byte
+	for i := range 12 {
+		boundaries = append(boundaries, fmt.Appendf(nil, "zzz/%0200d", i))
+	}
+	return c.Admin.ScatterAt(ctx, boundaries)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
+	"strake/internal/coordinator/liveness"
 	"strake/internal/stream"
 )
 
@@ -34,12 +35,13 @@ func (s *Service) Hindrance() string {
 	return ""
 }
 
-// members lists the nodes that may hold a part of the mirror, whether or not they are up.
+// members lists the nodes that may hold a part of the mirror, whether or not they are up. It leaves out those
+// that are down and leaving: an operator has given them up, and their repair would wait for the mirror.
 func (m *Manager) members() (members []coordinator.Member) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, n := range m.nodes {
-		if n.duty != stream.Removed && !m.shutOut(n.ID) {
+		if givenUp := n.duty == stream.Leaving && n.state == liveness.Down; !givenUp && n.duty != stream.Removed && !m.shutOut(n.ID) {
 			members = append(members, n.Member)
 		}
 	}

@@ -1,11 +1,14 @@
 package manager
 
 import (
+	"maps"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"strake/internal/stream"
+	"strake/internal/stream/mirror"
 )
 
 // jamMirror fills every disk, and then makes a change that is too large for what the journals have left.
@@ -89,5 +92,51 @@ func TestAManagerFromAnOldCopyServesNoOwner(t *testing.T) {
 		if c.locate(later.ID).Length != later.Length {
 			c.Errorf("after a rebuild, extent %d is %+v", later.ID, c.locate(later.ID))
 		}
+	})
+}
+
+func TestNodesWhoseDisksHadFailedAtAFullStopAreReadOnceThoseAreMended(t *testing.T) {
+	withCluster(t, 4, 1, func(c *cluster) {
+		c.write(stream.Blobs)
+		restartAll := func(journalError error) {
+			for _, id := range slices.Sorted(maps.Keys(c.nodes)) {
+				c.kill(id)
+				c.nodes[id].disk.FailLookups("journal/", journalError)
+				c.start(id)
+			}
+		}
+		restartAll(syscall.EACCES)
+		c.store.Copy()()
+		c.newTerm()
+		time.Sleep(time.Minute)
+		if status := c.status().Mirror; len(status.Awaited) != len(c.nodes) {
+			c.Fatalf("with no disk to read, the mirror is said to be %+v", status)
+		}
+		restartAll(nil)
+		c.await("the comparison with the mirror", 5*time.Second, func() bool { return len(c.status().Mirror.Awaited) == 0 })
+		c.takeOver()
+	})
+}
+
+func TestAFullStopDoesNotWaitForNodesThatAreDownAndBeingRemoved(t *testing.T) {
+	withCluster(t, 8, 1, func(c *cluster) {
+		c.await("the mirror", time.Minute, func() bool { return len(c.status().Mirror.Nodes) == mirror.Width })
+		time.Sleep(time.Minute) // Earlier replicas of it are deleted.
+		gone := c.status().Mirror.Nodes
+		others := slices.DeleteFunc(slices.Sorted(maps.Keys(c.nodes)), func(id string) bool { return slices.Contains(gone, id) })
+		c.write(stream.Blobs, gone[0], gone[1], others[0]) // A node that needs repair never gets as far as removed.
+		time.Sleep(time.Second)
+		c.store.Copy()()
+		c.kill(gone...)
+		c.newTerm()
+		time.Sleep(time.Minute)
+		if status := c.status().Mirror; len(status.Awaited) != len(gone) {
+			c.Fatalf("without %v, the mirror is said to be %+v", gone, status)
+		}
+		for _, id := range gone {
+			_, _ = try(c.office, stream.Remove, stream.Selection{Node: id}) // It is applied, though it cannot be mirrored yet.
+		}
+		c.await("the comparison with the mirror", 5*time.Second, func() bool { return len(c.status().Mirror.Awaited) == 0 })
+		c.takeOver()
 	})
 }

@@ -115,17 +115,24 @@ func (m *Mirror) findLater() bool {
 	return false
 }
 
+// keepAsking reads a node with a bad disk again whenever its report changes, since the disk may have been mended.
 func (m *Mirror) keepAsking(ctx context.Context, c *check, n coordinator.Member) {
+	var exhausted *stream.MirrorReport
 	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; pause = tickInterval {
 		report, err := stream.ListMirror.CallWithin(ctx, callTimeout, n.Peer(m.config.Endpoint), rpc.None{})
-		if err == nil && m.readNode(ctx, c, n, report) {
+		if err != nil || exhausted != nil && exhausted.DiskFailed == report.DiskFailed && slices.Equal(exhausted.Replicas, report.Replicas) {
+			continue
+		}
+		if whole, final := m.readNode(ctx, c, n, report); whole {
 			return
+		} else if final {
+			exhausted = &report
 		}
 	}
 }
 
-// readNode reports whether the node has shown all that it will. One with a bad disk may have had more.
-func (m *Mirror) readNode(ctx context.Context, c *check, n coordinator.Member, report stream.MirrorReport) (final bool) {
+// readNode reports whether the node has shown all that it had, and whether it has shown all that it can for now.
+func (m *Mirror) readNode(ctx context.Context, c *check, n coordinator.Member, report stream.MirrorReport) (whole, final bool) {
 	c.mu.Lock()
 	c.reading++
 	c.mu.Unlock()
@@ -145,8 +152,11 @@ func (m *Mirror) readNode(ctx context.Context, c *check, n coordinator.Member, r
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.reading--
-	c.read[n], c.last, c.later, c.firstRead = whole, max(c.last, last), c.later || later, cmp.Or(c.firstRead, time.Now())
-	return final
+	c.read[n], c.last, c.later = whole, max(c.last, last), c.later || later
+	if whole || last > 0 { // The grace is for disks that come back together.
+		c.firstRead = cmp.Or(c.firstRead, time.Now())
+	}
+	return whole, final
 }
 
 // last is the highest change that the entries hold, by itself or in a snapshot.
