@@ -202,3 +202,40 @@ func TestShortageOfDescriptorsLeavesNoHarm(t *testing.T) {
 		w.verifyAll()
 	})
 }
+
+// scarceOnce has no descriptor for one call, after so many others.
+type scarceOnce struct {
+	disk.FS
+	left *atomic.Int64
+}
+
+func (s scarceOnce) SyncDir(dir string) error {
+	if s.left.Add(-1) == -1 {
+		return errNoDescriptor
+	}
+	return s.FS.SyncDir(dir)
+}
+
+func (s scarceOnce) Open(name string) (disk.File, error) {
+	if s.left.Add(-1) == -1 {
+		return nil, errNoDescriptor
+	}
+	return s.FS.Open(name)
+}
+
+func TestShortageOfDescriptorsAtAnyStepOfOpeningADiskLeavesNoHarm(t *testing.T) {
+	for step, met := int64(0), true; met && !t.Failed(); step++ {
+		withRig(t, 1, func(r *rig) {
+			r.create(stream.Log, 1)
+			r.create(stream.Blobs, 2)
+			log, blobs := r.grow(1, nil, 100, 5000), r.grow(2, nil, 100)
+			tree := scarceOnce{r.tree, new(atomic.Int64)}
+			tree.left.Store(step)
+			r.reopen(tree)
+			met = tree.left.Swap(-1) < 0
+			r.wantFailed(false)
+			r.wantFence(1, stream.Restarted, len(log))
+			r.wantFence(2, stream.Restarted, len(blobs))
+		})
+	}
+}

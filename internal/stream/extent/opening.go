@@ -30,9 +30,7 @@ func (o *opening) run(node *Config) {
 	if d.Prepare != nil {
 		d = d.Prepare()
 	}
-	s := newStore(node, d)
-	o.fs.Store(s.fs)
-	o.store, o.err = s, s.open(d.Err)
+	o.store, o.err = openWatched(node, d, o.fs.Store)
 	close(o.done)
 }
 

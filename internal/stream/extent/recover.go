@@ -68,7 +68,10 @@ func (s *store) recoverState() (err error) {
 	}
 	// A killed process may have left names that are visible but not durable.
 	if len(files) > 0 {
-		if err := s.fs.SyncDir(filesDir); err != nil {
+		if err := s.fs.SyncDir(filesDir); disk.IsShortage(err) {
+			s.journal.Close()
+			return err
+		} else if err != nil {
 			s.failLocked(err)
 		}
 	}

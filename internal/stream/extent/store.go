@@ -114,8 +114,28 @@ type store struct {
 // openStore recovers what a disk holds. The store makes progress once it is started.
 // With an error, it returns an empty store that has failed.
 func openStore(node *Config, d Disk) (*store, error) {
-	s := newStore(node, d)
-	return s, s.open(d.Err)
+	return openWatched(node, d, func(*disk.Watched) {})
+}
+
+// openWatched begins again for a while if descriptors run short, since a disk that has failed waits for an operator.
+func openWatched(node *Config, d Disk, watch func(*disk.Watched)) (*store, error) {
+	const pause, tries = time.Second, 60
+	for try := 1; ; try++ {
+		s, err := newStore(node, d), d.Err
+		if watch(s.fs); err == nil {
+			err = s.recoverState()
+		}
+		if err == nil {
+			return s, nil
+		} else if d.Err != nil || !disk.IsShortage(err) || try == tries {
+			s.abandonRecovery(err)
+			return s, fmt.Errorf("%s: %w", s.name, err)
+		}
+		s.log.Warn("could not open the disk, and will try again", "error", err)
+		s.stop()
+		s.files.close()
+		time.Sleep(pause)
+	}
 }
 
 func newStore(node *Config, d Disk) *store {
@@ -151,18 +171,6 @@ func newStore(node *Config, d Disk) *store {
 	s.backgroundReads.init(s, bulkReadWorkers, s.answerFromDisk)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
-}
-
-// open takes the reason why there is no disk, if there is none.
-func (s *store) open(err error) error {
-	if err == nil {
-		err = s.recoverState()
-	}
-	if err != nil {
-		s.abandonRecovery(err)
-		return fmt.Errorf("%s: %w", s.name, err)
-	}
-	return nil
 }
 
 func (s *store) abandonRecovery(cause error) {
