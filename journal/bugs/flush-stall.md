@@ -27,3 +27,7 @@ A busy range whose rows take over a quarter more memory than log flushes sooner,
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+Each of the three conditions for a stall was traced to the work that ends it, as were the memtables that a failed snapshot or move leaves frozen. Nothing was found.

@@ -45,3 +45,19 @@ Format: the mirror's record has three more fields, and the accounts have the rec
 ## Tried and failed
 
 Nothing. A reserve of disk for the mirror was dropped unwritten: any reserve is used up by the changes that a full cluster goes on making, and deleting what the mirror knows of needs none.
+
+## Attempts to break it
+
+Two things broke, both in the reading after a full stop. Each left the cluster serving nothing.
+
+- A node whose disk had failed was asked only once. If all journals were unreadable at that start, mending them did not help. Such a node is now read again when its report changes: `TestNodesWhoseDisksHadFailedAtAFullStopAreReadOnceThoseAreMended`.
+- Removing the nodes that it waited for did not end the wait, since a removal needs repair, and repair needs the mirror. A node that is down and leaving is no longer waited for: `TestAFullStopDoesNotWaitForNodesThatAreDownAndBeingRemoved`.
+
+The test of a leader that gives way also passes with a `Sync` that succeeds without the mirror. `TestARebuildFromAMirrorThatWasBehindLosesNoAcknowledgedWrite` does not: it loses the coordinators while the mirror is behind.
+
+These held:
+
+- Power cuts, and full stops at once after a forced recovery or a rebuild. None gave a false `coordinators-outdated`.
+- A rebuild after deletions without the mirror, with an extent that was dropped, linked and dropped again. The deleted garbage counts as lost for 15 s, until it is collected again.
+- Reads for 25 simulated minutes with no room on any disk, through 15 elections and 15 crashes of an owner.
+- Up to three hung replicas of the mirror: with three racks whose disks answer within 0.2 s, a `Sync` took under 1 s. With all four hung at once it took 14 s, in a test that has no manager to pass them over.

@@ -35,3 +35,9 @@ Availability: one unreadable segment at a start takes the whole disk out of serv
 ## Tried and failed
 
 Nothing. Going on writing beside the unread segment was thought through and dropped: nobody knows which replicas it concerns, so nothing says when it and all later segments may be released.
+
+## Attempts to break it
+
+Every use of `disk.IsFault` was read, and none deletes or notes anything. Power cuts over disks with a volatile cache (12 cuts, 102,000 acknowledged writes) lost nothing.
+
+Together with a full stop of the coordinators, unreadable journals left the cluster waiting even after they were mended. That is told and mended in [mirror-behind](mirror-behind.md).

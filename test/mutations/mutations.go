@@ -86,8 +86,11 @@ var mutations = []mutation{
 
 	{8, "etcd takes a deposed manager's changes",
 		one("coordinator/etcd/guard.go", "Compare: []*pb.Compare{unchanged},", "")},
-	{8, "the stream manager answers before it syncs",
-		one("stream/manager/manager.go", "return m.term.Sync(ctx)", "return ctx.Err()")},
+	{8, "the stream manager answers before it syncs", []edit{
+		{"stream/manager/manager.go", "return m.term.Sync(ctx)", "return ctx.Err()"},
+		{"stream/manager/allocate.go", "err = m.outwaitMirror(ctx)", "err = ctx.Err()"},
+		{"stream/manager/acquire.go", "m.mirrorSeals(ctx, owner)", "ctx.Err()"},
+	}},
 	{8, "extent nodes obey a deposed manager",
 		one("stream/extent/commands.go", "if manager < s.manager {", "if false {")},
 	{8, "partition servers obey a deposed manager",
