@@ -30,6 +30,9 @@ var (
 	// the disk. It fails as an append would, except that a full disk is no obstacle.
 	Vouch = rpc.Procedure[VouchRequest, rpc.None]{ID: 0x0205, Name: "extent.vouch"}
 
+	// ReadClock takes nothing, and answers with a ClockReading. A writer times its leases by it too.
+	ReadClock = rpc.Method{ID: 0x0209, Name: "extent.read-clock"}
+
 	// Acknowledged answers with how much of an extent its writer has said is on all three replicas.
 	// It fails as an append would.
 	Acknowledged = rpc.Procedure[ExtentID, int64]{ID: 0x0208, Name: "extent.acknowledged"}
@@ -111,6 +114,24 @@ type VouchRequest struct {
 	Extent       ExtentID
 	Acknowledged int64
 	Lease        time.Duration // At most MaxLease is granted.
+}
+
+// ClockReading is what a node's monotonic clock says. Only those of one Boot can be compared.
+type ClockReading struct {
+	Boot   uint64
+	Uptime time.Duration
+}
+
+// AppendTo encodes the reading.
+func (c ClockReading) AppendTo(b []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(b, c.Boot), uint64(c.Uptime))
+}
+
+// ParseClockReading decodes what AppendTo wrote.
+func ParseClockReading(body []byte) (ClockReading, error) {
+	r := wire.NewReader(body)
+	c := ClockReading{r.Uint(), time.Duration(r.Uint())}
+	return c, r.Err()
 }
 
 // What the manager commands of extent nodes. A node answers Fenced to a manager

@@ -38,7 +38,7 @@ var mutations = []mutation{
 		one("partition/server/server.go", "r != nil && r.claim == claim", "r != nil")},
 
 	{3, "reads are not guarded",
-		one("stream/client/log_lease.go", "return leased\n", "return true\n")},
+		one("stream/client/log_lease.go", "if !l.witnessed() &&", "if false &&")},
 	{3, "an append's lease is not noted by the replica",
 		one("stream/extent/append.go", "r.vouch(header.Acknowledged, header.Lease)", "r.vouch(header.Acknowledged, 0)")},
 	{3, "a writer keeps its lease on an extent that it retires",

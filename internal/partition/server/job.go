@@ -47,10 +47,6 @@ var errExpired = rpc.Errorf(rpc.Expired, "the request did not get its turn at th
 // answerIfOwner gives an answer that no append vouches for. A seal does not stop
 // a deposed owner from reading its own memory, so this check comes after the read.
 func (j *job) answerIfOwner() {
-	if j.r.log.Leased() {
-		j.succeed()
-		return
-	}
 	j.r.log.WhenConfirmed(func(err error) {
 		if err != nil {
 			j.fail(err)

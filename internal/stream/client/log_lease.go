@@ -33,87 +33,92 @@ func leaseFor(calls *responseTime) time.Duration {
 // none renews it on demand, and not by a timer.
 //
 // The monotonic clock stands still while a machine is suspended, so a lease also ends when the wall clock
-// says so. A wall clock that is wrong can then only cost a renewal.
+// says so. A wall clock that is wrong can then only cost a renewal. Both stand still in a virtual
+// machine that is paused, so each read is also timed by a clock in another rack (witness.go).
 type lease struct {
 	renewAt, expiry, wallExpiry atomic.Int64 // Of the latest grant.
 	renewing                    atomic.Bool
 
 	// Guarded by Log.mu.
 	waiters    []func(error)
+	confirming bool // A goroutine runs confirm.
 	announcing bool // A call to announceIfIdle is due.
 }
 
 // grant is the lease that the three replicas of one extent have given. Times are as Client.uptime.
 type grant struct {
-	renewAt, expiry time.Duration
-	wallExpiry      int64 // In Unix nanoseconds.
+	askedAt, renewAt, expiry time.Duration
+	wallExpiry               int64 // In Unix nanoseconds.
+	before                   readings
 }
 
 // grantLocked notes a lease. The writer counts it from before it asked, and for less than it was
 // granted, which covers any plausible difference in clock rates.
 func (l *Log) grantLocked(e *logExtent, asked *tally, granted time.Duration) {
 	if usable := granted * 9 / 10; asked.sentAt+usable > e.lease.expiry {
-		e.lease = grant{asked.sentAt + usable/2, asked.sentAt + usable, asked.sentByWall + int64(usable)}
+		e.lease = grant{asked.sentAt, asked.sentAt + usable/2, asked.sentAt + usable, asked.sentByWall + int64(usable), asked.before}
 		l.reviseLeaseLocked()
 	}
 }
 
 // reviseLeaseLocked publishes the latest grant of the extents that are still open.
 func (l *Log) reviseLeaseLocked() {
-	var latest grant
-	for _, e := range l.open {
-		if e.lease.expiry > latest.expiry && !l.closed {
-			latest = e.lease
-		}
-	}
+	latest, _ := l.latestGrantLocked()
 	l.lease.renewAt.Store(int64(latest.renewAt))
 	l.lease.expiry.Store(int64(latest.expiry))
 	l.lease.wallExpiry.Store(latest.wallExpiry)
 }
 
-// Leased reports whether this process is certainly still the owner. A reader
-// asks after it has read, and falls back on WhenConfirmed.
+func (l *Log) latestGrantLocked() (latest grant, from *logExtent) {
+	for _, e := range l.open {
+		if e.lease.expiry > latest.expiry && !l.closed {
+			latest, from = e.lease, e
+		}
+	}
+	return latest, from
+}
+
+// Leased reports whether the lease runs by this machine's own clocks. They may have stood still, so a
+// reader must use WhenConfirmed.
 func (l *Log) Leased() bool {
 	now := int64(l.set.client.uptime())
 	leased := now < l.lease.expiry.Load() && time.Now().UnixNano() < l.lease.wallExpiry.Load()
-	if leased && now > l.lease.renewAt.Load() {
-		l.startRenewing()
+	if leased && now > l.lease.renewAt.Load() && l.lease.renewing.CompareAndSwap(false, true) {
+		go l.renew()
 	}
 	return leased
 }
 
+// renew comes ahead of need, and so may as well fail.
+func (l *Log) renew() {
+	defer l.lease.renewing.Store(false)
+	l.seekVouch(time.Duration(l.lease.expiry.Load())-l.set.client.uptime(), false)
+}
+
 // WhenConfirmed calls done, with nil if this process was still the owner at some
-// instant after the call. Done must not block.
+// instant after the call. A reader calls it after it has read. Done must not block.
 func (l *Log) WhenConfirmed(done func(error)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.lease.waiters = append(l.lease.waiters, done)
-	l.startRenewing()
-}
-
-func (l *Log) startRenewing() {
-	if !l.lease.renewing.Load() && l.lease.renewing.CompareAndSwap(false, true) {
-		go l.renew()
+	if !l.lease.confirming {
+		l.lease.confirming = true
+		go l.confirm()
 	}
 }
 
-// renew answers those who were waiting before each of its checks began.
-func (l *Log) renew() {
-	for first := true; ; first = false {
+// confirm answers those who were waiting before each of its checks began.
+func (l *Log) confirm() {
+	for {
 		l.mu.Lock()
 		waiters := l.lease.waiters
-		l.lease.waiters = nil
-		if len(waiters) == 0 && !first {
-			l.lease.renewing.Store(false)
-			l.mu.Unlock()
+		l.lease.waiters, l.lease.confirming = nil, len(waiters) > 0
+		l.mu.Unlock()
+		if len(waiters) == 0 {
 			return
 		}
-		l.mu.Unlock()
-
 		var err error
-		if len(waiters) == 0 { // A renewal ahead of need, which may as well fail.
-			l.seekVouch(time.Duration(l.lease.expiry.Load())-l.set.client.uptime(), false)
-		} else if !l.Leased() && !l.seekVouch(maxConfirmWait, true) {
+		if !l.witnessed() && !l.seekVouch(maxConfirmWait, true) {
 			err = rpc.Errorf(rpc.NotOwner, "cannot confirm that epoch %d still owns set %d", l.set.owner.Epoch, l.set.owner.Set)
 		}
 		for _, done := range waiters {

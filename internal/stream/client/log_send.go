@@ -62,7 +62,7 @@ func (l *Log) reserve(r *round, reserved []outgoing) (*logExtent, []outgoing) {
 		if e.sentBytes-e.acknowledged >= maxUnacknowledgedBytes {
 			break
 		}
-		f := &flight{tally: tally{sentAt: now, sentByWall: wall}, last: b.last, end: e.sentBytes + int64(len(b.blocks)), round: r}
+		f := &flight{tally: tally{sentAt: now, sentByWall: wall, before: e.readings()}, last: b.last, end: e.sentBytes + int64(len(b.blocks)), round: r}
 		if !l.enterWindowLocked(f, int64(len(b.blocks))) {
 			break
 		}

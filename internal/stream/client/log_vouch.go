@@ -60,7 +60,7 @@ func (l *Log) pollTail(v *vouching, delay time.Duration) (promising bool) {
 		defer l.mu.Unlock()
 		return e != nil && !v.polls[i].late
 	}
-	p := &poll{tally{sentAt: now, sentByWall: time.Now().UnixNano()}, e}
+	p := &poll{tally{sentAt: now, sentByWall: time.Now().UnixNano(), before: e.readings()}, e}
 	v.polls = append(v.polls, p)
 	request := stream.VouchRequest{Extent: e.id(), Acknowledged: e.acknowledged, Lease: leaseFor(&l.set.client.vouchTime)}
 	e.announced = e.acknowledged

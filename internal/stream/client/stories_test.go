@@ -192,14 +192,13 @@ func (o *owner) await() string {
 }
 
 func (o *owner) read() string {
-	if o.log.Leased() {
-		return "leased"
-	}
-	confirmed := make(chan error)
+	leased, confirmed := o.log.Leased(), make(chan error)
 	o.log.WhenConfirmed(func(err error) { confirmed <- err })
 	switch {
 	case <-confirmed != nil:
 		return "refused"
+	case leased:
+		return "leased"
 	case o.log.Leased():
 		return "confirmed by replicas"
 	}

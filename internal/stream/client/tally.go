@@ -67,6 +67,7 @@ func transferTime(bytes int64) time.Duration {
 type tally struct {
 	sentAt     time.Duration
 	sentByWall int64         // In Unix nanoseconds, for a call that asks for a lease.
+	before     readings      // Likewise.
 	transfer   time.Duration // What the bytes that are on their way may add.
 
 	answered [stream.Replicas]bool

@@ -158,6 +158,10 @@ func (s *store) vouch(request stream.VouchRequest) error {
 	return err
 }
 
+func (n *Node) readClock(call rpc.Call, _ []byte) {
+	call.Reply(stream.ClockReading{Boot: n.config.Boot, Uptime: time.Since(n.opened)}.AppendTo(nil))
+}
+
 func (n *Node) acknowledged(id stream.ExtentID) (int64, error) {
 	s := n.storeOf(id)
 	s.mu.Lock()

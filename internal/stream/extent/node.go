@@ -32,6 +32,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"strake/internal/coordinator"
 	"strake/internal/health"
@@ -63,6 +64,7 @@ var errClosed = rpc.Errorf(rpc.Unavailable, "the extent node is shutting down")
 // Node is an extent node.
 type Node struct {
 	config Config
+	opened time.Time
 
 	// attached is replaced whole, under changing and placing. It is never empty.
 	attached atomic.Pointer[[]*store]
@@ -88,7 +90,7 @@ type Node struct {
 func Open(config Config) (*Node, error) {
 	config.Boot = cmp.Or(config.Boot, rand.Uint64())
 	config.Log = cmp.Or(config.Log, slog.Default())
-	n := &Node{config: config, censusChanged: wait.NewSignal()}
+	n := &Node{config: config, opened: time.Now(), censusChanged: wait.NewSignal()}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	if err := n.openDisks(); err != nil {
 		n.cancel()
@@ -106,6 +108,7 @@ func (n *Node) register() {
 	endpoint.Handle(stream.Read, n.receiveRead)
 	endpoint.Handle(stream.ReadBulk, n.receiveRead)
 	endpoint.Handle(rpc.Method(stream.Vouch), n.vouch)
+	endpoint.Handle(stream.ReadClock, n.readClock)
 	endpoint.Handle(health.SyncProbe, n.answerSyncProbe)
 	serve(n, stream.Acknowledged, n.acknowledged)
 	serve(n, stream.Suspect, n.suspect)
