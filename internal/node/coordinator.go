@@ -21,11 +21,12 @@ func (p *process) addCoordinator() error {
 	}
 	coordinator.ServeCallers(p.endpoint)
 	judge := health.NewJudge(p.endpoint, p.log.With("role", "health"))
+	ranges := rangemanager.NewService(rangemanager.Config{Endpoint: p.endpoint, Health: judge, WallClock: p.outside.wallClock, Log: p.log.With("role", "partition-manager")})
 	streams := streammanager.NewService(streammanager.Config{
 		Endpoint: p.endpoint, Health: judge, Log: p.log.With("role", "stream-manager"),
-		ShutOut: func(id string) bool { return p.roster.Current().Removes(id) },
+		ShutOut:    func(id string) bool { return p.roster.Current().Removes(id) },
+		BeforeLoss: ranges.RaiseLeastVersion,
 	})
-	ranges := rangemanager.NewService(rangemanager.Config{Endpoint: p.endpoint, Health: judge, WallClock: p.outside.wallClock, Log: p.log.With("role", "partition-manager")})
 	accounts := account.NewRegisterService(p.endpoint)
 	recorder := dashboard.NewService(p.adminClient())
 	config := etcd.Config{

@@ -32,6 +32,8 @@ type ServerReport struct {
 	Swamped   bool          // Its jobs wait long for a processor, or for their logs.
 	Ranges    []RangeReport
 
+	LeastVersion uint64 `cbor:",omitempty"` // The highest of ServerOrders that all its ranges go by.
+
 	Processors     int     // That it may use.
 	IdleProcessors float64 // How many more it could have used since its last report.
 }
@@ -79,6 +81,9 @@ type ServerOrders struct {
 	// ClusterTime is what servers tell time by, in Unix nanoseconds, or 0 if the manager cannot say yet.
 	ClusterTime int64
 	TimeDoubt   time.Duration // As in ClusterStatus.
+
+	// LeastVersion is as in Tx, as far as an operator's orders have raised it.
+	LeastVersion uint64 `cbor:",omitempty"`
 
 	Abandon []Claim   // Reported claims that have been superseded.
 	Sample  []RangeID // Ranges whose next report should carry samples.

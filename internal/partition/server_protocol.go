@@ -127,6 +127,8 @@ type OpenRequest struct {
 	Boot    uint64 // The run of the server that is meant; any other refuses.
 	Range   Range
 	SkipGap bool // An operator has given up whatever follows a gap in the range's log.
+
+	LeastVersion uint64 `cbor:",omitempty"` // As in ServerOrders.
 }
 
 // Order names the range that a manager's command is about.

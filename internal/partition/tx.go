@@ -55,8 +55,8 @@ type Tx interface {
 	// RaiseFloor makes the range fail requests guarded by a lower version.
 	RaiseFloor(floor Guard)
 
-	// LeastVersion is above every version that a forced recovery may have made a range forget, or 0 if there
-	// has been none. Whatever counts the versions of a Guard goes on from there, since ranges refuse lower ones.
+	// LeastVersion is above every version that a range may have forgotten, by a forced recovery or a forced seal, or 0
+	// if there has been neither. Whatever counts the versions of a Guard goes on from there, since ranges refuse lower ones.
 	LeastVersion() uint64
 
 	// WriteBlob durably stores up to MaxBlobBytes outside the rows. The command

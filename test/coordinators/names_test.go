@@ -1,10 +1,15 @@
 package coordinators
 
 import (
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
 
+	"strake/internal/admin"
+	"strake/test/cluster"
 	"strake/test/must"
 )
 
@@ -25,7 +30,37 @@ func TestNoWriteGoesToAContainerThatARecoveryHasForgotten(t *testing.T) {
 	checkWaiting(t, c, "c1, c2, c3, c4 have lost their disks")
 	c.JSON(nil, "coordinator", "recover", "--accept-data-loss")
 	forceSealsUntilServing(c)
+	checkWritesAgreeWithTheCatalog(t, blobs)
+}
 
+// Every replica of the catalog's log is lost, while a front-end that has cached a container runs on.
+func TestNoWriteGoesToAContainerThatAForcedSealHasForgotten(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Racks: 5})
+	must.Get(c.Clients().Blobs.CreateContainer(t.Context(), "forgotten", nil))
+	at := c.Locate("blob", "forgotten", "early")
+	others := slices.DeleteFunc(c.IDs(admin.Frontend), func(id string) bool { return id == at.Owner || slices.Contains(at.LogReplicas, id) })
+	blobs := c.ClientsVia(others[0], cluster.QuickRetries).Blobs
+	must.Get(blobs.UploadBuffer(t.Context(), "forgotten", "early", nil, nil))
+	c.Pause(append(at.LogReplicas, at.Owner)...)
+	c.Kill(at.Owner)
+	c.Wipe(at.LogReplicas...)
+	c.StartNodes(slices.Compact(slices.Sorted(slices.Values(append(at.LogReplicas, at.Owner))))...)
+	c.AwaitStatus("the verdict to tell of the wait", causedBy("seal-waiting"))
+	began := time.Now()
+	c.AwaitStatus("the range to be served", func(s *admin.Status) bool {
+		if causedBy("seal-waiting")(s) {
+			c.JSON(nil, "extent", "force-seal", "--accept-data-loss")
+		} else if !s.Serving() && time.Since(began) > 10*time.Second { // A hedge has left later records on other nodes.
+			_, _ = c.Run("range", "reopen", at.Range, "--accept-data-loss")
+		}
+		return s.Serving()
+	})
+	checkWritesAgreeWithTheCatalog(t, blobs)
+}
+
+func checkWritesAgreeWithTheCatalog(t *testing.T, blobs *azblob.Client) {
+	ctx := t.Context()
 	_, writeErr := blobs.UploadBuffer(ctx, "forgotten", "late", nil, nil)
 	_, lookUpErr := blobs.ServiceClient().NewContainerClient("forgotten").GetProperties(ctx, nil)
 	t.Logf("the container is forgotten: %t", lookUpErr != nil)

@@ -57,12 +57,16 @@ func (e eviction) apply(ctx context.Context, executor partition.Executor, within
 
 // walk goes by where the owners say that their ranges end, so a stale map costs only time.
 func (e eviction) walk(ctx context.Context, executor partition.Executor, left keys.Interval) error {
-	args := e.encode()
+	request := partition.Request{Args: e.encode()}
+	if e.discard { // Ranges refuse it if the catalog may have forgotten the delete since, and the name be in use again.
+		request.Guard.Version = e.floor.Version
+	}
 	for len(left.Start) > 0 && !left.Empty() {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		switch end, err := executor.Execute(ctx, evict, partition.Request{Key: left.Start, Args: args}); {
+		request.Key = left.Start
+		switch end, err := executor.Execute(ctx, evict, request); {
 		case err == nil:
 			left.Start = end
 		case rpc.CodeOf(err) != rpc.Busy || wait.Sleep(ctx, busyPause) != nil: // Of many ranges, one is likely to be busy.

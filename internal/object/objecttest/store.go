@@ -28,8 +28,9 @@ type Work struct {
 
 // Store is a partition.Executor. Goroutines may share one.
 type Store struct {
-	Doubt      atomic.Int64 // As in partition.Tx.Present.
-	DependedOn atomic.Int64 // The last moment that a read gave to DependOn, in Unix nanoseconds.
+	LeastVersion atomic.Uint64 // As in partition.Tx.
+	Doubt        atomic.Int64  // As in partition.Tx.Present.
+	DependedOn   atomic.Int64  // The last moment that a read gave to DependOn, in Unix nanoseconds.
 
 	// Intercept, if set, is called in place of each Execute, which it may pass on by calling run.
 	Intercept func(command *partition.Command, run func() ([]byte, error)) ([]byte, error)
@@ -153,7 +154,7 @@ func (s *Store) run(ctx context.Context, command *partition.Command, request par
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := &tx{ctx: ctx, store: s, in: s.rangeOf(request.Key), effect: command.Effect}
-	if request.Guard.Version < t.in.floors[request.Guard.Scope] {
+	if v := request.Guard.Version; v < t.in.floors[request.Guard.Scope] || v != 0 && v < t.LeastVersion() {
 		return nil, rpc.Errorf(rpc.Stale, "the guard is below the floor")
 	}
 	s.work.Commands++

@@ -91,7 +91,7 @@ func (t *tx) RaiseFloor(floor partition.Guard) {
 	t.write(func() { t.in.floors[floor.Scope] = max(t.in.floors[floor.Scope], floor.Version) })
 }
 
-func (t *tx) LeastVersion() uint64 { return 0 }
+func (t *tx) LeastVersion() uint64 { return t.store.LeastVersion.Load() }
 
 func (t *tx) WriteBlob(data []byte) (stream.Span, error) {
 	if t.locked || len(data) > partition.MaxBlobBytes {

@@ -31,7 +31,7 @@ func (m *Manager) launch(run []*entry, now time.Time) {
 		r.interrupt, r.lost, r.boot, r.assignedAt = interrupt, "", r.owner.boot, now
 		r.state, r.since = partition.Opening, now
 		r.owner.load.latest[0] += r.load(now) // Its backlog may silence the server before the next heartbeat.
-		request := partition.OpenRequest{Manager: m.term.Epoch(), Boot: r.boot, Range: r.Range, SkipGap: r.skipGap}
+		request := partition.OpenRequest{Manager: m.term.Epoch(), Boot: r.boot, Range: r.Range, SkipGap: r.skipGap, LeastVersion: m.least}
 		go func() {
 			defer interrupt(nil)
 			m.finishOpen(r, m.open(ctx, request, staged))

@@ -243,10 +243,11 @@ type server struct {
 	kill      context.CancelFunc
 	backlog   atomic.Int64
 
-	held        map[partition.Claim]*holding
-	stoodBy     []partition.Claim
-	cutFromData bool // It reaches the manager, but no extent node.
-	clusterTime time.Time
+	held         map[partition.Claim]*holding
+	stoodBy      []partition.Claim
+	cutFromData  bool // It reaches the manager, but no extent node.
+	leastVersion uint64
+	clusterTime  time.Time
 }
 
 type holding struct {
@@ -426,7 +427,7 @@ func (s *server) sendHeartbeats(ctx context.Context, leader rpc.Caller) {
 			for _, claim := range orders.Abandon {
 				delete(s.held, claim)
 			}
-			s.clusterTime = time.Unix(0, orders.ClusterTime)
+			s.clusterTime, s.leastVersion = time.Unix(0, orders.ClusterTime), max(s.leastVersion, orders.LeastVersion)
 		})
 		_ = wait.Sleep(ctx, partition.HeartbeatInterval)
 	}
@@ -437,6 +438,7 @@ func (s *server) report(sample []partition.RangeID) partition.ServerReport {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	report := partition.ServerReport{Node: s.self, Boot: s.boot, WallClock: time.Now().Add(s.clockSkew).UnixNano()}
+	report.LeastVersion = s.leastVersion
 	report.Uptime = partition.Uptime{Boot: s.bootedAt.String(), Elapsed: time.Since(s.bootedAt)}
 	for claim, h := range s.held {
 		r := partition.RangeReport{Claim: claim, State: h.state}

@@ -110,6 +110,7 @@ type Manager struct {
 
 	mu       sync.Mutex
 	settings settings
+	least    uint64 // The LeastVersion of settings that is known to be durable.
 	ranges   partition.Map[*entry]
 	byID     map[partition.RangeID]*entry
 	servers  map[string]*server
@@ -150,6 +151,7 @@ func (s *Standby) Lead(term coordinator.Term, streams Streams) (*Manager, error)
 	if err := term.Sync(term.Context()); err != nil {
 		return nil, err
 	}
+	m.least = m.settings.LeastVersion
 	m.routes = newPublisher(routesOf(m.ranges), m.settings.LastID)
 	m.balance(now)
 	s.service.office.Occupy(term, m)

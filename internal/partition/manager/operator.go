@@ -88,13 +88,15 @@ func (m *Manager) reopen(ctx context.Context, id partition.RangeID) (results []p
 			err = rpc.Errorf(rpc.NotFound, "there is no range %d", id)
 		} else if r.settled() {
 			err = rpc.Errorf(rpc.Invalid, "range %d is served, so its log has no gap", id)
-		} else {
-			r.skipGap = true
 		}
 	})
+	if err == nil {
+		err = m.raiseLeastVersion(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
+	m.locked(func() { r.skipGap = true })
 	defer m.locked(func() { r.skipGap = false })
 	ctx, cancel := context.WithTimeout(ctx, operatorPatience)
 	defer cancel()

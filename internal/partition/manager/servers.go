@@ -36,6 +36,7 @@ type server struct {
 	boot         uint64 // 0 until it is first heard.
 	formerBoot   uint64
 	beats        uint64
+	least        uint64         // The LeastVersion of its last report.
 	presence     liveness.State // By its heartbeats, or Down if its callers cannot reach it.
 	overdue      bool           // Its callers may be about to find it unreachable.
 	health       health.State
@@ -90,8 +91,9 @@ func (m *Manager) heartbeat(_ context.Context, report partition.ServerReport) (p
 		return partition.ServerOrders{}, rpc.Errorf(rpc.Stale, "server %s has been started again", s.member.ID)
 	}
 	m.hear(s, report, now)
+	s.least = report.LeastVersion
 
-	orders := partition.ServerOrders{Manager: m.term.Epoch(), ClusterTime: m.clock.at(now), TimeDoubt: m.clock.doubt}
+	orders := partition.ServerOrders{Manager: m.term.Epoch(), ClusterTime: m.clock.at(now), TimeDoubt: m.clock.doubt, LeastVersion: m.least}
 	var load float64
 	for _, reported := range report.Ranges {
 		if r := m.byID[reported.Claim.Range]; r != nil && r.Claim() == reported.Claim && r.owner == s {

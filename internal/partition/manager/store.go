@@ -29,6 +29,8 @@ type settings struct {
 	LastID      partition.RangeID
 	BalancerOff bool
 
+	LeastVersion uint64 `cbor:",omitempty"` // As in partition.ServerOrders.
+
 	// Drains has the drained servers, each with the Boot at whose end its drain
 	// lapses, or 0 if it does not.
 	Drains map[string]uint64

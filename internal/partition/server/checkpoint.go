@@ -145,6 +145,10 @@ func (r *Range) commitRoot(ctx context.Context, commit func(root []byte, drop []
 		r.mu.Unlock()
 		manifest, unneeded := r.tables.reconcile(r.tree)
 		next.Manifest = manifest
-		return commit(wire.Marshal(next), slices.Concat(unneeded, r.log.Unneeded(next.Logged)))
+		err := commit(wire.Marshal(next), slices.Concat(unneeded, r.log.Unneeded(next.Logged)))
+		if err == nil {
+			r.checkpointed.Store(next.Logged)
+		}
+		return err
 	})
 }

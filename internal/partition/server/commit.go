@@ -42,6 +42,8 @@ func (r *Range) conclude(j *job, tx *tx) (waiting bool, err error) {
 		}
 		r.answers = append(r.answers, answer{job: j, sequence: r.applied})
 		return true, nil
+	case r.crossesLeastLocked(j, tx):
+		return false, errLeastRaised
 	case !j.isOwn() && uint64(tx.now()) < r.passed.Load():
 		return false, errOvertaken
 	case !j.isOwn(): // Ahead of the check below, so that a read that comes after the deadline cannot miss it.
@@ -80,6 +82,9 @@ func (r *Range) apply(sequence uint64, record *record, now time.Duration) error 
 	if record.floor.Scope != "" {
 		raised := r.floors.Load().raised(record.floor)
 		r.floors.Store(&raised)
+	}
+	if v := record.floor.Version; v != 0 && (r.lowestFloor == 0 || v < r.lowestFloor) {
+		r.lowestFloor = v
 	}
 	if err := r.tree.Apply(sequence, record.batch); err != nil {
 		return err

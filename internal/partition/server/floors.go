@@ -1,12 +1,19 @@
 package server
 
 import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+
 	"strake/internal/coordinator"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 )
 
-var errBelowFloor = rpc.Errorf(rpc.Stale, "the request's guard is below the range's floor")
+var (
+	errBelowFloor  = rpc.Errorf(rpc.Stale, "the request's guard is below the range's floor")
+	errLeastRaised = rpc.Errorf(rpc.Unavailable, "the range has yet to finish what it began before an operator accepted a loss")
+)
 
 // floors holds, for each scope, the least partition.Guard version that a range accepts. Deleting a
 // table or a container raises one, which turns away front-ends that still have the name cached. A
@@ -25,16 +32,71 @@ func (f floors) raised(floor partition.Guard) floors {
 	return raised
 }
 
-// belowFloor reports whether the job rests on something that has since been deleted.
+// belowFloor reports whether the job rests on something that has since been deleted, or may have been undone.
 func (r *Range) belowFloor(j *job) bool {
-	return !r.floors.Load().admits(j.request.Guard) || r.predatesRecovery(j.request.Guard)
+	guard := j.request.Guard
+	return !r.floors.Load().admits(guard) || guard.Version != 0 && guard.Version < r.leastVersion()
 }
 
-// predatesRecovery reports whether a version was counted before a forced recovery, which may have undone what it stood for.
-func (r *Range) predatesRecovery(guard partition.Guard) bool {
-	return guard.Version != 0 && guard.Version < r.leastVersion()
+// predatesRecovery reports whether a version was counted before a forced recovery.
+func (r *Range) predatesRecovery(version uint64) bool {
+	return version != 0 && version < coordinator.Epoch(r.claim.Epoch).Floor()
 }
 
-func (r *Range) leastVersion() uint64 { return coordinator.Epoch(r.claim.Epoch).Floor() }
+func (r *Range) leastVersion() uint64 {
+	return max(coordinator.Epoch(r.claim.Epoch).Floor(), r.least.Load())
+}
 
-func (t *tx) LeastVersion() uint64 { return t.r.leastVersion() }
+// LeastVersion rises at one place in the log. Otherwise a write that had counted on from the old one
+// could change the rows and not their version, after a read had been given the new one.
+func (t *tx) LeastVersion() uint64 {
+	t.view()
+	t.least, t.askedLeast = t.r.leastVersion(), true
+	if max(t.seen, t.r.inherited) < t.r.leastAfter.Load() {
+		t.failure = cmp.Or(t.failure, errLeastRaised)
+	}
+	return t.least
+}
+
+// crossesLeastLocked reports whether a write must come again because the least version has risen. A name
+// may then come back whose rows were discarded, and until a checkpoint the discard would take new rows too.
+func (r *Range) crossesLeastLocked(j *job, t *tx) bool {
+	return t.askedLeast && t.least != r.leastVersion() ||
+		r.hasOldDiscard && j.request.Guard.Version != 0 && r.checkpointed.Load() < r.leastAfter.Load()
+}
+
+// leastVersion is what the manager has ordered, ahead of a loss that may make a catalog go back. Ranges
+// adopt it where they are: a takeover, in the midst of a disaster, could lose what only their owner has.
+type leastVersion struct {
+	raising          sync.Mutex
+	ordered, adopted atomic.Uint64
+}
+
+func (s *Server) raiseLeastVersion(least uint64) {
+	s.least.raising.Lock()
+	defer s.least.raising.Unlock()
+	if least <= s.least.ordered.Load() {
+		return
+	}
+	s.least.ordered.Store(least)
+	for _, r := range s.allRanges() {
+		r.mu.Lock()
+		if r.state() == partition.Serving { // One that is opening does so as it begins to serve.
+			r.adoptLeastLocked()
+		}
+		r.mu.Unlock()
+	}
+	s.least.adopted.Store(least)
+}
+
+func (r *Range) adoptLeastLocked() {
+	least := r.server.least.ordered.Load()
+	if least <= r.least.Load() {
+		return
+	}
+	r.leastAfter.Store(r.applied) // First, since a read looks at it last.
+	r.least.Store(least)
+	if r.hasOldDiscard = r.lowestFloor != 0 && r.lowestFloor < least; r.hasOldDiscard { // A name's rows are discarded along with a floor.
+		r.upkeep.checkpointWanted.Notify()
+	}
+}

@@ -27,6 +27,7 @@ func (s *Server) runHeartbeats() {
 			s.clock.correct(orders.ClusterTime, askedAt)
 			s.clock.doubt.Store(int64(orders.TimeDoubt))
 			s.abandon(orders.Abandon)
+			s.raiseLeastVersion(orders.LeastVersion)
 			s.joined.Store(true)
 			sample = orders.Sample
 		}
@@ -38,6 +39,7 @@ func (s *Server) report(sample []partition.RangeID, roundTrip time.Duration) par
 	report.Processors, report.IdleProcessors = s.processors, s.idleProcessors()
 	report.Uptime = s.machineUptime()
 	report.Swamped = s.isSwamped()
+	report.LeastVersion = s.least.adopted.Load()
 	for id, r := range s.allRanges() {
 		report.Ranges = append(report.Ranges, r.report(slices.Contains(sample, id)))
 		report.Swamped = r.logIsBehind() || report.Swamped

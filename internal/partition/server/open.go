@@ -46,7 +46,7 @@ func (r *Range) open(prepared *standby) error {
 	r.collector.Expect(r.expiry.time())
 	// The records after a gap must be gone before their numbers are used again. So must a
 	// discard before its keys are, and a recovery may have brought back the name that had them.
-	if r.skipGap || r.hasOldDiscard {
+	if r.skipGap || r.predatesRecovery(r.lowestFloor) {
 		if err := r.checkpoint(r.ctx); err != nil {
 			return err
 		}
@@ -90,7 +90,6 @@ func (r *Range) replay(encoded []byte) error {
 	}
 	r.clock.Store(max(r.clock.Load(), uint64(record.at)))
 	r.expiry = earliest(r.expiry, record.nextExpiry)
-	r.hasOldDiscard = r.hasOldDiscard || r.predatesRecovery(record.floor) // A name's rows are discarded along with a floor.
 	return r.apply(r.applied+1, &record, r.server.clock.uptime())
 }
 
@@ -99,6 +98,7 @@ func (r *Range) serve() {
 	r.mu.Lock()
 	held := r.held
 	r.held = nil
+	r.adoptLeastLocked()
 	close(r.opened)
 	r.phase.Store(uint32(partition.Serving))
 	r.mu.Unlock()

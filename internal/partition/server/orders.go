@@ -41,6 +41,7 @@ func (s *Server) open(ctx context.Context, request partition.OpenRequest) (rpc.N
 	if request.Boot != s.boot {
 		return rpc.None{}, rpc.Errorf(rpc.Stale, "%s has restarted", s.config.Self.ID)
 	}
+	s.raiseLeastVersion(request.LeastVersion)
 	s.adopt(request.Range, request.SkipGap)
 	r, err := s.find(request.Range.Claim())
 	if err == nil {

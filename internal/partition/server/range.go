@@ -35,7 +35,12 @@ type Range struct {
 
 	skipGap bool // As in its partition.OpenRequest.
 
-	hasOldDiscard bool // Its log may have one from before a forced recovery. Only for opening.
+	// See floors.go. The first four change only under mu.
+	least         atomic.Uint64 // The server's, once the range goes by it.
+	leastAfter    atomic.Uint64 // The last record from before then.
+	lowestFloor   uint64        // Of those above zero that its records have raised, or zero.
+	hasOldDiscard bool          // A record up to leastAfter may have one.
+	checkpointed  atomic.Uint64 // No owner will replay a record up to this one.
 
 	// Set while opening, and constant afterwards.
 	set       *client.Set

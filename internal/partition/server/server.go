@@ -79,6 +79,7 @@ type Server struct {
 	relay      *rate.Limiter
 	counters   counters
 	joined     atomic.Bool
+	least      leastVersion
 
 	flushing, snapshotting, collecting wait.Slots
 	compacting                         compactionSlots

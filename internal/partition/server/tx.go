@@ -38,6 +38,9 @@ type tx struct {
 	overdue              concern // As it began.
 	passed, passedBefore ticks   // The latest moment that it depends on, and Range.passed as it began.
 
+	least      uint64 // What LeastVersion said.
+	askedLeast bool
+
 	record     record
 	blobUse    collector.Write
 	usage      usage

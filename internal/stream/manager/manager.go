@@ -56,6 +56,9 @@ type Config struct {
 	// ShutOut reports whether a node has been removed from the cluster for good. If nil, none has. It must not block.
 	ShutOut func(id string) bool
 
+	// BeforeLoss is called before a log is sealed by force, and can prevent that by failing. It may be nil.
+	BeforeLoss func(context.Context) error
+
 	// NoMirror keeps the manager's own writes off the nodes' disks, for tests that time those exactly.
 	NoMirror bool
 }
@@ -71,6 +74,9 @@ type Service struct {
 func NewService(config Config) *Service {
 	if config.ShutOut == nil {
 		config.ShutOut = func(string) bool { return false }
+	}
+	if config.BeforeLoss == nil {
+		config.BeforeLoss = func(context.Context) error { return nil }
 	}
 	s := &Service{config: config}
 	endpoint, office := config.Endpoint, &s.office
@@ -103,13 +109,14 @@ func NewService(config Config) *Service {
 
 // Manager is the stream manager of one term.
 type Manager struct {
-	term     coordinator.Term // It is the mirror, so nothing is acted on that the extent nodes could not rebuild.
-	mirror   *mirror.Mirror
-	endpoint *rpc.Endpoint
-	judge    *health.Judge
-	shutOut  func(id string) bool
-	noMirror bool
-	log      *slog.Logger
+	term       coordinator.Term // It is the mirror, so nothing is acted on that the extent nodes could not rebuild.
+	mirror     *mirror.Mirror
+	endpoint   *rpc.Endpoint
+	judge      *health.Judge
+	shutOut    func(id string) bool
+	noMirror   bool
+	beforeLoss func(context.Context) error
+	log        *slog.Logger
 
 	inventorySlots wait.Slots
 	copyEnded      wait.Signal
@@ -158,6 +165,7 @@ func newManager(config Config) *Manager {
 		judge:          cmp.Or(config.Health, new(health.Judge)),
 		shutOut:        config.ShutOut,
 		noMirror:       config.NoMirror,
+		beforeLoss:     config.BeforeLoss,
 		verdictChanged: wait.NewSignal(),
 		log:            config.Log,
 		inventorySlots: wait.NewSlots(maxInventories),

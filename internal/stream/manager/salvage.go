@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"slices"
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -22,6 +23,11 @@ func (m *Manager) forceSeals(ctx context.Context, _ rpc.None) (forced int64, err
 	})
 	if err != nil || len(waiting) == 0 {
 		return 0, err
+	}
+	if slices.ContainsFunc(waiting, func(e stream.Extent) bool { return e.Kind == stream.Log }) {
+		if err := m.beforeLoss(ctx); err != nil {
+			return 0, err
+		}
 	}
 	f := m.fence(ctx, waiting)
 	if err := f.outwait(ctx); err != nil {

@@ -1,0 +1,38 @@
+package manager_test
+
+import (
+	"testing"
+	"time"
+)
+
+func TestEveryServerHasTheLeastVersionBeforeALossAndKeepsIt(t *testing.T) {
+	simulate(t, 4, func(c *cluster) {
+		var last uint64
+		c.server(c.rangeAt("k").Owner.ID).kill() // One that is down prevents nothing.
+		for range 2 {
+			var err error
+			for _, service := range c.services {
+				if err = service.RaiseLeastVersion(c.ctx); err == nil {
+					break
+				}
+			}
+			told := map[uint64]int{}
+			c.with(func() {
+				for _, s := range c.servers {
+					told[s.leastVersion]++
+				}
+			})
+			before := last
+			for least, servers := range told {
+				if servers == 3 {
+					last = least
+				}
+			}
+			if err != nil || last <= before {
+				t.Fatalf("the servers have %v, after %d: %v", told, before, err)
+			}
+			c.newTerm()
+			time.Sleep(time.Second)
+		}
+	})
+}
