@@ -74,7 +74,8 @@ owner that is still reading, which we did not time. A planned move pays nothing,
 
 The lease stays. Every read would pay for the check, to save part of a second in a rare event. The price is an assumption:
 over 600 ms, an owner's monotonic clock must not run a tenth slower than a replica's, or stand still, as it may if a whole
-machine is suspended. Since [suspended-owner](bugs/suspended-owner.md), its wall clock must do so too for harm to come of it.
+machine is suspended. Since [suspended-owner](bugs/suspended-owner.md), its wall clock and a clock in another rack must do so too for harm to come of it.
+Each batch of reads now waits for that one answer.
 
 ## Two things that follow
 

@@ -1,8 +1,8 @@
-# forgotten-names: after a forced recovery, writes were acknowledged into a container that did not exist
+# forgotten-names: after a forced recovery or a forced seal, writes were acknowledged into a container that did not exist
 
 ## How it showed
 
-The coordinators were recovered from a survivor that was behind, and the catalog forgot a container. Once every range was served again, a front-end
+The coordinators were recovered from a survivor that was behind, or the catalog's log was lost and sealed by force, and the catalog forgot a container. Once every range was served again, a front-end
 that had it cached acknowledged an upload to it. In a test of one range, a row that was written to a table whose delete the catalog had forgotten was gone after the next flush.
 
 ## Cause
@@ -12,23 +12,26 @@ a floor could be above the catalog, which stops its names, and a generation coul
 
 ## Fix
 
-Both versions go on from the recovery's least epoch, as IDs do, and a range refuses a guard from before that. A range whose log has a floor from before the recovery is flushed as it opens.
+Both versions go on from a *least version*, and a range refuses a guard from below it. A discard carries such a guard too, so a front-end that has stalled cannot finish a delete that has been forgotten.
+
+- A recovery raises it with the epochs. A range whose log has a floor from before the recovery is flushed as it opens.
+- `strake extent force-seal`, if a log waits, and `strake range reopen` first have the partition manager raise it, and wait until every server that is not down goes by it.
+  Ranges adopt it at one place in their logs, under their present owners. One that has raised a floor takes no guarded write until its next checkpoint.
 
 ## Tests
 
-`TestNoWriteGoesToAContainerThatARecoveryHasForgotten`, in `test/coordinators`, and `TestADiscardFromBeforeARecoveryTakesNoLaterWrite`, in `internal/partition/server`.
+`TestNoWriteGoesToAContainerThatARecoveryHasForgotten`, `TestNoWriteGoesToAContainerThatAForcedSealHasForgotten`, `TestADiscardFromBeforeARecoveryTakesNoLaterWrite`, `TestADiscardFromBeforeALossTakesNoLaterWrite`,
+`TestNoRowsChangeUnderTheLeastVersionOnceItHasBeenRead`, `TestEveryServerHasTheLeastVersionBeforeALossAndKeepsIt`, `TestADeleteThatTheCatalogHasForgottenDiscardsNothing`, `TestATableIsServedThoughItsFloorHasOutlivedTheCatalogsVersion`.
 
 ## Cost
 
-After a recovery or a rebuild, each front-end looks up each name once more, so no name is served until its catalog's range is. Guards are up to 5 bytes longer,
-new generations have 13 digits or more, and some ranges flush once before they serve.
+After any of these, or a rebuild, each front-end looks up each name once more, so no name is served until its catalog's range is. Some requests may get 503 while the servers hear of it. The two commands wait for two heartbeats, or
+for a silent server to count as down. Guards are up to 5 bytes longer, new generations have 10 digits or more, and some ranges flush once. Heartbeats, the order to open and the manager's settings have a new field.
 
 ## Tried and failed
 
-Nothing. For what is left, having a front-end raise the catalog's version was rejected on paper: it would let writes in under a discard that is not yet flushed.
+Nothing. Rejected on paper: having a front-end raise the catalog's version, which would let writes in under a discard that is not yet flushed; and giving every range a new owner, which in a disaster could lose what only its owner has.
 
 ## Left
 
-`strake extent force-seal` and `strake range reopen` can also make a range go back, and raise no such epoch. If that range holds a catalog or the accounts, the causes above still apply.
-Names get 503 until as many have been created as the catalog forgot changes, and a front-end takes writes for a forgotten name until it is restarted.
-`TestATableIsServedThoughItsFloorHasOutlivedTheCatalogsVersion` shows the first.
+A server that is running, but counts as down, goes by the old versions until it is heard again or its ranges are taken over. The scheme allows for 2³² changes to a catalog between two losses, and 255 losses between two recoveries.

@@ -3,29 +3,40 @@
 ## How it showed
 
 With a monotonic clock that stood still during a stall, as it does in a suspended machine, a read that was sent after the next owner had acknowledged a write got the old value.
+A hypervisor can stop the wall clock too.
 
 ## Cause
 
-The lease that guards reads was timed on the monotonic clock alone.
+The lease that guards reads was timed on the owner's own clock alone.
 
 ## Fix
 
-A lease also ends when the wall clock says so. Both are read before the lease is asked for. Linux puts the wall clock right before any process wakes from a suspension.
+A lease also ends when the wall clock says so, which Linux puts right before any process wakes from a suspension.
+
+And after each batch of reads, the owner asks the time of two of the lease's replicas in other racks, its *witnesses*. The first to answer must find that the lease still runs, counting
+from a reading of its clock that was taken at most a second before the lease was asked for. Otherwise all three replicas, or the manager, must confirm the owner, which needs no clock.
+So a read is fresh if either the owner's clocks or that witness's ran. A pause of one rack, or of the whole cluster, does no harm.
 
 ## Tests
 
-`TestAnOwnerThatWasSuspendedHasNoLease`. `TestAnOwnerWhoseClocksBothStoodStillHasNoLease` shows what is left, and is marked as known.
+`TestAnOwnerThatWasSuspendedHasNoLease`, `TestAnOwnerWhoseClocksBothStoodStillHasNoLease`, and the story `witness`. Their clocks are emulated: no hypervisor was tried.
+Real processes whose two clocks were held back for a stall gave 12 stale answers in 160 without the witnesses, and none with them.
+`TestAnOwnerThatWasPausedAlongWithItsWitnessHasNoLease` shows what is left, and is marked as known.
 
 ## Cost
 
-One more reading of the clock for each read and each round of appends. After a step forward of the wall clock, reads wait for a renewal.
+Every read and every refusal waits for a round trip to the quicker of two other racks, and for up to two more behind earlier batches. A server has one such call in flight to each witness, for all its ranges.
+A read waits for all three replicas if its server had asked neither witness in the second before its lease began, or after a step forward of the wall clock. Extent nodes have a new method, `extent.read-clock`.
 
 ## Tried and failed
 
-Nothing.
+Rejected on paper: asking one replica whether it is fenced, since a takeover may have reached only another; and whether its own grant still runs, since it may have had a renewal that the fenced one never got.
 
 ## Left
 
-A hypervisor may pause a machine so that every clock in it stands still, and be slow to correct them. Nothing in the machine can then tell, and reads may be stale for what was left
-of the lease: usually under 0.1 s, and at most 0.6 s. Only a check with the replicas after every read would mend that. It [was built and measured](../leases-and-fencing.md) once, and
-made the median read half as slow again. We have not brought it back. Stop a node before pausing its machine.
+If the witness that answers first was paused too, within the same second or so and with all clocks stopped in both racks, reads may be stale for what was left of the lease: usually under 0.1 s, and at most 0.6 s.
+A takeover may hear from one replica alone, so only a read that waits for all three can exclude that. [That was measured](../leases-and-fencing.md) once. It is not used, since every read would wait for the slowest.
+
+Other bounds still assume that a monotonic clock counts a pause, as [the promises](../../docs/promises.md#the-life-of-a-write) say. By reading, and not by test: a front-end that wakes from a suspension or a pause takes a write
+that it held for a young one, and sends it again, unless it has seen the client hang up. An owner that wakes, and has not been replaced, takes a write that is past its deadline. A front-end trusts its copy of the keys for what was left of 27 s, or until its next refresh.
+Stop a node before pausing its machine.

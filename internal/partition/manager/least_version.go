@@ -7,8 +7,8 @@ import (
 	"strake/internal/rpc"
 )
 
-// lossStride is how far the least version jumps for each loss that an operator accepts. It is more than
-// one catalog changes, and 256 of them make a coordinator.RecoveryStride.
+// lossStride is how far the least version jumps for each loss that an operator accepts. No catalog
+// changes that often, and 256 of them make a coordinator.RecoveryStride.
 const lossStride = 1 << 32
 
 // RaiseLeastVersion must come before anything that may make a range go back. If the range holds a catalog, its
