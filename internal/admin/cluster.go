@@ -66,6 +66,9 @@ type Cluster struct {
 	Coordinators coordinator.Roster `json:"coordinators"`
 	Nodes        []Node             `json:"nodes"`
 
+	// Recoveries is the highest number that a rebuild or a forced recovery has been given from this directory.
+	Recoveries uint64 `json:"recoveries,omitempty"`
+
 	Dir string `json:"-"` // Where it was loaded from, which need not be where it was made.
 }
 

@@ -54,8 +54,34 @@ func (c *Client) HearRoster(ctx context.Context) {
 	if answering(c.Coordinators(ctx)) >= c.Roster.Current().Quorum() {
 		return
 	}
+	c.exchangeRosters(ctx, c.Cluster.Nodes)
+}
+
+// TellOfCoordinators gives the roster to every described node, if a coordinator has ever been replaced. One whose
+// every known coordinator is gone has nobody to ask, and no manager knows of it unless it has the extent role.
+func (c *Client) TellOfCoordinators(ctx context.Context) { c.remind(ctx, c.Cluster.Nodes) }
+
+func (c *Client) remind(ctx context.Context, nodes []Node) {
+	if c.Roster.Current().Version > 1 {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout+time.Duration(len(nodes))*probeTimePerNode)
+		defer cancel()
+		c.exchangeRosters(ctx, nodes)
+	}
+}
+
+// withoutExtents picks the nodes that the stream manager does not remind of the roster.
+func withoutExtents(statuses []NodeStatus) (nodes []Node) {
+	for _, n := range statuses {
+		if n.IsStorage() && !slices.Contains(n.Roles, Extent) {
+			nodes = append(nodes, Node{ID: n.ID, Addr: n.Addr})
+		}
+	}
+	return nodes
+}
+
+func (c *Client) exchangeRosters(ctx context.Context, nodes []Node) {
 	var asking sync.WaitGroup
-	for _, n := range c.Cluster.Nodes {
+	for _, n := range nodes {
 		asking.Go(func() {
 			heard, _ := coordinator.TellRoster.CallWithin(ctx, recallTimeout, n.Member().Peer(c.Endpoint), c.Roster.Current())
 			c.Roster.Hear(heard)

@@ -26,7 +26,16 @@ const (
 
 // ReadMirror asks every extent node for what it holds of the managers' state.
 func (c *Client) ReadMirror(ctx context.Context) (mirror.Finding, error) {
-	var nodes []coordinator.Member
+	return mirror.Read(ctx, c.Endpoint, c.extentNodes(ctx))
+}
+
+// NextRecovery is above the number of every recovery that an extent node that answers has seen.
+// The coordinators that took part in the last one may all have lost their disks since.
+func (c *Client) NextRecovery(ctx context.Context) uint64 {
+	return mirror.NextRecovery(ctx, c.Endpoint, c.extentNodes(ctx))
+}
+
+func (c *Client) extentNodes(ctx context.Context) (nodes []coordinator.Member) {
 	for _, n := range c.Cluster.Nodes {
 		if n.Has(Extent) {
 			nodes = append(nodes, coordinator.Member{ID: n.ID, Rack: n.Rack, Addr: n.Addr})
@@ -37,7 +46,7 @@ func (c *Client) ReadMirror(ctx context.Context) (mirror.Finding, error) {
 			nodes = append(nodes, n)
 		}
 	}
-	return mirror.Read(ctx, c.Endpoint, nodes)
+	return nodes
 }
 
 // callers names the extent nodes that have called the coordinators that answer, some of them several times.

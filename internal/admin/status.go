@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -156,7 +157,11 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	if i := slices.Index(roster.Addrs(), c.Leader.Addr()); i >= 0 {
 		s.Leaders = Leaders{roster.Seats[i].ID, roster.Seats[i].ID}
 	}
+	var reminding sync.WaitGroup
+	mayBeAstray := withoutExtents(s.Nodes) // They may have been down when the coordinators were replaced.
+	reminding.Go(func() { c.remind(ctx, mayBeAstray) })
 	c.probe(ctx, s.Nodes)
+	reminding.Wait()
 	if ctx.Err() != nil { // The nodes' silence would then be our own doing.
 		return nil, fmt.Errorf("asking the nodes how they are: %w", ctx.Err())
 	}

@@ -72,6 +72,7 @@ A coordinator that has lost only its disk needs no command: start it again.`,
 		}
 		client.Roster.Hear(client.Cluster.Coordinators)
 		client.Coordinators(cmd.Context()) // Those that miss this hear it from the others.
+		client.TellOfCoordinators(cmd.Context())
 		warnOfLayout(cmd, client.Cluster)
 		return reportNewNode(cmd, replacement, site)
 	}), "host")
@@ -93,19 +94,25 @@ writes or fail to open. Extents made since are kept, and strake status then says
 Either way epochs and IDs jump, so that none is used twice.`,
 	}
 	return onCluster(cmd, dangerous(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
+		// This comes first, since it may wait for nodes that are down, and the coordinators may find a leader meanwhile.
+		least := client.NextRecovery(cmd.Context())
 		var waiting []coordinator.Seat
-		recovery := uint64(1)
 		for _, c := range client.Coordinators(cmd.Context()) {
 			if c.Condition.Voting {
 				return fmt.Errorf("%s knows of a leader, so there is nothing to recover", c.Seat.ID)
 			}
 			if c.Err == nil {
-				waiting, recovery = append(waiting, c.Seat), max(recovery, c.Condition.Recoveries+1)
+				waiting, least = append(waiting, c.Seat), max(least, c.Condition.Recoveries+1)
 			}
 		}
 		if quorum := client.Roster.Current().Quorum(); len(waiting) < quorum {
 			return fmt.Errorf("%d coordinators must be running, with empty disks if need be, and %d are", quorum, len(waiting))
 		}
+		recovery, err := local.NumberRecovery(client.Cluster, least)
+		if err != nil {
+			return err
+		}
+		client.TellOfCoordinators(cmd.Context())
 		for _, seat := range waiting {
 			if _, err := coordinator.ForceRecovery.Call(cmd.Context(), seat.Peer(client.Endpoint), recovery); err != nil {
 				return err

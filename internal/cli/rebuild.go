@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/coordinator"
+	"strake/internal/local"
 	"strake/internal/stream/mirror"
 )
 
@@ -46,12 +48,23 @@ Once every node is up, strake status then says writes-forgotten if any writes we
 			return fmt.Errorf("%s: bring back %s, or else give --accept-data-loss", r.Doubt, strings.Join(r.Unread, ", "))
 		}
 		if r.Rebuilt {
-			if err := client.Rebuild(cmd.Context(), found.Rebuild); err != nil {
+			if err := rebuild(cmd.Context(), client, found.Rebuild); err != nil {
 				return err
 			}
 		}
 		return show(cmd, r, r.write)
 	})
+}
+
+func rebuild(ctx context.Context, client *admin.Client, from coordinator.Rebuild) (err error) {
+	for _, c := range client.Coordinators(ctx) {
+		from.Recovery = max(from.Recovery, c.Condition.Recoveries+1)
+	}
+	if from.Recovery, err = local.NumberRecovery(client.Cluster, from.Recovery); err != nil {
+		return err
+	}
+	client.TellOfCoordinators(ctx)
+	return client.Rebuild(ctx, from)
 }
 
 func doubtAbout(found mirror.Finding) string {

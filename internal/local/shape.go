@@ -157,6 +157,7 @@ func layOut(options Options) (*admin.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	cluster.Recoveries = earlier.Recoveries
 	return cluster, node.WriteFile(filepath.Join(p.dir, admin.LayoutFile), cluster.Encode())
 }
 

@@ -33,6 +33,16 @@ func Update(cluster *admin.Cluster, change func() error) error {
 	return save(cluster)
 }
 
+// NumberRecovery draws a number for a rebuild or a forced recovery: at least the given one, and above all that it has
+// drawn. So none is used twice even if every machine that saw the last is down.
+func NumberRecovery(cluster *admin.Cluster, least uint64) (uint64, error) {
+	err := Update(cluster, func() error {
+		cluster.Recoveries = max(cluster.Recoveries+1, least)
+		return nil
+	})
+	return cluster.Recoveries, err
+}
+
 // lockDescription locks the directory, since the files in it are replaced. The lock lasts until it is closed.
 func lockDescription(dir string) (*os.File, error) {
 	const patience, pause = time.Minute, 10 * time.Millisecond

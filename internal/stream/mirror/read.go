@@ -53,10 +53,24 @@ func Read(ctx context.Context, endpoint *rpc.Endpoint, nodes []coordinator.Membe
 		if report.Founding != f.Founding && report.Founding != 0 {
 			f.Strangers = append(f.Strangers, nodes[i])
 		}
-		f.Recovery = max(f.Recovery, uint64(report.Manager)/coordinator.RecoveryStride+1)
 	}
+	f.Recovery = recoveryAfter(reports)
 	f.State, f.Gap, err = found.assemble()
 	return f, cmp.Or(ctx.Err(), err)
+}
+
+// NextRecovery is the Recovery that Read would find. It needs no mirror to be there.
+func NextRecovery(ctx context.Context, endpoint *rpc.Endpoint, nodes []coordinator.Member) uint64 {
+	_, reports, _ := survey(ctx, endpoint, nodes)
+	return recoveryAfter(reports)
+}
+
+func recoveryAfter(reports []stream.MirrorReport) uint64 {
+	var latest coordinator.Epoch
+	for _, report := range reports {
+		latest = max(latest, report.Manager)
+	}
+	return uint64(latest)/coordinator.RecoveryStride + 1
 }
 
 func forEach(nodes []coordinator.Member, visit func(int, coordinator.Member)) {

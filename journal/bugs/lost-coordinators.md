@@ -1,0 +1,34 @@
+# lost-coordinators: some nodes never found new coordinators, and a recovery used an epoch twice
+
+## How it showed
+
+1. After all coordinators were replaced and rebuilt, front-ends and partition servers without the extent role stayed down, even when restarted.
+2. One coordinator missed a rebuild, and was later the only one with a disk. `coordinator recover` gave the managers the rebuild's epoch again, and the storage nodes refused them.
+
+## Cause
+
+1. Only the stream manager's nodes were reminded of the roster. The others ask only the coordinators that they know.
+2. `recover` asked only the coordinators which numbers had been used.
+
+## Fix
+
+1. `coordinator replace`, `rebuild` and `recover` tell the roster to every described node. Every status, the dashboard's too, tells it to the nodes without the extent role that it knows of.
+2. `recover` also asks the extent nodes. And both it and `rebuild` record their number in `cluster.json` before they use it, for when those nodes are down.
+
+## Tests
+
+In `test/coordinators`: `TestNodesWithoutExtentsFindCoordinatorsThatWereAllReplaced` and `TestARecoveryAfterARebuildUsesNoEpochTwice`.
+
+## Cost
+
+`cluster.json` has the field `recoveries`, so a rebuild or a recovery must be able to write in the operator's directory. One that is refused may use up a number.
+`recover` waits 10 s for extent nodes that are silent. Once a coordinator has been replaced, a status makes one more call to each node without the extent role.
+
+## Tried and failed
+
+Nothing.
+
+## Left
+
+A node without the extent role that was down while all its coordinators were replaced knows no address that works. It waits for the next `strake status`.
+A number can be used twice only if the directory is an old copy, and no coordinator or extent node that saw that number answers. Then nothing that can be asked knows of it.
