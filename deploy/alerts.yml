@@ -98,6 +98,14 @@ groups:
           summary: "Some ranges are not fully served."
           runbook: docs/operations.md#ranges-unserved
 
+      - alert: StrakeFrontEndsDown
+        expr: max(strake_cluster_problem{cause="frontends-down"}) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No front-end is up to take requests."
+          runbook: docs/operations.md#frontends-down
+
       - alert: StrakeRequestsFailing
         expr: sum(rate(strake_requests_total{outcome=~"busy|failed"}[5m])) / sum(rate(strake_requests_total[5m])) > 0.01
         for: 5m

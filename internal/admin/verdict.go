@@ -63,6 +63,7 @@ var checks = []struct {
 	{"time-unknown", Critical, timeUnknown},
 	{"mirror-behind", Critical, mirrorBehind},
 	{"ranges-unserved", Critical, rangesUnserved},
+	{"frontends-down", Critical, frontendsDown},
 	{"writes-forgotten", Degraded, writesForgotten},
 	{"replicas-unexplained", Degraded, replicasUnexplained},
 	{"disk-failed", Degraded, disksFailed},

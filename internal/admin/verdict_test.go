@@ -90,3 +90,22 @@ func TestVerdict(t *testing.T) {
 		}
 	}
 }
+
+func TestTheVerdictIsCriticalWithoutAFrontEnd(t *testing.T) {
+	for name, tc := range map[string]struct {
+		harm  func(*managers)
+		level Level
+	}{
+		"one is left":           {func(m *managers) { m.kill(0) }, Degraded},
+		"none is":               {func(m *managers) { m.kill(0, 2) }, Critical},
+		"one has only no disk":  {func(m *managers) { m.kill(0, 2); m.Nodes[0].Failed = true }, Degraded},
+		"and has since stopped": {func(m *managers) { m.kill(0, 2); m.Nodes[0].Failed, m.Nodes[0].Silence = true, time.Minute }, Critical},
+	} {
+		m := healthyManagers()
+		tc.harm(m)
+		frontends := []Node{{ID: "r1n1", Roles: []Role{Frontend}}, {ID: "r2n1", Roles: []Role{Frontend}}}
+		if verdict := Judge(Describe(frontends, coordinator.Roster{}, m.ClusterStatus, m.Partitions)); verdict.Level != tc.level {
+			t.Errorf("%s: got %+v, want %s", name, verdict, tc.level)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package extent
 import (
 	"errors"
 	"hash/crc32"
+	"io/fs"
 
 	"strake/internal/admission"
 	"strake/internal/rpc"
@@ -102,6 +103,33 @@ func (s *store) checkOnce(id stream.ExtentID, class admission.Class) (stream.Ins
 	}
 	found.Corrupt, found.Digest = r.damaged, digest
 	return found, nil
+}
+
+// markDamage puts the damage of sealed files in their names, since they have no notes. Otherwise they would count
+// as good after a restart. A copy that replaces one has a name of its own.
+func (s *store) markDamage() (failures error) {
+	var unmarked []*replica
+	s.mu.Lock()
+	for id := range s.damaged {
+		if r := s.replicas[id]; r != nil && r.lost && r.sealed && !r.marked && s.noted[id] != r && s.failure == nil {
+			unmarked = append(unmarked, r)
+		}
+	}
+	s.mu.Unlock()
+	for _, r := range unmarked {
+		err := s.files.rename(r.file, func(name *fileName) { name.damaged = true })
+		if err != nil && !errors.Is(err, errFileGone) && !errors.Is(err, fs.ErrNotExist) {
+			failures = errors.Join(failures, err)
+			continue
+		}
+		s.mu.Lock()
+		r.marked = true
+		s.mu.Unlock()
+	}
+	if len(unmarked) == 0 {
+		return nil
+	}
+	return errors.Join(failures, s.files.syncNames())
 }
 
 func (n *Node) inspect(ids []stream.ExtentID) (found []stream.Inspection, err error) {

@@ -63,7 +63,7 @@ func (s *store) startCopy(request stream.CopyRequest) (*copyJob, error) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	job := &copyJob{cancel: cancel, done: make(chan struct{})}
 	s.copies[extent.ID] = job
-	target := &file{name: fileName{extent.ID, s.newGenerationLocked(), extent.Length, stagePartial}}
+	target := &file{name: fileName{extent: extent.ID, generation: s.newGenerationLocked(), length: extent.Length, stage: stagePartial}}
 	s.running.Go(func() {
 		defer close(job.done)
 		defer cancel()

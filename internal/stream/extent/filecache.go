@@ -163,15 +163,21 @@ func (c *fileCache) seal(f *file, length int64) error {
 	if err != nil {
 		return err
 	}
+	return c.rename(f, func(name *fileName) { name.length, name.stage = length, stageSealed })
+}
+
+// rename changes a file's name. That is durable after syncNames.
+func (c *fileCache) rename(f *file, change func(*fileName)) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err := c.awaitTurnLocked(f); err != nil {
 		return err
 	}
-	old, sealed := f.name, fileName{f.name.extent, f.name.generation, length, stageSealed}
-	err = c.whileBusyLocked(f, func() error { return c.fs.Rename(old.path(), sealed.path()) })
+	old, next := f.name, f.name
+	change(&next)
+	err := c.whileBusyLocked(f, func() error { return c.fs.Rename(old.path(), next.path()) })
 	if err == nil {
-		f.name = sealed
+		f.name = next
 	}
 	return err
 }

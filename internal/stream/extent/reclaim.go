@@ -31,7 +31,7 @@ func (s *store) reclaimJournal() {
 		filled := s.journal.Filled()
 		now, limits := time.Now(), s.limits
 		below := max(spillHorizon(filled, now, limits), sparseHorizon(filled, now, limits, s.liveBytesBelow))
-		err := errors.Join(s.spill(below), s.finishSeals())
+		err := errors.Join(s.spill(below), s.finishSeals(), s.markDamage())
 		s.releaseSegments(filled)
 		if errors.Is(err, errNotDurable) {
 			s.mu.Lock()

@@ -1,7 +1,6 @@
 package extent
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -153,8 +152,13 @@ func (s *store) restoreAll(c *catalog, files map[stream.ExtentID]foundFile) (toS
 func (s *store) restoreSealedFile(f foundFile) {
 	r := &replica{id: f.name.extent, file: f.file, sealed: true, length: f.name.length, fileBytes: f.name.length}
 	s.addLocked(r)
-	if f.size < r.length {
-		s.damageLocked(r, 0, cmp.Or(f.err, errShortFile))
+	switch r.marked = f.name.damaged; {
+	case r.marked:
+		s.damageLocked(r, 0, errKnownDamage)
+	case f.size < r.length && f.err != nil:
+		s.distrustLocked(r, 0, f.err)
+	case f.size < r.length:
+		s.damageLocked(r, 0, errShortFile)
 	}
 }
 

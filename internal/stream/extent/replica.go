@@ -31,6 +31,7 @@ type replica struct {
 	// The same, for the damage that is certain and so is noted. A read that failed may succeed in the next run.
 	lost      bool
 	keptBytes int64
+	marked    bool // The name of its sealed file says so, or it has no file to name.
 
 	length    int64 // Synced, and ending where a payload does.
 	fileBytes int64

@@ -3,6 +3,7 @@ package manager
 import (
 	"slices"
 
+	"strake/internal/rpc"
 	"strake/internal/stream"
 )
 
@@ -36,4 +37,19 @@ func (n *node) neededReplicas() (count int64) {
 		}
 	}
 	return count
+}
+
+// checkNoneSharedWithDrained refuses nodes that hold an extent together with another drained node, which may stop
+// at any time. Waiting would not help, since nothing copies the replicas of a drained node that runs.
+func checkNoneSharedWithDrained(nodes []*node) error {
+	for _, n := range nodes {
+		for _, e := range n.replicas {
+			for _, other := range e.nodes {
+				if other.duty == stream.Draining && !slices.Contains(nodes, other) {
+					return rpc.Errorf(rpc.Invalid, "node %s is drained, and has another copy of extent %d on %s; restart or undrain it first", other.ID, e.id, n.ID)
+				}
+			}
+		}
+	}
+	return nil
 }

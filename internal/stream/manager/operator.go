@@ -75,7 +75,7 @@ func (m *Manager) drain(ctx context.Context, selection stream.Selection) (rpc.No
 				return rpc.Errorf(rpc.Unavailable, "node %s has yet to report to this manager; try again", n.ID)
 			}
 		}
-		return m.checkRacksRemain(nodes)
+		return cmp.Or(m.checkRacksRemain(nodes), checkNoneSharedWithDrained(nodes))
 	})
 }
 

@@ -120,6 +120,55 @@ func TestADrainKnowsWhenItsCopiesAreNeeded(t *testing.T) {
 	})
 }
 
+func TestTwoHoldersOfAnExtentAreNotDrainedTogether(t *testing.T) {
+	withCluster(t, 6, 1, func(c *cluster) {
+		c.write(stream.Rows, "a1", "b1", "c1")
+		call(c.office, stream.Drain, stream.Selection{Node: "a1"})
+		_, err := try(c.office, stream.Drain, stream.Selection{Node: "b1"})
+		wantCode(c, "draining a second holder", err, rpc.Invalid)
+		if duty := c.nodeStatus("b1").Duty; duty != stream.Serving {
+			c.Errorf("the node that was refused is %v", duty)
+		}
+		call(c.office, stream.Drain, stream.Selection{Node: "d1"})
+		call(c.office, stream.Drain, stream.Selection{Node: "a1"})
+		call(c.office, stream.Undrain, stream.Selection{Node: "a1"})
+		call(c.office, stream.Drain, stream.Selection{Node: "b1"})
+	})
+}
+
+func TestADamagedReplicaStaysDamagedOverARestart(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		e := c.write(stream.Blobs)
+		time.Sleep(2 * time.Second) // Until it is a sealed file.
+		victim, good := e.Replicas[0].ID, blocks(e.ID, 0)
+		if !c.nodes[victim].disk.Replace(good, append([]byte{^good[0]}, good[1:]...)) {
+			c.Fatal("the replica is not on the disk")
+		}
+		for _, other := range e.Replicas[1:] { // Or repair would be over before the restart.
+			c.network.Cut(other.ID, victim)
+		}
+		if found, err := stream.Inspect.Call(c.Context(), c.client.Peer(victim), ids(e)); err != nil || !found[0].Corrupt {
+			c.Fatalf("got %+v, %v", found, err)
+		}
+		time.Sleep(time.Second)
+		c.kill(victim)
+		c.start(victim)
+		time.Sleep(10 * time.Second)
+		if extents := c.status().Extents; extents.UnderReplicated != 1 {
+			c.Errorf("the damaged replica counts as good: %+v", extents)
+		}
+
+		c.network.Heal()
+		c.awaitOrder(time.Minute)
+		c.kill(victim)
+		c.start(victim)
+		c.awaitOrder(5 * time.Second)
+		if v := c.verify(); !v.Clean() {
+			c.Errorf("verification found %+v", v)
+		}
+	})
+}
+
 func TestReplicasOnDeadDisksAreMadeAgain(t *testing.T) {
 	withCluster(t, 6, 1, func(c *cluster) {
 		e := c.write(stream.Rows, "a1", "b1", "c1")

@@ -1,0 +1,23 @@
+package admin
+
+import (
+	"slices"
+
+	"strake/internal/stream"
+)
+
+// frontendsDown speaks only if all are. A node that is down for want of a disk alone still takes requests.
+func frontendsDown(s *Status) string {
+	diskless := disksThat(s, func(n stream.NodeStatus) bool { return n.Failed && n.Silence < probeTimeout })
+	var down []string
+	for _, n := range s.Nodes {
+		if !slices.Contains(n.Roles, Frontend) {
+			continue
+		}
+		if n.State == Up || slices.Contains(diskless, n.ID) {
+			return ""
+		}
+		down = append(down, n.ID)
+	}
+	return sentence(down, "No front-end is up to take requests: %s is down.", "No front-end is up to take requests: %s are down.")
+}

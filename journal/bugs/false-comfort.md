@@ -1,0 +1,36 @@
+# false-comfort: a drain, the count of replicas and the verdict each said that things were better than they were
+
+## How it showed
+
+1. All three holders of an extent were each "drained, and safe to restart". Stopped together, they took blobs with them.
+2. A sealed replica was found damaged, and its node restarted before repair. It then counted as good.
+3. With every front-end down, the verdict was "degraded".
+
+## Cause
+
+1. Copies on other drained nodes counted as staying.
+2. Damage was kept only in the journal's notes, and a sealed file has none.
+3. No cause looked at the front-ends.
+
+## Fix
+
+1. A drain is refused if the node shares an extent with another drained node. The command asks again at its end.
+2. The file of such a replica is renamed to end in `.damaged`. The copy that replaces it has a name of its own, so the mark cannot pass to it. A read that merely failed, or a disk that hung, leaves no mark.
+3. The critical cause `frontends-down`, with its alert.
+
+## Tests
+
+In `internal/stream/manager`: `TestTwoHoldersOfAnExtentAreNotDrainedTogether` and `TestADamagedReplicaStaysDamagedOverARestart`. In `internal/admin`: `TestTheVerdictIsCriticalWithoutAFrontEnd`.
+
+## Cost
+
+Nodes in different racks can seldom be drained at once. Format: a new ending for the names of files.
+
+## Tried and failed
+
+Nothing.
+
+## Left
+
+The file is renamed at the next upkeep, usually within half a second. If the node stops before, or its disk takes no writes, the next reader or scrub must find the damage again.
+The dashboard and the metrics know only of front-ends that the present leader has heard from in the last hour. `strake status` knows all.
