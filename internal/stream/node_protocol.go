@@ -222,7 +222,7 @@ type SettleRequest struct {
 }
 
 // SettleResponse names the replicas that could not be sealed because they are
-// missing, short or damaged.
+// missing, short or damaged, or have appends in flight on a disk that hangs.
 type SettleResponse struct{ Incomplete []ExtentID }
 
 // CopyRequest is the argument of Copy. Extent.Replicas are the sources, best first.

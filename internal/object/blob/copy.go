@@ -37,6 +37,7 @@ func snapshot(b *rows, a *metadataArgs) (Receipt, error) {
 	if len(a.metadata) > 0 {
 		taken.Metadata, taken.Modified = a.metadata, b.now
 	}
+	b.markLive(taken)
 	receipt := b.save(taken)
 	receipt.Snapshot = b.now
 	if b.protection.Versioning { // As in Azure, a snapshot also begins a new version.

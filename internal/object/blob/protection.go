@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"time"
+
+	"strake/internal/partition/keys"
 )
 
 // Protection is what an account keeps of the things that it deletes and overwrites. It travels
@@ -94,7 +96,7 @@ func (b *rows) supersede(old *head) error {
 		b.keepVersion(*old)
 	case b.protection.KeepBlobs > 0:
 		old.key = b.key(snapshotRow, int64(b.now))
-		return b.remove(old)
+		b.softDelete(old)
 	default:
 		return b.dropLayout(&old.layout)
 	}
@@ -103,12 +105,34 @@ func (b *rows) supersede(old *head) error {
 
 // remove deletes a blob, a snapshot or a version: softly, if the account keeps those.
 func (b *rows) remove(h *head) error {
+	if key := b.liveKey(h); key != nil {
+		b.delete(key)
+	}
 	if b.protection.KeepBlobs == 0 {
 		return b.destroy(h)
 	}
+	b.softDelete(h)
+	return nil
+}
+
+// markLive is for a head that is new, or has been undeleted.
+func (b *rows) markLive(h *head) {
+	if key := b.liveKey(h); key != nil {
+		b.put(key, &none{}, nil, 0)
+	}
+}
+
+// liveKey is the key of the row that says that a snapshot is live. It is nil for any other head.
+func (b *rows) liveKey(h *head) []byte {
+	if _, name := keys.Split(h.key); name[0] == snapshotRow {
+		return b.key(liveRow, lastNumber(h.key))
+	}
+	return nil
+}
+
+func (b *rows) softDelete(h *head) {
 	h.Deleted, h.KeptUntil, h.Lease = b.now, TicksOf(b.now.Time().Add(b.protection.KeepBlobs)), Lease{}
 	b.save(h)
-	return nil
 }
 
 func (b *rows) destroy(h *head) error {

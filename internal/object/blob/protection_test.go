@@ -87,6 +87,48 @@ func TestSoftDeleteKeepsOverwritesAndDeletesForTheirTime(t *testing.T) {
 	f.expectHistory("blob0")
 }
 
+func TestADeleteDoesNotReadThroughWhatWasOverwritten(t *testing.T) {
+	const overwrites = 500
+	f := newFixture(t)
+	f.ref.Container.Protection = Protection{KeepBlobs: keep}
+	for i := range overwrites {
+		f.ok(f.put(Creation{Type: BlockBlob}))
+		if i == overwrites-2 {
+			f.ok(f.ref.Snapshot(t.Context(), nil, Conditions{}))
+		}
+	}
+	f.store.TakeWork()
+	f.refused(f.ref.Delete(t.Context(), &Deletion{}), errSnapshots)
+	f.ok(nil, f.ref.Delete(t.Context(), &Deletion{Sweep: OnlySnapshots}))
+	f.ok(nil, f.ref.Delete(t.Context(), &Deletion{}))
+	if work := f.store.TakeWork(); work.Walked+work.Gets > overwrites/10 {
+		t.Errorf("three deletes took %+v", work)
+	}
+
+	f.ok(nil, f.ref.Undelete(t.Context()))
+	f.refused(f.ref.Delete(t.Context(), &Deletion{}), errSnapshots)
+	f.ref.Container.Protection = Protection{}
+	f.ok(nil, f.ref.Delete(t.Context(), &Deletion{Sweep: WithSnapshots}))
+	f.expectRows(0)
+}
+
+func TestAnUndeleteReadsALongHistoryInParts(t *testing.T) {
+	f := newFixture(t)
+	f.ref.Container.Protection = Protection{Versioning: true, KeepBlobs: keep}
+	var last Receipt
+	for range maxUndeleteRows + 1 {
+		last, _ = f.put(Creation{Type: BlockBlob})
+	}
+	f.ok(f.put(Creation{Type: BlockBlob}))
+	f.ok(nil, f.version(last.Version).Delete(t.Context(), &Deletion{}))
+	f.store.TakeWork()
+	f.ok(nil, f.ref.Undelete(t.Context()))
+	if work := f.store.TakeWork(); work.Commands < 2 {
+		t.Errorf("it took %+v", work)
+	}
+	f.ok(f.version(last.Version).Read(t.Context(), 0, Range{}, Conditions{}))
+}
+
 func TestVersionsOutliveTheBlobAndTheSetting(t *testing.T) {
 	f := newFixture(t)
 	before := f.write("a")
@@ -139,7 +181,7 @@ func TestUndeleteRestoresMoreThanOneCommandCan(t *testing.T) {
 	}
 	f.ok(nil, f.ref.Undelete(t.Context()))
 	f.collectAfter(keep)
-	f.expectRows(overwrites)
+	f.expectRows(1 + 2*(overwrites-1)) // The blob, and two for each live snapshot.
 }
 
 // Each text is one letter repeated, and a letter has a length of its own. So a head that has lost

@@ -6,6 +6,7 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
+	"strake/internal/rpc"
 )
 
 // maxInlineBytes is the largest blob that is kept in its head, which saves it
@@ -161,24 +162,19 @@ func (b *rows) deleteUncommitted(a *Deletion) error {
 // sweepSnapshots removes those that have not been soft-deleted already.
 func (b *rows) sweepSnapshots(sweep Sweep) error {
 	var live []*head
-	cursor := b.tx.Scan(keys.Prefixed(b.key(snapshotRow)))
+	cursor := b.tx.Scan(keys.Prefixed(b.key(liveRow)))
 	for gathered := 0; cursor.Next(); {
-		switch properties, err := encodedProperties(cursor.Row()); {
-		case err != nil:
-			return err
-		case isDeleted(properties):
-			continue
-		case sweep == BlobAlone:
+		if sweep == BlobAlone {
 			return errSnapshots
 		}
-		h, err := parseHead(cursor)
+		h, size, err := b.liveSnapshot(lastNumber(cursor.Key()))
 		if err != nil {
 			return err
 		}
 		if b.protection.KeepBlobs == 0 { // Only its key and its segments matter.
 			h = &head{key: h.key, layout: layout{id: h.id, tailFrom: h.tailFrom}}
 		} else {
-			gathered += len(cursor.Row().Value)
+			gathered += size
 		}
 		if live, gathered = append(live, h), gathered+len(h.key); gathered > partition.MaxWriteBytes {
 			return errTooFragmented
@@ -190,4 +186,15 @@ func (b *rows) sweepSnapshots(sweep Sweep) error {
 		}
 	}
 	return cursor.Err()
+}
+
+// liveSnapshot returns a snapshot that is marked as live, and the size of its row.
+func (b *rows) liveSnapshot(taken int64) (h *head, size int, err error) {
+	h = &head{key: b.key(snapshotRow, taken)}
+	row, found, err := b.tx.Get(h.key)
+	if err != nil || !found {
+		return nil, 0, cmp.Or(err, error(rpc.Errorf(rpc.Corrupt, "a blob lacks one of its snapshots")))
+	}
+	h.tail, err = parseRow(row, h)
+	return h, len(row.Value), err
 }

@@ -17,13 +17,14 @@ const (
 	headRow     = 'c'
 	stageRow    = 'd'
 	claimRow    = 'e'
+	liveRow     = 'l'
 	segmentRow  = 'p'
 	blockRow    = 's'
 	uploadRow   = 'u'
 )
 
 // formatVersion is the first byte of every row's value.
-const formatVersion = 1
+const formatVersion = 2
 
 const (
 	// maxSingleDeletes is how many rows are worth deleting one by one.

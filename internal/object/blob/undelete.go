@@ -8,6 +8,9 @@ import (
 	"strake/internal/rpc"
 )
 
+// maxUndeleteRows bounds what one command reads, since rows that need no restoring cost it no writes.
+const maxUndeleteRows = 1 << 15
+
 // position is the name of the row from which an undelete goes on. It is empty at first and at last.
 type position []byte
 
@@ -41,8 +44,8 @@ func undelete(b *rows, from *position) (position, error) {
 		b.restore(current)
 	}
 	cursor := b.tx.Scan(keys.Interval{Start: keys.AppendRow(b.boundary, *from), End: b.key(headRow)})
-	for ; cursor.Next(); found = true {
-		if b.written > partition.MaxWriteBytes/2 {
+	for seen := 0; cursor.Next(); seen, found = seen+1, true {
+		if b.written > partition.MaxWriteBytes/2 || seen == maxUndeleteRows {
 			_, row := keys.Split(cursor.Key())
 			return position(row), nil
 		}
@@ -61,6 +64,7 @@ func undelete(b *rows, from *position) (position, error) {
 func (b *rows) restore(h *head) {
 	if h.Deleted != 0 {
 		h.Deleted, h.KeptUntil = 0, 0
+		b.markLive(h)
 		b.save(h)
 	}
 }

@@ -90,6 +90,11 @@ func (s *store) fence(request stream.FenceRequest) ([]stream.FenceReport, error)
 // stopAppendsLocked makes replicas unwritable, and waits until their lengths
 // are final. It gives up the lock while waiting.
 func (s *store) stopAppendsLocked(ids []stream.ExtentID) {
+	s.drainLocked(ids, func() bool { return false })
+}
+
+// drainLocked is stopAppendsLocked, but leaves appends in flight if giveUp says so.
+func (s *store) drainLocked(ids []stream.ExtentID, giveUp func() bool) {
 	for {
 		inFlight := 0
 		for _, id := range ids {
@@ -101,7 +106,7 @@ func (s *store) stopAppendsLocked(ids []stream.ExtentID) {
 				}
 			}
 		}
-		if inFlight == 0 {
+		if inFlight == 0 || giveUp() {
 			return
 		}
 		s.drained.Wait()
@@ -142,10 +147,10 @@ func (s *store) applySettlement(request stream.SettleRequest) (response stream.S
 	for _, seal := range request.Seal {
 		sealing = append(sealing, seal.Extent)
 	}
-	s.stopAppendsLocked(sealing)
+	s.drainLocked(sealing, func() bool { return s.hung })
 	for _, seal := range request.Seal {
 		switch r := s.replicas[seal.Extent]; {
-		case r == nil || !r.sealableAt(seal.Length):
+		case r == nil || r.inFlight > 0 || !r.sealableAt(seal.Length):
 			response.Incomplete = append(response.Incomplete, seal.Extent)
 		case !r.sealed:
 			s.sealLocked(r, seal.Length)

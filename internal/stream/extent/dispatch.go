@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -153,12 +155,20 @@ func (n *Node) fence(request stream.FenceRequest) (merged []stream.FenceReport, 
 
 // settle calls a seal incomplete only if no disk could make it.
 func (n *Node) settle(request stream.SettleRequest) (merged stream.SettleResponse, err error) {
+	if err := n.obey(request.Manager); err != nil {
+		return merged, err
+	}
+	// The disks go side by side. A deletion that had waited for another disk might come after the manager has stopped expecting it.
 	stores, refusals := n.stores(), map[stream.ExtentID]int{}
-	for _, s := range stores {
-		response, err := s.settle(request)
-		if err != nil {
-			return stream.SettleResponse{}, err
-		}
+	responses := make([]stream.SettleResponse, len(stores))
+	var settling errgroup.Group
+	for i, s := range stores {
+		settling.Go(func() (err error) { responses[i], err = s.settle(request); return err })
+	}
+	if err := settling.Wait(); err != nil {
+		return merged, err
+	}
+	for _, response := range responses {
 		for _, id := range response.Incomplete {
 			if refusals[id]++; refusals[id] == len(stores) {
 				merged.Incomplete = append(merged.Incomplete, id)

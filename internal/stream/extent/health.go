@@ -89,6 +89,7 @@ func (s *store) watchForHangs() {
 		s.mu.Lock()
 		if hung && !s.hung {
 			s.log.Error("the disk has stopped answering")
+			s.drained.Broadcast() // A settlement waits no longer.
 		} else if s.hung && !hung {
 			s.log.Info("the disk is answering again")
 		}

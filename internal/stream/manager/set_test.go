@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/test/known"
 )
 
 func ids(extents ...stream.Extent) (ids []stream.ExtentID) {
@@ -178,6 +180,22 @@ func TestOnlyBlobsThatAreBeingReadStayForLong(t *testing.T) {
 			}
 			c.await("its deletion", time.Second, func() bool { return !c.holds("a1", step.extent.ID) })
 		}
+	})
+}
+
+// A front-end that stalls in the middle of a download renews no hold, and the blob is overwritten meanwhile.
+func TestAHoldOutlastsAStallOfItsReader(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		const stall = 30 * time.Second
+		read := c.write(stream.Blobs)
+		call(c.office, stream.Hold, ids(read))
+		c.commit(stream.CommitRequest{Drop: ids(read)})
+		time.Sleep(stall)
+		var symptom error
+		if !c.holds("a1", read.ID) {
+			symptom = errors.New("the extent was deleted under its reader")
+		}
+		known.Bug(t, "small-hangs", symptom)
 	})
 }
 
