@@ -62,6 +62,8 @@ type RangeReport struct {
 	State     RangeState
 	RowBytes  int64
 	BlobBytes int64
+	Replayed  int64 // How many bytes of the log it has read, while it is Opening.
+	LogBytes  int64 // About how many its next owner would have to replay.
 
 	RequestsPerSecond float64 // Offered, so counting those that were shed.
 	BytesPerSecond    float64

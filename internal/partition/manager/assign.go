@@ -29,7 +29,7 @@ func (m *Manager) launch(run []*entry, now time.Time) {
 	for _, r := range run {
 		ctx, interrupt := context.WithCancelCause(m.term.Context())
 		r.interrupt, r.lost, r.boot, r.assignedAt = interrupt, "", r.owner.boot, now
-		r.state, r.since = partition.Opening, now
+		r.state, r.since, r.replay = partition.Opening, now, replayProgress{}
 		r.owner.load.latest[0] += r.load(now) // Its backlog may silence the server before the next heartbeat.
 		request := partition.OpenRequest{Manager: m.term.Epoch(), Boot: r.boot, Range: r.Range, SkipGap: r.skipGap, LeastVersion: m.least}
 		go func() {
@@ -64,7 +64,7 @@ func (m *Manager) finishOpen(r *entry, err error) {
 		return
 	}
 	r.enter(partition.Serving, now)
-	r.seenAtBeat = r.owner.beats
+	r.seenAtBeat, r.openedAt = r.owner.beats, now
 	if len(m.settings.Drains) > 0 {
 		m.reconcileSoon() // The next move of a drain need not wait for a tick.
 	}

@@ -60,6 +60,8 @@ type cluster struct {
 	unwritable bool
 	demand     func(keys.Interval) (requestsPerSecond float64, samples [][]byte)
 	rowBytes   func(keys.Interval) int64
+	replay     func(openFor time.Duration) (bytes int64) // How far an open has got.
+	logBytes   int64
 	onOrder    func(procedure string, s *server) // Runs before a server obeys.
 }
 
@@ -254,6 +256,7 @@ type holding struct {
 	partition.Range
 	state    partition.RangeState
 	released bool
+	began    time.Time
 }
 
 func (c *cluster) server(id string) (s *server) {
@@ -329,7 +332,7 @@ func (s *server) open(ctx context.Context, request partition.OpenRequest) (rpc.N
 	if request.Boot != s.boot {
 		return rpc.None{}, rpc.Errorf(rpc.Stale, "that was meant for another run")
 	}
-	h := &holding{Range: request.Range, state: partition.Opening}
+	h := &holding{Range: request.Range, state: partition.Opening, began: time.Now()}
 	s.with(func() {
 		if s.opened[h.Claim()] {
 			s.t.Errorf("claim %v was offered twice", h.Claim())
@@ -441,7 +444,10 @@ func (s *server) report(sample []partition.RangeID) partition.ServerReport {
 	report.LeastVersion = s.leastVersion
 	report.Uptime = partition.Uptime{Boot: s.bootedAt.String(), Elapsed: time.Since(s.bootedAt)}
 	for claim, h := range s.held {
-		r := partition.RangeReport{Claim: claim, State: h.state}
+		r := partition.RangeReport{Claim: claim, State: h.state, LogBytes: s.logBytes}
+		if s.replay != nil && h.state == partition.Opening {
+			r.Replayed = s.replay(time.Since(h.began))
+		}
 		if s.rowBytes != nil {
 			r.RowBytes = s.rowBytes(h.Bounds)
 		}

@@ -69,7 +69,7 @@ func (r *entry) diagnose(c climate) ailment {
 	case r.owner.health == health.Limping && c.refuge && !r.isChangingHands() && !r.limpFollowed():
 		return ownerLimps
 	}
-	stuckFor := min(c.now.Sub(r.since), c.now.Sub(c.lastOutage))
+	stuckFor := min(r.withoutProgress(c.now), c.now.Sub(c.lastOutage))
 	if c.widespread && stuckFor <= widespreadPatience {
 		return healthy
 	}
@@ -89,9 +89,9 @@ func (r *entry) diagnose(c climate) ailment {
 // isChangingHands is false while a planned change is only being prepared, which could take a limping owner very long.
 func (r *entry) isChangingHands() bool { return r.busy() && r.state != partition.Serving }
 
-// limpFollowed reports whether the owner began to limp just after it took the range from one that did too.
+// limpFollowed reports whether the owner began to limp while or just after it opened the range, which came from one that did too.
 func (r *entry) limpFollowed() bool {
-	return r.fledLimp && r.owner.limpingSince.Sub(r.assignedAt) < followedWithin
+	return r.fledLimp && r.owner.limpingSince.Sub(r.openedAt) < followedWithin
 }
 
 // missing reports whether a heartbeat that should list the range has not. The
@@ -128,7 +128,7 @@ func (m *Manager) survey(now time.Time) climate {
 
 func (r *entry) isStuck(now time.Time) bool {
 	changing := r.state == partition.Opening || r.state == partition.Closing
-	return r.owner != nil && r.owner.isUp() && (r.state == partition.ReadOnly || changing && now.Sub(r.since) > readOnlyPatience)
+	return r.owner != nil && r.owner.isUp() && (r.state == partition.ReadOnly || changing && r.withoutProgress(now) > readOnlyPatience)
 }
 
 // isWidespread passes over what the last outage explains.

@@ -24,6 +24,7 @@ type entry struct {
 	owner      *server // Nil before its first assignment.
 	boot       uint64  // The run of the owner that has it; 0 until that is known.
 	assignedAt time.Time
+	openedAt   time.Time
 	fledLimp   bool // It was taken from its last owner because that one limped.
 
 	successor successor
@@ -33,6 +34,9 @@ type entry struct {
 
 	state partition.RangeState // 0 until an inherited range is first reported.
 	since time.Time            // When it entered that state.
+
+	replay       replayProgress // Zero unless it is Opening.
+	longLogSince time.Time      // When its log was last short, or shrank.
 
 	// seenAtBeat is the owner's count of heartbeats when it last showed that it has
 	// the range, by a report or by answering Open.
@@ -62,8 +66,13 @@ func (r *entry) settled() bool {
 
 func (r *entry) enter(state partition.RangeState, now time.Time) {
 	if r.state != state {
-		r.state, r.since = state, now
+		r.state, r.since, r.replay = state, now, replayProgress{}
 	}
+}
+
+// withoutProgress is how long the range has been in its state, less what a replay has earned.
+func (r *entry) withoutProgress(now time.Time) time.Duration {
+	return now.Sub(r.since) - r.replay.earned
 }
 
 // observe takes in what the owner says of the range's current claim.
@@ -76,6 +85,9 @@ func (r *entry) observe(report partition.RangeReport, now time.Time) {
 	inherited := r.state == 0
 	if r.believes(report.State) {
 		r.enter(report.State, now)
+	}
+	if r.observeLog(report.LogBytes, now); r.state == partition.Opening {
+		r.observeReplay(report.Replayed, now)
 	}
 	if r.state == partition.Serving && now.Sub(r.since) > forgiveAfter {
 		r.failures = 0

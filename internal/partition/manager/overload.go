@@ -60,15 +60,18 @@ func (l *loadRecord) isOverloaded(now time.Time) bool { return now.Sub(l.overloa
 // excuses reports whether a verdict is put down to load, given how long the server's heartbeats have been silent.
 func (l *loadRecord) excuses(verdict health.Verdict, silence time.Duration, others float64, now time.Time) bool {
 	switch {
-	case verdict.State < health.Limping, verdict.Refuses:
-		return false
-	case verdict.State == health.Unreachable && verdict.For >= handoverPatience:
+	case !isExcusable(verdict):
 		return false
 	case l.isOverloaded(now):
 		return silence < overloadedSilence
 	}
 	// The verdict may have come before the heartbeat that would show it to be alive in spite of the trouble.
 	return l.isUnproven(others) && silence < livenessLimits.SuspectAfter
+}
+
+// isExcusable reports whether too much work could have caused a verdict that would cost a server its ranges.
+func isExcusable(verdict health.Verdict) bool {
+	return verdict.State == health.Limping || verdict.State == health.Unreachable && !verdict.Refuses && verdict.For < handoverPatience
 }
 
 // provenLoad is the most that any well server is carrying. One that is in trouble vouches for nothing,

@@ -46,6 +46,8 @@ type server struct {
 	swampedAt    time.Time // When it last said that it was swamped.
 	stuckAt      time.Time // When it was last seen alive with a range that made no progress.
 
+	catchingUpUntil time.Time // Until then a replay or a flush may be why it is slow.
+
 	clock       clockVote
 	uptime      uptimeVote
 	machineBoot string
@@ -156,7 +158,8 @@ func (m *Manager) review(s *server) {
 	verdict, wasDown, wasLimping := m.Health.VerdictOn(s.member), s.isDown(), s.health == health.Limping
 	s.presence, s.health = m.liveness.State(s.member.ID), verdict.State
 	s.troubled = verdict.Suspected || verdict.State >= health.Limping
-	if s.load.excuses(verdict, m.liveness.Silence(s.member.ID), m.proven, time.Now()) || m.isCrowdedOut(s) {
+	silence, now := m.liveness.Silence(s.member.ID), time.Now()
+	if s.load.excuses(verdict, silence, m.proven, now) || m.isCrowdedOut(s) || s.isCatchingUp(verdict, silence, now) {
 		s.health = health.Recovering
 	}
 	s.overdue = verdict.Overdue

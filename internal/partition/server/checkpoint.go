@@ -73,6 +73,12 @@ func (r *Range) unflushedBytes() int64 {
 	return r.unflushed.bytes
 }
 
+func (r *Range) logBytes() int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.unflushed.bytes + r.unflushed.frozenBytes
+}
+
 // checkpoint flushes, and commits a root that no longer needs the flushed part of the log.
 func (r *Range) checkpoint(ctx context.Context) error {
 	if err := r.flush(ctx); err != nil {
@@ -94,7 +100,7 @@ func (r *Range) flush(ctx context.Context) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.upkeep.flushed = through
+	r.upkeep.flushed, r.unflushed.frozenBytes = through, 0
 	r.attempts.Flush()
 	return nil
 }
@@ -106,7 +112,7 @@ func (r *Range) freeze() (through uint64, durable <-chan error) {
 	defer r.mu.Unlock()
 	r.tree.Freeze()
 	r.attempts.Freeze()
-	r.unflushed.bytes = 0
+	r.unflushed.bytes, r.unflushed.frozenBytes = 0, r.unflushed.frozenBytes+r.unflushed.bytes
 	r.upkeep.checkpointWanted.Clear() // Whatever asked for a checkpoint until now gets this one.
 	return r.applied, r.whenDurableLocked()
 }

@@ -85,6 +85,9 @@ func (s *Server) abandon(claims []partition.Claim) {
 func (r *Range) report(withSamples bool) partition.RangeReport {
 	report := partition.RangeReport{Claim: r.claim, State: r.state()}
 	if !r.isOpen() {
+		if set := r.replaying.Load(); set != nil {
+			report.Replayed = set.Replayed()
+		}
 		return report
 	}
 	if report.State == partition.Serving && r.log.Stuck() {
@@ -92,7 +95,7 @@ func (r *Range) report(withSamples bool) partition.RangeReport {
 	}
 	stats := r.tree.Stats()
 	report.RowBytes = stats.TableBytes + stats.ActiveBytes + stats.FrozenBytes
-	report.BlobBytes = r.collector.LiveBytes()
+	report.BlobBytes, report.LogBytes = r.collector.LiveBytes(), r.logBytes()
 	r.load.fill(&report, r.server.clock.uptime(), withSamples)
 	return report
 }

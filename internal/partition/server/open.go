@@ -36,6 +36,7 @@ func (r *Range) open(prepared *standby) error {
 	if r.skipGap {
 		set.SkipGap()
 	}
+	r.replaying.Store(set)
 	log, err := set.OpenLog(r.applied, r.replay, r.madeDurable)
 	if err != nil {
 		return err

@@ -42,6 +42,8 @@ type Range struct {
 	hasOldDiscard bool          // A record up to leastAfter may have one.
 	checkpointed  atomic.Uint64 // No owner will replay a record up to this one.
 
+	replaying atomic.Pointer[client.Set] // For heartbeats, which come before it is open.
+
 	// Set while opening, and constant afterwards.
 	set       *client.Set
 	log       *client.Log

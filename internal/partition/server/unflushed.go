@@ -35,6 +35,7 @@ type unflushedWrites struct {
 	bytes        int64
 	first, last  time.Duration // The uptimes of those writes.
 	loggedBefore int64         // What the whole server had logged before the first of them.
+	frozenBytes  int64         // What it wrote before that flush, until the flush ends.
 }
 
 // add counts one record, and reports whether the total has just reached limit.

@@ -39,6 +39,9 @@ func (s *Set) OpenLog(after uint64, apply func(record []byte) error, onDurable f
 	return l, nil
 }
 
+// Replayed is how many bytes of the log OpenLog has read so far. It may be called while that runs.
+func (s *Set) Replayed() int64 { return s.replayed.Load() }
+
 // SkipGap makes OpenLog, which must follow it, end the log at a gap and not fail. The caller must drop
 // the earlier owners' extents before it appends anything.
 func (s *Set) SkipGap() { s.skipsGap = true }

@@ -32,6 +32,7 @@ type replay struct {
 type replayedExtent struct {
 	id       stream.ExtentID
 	offset   int64    // How far it has been read.
+	reached  int64    // Likewise, but with a part that must be read again because another extent's could not be.
 	payloads [][]byte // Read and decompressed, and perhaps not yet applied.
 }
 
@@ -61,12 +62,15 @@ func (r *replay) catchUp(limit func(stream.Extent) int64) (applied [][]byte, unr
 	for more := true; more; {
 		parts := make([]replayPart, len(r.extents))
 		var reads errgroup.Group
-		for i, e := range r.extents {
-			reads.Go(func() (err error) {
-				parts[i], err = r.set.readPart(e.id, e.offset, limit)
-				return err
-			})
-		}
+		reads.Go(func() (unread error) {
+			// One at a time, since more would only queue on a narrow link, and seem late.
+			for i := range r.extents {
+				var err error
+				parts[i], err = r.readNext(&r.extents[i], limit)
+				unread = cmp.Or(unread, err)
+			}
+			return unread
+		})
 		records, err := r.applyRead(false)
 		applied, unread = append(applied, records...), reads.Wait()
 		if unread != nil || err != nil {
@@ -79,6 +83,18 @@ func (r *replay) catchUp(limit func(stream.Extent) int64) (applied [][]byte, unr
 		}
 	}
 	return applied, nil, nil
+}
+
+// readNext reads an extent's next part, and counts it as progress unless it has been read before.
+func (r *replay) readNext(e *replayedExtent, limit func(stream.Extent) int64) (replayPart, error) {
+	part, err := r.set.readPart(e.id, e.offset, limit)
+	if end := e.offset + part.bytes; err == nil && end > e.reached {
+		e.reached = end
+		for _, payload := range part.payloads {
+			r.set.replayed.Add(int64(len(payload)))
+		}
+	}
+	return part, err
 }
 
 // applyRead applies the records that have been read, and returns them. Until the last call a gap
@@ -136,7 +152,7 @@ func (s *Set) readPart(id stream.ExtentID, offset int64, limit func(stream.Exten
 			break
 		}
 		request := stream.ReadRequest{Extent: id, Offset: offset, Length: min(length, end-offset)}
-		err = s.client.readStored(s.ctx, request, func(stored []byte) (err error) {
+		err = s.client.readStored(withPace(s.ctx, &s.pace), request, func(stored []byte) (err error) {
 			part.payloads, part.bytes, err = splitPayloads(stored, request.Start(), offset+request.Length == end)
 			return err
 		})

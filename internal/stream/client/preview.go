@@ -81,5 +81,6 @@ func (s *Set) Resume(p *Preview, roots [][]byte) bool {
 		}
 	}
 	s.previewed = p.replay.extents
+	s.pace.observe(p.set.pace.longest)
 	return true
 }

@@ -130,7 +130,8 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 	order, began := c.readOrder(extent), c.uptime()
 	results := make(chan readResult, len(order))
 	transfer := time.Duration(request.Length) * time.Second / hedgeBytesPerSecond
-	patience := max(hedgeAfter, c.config.Health.Usual(health.Read)) + transfer
+	pace := paceOf(ctx)
+	patience := max(max(hedgeAfter, c.config.Health.Usual(health.Read))+transfer, pace.patience())
 	if inBackground(request.Class) {
 		patience = backgroundPatience
 	}
@@ -162,6 +163,7 @@ func (c *Client) readFrom(ctx context.Context, extent *location, request stream.
 		answered++
 		if failure = c.offer(order[result.rank], result, request.Extent, accept); failure == nil {
 			took := c.uptime() - result.askedAt
+			pace.observe(took)
 			if !inBackground(request.Class) {
 				order[result.rank].health.Observe(health.Read, took-transfer)
 			}

@@ -25,6 +25,8 @@ type Set struct {
 	skipsGap  bool             // Set before the log is opened.
 
 	releasing atomic.Bool
+	replayed  atomic.Int64
+	pace      pace // Of the reads of its log.
 
 	turn     wait.Slots // Held for the whole of a commit.
 	sequence uint64     // Guarded by turn.
