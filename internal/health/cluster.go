@@ -185,6 +185,6 @@ func (n *node) verdict(now time.Time) Verdict {
 		Node: n.member, State: n.state, Seen: n.seen, For: now.Sub(n.since), Left: n.probationLeft(now),
 		SlowSince: n.network.since, Failures: n.failures,
 		Suspected: n.suspicion() == Limping || len(n.unanswered) > 0, Refuses: n.isAgreed(n.unanswered) && !n.isSilent(),
-		Overdue: n.overdue, Vouched: n.isVouchedFor(now),
+		Overdue: n.overdue, Vouched: n.isVouchedFor(now), PeersBytesPerSecond: n.peersBytesPerSecond,
 	}
 }

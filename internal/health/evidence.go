@@ -49,6 +49,8 @@ type evidence struct {
 	network, disk  history
 	lateAt, slowAt [kindCount]time.Time
 	isolatedSince  time.Time // Zero unless its own last report found most of its peers silent.
+
+	peersBytesPerSecond float64 // As in Verdict.
 }
 
 type silence struct {
@@ -98,6 +100,9 @@ func (e *evidence) note(from witness, isNeighbour bool, f finding, now time.Time
 	for _, slow := range f.Slow {
 		if slow.Kind >= kindCount {
 			continue
+		}
+		if slow.Kind == Transfer {
+			e.peersBytesPerSecond = 2 * transferBytes / max(slow.Others, time.Microsecond).Seconds()
 		}
 		if e.slowAt[slow.Kind] = now; !isNeighbour { // Its watchers will look into it.
 			continue

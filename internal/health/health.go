@@ -53,6 +53,9 @@ type Verdict struct {
 	Overdue   bool          // Callers in two racks have waited a third of the time that would make it Unreachable.
 	Vouched   bool          // Its reports have stopped, but it answers callers in two racks. The leader's link may be at fault.
 	Failures  int           // Since it was last healthy for long.
+
+	// PeersBytesPerSecond is what its peers' links carried when it last failed a test of its bandwidth, or 0.
+	PeersBytesPerSecond float64
 }
 
 // backOff returns first, doubled the given number of times, up to limit.

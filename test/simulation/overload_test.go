@@ -29,6 +29,10 @@ type flood struct {
 func (f *flood) run(c *cluster, length time.Duration) {
 	ctx, stop := context.WithTimeout(c.ctx, length)
 	defer stop()
+	f.runUntil(ctx, c)
+}
+
+func (f *flood) runUntil(ctx context.Context, c *cluster) {
 	var clients sync.WaitGroup
 	for i := range f.clients {
 		clients.Go(func() {
@@ -113,5 +117,27 @@ func TestAKeyThatSwampsItsOwnerStaysThereUntilThatFails(t *testing.T) {
 			c.Error("a dead owner was taken for an overloaded one")
 		}
 		time.Sleep(time.Minute) // So long a log takes that link a while to replay.
+	})
+}
+
+// No server has carried the key's load, so only a try can show that another would.
+func TestAKeyThatGetsBusyOnABadLinkTriesAnotherOwner(t *testing.T) {
+	simulate(t, shape{Racks: 5, NodesPerRack: 2, MemoryBytes: 1 << 30, FullJournals: true, Latency: scenarioLatency}, 1, func(c *cluster) {
+		time.Sleep(3 * time.Second)
+		first, f := c.ranges()[0], &flood{clients: 200, keys: 1, bytes: 4000}
+		must(ask(c, partition.SetBalancing, false))
+		c.network.SetBandwidth(first.Owner.Addr, narrowLink/3)
+		ctx, stop := context.WithTimeout(c.ctx, maxGap)
+		defer stop()
+		go func() { // On a sound link the flood would take long to simulate.
+			for wait.Sleep(ctx, 50*time.Millisecond) == nil && c.failovers(first.ID) == 0 {
+			}
+			stop()
+		}()
+		f.runUntil(ctx, c)
+		if c.failovers(first.ID) == 0 {
+			c.Error("its owner is still excused")
+		}
+		c.checkService()
 	})
 }

@@ -85,9 +85,9 @@ func (m *Manager) provenLoad() (most float64) {
 	return most
 }
 
-// isCrowdedOut reports whether a server limps for being busy while there are no processors to be had. So would any other.
+// isCrowdedOut reports whether a server is busy while there are no processors to be had. If it limps, so would any other.
 func (m *Manager) isCrowdedOut(s *server) bool {
-	return s.health == health.Limping && m.full && isBusy(s.load.latest[0])
+	return m.full && isBusy(s.load.latest[0])
 }
 
 func isBusy(load float64) bool { return load >= balancer.DefaultPolicy().MinShare.Load }

@@ -54,6 +54,9 @@ type server struct {
 
 	gauge balancer.Gauge
 	load  loadRecord
+
+	bytesPerSecond float64 // Offered to its ranges, by its last heartbeat.
+	excuse         excuse
 }
 
 // isUp reports whether the server is being heard, and not merely expected.
@@ -97,10 +100,12 @@ func (m *Manager) heartbeat(_ context.Context, report partition.ServerReport) (p
 
 	orders := partition.ServerOrders{Manager: m.term.Epoch(), ClusterTime: m.clock.at(now), TimeDoubt: m.clock.doubt, LeastVersion: m.least}
 	var load float64
+	s.bytesPerSecond = 0
 	for _, reported := range report.Ranges {
 		if r := m.byID[reported.Claim.Range]; r != nil && r.Claim() == reported.Claim && r.owner == s {
 			r.observe(reported, now)
 			load += r.load(now)
+			s.bytesPerSecond += reported.BytesPerSecond
 			if reported.Samples != nil && r.meter.Surging() {
 				m.balanceDue = true
 			}
@@ -156,12 +161,8 @@ func (m *Manager) wantsSamples(r *entry, now time.Time) bool {
 // review brings a server up to date with its heartbeats and with the verdict on its health.
 func (m *Manager) review(s *server) {
 	verdict, wasDown, wasLimping := m.Health.VerdictOn(s.member), s.isDown(), s.health == health.Limping
-	s.presence, s.health = m.liveness.State(s.member.ID), verdict.State
+	s.presence, s.health = m.liveness.State(s.member.ID), m.healthOf(s, verdict, time.Now())
 	s.troubled = verdict.Suspected || verdict.State >= health.Limping
-	silence, now := m.liveness.Silence(s.member.ID), time.Now()
-	if s.load.excuses(verdict, silence, m.proven, now) || m.isCrowdedOut(s) || s.isCatchingUp(verdict, silence, now) {
-		s.health = health.Recovering
-	}
 	s.overdue = verdict.Overdue
 	event := partition.Event{Server: s.member.ID, Reason: verdict.Seen}
 	switch s.health {
