@@ -119,6 +119,7 @@ func New(config Config) (*Coordinator, error) {
 	c.setWaiting(askingOthers)
 	c.links = links.NewMonitor(links.Config{
 		ID: config.ID, Endpoint: config.Endpoint, Roster: config.Roster, Standing: c.standing, Nodes: config.Nodes, Backlog: config.Backlog,
+		FrameBytes: links.FrameBytes(c.seat.Addr),
 	})
 	coordinator.Hello.Serve(config.Endpoint, c.serveHello)
 	coordinator.ForceRecovery.Serve(config.Endpoint, c.serveForceRecovery)
@@ -212,7 +213,8 @@ func (c *Coordinator) standing() links.Standing {
 		return links.Standing{}
 	}
 	leading, f := c.leading() != nil, m.follower.Load()
-	return links.Standing{Voting: true, Leading: leading, Able: (leading || f != nil && f.warm.Load()) && c.localTrouble(m) == ""}
+	able := (leading || f != nil && f.warm.Load()) && c.localTrouble(m) == ""
+	return links.Standing{Voting: true, Leading: leading, Able: able, Disk: m.prober.diskTimes()}
 }
 
 func (c *Coordinator) leading() *term {

@@ -30,7 +30,7 @@ type group struct {
 	stops  []func()
 	runs   []*Coordinator
 	latest atomic.Pointer[office]
-	faults [5]struct{ cannotLoad, cannotLead, diskHangs, startHangs, managersHang, hindered atomic.Bool }
+	faults [5]struct{ cannotLoad, cannotLead, diskHangs, diskIsSlow, startHangs, managersHang, hindered atomic.Bool }
 
 	memories [5]memory
 	files    []TLS // Nil without TLS.
@@ -164,6 +164,9 @@ func (g *group) start(i int) {
 			return ""
 		},
 		StallDisk: func(ctx context.Context) {
+			if g.faults[i].diskIsSlow.Load() {
+				_ = wait.Sleep(ctx, 900*time.Millisecond)
+			}
 			for g.faults[i].diskHangs.Load() && wait.Sleep(ctx, 10*time.Millisecond) == nil {
 			}
 		},

@@ -56,6 +56,15 @@ func TestAMemberWhoseDiskHangsGivesUpTheLead(t *testing.T) {
 	g.await("it to be fit again", func() bool { return g.runs[victim].Condition().FitToLead() })
 }
 
+// Its disk answers too soon to seem hung, and too late for a handover to end in time.
+func TestAMemberWhoseDiskIsSlowGivesUpTheLead(t *testing.T) {
+	g := startGroup(t, 3)
+	victim := g.leader()
+	g.faults[victim].diskIsSlow.Store(true)
+	g.awaitTrouble(victim, "its disk is much slower")
+	g.await("another leader", func() bool { return g.leader() != victim })
+}
+
 func TestAMemberWhoseManagersHangGivesUpTheLead(t *testing.T) {
 	g := startGroup(t, 3)
 	victim := g.leader()

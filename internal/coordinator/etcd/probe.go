@@ -9,12 +9,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"strake/internal/coordinator"
+	"strake/internal/coordinator/links"
 	"strake/internal/wait"
 )
 
@@ -22,6 +24,8 @@ const (
 	probeInterval = time.Second
 	// hungAfter is how long a probe may take before the disk is said to hang.
 	hungAfter = 3 * time.Second
+	// timedProbes is how many in a row must be slow for the disk to be.
+	timedProbes = 3
 
 	// The marker holds the sequence of a change that the database beside it is known to have. One lost
 	// write can take the database's last changes away and leave it looking whole.
@@ -33,6 +37,27 @@ type prober struct {
 	began   atomic.Pointer[time.Time] // Of the probe in flight, if there is one.
 	failure atomic.Pointer[error]     // Of the last probe.
 	stats   atomic.Pointer[coordinator.StoreStats]
+	times   atomic.Pointer[[]time.Duration] // Of the latest probes.
+}
+
+func (p *prober) noteTime(took time.Duration) {
+	times := []time.Duration{took}
+	if earlier := p.times.Load(); earlier != nil {
+		times = append(times, (*earlier)[:min(len(*earlier), timedProbes-1)]...)
+	}
+	p.times.Store(&times)
+}
+
+func (p *prober) diskTimes() links.DiskTimes {
+	times := p.times.Load()
+	if times == nil || len(*times) < timedProbes {
+		return links.DiskTimes{}
+	}
+	slowest := slices.Max(*times)
+	if began := p.began.Load(); began != nil {
+		slowest = max(slowest, time.Since(*began))
+	}
+	return links.DiskTimes{Quickest: slices.Min(*times), Slowest: slowest}
 }
 
 // trouble says what is wrong with the disk, if anything is.
@@ -63,6 +88,7 @@ func (c *Coordinator) probe(ctx context.Context, m *member) error {
 		return err
 	}
 	return m.use(func() error {
+		defer func(began time.Time) { m.prober.noteTime(time.Since(began)) }(time.Now())
 		dir, database := c.disk.current(), m.server.Backend()
 		if c.config.StallDisk != nil {
 			database.BatchTx().LockOutsideApply()

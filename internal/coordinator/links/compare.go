@@ -1,4 +1,4 @@
-// Package links tells a coordinator whether its own links are what is wrong.
+// Package links tells a coordinator whether its own links, or its disk, are what is wrong.
 //
 // Raft's heartbeats are small, and need only a majority. So they keep a leader in office that can
 // commit nothing, or that cannot hear half of the racks. A leader cannot tell that from a failure of
@@ -12,7 +12,9 @@
 package links
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -37,6 +39,10 @@ const (
 	// often make one link look bad by chance, so one is enough only if it has been silent for deadAfter.
 	minExcess = 2
 	deadAfter = 2 * time.Second
+
+	// A disk is slow beyond slowDiskFactor times what would make a probe of a link late, and beyond outlierFactor
+	// times the other coordinator's. A handover makes several commits in a row, each of which waits for it.
+	slowDiskFactor = 3
 )
 
 // Standing is a coordinator's state in all but its links.
@@ -44,6 +50,13 @@ type Standing struct {
 	Voting  bool
 	Able    bool // It leads, or could at once.
 	Leading bool
+	Disk    DiskTimes
+}
+
+// DiskTimes are those of the last few probes of a coordinator's disk. They are zero until there have been that many.
+type DiskTimes struct {
+	_                 struct{} `cbor:",toarray"`
+	Quickest, Slowest time.Duration
 }
 
 // report is what one coordinator tells the others after each round.
@@ -99,14 +112,28 @@ func (r report) badLinks(other report, age int, limit time.Duration) (addrs []st
 	return addrs, weight
 }
 
+// hasSlowerDisk reports whether every one of r's latest probes was slow, beside any of other's.
+func (r report) hasSlowerDisk(other report, limit time.Duration) bool {
+	limit = max(slowDiskFactor*limit+waitsPerProbe*r.Backlog, outlierFactor*other.Disk.Slowest)
+	return other.Disk.Slowest > 0 && r.Disk.Quickest > limit
+}
+
 // finding says that another coordinator is better placed to lead.
 type finding struct {
 	better string   // Its ID, or empty if there is none.
 	fit    bool     // It has found no fault with its own links.
 	addrs  []string // What it reaches better.
+	disk   bool     // Its disk is better.
 }
 
-// compare finds the coordinator whose links excel own's by most, by preference one that is fit.
+func (f finding) String() string {
+	if f.disk {
+		return "its disk is much slower than that of " + f.better
+	}
+	return fmt.Sprintf("its links to %s are much worse than those of %s", strings.Join(f.addrs, ", "), f.better)
+}
+
+// compare finds the coordinator whose links and disk excel own's by most, by preference one that is fit.
 func compare(own report, others []report) (best finding) {
 	limit := lateAfter
 	if own.Leading { // Its own work may be what slows it, and would slow any successor.
@@ -120,9 +147,13 @@ func compare(own report, others []report) (best finding) {
 	for _, other := range others {
 		addrs, worse := own.badLinks(other, own.Round-other.Echo, limit)
 		_, better := other.badLinks(own, 0, lateAfter)
+		disk := own.hasSlowerDisk(other, limit)
+		if disk {
+			worse += minExcess
+		}
 		excess, fit := worse-better, !other.Troubled
 		if other.Able && excess >= minExcess && (fit && !best.fit || fit == best.fit && excess > most) {
-			best, most = finding{other.ID, fit, addrs}, excess
+			best, most = finding{other.ID, fit, addrs, disk}, excess
 		}
 	}
 	return best

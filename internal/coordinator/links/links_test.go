@@ -28,10 +28,13 @@ type world struct {
 	monitors map[string]*Monitor
 	leader   atomic.Value
 	backlog  atomic.Int64 // The leader's.
+	disks    sync.Map     // The DiskTimes of each coordinator.
 	changes  int
 }
 
-func simulate(t *testing.T, test func(w *world)) {
+func simulate(t *testing.T, test func(w *world)) { simulateWithFrames(t, 0, test) }
+
+func simulateWithFrames(t *testing.T, frameBytes int, test func(w *world)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer time.Sleep(time.Minute)
@@ -48,7 +51,7 @@ func simulate(t *testing.T, test func(w *world)) {
 			endpoint := w.network.Endpoint(t, addr)
 			context.AfterFunc(ctx, endpoint.Close)
 			if Answer(endpoint, roster); addr[0] == 'c' {
-				w.monitors[addr] = w.newMonitor(Config{ID: addr, Endpoint: endpoint, Roster: roster, Nodes: func() []string { return nodes }})
+				w.monitors[addr] = w.newMonitor(Config{ID: addr, Endpoint: endpoint, Roster: roster, FrameBytes: frameBytes, Nodes: func() []string { return nodes }})
 				go w.monitors[addr].Run(ctx)
 				time.Sleep(93 * time.Millisecond)
 			}
@@ -59,7 +62,10 @@ func simulate(t *testing.T, test func(w *world)) {
 }
 
 func (w *world) newMonitor(config Config) *Monitor {
-	config.Standing = func() Standing { return Standing{Voting: true, Able: true, Leading: w.leader.Load() == config.ID} }
+	config.Standing = func() Standing {
+		disk, _ := w.disks.LoadOrStore(config.ID, DiskTimes{Quickest: time.Millisecond, Slowest: 5 * time.Millisecond})
+		return Standing{Voting: true, Able: true, Leading: w.leader.Load() == config.ID, Disk: disk.(DiskTimes)}
+	}
 	config.Backlog = func() time.Duration {
 		if w.leader.Load() != config.ID {
 			return 0
@@ -86,6 +92,16 @@ func (w *world) pass(d time.Duration) {
 func (w *world) block(filters ...rpctest.Filter) {
 	for _, f := range filters {
 		w.network.Block(f)
+	}
+}
+
+// slowDisks makes one probe slow, and two probes later the quickest of the three as slow as given.
+func (w *world) slowDisks(quickest time.Duration, ids ...string) {
+	for _, quickest := range []time.Duration{time.Millisecond, quickest} {
+		for _, id := range ids {
+			w.disks.Store(id, DiskTimes{Quickest: quickest, Slowest: 2 * time.Second})
+		}
+		w.pass(2 * time.Second)
 	}
 }
 
@@ -128,6 +144,7 @@ func TestALeaderWithBadLinksGivesWayOnce(t *testing.T) {
 		"all but Raft":          {func(w *world) { w.network.Isolate("c1") }, soon},
 		"large packets to it":   {func(w *world) { w.block(f{From: anywhere, To: "c1", OverBytes: smallPacket}) }, soon},
 		"large packets from it": {func(w *world) { w.block(f{From: "c1", To: anywhere, OverBytes: smallPacket}) }, soon},
+		"its disk":              {func(w *world) { w.slowDisks(450*time.Millisecond, "c1") }, soon},
 		"calls from one node":   {func(w *world) { w.block(f{From: "n2", To: "c1", CallsOnly: true}) }, soon},
 		"slow":                  {func(w *world) { w.delay(always(30*time.Millisecond), "c1", "") }, soon},
 		"very slow":             {func(w *world) { w.delay(always(600*time.Millisecond), "c1", "") }, soon},
@@ -150,8 +167,32 @@ func TestALeaderWithBadLinksGivesWayOnce(t *testing.T) {
 				w.network.Heal()
 				w.network.SetLatency(nil)
 				w.network.SetBandwidth("c1", 1<<30)
+				w.disks.Clear()
 				if w.pass(10 * time.Second); w.monitors["c1"].Advice().Trouble != "" {
 					t.Error("it has not recovered")
+				}
+			})
+		})
+	}
+}
+
+func TestALeaderThatAloneLosesJumboFramesGivesWay(t *testing.T) {
+	const frameBytes, passes = 9000, 8950
+	for name, tc := range map[string]struct {
+		from, to string
+		changes  int
+	}{
+		"to it":      {anywhere, "c1", 1},
+		"from it":    {"c1", anywhere, 1},
+		"everywhere": {anywhere, anywhere, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateWithFrames(t, frameBytes, func(w *world) {
+				w.block(rpctest.Filter{From: tc.from, To: tc.to, OverBytes: passes})
+				for _, d := range []time.Duration{3 * time.Second, 30 * time.Second} {
+					if w.pass(d); w.changes != tc.changes {
+						t.Errorf("in another %v the lead has passed %d times", d, w.changes)
+					}
 				}
 			})
 		})
@@ -176,6 +217,8 @@ func TestOtherTroubleLeavesTheLeadAlone(t *testing.T) {
 		"all lose large packets": func(w *world) {
 			w.block(rpctest.Filter{From: anywhere, To: anywhere, OverBytes: smallPacket})
 		},
+		"all disks are slow":                  func(w *world) { w.slowDisks(450*time.Millisecond, "c1", "c2", "c3", "c4", "c5") },
+		"the leader's disk has had one pause": func(w *world) { w.slowDisks(time.Millisecond, "c1") },
 		"the leader is busy": func(w *world) {
 			w.backlog.Store(int64(20 * time.Millisecond))
 			w.delay(always(50*time.Millisecond), "c1", "")

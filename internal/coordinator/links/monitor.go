@@ -2,9 +2,7 @@ package links
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -42,12 +40,15 @@ type Config struct {
 
 	// Backlog is how long work has waited for a processor since it was last called.
 	Backlog func() time.Duration
+
+	// FrameBytes is the most that the machine sends in one packet, or 0 for Ethernet's usual.
+	FrameBytes int
 }
 
 // Advice is what follows from the latest comparison.
 type Advice struct {
 	Trouble   string // Why this coordinator should not lead, in words for an operator.
-	Successor string // One with better links that is fit to, if any is known.
+	Successor string // One with better links or a better disk that is fit to, if any is known.
 
 	// Dispensable means that the other coordinators are known to have a quorum without this one.
 	Dispensable bool
@@ -95,7 +96,7 @@ func (m *Monitor) Advice() (a Advice) {
 	}
 	a.Dispensable = voting >= m.config.Roster.Current().Quorum()
 	if f := m.finding; f.better != "" {
-		a.Trouble = fmt.Sprintf("its links to %s are much worse than those of %s", strings.Join(f.addrs, ", "), f.better)
+		a.Trouble = f.String()
 		if other := m.others[f.better]; other.Able && !other.Troubled {
 			a.Successor = f.better
 		}
@@ -175,7 +176,7 @@ func (m *Monitor) beginRound(seats []coordinator.Seat) (due []*target) {
 
 func (m *Monitor) probe(t *target) {
 	sentAt := time.Now()
-	m.config.Endpoint.Peer(t.Addr).Send(probe, []byte(m.config.ID), padding[:], func(_ rpc.Reply, err error) {
+	m.config.Endpoint.Peer(t.Addr).Send(probe, []byte(m.config.ID), paddingFor(m.config.FrameBytes), func(_ rpc.Reply, err error) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		t.inFlight, t.answered, t.took = false, err == nil, time.Since(sentAt)

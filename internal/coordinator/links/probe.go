@@ -3,6 +3,7 @@ package links
 import (
 	"bytes"
 	"math"
+	"net"
 	"time"
 
 	"strake/internal/coordinator"
@@ -16,8 +17,30 @@ var (
 	callBack = rpc.Method{ID: 0x0121, Name: "links.call-back", Lane: rpc.Bulk}
 )
 
-// padding is more than one Ethernet frame holds.
-var padding [2000]byte
+// A probe is more than one of the machine's frames holds, or it would pass where only the largest are lost.
+// It is no larger than that, so as not to fill a narrow link.
+const ethernetFrameBytes, maxFrameBytes, beyondFrameBytes = 1500, 16 << 10, 500
+
+var padding [maxFrameBytes + beyondFrameBytes]byte
+
+func paddingFor(frameBytes int) []byte {
+	return padding[:min(max(frameBytes, ethernetFrameBytes), maxFrameBytes)+beyondFrameBytes]
+}
+
+// FrameBytes is the largest MTU of this machine's network interfaces. It is 0 for a coordinator that is
+// reached by loopback, or if the system will not tell.
+func FrameBytes(addr string) (largest int) {
+	if host, _, _ := net.SplitHostPort(addr); host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return 0
+	}
+	interfaces, _ := net.Interfaces()
+	for _, i := range interfaces {
+		if i.Flags&net.FlagUp != 0 && i.Flags&net.FlagLoopback == 0 {
+			largest = max(largest, i.MTU)
+		}
+	}
+	return largest
+}
 
 // Answer has a node of any role answer the coordinators' probes.
 func Answer(endpoint *rpc.Endpoint, roster *coordinator.RosterKeeper) {
@@ -30,7 +53,8 @@ func Answer(endpoint *rpc.Endpoint, roster *coordinator.RosterKeeper) {
 			call.Fail(rpc.Errorf(rpc.Invalid, "only a coordinator is called back"))
 			return
 		}
-		endpoint.Peer(current.Seats[seat].Addr).Send(callBack, nil, padding[:], func(_ rpc.Reply, err error) {
+		asLarge := padding[:min(len(body)-len(id), len(padding))]
+		endpoint.Peer(current.Seats[seat].Addr).Send(callBack, nil, asLarge, func(_ rpc.Reply, err error) {
 			if err != nil {
 				call.Fail(err)
 			} else {
