@@ -130,6 +130,14 @@ groups:
           summary: "Storage nodes are down."
           runbook: docs/operations.md#nodes-down
 
+      - alert: StrakeLinksFailing
+        expr: max(strake_cluster_problem{cause="links-failing"}) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A link between two nodes is cut or too slow."
+          runbook: docs/operations.md#links-failing
+
       - alert: StrakeNodesLimping
         expr: max(strake_cluster_problem{cause="nodes-limping"}) == 1
         for: 10m

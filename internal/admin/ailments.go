@@ -50,3 +50,11 @@ func nodesLimping(s *Status) string {
 	}
 	return strings.TrimSpace(strings.Join(append(texts, sentence(others, "Node %s is limping too.", "Nodes %s are limping too.")), " "))
 }
+
+func linksFailing(s *Status) string {
+	var links []string
+	for _, l := range s.Partitions.BadLinks {
+		links = append(links, fmt.Sprintf("from %s to %s", l.From, l.To))
+	}
+	return sentence(links, "The link %s is cut or too slow.", "The links %s are cut or too slow.")
+}

@@ -69,6 +69,7 @@ var checks = []struct {
 	{"disk-failed", Degraded, disksFailed},
 	{"nodes-down", Degraded, nodesDown},
 	{"nodes-limping", Degraded, nodesLimping},
+	{"links-failing", Degraded, linksFailing},
 	{"coordinators-down", Degraded, coordinatorsDown},
 	{"disk-full", Degraded, disksFull},
 	{"under-replicated", Degraded, underReplicated},

@@ -62,6 +62,9 @@ func TestVerdict(t *testing.T) {
 			m.Partitions.Servers[0].Relieved = 2
 			m.Partitions.Health = []health.Verdict{{Node: m.Nodes[0].Node, State: health.Limping, Seen: "it was slow"}}
 		}, Degraded, "Node r1n1 is limping: it was slow. So 2 ranges were taken from it; logs, new extents and reads go to other nodes, and it fails /readyz."},
+		"a cut link": {func(m *managers) {
+			m.Partitions.BadLinks = []health.Link{{From: "r1n1", To: "r2n1"}}
+		}, Degraded, "The link from r1n1 to r2n1 is cut or too slow."},
 		"an unreachable node": {func(m *managers) {
 			m.Partitions.Health = []health.Verdict{{Node: m.Nodes[0].Node, State: health.Unreachable}}
 		}, Degraded, "Node r1n1 is down."},

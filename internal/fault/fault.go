@@ -29,6 +29,9 @@ type State struct {
 	// the end that dialled it. So to cut two nodes apart, both must be told.
 	Links map[string]Link `json:"links,omitempty"`
 
+	// NoDetours has its router find no server to forward its requests, so that they stay on a link that is cut.
+	NoDetours bool `json:"no_detours,omitempty"`
+
 	ClockOffset time.Duration `json:"clock_offset,omitempty"`
 
 	SyncDelay  time.Duration `json:"sync_delay,omitempty"`
@@ -120,6 +123,9 @@ func (i *Injector) Run(ctx context.Context) error {
 	}
 	return nil
 }
+
+// NoDetours is as in the present State.
+func (i *Injector) NoDetours() bool { return i.current.Load().NoDetours }
 
 func (i *Injector) reload() error {
 	encoded, err := os.ReadFile(i.path)

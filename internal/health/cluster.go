@@ -47,6 +47,8 @@ type node struct {
 	wasSuspected    bool                       // Of limping, when it was last judged.
 	falseAlarmAt    [Unreachable + 1]time.Time // When each trouble last ended by itself.
 	overdue         bool                       // See Verdict.Overdue.
+	badLinks        map[*node]time.Time        // Since when it has been unable to use each.
+	hemmedIn        bool                       // See Verdict.HemmedIn.
 	place           int                        // In the ring, or -1.
 }
 
@@ -100,6 +102,7 @@ func (c *cluster) hear(r report, now time.Time) {
 		}
 	}
 	c.judge(from, now)
+	c.noteLinks(from, r.Findings, now)
 }
 
 // survey counts a caller's findings about peers that are not known to be unreachable. The caller is
@@ -186,5 +189,6 @@ func (n *node) verdict(now time.Time) Verdict {
 		SlowSince: n.network.since, Failures: n.failures,
 		Suspected: n.suspicion() == Limping || len(n.unanswered) > 0, Refuses: n.isAgreed(n.unanswered) && !n.isSilent(),
 		Overdue: n.overdue, Vouched: n.isVouchedFor(now), PeersBytesPerSecond: n.peersBytesPerSecond,
+		HemmedIn: n.hemmedIn && n.isReporting(now),
 	}
 }

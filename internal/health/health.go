@@ -52,6 +52,7 @@ type Verdict struct {
 	Refuses   bool          // It is Unreachable because it takes no connections, as when its process has ended.
 	Overdue   bool          // Callers in two racks have waited a third of the time that would make it Unreachable.
 	Vouched   bool          // Its reports have stopped, but it answers callers in two racks. The leader's link may be at fault.
+	HemmedIn  bool          // Its links reach too few racks for a write, though the nodes beyond them are well.
 	Failures  int           // Since it was last healthy for long.
 
 	// PeersBytesPerSecond is what its peers' links carried when it last failed a test of its bandwidth, or 0.

@@ -20,6 +20,7 @@ type Peer struct {
 	late         [kindCount]atomic.Bool // See finding.Late.
 	doubtedUntil atomic.Int64           // As Monitor.Uptime.
 	verdict      atomic.Uint32          // A State, from the judge.
+	bypassed     atomic.Bool            // See SetBypassed.
 	unanswering  atomic.Bool            // By this process's own probes.
 
 	// The monitor's lock guards these.
@@ -60,6 +61,9 @@ func (p *Peer) Doubt() {
 		p.monitor.investigate(p)
 	}
 }
+
+// SetBypassed says whether requests go to the peer through another node, because the link is too slow or dead.
+func (p *Peer) SetBypassed(bypassed bool) { p.bypassed.Store(bypassed) }
 
 func (p *Peer) isDoubted(now time.Duration) bool { return now < time.Duration(p.doubtedUntil.Load()) }
 

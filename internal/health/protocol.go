@@ -37,9 +37,10 @@ type report struct {
 
 // finding is what a caller has seen of one peer.
 type finding struct {
-	_     struct{} `cbor:",toarray"`
-	Addr  string
-	Reach reach
+	_        struct{} `cbor:",toarray"`
+	Addr     string
+	Reach    reach
+	Bypassed bool // See Peer.SetBypassed.
 
 	// Since the last report.
 	Slow []slowness

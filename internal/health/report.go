@@ -43,9 +43,9 @@ func (m *Monitor) takeReport() report {
 		reaches[w.peer] = w.reported
 	}
 	for _, p := range m.peers {
-		f := finding{Addr: p.link.Addr(), Reach: reaches[p], Slow: m.slow[p]}
+		f := finding{Addr: p.link.Addr(), Reach: reaches[p], Bypassed: p.bypassed.Load(), Slow: m.slow[p]}
 		f.Late[Transfer], f.Late[Append] = p.late[Transfer].Swap(false), p.late[Append].Swap(false)
-		if f.Reach != unprobed || (f.Slow != nil || f.Late != [kindCount]bool{}) && len(r.Findings) < maxFindings {
+		if f.Reach != unprobed || (f.Bypassed || f.Slow != nil || f.Late != [kindCount]bool{}) && len(r.Findings) < maxFindings {
 			r.Findings = append(r.Findings, f)
 		}
 	}

@@ -72,7 +72,7 @@ func (p *process) handOver(ctx context.Context) {
 
 func (p *process) addFrontend(streams *client.Client) error {
 	log := p.log.With("role", admin.Frontend)
-	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Health: p.monitor, Log: log})
+	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Health: p.monitor, NoDetours: p.outside.noDetours, Log: log})
 	(&backup.Worker{Streams: streams, Executor: routes, Requests: p.countRequests}).Serve(p.endpoint)
 	config := frontend.Config{
 		Executor: routes, Streams: streams, Announce: account.AnnounceTo(p.leader), Admission: p.admission,

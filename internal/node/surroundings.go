@@ -19,6 +19,7 @@ type surroundings struct {
 	disk      func(disk.FS) disk.FS
 	raft      func(http.Handler) http.Handler
 	stallDisk func(context.Context)
+	noDetours func() bool
 }
 
 // findSurroundings gives the real ones, unless the configuration asks for faults.
@@ -31,7 +32,7 @@ func (p *process) findSurroundings() error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", p.config.FaultFile, err)
 	}
-	p.outside = surroundings{faults.Network(p.outside.network), faults.WallClock, faults.FS, faults.Raft, faults.Stall}
+	p.outside = surroundings{faults.Network(p.outside.network), faults.WallClock, faults.FS, faults.Raft, faults.Stall, faults.NoDetours}
 	p.parts = append(p.parts, part{name: "faults", run: faults.Run})
 	if p.config.Has(admin.Coordinator) {
 		p.parts = append(p.parts, part{name: "disk faults", run: faults.LimitProcess})

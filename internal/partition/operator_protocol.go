@@ -78,9 +78,10 @@ type ClusterStatus struct {
 	Balancing bool
 	Servers   []ServerStatus   // By ID.
 	Health    []health.Verdict // On every node that is not healthy, whatever its roles.
-	Ranges    []RangeStatus    // In key order.
-	HotKeys   []HotKey         // Hottest first.
-	Events    []Event          // The latest of this manager's term, oldest first.
+	BadLinks  []health.Link
+	Ranges    []RangeStatus // In key order.
+	HotKeys   []HotKey      // Hottest first.
+	Events    []Event       // The latest of this manager's term, oldest first.
 
 	TimeUnknown bool          // No range can open, since the machines that are up cannot settle what time it is.
 	TimeDoubt   time.Duration // How far most machines' clocks are ahead of the cluster's time, if beyond ClockTolerance.

@@ -128,7 +128,7 @@ func TestWritesOnACutLinkDoNotComeBack(t *testing.T) {
 			cutOff.mustWrite(c, "packed")
 
 			target, _ := c.Node(owner)
-			setFaults(t, c, fault.State{Links: map[string]fault.Link{target.Addr: {Out: fault.AllPackets}}}, other)
+			setFaults(t, c, fault.State{Links: map[string]fault.Link{target.Addr: {Out: fault.AllPackets}}, NoDetours: true}, other)
 			c.Await("the cut", func() error {
 				ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 				defer cancel()
@@ -141,5 +141,28 @@ func TestWritesOnACutLinkDoNotComeBack(t *testing.T) {
 			setFaults(t, c, fault.State{}, other)
 			cutOff.expectDelivered(t)
 		})
+	}
+}
+
+func TestWritesThatGoRoundACutLinkAreAppliedOnce(t *testing.T) {
+	c := startCluster(t, 4)
+	owner, other := openDepot(t, c)
+	cutOff := depotVia(c, other)
+	cutOff.mustWrite(c, "packed")
+
+	target, _ := c.Node(owner)
+	setFaults(t, c, fault.State{Links: map[string]fault.Link{target.Addr: {Out: fault.AllPackets}}}, other)
+	written := 0
+	c.AwaitStatus("the verdict to name the link", func(s *admin.Status) bool {
+		must.Succeed(t, expect(cutOff.write("sorted", cluster.Patience), allOK))
+		written++
+		return slices.ContainsFunc(s.Verdict.Causes, func(c admin.Cause) bool { return strings.Contains(c.Text, "from "+other+" to "+owner) })
+	})
+	cutOff.mustWrite(c, "delivered")
+	setFaults(t, c, fault.State{}, other)
+	c.AwaitHealthy()
+	cutOff.expectDelivered(t)
+	if queued := *must.Get(cutOff.queue.GetProperties(t.Context(), nil)).ApproximateMessagesCount; int(queued) != written+2 {
+		t.Errorf("%d messages were put, and the queue has %d", written+2, queued)
 	}
 }

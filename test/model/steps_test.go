@@ -102,7 +102,7 @@ func (t turn) assign(o int8) {
 	}
 }
 
-// replay is the end of Manager.acquire, and Set.OpenLog up to where it secures the tail.
+// replay is the end of Manager.acquire, and Set.ReplayLog up to where it secures the tail.
 func (t turn) replay(o int8) {
 	if !t.from.owns(o) {
 		return
@@ -160,7 +160,7 @@ func (t turn) merge(logs []extent) (log records, wrong violation) {
 	return log, ""
 }
 
-// secure is the end of Set.OpenLog: the records in doubt are appended again, under the same numbers.
+// secure is Log.Secure: the records in doubt are appended again, under the same numbers.
 func (t turn) secure(o int8) {
 	t.keepLog(o)
 	if t.isLast(o) && t.from.owns(o) {

@@ -57,6 +57,7 @@ type order struct {
 	Blob      writeID       `cbor:",omitempty"`
 	BlobBytes int           `cbor:",omitempty"`
 	Adopt     *stream.Span  `cbor:",omitempty"` // Another ledger's blob.
+	PeekRows  int           `cbor:",omitempty"` // A read only scans so many rows, from its ledger's entries on.
 	Padding   int           `cbor:",omitempty"`
 	Ballast   []byte        `cbor:",omitempty"` // It only makes the request large.
 	Lifetime  time.Duration `cbor:",omitempty"` // Of a row that is written beside the entry.
@@ -89,6 +90,13 @@ func ledgerCommand(op partition.Op, name string, effect partition.Effect, run fu
 
 func runRead(tx partition.Tx, key []byte, o order) (view, error) {
 	time.Sleep(o.StallBefore)
+	if o.PeekRows > 0 {
+		rows := tx.Scan(keys.Interval{Start: rowKey(key, entryRows)})
+		for range o.PeekRows {
+			rows.Next()
+		}
+		return view{}, nil
+	}
 	return loadView(tx, key)
 }
 

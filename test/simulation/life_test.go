@@ -73,7 +73,7 @@ func TestAWriteThatWasGivenUpOnDoesNotComeBack(t *testing.T) {
 	for name, tc := range map[string]struct {
 		inSocket, patience time.Duration
 		stall              time.Duration // Of the command, at its owner.
-		cutFor             time.Duration // The link to the owner.
+		cutFor             time.Duration // The link to the owner, and every way round it.
 		want               rpc.Code
 	}{
 		"answered 500, on a link that heals":      {0, forEver, 0, 20 * time.Second, rpc.Unknown},
@@ -84,10 +84,12 @@ func TestAWriteThatWasGivenUpOnDoesNotComeBack(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, 3, func(c *cluster) {
-				f, owner := c.fronts[0], c.owner(0)
+				f := c.fronts[0]
 				must(f.write(c.ctx, 1, order{})) // It has read the owner's clock.
 				if tc.cutFor > 0 {
-					c.network.Cut(frontAddrs[0], owner.addr)
+					for _, n := range c.nodes {
+						c.network.Cut(frontAddrs[0], n.addr)
+					}
 					time.AfterFunc(tc.cutFor, c.network.Heal)
 				}
 				_, err := f.write(asCaller(c.ctx, tc.inSocket, tc.patience), 0, order{StallAfter: tc.stall})

@@ -62,6 +62,18 @@ func (b Batch) check(bounds keys.Interval) error {
 	return nil
 }
 
+// Keys returns those that a checked batch puts or deletes, and those that it discards.
+func (b Batch) Keys() (written [][]byte, discarded []keys.Interval) {
+	for w := range b.writes() {
+		if w.kind == kindDiscard {
+			discarded = append(discarded, keys.Interval{Start: w.key, End: w.value})
+		} else {
+			written = append(written, w.key)
+		}
+	}
+	return written, discarded
+}
+
 // writes yields the writes of a batch that has been checked.
 func (b Batch) writes() iter.Seq[write] {
 	return func(yield func(write) bool) {

@@ -35,6 +35,7 @@ const (
 	neverAssigned    ailment = "it has had no owner"
 	ownerDown        ailment = "its owner is down"
 	ownerLimps       ailment = "its owner is limping"
+	ownerHemmedIn    ailment = "its owner cannot reach three racks, though others can"
 	ownerRestarted   ailment = "its owner has restarted"
 	notReported      ailment = "its owner no longer reports it"
 	cannotWrite      ailment = "its owner cannot write, though others could"
@@ -68,6 +69,8 @@ func (r *entry) diagnose(c climate) ailment {
 		return notReported
 	case r.owner.health == health.Limping && c.refuge && !r.isChangingHands() && !r.limpFollowed():
 		return ownerLimps
+	case r.owner.hemmedIn && c.refuge && r.isStuck(c.now):
+		return ownerHemmedIn
 	}
 	stuckFor := min(r.withoutProgress(c.now), c.now.Sub(c.lastOutage))
 	if c.widespread && stuckFor <= widespreadPatience {
@@ -109,7 +112,7 @@ func (m *Manager) survey(now time.Time) climate {
 		if r.owner != nil {
 			owners[r.owner] = true
 		}
-		if r.state == partition.ReadOnly {
+		if r.state == partition.ReadOnly && !r.owner.hemmedIn { // That says nothing of other servers.
 			readOnly[r.owner] = true
 		}
 		if r.isStuck(now) {

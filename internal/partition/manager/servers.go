@@ -40,6 +40,7 @@ type server struct {
 	presence     liveness.State // By its heartbeats, or Down if its callers cannot reach it.
 	overdue      bool           // Its callers may be about to find it unreachable.
 	health       health.State
+	hemmedIn     bool // As in health.Verdict.
 	troubled     bool // Its callers find it slow or silent, whether or not that is held against it.
 	relieved     int  // Of how many ranges, since it was last healthy.
 	limpingSince time.Time
@@ -163,7 +164,7 @@ func (m *Manager) review(s *server) {
 	verdict, wasDown, wasLimping := m.Health.VerdictOn(s.member), s.isDown(), s.health == health.Limping
 	s.presence, s.health = m.liveness.State(s.member.ID), m.healthOf(s, verdict, time.Now())
 	s.troubled = verdict.Suspected || verdict.State >= health.Limping
-	s.overdue = verdict.Overdue
+	s.overdue, s.hemmedIn = verdict.Overdue, verdict.HemmedIn
 	event := partition.Event{Server: s.member.ID, Reason: verdict.Seen}
 	switch s.health {
 	case health.Unreachable:
@@ -211,10 +212,12 @@ func (m *Manager) candidates() []*server {
 func (m *Manager) isWilling(s *server) bool { return s.isUp() && !m.isDrained(s) }
 
 // isFit reports whether the server may keep the ranges that it has.
-func (m *Manager) isFit(s *server) bool { return m.isWilling(s) && s.health < health.Limping }
+func (m *Manager) isFit(s *server) bool {
+	return m.isWilling(s) && s.health < health.Limping && !s.hemmedIn
+}
 
 // isTrusted reports whether it may be given more.
-func (m *Manager) isTrusted(s *server) bool { return m.isWilling(s) && s.health == health.Healthy }
+func (m *Manager) isTrusted(s *server) bool { return m.isFit(s) && s.health == health.Healthy }
 
 func (m *Manager) serversWhere(wanted func(*server) bool) (servers []*server) {
 	for _, s := range m.roster {

@@ -62,7 +62,7 @@ func (m *Manager) Status() partition.ClusterStatus {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return partition.ClusterStatus{
-		Manager: m.term.Epoch(), Balancing: !m.settings.BalancerOff, Health: m.Health.Verdicts(),
+		Manager: m.term.Epoch(), Balancing: !m.settings.BalancerOff, Health: m.Health.Verdicts(), BadLinks: m.Health.BadLinks(),
 		TimeUnknown: !m.clock.isSet && time.Since(m.began) > 2*voteTimeout, TimeDoubt: m.clock.doubt,
 		Servers: m.describeServers(), Ranges: describeAll(m.ranges), HotKeys: m.hotKeys(time.Now()), Events: slices.Clone(m.events),
 	}

@@ -61,17 +61,18 @@ func (r *Router) attempt(e *execution, route *route) ([]byte, error) {
 	if route.peer == nil {
 		return nil, errNoOwner
 	}
+	l := r.linkTo(route.peer)
 	var reservation partition.Reservation
 	again := e.tried == route
 	if e.tried = route; e.request.Size() > partition.SmallRequestBytes || again && e.request.Size() > maxRepeatedBytes {
 		var err error
-		if reservation, err = r.reserve(e, route); err != nil {
+		if reservation, err = r.reserve(e, route, l); err != nil {
 			return nil, err
 		}
 	}
-	envelope, deadline, err := r.envelope(e, route)
+	envelope, deadline, err := r.envelope(e, route, l)
 	if err != nil {
-		cancel(route, reservation)
+		cancel(l, reservation)
 		return nil, err
 	}
 	envelope.Reservation = reservation
@@ -81,15 +82,17 @@ func (r *Router) attempt(e *execution, route *route) ([]byte, error) {
 	}
 	c := r.calls.Get().(*call)
 	c.head = envelope.AppendHead(c.head[:0])
-	route.peer.Send(method, c.head, e.request.Body, c.done)
+	w := l.way.Load()
+	w.send(method, e.request.Room, c.head, e.request.Body, c.done)
 
-	o, answered := r.await(c, e, route)
+	o, answered := r.await(c, e, route, l, w)
 	if answered && c.nudger.Stop() && cap(c.head) <= maxPooledHeadBytes {
 		r.calls.Put(c)
 	}
 	code := rpc.CodeOf(o.err)
 	if answered && (code == rpc.Unknown || code == rpc.Unreachable) {
 		r.doubt(route)
+		r.scout(l)
 	}
 	if e.writes() && code == rpc.Unknown {
 		d := doubtful{Doubt: partition.Doubt{Claim: route.Claim, Op: e.command.Op, Attempt: envelope.Attempt}, deadline: deadline, cause: o.err}
@@ -102,13 +105,13 @@ func (r *Router) attempt(e *execution, route *route) ([]byte, error) {
 		o = r.settle(e, d)
 	}
 	if e.writes() && rpc.CodeOf(o.err) == rpc.Expired {
-		r.clockOf(route.peer).refresh() // The reading may have been a poor one, or of an earlier boot.
+		l.clock.refresh(l.way.Load()) // The reading may have been a poor one, or of an earlier boot.
 	}
 	return o.answer, o.err
 }
 
 // await returns the call's outcome, or reports false and says why it is not worth waiting for.
-func (r *Router) await(c *call, e *execution, route *route) (_ outcome, answered bool) {
+func (r *Router) await(c *call, e *execution, route *route, l *link, w *way) (_ outcome, answered bool) {
 	// Nearly every answer is quick, and a select on channels that all requests
 	// share would cost it more than the rest of this package does.
 	c.nudgeAfter(quickAnswer)
@@ -121,11 +124,14 @@ func (r *Router) await(c *call, e *execution, route *route) (_ outcome, answered
 		return outcome{err: errSuperseded}, false
 	}
 	r.doubt(route)
+	defer r.scoutIfSlow(l).Stop()
 	select {
 	case o := <-c.answered:
 		return o, true
 	case <-route.superseded:
 		return outcome{err: errSuperseded}, false
+	case <-w.abandoned:
+		return outcome{err: errDetoured}, false
 	case <-e.callerLeaving():
 	case <-e.expired:
 	case <-e.ctx.Done():

@@ -19,7 +19,6 @@ const (
 
 // ownerClock is what a router knows of one server's clock, in which it states the deadlines of writes.
 type ownerClock struct {
-	peer   *rpc.Peer
 	latest atomic.Pointer[reading]
 
 	mu       sync.Mutex
@@ -33,30 +32,29 @@ type reading struct {
 
 // clockFetch is one call of partition.ReadClock, which all who need it share.
 type clockFetch struct {
+	way  *way
 	done chan struct{}
 	err  error
 }
 
-func (r *Router) clockOf(peer *rpc.Peer) *ownerClock {
-	clock, ok := r.clocks.Load(peer)
-	if !ok {
-		clock, _ = r.clocks.LoadOrStore(peer, &ownerClock{peer: peer})
-	}
-	return clock.(*ownerClock)
-}
-
-// read returns a recent reading, and the time now. It never fails with rpc.Unknown.
-func (c *ownerClock) read(e *execution, route *route) (*reading, time.Time, error) {
+// readClock returns a recent reading, and the time now. It never fails with rpc.Unknown.
+func (r *Router) readClock(e *execution, route *route, l *link) (*reading, time.Time, error) {
+	c := &l.clock
 	if latest, now := c.latest.Load(), time.Now(); latest != nil && now.Sub(latest.received) < maxClockAge {
 		if now.Sub(latest.received) > refreshClockAfter {
-			c.refresh()
+			c.refresh(l.way.Load())
 		}
 		return latest, now, nil
 	}
-	fetch, err := c.refresh(), errTimedOut
+	defer r.scoutIfSlow(l).Stop()
+	fetch, err := c.refresh(l.way.Load()), errTimedOut
 	select {
 	case <-fetch.done:
-		err = fetch.err
+		if err = fetch.err; err != nil {
+			r.scout(l)
+		}
+	case <-fetch.way.abandoned:
+		err = errDetoured
 	case <-route.superseded:
 		err = errSuperseded
 	case <-e.expired:
@@ -68,18 +66,18 @@ func (c *ownerClock) read(e *execution, route *route) (*reading, time.Time, erro
 	return c.latest.Load(), time.Now(), nil
 }
 
-// refresh asks for a new reading, unless one is on its way.
-func (c *ownerClock) refresh() *clockFetch {
+// refresh asks for a new reading, unless one is coming that way.
+func (c *ownerClock) refresh(w *way) *clockFetch {
 	c.mu.Lock()
-	if fetch := c.fetching; fetch != nil {
+	if fetch := c.fetching; fetch != nil && fetch.way == w {
 		c.mu.Unlock()
 		return fetch
 	}
-	fetch := &clockFetch{done: make(chan struct{})}
+	fetch := &clockFetch{way: w, done: make(chan struct{})}
 	c.fetching = fetch
 	c.mu.Unlock()
 
-	c.peer.Send(rpc.Method(partition.ReadClock), nil, nil, func(reply rpc.Reply, err error) {
+	w.send(rpc.Method(partition.ReadClock), 0, nil, nil, func(reply rpc.Reply, err error) {
 		fresh := &reading{received: time.Now()}
 		if err == nil {
 			err = wire.Unmarshal(reply.Body, &fresh.ClockReading)
@@ -89,7 +87,9 @@ func (c *ownerClock) refresh() *clockFetch {
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.fetching, fetch.err = nil, err
+		if fetch.err = err; c.fetching == fetch {
+			c.fetching = nil
+		}
 		close(fetch.done)
 	})
 	return fetch

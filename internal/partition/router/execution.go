@@ -56,13 +56,13 @@ func (e *execution) callerLeaving() <-chan struct{} {
 }
 
 // envelope prepares an attempt, and returns the time after which it can have no effect.
-func (r *Router) envelope(e *execution, route *route) (envelope partition.Envelope, deadline time.Time, err error) {
+func (r *Router) envelope(e *execution, route *route, l *link) (envelope partition.Envelope, deadline time.Time, err error) {
 	envelope = partition.Envelope{Claim: route.Claim, Op: e.command.Op, Request: e.request}
 	if !e.writes() {
 		envelope.Attempt.Timeout = time.Until(e.deadline)
 		return envelope, e.deadline, nil
 	}
-	reading, now, err := r.clockOf(route.peer).read(e, route)
+	reading, now, err := r.readClock(e, route, l)
 	if err == nil {
 		deadline, err = e.attemptDeadline(now)
 	}

@@ -11,15 +11,16 @@ import (
 // reserve waits for a large request's turn at its owner. Hundreds of routers that sent such bodies
 // unasked would fill the owner's link with what it must refuse, and the appends that were to make
 // room would wait behind them. It applies nothing, so it never fails with rpc.Unknown.
-func (r *Router) reserve(e *execution, route *route) (partition.Reservation, error) {
-	envelope, _, err := r.envelope(e, route)
+func (r *Router) reserve(e *execution, route *route, l *link) (partition.Reservation, error) {
+	envelope, _, err := r.envelope(e, route, l)
 	if err != nil {
 		return 0, err
 	}
 	envelope.Request.Args = nil
 	head := wire.AppendInt(wire.AppendUint(nil, uint64(e.request.Size())), int64(time.Until(e.deadline)))
-	answered := make(chan outcome, 1)
-	route.peer.Send(partition.Reserve, envelope.AppendHead(head), nil, func(reply rpc.Reply, err error) {
+	answered, w := make(chan outcome, 1), l.way.Load()
+	defer r.scoutIfSlow(l).Stop()
+	w.send(partition.Reserve, 0, envelope.AppendHead(head), nil, func(reply rpc.Reply, err error) {
 		answered <- outcome{answer: reply.Keep(), err: err}
 	})
 	o := outcome{err: errTimedOut}
@@ -27,8 +28,13 @@ func (r *Router) reserve(e *execution, route *route) (partition.Reservation, err
 	case o = <-answered:
 	case <-route.superseded:
 		o.err = errSuperseded
+	case <-w.abandoned:
+		o.err = errDetoured
 	case <-e.expired:
 	case <-e.ctx.Done():
+	}
+	if rpc.CodeOf(o.err) == rpc.Unreachable {
+		r.scout(l)
 	}
 	if rpc.CodeOf(o.err) == rpc.Unknown {
 		return 0, rpc.Errorf(rpc.Unavailable, "%v", o.err)
@@ -38,8 +44,8 @@ func (r *Router) reserve(e *execution, route *route) (partition.Reservation, err
 }
 
 // cancel frees a reservation that will not be used. If this is lost, the reservation expires.
-func cancel(route *route, id partition.Reservation) {
+func cancel(l *link, id partition.Reservation) {
 	if id != 0 {
-		route.peer.Send(partition.CancelReservation, wire.AppendUint(nil, uint64(id)), nil, func(rpc.Reply, error) {})
+		l.way.Load().send(partition.CancelReservation, 0, wire.AppendUint(nil, uint64(id)), nil, func(rpc.Reply, error) {})
 	}
 }

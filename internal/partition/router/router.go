@@ -2,6 +2,7 @@
 // range map that it keeps current. It holds a request through a handover, so
 // that a split, a move or a quick failover costs a client time but no error.
 // If a write is never answered, it asks the range what became of it (resolve.go).
+// If only its own link to an owner or to the manager fails, it goes through another server (detour.go).
 //
 // Invariants:
 //  1. A write is sent again only if every earlier attempt was certainly not applied.
@@ -54,6 +55,9 @@ type Config struct {
 	Leader   rpc.Caller      // Reaches the partition manager.
 	Health   *health.Monitor // Is told of owners that are late or fail. It may be nil.
 	Log      *slog.Logger
+
+	// NoDetours, if not nil, reports whether a fault has been injected that leaves no server to go through.
+	NoDetours func() bool
 }
 
 // Router is a partition.Executor for a whole cluster.
@@ -63,8 +67,12 @@ type Router struct {
 	reserves  atomic.Pointer[[]string] // See partition.MapUpdate.
 	updated   wait.Signal              // The manager has answered.
 	deadlines wait.Deadlines
-	calls     sync.Pool // Of *call.
-	clocks    sync.Map  // From *rpc.Peer to *ownerClock.
+	calls     sync.Pool   // Of *call.
+	links     sync.Map    // From *rpc.Peer to *link.
+	stalled   wait.Signal // The map may be out of date.
+
+	ctx  context.Context // Ends when Run does.
+	stop context.CancelFunc
 
 	held                        atomic.Int64
 	resent, doubted, unresolved atomic.Uint64
@@ -82,7 +90,8 @@ type Stats struct {
 
 // New returns a router that holds requests until Run has fetched a map.
 func New(config Config) *Router {
-	r := &Router{config: config, updated: wait.NewSignal(), deadlines: wait.Deadlines{Limit: requestTimeout}}
+	r := &Router{config: config, updated: wait.NewSignal(), stalled: wait.NewSignal(), deadlines: wait.Deadlines{Limit: requestTimeout}}
+	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.table.Store(newTable())
 	r.calls.New = func() any { return newCall() }
 	return r
@@ -151,6 +160,9 @@ func mayResend(effect partition.Effect, code rpc.Code) bool {
 // waited long, one polls the route. The others follow when that one is served.
 func (r *Router) backOff(e *execution, tried *route, pause time.Duration, cause error) (time.Duration, error) {
 	next := min(2*pause, maxPause)
+	if time.Since(e.began) > scoutAfter {
+		r.stalled.Notify()
+	}
 	var served <-chan struct{}
 	if outlastedQuickRetries := pause >= maxPause; outlastedQuickRetries {
 		if isPoller := tried.polled.CompareAndSwap(false, true); isPoller {

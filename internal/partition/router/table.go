@@ -184,6 +184,7 @@ func (t *table) routeFor(described partition.Route, endpoint *rpc.Endpoint) *rou
 // Run keeps the map current until ctx ends. Without a manager the router goes
 // on with the map that it has.
 func (r *Router) Run(ctx context.Context) {
+	defer r.stop()
 	var connecting sync.WaitGroup
 	defer connecting.Wait()
 	connecting.Go(func() { r.connectAhead(ctx) })
@@ -199,7 +200,7 @@ func (r *Router) watch(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
 	defer cancel()
 	current := r.table.Load()
-	body, err := r.config.Leader.Call(ctx, partition.WatchMap, current.request().Encode(), nil)
+	body, err := r.askForMap(ctx, current.request().Encode())
 	if err != nil {
 		return err
 	}

@@ -23,10 +23,19 @@ type cursor struct {
 	row   partition.Row
 	end   []byte
 	onRow bool
+
+	// It fails on coming to the first doubtful key, or past it, if there is one.
+	doubtful   []byte
+	meetsDoubt bool
 }
 
 func (c *cursor) Next() bool {
-	if c.onRow = c.Iterator.Next(); !c.onRow {
+	c.onRow = c.Iterator.Next()
+	if c.meetsDoubt && (!c.onRow || bytes.Compare(c.Key(), c.doubtful) >= 0) {
+		_ = c.tx.note(errDoubtful)
+		return false
+	}
+	if !c.onRow {
 		_ = c.tx.note(c.Iterator.Err())
 		return false
 	}

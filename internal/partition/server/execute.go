@@ -98,7 +98,7 @@ func (r *Range) isStalled() bool {
 func (r *Range) checkReady(j *job) error {
 	s := r.server
 	switch effect := j.command.Effect; {
-	case r.state() != partition.Serving:
+	case !r.serves(j):
 		return r.notOwner()
 	case r.belowFloor(j):
 		return errBelowFloor

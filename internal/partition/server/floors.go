@@ -81,7 +81,7 @@ func (s *Server) raiseLeastVersion(least uint64) {
 	s.least.ordered.Store(least)
 	for _, r := range s.allRanges() {
 		r.mu.Lock()
-		if r.state() == partition.Serving { // One that is opening does so as it begins to serve.
+		if r.state() == partition.Serving || r.doubtful.Load() != nil { // Any other that is opening does so as it begins to serve.
 			r.adoptLeastLocked()
 		}
 		r.mu.Unlock()

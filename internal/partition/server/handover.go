@@ -44,6 +44,8 @@ func (r *Range) hold(j *job) (held bool, err error) {
 	case state == partition.Serving && r.credit > 0:
 		r.credit -= int64(j.request.Size())
 		return false, nil
+	case state == partition.Opening && r.serves(j):
+		return false, nil
 	case state == partition.Opening && r.overdue:
 		return false, r.stillOpening()
 	}

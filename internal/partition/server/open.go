@@ -37,7 +37,7 @@ func (r *Range) open(prepared *standby) error {
 		set.SkipGap()
 	}
 	r.replaying.Store(set)
-	log, err := set.OpenLog(r.applied, r.replay, r.madeDurable)
+	log, doubtful, err := set.ReplayLog(r.applied, r.replay)
 	if err != nil {
 		return err
 	}
@@ -45,6 +45,9 @@ func (r *Range) open(prepared *standby) error {
 	r.tree.SetDurable(r.durable)
 	r.collector = r.newCollector()
 	r.collector.Expect(r.expiry.time())
+	if err := r.secure(doubtful); err != nil {
+		return err
+	}
 	// The records after a gap must be gone before their numbers are used again. So must a
 	// discard before its keys are, and a recovery may have brought back the name that had them.
 	if r.skipGap || r.predatesRecovery(r.lowestFloor) {
@@ -55,6 +58,14 @@ func (r *Range) open(prepared *standby) error {
 	r.logger.Info("serving a range", "bounds", r.bounds, "log_bytes", r.unflushed.bytes, "stood_by", resumed,
 		"acquiring", acquired.Sub(began), "replaying", time.Since(restored))
 	return nil
+}
+
+// secure waits until all that was replayed is on three racks.
+func (r *Range) secure(doubtful [][]byte) error {
+	if len(doubtful) > 0 && !r.skipGap && !r.predatesRecovery(r.lowestFloor) {
+		defer r.readAround(doubtful).Stop()
+	}
+	return r.log.Secure(r.madeDurable)
 }
 
 // restore takes up the checkpoint: the tables, the floors, the time, and where in the log they stand.
@@ -102,6 +113,7 @@ func (r *Range) serve() {
 	r.adoptLeastLocked()
 	close(r.opened)
 	r.phase.Store(uint32(partition.Serving))
+	r.doubtful.Store(nil)
 	r.mu.Unlock()
 	for _, j := range held {
 		j.ticket.Start(j)

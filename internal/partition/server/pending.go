@@ -87,7 +87,7 @@ func (r *Range) concludeRead(j *job, t *tx) (waiting bool, err error) {
 	r.passLocked(t.passed)
 	seen := max(t.seen, r.inherited)
 	switch {
-	case r.state() != partition.Serving:
+	case !r.serves(j):
 		return false, r.notOwner()
 	case !j.seesLatest:
 		if seen < r.durable || r.concernLocked(j, func(a answer) bool { return a.at < t.passed }).bearsOn(t) {

@@ -66,6 +66,8 @@ type Range struct {
 	passed      atomic.Uint64 // Ticks. A read has shown this moment as past.
 	awaited     atomic.Bool   // giveUpIfStuck is running.
 
+	doubtful atomic.Pointer[doubtfulKeys] // Set while it is opening and yet serves reads. It changes under mu.
+
 	// mu orders writes: the log and the memtable get them in the same order.
 	mu        sync.Mutex
 	held      []*job   // Arrived while opening or being released, or are writes that wait for credit.

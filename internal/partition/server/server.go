@@ -124,6 +124,7 @@ func New(config Config) *Server {
 	endpoint.Handle(partition.Reserve, s.receiveReserve)
 	endpoint.Handle(partition.CancelReservation, s.receiveCancel)
 	partition.ServeClock(endpoint, s.readClock)
+	partition.ServeForwarding(endpoint, config.Leader)
 	s.serveOrders(endpoint)
 	return s
 }

@@ -146,6 +146,9 @@ func (t *tx) Get(key []byte) (partition.Row, bool, error) {
 	if t.job.command.Effect == partition.Reads {
 		t.touch(key)
 	}
+	if t.r.doubtful.Load().has(key) {
+		return partition.Row{}, false, t.note(errDoubtful)
+	}
 	stored, found, err := t.view().Get(key)
 	if err != nil || !found {
 		return partition.Row{}, false, t.note(err)
@@ -177,6 +180,7 @@ func (t *tx) Scan(within keys.Interval) partition.Cursor {
 		t.touchAll(within)
 	}
 	t.usage.scan = &cursor{tx: t, Iterator: t.view().Scan(within), end: within.End}
+	t.usage.scan.doubtful, t.usage.scan.meetsDoubt = t.r.doubtful.Load().first(within)
 	return t.usage.scan
 }
 

@@ -25,6 +25,7 @@ type Log struct {
 	set              *Set
 	allocationWanted wait.Signal // Wakes runAllocations.
 	allocating       wait.Slots  // Held for the whole of a call to stock.
+	secured          wait.Signal // Wakes Secure.
 	lease            lease
 
 	// Only the goroutine that runs rounds touches these.

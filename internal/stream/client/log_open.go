@@ -12,37 +12,42 @@ import (
 // failuresPerWarning thins out the complaints of a replay that cannot read its log.
 const failuresPerWarning = 100
 
-// OpenLog replays what earlier owners left after the given record, and returns the set's one log,
-// which continues from there. It returns once the takeover is complete and all that was replayed is
-// on three replicas, so nothing may be shown before then. It fails only if apply does, or the set ends.
+// ReplayLog replays what earlier owners left after the given record, and returns the set's one log,
+// which continues from there, once the takeover is complete. It fails only if apply does, or the set ends.
 //
-// As later records become durable the log calls onDurable, which must not block. Calls may overlap
-// or come out of order.
-func (s *Set) OpenLog(after uint64, apply func(record []byte) error, onDurable func(through uint64)) (*Log, error) {
-	secured := wait.NewSignal()
-	l := &Log{set: s, allocationWanted: wait.NewSignal(), allocating: wait.NewSlots(1), stuckAt: time.Now()}
-	l.onDurable = func(uint64) { secured.Notify() }
+// The last records that it applied may be doubtful. Until Secure has succeeded nothing that
+// depends on them may be shown, and the log may only be asked who owns the set.
+func (s *Set) ReplayLog(after uint64, apply func(record []byte) error) (_ *Log, doubtful [][]byte, err error) {
+	l := &Log{set: s, allocationWanted: wait.NewSignal(), allocating: wait.NewSlots(1), secured: wait.NewSignal(), stuckAt: time.Now()}
+	l.onDurable = func(uint64) { l.secured.Notify() }
 	r := newReplay(s, after, apply)
 	l.allocationWanted.Notify()
 	go l.runAllocations()
 
-	doubtful, err := r.run()
-	if err != nil {
+	if doubtful, err = r.run(); err != nil {
 		l.Close()
-		return nil, err
+		return nil, nil, err
 	}
-	for l.continueAfter(r, doubtful); !l.handOver(onDurable); {
-		if !wait.For(s.ctx, secured) {
-			return nil, context.Cause(s.ctx)
-		}
-	}
-	return l, nil
+	l.continueAfter(r, doubtful)
+	return l, doubtful, nil
 }
 
-// Replayed is how many bytes of the log OpenLog has read so far. It may be called while that runs.
+// Secure returns once the doubtful records are on three replicas, or fails if the set ends.
+// As later records become durable the log calls onDurable, which must not block. Calls may overlap
+// or come out of order.
+func (l *Log) Secure(onDurable func(through uint64)) error {
+	for !l.handOver(onDurable) {
+		if !wait.For(l.set.ctx, l.secured) {
+			return context.Cause(l.set.ctx)
+		}
+	}
+	return nil
+}
+
+// Replayed is how many bytes of the log ReplayLog has read so far. It may be called while that runs.
 func (s *Set) Replayed() int64 { return s.replayed.Load() }
 
-// SkipGap makes OpenLog, which must follow it, end the log at a gap and not fail. The caller must drop
+// SkipGap makes ReplayLog, which must follow it, end the log at a gap and not fail. The caller must drop
 // the earlier owners' extents before it appends anything.
 func (s *Set) SkipGap() { s.skipsGap = true }
 

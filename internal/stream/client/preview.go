@@ -69,7 +69,7 @@ func (p *Preview) Replay(after uint64, apply func(record []byte) error) error {
 	return err
 }
 
-// Resume has OpenLog go on where the preview's replay ended, and reports whether it can. That takes
+// Resume has ReplayLog go on where the preview's replay ended, and reports whether it can. That takes
 // the same roots, and a log of which the takeover's own replay would have read all that the preview did.
 func (s *Set) Resume(p *Preview, roots [][]byte) bool {
 	if !slices.EqualFunc(p.Roots, roots, bytes.Equal) {

@@ -21,7 +21,7 @@ type Set struct {
 	sealed       chan struct{} // Closed once the old owner's extents are, and its lease is over.
 	commitWanted wait.Signal   // There are seals or drops that should not wait for a commit.
 
-	previewed []replayedExtent // How far the log has been read before OpenLog. See Resume.
+	previewed []replayedExtent // How far the log has been read before ReplayLog. See Resume.
 	skipsGap  bool             // Set before the log is opened.
 
 	releasing atomic.Bool
@@ -39,7 +39,7 @@ type Set struct {
 }
 
 // Acquire shuts out a set's earlier owners, waiting for as long as that takes, and returns the set
-// with its roots. One of them may still be answering reads until OpenLog has returned. The set ends
+// with its roots. One of them may still be answering reads until ReplayLog has returned. The set ends
 // when ctx does, or when a later epoch fences it. A process must not acquire the same set twice at
 // one epoch.
 func (c *Client) Acquire(ctx context.Context, owner stream.Owner) (*Set, [][]byte, error) {

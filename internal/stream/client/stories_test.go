@@ -166,13 +166,16 @@ func (s *story) open(node string) string {
 	replayed := []string{"replayed:"}
 	giveUp := time.AfterFunc(patience, func() { set.end(context.DeadlineExceeded) })
 	defer giveUp.Stop()
-	o.log, err = set.OpenLog(covered, func(record []byte) error {
+	o.log, _, err = set.ReplayLog(covered, func(record []byte) error {
 		if len(record) >= 1<<10 {
 			record = fmt.Appendf(nil, "(%d KiB of x)", bytes.Count(record, []byte("x"))>>10)
 		}
 		replayed = append(replayed, string(record))
 		return nil
-	}, func(through uint64) { o.durable.Store(max(o.durable.Load(), through)) })
+	})
+	if err == nil {
+		err = o.log.Secure(func(through uint64) { o.durable.Store(max(o.durable.Load(), through)) })
+	}
 	if err != nil {
 		return "it does not open"
 	}

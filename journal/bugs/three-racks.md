@@ -1,0 +1,34 @@
+# three-racks: with three racks, one cut link stopped writes, and a lost rack stopped reads of its busy ranges
+
+## How it showed
+
+With the link between two of three racks cut, their ranges took no write, though the third rack could have served them.
+With one of three lost, a range that had an append in flight stayed `opening`, and answered no read. So did one whose third rack took a minute over each sync.
+
+## Cause
+
+When most owners were read-only the manager took that for an outage, and moved nothing. And a new owner served nothing until a doubtful tail was on three racks.
+
+## Fix
+
+A node whose own probes reach fewer than three racks, though the nodes beyond are reporting, is *hemmed in*. It is given no ranges, loses those that are stuck if some server is better off,
+and does not count towards an outage. Overload alone hems nobody in, so the rule against storms stands.
+
+If a doubtful tail is not secured in half a second, the range answers reads that meet none of the keys that it writes or discards. A scan is served as far as the first such key. Their answers are the same whether the tail is kept or lost.
+The others get 503, as do writes and questions about writes in doubt. The range stays `opening`, so no upkeep and no order acts on the tail.
+
+## Tests
+
+`TestWhichKeysAreDoubtful`, `TestOneCutLinkAmongThreeRacksStopsNoRange`, `TestWithTwoRacksUpOnlyTheKeysOfADoubtfulTailCannotBeRead` and `TestAThirdRackWhoseDiskCrawlsStopsNoReadOfOtherKeys`.
+
+## Cost
+
+While the link is cut, the third rack owns every range that is written to. Each get and scan loads one more pointer.
+
+## Tried and failed
+
+Nothing.
+
+## Left
+
+A doubtful key cannot be read until there is a third rack: neither showing its write nor hiding it is safe.
