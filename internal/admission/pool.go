@@ -104,7 +104,11 @@ func (h *Hold) Release() {
 
 // fits lets anything into an empty pool, or work larger than the pool could never be done.
 func (p *Pool) fits(work *Work) bool {
-	return p.free == p.size || p.tenants[work.Tenant] <= tenantRatio*(p.free-work.Cost)
+	held := p.tenants[work.Tenant]
+	if work.sparing {
+		held = max(held, work.Cost)
+	}
+	return p.free == p.size || held <= tenantRatio*(p.free-work.Cost)
 }
 
 // grant does not let a tenant's lesser work overtake the work whose turn it is, which would starve that.

@@ -31,6 +31,8 @@ type Work struct {
 	Deadline time.Time // After this nobody wants it done. Zero is never.
 
 	Abandoned <-chan struct{} // If set, it is closed when the caller leaves.
+
+	sparing bool // It may be large and last long, so it leaves some of a pool free even if its tenant holds nothing.
 }
 
 // Anonymous is the tenant of all callers without a credential. No account can have this name.

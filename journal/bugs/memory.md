@@ -39,7 +39,25 @@ With 2,000 clients on each of three nodes of 512 MiB, all asking for pages of 4 
 Building each answer to learn its size held the memory, but served only 223 pages: measuring crowded out serving. Stopping early and guessing upwards in steps served none,
 since the whole crowd climbed side by side. Now the first to climb tells the others, and a wait ends while there is still time to use what it gets.
 
+## Attempts to break it
+
+These held. 160 clients read pages of 2 MB while eight wrote batches to the same rows, and commands started again over 6,000 times. No page was torn or short,
+no batch was applied twice, and none was refused. A front-end that was frozen for 12 s meanwhile did not slow the others.
+Five accounts that all asked at once for blobs of 200,000 pieces took a node of 256 MiB to 291.
+
+These broke, and were mended:
+
+- Three long downloads by two accounts took all of a front-end's `answers`, and every other account then got 503 for a blob of 256 KiB. Now the largest answer counts for three tenths
+  of a pool, and each must leave a third of its own size free. `TestLongDownloadsLeaveMemoryForOtherAccounts`, `TestNoRoomTakesTheLastOfAPool`.
+- The survey before a directory's rename or delete kept the memory of its listing while the walk waited for more. Two dozen renames at once waited for each other until they failed.
+  `TestRenamesOfDirectoriesDoNotWaitForEachOthersMemory`.
+- While one account waited for memory, every other was refused what it could not wait for, however much was free. `TestARoomGrowsThoughAnotherTenantWaits`.
+- A query whose first range had no match could not wait for memory, and got 503 at once. `TestAQueryThatHasFoundNothingYetCanWaitForMemory`.
+
 ## Left
 
-- No answer counts for more than a third of its pool, or the largest could never be served. So up to three at once may hold more than they count for.
-- The `beyond-memory` benchmark, in which 4,096 clients waiting for cold reads took 1.7 to 2.2 times the budget, was not run again. Its answers are small, so this may not have changed it.
+- No answer counts for more than three tenths of its pool, or the largest could never be served. So up to three at once may hold more than they count for.
+  While three such downloads last, other accounts have a tenth of the pool at that front-end, which is 2.4 MiB in a node of 256. Answers that need more wait, and get 503.
+- Thousands of clients that wait for small rows still take a small node past its budget. With 4,096 of them, and 40 ms added to each read of a disk, a node of 256 MiB took 405.
+  The `beyond-memory` benchmark, which had 1.7 to 2.2 times the budget, was not run again. `TestThousandsWhoWaitForSmallRowsFitTheBudget` (slow) is expected to fail: with no slow disk it takes about 280.
+  A likely cause is that an owner counts 4 KiB for a waiting command, whose stack alone is at least 16. Counting that would refuse bursts that are served today, and was not tried.

@@ -73,6 +73,7 @@ func TestNoCrowdTakesANodePastTwiceItsMemory(t *testing.T) {
 			}
 			cancel()
 			crowd.Wait()
+			t.Logf("the peak was %d MiB, and %d callers were served", peak, served.Load())
 			if peak > 2*budgetMiB || served.Load() == 0 {
 				t.Errorf("a node with a budget of %d MiB took %d, and %d callers were served", budgetMiB, peak, served.Load())
 			}

@@ -58,7 +58,7 @@ func (k *claim) survey(check func(blob.Ref, sighting) error) error {
 	for progress := blob.Paused; progress != blob.Done && k.hasTime(surveyTime); {
 		var err error
 		listing.Limit, s.found = maxListResults, map[string]sighting{}
-		if progress, err = k.on.Container.List(k.r.Context(), listing, s.add); err != nil {
+		if progress, err = k.list(listing, s.add); err != nil {
 			return err
 		}
 		k.clashes = s.clashes

@@ -79,9 +79,7 @@ func (k *claim) pause(from []byte) {
 func (k *claim) nextBatch(listing *blob.Listing) (waves map[int][]blob.Ref, progress blob.Progress, err error) {
 	container := k.on.Container
 	listing.Limit, waves = walkBatch, map[int][]blob.Ref{math.MaxInt: nil}
-	ctx, release := k.r.Step() // The visits may have to wait for memory, and so none is held meanwhile.
-	defer release()
-	progress, err = container.List(ctx, listing, func(e *blob.Entry) {
+	progress, err = k.list(listing, func(e *blob.Entry) {
 		path, depth := blob.Ref{Container: container, Name: string(e.Name)}, math.MaxInt
 		if kindOf(&e.Properties) == directory {
 			depth = strings.Count(path.Name, "/")
@@ -89,6 +87,13 @@ func (k *claim) nextBatch(listing *blob.Listing) (waves map[int][]blob.Ref, prog
 		waves[depth] = append(waves[depth], path)
 	})
 	return waves, progress, err
+}
+
+// list keeps no memory for its reply. What follows may have to wait for some, and walks would then wait for each other.
+func (k *claim) list(listing *blob.Listing, visit func(*blob.Entry)) (blob.Progress, error) {
+	ctx, release := k.r.Step()
+	defer release()
+	return k.on.Container.List(ctx, listing, visit)
 }
 
 // visitAll gives the request and its claim a new life if all the visits succeed.

@@ -82,7 +82,9 @@ func (t Table) Query(ctx context.Context, q Query) (Page, error) {
 		if err != nil {
 			return Page{}, err
 		}
-		kept += footprint(reply)
+		if len(page.Entities) > 0 { // Until then there is nothing to answer with, so it must be free to wait for memory.
+			kept += footprint(reply)
+		}
 		start, room = page.Next, scanLimits{q.Limit - len(page.Entities), room.bytes - len(reply)}
 		if why != endOfRange || room.entities == 0 || room.bytes <= 0 {
 			break
