@@ -30,7 +30,7 @@ func (t *Tree) Flush(ctx context.Context) error {
 	if err := f.write(discarded); err != nil {
 		return err
 	}
-	t.installFlush(&f)
+	t.aroundInstall(func() { t.installFlush(&f) })
 	if !t.hurried() {
 		t.measure(ctx)
 	}

@@ -49,6 +49,8 @@ type Config struct {
 	FlushYield, CompactionYield Yield
 	// Hurried, if set, is asked often whether to save time at the cost of space.
 	Hurried func() bool
+	// InstallFlush, if set, must call install, which puts a flush's tables in the place of the frozen memtables.
+	InstallFlush func(install func())
 }
 
 // Tree is safe for concurrent use, except as its methods say.
@@ -59,6 +61,7 @@ type Tree struct {
 	policy                      policy
 	flushYield, compactionYield Yield
 	hurried                     func() bool
+	aroundInstall               func(install func())
 
 	view    atomic.Pointer[view]
 	applied atomic.Uint64
@@ -86,10 +89,14 @@ func Open(config Config, manifests ...[]byte) (*Tree, error) {
 		flushYield:      config.FlushYield,
 		compactionYield: config.CompactionYield,
 		hurried:         config.Hurried,
+		aroundInstall:   config.InstallFlush,
 	}
 	t.policy.smallMergeBytes = config.TableBytes / smallTableDivisor
 	if t.hurried == nil {
 		t.hurried = func() bool { return false }
+	}
+	if t.aroundInstall == nil {
+		t.aroundInstall = func(install func()) { install() }
 	}
 	runs, err := joinManifests(&t.storage, t.bounds, manifests)
 	if err != nil {

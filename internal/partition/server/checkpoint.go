@@ -91,30 +91,41 @@ func (r *Range) checkpoint(ctx context.Context) error {
 
 // flush writes every record applied so far to tables.
 func (r *Range) flush(ctx context.Context) error {
-	through, durable := r.freeze()
-	if err := awaitDurable(ctx, durable); err != nil {
+	if err := awaitDurable(ctx, r.freeze()); err != nil {
 		return err
 	}
 	if err := r.tables.track(ctx, r.flushClass, &r.server.counters.flushedBytes, r.tree.Flush); err != nil {
 		return err
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.upkeep.flushed, r.unflushed.frozenBytes = through, 0
-	r.attempts.Flush()
+	r.noteFlushed() // There may have been no rows to install.
 	return nil
 }
 
-// freeze sets the active memtable aside, and returns the number of its last record. Whatever is in
-// a table is visible to reads, so the caller must not flush it until durable has given nil.
-func (r *Range) freeze() (through uint64, durable <-chan error) {
+func (r *Range) installFlush(install func()) {
+	r.upkeep.installing.Lock()
+	defer r.upkeep.installing.Unlock()
+	install()
+	r.noteFlushed()
+}
+
+func (r *Range) noteFlushed() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.upkeep.flushed, r.unflushed.frozenBytes = r.upkeep.frozen, 0
+	r.attempts.Flush()
+}
+
+// freeze sets the active memtable aside. Whatever is in a table is visible to reads,
+// so the caller must not flush it until durable has given nil.
+func (r *Range) freeze() (durable <-chan error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.tree.Freeze()
 	r.attempts.Freeze()
+	r.upkeep.frozen = r.applied
 	r.unflushed.bytes, r.unflushed.frozenBytes = 0, r.unflushed.frozenBytes+r.unflushed.bytes
 	r.upkeep.checkpointWanted.Clear() // Whatever asked for a checkpoint until now gets this one.
-	return r.applied, r.whenDurableLocked()
+	return r.whenDurableLocked()
 }
 
 // whenDurableLocked gives nil once every record applied so far is durable.
@@ -139,10 +150,11 @@ func awaitDurable(ctx context.Context, durable <-chan error) error {
 }
 
 // commitRoot records the tables as they stand, and drops the tables and log
-// extents that this leaves unneeded. The tables may be ahead of the log position
-// that goes with them, which is harmless: replaying a record twice changes nothing.
+// extents that this leaves unneeded. The tables are never ahead of the log position that goes
+// with them: if the log lost its end, replaying the rest over them would take only some rows back.
 func (r *Range) commitRoot(ctx context.Context, commit func(root []byte, drop []stream.ExtentID) error) error {
 	return withSlot(ctx, r.upkeep.rootTurn, func() error {
+		r.upkeep.installing.Lock()
 		r.mu.Lock()
 		next := root{
 			Format: format, Logged: r.upkeep.flushed, Clock: ticks(r.clock.Load()),
@@ -150,6 +162,7 @@ func (r *Range) commitRoot(ctx context.Context, commit func(root []byte, drop []
 		}
 		r.mu.Unlock()
 		manifest, unneeded := r.tables.reconcile(r.tree)
+		r.upkeep.installing.Unlock()
 		next.Manifest = manifest
 		err := commit(wire.Marshal(next), slices.Concat(unneeded, r.log.Unneeded(next.Logged)))
 		if err == nil {

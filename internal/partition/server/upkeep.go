@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,7 +34,12 @@ type upkeep struct {
 	// Each lets one flush, compaction or commit of the root run at a time.
 	flushTurn, compactTurn, rootTurn wait.Slots
 
-	flushed       uint64       // The tables cover the log up to here. Guarded by Range.mu.
+	// installing keeps a flush's tables from coming between a root's position in the log and its manifest.
+	// It is taken before Range.mu, and never held across a call.
+	installing sync.Mutex
+
+	frozen        uint64       // The tables and the frozen memtables cover the log up to here. Guarded by Range.mu.
+	flushed       uint64       // The tables alone cover it up to here. Likewise.
 	compactionDue atomic.Bool  // The survey has started one, which has yet to end.
 	overgrown     atomic.Bool  // The tree has maxRuns.
 	awaited       atomic.Int32 // Checkpoints that the manager is waiting for.

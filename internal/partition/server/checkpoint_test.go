@@ -1,0 +1,31 @@
+package server
+
+import (
+	"testing"
+
+	"strake/internal/partition"
+	"strake/internal/partition/lsm"
+	"strake/internal/stream"
+)
+
+// If the log loses its end, or is given up at a gap, what is left of it is replayed over the root's tables.
+// Had those any later record, some rows would go back and others not.
+func TestARootCommittedAmidAFlushHasNoTablesAheadOfItsLog(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		r := b.open()
+		b.must(r.write(func(tx partition.Tx) { tx.Put([]byte("k"), partition.Row{Value: []byte("v")}) }))
+		b.must(<-r.freeze())
+		through := r.applied
+		b.must(r.tables.track(b.Context(), r.flushClass, &r.server.counters.flushedBytes, r.tree.Flush))
+		// The flush has got no further when a compaction ends.
+		b.must(r.commitRoot(b.Context(), func(encoded []byte, _ []stream.ExtentID) error {
+			committed, manifests, err := mergeRoots([][]byte{encoded})
+			b.must(err)
+			tables, err := lsm.TablesOf(manifests[0])
+			if len(tables) != 1 || committed.Logged != through {
+				b.Errorf("the root has %d tables with record %d, and says that they cover the log up to %d", len(tables), through, committed.Logged)
+			}
+			return err
+		}))
+	})
+}
