@@ -159,6 +159,9 @@ func describe(dir, binary string, config *node.Config) admin.Node {
 		Command:       []string{binary, "node", "--config", filepath.Join(folder, ConfigFile)},
 		InternalPorts: []int{n.RPCPort}, Addr: n.Addr(n.RPCPort), Admin: url(n.AdminPort, ""),
 	}
+	if filepath.IsAbs(config.DataDir) {
+		described.DataDir = config.DataDir
+	}
 	if cert, err := certs.Read(filepath.Join(folder, nodeCertFile)); err == nil && config.TLS != nil {
 		described.KeyID = certs.KeyID(cert)
 	}

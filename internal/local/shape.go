@@ -75,7 +75,10 @@ func checkMemory(budget node.Bytes) error {
 func shapeOf(cluster *admin.Cluster) (s Shape) {
 	var ids []string
 	for _, n := range cluster.Nodes {
-		ids, s.Disks = append(ids, n.ID), max(s.Disks, len(n.Disks))
+		ids = append(ids, n.ID)
+		if len(n.Disks) > 0 && (s.Disks == 0 || len(n.Disks) < s.Disks) { // Some may have been given more by hand.
+			s.Disks = len(n.Disks)
+		}
 	}
 	for _, removal := range cluster.Coordinators.Removed {
 		ids = append(ids, removal.ID)
@@ -141,6 +144,9 @@ func layOut(options Options) (*admin.Cluster, error) {
 	keepsDataDir := slices.ContainsFunc(earlier.Nodes, func(n admin.Node) bool { return slices.Contains(n.Disks, n.DataDir) })
 	p.addLocalNodes(shape, cmp.Or(len(earlier.Coordinators.Seats), coordinatorsFor(shape.Racks)), keepsDataDir, options)
 	p.nodes = slices.DeleteFunc(p.nodes, func(config *node.Config) bool { return earlier.Coordinators.Removes(config.ID) })
+	if err := p.keepDisks(earlier, options.Disks); err != nil {
+		return nil, err
+	}
 	if err := p.open(options.Access, earlier); err != nil {
 		return nil, err
 	}
@@ -185,20 +191,6 @@ func (p *plan) addLocalNodes(shape Shape, coordinators int, keepsDataDir bool, o
 			config.FaultFile = "faults.json"
 		}
 	}
-}
-
-// diskNames lists a node's disks. One alone is its data directory, which stays the first if more are added.
-func diskNames(count int, keepsDataDir bool) (names []string) {
-	if count == 1 {
-		return nil
-	}
-	for i := 1; i <= count; i++ {
-		names = append(names, fmt.Sprintf("disk%d", i))
-	}
-	if keepsDataDir {
-		names[0] = "."
-	}
-	return names
 }
 
 // shareOfCPUs hands out a little more than there is, so that a node can get through a
