@@ -19,7 +19,7 @@ A fourth, that a disk's directory was not synced in its parent, no longer holds:
 ## Fix
 
 1. An inventory is called off if its node has gone by the time that it has a slot.
-2. A copy fails if its disk has.
+2. A copy fails if its disk has. If that happens just after the copy, [another inventory follows](swapped-disk.md).
 3. That refusal ends the set, so the range is opened again from what the manager has.
 
 ## Tests
@@ -33,7 +33,3 @@ None.
 ## Tried and failed
 
 Nothing.
-
-## Left
-
-By reading, if a disk fails just after a copy, and the answer to that is held up until the inventory is over, the copy counts as good until the next routine inventory, within ten minutes.

@@ -103,6 +103,7 @@ func (s *store) stats() Stats {
 }
 
 func (n *Node) sendHeartbeats() {
+	var refusal string // The last that was logged.
 	for range wait.Beats(n.ctx, stream.HeartbeatInterval) {
 		ctx, cancel := context.WithTimeout(n.ctx, heartbeatTimeout)
 		orders, err := stream.Heartbeat.Call(ctx, n.config.Leader, n.report())
@@ -110,6 +111,10 @@ func (n *Node) sendHeartbeats() {
 		if err == nil {
 			_ = n.obey(orders.Manager) // A superseded manager's answer teaches nothing.
 			n.noteCensus(orders.Census)
+			refusal = ""
+		} else if rpc.CodeOf(err) == rpc.Invalid && err.Error() != refusal {
+			refusal = err.Error()
+			n.config.Log.Error("the stream manager refuses this node", "reason", err)
 		}
 	}
 }

@@ -111,6 +111,7 @@ type server struct {
 	coordinator.Member
 	disk     *disktest.Memory
 	endpoint *rpc.Endpoint
+	node     *extentnode.Node
 	stop     func()      // Nil unless it runs.
 	mute     atomic.Bool // It sends no heartbeats, and still answers.
 }
@@ -170,7 +171,7 @@ func (c *cluster) start(ids ...string) {
 		ctx, cancel := context.WithCancel(c.Context())
 		ended := make(chan error)
 		go func() { ended <- node.Run(ctx) }()
-		s.endpoint = endpoint
+		s.endpoint, s.node = endpoint, node
 		s.stop = func() {
 			endpoint.Close()
 			s.disk.Crash()

@@ -44,10 +44,10 @@ func (m *Manager) startCopy(plan copyPlan) {
 	m.repair.copying[plan.extent] = plan.target
 	plan.occupy(+1)
 	plan.target.bytesArriving += request.Extent.Length
-	go m.copy(plan, plan.target.boot, m.peer(plan.target), request)
+	go m.copy(plan, plan.target.footing(), m.peer(plan.target), request)
 }
 
-func (m *Manager) copy(plan copyPlan, boot uint64, peer *rpc.Peer, request stream.CopyRequest) {
+func (m *Manager) copy(plan copyPlan, began footing, peer *rpc.Peer, request stream.CopyRequest) {
 	ctx, length := m.term.Context(), request.Extent.Length
 	if !m.awaitMirror() {
 		return // The term is over.
@@ -59,7 +59,7 @@ func (m *Manager) copy(plan copyPlan, boot uint64, peer *rpc.Peer, request strea
 			n.usedBytes, n.freeBytes = n.usedBytes+length, max(0, n.freeBytes-length)
 		}
 		m.finishCopy(plan, err)
-		if plan.target.boot != boot { // It may have come back without the copy.
+		if plan.target.footing() != began { // The copy may have gone again.
 			plan.target.inventoryAt = m.now
 		}
 	})

@@ -27,7 +27,7 @@ type creation struct {
 
 type createAttempt struct {
 	node              *node
-	boot              uint64
+	footing           footing
 	overdue, answered bool
 	err               error
 }
@@ -128,7 +128,7 @@ func (c *creation) askMore() error {
 		return rpc.Errorf(rpc.NotFound, "there are no three racks without one of %v", nodeIDs(c.wishes.apart))
 	}
 	for _, n := range more {
-		a := &createAttempt{node: n, boot: n.boot}
+		a := &createAttempt{node: n, footing: n.footing()}
 		c.attempts = append(c.attempts, a)
 		go c.ask(a, c.m.peer(n))
 	}
@@ -179,7 +179,7 @@ func (c *creation) end() {
 	for _, a := range c.attempts {
 		if e == nil || e.slot(a.node) < 0 {
 			a.node.discard(c.id, false)
-		} else if a.node.boot != a.boot { // The inventory that followed the restart passed over this replica.
+		} else if a.node.footing() != a.footing {
 			a.node.inventoryAt = c.m.now
 		}
 	}

@@ -7,12 +7,22 @@ import (
 	"strake/internal/stream"
 )
 
+// footing changes whenever a node may have lost replicas. The inventory that follows passes over
+// those that are not yet on record, so whoever records one across such a change asks for another.
+type footing struct {
+	boot        uint64
+	diskChanges int
+}
+
+func (n *node) footing() footing { return footing{n.boot, n.diskChanges} }
+
 // noteDisks takes an inventory when a disk fails, recovers, comes or goes. Only the node knows
 // which replicas are on which disk.
 func (m *Manager) noteDisks(n *node, disks []stream.DiskStatus) {
 	alike := func(a, b stream.DiskStatus) bool { return a.Opening == b.Opening && a.Failure == b.Failure }
 	if n.disks != nil && !slices.EqualFunc(n.disks, disks, alike) {
 		n.inventoryAt = min(n.inventoryAt, m.now)
+		n.diskChanges++
 	}
 	for _, disk := range disks {
 		if disk.Failure != "" && !slices.ContainsFunc(n.disks, func(known stream.DiskStatus) bool { return alike(known, disk) }) {

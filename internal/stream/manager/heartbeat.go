@@ -16,6 +16,7 @@ func (m *Manager) heartbeat(_ context.Context, report stream.NodeReport) (stream
 		return stream.NodeOrders{}, err
 	}
 	m.liveness.Beat(n)
+	n.refusedRack = ""
 	if report.Boot != n.boot {
 		m.noteBoot(n, report.Boot)
 	} else {
@@ -52,13 +53,22 @@ func (m *Manager) identify(member coordinator.Member) (*node, error) {
 		n = newNode(number, member)
 		m.addNode(n)
 	case n.Rack != member.Rack && len(n.replicas) > 0:
-		return nil, rpc.Errorf(rpc.Invalid,
-			"node %s holds replicas for rack %s; remove it before it joins rack %s", n.ID, n.Rack, member.Rack)
+		return nil, m.refuseRack(n, member.Rack)
 	case n.Member != member:
 		n.Member, m.ring = member, ring{} // Its rack may have changed.
 		m.store(n)
 	}
 	return n, nil
+}
+
+// refuseRack keeps a node from taking its replicas into a rack that may have others of the same extents.
+func (m *Manager) refuseRack(n *node, rack string) error {
+	const reason = "node %s is refused: it holds replicas for rack %s, and now names rack %s; put that back, or remove the node and add a new one"
+	if n.refusedRack != rack {
+		n.refusedRack = rack
+		m.announce(reason, n.ID, n.Rack, rack)
+	}
+	return rpc.Errorf(rpc.Invalid, reason, n.ID, n.Rack, rack)
 }
 
 func (m *Manager) noteBoot(n *node, boot uint64) {

@@ -46,6 +46,8 @@ type node struct {
 	fetchedBytes         int64 // As in its last report.
 	failed               bool
 	disks                []stream.DiskStatus
+	diskChanges          int    // Times that those have differed from the ones before.
+	refusedRack          string // The last that it asked for in vain.
 
 	state        liveness.State
 	unheard      bool // Its heartbeats have stopped, whatever its callers say.

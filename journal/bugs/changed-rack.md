@@ -1,0 +1,25 @@
+# changed-rack: a node whose rack had been changed was refused without a word
+
+## How it showed
+
+The node ran and counted as down, and no log said why. Renaming every rack stopped the cluster until that was undone.
+
+## Cause
+
+The refusal is right, since the node's replicas may have others in its new rack. But its reason was only in the answer to a heartbeat, whose errors the node ignored.
+
+## Fix
+
+The node logs the reason. So does the leader, which also shows it among the dashboard's events. Each does so once, and names both racks and the cure. The verdict gives no reason of its own.
+
+## Tests
+
+`TestANodeLogsOnceWhyTheManagerRefusesIt` and `TestTheRefusalOfAChangedRackIsAnnouncedOnce`.
+
+## Cost
+
+None.
+
+## Tried and failed
+
+Nothing.
