@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/test/known"
 )
 
 func TestASetEndsIfAnExtentWasSealedShortOfWhatItWrote(t *testing.T) {
@@ -23,5 +25,16 @@ func TestASetEndsIfAnExtentWasSealedShortOfWhatItWrote(t *testing.T) {
 		case <-time.After(time.Minute):
 			t.Error("the commit is still being repeated")
 		}
+	})
+}
+
+func TestARootMayBeLargerThanOneCall(t *testing.T) {
+	withOwner(t, func(c *cluster, _ *machine, set *Set) {
+		err := set.Commit(make([]byte, rpc.MaxBodyBytes+1), nil)
+		if err != nil && rpc.CodeOf(err) != rpc.Invalid {
+			t.Fatal(err)
+		}
+		known.Bug(t, "large-root", err)
+		c.must(set.Commit([]byte("smaller"), nil))
 	})
 }

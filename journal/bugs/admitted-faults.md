@@ -1,0 +1,98 @@
+# admitted-faults: what became of the faults that were admitted, suspected or seen once
+
+These were in the documents and the journal, or were noted in passing by those who searched for bugs. Each has one of these outcomes:
+
+- **Fixed:** its own file has the tests, and says if a part is left.
+- **Open:** it has a test that is expected to fail.
+- **Refuted:** it does not happen, or does not last, as the row says.
+- **Limit:** it is still so, and is stated where the row says. It was not reproduced for this list.
+- **Not examined:** nobody looked into it for this list. A link leads to related work, which may or may not cover it.
+
+## Lost data and wrong answers
+
+| what | outcome |
+| --- | --- |
+| A step of most clocks, or of the leader's machine alone, set the time for good. | Fixed: [wrong-clock](wrong-clock.md) |
+| Timeouts may be off by 3 s for 20 s after the time steps back. | Limit: [promises](../../docs/promises.md#what-this-does-not-show). It now follows only `strake clock accept`. |
+| A directory's rename succeeded with most of it undone. | Fixed: [half-rename](half-rename.md) |
+| A directory's rename or delete was refused with most of it done. | Fixed: [refused-halfway](refused-halfway.md) |
+| A refused append replaced acknowledged bytes. | Fixed: [refused-append](refused-append.md) |
+| Two renames of a file both succeeded; a name became a file and a directory; a rename dropped appends that were not flushed. | Fixed: [rename-race](rename-race.md) |
+| A directory's rename or delete may miss a file that is written meanwhile. | Limit: [compatibility](../../docs/compatibility.md#data-lake). The file stays under its old name. |
+| A delete that had got 500 destroyed later writes. | Fixed: [delete-after-500](delete-after-500.md) |
+| A write appeared after its 500, and after a read that said 404. | Fixed: [late-visibility](late-visibility.md) |
+| A suspended owner served stale reads. | Fixed, with a part open: [suspended-owner](suspended-owner.md) |
+| An abandoned write came back if it was pipelined. | Fixed: [pipelined-write](pipelined-write.md) |
+| So did one behind the recommended proxy. | Fixed by recommending a balancer that forwards packets: [proxied-write](proxied-write.md) |
+| So may one behind any proxy that ends TCP, one whose client gives up without closing, and for 10 s one whose hang-up is held up. | Limit: [promises](../../docs/promises.md#the-life-of-a-write) |
+| A prune damaged a backup that was kept; `--keep` kept a damaged one and removed the last sound one. | Fixed: [prune](prune.md) |
+| A backup has no common instant across keys. | Limit: [backups](../../docs/backups.md#what-a-backup-holds) |
+| Queues showed half filled during a restore. | Fixed: [restore-again](restore-again.md) |
+| A rebuild lost writes if the mirror was behind, or before the first snapshot after another rebuild. | Fixed: [mirror-behind](mirror-behind.md) |
+| A rebuild may lose writes with an old disk besides missing racks. | Limit: [promises](../../docs/promises.md#losing-every-coordinators-disk) |
+| A large cluster will usually need `--accept-data-loss` to rebuild. | Limit: [rebuild](../rebuild.md#what-is-left). It is asked for only if nodes in two racks cannot be read, and then the doubt is real. |
+| Two old disks in two racks can cut acknowledged bytes from a seal. | Limit, beyond the promise: [the seal rule](../seal-rule.md) |
+| So can a machine whose memory is rolled back along with its disk. | Limit: [the seal rule](../seal-rule.md) |
+| Three old disks among five coordinators lose a commit. | Limit, beyond the promise: [coordinators](../coordinators.md). If all are old, [the mirror now tells](mirror-behind.md). |
+| The commands that need `--accept-data-loss` lose data. | Limit: [operations](../../docs/operations.md#recover-from-a-survivor) |
+| `strake range reopen` could show a mixture, since a root's tables could be ahead of its log. | Fixed: [tables-ahead](tables-ahead.md) |
+| Losing a rack and two more nodes often loses data in a large cluster. | Limit, beyond the promise: [placement](../repair-and-placement.md) |
+| A cluster over nine tenths full stays at two copies until absent nodes are removed. | Limit: [operations](../../docs/operations.md#restart-a-node). A last copy does get that room, as `TestALastCopyFillsANodeOnlyIfNoOtherWillDo` shows. |
+| A disk that is taken off the list is not drained first. | Limit: [operations](../../docs/operations.md#add-replace-or-remove-a-disk). It counts as a lost disk. |
+| A disk that was not mounted was replaced by its mount point. | Fixed: [empty-mount-point](empty-mount-point.md) |
+| `strake up` dropped disks that had been listed by hand. | Fixed: [dropped-disks](dropped-disks.md) |
+| The status was healthy while an empty, open extent lacked a replica. | Fixed: [swapped-disk](swapped-disk.md). That is the cause that was suspected; the seed was not replayed. |
+| An empty replica that no record explains stayed on a node. | Refuted as a lasting fault: the routine inventory now removes one within ten minutes, as `TestAnEmptyReplicaThatNoRecordExplainsDoesNotStay` shows. The seed was not replayed, so how it arose is not known. |
+| An inventory of a node that had gone, a copy onto a failed disk, an endless commit, and a directory that was not synced. | Fixed: [stream-small-things](stream-small-things.md) |
+| Put Blob over another type, `If-Range`, an empty `versionid=`, a rename's properties, a flush that changed a version, a false "permanent", `True` in a filter, lone surrogates, and large integers. | Fixed: [small-answers](small-answers.md) |
+| A signature for one file marks the directories above it. | Limit: [small-answers](small-answers.md#left) |
+| Deleted containers of one name were restored in another order, with new version IDs. | Not examined |
+| After power cuts, a few replicas were logged as shorter than what was synced, though nothing was lost. They were probably garbage. | Not examined |
+| A node's folder that was started twice left the verdict mostly healthy, though nothing was lost. | Not examined |
+
+## Hangs, outages and the 10 s
+
+| what | outcome |
+| --- | --- |
+| Losing the first range while no coordinator leads stops every front-end. | Open: [first-range](first-range.md) |
+| A root can outgrow one call. | Open: [large-root](large-root.md) |
+| A copy into another range needs a leader; a download breaks off after a stall. | Open: [small-hangs](small-hangs.md) |
+| A node whose rack had been changed was refused without a word. | Fixed: [changed-rack](changed-rack.md) |
+| A node that had never started could not be removed. | Fixed: [revocation](revocation.md) |
+| One hung disk kept its node from starting. | Fixed: [hung-disk-at-start](hung-disk-at-start.md) |
+| Two stalls, of 25 and 63 s, with a hung disk on a busy machine whose disks may have been full. | Not examined. See [hung-read](hung-read.md). |
+| On 200 small machines a hot depot took its range out of service. | Not examined: it needs those machines. See [scale](../../docs/scale.md). |
+| 600 starved nodes once had a gap of 19.9 s. | Not examined here. It was probably [slow-open](slow-open.md). |
+| A narrow link after several changes of leader; 2 Mbit/s between pairs of racks; a crowd of impatient clients after a blackout. | Not examined. See [promises](../../docs/promises.md#what-it-found). |
+| A front-end that cannot reach an owner. | Not examined here: it is [unreachable-owner](unreachable-owner.md). |
+| A leader with a lossy or slow link. | Not examined here: part of it is [sick-leader](sick-leader.md). See [the leader's links](../leaders-links.md). |
+| An owner that limps under load is excused. | Not examined here: it is [excused-owner](excused-owner.md). |
+| With over 32 racks, a cut between an owner and two of them may go uncondemned. | Not examined. See [probe storms](../probe-storms.md). |
+| Without a leader, writes stop as spares run out. After a full stop, four of five coordinators must return, or three of three. | Limit: [operations](../../docs/operations.md#no-leader) |
+| Cold reads for thousands of clients take more than the budget of memory. | Not examined here. See [memory](memory.md). |
+| Nothing starts while another program takes all the space that is freed. | Limit: [disks that lie](../disks-that-lie.md) |
+| Four servers with full windows on one node may be refused. | Not examined. See [bugs found](../bugs-found.md). |
+| A failover gives 500 if a checkpoint comes between a write and the question. | Limit: [promises](../../docs/promises.md#the-life-of-a-write) |
+| A backup's snapshots held up other flushes. | Fixed: [upkeep-stall](upkeep-stall.md) |
+| Quotas lag by 10 to 20 s. | Limit: [operations](../../docs/operations.md#set-a-quota) |
+| A blob is limited to a few hundred GiB. | Limit: [compatibility](../../docs/compatibility.md#blob) |
+| A paused coordinator once ended without a word. | Not examined. See [bugs found](../bugs-found.md). |
+
+## Security
+
+| what | outcome |
+| --- | --- |
+| A web page could reach a `strake up` cluster. | Fixed: [rebound-host](rebound-host.md) |
+| A node's certificate is the whole cluster; clients trust a removed one; the operator's key and the authority's cannot be replaced. | Limit: [SECURITY.md](../../SECURITY.md#what-it-does-not) |
+| Data on disk is not encrypted; floods slow a port; the access log drops lines. | Limit: [SECURITY.md](../../SECURITY.md#what-it-does-not) |
+| With `--no-tls` the cluster's ID is the only secret. | Limit: [SECURITY.md](../../SECURITY.md#weaker-modes) |
+| Whoever has an account's key can switch soft delete off. | Limit: [operations](../../docs/operations.md#keep-what-is-deleted) |
+| Behind the recommended balancer, `sip` sees only the balancer's address. | Limit: [operations](../../docs/operations.md#azures-host-names) |
+
+## Tests
+
+| what | outcome |
+| --- | --- |
+| Tests that failed now and then, or had been made easier. | See [unsteady-tests](unsteady-tests.md). Those that it does not name were not examined. |
+| [The table of mutations](../../docs/mutations.md) does not list them all. | Not examined: `make mutations` was not run for this list. |
+| The conformance suites' known failures. | Not examined. They were read once, and none is a wrong answer about data. |
