@@ -46,7 +46,7 @@ These were in the documents and the journal, or were noted in passing by those w
 | An inventory of a node that had gone, a copy onto a failed disk, an endless commit, and a directory that was not synced. | Fixed: [stream-small-things](stream-small-things.md) |
 | Put Blob over another type, `If-Range`, an empty `versionid=`, a rename's properties, a flush that changed a version, a false "permanent", `True` in a filter, lone surrogates, and large integers. | Fixed: [small-answers](small-answers.md) |
 | A signature for one file marks the directories above it. | Limit: [small-answers](small-answers.md#left) |
-| Deleted containers of one name were restored in another order, with new version IDs. | Not examined |
+| Deleted containers of one name were restored in another order, with new version IDs. | Limit: [backups](../../docs/backups.md#restoring). By reading, a restore gives out generations side by side, and keeps the rest of each entry. |
 | After power cuts, a few replicas were logged as shorter than what was synced, though nothing was lost. They were probably garbage. | Not examined |
 | A node's folder that was started twice left the verdict mostly healthy, though nothing was lost. | Not examined |
 
