@@ -16,7 +16,7 @@ const (
 	maxListedLinks = 1000
 )
 
-// Link leads from one node to another. Both are IDs.
+// Link leads from one node to another. Both are IDs, unless it leads to the judge.
 type Link struct{ From, To string }
 
 // BadLinks lists the links that fail between nodes that are otherwise well. One rack's word
@@ -31,6 +31,9 @@ func (j *Judge) BadLinks() (links []Link) {
 
 func (c *cluster) badLinks(now time.Time) (links []Link) {
 	for _, from := range c.ring {
+		if from.isVouchedFor(now) && now.Sub(from.heardAt) >= leaveAfter && len(links) < maxListedLinks {
+			links = append(links, Link{from.member.ID, "the leading coordinator"})
+		}
 		for to, since := range from.badLinks {
 			if from.isAlive(now) && to.isAlive(now) && from.heardAt.Sub(since) >= badLinkAfter && len(links) < maxListedLinks {
 				links = append(links, Link{from.member.ID, to.member.ID})

@@ -20,7 +20,7 @@ Monitors report the links that they find silent or go round. The verdict is then
 
 ## Tests
 
-`TestAFrontEndGoesRoundItsCutLinkToAnOwner`, `TestAFrontEndThatCannotReachTheLeaderLearnsWhereARangeHasGone`, `TestWritesThatGoRoundACutLinkAreAppliedOnce`, `TestWhatAServerForwards`, and a row of `TestVerdict`.
+`TestAFrontEndGoesRoundItsCutLinkToAnOwner`, `TestAFrontEndThatCannotReachTheLeaderLearnsWhereARangeHasGone`, `TestWritesThatGoRoundACutLinkAreAppliedOnce`, `TestACutLinkToTheLeaderIsNamed`, `TestWhatAServerForwards`, and a row of `TestVerdict`.
 With real processes the longest gap through one front-end fell from over 40 s to 1.7 s for a cut link, and to 1.9 s for a narrow one (one run each). The narrow link has no lasting test.
 Three older tests need requests to stay on a cut link. Two now inject the fault `NoDetours` as well, and the simulation's cuts every way round.
 
@@ -35,4 +35,4 @@ Nothing.
 
 ## Left
 
-Only the map is fetched through others. For whatever else needs the leader, a node that is cut from it does as well as a cluster without one. The verdict then calls the node down, and does not name the link.
+Only the map is fetched through others. For whatever else needs the leader, a node that is cut from it does as well as a cluster without one. The verdict calls it down, and names the link too for the minute in which its peers can vouch for it.

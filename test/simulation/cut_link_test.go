@@ -163,3 +163,13 @@ func TestAThirdRackWhoseDiskCrawlsStopsNoReadOfOtherKeys(t *testing.T) {
 		c.checkService()
 	})
 }
+
+func TestACutLinkToTheLeaderIsNamed(t *testing.T) {
+	scenario(t, 5, func(c *cluster) {
+		c.network.Cut("b1", c.leaders.addr())
+		time.Sleep(maxGap)
+		if links := must(ask(c, partition.Status, rpc.None{})).BadLinks; !slices.Equal(links, []health.Link{{From: "b1", To: "the leading coordinator"}}) {
+			c.Errorf("the bad links are said to be %v", links)
+		}
+	})
+}
