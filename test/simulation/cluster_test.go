@@ -40,6 +40,7 @@ type cluster struct {
 	log     *slog.Logger
 
 	nodes    []*node
+	hostsMu  sync.Mutex       // Guards hosts against the network's goroutines, when a machine is replaced.
 	hosts    map[string]*host // Nodes, coordinators and front-ends, by address.
 	leaders  leaders
 	fronts   [2]*front // The second hears of changes to the map late.
@@ -126,6 +127,8 @@ func (c *cluster) build(seed uint64) {
 }
 
 func (c *cluster) latency(from, to string) time.Duration {
+	c.hostsMu.Lock()
+	defer c.hostsMu.Unlock()
 	limit := c.Latency
 	for _, addr := range [...]string{from, to} {
 		if h := c.hosts[addr]; h != nil {

@@ -62,7 +62,9 @@ func (c *cluster) newNode(member coordinator.Member, seed uint64) *node {
 		n.disks[i].SetLatency(c.Latency)
 	}
 	n.disk = n.disks[seed%uint64(len(n.disks))]
+	c.hostsMu.Lock()
 	c.hosts[n.addr] = &n.host
+	c.hostsMu.Unlock()
 	n.mendDisk()
 	return n
 }

@@ -102,7 +102,7 @@ func (c *Coordinator) startMember(term, founding uint64) (*member, error) {
 	}
 	server.Start()
 	m := &member{server: server, scheme: c.scheme(), startTerm: term, dir: dir, founding: founding, damage: make(chan error, 1)}
-	m.stopPurging = startPurging(c.disk.current(), c.config.Log)
+	m.stopPurging = startPurging(c.disk.current(), purgeInterval, c.config.Log)
 	m.peers = c.newPeerServer(m, etcdhttp.NewPeerHandler(settings.Logger, server))
 	go c.servePeers(m.peers, listener)
 	return m, nil

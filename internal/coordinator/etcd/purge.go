@@ -17,7 +17,7 @@ const purgeInterval = 30 * time.Second
 
 // startPurging removes a member's old logs and snapshots, just as etcd would. But etcd ends the
 // process if it cannot list a directory, as when descriptors are short, and this tries again.
-func startPurging(dir string, log *slog.Logger) (stop func()) {
+func startPurging(dir string, interval time.Duration, log *slog.Logger) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var purging sync.WaitGroup
 	for _, files := range []struct {
@@ -29,8 +29,8 @@ func startPurging(dir string, log *slog.Logger) (stop func()) {
 		{datadir.ToWALDir(dir), "wal", fileutil.PurgeFileWithDoneNotify}, // Etcd keeps a lock on those that it needs.
 	} {
 		purging.Go(func() {
-			for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; pause = purgeInterval {
-				ended, failure := files.purge(nil, files.dir, files.suffix, keptFiles, purgeInterval, ctx.Done())
+			for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; pause = interval {
+				ended, failure := files.purge(nil, files.dir, files.suffix, keptFiles, interval, ctx.Done())
 				if <-ended; ctx.Err() == nil {
 					log.Warn("could not remove old files, and will try again", "error", <-failure)
 				}

@@ -4,12 +4,14 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"strake/internal/wait"
 )
 
 // withoutDescriptors affects the whole process, so its caller must not be a parallel test.
@@ -40,23 +42,26 @@ func TestDiskThatIsInspectedWithoutDescriptorsIsNotCalledDamaged(t *testing.T) {
 	}
 }
 
+// This is in real time: one test in virtual time would confine all of the package's to one thread.
 func TestPurgingGoesOnAfterAFailure(t *testing.T) {
-	dir := t.TempDir()
-	synctest.Test(t, func(t *testing.T) {
-		defer startPurging(dir, slog.New(slog.DiscardHandler))()
-		synctest.Wait() // It has found no directory.
-		logs := datadir.ToWALDir(dir)
-		if err := os.MkdirAll(logs, 0o700); err != nil {
+	logs, failed := datadir.ToWALDir(t.TempDir()), wait.NewSignal()
+	log := slog.New(slog.NewTextHandler(logWriter(func(line string, _ ...any) {
+		if strings.Contains(line, logs) {
+			failed.Notify()
+		}
+	}), nil))
+	defer startPurging(filepath.Dir(filepath.Dir(logs)), 10*time.Millisecond, log)()
+	<-failed // It has found no directory.
+	if err := os.MkdirAll(logs, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"1.wal", "2.wal", "3.wal", "4.wal", "5.wal"} {
+		if err := os.WriteFile(filepath.Join(logs, name), nil, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		for _, name := range []string{"1.wal", "2.wal", "3.wal", "4.wal", "5.wal"} {
-			if err := os.WriteFile(filepath.Join(logs, name), nil, 0o600); err != nil {
-				t.Fatal(err)
-			}
-		}
-		time.Sleep(purgeInterval + time.Second)
-		if left, _ := os.ReadDir(logs); len(left) != keptFiles || left[0].Name() != "3.wal" {
-			t.Errorf("left %v", left)
-		}
+	}
+	(&group{t: t}).await("the oldest logs to go", func() bool {
+		left, _ := os.ReadDir(logs)
+		return len(left) == keptFiles && left[0].Name() == "3.wal"
 	})
 }
