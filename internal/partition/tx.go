@@ -32,7 +32,7 @@ type Tx interface {
 	Present() (now time.Time, doubt time.Duration)
 
 	// DependOn says that the answer depends on whether Now has reached a moment, such as the end of a lease.
-	// If it has, no write that went by an earlier time can appear after the answer. The zero time is never reached.
+	// If it has, no write that went by an earlier time can appear after the answer, under any owner. The zero time is never reached.
 	DependOn(moment time.Time)
 
 	// Get returns a row whose Value is read-only and valid for good.

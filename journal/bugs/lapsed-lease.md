@@ -13,16 +13,21 @@ A read saw only durable rows, but judged the lease by the present time. A write 
 Reads of blobs and containers, and their listings, tell the range when a lease that they show ends (`Tx.DependOn`). If that has passed, and an earlier write to the same partition key is not yet durable,
 the read runs again on the latest state, and its answer waits for the log. A write that took an earlier time and is still running is not applied, and the router sends it again.
 
+A next owner's clock may be behind. So the answer, and likewise a refusal, also waits until the root or the log has a time past the lease's end. If no write has seen to that, the owner commits its root,
+which needs no third rack. If that takes over 0.2 s it appends an empty record, which needs no coordinators.
+
 Giving the read the time of the oldest such write would have shown a lease as running long after its end, whenever a log was stuck.
 
 ## Tests
 
 `TestWhichReadsWaitForAPendingWrite`, `TestAWriteThatIsStillRunningWhenALeaseIsShownAsOverIsNotApplied` and `TestEveryReadThatShowsALeaseDependsOnItsEnd`.
+Across owners, `TestALeaseThatWasShownAsOverStaysSoThoughTheTimeIsSetBack`, `TestALeaseThatWasShownAsOverStaysSoUnderAnOwnerWhoseClockIsBehind` and `TestALeaseIsShownAsOverWhileTheLastWritesAreInDoubt`.
 
 ## Cost
 
 A read that shows a lapsed lease takes the range's lock, and on a busy range may run twice and wait for one append. A listing decodes each blob's properties at the owner.
 A container's entry holds the end of its lease, as an optional last field.
+On a range that has had no write since a lease ended, the first answer that shows it waits for a commit by the coordinators, or without them for 0.2 s and an append. If neither can be had in 2 s, it gets 503.
 
 ## Tried and failed
 
@@ -30,10 +35,4 @@ Nothing.
 
 ## Attempts to break it
 
-Under one owner it held, also when the time is set back. It did not hold across a change of owner: see below.
-
-## Left
-
-A read stores nothing. So if a range fails over, or is split or merged, and the new owner's time is still before the lease's end, the lease runs again for the difference.
-That takes a time that has gone back, as by `strake clock accept`, or a change of owner that is quicker than the two servers' clocks are apart.
-`TestALeaseThatWasShownAsOverStaysSoThoughTheTimeIsSetBack` shows it. No fix has been tried. The read would have to store the moment first: in the log, which it cannot while only two racks are up, or in the root, at the cost of a commit by the coordinators.
+Under one owner it held, also when the time is set back. It did not hold across a change of owner, since a read stored nothing. Now it does.

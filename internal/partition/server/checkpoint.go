@@ -167,6 +167,7 @@ func (r *Range) commitRoot(ctx context.Context, commit func(root []byte, drop []
 		err := commit(wire.Marshal(next), slices.Concat(unneeded, r.log.Unneeded(next.Logged)))
 		if err == nil {
 			r.checkpointed.Store(next.Logged)
+			raise(&r.storedTime, next.Clock)
 		}
 		return err
 	})

@@ -66,15 +66,20 @@ func (r *Range) conclude(j *job, tx *tx) (waiting bool, err error) {
 func (r *Range) logWrites(j *job, tx *tx) {
 	tx.record.at, tx.record.attempt, tx.record.reply = tx.now(), j.attempt.ID, tx.replyToLog()
 	tx.scratch = tx.record.appendHead(tx.scratch[:0])
-	sequence := r.log.Append(tx.scratch, tx.record.batch)
-	if err := r.apply(sequence, &tx.record, tx.began); err != nil {
-		panic(fmt.Sprintf("server: record %d of range %d is in the log but does not apply: %v", sequence, r.claim.Range, err))
-	}
+	sequence := r.appendLocked(tx.scratch, &tx.record, tx.began)
 	r.collector.Expect(tx.record.nextExpiry.time())
 	if !j.isOwn() {
 		r.attempts.Add(j.attempt, sequence, tx.record.reply)
 	}
 	r.answers = append(r.answers, answer{job: j, sequence: sequence, wrote: true, at: tx.record.at, wide: tx.wide})
+}
+
+func (r *Range) appendLocked(head []byte, record *record, now time.Duration) (sequence uint64) {
+	sequence = r.log.Append(head, record.batch)
+	if err := r.apply(sequence, record, now); err != nil {
+		panic(fmt.Sprintf("server: record %d of range %d is in the log but does not apply: %v", sequence, r.claim.Range, err))
+	}
+	return sequence
 }
 
 // apply makes a record part of the latest state, for a command or for replay.
@@ -109,6 +114,7 @@ func (r *Range) madeDurable(through uint64) {
 	r.tree.SetDurable(through)
 	n := 0
 	for n < len(r.answers) && r.answers[n].sequence <= through {
+		raise(&r.storedTime, r.answers[n].at)
 		n++
 	}
 	ready := r.answers[:n]

@@ -23,7 +23,7 @@ func (j *job) Run() {
 	}
 	tx := beginTx(j, now)
 	reply, err := tx.runCommand()
-	j.reply = reply
+	j.reply, j.passed = reply, tx.passed
 	if refusal, ok := errors.AsType[*partition.Refusal](err); ok {
 		j.refusal, err = refusal, nil
 	}

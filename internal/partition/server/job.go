@@ -27,7 +27,8 @@ type job struct {
 	ticket   scheduler.Ticket
 	finished func(error)
 
-	seesLatest bool // It is a read that must not overtake pending writes.
+	seesLatest bool  // It is a read that must not overtake pending writes.
+	passed     ticks // As in its tx.
 
 	reply   []byte
 	refusal *partition.Refusal
@@ -47,6 +48,10 @@ var errExpired = rpc.Errorf(rpc.Expired, "the request did not get its turn at th
 // answerIfOwner gives an answer that no append vouches for. A seal does not stop
 // a deposed owner from reading its own memory, so this check comes after the read.
 func (j *job) answerIfOwner() {
+	if !j.r.hasStored(j.passed) {
+		go j.answerOnceStored()
+		return
+	}
 	j.r.log.WhenConfirmed(func(err error) {
 		if err != nil {
 			j.fail(err)

@@ -45,9 +45,11 @@ func (r *Range) open(prepared *standby) error {
 	r.tree.SetDurable(r.durable)
 	r.collector = r.newCollector()
 	r.collector.Expect(r.expiry.time())
+	replayed := ticks(r.clock.Load()) // Perhaps a doubtful record's.
 	if err := r.secure(doubtful); err != nil {
 		return err
 	}
+	raise(&r.storedTime, replayed)
 	// The records after a gap must be gone before their numbers are used again. So must a
 	// discard before its keys are, and a recovery may have brought back the name that had them.
 	if r.skipGap || r.predatesRecovery(r.lowestFloor) {

@@ -54,7 +54,7 @@ func (t *tx) touchAll(within keys.Interval) {
 }
 
 func (t *tx) DependOn(moment time.Time) {
-	if at := ticksOf(moment); t.job.command.Effect == partition.Reads && at <= t.now() {
+	if at := ticksOf(moment); at != 0 && !t.job.isOwn() && at <= t.now() {
 		t.passed = max(t.passed, at)
 	}
 }
@@ -112,9 +112,7 @@ func (r *Range) concludeRead(j *job, t *tx) (waiting bool, err error) {
 // passLocked shuts out the writes that have taken an earlier time and are still running.
 func (r *Range) passLocked(moment ticks) {
 	r.passed.Store(max(r.passed.Load(), uint64(moment)))
-	for last := r.clock.Load(); last < uint64(moment) && !r.clock.CompareAndSwap(last, uint64(moment)); {
-		last = r.clock.Load()
-	}
+	raise(&r.clock, moment)
 }
 
 // giveUpIfStuck lets reads go on while only two racks are up, when a pending write can be neither shown nor denied.

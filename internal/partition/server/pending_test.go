@@ -9,7 +9,6 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
-	"strake/test/known"
 )
 
 var leithRow, hullRow = keys.AppendRow([]byte("leith"), "17"), keys.AppendRow([]byte("hull"), "17")
@@ -138,6 +137,6 @@ func TestALeaseThatWasShownAsOverStaysSoThoughTheTimeIsSetBack(t *testing.T) {
 			return symptom
 		}
 		b.must(checkOver(r))
-		known.Bug(t, "lapsed-lease", checkOver(b.openRange(partition.Range{ID: firstRange.ID, Epoch: firstRange.Epoch + 1})))
+		b.must(checkOver(b.openRange(partition.Range{ID: firstRange.ID, Epoch: firstRange.Epoch + 1})))
 	})
 }

@@ -68,6 +68,8 @@ type Range struct {
 
 	doubtful atomic.Pointer[doubtfulKeys] // Set while it is opening and yet serves reads. It changes under mu.
 
+	storedTime atomic.Uint64 // Ticks. No next owner's time will be earlier. See stored_time.go.
+
 	// mu orders writes: the log and the memtable get them in the same order.
 	mu        sync.Mutex
 	held      []*job   // Arrived while opening or being released, or are writes that wait for credit.

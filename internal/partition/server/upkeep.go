@@ -31,8 +31,8 @@ type upkeep struct {
 
 	warmed chan struct{} // Closed once warm has finished.
 
-	// Each lets one flush, compaction or commit of the root run at a time.
-	flushTurn, compactTurn, rootTurn wait.Slots
+	// Each lets one flush, compaction, commit of the root or storeTime run at a time.
+	flushTurn, compactTurn, rootTurn, timeTurn wait.Slots
 
 	// installing keeps a flush's tables from coming between a root's position in the log and its manifest.
 	// It is taken before Range.mu, and never held across a call.
@@ -49,7 +49,7 @@ func (u *upkeep) init(ctx context.Context) {
 	u.ctx, u.stop = context.WithCancel(ctx)
 	u.checkpointWanted, u.compactionWanted, u.collectionWanted = wait.NewSignal(), wait.NewSignal(), wait.NewSignal()
 	u.warmed = make(chan struct{})
-	u.flushTurn, u.compactTurn, u.rootTurn = wait.NewSlots(1), wait.NewSlots(1), wait.NewSlots(1)
+	u.flushTurn, u.compactTurn, u.rootTurn, u.timeTurn = wait.NewSlots(1), wait.NewSlots(1), wait.NewSlots(1), wait.NewSlots(1)
 }
 
 // promptUpkeep starts whatever is due, but for a compaction, whose turn the survey decides.
