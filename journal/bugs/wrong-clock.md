@@ -44,8 +44,14 @@ Nothing.
 - **Broke:** machines that came back from an outage at new addresses were counted twice, so there was no majority, and no range opened. `TestMachinesThatBootWithNewAddressesAreCountedOnce`.
 - **Broke:** while a new leader was waiting for votes, `strake clock accept` took the clock of one machine of five. It now does without a majority only after the wait, and if no uptime tells the time.
   `TestAnOperatorCannotAcceptAMinorityWhileANewLeaderWaitsForVotes`.
+- **Broke:** a new leader believed an uptime that had jumped ahead, if at most one other machine had not booted. A majority must now say, by uptimes or clocks, that it is at least so late. Otherwise their clocks count, unless
+  those are before the stored time. With no majority, the earliest uptime within 90 s of the stored time counts, and failing that no range opens. `uptime_test.go`.
+  The cost is that wait, and that slow clocks on most machines can set the time back, as far as the stored time, when most have booted.
 
 ## Left
+
+While no majority is up, a new leader believes uptimes that have jumped by under 90 s, unless one that is up has not. `TestASmallJumpOfTheOnlyUptimeDoesNotMoveTheTime` shows it, and is expected to fail.
+Nothing that is up can tell that from a slow election. Going on from the stored time would lose up to a minute at each such change of leader, and waiting would open no range while most machines are down.
 
 Clocks that are all wrong by under a day just when every machine boots, or by any amount when a cluster is founded, are believed: nothing else knows the time then.
 Asking an operator after every power cut would leave the time behind in the common case, and then age what was written meanwhile.

@@ -27,6 +27,9 @@ const (
 
 	// The time is stored every storeInterval, and whenever it has been moved by storeAfterMove.
 	storeInterval, storeAfterMove = time.Minute, 100 * time.Millisecond
+
+	// maxUnchecked is how far past the stored time a minority's uptimes are believed: what a change of leader explains.
+	maxUnchecked = storeInterval + 30*time.Second
 )
 
 // clusterClock tells cluster time from the manager's monotonic clock. An offset
@@ -73,7 +76,10 @@ func (c *clusterClock) firstOffset(p poll, now time.Time) (offset int64, ok bool
 	if !waited && len(p.clocks) < p.machines && 2*len(p.witnesses) <= p.machines {
 		return 0, false
 	}
-	if offset, ok = p.witnessed(); ok {
+	if len(p.witnesses) > 0 {
+		if offset, ok = p.checkWitnesses(c.stored.Time, waited); !ok {
+			return 0, false
+		}
 		if byClocks := p.nearest(offset); time.Duration(byClocks-offset).Abs() <= partition.ClockTolerance {
 			offset = byClocks
 		}
@@ -180,7 +186,7 @@ func (m *Manager) acceptClocks(ctx context.Context, _ rpc.None) (step time.Durat
 func (m *Manager) stepToClocks(now time.Time) (step time.Duration, err error) {
 	c, p := &m.clock, m.takePoll()
 	// Nothing else could start a cluster that has lost most of its machines. Until the wait is over, it may not have.
-	if !c.isSet && len(p.witnesses) == 0 && now.Sub(c.waitsFrom) >= voteTimeout {
+	if _, told := c.firstOffset(p, now); !c.isSet && !told && now.Sub(c.waitsFrom) >= voteTimeout {
 		p.machines = len(p.clocks)
 	}
 	least, most, ok := p.bounds()

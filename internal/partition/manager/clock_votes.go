@@ -71,6 +71,7 @@ type poll struct {
 	machines  int     // All that are known, up or not.
 	clocks    []int64 // The offsets of the wall clocks of those that are up, in order.
 	witnesses []int64 // Likewise by the uptimes of those that have run since the time was stored.
+	latest    []int64 // Likewise by whichever of the two is later on each machine.
 }
 
 // bounds returns what a majority of all machines say that the time is at least, and at most. Neither
@@ -105,6 +106,30 @@ func (p poll) witnessed() (offset int64, ok bool) {
 	return p.witnesses[len(p.witnesses)/2], true
 }
 
+// checkWitnesses is witnessed for the start of a term, when an uptime that has jumped ahead would set the time.
+// That was stored as last before the term began.
+func (p poll) checkWitnesses(last int64, waited bool) (offset int64, ok bool) {
+	const tolerance = int64(partition.ClockTolerance)
+	offset, _ = p.witnessed()
+	if least, _, ok := (poll{machines: p.machines, clocks: p.latest}).bounds(); ok && least >= offset-tolerance {
+		return offset, true
+	}
+	if !waited && len(p.clocks) < p.machines {
+		return 0, false
+	}
+	if byClocks, ok := p.agreed(); ok && byClocks >= last-tolerance {
+		return byClocks, true // They may be the ones that are wrong, but too early a time deletes nothing.
+	} else if ok {
+		return offset, true
+	}
+	for _, witness := range p.witnesses {
+		if last-tolerance <= witness && witness <= last+int64(maxUnchecked) {
+			return witness, true
+		}
+	}
+	return offset, offset < last
+}
+
 func (m *Manager) takePoll() (p poll) {
 	known, voted := map[string]bool{}, map[string]bool{}
 	for id, stored := range m.clock.stored.Servers {
@@ -120,14 +145,18 @@ func (m *Manager) takePoll() (p poll) {
 		if !s.isUp() || voted[machine] {
 			continue
 		}
-		voted[machine], p.clocks = true, append(p.clocks, s.clock.offset())
+		latest := s.clock.offset()
+		voted[machine], p.clocks = true, append(p.clocks, latest)
 		if stored := m.clock.stored.Servers[s.member.ID]; stored.Boot != "" && stored.Boot == s.machineBoot {
-			p.witnesses = append(p.witnesses, stored.BootedAt+s.uptime.offset())
+			witness := stored.BootedAt + s.uptime.offset()
+			p.witnesses, latest = append(p.witnesses, witness), max(latest, witness)
 		}
+		p.latest = append(p.latest, latest)
 	}
 	p.machines = len(known)
 	slices.Sort(p.clocks)
 	slices.Sort(p.witnesses)
+	slices.Sort(p.latest)
 	return p
 }
 

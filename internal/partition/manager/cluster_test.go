@@ -250,6 +250,7 @@ type server struct {
 	cutFromData  bool // It reaches the manager, but no extent node.
 	leastVersion uint64
 	clusterTime  time.Time
+	uptimeJump   time.Duration
 }
 
 type holding struct {
@@ -442,7 +443,7 @@ func (s *server) report(sample []partition.RangeID) partition.ServerReport {
 	defer s.mu.Unlock()
 	report := partition.ServerReport{Node: s.self, Boot: s.boot, WallClock: time.Now().Add(s.clockSkew).UnixNano()}
 	report.LeastVersion = s.leastVersion
-	report.Uptime = partition.Uptime{Boot: s.bootedAt.String(), Elapsed: time.Since(s.bootedAt)}
+	report.Uptime = partition.Uptime{Boot: s.bootedAt.String(), Elapsed: time.Since(s.bootedAt) + s.uptimeJump}
 	for claim, h := range s.held {
 		r := partition.RangeReport{Claim: claim, State: h.state, LogBytes: s.logBytes}
 		if s.replay != nil && h.state == partition.Opening {
