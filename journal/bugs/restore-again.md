@@ -19,7 +19,7 @@ Blobs need nothing of the kind: what expires among their rows owns all that is r
 
 ## Cost
 
-A queue's rows have format 2, with one more byte in the header. Queues cannot be used until the restore is over. The end of a restore takes one write for each queue.
+A queue's rows have format 3, with one more byte in the header, and the restore's scope while it loads. A queue that is deleted meanwhile leaves one small row for good. Queues cannot be used until the restore is over. The end of a restore takes one write for each queue.
 
 ## Tried and failed
 
@@ -29,4 +29,5 @@ Nothing.
 
 - A client made a queue before the load reached it, and put messages. The load replaced its header, and those were lost. A load now refuses to replace a queue that is in service, and the restore goes on once that is deleted: `TestALoadReplacesNoQueueThatAClientHasMade`.
 - A backup of a half-restored cluster held queues with only some of their rows, which a restore then put into service. It now leaves them out, as it does the tables that were not yet published: `TestAQueueThatWasBackedUpHalfRestoredIsLeftOut`.
-- Not tried: by reading, a queue that a client deletes during its load, against the advice to keep clients away, can come back if its first batch is repeated, and then answers 500 until it is deleted again.
+- A queue that a client deleted during its load came back, without its messages, if its first batch was repeated. The delete now leaves a row that names the restore, which then writes no more of that queue:
+  `TestAQueueThatIsDeletedDuringItsLoadStaysDeleted`, `TestAnotherRestoreLoadsAQueueThatWasDeletedDuringOne`.

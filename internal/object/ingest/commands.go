@@ -87,12 +87,25 @@ func runWrite(tx partition.Tx, request partition.Request) ([]byte, error) {
 			blob.ParkingOf(tx, c.Boundary, b.ParkingID).Put(c.Number, spans[c.Number])
 		}
 	}
+	return bytes.Clone(tx.Bounds().End), b.putRows(tx, spans, request.Guard.Scope)
+}
+
+func (b *batch) putRows(tx partition.Tx, fresh map[uint64]stream.Span, scope string) (err error) {
+	var boundary []byte
+	var dropped bool
 	for _, r := range b.Rows {
-		if err := r.put(tx, spans, b.ParkingID); err != nil {
-			return nil, err
+		if next := keys.Boundary(r.Key); !bytes.Equal(next, boundary) {
+			boundary = next
+			dropped, err = queue.WasDropped(tx, boundary, scope)
+		}
+		if err == nil && !dropped {
+			err = r.put(tx, fresh, b.ParkingID, scope)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return bytes.Clone(tx.Bounds().End), nil
+	return nil
 }
 
 // before returns the chunks and the rows that lie before end, or all if that is empty.
@@ -102,7 +115,7 @@ func (b *batch) before(end []byte) ([]chunk, []row) {
 		b.Rows[:sort.Search(len(b.Rows), func(i int) bool { return !within.EndsAfter(b.Rows[i].Key) })]
 }
 
-func (r *row) put(tx partition.Tx, fresh map[uint64]stream.Span, parkingID string) (err error) {
+func (r *row) put(tx partition.Tx, fresh map[uint64]stream.Span, parkingID, scope string) (err error) {
 	stored := partition.Row{Value: r.Value, Spans: make([]stream.Span, len(r.Parts))}
 	if r.ExpiresAt != 0 {
 		stored.ExpiresAt = r.ExpiresAt.Time()
@@ -116,7 +129,7 @@ func (r *row) put(tx partition.Tx, fresh map[uint64]stream.Span, parkingID strin
 		}
 		stored.Spans[i] = stream.Span{Extent: whole.Extent, Offset: whole.Offset + p.Offset, Length: p.Length}
 	}
-	if stored, err = queue.AsLoading(tx, r.Key, stored); err == nil {
+	if stored, err = queue.AsLoading(tx, r.Key, stored, scope); err == nil {
 		tx.Put(r.Key, stored)
 	}
 	return err

@@ -113,3 +113,36 @@ func TestAQueueThatWasBackedUpHalfRestoredIsLeftOut(t *testing.T) {
 		t.Errorf("%d rows were restored, from %q on", len(rows), rows[0].key)
 	}
 }
+
+func TestAQueueThatIsDeletedDuringItsLoadStaysDeleted(t *testing.T) {
+	source, target, jobs := objecttest.NewStore(), objecttest.NewStore(), queue.Name{Account: "acme", Queue: "jobs"}
+	putInNew(t, source, jobs, "one", "two")
+	putInNew(t, source, queue.Name{Account: "acme", Queue: "later"}, "three")
+	queues, rows := queue.Client{Executor: target}, rowsOf(t, source)
+	must.Succeed(t, load(t, target, rows[:2]))
+	must.Succeed(t, queues.Delete(t.Context(), jobs))
+	must.Succeed(t, load(t, target, rows[2:]))
+	must.Succeed(t, load(t, target, rows))
+	if listed, _, err := queues.List(t.Context(), "acme", "", "", 10, false); len(listed) != 1 || listed[0].Name != "later" {
+		t.Fatalf("the queues are %v: %v", listed, err)
+	}
+	target.Advance(time.Hour)
+	putInNew(t, target, jobs, "acknowledged")
+	must.Succeed(t, load(t, target, rows))
+	if got, err := queues.Receive(t.Context(), nil, jobs, 32, time.Hour); len(got) != 1 {
+		t.Errorf("the client's queue gives %d messages: %v", len(got), err)
+	}
+}
+
+func TestAnotherRestoreLoadsAQueueThatWasDeletedDuringOne(t *testing.T) {
+	source, target, jobs := objecttest.NewStore(), objecttest.NewStore(), queue.Name{Account: "acme", Queue: "jobs"}
+	putInNew(t, source, jobs)
+	queues, header := queue.Client{Executor: target}, rowsOf(t, source)[0]
+	must.Succeed(t, load(t, target, []storedRow{header}))
+	must.Succeed(t, queues.Delete(t.Context(), jobs))
+	w := NewWriter(target, "another", nil)
+	must.Succeed(t, w.Add(t.Context(), header.key, header.Row))
+	must.Succeed(t, w.Close(t.Context()))
+	must.Succeed(t, queues.EndLoad(t.Context(), jobs))
+	must.Get(queues.Put(t.Context(), jobs, []byte("new"), 0, queue.Forever))
+}

@@ -88,6 +88,9 @@ func runSetAccess(q *queue, args wire.Reader, _ []byte) ([]byte, error) {
 }
 
 func runDrop(q *queue, _ wire.Reader, _ []byte) ([]byte, error) {
+	if q.loading {
+		q.tx.Put(droppedKey(q.boundary, q.scope), partition.Row{Value: []byte{rowFormat}})
+	}
 	q.discardMessages()
 	q.tx.Delete(q.rowKey(headerRow))
 	q.tx.Delete(q.rowKey(propertiesRow))

@@ -20,7 +20,24 @@ var (
 
 func isHeader(key []byte) bool {
 	boundary, name := keys.Split(key)
-	return len(name) == 1 && name[0] == headerRow && bytes.HasPrefix(boundary[len(keys.Tenant(boundary)):], []byte(service))
+	return len(name) == 1 && name[0] == headerRow && isQueue(boundary)
+}
+
+func isQueue(boundary []byte) bool {
+	return bytes.HasPrefix(boundary[len(keys.Tenant(boundary)):], []byte(service))
+}
+
+func droppedKey(boundary []byte, scope string) []byte {
+	return keys.AppendRow(bytes.Clone(boundary), string(droppedRow)+scope)
+}
+
+// WasDropped reports whether a partition key, of any kind, is that of a queue which was deleted while a restore
+// was loading it. That restore must write no more of it: the keys of its messages have been discarded.
+func WasDropped(tx partition.Tx, boundary []byte, scope string) (dropped bool, err error) {
+	if isQueue(boundary) {
+		_, dropped, err = tx.Get(droppedKey(boundary, scope))
+	}
+	return dropped, err
 }
 
 // IsLoading reports whether a row, of any kind, is the first of a queue that a restore had not finished.
@@ -30,7 +47,7 @@ func IsLoading(key []byte, row partition.Row) bool {
 }
 
 // AsLoading returns a row, of any kind, as a restore must write it. It refuses to replace a queue that is in service.
-func AsLoading(tx partition.Tx, key []byte, row partition.Row) (partition.Row, error) {
+func AsLoading(tx partition.Tx, key []byte, row partition.Row, scope string) (partition.Row, error) {
 	if !isHeader(key) {
 		return row, nil
 	}
@@ -42,7 +59,7 @@ func AsLoading(tx partition.Tx, key []byte, row partition.Row) (partition.Row, e
 	}
 	var h header
 	err := h.parse(row)
-	h.loading = true
+	h.loading, h.scope = true, scope
 	return partition.Row{Value: h.append(nil)}, err
 }
 

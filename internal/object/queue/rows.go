@@ -7,6 +7,7 @@
 //	p                          metadata and access policies, if it has any
 //	q incarnation m number     a message's text, written once
 //	q incarnation v time number  a hold: that message is hidden until that time
+//	x scope                    it was deleted while the restore with that scope was loading it
 //
 // A message is either in the line or held. The line is those that have never
 // been received, numbered in the order of their arrival, so the next is found
@@ -42,10 +43,11 @@ const (
 	incarnationRow = 'q'
 	messageRow     = 'm'
 	holdRow        = 'v'
+	droppedRow     = 'x'
 )
 
 // rowFormat starts every value.
-const rowFormat = 2
+const rowFormat = 3
 
 // ticks are a time in the cluster's units of 100 ns, since 1970.
 type ticks int64
@@ -105,13 +107,17 @@ type header struct {
 	delayed     uint64 // How many numbers with delayedBit have been used.
 	lineFirst   bool   // The last receive took nothing but lapsed holds, so it is the line's turn.
 	loading     bool   // A restore is writing the rows.
+	scope       string // That restore's, and meaningless otherwise.
 	holds       windows
 }
 
 func (h *header) append(b []byte) []byte {
 	b = wire.AppendUint(h.incarnation.append(append(b, rowFormat)), h.head)
 	b = wire.AppendUint(wire.AppendUint(b, h.tail-h.head), h.waiting)
-	return h.holds.append(wire.AppendBool(wire.AppendBool(wire.AppendUint(b, h.delayed), h.lineFirst), h.loading))
+	if b = wire.AppendBool(wire.AppendBool(wire.AppendUint(b, h.delayed), h.lineFirst), h.loading); h.loading {
+		b = wire.AppendBytes(b, h.scope)
+	}
+	return h.holds.append(b)
 }
 
 func (h *header) parse(row partition.Row) error {
@@ -121,7 +127,9 @@ func (h *header) parse(row partition.Row) error {
 	}
 	h.incarnation, h.head = readTicks(&r), r.Uint()
 	h.tail, h.waiting, h.delayed, h.lineFirst = h.head+r.Uint(), r.Uint(), r.Uint(), r.Bool()
-	h.loading = r.Bool()
+	if h.loading = r.Bool(); h.loading {
+		h.scope = r.Text()
+	}
 	h.holds.read(&r)
 	return r.Err()
 }
