@@ -30,9 +30,9 @@ func (o origin) String() string {
 
 // choose returns the backup that a restore means if it names none: the latest, if that leaves no doubt. Of several
 // clusters, a table or a container comes from the target itself. Everything does not, since the target is empty.
-func (a *Archive) choose(ctx context.Context, target origin, whole bool) (chosen ID, err error) {
+func (a *Archive) choose(ctx context.Context, target origin, made lineage, whole bool) (chosen ID, err error) {
 	err = a.untilStable(ctx, func(all []listing) error {
-		var latest origin
+		var latest *manifest
 		var several bool
 		chosen = ""
 		for _, l := range slices.Backward(all) {
@@ -43,13 +43,15 @@ func (a *Archive) choose(ctx context.Context, target origin, whole bool) (chosen
 			switch {
 			case err != nil:
 				return fmt.Errorf("%w; --id can choose another", err)
+			case !whole && m.Origin.is(target) && !made.includes(m.Lineage):
+				return fmt.Errorf("backup %s is of a copy of this cluster, or the cluster has been put back to before it: choose one with --id", l.ID)
 			case !whole && m.Origin.is(target):
 				chosen = l.ID
 				return nil
 			case chosen == "":
-				chosen, latest = l.ID, m.Origin
+				chosen, latest = l.ID, m
 			}
-			several = several || !m.Origin.is(latest)
+			several = several || !m.Origin.is(latest.Origin) || !m.Lineage.joins(latest.Lineage)
 		}
 		if several {
 			return fmt.Errorf("%s has backups of several clusters: choose one with --id, from strake backup list", a.place)
@@ -75,9 +77,9 @@ func (a *Archive) updateKeys(ctx context.Context, id ID, m *manifest, whole bool
 			} else if err != nil {
 				return err
 			}
-			if later.Origin.is(m.Origin) {
+			if same := later.Origin.is(m.Origin); same && later.Lineage.joins(m.Lineage) {
 				m.learnFrom(later, account.Account.WithKeysOf)
-			} else if whole {
+			} else if same || whole {
 				m.learnFrom(later, account.Account.KnowingOf)
 			}
 		}

@@ -61,6 +61,9 @@ func Create(ctx context.Context, c Cluster, a *Archive) (Report, error) {
 	if report.ID, err = a.newID(ctx, time.Unix(0, m.Began)); err != nil {
 		return Report{}, err
 	}
+	if m.Lineage, err = c.lineageIn(ctx, a, report.ID); err != nil {
+		return Report{}, err
+	}
 	s, err := takeSurvey(ctx, c.Endpoint, c.Leader)
 	if err != nil {
 		return Report{}, err

@@ -46,6 +46,7 @@ const idTimeLayout = "20060102T150405.000Z"
 // manifest describes a backup.
 type manifest struct {
 	Origin   origin
+	Lineage  lineage
 	Build    string
 	Began    int64 // The cluster's time, in Unix nanoseconds.
 	Ended    int64 // No row has a later time.

@@ -123,7 +123,11 @@ func Restore(ctx context.Context, c Cluster, a *Archive, options RestoreOptions)
 func (r *restore) open(ctx context.Context, target origin, resuming bool) (m *manifest, err error) {
 	id := cmp.Or(r.state.Backup, r.ID)
 	if id == "" {
-		if id, err = r.archive.choose(ctx, target, r.Only == Selection{}); err != nil {
+		made, err := r.lineageIn(ctx, r.archive, "")
+		if err != nil {
+			return nil, err
+		}
+		if id, err = r.archive.choose(ctx, target, made, r.Only == Selection{}); err != nil {
 			return nil, err
 		}
 	}

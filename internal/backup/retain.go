@@ -17,7 +17,7 @@ type retention struct {
 	sound map[extentFile]bool // Of those that have been read.
 
 	held   map[hold]int64
-	kept   []*manifest // The whole backups that stay, latest first.
+	kept   histories // The whole backups that stay.
 	doomed []listing
 	spared []ID // They would have gone, but for a restore.
 }
@@ -45,17 +45,12 @@ func (r *retention) decide(ctx context.Context, all []listing) (err error) {
 	return nil
 }
 
-// later returns the whole backups of m's cluster that have been kept so far.
-func (r *retention) later(m *manifest) []*manifest {
-	return slices.DeleteFunc(slices.Clone(r.kept), func(kept *manifest) bool { return !kept.Origin.is(m.Origin) })
-}
-
 // considerNamed refuses a backup that is being restored, or may yet be the latest to complete.
 func (r *retention) considerNamed(l listing, m *manifest, readErr error) error {
 	if h, held := holdOn(l.ID, r.held); held {
 		return fmt.Errorf("backup %s is being restored; if that has been given up, remove %s from %s, and prune again", l.ID, h.name(), r.place)
 	}
-	if overtaken := readErr == nil && len(r.later(m)) > 0; l.Pending && !overtaken && rpc.CodeOf(readErr) != rpc.Corrupt {
+	if overtaken := readErr == nil && len(r.kept.after(m)) > 0; l.Pending && !overtaken && rpc.CodeOf(readErr) != rpc.Corrupt {
 		return fmt.Errorf("backup %s may still be running. It is pruned once a later one is complete; "+
 			"if none will be, stop it, remove %s from %s, and prune again", l.ID, l.name(), r.place)
 	}
@@ -65,7 +60,7 @@ func (r *retention) considerNamed(l listing, m *manifest, readErr error) error {
 
 // consider gives an unfinished backup the place that it would have if it were complete, as it soon may be.
 func (r *retention) consider(ctx context.Context, l listing, m *manifest) (err error) {
-	later := r.later(m)
+	later := r.kept.after(m)
 	surplus := (l.Pending || r.keep > 0) && len(later) >= max(r.keep, 1)
 	if _, held := holdOn(l.ID, r.held); surplus && held {
 		r.spared, surplus = append(r.spared, l.ID), false
@@ -83,7 +78,7 @@ func (r *retention) consider(ctx context.Context, l listing, m *manifest) (err e
 	if surplus {
 		r.doomed = append(r.doomed, l)
 	} else if whole {
-		r.kept = append(r.kept, m)
+		r.kept = r.kept.with(m)
 	}
 	return err
 }

@@ -161,7 +161,7 @@ func TestWhichBackupARestoreMeans(t *testing.T) {
 		for n, o := range tc.made {
 			backUpFrom(t, a, n, manifest{Origin: o})
 		}
-		if id, err := a.choose(t.Context(), tc.target, tc.whole); (err != nil) != (tc.want == mustAsk) || err == nil && id != backupID(tc.want) {
+		if id, err := a.choose(t.Context(), tc.target, lineage{}, tc.whole); (err != nil) != (tc.want == mustAsk) || err == nil && id != backupID(tc.want) {
 			t.Errorf("%s: got %s, %v", story, id, err)
 		}
 	}

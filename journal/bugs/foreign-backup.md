@@ -12,20 +12,23 @@ A file was shared if the founding, the extent's ID and its length agreed, and a 
 
 - Each extent gets a random stamp when it is made, and a file is shared only if that agrees too.
 - A manifest names its cluster by the founding and the coordinators' addresses, of which two backups must share one. `list` shows it, and `--keep` counts by it.
+- The coordinators list the backups that the cluster has begun in each place, and each manifest has that list. So a copy at the very same addresses counts apart too: `--keep` counts only a backup's descendants, along one line.
 - If a place has several clusters, a table or a container comes from the target's own latest backup. Otherwise the restore asks for `--id`, as a whole one always does then, since an empty cluster may have backed itself up.
 
 ## Tests
 
-`TestAClusterThatWentBackInTimeSharesNoFileWithItsOtherSelf`, `TestAFileIsSharedOnlyWithTheVeryExtentThatItCopies`, `TestARestoreTakesNoOtherClustersBackupUnasked`, `TestWhichBackupARestoreMeans`, `TestACopyOfAClusterHasItsBackupsCountedApart`.
+`TestAClusterThatWentBackInTimeSharesNoFileWithItsOtherSelf`, `TestAFileIsSharedOnlyWithTheVeryExtentThatItCopies`, `TestARestoreTakesNoOtherClustersBackupUnasked`, `TestWhichBackupARestoreMeans`, `TestACopyOfAClusterHasItsBackupsCountedApart`,
+`TestACopyAtTheSameAddressesDoesNotPushOutTheOriginalsBackups`, and `lineage_test.go`.
 
 ## Cost
 
 The stream manager's records have a new format, with 8 more bytes for each extent, in memory too. A restore without `--id` reads every manifest, and asks for `--id` if one is damaged.
 Once all coordinators have new addresses, the next backup copies everything, and the earlier ones go only by `--id`.
+So do the last backups of a cluster that has been put back from snapshots. The coordinators store a list for each place, of the IDs that it has and up to 64 more, and every manifest repeats it.
 
 ## Tried and failed
 
-Nothing.
+Keeping the list in a row. An idle cluster's backup then had something to copy, and none could have been made while writes are refused.
 
 ## Attempts to break it
 
@@ -33,5 +36,5 @@ The stamps and the choice held. A copy's keys were taken for the original's: see
 
 ## Left
 
-A copy that runs in another network, with the very same addresses, is taken for the original when backups are counted or chosen. So `--keep` can remove the original's backups in favour of the copy's. Its files are never confused.
-`TestACopyAtTheSameAddressesDoesNotPushOutTheOriginalsBackups` shows it, and is expected to fail. A cluster could store the ID of its last backup, and `--keep` count only a backup's descendants. That has not been tried.
+Until the original has made a backup since it was copied, the copy's count as later ones of its own, and can take the place of those from before. No fix is possible: the copy's disks, its addresses
+and the place are then exactly as they would be had the original restarted.

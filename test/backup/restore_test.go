@@ -17,7 +17,6 @@ import (
 	"strake/internal/admin"
 	"strake/internal/local"
 	"strake/test/cluster"
-	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -243,9 +242,7 @@ func TestACopyAtTheSameAddressesDoesNotPushOutTheOriginalsBackups(t *testing.T) 
 		c.Stop()
 	}
 	must.Get(cluster.Run(t, "backup", "prune", "--from", place, "--keep", "1"))
-	var symptom error
 	if !strings.Contains(must.Get(cluster.Run(t, "backup", "list", "--from", place)), backups[0].ID) {
-		symptom = errors.New("the original's only backup has been pruned")
+		t.Error("the original's only backup has been pruned")
 	}
-	known.Bug(t, "foreign-backup", symptom)
 }

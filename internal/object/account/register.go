@@ -32,10 +32,11 @@ func AnnounceTo(leader rpc.Caller) Announcer {
 // RegisterService answers announcements on a coordinator, through any number of terms.
 type RegisterService struct{ office coordinator.Office[Register] }
 
-// NewRegisterService registers the procedure.
+// NewRegisterService registers the procedures.
 func NewRegisterService(endpoint *rpc.Endpoint) *RegisterService {
 	s := new(RegisterService)
 	coordinator.Serve(endpoint, &s.office, announce, (*Register).announce)
+	coordinator.Serve(endpoint, &s.office, NoteBackup, (*Register).noteBackup)
 	return s
 }
 
@@ -47,10 +48,13 @@ type Register struct {
 
 	mu               sync.Mutex
 	highest, secured uint64
+	backups          map[string][]string // By place. A list is replaced, never changed.
 }
 
 // Standby returns a register with no state.
-func (s *RegisterService) Standby() *Register { return &Register{service: s} }
+func (s *RegisterService) Standby() *Register {
+	return &Register{service: s, backups: map[string][]string{}}
+}
 
 // Apply implements coordinator.Follower.
 func (r *Register) Apply(op coordinator.Op) error {
@@ -64,7 +68,7 @@ func (r *Register) Apply(op coordinator.Op) error {
 	if stored.Err() != nil {
 		return fmt.Errorf("%s: %w", op.Key, stored.Err())
 	}
-	return nil
+	return r.applyBackups(op)
 }
 
 // Lead has the register answer until term ends. Secure is a Sync whose changes outlast a rebuild.

@@ -1,0 +1,70 @@
+package backup
+
+import (
+	"context"
+	"slices"
+
+	"strake/internal/object/account"
+)
+
+// lineage tells a cluster's backups from those of a copy with the same origin. Each
+// remembers the backups from before the copy was made, and none of the other's since.
+type lineage struct {
+	Own   ID       // Empty in a cluster's, as against a backup's.
+	Begun []string // The backups that the cluster had begun in the place, in order.
+}
+
+// includes takes a backup that has no lineage for anyone's.
+func (l lineage) includes(backup lineage) bool {
+	_, found := slices.BinarySearch(l.Begun, string(backup.Own))
+	return found || backup.Own == ""
+}
+
+// joins reports whether two backups are of one history. Those that began together may be noted in either order.
+func (l lineage) joins(other lineage) bool { return l.includes(other) || other.includes(l) }
+
+// lineageIn returns the cluster's. Unless begun is empty, it first adds that backup.
+func (c Cluster) lineageIn(ctx context.Context, a *Archive, begun ID) (l lineage, err error) {
+	all, err := a.listings(ctx)
+	if err != nil {
+		return l, err
+	}
+	note := account.BackupNote{Place: a.id, Begun: string(begun)}
+	for _, listed := range all {
+		note.Listed = append(note.Listed, string(listed.ID))
+	}
+	l.Own = begun
+	err = persist(ctx, func(ctx context.Context) (err error) {
+		l.Begun, err = account.NoteBackup.Call(ctx, c.Leader, note)
+		return err
+	})
+	return l, err
+}
+
+// histories are lists of backups, latest first. One from before a copy was made is in the lists of both.
+type histories [][]*manifest
+
+// with adds a backup that is earlier than all so far.
+func (h histories) with(m *manifest) histories {
+	joined := false
+	for i, history := range h {
+		if history[0].Lineage.joins(m.Lineage) {
+			h[i], joined = append(history, m), true
+		}
+	}
+	if joined {
+		return h
+	}
+	return append(h, []*manifest{m})
+}
+
+// after returns the most backups that any one cluster has made after m, which it made too.
+func (h histories) after(m *manifest) (most []*manifest) {
+	for _, history := range h {
+		own := slices.DeleteFunc(slices.Clone(history), func(later *manifest) bool { return !later.Origin.is(m.Origin) })
+		if history[0].Lineage.joins(m.Lineage) && len(own) > len(most) {
+			most = own
+		}
+	}
+	return most
+}

@@ -1,0 +1,78 @@
+package backup
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"strake/internal/coordinator/coordinatortest"
+	"strake/internal/object/account"
+	"strake/internal/rpc"
+	"strake/test/must"
+)
+
+// leadOn begins a term on the stored state.
+func leadOn(t *testing.T, stored *coordinatortest.Memory) Cluster {
+	endpoint, term := rpc.NewEndpoint("leader", nil, nil), stored.Begin(t.Context())
+	register := account.NewRegisterService(endpoint).Standby()
+	must.Succeed(t, stored.Load(register))
+	register.Lead(term, term.Sync)
+	return Cluster{Leader: endpoint.Peer("leader")}
+}
+
+func newCluster(t *testing.T) Cluster { return leadOn(t, new(coordinatortest.Memory)) }
+
+// backUpEach makes backup n from the clusters at index n. Several have yet to part: one is a later copy of the other.
+func backUpEach(t *testing.T, a *Archive, makers ...[]Cluster) {
+	for n, clusters := range makers {
+		m := manifest{Origin: live}
+		for _, c := range clusters {
+			m.Lineage = must.Get(c.lineageIn(t.Context(), a, backupID(n)))
+		}
+		backUpFrom(t, a, n, m)
+	}
+}
+
+func TestACopyWithTheSameOriginHasItsBackupsCountedApart(t *testing.T) {
+	for keep, want := range map[int][]ID{1: {backupID(2), backupID(1), backupID(0)}, 2: {backupID(1), backupID(0)}, 3: {backupID(0)}, 4: {}} {
+		a, original, copied := newArchive(t), newCluster(t), newCluster(t)
+		both := []Cluster{original, copied}
+		backUpEach(t, a, both, both, both[1:], both[:1], both[1:])
+		if pruned := must.Get(a.Prune(t.Context(), keep, nil)).Backups; !slices.Equal(pruned, want) {
+			t.Errorf("with %d to keep, %v were pruned", keep, pruned)
+		}
+	}
+}
+
+func TestARestoreTakesNoBackupOfACopyWithTheSameOriginUnasked(t *testing.T) {
+	a, ctx, original, copied := newArchive(t), t.Context(), newCluster(t), newCluster(t)
+	both := []Cluster{original, copied}
+	backUpEach(t, a, both, both[:1], both[1:])
+	if id, err := a.choose(ctx, live, must.Get(original.lineageIn(ctx, a, "")), false); err == nil {
+		t.Errorf("the original's table would come from %s", id)
+	}
+	if id, err := a.choose(ctx, staging, lineage{}, true); err == nil {
+		t.Errorf("everything would come from %s", id)
+	}
+	if id, err := a.choose(ctx, live, must.Get(copied.lineageIn(ctx, a, "")), false); id != backupID(2) || err != nil {
+		t.Errorf("the copy's table would come from %s: %v", id, err)
+	}
+}
+
+func TestAClusterForgetsOnlyBackupsThatThePlaceNoLongerHas(t *testing.T) {
+	const attempts = 200
+	a, ctx, stored := newArchive(t), t.Context(), new(coordinatortest.Memory)
+	elsewhere := newArchive(t)
+	elsewhere.id = "elsewhere"
+	backUpEach(t, a, []Cluster{leadOn(t, stored)})
+	c := leadOn(t, stored)
+	attempt := func(n int) ID { return backupID(1) + ID(fmt.Sprintf("%03d", n)) }
+	var last lineage
+	for n := range attempts {
+		last = must.Get(c.lineageIn(ctx, a, attempt(n)))
+		must.Get(c.lineageIn(ctx, elsewhere, attempt(n)))
+	}
+	if !last.includes(lineage{Own: backupID(0)}) || !last.includes(lineage{Own: attempt(attempts - 2)}) || len(last.Begun) > attempts/2 {
+		t.Errorf("it remembers %v", last.Begun)
+	}
+}
