@@ -25,12 +25,17 @@ lint: ## Check the format, and run the linters.
 	go vet -tags slow ./...
 	go tool staticcheck -tags slow ./...
 
+# The tests of open bugs say here whether those showed. With STRAKE_FAIL_ON_KNOWN_BUGS=1 they fail in earnest.
+KNOWN_BUGS = $(CURDIR)/bin/known-bugs.txt
+
 RACE_TEST = STRAKE_BINARY=$(CURDIR)/bin/strake go test -race -count=1 -timeout 60m
 
 # All is compiled first, so that no compiler runs beside the tests that have deadlines.
 test: lint build ## Lint, run every test with the race detector, and the model, the simulation and the search of prunes in full without it.
 	go list -race -test -export ./... >/dev/null
-	$(MAKE) --no-print-directory -j $(STAGES) test-simulation test-packages test-faults
+	@: >$(KNOWN_BUGS)
+	STRAKE_KNOWN_BUGS_REPORT=$(KNOWN_BUGS) $(MAKE) --no-print-directory -j $(STAGES) test-simulation test-packages test-faults
+	@sort -u $(KNOWN_BUGS)
 
 test-packages:
 	go test -count=1 ./internal/host

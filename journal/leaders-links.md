@@ -62,7 +62,7 @@ reports after a second cured that at the cut, but not at its end, when TCP deliv
 
 ## Runs of `strake chaos`
 
-These were the author's, on one busy machine. [The independent check](../docs/promises.md#the-last-independent-check) came after them.
+These were the author's, on one busy machine. [The independent check](../docs/promises.md#an-earlier-independent-check) came after them.
 
 | commit | racks × nodes | faults | seed | attempts | longest gap | gap of `depots` | checks |
 | --- | --- | --- | --- | --- | --- | --- | --- |

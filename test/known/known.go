@@ -5,12 +5,17 @@
 package known
 
 import (
+	"fmt"
 	"os"
+	"strings"
 	"testing"
 )
 
 // StrictVariable, if it is set in the environment, makes every open bug fail its test.
 const StrictVariable = "STRAKE_FAIL_ON_KNOWN_BUGS"
+
+// ReportVariable may name a file to which each outcome is added, since go test hides what a passing test logs.
+const ReportVariable = "STRAKE_KNOWN_BUGS_REPORT"
 
 // Bug excuses the symptom of the bug that journal/bugs/NAME.md describes. A nil symptom means that it did not show.
 // That is no failure, since some bugs show in only some runs.
@@ -18,10 +23,28 @@ func Bug(t testing.TB, name string, symptom error) {
 	t.Helper()
 	switch {
 	case symptom == nil:
-		t.Logf("KNOWN BUG %s did not show: if it has been fixed, take this mark off its test", name)
+		report(t, fmt.Sprintf("KNOWN BUG %s did not show: if it has been fixed, take this mark off its test", name))
 	case os.Getenv(StrictVariable) != "":
 		t.Errorf("KNOWN BUG %s: %v", name, symptom)
 	default:
-		t.Logf("KNOWN BUG %s failed, as expected: %v", name, symptom)
+		report(t, fmt.Sprintf("KNOWN BUG %s showed, as expected: %v", name, symptom))
+	}
+}
+
+func report(t testing.TB, outcome string) {
+	t.Helper()
+	t.Logf("%s", outcome)
+	path := os.Getenv(ReportVariable)
+	if path == "" {
+		return
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err == nil {
+		defer file.Close()
+		firstLine, _, _ := strings.Cut(outcome, "\n")
+		_, err = fmt.Fprintf(file, "%.160s (%s)\n", firstLine, t.Name())
+	}
+	if err != nil {
+		t.Error(err)
 	}
 }

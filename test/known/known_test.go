@@ -21,6 +21,7 @@ func (r *recorder) Errorf(format string, args ...any) {
 }
 
 func TestBug(t *testing.T) {
+	t.Setenv(ReportVariable, "")
 	symptom := errors.New("it hung")
 	for name, tc := range map[string]struct {
 		strict  string

@@ -1,0 +1,118 @@
+# Bugs
+
+A search of commit ee19a51 reproduced 49 bugs, and more were found while those were mended. Each file says how its bug showed, its cause, the fix and its tests,
+what the fix cost, and how somebody else tried to break it. Some end with a limit that is left. What is open is among [the known issues](../../README.md#known-issues).
+
+## Found by the search, worst first
+
+| bug | what happened | state |
+| --- | --- | --- |
+| [empty-cluster](empty-cluster.md) | Coordinators on empty directories founded a second cluster, which took over the real disks. | **a part is open** |
+| [reused-address](reused-address.md) | Orders for a removed node erased the node that had its address. | fixed |
+| [wrong-clock](wrong-clock.md) | One machine's clock, or all clocks for three seconds, set the time for good. | **a part is open** |
+| [signature-fields](signature-fields.md) | Line feeds in a signed value turned a narrow signature into a wide one. | **a part is open** |
+| [refused-append](refused-append.md) | A Data Lake append replaced bytes that had been acknowledged, even if it was refused. | fixed |
+| [half-rename](half-rename.md) | A directory's rename answered 201 with most of its files unmoved. | fixed |
+| [rebuild-advice](rebuild-advice.md) | A rebuild told the operator to empty disks that held the only copies. | fixed |
+| [forgotten-nodes](forgotten-nodes.md) | `cluster.json` lost nodes, and a rebuild then went back in time. | fixed |
+| [unreadable-journal](unreadable-journal.md) | A journal segment that could not be opened at one start was deleted. | fixed |
+| [self-copy](self-copy.md) | A copy of a blob onto itself undid an acknowledged write. | fixed |
+| [descriptors](descriptors.md) | A moment without file descriptors failed every disk until an operator acted. | fixed |
+| [flush-stall](flush-stall.md) | A range refused writes for 15 s, waiting for a flush that nobody had started. | fixed |
+| [memory](memory.md) | A few requests for large answers took a node to many times its budget. | **a part is open** |
+| [revocation](revocation.md) | A dead node could not be removed, and what had been revoked went on working. | fixed |
+| [restored-key](restored-key.md) | A restore brought back a key that had been replaced. | fixed |
+| [delete-after-500](delete-after-500.md) | A delete of a table or a container that had failed destroyed later writes. | fixed |
+| [late-protection](late-protection.md) | Soft delete was confirmed before it was in force. | fixed |
+| [stale-expiry](stale-expiry.md) | An expiry rule went on deleting after its removal. | fixed |
+| [mirror-behind](mirror-behind.md) | Three ways in which a rebuild lost acknowledged writes. | fixed |
+| [restore-again](restore-again.md) | A restore that was run again emptied a queue. | fixed |
+| [restore-after-delete](restore-after-delete.md) | A queue that was restored just after its delete had no messages. | fixed |
+| [prune](prune.md) | Prunes harmed backups that were kept, or being restored. | fixed |
+| [missing-account](missing-account.md) | A complete backup lacked an account that only `node.toml` named. | fixed |
+| [foreign-backup](foreign-backup.md) | A restore gave another cluster's bytes, or took another cluster's backup. | fixed |
+| [empty-mount-point](empty-mount-point.md) | A disk that was not mounted was replaced by its mount point. | fixed |
+| [rename-race](rename-race.md) | A rename did not exclude other requests, and a name could become both a file and a directory. | fixed |
+| [suspended-owner](suspended-owner.md) | An owner whose machine was suspended served stale reads as it woke. | **a part is open** |
+| [lapsed-lease](lapsed-lease.md) | A read showed a lease as over, and its holder's write appeared afterwards. | fixed |
+| [deleted-account](deleted-account.md) | A deleted account took writes, and its name was then lost. | fixed |
+| [proxied-write](proxied-write.md) | Behind the recommended HAProxy, an abandoned write overwrote a later one. | fixed |
+| [pipelined-write](pipelined-write.md) | An abandoned write came back if a read went ahead of it on its connection. | fixed |
+| [batch-path](batch-path.md) | In a container with its account's name, a batch deleted another blob. | fixed |
+| [small-answers](small-answers.md) | Requests that succeeded, and did something other than what they said. | fixed |
+| [late-visibility](late-visibility.md) | A write appeared after its 500, and after a read that said 404. | fixed |
+| [blocked-log](blocked-log.md) | A leader whose log blocked kept the lead, and nothing failed over. | fixed |
+| [hung-read](hung-read.md) | One hung disk stopped rows and queues for as long as it hung. | fixed |
+| [full-cluster](full-cluster.md) | Deleting blobs freed nothing, and with a log disk a full cluster was called healthy. | fixed |
+| [slow-open](slow-open.md) | An open that took over 5 s was thrown away and begun again. | **a part is open** |
+| [handshake-collapse](handshake-collapse.md) | After a restart, a crowd's TLS handshakes kept a front-end from ever serving it. | fixed |
+| [lost-coordinators](lost-coordinators.md) | Some nodes never found new coordinators, and a recovery used an epoch twice. | fixed |
+| [unreachable-owner](unreachable-owner.md) | A front-end that could not reach an owner failed its range without end. | fixed |
+| [three-racks](three-racks.md) | With three racks, one cut link stopped writes, and a lost rack stopped reads of its busy ranges. | fixed |
+| [sick-leader](sick-leader.md) | A leader that lost jumbo frames, or had a slow disk, kept the lead. | fixed |
+| [excused-owner](excused-owner.md) | An owner with a bad link was excused without limit when its load rose. | fixed |
+| [upkeep-stall](upkeep-stall.md) | A backup, or two long compactions, stalled a busy range. | fixed |
+| [false-comfort](false-comfort.md) | A drain, the count of replicas and the verdict each said that things were better than they were. | fixed |
+| [restore-size](restore-size.md) | A restore can need many times the room of its source. | **a part is open** |
+| [copied-directory](copied-directory.md) | A copy of a `strake up` directory captured the original's nodes. | fixed |
+| [small-hangs](small-hangs.md) | Four requests that waited too long, or failed when they need not. | **a part is open** |
+
+## Admitted before, or found since
+
+| bug | what happened | state |
+| --- | --- | --- |
+| [changed-rack](changed-rack.md) | A node whose rack had been changed was refused without a word. | fixed |
+| [dropped-disks](dropped-disks.md) | `strake up` dropped disks that had been listed by hand. | fixed |
+| [first-range](first-range.md) | Losing the first range while no coordinator leads stops every front-end. | **open** |
+| [forgotten-names](forgotten-names.md) | After a forced recovery or a forced seal, writes were acknowledged into a container that did not exist. | fixed |
+| [hung-disk-at-start](hung-disk-at-start.md) | One disk that hung kept its node from starting. | fixed |
+| [large-root](large-root.md) | A root of over 32 MiB cannot be committed. | **open** |
+| [rebound-host](rebound-host.md) | A web page could read and write a `strake up` cluster. | fixed |
+| [refused-halfway](refused-halfway.md) | A directory's rename or delete was reported as refused, with most of its files gone. | fixed |
+| [stream-small-things](stream-small-things.md) | Replicas that were wrongly counted as good, and a commit that never ended. | fixed |
+| [swapped-disk](swapped-disk.md) | A replica counted as good though its disk had gone while it was being made. | fixed |
+| [tables-ahead](tables-ahead.md) | A root's tables could be ahead of its position in the log. | fixed |
+
+[admitted-faults](admitted-faults.md) goes through everything else that was admitted, suspected or seen once, and [unsteady-tests](unsteady-tests.md) through the tests that failed now and then.
+
+## What the fixes cost
+
+Against ee19a51. The cluster's format is now 3, and [earlier ones are refused](../../docs/formats.md). Each bug's file has the details, and the smaller costs.
+
+| fix | speed | availability | formats and protocols |
+| --- | --- | --- | --- |
+| suspended-owner | Every read waits for a round trip to another rack. | | A new call to extent nodes. |
+| hung-read | A cached read passes to another goroutine. | | |
+| memory | A large answer may take further trips to its owner. | An account has about two of the largest answers in hand at once. | A command carries its room. |
+| lapsed-lease, late-visibility | A read that first shows a lapsed lease may wait for a commit. | Behind a stuck log, reads of the same partition key wait for about 5 s. | Optional fields in a container's entry and an extent's record. |
+| wrong-clock | | After every machine has booted, most must be up and agree. An outage of over a day, or a step of over 10 s, needs `strake clock accept`. | A record, and fields in heartbeats. |
+| empty-cluster, empty-mount-point | | A new cluster serves nothing until it has three racks. A node's folder must be writable. A replaced disk must be declared new. | `known.json`; labels and Raft's requests name the founding. |
+| reused-address, forgotten-nodes | An inventory of every node every ten minutes. | A node whose certificate has been lost cannot be removed. | Requests name their node; a census on each disk. |
+| mirror-behind | | New extents, repairs and operators' orders wait while the mirror is behind. A full stop may take 3 s longer. | Fields in the mirror's record. |
+| unreadable-journal | | One unreadable segment takes its whole disk out of service. | |
+| descriptors, handshake-collapse | | Clients get at most half of the limit on open files. The oldest of a large burst of handshakes are dropped. | |
+| delete-after-500, late-protection, stale-expiry, deleted-account | A write in each range that is concerned. | They fail while one of those ranges is out of reach. | New rows and commands in the catalog. |
+| refused-append, rename-race, half-rename, self-copy | Three writes for each renamed blob, not two. A write to a blob reads one more row. | A rival append gets 409. A dead front-end's rename holds its sources for 10 s. A directory's rename may take over 10 s. | New rows and commands; `100 Continue` during a long walk. |
+| small-answers, small-hangs | With versioning, each flush keeps a version. | Requests that were misread now get a 4xx. | Blobs' rows have version 2. |
+| signature-fields, batch-path, rebound-host | | Signatures from before 2015, those for a name with a line feed, and batches that can be read in two ways are refused. | |
+| proxied-write, pipelined-write | A client that pipelines waits a round trip a second. | The balancer needs root and nftables, in place of HAProxy. | |
+| prune, foreign-backup, restore-again, restored-key | A prune reads what it removes. | Queues cannot be used until a restore is over. A restore must write to the place, or be given `--read-only`. | New versions of backups, queues' rows and the stream manager's records. |
+| upkeep-stall, flush-stall | A server takes its snapshots one at a time. Small rows are flushed sooner. | | |
+| false-comfort | | Nodes in different racks can seldom be drained at once. | A damaged replica's file is renamed. |
+| slow-open, excused-owner, sick-leader | Probes are larger with jumbo frames. | A server that freezes just after a long replay is failed over after 1.25 s, not 0.4. An overloaded range may be moved once for nothing. | Fields in reports. |
+| unreachable-owner, three-racks | A forwarded request crosses the network twice. | | Two new calls between nodes. |
+
+Speed was measured only for all the fixes together, at 83233cf, on three nodes of one quiet AMD machine with 32 cores. The two commits took turns, three runs each.
+These are medians, with the range in brackets. No answer was wrong, and every run was within the latency targets.
+
+| | ee19a51 | 83233cf |
+| --- | --- | --- |
+| `depots` at 30,000/s for 15 s: a row read's median, ms | 1.12 (1.09 to 1.12) | 2.24 (2.18 to 2.30) |
+| its p99 | 2.5 (2.5 to 2.9) | 4.2 (4.2 to 4.5) |
+| a row write's median | 3.46 (3.46 to 3.52) | 3.65 (3.58 to 3.90) |
+| p99 of all requests | 7.9 (7.9 to 10.8) | 8.1 (7.4 to 9.2) |
+| the servers' CPU a request, µs | 229 (223 to 249) | 257 (254 to 276) |
+| `rows --reads 1`, as fast as it goes for 8 s: requests/s | 261,000 (257,000 to 269,000) | 197,000 (190,000 to 199,000) |
+| the servers' CPU a request, µs | 74 (71 to 74) | 90 (90 to 91) |
+
+So a read takes twice as long, and reads alone run a quarter slower. Most of that is probably suspended-owner's round trip. [The targets that were missed](../../docs/performance.md) stay missed, and were not measured again.
