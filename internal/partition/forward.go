@@ -48,7 +48,9 @@ func ServeForwarding(endpoint *rpc.Endpoint, leader rpc.Caller) {
 
 type forwarder struct {
 	endpoint *rpc.Endpoint
-	held     atomic.Int64
+
+	// Readings of a clock are counted apart. A router tests its way by them, and would give up one that is only full.
+	held, heldForClocks atomic.Int64
 }
 
 func (f *forwarder) receive(call rpc.Call, body []byte) {
@@ -59,9 +61,12 @@ func (f *forwarder) receive(call rpc.Call, body []byte) {
 		call.Fail(rpc.Errorf(rpc.Invalid, "that is no request to forward"))
 		return
 	}
-	bytes := int64(forwardedCallBytes + len(request) + int(room))
-	release := func() { f.held.Add(-bytes) }
-	if before := f.held.Add(bytes) - bytes; before >= maxForwardedBytes {
+	held, bytes := &f.held, int64(forwardedCallBytes+len(request)+int(room))
+	if method.ID == ReadClock.ID {
+		held = &f.heldForClocks
+	}
+	release := func() { held.Add(-bytes) }
+	if before := held.Add(bytes) - bytes; before >= maxForwardedBytes {
 		release()
 		call.Fail(rpc.Errorf(rpc.Busy, "%s is forwarding too much already", f.endpoint.Addr()))
 		return

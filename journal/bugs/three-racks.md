@@ -29,6 +29,13 @@ While the link is cut, the third rack owns every range that is written to. Each 
 
 Nothing.
 
+## Attempts to break it
+
+Nothing broke. With real processes and 2 Mbit/s between two of three racks, the longest gap through one front-end was 4.9 s in two runs, and none of 37,000 inserts failed or was lost.
+A narrow link seems sound once its load has left it, so a range may go back there for a while, and the verdict may be healthy for a moment.
+
+No test failed when a get of a doubtful key was let through, since the read went on to a scan. `TestWithTwoRacksUpOnlyTheKeysOfADoubtfulTailCannotBeRead` now makes a get alone too.
+
 ## Left
 
 A doubtful key cannot be read until there is a third rack: neither showing its write nor hiding it is safe.

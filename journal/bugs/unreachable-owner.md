@@ -33,6 +33,15 @@ A router tests a link twice a second while it is in trouble.
 
 Nothing.
 
+## Attempts to break it
+
+One thing broke. A forwarder that was full shed the router's test of the way too, so under large requests the router gave up a sound detour and went back to the cut link.
+Readings of a clock now have an allowance of their own: `TestADetourIsNotGivenUpBecauseItIsFull`.
+
+Safety held. A forwarder that dies, stalls or loses a link in mid-write, a first attempt that arrives after the second, and a forwarded write that outlives its client are now tested:
+`TestAWriteIsAppliedOnceWhateverBecomesOfItsForwarder`, `TestAWriteThatWentRoundALinkDoesNotComeAgainWhenThatHeals` and `TestAForwardedWriteThatWasGivenUpOnDoesNotComeBack`.
+With real processes, of 32,000 inserts made while links were cut and third nodes were frozen or killed, none was lost or met itself. Blobs of up to 70 MiB crossed a cut whole.
+
 ## Left
 
 Only the map is fetched through others. For whatever else needs the leader, a node that is cut from it does as well as a cluster without one. The verdict calls it down, and names the link too for the minute in which its peers can vouch for it.

@@ -119,6 +119,9 @@ func (c *cluster) checkReadsAround() {
 			c.Errorf("a scan of %d rows gave %v", rows, err)
 		}
 	}
+	if _, _, err := c.operator.run(c.ctx, readLedger, 0, order{PeekHead: true}); !rpc.NotApplied(err) {
+		c.Errorf("getting the doubtful head gave %v", err)
+	}
 	doubt := partition.Doubt{Claim: c.rangeOf(nil).Claim(), Op: writeLedger.Op}
 	if verdict, err := c.operator.executor.Execute(c.ctx, partition.Resolve, partition.Request{Key: ledgerKey(0), Args: doubt.Encode()}); err == nil {
 		c.Errorf("a write in doubt got the verdict %v", verdict)

@@ -58,6 +58,7 @@ type order struct {
 	BlobBytes int           `cbor:",omitempty"`
 	Adopt     *stream.Span  `cbor:",omitempty"` // Another ledger's blob.
 	PeekRows  int           `cbor:",omitempty"` // A read only scans so many rows, from its ledger's entries on.
+	PeekHead  bool          `cbor:",omitempty"` // A read only gets its ledger's head.
 	Padding   int           `cbor:",omitempty"`
 	Ballast   []byte        `cbor:",omitempty"` // It only makes the request large.
 	Lifetime  time.Duration `cbor:",omitempty"` // Of a row that is written beside the entry.
@@ -90,6 +91,10 @@ func ledgerCommand(op partition.Op, name string, effect partition.Effect, run fu
 
 func runRead(tx partition.Tx, key []byte, o order) (view, error) {
 	time.Sleep(o.StallBefore)
+	if o.PeekHead {
+		_, _, _ = tx.Get(rowKey(key, headRow))
+		return view{}, nil
+	}
 	if o.PeekRows > 0 {
 		rows := tx.Scan(keys.Interval{Start: rowKey(key, entryRows)})
 		for range o.PeekRows {
