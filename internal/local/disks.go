@@ -33,16 +33,16 @@ func diskNames(count int, keepsDataDir bool) (names []string) {
 func (p *plan) keepDisks(earlier *admin.Cluster, least int) error {
 	for _, config := range p.nodes {
 		described, existed := earlier.Node(config.ID)
-		folder := filepath.Join(p.dir, config.ID)
-		old, err := node.ReadConfig(filepath.Join(folder, ConfigFile))
+		old, err := node.ReadConfig(filepath.Join(p.dir, config.ID, ConfigFile))
 		if !existed || errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
 			return err
 		}
-		if outside, was := diskOutsideFolder(old), filepath.Dir(described.PIDFile); outside != "" && !isSameDir(was, folder) {
-			return fmt.Errorf("%s was moved or copied from %s, and lists %s, which may be the original's: "+
-				"put that disk's contents in the node's folder, and list it by a relative path", folder, was, outside)
+		// The node's folder may be a link, so it is the cluster's directory that tells a copy from its original.
+		if outside, was := dirOutside(p.dir, old), filepath.Dir(filepath.Dir(described.PIDFile)); outside != "" && !isSameDir(was, p.dir) {
+			return fmt.Errorf("%s was moved or copied from %s, and %s uses %s, which leads out of it and may be the original's: "+
+				"put that directory's contents in the node's folder, and list it by a relative path with no link in it", p.dir, was, config.ID, outside)
 		}
 		config.DataDir, config.Disks, config.LogDisk = old.DataDir, old.Disks, old.LogDisk
 		if config.Has(admin.Extent) {
@@ -66,16 +66,29 @@ func withMoreDisks(config *node.Config, least int) []string {
 	return names
 }
 
-func diskOutsideFolder(config *node.Config) string {
-	if !filepath.IsLocal(config.DataDir) {
-		return config.DataDir
+// dirOutside names a directory of a node that is not within the cluster's, if there is one.
+func dirOutside(root string, config *node.Config) string {
+	folder, dataDir := filepath.Join(root, config.ID), config.DataDir
+	if !filepath.IsAbs(dataDir) {
+		dataDir = filepath.Join(folder, dataDir)
 	}
-	for _, dir := range append(slices.Clone(config.Disks), config.LogDisk) {
-		if filepath.IsAbs(dir) || !filepath.IsLocal(filepath.Join(config.DataDir, dir)) {
+	for _, dir := range append(config.DiskDirs(dataDir), dataDir, folder) {
+		if !isWithin(root, dir) {
 			return dir
 		}
 	}
 	return ""
+}
+
+// isWithin follows links. One that leads nowhere may lead to a volume that is not mounted yet.
+func isWithin(root, path string) bool {
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return isWithin(root, filepath.Dir(path))
+	}
+	root, errRoot := filepath.EvalSymlinks(root)
+	path, errPath := filepath.EvalSymlinks(path)
+	rest, err := filepath.Rel(root, path)
+	return errors.Join(errRoot, errPath, err) == nil && filepath.IsLocal(rest)
 }
 
 func isSameDir(a, b string) bool {

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -69,6 +70,39 @@ func TestACopyDoesNotTakeDisksThatAreOutsideIt(t *testing.T) {
 	if _, err := layOut(Options{Dir: copied}); err == nil || !strings.Contains(err.Error(), "moved or copied") {
 		t.Errorf("got %v", err)
 	}
+	editConfig(t, copied, "r1n1", func(c *node.Config) { c.Disks = []string{"../../../shared"} })
+	if _, err := layOut(Options{Dir: copied}); err == nil || !strings.Contains(err.Error(), "moved or copied") {
+		t.Errorf("got %v", err)
+	}
 	editConfig(t, copied, "r1n1", func(c *node.Config) { c.Disks = []string{"own"} })
 	layOutIn(t, copied, Shape{})
+}
+
+// A copy that keeps its links, as cp -a does, would write to the original's disks.
+func TestACopyDoesNotFollowLinksToTheDisksOfItsOriginal(t *testing.T) {
+	for _, linked := range []string{"r1n1", "r1n1/data", "r1n1/data/disk2", "c1/data"} {
+		t.Run(linked, func(t *testing.T) {
+			dir, copied, volume := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "volume")
+			layOutIn(t, dir, Shape{Racks: 3, NodesPerRack: 1, Disks: 2})
+			link := filepath.Join(dir, linked)
+			if err := errors.Join(os.MkdirAll(link, 0o700), os.Rename(link, volume), os.Symlink(volume, link), os.CopyFS(copied, os.DirFS(dir))); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := layOut(Options{Dir: copied}); err == nil || !strings.Contains(err.Error(), "moved or copied") {
+				t.Errorf("got %v", err)
+			}
+			layOutIn(t, dir, Shape{})
+		})
+	}
+}
+
+func TestADirectoryMayMoveWithDisksThatAreInsideIt(t *testing.T) {
+	dir, moved, alias := t.TempDir(), filepath.Join(t.TempDir(), "moved"), filepath.Join(t.TempDir(), "alias")
+	layOutIn(t, dir, Shape{Racks: 3, NodesPerRack: 1})
+	editConfig(t, dir, "r1n1", func(c *node.Config) { c.Disks = []string{"../beside", "../linked", "new"} })
+	folder := filepath.Join(dir, "r1n1")
+	if err := errors.Join(os.Mkdir(filepath.Join(folder, "real"), 0o700), os.Symlink("real", filepath.Join(folder, "linked")), os.Rename(dir, moved), os.Symlink(moved, alias)); err != nil {
+		t.Fatal(err)
+	}
+	layOutIn(t, alias, Shape{})
 }

@@ -12,7 +12,7 @@ Disks were added to the nodes of a local cluster in their `node.toml`, as the do
 
 It keeps each node's `data_dir`, `disks` and `log_disk`. `--disks` only adds to a list that is shorter. A `node.toml` that cannot be read is refused, and not replaced.
 
-A copy of the directory would now use the original's disks, if those are outside it. So a directory that has been copied or moved is refused while it lists a disk by an absolute path, or outside its node's folder.
+A copy of the directory would now use the original's disks, if those are outside it. So a directory that has been copied or moved is refused while a node's folder, data directory or disk is outside it, by its path or through a link.
 
 ## Tests
 
@@ -25,3 +25,8 @@ A move cannot be told from a copy, so such a directory must be moved back, or ha
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+Paths with `..` held. Links broke it: where a disk, a data directory or a node's whole folder was a link to a volume, a copy that kept its links was accepted, and would have run on the original's data.
+Links are now followed, and one that leads nowhere counts as leading out. See `TestACopyDoesNotFollowLinksToTheDisksOfItsOriginal` and `TestADirectoryMayMoveWithDisksThatAreInsideIt`.
