@@ -65,8 +65,9 @@ const (
 	Reprieve = 3 * time.Second
 
 	// HoldDuration is how long one outlives its last Hold, and the start of a
-	// manager's term, which knows of no earlier holds.
-	HoldDuration = 15 * time.Second
+	// manager's term, which knows of no earlier holds. A reader may stall for 30 s,
+	// and needs a few more to renew its holds.
+	HoldDuration = 35 * time.Second
 
 	// HeartbeatInterval is how often an extent node reports.
 	HeartbeatInterval = 250 * time.Millisecond

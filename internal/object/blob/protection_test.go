@@ -3,6 +3,7 @@ package blob
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -200,6 +201,23 @@ func TestEveryHeadKeepsItsOwnSegmentsUnderAnyProtection(t *testing.T) {
 			f.ok(nil, f.version(e.Version).Delete(t.Context(), &Deletion{Snapshot: e.Snapshot}))
 		}
 		f.expectRows(0)
+	}
+}
+
+func TestADeleteIsRefusedExactlyWhileASnapshotIsLive(t *testing.T) {
+	for seed := range uint64(20) {
+		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 1))
+		for range 100 {
+			f.changeAtRandom(random)
+			live := slices.ContainsFunc(f.entries(), func(e Entry) bool { return e.Snapshot != 0 && e.Deleted == 0 })
+			if _, err := f.ref.Stat(t.Context(), 0, Conditions{}); err != nil {
+				f.refused(err, errNotFound)
+			} else if _, err := f.ref.Movable(t.Context(), Conditions{}); live {
+				f.refused(err, errSnapshots)
+			} else {
+				f.ok(nil, err)
+			}
+		}
 	}
 }
 

@@ -2,7 +2,6 @@ package manager
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
 	"strake/internal/stream"
-	"strake/test/known"
 )
 
 func ids(extents ...stream.Extent) (ids []stream.ExtentID) {
@@ -191,11 +189,9 @@ func TestAHoldOutlastsAStallOfItsReader(t *testing.T) {
 		call(c.office, stream.Hold, ids(read))
 		c.commit(stream.CommitRequest{Drop: ids(read)})
 		time.Sleep(stall)
-		var symptom error
 		if !c.holds("a1", read.ID) {
-			symptom = errors.New("the extent was deleted under its reader")
+			c.Error("the extent was deleted under its reader")
 		}
-		known.Bug(t, "small-hangs", symptom)
 	})
 }
 
