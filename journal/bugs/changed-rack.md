@@ -23,3 +23,7 @@ None.
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+By reading: a heartbeat that is lost between two refusals does not make the node log again, and a refused node changes no record. Nothing broke.

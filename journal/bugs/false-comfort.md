@@ -30,6 +30,11 @@ Nodes in different racks can seldom be drained at once. Format: a new ending for
 
 Nothing.
 
+## Attempts to break it
+
+In the manager's tests, a replica on a slow disk was found damaged and then repaired or dropped, with and without a crash, at 33 different moments. None came back, and no good copy got the mark.
+All three replicas were marked, and their bytes then read well again: repair made three good ones of them. The drain and the verdict were only read. Nothing broke.
+
 ## Left
 
 The file is renamed at the next upkeep, usually within half a second. If the node stops before, or its disk takes no writes, the next reader or scrub must find the damage again.

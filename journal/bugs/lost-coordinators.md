@@ -28,6 +28,10 @@ In `test/coordinators`: `TestNodesWithoutExtentsFindCoordinatorsThatWereAllRepla
 
 Nothing.
 
+## Attempts to break it
+
+By reading: the numbers that refused commands use up are only ever compared, so gaps do no harm; `strake up` keeps `recoveries`; and the description's lock keeps two commands from drawing one number. Nothing broke.
+
 ## Left
 
 A node without the extent role that was down while all its coordinators were replaced knows no address that works. It waits for the next `strake status`.

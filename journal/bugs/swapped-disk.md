@@ -24,3 +24,7 @@ One more inventory in those cases.
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+By reading: the news of a swap before, during and after the recording each leads to an inventory that follows the record. A stray replica that is adopted after its disk has gone is found missing by the seal that follows. Nothing broke.

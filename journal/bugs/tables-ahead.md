@@ -26,3 +26,8 @@ None.
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+By reading: every freeze and flush has the range's turn, so the position that is noted is that of the memtables installed. A compaction sees no memtable.
+So a compaction's commit drops only log extents that its own root covers, and the locks are always taken in one order. Nothing broke.
