@@ -47,15 +47,21 @@ func CallerOf(ctx context.Context) Caller {
 
 // ClockReading is a time on a server's monotonic clock.
 type ClockReading struct {
-	Boot   uint64 // The run of the server, since each has its own clock.
+	Boot   uint64 // The run of the server, since each has its own clock. It also changes when that is found to have stood still.
 	Uptime time.Duration
 }
 
+// ClockReport is the answer to ReadClock.
+type ClockReport struct {
+	Reading     ClockReading
+	ClusterTime int64 // In Unix nanoseconds, or zero if the server has yet to hear it. A router can tell by it that it was paused.
+}
+
 // ReadClock asks a server what its monotonic clock says.
-var ReadClock = rpc.Procedure[rpc.None, ClockReading]{ID: 0x0404, Name: "range.read-clock", Lane: rpc.Data}
+var ReadClock = rpc.Procedure[rpc.None, ClockReport]{ID: 0x0404, Name: "range.read-clock", Lane: rpc.Data}
 
 // ServeClock answers ReadClock at once, however busy the server is.
-func ServeClock(endpoint *rpc.Endpoint, read func() ClockReading) {
+func ServeClock(endpoint *rpc.Endpoint, read func() ClockReport) {
 	endpoint.Handle(rpc.Method(ReadClock), func(call rpc.Call, _ []byte) { call.Reply(wire.Marshal(read())) })
 }
 

@@ -64,7 +64,7 @@ func (f *front) stuckOn(r partition.Range) *front {
 	if err != nil {
 		f.c.Errorf("reading the clock of %s: %v", r.Owner.ID, err)
 	}
-	stuck.executor = fixedRoute{f.endpoint.Peer(r.Owner.Addr), r.Claim(), clock, time.Now()}
+	stuck.executor = fixedRoute{f.endpoint.Peer(r.Owner.Addr), r.Claim(), clock.Reading, time.Now()}
 	return &stuck
 }
 

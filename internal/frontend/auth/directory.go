@@ -38,9 +38,10 @@ type directory struct {
 
 // view is the accounts as they were at some time after asked.
 type view struct {
-	asked    time.Time
-	loaded   time.Time // When the snapshot was asked for, which is earlier if it has only been confirmed since.
-	replaced chan struct{}
+	asked       time.Time
+	askedByWall time.Time // The monotonic clock stands still while the machine is suspended.
+	loaded      time.Time // When the snapshot was asked for, which is earlier if it has only been confirmed since.
+	replaced    chan struct{}
 
 	snapshot account.Snapshot
 	accounts map[string]*keyring
@@ -60,7 +61,9 @@ func newDirectory(config Config) *directory {
 	return d
 }
 
-func (v *view) usable() bool { return v.accounts != nil && time.Since(v.asked) < maxAge }
+func (v *view) usable() bool {
+	return v.accounts != nil && max(time.Since(v.asked), time.Since(v.askedByWall)) < maxAge
+}
 
 func (d *directory) run(ctx context.Context) {
 	for failing := false; ; {
@@ -90,7 +93,7 @@ func (d *directory) run(ctx context.Context) {
 func (d *directory) load(ctx context.Context) error {
 	old := d.current.Load()
 	fresh := &view{asked: time.Now(), replaced: make(chan struct{}), accounts: old.accounts, names: old.names, full: old.full}
-	fresh.loaded = fresh.asked
+	fresh.loaded, fresh.askedByWall = fresh.asked, fresh.asked.Round(0)
 	var err error
 	if fresh.snapshot, err = account.Load(ctx, d.executor, old.snapshot); err != nil {
 		return err
@@ -119,6 +122,7 @@ func (d *directory) confirm(ctx context.Context) {
 	defer cancel()
 	fresh := *old
 	fresh.asked, fresh.replaced = time.Now(), make(chan struct{})
+	fresh.askedByWall = fresh.asked.Round(0)
 	if highest, err := d.announce(ctx, old.snapshot.Version); err == nil && highest == old.snapshot.Version {
 		d.current.Store(&fresh)
 		close(old.replaced)

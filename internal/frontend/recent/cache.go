@@ -46,10 +46,11 @@ type share[K comparable, V any] struct {
 }
 
 type entry[V any] struct {
-	asked  time.Time
-	loaded chan struct{}
-	value  V
-	err    error
+	asked       time.Time
+	askedByWall time.Time // The monotonic clock stands still while the machine is suspended.
+	loaded      chan struct{}
+	value       V
+	err         error
 }
 
 // New makes an empty cache of load's answers. Callers ask only about accounts that exist.
@@ -84,7 +85,7 @@ func (c *Cache[K, V]) find(key K) (e *entry[V], mine bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.shareOf(key, now)
-	if e := s.entries[key]; e != nil && now.Sub(e.asked) < MaxAge {
+	if e := s.entries[key]; e != nil && max(now.Sub(e.asked), now.Sub(e.askedByWall)) < MaxAge {
 		return e, false
 	}
 	if !s.limit.AllowN(now, 1) {
@@ -93,7 +94,7 @@ func (c *Cache[K, V]) find(key K) (e *entry[V], mine bool) {
 	if len(s.entries) >= maxEntries {
 		clear(s.entries)
 	}
-	e = &entry[V]{asked: now, loaded: make(chan struct{})}
+	e = &entry[V]{asked: now, askedByWall: now.Round(0), loaded: make(chan struct{})}
 	s.entries[key], s.loadedAt = e, now
 	return e, true
 }

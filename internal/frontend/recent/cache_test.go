@@ -67,3 +67,17 @@ func TestAFloodOfKeysSpendsOnlyItsOwnAccountsLoads(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAnswerFromBeforeASuspensionIsOld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loads := 0
+		c := New(func(context.Context, string) (int, error) { loads++; return loads, nil }, func(string) string { return "account" })
+		for want := 1; want <= 2; want++ {
+			if got, err := c.Get(t.Context(), "k"); got != want || err != nil {
+				t.Errorf("got %d, %v", got, err)
+			}
+			e := c.accounts["account"].entries["k"]
+			e.askedByWall = e.askedByWall.Add(-time.Minute)
+		}
+	})
+}

@@ -298,7 +298,9 @@ func (c *cluster) startOn(self coordinator.Member, clockSkew time.Duration, boot
 		return partition.Description{LogReplicas: []string{"x", "y", "z"}}, nil
 	})
 	endpoint.Handle(partition.Execute, s.execute)
-	partition.ServeClock(endpoint, func() partition.ClockReading { return partition.ClockReading{Boot: s.boot} })
+	partition.ServeClock(endpoint, func() partition.ClockReport {
+		return partition.ClockReport{Reading: partition.ClockReading{Boot: s.boot}}
+	})
 	leader := coordinator.NewLeader(endpoint, coordinators)
 	go s.sendHeartbeats(ctx, leader)
 	backlog := func() time.Duration { return time.Duration(s.backlog.Load()) }

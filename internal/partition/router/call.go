@@ -105,7 +105,7 @@ func (r *Router) attempt(e *execution, route *route) ([]byte, error) {
 		o = r.settle(e, d)
 	}
 	if e.writes() && rpc.CodeOf(o.err) == rpc.Expired {
-		l.clock.refresh(l.way.Load()) // The reading may have been a poor one, or of an earlier boot.
+		r.refreshClock(l) // The reading may have been a poor one, or of an earlier boot.
 	}
 	return o.answer, o.err
 }

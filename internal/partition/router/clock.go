@@ -42,12 +42,12 @@ func (r *Router) readClock(e *execution, route *route, l *link) (*reading, time.
 	c := &l.clock
 	if latest, now := c.latest.Load(), time.Now(); latest != nil && now.Sub(latest.received) < maxClockAge {
 		if now.Sub(latest.received) > refreshClockAfter {
-			c.refresh(l.way.Load())
+			r.refreshClock(l)
 		}
 		return latest, now, nil
 	}
 	defer r.scoutIfSlow(l).Stop()
-	fetch, err := c.refresh(l.way.Load()), errTimedOut
+	fetch, err := r.refreshClock(l), errTimedOut
 	select {
 	case <-fetch.done:
 		if err = fetch.err; err != nil {
@@ -66,8 +66,9 @@ func (r *Router) readClock(e *execution, route *route, l *link) (*reading, time.
 	return c.latest.Load(), time.Now(), nil
 }
 
-// refresh asks for a new reading, unless one is coming that way.
-func (c *ownerClock) refresh(w *way) *clockFetch {
+// refreshClock asks for a new reading, unless one is coming by the link's present way.
+func (r *Router) refreshClock(l *link) *clockFetch {
+	c, w, asked := &l.clock, l.way.Load(), time.Now()
 	c.mu.Lock()
 	if fetch := c.fetching; fetch != nil && fetch.way == w {
 		c.mu.Unlock()
@@ -78,12 +79,14 @@ func (c *ownerClock) refresh(w *way) *clockFetch {
 	c.mu.Unlock()
 
 	w.send(rpc.Method(partition.ReadClock), 0, nil, nil, func(reply rpc.Reply, err error) {
-		fresh := &reading{received: time.Now()}
+		var report partition.ClockReport
+		received := time.Now()
 		if err == nil {
-			err = wire.Unmarshal(reply.Body, &fresh.ClockReading)
+			err = wire.Unmarshal(reply.Body, &report)
 		}
 		if err == nil {
-			c.latest.Store(fresh)
+			r.pauses.compare(report.ClusterTime, asked, received) // First, or a write could use the reading and not know of the pause.
+			c.latest.Store(&reading{report.Reading, received})
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()

@@ -64,7 +64,7 @@ func (r *Router) envelope(e *execution, route *route, l *link) (envelope partiti
 	}
 	reading, now, err := r.readClock(e, route, l)
 	if err == nil {
-		deadline, err = e.attemptDeadline(now)
+		deadline, err = e.attemptDeadline(now, r.missedBy(e))
 	}
 	if err == nil {
 		envelope.Attempt = reading.Attempt(now.Sub(reading.received), deadline.Sub(now))
@@ -78,10 +78,10 @@ func (r *Router) envelope(e *execution, route *route, l *link) (envelope partiti
 // A router cannot call back an attempt that lies on a cut link when the client hangs up. So an attempt
 // lives only briefly, and the router makes another if the client is still there. It gets the time of its
 // transfer, and as long again as the request has taken so far, so that a slow owner is not asked in vain for ever.
-func (e *execution) attemptDeadline(now time.Time) (time.Time, error) {
-	deadline := e.deadline
+func (e *execution) attemptDeadline(now time.Time, missed time.Duration) (time.Time, error) {
+	deadline := e.deadline.Add(-missed)
 	if e.caller != nil {
-		deadline = earlier(e.endOfLife(), now.Add(partition.TransferTime(len(e.request.Body))+now.Sub(e.began)))
+		deadline = earlier(e.endOfLife().Add(-missed), now.Add(partition.TransferTime(len(e.request.Body))+now.Sub(e.began)))
 	}
 	if !now.Before(deadline) || e.caller != nil && e.caller.Left() {
 		return deadline, errAbandoned

@@ -58,6 +58,8 @@ type Config struct {
 
 	// NoDetours, if not nil, reports whether a fault has been injected that leaves no server to go through.
 	NoDetours func() bool
+
+	WallClock func() time.Time // It serves only to show pauses. If nil, it is time.Now.
 }
 
 // Router is a partition.Executor for a whole cluster.
@@ -67,6 +69,7 @@ type Router struct {
 	reserves  atomic.Pointer[[]string] // See partition.MapUpdate.
 	updated   wait.Signal              // The manager has answered.
 	deadlines wait.Deadlines
+	pauses    pauses
 	calls     sync.Pool   // Of *call.
 	links     sync.Map    // From *rpc.Peer to *link.
 	stalled   wait.Signal // The map may be out of date.
@@ -92,6 +95,10 @@ type Stats struct {
 func New(config Config) *Router {
 	r := &Router{config: config, updated: wait.NewSignal(), stalled: wait.NewSignal(), deadlines: wait.Deadlines{Limit: requestTimeout}}
 	r.ctx, r.stop = context.WithCancel(context.Background())
+	if config.WallClock == nil {
+		config.WallClock = time.Now
+	}
+	r.pauses.Pauses = wait.NewPauses(config.WallClock)
 	r.table.Store(newTable())
 	r.calls.New = func() any { return newCall() }
 	return r

@@ -189,6 +189,7 @@ func (r *Router) Run(ctx context.Context) {
 	defer connecting.Wait()
 	connecting.Go(func() { r.connectAhead(ctx) })
 	for ctx.Err() == nil {
+		r.lookForPauses()
 		if err := r.watch(ctx); err != nil {
 			r.config.Log.Debug("could not refresh the range map", "error", err)
 			_ = wait.Sleep(ctx, pauseAfterError)

@@ -61,17 +61,21 @@ func (t *tx) DependOn(moment time.Time) {
 
 // overdueFor must come before a read's snapshot, or a write could become durable unseen between the two.
 func (r *Range) overdueFor(j *job, now time.Duration) concern {
-	if int64(now) < r.nextOverdue.Load() || j.command.Op == partition.Resolve.Op {
+	run := r.server.clockRun()
+	if run == r.overdueRun.Load() && int64(now) < r.nextOverdue.Load() || j.command.Op == partition.Resolve.Op {
 		return concern{}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	next := time.Duration(math.MaxInt64)
 	c := r.concernLocked(j, func(a answer) bool {
-		next = min(next, a.job.deadline)
+		if next = min(next, a.job.deadline); a.job.attempt.Sent.Boot != run {
+			next = 0
+		}
 		return a.job.expired(now)
 	})
 	r.nextOverdue.Store(int64(next))
+	r.overdueRun.Store(run) // Last, since a read looks at it first.
 	return c
 }
 

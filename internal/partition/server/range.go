@@ -62,7 +62,8 @@ type Range struct {
 	upkeep  upkeep
 
 	// See pending.go. The first two change only under mu.
-	nextOverdue atomic.Int64  // No pending write has an earlier deadline.
+	nextOverdue atomic.Int64  // No pending write has an earlier deadline,
+	overdueRun  atomic.Uint64 // while this is the server's clockRun.
 	passed      atomic.Uint64 // Ticks. A read has shown this moment as past.
 	awaited     atomic.Bool   // giveUpIfStuck is running.
 

@@ -13,6 +13,9 @@ import (
 // A server is swamped when its requests wait this long for a processor.
 const swampedWait = 30 * time.Millisecond
 
+// A router's estimate of this server's clock is behind it, but for drift. One that is further ahead shows that the clock has stood still.
+const maxSendersLead = 500 * time.Millisecond
+
 func (s *Server) isSwamped() bool { return s.config.Admission.Delay() > swampedWait }
 
 // receive is where a request enters the server.
@@ -59,6 +62,10 @@ func (s *Server) newJob(call rpc.Call, body []byte) (*job, partition.Envelope, e
 		return nil, envelope, rpc.Errorf(rpc.NotOwner, "the key is outside range %d", r.claim.Range)
 	}
 	now := s.readClock()
+	if sent := envelope.Attempt.Sent; sent.Boot == now.Boot && sent.Uptime-now.Uptime > maxSendersLead {
+		s.clock.pauses.Note(sent.Uptime - now.Uptime)
+		now = s.readClock()
+	}
 	deadline := envelope.Attempt.Deadline(command.Effect, now)
 	if now.Uptime >= deadline {
 		return nil, envelope, errExpired

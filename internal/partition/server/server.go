@@ -123,7 +123,7 @@ func New(config Config) *Server {
 	endpoint.Handle(partition.ExecuteBulk, s.receive)
 	endpoint.Handle(partition.Reserve, s.receiveReserve)
 	endpoint.Handle(partition.CancelReservation, s.receiveCancel)
-	partition.ServeClock(endpoint, s.readClock)
+	partition.ServeClock(endpoint, s.reportClock)
 	partition.ServeForwarding(endpoint, config.Leader)
 	s.serveOrders(endpoint)
 	return s
@@ -142,7 +142,18 @@ func (s *Server) Run(ctx context.Context) {
 func (s *Server) Ready() bool { return s.joined.Load() }
 
 func (s *Server) readClock() partition.ClockReading {
-	return partition.ClockReading{Boot: s.boot, Uptime: s.clock.uptime()}
+	return partition.ClockReading{Boot: s.clockRun(), Uptime: s.clock.uptime()}
+}
+
+// clockRun names the stretch for which the monotonic clock has run without a pause. A deadline from another is void.
+func (s *Server) clockRun() uint64 { return s.boot + uint64(s.clock.pauses.Total()) }
+
+func (s *Server) reportClock() partition.ClockReport {
+	report := partition.ClockReport{Reading: s.readClock()}
+	if wait.Closed(s.clock.checked) {
+		report.ClusterTime = s.clock.now().time().UnixNano()
+	}
+	return report
 }
 
 func (s *Server) allRanges() map[partition.RangeID]*Range { return *s.ranges.Load() }

@@ -1,0 +1,78 @@
+package router
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"strake/internal/wait"
+)
+
+const (
+	// Servers agree on cluster time to well within clusterTimeTolerance, and it keeps pace
+	// with a monotonic clock to within one part in clusterTimeDrift. Where that is not so, writes are taken for older than they are.
+	clusterTimeTolerance = time.Second
+	clusterTimeDrift     = 1000
+
+	// A router that has had no reason to read a clock for this long does so anyway.
+	compareClocksEvery = time.Minute
+
+	// presenceLife is how long after it was last seen a client is taken to be there. See partition.Caller.Confirm.
+	presenceLife = time.Second
+)
+
+// pauses is what a router knows of the time that its monotonic clock has missed.
+//
+// All of a paused machine's clocks may stand still. Its deadlines are then still right as long as they rest on readings
+// from before the pause. So each new reading brings the cluster's time, which is compared with the last before it is used.
+type pauses struct {
+	*wait.Pauses
+
+	mu          sync.Mutex
+	clusterTime int64         // In Unix nanoseconds, or zero.
+	asked       time.Time     // When that was asked for,
+	total       time.Duration // and the Total when it came.
+}
+
+// compare takes a server's word for the cluster's time.
+func (p *pauses) compare(clusterTime int64, asked, received time.Time) {
+	if clusterTime == 0 {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.clusterTime != 0 {
+		elapsed := received.Sub(p.asked) + p.Total() - p.total
+		if missed := time.Duration(clusterTime-p.clusterTime) - elapsed - elapsed/clusterTimeDrift; missed > clusterTimeTolerance {
+			p.Note(missed)
+		} else if received.Sub(asked) > clusterTimeTolerance { // It would hide a pause of that length.
+			return
+		}
+	}
+	p.clusterTime, p.asked, p.total = clusterTime, asked, p.Total()
+}
+
+func (p *pauses) wantsReading() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.clusterTime == 0 || time.Since(p.asked) > compareClocksEvery
+}
+
+// lookForPauses sees to it that there is a reading to compare with, and that
+// a pause is not first noticed by a write that came long after it.
+func (r *Router) lookForPauses() {
+	r.pauses.Total()
+	routes := r.table.Load().routes
+	if peer := routes[rand.IntN(len(routes))].peer; peer != nil && r.pauses.wantsReading() {
+		r.refreshClock(r.linkTo(peer))
+	}
+}
+
+// missedBy is how much older a write may be than the monotonic clock says. A client that was seen just before
+// a pause is still taken to be there just after it, though its request may be one that it gave up long ago.
+func (r *Router) missedBy(e *execution) time.Duration {
+	if e.caller == nil {
+		return r.pauses.Since(e.began)
+	}
+	return r.pauses.Since(earlier(e.began, e.caller.Arrived()).Add(-presenceLife))
+}

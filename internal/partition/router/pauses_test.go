@@ -1,0 +1,80 @@
+package router_test
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/partition/router"
+	"strake/internal/rpc"
+	"strake/internal/rpc/rpctest"
+	"strake/test/must"
+)
+
+// patientCaller has not been seen to hang up.
+type patientCaller struct{ arrived time.Time }
+
+func (c patientCaller) Arrived() time.Time     { return c.arrived }
+func (patientCaller) Confirm(time.Time) bool   { return true }
+func (patientCaller) Left() bool               { return false }
+func (patientCaller) Leaving() <-chan struct{} { return nil }
+
+// Virtual time is the front-end's monotonic clock, so its pause is a jump of all the others. The range moves meanwhile.
+func TestAWriteIsAsOldAsThePauseThatItWasHeldThrough(t *testing.T) {
+	const pausedAt, justAfter = time.Second, 1500 * time.Millisecond
+	for name, tc := range map[string]struct {
+		pause, arrives time.Duration
+		want           rpc.Code
+	}{
+		"a long pause":                       {time.Minute, 0, rpc.Expired},
+		"a short one":                        {3 * time.Second, 0, rpc.OK},
+		"a write that comes just afterwards": {time.Minute, justAfter, rpc.Expired},
+		"one that comes later":               {time.Minute, 2 * time.Minute, rpc.OK},
+	} {
+		for clocks, wallClockStops := range map[string]bool{"only its wall clock shows it": false, "only the owner's does": true} {
+			t.Run(name+"/"+clocks, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					defer time.Sleep(time.Minute)
+					var missed, applied atomic.Int64
+					network, started := rpctest.NewNetwork(), time.Now()
+					trueTime := func() time.Time { return time.Now().Add(time.Duration(missed.Load())) }
+					for addr, execute := range map[string]rpc.Handler{
+						"old": failWith(rpc.NotOwner),
+						"new": func(call rpc.Call, _ []byte) { applied.Add(1); call.Reply(nil) },
+					} {
+						owner := network.Endpoint(t, addr)
+						owner.Handle(partition.Execute, execute)
+						partition.ServeClock(owner, func() (report partition.ClockReport) {
+							if report.Reading.Uptime = trueTime().Sub(started); wallClockStops {
+								report.ClusterTime = trueTime().UnixNano()
+							}
+							return report
+						})
+					}
+					manager := make(maps)
+					config := router.Config{Endpoint: network.Endpoint(t, "front"), Leader: manager, Log: slog.New(slog.DiscardHandler)}
+					if !wallClockStops {
+						config.WallClock = trueTime
+					}
+					r := router.New(config)
+					go r.Run(t.Context())
+					manager <- ownedBy("old", 1)
+					time.AfterFunc(pausedAt, func() {
+						missed.Store(int64(tc.pause))
+						manager <- ownedBy("new", 2)
+					})
+					time.Sleep(tc.arrives)
+					_, err := r.Execute(partition.WithCaller(t.Context(), patientCaller{time.Now()}), write, partition.Request{})
+					if rpc.CodeOf(err) != tc.want || (applied.Load() > 0) != (tc.want == rpc.OK) {
+						t.Errorf("it got %v, and was applied %d times", err, applied.Load())
+					}
+					time.Sleep(2 * time.Second)
+					must.Get(r.Execute(partition.WithCaller(t.Context(), patientCaller{time.Now()}), write, partition.Request{}))
+				})
+			})
+		}
+	}
+}
