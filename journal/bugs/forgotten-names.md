@@ -35,3 +35,8 @@ Nothing. Rejected on paper: having a front-end raise the catalog's version, whic
 ## Left
 
 A server that is running, but counts as down, goes by the old versions until it is heard again or its ranges are taken over. The scheme allows for 2³² changes to a catalog between two losses, and 255 losses between two recoveries.
+
+## Attempts to break it
+
+A delete that races a forced seal was worked through, on paper, with the loss at each of its steps, and held. No test showed that `range reopen` raises the least version first.
+`TestNoRangeSkipsAGapBeforeEveryServerHasANewLeastVersion` now does, and fails without that.

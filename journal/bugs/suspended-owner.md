@@ -37,6 +37,9 @@ Rejected on paper: asking one replica whether it is fenced, since a takeover may
 If the witness that answers first was paused too, within the same second or so and with all clocks stopped in both racks, reads may be stale for what was left of the lease: usually under 0.1 s, and at most 0.6 s.
 A takeover may hear from one replica alone, so only a read that waits for all three can exclude that. [That was measured](../leases-and-fencing.md) once. It is not used, since every read would wait for the slowest.
 
-Other bounds still assume that a monotonic clock counts a pause, as [the promises](../../docs/promises.md#the-life-of-a-write) say. By reading, and not by test: a front-end that wakes from a suspension or a pause takes a write
-that it held for a young one, and sends it again, unless it has seen the client hang up. An owner that wakes, and has not been replaced, takes a write that is past its deadline. A front-end trusts its copy of the keys for what was left of 27 s, or until its next refresh.
-Stop a node before pausing its machine.
+What a pause does to the life of a write, and to a front-end's keys, is in [suspended-write](suspended-write.md).
+
+## Attempts to break it
+
+The arithmetic of `lastsAt` was worked through for a pause at each step, a reading that comes after the lease was dated, a witness that restarts, and an extent that is retired during the question. It held.
+The tests fail with the witnesses taken out, and with no guard at all. Writes did break, as [suspended-write](suspended-write.md) tells.

@@ -49,20 +49,21 @@ type cluster struct {
 	router     *router.Router
 	recoveries coordinator.Epoch
 
-	mu         sync.Mutex
-	terms      int
-	endTerm    context.CancelFunc
-	servers    map[string]*server
-	boots      uint64
-	opened     map[partition.Claim]bool
-	holders    map[partition.RangeID]*holding // The latest to open each range that has not been replaced.
-	applied    map[string]int                 // How often each write was applied, by its Args.
-	unwritable bool
-	demand     func(keys.Interval) (requestsPerSecond float64, samples [][]byte)
-	rowBytes   func(keys.Interval) int64
-	replay     func(openFor time.Duration) (bytes int64) // How far an open has got.
-	logBytes   int64
-	onOrder    func(procedure string, s *server) // Runs before a server obeys.
+	mu          sync.Mutex
+	terms       int
+	endTerm     context.CancelFunc
+	servers     map[string]*server
+	boots       uint64
+	opened      map[partition.Claim]bool
+	holders     map[partition.RangeID]*holding // The latest to open each range that has not been replaced.
+	applied     map[string]int                 // How often each write was applied, by its Args.
+	unwritable  bool
+	skippingGap func(partition.OpenRequest) // If set, it sees each such order.
+	demand      func(keys.Interval) (requestsPerSecond float64, samples [][]byte)
+	rowBytes    func(keys.Interval) int64
+	replay      func(openFor time.Duration) (bytes int64) // How far an open has got.
+	logBytes    int64
+	onOrder     func(procedure string, s *server) // Runs before a server obeys.
 }
 
 func simulate(t *testing.T, servers int, test func(c *cluster)) {
@@ -341,6 +342,9 @@ func (s *server) open(ctx context.Context, request partition.OpenRequest) (rpc.N
 			s.t.Errorf("claim %v was offered twice", h.Claim())
 		}
 		s.opened[h.Claim()], s.held[h.Claim()] = true, h
+		if request.SkipGap && s.skippingGap != nil {
+			s.skippingGap(request)
+		}
 	})
 	err := s.step(ctx, "open")
 	s.with(func() {

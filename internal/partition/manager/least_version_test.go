@@ -3,6 +3,8 @@ package manager_test
 import (
 	"testing"
 	"time"
+
+	"strake/internal/partition"
 )
 
 func TestEveryServerHasTheLeastVersionBeforeALossAndKeepsIt(t *testing.T) {
@@ -34,5 +36,25 @@ func TestEveryServerHasTheLeastVersionBeforeALossAndKeepsIt(t *testing.T) {
 			c.newTerm()
 			time.Sleep(time.Second)
 		}
+	})
+}
+
+func TestNoRangeSkipsAGapBeforeEveryServerHasANewLeastVersion(t *testing.T) {
+	simulate(t, 4, func(c *cluster) {
+		closed := c.rangeAt("k")
+		c.with(func() {
+			c.unwritable = true
+			c.skippingGap = func(request partition.OpenRequest) {
+				for _, s := range c.servers {
+					if s.self.ID != closed.Owner.ID && (request.LeastVersion == 0 || s.leastVersion != request.LeastVersion) {
+						t.Errorf("%s goes by %d, and the order to open by %d", s.self.ID, s.leastVersion, request.LeastVersion)
+					}
+				}
+				c.unwritable = false
+			}
+		})
+		c.server(closed.Owner.ID).kill()
+		time.Sleep(5 * time.Second)
+		c.must(partition.Reopen.Call(c.ctx, c.leader, closed.ID))
 	})
 }
