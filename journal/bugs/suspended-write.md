@@ -31,6 +31,8 @@ Each write reads the clocks a few more times. An idle router reads one server's 
 
 ## Tried and failed
 
+At first a router kept a reading that had come without the cluster's time, from a server that had just started, and so had nothing to compare the next with. Real processes showed that.
+
 Rejected on paper: `CLOCK_BOOTTIME`, which costs a system call and shows no pause that the wall clock does not; and having an owner ask another machine's clock between a write's arrival and its place in the log,
 which would add a round trip to every write and still miss a pause after the answer.
 
@@ -40,6 +42,6 @@ Only for a machine all of whose clocks stood still, as a paused virtual machine'
 
 - An owner that was not replaced meanwhile, as when no coordinator leads, takes an overdue write if that comes before any newer one shows it the pause. That includes a write that its own front-end held.
 - A front-end trusts its keys until its next refresh, which is within 3 s if it can reach the accounts, and otherwise for what was left of 27 s.
-- A front-end cannot tell a pause of under a second, or one before its first reading of any server's clock.
+- A front-end cannot tell a pause of under a second, or one before any server has told it the cluster's time, which it asks for as it starts and before its first write.
 
 Stop a node before pausing its machine.

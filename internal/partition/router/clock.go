@@ -28,6 +28,7 @@ type ownerClock struct {
 type reading struct {
 	partition.ClockReading
 	received time.Time
+	compared bool // It came with the cluster's time. If not, a later one would have nothing to be compared with.
 }
 
 // clockFetch is one call of partition.ReadClock, which all who need it share.
@@ -40,7 +41,7 @@ type clockFetch struct {
 // readClock returns a recent reading, and the time now. It never fails with rpc.Unknown.
 func (r *Router) readClock(e *execution, route *route, l *link) (*reading, time.Time, error) {
 	c := &l.clock
-	if latest, now := c.latest.Load(), time.Now(); latest != nil && now.Sub(latest.received) < maxClockAge {
+	if latest, now := c.latest.Load(), time.Now(); latest != nil && latest.compared && now.Sub(latest.received) < maxClockAge {
 		if now.Sub(latest.received) > refreshClockAfter {
 			r.refreshClock(l)
 		}
@@ -86,7 +87,7 @@ func (r *Router) refreshClock(l *link) *clockFetch {
 		}
 		if err == nil {
 			r.pauses.compare(report.ClusterTime, asked, received) // First, or a write could use the reading and not know of the pause.
-			c.latest.Store(&reading{report.Reading, received})
+			c.latest.Store(&reading{report.Reading, received, report.ClusterTime != 0})
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()

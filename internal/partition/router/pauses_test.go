@@ -28,11 +28,13 @@ func TestAWriteIsAsOldAsThePauseThatItWasHeldThrough(t *testing.T) {
 	for name, tc := range map[string]struct {
 		pause, arrives time.Duration
 		want           rpc.Code
+		timelessFor    time.Duration // The owners have yet to hear the cluster's time.
 	}{
-		"a long pause":                       {time.Minute, 0, rpc.Expired},
-		"a short one":                        {3 * time.Second, 0, rpc.OK},
-		"a write that comes just afterwards": {time.Minute, justAfter, rpc.Expired},
-		"one that comes later":               {time.Minute, 2 * time.Minute, rpc.OK},
+		"a long pause":                       {time.Minute, 0, rpc.Expired, 0},
+		"one soon after the cluster's start": {time.Minute, pausedAt / 2, rpc.Expired, pausedAt / 4},
+		"a short one":                        {3 * time.Second, 0, rpc.OK, 0},
+		"a write that comes just afterwards": {time.Minute, justAfter, rpc.Expired, 0},
+		"one that comes later":               {time.Minute, 2 * time.Minute, rpc.OK, 0},
 	} {
 		for clocks, wallClockStops := range map[string]bool{"only its wall clock shows it": false, "only the owner's does": true} {
 			t.Run(name+"/"+clocks, func(t *testing.T) {
@@ -48,7 +50,7 @@ func TestAWriteIsAsOldAsThePauseThatItWasHeldThrough(t *testing.T) {
 						owner := network.Endpoint(t, addr)
 						owner.Handle(partition.Execute, execute)
 						partition.ServeClock(owner, func() (report partition.ClockReport) {
-							if report.Reading.Uptime = trueTime().Sub(started); wallClockStops {
+							if report.Reading.Uptime = trueTime().Sub(started); wallClockStops && report.Reading.Uptime >= tc.timelessFor {
 								report.ClusterTime = trueTime().UnixNano()
 							}
 							return report
