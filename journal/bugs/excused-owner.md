@@ -10,10 +10,11 @@ A verdict is put down to load if no server has carried as much. In a quiet clust
 
 ## Fix
 
-The excuse runs out, and the server then counts as limping. A range that makes its next owner limp too stays there, as before.
+The excuse runs out, and the server then counts as limping. A range whose next owner limps too stays there for 2 minutes, and twice as long after each such flight, up to 16.
 
 A verdict now says what the peers' links carried in the test of bandwidth that the server failed. If that is six times the bytes that it is offered, the excuse lasts 4 s.
-If it has failed no such test, the excuse lasts 30 s, which is time for a split. If the other links are too narrow as well, it stands, since a move would only add a long replay.
+If it has failed no such test, the excuse lasts 30 s, which is time for a split. If the other links are too narrow as well, it lasts 2 minutes, since a move would only add a long replay.
+No excuse of any kind lasts longer than that, and nor do several that follow each other.
 
 ## Tests
 
@@ -22,12 +23,23 @@ If it has failed no such test, the excuse lasts 30 s, which is time for a split.
 
 ## Cost
 
-A range whose load is too much for any server may be failed over once for nothing. A link that allows bursts looks wider in a test than it is: with all links at 100 Mbit/s, that move stopped a range for about 4 s.
+A range whose load is too much for any server may be failed over for nothing: once early, and then every few minutes, each time with a replay. A link that allows bursts looks wider in a test than it is: with all links at 100 Mbit/s, that move stopped a range for about 4 s.
 
 ## Tried and failed
 
 Nothing.
 
+## Attempts to break it
+
+Four things still had no limit, and each was shown by a test that failed before it was mended:
+
+- the excuse when the other links measure narrow too, which an old measurement can also bring about, and the one when no processors are to be had (`TestEveryExcuseRunsOut`);
+- the excuse for a slow flush, which each flush renewed (`TestFlushesThatFollowEachOtherExcuseNoOwnerForGood`);
+- the stay with a second owner that limps (`TestARangeLeavesASecondOwnerThatLimpsOn` and `TestARangeThatMakesEveryOwnerLimpMovesEverMoreSeldom`).
+
 ## Left
 
-The busiest node's bandwidth is not tested while it carries over 5 MiB/s, so a bad link that is wider than that keeps its ranges for the 30 s. If the next owner is sick too, the range stays there.
+The busiest node's bandwidth is not tested while it carries over 5 MiB/s, so a bad link that is wider than that keeps its ranges for the 30 s. If the next owner is sick too, the range stays there for 2 minutes.
+
+An owner whose link narrows as a flush begins keeps its ranges for 35 s, since the flush is taken to be the cause. `TestAnOwnerWhoseLinkNarrowsInAFlushLosesItsRangeInTime` shows that; small writes went on meanwhile.
+The cure may be to excuse a flush only while its server's link carries much.

@@ -119,7 +119,7 @@ func New(config Config) (*Coordinator, error) {
 	c.setWaiting(askingOthers)
 	c.links = links.NewMonitor(links.Config{
 		ID: config.ID, Endpoint: config.Endpoint, Roster: config.Roster, Standing: c.standing, Nodes: config.Nodes, Backlog: config.Backlog,
-		FrameBytes: links.FrameBytes(c.seat.Addr),
+		FrameBytes: func() int { return links.FrameBytes(c.seat.Addr) },
 	})
 	coordinator.Hello.Serve(config.Endpoint, c.serveHello)
 	coordinator.ForceRecovery.Serve(config.Endpoint, c.serveForceRecovery)

@@ -29,12 +29,11 @@ type world struct {
 	leader   atomic.Value
 	backlog  atomic.Int64 // The leader's.
 	disks    sync.Map     // The DiskTimes of each coordinator.
+	frames   atomic.Int64 // Every machine's MTU.
 	changes  int
 }
 
-func simulate(t *testing.T, test func(w *world)) { simulateWithFrames(t, 0, test) }
-
-func simulateWithFrames(t *testing.T, frameBytes int, test func(w *world)) {
+func simulate(t *testing.T, test func(w *world)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer time.Sleep(time.Minute)
@@ -51,7 +50,7 @@ func simulateWithFrames(t *testing.T, frameBytes int, test func(w *world)) {
 			endpoint := w.network.Endpoint(t, addr)
 			context.AfterFunc(ctx, endpoint.Close)
 			if Answer(endpoint, roster); addr[0] == 'c' {
-				w.monitors[addr] = w.newMonitor(Config{ID: addr, Endpoint: endpoint, Roster: roster, FrameBytes: frameBytes, Nodes: func() []string { return nodes }})
+				w.monitors[addr] = w.newMonitor(Config{ID: addr, Endpoint: endpoint, Roster: roster, Nodes: func() []string { return nodes }})
 				go w.monitors[addr].Run(ctx)
 				time.Sleep(93 * time.Millisecond)
 			}
@@ -66,6 +65,7 @@ func (w *world) newMonitor(config Config) *Monitor {
 		disk, _ := w.disks.LoadOrStore(config.ID, DiskTimes{Quickest: time.Millisecond, Slowest: 5 * time.Millisecond})
 		return Standing{Voting: true, Able: true, Leading: w.leader.Load() == config.ID, Disk: disk.(DiskTimes)}
 	}
+	config.FrameBytes = func() int { return int(w.frames.Load()) }
 	config.Backlog = func() time.Duration {
 		if w.leader.Load() != config.ID {
 			return 0
@@ -187,7 +187,9 @@ func TestALeaderThatAloneLosesJumboFramesGivesWay(t *testing.T) {
 		"everywhere": {anywhere, anywhere, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			simulateWithFrames(t, frameBytes, func(w *world) {
+			simulate(t, func(w *world) {
+				w.frames.Store(frameBytes) // The monitors are running already.
+				w.pass(3 * time.Second)
 				w.block(rpctest.Filter{From: tc.from, To: tc.to, OverBytes: passes})
 				for _, d := range []time.Duration{3 * time.Second, 30 * time.Second} {
 					if w.pass(d); w.changes != tc.changes {

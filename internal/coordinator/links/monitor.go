@@ -41,8 +41,8 @@ type Config struct {
 	// Backlog is how long work has waited for a processor since it was last called.
 	Backlog func() time.Duration
 
-	// FrameBytes is the most that the machine sends in one packet, or 0 for Ethernet's usual.
-	FrameBytes int
+	// FrameBytes is the most that the machine sends in one packet, or 0 for Ethernet's usual. It may change at any time.
+	FrameBytes func() int
 }
 
 // Advice is what follows from the latest comparison.
@@ -127,8 +127,9 @@ func (m *Monitor) Run(ctx context.Context) {
 	for {
 		roster := m.config.Roster.Current()
 		seats := slices.DeleteFunc(slices.Clone(roster.Seats), func(s coordinator.Seat) bool { return s.ID == m.config.ID })
+		padding := paddingFor(m.config.FrameBytes())
 		for _, t := range m.beginRound(seats) {
-			m.probe(t)
+			m.probe(t, padding)
 		}
 		if wait.Sleep(ctx, roundInterval) != nil {
 			return
@@ -174,9 +175,9 @@ func (m *Monitor) beginRound(seats []coordinator.Seat) (due []*target) {
 	return due
 }
 
-func (m *Monitor) probe(t *target) {
+func (m *Monitor) probe(t *target, padding []byte) {
 	sentAt := time.Now()
-	m.config.Endpoint.Peer(t.Addr).Send(probe, []byte(m.config.ID), paddingFor(m.config.FrameBytes), func(_ rpc.Reply, err error) {
+	m.config.Endpoint.Peer(t.Addr).Send(probe, []byte(m.config.ID), padding, func(_ rpc.Reply, err error) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		t.inFlight, t.answered, t.took = false, err == nil, time.Since(sentAt)

@@ -11,7 +11,7 @@ import (
 
 // assign gives a range to a server under a new epoch.
 func (m *Manager) assign(r *entry, to *server, now time.Time) {
-	r.owner, r.Owner, r.fledLimp = to, to.member, false
+	r.owner, r.Owner, r.flights = to, to.member, 0
 	r.Epoch = m.epochAfter(r.Epoch)
 	m.term.Submit(r.put())
 	m.launch([]*entry{r}, now)

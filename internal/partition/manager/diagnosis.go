@@ -23,8 +23,9 @@ const (
 	reliefInterval     = time.Second
 
 	// A range whose next owner limps this soon may be the cause, in some way that its load does not show.
-	// It stays where it is for as long as that owner limps.
-	followedWithin = 4 * time.Second
+	// But that owner may be sick too, so it stays only for followedPatience, which doubles with each such flight.
+	followedWithin                        = 4 * time.Second
+	followedPatience, maxFollowedPatience = 2 * time.Minute, 16 * time.Minute
 )
 
 // ailment is why a range needs a new assignment.
@@ -67,7 +68,7 @@ func (r *entry) diagnose(c climate) ailment {
 		return ownerRestarted
 	case r.missing(c.now):
 		return notReported
-	case r.owner.health == health.Limping && c.refuge && !r.isChangingHands() && !r.limpFollowed():
+	case r.owner.health == health.Limping && c.refuge && !r.isChangingHands() && !r.bearsWithLimp(c.now):
 		return ownerLimps
 	case r.owner.hemmedIn && c.refuge && r.isStuck(c.now):
 		return ownerHemmedIn
@@ -94,7 +95,24 @@ func (r *entry) isChangingHands() bool { return r.busy() && r.state != partition
 
 // limpFollowed reports whether the owner began to limp while or just after it opened the range, which came from one that did too.
 func (r *entry) limpFollowed() bool {
-	return r.fledLimp && r.owner.limpingSince.Sub(r.openedAt) < followedWithin
+	return r.flights > 0 && r.owner.limpingSince.Sub(r.openedAt) < followedWithin
+}
+
+func (r *entry) bearsWithLimp(now time.Time) bool {
+	return r.limpFollowed() && now.Sub(r.openedAt) < backOff(followedPatience, r.flights-1, maxFollowedPatience)
+}
+
+// flightsAfter is what r.flights becomes in a failover.
+func (r *entry) flightsAfter(a ailment) int {
+	switch {
+	case a == ownerLimps && r.limpFollowed():
+		return r.flights + 1
+	case a == ownerLimps:
+		return 1
+	case r.state == partition.Opening:
+		return r.flights
+	}
+	return 0
 }
 
 // missing reports whether a heartbeat that should list the range has not. The

@@ -25,7 +25,7 @@ type entry struct {
 	boot       uint64  // The run of the owner that has it; 0 until that is known.
 	assignedAt time.Time
 	openedAt   time.Time
-	fledLimp   bool // It was taken from its last owner because that one limped.
+	flights    int // From how many owners in a row it has been taken because they limped.
 
 	successor successor
 

@@ -32,3 +32,35 @@ func TestAnExcusedOwnersRangeTriesOneOtherServer(t *testing.T) {
 		})
 	}
 }
+
+func TestFlushesThatFollowEachOtherExcuseNoOwnerForGood(t *testing.T) {
+	simulate(t, 5, func(c *cluster) {
+		time.Sleep(5 * time.Second)
+		before := c.rangeAt("k")
+		for flushes := 0; c.rangeAt("k").Epoch == before.Epoch; flushes++ {
+			if flushes == 7 {
+				c.t.Fatal("it is still excused")
+			}
+			c.with(func() { c.logBytes = 80 << 20 })
+			time.Sleep(15 * time.Second)
+			c.slow(before.Owner.ID)
+			c.with(func() { c.logBytes = 40 << 20 })
+			time.Sleep(5 * time.Second)
+		}
+	})
+}
+
+func TestARangeLeavesASecondOwnerThatLimpsOn(t *testing.T) {
+	simulate(t, 5, func(c *cluster) {
+		time.Sleep(5 * time.Second)
+		before, began := c.rangeAt("k"), time.Now()
+		for i, by := range []time.Duration{110 * time.Second, 135 * time.Second} {
+			for ; time.Since(began) < by; time.Sleep(250 * time.Millisecond) {
+				c.slow(c.rangeAt("k").Owner.ID)
+			}
+			if moves := int(c.rangeAt("k").Epoch - before.Epoch); moves != i+1 {
+				c.t.Fatalf("in %v it moved %d times, want %d", by, moves, i+1)
+			}
+		}
+	})
+}

@@ -111,9 +111,9 @@ func (m *Manager) failOver(indexes []int, ailments []ailment, now time.Time) {
 			from.relieved++
 		}
 		r.PlacedByHand = r.PlacedByHand && to == from
-		fledLimp := ailments[i] == ownerLimps || r.fledLimp && r.state == partition.Opening
+		flights := r.flightsAfter(ailments[i])
 		m.assign(r, to, now)
-		r.fledLimp = fledLimp
+		r.flights = flights
 		if from != nil {
 			m.record(partition.Event{
 				Kind: partition.EventFailover, Reason: string(ailments[i]), Server: from.member.ID,

@@ -57,7 +57,8 @@ type server struct {
 	load  loadRecord
 
 	bytesPerSecond float64 // Offered to its ranges, by its last heartbeat.
-	excuse         excuse
+	excuse         excuse  // By its load.
+	anyExcuse      excuse
 }
 
 // isUp reports whether the server is being heard, and not merely expected.
