@@ -27,3 +27,9 @@ A coordinator's report has one more field. With jumbo frames its probes are near
 ## Tried and failed
 
 A jumbo probe in every fourth round, on every machine. It held up the reports on a narrow link, so that the leader stayed. And when all links lost jumbo frames, the first coordinator to try one thought itself the worst.
+
+## Attempts to break it
+
+The MTU was read only at the start, so a coordinator whose frames were enlarged later went on with small probes. It is now read in each round, and the test of jumbo frames raises it while they run.
+
+Five coordinators shared a noisy disk for seven minutes. Its syncs stalled for up to 6 s, and at times three probes in a row took over 0.5 s, but none found its disk slower than another's.

@@ -33,6 +33,12 @@ One that falls sick just after a long replay, or during a slow flush, keeps them
 
 Counting progress and pacing the hedges were not enough. When its writes stalled for a flush, the first owner reported no load, was no longer excused, and lost a range with a log of 77 MB.
 
+## Attempts to break it
+
+Each slow flush renewed its excuse, so that had no limit. That is mended, and [excused-owner](excused-owner.md) tells of it, and of an owner that falls sick in a flush.
+
+Two attacks came to nothing, in virtual time. A log of 100 extents with a hung replica lost under 0.1 s to it. And a false alarm about an owner with a log of 32 MB, on links of 6 MiB/s, cost no server its ranges.
+
 ## Left
 
 A log may still reach 80 MiB whatever the link, and must be read once. At 100 Mbit/s a log of 77 MB took 8.7 s to replay, so a failover then comes close to 10 s, and may pass it. On a narrower link it does.
