@@ -51,6 +51,8 @@ type Connection struct {
 	tenant atomic.Pointer[string]
 	since  atomic.Int64 // When it came, or its latest request did.
 	busy   atomic.Bool
+
+	excused atomic.Bool // It is waiting for the server.
 }
 
 // NewConnections makes room for limit connections, of which anonymousLimit may be anonymous.
@@ -110,6 +112,9 @@ func (s *Connections) sweep(now time.Time) (spare []*Connection) {
 	var transfers []*Connection
 	held, heaviest := map[string]int{}, Anonymous
 	for c := range s.members {
+		if c.excused.Load() {
+			continue
+		}
 		tenant, age := c.Tenant(), now.Sub(s.began)-time.Duration(c.since.Load())
 		if long := c.Busy() && age > grace && tenant != Anonymous; long { // It will not yield soon.
 			if age > transferGrace {
@@ -164,6 +169,17 @@ func (c *Connection) Identify(account string) {
 		c.set.latestAccount = new(strings.Clone(account))
 	}
 	c.tenant.Store(c.set.latestAccount)
+}
+
+// Excuse stops the connection's grace from running until resume, while it is the server that keeps it
+// waiting. Otherwise a backlog would have connections closed just after their handshakes were paid for.
+func (c *Connection) Excuse() (resume func()) {
+	began := time.Now()
+	c.excused.Store(true)
+	return func() {
+		c.since.Add(int64(time.Since(began)))
+		c.excused.Store(false)
+	}
 }
 
 // Tenant is the account that was last identified, or Anonymous.

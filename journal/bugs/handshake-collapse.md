@@ -11,19 +11,29 @@ connections, so the front-end closed connections for which it had just paid.
 
 ## Fix
 
-Only 32 handshakes at once ask for a processor. The rest wait, and the newest goes first. The oldest are dropped before any work: after 2 s, or after 0.1 s while they take half of the room
-for anonymous connections. So that room does not fill with them, and the accept queue stays empty. A client that has hung up gets no handshake.
-
-The same crowd was then served in full within 10 s of the restart, and a patient client among it waited 2 s. So were 9,500 clients that wait 30 s and retry every 3 s.
+Only 16 handshakes at once ask for a processor, and the rest wait. A client that has hung up gets none. The oldest goes first, but for each of the oldest that has hung up, one of the newest does.
+No client that waits is refused, and its wait does not count against the grace of its connection.
 
 ## Tests
 
-`TestUnderABacklogHandshakesGoToClientsThatAreStillWaiting` and `TestNoHandshakeIsMadeForAClientThatHasHungUp`. Both failed without the fix.
+`TestUnderABacklogHandshakesGoToClientsThatAreStillWaiting`, `TestABurstOfClientsThatWaitLosesNoHandshake` and `TestNoHandshakeIsMadeForAClientThatHasHungUp`.
 
 ## Cost
 
-In a burst of more connections than half of that room (1,024 on a large node), some that would have waited get a TLS error, and must try again. One more system call for each handshake.
+A few more system calls for each handshake.
 
 ## Tried and failed
 
 The run with 12,000 patient clients was undecided. With a limit of 20,000 descriptors a node now [keeps half from clients](descriptors.md), and so did not carry them all even before the restart.
+
+## Attempts to break it
+
+The first fix always took the newest, and shed the oldest after 0.1 s while many waited. It was tried on the HTTP server alone, with one processor of a busy machine, and broke in two ways:
+
+- Of an honest burst of 800 at the smallest size of node, 333 and 525 got a TLS error. None had before the fix.
+- Strangers who send a hello and dial again at once gained from being shed. With 3,000 of them an honest client needed up to 10.9 s, and 2.6 s before the fix.
+
+With the fix as it is now, bursts of up to 3,000 lost none, and beside those strangers an honest client needed at most 2.7 s. A crowd of 12,000 that wait 1 s got in within about 12 s.
+When the machine was so busy that the server had only part of a processor, as few as a fifth got in within 14 s; with the first fix, as few as a hundredth.
+
+Two other ways let the crowd in too slowly: taking from both ends in turn, and shedding only in proportion to those who hang up.

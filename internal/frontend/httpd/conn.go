@@ -49,6 +49,7 @@ func (s *Server) accept(listener net.Listener) (*conn, error) {
 	}
 	c.in = bufio.NewReaderSize(c, SmallBodyBytes)
 	c.member = s.connections.Admit(inner)
+	c.out.member = c.member
 	_ = c.SetReadDeadline(time.Now().Add(maxStall)) // Whatever makes this fail will fail the read.
 	return c, nil
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/socket"
 )
 
@@ -63,6 +64,8 @@ type outlet struct {
 	patience patience
 	guards   *guards
 	pieces   [2][]byte
+
+	member *admission.Connection // For the TLS handshake, which is shown only the outlet.
 }
 
 func (o *outlet) Write(b []byte) (int, error) {

@@ -5,35 +5,33 @@ import (
 	"crypto/tls"
 	"errors"
 	"sync"
-	"time"
 
-	"strake/internal/admission"
 	"strake/internal/socket"
 )
 
 const (
 	// This many handshakes at once may ask for a processor, which is enough to keep one busy.
-	handshakeSlots = 32
+	handshakeSlots = 16
 
-	// The others wait for up to maxHandshakeWait, or for crowdedHandshakeWait while there are too many.
-	maxHandshakeWait     = 2 * time.Second
-	crowdedHandshakeWait = 100 * time.Millisecond
+	// maxOvertakes is how often in a row a client that is still there may be passed over.
+	maxOvertakes = 32
 )
 
 var errClientGone = errors.New("the client has hung up")
 
-// handshakes serves a backlog of TLS handshakes newest first, and sheds the oldest before any work is spent on them.
-// Oldest first, each would be finished just as its client gave up, or was closed to make room, and a crowd would never get in.
+// handshakes serves a backlog of TLS handshakes oldest first, and refuses nobody who waits. So a burst gets through,
+// and whoever dials most often gains nothing. But if the oldest are giving up, each handshake would be finished just too
+// late, and a crowd would never get in. So for each that has gone, one of the newest goes first.
+// The room for anonymous connections bounds the backlog.
 type handshakes struct {
-	crowd int // More than this many that wait are too many.
-
-	mu      sync.Mutex
-	taken   int
-	waiting list.List // Of *handshake, oldest first.
+	mu        sync.Mutex
+	taken     int
+	waiting   list.List // Of *handshake, oldest first.
+	overtakes int       // How many of the newest are yet to go first.
 }
 
 type handshake struct {
-	since   time.Time
+	gone    func() bool
 	granted chan bool
 }
 
@@ -44,49 +42,55 @@ func (h *handshakes) guard(config *tls.Config) *tls.Config {
 	}
 	pace, guarded := config.GetConfigForClient, config.Clone()
 	guarded.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if !h.acquire() {
-			return nil, admission.ErrOverloaded
-		}
-		defer h.release()
-		if origin, ok := hello.Conn.(*outlet).Conn.(socket.Origin); ok && origin.ProbePeerClosed() {
+		out := hello.Conn.(*outlet)
+		defer out.member.Excuse()()
+		origin, ok := out.Conn.(socket.Origin)
+		if !h.acquire(func() bool { return ok && origin.ProbePeerClosed() }) {
 			return nil, errClientGone
 		}
+		defer h.release()
 		return pace(hello)
 	}
 	return guarded
 }
 
-func (h *handshakes) acquire() bool {
+// acquire reports false, and holds no slot, if the client has gone.
+func (h *handshakes) acquire(gone func() bool) bool {
+	if gone() {
+		return false
+	}
 	h.mu.Lock()
 	if h.taken < handshakeSlots {
 		h.taken++
 		h.mu.Unlock()
 		return true
 	}
-	next := &handshake{time.Now(), make(chan bool, 1)}
+	next := &handshake{gone, make(chan bool, 1)}
 	h.waiting.PushBack(next)
-	h.shedLocked(next.since)
 	h.mu.Unlock()
 	return <-next.granted
 }
 
+// release passes a slot on. It runs often enough without a timer: while any wait, every slot is held, and each for a bounded time.
 func (h *handshakes) release() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.shedLocked(time.Now()); h.waiting.Len() == 0 {
+	next, dropped := h.dropGoneLocked(h.waiting.Front)
+	if h.overtakes = min(h.overtakes+dropped, maxOvertakes); h.overtakes > 0 {
+		h.overtakes--
+		next, _ = h.dropGoneLocked(h.waiting.Back)
+	}
+	if next == nil {
 		h.taken--
 		return
 	}
-	h.waiting.Remove(h.waiting.Back()).(*handshake).granted <- true
+	h.waiting.Remove(next).(*handshake).granted <- true
 }
 
-// shedLocked runs often enough without a timer: while any wait, every slot is held, and each for a bounded time.
-func (h *handshakes) shedLocked(now time.Time) {
-	for oldest := h.waiting.Front(); oldest != nil; oldest = h.waiting.Front() {
-		waited := now.Sub(oldest.Value.(*handshake).since)
-		if waited <= crowdedHandshakeWait || waited <= maxHandshakeWait && h.waiting.Len() <= h.crowd {
-			return
-		}
-		h.waiting.Remove(oldest).(*handshake).granted <- false
+// dropGoneLocked returns the first client at one end of the backlog that is still there, or nil.
+func (h *handshakes) dropGoneLocked(end func() *list.Element) (present *list.Element, dropped int) {
+	for ; end() != nil && end().Value.(*handshake).gone(); dropped++ {
+		h.waiting.Remove(end()).(*handshake).granted <- false
 	}
+	return end(), dropped
 }

@@ -2,8 +2,10 @@ package httpd
 
 import (
 	"crypto/tls"
+	"errors"
 	"net"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,63 +15,110 @@ import (
 	"strake/test/must"
 )
 
-// The front-end can make a twentieth of the handshakes that are asked of it. Each must go to a client that has only just come.
-func TestUnderABacklogHandshakesGoToClientsThatAreStillWaiting(t *testing.T) {
-	const crowd, cost, arrivalsPerCost = 100, time.Millisecond, 20
-	synctest.Test(t, func(t *testing.T) {
-		h, processor := &handshakes{crowd: crowd}, make(chan bool, 1)
-		var prompt, late, inside atomic.Int64
-		config := h.guard(&tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-			processor <- true
-			time.Sleep(cost)
-			<-processor
-			return nil, nil
-		}})
-		for range 1000 * arrivalsPerCost {
-			go func(began time.Time) {
-				inside.Add(1)
-				defer inside.Add(-1)
-				if _, err := config.GetConfigForClient(&tls.ClientHelloInfo{Conn: new(outlet)}); err == nil && time.Since(began) < 2*handshakeSlots*cost {
-					prompt.Add(1)
-				} else if err == nil {
-					late.Add(1)
-				}
-			}(time.Now())
-			time.Sleep(cost / arrivalsPerCost)
-		}
-		if prompt.Load() < 990 || late.Load() > 0 || inside.Load() > 2*int64(crowdedHandshakeWait/cost)*arrivalsPerCost {
-			t.Errorf("%d handshakes were prompt and %d late, and %d are waiting", prompt.Load(), late.Load(), inside.Load())
-		}
-		for inside.Load() > 0 {
-			time.Sleep(time.Second)
+const handshakeTime = time.Millisecond
+
+// backlog is a front-end with one processor.
+type backlog struct {
+	handshakes
+	processor chan bool
+	clients   sync.WaitGroup
+}
+
+// dial brings a client that hangs up after patience. If a handshake is made for it, made is told how long it waited.
+func (b *backlog) dial(patience time.Duration, made func(waited time.Duration)) {
+	began := time.Now()
+	b.clients.Go(func() {
+		if b.acquire(func() bool { return time.Since(began) > patience }) {
+			b.processor <- true
+			time.Sleep(handshakeTime)
+			made(time.Since(began))
+			<-b.processor
+			b.release()
 		}
 	})
+}
+
+// The front-end can make a twentieth of the handshakes that are asked of it. Once clients give up, each must go to
+// one that has only just come, or to one of the few that go on waiting.
+func TestUnderABacklogHandshakesGoToClientsThatAreStillWaiting(t *testing.T) {
+	const turns, arrivalsPerTurn, patience = 1000, 20, 100 * handshakeTime
+	synctest.Test(t, func(t *testing.T) {
+		b, began := &backlog{processor: make(chan bool, 1)}, time.Now()
+		var prompt, late, patient int
+		for i := range 2 * turns * arrivalsPerTurn {
+			b.dial(patience, func(waited time.Duration) {
+				switch turn := int(time.Since(began) / handshakeTime); {
+				case turn < turns || turn >= 2*turns:
+				case waited < 2*handshakeSlots*handshakeTime:
+					prompt++
+				default:
+					late++
+				}
+			})
+			if i%(turns*arrivalsPerTurn/2) == 0 {
+				b.dial(2*patience, func(time.Duration) { patient++ })
+			}
+			time.Sleep(handshakeTime / arrivalsPerTurn)
+		}
+		if b.clients.Wait(); prompt < 990 || late > 0 || patient != 4 {
+			t.Errorf("%d handshakes were prompt and %d late, and %d of 4 patient clients had one", prompt, late, patient)
+		}
+	})
+}
+
+// The burst is larger than the room for anonymous connections, and the processor stays busy for longer than their grace.
+func TestABurstOfClientsThatWaitLosesNoHandshake(t *testing.T) {
+	const clients, busyFor = 300, 1500 * time.Millisecond
+	listener, freeAt := must.Get(net.Listen("tcp", "127.0.0.1:0")), time.Now().Add(busyFor)
+	var made atomic.Int64
+	go newServer(&tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		time.Sleep(time.Until(freeAt))
+		if _, err := hello.Conn.Write(nil); err == nil {
+			made.Add(1)
+		}
+		return nil, errors.New("that will do")
+	}}).Serve(t.Context(), listener, nil)
+	var conns []net.Conn
+	for range clients {
+		conns = append(conns, sendHello(t, listener, "honest"))
+	}
+	for _, conn := range conns {
+		awaitAnswer(t, conn)
+	}
+	if made.Load() != clients {
+		t.Errorf("%d of %d clients were kept until their turn", made.Load(), clients)
+	}
+}
+
+func sendHello(t *testing.T, to net.Listener, name string) net.Conn {
+	conn := must.Get(net.Dial("tcp", to.Addr().String()))
+	must.Succeed(t, conn.SetReadDeadline(time.Now()))
+	_ = tls.Client(conn, &tls.Config{ServerName: name}).Handshake() // It sends its first message, and cannot read the answer.
+	return conn
+}
+
+func awaitAnswer(t *testing.T, conn net.Conn) {
+	must.Succeed(t, conn.SetReadDeadline(time.Time{}))
+	_, _ = conn.Read(make([]byte, 1)) // The server has dealt with it.
+	conn.Close()
 }
 
 func TestNoHandshakeIsMadeForAClientThatHasHungUp(t *testing.T) {
 	const clients = 20
 	listener, asked := must.Get(net.Listen("tcp", "127.0.0.1:0")), make(chan string, clients+1)
-	hello := func(name string) net.Conn {
-		conn := must.Get(net.Dial("tcp", listener.Addr().String()))
-		must.Succeed(t, conn.SetReadDeadline(time.Now()))
-		_ = tls.Client(conn, &tls.Config{ServerName: name}).Handshake() // It sends its first message, and cannot read the answer.
-		return conn
-	}
 	var gone []net.Conn
 	for i := range clients {
-		conn := hello("gone" + strconv.Itoa(i))
+		conn := sendHello(t, listener, "gone"+strconv.Itoa(i))
 		must.Succeed(t, conn.(*net.TCPConn).CloseWrite())
 		gone = append(gone, conn)
 	}
-	defer hello("waiting").Close()
+	defer sendHello(t, listener, "waiting").Close()
 	go newServer(&tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		asked <- hello.ServerName
 		return nil, admission.ErrOverloaded
 	}}).Serve(t.Context(), listener, nil)
 	for _, conn := range gone {
-		must.Succeed(t, conn.SetReadDeadline(time.Time{}))
-		_, _ = conn.Read(make([]byte, 1)) // The server has dealt with it.
-		conn.Close()
+		awaitAnswer(t, conn)
 	}
 	if name := <-asked; name != "waiting" || len(asked) > 0 {
 		t.Errorf("work was asked for on behalf of %s and %d more", name, len(asked))

@@ -58,11 +58,10 @@ type Server struct {
 func NewServer(tls *tls.Config, memoryBytes int64, controller *admission.Controller) *Server {
 	connections := min(max(int(memoryBytes/3/connectionBytes), minConnections), maxConnections, admission.ClientShare.Descriptors())
 	transferBytes := min(max(memoryBytes/4, minTransferBytes), maxTransferBytes)
-	anonymous := min(connections/4, maxAnonymous)
 	return &Server{
-		tls: (&handshakes{crowd: anonymous / 2}).guard(tls), deadlines: wait.Deadlines{Limit: timeLimit}, exchanges: sync.Pool{New: func() any { return new(Exchange) }},
+		tls: new(handshakes).guard(tls), deadlines: wait.Deadlines{Limit: timeLimit}, exchanges: sync.Pool{New: func() any { return new(Exchange) }},
 		controller:  controller,
-		connections: admission.NewConnections(connections, anonymous),
+		connections: admission.NewConnections(connections, min(connections/4, maxAnonymous)),
 		requests:    controller.NewPool("requests", int64(connections)),
 		transfers:   controller.NewPool("transfers", transferBytes),
 		answers:     controller.NewPool("answers", transferBytes/2),
