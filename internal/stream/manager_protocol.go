@@ -48,8 +48,8 @@ var (
 	CheckSpace = rpc.Procedure[rpc.None, Space]{ID: 0x0308, Name: "streams.space"}
 
 	// Borrow lets one set at a time put blobs in the disks' reserves, in order to empty extents. It
-	// answers with how many bytes it may write, which is zero while another set has the turn.
-	Borrow = rpc.Procedure[SetID, int64]{ID: 0x030b, Name: "streams.borrow"}
+	// answers with how many bytes it may write, which is zero while another set has the turn, or if they would be too few.
+	Borrow = rpc.Procedure[BorrowRequest, int64]{ID: 0x030b, Name: "streams.borrow"}
 
 	// EndBorrowing passes the turn on, which otherwise runs out.
 	EndBorrowing = rpc.Procedure[SetID, rpc.None]{ID: 0x030c, Name: "streams.end-borrowing"}
@@ -185,6 +185,12 @@ type NodeOrders struct {
 
 // ReserveBytes is how much of its capacity a disk keeps for the logs and tables that deleting data needs.
 func ReserveBytes(capacityBytes int64) int64 { return min(capacityBytes/10, 1<<30) }
+
+// BorrowRequest is the argument of Borrow.
+type BorrowRequest struct {
+	Set        SetID
+	LeastBytes int64 // Fewer would empty no extent, and the turn would only keep others waiting.
+}
 
 // UnlentBytes is the part of a reserve that not even a set which has borrowed may fill with blobs.
 func UnlentBytes(reserveBytes int64) int64 { return reserveBytes / 4 }

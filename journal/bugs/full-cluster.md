@@ -30,7 +30,16 @@ Protocol: the procedures `Borrow` and `EndBorrowing`, and a field each in `Space
 
 Nothing.
 
+## Attempts to break it
+
+On real file systems, with two nodes a rack, extents shared by splits, and each coordinator killed in turn, deleting every other blob gave the room back within two minutes, and the rest read back whole.
+Meanwhile the cluster was for a time full again, since a shared extent goes only when each range has rewritten its part. With every disk filled to its last byte by another program, nearly all deletes
+succeeded, and uploads did once that program's files were gone.
+
+One thing broke. A range took its turn even if the loan would empty none of its extents, and the pause after that refused the next to ask, which may be the same range every time.
+A range now says how much it needs, in `BorrowRequest`, and gets no turn for less: `TestARangeThatNoLoanWouldHelpKeepsNoOtherFromBorrowing`.
+
 ## Left
 
 An extent's live blobs must fit in what can be lent: three quarters of a reserve, or one quarter if uploads outran the news that the cluster was full. On disks of 10 GiB or more that is at least 256 MiB, half of the largest extent.
-If no extent is that empty, more must be deleted.
+If no extent is that empty, more must be deleted. `TestDeletingHalfOfEachLargeExtentEndsAFullCluster` shows that, and is expected to fail.

@@ -33,3 +33,7 @@ None.
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+Only by reading, and nothing broke. The manager gives the answer that ends a set only for an extent that is sealed short of what its writer saw acknowledged.

@@ -192,7 +192,7 @@ func (c *Collector) rewrite(ctx context.Context, used []extentUse, live coverage
 	c.wasteful.Store(wasteful)
 	if streams := c.config.Streams; wasteful && (streams.Full() || mayFill(used, sparse, streams.RoomBytes())) {
 		c.Touch() // Whatever it gets, there is likely to be more to do.
-		err = c.config.Set.Borrow(func(bytes int64) error { return empty(chooseWithin(used, bytes), true) })
+		err = c.config.Set.Borrow(leastLoan(used), func(bytes int64) error { return empty(chooseWithin(used, bytes), true) })
 	} else {
 		err = empty(sparse, false)
 	}

@@ -38,6 +38,8 @@ type extentUse struct {
 
 func (use extentUse) waste() int64 { return max(0, use.length-use.live) }
 
+func (use extentUse) worthBorrowingFor() bool { return use.waste() > use.length/scarceWasteDivisor }
+
 // hasFewSpans takes the dead spans to have been as long as the live ones.
 func (use extentUse) hasFewSpans() bool { return use.length*int64(use.spans) <= fewSpans*use.live }
 
@@ -107,7 +109,7 @@ func chooseWithin(used []extentUse, borrowedBytes int64) map[stream.ExtentID]boo
 	sparse, limit := map[stream.ExtentID]bool{}, borrowedBytes
 	var copied, waste int64
 	for _, use := range sortByFullness(used) {
-		if use.waste() <= use.length/scarceWasteDivisor {
+		if !use.worthBorrowingFor() {
 			break
 		}
 		if waste += use.waste(); copied+use.live <= limit {
@@ -118,6 +120,17 @@ func chooseWithin(used []extentUse, borrowedBytes int64) map[stream.ExtentID]boo
 		return nil
 	}
 	return sparse
+}
+
+// leastLoan is the least with which chooseWithin picks anything.
+func leastLoan(used []extentUse) int64 {
+	least := int64(math.MaxInt64)
+	for _, use := range used {
+		if use.worthBorrowingFor() {
+			least = min(least, use.live)
+		}
+	}
+	return least
 }
 
 // excuse returns the waste of the extents that are left to empty by themselves, at most allowedBytes

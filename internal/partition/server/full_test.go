@@ -2,17 +2,20 @@ package server
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/stream"
+	"strake/test/known"
 )
 
-// The extents are small, to suit the disks.
-const fillerBytes, fillersPerExtent = 256 << 10, 6
+// A small extent suits the disks. Half of a large one is more than they can lend.
+const fillerBytes, smallExtent, largeExtent = 256 << 10, 6, 48 // The last two count fillers.
 
 // filler is a blob that fills a cluster. Its keys are in no order, so every extent has some from all over its range.
 type filler struct {
@@ -58,8 +61,9 @@ func (f filler) check(tx partition.Tx, key []byte) error {
 }
 
 // fill writes to the ranges in turn until the nodes refuse, as uploads do that outrun the news of a full cluster.
-func (b *bench) fill(rangeCount int, capacity int64) (stored []filler) {
-	ranges := []*Range{b.open()}
+// It is given the size of each range's extents.
+func (b *bench) fill(capacity int64, extents ...int) (stored []filler) {
+	rangeCount, ranges := len(extents), []*Range{b.open()}
 	for id := partition.RangeID(2); len(ranges) < rangeCount; id++ {
 		b.must(b.streams.Relink(nil, []stream.SetID{stream.SetID(id)}))
 		ranges = append(ranges, b.openRange(partition.Range{ID: id, Epoch: 1}))
@@ -73,7 +77,7 @@ func (b *bench) fill(rangeCount int, capacity int64) (stored []filler) {
 			return stored
 		}
 		stored = append(stored, f)
-		if i/rangeCount%fillersPerExtent == fillersPerExtent-1 {
+		if (i/rangeCount+1)%extents[i%rangeCount] == 0 {
 			f.r.blobs.Roll()
 		}
 	}
@@ -86,7 +90,7 @@ func TestDeletingBlobsFromAllOverEndsAFullCluster(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			withBench(t, 0, trueTime, func(b *bench) {
-				stored, streams := b.fill(5, 80<<20), b.server.config.Streams
+				stored, streams := b.fill(80<<20, slices.Repeat([]int{smallExtent}, 5)...), b.server.config.Streams
 				if time.Sleep(time.Minute); !streams.Full() {
 					b.Fatalf("%d blobs did not fill the cluster", len(stored))
 				}
@@ -107,4 +111,47 @@ func TestDeletingBlobsFromAllOverEndsAFullCluster(t *testing.T) {
 			})
 		})
 	}
+}
+
+// deleteEveryOther deletes those of one of rangeCount ranges.
+func (b *bench) deleteEveryOther(stored []filler, rangeCount, which int) {
+	for i := which; i < len(stored); i += 2 * rangeCount {
+		b.must(stored[i].run(stored[i].delete))
+	}
+}
+
+// Ranges look for garbage at equal intervals, so one that can do nothing may always ask just before one that can.
+func TestARangeThatNoLoanWouldHelpKeepsNoOtherFromBorrowing(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		stored := b.fill(80<<20, largeExtent, smallExtent)
+		time.Sleep(time.Minute)
+		helpless, other := stored[0].r, stored[1].r
+		b.deleteEveryOther(stored[:4*largeExtent], 2, 0)
+		b.must(other.collector.Pause(b.Context(), func() error {
+			b.deleteEveryOther(stored, 2, 1)
+			return helpless.collect(b.Context(), true)
+		}))
+		before := other.blobs.Written()
+		if b.must(other.collect(b.Context(), true)); other.blobs.Written() == before {
+			b.Error("the range that could have made room got no turn")
+		}
+	})
+}
+
+func TestDeletingHalfOfEachLargeExtentEndsAFullCluster(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		stored, streams := b.fill(56<<20, largeExtent), b.server.config.Streams
+		if time.Sleep(time.Minute); !streams.Full() {
+			b.Fatalf("%d blobs did not fill the cluster", len(stored))
+		}
+		b.deleteEveryOther(stored[:len(stored)/largeExtent*largeExtent], 1, 0)
+		var symptom error
+		if time.Sleep(5 * time.Minute); streams.Full() {
+			symptom = errors.New("the cluster is still full, since what is left of each extent is more than can be lent")
+		}
+		known.Bug(b.T, "full-cluster", symptom)
+		for i := 1; i < len(stored); i += 2 {
+			b.must(stored[i].run(stored[i].check))
+		}
+	})
 }

@@ -124,9 +124,10 @@ func (s *Set) ShareUsage(usage []stream.Usage) ([]stream.Usage, error) {
 	return askManager(s.ctx, s.client, stream.ShareUsage, stream.UsageRequest{Set: s.owner.Set, Usage: usage})
 }
 
-// Borrow calls use with the bytes that BlobWriter.WriteBorrowed may take meanwhile, if it is this set's turn.
-func (s *Set) Borrow(use func(bytes int64) error) error {
-	bytes, err := askManager(s.ctx, s.client, stream.Borrow, s.owner.Set)
+// Borrow calls use with the bytes that BlobWriter.WriteBorrowed may take meanwhile, if it is this set's turn
+// and there are at least leastBytes.
+func (s *Set) Borrow(leastBytes int64, use func(bytes int64) error) error {
+	bytes, err := askManager(s.ctx, s.client, stream.Borrow, stream.BorrowRequest{Set: s.owner.Set, LeastBytes: leastBytes})
 	if err != nil || bytes == 0 {
 		return err
 	}

@@ -138,7 +138,7 @@ func TestOneSetAtATimeBorrowsTheReserve(t *testing.T) {
 		disk := c.nodes["a1"].disk
 		disk.SetCapacity(disk.UsedBytes() + stream.ReserveBytes(disk.UsedBytes())*3/4)
 		c.await("the cluster to be full", 10*time.Second, func() bool { return call(c.office, stream.CheckSpace, rpc.None{}).Full })
-		borrows := func(set stream.SetID) bool { return call(c.office, stream.Borrow, set) > 0 }
+		borrows := func(set stream.SetID) bool { return call(c.office, stream.Borrow, stream.BorrowRequest{Set: set}) > 0 }
 		if !borrows(otherSet) || borrows(firstSet) {
 			c.Fatal("the first to ask must have the turn, and no other")
 		}

@@ -53,16 +53,17 @@ func (m *Manager) lendableBytes() int64 {
 	return slices.Sorted(maps.Values(best))[len(best)-stream.Replicas]
 }
 
-func (m *Manager) borrow(_ context.Context, set stream.SetID) (int64, error) {
+func (m *Manager) borrow(_ context.Context, request stream.BorrowRequest) (int64, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.now < m.loan.until && !m.loan.isHeldBy(set, m.now) {
+	if m.now < m.loan.until && !m.loan.isHeldBy(request.Set, m.now) {
 		return 0, nil
 	}
 	bytes := m.lendableBytes()
-	if bytes > 0 {
-		m.loan = loan{set: set, until: m.now + minLoanTime + timeToMove(bytes, loanBytesPerSecond)}
+	if bytes < max(1, request.LeastBytes) {
+		return 0, nil
 	}
+	m.loan = loan{set: request.Set, until: m.now + minLoanTime + timeToMove(bytes, loanBytesPerSecond)}
 	return bytes, nil
 }
 
