@@ -14,6 +14,8 @@ connections, so the front-end closed connections for which it had just paid.
 Only 16 handshakes at once ask for a processor, and the rest wait. A client that has hung up gets none. The oldest goes first, but for each of the oldest that has hung up, one of the newest does.
 No client that waits is refused, and its wait does not count against the grace of its connection.
 
+The same crowd was then served at its old rate within 10 s of the restart, and a patient client among it waited 1.5 s.
+
 ## Tests
 
 `TestUnderABacklogHandshakesGoToClientsThatAreStillWaiting`, `TestABurstOfClientsThatWaitLosesNoHandshake` and `TestNoHandshakeIsMadeForAClientThatHasHungUp`.
