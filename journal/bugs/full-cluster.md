@@ -36,6 +36,8 @@ On real file systems, with two nodes a rack, extents shared by splits, and each 
 Meanwhile the cluster was for a time full again, since a shared extent goes only when each range has rewritten its part. With every disk filled to its last byte by another program, nearly all deletes
 succeeded, and uploads did once that program's files were gone.
 
+With 200 small ranges of one server, which all ask at the same moment, room came back steadily but slowly: about one range had its turn every 10 s, and after 160 s the cluster was not quite out of its reserve.
+
 One thing broke. A range took its turn even if the loan would empty none of its extents, and the pause after that refused the next to ask, which may be the same range every time.
 A range now says how much it needs, in `BorrowRequest`, and gets no turn for less: `TestARangeThatNoLoanWouldHelpKeepsNoOtherFromBorrowing`.
 
