@@ -115,19 +115,27 @@ func (c *Collector) Collect(ctx context.Context, thorough bool) error {
 // pausePatience is well within the time that a backup waits for a snapshot.
 const pausePatience = 30 * time.Second
 
-// Pause calls f while no collection runs. It ends one that keeps it waiting, whose work so far is kept.
+// Pause calls f while no collection runs. It ends those that keep it waiting, whose work so far is kept.
 func (c *Collector) Pause(ctx context.Context, f func() error) error {
-	impatient := time.AfterFunc(pausePatience, func() {
-		if interrupt := c.interrupt.Load(); interrupt != nil {
-			(*interrupt)()
-		}
-	})
+	waiting, stop := context.WithCancel(ctx)
+	var impatient sync.WaitGroup
+	impatient.Go(func() { c.interruptAll(waiting) })
 	err := c.turn.Acquire(ctx)
-	if impatient.Stop(); err != nil {
+	stop()
+	if impatient.Wait(); err != nil {
 		return err
 	}
 	defer c.turn.Release()
 	return f()
+}
+
+// interruptAll waits for pausePatience, and then ends one collection after another until ctx ends, since several may be queued.
+func (c *Collector) interruptAll(ctx context.Context) {
+	for patience := pausePatience; wait.Sleep(ctx, patience) == nil; patience = time.Second {
+		if interrupt := c.interrupt.Load(); interrupt != nil {
+			(*interrupt)()
+		}
+	}
 }
 
 // churnBytes is how much writing calls for another collection.

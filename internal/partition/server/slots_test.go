@@ -144,3 +144,35 @@ func TestALongCollectionGivesWayToASnapshotAndThenGoesOn(t *testing.T) {
 		}
 	}, func(s *Server) { s.config.Application.Expire = slowly })
 }
+
+func TestEveryCollectionAheadOfASnapshotGivesWay(t *testing.T) {
+	var begun atomic.Bool
+	slowly := func(tx partition.Tx, key []byte) error {
+		begun.Store(true)
+		time.Sleep(10 * time.Second)
+		tx.Lock(key)
+		tx.Delete(key)
+		return nil
+	}
+	withBench(t, 0, trueTime, func(b *bench) {
+		r := b.open()
+		b.must(r.write(func(tx partition.Tx) {
+			for i := range 1000 {
+				tx.Put(fmt.Append(nil, i), partition.Row{Value: []byte("v"), ExpiresAt: tx.Now()})
+			}
+		}))
+		for !begun.Load() {
+			time.Sleep(time.Second)
+		}
+		var queued sync.WaitGroup
+		defer queued.Wait()
+		ctx, cancel := context.WithTimeout(b.Context(), 2*time.Minute)
+		defer cancel()
+		for range 2 {
+			queued.Go(func() { _ = r.collect(ctx, true) })
+		}
+		time.Sleep(time.Second)
+		_, err := r.snapshot(ctx)
+		b.must(err)
+	}, func(s *Server) { s.config.Application.Expire = slowly })
+}
