@@ -162,7 +162,7 @@ type NodeReport struct {
 	FreeBytes int64 // That replicas may still take, on the disks that are not kept for logs.
 	Failed    bool  // None of its disks takes writes.
 	Disks     []DiskStatus
-	Damaged   []ExtentID // Replicas found bad, repeated until they are replaced or deleted.
+	Damaged   []ExtentID // Replicas found bad, repeated until they are replaced, deleted or read whole.
 
 	FetchedBytes int64 // For copies since it started, those in flight included.
 }
@@ -171,6 +171,7 @@ type NodeReport struct {
 type DiskStatus struct {
 	Name                 string
 	Opening              uint64 // New each time that the node opens it, since it may then be another.
+	Mendings             uint64 // How often since then a damaged replica has read whole. The manager takes an Inventory when it changes.
 	UsedBytes, FreeBytes int64
 	Failure              string // Why it takes no writes, if it does not. Its replicas are then not counted on.
 	Hung                 bool   // The Failure is that it does not answer, which may pass.

@@ -16,6 +16,7 @@
 
 1. A drain is refused if the node shares an extent with another drained node. The command asks again at its end.
 2. The file of such a replica is renamed to end in `.damaged`. The copy that replaces it has a name of its own, so the mark cannot pass to it. A read that merely failed, or a disk that hung, leaves no mark.
+   A marked file is read again when its disk is opened, and every five minutes. If every block is right it loses the mark, and the manager takes a new inventory.
 3. The critical cause `frontends-down`, with its alert.
 
 ## Tests
@@ -24,7 +25,8 @@ In `internal/stream/manager`: `TestTwoHoldersOfAnExtentAreNotDrainedTogether` an
 
 ## Cost
 
-Nodes in different racks can seldom be drained at once. Format: a new ending for the names of files.
+Nodes in different racks can seldom be drained at once. Format: a new ending for the names of files. Protocol: a heartbeat counts each disk's mended replicas.
+A damaged replica that cannot be replaced is read up to its first bad block every five minutes.
 
 ## Tried and failed
 
@@ -35,7 +37,13 @@ Nothing.
 In the manager's tests, a replica on a slow disk was found damaged and then repaired or dropped, with and without a crash, at 33 different moments. None came back, and no good copy got the mark.
 All three replicas were marked, and their bytes then read well again: repair made three good ones of them. The drain and the verdict were only read. Nothing broke.
 
+## Attempts to break it
+
+At first the mark was for good. So after one bad read that passed, an extent's last replica counted as lost for ever and was never copied, though a restart used to clear that.
+Hence the second reading: `TestAReplicaThatReadsWholeAgainLosesItsMark` and `TestAReplicaThatStillReadsBadlyKeepsItsMark`, in `internal/stream/manager`.
+
 ## Left
 
 The file is renamed at the next upkeep, usually within half a second. If the node stops before, or its disk takes no writes, the next reader or scrub must find the damage again.
+Only sealed files are read again. Damage that the journal has noted, of a replica that is open or still in the journal, stays until the replica is replaced or has become a sealed file.
 The dashboard and the metrics know only of front-ends that the present leader has heard from in the last hour. `strake status` knows all.

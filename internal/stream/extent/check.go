@@ -3,7 +3,6 @@ package extent
 import (
 	"errors"
 	"hash/crc32"
-	"io/fs"
 
 	"strake/internal/admission"
 	"strake/internal/rpc"
@@ -57,7 +56,7 @@ func scan(id stream.ExtentID, read func(dst []byte, offset int64) error, from, t
 	return end, digest, nil
 }
 
-// check reads a replica up to its present length, and marks it if it is damaged.
+// check reads a replica up to its present length, and marks it if it is damaged. A sealed file that is whole loses its mark.
 func (s *store) check(id stream.ExtentID, class admission.Class) (found stream.Inspection, err error) {
 	for range maxMoves {
 		if found, err = s.checkOnce(id, class); !errors.Is(err, errMoved) {
@@ -75,6 +74,7 @@ func (s *store) checkOnce(id stream.ExtentID, class admission.Class) (stream.Ins
 		return stream.Inspection{Extent: id, Missing: true}, nil
 	}
 	found := stream.Inspection{Extent: id, Sealed: r.sealed, Length: r.length}
+	findings, mendable := r.findings, s.markableLocked(r)
 	s.mu.Unlock()
 
 	s.files.reopen(r.file) // An open handle would hide a file that has vanished.
@@ -100,36 +100,11 @@ func (s *store) checkOnce(id stream.ExtentID, class admission.Class) (stream.Ins
 		s.distrustLocked(r, end, err)
 	case err != nil:
 		return found, err
+	case mendable && r.lost && r.findings == findings:
+		s.mendLocked(r)
 	}
 	found.Corrupt, found.Digest = r.damaged, digest
 	return found, nil
-}
-
-// markDamage puts the damage of sealed files in their names, since they have no notes. Otherwise they would count
-// as good after a restart. A copy that replaces one has a name of its own.
-func (s *store) markDamage() (failures error) {
-	var unmarked []*replica
-	s.mu.Lock()
-	for id := range s.damaged {
-		if r := s.replicas[id]; r != nil && r.lost && r.sealed && !r.marked && s.noted[id] != r && s.failure == nil {
-			unmarked = append(unmarked, r)
-		}
-	}
-	s.mu.Unlock()
-	for _, r := range unmarked {
-		err := s.files.rename(r.file, func(name *fileName) { name.damaged = true })
-		if err != nil && !errors.Is(err, errFileGone) && !errors.Is(err, fs.ErrNotExist) {
-			failures = errors.Join(failures, err)
-			continue
-		}
-		s.mu.Lock()
-		r.marked = true
-		s.mu.Unlock()
-	}
-	if len(unmarked) == 0 {
-		return nil
-	}
-	return errors.Join(failures, s.files.syncNames())
 }
 
 func (n *Node) inspect(ids []stream.ExtentID) (found []stream.Inspection, err error) {

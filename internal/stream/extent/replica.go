@@ -27,6 +27,7 @@ type replica struct {
 
 	damaged   bool
 	goodBytes int64 // If damaged: a prefix that is not.
+	findings  int   // Of damage, so that a check cannot overrule one that was made while it read.
 
 	// The same, for the damage that is certain and so is noted. A read that failed may succeed in the next run.
 	lost      bool
@@ -160,6 +161,7 @@ func (s *store) damageLocked(r *replica, goodBytes int64, cause error) {
 
 // distrustLocked has a replica count as damaged for this run only, since the rest could not be read.
 func (s *store) distrustLocked(r *replica, goodBytes int64, cause error) {
+	r.findings++
 	if r.gone || r.damaged && r.goodBytes <= goodBytes {
 		return
 	}

@@ -85,6 +85,8 @@ type store struct {
 	replicas     map[stream.ExtentID]*replica
 	noted        map[stream.ExtentID]*replica // Those that are not yet sealed files.
 	damaged      map[stream.ExtentID]bool
+	mended       []*replica // No longer damaged, though their names may say so.
+	mendings     uint64
 	copies       map[stream.ExtentID]*copyJob
 	garbage      []*file           // Waiting to be removed.
 	manager      coordinator.Epoch // The highest that has been heard from.
@@ -191,6 +193,7 @@ func (s *store) start() {
 	s.running.Go(s.reclaimJournal)
 	s.running.Go(s.removeGarbage)
 	s.running.Go(s.checkSuspects)
+	s.running.Go(s.rereadMarked)
 	s.running.Go(s.scrub)
 	s.running.Go(s.callRoll)
 	s.running.Go(s.keepCensus)

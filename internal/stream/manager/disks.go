@@ -16,13 +16,16 @@ type footing struct {
 
 func (n *node) footing() footing { return footing{n.boot, n.diskChanges} }
 
-// noteDisks takes an inventory when a disk fails, recovers, comes or goes. Only the node knows
+// noteDisks takes an inventory when a disk fails, recovers, comes or goes, or has mended a replica. Only the node knows
 // which replicas are on which disk.
 func (m *Manager) noteDisks(n *node, disks []stream.DiskStatus) {
 	alike := func(a, b stream.DiskStatus) bool { return a.Opening == b.Opening && a.Failure == b.Failure }
 	if n.disks != nil && !slices.EqualFunc(n.disks, disks, alike) {
 		n.inventoryAt = min(n.inventoryAt, m.now)
 		n.diskChanges++
+	}
+	if n.disks != nil && !slices.EqualFunc(n.disks, disks, func(a, b stream.DiskStatus) bool { return a.Mendings == b.Mendings }) {
+		n.inventoryAt = min(n.inventoryAt, m.now)
 	}
 	for _, disk := range disks {
 		if disk.Failure != "" && !slices.ContainsFunc(n.disks, func(known stream.DiskStatus) bool { return alike(known, disk) }) {

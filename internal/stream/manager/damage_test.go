@@ -1,0 +1,85 @@
+package manager
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"strake/internal/disk"
+	"strake/internal/stream"
+)
+
+// misreadLastReplica has a1 find a bad block in the only replica that is left, and returns what ends the fault.
+func (c *cluster) misreadLastReplica() (pass func()) {
+	e := c.write(stream.Blobs)
+	time.Sleep(2 * time.Second) // Until it is a sealed file.
+	c.kill("b1", "c1")
+	good := blocks(e.ID, 0)
+	bad := append([]byte{^good[0]}, good[1:]...)
+	replace := func(old, replacement []byte) {
+		if !c.nodes["a1"].disk.Replace(old, replacement) {
+			c.Fatal("the replica is not on the disk")
+		}
+	}
+	replace(good, bad)
+	if found, err := stream.Inspect.Call(c.Context(), c.client.Peer("a1"), ids(e)); err != nil || !found[0].Corrupt {
+		c.Fatalf("got %+v, %v", found, err)
+	}
+	if time.Sleep(time.Minute); c.status().Extents.Lost != 1 {
+		c.Fatalf("the damaged replica counts as good: %+v", c.status().Extents)
+	}
+	return func() { replace(bad, good) }
+}
+
+func (c *cluster) restartFindsAMark(id string) bool {
+	c.kill(id)
+	defer c.start(id)
+	fs, err := c.nodes[id].disk.Mount()
+	c.must(err)
+	defer fs.Close()
+	files, err := fs.List("extents")
+	c.must(err)
+	return slices.ContainsFunc(files, func(f disk.Entry) bool { return strings.HasSuffix(f.Name, ".damaged") })
+}
+
+func TestAReplicaThatReadsWholeAgainLosesItsMark(t *testing.T) {
+	for name, tc := range map[string]struct {
+		restart bool
+		within  time.Duration
+	}{"after a restart": {true, 5 * time.Second}, "by itself": {false, 6 * time.Minute}} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, 1, func(c *cluster) {
+				c.misreadLastReplica()()
+				if tc.restart {
+					c.kill("a1")
+					c.nodes["a1"].disk.SetLatency(20 * time.Millisecond) // So that the reading can outlast the first inventory.
+					c.start("a1")
+				}
+				if time.Sleep(tc.within); c.status().Extents.Lost != 0 {
+					c.Fatalf("a sound replica counts as lost: %+v", c.status().Extents)
+				}
+				if c.restartFindsAMark("a1") {
+					c.Error("its file still has the mark")
+				}
+				c.add(member(3, 0))
+				c.add(member(4, 0))
+				c.awaitOrder(time.Minute)
+			})
+		})
+	}
+}
+
+func TestAReplicaThatStillReadsBadlyKeepsItsMark(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		c.misreadLastReplica()
+		if !c.restartFindsAMark("a1") {
+			c.Error("its file has no mark")
+		}
+		if time.Sleep(6 * time.Minute); c.status().Extents.Lost != 1 {
+			c.Errorf("the damaged replica counts as good: %+v", c.status().Extents)
+		}
+		c.start("b1", "c1")
+		c.awaitOrder(time.Minute)
+	})
+}
