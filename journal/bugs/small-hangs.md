@@ -28,7 +28,7 @@ In `internal/stream/extent`: `TestSettleDoesNotWaitForAHungDisk`. In `internal/o
 
 In `internal/stream/manager`: `TestAHoldOutlastsAStallOfItsReader`.
 
-Expected to fail: `TestABlobIsCopiedIntoAnotherRangeWithoutALeader` in `test/coordinators`.
+Expected to fail: `TestABlobIsCopiedIntoAnotherRangeWithoutALeader` in `test/coordinators`, and `TestAReaderThatStallsBeforeItsFirstHoldKeepsItsBlob` in `test/simulation`.
 
 ## Cost
 
