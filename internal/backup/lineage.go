@@ -58,13 +58,22 @@ func (h histories) with(m *manifest) histories {
 	return append(h, []*manifest{m})
 }
 
-// after returns the most backups that any one cluster has made after m, which it made too.
-func (h histories) after(m *manifest) (most []*manifest) {
+// after returns, for each cluster that may have made m, the backups that it has made since. Nothing
+// says which of two with the same origin is the copy, so neither's backups can stand in for the other's.
+func (h histories) after(m *manifest) (each [][]*manifest) {
+	var moved []*manifest // Of a cluster that has other addresses by now, or is a copy that has.
 	for _, history := range h {
 		own := slices.DeleteFunc(slices.Clone(history), func(later *manifest) bool { return !later.Origin.is(m.Origin) })
-		if history[0].Lineage.joins(m.Lineage) && len(own) > len(most) {
-			most = own
+		switch {
+		case !history[0].Lineage.joins(m.Lineage):
+		case history[0].Origin.is(m.Origin):
+			each = append(each, own)
+		case len(own) > len(moved):
+			moved = own
 		}
 	}
-	return most
+	if len(each) == 0 && len(moved) > 0 {
+		return [][]*manifest{moved}
+	}
+	return each
 }

@@ -8,6 +8,7 @@ import (
 	"strake/internal/coordinator/coordinatortest"
 	"strake/internal/object/account"
 	"strake/internal/rpc"
+	"strake/internal/stream"
 	"strake/test/must"
 )
 
@@ -34,13 +35,39 @@ func backUpEach(t *testing.T, a *Archive, makers ...[]Cluster) {
 }
 
 func TestACopyWithTheSameOriginHasItsBackupsCountedApart(t *testing.T) {
-	for keep, want := range map[int][]ID{1: {backupID(2), backupID(1), backupID(0)}, 2: {backupID(1), backupID(0)}, 3: {backupID(0)}, 4: {}} {
+	for keep, want := range map[int][]ID{1: {backupID(2), backupID(1), backupID(0)}, 2: {backupID(0)}, 3: {}, 4: {}} {
 		a, original, copied := newArchive(t), newCluster(t), newCluster(t)
 		both := []Cluster{original, copied}
 		backUpEach(t, a, both, both, both[1:], both[:1], both[1:])
 		if pruned := must.Get(a.Prune(t.Context(), keep, nil)).Backups; !slices.Equal(pruned, want) {
 			t.Errorf("with %d to keep, %v were pruned", keep, pruned)
 		}
+	}
+}
+
+func TestASoundBackupOfACopyDoesNotStandInForADamagedOneOfTheOriginal(t *testing.T) {
+	a, original, copied := newArchive(t), newCluster(t), newCluster(t)
+	both := []Cluster{original, copied}
+	backUpEach(t, a, both)
+	var own []extentFile
+	for n, c := range both {
+		m := manifest{Origin: live, Lineage: must.Get(c.lineageIn(t.Context(), a, backupID(n+1)))}
+		own = append(own, backUpFrom(t, a, n+1, m, stream.Extent{ID: stream.ExtentID(n + 1)})...)
+	}
+	flipBit(t, a, own[0].name())
+	if pruned := must.Get(a.Prune(t.Context(), 1, nil)).Backups; len(pruned) > 0 {
+		t.Errorf("%v were pruned, and the first is the original's last that is sound", pruned)
+	}
+}
+
+func TestACopyAtOtherAddressesKeepsNoneOfTheOriginalsBackups(t *testing.T) {
+	a, original, copied := newArchive(t), newCluster(t), newCluster(t)
+	both := []Cluster{original, copied}
+	backUpEach(t, a, both, both, both[:1], both[:1])
+	elsewhere := origin{Founding: live.Founding, Coordinators: []string{"elsewhere"}}
+	backUpFrom(t, a, 4, manifest{Origin: elsewhere, Lineage: must.Get(copied.lineageIn(t.Context(), a, backupID(4)))})
+	if pruned := must.Get(a.Prune(t.Context(), 2, nil)).Backups; !slices.Equal(pruned, []ID{backupID(1), backupID(0)}) {
+		t.Errorf("%v were pruned", pruned)
 	}
 }
 

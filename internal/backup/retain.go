@@ -60,8 +60,8 @@ func (r *retention) considerNamed(l listing, m *manifest, readErr error) error {
 
 // consider gives an unfinished backup the place that it would have if it were complete, as it soon may be.
 func (r *retention) consider(ctx context.Context, l listing, m *manifest) (err error) {
-	later := r.kept.after(m)
-	surplus := (l.Pending || r.keep > 0) && len(later) >= max(r.keep, 1)
+	each, tooFew := r.kept.after(m), func(later []*manifest) bool { return len(later) < max(r.keep, 1) }
+	surplus := (l.Pending || r.keep > 0) && len(each) > 0 && !slices.ContainsFunc(each, tooFew)
 	if _, held := holdOn(l.ID, r.held); surplus && held {
 		r.spared, surplus = append(r.spared, l.ID), false
 	}
@@ -72,8 +72,8 @@ func (r *retention) consider(ctx context.Context, l listing, m *manifest) (err e
 			err = nil
 		}
 	}
-	if surplus {
-		surplus, err = r.anyStandsIn(ctx, later, m)
+	for i := 0; surplus && i < len(each); i++ {
+		surplus, err = r.anyStandsIn(ctx, each[i], m)
 	}
 	if surplus {
 		r.doomed = append(r.doomed, l)

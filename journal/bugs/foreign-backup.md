@@ -12,7 +12,7 @@ A file was shared if the founding, the extent's ID and its length agreed, and a 
 
 - Each extent gets a random stamp when it is made, and a file is shared only if that agrees too.
 - A manifest names its cluster by the founding and the coordinators' addresses, of which two backups must share one. `list` shows it, and `--keep` counts by it.
-- The coordinators list the backups that the cluster has begun in each place, and each manifest has that list. So a copy at the very same addresses counts apart too: `--keep` counts only a backup's descendants, along one line.
+- The coordinators list the backups that the cluster has begun in each place, and each manifest has that list. So a copy at the very same addresses counts apart too: `--keep` counts only a backup's descendants, and removes it only if every line of them has enough.
 - If a place has several clusters, a table or a container comes from the target's own latest backup. Otherwise the restore asks for `--id`, as a whole one always does then, since an empty cluster may have backed itself up.
 
 ## Tests
@@ -33,6 +33,9 @@ Keeping the list in a row. An idle cluster's backup then had something to copy, 
 ## Attempts to break it
 
 The stamps and the choice held. A copy's keys were taken for the original's: see [restored-key](restored-key.md).
+
+- **Broke:** a backup from before a copy at the same addresses went once either line had enough later ones. So the copy's still pushed out all but the original's newest, and a sound one of the copy stood in for a damaged one of the original.
+  Every line must now have enough, and a sound one. A line that has ended thus keeps as many as `--keep` says. `TestACopyWithTheSameOriginHasItsBackupsCountedApart`, `TestASoundBackupOfACopyDoesNotStandInForADamagedOneOfTheOriginal`.
 
 ## Left
 
