@@ -84,7 +84,7 @@ func (s *Server) abandon(claims []partition.Claim) {
 
 func (r *Range) report(withSamples bool) partition.RangeReport {
 	report := partition.RangeReport{Claim: r.claim, State: r.state()}
-	if !r.isOpen() {
+	if report.State != partition.Serving && !r.isOpen() {
 		if set := r.replaying.Load(); set != nil {
 			report.Replayed = set.Replayed()
 		}

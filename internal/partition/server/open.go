@@ -113,9 +113,9 @@ func (r *Range) serve() {
 	held := r.held
 	r.held = nil
 	r.adoptLeastLocked()
-	close(r.opened)
 	r.phase.Store(uint32(partition.Serving))
 	r.doubtful.Store(nil)
+	close(r.opened) // Last, since those that wait for it take no lock.
 	r.mu.Unlock()
 	for _, j := range held {
 		j.ticket.Start(j)
