@@ -36,3 +36,6 @@ Nothing.
 ## Attempts to break it
 
 Under one owner it held, also when the time is set back. It did not hold across a change of owner, since a read stored nothing. Now it does.
+
+That held, and no row was lost, with the time stored amid flushes and compactions, while the last writes were in doubt, without coordinators, and with two racks, each followed by a new owner whose clock was behind.
+By reading, the commit does not wait for the mirror, so a rebuild can lose it. That shows only if the time has also been set back by more than the rebuild takes.

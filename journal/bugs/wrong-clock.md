@@ -47,6 +47,8 @@ Nothing.
 - **Broke:** a new leader believed an uptime that had jumped ahead, if at most one other machine had not booted. A majority must now say, by uptimes or clocks, that it is at least so late. Otherwise their clocks count, unless
   those are before the stored time. With no majority, the earliest uptime within 90 s of the stored time counts, and failing that no range opens. `uptime_test.go`.
   The cost is that wait, and that slow clocks on most machines can set the time back, as far as the stored time, when most have booted.
+- **Held:** three machines that lost one and their leader, with wrong clocks on either survivor, or one booted anew or paused, after 2 s or 5 minutes without a leader. With a survivor whose clock was behind and
+  that had also booted or been paused, there was no majority: the time went back by the pause, or after the long gap no range opened.
 
 ## Left
 
