@@ -43,14 +43,14 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [late-visibility](late-visibility.md) | A write appeared after its 500, and after a read that said 404. | fixed |
 | [blocked-log](blocked-log.md) | A leader whose log blocked kept the lead, and nothing failed over. | fixed |
 | [hung-read](hung-read.md) | One hung disk stopped rows and queues for as long as it hung. | fixed |
-| [full-cluster](full-cluster.md) | Deleting blobs freed nothing, and with a log disk a full cluster was called healthy. | fixed |
+| [full-cluster](full-cluster.md) | Deleting blobs freed nothing, and with a log disk a full cluster was called healthy. | **a part is open** |
 | [slow-open](slow-open.md) | An open that took over 5 s was thrown away and begun again. | **a part is open** |
 | [handshake-collapse](handshake-collapse.md) | After a restart, a crowd's TLS handshakes kept a front-end from ever serving it. | fixed |
 | [lost-coordinators](lost-coordinators.md) | Some nodes never found new coordinators, and a recovery used an epoch twice. | fixed |
 | [unreachable-owner](unreachable-owner.md) | A front-end that could not reach an owner failed its range without end. | fixed |
 | [three-racks](three-racks.md) | With three racks, one cut link stopped writes, and a lost rack stopped reads of its busy ranges. | fixed |
 | [sick-leader](sick-leader.md) | A leader that lost jumbo frames, or had a slow disk, kept the lead. | fixed |
-| [excused-owner](excused-owner.md) | An owner with a bad link was excused without limit when its load rose. | fixed |
+| [excused-owner](excused-owner.md) | An owner with a bad link was excused without limit when its load rose. | **a part is open** |
 | [upkeep-stall](upkeep-stall.md) | A backup, or two long compactions, stalled a busy range. | fixed |
 | [false-comfort](false-comfort.md) | A drain, the count of replicas and the verdict each said that things were better than they were. | fixed |
 | [restore-size](restore-size.md) | A restore can need many times the room of its source. | **a part is open** |
@@ -67,9 +67,11 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [forgotten-names](forgotten-names.md) | After a forced recovery or a forced seal, writes were acknowledged into a container that did not exist. | fixed |
 | [hung-disk-at-start](hung-disk-at-start.md) | One disk that hung kept its node from starting. | fixed |
 | [large-root](large-root.md) | A root of over 32 MiB cannot be committed. | **open** |
+| [open-too-soon](open-too-soon.md) | A range was said to be open a moment before it served. | fixed |
 | [rebound-host](rebound-host.md) | A web page could read and write a `strake up` cluster. | fixed |
 | [refused-halfway](refused-halfway.md) | A directory's rename or delete was reported as refused, with most of its files gone. | fixed |
 | [stream-small-things](stream-small-things.md) | Replicas that were wrongly counted as good, and a commit that never ended. | fixed |
+| [suspended-write](suspended-write.md) | A front-end that woke from a suspension sent an old write as a young one. | **a part is open** |
 | [swapped-disk](swapped-disk.md) | A replica counted as good though its disk had gone while it was being made. | fixed |
 | [tables-ahead](tables-ahead.md) | A root's tables could be ahead of its position in the log. | fixed |
 
@@ -82,6 +84,7 @@ Against ee19a51. The cluster's format is now 3, and [earlier ones are refused](.
 | fix | speed | availability | formats and protocols |
 | --- | --- | --- | --- |
 | suspended-owner | Every read waits for a round trip to another rack. | | A new call to extent nodes. |
+| suspended-write | A write reads the clocks a few more times. | After a pause, or a step of its clock, of over 7 s a front-end refuses writes for a second. | A new form of `range.read-clock`'s answer. |
 | hung-read | A cached read passes to another goroutine. | | |
 | memory | A large answer may take further trips to its owner. | An account has about two of the largest answers in hand at once. | A command carries its room. |
 | lapsed-lease, late-visibility | A read that first shows a lapsed lease may wait for a commit. | Behind a stuck log, reads of the same partition key wait for about 5 s. | Optional fields in a container's entry and an extent's record. |
@@ -90,7 +93,7 @@ Against ee19a51. The cluster's format is now 3, and [earlier ones are refused](.
 | reused-address, forgotten-nodes | An inventory of every node every ten minutes. | A node whose certificate has been lost cannot be removed. | Requests name their node; a census on each disk. |
 | mirror-behind | | New extents, repairs and operators' orders wait while the mirror is behind. A full stop may take 3 s longer. | Fields in the mirror's record. |
 | unreadable-journal | | One unreadable segment takes its whole disk out of service. | |
-| descriptors, handshake-collapse | | Clients get at most half of the limit on open files. The oldest of a large burst of handshakes are dropped. | |
+| descriptors | | Clients get at most half of the limit on open files. | |
 | delete-after-500, late-protection, stale-expiry, deleted-account | A write in each range that is concerned. | They fail while one of those ranges is out of reach. | New rows and commands in the catalog. |
 | refused-append, rename-race, half-rename, self-copy | Three writes for each renamed blob, not two. A write to a blob reads one more row. | A rival append gets 409. A dead front-end's rename holds its sources for 10 s. A directory's rename may take over 10 s. | New rows and commands; `100 Continue` during a long walk. |
 | small-answers, small-hangs | With versioning, each flush keeps a version. | Requests that were misread now get a 4xx. | Blobs' rows have version 2. |
@@ -98,8 +101,9 @@ Against ee19a51. The cluster's format is now 3, and [earlier ones are refused](.
 | proxied-write, pipelined-write | A client that pipelines waits a round trip a second. | The balancer needs root and nftables, in place of HAProxy. | |
 | prune, foreign-backup, restore-again, restored-key | A prune reads what it removes. | Queues cannot be used until a restore is over. A restore must write to the place, or be given `--read-only`. | New versions of backups, queues' rows and the stream manager's records. |
 | upkeep-stall, flush-stall | A server takes its snapshots one at a time. Small rows are flushed sooner. | | |
+| full-cluster, small-hangs | | A full cluster rewrites one range at a time. An extent that was being read is kept for 35 s, not 15. | Two new procedures. |
 | false-comfort | | Nodes in different racks can seldom be drained at once. | A damaged replica's file is renamed. |
-| slow-open, excused-owner, sick-leader | Probes are larger with jumbo frames. | A server that freezes just after a long replay is failed over after 1.25 s, not 0.4. An overloaded range may be moved once for nothing. | Fields in reports. |
+| slow-open, excused-owner, sick-leader | Probes are larger with jumbo frames. | A server that freezes just after a long replay is failed over after 1.25 s, not 0.4. An overloaded range may be moved for nothing, every few minutes. | Fields in reports. |
 | unreachable-owner, three-racks | A forwarded request crosses the network twice. | | Two new calls between nodes. |
 
 Speed was measured only for all the fixes together, at 83233cf, on three nodes of one quiet AMD machine with 32 cores. The two commits took turns, three runs each.

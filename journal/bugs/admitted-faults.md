@@ -64,12 +64,12 @@ These were in the documents and the journal, or were noted in passing by those w
 | On 200 small machines a hot depot took its range out of service. | Not examined: it needs those machines. See [scale](../../docs/scale.md). |
 | 600 starved nodes once had a gap of 19.9 s. | Not examined here. It was probably [slow-open](slow-open.md). |
 | A narrow link after several changes of leader; 2 Mbit/s between pairs of racks; a crowd of impatient clients after a blackout. | Not examined. See [promises](../../docs/promises.md#what-it-found). |
-| A front-end that cannot reach an owner. | Not examined here: it is [unreachable-owner](unreachable-owner.md). |
+| A front-end that cannot reach an owner. | Fixed: [unreachable-owner](unreachable-owner.md). |
 | A leader with a lossy or slow link. | Not examined here: part of it is [sick-leader](sick-leader.md). See [the leader's links](../leaders-links.md). |
-| An owner that limps under load is excused. | Not examined here: it is [excused-owner](excused-owner.md). |
+| An owner that limps under load is excused. | Fixed, with a part open: [excused-owner](excused-owner.md). |
 | With over 32 racks, a cut between an owner and two of them may go uncondemned. | Not examined. See [probe storms](../probe-storms.md). |
 | Without a leader, writes stop as spares run out. After a full stop, four of five coordinators must return, or three of three. | Limit: [operations](../../docs/operations.md#no-leader) |
-| Cold reads for thousands of clients take more than the budget of memory. | Not examined here. See [memory](memory.md). |
+| Cold reads for thousands of clients take more than the budget of memory. | Open: [memory](memory.md). |
 | Nothing starts while another program takes all the space that is freed. | Limit: [disks that lie](../disks-that-lie.md) |
 | Four servers with full windows on one node may be refused. | Not examined. See [bugs found](../bugs-found.md). |
 | A failover gives 500 if a checkpoint comes between a write and the question. | Limit: [promises](../../docs/promises.md#the-life-of-a-write) |
