@@ -68,12 +68,12 @@ func (p *Pauses) Total() time.Duration {
 	return time.Duration(p.total.Load())
 }
 
-// Since is the length of the pauses that may have come after t, which must be recent.
+// Since is the length of the pauses that may have come after t, which must be recent. None counts for over pauseMemory.
 func (p *Pauses) Since(t time.Time) (missed time.Duration) {
 	p.Total()
 	for _, pause := range *p.recent.Load() {
 		if !pause.noticed.Before(t) {
-			missed += pause.length
+			missed += min(pause.length, pauseMemory) // The steps of a wild clock would overflow.
 		}
 	}
 	return missed

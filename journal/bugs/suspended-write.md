@@ -27,6 +27,7 @@ That was seen with real processes whose monotonic clock was held back, and again
 ## Cost
 
 When a front-end notices a pause of over 7 s, or a step forward as long of its wall clock or of the cluster's time, it answers writes with 503 for a second. A step of an owner's wall clock has the writes on their way to it sent again.
+Each step forward counts, so a front-end whose wall clock flaps by that much every second refuses all writes until a second after that ends. It learns of `strake clock accept` with its next reading of a clock, which may be a minute later.
 Each write reads the clocks a few more times. An idle router reads one server's clock about once a minute. The answer to `range.read-clock` has a new form.
 
 ## Tried and failed
@@ -35,6 +36,16 @@ At first a router kept a reading that had come without the cluster's time, from 
 
 Rejected on paper: `CLOCK_BOOTTIME`, which costs a system call and shows no pause that the wall clock does not; and having an owner ask another machine's clock between a write's arrival and its place in the log,
 which would add a round trip to every write and still miss a pause after the answer.
+
+## Attempts to break it
+
+Six clients that never retried wrote 31,000 blobs to real processes on a busy machine, in a build whose routers also went by the injected wall clock. One machine's clock flapped by a minute, then all did, by 0.1 s and by a minute.
+Then all stepped five minutes ahead and ten back, and each step was accepted. No write that got 503 was applied, and none that got 201 was missing. Writes were refused only as the cost above says, and never for the small flaps or a step back.
+
+One thing broke. The steps of a clock that flapped by decades added up to more than a duration holds, and the sum turned negative, which would have lengthened a write's life.
+No pause now counts for over a minute. `TestNoStepsOfTheWallClockMakeAnythingYounger`.
+
+Letting a step back cancel a step forward would spare the refusals, but could hide a real suspension, and was not done.
 
 ## Left
 
