@@ -70,7 +70,7 @@ func TestACopyDoesNotTakeDisksThatAreOutsideIt(t *testing.T) {
 	if _, err := layOut(Options{Dir: copied}); err == nil || !strings.Contains(err.Error(), "moved or copied") {
 		t.Errorf("got %v", err)
 	}
-	editConfig(t, copied, "r1n1", func(c *node.Config) { c.Disks = []string{"../../../shared"} })
+	editConfig(t, copied, "r1n1", func(c *node.Config) { c.Disks = []string{"../../../outside"} })
 	if _, err := layOut(Options{Dir: copied}); err == nil || !strings.Contains(err.Error(), "moved or copied") {
 		t.Errorf("got %v", err)
 	}
