@@ -38,4 +38,6 @@ The first fix always took the newest, and shed the oldest after 0.1 s while many
 With the fix as it is now, bursts of up to 3,000 lost none, and beside those strangers an honest client needed at most 2.7 s. A crowd of 12,000 that wait 1 s got in within about 12 s.
 When the machine was so busy that the server had only part of a processor, as few as a fifth got in within 14 s; with the first fix, as few as a hundredth.
 
+In virtual time, at 1.1 to 20 times the handshakes that can be made, at least four in five were finished before their client gave up. The fewest were at 1.5 times.
+
 Two other ways let the crowd in too slowly: taking from both ends in turn, and shedding only in proportion to those who hang up.

@@ -55,11 +55,16 @@ func TestUnderABacklogHandshakesGoToClientsThatAreStillWaiting(t *testing.T) {
 					late++
 				}
 			})
-			if i%(turns*arrivalsPerTurn/2) == 0 {
+			if i%(turns*arrivalsPerTurn/2) == arrivalsPerTurn/2 { // In the middle of a turn, so that it is not the newest at the end.
 				b.dial(2*patience, func(time.Duration) { patient++ })
 			}
 			time.Sleep(handshakeTime / arrivalsPerTurn)
 		}
+		b.mu.Lock()
+		if waiting := b.waiting.Len(); waiting > 2*int(patience/handshakeTime)*arrivalsPerTurn {
+			t.Errorf("%d are waiting", waiting)
+		}
+		b.mu.Unlock()
 		if b.clients.Wait(); prompt < 990 || late > 0 || patient != 4 {
 			t.Errorf("%d handshakes were prompt and %d late, and %d of 4 patient clients had one", prompt, late, patient)
 		}
