@@ -27,7 +27,8 @@ Across owners, `TestALeaseThatWasShownAsOverStaysSoThoughTheTimeIsSetBack`, `Tes
 
 A read that shows a lapsed lease takes the range's lock, and on a busy range may run twice and wait for one append. A listing decodes each blob's properties at the owner.
 A container's entry holds the end of its lease, as an optional last field.
-On a range that has had no write since a lease ended, the first answer that shows it waits for a commit by the coordinators, or without them for 0.2 s and an append. If neither can be had in 2 s, it gets 503.
+On a range that has had no write since a lease ended, the first answer that shows it waits for a commit by the coordinators and the mirror, or without them for 0.2 s and an append. If neither can be had in 2 s, it gets 503,
+as when only one rack is up, or every disk is full or very slow. A next owner may have to store the time again. A root has one more field, which may be absent.
 
 ## Tried and failed
 
@@ -38,4 +39,6 @@ Nothing.
 Under one owner it held, also when the time is set back. It did not hold across a change of owner, since a read stored nothing. Now it does.
 
 That held, and no row was lost, with the time stored amid flushes and compactions, while the last writes were in doubt, without coordinators, and with two racks, each followed by a new owner whose clock was behind.
-By reading, the commit does not wait for the mirror, so a rebuild can lose it. That shows only if the time has also been set back by more than the rebuild takes.
+
+It did not hold that the time would outlast a rebuild, since the commit did not wait for the mirror. Now it does, without holding up other commits, which may be what makes room for the mirror.
+No other commit counts, and a root tells a next owner how much of its time is safe. `TestALeaseIsNotShownAsOverWhileARebuildWouldForgetTheTime` and `TestANextOwnerReliesOnlyOnATimeThatARebuildWouldKeep`.

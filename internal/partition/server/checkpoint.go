@@ -157,7 +157,7 @@ func (r *Range) commitRoot(ctx context.Context, commit func(root []byte, drop []
 		r.upkeep.installing.Lock()
 		r.mu.Lock()
 		next := root{
-			Format: format, Logged: r.upkeep.flushed, Clock: ticks(r.clock.Load()),
+			Format: format, Logged: r.upkeep.flushed, Clock: ticks(r.clock.Load()), Stored: ticks(r.storedTime.Load()),
 			NextExpiry: ticksOf(r.collector.NextExpiry()), Floors: *r.floors.Load(), Attempts: r.attempts.Flushed(),
 		}
 		r.mu.Unlock()
@@ -167,7 +167,6 @@ func (r *Range) commitRoot(ctx context.Context, commit func(root []byte, drop []
 		err := commit(wire.Marshal(next), slices.Concat(unneeded, r.log.Unneeded(next.Logged)))
 		if err == nil {
 			r.checkpointed.Store(next.Logged)
-			raise(&r.storedTime, next.Clock)
 		}
 		return err
 	})

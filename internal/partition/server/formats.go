@@ -20,6 +20,7 @@ type root struct {
 	Manifest   []byte
 	Logged     uint64 // The manifest covers the log up to this record.
 	Clock      ticks  // No write so far has a later time.
+	Stored     ticks  // Not even a rebuild that forgot this root would go back to before it.
 	NextExpiry ticks  // No row expires earlier.
 	Floors     map[string]uint64
 	Attempts   attempts.Horizon // Covers those of the records up to Logged.
@@ -36,6 +37,7 @@ func mergeRoots(encoded [][]byte) (merged root, manifests [][]byte, err error) {
 		merged.Logged = max(merged.Logged, part.Logged)
 		merged.Attempts = merged.Attempts.Join(part.Attempts)
 		merged.Clock = max(merged.Clock, part.Clock)
+		merged.Stored = max(merged.Stored, part.Stored)
 		merged.NextExpiry = earliest(merged.NextExpiry, part.NextExpiry)
 		for scope, version := range part.Floors {
 			merged.Floors = floors(merged.Floors).raised(partition.Guard{Scope: scope, Version: version})

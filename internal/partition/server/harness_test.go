@@ -39,6 +39,8 @@ type bench struct {
 	server  *Server
 	disks   []*disktest.Memory
 	streams *streammanager.Manager
+
+	noMirror bool
 }
 
 func trueTime() int64 { return time.Now().UnixNano() }
@@ -46,11 +48,15 @@ func trueTime() int64 { return time.Now().UnixNano() }
 // withBench runs test beside a server whose wall clock is off by skew, and whose
 // heartbeats are answered with clusterTime.
 func withBench(t *testing.T, skew time.Duration, clusterTime func() int64, test func(*bench), adjust ...func(*Server)) {
+	new(bench).run(t, skew, clusterTime, test, adjust...)
+}
+
+func (b *bench) run(t *testing.T, skew time.Duration, clusterTime func() int64, test func(*bench), adjust ...func(*Server)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer time.Sleep(time.Minute) // Timers that outlive their connections run out.
 		defer stop()
-		b := &bench{T: t, network: rpctest.NewNetwork()}
+		b.T, b.network = t, rpctest.NewNetwork()
 		b.startCoordinator(ctx, clusterTime)
 		for _, rack := range []string{"a", "b", "c"} {
 			b.startExtentNode(ctx, coordinator.Member{ID: rack, Rack: rack, Addr: rack})
@@ -76,7 +82,7 @@ func (b *bench) listen(ctx context.Context, addr string) *rpc.Endpoint {
 
 func (b *bench) startCoordinator(ctx context.Context, clusterTime func() int64) {
 	endpoint := b.listen(ctx, coordinatorAddr)
-	streams, err := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Log: quiet}).Standby().Lead(new(coordinatortest.Memory).Begin(ctx))
+	streams, err := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Log: quiet, NoMirror: b.noMirror}).Standby().Lead(new(coordinatortest.Memory).Begin(ctx))
 	b.must(err)
 	b.streams = streams
 	b.must(streams.Relink(nil, []stream.SetID{stream.SetID(firstRange.ID)}))

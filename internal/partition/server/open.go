@@ -45,11 +45,10 @@ func (r *Range) open(prepared *standby) error {
 	r.tree.SetDurable(r.durable)
 	r.collector = r.newCollector()
 	r.collector.Expect(r.expiry.time())
-	replayed := ticks(r.clock.Load()) // Perhaps a doubtful record's.
 	if err := r.secure(doubtful); err != nil {
 		return err
 	}
-	raise(&r.storedTime, replayed)
+	raise(&r.storedTime, r.replayedTime)
 	// The records after a gap must be gone before their numbers are used again. So must a
 	// discard before its keys are, and a recovery may have brought back the name that had them.
 	if r.skipGap || r.predatesRecovery(r.lowestFloor) {
@@ -86,6 +85,8 @@ func (r *Range) restore(roots [][]byte) error {
 	}
 	r.applied, r.durable, r.upkeep.flushed = inherited.Logged, inherited.Logged, inherited.Logged
 	r.clock.Store(uint64(inherited.Clock))
+	r.storedTime.Store(uint64(inherited.Stored))
+	r.replayedTime = 0
 	r.attempts = attempts.Open(r.claim, inherited.Attempts, r.server.clock.uptime())
 	r.floors.Store((*floors)(&inherited.Floors))
 	r.expiry, r.unflushed.bytes = inherited.NextExpiry, 0
@@ -103,6 +104,7 @@ func (r *Range) replay(encoded []byte) error {
 		r.attempts.Inherit(record.attempt, record.reply)
 	}
 	r.clock.Store(max(r.clock.Load(), uint64(record.at)))
+	r.replayedTime = max(r.replayedTime, record.at)
 	r.expiry = earliest(r.expiry, record.nextExpiry)
 	return r.apply(r.applied+1, &record, r.server.clock.uptime())
 }

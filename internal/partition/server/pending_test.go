@@ -78,7 +78,9 @@ func TestWhichReadsWaitForAPendingWrite(t *testing.T) {
 		"another key's lease has now ended": {inTime, hullRow, readAfter / 2, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withBench(t, 0, trueTime, func(b *bench) {
+			// Storing the time waits for the mirror, which is on the same slow disks. That would look like a wait for the write.
+			onlyStoresTime := tc.want == "" && tc.leaseEnds == readAfter/2
+			(&bench{noMirror: onlyStoresTime}).run(t, 0, trueTime, func(b *bench) {
 				r := b.open()
 				b.must(r.write(func(tx partition.Tx) { tx.Delete(leithRow) })) // The log has an extent.
 				b.slowDisks(500 * time.Millisecond)

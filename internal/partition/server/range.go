@@ -71,6 +71,8 @@ type Range struct {
 
 	storedTime atomic.Uint64 // Ticks. No next owner's time will be earlier. See stored_time.go.
 
+	replayedTime ticks // Of the latest record that was replayed, which may be doubtful. Only the opening uses it.
+
 	// mu orders writes: the log and the memtable get them in the same order.
 	mu        sync.Mutex
 	held      []*job   // Arrived while opening or being released, or are writes that wait for credit.

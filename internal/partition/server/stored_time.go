@@ -12,7 +12,8 @@ import (
 // The next owner's clock may be behind this one's, and it knows only the times that are in the root and the
 // log. So an answer that takes a moment to have passed waits until one of those has a time as late. Often a
 // write has seen to that. Otherwise the root is tried first, since it needs no third rack and a record that
-// is stuck holds up flushes, and then the log, which needs no coordinators.
+// is stuck holds up flushes, and then the log, which needs no coordinators. A root counts only once
+// the mirror has it, since a rebuild would otherwise forget it.
 
 const (
 	rootPatience = 200 * time.Millisecond
@@ -52,7 +53,7 @@ func (r *Range) storeTime(ctx context.Context, moment ticks) error {
 	}
 	raise(&r.clock, max(moment, r.timeAfter(ticks(r.clock.Load()))))
 	committed := make(chan error, 1)
-	go func() { committed <- r.commitRoot(ctx, r.set.Commit) }()
+	go func() { committed <- r.commitTime(ctx) }()
 	var logged <-chan error
 	for impatient := time.After(rootPatience); !r.hasStored(moment); {
 		select {
@@ -64,6 +65,18 @@ func (r *Range) storeTime(ctx context.Context, moment ticks) error {
 			return ctx.Err()
 		}
 	}
+	return nil
+}
+
+func (r *Range) commitTime(ctx context.Context) error {
+	at := ticks(r.clock.Load())
+	if err := r.commitRoot(ctx, r.set.Commit); err != nil {
+		return err
+	}
+	if err := r.set.AwaitMirror(ctx); err != nil {
+		return err
+	}
+	raise(&r.storedTime, at)
 	return nil
 }
 

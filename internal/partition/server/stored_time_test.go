@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/stream"
 )
 
 func TestALeaseThatWasShownAsOverStaysSoUnderAnOwnerWhoseClockIsBehind(t *testing.T) {
@@ -71,5 +73,52 @@ func TestALeaseIsShownAsOverWhileTheLastWritesAreInDoubt(t *testing.T) {
 		b.network.Heal()
 		time.Sleep(5 * time.Second)
 		b.expectNextOwnerPast(r, leaseEnds)
+	})
+}
+
+// With one rack, neither the log nor the mirror takes anything. The coordinators do, but a rebuild would forget it.
+func TestALeaseIsNotShownAsOverWhileARebuildWouldForgetTheTime(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		r, leaseEnds := b.open(), time.Now().Add(time.Second)
+		show := func() error {
+			_, err := b.start(r, partition.Reads, leithRow, time.Minute, getting(leithRow, leaseEnds))()
+			return err
+		}
+		b.must(r.write(func(tx partition.Tx) { tx.Delete(leithRow) }))
+		b.network.Isolate("b")
+		b.network.Isolate("c")
+		time.Sleep(2 * time.Second)
+		if err := show(); rpc.CodeOf(err) != rpc.Unavailable {
+			t.Errorf("the read got %v", err)
+		}
+		b.must(r.commitRoot(b.Context(), func(encoded []byte, drop []stream.ExtentID) error {
+			if next, _, err := mergeRoots([][]byte{encoded}); err != nil || next.Stored >= ticksOf(leaseEnds) {
+				t.Errorf("a next owner would rely on %v: %v", next.Stored.time(), err)
+			}
+			return r.set.Commit(encoded, drop) // The wait for the mirror has not held it up.
+		}))
+		if err := show(); rpc.CodeOf(err) != rpc.Unavailable {
+			t.Errorf("after an ordinary commit, the read got %v", err)
+		}
+		b.network.Heal()
+		time.Sleep(10 * time.Second)
+		b.must(show())
+	})
+}
+
+func TestANextOwnerReliesOnlyOnATimeThatARebuildWouldKeep(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		r := b.open()
+		b.must(r.write(func(tx partition.Tx) { tx.Delete(leithRow) }))
+		written := ticks(r.clock.Load())
+		b.must(r.checkpoint(b.Context()))
+		raise(&r.clock, written+ticksPerSecond)
+		b.must(r.commitRoot(b.Context(), r.set.Commit))
+		r.end(errExpired)
+		time.Sleep(5 * time.Second)
+		next := b.openRange(partition.Range{ID: firstRange.ID, Epoch: r.claim.Epoch + 1})
+		if !next.hasStored(written) || next.hasStored(written+ticksPerSecond) {
+			t.Errorf("it relies on %d, and the last write was at %d", next.storedTime.Load(), written)
+		}
 	})
 }

@@ -1,16 +1,30 @@
 package client
 
 import (
+	"context"
 	"slices"
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 )
 
 // Commit replaces the root, and atomically drops the extents that only the old
 // root needed. It returns once that is durable, or the set has ended.
 func (s *Set) Commit(root []byte, drop []stream.ExtentID) error {
 	return s.commit(stream.CommitRequest{Root: root, Drop: drop})
+}
+
+// AwaitMirror returns once a rebuild could not forget the commits that have succeeded, of which there must be one.
+// It holds up no other commit, since those may be what makes room for the mirror.
+func (s *Set) AwaitMirror(ctx context.Context) error {
+	repeat := stream.CommitRequest{Owner: s.owner, Sequence: 1, Mirrored: true} // A repeat changes nothing.
+	for {
+		_, err := askManager(ctx, s.client, stream.Commit, repeat)
+		if err == nil || rpc.CodeOf(err) == rpc.Fenced || wait.Sleep(ctx, retryPause) != nil {
+			return err
+		}
+	}
 }
 
 // Release is a last Commit, of a root that covers the whole log. The log and
