@@ -34,7 +34,8 @@ A range's time never goes back, and front-ends judged dates by the first range's
 
 ## Tried and failed
 
-Nothing.
+Two survivors of three disagree, and each one's clock bears out its uptime. Taking the later mends the step back after a pause, but follows a machine that has jumped ahead, which ends timeouts early.
+Taking neither moves no time, but opens no range until the third is back, and `strake clock accept` refuses clocks that disagree. Each failed `TestAnUptimeThatJumpsAheadDoesNotMoveTheTime`.
 
 ## Attempts to break it
 
@@ -48,12 +49,18 @@ Nothing.
   those are before the stored time. With no majority, the earliest uptime within 90 s of the stored time counts, and failing that no range opens. `uptime_test.go`.
   The cost is that wait, and that slow clocks on most machines can set the time back, as far as the stored time, when most have booted.
 - **Held:** three machines that lost one and their leader, with wrong clocks on either survivor, or one booted anew or paused, after 2 s or 5 minutes without a leader. With a survivor whose clock was behind and
-  that had also booted or been paused, there was no majority: the time went back by the pause, or after the long gap no range opened.
+  that had also booted or been paused, there was no majority, and after the long gap no range opened.
+- **Broke:** after the short gap, that survivor's uptime counted because it was the earlier, and the time went back by the pause. If a majority have not booted, an uptime that its own machine's clock contradicts
+  now gives way to one that is borne out. `TestAPausedMachineThatItsOwnClockContradictsDoesNotSetTheTimeBack`.
+  The cost is that of two faulty survivors, one whose uptime and clock have jumped ahead together is believed over one whose clock alone is wrong, within the 90 s.
 
 ## Left
 
 While no majority is up, a new leader believes uptimes that have jumped by under 90 s, unless one that is up has not. `TestASmallJumpOfTheOnlyUptimeDoesNotMoveTheTime` shows it, and is expected to fail.
 Nothing that is up can tell that from a slow election. Going on from the stored time would lose up to a minute at each such change of leader, and waiting would open no range while most machines are down.
+
+If one of two survivors of three has been paused with all its clocks, a new leader sets the time back by the pause, though not to before the stored time. It hears just what it would if the other had jumped ahead.
+`TestAMachineWhoseClocksAllStoodStillDoesNotSetTheTimeBack` shows it, and is expected to fail.
 
 Clocks that are all wrong by under a day just when every machine boots, or by any amount when a cluster is founded, are believed: nothing else knows the time then.
 Asking an operator after every power cut would leave the time behind in the common case, and then age what was written meanwhile.

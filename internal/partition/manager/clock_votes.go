@@ -71,6 +71,7 @@ type poll struct {
 	machines  int     // All that are known, up or not.
 	clocks    []int64 // The offsets of the wall clocks of those that are up, in order.
 	witnesses []int64 // Likewise by the uptimes of those that have run since the time was stored.
+	steady    []int64 // Those of the witnesses that their own machine's wall clock bears out.
 	latest    []int64 // Likewise by whichever of the two is later on each machine.
 }
 
@@ -122,7 +123,12 @@ func (p poll) checkWitnesses(last int64, waited bool) (offset int64, ok bool) {
 	} else if ok {
 		return offset, true
 	}
-	for _, witness := range p.witnesses {
+	// A majority includes a machine with no fault, and that is steady. So the earliest steady one is not ahead.
+	candidates := p.witnesses
+	if 2*len(p.witnesses) > p.machines {
+		candidates = slices.Concat(p.steady, p.witnesses)
+	}
+	for _, witness := range candidates {
 		if last-tolerance <= witness && witness <= last+int64(maxUnchecked) {
 			return witness, true
 		}
@@ -149,6 +155,9 @@ func (m *Manager) takePoll() (p poll) {
 		voted[machine], p.clocks = true, append(p.clocks, latest)
 		if stored := m.clock.stored.Servers[s.member.ID]; stored.Boot != "" && stored.Boot == s.machineBoot {
 			witness := stored.BootedAt + s.uptime.offset()
+			if time.Duration(witness-latest).Abs() <= partition.ClockTolerance {
+				p.steady = append(p.steady, witness)
+			}
 			p.witnesses, latest = append(p.witnesses, witness), max(latest, witness)
 		}
 		p.latest = append(p.latest, latest)
@@ -156,6 +165,7 @@ func (m *Manager) takePoll() (p poll) {
 	p.machines = len(known)
 	slices.Sort(p.clocks)
 	slices.Sort(p.witnesses)
+	slices.Sort(p.steady)
 	slices.Sort(p.latest)
 	return p
 }

@@ -78,3 +78,38 @@ func TestASmallJumpOfTheOnlyUptimeDoesNotMoveTheTime(t *testing.T) {
 	})
 	known.Bug(t, "wrong-clock", symptom)
 }
+
+// pauseOneOfTwo loses s2 and the leader. The uptime of s0 has stood still for 4 s meanwhile, and its clock is off.
+func (c *cluster) pauseOneOfTwo(clock time.Duration) {
+	c.jump(-4*time.Second, clock, []string{"s1"}, nil)
+}
+
+func TestAPausedMachineThatItsOwnClockContradictsDoesNotSetTheTimeBack(t *testing.T) {
+	for _, clock := range []time.Duration{-8 * day, -10 * time.Second, 0, 8 * day} {
+		t.Run(clock.String(), func(t *testing.T) {
+			simulate(t, 3, func(c *cluster) {
+				c.pauseOneOfTwo(clock)
+				c.expectTime("after the pause", 0)
+				c.handOver()
+				c.expectTime("in a new term", 0)
+			})
+		})
+	}
+}
+
+func TestAMachineWhoseClocksAllStoodStillDoesNotSetTheTimeBack(t *testing.T) {
+	var symptom error
+	simulate(t, 3, func(c *cluster) {
+		c.pauseOneOfTwo(-4 * time.Second)
+		time.Sleep(10 * time.Second)
+		c.with(func() {
+			switch behind := time.Since(c.servers["s1"].clusterTime); {
+			case behind < -2*time.Second || behind > 6*time.Second:
+				t.Errorf("the time is off by %v, which the pause does not explain", -behind)
+			case behind > 2*time.Second:
+				symptom = fmt.Errorf("the time is behind by %v", behind)
+			}
+		})
+	})
+	known.Bug(t, "wrong-clock", symptom)
+}
