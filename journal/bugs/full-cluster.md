@@ -45,3 +45,6 @@ A range now says how much it needs, in `BorrowRequest`, and gets no turn for les
 
 An extent's live blobs must fit in what can be lent: three quarters of a reserve, or one quarter if uploads outran the news that the cluster was full. On disks of 10 GiB or more that is at least 256 MiB, half of the largest extent.
 If no extent is that empty, more must be deleted. `TestDeletingHalfOfEachLargeExtentEndsAFullCluster` shows that, and is expected to fail.
+
+If the disks' reserves are gone too, so that neither a log nor the mirror takes another byte, a read or a listing gets 503 if it would show a lease that has ended since its range last stored the time.
+Answering would bring back [lapsed-lease](lapsed-lease.md) after a rebuild. `TestALeaseIsShownAsOverThoughNoDiskTakesAnotherByte` shows that, and is expected to fail.

@@ -42,3 +42,6 @@ That held, and no row was lost, with the time stored amid flushes and compaction
 
 It did not hold that the time would outlast a rebuild, since the commit did not wait for the mirror. Now it does, without holding up other commits, which may be what makes room for the mirror.
 No other commit counts, and a root tells a next owner how much of its time is safe. `TestALeaseIsNotShownAsOverWhileARebuildWouldForgetTheTime` and `TestANextOwnerReliesOnlyOnATimeThatARebuildWouldKeep`.
+
+That wait held in virtual time with two racks, on a cluster that uploads had filled, and across changes of leader: `stored_time_limits_test.go`. With syncs of 0.5 s the first answer took up to 1 s, and with syncs of 1.2 s half got 503.
+With no byte left on any disk it gets 503 until there is room, which is [a known bug](full-cluster.md#left).

@@ -57,7 +57,8 @@ Taking neither moves no time, but opens no range until the third is back, and `s
 ## Left
 
 While no majority is up, a new leader believes uptimes that have jumped by under 90 s, unless one that is up has not. `TestASmallJumpOfTheOnlyUptimeDoesNotMoveTheTime` shows it, and is expected to fail.
-Nothing that is up can tell that from a slow election. Going on from the stored time would lose up to a minute at each such change of leader, and waiting would open no range while most machines are down.
+So it does if one of two survivors of three has jumped with both its clocks, and the other's wall clock is wrong.
+Nothing that is up can tell the first from a slow election. Going on from the stored time would lose up to a minute at each such change of leader, and waiting would open no range while most machines are down.
 
 If one of two survivors of three has been paused with all its clocks, a new leader sets the time back by the pause, though not to before the stored time. It hears just what it would if the other had jumped ahead.
 `TestAMachineWhoseClocksAllStoodStillDoesNotSetTheTimeBack` shows it, and is expected to fail.

@@ -39,6 +39,7 @@ type bench struct {
 	server  *Server
 	disks   []*disktest.Memory
 	streams *streammanager.Manager
+	newTerm func()
 
 	noMirror bool
 }
@@ -82,10 +83,16 @@ func (b *bench) listen(ctx context.Context, addr string) *rpc.Endpoint {
 
 func (b *bench) startCoordinator(ctx context.Context, clusterTime func() int64) {
 	endpoint := b.listen(ctx, coordinatorAddr)
-	streams, err := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Log: quiet, NoMirror: b.noMirror}).Standby().Lead(new(coordinatortest.Memory).Begin(ctx))
-	b.must(err)
-	b.streams = streams
-	b.must(streams.Relink(nil, []stream.SetID{stream.SetID(firstRange.ID)}))
+	service, store := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Log: quiet, NoMirror: b.noMirror}), new(coordinatortest.Memory)
+	b.newTerm = func() {
+		term, standby := store.Begin(ctx), service.Standby()
+		b.must(store.Load(standby))
+		streams, err := standby.Lead(term)
+		b.must(err)
+		b.streams = streams
+	}
+	b.newTerm()
+	b.must(b.streams.Relink(nil, []stream.SetID{stream.SetID(firstRange.ID)}))
 	partition.Heartbeat.Serve(endpoint, func(context.Context, partition.ServerReport) (partition.ServerOrders, error) {
 		return partition.ServerOrders{ClusterTime: clusterTime()}, nil
 	})
