@@ -87,7 +87,7 @@ Against ee19a51. The cluster's format is now 3, and [earlier ones are refused](.
 | suspended-write | A write reads the clocks a few more times. | After a pause, or a step of its clock, of over 7 s a front-end refuses writes for a second. | A new form of `range.read-clock`'s answer. |
 | hung-read | A cached read passes to another goroutine. | | |
 | memory | A large answer may take further trips to its owner. | An account has about two of the largest answers in hand at once. | A command carries its room. |
-| lapsed-lease, late-visibility | A read that first shows a lapsed lease may wait for a commit. | Behind a stuck log, reads of the same partition key wait for about 5 s. | Optional fields in a container's entry and an extent's record. |
+| lapsed-lease, late-visibility | A read that first shows a lapsed lease may wait for a commit, and for the mirror. | Behind a stuck log, reads of the same partition key wait for about 5 s. A newly lapsed lease cannot be shown while nothing can be stored. | Optional fields in a container's entry, an extent's record and a root. |
 | wrong-clock | | After every machine has booted, most must be up and agree. An outage of over a day, or a step of over 10 s, needs `strake clock accept`. | A record, and fields in heartbeats. |
 | empty-cluster, empty-mount-point | | A new cluster serves nothing until it has three racks. A node's folder must be writable. A replaced disk must be declared new. | `known.json`; labels and Raft's requests name the founding. |
 | reused-address, forgotten-nodes | An inventory of every node every ten minutes. | A node whose certificate has been lost cannot be removed. | Requests name their node; a census on each disk. |
