@@ -63,6 +63,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | --- | --- | --- |
 | [changed-rack](changed-rack.md) | A node whose rack had been changed was refused without a word. | fixed |
 | [dropped-disks](dropped-disks.md) | `strake up` dropped disks that had been listed by hand. | fixed |
+| [etcd-exit](etcd-exit.md) | A coordinator's process ends if etcd cannot make a file. | **open** |
 | [first-range](first-range.md) | Losing the first range while no coordinator leads stops every front-end. | **open** |
 | [forgotten-names](forgotten-names.md) | After a forced recovery or a forced seal, writes were acknowledged into a container that did not exist. | fixed |
 | [hung-disk-at-start](hung-disk-at-start.md) | One disk that hung kept its node from starting. | fixed |
