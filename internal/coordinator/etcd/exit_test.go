@@ -23,7 +23,7 @@ func TestAMemberWhoseFilesVanishJustBeforeASnapshotGoesOn(t *testing.T) {
 		return
 	}
 	t.Parallel()
-	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
 	child.Env = append(os.Environ(), childVariable+"=1", "TMPDIR="+t.TempDir())
 	output, err := child.CombinedOutput()
 	var symptom error
@@ -43,7 +43,7 @@ func vanishBeforeASnapshot(t *testing.T) {
 			leader := g.term().member.server
 			var writing sync.WaitGroup
 			for range writers {
-				writing.Go(func() { _, _ = leader.Put(t.Context(), &pb.PutRequest{Key: []byte("filler")}) }) // The index tells.
+				writing.Go(func() { _, _ = leader.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: []byte("absent")}) }) // It takes an entry, and changes nothing.
 			}
 			writing.Wait()
 			return leader.AppliedIndex() >= index
