@@ -96,6 +96,19 @@ func TestFenceWaitsForAppendsAndHoldsForEver(t *testing.T) {
 	})
 }
 
+func TestAFenceReportsTheLeaseThatAnAppendGranted(t *testing.T) {
+	onBothPaths(t, func(r *rig) {
+		time.Sleep(stream.MaxLease) // Any lease from before the start is over.
+		asked, head := time.Now(), stream.AppendHeader{Extent: 1, Lease: stream.MaxLease}.AppendTo(nil)
+		answered := make(chan error, 1)
+		r.peer().Send(stream.Append, head, r.payload(1, 0, 100), func(_ rpc.Reply, err error) { answered <- err })
+		r.ok(<-answered)
+		if left := r.fence(1).LeaseLeft; left == 0 || left < stream.MaxLease-time.Since(asked) {
+			r.t.Errorf("%v of the lease is left, %v after it was asked for", left, time.Since(asked))
+		}
+	})
+}
+
 func TestRestartedNodeTrustsNothingOfItsPast(t *testing.T) {
 	onBothPaths(t, func(r *rig) {
 		old := r.disk.Snapshot()
