@@ -63,11 +63,12 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | --- | --- | --- |
 | [changed-rack](changed-rack.md) | A node whose rack had been changed was refused without a word. | fixed |
 | [dropped-disks](dropped-disks.md) | `strake up` dropped disks that had been listed by hand. | fixed |
-| [etcd-exit](etcd-exit.md) | A coordinator's process ends if etcd cannot make a file. | **open** |
+| [etcd-exit](etcd-exit.md) | A coordinator's process ends if etcd cannot make a file, or meets a damaged page. | **open** |
 | [first-range](first-range.md) | Losing the first range while no coordinator leads stops every front-end. | **open** |
 | [forgotten-names](forgotten-names.md) | After a forced recovery or a forced seal, writes were acknowledged into a container that did not exist. | fixed |
 | [hung-disk-at-start](hung-disk-at-start.md) | One disk that hung kept its node from starting. | fixed |
 | [large-root](large-root.md) | A root of over 32 MiB cannot be committed. | **open** |
+| [late-quota](late-quota.md) | A quota does not take hold while its range keeps changing hands. | **open** |
 | [open-too-soon](open-too-soon.md) | A range was said to be open a moment before it served. | fixed |
 | [rebound-host](rebound-host.md) | A web page could read and write a `strake up` cluster. | fixed |
 | [refused-halfway](refused-halfway.md) | A directory's rename or delete was reported as refused, with most of its files gone. | fixed |

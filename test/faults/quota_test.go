@@ -3,13 +3,16 @@ package faults
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
 
 	"strake/internal/admin"
 	"strake/internal/fault"
 	"strake/test/cluster"
+	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -94,4 +97,25 @@ func TestTheLastOfTheSpaceIsKeptFromTheHeaviestAccount(t *testing.T) {
 	})
 	setFaults(t, s.Cluster, fault.State{}, s.IDs(admin.Extent)...)
 	s.awaitHog(allOK, func() {})
+}
+
+func TestAQuotaTakesHoldThoughItsRangeKeepsMoving(t *testing.T) {
+	const lag, betweenMoves = 20 * time.Second, 500 * time.Millisecond
+	s, symptom := startTenants(t), error(nil)
+	servers, shared := s.IDs(admin.Partition), s.Locate("table", "parcels", "depot")
+	move := func(turn int) {
+		s.JSON(nil, "range", "move", shared.Range, "--to", servers[(slices.Index(servers, shared.Owner)+1+turn)%len(servers)])
+	}
+	move(0)
+	s.JSON(nil, "account", "quota", "hog", fmt.Sprint(hoardBytes/2))
+	for turn, began := 1, time.Now(); writeToEach(t.Context(), s.hog) != allForbidden; turn++ {
+		if time.Since(began) > lag {
+			symptom = fmt.Errorf("an account with twice its quota still writes after %v", lag)
+			break
+		}
+		time.Sleep(betweenMoves)
+		move(turn)
+	}
+	known.Bug(t, "late-quota", symptom)
+	s.awaitHog(allForbidden, func() {})
 }
