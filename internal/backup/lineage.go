@@ -41,32 +41,38 @@ func (c Cluster) lineageIn(ctx context.Context, a *Archive, begun ID) (l lineage
 	return l, err
 }
 
-// histories are lists of backups, latest first. One from before a copy was made is in the lists of both.
-type histories [][]*manifest
-
-// with adds a backup that is earlier than all so far.
-func (h histories) with(m *manifest) histories {
-	joined := false
-	for i, history := range h {
-		if history[0].Lineage.joins(m.Lineage) {
-			h[i], joined = append(history, m), true
-		}
-	}
-	if joined {
-		return h
-	}
-	return append(h, []*manifest{m})
+// history is the backups of one cluster.
+type history struct {
+	latest *manifest   // Even if it is damaged or unfinished, it shows that there is such a cluster.
+	whole  []*manifest // Latest first.
 }
 
-// after returns, for each cluster that may have made m, the backups that it has made since. Nothing
+// histories all have the backups from before a copy was made.
+type histories []history
+
+// with adds a backup that is earlier than all so far.
+func (h histories) with(m *manifest, whole bool) histories {
+	joins := func(one history) bool { return one.latest.Lineage.joins(m.Lineage) }
+	if !slices.ContainsFunc(h, joins) {
+		h = append(h, history{latest: m})
+	}
+	for i := range h {
+		if whole && joins(h[i]) {
+			h[i].whole = append(h[i].whole, m)
+		}
+	}
+	return h
+}
+
+// after returns, for each cluster that may have made m, the whole backups that it has made since. Nothing
 // says which of two with the same origin is the copy, so neither's backups can stand in for the other's.
 func (h histories) after(m *manifest) (each [][]*manifest) {
 	var moved []*manifest // Of a cluster that has other addresses by now, or is a copy that has.
 	for _, history := range h {
-		own := slices.DeleteFunc(slices.Clone(history), func(later *manifest) bool { return !later.Origin.is(m.Origin) })
+		own := slices.DeleteFunc(slices.Clone(history.whole), func(later *manifest) bool { return !later.Origin.is(m.Origin) })
 		switch {
-		case !history[0].Lineage.joins(m.Lineage):
-		case history[0].Origin.is(m.Origin):
+		case !history.latest.Lineage.joins(m.Lineage):
+		case history.latest.Origin.is(m.Origin):
 			each = append(each, own)
 		case len(own) > len(moved):
 			moved = own

@@ -46,17 +46,26 @@ func TestACopyWithTheSameOriginHasItsBackupsCountedApart(t *testing.T) {
 }
 
 func TestASoundBackupOfACopyDoesNotStandInForADamagedOneOfTheOriginal(t *testing.T) {
-	a, original, copied := newArchive(t), newCluster(t), newCluster(t)
-	both := []Cluster{original, copied}
-	backUpEach(t, a, both)
-	var own []extentFile
-	for n, c := range both {
-		m := manifest{Origin: live, Lineage: must.Get(c.lineageIn(t.Context(), a, backupID(n+1)))}
-		own = append(own, backUpFrom(t, a, n+1, m, stream.Extent{ID: stream.ExtentID(n + 1)})...)
-	}
-	flipBit(t, a, own[0].name())
-	if pruned := must.Get(a.Prune(t.Context(), 1, nil)).Backups; len(pruned) > 0 {
-		t.Errorf("%v were pruned, and the first is the original's last that is sound", pruned)
+	remove := func(t *testing.T, a *Archive, name string) { must.Succeed(t, a.place.Remove(t.Context(), name)) }
+	file, mark := extentFile{ID: 1, CopiedBy: backupID(1)}.name(), listing{ID: backupID(1)}.markName()
+	for story, tc := range map[string]struct {
+		harm func(*testing.T, *Archive, string)
+		name string
+	}{
+		"a file is damaged": {flipBit, file}, "a file is missing": {remove, file},
+		"its mark is damaged": {flipBit, mark}, "it is unfinished": {remove, mark},
+	} {
+		a, original, copied := newArchive(t), newCluster(t), newCluster(t)
+		both := []Cluster{original, copied}
+		backUpEach(t, a, both)
+		for n, c := range both {
+			m := manifest{Origin: live, Lineage: must.Get(c.lineageIn(t.Context(), a, backupID(n+1)))}
+			backUpFrom(t, a, n+1, m, stream.Extent{ID: stream.ExtentID(n + 1)})
+		}
+		tc.harm(t, a, tc.name)
+		if pruned := must.Get(a.Prune(t.Context(), 1, nil)).Backups; len(pruned) > 0 {
+			t.Errorf("%s: %v were pruned, and the first is the original's last that is sound", story, pruned)
+		}
 	}
 }
 

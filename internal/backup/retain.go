@@ -17,7 +17,7 @@ type retention struct {
 	sound map[extentFile]bool // Of those that have been read.
 
 	held   map[hold]int64
-	kept   histories // The whole backups that stay.
+	kept   histories // The backups that stay.
 	doomed []listing
 	spared []ID // They would have gone, but for a restore.
 }
@@ -50,7 +50,7 @@ func (r *retention) considerNamed(l listing, m *manifest, readErr error) error {
 	if h, held := holdOn(l.ID, r.held); held {
 		return fmt.Errorf("backup %s is being restored; if that has been given up, remove %s from %s, and prune again", l.ID, h.name(), r.place)
 	}
-	if overtaken := readErr == nil && len(r.kept.after(m)) > 0; l.Pending && !overtaken && rpc.CodeOf(readErr) != rpc.Corrupt {
+	if overtaken := readErr == nil && len(slices.Concat(r.kept.after(m)...)) > 0; l.Pending && !overtaken && rpc.CodeOf(readErr) != rpc.Corrupt {
 		return fmt.Errorf("backup %s may still be running. It is pruned once a later one is complete; "+
 			"if none will be, stop it, remove %s from %s, and prune again", l.ID, l.name(), r.place)
 	}
@@ -65,21 +65,23 @@ func (r *retention) consider(ctx context.Context, l listing, m *manifest) (err e
 	if _, held := holdOn(l.ID, r.held); surplus && held {
 		r.spared, surplus = append(r.spared, l.ID), false
 	}
+	for i := 0; surplus && i < len(each); i++ {
+		if surplus, err = r.anyStandsIn(ctx, each[i], m); err != nil {
+			return err
+		}
+	}
+	if surplus {
+		r.doomed = append(r.doomed, l)
+		return nil
+	}
 	whole := !l.Pending && r.checkListed(r.sizes, filesOf(m.Ranges)) == nil
-	if whole && !surplus && r.keep > 0 {
+	if whole && r.keep > 0 {
 		err = r.checkMark(ctx, l)
 		if whole = err == nil; rpc.CodeOf(err) == rpc.Corrupt {
 			err = nil
 		}
 	}
-	for i := 0; surplus && i < len(each); i++ {
-		surplus, err = r.anyStandsIn(ctx, each[i], m)
-	}
-	if surplus {
-		r.doomed = append(r.doomed, l)
-	} else if whole {
-		r.kept = r.kept.with(m)
-	}
+	r.kept = r.kept.with(m, whole)
 	return err
 }
 

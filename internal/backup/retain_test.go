@@ -57,6 +57,28 @@ func TestADamagedBackupDoesNotTakeThePlaceOfTheLastSoundOne(t *testing.T) {
 	}
 }
 
+func TestABackupThatStaysForALaterOnesDamageMustHaveASoundMarkToCount(t *testing.T) {
+	a := newArchive(t)
+	for n := range 3 {
+		backUpFrom(t, a, n, manifest{}, stream.Extent{ID: stream.ExtentID(n + 1)})
+	}
+	flipBit(t, a, extentFile{ID: 3, CopiedBy: backupID(2)}.name())
+	flipBit(t, a, listing{ID: backupID(1)}.markName())
+	if pruned := must.Get(a.Prune(t.Context(), 1, nil)).Backups; slices.Contains(pruned, backupID(0)) {
+		t.Errorf("%v were pruned, and only the first could be restored", pruned)
+	}
+}
+
+func TestAnUnfinishedBackupDoesNotOvertakeAnother(t *testing.T) {
+	a := newArchive(t)
+	for n := range 2 {
+		must.Succeed(t, a.writeManifest(t.Context(), listing{ID: backupID(n)}, new(manifest)))
+	}
+	if pruned, err := a.Prune(t.Context(), 0, []ID{backupID(0)}); err == nil {
+		t.Errorf("%v were pruned, and may be running", pruned.Backups)
+	}
+}
+
 // A backup is pruned just before it completes, and another begins before it has found that out.
 func TestABackupThatHasBeenPrunedLendsNoFiles(t *testing.T) {
 	a, ctx := newArchive(t), t.Context()

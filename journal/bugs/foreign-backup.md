@@ -36,6 +36,7 @@ The stamps and the choice held. A copy's keys were taken for the original's: see
 
 - **Broke:** a backup from before a copy at the same addresses went once either line had enough later ones. So the copy's still pushed out all but the original's newest, and a sound one of the copy stood in for a damaged one of the original.
   Every line must now have enough, and a sound one. A line that has ended thus keeps as many as `--keep` says. `TestACopyWithTheSameOriginHasItsBackupsCountedApart`, `TestASoundBackupOfACopyDoesNotStandInForADamagedOneOfTheOriginal`.
+- **Broke:** that held only if the original's later backup was whole. See [last-sound-backup](last-sound-backup.md).
 
 ## Left
 
