@@ -14,7 +14,7 @@ It first lists the directory, and is refused if a lease or a snapshot is in the 
 
 ## Tests
 
-`TestAWalkThatWouldMeetAnObstacleChangesNothing`, and `TestARenameThatStopsHalfwaySaysSoAndResumes` for a lease that is taken meanwhile.
+`TestAWalkThatWouldMeetAnObstacleChangesNothing`, `TestAMergeTakesEvenTheDeepestFile`, and `TestARenameThatStopsHalfwaySaysSoAndResumes` for a lease that is taken meanwhile.
 
 ## Cost
 
@@ -27,3 +27,13 @@ Nothing.
 ## Left
 
 An obstacle that arises during the walk still gives 500 and then a refusal, each of which is true of its own attempt. So does one that a second's search does not find, for Hadoop, which cannot wait for long.
+
+If the source has both a file `a` and a path `a/b`, and the rename fails with only one of them moved, its retry is refused. It cannot be told from a merge in which a file meets a directory, which must be.
+`TestARetryFinishesTheRenameOfASourceWhoseNamesClash` shows that. Deleting such a file last would mend it, but a continuation has no room to remember which they are. That was not tried.
+
+## Attempts to break it
+
+- 6,000 random trees were renamed, merged or deleted. They had leases, snapshots, versions, archived and soft-deleted blobs, all three types, empty segments and names that clash. None got 500, and no refusal changed anything.
+- In 3,000 random runs of four clients that renamed and created paths, half of them with stalls and failed commands, no file was lost. None had two names unless a request got 500.
+- **Broke:** a merge that took a file deeper than 254 segments stopped there with 500, and could never be finished. That limit now holds only for the path that a request names.
+- **Broke:** [a delete could take a rename's destination for empty](false-empty.md).

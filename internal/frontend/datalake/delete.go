@@ -21,7 +21,7 @@ func (c *call) delete() error {
 	existing, err := lookUp(ctx, c.path)
 	beneath := existing
 	if err == nil && existing.kind == directory && !existing.implicit {
-		beneath, err = lookBeneath(ctx, c.path)
+		beneath, err = c.lookBeneathMark()
 	}
 	switch {
 	case err != nil:
@@ -32,6 +32,19 @@ func (c *call) delete() error {
 		return rest.Fail("DirectoryNotEmpty", "")
 	}
 	return c.deleteDirectory(nil, options.Target)
+}
+
+// lookBeneathMark takes a directory for empty only once no rename is filling it. One makes the marks first.
+func (c *call) lookBeneathMark() (found, error) {
+	ctx := c.r.Context()
+	beneath, err := lookBeneath(ctx, c.path)
+	if err != nil || beneath.implicit {
+		return beneath, err
+	}
+	if err := cmp.Or(c.awaitWalksAbove(c.path), c.path.AwaitUnclaimed(ctx)); err != nil {
+		return found{}, err
+	}
+	return lookBeneath(ctx, c.path)
 }
 
 func (c *call) deleteBlob(existing found, k blob.Conditions) error {

@@ -57,7 +57,7 @@ func (n *renaming) lookUpBeneath(path blob.Ref, around bool) (found, error) {
 		}
 		return found{kind: kindOf(&status.Properties), Status: status}, nil
 	}
-	if _, err := unmarkedParents(ctx, path); err != nil {
+	if _, err := lookAbove(ctx, path); err != nil {
 		return found{}, err
 	}
 	return lookUp(ctx, path)

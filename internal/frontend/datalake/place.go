@@ -37,6 +37,11 @@ func unmarkedParents(ctx context.Context, path blob.Ref) ([]blob.Ref, error) {
 	if strings.Count(path.Name, "/") >= maxDepth {
 		return nil, rest.Fail("OutOfRangeInput", "The path has too many segments.")
 	}
+	return lookAbove(ctx, path)
+}
+
+// lookAbove is unmarkedParents for a path of any depth, such as one that a directory's rename brings along.
+func lookAbove(ctx context.Context, path blob.Ref) ([]blob.Ref, error) {
 	parents := parentsOf(path)
 	var marked sync.Map
 	err := inParallel(parents, func(parent blob.Ref) error {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"strake/internal/object/blob"
+	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -121,6 +122,40 @@ func TestWalksThatOverlapDoNotDivideADirectory(t *testing.T) {
 	}
 }
 
+// The directory is empty when the delete first looks, since the rename has yet to bring anything.
+func TestADeleteDoesNotTakeARenamesDestinationForEmpty(t *testing.T) {
+	prepare := func(w *world) {
+		w.expect(http.StatusCreated, "PUT old/s?resource=directory", "")
+		w.putBlob("old/s/f", "x")
+	}
+	const whole = "new/ new/s/ new/s/f"
+	for line, ifDeleted := range map[string]string{
+		"DELETE new?recursive=true": "", "DELETE new/s?recursive=true": "new/",
+		"DELETE new?recursive=false": "nothing, since it is never empty", "DELETE new/s?recursive=false": "nothing, since it is never empty",
+	} {
+		atEachStep(t, prepare, sending("PUT new", "", from("old")...), sending(line, ""), func(w *world, rename, remove answer) error {
+			want := whole
+			if remove.succeeded() {
+				want = ifDeleted
+			}
+			return wrongIf(!rename.succeeded() || strings.Join(w.names(""), " ") != want, "after "+line+" want "+want)
+		})
+	}
+}
+
+func TestAMergeTakesEvenTheDeepestFile(t *testing.T) {
+	inWorld(t, func(w *world) {
+		deep := strings.Repeat("/d", maxDepth-1)
+		w.putBlob("old/a", "x")
+		w.putBlob("old"+deep, "x")
+		w.expect(http.StatusCreated, "PUT new/deeper?resource=directory", "")
+		w.expect(http.StatusCreated, "PUT new/deeper", "", from("old")...)
+		w.expect(http.StatusOK, "GET new/deeper"+deep, "")
+		w.expect(http.StatusBadRequest, "PUT new/deeper"+deep+"2?resource=file", "")
+		w.expect(http.StatusBadRequest, "PUT new/deeper"+deep+"2", "", from("new/deeper/a")...)
+	})
+}
+
 func TestARenameKeepsTheShapeOfASourceWhoseNamesClash(t *testing.T) {
 	for _, agent := range []string{"other", "Azure Blob FS/3.4.2"} {
 		inWorld(t, func(w *world) {
@@ -143,6 +178,27 @@ func TestARenameKeepsTheShapeOfASourceWhoseNamesClash(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARetryFinishesTheRenameOfASourceWhoseNamesClash(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.putBlob("old/a", "x")
+		w.putBlob("old/a/b", "x")
+		w.intercept(func(command string) error {
+			if command == "blob.put" { // The destination's mark follows the survey.
+				w.send("POST old/a/b", "", leasing("acquire")...)
+			}
+			return nil
+		})
+		w.expect(http.StatusInternalServerError, "PUT new", "", from("old")...)
+		w.expect(http.StatusOK, "POST old/a/b", "", leasing("release")...)
+		retry, names := w.send("PUT new", "", from("old")...), strings.Join(w.names(""), " ")
+		refused := retry.Get("x-ms-error-code") == "PathConflict" && names == "new/ new/a old/a/b"
+		known.Bug(w.T, "refused-halfway", wrongIf(refused, "the retry is refused, and the names are "+names))
+		if !refused && (!retry.succeeded() || names != "new/ new/a new/a/b") {
+			w.Errorf("the retry gave %d, and the names are %s", retry.status, names)
+		}
+	})
 }
 
 func TestADirectoryMayBeRenamedToANameThatWasSoftDeleted(t *testing.T) {
