@@ -64,15 +64,21 @@ func Create(ctx context.Context, c Cluster, a *Archive) (Report, error) {
 	if m.Lineage, err = c.lineageIn(ctx, a, report.ID); err != nil {
 		return Report{}, err
 	}
+	var earlier manifest
+	if err := persist(ctx, func(ctx context.Context) error { return c.readNames(ctx, &earlier) }); err != nil {
+		return Report{}, err
+	}
 	s, err := takeSurvey(ctx, c.Endpoint, c.Leader)
 	if err != nil {
 		return Report{}, err
 	}
 	narrowPin()
-	// The names come last. One that was deleted meanwhile may have lost rows, and is left out.
+	// A name counts only if it was there both before the snapshots and after them. One that was deleted
+	// meanwhile may have lost rows, and a restore may still have been loading one that has appeared.
 	if err := persist(ctx, func(ctx context.Context) error { return c.readNames(ctx, m) }); err != nil {
 		return Report{}, err
 	}
+	m.keepNamesOf(&earlier)
 	if err := a.propose(ctx, report.ID, m, s); err != nil {
 		return report, err
 	}
@@ -126,6 +132,23 @@ func (c Cluster) readNames(ctx context.Context, m *manifest) error {
 		m.Accounts = append(m.Accounts, state)
 	}
 	return err
+}
+
+// keepNamesOf drops the tables and containers that earlier lacks.
+func (m *manifest) keepNamesOf(earlier *manifest) {
+	had := map[string]bool{}
+	for _, a := range earlier.Accounts {
+		for service, entries := range a.catalogs() {
+			for _, e := range *entries {
+				had[string(service.Prefix(a.Account.Name, e.Name, e.Generation))] = true
+			}
+		}
+	}
+	for i, a := range m.Accounts {
+		for service, entries := range m.Accounts[i].catalogs() {
+			*entries = slices.DeleteFunc(*entries, func(e catalog.Entry) bool { return !had[string(service.Prefix(a.Account.Name, e.Name, e.Generation))] })
+		}
+	}
 }
 
 func (s *accountState) catalogs() map[catalog.Service]*[]catalog.Entry {

@@ -19,6 +19,7 @@ import (
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
 	"strake/internal/object/ingest"
+	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
 	"strake/internal/wait"
@@ -222,7 +223,7 @@ func (r *restore) stage(ctx context.Context) error {
 		account.Spread(ctx, r.Frontends) // Before there is anything for a replaced key to read.
 	}
 	generations := make([]uint64, len(r.names))
-	err := r.eachName(ctx, func(ctx context.Context, i int, n stagedName, names *catalog.Catalog) (err error) {
+	err := r.eachName(ctx, r.Accounts.Executor, func(ctx context.Context, i int, n stagedName, names *catalog.Catalog) (err error) {
 		generations[i], err = names.Stage(ctx, n.account, n.as)
 		return err
 	})
@@ -234,12 +235,12 @@ func (r *restore) stage(ctx context.Context) error {
 	return r.saveState()
 }
 
-func (r *restore) eachName(ctx context.Context, do func(context.Context, int, stagedName, *catalog.Catalog) error) error {
+func (r *restore) eachName(ctx context.Context, executor partition.Executor, do func(context.Context, int, stagedName, *catalog.Catalog) error) error {
 	doing, ctx := errgroup.WithContext(ctx)
 	doing.SetLimit(namesAtOnce)
 	for i, n := range r.names {
 		doing.Go(func() error {
-			return persist(ctx, func(ctx context.Context) error { return do(ctx, i, n, catalog.New(n.service, r.Accounts.Executor)) })
+			return persist(ctx, func(ctx context.Context) error { return do(ctx, i, n, catalog.New(n.service, executor)) })
 		})
 	}
 	return doing.Wait()
@@ -297,7 +298,15 @@ func (r *restore) publish(ctx context.Context) error {
 			return err
 		}
 	}
-	return r.eachName(ctx, func(ctx context.Context, i int, n stagedName, names *catalog.Catalog) error {
+	var guarded partition.Executor // A name that is staged does not keep its account from being deleted.
+	err := persist(ctx, func(ctx context.Context) (err error) {
+		guarded, err = r.Accounts.Guarded(ctx)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.eachName(ctx, guarded, func(ctx context.Context, i int, n stagedName, names *catalog.Catalog) error {
 		n.entry.Name, n.entry.Generation = n.as, r.state.Generations[i]
 		return names.Publish(ctx, n.account, n.entry)
 	})

@@ -64,14 +64,18 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [changed-rack](changed-rack.md) | A node whose rack had been changed was refused without a word. | fixed |
 | [dropped-disks](dropped-disks.md) | `strake up` dropped disks that had been listed by hand. | fixed |
 | [etcd-exit](etcd-exit.md) | A coordinator's process ends if etcd cannot make a file, or meets a damaged page. | **open** |
+| [false-empty](false-empty.md) | A delete of a directory that a rename was filling succeeded, and left its files. | fixed |
 | [first-range](first-range.md) | Losing the first range while no coordinator leads stops every front-end. | **open** |
 | [forgotten-names](forgotten-names.md) | After a forced recovery or a forced seal, writes were acknowledged into a container that did not exist. | fixed |
+| [half-restored](half-restored.md) | A backup held a part of a table that was being restored. | fixed |
 | [hung-disk-at-start](hung-disk-at-start.md) | One disk that hung kept its node from starting. | fixed |
 | [large-root](large-root.md) | A root of over 32 MiB cannot be committed. | **open** |
+| [last-sound-backup](last-sound-backup.md) | A prune removed a cluster's last backup that could be restored. | fixed |
 | [late-quota](late-quota.md) | A quota does not take hold while its range keeps changing hands. | **open** |
 | [open-too-soon](open-too-soon.md) | A range was said to be open a moment before it served. | fixed |
+| [orphaned-restore](orphaned-restore.md) | A restore succeeded into an account that had been deleted meanwhile. | fixed |
 | [rebound-host](rebound-host.md) | A web page could read and write a `strake up` cluster. | fixed |
-| [refused-halfway](refused-halfway.md) | A directory's rename or delete was reported as refused, with most of its files gone. | fixed |
+| [refused-halfway](refused-halfway.md) | A directory's rename or delete was reported as refused, with most of its files gone. | **a part is open** |
 | [stream-small-things](stream-small-things.md) | Replicas that were wrongly counted as good, and a commit that never ended. | fixed |
 | [suspended-write](suspended-write.md) | A front-end that woke from a suspension sent an old write as a young one. | **a part is open** |
 | [swapped-disk](swapped-disk.md) | A replica counted as good though its disk had gone while it was being made. | fixed |
@@ -102,6 +106,7 @@ Against ee19a51. The cluster's format is now 3, and [earlier ones are refused](.
 | signature-fields, batch-path, rebound-host | | Signatures from before 2015, those for a name with a line feed, and batches that can be read in two ways are refused. | |
 | proxied-write, pipelined-write | A client that pipelines waits a round trip a second. | The balancer needs root and nftables, in place of HAProxy. | |
 | prune, foreign-backup, restore-again, restored-key | A prune reads what it removes. | Queues cannot be used until a restore is over. A restore must write to the place, or be given `--read-only`. | New versions of backups, queues' rows and the stream manager's records. |
+| half-restored, false-empty | A backup lists the names twice. Deleting an empty directory takes more reads. | That delete gets 503 while a directory above it is being renamed or deleted. | |
 | upkeep-stall, flush-stall | A server takes its snapshots one at a time. Small rows are flushed sooner. | | |
 | full-cluster, small-hangs | | A full cluster rewrites one range at a time. An extent that was being read is kept for 35 s, not 15. | Two new procedures. |
 | false-comfort | | Nodes in different racks can seldom be drained at once. | A damaged replica's file is renamed. |

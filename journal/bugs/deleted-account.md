@@ -30,4 +30,4 @@ Nothing.
 
 ## Attempts to break it
 
-Its reproduction passes, and reading found no other command by which a client adds to an empty account. The accounts' version could go back [in a forced recovery](forgotten-names.md).
+Its reproduction passes, and reading found no other command by which a client adds to an empty account. [A restore could](orphaned-restore.md). The accounts' version could go back [in a forced recovery](forgotten-names.md).

@@ -23,3 +23,8 @@ None.
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+By reading, and nothing broke. A range now serves a moment before it is said to be open. Its report allows for that. The survey and the statistics pass it over once, and orders wait.
+Only a range that has opened can be told to stop, so no such order is overwritten.

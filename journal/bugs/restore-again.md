@@ -29,5 +29,6 @@ Nothing.
 
 - A client made a queue before the load reached it, and put messages. The load replaced its header, and those were lost. A load now refuses to replace a queue that is in service, and the restore goes on once that is deleted: `TestALoadReplacesNoQueueThatAClientHasMade`.
 - A backup of a half-restored cluster held queues with only some of their rows, which a restore then put into service. It now leaves them out, as it does the tables that were not yet published: `TestAQueueThatWasBackedUpHalfRestoredIsLeftOut`.
+  A table that was published during the backup [was not left out](half-restored.md).
 - A queue that a client deleted during its load came back, without its messages, if its first batch was repeated. The delete now leaves a row that names the restore, which then writes no more of that queue:
   `TestAQueueThatIsDeletedDuringItsLoadStaysDeleted`, `TestAnotherRestoreLoadsAQueueThatWasDeletedDuringOne`.

@@ -7,6 +7,7 @@ import (
 	"strake/internal/object/catalog"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
+	"strake/internal/rpc"
 )
 
 // An account is deleted only while it is empty, and front-ends know of it for a while afterwards. So
@@ -30,6 +31,38 @@ func (s Snapshot) Overtake(ctx context.Context, executor partition.Executor, ann
 		return nil
 	}
 	return err
+}
+
+// Guarded returns an executor for commands that add to an account which may look empty, and have no guard of their own.
+// Each is applied only while its account exists, and makes a delete that is under way start again.
+func (g Registry) Guarded(ctx context.Context) (partition.Executor, error) {
+	s, err := Load(ctx, g.Executor, Snapshot{})
+	return guarded{g, s}, err
+}
+
+type guarded struct {
+	Registry
+	known Snapshot
+}
+
+func (g guarded) Execute(ctx context.Context, command *partition.Command, request partition.Request) (reply []byte, err error) {
+	name := string(keys.Tenant(keys.Boundary(request.Key)))
+	for range maxAttempts {
+		if !includes(g.known.Accounts(g.Configured), name) {
+			return nil, rpc.Errorf(rpc.Invalid, "the cluster has no account %s", name)
+		}
+		request.Guard = g.known.Guard(name)
+		if reply, err = g.Executor.Execute(ctx, command, request); rpc.CodeOf(err) != rpc.Stale {
+			return reply, err
+		}
+		if err = g.known.Overtake(ctx, g.Executor, g.Announce); err == nil {
+			g.known, err = Load(ctx, g.Executor, g.known)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return nil, rpc.Errorf(rpc.Unavailable, "the account %s is being deleted", name)
 }
 
 // keepEmpty fails unless the account is empty, and will stay so for as long as the rows are as in s.

@@ -3,6 +3,7 @@ package account
 import (
 	"testing"
 
+	"strake/internal/object/catalog"
 	"strake/internal/object/queue"
 	"strake/internal/partition"
 	"strake/test/must"
@@ -26,5 +27,28 @@ func TestAnAccountThatIsFilledWhileItIsBeingDeletedStays(t *testing.T) {
 			return run()
 		}
 		expect(t, g.Delete(ctx, "acme"), "not empty")
+	}
+}
+
+func TestOfAGuardedCommandAndADeleteOfItsAccountOneSucceeds(t *testing.T) {
+	for _, before := range []string{"catalog.evict", "account.store", "nothing"} {
+		store, g := newRegistry()
+		ctx := t.Context()
+		must.Get(g.Create(ctx, "acme"))
+		tables := catalog.New(catalog.Tables, must.Get(g.Guarded(ctx)))
+		create := func() error { _, err := tables.Create(ctx, "acme", catalog.Entry{Name: "parcels"}); return err }
+		store.Intercept = func(command *partition.Command, run func() ([]byte, error)) ([]byte, error) {
+			if command.Name == before {
+				store.Intercept = nil
+				expect(t, create(), "")
+			}
+			return run()
+		}
+		if err := g.Delete(ctx, "acme"); before == "nothing" {
+			expect(t, err, "")
+			expect(t, create(), "no account acme")
+		} else {
+			expect(t, err, "not empty")
+		}
 	}
 }

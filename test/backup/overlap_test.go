@@ -1,0 +1,118 @@
+package backup_test
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"strake/internal/admin"
+	"strake/internal/backup"
+	"strake/internal/backup/place"
+	"strake/internal/object/account"
+	"strake/internal/object/catalog"
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	streams "strake/internal/stream/client"
+	"strake/test/cluster"
+	"strake/test/must"
+)
+
+// watched tells of each command and each call to the leader once it has been answered.
+type watched struct {
+	partition.Executor
+	leader rpc.Caller
+	after  func(name string)
+}
+
+func (w watched) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
+	defer w.after(command.Name)
+	return w.Executor.Execute(ctx, command, request)
+}
+
+func (w watched) Call(ctx context.Context, method rpc.Method, head, body []byte) ([]byte, error) {
+	defer w.after(method.Name)
+	return w.leader.Call(ctx, method, head, body)
+}
+
+// pausing is a cluster whose backups and restores run in this process, and call pause after the first command or call of a name.
+func pausing(t *testing.T, c *cluster.Cluster, name string, pause func()) backup.Cluster {
+	client, once := must.Get(admin.Open(c.Dir)), sync.OnceFunc(pause)
+	t.Cleanup(func() { client.Close() })
+	w := watched{client.Executor(t.Context()), client.Leader, func(done string) {
+		if done == name {
+			once()
+		}
+	}}
+	reader := streams.New(streams.Config{Endpoint: client.Endpoint, Leader: client.Leader, Log: slog.New(slog.DiscardHandler)})
+	(&backup.Worker{Streams: reader, Executor: w}).Serve(client.Endpoint)
+	return backup.Cluster{
+		Workers: backup.Workers{Endpoint: client.Endpoint, Progress: new(backup.Progress)}, Leader: w,
+		Accounts: account.Registry{Executor: w, Announce: account.AnnounceTo(client.Leader), Configured: []account.Account{{Name: c.Account}}, Random: rand.Reader},
+	}
+}
+
+func openArchive(t *testing.T, dir string) *backup.Archive {
+	return must.Get(backup.Open(t.Context(), must.Get(place.Open(place.Address{Location: dir})), nil))
+}
+
+func restoreTable(t *testing.T, c backup.Cluster, a *backup.Archive, account, as string) error {
+	first := must.Get(a.List(t.Context()))[0].ID
+	_, err := backup.Restore(t.Context(), c, a, backup.RestoreOptions{
+		ID: first, Only: backup.Selection{Service: catalog.Tables, Account: account, Name: "Parcels", As: as},
+		StateFile: filepath.Join(t.TempDir(), "state"), Scatter: func(context.Context, [][]byte) error { return nil },
+	})
+	return err
+}
+
+// The backup's snapshots have the first batch of the table's rows, and the restore ends before the backup reads the names.
+func TestABackupLeavesOutATableWhoseRestoreEndsDuringIt(t *testing.T) {
+	t.Parallel()
+	c, dir, ctx := start(t), t.TempDir(), t.Context()
+	clients := c.Clients()
+	must.Get(clients.Tables.CreateTable(ctx, "Parcels", nil))
+	for range 25 {
+		addEntities(t, clients, "Parcels", rand.Text(), 100)
+	}
+	create(c, dir)
+	a, want := openArchive(t, dir), contents(t, clients)
+
+	halfway, goOn, ended := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	restoring := pausing(t, c, "ingest.write", func() { close(halfway); <-goOn })
+	go func() { ended <- restoreTable(t, restoring, a, c.Account, "Again") }()
+	select {
+	case <-halfway:
+	case err := <-ended:
+		t.Fatalf("the restore loaded nothing: %v", err)
+	}
+	second := must.Get(backup.Create(ctx, pausing(t, c, stream.Locate.Name, func() { close(goOn); must.Succeed(t, <-ended) }), a))
+
+	for _, table := range []string{"Parcels", "Again"} {
+		must.Get(clients.Tables.DeleteTable(ctx, table, nil))
+	}
+	c.JSON(nil, "backup", "restore", "--from", dir, "--id", string(second.ID))
+	expectContents(t, clients, want)
+}
+
+// An account looks empty while its only table is hidden.
+func TestARestorePutsNothingIntoAnAccountThatIsDeletedMeanwhile(t *testing.T) {
+	t.Parallel()
+	c, dir, ctx := start(t), t.TempDir(), t.Context()
+	clients := c.Connect(c.NewAccount("acme"), cluster.QuickRetries)
+	must.Get(clients.Tables.CreateTable(ctx, "Parcels", nil))
+	addEntities(t, clients, "Parcels", "depot", 1)
+	create(c, dir)
+	must.Get(clients.Tables.DeleteTable(ctx, "Parcels", nil))
+
+	var deleteErr error
+	restoring := pausing(t, c, "ingest.fence", func() { _, deleteErr = c.Run("account", "delete", "acme") })
+	restoreErr := restoreTable(t, restoring, openArchive(t, dir), "acme", "Parcels")
+	must.Succeed(t, deleteErr)
+	expectRefusal(t, "no account acme")("", restoreErr)
+	if names, _, err := catalog.New(catalog.Tables, restoring.Accounts.Executor).ListAll(ctx, "acme", "", "", 1); len(names) > 0 || err != nil {
+		t.Errorf("the account has %d tables, and its name cannot be used again: %v", len(names), err)
+	}
+}
