@@ -4,6 +4,7 @@ One server at a time may change a range, and no read may miss a write that anoth
 only guesses who is alive, so neither can rest on its guess.
 
 [A later entry](quick-takeover.md) shortens the lease, and secures a tail without the checkpoint.
+Since [suspended-owner](bugs/suspended-owner.md), no read rests on the lease: each is checked with all three replicas.
 
 ## Writes need no lease
 
@@ -72,10 +73,9 @@ themselves. The lease mostly runs out while the manager is still making sure: it
 given up, and has at most a fraction left when a killed one is. The whole 600 ms is paid only when a range is taken from an
 owner that is still reading, which we did not time. A planned move pays nothing, since the owner gives its lease up.
 
-The lease stays. Every read would pay for the check, to save part of a second in a rare event. The price is an assumption:
-over 600 ms, an owner's monotonic clock must not run a tenth slower than a replica's, or stand still, as it may if a whole
-machine is suspended. Since [suspended-owner](bugs/suspended-owner.md), its wall clock and a clock in another rack must do so too for harm to come of it.
-Each batch of reads now waits for that one answer.
+The lease was kept at first. Every read would pay for the check, to save part of a second in a rare event. The price was an assumption:
+over 600 ms, an owner's monotonic clock must not run a tenth slower than a replica's, or stand still. A paused virtual machine
+[breaks that](bugs/suspended-owner.md), so the check has replaced it, range by range and not batched across them.
 
 ## Two things that follow
 

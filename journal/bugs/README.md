@@ -33,7 +33,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [foreign-backup](foreign-backup.md) | A restore gave another cluster's bytes, or took another cluster's backup. | fixed |
 | [empty-mount-point](empty-mount-point.md) | A disk that was not mounted was replaced by its mount point. | fixed |
 | [rename-race](rename-race.md) | A rename did not exclude other requests, and a name could become both a file and a directory. | fixed |
-| [suspended-owner](suspended-owner.md) | An owner whose machine was suspended served stale reads as it woke. | **a part is open** |
+| [suspended-owner](suspended-owner.md) | An owner whose machine was suspended served stale reads as it woke. | fixed |
 | [lapsed-lease](lapsed-lease.md) | A read showed a lease as over, and its holder's write appeared afterwards. | fixed |
 | [deleted-account](deleted-account.md) | A deleted account took writes, and its name was then lost. | fixed |
 | [proxied-write](proxied-write.md) | Behind the recommended HAProxy, an abandoned write overwrote a later one. | fixed |
@@ -89,7 +89,7 @@ Against ee19a51. The cluster's format is now 3, and [earlier ones are refused](.
 
 | fix | speed | availability | formats and protocols |
 | --- | --- | --- | --- |
-| suspended-owner | Every read waits for a round trip to another rack. | | A new call to extent nodes. |
+| suspended-owner | Every read waits for all three replicas of its log, with three messages for each batch of a range's reads. | With a replica out of reach, no spare extent and no leader, reads stop at once, and not 0.1 s later. | |
 | suspended-write | A write reads the clocks a few more times. | After a pause, or a step of its clock, of over 7 s a front-end refuses writes for a second. | A new form of `range.read-clock`'s answer. |
 | hung-read | A cached read passes to another goroutine. | | |
 | memory | A large answer may take further trips to its owner. | An account has about two of the largest answers in hand at once. | A command carries its room. |
@@ -126,4 +126,4 @@ These are medians, with the range in brackets. No answer was wrong, and every ru
 | `rows --reads 1`, as fast as it goes for 8 s: requests/s | 261,000 (257,000 to 269,000) | 197,000 (190,000 to 199,000) |
 | the servers' CPU a request, µs | 74 (71 to 74) | 90 (90 to 91) |
 
-So a read takes twice as long, and reads alone run a quarter slower. Most of that is probably suspended-owner's round trip. [The targets that were missed](../../docs/performance.md) stay missed, and were not measured again.
+So a read takes twice as long, and reads alone run a quarter slower. Most of that is probably suspended-owner's round trip, which then went to one replica and now waits for all three. [The targets that were missed](../../docs/performance.md) stay missed, and were not measured again.

@@ -21,7 +21,7 @@ These were in the documents and the journal, or were noted in passing by those w
 | A directory's rename or delete may miss a file that is written meanwhile. | Limit: [compatibility](../../docs/compatibility.md#data-lake). The file stays under its old name. |
 | A delete that had got 500 destroyed later writes. | Fixed: [delete-after-500](delete-after-500.md) |
 | A write appeared after its 500, and after a read that said 404. | Fixed: [late-visibility](late-visibility.md) |
-| A suspended owner served stale reads. | Fixed, with a part open: [suspended-owner](suspended-owner.md) |
+| A suspended owner served stale reads. | Fixed: [suspended-owner](suspended-owner.md) |
 | An abandoned write came back if it was pipelined. | Fixed: [pipelined-write](pipelined-write.md) |
 | So did one behind the recommended proxy. | Fixed by recommending a balancer that forwards packets: [proxied-write](proxied-write.md) |
 | So may one behind any proxy that ends TCP, one whose client gives up without closing, and for 10 s one whose hang-up is held up. | Limit: [promises](../../docs/promises.md#the-life-of-a-write) |

@@ -3,43 +3,40 @@
 ## How it showed
 
 With a monotonic clock that stood still during a stall, as it does in a suspended machine, a read that was sent after the next owner had acknowledged a write got the old value.
-A hypervisor can stop the wall clock too.
+A hypervisor can stop the wall clock too, and those of several machines at once.
 
 ## Cause
 
-The lease that guards reads was timed on the owner's own clock alone.
+Reads were guarded by a lease, and a lease is only as good as the clocks that time it.
 
 ## Fix
 
-A lease also ends when the wall clock says so, which Linux puts right before any process wakes from a suspension.
+No read rests on a clock. After each batch of a range's reads, the owner asks all three replicas of one open extent whether they still take its appends.
+A takeover fences at least one replica of every open extent before it serves, so the two always meet.
 
-And after each batch of reads, the owner asks the time of two of the lease's replicas in other racks, its *witnesses*. The first to answer must find that the lease still runs, counting
-from a reading of its clock that was taken at most a second before the lease was asked for. Otherwise all three replicas, or the manager, must confirm the owner, which needs no clock.
-So a read is fresh if either the owner's clocks or that witness's ran. A pause of one rack, or of the whole cluster, does no harm.
+The question is hedged as an append is: after a few milliseconds it goes to a spare extent. If no three replicas answer promptly, the manager confirms the epoch, by a round through etcd.
+So reads go on past a hung replica, and with two racks up.
+
+Owners still ask for leases, and a takeover still waits them out, for about 0.1 s. Safety no longer needs that.
 
 ## Tests
 
-`TestAnOwnerThatWasSuspendedHasNoLease`, `TestAnOwnerWhoseClocksBothStoodStillHasNoLease`, and the story `witness`. Their clocks are emulated: no hypervisor was tried.
-Real processes whose two clocks were held back for a stall gave 12 stale answers in 160 without the witnesses, and none with them.
-`TestAnOwnerThatWasPausedAlongWithItsWitnessHasNoLease` shows what is left, and is marked as known.
+`TestAnOwnerThatWasPausedAlongWithItsWitnessHasNoLease` fences one replica and reads at the same instant, which is all that a paused owner's clocks would show of any pause. The story `all_three_confirm` has the cost.
+No hypervisor was tried.
 
 ## Cost
 
-Every read and every refusal waits for a round trip to the quicker of two other racks, and for up to two more behind earlier batches. A server has one such call in flight to each witness, for all its ranges.
-A read waits for all three replicas if its server had asked neither witness in the second before its lease began, or after a step forward of the wall clock. Extent nodes have a new method, `extent.read-clock`.
+Every read and every refusal waits for the slower of two other racks, and for one more round trip behind an earlier batch. Each batch of a range's reads is three messages, and they are not shared between ranges.
+[An earlier trial](../leases-and-fencing.md#a-timed-lease-against-a-check-for-every-read), which did share them, doubled a read's median against a bare lease. This one has not been measured.
+
+With a replica out of reach, no spare that avoids it and no leader, reads stop at once. They used to go on until the lease ended, about 0.1 s later.
 
 ## Tried and failed
 
-Rejected on paper: asking one replica whether it is fenced, since a takeover may have reached only another; and whether its own grant still runs, since it may have had a renewal that the fenced one never got.
-
-## Left
-
-If the witness that answers first was paused too, within the same second or so and with all clocks stopped in both racks, reads may be stale for what was left of the lease: usually under 0.1 s, and at most 0.6 s.
-A takeover may hear from one replica alone, so only a read that waits for all three can exclude that. [That was measured](../leases-and-fencing.md) once. It is not used, since every read would wait for the slowest.
-
-What a pause does to the life of a write, and to a front-end's keys, is in [suspended-write](suspended-write.md).
+- Ending the lease by the wall clock too. That mends a suspension, but not a pause in which both clocks stop.
+- Timing it by the clock of a replica in another rack as well, whichever answered first. Real processes whose clocks were held back then gave no stale answer, where they had given 12 in 160. But that replica may have been paused too.
+- Rejected on paper: a read that hears two replicas, and a takeover that fences two. A range could then not be taken over from its one surviving replica.
 
 ## Attempts to break it
 
-The arithmetic of `lastsAt` was worked through for a pause at each step, a reading that comes after the lease was dated, a witness that restarts, and an extent that is retired during the question. It held.
-The tests fail with the witnesses taken out, and with no guard at all. Writes did break, as [suspended-write](suspended-write.md) tells.
+Writes that outlive a pause are in [suspended-write](suspended-write.md).

@@ -10,7 +10,7 @@
 // Invariants:
 //  1. A write is reported durable only after all three replicas of one extent acknowledged it.
 //  2. A writer seals an extent only at a length beyond which it has reported
-//     nothing durable, and only after giving up its lease on it.
+//     nothing durable, and from then on no answer from it confirms a read.
 //  3. Bytes are returned only after their checksums have passed here.
 package client
 
@@ -61,7 +61,6 @@ type Client struct {
 	config    Config
 	locations locations
 	sets      sync.Map // Its keys are the *Set that have not ended.
-	witnesses sync.Map // From coordinator.Member to *witness.
 	suspects  suspects
 	rounds    rounds
 	hedges    hedgeBudget // For reads.

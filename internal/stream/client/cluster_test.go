@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,6 +45,20 @@ type machine struct {
 	disk   *disktest.Memory
 	client *Client
 	kill   func()
+}
+
+// countedLeader counts how often the manager has confirmed an owner.
+type countedLeader struct {
+	rpc.Caller
+	confirmations atomic.Int64
+}
+
+func (l *countedLeader) Call(ctx context.Context, method rpc.Method, head, body []byte) ([]byte, error) {
+	reply, err := l.Caller.Call(ctx, method, head, body)
+	if err == nil && method.ID == stream.Confirm.ID {
+		l.confirmations.Add(1)
+	}
+	return reply, err
 }
 
 // unmirrored are the stories that name nodes whose choice rests on all disks being equally busy.
@@ -90,7 +105,7 @@ func (c *cluster) start(name string, disk *disktest.Memory) {
 	leader := endpoint.Peer(managerAddr)
 	node, err := extent.Open(extent.Config{Self: self, Disks: []extent.Disk{{FS: fs}}, Endpoint: endpoint, Leader: leader, LogCacheBytes: 1 << 20, Log: quiet})
 	c.must(err)
-	client := New(Config{Self: self, Endpoint: endpoint, Leader: leader, Log: quiet})
+	client := New(Config{Self: self, Endpoint: endpoint, Leader: &countedLeader{Caller: leader}, Log: quiet})
 	go node.Run(ctx)
 	go client.Run(ctx)
 	c.nodes[name] = &machine{disk, client, func() { endpoint.Close(); stop() }}

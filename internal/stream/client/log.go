@@ -16,8 +16,8 @@ import (
 // rounds (log_rounds.go). A log keeps a few extents open, with no node in all of them
 // (log_extents.go), and appends to the first that has no suspect node (log_send.go). When a replica
 // is late (log_watch.go), the log turns to another extent, and later it turns back. That is a
-// hedge: it seals nothing and asks nobody. The replicas also grant the lease that guards reads
-// (log_lease.go, log_vouch.go, witness.go).
+// hedge: it seals nothing and asks nobody. The replicas also vouch for the owner after its reads
+// (log_lease.go, log_vouch.go).
 //
 // An extent is sent records in order, and skips only those that are already durable. So however a
 // crash cuts the extents short, together they hold the log with no gap (log_replay.go).
@@ -26,7 +26,7 @@ type Log struct {
 	allocationWanted wait.Signal // Wakes runAllocations.
 	allocating       wait.Slots  // Held for the whole of a call to stock.
 	secured          wait.Signal // Wakes Secure.
-	lease            lease
+	confirmations    confirmations
 
 	// Only the goroutine that runs rounds touches these.
 	recycled []byte // The memory that filling will use next.
@@ -60,7 +60,6 @@ type logExtent struct {
 	acknowledged int64     // The bytes that all three replicas have.
 	announced    int64     // What they were last told of that.
 	flights      []*flight // Sent and not yet acknowledged, oldest first.
-	lease        grant
 }
 
 // retiredExtent is a sealed extent whose records no checkpoint covers yet.
@@ -121,7 +120,7 @@ func (l *Log) Replicas() []string {
 	return l.tail.nodes()
 }
 
-// Close stops the log and gives up its lease. Records that are not yet durable
+// Close stops the log, and confirms no more reads. Records that are not yet durable
 // may or may not be found by the next owner.
 func (l *Log) Close() {
 	l.mu.Lock()
@@ -129,7 +128,6 @@ func (l *Log) Close() {
 	if l.tail != nil {
 		l.leaveWindowLocked(l.tail.flights...)
 	}
-	l.reviseLeaseLocked()
 	l.mu.Unlock()
 	l.allocationWanted.Notify()
 }

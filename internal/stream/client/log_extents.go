@@ -212,7 +212,6 @@ func (l *Log) failLocked(e *logExtent, replica int, err error) {
 func (l *Log) retireLocked(e *logExtent) {
 	e.retired = true
 	l.open = slices.DeleteFunc(l.open, func(other *logExtent) bool { return other == e })
-	l.reviseLeaseLocked() // The lease goes before the seal: a takeover waits only for open extents' leases.
 	if e.acknowledged == 0 {
 		l.set.Drop(e.id())
 	} else {

@@ -51,7 +51,7 @@ func (l *Log) send(r *round) {
 func (l *Log) reserve(r *round, reserved []outgoing) (*logExtent, []outgoing) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now, wall := l.set.client.uptime(), time.Now().UnixNano()
+	now := l.set.client.uptime()
 	l.steerLocked(now)
 	e := l.tail
 	if l.closed || e == nil {
@@ -62,7 +62,7 @@ func (l *Log) reserve(r *round, reserved []outgoing) (*logExtent, []outgoing) {
 		if e.sentBytes-e.acknowledged >= maxUnacknowledgedBytes {
 			break
 		}
-		f := &flight{tally: tally{sentAt: now, sentByWall: wall, before: e.readings()}, last: b.last, end: e.sentBytes + int64(len(b.blocks)), round: r}
+		f := &flight{tally: tally{sentAt: now}, last: b.last, end: e.sentBytes + int64(len(b.blocks)), round: r}
 		if !l.enterWindowLocked(f, int64(len(b.blocks))) {
 			break
 		}
@@ -89,7 +89,6 @@ func (l *Log) answered(e *logExtent, f *flight, replica int, err error) {
 		c.appendTime.note(now-f.sentAt, now)
 	case f.complete():
 		l.leaveWindowLocked(f)
-		l.grantLocked(e, &f.tally, f.round.lease)
 		l.advanceLocked(e)
 	}
 	durable, complete, onDurable := l.durable, f.complete(), l.onDurable

@@ -20,23 +20,23 @@ type vouching struct {
 	news          wait.Signal
 }
 
-// poll asks the replicas of one extent for a lease.
+// poll asks the replicas of one extent whether they still take its appends.
 type poll struct {
 	tally
 	extent *logExtent
 }
 
-// seekVouch reports whether anybody vouched for the owner within the limit. It hedges as appends
-// do. With orManager, it also asks the manager whenever no extent promises an answer.
-func (l *Log) seekVouch(limit time.Duration, orManager bool) bool {
+// seekVouch reports whether anybody vouched for the owner within maxConfirmWait. It hedges as appends
+// do. It also asks the manager whenever no extent promises an answer.
+func (l *Log) seekVouch() bool {
 	c := l.set.client
 	v := &vouching{news: wait.NewSignal()}
 	for began := c.uptime(); !v.vouched.Load(); {
 		waited, delay := c.uptime()-began, c.vouchTime.hedgeDelay()
-		if waited >= limit || l.isClosed() || l.set.ctx.Err() != nil {
+		if waited >= maxConfirmWait || l.isClosed() || l.set.ctx.Err() != nil {
 			return false
 		}
-		if !l.pollTail(v, delay) && orManager && v.askingManager.CompareAndSwap(false, true) {
+		if !l.pollTail(v, delay) && v.askingManager.CompareAndSwap(false, true) {
 			go l.askManager(v)
 		}
 		wait.Within(l.set.ctx, v.news, max(delay, waited)/looksPerDelay)
@@ -60,20 +60,20 @@ func (l *Log) pollTail(v *vouching, delay time.Duration) (promising bool) {
 		defer l.mu.Unlock()
 		return e != nil && !v.polls[i].late
 	}
-	p := &poll{tally{sentAt: now, sentByWall: time.Now().UnixNano(), before: e.readings()}, e}
+	p := &poll{tally{sentAt: now}, e}
 	v.polls = append(v.polls, p)
 	request := stream.VouchRequest{Extent: e.id(), Acknowledged: e.acknowledged, Lease: leaseFor(&l.set.client.vouchTime)}
 	e.announced = e.acknowledged
 	l.mu.Unlock()
 
 	for i, replica := range e.replicas {
-		stream.Vouch.Send(replica.peer, request, func(err error) { l.vouched(v, p, request.Lease, i, err) })
+		stream.Vouch.Send(replica.peer, request, func(err error) { l.vouched(v, p, i, err) })
 	}
 	return true
 }
 
 // vouched takes one replica's answer to a poll, perhaps after the search has ended.
-func (l *Log) vouched(v *vouching, p *poll, granted time.Duration, replica int, err error) {
+func (l *Log) vouched(v *vouching, p *poll, replica int, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := l.set.client.uptime()
@@ -87,7 +87,6 @@ func (l *Log) vouched(v *vouching, p *poll, granted time.Duration, replica int, 
 	case p.answers == stream.Replicas-1:
 		l.set.client.vouchTime.note(now-p.sentAt, now)
 	case p.complete():
-		l.grantLocked(p.extent, &p.tally, granted)
 		v.vouched.Store(true)
 		v.news.Notify()
 	}
@@ -99,7 +98,7 @@ func (s *Set) Confirm() error {
 	return err
 }
 
-// askManager has the manager confirm the epoch, which grants no lease. A failure takes all of
+// askManager has the manager confirm the epoch. A failure takes all of
 // confirmTimeout, and so paces the retries.
 func (l *Log) askManager(v *vouching) {
 	defer v.news.Notify()

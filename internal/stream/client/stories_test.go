@@ -28,7 +28,7 @@ import (
 //	append-large 5000    appends one of that many KiB
 //	send r1 r2 ...       appends them without waiting
 //	await                waits for all that was sent
-//	read                 checks the lease, as an owner does after a read
+//	read                 has the owner confirmed, as an owner does after a read
 //	blob, table          writes one, and reads it back
 //	reread a             reads the last of those again, from that node
 //	avoided a            shows whose replicas that node reads last
@@ -195,14 +195,13 @@ func (o *owner) await() string {
 }
 
 func (o *owner) read() string {
-	leased, confirmed := o.log.Leased(), make(chan error)
+	manager, confirmed := o.set.client.config.Leader.(*countedLeader), make(chan error)
+	before := manager.confirmations.Load()
 	o.log.WhenConfirmed(func(err error) { confirmed <- err })
 	switch {
 	case <-confirmed != nil:
 		return "refused"
-	case leased:
-		return "leased"
-	case o.log.Leased():
+	case manager.confirmations.Load() == before:
 		return "confirmed by replicas"
 	}
 	return "confirmed by the manager"

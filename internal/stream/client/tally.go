@@ -65,10 +65,8 @@ func transferTime(bytes int64) time.Duration {
 // tally counts the answers to a call that went to all the replicas of an extent, and holds lateness
 // against their nodes. Its user provides the lock. Times are as Client.uptime.
 type tally struct {
-	sentAt     time.Duration
-	sentByWall int64         // In Unix nanoseconds, for a call that asks for a lease.
-	before     readings      // Likewise.
-	transfer   time.Duration // What the bytes that are on their way may add.
+	sentAt   time.Duration
+	transfer time.Duration // What the bytes that are on their way may add.
 
 	answered [stream.Replicas]bool
 	answers  int
