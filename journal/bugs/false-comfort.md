@@ -37,10 +37,9 @@ Nothing.
 In the manager's tests, a replica on a slow disk was found damaged and then repaired or dropped, with and without a crash, at 33 different moments. None came back, and no good copy got the mark.
 All three replicas were marked, and their bytes then read well again: repair made three good ones of them. The drain and the verdict were only read. Nothing broke.
 
-## Attempts to break it
-
 At first the mark was for good. So after one bad read that passed, an extent's last replica counted as lost for ever and was never copied, though a restart used to clear that.
 Hence the second reading: `TestAReplicaThatReadsWholeAgainLosesItsMark` and `TestAReplicaThatStillReadsBadlyKeepsItsMark`, in `internal/stream/manager`.
+The second reading was attacked by reading, and by a run of `strake chaos` with bad disks in which it came ten times a second. Nothing broke.
 
 ## Left
 

@@ -31,3 +31,5 @@ Asking again each minute for the snapshots that had not come. The servers went o
 - A collection of minutes kept a snapshot waiting until the backup gave up. A snapshot now ends a collection for which it has waited 30 s: `TestALongCollectionGivesWayToASnapshotAndThenGoesOn`. The next one repeats the scan, and keeps what was moved. A `range collect` that is ended so fails, and can be run again.
 - It ended only one, so a second that was queued kept it waiting as before. It now ends one each second until its turn comes: `TestEveryCollectionAheadOfASnapshotGivesWay`.
 - By reading, a range that closes while it waits for a slot, or has given way, passes its slot on.
+
+A collection that is ended early loses nothing: `strake chaos` passed with a build that set a random time limit, of up to 65 ms, on every other one.
