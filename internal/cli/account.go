@@ -75,14 +75,14 @@ func listAccounts(cmd *cobra.Command, a accounts, _ []string) error {
 	if err != nil {
 		return err
 	}
-	weights, complete, err := a.scales.Weigh(cmd.Context())
+	weights, unweighed, err := a.scales.Weigh(cmd.Context())
 	if err != nil {
 		return err
 	}
 	names, usage := make([]string, len(all)), map[string]accountUsage{}
 	for i, found := range all {
 		u := accountUsage{Quota: found.Quota, Full: found.Full}
-		if complete {
+		if unweighed.Spares(found.Name) {
 			u.Bytes = new(weights[found.Name])
 		}
 		names[i], usage[found.Name] = found.Name, u

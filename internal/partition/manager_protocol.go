@@ -62,6 +62,7 @@ type RangeReport struct {
 	State     RangeState
 	RowBytes  int64
 	BlobBytes int64
+	Weighed   bool  // Those two are neither guessed nor overdue for a count.
 	Replayed  int64 // How many bytes of the log it has read, while it is Opening.
 	LogBytes  int64 // About how many its next owner would have to replay.
 

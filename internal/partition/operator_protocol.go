@@ -121,6 +121,7 @@ type RangeStatus struct {
 	Load              float64
 	RowBytes          int64
 	BlobBytes         int64
+	Weighed           bool // As in RangeReport.
 }
 
 // HotKey is a partition key that draws much load, as estimated from samples.

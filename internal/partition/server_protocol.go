@@ -111,7 +111,7 @@ var (
 	// Describe says which nodes hold the open extent of a range's log.
 	Describe = rpc.Procedure[Claim, Description]{ID: 0x0414, Name: "range.describe"}
 
-	// Weigh says whose data a range holds. It fails for some seconds after the range opens.
+	// Weigh says whose data a range holds. It fails until a large range has first counted its blobs.
 	Weigh = rpc.Procedure[Claim, Weights]{ID: 0x041a, Name: "range.weigh"}
 
 	// Collect runs a range's compaction and garbage collection now.

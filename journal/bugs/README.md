@@ -71,7 +71,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [hung-disk-at-start](hung-disk-at-start.md) | One disk that hung kept its node from starting. | fixed |
 | [large-root](large-root.md) | A root of over 32 MiB cannot be committed. | **open** |
 | [last-sound-backup](last-sound-backup.md) | A prune removed a cluster's last backup that could be restored. | fixed |
-| [late-quota](late-quota.md) | A quota does not take hold while its range keeps changing hands. | **open** |
+| [late-quota](late-quota.md) | A quota did not take hold, or lost its hold, while ranges changed hands. | fixed |
 | [open-too-soon](open-too-soon.md) | A range was said to be open a moment before it served. | fixed |
 | [orphaned-restore](orphaned-restore.md) | A restore succeeded into an account that had been deleted meanwhile. | fixed |
 | [rebound-host](rebound-host.md) | A web page could read and write a `strake up` cluster. | fixed |
@@ -91,6 +91,7 @@ Against ee19a51. The cluster's format is now 3, and [earlier ones are refused](.
 | --- | --- | --- | --- |
 | suspended-owner | Every read waits for all three replicas of its log, with three messages for each batch of a range's reads. | With a replica out of reach, no spare extent and no leader, reads stop at once, and not 0.1 s later. | |
 | suspended-write | A write reads the clocks a few more times. | After a pause, or a step of its clock, of over 7 s a front-end refuses writes for a second. | A new form of `range.read-clock`'s answer. |
+| late-quota | Where there are quotas, ranges scan their rows more often. | | A field in reports. |
 | hung-read | A cached read passes to another goroutine. | | |
 | memory | A large answer may take further trips to its owner. | An account has about two of the largest answers in hand at once. | A command carries its room. |
 | lapsed-lease, late-visibility | A read that first shows a lapsed lease may wait for a commit, and for the mirror. | Behind a stuck log, reads of the same partition key wait for about 5 s. A newly lapsed lease cannot be shown while nothing can be stored. | Optional fields in a container's entry, an extent's record and a root. |

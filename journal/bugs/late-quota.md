@@ -1,4 +1,4 @@
-# late-quota: a quota does not take hold while its range keeps changing hands
+# late-quota: a quota did not take hold, or lost its hold, while ranges changed hands
 
 ## How it showed
 
@@ -7,25 +7,32 @@ Ranges were being split, merged or moved about once a second, and a node was los
 
 ## Cause
 
-A range that accounts share cannot be weighed until its new owner has counted its blobs, and each change of owner begins that wait again. That is by reading.
-The test below fits it, and shows the same at ee19a51. The two runs themselves were not traced.
+Only a collection counted a range's blobs. A new owner begins none for 5 s, and a server runs one at a time. Until then:
+
+- A range that accounts share could not be weighed. In a traced run of the same plan and seed, a third of all weighings failed for that reason.
+- A range of one account was reported to have no blobs, and that was believed. So a move let a full account write again.
+- After a split, each part reported half of every table that had been cut until it had measured them. That could overstate an account. This one is by reading.
+
+The two runs themselves were not traced, so either of the first two may have been at work.
 
 ## Fix
 
-None.
+- An owner that is asked for its weight counts its blobs there and then, unless its last count stands. The count only reads, so it waits for no collection.
+  It stands while no blob changes, and otherwise for 5 s, or fifty times its cost if that is more.
+- A report says whether its sizes can be relied on. If not, the owner is asked.
+- A range that cannot be weighed keeps only its own accounts from being let write again. Before, it kept all.
 
 ## Tests
 
-`TestAQuotaTakesHoldThoughItsRangeKeepsMoving` is expected to fail.
+`TestAQuotaTakesHoldThoughItsRangeKeepsMoving`, `TestAQuotaKeepsItsHoldThoughARangeOfTheAccountsOwnMoves`, `TestARangeIsWeighedThoughItsCollectionWaits` and `TestOnlySizesThatWereWeighedCount`.
 
 ## Cost
 
-None.
+- Protocol: a range's report and its status have one more field.
+- Speed, which was not measured: while any account has a quota, a range that has blobs scans its rows once more after it opens, and a small one whose blobs change does so about every 6 s.
 
 ## Tried and failed
 
-Nothing was tried.
+Nothing. The root could carry the last count, but a split cannot divide that, and a range that kept moving would never renew it.
 
-## Left
-
-All of it. An owner could count a range's blobs as soon as it is asked for their weight, or the root could carry the last count.
+A range must stay with one owner for as long as a scan of its rows takes. [The lag is longer in a large range](../../docs/operations.md#set-a-quota).

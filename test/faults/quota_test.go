@@ -12,7 +12,6 @@ import (
 	"strake/internal/admin"
 	"strake/internal/fault"
 	"strake/test/cluster"
-	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -101,7 +100,7 @@ func TestTheLastOfTheSpaceIsKeptFromTheHeaviestAccount(t *testing.T) {
 
 func TestAQuotaTakesHoldThoughItsRangeKeepsMoving(t *testing.T) {
 	const lag, betweenMoves = 20 * time.Second, 500 * time.Millisecond
-	s, symptom := startTenants(t), error(nil)
+	s := startTenants(t)
 	servers, shared := s.IDs(admin.Partition), s.Locate("table", "parcels", "depot")
 	move := func(turn int) {
 		s.JSON(nil, "range", "move", shared.Range, "--to", servers[(slices.Index(servers, shared.Owner)+1+turn)%len(servers)])
@@ -110,12 +109,28 @@ func TestAQuotaTakesHoldThoughItsRangeKeepsMoving(t *testing.T) {
 	s.JSON(nil, "account", "quota", "hog", fmt.Sprint(hoardBytes/2))
 	for turn, began := 1, time.Now(); writeToEach(t.Context(), s.hog) != allForbidden; turn++ {
 		if time.Since(began) > lag {
-			symptom = fmt.Errorf("an account with twice its quota still writes after %v", lag)
-			break
+			t.Fatalf("an account with twice its quota still writes after %v", lag)
 		}
 		time.Sleep(betweenMoves)
 		move(turn)
 	}
-	known.Bug(t, "late-quota", symptom)
 	s.awaitHog(allForbidden, func() {})
+}
+
+func TestAQuotaKeepsItsHoldThoughARangeOfTheAccountsOwnMoves(t *testing.T) {
+	const threeReviews = 9 * time.Second
+	s := startTenants(t)
+	for _, at := range []string{"hog/z", "hog/a"} {
+		s.JSON(nil, "range", "split", s.Locate("blob", "parcels", "hoard", "--account", "hog").Range, "--at", at)
+	}
+	s.JSON(nil, "account", "quota", "hog", fmt.Sprint(hoardBytes/2))
+	s.awaitHog(allForbidden, func() {})
+	servers, own := s.IDs(admin.Partition), s.Locate("blob", "parcels", "hoard", "--account", "hog")
+	for turn, began := 1, time.Now(); time.Since(began) < threeReviews; turn++ {
+		s.JSON(nil, "range", "move", own.Range, "--to", servers[(slices.Index(servers, own.Owner)+turn)%len(servers)])
+		time.Sleep(time.Second)
+		if got := writeToEach(t.Context(), s.hog); slices.Contains(got[:], http.StatusOK) {
+			t.Fatalf("after %d moves the hog's writes got %v", turn, got)
+		}
+	}
 }

@@ -54,11 +54,11 @@ func (w Warden) review(ctx context.Context, s Snapshot) error {
 	if err != nil || !streams.RoomKnown || !s.mayBeLimited(streams) {
 		return err
 	}
-	weights, complete, err := w.Weigh(ctx)
+	weights, unweighed, err := w.Weigh(ctx)
 	if err != nil {
 		return err
 	}
-	for _, r := range s.changedMarks(weights, complete, streams.RoomBytes) {
+	for _, r := range s.changedMarks(weights, unweighed, streams.RoomBytes) {
 		if err := s.store(ctx, w.Executor, AnnounceTo(w.Leader), r); err != nil {
 			return err
 		}
@@ -86,8 +86,8 @@ func (s Snapshot) mayBeLimited(streams stream.ClusterStatus) bool {
 }
 
 // changedMarks returns the rows whose Full mark must change, with it changed. A mark is cleared
-// only if the weights are complete. An account without a row is a configured one.
-func (s Snapshot) changedMarks(weights partition.Weights, complete bool, roomBytes int64) (changed []record) {
+// only if the account's weight is complete. An account without a row is a configured one.
+func (s Snapshot) changedMarks(weights partition.Weights, unweighed Unweighed, roomBytes int64) (changed []record) {
 	byDefault := int64(math.MaxInt64)
 	if s.shared() {
 		byDefault = holdingRatio * roomBytes
@@ -106,7 +106,7 @@ func (s Snapshot) changedMarks(weights partition.Weights, complete bool, roomByt
 			continue
 		}
 		limit := cmp.Or(r.Quota, byDefault)
-		if full := r.Deleted == 0 && weights[r.Name] > limit; full != r.Full && (full || complete) {
+		if full := r.Deleted == 0 && weights[r.Name] > limit; full != r.Full && (full || unweighed.Spares(r.Name)) {
 			r.Full = full
 			changed = append(changed, r)
 		}

@@ -13,18 +13,19 @@ func TestWhoIsMarked(t *testing.T) {
 	for name, tc := range map[string]struct {
 		rows    []record
 		weights partition.Weights
-		exact   bool
+		missing Unweighed
 		want    marks
 	}{
-		"a lone account may have all": {nil, partition.Weights{"first": 1e6}, true, marks{}},
-		"unless it has a quota":       {[]record{{Name: "first", Amends: true, Quota: 10}}, partition.Weights{"first": 11}, true, marks{"first": true}},
-		"the heavier of two stops":    {[]record{{Name: "other"}}, partition.Weights{"first": 901, "other": 900, "$accounts": 1e6}, true, marks{"first": true}},
-		"a quota replaces that rule":  {[]record{{Name: "other", Quota: 2000}}, partition.Weights{"other": 1999}, true, marks{}},
-		"it has deleted all":          {[]record{{Name: "other", Full: true}}, nil, true, marks{"other": false}},
-		"or a range has not answered": {[]record{{Name: "other", Full: true}}, nil, false, marks{}},
+		"a lone account may have all": {nil, partition.Weights{"first": 1e6}, nil, marks{}},
+		"unless it has a quota":       {[]record{{Name: "first", Amends: true, Quota: 10}}, partition.Weights{"first": 11}, nil, marks{"first": true}},
+		"the heavier of two stops":    {[]record{{Name: "other"}}, partition.Weights{"first": 901, "other": 900, "$accounts": 1e6}, nil, marks{"first": true}},
+		"a quota replaces that rule":  {[]record{{Name: "other", Quota: 2000}}, partition.Weights{"other": 1999}, nil, marks{}},
+		"it has deleted all":          {[]record{{Name: "other", Full: true}}, nil, nil, marks{"other": false}},
+		"or a range has not answered": {[]record{{Name: "other", Full: true}}, nil, Unweighed{{Start: []byte("other/t")}}, marks{}},
+		"but it is another's":         {[]record{{Name: "other", Full: true}}, nil, Unweighed{{Start: []byte("others/")}}, marks{"other": false}},
 	} {
 		got := marks{}
-		for _, r := range (Snapshot{records: tc.rows}).changedMarks(tc.weights, tc.exact, room) {
+		for _, r := range (Snapshot{records: tc.rows}).changedMarks(tc.weights, tc.missing, room) {
 			got[r.Name] = r.Full
 		}
 		if !maps.Equal(got, tc.want) {

@@ -3,6 +3,8 @@ package account
 import (
 	"bytes"
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,36 +25,49 @@ type Scales struct {
 	Leader   rpc.Caller
 }
 
-// Weigh estimates the bytes that each account holds, counting one copy. The weights
-// are not complete if a range that several accounts share is changing hands.
-func (s Scales) Weigh(ctx context.Context) (weights partition.Weights, complete bool, err error) {
+// Unweighed are the bounds of the ranges that could not be weighed, as when they were changing hands.
+type Unweighed []keys.Interval
+
+// Spares reports whether the account's weight is complete.
+func (u Unweighed) Spares(account string) bool {
+	return !slices.ContainsFunc(u, keys.Prefixed([]byte(account+"/")).Overlaps)
+}
+
+// Weigh estimates the bytes that each account holds, counting one copy. It goes by one map
+// of the ranges, so nothing counts twice while they are split or merged.
+func (s Scales) Weigh(ctx context.Context) (weights partition.Weights, unweighed Unweighed, err error) {
 	status, err := partition.Status.Call(ctx, s.Leader, rpc.None{})
 	if err != nil {
-		return nil, false, err
+		return nil, nil, err
 	}
 	weights = partition.Weights{}
-	shared := make([]partition.Weights, len(status.Ranges))
+	var mu sync.Mutex
 	var asking errgroup.Group
 	asking.SetLimit(maxWeighings)
-	for i, r := range status.Ranges {
-		if withinOneAccount(r.Bounds) {
+	for _, r := range status.Ranges {
+		if r.Weighed && withinOneAccount(r.Bounds) {
+			mu.Lock()
 			weights.Add(r.Bounds.Start, r.RowBytes+r.BlobBytes)
+			mu.Unlock()
 			continue
 		}
-		asking.Go(func() (err error) {
+		asking.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, weighTimeout)
 			defer cancel()
-			shared[i], err = partition.Weigh.Call(ctx, r.Owner.Peer(s.Endpoint), r.Claim())
-			return err
+			parts, err := partition.Weigh.Call(ctx, r.Owner.Peer(s.Endpoint), r.Claim())
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				unweighed = append(unweighed, r.Bounds)
+			}
+			for name, bytes := range parts {
+				weights[name] += bytes
+			}
+			return nil
 		})
 	}
-	complete = asking.Wait() == nil
-	for _, parts := range shared {
-		for name, bytes := range parts {
-			weights[name] += bytes
-		}
-	}
-	return weights, complete, nil
+	err = asking.Wait()
+	return weights, unweighed, err
 }
 
 func withinOneAccount(bounds keys.Interval) bool {

@@ -14,17 +14,12 @@ import (
 
 const expiriesInFlight = 64
 
-// totals are the blob bytes that a range's rows need.
-type totals struct {
-	liveBytes int64
-	weights   partition.Weights // A byte that several tenants need counts for each.
-}
-
 // census is what one scan of a range found.
 type census struct {
 	live     coverage
 	weights  partition.Weights
 	scanCost time.Duration
+	changes  uint64 // It shows at least so many of Collector.changes.
 
 	// A tenant's keys are adjacent, so one tenant is counted at a time.
 	tenant     []byte
@@ -62,6 +57,7 @@ func (c *census) endTenant() {
 // the collection ends, the watch notes what new writes refer to.
 func (c *Collector) takeCensus(ctx context.Context, hasBlobs bool) (*census, error) {
 	now, found := c.config.Now(), newCensus()
+	found.changes = c.changes.Load()
 	c.mu.Lock()
 	expired := c.watch.hasExpired(now)
 	c.watch.begin()

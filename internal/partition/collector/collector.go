@@ -52,6 +52,7 @@ type Config struct {
 type Collector struct {
 	config   Config
 	totals   atomic.Pointer[totals] // Nil before the first census.
+	changes  atomic.Uint64          // Counts the writes that may have changed the totals.
 	wasteful atomic.Bool            // The last census found extents that a full cluster would rewrite.
 
 	turn      wait.Slots                         // Held for the whole of a collection.
@@ -167,7 +168,7 @@ func (c *Collector) findAndReclaim(ctx context.Context, recentBytes int64) (scan
 	if err != nil {
 		return found.scanCost, false, err
 	}
-	c.totals.Store(&totals{found.live.totalBytes(), found.weights})
+	c.keepTotals(found)
 
 	used := c.dropUnused(extents, found.live)
 	for id, length := range c.config.Blobs.Open() {

@@ -35,6 +35,7 @@ func (c *Collector) Admit(write Write) error {
 	if len(write.Extents) == 0 && len(write.Discarded) == 0 && !write.BlobsTouched {
 		return nil
 	}
+	c.changes.Add(1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	w := &c.watch

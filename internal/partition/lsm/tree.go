@@ -143,13 +143,14 @@ type Stats struct {
 	ActiveBytes int64 // Memory of the memtable that takes writes.
 	FrozenBytes int64 // Memory of the memtables that await a flush.
 	TableBytes  int64 // An estimate of what the tables hold within the bounds.
+	Guessed     bool  // A split has cut tables, and TableBytes has half of each until it is measured.
 	Runs        int
 }
 
 // Stats is cheap enough to call for every write.
 func (t *Tree) Stats() Stats {
 	v := t.view.Load()
-	stats := Stats{ActiveBytes: v.active().bytes(), TableBytes: v.bytes, Runs: len(v.runs)}
+	stats := Stats{ActiveBytes: v.active().bytes(), TableBytes: v.bytes, Guessed: v.guessed, Runs: len(v.runs)}
 	for _, b := range v.frozen() {
 		stats.FrozenBytes += b.bytes()
 	}

@@ -138,7 +138,10 @@ func TestSplitHalvesTheDataAndThenTheSpace(t *testing.T) {
 	middle, err := f.Middle(t.Context())
 	f.must(err)
 	left := f.open(keys.Interval{End: middle}, f.Checkpoint().Manifest)
-	f.must(left.Warm(t.Context()))
+	guessed := left.Stats().Guessed
+	if f.must(left.Warm(t.Context())); !guessed || left.Stats().Guessed || f.Stats().Guessed {
+		t.Error("a size is a guess from the split until it is measured, and only then")
+	}
 	whole := f.Stats().TableBytes
 	nearHalf := func(what string, part, whole int64) {
 		if share := float64(part) / float64(whole); share < 0.48 || share > 0.52 {

@@ -19,6 +19,7 @@ type layout struct {
 	runs    []run // Newest first, and none empty.
 	shapes  []runShape
 	bytes   int64
+	guessed bool // Some of bytes are.
 	readers atomic.Int64
 }
 
@@ -33,6 +34,7 @@ func newLayout(runs []run) *layout {
 			continue
 		}
 		r.deadBytes, orphanedBytes = orphanedBytes, 0
+		l.guessed = l.guessed || slices.ContainsFunc(r.windows, func(w *window) bool { return !w.measured.Load() })
 		shape := r.shape()
 		l.runs, l.shapes, l.bytes = append(l.runs, r), append(l.shapes, shape), l.bytes+shape.bytes
 	}

@@ -4,6 +4,7 @@ const (
 	// At once, among all the ranges.
 	maxFlushes     = 2
 	maxCompactions = 2
+	maxCounts      = 4
 
 	// A range flushes at maxFlushBytes. If its writes outrun its flushes they stall at maxUnflushedBytes, however
 	// much memory there is, since that is what its next owner must replay, and what a split must flush.

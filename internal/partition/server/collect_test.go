@@ -45,3 +45,28 @@ func TestBlobsThatAreOverwrittenQuicklyAreSeldomRewrittenAndThenTheirSpaceReturn
 		}
 	})
 }
+
+func TestARangeIsWeighedThoughItsCollectionWaits(t *testing.T) {
+	const blobBytes = 1 << 20
+	withBench(t, 0, trueTime, func(b *bench) {
+		b.must(b.server.collecting.Acquire(b.Context())) // As another range does while it rewrites its extents.
+		r := b.open()
+		for blobs := int64(1); blobs <= 2; blobs++ {
+			b.must(r.runOwn("put", nil, func(tx partition.Tx) error {
+				span, err := tx.WriteBlob(make([]byte, blobBytes))
+				tx.Put(fmt.Append(nil, "tenant/", blobs), partition.Row{Spans: []stream.Span{span}})
+				return err
+			}))
+			time.Sleep(6 * time.Second)
+			if r.report(false).Weighed {
+				t.Errorf("with %d blobs, an old count is reported as good", blobs)
+			}
+			if weights, err := r.weigh(b.Context()); err != nil || weights["tenant"]/blobBytes != blobs {
+				t.Errorf("%d blobs weigh %v: %v", blobs, weights, err)
+			}
+			if report := r.report(false); !report.Weighed || report.BlobBytes/blobBytes != blobs {
+				t.Errorf("%d blobs are reported as %+v", blobs, report)
+			}
+		}
+	})
+}

@@ -94,6 +94,7 @@ func (r *Range) report(withSamples bool) partition.RangeReport {
 		report.State = partition.ReadOnly
 	}
 	stats := r.tree.Stats()
+	report.Weighed = !stats.Guessed && r.collector.Counted() // Before LiveBytes, which a count may change.
 	report.RowBytes = stats.TableBytes + stats.ActiveBytes + stats.FrozenBytes
 	report.BlobBytes, report.LogBytes = r.collector.LiveBytes(), r.logBytes()
 	r.load.fill(&report, r.server.clock.uptime(), withSamples)

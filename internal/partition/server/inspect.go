@@ -34,6 +34,9 @@ func (r *Range) describe(ctx context.Context) (partition.Description, error) {
 
 // weigh estimates the rows from the tables' indexes, and takes the blobs from the last census.
 func (r *Range) weigh(ctx context.Context) (partition.Weights, error) {
+	if !r.collector.Counted() {
+		wait.For(ctx, r.recount())
+	}
 	blobs := r.collector.Weights()
 	if blobs == nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "range %d has yet to count its blobs", r.claim.Range)
@@ -42,4 +45,25 @@ func (r *Range) weigh(ctx context.Context) (partition.Weights, error) {
 	snapshot := r.tree.Latest(ctx)
 	defer snapshot.Release()
 	return weights, snapshot.EachWeight(weights.Add)
+}
+
+// recount counts the blobs, unless that has begun. The next collection would too, but that waits for the range
+// to settle and for those of other ranges. The channel is closed when the count has ended or proved long.
+func (r *Range) recount() <-chan struct{} {
+	const patience = time.Second
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if u := &r.upkeep; u.counting == nil {
+		brief, end := context.WithTimeout(u.ctx, patience)
+		u.counting = brief.Done()
+		go func() {
+			defer end()
+			// After a failure, whoever asks next begins another.
+			_ = withSlot(u.ctx, r.server.counting, func() error { return r.collector.Count(u.ctx) })
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			u.counting = nil
+		}()
+	}
+	return r.upkeep.counting
 }

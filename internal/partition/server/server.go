@@ -81,12 +81,12 @@ type Server struct {
 	joined     atomic.Bool
 	least      leastVersion
 
-	flushing, snapshotting, collecting wait.Slots
-	compacting                         compactionSlots
-	memtableBytes                      atomic.Int64 // Of all ranges; exact at each survey, and an estimate between.
-	compactionLag                      atomic.Int32 // At the last survey.
-	compactionSchedule                 compactionSchedule
-	surveyNow                          wait.Signal
+	flushing, snapshotting, collecting, counting wait.Slots
+	compacting                                   compactionSlots
+	memtableBytes                                atomic.Int64 // Of all ranges; exact at each survey, and an estimate between.
+	compactionLag                                atomic.Int32 // At the last survey.
+	compactionSchedule                           compactionSchedule
+	surveyNow                                    wait.Signal
 
 	ranges atomic.Pointer[map[partition.RangeID]*Range] // Replaced under mu, never changed.
 
@@ -100,7 +100,7 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{
 		config: config, boot: rand.Uint64(), budget: divide(config.MemoryBytes), clock: newClusterClock(config.WallClock),
-		flushing: wait.NewSlots(maxFlushes), snapshotting: wait.NewSlots(1), collecting: wait.NewSlots(1),
+		flushing: wait.NewSlots(maxFlushes), snapshotting: wait.NewSlots(1), collecting: wait.NewSlots(1), counting: wait.NewSlots(maxCounts),
 		surveyNow: wait.NewSignal(), opened: map[partition.RangeID]stream.Epoch{}, standbys: map[partition.Claim]*standby{},
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())

@@ -34,6 +34,9 @@ type upkeep struct {
 	// Each lets one flush, compaction, commit of the root or storeTime run at a time.
 	flushTurn, compactTurn, rootTurn, timeTurn wait.Slots
 
+	// counting is nil unless recount is under way. It is closed once that is no longer worth waiting for. Guarded by Range.mu.
+	counting <-chan struct{}
+
 	// installing keeps a flush's tables from coming between a root's position in the log and its manifest.
 	// It is taken before Range.mu, and never held across a call.
 	installing sync.Mutex

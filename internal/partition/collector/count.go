@@ -1,0 +1,54 @@
+package collector
+
+import (
+	"context"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/stream"
+)
+
+// minCountLife is how long a count stands though blobs have changed. It is part of the lag of a quota.
+const minCountLife = 5 * time.Second
+
+// totals are the blob bytes that a range's rows need.
+type totals struct {
+	liveBytes int64
+	weights   partition.Weights // A byte that several tenants need counts for each.
+	changes   uint64            // As in census.
+	goodUntil time.Time
+}
+
+// Counted reports whether Weights and LiveBytes are as recent as the range can afford them to be.
+func (c *Collector) Counted() bool {
+	last := c.totals.Load()
+	return last != nil && (last.changes == c.changes.Load() || time.Now().Before(last.goodUntil))
+}
+
+// Count renews Weights and LiveBytes. It changes nothing else, so it may run beside a collection.
+func (c *Collector) Count(ctx context.Context) error {
+	found := newCensus()
+	found.changes = c.changes.Load()
+	if len(c.config.Set.Extents(stream.Blobs)) > 0 {
+		err := c.config.Rows.Sweep(ctx, func(key []byte, row partition.Row) error {
+			found.count(key, row)
+			return ctx.Err()
+		})
+		if err != nil {
+			return err
+		}
+		found.endTenant()
+	}
+	c.keepTotals(found)
+	return nil
+}
+
+// keepTotals lets no census replace one that saw more.
+func (c *Collector) keepTotals(found *census) {
+	next := &totals{found.live.totalBytes(), found.weights, found.changes, time.Now().Add(max(minCountLife, restFactor*found.scanCost))}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if last := c.totals.Load(); last == nil || last.changes <= next.changes {
+		c.totals.Store(next)
+	}
+}
