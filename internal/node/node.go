@@ -60,8 +60,9 @@ type process struct {
 	parts       []part // Each may depend on those before it.
 
 	// The roles fill these in as they are added.
-	sources metrics.Sources
-	traffic func() map[rest.Kind]rest.Stats
+	sources    metrics.Sources
+	traffic    func() map[rest.Kind]rest.Stats
+	cedeMemory func(bytes int64)
 
 	rosterChanged wait.Signal
 	stopping      atomic.Bool

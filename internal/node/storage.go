@@ -53,7 +53,7 @@ func (p *process) addPartitionServer(streams *client.Client) {
 		Log:            p.log.With("role", admin.Partition),
 		IdleProcessors: host.IdleProcessors(),
 	})
-	p.sources.Server = s.Stats
+	p.sources.Server, p.cedeMemory = s.Stats, s.CedeMemory
 	p.parts = append(p.parts, part{"partition server", infallible(s.Run), waitingUntil(s.Ready, "the partition manager has not answered it")})
 }
 

@@ -88,15 +88,29 @@ func tuneRuntime(config *Config) {
 	if unset("GOGC") {
 		paceCollector(0)
 	}
-	if config.Has(admin.Partition) && unset("GOMEMLIMIT") {
-		limitMemory(max(min(config.memoryBudget()*heapPercent/100, config.memoryBudget()-programBytes), minHeapBytes))
+	if limit := config.heapLimit(); limit > 0 {
+		limitMemory(limit)
 	}
 }
 
-// addTuning has a storage node spare the processors of a crowded machine.
+// heapLimit is what Go's runtime may use, or 0 if the node sets no limit.
+func (c *Config) heapLimit() int64 {
+	if !c.Has(admin.Partition) || c.Has(admin.Coordinator) || os.Getenv("GOMEMLIMIT") != "" {
+		return 0
+	}
+	return max(min(c.memoryBudget()*heapPercent/100, c.memoryBudget()-programBytes), minHeapBytes)
+}
+
+// addTuning has a storage node spare the processors of a crowded machine, and keep to its memory.
 func (p *process) addTuning() error {
 	if !p.config.Has(admin.Coordinator) && os.Getenv("GOMAXPROCS") == "" {
 		p.parts = append(p.parts, part{name: "tuning", run: infallible(func(ctx context.Context) { host.FitProcessors(ctx, p.admission.Delay, socket.SetScarce) })})
+	}
+	if limit := p.config.heapLimit(); limit > 0 {
+		p.parts = append(p.parts, part{name: "memory", run: infallible(func(ctx context.Context) {
+			yieldCache(ctx, limit, p.cedeMemory)
+			<-ctx.Done()
+		})})
 	}
 	return nil
 }
@@ -105,18 +119,33 @@ func (p *process) addTuning() error {
 // room for garbage, in proportion to what is in use. Clients that pile up during a stall can take
 // more than a small budget, and a collector that then never rested would make the stall last.
 func limitMemory(limit int64) {
-	used := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}}
-	metrics.Read(used)
-	live, stacks, fragments := used[0].Value.Uint64(), used[1].Value.Uint64(), used[2].Value.Uint64()
-	garbage := (live + stacks) / 2
-	if int64(live+stacks) < limit { // The budget is within reach, and worth collecting more often for.
-		garbage = (live + stacks) / 3
+	inUse, fragments := heapUse()
+	garbage := inUse / 2
+	if inUse < limit { // The budget is within reach, and worth collecting more often for.
+		garbage = inUse / 6
 	}
-	needed := int64(live + stacks + garbage + fragments)
-	if wanted := max(limit, needed); wanted != debug.SetMemoryLimit(-1) { // Setting it stops the world.
+	if wanted := max(limit, inUse+garbage+fragments); wanted != debug.SetMemoryLimit(-1) { // Setting it stops the world.
 		debug.SetMemoryLimit(wanted)
 	}
 	afterNextCollection(limitMemory, limit)
+}
+
+// heapUse is what was live at the last collection, with the stacks, and what is lost between those.
+func heapUse() (inUse, fragments int64) {
+	used := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}}
+	metrics.Read(used)
+	return int64(used[0].Value.Uint64() + used[1].Value.Uint64()), int64(used[2].Value.Uint64())
+}
+
+// yieldCache has a cache give way after each collection, until a quarter of the limit is left for garbage, and some for
+// whatever comes before the next. It takes its memory back more slowly. That goes on until ctx ends.
+func yieldCache(ctx context.Context, limit int64, cede func(bytes int64)) {
+	const regainDivisor, maxSpareBytes = 4, 24 << 20
+	inUse, fragments := heapUse()
+	excess := inUse + fragments + min(limit/12, maxSpareBytes) - limit*3/4
+	if cede(max(excess, excess/regainDivisor)); ctx.Err() == nil {
+		afterNextCollection(func(ctx context.Context) { yieldCache(ctx, limit, cede) }, ctx)
+	}
 }
 
 // paceCollector sets the collector's percentage now, and again after each collection.

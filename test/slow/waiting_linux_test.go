@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"strake/test/cluster"
-	"strake/test/known"
 )
 
 // The rows are more than the caches hold, and one processor a node keeps the clients waiting.
@@ -15,9 +14,7 @@ func TestThousandsWhoWaitForSmallRowsFitTheBudget(t *testing.T) {
 	c := cluster.Start(t, cluster.Options{Racks: 3, Memory: fmt.Sprint(budgetMiB, "MiB"), Flags: []string{"--cpus", "1"}})
 	c.JSON(nil, "bench", "rows", "--objects", "300000", "--partition-keys", "3000", "--presplit", "6", "--zipf", "0",
 		"--reads", "0.85", "--misses", "0.1", "--scans", "0.05", "--clients", "4096", "--cpus", "2", "--warmup", "1s", "--duration", "5s")
-	var symptom error
 	if peak := highestPeakMiB(t, c); peak > budgetMiB {
-		symptom = fmt.Errorf("a node with a budget of %d MiB took %d", budgetMiB, peak)
+		t.Errorf("a node with a budget of %d MiB took %d", budgetMiB, peak)
 	}
-	known.Bug(t, "memory", symptom)
 }

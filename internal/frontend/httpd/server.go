@@ -23,9 +23,9 @@ import (
 )
 
 const (
-	// Connections may take a third of the memory, counting for each a buffer, a stack and a short head.
+	// Connections may take a third of the memory, counting for each a buffer, a stack of twice that and a short head.
 	// A long head is paid for apart, or else by there being few anonymous connections.
-	connectionBytes                = 3 * SmallBodyBytes
+	connectionBytes                = 4 * SmallBodyBytes
 	minConnections, maxConnections = 512, 24 << 10
 	maxAnonymous                   = 2048
 

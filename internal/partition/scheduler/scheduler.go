@@ -2,7 +2,7 @@
 // in, and when each of them runs. It knows nothing of what they do, and the server nothing of how it decides.
 //
 // Invariants:
-//  1. The requests in hand, what their commands gather, and the replies that wait to be sent, fit a fixed amount of memory.
+//  1. The requests in hand, the stacks of their commands, what those gather, and the replies that wait to be sent, fit a fixed amount of memory.
 //  2. Small requests never wait for the memory of large ones.
 //  3. A task is either run or refused, once.
 package scheduler
@@ -32,6 +32,9 @@ const (
 	commandBytes = 4 << 10
 	commandCost  = 20 * time.Microsecond
 
+	// runningBytes is what it takes besides while it has a goroutine, as when it waits for a disk. Most is its stack.
+	runningBytes = 20 << 10
+
 	// scanBytes is set aside for each long scan, besides what it gathers.
 	scanBytes = 4 << 20
 )
@@ -45,17 +48,19 @@ var (
 
 // Scheduler admits one server's commands.
 type Scheduler struct {
-	controller                        *admission.Controller
-	commands, uploads, scans, replies *admission.Pool
-	reservations                      sync.Map // From a partition.Reservation to the Hold that is kept for a large request on its way.
+	controller                                 *admission.Controller
+	commands, running, uploads, scans, replies *admission.Pool
+	reservations                               sync.Map // From a partition.Reservation to the Hold that is kept for a large request on its way.
 }
 
 // New makes a scheduler, each of whose pools has up to poolBytes.
 func New(controller *admission.Controller, poolBytes int64) *Scheduler {
+	running := controller.NewPool("running", poolBytes) // No link has a part in this one.
 	poolBytes = min(poolBytes, maxPoolBytes)
 	return &Scheduler{
 		controller: controller,
 		commands:   controller.NewPool("commands", poolBytes),
+		running:    running,
 		uploads:    controller.NewPool("uploads", poolBytes),
 		replies:    controller.NewPool("replies", poolBytes),
 		scans:      controller.NewPool("scans", min(poolBytes, int64(runtime.GOMAXPROCS(0)+2)*scanBytes)),
@@ -146,11 +151,23 @@ func (t *Ticket) Start(task Task) {
 
 // Admitted implements admission.Waiter.
 func (t *Ticket) Admitted(err error) {
+	var stack admission.Hold
+	if work := t.work; err == nil {
+		work.Cost = runningBytes
+		stack, err = t.scheduler.running.TryAcquire(work)
+	}
 	if err != nil {
 		t.task.Refuse(errOverloaded)
 	} else {
-		go func(task Task) { growStack(0); task.Run() }(t.task)
+		go run(t.task, stack)
 	}
+}
+
+// run keeps the hold itself, since the task may give up its ticket before it returns.
+func run(task Task, stack admission.Hold) {
+	growStack(0)
+	task.Run()
+	stack.Release()
 }
 
 // growStack has a new goroutine's stack grow to what a command needs while there is nothing on it to copy.

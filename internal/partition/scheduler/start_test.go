@@ -98,3 +98,19 @@ func TestACommandThatHasWaitedTooLongIsRefusedAndNotRun(t *testing.T) {
 		}
 	})
 }
+
+func TestCommandsThatBlockAreCountedWithTheirStacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const poolBytes, jobs, stackBytes = 24 << 20, 4000, 16 << 10
+		s, crowd, other := New(admission.New(), poolBytes), &blocking{t: t}, &blocking{t: t}
+		for i := range jobs {
+			crowd.start(s, 1, fmt.Sprint("account/", i))
+			synctest.Wait()
+		}
+		other.start(s, 1, "other/key")
+		synctest.Wait()
+		if begun := crowd.begun.Load(); begun*stackBytes > poolBytes || begun+crowd.overloads.Load() != jobs || other.begun.Load() != 1 {
+			t.Errorf("%d of a crowd have begun and %d were refused, and %d of another account has begun", begun, crowd.overloads.Load(), other.begun.Load())
+		}
+	})
+}

@@ -42,3 +42,7 @@ func divide(memoryBytes int64) budget {
 
 // isTight reports whether a server whose memtables take so much would soon have to stall writes.
 func (b budget) isTight(memtableBytes int64) bool { return memtableBytes > b.memtableBytes*3/4 }
+
+// CedeMemory has the cache give up so many bytes, as far as it can, or take them back if they are negative.
+// The shares of a budget add up to more than all of it, since they are seldom all in use.
+func (s *Server) CedeMemory(bytes int64) { s.cache.Cede(bytes) }

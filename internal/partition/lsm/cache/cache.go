@@ -25,6 +25,8 @@ const (
 	minPieces          = 32 // No piece may take more of the cache than one of this many.
 	// Blocks give way to slots until they have only this part of the cache.
 	leastForBlocksDivisor = 4
+	// It never cedes the last of this many parts of its capacity.
+	keptDivisor = 4
 
 	// loadPatience keeps one stalled read from holding up all who want the same piece.
 	loadPatience = 10 * time.Millisecond
@@ -36,6 +38,7 @@ type Cache struct {
 	missedBytes atomic.Uint64 // Of all the blocks that have been missed while it was nearly full.
 
 	mu        sync.Mutex
+	allowed   int64 // The capacity, less what it has ceded.
 	slabs     slabs
 	ring      []entry
 	free      []int32 // Reused last first, which puts a new piece just behind the hand.
@@ -53,7 +56,7 @@ type entry struct {
 
 // New returns a cache that holds at most the given number of bytes.
 func New(bytes int64) *Cache {
-	return &Cache{capacity: bytes, slabs: newSlabs(bytes), loading: map[any]chan struct{}{}, roots: map[uint64]any{}}
+	return &Cache{capacity: bytes, allowed: bytes, slabs: newSlabs(bytes), loading: map[any]chan struct{}{}, roots: map[uint64]any{}}
 }
 
 // Root returns the same slot to all who ask for a name, for as long as it is full
@@ -85,8 +88,8 @@ func (c *Cache) mayHold(bytes int) bool {
 // makeRoom evicts until there is room for bytes. The hand goes round once in
 // the time that all the slabs are replaced. The caller holds c.mu.
 func (c *Cache) makeRoom(bytes int64) {
-	for c.bytesLocked()+bytes > c.capacity {
-		if c.slabs.bytes <= c.capacity/leastForBlocksDivisor {
+	for c.bytesLocked()+bytes > c.allowed {
+		if c.slabs.bytes <= c.allowed/leastForBlocksDivisor {
 			c.moveHand()
 			continue
 		}
@@ -128,6 +131,17 @@ func (c *Cache) evict(place int32) {
 // Capacity is the most that Bytes can be.
 func (c *Cache) Capacity() int64 { return c.capacity }
 
+// Cede gives up so many of the bytes that it holds, and stays that small. A negative number lets it grow again.
+func (c *Cache) Cede(bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if bytes > 0 {
+		c.allowed = min(c.allowed, c.bytesLocked())
+	}
+	c.allowed = min(max(c.allowed-bytes, c.capacity/keptDivisor), c.capacity)
+	c.makeRoom(0)
+}
+
 // HasRoom reports whether the cache is so far from full that pieces are worth
 // loading before they are wanted.
 func (c *Cache) HasRoom() bool {
@@ -136,7 +150,7 @@ func (c *Cache) HasRoom() bool {
 	return c.hasRoomLocked()
 }
 
-func (c *Cache) hasRoomLocked() bool { return c.bytesLocked() < c.capacity/4*3 }
+func (c *Cache) hasRoomLocked() bool { return c.bytesLocked() < c.allowed/4*3 }
 
 // Bytes is the memory in use, bookkeeping included.
 func (c *Cache) Bytes() int64 {

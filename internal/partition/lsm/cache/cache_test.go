@@ -141,3 +141,22 @@ func TestConcurrentMissesShareAFetchButNotItsFailure(t *testing.T) {
 		})
 	}
 }
+
+func TestACacheCedesMemoryAndTakesItBack(t *testing.T) {
+	const capacity, pieceBytes = 4 << 20, 4 << 10
+	c, block := New(capacity), make([]byte, pieceBytes)
+	fill := func() {
+		for i := range 2 * capacity / pieceBytes {
+			new(Block).Fill(c, block)
+			new(Slot[int]).Fill(c, &i, pieceBytes/8)
+		}
+	}
+	fill()
+	for _, step := range []struct{ ceded, want int64 }{{capacity / 2, capacity / 2}, {capacity, capacity / keptDivisor}, {-2 * capacity, capacity}} {
+		c.Cede(step.ceded)
+		atOnce := c.Bytes()
+		if fill(); max(atOnce, c.Bytes()) > step.want || c.Bytes() < step.want*9/10 {
+			t.Errorf("having ceded %d, it held %d and then %d; want %d", step.ceded, atOnce, c.Bytes(), step.want)
+		}
+	}
+}
