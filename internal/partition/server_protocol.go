@@ -140,6 +140,9 @@ type Order struct {
 // Description answers Describe.
 type Description struct{ LogReplicas []string }
 
+// ErrRangeFull refuses a write to a range that cannot list more tables. Only one that cannot be split grows so large.
+var ErrRangeFull = &rpc.Error{Code: rpc.Full, Message: "the range holds as much as one range can"}
+
 // Weights are estimates of the bytes that each tenant holds.
 type Weights map[string]int64
 

@@ -69,7 +69,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [forgotten-names](forgotten-names.md) | After a forced recovery or a forced seal, writes were acknowledged into a container that did not exist. | fixed |
 | [half-restored](half-restored.md) | A backup held a part of a table that was being restored. | fixed |
 | [hung-disk-at-start](hung-disk-at-start.md) | One disk that hung kept its node from starting. | fixed |
-| [large-root](large-root.md) | A root of over 32 MiB cannot be committed. | **open** |
+| [large-root](large-root.md) | A root could grow too large to be committed. | fixed |
 | [last-sound-backup](last-sound-backup.md) | A prune removed a cluster's last backup that could be restored. | fixed |
 | [late-quota](late-quota.md) | A quota did not take hold, or lost its hold, while ranges changed hands. | fixed |
 | [open-too-soon](open-too-soon.md) | A range was said to be open a moment before it served. | fixed |
@@ -91,6 +91,7 @@ Against ee19a51. The cluster's format is now 3, and [earlier ones are refused](.
 | --- | --- | --- | --- |
 | suspended-owner | Every read waits for all three replicas of its log, with three messages for each batch of a range's reads. | With a replica out of reach, no spare extent and no leader, reads stop at once, and not 0.1 s later. | |
 | suspended-write | A write reads the clocks a few more times. | After a pause, or a step of its clock, of over 7 s a front-end refuses writes for a second. | A new form of `range.read-clock`'s answer. |
+| large-root | | A partition key is refused writes at about 400 GiB of rows, or 20 GiB with the longest keys. | |
 | late-quota | Where there are quotas, ranges scan their rows more often. | | A field in reports. |
 | hung-read | A cached read passes to another goroutine. | | |
 | memory | A large answer may take further trips to its owner. | An account has about two of the largest answers in hand at once. | A command carries its room. |

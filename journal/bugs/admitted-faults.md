@@ -55,7 +55,7 @@ These were in the documents and the journal, or were noted in passing by those w
 | what | outcome |
 | --- | --- |
 | Losing the first range while no coordinator leads stops every front-end. | Open: [first-range](first-range.md) |
-| A root can outgrow one call. | Open: [large-root](large-root.md) |
+| A root can outgrow one call. | Fixed: [large-root](large-root.md) |
 | A copy into another range needs a leader; a download breaks off after a stall. | Open: [small-hangs](small-hangs.md) |
 | A node whose rack had been changed was refused without a word. | Fixed: [changed-rack](changed-rack.md) |
 | A node that had never started could not be removed. | Fixed: [revocation](revocation.md) |

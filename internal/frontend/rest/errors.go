@@ -136,6 +136,8 @@ func classify(err error) Error {
 		return Error{Code: "InternalError"}
 	case !coded, failure.Code == rpc.Unknown:
 		return Error{Code: "OperationTimedOut"}
+	case *failure == *partition.ErrRangeFull:
+		return Error{Code: "ServerBusy", Message: "The partition is full. Delete data from it, or use more partition keys."}
 	case failure.Code == rpc.Full:
 		return Error{Code: "ServerBusy", Message: "The cluster's disks are full. Delete data or add nodes."}
 	}

@@ -119,6 +119,7 @@ func TestWhatAClientIsTold(t *testing.T) {
 		"refusal":         {&partition.Refusal{Code: "ResourceNotFound"}, 404, "ResourceNotFound"},
 		"not applied":     {rpc.Errorf(rpc.NotOwner, "secret"), 503, "ServerBusy"},
 		"full":            {rpc.Errorf(rpc.Full, "secret"), 503, "ServerBusy"},
+		"full range":      {partition.ErrRangeFull, 503, "ServerBusy"},
 		"unknown outcome": {rpc.Errorf(rpc.Unknown, "secret"), 500, "OperationTimedOut"},
 		"out of time":     {context.DeadlineExceeded, 500, "OperationTimedOut"},
 		"unclassified":    {errors.New("secret"), 500, "InternalError"},

@@ -167,7 +167,7 @@ func (c *compaction) canKeep(w *window, m *merger, older *prober) bool {
 	if len(m.heads) > 1 && w.EndsAfter(m.heads[1].key) {
 		return false
 	}
-	if w.clipped || w.table.Bytes < c.tree.tableBytes/smallTableDivisor {
+	if w.clipped || w.table.Bytes < c.tree.tableBytes()/smallTableDivisor {
 		return false
 	}
 	return !w.table.HasTombstones || !c.hasGarbage && slices.ContainsFunc(older.runs, func(r run) bool {

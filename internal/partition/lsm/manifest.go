@@ -46,6 +46,17 @@ func encodeManifest(bounds keys.Interval, runs []run) []byte {
 	return b
 }
 
+// listedBytes is at least what the run takes of a manifest.
+func (r *run) listedBytes() (total int64) {
+	const perWindow = 200 // Most is for the store's own record of the table.
+	var previous []byte
+	for _, w := range r.windows {
+		total += int64(perWindow + len(w.Start) - sstable.SharedPrefix(previous, w.Start) + len(w.End) - sstable.SharedPrefix(w.Start, w.End))
+		previous = w.End
+	}
+	return total
+}
+
 func appendWindow(b, previous []byte, w *window) []byte {
 	b = appendKey(appendKey(b, previous, w.Start), w.Start, w.End)
 	b = wire.AppendUint(b, uint64(w.table.ID))

@@ -45,6 +45,9 @@ type Config struct {
 	Bounds     keys.Interval
 	TableBytes int64 // The size at which a table is ended, which bounds the memory to build it.
 
+	// LargeTableBytes, if it is more, takes the place of that while the tree is over half of FullListedBytes.
+	LargeTableBytes int64
+
 	// These are optional. A Sweep yields as a compaction does.
 	FlushYield, CompactionYield Yield
 	// Hurried, if set, is asked often whether to save time at the cost of space.
@@ -55,13 +58,13 @@ type Config struct {
 
 // Tree is safe for concurrent use, except as its methods say.
 type Tree struct {
-	bounds                      keys.Interval
-	tableBytes                  int64
-	storage                     sstable.Storage
-	policy                      policy
-	flushYield, compactionYield Yield
-	hurried                     func() bool
-	aroundInstall               func(install func())
+	bounds                           keys.Interval
+	usualTableBytes, largeTableBytes int64
+	storage                          sstable.Storage
+	policy                           policy
+	flushYield, compactionYield      Yield
+	hurried                          func() bool
+	aroundInstall                    func(install func())
 
 	view    atomic.Pointer[view]
 	applied atomic.Uint64
@@ -83,7 +86,8 @@ func Open(config Config, manifests ...[]byte) (*Tree, error) {
 	}
 	t := &Tree{
 		bounds:          cloneInterval(config.Bounds),
-		tableBytes:      config.TableBytes,
+		usualTableBytes: config.TableBytes,
+		largeTableBytes: max(config.TableBytes, config.LargeTableBytes),
 		storage:         sstable.Storage{Store: config.Store, Cache: config.Cache},
 		policy:          defaultPolicy,
 		flushYield:      config.FlushYield,
@@ -138,19 +142,32 @@ func (t *Tree) Freeze() {
 	}
 }
 
+// FullListedBytes is the Stats.ListedBytes at which a tree should be given no more rows. A manifest travels in one call, and
+// this leaves room for what is yet to be flushed, for the tombstones of every row, and for a merge.
+const FullListedBytes = 6 << 20
+
+// tableBytes is the size at which a table is ended. A list that is too long is worse than the memory to build large tables.
+func (t *Tree) tableBytes() int64 {
+	if t.view.Load().listed > FullListedBytes/2 {
+		return t.largeTableBytes
+	}
+	return t.usualTableBytes
+}
+
 // Stats describes a tree's size.
 type Stats struct {
 	ActiveBytes int64 // Memory of the memtable that takes writes.
 	FrozenBytes int64 // Memory of the memtables that await a flush.
 	TableBytes  int64 // An estimate of what the tables hold within the bounds.
 	Guessed     bool  // A split has cut tables, and TableBytes has half of each until it is measured.
+	ListedBytes int64 // About what it takes to list the tables.
 	Runs        int
 }
 
 // Stats is cheap enough to call for every write.
 func (t *Tree) Stats() Stats {
 	v := t.view.Load()
-	stats := Stats{ActiveBytes: v.active().bytes(), TableBytes: v.bytes, Guessed: v.guessed, Runs: len(v.runs)}
+	stats := Stats{ActiveBytes: v.active().bytes(), TableBytes: v.bytes, Guessed: v.guessed, ListedBytes: v.listed, Runs: len(v.runs)}
 	for _, b := range v.frozen() {
 		stats.FrozenBytes += b.bytes()
 	}

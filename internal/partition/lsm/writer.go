@@ -22,7 +22,7 @@ type runWriter struct {
 
 func (t *Tree) newRunWriter(ctx context.Context, j *job, expectedBytes int64, yield Yield) *runWriter {
 	return &runWriter{
-		ctx: ctx, tree: t, job: j, builder: t.storage.NewBuilder(min(expectedBytes, t.tableBytes)),
+		ctx: ctx, tree: t, job: j, builder: t.storage.NewBuilder(min(expectedBytes, t.tableBytes())),
 		slicer: slicer{yield: yield},
 	}
 }
@@ -38,7 +38,7 @@ func (w *runWriter) add(key, value []byte, warm bool) error {
 	}
 	w.builder.SkipPacking = w.tree.hurried()
 	w.builder.Add(key, value, warm)
-	if w.builder.Bytes() < w.tree.tableBytes {
+	if w.builder.Bytes() < w.tree.tableBytes() {
 		return nil
 	}
 	return w.endTable()

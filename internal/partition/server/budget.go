@@ -22,21 +22,23 @@ const (
 // budget divides a server's memory. What it leaves out is for the front-end in
 // the same process, and for garbage that the Go runtime has yet to collect.
 type budget struct {
-	cacheBytes    int64
-	memtableBytes int64 // Writes wait beyond this. Flushes begin at half of it.
-	requestBytes  int64 // For each of the scheduler's pools.
-	flushBytes    int64 // One range flushes at this.
-	tableBytes    int64 // Each flush and compaction holds a few times this.
+	cacheBytes      int64
+	memtableBytes   int64 // Writes wait beyond this. Flushes begin at half of it.
+	requestBytes    int64 // For each of the scheduler's pools.
+	flushBytes      int64 // One range flushes at this.
+	tableBytes      int64 // Each flush and compaction holds a few times this.
+	largeTableBytes int64 // Or this, in a range that has very many tables.
 }
 
 func divide(memoryBytes int64) budget {
 	memtableBytes := memoryBytes / 4
 	return budget{
-		cacheBytes:    memoryBytes * 3 / 10,
-		memtableBytes: memtableBytes,
-		requestBytes:  max(memoryBytes/16, minRequestBytes),
-		flushBytes:    min(maxFlushBytes, memtableBytes/4),
-		tableBytes:    min(max(memoryBytes/64, minTableBytes), maxTableBytes),
+		cacheBytes:      memoryBytes * 3 / 10,
+		memtableBytes:   memtableBytes,
+		requestBytes:    max(memoryBytes/16, minRequestBytes),
+		flushBytes:      min(maxFlushBytes, memtableBytes/4),
+		tableBytes:      min(max(memoryBytes/64, minTableBytes), maxTableBytes),
+		largeTableBytes: maxTableBytes,
 	}
 }
 

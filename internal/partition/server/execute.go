@@ -106,6 +106,8 @@ func (r *Range) checkReady(j *job) error {
 		return nil
 	case effect == partition.Writes && s.config.Streams.Full():
 		return rpc.Errorf(rpc.Full, "the cluster is out of disk space")
+	case effect == partition.Writes && r.upkeep.full.Load():
+		return partition.ErrRangeFull
 	case r.log.Stuck():
 		return rpc.Errorf(rpc.Unavailable, "range %d cannot reach three racks", r.claim.Range)
 	case r.isStalled():

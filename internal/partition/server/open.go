@@ -77,7 +77,7 @@ func (r *Range) restore(roots [][]byte) error {
 		return err
 	}
 	config := lsm.Config{
-		Store: r.tables, Cache: r.server.cache, Bounds: r.bounds, TableBytes: r.server.budget.tableBytes,
+		Store: r.tables, Cache: r.server.cache, Bounds: r.bounds, TableBytes: r.server.budget.tableBytes, LargeTableBytes: r.server.budget.largeTableBytes,
 		FlushYield: r.yieldFlush, CompactionYield: r.yieldCompaction, Hurried: r.isAwaited, InstallFlush: r.installFlush,
 	}
 	if r.tree, err = lsm.Open(config, manifests...); err != nil {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/partition/lsm"
 	"strake/internal/rpc"
 	"strake/internal/wait"
 )
@@ -45,6 +46,7 @@ type upkeep struct {
 	flushed       uint64       // The tables alone cover it up to here. Likewise.
 	compactionDue atomic.Bool  // The survey has started one, which has yet to end.
 	overgrown     atomic.Bool  // The tree has maxRuns.
+	full          atomic.Bool  // Its root should grow no more.
 	awaited       atomic.Int32 // Checkpoints that the manager is waiting for.
 }
 
@@ -66,6 +68,9 @@ func (r *Range) promptUpkeep(now time.Duration, logs logTotals) {
 		r.upkeep.checkpointWanted.Notify()
 	}
 	r.upkeep.overgrown.Store(stats.Runs >= maxRuns)
+	if full := stats.ListedBytes >= lsm.FullListedBytes; !r.upkeep.full.Swap(full) && full {
+		r.logger.Warn("a range has too many tables, and takes only reads and deletes", "bounds", r.bounds, "table_bytes", stats.TableBytes)
+	}
 	if r.tables.hasLingering() {
 		r.upkeep.compactionWanted.Notify()
 	}

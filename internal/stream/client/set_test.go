@@ -6,7 +6,6 @@ import (
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
-	"strake/test/known"
 )
 
 func TestASetEndsIfAnExtentWasSealedShortOfWhatItWrote(t *testing.T) {
@@ -28,13 +27,11 @@ func TestASetEndsIfAnExtentWasSealedShortOfWhatItWrote(t *testing.T) {
 	})
 }
 
-func TestARootMayBeLargerThanOneCall(t *testing.T) {
+func TestASetOutlivesARootThatIsLargerThanOneCall(t *testing.T) {
 	withOwner(t, func(c *cluster, _ *machine, set *Set) {
-		err := set.Commit(make([]byte, rpc.MaxBodyBytes+1), nil)
-		if err != nil && rpc.CodeOf(err) != rpc.Invalid {
-			t.Fatal(err)
+		if err := set.Commit(make([]byte, rpc.MaxBodyBytes+1), nil); rpc.CodeOf(err) != rpc.Invalid {
+			t.Fatalf("the commit gave %v", err)
 		}
-		known.Bug(t, "large-root", err)
 		c.must(set.Commit([]byte("smaller"), nil))
 	})
 }

@@ -8,6 +8,9 @@ import (
 	"strake/internal/stream"
 )
 
+// maxMergedBytes leaves room to spare in the one reply that gives an owner its roots and extents.
+const maxMergedBytes = rpc.MaxBodyBytes / 2
+
 // Relink retires the sets in from, each of which must be released at exactly
 // that epoch, and makes the sets in to, each with all their extents and roots,
 // at epoch 0. The change is submitted together with also, and is durable after
@@ -61,10 +64,29 @@ func (m *Manager) checkRelink(from []stream.Owner, to []stream.SetID) (sources [
 		}
 		sources = append(sources, s)
 	}
+	if len(sources) > 1 && listedBytes(sources) > maxMergedBytes {
+		return nil, rpc.Errorf(rpc.Invalid, "together they have more tables than one range can list")
+	}
 	for i, id := range to {
 		if m.sets[id] != nil || slices.Contains(to[:i], id) {
 			return nil, rpc.Errorf(rpc.Invalid, "set %d exists already", id)
 		}
 	}
 	return sources, nil
+}
+
+// listedBytes is about what the sets' roots and tables take of such a reply.
+func listedBytes(sets []*set) (total int) {
+	const perTable = 200
+	for _, s := range sets {
+		for _, root := range s.roots {
+			total += len(root)
+		}
+		for _, e := range s.extents {
+			if e.kind == stream.Rows {
+				total += perTable
+			}
+		}
+	}
+	return total
 }

@@ -94,6 +94,16 @@ func TestMergeListsEachExtentOnce(t *testing.T) {
 	})
 }
 
+func TestAMergeMakesNoSetThatIsTooLargeToAcquire(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		c.commit(stream.CommitRequest{Root: make([]byte, maxMergedBytes/2+1), Release: true})
+		c.must(c.manager.Relink([]stream.Owner{c.owner}, []stream.SetID{2, 3}))
+		wantCode(c, "the merge", c.manager.Relink([]stream.Owner{{Set: 2}, {Set: 3}}, []stream.SetID{4}), rpc.Invalid)
+		c.owner = stream.Owner{Set: 2}
+		c.takeOver()
+	})
+}
+
 func TestBlobsOutliveTheirLastListingWhileHeld(t *testing.T) {
 	withCluster(t, 3, 1, func(c *cluster) {
 		blobs := c.write(stream.Blobs)
