@@ -19,7 +19,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [self-copy](self-copy.md) | A copy of a blob onto itself undid an acknowledged write. | fixed |
 | [descriptors](descriptors.md) | A moment without file descriptors failed every disk until an operator acted. | fixed |
 | [flush-stall](flush-stall.md) | A range refused writes for 15 s, waiting for a flush that nobody had started. | fixed |
-| [memory](memory.md) | A few requests for large answers took a node to many times its budget. | **a part is open** |
+| [memory](memory.md) | Requests for large answers, or thousands for small ones, took a node past its budget. | fixed |
 | [revocation](revocation.md) | A dead node could not be removed, and what had been revoked went on working. | fixed |
 | [restored-key](restored-key.md) | A restore brought back a key that had been replaced. | fixed |
 | [delete-after-500](delete-after-500.md) | A delete of a table or a container that had failed destroyed later writes. | fixed |
@@ -94,7 +94,7 @@ Against ee19a51. The cluster's format is now 3, and [earlier ones are refused](.
 | large-root | | A partition key is refused writes at about 400 GiB of rows, or 20 GiB with the longest keys. | |
 | late-quota | Where there are quotas, ranges scan their rows more often. | | A field in reports. |
 | hung-read | A cached read passes to another goroutine. | | |
-| memory | A large answer may take further trips to its owner. | An account has about two of the largest answers in hand at once. | A command carries its room. |
+| memory | A large answer may take further trips to its owner. The cache shrinks while memory is short. | An account has about two of the largest answers in hand at once. A small node takes a quarter fewer connections, and refuses an account that has 1,000 commands waiting for disks. | A command carries its room. |
 | lapsed-lease, late-visibility | A read that first shows a lapsed lease may wait for a commit, and for the mirror. | Behind a stuck log, reads of the same partition key wait for about 5 s. A newly lapsed lease cannot be shown while nothing can be stored. | Optional fields in a container's entry, an extent's record and a root. |
 | wrong-clock | | After every machine has booted, most must be up and agree. An outage of over a day, or a step of over 10 s, needs `strake clock accept`. | A record, and fields in heartbeats. |
 | empty-cluster, empty-mount-point | | A new cluster serves nothing until it has three racks. A node's folder must be writable. A replaced disk must be declared new. | `known.json`; labels and Raft's requests name the founding. |

@@ -1,14 +1,18 @@
-# memory: a few requests for large answers took a node to many times its budget
+# memory: requests for large answers, or thousands for small ones, took a node past its budget
 
 ## How it showed
 
 Ten small queries took a node of 256 MiB to 3 GiB. So did honest crowds that asked for large pages or rows, and downloads of a blob with many pieces.
 Refusals that quoted a long request, and XML with millions of attributes, took several times the budget. A receive that found no memory hid its messages and answered 500.
+Thousands of clients that waited for small rows took 1.7 times the budget, and large batches of writes 1.3 times.
 
 ## Cause
 
 An owner reserved memory only for scans of over 256 rows, and gave it back before the reply had left. A front-end counted an answer only once it was built,
 only for a GET that succeeded, and by an estimate that left out the host, `$select` and escaping. Nobody counted a blob's pieces.
+
+Profiles showed the rest. An owner counted 4 KiB for a command that waited for a disk, and its stack took 16. A front-end counted 24 KiB for a connection, and one that waited took about 32.
+A batch kept every buffer that it had outgrown, five times its own size. And the shares of a budget add up to more than all of it, yet none gave way when several were in use.
 
 ## Fix
 
@@ -18,14 +22,19 @@ only for a GET that succeeded, and by an estimate that left out the host, `$sele
   waits, and starts again. So a page is still one snapshot, and no lock is held in a wait. The reply keeps its memory until it has been sent.
 - A write reserves for its answer before it is applied, and nothing refuses it afterwards. So do batches, and documents before they are decoded.
 - A page of entities is counted as it is written, and ends at 8 MiB of JSON. A refusal quotes at most 2 KiB in each text. A `Host` of over 261 bytes is refused, and so is a document with over 65,536 attributes.
+- A command counts 20 KiB more while it has a goroutine, in the owner's pool `running`. A connection counts 32 KiB. A batch sizes its buffer once.
+- After each collection the block cache gives up what the heap needs to stay well within its limit, down to a quarter of its size, and later takes that back.
+  The limit itself rises only when less than a sixth of what is live would be left for garbage.
 
 ## Tests
 
 `TestNoCrowdTakesANodePastTwiceItsMemory` (slow; eight kinds of request, renames among them), `TestCommandsGatherNoMoreThanTheServerHasMemoryFor`, `TestAWriteWhoseReplyHasNoRoomIsNotApplied`,
 `TestAReceiveHidesNoMessageThatThereIsNoMemoryToSend`, `TestAPageEndsByTheLengthOfItsJSONAndLosesNoEntity`, `TestARefusalIsSmallWhateverItQuotes`, `TestAHostLongerThanAnyNameIsRefused`
 and `TestADocumentOfCountlessAttributesIsRefused`.
+For small rows: `TestThousandsWhoWaitForSmallRowsFitTheBudget` (slow), `TestCommandsThatBlockAreCountedWithTheirStacks` and `TestACacheCedesMemoryAndTakesItBack`.
 
 With 2,000 clients on each of three nodes of 512 MiB, all asking for pages of 4 MB, the peak fell from 5,187 MiB to 549, and the pages served in 25 s rose from 130 to 6,111.
+With 4,096 clients for small rows on nodes of 256 MiB it fell from about 275 to 235, with or without TLS. With 8,000, and 150 ms added to each read of a disk, it fell from 439 to 238.
 
 ## Cost
 
@@ -33,6 +42,9 @@ With 2,000 clients on each of three nodes of 512 MiB, all asking for pages of 4 
 - Speed, which was not measured: an answer that needs over 32 KiB may take further trips to its owner, when it is larger than the last like it or memory is short.
 - Availability: one account can have only about two of the very largest answers in hand at a front-end. Slow readers of those make its other large requests wait, and get 503 after 7 s.
   A query inside a batch may get 503 without waiting.
+- Availability: on a node of 256 MiB an account may have about 1,000 commands running or waiting for a disk, and one partition key about 450. More get 503, where five times as many used to wait.
+  Both grow with the budget. A front-end has a quarter fewer connections, 2,048 at that size, and reaches its most at 2.3 GiB.
+- Speed, which was not measured: a node that is short of memory has a smaller cache, and collects more often.
 
 ## Tried and failed
 
@@ -56,8 +68,11 @@ These broke, and were mended:
 
 ## Left
 
-- No answer counts for more than three tenths of its pool, or the largest could never be served. So up to three at once may hold more than they count for.
-  While three such downloads last, other accounts have a tenth of the pool at that front-end, which is 2.4 MiB in a node of 256. Answers that need more wait, and get 503.
-- Thousands of clients that wait for small rows still take a small node past its budget. With 4,096 of them, and 40 ms added to each read of a disk, a node of 256 MiB took 405.
-  The `beyond-memory` benchmark, which had 1.7 to 2.2 times the budget, was not run again. `TestThousandsWhoWaitForSmallRowsFitTheBudget` (slow) is expected to fail: with no slow disk it takes about 280.
-  A likely cause is that an owner counts 4 KiB for a waiting command, whose stack alone is at least 16. Counting that would refuse bursts that are served today, and was not tried.
+These are limits. None has been seen to take a node of 200 MiB or more past its budget.
+
+- No answer counts for more than three tenths of its pool, or the largest could never be served. So up to three at once may hold more than they count for, and the cache gives way to them.
+  Five accounts that asked again and again for blobs of 200,000 pieces took a node of 256 MiB to 245. While three such downloads last, other accounts have a tenth of the pool at that front-end,
+  which is 2.4 MiB in a node of 256. Answers that need more wait, and get 503.
+- A node has a floor, whatever its budget. The runtime is always allowed 88 MiB, the program takes up to 40, and the pools have least sizes so that the largest request fits.
+  That is why a node of 32 MiB was seen to hold 121. With 4,096 clients, nodes of 32, 128 and 200 MiB took 190, 175 and 188.
+- The cache learns of a shortage only at the next collection, so the budget is still no hard limit. The `beyond-memory` benchmark, which had 1.7 to 2.2 times the budget, was not run again.
