@@ -70,7 +70,8 @@ type Tx interface {
 	// blobs for a caller that could read them itself.
 	MayRelay(bytes int64) bool
 
-	// Locate says where spans lie, for a caller that will read them itself.
+	// Locate says where spans lie, for a caller that will read them itself. They then last for
+	// stream.HoldDuration, whatever becomes of their rows, and the caller must hold them for any longer.
 	Locate(spans []stream.Span) []stream.Extent
 
 	// Adopt lets this range's rows refer to spans from another range, which the caller is keeping

@@ -59,13 +59,12 @@ var (
 )
 
 const (
-	// Reprieve is how long a Blobs extent outlives its last listing, which gives a
-	// reader that has just learned of it the time to ask for a Hold. All garbage
-	// stays on the disks for this long, so it is short.
+	// Reprieve is how long a Blobs extent outlives its last listing, which covers the
+	// reads that its owner is making. All garbage stays on the disks for this long, so it is short.
 	Reprieve = 3 * time.Second
 
-	// HoldDuration is how long one outlives its last Hold, and the start of a
-	// manager's term, which knows of no earlier holds. A reader may stall for 30 s,
+	// HoldDuration is how long one outlives its last Hold, the last answer that told a reader of it,
+	// and the start of a manager's term, which knows of neither. A reader may stall for 30 s,
 	// and needs a few more to renew its holds.
 	HoldDuration = 35 * time.Second
 
@@ -132,6 +131,7 @@ type CommitRequest struct {
 
 	Link []ExtentID // Blobs extents of other sets to list here too; NotFound if one is gone.
 	Drop []ExtentID // Extents to list no longer, open or sealed. Leases on them are given up.
+	Keep []Kept     // Those of Drop that a reader may have been told of, and not have held yet.
 
 	// Release ends the epoch: the owner has stopped serving and the root covers
 	// all its log. Log extents and any that the set still has open are dropped.
@@ -140,6 +140,12 @@ type CommitRequest struct {
 
 	// Mirrored has the answer wait until a rebuild could not forget the commit, as one with a Link always does.
 	Mirrored bool
+}
+
+// Kept is a Blobs extent that is to last for some time yet, as if it were held.
+type Kept struct {
+	Extent ExtentID
+	For    time.Duration
 }
 
 // Usage is how many stored bytes of an extent are still needed.

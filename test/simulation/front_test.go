@@ -155,7 +155,7 @@ func (f *front) write(ctx context.Context, ledger int, o order) (view, error) {
 }
 
 // readBlob reads the blob of one entry straight from its extent. The view was
-// asked for at the given time, and the extent must outlast that by Reprieve.
+// asked for at the given time, and the extent must outlast that by HoldDuration.
 func (f *front) readBlob(ctx context.Context, v view, index int, asked time.Time) error {
 	span := v.Spans[index]
 	data, err := f.streams.Read(ctx, nil, span, 0, span.Length)
@@ -164,7 +164,7 @@ func (f *front) readBlob(ctx context.Context, v view, index int, asked time.Time
 		f.c.violation("right bytes", "the blob of %+v at %+v has other bytes", v.Entries[index], span)
 	case err == nil:
 		f.c.count("blobs read", 1)
-	case code == rpc.Corrupt, code == rpc.NotFound && time.Since(asked) < stream.Reprieve:
+	case code == rpc.Corrupt, code == rpc.NotFound && time.Since(asked) < stream.HoldDuration:
 		f.c.violation("blobs stay", "the blob of %+v at %+v: %v", v.Entries[index], span, err)
 	}
 	return err
@@ -173,7 +173,7 @@ func (f *front) readBlob(ctx context.Context, v view, index int, asked time.Time
 // readWhole reads a ledger and all its blobs.
 func (f *front) readWhole(ledger int) (view, error) {
 	asked := time.Now()
-	v, err := f.read(f.c.ctx, ledger, order{})
+	v, err := f.read(f.c.ctx, ledger, order{Locate: true})
 	for i := 0; err == nil && i < len(v.Entries); i++ {
 		if v.Entries[i].Blob != 0 {
 			err = f.readBlob(f.c.ctx, v, i, asked)

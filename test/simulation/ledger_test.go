@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"strake/internal/object/catalog"
@@ -59,12 +60,15 @@ type order struct {
 	Adopt     *stream.Span  `cbor:",omitempty"` // Another ledger's blob.
 	PeekRows  int           `cbor:",omitempty"` // A read only scans so many rows, from its ledger's entries on.
 	PeekHead  bool          `cbor:",omitempty"` // A read only gets its ledger's head.
+	Locate    bool          `cbor:",omitempty"` // The reader will go on to the blobs.
+	Fetch     bool          `cbor:",omitempty"` // The owner reads the first blob itself.
 	Padding   int           `cbor:",omitempty"`
 	Ballast   []byte        `cbor:",omitempty"` // It only makes the request large.
 	Lifetime  time.Duration `cbor:",omitempty"` // Of a row that is written beside the entry.
 
 	// The command's goroutine stops for this long before it looks at the rows, and after.
 	StallBefore, StallAfter time.Duration `cbor:",omitempty"`
+	StallUntil              int64         `cbor:",omitempty"` // A read stops between the rows and their blobs, until this Unix time in nanoseconds.
 }
 
 var (
@@ -102,7 +106,18 @@ func runRead(tx partition.Tx, key []byte, o order) (view, error) {
 		}
 		return view{}, nil
 	}
-	return loadView(tx, key)
+	v, err := loadView(tx, key)
+	if o.StallUntil != 0 {
+		time.Sleep(time.Until(time.Unix(0, o.StallUntil)))
+	}
+	spans := slices.DeleteFunc(slices.Clone(v.Spans), func(span stream.Span) bool { return span.Length == 0 })
+	if o.Locate {
+		tx.Locate(spans)
+	}
+	if o.Fetch && len(spans) > 0 {
+		_, err = tx.ReadBlob(nil, spans[0], 0, spans[0].Length)
+	}
+	return v, err
 }
 
 func loadView(tx partition.Tx, key []byte) (v view, err error) {

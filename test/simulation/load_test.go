@@ -102,7 +102,7 @@ func (u *user) vary(o order, ledger int) order {
 // useBlob downloads one of a ledger's blobs, or copies it to another by reference.
 func (u *user) useBlob(ctx context.Context, ledger int, o order) {
 	asked := time.Now()
-	v, _ := u.read(ctx, ledger, order{})
+	v, _ := u.read(ctx, ledger, order{Locate: true})
 	index := slices.IndexFunc(v.Entries, func(e entry) bool { return e.Blob != 0 })
 	if index < 0 {
 		return

@@ -22,6 +22,7 @@ func (j *job) Run() {
 		return
 	}
 	tx := beginTx(j, now)
+	tx.drops = r.set.Drops()
 	reply, err := tx.runCommand()
 	j.reply, j.passed = reply, tx.passed
 	if refusal, ok := errors.AsType[*partition.Refusal](err); ok {

@@ -19,6 +19,9 @@ import (
 // maxKeptBatchBytes bounds the buffer that a tx keeps between commands.
 const maxKeptBatchBytes = 32 << 10
 
+// errCollected has the router send a read again, which then sees the rows as they have become.
+var errCollected = rpc.Errorf(rpc.Unavailable, "an extent was collected while the command ran")
+
 // tx implements partition.Tx. It is reused from one job to another.
 type tx struct {
 	turn              chan struct{} // Where it waits for a latch.
@@ -27,6 +30,7 @@ type tx struct {
 	r     *Range
 	job   *job
 	began time.Duration
+	drops uint64 // What its set's Drops said as it began.
 
 	latched  []uint64 // Hashes of the names that it has locked.
 	snapshot lsm.Snapshot
@@ -249,14 +253,23 @@ func (t *tx) ReadBlob(dst []byte, span stream.Span, offset, length int64) ([]byt
 	if err := t.Reserve(int(length)); err != nil {
 		return nil, err
 	}
-	return t.r.server.config.Streams.Read(t.r.ctx, dst, span, offset, length)
+	dst, err := t.r.server.config.Streams.Read(t.r.ctx, dst, span, offset, length)
+	if rpc.CodeOf(err) == rpc.NotFound && t.r.set.Drops() != t.drops {
+		return nil, t.note(errCollected)
+	}
+	return dst, err
 }
 
 func (t *tx) MayRelay(bytes int64) bool {
 	return t.r.server.relay.AllowN(time.Now(), int(bytes))
 }
 
+// Locate fails the command if the collector has overtaken it. An extent that was unlisted
+// even before it began has been forgotten in a forced recovery, and another try would be no better.
 func (t *tx) Locate(spans []stream.Span) []stream.Extent {
+	if !t.r.set.KeepForReader(spans) && t.r.set.Drops() != t.drops {
+		_ = t.note(errCollected)
+	}
 	return t.r.server.config.Streams.Known(spans)
 }
 

@@ -10,11 +10,11 @@ import (
 	"strake/internal/wait"
 )
 
-// holdTimeout leaves time to reach the manager by another way within stream.Reprieve.
+// holdTimeout leaves time to reach the manager by another way before the next renewal.
 const holdTimeout = 700 * time.Millisecond
 
 // Hold keeps blob extents from deletion while they are being read, until release is called or ctx
-// ends. The caller must have seen a set list them less than stream.Reprieve ago.
+// ends. A set must have kept them for the caller, by KeepForReader, less than stream.HoldDuration ago.
 func (c *Client) Hold(ctx context.Context, extents []stream.ExtentID) (release func()) {
 	adjust := func(by int) {
 		c.mu.Lock()
@@ -64,4 +64,38 @@ func (c *Client) relayHolds(held []stream.ExtentID) {
 			return
 		}
 	}
+}
+
+// KeepForReader makes the extents of spans last for stream.HoldDuration from now, even if the set drops them,
+// so that whoever is told of them may stall before its first Hold. It reports whether the set still lists them all.
+//
+// Nothing is sent until such an extent is dropped, and the commit that does so says how much of the time is left.
+func (s *Set) KeepForReader(spans []stream.Span) (listed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	listed, until := true, s.client.uptime()+stream.HoldDuration
+	for i, span := range spans {
+		if i > 0 && span.Extent == spans[i-1].Extent {
+			continue
+		}
+		if _, ok := s.listed[span.Extent]; ok {
+			s.keptUntil[span.Extent] = until
+		} else {
+			listed = false
+		}
+	}
+	return listed
+}
+
+// Drops rises whenever Drop unlists an extent.
+func (s *Set) Drops() uint64 { return s.dropCount.Load() }
+
+func (s *Set) keptLocked(dropped []stream.ExtentID) (kept []stream.Kept) {
+	now := s.client.uptime()
+	for _, id := range dropped {
+		if until := s.keptUntil[id]; until > now {
+			kept = append(kept, stream.Kept{Extent: id, For: until - now})
+		}
+	}
+	return kept
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -26,13 +27,15 @@ type Set struct {
 
 	releasing atomic.Bool
 	replayed  atomic.Int64
-	pace      pace // Of the reads of its log.
+	dropCount atomic.Uint64 // See Drops.
+	pace      pace          // Of the reads of its log.
 
 	turn     wait.Slots // Held for the whole of a commit.
 	sequence uint64     // Guarded by turn.
 
 	mu        sync.Mutex
 	listed    map[stream.ExtentID]stream.Extent // As they will be once seals and drops are committed.
+	keptUntil map[stream.ExtentID]time.Duration // In uptime. See KeepForReader.
 	seals     []stream.Seal
 	drops     []stream.ExtentID
 	lastToken uint64
@@ -44,7 +47,7 @@ type Set struct {
 // one epoch.
 func (c *Client) Acquire(ctx context.Context, owner stream.Owner) (*Set, [][]byte, error) {
 	s := &Set{
-		client: c, owner: owner, listed: map[stream.ExtentID]stream.Extent{},
+		client: c, owner: owner, listed: map[stream.ExtentID]stream.Extent{}, keptUntil: map[stream.ExtentID]time.Duration{},
 		sealed: make(chan struct{}), commitWanted: wait.NewSignal(), turn: wait.NewSlots(1),
 	}
 	s.ctx, s.end = context.WithCancelCause(ctx)
@@ -68,6 +71,9 @@ func (s *Set) take(state stream.SetState) {
 	for _, extent := range state.Extents {
 		c.learn(extent)
 		s.listed[extent.ID] = extent
+		if extent.Kind == stream.Blobs { // An earlier owner may just have told a reader of it.
+			s.keptUntil[extent.ID] = c.uptime() + stream.HoldDuration
+		}
 	}
 	for _, node := range state.Silent {
 		c.suspects.ejectSilent(node)

@@ -48,7 +48,7 @@ func (s *Set) Yield(log *Log, blobs *BlobWriter) (stream.CommitRequest, error) {
 	s.sequence++
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return stream.CommitRequest{Owner: s.owner, Sequence: s.sequence, Seal: slices.Clone(s.seals), Drop: slices.Clone(s.drops)}, nil
+	return stream.CommitRequest{Owner: s.owner, Sequence: s.sequence, Seal: slices.Clone(s.seals), Drop: slices.Clone(s.drops), Keep: s.keptLocked(s.drops)}, nil
 }
 
 // Link lists Blobs extents of other sets in this one too.
@@ -67,6 +67,7 @@ func (s *Set) Drop(ids ...stream.ExtentID) {
 	for _, id := range ids {
 		delete(s.listed, id)
 		s.drops = append(s.drops, id)
+		s.dropCount.Add(1)
 		s.commitWanted.Notify()
 	}
 }
@@ -98,6 +99,7 @@ func (s *Set) commit(request stream.CommitRequest) error {
 	seals, drops := len(s.seals), len(s.drops) // More may be queued during the call.
 	request.Seal = slices.Clone(s.seals)
 	request.Drop = slices.DeleteFunc(slices.Concat(request.Drop, s.drops), relinked)
+	request.Keep = s.keptLocked(request.Drop)
 	s.mu.Unlock()
 	if request.Root == nil && seals+drops+len(request.Link) == 0 {
 		return nil
@@ -113,6 +115,7 @@ func (s *Set) commit(request stream.CommitRequest) error {
 	s.drops = slices.DeleteFunc(slices.Delete(s.drops, 0, drops), relinked)
 	for _, id := range request.Drop {
 		delete(s.listed, id)
+		delete(s.keptUntil, id)
 	}
 	for _, id := range request.Link {
 		if _, ok := s.listed[id]; !ok {

@@ -113,6 +113,9 @@ func (m *Manager) applyCommit(s *set, request stream.CommitRequest) {
 			delete(m.collectAt, e)
 		}
 	}
+	for _, kept := range request.Keep {
+		m.keep(kept)
+	}
 	if len(request.Drop) > 0 || request.Release {
 		slices.Sort(request.Drop)
 		m.drop(&c, func(e *extent) bool {

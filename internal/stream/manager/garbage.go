@@ -30,15 +30,19 @@ func (m *Manager) condemn(e *extent) {
 func (m *Manager) hold(ctx context.Context, ids []stream.ExtentID) (rpc.None, error) {
 	return rpc.None{}, m.consult(ctx, func() error {
 		for _, id := range ids {
-			if e := m.extents[id]; e != nil {
-				m.heldUntil[e] = m.now + stream.HoldDuration
-				if e.dropped {
-					m.condemn(e)
-				}
-			}
+			m.keep(stream.Kept{Extent: id, For: stream.HoldDuration})
 		}
 		return nil
 	})
+}
+
+func (m *Manager) keep(kept stream.Kept) {
+	if e := m.extents[kept.Extent]; e != nil {
+		m.heldUntil[e] = max(m.heldUntil[e], m.now+kept.For)
+		if e.dropped {
+			m.condemn(e)
+		}
+	}
 }
 
 // collectGarbage records the deletion of the condemned extents whose time has come, and has their replicas deleted.
