@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"strake/internal/partition/keys"
+	"strake/internal/rpc"
 	"strake/internal/stream"
 )
 
@@ -75,9 +76,12 @@ type Tx interface {
 	Locate(spans []stream.Span) []stream.Extent
 
 	// Adopt lets this range's rows refer to spans from another range, which the caller is keeping
-	// from deletion with stream.Hold. Call it before Lock.
+	// from deletion with stream.Hold. Call it before Lock. It may fail with ErrNoManager.
 	Adopt(spans []stream.Span) error
 }
+
+// ErrNoManager says that Adopt needs the stream manager, which has not answered for a while.
+var ErrNoManager = rpc.Errorf(rpc.Unavailable, "the stream manager does not answer")
 
 const (
 	// MaxBlobBytes bounds one WriteBlob.

@@ -111,6 +111,7 @@ Against ee19a51. The cluster's format is now 3, and [earlier ones are refused](.
 | half-restored, false-empty | A backup lists the names twice. Deleting an empty directory takes more reads. | That delete gets 503 while a directory above it is being renamed or deleted. | |
 | upkeep-stall, flush-stall | A server takes its snapshots one at a time. Small rows are flushed sooner. | | |
 | full-cluster, small-hangs | | A full cluster rewrites one range at a time. A blob extent is kept for 35 s after it was read, or its range changed hands. | Two new procedures, and a field in a commit. |
+| small-hangs | A copy that links an extent makes one more call to the manager. | A copy that the manager keeps waiting for a second gets bytes of its own. | A field in `blob.copy`. |
 | false-comfort | | Nodes in different racks can seldom be drained at once. | A damaged replica's file is renamed. |
 | slow-open, excused-owner, sick-leader | Probes are larger with jumbo frames. | A server that freezes just after a long replay is failed over after 1.25 s, not 0.4. An overloaded range may be moved for nothing, every few minutes. | Fields in reports. |
 | unreachable-owner, three-racks | A forwarded request crosses the network twice. | | Two new calls between nodes. |

@@ -56,7 +56,7 @@ These were in the documents and the journal, or were noted in passing by those w
 | --- | --- |
 | Losing the first range while no coordinator leads stops every front-end. | Open: [first-range](first-range.md) |
 | A root can outgrow one call. | Fixed: [large-root](large-root.md) |
-| A copy into another range needs a leader. | Open: [small-hangs](small-hangs.md) |
+| A large copy into another range needs a leader. | Open: [small-hangs](small-hangs.md) |
 | A download broke off after a short stall of its front-end. | Fixed: [small-hangs](small-hangs.md) |
 | It still may after a stall of over 35 s, if its blob goes meanwhile. | Limit: [small-hangs](small-hangs.md#why-a-stall-has-a-bound) |
 | A node whose rack had been changed was refused without a word. | Fixed: [changed-rack](changed-rack.md) |

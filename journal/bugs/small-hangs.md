@@ -4,23 +4,25 @@
 
 1. `Settle` did not return while one of a node's disks hung with an append in flight. When that woke, the call deleted replicas on the other disks, minutes late.
 2. A blob that had been overwritten 2.6 million times, with soft delete on, could not be deleted.
-3. With no coordinator leading, a copy or a rename into another range gets 500. **Open.**
+3. With no coordinator leading, a copy or a rename into another range got 500. **Open for large blobs,** which get 503.
 4. A download broke off if its front-end stalled for over 15 s, or for over 3 s before its first hold, and the blob was overwritten meanwhile. It never got other bytes.
 
 ## Cause
 
 1. It waited for the appends without limit, and took the disks in turn.
 2. A delete read every soft-deleted snapshot in search of a live one. An undelete read all live versions in one command.
-3. A copy shares its source's extents, and the stream manager must record that the other range lists them.
+3. A copy shares its source's extents, and the stream manager must record that the other range lists them. The command waited for that without limit, so its front-end never learned that nothing had been applied.
 4. A hold lapsed 15 s after its last renewal. Until the first one arrived, nothing but the 3 s that all garbage gets kept the extents.
 
 ## Fix
 
 1. The disks are settled side by side. Once a disk counts as hung, a replica with appends in flight is answered as incomplete, and is not sealed.
 2. Each live snapshot has a small row of another kind, and a delete reads only those. An undelete reads a bounded number of rows in each command.
-
-For 4, a hold lasts 35 s, which covers a stall of 30 s and the next renewal. The owner that names extents to a reader notes the time, and sends nothing. If it drops one of them within 35 s,
-the same commit tells the manager how long to keep it. Those notes end with their owner, so a new owner takes every blob extent to have just been named. A read that the collector overtakes, between its rows and their extents, is sent again.
+3. The owner waits a second for the manager, and after that refuses at once for as long as that commit is unanswered. The front-end then sends the bytes ahead as an upload, and repeats the same command, which takes its pieces from there.
+   So conditions, premises and claims are checked as ever, and blocks, pages and unflushed appends keep their shape. The request gets no more time. If the bytes do not arrive it goes on trying to share them, and answers 503 after 5 s.
+   An owner also learns where an extent is when it links it, since reading a copy used to need the manager too.
+4. A hold lasts 35 s, which covers a stall of 30 s and the next renewal. The owner that names extents to a reader notes the time, and sends nothing. If it drops one of them within 35 s,
+   the same commit tells the manager how long to keep it. Those notes end with their owner, so a new owner takes every blob extent to have just been named. A read that the collector overtakes, between its rows and their extents, is sent again.
 
 ### Why a stall has a bound
 
@@ -35,7 +37,9 @@ In `internal/stream/extent`: `TestSettleDoesNotWaitForAHungDisk`. In `internal/o
 In `internal/stream/manager`: `TestAHoldOutlastsAStallOfItsReader`. In `test/simulation`: `TestAReaderThatStallsBeforeItsFirstHoldKeepsItsBlob`, `TestAReadThatTheCollectorOvertakesBeginsAgain`
 and `TestABlobThatNobodyHasLatelyReadGoesSoon`. The simulation's random runs demand that a blob outlast its read by 35 s.
 
-Expected to fail: `TestABlobIsCopiedIntoAnotherRangeWithoutALeader` in `test/coordinators`.
+For 3: `TestACopyThatCarriesItsBytesKeepsItsPieces`, `TestALargeCopyIsNotCarried`, `TestARenameThatCarriesItsBytesExcludesOthersToo`, `TestARenameThatCannotCarryItsBytesSharesThemIfALeaderIsBack`,
+`TestAnAdoptionDoesNotWaitForAManagerAndLeavesNoGarbage`,
+`TestAnAdoptedBlobIsReadWithoutAManager`, and `TestABlobIsCopiedIntoAnotherRangeWithoutALeader`, whose last copy is expected to fail.
 
 ## Cost
 
@@ -43,6 +47,8 @@ Format: the blobs' rows have version 2. A live snapshot takes one more row, so o
 
 Room: an extent stays for up to 35 s after a front-end was sent to it, however short the download. So blobs that are read and then overwritten leave up to 35 s of writes as garbage.
 A new leader deletes no blob extent for its first 35 s, and a range's new owner none that it inherited. All this holds on a full cluster too. A commit has one more field.
+
+A copy that meets a manager which is away or slow takes a second longer, and room of its own for good. It draws on its range's open extents, as an upload does. `blob.copy` has one more field.
 
 ## Tried and failed
 
@@ -55,4 +61,7 @@ By reading, renames and expiry rules go through the same commands, and a replica
 
 ## Left
 
-- 3: to do without the manager, a copy would have to move the bytes, which is a second way of copying and of renaming.
+With no leader, a copy or a rename into another range gets 503 if it has over 64 MiB, or its bytes take over about 4 s to move. A directory's rename moves one file's bytes at a time, and may stop halfway with 500. Nothing is lost.
+
+Moving more is no cure. A range has two open blob extents, and gets no more until a leader is back, so one large copy would use them up, and stop its uploads too. A rename would also outlast its claim.
+To share without the manager, the source's range would have to keep the extents, by a row of its own, until the other had linked them. That has not been tried.

@@ -487,3 +487,38 @@ func TestADeposedManagerChangesNothing(t *testing.T) {
 		c.checkService()
 	})
 }
+
+func TestAnAdoptionDoesNotWaitForAManagerAndLeavesNoGarbage(t *testing.T) {
+	scenario(t, 3, func(c *cluster) {
+		c.reshape("split", ledgerKey(1), "")
+		source := c.mustWriteWith(1, order{BlobBytes: 5000})
+		span := source.lastSpan()
+		c.killLeader()
+		if _, err := c.operator.write(c.ctx, 0, order{Adopt: &span, Blob: source.Entries[0].Blob}); !rpc.NotApplied(err) {
+			c.Errorf("the write gave %v", err)
+		}
+		time.Sleep(time.Minute)
+		c.elect(0) // The link is made now.
+		c.pushOut(1)
+		c.reshape("collect", ledgerKey(1), "")
+		if time.Sleep(3 * stream.HoldDuration); c.exists(span.Extent) {
+			c.Error("the extent outlives its row")
+		}
+	})
+}
+
+func TestAnAdoptedBlobIsReadWithoutAManager(t *testing.T) {
+	scenario(t, 3, func(c *cluster) {
+		c.reshape("split", ledgerKey(1), "")
+		if c.owner(0) == c.owner(1) {
+			c.reshape("move", ledgerKey(0), c.another(1).addr)
+		}
+		source := c.mustWriteWith(1, order{BlobBytes: 5000})
+		c.mustWriteWith(0, order{Adopt: new(source.lastSpan()), Blob: source.Entries[0].Blob})
+		c.killLeader()
+		if _, err := c.operator.read(c.ctx, 0, order{Fetch: true}); err != nil {
+			c.Error(err)
+		}
+		c.elect(0)
+	})
+}

@@ -40,7 +40,7 @@ func (c *call) inherit(a *blob.Attributes, from *blob.Properties) error {
 }
 
 // copyBlob serves both Copy Blob and Copy Blob From URL. The new blob shares
-// the bytes of the source, so the copy is over when it is answered.
+// the bytes of the source if it can, and the copy is over when it is answered.
 func (c *call) copyBlob() (err error) {
 	const maxAttempts = 3 // Of a copy onto itself, which other writers may overtake.
 	target := c.ref
@@ -89,7 +89,9 @@ func (c *call) attemptCopy() error {
 	p.Tier = chosen.Tier
 	p.Origin = blob.Origin{ID: uuid.NewString(), Source: withoutSignature(c.r.Header(sourceHeader))}
 
-	receipt, err := c.ref.Copy(c.r.Context(), p, content.Pieces, k)
+	receipt, err := c.copier.Copy(c.r, c.Streams, c.ref, content.Pieces, func(to blob.Ref) (blob.Receipt, error) {
+		return to.Copy(c.r.Context(), p, content.Pieces, k)
+	})
 	if err != nil {
 		return err
 	}

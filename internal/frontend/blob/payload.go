@@ -102,7 +102,9 @@ func (c *call) receive(p *payload, commit func(blob.Body) error) (err error) {
 		err = c.finish(p, body, commit)
 	}
 	if err != nil {
-		c.abandon(body)
+		if body.Uploaded > 0 {
+			abandon(c.r, c.ref, body.UploadID)
+		}
 		return err
 	}
 	c.w.Status = http.StatusCreated
@@ -145,19 +147,6 @@ func (c *call) finish(p *payload, body blob.Body, commit func(blob.Body) error) 
 		c.r.Renew()
 	}
 	return commit(body)
-}
-
-// abandon frees the chunks of a failed upload, without delaying the answer. If
-// that fails too, they expire. It may overtake a commit whose outcome is
-// unknown, which then finds its chunks gone and does nothing.
-func (c *call) abandon(body blob.Body) {
-	if body.Uploaded > 0 {
-		ref, ctx := c.ref, c.r.FreshContext()
-		go func() {
-			defer httpd.ContainPanic(new(error))
-			_ = ref.Abandon(ctx, body.UploadID)
-		}()
-	}
 }
 
 // document returns a short body that describes a request, once its checksums have been verified.

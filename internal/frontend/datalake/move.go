@@ -40,7 +40,7 @@ func (n *renaming) receiveBeneath(to blob.Ref, m *blob.Movable, clashes bool) er
 		existing = found{}
 	}
 	k := blob.Conditions{CreateOnly: is == file && (n.Target.CreateOnly || n.Target.IfNoneMatch == "*")}
-	receipt, err := to.IfSame(&existing.Properties).Receive(n.r.Context(), m, k)
+	receipt, err := n.receive(to.IfSame(&existing.Properties), m, k)
 	if n.progress.note(err) != nil || existing.hasBlob() || clashes {
 		return err
 	}

@@ -122,6 +122,51 @@ func TestARenameLosesNoAcknowledgedWrite(t *testing.T) {
 	}
 }
 
+func TestARenameThatCarriesItsBytesExcludesOthersToo(t *testing.T) {
+	content := strings.Repeat("put", 5000)
+	prepare := func(w *world) {
+		w.putBlob("job", content)
+		w.expect(http.StatusAccepted, "PATCH job?action=append&position=15000", content)
+		w.store.NoManager.Store(true)
+	}
+	check := func(w *world, first, second answer) error {
+		name := strings.Join(w.names(""), " ")
+		if first.succeeded() && second.succeeded() || name != "job" && !first.succeeded() && !second.succeeded() {
+			return errors.New("want at most one to succeed, and nothing else to change")
+		}
+		flushed := w.send("PATCH "+name+"?action=flush&position=30000", "").succeeded()
+		return wrongIf(!flushed || w.send("GET "+name, "").body != content+content, "want one name, with every byte")
+	}
+	atEachStep(t, prepare, sending("PUT a", "", from("job")...), sending("PUT b", "", from("job")...), check)
+	inWorld(t, func(w *world) {
+		prepare(w)
+		w.intercept(func(command string) error {
+			if command == "blob.upload" {
+				return rpc.Errorf(rpc.Unknown, "no answer")
+			}
+			return nil
+		})
+		w.expect(http.StatusServiceUnavailable, "PUT a", "", from("job")...)
+		w.intercept(func(string) error { return nil })
+		w.expect(http.StatusCreated, "PUT a", "", from("job")...)
+	})
+}
+
+func TestARenameThatCannotCarryItsBytesSharesThemIfALeaderIsBack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.putBlob("old", strings.Repeat("put", 5000))
+		w.store.NoManager.Store(true)
+		w.intercept(func(command string) error {
+			if command == "blob.upload" {
+				w.store.NoManager.Store(false)
+				return rpc.Errorf(rpc.Unavailable, "too slow")
+			}
+			return nil
+		})
+		w.expect(http.StatusCreated, "PUT new", "", from("old")...)
+	})
+}
+
 func TestTheClaimOfARenameThatDiedLapses(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.putBlob("old", "x")

@@ -23,6 +23,7 @@ type renaming struct {
 	source      blob.Ref
 	sourceGrant auth.Grant
 	merging     bool // The destination is a directory that may have had blobs beneath it already.
+	copier      blobapi.Copier
 }
 
 func (c *call) rename() error {
@@ -137,7 +138,7 @@ func (n *renaming) begin(claimed *claim) error {
 
 // receiveFile puts the source at the request's path, in the place of what was found there.
 func (n *renaming) receiveFile(m *blob.Movable, existing found) error {
-	receipt, err := n.path.IfSame(&existing.Properties).Receive(n.r.Context(), m, n.Target)
+	receipt, err := n.receive(n.path.IfSame(&existing.Properties), m, n.Target)
 	if n.progress.note(err) != nil {
 		return err
 	}
@@ -145,6 +146,10 @@ func (n *renaming) receiveFile(m *blob.Movable, existing found) error {
 		err = n.confirm(file, receipt, nil)
 	}
 	return n.answer(http.StatusCreated, receipt, err)
+}
+
+func (n *renaming) receive(to blob.Ref, m *blob.Movable, k blob.Conditions) (blob.Receipt, error) {
+	return n.copier.Copy(n.r, n.blobs.Streams, to, m.Pieces, func(to blob.Ref) (blob.Receipt, error) { return to.Receive(n.r.Context(), m, k) })
 }
 
 // checkDestination returns what the source would replace or be merged with.
@@ -174,7 +179,7 @@ func (n *renaming) checkDestination(source kind) (found, error) {
 	return existing, err
 }
 
-// move has receive copy a claimed blob, which moves no bytes, and then deletes it.
+// move has receive copy a claimed blob, which as a rule moves no bytes, and then deletes it.
 func (n *renaming) move(source *claim, k blob.Conditions, receive func(*blob.Movable) error) error {
 	ctx, release := n.r.Step()
 	defer release()

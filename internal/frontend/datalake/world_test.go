@@ -62,7 +62,7 @@ func inWorld(t *testing.T, test func(*world)) {
 		signed := must.Get(values.SignWithSharedKey(must.Get(azblob.NewSharedKeyCredential(owner.Name, base64.StdEncoding.EncodeToString(owner.Keys[0])))))
 		w.signature = signed.Encode()
 
-		service := Beside(blobapi.New(blobapi.Config{Auth: authorizer, Catalog: catalog.New(catalog.Containers, w), Streams: noStreams{}}))
+		service := Beside(blobapi.New(blobapi.Config{Auth: authorizer, Catalog: catalog.New(catalog.Containers, w), Streams: storeStreams{w.store}}))
 		go rest.NewServer(httpd.NewServer(nil, 0, admission.New()), log).Serve(t.Context(), service, w)
 		defer time.Sleep(time.Minute) // For whatever the requests have left running.
 		test(w)
@@ -112,10 +112,14 @@ func (p pipe) Delivered() (_, _ int64)     { return 0, 0 }
 func (p pipe) PeerClosed() <-chan struct{} { return nil }
 func (p pipe) ProbePeerClosed() bool       { return false }
 
-type noStreams struct{ blobapi.Streams }
+type storeStreams struct{ store *objecttest.Store }
 
-func (noStreams) Learn([]stream.Extent)                          {}
-func (noStreams) Hold(context.Context, []stream.ExtentID) func() { return func() {} }
+func (storeStreams) Learn([]stream.Extent)                          {}
+func (storeStreams) Hold(context.Context, []stream.ExtentID) func() { return func() {} }
+
+func (s storeStreams) Read(_ context.Context, dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
+	return s.store.ReadBlob(dst, span, offset, length)
+}
 
 type answer struct {
 	status int

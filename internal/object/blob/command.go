@@ -56,8 +56,9 @@ type Ref struct {
 	Name      string
 	Version   Ticks // If not zero, only what may be done to a snapshot may be done.
 
-	premise premise
-	claimID string
+	premise   premise
+	claimID   string
+	carriedID string
 }
 
 // addressing is what a Ref adds to every command, ahead of its own arguments.

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"errors"
 
 	"strake/internal/partition"
 )
@@ -52,6 +53,7 @@ type copyArgs struct {
 	properties Properties
 	pieces     []Piece
 	staged     []Piece // Of uncommitted blocks.
+	carriedID  string  // Of the upload that has the pieces' bytes, if they are not to be shared.
 }
 
 func (a *copyArgs) code(c *codec) {
@@ -59,19 +61,22 @@ func (a *copyArgs) code(c *codec) {
 	a.properties.code(c)
 	list(c, &a.pieces, (*Piece).code)
 	list(c, &a.staged, (*Piece).code)
+	text(c, &a.carriedID)
 }
 
 // Copy makes the blob of another's pieces, as Locate returned them. The caller
 // holds their extents meanwhile. The times and the lease in p are ignored.
 func (r Ref) Copy(ctx context.Context, p Properties, pieces []Piece, k Conditions) (Receipt, error) {
-	return r.write(ctx, copyCommand, &copyArgs{k, p, pieces, nil}, nil)
+	return r.write(ctx, copyCommand, &copyArgs{k, p, pieces, nil, r.carriedID}, nil)
 }
 
 var copyCommand = define(partition.Command{Op: 0x69, Name: "blob.copy", Effect: partition.Writes, Bulk: true}, copyBlob)
 
 func copyBlob(b *rows, a *copyArgs) (Receipt, error) {
-	if spans := append(spansOf(a.pieces), spansOf(a.staged)...); len(spans) > 0 {
-		if err := b.tx.Adopt(spans); err != nil {
+	if spans := append(spansOf(a.pieces), spansOf(a.staged)...); len(spans) > 0 && a.carriedID == "" {
+		if err := b.tx.Adopt(spans); errors.Is(err, partition.ErrNoManager) {
+			return Receipt{}, errCannotShare
+		} else if err != nil {
 			return Receipt{}, err
 		}
 	}
@@ -81,6 +86,11 @@ func copyBlob(b *rows, a *copyArgs) (Receipt, error) {
 	}
 	if old != nil && old.Type != a.properties.Type {
 		return Receipt{}, errWrongType
+	}
+	if a.carriedID != "" {
+		if err := b.claimCarried(a.carriedID, a.pieces, a.staged); err != nil {
+			return Receipt{}, err
+		}
 	}
 	// The source's range has a clock of its own, which may be ahead of ours.
 	for i := range a.pieces {

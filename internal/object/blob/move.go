@@ -59,7 +59,7 @@ func (b *rows) appendStaged(pieces []Piece) ([]Piece, error) {
 
 // Receive is Copy for a blob that is being moved here.
 func (r Ref) Receive(ctx context.Context, m *Movable, k Conditions) (Receipt, error) {
-	return r.write(ctx, copyCommand, &copyArgs{k, m.Properties, m.Pieces[:m.committed], m.Pieces[m.committed:]}, nil)
+	return r.write(ctx, copyCommand, &copyArgs{k, m.Properties, m.Pieces[:m.committed], m.Pieces[m.committed:], r.carriedID}, nil)
 }
 
 // restage makes blocks the only uncommitted ones of a blob whose stage has just been dropped.

@@ -18,6 +18,7 @@ var (
 	errTooFragmented = refuse("BlobTooFragmented")
 	errChanged       = refuse(Changed)
 	errClaimed       = refuse(Claimed)
+	errCannotShare   = refuse(CannotShare)
 	errUploadLost    = refuse("UploadExpired")
 
 	errCurrentVersion = refuse("OperationNotAllowedOnRootBlob")
@@ -62,6 +63,9 @@ const (
 	Changed = "BlobChanged"    // The command's premise no longer holds.
 	Claimed = "BlobBeingMoved" // Another request has a claim on the blob.
 )
+
+// CannotShare refuses a copy whose range cannot adopt its extents for now. See Ref.Carry.
+const CannotShare = "CopySourceCannotBeShared"
 
 // Two refusals have a detail, which belongs in a header of the response.
 const (

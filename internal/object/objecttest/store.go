@@ -17,6 +17,7 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
+	"strake/internal/stream"
 )
 
 // Work is what commands have cost.
@@ -31,6 +32,8 @@ type Store struct {
 	LeastVersion atomic.Uint64 // As in partition.Tx.
 	Doubt        atomic.Int64  // As in partition.Tx.Present.
 	DependedOn   atomic.Int64  // The last moment that a read gave to DependOn, in Unix nanoseconds.
+
+	NoManager atomic.Bool // Adopt fails.
 
 	// Intercept, if set, is called in place of each Execute, which it may pass on by calling run.
 	Intercept func(command *partition.Command, run func() ([]byte, error)) ([]byte, error)
@@ -168,4 +171,11 @@ func (s *Store) run(ctx context.Context, command *partition.Command, request par
 		write()
 	}
 	return bytes.Clone(reply), nil
+}
+
+// ReadBlob is Tx.ReadBlob for whoever reads extents itself.
+func (s *Store) ReadBlob(dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return (&tx{store: s}).ReadBlob(dst, span, offset, length)
 }

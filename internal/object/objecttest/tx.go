@@ -111,7 +111,13 @@ func (t *tx) Reserve(int) error { return nil }
 func (t *tx) MayRelay(int64) bool { return true }
 
 func (t *tx) Locate([]stream.Span) []stream.Extent { return nil }
-func (t *tx) Adopt([]stream.Span) error            { return nil }
+
+func (t *tx) Adopt([]stream.Span) error {
+	if t.store.NoManager.Load() {
+		return partition.ErrNoManager
+	}
+	return nil
+}
 
 func (t *tx) Scan(within keys.Interval) partition.Cursor {
 	t.read = true

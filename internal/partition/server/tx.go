@@ -280,5 +280,9 @@ func (t *tx) Adopt(spans []stream.Span) error {
 	}
 	slices.Sort(ids)
 	defer t.r.collector.Touch()
-	return t.r.set.Link(slices.Compact(ids))
+	err := t.r.set.Link(slices.Compact(ids), t.r.collector.Touch) // Extents that are linked too late are garbage.
+	if err != nil && t.r.set.Stuck() {
+		return partition.ErrNoManager
+	}
+	return err
 }

@@ -30,8 +30,9 @@ type Set struct {
 	dropCount atomic.Uint64 // See Drops.
 	pace      pace          // Of the reads of its log.
 
-	turn     wait.Slots // Held for the whole of a commit.
-	sequence uint64     // Guarded by turn.
+	turn     wait.Slots   // Held for the whole of a commit.
+	sequence uint64       // Guarded by turn.
+	stuckAt  atomic.Int64 // The uptime from which the commit that is under way counts as stuck, or zero.
 
 	mu        sync.Mutex
 	listed    map[stream.ExtentID]stream.Extent // As they will be once seals and drops are committed.
@@ -143,9 +144,10 @@ func (s *Set) Borrow(leastBytes int64, use func(bytes int64) error) error {
 	return err
 }
 
-// Refresh learns which of the set's open extents others have since sealed.
+// Refresh learns where extents are, and which of the set's open ones others have since sealed.
 func (s *Set) Refresh(ids []stream.ExtentID) error {
 	extents, err := askManager(s.ctx, s.client, stream.Locate, ids)
+	s.client.Learn(extents)
 	for _, extent := range extents {
 		s.mu.Lock()
 		if _, ok := s.listed[extent.ID]; ok && extent.Sealed {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -51,13 +52,47 @@ func (s *Set) Yield(log *Log, blobs *BlobWriter) (stream.CommitRequest, error) {
 	return stream.CommitRequest{Owner: s.owner, Sequence: s.sequence, Seal: slices.Clone(s.seals), Drop: slices.Clone(s.drops), Keep: s.keptLocked(s.drops)}, nil
 }
 
-// Link lists Blobs extents of other sets in this one too.
-func (s *Set) Link(ids []stream.ExtentID) error {
+// linkPatience is how long a client's request waits for a commit.
+const linkPatience = time.Second
+
+var errLinkLate = rpc.Errorf(rpc.Unavailable, "the stream manager has yet to link the extents")
+
+// Link lists Blobs extents of other sets in this one too. It does not wait for long. A commit
+// cannot be called back, so they may be listed after it has failed. It calls ended whenever one is over.
+func (s *Set) Link(ids []stream.ExtentID, ended func()) error {
 	ids = slices.DeleteFunc(slices.Clone(ids), s.Lists)
 	if len(ids) == 0 {
 		return nil
 	}
-	return s.commit(stream.CommitRequest{Link: ids})
+	if s.Stuck() {
+		return errLinkLate
+	}
+	waiting, stop := context.WithTimeout(s.ctx, linkPatience)
+	defer stop()
+	if s.turn.Acquire(waiting) != nil {
+		return errLinkLate
+	}
+	outcome := make(chan error, 1)
+	go func() {
+		err := s.commitInTurn(stream.CommitRequest{Link: ids})
+		s.turn.Release()
+		if ended(); err == nil {
+			_ = s.Refresh(ids) // So that reading them needs no manager. If it fails, the collector asks again.
+		}
+		outcome <- err
+	}()
+	select {
+	case err := <-outcome:
+		return err
+	case <-time.After(linkPatience):
+		return errLinkLate
+	}
+}
+
+// Stuck reports whether a commit has been waiting for the manager for longer than Link would.
+func (s *Set) Stuck() bool {
+	at := time.Duration(s.stuckAt.Load())
+	return at != 0 && s.client.uptime() >= at
 }
 
 // Drop stops listing extents that neither the committed root nor any row needs.
@@ -89,6 +124,12 @@ func (s *Set) commit(request stream.CommitRequest) error {
 		return err
 	}
 	defer s.turn.Release()
+	return s.commitInTurn(request)
+}
+
+func (s *Set) commitInTurn(request stream.CommitRequest) error {
+	s.stuckAt.Store(int64(s.client.uptime() + linkPatience))
+	defer s.stuckAt.Store(0)
 	s.sequence++
 	request.Owner, request.Sequence = s.owner, s.sequence
 	request.Mirrored = s.skipsGap // Records from after the gap would clash with new ones, if a rebuild brought them back.
