@@ -19,7 +19,7 @@ func (s scales) Execute(_ context.Context, _ *partition.Command, request partiti
 }
 
 // checkFits refuses a restore whose blobs alone need more room than the cluster has. The backup's
-// size does not tell, since it holds garbage, and since each copy of a blob gets bytes of its own.
+// size does not tell, since it holds garbage, and since copies that lay in different ranges get bytes of their own.
 func (r *restore) checkFits(ctx context.Context) error {
 	need, err := r.weigh(ctx)
 	if err != nil {
@@ -31,7 +31,7 @@ func (r *restore) checkFits(ctx context.Context) error {
 		return err
 	})
 	if err == nil && status.RoomKnown && need > status.RoomBytes {
-		return fmt.Errorf("the blobs need %d MiB, with every copy of a blob in full, and the cluster has room for %d MiB", need>>20, status.RoomBytes>>20)
+		return fmt.Errorf("the blobs need %d MiB, with copies in different ranges in full, and the cluster has room for %d MiB", need>>20, status.RoomBytes>>20)
 	}
 	return err
 }

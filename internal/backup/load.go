@@ -20,8 +20,14 @@ import (
 // loadSlice is how long a worker loads rows before it says how far it has got.
 const loadSlice = 5 * time.Second
 
+// Each call surveys its range anew, so that any worker can go on from any other. It then loads for at least this many times as long.
+const slicePerSurvey = 8
+
 // mapping says that the rows whose keys start with From are to have To in its place.
-type mapping struct{ From, To []byte }
+type mapping struct {
+	From, To []byte
+	Blobs    bool // They are a container's.
+}
 
 type loadRequest struct {
 	Archive  access
@@ -46,20 +52,62 @@ func (w *Worker) loadRows(ctx context.Context, request loadRequest) (reply loadR
 	if err != nil {
 		return reply, err
 	}
-	l := loader{Worker: w, files: extentFiles{a, map[stream.ExtentID]extentFile{}}, scope: request.Scope, weigh: request.Weigh, until: time.Now().Add(loadSlice)}
+	l := loader{Worker: w, files: extentFiles{a, map[stream.ExtentID]extentFile{}}, scope: request.Scope, weigh: request.Weigh}
 	for _, f := range request.Range.Extents {
 		l.files.byID[f.ID] = f
 	}
 	if l.snapshot, err = server.OpenSnapshot(request.Range.Root, request.Range.Bounds, l.files); err != nil {
 		return reply, err
 	}
+	began := time.Now()
+	if err := l.survey(ctx, &request); err != nil {
+		return reply, ofPlace(err)
+	}
+	l.until = time.Now().Add(max(loadSlice, slicePerSurvey*time.Since(began)))
 	rest := request.Range.Bounds.Intersect(keys.Interval{Start: request.Start})
 	for _, m := range request.Mappings {
 		if within := rest.Intersect(keys.Prefixed(m.From)); !within.Empty() && err == nil && l.reply.Next == nil {
 			err = l.load(ctx, m, within)
 		}
 	}
+	if err == nil {
+		err = l.endSlice(ctx)
+	}
 	return l.reply, ofPlace(err)
+}
+
+// survey finds what the blobs of the whole range share, those that have been loaded too.
+func (l *loader) survey(ctx context.Context, request *loadRequest) error {
+	var survey ingest.Survey
+	for _, m := range request.Mappings {
+		if !m.Blobs {
+			continue
+		}
+		renamed := slices.Clone(m.To)
+		err := l.snapshot.Scan(ctx, request.Range.Bounds.Intersect(keys.Prefixed(m.From)), func(key []byte, row partition.Row) error {
+			renamed = append(renamed[:len(m.To)], key[len(m.From):]...)
+			survey.Add(renamed, row)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	l.shared = survey.Shared()
+	return nil
+}
+
+func (l *loader) endSlice(ctx context.Context) error {
+	switch last := l.reply.Next == nil; {
+	case l.weigh && last:
+		l.reply.BlobBytes += l.shared.Bytes()
+	case l.weigh:
+	case last:
+		return l.shared.Release(ctx, l.Executor, l.scope)
+	default:
+		return l.shared.Renew(ctx, l.Executor, l.scope)
+	}
+	return nil
 }
 
 // loader is one call's state.
@@ -69,6 +117,7 @@ type loader struct {
 	snapshot server.SnapshotReader
 	scope    string
 	weigh    bool
+	shared   ingest.Shared
 	until    time.Time
 	boundary []byte // Of the last row.
 	reply    loadReply
@@ -77,7 +126,7 @@ type loader struct {
 // load stops only between partition keys, since the rows of one may share spans.
 func (l *loader) load(ctx context.Context, m mapping, within keys.Interval) error {
 	out := ingest.NewWriter(l.Executor, l.scope, l.files.readSpan)
-	if l.weigh {
+	if out.Share(l.shared); l.weigh {
 		out = ingest.NewWriter(scales{&l.reply.BlobBytes}, l.scope, func(context.Context, []byte, stream.Span) error { return nil })
 	}
 	renamed := slices.Clone(m.To)
@@ -94,6 +143,9 @@ func (l *loader) load(ctx context.Context, m mapping, within keys.Interval) erro
 			l.reply.Bytes += span.Length
 		}
 		renamed = append(renamed[:len(m.To)], key[len(m.From):]...)
+		if l.weigh { // What is shared is counted once, at the end.
+			row.Spans = slices.DeleteFunc(row.Spans, l.shared.Covers)
+		}
 		return out.Add(ctx, renamed, row)
 	})
 	if err != nil && !errors.Is(err, errSliceOver) {

@@ -71,11 +71,11 @@ func planRestore(m *manifest, only Selection) (p plan, err error) {
 func (p plan) mappings(generations []uint64) (all []mapping) {
 	for _, a := range p.accounts {
 		for _, prefix := range [][]byte{settings.Prefix(a.Name), queue.Prefix(a.Name)} {
-			all = append(all, mapping{prefix, prefix})
+			all = append(all, mapping{From: prefix, To: prefix})
 		}
 	}
 	for i, n := range p.names {
-		all = append(all, mapping{n.source(), n.service.Prefix(n.account, n.as, generations[i])})
+		all = append(all, mapping{n.source(), n.service.Prefix(n.account, n.as, generations[i]), n.service == catalog.Containers})
 	}
 	slices.SortStableFunc(all, func(a, b mapping) int { return bytes.Compare(a.From, b.From) })
 	return all

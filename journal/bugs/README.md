@@ -109,6 +109,7 @@ Against ee19a51. The cluster's format is now 3, and [earlier ones are refused](.
 | proxied-write, pipelined-write | A client that pipelines waits a round trip a second. | The balancer needs root and nftables, in place of HAProxy. | |
 | prune, foreign-backup, restore-again, restored-key | A prune reads what it removes. | Queues cannot be used until a restore is over. A restore must write to the place, or be given `--read-only`. | New versions of backups, queues' rows and the stream manager's records. |
 | half-restored, false-empty | A backup lists the names twice. Deleting an empty directory takes more reads. | That delete gets 503 while a directory above it is being renamed or deleted. | |
+| restore-size | A restore scans the rows of blobs again for each slice of its work. | | A new command, and fields in two others. |
 | upkeep-stall, flush-stall | A server takes its snapshots one at a time. Small rows are flushed sooner. | | |
 | full-cluster, small-hangs | | A full cluster rewrites one range at a time. A blob extent is kept for 35 s after it was read, or its range changed hands. | Two new procedures, and a field in a commit. |
 | small-hangs | A copy that links an extent makes one more call to the manager. | A copy that the manager keeps waiting for a second gets bytes of its own. | A field in `blob.copy`. |

@@ -10,27 +10,43 @@ A restore shared bytes only between spans that were equal, and of one blob.
 
 ## Fix
 
-A loader holds a blob's rows back, up to 16 MiB of them, and stores the union of the spans that overlap once. That mends snapshots and versions. **Copies are not mended.**
+A loader holds a blob's rows back, up to 16 MiB of them, and stores the union of the spans that overlap once. That mends snapshots and versions.
+
+For copies, each call of a loader first surveys its range of the backup, and finds the unions that several blobs use. Those are stored once, and parked among the rows of the range's first blob, under the spans that they had in the backup.
+Each batch asks where they are now, and its rows adopt them as a copy's do. So nothing passes from one call or worker to the next, the target may split, and the collector moves what is parked like any row.
+Bytes that are not found parked are stored again, which costs only room. The last call lets go of them. Rows are written as they were, with their ETags and times.
+
+A restore first runs its loaders without writing, and refuses if the blobs alone exceed the cluster's room.
 
 ## Tests
 
-`TestTheSnapshotsOfAPageBlobShareItsBytesAfterARestore` and `TestUnionsOf`. `TestCopiesOfABlobShareItsBytesAfterARestore` shows what is left, and is expected to fail.
+In `test/backup`: `TestTheSnapshotsOfAPageBlobShareItsBytesAfterARestore`, `TestCopiesOfABlobShareItsBytesAfterARestore`, `TestClonesAreRestoredWhileTheTargetSplitsAndCollects` and `TestARestoreThatWillNotFitChangesNothing`.
+In `internal/object/ingest`: `TestUnionsOf`, `TestSharedBytesStaySoThroughInterruptionsAndSplits` and `TestAReleaseLeavesNothingParked`.
+
+`TestCopiesInOtherRangesShareItsBytesAfterARestore` shows what is left, and is expected to fail.
 
 ## Cost
 
-Up to 16 MiB more memory for each of a node's four loads. The arguments of `ingest.write` have changed.
+- Each of a node's four loads takes up to 16 MiB more memory, and during its survey about 100 bytes for each span of the range.
+- The rows are scanned once more to be weighed, and those of blobs again by each call. A call lasts at least eight times as long as its survey, so an interruption may undo more than 5 s of work.
+- A batch with shared bytes takes one or two more commands. One range of the target writes all that a range of the backup shares, and counts it as its own until the last call.
+- `ingest.share` is new. The arguments of `ingest.write` and `backup.load-rows` have changed.
 
 ## Tried and failed
 
-Nothing.
+Nothing. We thought of copying from the first blob that has the same spans. Clones of a disk that have each changed other pages have no such blob.
 
 ## Attempts to break it
 
 By reading, the unions hold while the collector moves a parked chunk, since it moves that whole and parts are counted from its start.
 
-A restore that could not fit still began, and filled the cluster. It now runs its loaders once without writing, and refuses if the blobs alone exceed the cluster's room: `TestARestoreThatWillNotFitChangesNothing`. That costs one more scan of the backup's rows, and two fields in `backup.load-rows`.
+A restore that could not fit still began, and filled the cluster. Hence the check beforehand.
 
 ## Left
 
-Each copy of a blob is restored with bytes of its own. The check beforehand counts neither rows nor quotas. A restore that runs out of room stops, and goes on when there is more.
-Sharing them needs a span to be passed from one partition key to another, across a loader's calls and the target's splits, while the collector moves it. That has not been tried.
+Copies that lay in different ranges of the source are restored with bytes of their own, once for each range. The source counts them so too, in quotas and in the sizes of ranges, but its disks may hold them once.
+Sharing them needs a survey of all the ranges that list an extent, and loaders that run side by side would have to agree on who stores what. That has not been tried.
+
+What is parked expires after 15 minutes. So a restore that is interrupted for longer stores the shared bytes of its unfinished ranges once more.
+
+The check beforehand counts neither rows nor quotas. A restore that runs out of room stops, and goes on when there is more.

@@ -16,6 +16,7 @@ import (
 	"strake/internal/node"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/test/cluster"
 	"strake/test/known"
 	"strake/test/must"
 )
@@ -23,10 +24,10 @@ import (
 const imageBytes, sharers = 4 << 20, 12
 
 // restoreShared fails the test unless the blobs come back, and returns an error if they take much more room.
-func restoreShared(t *testing.T, share func(*container.Client)) error {
+func restoreShared(t *testing.T, share func(*cluster.Cluster, *container.Client)) error {
 	source, target, place := start(t), start(t), t.TempDir()
 	must.Get(source.Clients().Blobs.CreateContainer(t.Context(), "images", nil))
-	share(source.Clients().Blobs.ServiceClient().NewContainerClient("images"))
+	share(source, source.Clients().Blobs.ServiceClient().NewContainerClient("images"))
 	before := create(source, place).Bytes
 	target.JSON(nil, "backup", "restore", "--from", place)
 	expectContents(t, target.Clients(), contents(t, source.Clients()))
@@ -38,7 +39,7 @@ func restoreShared(t *testing.T, share func(*container.Client)) error {
 
 func TestTheSnapshotsOfAPageBlobShareItsBytesAfterARestore(t *testing.T) {
 	t.Parallel()
-	must.Succeed(t, restoreShared(t, func(in *container.Client) {
+	must.Succeed(t, restoreShared(t, func(_ *cluster.Cluster, in *container.Client) {
 		disk := in.NewPageBlobClient("disk")
 		must.Get(disk.Create(t.Context(), 2*imageBytes, nil))
 		write := func(offset, count int64) {
@@ -54,28 +55,88 @@ func TestTheSnapshotsOfAPageBlobShareItsBytesAfterARestore(t *testing.T) {
 	}))
 }
 
+func copyImage(t *testing.T, in *container.Client, size, copies int) {
+	must.Get(in.NewBlockBlobClient("image").UploadBuffer(t.Context(), noise(size), nil))
+	for i := range copies {
+		must.Get(in.NewBlobClient(fmt.Sprint("copy", i)).StartCopyFromURL(t.Context(), in.NewBlobClient("image").URL(), nil))
+	}
+}
+
+// separateCopies gives the image and each of its copies a range of its own.
+func separateCopies(c *cluster.Cluster, copies int) {
+	c.JSON(nil, "balancer", "off")
+	for i := range copies + 1 {
+		name := fmt.Sprint("copy", i)
+		if i == copies {
+			name = "image"
+		}
+		at := c.Locate("blob", "images", name)
+		c.JSON(nil, "range", "split", at.Range, "--at", at.Key)
+	}
+}
+
 func TestCopiesOfABlobShareItsBytesAfterARestore(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "restore-size", restoreShared(t, func(in *container.Client) {
-		must.Get(in.NewBlockBlobClient("image").UploadBuffer(t.Context(), noise(imageBytes), nil))
-		for i := range sharers {
-			must.Get(in.NewBlobClient(fmt.Sprint("copy", i)).StartCopyFromURL(t.Context(), in.NewBlobClient("image").URL(), nil))
-		}
+	must.Succeed(t, restoreShared(t, func(_ *cluster.Cluster, in *container.Client) { copyImage(t, in, imageBytes, sharers) }))
+}
+
+func TestCopiesInOtherRangesShareItsBytesAfterARestore(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "restore-size", restoreShared(t, func(c *cluster.Cluster, in *container.Client) {
+		copyImage(t, in, imageBytes, 3)
+		separateCopies(c, 3)
 	}))
+}
+
+// Each clone of a disk has changed other pages, so no two have the same spans. The disk itself has gone.
+func TestClonesAreRestoredWhileTheTargetSplitsAndCollects(t *testing.T) {
+	t.Parallel()
+	const disks = 6
+	source, target, place, ctx := start(t), start(t), t.TempDir(), t.Context()
+	must.Get(source.Clients().Blobs.CreateContainer(ctx, "images", nil))
+	in := source.Clients().Blobs.ServiceClient().NewContainerClient("images")
+	write := func(name string, offset, count int64) {
+		must.Get(in.NewPageBlobClient(name).UploadPages(ctx, streaming.NopCloser(bytes.NewReader(noise(int(count)))), blob.HTTPRange{Offset: offset, Count: count}, nil))
+	}
+	for d := range disks {
+		must.Get(in.NewPageBlobClient("disk").Create(ctx, imageBytes, nil))
+		write("disk", 0, imageBytes)
+		for i := range 4 {
+			name := fmt.Sprint("clone", i, "-", d)
+			must.Get(in.NewBlobClient(name).StartCopyFromURL(ctx, in.NewBlobClient("disk").URL(), nil))
+			write(name, int64(i+1)*500<<10, 16<<10)
+			must.Get(in.NewBlobClient(name).CreateSnapshot(ctx, nil))
+		}
+	}
+	must.Get(in.NewBlobClient("disk").Delete(ctx, nil))
+	create(source, place)
+
+	restored := make(chan error, 1)
+	go func() {
+		_, err := target.Run("backup", "restore", "--from", place)
+		restored <- err
+	}()
+	for i := 0; len(restored) == 0; i++ { // Any of these may meet a range that is changing.
+		for _, r := range target.Status().Ranges {
+			_, _ = target.Run("range", "split", r.ID, "--at", fmt.Sprintf("%s/blob/images/1/clone%d", target.Account, i%4))
+			_, _ = target.Run("range", "collect", r.ID)
+		}
+	}
+	must.Succeed(t, <-restored)
+	expectContents(t, target.Clients(), contents(t, source.Clients()))
 }
 
 func TestARestoreThatWillNotFitChangesNothing(t *testing.T) {
 	t.Parallel()
-	const copies, capacity = 200, 512 << 20
+	const copies, capacity = 11, 512 << 20
 	source, target, place, ctx := start(t), start(t, "--allow-faults"), t.TempDir(), t.Context()
+	blobs := source.Clients().Blobs
 	for _, name := range []string{"images", "other"} {
-		must.Get(source.Clients().Blobs.CreateContainer(ctx, name, nil))
-		must.Get(source.Clients().Blobs.UploadBuffer(ctx, name, "image", noise(imageBytes), nil))
+		must.Get(blobs.CreateContainer(ctx, name, nil))
 	}
-	in := source.Clients().Blobs.ServiceClient().NewContainerClient("images")
-	for i := range copies {
-		must.Get(in.NewBlobClient(fmt.Sprint("copy", i)).StartCopyFromURL(ctx, in.NewBlobClient("image").URL(), nil))
-	}
+	copyImage(t, blobs.ServiceClient().NewContainerClient("images"), 67<<20, copies)
+	separateCopies(source, copies)
+	copyImage(t, blobs.ServiceClient().NewContainerClient("other"), imageBytes, 200) // These count once.
 	create(source, place)
 	for _, id := range target.IDs(admin.Extent) {
 		config := must.Get(node.LoadConfig(filepath.Join(target.Dir, id, local.ConfigFile)))

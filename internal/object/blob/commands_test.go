@@ -203,7 +203,7 @@ func TestMoreParkedSpansThanOneCommandCanDeleteStillGo(t *testing.T) {
 	}
 	for place := range uint64(3 * partition.MaxWriteBytes / len(boundary)) {
 		run(func(_ partition.Tx, p *Parking) error {
-			p.Put(place, stream.Span{Extent: 1, Length: 1})
+			p.Put(stream.Span{Extent: 1, Length: 1}, place)
 			return nil
 		})
 	}

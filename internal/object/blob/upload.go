@@ -93,7 +93,7 @@ func (b *rows) uploadKey(d *Body) []byte { return wire.AppendBytes(b.key(uploadR
 func (b *rows) takeUpload(key []byte) (chunks []Piece, err error) {
 	var begun bool
 	cursor := b.tx.Scan(keys.Prefixed(key))
-	for cursor.Next() {
+	for !b.overdrawn() && cursor.Next() {
 		if len(cursor.Key()) == len(key) {
 			begun = true
 			continue
@@ -154,21 +154,31 @@ func ParkingOf(tx partition.Tx, boundary []byte, id string) *Parking {
 	return p
 }
 
-func (p *Parking) key(place uint64) []byte {
-	return binary.BigEndian.AppendUint64(slices.Clip(p.upload), place)
+func (p *Parking) key(place []uint64) []byte {
+	key := slices.Clip(p.upload)
+	for _, n := range place {
+		key = binary.BigEndian.AppendUint64(key, n)
+	}
+	return key
 }
 
-// Put keeps a span at a numbered place.
-func (p *Parking) Put(place uint64, span stream.Span) {
-	p.rows.put(p.upload, &none{}, nil, uploadLife)
+// Renew puts off the expiry of all its spans.
+func (p *Parking) Renew() { p.rows.put(p.upload, &none{}, nil, uploadLife) }
+
+// Put keeps a span at a place, which is one or more numbers.
+func (p *Parking) Put(span stream.Span, place ...uint64) {
+	p.Renew()
 	p.rows.put(p.key(place), &none{}, []Piece{{Length: span.Length, Span: span}}, 0)
 }
 
+// ErrNotParked says that a place has no span, or has none any longer.
+var ErrNotParked = errUploadLost
+
 // Get returns the span at a place, wherever the collector has moved it.
-func (p *Parking) Get(place uint64) (stream.Span, error) {
+func (p *Parking) Get(place ...uint64) (stream.Span, error) {
 	pieces, found, err := p.rows.get(p.key(place), &none{})
 	if err != nil || !found {
-		return stream.Span{}, cmp.Or(err, errUploadLost)
+		return stream.Span{}, cmp.Or(err, ErrNotParked)
 	}
 	return pieces[0].Span, nil
 }

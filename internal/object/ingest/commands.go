@@ -4,6 +4,7 @@
 // Invariants:
 //  1. Every command can be repeated, so a Writer repeats those whose outcome is unknown.
 //  2. Bytes that one blob's rows shared, as its snapshots do, are still shared, within each maxHeldBytes of its rows.
+//     So are those that a Survey found in several blobs, unless no Writer ran for as long as an upload lasts.
 //  3. After Fence, no Writer with that scope changes anything, however long it was stalled.
 //  4. A queue stays as it is written until queue.Client.EndLoad, which must follow Fence.
 package ingest
@@ -24,12 +25,13 @@ import (
 )
 
 // Commands are those that run at an owner.
-func Commands() []*partition.Command { return []*partition.Command{write, release, fence} }
+func Commands() []*partition.Command { return []*partition.Command{write, release, fence, share} }
 
 var (
 	write   = &partition.Command{Op: 0x80, Name: "ingest.write", Effect: partition.Writes, Bulk: true, Run: runWrite}
 	release = &partition.Command{Op: 0x81, Name: "ingest.release", Effect: partition.Deletes, Run: runRelease}
 	fence   = &partition.Command{Op: 0x82, Name: "ingest.fence", Effect: partition.Deletes, Run: runFence}
+	share   = &partition.Command{Op: 0x83, Name: "ingest.share", Effect: partition.Writes, Bulk: true, Run: runShare}
 )
 
 // batch is the arguments of a write. Its body is the chunks' bytes, in order.
@@ -43,7 +45,7 @@ type batch struct {
 type chunk struct {
 	_        struct{} `cbor:",toarray"`
 	Boundary []byte
-	Number   uint64 // By which rows name it. No other chunk of its Writer has it.
+	Number   uint64 // By which rows name it. No other chunk of its Writer has it, and none has zero.
 	Bytes    int
 	Parked   bool // A later batch may need it.
 }
@@ -55,11 +57,14 @@ type row struct {
 	Parts      []part
 }
 
-// part is one of a row's spans, as a stretch of a chunk.
+// part is one of a row's spans, as a stretch of a chunk, or of an extent that holds shared bytes.
 type part struct {
 	_              struct{} `cbor:",toarray"`
 	Chunk          uint64
-	Offset, Length int64 // As in a span, but from the chunk's start.
+	Extent         stream.ExtentID // If there is no chunk.
+	Offset, Length int64           // As in a span, but from the start of any chunk.
+
+	within *stream.Span // Where its Writer found the shared bytes. Offset is from their start until it is sent.
 }
 
 // runWrite takes what lies in its range, and replies with where that ends.
@@ -69,6 +74,9 @@ func runWrite(tx partition.Tx, request partition.Request) ([]byte, error) {
 		return nil, rpc.Errorf(rpc.Invalid, "a batch of rows is malformed")
 	}
 	b.Chunks, b.Rows = b.before(tx.Bounds().End)
+	if err := b.adopt(tx); err != nil {
+		return nil, err
+	}
 	spans, body := map[uint64]stream.Span{}, request.Body
 	var boundaries [][]byte
 	for _, c := range b.Chunks {
@@ -84,10 +92,25 @@ func runWrite(tx partition.Tx, request partition.Request) ([]byte, error) {
 	tx.Lock(slices.CompactFunc(boundaries, bytes.Equal)...)
 	for _, c := range b.Chunks {
 		if c.Parked {
-			blob.ParkingOf(tx, c.Boundary, b.ParkingID).Put(c.Number, spans[c.Number])
+			blob.ParkingOf(tx, c.Boundary, b.ParkingID).Put(spans[c.Number], c.Number)
 		}
 	}
 	return bytes.Clone(tx.Bounds().End), b.putRows(tx, spans, request.Guard.Scope)
+}
+
+func (b *batch) adopt(tx partition.Tx) error {
+	var shared []stream.Span
+	for _, r := range b.Rows {
+		for _, p := range r.Parts {
+			if p.Chunk == 0 {
+				shared = append(shared, stream.Span{Extent: p.Extent, Offset: p.Offset, Length: p.Length})
+			}
+		}
+	}
+	if len(shared) == 0 {
+		return nil
+	}
+	return tx.Adopt(shared)
 }
 
 func (b *batch) putRows(tx partition.Tx, fresh map[uint64]stream.Span, scope string) (err error) {
@@ -122,7 +145,9 @@ func (r *row) put(tx partition.Tx, fresh map[uint64]stream.Span, parkingID, scop
 	}
 	for i, p := range r.Parts {
 		whole, found := fresh[p.Chunk]
-		if !found {
+		if p.Chunk == 0 {
+			whole = stream.Span{Extent: p.Extent}
+		} else if !found {
 			if whole, err = blob.ParkingOf(tx, keys.Boundary(r.Key), parkingID).Get(p.Chunk); err != nil {
 				return err
 			}

@@ -45,6 +45,10 @@ type Writer struct {
 	rowBytes, bodyBytes int
 	chunks              uint64 // How many there have been.
 
+	shared        Shared
+	wanted        map[stream.Span]*stream.Span // The shared unions that the batch needs, and where it finds them. They count as its chunks.
+	wantedInOrder []stream.Span
+
 	// Of the partition key that is being written.
 	boundary  []byte
 	numbers   map[stream.Span]uint64
@@ -61,7 +65,10 @@ type heldRow struct {
 
 // NewWriter makes one that gets the bytes of the rows' spans from readSpan.
 func NewWriter(executor partition.Executor, scope string, readSpan SpanReader) *Writer {
-	return &Writer{executor: executor, scope: scope, readSpan: readSpan, batch: batch{ParkingID: rand.Text()}, numbers: map[stream.Span]uint64{}}
+	return &Writer{
+		executor: executor, scope: scope, readSpan: readSpan, batch: batch{ParkingID: rand.Text()},
+		numbers: map[stream.Span]uint64{}, wanted: map[stream.Span]*stream.Span{},
+	}
 }
 
 // Add takes a copy of a row. It is not durable until Close has returned.
@@ -100,17 +107,25 @@ func (w *Writer) addHeld(ctx context.Context) error {
 	unions := unionsOf(spans)
 	for _, h := range held {
 		for _, span := range h.spans {
-			union := unions[span]
-			if err := w.addChunk(ctx, union); err != nil {
+			p, err := w.addPart(ctx, span, unions[span])
+			if err != nil {
 				return err
 			}
-			h.Parts = append(h.Parts, part{Chunk: w.numbers[union], Offset: span.Offset - union.Offset, Length: span.Length})
+			h.Parts = append(h.Parts, p)
 		}
 		if err := w.addRow(ctx, h.row); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (w *Writer) addPart(ctx context.Context, span, union stream.Span) (part, error) {
+	if shared, found := w.shared.unionOf(span); found {
+		return w.sharedPart(ctx, span, shared)
+	}
+	err := w.addChunk(ctx, union)
+	return part{Chunk: w.numbers[union], Offset: span.Offset - union.Offset, Length: span.Length}, err
 }
 
 func (w *Writer) addRow(ctx context.Context, r row) error {
@@ -133,14 +148,19 @@ func (w *Writer) addChunk(ctx context.Context, span stream.Span) error {
 	if _, sent := w.numbers[span]; sent {
 		return nil
 	}
-	if w.bodyBytes+int(span.Length) > partition.MaxBlobBytes || len(w.batch.Chunks) == maxBatchChunks {
-		if err := w.send(ctx); err != nil {
-			return err
-		}
+	if err := w.makeRoom(ctx, span); err != nil {
+		return err
 	}
 	w.chunks++
 	w.numbers[span], w.spans, w.bodyBytes = w.chunks, append(w.spans, span), w.bodyBytes+int(span.Length)
 	w.batch.Chunks = append(w.batch.Chunks, chunk{Boundary: w.boundary, Number: w.chunks, Bytes: int(span.Length)})
+	return nil
+}
+
+func (w *Writer) makeRoom(ctx context.Context, chunk stream.Span) error {
+	if w.bodyBytes+int(chunk.Length) > partition.MaxBlobBytes || len(w.batch.Chunks)+len(w.wanted) == maxBatchChunks {
+		return w.send(ctx)
+	}
 	return nil
 }
 
@@ -164,7 +184,10 @@ func (w *Writer) endPartition(ctx context.Context) error {
 
 // send writes the batch, to as many ranges as it spans. It parks the chunks of a partition key that goes on.
 func (w *Writer) send(ctx context.Context) error {
-	body, err := w.readBody(ctx)
+	if err := w.placeShared(ctx); err != nil {
+		return err
+	}
+	body, err := w.readBody(ctx, w.spans)
 	if err != nil {
 		return err
 	}
@@ -189,10 +212,10 @@ func (w *Writer) send(ctx context.Context) error {
 	return nil
 }
 
-func (w *Writer) readBody(ctx context.Context) ([]byte, error) {
+func (w *Writer) readBody(ctx context.Context, spans []stream.Span) ([]byte, error) {
 	var reading errgroup.Group
-	body := make([]byte, 0, w.bodyBytes)
-	for _, span := range w.spans {
+	body := make([]byte, 0, lengthOf(spans))
+	for _, span := range spans {
 		body = body[:len(body)+int(span.Length)]
 		part := body[len(body)-int(span.Length):]
 		reading.Go(func() error { return w.readSpan(ctx, part, span) })

@@ -1,0 +1,129 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+
+	"strake/internal/object/blob"
+	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/wire"
+)
+
+// Bytes that several blobs share are stored once, and parked among the rows of one blob, under the spans that they had
+// in the backup. A Writer asks where they are now, and its rows adopt them as those of a copy do. So Writers need
+// know nothing of each other, and one that finds nothing parked, for whatever reason, stores the bytes again.
+
+// sharing is the arguments of share. Its body, if it has one, is the bytes of all the sources.
+type sharing struct {
+	ParkingID string
+	Sources   []stream.Span
+}
+
+// runShare replies with where the bytes of each source are, or a zero span if they are not parked.
+func runShare(tx partition.Tx, request partition.Request) (_ []byte, err error) {
+	var s sharing
+	if err := wire.Unmarshal(request.Args, &s); err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "a list of spans is malformed")
+	}
+	spans := make([]stream.Span, len(s.Sources))
+	for i, body := 0, request.Body; len(body) > 0; i, body = i+1, body[s.Sources[i].Length:] {
+		if spans[i], err = tx.WriteBlob(body[:s.Sources[i].Length]); err != nil {
+			return nil, err
+		}
+	}
+	tx.Lock(request.Key)
+	parking := blob.ParkingOf(tx, request.Key, s.ParkingID)
+	parking.Renew()
+	var found []stream.Span
+	for i, source := range s.Sources {
+		place := []uint64{uint64(source.Extent), uint64(source.Offset), uint64(source.Length)}
+		if len(request.Body) > 0 {
+			parking.Put(spans[i], place...)
+		} else if spans[i], err = parking.Get(place...); errors.Is(err, blob.ErrNotParked) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		found = append(found, spans[i])
+	}
+	tx.Locate(found) // So they last until they are adopted, though the collector may move what is parked.
+	return wire.Marshal(spans), nil
+}
+
+// Renew keeps what has been parked from expiring for some minutes more.
+func (s Shared) Renew(ctx context.Context, executor partition.Executor, scope string) error {
+	return s.tell(ctx, executor, share, scope, wire.Marshal(sharing{ParkingID: scope}))
+}
+
+// Release lets go of what has been parked, once all the rows have been written.
+func (s Shared) Release(ctx context.Context, executor partition.Executor, scope string) error {
+	return s.tell(ctx, executor, release, scope, []byte(scope))
+}
+
+func (s Shared) tell(ctx context.Context, executor partition.Executor, command *partition.Command, scope string, args []byte) (err error) {
+	if len(s.unions) > 0 {
+		_, err = insist(ctx, executor, command, partition.Request{Key: s.home, Guard: partition.Guard{Scope: scope}, Args: args})
+	}
+	return err
+}
+
+// Share has the Writer store those bytes only if no Writer of its scope has. It comes before any Add.
+func (w *Writer) Share(shared Shared) { w.shared = shared }
+
+// sharedPart returns the part for a span within a shared union. It is complete once placeShared has been called.
+func (w *Writer) sharedPart(ctx context.Context, span, union stream.Span) (part, error) {
+	if w.wanted[union] == nil {
+		if err := w.makeRoom(ctx, union); err != nil {
+			return part{}, err
+		}
+		w.wanted[union], w.wantedInOrder = new(stream.Span), append(w.wantedInOrder, union)
+		w.bodyBytes += int(union.Length)
+	}
+	return part{Offset: span.Offset - union.Offset, Length: span.Length, within: w.wanted[union]}, nil
+}
+
+// placeShared finds or stores the shared unions that have been met since the last batch, and points the batch's rows at theirs.
+func (w *Writer) placeShared(ctx context.Context) error {
+	missing, err := w.share(ctx, w.wantedInOrder, nil)
+	if err == nil && len(missing) > 0 {
+		var body []byte
+		if body, err = w.readBody(ctx, missing); err == nil {
+			_, err = w.share(ctx, missing, body)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	clear(w.wanted)
+	w.wantedInOrder = nil
+	for _, r := range w.batch.Rows {
+		for i := range r.Parts {
+			if p := &r.Parts[i]; p.within != nil {
+				p.Extent, p.Offset = p.within.Extent, p.within.Offset+p.Offset
+			}
+		}
+	}
+	return nil
+}
+
+func (w *Writer) share(ctx context.Context, sources []stream.Span, body []byte) (missing []stream.Span, err error) {
+	if len(sources) == 0 {
+		return nil, nil
+	}
+	reply, err := insist(ctx, w.executor, share, w.request(w.shared.home, wire.Marshal(sharing{w.scope, sources}), body))
+	if err != nil {
+		return nil, err
+	}
+	var spans []stream.Span
+	if err := wire.Unmarshal(reply, &spans); err != nil || len(spans) != len(sources) {
+		return nil, wire.ErrMalformed
+	}
+	for i, source := range sources {
+		if *w.wanted[source] = spans[i]; spans[i].Length == 0 {
+			missing = append(missing, source)
+		}
+	}
+	return missing, nil
+}
