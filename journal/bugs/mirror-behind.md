@@ -22,6 +22,7 @@ The patience had been there for full disks. In its place:
 - Refusals, locations and the accounts' version in use do not wait for the mirror.
 
 A state can go back only when all coordinators have stopped, which Raft's term shows. The next leader then reads the mirror before it writes to it or answers an owner. If that is later, it records so, the verdict says `coordinators-outdated`, and a rebuild is accepted.
+That reading does not trust the state's own list of nodes, which may be as old. It also asks the nodes that any census names, and no census is taken until it is over.
 
 ## Tests
 
@@ -38,6 +39,7 @@ Three tests of the mirror required a `Sync` to succeed without it, and now requi
 
 Availability. Writes that need a new extent, repairs and operators' orders fail while the mirror is behind: when no coordinator can reach the nodes, and until the first snapshot after a rebuild or a forced recovery, which took 18 s at five million extents.
 After a full stop the leader reads the mirror first. That takes 3 s more if nodes are down in two racks, and lasts until one returns if all that hold the mirror are down.
+Nodes that have been emptied and not yet shut out count among those.
 Disks with no room at all need an operator to free some, unless the leader knows of garbage whose drop was mirrored in its own term.
 
 Format: the mirror's record has three more fields, and the accounts have the record `accounts/secured`.
@@ -51,7 +53,13 @@ Nothing. A reserve of disk for the mirror was dropped unwritten: any reserve is 
 Two things broke, both in the reading after a full stop. Each left the cluster serving nothing.
 
 - A node whose disk had failed was asked only once. If all journals were unreadable at that start, mending them did not help. Such a node is now read again when its report changes: `TestNodesWhoseDisksHadFailedAtAFullStopAreReadOnceThoseAreMended`.
-- Removing the nodes that it waited for did not end the wait, since a removal needs repair, and repair needs the mirror. A node that is down and leaving is no longer waited for: `TestAFullStopDoesNotWaitForNodesThatAreDownAndBeingRemoved`.
+- Removing the nodes that it waited for did not end the wait, since a removal needs repair, and repair needs the mirror. It now ends once an operator has removed all that are unread: `TestAFullStopDoesNotWaitForNodesThatAreDownAndBeingRemoved`.
+
+Three more ways were found in which coordinators from old copies served their state, and began a mirror of it, while the nodes with the later one were down.
+
+- The old state had those nodes as leaving or removed, and the removal had been taken back. Only an order in the present term counts now: `TestAnOldCopyWaitsForNodesWhoseRemovalWasTakenBack`.
+- Once three of the mirror's four nodes had been removed, the fourth passed for the one rack that may be missing: `TestAnOldCopyWaitsForTheLastNodeThatHasNotBeenGivenUp`.
+- Those nodes had been added after the copy was made. The old state also replaced the other nodes' censuses, so that a rebuild missed them too: `TestAnOldCopyWaitsForNodesThatWereAddedSince`.
 
 The test of a leader that gives way also passes with a `Sync` that succeeds without the mirror. `TestARebuildFromAMirrorThatWasBehindLosesNoAcknowledgedWrite` does not: it loses the coordinators while the mirror is behind.
 

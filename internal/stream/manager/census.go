@@ -11,8 +11,9 @@ import (
 // censusInterval bounds how often every node writes a new census, while many are joining.
 const censusInterval = time.Second
 
+// takeCensus waits for the state to be known as the latest. An old one would have the nodes forget those that were added since.
 func (m *Manager) takeCensus() {
-	if m.noMirror || m.now < m.censusAt {
+	if m.noMirror || m.now < m.censusAt || !m.mirror.IsLatest() {
 		return
 	}
 	m.census, m.censusAt = stream.Census{}, m.now+censusInterval

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
-	"strake/internal/coordinator/liveness"
 	"strake/internal/stream"
 )
 
@@ -35,17 +34,25 @@ func (s *Service) Hindrance() string {
 	return ""
 }
 
-// members lists the nodes that may hold a part of the mirror, whether or not they are up. It leaves out those
-// that are down and leaving: an operator has given them up, and their repair would wait for the mirror.
+// members lists the nodes that may hold a part of the mirror, whether or not they are up. Their duties
+// count for nothing: if the state is an old copy, a removal may have been taken back since.
 func (m *Manager) members() (members []coordinator.Member) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, n := range m.nodes {
-		if givenUp := n.duty == stream.Leaving && n.state == liveness.Down; !givenUp && n.duty != stream.Removed && !m.shutOut(n.ID) {
+		if !m.shutOut(n.ID) {
 			members = append(members, n.Member)
 		}
 	}
 	return members
+}
+
+// givenUp is how an operator ends the wait for nodes that are gone. Their removal cannot finish first, since repair waits for the mirror.
+func (m *Manager) givenUp(id string) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n := m.nodesByID[id]
+	return n != nil && n.dismissed && !n.present()
 }
 
 // awaitMirror reports false if the term ends before the mirror has all changes so far.

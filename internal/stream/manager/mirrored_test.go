@@ -140,3 +140,82 @@ func TestAFullStopDoesNotWaitForNodesThatAreDownAndBeingRemoved(t *testing.T) {
 		c.takeOver()
 	})
 }
+
+// wantOutdatedOnceBack checks that a manager from an old copy serves nobody while those nodes are down, and then finds out.
+func (c *cluster) wantOutdatedOnceBack(down ...string) {
+	c.Helper()
+	time.Sleep(time.Minute)
+	if _, err := try(c.office, stream.Acquire, c.nextOwner()); err == nil || len(c.status().Mirror.Awaited) == 0 {
+		c.Fatalf("without %v, a takeover gave %v, and the mirror is said to be %+v", down, err, c.status().Mirror)
+	}
+	c.start(down...)
+	c.await("the state to be found old", time.Minute, func() bool { return c.status().Mirror.Outdated })
+	c.rebuild()
+}
+
+// renewMirror deletes all replicas of the mirror but its present ones, on the nodes that run, and returns the nodes of those.
+func (c *cluster) renewMirror() (holders []string) {
+	time.Sleep(time.Minute)
+	holders = c.status().Mirror.Nodes
+	for id, n := range c.nodes {
+		if n.stop != nil && !slices.Contains(holders, id) {
+			c.forgetMirror(id)
+		}
+	}
+	return holders
+}
+
+func TestAnOldCopyWaitsForNodesWhoseRemovalWasTakenBack(t *testing.T) {
+	withCluster(t, 4, 2, func(c *cluster) {
+		second := []string{"a2", "b2", "c2", "d2"}
+		for _, id := range second {
+			c.empty(id)
+		}
+		putBack := c.store.Copy()
+		for _, id := range second {
+			call(c.office, stream.Undrain, stream.Selection{Node: id})
+			call(c.office, stream.Drain, stream.Selection{Node: id[:1] + "1"})
+		}
+		holders := c.renewMirror()
+		putBack()
+		c.kill(holders...)
+		c.newTerm()
+		c.wantOutdatedOnceBack(second...)
+	})
+}
+
+func TestAnOldCopyWaitsForTheLastNodeThatHasNotBeenGivenUp(t *testing.T) {
+	withCluster(t, 8, 1, func(c *cluster) {
+		holders := c.renewMirror()
+		putBack := c.store.Copy()
+		c.takeOver()
+		c.commit(stream.CommitRequest{Root: []byte("later")})
+		time.Sleep(time.Second) // Until all four have it.
+		putBack()
+		c.kill(holders...)
+		c.newTerm()
+		time.Sleep(time.Minute)
+		for _, id := range holders[1:] {
+			_, _ = try(c.office, stream.Remove, stream.Selection{Node: id}) // It is applied, though it cannot be mirrored.
+		}
+		c.wantOutdatedOnceBack(holders[0])
+	})
+}
+
+func TestAnOldCopyWaitsForNodesThatWereAddedSince(t *testing.T) {
+	withCluster(t, 4, 1, func(c *cluster) {
+		c.renewMirror()
+		putBack := c.store.Copy()
+		listed := c.moveMirrorToNewNodes()
+		added := c.renewMirror()
+		putBack()
+		c.kill(added...)
+		c.newTerm()
+		c.start("a1") // It has the mirror as the old state knows it.
+		time.Sleep(time.Minute)
+		if found, _ := mirror.Read(c.Context(), c.client, listed); len(found.Unread) != len(added) {
+			c.Errorf("a rebuild would now miss only %v", found.Unread)
+		}
+		c.wantOutdatedOnceBack(added...)
+	})
+}

@@ -57,6 +57,7 @@ type node struct {
 	shunnedUntil time.Duration
 	admitted     bool // Its record is durable, so it may be given replicas.
 	foreign      bool // It holds replicas that this cluster cannot have made.
+	dismissed    bool // An operator's last order for it, in this term, was to leave.
 
 	needy               bool // It is being brought up to its share of the data.
 	copiesIn, copiesOut int

@@ -100,6 +100,7 @@ func (m *Manager) steer(ctx context.Context, selection stream.Selection, duty st
 			return err
 		}
 		for _, n := range nodes {
+			n.dismissed = duty == stream.Leaving
 			changed := n.duty != duty || duty == stream.Draining && n.announcedAbsence != selection.AwayFor
 			if changed && (n.duty != stream.Removed || duty != stream.Leaving) {
 				n.announcedAbsence = selection.AwayFor

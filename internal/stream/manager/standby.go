@@ -44,7 +44,9 @@ func (s *Standby) Lead(term coordinator.Term) (*Manager, error) {
 		return nil, fmt.Errorf("the stream manager's state is incomplete: %w", err)
 	}
 	m := s.m
-	config := mirror.Config{Endpoint: m.endpoint, Log: m.log, Nodes: m.mirrorNodes, Members: m.members, Off: s.service.config.NoMirror}
+	config := mirror.Config{
+		Endpoint: m.endpoint, Log: m.log, Nodes: m.mirrorNodes, Members: m.members, ShutOut: m.shutOut, GivenUp: m.givenUp, Off: s.service.config.NoMirror,
+	}
 	if s.service.config.NoMirror {
 		config.Nodes = func() []coordinator.Member { return nil }
 	}

@@ -3,6 +3,7 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -32,7 +33,8 @@ type doubt struct {
 // check is what the nodes have shown so far.
 type check struct {
 	mu        sync.Mutex
-	read      map[coordinator.Member]bool // Has all that have been asked.
+	read      map[coordinator.Member]bool   // Has all that have been asked.
+	heardOf   map[string]coordinator.Member // By ID: those that the censuses name.
 	reading   int
 	firstRead time.Time
 	last      uint64 // The highest change.
@@ -45,9 +47,12 @@ func mayGoOn(unreadRacks int, found, waited bool) bool {
 	return unreadRacks <= 1 && (found || waited) || found && waited
 }
 
-// AwaitLatest returns nil once the state is known to be the latest. Until then nothing may rest on it.
+// IsLatest reports whether the state is known to be the latest. Until then nothing may rest on it.
+func (m *Mirror) IsLatest() bool { return wait.Closed(m.latest) }
+
+// AwaitLatest returns nil once IsLatest.
 func (m *Mirror) AwaitLatest(ctx context.Context) error {
-	if wait.Closed(m.latest) {
+	if m.IsLatest() {
 		return nil
 	}
 	if m.Status().Outdated {
@@ -92,10 +97,15 @@ func (m *Mirror) checkLatest() bool {
 func (m *Mirror) findLater() bool {
 	ctx, cancel := context.WithCancel(m.Context())
 	defer cancel()
-	c := &check{read: map[coordinator.Member]bool{}}
+	c := &check{read: map[coordinator.Member]bool{}, heardOf: map[string]coordinator.Member{}}
+	inherited := map[string]bool{}
+	for _, n := range m.config.Members() {
+		inherited[n.ID] = true
+	}
 	for range wait.Beats(ctx, blockingAfter) {
 		members := m.config.Members()
 		c.mu.Lock()
+		members = append(members, c.strangersTo(members, m.config.ShutOut)...)
 		for _, n := range members {
 			if _, asked := c.read[n]; !asked {
 				c.read[n] = false
@@ -105,14 +115,28 @@ func (m *Mirror) findLater() bool {
 		unread := slices.DeleteFunc(members, func(n coordinator.Member) bool { return c.read[n] })
 		later := c.later || c.last > m.record.Inherited
 		waited := !c.firstRead.IsZero() && time.Since(c.firstRead) > checkGrace
-		enough := (c.reading == 0 || len(racksOf(unread)) <= 1) && mayGoOn(len(racksOf(unread)), c.last >= max(1, m.record.Through), waited)
+		found := c.last >= max(1, m.record.Through) && !slices.ContainsFunc(unread, func(n coordinator.Member) bool { return !inherited[n.ID] })
+		idle := c.reading == 0 || len(racksOf(unread)) <= 1
 		c.mu.Unlock()
-		if later || enough {
+		// Nodes that are given up may have had all other copies of a change, so they excuse no other node.
+		hopeless := waited && !slices.ContainsFunc(unread, func(n coordinator.Member) bool { return !m.config.GivenUp(n.ID) })
+		if later || idle && (hopeless || mayGoOn(len(racksOf(unread)), found, waited)) {
 			return later
 		}
 		m.change(func() { m.awaited = unread })
 	}
 	return false
+}
+
+// strangersTo lists the nodes that the censuses name and the state does not. If that is an old copy, they
+// have been added since, and the mirror may have moved to them. It needs the lock.
+func (c *check) strangersTo(members []coordinator.Member, shutOut func(id string) bool) []coordinator.Member {
+	unknown := maps.Clone(c.heardOf)
+	for _, n := range members {
+		delete(unknown, n.ID)
+	}
+	maps.DeleteFunc(unknown, func(id string, _ coordinator.Member) bool { return shutOut(id) })
+	return slices.SortedFunc(maps.Values(unknown), func(a, b coordinator.Member) int { return cmp.Compare(a.ID, b.ID) })
 }
 
 // keepAsking reads a node with a bad disk again whenever its report changes, since the disk may have been mended.
@@ -123,12 +147,27 @@ func (m *Mirror) keepAsking(ctx context.Context, c *check, n coordinator.Member)
 		if err != nil || exhausted != nil && exhausted.DiskFailed == report.DiskFailed && slices.Equal(exhausted.Replicas, report.Replicas) {
 			continue
 		}
+		if m.learnCensus(ctx, c, n) != nil {
+			continue
+		}
 		if whole, final := m.readNode(ctx, c, n, report); whole {
 			return
 		} else if final {
 			exhausted = &report
 		}
 	}
+}
+
+func (m *Mirror) learnCensus(ctx context.Context, c *check, n coordinator.Member) error {
+	censuses, err := stream.RecallCensus.CallWithin(ctx, callTimeout, n.Peer(m.config.Endpoint), rpc.None{})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, census := range censuses {
+		for _, other := range census.Nodes {
+			c.heardOf[other.ID] = other
+		}
+	}
+	return err
 }
 
 // readNode reports whether the node has shown all that it had, and whether it has shown all that it can for now.

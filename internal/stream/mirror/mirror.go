@@ -74,6 +74,9 @@ type Config struct {
 	Nodes func() []coordinator.Member
 	// Members likewise lists all that may ever have held one. If nil, it is Nodes.
 	Members func() []coordinator.Member
+	// ShutOut reports whether a node has been removed for good, and GivenUp whether an operator has
+	// said, in this term, that it will not be read again. Either may be nil.
+	ShutOut, GivenUp func(id string) bool
 
 	// Off makes a Sync wait only for the coordinators, for tests that give no Nodes.
 	Off bool
@@ -115,6 +118,13 @@ type Mirror struct {
 func (s *Standby) Lead(term coordinator.Term, config Config) *Mirror {
 	if config.Members == nil {
 		config.Members = config.Nodes
+	}
+	none := func(string) bool { return false }
+	if config.ShutOut == nil {
+		config.ShutOut = none
+	}
+	if config.GivenUp == nil {
+		config.GivenUp = none
 	}
 	m := &Mirror{
 		Term: term, config: config, latest: make(chan struct{}), committed: wait.NewSignal(), troubled: wait.NewSignal(),
