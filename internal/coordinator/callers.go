@@ -3,8 +3,18 @@ package coordinator
 import (
 	"context"
 	"sync"
+	"time"
 
 	"strake/internal/rpc"
+	"strake/internal/wait"
+)
+
+const (
+	// IntroduceInterval is how often an extent node calls each coordinator, and how long it waits for an answer.
+	IntroduceInterval = 2 * time.Second
+
+	// listenFor is how long a coordinator must have listened to have been called by all.
+	listenFor = IntroduceInterval + time.Second
 )
 
 // Extent nodes keep telling every coordinator who they are, even one that has lost its disk. So a
@@ -13,18 +23,23 @@ var (
 	// Introduce tells a coordinator of the caller.
 	Introduce = rpc.Procedure[Member, rpc.None]{ID: 0x010a, Name: "coordinator.introduce"}
 
-	// Callers asks a coordinator who has called since it started.
+	// Callers asks a coordinator who has called since it started. One that has just done so first gives them time to.
 	Callers = rpc.Procedure[rpc.None, []Member]{ID: 0x010b, Name: "coordinator.callers"}
 )
 
 // ServeCallers serves Introduce and Callers.
 func ServeCallers(endpoint *rpc.Endpoint) {
 	var callers sync.Map // ID to Member.
+	firstCall := sync.OnceValue(time.Now) // The port may open long after this.
 	Introduce.Serve(endpoint, func(_ context.Context, caller Member) (rpc.None, error) {
+		firstCall()
 		callers.Store(caller.ID, caller)
 		return rpc.None{}, nil
 	})
-	Callers.Serve(endpoint, func(context.Context, rpc.None) (all []Member, err error) {
+	Callers.Serve(endpoint, func(ctx context.Context, _ rpc.None) (all []Member, err error) {
+		if err := wait.Sleep(ctx, listenFor-time.Since(firstCall())); err != nil {
+			return nil, err
+		}
 		for _, caller := range callers.Range {
 			all = append(all, caller.(Member))
 		}

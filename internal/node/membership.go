@@ -33,6 +33,9 @@ func (p *process) addMembership() error {
 	})
 	links.Answer(p.endpoint, p.roster)
 	p.parts = append(p.parts, part{name: "gossip", run: p.gossip}, part{name: "membership", run: p.enforceRoster})
+	if p.config.Has(admin.Extent) {
+		p.parts = append(p.parts, part{name: "introductions", run: infallible(p.introduce)})
+	}
 	if !p.config.storesOrServes() {
 		return nil
 	}
@@ -107,9 +110,6 @@ func (p *process) gossip(ctx context.Context) error {
 		seat := roster.Seats[turn%len(roster.Seats)]
 		attempt, cancel := context.WithTimeout(ctx, gossipTimeout)
 		condition, err := coordinator.Hello.Call(attempt, seat.Peer(p.endpoint), roster)
-		if err == nil && p.config.Has(admin.Extent) && p.endpoint.Identity().Founding != 0 {
-			_, _ = coordinator.Introduce.Call(attempt, seat.Peer(p.endpoint), p.self) // It is repeated at this seat's next turn.
-		}
 		cancel()
 		p.roster.Hear(condition.Roster)
 		if delete(refusing, seat.ID); certs.RefusedAsRevoked(err) {
@@ -123,6 +123,20 @@ func (p *process) gossip(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// introduce calls all coordinators at once, since a rebuild waits only so long for those that it has no list of.
+func (p *process) introduce(ctx context.Context) {
+	for range wait.Beats(ctx, coordinator.IntroduceInterval) {
+		if p.endpoint.Identity().Founding == 0 {
+			continue
+		}
+		for _, seat := range p.roster.Current().Seats {
+			go func() {
+				_, _ = coordinator.Introduce.CallWithin(ctx, coordinator.IntroduceInterval, seat.Peer(p.endpoint), p.self)
+			}() // The next beat repeats it.
+		}
+	}
 }
 
 // remindOfRoster has the leader tell the roster to silent nodes, whose every known coordinator may have been replaced.

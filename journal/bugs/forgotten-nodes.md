@@ -36,15 +36,18 @@ Nothing. Taking the nodes from the metadata that the rebuild finds would not do:
 ## Attempts to break it
 
 - A rebuild from an old description still went back in time, with no doubt, if the listed nodes that answered had been down since before the others were added.
-  Their censuses are as old as their mirror; so is one on a disk that is full. Now an extent node also tells each coordinator in turn who it is, and a rebuild asks those callers too.
-  That costs two procedures, and a small call from each node every 2 s. `TestARebuildFindsRunningNodesThatNoListHas`
+  Their censuses are as old as their mirror; so is one on a disk that is full. Now an extent node also tells the coordinators who it is, and a rebuild asks those callers too.
+  At first it called them in turn, so a rebuild in a coordinator's first 10 s still went back with no doubt. Now it calls them all every 2 s, and a coordinator listens for 3 s before it names its callers.
+  That costs two procedures, those small calls, and up to 3 s for a rebuild or a recovery that follows a start at once. `TestARebuildFindsRunningNodesThatNoListHas`
+- Coordinators from old copies replaced the censuses with their own: see [mirror-behind](mirror-behind.md#attempts-to-break-it).
 - `coordinator replace` from an old directory, while no coordinator answered, revoked a key that was revoked already, and left the lost machine's valid. It also
   made a second roster of the same version. Now it asks every node for the roster if most coordinators are down, for which `TellRoster` has gained an answer.
   `TestAnOldDescriptionReplacesNoCoordinatorWithoutRevokingItsPresentKey`
 
 ## Left
 
-A rebuild cannot know of a node that is in no list and no census that it can read, and has not called a coordinator that runs. Nor can `coordinator replace`, with an old
-description and nothing running, know of an earlier replacement.
+A rebuild cannot know of a node that is in no list and no census that it can read, and cannot call a coordinator that runs, because it is down or they all have new addresses. For that to lose a write with no doubt,
+the description must be old, every listed node that answers must have missed the addition, and those must be in all the listed racks but one. That is as bad as old disks in two racks, which is beyond the promise.
+Nor can `coordinator replace`, with an old description and nothing running, know of an earlier replacement. That leaves a key valid, and loses no data.
 With an old description and nothing running, `node add` cannot know of a name that has no folder;
 nor can it ever of a front-end that has no other role.

@@ -34,19 +34,24 @@ func TestARebuildFindsRunningNodesThatNoListHas(t *testing.T) {
 	coordinators := c.IDs(admin.Coordinator)
 	c.Kill(append([]string{"cn1"}, coordinators...)...)
 	c.Wipe(coordinators...)
-	c.StartNodes(append([]string{"an1", "bn1"}, coordinators...)...)
-	var latest, found struct {
+	c.StartNodes("an1", "bn1")
+	type finding struct {
 		LastChange uint64 `json:"last_change"`
+		Unread     []string
 	}
-	c.JSON(&latest, "coordinator", "rebuild", "--dry-run")
-	must.Succeed(t, os.WriteFile(description, old, 0o600))
-	c.Await("a rebuild to find the latest change", func() error {
-		if _, err := c.Run("coordinator", "rebuild", "--dry-run"); err != nil {
-			return err
-		}
-		if c.JSON(&found, "coordinator", "rebuild", "--dry-run"); found != latest {
-			return fmt.Errorf("it finds %v, and the nodes hold %v", found, latest)
+	var latest, found finding
+	c.Await("all but one node to be read", func() error {
+		if c.JSON(&latest, "coordinator", "rebuild", "--dry-run"); len(latest.Unread) > 1 {
+			return fmt.Errorf("%v are unread", latest.Unread)
 		}
 		return nil
 	})
+	must.Succeed(t, os.WriteFile(description, old, 0o600))
+	c.StartNodes(coordinators...)
+	client := must.Get(admin.Open(c.Dir))
+	defer client.Close()
+	c.Await("a coordinator to answer", func() error { return client.Coordinators(t.Context())[0].Err })
+	if c.JSON(&found, "coordinator", "rebuild", "--dry-run"); found.LastChange != latest.LastChange { // Nobody may have called yet.
+		t.Errorf("a rebuild finds %v, and the nodes hold %v", found, latest)
+	}
 }
