@@ -15,18 +15,19 @@ a floor could be above the catalog, which stops its names, and a generation coul
 Both versions go on from a *least version*, and a range refuses a guard from below it. A discard carries such a guard too, so a front-end that has stalled cannot finish a delete that has been forgotten.
 
 - A recovery raises it with the epochs. A range whose log has a floor from before the recovery is flushed as it opens.
-- `strake extent force-seal`, if a log waits, and `strake range reopen` first have the partition manager raise it, and wait until every server that is not down goes by it.
+- `strake extent force-seal`, if a log waits, and `strake range reopen` first have the partition manager raise it, and wait until every server that is not down goes by it, and no other can write to a log.
   Ranges adopt it at one place in their logs, under their present owners. One that has raised a floor takes no guarded write until its next checkpoint.
 
 ## Tests
 
 `TestNoWriteGoesToAContainerThatARecoveryHasForgotten`, `TestNoWriteGoesToAContainerThatAForcedSealHasForgotten`, `TestADiscardFromBeforeARecoveryTakesNoLaterWrite`, `TestADiscardFromBeforeALossTakesNoLaterWrite`,
-`TestNoRowsChangeUnderTheLeastVersionOnceItHasBeenRead`, `TestEveryServerHasTheLeastVersionBeforeALossAndKeepsIt`, `TestADeleteThatTheCatalogHasForgottenDiscardsNothing`, `TestATableIsServedThoughItsFloorHasOutlivedTheCatalogsVersion`.
+`TestNoRowsChangeUnderTheLeastVersionOnceItHasBeenRead`, `TestEveryServerHasTheLeastVersionBeforeALossAndKeepsIt`, `TestNoLossIsAcceptedWhileAServerThatCountsAsDownMayTakeWrites`,
+`TestAnOwnerCountsAsDeposedOnlyOnceAReplicaOfItsLogHasBeenFenced`, `TestADeleteThatTheCatalogHasForgottenDiscardsNothing`, `TestATableIsServedThoughItsFloorHasOutlivedTheCatalogsVersion`.
 
 ## Cost
 
 After any of these, or a rebuild, each front-end looks up each name once more, so no name is served until its catalog's range is. Some requests may get 503 while the servers hear of it. The two commands wait for two heartbeats, or
-for a silent server to count as down. Guards are up to 5 bytes longer, new generations have 10 digits or more, and some ranges flush once. Heartbeats, the order to open and the manager's settings have a new field.
+for a silent server to count as down and lose its ranges. They refuse, after 25 s, while some range's log has no node that answers, or no server is up. Guards are up to 5 bytes longer, new generations have 10 digits or more, and some ranges flush once. Heartbeats, the order to open and the manager's settings have a new field.
 
 ## Tried and failed
 
@@ -34,9 +35,11 @@ Nothing. Rejected on paper: having a front-end raise the catalog's version, whic
 
 ## Left
 
-A server that is running, but counts as down, goes by the old versions until it is heard again or its ranges are taken over. The scheme allows for 2³² changes to a catalog between two losses, and 255 losses between two recoveries.
+The scheme allows for 2³² changes to a catalog between two losses, and 255 losses between two recoveries.
 
 ## Attempts to break it
 
 A delete that races a forced seal was worked through, on paper, with the loss at each of its steps, and held. No test showed that `range reopen` raises the least version first.
 `TestNoRangeSkipsAGapBeforeEveryServerHasANewLeastVersion` now does, and fails without that.
+
+At first a server that counted as down was passed over. One that was cut off from the managers, along with the three nodes of its log, could not be taken over, and went on with the old versions for as long as the cut lasted.

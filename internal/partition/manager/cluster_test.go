@@ -58,6 +58,7 @@ type cluster struct {
 	holders     map[partition.RangeID]*holding // The latest to open each range that has not been replaced.
 	applied     map[string]int                 // How often each write was applied, by its Args.
 	unwritable  bool
+	logsCutOff  bool                        // An open that fails has not even fenced the last owner.
 	skippingGap func(partition.OpenRequest) // If set, it sees each such order.
 	demand      func(keys.Interval) (requestsPerSecond float64, samples [][]byte)
 	rowBytes    func(keys.Interval) int64
@@ -147,6 +148,13 @@ func (s streams) Writable() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return !s.unwritable
+}
+
+func (s streams) HasDeposed(owner stream.Owner) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := s.holders[partition.RangeID(owner.Set)]
+	return !s.logsCutOff || h != nil && h.Epoch >= owner.Epoch
 }
 
 func (streams) Avoid(string) {}

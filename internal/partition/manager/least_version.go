@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/stream"
 )
 
 // lossStride is how far the least version jumps for each loss that an operator accepts. No catalog
@@ -20,7 +22,7 @@ func (s *Service) RaiseLeastVersion(ctx context.Context) error {
 	return errNotLeading
 }
 
-// raiseLeastVersion returns once every server that is not down refuses the versions so far.
+// raiseLeastVersion returns once every server that is not down refuses the versions so far, and no other can write.
 func (m *Manager) raiseLeastVersion(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, operatorPatience)
 	defer cancel()
@@ -40,5 +42,32 @@ func (m *Manager) raiseLeastVersion(ctx context.Context) error {
 	if err != nil {
 		return rpc.Errorf(rpc.Unavailable, "nothing has been given up, since not every server could be told first: %v", err)
 	}
+	return m.awaitDepositions(ctx)
+}
+
+// awaitDepositions is for the servers that count as down. One may be only cut off, along with its logs and some front-ends.
+func (m *Manager) awaitDepositions(ctx context.Context) error {
+	var pending []*entry
+	m.locked(func() { pending = slices.Clone(m.ranges) })
+	err := m.await(ctx, func() (bool, error) {
+		pending = slices.DeleteFunc(pending, m.hasNoStrayOwner)
+		return len(pending) == 0, nil
+	})
+	if err != nil {
+		const format = "nothing has been given up, since a server that does not answer may still be writing to range %d; " +
+			"start a node that has its log, on an empty disk if its own is gone"
+		return rpc.Errorf(rpc.Unavailable, format, pending[0].ID)
+	}
 	return nil
+}
+
+// hasNoStrayOwner reports whether only a server that has the least version can write to a range.
+func (m *Manager) hasNoStrayOwner(r *entry) bool {
+	switch {
+	case r.owner == nil || m.byID[r.ID] != r: // It was never served, or has been released.
+		return true
+	case r.owner.least < m.least:
+		return false
+	}
+	return r.state != 0 && r.state != partition.Opening || m.streams.HasDeposed(stream.Owner{Set: stream.SetID(r.ID), Epoch: r.Epoch})
 }

@@ -58,3 +58,30 @@ func TestNoRangeSkipsAGapBeforeEveryServerHasANewLeastVersion(t *testing.T) {
 		c.must(partition.Reopen.Call(c.ctx, c.leader, closed.ID))
 	})
 }
+
+func TestNoLossIsAcceptedWhileAServerThatCountsAsDownMayTakeWrites(t *testing.T) {
+	simulate(t, 4, func(c *cluster) {
+		before := c.rangeAt("k")
+		cutOffWithItsLog := func(is bool) {
+			c.with(func() {
+				c.logsCutOff = is
+				for id, s := range c.servers {
+					s.cutFromData = is && id != before.Owner.ID
+				}
+			})
+		}
+		cutOffWithItsLog(true)
+		c.network.Isolate(before.Owner.ID)
+		time.Sleep(10 * time.Second)
+		err := c.services[0].RaiseLeastVersion(c.ctx)
+		c.with(func() {
+			if holder := c.holders[before.ID]; err == nil {
+				t.Errorf("a loss may follow, though epoch %d has the range, and its server goes by version %d", holder.Epoch, c.servers[holder.Owner.ID].leastVersion)
+			}
+		})
+		cutOffWithItsLog(false)
+		if err := c.services[0].RaiseLeastVersion(c.ctx); err != nil {
+			t.Errorf("once its log could be fenced: %v", err)
+		}
+	})
+}

@@ -55,6 +55,9 @@ type Streams interface {
 	// Writable reports whether a new owner could get extents.
 	Writable() bool
 
+	// HasDeposed reports whether no owner of a set from before this one can log anything more.
+	HasDeposed(stream.Owner) bool
+
 	// Avoid keeps new extents off a node for a moment, if there are others to take them.
 	Avoid(node string)
 }

@@ -62,6 +62,16 @@ func (m *Manager) depose(ctx context.Context, owner stream.Owner) (*fencing, err
 	return m.fence(ctx, open), nil
 }
 
+// HasDeposed reports whether owner's takeover has gone so far that no earlier owner can append to a log or get
+// a new one, even if it cannot end. It does not block.
+func (m *Manager) HasDeposed(owner stream.Owner) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := m.sets[owner.Set]
+	return s != nil && s.epoch >= owner.Epoch &&
+		!slices.ContainsFunc(s.writing(), func(e *extent) bool { return e.kind == stream.Log && !e.stuck && !s.allocatedInEpoch(e) })
+}
+
 // passTo makes owner's epoch the set's latest, if it is newer.
 func (m *Manager) passTo(owner stream.Owner) (*set, error) {
 	if s := m.sets[owner.Set]; s != nil && owner.Epoch > s.epoch && !m.isFromBeforeRecovery(owner) {

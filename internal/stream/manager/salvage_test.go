@@ -26,3 +26,28 @@ func TestAForcedSealKeepsWhatIsGoodOfADamagedReplica(t *testing.T) {
 		c.awaitOrder(time.Minute)
 	})
 }
+
+func TestAnOwnerCountsAsDeposedOnlyOnceAReplicaOfItsLogHasBeenFenced(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		log, _ := c.openLog()
+		next := c.nextOwner()
+		if c.manager.HasDeposed(next) {
+			c.Error("it does before the takeover")
+		}
+		for id := range c.nodes {
+			c.network.Cut(coordinatorAddr, id)
+		}
+		if _, err := try(c.office, stream.Acquire, next); err == nil || c.manager.HasDeposed(next) {
+			c.Errorf("it does after a takeover that reached no replica, and gave %v", err)
+		}
+		c.kill("a1", "b1", "c1")
+		c.network.Heal()
+		c.restartWith("a1", disktest.Image{})
+		c.awaitUp(1)
+		if _, err := try(c.office, stream.Acquire, next); err == nil || !c.manager.HasDeposed(next) {
+			c.Errorf("it does not, though a1 has lost extent %d; the takeover gave %v", log.ID, err)
+		}
+		c.start("b1", "c1")
+		c.awaitUp(3)
+	})
+}
