@@ -24,8 +24,8 @@ type hold struct {
 
 // holdFor names what is restored, and then the attempt, which keeps its scope when it is resumed. An attempt
 // that is refused must not take away the hold of one that goes on.
-func holdFor(id ID, founding uint64, only Selection, scope string) hold {
-	sum := sha256.Sum256(wire.Marshal([]any{founding, only.Service.Name, only.Account, only.Name, only.As}))
+func holdFor(id ID, into origin, only Selection, scope string) hold {
+	sum := sha256.Sum256(wire.Marshal([]any{into, only.Service.Name, only.Account, only.Name, only.As}))
 	attempt := sha256.Sum256([]byte(scope))
 	return hold{id, fmt.Sprintf("%x-%x", sum[:8], attempt[:8])}
 }

@@ -49,6 +49,7 @@ type RestoreOptions struct {
 type restoreState struct {
 	Backup      ID
 	Cluster     uint64
+	Into        origin // As it was at first, so that the hold keeps its name.
 	Only        Selection
 	Scope       string
 	Generations []uint64       // Of the plan's names, once they have been staged.
@@ -132,7 +133,10 @@ func (r *restore) open(ctx context.Context, target origin, resuming bool) (m *ma
 			return nil, err
 		}
 	}
-	if r.hold = holdFor(id, target.Founding, r.Only, r.state.Scope); resuming {
+	if !resuming {
+		r.state.Into = target
+	}
+	if r.hold = holdFor(id, r.state.Into, r.Only, r.state.Scope); resuming {
 		if m, err = r.archive.readHold(ctx, r.hold); m != nil || err != nil {
 			return m, err
 		}

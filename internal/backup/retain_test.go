@@ -254,3 +254,24 @@ func TestARefusedRestoreLeavesTheHoldOfItsTwin(t *testing.T) {
 		t.Errorf("the holds that are left are %v", left)
 	}
 }
+
+func TestARestoreLeavesTheHoldOfOneIntoACopyOfItsCluster(t *testing.T) {
+	a, ctx := newArchive(t), t.Context()
+	backUpFrom(t, a, 0, manifest{})
+	backUpFrom(t, a, 1, manifest{})
+	begin := func(scope string, target origin) *restore {
+		r := &restore{archive: a, RestoreOptions: RestoreOptions{ID: backupID(0), Only: Selection{Name: "scans"}}, state: restoreState{Scope: scope}}
+		must.Get(r.open(ctx, target, false))
+		return r
+	}
+	rehearsal, running := begin("rehearsal", duplicate), begin("running", live)
+	must.Succeed(t, rehearsal.letAllGo(ctx))
+	if pruned := must.Get(a.Prune(ctx, 1, nil)).Backups; len(pruned) > 0 {
+		t.Fatalf("%v was pruned during its restore", pruned)
+	}
+	must.Get(running.open(ctx, origin{Founding: live.Founding, Coordinators: []string{"replaced"}}, true))
+	must.Succeed(t, running.letAllGo(ctx))
+	if left := must.Get(a.holds(ctx)); len(left) > 0 {
+		t.Errorf("a restore that was resumed with other coordinators has left %v", left)
+	}
+}

@@ -38,6 +38,7 @@ A second pending manifest, and then refusing `--id` for a backup that may be run
 
 - The search was run once with any one call failing, before or after its effect, and once with listings that miss or show whatever changed while they ran. Both had up to three stalls, and found no harm.
 - Two identical restores shared a hold, so the one that was refused let the other's backup go. Each attempt now has its own, and one that succeeds removes them all: `TestARefusedRestoreLeavesTheHoldOfItsTwin`.
+- That also removed the hold of the same restore into a copy of the cluster, which has the same founding. A hold now names the coordinators' addresses too: `TestARestoreLeavesTheHoldOfOneIntoACopyOfItsCluster`.
 - A backup whose mark was damaged could still [take the place of the last sound one](last-sound-backup.md).
 
 The search has one thread, and takes three minutes with the race detector, so `make test` runs it in full without.
