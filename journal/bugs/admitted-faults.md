@@ -47,8 +47,8 @@ These were in the documents and the journal, or were noted in passing by those w
 | Put Blob over another type, `If-Range`, an empty `versionid=`, a rename's properties, a flush that changed a version, a false "permanent", `True` in a filter, lone surrogates, and large integers. | Fixed: [small-answers](small-answers.md) |
 | A signature for one file marks the directories above it. | Limit: [small-answers](small-answers.md#left) |
 | Deleted containers of one name were restored in another order, with new version IDs. | Limit: [backups](../../docs/backups.md#restoring). By reading, a restore gives out generations side by side, and keeps the rest of each entry. |
-| After power cuts, a few replicas were logged as shorter than what was synced, though nothing was lost. They were probably garbage. | Not examined |
-| A node's folder that was started twice left the verdict mostly healthy, though nothing was lost. | Not examined |
+| After power cuts, a few replicas were logged as shorter than what was synced, though nothing was lost. They were probably garbage. | Refuted as a fault: a large file that is garbage is shrunk before it is removed, and a crash in between gives that message, as `TestGarbageThatACrashInterruptsIsShortAndNeverTrusted` shows. Those replicas themselves were not traced. |
+| A node's folder that was started twice left the verdict mostly healthy, though nothing was lost. | Refuted as a loss: each replica is created in only one of the two, so the other is no worse than an old disk, as `TestANodeThatRunsTwiceCutsNoAcknowledgedAppend` shows. The verdict still does not name it. A coordinator's folder was not tried. |
 
 ## Hangs, outages and the 10 s
 
@@ -78,6 +78,7 @@ These were in the documents and the journal, or were noted in passing by those w
 | A backup's snapshots held up other flushes. | Fixed: [upkeep-stall](upkeep-stall.md) |
 | Quotas lag by 10 to 20 s. | Limit: [operations](../../docs/operations.md#set-a-quota) |
 | A blob is limited to a few hundred GiB. | Limit: [compatibility](../../docs/compatibility.md#blob) |
+| `strake status --json` once printed nothing. | Not reproduced. By reading, it prints one line on standard error and fails if most coordinators are silent for 3 s, none leads for 12 s, or the managers do not answer in 10 s. None of its numbers can be one that JSON lacks. |
 | A paused coordinator once ended without a word. | Not examined. See [bugs found](../bugs-found.md). |
 
 ## Security

@@ -17,6 +17,7 @@
 1. A drain is refused if the node shares an extent with another drained node. The command asks again at its end.
 2. The file of such a replica is renamed to end in `.damaged`. The copy that replaces it has a name of its own, so the mark cannot pass to it. A read that merely failed, or a disk that hung, leaves no mark.
    A marked file is read again when its disk is opened, and every five minutes. If every block is right it loses the mark, and the manager takes a new inventory.
+   The renaming comes up to half a second after the finding, or never on a disk that takes no writes. So the manager has a node read again any replica that it has called damaged, and now does not.
 3. The critical cause `frontends-down`, with its alert.
 
 ## Tests
@@ -41,8 +42,12 @@ At first the mark was for good. So after one bad read that passed, an extent's l
 Hence the second reading: `TestAReplicaThatReadsWholeAgainLosesItsMark` and `TestAReplicaThatStillReadsBadlyKeepsItsMark`, in `internal/stream/manager`.
 The second reading was attacked by reading, and by a run of `strake chaos` with bad disks in which it came ten times a second. Nothing broke.
 
+A node that stopped before it had renamed the file came back with the replica counted as good: `TestDamageIsFoundAgainIfItsNodeStoppedBeforeMarkingIt`.
+The inventory that follows a mending forgets nothing that `strake verify` has found. The node knows of a bad block itself, and the inventory shows a missing replica or a wrong length: `TestAReplicaOfTheWrongLengthStaysBrokenThroughAnyInventory`.
+
 ## Left
 
-The file is renamed at the next upkeep, usually within half a second. If the node stops before, or its disk takes no writes, the next reader or scrub must find the damage again.
-Only sealed files are read again. Damage that the journal has noted, of a replica that is open or still in the journal, stays until the replica is replaced or has become a sealed file.
+If the node stops before the renaming, and the leader has not heard of the damage or changes too, the next reader or scrub must find it again. It is then like any damage that nobody has found yet:
+a copy checks every block that it takes, and a seal goes by lengths, which a bad block does not change.
+Only sealed files are read again. Damage that the journal has noted, of a replica that is open or still in the journal, stays until the replica is replaced or has become a sealed file. Meanwhile it does not count.
 The dashboard and the metrics know only of front-ends that the present leader has heard from in the last hour. `strake status` knows all.

@@ -313,3 +313,31 @@ func TestBadLastAppendIsDamageOnceItIsKnownToBeSynced(t *testing.T) {
 		}
 	})
 }
+
+// This is why a node may log a replica as shorter than what was synced, though its disk has kept every promise.
+func TestGarbageThatACrashInterruptsIsShortAndNeverTrusted(t *testing.T) {
+	short := 0
+	for seed := range uint64(24) {
+		withRig(t, seed, func(r *rig) {
+			r.create(stream.Blobs, 1, 2)
+			deleted, kept := r.grow(1, nil, slices.Repeat([]int{freeStepBytes / 4}, 10)...), r.grow(2, nil, 1000)
+			r.seal(1, len(deleted))
+			r.seal(2, len(kept))
+			time.Sleep(2 * upkeepInterval)
+			r.delete(1)
+			r.disk.CrashAfter(1 + int(seed%4))
+			time.Sleep(2 * upkeepInterval)
+			r.crashAndRestart()
+			switch r.fence(1).Standing {
+			case stream.Damaged:
+				short++
+			case stream.Restarted:
+				r.wantStored(1, deleted)
+			}
+			r.wantFence(2, stream.Restarted, len(kept))
+		})
+	}
+	if short == 0 {
+		t.Error("no crash came while the file was being shrunk")
+	}
+}

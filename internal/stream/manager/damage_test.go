@@ -83,3 +83,62 @@ func TestAReplicaThatStillReadsBadlyKeepsItsMark(t *testing.T) {
 		c.awaitOrder(time.Minute)
 	})
 }
+
+func TestDamageIsFoundAgainIfItsNodeStoppedBeforeMarkingIt(t *testing.T) {
+	for name, find := range map[string]func(*cluster, stream.Extent){
+		"by Verify": func(c *cluster, _ stream.Extent) { c.verify() },
+		"by a reader": func(c *cluster, e stream.Extent) {
+			_, err := stream.Suspect.Call(c.Context(), c.client.Peer("a1"), e.ID)
+			c.must(err)
+			time.Sleep(time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, 1, func(c *cluster) {
+				e := c.write(stream.Blobs)
+				time.Sleep(2 * time.Second) // Until it is a sealed file.
+				good := blocks(e.ID, 0)
+				if !c.nodes["a1"].disk.Replace(good, append([]byte{^good[0]}, good[1:]...)) {
+					c.Fatal("the replica is not on the disk")
+				}
+				unmarked := c.nodes["a1"].disk.Snapshot()
+				c.network.Cut("b1", "a1") // Or repair would be over before the restart.
+				c.network.Cut("c1", "a1")
+				if find(c, e); c.status().Extents.UnderReplicated != 1 {
+					c.Fatalf("the damage was not found: %+v", c.status().Extents)
+				}
+				c.restartWith("a1", unmarked)
+				if time.Sleep(5 * time.Second); c.status().Extents.UnderReplicated != 1 {
+					c.Errorf("the damaged replica counts as good: %+v", c.status().Extents)
+				}
+				c.network.Heal()
+				c.awaitOrder(time.Minute)
+			})
+		})
+	}
+}
+
+// A wrong length is the one flaw that Verify can find in a replica whose node sees nothing wrong with it.
+func TestAReplicaOfTheWrongLengthStaysBrokenThroughAnyInventory(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		e := c.allocate(stream.Blobs)
+		c.append(e, 0, e.Replicas...)
+		c.append(e, 1, c.nodes["a1"].Member)
+		_, err := stream.Settle.Call(c.Context(), c.client.Peer("a1"), stream.SettleRequest{Manager: c.status().Manager, Seal: []stream.Seal{{Extent: e.ID, Length: 2 * piece}}})
+		c.must(err)
+		c.network.Cut("b1", "a1") // So that it is not repaired.
+		c.network.Cut("c1", "a1")
+		c.commit(stream.CommitRequest{Seal: []stream.Seal{{Extent: e.ID, Length: piece}}})
+		m := c.manager
+		m.locked(func() { m.repair.retryAt[m.extents[e.ID]] = never })
+		if v := c.verify(); v.LengthMismatch != 1 {
+			c.Fatalf("verification found %+v", v)
+		}
+		m.locked(func() { m.nodesByID["a1"].inventoryAt = m.now }) // As when another replica has been mended.
+		for range 100 {
+			if time.Sleep(20 * time.Millisecond); c.status().Extents.UnderReplicated != 1 {
+				c.Fatalf("it counts again: %+v", c.status().Extents)
+			}
+		}
+	})
+}

@@ -28,6 +28,7 @@ func (m *Manager) heartbeat(_ context.Context, report stream.NodeReport) (stream
 	m.review(n)
 	for _, id := range report.Damaged {
 		m.markBroken(m.extents[id], n)
+		n.damaged[id] = true
 	}
 	if !n.reconciled {
 		m.tend(n)

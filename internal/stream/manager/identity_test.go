@@ -1,10 +1,12 @@
 package manager
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"strake/internal/coordinator"
+	"strake/internal/disk/disktest"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -113,4 +115,39 @@ func TestARoutineInventoryAdoptsNoReplicaThatWasReplacedAsBroken(t *testing.T) {
 			c.Errorf("the broken replica counts again, or is gone: %+v", c.status().Extents)
 		}
 	})
+}
+
+// Only one of the two is asked to create a replica. The other is then no worse than an old disk.
+func TestANodeThatRunsTwiceCutsNoAcknowledgedAppend(t *testing.T) {
+	for phase := range 8 {
+		withCluster(t, 4, 1, func(c *cluster) {
+			log, old := c.openLog()
+			twin := &server{Member: coordinator.Member{ID: "a1", Rack: "a", Addr: "twin"}, disk: disktest.NewMemory(9)}
+			twin.disk.Restore(old)
+			c.nodes["twin"] = twin
+			time.Sleep(stream.HeartbeatInterval / 2)
+			c.start("twin")
+			written := map[stream.ExtentID]int64{log.ID: 2}
+			for range 20 {
+				time.Sleep(time.Duration(phase+1) * 30 * time.Millisecond)
+				e := c.allocate(stream.Log, "a1")
+				refuses := func(to coordinator.Member) bool { return c.tryAppend(e, written[e.ID], to) != nil }
+				for written[e.ID] < 2 && !slices.ContainsFunc(e.Replicas, refuses) {
+					written[e.ID]++
+				}
+				c.takeOver()
+			}
+			c.kill([]string{"a1", "twin"}[phase%2])
+			if phase%2 == 0 {
+				c.nodes["a1"] = twin
+			}
+			delete(c.nodes, "twin")
+			c.await("three copies", time.Minute, func() bool { return c.verify().Clean() })
+			for id, pieces := range written {
+				if got := c.locate(id); !got.Sealed || got.Length < pieces*piece {
+					c.Errorf("%d pieces were acknowledged of %+v", pieces, got)
+				}
+			}
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -73,11 +74,26 @@ func (m *Manager) takeInventory(n *node) {
 			}
 		} else if r.stands() {
 			r.finish()
+			m.doubtRecoveries(n)
 			m.awaitQuiet(n, began)
 		}
 		n.tending, n.touched = false, nil
 	})
 	_ = wait.Sleep(ctx, inventoryPause) // Nothing follows if the term has ended.
+}
+
+// doubtRecoveries has a node read again the replicas that it called damaged, and now does not. It may
+// have stopped before it could mark them, and its scrub would take weeks to find them again.
+func (m *Manager) doubtRecoveries(n *node) {
+	for _, id := range slices.Sorted(maps.Keys(n.damaged)) {
+		if e := m.extents[id]; e == nil || e.slot(n) < 0 {
+			delete(n.damaged, id)
+		} else if !e.broken[e.slot(n)] {
+			delete(n.damaged, id)
+			peer := m.peer(n)
+			go func() { _, _ = stream.Suspect.CallWithin(m.term.Context(), inventoryTimeout, peer, id) }() // Or else the scrub will.
+		}
+	}
 }
 
 // admit makes a new node a member, unless its replicas cannot be this cluster's.

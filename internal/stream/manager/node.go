@@ -36,8 +36,9 @@ type node struct {
 	replicas     []*extent
 	openReplicas int64
 	sealedBytes  int64
-	unexplained  []stream.ReplicaState // As of its last inventory.
-	oldLeasesEnd time.Time             // Of writers from before a forced recovery; zero until this term has fenced them here.
+	unexplained  []stream.ReplicaState    // As of its last inventory.
+	damaged      map[stream.ExtentID]bool // As it has said, in this run of it or an earlier one.
+	oldLeasesEnd time.Time                // Of writers from before a forced recovery; zero until this term has fenced them here.
 
 	// These come from its last heartbeat, and are zero before the term's first.
 	boot                 uint64
@@ -66,7 +67,7 @@ type node struct {
 
 func newNode(number uint64, member coordinator.Member) *node {
 	n := &node{Member: member, number: number, condition: sound}
-	n.barred = map[stream.ExtentID]bool{}
+	n.barred, n.damaged = map[stream.ExtentID]bool{}, map[stream.ExtentID]bool{}
 	n.forgetChores()
 	return n
 }

@@ -49,5 +49,6 @@ func TestAnOwnerCountsAsDeposedOnlyOnceAReplicaOfItsLogHasBeenFenced(t *testing.
 		}
 		c.start("b1", "c1")
 		c.awaitUp(3)
+		c.takeOver()
 	})
 }

@@ -153,6 +153,9 @@ func (m *Manager) conclude(readings []*reading, last bool, result *stream.Verifi
 		}
 		tallyFlaws(result, r, flaws)
 		for i, f := range flaws {
+			if f == corrupt {
+				r.nodes[i].damaged[e.id] = true
+			}
 			if f >= missing {
 				m.markBroken(e, r.nodes[i])
 			} else if f == unsettled {
