@@ -98,8 +98,9 @@ Against ee19a51. The cluster's format is now 3, and [earlier ones are refused](.
 | lapsed-lease, late-visibility | A read that first shows a lapsed lease may wait for a commit, and for the mirror. | Behind a stuck log, reads of the same partition key wait for about 5 s. A newly lapsed lease cannot be shown while nothing can be stored. | Optional fields in a container's entry, an extent's record and a root. |
 | wrong-clock | | After every machine has booted, most must be up and agree. An outage of over a day, or a step of over 10 s, needs `strake clock accept`. | A record, and fields in heartbeats. |
 | empty-cluster, empty-mount-point | | A new cluster serves nothing until it has three racks. A node's folder must be writable. A replaced disk must be declared new. | `known.json`; labels and Raft's requests name the founding. |
-| reused-address, forgotten-nodes | An inventory of every node every ten minutes. | A node whose certificate has been lost cannot be removed. | Requests name their node; a census on each disk. |
+| reused-address, forgotten-nodes | An inventory of every node every ten minutes. | A node whose certificate has been lost cannot be removed. A rebuild waits until the coordinators have listened for 3 s. | Requests name their node; a census on each disk. |
 | mirror-behind | | New extents, repairs and operators' orders wait while the mirror is behind. A full stop may take 3 s longer. | Fields in the mirror's record. |
+| forgotten-names | | A forced seal and a reopening are refused while some range's log has no node that answers. | Fields in heartbeats and orders. |
 | unreadable-journal | | One unreadable segment takes its whole disk out of service. | |
 | descriptors | | Clients get at most half of the limit on open files. | |
 | delete-after-500, late-protection, stale-expiry, deleted-account | A write in each range that is concerned. | They fail while one of those ranges is out of reach. | New rows and commands in the catalog. |
