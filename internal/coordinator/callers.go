@@ -29,7 +29,7 @@ var (
 
 // ServeCallers serves Introduce and Callers.
 func ServeCallers(endpoint *rpc.Endpoint) {
-	var callers sync.Map // ID to Member.
+	var callers sync.Map                  // ID to Member.
 	firstCall := sync.OnceValue(time.Now) // The port may open long after this.
 	Introduce.Serve(endpoint, func(_ context.Context, caller Member) (rpc.None, error) {
 		firstCall()
