@@ -6,11 +6,13 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
 	"net"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,6 +49,8 @@ type Config struct {
 
 	AccessLog *accesslog.Log // May be nil.
 	Log       *slog.Logger
+
+	Missed func() time.Duration // As in auth.Config.
 }
 
 // Listeners are where the services are served.
@@ -70,7 +74,7 @@ func New(config Config) *Frontend {
 		rest.Blob:  catalog.New(catalog.Containers, executor),
 		rest.Table: catalog.New(catalog.Tables, executor),
 	}
-	f.auth = auth.New(auth.Config{Executor: executor, Announce: config.Announce, Accounts: config.Accounts, Rules: f.rules, Log: config.Log})
+	f.auth = auth.New(auth.Config{Executor: executor, Announce: config.Announce, Accounts: config.Accounts, Rules: f.rules, Missed: config.Missed, Log: config.Log})
 	return f
 }
 
@@ -114,7 +118,7 @@ func (f *Frontend) Stats() map[rest.Kind]rest.Stats { return f.server.Stats() }
 func (f *Frontend) withCommonParts(service rest.Service) rest.Service {
 	common, own := properties.New(service.Kind, account.Registry{Executor: f.config.Executor, Announce: f.config.Announce, Configured: f.config.Accounts}, f.auth), service.Handle
 	service.Finish = common.AddCORSHeaders
-	service.Handle = func(w *rest.Response, r *rest.Request) error {
+	handle := func(w *rest.Response, r *rest.Request) error {
 		if properties.Addresses(r) {
 			return common.Handle(w, r)
 		}
@@ -122,6 +126,14 @@ func (f *Frontend) withCommonParts(service rest.Service) rest.Service {
 		if err == nil && changesRules(r) { // Through this front-end, the change shows at once.
 			name, _, _ := strings.Cut(r.Path, "/")
 			f.auth.Forget(r, name)
+		}
+		return err
+	}
+	service.Handle = func(w *rest.Response, r *rest.Request) error {
+		mark := f.auth.Mark()
+		err := handle(w, r)
+		if r.OnlyReads() {
+			return cmp.Or(f.auth.Reconfirm(r, mark), err)
 		}
 		return err
 	}

@@ -15,6 +15,9 @@ const (
 	// seconds that clients are promised.
 	MaxLife = 9 * time.Second
 
+	// maxReadDelay is how late a client's read may reach its owner. No router waits for longer.
+	maxReadDelay = 7 * time.Second
+
 	// Any two monotonic clocks are taken to run at the same rate, to within one part in clockDrift.
 	clockDrift = 100
 )
@@ -30,6 +33,12 @@ type Caller interface {
 	Left() bool
 	// Leaving is closed soon after the client hangs up. It is nil if that cannot be seen.
 	Leaving() <-chan struct{}
+}
+
+// SlowCaller is a Caller whose request may have been let in well before its last byte came.
+type SlowCaller interface {
+	// Began is no later than when the request was let in.
+	Began() time.Time
 }
 
 type callerKey struct{}
@@ -71,10 +80,11 @@ func ServeClock(endpoint *rpc.Endpoint, read func() ClockReport) {
 // wall clocks cannot be trusted to agree. It is therefore a time on the monotonic clock of the
 // owner itself. That also makes it indifferent to the path that the request takes.
 //
-// A read that comes late does no harm, so its Timeout is counted from its receipt.
+// A read that comes late does no harm, so its Timeout is counted from its receipt. But one that seems to
+// have been sent long ago may come from a front-end that has been paused, and let it in by keys as old.
 type Attempt struct {
 	ID      AttemptID    // Zero for a read.
-	Sent    ClockReading // An estimate. Zero for a read.
+	Sent    ClockReading // An estimate. Zero for a read that no client has asked for.
 	Timeout time.Duration
 }
 
@@ -106,6 +116,8 @@ func (c ClockReading) Attempt(age, life time.Duration) Attempt {
 // Deadline returns the uptime at which the attempt expires, for a server that receives it now.
 func (a Attempt) Deadline(effect Effect, now ClockReading) time.Duration {
 	switch {
+	case effect == Reads && a.Sent != (ClockReading{}) && (a.Sent.Boot != now.Boot || now.Uptime-a.Sent.Uptime > maxReadDelay):
+		return 0
 	case effect == Reads:
 		return now.Uptime + a.Timeout
 	case a.Sent.Boot != now.Boot:

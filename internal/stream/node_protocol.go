@@ -28,10 +28,10 @@ var (
 
 	// Vouch grants the extent's writer a lease, as an append does, but never waits for
 	// the disk. It fails as an append would, except that a full disk is no obstacle.
-	Vouch = rpc.Procedure[VouchRequest, rpc.None]{ID: 0x0205, Name: "extent.vouch"}
+	Vouch = rpc.Procedure[VouchRequest, ClockReading]{ID: 0x0205, Name: "extent.vouch"}
 
-	// ReadClock takes nothing, and answers with a ClockReading. A writer times its leases by it too.
-	ReadClock = rpc.Method{ID: 0x0209, Name: "extent.read-clock"}
+	// ReadClock lets a writer find out that its own clocks have stood still.
+	ReadClock = rpc.Procedure[rpc.None, ClockReading]{ID: 0x0209, Name: "extent.read-clock"}
 
 	// Acknowledged answers with how much of an extent its writer has said is on all three replicas.
 	// It fails as an append would.
@@ -120,18 +120,6 @@ type VouchRequest struct {
 type ClockReading struct {
 	Boot   uint64
 	Uptime time.Duration
-}
-
-// AppendTo encodes the reading.
-func (c ClockReading) AppendTo(b []byte) []byte {
-	return wire.AppendUint(wire.AppendUint(b, c.Boot), uint64(c.Uptime))
-}
-
-// ParseClockReading decodes what AppendTo wrote.
-func ParseClockReading(body []byte) (ClockReading, error) {
-	r := wire.NewReader(body)
-	c := ClockReading{r.Uint(), time.Duration(r.Uint())}
-	return c, r.Err()
 }
 
 // What the manager commands of extent nodes. A node answers Fenced to a manager

@@ -90,7 +90,7 @@ Against ee19a51. The cluster's format is now 3, and [earlier ones are refused](.
 | fix | speed | availability | formats and protocols |
 | --- | --- | --- | --- |
 | suspended-owner | Every read waits for all three replicas of its log, with three messages for each batch of a range's reads. | With a replica out of reach, no spare extent and no leader, reads stop at once, and not 0.1 s later. | |
-| suspended-write | A write reads the clocks a few more times. | After a pause, or a step of its clock, of over 7 s a front-end refuses writes for a second. | A new form of `range.read-clock`'s answer. |
+| suspended-write | Every write waits for a round trip to one or two other racks before it runs. A read may wait for a reading of its owner's clock. | After a pause, or a step of its clock, of over 7 s a front-end refuses writes for a second, and the uploads under way. | A new call to extent nodes, and new answers to `extent.vouch` and `range.read-clock`. |
 | large-root | | A partition key is refused writes at about 400 GiB of rows, or 20 GiB with the longest keys. | |
 | late-quota | Where there are quotas, ranges scan their rows more often. | | A field in reports. |
 | hung-read | A cached read passes to another goroutine. | | |

@@ -1,46 +1,71 @@
-# suspended-write: a front-end that woke from a suspension sent an old write as a young one
+# suspended-write: a machine that woke from a pause took an old write for a young one, and old keys for current
 
 ## How it showed
 
 A write reached a front-end just before its machine was suspended for 11 s. A newer write was acknowledged elsewhere meanwhile. The front-end woke, answered 201, and the old write won.
-That was seen with real processes whose monotonic clock was held back, and again with their wall clock held back too. In tests of one package, an owner that woke took a write from before, and a front-end accepted a key that had been replaced.
+Likewise an owner that woke took a write from before, and a front-end accepted a key that had been replaced.
 
 ## Cause
 
-[The life of a write](../life-of-a-write.md), and the age of a front-end's copy of the keys, went by the monotonic clock alone, which stands still in a suspended or paused machine.
+[The life of a write](../life-of-a-write.md), and the age of a front-end's copy of the keys, went by the monotonic clock alone, which stands still in a suspended machine. In a paused virtual machine the wall clock may too.
 
 ## Fix
 
-`wait.Pauses` counts the time that the wall clock shows the monotonic one to have missed. It only ever makes something older, so a wrong wall clock can cause a refusal and nothing worse.
+A machine counts the time that it has missed. That only ever makes something older, so a wrong count can cause a refusal and nothing worse.
+`wait.Pauses` counts what the wall clock shows. If that stood still too, only another machine can tell, and every request has to reach one.
 
-- A router takes a pause off the life of every write that arrived before it was noticed, or within a second after, since a client's presence is trusted for that long.
-- If the wall clock stood still too, the other end tells. A deadline that rests on a reading of the owner's clock from before the pause is still right. Each new reading brings the cluster's time, and the router compares that with the last before it uses the reading.
-- An owner that notices a pause voids every deadline from before it, and treats its pending writes as overdue. It also notices one when a router's estimate of its clock is over half a second ahead.
-- The copies of the keys and of the access rules also expire by the wall clock.
+**An owner asks the replicas of its log.**
+
+- A client's write runs only once clocks in two other racks have been read since it came. A server has one such call in flight to each of these *witnesses*, for all its ranges.
+- A pause voids every deadline from before it, and makes pending writes overdue. A router's estimate of the owner's clock that is over half a second ahead shows one too.
+- The answers that confirm a read bring those clocks as well. A read during which they show a pause is sent again, since it may have overtaken an overdue write.
+- The oldest write of a range goes ahead on the first answer, or on none after 0.1 s, or the log would never find that a replica is gone. No other follows it until two racks have answered.
+
+The machine may be paused between the answer and the write's place in the log. But whatever comes after the pause asks too, before it takes effect. So an overdue write is either void, or ahead of every request
+that was sent after its deadline. Nobody can tell the second from a write that took its place in time.
+
+**A front-end asks the owner.**
+
+- Each request of a client, a read too, is dated by the router's last reading of the owner's clock. After a pause it looks that much older, and the owner turns it back.
+  Each new reading brings the cluster's time, which the router compares with the last before it uses the reading. An owner in the same process passes on what its witnesses show.
+- The router takes the pause off the life of every write that began before it was noticed, or within a second after, since a client's presence is trusted for that long.
+- The copies of the keys and of the access rules are dropped. A read that was let in before is authenticated again before it is answered.
 
 ## Tests
 
-`TestAWriteIsAsOldAsThePauseThatItWasHeldThrough`, `TestAnOwnerThatWasSuspendedTakesNoWriteFromBefore`, `TestAWriteThatWasPendingThroughASuspensionIsOverdue`, `TestAnOwnerWhoseClocksBothStoodStillLearnsThatFromANewerWrite`,
-`TestAFrontEndThatWasSuspendedTrustsNoOldKey`, `TestAnAnswerFromBeforeASuspensionIsOld`. The real processes now refuse the old write. All clocks were emulated: no hypervisor was tried.
-`TestAnOwnerWhoseClocksBothStoodStillTakesNoWriteFromBefore` and `TestAFrontEndWhoseClocksBothStoodStillTrustsNoOldKey` show what is left, and are marked as known.
+`pauses_test.go` of the server and of the router, `suspension_test.go` of `auth`, and `TestAnAnswerFromBeforeASuspensionIsOld`. All clocks were emulated: no hypervisor was tried.
+A real owner whose two clocks were held back, with no coordinator running, applied a write that had been answered 500 three seconds before. With witnesses it did not.
 
 ## Cost
 
-When a front-end notices a pause of over 7 s, or a step forward as long of its wall clock or of the cluster's time, it answers writes with 503 for a second. A step of an owner's wall clock has the writes on their way to it sent again.
-Each step forward counts, so a front-end whose wall clock flaps by that much every second refuses all writes until a second after that ends. It learns of `strake clock accept` with its next reading of a clock, which may be a minute later.
-Each write reads the clocks a few more times. An idle router reads one server's clock about once a minute. The answer to `range.read-clock` has a new form.
+Every write waits for one more round trip, to another rack or to the slower of two, and for up to one behind an earlier call. It may wait 5 ms more while a replica hangs that the log has not yet turned from. That has not been measured.
+While two racks are up, one write of each range goes into its log, and the others get 503 without doing so. An idle server reads each witness's clock every few seconds.
+
+A client's read waits for a reading of its owner's clock if the router has none from the last 30 s, and is sent again if it took over 7 s to arrive.
+
+When a front-end notices a pause of over 7 s, or a step forward as long of its wall clock or of the cluster's time, it answers writes with 503 for a second, and also the uploads that were under way.
+After one of over a second it reads the accounts again, and answers 503 to the reads under way that rest on a stored policy or on public access.
+Each step forward counts, so a front-end whose wall clock flaps by 7 s every second refuses all writes until a second after that ends. It learns of `strake clock accept` with its next reading of a clock, which may be a minute later.
+A step of an owner's wall clock has the requests on their way to it sent again.
+
+`extent.read-clock` is new. The answers to `extent.vouch` and `range.read-clock` have new forms.
 
 ## Tried and failed
 
 At first a router kept a reading that had come without the cluster's time, from a server that had just started, and so had nothing to compare the next with. Real processes showed that.
 
-Rejected on paper: `CLOCK_BOOTTIME`, which costs a system call and shows no pause that the wall clock does not; and having an owner ask another machine's clock between a write's arrival and its place in the log,
-which would add a round trip to every write and still miss a pause after the answer.
+Then every write waited 0.1 s for two racks, and asked anew after that. The simulation showed that a link slower than that stopped all writes but the first.
+
+Rejected on paper:
+
+- `CLOCK_BOOTTIME`, which costs a system call and shows no pause that the wall clock does not.
+- Having replicas refuse an overdue append, which needs no round trip. But the record has its number by then, and later writes have seen it. Only a seal takes it back, which needs a leader, and every slow link would cause one.
+- Going by the first witness to answer for every write. It may have been paused too.
 
 ## Attempts to break it
 
 Six clients that never retried wrote 31,000 blobs to real processes on a busy machine, in a build whose routers also went by the injected wall clock. One machine's clock flapped by a minute, then all did, by 0.1 s and by a minute.
-Then all stepped five minutes ahead and ten back, and each step was accepted. No write that got 503 was applied, and none that got 201 was missing. Writes were refused only as the cost above says, and never for the small flaps or a step back.
+Then all stepped five minutes ahead and ten back, and each step was accepted. No write that got 503 was applied, and none that got 201 was missing. That was before there were witnesses.
 
 One thing broke. The steps of a clock that flapped by decades added up to more than a duration holds, and the sum turned negative, which would have lengthened a write's life.
 No pause now counts for over a minute. `TestNoStepsOfTheWallClockMakeAnythingYounger`.
@@ -49,10 +74,17 @@ Letting a step back cancel a step forward would spare the refusals, but could hi
 
 ## Left
 
-Only for a machine all of whose clocks stood still, as a paused virtual machine's may:
+Only for a machine all of whose clocks stood still:
 
-- An owner that was not replaced meanwhile, as when no coordinator leads, takes an overdue write if that comes before any newer one shows it the pause. That includes a write that its own front-end held.
-- A front-end trusts its keys until its next refresh, which is within 3 s if it can reach the accounts, and otherwise for what was left of 27 s.
-- A front-end cannot tell a pause of under a second, or one before any server has told it the cluster's time, which it asks for as it starts and before its first write.
+- **Every machine that a request meets was paused too.** For a write to overwrite a later one, that is the owner and its witnesses, in three racks; a witness that restarted meanwhile tells nothing either. For a read with an old key, it is the front-end and an owner on another machine.
+  Take the same run with the pause cut out. Each of those machines sees the same messages at the same readings of its clocks, and there the request must be served. Asking more machines only moves the line, up to a pause of the whole cluster.
+  `TestAnOwnerThatWasPausedWithAllItsReplicasTakesNoWriteFromBefore` shows it, and is expected to fail.
+- **A request meets no other clock.** Get Account Information, whose answer is the same for all accounts, and refusals that need no owner, go by the old keys until the next refresh or the next request that does. The refresh is within 3 s if the accounts can be reached.
+  `TestAFrontEndWhoseClocksBothStoodStillTrustsNoOldKeyThoughItAsksNoOwner` shows it, and is expected to fail.
+  An owner whose quicker witness was paused too, or that has none in reach, takes one write. That is ahead of all later ones, but its own front-end may have let it in by an old key.
+  With none in reach it also answers the reads that the manager confirms. Those may miss a write that got 500 and shows later.
+- **Short pauses.** A clock that is read over a network is known only to within the round trip. An owner tells a pause of 50 ms more than that, and of a hundredth of the few seconds since its last reading.
+  A front-end tells one of a second, which is what a write's life of 9 s leaves of the 10 that are promised, but none before a server has told it the cluster's time.
+  A read shows it only one of over 7 s. That takes a key past its 30 s only if the accounts and the coordinators had been out of reach for 23 s before.
 
 Stop a node before pausing its machine.

@@ -63,5 +63,17 @@ Nothing that is up can tell the first from a slow election. Going on from the st
 If one of two survivors of three has been paused with all its clocks, a new leader sets the time back by the pause, though not to before the stored time. It hears just what it would if the other had jumped ahead.
 `TestAMachineWhoseClocksAllStoodStillDoesNotSetTheTimeBack` shows it, and is expected to fail.
 
+Neither has a fix that keeps ranges open. Each is one of two runs in which a new leader has the same stored time and hears the same votes, and the true times differ:
+
+| what it hears | one run | the other |
+| --- | --- | --- |
+| The only uptime is 60 s past its machine's wall clock. | The uptime has jumped. | The wall clock is slow, and the election took 60 s longer. |
+| One survivor is 4 s behind the other, by both clocks. | It was paused. | The other has jumped, and the election took 4 s less. |
+
+The stored time is only a lower bound, and the leader's own clock may be one of the survivors'. So whichever time it takes is wrong in one run. It could only wait for more machines, and open no range meanwhile.
+
+Always taking the earlier time does not make the error harmless. It is what the second case does. A time that is behind lets signatures work after they have expired. It must also catch up when the majority returns: at once, which ends early
+every timeout that was set meanwhile, or at 5 ms a second, which takes over three hours for a minute. In the first case it would let one slow wall clock move the time, and that is far commoner than an uptime that jumps.
+
 Clocks that are all wrong by under a day just when every machine boots, or by any amount when a cluster is founded, are believed: nothing else knows the time then.
 Asking an operator after every power cut would leave the time behind in the common case, and then age what was written meanwhile.

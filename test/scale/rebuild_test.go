@@ -51,7 +51,7 @@ func TestRebuildAtFullSize(t *testing.T) {
 
 func (n *node) serveMirror() {
 	n.mirror = map[stream.ExtentID][]byte{}
-	answer(n, stream.Vouch, 0, func(stream.VouchRequest) (_ rpc.None) { return })
+	answer(n, stream.Vouch, 0, func(stream.VouchRequest) (_ stream.ClockReading) { return })
 	answer(n, stream.ListMirror, 0, func(rpc.None) stream.MirrorReport {
 		report := stream.MirrorReport{Founding: n.endpoint.Identity().Founding, Manager: n.manager}
 		for id, blocks := range n.mirror {

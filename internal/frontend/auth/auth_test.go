@@ -35,6 +35,7 @@ type world struct {
 	registry   account.Registry
 	cutOff     atomic.Bool
 	leaderless atomic.Bool
+	missed     atomic.Int64 // What an owner has shown of pauses.
 	announce   account.Announcer
 	rules      access.Rules // Of everything named "box".
 }
@@ -47,6 +48,7 @@ func inWorld(t *testing.T, test func(*testing.T, *world)) {
 		w.registry = account.Registry{Executor: w.store, Announce: w.announce, Configured: []account.Account{development}, Random: rand.Reader}
 		w.Authorizer = New(Config{
 			Executor: w, Announce: w.confirm, Accounts: w.registry.Configured, Rules: w.lookUp, Log: slog.New(slog.DiscardHandler),
+			Missed: func() time.Duration { return time.Duration(w.missed.Load()) },
 		})
 		go w.Run(t.Context())
 		synctest.Wait()

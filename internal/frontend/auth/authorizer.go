@@ -19,6 +19,7 @@ import (
 	"context"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"strake/internal/frontend/recent"
@@ -54,6 +55,9 @@ type Config struct {
 	// Rules looks up a resource's rules. One that does not exist has none.
 	Rules func(context.Context, Resource) (access.Rules, error)
 
+	// Missed is the length of the pauses of this machine that are known so far. Nil means none.
+	Missed func() time.Duration
+
 	Log *slog.Logger
 }
 
@@ -63,10 +67,14 @@ type Authorizer struct {
 
 	// Strangers have a cache of their own, so that they cannot crowd out signed requests.
 	policies, public *recent.Cache[Resource, access.Rules]
+	rulesMissed      atomic.Int64 // Config.Missed when they were last emptied.
 }
 
 // New makes an Authorizer.
 func New(config Config) *Authorizer {
+	if config.Missed == nil {
+		config.Missed = func() time.Duration { return 0 }
+	}
 	accountOf := func(r Resource) string { return r.Account }
 	return &Authorizer{
 		directory: newDirectory(config),
@@ -79,7 +87,7 @@ func New(config Config) *Authorizer {
 func (a *Authorizer) Run(ctx context.Context) { a.directory.run(ctx) }
 
 // Ready reports whether the accounts are known.
-func (a *Authorizer) Ready() bool { return a.directory.current.Load().usable() }
+func (a *Authorizer) Ready() bool { return a.directory.usable(a.directory.current.Load()) }
 
 // Now is the cluster's time. It means nothing until the authorizer is Ready, as it
 // is once a request has been authenticated.
@@ -156,6 +164,7 @@ func (a *Authorizer) Authenticate(r *rest.Request) (Grant, error) {
 }
 
 func (a *Authorizer) grant(r *rest.Request) (Grant, error) {
+	a.forgetRulesIfPaused()
 	_, signed := r.LookupQuery("sig")
 	if authorization := r.Header("Authorization"); authorization != "" {
 		// Of a request that has both, either is enough.

@@ -21,6 +21,9 @@ const (
 	maxAge          = 27 * time.Second
 	confirmTimeout  = 3 * time.Second
 
+	// After a pause of over leastPause, nothing that was known of keys or rules is trusted.
+	leastPause = time.Second
+
 	// loadPause bounds the loads that wrong names and signatures can cause.
 	loadPause = 50 * time.Millisecond
 )
@@ -31,6 +34,7 @@ type directory struct {
 	announce   account.Announcer
 	configured []account.Account
 	log        *slog.Logger
+	missed     func() time.Duration
 
 	current atomic.Pointer[view]
 	wanted  chan struct{} // Somebody is waiting for a newer view.
@@ -39,8 +43,9 @@ type directory struct {
 // view is the accounts as they were at some time after asked.
 type view struct {
 	asked       time.Time
-	askedByWall time.Time // The monotonic clock stands still while the machine is suspended.
-	loaded      time.Time // When the snapshot was asked for, which is earlier if it has only been confirmed since.
+	askedByWall time.Time     // The monotonic clock stands still while the machine is suspended.
+	missed      time.Duration // Config.Missed by then. The wall clock too may stand still.
+	loaded      time.Time     // When the snapshot was asked for, which is earlier if it has only been confirmed since.
 	replaced    chan struct{}
 
 	snapshot account.Snapshot
@@ -56,13 +61,18 @@ type keyring struct {
 }
 
 func newDirectory(config Config) *directory {
-	d := &directory{executor: config.Executor, announce: config.Announce, configured: config.Accounts, log: config.Log, wanted: make(chan struct{}, 1)}
+	d := &directory{executor: config.Executor, announce: config.Announce, configured: config.Accounts, log: config.Log, missed: config.Missed, wanted: make(chan struct{}, 1)}
 	d.current.Store(&view{replaced: make(chan struct{})})
 	return d
 }
 
-func (v *view) usable() bool {
-	return v.accounts != nil && max(time.Since(v.asked), time.Since(v.askedByWall)) < maxAge
+func (d *directory) usable(v *view) bool {
+	return v.accounts != nil && !d.pausedSince(v.missed) && max(time.Since(v.asked), time.Since(v.askedByWall)) < maxAge
+}
+
+// pausedSince reports whether the machine has been found to have been paused since Config.Missed said mark.
+func (d *directory) pausedSince(mark time.Duration) bool {
+	return (d.missed() - mark).Abs() > leastPause
 }
 
 func (d *directory) run(ctx context.Context) {
@@ -92,7 +102,7 @@ func (d *directory) run(ctx context.Context) {
 // be the first thing to fail when the cluster is slow.
 func (d *directory) load(ctx context.Context) error {
 	old := d.current.Load()
-	fresh := &view{asked: time.Now(), replaced: make(chan struct{}), accounts: old.accounts, names: old.names, full: old.full}
+	fresh := &view{asked: time.Now(), missed: d.missed(), replaced: make(chan struct{}), accounts: old.accounts, names: old.names, full: old.full}
 	fresh.loaded, fresh.askedByWall = fresh.asked, fresh.asked.Round(0)
 	var err error
 	if fresh.snapshot, err = account.Load(ctx, d.executor, old.snapshot); err != nil {
@@ -122,7 +132,7 @@ func (d *directory) confirm(ctx context.Context) {
 	defer cancel()
 	fresh := *old
 	fresh.asked, fresh.replaced = time.Now(), make(chan struct{})
-	fresh.askedByWall = fresh.asked.Round(0)
+	fresh.askedByWall, fresh.missed = fresh.asked.Round(0), d.missed()
 	if highest, err := d.announce(ctx, old.snapshot.Version); err == nil && highest == old.snapshot.Version {
 		d.current.Store(&fresh)
 		close(old.replaced)
@@ -142,7 +152,7 @@ func newKeyring(a account.Account) *keyring {
 // verify returns the key of the request's account that signed accepts, or nil.
 // Before saying no it looks again, so that a new account or key works at once.
 func (d *directory) verify(r *rest.Request, signed func(*key) bool) (*key, error) {
-	if v := d.current.Load(); v.usable() {
+	if v := d.current.Load(); d.usable(v) {
 		if k := v.verify(r, signed); k != nil {
 			return k, nil
 		}

@@ -35,6 +35,7 @@ func (a *Authorizer) guard(r *rest.Request, grant Grant) {
 }
 
 func (s *standing) check(ctx context.Context, service rest.Kind) error {
+	s.forgetRulesIfPaused()
 	if s.grant.Anonymous() {
 		return s.checkRules(ctx, s.public, Resource{service, s.account, s.grant.container}, isPublic)
 	}
@@ -79,7 +80,7 @@ func (s *standing) policyHolds(rules access.Rules) bool {
 // stillHas fails unless used is one of the account's keys.
 func (d *directory) stillHas(ctx context.Context, account string, used *key) (err error) {
 	v := d.current.Load()
-	if !v.usable() {
+	if !d.usable(v) {
 		if v, err = d.refresh(ctx); err != nil {
 			return err
 		}

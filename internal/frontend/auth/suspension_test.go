@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"strake/internal/frontend/rest"
+	"strake/internal/object/access"
 	"strake/test/known"
 	"strake/test/must"
 )
@@ -27,7 +29,38 @@ func TestAFrontEndThatWasSuspendedTrustsNoOldKey(t *testing.T) {
 	}
 }
 
+// The first request is let in, and its owner shows the pause.
 func TestAFrontEndWhoseClocksBothStoodStillTrustsNoOldKey(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		rotated := must.Get(w.registry.Rotate(t.Context(), development.Name, 0))
+		old, mark := signed(t, development.Name, development.Keys[0], time.Now()), w.Mark()
+		w.expect("before anything shows the pause", old, "")
+		w.missed.Store(int64(time.Minute))
+		if err := w.Reconfirm(old, mark); rest.CodeOf(err) != denied {
+			t.Errorf("its answer: got %v", err)
+		}
+		w.expect("the next request", old, denied)
+		if err := w.Reconfirm(signed(t, development.Name, rotated.Keys[0], time.Now()), mark); err != nil {
+			t.Errorf("an answer for the other key: got %v", err)
+		}
+	})
+}
+
+func TestAFrontEndWhoseClocksBothStoodStillTrustsNoOldRules(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.rules.Public = access.PublicBlobs
+		r, mark := request(t, rest.Blob, "/"+development.Name+"/box/b"), w.Mark()
+		must.Get(w.Authenticate(r))
+		w.rules.Public = access.Private
+		w.missed.Store(int64(time.Minute))
+		if err := w.Reconfirm(r, mark); rest.CodeOf(err) != denied {
+			t.Errorf("its answer: got %v", err)
+		}
+	})
+}
+
+// Get Account Information is such a request.
+func TestAFrontEndWhoseClocksBothStoodStillTrustsNoOldKeyThoughItAsksNoOwner(t *testing.T) {
 	var symptom error
 	if got := afterSuspension(t, 0); got == "" {
 		symptom = errors.New("it accepts a key that was replaced during its pause")

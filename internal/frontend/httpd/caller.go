@@ -59,6 +59,9 @@ func (c *caller) Arrived() time.Time {
 	return c.origin.ReceivedAfter()
 }
 
+// Began implements partition.SlowCaller.
+func (c *caller) Began() time.Time { return c.headArrived }
+
 func (c *caller) countAsArrival() {
 	if now := time.Now(); now.Sub(c.Arrived()) < partition.MaxLife {
 		c.copied = now

@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"net/http"
 	"net/netip"
 	"strconv"
 	"strings"
@@ -65,6 +66,7 @@ type Request struct {
 	body          io.Reader
 	accountInHost bool
 	inBatch       bool
+	onlyReads     bool
 }
 
 // NewRequest makes a request without a body that came by no connection, for tests.
@@ -173,6 +175,15 @@ func (r *Request) FreshContext() context.Context { return r.exchange.FreshContex
 // none, but the source of a copy does.
 func (r *Request) MayLast() bool {
 	return r.exchange != nil && !r.inBatch && (r.Service == Blob || r.ContentLength < 0 || r.ContentLength > httpd.SmallBodyBytes)
+}
+
+// MarkAsRead is for a request that changes nothing, though its method does not say so.
+func (r *Request) MarkAsRead() { r.onlyReads = true }
+
+// OnlyReads reports whether the request changes nothing. A GET of a queue's messages hides them.
+func (r *Request) OnlyReads() bool {
+	receives := r.Service == Queue && strings.Contains(strings.TrimSuffix(r.Path, "/"), "/") && !strings.EqualFold(r.Query("peekonly"), "true")
+	return r.onlyReads || r.Method == http.MethodHead || r.Method == http.MethodGet && !receives
 }
 
 // Guard is httpd.Exchange.Guard, for a request that MayLast.

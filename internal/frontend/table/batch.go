@@ -36,6 +36,7 @@ func (c *call) batch() error {
 	out := odata.NewBatchWriter(c.w.Body, changeSet)
 	var culprit int
 	if len(c.operations) == 1 && string(c.operations[0].Method) == http.MethodGet {
+		c.r.MarkAsRead()
 		err = c.batchedQuery(&out, &c.operations[0])
 	} else {
 		culprit, err = c.transaction(&out)

@@ -51,6 +51,9 @@ func (c *call) route() error {
 	}
 	method := c.r.Method
 	if tunneled := c.r.Header("X-HTTP-Method"); tunneled != "" && method == http.MethodPost {
+		if tunneled == http.MethodGet {
+			c.r.MarkAsRead()
+		}
 		method = tunneled
 	}
 	if comp, found := c.r.LookupQuery("comp"); found {

@@ -104,7 +104,7 @@ func (r *Router) attempt(e *execution, route *route) ([]byte, error) {
 		}
 		o = r.settle(e, d)
 	}
-	if e.writes() && rpc.CodeOf(o.err) == rpc.Expired {
+	if rpc.CodeOf(o.err) == rpc.Expired {
 		r.refreshClock(l) // The reading may have been a poor one, or of an earlier boot.
 	}
 	return o.answer, o.err

@@ -3,8 +3,10 @@ package router
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"strake/internal/partition"
 	"strake/internal/wait"
 )
 
@@ -27,6 +29,8 @@ const (
 // from before the pause. So each new reading brings the cluster's time, which is compared with the last before it is used.
 type pauses struct {
 	*wait.Pauses
+
+	told atomic.Int64 // What has been counted of Config.Missed.
 
 	mu          sync.Mutex
 	clusterTime int64         // In Unix nanoseconds, or zero.
@@ -58,10 +62,24 @@ func (p *pauses) wantsReading() bool {
 	return p.clusterTime == 0 || time.Since(p.asked) > compareClocksEvery
 }
 
+// Missed is the length of all the pauses of this machine that the router knows of. Once a command has been
+// answered for a client, that includes any long one that came before.
+func (r *Router) Missed() time.Duration {
+	if p := &r.pauses; r.config.Missed != nil && int64(r.config.Missed()) != p.told.Load() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if missed := r.config.Missed(); int64(missed) != p.told.Load() {
+			p.Note(missed - time.Duration(p.told.Load()))
+			p.told.Store(int64(missed)) // Last, or another call could find nothing amiss and the old total.
+		}
+	}
+	return r.pauses.Total()
+}
+
 // lookForPauses sees to it that there is a reading to compare with, and that
 // a pause is not first noticed by a write that came long after it.
 func (r *Router) lookForPauses() {
-	r.pauses.Total()
+	r.Missed()
 	routes := r.table.Load().routes
 	if peer := routes[rand.IntN(len(routes))].peer; peer != nil && r.pauses.wantsReading() {
 		r.refreshClock(r.linkTo(peer))
@@ -70,9 +88,16 @@ func (r *Router) lookForPauses() {
 
 // missedBy is how much older a write may be than the monotonic clock says. A client that was seen just before
 // a pause is still taken to be there just after it, though its request may be one that it gave up long ago.
+//
+// A request that was let in before the pause was noticed may rest on old keys. If it lasts, those are looked at again.
 func (r *Router) missedBy(e *execution) time.Duration {
+	r.Missed()
 	if e.caller == nil {
 		return r.pauses.Since(e.began)
 	}
-	return r.pauses.Since(earlier(e.began, e.caller.Arrived()).Add(-presenceLife))
+	since := earlier(e.began, e.caller.Arrived())
+	if slow, ok := e.caller.(partition.SlowCaller); ok {
+		since = since.Add(-min(max(0, since.Sub(slow.Began())), partition.MaxLife))
+	}
+	return r.pauses.Since(since.Add(-presenceLife))
 }

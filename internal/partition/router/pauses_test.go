@@ -80,3 +80,81 @@ func TestAWriteIsAsOldAsThePauseThatItWasHeldThrough(t *testing.T) {
 		}
 	}
 }
+
+// slowCaller was let in before its last byte came.
+type slowCaller struct {
+	patientCaller
+	began time.Time
+}
+
+func (c slowCaller) Began() time.Time { return c.began }
+
+func TestAClientsReadShowsTheRouterThatAllItsClocksStoodStill(t *testing.T) {
+	for name, owner := range map[string]string{"the owner is the same": "old", "the range has moved": "new"} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				defer time.Sleep(time.Minute)
+				var missed atomic.Int64
+				network, started := rpctest.NewNetwork(), time.Now()
+				clock := func() partition.ClockReport {
+					now := time.Now().Add(time.Duration(missed.Load()))
+					return partition.ClockReport{Reading: partition.ClockReading{Boot: 1, Uptime: now.Sub(started)}, ClusterTime: now.UnixNano()}
+				}
+				for _, addr := range []string{"old", "new"} {
+					endpoint := network.Endpoint(t, addr)
+					partition.ServeClock(endpoint, clock)
+					endpoint.Handle(partition.Execute, func(call rpc.Call, body []byte) {
+						if envelope, now := must.Get(partition.ParseEnvelope(body)), clock().Reading; envelope.Attempt.Deadline(partition.Reads, now) <= now.Uptime {
+							failWith(rpc.Expired)(call, nil)
+						} else {
+							call.Reply(nil)
+						}
+					})
+				}
+				r, manager := start(t, network.Endpoint(t, "front"))
+				manager <- ownedBy("old", 1)
+				ctx := partition.WithCaller(t.Context(), patientCaller{time.Now()})
+				must.Get(r.Execute(ctx, read, partition.Request{}))
+				missed.Store(int64(time.Minute))
+				manager <- ownedBy(owner, 2)
+				synctest.Wait()
+				must.Get(r.Execute(ctx, read, partition.Request{}))
+				if got := r.Missed(); got < 59*time.Second {
+					t.Errorf("it knows of %v", got)
+				}
+			})
+		})
+	}
+}
+
+// The owner is on the same machine, so only the replicas of its log can tell.
+func TestAWriteThatWasLetInBeforeAPauseWasNoticedIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		var missed atomic.Int64
+		network, manager := rpctest.NewNetwork(), make(maps)
+		newOwner(t, network, "own", func(call rpc.Call, _ []byte) {
+			if missed.CompareAndSwap(0, int64(time.Minute)) {
+				failWith(rpc.Expired)(call, nil)
+			} else {
+				call.Reply(nil)
+			}
+		})
+		r := router.New(router.Config{
+			Endpoint: network.Endpoint(t, "front"), Leader: manager, Log: slog.New(slog.DiscardHandler),
+			Missed: func() time.Duration { return time.Duration(missed.Load()) },
+		})
+		go r.Run(t.Context())
+		manager <- ownedBy("own", 1)
+		woke := time.Now()
+		expect := func(what string, caller partition.Caller, want rpc.Code) {
+			if _, err := r.Execute(partition.WithCaller(t.Context(), caller), write, partition.Request{}); rpc.CodeOf(err) != want {
+				t.Errorf("%s got %v", what, err)
+			}
+		}
+		expect("one that it held", patientCaller{woke}, rpc.Expired)
+		time.Sleep(3 * time.Second)
+		expect("one whose body came later", slowCaller{patientCaller{time.Now()}, woke}, rpc.Expired)
+		expect("a new one", slowCaller{patientCaller{time.Now()}, time.Now()}, rpc.OK)
+	})
+}

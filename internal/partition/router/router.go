@@ -60,6 +60,9 @@ type Config struct {
 	NoDetours func() bool
 
 	WallClock func() time.Time // It serves only to show pauses. If nil, it is time.Now.
+
+	// Missed, if not nil, is the length of the pauses that this process has found out by other means. An owner on the same machine has no other clock to show.
+	Missed func() time.Duration
 }
 
 // Router is a partition.Executor for a whole cluster.

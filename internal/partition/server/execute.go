@@ -21,6 +21,17 @@ func (j *job) Run() {
 		j.fail(err)
 		return
 	}
+	waiting := false
+	if j.command.Effect != partition.Reads && !j.isOwn() {
+		write := r.arrivals.enter()
+		defer func() { r.arrivals.leave(write, waiting) }()
+		if err := j.awaitWitnesses(write); err != nil {
+			j.fail(err)
+			return
+		}
+		now = r.server.clock.uptime()
+	}
+	j.missed = r.server.config.Streams.Missed()
 	tx := beginTx(j, now)
 	tx.drops = r.set.Drops()
 	reply, err := tx.runCommand()
@@ -40,7 +51,6 @@ func (j *job) Run() {
 		return
 	}
 
-	waiting := false
 	if err == nil {
 		j.ticket.Keep(len(reply))
 		waiting, err = r.conclude(j, tx)

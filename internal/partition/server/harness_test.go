@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,6 +43,7 @@ type bench struct {
 	newTerm func()
 
 	noMirror bool
+	leads    map[string]*atomic.Int64 // By rack: how far its extent node's clock is ahead of virtual time.
 }
 
 func trueTime() int64 { return time.Now().UnixNano() }
@@ -57,7 +59,7 @@ func (b *bench) run(t *testing.T, skew time.Duration, clusterTime func() int64, 
 		ctx, stop := context.WithCancel(t.Context())
 		defer time.Sleep(time.Minute) // Timers that outlive their connections run out.
 		defer stop()
-		b.T, b.network = t, rpctest.NewNetwork()
+		b.T, b.network, b.leads = t, rpctest.NewNetwork(), map[string]*atomic.Int64{}
 		b.startCoordinator(ctx, clusterTime)
 		for _, rack := range []string{"a", "b", "c"} {
 			b.startExtentNode(ctx, coordinator.Member{ID: rack, Rack: rack, Addr: rack})
@@ -105,7 +107,12 @@ func (b *bench) startExtentNode(ctx context.Context, self coordinator.Member) {
 	fs, err := memory.Mount()
 	b.must(err)
 	endpoint := b.listen(ctx, self.Addr)
-	node, err := extent.Open(extent.Config{Self: self, Disks: []extent.Disk{{FS: fs}}, Endpoint: endpoint, Leader: endpoint.Peer(coordinatorAddr), Log: quiet})
+	started, lead := time.Now(), new(atomic.Int64)
+	b.leads[self.Rack] = lead
+	node, err := extent.Open(extent.Config{
+		Self: self, Disks: []extent.Disk{{FS: fs}}, Endpoint: endpoint, Leader: endpoint.Peer(coordinatorAddr), Log: quiet,
+		Uptime: func() time.Duration { return time.Since(started) + time.Duration(lead.Load()) },
+	})
 	b.must(err)
 	go node.Run(ctx)
 }

@@ -30,6 +30,8 @@ type job struct {
 	seesLatest bool  // It is a read that must not overtake pending writes.
 	passed     ticks // As in its tx.
 
+	missed time.Duration // What other machines' clocks had shown of pauses when it ran.
+
 	reply   []byte
 	refusal *partition.Refusal
 }
@@ -55,9 +57,12 @@ func (j *job) answerIfOwner() {
 		return
 	}
 	j.r.log.WhenConfirmed(func(err error) {
-		if err != nil {
+		switch {
+		case err != nil:
 			j.fail(err)
-		} else {
+		case !j.isOwn() && j.missed != j.r.server.config.Streams.Missed(): // It may have overtaken an overdue write.
+			j.fail(errPaused)
+		default:
 			j.succeed()
 		}
 	})

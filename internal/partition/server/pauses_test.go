@@ -85,12 +85,125 @@ func TestAnOwnerWhoseClocksBothStoodStillLearnsThatFromANewerWrite(t *testing.T)
 	})
 }
 
-// The write is the first thing that it hears after a pause of a minute, which only the cluster's time shows.
-func TestAnOwnerWhoseClocksBothStoodStillTakesNoWriteFromBefore(t *testing.T) {
+// withStoppedClocks gives a test a function that pauses the server's machine with all its clocks, while those of some racks go on.
+func withStoppedClocks(t *testing.T, test func(b *bench, r *Range, pause func(by time.Duration, running ...string))) {
 	var missed atomic.Int64
 	withBench(t, 0, func() int64 { return trueTime() + missed.Load() }, func(b *bench) {
+		r := b.open()
+		b.must(b.putAs(r, b.server.readClock()))
+		test(b, r, func(by time.Duration, running ...string) {
+			missed.Add(int64(by))
+			for _, rack := range running {
+				b.leads[rack].Add(int64(by))
+			}
+		})
+	})
+}
+
+// The write is the first thing that it hears after the pause.
+func TestAnOwnerWhoseClocksBothStoodStillTakesNoWriteFromBefore(t *testing.T) {
+	for name, tc := range map[string]struct {
+		idle, pause time.Duration
+		running     []string
+	}{
+		"alone":                        {0, time.Minute, []string{"b", "c"}},
+		"briefly, after a quiet spell": {10 * time.Minute, 300 * time.Millisecond, []string{"b", "c"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withStoppedClocks(t, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
+				time.Sleep(tc.idle)
+				sent := b.server.readClock()
+				pause(tc.pause, tc.running...)
+				if err := b.putAs(r, sent); rpc.CodeOf(err) != rpc.Expired {
+					t.Errorf("it got %v", err)
+				}
+				b.must(b.putAs(r, b.server.readClock()))
+			})
+		})
+	}
+}
+
+func TestAReadAfterAPauseOfAllClocksOvertakesNoPendingWrite(t *testing.T) {
+	withStoppedClocks(t, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
+		b.slowDisks(500 * time.Millisecond)
+		written := b.start(r, partition.Writes, hullRow, time.Second, putting(hullRow))
+		time.Sleep(10 * time.Millisecond)
+		pause(time.Minute, "b", "c")
+		got, err := b.start(r, partition.Reads, hullRow, time.Minute, getting(hullRow, time.Time{}))()
+		if rpc.CodeOf(err) == rpc.Expired { // A router sends it again.
+			got, err = b.start(r, partition.Reads, hullRow, time.Minute, getting(hullRow, time.Time{}))()
+		}
+		if got != "new" || err != nil {
+			t.Errorf("the read got %q, %v", got, err)
+		}
+		_, err = written()
+		b.must(err)
+	})
+}
+
+// A newer write comes first after the pause, and nothing that the owner hears at first shows it.
+func TestNoOverdueWriteFollowsANewerOne(t *testing.T) {
+	for name, silent := range map[string][]string{"the quicker witness was paused too": {"c"}, "none is in reach": {"b", "c"}} {
+		for where, wasRunning := range map[string]bool{"it lay in a socket": false, "it was running": true} {
+			t.Run(name+"/"+where, func(t *testing.T) {
+				withStoppedClocks(t, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
+					sendOld := func() func() (string, error) {
+						defer time.Sleep(time.Millisecond)
+						return b.start(r, partition.Writes, leithRow, time.Second, func(tx partition.Tx) string {
+							time.Sleep(3 * witnessPatience)
+							tx.Lock(leithRow)
+							tx.Put(leithRow, partition.Row{Value: []byte("old")})
+							return ""
+						})
+					}
+					var old func() (string, error)
+					if wasRunning {
+						old = sendOld()
+					}
+					pause(time.Minute, silent...)
+					for _, node := range silent {
+						b.network.Isolate(node)
+					}
+					newer := b.start(r, partition.Writes, leithRow, time.Second, putting(leithRow))
+					if time.Sleep(time.Millisecond); !wasRunning {
+						old = sendOld()
+					}
+					time.Sleep(6 * witnessPatience)
+					b.network.Heal()
+					_, _ = old() // It may have been first.
+					if _, err := newer(); rpc.CodeOf(err) == rpc.Expired {
+						b.must(b.putAs(r, b.server.readClock()))
+					}
+					time.Sleep(time.Second)
+					if got, err := b.start(r, partition.Reads, leithRow, time.Minute, getting(leithRow, time.Time{}))(); got != "new" || err != nil {
+						t.Errorf("a read got %q, %v", got, err)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAReadFromAFrontEndThatWasPausedIsTurnedBack(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
 		r, sent := b.open(), b.server.readClock()
-		missed.Store(int64(time.Minute))
+		get := &partition.Command{Op: 0x7f, Effect: partition.Reads, Run: func(partition.Tx, partition.Request) ([]byte, error) { return nil, nil }}
+		b.server.commands[get.Op] = get
+		envelope := partition.Envelope{Claim: r.claim, Op: get.Op, Attempt: partition.Attempt{Sent: sent, Timeout: time.Second}, Request: partition.Request{Key: leithRow}}
+		for _, want := range []rpc.Code{rpc.OK, rpc.Expired} {
+			time.Sleep(5 * time.Second)
+			if _, err := b.server.config.Endpoint.Peer(serverAddr).Call(b.Context(), partition.Execute, envelope.AppendHead(nil), nil); rpc.CodeOf(err) != want {
+				t.Errorf("got %v, and not code %d", err, want)
+			}
+		}
+	})
+}
+
+// All that it hears before the write takes its place is what it would have heard with no pause.
+func TestAnOwnerThatWasPausedWithAllItsReplicasTakesNoWriteFromBefore(t *testing.T) {
+	withStoppedClocks(t, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
+		sent := b.server.readClock()
+		pause(time.Minute)
 		var symptom error
 		if err := b.putAs(r, sent); err == nil {
 			symptom = errors.New("it takes a write a minute after its deadline")

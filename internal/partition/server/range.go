@@ -64,8 +64,10 @@ type Range struct {
 	// See pending.go. The first two change only under mu.
 	nextOverdue atomic.Int64  // No pending write has an earlier deadline,
 	overdueRun  atomic.Uint64 // while this is the server's clockRun.
-	passed      atomic.Uint64 // Ticks. A read has shown this moment as past.
-	awaited     atomic.Bool   // giveUpIfStuck is running.
+
+	arrivals arrivals
+	passed   atomic.Uint64 // Ticks. A read has shown this moment as past.
+	awaited  atomic.Bool   // giveUpIfStuck is running.
 
 	doubtful atomic.Pointer[doubtfulKeys] // Set while it is opening and yet serves reads. It changes under mu.
 

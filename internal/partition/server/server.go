@@ -146,7 +146,9 @@ func (s *Server) readClock() partition.ClockReading {
 }
 
 // clockRun names the stretch for which the monotonic clock has run without a pause. A deadline from another is void.
-func (s *Server) clockRun() uint64 { return s.boot + uint64(s.clock.pauses.Total()) }
+func (s *Server) clockRun() uint64 {
+	return s.boot + uint64(s.clock.pauses.Total()+s.config.Streams.Missed())
+}
 
 func (s *Server) reportClock() partition.ClockReport {
 	report := partition.ClockReport{Reading: s.readClock()}

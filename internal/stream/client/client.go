@@ -61,6 +61,8 @@ type Client struct {
 	config    Config
 	locations locations
 	sets      sync.Map // Its keys are the *Set that have not ended.
+	witnesses sync.Map // From coordinator.Member to *witness.
+	pauses    pauses
 	suspects  suspects
 	rounds    rounds
 	hedges    hedgeBudget // For reads.

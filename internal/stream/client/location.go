@@ -17,6 +17,8 @@ type replica struct {
 	node   string
 	peer   *rpc.Peer
 	health *health.Peer
+
+	witness *witness // Nil if it is in this rack.
 }
 
 // location is where an extent's replicas were when last heard of. It never changes.
@@ -110,7 +112,7 @@ func (c *Client) Known(spans []stream.Span) []stream.Extent {
 func (c *Client) learn(extent stream.Extent) *location {
 	l := &location{extent: extent}
 	for _, member := range extent.Replicas {
-		r := replica{member.ID, member.Peer(c.config.Endpoint), c.config.Health.Peer(member.Addr)}
+		r := replica{member.ID, member.Peer(c.config.Endpoint), c.config.Health.Peer(member.Addr), c.witnessOn(member)}
 		c.suspects.byNode.Store(member.ID, r.health)
 		if r.peer.Local() {
 			l.replicas = append(l.replicas, r)

@@ -17,7 +17,7 @@ import (
 // (log_extents.go), and appends to the first that has no suspect node (log_send.go). When a replica
 // is late (log_watch.go), the log turns to another extent, and later it turns back. That is a
 // hedge: it seals nothing and asks nobody. The replicas also vouch for the owner after its reads
-// (log_lease.go, log_vouch.go).
+// (log_lease.go, log_vouch.go), and their clocks show whether it has been paused (witness.go).
 //
 // An extent is sent records in order, and skips only those that are already durable. So however a
 // crash cuts the extents short, together they hold the log with no gap (log_replay.go).

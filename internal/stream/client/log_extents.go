@@ -68,6 +68,7 @@ func nextAllocation(open []*logExtent, w wants) (request stream.AllocateRequest,
 // runAllocations gets the log whatever extents it lacks.
 func (l *Log) runAllocations() {
 	defer l.Close() // It may end with its set.
+	l.readClocks()
 	for ctx := l.set.ctx; wait.For(ctx, l.allocationWanted) && !l.isClosed(); {
 		if l.stock(ctx) != nil {
 			_ = wait.Sleep(ctx, retryPause) // The next turn sees the set's end.
@@ -145,6 +146,9 @@ func (l *Log) allocateNext(ctx context.Context) (asked bool, err error) {
 		for _, replica := range e.replicas { // A hedge should not have to wait for a handshake.
 			replica.peer.Connect(stream.Append.Lane)
 			replica.peer.Connect(stream.Vouch.Lane)
+			if w := replica.witness; w != nil && w.isDue() {
+				w.ask(nil)
+			}
 		}
 	} else if request.Strict && rpc.CodeOf(err) == rpc.NotFound {
 		l.mu.Lock()

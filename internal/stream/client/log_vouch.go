@@ -6,8 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
+	"strake/internal/wire"
 )
 
 const confirmTimeout = 300 * time.Millisecond
@@ -66,8 +68,14 @@ func (l *Log) pollTail(v *vouching, delay time.Duration) (promising bool) {
 	e.announced = e.acknowledged
 	l.mu.Unlock()
 
+	head, asked := wire.Marshal(request), l.set.client.trueUptime()
 	for i, replica := range e.replicas {
-		stream.Vouch.Send(replica.peer, request, func(err error) { l.vouched(v, p, i, err) })
+		replica.peer.Send(rpc.Method(stream.Vouch), head, nil, func(reply rpc.Reply, err error) {
+			if err == nil {
+				replica.witness.compare(reply, asked) // First, so that the reader finds it in Missed.
+			}
+			l.vouched(v, p, i, err)
+		})
 	}
 	return true
 }

@@ -13,8 +13,6 @@ var (
 	errBusy        = rpc.Errorf(rpc.Busy, "too much is already waiting for the disk")
 	errFull        = rpc.Errorf(rpc.Full, "the extent node's disk is full")
 	errOpenPayload = rpc.Errorf(rpc.Invalid, "an append must end where a payload does")
-
-	emptyResponse = wire.Marshal(rpc.None{})
 )
 
 // pendingAppend is an append that was admitted and is not yet synced.
@@ -145,7 +143,7 @@ func (n *Node) vouch(call rpc.Call, body []byte) {
 		call.Fail(err)
 		return
 	}
-	call.Reply(emptyResponse)
+	n.readClock(call, nil)
 }
 
 func (s *store) vouch(request stream.VouchRequest) error {
@@ -159,7 +157,7 @@ func (s *store) vouch(request stream.VouchRequest) error {
 }
 
 func (n *Node) readClock(call rpc.Call, _ []byte) {
-	call.Reply(stream.ClockReading{Boot: n.config.Boot, Uptime: time.Since(n.opened)}.AppendTo(nil))
+	call.Reply(wire.Marshal(stream.ClockReading{Boot: n.config.Boot, Uptime: n.config.Uptime()}))
 }
 
 func (n *Node) acknowledged(id stream.ExtentID) (int64, error) {

@@ -57,6 +57,8 @@ type Config struct {
 
 	// Limits left at zero have their defaults. They apply to each disk.
 	Limits Limits
+
+	Uptime func() time.Duration // The clock that writers read. If nil, it is the monotonic one.
 }
 
 var errClosed = rpc.Errorf(rpc.Unavailable, "the extent node is shutting down")
@@ -64,7 +66,6 @@ var errClosed = rpc.Errorf(rpc.Unavailable, "the extent node is shutting down")
 // Node is an extent node.
 type Node struct {
 	config Config
-	opened time.Time
 
 	// attached is replaced whole, under changing and placing. It is never empty.
 	attached atomic.Pointer[[]*store]
@@ -90,7 +91,10 @@ type Node struct {
 func Open(config Config) (*Node, error) {
 	config.Boot = cmp.Or(config.Boot, rand.Uint64())
 	config.Log = cmp.Or(config.Log, slog.Default())
-	n := &Node{config: config, opened: time.Now(), censusChanged: wait.NewSignal()}
+	if opened := time.Now(); config.Uptime == nil {
+		config.Uptime = func() time.Duration { return time.Since(opened) }
+	}
+	n := &Node{config: config, censusChanged: wait.NewSignal()}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	if err := n.openDisks(); err != nil {
 		n.cancel()
@@ -108,7 +112,7 @@ func (n *Node) register() {
 	endpoint.Handle(stream.Read, n.receiveRead)
 	endpoint.Handle(stream.ReadBulk, n.receiveRead)
 	endpoint.Handle(rpc.Method(stream.Vouch), n.vouch)
-	endpoint.Handle(stream.ReadClock, n.readClock)
+	endpoint.Handle(rpc.Method(stream.ReadClock), n.readClock)
 	endpoint.Handle(health.SyncProbe, n.answerSyncProbe)
 	serve(n, stream.Acknowledged, n.acknowledged)
 	serve(n, stream.Suspect, n.suspect)
