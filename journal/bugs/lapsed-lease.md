@@ -22,6 +22,7 @@ Giving the read the time of the oldest such write would have shown a lease as ru
 
 `TestWhichReadsWaitForAPendingWrite`, `TestAWriteThatIsStillRunningWhenALeaseIsShownAsOverIsNotApplied` and `TestEveryReadThatShowsALeaseDependsOnItsEnd`.
 Across owners, `TestALeaseThatWasShownAsOverStaysSoThoughTheTimeIsSetBack`, `TestALeaseThatWasShownAsOverStaysSoUnderAnOwnerWhoseClockIsBehind` and `TestALeaseIsShownAsOverWhileTheLastWritesAreInDoubt`.
+The `lapses` check of `strake chaos` finds it with no fault.
 
 ## Cost
 

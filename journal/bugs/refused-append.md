@@ -16,7 +16,7 @@ An append at the position of an unflushed one passes if it has the same sum, and
 
 ## Tests
 
-`TestAPI/RefusedAppends`, `RepeatedAppends` and `RacingAppends`, in `test/datalake`.
+`TestAPI/RefusedAppends`, `RepeatedAppends` and `RacingAppends`, in `test/datalake`, and the `files` check of `strake chaos`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ whoever adds a name looks above and beneath it again afterwards, and withdraws w
 
 ## Tests
 
-`race_test.go` in `internal/frontend/datalake` holds one request up ahead of each of its commands in turn, and makes the other meanwhile.
+`race_test.go` in `internal/frontend/datalake` holds one request up ahead of each of its commands in turn, and makes the other meanwhile. The `files` check of `strake chaos` races on files under faults.
 
 ## Cost
 

@@ -33,6 +33,7 @@ The stream manager did not know which nodes had been shut out, and took them int
 - `internal/rpc`: `TestOnlyTheNodeThatARequestNamesServesIt`
 - `internal/stream/manager`: those of `identity_test.go`
 - `test/simulation`: `TestTheSuccessorOfARemovedNodeKeepsItsReplicas`
+- `test/faults`: `TestTwoNodesSwapAddressesUnderLoad`, which is the fault `swapped-address` of `strake chaos`
 
 ## Cost
 

@@ -15,7 +15,7 @@ Copy Blob then begins again, up to three times in all. After that, and at once f
 
 ## Tests
 
-`TestAPI/SelfCopies` in `test/blob`, and `TestAWriteIsRefusedOnceItsPremiseHasCeasedToHold`.
+`TestAPI/SelfCopies` in `test/blob`, `TestAWriteIsRefusedOnceItsPremiseHasCeasedToHold`, and the `files` check of `strake chaos`.
 
 ## Cost
 

@@ -194,4 +194,19 @@ var mutations = []mutation{
 		one("frontend/auth/directory.go", "d.confirm(ctx)", "")},
 	{12, "accounts are confirmed though they have changed",
 		one("frontend/auth/directory.go", "highest == old.snapshot.Version", "highest >= old.snapshot.Version")},
+
+	{18, "a node takes requests that name another",
+		one("rpc/name.go", "node != *own {", "false {")},
+	{18, "a verdict on an address holds for whichever node has had it",
+		one("health/judge.go", "v.Node.ID == member.ID {", "true {")},
+
+	{19, "a request that has changed something may still be refused",
+		one("frontend/datalake/errors.go", "err == nil || !p.changed.Load() {", "true {")},
+	{19, "a write does not depend on what its request has read",
+		one("object/blob/premise.go", "p.state != stateOf(now) {", "false {")},
+
+	{20, "a want of descriptors counts as damage",
+		one("stream/extent/filecache.go", "err == nil || disk.IsShortage(err) {", "err == nil {")},
+	{20, "the cluster's time follows a step of the clocks",
+		one("partition/manager/clock.go", "off > 0 && target <= c.ceiling:", "off > 0:")},
 }

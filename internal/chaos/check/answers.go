@@ -19,6 +19,11 @@ var refusals = map[history.Family][]string{
 	history.Pages:   {"BlobNotFound", "BlobAlreadyExists"},
 	history.Queues:  {"MessageNotFound", "PopReceiptMismatch"},
 	history.Names:   {"TableNotFound", "ResourceNotFound", "ContainerNotFound", "QueueNotFound"},
+	history.Lapses:  {"BlobNotFound", "LeaseIdMissing", "LeaseLost", "LeaseNotPresentWithBlobOperation"},
+	history.Files: {
+		"BlobNotFound", "PathNotFound", "SourcePathNotFound", "CannotVerifyCopySource",
+		"PathAlreadyExists", "ConditionNotMet", "InvalidFlushPosition", "AppendPositionTaken",
+	},
 	history.Leases: {
 		"BlobNotFound", "BlobAlreadyExists", "LeaseAlreadyPresent", "LeaseIdMissing",
 		"LeaseIdMismatchWithLeaseOperation", "LeaseNotPresentWithLeaseOperation",
@@ -41,7 +46,8 @@ func answers(f *findings, ops []history.Op) {
 func allowed(op history.Op) bool {
 	switch op.Status {
 	case http.StatusServiceUnavailable:
-		return op.Code == "ServerBusy" && op.RetryAfter
+		raced := op.Family == history.Files && (op.Code == "BlobBeingMoved" || op.Code == "BlobChanged")
+		return (op.Code == "ServerBusy" || raced) && op.RetryAfter
 	case http.StatusInternalServerError:
 		return op.Code == "OperationTimedOut" || op.Code == "InternalError"
 	}

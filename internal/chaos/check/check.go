@@ -86,6 +86,8 @@ func All(h *history.History, options Options) []Verdict {
 		each("rows", "gets, ETag updates, batches and pages are linearizable", linearizable, history.Rows),
 		each("blobs", "puts, gets, deletes and conditions are linearizable", linearizable, history.Blobs),
 		each("leases", "a lease has one holder", linearizable, history.Leases),
+		each("lapses", "a lease ends on time, and no write of its holder's follows", withLapse(linearizable), history.Lapses),
+		each("files", "racing appends, flushes, renames, deletes and tags lose nothing", files(options.SearchTimeout), history.Files),
 		each("copies", "snapshots and copies outlive their source", linearizable, history.Copies),
 		each("pages", "writes to a page blob are whole and linearizable", linearizable, history.Pages),
 		each("appends", "an append lands once, where it was told", appends, history.Appends),

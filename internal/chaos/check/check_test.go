@@ -128,6 +128,55 @@ func (s *story) tellBlobs() {
 	s.add("final", final(read(blocks...)))
 }
 
+func (s *story) tellLapse() {
+	holder := Item{Key: history.HolderKey, Value: 20}
+	asHolder, asStranger := Step{Key: holder.Key, If: history.IfMatch, Expect: 20}, Step{Key: holder.Key, If: history.IfAbsent}
+	s.family = history.Lapses
+	s.add("put", write(asStranger, Step{Put: 1}))
+	s.add("acquire", Op{Verb: history.Write, Steps: []Step{{Key: holder.Key, Put: 20}}, Lasts: 15 * second})
+	s.add("break", Op{Verb: history.Write, Lasts: 4 * second})
+	s.add("stranger", answered(write(asStranger, Step{Put: 2}), 412, "LeaseIdMissing"))
+	s.add("held", read(version("", 1), holder))
+	s.add("last write", write(asHolder, Step{Put: 3}))
+	s.add("at the end", read(version("", 3), Item{Key: holder.Key}))
+	s.add("too late", answered(write(asHolder, Step{Put: 4}), 412, "LeaseLost"))
+	s.add("final", final(read(version("", 3))))
+	s.op("lapses last write").Return += 2 * second
+}
+
+func (s *story) tellFiles() {
+	on := func(verb history.Verb, key string, values ...Value) Op {
+		op := Op{Verb: verb, Steps: []Step{{Key: key}}}
+		for _, value := range values {
+			op.Items = append(op.Items, Item{Key: key, Value: value})
+		}
+		return op
+	}
+	appended := func(position int, step Step, thenFlush bool) Op {
+		return Op{Verb: history.Write, Steps: []Step{step}, Position: position, ThenFlush: thenFlush}
+	}
+	rename := func(from, to string) Op { return Op{Verb: history.Rename, Steps: []Step{{Key: from}, {Key: to}}} }
+	s.family = history.Files
+	s.add("create", on(history.Create, "a"))
+	s.add("append", appended(0, Step{Key: "a", Put: 1}, true))
+	s.add("copy", on(history.Copy, "a"))
+	s.add("unflushed", appended(1, Step{Key: "a", Put: 2}, false))
+	s.add("rival", answered(appended(1, Step{Key: "a", Put: 3}, false), 409, "AppendPositionTaken"))
+	s.add("stale", answered(appended(1, Step{Key: "a", If: history.IfMatch, Put: 4}, true), 412, "ConditionNotMet"))
+	s.add("tag", Op{Verb: history.Tag, Steps: []Step{{Key: "a", Put: 5}}})
+	s.add("rename", rename("a", "b"))
+	s.add("both names", on(history.Read, "b", 1))
+	s.add("still there", on(history.Read, "a", 1))
+	s.add("kept waiting", answered(on(history.Delete, "a"), 503, "BlobBeingMoved"))
+	s.add("second rename", answered(rename("a", "c"), 404, "SourcePathNotFound"))
+	s.add("read tag", on(history.ReadTag, "b", 5))
+	s.add("flush", Op{Verb: history.Flush, Steps: []Step{{Key: "b"}}, Position: 2})
+	s.add("half a rename", answered(rename("b", "c"), 500, "InternalError"))
+	s.add("source", final(on(history.Read, "b", 1, 2)))
+	s.add("destination", final(on(history.Read, "c", 1, 2)))
+	s.op("files rename").Return = s.op("files second rename").Return
+}
+
 func (s *story) tellQueue() {
 	receive := func(dequeues ...int64) Op {
 		op := Op{Verb: history.Receive, Want: 1, Hide: 3 * second}
@@ -183,6 +232,8 @@ func honestStory() *story {
 	s.tellBlobs()
 	s.tellQueue()
 	s.tellNamesAndListings()
+	s.tellLapse()
+	s.tellFiles()
 	for range 2 {
 		s.Maps = append(s.Maps, history.RangeMap{Ranges: []history.Range{{ID: "1", End: "m", Owner: "n1", Epoch: 1}, {ID: "2", Start: "m", Owner: "n2", Epoch: 1}}})
 	}
@@ -233,6 +284,12 @@ func TestHonestHistoriesPass(t *testing.T) {
 		"a delete of unknown outcome may have taken a write that it overlaps": func(s *story) {
 			s.failDeleteOfName(s.op("names put").Call)
 		},
+		"a rename of unknown outcome may have been finished": func(s *story) {
+			*s.op("files source") = answered(*s.op("files source"), 404, "BlobNotFound")
+		},
+		"or not begun": func(s *story) {
+			*s.op("files destination") = answered(*s.op("files destination"), 404, "BlobNotFound")
+		},
 		"a delete of unknown outcome may have taken the message": func(s *story) {
 			*s.op("queues delete") = answered(*s.op("queues delete"), 500, "InternalError")
 		},
@@ -257,15 +314,36 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 	}
 	// Each name begins with the check that must fail.
 	for name, doctor := range map[string]func(*story){
-		"rows: a stale read":                  shows("rows get", version("a", 1)),
-		"rows: a lost update":                 shows("rows late update"),
-		"rows: half a batch":                  shows("rows page", version("a", 5), Item{Key: "b"}),
-		"rows: a 412 that was never true":     gets("rows unseen", 503, "ServerBusy"),
-		"rows: a timeout that applies twice":  shows("rows final", version("a", 11), version("b", 7)),
-		"rows: a 404 of a row that is there":  gets("rows late update", 404, "ResourceNotFound"),
-		"blobs: back after its delete":        shows("blobs final", version("", 1)),
-		"leases: two holders":                 shows("leases rival"),
-		"leases: a write by another":          func(s *story) { s.op("leases write").Steps[0].Expect = 21 },
+		"rows: a stale read":                 shows("rows get", version("a", 1)),
+		"rows: a lost update":                shows("rows late update"),
+		"rows: half a batch":                 shows("rows page", version("a", 5), Item{Key: "b"}),
+		"rows: a 412 that was never true":    gets("rows unseen", 503, "ServerBusy"),
+		"rows: a timeout that applies twice": shows("rows final", version("a", 11), version("b", 7)),
+		"rows: a 404 of a row that is there": gets("rows late update", 404, "ResourceNotFound"),
+		"blobs: back after its delete":       shows("blobs final", version("", 1)),
+		"leases: two holders":                shows("leases rival"),
+		"leases: a write by another":         func(s *story) { s.op("leases write").Steps[0].Expect = 21 },
+		"lapses: over, and then written":     shows("lapses at the end", version("", 1), Item{Key: history.HolderKey}),
+		"lapses: shown as over too soon":     shows("lapses held", version("", 1), Item{Key: history.HolderKey}),
+		"lapses: a stranger writes too soon": shows("lapses stranger"),
+		"lapses: its holder writes too late": func(s *story) { shows("lapses too late")(s); shows("lapses final", version("", 4))(s) },
+		"lapses: over without its break":     gets("lapses break", 503, "ServerBusy"),
+		"files: two renames of one file":     shows("files second rename"),
+		"files: deleted, and yet renamed":    shows("files kept waiting"),
+		"files: a rename loses a tag":        shows("files read tag"),
+		"files: a rename loses an append":    gets("files flush", 400, "InvalidFlushPosition"),
+		"files: a name that is free is taken": func(s *story) {
+			s.op("files second rename").Steps[1].If = history.IfAbsent
+			gets("files second rename", 409, "PathAlreadyExists")(s)
+		},
+		"files: neither name": func(s *story) {
+			gets("files source", 404, "BlobNotFound")(s)
+			gets("files destination", 404, "BlobNotFound")(s)
+		},
+		"files: an append replaces another":   shows("files rival"),
+		"files: a refused append is there":    shows("files source", Item{Key: "b", Value: 1}, Item{Key: "b", Value: 4}),
+		"files: a copy undoes an append":      func(s *story) { s.op("files copy").Call -= second; shows("files still there")(s) },
+		"answers: a row is being moved":       gets("rows busy", 503, "BlobBeingMoved"),
 		"copies: gone with its source":        gets("copies final", 404, "BlobNotFound"),
 		"read-back: an old value":             shows("rows final", version("a", 11), version("b", 6)),
 		"read-back: no value":                 gets("copies final", 404, "BlobNotFound"),

@@ -141,12 +141,18 @@ func linearizability(timeout time.Duration) checker {
 		if len(seen) == 0 || len(seen) < len(all) && porcupine.CheckOperationsTimeout(o.model(), seen, timeout) == porcupine.Ok {
 			return
 		}
-		switch result, info := porcupine.CheckOperationsVerbose(o.model(), all, timeout); result {
-		case porcupine.Illegal:
-			f.blame(firstMisfit(all, info), "no order of the operations explains this one")
-		case porcupine.Unknown:
-			f.timeOut("%s was not linearized in %s; the search was stuck at %.3fs", ops[0].Object, timeout, firstMisfit(all, info).Call.Seconds())
-		}
+		search(f, o.model(), all, timeout)
+	}
+}
+
+// search looks for an order of operations whose inputs are each a *history.Op.
+func search(f *findings, model porcupine.Model, all []porcupine.Operation, timeout time.Duration) {
+	switch result, info := porcupine.CheckOperationsVerbose(model, all, timeout); result {
+	case porcupine.Illegal:
+		f.blame(firstMisfit(all, info), "no order of the operations explains this one")
+	case porcupine.Unknown:
+		stuck := firstMisfit(all, info)
+		f.timeOut("%s was not linearized in %s; the search was stuck at %.3fs", stuck.Object, timeout, stuck.Call.Seconds())
 	}
 }
 

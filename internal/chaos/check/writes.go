@@ -67,8 +67,8 @@ func versions(f *findings, ops []history.Op) {
 }
 
 // readBack checks that every object was read once all was over, and that no key
-// then held less than its last acknowledged write. Appends and messages, which are
-// never overwritten, are held against the last read by their own checks.
+// then held less than its last acknowledged write. Appends, files and messages
+// are held against the last read by their own checks.
 func readBack(f *findings, ops []history.Op) {
 	acknowledged := where(ops, func(op history.Op) bool { return op.Outcome == history.OK && op.Verb == history.Write })
 	if len(acknowledged) == 0 || ops[0].Family == history.Names {
@@ -78,7 +78,7 @@ func readBack(f *findings, ops []history.Op) {
 	finals := where(ops, func(op history.Op) bool { return op.Final && op.Outcome.Definite() && (op.Page == nil || op.Page.Last) })
 	if len(finals) == 0 {
 		f.blame(ops[len(ops)-1], "this object could not be read back")
-	} else if family := ops[0].Family; family != history.Appends && family != history.Queues && family != history.Listings {
+	} else if !slices.Contains([]history.Family{history.Appends, history.Files, history.Queues, history.Listings}, ops[0].Family) {
 		final := finals[len(finals)-1]
 		if final.Outcome == history.Refused {
 			if len(final.Steps) == 0 {

@@ -29,6 +29,8 @@ const (
 	Rows     Family = "rows"     // A partition of a few rows.
 	Blobs    Family = "blobs"    // A block blob.
 	Leases   Family = "leases"   // A blob, and the holder of its lease.
+	Lapses   Family = "lapses"   // A blob, and one lease on it that runs out.
+	Files    Family = "files"    // A few Data Lake files, which are renamed to one another.
 	Copies   Family = "copies"   // A snapshot or a copy, or the source of one.
 	Appends  Family = "appends"  // An append blob.
 	Pages    Family = "pages"    // A page blob, and a few runs of its pages.
@@ -51,6 +53,13 @@ const (
 	Prolong Verb = "prolong" // Hide a received message for longer.
 	Stage   Verb = "stage"   // Upload a block, which no read shows.
 	Touch   Verb = "touch"   // Log a write that changes nothing.
+
+	// These are for Files, where a Write is an append.
+	Flush   Verb = "flush"
+	Rename  Verb = "rename" // From the first step's key to the second's.
+	Copy    Verb = "copy"   // Onto itself.
+	Tag     Verb = "tag"
+	ReadTag Verb = "read-tag"
 )
 
 // Outcome is what an answer promises.
@@ -98,6 +107,10 @@ type Op struct {
 	Want  int           `json:"want,omitempty"` // How many messages to receive,
 	Hide  time.Duration `json:"hide,omitempty"` // and for how long.
 
+	Lasts     time.Duration `json:"lasts,omitempty"`      // The lease is to end after this long, if not before.
+	Position  int           `json:"position,omitempty"`   // Of an append or a flush, in blocks.
+	ThenFlush bool          `json:"then_flush,omitempty"` // The append is a flush too.
+
 	Outcome    Outcome `json:"outcome"`
 	Status     int     `json:"status,omitempty"`  // Zero without a whole answer.
 	HungUp     bool    `json:"hung_up,omitempty"` // The client closed the connection, for want of an answer.
@@ -118,6 +131,9 @@ const (
 	IfMatch         Condition = "match" // The value is Expect, which the request names by its ETag.
 	IfAbsentOrMatch Condition = "absent-or-match"
 )
+
+// HolderKey is the key of a blob whose value is the holder of its lease.
+const HolderKey = "holder"
 
 // Step tests one key of an object, and may then change it.
 type Step struct {

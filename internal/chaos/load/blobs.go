@@ -96,7 +96,7 @@ func (t *task) describeBlob() history.Op {
 
 func (t *task) getBlob() history.Op {
 	op := readOfBlob()
-	op.Large = t.family != history.Leases && t.due == 0
+	op.Large = t.family != history.Leases && t.family != history.Lapses && t.due == 0
 	return t.attempt(op, func(ctx context.Context, f *frontend) ([]history.Item, error) {
 		name, snapshot, _ := strings.Cut(t.object, snapshotMark)
 		name, version, _ := strings.Cut(name, versionMark)

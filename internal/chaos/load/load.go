@@ -1,5 +1,5 @@
 // Package load drives all three services through Microsoft's Go SDK, with its
-// retries off, and records every attempt. It judges nothing.
+// retries off, and the Data Lake API by hand. It records every attempt, and judges nothing.
 //
 // The load is an open loop, so that one stalled range does not starve the others
 // of requests. Each object takes only a few at once and only so many in all,
@@ -40,7 +40,7 @@ type Config struct {
 	TLS       *tls.Config
 	Recorder  *history.Recorder
 	Seed      uint64
-	Rate      int // About how many requests a second, besides the probes' tenth.
+	Rate      int // About how many requests a second, besides the probes' tenth and the races' fifth.
 	Slots     int // How many objects of each family are in use at once.
 
 	Protection blob.Protection // What the account keeps of its deletes and overwrites.
@@ -58,6 +58,7 @@ type Load struct {
 	http      *connections
 	frontends []*frontend
 	workloads []*workload
+	races     []*workload
 	lastValue atomic.Uint64
 	kept      keepsakes
 	listed    listedKeys
@@ -93,7 +94,7 @@ func New(config Config) (*Load, error) {
 		}
 		l.frontends = append(l.frontends, f)
 	}
-	l.workloads = newWorkloads(l.Slots)
+	l.workloads, l.races = newWorkloads(l.Slots), newRaces(l.Slots)
 	return l, nil
 }
 
@@ -112,18 +113,25 @@ func (l *Load) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { l.probe(ctx) })
+	running.Go(func() { l.deal(ctx, l.races, rate.Limit(l.Rate)/5, 1) })
+	l.deal(ctx, l.workloads, rate.Limit(l.Rate), 0)
+}
 
+// deal starts tasks of the workloads until ctx ends, and waits for them.
+func (l *Load) deal(ctx context.Context, workloads []*workload, limit rate.Limit, stream uint64) {
+	var running sync.WaitGroup
+	defer running.Wait()
 	var deck []*workload
-	for _, w := range l.workloads {
+	for _, w := range workloads {
 		deck = append(deck, slices.Repeat([]*workload{w}, w.share)...)
 	}
 	const burst = 32 // More than any task costs.
-	pace, random := rate.NewLimiter(rate.Limit(l.Rate), burst), mathrand.New(mathrand.NewPCG(l.Seed, 0))
+	pace, random := rate.NewLimiter(limit, burst), mathrand.New(mathrand.NewPCG(l.Seed, stream))
 	var tasks atomic.Int64
 	for turn := 0; ; turn++ {
 		w := deck[random.IntN(len(deck))]
-		if turn < len(l.workloads) { // However short the run, each check has something to examine.
-			w = l.workloads[turn]
+		if turn < len(workloads) { // However short the run, each check has something to examine.
+			w = workloads[turn]
 		}
 		if pace.WaitN(ctx, w.cost) != nil {
 			return
@@ -155,7 +163,7 @@ func (l *Load) ReadBack(ctx context.Context) {
 		t.final = true
 		reading.Go(func() error { readBack(t); return nil })
 	}
-	for _, w := range l.workloads {
+	for _, w := range slices.Concat(l.workloads, l.races) {
 		for slot := 0; slot < len(w.slots) && w.readBack != nil; slot++ {
 			for generation := range w.generationOf(w.slots[slot].begun.Load()) + 1 {
 				read(l.newTask(ctx, uint64(slot), w.family, slot, generation), w.readBack)
@@ -207,6 +215,17 @@ func (t *task) on(object string) *task {
 	other := *t
 	other.object = object
 	return &other
+}
+
+// race runs each client as a task of its own, and waits for them all.
+func (t *task) race(clients ...func(*task)) {
+	var racing sync.WaitGroup
+	for _, client := range clients {
+		own := *t
+		own.random = mathrand.New(mathrand.NewPCG(t.random.Uint64(), 0))
+		racing.Go(func() { client(&own) })
+	}
+	racing.Wait()
 }
 
 func (t *task) chance(percent int) bool { return t.random.IntN(100) < percent }

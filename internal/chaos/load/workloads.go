@@ -64,6 +64,20 @@ func newWorkloads(slotCount int) []*workload {
 	}
 }
 
+// newRaces returns the workloads in which each task is a few clients, with an object to themselves.
+func newRaces(slotCount int) []*workload {
+	return []*workload{
+		{
+			family: history.Lapses, share: 1, cost: 18, run: (*task).outlastLease,
+			slots: make([]slot, slotCount), tasksAtOnce: 4, tasksPerObject: 1, readBack: insisting((*task).getBlob),
+		},
+		{
+			family: history.Files, share: 2, cost: 18, run: (*task).raceOnFiles,
+			slots: make([]slot, slotCount), tasksAtOnce: 2, tasksPerObject: 1, readBack: (*task).readFiles,
+		},
+	}
+}
+
 // insisting makes a read-back of one attempt, which is repeated until it is answered.
 func insisting(attempt func(*task) history.Op) func(*task) {
 	return func(t *task) { t.insist(func() history.Op { return attempt(t) }) }

@@ -44,17 +44,18 @@ const (
 	ReadOnlyDisk   Kind = "read-only-disk"
 	FailedSync     Kind = "failed-fsync"
 	FullDisk       Kind = "full-disk"
-	LoseRack       Kind = "lose-rack" // Its nodes stay away until repair has done without them.
-	KillAll        Kind = "kill-all"  // Its nodes, if any, come back with a bad disk.
-	Havoc          Kind = "havoc"     // Many nodes stop or are cut off, again and again, while one disk may go bad.
-	Reshape        Kind = "reshape"   // Splits, merges, moves and collections, all the while.
+	SwappedAddress Kind = "swapped-address" // It takes the address of a storage node that is down, which then takes its.
+	LoseRack       Kind = "lose-rack"       // Its nodes stay away until repair has done without them.
+	KillAll        Kind = "kill-all"        // Its nodes, if any, come back with a bad disk.
+	Havoc          Kind = "havoc"           // Many nodes stop or are cut off, again and again, while one disk may go bad.
+	Reshape        Kind = "reshape"         // Splits, merges, moves and collections, all the while.
 )
 
 // Kinds lists them all.
 var Kinds = []Kind{
 	Kill, Pause, Cut, CutOneWay, CutPartly, Firewall, SmallMTU, NarrowLink, Slow, ClockJump, AllClocks,
 	EmptyDisk, OldDisk, TornTail, FlippedBits, MisplacedPages, LyingDisk,
-	HungDisk, VanishedDisk, ReadOnlyDisk, FailedSync, FullDisk, LoseRack, KillAll, Havoc, Reshape,
+	HungDisk, VanishedDisk, ReadOnlyDisk, FailedSync, FullDisk, SwappedAddress, LoseRack, KillAll, Havoc, Reshape,
 }
 
 // Fault is one piece of harm.
@@ -116,6 +117,8 @@ func (i *injection) harm(kind Kind, victims []string) error {
 		return i.harmRunningDisks(kind, victims)
 	case FailedSync, FullDisk:
 		return i.failDisks(kind, victims)
+	case SwappedAddress:
+		return i.swapAddresses(victims[0])
 	case LoseRack:
 		return i.loseRack(victims)
 	case KillAll:
@@ -138,6 +141,15 @@ func (i *injection) pausing(ids []string, during func() error) error {
 	i.signal(syscall.SIGCONT, ids)
 	frozen.End = i.Recorder.Now()
 	i.Recorder.Fault(frozen)
+	return err
+}
+
+// outage records that the cluster owes no successes while during runs.
+func (i *injection) outage(during func() error) error {
+	outage := history.Fault{Kind: "outage", Outage: true, Begin: i.Recorder.Now()}
+	err := during()
+	outage.End = i.Recorder.Now()
+	i.Recorder.Fault(outage)
 	return err
 }
 

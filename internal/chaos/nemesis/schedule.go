@@ -55,7 +55,7 @@ func Schedule(seed uint64, kinds []Kind) iter.Seq[Round] {
 }
 
 // wide reports whether a fault leaves no room for another.
-func (k Kind) wide() bool { return k == LoseRack || k == KillAll || k == Havoc }
+func (k Kind) wide() bool { return k == SwappedAddress || k == LoseRack || k == KillAll || k == Havoc }
 
 func draw(random *rand.Rand, kind Kind, targets ...Target) Fault {
 	f := Fault{Kind: kind, Target: pick(random, targets), Hold: between(random, minHold, usualHold), Seed: random.Uint64()}
@@ -64,6 +64,8 @@ func draw(random *rand.Rand, kind Kind, targets ...Target) Fault {
 		f.Target = Rack
 	case slices.Contains([]Kind{LyingDisk, HungDisk, VanishedDisk, ReadOnlyDisk}, kind) && slices.Contains(targets, StorageNode):
 		f.Target, f.Hold = pick(random, []Target{Owner, LogReplica, StorageNode, Leader, Rack}), pick(random, []time.Duration{f.Hold, longHold})
+	case kind == SwappedAddress:
+		f.Target = pick(random, []Target{Owner, LogReplica, StorageNode})
 	case kind == KillAll:
 		f.Target = pick(random, []Target{Nobody, Rack, StorageNode, Leader})
 	case kind == Havoc:
@@ -95,7 +97,7 @@ func (n *Nemesis) Play(ctx context.Context, round Round) error {
 	}
 	// Damage that nobody has read yet counts as a lost copy too.
 	if slices.ContainsFunc(round.Faults, func(f Fault) bool {
-		return slices.Contains([]Kind{OldDisk, TornTail, FlippedBits, MisplacedPages, LyingDisk, KillAll, Havoc}, f.Kind)
+		return slices.Contains([]Kind{OldDisk, TornTail, FlippedBits, MisplacedPages, LyingDisk, SwappedAddress, KillAll, Havoc}, f.Kind)
 	}) {
 		if _, err := AwaitVerified(ctx, n.Admin); err != nil {
 			return err
