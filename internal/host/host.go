@@ -1,13 +1,13 @@
 // Package host asks the operating system and Go's runtime for things that make a
-// busy process cheaper, and says how long the process has to wait for processors.
+// busy process cheaper, and says how long the process has to wait for processors. It can also start a process afresh.
 //
 // Invariants:
-//  1. Where a request is refused, the process is merely slower.
+//  1. Where a request is refused, the process is merely slower, or ends at a crash.
 //  2. Block and BlockOn give what the same system call would without them.
 package host
 
 var plain bool
 
 // UsePlainRuntime switches off all that relies on the internals of Go's runtime: giving up a processor
-// before a disk call, and preparing the heap. Call it at the start, before anything else here.
+// before a disk call, preparing the heap, and restarting at a crash. Call it at the start, before anything else here.
 func UsePlainRuntime() { plain = true }

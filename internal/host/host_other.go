@@ -4,6 +4,7 @@ package host
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"time"
 )
@@ -28,3 +29,9 @@ func IdleProcessors() func() float64 { return func() float64 { return float64(ru
 
 // Uptime cannot tell on this system, and gives no name.
 func Uptime() (boot string, elapsed time.Duration) { return "", 0 }
+
+// RestartAtCrash does nothing on this system.
+func RestartAtCrash(*os.File, ...string) (cancel func(), err error) { return func() {}, nil }
+
+// Restarted returns nil on this system.
+func Restarted() *os.File { return nil }

@@ -2,7 +2,7 @@
 //
 // Invariants:
 //  1. One process at a time runs a node, and only on that node's own disk.
-//  2. If a role fails the process ends, so a node is never half alive.
+//  2. If a role fails the process ends, so a node is never half alive. If etcd crashes, all of it starts afresh.
 //  3. Roles stop in the reverse of the order in which they depend on each other.
 //  4. A node belongs to one founding, and takes no disk of another, nor a bare mount point for one of its own.
 package node
@@ -79,13 +79,16 @@ type part struct {
 // to hand its ranges to other nodes. Ending hurry skips that, or cuts it short.
 func Run(ctx, hurry context.Context, config *Config, log *slog.Logger) error {
 	hangUps := catchHangUps()
-	pidFile, err := ClaimPIDFile(config.PIDFile)
+	pidFile, err := ownPIDFile(config, log)
 	if err != nil {
 		return err
 	}
 	defer pidFile.Close()
 	awaitPorts(config)
 	tuneRuntime(config)
+	if config.Has(admin.Coordinator) {
+		defer outliveEtcd(ctx, pidFile, log)()
+	}
 	p, err := newProcess(ctx, config, log)
 	if errors.Is(err, context.Canceled) {
 		return nil

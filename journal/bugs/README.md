@@ -63,7 +63,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | --- | --- | --- |
 | [changed-rack](changed-rack.md) | A node whose rack had been changed was refused without a word. | fixed |
 | [dropped-disks](dropped-disks.md) | `strake up` dropped disks that had been listed by hand. | fixed |
-| [etcd-exit](etcd-exit.md) | A coordinator's process ends if etcd cannot make a file, or meets a damaged page. | **open** |
+| [etcd-exit](etcd-exit.md) | A coordinator's process ended if etcd could not make a file, or met a damaged page. | fixed |
 | [false-empty](false-empty.md) | A delete of a directory that a rename was filling succeeded, and left its files. | fixed |
 | [first-range](first-range.md) | Losing the first range while no coordinator leads stops every front-end. | **open** |
 | [forgotten-names](forgotten-names.md) | After a forced recovery or a forced seal, writes were acknowledged into a container that did not exist. | fixed |
@@ -103,6 +103,7 @@ Against ee19a51. The cluster's format is now 3, and [earlier ones are refused](.
 | forgotten-names | | A forced seal and a reopening are refused while some range's log has no node that answers. | Fields in heartbeats and orders. |
 | unreadable-journal | | One unreadable segment takes its whole disk out of service. | |
 | descriptors | | Clients get at most half of the limit on open files. | |
+| etcd-exit | | When etcd crashes, the other roles of its process start afresh too. | |
 | delete-after-500, late-protection, stale-expiry, deleted-account | A write in each range that is concerned. | They fail while one of those ranges is out of reach. | New rows and commands in the catalog. |
 | refused-append, rename-race, half-rename, self-copy | Three writes for each renamed blob, not two. A write to a blob reads one more row. | A rival append gets 409. A dead front-end's rename holds its sources for 10 s. A directory's rename may take over 10 s. | New rows and commands; `100 Continue` during a long walk. |
 | small-answers, small-hangs | With versioning, each flush keeps a version. | Requests that were misread now get a 4xx. | Blobs' rows have version 2. |

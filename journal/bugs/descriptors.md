@@ -35,8 +35,4 @@ Nothing. Keeping the directories open was dropped unwritten: a sync would then r
 
 A shortage that began while a disk's contents were being recovered still failed that disk until an operator acted. The recovery now begins again, for up to a minute: `TestShortageOfDescriptorsAtAnyStepOfOpeningADiskLeavesNoHarm`.
 
-Coordinators were starved until etcd ended them, at a snapshot and at a new log segment, two or all three at once. They came back with nothing lost, and no disk was called damaged.
-
-## Left
-
-If descriptors run out for another reason, such as the whole machine's limit, just as etcd starts a log segment or writes a snapshot, etcd ends the coordinator's process. That is an ordinary crash, after which it rejoins.
+Coordinators were starved until etcd ended them, at a snapshot and at a new log segment, two or all three at once. They came back with nothing lost, and no disk was called damaged. Such a coordinator now [starts afresh by itself](etcd-exit.md).

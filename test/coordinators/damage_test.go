@@ -6,10 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"strake/internal/admin"
+	"strake/internal/node"
+	"strake/test/cluster"
 	"strake/test/must"
 )
 
@@ -42,11 +43,7 @@ func TestHiddenRecordsAreNeitherCopiedNorActedOn(t *testing.T) {
 	c.Resume(victim.ID)
 
 	c.Await("the damage to be noticed", func() error {
-		if c.PID(victim.ID) == 0 { // Etcd may be the first to trip over it.
-			c.StartNodes(victim.ID)
-			return nil
-		}
-		if strings.Contains(string(must.Get(os.ReadFile(c.LogFile(victim.ID)))), "stops voting") {
+		if hasLogged(c, victim.ID, "stops voting") || hasLogged(c, victim.ID, node.RestartNotice) { // Etcd may be the first to trip over it.
 			return nil
 		}
 		c.Restart(followers[1])
@@ -61,4 +58,8 @@ func TestHiddenRecordsAreNeitherCopiedNorActedOn(t *testing.T) {
 	c.AwaitHealthy()
 	ledger.Check(t)
 	c.AwaitVerified()
+}
+
+func hasLogged(c *cluster.Cluster, id, text string) bool {
+	return bytes.Contains(must.Get(os.ReadFile(c.LogFile(id))), []byte(text))
 }

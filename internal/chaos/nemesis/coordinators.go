@@ -3,6 +3,9 @@ package nemesis
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"io"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -10,6 +13,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/disk"
+	"strake/internal/node"
 	"strake/internal/wait"
 )
 
@@ -22,10 +26,55 @@ func (i *injection) withRole(role admin.Role, ids []string) []string {
 	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return !i.node(id).Has(role) })
 }
 
+// noteBadDisks lets coordinators start afresh, as they do if etcd crashes. With a sound disk that counts as stopping.
+func (n *Nemesis) noteBadDisks(ids []string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.noteFreshStartsLocked()
+	for _, id := range ids {
+		n.badDisks[id] = true
+	}
+}
+
+func (n *Nemesis) forgetBadDisks(killed []string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.noteFreshStartsLocked()
+	for _, id := range killed {
+		delete(n.badDisks, id)
+	}
+}
+
+func (n *Nemesis) noteFreshStartsLocked() {
+	for _, id := range n.freshStarts() {
+		if !n.badDisks[id] {
+			n.crashes = append(n.crashes, fmt.Sprintf("by %.3fs, the etcd of %s had crashed on a sound disk; see %s", n.Recorder.Now().Seconds(), id, n.logFile(id)))
+		}
+	}
+}
+
+// freshStarts lists the coordinators that have logged one since it last looked.
+func (n *Nemesis) freshStarts() (ids []string) {
+	for _, described := range n.cluster.With(admin.Coordinator) {
+		id := described.ID
+		file, err := os.Open(n.logFile(id))
+		if err != nil {
+			continue
+		}
+		text, _ := io.ReadAll(io.NewSectionReader(file, n.logsRead[id], math.MaxInt64)) // The rest is read next time.
+		file.Close()
+		n.logsRead[id] += int64(bytes.LastIndexByte(text, '\n') + 1)
+		if bytes.Contains(text[:bytes.LastIndexByte(text, '\n')+1], []byte(node.RestartNotice)) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // tamper harms the files of running coordinators. If a majority can spare another, that one is then
-// restarted, and may be offered the damage. Etcd may crash on what it finds, so the victims are restarted last.
+// restarted, and may be offered the damage. The victims are restarted last, so that no damage outlasts the fault.
 func (i *injection) tamper(victims []string, spoil func(dir string, random *rand.Rand) error) error {
-	i.mayStop(victims, true)
+	i.noteBadDisks(victims)
 	err := i.pausing(victims, func() error { return i.eachDisk(victims, spoil) })
 	others := i.withRole(admin.Coordinator, i.allBut(victims))
 	if len(victims) > 0 && len(others) > i.cluster.Coordinators.Quorum() {

@@ -63,7 +63,7 @@ func (i *injection) harmRunningDisks(kind Kind, victims []string) error {
 	case ReadOnlyDisk:
 		return errors.Join(i.upsetting(only(victims, func(s *fault.State) { s.ReadOnly = true }), i.wait), i.stopping(victims, nothing))
 	}
-	i.mayStop(coordinators, true) // Etcd exits if it cannot make a file.
+	i.noteBadDisks(coordinators)
 	// The node may make a file in a directory that is being removed.
 	disks := i.someDisks(victims)
 	err := await(i.ctx, "the files to go", func() error { return eachOf(disks, emptyDisk, i.random) })

@@ -193,6 +193,7 @@ func nothing() error { return nil }
 func (i *injection) failDisks(kind Kind, victims []string) error {
 	coordinators := i.withRole(admin.Coordinator, victims)
 	i.mayStop(coordinators, true)
+	i.noteBadDisks(coordinators)
 	err := i.upsetting(only(victims, func(s *fault.State) { s.SyncFails, s.DiskFull = kind == FailedSync, kind == FullDisk }), i.wait)
 	if kind == FailedSync {
 		return errors.Join(err, i.stopping(victims, nothing))

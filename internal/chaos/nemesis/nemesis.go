@@ -42,6 +42,9 @@ type Nemesis struct {
 	upsets  []*upset
 	stopped map[string]bool // On purpose.
 	crashes []string
+
+	logsRead map[string]int64 // How much of each coordinator's log has been searched for fresh starts.
+	badDisks map[string]bool  // The coordinators whose files have been harmed since they were last started.
 }
 
 // upset adds one fault's part to the state of a node.
@@ -60,6 +63,8 @@ func New(config Config) (*Nemesis, error) {
 		}
 		n.faultFiles[described.ID] = settings.FaultFile
 	}
+	n.logsRead, n.badDisks = map[string]int64{}, map[string]bool{}
+	n.freshStarts() // Those are from before the run.
 	return n, n.tellNodes()
 }
 

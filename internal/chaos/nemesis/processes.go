@@ -40,6 +40,7 @@ func (n *Nemesis) stopping(ids []string, during func() error) error {
 	defer n.mayStop(ids, false)
 	n.signal(syscall.SIGKILL, ids)
 	err := await(context.Background(), "killed nodes to exit", func() error { return unless(!slices.ContainsFunc(ids, n.running), "one runs") })
+	n.forgetBadDisks(ids)
 	if err == nil {
 		err = during()
 	}
@@ -84,6 +85,7 @@ func (n *Nemesis) noteCrashes() (crashed []string) {
 			n.crashes = append(n.crashes, fmt.Sprintf("by %.3fs, %s had stopped by itself; see %s", n.Recorder.Now().Seconds(), id, n.logFile(id)))
 		}
 	}
+	n.noteFreshStartsLocked()
 	return crashed
 }
 

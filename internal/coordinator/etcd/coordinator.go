@@ -18,6 +18,7 @@
 //  4. A database is believed, and copied, only if every record that its guard implies is there
 //     and passes its checksum. A member that finds its own damaged stops voting, and rejoins.
 //  5. A member that cannot run the managers, or whose links are bad, leads only while no other can.
+//  6. Nothing of a member that has crashed runs on (crash.go).
 package etcd
 
 import (
@@ -40,7 +41,7 @@ import (
 const (
 	askingOthers = "asking the other coordinators for the latest state"
 
-	// stopTimeout is how long a damaged member may take to stop, before its process is ended instead.
+	// stopTimeout is how long a damaged member may take to stop, before its process starts afresh instead.
 	stopTimeout = 10 * time.Second
 )
 
@@ -181,9 +182,12 @@ func (c *Coordinator) discard(m *member) error {
 	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
 	if !wait.For(ctx, stopped) {
-		return errors.New("etcd does not stop")
+		giveUp("it does not stop")
 	}
-	return c.disk.tidy()
+	if err := c.disk.tidy(); !mayPass(err) {
+		return err
+	}
+	return nil // It is tidied again before it is needed.
 }
 
 // Condition says how the coordinator is.

@@ -93,7 +93,10 @@ func (c *Coordinator) startMember(term, founding uint64) (*member, error) {
 	}
 	settings := c.serverConfig(founding)
 	server, err := etcdserver.NewServer(settings)
-	if err == nil && c.config.TLS != nil {
+	if err != nil { // Its files were whole a moment ago, and it may have left some of itself running.
+		giveUp(err)
+	}
+	if c.config.TLS != nil {
 		err = c.takeOverDialling(server)
 	}
 	if err != nil {
@@ -200,10 +203,11 @@ func (m *member) raiseTerm(ctx context.Context, term uint64) error {
 // several times a second about any member that is down.
 func newLogger(log *slog.Logger) *zap.Logger {
 	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message", ConsoleSeparator: " "})
+	write, level := logWriter(log.Error), zap.ErrorLevel
 	if log.Enabled(context.Background(), slog.LevelDebug) {
-		return zap.New(zapcore.NewCore(encoder, zapcore.AddSync(logWriter(log.Debug)), zap.InfoLevel))
+		write, level = log.Debug, zap.InfoLevel
 	}
-	return zap.New(zapcore.NewCore(encoder, zapcore.AddSync(logWriter(log.Error)), zap.ErrorLevel))
+	return zap.New(zapcore.NewCore(encoder, zapcore.AddSync(write), level), zap.WithFatalHook(fatalHook{}))
 }
 
 type logWriter func(message string, args ...any)

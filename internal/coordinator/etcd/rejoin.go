@@ -183,6 +183,23 @@ func (c *Coordinator) inspect() report {
 // errNoImage marks a failure that leaves the disk as it was, and may pass.
 var errNoImage = errors.New("no usable copy of the state")
 
+// mayPass reports whether files have vanished or descriptors are short.
+func mayPass(err error) bool { return errors.Is(err, os.ErrNotExist) || fsys.IsShortage(err) }
+
+// prepareDisk allows for files that have vanished while no member ran.
+func (c *Coordinator) prepareDisk() error {
+	if err := c.config.Memory.CheckDisk(); err != nil {
+		return err
+	}
+	if _, err := os.Stat(c.disk.scratch()); err == nil {
+		return nil
+	}
+	c.diskMu.Lock()
+	defer c.diskMu.Unlock()
+	c.inspected = nil
+	return cmp.Or(c.disk.tidy(), errors.New("its files have vanished")) // The decision rested on them.
+}
+
 // catchUp obtains the image that d names, installs it and starts etcd.
 func (c *Coordinator) catchUp(ctx context.Context, d decision, donor report) error {
 	c.replacing.Lock()
@@ -190,7 +207,7 @@ func (c *Coordinator) catchUp(ctx context.Context, d decision, donor report) err
 	if c.halted() { // Since the decision was made.
 		return fmt.Errorf("%w: %v", errNoImage, errHalted)
 	}
-	if err := c.config.Memory.CheckDisk(); err != nil {
+	if err := c.prepareDisk(); err != nil {
 		return fmt.Errorf("%w: %v", errNoImage, err)
 	}
 	began := time.Now()
@@ -205,7 +222,7 @@ func (c *Coordinator) catchUp(ctx context.Context, d decision, donor report) err
 		source = donor.ID
 	}
 	staged, err := c.stage(im, roster, d.term)
-	if fsys.IsShortage(err) {
+	if mayPass(err) {
 		return fmt.Errorf("%w: %v", errNoImage, err)
 	}
 	if errors.Is(err, errDamaged) || err == nil && staged.end().compare(donor.End) < 0 {
@@ -217,11 +234,13 @@ func (c *Coordinator) catchUp(ctx context.Context, d decision, donor report) err
 
 	c.diskMu.Lock()
 	defer c.diskMu.Unlock()
-	if err := c.disk.promoteStaged(); err != nil {
-		return err
+	var m *member
+	if err = c.disk.promoteStaged(); err == nil {
+		m, err = c.startMember(staged.Term, cmp.Or(donor.Founding, c.config.Memory.Founding()))
 	}
-	m, err := c.startMember(staged.Term, cmp.Or(donor.Founding, c.config.Memory.Founding()))
-	if err != nil {
+	if mayPass(err) { // The disk is between two states, which only a start sorts out.
+		giveUp(err)
+	} else if err != nil {
 		return fmt.Errorf("starting etcd: %w", err)
 	}
 	c.member.Store(m)

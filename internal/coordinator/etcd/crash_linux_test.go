@@ -1,0 +1,76 @@
+package etcd
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"strake/internal/host"
+)
+
+// The coordinators run in a child, and so all start afresh together. Unless the probe is quicker than etcd.
+func TestAMemberWhoseFilesVanishJustBeforeASnapshotGoesOn(t *testing.T) {
+	const childVariable = "STRAKE_TEST_CHILD"
+	if os.Getenv(childVariable) == "" {
+		t.Parallel()
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), childVariable+"=1", "TMPDIR="+t.TempDir())
+		if output, err := child.CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, output)
+		}
+		return
+	}
+	restarted := host.Restarted() != nil
+	g := newGroup(t, 5)
+	for i, seat := range g.roster.Seats {
+		g.dirs[i] = filepath.Join(os.TempDir(), seat.ID)
+	}
+	g.startAll()
+	if !restarted {
+		_, err := host.RestartAtCrash(os.Stdin, CrashMarks...)
+		must(t, err)
+		g.commit(put("key", "value"))
+		vanishBeforeASnapshot(g)
+	}
+	if got := g.load("key"); got["key"] != "value" {
+		t.Errorf("they have %q", got)
+	}
+}
+
+// No member runs, so nothing is there to notice.
+func TestAMemberWhoseFilesVanishWhileItWaitsRejoins(t *testing.T) {
+	g := startGroup(t, 3)
+	g.commit(put("key", "value"))
+	g.stopAll()
+	g.start(0)
+	must(t, os.RemoveAll(disk(g.dirs[0]).scratch()))
+	g.start(1)
+	g.start(2)
+	g.await("it to rejoin", func() bool { return g.runs[0].Condition().Voting })
+}
+
+func vanishBeforeASnapshot(g *group) {
+	const writers = 32
+	t := g.t
+	fillTo := func(index uint64) {
+		g.await("entries", func() bool {
+			leader := g.term().member.server
+			var writing sync.WaitGroup
+			for range writers {
+				writing.Go(func() { _, _ = leader.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: []byte("absent")}) }) // It takes an entry, and changes nothing.
+			}
+			writing.Wait()
+			return leader.AppliedIndex() >= index
+		})
+	}
+	fillTo(entriesBetweenSnapshots - 2*writers)
+	victim := (g.leader() + 1) % len(g.runs)
+	m := g.runs[victim].member.Load()
+	g.await("its files to go", func() bool { return os.RemoveAll(g.dirs[victim]) == nil })
+	fillTo(entriesBetweenSnapshots + 2*writers)
+	g.await("a new member", func() bool { return g.runs[victim].member.Load() != m && g.runs[victim].Condition().FitToLead() })
+}

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"os"
+
+	"strake/internal/coordinator/etcd"
+	"strake/internal/host"
+)
+
+// RestartNotice is the first line that a node logs once it has started afresh.
+const RestartNotice = "etcd has crashed, and this node has started afresh"
+
+// ownPIDFile claims the file, unless the process has held it since before a crash.
+func ownPIDFile(config *Config, log *slog.Logger) (*os.File, error) {
+	if kept := host.Restarted(); kept != nil {
+		log.Error(RestartNotice)
+		return kept, nil
+	}
+	return ClaimPIDFile(config.PIDFile)
+}
+
+// outliveEtcd has the process start afresh if etcd crashes, but not once it has been told to stop.
+func outliveEtcd(ctx context.Context, pidFile *os.File, log *slog.Logger) (cancel func()) {
+	cancel, err := host.RestartAtCrash(pidFile, etcd.CrashMarks...)
+	if err != nil {
+		log.Warn("this process will end if etcd crashes", "error", err)
+	}
+	context.AfterFunc(ctx, cancel)
+	return cancel
+}
