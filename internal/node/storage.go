@@ -80,7 +80,7 @@ func (p *process) handOver(ctx context.Context) {
 
 func (p *process) addFrontend(streams *client.Client) error {
 	log := p.log.With("role", admin.Frontend)
-	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Health: p.monitor, NoDetours: p.outside.noDetours, Missed: streams.Missed, Log: log})
+	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Health: p.monitor, NoDetours: p.outside.noDetours, WallClock: p.outside.wallClock, Missed: streams.Missed, Log: log})
 	(&backup.Worker{Streams: streams, Executor: routes, Requests: p.countRequests}).Serve(p.endpoint)
 	config := frontend.Config{
 		Executor: routes, Missed: routes.Missed, Streams: streams, Announce: account.AnnounceTo(p.leader), Unchanged: p.witness.Unchanged, Admission: p.admission,
