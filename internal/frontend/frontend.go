@@ -36,10 +36,6 @@ type Config struct {
 	Executor partition.Executor
 	Streams  blob.Streams
 	Announce account.Announcer
-
-	// Unchanged is as in auth.Config.
-	Unchanged func(ctx context.Context, version uint64) bool
-
 	Accounts []account.Account // Those from the node's configuration.
 	TLS      *tls.Config       // Nil for plain HTTP.
 
@@ -78,7 +74,7 @@ func New(config Config) *Frontend {
 		rest.Blob:  catalog.New(catalog.Containers, executor),
 		rest.Table: catalog.New(catalog.Tables, executor),
 	}
-	f.auth = auth.New(auth.Config{Executor: executor, Announce: config.Announce, Unchanged: config.Unchanged, Accounts: config.Accounts, Rules: f.rules, Missed: config.Missed, Log: config.Log})
+	f.auth = auth.New(auth.Config{Executor: executor, Announce: config.Announce, Accounts: config.Accounts, Rules: f.rules, Missed: config.Missed, Log: config.Log})
 	return f
 }
 

@@ -56,7 +56,6 @@ func (p *process) addCoordinator() error {
 				streamManager.Pulse()
 				rangeManager.Pulse()
 			}
-			register.Nodes = streamManager.Witnesses
 			register.Lead(term, streamManager.Term().Sync) // A version that a rebuild forgot would let a replaced key work on.
 			recorder.Start(term, rangeManager.Status)
 			go p.remindOfRoster(term.Context())

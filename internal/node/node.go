@@ -28,7 +28,6 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/frontend/rest"
 	"strake/internal/health"
-	"strake/internal/object/account"
 	"strake/internal/rpc"
 	"strake/internal/wait"
 )
@@ -58,7 +57,6 @@ type process struct {
 	roster      *coordinator.RosterKeeper
 	admission   *admission.Controller
 	monitor     *health.Monitor
-	witness     *account.Witness
 	parts       []part // Each may depend on those before it.
 
 	// The roles fill these in as they are added.
@@ -99,7 +97,7 @@ func Run(ctx, hurry context.Context, config *Config, log *slog.Logger) error {
 	}
 	defer p.endpoint.Close()
 	p.parts = append(p.parts, part{name: "reloading", run: func(ctx context.Context) error { return p.reloadAtHangUp(ctx, hangUps) }})
-	for _, add := range []func() error{p.addMonitor, p.addAccessLog, p.addAdmin, p.addCoordinator, p.addMembership, p.addWitness, p.addExtentNode, p.addServing, p.addTuning} {
+	for _, add := range []func() error{p.addMonitor, p.addAccessLog, p.addAdmin, p.addCoordinator, p.addMembership, p.addExtentNode, p.addServing, p.addTuning} {
 		if err := add(); err != nil {
 			return err
 		}

@@ -29,14 +29,6 @@ func (p *process) addMonitor() error {
 	return nil
 }
 
-func (p *process) addWitness() error {
-	if p.config.storesOrServes() {
-		p.witness = account.NewWitness(p.endpoint, p.leader)
-		p.parts = append(p.parts, part{name: "witness of the accounts", run: infallible(p.witness.Run)})
-	}
-	return nil
-}
-
 // addServing adds the roles that use streams, which share one client.
 func (p *process) addServing() error {
 	if !p.config.Has(admin.Partition) && !p.config.Has(admin.Frontend) {
@@ -83,7 +75,7 @@ func (p *process) addFrontend(streams *client.Client) error {
 	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Health: p.monitor, NoDetours: p.outside.noDetours, WallClock: p.outside.wallClock, Missed: streams.Missed, Log: log})
 	(&backup.Worker{Streams: streams, Executor: routes, Requests: p.countRequests}).Serve(p.endpoint)
 	config := frontend.Config{
-		Executor: routes, Missed: routes.Missed, Streams: streams, Announce: account.AnnounceTo(p.leader), Unchanged: p.witness.Unchanged, Admission: p.admission,
+		Executor: routes, Missed: routes.Missed, Streams: streams, Announce: account.AnnounceTo(p.leader), Admission: p.admission,
 		TLS: p.admission.Handshakes(p.publicTLS, admission.Anonymous), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, AccessLog: p.accessLog, Log: log,
 	}
 	for _, a := range p.config.Accounts {

@@ -65,7 +65,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [dropped-disks](dropped-disks.md) | `strake up` dropped disks that had been listed by hand. | fixed |
 | [etcd-exit](etcd-exit.md) | A coordinator's process ended if etcd could not make a file, or met a damaged page. | fixed |
 | [false-empty](false-empty.md) | A delete of a directory that a rename was filling succeeded, and left its files. | fixed |
-| [first-range](first-range.md) | Losing the first range while no coordinator leads stopped every front-end. | fixed |
+| [first-range](first-range.md) | Losing the first range while no coordinator leads stops every front-end. | **open** |
 | [forgotten-names](forgotten-names.md) | After a forced recovery or a forced seal, writes were acknowledged into a container that did not exist. | fixed |
 | [half-restored](half-restored.md) | A backup held a part of a table that was being restored. | fixed |
 | [hung-disk-at-start](hung-disk-at-start.md) | One disk that hung kept its node from starting. | fixed |
@@ -104,7 +104,6 @@ Against ee19a51. The cluster's format is now 3, and [earlier ones are refused](.
 | unreadable-journal | | One unreadable segment takes its whole disk out of service. | |
 | descriptors | | Clients get at most half of the limit on open files. | |
 | etcd-exit | | When etcd crashes, the other roles of its process start afresh too. | |
-| first-range | A change to the accounts takes one more round trip. Each node calls the leader every 3 s. | Such a change is refused while over half of three to five chosen nodes are down. | Three new calls, and a record. |
 | delete-after-500, late-protection, stale-expiry, deleted-account | A write in each range that is concerned. | They fail while one of those ranges is out of reach. | New rows and commands in the catalog. |
 | refused-append, rename-race, half-rename, self-copy | Three writes for each renamed blob, not two. A write to a blob reads one more row. | A rival append gets 409. A dead front-end's rename holds its sources for 10 s. A directory's rename may take over 10 s. | New rows and commands; `100 Continue` during a long walk. |
 | small-answers, small-hangs | With versioning, each flush keeps a version. | Requests that were misread now get a 4xx. | Blobs' rows have version 2. |

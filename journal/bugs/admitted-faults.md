@@ -54,8 +54,7 @@ These were in the documents and the journal, or were noted in passing by those w
 
 | what | outcome |
 | --- | --- |
-| Losing the first range while no coordinator leads stops every front-end. | Fixed: [first-range](first-range.md) |
-| A replaced key works on at a front-end that is cut off together with nodes that were removed, or that a forced recovery forgot, and that still run. | Limit: [first-range](first-range.md#left) |
+| Losing the first range while no coordinator leads stops every front-end. | Open: [first-range](first-range.md) |
 | A root can outgrow one call. | Fixed: [large-root](large-root.md) |
 | A large copy into another range needs a leader. | Open: [small-hangs](small-hangs.md) |
 | A download broke off after a short stall of its front-end. | Fixed: [small-hangs](small-hangs.md) |

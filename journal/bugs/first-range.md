@@ -1,51 +1,56 @@
-# first-range: losing the first range while no coordinator leads stopped every front-end
+# first-range: losing the first range while no coordinator leads stops every front-end
 
 ## How it showed
 
-If the first range's owner died while no coordinator led, that range got no new owner. After 27 s every front-end answered 503 to everything, though the other ranges were served.
-No data was lost, and no answer was wrong.
+If the first range's owner dies while no coordinator leads, that range gets no new owner. After 27 s every front-end answers 503 to everything, though the other ranges are served.
+It takes both faults: a leader is lacking for that long only if most coordinators are lost, which is more than one rack. No data is lost, and no answer is wrong.
 
 ## Cause
 
-A replaced key must stop working within 30 s. A front-end learnt that none had been replaced only from the first range, or else [from the leader](../accounts-range.md).
+A replaced key must stop working within 30 s. A front-end learns that none has been replaced from the first range, or else [from the leader](../accounts-range.md).
 
 ## Fix
 
-There is a third source: a *panel* of three to five storage nodes, each in a rack of its own. The leader tells half of them, rounded up, of each new version of the accounts before it may be stored.
-A front-end that hears neither the range nor a leader asks the panel. It goes on only if more than half know of nothing later. The two groups always share a *witness*.
-
-- **Old disks.** A witness keeps what it knows in memory alone. After a start it says nothing until a leader has told it all again.
-- **Racks that come and go.** The leader replaces a witness that has been unfit for four seconds. It first tells half of the old panel that it is over, and half of the new one the highest version.
-  So a front-end that knows only an old panel is refused.
-- **Changes of leader, and rebuilds.** Each step is in the mirror before any witness or front-end hears of it.
-
-[`witness.go`](../../internal/object/account/witness.go) has the invariants.
+None.
 
 ## Tests
 
-`TestOtherRangesAreServedThoughTheFirstAndTheCoordinatorsAreLost` in `test/slow` is the case, on real processes. `TestKeysWorkThoughTheirRangeAndTheCoordinatorsAreBothLost` is the same in virtual time, and
-`TestAReplacedKeyStopsAtAFrontEndThatHearsNobody` holds the fix to the 30 s, whichever witnesses are heard. Those in `internal/object/account/witness_test.go` restart witnesses, replace panels and change leaders, by script and at random.
+`TestKeysWorkThoughTheirRangeAndTheCoordinatorsAreBothLost` shows it, and is expected to fail.
+`TestAReplacedKeyStopsAtAFrontEndThatHearsNobody` holds any fix to the 30 s.
 
 ## Cost
 
-A change to the accounts takes one more round trip. It is refused while over half of the panel is down, though other nodes in their racks may be up: that takes two racks of three, or three of four or five, within seconds of each other.
-The error names the nodes. Starting them, or removing them, ends that.
-
-Each node asks the leader for the panel every 3 s, which is answered from memory. There are three new calls and one new record. An earlier build must not lead while this one serves, since it would tell no witness.
+None.
 
 ## Tried and failed
 
-No other code was tried. These were rejected on paper:
+**A panel of witnesses was built, and taken out again, because it let a replaced key work on.** It is in 0428e82.
+The leader told half of three to five storage nodes of each change before it was stored. A front-end that heard neither the range nor a leader went on if over half of them knew of nothing later.
+That kept real processes serving through the outage. But in virtual time, a front-end that was cut off together with two of three witnesses was still vouched for an hour after a change:
 
-- **Trusting the copy for longer while neither answers.** A front-end that is cut off from both hears exactly the same, while a key is being replaced on the other side.
+- if those two had been removed;
+- if a forced recovery had forgotten the panel;
+- if one of them had been started on another machine, while the first still ran.
+
+Requiring half of the panel even after a removal cured only the first. And then no key could ever be replaced once most witnesses were gone for good, since the leader cannot tell those from ones that are cut off.
+A limit on how long a witness vouches without a leader was rejected on paper. The outage would only come later, and no leaked key could be replaced for that long after a removal or a recovery.
+The panel also refused every change while three of its five nodes were down, however many racks were left.
+
+These were rejected on paper too:
+
+- **Trusting the copy for longer while neither answers.** A front-end that is cut off from both hears exactly the same, while a key is being replaced on the other side. The two tests differ in nothing that it can see.
 - **Asking the coordinators that are left.** A minority cannot know what the majority has decided. Requiring all of them for a change would let one dead machine keep a leaked key alive.
 - **Having a change wait for every front-end.** So would one that is cut off.
+- **More copies of the accounts, in other ranges.** A change would have to reach every copy that may be trusted alone, so any range that is down would block it.
 - **Asking the replicas of the first range's log.** A takeover needs only one of them, so all three would have to answer, and one has usually died with the owner.
 - **Reading the mirror.** It moves to other nodes without telling those that it leaves. So a front-end would have to read nearly every node, and could not know of the newest.
 
 ## Left
 
-A front-end still waits if it starts during the outage, has missed a change, or finds half of the panel down or restarted. So it does if the panel was replaced in the last 3 s before the leader was lost.
+All of it. Whatever nodes may vouch for a copy can be cut off with the front-end. The rest of the cluster must then either replace no key, or leave the old one working there.
+We know of no fix that does neither.
 
-Two of an operator's orders can leave a panel behind that is never told: removing over half of its nodes while they run out of the leader's reach, and a forced recovery that forgets the panel.
-A front-end that reaches that panel, and neither the leader nor the first range, then keeps its keys for as long as those nodes hear no coordinator either. So switch off what you remove, and whatever a forced recovery cannot reach.
+## Attempts to break it
+
+The three attacks above were run against the panel, with a real register and real witnesses on a simulated network. The forced recovery was an emptied store.
+With one rack of three, four, five or seven lost, a new leader could still announce a change at once.

@@ -193,7 +193,7 @@ var mutations = []mutation{
 	{17, "a front-end needs the accounts' range",
 		one("frontend/auth/directory.go", "d.confirm(ctx)", "")},
 	{12, "accounts are confirmed though they have changed",
-		one("frontend/auth/directory.go", "highest == version", "highest >= version")},
+		one("frontend/auth/directory.go", "highest == old.snapshot.Version", "highest >= old.snapshot.Version")},
 
 	{18, "a node takes requests that name another",
 		one("rpc/name.go", "node != *own {", "false {")},

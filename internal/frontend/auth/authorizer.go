@@ -50,10 +50,6 @@ func (r Resource) detached() Resource {
 type Config struct {
 	Executor partition.Executor
 	Announce account.Announcer // Confirms the accounts while they cannot be read.
-
-	// Unchanged, if not nil, confirms them while no leader answers either.
-	Unchanged func(ctx context.Context, version uint64) bool
-
 	Accounts []account.Account // Those from the node's configuration.
 
 	// Rules looks up a resource's rules. One that does not exist has none.

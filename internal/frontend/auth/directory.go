@@ -16,7 +16,7 @@ import (
 
 const (
 	// The accounts are loaded every refreshInterval and trusted for maxAge. While their range
-	// is not served, word that they have not changed does in place of a load: the leader's, or else its witnesses'.
+	// is not served, the coordinators' word that they have not changed does in place of a load.
 	refreshInterval = 3 * time.Second
 	maxAge          = 27 * time.Second
 	confirmTimeout  = 3 * time.Second
@@ -32,7 +32,6 @@ const (
 type directory struct {
 	executor   partition.Executor
 	announce   account.Announcer
-	unchanged  func(context.Context, uint64) bool
 	configured []account.Account
 	log        *slog.Logger
 	missed     func() time.Duration
@@ -63,7 +62,6 @@ type keyring struct {
 
 func newDirectory(config Config) *directory {
 	d := &directory{executor: config.Executor, announce: config.Announce, configured: config.Accounts, log: config.Log, missed: config.Missed, wanted: make(chan struct{}, 1)}
-	d.unchanged = config.Unchanged
 	d.current.Store(&view{replaced: make(chan struct{})})
 	return d
 }
@@ -130,22 +128,15 @@ func (d *directory) confirm(ctx context.Context) {
 	if old.accounts == nil {
 		return
 	}
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
 	fresh := *old
 	fresh.asked, fresh.replaced = time.Now(), make(chan struct{})
 	fresh.askedByWall, fresh.missed = fresh.asked.Round(0), d.missed()
-	if d.isLatest(ctx, old.snapshot.Version) {
+	if highest, err := d.announce(ctx, old.snapshot.Version); err == nil && highest == old.snapshot.Version {
 		d.current.Store(&fresh)
 		close(old.replaced)
 	}
-}
-
-func (d *directory) isLatest(ctx context.Context, version uint64) bool {
-	asking, cancel := context.WithTimeout(ctx, confirmTimeout)
-	defer cancel()
-	if highest, err := d.announce(asking, version); err == nil {
-		return highest == version
-	}
-	return d.unchanged != nil && d.unchanged(ctx, version)
 }
 
 func newKeyring(a account.Account) *keyring {

@@ -13,10 +13,9 @@ import (
 // The coordinators keep the highest version that the accounts' rows may have reached: each change
 // is announced to them before it is stored. So a front-end that cannot read the rows can still
 // learn that its copy is current, and neither the rows' range nor the coordinators alone can stop it.
-// Nor can both together, since the leader passes each version on to some storage nodes (witness.go).
 const versionKey = "accounts/version"
 
-// securedKey holds the highest version that is known to outlast a rebuild of the coordinators, and to have its witnesses.
+// securedKey holds the highest version that is known to outlast a rebuild of the coordinators.
 const securedKey = "accounts/secured"
 
 var announce = rpc.Procedure[uint64, uint64]{ID: 0x0620, Name: "accounts.announce"}
@@ -31,15 +30,11 @@ func AnnounceTo(leader rpc.Caller) Announcer {
 }
 
 // RegisterService answers announcements on a coordinator, through any number of terms.
-type RegisterService struct {
-	endpoint *rpc.Endpoint
-	office   coordinator.Office[Register]
-}
+type RegisterService struct{ office coordinator.Office[Register] }
 
 // NewRegisterService registers the procedures.
 func NewRegisterService(endpoint *rpc.Endpoint) *RegisterService {
-	s := &RegisterService{endpoint: endpoint}
-	coordinator.Serve(endpoint, &s.office, askForBrief, (*Register).brief)
+	s := new(RegisterService)
 	coordinator.Serve(endpoint, &s.office, announce, (*Register).announce)
 	coordinator.Serve(endpoint, &s.office, NoteBackup, (*Register).noteBackup)
 	return s
@@ -47,18 +42,12 @@ func NewRegisterService(endpoint *rpc.Endpoint) *RegisterService {
 
 // Register holds the highest version announced. Until it leads it is a coordinator.Follower.
 type Register struct {
-	// Nodes lists the storage nodes that are fit to be witnesses, and all that have not been removed, in slices
-	// that are the caller's to change. Set it before Lead. If it is nil, no panel is chosen.
-	Nodes func() (fit, all []coordinator.Member)
-
 	service *RegisterService
 	term    coordinator.Term
 	secure  func(context.Context) error
 
 	mu               sync.Mutex
 	highest, secured uint64
-	panels           panelRecord
-	published        panel
 	backups          map[string][]string // By place. A list is replaced, never changed.
 }
 
@@ -75,8 +64,6 @@ func (r *Register) Apply(op coordinator.Op) error {
 		r.highest = stored.Uint()
 	case securedKey:
 		r.secured = stored.Uint()
-	case panelKey:
-		return r.applyPanel(op)
 	}
 	if stored.Err() != nil {
 		return fmt.Errorf("%s: %w", op.Key, stored.Err())
@@ -88,9 +75,6 @@ func (r *Register) Apply(op coordinator.Op) error {
 func (r *Register) Lead(term coordinator.Term, secure func(context.Context) error) {
 	r.term, r.secure = term, secure
 	r.service.office.Occupy(term, r)
-	if r.Nodes != nil {
-		go r.keepPanel(term.Context())
-	}
 }
 
 // announce syncs even if nothing has changed, because a deposed leader's answer may be too low.
@@ -101,15 +85,12 @@ func (r *Register) announce(ctx context.Context, version uint64) (uint64, error)
 		r.highest = version
 		r.term.Submit(coordinator.Op{Key: versionKey, Value: wire.AppendUint(nil, version)})
 	}
-	highest, secured, witnesses := r.highest, r.secured, r.panels.Current
+	highest, secured := r.highest, r.secured
 	r.mu.Unlock()
 	if version <= secured {
 		return highest, r.term.Sync(ctx)
 	}
 	if err := r.secure(ctx); err != nil {
-		return 0, err
-	}
-	if err := r.tell(ctx, witnesses, mark{Version: highest}); err != nil {
 		return 0, err
 	}
 	r.mu.Lock()

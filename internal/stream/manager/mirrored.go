@@ -55,19 +55,6 @@ func (m *Manager) givenUp(id string) bool {
 	return n != nil && n.dismissed && !n.present()
 }
 
-// Witnesses lists the nodes that the mirror may use, and all that have not been removed.
-func (m *Manager) Witnesses() (fit, all []coordinator.Member) {
-	fit = m.mirrorNodes()
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, n := range m.nodes {
-		if n.duty != stream.Removed && !m.shutOut(n.ID) {
-			all = append(all, n.Member)
-		}
-	}
-	return fit, all
-}
-
 // awaitMirror reports false if the term ends before the mirror has all changes so far.
 func (m *Manager) awaitMirror() bool {
 	ctx := m.term.Context()
