@@ -210,4 +210,8 @@ type Space struct {
 	Full bool
 
 	RoomBytes int64 // How much more could be stored. Zero if that is not known.
+
+	// LoanBytes is what could still be borrowed if uploads took all that they can. A blob extent that is
+	// no longer can be emptied however full the cluster gets. Zero if that is not known.
+	LoanBytes int64
 }

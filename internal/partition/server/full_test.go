@@ -138,6 +138,38 @@ func TestARangeThatNoLoanWouldHelpKeepsNoOtherFromBorrowing(t *testing.T) {
 	})
 }
 
+func TestExtentsAreNoLargerThanAFullClusterCanEmpty(t *testing.T) {
+	for name, deleteOneIn := range map[string]int{"half is deleted": 2, "a third is deleted": 3} {
+		t.Run(name, func(t *testing.T) {
+			withBench(t, 0, trueTime, func(b *bench) {
+				const capacity = 56 << 20
+				for _, d := range b.disks {
+					d.SetCapacity(capacity)
+				}
+				time.Sleep(5 * time.Second) // The disks have been this small all along.
+				stored, streams := b.fill(capacity, largeExtent), b.server.config.Streams
+				if time.Sleep(time.Minute); !streams.Full() {
+					b.Fatalf("%d blobs did not fill the cluster", len(stored))
+				}
+				stored = stored[:len(stored)/largeExtent*largeExtent]
+				for i := 0; i < len(stored); i += deleteOneIn {
+					b.must(stored[i].run(stored[i].delete))
+				}
+				if time.Sleep(5 * time.Minute); streams.Full() {
+					b.Fatalf("the cluster is still full, with %d bytes on a disk", b.disks[0].UsedBytes())
+				}
+				for i, f := range stored {
+					if i%deleteOneIn != 0 {
+						b.must(f.run(f.check))
+					}
+				}
+				b.must(stored[0].run(stored[0].put))
+			})
+		})
+	}
+}
+
+// The disks shrink here, and the extents are written before anybody knows that.
 func TestDeletingHalfOfEachLargeExtentEndsAFullCluster(t *testing.T) {
 	withBench(t, 0, trueTime, func(b *bench) {
 		stored, streams := b.fill(56<<20, largeExtent), b.server.config.Streams

@@ -16,14 +16,25 @@ import (
 
 // A blob extent grows to a fraction of what its set already holds: small ones
 // are quick to repair and collect, and large ones keep the metadata small.
+// But a full cluster must be able to empty it, so it also fits in a loan.
 const (
 	minBlobExtentBytes = 16 << 20
 	maxBlobExtentBytes = 512 << 20
 	blobExtentsPerSet  = 32
+	minLoanBytes       = 1 << 20 // Smaller extents would be too many, however small the disks.
 
 	// openBlobExtents is one to write to, and a spare.
 	openBlobExtents = 2
 )
+
+// blobExtentLimit takes a loan of zero as unknown.
+func blobExtentLimit(heldBytes, loanBytes int64) int64 {
+	limit := min(max(heldBytes/blobExtentsPerSet, minBlobExtentBytes), maxBlobExtentBytes)
+	if loanBytes == 0 {
+		return limit
+	}
+	return min(limit, max(loanBytes, minLoanBytes))
+}
 
 // BlobWriter appends to a set's blob stream, for many callers at once. It writes to the oldest of
 // its open extents that has no suspect node.
@@ -192,7 +203,7 @@ func (w *BlobWriter) allocate(ctx context.Context, request stream.AllocateReques
 	for _, extent := range w.set.Extents(stream.Blobs) {
 		held += extent.Length
 	}
-	extent := &blobExtent{location: allocated, limit: min(max(held/blobExtentsPerSet, minBlobExtentBytes), maxBlobExtentBytes)}
+	extent := &blobExtent{location: allocated, limit: blobExtentLimit(held, w.set.client.loanBytes.Load())}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.open) >= maxOpenExtents {

@@ -73,6 +73,7 @@ type Client struct {
 
 	full      atomic.Bool
 	roomBytes atomic.Int64
+	loanBytes atomic.Int64 // As in stream.Space.
 
 	mu   sync.Mutex
 	held map[stream.ExtentID]int // How many readers hold each.
@@ -98,6 +99,7 @@ func (c *Client) Run(ctx context.Context) {
 		if space, err := askManager(ctx, c, stream.CheckSpace, rpc.None{}); err == nil {
 			c.full.Store(space.Full)
 			c.roomBytes.Store(space.RoomBytes)
+			c.loanBytes.Store(space.LoanBytes)
 		}
 	}
 }

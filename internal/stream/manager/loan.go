@@ -39,12 +39,17 @@ func (n *node) lendableBytes() int64 {
 	return max(0, min(n.freeBytes, n.reserveBytes())-stream.UnlentBytes(n.reserveBytes()))
 }
 
-// lendableBytes is what the best nodes of three racks can each take.
-func (m *Manager) lendableBytes() int64 {
+// assuredLoanBytes is what a node can lend once uploads have taken half of its reserve, at which it refuses them.
+func (n *node) assuredLoanBytes() int64 {
+	return n.reserveBytes()/2 - stream.UnlentBytes(n.reserveBytes())
+}
+
+// inThreeRacks is the bytes that the best nodes of three racks can each take.
+func (m *Manager) inThreeRacks(bytes func(*node) int64) int64 {
 	best := map[string]int64{}
 	for _, n := range m.nodes {
 		if n.eligible() {
-			best[n.Rack] = max(best[n.Rack], n.lendableBytes())
+			best[n.Rack] = max(best[n.Rack], bytes(n))
 		}
 	}
 	if len(best) < stream.Replicas {
@@ -59,7 +64,7 @@ func (m *Manager) borrow(_ context.Context, request stream.BorrowRequest) (int64
 	if m.now < m.loan.until && !m.loan.isHeldBy(request.Set, m.now) {
 		return 0, nil
 	}
-	bytes := m.lendableBytes()
+	bytes := m.inThreeRacks((*node).lendableBytes)
 	if bytes < max(1, request.LeastBytes) {
 		return 0, nil
 	}

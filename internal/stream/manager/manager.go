@@ -154,6 +154,7 @@ type Manager struct {
 	counts    stream.ExtentCounts
 	full      bool
 	roomBytes int64
+	loanBytes int64 // As in stream.Space.
 	loan      loan
 	events    []stream.Event
 	verifying []stream.ExtentID // In order, as they were when the latest verification began.

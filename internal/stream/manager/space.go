@@ -64,6 +64,7 @@ func (m *Manager) reviewSpace() {
 	wasFull := m.full
 	m.full = m.outOfSpace()
 	m.roomBytes, _ = m.room()
+	m.loanBytes = m.inThreeRacks((*node).assuredLoanBytes)
 	if m.full && !wasFull {
 		m.announce("the cluster is full: fewer than three racks have room; delete data or add nodes")
 	} else if wasFull && !m.full {
@@ -74,5 +75,5 @@ func (m *Manager) reviewSpace() {
 func (m *Manager) checkSpace(context.Context, rpc.None) (stream.Space, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return stream.Space{Full: m.full, RoomBytes: m.roomBytes}, nil
+	return stream.Space{Full: m.full, RoomBytes: m.roomBytes, LoanBytes: m.loanBytes}, nil
 }
