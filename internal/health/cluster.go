@@ -23,8 +23,9 @@ type cluster struct {
 	nodes              map[string]*node // By address.
 	ring               []*node          // Those that report, with the racks taking turns.
 	standings          []standing
-	mostBytesPerSecond int64 // Of any node.
-	testSpacing        int   // By how much the periods of bandwidth tests are multiplied.
+	mostBytesPerSecond int64   // Of any node.
+	peakBytesPerSecond float64 // The same, but it fades slowly.
+	testSpacing        int     // By how much the periods of bandwidth tests are multiplied.
 	lastEjection       struct {
 		at   time.Time
 		rack string
@@ -189,6 +190,6 @@ func (n *node) verdict(now time.Time) Verdict {
 		SlowSince: n.network.since, Failures: n.failures,
 		Suspected: n.suspicion() == Limping || len(n.unanswered) > 0, Refuses: n.isAgreed(n.unanswered) && !n.isSilent(),
 		Overdue: n.overdue, Vouched: n.isVouchedFor(now), PeersBytesPerSecond: n.peersBytesPerSecond,
-		HemmedIn: n.hemmedIn && n.isReporting(now),
+		HemmedIn: n.hemmedIn && n.isReporting(now), BytesPerSecond: float64(n.bytesPerSecond),
 	}
 }

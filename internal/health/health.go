@@ -57,6 +57,9 @@ type Verdict struct {
 
 	// PeersBytesPerSecond is what its peers' links carried when it last failed a test of its bandwidth, or 0.
 	PeersBytesPerSecond float64
+
+	// BytesPerSecond is what its link carries now, both ways together, and PeakBytesPerSecond the most that any has lately.
+	BytesPerSecond, PeakBytesPerSecond float64
 }
 
 // backOff returns first, doubled the given number of times, up to limit.

@@ -64,6 +64,7 @@ func (j *Judge) Verdict(addr string) (v Verdict) {
 		defer s.mu.Unlock()
 		if n := s.cluster.nodes[addr]; n != nil {
 			v = n.verdict(time.Now())
+			v.PeakBytesPerSecond = s.cluster.peakBytesPerSecond
 		}
 	}
 	return v

@@ -19,6 +19,9 @@ const (
 	// A link that carries less than this is not busy, even if no other carries more.
 	minBusyBytesPerSecond = 5 << 20
 
+	// The peak of the nodes' traffic halves in about half a minute.
+	trafficDecay = 0.994
+
 	// Tests of bandwidth are spaced out so that they cost what this many nodes under constant test would.
 	// After trouble that was caused by full links, hundreds of them would keep the links full.
 	maxTestedNodes = 4
@@ -108,5 +111,6 @@ func (c *cluster) spaceTests(now time.Time) {
 			tested += 1 / float64(period)
 		}
 	}
+	c.peakBytesPerSecond = max(c.peakBytesPerSecond*trafficDecay, float64(c.mostBytesPerSecond))
 	c.testSpacing = max(1, int(math.Ceil(tested/maxTestedNodes)))
 }

@@ -66,6 +66,10 @@ type RangeReport struct {
 	Replayed  int64 // How many bytes of the log it has read, while it is Opening.
 	LogBytes  int64 // About how many its next owner would have to replay.
 
+	// LogHolders names the other nodes that have most of the log on their own disks, unless it is short.
+	// While the range is Opening, it names them only if they have more than this server, and most is yet to be read.
+	LogHolders []string
+
 	RequestsPerSecond float64 // Offered, so counting those that were shed.
 	BytesPerSecond    float64
 	Load              float64 // Estimated processor seconds a second, from requests, rows touched and bytes.

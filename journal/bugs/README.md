@@ -50,7 +50,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [unreachable-owner](unreachable-owner.md) | A front-end that could not reach an owner failed its range without end. | fixed |
 | [three-racks](three-racks.md) | With three racks, one cut link stopped writes, and a lost rack stopped reads of its busy ranges. | fixed |
 | [sick-leader](sick-leader.md) | A leader that lost jumbo frames, or had a slow disk, kept the lead. | fixed |
-| [excused-owner](excused-owner.md) | An owner with a bad link was excused without limit when its load rose. | **a part is open** |
+| [excused-owner](excused-owner.md) | An owner with a bad link was excused without limit when its load rose. | fixed |
 | [upkeep-stall](upkeep-stall.md) | A backup, or two long compactions, stalled a busy range. | fixed |
 | [false-comfort](false-comfort.md) | A drain, the count of replicas and the verdict each said that things were better than they were. | fixed |
 | [restore-size](restore-size.md) | A restore can need many times the room of its source. | **a part is open** |
@@ -113,10 +113,10 @@ Against ee19a51. The cluster's format is now 3, and [earlier ones are refused](.
 | half-restored, false-empty | A backup lists the names twice. Deleting an empty directory takes more reads. | That delete gets 503 while a directory above it is being renamed or deleted. | |
 | restore-size | A restore scans the rows of blobs again for each slice of its work. | | A new command, and fields in two others. |
 | upkeep-stall, flush-stall | A server takes its snapshots one at a time. Small rows are flushed sooner. | | |
-| full-cluster, small-hangs | | A full cluster rewrites one range at a time. A blob extent is kept for 35 s after it was read, or its range changed hands. | Two new procedures, and a field in a commit. |
+| full-cluster, small-hangs | On nodes of one disk, the largest blob extents are half as long, and twice as many. | A full cluster rewrites one range at a time. A blob extent is kept for 35 s after it was read, or its range changed hands. | Two new procedures, and fields in a commit and in `Space`. |
 | small-hangs | A copy that links an extent makes one more call to the manager. | A copy that the manager keeps waiting for a second gets bytes of its own. | A field in `blob.copy`. |
 | false-comfort | | Nodes in different racks can seldom be drained at once. | A damaged replica's file is renamed. |
-| slow-open, excused-owner, sick-leader | Probes are larger with jumbo frames. | A server that freezes just after a long replay is failed over after 1.25 s, not 0.4. An overloaded range may be moved for nothing, every few minutes. | Fields in reports. |
+| slow-open, excused-owner, sick-leader | Probes are larger with jumbo frames. Writes are paced while a flush of a long log is slow. | Large writes wait while their log is a second behind. Ranges with long logs fail over to the same few servers. A server that freezes just after a long replay is failed over after 1.25 s, not 0.4. An overloaded range may be moved for nothing, every few minutes. | Fields in reports. |
 | unreachable-owner, three-racks | A forwarded request crosses the network twice. | | Two new calls between nodes. |
 
 Speed was measured only for all the fixes together, at 83233cf, on three nodes of one quiet AMD machine with 32 cores. The two commits took turns, three runs each.

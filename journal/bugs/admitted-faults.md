@@ -68,7 +68,7 @@ These were in the documents and the journal, or were noted in passing by those w
 | A narrow link after several changes of leader; 2 Mbit/s between pairs of racks; a crowd of impatient clients after a blackout. | Not examined. See [promises](../../docs/promises.md#what-it-found). |
 | A front-end that cannot reach an owner. | Fixed: [unreachable-owner](unreachable-owner.md). |
 | A leader with a lossy or slow link. | Not examined here: part of it is [sick-leader](sick-leader.md). See [the leader's links](../leaders-links.md). |
-| An owner that limps under load is excused. | Fixed, with a part open: [excused-owner](excused-owner.md). |
+| An owner that limps under load is excused. | Fixed: [excused-owner](excused-owner.md). |
 | With over 32 racks, a cut between an owner and two of them may go uncondemned. | Not examined. See [probe storms](../probe-storms.md). |
 | Without a leader, writes stop as spares run out. After a full stop, four of five coordinators must return, or three of three. | Limit: [operations](../../docs/operations.md#no-leader) |
 | Cold reads for thousands of clients take more than the budget of memory. | Fixed: [memory](memory.md). |

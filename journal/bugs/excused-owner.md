@@ -16,10 +16,14 @@ A verdict now says what the peers' links carried in the test of bandwidth that t
 If it has failed no such test, the excuse lasts 30 s, which is time for a split. If the other links are too narrow as well, it lasts 2 minutes, since a move would only add a long replay.
 No excuse of any kind lasts longer than that, and nor do several that follow each other.
 
+A slow flush excuses nobody whose link is plainly narrow. That is a link which has failed a test of its bandwidth, and carries under 5 MiB/s and under a quarter of what others can.
+Both the tests and some node's real traffic in the last minute or two must show that they can, since a link that allows bursts looks wide in a test.
+
 ## Tests
 
 `TestAKeyThatGetsBusyOnABadLinkTriesAnotherOwner` in the simulation, and `TestAnExcusedOwnersRangeTriesOneOtherServer` in the partition manager.
 `TestARangeThatSwampsItsOwnerIsSplitAndNotPassedRound` still has no failover.
+For the flush, `TestAnOwnerWhoseLinkNarrowsInAFlushLosesItsRangeInTime` and `TestAFlushExcusesNoLinkThatIsNarrowerThanOthers`.
 
 ## Cost
 
@@ -34,12 +38,10 @@ Nothing.
 Four things still had no limit, and each was shown by a test that failed before it was mended:
 
 - the excuse when the other links measure narrow too, which an old measurement can also bring about, and the one when no processors are to be had (`TestEveryExcuseRunsOut`);
-- the excuse for a slow flush, which each flush renewed (`TestFlushesThatFollowEachOtherExcuseNoOwnerForGood`);
+- the excuse for a slow flush, which each flush renewed (`TestFlushesThatFollowEachOtherExcuseNoOwnerForGood`), and which kept a range for 35 s on a link that narrowed as it began;
 - the stay with a second owner that limps (`TestARangeLeavesASecondOwnerThatLimpsOn` and `TestARangeThatMakesEveryOwnerLimpMovesEverMoreSeldom`).
 
 ## Left
 
 The busiest node's bandwidth is not tested while it carries over 5 MiB/s, so a bad link that is wider than that keeps its ranges for the 30 s. If the next owner is sick too, the range stays there for 2 minutes.
-
-An owner whose link narrows as a flush begins keeps its ranges for 35 s, since the flush is taken to be the cause. `TestAnOwnerWhoseLinkNarrowsInAFlushLosesItsRangeInTime` shows that; small writes went on meanwhile.
-The cure may be to excuse a flush only while its server's link carries much.
+A flush is also excused for its 30 s if no node has carried much since the leader last changed, or if the server is sick in some other way than its link.

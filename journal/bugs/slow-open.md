@@ -10,28 +10,39 @@ One range changed owners nine times.
 - The manager gave up an open by time, and not by progress.
 - A replay's reads were hedged by a fixed rate, so a narrow link fetched the log two or three times.
 - A replay, and a long flush, fill their server's link. It was then judged to limp, and lost the range with the log still unflushed.
+- Writes outran the flush until they stalled, at 80 MiB. The next owner read all that over its link, and then took no write until it had flushed it: 33 s in all.
+- Clients that gave up sent more, and small writes waited behind it all in the log.
 - A range forgot that it had fled from a limping owner whenever an open was tried again, and counted its next owner's trouble from the assignment, however long the open took.
 
 ## Fix
 
 - A heartbeat says how much of the log an open has read. Each 4 MiB makes up for a second that has passed, and never for one to come. So an open that stops is still given up after 5 s, and one at 1 MiB/s after 7.
+  But any progress will do while its link is in use, and no other is known to carry four times as much.
+- An owner reports which nodes hold most of its log. The range goes to one of them if the log is 16 MiB long, or more than any link has lately carried in 2 s.
+  The manager may have had no such report. So a new owner that has not read a quarter in 3 s names the holders itself, and the range moves to one, once.
+- Once a flush has been due for 2 s and the log is 40 MiB long, writes take only a quarter of what the server is seen to store in tables. Small and large ones have half of that each.
+- A write of over 16 KiB waits while its log is a second behind.
 - A replay reads one part at a time, and hedges a read only if it takes twice as long as the slowest first answer so far, or 2 s.
-- A server that still sends heartbeats is excused while it replays, and for five times as long afterwards. So is one whose log has stayed over 32 MiB for 3 s, for up to 30 s a flush.
+- A server that still sends heartbeats is excused while it replays, and for five times as long afterwards. So is one whose log has stayed over 32 MiB for 3 s, or that flushes a long log which it was left, for up to 30 s a flush.
 - A range remembers its flight until it has opened, and counts from then.
 
 ## Tests
 
 `TestAnOpenIsGivenUpOnlyIfItGetsNowhere`, `TestAServerThatItsReplaySlowsKeepsTheRangeWhileItCatchesUp`, `TestAServerThatStallsInAReplayLosesTheRange` and `TestAServerThatALongFlushSlowsKeepsTheRangeForAWhile`
-in the partition manager, and `TestALongReplayIsDoneOnceAndCostsItsServerNothing` in the simulation. `TestALogIsNoLongerThanANarrowLinkCanReplayInTime` shows what is left.
+in the partition manager, with `TestASlowReplayGoesOnUnlessAnotherLinkCarriesMore`. `TestWritesDoNotOutrunAFlushOnANarrowLink` and `TestLargeWritesDoNotPileUpAheadOfSmallOnes` in the server.
+In the simulation, `TestALongReplayIsDoneOnceAndCostsItsServerNothing`, `TestALongLogIsReplayedByAServerThatHoldsIt` and `TestALogIsNoLongerThanANarrowLinkCanReplayInTime`.
 
 ## Cost
 
-A range's report has two more fields. The extents of a log are no longer read side by side. A server that freezes while it is excused loses its ranges after 1.25 s, and not 0.4.
+A range's report has three more fields. The ranges of a server that have long logs fail over to the same two or so others, even if those are on probation, until the balancer spreads them.
+Pacing cannot tell a narrow link from a slow disk or processor, and slows writes for those too. The extents of a log are no longer read side by side. A server that freezes while it is excused loses its ranges after 1.25 s, and not 0.4.
 One that falls sick just after a long replay, or during a slow flush, keeps them until the excuse ends.
 
 ## Tried and failed
 
 Counting progress and pacing the hedges were not enough. When its writes stalled for a flush, the first owner reported no load, was no longer excused, and lost a range with a log of 77 MB.
+
+Hedging a replay's reads later, by their size, and reading its own disk though a node limps, made no clear difference at 12 or 30 Mbit/s, and were left out.
 
 ## Attempts to break it
 
@@ -41,5 +52,8 @@ Two attacks came to nothing, in virtual time. A log of 100 extents with a hung r
 
 ## Left
 
-A log may still reach 80 MiB whatever the link, and must be read once. At 100 Mbit/s a log of 77 MB took 8.7 s to replay, so a failover then comes close to 10 s, and may pass it. On a narrower link it does.
-Below about 40 Mbit/s a replay also counts as a trickle, and may be begun again. The cure is to bound the log by what the link carries, or to choose a successor that holds it.
+The narrowest links are used badly. Appends and reads seem late, and are sent again behind themselves, and the hedges scatter the log so that no node holds most of it.
+With eight clients that write rows of 400 KB or more, the longest gap was 2 to 5 s at 100 Mbit/s. At 50 it was mostly 3 to 7 s, but 11 s in one simulated run of 50. At 30 it was about 10 s, and at 12 up to 30 s.
+There a replay may also get no part through in 5 s, and is then begun again, for a minute or more. `TestABulkLoadOnVeryNarrowLinksNeverStopsItsRangeForLong` shows that, and is expected to fail. The cure is to bound the bytes in flight by what a link carries.
+
+A log still reaches 80 MiB if its flush is stuck, or was written before the links narrowed. Writes then stall until it has been flushed, which takes over 10 s at 100 Mbit/s.

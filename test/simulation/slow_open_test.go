@@ -1,27 +1,43 @@
 package simulation
 
 import (
-	"errors"
+	"context"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"strake/internal/partition"
+	"strake/internal/wait"
 	"strake/internal/wire"
 	"strake/test/known"
 )
 
+const largeRowBytes = 400_000
+
+// writeLargeRow has the owner make the row. Ballast makes the request as large as a client's would be.
+func (c *cluster) writeLargeRow(i int, ballast []byte) error {
+	request := partition.Request{Key: fmt.Appendf(nil, "flood/%05d", i), Args: wire.Marshal(order{Write: writeID(1<<40 + i), Padding: largeRowBytes, Ballast: ballast})}
+	_, err := c.operator.executor.Execute(c.ctx, writeLedger, request)
+	return err
+}
+
 // fillLog writes large rows to the only range, and returns it.
 func (c *cluster) fillLog(rows int) partition.Range {
-	const rowBytes = 400_000
 	must(ask(c, partition.SetBalancing, false))
 	time.Sleep(3 * time.Second)
 	before := c.rangeOf(ledgerKey(0))
 	for i := range rows {
-		request := partition.Request{Key: fmt.Appendf(nil, "flood/%05d", i), Args: wire.Marshal(order{Write: writeID(1<<40 + i), Padding: rowBytes})}
-		must(c.operator.executor.Execute(c.ctx, writeLedger, request))
+		must(0, c.writeLargeRow(i, nil))
 	}
 	return before
+}
+
+func (c *cluster) narrowLinks(bytesPerSecond int) {
+	for _, n := range c.nodes {
+		c.network.SetBandwidth(n.addr, bytesPerSecond)
+	}
 }
 
 // withLongLog leaves the only range with a log of 32 MB, just short of a flush, kills its owner, and holds every other node's link to a rate.
@@ -29,9 +45,7 @@ func withLongLog(t *testing.T, bytesPerSecond int, story func(c *cluster, before
 	simulate(t, shape{Racks: 5, NodesPerRack: 2, MemoryBytes: 1 << 30, FullJournals: true, Latency: scenarioLatency}, 1, func(c *cluster) {
 		before := c.fillLog(80)
 		c.node(before.Owner.ID).kill()
-		for _, n := range c.nodes {
-			c.network.SetBandwidth(n.addr, bytesPerSecond)
-		}
+		c.narrowLinks(bytesPerSecond)
 		story(c, before)
 	})
 }
@@ -59,12 +73,9 @@ func TestALongReplayIsDoneOnceAndCostsItsServerNothing(t *testing.T) {
 func TestALogIsNoLongerThanANarrowLinkCanReplayInTime(t *testing.T) {
 	withLongLog(t, 2900<<10, func(c *cluster, _ partition.Range) {
 		gap := c.longestGap(90 * time.Second)
-		c.checkService()
-		var symptom error
-		if gap > maxGap {
-			symptom = fmt.Errorf("a gap of %v", gap)
+		if c.checkService(); gap > maxGap {
+			c.Errorf("a gap of %v", gap)
 		}
-		known.Bug(c.T, "slow-open", symptom)
 	})
 }
 
@@ -72,13 +83,49 @@ func TestAnOwnerWhoseLinkNarrowsInAFlushLosesItsRangeInTime(t *testing.T) {
 	simulate(t, shape{Racks: 5, NodesPerRack: 2, MemoryBytes: 1 << 30, FullJournals: true, Latency: scenarioLatency}, 1, func(c *cluster) {
 		before := c.fillLog(86) // The last few rows begin a flush.
 		c.network.SetBandwidth(before.Owner.Addr, 1<<20)
-		var symptom error
 		if c.longestGap(maxGap); c.failovers(before.ID) == 0 {
-			symptom = errors.New("its owner is still excused")
+			c.Error("its owner is still excused")
 		}
 		if c.longestGap(30 * time.Second); c.failovers(before.ID) != 1 {
 			c.Errorf("%d failovers in the end", c.failovers(before.ID))
 		}
-		known.Bug(c.T, "excused-owner", symptom)
+	})
+}
+
+func TestALongLogIsReplayedByAServerThatHoldsIt(t *testing.T) {
+	simulate(t, shape{Racks: 5, NodesPerRack: 2, MemoryBytes: 1 << 30, FullJournals: true, Latency: scenarioLatency}, 1, func(c *cluster) {
+		before := c.fillLog(80)
+		time.Sleep(2 * partition.HeartbeatInterval) // The manager hears of the log.
+		c.node(before.Owner.ID).kill()
+		c.narrowLinks(2900 << 10)
+		if gap, failovers := c.longestGap(15*time.Second), c.failovers(before.ID); gap > 3*time.Second || failovers != 1 {
+			c.Errorf("a gap of %v, and %d failovers", gap, failovers)
+		}
+	})
+}
+
+func TestABulkLoadOnVeryNarrowLinksNeverStopsItsRangeForLong(t *testing.T) {
+	simulate(t, shape{Racks: 5, NodesPerRack: 2, MemoryBytes: 1 << 30, FullJournals: true, Latency: scenarioLatency}, 1, func(c *cluster) {
+		c.fillLog(0)
+		c.narrowLinks(12e6 / 8)
+		ctx, stop := context.WithCancel(c.ctx)
+		var clients sync.WaitGroup
+		var rows atomic.Int64
+		for range 8 {
+			clients.Go(func() {
+				for wait.Sleep(ctx, time.Millisecond) == nil {
+					_ = c.writeLargeRow(int(rows.Add(1)), make([]byte, largeRowBytes)) // Too much load may be refused.
+				}
+			})
+		}
+		loaded := c.longestGap(30 * time.Second)
+		stop()
+		c.node(c.rangeOf(ledgerKey(0)).Owner.ID).kill()
+		after := c.longestGap(30 * time.Second)
+		var symptom error
+		if clients.Wait(); max(loaded, after) > maxGap {
+			symptom = fmt.Errorf("a gap of %v under the load, and of %v at the failover", loaded, after)
+		}
+		known.Bug(c.T, "slow-open", symptom)
 	})
 }

@@ -30,6 +30,7 @@ func (m *Manager) launch(run []*entry, now time.Time) {
 		ctx, interrupt := context.WithCancelCause(m.term.Context())
 		r.interrupt, r.lost, r.boot, r.assignedAt = interrupt, "", r.owner.boot, now
 		r.state, r.since, r.replay = partition.Opening, now, replayProgress{}
+		r.longLogSince, r.inheritsLog = now, r.isSlowToMove(m.peakTraffic)
 		r.owner.load.latest[0] += r.load(now) // Its backlog may silence the server before the next heartbeat.
 		request := partition.OpenRequest{Manager: m.term.Epoch(), Boot: r.boot, Range: r.Range, SkipGap: r.skipGap, LeastVersion: m.least}
 		go func() {

@@ -41,6 +41,7 @@ const (
 	notReported      ailment = "its owner no longer reports it"
 	cannotWrite      ailment = "its owner cannot write, though others could"
 	handoverStuck    ailment = "its owner is taking too long to open or close it"
+	logIsElsewhere   ailment = "another server could read its log from its own disk"
 	predatesRecovery ailment = "the coordinators have been recovered"
 )
 

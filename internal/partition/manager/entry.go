@@ -37,6 +37,7 @@ type entry struct {
 
 	replay       replayProgress // Zero unless it is Opening.
 	longLogSince time.Time      // When its log was last short, or shrank.
+	inheritsLog  bool           // Its owner was left a long log, and has yet to flush it.
 
 	// seenAtBeat is the owner's count of heartbeats when it last showed that it has
 	// the range, by a report or by answering Open.
@@ -85,6 +86,10 @@ func (r *entry) observe(report partition.RangeReport, now time.Time) {
 	inherited := r.state == 0
 	if r.believes(report.State) {
 		r.enter(report.State, now)
+	}
+	opening := report.State == partition.Opening
+	if r.replay.quickerElsewhere = opening && len(report.LogHolders) > 0; opening && !r.replay.quickerElsewhere {
+		report.LogBytes, report.LogHolders = r.report.LogBytes, r.report.LogHolders // The log is still the last owner's.
 	}
 	if r.observeLog(report.LogBytes, now); r.state == partition.Opening {
 		r.observeReplay(report.Replayed, now)

@@ -126,6 +126,7 @@ type Manager struct {
 	sampleAbove  balancer.Demand // A range that reaches this is sampled for the balancer,
 	watchAbove   float64         // and one with this much load for the list of hot keys.
 	proven       float64         // See provenLoad.
+	peakTraffic  float64         // As in health.Verdict.PeakBytesPerSecond.
 	full         bool            // See health.Judge.Full.
 	balanceDue   bool            // A surge has been sampled, and each moment adds to its backlog.
 	lastOutage   time.Time       // When ranges last had a reason to be stuck wherever they were.

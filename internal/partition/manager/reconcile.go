@@ -37,7 +37,11 @@ func (m *Manager) reconcile(now time.Time) {
 	var ailments []ailment
 	busy := m.countBusy()
 	for i, r := range m.ranges {
-		switch ailment := r.diagnose(climate); {
+		ailment := r.diagnose(climate)
+		if ailment == healthy && r.busy() && m.isBetterOpenedElsewhere(r, now) {
+			ailment = logIsElsewhere
+		}
+		switch {
 		case ailment == healthy:
 		case r.Epoch == 0 && !m.streams.Writable(): // A new cluster that cannot take a write may be a few nodes of a real one that have forgotten it.
 		case climate.widespread && ailment.blamesLiveOwner() && !m.relief.covers(r.owner, now):
@@ -98,8 +102,8 @@ func (m *Manager) failOver(indexes []int, ailments []ailment, now time.Time) {
 	}
 	chosen := balancer.Rehome(m.snapshot(candidates, now), indexes)
 	for i, index := range indexes {
-		r, to := m.ranges[index], cmp.Or(m.ranges[index].successorAmong(candidates, now), candidates[chosen[i]])
-		from := r.owner
+		r := m.ranges[index]
+		from, to := r.owner, cmp.Or(r.successorAmong(candidates, now), m.holderOf(r), candidates[chosen[i]])
 		if ailments[i] == ownerRestarted || ailments[i] == notReported {
 			if from.isUp() && !m.isDrained(from) && r.failures == 0 {
 				to = from // After a restart of everything, this brings back the old balance.

@@ -1,15 +1,23 @@
 package manager
 
 import (
+	"cmp"
 	"time"
 
 	"strake/internal/health"
+	"strake/internal/partition"
 )
 
 // Another server would have to begin a replay again, so one that goes on is left to end.
 const (
-	// A replay that is slower than this uses up its patience. The rate halves with each of the range's recent failures.
+	// A replay that is slower than this uses up its patience, unless another server's link would be no quicker.
+	// The rate halves with each of the range's recent failures.
 	minReplayBytesPerSecond = 4 << 20
+
+	// A link that carries less than idleLinkBytesPerSecond holds nothing up, and one that carries
+	// ampleLinkBytesPerSecond is not narrow. Another is clearly better if it carries widerFactor times as much.
+	idleLinkBytesPerSecond, ampleLinkBytesPerSecond = 256 << 10, 5 << 20
+	widerFactor                                     = 4
 
 	// A replay fills its server's link, and then so does the flush of three copies of what it has read.
 	// That, and the verdict which it causes, are over in this many times as long.
@@ -21,12 +29,23 @@ const (
 	longLogBytes   = 32 << 20
 	slowFlushAfter = 3 * time.Second
 	flushPatience  = 30 * time.Second
+
+	// A log that was read from the server's own disk has no aftermath to speak of, but its flush begins at once.
+	inheritedFlushAfter = 2 * partition.HeartbeatInterval
+
+	// A range goes to a holder of its log if that is heavyLogBytes long, or no link has been seen to carry it in slowMove.
+	// Others are spread over all servers, since a server's logs have the same few holders.
+	heavyLogBytes = 16 << 20
+	slowMove      = 2 * time.Second
+	hopelessAfter = 3 * time.Second
 )
 
 // replayProgress is how an open is getting on.
 type replayProgress struct {
 	bytes  int64
 	earned time.Duration // How much of the time since it began is not held against it.
+
+	quickerElsewhere bool // Most of the log is yet to be read, and other nodes have it on their own disks.
 }
 
 // observeReplay lets progress make up for time that has passed, and never for time to come.
@@ -35,17 +54,31 @@ func (r *entry) observeReplay(bytes int64, now time.Time) {
 		return
 	}
 	worth := time.Duration(float64(bytes-r.replay.bytes) / minReplayBytesPerSecond * float64(time.Second))
-	r.replay = replayProgress{bytes, min(r.replay.earned+backOff(worth, r.failures, maxPatience), now.Sub(r.since))}
+	if r.owner.fillsAnyLink {
+		worth = maxPatience
+	}
+	r.replay.bytes, r.replay.earned = bytes, min(r.replay.earned+backOff(worth, r.failures, maxPatience), now.Sub(r.since))
 	r.owner.catchUpUntil(now.Add(replayAftermath * r.replay.earned))
 }
 
 // observeLog must come before the report is kept.
 func (r *entry) observeLog(bytes int64, now time.Time) {
-	if r.report.LogBytes < longLogBytes || bytes < r.report.LogBytes {
-		r.longLogSince = now
-	} else if lasted := now.Sub(r.longLogSince); lasted >= slowFlushAfter && lasted < flushPatience {
-		r.owner.catchUpUntil(now.Add(swampedMemory))
+	slowAfter := slowFlushAfter
+	if r.inheritsLog {
+		slowAfter = inheritedFlushAfter
 	}
+	if r.state == partition.Opening {
+		r.longLogSince = now
+	} else if r.report.LogBytes < longLogBytes && !r.inheritsLog || bytes < r.report.LogBytes {
+		r.longLogSince, r.inheritsLog = now, false
+	} else if lasted := now.Sub(r.longLogSince); lasted >= slowAfter && lasted < flushPatience {
+		r.owner.flushingUntil = now.Add(swampedMemory)
+	}
+}
+
+// isSlowToMove reports whether the log might take seconds to cross a link, given the most that any has lately carried.
+func (r *entry) isSlowToMove(peakBytesPerSecond float64) bool {
+	return len(r.report.LogHolders) > 0 && float64(r.report.LogBytes) >= min(heavyLogBytes, slowMove.Seconds()*peakBytesPerSecond)
 }
 
 func (s *server) catchUpUntil(until time.Time) {
@@ -56,5 +89,21 @@ func (s *server) catchUpUntil(until time.Time) {
 
 // isCatchingUp reports whether a verdict is put down to a replay or a flush, given how long the server's heartbeats have been silent.
 func (s *server) isCatchingUp(verdict health.Verdict, silence time.Duration, now time.Time) bool {
-	return now.Before(s.catchingUpUntil) && isExcusable(verdict) && silence < overloadedSilence
+	explained := now.Before(s.catchingUpUntil) || now.Before(s.flushingUntil) && !hasNarrowLink(verdict)
+	return explained && isExcusable(verdict) && silence < overloadedSilence
+}
+
+// othersCarryMore goes by real traffic as well as by tests, in which a link that allows bursts looks wider than it is.
+func othersCarryMore(v health.Verdict) bool {
+	return min(v.PeakBytesPerSecond, cmp.Or(v.PeersBytesPerSecond, v.PeakBytesPerSecond)) > widerFactor*v.BytesPerSecond
+}
+
+// hasNarrowLink reports whether a server has failed a test of its bandwidth, with a load that other links would hardly feel.
+func hasNarrowLink(v health.Verdict) bool {
+	return v.PeersBytesPerSecond > 0 && v.BytesPerSecond < ampleLinkBytesPerSecond && othersCarryMore(v)
+}
+
+// fillsAnyLink reports whether a server's link is in use, and no other is known to be clearly better.
+func fillsAnyLink(v health.Verdict) bool {
+	return v.BytesPerSecond >= idleLinkBytesPerSecond && !othersCarryMore(v)
 }

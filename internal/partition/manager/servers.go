@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -47,7 +48,9 @@ type server struct {
 	swampedAt    time.Time // When it last said that it was swamped.
 	stuckAt      time.Time // When it was last seen alive with a range that made no progress.
 
-	catchingUpUntil time.Time // Until then a replay or a flush may be why it is slow.
+	catchingUpUntil time.Time // Until then a replay may be why it is slow.
+	flushingUntil   time.Time // Likewise a flush.
+	fillsAnyLink    bool      // By the latest verdict.
 
 	clock       clockVote
 	uptime      uptimeVote
@@ -165,7 +168,8 @@ func (m *Manager) review(s *server) {
 	verdict, wasDown, wasLimping := m.Health.VerdictOn(s.member), s.isDown(), s.health == health.Limping
 	s.presence, s.health = m.liveness.State(s.member.ID), m.healthOf(s, verdict, time.Now())
 	s.troubled = verdict.Suspected || verdict.State >= health.Limping
-	s.overdue, s.hemmedIn = verdict.Overdue, verdict.HemmedIn
+	s.overdue, s.hemmedIn, s.fillsAnyLink = verdict.Overdue, verdict.HemmedIn, fillsAnyLink(verdict)
+	m.peakTraffic = cmp.Or(verdict.PeakBytesPerSecond, m.peakTraffic)
 	event := partition.Event{Server: s.member.ID, Reason: verdict.Seen}
 	switch s.health {
 	case health.Unreachable:

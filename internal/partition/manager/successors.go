@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -24,6 +25,30 @@ func (r *entry) successorAmong(candidates []*server, now time.Time) *server {
 	return nil
 }
 
+// holderOf returns a server that could replay the range's long log from its own disk, however narrow the links are.
+// It may be on probation, since the writing of that log may have filled its link.
+func (m *Manager) holderOf(r *entry) *server {
+	if !r.isSlowToMove(m.peakTraffic) || r.failures > len(r.report.LogHolders) {
+		return nil
+	}
+	var holders []*server
+	for _, id := range r.report.LogHolders {
+		if s := m.servers[id]; s != nil && s != r.owner && m.isFit(s) && !s.overdue {
+			holders = append(holders, s)
+		}
+	}
+	if len(holders) == 0 {
+		return nil
+	}
+	return holders[int(r.ID)%len(holders)]
+}
+
+// isBetterOpenedElsewhere is for a range that went to a server without its log, as when a new manager has had no
+// report of the last owner. A replay that has not read a quarter in hopelessAfter would stop the range for too long.
+func (m *Manager) isBetterOpenedElsewhere(r *entry, now time.Time) bool {
+	return r.replay.quickerElsewhere && r.failures == 0 && now.Sub(r.since) >= hopelessAfter && m.holderOf(r) != nil
+}
+
 // nameSuccessors has other servers replay the logs of those that are overdue, in the time that it takes to
 // be sure that they have stopped. Nothing is recorded and nobody is disturbed, so a false alarm costs only that work.
 func (m *Manager) nameSuccessors(now time.Time) {
@@ -41,7 +66,8 @@ func (m *Manager) nameSuccessors(now time.Time) {
 		return
 	}
 	for i, chosen := range balancer.Rehome(m.snapshot(candidates, now), threatened) {
-		r, to := m.ranges[threatened[i]], candidates[chosen]
+		r := m.ranges[threatened[i]]
+		to := cmp.Or(m.holderOf(r), candidates[chosen])
 		r.successor = successor{to, r.Claim(), now.Add(partition.StandbyLife)}
 		request := partition.OpenRequest{Manager: m.term.Epoch(), Boot: to.boot, Range: r.Range}
 		request.Range.Owner, request.Range.Epoch = to.member, m.epochAfter(r.Epoch)

@@ -67,6 +67,7 @@ func (r *Range) logWrites(j *job, tx *tx) {
 	tx.record.at, tx.record.attempt, tx.record.reply = tx.now(), j.attempt.ID, tx.replyToLog()
 	tx.scratch = tx.record.appendHead(tx.scratch[:0])
 	sequence := r.appendLocked(tx.scratch, &tx.record, tx.began)
+	r.pacing.charge(j, len(tx.record.batch))
 	r.collector.Expect(tx.record.nextExpiry.time())
 	if !j.isOwn() {
 		r.attempts.Add(j.attempt, sequence, tx.record.reply)

@@ -96,13 +96,14 @@ func notApplied(err error) error {
 	return rpc.Errorf(rpc.Unavailable, "%v", err)
 }
 
-// isStalled reports whether the writes of a range that serves must wait for a flush or a compaction.
-func (r *Range) isStalled() bool {
+// isStalled reports whether a write to a range that serves must wait for a flush or a compaction.
+func (r *Range) isStalled(j *job) bool {
 	if r.state() != partition.Serving { // It may have no tree yet.
 		return false
 	}
 	s, stats := r.server, r.tree.Stats()
-	return s.memtableBytes.Load() > s.budget.memtableBytes || stats.ActiveBytes+stats.FrozenBytes > maxUnflushedBytes || r.upkeep.overgrown.Load()
+	return s.memtableBytes.Load() > s.budget.memtableBytes || stats.ActiveBytes+stats.FrozenBytes > maxUnflushedBytes ||
+		r.upkeep.overgrown.Load() || r.isPaced(j)
 }
 
 // checkReady turns away a job that could only fail or wait without bound.
@@ -121,7 +122,7 @@ func (r *Range) checkReady(j *job) error {
 		return partition.ErrRangeFull
 	case r.log.Stuck():
 		return rpc.Errorf(rpc.Unavailable, "range %d cannot reach three racks", r.claim.Range)
-	case r.isStalled():
+	case r.isStalled(j):
 		s.counters.stalled.Add(1)
 		s.surveyNow.Notify()
 		return rpc.Errorf(rpc.Unavailable, "range %d is waiting for its tables to be written", r.claim.Range)

@@ -87,6 +87,9 @@ func (r *Range) report(withSamples bool) partition.RangeReport {
 	if report.State != partition.Serving && !r.isOpen() {
 		if set := r.replaying.Load(); set != nil {
 			report.Replayed = set.Replayed()
+			if holders, bytes := set.BetterReaders(); bytes > maxYieldedLogBytes {
+				report.LogHolders, report.LogBytes = holders, bytes
+			}
 		}
 		return report
 	}
@@ -97,6 +100,9 @@ func (r *Range) report(withSamples bool) partition.RangeReport {
 	report.Weighed = !stats.Guessed && r.collector.Counted() // Before LiveBytes, which a count may change.
 	report.RowBytes = stats.TableBytes + stats.ActiveBytes + stats.FrozenBytes
 	report.BlobBytes, report.LogBytes = r.collector.LiveBytes(), r.logBytes()
+	if report.LogBytes > maxYieldedLogBytes {
+		report.LogHolders = r.log.Holders()
+	}
 	r.load.fill(&report, r.server.clock.uptime(), withSamples)
 	return report
 }

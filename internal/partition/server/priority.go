@@ -21,7 +21,7 @@ const (
 
 // backlog is what the priority of a range's flushes and compactions depends on.
 type backlog struct {
-	awaited     bool  // The range is changing hands, or the manager is about to have it do so.
+	awaited     bool  // The range is changing hands, the manager is about to have it do so, or its writes are paced.
 	activeBytes int64 // Of its memtable.
 
 	// Of the whole server, whose ranges take turns.
@@ -48,7 +48,7 @@ func prioritize(b backlog, limits budget) priorities {
 // priorities is asked for in inner loops, so it must not contend with writes for r.mu.
 func (r *Range) priorities() priorities {
 	s := r.server
-	return prioritize(backlog{r.isAwaited(), r.tree.Stats().ActiveBytes, s.memtableBytes.Load(), s.compactionLag.Load()}, s.budget)
+	return prioritize(backlog{r.isAwaited() || r.pacing.on.Load(), r.tree.Stats().ActiveBytes, s.memtableBytes.Load(), s.compactionLag.Load()}, s.budget)
 }
 
 func (r *Range) flushClass() admission.Class      { return r.priorities().flush }

@@ -60,6 +60,7 @@ type Range struct {
 	lead    atomic.Pointer[lead]
 	floors  atomic.Pointer[floors]
 	upkeep  upkeep
+	pacing  pacing
 
 	// See pending.go. The first two change only under mu.
 	nextOverdue atomic.Int64  // No pending write has an earlier deadline,

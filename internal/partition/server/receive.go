@@ -115,7 +115,7 @@ func (s *Server) receiveReserve(call rpc.Call, body []byte) {
 func (r *Range) awaitReady(ctx context.Context, j *job) error {
 	const longest, pause = time.Second, 10 * time.Millisecond
 	for began := time.Now(); ; {
-		passing := r.state() == partition.Opening && !r.serves(j) || j.command.Effect != partition.Reads && r.isStalled()
+		passing := r.state() == partition.Opening && !r.serves(j) || j.command.Effect != partition.Reads && r.isStalled(j)
 		if !passing || time.Since(began) >= longest || wait.Sleep(ctx, pause) != nil {
 			return r.checkReady(j)
 		}

@@ -63,6 +63,7 @@ func (r *Range) promptUpkeep(now time.Duration, logs logTotals) {
 	unflushed := r.unflushed
 	r.mu.Unlock()
 
+	r.pacing.review(unflushed.bytes+unflushed.frozenBytes, r.server.config.Streams.TableBytes(), now)
 	stats := r.tree.Stats()
 	if unflushed.due(now, logs, r.claim.Range) || stats.ActiveBytes >= maxActiveBytes || r.log.Retired() >= maxRetiredLogExtents {
 		r.upkeep.checkpointWanted.Notify()

@@ -54,6 +54,7 @@ type Stats struct {
 type counters struct {
 	reads, hedgedReads                     atomic.Int64
 	logAppends, logSwitches, hedgedAppends atomic.Int64
+	tableBytes                             atomic.Int64
 }
 
 // Client is one process's access to the stream layer.
@@ -109,6 +110,9 @@ func (c *Client) Full() bool { return c.full.Load() }
 
 // RoomBytes is how much more the cluster could lately store. It is zero if that is not known.
 func (c *Client) RoomBytes() int64 { return c.roomBytes.Load() }
+
+// TableBytes is how much of its tables the client has stored so far, finished or not.
+func (c *Client) TableBytes() int64 { return c.counters.tableBytes.Load() }
 
 // Stats returns the client's counters.
 func (c *Client) Stats() Stats {

@@ -89,6 +89,7 @@ func (r *replay) catchUp(limit func(stream.Extent) int64) (applied [][]byte, unr
 func (r *replay) readNext(e *replayedExtent, limit func(stream.Extent) int64) (replayPart, error) {
 	part, err := r.set.readPart(e.id, e.offset, limit)
 	if end := e.offset + part.bytes; err == nil && end > e.reached {
+		r.set.replayedStored.Add(end - e.reached)
 		e.reached = end
 		for _, payload := range part.payloads {
 			r.set.replayed.Add(int64(len(payload)))

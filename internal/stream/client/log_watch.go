@@ -29,6 +29,16 @@ func (l *Log) StuckFor() time.Duration {
 	return time.Since(l.stuckAt)
 }
 
+// Waited is how long ago the oldest record that is not yet durable was first sent, or zero.
+func (l *Log) Waited() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.batches) == 0 || l.batches[0].flights == 0 {
+		return 0
+	}
+	return l.set.client.uptime() - l.batches[0].sentAt
+}
+
 // watch looks for late appends, and reports whether any record is still waiting.
 func (l *Log) watch(delay, now time.Duration) (waiting bool) {
 	l.mu.Lock()

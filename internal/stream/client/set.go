@@ -25,10 +25,11 @@ type Set struct {
 	previewed []replayedExtent // How far the log has been read before ReplayLog. See Resume.
 	skipsGap  bool             // Set before the log is opened.
 
-	releasing atomic.Bool
-	replayed  atomic.Int64
-	dropCount atomic.Uint64 // See Drops.
-	pace      pace          // Of the reads of its log.
+	releasing      atomic.Bool
+	replayed       atomic.Int64
+	replayedStored atomic.Int64  // The same, before it was decompressed.
+	dropCount      atomic.Uint64 // See Drops.
+	pace           pace          // Of the reads of its log.
 
 	turn     wait.Slots   // Held for the whole of a commit.
 	sequence uint64       // Guarded by turn.

@@ -55,6 +55,7 @@ func (c *Client) fill(ctx context.Context, extent *location, payload []byte) err
 		if err != nil {
 			return err
 		}
+		c.counters.tableBytes.Add(inFlight[0].span.Length)
 		// Pieces that are in flight together wait together.
 		lagAllowed, inFlight = max(0, lagAllowed-lost/time.Duration(len(inFlight))), inFlight[1:]
 	}

@@ -1,0 +1,70 @@
+package server
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"strake/internal/partition"
+	"strake/internal/wait"
+)
+
+// send writes a row that is as large as its request, and does not compress.
+func (r *Range) send(key []byte, bytes int) error {
+	finished, value := make(chan error, 1), make([]byte, bytes)
+	rand.Read(value)
+	put := func(tx partition.Tx, _ partition.Request) ([]byte, error) {
+		tx.Put(key, partition.Row{Value: value})
+		return nil, nil
+	}
+	(&job{
+		r: r, request: partition.Request{Key: key, Args: value}, finished: func(err error) { finished <- err },
+		command: &partition.Command{Name: "test", Effect: partition.Writes, Run: put},
+	}).Run()
+	return <-finished
+}
+
+// underLoad has clients write large rows at every interval, and returns the longest log, and the longest gap in small writes.
+func (b *bench) underLoad(r *Range, clients int, interval, length time.Duration) (logBytes int64, gap time.Duration) {
+	ctx, stop := context.WithTimeout(b.Context(), length)
+	defer stop()
+	var rows atomic.Int64
+	go func() {
+		for idle := wait.NewSlots(clients); wait.Sleep(ctx, interval) == nil && idle.Acquire(ctx) == nil; {
+			go func() {
+				defer idle.Release()
+				_ = r.send(fmt.Append(nil, rows.Add(1)), 400_000) // Too much load may be refused.
+			}()
+		}
+	}()
+	for last := time.Now(); wait.Sleep(ctx, 100*time.Millisecond) == nil; {
+		err := r.send([]byte("small"), 10)
+		if logBytes, gap = max(logBytes, r.logBytes()), max(gap, time.Since(last)); err == nil {
+			last = time.Now()
+		}
+	}
+	return logBytes, gap
+}
+
+func TestWritesDoNotOutrunAFlushOnANarrowLink(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		r := b.open()
+		b.network.SetBandwidth(serverAddr, 100e6/8)
+		if logBytes, gap := b.underLoad(r, 12, 20*time.Millisecond, 60*time.Second); logBytes > maxFlushBytes*3/2 || gap > 5*time.Second {
+			b.Errorf("the log reached %d MiB, and small writes stopped for %v", logBytes>>20, gap)
+		}
+	})
+}
+
+func TestLargeWritesDoNotPileUpAheadOfSmallOnes(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		r := b.open()
+		b.network.SetBandwidth(serverAddr, 50e6/8)
+		if _, gap := b.underLoad(r, 100, 100*time.Millisecond, 30*time.Second); gap > 7*time.Second {
+			b.Errorf("small writes stopped for %v", gap)
+		}
+	})
+}
