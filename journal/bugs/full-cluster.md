@@ -14,21 +14,23 @@
 
 1. One set at a time may borrow the reserves, down to their last quarter, which stays for tables and logs. The manager says how much that is, and the collector takes only the emptiest extents that it can empty with it, down to a waste of 1/32.
    Its appends are marked, so uploads get no more room than before. A collection that would take over a quarter of the cluster's room borrows too, so that it does not fill the cluster again.
+   The manager also tells writers what could be lent at worst, which is a quarter of a node's reserve. They end each blob extent at that length, so that it can be emptied however little of it is deleted.
 2. A log disk takes no blobs and is not reported as free, unless no other disk works. A disk is chosen by its room for the extent's kind.
 
 ## Tests
 
-`TestDeletingBlobsFromAllOverEndsAFullCluster`, in `internal/partition/server`, and `TestOneSetAtATimeBorrowsTheReserve`, in `internal/stream/manager`. In `internal/stream/extent`:
+`TestDeletingBlobsFromAllOverEndsAFullCluster` and `TestExtentsAreNoLargerThanAFullClusterCanEmpty`, in `internal/partition/server`, and `TestOneSetAtATimeBorrowsTheReserve`, in `internal/stream/manager`. In `internal/stream/extent`:
 `TestOnlyBorrowedBlobsGoBeyondHalfOfTheReserve`, `TestALogDisksRoomIsNotReportedAsRoomForBlobs` and `TestBlobsPassOverADiskThatHasRoomOnlyForTables`.
 
 ## Cost
 
 A cluster with little room rewrites one range at a time. If a borrower dies, the others wait for up to four minutes.
-Protocol: the procedures `Borrow` and `EndBorrowing`, and a field each in `Space` and `CreateRequest`.
+On nodes of one disk a blob extent ends at 256 MiB, not 512, and on disks under 10 GiB sooner, so there may be more extents.
+Protocol: the procedures `Borrow` and `EndBorrowing`, two fields in `Space` and one in `CreateRequest`.
 
 ## Tried and failed
 
-Nothing.
+Nothing was built and undone. Giving an extent's room back in parts was ruled out, since repair, the scrub and readers all rely on a sealed extent staying whole.
 
 ## Attempts to break it
 
@@ -43,8 +45,16 @@ A range now says how much it needs, in `BorrowRequest`, and gets no turn for les
 
 ## Left
 
-An extent's live blobs must fit in what can be lent: three quarters of a reserve, or one quarter if uploads outran the news that the cluster was full. On disks of 10 GiB or more that is at least 256 MiB, half of the largest extent.
-If no extent is that empty, more must be deleted. `TestDeletingHalfOfEachLargeExtentEndsAFullCluster` shows that, and is expected to fail.
+An extent's live blobs must fit in what can be lent now. They may not if the reserve has shrunk since it was written, as when another program takes a disk's room or the large nodes are removed.
+Nor may they if it grew on while no manager gave it a successor, or if its disks are so small that one append is more than a loan. More must then be deleted.
+`TestDeletingHalfOfEachLargeExtentEndsAFullCluster` shows the first, and is expected to fail.
 
 If the disks' reserves are gone too, so that neither a log nor the mirror takes another byte, a read or a listing gets 503 if it would show a lease that has ended since its range last stored the time.
-Answering would bring back [lapsed-lease](lapsed-lease.md) after a rebuild. `TestALeaseIsShownAsOverThoughNoDiskTakesAnotherByte` shows that, and is expected to fail.
+`TestALeaseIsShownAsOverThoughNoDiskTakesAnotherByte` shows that, and is expected to fail. No answer is safe without a write:
+
+- To show the lease as running is a wrong answer, for as long as the disks stay full.
+- Suppose that it is shown as over, the coordinators are then rebuilt, and the clocks are behind. The next owner finds the same bytes as if the rebuild had come while the lease still ran.
+  If it honours the lease, [lapsed-lease](lapsed-lease.md) is back. If it does not, it ends in the other case a lease that was running. If it waits the lease out, the 503 has only moved there, for up to a minute after every rebuild.
+- A time that is stored ahead lasts only so long, and ends leases early by as much after any failover.
+
+What remains is a place on each node that is overwritten and never grows. That is a second way of storing, with fencing and recovery of its own, and a file system that copies on write would refuse it too. It has not been built.
