@@ -21,7 +21,7 @@ One range changed owners nine times.
 - An owner reports which nodes hold most of its log. The range goes to one of them if the log is 16 MiB long, or more than any link has lately carried in 2 s.
   The manager may have had no such report. So a new owner that has not read a quarter in 3 s names the holders itself, and the range moves to one, once.
 - Once a flush has been due for 2 s and the log is 40 MiB long, writes take only a quarter of what the server is seen to store in tables. Small and large ones have half of that each.
-- A write of over 16 KiB waits while its log is a second behind.
+- A write of over 16 KiB waits while its log is 1.5 s behind, unless a handover is being prepared.
 - A replay reads one part at a time, and hedges a read only if it takes twice as long as the slowest first answer so far, or 2 s.
 - A server that still sends heartbeats is excused while it replays, and for five times as long afterwards. So is one whose log has stayed over 32 MiB for 3 s, or that flushes a long log which it was left, for up to 30 s a flush.
 - A range remembers its flight until it has opened, and counts from then.
@@ -41,6 +41,8 @@ One that falls sick just after a long replay, or during a slow flush, keeps them
 ## Tried and failed
 
 Counting progress and pacing the hedges were not enough. When its writes stalled for a flush, the first owner reported no load, was no longer excused, and lost a range with a log of 77 MB.
+
+Holding large writes back once the log was 1 s behind made a swamped owner lose its range in 9 runs of 50 of `TestARangeThatSwampsItsOwnerIsSplitAndNotPassedRound`.
 
 Hedging a replay's reads later, by their size, and reading its own disk though a node limps, made no clear difference at 12 or 30 Mbit/s, and were left out.
 

@@ -18,7 +18,8 @@ const (
 	flushStuckAfter = 3 * time.Second
 
 	// A large write also waits while the log is this far behind. Clients that give up send more, and every write waits behind it all.
-	maxLogLag = time.Second
+	// Any sooner, or while a handover throttles it too, a swamped owner would seem to have little load, and lose its range.
+	maxLogLag = 1500 * time.Millisecond
 )
 
 // pacing holds a range's writes back while a slow flush goes on.
@@ -61,7 +62,10 @@ func (p *pacing) creditFor(j *job) *atomic.Int64 {
 
 // isPaced reports whether a write must wait for the link to carry what came before it.
 func (r *Range) isPaced(j *job) bool {
-	return r.pacing.on.Load() && r.pacing.creditFor(j).Load() <= 0 || j.request.Size() > smallWriteBytes && r.log.Waited() > maxLogLag
+	if r.pacing.on.Load() && r.pacing.creditFor(j).Load() <= 0 {
+		return true
+	}
+	return j.request.Size() > smallWriteBytes && !r.isAwaited() && r.log.Waited() > maxLogLag
 }
 
 func (p *pacing) charge(j *job, bytes int) {
