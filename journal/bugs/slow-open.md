@@ -55,7 +55,7 @@ Two attacks came to nothing, in virtual time. A log of 100 extents with a hung r
 ## Left
 
 The narrowest links are used badly. Appends and reads seem late, and are sent again behind themselves, and the hedges scatter the log so that no node holds most of it.
-With eight clients that write rows of 400 KB or more, the longest gap was 2 to 5 s at 100 Mbit/s. At 50 it was mostly 3 to 7 s, but 11 s in one simulated run of 50. At 30 it was about 10 s, and at 12 up to 30 s.
+With eight clients that write rows of 400 KB or more, the longest gap was 2 to 5 s at 100 Mbit/s. At 50 it was mostly 3 to 7 s, but 11 s in one simulated run of 50. At 30 it was 10 to 14 s, and at 12 up to 30 s. Most of these runs held large writes back after 1 s, not 1.5.
 There a replay may also get no part through in 5 s, and is then begun again, for a minute or more. `TestABulkLoadOnVeryNarrowLinksNeverStopsItsRangeForLong` shows that, and is expected to fail. The cure is to bound the bytes in flight by what a link carries.
 
 A log still reaches 80 MiB if its flush is stuck, or was written before the links narrowed. Writes then stall until it has been flushed, which takes over 10 s at 100 Mbit/s.
