@@ -11,6 +11,7 @@ import (
 	"strake/internal/partition/router"
 	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
+	"strake/internal/wire"
 	"strake/test/must"
 )
 
@@ -157,4 +158,41 @@ func TestAWriteThatWasLetInBeforeAPauseWasNoticedIsRefused(t *testing.T) {
 		expect("one whose body came later", slowCaller{patientCaller{time.Now()}, woke}, rpc.Expired)
 		expect("a new one", slowCaller{patientCaller{time.Now()}, time.Now()}, rpc.OK)
 	})
+}
+
+// A pause of the owner, or its restart, voids the router's reading. A large request hears of that as it reserves its memory.
+func TestALargeRequestGetsPastAVoidReadingOfItsOwnersClock(t *testing.T) {
+	for name, command := range map[string]*partition.Command{"a read": read, "a write": write} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				defer time.Sleep(time.Minute)
+				var boot atomic.Uint64
+				network, started := rpctest.NewNetwork(), time.Now()
+				clock := func() partition.ClockReport {
+					return partition.ClockReport{Reading: partition.ClockReading{Boot: boot.Load(), Uptime: time.Since(started)}, ClusterTime: time.Now().UnixNano()}
+				}
+				owner := network.Endpoint(t, "owner")
+				partition.ServeClock(owner, clock)
+				owner.Handle(partition.Execute, func(call rpc.Call, _ []byte) { call.Reply(nil) })
+				owner.Handle(partition.Reserve, func(call rpc.Call, body []byte) {
+					request := wire.NewReader(body)
+					_, _ = request.Uint(), request.Int()
+					if must.Get(partition.ParseEnvelope(request.Rest())).Attempt.Deadline(command.Effect, clock().Reading) == 0 {
+						failWith(rpc.Expired)(call, nil)
+					} else {
+						call.Reply(wire.AppendUint(nil, 1))
+					}
+				})
+				r, manager := start(t, network.Endpoint(t, "front"))
+				manager <- ownedBy("owner", 1)
+				for range 2 {
+					boot.Add(1)
+					large := partition.Request{Args: make([]byte, 2*partition.SmallRequestBytes)}
+					if _, err := r.Execute(partition.WithCaller(t.Context(), patientCaller{time.Now()}), command, large); err != nil {
+						t.Errorf("in run %d of the owner's clock, it got %v", boot.Load(), err)
+					}
+				}
+			})
+		})
+	}
 }

@@ -33,10 +33,12 @@ func (r *Router) reserve(e *execution, route *route, l *link) (partition.Reserva
 	case <-e.expired:
 	case <-e.ctx.Done():
 	}
-	if rpc.CodeOf(o.err) == rpc.Unreachable {
+	switch rpc.CodeOf(o.err) {
+	case rpc.Unreachable:
 		r.scout(l)
-	}
-	if rpc.CodeOf(o.err) == rpc.Unknown {
+	case rpc.Expired:
+		r.refreshClock(l) // As in attempt.
+	case rpc.Unknown:
 		return 0, rpc.Errorf(rpc.Unavailable, "%v", o.err)
 	}
 	answer := wire.NewReader(o.answer)
