@@ -22,6 +22,7 @@ var errPaused = rpc.Errorf(rpc.Expired, "the machine of the range's owner has be
 //
 // By the same token the oldest may go ahead with fewer witnesses, as one must, or the log would never find out that a
 // replica is gone. It may itself be the later request, so no other follows it until two racks have been heard.
+// An oldest that is held back for that reason has the range log an empty record in its place.
 type arrivals struct {
 	mu      sync.Mutex
 	running list.List // Of their numbers, oldest first.
@@ -52,21 +53,27 @@ func (a *arrivals) noteWitnessed(write *list.Element) {
 	a.witnessed = max(a.witnessed, write.Value.(uint64))
 }
 
-func (a *arrivals) mayGoAhead(write *list.Element) bool {
+func (a *arrivals) standing(write *list.Element) (oldest, heldBack bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.running.Front() == write && a.logged <= a.witnessed
+	return a.running.Front() == write, a.logged > a.witnessed
 }
 
 // awaitWitnesses comes before the command of a client's write.
 func (j *job) awaitWitnesses(write *list.Element) (err error) {
-	r, began := j.r, j.r.server.clock.uptime()
+	r, began, triedLog := j.r, j.r.server.clock.uptime(), false
 	r.log.AwaitWitnesses(func(racks int) (enough bool) {
 		now := r.server.clock.uptime()
 		if err = r.checkReady(j); j.expired(now) {
 			err = errExpired
 		}
-		return err != nil || (racks > 0 || now-began >= witnessPatience) && r.arrivals.mayGoAhead(write)
+		oldest, heldBack := r.arrivals.standing(write)
+		impatient := now-began >= witnessPatience
+		if oldest && heldBack && impatient && !triedLog {
+			triedLog = true
+			r.logTime()
+		}
+		return err != nil || oldest && !heldBack && (racks > 0 || impatient)
 	}, func() { r.arrivals.noteWitnessed(write) })
 	return err
 }

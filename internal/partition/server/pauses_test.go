@@ -213,3 +213,29 @@ func TestAnOwnerThatWasPausedWithAllItsReplicasTakesNoWriteFromBefore(t *testing
 		known.Bug(t, "suspended-write", symptom)
 	})
 }
+
+// The range's last write went ahead while a rack was away, so no other may follow it until two racks have been heard.
+// The manager moves a range away from a cut link only if its log is stuck.
+func TestALogIsFoundToBeStuckThoughNoWriteMayGoAhead(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		r := b.open()
+		put := func() error { return b.putAs(r, b.server.readClock()) }
+		b.must(put())
+		b.network.Isolate("c")
+		written := b.start(r, partition.Writes, leithRow, time.Minute, putting(leithRow))
+		time.Sleep(time.Minute)
+		b.network.Heal()
+		_, err := written()
+		b.must(err)
+		time.Sleep(time.Minute)
+
+		b.network.Isolate("c")
+		for began := time.Now(); r.report(false).State != partition.ReadOnly; {
+			if time.Since(began) > 3*time.Second {
+				t.Fatalf("its writes get %v, and it says that it serves", put())
+			}
+			go func() { _ = put() }()
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
