@@ -25,7 +25,7 @@ import (
 // Replicas is the number of copies of an extent, each in a rack of its own.
 const Replicas = 3
 
-// MaxLease is the longest that a writer may rely on a replica's word that it has not been fenced.
+// MaxLease is the longest lease that a replica grants a writer. No read rests on one.
 // A seal by the manager waits out what was granted, measured on monotonic clocks.
 const MaxLease = 600 * time.Millisecond
 

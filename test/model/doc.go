@@ -1,5 +1,5 @@
 // Package model checks the log's protocol exhaustively: every order of appends,
-// hedges to another extent, leases, fences, seals, checkpoints, takeovers and splits,
+// hedges to another extent, reads, fences, seals, checkpoints, takeovers and splits,
 // within small bounds, while one replica may forget anything at any time.
 //
 // The seal rule is the stream manager's own function. The rest is a model, each

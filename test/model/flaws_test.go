@@ -24,9 +24,7 @@ const (
 	readsUnguarded
 	readsSeeUndurable
 	twoVouchersSuffice
-	leaseNotAwaited
-	leaseKeptAtRetirement
-	restartForgetsLease
+	retiredExtentVouches
 	writableAfterRestart
 	restartTrusted
 	loneRestartDecides
@@ -46,12 +44,10 @@ var flawNames = map[flaw]string{
 	commitIgnoresEpoch:     "a checkpoint does not check the epoch",
 	splitWithoutRelease:    "a split does not wait for a release",
 	releaseKeepsServing:    "an owner serves after its release",
-	readsUnguarded:         "reads need no lease",
+	readsUnguarded:         "reads are not confirmed",
 	readsSeeUndurable:      "reads see records that are not durable",
-	twoVouchersSuffice:     "two replicas grant a lease",
-	leaseNotAwaited:        "a seal does not wait for the lease",
-	leaseKeptAtRetirement:  "a writer keeps its lease on an extent that it retires",
-	restartForgetsLease:    "a restarted replica does not wait out a lease",
+	twoVouchersSuffice:     "two replicas confirm a read",
+	retiredExtentVouches:   "an extent that its writer has retired confirms a read",
 	writableAfterRestart:   "a restarted replica takes appends",
 	restartTrusted:         "a restarted replica counts as continuous",
 	loneRestartDecides:     "one restarted replica is enough",

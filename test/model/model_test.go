@@ -14,11 +14,11 @@ var worlds = []struct {
 	name string
 	protocol
 }{
-	{"two records and three owners", protocol{owners: []bounds{{2, 1}, {0, 0}, {1, 0}}, splits: true, leases: true}},
-	{"three records and two owners", protocol{owners: []bounds{{3, 1}, {1, 0}}, splits: true, leases: true}},
-	{"a spare and three owners", protocol{owners: []bounds{{1, 2}, {0, 0}, {1, 0}}, splits: true, leases: true}},
-	{"three owners, with checkpoints and splits", protocol{owners: []bounds{{1, 1}, {1, 1}, {1, 0}}, splits: true, leases: true}},
-	{"two records and a spare", protocol{owners: []bounds{{2, 2}, {1, 0}}, splits: true, leases: true}},
+	{"two records and three owners", protocol{owners: []bounds{{2, 1}, {0, 0}, {1, 0}}, splits: true}},
+	{"three records and two owners", protocol{owners: []bounds{{3, 1}, {1, 0}}, splits: true}},
+	{"a spare and three owners", protocol{owners: []bounds{{1, 2}, {0, 0}, {1, 0}}, splits: true}},
+	{"three owners, with checkpoints and splits", protocol{owners: []bounds{{1, 1}, {1, 1}, {1, 0}}, splits: true}},
+	{"two records and a spare", protocol{owners: []bounds{{2, 2}, {1, 0}}, splits: true}},
 	{"a tail that is secured in part", protocol{owners: []bounds{{2, 1}, {0, 1}, {1, 0}}}},
 	{"a lost tail's numbers are used again", protocol{owners: []bounds{{1, 1}, {0, 1}, {1, 1}, {0, 0}}}},
 }

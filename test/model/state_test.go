@@ -70,7 +70,6 @@ const (
 
 type extent struct {
 	replicas [stream.Replicas]replica
-	leased   bool // All three have vouched for its writer, and that has not run out.
 
 	// What its writer knows. It holds some of that writer's log, in order.
 	writer             int8
@@ -148,13 +147,13 @@ func (s *state) simplify(fencesHold bool) {
 	for x := range s.extents {
 		e := &s.extents[x]
 		// Once a replica is fenced with nothing more to acknowledge, the writer can do no more.
-		if e.status != open && !e.leased && slices.Contains(e.replicas[:], replica{e.acknowledged, true}) && fencesHold {
+		if e.status != open && slices.Contains(e.replicas[:], replica{e.acknowledged, true}) && fencesHold {
 			e.retired = true
 		}
 		left := e.retired || s.owners[e.writer].phase == closed
 		switch {
 		case left && e.status == dropped:
-			*e = extent{status: dropped, writer: e.writer, retired: true, leased: e.leased}
+			*e = extent{status: dropped, writer: e.writer, retired: true}
 		case left && e.status == sealed && !e.doubtful && e.copies(0, e.length) == stream.Replicas:
 			whole := replica{e.length, true}
 			e.replicas, e.sent, e.acknowledged = [...]replica{whole, whole, whole}, e.length, e.length

@@ -17,7 +17,6 @@ type bounds struct{ records, extents int8 }
 type protocol struct {
 	owners []bounds
 	splits bool // Owners may also checkpoint, release and split.
-	leases bool // Without them, every read is confirmed by the manager.
 	flaw   flaw
 
 	known map[extent][]ruling
@@ -70,7 +69,6 @@ func (t turn) all() {
 	for x := range int8(maxExtents) {
 		if t.from.extents[x].status != unallocated {
 			t.restart(x)
-			t.lease(x)
 			t.sealByWriter(x)
 			t.sealByManager(x)
 			t.endDoubt(x)
@@ -204,14 +202,12 @@ func (t turn) release(o int8) {
 	})
 }
 
-// read is job.answerIfOwner: by a lease, or else by the manager's word.
+// read is job.answerIfOwner: by the word of one open extent's replicas, or else by the manager's.
+// The read and the answers can be one step, since whoever vouches after a read would have done so at the time.
 func (t turn) read(o int8) {
 	me := t.from.owners[o]
-	leased := false
-	for _, e := range t.from.extents {
-		leased = leased || e.leased && e.writer == o
-	}
-	if !leased && !t.from.owns(o) && t.flaw != readsUnguarded {
+	vouched := slices.ContainsFunc(t.from.extents[:], func(e extent) bool { return e.writer == o && t.vouches(e) })
+	if !vouched && !t.from.owns(o) && t.flaw != readsUnguarded {
 		return
 	}
 	t.take("%s answers a read", o, none, func(s *state) violation {
@@ -277,9 +273,7 @@ func (t turn) keepLog(o int8) {
 		if x := int8(x); e.status != unallocated && e.writer == o && !e.retired {
 			t.send(x)
 			t.countAnswers(x)
-			t.do("the writer retires extent %d", x, func(s *state) {
-				s.extents[x].retired, s.extents[x].leased = true, e.leased && t.flaw == leaseKeptAtRetirement
-			})
+			t.do("the writer retires extent %d", x, func(s *state) { s.extents[x].retired = true })
 		}
 	}
 }
@@ -360,23 +354,18 @@ func (t turn) restart(x int8) {
 	}
 }
 
-// lease is the answers to an append or to a Vouch, on any open extent. They can be one step: a
-// fence between them changes nothing, since its seal must wait for the first to run out.
-func (t turn) lease(x int8) {
-	e := t.from.extents[x]
+// vouches is Log.pollTail and Log.vouched. The leases that come with it are left out, since nothing rests on them.
+func (t turn) vouches(e extent) bool {
+	if e.status == unallocated || e.retired && t.flaw != retiredExtentVouches {
+		return false
+	}
 	vouchers := 0
 	for _, r := range e.replicas {
 		if !r.stopped {
 			vouchers++
 		}
 	}
-	me := t.from.owners[e.writer]
-	switch {
-	case e.leased:
-		t.do("the lease on extent %d runs out", x, func(s *state) { s.extents[x].leased = false })
-	case t.leases && me.phase != closed && !e.retired && (vouchers == stream.Replicas || vouchers == 2 && t.flaw == twoVouchersSuffice):
-		t.do("the replicas of extent %d grant a lease", x, func(s *state) { s.extents[x].leased = true })
-	}
+	return vouchers == stream.Replicas || vouchers == 2 && t.flaw == twoVouchersSuffice
 }
 
 // sealByWriter is Set.seal, which is committed some time after the extent is retired.
@@ -438,7 +427,7 @@ type ruling struct {
 
 // cachedRulings is rulings, which would otherwise take most of the search's time.
 func (t turn) cachedRulings(e extent) []ruling {
-	e = extent{replicas: e.replicas, leased: e.leased, sent: e.sent, acknowledged: e.acknowledged}
+	e = extent{replicas: e.replicas, sent: e.sent, acknowledged: e.acknowledged}
 	rulings, ok := t.known[e]
 	if !ok {
 		rulings = t.rulings(e)
@@ -462,9 +451,7 @@ func (t turn) rulings(e extent) (rulings []ruling) {
 		for synced := was.synced; synced == was.synced || synced <= e.sent && !was.stopped; synced++ {
 			replicas[next] = replica{synced, t.flaw != lengthBeforeFence}
 			reportsOf(next, synced, e.acknowledged, func(report stream.FenceReport) {
-				if !e.leased || t.flaw == leaseNotAwaited || t.flaw == restartForgetsLease && report.Standing != stream.Continuous {
-					gather(next+1, append(reports, report), replicas)
-				}
+				gather(next+1, append(reports, report), replicas)
 			})
 		}
 	}

@@ -8,7 +8,7 @@ import (
 
 // As a disk fills, the manager stops new data first. That takes a moment, so the store has limits of
 // its own: blobs leave half of the manager's reserve for tables, and tables leave Limits.ReserveBytes
-// for the journal. Logs are never refused while the journal has room, since their leases guard reads.
+// for the journal. Logs are never refused while the journal has room, since their replicas confirm reads.
 // Blobs that are rewritten to make room leave only a quarter of the reserve: see stream.Borrow.
 
 // minFileBytes is the room without which no table or blob extent is created. It keeps a full cluster
