@@ -390,12 +390,15 @@ func TestNoAnswerRestsOnAWriteThatIsNotDurable(t *testing.T) {
 	scenario(t, 3, func(c *cluster) {
 		owner := c.owner(0)
 		once, synced := c.sendingOnce(0), owner.disk.Snapshot()
+		// Both commands begin before the cut, since a write does not run until other racks' clocks have been read.
+		const step = 20 * scenarioLatency
+		write := later(func() (view, error) { return once.write(c.ctx, 0, order{StallBefore: 2 * step}) })
+		refusal := later(func() (view, error) { return once.write(c.ctx, 0, order{StallBefore: 3 * step, IfHead: new(uint64)}) })
+		time.Sleep(step)
 		for _, n := range c.nodes {
 			c.network.Cut(owner.addr, n.addr)
 		}
-		write := later(func() (view, error) { return once.write(c.ctx, 0, order{}) })
-		time.Sleep(20 * scenarioLatency)
-		refusal := later(func() (view, error) { return once.write(c.ctx, 0, order{IfHead: new(uint64)}) })
+		time.Sleep(3 * step)
 		must(c.operator.read(c.ctx, 0, order{})) // The manager vouches for the owner.
 		time.Sleep(time.Second)
 		owner.cutPower()
