@@ -20,6 +20,9 @@ const (
 
 	// Go abridges a deep stack, so one goroutine's fits.
 	maxReportBytes = 256 << 10
+
+	// So many empty lines come before any report.
+	openingLines = 2
 )
 
 // parentDeathSignal is read early, on the first thread, since no other has it.
@@ -33,8 +36,9 @@ type trap struct {
 	reports, kept uintptr
 	report        [maxReportBytes]byte
 	causes        []string
-	path          *byte
+	paths         [2]*byte // The second is for when the binary has been removed.
 	args, env     []*byte
+	defaultAction [4]uint64 // Of a signal: all zeros.
 }
 
 // RestartAtCrash has the process execute itself afresh if it crashes in foreign code, whether by a panic,
@@ -62,7 +66,7 @@ func RestartAtCrash(kept *os.File, causes ...string) (cancel func(), err error) 
 	if _, err := unix.FcntlInt(t.reports, unix.F_SETPIPE_SZ, os.Getpagesize()); err != nil {
 		return cancel, err
 	}
-	for range 2 { // The second waits until watch reads. A crash before that would wait for ever.
+	for range openingLines { // The second waits until watch reads. A crash before that would wait for ever.
 		if _, err := output.WriteString("\n"); err != nil {
 			return cancel, err
 		}
@@ -77,8 +81,9 @@ func newTrap(kept *os.File, causes []string) (*trap, error) {
 		return nil, err
 	}
 	legacy := fmt.Sprintf("%s=%d %d %d", restartVariable, os.Getpid(), t.kept, time.Now().UnixNano())
-	var errs [3]error
-	t.path, errs[0] = syscall.BytePtrFromString(path)
+	var errs [4]error
+	t.paths[0], errs[0] = syscall.BytePtrFromString(path)
+	t.paths[1], errs[3] = syscall.BytePtrFromString("/proc/self/exe")
 	t.args, errs[1] = syscall.SlicePtrFromStrings(os.Args)
 	t.env, errs[2] = syscall.SlicePtrFromStrings(append(os.Environ(), legacy))
 	return t, errors.Join(errs[:]...)
@@ -107,8 +112,10 @@ func (t *trap) watch() {
 	if t.isForeign() {
 		_, _, _ = syscall.RawSyscall6(syscall.SYS_FCNTL, t.kept, syscall.F_SETFD, 0, 0, 0, 0)
 		_, _, _ = syscall.RawSyscall6(syscall.SYS_PRCTL, syscall.PR_SET_PDEATHSIG, uintptr(parentDeathSignal), 0, 0, 0, 0)
-		_, _, _ = syscall.RawSyscall6(syscall.SYS_EXECVE,
-			uintptr(unsafe.Pointer(t.path)), uintptr(unsafe.Pointer(&t.args[0])), uintptr(unsafe.Pointer(&t.env[0])), 0, 0, 0)
+		for _, path := range &t.paths {
+			_, _, _ = syscall.RawSyscall6(syscall.SYS_EXECVE,
+				uintptr(unsafe.Pointer(path)), uintptr(unsafe.Pointer(&t.args[0])), uintptr(unsafe.Pointer(&t.env[0])), 0, 0, 0)
+		}
 	}
 	for t.read(0) > 0 { // The crash takes its course.
 	}
@@ -127,6 +134,9 @@ func (t *trap) isForeign() bool {
 		if n == 0 {
 			return false
 		}
+		if end == openingLines {
+			t.heedStops()
+		}
 		for ; n > 0; n-- {
 			if end++; t.report[end-1] == '\n' {
 				line = end
@@ -144,6 +154,17 @@ func (t *trap) isForeign() bool {
 		}
 	}
 	return foreign
+}
+
+// heedStops has the signals that stop a process end it at once, since after a crash no goroutine would hear of them.
+//
+//go:nosplit
+//go:norace
+func (t *trap) heedStops() {
+	const maskBytes = 8
+	for _, signal := range [...]syscall.Signal{syscall.SIGTERM, syscall.SIGINT} {
+		_, _, _ = syscall.RawSyscall6(syscall.SYS_RT_SIGACTION, uintptr(signal), uintptr(unsafe.Pointer(&t.defaultAction)), 0, maskBytes, 0, 0)
+	}
 }
 
 // read returns 0 once the pipe has been closed.

@@ -2,9 +2,13 @@ package host
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
+	"os/signal"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"sort"
@@ -14,7 +18,11 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"strake/test/must"
 )
+
+const childVariable = "STRAKE_TEST_CRASH"
 
 // The package slices stands for foreign code.
 var crashes = map[string]struct {
@@ -42,7 +50,6 @@ var crashes = map[string]struct {
 }
 
 func TestOnlyAForeignCrashRestartsTheProcess(t *testing.T) {
-	const childVariable = "STRAKE_TEST_CRASH"
 	if name := os.Getenv(childVariable); name != "" {
 		crashOnce(t, crashes[name].crash)
 		return
@@ -59,6 +66,46 @@ func TestOnlyAForeignCrashRestartsTheProcess(t *testing.T) {
 	}
 }
 
+func TestAProcessWhoseBinaryHasBeenRemovedStartsAfresh(t *testing.T) {
+	if os.Getenv(childVariable) != "" {
+		crashOnce(t, func(cancel func()) {
+			must.Succeed(t, os.Remove(os.Args[0]))
+			crashes["a foreign panic"].crash(cancel)
+		})
+		return
+	}
+	binary := filepath.Join(t.TempDir(), "binary")
+	must.Succeed(t, os.WriteFile(binary, must.Get(os.ReadFile(os.Args[0])), 0o700))
+	child := exec.CommandContext(t.Context(), binary, "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), childVariable+"=1", "TMPDIR="+t.TempDir())
+	if output, err := child.CombinedOutput(); err != nil || !bytes.Contains(output, []byte("has kept")) {
+		t.Errorf("%v\n%s", err, output)
+	}
+}
+
+// The report is more than a pipe holds, so the crash lasts until it has been read.
+func TestAProcessThatIsToldToStopWhileItCrashesEnds(t *testing.T) {
+	if os.Getenv(childVariable) != "" {
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM)
+		crashOnce(t, func(func()) { panic("foreign" + strings.Repeat("\n"+strings.Repeat("x", 100), 1000)) })
+		return
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), childVariable+"=1", "TMPDIR="+t.TempDir())
+	reader, writer, err := os.Pipe()
+	must.Succeed(t, err)
+	defer reader.Close()
+	must.Get(unix.FcntlInt(writer.Fd(), unix.F_SETPIPE_SZ, 64<<10))
+	child.Stderr = writer
+	must.Succeed(t, errors.Join(child.Start(), writer.Close()))
+	must.Get(io.CopyN(io.Discard, reader, 1000))
+	must.Succeed(t, child.Process.Signal(syscall.SIGTERM))
+	must.Get(io.Copy(io.Discard, reader))
+	if err := child.Wait(); child.ProcessState.Sys().(syscall.WaitStatus).Signal() != syscall.SIGTERM {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
 func crashOnce(t *testing.T, crash func(cancel func())) {
 	if kept := Restarted(); kept != nil {
 		content := make([]byte, 100)
@@ -72,7 +119,7 @@ func crashOnce(t *testing.T, crash func(cancel func())) {
 	}
 	defer kept.Close()
 	_, _ = kept.WriteString("its file")
-	cancel, err := RestartAtCrash(kept, "slices.", "sort.")
+	cancel, err := RestartAtCrash(kept, "slices.", "sort.", "panic: foreign")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
+	"syscall"
 
 	"strake/internal/coordinator/etcd"
 	"strake/internal/host"
@@ -16,6 +18,10 @@ const RestartNotice = "etcd has crashed, and this node has started afresh"
 func ownPIDFile(config *Config, log *slog.Logger) (*os.File, error) {
 	if kept := host.Restarted(); kept != nil {
 		log.Error(RestartNotice)
+		// Before Linux 5.11, a process with several threads loses its locks when it executes anything.
+		if err := syscall.FcntlFlock(kept.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}); err != nil {
+			return nil, fmt.Errorf("already running (%s): %w", config.PIDFile, err)
+		}
 		return kept, nil
 	}
 	return ClaimPIDFile(config.PIDFile)

@@ -63,7 +63,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | --- | --- | --- |
 | [changed-rack](changed-rack.md) | A node whose rack had been changed was refused without a word. | fixed |
 | [dropped-disks](dropped-disks.md) | `strake up` dropped disks that had been listed by hand. | fixed |
-| [etcd-exit](etcd-exit.md) | A coordinator's process ended if etcd could not make a file, or met a damaged page. | fixed |
+| [etcd-exit](etcd-exit.md) | A coordinator's process ended if etcd could not make a file, or met a damaged page. | **a part is open** |
 | [false-empty](false-empty.md) | A delete of a directory that a rename was filling succeeded, and left its files. | fixed |
 | [first-range](first-range.md) | Losing the first range while no coordinator leads stops every front-end. | **open** |
 | [forgotten-names](forgotten-names.md) | After a forced recovery or a forced seal, writes were acknowledged into a container that did not exist. | fixed |

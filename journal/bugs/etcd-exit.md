@@ -20,19 +20,20 @@ Go copies its report of a crash to a pipe. One thread waits on that pipe in a sy
 It acts only if the report names a function of etcd's before any of ours. So a broken invariant, or any other panic of Strake's own, still ends the process. So does any crash once the node has been told to stop.
 Etcd's exits are turned into such crashes, and so is a member that will not start or stop. A process starts afresh at most once a second.
 
-A coordinator whose files vanish while it is rejoining now begins again. It used to exit, or to wait for ever.
+A coordinator whose files vanish while it is rejoining now begins again. One whose disk is full, or refuses writes, says so and tries again. Until it has tidied its directory, that disk has no say.
 
-`strake chaos` no longer excuses an exit after `vanished-disk`, `lying-disk`, `flipped-bits` or `misplaced-pages`. A fresh start counts as an exit too, unless that coordinator's disk was being harmed.
+`strake chaos` no longer excuses an exit after any fault. A fresh start counts as an exit too, unless that coordinator's disk was being harmed.
 
 ## Tests
 
 `TestACoordinatorOutlivesDamageToItsRunningDatabase` and `TestACoordinatorOutlivesALackOfDescriptors` in `test/coordinators`; `TestAMemberWhoseFilesVanishJustBeforeASnapshotGoesOn` and `TestAMemberWhoseFilesVanishWhileItWaitsRejoins` in `internal/coordinator/etcd`;
-`TestOnlyAForeignCrashRestartsTheProcess` in `internal/host`; and `TestOnlyABadDiskExcusesAFreshStart` in `internal/chaos/nemesis`.
+`TestOnlyAForeignCrashRestartsTheProcess` in `internal/host`; and `TestOnlyABadDiskExcusesAFreshStart` in `internal/chaos/nemesis`. More are named below.
+`TestACoordinatorWithAPlainRuntimeOutlivesDamageToo` is expected to fail.
 
 ## Cost
 
 A thread and two descriptors in each coordinator. Any other roles of its process start afresh with it, which their clients see as a failover.
-It is the binary now at the node's path that starts, with the configuration as it now is.
+It is the binary now at the node's path that starts, or the same one if none is there, with the configuration as it now is.
 
 ## Tried and failed
 
@@ -43,5 +44,32 @@ Nothing. These were rejected on paper:
 
 ## Left
 
-Off Linux, or with `plain_runtime`, the process ends as before. So it does if its disk refuses writes while it builds its new files: `strake chaos` still excuses an exit after `full-disk` and `failed-fsync`.
-A SIGTERM that comes between the crash and the fresh start is lost.
+Off Linux, or with `plain_runtime`, a crash of etcd ends the process as before.
+
+A damaged page that points back at itself ends in a fresh start if a search meets it. But a cursor that steps on to it from the page before never returns, and takes about 600 MiB more each second.
+The kernel is likely to kill the process before the scrub finds the page. That was seen with the database alone, and has no test, since it would use up the machine's memory.
+
+A fresh start is a start, and fails if the configuration cannot be read or the access log cannot be opened.
+A SIGTERM is lost if it comes in the few milliseconds before Go begins its report.
+
+## Attempts to break it
+
+These broke it, and were mended. Each test was seen to fail first.
+
+| attack | what happened | test |
+| --- | --- | --- |
+| a disk with room for a copy of the state, but not for a log | The process ended. | `TestACoordinatorOutlivesAFullDisk` |
+| a disk that refuses writes when the process starts afresh | The start failed. | `TestAMemberThatStartsOnADiskThatRefusesWritesWaitsForIt` |
+| SIGTERM while the report is written | The process started afresh, and ran on. | `TestAProcessThatIsToldToStopWhileItCrashesEnds` |
+| the binary is removed | The process ended. | `TestAProcessWhoseBinaryHasBeenRemovedStartsAfresh` |
+| Linux before 5.11, which drops the lock on the pid file | No such kernel was run. The test hands over a file that is not locked. | `TestAFreshStartLocksThePIDFileAgain` |
+
+These did not. Under `strake up`, one coordinator's database was cut to nothing again and again. It started afresh once a second, with the same ID and no more descriptors or threads, and rejoined.
+A second process was still refused, `strake up` saw no exit, and the node still ended with it. With its directory made immutable it waited, and rejoined when that was undone.
+Pages that all point at themselves ended in a fresh start.
+
+The tests of a new log segment, of a member that waits, of the host and of the nemesis each failed with their part of the fix taken out. So did the host's when a panic of our own was not told from etcd's.
+
+By reading alone: an extent node's claim never to have restarted, and the number of its start, are in memory, so a fresh start drops them. A member rejoins only by the way of any start, so it cannot vote from the damage.
+
+With no exit excused, 150 s of `strake chaos` with `full-disk`, `failed-fsync`, `vanished-disk` and `lying-disk` passed. Four of its full disks were coordinators', and none of its failed syncs.

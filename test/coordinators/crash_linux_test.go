@@ -1,6 +1,7 @@
 package coordinators
 
 import (
+	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
@@ -11,9 +12,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"strake/internal/coordinator"
+	"strake/internal/local"
 	"strake/internal/node"
 	"strake/internal/object/account"
 	"strake/test/cluster"
+	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -49,6 +53,19 @@ func TestACoordinatorOutlivesDamageToItsRunningDatabase(t *testing.T) {
 			_, err := database.WriteAt(make([]byte, size-2*pageBytes), int64(2*pageBytes))
 			return err
 		},
+		"pages that lead to themselves make it loop": func(database *os.File, size int) (err error) {
+			for id := 2; id < size/pageBytes && err == nil; id++ {
+				const branch, elements, keyAt, keyBytes = 1, 1, 16, 1
+				page, _ := binary.Append(nil, binary.NativeEndian, struct {
+					id               uint64
+					kind, count      uint16
+					_, keyAt, keyLen uint32
+					child            uint64
+				}{id: uint64(id), kind: branch, count: elements, keyAt: keyAt, keyLen: keyBytes, child: uint64(id)})
+				_, err = database.WriteAt(page, int64(id*pageBytes))
+			}
+			return err
+		},
 		"unreadable pages make it fault": func(database *os.File, _ int) error { return database.Truncate(0) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -62,6 +79,27 @@ func TestACoordinatorOutlivesDamageToItsRunningDatabase(t *testing.T) {
 			awaitFreshStart(t, c, ledger, victim.ID, pid, 1)
 		})
 	}
+}
+
+func TestACoordinatorWithAPlainRuntimeOutlivesDamageToo(t *testing.T) {
+	c, _ := startFive(t)
+	victim, _ := c.Node("c1")
+	settings := filepath.Join(filepath.Dir(victim.PIDFile), local.ConfigFile)
+	plain := strings.Replace(string(must.Get(os.ReadFile(settings))), "plain_runtime = false", "plain_runtime = true", 1)
+	must.Succeed(t, os.WriteFile(settings, []byte(plain), 0o600))
+	c.Restart(victim.ID)
+	c.AwaitHealthy()
+	must.Succeed(t, os.Truncate(filepath.Join(victim.DataDir, "coordinator", "current", "member", "snap", "db"), 0))
+	var symptom error
+	c.Await("the damage to be met", func() error {
+		if c.PID(victim.ID) == 0 && hasLogged(c, victim.ID, "go.etcd.io/") {
+			symptom = errors.New("etcd ended the process")
+		} else if !hasLogged(c, victim.ID, "stops voting") && !hasLogged(c, victim.ID, node.RestartNotice) {
+			return errors.New("it has not been")
+		}
+		return nil
+	})
+	known.Bug(t, "etcd-exit", symptom)
 }
 
 // A Go program raises its own limit when it starts.
@@ -78,4 +116,36 @@ func TestACoordinatorOutlivesALackOfDescriptors(t *testing.T) {
 			awaitFreshStart(t, c, ledger, victim, pid, entryBytes)
 		})
 	}
+}
+
+// At first it can write nothing, and then a copy of the state, but no segment of a log.
+func TestACoordinatorOutlivesAFullDisk(t *testing.T) {
+	c, ledger := startFive(t)
+	victim := c.Status().Leaders.StreamManager
+	pid := c.PID(victim)
+	limitFiles := func(bytes uint64) {
+		must.Succeed(t, unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: bytes, Max: unix.RLIM_INFINITY}, nil))
+	}
+	awaitComplaint := func(about string) {
+		c.Await("it to fail at "+about, func() error {
+			if c.PID(victim) != pid {
+				t.Fatal("the process has ended")
+			}
+			seat, _ := c.Node(victim)
+			condition, err := coordinator.Hello.CallWithin(t.Context(), time.Second, c.Admin.Endpoint.Peer(seat.Addr), coordinator.Roster{})
+			if err == nil && !(strings.Contains(condition.Waiting, about) && strings.Contains(condition.Waiting, unix.EFBIG.Error())) {
+				err = errors.New(condition.Waiting)
+			}
+			return err
+		})
+	}
+	limitFiles(0)
+	awaitComplaint("scratch")
+	limitFiles(512 << 10)
+	awaitComplaint("its new files")
+	limitFiles(unix.RLIM_INFINITY)
+	c.AwaitHealthy()
+	c.Kill(slices.DeleteFunc(slices.Clone(all), func(id string) bool { return id == victim })[:2]...)
+	ledger.Record()
+	ledger.Check(t)
 }

@@ -189,10 +189,9 @@ func (i *injection) jumpClocks(wrong, victims []string, sizes ...time.Duration) 
 func nothing() error { return nil }
 
 // failDisks ends with a restart where that is the remedy: after a failed sync,
-// and for a coordinator, which may also stop when it cannot write.
+// and for a coordinator, whose process cannot take that fault back.
 func (i *injection) failDisks(kind Kind, victims []string) error {
 	coordinators := i.withRole(admin.Coordinator, victims)
-	i.mayStop(coordinators, true)
 	i.noteBadDisks(coordinators)
 	err := i.upsetting(only(victims, func(s *fault.State) { s.SyncFails, s.DiskFull = kind == FailedSync, kind == FullDisk }), i.wait)
 	if kind == FailedSync {

@@ -101,6 +101,7 @@ type Coordinator struct {
 
 	diskMu    sync.Mutex // Held while the disk is read, or replaced and started.
 	inspected *report    // Of the disk, while etcd does not run on it.
+	untidy    error      // Why the disk could not be tidied. Until it has been it may be between two states, and has no say.
 }
 
 // New makes a coordinator and serves its procedures. It does nothing until Run.
@@ -114,9 +115,7 @@ func New(config Config) (*Coordinator, error) {
 	if err := c.checkSeat(); err != nil {
 		return nil, err
 	}
-	if err := c.disk.tidy(); err != nil {
-		return nil, err
-	}
+	c.untidy = c.disk.tidy()
 	c.setWaiting(askingOthers)
 	c.links = links.NewMonitor(links.Config{
 		ID: config.ID, Endpoint: config.Endpoint, Roster: config.Roster, Standing: c.standing, Nodes: config.Nodes, Backlog: config.Backlog,
@@ -161,14 +160,12 @@ func (c *Coordinator) Run(ctx context.Context) error {
 		if err != errHalted {
 			c.config.Log.Error("this coordinator stops voting, and will copy the state from the others", "error", err)
 		}
-		if discardErr := c.discard(m); discardErr != nil {
-			return fmt.Errorf("%w, and %w", err, discardErr)
-		}
+		c.discard(m)
 	}
 }
 
 // discard stops a member, and leaves its disk to be inspected again.
-func (c *Coordinator) discard(m *member) error {
+func (c *Coordinator) discard(m *member) {
 	c.diskMu.Lock()
 	defer c.diskMu.Unlock()
 	c.setWaiting(askingOthers)
@@ -184,10 +181,7 @@ func (c *Coordinator) discard(m *member) error {
 	if !wait.For(ctx, stopped) {
 		giveUp("it does not stop")
 	}
-	if err := c.disk.tidy(); !mayPass(err) {
-		return err
-	}
-	return nil // It is tidied again before it is needed.
+	c.untidy = c.disk.tidy()
 }
 
 // Condition says how the coordinator is.

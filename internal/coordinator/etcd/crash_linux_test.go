@@ -1,9 +1,11 @@
 package etcd
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -35,6 +37,9 @@ func TestAMemberWhoseFilesVanishJustBeforeASnapshotGoesOn(t *testing.T) {
 		must(t, err)
 		g.commit(put("key", "value"))
 		vanishBeforeASnapshot(g)
+	}
+	for _, c := range g.runs {
+		g.await(c.seat.ID+" to be fit", func() bool { return c.Condition().Leading || c.Condition().FitToLead() })
 	}
 	if got := g.load("key"); got["key"] != "value" {
 		t.Errorf("they have %q", got)
@@ -73,4 +78,21 @@ func vanishBeforeASnapshot(g *group) {
 	g.await("its files to go", func() bool { return os.RemoveAll(g.dirs[victim]) == nil })
 	fillTo(entriesBetweenSnapshots + 2*writers)
 	g.await("a new member", func() bool { return g.runs[victim].member.Load() != m && g.runs[victim].Condition().FitToLead() })
+}
+
+// A file stands where its directory should be, so it can make nothing there, as on a disk that has become read-only.
+func TestAMemberThatStartsOnADiskThatRefusesWritesWaitsForIt(t *testing.T) {
+	g := startGroup(t, 3)
+	g.commit(put("key", "value"))
+	victim := (g.leader() + 1) % len(g.runs)
+	g.stop(victim)
+	dir := g.dirs[victim]
+	must(t, errors.Join(os.Rename(dir, dir+".aside"), os.WriteFile(dir, nil, 0o600)))
+	g.start(victim)
+	g.await("it to say why it waits", func() bool { return strings.Contains(g.runs[victim].Condition().Waiting, "not a directory") })
+	if r, err := g.runs[victim].report(t.Context(), 0); err != nil || r.Standing != absent {
+		t.Errorf("it reports %+v, %v", r, err)
+	}
+	must(t, os.Remove(dir))
+	g.await("it to rejoin", func() bool { return g.runs[victim].Condition().Voting })
 }

@@ -19,6 +19,9 @@ const (
 	surveyTimeout  = time.Second
 	permitDuration = time.Minute
 
+	// refusalPause spares the donor while this disk takes no new files.
+	refusalPause = time.Second
+
 	// A reason for waiting is logged once it has stood this long, and then now and again.
 	logWaitAfter = time.Second
 	logWaitEvery = 30 * time.Second
@@ -52,11 +55,15 @@ func (c *Coordinator) rejoin(ctx context.Context) error {
 	)
 	self := c.config.Roster.Current().Index(c.seat.ID)
 	for {
+		untidy := c.finishTidying()
 		reports := c.survey(ctx, self, raiseTo)
 		if err := c.checkSeat(); err != nil {
 			return err
 		}
 		d := c.hesitate(decide(reports, self, c.permitted()))
+		if untidy != nil {
+			d = decision{reason: fmt.Sprintf("its disk is failing: %v", untidy)}
+		}
 		if c.halted() {
 			d = decision{reason: errHalted.Error()}
 		}
@@ -80,6 +87,9 @@ func (c *Coordinator) rejoin(ctx context.Context) error {
 			}
 			c.setWaiting(err.Error())
 			c.config.Log.Info("catching up failed; trying again", "error", err)
+			if errors.Is(err, errRefused) {
+				_ = wait.Sleep(ctx, refusalPause) // The next one tells.
+			}
 		}
 		if err := wait.Sleep(ctx, surveyInterval); err != nil {
 			return err
@@ -138,6 +148,9 @@ func (c *Coordinator) report(ctx context.Context, raiseTo uint64) (report, error
 	defer c.diskMu.Unlock()
 	m := c.member.Load()
 	if m == nil {
+		if c.untidy != nil {
+			return report{ID: c.seat.ID, Standing: absent}, nil
+		}
 		if c.inspected == nil || c.inspected.Standing == empty { // A volume may have been mounted since.
 			r := c.inspect()
 			if r.Standing == absent {
@@ -183,8 +196,21 @@ func (c *Coordinator) inspect() report {
 // errNoImage marks a failure that leaves the disk as it was, and may pass.
 var errNoImage = errors.New("no usable copy of the state")
 
-// mayPass reports whether files have vanished or descriptors are short.
-func mayPass(err error) bool { return errors.Is(err, os.ErrNotExist) || fsys.IsShortage(err) }
+// errRefused is one of those: the disk is full or failing, files have vanished, or descriptors are short.
+var errRefused = fmt.Errorf("%w: it cannot write its new files", errNoImage)
+
+// finishTidying tries again what the disk has refused.
+func (c *Coordinator) finishTidying() error {
+	if c.untidy == nil { // Only this goroutine sets it.
+		return nil
+	}
+	c.replacing.Lock()
+	defer c.replacing.Unlock()
+	c.diskMu.Lock()
+	defer c.diskMu.Unlock()
+	c.untidy = c.disk.tidy()
+	return c.untidy
+}
 
 // prepareDisk allows for files that have vanished while no member ran.
 func (c *Coordinator) prepareDisk() error {
@@ -196,8 +222,8 @@ func (c *Coordinator) prepareDisk() error {
 	}
 	c.diskMu.Lock()
 	defer c.diskMu.Unlock()
-	c.inspected = nil
-	return cmp.Or(c.disk.tidy(), errors.New("its files have vanished")) // The decision rested on them.
+	c.inspected, c.untidy = nil, c.disk.tidy()
+	return cmp.Or(c.untidy, errors.New("its files have vanished")) // The decision rested on them.
 }
 
 // catchUp obtains the image that d names, installs it and starts etcd.
@@ -222,23 +248,20 @@ func (c *Coordinator) catchUp(ctx context.Context, d decision, donor report) err
 		source = donor.ID
 	}
 	staged, err := c.stage(im, roster, d.term)
-	if mayPass(err) {
-		return fmt.Errorf("%w: %v", errNoImage, err)
-	}
 	if errors.Is(err, errDamaged) || err == nil && staged.end().compare(donor.End) < 0 {
 		return fmt.Errorf("%w from %s: it is damaged or has gone back (%v)", errNoImage, donor.ID, err)
 	}
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %v", errRefused, errors.Join(err, os.RemoveAll(c.disk.staged())))
 	}
 
 	c.diskMu.Lock()
 	defer c.diskMu.Unlock()
-	var m *member
-	if err = c.disk.promoteStaged(); err == nil {
-		m, err = c.startMember(staged.Term, cmp.Or(donor.Founding, c.config.Memory.Founding()))
+	if err := c.disk.promoteStaged(); err != nil { // The disk is between two states, which a start sorts out.
+		giveUp(err)
 	}
-	if mayPass(err) { // The disk is between two states, which only a start sorts out.
+	m, err := c.startMember(staged.Term, cmp.Or(donor.Founding, c.config.Memory.Founding()))
+	if errors.Is(err, os.ErrNotExist) || fsys.IsShortage(err) {
 		giveUp(err)
 	} else if err != nil {
 		return fmt.Errorf("starting etcd: %w", err)

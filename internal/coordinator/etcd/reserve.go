@@ -13,7 +13,7 @@ import (
 	"strake/internal/wait"
 )
 
-// Etcd ends the process at the first write that finds no room, and a start needs room for several
+// Etcd crashes at the first write that finds no room, and a start needs room for several
 // copies of the database. So a coordinator holds space back in two ways. The database always has
 // blocks allocated beyond its end, which no other program can take. And a ballast file is given up
 // when the disk is nearly full, which makes room for new log segments and for a start.
