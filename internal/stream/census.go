@@ -13,6 +13,8 @@ import (
 type Census struct {
 	Nodes   []coordinator.Member
 	ShutOut []string // These hold nothing, and never will.
+
+	Recoveries uint64 `cbor:",omitempty"` // The forced recoveries and rebuilds before it was taken.
 }
 
 var (

@@ -24,3 +24,12 @@ The delete of an empty directory makes one more listing, and reads a claim for e
 ## Tried and failed
 
 Nothing.
+
+## Left
+
+The last look and the delete are two steps. If a file is written between them, or a whole rename comes, the delete takes only the directory's own blob. Every file stays, as if the delete had come first, but the directory has no blob, and so no properties.
+
+## Attempts to break it
+
+Seven deletes, of the source, the destination and directories beneath them, were raced with a rename, with either one held up at each of its steps. The destination was absent, empty, or had an empty directory.
+No file was lost or brought back. Only the case above was found.

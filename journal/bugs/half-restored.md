@@ -24,3 +24,7 @@ A backup reads the accounts and their names twice. A table or a container that a
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+By reading, and nothing broke. A name keeps its generation through a soft delete and its undoing, and an account that no front-end names at one reading is still found by its rows. So only a name that changes during the backup can be left out.

@@ -26,3 +26,7 @@ A damaged or unfinished backup that the cluster has forgotten, as when it is put
 ## Tried and failed
 
 Nothing.
+
+## Attempts to break it
+
+By reading, and nothing broke. The test of a copy keeps its first case, and its three new ones fail without the fix.

@@ -22,7 +22,7 @@ The patience had been there for full disks. In its place:
 - Refusals, locations and the accounts' version in use do not wait for the mirror.
 
 A state can go back only when all coordinators have stopped, which Raft's term shows. The next leader then reads the mirror before it writes to it or answers an owner. If that is later, it records so, the verdict says `coordinators-outdated`, and a rebuild is accepted.
-That reading does not trust the state's own list of nodes, which may be as old. It also asks the nodes that any census names, and no census is taken until it is over.
+That reading does not trust the state's own list of nodes, which may be as old. A census that names a node which the state lacks shows that the state is old, unless it is from before a recovery. No census is taken until the reading is over.
 
 ## Tests
 
@@ -59,7 +59,15 @@ Three more ways were found in which coordinators from old copies served their st
 
 - The old state had those nodes as leaving or removed, and the removal had been taken back. Only an order in the present term counts now: `TestAnOldCopyWaitsForNodesWhoseRemovalWasTakenBack`.
 - Once three of the mirror's four nodes had been removed, the fourth passed for the one rack that may be missing: `TestAnOldCopyWaitsForTheLastNodeThatHasNotBeenGivenUp`.
-- Those nodes had been added after the copy was made. The old state also replaced the other nodes' censuses, so that a rebuild missed them too: `TestAnOldCopyWaitsForNodesThatWereAddedSince`.
+- Those nodes had been added after the copy was made. The old state also replaced the other nodes' censuses, so that a rebuild missed them too: `TestAnOldCopyServesNobodyWithoutTheNodesThatWereAddedSince`.
+
+At first the reading waited for the nodes that only a census named. That broke in two ways.
+
+- `strake node remove` shuts out such a node with no word of a loss. Once three of four had gone that way, the old state was served. The same test now does that.
+- A forced recovery forgot two nodes, which never returned. A third, which had been down since before it, came back at a full stop with a census that named them. The cluster served nothing until both were removed.
+  A census now says how many recoveries came before it, in an optional field: `TestAFullStopDoesNotWaitForNodesThatARecoveryHasForgotten`.
+
+By reading, an ordinary removal leaves no such census, since the roster names the nodes that have been shut out.
 
 The test of a leader that gives way also passes with a `Sync` that succeeds without the mirror. `TestARebuildFromAMirrorThatWasBehindLosesNoAcknowledgedWrite` does not: it loses the coordinators while the mirror is behind.
 

@@ -23,3 +23,7 @@ A restore reads the accounts once more.
 ## Tried and failed
 
 Nothing. Rejected on paper: counting a hidden table as data. A restore that was given up would then keep its account for 30 days.
+
+## Attempts to break it
+
+By reading, and nothing broke. An account that only the front-ends name passes the guard, as does one that the restore has made.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"strake/internal/coordinator"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -16,7 +17,7 @@ func (m *Manager) takeCensus() {
 	if m.noMirror || m.now < m.censusAt || !m.mirror.IsLatest() {
 		return
 	}
-	m.census, m.censusAt = stream.Census{}, m.now+censusInterval
+	m.census, m.censusAt = stream.Census{Recoveries: uint64(m.term.Epoch()) / coordinator.RecoveryStride}, m.now+censusInterval
 	for _, n := range m.nodes {
 		if m.shutOut(n.ID) && n.duty == stream.Removed {
 			m.census.ShutOut = append(m.census.ShutOut, n.ID)

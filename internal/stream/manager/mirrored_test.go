@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"strake/internal/coordinator"
 	"strake/internal/stream"
 	"strake/internal/stream/mirror"
 )
@@ -202,7 +203,8 @@ func TestAnOldCopyWaitsForTheLastNodeThatHasNotBeenGivenUp(t *testing.T) {
 	})
 }
 
-func TestAnOldCopyWaitsForNodesThatWereAddedSince(t *testing.T) {
+// An operator can shut out a node that the manager does not know, and is not asked to accept a loss.
+func TestAnOldCopyServesNobodyWithoutTheNodesThatWereAddedSince(t *testing.T) {
 	withCluster(t, 4, 1, func(c *cluster) {
 		c.renewMirror()
 		putBack := c.store.Copy()
@@ -216,6 +218,38 @@ func TestAnOldCopyWaitsForNodesThatWereAddedSince(t *testing.T) {
 		if found, _ := mirror.Read(c.Context(), c.client, listed); len(found.Unread) != len(added) {
 			c.Errorf("a rebuild would now miss only %v", found.Unread)
 		}
-		c.wantOutdatedOnceBack(added...)
+		for _, id := range added[1:] {
+			c.shutOut.Store(id, true)
+		}
+		time.Sleep(time.Minute)
+		if _, err := try(c.office, stream.Acquire, c.nextOwner()); err == nil || !c.status().Mirror.Outdated {
+			c.Fatalf("without %s, a takeover gave %v, and the mirror is said to be %+v", added[0], err, c.status().Mirror)
+		}
+		c.start(added[0])
+		c.rebuild()
+	})
+}
+
+func TestAFullStopDoesNotWaitForNodesThatARecoveryHasForgotten(t *testing.T) {
+	withCluster(t, 4, 1, func(c *cluster) {
+		c.renewMirror()
+		recoverFrom := c.store.Survivor()
+		c.add(member(4, 0))
+		c.add(member(5, 0))
+		c.awaitUp(6)
+		time.Sleep(2 * censusInterval)
+		c.kill("d1", "e1", "f1")
+		recoverFrom()
+		c.newTerm()
+		c.owner.Epoch += coordinator.RecoveryStride
+		c.renewMirror()
+
+		c.store.Copy()()
+		c.start("d1") // Its census names the other two.
+		c.newTerm()
+		if time.Sleep(time.Minute); len(c.status().Mirror.Awaited) > 0 {
+			c.Fatalf("the mirror is said to be %+v", c.status().Mirror)
+		}
+		c.takeOver()
 	})
 }

@@ -3,7 +3,6 @@ package mirror
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -32,13 +31,14 @@ type doubt struct {
 
 // check is what the nodes have shown so far.
 type check struct {
+	inherited map[string]bool // The IDs of the state's members when the term began.
+
 	mu        sync.Mutex
-	read      map[coordinator.Member]bool   // Has all that have been asked.
-	heardOf   map[string]coordinator.Member // By ID: those that the censuses name.
+	read      map[coordinator.Member]bool // Has all that have been asked.
 	reading   int
 	firstRead time.Time
 	last      uint64 // The highest change.
-	later     bool   // A node knows of a later epoch or recovery.
+	later     bool   // A node knows of a later epoch, recovery or member.
 }
 
 // mayGoOn takes any two of three: no change that was acted on can be on the unread nodes alone; the mirror
@@ -97,15 +97,13 @@ func (m *Mirror) checkLatest() bool {
 func (m *Mirror) findLater() bool {
 	ctx, cancel := context.WithCancel(m.Context())
 	defer cancel()
-	c := &check{read: map[coordinator.Member]bool{}, heardOf: map[string]coordinator.Member{}}
-	inherited := map[string]bool{}
+	c := &check{read: map[coordinator.Member]bool{}, inherited: map[string]bool{}}
 	for _, n := range m.config.Members() {
-		inherited[n.ID] = true
+		c.inherited[n.ID] = true
 	}
 	for range wait.Beats(ctx, blockingAfter) {
 		members := m.config.Members()
 		c.mu.Lock()
-		members = append(members, c.strangersTo(members, m.config.ShutOut)...)
 		for _, n := range members {
 			if _, asked := c.read[n]; !asked {
 				c.read[n] = false
@@ -115,7 +113,7 @@ func (m *Mirror) findLater() bool {
 		unread := slices.DeleteFunc(members, func(n coordinator.Member) bool { return c.read[n] })
 		later := c.later || c.last > m.record.Inherited
 		waited := !c.firstRead.IsZero() && time.Since(c.firstRead) > checkGrace
-		found := c.last >= max(1, m.record.Through) && !slices.ContainsFunc(unread, func(n coordinator.Member) bool { return !inherited[n.ID] })
+		found := c.last >= max(1, m.record.Through) && !slices.ContainsFunc(unread, func(n coordinator.Member) bool { return !c.inherited[n.ID] })
 		idle := c.reading == 0 || len(racksOf(unread)) <= 1
 		c.mu.Unlock()
 		// Nodes that are given up may have had all other copies of a change, so they excuse no other node.
@@ -128,17 +126,6 @@ func (m *Mirror) findLater() bool {
 	return false
 }
 
-// strangersTo lists the nodes that the censuses name and the state does not. If that is an old copy, they
-// have been added since, and the mirror may have moved to them. It needs the lock.
-func (c *check) strangersTo(members []coordinator.Member, shutOut func(id string) bool) []coordinator.Member {
-	unknown := maps.Clone(c.heardOf)
-	for _, n := range members {
-		delete(unknown, n.ID)
-	}
-	maps.DeleteFunc(unknown, func(id string, _ coordinator.Member) bool { return shutOut(id) })
-	return slices.SortedFunc(maps.Values(unknown), func(a, b coordinator.Member) int { return cmp.Compare(a.ID, b.ID) })
-}
-
 // keepAsking reads a node with a bad disk again whenever its report changes, since the disk may have been mended.
 func (m *Mirror) keepAsking(ctx context.Context, c *check, n coordinator.Member) {
 	var exhausted *stream.MirrorReport
@@ -147,7 +134,7 @@ func (m *Mirror) keepAsking(ctx context.Context, c *check, n coordinator.Member)
 		if err != nil || exhausted != nil && exhausted.DiskFailed == report.DiskFailed && slices.Equal(exhausted.Replicas, report.Replicas) {
 			continue
 		}
-		if m.learnCensus(ctx, c, n) != nil {
+		if m.compareCensus(ctx, c, n) != nil {
 			continue
 		}
 		if whole, final := m.readNode(ctx, c, n, report); whole {
@@ -158,14 +145,15 @@ func (m *Mirror) keepAsking(ctx context.Context, c *check, n coordinator.Member)
 	}
 }
 
-func (m *Mirror) learnCensus(ctx context.Context, c *check, n coordinator.Member) error {
+// compareCensus looks for a node that the state lacks. A census names only those whose records are durable,
+// and none is ever deleted, so the state is then an old copy. But a recovery may forget those of an earlier census.
+func (m *Mirror) compareCensus(ctx context.Context, c *check, n coordinator.Member) error {
 	censuses, err := stream.RecallCensus.CallWithin(ctx, callTimeout, n.Peer(m.config.Endpoint), rpc.None{})
+	added := func(other coordinator.Member) bool { return !c.inherited[other.ID] && !m.config.ShutOut(other.ID) }
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, census := range censuses {
-		for _, other := range census.Nodes {
-			c.heardOf[other.ID] = other
-		}
+		c.later = c.later || census.Recoveries >= uint64(m.Epoch())/coordinator.RecoveryStride && slices.ContainsFunc(census.Nodes, added)
 	}
 	return err
 }
