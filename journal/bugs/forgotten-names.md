@@ -36,6 +36,7 @@ Nothing. Rejected on paper: having a front-end raise the catalog's version, whic
 ## Left
 
 The scheme allows for 2³² changes to a catalog between two losses, and 255 losses between two recoveries.
+By reading, a recovery from a survivor so far behind that all three nodes of one of its logs have since been shut out leaves that log with no node that can answer. Its range could never be served; now both commands refuse for the other ranges too.
 
 ## Attempts to break it
 
@@ -43,3 +44,6 @@ A delete that races a forced seal was worked through, on paper, with the loss at
 `TestNoRangeSkipsAGapBeforeEveryServerHasANewLeastVersion` now does, and fails without that.
 
 At first a server that counted as down was passed over. One that was cut off from the managers, along with the three nodes of its log, could not be taken over, and went on with the old versions for as long as the cut lasted.
+
+Four of seven racks were then wiped under real processes, which left eight extents to seal, and logs with no replica. `strake extent force-seal` waited while a log had no node that answered.
+Once two of the four ran on empty disks it succeeded within a second, and every range was served. `strake range reopen` was not tried in that way.
