@@ -10,6 +10,9 @@ import (
 // A tenant gets more only while it holds at most tenantRatio times what would be left free.
 const tenantRatio = 3
 
+// For a group that holds little, a tenant may go on to this ratio. See fitsBesideStalled.
+const modestGroupRatio = 7
+
 // Besides its size, a pool lends this fraction of it without a lock and without asking to whom. That is
 // all that small work pays while little is in hand.
 const lendingDivisor = 16
@@ -26,19 +29,26 @@ type Pool struct {
 	mu      sync.Mutex
 	free    int64
 	tenants map[string]int64
+	groups  map[group]int64
 	flows   map[uint64]int64
 	queue   Queue[chan Hold]
 }
 
+type group struct {
+	tenant string
+	id     uint64
+}
+
 // NewPool makes a pool of that size, whose counts are among the controller's Stats.
 func (c *Controller) NewPool(name string, size int64) *Pool {
-	return &Pool{name: name, size: size, ledger: &c.ledger, free: size, tenants: map[string]int64{}, flows: map[uint64]int64{}}
+	return &Pool{name: name, size: size, ledger: &c.ledger, free: size, tenants: map[string]int64{}, groups: map[group]int64{}, flows: map[uint64]int64{}}
 }
 
 // Hold is what some work has of a Pool. The zero Hold is nothing.
 type Hold struct {
 	pool   *Pool
 	tenant string
+	group  uint64
 	flow   uint64
 	amount int64
 	lent   bool
@@ -53,7 +63,7 @@ func (p *Pool) TryAcquire(work Work) (Hold, error) {
 	p.lent.Add(-work.Cost)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.fits(&work) || work.Flow != 0 && 2*p.flows[work.Flow] > max(0, p.free-work.Cost) {
+	if !p.fits(&work) && !p.fitsBesideStalled(&work) || work.Flow != 0 && 2*p.flows[work.Flow] > max(0, p.free-work.Cost) {
 		p.ledger.record(p.name, &work, 0, ErrOverloaded)
 		return Hold{}, ErrOverloaded
 	}
@@ -111,6 +121,13 @@ func (p *Pool) fits(work *Work) bool {
 	return p.free == p.size || held <= tenantRatio*(p.free-work.Cost)
 }
 
+// fitsBesideStalled keeps a range whose commands do not end from shutting out its tenant's other ranges. Past its
+// tenant's share, such a group may hold as much as the tenant has yet to take before it reaches modestGroupRatio.
+func (p *Pool) fitsBesideStalled(work *Work) bool {
+	left := (modestGroupRatio*(p.free-work.Cost) - p.tenants[work.Tenant]) / (modestGroupRatio + 1)
+	return work.Class == Command && p.groups[group{work.Tenant, work.Group}] < left
+}
+
 // grant does not let a tenant's lesser work overtake the work whose turn it is, which would starve that.
 func (p *Pool) grant() {
 	for e := p.queue.NextIf(p.fits); e != nil; e = p.queue.NextIf(p.fits) {
@@ -121,7 +138,7 @@ func (p *Pool) grant() {
 }
 
 func (p *Pool) take(work *Work) Hold {
-	h := Hold{pool: p, tenant: work.Tenant, flow: work.Flow, amount: work.Cost}
+	h := Hold{pool: p, tenant: work.Tenant, group: work.Group, flow: work.Flow, amount: work.Cost}
 	p.count(h, h.amount)
 	return h
 }
@@ -129,6 +146,7 @@ func (p *Pool) take(work *Work) Hold {
 func (p *Pool) count(h Hold, change int64) {
 	p.free -= change
 	add(p.tenants, h.tenant, change)
+	add(p.groups, group{h.tenant, h.group}, change)
 	add(p.flows, h.flow, change)
 }
 

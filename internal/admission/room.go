@@ -41,7 +41,7 @@ func (p *Pool) grow(r *Room, work Work, ifIdle bool) bool {
 		return true
 	}
 	if r.bytes > 0 {
-		work.Tenant, work.Flow = r.hold.tenant, r.hold.flow
+		work.Tenant, work.Group, work.Flow = r.hold.tenant, r.hold.group, r.hold.flow
 	}
 	work = p.asRoom(work)
 	work.Cost -= r.hold.amount

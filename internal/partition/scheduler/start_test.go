@@ -114,3 +114,36 @@ func TestCommandsThatBlockAreCountedWithTheirStacks(t *testing.T) {
 		}
 	})
 }
+
+// A range's commands pile up while it opens, and while its disks or its log stall.
+func TestStalledRangesLeaveRoomForTheAccountsOtherRanges(t *testing.T) {
+	for name, running := range map[string]bool{"held": false, "running": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const poolBytes, jobs, stalledRanges, few = 12 << 20, 4000, 2, 8
+				s := New(admission.New(), poolBytes)
+				offer := func(in partition.RangeID, account string, jobs int) (taken int) {
+					task := &blocking{t: t}
+					for i := range jobs {
+						e := request(fmt.Sprint(account, "/", in, "-", i), 1)
+						e.Claim.Range = in
+						if ticket, err := s.Enter(e, time.Time{}); err == nil {
+							if taken++; running {
+								ticket.Start(task)
+								synctest.Wait()
+								ticket.Leave() // So that only the stacks are short.
+							}
+						}
+					}
+					return taken - int(task.overloads.Load())
+				}
+				for in := range partition.RangeID(stalledRanges) {
+					offer(1+in, "account", jobs)
+				}
+				if own, other := offer(9, "account", few), offer(1, "other", 4*few); own != few || other != 4*few {
+					t.Errorf("it took %d of %d for a healthy range, and %d of %d for another account", own, few, other, 4*few)
+				}
+			})
+		})
+	}
+}
