@@ -66,6 +66,9 @@ type RangeReport struct {
 	Replayed  int64 // How many bytes of the log it has read, while it is Opening.
 	LogBytes  int64 // About how many its next owner would have to replay.
 
+	// RootShare is how near its list of tables is to the length at which it refuses rows. RowBytes does not tell, since rows are compressed.
+	RootShare float64
+
 	// LogHolders names the other nodes that have most of the log on their own disks, unless it is short.
 	// While the range is Opening, it names them only if they have more than this server, and most is yet to be read.
 	LogHolders []string

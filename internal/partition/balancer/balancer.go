@@ -53,6 +53,7 @@ type Range struct {
 	Scans     []keys.Interval // What those covered that were short scans of several partition keys.
 	RowBytes  int64
 	BlobBytes int64
+	RootShare float64 // At 1 it has so many tables that it refuses rows.
 
 	NoMerge     bool // An operator chose its bounds or its server.
 	NoMove      bool // An operator chose its server, so only a gross overload moves it.

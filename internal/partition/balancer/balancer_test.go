@@ -73,6 +73,8 @@ func young(r *Range)      { r.Age = 10 * time.Second }
 func busy(r *Range)       { r.Busy = true }
 func byHand(r *Range)     { r.NoMerge, r.NoMove = true, true }
 func huge(r *Range)       { r.RowBytes = 3 << 30 }
+func crowded(r *Range)    { r.RootShare = 0.6 }
+func manyTables(r *Range) { r.RootShare = 0.2 }
 func large(r *Range)      { r.BlobBytes = 20 << 30 }
 
 func describe(actions []Action) string {
@@ -123,6 +125,8 @@ func TestDecisionsForTwoServers(t *testing.T) {
 		"a slight gain":              {[]Range{at("", 0, 200, busy), at("m", 0, 4000, ascending)}, ""},
 		"near enough":                {[]Range{at("", 0, 1100), at("c", 0, 1100), at("e", 1, 900), at("g", 1, 900)}, ""},
 		"too large":                  {[]Range{at("", 0, 0, huge)}, "split 0 to 0 1"},
+		"too many tables":            {[]Range{at("", 0, 0, crowded)}, "split 0 to 0 1"},
+		"cold, but of many tables":   {[]Range{at("", 0, 0), at("m", 1, 0, manyTables)}, ""},
 		"too large, newly split":     {[]Range{at("", 0, 0, huge, young)}, ""},
 		"cold and small":             {[]Range{at("", 0, 0), at("m", 1, 1)}, "merge 0 to 1"},
 		"cold, but not for long":     {[]Range{at("", 0, 0), at("m", 1, 0, young)}, ""},

@@ -12,6 +12,7 @@ const (
 	// A merged range is far from being split for its size again.
 	maxMergedRowBytes  = maxRowBytes / 4
 	maxMergedBlobBytes = maxBlobBytes / 4
+	maxMergedRootShare = maxRootShare / 4
 )
 
 // mergeCold joins neighbours that have been both cold and small. Merges are
@@ -42,6 +43,7 @@ func (d *decision) mayMerge(left, right Range) bool {
 		left.Demand.Load+right.Demand.Load < d.demandOf(d.MergeBelow).Load &&
 		left.RowBytes+right.RowBytes <= maxMergedRowBytes &&
 		left.BlobBytes+right.BlobBytes <= maxMergedBlobBytes &&
+		left.RootShare+right.RootShare <= maxMergedRootShare &&
 		hasRested(left) && hasRested(right)
 }
 

@@ -34,6 +34,7 @@ const (
 
 	maxRowBytes  = 2 << 30
 	maxBlobBytes = 64 << 30
+	maxRootShare = 0.5
 
 	// sizeSettleTime lets the parts of a split shed the data that they share.
 	sizeSettleTime = 2 * time.Minute
@@ -136,7 +137,7 @@ func (d *decision) placeParts(i int, fractions []float64, growing int) []Part {
 
 func (d *decision) splitBySize() {
 	for i, r := range d.ranges {
-		tooLarge := r.RowBytes > maxRowBytes || r.BlobBytes > maxBlobBytes
+		tooLarge := r.RowBytes > maxRowBytes || r.BlobBytes > maxBlobBytes || r.RootShare > maxRootShare
 		if !tooLarge || d.taken[i] || d.budget <= 0 || r.NoSizeSplit || r.Age < sizeSettleTime || holdsOneKey(r.Bounds) {
 			continue
 		}

@@ -138,7 +138,7 @@ func (m *Manager) snapshot(servers []*server, now time.Time) balancer.Snapshot {
 		snapshot.Ranges[i] = balancer.Range{
 			Bounds: r.Bounds, Server: number, Busy: !r.settled() || now.Before(r.restUntil), Age: now.Sub(r.since),
 			Demand: r.meter.Demand(), Surging: r.meter.Surging(), Latest: r.report.RequestsPerSecond, Peak: r.meter.Peak(),
-			RowBytes: r.report.RowBytes, BlobBytes: r.report.BlobBytes,
+			RowBytes: r.report.RowBytes, BlobBytes: r.report.BlobBytes, RootShare: r.report.RootShare,
 			NoMerge:     (r.ShapedByHand || r.PlacedByHand) && held < keepShapeFor,
 			NoMove:      r.PlacedByHand && held < keepPlacementFor,
 			NoSizeSplit: now.Sub(r.noMiddleAt) < noMiddleMemory,

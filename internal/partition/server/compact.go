@@ -30,7 +30,11 @@ func (r *Range) runCompactions() {
 
 func (r *Range) wantedCompaction() wantedCompaction {
 	mode := r.compactionMode()
-	return wantedCompaction{r, r.tree.CompactionUrgency(mode), r.tree.CompactionDebt(mode)}
+	urgency := r.tree.CompactionUrgency(mode)
+	if mode == lsm.Everything { // It may be long, and is no reason for the server's compactions to stop giving way.
+		urgency = max(pressingUrgency/2, r.tree.CompactionUrgency(lsm.Idle))
+	}
+	return wantedCompaction{r, urgency, r.tree.CompactionDebt(mode)}
 }
 
 func (r *Range) compact(ctx context.Context, mode lsm.Mode) error {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"strake/internal/partition"
+	"strake/internal/partition/lsm"
 	"strake/internal/rpc"
 	"strake/internal/wait"
 )
@@ -99,6 +100,7 @@ func (r *Range) report(withSamples bool) partition.RangeReport {
 	stats := r.tree.Stats()
 	report.Weighed = !stats.Guessed && r.collector.Counted() // Before LiveBytes, which a count may change.
 	report.RowBytes = stats.TableBytes + stats.ActiveBytes + stats.FrozenBytes
+	report.RootShare = float64(stats.ListedBytes) / lsm.FullListedBytes
 	report.BlobBytes, report.LogBytes = r.collector.LiveBytes(), r.logBytes()
 	if report.LogBytes > maxYieldedLogBytes {
 		report.LogHolders = r.log.Holders()

@@ -3,9 +3,12 @@ package server
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/partition/lsm"
 	"strake/internal/rpc"
 	"strake/internal/wait"
 )
@@ -13,10 +16,15 @@ import (
 // middle finds a boundary at which to split the range in halves.
 func (r *Range) middle(ctx context.Context) ([]byte, error) {
 	boundary, err := r.tree.Middle(ctx)
-	if err == nil && boundary == nil {
-		err = rpc.Errorf(rpc.Invalid, "range %d has no partition key at which to split", r.claim.Range)
+	if err != nil || boundary != nil {
+		return boundary, err
 	}
-	return boundary, err
+	// Its one partition key may fill it. The unused keys after that would then be refused too, and never get a row to split at.
+	next := keys.AppendEscaped(slices.Clip(r.bounds.Start), "\x00")
+	if r.tree.Stats().ListedBytes > lsm.FullListedBytes/2 && r.bounds.Contains(next) {
+		return next, nil
+	}
+	return nil, rpc.Errorf(rpc.Invalid, "range %d has no partition key at which to split", r.claim.Range)
 }
 
 // describe waits a little for a log that is yet to get its first extent.

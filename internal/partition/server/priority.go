@@ -83,7 +83,11 @@ func (r *Range) compactionMode() lsm.Mode {
 	now := r.server.clock.uptime()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return chooseMode(r.unflushed.idle(now), now-r.upkeep.began)
+	idle := r.unflushed.idle(now)
+	if idle && r.upkeep.full.Load() && r.tree.Stats().Runs > 1 { // Deletes may have emptied many tables, however few bytes they freed.
+		return lsm.Everything
+	}
+	return chooseMode(idle, now-r.upkeep.began)
 }
 
 // chooseMode says which compactions are worth doing in a range that has been open for so long.

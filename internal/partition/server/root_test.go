@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -82,4 +83,60 @@ func TestASmallNodeWritesLargeTablesBeforeItRefusesRows(t *testing.T) {
 			t.Errorf("after %d rows a write got %v", rows, refusal)
 		}
 	}, func(s *Server) { s.budget.tableBytes = 1 })
+}
+
+// The keys that follow it in the range have no rows, and would get none once it was full.
+func TestAPartitionThatIsFillingUpIsSplitFromTheUnusedKeysAfterIt(t *testing.T) {
+	next := keys.AppendEscaped([]byte("one"), "\x00")
+	for end, want := range map[string][]byte{"": next, "two": next, string(next): nil} {
+		withBench(t, 0, trueTime, func(b *bench) {
+			r := b.openRange(partition.Range{ID: firstRange.ID, Epoch: firstRange.Epoch, Bounds: keys.Interval{Start: []byte("one"), End: []byte(end)}})
+			b.must(r.add(0, 1))
+			if at, err := r.middle(b.Context()); rpc.CodeOf(err) != rpc.Invalid {
+				t.Errorf("while it is small, it is split at %q: %v", at, err)
+			}
+			_, refusal := b.grow(r, lsm.FullListedBytes*3/4)
+			b.must(refusal)
+			if share := r.report(false).RootShare; share <= 0.5 {
+				t.Errorf("it tells the balancer that its root is %.2f full", share)
+			}
+			if at, err := r.middle(b.Context()); !bytes.Equal(at, want) {
+				t.Errorf("a range that ends at %q is split at %q: %v", end, at, err)
+			}
+		}, func(s *Server) { s.budget.tableBytes, s.budget.largeTableBytes = 1, 1 })
+	}
+}
+
+// Such rows take so little of their tables that no estimate of the garbage calls for a compaction.
+func TestDeletingRowsThatCompressToNothingMakesRoomToo(t *testing.T) {
+	key := func(n int) []byte {
+		return keys.AppendRow([]byte("one"), append(fmt.Appendf(nil, "%05d", n), make([]byte, longKeyBytes)...))
+	}
+	withBench(t, 0, trueTime, func(b *bench) {
+		r, rows := b.open(), 0
+		for ; !r.upkeep.full.Load(); rows++ {
+			b.must(r.write(func(tx partition.Tx) { tx.Put(key(rows), partition.Row{}) }))
+			if rows%rowsPerStep == 0 {
+				b.must(r.rollAndCheckpoint())
+				time.Sleep(2 * time.Second)
+			}
+		}
+		for n := 0; n < rows; n += 2 {
+			b.must(r.write(func(tx partition.Tx) { tx.Delete(key(n)) }))
+		}
+		time.Sleep(10 * time.Minute)
+		b.must(r.add(rows, rows+1))
+	}, func(s *Server) { s.budget.tableBytes, s.budget.largeTableBytes = 1, 1 })
+}
+
+func TestAFullRangeThatHasNothingToDropComesToRest(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		r := b.open()
+		_, _ = b.grow(r, lsm.FullListedBytes*2)
+		time.Sleep(10 * time.Minute)
+		before := b.server.counters.compactions.Load()
+		if time.Sleep(10 * time.Minute); !r.upkeep.full.Load() || b.server.counters.compactions.Load() != before {
+			t.Errorf("it has compacted %d times more, and has %+v", b.server.counters.compactions.Load()-before, r.tree.Stats())
+		}
+	}, func(s *Server) { s.budget.tableBytes, s.budget.largeTableBytes = 1, 1 })
 }
