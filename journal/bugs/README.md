@@ -19,7 +19,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [self-copy](self-copy.md) | A copy of a blob onto itself undid an acknowledged write. | fixed |
 | [descriptors](descriptors.md) | A moment without file descriptors failed every disk until an operator acted. | fixed |
 | [flush-stall](flush-stall.md) | A range refused writes for 15 s, waiting for a flush that nobody had started. | fixed |
-| [memory](memory.md) | Requests for large answers, or thousands for small ones, took a node past its budget. | fixed |
+| [memory](memory.md) | Requests for large answers, or thousands for small ones, took a node past its budget. | **a part is open** |
 | [revocation](revocation.md) | A dead node could not be removed, and what had been revoked went on working. | fixed |
 | [restored-key](restored-key.md) | A restore brought back a key that had been replaced. | fixed |
 | [delete-after-500](delete-after-500.md) | A delete of a table or a container that had failed destroyed later writes. | fixed |
@@ -91,7 +91,7 @@ Against ee19a51. The cluster's format is now 3, and [earlier ones are refused](.
 | --- | --- | --- | --- |
 | suspended-owner | Every read waits for all three replicas of its log, with three messages for each batch of a range's reads. | With a replica out of reach, no spare extent and no leader, reads stop at once, and not 0.1 s later. | |
 | suspended-write | Every write waits for a round trip to one or two other racks before it runs. A read may wait for a reading of its owner's clock. | After a pause, or a step of its clock, of over 7 s a front-end refuses writes for a second, and the uploads under way. | A new call to extent nodes, and new answers to `extent.vouch` and `range.read-clock`. |
-| large-root | | A partition key is refused writes at about 400 GiB of rows, or 20 GiB with the longest keys. | |
+| large-root | | A partition key is refused writes at about 400 GiB of rows, or 20 GiB with the longest keys. | A field in reports. |
 | late-quota | Where there are quotas, ranges scan their rows more often. | | A field in reports. |
 | hung-read | A cached read passes to another goroutine. | | |
 | memory | A large answer may take further trips to its owner. The cache shrinks while memory is short. | An account has about two of the largest answers in hand at once. A small node takes a quarter fewer connections, and refuses an account that has 1,000 commands waiting for disks. | A command carries its room. |

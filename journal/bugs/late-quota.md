@@ -36,3 +36,12 @@ The two runs themselves were not traced, so either of the first two may have bee
 Nothing. The root could carry the last count, but a split cannot divide that, and a range that kept moving would never renew it.
 
 A range must stay with one owner for as long as a scan of its rows takes. [The lag is longer in a large range](../../docs/operations.md#set-a-quota).
+
+## Attempts to break it
+
+`TestARangeIsWeighedThoughItsCollectionWaits`, `TestOnlySizesThatWereWeighedCount` and `TestWhoIsMarked` each fail if their part of the fix is taken out. The rest was by reading alone, and nothing was changed.
+
+- A count holds the range's lock only to take a snapshot, and ends when the range starts to close. A weighing waits at most a second for it.
+- A range that cannot be weighed counts for nothing, and the parts of a split inherit no report. So neither makes an account seem larger.
+- A delete makes the last count stale as a write does, so an account that has deleted its blobs is weighed afresh.
+- A range that moves again and again before its scan can end is never weighed. It then lets its accounts off by its size, and keeps those that are stopped from being let write again.

@@ -23,6 +23,7 @@ A batch kept every buffer that it had outgrown, five times its own size. And the
 - A write reserves for its answer before it is applied, and nothing refuses it afterwards. So do batches, and documents before they are decoded.
 - A page of entities is counted as it is written, and ends at 8 MiB of JSON. A refusal quotes at most 2 KiB in each text. A `Host` of over 261 bytes is refused, and so is a document with over 65,536 attributes.
 - A command counts 20 KiB more while it has a goroutine, in the owner's pool `running`. A connection counts 32 KiB. A batch sizes its buffer once.
+- When an account has used up its share of an owner's commands, those of its ranges that hold few may still have some, out of another eighth of the pool.
 - After each collection the block cache gives up what the heap needs to stay well within its limit, down to a quarter of its size, and later takes that back.
   The limit itself rises only when less than a sixth of what is live would be left for garbage.
 
@@ -65,14 +66,24 @@ These broke, and were mended:
   `TestRenamesOfDirectoriesDoNotWaitForEachOthersMemory`.
 - While one account waited for memory, every other was refused what it could not wait for, however much was free. `TestARoomGrowsThoughAnotherTenantWaits`.
 - A query whose first range had no match could not wait for memory, and got 503 at once. `TestAQueryThatHasFoundNothingYetCanWaitForMemory`.
+- One range that was opening or stalled took all of its account's commands at that owner, and the account's healthy ranges there got none.
+  `TestStalledRangesLeaveRoomForTheAccountsOtherRanges`. Each further stalled range still halves what is left for them.
+
+In eight runs on a busy machine, `TestThousandsWhoWaitForSmallRowsFitTheBudget` peaked at 235 to 239 MiB of its 256. That is the runtime's limit and the program's pages, so it hardly varies.
+The eight crowds for large answers peaked at 219 to 243. The tests of the stacks and of the cache fail if what they test is taken out.
+
+By reading alone: a running command's count is released in one place, when its goroutine ends. It is refused before it runs, so nothing has been applied.
+The cache leaves evicted slabs to the garbage collector and never uses one again, and its last quarter has room for its largest piece.
 
 ## Left
 
-These are limits. None has been seen to take a node of 200 MiB or more past its budget.
+**A small budget is still passed.** The runtime is always allowed 88 MiB, the program takes up to 40, and the pools have least sizes so that the largest request fits.
+With 4,096 clients, nodes of 32, 128 and 200 MiB took 190, 175 and 188. `TestThousandsFitASmallBudgetToo` (slow) is expected to fail.
+No fix was tried. Smaller pools would refuse the largest requests for good, and to refuse such budgets would keep a cluster from starting on a small machine.
+
+The rest has not been seen to take a node of 256 MiB past its budget.
 
 - No answer counts for more than three tenths of its pool, or the largest could never be served. So up to three at once may hold more than they count for, and the cache gives way to them.
   Five accounts that asked again and again for blobs of 200,000 pieces took a node of 256 MiB to 245. While three such downloads last, other accounts have a tenth of the pool at that front-end,
   which is 2.4 MiB in a node of 256. Answers that need more wait, and get 503.
-- A node has a floor, whatever its budget. The runtime is always allowed 88 MiB, the program takes up to 40, and the pools have least sizes so that the largest request fits.
-  That is why a node of 32 MiB was seen to hold 121. With 4,096 clients, nodes of 32, 128 and 200 MiB took 190, 175 and 188.
 - The cache learns of a shortage only at the next collection, so the budget is still no hard limit. The `beyond-memory` benchmark, which had 1.7 to 2.2 times the budget, was not run again.
