@@ -48,7 +48,7 @@ These broke, and were mended:
 - A table also ends by the size of its rows before compression. With long keys and rows that compress well, a range of many partition keys could be full before it had the 2 GiB at which it was split,
   and the balancer could merge two ranges into a full one. That was found by reading. Two cases in `TestDecisionsForTwoServers`.
 - With half of its rows deleted, a range whose rows compressed to almost nothing was still full after ten minutes. `strake range collect` did get it out.
-  `TestDeletingRowsThatCompressToNothingMakesRoomToo`, `TestAFullRangeThatHasNothingToDropComesToRest`.
+  `TestDeletingRowsThatCompressToNothingMakesRoomToo`.
 
 By reading alone: deletes, receives, leases and the accounts' rows are not refused, since they are the commands that a full cluster takes. To update a message is refused, as it is there.
 A restore that meets a full range ends with that error, and does not wait. That may happen if the source was nearly full, or had larger nodes.

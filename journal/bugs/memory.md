@@ -70,7 +70,7 @@ These broke, and were mended:
   `TestStalledRangesLeaveRoomForTheAccountsOtherRanges`. Each further stalled range still halves what is left for them.
 
 In eight runs on a busy machine, `TestThousandsWhoWaitForSmallRowsFitTheBudget` peaked at 235 to 239 MiB of its 256. That is the runtime's limit and the program's pages, so it hardly varies.
-The eight crowds for large answers peaked at 219 to 243. The tests of the stacks and of the cache fail if what they test is taken out.
+The eight crowds for large answers peaked at 219 to 243, and with a budget of 200 at 177 to 193. The tests of the stacks and of the cache fail if what they test is taken out.
 
 By reading alone: a running command's count is released in one place, when its goroutine ends. It is refused before it runs, so nothing has been applied.
 The cache leaves evicted slabs to the garbage collector and never uses one again, and its last quarter has room for its largest piece.
@@ -81,7 +81,7 @@ The cache leaves evicted slabs to the garbage collector and never uses one again
 With 4,096 clients, nodes of 32, 128 and 200 MiB took 190, 175 and 188. `TestThousandsFitASmallBudgetToo` (slow) is expected to fail.
 No fix was tried. Smaller pools would refuse the largest requests for good, and to refuse such budgets would keep a cluster from starting on a small machine.
 
-The rest has not been seen to take a node of 256 MiB past its budget.
+The rest has not been seen to take a node of 200 MiB or more past its budget.
 
 - No answer counts for more than three tenths of its pool, or the largest could never be served. So up to three at once may hold more than they count for, and the cache gives way to them.
   Five accounts that asked again and again for blobs of 200,000 pieces took a node of 256 MiB to 245. While three such downloads last, other accounts have a tenth of the pool at that front-end,

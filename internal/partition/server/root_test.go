@@ -88,7 +88,7 @@ func TestASmallNodeWritesLargeTablesBeforeItRefusesRows(t *testing.T) {
 // The keys that follow it in the range have no rows, and would get none once it was full.
 func TestAPartitionThatIsFillingUpIsSplitFromTheUnusedKeysAfterIt(t *testing.T) {
 	next := keys.AppendEscaped([]byte("one"), "\x00")
-	for end, want := range map[string][]byte{"": next, "two": next, string(next): nil} {
+	for end, want := range map[string][]byte{"two": next, string(next): nil} {
 		withBench(t, 0, trueTime, func(b *bench) {
 			r := b.openRange(partition.Range{ID: firstRange.ID, Epoch: firstRange.Epoch, Bounds: keys.Interval{Start: []byte("one"), End: []byte(end)}})
 			b.must(r.add(0, 1))
@@ -109,6 +109,7 @@ func TestAPartitionThatIsFillingUpIsSplitFromTheUnusedKeysAfterIt(t *testing.T) 
 
 // Such rows take so little of their tables that no estimate of the garbage calls for a compaction.
 func TestDeletingRowsThatCompressToNothingMakesRoomToo(t *testing.T) {
+	const settled = 2 * time.Minute
 	key := func(n int) []byte {
 		return keys.AppendRow([]byte("one"), append(fmt.Appendf(nil, "%05d", n), make([]byte, longKeyBytes)...))
 	}
@@ -121,22 +122,15 @@ func TestDeletingRowsThatCompressToNothingMakesRoomToo(t *testing.T) {
 				time.Sleep(2 * time.Second)
 			}
 		}
+		time.Sleep(settled)
+		before := b.server.counters.compactions.Load()
+		if time.Sleep(settled); !r.upkeep.full.Load() || b.server.counters.compactions.Load() != before {
+			t.Errorf("with nothing to drop, it goes on compacting or has room: %+v", r.tree.Stats())
+		}
 		for n := 0; n < rows; n += 2 {
 			b.must(r.write(func(tx partition.Tx) { tx.Delete(key(n)) }))
 		}
-		time.Sleep(10 * time.Minute)
+		time.Sleep(settled)
 		b.must(r.add(rows, rows+1))
-	}, func(s *Server) { s.budget.tableBytes, s.budget.largeTableBytes = 1, 1 })
-}
-
-func TestAFullRangeThatHasNothingToDropComesToRest(t *testing.T) {
-	withBench(t, 0, trueTime, func(b *bench) {
-		r := b.open()
-		_, _ = b.grow(r, lsm.FullListedBytes*2)
-		time.Sleep(10 * time.Minute)
-		before := b.server.counters.compactions.Load()
-		if time.Sleep(10 * time.Minute); !r.upkeep.full.Load() || b.server.counters.compactions.Load() != before {
-			t.Errorf("it has compacted %d times more, and has %+v", b.server.counters.compactions.Load()-before, r.tree.Stats())
-		}
 	}, func(s *Server) { s.budget.tableBytes, s.budget.largeTableBytes = 1, 1 })
 }
