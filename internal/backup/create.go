@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"strake/internal/coordinator"
@@ -64,28 +65,46 @@ func Create(ctx context.Context, c Cluster, a *Archive) (Report, error) {
 	if m.Lineage, err = c.lineageIn(ctx, a, report.ID); err != nil {
 		return Report{}, err
 	}
-	var earlier manifest
-	if err := persist(ctx, func(ctx context.Context) error { return c.readNames(ctx, &earlier) }); err != nil {
-		return Report{}, err
-	}
-	s, err := takeSurvey(ctx, c.Endpoint, c.Leader)
+	s := newSurvey(c.Endpoint, c.Leader)
+	crossed, err := c.capture(ctx, s, m)
 	if err != nil {
 		return Report{}, err
 	}
 	narrowPin()
-	// A name counts only if it was there both before the snapshots and after them. One that was deleted
-	// meanwhile may have lost rows, and a restore may still have been loading one that has appeared.
-	if err := persist(ctx, func(ctx context.Context) error { return c.readNames(ctx, m) }); err != nil {
-		return Report{}, err
-	}
-	m.keepNamesOf(&earlier)
 	if err := a.propose(ctx, report.ID, m, s); err != nil {
 		return report, err
 	}
 	if err := c.copyNew(ctx, a, s, filesOf(m.Ranges), &report); err != nil {
 		return report, err
 	}
-	return report, a.complete(ctx, report.ID, m)
+	if err := a.complete(ctx, report.ID, m); err != nil || len(crossed) == 0 {
+		return report, err
+	}
+	return report, fmt.Errorf("backup %s has been written, but may lack files of %s that were renamed while its snapshots were taken; make another when fewer are",
+		report.ID, strings.Join(crossed, ", "))
+}
+
+// capture takes the snapshots, and reads the names into m. It returns the accounts whose renames it could not keep from crossing them.
+func (c Cluster) capture(ctx context.Context, s *survey, m *manifest) (crossed []string, err error) {
+	before, err := s.readMoves(ctx, s.gaps)
+	if err != nil {
+		return nil, err
+	}
+	var earlier manifest
+	if err := persist(ctx, func(ctx context.Context) error { return c.readNames(ctx, &earlier) }); err != nil {
+		return nil, err
+	}
+	if err := s.take(ctx); err != nil {
+		return nil, err
+	}
+	// A name counts only if it was there both before the snapshots and after them. One that was deleted
+	// meanwhile may have lost rows, and a restore may still have been loading one that has appeared.
+	if err := persist(ctx, func(ctx context.Context) error { return c.readNames(ctx, m) }); err != nil {
+		return nil, err
+	}
+	crossed, err = c.settleRenames(ctx, s, before, &earlier, m)
+	m.keepNamesOf(&earlier)
+	return crossed, err
 }
 
 // newID returns one that sorts after all that the place has, even if the clocks were ahead when those were made.
@@ -122,16 +141,23 @@ func (c Cluster) readNames(ctx context.Context, m *manifest) error {
 	for _, a := range slices.Concat(known, strays) {
 		state := accountState{Account: a}
 		for service, entries := range state.catalogs() {
-			names := catalog.New(service, c.Accounts.Executor)
-			for from, more := "", true; more && err == nil; more = from != "" {
-				var page []catalog.Entry
-				page, from, err = names.ListAll(ctx, a.Name, "", from, entriesPerPage)
-				*entries = append(*entries, page...)
+			if err == nil {
+				*entries, err = c.listNames(ctx, service, a.Name)
 			}
 		}
 		m.Accounts = append(m.Accounts, state)
 	}
 	return err
+}
+
+func (c Cluster) listNames(ctx context.Context, service catalog.Service, account string) (entries []catalog.Entry, err error) {
+	names := catalog.New(service, c.Accounts.Executor)
+	for from, more := "", true; more && err == nil; more = from != "" {
+		var page []catalog.Entry
+		page, from, err = names.ListAll(ctx, account, "", from, entriesPerPage)
+		entries = append(entries, page...)
+	}
+	return entries, err
 }
 
 // keepNamesOf drops the tables and containers that earlier lacks.

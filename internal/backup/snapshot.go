@@ -58,6 +58,7 @@ type piece struct {
 	bounds  keys.Interval
 	root    []byte
 	extents []stream.ExtentID
+	moves   partition.Moves
 }
 
 // survey gathers snapshots until they cover the key space, while ranges split, merge and move.
@@ -83,11 +84,25 @@ func newSurvey(endpoint *rpc.Endpoint, leader rpc.Caller) *survey {
 	}
 }
 
-func takeSurvey(ctx context.Context, endpoint *rpc.Endpoint, leader rpc.Caller) (*survey, error) {
-	s := newSurvey(endpoint, leader)
+// take fills the gaps.
+func (s *survey) take(ctx context.Context) error {
+	s.mostPieces = len(s.pieces)
 	err := s.persist(ctx, s.step)
 	slices.SortFunc(s.pieces, func(a, b piece) int { return bytes.Compare(a.bounds.Start, b.bounds.Start) })
-	return s, err
+	return err
+}
+
+// forget makes a gap of an interval.
+func (s *survey) forget(gap keys.Interval) {
+	var kept []piece
+	for _, p := range s.pieces {
+		for _, side := range []keys.Interval{{End: gap.Start}, {Start: gap.End}} {
+			if rest := p.bounds.Intersect(side); !rest.Empty() {
+				kept = append(kept, piece{rest, p.root, p.extents, p.moves})
+			}
+		}
+	}
+	s.pieces, s.gaps = kept, append(s.gaps, gap)
 }
 
 // persist goes on for as long as more snapshots come, since a server takes its own one at a time.
@@ -126,15 +141,20 @@ func (s *survey) step(ctx context.Context) error {
 	return s.locate(ctx)
 }
 
+func (s *survey) rangeMap(ctx context.Context) (partition.Map[partition.RangeStatus], error) {
+	status, err := partition.Status.Call(ctx, s.leader, rpc.None{})
+	ranges := partition.Map[partition.RangeStatus](status.Ranges)
+	if err == nil && !ranges.Covers() {
+		err = errors.New("the cluster has no ranges yet")
+	}
+	return ranges, err
+}
+
 // cover fails until there is no gap.
 func (s *survey) cover(ctx context.Context) error {
-	status, err := partition.Status.Call(ctx, s.leader, rpc.None{})
+	ranges, err := s.rangeMap(ctx)
 	if err != nil {
 		return err
-	}
-	ranges := partition.Map[partition.RangeStatus](status.Ranges)
-	if !ranges.Covers() {
-		return errors.New("the cluster has no ranges yet")
 	}
 	var asking errgroup.Group // All at once, since each owner spreads its own snapshots out.
 	gaps := s.gaps
@@ -170,7 +190,7 @@ func (s *survey) snapshot(ctx context.Context, r partition.Range, bounds keys.In
 		s.compacted[stream.ExtentID(table.ID)] = table.Compacted
 	}
 	slices.Sort(extents)
-	s.add(piece{bounds, taken.Root, slices.Compact(extents)})
+	s.add(piece{bounds, taken.Root, slices.Compact(extents), taken.Moves})
 	return nil
 }
 

@@ -30,6 +30,9 @@ type Command struct {
 	// Creates says that it can add the first row of its tenant, and so rests on nothing but the tenant's existence.
 	Creates bool
 
+	// BeginsMove says that its caller goes on to copy the rows and delete them. See PauseMoves.
+	BeginsMove bool
+
 	// Footprint is the memory that a caller needs for a reply and for what it makes of it. Every command
 	// whose reply to a client's request may be long has one. See Request.Room.
 	Footprint func(reply []byte) int

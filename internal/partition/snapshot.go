@@ -1,6 +1,9 @@
 package partition
 
 import (
+	"time"
+
+	"strake/internal/partition/keys"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -12,10 +15,37 @@ var (
 
 	// SealBlobs has the range seal the blob extents that it has written to, and lists all that it uses.
 	SealBlobs = rpc.Procedure[Claim, []stream.ExtentID]{ID: 0x0431, Name: "range.seal-blobs", Lane: rpc.Bulk}
+
+	// ReadMoves returns the range's Moves as they are now.
+	ReadMoves = rpc.Procedure[Claim, Moves]{ID: 0x0432, Name: "range.read-moves"}
+
+	// PauseMoves has the range refuse commands that BeginMove until its next snapshot, which it does not put off, or for MovePause.
+	// Nothing but a backup's progress depends on it, so another owner does not inherit it.
+	PauseMoves = rpc.Procedure[Claim, rpc.None]{ID: 0x0433, Name: "range.pause-moves"}
 )
+
+const (
+	// MovePause leaves a request that has waited for all of it enough of its life to go on.
+	MovePause = 3 * time.Second
+
+	// MovesPaused is the code of the refusal.
+	MovesPaused = "MovesPaused"
+
+	// MoveScope, and a tenant, is the scope of a floor that guards nothing. It keeps that tenant's entry in Moves.
+	MoveScope = "$moved/"
+)
+
+// Moves has, for each tenant, when the range last deleted rows that had been copied to other keys. Splits and merges inherit it.
+type Moves map[string]uint64
+
+// NoteMove records that a command deletes rows which have been copied to other keys of their tenant. Call it after Lock.
+func NoteMove(tx Tx, boundary []byte) {
+	tx.RaiseFloor(Guard{Scope: MoveScope + string(keys.Tenant(boundary)), Version: uint64(tx.Now().UnixNano())})
+}
 
 // Snapshot is a checkpoint that needs no log.
 type Snapshot struct {
 	Root  []byte            // It names the tables.
 	Blobs []stream.ExtentID // They hold every span that the rows refer to. Some may have yet to be sealed.
+	Moves Moves             // As of that instant, or a later one.
 }

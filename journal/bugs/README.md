@@ -73,6 +73,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [last-sound-backup](last-sound-backup.md) | A prune removed a cluster's last backup that could be restored. | fixed |
 | [late-quota](late-quota.md) | A quota did not take hold, or lost its hold, while ranges changed hands. | fixed |
 | [open-too-soon](open-too-soon.md) | A range was said to be open a moment before it served. | fixed |
+| [renamed-away](renamed-away.md) | A file that was renamed during a backup was in it under neither name. | **a part is open** |
 | [orphaned-restore](orphaned-restore.md) | A restore succeeded into an account that had been deleted meanwhile. | fixed |
 | [rebound-host](rebound-host.md) | A web page could read and write a `strake up` cluster. | fixed |
 | [refused-halfway](refused-halfway.md) | A directory's rename or delete was reported as refused, with most of its files gone. | **a part is open** |
@@ -92,6 +93,7 @@ Against ee19a51. The cluster's format is now 4, and [earlier ones are refused](.
 | suspended-owner | Every read waits for all three replicas of its log, with three messages for each batch of a range's reads. | With a replica out of reach, no spare extent and no leader, reads stop at once, and not 0.1 s later. | |
 | suspended-write | Every write waits for a round trip to one or two other racks before it runs. A read may wait for a reading of its owner's clock. | After a pause, or a step of its clock, of over 7 s a front-end refuses writes for a second, and the uploads under way. | A new call to extent nodes, and new answers to `extent.vouch` and `range.read-clock`. |
 | large-root | | A partition key is refused writes at about 400 GiB of rows, or 20 GiB with the longest keys. | A field in reports. |
+| renamed-away | A backup asks each range once more, and may take an account's snapshots up to six times. | Renames wait for up to 3 s each time. | Two calls to owners, a flag in a blob's delete, and a floor for each account that renames. |
 | late-quota | Where there are quotas, ranges scan their rows more often. | | A field in reports. |
 | hung-read | A cached read passes to another goroutine. | | |
 | memory | A large answer may take further trips to its owner. The cache shrinks while memory is short. | An account has about two of the largest answers in hand at once. A small node takes a quarter fewer connections, and refuses an account that has 1,000 commands waiting for disks. | A command carries its room. |

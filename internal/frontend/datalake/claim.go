@@ -71,8 +71,8 @@ func (k *claim) release() {
 }
 
 // deleteClaimed fails if anybody has written or deleted the blob since it was claimed.
-func (k *claim) deleteClaimed(leaseID string) error {
-	err := k.on.Delete(k.r.Context(), &blob.Deletion{Conditions: blob.Conditions{LeaseID: leaseID}})
+func (k *claim) deleteClaimed(leaseID string, moved bool) error {
+	err := k.on.Delete(k.r.Context(), &blob.Deletion{Conditions: blob.Conditions{LeaseID: leaseID}, Moved: moved})
 	k.ended = err == nil
 	return k.progress.note(err)
 }
@@ -83,5 +83,11 @@ func (k *claim) unmark(leaseID string) error {
 	if err != nil || kindOf(&status.Properties) != directory {
 		return unlessMissing(err)
 	}
-	return k.deleteClaimed(leaseID)
+	moved := k.target != nil
+	if moved { // This only waits for a backup, as any other blob's move does.
+		ctx, release := k.r.Step()
+		defer release()
+		_, _ = k.on.Movable(ctx, blob.Conditions{LeaseID: leaseID})
+	}
+	return k.deleteClaimed(leaseID, moved)
 }

@@ -191,7 +191,7 @@ func (n *renaming) move(source *claim, k blob.Conditions, receive func(*blob.Mov
 	if err := receive(m); err != nil {
 		return err
 	}
-	return source.deleteClaimed(k.LeaseID)
+	return source.deleteClaimed(k.LeaseID, true)
 }
 
 func aboutSource(err error) error {

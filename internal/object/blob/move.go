@@ -2,8 +2,12 @@ package blob
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"strake/internal/partition"
+	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 // Movable is all that a rename takes with it. Its pieces are the blob's, and then those of its uncommitted blocks.
@@ -17,13 +21,23 @@ func (m *Movable) code(c *codec) {
 	number(c, &m.committed)
 }
 
-// Movable locates the blob, or returns the refusal that deleting it alone would get.
+// Movable locates the blob, or returns the refusal that deleting it alone would get. It waits while a backup has paused moves.
 func (r Ref) Movable(ctx context.Context, k Conditions) (*Movable, error) {
-	m := new(Movable)
-	return m, r.call(ctx, movableCommand, &k, nil, m)
+	const poll, longest = 50 * time.Millisecond, partition.MovePause + time.Second // Several backups may pause them in turn.
+	for m, began := new(Movable), time.Now(); ; {
+		err := r.call(ctx, movableCommand, &k, nil, m)
+		if refusal, refused := errors.AsType[*partition.Refusal](err); !refused || refusal.Code != partition.MovesPaused {
+			return m, err
+		}
+		if time.Since(began) > longest || wait.Sleep(ctx, poll) != nil {
+			return m, rpc.Errorf(rpc.Unavailable, "a backup has paused renames")
+		}
+	}
 }
 
-var movableCommand = define(partition.Command{Op: 0x6c, Name: "blob.movable", Effect: partition.Reads, Bulk: true, Footprint: partition.Times(pieceGrowth)}, movable)
+var movableCommand = define(partition.Command{
+	Op: 0x6c, Name: "blob.movable", Effect: partition.Reads, Bulk: true, BeginsMove: true, Footprint: partition.Times(pieceGrowth),
+}, movable)
 
 func movable(b *rows, k *Conditions) (m Movable, err error) {
 	h, err := b.deletable(k)

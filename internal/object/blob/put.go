@@ -78,6 +78,8 @@ type Deletion struct {
 
 	// OnTier holds conditions on when the tier, rather than the blob, last changed.
 	OnTier Conditions
+
+	Moved bool // The blob has been copied to another name. A backup must not miss both.
 }
 
 func (a *Deletion) code(c *codec) {
@@ -85,6 +87,7 @@ func (a *Deletion) code(c *codec) {
 	number(c, &a.Snapshot)
 	number(c, &a.Sweep)
 	a.OnTier.code(c)
+	c.flag(&a.Moved)
 }
 
 // Delete removes the blob, or snapshots of it.
@@ -107,7 +110,9 @@ func (d *deleted) code(c *codec) { c.flag(&d.kept) }
 var deleteCommand = define(partition.Command{Op: 0x46, Name: "blob.delete", Effect: partition.Deletes},
 	func(b *rows, a *Deletion) (reply deleted, err error) {
 		reply.kept = b.protection.KeepBlobs > 0
-		err = b.deleteBlob(a, &reply)
+		if err = b.deleteBlob(a, &reply); err == nil && a.Moved {
+			partition.NoteMove(b.tx, b.boundary)
+		}
 		return reply, err
 	})
 

@@ -78,6 +78,9 @@ func (tx *tx) runCommand() (reply []byte, err error) {
 			err = rpc.Errorf(rpc.Invalid, "%s: %v", tx.job.command.Name, problem)
 		}
 	}()
+	if tx.job.command.BeginsMove && tx.r.movesPaused() {
+		return nil, &partition.Refusal{Code: partition.MovesPaused}
+	}
 	reply, err = tx.job.command.Run(tx, tx.job.request)
 	if tx.failure == nil && err == nil {
 		tx.failure = tx.fitReply(reply)

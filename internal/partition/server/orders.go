@@ -20,6 +20,8 @@ func (s *Server) serveOrders(endpoint *rpc.Endpoint) {
 	partition.Weigh.Serve(endpoint, onRange(s, (*Range).weigh))
 	partition.TakeSnapshot.Serve(endpoint, onRange(s, (*Range).snapshot))
 	partition.SealBlobs.Serve(endpoint, onRange(s, (*Range).sealBlobs))
+	partition.ReadMoves.Serve(endpoint, onRange(s, (*Range).readMoves))
+	partition.PauseMoves.Serve(endpoint, onRange(s, (*Range).pauseMoves))
 	partition.Collect.Serve(endpoint, onRange(s, (*Range).collectNow))
 }
 

@@ -62,6 +62,8 @@ type Range struct {
 	upkeep  upkeep
 	pacing  pacing
 
+	movesResume atomic.Int64 // The uptime at which a pause of moves ends.
+
 	// See pending.go. The first two change only under mu.
 	nextOverdue atomic.Int64  // No pending write has an earlier deadline,
 	overdueRun  atomic.Uint64 // while this is the server's clockRun.

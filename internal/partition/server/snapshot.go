@@ -2,11 +2,13 @@ package server
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
+	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/wait"
 )
@@ -31,15 +33,38 @@ func (r *Range) snapshot(ctx context.Context) (s partition.Snapshot, err error) 
 		}
 		return r.commitRoot(r.ctx, commit)
 	}
-	if err := wait.Sleep(r.ctx, snapshotDelay(r.server.clock.uptime(), r.claim.Range, r.server.memtableBytes.Load())); err != nil {
+	if !r.movesPaused() && wait.Sleep(r.ctx, snapshotDelay(r.server.clock.uptime(), r.claim.Range, r.server.memtableBytes.Load())) != nil {
 		return s, r.notOwner()
 	}
 	err = r.collector.Pause(ctx, func() error {
 		// A backup asks all ranges at once, so in the flushes' slots it would hold up the one that ends a stall.
 		return withSlot(ctx, r.server.snapshotting, func() error { return withSlot(ctx, r.upkeep.flushTurn, checkpoint) })
 	})
+	s.Moves = r.floors.Load().moves()
+	r.movesResume.Store(0)
 	return s, err
 }
+
+func (r *Range) readMoves(context.Context) (partition.Moves, error) {
+	return r.floors.Load().moves(), nil
+}
+
+func (f floors) moves() partition.Moves {
+	moves := partition.Moves{}
+	for scope, version := range f {
+		if tenant, ok := strings.CutPrefix(scope, partition.MoveScope); ok {
+			moves[tenant] = version
+		}
+	}
+	return moves
+}
+
+func (r *Range) pauseMoves(context.Context) (rpc.None, error) {
+	r.movesResume.Store(int64(r.server.clock.uptime() + partition.MovePause))
+	return rpc.None{}, nil
+}
+
+func (r *Range) movesPaused() bool { return int64(r.server.clock.uptime()) < r.movesResume.Load() }
 
 // snapshotDelay spreads out the snapshots of a backup, which asks all ranges at once. On a busy server each is
 // taken at the moment when its range would flush anyway. The less a server has to flush, the sooner they all are.

@@ -1,0 +1,178 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"strake/internal/object/account"
+	"strake/internal/object/catalog"
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+	"strake/internal/wait"
+)
+
+// A rename copies a file and then deletes it, within one account. A backup would have neither name if it took the
+// new one's range before the copy, and the old one's after the delete. So it reads each range's Moves before its
+// first snapshot. If a snapshot has the same, each file that a rename had taken from it was copied before all of them.
+// Otherwise that account's blobs are taken again, while its renames pause.
+
+const (
+	maxRetakes = 5
+
+	// drainTime, and that much more at each retake, lets renames that had begun before a pause end.
+	drainTime = 200 * time.Millisecond
+)
+
+// reading is a range's Moves, as far as they concern an interval.
+type reading struct {
+	bounds keys.Interval
+	moves  partition.Moves
+}
+
+func blobsOf(account string) keys.Interval {
+	return keys.Prefixed([]byte(catalog.Containers.Scope(account) + "/"))
+}
+
+// askRanges calls ask for each range's part of each interval, all at once. It returns what they gave, in order.
+func (s *survey) askRanges(ctx context.Context, within []keys.Interval, ask func(context.Context, rpc.Caller, partition.Claim) (partition.Moves, error)) (readings []*reading, err error) {
+	ranges, err := s.rangeMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var asking errgroup.Group
+	for _, interval := range within {
+		first, end := ranges.Overlapping(interval)
+		for _, r := range ranges[first:end] {
+			read := &reading{bounds: interval.Intersect(r.Bounds)}
+			readings = append(readings, read)
+			asking.Go(func() (err error) {
+				read.moves, err = ask(ctx, r.Owner.Peer(s.endpoint), r.Claim())
+				return err
+			})
+		}
+	}
+	return readings, asking.Wait()
+}
+
+// readMoves asks again only where it has failed, so that ranges which keep moving cannot stop it.
+func (s *survey) readMoves(ctx context.Context, within []keys.Interval) (all []*reading, err error) {
+	err = persist(ctx, func(ctx context.Context) error {
+		readings, err := s.askRanges(ctx, within, func(ctx context.Context, owner rpc.Caller, claim partition.Claim) (partition.Moves, error) {
+			ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+			defer cancel()
+			return partition.ReadMoves.Call(ctx, owner, claim)
+		})
+		if readings != nil {
+			within = nil
+		}
+		for _, read := range readings {
+			if read.moves == nil && err != nil {
+				within = append(within, read.bounds)
+			} else {
+				all = append(all, read)
+			}
+		}
+		return err
+	})
+	return all, err
+}
+
+// settleRenames takes the accounts that may lack a file again, and returns those that still may.
+func (c Cluster) settleRenames(ctx context.Context, s *survey, before []*reading, earlier, m *manifest) (accounts []string, err error) {
+	for _, a := range m.Accounts {
+		accounts = append(accounts, a.Account.Name)
+	}
+	for retakes := 0; ; retakes++ {
+		var crossed []string
+		for _, name := range accounts {
+			if is, err := s.crossed(ctx, before, earlier.account(name), m.account(name)); err != nil {
+				return nil, err
+			} else if is {
+				crossed = append(crossed, name)
+			}
+		}
+		if accounts = crossed; len(accounts) == 0 || retakes == maxRetakes {
+			return accounts, nil
+		}
+		s.pause(ctx, accounts, retakes)
+		if before, err = c.retake(ctx, s, accounts, earlier, m); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// crossed reports whether an account may lack a file that was renamed.
+func (s *survey) crossed(ctx context.Context, before []*reading, earlier, now *accountState) (is bool, err error) {
+	name, blobs := now.Account.Name, blobsOf(now.Account.Name)
+	var after []*reading
+	for _, p := range s.pieces {
+		if p.bounds.Overlaps(blobs) {
+			after = append(after, &reading{p.bounds.Intersect(blobs), p.moves})
+		}
+	}
+	same := func(a, b catalog.Entry) bool { return a.Generation == b.Generation && a.Retained == b.Retained }
+	if !slices.EqualFunc(earlier.Containers, now.Containers, same) {
+		// A file may have gone to a container that is too new to count, or left one that has since been deleted.
+		after, err = s.readMoves(ctx, []keys.Interval{blobs})
+	} else if len(after) == 1 { // It is as of one instant.
+		return false, nil
+	}
+	return slices.ContainsFunc(after, func(a *reading) bool {
+		return a.moves[name] > 0 && slices.ContainsFunc(before, func(b *reading) bool { return a.bounds.Overlaps(b.bounds) && a.moves[name] > b.moves[name] })
+	}), err
+}
+
+// account adds one if there is none of that name.
+func (m *manifest) account(name string) *accountState {
+	i := slices.IndexFunc(m.Accounts, func(a accountState) bool { return a.Account.Name == name })
+	if i < 0 {
+		i, m.Accounts = len(m.Accounts), append(m.Accounts, accountState{Account: account.Account{Name: name}})
+	}
+	return &m.Accounts[i]
+}
+
+// pause makes gaps of the accounts' blobs, and has renames there wait.
+func (s *survey) pause(ctx context.Context, accounts []string, retakes int) {
+	for _, name := range accounts {
+		s.forget(blobsOf(name))
+	}
+	if retakes > 0 { // Renames that have waited through one pause must not meet the next.
+		_ = wait.Sleep(ctx, partition.MovePause)
+	}
+	pausing, cancel := context.WithTimeout(ctx, partition.MovePause/3)
+	defer cancel()
+	_, _ = s.askRanges(pausing, s.gaps, func(ctx context.Context, owner rpc.Caller, claim partition.Claim) (partition.Moves, error) {
+		_, err := partition.PauseMoves.Call(ctx, owner, claim)
+		return nil, err
+	})
+	_ = wait.Sleep(ctx, time.Duration(retakes+1)*drainTime)
+}
+
+// retake does for the accounts' containers what capture has done for everything.
+func (c Cluster) retake(ctx context.Context, s *survey, accounts []string, earlier, m *manifest) (before []*reading, err error) {
+	list := func(into *manifest) error {
+		return persist(ctx, func(ctx context.Context) (err error) {
+			for i := 0; i < len(accounts) && err == nil; i++ {
+				into.account(accounts[i]).Containers, err = c.listNames(ctx, catalog.Containers, accounts[i])
+			}
+			return err
+		})
+	}
+	if before, err = s.readMoves(ctx, s.gaps); err == nil {
+		err = list(earlier)
+	}
+	if err == nil {
+		err = s.take(ctx)
+	}
+	if err == nil {
+		err = list(m)
+	}
+	if err == nil {
+		_, m.Ended, err = c.identify(ctx)
+	}
+	return before, err
+}

@@ -1,0 +1,201 @@
+package backup_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/sas"
+
+	"strake/internal/backup"
+	"strake/internal/backup/place"
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/internal/wire"
+	"strake/test/cluster"
+	"strake/test/known"
+	"strake/test/must"
+)
+
+// lake is a cluster with one file, in a container whose names from "m" on are in another range.
+type lake struct {
+	*testing.T
+	c       *cluster.Cluster
+	clients cluster.Clients
+	file    string // Its container and its name.
+}
+
+func newLake(t *testing.T) *lake {
+	l := &lake{T: t, c: start(t), file: "lake/z"}
+	l.clients = l.c.Clients()
+	must.Get(l.clients.Blobs.CreateContainer(t.Context(), "lake", nil))
+	must.Get(l.clients.Blobs.UploadBuffer(t.Context(), "lake", "z", noise(100), nil))
+	at := l.c.Locate("blob", "lake", "m")
+	l.c.JSON(nil, "range", "split", at.Range, "--at", at.Key)
+	return l
+}
+
+func (l *lake) rename(to string) error {
+	all := sas.AccountPermissions{Read: true, Write: true, Delete: true, Create: true}
+	signed := must.Get(url.Parse(must.Get(l.clients.Blobs.ServiceClient().GetSASURL(sas.AccountResourceTypes{Object: true}, all, time.Now().Add(time.Hour), nil))))
+	for deadline := time.Now().Add(cluster.Patience); ; {
+		switch status := l.clients.Send(l.Context(), "PUT", signed.JoinPath(to).String(), "", "x-ms-rename-source", "/"+l.file).StatusCode; {
+		case status == http.StatusCreated:
+			l.file = to
+			return nil
+		case status < 500 || time.Now().After(deadline):
+			return fmt.Errorf("renaming %s to %s gave %d", l.file, to, status)
+		}
+	}
+}
+
+// hop renames the file into the other range.
+func (l *lake) hop() error {
+	return l.rename(map[string]string{"lake/z": "lake/a", "lake/a": "lake/z"}[l.file])
+}
+
+// expectFile restores everything from the latest backup.
+func (l *lake) expectFile(dir string) {
+	for _, c := range must.Get(l.clients.Blobs.NewListContainersPager(nil).NextPage(l.Context())).ContainerItems {
+		must.Get(l.clients.Blobs.DeleteContainer(l.Context(), *c.Name, nil))
+	}
+	l.c.JSON(nil, "backup", "restore", "--from", dir)
+	for name := range contents(l.T, l.clients) {
+		if strings.HasPrefix(name, "blob ") {
+			return
+		}
+	}
+	l.Error("the backup has the file under no name")
+}
+
+func newArchive(t *testing.T, dir string) *backup.Archive {
+	return must.Get(backup.OpenOrCreate(t.Context(), must.Get(place.Open(place.Address{Location: dir})), nil))
+}
+
+// crossing is a leader that keeps a backup from the file's range until it has the others, and has the file renamed in between.
+type crossing struct {
+	rpc.Caller
+	*lake
+	times int // How many more.
+
+	mu             sync.Mutex
+	listed, misled bool
+}
+
+func (x *crossing) after(command string) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	// The names are the last thing that a backup reads ahead of its snapshots.
+	x.listed = command == "catalog.list" || x.listed && command != stream.Locate.Name
+}
+
+func (x *crossing) Call(ctx context.Context, method rpc.Method, head, body []byte) ([]byte, error) {
+	reply, err := x.Caller.Call(ctx, method, head, body)
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if method.Name != partition.Status.Name || err != nil || x.times == 0 || !x.listed {
+		return reply, err
+	}
+	if x.misled {
+		x.misled, x.listed, x.times = false, false, x.times-1
+		must.Succeed(x.T, x.hop())
+		return reply, nil
+	}
+	var status partition.ClusterStatus
+	must.Succeed(x.T, wire.Unmarshal(reply, &status))
+	key := must.Get(keys.Parse(x.c.Locate("blob", "lake", strings.TrimPrefix(x.file, "lake/")).Key))
+	for i, r := range status.Ranges {
+		if r.Bounds.Contains(key) {
+			status.Ranges[i].Epoch--
+		}
+	}
+	x.misled = true
+	return wire.Marshal(status), nil
+}
+
+func (l *lake) backUpAcrossRenames(dir string, times int) error {
+	c := pausing(l.T, l.c, "", nil)
+	x, w := &crossing{lake: l, times: times}, c.Leader.(watched)
+	w.after = x.after
+	x.Caller, c.Leader, c.Accounts.Executor = w, x, w
+	_, err := backup.Create(l.Context(), c, newArchive(l.T, dir))
+	if x.times == times {
+		l.Fatalf("the file was not renamed: %v", err)
+	}
+	return err
+}
+
+func TestABackupHasAFileThatIsRenamedBetweenItsSnapshots(t *testing.T) {
+	t.Parallel()
+	l, dir := newLake(t), t.TempDir()
+	must.Succeed(t, l.backUpAcrossRenames(dir, 1))
+	l.expectFile(dir)
+}
+
+// Its snapshots take longer than renames will wait.
+func TestABackupHasAFileThatIsRenamedWheneverItTakesSnapshots(t *testing.T) {
+	t.Parallel()
+	l, dir := newLake(t), t.TempDir()
+	if err := l.backUpAcrossRenames(dir, -1); err != nil && strings.Contains(err.Error(), "may lack files of "+l.c.Account) {
+		known.Bug(t, "renamed-away", err)
+		return
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	l.expectFile(dir)
+}
+
+func TestABackupHasAFileThatIsRenamedIntoANewContainerOrOutOfADeletedOne(t *testing.T) {
+	t.Parallel()
+	l := newLake(t)
+	for _, to := range []string{"pond", "pool"} {
+		dir, from := t.TempDir(), strings.Split(l.file, "/")[0]
+		move := func() {
+			must.Get(l.clients.Blobs.CreateContainer(t.Context(), to, nil))
+			must.Succeed(t, l.rename(to+"/z"))
+			if to == "pool" {
+				must.Get(l.clients.Blobs.DeleteContainer(t.Context(), from, nil))
+			}
+		}
+		c, lists := pausing(t, l.c, "", nil), 0
+		w := c.Leader.(watched)
+		w.after = func(name string) { // The first goes ahead of the snapshots, and the second after them.
+			if name == "catalog.list" {
+				if lists++; lists == 2 && to == "pond" {
+					move()
+				}
+			} else if name == stream.Locate.Name && l.file == "pond/z" && to == "pool" {
+				move()
+			}
+		}
+		c.Leader, c.Accounts.Executor = w, w
+		must.Get(backup.Create(t.Context(), c, newArchive(t, dir)))
+		l.expectFile(dir)
+	}
+}
+
+func TestABackupEndsUnderASteadyStreamOfRenames(t *testing.T) {
+	t.Parallel()
+	l, dir := newLake(t), t.TempDir()
+	renaming, stop := context.WithCancel(t.Context())
+	ended := make(chan error, 1)
+	go func() {
+		var err error
+		for err == nil && renaming.Err() == nil {
+			err = l.hop()
+		}
+		ended <- err
+	}()
+	_, err := l.c.Run("backup", "create", "--to", dir)
+	stop()
+	must.Succeed(t, <-ended)
+	must.Succeed(t, err)
+	l.expectFile(dir)
+}
