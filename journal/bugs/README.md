@@ -76,7 +76,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [renamed-away](renamed-away.md) | A file that was renamed during a backup was in it under neither name. | **a part is open** |
 | [orphaned-restore](orphaned-restore.md) | A restore succeeded into an account that had been deleted meanwhile. | fixed |
 | [rebound-host](rebound-host.md) | A web page could read and write a `strake up` cluster. | fixed |
-| [refused-halfway](refused-halfway.md) | A directory's rename or delete was reported as refused, with most of its files gone. | **a part is open** |
+| [refused-halfway](refused-halfway.md) | A directory's rename or delete was reported as refused, with most of its files gone. | fixed |
 | [stream-small-things](stream-small-things.md) | Replicas that were wrongly counted as good, and a commit that never ended. | fixed |
 | [suspended-write](suspended-write.md) | A front-end that woke from a suspension sent an old write as a young one. | **a part is open** |
 | [swapped-disk](swapped-disk.md) | A replica counted as good though its disk had gone while it was being made. | fixed |

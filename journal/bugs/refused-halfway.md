@@ -3,22 +3,27 @@
 ## How it showed
 
 With no fault. One file of twenty had a lease or a snapshot. The request moved or deleted the others and got 500, and the SDK's retry raised 409 or 412, which says that nothing has happened.
+And if the source had both a file `a` and a path `a/b`, and the rename failed with only one of them moved, every retry got 409.
 
 ## Cause
 
-A walk met its obstacles only as it came to them.
+A walk met its obstacles only as it came to them. The retry could not be told from a merge in which a file meets a directory.
 
 ## Fix
 
 It first lists the directory, and is refused if a lease or a snapshot is in the way, or a name would be too long. A merge also looks at each path's new place.
 
+If names in the source clash, each batch is copied from the top down, and deleted from the bottom up. A file keeps its claim until all beneath it has gone. So wherever the rename stops, `a` is a file at the destination or absent with all beneath it, and the source still shows the clash.
+
 ## Tests
 
 `TestAWalkThatWouldMeetAnObstacleChangesNothing`, `TestAMergeTakesEvenTheDeepestFile`, and `TestARenameThatStopsHalfwaySaysSoAndResumes` for a lease that is taken meanwhile.
+For names that clash, `TestARetryFinishesTheRenameOfASourceWhoseNamesClash`, `TestARetryFinishesTheRenameOfASourceWhoseNamesClashWhereverItStopped` and `TestARenameOfNamesThatClashKeepsAWriteThatPassesALapsedClaim`.
 
 ## Cost
 
 A directory is listed twice, and each directory in it is read once more. A merge reads each path's new place once more.
+If names clash, a whole batch may have both its names, and its files cannot be written until it ends. The command that claims has a new flag.
 
 ## Tried and failed
 
@@ -28,8 +33,7 @@ Nothing.
 
 An obstacle that arises during the walk still gives 500 and then a refusal, each of which is true of its own attempt. So does one that a second's search does not find, for Hadoop, which cannot wait for long.
 
-If the source has both a file `a` and a path `a/b`, and the rename fails with only one of them moved, its retry is refused. It cannot be told from a merge in which a file meets a directory, which must be.
-`TestARetryFinishesTheRenameOfASourceWhoseNamesClash` shows that. Deleting such a file last would mend it, but a continuation has no room to remember which they are. That was not tried.
+A client that may not replace files, or sends `If-None-Match: *`, cannot retry past a file that has both its names. So its renames delete each file at once, even if names clash.
 
 ## Attempts to break it
 

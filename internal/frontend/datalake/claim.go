@@ -22,10 +22,12 @@ type claim struct {
 	id      string
 	began   time.Time
 	renewed time.Time
-	ended   bool // By a delete, or for this request alone by a continuation.
+	ended   bool // By a delete, or for this request alone by a continuation. Or copiedFiles has taken it over.
 
 	target  *claim // On the destination of a directory's rename. It is renewed with this one.
 	clashes bool   // The Blob API has made a name beneath this directory both a file and a prefix.
+
+	copied *copiedFiles // Not nil if a rename deletes what it has copied only later.
 }
 
 // withClaim calls work while it has a claim on path. The ID is empty unless an earlier request had it.

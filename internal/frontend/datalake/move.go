@@ -7,15 +7,28 @@ import (
 
 // moveContents moves what lies beneath the source, and then deletes the source's own blob.
 func (n *renaming) moveContents(source *claim, from []byte) error {
+	// The others could not retry anyway, since they may not replace a file that has been copied.
+	if source.clashes && !n.Target.CreateOnly && n.Target.IfNoneMatch != "*" && !n.followsContinuations() {
+		source.copied = new(copiedFiles)
+		defer source.copied.release()
+	}
 	return source.walk(from, n.Source.LeaseID, func(path blob.Ref) error {
 		to := n.placeOf(path)
 		if err := blobapi.CheckNames(to); err != nil {
 			return err
 		}
 		err := n.withClaim(path, "", func(child *claim) error {
-			return n.move(child, blob.Conditions{}, func(m *blob.Movable) error {
+			receive := func(m *blob.Movable) error {
 				return again(func() error { return n.receiveBeneath(to, m, source.clashes) })
-			})
+			}
+			if source.copied == nil {
+				return n.move(child, blob.Conditions{}, receive)
+			}
+			err := n.copyClaimed(child, blob.Conditions{}, receive)
+			if err == nil {
+				source.copied.add(child)
+			}
+			return err
 		})
 		if err == errNoSource { // Somebody has deleted it since it was listed.
 			return nil

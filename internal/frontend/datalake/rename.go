@@ -181,6 +181,13 @@ func (n *renaming) checkDestination(source kind) (found, error) {
 
 // move has receive copy a claimed blob, which as a rule moves no bytes, and then deletes it.
 func (n *renaming) move(source *claim, k blob.Conditions, receive func(*blob.Movable) error) error {
+	if err := n.copyClaimed(source, k, receive); err != nil {
+		return err
+	}
+	return source.deleteClaimed(k.LeaseID, true)
+}
+
+func (n *renaming) copyClaimed(source *claim, k blob.Conditions, receive func(*blob.Movable) error) error {
 	ctx, release := n.r.Step()
 	defer release()
 	m, err := source.on.Movable(ctx, k)
@@ -188,10 +195,7 @@ func (n *renaming) move(source *claim, k blob.Conditions, receive func(*blob.Mov
 		return aboutSource(err)
 	}
 	defer n.blobs.Hold(&m.Content)()
-	if err := receive(m); err != nil {
-		return err
-	}
-	return source.deleteClaimed(k.LeaseID, true)
+	return receive(m)
 }
 
 func aboutSource(err error) error {

@@ -35,7 +35,9 @@ type surveyor struct {
 func (s *surveyor) add(e *blob.Entry) {
 	name := string(e.Name)
 	for i := strings.LastIndexByte(name, '/'); i > 0 && !strings.HasPrefix(s.last, name[:i+1]); i = strings.LastIndexByte(name[:i], '/') {
-		s.found[name[:i]] = cmp.Or(s.found[name[:i]], sighting{kind: directory})
+		if !slices.Contains(s.files, name[:i]) {
+			s.found[name[:i]] = cmp.Or(s.found[name[:i]], sighting{kind: directory})
+		}
 	}
 	s.last = name
 	pinned := s.found[name].pinned || e.Snapshot != 0 || e.Lease.State(e.Now).Locked()

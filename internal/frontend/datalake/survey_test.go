@@ -6,11 +6,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"strake/internal/object/blob"
-	"strake/test/known"
+	"strake/internal/rpc"
 	"strake/test/must"
 )
 
@@ -193,12 +194,76 @@ func TestARetryFinishesTheRenameOfASourceWhoseNamesClash(t *testing.T) {
 		w.expect(http.StatusInternalServerError, "PUT new", "", from("old")...)
 		w.expect(http.StatusOK, "POST old/a/b", "", leasing("release")...)
 		retry, names := w.send("PUT new", "", from("old")...), strings.Join(w.names(""), " ")
-		refused := retry.Get("x-ms-error-code") == "PathConflict" && names == "new/ new/a old/a/b"
-		known.Bug(w.T, "refused-halfway", wrongIf(refused, "the retry is refused, and the names are "+names))
-		if !refused && (!retry.succeeded() || names != "new/ new/a new/a/b") {
+		if !retry.succeeded() || names != "new/ new/a new/a/b" {
 			w.Errorf("the retry gave %d, and the names are %s", retry.status, names)
 		}
 	})
+}
+
+// Every command fails from the nth on, as if the front-end had died.
+func TestARetryFinishesTheRenameOfASourceWhoseNamesClashWhereverItStopped(t *testing.T) {
+	for _, many := range []int{0, walkBatch + 1} {
+		for n, stopped := int64(1), true; stopped; n += 1 + int64(many/3) {
+			inWorld(t, func(w *world) {
+				w.expect(http.StatusCreated, "PUT old/a/marked?resource=directory", "")
+				must.Succeed(w.T, blob.Ref{Container: w.lake, Name: "old/a"}.Delete(w.Context(), &blob.Deletion{}))
+				for _, name := range []string{"a", "a-", "a/b", "a/b/c", "a/marked/d", "e"} {
+					w.putBlob("old/"+name, "x")
+				}
+				for i := range many {
+					w.putBlob("old/a/b/"+strconv.Itoa(i), "x")
+				}
+				want := strings.ReplaceAll(strings.Join(w.names(""), " "), "old/", "new/")
+				var commands atomic.Int64
+				w.intercept(func(string) error {
+					if commands.Add(1) >= n {
+						return rpc.Errorf(rpc.Unavailable, "stopped")
+					}
+					return nil
+				})
+				if stopped = !w.send("PUT new", "", from("old")...).succeeded(); stopped {
+					time.Sleep(time.Minute)
+					w.intercept(func(string) error { return nil })
+					w.expect(http.StatusCreated, "PUT new", "", from("old")...)
+				}
+				if got := strings.Join(w.names(""), " "); got != want {
+					w.Fatalf("after command %d the names are %s", n, got)
+				}
+			})
+		}
+	}
+}
+
+func TestARenameOfNamesThatClashKeepsAWriteThatPassesALapsedClaim(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.putBlob("old/a", "x")
+		w.putBlob("old/a/b", "x")
+		var copies atomic.Int64
+		w.intercept(func(command string) error {
+			if command == "blob.copy" && copies.Add(1) == 2 {
+				w.store.Advance(time.Minute) // Only the owner's clock, so that the request lives on.
+				w.putBlob("old/a", "later")
+				time.Sleep(renewalInterval)
+			}
+			return nil
+		})
+		w.expect(http.StatusInternalServerError, "PUT new", "", from("old")...)
+		if got := w.expect(http.StatusOK, "GET old/a", "").body; got != "later" {
+			w.Errorf("the file holds %q", got)
+		}
+	})
+}
+
+// The file's name is on one page of the survey, and what lies beneath it on the next.
+func TestASurveyDoesNotTakeAFileForADirectory(t *testing.T) {
+	s := surveyor{last: "old/"}
+	for _, name := range []string{"old/a", "old/a/b"} {
+		s.found = map[string]sighting{}
+		s.add(&blob.Entry{Name: []byte(name)})
+	}
+	if seen, is := s.found["old/a"]; is {
+		t.Errorf("it was seen again, as %v", seen)
+	}
 }
 
 func TestADirectoryMayBeRenamedToANameThatWasSoftDeleted(t *testing.T) {

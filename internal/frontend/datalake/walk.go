@@ -54,6 +54,9 @@ func (k *claim) walk(from []byte, leaseID string, visit func(blob.Ref) error) er
 				return err
 			}
 		}
+		if err := k.deleteCopied(waves, progress); err != nil {
+			return err
+		}
 		if progress == blob.Done {
 			return k.unmark(leaseID)
 		}
@@ -81,7 +84,7 @@ func (k *claim) nextBatch(listing *blob.Listing) (waves map[int][]blob.Ref, prog
 	listing.Limit, waves = walkBatch, map[int][]blob.Ref{math.MaxInt: nil}
 	progress, err = k.list(listing, func(e *blob.Entry) {
 		path, depth := blob.Ref{Container: container, Name: string(e.Name)}, math.MaxInt
-		if kindOf(&e.Properties) == directory {
+		if kindOf(&e.Properties) == directory || k.copied != nil {
 			depth = strings.Count(path.Name, "/")
 		}
 		waves[depth] = append(waves[depth], path)
@@ -113,7 +116,7 @@ func (k *claim) goOn() error {
 		k.r.Prolong()
 	}
 	k.r.Renew()
-	return cmp.Or(k.renew(), k.target.renew())
+	return cmp.Or(k.renew(), k.target.renew(), k.copied.renew())
 }
 
 func inParallel(paths []blob.Ref, visit func(blob.Ref) error) error {

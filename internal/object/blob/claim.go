@@ -59,14 +59,26 @@ func (r Ref) Claiming(id string) Ref {
 
 // Claim takes or renews the Ref's claim. The blob need not exist, and may still be created.
 func (r Ref) Claim(ctx context.Context) error {
-	return r.call(ctx, claimCommand, &none{}, nil, &none{})
+	return r.call(ctx, claimCommand, &claimArgs{}, nil, &none{})
 }
+
+// KeepClaim renews the Ref's claim, and is refused with Changed if that has been lost.
+func (r Ref) KeepClaim(ctx context.Context) error {
+	return r.call(ctx, claimCommand, &claimArgs{onlyIfHeld: true}, nil, &none{})
+}
+
+type claimArgs struct{ onlyIfHeld bool }
+
+func (a *claimArgs) code(c *codec) { c.flag(&a.onlyIfHeld) }
 
 // A claim counts among the deletes, since deleting a directory begins with one.
 var claimCommand = define(partition.Command{Op: 0x6a, Name: "blob.claim", Effect: partition.Deletes},
-	func(b *rows, _ *none) (none, error) {
+	func(b *rows, a *claimArgs) (none, error) {
 		b.lock()
 		held, live, err := b.loadClaim()
+		if err == nil && a.onlyIfHeld && held.id != b.claimID {
+			return none{}, errChanged
+		}
 		if live && held.id != b.claimID {
 			return none{}, errClaimed
 		}

@@ -1,0 +1,93 @@
+package datalake
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"strake/internal/object/blob"
+)
+
+// A source may have both a file a and a path a/b. If its rename stopped with just one of them moved, the retry would
+// look like a merge in which a file meets a directory, and be refused. So such a rename copies from the top down,
+// and deletes from the bottom up: a is at the destination before anything beneath it, and stays in the source for longer.
+
+// copiedFiles are the claims on blobs that have been copied, and have yet to be deleted.
+type copiedFiles struct {
+	mu     sync.Mutex
+	claims []*claim
+}
+
+// add takes a claim over from withClaim.
+func (c *copiedFiles) add(k *claim) {
+	kept := *k
+	k.ended = true
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.claims = append(c.claims, &kept)
+}
+
+// each visits the claims whose names are wanted, side by side.
+func (c *copiedFiles) each(wanted func(name string) bool, visit func(*claim) error) error {
+	var paths []blob.Ref
+	byName := map[string]*claim{}
+	for _, k := range c.claims {
+		if wanted(k.on.Name) {
+			paths, byName[k.on.Name] = append(paths, k.on), k
+		}
+	}
+	err := inParallel(paths, func(path blob.Ref) error { return visit(byName[path.Name]) })
+	c.claims = slices.DeleteFunc(c.claims, func(k *claim) bool { return k.ended })
+	return err
+}
+
+// renew takes no claim anew, since its blob may then differ from the copy.
+func (c *copiedFiles) renew() error {
+	if c == nil {
+		return nil
+	}
+	return c.each(func(string) bool { return true }, func(k *claim) error {
+		if time.Since(k.renewed) < renewalInterval {
+			return nil
+		}
+		k.renewed = time.Now()
+		return k.on.KeepClaim(k.r.Context())
+	})
+}
+
+func (c *copiedFiles) release() {
+	for _, k := range c.claims {
+		k.release()
+	}
+}
+
+// deleteCopied follows a batch. It leaves the blobs beneath which the listing may yet find more.
+func (k *claim) deleteCopied(batch map[int][]blob.Ref, progress blob.Progress) error {
+	if k.copied == nil {
+		return nil
+	}
+	last, depths := "", map[int]bool{}
+	for _, path := range slices.Concat(slices.Collect(maps.Values(batch))...) {
+		last = max(last, path.Name)
+	}
+	if progress == blob.Done {
+		last = ""
+	} else if last == "" {
+		return nil
+	}
+	for _, child := range k.copied.claims {
+		depths[strings.Count(child.on.Name, "/")] = true
+	}
+	for _, depth := range slices.Backward(slices.Sorted(maps.Keys(depths))) {
+		due := func(name string) bool { return strings.Count(name, "/") == depth && !strings.HasPrefix(last, name) }
+		if err := k.copied.each(due, func(child *claim) error { return child.deleteClaimed("", true) }); err != nil {
+			return err
+		}
+		if err := k.goOn(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
