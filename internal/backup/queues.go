@@ -7,9 +7,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"strake/internal/object/queue"
+	"strake/internal/partition"
 )
 
-func (r *restore) publishQueues(ctx context.Context, account string) (err error) {
+func (r *restore) publishQueues(ctx context.Context, guarded partition.Executor, account string) (err error) {
 	queues := queue.Client{Executor: r.Accounts.Executor}
 	for from, more := "", true; more && err == nil; more = from != "" {
 		err = persist(ctx, func(ctx context.Context) error {
@@ -17,7 +18,9 @@ func (r *restore) publishQueues(ctx context.Context, account string) (err error)
 			var ending errgroup.Group
 			ending.SetLimit(namesAtOnce)
 			for _, q := range page {
-				ending.Go(func() error { return queues.EndLoad(ctx, queue.Name{Account: account, Queue: q.Name}) })
+				ending.Go(func() error {
+					return queue.Client{Executor: guarded}.EndLoad(ctx, queue.Name{Account: account, Queue: q.Name})
+				})
 			}
 			if err = cmp.Or(err, ending.Wait()); err == nil {
 				from = next

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -215,7 +216,7 @@ func (r *restore) checkRoom(ctx context.Context) error {
 // stage makes the accounts, and hidden generations of the names.
 func (r *restore) stage(ctx context.Context) error {
 	if r.state.Generations != nil {
-		return nil
+		return persist(ctx, r.remakeAccounts)
 	}
 	r.Progress.begin("preparing", 0)
 	for _, a := range r.accounts {
@@ -237,6 +238,17 @@ func (r *restore) stage(ctx context.Context) error {
 	_ = r.Scatter(ctx, r.boundaries(r.mappings(generations))) // Without it the restore is only slower.
 	r.state.Generations = generations
 	return r.saveState()
+}
+
+// remakeAccounts brings back those that were deleted during an earlier attempt. Nothing else can reach the queues that it has loaded there.
+func (r *restore) remakeAccounts(ctx context.Context) error {
+	present, err := r.Accounts.List(ctx)
+	for _, a := range r.accounts {
+		if err == nil && !slices.ContainsFunc(present, func(p account.Account) bool { return p.Name == a.Name }) {
+			err = r.Accounts.Import(ctx, a)
+		}
+	}
+	return err
 }
 
 func (r *restore) eachName(ctx context.Context, executor partition.Executor, do func(context.Context, int, stagedName, *catalog.Catalog) error) error {
@@ -297,18 +309,18 @@ func (r *restore) publish(ctx context.Context) error {
 	if err := persist(ctx, func(ctx context.Context) error { return ingest.Fence(ctx, r.Accounts.Executor, r.state.Scope, written) }); err != nil {
 		return err
 	}
-	for _, a := range r.accounts {
-		if err := r.publishQueues(ctx, a.Name); err != nil {
-			return err
-		}
-	}
-	var guarded partition.Executor // A name that is staged does not keep its account from being deleted.
+	var guarded partition.Executor // Neither a staged name nor a queue that had yet to come keeps its account from being deleted.
 	err := persist(ctx, func(ctx context.Context) (err error) {
 		guarded, err = r.Accounts.Guarded(ctx)
 		return err
 	})
 	if err != nil {
 		return err
+	}
+	for _, a := range r.accounts {
+		if err := r.publishQueues(ctx, guarded, a.Name); err != nil {
+			return err
+		}
 	}
 	return r.eachName(ctx, guarded, func(ctx context.Context, i int, n stagedName, names *catalog.Catalog) error {
 		n.entry.Name, n.entry.Generation = n.as, r.state.Generations[i]

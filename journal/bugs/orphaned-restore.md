@@ -3,18 +3,23 @@
 ## How it showed
 
 An account's only table was being restored, and `strake account delete` took the account for empty. The restore then reported success. Nobody could read or remove the table, and so the account's name could not be used again.
+A whole restore did the same with an account that was deleted before its queues had been loaded.
+And an account in which a restore had been given up, with two or more tables or containers hidden, could not be deleted for 30 days.
 
 ## Cause
 
-A table or a container is hidden until it is published. The command that publishes it was not among [those that a deleted account turns away](deleted-account.md).
+A table or a container is hidden until it is published. The command that publishes it was not among [those that a deleted account turns away](deleted-account.md). Nor were those that load a queue.
+A listing counted hidden names against its limit, so a page could be empty and have a successor, which was taken for data.
 
 ## Fix
 
-It now carries the same guard. So either the delete finds the table, or the restore fails and says that there is no such account.
+It now carries the same guard. So either the delete finds the table, or the restore fails and says that there is no such account. So does the command that puts a queue into service.
+A whole restore that is run again makes such an account anew, and finishes. The owner of a catalog passes over hidden names as it lists.
 
 ## Tests
 
 `TestARestorePutsNothingIntoAnAccountThatIsDeletedMeanwhile`, in `test/backup`, and `TestOfAGuardedCommandAndADeleteOfItsAccountOneSucceeds`, in `internal/object/account`.
+Beside them are `TestAWholeRestoreDoesNotSucceedWithoutAnAccountThatIsDeletedMeanwhile` and `TestWhatARestoreHasLeftHiddenDoesNotKeepAnAccount`.
 
 ## Cost
 
@@ -24,6 +29,10 @@ A restore reads the accounts once more.
 
 Nothing. Rejected on paper: counting a hidden table as data. A restore that was given up would then keep its account for 30 days.
 
+## Left
+
+If a whole restore fails in that way and is not run again, the queues that it had loaded keep the deleted account's name from being used.
+
 ## Attempts to break it
 
-By reading, and nothing broke. An account that only the front-ends name passes the guard, as does one that the restore has made.
+Reading found the queues and the hidden names, above. An account that only the front-ends name passes the guard, as does one that the restore has made.

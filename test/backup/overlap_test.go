@@ -116,3 +116,32 @@ func TestARestorePutsNothingIntoAnAccountThatIsDeletedMeanwhile(t *testing.T) {
 		t.Errorf("the account has %d tables, and its name cannot be used again: %v", len(names), err)
 	}
 }
+
+// A whole restore makes its accounts first, and they are empty until their queues arrive.
+func TestAWholeRestoreDoesNotSucceedWithoutAnAccountThatIsDeletedMeanwhile(t *testing.T) {
+	t.Parallel()
+	c, dir, ctx := start(t), t.TempDir(), t.Context()
+	clients := c.Connect(c.NewAccount("acme"), cluster.QuickRetries)
+	must.Get(clients.Queues.CreateQueue(ctx, "work", nil))
+	must.Get(clients.Queues.NewQueueClient("work").EnqueueMessage(ctx, "job", nil))
+	id := backup.ID(create(c, dir).ID)
+	must.Get(clients.Queues.DeleteQueue(ctx, "work", nil))
+	c.JSON(nil, "account", "delete", "acme")
+
+	restoring := pausing(t, c, "", nil)
+	options := backup.RestoreOptions{ID: id, StateFile: filepath.Join(t.TempDir(), "state"), Scatter: func(context.Context, [][]byte) error {
+		c.JSON(nil, "account", "delete", "acme")
+		return nil
+	}}
+	_, err := backup.Restore(ctx, restoring, openArchive(t, dir), options)
+	expectRefusal(t, "no account acme")("", err)
+
+	must.Get(backup.Restore(ctx, restoring, openArchive(t, dir), options))
+	c.Await("the queue to be served", func() error {
+		reply, err := clients.Queues.NewQueueClient("work").PeekMessage(ctx, nil)
+		if err == nil && len(reply.Messages) != 1 {
+			t.Errorf("the queue has %d messages", len(reply.Messages))
+		}
+		return err
+	})
+}

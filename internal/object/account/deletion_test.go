@@ -52,3 +52,18 @@ func TestOfAGuardedCommandAndADeleteOfItsAccountOneSucceeds(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatARestoreHasLeftHiddenDoesNotKeepAnAccount(t *testing.T) {
+	for _, service := range []catalog.Service{catalog.Containers, catalog.Tables} {
+		store, g := newRegistry()
+		ctx, names := t.Context(), catalog.New(service, store)
+		must.Get(g.Create(ctx, "acme"))
+		for _, name := range []string{"aaa", "bbb", "ddd"} {
+			must.Get(names.Stage(ctx, "acme", name))
+		}
+		must.Get(names.Create(ctx, "acme", catalog.Entry{Name: "ccc"}))
+		expect(t, g.Delete(ctx, "acme"), "not empty")
+		must.Succeed(t, names.Delete(ctx, "acme", "ccc"))
+		expect(t, g.Delete(ctx, "acme"), "")
+	}
+}

@@ -206,11 +206,15 @@ func runList(tx partition.Tx, request partition.Request) ([]byte, error) {
 	for scanned := 0; cursor.Next(); scanned += len(cursor.Row().Value) {
 		_, row := keys.Split(cursor.Key())
 		shown := withRetained || !bytes.Contains(row, []byte(retainedMark))
+		var entry Entry
+		if shown {
+			entry, _ = parseEntry(cursor.Row().Value) // The caller refuses one that is malformed.
+			shown = !entry.staged || entry.Deleting
+		}
 		if limit == 0 && shown || scanned > maxListBytes {
 			return append(wire.AppendBytes(reply, ""), row[len(entryRows):]...), nil
 		}
 		if shown {
-			entry, _ := parseEntry(cursor.Row().Value) // The caller refuses one that is malformed.
 			tx.DependOn(entry.Lapses)
 			reply, limit = wire.AppendBytes(reply, cursor.Row().Value), limit-1
 		}
