@@ -3,7 +3,6 @@ package blob
 import (
 	"context"
 	"crypto/rand"
-	"sync"
 	"time"
 
 	"strake/internal/frontend/httpd"
@@ -20,11 +19,14 @@ const (
 	sharePause = 250 * time.Millisecond
 )
 
-// Copier makes the copies of one request, which may call it from several goroutines. Its zero value is ready.
+// Copier makes the copies of one request, which may call it from several goroutines.
 type Copier struct {
-	mu       sync.Mutex // Bytes are carried for one copy at a time, so that one reservation does for all.
+	turn     wait.Slots // Bytes are carried for one copy at a time, so that one reservation does for all.
 	reserved bool
 }
+
+// NewCopier returns one that has reserved nothing.
+func NewCopier() *Copier { return &Copier{turn: wait.NewSlots(1)} }
 
 // Copy calls write, which makes a blob of pieces that the caller holds. If the blob's range cannot share their
 // extents, as while no coordinator leads, it carries the bytes there and calls write again. Either way one command
@@ -40,6 +42,11 @@ func (k *Copier) Copy(r *rest.Request, streams Streams, to blob.Ref, pieces []bl
 		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-timeToCommit))
 		defer cancel()
 	}
+	for !k.awaitTurn(ctx) { // A leader may come meanwhile.
+		if receipt, err = write(to); rest.CodeOf(err) != blob.CannotShare || ctx.Err() != nil {
+			return receipt, err
+		}
+	}
 	if k.carry(ctx, r, streams, to.Carrying(id), pieces) == nil {
 		if receipt, err = write(to.Carrying(id)); err != nil {
 			abandon(r, to, id)
@@ -54,9 +61,15 @@ func (k *Copier) Copy(r *rest.Request, streams Streams, to blob.Ref, pieces []bl
 	}
 }
 
+func (k *Copier) awaitTurn(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, sharePause)
+	defer cancel()
+	return k.turn.Acquire(ctx) == nil
+}
+
+// carry ends the caller's turn.
 func (k *Copier) carry(ctx context.Context, r *rest.Request, streams Streams, to blob.Ref, pieces []blob.Piece) error {
-	k.mu.Lock()
-	defer k.mu.Unlock()
+	defer k.turn.Release()
 	if !k.reserved {
 		if err := r.Reserve(2 * blob.ChunkBytes); err != nil {
 			return err

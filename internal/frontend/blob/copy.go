@@ -43,9 +43,9 @@ func (c *call) inherit(a *blob.Attributes, from *blob.Properties) error {
 // the bytes of the source if it can, and the copy is over when it is answered.
 func (c *call) copyBlob() (err error) {
 	const maxAttempts = 3 // Of a copy onto itself, which other writers may overtake.
-	target := c.ref
+	target, copier := c.ref, NewCopier()
 	for range maxAttempts {
-		if err = c.attemptCopy(); rest.CodeOf(err) != blob.Changed {
+		if err = c.attemptCopy(copier); rest.CodeOf(err) != blob.Changed {
 			break
 		}
 		c.ref = target
@@ -53,7 +53,7 @@ func (c *call) copyBlob() (err error) {
 	return err
 }
 
-func (c *call) attemptCopy() error {
+func (c *call) attemptCopy(copier *Copier) error {
 	k, chosen, seal := c.writeConditions(), c.attributes(blob.Headers{}), c.choice("x-ms-seal-blob", "true", "false")
 	sums := c.checksums("x-ms-source-content-md5", "x-ms-source-content-crc64")
 	s, err := c.findSource(true)
@@ -89,7 +89,7 @@ func (c *call) attemptCopy() error {
 	p.Tier = chosen.Tier
 	p.Origin = blob.Origin{ID: uuid.NewString(), Source: withoutSignature(c.r.Header(sourceHeader))}
 
-	receipt, err := c.copier.Copy(c.r, c.Streams, c.ref, content.Pieces, func(to blob.Ref) (blob.Receipt, error) {
+	receipt, err := copier.Copy(c.r, c.Streams, c.ref, content.Pieces, func(to blob.Ref) (blob.Receipt, error) {
 		return to.Copy(c.r.Context(), p, content.Pieces, k)
 	})
 	if err != nil {

@@ -62,8 +62,6 @@ type call struct {
 	// invalid is the first fault that was found in the request's headers or
 	// parameters. Handlers parse all that they need, and then look at it once.
 	invalid error
-
-	copier Copier
 }
 
 func (s *Service) serve(w *rest.Response, r *rest.Request) error {

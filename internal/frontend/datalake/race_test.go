@@ -167,6 +167,27 @@ func TestARenameThatCannotCarryItsBytesSharesThemIfALeaderIsBack(t *testing.T) {
 	})
 }
 
+// Carrying all the files, one at a time, would take far longer than the request has.
+func TestADirectoryRenameStopsCarryingWhenALeaderIsBack(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for i := range walkBatch {
+			w.putBlob(fmt.Sprint("old/", i), strings.Repeat("put", 5000))
+		}
+		w.store.NoManager.Store(true)
+		time.AfterFunc(3*time.Second, func() { w.store.NoManager.Store(false) })
+		w.intercept(func(command string) error {
+			if time.Sleep(100 * time.Millisecond); command == "blob.upload" {
+				time.Sleep(400 * time.Millisecond)
+			}
+			return nil
+		})
+		w.expect(http.StatusCreated, "PUT new", "", from("old")...)
+		if left, moved := len(w.names("old")), len(w.names("new/")); left != 0 || moved != walkBatch {
+			w.Errorf("it left %d files and moved %d", left, moved)
+		}
+	})
+}
+
 func TestTheClaimOfARenameThatDiedLapses(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.putBlob("old", "x")

@@ -23,7 +23,7 @@ type renaming struct {
 	source      blob.Ref
 	sourceGrant auth.Grant
 	merging     bool // The destination is a directory that may have had blobs beneath it already.
-	copier      blobapi.Copier
+	copier      *blobapi.Copier
 }
 
 func (c *call) rename() error {
@@ -32,7 +32,7 @@ func (c *call) rename() error {
 	if err := cmp.Or(optionsErr, fromErr); err != nil {
 		return err
 	}
-	n := &renaming{call: c, WriteOptions: options}
+	n := &renaming{call: c, WriteOptions: options, copier: blobapi.NewCopier()}
 	n.Target.CreateOnly = n.Target.CreateOnly && !c.grant.Has('m')
 	if err := n.findSource(); err != nil {
 		return err
