@@ -42,11 +42,18 @@ By reading, the unions hold while the collector moves a parked chunk, since it m
 
 A restore that could not fit still began, and filled the cluster. Hence the check beforehand.
 
+96 clones of 24 disks, each with other pages written and cleared, were restored into split ranges. The command and a node were killed three times, with splits and collections in between, and once a pause of 38 s.
+Every byte was right, and still was once three quarters of the clones had been deleted and collected. The shared bytes were stored twice on the way, and took their usual room in the end.
+
+The tests in `ingest` fail if nothing is shared, a part's offset is lost, or nothing is renewed or released. The test of clones passed without `Adopt`, since its splits missed the clones. Now they do not, and it fails.
+No test notices if `ingest.share` does not keep what it names. By reading, a batch would then fail and be loaded again, and could not get other bytes.
+
 ## Left
 
 Copies that lay in different ranges of the source are restored with bytes of their own, once for each range. The source counts them so too, in quotas and in the sizes of ranges, but its disks may hold them once.
 Sharing them needs a survey of all the ranges that list an extent, and loaders that run side by side would have to agree on who stores what. That has not been tried.
 
 What is parked expires after 15 minutes. So a restore that is interrupted for longer stores the shared bytes of its unfinished ranges once more.
+So does one that is killed after a range's last call has let go of them, and before it has saved its place, which it does every 5 s.
 
 The check beforehand counts neither rows nor quotas. A restore that runs out of room stops, and goes on when there is more.

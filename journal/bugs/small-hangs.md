@@ -19,7 +19,8 @@
 1. The disks are settled side by side. Once a disk counts as hung, a replica with appends in flight is answered as incomplete, and is not sealed.
 2. Each live snapshot has a small row of another kind, and a delete reads only those. An undelete reads a bounded number of rows in each command.
 3. The owner waits a second for the manager, and after that refuses at once for as long as that commit is unanswered. The front-end then sends the bytes ahead as an upload, and repeats the same command, which takes its pieces from there.
-   So conditions, premises and claims are checked as ever, and blocks, pages and unflushed appends keep their shape. The request gets no more time. If the bytes do not arrive it goes on trying to share them, and answers 503 after 5 s.
+   So conditions, premises and claims are checked as ever, and blocks, pages and unflushed appends keep their shape. The request gets no more time. If the bytes do not arrive it goes on trying to share them, and answers 503 after 7 s.
+   A directory's files are carried one at a time, and those that wait for their turn go on trying to share.
    An owner also learns where an extent is when it links it, since reading a copy used to need the manager too.
 4. A hold lasts 35 s, which covers a stall of 30 s and the next renewal. The owner that names extents to a reader notes the time, and sends nothing. If it drops one of them within 35 s,
    the same commit tells the manager how long to keep it. Those notes end with their owner, so a new owner takes every blob extent to have just been named. A read that the collector overtakes, between its rows and their extents, is sent again.
@@ -34,11 +35,11 @@ So a reader that says nothing for 35 s no longer counts as running. Its download
 In `internal/stream/extent`: `TestSettleDoesNotWaitForAHungDisk`. In `internal/object/blob`: `TestADeleteDoesNotReadThroughWhatWasOverwritten` and `TestAnUndeleteReadsALongHistoryInParts`.
 `TestUndeleteRestoresMoreThanOneCommandCan` now counts two rows for each snapshot.
 
-In `internal/stream/manager`: `TestAHoldOutlastsAStallOfItsReader`. In `test/simulation`: `TestAReaderThatStallsBeforeItsFirstHoldKeepsItsBlob`, `TestAReadThatTheCollectorOvertakesBeginsAgain`
-and `TestABlobThatNobodyHasLatelyReadGoesSoon`. The simulation's random runs demand that a blob outlast its read by 35 s.
+In `internal/stream/manager`: `TestAHoldOutlastsAStallOfItsReader`. In `test/simulation`: `TestAReaderThatStallsBeforeItsFirstHoldKeepsItsBlob`, `TestAReadThatTheCollectorOvertakesBeginsAgain`,
+`TestABlobThatNobodyHasLatelyReadGoesSoon` and `TestAFullClusterFreesWhatIsReadAndOverwrittenWhileItsRangeMoves`. The simulation's random runs demand that a blob outlast its read by 35 s.
 
 For 3: `TestACopyThatCarriesItsBytesKeepsItsPieces`, `TestALargeCopyIsNotCarried`, `TestARenameThatCarriesItsBytesExcludesOthersToo`, `TestARenameThatCannotCarryItsBytesSharesThemIfALeaderIsBack`,
-`TestAnAdoptionDoesNotWaitForAManagerAndLeavesNoGarbage`,
+`TestADirectoryRenameStopsCarryingWhenALeaderIsBack`, `TestAnAdoptionDoesNotWaitForAManagerAndLeavesNoGarbage`,
 `TestAnAdoptedBlobIsReadWithoutAManager`, and `TestABlobIsCopiedIntoAnotherRangeWithoutALeader`, whose last copy is expected to fail.
 
 ## Cost
@@ -47,6 +48,7 @@ Format: the blobs' rows have version 2. A live snapshot takes one more row, so o
 
 Room: an extent stays for up to 35 s after a front-end was sent to it, however short the download. So blobs that are read and then overwritten leave up to 35 s of writes as garbage.
 A new leader deletes no blob extent for its first 35 s, and a range's new owner none that it inherited. All this holds on a full cluster too. A commit has one more field.
+A simulated cluster that overwrote all its room every 30 s refused writes for up to 29 s at a time if the blobs were read, and 4 s if they were not. It took half as many writes.
 
 A copy that meets a manager which is away or slow takes a second longer, and room of its own for good. It draws on its range's open extents, as an upload does. `blob.copy` has one more field.
 
@@ -59,9 +61,21 @@ Nothing.
 Snapshots, deletes, undeletes, purges, expiry and changes of protection in random order never put the new rows out of step: `TestADeleteIsRefusedExactlyWhileASnapshotIsLive`.
 By reading, renames and expiry rules go through the same commands, and a replica that is answered as incomplete is deleted only once another has taken its place. Nothing broke.
 
+For 3, a directory's rename broke when the leader was away for 3 s. Its files went on being carried after one was back, and it stopped halfway with 500. That is mended. No file was lost, however long the leader was away.
+These did not break it:
+
+- 150 random histories of versions, snapshots, soft deletes, claims, premises and conditions, with block, page and append blobs whose source had gone. Carried copies gave the same answers, rows and bytes as shared ones.
+- In the simulation, links that came late, beside collections, moves and the drop of the same extent.
+- By reading alone: a live lease on the destination, the memory of a carry, which is two chunks, and a late link beside `Yield`.
+
+For 4, a full cluster went on freeing room under steady reads and overwrites, with a move every 20 s. By reading, only listed extents have notes, and none outlasts its drop by more than 35 s.
+Taking out the notes, a new owner's notes, the holds or the repeat of an overtaken read each fails a test. No test notices if `Yield` leaves out its notes, which matters only for a drop that was queued a moment before.
+
+`strake chaos --faults reshape,kill,pause --versioning` passed.
+
 ## Left
 
-With no leader, a copy or a rename into another range gets 503 if it has over 64 MiB, or its bytes take over about 4 s to move. A directory's rename moves one file's bytes at a time, and may stop halfway with 500. Nothing is lost.
+With no leader, a copy or a rename into another range gets 503 if it has over 64 MiB, or its bytes take over about 6 s to move. A directory's rename moves one file's bytes at a time, and may stop halfway with 500. Nothing is lost.
 
 Moving more is no cure. A range has two open blob extents, and gets no more until a leader is back, so one large copy would use them up, and stop its uploads too. A rename would also outlast its claim.
 To share without the manager, the source's range would have to keep the extents, by a row of its own, until the other had linked them. That has not been tried.

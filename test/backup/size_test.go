@@ -111,6 +111,12 @@ func TestClonesAreRestoredWhileTheTargetSplitsAndCollects(t *testing.T) {
 	must.Get(in.NewBlobClient("disk").Delete(ctx, nil))
 	create(source, place)
 
+	// The halves of a split inherit every extent, so only a range that is apart from the start must adopt what is parked.
+	clone := target.Account + "/blob/images/2/clone" // A restore takes the second generation.
+	target.JSON(nil, "balancer", "off")
+	ranges := target.Status().Ranges
+	target.JSON(nil, "range", "split", ranges[len(ranges)-1].ID, "--at", clone+"2")
+
 	restored := make(chan error, 1)
 	go func() {
 		_, err := target.Run("backup", "restore", "--from", place)
@@ -118,11 +124,14 @@ func TestClonesAreRestoredWhileTheTargetSplitsAndCollects(t *testing.T) {
 	}()
 	for i := 0; len(restored) == 0; i++ { // Any of these may meet a range that is changing.
 		for _, r := range target.Status().Ranges {
-			_, _ = target.Run("range", "split", r.ID, "--at", fmt.Sprintf("%s/blob/images/1/clone%d", target.Account, i%4))
+			_, _ = target.Run("range", "split", r.ID, "--at", fmt.Sprint(clone, i%4))
 			_, _ = target.Run("range", "collect", r.ID)
 		}
 	}
 	must.Succeed(t, <-restored)
+	if at := target.Locate("blob", "images", "clone2"); at.Key != clone+"2" {
+		t.Fatalf("the splits have missed the clones, which lie around %s", at.Key)
+	}
 	expectContents(t, target.Clients(), contents(t, source.Clients()))
 }
 

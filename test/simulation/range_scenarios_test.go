@@ -492,9 +492,13 @@ func TestAnAdoptionDoesNotWaitForAManagerAndLeavesNoGarbage(t *testing.T) {
 	scenario(t, 3, func(c *cluster) {
 		c.reshape("split", ledgerKey(1), "")
 		source := c.mustWriteWith(1, order{BlobBytes: 5000})
-		span := source.lastSpan()
+		span, once := source.lastSpan(), c.sendingOnce(0)
 		c.killLeader()
-		if _, err := c.operator.write(c.ctx, 0, order{Adopt: &span, Blob: source.Entries[0].Blob}); !rpc.NotApplied(err) {
+		o, began := order{Adopt: &span, Blob: source.Entries[0].Blob}, time.Now()
+		if _, err := once.write(c.ctx, 0, o); !rpc.NotApplied(err) || time.Since(began) > 2*time.Second {
+			c.Errorf("one attempt gave %v after %v", err, time.Since(began))
+		}
+		if _, err := c.operator.write(c.ctx, 0, o); !rpc.NotApplied(err) {
 			c.Errorf("the write gave %v", err)
 		}
 		time.Sleep(time.Minute)

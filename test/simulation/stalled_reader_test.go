@@ -82,3 +82,25 @@ func TestABlobThatNobodyHasLatelyReadGoesSoon(t *testing.T) {
 		}
 	})
 }
+
+// Twice what the disks hold is written, and every blob is read until it is overwritten.
+func TestAFullClusterFreesWhatIsReadAndOverwrittenWhileItsRangeMoves(t *testing.T) {
+	scenario(t, 3, func(c *cluster) {
+		const capacity, blobBytes, patience = 24 << 20, 150_000, 2 * stream.HoldDuration
+		for _, n := range c.nodes {
+			n.disk.SetCapacity(capacity)
+		}
+		for i, written, last := 0, 0, time.Now(); written < 2*capacity; i++ {
+			_, _ = c.fronts[1].read(c.ctx, i%4, order{Locate: true})
+			if _, err := c.operator.write(c.ctx, i%4, order{BlobBytes: blobBytes}); err == nil {
+				written, last = written+blobBytes, time.Now()
+			} else if time.Since(last) > patience {
+				c.Fatalf("after %d bytes, writes have failed for %v: %v", written, patience, err)
+			}
+			if time.Sleep(200 * time.Millisecond); i%100 == 0 {
+				_ = reshaping{"move", ledgerKey(0), c.another(0).addr}.carryOut(c)
+			}
+		}
+		c.checkGarbage()
+	})
+}
