@@ -78,6 +78,9 @@ type Tx interface {
 	// Adopt lets this range's rows refer to spans from another range, which the caller is keeping
 	// from deletion with stream.Hold. Call it before Lock. It may fail with ErrNoManager.
 	Adopt(spans []stream.Span) error
+
+	// BlobRoomIsShort reports whether WriteBlob can take little more before it needs the stream manager.
+	BlobRoomIsShort() bool
 }
 
 // ErrNoManager says that Adopt needs the stream manager, which has not answered for a while.

@@ -214,4 +214,6 @@ type Space struct {
 	// LoanBytes is what could still be borrowed if uploads took all that they can. A blob extent that is
 	// no longer can be emptied however full the cluster gets. Zero if that is not known.
 	LoanBytes int64
+
+	AnyNodeAvoidable bool // Whichever node is left out, three racks have sound ones.
 }

@@ -72,6 +72,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [large-root](large-root.md) | A root could grow too large to be committed. | fixed |
 | [last-sound-backup](last-sound-backup.md) | A prune removed a cluster's last backup that could be restored. | fixed |
 | [late-quota](late-quota.md) | A quota did not take hold, or lost its hold, while ranges changed hands. | fixed |
+| [no-leader](no-leader.md) | With no leader, the collector ended a range's last blob extent, and a log's spares were all on one dead node. | **a part is open** |
 | [open-too-soon](open-too-soon.md) | A range was said to be open a moment before it served. | fixed |
 | [renamed-away](renamed-away.md) | A file that was renamed during a backup was in it under neither name. | **a part is open** |
 | [orphaned-restore](orphaned-restore.md) | A restore succeeded into an account that had been deleted meanwhile. | fixed |
@@ -117,6 +118,7 @@ Against ee19a51. The cluster's format is now 4, and [earlier ones are refused](.
 | upkeep-stall, flush-stall | A server takes its snapshots one at a time. Small rows are flushed sooner. | | |
 | full-cluster, small-hangs | On nodes of one disk, the largest blob extents are half as long, and twice as many. | A full cluster rewrites one range at a time. A blob extent is kept for 35 s after it was read, or its range changed hands. | Two new procedures, and fields in a commit and in `Space`. |
 | small-hangs | A copy that links an extent makes one more call to the manager. | A copy that the manager keeps waiting for a second gets bytes of its own. | A field in `blob.copy`. |
+| no-leader | A log that was refused a spare asks again every 2 s, while the cluster has the nodes. | With no leader, a range's last blob extent is not collected, and takes no copies beyond 256 MiB. | Fields in `Space` and `blob.upload`. |
 | false-comfort | | Nodes in different racks can seldom be drained at once. | A damaged replica's file is renamed. |
 | slow-open, excused-owner, sick-leader | Probes are larger with jumbo frames. Writes are paced while a flush of a long log is slow. | Large writes wait while their log is 1.5 s behind. Ranges with long logs fail over to the same few servers. A server that freezes just after a long replay is failed over after 1.25 s, not 0.4. An overloaded range may be moved for nothing, every few minutes. | Fields in reports. |
 | unreachable-owner, three-racks | A forwarded request crosses the network twice. | | Two new calls between nodes. |

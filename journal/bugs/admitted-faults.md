@@ -70,7 +70,7 @@ These were in the documents and the journal, or were noted in passing by those w
 | A leader with a lossy or slow link. | Not examined here: part of it is [sick-leader](sick-leader.md). See [the leader's links](../leaders-links.md). |
 | An owner that limps under load is excused. | Fixed: [excused-owner](excused-owner.md). |
 | With over 32 racks, a cut between an owner and two of them may go uncondemned. | Not examined. See [probe storms](../probe-storms.md). |
-| Without a leader, writes stop as spares run out. After a full stop, four of five coordinators must return, or three of three. | Limit: [operations](../../docs/operations.md#no-leader) |
+| Without a leader, writes stop as spares run out. After a full stop, four of five coordinators must return, or three of three. | Limit: [operations](../../docs/operations.md#no-leader), [no-leader](no-leader.md#left) |
 | Cold reads for thousands of clients take more than the budget of memory. | Fixed, but for small budgets: [memory](memory.md#left). |
 | Nothing starts while another program takes all the space that is freed. | Limit: [disks that lie](../disks-that-lie.md) |
 | Four servers with full windows on one node may be refused. | Not examined. See [bugs found](../bugs-found.md). |

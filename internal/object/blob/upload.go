@@ -49,7 +49,7 @@ func (d *Body) code(c *codec) {
 // been sent. Each attempt gets a context of its own. The caller gives up chunk, which may be recycled.
 func (r Ref) Upload(attempt func() context.Context, uploadID string, offset int64, chunk []byte) (err error) {
 	for range maxChunkAttempts {
-		err = r.call(attempt(), uploadCommand, &Body{UploadID: uploadID, Uploaded: offset}, chunk, &none{})
+		err = r.call(attempt(), uploadCommand, &uploadArgs{Body{UploadID: uploadID, Uploaded: offset}, r.carriedID != ""}, chunk, &none{})
 		if _, refused := errors.AsType[*partition.Refusal](err); err == nil || refused {
 			return err
 		}
@@ -61,8 +61,22 @@ func (r Ref) Upload(attempt func() context.Context, uploadID string, offset int6
 	return err
 }
 
+type uploadArgs struct {
+	body    Body
+	carried bool // It is for a copy, which must leave room for writes that have no other way.
+}
+
+func (a *uploadArgs) code(c *codec) {
+	a.body.code(c)
+	c.flag(&a.carried)
+}
+
 var uploadCommand = define(partition.Command{Op: 0x44, Name: "blob.upload", Effect: partition.Writes, Bulk: true},
-	func(b *rows, d *Body) (none, error) {
+	func(b *rows, a *uploadArgs) (none, error) {
+		if a.carried && b.tx.BlobRoomIsShort() {
+			return none{}, errCannotShare
+		}
+		d := &a.body
 		chunk, err := b.storeBody(d)
 		if err != nil {
 			return none{}, err

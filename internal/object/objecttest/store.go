@@ -33,7 +33,8 @@ type Store struct {
 	Doubt        atomic.Int64  // As in partition.Tx.Present.
 	DependedOn   atomic.Int64  // The last moment that a read gave to DependOn, in Unix nanoseconds.
 
-	NoManager atomic.Bool // Adopt fails.
+	NoManager   atomic.Bool // Adopt fails.
+	ShortOfRoom atomic.Bool // What BlobRoomIsShort says.
 
 	// Intercept, if set, is called in place of each Execute, which it may pass on by calling run.
 	Intercept func(command *partition.Command, run func() ([]byte, error)) ([]byte, error)

@@ -112,6 +112,8 @@ func (t *tx) MayRelay(int64) bool { return true }
 
 func (t *tx) Locate([]stream.Span) []stream.Extent { return nil }
 
+func (t *tx) BlobRoomIsShort() bool { return t.store.ShortOfRoom.Load() }
+
 func (t *tx) Adopt([]stream.Span) error {
 	if t.store.NoManager.Load() {
 		return partition.ErrNoManager

@@ -243,11 +243,13 @@ func (t *tx) WriteBlob(data []byte) (stream.Span, error) {
 		t.breach("a blob is too large to write at once")
 		return stream.Span{}, t.failure
 	}
-	span, err := t.r.blobs.Write(t.r.ctx, data)
+	span, err := t.r.blobs.WriteForRequest(t.r.ctx, data)
 	t.r.server.counters.blobBytes.Add(span.Length)
 	t.r.collector.Touch() // Whatever becomes of the command, these bytes may be garbage.
 	return span, err
 }
+
+func (t *tx) BlobRoomIsShort() bool { return t.r.blobs.RoomIsShort() }
 
 func (t *tx) ReadBlob(dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
 	if err := t.Reserve(int(length)); err != nil {

@@ -17,6 +17,7 @@ type blobWrite struct {
 	writer   *BlobWriter
 	payload  []byte
 	class    admission.Class
+	restock  func(context.Context) error // Called when there is no extent.
 	ended    wait.Signal
 	inFlight []blobAttempt // Oldest first.
 	attempts int
@@ -31,17 +32,25 @@ type blobAttempt struct {
 
 // Write durably appends payload. An attempt that fails or loses leaves only garbage.
 func (w *BlobWriter) Write(ctx context.Context, payload []byte) (stream.Span, error) {
-	return w.write(ctx, payload, admission.Command)
+	return w.write(ctx, payload, admission.Command, w.stockOne)
+}
+
+// WriteForRequest is Write, but does not wait long for an extent. A command that outlasted its
+// request would leave the sender unable to tell that nothing was applied.
+func (w *BlobWriter) WriteForRequest(ctx context.Context, payload []byte) (stream.Span, error) {
+	return w.write(ctx, payload, admission.Command, w.awaitExtent)
 }
 
 // WriteBorrowed is Write, within Set.Borrow.
 func (w *BlobWriter) WriteBorrowed(ctx context.Context, payload []byte) (stream.Span, error) {
-	return w.write(ctx, payload, stream.BorrowedClass)
+	return w.write(ctx, payload, stream.BorrowedClass, w.stockOne)
 }
 
-func (w *BlobWriter) write(ctx context.Context, payload []byte, class admission.Class) (stream.Span, error) {
+func (w *BlobWriter) stockOne(ctx context.Context) error { return w.stock(ctx, 1) }
+
+func (w *BlobWriter) write(ctx context.Context, payload []byte, class admission.Class, restock func(context.Context) error) (stream.Span, error) {
 	c := w.set.client
-	write := blobWrite{writer: w, payload: payload, class: class, ended: wait.NewSignal()}
+	write := blobWrite{writer: w, payload: payload, class: class, restock: restock, ended: wait.NewSignal()}
 	defer write.abandon()
 	for began := c.uptime(); ctx.Err() == nil; {
 		delay := c.blobTime.hedgeDelay()
@@ -70,7 +79,7 @@ func (b *blobWrite) advance(ctx context.Context, delay time.Duration) error {
 		return rpc.Errorf(rpc.Unavailable, "writing a blob: %v", b.failure)
 	}
 	for !b.attempt(false) {
-		if err := b.writer.stock(ctx, 1); err != nil {
+		if err := b.restock(ctx); err != nil {
 			return err
 		}
 	}

@@ -48,6 +48,7 @@ type BlobWriter struct {
 	open     []*blobExtent
 	closed   bool
 	escapeAt time.Time
+	shortage *shortage // Nil unless a write has found no extent, and none has come since.
 	// unsealed has the open extents, and earlier ones that appends are still leaving.
 	unsealed map[*blobExtent]bool
 }
@@ -239,19 +240,40 @@ func (w *BlobWriter) Writes(id stream.ExtentID) bool {
 	return w.allocating.Taken() > 0
 }
 
-// Roll ends the extents that have been written to, so that they can be collected.
+// Roll ends the extents that have been written to, so that they can be collected. It does nothing if
+// that would leave none and the manager gives no other, unless the reason is that the cluster is full.
 func (w *BlobWriter) Roll() {
+	if w.allocating.Acquire(w.set.ctx) != nil {
+		return
+	}
+	defer w.allocating.Release()
+	written, all := w.writtenExtents()
+	if all {
+		if err := w.allocate(w.set.ctx, stream.AllocateRequest{Kind: stream.Blobs}); err != nil && rpc.CodeOf(err) != rpc.Full {
+			return
+		}
+	}
+	w.leave(written)
+}
+
+// writtenExtents returns the open extents that have been written to, and whether there are some and no others.
+func (w *BlobWriter) writtenExtents() (written []*blobExtent, all bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for _, extent := range slices.Clone(w.open) {
-		if extent.sent > 0 {
-			w.leaveLocked(extent)
-		}
+	written = slices.DeleteFunc(slices.Clone(w.open), func(e *blobExtent) bool { return e.sent == 0 })
+	return written, len(written) > 0 && len(written) == len(w.open)
+}
+
+func (w *BlobWriter) leave(extents []*blobExtent) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, extent := range extents {
+		w.leaveLocked(extent)
 	}
 }
 
-// SealAll is Roll. It returns the set's blob extents that may hold anything. Those that it wrote
-// are sealed once their appends have ended, and those that it adopted when their own writers say.
+// SealAll ends every extent that has been written to. It returns the set's blob extents that may hold anything. Those
+// that it wrote are sealed once their appends have ended, and those that it adopted when their own writers say.
 func (w *BlobWriter) SealAll(ctx context.Context) (used []stream.ExtentID, err error) {
 	if err := w.allocating.Acquire(ctx); err != nil { // So that no extent is listed and not yet among the open ones.
 		return nil, err
@@ -263,7 +285,8 @@ func (w *BlobWriter) SealAll(ctx context.Context) (used []stream.ExtentID, err e
 			used = append(used, extent.ID)
 		}
 	}
-	w.Roll()
+	written, _ := w.writtenExtents()
+	w.leave(written)
 	return used, nil
 }
 

@@ -76,6 +76,8 @@ type Client struct {
 	roomBytes atomic.Int64
 	loanBytes atomic.Int64 // As in stream.Space.
 
+	anyNodeAvoidable atomic.Bool // As in stream.Space. It is false while the manager does not answer.
+
 	mu   sync.Mutex
 	held map[stream.ExtentID]int // How many readers hold each.
 }
@@ -97,7 +99,9 @@ func (c *Client) Run(ctx context.Context) {
 	group.Go(func() { c.runRounds(ctx) })
 	group.Go(func() { c.renewHolds(ctx) })
 	for range wait.Beats(ctx, upkeepInterval) {
-		if space, err := askManager(ctx, c, stream.CheckSpace, rpc.None{}); err == nil {
+		space, err := askManager(ctx, c, stream.CheckSpace, rpc.None{})
+		c.anyNodeAvoidable.Store(err == nil && space.AnyNodeAvoidable)
+		if err == nil {
 			c.full.Store(space.Full)
 			c.roomBytes.Store(space.RoomBytes)
 			c.loanBytes.Store(space.LoanBytes)

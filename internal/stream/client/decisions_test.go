@@ -170,3 +170,18 @@ func TestHedgedReadsKeepToABudget(t *testing.T) {
 		t.Errorf("after a long calm: %d hedges", got)
 	}
 }
+
+func TestRoomIsShortInTheSecondHalfOfTheLastExtent(t *testing.T) {
+	for name, tc := range map[string]struct {
+		open []*blobExtent
+		want bool
+	}{
+		"the last has outgrown its limit": {[]*blobExtent{{sent: maxBlobExtentBytes / 2}}, false},
+		"it is over half of the largest":  {[]*blobExtent{{sent: maxBlobExtentBytes/2 + 1}}, true},
+		"there is a spare":                {[]*blobExtent{{sent: maxBlobExtentBytes - 1}, {}}, false},
+	} {
+		if got := (&BlobWriter{open: tc.open}).RoomIsShort(); got != tc.want {
+			t.Errorf("%s: got %t", name, got)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -16,6 +17,9 @@ const (
 
 	// escapeInterval separates a log's requests for an extent away from nodes that hold it up.
 	escapeInterval = time.Second
+
+	// spareInterval separates a log's requests for a spare that has been refused.
+	spareInterval = 2 * time.Second
 
 	// If more extents than this fail in a row without acknowledging anything, each makes the log
 	// wait longer for the next. An overloaded node may create extents and yet refuse appends. Where
@@ -56,25 +60,65 @@ func nextAllocation(open []*logExtent, w wants) (request stream.AllocateRequest,
 		request.Apart, request.Strict = w.escape, true
 		return request, true, true
 	}
-	shared := staying[0].nodes()
-	for _, e := range staying[1:] {
-		shared = slices.DeleteFunc(shared, func(node string) bool { return !slices.Contains(e.nodes(), node) })
-	}
+	shared := sharedNodes(staying)
 	// The first spare is worth having even on the same nodes, for when a connection breaks.
 	request.Apart, request.Strict = shared, len(staying) > 1
-	return request, false, len(shared) > 0 && len(staying) < maxOpenExtents && !w.sparesRefused
+	return request, false, len(shared) > 0 && !w.sparesRefused
+}
+
+// sharedNodes lists the nodes that are in all the extents, of which there must be one.
+func sharedNodes(extents []*logExtent) []string {
+	shared := extents[0].nodes()
+	for _, e := range extents[1:] {
+		shared = slices.DeleteFunc(shared, func(node string) bool { return !slices.Contains(e.nodes(), node) })
+	}
+	return shared
+}
+
+// needless returns an extent, other than the first, without which no further node is in all of them.
+// Four that share a node have one, since each that is needed lacks another of the first one's nodes.
+func needless(extents []*logExtent) *logExtent {
+	for i := len(extents) - 1; i > 0; i-- {
+		if len(sharedNodes(slices.Delete(slices.Clone(extents), i, i+1))) == len(sharedNodes(extents)) {
+			return extents[i]
+		}
+	}
+	return nil
 }
 
 // runAllocations gets the log whatever extents it lacks.
 func (l *Log) runAllocations() {
 	defer l.Close() // It may end with its set.
 	l.readClocks()
-	for ctx := l.set.ctx; wait.For(ctx, l.allocationWanted) && !l.isClosed(); {
+	for ctx := l.set.ctx; l.awaitWant(ctx) && !l.isClosed(); {
 		if l.stock(ctx) != nil {
 			_ = wait.Sleep(ctx, retryPause) // The next turn sees the set's end.
 			l.allocationWanted.Notify()
 		}
 	}
+}
+
+// awaitWant returns when the log may lack an extent, and reports false if ctx has ended. A spare that was refused
+// is wanted again once the cluster has the nodes for it. By the time that it is needed there may be no manager.
+func (l *Log) awaitWant(ctx context.Context) bool {
+	for l.lacksSpares() {
+		if _, woken := wait.Within(ctx, l.allocationWanted, spareInterval); woken || ctx.Err() != nil {
+			return ctx.Err() == nil
+		}
+		if l.set.client.anyNodeAvoidable.Load() {
+			l.mu.Lock()
+			l.wants.sparesRefused = false
+			l.mu.Unlock()
+			return true
+		}
+	}
+	return wait.For(ctx, l.allocationWanted)
+}
+
+func (l *Log) lacksSpares() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.wants.sparesRefused
 }
 
 // Roll replaces the extents that have been used, so that all the records so far lie in extents
@@ -95,7 +139,7 @@ func (l *Log) Roll(ctx context.Context) error {
 	err := l.stock(ctx)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if err != nil {
+	if err != nil || l.wants.sparesRefused {
 		l.allocationWanted.Notify()
 	}
 	if slices.ContainsFunc(l.open, func(e *logExtent) bool { return e.outgoing }) {
@@ -158,13 +202,19 @@ func (l *Log) allocateNext(ctx context.Context) (asked bool, err error) {
 	return true, err
 }
 
-// add opens an extent. If that makes too many, the most suspect of the others goes.
+// add opens an extent. If that makes too many, another goes: for a spare one that is needless, or else the most suspect.
 func (l *Log) add(e *logExtent) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	staying := slices.DeleteFunc(slices.Clone(l.open), func(e *logExtent) bool { return e.outgoing })
 	if len(staying) >= maxOpenExtents {
-		mostSuspect(staying).outgoing = true
+		leaving := mostSuspect(staying)
+		if !e.home {
+			leaving = cmp.Or(needless(staying), leaving)
+			// If it is no better, as when a node failed to create it, the next might not be either.
+			l.wants.sparesRefused = len(sharedNodes(append(staying, e))) == len(sharedNodes(staying))
+		}
+		leaving.outgoing = true
 	}
 	if e.home {
 		l.open = slices.Insert(l.open, 0, e)

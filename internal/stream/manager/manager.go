@@ -155,6 +155,7 @@ type Manager struct {
 	full      bool
 	roomBytes int64
 	loanBytes int64 // As in stream.Space.
+	avoidable bool  // As stream.Space.AnyNodeAvoidable.
 	loan      loan
 	events    []stream.Event
 	verifying []stream.ExtentID // In order, as they were when the latest verification began.

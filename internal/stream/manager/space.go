@@ -60,11 +60,23 @@ func roomIn(racks []int64) int64 {
 	return room
 }
 
+// anyNodeAvoidable counts only the nodes that placement would take to keep an extent apart from another.
+func (m *Manager) anyNodeAvoidable() bool {
+	sound := map[string]int{}
+	for _, n := range m.nodes {
+		if objectionTo(n, m.now) < keptApart {
+			sound[n.Rack]++
+		}
+	}
+	return len(sound) > stream.Replicas || len(sound) == stream.Replicas && slices.Min(slices.Collect(maps.Values(sound))) > 1
+}
+
 func (m *Manager) reviewSpace() {
 	wasFull := m.full
 	m.full = m.outOfSpace()
 	m.roomBytes, _ = m.room()
 	m.loanBytes = m.inThreeRacks((*node).assuredLoanBytes)
+	m.avoidable = m.anyNodeAvoidable()
 	if m.full && !wasFull {
 		m.announce("the cluster is full: fewer than three racks have room; delete data or add nodes")
 	} else if wasFull && !m.full {
@@ -75,5 +87,5 @@ func (m *Manager) reviewSpace() {
 func (m *Manager) checkSpace(context.Context, rpc.None) (stream.Space, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return stream.Space{Full: m.full, RoomBytes: m.roomBytes, LoanBytes: m.loanBytes}, nil
+	return stream.Space{Full: m.full, RoomBytes: m.roomBytes, LoanBytes: m.loanBytes, AnyNodeAvoidable: m.avoidable}, nil
 }
