@@ -17,7 +17,7 @@ A takeover fences at least one replica of every open extent before it serves, so
 The question is hedged as an append is: after a few milliseconds it goes to a spare extent. If no three replicas answer promptly, the manager confirms the epoch, by a round through etcd.
 So reads go on past a hung replica, and with two racks up.
 
-Owners still ask for leases, and a takeover still waits them out, for about 0.1 s. Safety no longer needs that.
+Owners still ask for leases, and a takeover still waits them out, for about 0.1 s. Safety no longer needs that: [the model](../../docs/simulation.md#the-model-check) has no leases, and the simulation passes with the wait taken out.
 
 ## Tests
 
@@ -38,5 +38,19 @@ With a replica out of reach, no spare that avoids it and no leader, reads stop a
 - Rejected on paper: a read that hears two replicas, and a takeover that fences two. A range could then not be taken over from its one surviving replica.
 
 ## Attempts to break it
+
+No stale read was found. The model now lets any open extent confirm a read, a spare too, or else the manager, and finds none. It finds one if two replicas suffice, if a retired extent counts, or if a takeover leaves a spare open.
+Changes of leader, forced seals and rebuilds were attacked by reading alone. The manager confirms only after a round through etcd that began after the question.
+
+Real processes, under 1,500 requests a second over 100 ranges, gave these longest times without a read:
+
+| fault | seconds | with leases |
+| --- | --- | --- |
+| three racks, one slow by 200 ms | 0.8 | 2.4 |
+| three racks, one link cut | 2.1 | 1.9 |
+| three racks, one frozen or killed, with writes pending on the same partition keys | 5.0 | 4.8 |
+| five racks, no leader and one dead replica | 0.1 | not run |
+
+A flood of 30,000 reads a second over 400 ranges caused no failover and no change of leader. A node that was frozen during it cost 1.3 s.
 
 Writes that outlive a pause are in [suspended-write](suspended-write.md).

@@ -19,7 +19,7 @@ A machine counts the time that it has missed. That only ever makes something old
 - A client's write runs only once clocks in two other racks have been read since it came. A server has one such call in flight to each of these *witnesses*, for all its ranges.
 - A pause voids every deadline from before it, and makes pending writes overdue. A router's estimate of the owner's clock that is over half a second ahead shows one too.
 - The answers that confirm a read bring those clocks as well. A read during which they show a pause is sent again, since it may have overtaken an overdue write.
-- The oldest write of a range goes ahead on the first answer, or on none after 0.1 s, or the log would never find that a replica is gone. No other follows it until two racks have answered.
+- The oldest write of a range goes ahead on the first answer, or on none after 0.1 s, or the log would never find that a replica is gone. No other follows it until two racks have answered. One that is held back for 0.1 s has an empty record logged instead.
 
 The machine may be paused between the answer and the write's place in the log. But whatever comes after the pause asks too, before it takes effect. So an overdue write is either void, or ahead of every request
 that was sent after its deadline. Nobody can tell the second from a write that took its place in time.
@@ -70,6 +70,18 @@ Then all stepped five minutes ahead and ten back, and each step was accepted. No
 
 One thing broke. The steps of a clock that flapped by decades added up to more than a duration holds, and the sum turned negative, which would have lengthened a write's life.
 No pause now counts for over a minute. `TestNoStepsOfTheWallClockMakeAnythingYounger`.
+
+With witnesses, three things broke, and have been mended:
+
+- If a range's last write had gone ahead without two racks, and a link was later cut, no write reached the log. So the log was never stuck, and the range neither moved nor said that it could not write. `TestALogIsFoundToBeStuckThoughNoWriteMayGoAhead`.
+- A request of over 64 KiB was turned back as it reserved its memory, and that did not make the router read the owner's clock again. After a pause, a step of the wall clock or a restart of the owner, such requests got 503 for up to 10 s, unless a small one came. Writes had done so before, and now reads did. `TestALargeRequestGetsPastAVoidReadingOfItsOwnersClock`.
+- `TestNoAnswerRestsOnAWriteThatIsNotDurable` cut its links first, so its write waited for witnesses, and it no longer noticed either of its mutations.
+
+Real processes under load refused no write while one machine's wall clock flapped by a minute, while one node was slow by 200 ms, or while every link was slow by 80 ms. `strake clock accept` cost each front-end a second of 503s.
+`strake chaos` passed 100 s of pauses, kills, bad links and wrong clocks on four racks.
+
+By reading alone: delay and overload cannot look like a pause, since each reading is bounded on both sides. A witness whose *monotonic* clock jumps ahead does, and costs its owners what a real pause would, once.
+One that runs over a hundredth fast, as it may while a large error is slewed away, has requests sent again each time that it has gained 50 ms.
 
 Letting a step back cancel a step forward would spare the refusals, but could hide a real suspension, and was not done.
 
