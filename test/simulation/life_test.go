@@ -190,11 +190,8 @@ func TestAWriteIsNotSaidToBeAppliedBeforeItIsDurable(t *testing.T) {
 	scenario(t, 3, func(c *cluster) {
 		owner := c.owner(0)
 		synced := owner.disk.Snapshot()
-		for _, n := range c.nodes {
-			c.network.Cut(owner.addr, n.addr)
-		}
-		outcome := later(func() (view, error) { return c.fronts[0].write(c.ctx, 0, order{}) })
-		time.Sleep(20 * scenarioLatency)
+		outcome := later(func() (view, error) { return c.fronts[0].write(c.ctx, 0, order{StallBefore: untilCutOff}) })
+		c.cutOffDuringWrites(owner)
 		c.network.Reset(func(from, _ string) bool { return from == frontAddrs[0] })
 		time.Sleep(500 * time.Millisecond)
 		owner.cutPower()

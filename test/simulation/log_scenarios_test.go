@@ -386,19 +386,27 @@ func TestAServerThatRegainsARangeRefusesRequestsOfItsEarlierEpoch(t *testing.T) 
 	})
 }
 
+const untilCutOff = 40 * scenarioLatency
+
+// cutOffDuringWrites has the writes that have just been sent, and stall for untilCutOff, reach the owner's log and no
+// other node. After an earlier cut they would not run, but wait for other racks' clocks.
+func (c *cluster) cutOffDuringWrites(owner *node) {
+	time.Sleep(untilCutOff / 2)
+	for _, n := range c.nodes {
+		c.network.Cut(owner.addr, n.addr)
+	}
+	time.Sleep(untilCutOff * 3 / 2)
+}
+
 func TestNoAnswerRestsOnAWriteThatIsNotDurable(t *testing.T) {
 	scenario(t, 3, func(c *cluster) {
 		owner := c.owner(0)
 		once, synced := c.sendingOnce(0), owner.disk.Snapshot()
-		// Both commands begin before the cut, since a write does not run until other racks' clocks have been read.
-		const step = 20 * scenarioLatency
-		write := later(func() (view, error) { return once.write(c.ctx, 0, order{StallBefore: 2 * step}) })
-		refusal := later(func() (view, error) { return once.write(c.ctx, 0, order{StallBefore: 3 * step, IfHead: new(uint64)}) })
-		time.Sleep(step)
-		for _, n := range c.nodes {
-			c.network.Cut(owner.addr, n.addr)
-		}
-		time.Sleep(3 * step)
+		write := later(func() (view, error) { return once.write(c.ctx, 0, order{StallBefore: untilCutOff}) })
+		refusal := later(func() (view, error) {
+			return once.write(c.ctx, 0, order{StallBefore: untilCutOff * 3 / 2, IfHead: new(uint64)})
+		})
+		c.cutOffDuringWrites(owner)
 		must(c.operator.read(c.ctx, 0, order{})) // The manager vouches for the owner.
 		time.Sleep(time.Second)
 		owner.cutPower()

@@ -91,11 +91,8 @@ func TestTheCollectorActsOnlyOnDeletesThatAreDurable(t *testing.T) {
 		c.reshape("collect", nil, "")
 		owner := c.owner(1)
 		once, synced := c.sendingOnce(1), owner.disk.Snapshot()
-		for _, n := range c.nodes {
-			c.network.Cut(owner.addr, n.addr)
-		}
-		pushOut := later(func() (view, error) { return once.write(c.ctx, 1, order{}) })
-		time.Sleep(20 * scenarioLatency)
+		pushOut := later(func() (view, error) { return once.write(c.ctx, 1, order{StallBefore: untilCutOff}) })
+		c.cutOffDuringWrites(owner)
 		go func() { _ = c.collectAll() }()
 		time.Sleep(100 * time.Millisecond)
 		owner.cutPower()
