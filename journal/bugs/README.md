@@ -123,17 +123,19 @@ Against ee19a51. The cluster's format is now 4, and [earlier ones are refused](.
 | slow-open, excused-owner, sick-leader | Probes are larger with jumbo frames. Writes are paced while a flush of a long log is slow. | Large writes wait while their log is 1.5 s behind. Ranges with long logs fail over to the same few servers. A server that freezes just after a long replay is failed over after 1.25 s, not 0.4. An overloaded range may be moved for nothing, every few minutes. | Fields in reports. |
 | unreachable-owner, three-racks | A forwarded request crosses the network twice. | | Two new calls between nodes. |
 
-Speed was measured only for all the fixes together, at 83233cf, on three nodes of one quiet AMD machine with 32 cores. The two commits took turns, three runs each.
+Speed was measured only for the fixes together, at 8e4239f, on three nodes of one quiet AMD machine with 32 cores. The two commits took turns, three runs each.
 These are medians, with the range in brackets. No answer was wrong, and every run was within the latency targets.
 
-| | ee19a51 | 83233cf |
+| | ee19a51 | 8e4239f |
 | --- | --- | --- |
-| `depots` at 30,000/s for 15 s: a row read's median, ms | 1.12 (1.09 to 1.12) | 2.24 (2.18 to 2.30) |
-| its p99 | 2.5 (2.5 to 2.9) | 4.2 (4.2 to 4.5) |
-| a row write's median | 3.46 (3.46 to 3.52) | 3.65 (3.58 to 3.90) |
-| p99 of all requests | 7.9 (7.9 to 10.8) | 8.1 (7.4 to 9.2) |
-| the servers' CPU a request, µs | 229 (223 to 249) | 257 (254 to 276) |
-| `rows --reads 1`, as fast as it goes for 8 s: requests/s | 261,000 (257,000 to 269,000) | 197,000 (190,000 to 199,000) |
-| the servers' CPU a request, µs | 74 (71 to 74) | 90 (90 to 91) |
+| `depots` at 30,000/s for 15 s: a row read's median, ms | 1.06 (1.02 to 1.06) | 2.11 (in all three) |
+| its p99 | 2.3 (2.2 to 2.6) | 4.0 (3.9 to 4.0) |
+| a row write's median | 3.26 (3.14 to 3.33) | 4.35 (in all three) |
+| p99 of all requests | 6.9 (6.5 to 7.4) | 8.7 (7.6 to 9.0) |
+| the servers' CPU a request, µs | 221 (212 to 240) | 279 (277 to 279) |
+| `rows --reads 1`, as fast as it goes for 8 s: requests/s | 289,000 (288,000 to 289,000) | 205,000 (204,000 to 205,000) |
+| the servers' CPU a request, µs | 67 (in all three) | 89 (88 to 89) |
 
-So a read takes twice as long, and reads alone run a quarter slower. Most of that is probably suspended-owner's round trip, which then went to one replica and now waits for all three. [The targets that were missed](../../docs/performance.md) stay missed, and were not measured again.
+So a read takes twice as long, a write a third longer, and the mix a quarter more CPU. Reads alone run 29% slower. Most of that is probably the round trips of suspended-owner and suspended-write.
+At 83233cf, when a read waited for one replica and a write for no clock, reads took twice as long already, but a write took only 5% longer and the mix 12% more CPU.
+[The targets that were missed](../../docs/performance.md) stay missed, and were not measured again.

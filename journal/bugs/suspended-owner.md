@@ -27,7 +27,7 @@ Real processes whose monotonic clock was held back gave no stale answer in 80. N
 ## Cost
 
 Every read and every refusal waits for the slower of two other racks, and for one more round trip behind an earlier batch. Each batch of a range's reads is three messages, and they are not shared between ranges.
-[An earlier trial](../leases-and-fencing.md#a-timed-lease-against-a-check-for-every-read), which did share them, doubled a read's median against a bare lease. This one has not been measured.
+[An earlier trial](../leases-and-fencing.md#a-timed-lease-against-a-check-for-every-read), which did share them, doubled a read's median against a bare lease. So does this, [measured with the other fixes](README.md#what-the-fixes-cost).
 
 With a replica out of reach, no spare that avoids it and no leader, reads stop at once. They used to go on until the lease ended, about 0.1 s later.
 

@@ -39,7 +39,7 @@ A real front-end that was held back for 36 s, while its key was replaced, answer
 
 ## Cost
 
-Every write waits for one more round trip, to another rack or to the slower of two, and for up to one behind an earlier call. It may wait 5 ms more while a replica hangs that the log has not yet turned from. That has not been measured.
+Every write waits for one more round trip, to another rack or to the slower of two, and for up to one behind an earlier call. It may wait 5 ms more while a replica hangs that the log has not yet turned from. [With the other fixes](README.md#what-the-fixes-cost), a write takes a third longer.
 While two racks are up, one write of each range goes into its log, and the others get 503 without doing so. An idle server reads each witness's clock every few seconds.
 
 A client's read waits for a reading of its owner's clock if the router has none from the last 30 s, and is sent again if it took over 7 s to arrive.
