@@ -17,8 +17,9 @@ One range changed owners nine times.
 ## Fix
 
 - A heartbeat says how much of the log an open has read. Each 4 MiB makes up for a second that has passed, and never for one to come. So an open that stops is still given up after 5 s, and one at 1 MiB/s after 7.
-  But any progress will do while its link is in use, and no other is known to carry four times as much.
+  But a sixteenth of what its link carries will do, if no other is known to carry four times as much.
 - An owner reports which nodes hold most of its log. The range goes to one of them if the log is 16 MiB long, or more than any link has lately carried in 2 s.
+  Unless the links seem narrow, a holder takes only two such ranges at once, and none while it is on probation.
   The manager may have had no such report. So a new owner that has not read a quarter in 3 s names the holders itself, and the range moves to one, once.
 - Once a flush has been due for 2 s and the log is 40 MiB long, writes take only a quarter of what the server is seen to store in tables. Small and large ones have half of that each.
 - A write of over 16 KiB waits while its log is 1.5 s behind, unless a handover is being prepared.
@@ -34,9 +35,9 @@ In the simulation, `TestALongReplayIsDoneOnceAndCostsItsServerNothing`, `TestALo
 
 ## Cost
 
-A range's report has three more fields. The ranges of a server that have long logs fail over to the same two or so others, even if those are on probation, until the balancer spreads them.
-Pacing cannot tell a narrow link from a slow disk or processor, and slows writes for those too. The extents of a log are no longer read side by side. A server that freezes while it is excused loses its ranges after 1.25 s, and not 0.4.
-One that falls sick just after a long replay, or during a slow flush, keeps them until the excuse ends.
+A range's report has three more fields. On links that seem narrow, the ranges of a server that have long logs fail over to the same two or so others, even if those are on probation, until the balancer spreads them.
+Pacing cannot tell a narrow link from a slow disk or processor, and slows writes for those too: by up to a fifth, in virtual time, on disks that take 200 ms a call. The extents of a log are no longer read side by side. A server that freezes while it is excused loses its ranges after 1.25 s, and not 0.4.
+One that falls sick just after a long replay, during a slow flush, or before it has flushed a long log that it was left, keeps them until the excuse ends.
 
 ## Tried and failed
 
@@ -52,10 +53,21 @@ Each slow flush renewed its excuse, so that had no limit. That is mended, and [e
 
 Two attacks came to nothing, in virtual time. A log of 100 extents with a hung replica lost under 0.1 s to it. And a false alarm about an owner with a log of 32 MB, on links of 6 MiB/s, cost no server its ranges.
 
+The rules for narrow links did harm on wide ones, in three ways. Each was shown by a test that failed before it was mended:
+
+- All of a server's busy ranges went to the same one or two holders, 40 of 40 (`TestBusyRangesCrowdOntoTheirHoldersOnlyIfLinksAreNarrow`).
+- A holder on probation was preferred to servers that were well, and its flush then excused it for 35 s (`TestAHolderOnProbationGetsARangeOnlyIfLinksAreNarrow`).
+- Where every link was busy, a replay that only trickled was kept without limit (a case of `TestASlowReplayGoesOnUnlessAnotherLinkCarriesMore`).
+
+Pacing held, in virtual time, with disks that take 50 to 800 ms a call, and with rows that compress up to twentyfold or overwrite each other. No gap grew by more than 0.05 s, and two of 21 s fell to under 4.
+On real processes, bulk inserts of 4 and 24 KB rows had no retry, no failover and no gap of a second. With 4 KB they ran as fast with pacing as without.
+A holder that had stalled, or could not write, cost under a second. By reading alone, one that is being drained is never chosen.
+
 ## Left
 
 The narrowest links are used badly. Appends and reads seem late, and are sent again behind themselves, and the hedges scatter the log so that no node holds most of it.
 With eight clients that write rows of 400 KB or more, the longest gap was 2 to 5 s at 100 Mbit/s. At 50 it was mostly 3 to 7 s, but 11 s in one simulated run of 50. At 30 it was 10 to 14 s, and at 12 up to 30 s. Most of these runs held large writes back after 1 s, not 1.5.
 There a replay may also get no part through in 5 s, and is then begun again, for a minute or more. `TestABulkLoadOnVeryNarrowLinksNeverStopsItsRangeForLong` shows that, and is expected to fail. The cure is to bound the bytes in flight by what a link carries.
 
-A log still reaches 80 MiB if its flush is stuck, or was written before the links narrowed. Writes then stall until it has been flushed, which takes over 10 s at 100 Mbit/s.
+A log still reaches 80 MiB if its flush is stuck, or was written before the links narrowed. Writes then stall until it has been flushed, which takes 20 s at 100 Mbit/s.
+`TestWritesGoOnInTimeAfterAFlushThatWasStuck` shows that, and is expected to fail.

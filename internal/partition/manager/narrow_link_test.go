@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"strake/internal/coordinator"
+	"strake/internal/coordinator/liveness"
 	"strake/internal/health"
 	"strake/internal/partition"
 )
@@ -19,10 +21,11 @@ func TestASlowReplayGoesOnUnlessAnotherLinkCarriesMore(t *testing.T) {
 		"bursts make the others seem wide": {health.Verdict{BytesPerSecond: mebibyte, PeakBytesPerSecond: 2 * mebibyte, PeersBytesPerSecond: 500 * mebibyte}, false},
 		"every link has narrowed":          {health.Verdict{BytesPerSecond: mebibyte, PeakBytesPerSecond: 100 * mebibyte, PeersBytesPerSecond: mebibyte}, false},
 		"only its own is narrow":           {health.Verdict{BytesPerSecond: mebibyte, PeakBytesPerSecond: 100 * mebibyte}, true},
+		"every link is wide and busy":      {health.Verdict{BytesPerSecond: 80 * mebibyte, PeakBytesPerSecond: 100 * mebibyte}, true},
 		"its link is idle":                 {health.Verdict{}, true},
 	} {
 		began, givenUp := time.Now(), false
-		r := &entry{owner: &server{fillsAnyLink: fillsAnyLink(tc.verdict)}, state: partition.Opening, since: began}
+		r := &entry{owner: &server{replayRate: replayRateOf(tc.verdict)}, state: partition.Opening, since: began}
 		for seconds := int64(2); seconds < 30; seconds += 2 {
 			now := began.Add(time.Duration(seconds) * time.Second)
 			givenUp = givenUp || r.withoutProgress(now) > handoverPatience
@@ -51,6 +54,59 @@ func TestAFlushExcusesNoLinkThatIsNarrowerThanOthers(t *testing.T) {
 		}
 		if s := (&server{flushingUntil: now.Add(time.Second)}); s.isCatchingUp(verdict, 0, now) != tc.excused {
 			t.Errorf("%s: excused is %t", name, !tc.excused)
+		}
+	}
+}
+
+// withHolders returns a manager of so many ranges, whose owner has left logs of 20 MiB on a and b.
+func withHolders(ranges int, peakTraffic float64) *Manager {
+	m := &Manager{servers: map[string]*server{}, peakTraffic: peakTraffic}
+	for _, id := range []string{"a", "b"} {
+		m.servers[id] = &server{member: coordinator.Member{ID: id}, presence: liveness.Up, beats: 1, health: health.Healthy}
+	}
+	for id := range partition.RangeID(ranges) {
+		r := &entry{owner: new(server), report: partition.RangeReport{LogBytes: 20 * mebibyte, LogHolders: []string{"a", "b"}}}
+		r.ID = 2 * id
+		m.ranges = append(m.ranges, r)
+	}
+	return m
+}
+
+func TestBusyRangesCrowdOntoTheirHoldersOnlyIfLinksAreNarrow(t *testing.T) {
+	now := time.Now()
+	for name, give := range map[string]func(*entry, *server){
+		"they fail over":     func(r *entry, to *server) { r.owner, r.inheritsLog = to, true },
+		"they are stood for": func(r *entry, to *server) { r.successor = successor{to, r.Claim(), now.Add(time.Second)} },
+	} {
+		for peak, want := range map[float64]int{3 * mebibyte: 40, 200 * mebibyte: 4} {
+			m, held := withHolders(40, peak), 0
+			for _, r := range m.ranges {
+				if to := m.holderOf(r, now); to != nil {
+					give(r, to)
+					held++
+				}
+			}
+			if held != want {
+				t.Errorf("%s, and links carry %.0f MiB/s: %d went to the holders, not %d", name, peak/mebibyte, held, want)
+			}
+		}
+	}
+}
+
+func TestAHolderOnProbationGetsARangeOnlyIfLinksAreNarrow(t *testing.T) {
+	for name, tc := range map[string]struct {
+		peak              float64
+		slowReplay, given bool
+	}{
+		"links are wide":         {200, false, false},
+		"links are narrow":       {3, false, true},
+		"links were wide lately": {200, true, true},
+	} {
+		m := withHolders(1, tc.peak*mebibyte)
+		m.servers["a"].health, m.servers["b"].health = health.Recovering, health.Recovering
+		m.ranges[0].replay.quickerElsewhere = tc.slowReplay
+		if given := m.holderOf(m.ranges[0], time.Now()) != nil; given != tc.given {
+			t.Errorf("%s: given is %t", name, given)
 		}
 	}
 }

@@ -103,7 +103,7 @@ func (m *Manager) failOver(indexes []int, ailments []ailment, now time.Time) {
 	chosen := balancer.Rehome(m.snapshot(candidates, now), indexes)
 	for i, index := range indexes {
 		r := m.ranges[index]
-		from, to := r.owner, cmp.Or(r.successorAmong(candidates, now), m.holderOf(r), candidates[chosen[i]])
+		from, to := r.owner, cmp.Or(r.successorAmong(candidates, now), m.holderOf(r, now), candidates[chosen[i]])
 		if ailments[i] == ownerRestarted || ailments[i] == notReported {
 			if from.isUp() && !m.isDrained(from) && r.failures == 0 {
 				to = from // After a restart of everything, this brings back the old balance.

@@ -13,6 +13,7 @@ const (
 	// A replay that is slower than this uses up its patience, unless another server's link would be no quicker.
 	// The rate halves with each of the range's recent failures.
 	minReplayBytesPerSecond = 4 << 20
+	maxTrafficPerReplayed   = 16
 
 	// A link that carries less than idleLinkBytesPerSecond holds nothing up, and one that carries
 	// ampleLinkBytesPerSecond is not narrow. Another is clearly better if it carries widerFactor times as much.
@@ -38,6 +39,9 @@ const (
 	heavyLogBytes = 16 << 20
 	slowMove      = 2 * time.Second
 	hopelessAfter = 3 * time.Second
+
+	// Unless the links seem narrow, a holder takes only so many at once. Such ranges are busy ones.
+	maxInheritedLogs = 2
 )
 
 // replayProgress is how an open is getting on.
@@ -53,10 +57,7 @@ func (r *entry) observeReplay(bytes int64, now time.Time) {
 	if bytes <= r.replay.bytes {
 		return
 	}
-	worth := time.Duration(float64(bytes-r.replay.bytes) / minReplayBytesPerSecond * float64(time.Second))
-	if r.owner.fillsAnyLink {
-		worth = maxPatience
-	}
+	worth := time.Duration(float64(bytes-r.replay.bytes) / r.owner.replayRate * float64(time.Second))
 	r.replay.bytes, r.replay.earned = bytes, min(r.replay.earned+backOff(worth, r.failures, maxPatience), now.Sub(r.since))
 	r.owner.catchUpUntil(now.Add(replayAftermath * r.replay.earned))
 }
@@ -78,7 +79,12 @@ func (r *entry) observeLog(bytes int64, now time.Time) {
 
 // isSlowToMove reports whether the log might take seconds to cross a link, given the most that any has lately carried.
 func (r *entry) isSlowToMove(peakBytesPerSecond float64) bool {
-	return len(r.report.LogHolders) > 0 && float64(r.report.LogBytes) >= min(heavyLogBytes, slowMove.Seconds()*peakBytesPerSecond)
+	return len(r.report.LogHolders) > 0 && (r.report.LogBytes >= heavyLogBytes || r.outweighs(peakBytesPerSecond))
+}
+
+// outweighs reports whether no link has lately been seen to carry the log in slowMove.
+func (r *entry) outweighs(peakBytesPerSecond float64) bool {
+	return float64(r.report.LogBytes) >= slowMove.Seconds()*peakBytesPerSecond
 }
 
 func (s *server) catchUpUntil(until time.Time) {
@@ -103,7 +109,11 @@ func hasNarrowLink(v health.Verdict) bool {
 	return v.PeersBytesPerSecond > 0 && v.BytesPerSecond < ampleLinkBytesPerSecond && othersCarryMore(v)
 }
 
-// fillsAnyLink reports whether a server's link is in use, and no other is known to be clearly better.
-func fillsAnyLink(v health.Verdict) bool {
-	return v.BytesPerSecond >= idleLinkBytesPerSecond && !othersCarryMore(v)
+// replayRateOf is the least that is asked of a server's replays. It is less if its link is in use and no other is
+// known to be clearly better. But a replay that has hardly any of the link's traffic is held up by something else.
+func replayRateOf(v health.Verdict) float64 {
+	if v.BytesPerSecond < idleLinkBytesPerSecond || othersCarryMore(v) {
+		return minReplayBytesPerSecond
+	}
+	return min(minReplayBytesPerSecond, v.BytesPerSecond/maxTrafficPerReplayed)
 }

@@ -50,7 +50,7 @@ type server struct {
 
 	catchingUpUntil time.Time // Until then a replay may be why it is slow.
 	flushingUntil   time.Time // Likewise a flush.
-	fillsAnyLink    bool      // By the latest verdict.
+	replayRate      float64   // See replayRateOf.
 
 	clock       clockVote
 	uptime      uptimeVote
@@ -168,7 +168,7 @@ func (m *Manager) review(s *server) {
 	verdict, wasDown, wasLimping := m.Health.VerdictOn(s.member), s.isDown(), s.health == health.Limping
 	s.presence, s.health = m.liveness.State(s.member.ID), m.healthOf(s, verdict, time.Now())
 	s.troubled = verdict.Suspected || verdict.State >= health.Limping
-	s.overdue, s.hemmedIn, s.fillsAnyLink = verdict.Overdue, verdict.HemmedIn, fillsAnyLink(verdict)
+	s.overdue, s.hemmedIn, s.replayRate = verdict.Overdue, verdict.HemmedIn, replayRateOf(verdict)
 	m.peakTraffic = cmp.Or(verdict.PeakBytesPerSecond, m.peakTraffic)
 	event := partition.Event{Server: s.member.ID, Reason: verdict.Seen}
 	switch s.health {

@@ -17,23 +17,33 @@ type successor struct {
 	until  time.Time
 }
 
+func (r *entry) hasSuccessor(now time.Time) bool {
+	return r.successor.claim == r.Claim() && now.Before(r.successor.until)
+}
+
 // successorAmong returns the range's successor, if it still stands by and is one of the candidates.
 func (r *entry) successorAmong(candidates []*server, now time.Time) *server {
-	if s := r.successor; s.claim == r.Claim() && now.Before(s.until) && slices.Contains(candidates, s.server) {
-		return s.server
+	if r.hasSuccessor(now) && slices.Contains(candidates, r.successor.server) {
+		return r.successor.server
 	}
 	return nil
 }
 
 // holderOf returns a server that could replay the range's long log from its own disk, however narrow the links are.
-// It may be on probation, since the writing of that log may have filled its link.
-func (m *Manager) holderOf(r *entry) *server {
+// If they seem narrow it may be on probation, since the writing of that log may have filled its link.
+// Otherwise it is only a precaution, which is not worth a doubtful server or a crowded one.
+func (m *Manager) holderOf(r *entry, now time.Time) *server {
 	if !r.isSlowToMove(m.peakTraffic) || r.failures > len(r.report.LogHolders) {
 		return nil
 	}
+	narrow := r.outweighs(m.peakTraffic) || r.replay.quickerElsewhere
 	var holders []*server
 	for _, id := range r.report.LogHolders {
-		if s := m.servers[id]; s != nil && s != r.owner && m.isFit(s) && !s.overdue {
+		s := m.servers[id]
+		if s == nil || s == r.owner || !m.isFit(s) || s.overdue {
+			continue
+		}
+		if narrow || m.isTrusted(s) && m.countInheritedLogs(s, now) < maxInheritedLogs {
 			holders = append(holders, s)
 		}
 	}
@@ -43,10 +53,20 @@ func (m *Manager) holderOf(r *entry) *server {
 	return holders[int(r.ID)%len(holders)]
 }
 
+// countInheritedLogs counts the long logs that a server was left and has yet to flush, or stands by for.
+func (m *Manager) countInheritedLogs(s *server, now time.Time) (n int) {
+	for _, r := range m.ranges {
+		if r.owner == s && r.inheritsLog || r.successor.server == s && r.hasSuccessor(now) && r.isSlowToMove(m.peakTraffic) {
+			n++
+		}
+	}
+	return n
+}
+
 // isBetterOpenedElsewhere is for a range that went to a server without its log, as when a new manager has had no
 // report of the last owner. A replay that has not read a quarter in hopelessAfter would stop the range for too long.
 func (m *Manager) isBetterOpenedElsewhere(r *entry, now time.Time) bool {
-	return r.replay.quickerElsewhere && r.failures == 0 && now.Sub(r.since) >= hopelessAfter && m.holderOf(r) != nil
+	return r.replay.quickerElsewhere && r.failures == 0 && now.Sub(r.since) >= hopelessAfter && m.holderOf(r, now) != nil
 }
 
 // nameSuccessors has other servers replay the logs of those that are overdue, in the time that it takes to
@@ -67,7 +87,7 @@ func (m *Manager) nameSuccessors(now time.Time) {
 	}
 	for i, chosen := range balancer.Rehome(m.snapshot(candidates, now), threatened) {
 		r := m.ranges[threatened[i]]
-		to := cmp.Or(m.holderOf(r), candidates[chosen])
+		to := cmp.Or(m.holderOf(r, now), candidates[chosen])
 		r.successor = successor{to, r.Claim(), now.Add(partition.StandbyLife)}
 		request := partition.OpenRequest{Manager: m.term.Epoch(), Boot: to.boot, Range: r.Range}
 		request.Range.Owner, request.Range.Epoch = to.member, m.epochAfter(r.Epoch)

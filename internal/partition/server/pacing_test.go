@@ -10,6 +10,7 @@ import (
 
 	"strake/internal/partition"
 	"strake/internal/wait"
+	"strake/test/known"
 )
 
 // send writes a row that is as large as its request, and does not compress.
@@ -66,5 +67,32 @@ func TestLargeWritesDoNotPileUpAheadOfSmallOnes(t *testing.T) {
 		if _, gap := b.underLoad(r, 100, 100*time.Millisecond, 30*time.Second); gap > 7*time.Second {
 			b.Errorf("small writes stopped for %v", gap)
 		}
+	})
+}
+
+// Pacing goes by what a flush stores, so it does nothing about one that is stuck.
+func TestWritesGoOnInTimeAfterAFlushThatWasStuck(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		r := b.open()
+		for range maxFlushes {
+			b.must(b.server.flushing.Acquire(b.Context()))
+		}
+		for i := 0; r.send(fmt.Append(nil, "before", i), 400_000) == nil; i++ {
+		}
+		b.network.SetBandwidth(serverAddr, 100e6/8)
+		for range maxFlushes {
+			b.server.flushing.Release()
+		}
+		logBytes, began := r.logBytes(), time.Now()
+		for r.send([]byte("small"), 10) != nil {
+			if time.Sleep(100 * time.Millisecond); time.Since(began) > time.Minute {
+				b.Fatal("writes never went on")
+			}
+		}
+		var symptom error
+		if gap := time.Since(began); gap > 10*time.Second {
+			symptom = fmt.Errorf("writes waited %v for the flush of %d MiB", gap, logBytes>>20)
+		}
+		known.Bug(b.T, "slow-open", symptom)
 	})
 }
