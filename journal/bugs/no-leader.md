@@ -31,15 +31,25 @@ A log whose own server avoids a node that the manager thinks sound may be refuse
 
 ## Tried and failed
 
-Nothing.
+Nothing failed. A log that asks the replicas of its extents every few seconds whether they still take appends, while any node could be avoided, does replace the spares of restarted nodes.
+That has not been kept: every idle range would replace extents whenever a node goes, and it has not been tested at any scale.
 
 ## Attempts to break it
 
-None yet.
+Nothing in the fix broke, and its tests fail without it. In the simulation:
+
+- With the disks in their reserves, or full to the last byte, the garbage in a range's last extent went within 35 s of a leader's return.
+- 50 spares made way under load and stalling disks, in 24 rounds that each ended with the owner losing its power or its links. No read was stale, and no write was lost.
+- On disks so slow that an extent took over 2 s, a range's first blob was written once it came. The only write left in doubt ran out of time on those disks.
+- An idle log asked for nothing, among three to eight nodes, whether one was dead, draining or neither. It asked every 2 s only while a link of its own server was cut.
+
+By reading alone, since none of those spares had been written to: one that makes way is retired as at a checkpoint. Its answers stop counting before its seal or drop is queued,
+so only an extent that a takeover must fence confirms a read. Every command writes its blobs before it writes a row, so one that is refused for want of an extent has applied nothing.
+While the mirror is behind, the collector gets no extent and ends none, but no blob extent could be deleted then anyway.
 
 ## Left
 
-Only the manager makes extents, so what a range can take without one is finite. Beyond these bounds writes get 503, and nothing is lost.
+Only the manager makes extents, so what a range can take without one is finite. Beyond these bounds writes get 503, or 500 if they are in a log when it stops. Nothing is lost.
 
 - **A range takes about 512 MiB of blobs,** besides what its first open extent had room for. Deleting gives none of it back. Blobs of up to 4 KiB lie in their rows, and do not count.
   That extent may then be too long for [a full cluster](full-cluster.md) to empty.
@@ -47,4 +57,5 @@ Only the manager makes extents, so what a range can take without one is finite. 
 - **Rows cannot be flushed,** so a range's writes stop once it has 80 MiB of them in memory, or its server's ranges have a quarter of that server's memory.
 - **One dead node may stop a range's blob writes.** A range has two blob extents at most, which share its owner's node, and among four nodes one more. It has only one before its first write, and once it has filled the other.
 - **One dead node stops a log that has it in every extent,** and its reads too. That is so with three nodes, and until about 3 s after a fourth is sound again, which follows its probation.
-  A spare whose node has restarted is of no use either, and is found out only at the next checkpoint.
+- **A spare whose node has restarted is of no use,** and is found out only at the next checkpoint, which an idle range may not have. One dead node may then stop the log, however many there are.
+  That is a bug and no bound. `TestALogReplacesSparesWhoseNodesHaveRestarted` shows it, and is expected to fail.

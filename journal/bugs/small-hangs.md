@@ -64,6 +64,7 @@ By reading, renames and expiry rules go through the same commands, and a replica
 For 3, a directory's rename broke when the leader was away for 3 s. Its files went on being carried after one was back, and it stopped halfway with 500. That is mended. No file was lost, however long the leader was away.
 These did not break it:
 
+- A rename of 256 files, with the leader back after 0.3 to 6 s and uploads of up to 400 ms. Each moved them all.
 - 150 random histories of versions, snapshots, soft deletes, claims, premises and conditions, with block, page and append blobs whose source had gone. Carried copies gave the same answers, rows and bytes as shared ones.
 - In the simulation, links that came late, beside collections, moves and the drop of the same extent.
 - By reading alone: a live lease on the destination, the memory of a carry, which is two chunks, and a late link beside `Yield`.

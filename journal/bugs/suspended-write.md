@@ -77,6 +77,9 @@ With witnesses, three things broke, and have been mended:
 - A request of over 64 KiB was turned back as it reserved its memory, and that did not make the router read the owner's clock again. After a pause, a step of the wall clock or a restart of the owner, such requests got 503 for up to 10 s, unless a small one came. Writes had done so before, and now reads did. `TestALargeRequestGetsPastAVoidReadingOfItsOwnersClock`.
 - Three scenarios cut the owner's links before they wrote, so their writes waited for witnesses and never reached the log. They passed, but no longer noticed four mutations. They now use `cutOffDuringWrites`.
 
+The first two mends held. A new reading gives an old write no new life: `TestANewReadingGivesALargeWriteNoNewLife`. Each write that is held back logs at most one empty record, and none once the log is stuck.
+3,000 such writes logged 587, and a new owner replayed them and went on writing.
+
 Real processes under load refused no write while one machine's wall clock flapped by a minute, while one node was slow by 200 ms, or while every link was slow by 80 ms. `strake clock accept` cost each front-end a second of 503s.
 `strake chaos` passed 100 s of pauses, kills, bad links and wrong clocks on four racks.
 

@@ -119,3 +119,25 @@ func TestBlobsAreWrittenWithNeitherAManagerNorOneOfFourNodes(t *testing.T) {
 	})
 	known.Bug(t, "no-leader", symptom)
 }
+
+// A replica takes no appends once its node has restarted. The cluster has been whole for minutes when it loses its leader.
+func TestALogReplacesSparesWhoseNodesHaveRestarted(t *testing.T) {
+	var symptom error
+	scenario(t, 5, func(c *cluster) {
+		c.mustWrite(0)
+		owner, tail := c.owner(0), c.logReplicas(c.rangeOf(ledgerKey(0)))
+		for _, n := range c.nodes {
+			if n != owner && !slices.Contains(tail, n) {
+				n.kill()
+				n.start()
+				time.Sleep(time.Minute)
+			}
+		}
+		c.killLeader()
+		tail[0].cutPower()
+		_, symptom = c.operator.write(c.ctx, 0, order{})
+		c.elect(0)
+		c.checkService()
+	})
+	known.Bug(t, "no-leader", symptom)
+}

@@ -196,3 +196,42 @@ func TestALargeRequestGetsPastAVoidReadingOfItsOwnersClock(t *testing.T) {
 		})
 	}
 }
+
+// All the router's clocks stand still while a large write asks for its memory.
+func TestANewReadingGivesALargeWriteNoNewLife(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		var missed, applied atomic.Int64
+		network, started := rpctest.NewNetwork(), time.Now()
+		clock := func() partition.ClockReport {
+			now := time.Now().Add(time.Duration(missed.Load()))
+			return partition.ClockReport{Reading: partition.ClockReading{Boot: 1, Uptime: now.Sub(started)}, ClusterTime: now.UnixNano()}
+		}
+		owner := network.Endpoint(t, "owner")
+		partition.ServeClock(owner, clock)
+		owner.Handle(partition.Execute, func(call rpc.Call, _ []byte) { applied.Add(1); call.Reply(nil) })
+		owner.Handle(partition.Reserve, func(call rpc.Call, body []byte) {
+			missed.Store(int64(time.Minute))
+			request, now := wire.NewReader(body), clock().Reading
+			_, _ = request.Uint(), request.Int()
+			if must.Get(partition.ParseEnvelope(request.Rest())).Attempt.Deadline(partition.Writes, now) <= now.Uptime {
+				failWith(rpc.Expired)(call, nil)
+			} else {
+				call.Reply(wire.AppendUint(nil, 1))
+			}
+		})
+		r, manager := start(t, network.Endpoint(t, "front"))
+		manager <- ownedBy("owner", 1)
+		send := func() error {
+			_, err := r.Execute(partition.WithCaller(t.Context(), patientCaller{time.Now()}), write, partition.Request{Args: make([]byte, 2*partition.SmallRequestBytes)})
+			return err
+		}
+		if err := send(); rpc.CodeOf(err) != rpc.Expired || applied.Load() > 0 {
+			t.Errorf("it got %v, and was applied %d times", err, applied.Load())
+		}
+		time.Sleep(2 * time.Second)
+		if err := send(); err != nil {
+			t.Errorf("a new one got %v", err)
+		}
+	})
+}
