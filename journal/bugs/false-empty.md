@@ -11,25 +11,30 @@ A rename marks a directory before it brings its files. A delete that found nothi
 
 ## Fix
 
-A delete that finds a marked directory empty waits for any claim on it or above it, and then looks again.
+A delete that finds a marked directory empty claims it, waits for any claim above it, and then looks again. The claim keeps renames off until the blob has gone.
+A delete that has seen a file deletes only that file. If another blob has taken the name, it begins again.
 
 ## Tests
 
-`TestADeleteDoesNotTakeARenamesDestinationForEmpty`.
+`TestADeleteDoesNotTakeARenamesDestinationForEmpty` and `TestADeleteThatIsHeldUpLeavesTheBlobOfADirectoryThatARenameHasFilled`.
+`TestADeleteThatIsHeldUpLeavesADirectoryThatWasSeenWithANewFile` is expected to fail.
 
 ## Cost
 
-The delete of an empty directory makes one more listing, and reads a claim for each of its segments. It gets 503 while a directory above it is being renamed or deleted.
+The delete of an empty directory makes one more listing and one more write, and reads a claim for each directory above it. It gets 503 while one of those is being renamed or deleted.
+The delete of a file gets 503 if that is replaced four times while it runs.
 
 ## Tried and failed
 
-Nothing.
+Nothing. Rejected on paper: having every new path wait for claims on the directories above it. That would refuse writes for as long as any walk lasts, and the Blob API would still pass by.
 
 ## Left
 
-The last look and the delete are two steps. If a file is written between them, or a whole rename comes, the delete takes only the directory's own blob. Every file stays, as if the delete had come first, but the directory has no blob, and so no properties.
+The last look and the delete are two steps, and a claim does not cover what lies beneath it. If a path is made there between them, the delete still takes the directory's own blob, with its properties.
+Every file stays, as if the delete had come first. But a reader may have seen the old directory with the new file.
 
 ## Attempts to break it
 
 Seven deletes, of the source, the destination and directories beneath them, were raced with a rename, with either one held up at each of its steps. The destination was absent, empty, or had an empty directory.
-No file was lost or brought back. Only the case above was found.
+No file was lost or brought back. But a delete that was held up before its last step took the blob of a directory that a whole rename had filled meanwhile.
+So did one that had seen a file of that name. Both are mended.

@@ -17,41 +17,49 @@ func (c *call) delete() error {
 	if recursive && len(from) > 0 {
 		return c.deleteDirectory(from, options.Target)
 	}
-	ctx := c.r.Context()
-	existing, err := lookUp(ctx, c.path)
-	beneath := existing
-	if err == nil && existing.kind == directory && !existing.implicit {
-		beneath, err = c.lookBeneathMark()
-	}
-	switch {
-	case err != nil:
+	var hasContents bool
+	err := again(func() (err error) {
+		hasContents, err = c.deleteIfAlone(options.Target)
 		return err
-	case !beneath.implicit:
-		return c.deleteBlob(existing, options.Target)
+	})
+	switch {
+	case err != nil || !hasContents:
+		return err
 	case !recursive:
 		return rest.Fail("DirectoryNotEmpty", "")
 	}
 	return c.deleteDirectory(nil, options.Target)
 }
 
-// lookBeneathMark takes a directory for empty only once no rename is filling it. One makes the marks first.
-func (c *call) lookBeneathMark() (found, error) {
+// deleteIfAlone deletes a file or an empty directory. It fails with Changed if a directory has taken a file's name.
+func (c *call) deleteIfAlone(k blob.Conditions) (hasContents bool, err error) {
 	ctx := c.r.Context()
-	beneath, err := lookBeneath(ctx, c.path)
-	if err != nil || beneath.implicit {
-		return beneath, err
+	existing, err := lookUp(ctx, c.path)
+	switch {
+	case err != nil || existing.implicit:
+		return existing.implicit, err
+	case existing.kind == absent:
+		return false, errNotFound
+	case existing.kind == file:
+		return false, c.path.IfSame(&existing.Properties).Delete(ctx, &blob.Deletion{Conditions: k})
 	}
-	if err := cmp.Or(c.awaitWalksAbove(c.path), c.path.AwaitUnclaimed(ctx)); err != nil {
-		return found{}, err
+	if beneath, err := lookBeneath(ctx, c.path); err != nil || beneath.implicit {
+		return beneath.implicit, err
 	}
-	return lookBeneath(ctx, c.path)
-}
-
-func (c *call) deleteBlob(existing found, k blob.Conditions) error {
-	if existing.kind == absent {
-		return errNotFound
-	}
-	return c.path.Delete(c.r.Context(), &blob.Deletion{Conditions: k})
+	// A rename makes the marks first. The claim waits for one that is filling this directory, and keeps off the next.
+	err = c.withClaim(c.path, "", func(claimed *claim) error {
+		if err := c.awaitWalksAbove(c.path); err != nil {
+			return err
+		}
+		beneath, err := lookBeneath(ctx, c.path)
+		if hasContents = beneath.implicit; err != nil || hasContents {
+			return err
+		}
+		err = claimed.on.Delete(ctx, &blob.Deletion{Conditions: k})
+		claimed.ended = err == nil
+		return err
+	})
+	return hasContents, err
 }
 
 // checkDirectory applies a request's conditions to a directory, before anything beneath it is touched.

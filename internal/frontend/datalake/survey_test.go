@@ -12,6 +12,7 @@ import (
 
 	"strake/internal/object/blob"
 	"strake/internal/rpc"
+	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -284,4 +285,55 @@ func TestARenameLosesNoPropertyThatAnUnmarkedDirectoryIsGiven(t *testing.T) {
 		kept := w.send("HEAD new", "").Get("x-ms-meta-keep")+w.send("HEAD old", "").Get("x-ms-meta-keep") == "yes"
 		return wrongIf(!rename.succeeded() || write.succeeded() != kept, "neither name has just what was acknowledged")
 	})
+}
+
+// A delete that has seen an empty directory, or a file, must not take the blob of a directory that has been filled since.
+func TestADeleteThatIsHeldUpLeavesTheBlobOfADirectoryThatARenameHasFilled(t *testing.T) {
+	const whole = "new/ new/s/ new/s/f"
+	rename := sending("PUT new", "", from("old")...)
+	for _, tc := range []struct {
+		first, line string
+		fill        request
+	}{
+		{"PUT new?resource=directory", "DELETE new?recursive=false", rename},
+		{"PUT new/s?resource=directory", "DELETE new/s?recursive=false", rename},
+		{"PUT new?resource=directory", "DELETE new?recursive=true", rename},
+		{"PUT new/s?resource=directory", "DELETE new/s?recursive=true", rename},
+		{"PUT new?resource=file", "DELETE new?recursive=false", func(w *world) answer {
+			w.send("DELETE new?recursive=false", "")
+			return rename(w)
+		}},
+	} {
+		prepare := func(w *world) {
+			w.expect(http.StatusCreated, "PUT old/s?resource=directory", "")
+			w.putBlob("old/s/f", "x")
+			w.expect(http.StatusCreated, tc.first, "")
+		}
+		atEachStep(t, prepare, sending(tc.line, ""), tc.fill, func(w *world, remove, filled answer) error {
+			if !filled.succeeded() {
+				filled = rename(w)
+			}
+			names := strings.Join(w.names(""), " ")
+			tookAll := remove.succeeded() && strings.HasSuffix(tc.line, "true") && (names == "" || names == "new/")
+			return wrongIf(!filled.succeeded() || names != whole && !tookAll, "after "+tc.line+" want "+whole)
+		})
+	}
+}
+
+func TestADeleteThatIsHeldUpLeavesADirectoryThatWasSeenWithANewFile(t *testing.T) {
+	var symptom error
+	prepare := func(w *world) {
+		w.expect(http.StatusCreated, "PUT dir?resource=directory", "", "x-ms-cache-control", "old")
+	}
+	write := func(w *world) answer {
+		w.expect(http.StatusCreated, "PUT dir/f?resource=file", "")
+		return w.send("HEAD dir", "")
+	}
+	atEachStep(t, prepare, sending("DELETE dir?recursive=false", ""), write, func(w *world, remove, seen answer) error {
+		if remove.succeeded() && seen.Get("Cache-Control") == "old" {
+			symptom = errors.New("the directory was deleted after it had been seen with a file")
+		}
+		return wrongIf(!slices.Contains(w.names(""), "dir/f"), "the file is gone")
+	})
+	known.Bug(t, "false-empty", symptom)
 }

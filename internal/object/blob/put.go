@@ -125,7 +125,7 @@ func (b *rows) deleteBlob(a *Deletion, reply *deleted) error {
 	case h == nil:
 		return b.deleteUncommitted(a)
 	}
-	if err := a.admitWrite(&h.Properties, b.now); err != nil {
+	if err := cmp.Or(a.admitWrite(&h.Properties, b.now), b.premise.check(&h.Properties)); err != nil {
 		return err
 	}
 	if a.OnTier.check(cmp.Or(h.TierChanged, h.Created), nil) != nil {
