@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 
@@ -26,8 +28,24 @@ type hold struct {
 // that is refused must not take away the hold of one that goes on.
 func holdFor(id ID, into origin, only Selection, scope string) hold {
 	sum := sha256.Sum256(wire.Marshal([]any{into, only.Service.Name, only.Account, only.Name, only.As}))
-	attempt := sha256.Sum256([]byte(scope))
-	return hold{id, fmt.Sprintf("%x-%x", sum[:8], attempt[:8])}
+	return hold{id, fmt.Sprintf("%x-%s", sum[:8], attemptOf(scope))}
+}
+
+func attemptOf(scope string) string {
+	sum := sha256.Sum256([]byte(scope))
+	return hex.EncodeToString(sum[:8])
+}
+
+// attemptsFile lists the attempts that were made from the state file's directory. Nothing else tells
+// their holds from those of a restore into a copy of the cluster that has the same addresses.
+func (r *restore) attemptsFile() string { return r.StateFile + ".attempts" }
+
+// noteAttempt comes before the hold. If it fails, and the attempt is killed, that is left for an operator to remove.
+func (r *restore) noteAttempt() {
+	if file, err := os.OpenFile(r.attemptsFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err == nil {
+		_, _ = fmt.Fprintln(file, attemptOf(r.state.Scope))
+		_ = file.Close()
+	}
 }
 
 // restores names what h's restore puts where.
@@ -93,14 +111,16 @@ func (r *restore) letGo(ctx context.Context) error {
 	return r.archive.release(ctx, r.hold)
 }
 
-// letAllGo ends a restore that has succeeded. Other attempts at it, which may have been killed, have no more use for their holds.
+// letAllGo ends a restore that has succeeded. Other attempts at it from here, which may have been killed, have no more use for their holds.
 func (r *restore) letAllGo(ctx context.Context) error {
 	if r.ReadOnly {
 		return nil
 	}
 	holds, err := r.archive.holds(ctx)
+	attempts, _ := os.ReadFile(r.attemptsFile()) // Without it only this attempt's hold goes.
 	for _, h := range inOrder(holds) {
-		if h.restores() == r.hold.restores() {
+		_, attempt, _ := strings.Cut(h.by, "-")
+		if h == r.hold || h.restores() == r.hold.restores() && slices.Contains(strings.Fields(string(attempts)), attempt) {
 			err = errors.Join(err, r.archive.release(ctx, h))
 		}
 	}

@@ -87,6 +87,7 @@ func Restore(ctx context.Context, c Cluster, a *Archive, options RestoreOptions)
 	}
 	if !resuming {
 		r.state = restoreState{Cluster: target.Founding, Only: options.Only, Scope: "restore/" + rand.Text(), Next: map[int][]byte{}}
+		r.noteAttempt()
 	}
 	m, err := r.open(ctx, target, resuming)
 	if err != nil {

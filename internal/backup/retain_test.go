@@ -5,7 +5,10 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +17,7 @@ import (
 	"strake/internal/object/account"
 	"strake/internal/object/objecttest"
 	"strake/internal/stream"
+	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -237,8 +241,10 @@ func TestARefusedRestoreLeavesTheHoldOfItsTwin(t *testing.T) {
 	a, ctx := newArchive(t), t.Context()
 	backUpFrom(t, a, 0, manifest{})
 	backUpFrom(t, a, 1, manifest{})
+	stateFile := filepath.Join(t.TempDir(), "state")
 	begin := func(scope string, only Selection) *restore {
-		r := &restore{archive: a, RestoreOptions: RestoreOptions{ID: backupID(0), Only: only}, state: restoreState{Scope: scope}}
+		r := &restore{archive: a, RestoreOptions: RestoreOptions{ID: backupID(0), Only: only, StateFile: stateFile}, state: restoreState{Scope: scope}}
+		r.noteAttempt()
 		must.Get(r.open(ctx, origin{}, false))
 		return r
 	}
@@ -273,5 +279,36 @@ func TestARestoreLeavesTheHoldOfOneIntoACopyOfItsCluster(t *testing.T) {
 	must.Succeed(t, running.letAllGo(ctx))
 	if left := must.Get(a.holds(ctx)); len(left) > 0 {
 		t.Errorf("a restore that was resumed with other coordinators has left %v", left)
+	}
+}
+
+// Nothing in the place, or in the clusters, tells the two apart.
+func TestARestoreLeavesTheHoldOfOneIntoACopyAtTheSameAddresses(t *testing.T) {
+	for _, copiedMeanwhile := range []bool{false, true} {
+		a, ctx := newArchive(t), t.Context()
+		backUpFrom(t, a, 0, manifest{})
+		backUpFrom(t, a, 1, manifest{})
+		original, copied := t.TempDir(), t.TempDir()
+		begin := func(dir, scope string) *restore {
+			options := RestoreOptions{ID: backupID(0), Only: Selection{Name: "scans"}, StateFile: filepath.Join(dir, "state")}
+			r := &restore{archive: a, RestoreOptions: options, state: restoreState{Scope: scope}}
+			r.noteAttempt()
+			must.Get(r.open(ctx, live, false))
+			return r
+		}
+		begin(original, "running")
+		if copiedMeanwhile {
+			must.Succeed(t, os.CopyFS(copied, os.DirFS(original)))
+		}
+		must.Succeed(t, begin(copied, "rehearsal").letAllGo(ctx))
+		var symptom error
+		if pruned := must.Get(a.Prune(ctx, 1, nil)).Backups; len(pruned) > 0 {
+			symptom = fmt.Errorf("%v was pruned during its restore", pruned)
+		}
+		if copiedMeanwhile {
+			known.Bug(t, "prune", symptom)
+		} else {
+			must.Succeed(t, symptom)
+		}
 	}
 }

@@ -28,7 +28,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [mirror-behind](mirror-behind.md) | Three ways in which a rebuild lost acknowledged writes. | fixed |
 | [restore-again](restore-again.md) | A restore that was run again emptied a queue. | fixed |
 | [restore-after-delete](restore-after-delete.md) | A queue that was restored just after its delete had no messages. | fixed |
-| [prune](prune.md) | Prunes harmed backups that were kept, or being restored. | fixed |
+| [prune](prune.md) | Prunes harmed backups that were kept, or being restored. | **a part is open** |
 | [missing-account](missing-account.md) | A complete backup lacked an account that only `node.toml` named. | fixed |
 | [foreign-backup](foreign-backup.md) | A restore gave another cluster's bytes, or took another cluster's backup. | fixed |
 | [empty-mount-point](empty-mount-point.md) | A disk that was not mounted was replaced by its mount point. | fixed |
@@ -64,7 +64,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [changed-rack](changed-rack.md) | A node whose rack had been changed was refused without a word. | fixed |
 | [dropped-disks](dropped-disks.md) | `strake up` dropped disks that had been listed by hand. | fixed |
 | [etcd-exit](etcd-exit.md) | A coordinator's process ended if etcd could not make a file, or met a damaged page. | **a part is open** |
-| [false-empty](false-empty.md) | A delete of a directory that a rename was filling succeeded, and left its files. | fixed |
+| [false-empty](false-empty.md) | A delete of a directory that a rename was filling succeeded, and left its files. | **a part is open** |
 | [first-range](first-range.md) | Losing the first range while no coordinator leads stops every front-end. | **open** |
 | [forgotten-names](forgotten-names.md) | After a forced recovery or a forced seal, writes were acknowledged into a container that did not exist. | fixed |
 | [half-restored](half-restored.md) | A backup held a part of a table that was being restored. | fixed |
@@ -113,7 +113,7 @@ Against ee19a51. The cluster's format is now 4, and [earlier ones are refused](.
 | signature-fields, batch-path, rebound-host | | Signatures from before 2015, those for a name with a line feed, and batches that can be read in two ways are refused. | |
 | proxied-write, pipelined-write | A client that pipelines waits a round trip a second. | The balancer needs root and nftables, in place of HAProxy. | |
 | prune, foreign-backup, restore-again, restored-key | A prune reads what it removes. | Queues cannot be used until a restore is over. A restore must write to the place, or be given `--read-only`. | New versions of backups, queues' rows and the stream manager's records. |
-| half-restored, false-empty | A backup lists the names twice. Deleting an empty directory takes more reads. | That delete gets 503 while a directory above it is being renamed or deleted. | |
+| half-restored, false-empty | A backup lists the names twice. Deleting an empty directory takes more reads, and a claim. | That delete gets 503 while a directory above it is being renamed or deleted. | |
 | restore-size | A restore scans the rows of blobs again for each slice of its work. | | A new command, and fields in two others. |
 | upkeep-stall, flush-stall | A server takes its snapshots one at a time. Small rows are flushed sooner. | | |
 | full-cluster, small-hangs | On nodes of one disk, the largest blob extents are half as long, and twice as many. | A full cluster rewrites one range at a time. A blob extent is kept for 35 s after it was read, or its range changed hands. | Two new procedures, and fields in a commit and in `Space`. |

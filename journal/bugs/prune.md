@@ -28,17 +28,23 @@ Also `TestABackupThatHasBeenPrunedLendsNoFiles`, `TestAnUnfinishedBackupStaysIfI
 ## Cost
 
 Backups have format 2. A prune reads about what one backup copied for each that it removes, a file at a time, on one machine. An interrupted backup stays longer. A restore must write to the place, or be given `--read-only`.
-The hold of a restore that is given up must be removed by hand. After wrong clocks, IDs stay ahead of the time until it has caught up.
+The hold of a restore that is given up, or is made again from another folder, must be removed by hand. After wrong clocks, IDs stay ahead of the time until it has caught up.
 
 ## Tried and failed
 
 A second pending manifest, and then refusing `--id` for a backup that may be running: see [backups](../backups.md#pruning-beside-a-backup).
+
+## Left
+
+If a cluster is copied while a restore is unfinished, with the folder that the restore was run from, and the copy has the same addresses, the two have one hold. The first restore to end removes it.
+A prune may then remove the backup, and the other restore fails. Nothing tells the two apart. The second half of `TestARestoreLeavesTheHoldOfOneIntoACopyAtTheSameAddresses` is expected to fail.
 
 ## Attempts to break it
 
 - The search was run once with any one call failing, before or after its effect, and once with listings that miss or show whatever changed while they ran. Both had up to three stalls, and found no harm.
 - Two identical restores shared a hold, so the one that was refused let the other's backup go. Each attempt now has its own, and one that succeeds removes them all: `TestARefusedRestoreLeavesTheHoldOfItsTwin`.
 - That also removed the hold of the same restore into a copy of the cluster, which has the same founding. A hold now names the coordinators' addresses too: `TestARestoreLeavesTheHoldOfOneIntoACopyOfItsCluster`.
+- A copy at the same addresses still did. A restore now removes only the holds of attempts that its own folder lists, in `restore.state.attempts`: `TestARestoreLeavesTheHoldOfOneIntoACopyAtTheSameAddresses`.
 - A backup whose mark was damaged could still [take the place of the last sound one](last-sound-backup.md).
 
 The search has one thread, and takes three minutes with the race detector, so `make test` runs it in full without.
