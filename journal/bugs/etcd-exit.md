@@ -60,6 +60,8 @@ These broke it, and were mended. Each test was seen to fail first.
 | --- | --- | --- |
 | a disk with room for a copy of the state, but not for a log | The process ended. | `TestACoordinatorOutlivesAFullDisk` |
 | a disk that refuses writes when the process starts afresh | The start failed. | `TestAMemberThatStartsOnADiskThatRefusesWritesWaitsForIt` |
+| a rebuild's install fails once its new files are whole | The coordinator reported its old files, and refused every retry until it was restarted. | `TestADiskThatARebuildHasLeftBetweenTwoStatesHasNoSayUntilItIsTidied` |
+| the disk cannot say whether there are new files | The old ones had a say. | `TestADiskThatCannotShowItsNextStateHasNoSay` |
 | SIGTERM while the report is written | The process started afresh, and ran on. | `TestAProcessThatIsToldToStopWhileItCrashesEnds` |
 | the binary is removed | The process ended. | `TestAProcessWhoseBinaryHasBeenRemovedStartsAfresh` |
 | Linux before 5.11, which drops the lock on the pid file | No such kernel was run. The test hands over a file that is not locked. | `TestAFreshStartLocksThePIDFileAgain` |

@@ -11,7 +11,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"strake/internal/coordinator"
 	"strake/internal/host"
+	"strake/internal/wire"
 )
 
 // The coordinators run in a child, and so all start afresh together. Unless the probe is quicker than etcd.
@@ -95,4 +97,52 @@ func TestAMemberThatStartsOnADiskThatRefusesWritesWaitsForIt(t *testing.T) {
 	}
 	must(t, os.Remove(dir))
 	g.await("it to rejoin", func() bool { return g.runs[victim].Condition().Voting })
+}
+
+// The files are put as an install leaves them if it fails once the new ones are whole.
+func TestADiskThatARebuildHasLeftBetweenTwoStatesHasNoSayUntilItIsTidied(t *testing.T) {
+	g := startGroup(t, 3)
+	g.commit(put("key", "value"))
+	c, ctx, old := g.runs[0], t.Context(), t.TempDir()
+	_, err := c.serveHalt(ctx, 0)
+	must(t, err)
+	must(t, os.CopyFS(old, os.DirFS(c.disk.current())))
+	rebuild := wire.Marshal(coordinator.Rebuild{Founding: c.config.Memory.Founding(), Recovery: 1})
+	install := func() error {
+		_, err := c.serveInstall(ctx, coordinator.Piece{TotalBytes: len(rebuild), Bytes: rebuild})
+		return err
+	}
+	must(t, install())
+	must(t, errors.Join(os.Rename(c.disk.current(), c.disk.next()), os.CopyFS(c.disk.current(), os.DirFS(old))))
+	if install() == nil {
+		t.Fatal("the install did not fail")
+	}
+	if r, err := c.report(ctx, 0); err != nil || r.Standing != absent && r.Term < recoveryTerms {
+		t.Errorf("it reports its old files: %+v, %v", r, err)
+	}
+	g.await("a retry to succeed", func() bool { return install() == nil })
+}
+
+// The old files are whole, and must not pass for its state while it cannot tell whether newer ones lie beside them.
+func TestADiskThatCannotShowItsNextStateHasNoSay(t *testing.T) {
+	g := startGroup(t, 3)
+	g.commit(put("key", "value"))
+	for i := range g.runs {
+		g.stop(i)
+	}
+	next := disk(g.dirs[0]).next()
+	must(t, os.Symlink(next, next))
+	for i := range g.runs {
+		g.start(i)
+	}
+	if r, err := g.runs[0].report(t.Context(), 0); err != nil || r.Standing != absent {
+		t.Fatalf("it reports %+v, %v", r, err)
+	}
+	g.await("the others to wait for it", func() bool { return strings.Contains(g.runs[1].Condition().Waiting, "no answer from c1") })
+	must(t, os.Remove(next))
+	g.await("it to rejoin", func() bool { return g.runs[0].Condition().Voting })
+	g.commit(put("other", "value"))
+	if got := g.load("key"); got["key"] != "value" {
+		t.Errorf("they have %q", got)
+	}
 }

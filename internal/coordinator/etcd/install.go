@@ -30,6 +30,8 @@ func (d disk) tidy() error {
 	}
 	if _, err := os.Stat(d.next()); err == nil {
 		return d.promoteNext()
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return err
 	}
 	return syncDirs(string(d), filepath.Dir(string(d)))
 }

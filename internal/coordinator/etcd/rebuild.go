@@ -111,8 +111,8 @@ func (c *Coordinator) install(rebuild coordinator.Rebuild) (err error) {
 	}
 	c.diskMu.Lock()
 	defer c.diskMu.Unlock()
-	c.inspected = nil
-	return c.disk.promoteStaged()
+	c.inspected, c.untidy = nil, c.disk.promoteStaged()
+	return c.untidy
 }
 
 // putState writes the keys that a term would have, each at a revision of its own.

@@ -201,11 +201,11 @@ var errRefused = fmt.Errorf("%w: it cannot write its new files", errNoImage)
 
 // finishTidying tries again what the disk has refused.
 func (c *Coordinator) finishTidying() error {
-	if c.untidy == nil { // Only this goroutine sets it.
-		return nil
-	}
 	c.replacing.Lock()
 	defer c.replacing.Unlock()
+	if c.untidy == nil { // Only this goroutine sets it without that lock.
+		return nil
+	}
 	c.diskMu.Lock()
 	defer c.diskMu.Unlock()
 	c.untidy = c.disk.tidy()
