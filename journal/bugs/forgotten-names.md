@@ -36,7 +36,6 @@ Nothing. Rejected on paper: having a front-end raise the catalog's version, whic
 ## Left
 
 The scheme allows for 2³² changes to a catalog between two losses, and 255 losses between two recoveries.
-By reading, a recovery from a survivor so far behind that all three nodes of one of its logs have since been shut out leaves that log with no node that can answer. Its range could never be served; now both commands refuse for the other ranges too.
 
 ## Attempts to break it
 
@@ -45,5 +44,8 @@ A delete that races a forced seal was worked through, on paper, with the loss at
 
 At first a server that counted as down was passed over. One that was cut off from the managers, along with the three nodes of its log, could not be taken over, and went on with the old versions for as long as the cut lasted.
 
-Four of seven racks were then wiped under real processes, which left eight extents to seal, and logs with no replica. `strake extent force-seal` waited while a log had no node that answered.
+That wait then never ended after a recovery from a survivor so far behind that all three nodes of one of its logs had since been shut out. Both commands refused, for every range.
+Such a log now counts as fenced, and a forced seal makes it empty: `TestARecoveredLogWhoseNodesHaveAllBeenShutOutCanBeSealedByForce`.
+
+Four of seven racks were wiped under real processes, which left eight extents to seal, and logs with no replica. `strake extent force-seal` waited while a log had no node that answered.
 Once two of the four ran on empty disks it succeeded within a second, and every range was served. `strake range reopen` was not tried in that way.

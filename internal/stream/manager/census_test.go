@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -83,4 +84,50 @@ func TestARebuildDoesNotMissTheNodesThatWereShutOut(t *testing.T) {
 			c.Errorf("%v are unread: %v", found.Unread, err)
 		}
 	})
+}
+
+func TestNoCensusMakesTheLatestStateSeemOld(t *testing.T) {
+	for seed := range uint64(4) {
+		withCluster(t, 4, 1, func(c *cluster) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			moment := func() { time.Sleep(time.Duration(random.Int64N(1 << random.IntN(32)))) }
+			oldDisk, recoverFrom := c.nodes["a1"].disk.Snapshot(), c.store.Survivor()
+			for step := range 8 {
+				added := member(step%4, 1+step/4)
+				c.add(added)
+				moment()
+				deed := random.IntN(6)
+				switch deed {
+				case 0: // The node's record may be on its way.
+					c.newTerm()
+				case 1:
+					time.Sleep(5 * time.Second)
+					c.empty(added.ID)
+					c.shutOut.Store(added.ID, true)
+				case 2:
+					c.restartWith("a1", oldDisk)
+				case 3:
+					c.kill(added.ID)
+					c.rebuild()
+					recoverFrom = c.store.Survivor()
+				case 4:
+					c.kill(added.ID)
+					recoverFrom()
+					c.newTerm()
+				}
+				moment()
+				if deed == 1 || random.IntN(2) == 0 {
+					oldDisk = c.nodes["a1"].disk.Snapshot()
+					c.kill(added.ID)
+				}
+				c.store.Copy()()
+				c.newTerm()
+				if time.Sleep(10 * time.Second); c.status().Mirror.Outdated {
+					c.Fatalf("with seed %d, the state is called old after step %d, which was of kind %d", seed, step, deed)
+				}
+				c.start(slices.DeleteFunc([]string{added.ID}, func(id string) bool { return deed == 1 || c.nodes[id].stop != nil })...)
+				time.Sleep(10 * time.Second)
+			}
+		})
+	}
 }

@@ -36,7 +36,7 @@ func (m *Manager) forceSeals(ctx context.Context, _ rpc.None) (forced int64, err
 	err = m.decide(ctx, func() error {
 		for _, described := range waiting {
 			e, heard := m.extents[described.ID], f.evidence[described.ID]
-			if e == nil || e.sealed || len(heard.reports) == 0 || m.sealByRule(e, heard) {
+			if e == nil || e.sealed || !m.isFenced(e, heard) || m.sealByRule(e, heard) {
 				continue
 			}
 			r := longestSurvivor(heard.reports)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"strake/internal/coordinator"
 	"strake/internal/disk/disktest"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -50,5 +51,37 @@ func TestAnOwnerCountsAsDeposedOnlyOnceAReplicaOfItsLogHasBeenFenced(t *testing.
 		c.start("b1", "c1")
 		c.awaitUp(3)
 		c.takeOver()
+	})
+}
+
+// Since the survivor's time the log has been sealed, and its nodes have been emptied.
+func TestARecoveredLogWhoseNodesHaveAllBeenShutOutCanBeSealedByForce(t *testing.T) {
+	withCluster(t, 3, 2, func(c *cluster) {
+		log, _ := c.openLog()
+		recoverFrom := c.store.Survivor()
+		for _, n := range log.Replicas {
+			c.empty(n.ID)
+			c.shutOut.Store(n.ID, true)
+			c.kill(n.ID)
+		}
+		recoverFrom()
+		c.newTerm()
+		c.owner.Epoch += coordinator.RecoveryStride
+		time.Sleep(time.Minute)
+		call(c.office, stream.WriteOff, rpc.None{})
+		time.Sleep(time.Minute)
+		next := c.nextOwner()
+		if _, err := try(c.office, stream.Acquire, next); err == nil || !c.manager.HasDeposed(next) {
+			c.Fatalf("the takeover gave %v, and the last owner counts as deposed: %t", err, c.manager.HasDeposed(next))
+		}
+		if forced := call(c.office, stream.ForceSeals, rpc.None{}); forced != 1 {
+			c.Fatalf("%d extents were sealed", forced)
+		}
+		c.takeOver()
+		c.write(stream.Blobs)
+		c.await("every extent to be whole", 10*time.Minute, func() bool {
+			extents := c.status().Extents
+			return extents.Lost == 0 && extents.UnderReplicated == 0
+		})
 	})
 }

@@ -64,13 +64,19 @@ func (m *Manager) sealFenced(ctx context.Context, f *fencing) (err error) {
 func (m *Manager) sealByRule(e *extent, heard *evidence) bool {
 	r, ok := SealRule(heard.reports)
 	if !ok || r.lone && !m.canCopyTail(e, heard) {
-		e.stuck = e.stuck || len(heard.reports) > 0 // A replica that answered is fenced now.
+		e.stuck = e.stuck || m.isFenced(e, heard)
 		e.unsealable = e.stuck
 		m.assess(e)
 		return false
 	}
 	m.sealAs(e, r, heard)
 	return true
+}
+
+// isFenced reports whether an open extent can take no more appends: a replica has answered the fence, or none ever will.
+// A node is shut out only once it holds nothing, so then a recovery has brought back the record of an extent that was sealed.
+func (m *Manager) isFenced(e *extent, heard *evidence) bool {
+	return len(heard.reports) > 0 || !slices.ContainsFunc(e.nodes[:], func(n *node) bool { return !m.shutOut(n.ID) })
 }
 
 func (m *Manager) sealAs(e *extent, r Ruling, heard *evidence) {
