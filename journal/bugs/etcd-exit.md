@@ -20,6 +20,8 @@ Go copies its report of a crash to a pipe. One thread waits on that pipe in a sy
 It acts only if the report names a function of etcd's before any of ours. So a broken invariant, or any other panic of Strake's own, still ends the process. So does any crash once the node has been told to stop.
 Etcd's exits are turned into such crashes, and so is a member that will not start or stop. A process starts afresh at most once a second.
 
+A cursor that steps on to a page which points at itself, as in a compaction, does not crash, but takes about 600 MiB more each second. Five times a second a coordinator looks for that in Go's profile of its heap, and crashes if it is there.
+
 A coordinator whose files vanish while it is rejoining now begins again. One whose disk is full, or refuses writes, says so and tries again. Until it has tidied its directory, that disk has no say.
 
 `strake chaos` no longer excuses an exit after any fault. A fresh start counts as an exit too, unless that coordinator's disk was being harmed.
@@ -32,7 +34,7 @@ A coordinator whose files vanish while it is rejoining now begins again. One who
 
 ## Cost
 
-A thread and two descriptors in each coordinator. Any other roles of its process start afresh with it, which their clients see as a failover.
+A thread and two descriptors in each coordinator, and its looks at the heap. Any other roles of its process start afresh with it, which their clients see as a failover.
 It is the binary now at the node's path that starts, or the same one if none is there, with the configuration as it now is.
 
 ## Tried and failed
@@ -45,9 +47,6 @@ Nothing. These were rejected on paper:
 ## Left
 
 Off Linux, or with `plain_runtime`, a crash of etcd ends the process as before.
-
-A damaged page that points back at itself ends in a fresh start if a search meets it. But a cursor that steps on to it from the page before never returns, and takes about 600 MiB more each second.
-The kernel is likely to kill the process before the scrub finds the page. That was seen with the database alone, and has no test, since it would use up the machine's memory.
 
 A fresh start is a start, and fails if the configuration cannot be read or the access log cannot be opened.
 A SIGTERM is lost if it comes in the few milliseconds before Go begins its report.
@@ -62,6 +61,7 @@ These broke it, and were mended. Each test was seen to fail first.
 | a disk that refuses writes when the process starts afresh | The start failed. | `TestAMemberThatStartsOnADiskThatRefusesWritesWaitsForIt` |
 | a rebuild's install fails once its new files are whole | The coordinator reported its old files, and refused every retry until it was restarted. | `TestADiskThatARebuildHasLeftBetweenTwoStatesHasNoSayUntilItIsTidied` |
 | the disk cannot say whether there are new files | The old ones had a say. | `TestADiskThatCannotShowItsNextStateHasNoSay` |
+| a compaction meets a page that points at itself | It took memory without end. Now the test's process ends at about 200 MiB. | `TestACompactionThatMeetsAPageThatLeadsToItselfCrashesInTime` |
 | SIGTERM while the report is written | The process started afresh, and ran on. | `TestAProcessThatIsToldToStopWhileItCrashesEnds` |
 | the binary is removed | The process ended. | `TestAProcessWhoseBinaryHasBeenRemovedStartsAfresh` |
 | Linux before 5.11, which drops the lock on the pid file | No such kernel was run. The test hands over a file that is not locked. | `TestAFreshStartLocksThePIDFileAgain` |

@@ -141,6 +141,7 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go c.links.Run(ctx)
+	go watchCursors(ctx)
 	for {
 		if err := c.rejoin(ctx); ctx.Err() != nil && c.member.Load() == nil {
 			return nil

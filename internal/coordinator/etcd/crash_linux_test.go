@@ -2,14 +2,18 @@ package etcd
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 
 	"strake/internal/coordinator"
 	"strake/internal/host"
@@ -145,4 +149,67 @@ func TestADiskThatCannotShowItsNextStateHasNoSay(t *testing.T) {
 	if got := g.load("key"); got["key"] != "value" {
 		t.Errorf("they have %q", got)
 	}
+}
+
+// The coordinators run in a child, which ends itself before it has taken all of the machine's memory.
+func TestACompactionThatMeetsAPageThatLeadsToItselfCrashesInTime(t *testing.T) {
+	const childVariable = "STRAKE_TEST_CHILD"
+	if os.Getenv(childVariable) == "" {
+		t.Parallel()
+		child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), childVariable+"=1", "TMPDIR="+t.TempDir())
+		if output, _ := child.CombinedOutput(); !strings.Contains(string(output), "panic: "+giveUpText+": a page") {
+			t.Errorf("it did not crash so as to start afresh: %s", output)
+		}
+		return
+	}
+	g := startGroup(t, 3)
+	g.commit(put("key", "value"))
+	c := g.runs[g.leader()]
+	m, revision := c.member.Load(), int64(0)
+	for range 64 {
+		response, err := m.server.Put(t.Context(), &pb.PutRequest{Key: []byte(barrierKey), Value: make([]byte, 1<<10)})
+		must(t, err)
+		revision = response.Header.Revision
+	}
+	m.server.Backend().ForceCommit()
+	loopAMiddleLeaf(t, datadir.ToBackendFileName(c.disk.current()))
+
+	heapBytes := func() uint64 {
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		return stats.HeapAlloc
+	}
+	limit := heapBytes() + 2<<30
+	go func() { _, _ = m.server.Compact(t.Context(), &pb.CompactionRequest{Revision: revision}) }() // It may never return.
+	g.await("the crash", func() bool {
+		if heapBytes() > limit {
+			fmt.Println("a cursor takes memory without end")
+			os.Exit(1)
+		}
+		return false
+	})
+}
+
+// loopAMiddleLeaf harms a page that no search for the first or the latest key meets.
+func loopAMiddleLeaf(t *testing.T, path string) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	must(t, err)
+	defer file.Close()
+	b, err := openBolt(file)
+	must(t, err)
+	var root uint64
+	must(t, b.walkBucket(b.root, func(name, bucket []byte) error {
+		if string(name) == string(schema.Key.Name()) {
+			root = native.Uint64(bucket)
+		}
+		return nil
+	}))
+	page, err := b.readPage(root, 1)
+	must(t, err)
+	leaf := native.Uint64(elementOf(page, countElements(page)/2)[branchChildAt:])
+	native.PutUint64(page, leaf)
+	native.PutUint64(elementOf(page, 0)[branchChildAt:], leaf)
+	_, err = file.WriteAt(page, int64(leaf)*b.pageBytes)
+	must(t, err)
 }
