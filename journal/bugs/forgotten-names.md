@@ -48,4 +48,6 @@ That wait then never ended after a recovery from a survivor so far behind that a
 Such a log now counts as fenced, and a forced seal makes it empty: `TestARecoveredLogWhoseNodesHaveAllBeenShutOutCanBeSealedByForce`.
 
 Four of seven racks were wiped under real processes, which left eight extents to seal, and logs with no replica. `strake extent force-seal` waited while a log had no node that answered.
-Once two of the four ran on empty disks it succeeded within a second, and every range was served. `strake range reopen` was not tried in that way.
+Once two of the four ran on empty disks it succeeded within a second, and every range was served.
+Under real processes too, a log was wiped whose later records a hedge had left on other nodes. After the forced seal its range stayed closed, and `strake range reopen` had it served. No write went to the container that it had forgotten.
+And after a recovery with a log on three nodes that had been shut out, `strake node write-off` and then a forced seal had every range served.
