@@ -50,6 +50,11 @@ These broke, and were mended:
 - With half of its rows deleted, a range whose rows compressed to almost nothing was still full after ten minutes. `strake range collect` did get it out.
   `TestDeletingRowsThatCompressToNothingMakesRoomToo`.
 
-By reading alone: deletes, receives, leases and the accounts' rows are not refused, since they are the commands that a full cluster takes. To update a message is refused, as it is there.
+Those mends were then tried with a limit of a few KB, once in the simulation and once in a real cluster, with no faults. The balancer cut a full partition key from the keys on both sides,
+which took writes again, and every row was read back. In the simulation's 45 minutes the cuts were not merged away or made again.
+Each split waits two minutes for the last, so a neighbour may be refused for six minutes or more if the range fills before its first split.
+A range whose rows had all been deleted offered a needless cut only until it was compacted. Five deletes, a minute apart, had a full range rewrite none of its other tables.
+
+By reading alone: the cut is the least boundary after the partition key, so it divides none. Deletes, receives, leases and the accounts' rows are not refused, since they are the commands that a full cluster takes. To update a message is refused, as it is there.
 A restore that meets a full range ends with that error, and does not wait. That may happen if the source was nearly full, or had larger nodes.
 The answer stays 503, as for a full cluster: nothing was applied, and a split or a compaction may end the condition while the client retries.

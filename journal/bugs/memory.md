@@ -68,6 +68,8 @@ These broke, and were mended:
 - A query whose first range had no match could not wait for memory, and got 503 at once. `TestAQueryThatHasFoundNothingYetCanWaitForMemory`.
 - One range that was opening or stalled took all of its account's commands at that owner, and the account's healthy ranges there got none.
   `TestStalledRangesLeaveRoomForTheAccountsOtherRanges`. Each further stalled range still halves what is left for them.
+  In 300 random runs with up to four greedy accounts, that never took the pool past its size. But an account with many ranges now leaves the others an eighth of it, where it left a quarter.
+  Beside four such accounts, a fifth still had 16 running commands in a pool of 12 MiB.
 
 In eight runs on a busy machine, `TestThousandsWhoWaitForSmallRowsFitTheBudget` peaked at 235 to 239 MiB of its 256. That is the runtime's limit and the program's pages, so it hardly varies.
 The eight crowds for large answers peaked at 219 to 243, and with a budget of 200 at 177 to 193. The tests of the stacks and of the cache fail if what they test is taken out.

@@ -46,7 +46,7 @@ A restore that could not fit still began, and filled the cluster. Hence the chec
 Every byte was right, and still was once three quarters of the clones had been deleted and collected. The shared bytes were stored twice on the way, and took their usual room in the end.
 
 The tests in `ingest` fail if nothing is shared, a part's offset is lost, or nothing is renewed or released. The test of clones passed without `Adopt`, since its splits missed the clones. Now they do not, and it fails.
-No test notices if `ingest.share` does not keep what it names. By reading, a batch would then fail and be loaded again, and could not get other bytes.
+`TestEverySharedSpanThatIsHandedOutHasBeenLocated` fails if `ingest.share` does not keep what it names. By reading, a batch would then fail and be loaded again, and could not get other bytes.
 
 ## Left
 

@@ -70,7 +70,7 @@ These did not break it:
 - By reading alone: a live lease on the destination, the memory of a carry, which is two chunks, and a late link beside `Yield`.
 
 For 4, a full cluster went on freeing room under steady reads and overwrites, with a move every 20 s. By reading, only listed extents have notes, and none outlasts its drop by more than 35 s.
-Taking out the notes, a new owner's notes, the holds or the repeat of an overtaken read each fails a test. No test notices if `Yield` leaves out its notes, which matters only for a drop that was queued a moment before.
+Taking out the notes, a new owner's notes, the holds or the repeat of an overtaken read each fails a test. So does leaving the notes out of `Yield`, which matters only for a drop that was queued a moment before: `TestAYieldKeepsADroppedExtentForItsReader`.
 
 `strake chaos --faults reshape,kill,pause --versioning` passed.
 

@@ -33,7 +33,7 @@ that was sent after its deadline. Nobody can tell the second from a write that t
 
 ## Tests
 
-`pauses_test.go` of the server and of the router, `suspension_test.go` of `auth`, and `TestAnAnswerFromBeforeASuspensionIsOld`. All clocks were emulated: no hypervisor was tried.
+`pauses_test.go` of the server and of the router, `suspension_test.go` of `auth`, `TestAReadThatShowsAPauseIsNotAnsweredForAKeyThatWasReplaced`, and `TestAnAnswerFromBeforeASuspensionIsOld`. All clocks were emulated: no hypervisor was tried.
 A real owner whose two clocks were held back, with no coordinator running, applied a write that had been answered 500 three seconds before. With witnesses it did not.
 A real front-end that was held back for 36 s, while its key was replaced, answered the six reads that lay in its sockets with 403, and the two writes with 503.
 

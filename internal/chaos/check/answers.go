@@ -46,7 +46,8 @@ func answers(f *findings, ops []history.Op) {
 func allowed(op history.Op) bool {
 	switch op.Status {
 	case http.StatusServiceUnavailable:
-		raced := op.Family == history.Files && (op.Code == "BlobBeingMoved" || op.Code == "BlobChanged")
+		reads := op.Verb == history.Read || op.Verb == history.ReadTag // No claim holds up a read.
+		raced := op.Family == history.Files && !reads && (op.Code == "BlobBeingMoved" || op.Code == "BlobChanged")
 		return (op.Code == "ServerBusy" || raced) && op.RetryAfter
 	case http.StatusInternalServerError:
 		return op.Code == "OperationTimedOut" || op.Code == "InternalError"

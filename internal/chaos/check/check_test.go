@@ -343,6 +343,7 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		"files: an append replaces another":   shows("files rival"),
 		"files: a refused append is there":    shows("files source", Item{Key: "b", Value: 1}, Item{Key: "b", Value: 4}),
 		"files: a copy undoes an append":      func(s *story) { s.op("files copy").Call -= second; shows("files still there")(s) },
+		"answers: a read waits for a rename":  gets("files still there", 503, "BlobBeingMoved"),
 		"answers: a row is being moved":       gets("rows busy", 503, "BlobBeingMoved"),
 		"copies: gone with its source":        gets("copies final", 404, "BlobNotFound"),
 		"read-back: an old value":             shows("rows final", version("a", 11), version("b", 6)),

@@ -15,6 +15,7 @@ import (
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wire"
 	"strake/test/must"
 )
 
@@ -146,6 +147,45 @@ func TestAReleaseLeavesNothingParked(t *testing.T) {
 	if c.check(t, target); target.Count("acme") != len(slices.Concat(c.blobs...)) {
 		t.Errorf("there are %d rows", target.Count("acme"))
 	}
+}
+
+// The collector may move what is parked, and only what has been located outlasts that until a row adopts it.
+func TestEverySharedSpanThatIsHandedOutHasBeenLocated(t *testing.T) {
+	c, target := newClones(rand.New(rand.NewPCG(0, 0))), objecttest.NewStore()
+	handedOut := map[bool]int{} // By whether it was stored just now.
+	watched := *share
+	watched.Run = func(tx partition.Tx, request partition.Request) ([]byte, error) {
+		watching := &locatingTx{Tx: tx}
+		reply := must.Get(share.Run(watching, request))
+		var spans []stream.Span
+		must.Succeed(t, wire.Unmarshal(reply, &spans))
+		spans = slices.DeleteFunc(spans, func(span stream.Span) bool { return span.Length == 0 })
+		if handedOut[len(request.Body) > 0] += len(spans); !slices.Equal(watching.located, spans) {
+			t.Errorf("it hands out %v, and has located %v", spans, watching.located)
+		}
+		return reply, nil
+	}
+	for slice := range slices.Chunk(c.blobs, 6) {
+		must.Succeed(t, c.load(t.Context(), executorFunc(func(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
+			if command == share {
+				command = &watched
+			}
+			return target.Execute(ctx, command, request)
+		}), slice))
+	}
+	if handedOut[true] == 0 || handedOut[false] == 0 {
+		t.Errorf("%d spans were stored, and %d found", handedOut[true], handedOut[false])
+	}
+}
+
+type locatingTx struct {
+	partition.Tx
+	located []stream.Span
+}
+
+func (t *locatingTx) Locate(spans []stream.Span) []stream.Extent {
+	t.located = append(t.located, spans...)
+	return t.Tx.Locate(spans)
 }
 
 type executorFunc func(context.Context, *partition.Command, partition.Request) ([]byte, error)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -33,5 +34,25 @@ func TestASetOutlivesARootThatIsLargerThanOneCall(t *testing.T) {
 			t.Fatalf("the commit gave %v", err)
 		}
 		c.must(set.Commit([]byte("smaller"), nil))
+	})
+}
+
+// The drop has yet to be committed, so only the last commit can tell the manager of the reader.
+func TestAYieldKeepsADroppedExtentForItsReader(t *testing.T) {
+	withOwner(t, func(c *cluster, _ *machine, set *Set) {
+		log, _, err := set.ReplayLog(0, func([]byte) error { return nil })
+		c.must(err)
+		blobs := set.OpenBlobs()
+		span, err := blobs.Write(c.ctx, []byte("blob"))
+		c.must(err)
+		set.KeepForReader([]stream.Span{span})
+		set.mu.Lock() // As Drop does, but with no commit to follow.
+		set.drops = append(set.drops, span.Extent)
+		set.mu.Unlock()
+		last, err := set.Yield(log, blobs)
+		c.must(err)
+		if want := []stream.Kept{{Extent: span.Extent, For: stream.HoldDuration}}; !slices.Equal(last.Keep, want) {
+			t.Errorf("it drops %v and keeps %v, want %v", last.Drop, last.Keep, want)
+		}
 	})
 }

@@ -1,0 +1,56 @@
+package frontend
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/base64"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
+
+	"strake/internal/admission"
+	"strake/internal/object/account"
+	"strake/internal/object/objecttest"
+	"strake/internal/partition"
+	"strake/test/must"
+)
+
+// The request is let in by an old key. Only the owner that it is sent to shows the pause.
+func TestAReadThatShowsAPauseIsNotAnsweredForAKeyThatWasReplaced(t *testing.T) {
+	store, owner := objecttest.NewStore(), account.Development()
+	store.Advance(time.Since(store.Now()))
+	announce := func(_ context.Context, version uint64) (uint64, error) { return version, nil }
+	registry := account.Registry{Executor: store, Announce: announce, Configured: []account.Account{owner}, Random: rand.Reader}
+	var pausing atomic.Bool
+	var missed atomic.Int64
+	store.Intercept = func(command *partition.Command, run func() ([]byte, error)) ([]byte, error) {
+		if command.Name == "blob.read" && pausing.Swap(false) {
+			if _, err := registry.Rotate(t.Context(), owner.Name, 0); err != nil {
+				t.Error(err)
+			}
+			missed.Store(int64(time.Minute))
+		}
+		return run()
+	}
+	f := New(Config{
+		Executor: store, Announce: announce, Accounts: registry.Configured, Admission: admission.New(), Log: slog.New(slog.DiscardHandler),
+		Missed: func() time.Duration { return time.Duration(missed.Load()) },
+	})
+	listen := func() net.Listener { return must.Get(net.Listen("tcp", "127.0.0.1:0")) }
+	listeners := Listeners{listen(), listen(), listen()}
+	go f.Serve(t.Context(), listeners)
+
+	key := must.Get(azblob.NewSharedKeyCredential(owner.Name, base64.StdEncoding.EncodeToString(owner.Keys[0])))
+	client := must.Get(azblob.NewClientWithSharedKeyCredential("http://"+listeners.Blob.Addr().String()+"/"+owner.Name, key, nil))
+	must.Get(client.CreateContainer(t.Context(), "box", nil))
+	must.Get(client.UploadBuffer(t.Context(), "box", "b", []byte("secret"), nil))
+	pausing.Store(true)
+	if _, err := client.DownloadStream(t.Context(), "box", "b", nil); !bloberror.HasCode(err, bloberror.AuthenticationFailed) || pausing.Load() {
+		t.Errorf("the read got %v", err)
+	}
+}
