@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"strake/internal/coordinator"
@@ -66,8 +65,7 @@ func Create(ctx context.Context, c Cluster, a *Archive) (Report, error) {
 		return Report{}, err
 	}
 	s := newSurvey(c.Endpoint, c.Leader)
-	crossed, err := c.capture(ctx, s, m)
-	if err != nil {
+	if m.Crossed, err = c.capture(ctx, s, m); err != nil {
 		return Report{}, err
 	}
 	narrowPin()
@@ -77,11 +75,10 @@ func Create(ctx context.Context, c Cluster, a *Archive) (Report, error) {
 	if err := c.copyNew(ctx, a, s, filesOf(m.Ranges), &report); err != nil {
 		return report, err
 	}
-	if err := a.complete(ctx, report.ID, m); err != nil || len(crossed) == 0 {
+	if err := a.complete(ctx, report.ID, m); err != nil || len(m.Crossed) == 0 {
 		return report, err
 	}
-	return report, fmt.Errorf("backup %s has been written, but may lack files of %s that were renamed while its snapshots were taken; make another when fewer are",
-		report.ID, strings.Join(crossed, ", "))
+	return report, fmt.Errorf("backup %s has been written, but %s; make another when fewer are", report.ID, m.doubt(Selection{}))
 }
 
 // capture takes the snapshots, and reads the names into m. It returns the accounts whose renames it could not keep from crossing them.
@@ -140,12 +137,20 @@ func (c Cluster) readNames(ctx context.Context, m *manifest) error {
 	strays, err := c.Accounts.Strays(ctx, known)
 	for _, a := range slices.Concat(known, strays) {
 		state := accountState{Account: a}
-		for service, entries := range state.catalogs() {
-			if err == nil {
-				*entries, err = c.listNames(ctx, service, a.Name)
-			}
+		if err == nil {
+			err = c.readContainers(ctx, &state)
+		}
+		if err == nil {
+			state.Tables, err = c.listNames(ctx, catalog.Tables, a.Name)
 		}
 		m.Accounts = append(m.Accounts, state)
+	}
+	return err
+}
+
+func (c Cluster) readContainers(ctx context.Context, into *accountState) (err error) {
+	if into.version, err = catalog.New(catalog.Containers, c.Accounts.Executor).Version(ctx, into.Account.Name); err == nil {
+		into.Containers, err = c.listNames(ctx, catalog.Containers, into.Account.Name)
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"strake/internal/partition/server"
@@ -18,11 +19,15 @@ type Summary struct {
 	Began    time.Time `json:"began"`
 	Build    string    `json:"build"`
 	Bytes    int64     `json:"bytes"`             // All that it needs, of which others may share much.
-	Problem  string    `json:"problem,omitempty"` // Why its manifest cannot be read.
+	Problem  string    `json:"problem,omitempty"` // Why its manifest cannot be read, or what it may lack.
 }
 
 func (m *manifest) summary(l listing) Summary {
-	return Summary{ID: l.ID, Cluster: m.Origin.String(), Complete: !l.Pending, Began: time.Unix(0, m.Began).UTC(), Build: m.Build, Bytes: totalBytes(filesOf(m.Ranges))}
+	s := Summary{ID: l.ID, Cluster: m.Origin.String(), Complete: !l.Pending, Began: time.Unix(0, m.Began).UTC(), Build: m.Build, Bytes: totalBytes(filesOf(m.Ranges))}
+	if s.Complete {
+		s.Problem = m.doubt(Selection{})
+	}
+	return s
 }
 
 // List describes the backups, oldest first.
@@ -45,7 +50,11 @@ func Verify(ctx context.Context, ws Workers, a *Archive, id ID) (Summary, error)
 	if err != nil {
 		return Summary{}, err
 	}
-	return m.summary(listing{ID: id}), ws.verify(ctx, a, m.Ranges)
+	summary := m.summary(listing{ID: id})
+	if err = ws.verify(ctx, a, m.Ranges); err == nil && summary.Problem != "" {
+		err = fmt.Errorf("backup %s is not damaged, but %s", id, summary.Problem)
+	}
+	return summary, err
 }
 
 func (ws Workers) verify(ctx context.Context, a *Archive, ranges []rangeState) error {

@@ -52,11 +52,22 @@ type manifest struct {
 	Ended    int64 // No row has a later time.
 	Accounts []accountState
 	Ranges   []rangeState // They cover the key space, in order.
+	Crossed  []string     // The accounts that may lack a file which was renamed while the snapshots were taken.
+}
+
+// doubt says what the backup may lack of a selection, or nothing if that is whole.
+func (m *manifest) doubt(only Selection) string {
+	if len(m.Crossed) == 0 || only != (Selection{}) && (only.Service != catalog.Containers || !slices.Contains(m.Crossed, only.Account)) {
+		return ""
+	}
+	return fmt.Sprintf("may lack files of %s that were renamed while its snapshots were taken", strings.Join(m.Crossed, ", "))
 }
 
 type accountState struct {
 	Account            account.Account
 	Containers, Tables []catalog.Entry
+
+	version uint64 // Of the containers' catalog, just before they were listed. It is not stored.
 }
 
 // rangeState is the part of a range's snapshot that lies within Bounds.

@@ -21,7 +21,7 @@ type Pruned struct {
 }
 
 // Prune removes the backups with the given IDs and, unless keep is 0, all but that many of each cluster's latest, of which
-// one that lacks a file is not counted. It leaves any that is being restored, or may be the last that is sound. It also
+// one that may lack a file is not counted. It leaves any that is being restored, or may be the last that is sound. It also
 // removes the unfinished ones that enough complete ones have overtaken, and then every file that no backup needs.
 // It may be interrupted, and may run beside backups, restores and other prunes.
 func (a *Archive) Prune(ctx context.Context, keep int, ids []ID) (Pruned, error) {

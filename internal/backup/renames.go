@@ -118,7 +118,7 @@ func (s *survey) crossed(ctx context.Context, before []*reading, earlier, now *a
 	if !slices.EqualFunc(earlier.Containers, now.Containers, same) {
 		// A file may have gone to a container that is too new to count, or left one that has since been deleted.
 		after, err = s.readMoves(ctx, []keys.Interval{blobs})
-	} else if len(after) == 1 { // It is as of one instant.
+	} else if len(after) == 1 && earlier.version == now.version { // It is as of one instant, and no container has come and gone.
 		return false, nil
 	}
 	return slices.ContainsFunc(after, func(a *reading) bool {
@@ -157,7 +157,7 @@ func (c Cluster) retake(ctx context.Context, s *survey, accounts []string, earli
 	list := func(into *manifest) error {
 		return persist(ctx, func(ctx context.Context) (err error) {
 			for i := 0; i < len(accounts) && err == nil; i++ {
-				into.account(accounts[i]).Containers, err = c.listNames(ctx, catalog.Containers, accounts[i])
+				err = c.readContainers(ctx, into.account(accounts[i]))
 			}
 			return err
 		})

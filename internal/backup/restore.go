@@ -97,6 +97,10 @@ func Restore(ctx context.Context, c Cluster, a *Archive, options RestoreOptions)
 	if err = a.updateKeys(ctx, id, m, options.Only == Selection{}); err == nil {
 		r.plan, err = planRestore(m, options.Only)
 	}
+	doubt := m.doubt(options.Only)
+	if err == nil && !resuming && options.ID == "" && doubt != "" {
+		err = fmt.Errorf("the latest backup, %s, %s: choose it or another with --id", id, doubt)
+	}
 	if err == nil && !resuming {
 		r.state.Backup = id
 		err = r.begin(ctx, time.Duration(m.Ended-now))
@@ -113,12 +117,15 @@ func Restore(ctx context.Context, c Cluster, a *Archive, options RestoreOptions)
 		return Summary{}, err
 	}
 	summary := m.summary(listing{ID: id})
-	summary.Bytes = totalBytes(filesOf(r.ranges))
+	summary.Bytes, summary.Problem = totalBytes(filesOf(r.ranges)), doubt
 	if err := os.Remove(r.StateFile); err != nil {
 		return summary, err
 	}
 	if err := r.letAllGo(ctx); err != nil {
 		return summary, fmt.Errorf("the restore is complete, but prunes will leave its backup until %s is removed: %w", r.hold.name(), err)
+	}
+	if doubt != "" {
+		return summary, fmt.Errorf("backup %s has been restored, but %s", id, doubt)
 	}
 	return summary, nil
 }

@@ -74,7 +74,7 @@ func (r *retention) consider(ctx context.Context, l listing, m *manifest) (err e
 		r.doomed = append(r.doomed, l)
 		return nil
 	}
-	whole := !l.Pending && r.checkListed(r.sizes, filesOf(m.Ranges)) == nil
+	whole := !l.Pending && len(m.Crossed) == 0 && r.checkListed(r.sizes, filesOf(m.Ranges)) == nil
 	if whole && r.keep > 0 {
 		err = r.checkMark(ctx, l)
 		if whole = err == nil; rpc.CodeOf(err) == rpc.Corrupt {

@@ -195,7 +195,7 @@ func listBackupsCommand() *cobra.Command {
 			fmt.Fprintln(w, "ID\tCLUSTER\tBEGAN\tHOLDS\tSTATE")
 			for _, b := range all {
 				state := cmp.Or(b.Problem, "unfinished")
-				if b.Complete {
+				if b.Complete && b.Problem == "" {
 					state = "complete"
 				}
 				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", b.ID, b.Cluster, b.Began.Format(time.DateTime), size(b.Bytes), state)

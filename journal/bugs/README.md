@@ -75,9 +75,9 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [no-leader](no-leader.md) | With no leader, the collector ended a range's last blob extent, and a log's spares were all on one dead node. | **a part is open** |
 | [open-too-soon](open-too-soon.md) | A range was said to be open a moment before it served. | fixed |
 | [renamed-away](renamed-away.md) | A file that was renamed during a backup was in it under neither name. | **a part is open** |
-| [orphaned-restore](orphaned-restore.md) | A restore succeeded into an account that had been deleted meanwhile. | fixed |
+| [orphaned-restore](orphaned-restore.md) | A restore succeeded into an account that had been deleted meanwhile. | **a part is open** |
 | [rebound-host](rebound-host.md) | A web page could read and write a `strake up` cluster. | fixed |
-| [refused-halfway](refused-halfway.md) | A directory's rename or delete was reported as refused, with most of its files gone. | fixed |
+| [refused-halfway](refused-halfway.md) | A directory's rename or delete was reported as refused, with most of its files gone. | **a part is open** |
 | [stream-small-things](stream-small-things.md) | Replicas that were wrongly counted as good, and a commit that never ended. | fixed |
 | [suspended-write](suspended-write.md) | A front-end that woke from a suspension sent an old write as a young one. | **a part is open** |
 | [swapped-disk](swapped-disk.md) | A replica counted as good though its disk had gone while it was being made. | fixed |
@@ -94,7 +94,7 @@ Against ee19a51. The cluster's format is now 4, and [earlier ones are refused](.
 | suspended-owner | Every read waits for all three replicas of its log, with three messages for each batch of a range's reads. | With a replica out of reach, no spare extent and no leader, reads stop at once, and not 0.1 s later. | |
 | suspended-write | Every write waits for a round trip to one or two other racks before it runs. A read may wait for a reading of its owner's clock. | After a pause, or a step of its clock, of over 7 s a front-end refuses writes for a second, and the uploads under way. | A new call to extent nodes, and new answers to `extent.vouch` and `range.read-clock`. |
 | large-root | | A partition key is refused writes at about 400 GiB of rows, or 20 GiB with the longest keys. | A field in reports. |
-| renamed-away | A backup asks each range once more, and may take an account's snapshots up to six times. | Renames wait for up to 3 s each time. | Two calls to owners, a flag in a blob's delete, and a floor for each account that renames. |
+| renamed-away | A backup asks each range once more, reads each account's catalog twice more, and may take an account's snapshots up to six times. | Renames wait for up to 3 s each time. | Two calls to owners, a flag in a blob's delete, a floor for each account that renames, and a field in the manifest. |
 | late-quota | Where there are quotas, ranges scan their rows more often. | | A field in reports. |
 | hung-read | A cached read passes to another goroutine. | | |
 | memory | A large answer may take further trips to its owner. The cache shrinks while memory is short. | An account has about two of the largest answers in hand at once. A small node takes a quarter fewer connections, and refuses an account that has 1,000 commands waiting for disks. | A command carries its room. |

@@ -15,7 +15,7 @@ These were in the documents and the journal, or were noted in passing by those w
 | A step of most clocks, or of the leader's machine alone, set the time for good. | Fixed: [wrong-clock](wrong-clock.md) |
 | Timeouts may be off by 3 s for 20 s after the time steps back. | Limit: [promises](../../docs/promises.md#what-this-does-not-show). It now follows only `strake clock accept`. |
 | A directory's rename succeeded with most of it undone. | Fixed: [half-rename](half-rename.md) |
-| A directory's rename or delete was refused with most of it done. | Fixed: [refused-halfway](refused-halfway.md) |
+| A directory's rename or delete was refused with most of it done. | Fixed, but for one kind of retry: [refused-halfway](refused-halfway.md#left) |
 | A refused append replaced acknowledged bytes. | Fixed: [refused-append](refused-append.md) |
 | Two renames of a file both succeeded; a name became a file and a directory; a rename dropped appends that were not flushed. | Fixed: [rename-race](rename-race.md) |
 | A directory's rename or delete may miss a file that is written meanwhile. | Limit: [compatibility](../../docs/compatibility.md#data-lake). The file stays under its old name. |

@@ -32,6 +32,7 @@ Nothing. Rejected on paper: counting a hidden table as data. A restore that was 
 ## Left
 
 If a whole restore fails in that way and is not run again, the queues that it had loaded keep the deleted account's name from being used.
+`TestAWholeRestoreDoesNotSucceedWithoutAnAccountThatIsDeletedMeanwhile` shows that they stay. No fix was tried: discarding them would leave a restore that is run again without them.
 
 ## Attempts to break it
 

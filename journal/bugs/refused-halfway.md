@@ -33,11 +33,14 @@ Nothing.
 
 An obstacle that arises during the walk still gives 500 and then a refusal, each of which is true of its own attempt. So does one that a second's search does not find, for Hadoop, which cannot wait for long.
 
-A client that may not replace files, or sends `If-None-Match: *`, cannot retry past a file that has both its names. So its renames delete each file at once, even if names clash.
+A client that may not replace files, or sends `If-None-Match: *`, cannot retry past a file that has both its names. So its renames delete each file at once, even if names clash, and a retry may then get 409.
+`TestAClientThatMayOnlyCreateCanRetryTheRenameOfASourceWhoseNamesClash` shows it. No fix was tried.
 
 ## Attempts to break it
 
 - 6,000 random trees were renamed, merged or deleted. They had leases, snapshots, versions, archived and soft-deleted blobs, all three types, empty segments and names that clash. None got 500, and no refusal changed anything.
 - In 3,000 random runs of four clients that renamed and created paths, half of them with stalls and failed commands, no file was lost. None had two names unless a request got 500.
+- In 2,500 random renames of names that clash, with stalls, lapsed claims and failed commands, clients wrote and deleted the source's files. No write was lost, and no deleted name came back.
+  A delete that passes a lapsed claim leaves the copy at the new name, as in any rename, and the rename then gets 500.
 - **Broke:** a merge that took a file deeper than 254 segments stopped there with 500, and could never be finished. That limit now holds only for the path that a request names.
 - **Broke:** [a delete could take a rename's destination for empty](false-empty.md).

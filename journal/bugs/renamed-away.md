@@ -12,25 +12,29 @@ Each range is taken at an instant of its own, and a rename is a copy in one rang
 ## Fix
 
 A rename's delete notes its time in its range, for its account. That is kept as a floor, so it outlasts failovers, splits and merges. A backup reads these times before its first snapshot, and each snapshot comes with its own.
-If one has changed, and the account's blobs are in several ranges or its containers have changed, the backup takes that account's blobs and containers again.
+If one has changed, and the account's blobs are in several ranges or its containers or their catalog's version have changed, the backup takes that account's blobs and containers again.
 
 For that it has those ranges pause renames: none begins to move a blob from a range until that has been taken, or for 3 s. Only progress depends on the pause. The times are compared again afterwards.
 
+If renames cross all six attempts, the manifest names the accounts. `create`, `list` and `verify` say so, and `prune --keep` does not count that backup.
+A restore of those accounts' containers takes it only by `--id`, and ends with the same warning as an error.
+
 ## Tests
 
-`TestABackupHasAFileThatIsRenamedBetweenItsSnapshots`, `TestABackupHasAFileThatIsRenamedIntoANewContainerOrOutOfADeletedOne` and `TestABackupEndsUnderASteadyStreamOfRenames`, in `test/backup`.
+`TestABackupHasAFileThatIsRenamedBetweenItsSnapshots`, `TestABackupHasAFileThatIsRenamedIntoANewContainerOrOutOfADeletedOne`, `TestABackupHasAFileThatPassesThroughAShortLivedContainer` and `TestABackupEndsUnderASteadyStreamOfRenames`, in `test/backup`.
 
 ## Cost
 
-Each blob that is renamed raises a floor, and a directory's rename makes one more read. A backup asks each range once more.
+Each blob that is renamed raises a floor, and a directory's rename makes one more read. A backup asks each range once more, and reads each account's catalog twice more.
 While it takes snapshots again, renames from those ranges wait for up to 3 s, whichever account they are of, and so do writers of the files that they have claimed. Those snapshots are not spread out.
 
 ## Tried and failed
 
 Rejected on paper: holding renames for all of a backup's snapshots, which take ten seconds or more. And taking snapshots again with no pause, which never ends under a stream of renames.
+And leaving a backup that renames have crossed unfinished: one account could then keep all the others from having any.
 
 ## Left
 
 Renames may cross all six attempts, if they never stop and an account's snapshots take longer than the pause, or its containers change each time. The backup is then written, since it has all else, and `create` fails and names the accounts.
-Neither `list` nor `restore` repeats that. `TestABackupHasAFileThatIsRenamedWheneverItTakesSnapshots` shows it.
+Such backups pile up until sound ones follow, or `prune --id` removes them. `TestABackupHasAFileThatIsRenamedWheneverItTakesSnapshots` shows it.
 A longer pause would fail the renames of directories halfway. Fixing every range's instant within the pause, and flushing afterwards, would mend it, but a tree cannot yet write out an earlier state. That was not tried.

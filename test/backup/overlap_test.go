@@ -18,6 +18,7 @@ import (
 	"strake/internal/stream"
 	streams "strake/internal/stream/client"
 	"strake/test/cluster"
+	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -135,6 +136,10 @@ func TestAWholeRestoreDoesNotSucceedWithoutAnAccountThatIsDeletedMeanwhile(t *te
 	}}
 	_, err := backup.Restore(ctx, restoring, openArchive(t, dir), options)
 	expectRefusal(t, "no account acme")("", err)
+	if err := restoring.Accounts.CheckEmpty(ctx); err != nil { // The same data keeps the name from being used again.
+		expectRefusal(t, "the account acme")("", err)
+		known.Bug(t, "orphaned-restore", err)
+	}
 
 	must.Get(backup.Restore(ctx, restoring, openArchive(t, dir), options))
 	c.Await("the queue to be served", func() error {

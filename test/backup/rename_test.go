@@ -143,12 +143,57 @@ func TestABackupHasAFileThatIsRenamedBetweenItsSnapshots(t *testing.T) {
 func TestABackupHasAFileThatIsRenamedWheneverItTakesSnapshots(t *testing.T) {
 	t.Parallel()
 	l, dir := newLake(t), t.TempDir()
-	if err := l.backUpAcrossRenames(dir, -1); err != nil && strings.Contains(err.Error(), "may lack files of "+l.c.Account) {
+	sound, warning := create(l.c, dir).ID, "may lack files of "+l.c.Account
+	if err := l.backUpAcrossRenames(dir, -1); err != nil && strings.Contains(err.Error(), warning) {
 		known.Bug(t, "renamed-away", err)
+		l.expectDoubted(dir, backup.ID(sound), warning)
 		return
 	} else if err != nil {
 		t.Fatal(err)
 	}
+	l.expectFile(dir)
+}
+
+// expectDoubted checks that no command takes the latest backup for as good as the sound one before it.
+func (l *lake) expectDoubted(dir string, sound backup.ID, warning string) {
+	a := openArchive(l.T, dir)
+	must.Get(a.Prune(l.Context(), 1, nil))
+	all := must.Get(a.List(l.Context()))
+	if all[0].ID != sound {
+		l.Error("the sound backup was pruned")
+	}
+	if listed := must.Get(cluster.Run(l.T, "backup", "list", "--from", dir)); strings.Count(listed, warning) != 1 {
+		l.Errorf("the list is %s", listed)
+	}
+	expectRefusal(l.T, warning)(cluster.Run(l.T, "backup", "verify", "--from", dir))
+	restore := []string{"backup", "restore", "--from", dir, "--container", "lake", "--as", "pond"}
+	expectRefusal(l.T, warning)(l.c.Run(restore...))
+	expectRefusal(l.T, "has been restored, but")(l.c.Run(append(restore, "--id", string(all[len(all)-1].ID))...))
+	must.Get(l.clients.Blobs.DeleteContainer(l.Context(), "pond", nil))
+}
+
+// The account's blobs are in one range, and its containers are the same before the snapshots and after them.
+func TestABackupHasAFileThatPassesThroughAShortLivedContainer(t *testing.T) {
+	t.Parallel()
+	l, dir := &lake{T: t, c: start(t), file: "lake/z"}, t.TempDir()
+	l.clients = l.c.Clients()
+	must.Get(l.clients.Blobs.CreateContainer(t.Context(), "lake", nil))
+	must.Get(l.clients.Blobs.UploadBuffer(t.Context(), "lake", "z", noise(100), nil))
+	c, lists := pausing(t, l.c, "", nil), 0
+	w := c.Leader.(watched)
+	w.after = func(name string) {
+		if name == "catalog.list" {
+			if lists++; lists == 2 {
+				must.Get(l.clients.Blobs.CreateContainer(t.Context(), "pond", nil))
+				must.Succeed(t, l.rename("pond/z"))
+			}
+		} else if name == stream.Locate.Name && l.file == "pond/z" {
+			must.Succeed(t, l.rename("lake/z"))
+			must.Get(l.clients.Blobs.DeleteContainer(t.Context(), "pond", nil))
+		}
+	}
+	c.Leader, c.Accounts.Executor = w, w
+	must.Get(backup.Create(t.Context(), c, newArchive(t, dir)))
 	l.expectFile(dir)
 }
 

@@ -201,6 +201,28 @@ func TestARetryFinishesTheRenameOfASourceWhoseNamesClash(t *testing.T) {
 	})
 }
 
+func TestAClientThatMayOnlyCreateCanRetryTheRenameOfASourceWhoseNamesClash(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.putBlob("old/a", "x")
+		w.putBlob("old/a/b", "x")
+		w.permit("rcd")
+		var copies atomic.Int64
+		w.intercept(func(command string) error {
+			if command == "blob.copy" && copies.Add(1) == 1 {
+				return rpc.Errorf(rpc.Unavailable, "stopped")
+			}
+			return nil
+		})
+		w.expect(http.StatusInternalServerError, "PUT new", "", from("old")...)
+		retry, names := w.send("PUT new", "", from("old")...), strings.Join(w.names(""), " ")
+		refused := retry.Get("x-ms-error-code") == "PathConflict" && (names == "new/ new/a old/a/b" || names == "new/ new/a/b old/a")
+		known.Bug(w.T, "refused-halfway", wrongIf(refused, "the retry is refused, and the names are "+names))
+		if !refused && (!retry.succeeded() || names != "new/ new/a new/a/b") {
+			w.Errorf("the retry gave %d, and the names are %s", retry.status, names)
+		}
+	})
+}
+
 // Every command fails from the nth on, as if the front-end had died.
 func TestARetryFinishesTheRenameOfASourceWhoseNamesClashWhereverItStopped(t *testing.T) {
 	for _, many := range []int{0, walkBatch + 1} {

@@ -58,15 +58,21 @@ func inWorld(t *testing.T, test func(*world)) {
 
 		w.lake = blob.Container{Catalog: catalog.New(catalog.Containers, w.store), Account: owner.Name, Name: "lake"}
 		must.Get(w.lake.Create(t.Context(), nil, access.Private))
-		values := sas.BlobSignatureValues{ContainerName: "lake", Permissions: "racwdlt", ExpiryTime: time.Now().Add(time.Hour)}
-		signed := must.Get(values.SignWithSharedKey(must.Get(azblob.NewSharedKeyCredential(owner.Name, base64.StdEncoding.EncodeToString(owner.Keys[0])))))
-		w.signature = signed.Encode()
+		w.permit("racwdlt")
 
 		service := Beside(blobapi.New(blobapi.Config{Auth: authorizer, Catalog: catalog.New(catalog.Containers, w), Streams: storeStreams{w.store}}))
 		go rest.NewServer(httpd.NewServer(nil, 0, admission.New()), log).Serve(t.Context(), service, w)
 		defer time.Sleep(time.Minute) // For whatever the requests have left running.
 		test(w)
 	})
+}
+
+// permit signs the requests that follow.
+func (w *world) permit(permissions string) {
+	owner := account.Development()
+	values := sas.BlobSignatureValues{ContainerName: "lake", Permissions: permissions, ExpiryTime: time.Now().Add(time.Hour)}
+	signed := must.Get(values.SignWithSharedKey(must.Get(azblob.NewSharedKeyCredential(owner.Name, base64.StdEncoding.EncodeToString(owner.Keys[0])))))
+	w.signature = signed.Encode()
 }
 
 func noLeader(context.Context, uint64) (uint64, error) {

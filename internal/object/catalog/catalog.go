@@ -52,6 +52,16 @@ func (c *Catalog) Get(ctx context.Context, account, name string) (Entry, error) 
 	return a.entry, err
 }
 
+// Version rises whenever the account gets a new entry.
+func (c *Catalog) Version(ctx context.Context, account string) (uint64, error) {
+	reply, err := c.executor.Execute(ctx, lookUp, partition.Request{Key: c.service.entryKey(account, "")})
+	if err != nil {
+		return 0, err
+	}
+	a, err := parseAnswer(reply)
+	return a.version, err
+}
+
 // SetAccess replaces an entry's Access.
 func (c *Catalog) SetAccess(ctx context.Context, account, name string, rules access.Rules) (Entry, error) {
 	entry, _, err := c.Run(ctx, account, name, setAccess, rules.Append(nil))
