@@ -35,6 +35,15 @@ And leaving a backup that renames have crossed unfinished: one account could the
 
 ## Left
 
-Renames may cross all six attempts, if they never stop and an account's snapshots take longer than the pause, or its containers change each time. The backup is then written, since it has all else, and `create` fails and names the accounts.
+Renames may cross all six attempts, if they never stop and an account's snapshots take longer than the pause, or its containers change each time, or another backup runs, since any snapshot ends a range's pause. The backup is then written, since it has all else, and `create` fails and names the accounts.
 Such backups pile up until sound ones follow, or `prune --id` removes them. `TestABackupHasAFileThatIsRenamedWheneverItTakesSnapshots` shows it.
 A longer pause would fail the renames of directories halfway. Fixing every range's instant within the pause, and flushing afterwards, would mend it, but a tree cannot yet write out an earlier state. That was not tried.
+
+## Attempts to break it
+
+- Eight clients renamed six files and two directories of 300 among a dozen ranges, one of them as Hadoop does. Meanwhile ranges were split and merged, or nodes were killed.
+  39 backups succeeded, and each was restored and had every file. No rename failed but when a node was killed, and none took over 4.1 s.
+  Of 21 that were made one at a time none failed. Of 23 that were made two at a time, 5 were crossed six times, and said so.
+- **Broke:** if an account's blobs were in one range, a file was lost that went into a new container before the snapshot and came back after it, and that container was then deleted. The catalog's version now shows that.
+- **Broke:** a prune removed the last sound backup in favour of one that renames had crossed, and `list`, `verify` and `restore` said nothing.
+- By reading alone: both lists of containers are read anew around each retake, so none is let in half restored, and none that was left alone is dropped. A pause ends by the owner's uptime, whatever becomes of the backup.
