@@ -67,6 +67,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [false-empty](false-empty.md) | A delete of a directory that a rename was filling succeeded, and left its files. | **a part is open** |
 | [first-range](first-range.md) | Losing the first range while no coordinator leads stops every front-end. | **open** |
 | [forgotten-names](forgotten-names.md) | After a forced recovery or a forced seal, writes were acknowledged into a container that did not exist. | fixed |
+| [full-windows](full-windows.md) | A node refuses the logs of many busy servers, and some then stop for over 10 s. | **open** |
 | [half-restored](half-restored.md) | A backup held a part of a table that was being restored. | fixed |
 | [hung-disk-at-start](hung-disk-at-start.md) | One disk that hung kept its node from starting. | fixed |
 | [large-root](large-root.md) | A root could grow too large to be committed. | fixed |
@@ -76,6 +77,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [open-too-soon](open-too-soon.md) | A range was said to be open a moment before it served. | fixed |
 | [renamed-away](renamed-away.md) | A file that was renamed during a backup was in it under neither name. | **a part is open** |
 | [orphaned-restore](orphaned-restore.md) | A restore succeeded into an account that had been deleted meanwhile. | **a part is open** |
+| [patient-leader](patient-leader.md) | After several changes of leader, a slow one keeps the lead, and a split takes over 10 s. | **open** |
 | [rebound-host](rebound-host.md) | A web page could read and write a `strake up` cluster. | fixed |
 | [refused-halfway](refused-halfway.md) | A directory's rename or delete was reported as refused, with most of its files gone. | **a part is open** |
 | [stream-small-things](stream-small-things.md) | Replicas that were wrongly counted as good, and a commit that never ended. | fixed |

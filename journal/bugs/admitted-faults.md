@@ -62,24 +62,28 @@ These were in the documents and the journal, or were noted in passing by those w
 | A node whose rack had been changed was refused without a word. | Fixed: [changed-rack](changed-rack.md) |
 | A node that had never started could not be removed. | Fixed: [revocation](revocation.md) |
 | One hung disk kept its node from starting. | Fixed: [hung-disk-at-start](hung-disk-at-start.md) |
-| Two stalls, of 25 and 63 s, with a hung disk on a busy machine whose disks may have been full. | Not examined. See [hung-read](hung-read.md). |
+| Two stalls, of 25 and 63 s, with a hung disk on a busy machine whose disks may have been full. | Not reproduced, and so not explained. With [hung-read](hung-read.md) fixed, five disks hung in turn for 14 s on ext4, and five on XFS, at load averages of 58 to 90 on 32 cores. No write waited over 1.5 s. The disks were not full. |
 | On 200 small machines a hot depot took its range out of service. | Not examined: it needs those machines. See [scale](../../docs/scale.md). |
 | 600 starved nodes once had a gap of 19.9 s. | Not examined here. It was probably [slow-open](slow-open.md). |
-| A narrow link after several changes of leader; 2 Mbit/s between pairs of racks; a crowd of impatient clients after a blackout. | Not examined. See [promises](../../docs/promises.md#what-it-found). |
+| After several changes of leader, a narrow link may move nothing. | Open: [patient-leader](patient-leader.md) |
+| With 2 Mbit/s between pairs of racks, requests waited over 10 s. | Fixed: [unreachable-owner](unreachable-owner.md). In one more run of 50 s, at a load average of 100, the longest gap through one front-end was 1.7 s. |
+| A crowd of impatient clients came back slowly after a blackout. | Fixed in the front-ends: [handshake-collapse](handshake-collapse.md). A limit of clients that lack the processors for their own handshakes: [the same](handshake-collapse.md#left). |
+| A hot depot that was offered 20,000 requests/s, of which half were served, waited 80 s. | Not examined. See [promises](../../docs/promises.md#what-it-found). |
 | A front-end that cannot reach an owner. | Fixed: [unreachable-owner](unreachable-owner.md). |
-| A leader with a lossy or slow link. | Not examined here: part of it is [sick-leader](sick-leader.md). See [the leader's links](../leaders-links.md). |
+| A leader that loses 5% of its packets is slow to give way. | Refuted as a cause of long gaps, in one run: it may stay, but [splits and failovers took 0.6 s at most](patient-leader.md#what-did-no-harm). For slow links see [patient-leader](patient-leader.md), which is open. |
+| Only six racks are probed; a delay of over 1.6 s moves the lead round; a leader that the quorum needs may be able to send only small packets. | Not examined. See [the leader's links](../leaders-links.md). |
 | An owner that limps under load is excused. | Fixed: [excused-owner](excused-owner.md). |
-| With over 32 racks, a cut between an owner and two of them may go uncondemned. | Not examined. See [probe storms](../probe-storms.md). |
+| With over 32 racks, a cut between an owner and two of them may go uncondemned. | Refuted as a cause of long gaps: the owner stays, and requests [go round the cut](unreachable-owner.md). With 50 racks in virtual time the gap was 1.6 s. `TestAmongFortyEightRacksACutFromTwoStopsNoRange` |
 | Without a leader, writes stop as spares run out. After a full stop, four of five coordinators must return, or three of three. | Limit: [operations](../../docs/operations.md#no-leader), [no-leader](no-leader.md#left) |
 | Cold reads for thousands of clients take more than the budget of memory. | Fixed, but for small budgets: [memory](memory.md#left). |
 | Nothing starts while another program takes all the space that is freed. | Limit: [disks that lie](../disks-that-lie.md) |
-| Four servers with full windows on one node may be refused. | Not examined. See [bugs found](../bugs-found.md). |
+| Four servers with full windows on one node may be refused. | Open: [full-windows](full-windows.md) |
 | A failover gives 500 if a checkpoint comes between a write and the question. | Limit: [promises](../../docs/promises.md#the-life-of-a-write) |
 | A backup's snapshots held up other flushes. | Fixed: [upkeep-stall](upkeep-stall.md) |
 | Quotas lag by 10 to 20 s. | Limit: [operations](../../docs/operations.md#set-a-quota) |
 | A blob is limited to a few hundred GiB. | Limit: [compatibility](../../docs/compatibility.md#blob) |
 | `strake status --json` once printed nothing. | Not reproduced. By reading, it prints one line on standard error and fails if most coordinators are silent for 3 s, none leads for 12 s, or the managers do not answer in 10 s. None of its numbers can be one that JSON lacks. |
-| A paused coordinator once ended without a word. | Not examined. See [bugs found](../bugs-found.md). |
+| A paused coordinator once ended without a word. | Not reproduced, and [still unexplained](../bugs-found.md). By reading, `strake up`, `strake chaos` and the harnesses signal only their own children, or the process that holds the lock on a pid file at that moment. None acts on an old process ID. |
 
 ## Security
 

@@ -176,3 +176,18 @@ func TestACutLinkToTheLeaderIsNamed(t *testing.T) {
 		}
 	})
 }
+
+// Among so many nodes the word of two that are not its neighbours condemns no owner. Requests go round the cut.
+func TestAmongFortyEightRacksACutFromTwoStopsNoRange(t *testing.T) {
+	scenario(t, 48, func(c *cluster) {
+		time.Sleep(maxGap) // The front-end has heard of the servers that own nothing.
+		owner := c.owner(0)
+		c.serveThrough(c.fronts[0], 0, time.Second)
+		replicas := c.logReplicas(c.rangeOf(ledgerKey(0)))
+		for _, addr := range []string{replicas[0].addr, replicas[1].addr, frontAddrs[0]} {
+			c.network.Cut(addr, owner.addr)
+			c.network.Cut(owner.addr, addr)
+		}
+		c.serveThrough(c.fronts[0], 0, 2*maxGap)
+	})
+}

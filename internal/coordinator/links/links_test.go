@@ -2,6 +2,7 @@ package links
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/rpc/rpctest"
 	"strake/internal/wire"
+	"strake/test/known"
 )
 
 const (
@@ -252,6 +254,34 @@ func TestTroubleThatFollowsTheLeadIsSoonBorne(t *testing.T) {
 			t.Errorf("the lead has passed %d times", w.changes)
 		}
 	})
+}
+
+// Under a leader with either fault, a split stops its range for over 10 s.
+func TestAfterFourLeadersHaveGivenWayASlowOneStillDoes(t *testing.T) {
+	for name, harm := range map[string]func(w *world, leader string){
+		"its links": func(w *world, leader string) { w.delay(always(390*time.Millisecond), leader, "") },
+		"its disk":  func(w *world, leader string) { w.slowDisks(3*450*time.Millisecond, leader) }, // A probe makes three syncs.
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(w *world) {
+				for range maxDoublings {
+					w.block(rpctest.Filter{From: anywhere, To: w.leader.Load().(string), CallsOnly: true})
+					w.pass(6 * time.Second)
+					w.network.Heal()
+					w.pass(10 * time.Second)
+				}
+				if w.changes != maxDoublings {
+					t.Fatalf("the lead has passed %d times", w.changes)
+				}
+				harm(w, w.leader.Load().(string))
+				var symptom error
+				if w.pass(time.Minute); w.changes == maxDoublings {
+					symptom = errors.New("it still leads after a minute")
+				}
+				known.Bug(t, "patient-leader", symptom)
+			})
+		})
+	}
 }
 
 // It knows of no leader during each election, which says nothing about its links.

@@ -35,6 +35,7 @@ type cluster struct {
 	*testing.T
 	ctx     context.Context
 	network *rpctest.Network
+	streams *manager.Manager
 	nodes   map[string]*machine
 	harmed  map[string]bool
 	delays  sync.Map // What a node adds to all that it sends.
@@ -74,6 +75,7 @@ func newCluster(ctx context.Context, t *testing.T) *cluster {
 	streams, err := service.Standby().Lead(new(coordinatortest.Memory).Begin(ctx))
 	c.must(err)
 	c.must(streams.Relink(nil, []stream.SetID{storySet}))
+	c.streams = streams
 	return c
 }
 
