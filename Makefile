@@ -12,7 +12,7 @@ SIMULATIONS := $(shell echo $$(( $(CORES) >= 8 ? 4 : $(CORES) >= 2 ? 2 : 1 )))
 VIRTUAL_TIME = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | grep testing/synctest | cut -d' ' -f1)
 REAL_TIME    = $(filter-out $(VIRTUAL_TIME),$(shell go list ./...))
 
-.PHONY: build run test test-simulation test-packages test-faults test-slow lint conformance simulate mutations browser scale bench release
+.PHONY: build run test test-simulation test-packages test-faults test-slow test-root lint conformance simulate mutations browser scale bench release
 
 build: ## Leave one static binary at bin/strake.
 	CGO_ENABLED=0 go build -o bin/strake ./cmd/strake
@@ -22,8 +22,8 @@ run: build ## Run a cluster on this machine, in .strake/.
 
 lint: ## Check the format, and run the linters.
 	@unformatted=$$(gofmt -l $$(go list -f '{{.Dir}}' ./...) | sort -u); test -z "$$unformatted" || { echo "not formatted:" $$unformatted; exit 1; }
-	go vet -tags slow ./...
-	go tool staticcheck -tags slow ./...
+	go vet -tags slow,root ./...
+	go tool staticcheck -tags slow,root ./...
 
 # The tests of open bugs say here whether those showed. With STRAKE_FAIL_ON_KNOWN_BUGS=1 they fail in earnest.
 KNOWN_BUGS = $(CURDIR)/bin/known-bugs.txt
@@ -47,6 +47,10 @@ test-faults:
 
 test-slow: build ## Run the tests that are timed, or take minutes or gigabytes. They need a quiet machine.
 	STRAKE_BINARY=$(CURDIR)/bin/strake go test -tags slow -count=1 -timeout 60m -v -parallel $(TESTS) ./test/slow
+
+# Recent kernels let only root put a filter on a TCP socket.
+test-root: ## Run the tests that have the kernel drop chosen packets. They may need root.
+	$(RACE_TEST) -cpu 1 -tags root ./internal/frontend/httpd
 
 # A simulation has one thread, so each of the tests gets a process. They have no deadlines, and give way to those that have.
 test-simulation:

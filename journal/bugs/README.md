@@ -84,6 +84,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [suspended-write](suspended-write.md) | A front-end that woke from a suspension sent an old write as a young one. | **a part is open** |
 | [swapped-disk](swapped-disk.md) | A replica counted as good though its disk had gone while it was being made. | fixed |
 | [tables-ahead](tables-ahead.md) | A root's tables could be ahead of its position in the log. | fixed |
+| [tests-need-root](tests-need-root.md) | `make test` failed without root. | fixed |
 
 [admitted-faults](admitted-faults.md) goes through everything else that was admitted, suspected or seen once, and [unsteady-tests](unsteady-tests.md) through the tests that failed now and then.
 
