@@ -24,8 +24,8 @@ type reconciliation struct {
 	// routine means that nothing has happened to the node, so nothing has mended what was found to be broken.
 	routine bool
 
-	unexplained []stream.ReplicaState
-	missing     int
+	unexplained, sealedCopies []stream.ReplicaState
+	missing                   int
 }
 
 // stands reports whether the inventory is still of use. It needs the lock.
@@ -75,6 +75,9 @@ func (r *reconciliation) checkHeld(held []stream.ReplicaState) {
 			whole, known := n.unwanted[id]
 			condemned := r.routine && known && !whole
 			n.discard(id, !condemned && e.sealed && !replica.Damaged && replica.Length >= e.length)
+			if !e.sealed && id < m.forgottenBelow() && replica.Sealed && !replica.Damaged {
+				r.sealedCopies = append(r.sealedCopies, replica)
+			}
 		default:
 			if !r.routine || !e.broken[e.slot(n)] {
 				m.reconcileReplica(e, n, replica)
@@ -99,7 +102,7 @@ func (r *reconciliation) checkRecorded(extents []*extent) {
 // finish needs the lock.
 func (r *reconciliation) finish() {
 	n := r.node
-	n.reconciled, n.unexplained = true, r.unexplained
+	n.reconciled, n.unexplained, n.sealedCopies = true, r.unexplained, r.sealedCopies
 	if len(r.unexplained) > 0 && !r.routine {
 		r.m.announce("node %s holds %d replicas that no record explains; they are kept", n.ID, len(r.unexplained))
 	}

@@ -39,9 +39,13 @@ func (m *Manager) forceSeals(ctx context.Context, _ rpc.None) (forced int64, err
 			if e == nil || e.sealed || !m.isFenced(e, heard) || m.sealByRule(e, heard) {
 				continue
 			}
-			r := longestSurvivor(heard.reports)
+			copies := m.sealedCopiesOf(e)
+			r := longestSurvivor(heard.reports, copies)
 			m.announce("extent %d is sealed at %d bytes by an operator's order; anything written beyond them is lost", e.id, r.Length)
 			m.sealAs(e, r, heard)
+			for n, length := range copies {
+				n.discard(e.id, length == r.Length) // If it is whole, it is adopted.
+			}
 			forced++
 		}
 		return nil
@@ -49,9 +53,25 @@ func (m *Manager) forceSeals(ctx context.Context, _ rpc.None) (forced int64, err
 	return forced, err
 }
 
+// sealedCopiesOf gives the lengths of the replicas that were moved off the recorded nodes, in a time that a recovery has forgotten.
+func (m *Manager) sealedCopiesOf(e *extent) map[*node]int64 {
+	copies := map[*node]int64{}
+	for _, n := range m.nodes {
+		for _, replica := range n.sealedCopies {
+			if replica.Extent == e.id && n.present() && n.reconciled && n.staying() {
+				copies[n] = replica.Length
+			}
+		}
+	}
+	return copies
+}
+
 // longestSurvivor keeps all that any replica has, which may be nothing. A damaged
 // one reports only its good prefix, and repair can copy that.
-func longestSurvivor(reports []stream.FenceReport) (r Ruling) {
+func longestSurvivor(reports []stream.FenceReport, copies map[*node]int64) (r Ruling) {
+	for _, length := range copies {
+		r.Length = max(r.Length, length)
+	}
 	for _, report := range reports {
 		r.Length = max(r.Length, report.Length)
 	}

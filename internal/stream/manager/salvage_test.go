@@ -85,3 +85,52 @@ func TestARecoveredLogWhoseNodesHaveAllBeenShutOutCanBeSealedByForce(t *testing.
 		})
 	})
 }
+
+// Emptying its nodes has moved the log to others, of which the survivor knows nothing.
+func TestAForcedSealKeepsTheCopiesOfALogThatHasMovedSinceTheSurvivorsTime(t *testing.T) {
+	for _, tc := range []struct{ shutOut, newTerm, dropped bool }{{}, {shutOut: true}, {shutOut: true, newTerm: true}, {shutOut: true, dropped: true}} {
+		withCluster(t, 3, 2, func(c *cluster) {
+			log, _ := c.openLog()
+			recoverFrom := c.store.Survivor()
+			for _, n := range log.Replicas {
+				c.empty(n.ID)
+				if tc.shutOut {
+					c.shutOut.Store(n.ID, true)
+					c.kill(n.ID)
+				}
+			}
+			pieces := int64(2)
+			if tc.dropped {
+				c.commit(stream.CommitRequest{Drop: []stream.ExtentID{log.ID}})
+				pieces = 0
+			}
+			time.Sleep(time.Minute)
+			recoverFrom()
+			c.newTerm()
+			c.owner.Epoch += coordinator.RecoveryStride
+			time.Sleep(time.Minute)
+			call(c.office, stream.WriteOff, rpc.None{})
+			time.Sleep(time.Minute)
+			_, _ = try(c.office, stream.Acquire, c.nextOwner())
+			if time.Sleep(time.Minute); c.locate(log.ID).Sealed {
+				c.Fatal("the log was sealed unasked")
+			}
+			call(c.office, stream.ForceSeals, rpc.None{})
+			c.wantSealed(log, pieces)
+			if tc.newTerm {
+				c.newTerm()
+			}
+			c.takeOver()
+			c.await("every extent to be whole", 10*time.Minute, func() bool {
+				extents := c.status().Extents
+				return extents.Lost == 0 && extents.UnderReplicated == 0
+			})
+			c.wantSealed(log, pieces)
+			for _, n := range c.locate(log.ID).Replicas {
+				if !tc.dropped && !c.holds(n.ID, log.ID) {
+					c.Errorf("%s lacks the log", n.ID)
+				}
+			}
+		})
+	}
+}
