@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"slices"
@@ -309,6 +310,37 @@ func TestARestoreLeavesTheHoldOfOneIntoACopyAtTheSameAddresses(t *testing.T) {
 			known.Bug(t, "prune", symptom)
 		} else {
 			must.Succeed(t, symptom)
+		}
+	}
+}
+
+func TestABackupThatRenamesCrossedTakesNoOthersPlace(t *testing.T) {
+	const backups = 4
+	for crossed := range 1 << backups {
+		for keep := 1; keep <= 2; keep++ {
+			a := newArchive(t)
+			var want []ID
+			for n := range backups {
+				var m manifest
+				if crossed>>n&1 == 1 {
+					m.Crossed = []string{"acme"}
+				}
+				backUpFrom(t, a, n, m, stream.Extent{ID: 9}, stream.Extent{ID: stream.ExtentID(n + 1)})
+				if soundSince := backups - n - 1 - bits.OnesCount(uint(crossed>>(n+1))); soundSince < keep {
+					want = append(want, backupID(n))
+				}
+			}
+			must.Get(a.Prune(t.Context(), keep, nil))
+			var left []ID
+			for _, s := range must.Get(a.List(t.Context())) {
+				left = append(left, s.ID)
+				if n := backups - len(want) + len(left) - 1; (s.Problem != "") != (crossed>>n&1 == 1) {
+					t.Errorf("with %04b crossed, of %s it says %q", crossed, s.ID, s.Problem)
+				}
+			}
+			if !slices.Equal(left, want) {
+				t.Errorf("with %04b crossed and %d to keep, %v are left", crossed, keep, left)
+			}
 		}
 	}
 }

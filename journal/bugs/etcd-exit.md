@@ -34,7 +34,9 @@ A coordinator whose files vanish while it is rejoining now begins again. One who
 
 ## Cost
 
-A thread and two descriptors in each coordinator, and its looks at the heap. Any other roles of its process start afresh with it, which their clients see as a failover.
+A thread and two descriptors in each coordinator, and its looks at the heap. After 80 s of load a look took about 0.1 ms, and at most 1, with up to 200 records in the profile.
+It grows with those: 20,000, in a program made to have them, took 10 ms. It holds the profile's locks, for which a sampled allocation, a sweep or the end of a collection may wait. The admin port's profiler had sampling on already.
+Any other roles of its process start afresh with it, which their clients see as a failover.
 It is the binary now at the node's path that starts, or the same one if none is there, with the configuration as it now is.
 
 ## Tried and failed
@@ -75,3 +77,7 @@ The tests of a new log segment, of a member that waits, of the host and of the n
 By reading alone: an extent node's claim never to have restarted, and the number of its start, are in memory, so a fresh start drops them. A member rejoins only by the way of any start, so it cannot vote from the damage.
 
 With no exit excused, 150 s of `strake chaos` with `full-disk`, `failed-fsync`, `vanished-disk` and `lying-disk` passed. Four of its full disks were coordinators', and none of its failed syncs.
+
+The watch on cursors did not fire in 80 s of load. By reading alone, a cursor allocates nothing large but its path, and a fresh start has an empty profile.
+It needs two collections, so a coordinator whose other roles have a large heap first grows by a multiple of that.
+By reading alone too, a rebuild's install that fails at any step leaves the old files or the new, and a catching up that was decided before it cannot put its own in place of new ones that are whole.

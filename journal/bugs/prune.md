@@ -45,6 +45,8 @@ A prune may then remove the backup, and the other restore fails. Nothing tells t
 - Two identical restores shared a hold, so the one that was refused let the other's backup go. Each attempt now has its own, and one that succeeds removes them all: `TestARefusedRestoreLeavesTheHoldOfItsTwin`.
 - That also removed the hold of the same restore into a copy of the cluster, which has the same founding. A hold now names the coordinators' addresses too: `TestARestoreLeavesTheHoldOfOneIntoACopyOfItsCluster`.
 - A copy at the same addresses still did. A restore now removes only the holds of attempts that its own folder lists, in `restore.state.attempts`: `TestARestoreLeavesTheHoldOfOneIntoACopyAtTheSameAddresses`.
+- An attempt that is killed before it has written its state leaves a hold, which the next removes: `TestARestoreRemovesTheHoldOfAnEarlierAttemptThatWasKilled`.
+  By reading alone, the list is written before the hold but is not synced, so after a power cut that hold may have to be removed by hand.
 - A backup whose mark was damaged could still [take the place of the last sound one](last-sound-backup.md).
 
 The search has one thread, and takes three minutes with the race detector, so `make test` runs it in full without.

@@ -47,3 +47,4 @@ A longer pause would fail the renames of directories halfway. Fixing every range
 - **Broke:** if an account's blobs were in one range, a file was lost that went into a new container before the snapshot and came back after it, and that container was then deleted. The catalog's version now shows that.
 - **Broke:** a prune removed the last sound backup in favour of one that renames had crossed, and `list`, `verify` and `restore` said nothing.
 - By reading alone: both lists of containers are read anew around each retake, so none is let in half restored, and none that was left alone is dropped. A pause ends by the owner's uptime, whatever becomes of the backup.
+- Four backups that share a file were pruned with each choice of them crossed. None went before enough sound ones had followed it: `TestABackupThatRenamesCrossedTakesNoOthersPlace`. By reading, a backup takes only files from earlier ones, and never that mark.

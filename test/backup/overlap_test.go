@@ -150,3 +150,25 @@ func TestAWholeRestoreDoesNotSucceedWithoutAnAccountThatIsDeletedMeanwhile(t *te
 		return err
 	})
 }
+
+// The first attempt ends after it has taken its hold, and before it has written its state.
+func TestARestoreRemovesTheHoldOfAnEarlierAttemptThatWasKilled(t *testing.T) {
+	t.Parallel()
+	c, dir, ctx := start(t), t.TempDir(), t.Context()
+	upload(t, c.Clients(), "kept")
+	create(c, dir)
+	only := backup.Selection{Service: catalog.Containers, Account: c.Account, Name: "scans", As: "again"}
+	options := backup.RestoreOptions{Only: only, StateFile: filepath.Join(t.TempDir(), "state"), Scatter: func(context.Context, [][]byte) error { return nil }}
+	holds := func() []string { return must.Get(filepath.Glob(filepath.Join(dir, "restores", "*"))) }
+	func() {
+		defer func() { _ = recover() }()
+		_, _ = backup.Restore(ctx, pausing(t, c, "catalog.list", func() { panic("killed") }), openArchive(t, dir), options)
+	}()
+	if left := holds(); len(left) != 1 {
+		t.Fatalf("the first attempt has left %q", left)
+	}
+	must.Get(backup.Restore(ctx, pausing(t, c, "", nil), openArchive(t, dir), options))
+	if left := holds(); len(left) > 0 {
+		t.Errorf("%q is left", left)
+	}
+}
