@@ -39,3 +39,9 @@ Killing the fullest nodes first failed 2 runs of 8, because the test's client us
 
 With an estimate after a ninth, the test of repair still failed 4 runs of 5 at a load average of 44 to 73. Copies ran at 2 MiB/s for some 22 s, and then at 40, so what took 9 s was estimated at 113.
 Asking for half failed 1 run of 6, when the slow start lasted for 35 s. The rule above replaced both. The slow start itself is as it was. `TestNoEstimateGoesByASlowStart` plays such a run.
+
+## A kill that came too late
+
+`TestAnInterruptedBackupOrRestoreGoesOn` failed once, at a load average of over 100, with "a container is visible before the restore is over". It kills a restore when its queue appears.
+But queues are loaded after blobs, so only milliseconds were left before the restore rightly published its containers. The test was wrong.
+It now reads from the restore's state whether the kill came before the end of the load. If not, it sets the scene again in a new cluster. What it asserts is as it was, and is never tried twice.

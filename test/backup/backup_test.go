@@ -33,6 +33,7 @@ import (
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azqueue"
 
 	"strake/internal/admin"
+	"strake/internal/wire"
 	"strake/test/cluster"
 	"strake/test/must"
 )
@@ -295,15 +296,35 @@ func TestADamagedBackupChangesNothing(t *testing.T) {
 
 // killWhen runs a command, and kills it as soon as something is so.
 func killWhen(t *testing.T, c *cluster.Cluster, reached func() bool, args ...string) {
+	if !tryToKillWhen(t, c, reached, args...) {
+		t.Fatalf("%v ended before it could be killed", args)
+	}
+}
+
+func tryToKillWhen(t *testing.T, c *cluster.Cluster, reached func() bool, args ...string) bool {
 	command := exec.Command(cluster.Binary(t), append(args, "--dir", c.Dir)...)
 	must.Succeed(t, command.Start())
 	for deadline := time.Now().Add(cluster.Patience); !reached() && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)
 	}
 	must.Succeed(t, command.Process.Kill())
-	if command.Wait() == nil {
-		t.Fatalf("%v ended before it could be killed", args)
+	return command.Wait() != nil
+}
+
+// killLateInTheLoad kills a restore as it begins, and again once its queue has come. Only milliseconds
+// of the load are left by then, so it says whether that was in time: a restore saves its place before it publishes.
+func killLateInTheLoad(t *testing.T, target *cluster.Cluster, place string) bool {
+	stateFile, queue := filepath.Join(target.Dir, "restore.state"), target.Clients().Queues.NewQueueClient("work")
+	begun := func() bool { _, err := os.Stat(stateFile); return err == nil }
+	killWhen(t, target, begun, "backup", "restore", "--from", place)
+	queueExists := func() bool { _, err := queue.GetProperties(t.Context(), nil); return err == nil }
+	if !tryToKillWhen(t, target, queueExists, "backup", "restore", "--from", place) || !begun() {
+		return false
 	}
+	var state struct{ Next map[int][]byte }
+	must.Succeed(t, wire.Unmarshal(must.Get(os.ReadFile(stateFile)), &state))
+	next, loading := state.Next[0]
+	return !loading || len(next) > 0
 }
 
 func TestAnInterruptedBackupOrRestoreGoesOn(t *testing.T) {
@@ -328,14 +349,12 @@ func TestAnInterruptedBackupOrRestoreGoesOn(t *testing.T) {
 		t.Errorf("after pruning there are %v", manifests)
 	}
 
-	restored := target.Clients()
-	begun := func() bool { _, err := os.Stat(filepath.Join(target.Dir, "restore.state")); return err == nil }
-	killWhen(t, target, begun, "backup", "restore", "--from", place)
-	queueExists := func() bool {
-		_, err := restored.Queues.NewQueueClient("work").GetProperties(t.Context(), nil)
-		return err == nil
+	for late := 0; !killLateInTheLoad(t, target, place); target = start(t) {
+		if late++; late == 5 {
+			t.Fatal("five restores had loaded everything before they could be killed")
+		}
 	}
-	killWhen(t, target, queueExists, "backup", "restore", "--from", place)
+	restored := target.Clients()
 	if response := restored.Send(t.Context(), "GET", must.Get(restored.Blobs.ServiceClient().NewContainerClient("scans").NewBlobClient("scan100").GetSASURL(sas.BlobPermissions{Read: true}, time.Now().Add(time.Hour), nil)), ""); response.StatusCode == http.StatusOK {
 		t.Error("a container is visible before the restore is over")
 	}
