@@ -12,26 +12,29 @@ A rename marks a directory before it brings its files. A delete that found nothi
 ## Fix
 
 A delete that finds a marked directory empty claims it, waits for any claim above it, and then looks again. The claim keeps renames off until the blob has gone.
+A claim does not cover what lies beneath it, so a path may still be made there after the last look. Before that look, the delete therefore *hides* the directory's blob: reads and listings of it wait for the claim, as writes do.
+Nobody can then tell that the delete did not take effect at its last look, ahead of the new path. That holds for the Blob API too, and across ranges. Readers are let in again after 5 s, and from then on the delete is refused and begins again.
+A create waits until no directory above it is hidden. One that finds its directory's blob gone afterwards marks it again, if the new path is still there.
+
 A delete that has seen a file deletes only that file. If another blob has taken the name, it begins again.
 
 ## Tests
 
 `TestADeleteDoesNotTakeARenamesDestinationForEmpty` and `TestADeleteThatIsHeldUpLeavesTheBlobOfADirectoryThatARenameHasFilled`.
-`TestADeleteThatIsHeldUpLeavesADirectoryThatWasSeenWithANewFile` is expected to fail.
+`TestADeleteThatIsHeldUpLeavesADirectoryThatWasSeenWithANewFile`, `TestADirectoryThatADeleteHasHiddenComesBackAndStays` and `TestAFileThatIsHeldUpMarksItsDirectoryAgainAfterADelete`.
 
 ## Cost
 
-The delete of an empty directory makes one more listing and one more write, and reads a claim for each directory above it. It gets 503 while one of those is being renamed or deleted.
-The delete of a file gets 503 if that is replaced four times while it runs.
+The delete of an empty directory makes one more listing and two more writes, and reads a claim for each directory above it. It gets 503 while one of those is being renamed or deleted.
+The delete of a file gets 503 if that is replaced four times while it runs. So does that of a directory whose properties are set as often.
+
+A read or a listing of a hidden directory waits, and gets 503 after a second. If the deleting front-end dies, that lasts for 5 s. Reading or listing an empty blob that has metadata looks up one more row.
+`blob.claim` has one more argument, and the stored ID of a claim that hides ends in a zero byte.
 
 ## Tried and failed
 
 Nothing. Rejected on paper: having every new path wait for claims on the directories above it. That would refuse writes for as long as any walk lasts, and the Blob API would still pass by.
-
-## Left
-
-The last look and the delete are two steps, and a claim does not cover what lies beneath it. If a path is made there between them, the delete still takes the directory's own blob, with its properties.
-Every file stays, as if the delete had come first. But a reader may have seen the old directory with the new file.
+Having the owner look beneath in the command that deletes: its lock does not keep off the writers of other names, and those may lie in another range.
 
 ## Attempts to break it
 

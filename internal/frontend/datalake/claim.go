@@ -54,8 +54,12 @@ func (k *claim) renew() error {
 
 func (k *claim) take() error {
 	k.renewed = time.Now()
-	err := k.on.Claim(k.r.Context())
-	if err != nil && rest.CodeOf(err) == "" && !rpc.NotApplied(err) { // Even if it was taken, it changes nothing.
+	return asUnapplied(k.on.Claim(k.r.Context()))
+}
+
+// asUnapplied is for the failure of a claim. Even if that was taken, it changes nothing.
+func asUnapplied(err error) error {
+	if err != nil && rest.CodeOf(err) == "" && !rpc.NotApplied(err) {
 		return rpc.Errorf(rpc.Unavailable, "claiming a path: %v", err)
 	}
 	return err

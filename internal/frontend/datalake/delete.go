@@ -51,6 +51,10 @@ func (c *call) deleteIfAlone(k blob.Conditions) (hasContents bool, err error) {
 		if err := c.awaitWalksAbove(c.path); err != nil {
 			return err
 		}
+		// Nobody sees the directory from here on, so the delete counts as of its last look, and a path made later comes after it.
+		if err := asUnapplied(claimed.on.Hide(ctx, &existing.Properties)); err != nil {
+			return err
+		}
 		beneath, err := lookBeneath(ctx, c.path)
 		if hasContents = beneath.implicit; err != nil || hasContents {
 			return err

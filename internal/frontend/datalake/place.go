@@ -55,6 +55,9 @@ func lookAbove(ctx context.Context, path blob.Ref) ([]blob.Ref, error) {
 // checkMark fails unless the path has a directory's blob.
 func checkMark(ctx context.Context, path blob.Ref) error {
 	status, err := path.Stat(ctx, 0, blob.Conditions{})
+	for rest.CodeOf(err) == blob.Claimed && ctx.Err() == nil { // It is hidden for a few seconds at most, and may then need marking.
+		status, err = path.Stat(ctx, 0, blob.Conditions{})
+	}
 	if err == nil && kindOf(&status.Properties) == file {
 		return errConflict
 	}
@@ -98,11 +101,16 @@ func markParents(ctx context.Context, parents []blob.Ref) (added []addition, err
 // If that clashes it deletes the path, and any marks that it has made beneath a file.
 func (c *call) confirm(is kind, receipt blob.Receipt, marks []addition) error {
 	ctx := c.r.Context()
-	_, err := unmarkedParents(ctx, c.path)
+	unmarked, err := unmarkedParents(ctx, c.path)
 	if err == nil && is == file {
 		var beneath found
 		if beneath, err = lookBeneath(ctx, c.path); beneath.kind != absent {
 			err, marks = errConflict, nil
+		}
+	}
+	if err == nil && len(unmarked) > 0 { // They were deleted before the path came, unless it went with them.
+		if _, gone := c.path.Stat(ctx, 0, blob.Conditions{IfMatch: string(receipt.Modified.AppendETag(nil))}); gone == nil {
+			_, _ = markParents(ctx, unmarked)
 		}
 	}
 	if err != errConflict {

@@ -343,19 +343,80 @@ func TestADeleteThatIsHeldUpLeavesTheBlobOfADirectoryThatARenameHasFilled(t *tes
 }
 
 func TestADeleteThatIsHeldUpLeavesADirectoryThatWasSeenWithANewFile(t *testing.T) {
-	var symptom error
 	prepare := func(w *world) {
 		w.expect(http.StatusCreated, "PUT dir?resource=directory", "", "x-ms-cache-control", "old")
 	}
-	write := func(w *world) answer {
-		w.expect(http.StatusCreated, "PUT dir/f?resource=file", "")
-		return w.send("HEAD dir", "")
-	}
-	atEachStep(t, prepare, sending("DELETE dir?recursive=false", ""), write, func(w *world, remove, seen answer) error {
-		if remove.succeeded() && seen.Get("Cache-Control") == "old" {
-			symptom = errors.New("the directory was deleted after it had been seen with a file")
+	for _, write := range []func(*world){
+		func(w *world) { w.expect(http.StatusCreated, "PUT dir/f?resource=file", "") },
+		func(w *world) { w.putBlob("dir/f", "x") },
+	} {
+		for _, look := range []request{sending("HEAD dir", ""), sending("GET dir", ""), sending("GET ?restype=container&comp=list", "")} {
+			for _, delay := range []time.Duration{0, 4500 * time.Millisecond} {
+				both := func(w *world) answer {
+					write(w)
+					time.Sleep(delay)
+					return look(w)
+				}
+				atEachStep(t, prepare, sending("DELETE dir?recursive=false", ""), both, func(w *world, remove, seen answer) error {
+					sawOld := seen.Get("Cache-Control") == "old" || strings.Contains(seen.body, ">old<")
+					kept := w.send("HEAD dir", "").Get("Cache-Control") == "old"
+					return errors.Join(
+						wrongIf(remove.succeeded() && sawOld, "the directory was deleted after it had been seen with a file"),
+						wrongIf(remove.succeeded() == kept, "the delete's answer is untrue"),
+						wrongIf(seen.succeeded() && kept && !sawOld, "the directory was seen without its properties"),
+						wrongIf(!slices.Contains(w.names(""), "dir/f"), "the file is gone"))
+				})
+			}
 		}
-		return wrongIf(!slices.Contains(w.names(""), "dir/f"), "the file is gone")
+	}
+}
+
+// The delete stalls before its last command until readers have been let in again.
+func TestADirectoryThatADeleteHasHiddenComesBackAndStays(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.expect(http.StatusCreated, "PUT dir?resource=directory", "", "x-ms-cache-control", "old")
+		w.intercept(func(command string) error {
+			if command == "blob.delete" {
+				w.putBlob("dir/f", "x")
+				time.Sleep(6 * time.Second)
+				if seen := w.send("HEAD dir", ""); seen.Get("Cache-Control") != "old" {
+					w.Errorf("a reader got %d", seen.status)
+				}
+			}
+			return nil
+		})
+		w.expect(http.StatusConflict, "DELETE dir?recursive=false", "")
+		if names := strings.Join(w.names(""), " "); names != "dir/ dir/f" {
+			w.Errorf("the names are %s", names)
+		}
 	})
-	known.Bug(t, "false-empty", symptom)
+}
+
+func TestAFileThatIsHeldUpMarksItsDirectoryAgainAfterADelete(t *testing.T) {
+	prepare := func(w *world) { w.expect(http.StatusCreated, "PUT dir?resource=directory", "") }
+	for _, line := range []string{"DELETE dir?recursive=false", "DELETE dir?recursive=true"} {
+		atEachStep(t, prepare, sending("PUT dir/f?resource=file", ""), sending(line, ""), func(w *world, create, remove answer) error {
+			names := strings.Join(w.names(""), " ")
+			tookAll := names == "" && remove.succeeded() && strings.HasSuffix(line, "true")
+			return wrongIf(!create.succeeded() || names != "dir/ dir/f" && !tookAll, "want the file with its directory")
+		})
+	}
+}
+
+func TestAFileThatIsMadeDuringASlowDeleteHasAMarkedDirectory(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.expect(http.StatusCreated, "PUT dir?resource=directory", "")
+		created := make(chan answer, 1)
+		w.intercept(func(command string) error {
+			if command == "blob.delete" {
+				go func() { created <- w.send("PUT dir/f?resource=file", "") }()
+				time.Sleep(4 * time.Second)
+			}
+			return nil
+		})
+		w.expect(http.StatusOK, "DELETE dir?recursive=false", "")
+		if create, names := <-created, strings.Join(w.names(""), " "); !create.succeeded() || names != "dir/ dir/f" {
+			w.Errorf("the create got %d, and the names are %s", create.status, names)
+		}
+	})
 }

@@ -3,6 +3,7 @@ package blob
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"strake/internal/partition"
@@ -13,21 +14,52 @@ const (
 	// claimLife is longer than that of any write of the claimant's, so that none comes after it.
 	claimLife = partition.MaxLife + time.Second
 
+	// hidingLife bounds how long readers are kept from a directory if the front-end that is deleting it dies.
+	hidingLife = claimLife / 2
+
+	// hidingSuffix follows the stored ID of a claim that hides its blob.
+	hidingSuffix = "\x00"
+
 	// A writer that meets a claim tries again after pauses that double from the first to the last.
 	firstClaimPause, lastClaimPause = 2 * time.Millisecond, 512 * time.Millisecond
 )
 
-// A claim keeps a blob as it is while a request of several commands moves it. Readers pass it by.
+// A claim keeps a blob as it is while a request of several commands moves it. Readers pass it by, unless it hides the blob.
 // It lapses in case its front-end has died. No clock is trusted with more than that: whoever writes
 // past a claim removes it, and the claimant's own delete is then refused.
 type claim struct {
 	id    string
 	since Ticks
+	hides bool
 }
 
 func (k *claim) code(c *codec) {
-	text(c, &k.id)
+	stored := k.id
+	if k.hides {
+		stored += hidingSuffix
+	}
+	if text(c, &stored); c.decoding {
+		k.id, k.hides = strings.CutSuffix(stored, hidingSuffix)
+	}
 	number(c, &k.since)
+}
+
+func (k *claim) hidesUntil() time.Time { return k.since.Time().Add(hidingLife) }
+
+// admitReader refuses to show a blob that is hidden. Only one that may stand for a directory can be.
+func (b *rows) admitReader(p *Properties) error {
+	if p.Size != 0 || len(p.Metadata) == 0 {
+		return nil
+	}
+	held, _, err := b.loadClaim()
+	if err != nil || !held.hides {
+		return err
+	}
+	if b.tx.Now().Before(held.hidesUntil()) {
+		return errClaimed
+	}
+	b.tx.DependOn(held.hidesUntil())
+	return nil
 }
 
 func (b *rows) loadClaim() (k claim, live bool, err error) {
@@ -40,7 +72,7 @@ func (b *rows) admitPastClaim() error {
 	switch held, live, err := b.loadClaim(); {
 	case err != nil:
 		return err
-	case b.claimID != "" && b.claimID != held.id:
+	case b.claimID != "" && (b.claimID != held.id || held.hides && !b.now.Time().Before(held.hidesUntil())):
 		return errChanged
 	case b.claimID == "" && live:
 		return errClaimed
@@ -67,9 +99,18 @@ func (r Ref) KeepClaim(ctx context.Context) error {
 	return r.call(ctx, claimCommand, &claimArgs{onlyIfHeld: true}, nil, &none{})
 }
 
-type claimArgs struct{ onlyIfHeld bool }
+// Hide is KeepClaim for a directory's blob, which must be as it was seen. Readers then wait for the claim too, and
+// the claimant's write is refused once they no longer do. So nobody can tell at which moment in between that took effect.
+func (r Ref) Hide(ctx context.Context, seen *Properties) error {
+	return r.IfUnchanged(seen).call(ctx, claimCommand, &claimArgs{onlyIfHeld: true, hides: true}, nil, &none{})
+}
 
-func (a *claimArgs) code(c *codec) { c.flag(&a.onlyIfHeld) }
+type claimArgs struct{ onlyIfHeld, hides bool }
+
+func (a *claimArgs) code(c *codec) {
+	c.flag(&a.onlyIfHeld)
+	c.flag(&a.hides)
+}
 
 // A claim counts among the deletes, since deleting a directory begins with one.
 var claimCommand = define(partition.Command{Op: 0x6a, Name: "blob.claim", Effect: partition.Deletes},
@@ -82,7 +123,13 @@ var claimCommand = define(partition.Command{Op: 0x6a, Name: "blob.claim", Effect
 		if live && held.id != b.claimID {
 			return none{}, errClaimed
 		}
-		b.put(b.key(claimRow), &claim{b.claimID, b.now}, nil, claimLife)
+		if err == nil && a.hides {
+			var h head
+			if _, _, err = b.get(b.key(headRow), &h); err == nil {
+				err = b.premise.check(&h.Properties)
+			}
+		}
+		b.put(b.key(claimRow), &claim{b.claimID, b.now, a.hides}, nil, claimLife)
 		return none{}, err
 	})
 

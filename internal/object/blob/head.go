@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"strake/internal/partition"
+	"strake/internal/partition/keys"
 	"strake/internal/wire"
 )
 
@@ -60,8 +61,15 @@ func (b *rows) loadHead(key []byte) (*head, error) {
 	}
 	if h.tail = tail; b.locked && bytes.Equal(key, b.key(headRow)) {
 		err = b.admitPastClaim()
+	} else if !b.locked && isHeadKey(key) {
+		err = b.admitReader(&h.Properties)
 	}
 	return h, err
+}
+
+func isHeadKey(key []byte) bool {
+	_, row := keys.Split(key)
+	return row[0] == headRow
 }
 
 // parseHead is loadHead for a cursor's row.

@@ -90,7 +90,9 @@ func (t Container) List(ctx context.Context, l *Listing, visit func(*Entry)) (Pr
 	if start := keys.AppendEscaped(nil, l.Prefix); bytes.Compare(l.From, start) < 0 {
 		l.From = start
 	}
-	reply, err := t.execute(ctx, listCommand, partition.Request{Key: l.From}, func(Protection) []byte { return encode(l) })
+	reply, err := awaitingClaims(ctx, func() ([]byte, error) {
+		return t.execute(ctx, listCommand, partition.Request{Key: l.From}, func(Protection) []byte { return encode(l) })
+	})
 	if err != nil {
 		return 0, err
 	}
@@ -202,14 +204,14 @@ func (l *lister) shown(key []byte, cursor partition.Cursor) (snapshot Ticks, pro
 	boundary, row := keys.Split(key)
 	switch {
 	case row[0] == headRow:
-		if properties, err = l.matching(cursor.Row()); properties != nil {
+		if properties, err = l.matching(key, cursor.Row()); properties != nil {
 			l.lastHead = append(l.lastHead[:0], boundary...)
 		}
 	case row[0] == snapshotRow && l.Snapshots:
 		snapshot = Ticks(lastNumber(key))
-		properties, err = l.matching(cursor.Row())
+		properties, err = l.matching(key, cursor.Row())
 	case row[0] == versionRow && (l.Versions || l.Orphans && l.isOrphan(boundary)):
-		properties, err = l.matching(cursor.Row())
+		properties, err = l.matching(key, cursor.Row())
 	case row[0] == snapshotRow || row[0] == versionRow:
 		cursor.SkipTo(keys.AppendRow(boundary, []byte{row[0] + 1}))
 	case row[0] == stageRow && l.Uncommitted && !l.follows(key):
@@ -227,7 +229,7 @@ func (l *lister) isOrphan(boundary []byte) bool {
 }
 
 // matching returns the encoded properties in a head's row, if the listing asks for such a head.
-func (l *lister) matching(row partition.Row) ([]byte, error) {
+func (l *lister) matching(key []byte, row partition.Row) ([]byte, error) {
 	properties, err := encodedProperties(row)
 	if isDeleted(properties) && !l.Deleted {
 		return nil, err
@@ -238,6 +240,11 @@ func (l *lister) matching(row partition.Row) ([]byte, error) {
 	}
 	if err != nil || l.filter != nil && !l.filter.Matches(p.Tags) {
 		return nil, err
+	}
+	if isHeadKey(key) {
+		if err := (&rows{tx: l.tx, boundary: keys.Boundary(key)}).admitReader(&p); err != nil {
+			return nil, err
+		}
 	}
 	l.tx.DependOn(p.Lease.lapses())
 	return properties, nil
