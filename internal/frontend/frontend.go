@@ -51,6 +51,9 @@ type Config struct {
 	Log       *slog.Logger
 
 	Missed func() time.Duration // As in auth.Config.
+
+	// ReadClocks brings Missed up to date, as a command does. It may be nil.
+	ReadClocks func(context.Context) error
 }
 
 // Listeners are where the services are served.
@@ -132,10 +135,19 @@ func (f *Frontend) withCommonParts(service rest.Service) rest.Service {
 	service.Handle = func(w *rest.Response, r *rest.Request) error {
 		mark := f.auth.Mark()
 		err := handle(w, r)
+		if err == nil && asksNoOwner(r) && f.config.ReadClocks != nil {
+			err = f.config.ReadClocks(r.Context())
+		}
 		if r.OnlyReads() {
 			return cmp.Or(f.auth.Reconfirm(r, mark), err)
 		}
 		return err
 	}
 	return service
+}
+
+// asksNoOwner reports whether a request that has succeeded was Get Account Information or Get Service Stats.
+func asksNoOwner(r *rest.Request) bool {
+	restype := r.Query("restype")
+	return r.OnlyReads() && (restype == "account" || restype == "service" && r.Query("comp") == "stats")
 }

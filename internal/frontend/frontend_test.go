@@ -12,6 +12,7 @@ import (
 
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/service"
 
 	"strake/internal/admission"
 	"strake/internal/object/account"
@@ -52,5 +53,38 @@ func TestAReadThatShowsAPauseIsNotAnsweredForAKeyThatWasReplaced(t *testing.T) {
 	pausing.Store(true)
 	if _, err := client.DownloadStream(t.Context(), "box", "b", nil); !bloberror.HasCode(err, bloberror.AuthenticationFailed) || pausing.Load() {
 		t.Errorf("the read got %v", err)
+	}
+}
+
+// Nothing but another machine's clock shows the pause.
+func TestAFrontEndWhoseClocksBothStoodStillTrustsNoOldKeyThoughItAsksNoOwner(t *testing.T) {
+	for name, ask := range map[string]func(*service.Client) error{
+		"":           func(c *service.Client) error { _, err := c.GetAccountInfo(t.Context(), nil); return err },
+		"-secondary": func(c *service.Client) error { _, err := c.GetStatistics(t.Context(), nil); return err },
+	} {
+		store, owner := objecttest.NewStore(), account.Development()
+		store.Advance(time.Since(store.Now()))
+		announce := func(_ context.Context, version uint64) (uint64, error) { return version, nil }
+		registry := account.Registry{Executor: store, Announce: announce, Configured: []account.Account{owner}, Random: rand.Reader}
+		var paused, missed atomic.Int64
+		f := New(Config{
+			Executor: store, Announce: announce, Accounts: registry.Configured, Admission: admission.New(), Log: slog.New(slog.DiscardHandler),
+			Missed:     func() time.Duration { return time.Duration(missed.Load()) },
+			ReadClocks: func(context.Context) error { missed.Store(paused.Load()); return nil },
+		})
+		listen := func() net.Listener { return must.Get(net.Listen("tcp", "127.0.0.1:0")) }
+		listeners := Listeners{listen(), listen(), listen()}
+		go f.Serve(t.Context(), listeners)
+
+		key := must.Get(azblob.NewSharedKeyCredential(owner.Name, base64.StdEncoding.EncodeToString(owner.Keys[0])))
+		client := must.Get(service.NewClientWithSharedKeyCredential("http://"+listeners.Blob.Addr().String()+"/"+owner.Name+name, key, nil))
+		if err := ask(client); err != nil {
+			t.Fatal(err)
+		}
+		must.Get(registry.Rotate(t.Context(), owner.Name, 0))
+		paused.Store(int64(time.Minute))
+		if err := ask(client); !bloberror.HasCode(err, bloberror.AuthenticationFailed) {
+			t.Errorf("%s got %v", client.URL(), err)
+		}
 	}
 }

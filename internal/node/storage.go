@@ -75,7 +75,7 @@ func (p *process) addFrontend(streams *client.Client) error {
 	routes := router.New(router.Config{Endpoint: p.endpoint, Leader: p.leader, Health: p.monitor, NoDetours: p.outside.noDetours, WallClock: p.outside.wallClock, Missed: streams.Missed, Log: log})
 	(&backup.Worker{Streams: streams, Executor: routes, Requests: p.countRequests}).Serve(p.endpoint)
 	config := frontend.Config{
-		Executor: routes, Missed: routes.Missed, Streams: streams, Announce: account.AnnounceTo(p.leader), Admission: p.admission,
+		Executor: routes, Missed: routes.Missed, ReadClocks: routes.ReadClocks, Streams: streams, Announce: account.AnnounceTo(p.leader), Admission: p.admission,
 		TLS: p.admission.Handshakes(p.publicTLS, admission.Anonymous), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, AccessLog: p.accessLog, Log: log,
 	}
 	for _, a := range p.config.Accounts {

@@ -64,7 +64,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [changed-rack](changed-rack.md) | A node whose rack had been changed was refused without a word. | fixed |
 | [dropped-disks](dropped-disks.md) | `strake up` dropped disks that had been listed by hand. | fixed |
 | [etcd-exit](etcd-exit.md) | A coordinator's process ended if etcd could not make a file, or met a damaged page. | **a part is open** |
-| [false-empty](false-empty.md) | A delete of a directory that a rename was filling succeeded, and left its files. | **a part is open** |
+| [false-empty](false-empty.md) | A delete of a directory that a rename was filling succeeded, and left its files. | fixed |
 | [first-range](first-range.md) | Losing the first range while no coordinator leads stops every front-end. | **open** |
 | [forgotten-names](forgotten-names.md) | After a forced recovery or a forced seal, writes were acknowledged into a container that did not exist. | fixed |
 | [full-windows](full-windows.md) | A node refuses the logs of many busy servers, and some then stop for over 10 s. | **open** |
@@ -95,7 +95,7 @@ Against ee19a51. The cluster's format is now 4, and [earlier ones are refused](.
 | fix | speed | availability | formats and protocols |
 | --- | --- | --- | --- |
 | suspended-owner | Every read waits for all three replicas of its log, with three messages for each batch of a range's reads. | With a replica out of reach, no spare extent and no leader, reads stop at once, and not 0.1 s later. | |
-| suspended-write | Every write waits for a round trip to one or two other racks before it runs. A read may wait for a reading of its owner's clock. | After a pause, or a step of its clock, of over 7 s a front-end refuses writes for a second, and the uploads under way. | A new call to extent nodes, and new answers to `extent.vouch` and `range.read-clock`. |
+| suspended-write | Every write waits for a round trip to one or two other racks before it runs. A read may wait for a reading of its owner's clock. Get Account Information and Get Service Stats wait for another server's. | After a pause, or a step of its clock, of over 7 s a front-end refuses writes for a second, and the uploads under way. | A new call to extent nodes, and new answers to `extent.vouch` and `range.read-clock`. |
 | large-root | | A partition key is refused writes at about 400 GiB of rows, or 20 GiB with the longest keys. | A field in reports. |
 | renamed-away | A backup asks each range once more, reads each account's catalog twice more, and may take an account's snapshots up to six times. | Renames wait for up to 3 s each time. | Two calls to owners, a flag in a blob's delete, a floor for each account that renames, and a field in the manifest. |
 | late-quota | Where there are quotas, ranges scan their rows more often. | | A field in reports. |
@@ -116,7 +116,7 @@ Against ee19a51. The cluster's format is now 4, and [earlier ones are refused](.
 | signature-fields, batch-path, rebound-host | | Signatures from before 2015, those for a name with a line feed, and batches that can be read in two ways are refused. | |
 | proxied-write, pipelined-write | A client that pipelines waits a round trip a second. | The balancer needs root and nftables, in place of HAProxy. | |
 | prune, foreign-backup, restore-again, restored-key | A prune reads what it removes. | Queues cannot be used until a restore is over. A restore must write to the place, or be given `--read-only`. | New versions of backups, queues' rows and the stream manager's records. |
-| half-restored, false-empty | A backup lists the names twice. Deleting an empty directory takes more reads, and a claim. | That delete gets 503 while a directory above it is being renamed or deleted. | |
+| half-restored, false-empty | A backup lists the names twice. Deleting an empty directory takes more reads, and two more writes. Reading a directory looks up one more row. | That delete gets 503 while a directory above it is being renamed or deleted. Readers of the directory wait for it, or get 503 for 5 s if its front-end dies. | A claim may hide its blob. |
 | restore-size | A restore scans the rows of blobs again for each slice of its work. | | A new command, and fields in two others. |
 | upkeep-stall, flush-stall | A server takes its snapshots one at a time. Small rows are flushed sooner. | | |
 | full-cluster, small-hangs | On nodes of one disk, the largest blob extents are half as long, and twice as many. | A full cluster rewrites one range at a time. A blob extent is kept for 35 s after it was read, or its range changed hands. | Two new procedures, and fields in a commit and in `Space`. |

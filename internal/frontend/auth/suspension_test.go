@@ -1,13 +1,11 @@
 package auth
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"strake/internal/frontend/rest"
 	"strake/internal/object/access"
-	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -57,15 +55,4 @@ func TestAFrontEndWhoseClocksBothStoodStillTrustsNoOldRules(t *testing.T) {
 			t.Errorf("its answer: got %v", err)
 		}
 	})
-}
-
-// Get Account Information is such a request.
-func TestAFrontEndWhoseClocksBothStoodStillTrustsNoOldKeyThoughItAsksNoOwner(t *testing.T) {
-	var symptom error
-	if got := afterSuspension(t, 0); got == "" {
-		symptom = errors.New("it accepts a key that was replaced during its pause")
-	} else if got != denied {
-		t.Errorf("got %q", got)
-	}
-	known.Bug(t, "suspended-write", symptom)
 }

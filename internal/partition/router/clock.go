@@ -33,9 +33,10 @@ type reading struct {
 
 // clockFetch is one call of partition.ReadClock, which all who need it share.
 type clockFetch struct {
-	way  *way
-	done chan struct{}
-	err  error
+	way   *way
+	asked time.Time
+	done  chan struct{}
+	err   error
 }
 
 // readClock returns a recent reading, and the time now. It never fails with rpc.Unknown.
@@ -75,7 +76,7 @@ func (r *Router) refreshClock(l *link) *clockFetch {
 		c.mu.Unlock()
 		return fetch
 	}
-	fetch := &clockFetch{way: w, done: make(chan struct{})}
+	fetch := &clockFetch{way: w, asked: asked, done: make(chan struct{})}
 	c.fetching = fetch
 	c.mu.Unlock()
 

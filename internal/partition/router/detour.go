@@ -164,11 +164,16 @@ func (r *Router) firstSound(lane rpc.Lane, within time.Duration, ways ...*way) *
 	return nil
 }
 
-// someServers draws up to n of the servers that the router knows, other than except and its own.
+// someServers draws servers to go through.
 func (r *Router) someServers(n int, except *rpc.Peer) []*rpc.Peer {
 	if r.config.NoDetours != nil && r.config.NoDetours() {
 		return nil
 	}
+	return r.otherServers(n, except)
+}
+
+// otherServers draws up to n of the servers that the router knows, other than except and its own.
+func (r *Router) otherServers(n int, except *rpc.Peer) []*rpc.Peer {
 	known := map[*rpc.Peer]bool{}
 	for _, route := range r.table.Load().routes {
 		known[route.peer] = true

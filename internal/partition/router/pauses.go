@@ -1,12 +1,14 @@
 package router
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"strake/internal/partition"
+	"strake/internal/rpc"
 	"strake/internal/wait"
 )
 
@@ -21,7 +23,11 @@ const (
 
 	// presenceLife is how long after it was last seen a client is taken to be there. See partition.Caller.Confirm.
 	presenceLife = time.Second
+
+	maxClocksAsked = 5 // By ReadClocks.
 )
+
+var errNoClock = rpc.Errorf(rpc.Unavailable, "no other server's clock can be read")
 
 // pauses is what a router knows of the time that its monotonic clock has missed.
 //
@@ -74,6 +80,41 @@ func (r *Router) Missed() time.Duration {
 		}
 	}
 	return r.pauses.Total()
+}
+
+// ReadClocks does for Missed what a client's command would, for a request that has sent none. It needs
+// any one server but its own, unless it knows of no other.
+func (r *Router) ReadClocks(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	peers, began := r.otherServers(maxClocksAsked, nil), time.Now()
+	answers := make(chan bool, len(peers))
+	for _, peer := range peers {
+		go func() { answers <- r.compareClockSince(ctx, r.linkTo(peer), began) }()
+	}
+	var err error
+	for range peers {
+		if <-answers {
+			return nil
+		}
+		err = errNoClock
+	}
+	return err
+}
+
+// compareClockSince passes over a reading that was on its way already, which may be from before a pause.
+func (r *Router) compareClockSince(ctx context.Context, l *link, since time.Time) bool {
+	for {
+		fetch := r.refreshClock(l)
+		select {
+		case <-fetch.done:
+		case <-ctx.Done():
+			return false
+		}
+		if !fetch.asked.Before(since) {
+			return fetch.err == nil && l.clock.latest.Load().compared
+		}
+	}
 }
 
 // lookForPauses sees to it that there is a reading to compare with, and that

@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -232,6 +233,52 @@ func TestANewReadingGivesALargeWriteNoNewLife(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		if err := send(); err != nil {
 			t.Errorf("a new one got %v", err)
+		}
+	})
+}
+
+// The server on the router's own machine answers first, and was paused with it. The first range's owner hangs.
+func TestReadingClocksShowsAPauseThoughTheFirstRangeIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		var missed atomic.Int64
+		var down atomic.Bool
+		network, endpoints := rpctest.NewNetwork(), map[string]*rpc.Endpoint{}
+		for addr, delay := range map[string]time.Duration{"first": 20 * time.Second, "front": 0, "other": 100 * time.Millisecond} {
+			endpoints[addr] = network.Endpoint(t, addr)
+			endpoints[addr].Handle(rpc.Method(partition.ReadClock), func(call rpc.Call, _ []byte) {
+				report := partition.ClockReport{ClusterTime: time.Now().UnixNano()}
+				if addr != "front" {
+					report.ClusterTime += missed.Load()
+				}
+				if down.Load() {
+					failWith(rpc.Unavailable)(call, nil)
+					return
+				}
+				time.AfterFunc(delay, func() { call.Reply(wire.Marshal(report)) })
+			})
+		}
+		r, manager := start(t, endpoints["front"])
+		routes := slices.Concat(ownedBy("first", 1), ownedBy("front", 2), ownedBy("other", 3))
+		for i, start := range []string{"g", "p"} {
+			routes[i].Bounds.End, routes[i+1].Bounds.Start = []byte(start), []byte(start)
+			routes[i+1].Claim.Range = routes[i].Claim.Range + 1
+		}
+		manager <- routes
+		synctest.Wait()
+		if err := r.ReadClocks(t.Context()); err != nil || r.Missed() != 0 {
+			t.Fatalf("got %v, and it knows of %v", err, r.Missed())
+		}
+		go r.ReadClocks(t.Context()) // Its answer is on the way during the pause.
+		time.Sleep(50 * time.Millisecond)
+		missed.Store(int64(time.Minute))
+		if err := r.ReadClocks(t.Context()); err != nil || r.Missed() < 59*time.Second {
+			t.Errorf("got %v, and it knows of %v", err, r.Missed())
+		}
+		time.Sleep(time.Minute)
+		down.Store(true)
+		if err := r.ReadClocks(t.Context()); rpc.CodeOf(err) != rpc.Unavailable {
+			t.Errorf("with no clock in reach it got %v", err)
 		}
 	})
 }
