@@ -73,6 +73,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [large-root](large-root.md) | A root could grow too large to be committed. | fixed |
 | [last-sound-backup](last-sound-backup.md) | A prune removed a cluster's last backup that could be restored. | fixed |
 | [late-quota](late-quota.md) | A quota did not take hold, or lost its hold, while ranges changed hands. | fixed |
+| [moved-log](moved-log.md) | After a recovery, a forced seal emptied a log that had whole copies on other nodes. | fixed |
 | [no-leader](no-leader.md) | With no leader, the collector ended a range's last blob extent, and a log's spares were all on one dead node. | **a part is open** |
 | [open-too-soon](open-too-soon.md) | A range was said to be open a moment before it served. | fixed |
 | [renamed-away](renamed-away.md) | A file that was renamed during a backup was in it under neither name. | **a part is open** |
@@ -107,6 +108,7 @@ Against ee19a51. The cluster's format is now 4, and [earlier ones are refused](.
 | reused-address, forgotten-nodes | An inventory of every node every ten minutes. | A node whose certificate has been lost cannot be removed. A rebuild waits until the coordinators have listened for 3 s. | Requests name their node; a census on each disk. |
 | mirror-behind | | New extents, repairs and operators' orders wait while the mirror is behind. A full stop may take 3 s longer. | Fields in the mirror's record. |
 | forgotten-names | | A forced seal and a reopening are refused while some range's log has no node that answers. | Fields in heartbeats and orders. |
+| moved-log | | After a recovery, a forced seal is refused until the nodes that run have said what they hold, and while one that is down is known to hold more. | |
 | unreadable-journal | | One unreadable segment takes its whole disk out of service. | |
 | descriptors | | Clients get at most half of the limit on open files. | |
 | etcd-exit | | When etcd crashes, the other roles of its process start afresh too. | |

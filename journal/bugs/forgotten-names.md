@@ -46,8 +46,7 @@ At first a server that counted as down was passed over. One that was cut off fro
 
 That wait then never ended after a recovery from a survivor so far behind that all three nodes of one of its logs had since been shut out. Both commands refused, for every range.
 Such a log now counts as fenced, and can be sealed by force: `TestARecoveredLogWhoseNodesHaveAllBeenShutOutCanBeSealedByForce`. Nothing else seals it.
-At first that made it empty, though the emptying of its nodes had left three whole copies on others, which were then unwanted. So it did if those nodes had not been shut out.
-A forced seal now counts the sealed copies on nodes that are up and staying, and they are adopted: `TestAForcedSealKeepsTheCopiesOfALogThatHasMovedSinceTheSurvivorsTime`.
+At first that made it empty, though it had whole copies elsewhere: see [moved-log](moved-log.md).
 By reading alone, it lets no old owner go on. `node remove` shuts a node out only once a leader says that it holds nothing, and the takeover still waits for logs that the recovery has forgotten.
 
 Four of seven racks were wiped under real processes, which left eight extents to seal, and logs with no replica. `strake extent force-seal` waited while a log had no node that answered.

@@ -35,6 +35,13 @@ func (m *Manager) forceSeals(ctx context.Context, _ rpc.None) (forced int64, err
 	}
 	err = m.decide(ctx, func() error {
 		for _, described := range waiting {
+			if e := m.extents[described.ID]; e != nil && !e.sealed && e.id < m.forgottenBelow() {
+				if err := m.checkNoCopyIsMissed(e, f.evidence[e.id]); err != nil {
+					return err
+				}
+			}
+		}
+		for _, described := range waiting {
 			e, heard := m.extents[described.ID], f.evidence[described.ID]
 			if e == nil || e.sealed || !m.isFenced(e, heard) || m.sealByRule(e, heard) {
 				continue
@@ -53,12 +60,28 @@ func (m *Manager) forceSeals(ctx context.Context, _ rpc.None) (forced int64, err
 	return forced, err
 }
 
+// checkNoCopyIsMissed comes before the forced seal of an extent that may have moved. Its record does not tell
+// an operator which nodes to wait for, and a copy that the seal does not count is deleted.
+func (m *Manager) checkNoCopyIsMissed(e *extent, heard *evidence) error {
+	length := longestSurvivor(heard.reports, m.sealedCopiesOf(e)).Length
+	longer := func(replica stream.ReplicaState) bool { return replica.Extent == e.id && replica.Length > length }
+	for _, n := range m.nodes {
+		switch {
+		case n.admitted && n.present() && !n.reconciled:
+			return rpc.Errorf(rpc.Unavailable, "node %s has yet to say what it holds, and may have extent %d: try again, or stop it if it never does", n.ID, e.id)
+		case n.staying() && slices.ContainsFunc(n.sealedCopies, longer):
+			return rpc.Errorf(rpc.Unavailable, "node %s has more of extent %d than any that answers: bring it back, or remove it", n.ID, e.id)
+		}
+	}
+	return nil
+}
+
 // sealedCopiesOf gives the lengths of the replicas that were moved off the recorded nodes, in a time that a recovery has forgotten.
 func (m *Manager) sealedCopiesOf(e *extent) map[*node]int64 {
 	copies := map[*node]int64{}
 	for _, n := range m.nodes {
 		for _, replica := range n.sealedCopies {
-			if replica.Extent == e.id && n.present() && n.reconciled && n.staying() {
+			if replica.Extent == e.id && n.present() && n.reconciled {
 				copies[n] = replica.Length
 			}
 		}

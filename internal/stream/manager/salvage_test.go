@@ -134,3 +134,108 @@ func TestAForcedSealKeepsTheCopiesOfALogThatHasMovedSinceTheSurvivorsTime(t *tes
 		})
 	}
 }
+
+// forgetMove leaves a log of two pieces on record as open on a1, b1 and c1, which are shut out, and sealed on a2, b2 and c2.
+func (c *cluster) forgetMove() stream.Extent {
+	log, _ := c.openLog()
+	recoverFrom := c.store.Survivor()
+	for _, n := range log.Replicas {
+		c.empty(n.ID)
+		c.shutOut.Store(n.ID, true)
+		c.kill(n.ID)
+	}
+	recoverFrom()
+	c.newTerm()
+	c.await("the seal to wait", time.Minute, func() bool { return c.status().Extents.Unsealable == 1 })
+	time.Sleep(time.Minute)
+	return log
+}
+
+func TestAForcedSealWaitsToHearWhatTheNodesThatHaveJustStartedHold(t *testing.T) {
+	withCluster(t, 3, 2, func(c *cluster) {
+		log := c.forgetMove()
+		c.kill("a2", "b2", "c2")
+		c.newTerm() // It has never heard of the copies.
+		for rack := range 3 {
+			c.add(member(rack, 2))
+		}
+		time.Sleep(time.Minute)
+		for range maxInventories {
+			c.must(c.manager.inventorySlots.Acquire(c.Context()))
+		}
+		c.start("a2", "b2", "c2")
+		time.Sleep(5 * time.Second)
+		if _, err := try(c.office, stream.ForceSeals, rpc.None{}); rpc.CodeOf(err) != rpc.Unavailable {
+			c.Errorf("before any inventory it gave %v", err)
+		}
+		for range maxInventories {
+			c.manager.inventorySlots.Release()
+		}
+		c.await("the seal", time.Minute, func() bool {
+			_, err := try(c.office, stream.ForceSeals, rpc.None{})
+			return err == nil
+		})
+		c.wantSealed(log, 2)
+		c.awaitOrder(10 * time.Minute)
+	})
+}
+
+func TestAForcedSealKeepsALastCopyOnANodeThatIsBeingRemoved(t *testing.T) {
+	for _, newTerm := range []bool{false, true} {
+		withCluster(t, 3, 2, func(c *cluster) {
+			log := c.forgetMove()
+			c.restartWith("b2", disktest.Image{})
+			c.restartWith("c2", disktest.Image{})
+			c.add(member(0, 2))
+			time.Sleep(time.Minute)
+			c.empty("a2")
+			call(c.office, stream.ForceSeals, rpc.None{})
+			c.wantSealed(log, 2)
+			if newTerm {
+				c.newTerm()
+			}
+			c.awaitOrder(10 * time.Minute)
+			c.await("the removal", time.Minute, func() bool { return c.nodeStatus("a2").Duty == stream.Removed })
+		})
+	}
+}
+
+func TestAForcedSealNeedsOnlyOneOfTheCopiesThatHaveMoved(t *testing.T) {
+	withCluster(t, 3, 2, func(c *cluster) {
+		log := c.forgetMove()
+		c.kill("a2")
+		c.restartWith("b2", disktest.Image{})
+		time.Sleep(time.Minute)
+		call(c.office, stream.ForceSeals, rpc.None{})
+		c.wantSealed(log, 2)
+		c.start("a2")
+		c.awaitOrder(10 * time.Minute)
+	})
+}
+
+func TestAForcedSealGivesUpACopyOnANodeThatIsDownOnlyOnceTheNodeIsRemoved(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		withCluster(t, 3, 2, func(c *cluster) {
+			log := c.forgetMove()
+			c.kill("a2")
+			c.restartWith("b2", disktest.Image{})
+			c.restartWith("c2", disktest.Image{})
+			c.add(member(0, 2))
+			time.Sleep(time.Minute)
+			if _, err := try(c.office, stream.ForceSeals, rpc.None{}); rpc.CodeOf(err) != rpc.Unavailable || c.locate(log.ID).Sealed {
+				c.Fatalf("it gave %v, and left %+v", err, c.locate(log.ID))
+			}
+			pieces := int64(0)
+			if returns {
+				c.start("a2")
+				pieces = 2
+			} else {
+				c.empty("a2")
+			}
+			time.Sleep(time.Minute)
+			call(c.office, stream.ForceSeals, rpc.None{})
+			c.wantSealed(log, pieces)
+			c.awaitOrder(10 * time.Minute)
+		})
+	}
+}

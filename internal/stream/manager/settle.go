@@ -140,7 +140,8 @@ func (m *Manager) chooseDeletions(n *node) (ids []stream.ExtentID) {
 		case !e.sealed && id >= m.forgottenBelow() || e.secure():
 			ids = append(ids, id)
 			n.barred[id], n.unwanted[id] = true, false
-		case whole && n.staying() && m.adopt(e, n):
+		// What a recovery has forgotten may be left only on a node that is leaving. It then leaves once repair has copied it.
+		case whole && (n.staying() || id < m.forgottenBelow() && !e.readable()) && m.adopt(e, n):
 			delete(n.unwanted, id)
 			n.settleSeal(id)
 		}
