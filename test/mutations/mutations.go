@@ -43,7 +43,7 @@ var mutations = []mutation{
 		one("stream/client/log_vouch.go", "l.set.client.vouchTime.note(now-p.sentAt, now)", "v.vouched.Store(true)")},
 	{3, "an append's lease is not noted by the replica",
 		one("stream/extent/append.go", "r.vouch(header.Acknowledged, header.Lease)", "r.vouch(header.Acknowledged, 0)")},
-	{3, "a new owner serves while the old one's lease runs",
+	{3, "a new owner serves before its takeover is complete",
 		one("stream/client/set.go", "if provisional {", "if false {")},
 	{3, "a seal does not wait out the lease",
 		one("stream/manager/fence.go", "wait.Sleep(ctx, time.Until(f.leasesEnd()))", "wait.Sleep(ctx, 0)")},
