@@ -45,3 +45,4 @@ Asking for half failed 1 run of 6, when the slow start lasted for 35 s. The rule
 `TestAnInterruptedBackupOrRestoreGoesOn` failed once, at a load average of over 100, with "a container is visible before the restore is over". It kills a restore when its queue appears.
 But queues are loaded after blobs, so only milliseconds were left before the restore rightly published its containers. The test was wrong.
 It now reads from the restore's state whether the kill came before the end of the load. If not, it sets the scene again in a new cluster. What it asserts is as it was, and is never tried twice.
+A second reader planted a late kill and a slow end of the restore, which failed the old test in those words while the new one set the scene again and passed, and containers published before or during the load, which the old test caught in 10 runs of 12 and the new one in 11 of 12, never setting the scene again (why a publication timed for 100 ms into the load was missed three times is not known).
