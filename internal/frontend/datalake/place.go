@@ -97,6 +97,17 @@ func markParents(ctx context.Context, parents []blob.Ref) (added []addition, err
 	return added, nil
 }
 
+// markAgain is markParents for a path that exists. A walk may take that meanwhile, and the marks must not bring its directories back.
+func markAgain(ctx context.Context, parents []blob.Ref) {
+	added, _ := markParents(ctx, parents)
+	for _, a := range slices.Backward(added) {
+		if beneath, err := lookBeneath(ctx, a.path); err != nil || beneath.kind != absent {
+			return
+		}
+		a.withdraw(ctx)
+	}
+}
+
 // confirm looks again at what lies above and beneath the request's path, which it has just added.
 // If that clashes it deletes the path, and any marks that it has made beneath a file.
 func (c *call) confirm(is kind, receipt blob.Receipt, marks []addition) error {
@@ -110,7 +121,7 @@ func (c *call) confirm(is kind, receipt blob.Receipt, marks []addition) error {
 	}
 	if err == nil && len(unmarked) > 0 { // They were deleted before the path came, unless it went with them.
 		if _, gone := c.path.Stat(ctx, 0, blob.Conditions{IfMatch: string(receipt.Modified.AppendETag(nil))}); gone == nil {
-			_, _ = markParents(ctx, unmarked)
+			markAgain(ctx, unmarked)
 		}
 	}
 	if err != errConflict {

@@ -420,3 +420,92 @@ func TestAFileThatIsMadeDuringASlowDeleteHasAMarkedDirectory(t *testing.T) {
 		}
 	})
 }
+
+// The destination's parents have no blobs, so the rename marks them once its file is there.
+func TestMarkingADirectoryAgainDoesNotUndoItsDelete(t *testing.T) {
+	prepare := func(w *world) {
+		w.putBlob("a/b/other", "x")
+		w.putBlob("f", "x")
+	}
+	for _, replace := range []bool{false, true} {
+		remove := func(w *world) answer {
+			removed := w.send("DELETE a?recursive=true", "")
+			if replace {
+				w.send("PUT a?resource=file", "")
+			}
+			return removed
+		}
+		atEachStep(t, prepare, sending("PUT a/b/f", "", from("f")...), remove, func(w *world, _, removed answer) error {
+			names := w.names("a")
+			return errors.Join(
+				wrongIf(slices.Contains(names, "a") && len(names) > 1, "a name is both a file and a directory"),
+				wrongIf(removed.succeeded() && !slices.Contains(names, "a/b/f") && len(names) > 0 && names[0] != "a", "the directory is back"))
+		})
+	}
+}
+
+// Each directory is hidden for a moment, but there is no moment at which none is.
+func TestAListingGetsPastDirectoriesThatAreDeletedInTurn(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const directories = 40
+		for i := range directories {
+			w.expect(http.StatusCreated, "PUT d"+strconv.Itoa(99-i)+"?resource=directory", "")
+		}
+		w.intercept(func(command string) error {
+			if command == "blob.delete" {
+				time.Sleep(100 * time.Millisecond)
+			}
+			return nil
+		})
+		go func() {
+			for i := range directories {
+				go w.send("DELETE d"+strconv.Itoa(99-i)+"?recursive=false", "")
+				time.Sleep(50 * time.Millisecond)
+			}
+		}()
+		time.Sleep(10 * time.Millisecond)
+		w.expect(http.StatusOK, "GET ?restype=container&comp=list", "")
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestAContinuationCannotHideABlob(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.expect(http.StatusCreated, "PUT dir?resource=directory", "")
+		w.send("DELETE dir?recursive=true&continuation=AA.id%00", "")
+		if seen := w.send("HEAD dir", ""); seen.status == http.StatusServiceUnavailable {
+			w.Error("the directory is hidden")
+		}
+	})
+}
+
+// The front-end reaches nobody once it has hidden the directory.
+func TestADeleteThatDiesWhileHidingHarmsNothing(t *testing.T) {
+	for line, headers := range map[string][]string{"PUT new": from("top"), "DELETE top?recursive=true": nil, "GET ?restype=container&comp=list": nil} {
+		inWorld(t, func(w *world) {
+			w.expect(http.StatusCreated, "PUT top/dir?resource=directory", "", "x-ms-cache-control", "old")
+			w.putBlob("top/a", "x")
+			w.intercept(func(command string) error {
+				if command == "blob.delete" || command == "blob.release" {
+					return rpc.Errorf(rpc.Unreachable, "dead")
+				}
+				return nil
+			})
+			w.send("DELETE top/dir?recursive=false", "")
+			time.Sleep(time.Millisecond)
+			w.intercept(func(string) error { return nil })
+			w.expect(http.StatusOK, "GET top/a", "")
+			w.expect(http.StatusServiceUnavailable, "HEAD top/dir", "")
+			w.putBlob("top/dir/f", "x")
+			w.expect(http.StatusServiceUnavailable, line, "", headers...)
+			time.Sleep(5 * time.Second)
+			if names := strings.Join(w.names(""), " "); names != "top/ top/a top/dir/ top/dir/f" || w.send("HEAD top/dir", "").Get("Cache-Control") != "old" {
+				w.Errorf("after %s the names are %s", line, names)
+			}
+			time.Sleep(5 * time.Second)
+			if a := w.send(line, "", headers...); !a.succeeded() {
+				w.Errorf("%s still gets %d", line, a.status)
+			}
+		})
+	}
+}

@@ -85,7 +85,7 @@ func (b *rows) admitPastClaim() error {
 // Claiming returns a Ref for the claim with a random ID. A write by it ends the claim, and is
 // refused with Changed if that has been lost.
 func (r Ref) Claiming(id string) Ref {
-	r.claimID = id
+	r.claimID = strings.TrimRight(id, hidingSuffix) // A continuation's is the client's word.
 	return r
 }
 

@@ -242,12 +242,23 @@ func (l *lister) matching(key []byte, row partition.Row) ([]byte, error) {
 		return nil, err
 	}
 	if isHeadKey(key) {
-		if err := (&rows{tx: l.tx, boundary: keys.Boundary(key)}).admitReader(&p); err != nil {
+		if err := (&rows{tx: l.tx, boundary: keys.Boundary(key)}).admitReader(&p); err != nil && (err != errClaimed || !l.isEmpty(key)) {
 			return nil, err
 		}
 	}
 	l.tx.DependOn(p.Lease.lapses())
 	return properties, nil
+}
+
+// isEmpty reports whether this range can tell that nothing lies beneath a directory. Its delete can then count
+// as of now, so it need not be hidden. A listing that waited for every delete might never find a moment without one.
+func (l *lister) isEmpty(key []byte) bool {
+	beneath := keys.Prefixed(append(bytes.Clone(keys.Boundary(key)), '/'))
+	if !l.tx.Bounds().EndsAfter(beneath.End) {
+		return false
+	}
+	cursor := l.tx.Scan(beneath)
+	return !cursor.Next() && cursor.Err() == nil
 }
 
 // add lists the row at key, or the prefix that stands for it. In that case it
