@@ -146,8 +146,10 @@ func (f *Frontend) withCommonParts(service rest.Service) rest.Service {
 	return service
 }
 
-// asksNoOwner reports whether a request that has succeeded was Get Account Information or Get Service Stats.
+// asksNoOwner reports whether a request that has succeeded was Get Account Information or Get Service Stats,
+// or List Queues with a marker that may lie past its prefix.
 func asksNoOwner(r *rest.Request) bool {
 	restype := r.Query("restype")
-	return r.OnlyReads() && (restype == "account" || restype == "service" && r.Query("comp") == "stats")
+	resumesQueues := r.Service == rest.Queue && r.Query("marker") != "" && r.Query("prefix") != ""
+	return r.OnlyReads() && (restype == "account" || restype == "service" && r.Query("comp") == "stats" || resumesQueues)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/service"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azqueue"
 
 	"strake/internal/admission"
 	"strake/internal/object/account"
@@ -58,9 +59,21 @@ func TestAReadThatShowsAPauseIsNotAnsweredForAKeyThatWasReplaced(t *testing.T) {
 
 // Nothing but another machine's clock shows the pause.
 func TestAFrontEndWhoseClocksBothStoodStillTrustsNoOldKeyThoughItAsksNoOwner(t *testing.T) {
-	for name, ask := range map[string]func(*service.Client) error{
-		"":           func(c *service.Client) error { _, err := c.GetAccountInfo(t.Context(), nil); return err },
-		"-secondary": func(c *service.Client) error { _, err := c.GetStatistics(t.Context(), nil); return err },
+	secret := base64.StdEncoding.EncodeToString(account.Development().Keys[0])
+	name := account.Development().Name
+	blobs := func(l Listeners, suffix string) *service.Client {
+		key := must.Get(azblob.NewSharedKeyCredential(name, secret))
+		return must.Get(service.NewClientWithSharedKeyCredential("http://"+l.Blob.Addr().String()+"/"+name+suffix, key, nil))
+	}
+	for request, ask := range map[string]func(Listeners) error{
+		"Get Account Information": func(l Listeners) error { _, err := blobs(l, "").GetAccountInfo(t.Context(), nil); return err },
+		"Get Service Stats":       func(l Listeners) error { _, err := blobs(l, "-secondary").GetStatistics(t.Context(), nil); return err },
+		"List Queues from past its prefix": func(l Listeners) error {
+			key := must.Get(azqueue.NewSharedKeyCredential(name, secret))
+			queues := must.Get(azqueue.NewServiceClientWithSharedKeyCredential("http://"+l.Queue.Addr().String()+"/"+name, key, nil))
+			_, err := queues.NewListQueuesPager(&azqueue.ListQueuesOptions{Prefix: new("a"), Marker: new("c")}).NextPage(t.Context())
+			return err
+		},
 	} {
 		store, owner := objecttest.NewStore(), account.Development()
 		store.Advance(time.Since(store.Now()))
@@ -76,15 +89,13 @@ func TestAFrontEndWhoseClocksBothStoodStillTrustsNoOldKeyThoughItAsksNoOwner(t *
 		listeners := Listeners{listen(), listen(), listen()}
 		go f.Serve(t.Context(), listeners)
 
-		key := must.Get(azblob.NewSharedKeyCredential(owner.Name, base64.StdEncoding.EncodeToString(owner.Keys[0])))
-		client := must.Get(service.NewClientWithSharedKeyCredential("http://"+listeners.Blob.Addr().String()+"/"+owner.Name+name, key, nil))
-		if err := ask(client); err != nil {
+		if err := ask(listeners); err != nil {
 			t.Fatal(err)
 		}
 		must.Get(registry.Rotate(t.Context(), owner.Name, 0))
 		paused.Store(int64(time.Minute))
-		if err := ask(client); !bloberror.HasCode(err, bloberror.AuthenticationFailed) {
-			t.Errorf("%s got %v", client.URL(), err)
+		if err := ask(listeners); !bloberror.HasCode(err, bloberror.AuthenticationFailed) {
+			t.Errorf("%s got %v", request, err)
 		}
 	}
 }

@@ -30,7 +30,7 @@ that was sent after its deadline. Nobody can tell the second from a write that t
   Each new reading brings the cluster's time, which the router compares with the last before it uses the reading. An owner in the same process passes on what its witnesses show.
 - The router takes the pause off the life of every write that began before it was noticed, or within a second after, since a client's presence is trusted for that long.
 - The copies of the keys and of the access rules are dropped. A read that was let in before is authenticated again before it is answered.
-- Get Account Information and Get Service Stats are the only requests that need a credential and can succeed with no owner asked. Before they are answered, the router asks up to five other servers for their clocks, and waits for one.
+- Get Account Information, Get Service Stats, and List Queues with a prefix and a marker are the only requests that need a credential and can succeed with no owner asked. Before they are answered, the router asks up to five other servers for their clocks, and waits for one.
   A preflight needs no credential, a batch does nothing but by its parts, and a user delegation key is always refused.
 
 ## Tests
@@ -45,7 +45,7 @@ Every write waits for one more round trip, to another rack or to the slower of t
 While two racks are up, one write of each range goes into its log, and the others get 503 without doing so. An idle server reads each witness's clock every few seconds.
 
 A client's read waits for a reading of its owner's clock if the router has none from the last 30 s, and is sent again if it took over 7 s to arrive.
-Get Account Information and Get Service Stats take a round trip, and get 503 if no other server answers.
+Get Account Information, Get Service Stats, and List Queues with a prefix and a marker take a round trip, and get 503 if no other server answers.
 
 When a front-end notices a pause of over 7 s, or a step forward as long of its wall clock or of the cluster's time, it answers writes with 503 for a second, and also the uploads that were under way.
 After one of over a second it reads the accounts again, and answers 503 to the reads under way that rest on a stored policy or on public access.
@@ -91,6 +91,9 @@ One that runs over a hundredth fast, as it may while a large error is slewed awa
 
 Letting a step back cancel a step forward would spare the refusals, but could hide a real suspension, and was not done.
 
+List Queues with a marker past its prefix also asked no owner, and was answered for a replaced key. It now reads a clock too. By reading alone: a query that can match nothing asks an owner all the same,
+and a flood of requests shares one reading of each server's clock at a time.
+
 ## Left
 
 Only for a machine all of whose clocks stood still:
@@ -98,7 +101,7 @@ Only for a machine all of whose clocks stood still:
 - **Every machine that a request meets was paused too.** For a write to overwrite a later one, that is the owner and its witnesses, in three racks; a witness that restarted meanwhile tells nothing either. For a read with an old key, it is the front-end and an owner on another machine.
   Take the same run with the pause cut out. Each of those machines sees the same messages at the same readings of its clocks, and there the request must be served. Asking more machines only moves the line, up to a pause of the whole cluster.
   `TestAnOwnerThatWasPausedWithAllItsReplicasTakesNoWriteFromBefore` shows it, and is expected to fail.
-- **A request meets no other clock.** Refusals that need no owner go by the old keys until the next refresh or the next request that does. The refresh is within 3 s if the accounts can be reached.
+- **A request meets no other clock.** Refusals that need no owner, and the three requests above on a front-end that knows of no other server, go by the old keys until the next refresh or the next request that does. The refresh is within 3 s if the accounts can be reached.
   An owner whose quicker witness was paused too, or that has none in reach, takes one write. That is ahead of all later ones, but its own front-end may have let it in by an old key.
   With none in reach it also answers the reads that the manager confirms. Those may miss a write that got 500 and shows later.
 - **Short pauses.** A clock that is read over a network is known only to within the round trip. An owner tells a pause of 50 ms more than that, and of a hundredth of the few seconds since its last reading.
