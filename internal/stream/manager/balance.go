@@ -75,7 +75,7 @@ func (m *Manager) moveTo(target *node, meanFill float64) {
 			continue
 		}
 		e := donor.replicas[m.random.IntN(len(donor.replicas))]
-		if m.mayMove(e, donor) && e.keepsThreeRacks(donor, target) && !target.barred[e.id] && target.hasRoom(e) && worthMoving(e.length, donor, target, meanFill) {
+		if m.mayMove(e, donor) && e.keepsThreeRacks(donor, target) && !target.barred[e.id] && !target.mayHaveMore(e) && target.hasRoom(e) && worthMoving(e.length, donor, target, meanFill) {
 			sources := []*node{donor, e.nodes[(e.slot(donor)+1)%stream.Replicas], e.nodes[(e.slot(donor)+2)%stream.Replicas]}
 			m.startCopy(copyPlan{extent: e, sources: sources, target: target, donor: donor, class: admission.Compaction})
 			return

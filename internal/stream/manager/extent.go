@@ -24,6 +24,7 @@ type extent struct {
 	sealed       bool
 	doubtful     bool
 	dropped      bool // By the last set that listed it. Nothing else makes it garbage.
+	forced       bool // Its length was forced after a recovery, which may have forgotten a seal at a greater one.
 
 	deleted    bool
 	stuck      bool // It is open, but a replica takes no more appends.

@@ -50,7 +50,7 @@ func (m *Manager) collectGarbage() {
 	maps.DeleteFunc(m.heldUntil, func(_ *extent, until time.Duration) bool { return until < m.now })
 	m.expirePins()
 	for _, e := range m.due(m.collectAt, maxDeletionsPerTick) {
-		if m.pins.keep(e) {
+		if m.pins.keep(e) || m.someMayHaveMore(e) {
 			m.collectAt[e] = m.now + stream.HoldDuration
 			continue
 		}

@@ -83,8 +83,11 @@ func (e *extent) op() coordinator.Op {
 	if e.doubtful {
 		b = wire.AppendUint(b, uint64(e.acknowledged))
 	}
-	if e.logEnd > 0 {
+	if e.logEnd > 0 || e.forced {
 		b = wire.AppendUint(b, uint64(e.logEnd))
+	}
+	if e.forced {
+		b = wire.AppendBool(b, true)
 	}
 	return coordinator.Op{Key: recordKey(extentRecord, e.id), Value: b}
 }
@@ -105,6 +108,7 @@ func (e *extent) read(r *wire.Reader) (nodes [stream.Replicas]uint64) {
 	if e.logEnd = 0; r.Len() > 0 {
 		e.logEnd = int64(r.Uint())
 	}
+	e.forced = r.Len() > 0 && r.Bool()
 	return nodes
 }
 

@@ -195,7 +195,7 @@ func (m *Manager) planRepair(e *extent, targets []*node) (plan copyPlan, ok bool
 	standsIn := h.urgency() == pressing && e.mayRecoverByItself()
 	tooFull := false
 	plan.target = pick(targets, func(n *node) objection {
-		if _, useful := h.victim(racks, n.Rack); !useful || n.barred[e.id] {
+		if _, useful := h.victim(racks, n.Rack); !useful || n.barred[e.id] || n.mayHaveMore(e) {
 			return ruledOut
 		}
 		if !n.hasRoom(e) || standsIn && !n.hasHeadroom(e) {

@@ -49,6 +49,7 @@ func (m *Manager) forceSeals(ctx context.Context, _ rpc.None) (forced int64, err
 			copies := m.sealedCopiesOf(e)
 			r := longestSurvivor(heard.reports, copies)
 			m.announce("extent %d is sealed at %d bytes by an operator's order; anything written beyond them is lost", e.id, r.Length)
+			e.forced = e.id < m.forgottenBelow()
 			m.sealAs(e, r, heard)
 			for n, length := range copies {
 				n.discard(e.id, length == r.Length) // If it is whole, it is adopted.
@@ -61,7 +62,7 @@ func (m *Manager) forceSeals(ctx context.Context, _ rpc.None) (forced int64, err
 }
 
 // checkNoCopyIsMissed comes before the forced seal of an extent that may have moved. Its record does not tell
-// an operator which nodes to wait for, and a copy that the seal does not count is deleted.
+// an operator which nodes to wait for, and a copy that the seal does not count is never served.
 func (m *Manager) checkNoCopyIsMissed(e *extent, heard *evidence) error {
 	length := longestSurvivor(heard.reports, m.sealedCopiesOf(e)).Length
 	longer := func(replica stream.ReplicaState) bool { return replica.Extent == e.id && replica.Length > length }
@@ -70,7 +71,7 @@ func (m *Manager) checkNoCopyIsMissed(e *extent, heard *evidence) error {
 		case n.admitted && n.present() && !n.reconciled:
 			return rpc.Errorf(rpc.Unavailable, "node %s has yet to say what it holds, and may have extent %d: try again, or stop it if it never does", n.ID, e.id)
 		case n.staying() && slices.ContainsFunc(n.sealedCopies, longer):
-			return rpc.Errorf(rpc.Unavailable, "node %s has more of extent %d than any that answers: bring it back, or remove it", n.ID, e.id)
+			return rpc.Errorf(rpc.Unavailable, "node %s has more of extent %d than any that answers: bring it back, on an empty disk if its own is gone, or remove it", n.ID, e.id)
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -238,4 +239,96 @@ func TestAForcedSealGivesUpACopyOnANodeThatIsDownOnlyOnceTheNodeIsRemoved(t *tes
 			c.awaitOrder(10 * time.Minute)
 		})
 	}
+}
+
+// The leader has never heard of a2's copy, which is the last.
+func TestACopyThatIsLongerThanAForcedSealIsKeptUntilAnOperatorDropsIt(t *testing.T) {
+	for name, tc := range map[string]struct{ dropped, onlyTarget bool }{
+		"the log is listed": {}, "the log is dropped": {dropped: true}, "repair needs the node": {onlyTarget: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 3, 2, func(c *cluster) {
+				log := c.forgetMove()
+				c.kill("a2")
+				c.restartWith("b2", disktest.Image{})
+				c.restartWith("c2", disktest.Image{})
+				if !tc.onlyTarget {
+					c.add(member(0, 2))
+				}
+				c.newTerm()
+				time.Sleep(time.Minute)
+				call(c.office, stream.ForceSeals, rpc.None{})
+				c.wantSealed(log, 0)
+				if tc.dropped {
+					c.owner.Epoch += coordinator.RecoveryStride
+					call(c.office, stream.WriteOff, rpc.None{})
+					time.Sleep(time.Minute)
+					c.takeOver()
+					c.commit(stream.CommitRequest{Drop: ids(log)})
+				}
+				time.Sleep(time.Hour)
+				c.start("a2")
+				c.wantKeptUntilDropped("a2", log)
+			})
+		})
+	}
+}
+
+// The log was sealed where it is on record, after the survivor's time.
+func TestAForcedSealDoesNotCutASealedReplicaThatWasDown(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		log, _ := c.openLog()
+		recoverFrom := c.store.Survivor()
+		c.takeOver()
+		time.Sleep(time.Minute)
+		c.kill("a1", "b1", "c1")
+		recoverFrom()
+		c.newTerm()
+		c.restartWith("b1", disktest.Image{})
+		c.restartWith("c1", disktest.Image{})
+		c.await("the seal to wait", time.Minute, func() bool { return c.status().Extents.Unsealable == 1 })
+		time.Sleep(time.Minute)
+		call(c.office, stream.ForceSeals, rpc.None{})
+		c.wantSealed(log, 0)
+		c.start("a1")
+		c.wantKeptUntilDropped("a1", log)
+	})
+}
+
+func (c *cluster) wantKeptUntilDropped(node string, log stream.Extent) {
+	c.Helper()
+	hasBytes := func(r stream.ReplicaState) bool { return r.Extent == log.ID && r.Length > 0 }
+	for range 2 {
+		time.Sleep(30 * time.Minute)
+		if held, reported := c.inventory(node), c.status().UnexplainedBytes; !slices.ContainsFunc(held, hasBytes) || reported == 0 {
+			c.Fatalf("%s holds %+v, and %d bytes are reported", node, held, reported)
+		}
+		c.verify()
+		c.newTerm()
+	}
+	time.Sleep(time.Minute)
+	call(c.office, stream.DropUnexplained, rpc.None{})
+	c.await("the bytes to go", time.Hour, func() bool { return !slices.ContainsFunc(c.inventory(node), hasBytes) })
+	c.awaitOrder(time.Hour)
+	if left := c.status().Unexplained; left > 0 {
+		c.Errorf("%d replicas are still reported", left)
+	}
+}
+
+// The node that is known to have more is gone for good, and its rack has no other.
+func TestAForcedSealIsNotHeldUpByANodeThatHasComeBackEmpty(t *testing.T) {
+	withCluster(t, 3, 2, func(c *cluster) {
+		log := c.forgetMove()
+		c.kill("a2")
+		c.restartWith("b2", disktest.Image{})
+		c.restartWith("c2", disktest.Image{})
+		time.Sleep(time.Minute)
+		_, err := try(c.office, stream.ForceSeals, rpc.None{})
+		wantCode(c, "a forced seal", err, rpc.Unavailable)
+		c.restartWith("a2", disktest.Image{})
+		time.Sleep(time.Minute)
+		call(c.office, stream.ForceSeals, rpc.None{})
+		c.wantSealed(log, 0)
+		c.awaitOrder(10 * time.Minute)
+	})
 }

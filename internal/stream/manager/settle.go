@@ -114,7 +114,7 @@ func (m *Manager) tend(n *node) {
 
 func (m *Manager) chooseSeals(n *node) (seals []stream.Seal) {
 	for id := range n.unsealed {
-		if e := m.extents[id]; e == nil || e.slot(n) < 0 {
+		if e := m.extents[id]; e == nil || e.slot(n) < 0 || n.mayHaveMore(e) {
 			delete(n.unsealed, id)
 		} else {
 			seals = append(seals, stream.Seal{Extent: id, Length: e.length})
@@ -135,7 +135,7 @@ func (m *Manager) chooseDeletions(n *node) (ids []stream.ExtentID) {
 			ids = append(ids, id)
 		case e.slot(n) >= 0:
 			delete(n.unwanted, id)
-		case n.barred[id] || m.repair.copying[e] == n:
+		case n.barred[id] || n.mayHaveMore(e) || m.repair.copying[e] == n:
 		// An open extent was only ever written where it is recorded, unless the record has gone back.
 		case !e.sealed && id >= m.forgottenBelow() || e.secure():
 			ids = append(ids, id)

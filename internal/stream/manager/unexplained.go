@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"slices"
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -10,7 +11,20 @@ import (
 // A replica is unexplained if the records say neither that a set lists its extent, nor that the
 // last set dropped it. Records are missing then, after a forced recovery of the coordinators or
 // through some fault, and the replica may be all that is left of acknowledged writes.
-// So it is kept, and reported.
+// So it is kept, and reported. So is a sealed replica that is longer than a length that was forced.
+
+// mayHaveMore reports whether the node may have a replica that is longer than the extent's forced length.
+// That must be neither cut, deleted nor copied over.
+func (n *node) mayHaveMore(e *extent) bool {
+	return e.forced && (!n.reconciled || slices.ContainsFunc(n.unexplained, func(r stream.ReplicaState) bool { return r.Extent == e.id }))
+}
+
+// someMayHaveMore keeps a dropped extent on record, since its deletion would explain every replica.
+func (m *Manager) someMayHaveMore(e *extent) bool {
+	return e.forced && slices.ContainsFunc(m.nodes, func(n *node) bool {
+		return n.admitted && (n.present() || n.duty != stream.Removed) && n.mayHaveMore(e)
+	})
+}
 
 // unrecorded reports whether an earlier term gave out the ID, and no record tells what became of it.
 func (m *Manager) unrecorded(id stream.ExtentID) bool {
@@ -39,8 +53,11 @@ func (m *Manager) dropUnexplained(ctx context.Context, _ rpc.None) (dropped int6
 				if e, id := m.extents[replica.Extent], replica.Extent; e == nil {
 					m.term.Submit(m.deleted.add(id)...)
 					n.discard(id, false)
-				} else if e.unclaimed() {
-					m.condemn(e)
+				} else {
+					if e.unclaimed() {
+						m.condemn(e)
+					}
+					e.forced, n.inventoryAt = false, 0 // The inventory has a longer replica cut or deleted.
 					m.term.Submit(e.op())
 				}
 			}
