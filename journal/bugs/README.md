@@ -50,7 +50,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [unreachable-owner](unreachable-owner.md) | A front-end that could not reach an owner failed its range without end. | fixed |
 | [three-racks](three-racks.md) | With three racks, one cut link stopped writes, and a lost rack stopped reads of its busy ranges. | fixed |
 | [sick-leader](sick-leader.md) | A leader that lost jumbo frames, or had a slow disk, kept the lead. | fixed |
-| [excused-owner](excused-owner.md) | An owner with a bad link was excused without limit when its load rose. | fixed |
+| [excused-owner](excused-owner.md) | An owner with a bad link was excused without limit when its load rose. | **a part is open** |
 | [upkeep-stall](upkeep-stall.md) | A backup, or two long compactions, stalled a busy range. | fixed |
 | [false-comfort](false-comfort.md) | A drain, the count of replicas and the verdict each said that things were better than they were. | fixed |
 | [restore-size](restore-size.md) | A restore can need many times the room of its source. | **a part is open** |
@@ -64,7 +64,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [changed-rack](changed-rack.md) | A node whose rack had been changed was refused without a word. | fixed |
 | [dropped-disks](dropped-disks.md) | `strake up` dropped disks that had been listed by hand. | fixed |
 | [etcd-exit](etcd-exit.md) | A coordinator's process ended if etcd could not make a file, or met a damaged page. | **a part is open** |
-| [false-empty](false-empty.md) | A delete of a directory that a rename was filling succeeded, and left its files. | fixed |
+| [false-empty](false-empty.md) | A delete of a directory that a rename was filling succeeded, and left its files. | **a part is open** |
 | [first-range](first-range.md) | Losing the first range while no coordinator leads stops every front-end. | **open** |
 | [forgotten-names](forgotten-names.md) | After a forced recovery or a forced seal, writes were acknowledged into a container that did not exist. | fixed |
 | [full-windows](full-windows.md) | A node refuses the logs of many busy servers, and some then stop for over 10 s. | **open** |

@@ -72,7 +72,7 @@ These were in the documents and the journal, or were noted in passing by those w
 | A front-end that cannot reach an owner. | Fixed: [unreachable-owner](unreachable-owner.md). |
 | A leader that loses 5% of its packets is slow to give way. | Refuted as a cause of long gaps, in one run: it may stay, but [splits and failovers took 0.6 s at most](patient-leader.md#what-did-no-harm). For slow links see [patient-leader](patient-leader.md), which is open. |
 | Only six racks are probed; a delay of over 1.6 s moves the lead round; a leader that the quorum needs may be able to send only small packets. | Not examined. See [the leader's links](../leaders-links.md). |
-| An owner that limps under load is excused. | Fixed: [excused-owner](excused-owner.md). |
+| An owner that limps under load is excused. | The excuse now runs out. A part is open: [excused-owner](excused-owner.md#left). |
 | With over 32 racks, a cut between an owner and two of them may go uncondemned. | Refuted as a cause of long gaps: the owner stays, and requests [go round the cut](unreachable-owner.md). With 50 racks in virtual time the gap was 1.6 s. `TestAmongFortyEightRacksACutFromTwoStopsNoRange` |
 | Without a leader, writes stop as spares run out. After a full stop, four of five coordinators must return, or three of three. | Limit: [operations](../../docs/operations.md#no-leader), [no-leader](no-leader.md#left) |
 | Cold reads for thousands of clients take more than the budget of memory. | Fixed, but for small budgets: [memory](memory.md#left). |

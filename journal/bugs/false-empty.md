@@ -37,6 +37,11 @@ A read of a hidden directory waits, and gets 503 after a second. So does a listi
 Nothing. Rejected on paper: having every new path wait for claims on the directories above it. That would refuse writes for as long as any walk lasts, and the Blob API would still pass by.
 Having the owner look beneath in the command that deletes: its lock does not keep off the writers of other names, and those may lie in another range.
 
+## Left
+
+A create or a rename that marks its directories again may do so just after a recursive delete has taken them, with the new path, and has succeeded. The empty marks can be seen until they are withdrawn, and stay if the front-end dies or fails just then.
+No file comes back. `TestADeletedDirectoryNeverComesBackEmpty` shows both, and is expected to fail. A mark would have to be made only if the path still exists, and the two may lie in different ranges. That has not been tried.
+
 ## Attempts to break it
 
 Seven deletes, of the source, the destination and directories beneath them, were raced with a rename, with either one held up at each of its steps. The destination was absent, empty, or had an empty directory.
@@ -46,7 +51,7 @@ So did one that had seen a file of that name. Both are mended.
 The hiding was attacked in memory. Three faults were found, and are mended:
 
 - A listing began again at each hidden directory, and got 503 while forty were deleted in turn. `TestAListingGetsPastDirectoriesThatAreDeletedInTurn`. Going on from the hidden one was rejected, since a page is a snapshot within each range.
-- A recursive delete that came between a new path's last look and its marks was undone: the empty directories came back. `TestMarkingADirectoryAgainDoesNotUndoItsDelete`. They can still be seen until they are withdrawn, and stay if the front-end dies just then.
+- A recursive delete that came between a new path's last look and its marks was undone: the empty directories came back. `TestMarkingADirectoryAgainDoesNotUndoItsDelete`. A part of that is left.
 - A continuation whose ID ended in a zero byte hid the blob that it claimed. `TestAContinuationCannotHideABlob`.
 
 After a front-end died while hiding, a listing, and a rename and a delete of the parent, got 503, changed nothing, and succeeded later. `TestADeleteThatDiesWhileHidingHarmsNothing`.

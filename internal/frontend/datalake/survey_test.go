@@ -444,6 +444,39 @@ func TestMarkingADirectoryAgainDoesNotUndoItsDelete(t *testing.T) {
 	}
 }
 
+// The rename is about to withdraw its marks when a reader looks, and its front-end then dies.
+func TestADeletedDirectoryNeverComesBackEmpty(t *testing.T) {
+	prepare := func(w *world) {
+		w.putBlob("a/b/other", "x")
+		w.putBlob("f", "x")
+	}
+	isBackEmpty := func(w *world) bool {
+		names := w.names("a")
+		return len(names) > 0 && !slices.Contains(names, "a/b/f")
+	}
+	var seen, stayed atomic.Bool
+	remove := func(w *world) answer {
+		removed := w.send("DELETE a?recursive=true", "")
+		if removed.succeeded() && len(w.names("a")) == 0 {
+			w.intercept(func(command string) error {
+				if command == "blob.delete" && isBackEmpty(w) {
+					seen.Store(true)
+					return rpc.Errorf(rpc.Unreachable, "dead")
+				}
+				return nil
+			})
+		}
+		return removed
+	}
+	atEachStep(t, prepare, sending("PUT a/b/f", "", from("f")...), remove, func(w *world, _, removed answer) error {
+		if removed.succeeded() && isBackEmpty(w) {
+			stayed.Store(true)
+		}
+		return wrongIf(removed.succeeded() && slices.Contains(w.names("a"), "a/b/other"), "a deleted file is back")
+	})
+	known.Bug(t, "false-empty", errors.Join(wrongIf(seen.Load(), "the deleted directory is seen again"), wrongIf(stayed.Load(), "it stays")))
+}
+
 // Each directory is hidden for a moment, but there is no moment at which none is.
 func TestAListingGetsPastDirectoriesThatAreDeletedInTurn(t *testing.T) {
 	inWorld(t, func(w *world) {

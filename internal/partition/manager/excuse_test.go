@@ -1,10 +1,12 @@
 package manager_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"strake/internal/partition/keys"
+	"strake/test/known"
 )
 
 // A delay fails no test of bandwidth, so nothing is known of the other links.
@@ -48,6 +50,36 @@ func TestFlushesThatFollowEachOtherExcuseNoOwnerForGood(t *testing.T) {
 			time.Sleep(5 * time.Second)
 		}
 	})
+}
+
+// The owner's work is under way, and has done no harm, when it falls sick. A delay fails no test of bandwidth.
+func TestAnOwnerThatFallsSickWithALongLogLosesItsRangeInTime(t *testing.T) {
+	for name, prepare := range map[string]func(*cluster){
+		"it is flushing": func(c *cluster) {
+			time.Sleep(5 * time.Second)
+			c.with(func() { c.logBytes = 60 << 20 })
+			time.Sleep(4 * time.Second)
+		},
+		"it has just replayed the log": func(c *cluster) {
+			const takes = 4 * time.Second
+			c.failOverSlowly(takes, replayAt(12<<20, takes))
+			time.Sleep(takes + time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 8, func(c *cluster) {
+				prepare(c)
+				before, began := c.rangeAt("k"), time.Now()
+				c.slow(before.Owner.ID)
+				c.eventually(35*time.Second, "the range has left", func() bool { return c.rangeAt("k").Epoch != before.Epoch })
+				var symptom error
+				if kept := time.Since(began); kept > 10*time.Second {
+					symptom = fmt.Errorf("the sick owner kept the range for %v", kept)
+				}
+				known.Bug(c.t, "excused-owner", symptom)
+			})
+		})
+	}
 }
 
 func TestARangeLeavesASecondOwnerThatLimpsOn(t *testing.T) {
