@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"strake/internal/coordinator/liveness"
 	"strake/internal/health"
 	"strake/internal/partition"
+	"strake/test/known"
 )
 
 const mebibyte = 1 << 20
@@ -70,6 +72,26 @@ func withHolders(ranges int, peakTraffic float64) *Manager {
 		m.ranges = append(m.ranges, r)
 	}
 	return m
+}
+
+// The log is too short to excuse an owner that wrote it itself, and the verdict comes from no test of bandwidth.
+func TestAnInheritedLogExcusesNoSickOwnerForLong(t *testing.T) {
+	r, began := withHolders(1, 0).ranges[0], time.Now()
+	r.state, r.longLogSince, r.inheritsLog = partition.Serving, began, true
+	var excused time.Duration
+	for lasted := time.Second; lasted < time.Minute; lasted += time.Second {
+		now := began.Add(lasted)
+		if r.observeLog(r.report.LogBytes, now); r.owner.isCatchingUp(health.Verdict{State: health.Limping}, 0, now) {
+			excused = lasted
+		}
+	}
+	var symptom error
+	if excused > 35*time.Second {
+		t.Fatalf("it is still excused after %v", excused)
+	} else if excused > 10*time.Second {
+		symptom = fmt.Errorf("the sick owner was excused for %v", excused)
+	}
+	known.Bug(t, "excused-owner", symptom)
 }
 
 func TestBusyRangesCrowdOntoTheirHoldersOnlyIfLinksAreNarrow(t *testing.T) {
