@@ -1,9 +1,14 @@
 package admission
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -62,4 +67,25 @@ func TestARoomGrowsThoughAnotherTenantWaits(t *testing.T) {
 			t.Errorf("it was refused, with %d free", p.free)
 		}
 	})
+}
+
+// A download keeps its room for as long as it lasts. The one that is turned away would be the lightest in the pool.
+func TestThreeOfTheLargestDownloadsDoNotCrowdOutALighterAccount(t *testing.T) {
+	var symptom error
+	synctest.Test(t, func(t *testing.T) {
+		p := New().NewPool("memory", 1000)
+		ctx, cancel := context.WithTimeout(t.Context(), 9*time.Second)
+		defer cancel()
+		for _, tenant := range []string{"hog", "hog", "other"} {
+			must.Get(p.AwaitRoom(ctx, Work{Tenant: tenant, Cost: p.size}))
+		}
+		small := must.Get(p.AwaitRoom(ctx, Work{Tenant: "victim", Cost: 10}))
+		small.Shrink(0)
+		if _, err := p.AwaitRoom(ctx, Work{Tenant: "victim", Cost: 110}); errors.Is(err, ErrOverloaded) {
+			symptom = fmt.Errorf("an account that holds nothing waited in vain, while they hold %v: %w", p.tenants, err)
+		} else if err != nil {
+			t.Error(err)
+		}
+	})
+	known.Bug(t, "memory", symptom)
 }

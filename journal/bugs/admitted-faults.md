@@ -58,7 +58,7 @@ These were in the documents and the journal, or were noted in passing by those w
 | A root can outgrow one call. | Fixed: [large-root](large-root.md) |
 | A large copy into another range needs a leader. | Open: [small-hangs](small-hangs.md) |
 | A download broke off after a short stall of its front-end. | Fixed: [small-hangs](small-hangs.md) |
-| It still may after a stall of over 35 s, if its blob goes meanwhile. | Limit: [small-hangs](small-hangs.md#why-a-stall-has-a-bound) |
+| It still may after a stall of over 35 s, if its blob goes meanwhile. | Open: [small-hangs](small-hangs.md#left) |
 | A node whose rack had been changed was refused without a word. | Fixed: [changed-rack](changed-rack.md) |
 | A node that had never started could not be removed. | Fixed: [revocation](revocation.md) |
 | One hung disk kept its node from starting. | Fixed: [hung-disk-at-start](hung-disk-at-start.md) |

@@ -37,6 +37,11 @@ Nothing. The root could carry the last count, but a split cannot divide that, an
 
 A range must stay with one owner for as long as a scan of its rows takes. [The lag is longer in a large range](../../docs/operations.md#set-a-quota).
 
+## Left
+
+No account is stopped while no coordinator leads, whether by its quota or as the largest of several. The warden runs on the leader, and asks it for the ranges and the room. One that is stopped stays so.
+`TestAnAccountThatPassesItsLimitIsStoppedWithoutALeader` shows both, and is expected to fail. No fix was tried. The longer lag in a large range has no test.
+
 ## Attempts to break it
 
 `TestARangeIsWeighedThoughItsCollectionWaits`, `TestOnlySizesThatWereWeighedCount` and `TestWhoIsMarked` each fail if their part of the fix is taken out. The rest was by reading alone, and nothing was changed.

@@ -88,4 +88,5 @@ The rest has not been seen to take a node of 200 MiB or more past its budget.
 - No answer counts for more than three tenths of its pool, or the largest could never be served. So up to three at once may hold more than they count for, and the cache gives way to them.
   Five accounts that asked again and again for blobs of 200,000 pieces took a node of 256 MiB to 245. While three such downloads last, other accounts have a tenth of the pool at that front-end,
   which is 2.4 MiB in a node of 256. Answers that need more wait, and get 503.
+  `TestThreeOfTheLargestDownloadsDoNotCrowdOutALighterAccount` shows that, and is expected to fail.
 - The cache learns of a shortage only at the next collection, so the budget is still no hard limit. The `beyond-memory` benchmark, which had 1.7 to 2.2 times the budget, was not run again.

@@ -80,3 +80,6 @@ With no leader, a copy or a rename into another range gets 503 if it has over 64
 
 Moving more is no cure. A range has two open blob extents, and gets no more until a leader is back, so one large copy would use them up, and stop its uploads too. A rename would also outlast its claim.
 To share without the manager, the source's range would have to keep the extents, by a row of its own, until the other had linked them. That has not been tried.
+
+A reader that stalls for over 35 s loses the extents of a blob that is overwritten or deleted meanwhile, and its download breaks off. [A stall needs some bound](#why-a-stall-has-a-bound).
+`TestAReaderThatStallsForMinutesKeepsItsBlob` shows it, and is expected to fail.

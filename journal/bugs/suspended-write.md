@@ -100,7 +100,7 @@ Only for a machine all of whose clocks stood still:
 
 - **Every machine that a request meets was paused too.** For a write to overwrite a later one, that is the owner and its witnesses, in three racks; a witness that restarted meanwhile tells nothing either. For a read with an old key, it is the front-end and an owner on another machine.
   Take the same run with the pause cut out. Each of those machines sees the same messages at the same readings of its clocks, and there the request must be served. Asking more machines only moves the line, up to a pause of the whole cluster.
-  `TestAnOwnerThatWasPausedWithAllItsReplicasTakesNoWriteFromBefore` shows it, and is expected to fail.
+  `TestAnOwnerThatWasPausedWithAllItsReplicasTakesNoWriteFromBefore` shows the write, and `TestAFrontEndThatMeetsNoClockThatRanTrustsNoOldKey` the key. Both are expected to fail.
 - **A request meets no other clock.** Refusals that need no owner, and the three requests above on a front-end that knows of no other server, go by the old keys until the next refresh or the next request that does. The refresh is within 3 s if the accounts can be reached.
   An owner whose quicker witness was paused too, or that has none in reach, takes one write. That is ahead of all later ones, but its own front-end may have let it in by an old key.
   With none in reach it also answers the reads that the manager confirms. Those may miss a write that got 500 and shows later.

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/test/known"
 )
 
 // The front-end stalls between the owner's answer and its first hold, and the blob is overwritten meanwhile.
@@ -103,4 +105,28 @@ func TestAFullClusterFreesWhatIsReadAndOverwrittenWhileItsRangeMoves(t *testing.
 		}
 		c.checkGarbage()
 	})
+}
+
+// The front-end stalls after the owner's answer for longer than any hold lasts, and the blob is overwritten meanwhile.
+func TestAReaderThatStallsForMinutesKeepsItsBlob(t *testing.T) {
+	var symptom error
+	scenario(t, 3, func(c *cluster) {
+		c.mustWriteWith(1, order{BlobBytes: 5000})
+		time.Sleep(stream.HoldDuration) // A new leader deletes nothing.
+		reader, asked := c.fronts[1], time.Now()
+		v := must(reader.read(c.ctx, 1, order{Locate: true}))
+		c.pushOut(1)
+		if err := c.collectAll(); err != nil {
+			c.Fatal(err)
+		}
+		time.Sleep(2 * time.Minute)
+		release := reader.streams.Hold(c.ctx, []stream.ExtentID{v.lastSpan().Extent})
+		defer release()
+		if err := reader.readBlob(c.ctx, v, len(v.Spans)-1, asked); rpc.CodeOf(err) == rpc.NotFound {
+			symptom = err
+		} else if err != nil {
+			c.Error(err)
+		}
+	})
+	known.Bug(t, "small-hangs", symptom)
 }

@@ -1,11 +1,13 @@
 package auth
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"strake/internal/frontend/rest"
+	"strake/test/known"
 )
 
 func TestCredentialsWhileTheTimeIsInDoubt(t *testing.T) {
@@ -23,4 +25,29 @@ func TestCredentialsWhileTheTimeIsInDoubt(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Every machine's clock is right. The cluster's time has gone on from where it stopped, and no operator has come.
+func TestAFreshSignatureWorksAfterAnOutageOfTwoDays(t *testing.T) {
+	var symptom error
+	inWorld(t, func(t *testing.T, w *world) {
+		const outage = 48 * time.Hour
+		w.store.Doubt.Store(int64(outage))
+		time.Sleep(2 * refreshInterval)
+		present := time.Now().Add(outage)
+		validFrom := func(from time.Time) string {
+			start, expiry := from.UTC().Format(time.RFC3339), present.Add(time.Hour).UTC().Format(time.RFC3339)
+			text := strings.Join([]string{"r", start, expiry, "/queue/devstoreaccount1/box", "", "", "", "2020-01-01"}, "|")
+			return w.outcome(sas(t, rest.Queue, "box?sv=2020-01-01&sp=r&st="+start+"&se="+expiry, text), read, "box")
+		}
+		if got := validFrom(present.Add(-outage - time.Hour)); got != "" {
+			t.Errorf("a signature from before the outage: got %q", got)
+		}
+		if got := validFrom(present.Add(-time.Hour)); got == denied {
+			symptom = errors.New("a signature that has been valid for an hour is refused")
+		} else if got != "" {
+			t.Errorf("a signature from an hour ago: got %q", got)
+		}
+	})
+	known.Bug(t, "wrong-clock", symptom)
 }

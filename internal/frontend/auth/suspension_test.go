@@ -1,11 +1,13 @@
 package auth
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"strake/internal/frontend/rest"
 	"strake/internal/object/access"
+	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -55,4 +57,22 @@ func TestAFrontEndWhoseClocksBothStoodStillTrustsNoOldRules(t *testing.T) {
 			t.Errorf("its answer: got %v", err)
 		}
 	})
+}
+
+// The key is replaced early in a long pause. Whoever answers was paused too, or nobody is asked, so no clock counts it.
+func TestAFrontEndThatMeetsNoClockThatRanTrustsNoOldKey(t *testing.T) {
+	var symptom error
+	inWorld(t, func(t *testing.T, w *world) {
+		must.Get(w.registry.Rotate(t.Context(), development.Name, 0))
+		old, mark := signed(t, development.Name, development.Keys[0], time.Now()), w.Mark()
+		got := w.outcome(old, read, "box")
+		if got == "" && w.Reconfirm(old, mark) == nil {
+			symptom = errors.New("a key that was replaced during the pause is let in, and answered")
+		} else if got != "" && got != denied {
+			t.Errorf("got %q", got)
+		}
+		time.Sleep(2 * refreshInterval)
+		w.expect("after the next refresh", signed(t, development.Name, development.Keys[0], time.Now()), denied)
+	})
+	known.Bug(t, "suspended-write", symptom)
 }

@@ -1,0 +1,79 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"strake/internal/coordinator/coordinatortest"
+	"strake/internal/object/account"
+	"strake/internal/partition"
+	"strake/internal/partition/keys"
+	"strake/internal/rpc"
+	"strake/internal/stream"
+	"strake/test/known"
+	"strake/test/must"
+)
+
+// whileLed reaches the leader only while the world has one.
+type whileLed struct {
+	w      *world
+	leader rpc.Caller
+}
+
+func (c whileLed) Call(ctx context.Context, method rpc.Method, head, body []byte) ([]byte, error) {
+	if c.w.leaderless.Load() {
+		return nil, rpc.Errorf(rpc.Unreachable, "no coordinator leads")
+	}
+	return c.leader.Call(ctx, method, head, body)
+}
+
+// runWarden watches a cluster that has so much room, and in which the development account holds so much.
+func (w *world) runWarden(roomBytes int64, held *atomic.Int64) {
+	endpoint := rpc.NewEndpoint("leader", nil, nil)
+	term := new(coordinatortest.Memory).Begin(w.t.Context())
+	account.NewRegisterService(endpoint).Standby().Lead(term, term.Sync)
+	stream.Status.Serve(endpoint, func(context.Context, rpc.None) (stream.ClusterStatus, error) {
+		return stream.ClusterStatus{RoomKnown: true, RoomBytes: roomBytes, Nodes: []stream.NodeStatus{{UsedBytes: held.Load()}}}, nil
+	})
+	partition.Status.Serve(endpoint, func(context.Context, rpc.None) (partition.ClusterStatus, error) {
+		r := partition.RangeStatus{Weighed: true, BlobBytes: held.Load()}
+		r.Bounds = keys.Prefixed([]byte(development.Name + "/b"))
+		return partition.ClusterStatus{Ranges: []partition.RangeStatus{r}}, nil
+	})
+	scales := account.Scales{Endpoint: endpoint, Leader: whileLed{w, endpoint.Peer("leader")}}
+	go account.Warden{Scales: scales, Executor: w, Log: slog.New(slog.DiscardHandler)}.Run(w.t.Context())
+}
+
+func TestAnAccountThatPassesItsLimitIsStoppedWithoutALeader(t *testing.T) {
+	const roomBytes, lag = 100, 20 * time.Second
+	for story, limit := range map[string]func(*world){
+		"it has a quota":           func(w *world) { must.Get(w.registry.SetQuota(w.t.Context(), development.Name, 500)) },
+		"it is the largest of two": func(w *world) { must.Get(w.registry.Create(w.t.Context(), "other")) },
+	} {
+		t.Run(story, func(t *testing.T) {
+			var symptom error
+			inWorld(t, func(t *testing.T, w *world) {
+				var held atomic.Int64
+				limit(w)
+				w.runWarden(roomBytes, &held)
+				if time.Sleep(lag); w.Full()[development.Name] {
+					t.Fatal("it is stopped though it holds nothing")
+				}
+				w.leaderless.Store(true)
+				held.Store(10 * roomBytes)
+				if time.Sleep(3 * lag); !w.Full()[development.Name] {
+					symptom = errors.New("it may still write a minute after it passed its limit")
+				}
+				w.leaderless.Store(false)
+				if time.Sleep(lag); !w.Full()[development.Name] {
+					t.Error("it is not stopped though a leader is back")
+				}
+			})
+			known.Bug(t, "late-quota", symptom)
+		})
+	}
+}
