@@ -101,5 +101,5 @@ These were in the documents and the journal, or were noted in passing by those w
 | what | outcome |
 | --- | --- |
 | Tests that failed now and then, or had been made easier. | See [unsteady-tests](unsteady-tests.md). Those that it does not name were not examined. |
-| [The table of mutations](../../docs/mutations.md) does not list them all. | Not examined: `make mutations` was not run for this list. |
+| [The table of mutations](../../docs/mutations.md) did not list them all. | Fixed: it is now the output of one whole run, in which all were noticed. |
 | The conformance suites' known failures. | Not examined. They were read once, and none is a wrong answer about data. |
