@@ -81,6 +81,30 @@ func TestNoCrowdTakesANodePastTwiceItsMemory(t *testing.T) {
 	}
 }
 
+func TestQueriesInBatchesWaitTheirTurnForMemory(t *testing.T) {
+	const callers = 20
+	c := cluster.Start(t, cluster.Options{Memory: fmt.Sprint(budgetMiB, "MiB")})
+	request := selectInBatch(t, c)
+	var crowd sync.WaitGroup
+	var served atomic.Int64
+	for i := range callers {
+		crowd.Go(func() {
+			response, err := http.DefaultClient.Do(request(i))
+			if err != nil {
+				return
+			}
+			defer response.Body.Close()
+			if n, _ := io.Copy(io.Discard, response.Body); response.StatusCode == http.StatusAccepted && n > 1<<20 {
+				served.Add(1)
+			}
+		})
+	}
+	crowd.Wait()
+	if served.Load() != callers {
+		t.Errorf("%d of %d callers were served", served.Load(), callers)
+	}
+}
+
 // askAndStall reads the start of an answer, and no more. It returns the status, if one came.
 func askAndStall(ctx context.Context, request *http.Request) string {
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", request.URL.Host)

@@ -2,6 +2,7 @@ package rest
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strconv"
 
@@ -88,6 +89,24 @@ func (r *Request) Cover(bytes int) error {
 		return noRoom(bytes)
 	}
 	return nil
+}
+
+// Covering runs read, which changes nothing, and runs it again once there is room if Cover found none. It is for a
+// request with a body, whose handler cannot be run twice. A crowd of those could otherwise all refuse each other.
+func (r *Request) Covering(read func() error) error {
+	const steps = 3 // A page of entities, its JSON and the copy of that may each find no room.
+	err := read()
+	for range steps {
+		size, short := errors.AsType[noRoom](err)
+		if !short {
+			break
+		}
+		r.exchange.Room().Keep(0)
+		if err = r.ReserveAnswer(int(size)); err == nil {
+			err = read()
+		}
+	}
+	return err
 }
 
 // noRoom is the size of a response for which there was no memory.

@@ -37,7 +37,7 @@ func (c *call) batch() error {
 	var culprit int
 	if len(c.operations) == 1 && string(c.operations[0].Method) == http.MethodGet {
 		c.r.MarkAsRead()
-		err = c.batchedQuery(&out, &c.operations[0])
+		err = c.r.Covering(func() error { return c.batchedQuery(&out, &c.operations[0]) })
 	} else {
 		culprit, err = c.transaction(&out)
 	}
