@@ -28,6 +28,12 @@ func TestASplitUnderTheSlowestLeaderThatIsBorneEndsInTime(t *testing.T) {
 			symptom = fmt.Errorf("a gap of %v", gap)
 		}
 		_ = split() // The operator may have stopped waiting.
+		// A split that was given up may stop the range again, for as long as the leader is slow.
+		if gap := c.longestGap(2 * maxGap); gap > maxGap {
+			symptom = fmt.Errorf("a later gap of %v", gap)
+		}
+		c.network.SetLatency(c.latency)
+		c.leaders.syncDelay.Store(0)
 		c.mustWrite(0)
 		known.Bug(c.T, "patient-leader", symptom)
 	})
