@@ -24,7 +24,7 @@ None yet. A lower bound would do for splits, but the lead would go round under a
 ## Tests
 
 Both are expected to fail. `TestAfterFourLeadersHaveGivenWayASlowOneStillDoes` shows that the leader stays, and `TestASplitUnderTheSlowestLeaderThatIsBorneEndsInTime` what that costs.
-The second once failed outright, and in none of 480 more runs: the split was given up twice, and the range stopped again under the test's last write. That is the same symptom, and now counts as such. A write must succeed once the leader is mended.
+The second once failed outright, and in none of 480 more runs: the split was given up twice, and a further failover stopped the range under the test's last write. That is the same symptom, and now counts as such, up to 40 s. A write must succeed once the leader is mended.
 
 ## What did no harm
 

@@ -28,8 +28,10 @@ func TestASplitUnderTheSlowestLeaderThatIsBorneEndsInTime(t *testing.T) {
 			symptom = fmt.Errorf("a gap of %v", gap)
 		}
 		_ = split() // The operator may have stopped waiting.
-		// A split that was given up may stop the range again, for as long as the leader is slow.
-		if gap := c.longestGap(2 * maxGap); gap > maxGap {
+		// The failovers after a split that was given up may stop the range again, but not for good.
+		if gap := c.longestGap(6 * maxGap); gap > 4*maxGap {
+			c.Errorf("the range took no write for %v", gap)
+		} else if gap > maxGap {
 			symptom = fmt.Errorf("a later gap of %v", gap)
 		}
 		c.network.SetLatency(c.latency)
