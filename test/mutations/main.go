@@ -2,12 +2,13 @@
 // real code, in turn, and prints a table of what noticed. The sources are never
 // changed: the compiler is given an overlay.
 //
-//	go run ./test/mutations [-rule N] [-seeds N] [-workers N]
+//	go run ./test/mutations [-rule N] [-seeds N] [-workers N] [-every-check]
 //
 // It fails if a mutation goes unnoticed, or no longer fits the code.
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -29,6 +30,8 @@ var (
 	onlyRule = flag.Int("rule", 0, "break only this rule")
 	seeds    = flag.Int("seeds", 50, "how many seeds of the simulation each mutation faces")
 	workers  = flag.Int("workers", runtime.NumCPU(), "how many mutations are tried at once")
+
+	everyCheck = flag.Bool("every-check", false, "go on to the other checks after one has noticed, which takes far longer")
 )
 
 // verdict is what each kind of check said of one mutation. It is empty if that saw nothing wrong.
@@ -46,7 +49,7 @@ func main() {
 			if verdicts[i], failures[i] = m.try(); failures[i] == nil && verdicts[i] == (verdict{}) {
 				failures[i] = fmt.Errorf("nothing noticed")
 			}
-			fmt.Fprintf(os.Stderr, "tried: %s\n", m.what)
+			fmt.Fprintf(os.Stderr, "tried: %s: %s\n", m.what, cmp.Or(verdicts[i].ownTests, verdicts[i].model, verdicts[i].scenarios, verdicts[i].seeds, "NOT NOTICED"))
 			return failures[i]
 		})
 	}
@@ -81,13 +84,27 @@ func (m mutation) try() (v verdict, err error) {
 		return v, fmt.Errorf("it does not build: %s", output)
 	}
 	test := func(args ...string) string {
-		command := exec.Command("go", append([]string{"test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=15m"}, args...)...)
+		if v != (verdict{}) && !*everyCheck {
+			return ""
+		}
+		flags := []string{"test", "-overlay", overlay, "-vet=off", "-count=1", "-timeout=15m", fmt.Sprint("-failfast=", !*everyCheck)}
+		command := exec.Command("go", append(flags, args...)...)
 		command.Env = append(os.Environ(), "TMPDIR="+dir, known.LenientVariable+"=1")
 		output, _ := command.CombinedOutput() // It is meant to fail.
 		return string(output)
 	}
-	v.seeds = failedSeeds(test("./test/simulation", "-run=TestRandomFaults", "-workers=1", fmt.Sprint("-seeds=", *seeds)))
+	// The quickest checks come first.
+	v.ownTests = failedTests(test(m.ownTests()...))
+	if path.Base(m.edits[0].file) == "sealrule.go" && failedTests(test("./test/model", "-run=Promises")) != "" {
+		v.model = "the model"
+	}
 	v.scenarios = failedTests(test("./test/simulation", "-skip=TestRandomFaults|TestOneSeed"))
+	v.seeds = failedSeeds(test("./test/simulation", "-run=TestRandomFaults", "-workers=1", fmt.Sprint("-seeds=", *seeds)))
+	return v, nil
+}
+
+// ownTests returns the arguments that make go test run the tests of the code that m breaks.
+func (m mutation) ownTests() []string {
 	own := []string{"./internal/" + path.Dir(m.edits[0].file)}
 	if own[0] == "./internal/stream/extent" { // What a replica promises its writer is tested where there is a writer.
 		own = append(own, "./internal/stream/client")
@@ -101,11 +118,7 @@ func (m mutation) try() (v verdict, err error) {
 	if slices.ContainsFunc(siteMutations, func(other mutation) bool { return other.what == m.what }) {
 		own = append(own, "./test/sites", "-skip=RealClusters")
 	}
-	v.ownTests = failedTests(test(own...))
-	if path.Base(m.edits[0].file) == "sealrule.go" && failedTests(test("./test/model", "-run=Promises")) != "" {
-		v.model = "the model"
-	}
-	return v, nil
+	return own
 }
 
 func (m mutation) writeOverlay(dir string) (string, error) {
