@@ -124,6 +124,11 @@ No answer was wrong, every check of the checkers passed, and every replica verif
 The checkers' longest gap was 6.0 s. Nine ranges failed over with no injected fault: one in a slow split during the warm-up, and eight from two limping nodes that did not hand them over in time.
 In the loading, 69 of 116 machines had an upload refused for a minute, and 23 more ranges failed over.
 
+## 600 nodes, the fourth time
+
+The third run left the question open whether the cures work, since each machine's tunnel was at its limit before the first fault. The lab cannot answer it, having neither the rate nor the jitter.
+It is links that were short, and not cores. So this run has about as many cores in twice as many machines: 200 of 4 cores, with three nodes and a front-end each, and twenty generators.
+
 ## What is left
 
 - No run on 600 nodes has kept the gap under 5 s through the three failures. A hundred of these machines have too little to spare on a bad day, so the next run should have more of them, and more generators.
