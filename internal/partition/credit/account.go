@@ -40,6 +40,10 @@ type Account struct {
 	backlogBytes    int64
 	sweptAt         time.Duration
 	offered, served meter // In bytes of windowCost.
+
+	// Only the account of Uploads uses these.
+	crowd crowd
+	turns keptTurns
 }
 
 type backlog struct {
@@ -48,7 +52,16 @@ type backlog struct {
 }
 
 func (a *Account) fits(c *Claim) bool {
-	return a.inFlight.bytesOfTenant(c) == 0 || a.inFlight.hasRoom(c, a.inFlight.bytes, a.limit.bytes/2)
+	return a.inFlight.bytesOfTenant(c) == 0 || a.inFlight.hasRoom(c, a.inFlight.bytes, a.limit.bytes/2) || a.hasCrowdPlace(c)
+}
+
+func (a *Account) hasCrowdPlace(c *Claim) bool {
+	return a.inFlight.claims < int(a.crowd.places) && a.inFlight.bytes+int64(c.Size) <= a.limit.most/2
+}
+
+// isTooLate reports whether an upload that has waited would probably pass its deadline while it is served.
+func (a *Account) isTooLate(c *Claim, now time.Duration) bool {
+	return a.class == Uploads && now+min(a.crowd.took, (now-c.Since)/4, crowdWait) >= c.Deadline
 }
 
 func (a *Account) cost(c *Claim) int64 { return int64(c.Size) + overheadBytes + a.replyBytes }
@@ -68,7 +81,7 @@ func (a *Account) hear(d Demand, now time.Duration) {
 	} else {
 		a.backlogs[d.Router] = backlog{d.Backlog, now - d.Age, now}
 	}
-	a.forgetOldBacklogs(now)
+	a.sweep(now)
 }
 
 // backlogAge is how long requests have been waiting at the routers, or zero unless that is long at a third of them.
@@ -90,11 +103,12 @@ func (a *Account) backlogAge(routers int) time.Duration {
 	return 0
 }
 
-func (a *Account) forgetOldBacklogs(now time.Duration) {
+func (a *Account) sweep(now time.Duration) {
 	if now-a.sweptAt < sweepInterval {
 		return
 	}
 	a.sweptAt, a.backlogBytes = now, 0
+	a.turns.forgetOld(now)
 	maps.DeleteFunc(a.backlogs, func(_ uint32, b backlog) bool { return now-b.reportedAt > backlogLife })
 	for _, b := range a.backlogs {
 		a.backlogBytes += b.bytes
@@ -105,6 +119,9 @@ func (a *Account) noteServed(c *Claim, replyBytes int, now time.Duration) {
 	a.served.add(c.windowCost(), now)
 	a.replyBytes += (int64(replyBytes) - a.replyBytes) / 4
 	took := now - c.admittedAt
+	if a.class == Uploads {
+		a.crowd.noteServed(c, took, 1+float64(a.waitingBytes+a.backlogBytes)/float64(waitingPerPlace*c.windowCost()))
+	}
 	if a.answers == 0 || took < a.quickest {
 		a.quickest = took
 	}

@@ -67,6 +67,7 @@ func (b *Budget) NewAccounts() *Accounts {
 		accounts[class] = Account{class: Class(class), limit: newLimit(serviceTolerance, b.limit.most), backlogs: map[uint32]backlog{}}
 	}
 	accounts[LongReads].limit.bytes = b.limit.most
+	accounts[Uploads].turns = keptTurns{}
 	return accounts
 }
 
@@ -94,7 +95,7 @@ func (b *Budget) fits(c *Claim, now time.Duration) bool {
 	}
 	// Half of the budget is left to be shared by tenant, however many accounts wait.
 	assured := b.limit.bytes / int64(max(assuredDivisor, 2*b.waitingAccounts))
-	return a.inFlight.bytes+a.undelivered(&b.answers) <= assured
+	return a.inFlight.bytes+a.undelivered(&b.answers) <= assured || a.hasCrowdPlace(c)
 }
 
 func (b *Budget) count(a *Account, bytes int64) {
@@ -137,6 +138,7 @@ func (b *Budget) Enter(c *Claim, a *Account, d Demand, now time.Duration) Verdic
 	a.waiting++
 	a.waitingBytes += c.windowCost()
 	c.Since = now - a.headStart(d.Age, now)
+	a.turns.resume(c)
 	b.queue.push(c)
 	return Queued
 }
@@ -181,15 +183,14 @@ func (b *Budget) review(now time.Duration) {
 	}
 }
 
-// Next returns a claim that need wait no longer, or nil. If that is not admitted, its deadline has passed.
+// Next returns a claim that need wait no longer, or nil. If that is not admitted, its deadline has passed, or is too near.
 // Call it until it returns nil, after Enter and Leave, and at the time that NextTick gives.
 func (b *Budget) Next(now time.Duration) *Claim {
 	if b.queue.claims > 0 && now-b.sweptAt >= sweepInterval {
 		b.sweptAt = now
 		b.review(now)
 		for _, c := range b.queue.overdue(now) {
-			b.queue.remove(c)
-			b.noteDequeued(c, now)
+			b.expire(c, now)
 			b.overdue = append(b.overdue, c)
 		}
 	}
@@ -199,12 +200,24 @@ func (b *Budget) Next(now time.Duration) *Claim {
 		return c
 	}
 	c := b.nextInTurn(now)
-	if c != nil {
+	switch {
+	case c == nil:
+	case c.account.isTooLate(c, now):
+		b.expire(c, now)
+	default:
 		b.queue.take(c, c.account.cost(c), now)
 		b.noteDequeued(c, now)
 		b.admit(c, now)
 	}
 	return c
+}
+
+func (b *Budget) expire(c *Claim, now time.Duration) {
+	b.queue.remove(c)
+	b.noteDequeued(c, now)
+	if c.account.class == Uploads {
+		c.account.turns.keep(c, now)
+	}
 }
 
 func (b *Budget) noteDequeued(c *Claim, now time.Duration) {
@@ -264,6 +277,7 @@ func (b *Budget) Leave(c *Claim, outcome Outcome, replyBytes int, now time.Durat
 func (b *Budget) Grant(c *Claim, now time.Duration) Grant {
 	a := c.account
 	admits := min(a.limit.bytes, b.limit.bytes/int64(max(1, b.waitingAccounts)))
+	admits = max(admits, int64(a.crowd.places)*c.windowCost())
 	total := min(overcommitment*admits, b.limit.most/2) * c.windowCost() / (c.windowCost() + a.replyBytes) // Routers do not count answers.
 	demand := a.backlogBytes + a.waitingBytes + int64(a.inFlight.claims)*c.windowCost()
 	window := total * c.demand / max(demand, c.demand, total/2, 1)
@@ -278,7 +292,7 @@ func (b *Budget) Grant(c *Claim, now time.Duration) Grant {
 func (b *Budget) Queue(accounts *Accounts, now time.Duration) (q Queue, exists bool) {
 	for i := range accounts {
 		a := &accounts[i]
-		a.forgetOldBacklogs(now)
+		a.sweep(now)
 		q.Offered += a.offered.perSecond(now)
 		q.Served += a.served.perSecond(now)
 		lasted := a.backlogAge(b.routers.count())

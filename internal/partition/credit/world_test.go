@@ -41,6 +41,9 @@ type world struct {
 	budget  *Budget
 	tickAt  time.Duration
 	ambient time.Duration // What others' traffic adds to each packet's way.
+
+	// elsewhere is how long an upload's body spends on others' links and disks, on each of its two ways. It may be nil.
+	elsewhere func() time.Duration
 }
 
 type event struct {
@@ -77,6 +80,14 @@ func (w *world) send(l *link, bytes int, arrive func()) {
 	l.longest = max(l.longest, l.freeAt-w.now)
 	l.freeAt = max(l.freeAt, w.now) + time.Duration(float64(bytes+packetBytes)/w.bytesPerSecond*1e9)
 	w.after(l.freeAt-w.now+w.roundTrip/2+w.ambient, arrive)
+}
+
+func (w *world) sendBody(l *link, bytes int, arrive func()) {
+	if w.elsewhere == nil {
+		w.send(l, bytes, arrive)
+	} else {
+		w.send(l, bytes, func() { w.after(w.elsewhere(), arrive) })
+	}
 }
 
 // modelRange is a range at the owner, and its route at each router.
@@ -135,11 +146,20 @@ type request struct {
 	class             Class
 	atRouter, atOwner Claim
 	asking            bool
+	ended             func(served bool) // It may be nil.
 }
 
 func (r *request) window() *Window { return &r.to.windows[r.from][r.class] }
 
-func (w *world) begin(l *load) {
+func (w *world) begin(l *load) { w.enter(w.newRequest(l)) }
+
+func (r *request) end(served bool) {
+	if r.ended != nil {
+		r.ended(served)
+	}
+}
+
+func (w *world) newRequest(l *load) *request {
 	r := &request{load: l, from: w.random.IntN(w.routers)}
 	if l.router != nil {
 		r.from = l.router()
@@ -148,17 +168,23 @@ func (w *world) begin(l *load) {
 	if l.writes {
 		r.atRouter.Size, r.class = l.bytes, WriteClass(l.bytes)
 	}
+	return r
+}
+
+func (w *world) enter(r *request) {
 	r.window().Count(&r.atRouter)
 	switch r.window().Enter(&r.atRouter, false, w.now) {
 	case Admitted:
 		w.depart(r)
 	case Refused:
-		l.refused++
+		r.refused++
+		r.end(false)
 	case Queued:
 		w.after(timeout, func() {
 			if r.atRouter.IsWaiting() {
 				r.window().Leave(&r.atRouter, false, w.now)
-				l.expired++
+				r.expired++
+				r.end(false)
 			}
 		})
 	}
@@ -198,14 +224,14 @@ func (w *world) decided(r *request) {
 		w.answer(r, 0, func() {
 			demand := r.window().Report(&r.atRouter, uint32(1+r.from), w.now)
 			r.asking = false
-			w.send(&w.in, r.bytes, func() {
+			w.sendBody(&w.in, r.bytes, func() {
 				w.budget.Hear(&r.atOwner, demand, w.now)
 				w.decided(r)
 			})
 		})
 	case r.writes:
 		w.after(max(0, r.to.stalledUntil-w.now), func() {
-			w.send(&w.out, 2*r.bytes, func() { w.after(w.sync+w.roundTrip/2, func() { w.serve(r, 0) }) })
+			w.sendBody(&w.out, 2*r.bytes, func() { w.after(w.sync+w.roundTrip/2, func() { w.serve(r, 0) }) })
 		})
 	default:
 		w.after(20*time.Microsecond, func() { w.serve(r, r.bytes) })
@@ -228,6 +254,7 @@ func (w *world) answer(r *request, bytes int, then func()) {
 				w.depart(next)
 			} else {
 				next.expired++
+				next.end(false)
 			}
 		}
 	})
@@ -240,6 +267,7 @@ func (w *world) end(r *request, served bool) {
 	} else {
 		r.expired++
 	}
+	r.end(served)
 }
 
 // settle runs for d, and then forgets what has been measured.

@@ -1,0 +1,67 @@
+package credit
+
+import (
+	"maps"
+	"time"
+)
+
+const (
+	// Uploads are a crowd once they wait for crowdWait. At most one more is then admitted for every waitingPerPlace that wait.
+	crowdWait       = 2 * time.Second
+	waitingPerPlace = 12
+
+	// More uploads at a time are of no use once each takes this many times as long.
+	maxCrowdSlowdown = 1.4
+
+	// The places in the queue of so many uploads are kept, for as long as Azure's SDKs may pause before a retry.
+	maxKeptTurns, keptTurnLife = 1024, 2 * time.Minute
+)
+
+// crowd finds how many of an account's uploads are admitted whatever the limits say. The limits go by delays of milliseconds,
+// which one body exceeds, so on a busy network they allow one upload at a time. That suits an owner whose own link is full. But
+// if the time is spent at other machines, a range with a hundred clients would be served no faster than a range with one.
+type crowd struct {
+	places   float64
+	lonePace float64       // The usual nanoseconds for each byte, from admission to answer, while the places add nothing.
+	samples  float64       // How many lonePace is the mean of.
+	took     time.Duration // The usual time from admission to answer.
+}
+
+// noteServed takes an upload that was admitted so long ago. Most is how many places the queue's length allows.
+func (k *crowd) noteServed(c *Claim, took time.Duration, most float64) {
+	const gain, step = 16, 0.5
+	pace := float64(max(took, 1)) / float64(c.Size+overheadBytes)
+	k.took += (took - k.took) / gain
+	if k.places < minClaims+1 {
+		k.samples = min(k.samples+1, gain)
+		k.lonePace += (pace - k.lonePace) / k.samples
+	}
+	change := max(maxCrowdSlowdown-pace/k.lonePace, -1)
+	if c.admittedAt-c.Since < crowdWait {
+		change = min(change, 1-maxCrowdSlowdown)
+	}
+	k.places = min(max(k.places+step*change, 0), most)
+}
+
+// keptTurns remembers since when uploads have waited that were not admitted by their deadlines, by partition key.
+// A retry goes on from there. At the back of a queue that is longer than a deadline, it could lose any number of times.
+type keptTurns map[uint64]keptTurn
+
+type keptTurn struct{ since, keptAt time.Duration }
+
+func (t keptTurns) keep(c *Claim, now time.Duration) {
+	if len(t) < maxKeptTurns {
+		t[c.Key] = keptTurn{c.Since, now}
+	}
+}
+
+func (t keptTurns) resume(c *Claim) {
+	if kept, found := t[c.Key]; found {
+		delete(t, c.Key)
+		c.Since = min(c.Since, kept.since)
+	}
+}
+
+func (t keptTurns) forgetOld(now time.Duration) {
+	maps.DeleteFunc(t, func(_ uint64, kept keptTurn) bool { return now-kept.keptAt > keptTurnLife })
+}
