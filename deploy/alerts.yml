@@ -8,7 +8,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No coordinator leads, so nothing fails over or is repaired."
-          runbook: docs/operations/runbook.md#no-leader
+          runbook: docs/reference/runbook.md#no-leader
 
       - alert: StrakeExtentsLost
         expr: max(strake_cluster_problem{cause="extents-lost"}) == 1
@@ -16,7 +16,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Some data has no copy on any node that is up."
-          runbook: docs/operations/runbook.md#extents-lost
+          runbook: docs/reference/runbook.md#extents-lost
 
       - alert: StrakeSealWaiting
         expr: max(strake_cluster_problem{cause="seal-waiting"}) == 1
@@ -24,7 +24,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Too few replicas answer to tell where an extent ends."
-          runbook: docs/operations/runbook.md#seal-waiting
+          runbook: docs/reference/runbook.md#seal-waiting
 
       - alert: StrakeCoordinatorsOutdated
         expr: max(strake_cluster_problem{cause="coordinators-outdated"}) == 1
@@ -32,7 +32,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The coordinators have gone back to an old copy of the metadata, and must be rebuilt."
-          runbook: docs/operations/runbook.md#coordinators-outdated
+          runbook: docs/reference/runbook.md#coordinators-outdated
 
       - alert: StrakeMirrorBehind
         expr: max(strake_cluster_problem{cause="mirror-behind"}) == 1
@@ -40,7 +40,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Writes wait for the storage nodes to take the latest changes to the metadata."
-          runbook: docs/operations/runbook.md#mirror-behind
+          runbook: docs/reference/runbook.md#mirror-behind
 
       - alert: StrakeRecoveryWaiting
         expr: max(strake_cluster_problem{cause="recovery-waiting"}) == 1
@@ -48,7 +48,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Ranges wait for nodes that have not answered since the coordinators were recovered."
-          runbook: docs/operations/runbook.md#recovery-waiting
+          runbook: docs/reference/runbook.md#recovery-waiting
 
       - alert: StrakeJoinWaiting
         expr: max(strake_cluster_problem{cause="join-waiting"}) == 1
@@ -56,7 +56,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "New nodes cannot join, since earlier nodes in fewer than two racks are working."
-          runbook: docs/operations/runbook.md#join-waiting
+          runbook: docs/reference/runbook.md#join-waiting
 
       - alert: StrakeWritesForgotten
         expr: max(strake_cluster_problem{cause="writes-forgotten"}) == 1
@@ -64,14 +64,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The coordinators were recovered from metadata that may have been behind."
-          runbook: docs/operations/runbook.md#writes-forgotten
+          runbook: docs/reference/runbook.md#writes-forgotten
 
       - alert: StrakeWrongFragments
         expr: sum(increase(strake_cluster_failed_proofs_total[1h])) > 0
         labels: {severity: ticket}
         annotations:
           summary: "Fragments came out wrong and were refused, so a node may have bad memory or a bad disk."
-          runbook: docs/operations/runbook.md#wrong-fragments
+          runbook: docs/reference/runbook.md#wrong-fragments
 
       - alert: StrakeMirrorShort
         expr: max(strake_cluster_problem{cause="mirror-short"}) == 1
@@ -79,7 +79,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Too few storage nodes hold the metadata from which the coordinators could be rebuilt."
-          runbook: docs/operations/runbook.md#mirror-short
+          runbook: docs/reference/runbook.md#mirror-short
 
       - alert: StrakeReplicasUnexplained
         expr: max(strake_cluster_problem{cause="replicas-unexplained"}) == 1
@@ -87,7 +87,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Nodes hold replicas that no record explains, so metadata may have been lost."
-          runbook: docs/operations/runbook.md#replicas-unexplained
+          runbook: docs/reference/runbook.md#replicas-unexplained
 
       - alert: StrakeTooFewRacks
         expr: max(strake_cluster_problem{cause="too-few-racks"}) == 1
@@ -95,7 +95,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Fewer than three racks work, so writes are refused."
-          runbook: docs/operations/runbook.md#too-few-racks
+          runbook: docs/reference/runbook.md#too-few-racks
 
       - alert: StrakeClusterFull
         expr: max(strake_cluster_problem{cause="cluster-full"}) == 1
@@ -103,7 +103,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Fewer than three racks have room."
-          runbook: docs/operations/runbook.md#cluster-full
+          runbook: docs/reference/runbook.md#cluster-full
 
       - alert: StrakeRangesUnserved
         expr: max(strake_cluster_problem{cause="ranges-unserved"}) == 1
@@ -111,7 +111,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Some ranges are not fully served."
-          runbook: docs/operations/runbook.md#ranges-unserved
+          runbook: docs/reference/runbook.md#ranges-unserved
 
       - alert: StrakeFrontEndsDown
         expr: max(strake_cluster_problem{cause="frontends-down"}) == 1
@@ -119,7 +119,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No front-end is up to take requests."
-          runbook: docs/operations/runbook.md#frontends-down
+          runbook: docs/reference/runbook.md#frontends-down
 
       - alert: StrakeRequestsFailing
         expr: sum(rate(strake_requests_total{outcome=~"busy|failed"}[5m])) / sum(rate(strake_requests_total[5m])) > 0.01
@@ -127,7 +127,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "More than 1% of requests get a 5xx."
-          runbook: docs/operations/runbook.md#requests-failing
+          runbook: docs/reference/runbook.md#requests-failing
 
       - alert: StrakeRequestsSlow
         expr: histogram_quantile(0.99, sum by (le, service) (rate(strake_request_duration_seconds_bucket{service!="blob"}[5m]))) > 0.064
@@ -135,7 +135,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The slowest 1% of {{ $labels.service }} requests take over 64 ms."
-          runbook: docs/operations/runbook.md#requests-slow
+          runbook: docs/reference/runbook.md#requests-slow
 
       - alert: StrakeNodesDown
         expr: max(strake_cluster_problem{cause="nodes-down"}) == 1
@@ -143,7 +143,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Storage nodes are down."
-          runbook: docs/operations/runbook.md#nodes-down
+          runbook: docs/reference/runbook.md#nodes-down
 
       - alert: StrakeLinksFailing
         expr: max(strake_cluster_problem{cause="links-failing"}) == 1
@@ -151,7 +151,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A link between two nodes is cut or too slow."
-          runbook: docs/operations/runbook.md#links-failing
+          runbook: docs/reference/runbook.md#links-failing
 
       - alert: StrakeNodesLimping
         expr: max(strake_cluster_problem{cause="nodes-limping"}) == 1
@@ -159,7 +159,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A node is much slower than its peers, and its work has gone to them."
-          runbook: docs/operations/runbook.md#nodes-limping
+          runbook: docs/reference/runbook.md#nodes-limping
 
       - alert: StrakeCoordinatorsDown
         expr: max(strake_cluster_problem{cause="coordinators-down"}) == 1
@@ -167,7 +167,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A coordinator is down."
-          runbook: docs/operations/runbook.md#coordinators-down
+          runbook: docs/reference/runbook.md#coordinators-down
 
       - alert: StrakeNodeNotReady
         expr: strake_node_ready == 0
@@ -175,7 +175,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} runs, but does not serve."
-          runbook: docs/operations/runbook.md#node-not-ready
+          runbook: docs/reference/runbook.md#node-not-ready
 
       - alert: StrakeDiskFailed
         expr: max(strake_cluster_problem{cause="disk-failed"}) == 1
@@ -183,7 +183,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A disk has failed, and takes no writes."
-          runbook: docs/operations/runbook.md#disk-failed
+          runbook: docs/reference/runbook.md#disk-failed
 
       - alert: StrakeDiskFull
         expr: max(strake_cluster_problem{cause="disk-full"}) == 1
@@ -191,7 +191,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A disk is full."
-          runbook: docs/operations/runbook.md#disk-full
+          runbook: docs/reference/runbook.md#disk-full
 
       - alert: StrakeSpaceRunningOut
         expr: sum(strake_extent_free_bytes) / sum(strake_extent_free_bytes + strake_extent_used_bytes) < 0.25
@@ -199,7 +199,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Less than a quarter of the cluster's space is free."
-          runbook: docs/operations/runbook.md#cluster-full
+          runbook: docs/reference/runbook.md#cluster-full
 
       - alert: StrakeUnderReplicated
         expr: max(strake_cluster_problem{cause="under-replicated"}) == 1
@@ -207,7 +207,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Extents have been short of copies for an hour."
-          runbook: docs/operations/runbook.md#under-replicated
+          runbook: docs/reference/runbook.md#under-replicated
 
       - alert: StrakeTimeUnknown
         expr: max(strake_cluster_problem{cause="time-unknown"}) == 1
@@ -215,7 +215,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The machines that are up cannot settle what time it is, so no range opens on a server that restarts."
-          runbook: docs/operations/runbook.md#time-unknown
+          runbook: docs/reference/runbook.md#time-unknown
 
       - alert: StrakeTimeInDoubt
         expr: max(strake_cluster_problem{cause="time-in-doubt"}) == 1
@@ -223,7 +223,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Most machines' clocks disagree with the cluster's time."
-          runbook: docs/operations/runbook.md#time-in-doubt
+          runbook: docs/reference/runbook.md#time-in-doubt
 
       - alert: StrakeSiteFrozen
         expr: max(strake_cluster_problem{cause="site-frozen"}) == 1
@@ -231,7 +231,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "An account with a second site is frozen here, and takes no writes."
-          runbook: docs/operations/runbook.md#site-frozen
+          runbook: docs/reference/runbook.md#site-frozen
 
       - alert: StrakeSiteLagging
         expr: max(strake_cluster_problem{cause="site-lagging"}) == 1
@@ -239,7 +239,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "An account's second site is over a minute behind."
-          runbook: docs/operations/runbook.md#site-lagging
+          runbook: docs/reference/runbook.md#site-lagging
 
       - alert: StrakeEventsDelayed
         expr: max(strake_cluster_problem{cause="events-delayed"}) == 1
@@ -247,14 +247,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Blob events are waiting for a queue, a webhook or the change feed."
-          runbook: docs/operations/runbook.md#events-delayed
+          runbook: docs/reference/runbook.md#events-delayed
 
       - alert: StrakeEventsDeadLettered
         expr: sum(increase(strake_blob_events_total{outcome="dead_lettered"}[1h])) > 0
         labels: {severity: ticket}
         annotations:
           summary: "A webhook would not take some blob events, which are now in its dead-letter queue."
-          runbook: docs/operations/runbook.md#events-delayed
+          runbook: docs/reference/runbook.md#events-delayed
 
       - alert: StrakeClockOffset
         expr: max(strake_cluster_problem{cause="clock-offset"}) == 1
@@ -262,7 +262,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A node's clock is wrong."
-          runbook: docs/operations/runbook.md#clock-offset
+          runbook: docs/reference/runbook.md#clock-offset
 
       - alert: StrakeCertificatesExpiring
         expr: max(strake_cluster_problem{cause="certificates-expiring"}) == 1
@@ -270,7 +270,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A node's certificate expires within 30 days."
-          runbook: docs/operations/runbook.md#certificates-expiring
+          runbook: docs/reference/runbook.md#certificates-expiring
 
       - alert: StrakeNewLeader
         expr: max(strake_cluster_problem{cause="new-leader"}) == 1
@@ -278,7 +278,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The leader keeps changing."
-          runbook: docs/operations/runbook.md#new-leader
+          runbook: docs/reference/runbook.md#new-leader
 
       - alert: StrakeAccountFull
         expr: max by (account) (strake_cluster_account_full) == 1
@@ -286,7 +286,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The account {{ $labels.account }} holds more than it may, so its writes get 403."
-          runbook: docs/operations/runbook.md#account-full
+          runbook: docs/reference/runbook.md#account-full
 
       - alert: StrakeBackupOverdue
         expr: time() - max(strake_cluster_last_backup_timestamp_seconds) > 2 * 86400
@@ -294,4 +294,4 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "No good backup has begun in the last two days."
-          runbook: docs/operations/runbook.md#backup-overdue
+          runbook: docs/reference/runbook.md#backup-overdue

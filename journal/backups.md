@@ -68,3 +68,33 @@ All were real, and each has a test that failed first.
 - `prune --keep` counted a backup that lacked a file, and so could remove the last whole one. It now counts only those whose files are all listed.
 - A backup whose last listing failed removed its own manifest. A prune may just have kept that backup in place of all others, which left none. The manifest now stays, and the error says to verify it.
 - A restore parks a row for each chunk of a large blob. Deleting more of those than one command may write dropped the rest silently, after deleting the row whose expiry would have cleared them. That row now goes last.
+
+## Measured speed
+
+Ten nodes ran on one machine of 32 cores, with 3,000 depots, and with the place on the disk that they all share. `bin/suite -only backup` takes such measurements.
+
+| three whole backups of 2 GB beside 50,000 requests/s, each on a fresh cluster | | | |
+| --- | --- | --- | --- |
+| the requests' p99 in the 10 to 12 s before, in ms | 9.2 | 9.7 | 8.2 |
+| during the backup | 9.5 | 9.0 | 8.7 |
+| one over the other, which should be at most 1.25 | 1.03 | 0.92 | 1.06 |
+| in its worst second | 11.3 | 10.0 | 15.6 |
+| MB/s | 62 | 59 | 63 |
+
+A fourth was watched only for its first 9 s, in which it takes its snapshots: 1.17 times, and 28 ms in the worst second. **Removing** 2.7 GB from that same disk doubled the p99 for 3 s, so keep the place elsewhere, or prune at a quiet time.
+
+| with an earlier build, one run on each of two such machines | | |
+| --- | --- | --- |
+| one writer to that disk | 340 MB/s | 360 MB/s |
+| a backup of an idle cluster | 709 MB/s | 1,731 MB/s |
+| a restore, with its check, to three copies | 168 MB/s | 159 MB/s |
+| the next backup after some load copied | 252 of 3,353 MB, 46 of them compaction's | 1,013 of 4,003 MB, 713 of them compaction's |
+
+**An extrapolation, not a measurement.** Nothing above 4 GB has been backed up, and data of that size is read from memory. A backup under load is paced by each node, and made 6 MB/s on each. A restore was held to 168 MB/s by the machine's disk.
+
+| 300 TB | on 600 machines with a node each, if it scales perfectly |
+| --- | --- |
+| a first backup, under load | 23 hours |
+| a restore | 50 minutes |
+
+Expect the place to be the limit instead. Over one link of 10 Gbit/s a first backup takes 2.8 days, and a restore twice that, since it reads everything once to check it. Over 100 Gbit/s the link would allow 7 and 13 hours.

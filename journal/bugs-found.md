@@ -286,7 +286,7 @@ running at once it took up to 7 s, and up to 2.4 s at commit 7276d65.
 **Cause.** We suspected two new yields in the server, but it was slow without either. Only the first calls were slow, and only under floods of short requests. The test filled 600 sockets
 one request at a time, under the race detector, in the process that also ran the victim's client.
 **Fix.** The flood now writes 64 KiB at a time; its connections and limits are as they were. Against the same server, the longest wait in those floods is 0.17 s.
-A reviewer accepted the change, but found that the limit of 4 s is too loose to notice lost fairness: a server with an unfair line passes too, with scans 17 times slower.
+A review accepted the change, but found that the limit of 4 s is too loose to notice lost fairness: a server with an unfair line passes too, with scans 17 times slower.
 
 ## A snapshot's signature could move its file
 

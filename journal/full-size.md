@@ -1,4 +1,4 @@
-# The brief at full size, on real machines
+# The main job at full size, on real machines
 
 ## The questions
 

@@ -37,7 +37,7 @@ only while it is being answered. Chunks are decoded by the standard library. Fra
 Connections' goroutines fell from about 41% of the servers' CPU to 32%. But the total at a fixed rate fell by only a few µs, since time saved below
 saturation is mostly spent on smaller batches, and we did not time the change by itself.
 
-The price came at once. A reviewer found four faults: no keep-alive for HTTP/1.0, trailers that could smuggle a request, a timeout on one long
+The price came at once. A review found four faults: no keep-alive for HTTP/1.0, trailers that could smuggle a request, a timeout on one long
 chunk, and a panic in a download that ended the process. And a client that pipelined reads of a local range kept another account's request waiting for 4 s,
 until such a connection was made to yield between requests.
 

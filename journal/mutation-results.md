@@ -2,7 +2,7 @@
 
 [The manual](../docs/testing.md#mutations) lists the rules.
 
-For the [simulation](../docs/testing.md#the-simulation-and-the-model-check)'s random runs, the table says how many seeds failed, and the check that spoke most
+For the [simulation](../docs/testing.md#the-simulation)'s random runs, the table says how many seeds failed, and the check that spoke most
 often. Those numbers vary between runs. An empty cell means that nothing of that kind noticed. The table is of one run at b11e9be, on a busy machine, in which all 83 were noticed.
 
 At 6245c02 a whole run was too slow for a busy machine, and was stopped after 14. Each of the 83 was then tried only until one check noticed it, and one went unnoticed: a log that is refused takes new extents without a pause.
@@ -97,3 +97,24 @@ Its test had a busy node, which a log [no longer leaves](bugs/full-windows.md). 
 Random runs alone miss about half of these in 50 seeds: most need one event within a millisecond of another. At c3c8e17 nothing noticed that
 an append's lease was not noted, and that now has a test. Safety no longer rests on leases, so only a package's own tests notice the three changes that touch nothing else. Not broken here: the separate lanes for control traffic (rule 13).
 Rules 18 to 20 reach further than their rows, and the rest has [the tests of their bugs](bugs/README.md).
+
+## Faults that `strake chaos` caught
+
+Each of these faults was put into the system, and a run of `strake chaos` of 30 to 45 s on four nodes caught it:
+
+| what was broken | faults | checks that failed |
+| --- | --- | --- |
+| An owner reads without checking its lease | `cut,pause` | `rows`, `blobs`, `leases`, `names`, `listings` |
+| The router resends a write of unknown outcome | `kill,cut-one-way` | `rows`, `blobs`, `appends`, `messages`, `listings`, `outcomes`, `versions`, `answers` |
+| The collector drops extents that are up to a quarter live | `reshape` | `read-back`, `appends` |
+| A new owner forgets which names were deleted | `reshape` | `names`, but only once the load had learnt to move a range between a delete and the next request |
+
+These bugs were put back, and a run of 15 to 20 s caught each:
+
+| bug | what was run | faults | checks that failed |
+| --- | --- | --- | --- |
+| [lapsed-lease](bugs/lapsed-lease.md) | The nodes of ee19a51 | none | `lapses` |
+| [refused-append](bugs/refused-append.md) | Those, and then nodes that let an append replace another | none | `files`, and with the first `outcomes` |
+| [rename-race](bugs/rename-race.md) | Nodes whose writes pass a rename's intent lock | none | `files` |
+| [self-copy](bugs/self-copy.md) | Nodes whose copy does not depend on what it read | none | `files` |
+| [reused-address](bugs/reused-address.md) | Nodes that ignore the name in a request and in a verdict | `swapped-address` | `nodes` |

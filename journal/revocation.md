@@ -1,6 +1,6 @@
 # Revocation needs no clock
 
-**Every command carries the versions of the keys and rules that admitted it, and a change raises the ranges' minimum versions before it returns.** [The design](../docs/design/revocation.md) has the details.
+**Every command carries the versions of the keys and rules that admitted it, and a change raises the ranges' minimum versions before it returns.** [The design](../docs/design/objects.md#revocation) has the details.
 
 ## The problem
 

@@ -160,3 +160,18 @@ They have 10,000 ranges, 30,000 open extents and a million sealed ones. Cores ar
 At this low rate most of the CPU is waking up. The last step is the read of a block that no longer fits the cache; it probably came from the system's page cache, and a
 disk would add its own time. Memory stops at the budget, since indexes and filters are cached like rows. A failover does not grow, because the next owner reads only the root and the log.
 These ranges had gone idle and so had no log to replay; a busy one has up to 32 MiB.
+
+## Sizing for 600 servers
+
+This section is arithmetic on the figures above, and none of it has been run.
+
+- **Use few large nodes, until disks or racks call for more.** Requests share system calls, syncs and wake-ups only when they meet. On the rented machines one of `depots` cost Strake 205 µs at 10,000 a second for each server,
+  370 µs at 3,750, and 1,500 µs at about 100. So at 600 servers, 150,000 requests/s take about a third of a core each. Such a cluster is sized by its disks.
+- **Leave each server room for the hottest partition key,** which cannot be split. When one depot draws 40% of 150,000 requests/s, each of its eight queues draws 2,600. Give a server 4 cores or more.
+- **Coordinators:** 4 cores and 8 GiB each, on machines of their own beyond a hundred nodes or so. One that shares a machine raises its priority, if it is root or the systemd unit allows it. Each holds under 1 KiB for each extent, and the leader used up to 5 cores while extents were being made or repaired in bulk.
+- **Rows.** A range splits at 2 GiB of rows, at 64 GiB of blobs, or when its root is half full. Two billion rows of 600 B are 1.2 TB, in about 1,000 ranges and 75,000 tables. Their indexes and filters take 4.7 B a row
+  ([engine](engine.md)), which is 16 MB on each of 600 servers. With those cached, a cold read is about one read of an extent.
+- **Blobs.** 1.2 billion blobs in 300 TB make about 7,000 ranges, and 600,000 extents if all reach their limit of 512 MiB. A young range writes smaller ones, so expect one to two million. The managers were tested with five million.
+- **Connections.** Allow a node four for each node that owns ranges, besides its clients'. At 600 nodes, 2,000 of them with TLS took about 25 MiB. After a cold start, raise the load gradually: each needs a handshake, and a node makes ten a second ahead of need.
+- **Repair** of a rack's 45 TB, at the 58 MB/s measured for each of 18 survivors, would take 570 survivors 23 minutes. That needs a link and a disk for each node. A node runs three copies at once.
+  They were each held to 32 MiB/s when this was measured, and now go as fast as [the disk's scheduler](../docs/design/streams.md#disks) allows. Nodes that share a link each take it for their own.

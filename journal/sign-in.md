@@ -52,3 +52,7 @@ The test's table of roles was first written from memory. It was later compared, 
 That page gives Get Account Information an action that the data roles' published definitions lack, and Strake lets any reader of blobs make the call. It has no rows for the Data Lake API, which follows the Blob API here.
 
 `--jwks-file` was given 23 variants of one key set, as editors and people spoil it. Twelve were read correctly, and the other eleven, which are not valid key sets, were refused with the cause.
+
+## The cost of the access log
+
+A line takes about 310 bytes, and too little CPU to measure. In four short runs of `depots` at 100,000 requests/s on one machine, the servers used 212 and 211 µs a request without the log, and 211 and 210 µs with all of it.

@@ -73,7 +73,7 @@ The other four were added by 959d719, up to which only tests and documents chang
 
 | # | promise | at ee19a51 | latest verdict, and its evidence |
 | --- | --- | --- | --- |
-| C1 | A request that was certainly not applied gets `503 ServerBusy` with `Retry-After`; a 503 is never applied. | kept | **broken** in its letter only, and on purpose: a write that races on a blob or a file may get [`503 BlobBeingMoved` or `BlobChanged`](../docs/compatibility.md#data-lake). The ninth check saw the first. No test marks that as a bug. No 503 was applied in any run. The other codes of [`busy-code`](bugs/busy-code.md) are gone. These passed: chaos `answers`, `outcomes`; recorder `answers`, `outcomes`; `TestOnlyARaceGets503UnderACodeOfItsOwn` |
+| C1 | A request that was certainly not applied gets `503 ServerBusy` with `Retry-After`; a 503 is never applied. | kept | **broken** in its letter only, and on purpose: a write that races on a blob or a file may get [`503 BlobBeingMoved` or `BlobChanged`](../docs/reference/data-lake.md). The ninth check saw the first. No test marks that as a bug. No 503 was applied in any run. The other codes of [`busy-code`](bugs/busy-code.md) are gone. These passed: chaos `answers`, `outcomes`; recorder `answers`, `outcomes`; `TestOnlyARaceGets503UnderACodeOfItsOwn` |
 | C2 | A write of unknown outcome gets `500 OperationTimedOut` or `500 InternalError`, and is applied at most once. | kept | kept: chaos `answers`, `outcomes`, `appends`; recorder `answers`, `queues` |
 | C3 | Appends from before a fence are kept or dropped for good before the next owner answers anything. | kept | kept: recorder `life`, `rows` |
 | C4 | Any 4xx was not applied, and was true of the state at one instant during the request. | broken: `refused-append` | kept: chaos `rows`, `blobs`, `leases`, `files`; leaderless; `TestARenameThatMayReplaceNothingCanBeFinishedWhereverItStopped`, `TestAPublicContainerIsNotCalledPrivateForWantOfItsAccount`. A refusal that follows a directory's 500 is true of its own attempt: see [`refused-halfway`](bugs/refused-halfway.md#limits) |
@@ -112,7 +112,7 @@ The other four were added by 959d719, up to which only tests and documents chang
 | P16 | A node goes on without a failed disk, and takes a new one as it runs. | broken: `hung-read`, `empty-mount-point` | **broken** by what is left of [`hung-disk-at-start`](bugs/hung-disk-at-start.md): a node does not start if its `data_dir` hangs, or if any disk hangs or cannot be read while it knows no founding (`TestANodeStartsWhicheverOfItsDisksHangs`). These passed: chaos `--disks 3`; `TestLoseReplaceAddAndRemoveDisks`, `TestReadsGoOnWhileTheOwnDiskHangsEvenForWhatIsCached`, `TestABareMountPointIsNotTakenForItsDisk` |
 | P17 | Memory stays within the budget, with data of ten times its size. | broken: `memory` | **broken** by what is left of [`memory`](bugs/memory.md), with a budget of under about 200 MiB (`TestThousandsFitASmallBudgetToo`). These passed: recorder `cold`; `TestTableOfTenTimesTheMemoryBudget`, `TestCommandsGatherNoMoreThanTheServerHasMemoryFor`, `TestThousandsWhoWaitForSmallRowsFitTheBudget`. In `cold` a node with a budget of 32 MiB held 128 |
 | P18 | While 132 MiB is churned, disk use stays below 1.5 times its three copies plus 128 MiB a node. | kept, by its tests alone | **broken** by what is left of [`kept-garbage`](bugs/kept-garbage.md), for 35 s after a failover (`TestABlobThatNobodyHasReadGoesSoonAfterAFailover`) or after a change of leader or a download (`TestABlobThatNobodyIsReadingGoesSoon`). It was also passed for up to 2 s after a split, which no test shows and which has not been measured since the last fixes. These passed: `TestDiskUseLevelsOffUnderChurn`, `TestABlobThatNobodyHasReadGoesSoonAfterAHandover`, `TestAQuietLogKeepsOtherLogsInTheJournalForHalfAMinuteAtMost`. The first has little margin, and [failed at 53214b3](#runs-by-others) |
-| P19 | A limping node is named and relieved; no node is condemned for overload, by one rack, or for a fault of the whole cluster. | broken: `excused-owner` | **broken** by what is left of [`excused-owner`](bugs/excused-owner.md), where a sick owner with a long log keeps its ranges for up to 35 s (`TestAnOwnerThatTurnsSlowWithALongLogLosesItsRangeInTime`, `TestAnInheritedLogPostponesNoFailoverForLong`), and a second one for 2 minutes (`TestARangeLeavesASecondFaultyOwnerInTime`). And by [its cost](bugs/excused-owner.md#cost): every excuse runs out, so a server that is only overloaded may count as limping, and lose its range (`TestASoundServerThatIsOnlyOverloadedKeepsItsRange`). Overload also had owners lose their range in [`crowded-owner`](bugs/crowded-owner.md#cause), and live nodes called down in [`many-nodes`](bugs/many-nodes.md#left). These passed: `TestALimpingOwnerIsRelievedAndNamed`, `TestNobodyIsCondemned`, `TestAKeyThatGetsBusyOnABadLinkTriesAnotherOwner`, `TestAnOwnerWhoseLinkNarrowsInAFlushLosesItsRangeInTime` |
+| P19 | A limping node is named and relieved; no node is condemned for overload, by one rack, or for a fault of the whole cluster. | broken: `excused-owner` | **broken** by what is left of [`excused-owner`](bugs/excused-owner.md), where a sick owner with a long log keeps its ranges for up to 35 s (`TestAnOwnerThatTurnsSlowWithALongLogLosesItsRangeInTime`, `TestAnInheritedLogPostponesNoFailoverForLong`), and a second one for 2 minutes (`TestARangeLeavesASecondFaultyOwnerInTime`). And by [its cost](bugs/excused-owner.md#its-cost): every excuse runs out, so a server that is only overloaded may count as limping, and lose its range (`TestASoundServerThatIsOnlyOverloadedKeepsItsRange`). Overload also had owners lose their range in [`crowded-owner`](bugs/crowded-owner.md#cause), and live nodes called down in [`many-nodes`](bugs/many-nodes.md#left). These passed: `TestALimpingOwnerIsRelievedAndNamed`, `TestNobodyIsCondemned`, `TestAKeyThatGetsBusyOnABadLinkTriesAnotherOwner`, `TestAnOwnerWhoseLinkNarrowsInAFlushLosesItsRangeInTime` |
 | P20 | Restarting, adding and removing nodes fails no request of a client with the SDK's default retries. | kept | kept: recorder `ops`; `TestRollingRestart`, `TestAddAndRemoveNodesAndRacks` |
 | P21 | After `coordinator rebuild` every acknowledged write is there, no deleted name or replaced key comes back, and every range has a new owner at a higher epoch. | broken: `mirror-behind`, `rebuild-advice`, `forgotten-nodes` | **broken** by what is left of [`forgotten-nodes`](bugs/forgotten-nodes.md), from an old copy of the operator's directory while every machine that knows better is down (`TestARebuildDoubtsAMirrorThatOnlyNodesInNoListHavePassed`). These passed: recorder `rebuild`; `TestRebuildingTheCoordinatorsUnderLoad`, `TestALeaderThatCannotMirrorGivesWayAndNothingIsLost`, `TestRebuildWithEverySystemDiskLost`, `TestAnOldDescriptionReusesNoNameAndRevokesWhatItRemoves` |
 | P22 | A rebuild may be without two racks (or one and an old disk) if four took the mirror, and asks for `--accept-data-loss` if it cannot read two racks. | kept | **broken** by what is left of [`forgotten-nodes`](bugs/forgotten-nodes.md), since the rebuild of P21 does not ask (`TestARebuildDoubtsAMirrorThatOnlyNodesInNoListHavePassed`). These passed: recorder `rebuild`; `TestRebuildWithARackMissingAndAnOldDisk` |
@@ -188,7 +188,7 @@ The other four were added by 959d719, up to which only tests and documents chang
 | # | promise | at ee19a51 | latest verdict, and its evidence |
 | --- | --- | --- | --- |
 | Y1 | A request that is answered 2xx has done all that it asked for, to the object that it named. | broken: `half-rename`, `batch-path`, `small-answers` | **broken** by [`twin-blocks`](bugs/twin-blocks.md), if Put Block List had moved a Data Lake file's appends and another was then flushed where one of them was. Committing the file's own list again answered 201, and stored other bytes. [The ninth check](#the-ninth-check) reproduced that. It has been mended since (`TestAnIDThatNamesTwoDifferentBlocksIsRefused` passes), but the verdict is of c4dfcef. These passed: chaos `files`; leaderless; `TestAPI` of `test/blob`, `TestALongRenameOrDeleteIsFinishedWhenItSucceeds`, `TestADeletedDirectoryNeverComesBackEmpty`, `TestADirectoryStaysOneWhenItsMetadataIsSet`, `TestAWalkTakesNoContinuationButItsOwn`, `TestWhatIsAcceptedCanBeReadBack`. Every search for such answers has so far found new ones |
-| Y2 | Once a fault has ended, the cluster serves again without an operator. | broken: `descriptors`, `handshake-collapse`, `wrong-clock` | **broken** by what is left of [`wrong-clock`](bugs/wrong-clock.md): after an outage of over a day, a shared access signature works only if it is valid at the old time too, [until an operator accepts the clocks](../docs/operations/runbook.md#time-in-doubt) (`TestAFreshSignatureWorksAfterAnOutageOfTwoDays`). The node of O4 needs an operator too, and so may the coordinator of S8, and the nodes that followed the first of [two recoveries](bugs/lost-coordinators.md#limits). These passed: recorder `nodes`; *wrong clock*; `TestShortageOfDescriptorsLeavesNoHarm`, `TestUnderABacklogHandshakesGoToClientsThatAreStillWaiting` |
+| Y2 | Once a fault has ended, the cluster serves again without an operator. | broken: `descriptors`, `handshake-collapse`, `wrong-clock` | **broken** by what is left of [`wrong-clock`](bugs/wrong-clock.md): after an outage of over a day, a shared access signature works only if it is valid at the old time too, [until an operator accepts the clocks](../docs/reference/runbook.md#time-in-doubt) (`TestAFreshSignatureWorksAfterAnOutageOfTwoDays`). The node of O4 needs an operator too, and so may the coordinator of S8, and the nodes that followed the first of [two recoveries](bugs/lost-coordinators.md#limits). These passed: recorder `nodes`; *wrong clock*; `TestShortageOfDescriptorsLeavesNoHarm`, `TestUnderABacklogHandshakesGoToClientsThatAreStillWaiting` |
 
 ## The runs
 

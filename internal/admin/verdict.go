@@ -43,7 +43,7 @@ type Verdict struct {
 	Notices []Cause `json:"notices,omitempty"` // They have no bearing on the level.
 }
 
-// Cause is one thing that is wrong. Its Code names a section of docs/operations/runbook.md.
+// Cause is one thing that is wrong. Its Code names a section of docs/reference/runbook.md.
 type Cause struct {
 	Code  string `json:"code"`
 	Level Level  `json:"level"`

@@ -14,12 +14,12 @@ These were in the documents and the journal, or were noted in passing by those w
 | what | outcome |
 | --- | --- |
 | A step of most clocks, or of the leader's machine alone, set the time for good. | Fixed: [wrong-clock](wrong-clock.md) |
-| Timeouts may be off by 3 s for 20 s after the time steps back. | Limit: [promises](../../docs/testing.md#what-this-does-not-show). It now follows only `strake clock accept`. |
+| Timeouts may be off by 3 s for 20 s after the time steps back. | Limit: [promises](../../docs/reference/faults.md#what-strake-chaos-does-not-show). It now follows only `strake clock accept`. |
 | A directory's rename succeeded with most of it undone. | Fixed: [half-rename](half-rename.md) |
 | A directory's rename or delete was refused with most of it done. | Fixed: [refused-halfway](refused-halfway.md) |
 | A refused append replaced acknowledged bytes. | Fixed: [refused-append](refused-append.md) |
 | Two renames of a file both succeeded; a name became a file and a directory; a rename dropped appends that were not flushed. | Fixed: [rename-race](rename-race.md) |
-| A directory's rename or delete may miss a file that is written meanwhile. | Limit: [compatibility](../../docs/compatibility.md#data-lake). The file stays under its old name. |
+| A directory's rename or delete may miss a file that is written meanwhile. | Limit: [compatibility](../../docs/reference/data-lake.md). The file stays under its old name. |
 | A delete that had got 500 destroyed later writes. | Fixed: [delete-after-500](delete-after-500.md) |
 | A write appeared after its 500, and after a read that said 404. | Fixed: [late-visibility](late-visibility.md) |
 | A suspended owner served stale reads. | Fixed: [suspended-owner](suspended-owner.md) |
@@ -84,7 +84,7 @@ These were in the documents and the journal, or were noted in passing by those w
 | Two ranges failed over during a repair of fragments. | Not examined: that run of the lab was void. |
 | With over 32 racks, a cut between an owner and two of them may go uncondemned. | Refuted as a cause of long gaps: the owner stays, and requests [go round the cut](unreachable-owner.md). With 50 racks in virtual time the gap was 1.6 s. `TestAmongFortyEightRacksACutFromTwoStopsNoRange` |
 | Without a leader, writes stop as spares run out. | Open: [no-leader](no-leader.md#left) |
-| After a full stop, four of five coordinators must return, or three of three. | Limit: [operations](../../docs/operations/runbook.md#no-leader) |
+| After a full stop, four of five coordinators must return, or three of three. | Limit: [operations](../../docs/reference/runbook.md#no-leader) |
 | With two racks up, the keys of writes that were in flight cannot be read. | Open: [three-racks](three-racks.md#left) |
 | Cold reads for thousands of clients take more than the budget of memory. | Fixed: [memory](memory.md). |
 | Nothing starts while another program takes all the space that is freed. | Limit: [disks that lie](../disks-that-lie.md) |
@@ -92,7 +92,7 @@ These were in the documents and the journal, or were noted in passing by those w
 | A failover gives 500 if a checkpoint comes between a write and the question. | Limit: [promises](../../docs/guarantees.md#the-life-of-a-write) |
 | A backup's snapshots held up other flushes. | Fixed: [upkeep-stall](upkeep-stall.md) |
 | Quotas lag by 10 to 20 s. | Limit: [operations](../../docs/operations/maintain.md#set-a-quota) |
-| A blob is limited to a few hundred GiB. | Limit: [compatibility](../../docs/compatibility.md#blob) |
+| A blob is limited to a few hundred GiB. | Limit: [compatibility](../../docs/reference/api.md#blob) |
 | `strake status --json` once printed nothing. | Not reproduced. By reading, it prints one line on standard error and fails if most coordinators are silent for 3 s, none leads for 12 s, or the managers do not answer in 10 s. None of its numbers can be one that JSON lacks. |
 | A paused coordinator once ended without a word. | Not reproduced, and [still unexplained](../bugs-found.md). By reading, `strake up`, `strake chaos` and the harnesses signal only their own children, or the process that holds the lock on a pid file at that moment. None acts on an old process ID. |
 
@@ -104,7 +104,7 @@ These were in the documents and the journal, or were noted in passing by those w
 | A node's certificate is the whole cluster; clients trust a removed one; the operator's key and the authority's cannot be replaced. | Limit: [SECURITY.md](../../SECURITY.md#what-it-does-not) |
 | Data on disk is not encrypted; floods slow a port; the access log drops lines. | Limit: [SECURITY.md](../../SECURITY.md#what-it-does-not) |
 | With `--no-tls` the cluster's ID is the only secret. | Limit: [SECURITY.md](../../SECURITY.md#weaker-modes) |
-| Whoever has an account's key can switch soft delete off. | Limit: [operations](../../docs/operations/maintain.md#keep-what-is-deleted) |
+| Whoever has an account's key can switch soft delete off. | Limit: [operations](../../docs/operations/retention.md#keep-what-is-deleted) |
 | Behind the recommended balancer, `sip` sees only the balancer's address. | Limit: [operations](../../docs/operations/deploy.md#azures-host-names) |
 
 ## Tests

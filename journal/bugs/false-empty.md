@@ -51,7 +51,7 @@ Having the owner look beneath in the command that deletes: its lock does not kee
 
 ## Limits
 
-A walk [may miss a blob that is written meanwhile](../../docs/compatibility.md#data-lake), and a mark is such a blob. So the marks that a create makes ahead of its path stay if it then gets 500.
+A walk [may miss a blob that is written meanwhile](../../docs/reference/data-lake.md), and a mark is such a blob. So the marks that a create makes ahead of its path stay if it then gets 500.
 Hadoop's walk waits for a claim only if a second's search finds it. A path that a walk has missed, or that was written under a claim of over a second, may lie in a directory without a blob. That exists for as long as the path does.
 
 ## Attempts to break it

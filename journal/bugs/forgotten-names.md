@@ -39,7 +39,7 @@ Nothing. Rejected on paper: having a front-end raise the catalog's version, whic
 
 ## Limits
 
-The scheme allows for 2³² changes to one catalog between two losses, which is a thousand a second for seven weeks. Such a loss is itself [more than the cluster promises to survive](../../docs/operations/runbook.md#seal-waiting).
+The scheme allows for 2³² changes to one catalog between two losses, which is a thousand a second for seven weeks. Such a loss is itself [more than the cluster promises to survive](../../docs/reference/runbook.md#seal-waiting).
 
 ## Attempts to break it
 

@@ -42,7 +42,7 @@ A continuation at first let go of the files that it had copied. One could then b
 
 ## Limits
 
-[A directory's rename is not atomic](../../docs/compatibility.md#data-lake). An obstacle that arises during the walk gives 500 and then a refusal, each of which is true of its own attempt. So does one that a second's search does not find, for Hadoop, which cannot wait for long.
+[A directory's rename is not atomic](../../docs/reference/data-lake.md). An obstacle that arises during the walk gives 500 and then a refusal, each of which is true of its own attempt. So does one that a second's search does not find, for Hadoop, which cannot wait for long.
 
 A client that may not replace files gets 403 if the source of a copied file has changed since, or the copy has a new ETag or has been undeleted. So it does if the collector has moved the file's unflushed appends, and for the retry of a single file's rename that left both names. It can delete the name that it does not want.
 Tags, a tier or blocks that the copy alone has been given count as coming after the rename, and stay.

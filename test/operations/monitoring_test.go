@@ -105,7 +105,7 @@ func unless(ok bool) error {
 }
 
 func TestEveryCauseAndAlertHasItsSection(t *testing.T) {
-	alerts, manual := readFile(t, "../../deploy/alerts.yml"), readFile(t, "../../docs/operations/runbook.md")
+	alerts, manual := readFile(t, "../../deploy/alerts.yml"), readFile(t, "../../docs/reference/runbook.md")
 	sections := admin.CauseCodes()
 	for _, code := range sections {
 		if !strings.Contains(alerts, `cause="`+code+`"`) {
@@ -117,7 +117,7 @@ func TestEveryCauseAndAlertHasItsSection(t *testing.T) {
 	}
 	for _, section := range sections {
 		if !strings.Contains(manual, "\n## "+section+"\n") {
-			t.Errorf("docs/operations/runbook.md does not say what to do about %s", section)
+			t.Errorf("docs/reference/runbook.md does not say what to do about %s", section)
 		}
 	}
 }
