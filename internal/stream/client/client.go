@@ -77,6 +77,7 @@ type Client struct {
 	rounds       rounds
 	hedges       hedgeBudget // For reads.
 	readQueues   readQueues
+	fetchRate    peakRate // Of fragments.
 	rowReads     wait.Slots
 	blobTurns    turns         // For groups of small blobs.
 	decodes      [2]wait.Slots // For clients, and for background work.

@@ -21,6 +21,9 @@ const (
 	maxDecodeBlocks = 68
 	maxDecodes      = 16
 
+	// maxDecodeAllowance bounds the wait for a dead node, if slow disks or long round trips have been taken for a narrow link.
+	maxDecodeAllowance = 250 * time.Millisecond
+
 	// noFragment stands in place of a fragment's index.
 	noFragment = -1
 )
@@ -224,19 +227,26 @@ func (f *stripeFetch) transferTime() time.Duration {
 	return max(time.Duration(bytes)*time.Second/hedgeBytesPerSecond, f.client.config.Window.TransferTime(bytes))
 }
 
+// hedgeDelay is never less than a decode would take. That draws all its sources through this node's one link,
+// so on a narrow link an earlier one would only delay the answer that it was meant to replace.
 func (f *stripeFetch) hedgeDelay() time.Duration {
 	if inBackground(f.request.Class) {
 		return backgroundHedgeDelay
 	}
-	return max(hedgeAfter, f.client.config.Health.Usual(health.Read)) + f.transferTime()
+	c := f.client
+	decoding := min(c.fetchRate.timeFor(f.layout.Code.DataFragments()*f.piece.Run.PayloadBytes()), maxDecodeAllowance)
+	return max(hedgeAfter, c.config.Health.Usual(health.Read), decoding) + f.transferTime()
 }
 
 // askAlone asks the piece's own fragment, and waits until that answers or is overdue. The decode that follows
 // costs the hedge budget as many reads as it makes.
 func (f *stripeFetch) askAlone(ctx context.Context) {
 	c, delay, began := f.client, f.hedgeDelay(), f.client.uptime()
+	peer, lane := f.holders[f.piece.Index].peer, readMethod(f.layout.Request(f.piece.Index, f.piece.Run), f.transfer).Lane
+	isNew := peer.Stage(lane) != rpc.Greeted
 	f.ask(f.piece.Index)
-	if f.await(ctx, delay) {
+	// A new connection is slow even after its handshake, until TCP has found the link's rate.
+	if f.await(ctx, delay) || isNew && peer.Stage(lane) != rpc.Dialling && f.await(ctx, handshakeAllowance) {
 		return
 	}
 	affordable := inBackground(f.request.Class) || c.hedges.spendMany(c.counters.reads.Load(), f.layout.Code.DataFragments())
@@ -314,7 +324,11 @@ func (f *stripeFetch) await(ctx context.Context, timeout time.Duration) bool {
 	if err != nil {
 		f.failed[index], f.failure = true, err
 	} else if !inBackground(f.request.Class) && index == f.piece.Index { // The answers for a decode queue behind one another.
-		holder.health.Observe(health.Read, f.client.uptime()-result.askedAt-f.transferTime())
+		took := f.client.uptime() - result.askedAt
+		holder.health.Observe(health.Read, took-f.transferTime())
+		if !holder.peer.Local() {
+			f.client.fetchRate.observe(f.piece.Run.PayloadBytes(), took)
+		}
 	}
 	return true
 }

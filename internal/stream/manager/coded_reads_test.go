@@ -7,6 +7,7 @@ import (
 
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/stream/client"
 )
 
 func (c codedCluster) countReads() (reads int64) {
@@ -72,6 +73,24 @@ func TestAReadOfASilentFragmentIsHedged(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A decode moves many times the bytes of the read that it replaces, over the same link.
+func TestHealthyReadsOverANarrowLinkAreNotDecoded(t *testing.T) {
+	withCodedCluster(t, 6, 1, func(c codedCluster) {
+		const documentBytes = 64 << 10
+		id := c.writeBlobs(16 * documentBytes).ID
+		c.writeCoded()
+		endpoint := c.network.Endpoint(c.TB, "reader")
+		reader := client.New(client.Config{Self: rpc.Node{ID: "reader"}, Endpoint: endpoint, Leader: endpoint.Peer(coordinatorAddr), Log: quiet})
+		c.network.SetBandwidth("reader", 2<<20)
+		for i := range 16 { // The first read of each fragment also makes its connection.
+			c.must(c.read(reader, id, i*documentBytes, (i+1)*documentBytes))
+		}
+		if stats := reader.Stats(); stats.HedgedReads+stats.DecodedReads > 0 {
+			c.Errorf("got %+v", stats)
+		}
+	})
 }
 
 func TestAReaderThatIsToldOfARepairStopsDecoding(t *testing.T) {
