@@ -118,6 +118,16 @@ func spansOf(pieces []Piece) []stream.Span {
 	return spans
 }
 
+// firstExtent is zero if no piece lies in one.
+func firstExtent(pieces []Piece) stream.ExtentID {
+	for _, p := range pieces {
+		if p.hasSpan() {
+			return p.Span.Extent
+		}
+	}
+	return 0
+}
+
 // attachSpans reverses spansOf, and reports whether the spans fit the pieces.
 func attachSpans(pieces []Piece, spans []stream.Span) bool {
 	for i := range pieces {

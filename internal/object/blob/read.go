@@ -179,7 +179,7 @@ func read(tx partition.Tx, request partition.Request) ([]byte, error) {
 	}
 	pieces = withoutCleared(pieces)
 	content := Content{Status: Status{h.Properties, b.run}, Range: within}
-	if args.locateOnly || within.Len() > maxServedBytes || len(pieces) > maxServedPieces || within.Len() > alwaysServedBytes && !tx.MayRelay(within.Len()) {
+	if args.locateOnly || within.Len() > maxServedBytes || len(pieces) > maxServedPieces || within.Len() > alwaysServedBytes && !tx.MayRelay(firstExtent(pieces), within.Len()) {
 		content.Pieces, content.Extents = pieces, tx.Locate(spansOf(pieces))
 	} else if needed := int(within.Len()) + pieceGrowth*usualMessageBytes; 0 < request.ReplyLimit && request.ReplyLimit < needed {
 		return nil, partition.NeedsReplyLimit(needed) // This spares a read of bytes that would not be sent.

@@ -96,7 +96,7 @@ type Client struct {
 	writable, anyNodeAvoidable, racksToSpare atomic.Bool // As in stream.Space. They are false while the manager does not answer.
 
 	mu   sync.Mutex
-	held map[stream.ExtentID]hold
+	held holds
 }
 
 // New makes a client, which writes no log until Run is called.
@@ -107,7 +107,7 @@ func New(config Config) *Client {
 	if config.Window == nil {
 		config.Window = window.New(config.Endpoint)
 	}
-	c := &Client{config: config, rowReads: wait.NewSlots(maxRowReads), blobTurns: make(turns, maxGroupsInFlight), held: map[stream.ExtentID]hold{}}
+	c := &Client{config: config, rowReads: wait.NewSlots(maxRowReads), blobTurns: make(turns, maxGroupsInFlight), held: holds{}}
 	c.rounds.task.Init(config.Endpoint.Loops(), loop.Commit, loop.Func(c.advanceRounds))
 	c.decodes = [...]wait.Slots{wait.NewSlots(maxDecodes), wait.NewSlots(maxDecodes / 4)}
 	return c

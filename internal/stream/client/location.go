@@ -88,14 +88,7 @@ func (c *Client) forgetUnlisted(dropped []stream.ExtentID) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	unlisted = slices.DeleteFunc(unlisted, func(id stream.ExtentID) bool {
-		h, held := c.held[id]
-		if held {
-			h.dropped = true
-			c.held[id] = h
-		}
-		return held
-	})
+	unlisted = slices.DeleteFunc(unlisted, c.held.forgetOnRelease)
 	c.locations.forget(unlisted)
 	c.locationHint.forget(unlisted)
 }
@@ -105,6 +98,12 @@ func (c *Client) Learn(extents []stream.Extent) {
 	for _, extent := range extents {
 		if known := c.locations.get(extent.ID); known == nil {
 			c.learn(extent)
+			if extent.Coding != nil {
+				// A front-end is told of one with every get. At a kilobyte each, they would fill the cache and push out the owners' own.
+				c.mu.Lock()
+				c.held.forgetOnRelease(extent.ID)
+				c.mu.Unlock()
+			}
 		} else if known.extent.SameNodes(extent) {
 			continue
 		} else if extent.Coding != nil || known.fragments != nil {

@@ -16,7 +16,19 @@ const holdTimeout = 700 * time.Millisecond
 // hold is what this process's readers have of one extent.
 type hold struct {
 	readers int
-	dropped bool // By a set in this process. See forgetUnlisted.
+	dropped bool // Its location is kept only for those readers. See forgetUnlisted.
+}
+
+type holds map[stream.ExtentID]hold
+
+// forgetOnRelease has an extent's location forgotten when its last reader ends, unless a set lists it then. It reports false if there is no reader.
+func (hs holds) forgetOnRelease(id stream.ExtentID) bool {
+	h, held := hs[id]
+	if held {
+		h.dropped = true
+		hs[id] = h
+	}
+	return held
 }
 
 // PinForReading keeps blob extents from deletion while they are being read, until release is called or ctx

@@ -93,6 +93,26 @@ func TestHealthyReadsOverANarrowLinkAreNotDecoded(t *testing.T) {
 	})
 }
 
+func TestAFrontEndKnowsOfACodedExtentOnlyWhileReadingIt(t *testing.T) {
+	withCodedCluster(t, 6, 1, func(c codedCluster) {
+		e, reader := c.writeCoded(), c.newReader()
+		c.network.Cut("client", coordinatorAddr)
+		defer c.network.Heal()
+		var releases []func()
+		for range 2 {
+			releases = append(releases, reader.PinForReading(c.Context(), []stream.ExtentID{e.ID}))
+			reader.Learn([]stream.Extent{e})
+		}
+		for _, release := range releases {
+			c.must(c.readAll(reader))
+			release()
+		}
+		if known := reader.Known([]stream.Span{{Extent: e.ID}}); len(known) > 0 {
+			c.Errorf("it still knows of %+v", known)
+		}
+	})
+}
+
 func TestAReaderThatIsToldOfARepairStopsDecoding(t *testing.T) {
 	withCodedCluster(t, 7, 1, func(c codedCluster) {
 		e, reader := c.writeCoded(), c.newReader()
