@@ -93,18 +93,22 @@ func onPair(use, short, long string, act func(context.Context, site.Pair) error)
 }
 
 func linkCommand() *cobra.Command {
-	var discard, inClear bool
+	f := new(linkFlags)
 	cmd := onPair("link NAME", "Start to replicate an account to another cluster",
 		"The account goes on serving while the other cluster is seeded. Each cluster must be able to reach the other's front-ends.\nRun it again when those have changed.",
-		func(ctx context.Context, pair site.Pair) error {
-			if !inClear && slices.ContainsFunc(slices.Concat(pair.From.Endpoints, pair.To.Endpoints), crossesNetworkInClear) {
-				return errors.New("a cluster does not serve HTTPS, so the account's keys would cross the network in the clear; give --allow-http to go on")
-			}
-			return pair.Link(ctx, discard)
-		})
-	cmd.Flags().BoolVar(&inClear, "allow-http", false, "go on even if the account's keys and data cross the network in the clear")
-	cmd.Flags().BoolVar(&discard, "discard", false, "first delete all that the account holds in the other cluster, which must have been linked with this one")
+		f.link)
+	cmd.Flags().BoolVar(&f.allowHTTP, "allow-http", false, "go on even if the account's keys and data cross the network in the clear")
+	cmd.Flags().BoolVar(&f.discard, "discard", false, "first delete all that the account holds in the other cluster, which must have been linked with this one")
 	return cmd
+}
+
+type linkFlags struct{ discard, allowHTTP bool }
+
+func (f *linkFlags) link(ctx context.Context, pair site.Pair) error {
+	if !f.allowHTTP && slices.ContainsFunc(slices.Concat(pair.From.Endpoints, pair.To.Endpoints), crossesNetworkInClear) {
+		return errors.New("a cluster does not serve HTTPS, so the account's keys would cross the network in the clear; give --allow-http to go on")
+	}
+	return pair.Link(ctx, f.discard)
 }
 
 func crossesNetworkInClear(endpoint string) bool {

@@ -114,3 +114,30 @@ func TestABatchGetsNoAnswerFromASiteThatHasJustGivenWay(t *testing.T) {
 		p.expectStatus("a batch", http.StatusServiceUnavailable)(parcels.SubmitTransaction(p.Context(), batch, nil))
 	})
 }
+
+func TestABlobBatchGetsNoAnswerFromASiteThatHasJustGivenWay(t *testing.T) {
+	withPair(t, func(p *pair) {
+		service := own(p.secondary).Blobs.ServiceClient()
+		batch := must.Get(service.NewBatchBuilder())
+		must.Succeed(p, batch.Delete("scans", "a", nil))
+		p.expectStatus("a read before the link", http.StatusNotFound)(p.get(own(p.secondary), "a"))
+		must.Succeed(p, p.Link(p.Context(), false))
+		p.expectStatus("a batch", http.StatusServiceUnavailable)(service.SubmitBatch(p.Context(), batch, nil))
+	})
+}
+
+func TestALinkThatIsRepeatedAsTheSeedEndsLeavesNoSiteSeeding(t *testing.T) {
+	withPair(t, func(p *pair) {
+		ctx, plain := p.Context(), p.To.Accounts.Executor
+		p.cut()
+		must.Succeed(p, p.Link(ctx, false))
+		p.To.Accounts.Executor = &overtaken{Executor: plain, by: func() {
+			must.Get(p.From.Accounts.ChangeLink(ctx, p.Account, func(l *account.Link) error { l.Seeding = false; return nil }))
+		}}
+		must.Succeed(p, p.Link(ctx, false))
+		// The secondary now has the latest version of the account, and so ignores the primary's messages about it.
+		if must.Get(account.Load(ctx, plain, account.Snapshot{})).LinkOf(p.Account).Seeding {
+			p.Error("the secondary is still marked as being seeded")
+		}
+	})
+}
