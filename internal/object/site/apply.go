@@ -28,8 +28,10 @@ const maxEarly = 2 * time.Second
 var (
 	errOtherTerm  = &partition.Refusal{Code: "OtherTerm", Detail: "This site is not the account's secondary in that term."}
 	errUnresolved = &partition.Refusal{Code: "Unresolved", Detail: "This site lacks a row that the change takes bytes from."}
-	errDiverged   = &partition.Refusal{Code: "Diverged", Detail: "An operator has accepted a loss at this site since the link was made. Unlink the account, and link it again."}
 	errEarly      = &partition.Refusal{Code: "ClockBehind", Detail: "This site's time is behind that of the change."}
+
+	errDiverged = &partition.Refusal{Code: "Diverged", Detail: "Since the link was made, this site has had a rebuild of its coordinators, a forced recovery " +
+		"or a forced seal, so the sites are no longer known to agree. Unlink the account at the primary, and link it again with --discard."}
 )
 
 var applyCommand = &partition.Command{Op: 0xa4, Name: "site.apply", Effect: partition.Writes, Bulk: true, SpansKeys: true, Replication: partition.Local, Run: runApply}
