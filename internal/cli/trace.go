@@ -18,6 +18,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/frontend/rest"
+	"strake/internal/object/account"
 	"strake/internal/traffic"
 	"strake/internal/wait"
 )
@@ -61,6 +62,9 @@ func traceCommand() *cobra.Command {
 			return err
 		}
 		t := &tracer{cmd: cmd, flags: f, frontends: admin.NewFrontends(client.Endpoint, client.Cluster.Nodes, asked), failing: map[string]bool{}}
+		if err := t.checkAccount(client); err != nil {
+			return err
+		}
 		if f.slowest {
 			return t.listSlowest()
 		}
@@ -106,6 +110,36 @@ type tracer struct {
 
 func (t *tracer) warn(format string, args ...any) {
 	fmt.Fprintf(t.cmd.ErrOrStderr(), format+"\n", args...)
+}
+
+// checkAccount refuses a filter for an account that does not exist. A cluster that cannot list its accounts is traced all the same.
+func (t *tracer) checkAccount(client *admin.Client) error {
+	const timeout = 2 * time.Second
+	name := t.flags.filter.Name.Account
+	if name == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(t.cmd.Context(), timeout)
+	defer cancel()
+	registry, err := client.Accounts(ctx)
+	if err != nil {
+		return err
+	}
+	client.LearnFormat(ctx)
+	all, err := registry.List(ctx)
+	if err != nil {
+		t.warn("It is not known whether the account %s exists: %v", name, err)
+		return nil
+	}
+	if slices.ContainsFunc(all, func(a account.Account) bool { return strings.EqualFold(a.Name, name) }) {
+		return nil
+	}
+	for _, a := range t.frontends.Reports(t.cmd.Context()) { // An account may be only in a node's configuration.
+		if slices.ContainsFunc(a.Value.Accounts, func(row traffic.Row) bool { return strings.EqualFold(row.Name.Account, name) }) {
+			return nil
+		}
+	}
+	return fmt.Errorf("there is no account %s", name)
 }
 
 // noteOutcome says once that a front-end's requests are missing.

@@ -103,7 +103,7 @@ func TestRequestsAreTracedLiveAndExported(t *testing.T) {
 		t.Errorf("strake trace printed:\n%s", text)
 	}
 	var record traffic.Record
-	must.Succeed(t, json.Unmarshal([]byte(whileSending("trace", "--json", "--operation", "PutBlob", "--status", "201", "--resource", "papers", "--count", "1")), &record))
+	must.Succeed(t, json.Unmarshal([]byte(whileSending("trace", "--json", "--account", c.Account, "--operation", "PutBlob", "--status", "201", "--resource", "papers", "--count", "1")), &record))
 	if record.Frontend != "an1" || record.Account != c.Account || record.StageMillis["log"]+record.StageMillis["disk"] == 0 {
 		t.Errorf("strake trace --json printed %+v", record)
 	}
@@ -114,4 +114,5 @@ func TestRequestsAreTracedLiveAndExported(t *testing.T) {
 	}
 	wantRefusal(t, c, "like 403 or 5xx", "trace", "--status", "bad")
 	wantRefusal(t, c, "no front-end", "trace", "--node", "c1")
+	wantRefusal(t, c, "no account nosuch", "trace", "--account", "nosuch", "--for", "1ms")
 }
