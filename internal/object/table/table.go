@@ -32,6 +32,7 @@ var (
 	writeCommand      = &partition.Command{Op: 0x23, Name: "table.write", Effect: partition.Writes, Run: runWrite}
 	largeWriteCommand = &partition.Command{Op: 0x24, Name: "table.write-large", Effect: partition.Writes, Bulk: true, Run: runWrite}
 	deleteCommand     = &partition.Command{Op: 0x25, Name: "table.delete", Effect: partition.Deletes, Run: runWrite}
+	loadCommand       = &partition.Command{Op: 0x26, Name: "table.load", Effect: partition.Writes, Bulk: true, SpansKeys: true, Run: runLoad}
 )
 
 // footprint allows for a reply, and for its entities as usual JSON. The front-end counts any more as it writes them.
@@ -39,7 +40,7 @@ var footprint = partition.Times(3)
 
 // Commands returns the commands that a server must know to serve tables.
 func Commands() []*partition.Command {
-	return []*partition.Command{getCommand, queryCommand, largeQueryCommand, writeCommand, largeWriteCommand, deleteCommand}
+	return []*partition.Command{getCommand, queryCommand, largeQueryCommand, writeCommand, largeWriteCommand, deleteCommand, loadCommand}
 }
 
 // The codes with which commands refuse, besides those of entity.Violation. They

@@ -30,11 +30,20 @@ func (l localTable) create(ctx context.Context) error {
 	})
 }
 
-func (l localTable) write(ctx context.Context, partitionKey []byte, changes ...table.Change) error {
+func (l localTable) write(ctx context.Context, partitionKey []byte, change table.Change) error {
 	return l.use(ctx, func(ctx context.Context, t table.Table) error {
-		_, err := t.Write(ctx, partitionKey, changes...)
+		_, err := t.Write(ctx, partitionKey, change)
 		return err
 	})
+}
+
+// load stores the first of the entities, and those after it that lie in the same range.
+func (l localTable) load(ctx context.Context, entities []entity.Entity) (stored int, err error) {
+	err = l.use(ctx, func(ctx context.Context, t table.Table) (err error) {
+		stored, err = t.Load(ctx, entities)
+		return err
+	})
+	return stored, err
 }
 
 // get returns nil if there is no such entity.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 
 	"strake/internal/frontend/rest"
 	tablefrontend "strake/internal/frontend/table"
@@ -64,9 +65,8 @@ type tableCopy struct {
 	local      localTable
 
 	// The batch that is being gathered.
-	partitionKey []byte
-	changes      []table.Change
-	bytes        int
+	batch []entity.Entity
+	bytes int
 }
 
 func positioned(e *entity.Entity) named[entity.Entity] {
@@ -130,19 +130,15 @@ func (t *tableCopy) visit(ctx context.Context, p entityPair) {
 		t.pass.start(ctx, t.nameOf(known.PartitionKey), func() error { return t.settle(ctx, known.PartitionKey, known.RowKey, p) })
 		return
 	}
-	change, differs := changeFor(p)
-	if !differs {
+	if _, differs := changeFor(p); !differs {
 		return
 	}
-	if !bytes.Equal(t.partitionKey, p.theirs.PartitionKey) || len(t.changes) == table.MaxChanges || t.bytes >= batchBytes {
+	if len(t.batch) == table.MaxChanges || t.bytes >= batchBytes {
 		t.flush(ctx)
 	}
-	// These are copied, or each of a batch's scattered changes could keep a whole page in memory.
-	change.RowKey, change.Properties = bytes.Clone(change.RowKey), bytes.Clone(change.Properties)
-	if len(t.changes) == 0 {
-		t.partitionKey = bytes.Clone(p.theirs.PartitionKey)
-	}
-	t.changes, t.bytes = append(t.changes, change), t.bytes+len(change.Properties)
+	// It is copied, or each of a batch's scattered entities could keep a whole page in memory.
+	e := entity.Entity{PartitionKey: bytes.Clone(p.theirs.PartitionKey), RowKey: bytes.Clone(p.theirs.RowKey), Properties: bytes.Clone(p.theirs.Properties)}
+	t.batch, t.bytes = append(t.batch, e), t.bytes+len(e.Properties)
 }
 
 // changeFor returns what makes ours like theirs.
@@ -181,28 +177,45 @@ func (t *tableCopy) fetch(ctx context.Context, partitionKey, rowKey []byte) (*en
 }
 
 func (t *tableCopy) flush(ctx context.Context) {
-	partitionKey, changes := t.partitionKey, t.changes
-	if len(changes) > 0 {
-		t.pass.start(ctx, t.nameOf(partitionKey), func() error { return t.write(ctx, partitionKey, changes...) })
+	batch := t.batch
+	if len(batch) > 0 {
+		t.pass.start(ctx, t.nameOf(batch[0].PartitionKey), func() error { t.load(ctx, batch); return nil })
 	}
-	t.changes, t.bytes = nil, 0
+	t.batch, t.bytes = nil, 0
 }
 
-func (t *tableCopy) write(ctx context.Context, partitionKey []byte, changes ...table.Change) error {
-	err := unless(table.NotFound, t.local.write(ctx, partitionKey, changes...))
-	if refusedWith(err, table.ETagMismatch) { // Another import has brought it back.
-		return source.ErrChanged
-	}
-	if err != nil {
-		return err
-	}
-	for _, change := range changes {
-		if change.Action == table.Delete {
-			t.pass.Counts.Deleted.Add(1)
-		} else {
-			t.pass.Counts.Copied.Add(1)
-			t.pass.Counts.Bytes.Add(int64(len(change.Properties)))
+// load stores a batch range by range. If that fails, each partition key that is left counts as skipped.
+func (t *tableCopy) load(ctx context.Context, batch []entity.Entity) {
+	for len(batch) > 0 {
+		stored, err := t.local.load(ctx, batch)
+		if err != nil {
+			for _, e := range slices.CompactFunc(batch, func(a, b entity.Entity) bool { return bytes.Equal(a.PartitionKey, b.PartitionKey) }) {
+				t.pass.skip(ctx, t.nameOf(e.PartitionKey)(), err)
+			}
+			return
 		}
+		for _, e := range batch[:stored] {
+			t.countCopied(e.Properties)
+		}
+		batch = batch[stored:]
+	}
+}
+
+func (t *tableCopy) countCopied(properties entity.Properties) {
+	t.pass.Counts.Copied.Add(1)
+	t.pass.Counts.Bytes.Add(int64(len(properties)))
+}
+
+func (t *tableCopy) write(ctx context.Context, partitionKey []byte, change table.Change) error {
+	switch err := unless(table.NotFound, t.local.write(ctx, partitionKey, change)); {
+	case refusedWith(err, table.ETagMismatch): // Another import has brought it back.
+		return source.ErrChanged
+	case err != nil:
+		return err
+	case change.Action == table.Delete:
+		t.pass.Counts.Deleted.Add(1)
+	default:
+		t.countCopied(change.Properties)
 	}
 	return nil
 }
