@@ -1,7 +1,6 @@
 package site
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -171,11 +170,7 @@ func (k *keeper) seed(ctx context.Context, progress *Progress, mark watermark) e
 		seeding.Go(func() (err error) {
 			left := &progress.Unseeded[n]
 			for time.Since(began) < seedSlice && err == nil && !isOver(*left) {
-				sent, from := time.Now(), left.Start
 				left.Start, err = visitRows(ctx, k.Executor, *left, seedCommand, nil)
-				if err == nil && !isOver(*left) && !bytes.Equal(from, left.Start) {
-					err = wait.Sleep(ctx, min(seedPause(time.Since(sent)), seedSlice-time.Since(began)))
-				}
 			}
 			return err
 		})
@@ -183,11 +178,4 @@ func (k *keeper) seed(ctx context.Context, progress *Progress, mark watermark) e
 	err := seeding.Wait()
 	progress.Unseeded = slices.DeleteFunc(progress.Unseeded, isOver)
 	return err
-}
-
-// seedPause follows a step of a seed. It grows with the square of the step's time, so that
-// a seed hardly pauses on an idle cluster, and makes way for clients on a busy one.
-func seedPause(took time.Duration) time.Duration {
-	const quickStep = 5 * time.Millisecond
-	return took * (took / quickStep)
 }
