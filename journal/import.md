@@ -50,3 +50,8 @@ The list of hosts is in each account's row, and not in the nodes' files, so that
 That adds up to 50 ms to a copy, but a removal is in force at once with no revocation protocol. Go's HTTP client drops the case of header names, so inherited metadata is in lower case.
 
 AzCopy 10.32.8 and rclone 1.73.3 each copied 2,003 blobs of all three types, 343 MiB, between two clusters on loopback, in 4 s and 10 s. `rclone check --download` found no difference. Azure itself has not been tried.
+
+## One row to a partition key
+
+Such a table took a command, a goroutine and a reply for each row. The command `table.load` now stores up to 100 rows of any keys in one range.
+In three alternating runs of 200,000 rows of 1 KiB, on 16 shared cores with the nodes' files in memory, the rate rose from 39,400, 31,800 and 50,300 rows/s to 71,900, 50,200 and 61,800. The importer's user time fell from 7.2 s to 1.7 s.

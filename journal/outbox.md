@@ -37,6 +37,9 @@ The plan had found that Python's reader misses a file that is added to an earlie
 The means differ by 2.6% ± 1.7%, so this run neither meets nor misses the target of 2%. In a profile, 0.3% of the samples were in the outbox's and the events' own code. That leaves out their share of the log and the network.
 With events off, a write pays one comparison for each key, and a blob command sends one more byte.
 
+Cachegrind later counted three nodes under `depots`, for 39,000 requests with events off and 48,000 with a queue's subscription and the feed on. The outbox's and the events' files took 89 and 209 instructions a request, which is 0.02% and 0.06%.
+That leaves out what they call, such as their commits and messages, and only one request in 180 was a blob's put. The totals, 375,000 and 353,000, differ by more than the target and in the wrong direction, so they settle nothing.
+
 Six runs of `strake chaos` drew every kind of fault but `cut-one-way`, which the test in virtual time has. None found an event missing, extra or out of order.
 
 ## What went wrong

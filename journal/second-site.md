@@ -44,6 +44,21 @@ Two clusters of three nodes shared 8 cores with the generator, with a proxy that
 | the primary's cores, linked and then unlinked | 3.44 and 3.28 | |
 | the secondary's cores | 1.07 | |
 
-A seed of 1.4 GB under that load had not ended after 30 s. Seeds have since been paced by each range's own outbox, and their speed has not been measured.
+An account that is not replicated pays 123 instructions a request, of 375,000, in the code for sites. Cachegrind counted them over three nodes under `depots`.
 
-A range with no replicated account pays two atomic loads for each write. That is from the code, and is too little to measure here.
+## The speed of a seed
+
+A first seed of 1.4 GB under that load had not ended after 30 s, and we suspected a stall. There is none. These are single runs over the same 80 ms, on a busy machine.
+
+| what was seeded | time | rate while it sent |
+| --- | --- | --- |
+| 3,000 blobs of 300 KB, idle | 12 s | 100 MB/s |
+| 20,000 blobs of 16 KB, idle | 11 s | 51 MB/s |
+| 200,000 rows of 1 KiB, idle | 16 s | 17 MB/s |
+| 1.1 GB of `depots`, under 12,000 requests/s, all on 8 cores | 41 s | 40 MB/s, with the clients' writes |
+| 0.8 GB of `depots`, under 8,000 requests/s, on 16 shared cores and in memory | 16 s | 60 MB/s, likewise |
+
+The idle rates are about those of one range, which has one delivery under way at a time: up to 32 MiB of blobs or 2 MiB of rows. Up to 32 intervals are seeded at once. No large cluster has been seeded.
+
+Clients feel a seed. In the last run their p99 rose from about 5 ms to 557 ms at the link, and fell to 35 ms by the seed's end. On 8 cores, which were then nearly all busy, it reached 1.9 s, with some 503s.
+The guess was that the seed's own commands were the cause. So commit bab20ead paused after each step, by the square of that step's time. The seed then took 32 s in place of 16, and the p99 still reached 467 ms, so the pauses were removed. The cause is not established.

@@ -48,6 +48,8 @@ Writes with tags pay for this, and others do not change:
 | one tag | 4.6 ms | 9,000 |
 | three tags | 6.1 ms | 6,300 |
 
+With the nodes' files in memory, a later build took 1.29 ms with no tags, 1.98 ms with one and 2.49 ms with three. The entry must be durable before the tags are, or a search could miss a blob, so the second commit stays.
+
 ## What was checked
 
 Unit tests put a write before each command of a collection and of a build in turn, and the reverse, and compare random searches with a scan. They notice each of nine mutations.

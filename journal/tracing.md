@@ -39,3 +39,6 @@ So the stages now end at readings that credit takes anyway, which removes four o
 A test holds the meter to one allocation in a thousand requests. The times lie in an allocation that existed, which grew by 128 bytes.
 
 On 600 real nodes, two front-ends' profiles of the first version had 10 of 743 samples here (1.3%). That is too few to trust, and may well be over the budget.
+
+The final version was counted in one run of 39,000 requests, with 375,000 instructions each, start-up included. The files for tracing and counting took 931 of them, and lines elsewhere that name those took 641. That is 0.42%.
+It leaves out the clocks, maps and pools that they call; all of a request's clock readings, for every purpose, take 2.3%. Nodes under Cachegrind serve few requests, so their idle work swells the total, and the share at full speed is higher.

@@ -24,6 +24,9 @@ A walk widens only after four batches, and only while batches are quick, since a
 
 A directory of 30,000 files, a tenth of them tagged, was renamed ten times while a node was killed every 9 s. Every file then had its bytes under the last name, and no other.
 
+A later build renamed 100,000 files at 15,900 to 20,000 a second, on 16 shared cores with its files in memory, and at 8,400 to 13,300 when the machine was busier.
+Alternating with those slower runs, batches of up to 4,608 files, still 1,536 at once, gave 9,200 to 17,900. The machine's load changed the rate by more than that gain, and a longer batch leaves less of a write's life to spare, so the batch was left as it was.
+
 ## Not mended
 
 Looking up a directory that has no blob of its own reads past every deleted file beneath it whose version is kept, until it meets a live one. That was seen to take 0.5 s at 150,000. Versions share their blob's partition key, so skipping them would need an index of live names.
