@@ -2,7 +2,7 @@
 // real code, in turn, and prints a table of what noticed. The sources are never
 // changed: the compiler is given an overlay.
 //
-//	go run ./test/mutations [-rule N] [-seeds N] [-workers N] [-every-check]
+//	go run ./test/mutations [-rule N] [-match TEXT] [-seeds N] [-workers N] [-every-check]
 //
 // It fails if a mutation goes unnoticed, or no longer fits the code.
 package main
@@ -28,6 +28,7 @@ import (
 
 var (
 	onlyRule = flag.Int("rule", 0, "break only this rule")
+	match    = flag.String("match", "", "try only the mutations whose descriptions contain this")
 	seeds    = flag.Int("seeds", 50, "how many seeds of the simulation each mutation faces")
 	workers  = flag.Int("workers", runtime.NumCPU(), "how many mutations are tried at once")
 
@@ -39,7 +40,9 @@ type verdict struct{ seeds, scenarios, model, ownTests string }
 
 func main() {
 	flag.Parse()
-	chosen := slices.DeleteFunc(mutations, func(m mutation) bool { return *onlyRule != 0 && m.rule != *onlyRule })
+	chosen := slices.DeleteFunc(mutations, func(m mutation) bool {
+		return *onlyRule != 0 && m.rule != *onlyRule || !strings.Contains(m.what, *match)
+	})
 	slices.SortStableFunc(chosen, func(a, b mutation) int { return a.rule - b.rule })
 	verdicts, failures := make([]verdict, len(chosen)), make([]error, len(chosen))
 	var group errgroup.Group
@@ -115,6 +118,9 @@ func (m mutation) ownTests() []string {
 	if own[0] == "./internal/object/catalog" || own[0] == "./internal/object/tagindex" { // Only containers have a policy or an index.
 		own = append(own, "./internal/object/blob")
 	}
+	if own[0] == "./internal/object/blob" && m.rule == 14 { // A rename that is finished late is tested where its steps are made.
+		own = append(own, "./internal/frontend/datalake")
+	}
 	if slices.ContainsFunc(siteMutations, func(other mutation) bool { return other.what == m.what }) {
 		own = append(own, "./test/sites", "-skip=RealClusters")
 	}
@@ -154,8 +160,8 @@ var (
 func failedSeeds(output string) string {
 	counts, commonest := map[string]int{}, ""
 	failures := seedFailure.FindAllStringSubmatch(output, -1)
-	for _, match := range failures {
-		check := match[1] + match[2]
+	for _, failure := range failures {
+		check := failure[1] + failure[2]
 		counts[check]++
 		if counts[check] > counts[commonest] {
 			commonest = check

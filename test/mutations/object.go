@@ -88,7 +88,7 @@ var objectMutations = []mutation{
 		one("backup/retain.go", "later.Lineage.Run != m.Lineage.Run", "false")},
 
 	{9, "segments go with the first version that shares them",
-		one("object/blob/sharing.go", "b.retireSegments(l, needed)", "b.retireSegments(l, 0)")},
+		one("object/blob/sharing.go", "b.retireSegments(l, needed)", "b.retireSegments(l, min(needed, 0))")},
 
 	{9, "a page blob shares its segments",
 		one("object/blob/protection.go", " && h.Type != PageBlob {", " {")},
