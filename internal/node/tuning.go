@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
@@ -29,6 +30,9 @@ const (
 	heapPercent  = 90
 	programBytes = 44 << 20
 	minHeapBytes = 84 << 20
+
+	// The heap may pass that share only once so many collections in a row have found it too small.
+	collectionsToRaiseLimit = 8
 
 	// Huge pages round memory up, which a small budget cannot spare.
 	minHugePageBudget = 512 << 20
@@ -134,16 +138,33 @@ func (p *process) addTuning() {
 // limitMemory holds the runtime to limit, except that after each collection it makes sure of some
 // room for garbage, in proportion to what is in use. Clients that pile up during a stall can take
 // more than a small budget, and a collector that then never rested would make the stall last.
-func limitMemory(limit int64) {
-	inUse, fragments := heapUse()
-	garbage := inUse / 2
-	if inUse < limit { // The budget is within reach, and worth collecting more often for.
-		garbage = inUse / 6
-	}
-	if wanted := max(limit, inUse+garbage+fragments); wanted != debug.SetMemoryLimit(-1) { // Setting it stops the world.
+func limitMemory(limit int64) { (&memoryLimiter{limit: limit}).adjust() }
+
+// memoryLimiter chooses the runtime's limit. All that is allocated during a collection counts as live, so one slow
+// collection can overstate what is in use by much. The limiter therefore goes by the least of the last few.
+type memoryLimiter struct {
+	limit  int64
+	needed [collectionsToRaiseLimit]int64 // What each of the last collections called for.
+	next   int                            // The oldest of those.
+}
+
+func (l *memoryLimiter) adjust() {
+	wanted := l.afterCollection(heapUse())
+	if wanted != debug.SetMemoryLimit(-1) { // Setting it stops the world.
 		debug.SetMemoryLimit(wanted)
 	}
-	afterNextCollection(limitMemory, limit)
+	afterNextCollection((*memoryLimiter).adjust, l)
+}
+
+// afterCollection takes the results of heapUse, and returns the limit until the next collection.
+func (l *memoryLimiter) afterCollection(inUse, fragments int64) int64 {
+	garbage := inUse / 2
+	if inUse < l.limit { // The budget is within reach, and worth collecting more often for.
+		garbage = inUse / 6
+	}
+	l.needed[l.next] = inUse + garbage + fragments
+	l.next = (l.next + 1) % len(l.needed)
+	return max(l.limit, slices.Min(l.needed[:]))
 }
 
 // heapUse is what was live at the last collection, with the stacks, and what is lost between those.

@@ -26,6 +26,25 @@ func TestTheMemoryLimitLeavesTheCollectorRoom(t *testing.T) {
 	awaitLimit("fall", func(now int64) bool { return now == limit })
 }
 
+func TestOnlyALastingShortageRaisesTheMemoryLimit(t *testing.T) {
+	const limit, usual, high = 84 << 20, 60 << 20, 86 << 20
+	l := memoryLimiter{limit: limit}
+	for i, inUse := range []int64{usual, high, usual, high, high, high, usual} {
+		if got := l.afterCollection(inUse, 0); got != limit {
+			t.Fatalf("collection %d raised the limit to %d MiB", i, got>>20)
+		}
+	}
+	for range collectionsToRaiseLimit - 1 {
+		l.afterCollection(high, 0)
+	}
+	if got := l.afterCollection(high, 0); got != high*3/2 {
+		t.Errorf("in a lasting shortage the limit is %d MiB", got>>20)
+	}
+	if got := l.afterCollection(usual, 0); got != limit {
+		t.Errorf("after the shortage the limit is %d MiB", got>>20)
+	}
+}
+
 func TestTheDefaultBudgetHeedsACgroupsLimit(t *testing.T) {
 	machine := memlimit.Limit(64 << 30)
 	unlimited := func() (uint64, error) { return 0, memlimit.ErrNoLimit }

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"strake/test/cluster"
-	"strake/test/known"
 )
 
 // peakUnderThousands has more rows than the caches hold, and one processor a node keeps the clients waiting.
@@ -44,11 +43,9 @@ func peakUnderLargeBatches(t *testing.T, budgetMiB int) (peakMiB int) {
 
 func TestTheLargestBatchesFitASmallBudget(t *testing.T) {
 	const smallMiB = 128
-	var symptom error
 	if peak := peakUnderLargeBatches(t, smallMiB); peak > smallMiB {
-		symptom = fmt.Errorf("a node with a budget of %d MiB took %d", smallMiB, peak)
+		t.Errorf("a node with a budget of %d MiB took %d", smallMiB, peak)
 	}
-	known.Bug(t, "memory", symptom)
 }
 
 // From this budget on a node has the kernel supply its heap ahead of need. Large blobs make enough garbage to use all of it.

@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"encoding/binary"
 	"fmt"
 	"iter"
 
@@ -23,6 +24,9 @@ const (
 	KindDiscard WriteKind = 3 // The key and the value are the interval's start and end.
 )
 
+// maxWriteHeadBytes is for a write's kind and its two lengths.
+const maxWriteHeadBytes = 1 + 2*binary.MaxVarintLen32
+
 // Write is one item of a Batch.
 type Write struct {
 	Kind       WriteKind
@@ -43,6 +47,10 @@ func (b *Batch) add(kind WriteKind, key []byte, valueParts ...[]byte) {
 	length := 0
 	for _, part := range valueParts {
 		length += len(part)
+	}
+	if needed := maxWriteHeadBytes + len(key) + length; cap(*b)-len(*b) < needed {
+		// Doubling leaves the batch's own size in outgrown copies, where append would leave four times that.
+		*b = append(make(Batch, 0, max(2*len(*b), len(*b)+needed)), *b...)
 	}
 	*b = wire.AppendUint(wire.AppendBytes(append(*b, byte(kind)), key), uint64(length))
 	for _, part := range valueParts {

@@ -50,6 +50,12 @@ func divide(memoryBytes int64) budget {
 // isTight reports whether a server whose memtables take so much would soon have to stall writes.
 func (b budget) isTight(memtableBytes int64) bool { return memtableBytes > b.memtableBytes*3/4 }
 
+// takesWrite reports whether memtables that take so much have room for a write. Unless they are tight
+// they take one of any size, since no flush might come to make room for it.
+func (b budget) takesWrite(memtableBytes, writeBytes int64) bool {
+	return memtableBytes+min(writeBytes, b.memtableBytes/4) <= b.memtableBytes
+}
+
 // CedeMemory has the cache give up so many bytes, as far as it can, or take them back if they are negative.
 // The shares of a budget add up to more than all of it, since they are seldom all in use.
 func (s *Server) CedeMemory(bytes int64) { s.cache.Cede(bytes) }

@@ -184,7 +184,7 @@ func (r *Range) isStalled(j *job) bool {
 		return false
 	}
 	s, bytes := r.server, j.request.Size()
-	return s.memtableBytes.Load() > s.budget.memtableBytes ||
+	return !s.budget.takesWrite(s.memtableBytes.Load(), int64(bytes)) ||
 		r.writes.rejects(bytes, !j.isInternal()) || bytes > smallWriteBytes && r.log.Waited() > maxLogLag
 }
 

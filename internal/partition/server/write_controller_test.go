@@ -78,3 +78,18 @@ func TestWritesAreRejectedWhenMemtablesTakeTooMuch(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriteNeedsRoomInTheMemtablesForItsOwnBytes(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		r := b.open()
+		synctest.Wait() // For the tick that follows an opening.
+		b.server.memtableBytes.Store(b.server.budget.memtableBytes - 1000)
+		if r.isStalled(jobOfSize(partition.Writes, 1000)) || !r.isStalled(jobOfSize(partition.Writes, 1001)) {
+			b.Error("room for 1,000 bytes should admit just that many")
+		}
+		b.server.memtableBytes.Store(b.server.budget.memtableBytes / 2)
+		if r.isStalled(jobOfSize(partition.Writes, int(b.server.budget.memtableBytes))) {
+			b.Error("a large write waits for a flush that is not due")
+		}
+	})
+}
