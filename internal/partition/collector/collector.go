@@ -61,7 +61,7 @@ type Collector struct {
 	// Guarded by turn.
 	moves       moves // The last evacuation.
 	borrowed    bool  // It writes in the disks' reserves.
-	uploads     recentWrites
+	uploads     uploadMeter
 	copiedBytes atomic.Int64 // What it has itself written to the blob stream.
 	overtakenAt atomic.Int64 // The uploads, in all, at which the running collection has fallen behind.
 
@@ -91,7 +91,7 @@ func (c *Collector) Collect(ctx context.Context, thorough bool) error {
 }
 
 // rewriter chooses among the used extents, and empties them.
-type rewriter func(ctx context.Context, used []extentUse, live coverage, recentBytes int64) (emptied bool, err error)
+type rewriter func(ctx context.Context, used []extentUse, live coverage, written recentWrites) (emptied bool, err error)
 
 func (c *Collector) collect(ctx context.Context, thorough bool, rewrite rewriter) error {
 	if err := c.turn.Acquire(ctx); err != nil {
@@ -104,11 +104,11 @@ func (c *Collector) collect(ctx context.Context, thorough bool, rewrite rewriter
 	hurryAt := c.config.Blobs.Written()
 	uploaded := hurryAt - c.copiedBytes.Load()
 	c.overtakenAt.Store(uploaded + c.churnBytes())
-	recentBytes := c.uploads.update(uploaded, time.Now())
+	written := c.uploads.update(uploaded, time.Now())
 	if thorough || c.config.Streams.Full() {
-		recentBytes = 0
+		written = recentWrites{}
 	}
-	scanCost, emptied, err := c.findAndReclaim(ctx, recentBytes, rewrite)
+	scanCost, emptied, err := c.findAndReclaim(ctx, written, rewrite)
 	if !emptied {
 		hurryAt += c.churnBytes()
 	}
@@ -167,7 +167,7 @@ func (c *Collector) Weights() partition.Weights {
 	return nil
 }
 
-func (c *Collector) findAndReclaim(ctx context.Context, recentBytes int64, rewrite rewriter) (scanCost time.Duration, emptied bool, err error) {
+func (c *Collector) findAndReclaim(ctx context.Context, written recentWrites, rewrite rewriter) (scanCost time.Duration, emptied bool, err error) {
 	extents, err := c.blobExtents()
 	if err != nil {
 		return 0, false, err
@@ -188,17 +188,17 @@ func (c *Collector) findAndReclaim(ctx context.Context, recentBytes int64, rewri
 	if err := c.poolUse(used); err != nil {
 		return found.scanCost, false, err
 	}
-	emptied, err = rewrite(ctx, used, found.live, recentBytes)
+	emptied, err = rewrite(ctx, used, found.live, written)
 	return found.scanCost, emptied, err
 }
 
 // rewrite empties the extents that waste too much, or as many as there is room to.
-func (c *Collector) rewrite(ctx context.Context, used []extentUse, live coverage, recentBytes int64) (emptied bool, err error) {
+func (c *Collector) rewrite(ctx context.Context, used []extentUse, live coverage, written recentWrites) (emptied bool, err error) {
 	empty := func(sparse map[stream.ExtentID]bool, borrowed bool) (err error) {
 		emptied, err = c.empty(ctx, sparse, live, borrowed)
 		return err
 	}
-	sparse, putOff := chooseSparse(used, c.moves, recentBytes)
+	sparse, putOff := chooseSparse(used, c.moves, written)
 	if putOff {
 		c.recheckLater()
 	}

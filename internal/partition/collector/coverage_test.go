@@ -61,7 +61,7 @@ func TestASpanThatAnEvacuationMissedGoesToTheSameCopy(t *testing.T) {
 	want, _ := copied.Narrow(10_000, 100)
 	live := coverage{}
 	live.add(missed)
-	sparse, _ := chooseSparse([]extentUse{{id: 1, length: whole.End(), live: live.bytes(1)}}, first, 0)
+	sparse, _ := chooseSparse([]extentUse{{id: 1, length: whole.End(), live: live.bytes(1)}}, first, recentWrites{})
 
 	for _, listed := range []bool{true, false} {
 		second := planMoves(sparse, live, first, func(stream.ExtentID) bool { return listed })

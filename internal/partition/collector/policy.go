@@ -21,6 +21,10 @@ const (
 	fewSpans   = 16
 	recentSpan = time.Minute
 
+	// A range that replaces its blobs within seconds empties any extent by itself. So extents may
+	// always waste what the range has written in about the last latestSpan.
+	latestSpan = 3 * time.Second
+
 	// maxEvacuationBytes bounds the live data that one collection copies.
 	maxEvacuationBytes = 2 << 30
 
@@ -51,18 +55,26 @@ func (use extentUse) worthBorrowingFor() bool {
 // hasFewSpans takes the dead spans to have been as long as the live ones.
 func (use extentUse) hasFewSpans() bool { return use.length*int64(use.spans) <= fewSpans*use.live }
 
-// recentWrites is a sum in which each byte's weight decays over recentSpan.
-type recentWrites struct {
-	bytes float64
+// recentWrites has two sums of a range's uploads. Each byte's weight decays over recentSpan in one, and over latestSpan in the other.
+type recentWrites struct{ recentBytes, latestBytes int64 }
+
+// uploadMeter keeps a range's recentWrites.
+type uploadMeter struct {
+	sums  recentWrites
 	total int64 // Undecayed.
 	asOf  time.Time
 }
 
-// update takes the total written so far, and returns the recent part of it.
-func (r *recentWrites) update(total int64, now time.Time) int64 {
-	r.bytes = r.bytes*math.Exp(-now.Sub(r.asOf).Seconds()/recentSpan.Seconds()) + float64(total-r.total)
-	r.total, r.asOf = total, now
-	return int64(r.bytes)
+// update takes the total written so far. The shorter sum takes new bytes to be as old as they may be, so a past burst counts for little.
+func (m *uploadMeter) update(total int64, now time.Time) recentWrites {
+	added, elapsed := total-m.total, now.Sub(m.asOf)
+	decayed := func(bytes int64, span time.Duration) int64 {
+		return int64(float64(bytes) * math.Exp(-elapsed.Seconds()/span.Seconds()))
+	}
+	m.sums.recentBytes = decayed(m.sums.recentBytes, recentSpan) + added
+	m.sums.latestBytes = decayed(m.sums.latestBytes+added, latestSpan)
+	m.total, m.asOf = total, now
+	return m.sums
 }
 
 // worthSealing reports whether an open extent is garbage enough to end early.
@@ -72,27 +84,31 @@ func worthSealing(length, live int64) bool {
 
 // chooseSparse picks the extents to rewrite: those that the last evacuation began on, and
 // the emptiest, until the rest waste little enough. It reports whether it has put any off.
-func chooseSparse(used []extentUse, begun moves, recentBytes int64) (sparse map[stream.ExtentID]bool, putOff bool) {
+func chooseSparse(used []extentUse, begun moves, written recentWrites) (sparse map[stream.ExtentID]bool, putOff bool) {
 	var live, waste, copied int64
 	for _, use := range used {
 		live, waste = live+min(use.live, use.length), waste+use.waste()
 	}
 	emptiestFirst := sortByFullness(used)
 
-	spared := spareWaste(emptiestFirst, min(recentBytes, live))
+	spared := spareWaste(emptiestFirst, min(written.recentBytes, live))
 	for _, bytes := range spared {
 		waste -= bytes
 	}
 
 	sparse = map[stream.ExtentID]bool{}
 	for _, use := range emptiestFirst {
-		tooMuch := waste >= minReclaimBytes && float64(waste) > maxBlobOverhead*float64(live)
+		tooMuch := isWasteful(waste, live) && waste > written.latestBytes
 		if begun[use.id] != nil || tooMuch && spared[use.id] == 0 && copied < maxEvacuationBytes {
 			sparse[use.id] = true
 			waste, copied = waste-use.waste()+spared[use.id], copied+use.live
 		}
 	}
-	return sparse, len(spared) > 0
+	return sparse, len(spared) > 0 || isWasteful(waste, live)
+}
+
+func isWasteful(wasteBytes, liveBytes int64) bool {
+	return wasteBytes >= minReclaimBytes && float64(wasteBytes) > maxBlobOverhead*float64(liveBytes)
 }
 
 func sortByFullness(used []extentUse) []extentUse {

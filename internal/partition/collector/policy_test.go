@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"strake/internal/stream"
 )
@@ -20,7 +21,7 @@ func TestChooseSparse(t *testing.T) {
 		"tiny extents are not worth it":     {[]extentUse{{1, 500, 1, 1, stream.NoCode}}, nil},
 		"copies count for more than it has": {[]extentUse{{1, 100 * mib, 900 * mib, 1, stream.NoCode}, {2, 100 * mib, 1 * mib, 1, stream.NoCode}}, []stream.ExtentID{2}},
 	} {
-		sparse, _ := chooseSparse(tc.used, nil, 0)
+		sparse, _ := chooseSparse(tc.used, nil, recentWrites{})
 		if got := slices.Sorted(maps.Keys(sparse)); !slices.Equal(got, tc.want) {
 			t.Errorf("%s: got %v, want %v", name, got, tc.want)
 		}
@@ -43,8 +44,35 @@ func TestOnlyExtentsOfFewBlobsAreLeftToEmptyByThemselves(t *testing.T) {
 		"the last few of many":       {[]extentUse{{1, 32 * mib, mib, 4, stream.NoCode}, {2, 64 * mib, 64 * mib, 256, stream.NoCode}}, 100 * mib, false},
 		"too much waste":             {[]extentUse{{1, 32 * mib, 4 * mib, 1, stream.NoCode}}, 100 * mib, false},
 	} {
-		if sparse, putOff := chooseSparse(tc.used, nil, tc.recentBytes); putOff != tc.putOff || sparse[1] == putOff {
+		if sparse, putOff := chooseSparse(tc.used, nil, recentWrites{recentBytes: tc.recentBytes}); putOff != tc.putOff || sparse[1] == putOff {
 			t.Errorf("%s: chose %v, and put off %t", name, sparse, putOff)
+		}
+	}
+}
+
+func TestBlobsThatAreReplacedWithinSecondsAreNotCopied(t *testing.T) {
+	const mib = 1 << 20
+	used := []extentUse{{1, 16 * mib, mib, 16, stream.NoCode}, {2, 16 * mib, 4 * mib, 64, stream.NoCode}, {3, 16 * mib, 12 * mib, 192, stream.NoCode}}
+	after := func(bytesPerSecond int64, pause time.Duration) recentWrites {
+		var meter uploadMeter
+		for second := range int64(20) {
+			meter.update(second*bytesPerSecond, time.Unix(second, 0))
+		}
+		return meter.update(meter.total, meter.asOf.Add(pause))
+	}
+	for name, tc := range map[string]struct {
+		written recentWrites
+		want    []stream.ExtentID
+		putOff  bool
+	}{
+		"replaced every second": {after(17*mib, 0), nil, true},
+		"every two seconds":     {after(8*mib, 0), []stream.ExtentID{1}, true},
+		"every minute":          {after(17*mib/60, 0), []stream.ExtentID{1, 2}, false},
+		"the writes have ended": {after(17*mib, minRest), []stream.ExtentID{1, 2}, false},
+	} {
+		sparse, putOff := chooseSparse(used, nil, tc.written)
+		if got := slices.Sorted(maps.Keys(sparse)); !slices.Equal(got, tc.want) || putOff != tc.putOff {
+			t.Errorf("%s: chose %v, and put off %t", name, got, putOff)
 		}
 	}
 }

@@ -15,7 +15,7 @@ func (c *Collector) RewriteAll(ctx context.Context) error {
 		old[extent.ID] = extent.Sealed
 	}
 	for more := true; more; {
-		err := c.collect(ctx, true, func(ctx context.Context, used []extentUse, live coverage, _ int64) (bool, error) {
+		err := c.collect(ctx, true, func(ctx context.Context, used []extentUse, live coverage, _ recentWrites) (bool, error) {
 			chosen := chooseOld(used, old)
 			more = len(chosen) > 0
 			if streams := c.config.Streams; more && (streams.Full() || mayFill(used, chosen, streams.FreeCapacityBytes())) {
