@@ -19,7 +19,7 @@ what the fix cost, and how somebody else tried to break it. Some end with a limi
 | [self-copy](self-copy.md) | A copy of a blob onto itself undid an acknowledged write. | fixed |
 | [descriptors](descriptors.md) | A moment without file descriptors failed every disk until an operator acted. | fixed |
 | [flush-stall](flush-stall.md) | A range refused writes for 15 s, waiting for a flush that nobody had started. | fixed |
-| [memory](memory.md) | Requests for large answers, or thousands for small ones, took a node past its budget. | **a part is open** |
+| [memory](memory.md) | Requests for large answers, or thousands for small ones, took a node past its budget. | fixed |
 | [revocation](revocation.md) | A dead node could not be removed, and what had been revoked went on working. | fixed |
 | [restored-key](restored-key.md) | A restore brought back a key that had been replaced. | fixed |
 | [delete-after-500](delete-after-500.md) | A delete of a table or a container that had failed destroyed later writes. | fixed |
