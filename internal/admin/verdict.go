@@ -175,9 +175,9 @@ func tooFewRacks(s *Status) string {
 		if (disk.Up || disk.Presumed && s.Node(disk.Node.ID).State != Down) && disk.AdminState != stream.Removed {
 			racks[disk.Node.Rack] = true
 		}
-	}
-	if len(racks) >= stream.Replicas {
-		return ""
+		if len(racks) >= stream.Replicas {
+			return ""
+		}
 	}
 	return fmt.Sprintf("Writes are refused: they need three racks, and %s working.", count(len(racks), "is", "are"))
 }

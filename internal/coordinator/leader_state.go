@@ -58,6 +58,28 @@ func Serve[M, Request, Response any](
 	})
 }
 
+// ServeReports is Serve for what every node keeps sending. The method needs the manager's
+// lock and must not block. Reports that arrive together share one call of locked.
+func ServeReports[M, Request, Response any](
+	endpoint *rpc.Endpoint, leaderState *LeaderState[M], procedure rpc.Procedure[Request, Response],
+	locked func(*M, func()), method func(*M, Request) (Response, error),
+) {
+	procedure.ServeInBatches(endpoint, func(batch []rpc.Exchange[Request, Response]) {
+		manager := leaderState.Holder()
+		if manager == nil {
+			for i := range batch {
+				batch[i].Err = rpc.Errorf(rpc.NotLeader, "%s does not lead", endpoint.Addr())
+			}
+			return
+		}
+		locked(manager, func() {
+			for i := range batch {
+				batch[i].Response, batch[i].Err = method(manager, batch[i].Request)
+			}
+		})
+	})
+}
+
 // Announce tells nodes that look for the leader that it is this endpoint, from
 // now until term ends.
 func Announce(endpoint *rpc.Endpoint, term Term) {

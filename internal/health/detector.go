@@ -2,7 +2,6 @@ package health
 
 import (
 	"cmp"
-	"context"
 	"log/slog"
 	"slices"
 	"sync"
@@ -34,7 +33,7 @@ type session struct {
 // NewDetector registers the procedure by which monitors report.
 func NewDetector(endpoint *rpc.Endpoint, log *slog.Logger) *Detector {
 	d := &Detector{endpoint: endpoint, log: log}
-	coordinator.Serve(endpoint, &d.leaderState, exchange, (*session).exchange)
+	coordinator.ServeReports(endpoint, &d.leaderState, exchange, (*session).locked, (*session).exchange)
 	return d
 }
 
@@ -137,17 +136,17 @@ func (d *Detector) Blame(addr, seen string) {
 	}
 }
 
-func (s *session) exchange(_ context.Context, r report) (a advice, err error) {
+// exchange needs the lock.
+func (s *session) exchange(r report) (a advice, err error) {
 	if r.From.ID == "" || r.From.Addr == "" {
 		return a, rpc.Errorf(rpc.Invalid, "a report must name its sender and that one's address")
 	}
-	s.change(func(c *cluster) {
-		now := time.Now()
-		c.hear(r, now)
-		a = c.advise(r.From.Addr, now)
-	})
-	return a, nil
+	now := time.Now()
+	s.cluster.hear(r, now)
+	return s.cluster.advise(r.From.Addr, now), nil
 }
+
+func (s *session) locked(step func()) { s.change(func(*cluster) { step() }) }
 
 // change runs step under the lock, and then makes known the statuses that it has changed.
 func (s *session) change(step func(*cluster)) {

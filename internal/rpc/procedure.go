@@ -48,21 +48,16 @@ func (p Procedure[Request, Response]) CallWithin(ctx context.Context, timeout ti
 
 // Serve answers the procedure on e, each request in a goroutine of its own.
 func (p Procedure[Request, Response]) Serve(e *Endpoint, serve func(context.Context, Request) (Response, error)) {
-	var calls, bytes atomic.Int64
-	count := func(by int64, size int) (withinBounds bool) {
-		inHand, held := calls.Add(by), bytes.Add(by*int64(size))
-		return inHand <= maxConcurrentCalls && held <= maxConcurrentBytes
-	}
+	var inHand callsInHand
 	e.Handle(Method(p), func(call Call, body []byte) {
-		if !count(+1, len(body)) {
-			count(-1, len(body))
-			call.Fail(Errorf(Busy, "%s: too many calls, or too large ones, at once", p.Name))
+		if err := inHand.admit(p.Name, body); err != nil {
+			call.Fail(err)
 			return
 		}
 		body = call.Keep(body)
 		go func() {
 			growStack()
-			defer count(-1, len(body))
+			defer inHand.release(body)
 			var request Request
 			if err := wire.Unmarshal(body, &request); err != nil {
 				call.Fail(Errorf(Invalid, "%s: %v", p.Name, err))
@@ -77,6 +72,23 @@ func (p Procedure[Request, Response]) Serve(e *Endpoint, serve func(context.Cont
 			}
 		}()
 	})
+}
+
+// callsInHand bounds the calls of one procedure that have yet to be answered.
+type callsInHand struct{ calls, bytes atomic.Int64 }
+
+func (h *callsInHand) admit(procedure string, body []byte) error {
+	calls, bytes := h.calls.Add(1), h.bytes.Add(int64(len(body)))
+	if calls > maxConcurrentCalls || bytes > maxConcurrentBytes {
+		h.release(body)
+		return Errorf(Busy, "%s: too many calls, or too large ones, at once", procedure)
+	}
+	return nil
+}
+
+func (h *callsInHand) release(body []byte) {
+	h.calls.Add(-1)
+	h.bytes.Add(-int64(len(body)))
 }
 
 // growStack gives a new goroutine room for decoding, while its stack has nothing to copy. Go would otherwise double it several times, deep in the decoder.

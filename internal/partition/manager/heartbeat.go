@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -9,12 +8,10 @@ import (
 	"strake/internal/rpc"
 )
 
-func (m *Manager) heartbeat(_ context.Context, report partition.ServerReport) (partition.ServerOrders, error) {
+func (m *Manager) heartbeat(report partition.ServerReport) (partition.ServerOrders, error) {
 	if report.Node.ID == "" || report.Node.Addr == "" || report.ProcessIncarnation == 0 {
 		return partition.ServerOrders{}, rpc.Errorf(rpc.Invalid, "a heartbeat must name its server, its address and its process incarnation")
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
 	now := time.Now()
 	s := m.servers.ensure(report.Node)
 	// Heartbeats may arrive out of order, so a run that seemed to have been replaced

@@ -140,13 +140,13 @@ func BenchmarkOneSecond(b *testing.B) {
 		b.Fatal(err)
 	}
 	for _, report := range reports {
-		_, _ = m.heartbeat(b.Context(), report)
+		m.locked(func() { _, _ = m.heartbeat(report) })
 	}
 	next := 0
 	for b.Loop() {
 		for i := range time.Second / tickInterval {
 			for range servers * tickInterval / partition.HeartbeatInterval {
-				_, _ = m.heartbeat(b.Context(), reports[next%servers])
+				m.locked(func() { _, _ = m.heartbeat(reports[next%servers]) })
 				next++
 			}
 			m.locked(func() { m.tick(time.Now(), int(i)) })

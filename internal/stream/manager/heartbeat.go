@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"context"
 	"maps"
 	"slices"
 
@@ -9,14 +8,12 @@ import (
 	"strake/internal/stream"
 )
 
-func (m *Manager) heartbeat(_ context.Context, report stream.NodeReport) (stream.NodeOrders, error) {
+func (m *Manager) heartbeat(report stream.NodeReport) (stream.NodeOrders, error) {
 	// Such a node obeys none of this term's commands. If there has been no recovery here, the mirror's check finds the state outdated.
 	if recoveryBase := m.term.Epoch().RecoveryBase(); recoveryBase > 0 && report.Manager.RecoveryBase() > recoveryBase || report.Manager.Rivals(m.term.Epoch()) {
 		return stream.NodeOrders{}, rpc.Errorf(rpc.Invalid,
 			"node %s has seen a recovery of which this leader knows nothing, and which it cannot overrule; see \"Branches\" in docs/operations/recover.md", report.Node.ID)
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
 	n, err := m.tracker.identify(report.Node)
 	if err != nil {
 		return stream.NodeOrders{}, err

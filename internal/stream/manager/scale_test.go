@@ -297,6 +297,7 @@ func benchmarkFleet(b *testing.B, size scale) {
 	timed := func(name string, step func()) {
 		began, cpu := time.Now(), cpuTime(b)
 		step()
+		b.Logf("%s took %v", name, time.Since(began))
 		b.ReportMetric(time.Since(began).Seconds(), name+"-s")
 		b.ReportMetric((cpuTime(b)-cpu).Seconds()/time.Since(began).Seconds(), name+"-cores")
 		if longestWait != nil {

@@ -67,7 +67,7 @@ func NewService(config Config) *Service {
 	coordinator.Serve(endpoint, leaderState, stream.CheckSpace, by(spaceOf, (*spaceTracker).checkSpace))
 	coordinator.Serve(endpoint, leaderState, stream.UseReserve, by(spaceOf, (*spaceTracker).grantReserve))
 	coordinator.Serve(endpoint, leaderState, stream.EndReserveUse, by(spaceOf, (*spaceTracker).endReserveUse))
-	coordinator.Serve(endpoint, leaderState, stream.Heartbeat, (*Manager).heartbeat)
+	coordinator.ServeReports(endpoint, leaderState, stream.Heartbeat, (*Manager).locked, (*Manager).heartbeat)
 	coordinator.Serve(endpoint, leaderState, stream.FetchNodeList, by(publisherOf, (*nodeListPublisher).fetchNodeList))
 	coordinator.Serve(endpoint, leaderState, stream.Status, (*Manager).status)
 	coordinator.Serve(endpoint, leaderState, stream.Verify, by(verifierOf, (*verifier).verify))
