@@ -45,6 +45,9 @@ type fleet struct {
 	t     *testing.T
 	nodes []*node
 
+	network  *network
+	rebuilds int
+
 	filled   sync.Map // The extents that hold extentBytes, as their replicas tell a fence.
 	refenced sync.Map // Those of them that have been fenced, and whether the first replica had been told of a seal.
 
@@ -53,7 +56,7 @@ type fleet struct {
 
 func startFleet(t *testing.T) *fleet {
 	debug.SetGCPercent(400) // A collection holds up every node at once.
-	f := &fleet{t: t, Cluster: cluster.Init(t, []string{"r1", "r2", "r3", "r4", "r5"}, "--no-tls")}
+	f := &fleet{t: t, network: &network{t: t}, Cluster: cluster.Init(t, []string{"r1", "r2", "r3", "r4", "r5"}, "--no-tls")}
 	f.StartNodes(f.IDs(admin.Coordinator)...)
 	port := cluster.ReservePorts(t, 1)
 	for i := range *fleetNodes {
@@ -69,6 +72,7 @@ func startFleet(t *testing.T) *fleet {
 		n.ctx, n.stop = context.WithCancel(t.Context())
 		t.Cleanup(n.kill)
 		f.must(n.endpoint.Listen(n.member.Addr))
+		f.must(n.endpoint.Listen(pipeScheme + n.member.Addr))
 		f.nodes = append(f.nodes, n)
 	}
 	for _, n := range f.nodes {
@@ -81,7 +85,7 @@ func startFleet(t *testing.T) *fleet {
 }
 
 func (f *fleet) newEndpoint(addr string) *rpc.Endpoint {
-	endpoint := rpc.NewEndpoint(addr, rpc.TCP{}, slog.New(slog.DiscardHandler))
+	endpoint := rpc.NewEndpoint(addr, f.network, slog.New(slog.DiscardHandler))
 	endpoint.Identify(rpc.Identity{Cluster: admin.WireID(f.ID)})
 	f.t.Cleanup(endpoint.Close)
 	return endpoint

@@ -17,12 +17,13 @@ var codedExtents = flag.Int("coded-extents", 700_000, "how many extents are code
 func TestManagersWithCodedExtents(t *testing.T) {
 	f := startFleet(t)
 	f.report("making the ranges", f.spreadRanges)
-	f.report("making the extents", func() { f.fill(*codedExtents) })
+	f.report("making the extents", func() { f.fill(madeExtents) })
 	f.report("coding them", func() {
 		_, err := stream.SetErasure.Call(t.Context(), f.Admin.Leader, stream.ErasurePolicy{Mode: stream.ErasureOn, MinBytes: 1})
 		f.must(err)
 		f.awaitNoneLeft("coding", func(s stream.ClusterStatus) int64 { return s.Erasure.ReplicatedBytes })
 	})
+	f.preload(*codedExtents, stream.CodeFor(racks))
 	f.rest()
 	f.restartCoordinator(f.replaceLeader())
 	f.failOver("losing a rack", 0)

@@ -12,9 +12,10 @@ import (
 	"strake/internal/stream"
 )
 
-var fleetExtents = flag.Int("extents", 5_000_000, "how many sealed extents the managers keep track of")
+var fleetExtents = flag.Int("extents", 10_000_000, "how many sealed extents the managers keep track of")
 
 const (
+	madeExtents      = fleetRanges // The managers make so many sealed extents themselves.
 	longestTakeover  = time.Second
 	mostManagerCores = 2 // For both managers together, and etcd.
 )
@@ -24,7 +25,8 @@ func TestManagersAtFullSize(t *testing.T) {
 	f := startFleet(t)
 	f.report("making the ranges", f.spreadRanges)
 	fewExtents := f.rest()
-	f.report("making the extents", func() { f.fill(*fleetExtents) })
+	f.report("making extents", func() { f.fill(madeExtents) })
+	f.preload(*fleetExtents, stream.NoCode)
 	if manyExtents := f.rest(); manyExtents > fewExtents*1.1 {
 		t.Error("traffic has grown with the number of extents")
 	}
@@ -33,7 +35,7 @@ func TestManagersAtFullSize(t *testing.T) {
 	}
 	f.report("churn", f.churn)
 
-	f.Pause(f.leaderID())
+	f.freeze(f.leaderID())
 	f.failOver("losing a rack with the leader", 0)
 	repairing := f.awaitStreams("repair to begin", func(s stream.ClusterStatus) bool { return s.Repair.BytesCopied > int64(len(f.nodes))*extentBytes })
 	t.Logf("%d extents are short", repairing.Extents.UnderReplicated)
@@ -71,7 +73,7 @@ func (f *fleet) replaceLeader() string {
 	defer f.setBalancing(true)
 	before := f.awaitRanges()
 	victim, began := f.leaderID(), time.Now()
-	f.Pause(victim) // Its silence is the slower to notice.
+	f.freeze(victim) // Its silence is the slower to notice.
 	defer f.Kill(victim)
 	_, err := f.nodes[0].allocate(f.claimOf(before, f.nodes[0]), stream.Blobs)
 	f.must(err)
@@ -89,6 +91,18 @@ func (f *fleet) replaceLeader() string {
 		f.t.Errorf("the new leader has reassigned ranges that were being served: %+v", events[:min(len(events), 3)])
 	}
 	return victim
+}
+
+// freeze pauses the leader. The nodes hang up on it, which it cannot notice, because
+// one process may not have open files enough for every node's connections from two leaders.
+func (f *fleet) freeze(leader string) {
+	f.Pause(leader)
+	accepted := f.network.takeAccepted()
+	go func() {
+		for _, conn := range accepted {
+			conn.Close()
+		}
+	}()
 }
 
 func (f *fleet) setBalancing(on bool) {

@@ -10,7 +10,9 @@ import (
 	"sync"
 	"time"
 
+	"strake/internal/admin"
 	"strake/internal/coordinator"
+	"strake/internal/membership"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -49,12 +51,16 @@ type node struct {
 	ranges   map[partition.Assignment]partition.RangeState
 	mirror   map[stream.ExtentID][]byte
 	manager  coordinator.Epoch
+	lineage  membership.Lineage
 }
 
 func (n *node) start() {
 	n.serveExtents()
 	n.serveMirror()
 	n.serveRanges()
+	answer(n, admin.AskHealth, 0, func(rpc.None) admin.Health {
+		return admin.Health{ID: n.member.ID, Rack: n.member.Rack, Roles: []admin.Role{admin.Extent, admin.Partition}}
+	})
 	go n.sendHeartbeats(stream.HeartbeatInterval, func(ctx context.Context, rest time.Duration) error {
 		_, err := stream.Heartbeat.Call(ctx, n.leader, stream.NodeReport{Node: n.member, ProcessIncarnation: 1, FreeBytes: 1 << 42, Rest: rest})
 		return err
@@ -101,6 +107,9 @@ func (n *node) trackLineage() {
 	for n.ctx.Err() == nil {
 		newTerm := n.leader.NextChange()
 		if lineage, err := coordinator.Lineage.Call(n.ctx, n.leader, rpc.None{}); err == nil {
+			n.mu.Lock()
+			n.lineage = lineage
+			n.mu.Unlock()
 			n.endpoint.SetBranch(rpc.Branch(lineage.Last().ID))
 			n.caller.SetBranch(rpc.Branch(lineage.Last().ID))
 		}
