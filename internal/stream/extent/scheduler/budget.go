@@ -23,6 +23,9 @@ const (
 	allowedFactor = 1.2
 	allowedDelay  = 50 * time.Microsecond
 
+	// A repair may add this much instead. Where syncs take only tens of microseconds, its use of the processors alone adds more than allowedDelay.
+	allowedRepairDelay = 200 * time.Microsecond
+
 	// A journal that has not synced for this long has nobody to protect.
 	idleAfter = 250 * time.Millisecond
 )
@@ -41,6 +44,7 @@ type budget struct {
 	// Of the present window.
 	began           time.Time
 	sum, sumSquares float64 // Of the syncs' seconds.
+	repairing       bool    // A step of a repair has ended.
 	wanted          bool    // A larger budget would have been used.
 }
 
@@ -81,11 +85,15 @@ func (b *budget) review(now time.Time) {
 		base = cmp.Or(base, delay)
 		b.base = time.Duration(base * math.Pow(delay/base, baseWeight) * float64(time.Second))
 	case delay > 0 && base > 0:
-		b.scale(math.Sqrt((allowedFactor*base + allowedDelay.Seconds()) / delay))
+		allowed := allowedDelay
+		if b.repairing {
+			allowed = allowedRepairDelay
+		}
+		b.scale(math.Sqrt((allowedFactor*base + allowed.Seconds()) / delay))
 	case now.Sub(b.syncedAt) >= idleAfter:
 		b.scale(2)
 	}
-	b.began, b.sum, b.sumSquares, b.wanted = present, 0, 0, false
+	b.began, b.sum, b.sumSquares, b.wanted, b.repairing = present, 0, 0, false, false
 }
 
 func (b *budget) scale(factor float64) {

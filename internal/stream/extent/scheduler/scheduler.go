@@ -131,6 +131,7 @@ func (s *Scheduler) release(work admission.Work, took time.Duration) {
 	s.budget.review(time.Now())
 	rest := min(took*time.Duration(work.Cost)/time.Duration(s.budget.bytes)-took, maxRest)
 	if work.Class == admission.Repair {
+		s.budget.repairing = true
 		rest = min(rest, longestRepairRest(work.Cost, took))
 	}
 	if !elastic(work.Class) || rest <= 0 {
