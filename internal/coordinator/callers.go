@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -56,19 +57,51 @@ func ServeCallers(endpoint *rpc.Endpoint) {
 	})
 }
 
-// Introduce tells a coordinator of this node, and learns whether that one leads. A node that calls it must do so
-// for every coordinator in each IntroduceInterval, since it replaces the Leader's own checks. A failure is left to the next call.
-func (l *Leader) Introduce(ctx context.Context, self rpc.Node, coordinator Member) {
+// IntroduceToAll begins a round of introductions, which is due in each IntroduceInterval. A sparing round reaches only the leader
+// and one other in turn, for as long as that leader keeps answering. No rebuild can lack a caller then, since the leader knows them all.
+func (l *Leader) IntroduceToAll(ctx context.Context, self rpc.Node, members []Member, sparing bool) {
+	addr, round := l.Addr(), int(l.rounds.Add(1))
+	var spared []Member
+	leading := slices.IndexFunc(members, func(m Member) bool { return m.Addr == addr })
+	sparing = l.leaderAnswered.Swap(false) && sparing && leading >= 0
+	for i, member := range members {
+		switch {
+		case i == leading:
+		case sparing && i != round%len(members):
+			spared = append(spared, member)
+		default:
+			go l.Introduce(ctx, self, member)
+		}
+	}
+	if leading < 0 {
+		return
+	}
+	go func() {
+		if l.Introduce(ctx, self, members[leading]) {
+			l.leaderAnswered.Store(true)
+			return
+		}
+		for _, member := range spared {
+			go l.Introduce(ctx, self, member)
+		}
+	}()
+}
+
+// Introduce tells a coordinator of this node, and learns whether that one leads, which format 6 does not say.
+// It replaces the Leader's own checks for an IntroduceInterval. A failure is left to the next call.
+func (l *Leader) Introduce(ctx context.Context, self rpc.Node, coordinator Member) (leads bool) {
 	if !l.endpoint.Format().Finalized() {
 		_, _ = Introduce.CallWithin(ctx, IntroduceInterval, coordinator.Peer(l.endpoint), self)
-		return
+		return false
 	}
 	l.mu.Lock()
 	l.introducedAt = time.Now()
 	l.mu.Unlock()
-	if epoch, err := introduceAndAsk.CallWithin(ctx, IntroduceInterval, coordinator.Peer(l.endpoint), self); err == nil {
+	epoch, err := introduceAndAsk.CallWithin(ctx, IntroduceInterval, coordinator.Peer(l.endpoint), self)
+	if err == nil {
 		l.note(l.endpoint.Peer(coordinator.Addr), epoch)
 	}
+	return err == nil
 }
 
 func (l *Leader) isIntroducing() bool {

@@ -36,6 +36,9 @@ type Leader struct {
 	endpoint      *rpc.Endpoint
 	hasHeartbeats atomic.Bool // Some Pacer keeps calling, and so will notice a leader that has fallen silent.
 
+	rounds         atomic.Int64 // Of introductions.
+	leaderAnswered atomic.Bool  // In the latest of them.
+
 	mu           sync.Mutex
 	coordinators []string
 	known        *sighting

@@ -142,6 +142,12 @@ func (m *Monitor) isCutOffLocked() bool {
 	return m.Uptime()-m.advisedAt > reportTimeout && m.prober.reachesNobody()
 }
 
+// RestsAmongMany reports whether this node is idle, in a cluster so large that its idle nodes' calls add up.
+func (m *Monitor) RestsAmongMany() bool {
+	const manyNodes = 40
+	return m.resting.Load() && m.nodes.Load() >= manyNodes
+}
+
 // Uptime is the monotonic clock, as a number that fits an atomic.
 func (m *Monitor) Uptime() time.Duration { return time.Since(m.started) }
 

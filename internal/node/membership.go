@@ -134,9 +134,7 @@ func (p *process) introduce(ctx context.Context) {
 		if p.endpoint.Identity().Incarnation == 0 {
 			continue
 		}
-		for _, member := range p.membership.Current().Members {
-			go p.leader.Introduce(ctx, p.self, member)
-		}
+		p.leader.IntroduceToAll(ctx, p.self, p.membership.Current().Members, p.monitor.RestsAmongMany())
 	}
 }
 
