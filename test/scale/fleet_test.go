@@ -48,6 +48,9 @@ type fleet struct {
 	network  *network
 	rebuilds int
 
+	// While this is held the nodes make no regular calls. Their search for a leader would leave this process no time for a rebuild.
+	hush sync.RWMutex
+
 	filled   sync.Map // The extents that hold extentBytes, as their replicas tell a fence.
 	refenced sync.Map // Those of them that have been fenced, and whether the first replica had been told of a seal.
 
@@ -56,9 +59,10 @@ type fleet struct {
 
 func startFleet(t *testing.T) *fleet {
 	debug.SetGCPercent(400) // A collection holds up every node at once.
-	f := &fleet{t: t, network: &network{t: t}, Cluster: cluster.Init(t, []string{"r1", "r2", "r3", "r4", "r5"}, "--no-tls")}
+	f := &fleet{t: t, Cluster: cluster.Init(t, []string{"r1", "r2", "r3", "r4", "r5"}, "--no-tls")}
 	f.StartNodes(f.IDs(admin.Coordinator)...)
 	port := cluster.ReservePorts(t, 1)
+	f.network = newNetwork(t, port)
 	for i := range *fleetNodes {
 		n := &node{fleet: f, replicas: map[stream.ExtentID]stream.ReplicaState{}, ranges: map[partition.Assignment]partition.RangeState{}}
 		n.member = rpc.Node{ID: fmt.Sprintf("n%04d", i), Rack: fmt.Sprint("r", i%racks), Addr: fmt.Sprintf("127.1.%d.%d:%d", i/250, 1+i%250, port)}
@@ -72,7 +76,6 @@ func startFleet(t *testing.T) *fleet {
 		n.ctx, n.stop = context.WithCancel(t.Context())
 		t.Cleanup(n.kill)
 		f.must(n.endpoint.Listen(n.member.Addr))
-		f.must(n.endpoint.Listen(pipeScheme + n.member.Addr))
 		f.nodes = append(f.nodes, n)
 	}
 	for _, n := range f.nodes {
@@ -89,6 +92,11 @@ func (f *fleet) newEndpoint(addr string) *rpc.Endpoint {
 	endpoint.Identify(rpc.Identity{Cluster: admin.WireID(f.ID)})
 	f.t.Cleanup(endpoint.Close)
 	return endpoint
+}
+
+func (f *fleet) outwaitHush() {
+	f.hush.RLock()
+	defer f.hush.RUnlock()
 }
 
 func (f *fleet) must(err error) {

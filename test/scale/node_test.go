@@ -96,6 +96,7 @@ type healthReport struct {
 func (n *node) sendHeartbeats(interval time.Duration, beat func(ctx context.Context, rest time.Duration) error) {
 	pacer := coordinator.NewPacer(interval, n.leader, nil)
 	for due := true; due; {
+		n.fleet.outwaitHush()
 		ctx, cancel := context.WithTimeout(n.ctx, time.Second)
 		err := beat(ctx, pacer.Promise(true))
 		cancel()
@@ -105,6 +106,7 @@ func (n *node) sendHeartbeats(interval time.Duration, beat func(ctx context.Cont
 
 func (n *node) trackLineage() {
 	for n.ctx.Err() == nil {
+		n.fleet.outwaitHush()
 		newTerm := n.leader.NextChange()
 		if lineage, err := coordinator.Lineage.Call(n.ctx, n.leader, rpc.None{}); err == nil {
 			n.mu.Lock()
@@ -124,6 +126,7 @@ func (n *node) kill() {
 
 func (n *node) every(interval time.Duration, call func(context.Context)) {
 	for range wait.Beats(n.ctx, interval) {
+		n.fleet.outwaitHush()
 		ctx, cancel := context.WithTimeout(n.ctx, time.Second)
 		call(ctx)
 		cancel()
@@ -191,7 +194,10 @@ func (n *node) serveExtents() {
 	})
 	answer(n, stream.SyncNodeList, 0, func(stream.SyncNodeListRequest) (_ rpc.None) { return })
 	answer(n, stream.RecallNodeList, 0, func(rpc.None) (_ []stream.NodeList) { return })
-	answer(n, stream.Inventory, 0, func(coordinator.Epoch) []stream.ReplicaState { return slices.Collect(maps.Values(n.replicas)) })
+	answer(n, stream.Inventory, 0, func(manager coordinator.Epoch) []stream.ReplicaState {
+		n.manager = manager
+		return slices.Collect(maps.Values(n.replicas))
+	})
 }
 
 func (n *node) serveRanges() {

@@ -4,6 +4,7 @@ package scale
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -38,6 +39,9 @@ func TestRebuildAtFullSize(t *testing.T) {
 func (f *fleet) rebuild(edit func(coordinator.State) coordinator.State) stream.ClusterStatus {
 	t := f.t
 	incarnation := must.Get(coordinator.Incarnation.Call(t.Context(), f.Admin.Leader, rpc.None{}))
+	f.hush.Lock()
+	endHush := sync.OnceFunc(f.hush.Unlock)
+	defer endHush()
 	f.Wipe(f.IDs(admin.Coordinator)...)
 	var members []rpc.Node
 	for _, n := range f.nodes {
@@ -59,6 +63,7 @@ func (f *fleet) rebuild(edit func(coordinator.State) coordinator.State) stream.C
 	began = began.Add(time.Since(editing))
 	f.rebuilds++
 	f.must(f.Admin.Rebuild(t.Context(), found))
+	endHush()
 	t.Logf("%v: a coordinator leads", time.Since(began))
 	awaitAnswer(f, "every range to have a new owner", partition.Status, func(s partition.ClusterStatus) bool {
 		return !slices.ContainsFunc(s.Ranges, func(r partition.RangeStatus) bool {
