@@ -25,7 +25,7 @@ A walk widens only after four batches, and only while batches are quick, since a
 A directory of 30,000 files, a tenth of them tagged, was renamed ten times while a node was killed every 9 s. Every file then had its bytes under the last name, and no other.
 
 A later build renamed 100,000 files at 15,900 to 20,000 a second, on 16 shared cores with its files in memory, and at 8,400 to 13,300 when the machine was busier.
-Alternating with those slower runs, batches of up to 4,608 files, still 1,536 at once, gave 9,200 to 17,900. The machine's load changed the rate by more than that gain, and a longer batch leaves less of a write's life to spare, so the batch was left as it was.
+Alternating with those slower runs, batches of up to 4,608 files, still 1,536 at once, gave 9,200 to 17,900. That gain was noise: in three pairs on a quiet machine they gave 16,800 to 19,800, against 16,900 to 19,700. The batch was left as it was.
 
 ## Not mended
 
