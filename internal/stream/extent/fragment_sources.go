@@ -60,7 +60,7 @@ func (c *copier) sourceFor(request stream.CopyRequest, transfer *window.Transfer
 	code, index, isFragment := request.Extent.ID.Fragment()
 	parts := 1
 	if isFragment && index < code.DataFragments() && request.Whole.Coding == nil {
-		parts = code.DataFragments()
+		parts = stream.Replicas // Each replica serves its data fragments in turn.
 	}
 	fragments := newFragmentReader(c.endpoint, request.Class, transfer, newCodingPace(request.Class, parts, c.nodeStats))
 	fragments.repairPace = paced

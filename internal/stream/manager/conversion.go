@@ -65,7 +65,7 @@ func (cv *converter) launch(c conversion) {
 		if !cv.awaitMirror() {
 			return // The term is over.
 		}
-		outcomes := cv.build(peers, requests)
+		outcomes := cv.build(c.code, peers, requests)
 		var proof stream.Proof
 		err := cmp.Or(outcomes...)
 		if wrong := slices.IndexFunc(outcomes, func(err error) bool { return rpc.CodeOf(err) == rpc.Corrupt }); wrong >= 0 {
@@ -88,13 +88,29 @@ func (cv *converter) launch(c conversion) {
 	}()
 }
 
-// build has all targets make their parts side by side.
-func (cv *converter) build(peers []*rpc.Peer, requests []stream.CopyRequest) (outcomes []error) {
+// buildSequences lists the parts that are made one after another. A target's window allows for its own link only, so each
+// replica serves its data fragments in turn. That takes no longer, since a parity reads three times as much as such a sequence.
+func buildSequences(code stream.Code, parts int) (sequences [][]int) {
+	for index := range parts {
+		if index >= stream.Replicas && index < code.DataFragments() {
+			sequences[index%stream.Replicas] = append(sequences[index%stream.Replicas], index)
+		} else {
+			sequences = append(sequences, []int{index})
+		}
+	}
+	return sequences
+}
+
+// build has the targets make their parts.
+func (cv *converter) build(code stream.Code, peers []*rpc.Peer, requests []stream.CopyRequest) (outcomes []error) {
 	outcomes = make([]error, len(peers))
 	var copies sync.WaitGroup
-	for index, request := range requests {
+	for _, sequence := range buildSequences(code, len(requests)) {
 		copies.Go(func() {
-			_, outcomes[index] = stream.Copy.CallWithin(cv.term.Context(), conversionTimeout(request.Whole.Length), peers[index], request)
+			for _, index := range sequence {
+				request := requests[index]
+				_, outcomes[index] = stream.Copy.CallWithin(cv.term.Context(), conversionTimeout(request.Whole.Length), peers[index], request)
+			}
 		})
 	}
 	copies.Wait()

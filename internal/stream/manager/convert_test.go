@@ -259,3 +259,19 @@ func TestANodeOnProbationGetsAFragmentOnlyIfTheCodeNeedsItsRack(t *testing.T) {
 		})
 	}
 }
+
+func TestEachReplicaServesItsDataFragmentsInTurn(t *testing.T) {
+	for _, tc := range []struct {
+		code  stream.Code
+		parts int
+		want  string
+	}{
+		{stream.NoCode, 3, "[[0] [1] [2]]"},
+		{stream.Code3Plus3, 6, "[[0] [1] [2] [3] [4] [5]]"},
+		{stream.Code12Plus4, 16, "[[0 3 6 9] [1 4 7 10] [2 5 8 11] [12] [13] [14] [15]]"},
+	} {
+		if got := fmt.Sprint(buildSequences(tc.code, tc.parts)); got != tc.want {
+			t.Errorf("code %v: got %s, want %s", tc.code, got, tc.want)
+		}
+	}
+}
