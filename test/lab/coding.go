@@ -14,8 +14,8 @@ const (
 	// documents is twenty racks, and 100 MiB of documents that are only read.
 	documents = "nodes=40,workload=blobs,bytes=65536,objects=1600,reads=1"
 
-	// fullerRacks has 768 MiB, so that a lost rack gives every survivor fragments to decode. With a delay, coding them would take minutes.
-	fullerRacks = documents + ",nodes=20,objects=12288,round-trip=0s"
+	// fullerRacks has 576 MiB, so that a lost rack gives every survivor fragments to decode. With a delay, coding them would take minutes.
+	fullerRacks = documents + ",objects=9216,round-trip=0s"
 )
 
 // documentLoads is how documents are read, beside a load on rows.
@@ -26,8 +26,9 @@ type documentLoads struct {
 }
 
 var (
-	fewDocuments  = documentLoads{preparing: 50 * time.Second, ranges: 20, gets: 40, rows: 100}
-	manyDocuments = documentLoads{preparing: 75 * time.Second, ranges: 40, gets: 10, rows: 100}
+	fewDocuments   = documentLoads{preparing: 50 * time.Second, ranges: 20, gets: 40, rows: 100}
+	freshDocuments = documentLoads{preparing: 12 * time.Second, ranges: 20, gets: 40, rows: 100}
+	manyDocuments  = documentLoads{preparing: 75 * time.Second, ranges: 40, gets: 10, rows: 100}
 )
 
 const (
@@ -39,10 +40,10 @@ const (
 // storageScenarios run only if they are named, since they take long.
 var storageScenarios = []scenario{
 	rackScenario,
-	{name: "uncoded", about: "a rack is lost while replicated documents are read", shape: documents, faults: "lose:r7@0s", play: readDocuments(fewDocuments, neverCoded)},
+	{name: "uncoded", about: "a rack is lost while replicated documents are read", shape: documents, faults: "lose:r7@0s", play: readDocuments(freshDocuments, neverCoded)},
 	{name: "coded", about: "the same, once they are erasure coded", shape: documents, faults: "lose:r7@0s", play: readDocuments(fewDocuments, codedBefore), targets: []target{{diskTimes, 1.36, 1.35}}},
 	{name: "fragments", about: "the same, with enough fragments to time their repair", shape: fullerRacks, faults: "lose:r7@0s", play: readDocuments(manyDocuments, codedBefore), targets: []target{{diskTimes, 1.36, 1.35}}},
-	{name: "coding", about: "documents are coded beside a load on rows", shape: documents, play: readDocuments(fewDocuments, codedAtOnset), targets: []target{{othersP99, 1.25, 1.1}, {failovers, 0, 0}}},
+	{name: "coding", about: "documents are coded beside a load on rows", shape: documents, play: readDocuments(freshDocuments, codedAtOnset), targets: []target{{othersP99, 1.25, 1.1}, {failovers, 0, 0}}},
 }
 
 type codingMoment int
