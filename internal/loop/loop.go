@@ -29,7 +29,8 @@ import (
 const (
 	// Another loop joins when each has joinBacklog of work waiting, and one leaves when the rest would each have less than
 	// leaveBacklog. Waking a thread costs as much as several tasks, and more loops make smaller batches.
-	joinBacklog  = 400 * time.Microsecond
+	// But a write waits out that backlog at each of its hops. See journal/loops-and-cores.md.
+	joinBacklog  = 120 * time.Microsecond
 	leaveBacklog = 20 * time.Microsecond
 
 	// A loop is counted on to come back for more work until its task has run for slowTask. After stuckTask it
