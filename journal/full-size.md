@@ -129,6 +129,26 @@ In the loading, 69 of 116 machines had an upload refused for a minute, and 23 mo
 The third run left the question open whether the cures work, since each machine's tunnel was at its limit before the first fault. The lab cannot answer it, having neither the rate nor the jitter.
 It is links that were short, and not cores. So this run has about as many cores in twice as many machines: 200 of 4 cores, with three nodes and a front-end each, and twenty generators.
 
+This was a21359eb, on 916 cores. **It failed, narrowly, and it had no checker.** No request failed, the generators saw no wrong answer, the whole rate was completed, and no range failed over without a fault.
+At the median generator the floor had p50 10 ms and p99 50.
+
+| from | p50 | p99 | the generators' gap | CPU a request | moves | failovers |
+| --- | --- | --- | --- | --- | --- | --- |
+| the start | 12 ms | 72 ms | 0.4 s | 964 µs | 24 | 0 |
+| the hot depot | 13 | 377 | 3.9 | 975 | 115 | 0 |
+| the stalled owner | 13 | 88 | 4.0 | 979 | 42 | 6 |
+| the lost rack | 17 | 401 | **6.2** | 1,154 | 55 | 117 |
+
+Only one generator of the twenty had a gap over 4 s. A generator gives a front-end 2 s, so 6.16 s is probably a request that drew three of the lost rack's ten front-ends in a row. No trace confirms that.
+
+We spoilt the run ourselves. The steps were given one at a time with long delays between them, so the cluster was held for half an hour, mostly idle, and took 532 core-hours. The rack was cut off before the load had begun, and its replicas were repaired elsewhere.
+A second loading was cut short, so what its nodes held at the real loss is not known. The step that splits the depots' ranges then failed after 69 s, with an error that was not kept, and the checker missed its start.
+The coordinators' machines were uploading too, and the lead changed during that step. In the first loading, 26 of 226 machines had an upload refused for a minute.
+
+## 600 nodes, the fifth time
+
+The question is whether the final build passes on that same layout, with the checker running and 2 GiB on each lost node, and whether uploads still starve. All steps keep to one timetable, so that the machines are held for about ten minutes.
+
 ## What is left
 
 - No run on 600 nodes has kept the gap under 5 s through the three failures. A hundred of these machines have too little to spare on a bad day, so the next run should have more of them, and more generators.
