@@ -240,7 +240,7 @@ And one garbage collection took 170 ms of a node's only processor while it held 
 
 ### The result, at 1d55334
 
-[The performance page](../docs/performance.md#when-the-load-moves) has these in full.
+[The performance page](performance-runs.md#when-the-load-moves) has these in full.
 
 | | target | three runs | |
 | --- | --- | --- | --- |

@@ -94,7 +94,7 @@ ranges and no shorter first second (48 to 311 ms against 50 to 106, four runs ea
 took 205 and 557 ms at p99; two files of 256 KiB did no harm, and no better.
 
 On the last machine the cluster held 70,000/s, which raises the surge to 49,000/s. In memory that passes every window. On one disk it **still misses**, since it writes 400 MB/s,
-about two thirds of that the uploads' three copies; see [performance](../docs/performance.md#when-the-load-moves).
+about two thirds of that the uploads' three copies; see [performance](performance-runs.md#when-the-load-moves).
 
 ## What remains
 

@@ -69,4 +69,4 @@ One run each, on three nodes of one machine.
 The first missed the 15 ms of row writes and queue calls in three periods of fifteen, by at most 1.4 ms. It wrote 6,276 bytes a request, where three
 copies take 2,343: journals 1,407 and their padding 1,142, flushes 864, compactions 1,493, blobs 1,243 and the rest 129. No blob was rewritten.
 In the second, slow seconds had four times the heap collections of the others, and 1.7 times the compaction. **Neither is at the rate that was wanted**:
-150,000/s missed the targets. [A later run](../docs/performance.md#the-present-build) of 30 minutes at 80,000/s was level, and missed them in the nine minutes in which the disk stalled.
+150,000/s missed the targets. [A later run](performance-runs.md#the-present-build) of 30 minutes at 80,000/s was level, and missed them in the nine minutes in which the disk stalled.
