@@ -41,6 +41,8 @@ const (
 	logRateMemory = 5 * time.Second
 	// Values that would have to be copied sooner than minRetention might as well be copied by the flush.
 	minRetention = 3 * flushPeriod
+	// A server stays busy through a lull this long. Otherwise a stall would have it gather all its values while it catches up.
+	maxLull = idleAfter
 )
 
 // valuePolicy decides whether a server's flushes leave values in the log, and which ranges copy theirs into tables.
@@ -51,6 +53,7 @@ type valuePolicy struct {
 	separableBytes atomic.Int64 // Of the rows since the last review that maySeparate accepts.
 
 	reviewedAt          time.Duration
+	loadedAt            time.Duration // When the rate was last enough for the server to stay busy.
 	loggedBytes         int64
 	rate, separableRate float64 // Bytes a second.
 	heldBytes           int64
@@ -71,7 +74,10 @@ func (p *valuePolicy) review(now time.Duration, loggedBytes int64, trees []lsm.S
 	p.separableRate = p.separableRate*decay + float64(p.separableBytes.Swap(0))/logRateMemory.Seconds()
 	p.reviewedAt, p.loggedBytes = now, loggedBytes
 	threshold := float64(p.limits.BusyBytesPerSecond)
-	p.busy = p.rate >= threshold || p.busy && p.rate >= threshold/2
+	if p.rate >= threshold/2 {
+		p.loadedAt = now
+	}
+	p.busy = p.rate >= threshold || p.busy && now-p.loadedAt < maxLull
 
 	p.heldBytes = 0
 	for _, tree := range trees {

@@ -53,3 +53,24 @@ func TestValuePolicy(t *testing.T) {
 		}
 	}
 }
+
+func TestAStallDoesNotStopValuesBeingLeftInTheLog(t *testing.T) {
+	const mib = 1 << 20
+	p := valuePolicy{limits: ValueLimits{}.withDefaults(1000 * mib)}
+	trees := []lsm.Stats{{HeldBytes: mib, RetainedBytes: 1}}
+	var now time.Duration
+	run := func(mibPerSecond float64, lasting time.Duration) (gathered bool) {
+		for range lasting / tickInterval {
+			logged := int64(mibPerSecond * mib * tickInterval.Seconds())
+			now += tickInterval
+			p.separableBytes.Add(logged)
+			gathered = p.review(now, p.loggedBytes+logged, trees, 1000*mib)[0] || gathered
+		}
+		return gathered
+	}
+	run(10, time.Minute)
+	run(3, time.Minute)
+	if run(0, 8*time.Second) || run(3, time.Minute) || !p.leavesInLog.Load() {
+		t.Error("a stall of 8 s had the server copy its values into tables")
+	}
+}
