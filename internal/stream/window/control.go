@@ -22,6 +22,9 @@ const (
 	// Traffic comes in bursts, so its rate is averaged over about this much of the time that pieces are in flight.
 	averagingTime = time.Second
 
+	// A window that has met the target delay is not blamed for a longer one for this much of the time that pieces are in flight.
+	provenFor = 500 * time.Millisecond
+
 	// A node is quiet if a piece was more than this part of its traffic.
 	quietDivisor = 4
 )
@@ -68,6 +71,9 @@ type control struct {
 	traffic   movingRate    // Of the whole node.
 	whileFull movingRate    // The same, while the link has a queue.
 
+	proven    int64 // The largest load that has lately caused no queue.
+	provenAge time.Duration
+
 	bytesPerSecond float64
 	seenFull       bool
 }
@@ -91,6 +97,7 @@ func (c *control) allowance(s share, totalWeight int64) int64 {
 // rest halves the window for each second in which it has not been used, since the link may have changed.
 func (c *control) rest(idle time.Duration) {
 	c.bytes = max(c.bytes>>(idle/time.Second), min(c.bytes, firstBytes))
+	c.proven = 0
 }
 
 // observe moves the window to where the piece would have met the target delay. It at most doubles in a round trip.
@@ -101,18 +108,19 @@ func (c *control) observe(s sample) {
 		factor = min(2*factor, 0.5)
 	}
 	fitting := int64(float64(s.load) * factor)
+	c.prove(s)
 	usedWindow := 4*s.load >= c.bytes
 	if s.roundTrip <= allowed {
 		c.bytes = min(max(c.bytes, fitting), maxBytes)
 	} else if usedWindow || s.inFlight >= blamelessBytes {
-		c.bytes = max(min(c.bytes, fitting), MinBytes)
+		c.bytes = max(min(c.bytes, max(fitting, c.proven)), MinBytes)
 	}
 
 	const gain = 4
 	took := max(s.took, time.Microsecond)
 	c.roundTrip += (s.roundTrip - c.roundTrip) / gain
 	c.traffic.add(s.traffic, took)
-	if usedWindow && s.roundTrip > s.base+TargetDelay/2 {
+	if usedWindow && s.showsQueue() && s.load > c.proven {
 		c.whileFull.add(s.traffic, took)
 		if c.whileFull.seconds >= averagingTime.Seconds()/3 {
 			c.bytesPerSecond, c.seenFull = c.whileFull.perSecond(), true
@@ -122,6 +130,19 @@ func (c *control) observe(s sample) {
 	crossing := min(took, s.roundTrip+pingInterval)
 	c.bytesPerSecond = max(c.bytesPerSecond, float64(s.bytes)/crossing.Seconds(), float64(s.inFlight)/took.Seconds())
 }
+
+// prove tells jitter from a queue. A load that overfills the link is delayed every time, whereas others' traffic comes and goes.
+func (c *control) prove(s sample) {
+	c.provenAge += s.took * time.Duration(s.bytes) / time.Duration(max(s.inFlight, 1)) // Pieces overlap.
+	if c.provenAge > provenFor {
+		c.proven, c.provenAge = c.proven>>(2*c.provenAge/provenFor), 0
+	}
+	if !s.showsQueue() && 8*s.load >= 7*c.proven {
+		c.proven, c.provenAge = s.load, 0
+	}
+}
+
+func (s sample) showsQueue() bool { return s.roundTrip > s.base+TargetDelay/2 }
 
 // isQuiet reports whether the node was sending next to nothing, so that a lasting delay cannot be a queue of its own.
 func (s sample) isQuiet() bool {

@@ -150,21 +150,28 @@ type Piece struct {
 	sentAt                     time.Time
 	sentBefore, receivedBefore int64 // By the whole node.
 	legs                       []leg
+	outbound                   bool // Its bytes leave at once, and do not wait for a disk first.
 }
 
 // leg is a piece's way to or from one peer.
 type leg struct {
 	*path
 	shortestPing, longestPing time.Duration
+	crossed                   bool // A ping that followed an outbound piece has been answered, so no later one waits for that.
 }
 
 // Send comes just before a call that moves so many bytes to or from each of the peers. The transfer may be nil.
-func (t *Transfer) Send(bytes int64, peers ...*rpc.Peer) *Piece {
+func (t *Transfer) Send(bytes int64, peers ...*rpc.Peer) *Piece { return t.send(bytes, false, peers) }
+
+// SendOut is Send for a call whose request has the bytes.
+func (t *Transfer) SendOut(bytes int64, peers ...*rpc.Peer) *Piece { return t.send(bytes, true, peers) }
+
+func (t *Transfer) send(bytes int64, outbound bool, peers []*rpc.Peer) *Piece {
 	if t == nil {
 		return nil
 	}
 	w := t.window
-	p := &Piece{transfer: t, sentAt: time.Now()}
+	p := &Piece{transfer: t, sentAt: time.Now(), outbound: outbound}
 	p.sentBefore, p.receivedBefore = w.endpoint.Traffic()
 	w.mu.Lock()
 	connected := true
@@ -235,7 +242,7 @@ func (p *Piece) Done(err error) {
 // If there was none it is the one before, since the piece's own time may all be a disk's.
 func (p *Piece) roundTrip(l leg, now time.Time) time.Duration {
 	longest, took := cmp.Or(l.longestPing, l.lastPing), now.Sub(p.sentAt)
-	if !l.pingedAt.IsZero() {
+	if !l.pingedAt.IsZero() && !l.crossed {
 		longest = max(longest, now.Sub(l.pingedAt))
 	}
 	return min(longest, took)
@@ -270,7 +277,8 @@ func (w *Window) ping() {
 func (w *Window) answered(pinged *path, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	took := max(time.Since(pinged.pingedAt), 1)
+	pingedAt := pinged.pingedAt
+	took := max(time.Since(pingedAt), 1)
 	pinged.pingedAt = time.Time{}
 	if err != nil {
 		return
@@ -278,7 +286,8 @@ func (w *Window) answered(pinged *path, err error) {
 	pinged.lastPing, pinged.base, w.leastBase = took, min(pinged.base, took), min(w.leastBase, took)
 	for _, p := range w.pieces {
 		for i := range p.legs {
-			if l := &p.legs[i]; l.path == pinged {
+			if l := &p.legs[i]; l.path == pinged && !l.crossed {
+				l.crossed = p.outbound && pingedAt.Sub(p.sentAt) >= pingInterval
 				l.shortestPing, l.longestPing = min(cmp.Or(l.shortestPing, took), took), max(l.longestPing, took)
 			}
 		}

@@ -2,6 +2,7 @@ package window
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,7 +38,8 @@ type trial struct {
 	classes         []admission.Class // One transfer for each.
 	otherBytes      int               // Other traffic keeps this much in flight.
 	nearPeerIsKnown bool
-	neverFull       bool // The window must not find the link full.
+	jitter          time.Duration // For a part of the time, packets take this much longer.
+	neverFull       bool          // The window must not find the link full.
 }
 
 // run returns the part of the link that each transfer got, the p95 of small calls, and the link's rate as the window found it.
@@ -48,7 +50,13 @@ func (tr trial) run(t *testing.T) (parts []float64, p95 time.Duration, rate int6
 		own, far := network.Endpoint(t, "own"), network.Endpoint(t, "far")
 		defer own.Close()
 		defer far.Close()
-		network.SetLatency(func(_, _ string) time.Duration { return tr.latency })
+		network.SetLatency(func(_, _ string) time.Duration {
+			const spell = 20 * ms
+			if rand.NewPCG(uint64(time.Now().UnixNano()/int64(spell)), 0).Uint64()%5 < 2 {
+				return tr.latency + tr.jitter
+			}
+			return tr.latency
+		})
 		network.SetBandwidth("own", tr.linkRate)
 		far.Handle(small, func(call rpc.Call, _ []byte) { call.Reply(nil) })
 		far.Handle(write, func(call rpc.Call, _ []byte) { time.AfterFunc(tr.disk, func() { call.Reply(nil) }) })
@@ -106,7 +114,7 @@ func (tr trial) transfer(ctx context.Context, transfer *Transfer, peer *rpc.Peer
 	for ctx.Err() == nil {
 		var err error
 		bytes := min(transfer.Allowance(), maxPieceBytes)
-		piece := transfer.Send(bytes, peer)
+		piece := transfer.send(bytes, !tr.reads, []*rpc.Peer{peer})
 		if tr.reads {
 			_, err = peer.Call(ctx, read, wire.AppendUint(nil, uint64(bytes)), nil)
 		} else {
@@ -146,6 +154,14 @@ func TestASlowDiskIsNotTakenForAFullLink(t *testing.T) {
 	parts, _, _ := trial{linkRate: linkRate, latency: ms / 10, disk: disk, classes: []admission.Class{admission.Flush}}.run(t)
 	if pieceBytes := parts[0] * linkRate * disk.Seconds(); pieceBytes < 0.9*maxPieceBytes {
 		t.Errorf("pieces have %.0f bytes", pieceBytes)
+	}
+}
+
+func TestJitterIsNotTakenForAFullLink(t *testing.T) {
+	const linkRate = 200 << 20
+	parts, _, rate := trial{linkRate: linkRate, latency: ms / 2, jitter: 15 * ms, disk: 20 * ms, classes: []admission.Class{admission.Flush}}.run(t)
+	if flushed := parts[0] * linkRate; flushed < 15<<20 || rate < linkRate/4 {
+		t.Errorf("a flush moves %.0f bytes a second, and the link is taken to carry %d", flushed, rate)
 	}
 }
 
