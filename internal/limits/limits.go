@@ -57,7 +57,7 @@ const (
 	// Handover is how long the partition manager lets a range open or close with no progress, before it gives it to another server.
 	Handover = Gap / 2
 
-	// Release is how long an owner tries to let go of a range. A split is abandoned if it gives up, so it takes nearly all of Handover.
+	// Release is how long an owner tries to let go of a range with no progress, or to flush it. A split is abandoned if it gives up, so it takes nearly all of Handover.
 	Release = Handover - time.Second
 )
 

@@ -148,7 +148,7 @@ var (
 
 	// Yield stops serving a range, even if it fails. It flushes the log and releases the stream set, or else seals a short log
 	// for the next owner to replay. The answer is the owner's last commit, which the manager makes together with the next
-	// assignment. It is nil if the owner has made it.
+	// assignment. It is nil if the owner has made it. It is no Release if the flush was too slow, even though the order asked for one.
 	Yield = rpc.Procedure[Order, *stream.CommitRequest]{ID: 0x041b, Name: "range.yield"}
 
 	// Middle returns a boundary near the middle of a range's rows, strictly inside

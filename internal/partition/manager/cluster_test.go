@@ -71,6 +71,9 @@ type cluster struct {
 	replay       func(openFor time.Duration) (bytes int64) // How far an open has got.
 	logBytes     int64
 	onOrder      func(procedure string, s *server) // Runs before a server obeys.
+
+	sealsLog         bool // The next yield does not flush.
+	releasesProgress bool // Closing ranges report progress.
 }
 
 func simulate(t *testing.T, servers int, test func(c *cluster)) {
@@ -317,7 +320,13 @@ func (c *cluster) startOn(self rpc.Node, clockSkew time.Duration, bootedAt time.
 	partition.Release.Serve(endpoint, s.release)
 	partition.Yield.Serve(endpoint, func(ctx context.Context, order partition.Order) (*stream.CommitRequest, error) {
 		_, err := s.release(ctx, order)
-		return nil, err
+		var last *stream.CommitRequest
+		s.with(func() {
+			if s.sealsLog {
+				last, s.sealsLog = new(stream.CommitRequest), false
+			}
+		})
+		return last, err
 	})
 	partition.Middle.Serve(endpoint, func(context.Context, partition.Order) ([]byte, error) { return []byte("middle"), nil })
 	partition.Describe.Serve(endpoint, func(context.Context, partition.Assignment) (partition.Description, error) {
@@ -481,6 +490,9 @@ func (s *server) report(sample []partition.RangeID) partition.ServerReport {
 		r := partition.RangeReport{Assignment: assignment, State: h.state, LogBytes: s.logBytes}
 		if s.replay != nil && h.state == partition.Opening {
 			r.Replayed = s.replay(time.Since(h.began))
+		}
+		if s.releasesProgress && h.state == partition.Closing {
+			r.Replayed = int64(time.Since(h.began))
 		}
 		if s.rowBytes != nil {
 			r.RowBytes = s.rowBytes(h.Bounds)

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -10,12 +11,13 @@ import (
 	"strake/internal/partition"
 	"strake/internal/partition/balancer"
 	"strake/internal/retry"
+	"strake/internal/wait"
 )
 
 // A slow server's ranges are moved, and nobody asks why it is slow: a wrong guess costs one short handover.
 const (
-	// yieldTimeout is how long a slow owner has to seal a log, before the next owner fences it.
-	yieldTimeout = time.Second
+	// A slow owner that is sealing a log is fenced after yieldTimeout with no progress, or after maxYieldTime in all.
+	yieldTimeout, maxYieldTime = time.Second, 3 * time.Second
 
 	// splitTimeout is how long a saturated server may be fail-slow while its load is being spread.
 	splitTimeout = 5500 * time.Millisecond
@@ -130,4 +132,12 @@ func (m *Manager) hurry(r *entry, to *server, reason string, now time.Time) {
 	m.streams.Avoid(r.owner.member.ID)
 	m.askToStandBy(r, to, now)
 	m.start(&change{kind: partition.EventMove, reason: reason, urgent: true, hurried: true, sources: []*entry{r}, parts: []part{{to, 1}}})
+}
+
+// watchYield calls giveUp if a hurried yield runs out of time before ctx ends.
+func (m *Manager) watchYield(ctx context.Context, r *entry, giveUp func()) {
+	defer giveUp()
+	for left := yieldTimeout; left > 0 && wait.Sleep(ctx, left) == nil; {
+		m.locked(func() { left = min(yieldTimeout-r.withoutProgress(time.Now()), maxYieldTime-time.Since(r.since)) })
+	}
 }

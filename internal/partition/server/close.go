@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// releaseTimeout bounds a release. The next owner can always take over without one,
-	// but a split is then abandoned, so it is nearly as long as the manager will wait.
+	// releaseTimeout bounds a last flush, and a release that makes no progress. The next owner can always take
+	// over without either, but a split is then abandoned, so it is nearly as long as the manager will wait.
 	releaseTimeout = limits.Release
 
 	maxFlushesBeforeRelease = 3
@@ -103,6 +103,7 @@ func (r *Range) yieldFlushes(order partition.Order) bool {
 
 // yield stops serving, and returns the range's last commit, after which the next owner has nothing to fence. Either everything
 // is in the tables, or the log is sealed. Replaying that tells the next owner what became of the latest writes too.
+// A flush that is too slow gives way to a seal, whatever the order says.
 func (r *Range) yield(order partition.Order) (*stream.CommitRequest, error) {
 	var last stream.CommitRequest
 	flushes := r.yieldFlushes(order)
@@ -111,6 +112,12 @@ func (r *Range) yield(order partition.Order) (*stream.CommitRequest, error) {
 	}
 	err := r.stopAnd(func() (err error) {
 		r.set.BeginRelease()
+		if flushes {
+			flushes, err = r.flushInTime()
+			if err != nil {
+				return err
+			}
+		}
 		if flushes {
 			return r.maintenance.checkpoints.lastCheckpoint(func(record []byte, drop []stream.ExtentID) (err error) {
 				last, err = r.set.HandBack(record, drop)
@@ -133,8 +140,7 @@ func (r *Range) stopAnd(handBack func() error) error {
 	if !wasServing {
 		return rpc.Errorf(rpc.Unknown, "range %d is already closing", r.assignment.Range)
 	}
-	timeout := time.AfterFunc(releaseTimeout, func() { r.life.end(rpc.Errorf(rpc.Unavailable, "its release took too long")) })
-	defer timeout.Stop()
+	go r.watchRelease()
 	defer r.life.end(rpc.Errorf(rpc.NotOwner, "it was released"))
 
 	r.maintenance.stop()

@@ -91,3 +91,9 @@ func (p *commitPipeline) unflushedWrites() unflushedWrites {
 	defer p.mu.Unlock()
 	return p.unflushed
 }
+
+func (p *commitPipeline) lastDurable() uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.durable
+}

@@ -1,0 +1,53 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"strake/internal/limits"
+	"strake/internal/rpc"
+	"strake/internal/wait"
+)
+
+const (
+	releaseLookInterval = 100 * time.Millisecond
+
+	// The pace of a last flush is judged once it has had this long.
+	lastFlushTrial = releaseTimeout / 2
+)
+
+// releaseProgress is a count that rises while a closing range gets anywhere, with its log or with its flush.
+func (r *Range) releaseProgress() int64 {
+	return 1 + int64(r.commits.lastDurable()) + r.maintenance.checkpoints.storedBytes.Load()
+}
+
+// watchRelease ends a closing range that has made no progress for releaseTimeout, or whose requests can wait no longer.
+func (r *Range) watchRelease() {
+	began := time.Now()
+	progress, progressAt := r.releaseProgress(), began
+	for wait.Sleep(r.life.ctx, releaseLookInterval) == nil {
+		if latest := r.releaseProgress(); latest > progress {
+			progress, progressAt = latest, time.Now()
+		}
+		if time.Since(progressAt) >= releaseTimeout || time.Since(began) >= limits.Command {
+			r.life.end(rpc.Errorf(rpc.Unavailable, "its release took too long"))
+		}
+	}
+}
+
+// flushInTime flushes a range that has stopped serving. It gives up, and reports false, once that would take over releaseTimeout.
+func (r *Range) flushInTime() (finished bool, err error) {
+	ctx, cancel := context.WithCancel(r.life.ctx)
+	defer cancel()
+	checkpoints, ended := r.maintenance.checkpoints, make(chan error, 1)
+	began, storedBefore := time.Now(), checkpoints.storedBytes.Load()
+	go func() { ended <- withSlot(ctx, checkpoints.flushTurn, func() error { return checkpoints.flush(ctx) }) }()
+	for logBytes := r.commits.unflushedWrites().logBytes(); ; {
+		err, finished = wait.Within(context.Background(), ended, releaseLookInterval)
+		elapsed, stored := time.Since(began), checkpoints.storedBytes.Load()-storedBefore
+		keepsPace := float64(stored)*releaseTimeout.Seconds() >= float64(logBytes)*elapsed.Seconds()
+		if finished || elapsed >= releaseTimeout || elapsed >= lastFlushTrial && !keepsPace {
+			return finished, err
+		}
+	}
+}
