@@ -134,10 +134,10 @@ func (m *Manager) hurry(r *entry, to *server, reason string, now time.Time) {
 	m.start(&change{kind: partition.EventMove, reason: reason, urgent: true, hurried: true, sources: []*entry{r}, parts: []part{{to, 1}}})
 }
 
-// watchYield calls giveUp if a hurried yield runs out of time before ctx ends.
-func (m *Manager) watchYield(ctx context.Context, r *entry, giveUp func()) {
+// watchYield calls giveUp if a hurried yield runs out of time before ctx ends. Locked takes the manager's lock.
+func (r *entry) watchYield(ctx context.Context, locked func(func()), giveUp func()) {
 	defer giveUp()
 	for left := yieldTimeout; left > 0 && wait.Sleep(ctx, left) == nil; {
-		m.locked(func() { left = min(yieldTimeout-r.withoutProgress(time.Now()), maxYieldTime-time.Since(r.since)) })
+		locked(func() { left = min(yieldTimeout-r.withoutProgress(time.Now()), maxYieldTime-time.Since(r.since)) })
 	}
 }
