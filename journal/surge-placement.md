@@ -106,4 +106,24 @@ The last two had the checker, which found nothing wrong in about 8,000 attempts 
 ## Needless second splits
 
 A part that kept up was split again in 3% of the runs of `TestAHotPrefixThatKeepsMovingLeavesABoundedNumberOfRanges`, because the idle parts of earlier surges counted in its split's mean.
-Without those it was 1%, each time a part of 1.8 times the mean. Such a part now needs twice the mean. The lab has not been run since.
+Without those it was 1%, each time a part of 1.8 times the mean. Such a part now needs twice the mean.
+
+## Two more attempts at the import
+
+Each was run once, on a smaller cluster than the target's and with no control on that shape. Neither is in the program.
+
+| attempt | shape | gap, s | other ranges' p99, times |
+| --- | --- | --- | --- |
+| None | seed 22, 40 nodes | 2.62 | 20 |
+| Every receive window clamped to 18 KB | seed 22, 24 nodes | 1.67 | 22 |
+| Writes of 64 KB or more paced at a share of the link's rate, as measured from `TCP_INFO`, and the split cut again from later samples | seed 23, 32 nodes | 0.87 | 11 |
+
+The guess was that the links' queues were the whole cause. The clamp did cut their longest sampled waits from 250 ms to 90, yet other ranges were as slow. The traces of the first two runs show three more causes:
+
+- Small calls wait behind a batch's append on the same connection, which takes 200 to 700 ms.
+- Other ranges' logs move away from replicas that seem slow, to nodes that are as busy with the import.
+- Once the free servers are used up, second splits put parts on the owners of other ranges.
+
+So large appends probably need a connection of their own, and an import needs a bound on the nodes that it may use. Seed 22's failover did not recur, and its cause is still unknown.
+
+Front-ends that start together also look for unfinished changes together, every 15 s. On 40 nodes that is 240 requests at one range within a second. Its effect on the figures was not measured.
