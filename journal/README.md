@@ -57,9 +57,11 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [background-window](background-window.md) | Background transfers share one window, sized by the delay of pings, and logs are bounded by the time to cross the link. |
 | [few-commits](few-commits.md) | A stopped range waits for at most two commits, since the managers fence, seal and allocate for its next owner. |
 | [handover](handover.md) | A range that moves seals a short log for its next owner, and does not flush while requests wait. |
+| [slow-releases](slow-releases.md) | A split whose last flush is too slow ends as a move, and jitter does not shrink the window for flushes. |
 | [writes-in-doubt](writes-in-doubt.md) | Records hold their attempt's ID and reply, so a failover costs no error; a checkpoint keeps only a horizon. |
 | [admission](admission.md) | All work waits in one fair queue, and is let in a round at a time. It replaced most of throttling, neighbours and overload-at-scale. |
 | [credit](credit.md) | Owners grant routers what they drain, so that requests wait at front-ends and not in the network. |
+| [crowds-of-uploads](crowds-of-uploads.md) | A range with many uploads waiting admits more at a time, and a retry keeps its place. |
 | [throttling](throttling.md) | A hot key is held to a backlog, not a rate; a backlog runs a few jobs at a time and is answered in convoys; and the limits that spot slow nodes stretch under load. |
 | [split-policy](split-policy.md) | A hot range splits many ways at once, within half a second of a surge, into parts of a quarter of a server's share, but not through a much-listed page or where keys are being added. |
 | [balancing](balancing.md) | A range weighs the larger of its shares of requests and CPU, and limits with inertia keep it from moving by chance. |

@@ -9,3 +9,5 @@ when the node began to send more than its flush. That is when repair starts, and
 
 Leaving a range with a slow owner while it had the long log that it came with ended the moves, in 20 runs of 20. But that is an excuse, which also kept a range on an owner that was really sick,
 as `TestNothingThatASlowOwnerIsDoingKeepsItsRangeThere` showed. So it was not kept.
+
+Having repair copy a log from another node than its new owner did not help: the range still moved twice in 9 runs of 12, and in one of those the probes took 20 ms, which is just the limit. So repair of the log is not the whole cause, and that change was not kept.

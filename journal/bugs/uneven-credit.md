@@ -4,3 +4,5 @@ The tests of [credit's model](../credit.md) draw 12 shapes. Of 40, three give an
 On a fourth, with 40 routers, 30% of the requests that cannot be served in time are refused late.
 
 The cause has not been looked for. We suspect the two requests that each router may always have in flight for each range, which favour the account with more ranges.
+
+It is not what starved [crowds of uploads](../crowds-of-uploads.md): these shapes have items of under 64 KiB, and that cure left them as they were.
