@@ -67,9 +67,45 @@ A program that only appends and syncs, to twelve files, shows what a replica mus
 
 So direct writes would save about a tenth of a put. We left them again, since the main job reads seven documents for each that it writes, and would read each new one from the disk.
 
+## Copying blobs that were about to die
+
+The benchmark replaces all its blobs about once a second, and the collector copied one blob for every six or seven puts, each with syncs of its own.
+Since bef6afd3, a range's extents may waste what it wrote in about the last 3 s. That changes nothing for a range that takes over 12 s to replace its blobs.
+
+| 8 cores, 5 s each | µs a put | bytes copied for a put | syncs a put |
+| --- | --- | --- | --- |
+| before | 1,306; 1,262 | 29,300; 32,800 | 1.22; 1.29 |
+| **with that allowance** | 1,172; 1,205 | 17,900; 7,800 | 1.09; 1.00 |
+| that, and groups of 1,100 KiB | 1,072 | 2,000 | 0.86 |
+| those, and one turn for a server | 1,116 | 4,800 | 0.83 |
+| those groups, two turns, and extents of at least 64 MiB | 1,160 | 16,500 | 0.97 |
+
+The last three were not kept. Their single runs differ about as much as their copying does, and we did not measure what larger groups cost the syncs of rows.
+
+## Beside the peers again
+
+These took turns on 16 cores of a machine whose other cores and disk were in use. Strake and SeaweedFS were timed for 5 or 6 s after 3 s of warm-up, and HBase for 20 s.
+
+| requests a second (µs) | 38e9842 | fac7f05d | the peer | ratio, and target |
+| --- | --- | --- | --- | --- |
+| puts of 64 KiB | 4,154 (1,829) | 4,420 (1,512); 2,303 (1,271) | SeaweedFS 4.18: 3,270; 3,224 (4,100) | 1.35 and 0.71; 1.0 |
+| gets of 64 KiB | 31,750 (249) | 31,476 (278); 39,076 (245) | SeaweedFS: 16,296; 15,186 (780) | 1.9 and 2.6; 2.5 |
+| rows, 512 clients | 76,335 (133) | 84,838 (111) | HBase 2.6.4, tuned: 51,800 (218) | 1.6; 3 |
+
+We do not know why the second run of puts was slow. Its processors were mostly idle, which suggests the disk. HBase's second run was cut short by a time limit, and would probably have been quicker than its first.
+
+Blobs of 16 MiB, with 32 clients and half of them puts, ran three times each for 5 s on 8 cores:
+
+| | a second | puts: median, s | puts: p99, s | gets: p99, ms |
+| --- | --- | --- | --- | --- |
+| 38e9842 | 39; 41; 47 | 1.38; 1.44; 1.03 | 3.1; 2.9; 3.3 | 117; 705; 127 |
+| 50f6df01 | 44; 48; 50 | 1.02; 0.93; 0.95 | 4.5; 3.1; 3.7 | 100; 50; 52 |
+
+So the rate and the median are better, and the slowest puts are still slower. Each p99 is nearly the worst of about 110 puts.
+
 ## Left
 
-In that second sitting gets ran at 36,048 a second (276 µs) against 29,376 (325), and in the noisy rounds at 24,602 and 24,353 against 31,034 and 15,987. SeaweedFS was not run again.
+In the second sitting with turns, gets ran at 36,048 a second (276 µs) against 29,376 (325), and in the noisy rounds at 24,602 and 24,353 against 31,034 and 15,987.
 Puts of 16 MiB had a p99 of 2.0 to 3.1 s against 1.1 to 2.4, from about 75 puts a run. We did not find why.
 
 The target of 700 µs is missed. The replicas' files are still over a quarter of a put, sockets a fifth, and waking threads about as much.

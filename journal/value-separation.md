@@ -84,7 +84,7 @@ Later, at rates that the cluster could serve, on a quiet machine, one run each:
 | 70% updates and 20% scans in memory: requests/s, and bytes (likewise) | 84,884, 4,422 | 95,058, 2,508 |
 
 Churn at 60,000/s with 20 s of retention kept within the latency targets for 160 s. In each 20 s it wrote 2,980 to 3,235 bytes with a p99 of 12 to 15 ms. Memory was level from the 80th second.
-The disks held 6.9, 7.7, 9.0, 9.9, 10.0, 11.0, 11.6 and 11.3 GB. A run of 30 minutes is still owed.
+The disks held 6.9, 7.7, 9.0, 9.9, 10.0, 11.0, 11.6 and 11.3 GB. A run of 30 minutes is [below](#thirty-minutes-of-churn).
 
 ## When the data only grows
 
@@ -103,6 +103,32 @@ gathering gave way to everything, fell behind, and flushes then wrote values tha
 
 **So 3,300 bytes is met only while values die young or fit in memory.** Documents and the journal take 2,850, and writing each live row once more, in key order, about 700.
 Only leaving rows in the log for good would do better, and then a cold scan of twenty would be twenty reads.
+
+At 50f6df01, one such run of 120 s wrote 3,400 bytes in its first minute and 3,920 in its second, of which 1,000 were gathering and compaction. Nothing was changed to lower that, so the difference from 4,110 is probably noise.
+
+## Thirty minutes of churn
+
+This ran once, at 1cabda31: `strake bench depots --depots 6000 --rate 20000 --retention 60s --duration 1800s`, on three nodes of 3 GiB that shared 8 cores with the generator.
+In stages of 7 s with 12,000 depots, those cores held the latency targets at 20,000/s, and carried 30,000/s without holding them. So four fifths of the highest rate is an estimate.
+The depots and the retention are smaller than those of `depots-churn`, to fit the disk. Builds and tests used the same disk and the machine's other cores.
+
+| | minutes 1 to 3 | 4 to 14 | 15 | 17 to 30 |
+| --- | --- | --- | --- | --- |
+| p99 of each minute, ms | 13, 201, 38 | 10 to 36, median 13 | 2,949 | 11 to 74, median 15 |
+| memory of the three nodes, GB | 8.1 to 8.5 | 8.4 to 8.6 | 8.5 | 8.4 to 8.6 |
+| disk, GB | 10.0 to 11.9 | 12.6 to 13.8 | 14.1 | 9.7 to 10.1 |
+| bytes for a request | 3,870 to 4,710 | 3,740 to 4,620 | 4,260 | 4,580 to 5,070 |
+
+No request failed and no answer was wrong. **Nothing drifted, but the run missed the latency targets:** its p99 was 80 ms, and its longest gap 4.7 s.
+
+That gap began in the 870th second, and caused 503s, which the generator retried. For two seconds the kernel took 17 and 23 of the machine's 32 cores, where it usually took four.
+A node of another cluster lost half of its program's pages at about that time. So we suspect that the kernel was reclaiming memory, but did not establish it. Several lesser slow seconds had 500 to 1,500 MB of writes to the shared disk, of which the cluster's were about 90.
+
+**The stall left a lasting step in the bytes and the disk.** Each server logged between 2 and 4 MiB/s, which is enough to go on leaving values in the log but not to begin.
+The stall took the rate below that. Servers then gathered all their values while they were catching up, and flushed values from then on.
+Half as much log was still retained, which was too little for its segments to be kept, so it was spilled, at 430 bytes a request.
+
+Since 50f6df01 a server stays busy through a lull of 15 s (`TestAStallDoesNotStopValuesBeingLeftInTheLog`). The long run was not repeated. A cluster in which only some servers are busy still pays for those spills.
 
 ## What it costs
 

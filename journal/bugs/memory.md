@@ -119,11 +119,22 @@ Two thousand slow transfers took a node of 512 MiB to 558. **We suspected uncoun
 them ahead of need, up to its whole budget. Go counts none of those pages until it uses them. So any busy node with a budget of 512 MiB to 8 GiB could pass it by the size of the program.
 The prepared part now ends at 85% of the heap's limit, and the same crowd took 493 (`TestAHeapThatIsPreparedAheadFitsTheBudget`, slow).
 
+## One collection that raised the limit
+
+Of seventeen runs of the largest batches with a budget of 128 MiB, sixteen peaked at 117 to 127 MiB, and one at 158. Ten more did not reproduce that, so **its cause is inferred.**
+Their traces show 47 to 83 MiB live, and up to 12 MiB allocated during one collection, all of which counts as live. At 84, a single such reading had `limitMemory` raise the limit by half, which with the program's pages makes about 160.
+
+Commit 3a0be1be makes three changes. They were measured only together.
+
+- The limit rises only when eight collections in a row call for it (`TestOnlyALastingShortageRaisesTheMemoryLimit`).
+- A batch's buffer doubles as it grows. It had been the owner's largest source of garbage, at four times its own size (`TestALargeBatchLeavesFewOutgrownCopies`).
+- A write needs room in the memtables for its own bytes. They had taken 20 MiB of a share of 16 (`TestAWriteNeedsRoomInTheMemtablesForItsOwnBytes`). Such a write gets its 503 a little sooner.
+
+All 32 runs since peaked at 112 to 127 MiB, with a median of 117. With a budget of 256, a hundred writers took their owner to 243, 246 and 247.
+
 ## Left
 
-**The largest batches still pass a budget of 128 MiB now and then.** Of seventeen runs with these fixes, sixteen peaked at 117 to 127 MiB, and one at 158. We did not catch that one in a profile.
-We suspect `limitMemory`: up to 79 MiB counts as live, of which a tenth or more was allocated during the collection, and from 84 it raises the limit by half. Going by the lesser of two collections has not been tried.
-So `TestTheLargestBatchesFitASmallBudget` may still fail. With a budget of 256, the hundred writers took their owner to 255.
+The margin at 128 MiB is thin, and the usual peak did not fall. A fault that came once in seventeen runs would also miss 32 runs one time in seven, so those runs alone do not prove the fix.
 
 A budget of under 128 MiB only shrinks the caches, as the reference says, since the program's own pages take 38. To refuse such budgets would keep a cluster from starting on a small machine.
 
