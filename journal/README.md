@@ -92,6 +92,7 @@ at 150,000 requests/s on one 32-core machine. *The floor* is a program with the 
 | [strict-and-lenient](strict-and-lenient.md) | A request is refused only if its meaning is in doubt, or if obeying it would claim something untrue. |
 | [event-loops](event-loops.md) | Loops that share one queue replace the poller and most goroutines. A light load costs half as much, and a saturated one under a fifth less. |
 | [loops-and-cores](loops-and-cores.md) | Loops, goroutines and the generator kept each other waiting. Mending that cut latency and a quarter of the processor time; the peak rate did not move. |
+| [idle-cores](idle-cores.md) | The peak rate is limited by the cores that the kernel will use, and the slowest seconds are garbage collections. Loops join sooner, for the sake of queues. |
 | [coroutines](coroutines.md) | Requests run as coroutines on the event loops, and leave them before any long wait. That halved the cost of a light load, and saved a tenth of a heavy one. |
 | [http-server](http-server.md) | fasthttp saved a fifth of the CPU against `net/http`, and a short loop of our own then replaced it. Timed alone, ours is no quicker. |
 
