@@ -68,6 +68,36 @@ On 22 cores it then rested at 2.2 and 2.1, with at most 100,000 extents, and the
 
 Ten million extents were not reached, since that fleet makes 5,800 a second. `BenchmarkTenMillionExtents` leaves out etcd. On a busy machine its inventories took over a minute, and on ten quiet cores the whole did not end within 165 s.
 
+### The inventories were not stuck
+
+The simulated nodes are one process, which may have 20,000 open files. A listener for each node and connections from two leaders need more than that, and a later run logged the refused accepts.
+The nodes now share a listener and hang up on a frozen leader, and the test fails if it runs out of files.
+
+A goroutine, two contexts and a turn at the lock for each heartbeat cost more than its work. Heartbeats and reports of health are now served in batches, which gather for 2 ms once there are over 1,000 a second.
+One worker for them all was rejected without being built: it would have had one turn at the lock among a thousand allocations.
+
+| 5,000 nodes on 16 cores | the leader at rest, cores | takeover | inventories |
+| --- | --- | --- | --- |
+| before, while being profiled, with up to 120,000 extents | 2.49, 2.74 | 0.83 s | did not end |
+| in batches, likewise profiled, with 80,000 | 1.90 | | |
+| 49a4516c, with 379,000 | 1.86 | 0.96, 0.99, 0.77 s | 11 s |
+
+The last two rows shared their cores with other work. With 1,000 nodes on 8 cores one takeover of three took 1.03 s, which fails the test's own limit of 1 s.
+
+The fleet now writes extents as records and loads them by a rebuild. That was run only with 200,000: a coordinator led after 15 s, and every range had an owner after 59.
+**Neither ten million extents nor eleven million fragments have been run with real coordinators.** At 5,000 nodes the test then panics in its churn, which assumes that every node still owns a range. Its losses of racks were not reached.
+
+`BenchmarkTenMillionExtents`, without etcd and before the batches, loaded its records in 25 s, took office in 41 ms and had every inventory after 79 s. It was cut off at 200 s, before its repair had ended.
+
+## Two late changes
+
+On 60 lightly loaded nodes, Go's scheduler was 26% of a profile and its monitor 17%. The monitor was nearly always woken by the journal's `io_submit`. Hiding that call from Go was rejected, since a hung disk would then stop the whole process at its next collection.
+By arithmetic, a request at 600 nodes would cost 4.4 times that at three even with no scheduler at all.
+
+Links are now watched by the loops' timers, since setting one of Go's woke a second thread. And from 40 nodes up, an idle node introduces itself to the leader and one standby in turn, for as long as the leader answers.
+Such a node may take 10 s in place of 2 to leave a deposed leader that still answers. The three calls a second that exchange clocks were left alone, since the safety of reads rests on them.
+Before both, a request among those 60 nodes cost 2,807 µs. An idle node made 13.1 calls a second and took 0.60% of a core, or 0.68% as a front-end. Neither change has been measured at 600 nodes.
+
 ## What was not done
 
 The calls to the leader are still separate, though most share a wake-up. One call would let a busy manager delay the other's heartbeats.

@@ -27,6 +27,9 @@ The fixed pace left the window in charge below it, so it would not have helped o
 We guessed that pings had been waiting for TCP to pace the pieces out, and that copies piled up on one target. Both were changed, and neither change was shown to gain anything.
 The shorter rest was not kept: it nearly doubles the p99 of syncs on a disk that ten nodes share.
 
+Where syncs take tens of microseconds, the disk's scheduler seems to take a repair's use of the processors for harm. Allowing 200 µs of delay in place of 50 gave 58 MB/s, at 1.45 times the p99, in one run.
+That allowance now holds while a repair is running, and not otherwise. The lab has not been run with it in that form, and the target of 100 MB/s is missed.
+
 In virtual time, with no disk in the way, a repair gets over 110 MB/s of a link of 500, and 3 of a link of 5. In a model of six nodes behind one queue that is three fifths full, they fetch 20 MB/s between them, and delays are about 1.35 times as long.
 
 On the same real machines, c9b45bdb then repaired a rack at 2.9 GB/s, or 5 MB/s a node, with a p99 of 164 ms and no needless failover. That build had other changes too.
