@@ -35,7 +35,6 @@ type connection struct {
 // carry has loops carry the frames until the connection breaks, and returns why it did. The caller closes conn.
 func (c *connection) carry(loops *loop.Group, conn net.Conn) error {
 	c.stream, c.broken = socket.NewStream(conn), make(chan error, 1)
-	socket.PaceBursts(c.stream)
 	c.reader.Init(loops, loop.Receive, loop.Func(c.read))
 	c.writer.Init(loops, loop.Send, loop.Func(c.write))
 	c.stream.Notify(&c.reader, &c.writer)

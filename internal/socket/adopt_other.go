@@ -6,6 +6,3 @@ import "net"
 
 // Adopt leaves conn to Go's own poller on this system.
 func Adopt(conn net.Conn) net.Conn { return conn }
-
-// PaceBursts does nothing on this system.
-func PaceBursts(Stream) {}

@@ -21,10 +21,9 @@ var errWouldWait net.Error = wouldWait{}
 type adoptedStream struct {
 	outer net.Conn
 	inner *conn
-	paced bool
 }
 
-func (c *conn) streamThrough(outer net.Conn) Stream { return &adoptedStream{outer: outer, inner: c} }
+func (c *conn) streamThrough(outer net.Conn) Stream { return &adoptedStream{outer, c} }
 
 func (s *adoptedStream) Notify(readable, writable *loop.Task) {
 	s.inner.reading.task.Store(readable)
@@ -47,9 +46,6 @@ func (s *adoptedStream) TryWrite(buffers net.Buffers) error {
 	size := 0
 	for _, b := range buffers {
 		size += len(b)
-	}
-	if s.paced && size >= burstBytes {
-		nodePacer.begin(s.inner)
 	}
 	if s.outer == net.Conn(s.inner) || len(buffers) == 1 && size <= singleRecordBytes {
 		_, err := WriteAll(s.outer, buffers)
