@@ -36,38 +36,55 @@ Fragments have repair queues of their own, because those with no rack to go to m
 
 ## Measurements
 
-All are from one shared machine, on eight cores while others were busy, and each is a single run. Tails vary about twofold between runs.
+The lab has 40 nodes in 20 racks, with links of 6 MB/s and a quarter of a core each. The loopback clusters have twenty racks of one node, with disks in memory. Documents are of 64 KiB.
 
-**Twenty racks of one node**, on loopback with disks in memory: 768 MiB of documents of 64 KiB, and 1,000 gets a second. The dead rack was a stopped process, whose front-end the clients did not use.
+**Healthy gets**, p99 in ms, against a target of 1.1 times:
 
-| | p50, ms | p99, ms | target |
+| | replicated | coded | |
 | --- | --- | --- | --- |
-| replicated | 1.28 | 3.3 | |
-| coded | 1.82 | 6.0 | within 10%: **missed** |
-| the first 2 s with a rack dead | 1.18 | 24.6 (longest 295) | 50: met |
-| dead, before repair | 1.47 | 2.9 | 50: met |
-| dead, during and after repair | 1.63 | 33.8 | 50: met |
+| lab, before aa00fcef | 54 | 225, 401 | |
+| lab, with aa00fcef and the front-end's read, one run of 240 gets | 53 | 59 | 1.12 |
+| loopback, before, on a busy machine | 3.3 | 6.0 | |
+| loopback, e7365722, three runs on 32 quiet cores | 2.56, 2.37, 2.62 | 2.82, 2.75, 3.39 | 1.10, 1.16, 1.29: **missed** |
 
-The extents' files took 1.345 times the documents, and 1.349 in another run, against a target of 1.36 and 3.02 before. That needs the extents to be sealed, which these runs forced.
-A healthy get is slower because an owner has a replica of what it wrote, and must fetch a fragment. The fourth row shows how much of the difference in p99 is noise.
+The lab's figure came from the hedge. A read was overdue after about 22 ms, which a healthy one overran on a narrow link or a new connection. The decode then drew thirteen times the bytes through the same link.
+In virtual time, 16 healthy reads at 2 MiB/s made 18 hedges. Now a read waits as long as a decode would take, judging by the quickest recent reads, and allows for a handshake. They make none.
+The front-end also fetches the fragment itself (5497aa96), so the bytes cross the network once. The two changes were not measured apart in the lab. On loopback, neighbours spoilt five of the six runs that compared them.
+What remains is 0.3 to 0.8 ms. An owner has a replica of what it wrote, and a fragment takes a second round trip.
 
-On a real disk that other work shared, with clients that also used the dead front-end, the p99 was 8.4 ms replicated, 8.1 coded, and 127 with the rack dead. The longest wait there was the 4 s timeout of the clients' attempts.
+**Gets with a rack dead**, against a target of 50 ms. In those three loopback runs the p99 of the first 5 s was 3.5, 3.0 and 3.9 ms, and the longest get took 27 ms. The clients did not use the stopped front-end.
+With twenty ranges in place of ten, the one quiet run gave 4.6 ms, and its longest get 369 ms.
+In the lab the p99 is about 200 ms until the repair ends, since thirteen fragments need 150 ms on such a link. Over that whole run it is 4.1 s, with or without coding, which is the timeout of clients that try a dead front-end.
 
-**The main job during conversion**, at 4,000 requests a second on the same cluster:
+**Disk.** On loopback the extents' files took 1.344 to 1.345 times the documents in six runs, against a target of 1.36. That needs the extents to be sealed, which these runs forced.
+The lab gives 1.39 for 100 MiB and 1.37 for 576 MiB. Its extents hold a few megabytes, and those under 1 MiB keep three copies. That and padding are the likely causes, but were not counted.
 
-| | coded, MB/s | p99 before, ms | p99 during, ms |
+**The main job during conversion** misses its target of 1.25 times.
+
+| | coded, MB/s | p99 without, ms | p99 with, ms |
 | --- | --- | --- | --- |
-| no conversion | 0 | 3.6 | 7.6 |
-| held back only by the window and the disk's scheduler | 29 | 4.9 | 10 to 28 |
-| paced, first run, with a load average of 100 | 8 | 6.0 | 5 to 23 |
-| paced, second run | 9 | 6.0 | 8.4 |
+| loopback, 4,000 requests/s on 8 cores, busy machine, not paced | 29 | 7.6 | 10 to 28 |
+| the same, paced | 9 | 7.6 | 8.4 |
+| the same, e7365722, on cores of its own | 8 | 4.0 | 8.4: 2.1 times |
+| lab `coding`, rows, sixteen builders at once | 0.7 | 27 | 1.62 and 1.69 times |
+| the same, seven at once | 0.7 | 26 | 1.41 (void, for a start 1 s late) and 1.72 times |
 
-The last is 1.12 times the run without conversion, against a target of 1.25, but one pair of runs does not establish that. Six hundred busy nodes run 18 conversions at once, so about 160 MB/s:
-over twice the customer's peak of uploads, and three weeks for a backlog of 300 TB. Idle or half-full nodes are not paced.
+In the lab the queue is at the three sources, whose links held packets for up to 34 ms, since each builder's window allows only for itself. So each replica now serves its data fragments in turn.
+In virtual time that cut the longest wait at a source from 89-118 ms to 42-71, but the lab's runs do not establish a gain. The cause on loopback, where 25 processes share 8 cores, was not established.
+Six hundred busy nodes run 18 conversions at once, so about 150 MB/s: over twice the customer's peak of uploads, and three weeks for a backlog of 300 TB. Idle or half-full nodes are not paced.
 
-**Repair in the lab**, with 40 nodes in 20 racks, links of 6 MB/s and a quarter of a core each: a lost rack's 7.8 MB of fragments, which need 94 MB of reads, took 5.3 s.
-The lab called that run void, since the host reached 70% busy. The p99 of rows rose sevenfold in it, and it had two failovers, which were not traced. Two larger runs failed, apparently because the lab's switch could not carry their load or their data in time.
-So few fragments leave most survivors idle, and give no rate to extrapolate. By arithmetic, 20 TB of fragments need 240 TB of reads, which is 70 minutes at 100 MB/s for each of 570 survivors, or two hours at the 58 MB/s measured for replicas.
+**Repair of a lost rack**, in the lab's scenario `fragments`. Each lost byte needs twelve to be read.
+
+| links, MB/s | lost, MB | repair, s | read by each survivor, MB/s | rows' p99 |
+| --- | --- | --- | --- | --- |
+| 6 | 41 | 13.3 | 1.0 | 4.9 times |
+| 6; void, since some replicas remained | 64 | 19.8 | up to 1.0 | 5.5 times |
+| 500; void likewise | 56 | 3.8 | up to 4.7 | 6.4 times |
+
+For 20 TB each of 570 survivors reads 420 GB. The valid run used a sixth of each link. The same share of 10 Gbit/s is over the limit of 160 MiB/s for a disk, which gives 42 minutes. At the 58 MB/s measured for replicas it is two hours.
+Neither rate has been shown for fragments: 1 MiB/s is also the least that the pace allows, and the run on wide links had only 18 MB for each survivor. Its rate would mean 25 hours.
+A target's link held packets for up to 69 ms in an earlier run. A target may have nine pieces of 32 KiB in flight, and the pace goes by the median ping, which probably explains the rows' p99.
+On loopback, with 25 processes on 8 cores, a lost node's 920 MB of replicas and fragments were not repaired within the run's last 20 s. The rows' p99 rose from 9 ms to about 100, for a cause that was not established.
 
 **The stream manager with 11.2 million fragments**, on 600 simulated nodes and without etcd (`BenchmarkElevenMillionFragments`):
 
@@ -84,7 +101,8 @@ So few fragments leave most survivors idle, and give no rate to extrapolate. By 
 
 ## What failed, and wrong guesses
 
-- **Reading coded documents at the front-end** should have saved the owner's copy. The median get rose from 1.8 ms to 2.2, and the p99 from 6.0 to 9.0. Commit 4b610f78 has it. It may still pay where links are the limit.
+- **Reading coded documents at the front-end** was first rejected, after one noisy run on loopback (p99 9.0 ms against 6.0). Loopback hides the cost of crossing a link twice.
+- **Answering a fragment's read on the connection's own goroutine** saves waking a worker. It gained nothing: the median get took 1.82 to 1.98 ms, against 1.66 to 2.11.
 - **A fragment's ID is above every extent's.** Abandoning a branch deletes all IDs from some base on, and would have deleted every fragment on the node. No test found that; reading every comparison of IDs did.
 - **A nearly full cluster stopped coding for good** in some runs. A node that took two fragments, and had neither extent's replicas, could take no third. Starting with the fullest node's extents was not enough.
   Now a node that will get nothing back keeps room for one more fragment, and none of 590 runs stalled.
@@ -97,3 +115,4 @@ So few fragments leave most survivors idle, and give no rate to extrapolate. By 
 
 Before the deletion of replicas was merged, about 90 coded seeds of the simulation passed, as did 100 seeds of the manager's own random test, which adds forced recoveries to any earlier state,
 and three runs of `strake chaos --racks 7` of over two minutes. Those had every kind of fault but `firewall` between them. A later run on ten racks passed too.
+Two runs with 12+4, on 18 and 20 racks (seeds 4001 and 4002), passed with every kind of fault between them, and read all blobs back without four racks' fragments. A third, on 40 nodes (seed 4003), passed with a lying disk on a storage node, which the first two had not drawn.
