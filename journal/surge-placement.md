@@ -110,7 +110,7 @@ Without those it was 1%, each time a part of 1.8 times the mean. Such a part now
 
 ## Two more attempts at the import
 
-Each was run once, on a smaller cluster than the target's and with no control on that shape. Neither is in the program.
+Each was run once, on a smaller cluster than the target's and with no control on that shape. Neither is in the program. Commit 06a754cb has the pacing, and 5e6e47ce removes it.
 
 | attempt | shape | gap, s | other ranges' p99, times |
 | --- | --- | --- | --- |
@@ -127,3 +127,46 @@ The guess was that the links' queues were the whole cause. The clamp did cut the
 So large appends probably need a connection of their own, and an import needs a bound on the nodes that it may use. Seed 22's failover did not recur, and its cause is still unknown.
 
 Front-ends that start together also look for unfinished changes together, every 15 s. On 40 nodes that is 240 requests at one range within a second. Its effect on the figures was not measured.
+
+## New shapes at c7811036
+
+These are single runs on 40 nodes at three times an owner's load, unless a row says otherwise. None was void, and none had a failover or a failed request.
+
+    make lab FLAGS='-scenarios surge -seed 101 -shapes 20 -shape nodes=40,load=3'
+
+| seed | gap, s | p99 back, s | other ranges' p99, times |
+| --- | --- | --- | --- |
+| 101 | 1.31 | **-** | **2.33** |
+| 102 | 0.44 | **-** | **3.66** |
+| 103 | 1.34 | **14** | 1.58 |
+| 104 | 1.34 | 2 | 1.19 |
+| 105 | 0.67 | **15** | 1.57 |
+| 106 | 1.05 | **-** | **2.72** |
+| 107 | 1.64 | **16** | **4.38** |
+| 108 | 0.29 | **15** | 1.17 |
+| 109 | 1.28 | **14** | 1.40 |
+| 110 | 0.90 | 7 | 1.78 |
+| 111 | 1.05 | 2 | 1.47 |
+| 112 | 0.69 | 10 | 1.29 |
+| 113 | 0.80 | **-** | **3.78** |
+| 114 | 0.45 | **-** | **3.39** |
+| 115 | 1.54 | **16** | **2.19** |
+| 116 | 0.24 | **15** | **2.14** |
+| 117 | 0.29 | **16** | **3.28** |
+| 118 | 0.69 | **16** | 1.84 |
+| 119 | 0.77 | **-** | **2.35** |
+| 120 | 0.40 | **-** | **2.97** |
+| 134, 200 nodes | 1.21 | **-** | **2.40** |
+| 22, import | 2.10 | **12** | **21.9** |
+| 121, import | 2.29 | **11** | **9.67** |
+| 122, import | 0.47 | 3 | 0.57 |
+| 123, import | 2.10 | 10 | **12.5** |
+
+Every gap meets its must. But p99 was back in time in only 4 of the 20 surges, and other ranges stayed within twice theirs in 9. The earlier twenty had 16 and 14.
+The cause is not established. Four or five labs overlapped on 32 cores, which were up to 67% busy, and even the calm p99 ranged from 17 to 72 ms. The surge on 200 nodes ran alone, but its processors waited 138 s in all for their host. So a regression is neither shown nor excluded.
+
+These ran alone, once each:
+
+- **The three failures together** passed on 200 nodes with seed 131. The gap was 4.06 s, and the checker found nothing wrong in 7,879 attempts. Other ranges' p99 rose 18 times, mostly after the rack was lost.
+- **Goodput** at ten times the capacity was 94% of 6,246 requests/s, with seed 132 and no failover.
+- **A surge that moved ten times** in 30 s left 89 ranges on 40 nodes, with seed 133 and no failover.
