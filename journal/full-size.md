@@ -149,9 +149,12 @@ The coordinators' machines were uploading too, and the lead changed during that 
 
 The question is whether the final build passes on that same layout, with the checker running and 2 GiB on each lost node, and whether uploads still starve. All steps keep to one timetable, so that the machines are held for about ten minutes.
 
+This was c7811036. **The timed part never ran, so the final build has not met the three failures at this size.** Its start had been fixed a minute ahead, and the step reached the machines after that time. We had arranged to give them back straight afterwards.
+
+Only the loading tells anything. One of 221 machines failed to finish its uploads, against 26 of 226 in the fourth run, so admitting more uploads at once has helped. The coordinators' machines did not upload this time.
+
 ## What is left
 
-- No run on 600 nodes has kept the gap under 5 s through the three failures. A hundred of these machines have too little to spare on a bad day, so the next run should have more of them, and more generators.
-- Under a crowd of large uploads some are refused again and again, for over a minute. The cause is not known.
-- A release that is slow still ends in a failover. Flushes use the window that jitter shrank for replays.
-- The three large clusters and the small one took 540 core-hours.
+- No run on 600 nodes has passed. The fourth came within 1.2 s of the limit on the gap, without a checker. The next should use its layout, and fix the start only once every machine is ready.
+- Under a crowd of large uploads, one can still fail.
+- The five large clusters and the small one took about 1,220 core-hours.
