@@ -50,4 +50,5 @@ The same was run again at d711be07, where every write takes one more round trip,
 | writes/s to one row | 67,000 (50,000 to 73,000) | 71,000 (47,000 to 74,000) |
 
 In the steadier runs, a write's median rose by about 0.4 ms, or a tenth. 4ec3250f missed the latency targets of `depots` in two runs, and d711be07 in one.
+A third comparison, at 83fd6e92, gave these medians of three runs, with those of 4ec3250f first: 3.58 and 4.35 ms for a write, 261 and 280 µs of CPU for a request of `depots`, and 146,000 and 145,000 reads/s. Its ranges were not kept.
 [The targets that were missed](../docs/performance.md) stay missed, and were not measured again.
