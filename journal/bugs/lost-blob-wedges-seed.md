@@ -27,7 +27,7 @@ Passing over a blob that still exists would give a secondary that lacks it, unde
 
 ## Cost
 
-A seed takes one more round of deliveries.
+Such a seed takes one more round of deliveries. Leaving rows out [needs format 8](undone-step-stalls-link.md#the-end-of-a-seed).
 
 ## Attempts to break it
 

@@ -12,14 +12,16 @@ By the code, only the primary takes the stored time back (`yieldsTo`, in `intern
 
 A site shows no Last Sync Time that lies ahead of both its calendar and its clocks. One whose calendar is only behind after an outage still shows it.
 
+That alone let the time come back if the link stayed down until the calendar had reached it again. So the primary also stores the run time at which it was accepted. A site hides a Last Sync Time that, by its present calendar, was then still to come (`internal/object/site/step_back.go`). Its leader stores that finding, since a later outage may go uncounted.
+
 ## Tests
 
-`TestALastSyncTimeFromTheFutureIsNotShown`, in `internal/object/site`. `TestALastSyncTimeFromTheFutureStaysVoid` shows what is left, and is expected to fail.
+`TestALastSyncTimeFromTheFutureIsNotShown` and `TestALastSyncTimeFromTheFutureStaysVoid`, in `internal/object/site`.
 
 ## Cost
 
-Showing the time takes one more read.
+The second part needs format 8. Showing the time takes one more read, and each leader makes two more every 3 s for a linked account. A secondary whose calendar has been set back by mistake shows no Last Sync Time until it gets the next.
 
-## Left
+## Limits
 
-If the link stays down until the wrong time has come, that time is shown again, and vouches for writes that the secondary lacks. The secondary would have to store that it is void. That has not been built.
+The Last Sync Time is a reading of the calendars. While both are wrong, it is as wrong as the dates of the writes that it is compared with.

@@ -2,7 +2,6 @@ package site
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"strake/internal/object/objecttest"
 	"strake/internal/partition"
 	"strake/internal/wire"
-	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -130,15 +128,26 @@ func TestALastSyncTimeFromTheFutureIsNotShown(t *testing.T) {
 }
 
 func TestALastSyncTimeFromTheFutureStaysVoid(t *testing.T) {
-	w, ctx := newTwoSites(t), t.Context()
-	must.Succeed(t, w.pair(0).Link(ctx, false))
-	must.Succeed(t, Progress{Term: w.link(1).Standing.Term, LastSync: base.TicksOf(w.rows[1].Now())}.write(ctx, w.rows[1], acme))
-	w.rows[1].StepCalendar(-time.Hour)
-	must.Succeed(t, w.keeper(1).step(ctx))
-	w.rows[1].Advance(time.Hour)
-	var symptom error
-	if shown := must.Get(LastSync(ctx, w.rows[1], acme, *w.link(1))); shown != 0 {
-		symptom = fmt.Errorf("after an hour without a message, the Last Sync Time is %s old", w.rows[1].Now().Sub(shown.Time()))
+	for name, passAnHour := range map[string]func(*twoSites){
+		"with no leader": func(w *twoSites) { w.rows[1].Advance(time.Hour) },
+		"with a leader": func(w *twoSites) {
+			must.Succeed(w, w.keeper(1).step(w.Context()))
+			w.rows[1].Advance(time.Hour)
+		},
+		"in an outage that is not counted": func(w *twoSites) {
+			must.Succeed(w, w.keeper(1).step(w.Context()))
+			w.rows[1].StepCalendar(time.Hour)
+		},
+	} {
+		w, ctx := newTwoSites(t), t.Context()
+		must.Succeed(t, w.pair(0).Link(ctx, false))
+		for _, step := range []time.Duration{-time.Hour, 0} {
+			must.Succeed(t, Progress{Term: w.link(1).Standing.Term, LastSync: base.TicksOf(w.rows[1].Now())}.write(ctx, w.rows[1], acme))
+			w.rows[1].StepCalendar(step)
+			passAnHour(w)
+			if shown := must.Get(LastSync(ctx, w.rows[1], acme, *w.link(1))); (shown == 0) != (step < 0) {
+				t.Errorf("after a step of %s and an hour %s, the Last Sync Time is %d", step, name, shown)
+			}
+		}
 	}
-	known.Bug(t, "sync-time-stays-ahead", symptom)
 }

@@ -74,8 +74,8 @@ type keeper struct {
 	markedAt time.Time
 
 	// These are of one term.
-	seedGoals []Watermark // See hasSeeded.
-	synced    syncState
+	seedGoal seedGoal
+	synced   syncState
 }
 
 func (k *keeper) run(ctx context.Context, step func(context.Context) error) {
@@ -100,10 +100,17 @@ func (k *keeper) step(ctx context.Context) error {
 			return err
 		}
 		if standing.Term != k.inForce.Term {
-			k.seedGoals, k.synced, k.markedAt = nil, syncState{}, time.Time{}
+			k.seedGoal, k.synced, k.markedAt = seedGoal{}, syncState{}, time.Time{}
 		}
 		k.inForce, k.skew = standing, k.link.Skew
 	}
+	if k.inForce.Role == partition.Alone {
+		return nil
+	}
+	return errors.Join(k.noteStepBack(ctx), k.playRole(ctx))
+}
+
+func (k *keeper) playRole(ctx context.Context) error {
 	switch {
 	case k.inForce.Role == partition.Primary:
 		return k.sync(ctx)
@@ -189,23 +196,6 @@ func (k *keeper) registry() account.Registry { return k.known.RegistryFor(k.name
 func (k *keeper) change(ctx context.Context, edit func(*account.Link)) error {
 	_, err := Site{Accounts: k.registry()}.change(ctx, k.name, k.link, edit)
 	return err
-}
-
-// hasSeeded waits for the seed's entries, and then for all that were made before those had arrived. They replace any row that the seed has left out.
-func (k *keeper) hasSeeded(ctx context.Context, progress Progress, mark Watermark) bool {
-	if progress.SeededAt == 0 {
-		return false
-	}
-	if len(k.seedGoals) == 0 {
-		k.seedGoals = append(k.seedGoals, mark)
-	}
-	if len(k.seedGoals) == 1 && mark.ShortOf(k.seedGoals[0]) == 0 {
-		if later, err := Replicated(ctx, k.Executor, k.name); err == nil { // Otherwise the next step asks again.
-			k.seedGoals = append(k.seedGoals, later)
-		}
-		return false
-	}
-	return len(k.seedGoals) == 2 && mark.ShortOf(k.seedGoals[1]) == 0
 }
 
 // seed puts some more of the account's rows in the outbox.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"strake/internal/base"
+	"strake/internal/format"
 	"strake/internal/object/account"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -17,6 +18,9 @@ type Progress struct {
 
 	// LastSync is the Last Sync Time. It is zero until the secondary has been seeded.
 	LastSync base.Ticks `cbor:"LastSync"`
+
+	// AcceptedAt is a run time of the account by which both sites' calendars had reached LastSync. It needs format 8.
+	AcceptedAt base.Ticks `cbor:"AcceptedAt,omitempty"`
 
 	// Unseeded are the keys whose rows are yet to be put in the outbox. Once there are none, no such entry is later than SeededAt.
 	Unseeded []keys.Interval `cbor:"Unseeded"`
@@ -49,7 +53,11 @@ func runWriteProgress(tx partition.Tx, request partition.Request) ([]byte, error
 	}
 	next, err := parseProgress(request.Body, term)
 	if present, _ := tx.Present(); next.Term == term && old.yieldsTo(next.LastSync, present) {
-		tx.Put(request.Key, partition.Row{Value: request.Body})
+		next.AcceptedAt = old.AcceptedAt
+		if next.LastSync != old.LastSync && tx.Format().AtLeast(format.V8) {
+			next.AcceptedAt = base.TicksOf(tx.RunTime())
+		}
+		tx.Put(request.Key, partition.Row{Value: wire.Marshal(next)})
 	}
 	return nil, err
 }
@@ -93,18 +101,10 @@ func LastSync(ctx context.Context, executor partition.Executor, name string, lin
 	if diverged, err := hasDiverged(ctx, executor, name, link); err != nil || diverged {
 		return 0, err
 	}
-	if future, err := isFuture(ctx, executor, name, progress.LastSync.Time()); err != nil || future {
+	if now, err := progress.readTimes(ctx, executor, name); err != nil || progress.isVoid(now) {
 		return 0, err
 	}
 	return progress.LastSync, nil
-}
-
-// isFuture is true of a Last Sync Time from before the calendar was set back, which would cover later writes.
-func isFuture(ctx context.Context, executor partition.Executor, name string, at time.Time) (bool, error) {
-	reply, err := executor.Execute(ctx, leastVersionCommand, partition.Request{Key: []byte(name)})
-	r := wire.NewReader(reply)
-	r.Uint() // The least version.
-	return r.Len() > 0 && at.Sub(time.Unix(0, r.Int())) > 2*maxEarly, err
 }
 
 // hasDiverged reports whether the site is a secondary that has had a rebuild, a forced recovery or a forced seal since the link was made.

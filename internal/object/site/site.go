@@ -28,7 +28,7 @@ import (
 // Commands are those that run at an owner.
 func Commands() []*partition.Command {
 	return []*partition.Command{applyCommand, listCommand, seedCommand, wipeCommand, distrustIndexesCommand, watermarkCommand, readProgressCommand, writeProgressCommand, leastVersionCommand,
-		readClockCommand, compareClockCommand, readLeadCommand, readDatesCommand, passStampsCommand}
+		readClockCommand, compareClockCommand, readLeadCommand, readDatesCommand, passStampsCommand, omissionsCommand}
 }
 
 // divide cuts an interval where its ranges are thought to start.
@@ -60,10 +60,11 @@ func isOver(left keys.Interval) bool { return len(left.Start) == 0 || left.Empty
 
 var leastVersionCommand = &partition.Command{Op: 0xae, Name: "site.least-version", Effect: partition.Reads, Run: runLeastVersion}
 
-// runLeastVersion also replies with the latest that the true time may be. The releases before format 8 do not.
-func runLeastVersion(tx partition.Tx, _ partition.Request) ([]byte, error) {
+// runLeastVersion also replies with siteTimes. The releases before format 8 do not.
+func runLeastVersion(tx partition.Tx, request partition.Request) ([]byte, error) {
 	present, uncertainty := tx.Present()
-	return wire.AppendInt(wire.AppendUint(nil, tx.LeastVersion()), present.Add(max(0, uncertainty)).UnixNano()), nil
+	reply := wire.AppendInt(wire.AppendUint(nil, tx.LeastVersion()), present.Add(max(0, uncertainty)).UnixNano())
+	return wire.AppendUint(wire.AppendInt(reply, tx.LeastRunTime().UnixNano()), tx.MinVersion(string(request.Args))), nil
 }
 
 // LeastVersion is partition.Tx.LeastVersion in the first range of an account.

@@ -52,8 +52,7 @@ func (s *Shipper) dropReplaced(ctx context.Context, one *shipment) (dropped bool
 			replica.Writes[n], dropped = partition.ReplicaWrite{Kind: partition.DeleteRow, Row: w.Row}, true
 		}
 	}
-	progress, err := ReadProgress(ctx, s.executor, string(keys.Tenant(keys.Boundary(one.Key))), replica.Term)
-	if !dropped || err != nil || progress.SeededAt != 0 && progress.SeededAt < one.Stamp() {
+	if !dropped || !s.countOmission(ctx, string(keys.Tenant(keys.Boundary(one.Key))), replica.Term) {
 		return false
 	}
 	one.Value, one.needed = replica.AppendTo(nil), spansOf(replica, false)

@@ -37,20 +37,33 @@ func TestASeedPassesLostBytesOnceTheirRowHasGone(t *testing.T) {
 			{Kind: partition.PutRow, Row: []byte("r"), Value: []byte("old"), Spans: []partition.ReplicaSpan{{Length: 1}}},
 		}}
 		entry := partition.Entry{Key: partition.AppendEntryRow([]byte(boundary), partition.ReplicaChannel, 5), Value: replica.AppendTo(nil), Spans: []stream.Span{{Length: 1}}}
-		send := func(seededAt base.Ticks) error {
-			must.Succeed(t, Progress{Term: replica.Term, SeededAt: seededAt}.write(ctx, w.rows[0], acme))
+		send := func() error {
 			return NewShipper(w.rows[0], lostBytes{}, w.keeper(0).Courier).sendReadable(ctx, *w.link(0), []shipment{{Entry: entry, needed: []int{0}, done: new(false)}})
 		}
+		// Another range's stamps are far ahead of the entry's.
+		k, progress := w.keeper(0), Progress{Term: replica.Term, SeededAt: base.TicksOf(w.rows[0].Now())}
+		must.Succeed(t, progress.write(ctx, w.rows[0], acme))
 		set("old")
-		w.expectRefusal(send(0), "unlucky")
+		w.expectRefusal(send(), "unlucky")
+		before := must.Get(Replicated(ctx, w.rows[0], acme))
 		set("new")
-		w.expectRefusal(send(4), "unlucky") // The seed might end before the next entry has arrived.
-		must.Succeed(t, send(5))
+		must.Succeed(t, send())
+		for range 3 {
+			if k.hasSeeded(ctx, progress, before) {
+				t.Error("the seed has ended before the new row has arrived")
+			}
+		}
 
 		set("old")
 		containers := catalog.New(catalog.Containers, w.rows[0])
 		must.Get(containers.Create(ctx, acme, catalog.Entry{Name: "scans"}))
-		w.expectRefusal(send(5), "unlucky")
-		must.Succeed(t, errors.Join(containers.Delete(ctx, acme, "scans"), send(5)))
+		w.expectRefusal(send(), "unlucky")
+		must.Succeed(t, errors.Join(containers.Delete(ctx, acme, "scans"), send()))
+
+		step := func() bool { return k.hasSeeded(ctx, progress, must.Get(Replicated(ctx, w.rows[0], acme))) }
+		if step(); !step() {
+			t.Error("the seed does not end")
+		}
+		w.expectRefusal(send(), "unlucky") // Nothing would wait for the entry that replaces it.
 	})
 }
