@@ -496,3 +496,4 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [rename-restored-in-parts](rename-restored-in-parts.md) | A rename between two containers stays unfinished if they are restored one after the other. | **open** |
 | [older-copy-keeps-both](older-copy-keeps-both.md) | A file that a rename copied before format 8 can keep both its names after a restore. | **open** |
 | [log-disk-counts-as-room](log-disk-counts-as-room.md) | Emptying a disk filled a node that had a log disk, and writes got 503. | open |
+| [token-misses-new-note](token-misses-new-note.md) | A token that lacks a group does not take it from a delegation key that is under 3 s old. | **open** |

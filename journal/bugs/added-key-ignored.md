@@ -21,3 +21,7 @@ The row says which key only fills a slot that the files leave empty, and the his
 ## Cost
 
 After a restore or a failover, an added key does replace one that was rotated at the other site, or before format 8.
+
+## Attempts to break it
+
+**Held:** after a failover and back, an independent test on real processes at e58a640f edited every `node.toml` nine times, with rolling restarts. It added a second key, removed it, added it again, swapped the two, and moved the second into the first one's place. After each edit, all front-ends of both sites admitted just the keys in the files. That was one run, with no restore and no rotation.

@@ -19,3 +19,8 @@ A new append gets 409 `BlockCountExceedsLimit` once the flushed and the unflushe
 ## Cost
 
 None.
+
+## Attempts to break it
+
+**Broke:** an independent test on real processes at e58a640f gave a file of 49,990 appends ten more, and left a gap before them. All ten got 202. The append for the gap then got 409, so no flush could take any of them. Such a file needs more than 50,000 appends, and its writer is told so. No server knows how many appends will fill a gap.
+Appends in order were refused at the limit after a copy within the cluster, a rename, and a flush that retained some. After Put Block List or a copy from outside, the count began again, and the file reached 50,010 blocks. That was one run.

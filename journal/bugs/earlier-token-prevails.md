@@ -26,3 +26,8 @@ The account's row is written once for each new token of a holder whose groups it
 ## Left
 
 A token that agrees with the note, and is used only while the accounts' range is out of reach, leaves no trace.
+
+## Attempts to break it
+
+**Broke:** an independent test on real processes at e58a640f had 30 holders each send seven tokens in a random order, to random front-ends and services. After 7 of the 210 tokens, a member's signature got 403. Each of the three holders had sent their latest token just after taking the key, which is [token-misses-new-note](token-misses-new-note.md).
+Replaying the earlier tokens after a failover, and after one back, changed no answer. That was one run.

@@ -23,3 +23,8 @@ A name such as `a/sig=1` is cut short in the log. The time was not measured.
 ## Left
 
 A signature that a client puts in a name without `sig=`, or in another encoding such as Base64, is logged as any other name is.
+
+## Attempts to break it
+
+**Held:** an independent test on real processes at e58a640f sent 880 requests with a token in ten spellings, escaped one to four times. It stood in the names of blobs, containers, messages and entities, in four parameters, in a copy's or a rename's source, or in the request's ID. Eight spellings left no signature in any log.
+The other two were logged, as the fix admits: `sig=` straight after a letter, and `sig\u003d`, as some encoders of JSON write it. That was one run, with no batches.

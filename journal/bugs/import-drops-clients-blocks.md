@@ -19,3 +19,7 @@ That look lists uncommitted blocks too.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+**Held:** in an independent test on real processes at e58a640f, an import skipped a container that had only an uncommitted block, even behind 3,000 soft-deleted blobs, and even with `--overwrite`. A block that was put after the first pass stayed too, until `--overwrite` discarded it. A client's soft-deleted blob of an imported name could still be undeleted, as a snapshot. That was one run.

@@ -22,3 +22,7 @@ The memberships are part of the delegation secret's fingerprint. A front-end tha
 ## Cost
 
 After a recovery that has lost any change to the memberships, all the account's user delegation keys end, and their holders must take new ones.
+
+## Attempts to break it
+
+**Held:** an independent test on real processes at e58a640f made two forced recoveries in a row, each of which lost the end of a membership. Every front-end restarted during the first. The holder's signature was sent to all of them throughout, and none admitted it. A member's new key worked afterwards. That was one run, with no second site.

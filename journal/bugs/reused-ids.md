@@ -21,3 +21,7 @@ A cluster whose disks are all put back from snapshots has no trace of its later 
 ## Cost
 
 After any rebuild, forced recovery or forced seal, a queue's header is up to 20 bytes longer, and a receive scans for its messages where it used to look them up. That has not been measured.
+
+## Attempts to break it
+
+**Held:** an independent test on real processes at e58a640f made two forced recoveries in a row, and restarted every node during the first. Each lost a queue's creation, a clear, and puts with and without a delay. No ID repeated in its queue among 540 puts, and every forgotten message's receipt got 404. Each later message was received once, and those without a delay came in order. That was one run, with no step of the calendar.

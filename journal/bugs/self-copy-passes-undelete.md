@@ -26,3 +26,8 @@ A fetch has one more header, and Get Blob looks for it. The time was not measure
 ## Left
 
 If a proxy drops either header, or the source's front-end is of an earlier release, only the ETags are compared, and by reading this case still passes.
+
+## Attempts to break it
+
+**Held:** an independent test on real processes at e58a640f made 128 copies through a proxy that led to another front-end. They were Copy Blob, Copy Blob From URL and Put Blob From URL, of all three types of blob and of a Data Lake file. The sources had a backslash, and some had the `-secondary` name or a leading slash too.
+All 96 that met a delete after an undelete, the same for the container, or a change of tags got 503, and no blob came back. The 32 that met nothing succeeded. That was one run, without versioning.

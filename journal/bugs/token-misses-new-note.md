@@ -1,0 +1,26 @@
+# token-misses-new-note: a token that lacks a group ends no membership at a front-end that has yet to load the note
+
+## How it showed
+
+Someone who leaves a group can sign with its roles "until they send the account a token whose `groups` lacks it" (`docs/operations/access.md`).
+
+In an independent test of the fix for [earlier-token-prevails](earlier-token-prevails.md), four members each took a user delegation key at one front-end. Each then sent another front-end a later token, which lacked the group and was admitted through a second one. Seven seconds afterwards all four signatures still got 200 at every front-end, in 2 runs of 2 at e58a640f.
+The control sends the token to the first front-end, and all got 403 in its one run.
+
+In one further run, a later token that had the group left no trace either. An earlier one then ended the membership, for 3 holders of 30.
+
+## Cause
+
+`reviewMemberships`, in `internal/frontend/auth/memberships.go`, compares a token with the front-end's copy of the accounts, which is loaded every 3 s. A new note withdraws no access, so nothing outdates that copy, and a token has no news for a copy that lacks the note. A request that is refused loads the accounts first, and is not affected.
+
+## Fix
+
+It is open.
+
+## Tests
+
+`test/known/scripts/access/token-misses-new-note.py`.
+
+## Cost
+
+Nothing has been changed.
