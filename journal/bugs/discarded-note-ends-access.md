@@ -23,3 +23,8 @@ A note has the term of the account's link. A wipe stores a note that voids all t
 ## Cost
 
 None.
+
+## Attempts to break it
+
+**Held:** in an independent test on real processes at e58a640f, a drill withdrew public access and the stored policies of a container and a queue. That site had a forced recovery before `link --discard`, and all its front-ends were killed just after. All three were in force after a failover to it.
+Access that a true primary had withdrawn, before or after the drill, stayed withdrawn through a failover back and a recovery there. That was one run, whose recoveries lost nothing. An earlier one could not be set up, since the script set policies without the account's key.

@@ -24,3 +24,8 @@ A request that has never been interrupted does not, nor does one of Hadoop's. A 
 ## Cost
 
 Finishing a rename takes two more writes and a read for each file.
+
+## Attempts to break it
+
+**Held:** an independent test on real processes at e58a640f deleted or replaced the new name while a rename was being finished, by a front-end or by the client's retry, with soft delete and with versioning. All five such writes got 503, and the file arrived.
+The retry's front-end was then paused for 12 s, so that its locks lapsed. With four racks the delete got 202, and the file kept its old name, in both cases. With three racks the delete got 503. Each case ran once, and none was Hadoop's.
