@@ -497,3 +497,5 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [older-copy-keeps-both](older-copy-keeps-both.md) | A file that a rename copied before format 8 can keep both its names after a restore. | **open** |
 | [log-disk-counts-as-room](log-disk-counts-as-room.md) | Emptying a disk filled a node that had a log disk, and writes got 503. | open |
 | [token-misses-new-note](token-misses-new-note.md) | A token that lacks a group does not take it from a delegation key that is under 3 s old. | **open** |
+| [later-promotion-exposes-primary](later-promotion-exposes-primary.md) | `site link --discard` wipes the last primary if that has since been promoted over a third site. | **open** |
+| [both-rebooted-end-timers](both-rebooted-end-timers.md) | Leases can end early at a secondary that is promoted just after both sites have rebooted. | **open** |

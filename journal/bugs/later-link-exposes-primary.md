@@ -22,3 +22,7 @@ A site keeps the secret of the link that it ended last. It yields only to a site
 ## Cost
 
 A lost primary that has since been linked with a third site needs `--discard-primary`.
+
+## Attempts to break it
+
+**Broke:** At e58a640f, an independent test on real processes had east promoted over the third site, and `--discard` then wiped it: [later-promotion-exposes-primary](later-promotion-exposes-primary.md). East was spared while it was still linked with the third site, and after a planned failover to that site and back.

@@ -19,3 +19,7 @@ Before it changes the skew, the secondary asks all the account's ranges for thei
 ## Cost
 
 After a promotion in that time, timers end late by up to the lead. The same lease lasted 22.7 s and 22.8 s.
+
+## Attempts to break it
+
+**Broke:** At e58a640f, an independent test on real processes rebooted the primary too, so that the skew seemed to need no change. A lease of 15 s ended within about 3 s: [both-rebooted-end-timers](both-rebooted-end-timers.md).

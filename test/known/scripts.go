@@ -23,4 +23,6 @@ var Scripts = []Script{
 	{Path: "maintenance/rebuild-wants-removed-node.py", Long: true},
 	{Path: "calls/flood-passes-budget.py", Long: true},
 	{Path: "maintenance/log-disk-counts-as-room.py", Long: true},
+	{Path: "calls/later-promotion-exposes-primary.py", Long: true},
+	{Path: "calls/both-rebooted-end-timers.py", Long: true},
 }

@@ -1,0 +1,24 @@
+# both-rebooted-end-timers: a lease ends early at a secondary that is promoted just after both sites have rebooted
+
+## How it showed
+
+"After an outage, timers end late and never early" (`docs/guarantees.md`).
+
+In an independent test of the fix for [rebooted-secondary-ends-timers](rebooted-secondary-ends-timers.md), both sites stored their time at the same moment. The primary stopped, and another account kept one of the secondary's ranges busy for 18 s. All the machines of both sites were then rebooted. The primary granted a lease of 15 s, and was lost.
+The promoted site took a write without the lease after about 3 s, in 3 runs of 3 at e58a640f. In the control the other account is idle, and the write got 412 in its one run.
+
+## Cause
+
+`followClock`, in `internal/object/site/clock.go`, asks for the ranges' leads only if the range with the link's progress is out of step with the primary. Here both sites go back to about the same run time, so that range is in step. The skew stays as it was, and the busy range is ahead of the primary.
+
+## Fix
+
+It is open.
+
+## Tests
+
+`test/known/scripts/calls/both-rebooted-end-timers.py`.
+
+## Cost
+
+Nothing has been changed.

@@ -1,0 +1,24 @@
+# later-promotion-exposes-primary: `--discard` wipes the last primary once that has been promoted over a third site
+
+## How it showed
+
+`--discard` spares a site "that ended the link before the other was promoted" (`docs/reference/sites.md`).
+
+In an independent test of the fix for [later-link-exposes-primary](later-link-exposes-primary.md), east was unlinked, and west was then promoted and unlinked. East was linked with north and failed over to it. North was lost, so east was promoted and unlinked. A link from west to east with `--discard` then succeeded, and deleted a blob that only east had.
+That showed in 2 runs of 2 at e58a640f. In the control, north fails over to east before it is lost, and the command was refused in 2 runs of 2.
+
+## Cause
+
+East's `Past` is now `WasPromoted`, which says nothing of its link with west. `wasPrimaryAfter`, in `internal/object/site/link.go`, spares such a site only if the other's is `WasPrimary` or `WasDeposed`. It does not ask whether the other was ever promoted over it.
+
+## Fix
+
+It is open.
+
+## Tests
+
+`test/known/scripts/calls/later-promotion-exposes-primary.py`.
+
+## Cost
+
+Nothing has been changed.
