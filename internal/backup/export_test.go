@@ -34,3 +34,16 @@ func (a *Archive) EditLatest(ctx context.Context, length func(int64) int64, cont
 	}
 	return errors.Join(err, a.writeManifest(ctx, listing{ID: id}, m))
 }
+
+// HasLostMoreThan compares the latest backups of two places, as a prune does those of one.
+func (a *Archive) HasLostMoreThan(ctx context.Context, earlier *Archive) (bool, error) {
+	_, m, earlierErr := earlier.find(ctx, "")
+	_, later, err := a.find(ctx, "")
+	if err := errors.Join(earlierErr, err); err != nil {
+		return false, err
+	}
+	r := &retention{Archive: earlier, lost: map[*manifest]map[lostBytes]bool{}}
+	must.Get(r.lostIn(ctx, m))
+	r.Archive = a
+	return r.hasLostMore(ctx, later, m)
+}

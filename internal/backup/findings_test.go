@@ -128,3 +128,30 @@ func TestAPruneLeavesTheLastBackupFromBeforeEachLoss(t *testing.T) {
 		prune(1, whole)
 	})
 }
+
+// Each new cluster gives the container the same generation, as one does whose catalog has been put back.
+func TestAPruneTellsApartTheLossesThatRestoresHaveMarkedInOneBlob(t *testing.T) {
+	const size = 128 << 10
+	harness.Run(t, harness.Options{Racks: 3}, func(t *testing.T, c *harness.Cluster) {
+		ctx, blobs := t.Context(), c.Clients().Blobs
+		must.Get(blobs.CreateContainer(ctx, "scans", nil))
+		log := blobs.ServiceClient().NewContainerClient("scans").NewAppendBlobClient("log")
+		must.Get(log.Create(ctx, nil))
+		for range 3 {
+			must.Get(log.AppendBlock(ctx, streaming.NopCloser(bytes.NewReader(make([]byte, size))), nil))
+		}
+		hollow := must.Get(c.Backups(nil).Create(t))
+		loseBlock := func() *backup.Archive {
+			must.Succeed(t, hollow.EditLatest(ctx, func(length int64) int64 { return length - size }, func(*catalog.Entry) {}))
+			backups := c.StartAnother(harness.Options{Racks: 3}).Backups(nil)
+			if err := backups.Restore(ctx, hollow, backup.Selection{}); err == nil || !strings.Contains(err.Error(), "/scans/log") {
+				t.Fatalf("the restore gives %v", err)
+			}
+			return must.Get(backups.Create(t))
+		}
+		first, second := loseBlock(), loseBlock()
+		if !must.Get(second.HasLostMoreThan(ctx, first)) {
+			t.Error("a backup that lacks two blocks stands in for one that lacks one")
+		}
+	})
+}

@@ -161,7 +161,7 @@ func (l *loader) eachBlobRow(ctx context.Context, request *loadRequest, visit fu
 			if blob.NeedsGuard(key, row) {
 				l.reply.Findings.addGuarded(string(m.From))
 			}
-			if gaps.In(key, row) {
+			if len(gaps.In(key, row)) > 0 {
 				l.noteHollow(key)
 			}
 			row, err := l.salvage(key, row)

@@ -14,11 +14,12 @@ import (
 )
 
 // lostBytes says that a blob lacks what an extent had beyond a length, which stays so while the rest of the blob changes.
-// It has no extent if a restore has marked the bytes as lost.
+// It has a gap in place of those if a restore has marked the bytes as lost.
 type lostBytes struct {
 	boundary string
 	extent   stream.ExtentID
 	beyond   int64
+	gap      blob.Gap
 }
 
 // hasLostMore reports whether a later backup lacks bytes of a blob that m does not lack.
@@ -72,12 +73,12 @@ func (e extentFiles) notingLost(lost map[lostBytes]bool) func([]byte, partition.
 		if partition.IsEntryKey(key) {
 			return nil
 		}
-		if gaps.In(key, row) {
-			lost[lostBytes{boundary: string(keys.Boundary(key))}] = true
+		for _, gap := range gaps.In(key, row) {
+			lost[lostBytes{boundary: string(keys.Boundary(key)), gap: gap}] = true
 		}
 		for _, span := range row.Spans {
 			if e.lacks(span) && !blob.IsUnacknowledged(key) {
-				lost[lostBytes{string(keys.Boundary(key)), span.Extent, e.byID[span.Extent].Length}] = true
+				lost[lostBytes{boundary: string(keys.Boundary(key)), extent: span.Extent, beyond: e.byID[span.Extent].Length}] = true
 			}
 		}
 		return nil

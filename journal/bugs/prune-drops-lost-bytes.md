@@ -12,14 +12,13 @@ A later backup stood in for an earlier one if its files were sound. Only its row
 
 It now stands in only if the earlier one has each of its losses too. A loss is known by its blob, its extent and that extent's length, so backups with the same loss replace each other. `prune` names the backup that stays.
 
+Pieces that a restore has marked as lost have no extent. At first all those of one blob counted as one loss, so a second was missed if a later restore gave the container the same generation, as it can once a catalog has been put back.
+Each is now known by its place in the blob, and by the time at which that content was written.
+
 ## Tests
 
-`TestAPruneLeavesTheLastBackupFromBeforeEachLoss`.
+`TestAPruneLeavesTheLastBackupFromBeforeEachLoss`, `TestAPruneTellsApartTheLossesThatRestoresHaveMarkedInOneBlob` and `TestAGapIsFoundExactlyWhereASpanWasLost`.
 
 ## Cost
 
 A prune that removes a backup reads a later one's rows of blobs, and those of both if there is a loss. That has not been timed. A backup also stays if it never had the blob, or if a blob with lost bytes gets another name.
-
-## Left
-
-Pieces that a restore has marked as lost have no extent, so all those of one blob count as one loss.

@@ -70,7 +70,7 @@ type Cluster struct {
 	store    coordinatortest.Memory
 	machines map[string]*machine
 
-	firstHost, outsidePorts int
+	firstHost, outsidePorts, others int
 }
 
 // Run starts a cluster, waits until it serves, and calls test with the T of its virtual time.
@@ -87,9 +87,10 @@ func Run(t *testing.T, options Options, test func(*testing.T, *Cluster)) {
 	})
 }
 
-// StartAnother starts a second cluster on the same network. Its nodes and its account have the same names.
+// StartAnother starts a second or a third cluster on the same network. Its nodes and its account have the same names.
 func (c *Cluster) StartAnother(options Options) *Cluster {
-	other := &Cluster{t: c.t, Network: c.Network, Log: c.Log.With("site", "second"), firstHost: 100}
+	other := &Cluster{t: c.t, Network: c.Network, Log: c.Log.With("site", "second"), firstHost: 100 + 50*c.others}
+	c.others++
 	other.start(options)
 	return other
 }

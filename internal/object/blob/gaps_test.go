@@ -2,6 +2,7 @@ package blob
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"strake/internal/partition"
@@ -9,8 +10,8 @@ import (
 	"strake/internal/stream"
 )
 
-// hasGaps looks at the rows as they would be restored if the one span of that number were lost, and also counts the spans.
-func (f *fixture) hasGaps(lost int) (found bool, spans int) {
+// gapsWithout looks at the rows as they would be restored if the one span of that number were lost, and also counts the spans.
+func (f *fixture) gapsWithout(lost int) (found []Gap, spans int) {
 	within := keys.Prefixed([]byte("account/blob/scans/"))
 	f.ok(f.store.Execute(f.Context(), &partition.Command{Effect: partition.Reads, Run: func(tx partition.Tx, _ partition.Request) (_ []byte, err error) {
 		var gaps Gaps
@@ -19,7 +20,7 @@ func (f *fixture) hasGaps(lost int) (found bool, spans int) {
 			if i := lost - spans; 0 <= i && i < len(row.Spans) {
 				row, _, err = WithoutLost(cursor.Key(), row, func(span stream.Span) bool { return span == cursor.Row().Spans[i] })
 			}
-			found = gaps.In(cursor.Key(), row) || found
+			found = append(found, gaps.In(cursor.Key(), row)...)
 		}
 		return nil, err
 	}}, partition.Request{Key: within.Start}))
@@ -39,11 +40,13 @@ func TestAGapIsFoundExactlyWhereASpanWasLost(t *testing.T) {
 				f.ok(f.ref.PutPages(t.Context(), &PageWrite{Range: Range{i << 20, i<<20 + int64(len(data))}, Data: data}))
 			}
 		}
+		var earlier []Gap
 		for lost, spans := -1, 0; lost < spans; lost++ {
-			var found bool
-			if found, spans = f.hasGaps(lost); found != (lost >= 0) || spans == 0 {
-				t.Fatalf("type %d without span %d of %d: a gap is found: %t", kind, lost, spans, found)
+			var found []Gap
+			if found, spans = f.gapsWithout(lost); len(found) != min(1, lost+1) || spans == 0 || lost >= 0 && slices.Contains(earlier, found[0]) {
+				t.Fatalf("type %d without span %d of %d has the gaps %v", kind, lost, spans, found)
 			}
+			earlier = append(earlier, found...)
 		}
 	}
 }
@@ -52,7 +55,7 @@ func TestNoChangeLeavesAGap(t *testing.T) {
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
 	for i := range 300 {
 		f.changeAtRandom(random)
-		if found, _ := f.hasGaps(-1); found {
+		if found, _ := f.gapsWithout(-1); len(found) > 0 {
 			t.Fatalf("change %d has left one", i)
 		}
 	}

@@ -40,11 +40,31 @@ type Gaps struct {
 // layoutUse is what heads need of a layout. Any further segments have been retired, and some of those may have gone.
 type layoutUse struct {
 	kind Type
+	born Ticks
 	upTo int64
 }
 
-// In takes rows in order, and reports whether one lacks some of its content.
-func (g *Gaps) In(key []byte, row partition.Row) bool {
+// Gap names bytes that a blob lacks. A snapshot that lacks the same bytes has the same Gap.
+type Gap struct {
+	from, to int64
+	written  Ticks // When those pages were. For any other type, when its content was last replaced as a whole.
+}
+
+// gaps returns what pieces lack of a stretch.
+func (u layoutUse) gaps(pieces []Piece, from, to int64) (gaps []Gap) {
+	for _, p := range append(appendWithin(nil, pieces, from, to), Piece{Offset: to}) {
+		if p.isLost() {
+			gaps = append(gaps, Gap{p.Offset, p.End(), p.written})
+		} else if u.kind != PageBlob && p.Offset > from {
+			gaps = append(gaps, Gap{from, p.Offset, u.born})
+		}
+		from = p.End()
+	}
+	return gaps
+}
+
+// In takes rows in order, and returns what one lacks of its content.
+func (g *Gaps) In(key []byte, row partition.Row) []Gap {
 	boundary, name := keys.Split(key)
 	if !bytes.Equal(boundary, g.boundary) {
 		*g = Gaps{boundary: append(g.boundary[:0], boundary...), uses: map[Ticks]layoutUse{}}
@@ -54,10 +74,13 @@ func (g *Gaps) In(key []byte, row partition.Row) bool {
 	case isAnyHeadKey(key):
 		var h head
 		tail, err := parseRow(row, &h)
-		if h.tailFrom > g.uses[h.id].upTo {
-			g.uses[h.id] = layoutUse{h.Type, h.tailFrom}
+		use := layoutUse{h.Type, h.born, h.tailFrom}
+		if use.upTo > g.uses[h.id].upTo {
+			g.uses[h.id] = use
 		}
-		return err == nil && !h.Type.isWhole(appendWithin(nil, tail, h.tailFrom, h.Size), max(0, h.Size-h.tailFrom))
+		if err == nil {
+			return use.gaps(tail, h.tailFrom, h.Size)
+		}
 	case name[0] == segmentRow:
 		if id := Ticks(lastNumber(key[:len(key)-numberBytes])); id != g.layout {
 			g.layout, g.bound = id, 0
@@ -65,10 +88,11 @@ func (g *Gaps) In(key []byte, row partition.Row) bool {
 		from := g.bound
 		g.bound = lastNumber(key)
 		pieces, err := parseRow(row, &none{})
-		use := g.uses[g.layout]
-		return err == nil && g.bound <= use.upTo && !use.kind.isWhole(pieces, g.bound-from)
+		if use := g.uses[g.layout]; err == nil && g.bound <= use.upTo {
+			return use.gaps(pieces, from, g.bound)
+		}
 	}
-	return false
+	return nil
 }
 
 func isAnyHeadKey(key []byte) bool {
