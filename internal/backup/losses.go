@@ -43,7 +43,7 @@ func (r *restore) startOverAfterLoss(ctx context.Context) error {
 		r.earlier, r.state.FirstScope, r.state.Appeared = r.stagings(), cmp.Or(r.state.FirstScope, r.state.Scope), map[int]bool{}
 		r.state.Scope, r.state.Generations, r.state.StagedAt, r.state.Next = newScope(), nil, nil, map[int][]byte{}
 	}
-	r.state.LeastVersion = least
+	r.state.LeastVersion, r.state.HalvesStored = least, false
 	return nil
 }
 
@@ -82,13 +82,18 @@ func (r *restore) withoutAppeared(mappings []mapping) []mapping {
 
 // unlessGone keeps a name that has been deleted since an earlier run, or has expired, from holding up the others.
 func (r *restore) unlessGone(i int, err error) error {
-	if refusal, refused := errors.AsType[*partition.Refusal](err); !refused || refusal.Code != r.names[i].service.NotFound || r.Only != (Selection{}) {
+	if !isNotFound(r.names[i].service, err) || r.Only != (Selection{}) {
 		return err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.gone = append(r.gone, i)
 	return nil
+}
+
+func isNotFound(service catalog.Service, err error) bool {
+	refusal, refused := errors.AsType[*partition.Refusal](err)
+	return refused && refusal.Code == service.NotFound
 }
 
 // withLosses adds to a doubt the names that the restore cannot confirm to be whole.

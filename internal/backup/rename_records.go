@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -31,7 +32,9 @@ func (c Cluster) readRenames(ctx context.Context, accounts []string, m *manifest
 	all, err := blob.RenameLog{Executor: c.Accounts.Executor}.All(ctx)
 	byAccount := map[string][]blob.Rename{}
 	for _, r := range all {
-		byAccount[r.Account] = append(byAccount[r.Account], r)
+		if !r.IsHalf() { // A restore gives its container another generation.
+			byAccount[r.Account] = append(byAccount[r.Account], r)
+		}
 	}
 	for _, name := range accounts {
 		m.account(name).Renames = byAccount[name]
@@ -39,27 +42,92 @@ func (c Cluster) readRenames(ctx context.Context, accounts []string, m *manifest
 	return err
 }
 
-// renamesIn returns the records of those renames that lie wholly within a selection, as they are to be restored.
-func (a *accountState) renamesIn(only Selection) (renames []blob.Rename) {
-	if only == (Selection{}) {
-		return a.Renames
-	}
-	for _, r := range a.Renames {
-		if only.Service == catalog.Containers && only.Account == r.Account && r.Source.Container == only.Name && r.Destination.Container == only.Name {
-			r.Source.Container, r.Destination.Container = only.As, only.As
-			renames = append(renames, r)
-		}
-	}
-	return renames
+// renamesIn returns the records of those renames that have a path within a selection.
+func (a *accountState) renamesIn(only Selection) []blob.Rename {
+	return slices.DeleteFunc(slices.Clone(a.Renames), func(r blob.Rename) bool {
+		selected := only.Service == catalog.Containers && only.Account == r.Account && (r.Source.Container == only.Name || r.Destination.Container == only.Name)
+		return !selected && only != Selection{}
+	})
 }
 
 // resumeRenames follows publish, since front-ends drop the record of a rename whose containers are missing.
-func (r *restore) resumeRenames(ctx context.Context) (err error) {
-	log := blob.RenameLog{Executor: r.Accounts.Executor}
-	for i := 0; i < len(r.renames) && err == nil; i++ {
-		err = persist(ctx, func(ctx context.Context) error {
-			return log.Restore(ctx, r.renames[i], r.shiftOf(r.renames[i].Account))
-		})
+func (r *restore) resumeRenames(ctx context.Context) error {
+	err := r.storeHalves(ctx)
+	for _, record := range r.renames {
+		if err == nil && record.Kind != blob.MoreReplaced {
+			err = persist(ctx, func(ctx context.Context) error { return r.resumeRename(ctx, record) })
+		}
 	}
 	return err
+}
+
+func (r *restore) renameLog() blob.RenameLog { return blob.RenameLog{Executor: r.Accounts.Executor} }
+
+// halfOf returns nil unless the restore has only one of a rename's two containers.
+func (r *restore) halfOf(record blob.Rename) *blob.Rename {
+	if r.Only == (Selection{}) || record.Source.Container == record.Destination.Container || record.Kind == blob.MoreReplaced {
+		return nil
+	}
+	return new(record.HalfIn(r.Only.Name, r.stagings()[0]))
+}
+
+// storeHalves comes before any look for the other halves, so that of two restores one sees both.
+// It is not repeated after that, since a half that has been joined must not come back.
+func (r *restore) storeHalves(ctx context.Context) error {
+	for _, record := range r.renames {
+		half := r.halfOf(record)
+		if half == nil || r.state.HalvesStored {
+			continue
+		}
+		if err := persist(ctx, func(ctx context.Context) error { return r.renameLog().Restore(ctx, *half, r.shiftOf(half.Account)) }); err != nil {
+			return err
+		}
+	}
+	r.state.HalvesStored = true
+	return r.saveState()
+}
+
+// resumeRename stores a rename's record and its further ones, unless one of its containers has yet to be restored.
+func (r *restore) resumeRename(ctx context.Context, record blob.Rename) (err error) {
+	source, destination := cmp.Or(r.Only.As, record.Source.Container), cmp.Or(r.Only.As, record.Destination.Container)
+	shift, log := r.shiftOf(record.Account), r.renameLog()
+	var joined []string
+	if half := r.halfOf(record); half != nil {
+		other, err := r.findOtherHalf(ctx, half)
+		if other == nil {
+			return err
+		} else if other.Kind == blob.SourceHalf {
+			source, shift = other.Source.Container, other.Shift()
+		} else {
+			destination = other.Destination.Container
+		}
+		joined = []string{half.ID, other.ID} // A later attempt needs the second.
+	}
+	for _, part := range r.renames {
+		if err == nil && part.WholeID() == record.ID {
+			err = log.Restore(ctx, part.Between(source, destination), shift)
+		}
+	}
+	for i := 0; i < len(joined) && err == nil; i++ {
+		err = log.Drop(ctx, joined[i])
+	}
+	return err
+}
+
+// findOtherHalf returns that of the container which was restored last and is still in service, or nil if there is none.
+func (r *restore) findOtherHalf(ctx context.Context, half *blob.Rename) (found *blob.Rename, _ error) {
+	all, err := r.renameLog().All(ctx)
+	for _, other := range all {
+		restored := other.Restored()
+		if !other.Complements(half) || found != nil && found.Restored().Generation > restored.Generation {
+			continue
+		}
+		entry, err := catalog.New(catalog.Containers, r.Accounts.Executor).Get(ctx, restored.Account, restored.Name)
+		if err != nil && !isNotFound(catalog.Containers, err) {
+			return nil, err
+		} else if err == nil && entry.Generation == restored.Generation {
+			found = &other
+		}
+	}
+	return found, err
 }

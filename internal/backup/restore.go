@@ -87,6 +87,8 @@ type restoreState struct {
 	ExtraShifts map[string]time.Duration `cbor:"ExtraShifts,omitempty"` // See extraShifts.
 
 	Keyed []string `cbor:"Keyed,omitempty"` // The accounts that have been given supplied keys, which may have been replaced since.
+
+	HalvesStored bool `cbor:"HalvesStored,omitempty"` // See storeHalves.
 }
 
 type restore struct {

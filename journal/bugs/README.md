@@ -493,8 +493,8 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [backup-spans-finalize](backup-spans-finalize.md) | A backup that was made during `upgrade finalize` lacked the records of renames. | fixed |
 | [import-drops-clients-blocks](import-drops-clients-blocks.md) | An import took a container with only a client's uncommitted blocks for empty. | fixed |
 | [prune-drops-lost-bytes](prune-drops-lost-bytes.md) | `prune --keep` removed the last backup that had a blob's lost bytes. | fixed |
-| [rename-restored-in-parts](rename-restored-in-parts.md) | A rename between two containers stays unfinished if they are restored one after the other. | **open** |
-| [older-copy-keeps-both](older-copy-keeps-both.md) | A file that a rename copied before format 8 can keep both its names after a restore. | **open** |
+| [rename-restored-in-parts](rename-restored-in-parts.md) | A rename between two containers stayed unfinished if they were restored one after the other. | fixed |
+| [older-copy-keeps-both](older-copy-keeps-both.md) | A file that a rename copied before format 8 could keep both its names after a restore. | fixed |
 | [log-disk-counts-as-room](log-disk-counts-as-room.md) | Emptying a disk filled a node that had a log disk, and writes got 503. | open |
 | [token-misses-new-note](token-misses-new-note.md) | A token that lacks a group does not take it from a delegation key that is under 3 s old. | **open** |
 | [later-promotion-exposes-primary](later-promotion-exposes-primary.md) | `site link --discard` wipes the last primary if that has since been promoted over a third site. | **open** |

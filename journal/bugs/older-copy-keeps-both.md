@@ -1,8 +1,8 @@
-# older-copy-keeps-both: a file that a rename copied before format 8 can keep both its names after a restore
+# older-copy-keeps-both: a file that a rename copied before format 8 could keep both its names after a restore
 
 ## How it showed
 
-The fix for [restored-rename-keeps-both](restored-rename-keeps-both.md) left it. In the test, the original's rename is finished, and the restored copy keeps the file under both names.
+The fix for [restored-rename-keeps-both](restored-rename-keeps-both.md) left it. In the test, the original's rename was finished, and the restored copy kept the file under both names.
 
 ## Cause
 
@@ -10,12 +10,12 @@ Before format 8, the digest by which a rename knows its copies includes the cont
 
 ## Fix
 
-None has been built. The restored record would have to carry the container's first name and the sum of all shifts of its timers, so that the earlier digest can be computed again.
+A restored record carries the first names of its containers and the sum of all shifts of its timers, through any number of restores. Whoever finishes the rename computes the earlier digest from those.
 
 ## Tests
 
-`TestARestoredRenameKnowsACopyFromBeforeFormat8`, which is expected to fail.
+`TestARestoredRenameKnowsACopyFromBeforeFormat8`, `TestADeliveryOutlastsAnUpgradeAndARestore` and `TestARestoredRecordKeepsItsFirstNamesAndTheSumOfItsShifts`.
 
 ## Cost
 
-None.
+A restored record has three more fields, which need format 8.

@@ -1,21 +1,22 @@
-# rename-restored-in-parts: a rename between two containers stays unfinished if they are restored one after the other
+# rename-restored-in-parts: a rename between two containers stayed unfinished if they were restored one after the other
 
 ## How it showed
 
-A review of the fix for [restored-copy-half-renamed](restored-copy-half-renamed.md) found it by reading. In the test, both restores succeed, and the file never reaches its destination.
+A review of the fix for [restored-copy-half-renamed](restored-copy-half-renamed.md) found it by reading. In the test, both restores succeeded, and the file never reached its destination.
 
 ## Cause
 
-`renamesIn`, in `internal/backup/rename_records.go`, keeps only the records whose two paths lie in the container that is restored.
+`renamesIn`, in `internal/backup/rename_records.go`, kept only the records whose two paths lay in the container that was restored.
 
 ## Fix
 
-None has been built. The second restore must know that the other container came from the same backup, and under which name. Storing the record without that could move files out of a container that was never restored.
+Storing the record with the first container could move files out of one that was never restored. So that restore stores a *half*: a record that moves nothing, and names the restored container and its generation.
+The restore of the other container finds it, stores the rename's own record with both new names, and drops the halves. Each restored copy is thus paired only once. From format 8 the digest by which a rename knows its copies has no container's name.
 
 ## Tests
 
-`TestARenameIsFinishedOnceBothItsContainersHaveBeenRestored`, which is expected to fail.
+`TestARenameIsFinishedOnceBothItsContainersHaveBeenRestored`.
 
 ## Cost
 
-None.
+A half stays until the other container is restored or its own is gone for good. Until then it costs a small write about every 15 s, and its account keeps the small rows that note the removal of a renamed file.

@@ -10,11 +10,11 @@ At f3ff9bbe the copy still had that file in the source after 75 s, in two runs o
 
 `renamesIn`, in `internal/backup/rename_records.go`, gives the record the copy's name, but keeps its ID. `RenameLog.Restore` stores nothing if that ID is in use. A suspended rename keeps its ID for as long as its obstacle lasts.
 
-By reading, `renamesIn` also drops a rename between two containers that are restored one after the other.
+By reading, `renamesIn` also drops a rename between two containers that are restored one after the other: see [rename-restored-in-parts](rename-restored-in-parts.md).
 
 ## Fix
 
-If the ID belongs to a rename of other paths, the copy's record gets its container's name in front of that. It knows its destination by the rest.
+If the ID belongs to a rename of other paths, the copy's record gets its containers' names in front of that. It knows its destination by the rest.
 
 ## Tests
 
@@ -27,7 +27,3 @@ Such a rename has no claims until a front-end takes it, within about half a minu
 ## Attempts to break it
 
 An independent test on real processes backed up two unfinished renames. A lease had stopped one, and the other's front-end had died, which left one file with unflushed appends under both names. The container was restored twice under one name and once under another. A second backup was then restored as a copy of a copy, under the original's name, and whole into a new cluster. In that one run, both renames were finished in all seven containers.
-
-## Left
-
-A rename between two containers is finished only by a whole restore: see [rename-restored-in-parts](rename-restored-in-parts.md).

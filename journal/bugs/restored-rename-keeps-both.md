@@ -12,7 +12,7 @@ At f3ff9bbe all 27 files that had both names kept them, in two runs of two. So d
 
 ## Fix
 
-From format 8 on, the digest leaves out run times, and the container's name if both paths have the same. A rename also knows the earlier form, so it can be finished after an upgrade.
+From format 8 on, the digest leaves out run times, and the containers' names. A rename also knows the earlier form, so it can be finished after an upgrade.
 
 ## Tests
 
@@ -20,7 +20,7 @@ From format 8 on, the digest leaves out run times, and the container's name if b
 
 ## Cost
 
-Each file that is moved is digested twice. One that was copied before format 8 can still keep both its names after such a restore: see [older-copy-keeps-both](older-copy-keeps-both.md).
+Each file that is moved is digested twice. For one that was copied before format 8, see [older-copy-keeps-both](older-copy-keeps-both.md).
 
 ## Attempts to break it
 

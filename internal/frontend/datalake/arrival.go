@@ -41,7 +41,7 @@ func (n *renaming) deleteOriginal(m *mover, destination blob.Ref, id string) err
 	}
 	if record.Kind != blob.FileRename { // Its move of one file is like a file's rename that has no ID and no lease.
 		original := blob.Path{Container: record.Source.Container, Name: record.Source.Name + m.source.on.Name[len(destination.Name):]}
-		record = &blob.Rename{Account: record.Account, Kind: blob.FileRename, Source: original, Destination: pathOf(m.source.on)}
+		record = &blob.Rename{Account: record.Account, Kind: blob.FileRename, Source: original, Destination: pathOf(m.source.on), Displaced: record.Displaced}
 	}
 	earlier := n.resuming(n.life, record)
 	earlier.walkEnds = n.walkEnds

@@ -31,7 +31,7 @@ type mover struct {
 // go of the first, since a crowd of renames that each kept one could leave no memory for any to read another.
 func (n *renaming) copyLocked(m *mover, receive func(*mover) error) error {
 	err := n.withPart(m, blob.Place{}, func(part *blob.Movable) error {
-		m.Movable, m.delivery = part, part.DeliveryTo(m.source.on, m.to)
+		m.Movable, m.delivery = part, n.deliveryOf(part, m.source.on, m.to)
 		if err := n.finishArrival(m); err != nil {
 			return err
 		}
@@ -44,6 +44,13 @@ func (n *renaming) copyLocked(m *mover, receive func(*mover) error) error {
 		return err
 	}
 	return receive(m)
+}
+
+func (n *renaming) deliveryOf(part *blob.Movable, from, to blob.Ref) blob.Delivery {
+	if n.resumed == nil {
+		return part.DeliveryTo(from, to, blob.Displacement{})
+	}
+	return part.DeliveryTo(from, to, n.resumed.Displaced)
 }
 
 // withPart keeps a part's memory and its extents for as long as use runs.
@@ -84,7 +91,7 @@ func (n *renaming) receive(to blob.Ref, m *mover, k blob.Conditions) (blob.Recei
 func (n *renaming) sendParts(m *mover, transfer *blob.Transfer) error {
 	next := new(blob.Place)
 	send := func(part *blob.Movable) error {
-		if !part.DeliveryTo(m.source.on, m.to).Is(m.delivery.Digest) {
+		if !n.deliveryOf(part, m.source.on, m.to).Is(m.delivery.Digest) {
 			return errRaced
 		}
 		next = part.Next

@@ -220,7 +220,7 @@ func (n *renaming) checkDelivered(path, to blob.Ref, delivery string) error {
 	if delivery != "" {
 		ctx, release := n.life.Step()
 		defer release()
-		if m, err := path.Movable(ctx, blob.MoveOptions{}); err != nil || m.DeliveryTo(path, to).Is(delivery) {
+		if m, err := path.Movable(ctx, blob.MoveOptions{}); err != nil || n.deliveryOf(m, path, to).Is(delivery) {
 			return unlessMissing(err)
 		}
 	}

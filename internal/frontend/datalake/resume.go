@@ -77,8 +77,8 @@ func (s *Service) finish(life *background, id string, log *slog.Logger) {
 	if record == nil || err != nil {
 		return
 	}
-	if record.Kind == blob.MoreReplaced {
-		if whole, err := s.renames.Get(life.Context(), record.WholeID()); whole == nil && err == nil {
+	if record.Kind == blob.MoreReplaced || record.IsHalf() {
+		if needed, err := s.isNeeded(life.Context(), &record.Rename); !needed && err == nil {
 			_ = s.renames.Drop(life.Context(), id) // Otherwise it is soon due again.
 		}
 		return
@@ -106,6 +106,15 @@ func (s *Service) finish(life *background, id string, log *slog.Logger) {
 		return
 	}
 	_ = s.forget(life.Renew(), id, n.source, n.path) // Otherwise the next attempt finds nothing to do.
+}
+
+// isNeeded is for a record that moves nothing by itself.
+func (s *Service) isNeeded(ctx context.Context, record *blob.Rename) (bool, error) {
+	if record.IsHalf() {
+		return s.blobs.Catalog.IsPublished(ctx, record.Restored())
+	}
+	whole, err := s.renames.Get(ctx, record.WholeID())
+	return whole != nil, err
 }
 
 // isObstacle tells a refusal that lasts until a client acts from one that is due to a race, to a fault or to a lack of space.

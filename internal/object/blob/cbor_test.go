@@ -8,9 +8,10 @@ import (
 
 func TestEncodedBytes(t *testing.T) {
 	wiretest.Pin(t, map[string]any{
-		"Protection": Protection{},
-		"Rename":     Rename{},
-		"Path":       Path{},
-		"Rule":       Rule{},
+		"Protection":   Protection{},
+		"Rename":       Rename{},
+		"Displacement": Displacement{},
+		"Path":         Path{},
+		"Rule":         Rule{},
 	})
 }

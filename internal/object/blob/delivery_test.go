@@ -1,6 +1,9 @@
 package blob
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
 	"testing"
 	"time"
 
@@ -10,11 +13,12 @@ import (
 )
 
 func TestADeliveryOutlastsAnUpgradeAndARestore(t *testing.T) {
+	var displaced Displacement
 	delivery := func(p Properties, container string, version format.Version) Delivery {
 		in := Container{Name: container, Format: format.NewGate(version)}
 		var m Movable
 		m.Properties = p
-		return m.DeliveryTo(Ref{Container: in, Name: "old"}, Ref{Container: in, Name: "new"})
+		return m.DeliveryTo(Ref{Container: in, Name: "old"}, Ref{Container: in, Name: "new"}, displaced)
 	}
 	h := head{Properties: Properties{Type: BlockBlob, Modified: 1000, modifiedOffset: 10, relabelledAfter: 5, Immutability: Immutability{Until: 7, ends: 8}}}
 	before, after := delivery(h.Properties, "lake", format.V7), delivery(h.Properties, "lake", format.V8)
@@ -28,7 +32,31 @@ func TestADeliveryOutlastsAnUpgradeAndARestore(t *testing.T) {
 	if !delivery(h.Properties, "copy", format.V8).Is(after.Digest) {
 		t.Error("a restore has changed the digest")
 	}
+	displaced = Displacement{"lake", "lake", Ticks(time.Hour / tick)}
+	if !delivery(h.Properties, "copy", format.V8).Is(before.Digest) {
+		t.Error("a restored rename does not know a digest from before format 8")
+	}
 	if h.Modified++; delivery(h.Properties, "copy", format.V8).Is(after.Digest) {
 		t.Error("a write has not changed the digest")
+	}
+}
+
+func TestARestoredRecordKeepsItsFirstNamesAndTheSumOfItsShifts(t *testing.T) {
+	log, random := RenameLog{newFixture(t).store}, rand.New(rand.NewPCG(1, 2))
+	for kind := FileRename; kind <= MoreReplaced; kind++ {
+		want := Rename{ID: "id", Kind: kind, Source: Path{"lake", "old"}, Destination: Path{"pond", "new"}, MovesUpTo: 1 << 50, Replaces: []uint64{1}}
+		record := want
+		want.Displaced = Displacement{Source: "lake", Destination: "pond"}
+		for range 20 {
+			shift := Ticks(random.Int64N(1<<40) - 1<<39)
+			want.Source.Container, want.Destination.Container = fmt.Sprint(random.Int()), fmt.Sprint(random.Int())
+			want.MovesUpTo, want.Displaced.Shift = want.MovesUpTo+shift, want.Displaced.Shift+shift
+			must.Succeed(t, log.Restore(t.Context(), record.Between(want.Source.Container, want.Destination.Container), time.Duration(shift)*tick))
+			must.Succeed(t, record.UnmarshalBinary(must.Get(must.Get(log.All(t.Context()))[0].MarshalBinary())))
+			must.Succeed(t, log.Drop(t.Context(), "id"))
+			if !reflect.DeepEqual(record, want) {
+				t.Fatalf("got %+v, want %+v", record, want)
+			}
+		}
 	}
 }

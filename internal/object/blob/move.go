@@ -87,30 +87,29 @@ type Delivery struct {
 // Is reports whether a digest is that delivery's.
 func (d Delivery) Is(digest string) bool { return digest == d.Digest || digest == d.other }
 
-// DeliveryTo is the same for every part.
-func (m *Movable) DeliveryTo(from, to Ref) Delivery {
+// DeliveryTo is the same for every part. The displacement is that of the rename's record, if a restore has stored that.
+func (m *Movable) DeliveryTo(from, to Ref, d Displacement) Delivery {
 	p := m.Properties
 	p.Lease = Lease{} // It does not move.
-	digest := func() string {
+	digest := func(source, destination string) string {
 		var c codec
-		for _, name := range []string{from.Container.Name, from.Name, to.Container.Name, to.Name} {
+		for _, name := range []string{source, from.Name, destination, to.Name} {
 			text(&c, &name)
 		}
 		p.code(&c)
 		sum := sha256.Sum256(append(c.out, m.staging...))
 		return string(sum[:])
 	}
-	format7 := digest()
+	p.modifiedOffset += d.Shift
+	p.Immutability.ends.shift(-d.Shift)
+	format7 := digest(cmp.Or(d.Source, from.Container.Name), cmp.Or(d.Destination, to.Container.Name))
 
 	// Format 8 leaves out what a restore may change.
 	p.modifiedOffset, p.Immutability.ends = 0, 0
-	if from.Container.Name == to.Container.Name {
-		from.Container.Name, to.Container.Name = "", ""
-	}
 	if from.Container.Format.AtLeast(format.V8) {
-		return Delivery{digest(), format7}
+		return Delivery{digest("", ""), format7}
 	}
-	return Delivery{format7, digest()}
+	return Delivery{format7, digest("", "")}
 }
 
 // Delivering returns a Ref whose Put gives the new blob's Origin that delivery. It has no effect before format 7.

@@ -53,24 +53,47 @@ var listRenamesCommand = &partition.Command{Op: 0xbb, Name: "rename.list", Effec
 		return encode(&page), err
 	}}
 
-// copySeparator comes between the name of a restored copy of a container, and the ID that its original's rename still has.
+// copySeparator follows each name of a restored container, ahead of the ID that the original's rename still has.
 const copySeparator = "@"
 
 // FirstID is the ID under which the rename began, and which its destination's delivery has.
 func (r *Rename) FirstID() string { return r.ID[strings.LastIndex(r.ID, copySeparator)+1:] }
 
+// Displacement is what restores have changed of a rename. Its zero value means nothing.
+type Displacement struct {
+	Source      string `cbor:"Source"` // The names that its containers had when it began.
+	Destination string `cbor:"Destination"`
+	Shift       Ticks  `cbor:"Shift"` // How far the source's run times have been moved since.
+}
+
+func (d *Displacement) code(c *codec) {
+	text(c, &d.Source)
+	text(c, &d.Destination)
+	number(c, &d.Shift)
+}
+
+// Between returns the record for containers that have been restored under those names.
+func (r Rename) Between(source, destination string) Rename {
+	if r.Displaced.Source == "" {
+		r.Displaced.Source, r.Displaced.Destination = r.Source.Container, r.Destination.Container
+	}
+	r.Source.Container, r.Destination.Container = source, destination
+	return r
+}
+
 // Restore stores a backup's record with its run times moved on, unless it is there already. A rename's own record must come before its further ones.
 func (l RenameLog) Restore(ctx context.Context, r Rename, shift time.Duration) error {
-	prefix := r.Source.Container + copySeparator
+	prefix := r.Source.Container + copySeparator + r.Destination.Container + copySeparator
 	original, originalErr := l.Get(ctx, r.WholeID())
 	copied, err := l.Get(ctx, prefix+r.WholeID())
 	if err := cmp.Or(originalErr, err); err != nil {
 		return err
 	}
-	if copied != nil || original != nil && original.Source != r.Source {
+	if copied != nil || original != nil && (original.Source != r.Source || original.Destination != r.Destination) {
 		r.ID = prefix + r.ID
 	}
 	r.MovesUpTo.shift(Ticks(shift / tick))
+	r.Displaced.Shift += Ticks(shift / tick)
 	_, err = l.Executor.Execute(ctx, restoreRenameCommand, partition.Request{Key: renameKey(r.ID), Args: encode(&r)})
 	return err
 }

@@ -42,6 +42,8 @@ type Rename struct {
 	MergesInto Ticks    `cbor:"MergesInto"` // For a merge, the Created of the destination's blob.
 	Replaces   []uint64 `cbor:"Replaces"`   // The Fingerprint of each file that may be replaced, in order.
 	Clashes    bool     `cbor:"Clashes"`    // A name beneath the source is both a file and a prefix.
+
+	Displaced Displacement `cbor:"Displaced"` // It needs format 8.
 }
 
 // Path names a blob within an account.
@@ -59,13 +61,29 @@ const (
 	DirectoryRename RenameKind = 2 // It has begun if the destination's delivery is its ID.
 	DirectoryMerge  RenameKind = 3 // Its destination has a blob already, so it begins with its record.
 	MoreReplaced    RenameKind = 4 // It only holds more Replaces of another record.
+
+	// A restore has brought back only one of the rename's two containers. See Rename.HalfIn.
+	SourceHalf      RenameKind = 5
+	DestinationHalf RenameKind = 6
+
+	displacementFollows RenameKind = 1 << 6 // It is set only in a stored kind.
 )
 
 func (r *Rename) code(c *codec) {
 	for _, field := range []*string{&r.ID, &r.Account, &r.Source.Container, &r.Source.Name, &r.Destination.Container, &r.Destination.Name, &r.LeaseID} {
 		text(c, field)
 	}
-	number(c, &r.Kind)
+	kind := r.Kind
+	if r.Displaced != (Displacement{}) {
+		kind |= displacementFollows
+	}
+	number(c, &kind)
+	if c.decoding {
+		r.Kind, r.Displaced = kind&^displacementFollows, Displacement{}
+	}
+	if kind&displacementFollows != 0 {
+		r.Displaced.code(c)
+	}
 	number(c, &r.MovesUpTo)
 	number(c, &r.MergesInto)
 	list(c, &r.Replaces, func(n *uint64, c *codec) { number(c, n) })
@@ -170,7 +188,7 @@ var dropRenameCommand = &partition.Command{Op: 0x79, Name: "rename.drop", Effect
 		tx.Lock(keys.Boundary(request.Key))
 		var l loggedRename
 		row, found, err := tx.Get(request.Key)
-		if found && l.load(row) == nil && l.Kind != FileRename && l.Kind != MoreReplaced {
+		if found && l.load(row) == nil && (l.Kind == DirectoryRename || l.Kind == DirectoryMerge) {
 			partition.NoteMove(tx, []byte(EndedRenames(l.Account)))
 		}
 		tx.Delete(request.Key)

@@ -16,7 +16,7 @@ func (k *keeper) endSeed(ctx context.Context, progress *Progress) error {
 		return err
 	}
 	for _, r := range renames {
-		if r.Account == k.name {
+		if r.Account == k.name && !r.IsHalf() {
 			return fmt.Errorf("the seed waits for the rename of %q in %s to be finished", r.Source.Name, r.Source.Container)
 		}
 	}

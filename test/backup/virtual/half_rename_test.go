@@ -14,7 +14,6 @@ import (
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
 	"strake/test/harness"
-	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -47,22 +46,27 @@ func awaitRenamed(t *testing.T, target *harness.Cluster, container string) {
 }
 
 func checkRenamed(t *testing.T, target *harness.Cluster, container string) error {
+	return checkNames(t, target, container, "new", "new/file")
+}
+
+func checkNames(t *testing.T, target *harness.Cluster, container string, want ...string) error {
 	var names []string
 	for _, b := range must.Get(target.Clients().Blobs.NewListBlobsFlatPager(container, nil).NextPage(t.Context())).Segment.BlobItems {
 		names = append(names, *b.Name)
 	}
-	if !slices.Equal(names, []string{"new", "new/file"}) {
+	if !slices.Equal(names, want) {
 		return fmt.Errorf("there are %q", names)
 	}
 	return nil
 }
 
 // copyFile leaves the file under both its names.
-func copyFile(t *testing.T, lake blob.Container, version format.Version) {
+func copyFile(t *testing.T, lake blob.Container, into string, version format.Version) {
 	from, to := blob.Ref{Container: lake, Name: "old/file"}, blob.Ref{Container: lake, Name: "new/file"}
+	to.Container.Name = into
 	m := must.Get(from.Movable(t.Context(), blob.MoveOptions{To: to}))
 	from.Container.Format = format.NewGate(version)
-	m.Origin.Delivery = m.DeliveryTo(from, to).Digest
+	m.Origin.Delivery = m.DeliveryTo(from, to, blob.Displacement{}).Digest
 	must.Get(to.Receive(t.Context(), m, blob.Conditions{}))
 }
 
@@ -82,7 +86,7 @@ func TestARenameThatWasUnderWayIsFinishedAfterARestore(t *testing.T) {
 func TestARenameIsFinishedInARestoredCopyOfItsContainerToo(t *testing.T) {
 	harness.Run(t, harness.Options{Racks: 3}, func(t *testing.T, c *harness.Cluster) {
 		ctx, backups := t.Context(), c.Backups(nil)
-		copyFile(t, beginRename(t, c, backups), format.V8)
+		copyFile(t, beginRename(t, c, backups), "lake", format.V8)
 
 		only := backup.Selection{Service: catalog.Containers, Account: c.Account, Name: "lake", As: "copy"}
 		must.Succeed(t, backups.Restore(ctx, must.Get(backups.Create(t)), only))
@@ -114,37 +118,58 @@ func TestABackupThatSpansTheEndOfAnUpgradeHasTheRecordsOfRenames(t *testing.T) {
 	})
 }
 
+// backUpRenameIntoPond returns once the original's rename has been finished.
+func backUpRenameIntoPond(t *testing.T, c *harness.Cluster) (restore func(name, as string)) {
+	backups := c.Backups(nil)
+	must.Get(c.Clients().Blobs.CreateContainer(t.Context(), "pond", nil))
+	copyFile(t, beginRenameInto(t, c, backups, "pond"), "pond", format.V7)
+	a := must.Get(backups.Create(t))
+	awaitNoRecord(t, c)
+	return func(name, as string) {
+		must.Succeed(t, backups.Restore(t.Context(), a, backup.Selection{Service: catalog.Containers, Account: c.Account, Name: name, As: as}))
+	}
+}
+
+func awaitNoRecord(t *testing.T, c *harness.Cluster) {
+	time.Sleep(blob.RenameGrace) // The time is virtual.
+	log := blob.RenameLog{Executor: c.Admin.Executor(t.Context())}
+	c.Await("the end of the records", func() error {
+		if left := must.Get(log.All(t.Context())); len(left) > 0 {
+			return fmt.Errorf("there are %v", left)
+		}
+		return nil
+	})
+}
+
 func TestARenameIsFinishedOnceBothItsContainersHaveBeenRestored(t *testing.T) {
 	harness.Run(t, harness.Options{Racks: 3}, func(t *testing.T, c *harness.Cluster) {
-		ctx, blobs, backups := t.Context(), c.Clients().Blobs, c.Backups(nil)
-		must.Get(blobs.CreateContainer(ctx, "pond", nil))
-		beginRenameInto(t, c, backups, "pond")
-		a := must.Get(backups.Create(t))
-		time.Sleep(blob.RenameGrace) // The time is virtual.
-		awaitRenamed(t, c, "pond")
-		c.Await("the end of the record", func() error {
-			if left := must.Get(blob.RenameLog{Executor: backups.Accounts.Executor}.All(ctx)); len(left) > 0 {
-				return fmt.Errorf("there are %v", left)
-			}
-			return nil
-		})
+		restore := backUpRenameIntoPond(t, c)
 		for _, name := range []string{"lake", "pond"} {
-			must.Get(blobs.DeleteContainer(ctx, name, nil))
-			must.Succeed(t, backups.Restore(ctx, a, backup.Selection{Service: catalog.Containers, Account: c.Account, Name: name, As: name}))
+			must.Get(c.Clients().Blobs.DeleteContainer(t.Context(), name, nil))
+			restore(name, name)
 		}
-		time.Sleep(blob.RenameGrace + time.Minute)
-		known.Bug(t, "rename-restored-in-parts", checkRenamed(t, c, "pond"))
+		restore("pond", "pond2")
+		restore("lake", "lake2")
+		restore("lake", "alone")
+		time.Sleep(2 * blob.RenameGrace) // The time is virtual.
+		for _, suffix := range []string{"", "2"} {
+			must.Succeed(t, checkRenamed(t, c, "pond"+suffix))
+			must.Succeed(t, checkNames(t, c, "lake"+suffix))
+		}
+		must.Succeed(t, checkNames(t, c, "alone", "old", "old/file"))
+		must.Get(c.Clients().Blobs.DeleteContainer(t.Context(), "alone", nil))
+		awaitNoRecord(t, c)
 	})
 }
 
 func TestARestoredRenameKnowsACopyFromBeforeFormat8(t *testing.T) {
 	harness.Run(t, harness.Options{Racks: 3}, func(t *testing.T, c *harness.Cluster) {
 		backups := c.Backups(nil)
-		copyFile(t, beginRename(t, c, backups), format.V7)
+		copyFile(t, beginRename(t, c, backups), "lake", format.V7)
 		only := backup.Selection{Service: catalog.Containers, Account: c.Account, Name: "lake", As: "copy"}
 		must.Succeed(t, backups.Restore(t.Context(), must.Get(backups.Create(t)), only))
-		time.Sleep(blob.RenameGrace + time.Minute) // The time is virtual.
+		awaitNoRecord(t, c)
 		must.Succeed(t, checkRenamed(t, c, "lake"))
-		known.Bug(t, "older-copy-keeps-both", checkRenamed(t, c, "copy"))
+		must.Succeed(t, checkRenamed(t, c, "copy"))
 	})
 }
