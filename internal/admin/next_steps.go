@@ -28,7 +28,7 @@ var nextSteps = map[string]func(*Status) string{
 	"new-leader":            always("Nothing needs doing. This usually ends within seconds."),
 	"disk-full":             always("Free the space that other programs have taken there, or add a node to that rack."),
 	"under-replicated":      whileUnderReplicated,
-	"removal-unfinished":    always("If `strake node remove` was interrupted, run it again. `strake node undrain` takes the removal back."),
+	"removal-unfinished":    whileRemoving,
 	"mirror-short":          always("Mend any other cause first, and then look for \"mirror\" in the leader's log."),
 	"time-in-doubt":         always("Find out which time is right, by a clock that has another source."),
 	"site-frozen":           always("A failover takes seconds. If this lasts, `strake site status NAME` says why; run the interrupted command again."),
@@ -91,6 +91,13 @@ func whileUnderReplicated(s *Status) string {
 		return "Repair has nowhere to put the copies. Bring nodes back, or add some."
 	}
 	return "Repair needs no command. Stop no other node until it has finished."
+}
+
+func whileRemoving(s *Status) string {
+	if slices.ContainsFunc(s.Nodes, NodeStatus.changesDisks) {
+		return "Unmount no disk until this has cleared. Requests are served meanwhile."
+	}
+	return "If `strake node remove` was interrupted, run it again. `strake node undrain` takes the removal back."
 }
 
 // onlyOr returns the name if there is just one, and otherwise what stands for any in a command.

@@ -215,7 +215,7 @@ func nodesDown(s *Status) string {
 			size[n.Rack]++
 			if n.twinned {
 				twinned = append(twinned, n.ID)
-			} else if n.State == Unready && !n.presumed {
+			} else if n.State == Unready && !n.presumed && !n.changesDisks() {
 				unready = append(unready, n.ID)
 			} else if n.State == Down {
 				down[n.Rack] = append(down[n.Rack], n.ID)
@@ -238,7 +238,7 @@ func nodesDown(s *Status) string {
 func coordinatorsDown(s *Status) string {
 	ids := map[NodeState][]string{}
 	for _, n := range s.Nodes {
-		if slices.Contains(n.Roles, Coordinator) {
+		if slices.Contains(n.Roles, Coordinator) && !n.changesDisks() {
 			ids[n.State] = append(ids[n.State], n.ID)
 		}
 	}
@@ -300,14 +300,22 @@ func underReplicated(s *Status) string {
 	return strings.TrimSpace(text + ". " + nodesAwaited(s))
 }
 
+func (n NodeStatus) changesDisks() bool { return n.State == Unready && n.Note == DisksAreChanging }
+
 // removalUnfinished names every node that is listed, since one that has been shut out is not.
 func removalUnfinished(s *Status) string {
 	ids := map[string][]string{}
+	cannotEmpty := disksThat(s, func(n stream.NodeStatus) bool { return n.Up && n.CannotEmpty })
+	var changing []string
 	for _, n := range s.Nodes {
 		ids[n.AdminState] = append(ids[n.AdminState], n.ID)
+		if n.changesDisks() && !slices.Contains(cannotEmpty, n.ID) {
+			changing = append(changing, n.ID)
+		}
 	}
 	const stays = "A disk that is off the list of %s stays in service, since the others lack room for its replicas: add a disk, or list it again. "
-	return strings.TrimSpace(sentence(disksThat(s, func(n stream.NodeStatus) bool { return n.Up && n.CannotEmpty }), stays, stays) +
+	return strings.TrimSpace(sentence(cannotEmpty, stays, stays) +
+		sentence(changing, "Node %s is changing its disks. ", "Nodes %s are changing their disks. ") +
 		sentence(ids[stream.Leaving.String()], "Node %s is being removed. ", "Nodes %s are being removed. ") +
 		sentence(ids[stream.Removed.String()], "Node %s has been emptied, but is not shut out.", "Nodes %s have been emptied, but are not shut out."))
 }

@@ -165,3 +165,13 @@ func TestNodesThatWaitOnlyForTheirListOfDisksServe(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatChangesItsDisksIsNotCalledDown(t *testing.T) {
+	m := healthyManagers()
+	s := Describe(nil, m.Membership, m.ClusterStatus, m.Partitions)
+	n := &s.Nodes[0]
+	n.State, n.Note, n.Roles = Unready, DisksAreChanging, []Role{Coordinator, Extent}
+	if causes := Detector(s).Causes; len(causes) != 1 || causes[0].Code != "removal-unfinished" || !strings.Contains(causes[0].Next, "disk") {
+		t.Errorf("the causes are %+v", causes)
+	}
+}
