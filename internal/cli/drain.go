@@ -193,5 +193,8 @@ func undrain(ctx context.Context, c chosen) error {
 			_, err = partition.Undrain.Call(ctx, c.leader, id)
 		}
 	}
+	if err == nil && c.hasFrontend() {
+		err = c.client.WithdrawRemoval(ctx, c.ids)
+	}
 	return err
 }

@@ -134,20 +134,32 @@ func remove(ctx context.Context, c chosen) error {
 	return c.client.ShutOut(ctx, leaving)
 }
 
+func (c chosen) hasFrontend() bool {
+	return slices.ContainsFunc(c.ids, func(id string) bool { return slices.Contains(c.status.Node(id).Roles, admin.Frontend) })
+}
+
 // checkOtherRemovals counts the nodes that other commands are about to shut out. No manager knows of those that are only front-ends.
 func (c chosen) checkOtherRemovals(ctx context.Context) error {
-	if !slices.ContainsFunc(c.ids, func(id string) bool { return slices.Contains(c.status.Node(id).Roles, admin.Frontend) }) {
+	if !c.hasFrontend() {
 		return nil
 	}
-	going, err := c.client.AnnounceRemoval(ctx, c.ids)
+	earlier, err := c.client.AnnounceRemoval(ctx, c.ids)
 	if err != nil {
 		return err
 	}
 	status, err := c.client.Status(ctx)
-	if err != nil {
-		return err
+	if err == nil {
+		err = chosen{ids: slices.Concat(c.ids, earlier)}.checkAFrontendStays(status)
+		others := slices.DeleteFunc(slices.Clone(earlier), func(id string) bool { return slices.Contains(c.ids, id) || !status.Node(id).IsStorage() })
+		if err != nil && len(others) > 0 {
+			err = fmt.Errorf("%w, or undrain %s, whose removal has begun", err, strings.Join(others, ", "))
+		}
 	}
-	return chosen{ids: going}.checkAFrontendStays(status)
+	if err != nil {
+		own := slices.DeleteFunc(slices.Clone(c.ids), func(id string) bool { return slices.Contains(earlier, id) })
+		return errors.Join(err, c.client.WithdrawRemoval(ctx, own))
+	}
+	return nil
 }
 
 // knownKeys lists every key of every account, and replaces each if it is told to.

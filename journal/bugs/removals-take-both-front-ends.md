@@ -10,16 +10,17 @@ By the code, `checkRoleStays` (`internal/cli/remove.go`) knows of another remova
 
 ## Fix
 
-From format 8 on, the command announces a front-end to the leader before it shuts it out. The leader answers with all that have been announced in the last minute, and none of those counts as staying.
+From format 8 on, the command announces a front-end to the leader before it shuts it out. The coordinators store that, and answer with all that have been announced before. None of those counts as staying.
+A command that is refused withdraws its announcement, and so does `strake node undrain`.
 
 ## Tests
 
-`TestAFrontEndIsNotRemovedWhileAnotherCommandRemovesTheOther`, in `test/operations`. The script that showed the bug passed in its one run with the fix.
+`TestAFrontEndIsNotRemovedWhileAnotherCommandRemovesTheOther`, in `test/operations`, which also changes the leader. The script that showed the bug passed in its one run with the first fix.
 
 ## Cost
 
-One more procedure. A front-end whose removal was refused still counts as going for a minute.
+Two procedures, and a small record for each front-end that has been removed. If a command is interrupted just before its last step, its node counts as going until it is removed or undrained. The refusal of another removal names it.
 
-## Left
+## Tried and failed
 
-The leader keeps the announcements in memory. By reading, two commands can still both succeed if the lead changes between their announcements, and the first has not yet shut its node out.
+The first fix kept the announcements in the leader's memory, for a minute. After a change of leader the test's second removal succeeded.

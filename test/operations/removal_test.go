@@ -200,4 +200,13 @@ func TestAFrontEndIsNotRemovedWhileAnotherCommandRemovesTheOther(t *testing.T) {
 	must.Get(c.Admin.AnnounceRemoval(t.Context(), frontends[:1]))
 	wantRefusal(t, c, "no front-end", "node", "remove", frontends[1])
 	awaitHealthy(c)
+
+	c.Restart(c.Status().Leaders.StreamManager)
+	awaitHealthy(c)
+	wantRefusal(t, c, "undrain "+frontends[0], "node", "remove", frontends[1])
+	if going := must.Get(c.Admin.AnnounceRemoval(t.Context(), nil)); !slices.Equal(going, frontends[:1]) {
+		t.Errorf("after a refusal, %v count as going", going)
+	}
+	c.JSON(nil, "node", "undrain", frontends[0])
+	c.JSON(nil, "node", "remove", frontends[1])
 }

@@ -3,6 +3,7 @@ package dashboard
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 
@@ -69,6 +70,13 @@ func (f *nodeFacts) of(id string) string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.byNode[id]
+}
+
+// nodes lists those that have a fact.
+func (f *nodeFacts) nodes() []string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Sorted(maps.Keys(f.byNode))
 }
 
 // prune forgets the nodes that have been removed from the cluster, and returns the facts of the rest.

@@ -56,13 +56,14 @@ type NodeRecords struct {
 	// These are of all nodes.
 	blobHosts *nodeFacts
 	roles     *nodeFacts // With spaces between them.
+	removals  *nodeFacts // Those that a command has announced.
 }
 
 // NewNodeRecords returns a Follower with no state.
 func NewNodeRecords() *NodeRecords {
 	return &NodeRecords{
 		known: map[string]introduction{}, heard: map[string]bool{},
-		blobHosts: newNodeFacts("blob-hosts/", format.V7), roles: newNodeFacts("roles/", format.V8),
+		blobHosts: newNodeFacts("blob-hosts/", format.V7), roles: newNodeFacts("roles/", format.V8), removals: newNodeFacts("removals/", format.V8),
 	}
 }
 
@@ -70,7 +71,7 @@ func NewNodeRecords() *NodeRecords {
 func (a *NodeRecords) Apply(op coordinator.Op) error {
 	id, ours := strings.CutPrefix(op.Key, nodeRecordPrefix)
 	if !ours {
-		return cmp.Or(a.blobHosts.apply(op), a.roles.apply(op))
+		return cmp.Or(a.blobHosts.apply(op), a.roles.apply(op), a.removals.apply(op))
 	}
 	delete(a.known, id)
 	if op.Value == nil {

@@ -42,6 +42,7 @@ func NewService(self string, client *admin.Client) *Service {
 	coordinator.Serve(client.Endpoint, &s.leaderState, admin.AskNotes, (*Recorder).tellNotes)
 	coordinator.Serve(client.Endpoint, &s.leaderState, admin.NoteGoodBackup, (*Recorder).noteBackup)
 	coordinator.Serve(client.Endpoint, &s.leaderState, admin.AnnounceRemoval, (*Recorder).announceRemoval)
+	coordinator.Serve(client.Endpoint, &s.leaderState, admin.WithdrawRemoval, (*Recorder).withdrawRemoval)
 	coordinator.Serve(client.Endpoint, &s.leaderState, fetchUsage, (*Recorder).fetchUsage)
 	coordinator.Serve(client.Endpoint, &s.leaderState, fetch, (*Recorder).fetch)
 	coordinator.Serve(client.Endpoint, &s.leaderState, introduce, (*Recorder).meet)
@@ -102,7 +103,6 @@ type Recorder struct {
 	term     coordinator.Term
 	nodes    *NodeRecords
 	notebook *Notebook
-	removals removals
 	usage    *usage.Collector
 	accounts atomic.Pointer[usage.Accounts]
 }

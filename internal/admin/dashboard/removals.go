@@ -2,31 +2,27 @@ package dashboard
 
 import (
 	"context"
-	"maps"
-	"slices"
-	"sync"
-	"time"
+
+	"strake/internal/rpc"
 )
 
-// removalLife is longer than a command takes to shut nodes out, after which the membership says so.
-const removalLife = time.Minute
+// An announcement outlasts the removal itself, since the next command may have yet to hear of that.
 
-// removals are those that commands have announced in this term.
-type removals struct {
-	mu          sync.Mutex
-	announcedAt map[string]time.Time
+func (r *Recorder) announceRemoval(ctx context.Context, ids []string) ([]string, error) {
+	return r.noteRemovals(ids, "going"), r.term.Sync(ctx)
 }
 
-func (r *Recorder) announceRemoval(_ context.Context, ids []string) ([]string, error) {
-	rs := &r.removals
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
-	if rs.announcedAt == nil {
-		rs.announcedAt = map[string]time.Time{}
-	}
-	maps.DeleteFunc(rs.announcedAt, func(_ string, at time.Time) bool { return time.Since(at) > removalLife })
+func (r *Recorder) withdrawRemoval(ctx context.Context, ids []string) (rpc.None, error) {
+	r.noteRemovals(ids, "")
+	return rpc.None{}, r.term.Sync(ctx)
+}
+
+func (r *Recorder) noteRemovals(ids []string, fact string) (earlier []string) {
+	r.nodes.mu.Lock()
+	defer r.nodes.mu.Unlock()
+	earlier = r.nodes.removals.nodes()
 	for _, id := range ids {
-		rs.announcedAt[id] = time.Now()
+		r.nodes.removals.note(r.term, r.client.Endpoint.Format(), id, fact)
 	}
-	return slices.Sorted(maps.Keys(rs.announcedAt)), nil
+	return earlier
 }
