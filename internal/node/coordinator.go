@@ -30,6 +30,7 @@ func (p *process) addCoordinator() error {
 	streams := streammanager.NewService(streammanager.Config{
 		Endpoint: p.endpoint, Format: p.format, Health: detector, Log: p.log.With("role", "stream-manager"),
 		ShutOut:    func(id string) bool { return p.membership.Current().Removes(id) },
+		Replaced:   func(id string) bool { return len(p.membership.Current().Predecessors(id)) > 0 },
 		BeforeLoss: ranges.RaiseLeastVersion,
 	})
 	accounts := account.NewRegisterService(p.endpoint)

@@ -202,6 +202,9 @@ type DiskStatus struct {
 
 	// Unlisted means that the disk is to be emptied, once the manager finds room for that. It begins with format 8.
 	Unlisted bool `cbor:"Unlisted,omitempty"`
+
+	// ForLogs means that it takes blobs only if no other disk of its node works. It begins with format 8.
+	ForLogs bool `cbor:"ForLogs,omitempty"`
 }
 
 // NodeOrders answers a heartbeat.

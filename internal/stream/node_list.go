@@ -15,6 +15,22 @@ type NodeList struct {
 	ShutOut []string   `cbor:"ShutOut"` // These hold nothing, and never will.
 
 	Recoveries uint64 `cbor:"Recoveries,omitempty"` // The forced recoveries and rebuilds before it was taken.
+
+	// Tenures has the nodes that have ever retired, from format 8 on. Nodes lacks those that have not come back.
+	Tenures []NodeTenure `cbor:"Tenures,omitempty"`
+}
+
+// Tenure counts the times that a node has retired or come back. A node that has retired holds nothing, and is
+// given nothing until it has joined again. Unlike one that is shut out, its name may be that of a later machine.
+type Tenure uint64
+
+// IsOver reports whether the node has retired, and not come back.
+func (t Tenure) IsOver() bool { return t%2 == 1 }
+
+// NodeTenure is one node's Tenure.
+type NodeTenure struct {
+	ID     string `cbor:"ID"`
+	Tenure Tenure `cbor:"Tenure"`
 }
 
 var (

@@ -18,7 +18,7 @@ func (v Volumes) Add(disks []DiskStatus) {
 func (v Volumes) Share(freeBytes int64, disks []DiskStatus) int64 {
 	var seen, own int64
 	for _, d := range disks {
-		if d.Failure == "" {
+		if d.Failure == "" && !d.ForLogs {
 			seen += d.FreeBytes
 			own += d.FreeBytes / max(1, v[d.Volume])
 		}

@@ -7,16 +7,17 @@ The control has no log disk, and no write failed in 2 runs of 2. Nor did any in 
 
 ## Cause
 
-By the code, `roomWithoutUnlisted`, in `internal/stream/manager`, counts the log disk's room, though that disk takes no blobs. It caps the sum at the node's room for blobs, but that includes the unlisted disk's room whenever it is not leaving. So the manager allows the emptying and forbids it by turns, and the node is full whenever it is allowed.
+`roomWithoutUnlisted`, in `internal/stream/manager`, counted the log disk's room, though that disk takes no blobs. It capped the sum at the node's room for blobs, but that includes the unlisted disk's room whenever it is not leaving. So the manager allowed the emptying and forbade it by turns, and the node was full whenever it was allowed.
 
 ## Fix
 
-It is open.
+A heartbeat says which disk is for logs. The manager counts its room only if no other disk stays, and works the reserve out from the disks that stay. So the estimate no longer depends on whether the emptying has begun.
+A log disk on a shared volume also lowered its node's share of the cluster's room, and no longer does.
 
 ## Tests
 
-`test/known/scripts/maintenance/log-disk-counts-as-room.py`.
+`TestALogDiskIsNoRoomForTheReplicasOfAnother`, in `internal/stream/manager`, failed without the fix. In the script's one run with it, no write failed, and all 55 verdicts said why the disk stays.
 
 ## Cost
 
-Nothing has been changed.
+An optional field in the heartbeat, from format 8 on.

@@ -6,13 +6,23 @@ An independent test of recoveries replaced a coordinator that also stored, remov
 
 ## Cause
 
-By the code, `survey` (`internal/stream/mirror/survey.go`) leaves out only the nodes that are shut out by name. The new coordinator keeps the name, so the earlier machine never is. [replaced-coordinator-stays-down](replaced-coordinator-stays-down.md) mended only the status.
+`survey` (`internal/stream/mirror/survey.go`) left out only the nodes that are shut out by name. The new coordinator keeps the name, so the earlier machine never is. [replaced-coordinator-stays-down](replaced-coordinator-stays-down.md) mended only the status.
+
+## Fix
+
+Such a node retires once it has been emptied and the mirror is whole without it. It ceases to be a member, and the node list says so once that is durable. Its removal ends after the members have been asked to store that list.
+If the name is put back in service, it joins like a new node. A count of those turns, in its record and in the list, tells a rebuild which of two lists is the later.
 
 ## Tests
 
-`test/known/scripts/maintenance/rebuild-wants-removed-node.py` shows it.
+`TestARebuildWantsAReplacedCoordinatorOnlyWhileItMayStore` and `TestAnOldNodeListDoesNotRetireANodeThatHasComeBack`, in `internal/stream/manager`, failed without the fix. The script that showed the bug passes.
 
-## Left
+## Cost
 
-No fix has been built. The node list could name the coordinator as shut out, but that says that the name will never hold anything again. If the new coordinator were later given the extent role, a rebuild could pass over it without a warning.
-A safe fix must tell the two machines apart, as by their keys.
+A type of record and a field in the node list, from format 8 on.
+
+## Tried and failed
+
+To list the name as shut out was rejected on paper. If the new coordinator were later given the extent role, a rebuild could pass over it without a warning.
+
+A first version retired the node in the background, and the script still failed, since it stopped the coordinators as soon as the removal had ended. A second waited for the node to count as down, and so missed one that had only just died.

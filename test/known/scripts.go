@@ -20,9 +20,7 @@ func (s Script) Bug() string { return strings.TrimSuffix(path.Base(s.Path), ".py
 // Scripts lists those of all the open bugs that have no test in Go.
 var Scripts = []Script{
 	{Path: "access/token-misses-new-note.py", Long: true},
-	{Path: "maintenance/rebuild-wants-removed-node.py", Long: true},
 	{Path: "calls/flood-passes-budget.py", Long: true},
-	{Path: "maintenance/log-disk-counts-as-room.py", Long: true},
 	{Path: "calls/later-promotion-exposes-primary.py", Long: true},
 	{Path: "calls/both-rebooted-end-timers.py", Long: true},
 }

@@ -37,6 +37,7 @@ type leaderState struct {
 	manager  *Manager
 	client   *rpc.Endpoint
 	shutOut  sync.Map     // Its keys are nodes.
+	replaced sync.Map     // Likewise.
 	losses   atomic.Int64 // Calls of BeforeLoss.
 }
 
@@ -45,6 +46,9 @@ func newLeaderState(t testing.TB) *leaderState {
 	o.endpoint, o.client = o.network.Endpoint(t, coordinatorAddr), o.network.Endpoint(t, "client")
 	o.service = NewService(Config{Endpoint: o.endpoint, Log: quiet, ShutOut: func(id string) bool {
 		_, is := o.shutOut.Load(id)
+		return is
+	}, Replaced: func(id string) bool {
+		_, is := o.replaced.Load(id)
 		return is
 	}, BeforeLoss: func(context.Context) error {
 		o.losses.Add(1)

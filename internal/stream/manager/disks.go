@@ -44,15 +44,20 @@ func (n *node) hasUnlistedDisk() bool {
 // roomWithoutUnlisted is what the node would have above its reserve once it had emptied its unlisted disks on to its others.
 // It is negative if those cannot take it all.
 func (n *node) roomWithoutUnlisted() int64 {
-	var free, toMove int64
+	var toMove int64
+	freeBytes := map[bool]int64{} // By whether the disks are for logs.
 	for _, d := range n.disks {
 		if d.Unlisted {
 			toMove += d.UsedBytes
 		} else if d.Failure == "" && n.eligible() {
-			free += d.FreeBytes
+			freeBytes[d.ForLogs] += d.FreeBytes
 		}
 	}
-	return max(0, min(free, n.freeBytes)-n.reserveBytes()) - toMove
+	free, hasDataDisk := freeBytes[false]
+	if !hasDataDisk {
+		free = freeBytes[true]
+	}
+	return max(0, free-n.reserveWith(free)) - toMove
 }
 
 // haveRoomToEmpty reports whether a rack's unlisted disks can be emptied with room left. What does not fit in the rack

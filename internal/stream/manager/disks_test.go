@@ -92,6 +92,30 @@ func TestADiskStaysWhileItsReplicasHaveNowhereToGo(t *testing.T) {
 	})
 }
 
+func TestALogDiskIsNoRoomForTheReplicasOfAnother(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		c.write(stream.Blobs, "a1", "b1", "c1")
+		n := c.nodes["a1"].node
+		for name, capacityBytes := range map[string]int64{"log": 1 << 40, "small": 1} {
+			disk := disktest.NewMemory(0)
+			disk.SetCapacity(capacityBytes)
+			fs, err := disk.Mount()
+			c.must(err)
+			c.must(n.Attach(extentnode.Disk{Name: name, FS: fs, ForLogs: name == "log"}))
+		}
+		for range 100 {
+			n.Drain("")
+			time.Sleep(stream.HeartbeatInterval)
+			if c.status().Full {
+				c.Fatalf("the cluster is full, and the node's status is %+v", c.nodeStatus("a1"))
+			}
+		}
+		if status := c.nodeStatus("a1"); !status.CannotEmpty {
+			c.Errorf("the node's status is %+v", status)
+		}
+	})
+}
+
 func TestDisksThatLeaveTogetherTakeNoFragmentWithThem(t *testing.T) {
 	withCodedCluster(t, 6, 1, func(c codedCluster) {
 		c.writeCoded()

@@ -96,7 +96,8 @@ func (rc *reconciler) takeInventory(n *node) {
 func (rc *reconciler) admit(n *node, held []stream.ReplicaState) {
 	var joining bool
 	rc.locked(func() {
-		foreign := slices.ContainsFunc(held, func(r stream.ReplicaState) bool { return !n.isMember() || r.Extent.Whole() >= rc.meta.ids.reserved })
+		neverJoined := !n.isMember() && n.tenure == 0
+		foreign := slices.ContainsFunc(held, func(r stream.ReplicaState) bool { return neverJoined || r.Extent.Whole() >= rc.meta.ids.reserved })
 		if foreign && !n.foreign {
 			rc.announce("node %s is not used: it holds replicas that the coordinators never made; "+
 				"keep its disks as they are, and %s", n.ID, coordinator.SeeIncarnations)

@@ -31,6 +31,7 @@ type joinController struct {
 	meta      *metadata
 	tracker   *nodeTracker
 	publisher *nodeListPublisher
+	replaced  func(id string) bool
 
 	// The leadership's lock guards this, and each node's joinState.
 	joining bool // Members are being asked to store a list that names new nodes.
@@ -50,12 +51,18 @@ type joinState struct {
 	stage      joinStage
 	waitWaived bool // An operator has written off the members that it was waiting for.
 	cannotList bool // It is a member, and failed, or was too slow, when the node list was last to be stored.
+
+	tenure       stream.Tenure // As its record has it (retirement.go),
+	listedTenure stream.Tenure // and as the node list may.
+	retiring     bool          // The members have yet to store a list which says that it has retired.
 }
 
 // isMember reports whether the node has joined, and so may hold replicas.
 func (n *node) isMember() bool { return n.admitted && n.stage == joined }
 
-func (n *node) isReadyToJoin() bool { return n.admitted && n.stage == pending && n.confirmed() }
+func (n *node) isReadyToJoin() bool {
+	return n.admitted && n.stage == pending && n.confirmed() && !n.isRetired()
+}
 
 // neededRacks is in how many racks the list must be stored before a node joins.
 // Fewer than two do only while the cluster has no more, or once the others have been written off.
@@ -130,8 +137,26 @@ func (jc *joinController) startJoining() {
 		return
 	}
 	jc.joining = true
-	jc.publisher.relist()
 	joiners := slices.DeleteFunc(slices.Clone(jc.meta.nodes), func(n *node) bool { return !n.isReadyToJoin() })
+	for _, n := range joiners {
+		jc.endRetirement(n)
+	}
+	await := jc.spreadList(joiners)
+	go func() {
+		synced := await()
+		if !jc.finishJoining(jc.term.Context(), joiners, synced) && wait.Sleep(jc.term.Context(), joinRetryPause) != nil {
+			return
+		}
+		jc.locked(func() {
+			jc.joining = false
+			jc.startJoining()
+		})
+	}()
+}
+
+// spreadList asks a member of each rack to store the present node list. Await is awaitLists for those calls, and takes the lock.
+func (jc *joinController) spreadList(joiners []*node) (await func() (synced int)) {
+	jc.publisher.relist()
 	request := stream.SyncNodeListRequest{Manager: jc.term.Epoch(), Nodes: nodeIDs(joiners)}
 	asked := jc.listKeepers().onePerRack()
 	outcomes := make(chan listOutcome, len(asked))
@@ -142,16 +167,7 @@ func (jc *joinController) startJoining() {
 			outcomes <- listOutcome{n, err == nil}
 		}()
 	}
-	go func() {
-		synced := jc.awaitLists(asked, outcomes)
-		if !jc.finishJoining(jc.term.Context(), joiners, synced) && wait.Sleep(jc.term.Context(), joinRetryPause) != nil {
-			return
-		}
-		jc.locked(func() {
-			jc.joining = false
-			jc.startJoining()
-		})
-	}()
+	return func() int { return jc.awaitLists(asked, outcomes) }
 }
 
 type listOutcome struct {

@@ -86,7 +86,7 @@ func newManager(config Config, meta *metadata) *Manager {
 	}
 	m.collector = newCollector(l, meta, m.forgetExtent)
 	m.publisher = &nodeListPublisher{leadership: l, meta: meta}
-	m.joins = &joinController{leadership: l, meta: meta, tracker: m.tracker, publisher: m.publisher}
+	m.joins = &joinController{leadership: l, meta: meta, tracker: m.tracker, publisher: m.publisher, replaced: config.Replaced}
 	m.reconciler = &reconciler{
 		leadership: l, meta: meta, assessor: m.assessor, tracker: m.tracker, placer: m.placer, repairer: m.repairer, joins: m.joins,
 		fragments: m.fragments, converter: m.converter, inventorySlots: wait.NewSlots(maxInventories),
@@ -155,6 +155,7 @@ func (m *Manager) tick() {
 		m.reconciler.sendNextCommand(n)
 	}
 	m.publisher.takeNodeList()
+	m.joins.retireReplaced()
 	m.joins.startJoining()
 	m.space.reviewSpace()
 	m.collector.collectGarbage()

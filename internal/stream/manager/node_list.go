@@ -36,8 +36,11 @@ func (p *nodeListPublisher) listNodes() stream.NodeList {
 	for _, n := range p.meta.nodes {
 		if p.shutOut(n.ID) && n.adminState == stream.Removed {
 			list.ShutOut = append(list.ShutOut, n.ID)
-		} else if n.admitted {
+		} else if n.admitted && !n.listedTenure.IsOver() {
 			list.Nodes = append(list.Nodes, n.Node)
+		}
+		if n.listedTenure > 0 {
+			list.Tenures = append(list.Tenures, stream.NodeTenure{ID: n.ID, Tenure: n.listedTenure})
 		}
 	}
 	return list

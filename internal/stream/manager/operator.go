@@ -27,9 +27,9 @@ func (m *Manager) status(ctx context.Context, _ rpc.None) (status stream.Cluster
 			}
 			status.Extents.UnderReplicated = max(status.Extents.UnderReplicated, int64(n.rechecking))
 			status.Nodes = append(status.Nodes, stream.NodeStatus{
-				Node: n.Node, Up: n.confirmed() && n.isMember() && !n.twins.seesTwins(m.now), Presumed: n.presumed(m.now), Silence: m.tracker.liveness.Silence(n),
+				Node: n.Node, Up: n.confirmed() && (n.isMember() || n.isRetired()) && !n.twins.seesTwins(m.now), Presumed: n.presumed(m.now), Silence: m.tracker.liveness.Silence(n),
 				Twinned: n.present() && n.twins.seesTwins(m.now), CannotEmpty: n.hasUnlistedDisk() && !m.meta.nodes.haveRoomToEmpty(n.Rack),
-				Failed: n.failed, Disks: n.disks, Full: n.full(), AdminState: n.adminState, UsedBytes: n.usedBytes, FreeBytes: n.freeBytes,
+				Failed: n.failed, Disks: n.disks, Full: n.full(), AdminState: m.joins.shownAdminState(n), UsedBytes: n.usedBytes, FreeBytes: n.freeBytes,
 				Replicas: int64(n.holdings()), OpenReplicas: n.openReplicas, NeededReplicas: n.neededReplicas() + m.meta.neededFragments(n), AwaitedFor: m.tracker.awaitedFor(n),
 			})
 		}

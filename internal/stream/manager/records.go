@@ -37,6 +37,7 @@ const (
 	idsRecord     = "7-ids"
 	pinRecord     = "8-pin"
 	erasureRecord = "9-erasure"
+	tenureRecord  = "a-tenure" // It needs format 8.
 )
 
 func recordKey[Number ~uint64](recordType string, number Number) string {
@@ -83,6 +84,15 @@ func (n *node) read(r *wire.Reader) {
 		id := stream.ExtentID(r.Uint())
 		n.storedDamage, n.damaged[id] = append(n.storedDamage, id), true
 	}
+}
+
+func (n *node) tenureOp() coordinator.Op {
+	return coordinator.Op{Key: recordKey(tenureRecord, n.number), Value: wire.AppendUint(newRecord(), uint64(n.tenure))}
+}
+
+func (n *node) readTenure(r *wire.Reader) {
+	n.tenure = stream.Tenure(r.Uint())
+	n.listedTenure = n.tenure
 }
 
 func (e *extent) op() coordinator.Op {

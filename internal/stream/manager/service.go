@@ -21,6 +21,9 @@ type Config struct {
 	// ShutOut reports whether a node has been removed from the cluster for good. If nil, none has. It must not block.
 	ShutOut func(id string) bool
 
+	// Replaced is like it, and reports whether a coordinator of that name has been given another machine.
+	Replaced func(id string) bool
+
 	// BeforeLoss is called before a log is sealed by force, and can prevent that by failing. It may be nil.
 	BeforeLoss func(context.Context) error
 
@@ -37,6 +40,9 @@ type Service struct {
 
 // NewService registers the procedures, which answer NotLeader outside a term.
 func NewService(config Config) *Service {
+	if config.Replaced == nil {
+		config.Replaced = func(string) bool { return false }
+	}
 	if config.ShutOut == nil {
 		config.ShutOut = func(string) bool { return false }
 	}

@@ -12,9 +12,12 @@ const exhaustedDivisor = 16
 
 func (n *node) capacityBytes() int64 { return n.usedBytes + n.freeBytes }
 
-func (n *node) reserveBytes() int64 {
+func (n *node) reserveBytes() int64 { return n.reserveWith(n.freeBytes) }
+
+// reserveWith is what the node's reserve would be if it had so many bytes free.
+func (n *node) reserveWith(freeBytes int64) int64 {
 	disks := int64(max(1, len(n.disks)))
-	return disks * stream.ReserveBytes(n.capacityBytes()/disks)
+	return disks * stream.ReserveBytes((n.usedBytes+freeBytes)/disks)
 }
 
 func (n *node) full() bool { return n.incarnation != 0 && n.freeBytes <= n.reserveBytes() }

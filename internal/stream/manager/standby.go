@@ -118,6 +118,11 @@ func (s *Standby) put(recordType string, number uint64, value []byte) (err error
 	switch recordType {
 	case nodeRecord:
 		s.putNode(number, &r)
+	case tenureRecord:
+		if s.nodes[number] == nil {
+			return errors.New("its node has no record")
+		}
+		s.nodes[number].readTenure(&r)
 	case setRecord:
 		s.putSet(stream.SetID(number), &r)
 	case rootsRecord, linksRecord:

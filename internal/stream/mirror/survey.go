@@ -27,7 +27,7 @@ func ask(ctx context.Context, endpoint *rpc.Endpoint, n rpc.Node) answer {
 }
 
 // survey asks the listed nodes, and every other that one of those who answer knows of, since the list may
-// be older than the nodes that have the mirror. It leaves out those that have been shut out.
+// be older than the nodes that have the mirror. It leaves out those that have been shut out, or have retired.
 func survey(ctx context.Context, endpoint *rpc.Endpoint, listed []rpc.Node) (nodes []rpc.Node, reports []stream.MirrorReport, whole []bool) {
 	var answers []answer
 	known, shutOut := map[string]bool{}, map[string]bool{}
@@ -43,8 +43,9 @@ func survey(ctx context.Context, endpoint *rpc.Endpoint, listed []rpc.Node) (nod
 		}
 		next = slices.DeleteFunc(next, func(n rpc.Node) bool { return shutOut[n.ID] })
 	}
+	tenures := latestTenures(answers)
 	for _, a := range answers {
-		if a.whole || !shutOut[a.node.ID] {
+		if a.whole || !shutOut[a.node.ID] && !tenures[a.node.ID].IsOver() {
 			nodes, reports, whole = append(nodes, a.node), append(reports, a.report), append(whole, a.whole)
 		}
 	}
@@ -64,4 +65,24 @@ func (a answer) teach(known, shutOut map[string]bool) (fresh []rpc.Node) {
 		}
 	}
 	return fresh
+}
+
+// latestTenures passes over the lists from before a recovery, which may have taken a retirement back.
+func latestTenures(answers []answer) map[string]stream.Tenure {
+	tenures := map[string]stream.Tenure{}
+	var recoveries uint64
+	for _, a := range answers {
+		for _, nodeList := range a.nodeLists {
+			if nodeList.Recoveries < recoveries {
+				continue
+			} else if nodeList.Recoveries > recoveries {
+				recoveries = nodeList.Recoveries
+				clear(tenures)
+			}
+			for _, n := range nodeList.Tenures {
+				tenures[n.ID] = max(tenures[n.ID], n.Tenure)
+			}
+		}
+	}
+	return tenures
 }
