@@ -12,6 +12,7 @@ func TestEncodedBytes(t *testing.T) {
 		"UseReserveRequest":    UseReserveRequest{},
 		"SyncNodeListRequest":  SyncNodeListRequest{},
 		"NodeList":             NodeList{},
+		"NodeTenure":           NodeTenure{},
 		"ClockReading":         ClockReading{},
 		"ClusterStatus":        ClusterStatus{},
 		"CommitRequest":        CommitRequest{},

@@ -485,8 +485,6 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [deputy-lacks-map](deputy-lacks-map.md) | No quota held without a leader, if the accounts' range had just moved. | fixed |
 | [busy-links](busy-links.md) | Writes wait for over 10 s when all links are nearly full. | **open** |
 | [sync-time-stays-ahead](sync-time-stays-ahead.md) | The Last Sync Time covered a missing write after both calendars had been set back. | fixed |
-| [rebuild-wants-removed-node](rebuild-wants-removed-node.md) | A rebuild asked for a removed node that had been a coordinator too. | **open** |
-| [sync-time-stays-ahead](sync-time-stays-ahead.md) | The Last Sync Time covered a missing write after both calendars had been set back. | **open** |
 | [rebuild-wants-removed-node](rebuild-wants-removed-node.md) | A rebuild asked for a removed node that had been a coordinator too. | fixed |
 | [escaped-signature-logged](escaped-signature-logged.md) | The access log held a signature that had been escaped twice. | fixed |
 | [restored-loss-unnamed](restored-loss-unnamed.md) | A backup of a restored cluster passed for whole, though a blob had lost its bytes. | fixed |
@@ -497,9 +495,8 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [prune-drops-lost-bytes](prune-drops-lost-bytes.md) | `prune --keep` removed the last backup that had a blob's lost bytes. | fixed |
 | [rename-restored-in-parts](rename-restored-in-parts.md) | A rename between two containers stayed unfinished if they were restored one after the other. | fixed |
 | [older-copy-keeps-both](older-copy-keeps-both.md) | A file that a rename copied before format 8 could keep both its names after a restore. | fixed |
-| [log-disk-counts-as-room](log-disk-counts-as-room.md) | Emptying a disk filled a node that had a log disk, and writes got 503. | open |
+| [log-disk-counts-as-room](log-disk-counts-as-room.md) | Emptying a disk filled a node that had a log disk, and writes got 503. | fixed |
 | [token-misses-new-note](token-misses-new-note.md) | A token that lacks a group does not take it from a delegation key that is under 3 s old. | **open** |
 | [later-promotion-exposes-primary](later-promotion-exposes-primary.md) | `site link --discard` wipes the last primary if that has since been promoted over a third site. | **open** |
 | [both-rebooted-end-timers](both-rebooted-end-timers.md) | Leases can end early at a secondary that is promoted just after both sites have rebooted. | **open** |
-| [log-disk-counts-as-room](log-disk-counts-as-room.md) | Emptying a disk filled a node that had a log disk, and writes got 503. | fixed |
 | [changing-disks-called-down](changing-disks-called-down.md) | The verdict was `nodes-down` while a node only emptied a disk. | fixed |
