@@ -17,7 +17,7 @@ import (
 
 const omissionsClosed = math.MaxUint64
 
-var omissionsCommand = &partition.Command{Op: 0xb0, Name: "site.count-omissions", Effect: partition.Deletes, Run: runOmissions}
+var omissionsCommand = &partition.Command{Op: 0x9c, Name: "site.count-omissions", Effect: partition.Deletes, Run: runOmissions}
 
 // runOmissions raises the count if that is as expected, and replies with what it was.
 func runOmissions(tx partition.Tx, request partition.Request) ([]byte, error) {
