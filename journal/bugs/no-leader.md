@@ -9,6 +9,7 @@
 5. A front-end could not download a blob whose replicas had all moved since it last read that extent.
 6. Two slow downloads of blobs that had just been deleted broke off while the leader was away. They gave no wrong bytes.
 7. An owner could not read an extent whose replicas had all moved since it last read it. Nor could a front-end that was [cut from the leader](unreachable-owner.md).
+8. Once a range had filled a blob extent, or the collector had ended one, the loss of a single node could stop its blob writes, however many nodes were left.
 
 ## Cause
 
@@ -21,6 +22,7 @@
 5. It kept the places that it knew, ignored those that the owner sent, and could only ask the manager.
 6. An owner forgot where a dropped extent was, though a download in the same process still held it.
 7. An owner asked where an extent was only when no replica that it knew of answered.
+8. A writer left such an extent at once if it had any other. It may have been the only one without some node. Even with a leader, the gap was filled only at the next check, up to 10 s later.
 
 ## Fix
 
@@ -33,6 +35,7 @@
 5. A reader keeps what an owner tells it beside what it knows, since either may be the older, and tries both before it asks the manager.
 6. A dropped extent's place is forgotten only when its last hold in that process ends. A download takes its holds before it notes the places that it was told.
 7. Every 10 s a server asks where 256 of its ranges' sealed extents are, taking them all in turn. It tells front-ends what it has learned. It asks on the bulk lane, so that no heartbeat waits behind the answer.
+8. Such an extent stays open, behind the others, for as long as it is the only way round some node. Its replacement is asked for at once. It is left when that comes, or when the manager says that there is none.
 
 ## Tests
 
@@ -45,10 +48,11 @@ They are in `test/simulation`, but for the copies' and where another place is na
 5. `TestAReaderWithoutAManagerTriesWhereItIsToldThatAnExtentIs`.
 6. `TestADownloadBesideItsOwnerOutlastsItsBlobAndTheLeader`. In `internal/stream/client`, `TestADropSparesTheLocationsThatADownloadHolds`.
 7. `TestAnOwnerWithoutAManagerFindsAnExtentWhoseReplicasHaveAllMoved` and `TestAReaderThatIsCutFromTheManagersIsToldWhereAllTheReplicasHaveMoved`. In `internal/stream/client`, `TestEverySealedExtentIsAskedAfterInItsTurn`.
+8. `TestBlobsAreWrittenThoughAnExtentEndsAndThenANodeDiesWithoutAManager`, both of whose cases failed before.
 
 ## Cost
 
-With no leader, garbage in a range's last extent waits for one. A write that waits over 2 s for an extent is sent again by its front-end.
+With no leader, garbage in the extents that a range cannot do without waits for one. A write that waits over 2 s for an extent is sent again by its front-end.
 A log whose own server avoids a node that the manager thinks sound may be refused a spare every 2 s, and each refusal is a small write to etcd.
 
 Every range has two to four open blob extents, even one that holds only tables or queues. Its takeover must fence and seal those too, so with several racks down it is likelier to wait.
@@ -119,12 +123,13 @@ Nothing is lost in any of these. Writes get 503, or 500 if they are in a log whe
 **What a range holds in advance is finite.** A takeover is safe because it fences every extent that the old owner could write to, and it learns of those from the coordinators.
 An extent that an owner made by itself would escape that. Nor can rows be flushed, since the coordinators keep the root. More spares would only move these bounds:
 
-- A range takes about 512 MiB of blobs, besides what its other open extents had room for. Deleting gives none of it back. Blobs of up to 4 KiB lie in their rows, and do not count.
+- A range takes about 512 MiB of blobs among three nodes, and as much for each extent that it keeps to avoid a node among more. Deleting gives none of it back. Blobs of up to 4 KiB lie in their rows, and do not count.
   That extent may then be too long for [a full cluster](full-cluster.md) to empty. `TestManyBlobsAreWrittenWithoutALeader`, in `test/slow`, shows the bound, and is expected to fail.
 - A server's writes stop once its ranges' rows take a quarter of its memory. One case of `TestManyRowsAreWrittenWithoutAManager` shows that, and is expected to fail.
   The bound of 80 MiB for each range is now lifted while the manager is silent. The price is a long replay, if the owner dies just after a leader is back and before it has flushed.
 - The spares cover one node. A second that dies or restarts may stop a range, and its reads too. `TestBlobsAreWrittenThoughNodesRestartWithoutAManager` shows that, and is expected to fail.
-  One is enough among three nodes, once the range has filled a blob extent, and until about 10 s after another node has restarted or come back from its probation.
+  One is enough if the other sound nodes are in two racks. No write may be acknowledged while it is dead, and [trusting its replicas after a restart](#tried-and-failed) lost a write in the model.
+  A node that restarted, or came back from its probation, in the last 10 s of the leader counts as the first. Checking more often would only shorten that time, since the leader may go before it has answered, so that was not tried.
 
 We looked again once takeovers drew stamps. An owner could be given a block of extent IDs, and create their replicas itself when it needs them. But a takeover would then have to fence that block on every node, or on all of all but two racks,
 where it now needs one replica of each extent. And a node that restarts with an old disk has forgotten that fence, which is why it takes no appends on what it had. So that was not built.

@@ -388,3 +388,45 @@ func TestAReaderFindsFragmentsThatMovedJustBeforeTheManagerWent(t *testing.T) {
 		}
 	})
 }
+
+// The extent that has ended may be the only one without the node that goes next.
+func TestBlobsAreWrittenThoughAnExtentEndsAndThenANodeDiesWithoutAManager(t *testing.T) {
+	for name, end := range map[string]func(*cluster){
+		"it is full": func(c *cluster) {
+			for range 17 {
+				c.mustWriteWith(1, order{BlobBytes: 1 << 20})
+			}
+		},
+		"it is mostly garbage": func(c *cluster) {
+			for range 10 {
+				c.mustWriteWith(1, order{BlobBytes: 1 << 20})
+			}
+			c.pushOut(1)
+			time.Sleep(time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 5, func(c *cluster) {
+				first := c.mustWriteWith(1, order{BlobBytes: 1000}).lastSpan().Extent
+				time.Sleep(settleTime)
+				owner := c.owner(0)
+				spares := slices.DeleteFunc(c.openBlobExtents(), func(e stream.Extent) bool { return e.ID == first })
+				victim := slices.DeleteFunc(inAll(spares), func(id string) bool { return id == owner.member.ID })[0]
+				c.killLeader()
+				end(c)
+				c.node(victim).cutPower()
+				if err := c.writeBlobsAtOnce(); err != nil {
+					c.Error(err)
+				}
+				c.elect(0)
+				c.await("the extent is sealed", time.Minute, func() error {
+					if slices.ContainsFunc(c.openBlobExtents(), func(e stream.Extent) bool { return e.ID == first }) {
+						return fmt.Errorf("extent %d is open", first)
+					}
+					return nil
+				})
+				c.checkService()
+			})
+		})
+	}
+}

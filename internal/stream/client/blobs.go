@@ -47,7 +47,7 @@ type BlobWriter struct {
 	requests, rewrites *blobGroups // They are apart because they wait differently for an extent.
 
 	mu       sync.Mutex
-	open     []*blobExtent
+	open     []*blobExtent // The outgoing ones come last.
 	closed   bool
 	escapeAt time.Time
 	shortage *shortage // Nil unless a write has found no extent, and none has come since.
@@ -62,6 +62,7 @@ type blobExtent struct {
 	sent         int64
 	acknowledged int64
 	inFlight     int
+	outgoing     bool // It is full, or is to be collected. It stays open only until the others can do without it.
 }
 
 // OpenBlobs returns the set's one blob writer. Even if the set has never had a blob it gets extents, since
@@ -112,10 +113,14 @@ func (w *BlobWriter) send(payloads [][]byte, class admission.Class, hedging bool
 	extent.inFlight++
 	// With no spare the manager may be away, so a full extent grows on, as far as any may.
 	full := extent.sent >= blobExtentLimit(extent.heldBytes, w.set.client.grantBytes.Load())
-	if full && len(w.open) > 1 || extent.sent >= maxBlobExtentBytes {
+	if full {
+		extent.outgoing = true
+		w.leaveNeedlessLocked()
+	}
+	if extent.sent >= maxBlobExtentBytes {
 		w.leaveLocked(extent)
 	}
-	if (full || start.Offset == 0) && len(w.open) < openBlobExtents && w.allocating.Taken() == 0 {
+	if (full || start.Offset == 0) && w.allocating.Taken() == 0 {
 		go w.allocateAhead(openBlobExtents)
 	}
 	a := w.set.client.sendBulk(extent.location, start.Offset, class, blocks, ended)
@@ -150,6 +155,44 @@ func (w *BlobWriter) leaveLocked(extent *blobExtent) {
 	}
 }
 
+// stayingLocked lists the open extents that are not outgoing.
+func (w *BlobWriter) stayingLocked() []*blobExtent {
+	return slices.DeleteFunc(slices.Clone(w.open), func(e *blobExtent) bool { return e.outgoing })
+}
+
+// othersInAll lists the nodes, besides the writer's own, whose loss would stop all the extents.
+func (w *BlobWriter) othersInAll(extents []*blobExtent) []string {
+	return slices.DeleteFunc(sharedNodes(extents), func(node string) bool { return node == w.set.client.config.Self.ID })
+}
+
+// leaveNeedlessLocked leaves the outgoing extents, except those that are the only way round some node.
+// There may be no manager to replace them.
+func (w *BlobWriter) leaveNeedlessLocked() {
+	kept := w.stayingLocked()
+	if len(kept) == 0 {
+		return
+	}
+	for _, extent := range slices.Clone(w.open) {
+		switch {
+		case !extent.outgoing:
+		case len(w.othersInAll(append(kept, extent))) < len(w.othersInAll(kept)):
+			kept = append(kept, extent)
+		default:
+			w.leaveLocked(extent)
+		}
+	}
+	w.open = kept
+}
+
+// leaveOutgoing leaves the outgoing extents, unless there are no others.
+func (w *BlobWriter) leaveOutgoing() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for staying := len(w.stayingLocked()); staying > 0 && len(w.open) > staying; {
+		w.leaveLocked(w.open[staying])
+	}
+}
+
 // allocateAhead is stock in the background. If it fails, the write that needs an extent tries again.
 func (w *BlobWriter) allocateAhead(count int) { _ = w.stock(w.set.ctx, count) }
 
@@ -161,18 +204,27 @@ func (w *BlobWriter) stock(ctx context.Context, count int) error {
 		return err
 	}
 	defer w.allocating.Release()
-	for c := w.set.client; ; {
+	err := w.allocateLacking(ctx, count)
+	if code := rpc.CodeOf(err); code == rpc.OK || code == rpc.Full || code == rpc.NotFound { // No better extents are to be had.
+		w.leaveOutgoing()
+	}
+	return err
+}
+
+func (w *BlobWriter) allocateLacking(ctx context.Context, count int) error {
+	for {
 		request := stream.AllocateRequest{Kind: stream.Blobs}
 		w.mu.Lock()
-		closed, open := w.closed, len(w.open)
+		closed, staying := w.closed, w.stayingLocked()
+		w.mu.Unlock()
+		open := len(staying)
 		if open > 0 {
-			request.Apart = w.open[0].nodes()
+			request.Apart = staying[0].nodes()
 		}
-		if open >= count && count > 1 && open < maxOpenExtents && c.anyNodeAvoidable.Load() {
-			request.Apart = slices.DeleteFunc(sharedNodes(w.open), func(node string) bool { return node == c.config.Self.ID })
+		if open >= count && count > 1 && open < maxOpenExtents && w.set.client.anyNodeAvoidable.Load() {
+			request.Apart = w.othersInAll(staying)
 			request.Strict = len(request.Apart) > 0
 		}
-		w.mu.Unlock()
 		if closed {
 			return rpc.Errorf(rpc.NotOwner, "set %d is being released", w.set.owner.Set)
 		}
@@ -215,11 +267,12 @@ func (w *BlobWriter) allocate(ctx context.Context, request stream.AllocateReques
 	extent := &blobExtent{location: allocated, heldBytes: held}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.open) >= maxOpenExtents {
-		w.leaveLocked(mostSuspect(w.open))
+	if staying := w.stayingLocked(); len(staying) >= maxOpenExtents {
+		w.leaveLocked(mostSuspect(staying))
 	}
 	if !w.closed {
 		w.open, w.unsealed[extent] = append(w.open, extent), true
+		w.leaveNeedlessLocked()
 	}
 	return nil
 }
@@ -248,28 +301,29 @@ func (w *BlobWriter) Writes(id stream.ExtentID) bool {
 	return w.allocating.Taken() > 0
 }
 
-// Roll ends the extents that have been written to, so that they can be collected. It does nothing if
-// that would leave none and the manager gives no other, unless the reason is that the cluster is full.
+// Roll ends the extents that have been written to, so that they can be collected. Those that the writer
+// cannot do without stay until the manager has replaced them, unless the cluster is full.
 func (w *BlobWriter) Roll() {
-	if w.allocating.Acquire(w.set.ctx) != nil {
+	written := w.writtenExtents()
+	if len(written) == 0 {
 		return
 	}
-	defer w.allocating.Release()
-	written, all := w.writtenExtents()
-	if all {
-		if err := w.allocate(w.set.ctx, stream.AllocateRequest{Kind: stream.Blobs}); err != nil && rpc.CodeOf(err) != rpc.Full {
-			return
-		}
+	w.mu.Lock()
+	for _, extent := range written {
+		extent.outgoing = true
 	}
-	w.leave(written)
+	w.leaveNeedlessLocked()
+	w.mu.Unlock()
+	if rpc.CodeOf(w.stock(w.set.ctx, openBlobExtents)) == rpc.Full {
+		w.leave(written)
+	}
 }
 
-// writtenExtents returns the open extents that have been written to, and whether there are some and no others.
-func (w *BlobWriter) writtenExtents() (written []*blobExtent, all bool) {
+// writtenExtents returns the open extents that have been written to.
+func (w *BlobWriter) writtenExtents() []*blobExtent {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	written = slices.DeleteFunc(slices.Clone(w.open), func(e *blobExtent) bool { return e.sent == 0 })
-	return written, len(written) > 0 && len(written) == len(w.open)
+	return slices.DeleteFunc(slices.Clone(w.open), func(e *blobExtent) bool { return e.sent == 0 })
 }
 
 func (w *BlobWriter) leave(extents []*blobExtent) {
@@ -293,8 +347,7 @@ func (w *BlobWriter) SealAll(ctx context.Context) (used []stream.ExtentID, err e
 			used = append(used, extent.ID)
 		}
 	}
-	written, _ := w.writtenExtents()
-	w.leave(written)
+	w.leave(w.writtenExtents())
 	return used, nil
 }
 

@@ -98,7 +98,8 @@ type Client struct {
 	freeCapacityBytes atomic.Int64
 	grantBytes        atomic.Int64 // As in stream.Space.
 
-	writable, anyNodeAvoidable, racksToSpare atomic.Bool // As in stream.Space. They are false while the manager does not answer.
+	writable, racksToSpare atomic.Bool // As in stream.Space. They are false while the manager does not answer.
+	anyNodeAvoidable       atomic.Bool // As the manager last said.
 
 	mu   sync.Mutex
 	held holds
@@ -144,9 +145,9 @@ func (c *Client) followSpace(ctx context.Context) {
 		space, err := askManager(ctx, c, stream.CheckSpace, rpc.None{})
 		c.managerSilent.Store(err != nil)
 		c.writable.Store(err == nil && space.Writable)
-		c.anyNodeAvoidable.Store(err == nil && space.AnyNodeAvoidable)
 		c.racksToSpare.Store(err == nil && space.RacksToSpare)
 		if err == nil {
+			c.anyNodeAvoidable.Store(space.AnyNodeAvoidable)
 			c.full.Store(space.Full)
 			c.freeCapacityBytes.Store(space.FreeCapacityBytes)
 			c.grantBytes.Store(space.GrantBytes)

@@ -105,7 +105,7 @@ func (l *Log) awaitWant(ctx context.Context) bool {
 		if _, woken := wait.Within(ctx, l.allocationWanted, spareInterval); woken || ctx.Err() != nil {
 			return ctx.Err() == nil
 		}
-		if l.set.client.anyNodeAvoidable.Load() {
+		if c := l.set.client; c.anyNodeAvoidable.Load() && !c.ManagerSilent() {
 			l.mu.Lock()
 			l.wants.sparesRefused = false
 			l.mu.Unlock()
