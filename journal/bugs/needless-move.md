@@ -25,7 +25,7 @@ A scan of tables that lie on other nodes yields to a busy link, and so does the 
 
 ## Left
 
-An owner whose link one key fills does answer slowly, and may be called `limping`. [Only a move](../three-states.md) tells that from a fault.
+An owner whose link one key fills does answer slowly, and may be called `limping`. That is [busy-owner-limps](busy-owner-limps.md).
 
 ## Tried and failed
 

@@ -57,3 +57,23 @@ func TestRangesThatHavePiledUpOnOneNodeAreServedInTime(t *testing.T) {
 		})
 	}
 }
+
+// Rows of this size hold a probe up for longer than a sound node may take.
+func TestASoundOwnerWhoseLinkOneKeyFillsIsNotCalledLimping(t *testing.T) {
+	simulate(t, shape{Racks: 5, NodesPerRack: 1, MemoryBytes: 1 << 30, FullJournals: true, Latency: scenarioLatency}, 1, func(c *cluster) {
+		c.narrowLinks(narrowLink)
+		time.Sleep(3 * time.Second)
+		first := c.ranges()[0]
+		(&flood{clients: 64, keys: 1, bytes: 60_000}).run(c, 15*time.Second)
+		if c.failovers(first.ID) > 0 || c.departures(first.ID) > 2 {
+			c.Error("the range was failed over, or passed round")
+		}
+		var symptom error
+		for _, event := range c.leaders.ranges.Load().Status().Events {
+			if event.Kind == partition.EventServerFailSlow {
+				symptom = fmt.Errorf("%s is called limping: %s", event.Server, event.Reason)
+			}
+		}
+		known.Bug(c.T, "busy-owner-limps", symptom)
+	})
+}
