@@ -501,3 +501,4 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [later-promotion-exposes-primary](later-promotion-exposes-primary.md) | `site link --discard` wipes the last primary if that has since been promoted over a third site. | **open** |
 | [both-rebooted-end-timers](both-rebooted-end-timers.md) | Leases can end early at a secondary that is promoted just after both sites have rebooted. | **open** |
 | [changing-disks-called-down](changing-disks-called-down.md) | The verdict was `nodes-down` while a node only emptied a disk. | fixed |
+| [link-takes-earlier-key](link-takes-earlier-key.md) | A link can take a key that was replaced before the upgrade from one front-end's old file. | **open** |

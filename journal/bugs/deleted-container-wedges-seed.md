@@ -21,3 +21,7 @@ The seed also passes over lost bytes whose container has been deleted for good.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+**Held:** At e58a640f, in one run of an independent test on real processes, a seed waited for the lost bytes of a snapshot and of a copy, in two containers. Both were soft-deleted for 25 s, and new ones took their names at once. The seed ended 27 s later, and the sites' listings and blobs were the same.

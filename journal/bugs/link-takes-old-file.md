@@ -21,3 +21,7 @@ A front-end that is asked for its configured keys also gives the fingerprints of
 ## Cost
 
 If an old file leaves no keys that most front-ends have, a new link sends none and has no Last Sync Time until the files agree.
+
+## Attempts to break it
+
+**Broke:** At e58a640f, an independent test on real processes replaced the key under 4ec3250f, before the upgrade: [link-takes-earlier-key](link-takes-earlier-key.md). The fix held when only the second of two keys had been replaced, and when that key had been removed, in one run each.

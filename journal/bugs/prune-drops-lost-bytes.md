@@ -22,3 +22,7 @@ Each is now known by its place in the blob, and by the time at which that conten
 ## Cost
 
 A prune that removes a backup reads a later one's rows of blobs, and those of both if there is a loss. That has not been timed. A backup also stays if it never had the blob, or if a blob with lost bytes gets another name.
+
+## Attempts to break it
+
+**Held:** At e58a640f, in one run of an independent test on real processes, a forced seal cut the bytes that a page blob's snapshot shared with a copy in another container. There were two whole backups, from before those bytes were written, and three with the loss. `--keep 2` and then `--keep 1` left the later whole one and named it, and it restored. An earlier run damaged bytes that had already been backed up. That ended in `extents-lost`, so it did not set the case up.

@@ -21,3 +21,7 @@ The pass over the rows also asks of each head and each segment what a read does:
 ## Cost
 
 Each survey decodes the segments too.
+
+## Attempts to break it
+
+**Held:** At e58a640f, in one run of an independent test on real processes, only the snapshot of a sparse page blob had lost bytes. Its container was restored with `--as`, and that cluster was then linked. `verify` failed and named the blob in a backup of the primary, and in one of the secondary.

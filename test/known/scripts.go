@@ -23,4 +23,5 @@ var Scripts = []Script{
 	{Path: "calls/flood-passes-budget.py", Long: true},
 	{Path: "calls/later-promotion-exposes-primary.py", Long: true},
 	{Path: "calls/both-rebooted-end-timers.py", Long: true},
+	{Path: "calls/link-takes-earlier-key.py", Long: true},
 }
