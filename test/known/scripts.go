@@ -19,6 +19,9 @@ func (s Script) Bug() string { return strings.TrimSuffix(path.Base(s.Path), ".py
 
 // Scripts lists those of all the open bugs that have no test in Go.
 var Scripts = []Script{
+	{Path: "calls/import-blames-release.py", Long: true},
+	{Path: "calls/merge-refuses-held-file.py", Long: true},
+	{Path: "calls/rename-keeps-creation.py", Long: true},
 	{Path: "access/token-misses-new-note.py", Long: true},
 	{Path: "calls/flood-passes-budget.py", Long: true},
 	{Path: "calls/later-promotion-exposes-primary.py", Long: true},

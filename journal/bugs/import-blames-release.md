@@ -1,0 +1,23 @@
+# import-blames-release: an import takes the release of a deleted blob's hold for a client's change
+
+## How it showed
+
+An import skips a blob with a hold that the source no longer has, and the operator is to deal with that (`docs/operations/import.md`).
+
+In an independent test of features in pairs, the source released a hold and deleted the blob between two passes. The pass gave only `BlobImmutableDueToLegalHold: ` as its reason. Once the hold had been released here too, the next pass failed with "a client has changed it here", in 2 runs of 2 at 32f2cb33. In the control the source keeps the blob, and that passed its one run.
+
+## Cause
+
+`drop`, in `internal/tools/importer/blobs.go`, passes the refusal on, and not `errHeldOnlyHere`. So `conclude` offers no remedy. By reading, the same goes for an unlocked policy, for a snapshot, and for `errProtected`, where the source has released a blob and overwritten it.
+
+## Fix
+
+It is open.
+
+## Tests
+
+`test/known/scripts/calls/import-blames-release.py`.
+
+## Cost
+
+Nothing has been changed.
