@@ -62,7 +62,6 @@ type Config struct {
 
 	TrustedProxies rest.TrustedProxies
 	Outside        http.RoundTripper // As in blob.Config.
-	Cluster        string            // As in blob.Config.
 
 	AccessLog *accesslog.Log    // May be nil.
 	Spans     rest.SpanExporter // May be nil.
@@ -109,7 +108,7 @@ func New(config Config) *Frontend {
 	f.indexer, f.packer = objectblob.NewIndexer(executor, config.Format, config.Log), objectblob.NewPacker(config.Log)
 	f.lake = datalake.New(blob.New(blob.Config{
 		Auth: f.auth, Catalog: f.catalogs[rest.Blob], Streams: config.Streams, Format: config.Format, Indexer: f.indexer, Packer: f.packer,
-		MemoryBytes: config.MemoryBytes, Hosts: blob.NewHosts(config.BlobHosts, config.AskBlobHosts), Outside: config.Outside, Cluster: config.Cluster,
+		MemoryBytes: config.MemoryBytes, Hosts: blob.NewHosts(config.BlobHosts, config.AskBlobHosts), Outside: config.Outside,
 	}), executor)
 	return f
 }

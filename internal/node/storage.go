@@ -114,7 +114,6 @@ func (p *process) addFrontend(streams *client.Client, routes *router.Router) err
 	log := p.log.With("role", admin.Frontend)
 	(&backup.Worker{Streams: streams, Executor: routes, Requests: p.countRequests}).Serve(p.endpoint)
 	config := frontend.Config{
-		Cluster:  p.config.Cluster + p.config.Move,
 		Executor: routes, Format: p.format, Clock: p.endpoint.Clock(), Streams: streams, Admission: p.admission,
 		Format6: frontend.Format6{
 			Format6:           auth.Format6{Announce: account.AnnounceTo(p.leader, p.format), Missed: routes.Missed, ReadClocks: routes.ReadClocks},

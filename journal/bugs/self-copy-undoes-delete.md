@@ -12,8 +12,7 @@ At f3ff9bbe the blob came back after 18 of 614 and 12 of 702 deletes. The contro
 
 ## Fix
 
-If the source may be a state that the destination took on during the fetch, the copy is refused at once, since a later delete would make a precondition hold again. If the destination was missing both before and after, the source is asked once more, for one byte. One that still has its ETag, or was created over a minute ago, existed while the destination did not, and so is another blob.
-One that has gone fails the copy with 404. Any other has it begin again, or get 503.
+A copy is refused if its destination has been created or deleted during the fetch. At first, one whose destination was missing both before and after asked the source once more. The destination's owner now [notes its absence](self-copy-passes-undelete.md#fix).
 
 ## Tests
 
@@ -21,7 +20,7 @@ One that has gone fails the copy with 404. Any other has it begin again, or get 
 
 ## Cost
 
-A copy of a whole blob to a new name makes one more request of a source whose ETags are like Azure's. It may get 503 if that is new, and is written between the two.
+See [self-copy-passes-undelete](self-copy-passes-undelete.md#cost).
 
 ## Attempts to break it
 

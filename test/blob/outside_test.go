@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -182,9 +183,19 @@ func testABadOutsideSourceChangesNothing(f *fixture) {
 	}
 }
 
+// proxyFilters are what proxies may do to the headers of an answer.
+var proxyFilters = []func(http.Header){func(http.Header) {}, keepOnly("Etag"), keepOnly("Last-Modified"), keepOnly("")}
+
+func keepOnly(kept string) func(http.Header) {
+	return func(h http.Header) {
+		maps.DeleteFunc(h, func(name string, _ []string) bool { return name != kept && name != "Content-Length" })
+	}
+}
+
 func testACopyOntoItselfThroughAListedHostUndoesNoWrite(f *fixture) {
-	copyOntoItselfThrough(f, func(http.Header) {})
-	copyOntoItselfThrough(f, func(h http.Header) { h.Del("x-strake-copy-target") })
+	for _, filter := range proxyFilters {
+		copyOntoItselfThrough(f, filter)
+	}
 }
 
 func copyOntoItselfThrough(f *fixture, filter func(http.Header)) {
@@ -195,12 +206,12 @@ func copyOntoItselfThrough(f *fixture, filter func(http.Header)) {
 	proxy := &outsider{Server: httptest.NewServer(&httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.Out.URL = must.Get(url.Parse(own + "&" + r.In.URL.RawQuery))
-			filter(r.Out.Header)
 			if comesAndGoes.Load() {
 				write("brief")
 			}
 		},
-		ModifyResponse: func(*http.Response) error {
+		ModifyResponse: func(answer *http.Response) error {
+			filter(answer.Header)
 			if overtakes.Swap(false) {
 				write("later")
 			}
@@ -227,8 +238,14 @@ func copyOntoItselfThrough(f *fixture, filter func(http.Header)) {
 
 func TestACopyOntoItselfUndoesNoDeleteAfterAnUndelete(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, cluster.Start(t, cluster.Options{Racks: 3}))
-	f.cluster.JSON(nil, "account", "protect", f.cluster.Account, "--keep-blobs", "7d")
+	c := cluster.Start(t, cluster.Options{Racks: 3})
+	c.JSON(nil, "account", "protect", c.Account, "--keep-blobs", "7d")
+	for _, filter := range proxyFilters {
+		copyOntoItselfWhileUndeleted(newFixture(t, c), filter)
+	}
+}
+
+func copyOntoItselfWhileUndeleted(f *fixture, filter func(http.Header)) {
 	client := f.container.NewBlobClient("a")
 	own := must.Get(client.GetSASURL(sas.BlobPermissions{Read: true, Write: true, Delete: true}, time.Now().Add(time.Hour), nil))
 	proxy := &outsider{Server: httptest.NewServer(&httputil.ReverseProxy{
@@ -236,7 +253,8 @@ func TestACopyOntoItselfUndoesNoDeleteAfterAnUndelete(t *testing.T) {
 			r.Out.URL = must.Get(url.Parse(own + "&" + r.In.URL.RawQuery))
 			f.Send(f.Context(), http.MethodPut, own+"&comp=undelete", "")
 		},
-		ModifyResponse: func(*http.Response) error {
+		ModifyResponse: func(answer *http.Response) error {
+			filter(answer.Header)
 			_, err := client.Delete(f.Context(), nil)
 			return err
 		},
@@ -247,7 +265,7 @@ func TestACopyOntoItselfUndoesNoDeleteAfterAnUndelete(t *testing.T) {
 	f.ok(client.Delete(f.Context(), nil))
 	copyFrom(f, http.StatusServiceUnavailable, proxy.URL+"/any/name", "a", "")
 	if answer := f.Send(f.Context(), http.MethodGet, own, ""); answer.StatusCode != http.StatusNotFound {
-		t.Errorf("a read of the deleted blob got %s", answer.Status)
+		f.Errorf("a read of the deleted blob got %s", answer.Status)
 	}
 	copyFrom(f, http.StatusAccepted, proxy.URL+"/any/name", "b", "")
 }

@@ -81,7 +81,6 @@ func (c *call) getBlob() error {
 		return err
 	}
 	setProperties(c.w, &content.Status)
-	tellIfOwnSource(c, snapshot)
 	if within == (blob.Range{}) {
 		setDigest(c.w, "Content-MD5", content.ContentMD5)
 	} else {

@@ -20,6 +20,7 @@ type outsideSource struct {
 	*call
 	address  *url.URL
 	withTags bool
+	before   destinationState
 }
 
 // outsideVersion is the API version of a fetch. Tokens and tags need a recent one, and an emulator may not know the client's own.
@@ -40,12 +41,16 @@ func findOutside(c *call) (*outsideSource, error) {
 	if err := c.Auth.Refresh(c.r.Context()); err != nil || !c.Auth.MayCopyFrom(c.r.Account, origin) { // The list may just have changed.
 		return nil, err
 	}
-	o := &outsideSource{c, address, c.in.copiesTags()}
+	o := &outsideSource{call: c, address: address, withTags: c.in.copiesTags()}
 	c.in.conditionsIn(&sourceConditions)
 	if token := c.r.Header(sourceTokenHeader); token != "" && !rest.HasPrefixFold(token, "Bearer ") {
 		c.in.reject(errSourceToken)
 	}
-	return o, c.in.invalid
+	if c.in.invalid != nil {
+		return nil, c.in.invalid
+	}
+	o.before, err = o.destination()
+	return o, err
 }
 
 // header holds all of the request's that goes to the source. The request's own credentials never do.
@@ -57,10 +62,21 @@ func (o *outsideSource) header() http.Header {
 	return header
 }
 
-// open starts on a range of the source. Its failures are not yet those of sourceFailure.
-func (o *outsideSource) open(within blob.Range, sums checksums) (*payload, error) {
+// open starts on a range of the source. It passes the source's failures, and no others, through explain.
+func (o *outsideSource) open(within blob.Range, sums checksums, explain func(error) error) (*payload, error) {
+	p, err := o.fetchRange(within, sums)
+	if err != nil {
+		return nil, explain(err)
+	}
+	if err := o.relyIfOwnSource(p.outside); err != nil {
+		p.Close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (o *outsideSource) fetchRange(within blob.Range, sums checksums) (*payload, error) {
 	header := o.header()
-	header.Set(copyTargetHeader, markOf(o.call))
 	from, to := &sourceConditions, &targetConditions
 	for ours, theirs := range map[string]string{
 		from.match: to.match, from.noneMatch: to.noneMatch, from.modifiedSince: to.modifiedSince,
@@ -73,10 +89,6 @@ func (o *outsideSource) open(within blob.Range, sums checksums) (*payload, error
 	if within != (blob.Range{}) {
 		header.Set("Range", o.r.Header("x-ms-source-range"))
 	}
-	before, err := o.destination()
-	if err != nil {
-		return nil, err
-	}
 	tags, err := o.tags()
 	if err != nil {
 		return nil, err
@@ -87,7 +99,7 @@ func (o *outsideSource) open(within blob.Range, sums checksums) (*payload, error
 	}
 	p := &payload{ReadCloser: f, checksums: sums, length: f.ContentLength, source: new(blob.Content), outside: f.Header}
 	p.source.Properties, err = propertiesIn(f.Header, tags)
-	if err = cmp.Or(checkFetchedRange(f.Response, within), err, o.relyIfOwnSource(before, f.Response)); err != nil {
+	if err = cmp.Or(checkFetchedRange(f.Response, within), err); err != nil {
 		f.Close()
 		return nil, err
 	}
@@ -162,11 +174,14 @@ func propertiesIn(header http.Header, tags []blob.Tag) (p blob.Properties, err e
 
 // copyWhole serves Copy Blob. As within the cluster, the copy is over when it is answered.
 func (o *outsideSource) copyWhole(wishes *copyWishes) error {
-	source, err := o.open(blob.Range{}, wishes.sums)
-	if unmet(err) {
-		return rest.Fail("SourceConditionNotMet", "")
-	} else if err != nil {
+	source, err := o.open(blob.Range{}, wishes.sums, func(err error) error {
+		if unmet(err) {
+			return rest.Fail("SourceConditionNotMet", "")
+		}
 		return sourceFailure(err)
+	})
+	if err != nil {
+		return err
 	}
 	defer source.Close()
 	p, err := wishes.applyTo(source.source.Properties)

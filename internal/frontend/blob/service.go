@@ -48,7 +48,6 @@ type Config struct {
 	Hosts *Hosts
 
 	Outside http.RoundTripper // It reaches the outside sources of copies. Nil for the network.
-	Cluster string            // It tells this cluster from any other that such a source may be in.
 }
 
 // Service is the Blob service.

@@ -175,8 +175,7 @@ func (c *call) openSource() (*payload, error) {
 	if outside, err := findOutside(c); err != nil {
 		return nil, err
 	} else if outside != nil {
-		p, err := outside.open(within, sums)
-		return p, sourceFailure(err)
+		return outside.open(within, sums, sourceFailure)
 	}
 	s, err := c.findSource(false)
 	if err != nil {

@@ -20,7 +20,7 @@ func Commands() []*partition.Command {
 		appendCommand, sealCommand, planPackCommand, packCommand,
 		appendToFileCommand, flushCommand, describeCommand, deletableCommand, notePartialCommand, isPartialCommand,
 		putPagesCommand, pageRangesCommand,
-		snapshotCommand, copyCommand, putCopyCommand, putPartedCopyCommand, lockCommand, unlockCommand, unlockedCommand, movableCommand, movableWholeCommand,
+		snapshotCommand, copyCommand, putCopyCommand, putPartedCopyCommand, noteAbsenceCommand, lockCommand, unlockCommand, unlockedCommand, movableCommand, movableWholeCommand,
 		receivePartCommand, commitTransferCommand, abortTransferCommand, importBlockCommand, importBlockListCommand,
 		putRenameCommand, dropRenameCommand, dueRenamesCommand, takeRenameCommand, listRenamesCommand, restoreRenameCommand, getRenameCommand, lockPastCommand, claimCommand, claimsCommand,
 		deleteContainerCommand, setContainerMetadataCommand, setContainerAccessCommand, leaseContainerCommand,

@@ -98,7 +98,7 @@ var destructive = map[*partition.Command]struct {
 
 func TestEveryWriteIsKnownToBeDestructiveOrNot(t *testing.T) {
 	harmless := []*partition.Command{
-		uploadCommand, abandonCommand, receivePartCommand, importBlockCommand, abortTransferCommand, undeleteCommand, snapshotCommand, notePartialCommand, advanceSweepCommand,
+		uploadCommand, abandonCommand, receivePartCommand, importBlockCommand, abortTransferCommand, undeleteCommand, snapshotCommand, notePartialCommand, noteAbsenceCommand, advanceSweepCommand,
 		setTagsCommand, setTierCommand, leaseCommand, lockCommand, lockPastCommand, claimCommand, unlockCommand, putRenameCommand, dropRenameCommand, takeRenameCommand, restoreRenameCommand,
 		setContainerMetadataCommand, setContainerAccessCommand, leaseContainerCommand, beginBuildCommand, finishBuildCommand, turnCommand, packCommand,
 	}
