@@ -478,7 +478,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [linked-copy-times-out](linked-copy-times-out.md) | In a linked account, a copy over a blob of 50,000 blocks got 500. | fixed |
 | [later-link-exposes-primary](later-link-exposes-primary.md) | `--discard` wiped the last primary once that had been linked with a third site. | fixed |
 | [deleted-container-wedges-seed](deleted-container-wedges-seed.md) | A seed waited for a lost blob whose container had been deleted. | fixed |
-| [collector-memory](collector-memory.md) | The scan of a large range of small blobs took memory outside the node's budget. | **open** |
+| [collector-memory](collector-memory.md) | The scan of a large range of small blobs took memory outside the node's budget. | fixed |
 | [hung-data-dir-blocks-disks](hung-data-dir-blocks-disks.md) | A running node whose data directory hung took no new disk. | fixed |
 | [removals-take-both-front-ends](removals-take-both-front-ends.md) | Two removals at once took the last two front-ends. | fixed |
 | [two-drains-lose-quorum](two-drains-lose-quorum.md) | Two of three coordinators were both drained and called safe to restart. | fixed |

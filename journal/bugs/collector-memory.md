@@ -1,4 +1,4 @@
-# collector-memory: the scan of a large range of small blobs takes memory outside the node's budget
+# collector-memory: the scan of a large range of small blobs took memory outside the node's budget
 
 ## How it showed
 
@@ -7,12 +7,23 @@ A server runs one collection and up to four counts at once. The least budget tha
 
 ## Cause
 
-A liveness scan keeps 24 bytes for each distinct span of the range, until it ends. Nothing charges that to the budget.
+A liveness scan kept 24 bytes for each distinct span of the range, until it ended. An evacuation kept several times that for each span of up to 2 GiB, until the range's next collection. Nothing bounded either.
+
+## Fix
+
+- A scan keeps only the gaps between the spans, as varints. A server's scans share an eighth of its memory, and each has 512 KiB of its own, so none waits for another.
+- A scan that runs out leaves the extents with the highest IDs to a further pass over the same snapshot. So its counts are exact, whatever its memory. A pass takes at least one extent.
+- An evacuation goes in rounds, each of as many spans as fit in a thirty-second of the memory. A round never parts spans that overlap. A large one is followed by another, so that only a small one is remembered.
+
+At the full size, in a random order and with the least budget, the scan now keeps 8.3 MiB, and takes two passes.
 
 ## Tests
 
-`TestAScanOfALargeRangeOfSmallBlobsFitsTheLeastBudget`, in `internal/partition/collector`, is expected to fail.
+In `internal/partition/collector`, `TestAScanOfALargeRangeOfSmallBlobsFitsTheLeastBudget` measures the heap during a scan, with a sixteenth of that range and of that memory.
+`TestAScanInSeveralPassesCountsEachBlockOnce` and `TestRoundsOfFewMovesMakeTheSameMovesAsOneOfAll` compare random cases with the unbounded results.
+`TestOneCollectionMovesMoreSpansThanItCanPlanAtOnce`, in `internal/partition/server`, reads back what several rounds have moved.
 
-## Left
+## Cost
 
-No fix has been built. Spans of 8 bytes would only divide the figure by three. A scan that took some of the extents in each of several passes would bound it, but would multiply the time of a count, by which [quotas lag](late-quota.md).
+Each round of an evacuation scans the rows once more, to plan. A count that takes several passes takes that much longer, and [a quota lags](late-quota.md#left) by it.
+The two passes above took 9 s without the reading of rows, in one run on a busy machine. The earlier scan was not timed.

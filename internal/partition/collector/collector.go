@@ -10,6 +10,7 @@
 //  2. A stored byte counts once, however many of the range's spans cover it. Ranges count apart,
 //     since each would have to rewrite a copy of its own.
 //  3. Spans that overlap before they are rewritten overlap in the same way afterwards.
+//  4. Its memory does not grow with the number of spans (memory.go).
 package collector
 
 import (
@@ -21,6 +22,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"strake/internal/partition"
 	"strake/internal/stream"
 	"strake/internal/stream/client"
@@ -31,7 +34,8 @@ import (
 type Rows interface {
 	// Sweep visits every row in key order. It shows all writes that were admitted before the
 	// call, durable or not. The key and the row are valid only during the visit.
-	Sweep(ctx context.Context, visit func(key []byte, row partition.Row) error) error
+	// It then visits the very same rows for as long as again says so.
+	Sweep(ctx context.Context, visit func(key []byte, row partition.Row) error, again func() bool) error
 
 	// Run runs a command, and waits until all that it saw and wrote is durable. It must write
 	// nothing if Revives(key).
@@ -47,6 +51,7 @@ type Config struct {
 	Expire  func(tx partition.Tx, key []byte) error // See partition.Application.
 	Now     func() time.Time                        // The cluster's time, by which rows expire.
 	Copied  *atomic.Int64                           // Counts the bytes that are rewritten.
+	Memory  Memory
 }
 
 // Collector collects the garbage of one range, for as long as one owner has it.
@@ -61,9 +66,10 @@ type Collector struct {
 	interrupt atomic.Pointer[context.CancelFunc] // Of the latest collection.
 
 	// Guarded by turn.
-	expiryErr   error // Of a row that the running collection could not expire.
-	moves       moves // The last evacuation.
-	borrowed    bool  // It writes in the disks' reserves.
+	expiryErr   error              // Of a row that the running collection could not expire.
+	moves       moves              // The last round of an evacuation.
+	copying     singleflight.Group // Those that are under way.
+	borrowed    bool               // It writes in the disks' reserves.
 	uploads     uploadMeter
 	copiedBytes atomic.Int64 // What it has itself written to the blob stream.
 	overtakenAt atomic.Int64 // The uploads, in all, at which the running collection has fallen behind.
@@ -94,7 +100,7 @@ func (c *Collector) Collect(ctx context.Context, thorough bool) error {
 }
 
 // rewriter chooses among the used extents, and empties them.
-type rewriter func(ctx context.Context, used []extentUse, live coverage, written recentWrites) (emptied bool, err error)
+type rewriter func(ctx context.Context, used []extentUse, written recentWrites) (emptied bool, err error)
 
 func (c *Collector) collect(ctx context.Context, thorough bool, rewrite rewriter) error {
 	if err := c.turn.Acquire(ctx); err != nil {
@@ -184,7 +190,7 @@ func (c *Collector) findAndReclaim(ctx context.Context, written recentWrites, re
 
 	used := c.dropUnused(extents, found.live)
 	for id, length := range c.config.Blobs.Open() {
-		if worthSealing(length, found.live.bytes(id)) {
+		if worthSealing(length, found.live[id].bytes) {
 			c.config.Blobs.Roll()
 			c.Touch()
 		}
@@ -192,14 +198,14 @@ func (c *Collector) findAndReclaim(ctx context.Context, written recentWrites, re
 	if err := c.poolUse(used); err != nil {
 		return found.scanCost, false, err
 	}
-	emptied, err = rewrite(ctx, used, found.live, written)
+	emptied, err = rewrite(ctx, used, written)
 	return found.scanCost, emptied, err
 }
 
 // rewrite empties the extents that waste too much, or as many as there is room to.
-func (c *Collector) rewrite(ctx context.Context, used []extentUse, live coverage, written recentWrites) (emptied bool, err error) {
+func (c *Collector) rewrite(ctx context.Context, used []extentUse, written recentWrites) (emptied bool, err error) {
 	empty := func(sparse map[stream.ExtentID]bool, borrowed bool) (err error) {
-		emptied, err = c.empty(ctx, sparse, live, borrowed)
+		emptied, err = c.empty(ctx, sparse, borrowed)
 		return err
 	}
 	sparse, putOff := chooseSparse(used, c.moves, written)
@@ -215,15 +221,6 @@ func (c *Collector) rewrite(ctx context.Context, used []extentUse, live coverage
 		err = empty(sparse, false)
 	}
 	return emptied, err
-}
-
-// empty moves the live bytes out of the chosen extents, and reports whether there were any.
-func (c *Collector) empty(ctx context.Context, chosen map[stream.ExtentID]bool, live coverage, borrowed bool) (bool, error) {
-	c.moves, c.borrowed = planMoves(chosen, live, c.moves, c.config.Set.Lists), borrowed
-	if len(c.moves) == 0 {
-		return false, nil
-	}
-	return true, c.evacuate(ctx)
 }
 
 // blobExtents is usedExtents, with what is known of those that were
@@ -254,14 +251,14 @@ func (c *Collector) usedExtents() []stream.Extent {
 }
 
 // dropUnused drops the extents that nothing refers to, and returns the sealed ones that rows need.
-func (c *Collector) dropUnused(extents []stream.Extent, live coverage) (used []extentUse) {
+func (c *Collector) dropUnused(extents []stream.Extent, live map[stream.ExtentID]liveness) (used []extentUse) {
 	for _, extent := range extents {
-		switch liveBytes := live.bytes(extent.ID); {
+		switch liveBytes := live[extent.ID].bytes; {
 		case !extent.Sealed && c.config.Blobs.Writes(extent.ID): // Ours, and still being written.
 		case liveBytes == 0:
 			c.dropUnlessReferenced(extent.ID)
 		case extent.Sealed:
-			used = append(used, extentUse{id: extent.ID, length: extent.Length, live: liveBytes, spans: len(live.spans(extent.ID)), code: c.config.Streams.CodeOf(extent.ID)})
+			used = append(used, extentUse{id: extent.ID, length: extent.Length, live: liveBytes, spans: live[extent.ID].spans, code: c.config.Streams.CodeOf(extent.ID)})
 		}
 	}
 	return used

@@ -56,14 +56,9 @@ func (c *Collector) ResourceWeight(resource string) int64 {
 func (c *Collector) Count(ctx context.Context) error {
 	found := c.beginScan()
 	if slices.ContainsFunc(c.usedExtents(), func(e stream.Extent) bool { return !e.Sealed || e.Length > 0 }) {
-		err := c.config.Rows.Sweep(ctx, func(key []byte, row partition.Row) error {
-			found.count(key, row)
-			return ctx.Err()
-		})
-		if err != nil {
+		if err := found.sweep(ctx, c.config.Rows, func([]byte, partition.Row) {}); err != nil {
 			return err
 		}
-		found.endTenant()
 	}
 	c.keepTotals(found)
 	return nil
@@ -72,7 +67,7 @@ func (c *Collector) Count(ctx context.Context) error {
 // keepTotals lets no liveness scan replace one that saw more.
 func (c *Collector) keepTotals(found *livenessScan) {
 	now := time.Now()
-	next := &totals{found.live.totalBytes(), found.weights, found.resourceWeights, found.changes, found.written, now.Add(minCountLife), now.Add(restFactor * found.scanCost)}
+	next := &totals{found.liveBytes(), found.tenants.weights(), found.resources.weights(), found.changes, found.written, now.Add(minCountLife), now.Add(restFactor * found.scanCost)}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if last := c.totals.Load(); last == nil || last.changes <= next.changes {

@@ -13,7 +13,8 @@ func TestNoCountOutlastsTheLagOfAQuotaOnceBlobsHaveChanged(t *testing.T) {
 	const lag, few, many = 20 * time.Second, 1000, 1_000_000
 	stands := func(rows int) (counted bool) {
 		synctest.Test(t, func(*testing.T) {
-			c, found := New(Config{}), newLivenessScan()
+			c := New(Config{})
+			found := c.beginScan()
 			for range rows {
 				found.count([]byte("tenant/blob"), partition.Row{})
 			}

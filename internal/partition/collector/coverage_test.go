@@ -26,8 +26,10 @@ func someSpans(random *rand.Rand) (spans []stream.Span) {
 func TestEachBlockIsCountedOnceAndMovedOnce(t *testing.T) {
 	for seed := range uint64(200) {
 		spans, live, blocks := someSpans(rand.New(rand.NewPCG(seed, 0))), coverage{}, map[int64]int64{}
+		round := plan{limit: minMoves}
 		for _, span := range spans {
 			live.add(span)
+			round.add(span)
 			for at := span.Offset; at < span.End(); at += stream.BlockBytes {
 				blocks[at] = min(stream.BlockBytes, span.End()-at)
 			}
@@ -36,7 +38,7 @@ func TestEachBlockIsCountedOnceAndMovedOnce(t *testing.T) {
 		for _, bytes := range blocks {
 			want += bytes
 		}
-		planned, end := planMoves(map[stream.ExtentID]bool{1: true}, live, nil, nil), int64(0)
+		planned, end := round.moves(nil, nil), int64(0)
 		for _, m := range planned[1] {
 			m.to.Store(&stream.Span{Extent: 2, Offset: end, Length: m.from.Length})
 			end = m.to.Load().End()
@@ -46,8 +48,8 @@ func TestEachBlockIsCountedOnceAndMovedOnce(t *testing.T) {
 			to, _ := planned.forward(span)
 			moved.add(to)
 		}
-		if live.bytes(1) != want || end != want || moved.bytes(2) != want || len(moved) != 1 {
-			t.Fatalf("seed %d: of %d bytes, counted %d, copied %d and then counted %d", seed, want, live.bytes(1), end, moved.totalBytes())
+		if live.of(1).bytes != want || end != want || moved.of(2).bytes != want || len(moved.extents) != 1 {
+			t.Fatalf("seed %d: of %d bytes, counted %d, copied %d and then counted %d", seed, want, live.of(1).bytes, end, moved.of(2).bytes)
 		}
 	}
 }
@@ -61,10 +63,14 @@ func TestASpanThatAnEvacuationMissedGoesToTheSameCopy(t *testing.T) {
 	want, _ := copied.Narrow(10_000, 100)
 	live := coverage{}
 	live.add(missed)
-	sparse, _ := chooseSparse([]extentUse{{id: 1, length: whole.End(), live: live.bytes(1)}}, first, recentWrites{})
+	sparse, _ := chooseSparse([]extentUse{{id: 1, length: whole.End(), live: live.of(1).bytes}}, first, recentWrites{})
 
 	for _, listed := range []bool{true, false} {
-		second := planMoves(sparse, live, first, func(stream.ExtentID) bool { return listed })
+		round := plan{limit: minMoves}
+		if sparse[missed.Extent] {
+			round.add(missed)
+		}
+		second := round.moves(first, func(stream.ExtentID) bool { return listed })
 		if got, ok := second.forward(missed); ok != listed || ok && got != want {
 			t.Errorf("with the copy's extent listed %t: got %v, %t", listed, got, ok)
 		}
@@ -73,12 +79,12 @@ func TestASpanThatAnEvacuationMissedGoesToTheSameCopy(t *testing.T) {
 
 func TestASharedSpanCountsOnceForEachTenant(t *testing.T) {
 	span := stream.Span{Extent: 1, Length: 100_000}
-	found, bytes := newLivenessScan(), stream.StoredBytes(span.Length)
+	found, bytes := New(Config{}).beginScan(), stream.StoredBytes(span.Length)
 	for _, key := range []string{"a/1", "a/2", "b/1"} {
 		found.count([]byte(key), partition.Row{Spans: []stream.Span{span, span}})
 	}
-	found.endTenant()
-	if found.live.totalBytes() != bytes || !maps.Equal(found.weights, partition.Weights{"a": bytes, "b": bytes}) {
-		t.Errorf("a span of %d bytes came to %d, and by tenant to %v", bytes, found.live.totalBytes(), found.weights)
+	found.endPass()
+	if found.liveBytes() != bytes || !maps.Equal(found.tenants.weights(), partition.Weights{"a": bytes, "b": bytes}) {
+		t.Errorf("a span of %d bytes came to %d, and by tenant to %v", bytes, found.liveBytes(), found.tenants.weights())
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"sort"
 	"sync/atomic"
 
@@ -14,36 +15,23 @@ import (
 	"strake/internal/partition/keys"
 	"strake/internal/stream"
 	"strake/internal/stream/client"
-	"strake/internal/wait"
 )
 
-const rowsInFlight = 4
+const (
+	rowsInFlight = 4
+
+	// A range remembers its last round of moves until its next collection. One of more than so many is followed by another at once.
+	fewMoves = 256
+)
 
 // move is the rewriting of some live bytes. They are copied once, when the first row needs them.
 type move struct {
-	from    stream.Span
-	to      atomic.Pointer[stream.Span] // Nil until the copy is durable.
-	copying wait.Slots
+	from stream.Span
+	to   atomic.Pointer[stream.Span] // Nil until the copy is durable.
 }
 
 // moves has the sorted, disjoint moves of each extent that is being emptied.
 type moves map[stream.ExtentID][]*move
-
-// planMoves takes over the copies that the last evacuation made. A snapshot that was taken during
-// that one still refers to the old bytes, and so comes to share the new ones with its blob.
-func planMoves(sparse map[stream.ExtentID]bool, live coverage, last moves, listed func(stream.ExtentID) bool) moves {
-	planned := moves{}
-	for id := range sparse {
-		for _, span := range live.spans(id) {
-			next := &move{from: span, copying: wait.NewSlots(1)}
-			if to, ok := last.forward(span); ok && listed(to.Extent) && !sparse[to.Extent] {
-				next.to.Store(&to)
-			}
-			planned[id] = append(planned[id], next)
-		}
-	}
-	return planned
-}
 
 // covering returns the move that has all of span's bytes, or nil.
 func (m moves) covering(span stream.Span) *move {
@@ -65,7 +53,46 @@ func (m moves) forward(span stream.Span) (stream.Span, bool) {
 	return stream.Span{Extent: to.Extent, Offset: to.Offset + span.Offset - found.from.Offset, Length: span.Length}, true
 }
 
-// evacuate carries out c.moves, after which a later collection finds their extents unused.
+// empty moves the live bytes out of the chosen extents, after which a later collection finds those unused.
+// Each round moves as many spans as there is memory for.
+func (c *Collector) empty(ctx context.Context, chosen map[stream.ExtentID]bool, borrowed bool) (emptied bool, err error) {
+	if len(chosen) == 0 {
+		c.moves = nil
+		return false, nil
+	}
+	c.borrowed = borrowed
+	for {
+		planned, err := c.planRound(ctx, chosen)
+		copied := c.copiedBytes.Load()
+		if err == nil && planned > 0 {
+			err = c.evacuate(ctx)
+		}
+		if err != nil || planned <= fewMoves || c.copiedBytes.Load() == copied {
+			return true, err
+		}
+	}
+}
+
+// planRound replaces c.moves, and returns their number.
+func (c *Collector) planRound(ctx context.Context, chosen map[stream.ExtentID]bool) (int, error) {
+	round := plan{limit: max(minMoves, c.config.Memory.maxMoves)}
+	err := c.config.Rows.Sweep(ctx, func(_ []byte, row partition.Row) error {
+		for _, span := range row.Spans {
+			if chosen[span.Extent] {
+				round.add(span)
+			}
+		}
+		return ctx.Err()
+	}, once)
+	if err == nil {
+		c.moves = round.moves(c.moves, func(id stream.ExtentID) bool { return !chosen[id] && c.config.Set.Lists(id) })
+	}
+	return len(round.spans), err
+}
+
+func once() (again bool) { return false }
+
+// evacuate carries out c.moves.
 func (c *Collector) evacuate(ctx context.Context) error {
 	rows, ctx := errgroup.WithContext(ctx)
 	rows.SetLimit(rowsInFlight)
@@ -81,7 +108,7 @@ func (c *Collector) evacuate(ctx context.Context) error {
 			rows.Go(func() error { return c.moveRow(ctx, key, needed) })
 		}
 		return ctx.Err()
-	})
+	}, once)
 	return cmp.Or(rows.Wait(), err)
 }
 
@@ -104,10 +131,11 @@ func (c *Collector) moveRow(ctx context.Context, key []byte, needed []*move) err
 }
 
 func (c *Collector) copyOnce(ctx context.Context, m *move) error {
-	if err := m.copying.Acquire(ctx); err != nil {
-		return err
-	}
-	defer m.copying.Release()
+	_, err, _ := c.copying.Do(fmt.Sprint(m.from), func() (any, error) { return nil, c.copyUnlessCopied(ctx, m) })
+	return err
+}
+
+func (c *Collector) copyUnlessCopied(ctx context.Context, m *move) error {
 	if m.to.Load() != nil {
 		return nil
 	}

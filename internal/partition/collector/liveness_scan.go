@@ -8,78 +8,37 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"strake/internal/partition"
-	"strake/internal/partition/keys"
 )
 
-const (
-	expiriesInFlight = 64
-
-	// Once a scan has weighed so many containers, it keeps the weights only of those that hold at least so much.
-	manyResources, minWeighedBytes = 4096, 1 << 20
-)
+const expiriesInFlight = 64
 
 // livenessScan is what one scan of a range found.
 type livenessScan struct {
-	live     coverage
-	weights  partition.Weights
+	tally
 	scanCost time.Duration
 	changes  uint64 // It shows at least so many of Collector.changes.
 	written  int64  // Likewise.
-
-	// A tenant's keys are adjacent, so one tenant is counted at a time.
-	tenant     []byte
-	tenantLive coverage
-
-	// Likewise for a container within its tenant.
-	resourceWeights partition.Weights
-	resource        []byte
-	resourceLive    coverage
-}
-
-func newLivenessScan() *livenessScan {
-	return &livenessScan{live: coverage{}, weights: partition.Weights{}, tenantLive: coverage{}, resourceWeights: partition.Weights{}, resourceLive: coverage{}}
 }
 
 func (c *Collector) beginScan() *livenessScan {
-	found := newLivenessScan()
-	found.changes, found.written = c.changes.Load(), c.written.Load()
-	return found
+	return &livenessScan{tally: newTally(c.config.Memory), changes: c.changes.Load(), written: c.written.Load()}
 }
 
-// count takes rows in key order. A call of endTenant must follow the last.
-func (c *livenessScan) count(key []byte, row partition.Row) {
-	c.scanCost += rowCost + time.Duration(len(key)+len(row.Value))*byteCost
-	if len(row.Spans) == 0 {
-		return
-	}
-	if tenant := keys.Tenant(key); !bytes.Equal(tenant, c.tenant) {
-		c.endTenant()
-		c.tenant = bytes.Clone(tenant)
-	}
-	if resource := keys.Resource(key); !bytes.Equal(resource, c.resource) {
-		c.endResource()
-		c.resource = append(c.resource[:0], resource...)
-	}
-	for _, span := range row.Spans {
-		c.resourceLive.add(span)
-	}
+func (s *livenessScan) count(key []byte, row partition.Row) {
+	s.scanCost += rowCost + time.Duration(len(key)+len(row.Value))*byteCost
+	s.add(key, row.Spans)
 }
 
-func (c *livenessScan) endResource() {
-	if weight := c.resourceLive.totalBytes(); weight >= minWeighedBytes || weight > 0 && len(c.resourceWeights) < manyResources {
-		c.resourceWeights[string(c.resource)] += weight
-	}
-	c.tenantLive.addAll(c.resourceLive)
-	clear(c.resourceLive)
-}
-
-func (c *livenessScan) endTenant() {
-	c.endResource()
-	if len(c.tenantLive) > 0 {
-		c.weights.Add(c.tenant, c.tenantLive.totalBytes())
-		c.live.addAll(c.tenantLive)
-		c.tenantLive = coverage{}
-	}
+// sweep counts all the rows. It also visits each of them once, however many passes that takes.
+func (s *livenessScan) sweep(ctx context.Context, rows Rows, visit func(key []byte, row partition.Row)) error {
+	defer s.memory.release()
+	return rows.Sweep(ctx, func(key []byte, row partition.Row) error {
+		s.count(key, row)
+		if s.from == 0 {
+			visit(key, row)
+		}
+		return ctx.Err()
+	}, s.endPass)
 }
 
 // takeLivenessScan scans the range, expiring rows as it goes. From its start until
@@ -98,15 +57,13 @@ func (c *Collector) takeLivenessScan(ctx context.Context, hasBlobs bool) (*liven
 	var nextExpiry time.Time
 	var expiries errgroup.Group
 	expiries.SetLimit(expiriesInFlight)
-	err := c.config.Rows.Sweep(ctx, func(key []byte, row partition.Row) error {
-		found.count(key, row)
+	err := found.sweep(ctx, c.config.Rows, func(key []byte, row partition.Row) {
 		if row.ExpiresAt.IsZero() || row.ExpiresAt.After(now) {
 			nextExpiry = earliest(nextExpiry, row.ExpiresAt)
 		} else {
 			key := bytes.Clone(key)
 			expiries.Go(func() error { return c.expire(key) })
 		}
-		return ctx.Err()
 	})
 	c.expiryErr = expiries.Wait()
 	if err != nil {
@@ -115,7 +72,6 @@ func (c *Collector) takeLivenessScan(ctx context.Context, hasBlobs bool) (*liven
 	if c.expiryErr != nil { // Its row counts as live, so the collection can go on. The next one tries it again.
 		nextExpiry = now
 	}
-	found.endTenant()
 	c.mu.Lock()
 	c.watch.nextExpiry = earliest(nextExpiry, c.watch.newExpiry)
 	c.mu.Unlock()

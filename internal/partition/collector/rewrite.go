@@ -15,13 +15,13 @@ func (c *Collector) RewriteAll(ctx context.Context) error {
 		old[extent.ID] = extent.Sealed
 	}
 	for more := true; more; {
-		err := c.collect(ctx, true, func(ctx context.Context, used []extentUse, live coverage, _ recentWrites) (bool, error) {
+		err := c.collect(ctx, true, func(ctx context.Context, used []extentUse, _ recentWrites) (bool, error) {
 			chosen := chooseOld(used, old)
 			more = len(chosen) > 0
 			if streams := c.config.Streams; more && (streams.Full() || mayFill(used, chosen, streams.FreeCapacityBytes())) {
 				return false, rpc.Errorf(rpc.Full, "the cluster has too little room to write the range's blobs again")
 			}
-			return c.empty(ctx, chosen, live, false)
+			return c.empty(ctx, chosen, false)
 		})
 		if err != nil {
 			return err

@@ -87,7 +87,7 @@ func (r *Range) newCollector() *collector.Collector {
 	return collector.New(collector.Config{
 		Rows: collectorRows{r}, Streams: s.config.Streams, Set: r.set, Blobs: r.blobs,
 		Expire: s.config.Application.Expire, Now: func() time.Time { return r.clock.now().time() },
-		Copied: &s.counters.collectedBytes,
+		Copied: &s.counters.collectedBytes, Memory: s.collectorMemory,
 	})
 }
 
@@ -115,11 +115,19 @@ func (c collectorRows) Run(name string, key []byte, command func(partition.Tx) e
 	return c.r.runInternal(name, key, command)
 }
 
-func (c collectorRows) Sweep(ctx context.Context, visit func(key []byte, row partition.Row) error) error {
+func (c collectorRows) Sweep(ctx context.Context, visit func(key []byte, row partition.Row) error, again func() bool) error {
 	ctx = client.WithClass(ctx, func() admission.Class { return admission.Bulk }) // So that its reads keep to the node's window.
 	var snapshot lsm.Snapshot
 	c.r.commits.atLogEnd(func(uint64) { snapshot = c.r.tree.Latest(ctx) }) // It has every write that the collector has admitted.
 	defer snapshot.Release()
+	for {
+		if err := c.pass(&snapshot, visit); err != nil || !again() {
+			return err
+		}
+	}
+}
+
+func (c collectorRows) pass(snapshot *lsm.Snapshot, visit func(key []byte, row partition.Row) error) error {
 	rows := snapshot.SweepInline(c.r.bounds)
 	for rows.Next() {
 		row, err := parseRow(rows.Value())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -48,6 +49,47 @@ func TestBlobsThatAreOverwrittenQuicklyAreSeldomRewrittenAndThenTheirSpaceReturn
 	})
 }
 
+func TestOneCollectionMovesMoreSpansThanItCanPlanAtOnce(t *testing.T) {
+	const rows, spansPerRow = 100, 100
+	withBench(t, 0, trueTime, func(b *bench) {
+		b.server.collectorMemory = collector.Memory{}
+		r := b.open()
+		key := func(row int, name string) []byte { return keys.AppendRow(fmt.Append(nil, "tenant/", row), name) }
+		for row := range rows {
+			b.must(r.runInternal("put", nil, func(tx partition.Tx) (err error) {
+				spans := make([]stream.Span, spansPerRow)
+				for i := 0; i < len(spans) && err == nil; i++ {
+					spans[i], err = tx.WriteBlob(fmt.Append(nil, row, i))
+				}
+				tx.Put(key(row, "head"), partition.Row{Spans: spans})
+				tx.Put(key(row, "snapshot"), partition.Row{Spans: spans})
+				return err
+			}))
+		}
+		r.blobs.Roll()
+		time.Sleep(time.Minute)
+		liveBytes, written := r.collector.LiveBytes(), r.blobs.Written()
+		b.must(r.collector.RewriteAll(b.Context()))
+		if r.collector.LiveBytes() != liveBytes || r.blobs.Written() != 2*written {
+			t.Errorf("%d live bytes became %d, and %d of %d were copied", liveBytes, r.collector.LiveBytes(), r.blobs.Written()-written, written)
+		}
+		for row := range rows {
+			var moved partition.Row
+			b.must(r.runInternal("get", nil, func(tx partition.Tx) (err error) {
+				moved, _, err = tx.Get(key(row, "snapshot"))
+				moved.Spans = slices.Clone(moved.Spans)
+				return err
+			}))
+			for i := range spansPerRow {
+				span := moved.Spans[i]
+				if data, err := b.server.config.Streams.Read(b.Context(), nil, span, 0, span.Length); string(data) != fmt.Sprint(row, i) {
+					t.Fatalf("span %d of row %d holds %q: %v", i, row, data, err)
+				}
+			}
+		}
+	})
+}
+
 func TestARangeIsWeighedThoughItsCollectionWaits(t *testing.T) {
 	const blobBytes = 1 << 20
 	withBench(t, 0, trueTime, func(b *bench) {
@@ -78,7 +120,7 @@ type unscannedRows struct {
 	t *testing.T
 }
 
-func (u unscannedRows) Sweep(context.Context, func([]byte, partition.Row) error) error {
+func (u unscannedRows) Sweep(context.Context, func([]byte, partition.Row) error, func() bool) error {
 	u.t.Error("the rows were scanned")
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"strake/internal/admission"
+	"strake/internal/partition/collector"
 	"strake/internal/rpc"
 	"strake/internal/wait"
 )
@@ -17,6 +18,7 @@ type resources struct {
 
 	flushing, snapshotting, collecting, counting wait.Slots
 	compacting                                   compactionSlots
+	collectorMemory                              collector.Memory
 
 	memtableBytes   atomic.Int64             // Of all ranges. It is exact at each maintenance tick, and an estimate in between.
 	compactionLag   atomic.Int32             // As of the last maintenance tick.
@@ -31,6 +33,7 @@ func (s *resources) init(memoryBytes int64, controller *admission.Controller) {
 	s.logBound.Store(new(boundLogs(0, s.budget.flushBytes)))
 	s.flushing, s.snapshotting = wait.NewSlots(maxFlushes), wait.NewSlots(1)
 	s.collecting, s.counting = wait.NewSlots(1), wait.NewSlots(maxCounts)
+	s.collectorMemory = collector.ShareOf(memoryBytes)
 }
 
 // withSlot calls work while holding one of the slots.
