@@ -27,4 +27,5 @@ var Scripts = []Script{
 	{Path: "calls/later-promotion-exposes-primary.py", Long: true},
 	{Path: "calls/both-rebooted-end-timers.py", Long: true},
 	{Path: "calls/link-takes-earlier-key.py", Long: true},
+	{Path: "calls/lone-tail-stalls-failover.py", Long: true},
 }

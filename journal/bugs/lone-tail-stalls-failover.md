@@ -1,0 +1,23 @@
+# lone-tail-stalls-failover: a range stays closed while its old owner's link loses large packets
+
+## How it showed
+
+In the independent check of the promises at e58a640f, plan `links` with seed 730013 failed: a range took no write for 13.7 s. Its owner's link had begun to lose the large packets that it sent. The range failed over in 0.6 s, but two new owners in turn could not read its log.
+A range is promised to refuse requests for at most 10 s.
+
+The script makes that fault in five racks, under eight writers of rows, with one of the log's other replicas 10 ms from the coordinators. The range then took no write for as long as the fault lasted, which was 21 s in two runs and 41 s in the third. It did the same in one run at 4ec3250f.
+With nftables dropping the owner's packets of over 1,400 bytes, in place of the fault file, it showed in 2 runs of 2, and the range served as soon as the fault ended. With a limit of 560 bytes it did not show in three failovers.
+
+The control loses all of the owner's packets, and its six failovers took at most 1.0 s. Three failovers without the delay were as quick, but in one earlier run without it `strake locate` named no new owner for 30 s.
+A first control only stopped the writers. It showed the bug in one failover of two, presumably by its own probing write.
+
+## Cause
+
+The failover seals the log's extents. `fence`, in `internal/stream/manager`, waits only 5 ms for the third replica once two have answered, and `SealRule` takes the longer of two reports.
+The old owner still answers, since a report is small. Its replica has appends that never left it, so the extent is sealed at a length that only it has. Neither a replay nor a repair can fetch that tail, and the leader logs `no source gave extent`.
+
+By reading, `truncateTail` would give the tail up once the node counts as down. But it fences all three replicas again, hears the same two first, and so finds the same length. In the recorded run it succeeded after 9.5 s, and the new owner's read of the old one then took 3.6 s more to fail.
+
+## Tests
+
+`test/known/scripts/calls/lone-tail-stalls-failover.py` shows it.
