@@ -26,3 +26,7 @@ A name that is created, published or deleted for good during the snapshots is st
 ## Cost
 
 A listing has one more flag, which a node of an earlier release ignores.
+
+## Attempts to break it
+
+**Held:** At 32f2cb33, in one run of an independent test on real processes, eight of 16,500 containers, near the ends of the catalog's pages, were deleted and undeleted throughout twelve backups. The manifests' sizes showed none missing, and the smallest was restored with all 16,500.

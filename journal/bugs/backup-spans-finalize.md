@@ -19,3 +19,7 @@ A backup takes its snapshots again if the format has risen meanwhile. One that e
 ## Cost
 
 Such a backup takes its snapshots twice.
+
+## Attempts to break it
+
+At e58a640f, an independent test on real processes upgraded two linked sites from 4ec3250f under load, and started a backup together with each site's `upgrade finalize`. Both were restored with the right blobs, rows, messages and events. It did not confirm that the format rose during their snapshots, and a linked account has no renames, so the bug's own case was not tried.

@@ -23,3 +23,7 @@ A cluster of format 7 cannot store that, so a restore that began there still nee
 ## Cost
 
 A link and a restore's state file each have one more field.
+
+## Attempts to break it
+
+**Held:** At 32f2cb33, in one run of an independent test on real processes, a whole restore was killed once it had staged its names. An account with only a queue, an empty one and one with a container were each linked, and failed over and back. The restore then resumed, its blobs were right, and the queue's message was at the other site after another failover.

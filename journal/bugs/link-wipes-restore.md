@@ -21,3 +21,7 @@ A link now needs `--discard` if the second site has staged names. A restore also
 ## Cost
 
 A load looks its name up once in each slice, and again whenever the account deletes a name. The state file has two more fields.
+
+## Attempts to break it
+
+**Held:** At 32f2cb33, in one run of an independent test on real processes, the restore of a container with `--as` was killed at a primary. The secondary was promoted, and a client made a container of that name there. The first site was then wiped by `link --discard`, failed over to, and unlinked. The restore refused to resume, and the client's container was unchanged.

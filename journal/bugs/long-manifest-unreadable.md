@@ -19,3 +19,7 @@ They are decoded without it, so such a backup that an earlier release has made c
 ## Cost
 
 None.
+
+## Attempts to break it
+
+An independent test did not set this case up, since it takes over four million names. At 32f2cb33, a manifest and a restore's state file with 16,500 names were read.

@@ -19,3 +19,8 @@ An error that no retry will end is a cause at once. Those are `Diverged`, `Forma
 ## Cost
 
 The secondary's part needs format 8. The cause may show for some seconds during a rebuild that the link then outlives.
+
+## Attempts to break it
+
+**Held:** At 32f2cb33, in one run of an independent test on real processes, both sites reported `site-lagging` 8 s after a forced recovery of the secondary, and still did after a split and a restart there. The cause went with `link --discard`, came back when the other site was recovered as the secondary, and went with its promotion.
+One stop is still reported late. After `unlink --discard` at the secondary, the primary named no cause 15 s later, and `site-lagging` a minute after that.
