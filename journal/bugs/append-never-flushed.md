@@ -12,13 +12,16 @@ Only a flush checked the limit of 50,000.
 
 A new append gets 409 `BlockCountExceedsLimit` once the flushed and the unflushed ones come to 50,000. A repeat of an earlier one still passes.
 
+After the attempts below, so does one that fills a whole gap before an acknowledged append. A flush makes whatever lies past the limit a part of the last block, so a block list stays within 50,000.
+The blocks of Put Block List, or of a copy from outside, are now counted too.
+
 ## Tests
 
-`TestNoAppendIsAcknowledgedThatNoFlushCouldTake`, in `internal/object/blob`.
+`TestNoAppendIsAcknowledgedThatNoFlushCouldTake`, `TestAppendsBeyondGapsCanBeFlushedAtAFilesLimit` and `TestBlocksThatWereNotAppendedCountAgainstAFilesLimit`, in `internal/object/blob`.
 
 ## Cost
 
-None.
+An append to a blob that the Blob API wrote reads its list of pieces, until the first flush. One past the limit reads the unflushed ones. Neither was timed.
 
 ## Attempts to break it
 

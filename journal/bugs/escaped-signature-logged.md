@@ -10,7 +10,7 @@ A line of the access log is promised to hold no secret. An independent test of t
 
 ## Fix
 
-`withoutSignature` no longer lists spellings. It undoes percent escapes to any depth, in one pass, and cuts the text after the first `sig=`, in either case, that follows anything but a letter. It now covers the client's request ID and the keys in a table's batch too.
+`withoutSignature` no longer lists spellings. It undoes percent escapes, and those of JSON such as `\u003d`, to any depth, in one pass, and cuts the text after the first `sig=`, in either case, that follows anything but a letter. It now covers the client's request ID and the keys in a table's batch too.
 
 ## Tests
 

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/hex"
 	"net/url"
@@ -105,10 +106,10 @@ func describe(w *Response, r *Request) accesslog.Entry {
 }
 
 // withoutSignature cuts off a signature that a client has joined to a path or a parameter by mistake, as with a second question mark.
-// It undoes escapes to any depth as it reads, and stops at the first "sig=" that does not end a longer word.
+// It undoes the escapes of URLs and of JSON to any depth as it reads, and stops at the first "sig=" that does not end a longer word.
 func withoutSignature(text string) string {
 	const name = "sig="
-	if !strings.ContainsAny(text, "=%") {
+	if !strings.ContainsAny(text, `=%\`) {
 		return text
 	}
 	plain := make([]byte, 0, 256)
@@ -123,12 +124,17 @@ func withoutSignature(text string) string {
 
 // unescapeEnd undoes the escape with which text ends, and any that this completes.
 func unescapeEnd(text []byte) []byte {
-	for at := len(text) - 3; at >= 0 && text[at] == '%'; at -= 2 {
+	for len(text) >= 3 {
 		var b [1]byte
-		if _, err := hex.Decode(b[:], text[at+1:]); err != nil {
-			break
+		before, digits := text[:len(text)-2], text[len(text)-2:]
+		switch _, err := hex.Decode(b[:], digits); {
+		case err == nil && bytes.HasSuffix(before, []byte("%")):
+			text = append(before[:len(before)-1], b[0])
+		case err == nil && bytes.HasSuffix(before, []byte(`\u00`)):
+			text = append(text[:len(bytes.TrimRight(before[:len(before)-len("u00")], `\`))], b[0])
+		default:
+			return text
 		}
-		text = append(text[:at], b[0])
 	}
 	return text
 }

@@ -38,7 +38,7 @@ func TestNoSignatureIsLoggedThatWasJoinedOnByMistake(t *testing.T) {
 func TestNoEscapingHidesASignature(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for i := range 2000 {
-		text := []string{"a?sp=r&sig=", "a/SIG=", "sig=", `a\u0026sig=`, "100%&sig="}[i%5]
+		text := []string{"a?sp=r&sig=", "a/SIG=", "sig=", `a\u0026sig=`, "100%&sig=", `a\u0026sig\u003d`, `a&\u0073ig\\u003D`}[i%7]
 		for range random.IntN(5) {
 			var escaped []byte
 			for _, b := range []byte(text) {

@@ -12,7 +12,12 @@ import (
 // These commands let a block blob be written as a Data Lake file. An append is an
 // uncommitted block whose ID is its position, and a flush adds such blocks to the blob.
 
-const positionBytes = 8
+const (
+	positionBytes = 8
+
+	// maxAppends leaves room for one that closes a gap before each of a file's blocks.
+	maxAppends = 2 * MaxBlocks
+)
 
 // PositionID is the ID of the block that is appended at position. IDs sort as positions do.
 func PositionID(position int64) []byte { return binary.BigEndian.AppendUint64(nil, uint64(position)) }
@@ -66,17 +71,25 @@ func (b *rows) flush(h *head, a *Flush, last block) (Receipt, error) {
 		}
 		added, ok = append(added, last), ok && (used == len(staged) || !liesBelow(staged[used], a.Length))
 	}
-	if !ok {
+	flushed, err := countBlocks(b, h)
+	switch {
+	case err != nil:
+		return Receipt{}, err
+	case !ok:
 		return Receipt{}, errFlushPosition
-	} else if h.Blocks+int64(len(added)) > MaxBlocks {
+	case flushed+int64(len(added)) > maxAppends, last != nil && !a.Retain && flushed+int64(len(added)) > MaxBlocks:
 		return Receipt{}, errTooManyBlocks
 	}
 	if err := b.branch(h); err != nil {
 		return Receipt{}, err
 	}
-	h.Blocks += int64(len(added))
-	for _, k := range added {
-		h.tail = appendMoved(h.tail, k, positionOf(k))
+	for i, k := range added {
+		position := positionOf(k)
+		h.Blocks = flushed + int64(i) + 1
+		if h.Blocks > MaxBlocks { // It becomes a part of the last block.
+			k[0].blockID, k[0].sum = nil, 0
+		}
+		h.tail = appendMoved(h.tail, k, position)
 	}
 	b.layouts.setTail(&h.layout, h.tail)
 	h.Size, h.Headers, h.NoFile = a.Length, a.Headers.over(h.Headers), false
@@ -90,6 +103,15 @@ func (b *rows) flush(h *head, a *Flush, last block) (Receipt, error) {
 		return Receipt{}, err
 	}
 	return b.saveAndAnnounce(Created, "Flush", h), nil
+}
+
+// countBlocks reads a blob's pieces only if no flush has counted them.
+func countBlocks(b *rows, h *head) (int64, error) {
+	if h.Blocks > 0 || h.Size == 0 {
+		return h.Blocks, nil
+	}
+	blocks, err := b.committedBlocks(h)
+	return int64(len(blocks)), err
 }
 
 func positionOf(k block) int64 { return int64(binary.BigEndian.Uint64(k[0].blockID)) }

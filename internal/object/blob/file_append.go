@@ -2,6 +2,7 @@ package blob
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -50,7 +51,7 @@ func appendToFile(b *rows, a *FileAppend) (Receipt, error) {
 	if a.Position < h.Size {
 		return Receipt{Modified: h.Modified}, b.admitRepeat(h, pieces, a.ThenFlush)
 	}
-	if err := b.stages.admitAppend(pieces, h.Blocks, a.ThenFlush && !a.Flush.Retain); err != nil {
+	if err := admitAppend(b, h, pieces, a.ThenFlush && !a.Flush.Retain); err != nil {
 		return Receipt{}, err
 	}
 	if !a.ThenFlush {
@@ -67,20 +68,46 @@ func (k block) repeats(p Piece) bool {
 
 // admitAppend refuses to replace an append that was acknowledged, however long ago: its writer
 // may yet flush, and would be told that its own bytes are in the file.
-// It also refuses one for which no flush would have room, unless its own flush drops the others.
-func (b *stages) admitAppend(k block, flushed int64, dropsStage bool) error {
-	s, err := b.stage()
+// It also refuses one past the file's limit, unless its own flush drops the others, or those cannot be flushed without it.
+func admitAppend(b *rows, h *head, k block, dropsStage bool) error {
+	s, err := b.stages.stage()
 	var earlier []Piece
 	if err == nil && s.blocks > 0 {
-		earlier, err = b.stagedBlock(s, k[0].blockID)
+		earlier, err = b.stages.stagedBlock(s, k[0].blockID)
 	}
 	switch {
 	case err != nil:
 		return err
 	case earlier != nil && !k.repeats(earlier[0]):
 		return errPositionTaken
-	case earlier == nil && !dropsStage && flushed+int64(s.blocks) >= MaxBlocks:
+	case earlier != nil || dropsStage:
+		return nil
+	}
+	if flushed, err := countBlocks(b, h); err != nil || flushed+int64(s.blocks) < MaxBlocks {
+		return err
+	}
+	return b.stages.admitPastLimit(s, h.Size, k)
+}
+
+// admitPastLimit admits only an append that fills all of a gap before another.
+func (b *stages) admitPastLimit(s stage, fileSize int64, k block) error {
+	if s.idBytes != positionBytes {
 		return errTooManyBlocks
+	}
+	gap := Range{From: fileSize}
+	cursor := b.tx.Scan(b.blockKeys(s, PositionID(fileSize)))
+	for gap.To == 0 && cursor.Next() {
+		switch staged, err := parseCurrent(cursor, &none{}); {
+		case err != nil:
+			return err
+		case liesBelow(staged, positionOf(k)):
+			gap.From = positionOf(staged) + sizeOf(staged)
+		default:
+			gap.To = positionOf(staged)
+		}
+	}
+	if gap != (Range{positionOf(k), positionOf(k) + sizeOf(k)}) {
+		return cmp.Or(cursor.Err(), errTooManyBlocks)
 	}
 	return nil
 }

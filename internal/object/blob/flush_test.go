@@ -41,3 +41,46 @@ func TestAFlushOfVeryManyAppendsRetainsAsManyOthers(t *testing.T) {
 		t.Errorf("the file holds %q", got)
 	}
 }
+
+func (f *fixture) appendAt(position int64, text string) error {
+	return failure(f.ref.AppendToFile(f.Context(), &FileAppend{Position: position, Body: Body{Last: []byte(text)}}))
+}
+
+// newCopyOfBlocks makes a blob of one-byte blocks, none of which was an append.
+func newCopyOfBlocks(t *testing.T, blocks int64) *fixture {
+	f := newFixture(t)
+	var parts []Part
+	for i := range blocks {
+		parts = append(parts, Part{Range{i, i + 1}, PositionID(i)})
+	}
+	f.ok(PutPartedCopy(t.Context(), f.ref, Properties{Type: BlockBlob}, Body{Last: make([]byte, blocks)}, parts, Conditions{}))
+	return f
+}
+
+func TestBlocksThatWereNotAppendedCountAgainstAFilesLimit(t *testing.T) {
+	f := newCopyOfBlocks(t, MaxBlocks-1)
+	f.ok(nil, f.appendAt(MaxBlocks-1, "a"))
+	f.refused(f.appendAt(MaxBlocks, "b"), errTooManyBlocks)
+	f.ok(f.ref.Flush(t.Context(), &Flush{Length: MaxBlocks}))
+	f.refused(f.appendAt(MaxBlocks, "b"), errTooManyBlocks)
+	f.refused(failure(f.ref.AppendToFile(t.Context(), &FileAppend{ThenFlush: true, Position: MaxBlocks, Body: some()})), errTooManyBlocks)
+}
+
+func TestAppendsBeyondGapsCanBeFlushedAtAFilesLimit(t *testing.T) {
+	const size = MaxBlocks - 2
+	f := newCopyOfBlocks(t, size)
+	f.ok(nil, f.appendAt(size+2, "c"))
+	f.ok(nil, f.appendAt(size+4, "e"))
+	f.refused(f.appendAt(size, "a"), errTooManyBlocks)
+	f.refused(f.appendAt(size+1, "b"), errTooManyBlocks)
+	f.refused(f.appendAt(size, "abcd"), errTooManyBlocks)
+	f.ok(nil, f.appendAt(size+3, "d"))
+	f.ok(nil, f.appendAt(size, "ab"))
+	f.refused(f.appendAt(size+5, "f"), errTooManyBlocks)
+	f.ok(f.ref.Flush(t.Context(), &Flush{Length: size + 4, Retain: true}))
+	f.ok(f.ref.Flush(t.Context(), &Flush{Length: size + 5}))
+	blocks := must.Get(f.ref.BlockList(t.Context(), 0, Committed, Conditions{})).Committed
+	if got := f.contentOf(f.ref)[size:]; got != "abcde" || len(blocks) != MaxBlocks {
+		t.Errorf("the file ends in %q, and has %d blocks", got, len(blocks))
+	}
+}
