@@ -23,6 +23,10 @@ func (a *asker) creditDecided() {
 	}
 }
 
+type bystander struct{}
+
+func (bystander) creditDecided() {}
+
 func TestNoMoreIsReservedThanThereIsRoomFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const size, uploads = 1 << 20, 100
@@ -40,6 +44,29 @@ func TestNoMoreIsReservedThanThereIsRoomFor(t *testing.T) {
 		if room == 0 || room > maxCreditBytes/size {
 			t.Fatalf("it has reserved room for %d uploads", room)
 		}
+
+		send := func(size int) (*credit.Claim, credit.Verdict) {
+			claim := &credit.Claim{Size: size, Since: c.uptime(), Deadline: c.uptime() + time.Millisecond, Waiter: bystander{}}
+			return claim, c.enter(claim, &accounts[credit.WriteClass(size)], credit.Demand{})
+		}
+		held := 0
+		for range uploads {
+			switch _, verdict := send(size); verdict {
+			case credit.Admitted:
+				t.Fatal("an upload that came unannounced took room that was reserved")
+			case credit.Queued:
+				held++
+			}
+		}
+		if held > maxCreditBytes/size {
+			t.Errorf("it holds %d uploads that came unannounced", held)
+		}
+		small, verdict := send(100)
+		if verdict != credit.Admitted {
+			t.Fatalf("reservations kept out a small request: %v", verdict)
+		}
+		c.leave(small, credit.Failed, 0, c.uptime())
+		time.Sleep(150 * time.Millisecond) // Those that wait are overdue by then, and no reservation has lapsed.
 
 		id, body := <-reserved, credit.Claim{}
 		if !c.redeem(id, &body, credit.Demand{}) {
