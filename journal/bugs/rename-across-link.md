@@ -17,15 +17,19 @@ Only a new request for a rename is refused (`internal/frontend/datalake/service.
 
 A seed does not end while the account has the record of a rename, nor until all that was written before the last one went has been delivered. A rename that learns of the link only while it stores its record withdraws that, and is refused. One that had begun may go on with its continuations.
 
-A rename of format 6 has no record, and is not waited for. Nor is one that a restore brings into an account that is linked already.
+A rename of format 6 has no record, and is not waited for.
+
+No seed waits for a rename that a restore brings into an account that is linked already, or for one that has been suspended. So from format 8, whoever finishes a rename in a linked account deletes a file only once no change of its copy waits in the outbox.
+One attempt makes the copies, and a later one the deletes. The outbox's watermark cannot decide this, since an entry's stamp is later than its write's timestamp.
 
 ## Tests
 
-`TestASeedEndsOnlyAfterTheAccountsRenames`, in `internal/object/site`.
+`TestASeedEndsOnlyAfterTheAccountsRenames`, in `internal/object/site`, and `TestARestoredRenameDeletesNoFileWhoseCopyTheOtherSiteLacks`, in `test/sites`.
 
 ## Cost
 
 A seed may wait for an interrupted rename, for up to an hour if a lease is in its way. The leader's log says so.
+In a linked account, the files of such a rename have both names for about 15 s, or for as long as the link is down.
 
 ## Attempts to break it
 

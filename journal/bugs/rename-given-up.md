@@ -15,13 +15,16 @@ From format 8, further records list the other files. They are stored before the 
 After the hour a rename is now suspended. It gives up its claims, so it keeps nothing from other requests, but its record stays. Each front-end that takes the record looks for an obstacle, without any lock.
 If it sees none, it makes an ordinary attempt. That first waits for any rename that has begun above either directory meanwhile, and only then claims them again. The look decides only when an attempt is made, and never what is moved.
 
+At first a linked account still gave the rename up, since its seed waited for every record. A record now says that it has been suspended, and the seed does not wait for such a one.
+That is safe because the rename then [deletes a file only once its copy has crossed](rename-across-link.md#fix). A planned failover moves the account's records to the new primary.
+
 ## Tried and failed
 
 Trying without a limit kept every rename and recursive delete from the source and from the directories above it, and kept a new link's seed from ending.
 
 ## Tests
 
-`TestAMergeThatReplacesVeryManyFilesIsFinished`, `TestAPlanKeepsEveryFileThatIsToBeReplaced`, `TestARenameIsFinishedThoughALeaseHasStoppedItForHours`, `TestASuspendedRenameTakesNoLockAndKeepsNoPath` and `TestASuspendedRenameLeavesItsFileToOneThatHasBegunSince`, in `internal/frontend/datalake`.
+`TestAMergeThatReplacesVeryManyFilesIsFinished`, `TestAPlanKeepsEveryFileThatIsToBeReplaced`, `TestARenameIsFinishedThoughALeaseHasStoppedItForHours`, `TestASuspendedRenameTakesNoLockAndKeepsNoPath`, `TestASuspendedRenameDoesNotTakeItsOwnCopyForAnObstacle` and `TestASuspendedRenameLeavesItsFileToOneThatHasBegunSince`, in `internal/frontend/datalake`. `TestASuspendedRenameOutlastsALinkAndAFailover`, in `test/sites`.
 
 ## Cost
 
@@ -33,6 +36,6 @@ A suspended rename costs a write of its record and a listing of its source about
 An independent test on real processes at f3ff9bbe stopped five renames of 1,501 files with leases, and restarted the nodes with 4,000 s more uptime, in one run. One was finished once its lease had gone. Three rightly moved nothing more: their source was deleted and made anew, the rest of it was renamed elsewhere, or their destination was renamed and made anew.
 **Broke:** the fifth [cancelled a merge into its source](suspended-rename-cancels-merge.md).
 
-## Left
+## Limits
 
-A linked account allows no renames, and its seed waits for their records. So there a rename is still given up after the hour.
+Records do not cross the link, so a promotion of the secondary ends a rename where it stood there. That rename was never acknowledged, and each file has one of its names or both. The promoted account takes renames, so it can be sent again.

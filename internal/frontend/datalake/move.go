@@ -56,6 +56,9 @@ func (n *renaming) moveBeneath(source *intentLock, path blob.Ref, goOn func() er
 				}
 			}
 			err := again(func() error { return n.receiveBeneath(m, source.clashes) })
+			if err == nil {
+				err = n.checkHasCrossed(to)
+			}
 			takesOver := n.resumed != nil || source.rejoins() && !n.followsContinuations() // No continuation could take this lock over.
 			if err == nil && takesOver && kindOf(&m.Properties) == file {
 				return n.lockCopy(m)

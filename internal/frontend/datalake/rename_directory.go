@@ -97,7 +97,7 @@ func (n *renaming) isUnfinished(source *intentLock) (bool, error) {
 		return false, cmp.Or(err, errOvertaken)
 	}
 	if claimed, err := blob.Claims(n.source).Has(ctx, source.id); claimed || err != nil {
-		return claimed, err
+		return claimed, cmp.Or(err, n.checkNeverSuspended(source.id))
 	}
 	left, err := lookUp(ctx, n.source)
 	if err == nil && left.kind != absent { // Whoever has finished it may have had to leave some files.

@@ -85,8 +85,8 @@ func (s *Service) finish(life *background, id string, log *slog.Logger) {
 	}
 	log = log.With("account", record.Account, "source", record.Source, "destination", record.Destination)
 	n := s.resuming(life, &record.Rename)
-	overdue := record.Age > maxBlocked
-	if overdue && n.staysSuspended() {
+	overdue := record.Suspended || record.Age > maxBlocked
+	if record.Suspended && n.staysSuspended() {
 		return
 	}
 	life.Renew()
@@ -96,7 +96,7 @@ func (s *Service) finish(life *background, id string, log *slog.Logger) {
 			log.Info("finished a rename that was interrupted")
 		}
 	case (err == errBlocked || isObstacle(err)) && overdue:
-		if n.maySuspend() {
+		if n.hasClaims() {
 			n.suspend(log.With("error", err))
 			return
 		}
@@ -190,6 +190,9 @@ func (n *renaming) resumeDirectory(source *intentLock) error {
 	}
 	source.clashes = n.resumed.Clashes
 	err := n.moveContents(source, nil)
+	if err == nil && n.resumed.early.Load() {
+		return errNotCrossed
+	}
 	if err == nil && n.resumed.blocked.Load() {
 		return errBlocked
 	}

@@ -13,6 +13,7 @@ import (
 type resumption struct {
 	blob.Rename
 	blocked atomic.Bool // A blob has been passed over, and is worth another try.
+	early   atomic.Bool // One has been kept until its copy reaches the other site.
 }
 
 // hasBegun reports whether the rename has made its destination, and that is still there. Otherwise
@@ -45,6 +46,10 @@ func (r *resumption) passesOver(err error) bool {
 	if err == errWrittenSince || rest.CodeOf(err) == blob.Departed {
 		return true
 	}
+	if err == errNotCrossed {
+		r.early.Store(true)
+		return true
+	}
 	blocked := isObstacle(err) && !isNoFileSystem(err)
 	if blocked {
 		r.blocked.Store(true)
@@ -54,5 +59,5 @@ func (r *resumption) passesOver(err error) bool {
 
 // keepsMark reports whether the source's own blob stays, at the end of the walk.
 func (r *resumption) keepsMark(mark *blob.Properties) bool {
-	return r.blocked.Load() || mark.ChangedAt() > r.MovesUpTo
+	return r.blocked.Load() || r.early.Load() || mark.ChangedAt() > r.MovesUpTo
 }

@@ -12,13 +12,13 @@ import (
 // Only a client can remove a lease or a snapshot, and none may ever do so. A rename that has waited for maxBlocked is therefore
 // suspended: it gives up its claims, and keeps its record. Front-ends watch it without any lock, and go on with it once nothing is in its way.
 
-// maySuspend is false in a linked account, which allows no rename, and whose seed waits for the record to go.
-func (n *renaming) maySuspend() bool { return n.hasClaims() && !n.isLinked() }
-
 // suspend removes the claims under the source's lock, since another front-end may have taken the rename meanwhile.
 func (n *renaming) suspend(log *slog.Logger) {
 	n.life.Renew()
 	err := n.withLock(n.source, "", func(source *intentLock) error {
+		if err := n.renames.Suspend(n.life.Context(), n.resumed.ID); err != nil {
+			return err
+		}
 		return n.unclaim(n.life.Context(), n.resumed.ID, source.on, n.path)
 	})
 	if err == nil && n.begun { // After a failure the next attempt does this.
@@ -29,9 +29,6 @@ func (n *renaming) suspend(log *slog.Logger) {
 // staysSuspended reports whether the rename is suspended, and is seen to have an obstacle still. Otherwise it is worth an attempt.
 func (n *renaming) staysSuspended() bool {
 	ctx, record := n.life.Context(), n.resumed
-	if !n.maySuspend() {
-		return false
-	}
 	claimed, claimErr := blob.Claims(n.source).Has(ctx, record.ID)
 	destination, err := lookUp(ctx, n.path)
 	if claimed || cmp.Or(claimErr, err, n.recallLease()) != nil || !hasBegun(&record.Rename, &destination) {
@@ -63,6 +60,9 @@ func (n *renaming) isObstructed(name string, is kind) bool {
 		return isObstacle(unlessMissing(err))
 	}
 	existing, err := n.lookUpBeneath(n.placeOf(path), !n.resumed.Clashes)
+	if existing.kind == file && existing.ChangedAt() > n.resumed.MovesUpTo { // It is the blob's copy, or else is not to be replaced.
+		return false
+	}
 	if err == errConflict || is == file && (existing.kind == directory || existing.Lease.State(existing.Now).Locked()) {
 		return true
 	}

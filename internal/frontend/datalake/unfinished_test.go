@@ -117,3 +117,24 @@ func TestASuspendedRenameWaitsForOneThatIsFillingItsSource(t *testing.T) {
 		})
 	}
 }
+
+func TestASuspendedRenameDoesNotTakeItsOwnCopyForAnObstacle(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.fill("old/a")
+		w.expect(http.StatusAccepted, "PATCH old/a?action=append&position=5", "x")
+		w.dieAfter(nth(1, "blob.copy"))
+		w.expect(http.StatusInternalServerError, "PUT new", "", from("old")...)
+		w.revive()
+		time.Sleep(blob.RenameGrace)
+		w.leaseForGood("old/a")
+		w.otherFrontend(nil)
+		time.Sleep(maxBlocked + settleTime)
+		if records := must.Get(blob.RenameLog{Executor: w}.All(w.Context())); !records[0].Suspended {
+			w.Error("its record does not say that it has been suspended")
+		}
+		w.permit("rw") // The first signature has expired.
+		w.expect(http.StatusAccepted, "POST old/a", "", "x-ms-lease-action", "break")
+		w.settle()
+		w.has("new/", "new/a")
+	})
+}

@@ -44,7 +44,7 @@ func TestADeliveryOutlastsAnUpgradeAndARestore(t *testing.T) {
 func TestARestoredRecordKeepsItsFirstNamesAndTheSumOfItsShifts(t *testing.T) {
 	log, random := RenameLog{newFixture(t).store}, rand.New(rand.NewPCG(1, 2))
 	for kind := FileRename; kind <= MoreReplaced; kind++ {
-		want := Rename{ID: "id", Kind: kind, Source: Path{"lake", "old"}, Destination: Path{"pond", "new"}, MovesUpTo: 1 << 50, Replaces: []uint64{1}}
+		want := Rename{ID: "id", Kind: kind, Suspended: kind%2 == 0, Source: Path{"lake", "old"}, Destination: Path{"pond", "new"}, MovesUpTo: 1 << 50, Replaces: []uint64{1}}
 		record := want
 		want.Displaced = Displacement{Source: "lake", Destination: "pond"}
 		for range 20 {

@@ -43,7 +43,9 @@ type Rename struct {
 	Replaces   []uint64 `cbor:"Replaces"`   // The Fingerprint of each file that may be replaced, in order.
 	Clashes    bool     `cbor:"Clashes"`    // A name beneath the source is both a file and a prefix.
 
-	Displaced Displacement `cbor:"Displaced"` // It needs format 8.
+	// These need format 8.
+	Displaced Displacement `cbor:"Displaced"`
+	Suspended bool         `cbor:"Suspended"` // It has been at some time, and no request has been at work on it since.
 }
 
 // Path names a blob within an account.
@@ -66,7 +68,9 @@ const (
 	SourceHalf      RenameKind = 5
 	DestinationHalf RenameKind = 6
 
-	displacementFollows RenameKind = 1 << 6 // It is set only in a stored kind.
+	// These are set only in a stored kind.
+	suspendedRename     RenameKind = 1 << 5
+	displacementFollows RenameKind = 1 << 6
 )
 
 func (r *Rename) code(c *codec) {
@@ -77,9 +81,12 @@ func (r *Rename) code(c *codec) {
 	if r.Displaced != (Displacement{}) {
 		kind |= displacementFollows
 	}
+	if r.Suspended {
+		kind |= suspendedRename
+	}
 	number(c, &kind)
 	if c.decoding {
-		r.Kind, r.Displaced = kind&^displacementFollows, Displacement{}
+		r.Kind, r.Suspended, r.Displaced = kind&^(suspendedRename|displacementFollows), kind&suspendedRename != 0, Displacement{}
 	}
 	if kind&displacementFollows != 0 {
 		r.Displaced.code(c)
@@ -176,6 +183,36 @@ var getRenameCommand = &partition.Command{Op: 0xcb, Name: "rename.get", Effect: 
 		}
 		return encode(&l.Rename), nil
 	}}
+
+// Suspend sets Suspended in a record, if there is one. The caller must have locked the source. It needs format 8.
+func (l RenameLog) Suspend(ctx context.Context, id string) error {
+	_, err := l.Executor.Execute(ctx, suspendRenameCommand, partition.Request{Key: renameKey(id)})
+	return err
+}
+
+var suspendRenameCommand = &partition.Command{Op: 0xbd, Name: "rename.suspend", Effect: partition.Deletes, Bulk: true,
+	Run: func(tx partition.Tx, request partition.Request) ([]byte, error) {
+		l, err := lockRename(tx, request.Key)
+		if l != nil {
+			l.Suspended = true
+			l.postpone(tx, request.Key)
+		}
+		return nil, err
+	}}
+
+// lockRename returns nil if there is no record.
+func lockRename(tx partition.Tx, key []byte) (*loggedRename, error) {
+	tx.Lock(keys.Boundary(key))
+	row, found, err := tx.Get(key)
+	if err != nil || !found {
+		return nil, err
+	}
+	l := new(loggedRename)
+	if err := l.load(row); err != nil {
+		return nil, err
+	}
+	return l, nil
+}
 
 // Drop removes a record, if there is one.
 func (l RenameLog) Drop(ctx context.Context, id string) error {
@@ -278,13 +315,8 @@ func (l RenameLog) Take(ctx context.Context, id string) (*TakenRename, error) {
 
 var takeRenameCommand = &partition.Command{Op: 0x7b, Name: "rename.take", Effect: partition.Deletes, Bulk: true,
 	Run: func(tx partition.Tx, request partition.Request) ([]byte, error) {
-		tx.Lock(keys.Boundary(request.Key))
-		row, found, err := tx.Get(request.Key)
-		if err != nil || !found {
-			return nil, err
-		}
-		var l loggedRename
-		if err := l.load(row); err != nil || !l.isDue(tx) {
+		l, err := lockRename(tx, request.Key)
+		if l == nil || !l.isDue(tx) {
 			return nil, err
 		}
 		l.postpone(tx, request.Key)

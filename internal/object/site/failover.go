@@ -84,7 +84,7 @@ func (p Pair) demote(ctx context.Context, from, to account.Link) (_ account.Link
 	if err := cmp.Or(p.checkNoLead(ctx), p.copyAccount(ctx, to), p.copyClock(ctx, to.Standing.Term)); err != nil {
 		return from, err
 	}
-	return p.From.move(ctx, p.Account, from, partition.Standing{Term: from.Standing.Term + 1, Role: partition.Secondary})
+	return p.handOver(ctx, from)
 }
 
 // checkCanFailOver spares clients a failover that would only be called off.

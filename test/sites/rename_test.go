@@ -1,0 +1,76 @@
+package sites_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/lease"
+
+	"strake/internal/frontend/rest"
+	"strake/internal/object/blob"
+	"strake/internal/object/catalog"
+	"strake/test/cluster"
+	"strake/test/must"
+)
+
+// interruptRename leaves what a front-end does that dies as it begins to rename "old" to "new".
+func (p *pair) interruptRename(suspended bool) {
+	scans := blob.Container{Catalog: catalog.New(catalog.Containers, p.From.Accounts.Executor), Account: p.Account, Name: "scans"}
+	record := blob.Rename{
+		ID: "id", Account: p.Account, Kind: blob.DirectoryRename, Suspended: suspended,
+		Source: blob.Path{Container: "scans", Name: "old"}, Destination: blob.Path{Container: "scans", Name: "new"},
+	}
+	must.Succeed(p, blob.RenameLog{Executor: p.From.Accounts.Executor}.Put(p.Context(), &record))
+	directory := blob.Attributes{Metadata: must.Get(rest.NewMetadata([]rest.Field{{Name: "hdi_isfolder", Value: "true"}}))}
+	mark := &blob.Creation{Type: blob.BlockBlob, Attributes: directory}
+	must.Get(blob.Ref{Container: scans, Name: "new"}.Delivering(record.ID).Put(p.Context(), mark))
+}
+
+func (p *pair) awaitNames(via cluster.Clients, container string, want ...string) {
+	p.Helper()
+	time.Sleep(3 * blob.RenameGrace) // The time is virtual.
+	p.primary.Await("the rename", func() error {
+		var names []string
+		for _, b := range must.Get(via.Blobs.NewListBlobsFlatPager(container, nil).NextPage(p.Context())).Segment.BlobItems {
+			names = append(names, *b.Name)
+		}
+		if !slices.Equal(names, want) {
+			return fmt.Errorf("there are %q, want %q", names, want)
+		}
+		return nil
+	})
+}
+
+func TestASuspendedRenameOutlastsALinkAndAFailover(t *testing.T) {
+	withPair(t, func(p *pair) {
+		leased := func() *lease.BlobClient {
+			return must.Get(lease.NewBlobClient(p.primary.Clients().Blobs.ServiceClient().NewContainerClient("scans").NewBlobClient("old/a"), nil))
+		}
+		must.Succeed(p, p.put(own(p.primary), "old/a", noise(10)))
+		must.Get(leased().AcquireLease(p.Context(), -1, nil))
+		p.interruptRename(true)
+		p.link()
+		p.awaitNames(own(p.primary), "scans", "new", "old/a")
+		must.Succeed(p, p.FailOver(p.Context()))
+		p.reverse()
+		must.Get(leased().BreakLease(p.Context(), nil))
+		p.awaitNames(secondaryName(p.secondary), "scans", "new", "new/a")
+	})
+}
+
+func TestARestoredRenameDeletesNoFileWhoseCopyTheOtherSiteLacks(t *testing.T) {
+	withPair(t, func(p *pair) {
+		backups := p.primary.Backups(nil)
+		must.Succeed(p, p.put(own(p.primary), "old/a", noise(10)))
+		p.interruptRename(false)
+		a := must.Get(backups.Create(p.T))
+		p.link()
+		must.Succeed(p, backups.Restore(p.Context(), a, p.scansAs("again")))
+		p.cut()
+		p.awaitNames(own(p.primary), "again", "new", "new/a", "old/a")
+		p.primary.Heal()
+		p.awaitNames(secondaryName(p.secondary), "again", "new", "new/a")
+	})
+}
