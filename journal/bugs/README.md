@@ -506,3 +506,4 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [merge-refuses-held-file](merge-refuses-held-file.md) | With versioning, a directory's rename is refused if it would replace a file that has a legal hold. | **open** |
 | [import-blames-release](import-blames-release.md) | An import needs `--overwrite` to delete a blob that had a legal hold. | **open** |
 | [lone-tail-stalls-failover](lone-tail-stalls-failover.md) | A range can stay closed for as long as its old owner's link loses large packets. | **open** |
+| [deputy-misjudges-room](deputy-misjudges-room.md) | While no coordinator leads, the largest account can take the last of the space. | **open** |

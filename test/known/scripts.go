@@ -28,4 +28,5 @@ var Scripts = []Script{
 	{Path: "calls/both-rebooted-end-timers.py", Long: true},
 	{Path: "calls/link-takes-earlier-key.py", Long: true},
 	{Path: "calls/lone-tail-stalls-failover.py", Long: true},
+	{Path: "calls/deputy-misjudges-room.py", Long: true},
 }

@@ -1,0 +1,16 @@
+# deputy-misjudges-room: with no leader, the largest account takes the last of the space
+
+## How it showed
+
+The largest account is promised not to take the last tenth of the space. The independent check of the promises gave four racks disks of 400 MiB, which left room for about 469 MiB, and killed the coordinators.
+One account then wrote blobs of 1 MiB, the last hundred at about 2 MiB/s. It never got 403. After 365 to 369 MiB it got 503, and so did another account, in 3 runs of 3 at e58a640f.
+In the control the coordinators stay up. The account got 403 after 420 and 425 MiB, and the other could write, in 2 runs of 2.
+
+## Cause
+
+With no leader, the disks filled unevenly: in one run the nodes held 371, 353, 214 and 180 MiB. Once two were full, no three racks could take a blob, and the next leader reported room for 2 MiB.
+By reading, `Deputy.roomLeft`, in `internal/object/account`, only takes what the accounts have gained off the room that the last leader reported. That figure assumes even filling, so the deputy still counted about 100 MiB.
+
+## Tests
+
+`test/known/scripts/calls/deputy-misjudges-room.py` shows it.
