@@ -507,3 +507,4 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [import-blames-release](import-blames-release.md) | An import needs `--overwrite` to delete a blob that had a legal hold. | **open** |
 | [lone-tail-stalls-failover](lone-tail-stalls-failover.md) | A range can stay closed for as long as its old owner's link loses large packets. | **open** |
 | [deputy-misjudges-room](deputy-misjudges-room.md) | While no coordinator leads, the largest account can take the last of the space. | **open** |
+| [old-owner-makes-holes](old-owner-makes-holes.md) | A restore during a rolling upgrade can succeed with zeros in place of a blob's blocks. | **open** |

@@ -21,3 +21,8 @@ A gap in a block blob or an append blob, and a missing last segment of any blob,
 ## Cost
 
 A restore writes one more row for each blob that has something to expire. What was due goes up to 15 minutes after the restore. A read sums the lengths of its pieces. The mark is stored as an upload, so no format changes.
+
+## Attempts to break it
+
+**Broke:** At 32f2cb33, an independent test on real processes restored into ranges whose owners still ran 4ec3250f: [old-owner-makes-holes](old-owner-makes-holes.md).
+The fix held in five runs at e58a640f and 32f2cb33, in which the restore of such a blob at a primary was interrupted, and resumed after a failover and back. In some of them the load may have ended before the failover. A build with added logging showed that the other site does expire the version meanwhile, and the blob was right after that too.

@@ -29,4 +29,5 @@ var Scripts = []Script{
 	{Path: "calls/link-takes-earlier-key.py", Long: true},
 	{Path: "calls/lone-tail-stalls-failover.py", Long: true},
 	{Path: "calls/deputy-misjudges-room.py", Long: true},
+	{Path: "calls/old-owner-makes-holes.py", Long: true},
 }
