@@ -108,7 +108,7 @@ func (c *Client) Coordinators(ctx context.Context) []CoordinatorState {
 	for i, member := range membership.Members {
 		asking.Go(func() {
 			condition, err := coordinator.Hello.Call(ctx, member.Peer(c.Endpoint), membership)
-			c.Membership.Hear(condition.Membership)
+			c.Membership.Adopt(condition.Membership)
 			states[i] = CoordinatorState{member, condition, err}
 		})
 	}

@@ -88,7 +88,7 @@ func (c *Client) exchangeMemberships(ctx context.Context, nodes []Node) (someAns
 	for _, n := range nodes {
 		asking.Go(func() {
 			if heard, err := coordinator.TellMembership.CallWithin(ctx, recallTimeout, n.Member().Peer(c.Endpoint), c.Membership.Current()); err == nil {
-				c.Membership.Hear(heard)
+				c.Membership.Adopt(heard)
 				answered.Store(true)
 			}
 		})

@@ -163,7 +163,7 @@ func (s *Status) AllUp() bool {
 // hearLeadersMembership makes up for a directory that is out of date. It tells the leader nothing.
 func (c *Client) hearLeadersMembership(ctx context.Context) error {
 	membership, err := ask(ctx, c, coordinator.TellMembership, coordinator.Membership{})
-	c.Membership.Hear(membership)
+	c.Membership.Adopt(membership)
 	return err
 }
 

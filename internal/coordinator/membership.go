@@ -114,15 +114,18 @@ func (r Membership) Quorum() int { return len(r.Members)/2 + 1 }
 
 // MembershipKeeper holds the newest membership that a process has heard of.
 type MembershipKeeper struct {
-	mu      sync.Mutex // Held during a change, which may wait for a disk.
+	mu      sync.Mutex // Held during a change.
 	current atomic.Pointer[Membership]
 	next    atomic.Pointer[chan struct{}]
 	changed func(Membership)
+	store   func()
+	stored  chan struct{} // Closed once the current one has been stored.
 }
 
 // NewMembershipKeeper starts from initial, and calls changed with each newer membership in turn.
 func NewMembershipKeeper(initial Membership, changed func(Membership)) *MembershipKeeper {
-	k := &MembershipKeeper{changed: changed}
+	k := &MembershipKeeper{changed: changed, stored: make(chan struct{})}
+	close(k.stored)
 	k.current.Store(&initial)
 	k.next.Store(new(make(chan struct{})))
 	return k
@@ -134,15 +137,32 @@ func (k *MembershipKeeper) Current() Membership { return *k.current.Load() }
 // NextChange returns a channel that is closed once Current has changed.
 func (k *MembershipKeeper) NextChange() <-chan struct{} { return *k.next.Load() }
 
-// Hear adopts whatever is new in heard.
-func (k *MembershipKeeper) Hear(heard Membership) {
+// StoreWith has store called after each change, one call at a time. It must come before any is heard.
+func (k *MembershipKeeper) StoreWith(store func()) { k.store = store }
+
+// Hear is Adopt, and returns once the outcome has been stored.
+func (k *MembershipKeeper) Hear(heard Membership) { <-k.Adopt(heard) }
+
+// Adopt acts on whatever is new in heard. It does not wait for the store, so no disk holds up a revocation.
+func (k *MembershipKeeper) Adopt(heard Membership) (stored <-chan struct{}) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if merged, changed := k.Current().Merge(heard); changed {
+	merged, changed := k.Current().Merge(heard)
+	if changed {
 		k.current.Store(&merged)
 		close(*k.next.Swap(new(make(chan struct{}))))
 		k.changed(merged)
 	}
+	if changed && k.store != nil {
+		earlier, done := k.stored, make(chan struct{})
+		k.stored = done
+		go func() {
+			<-earlier
+			k.store()
+			close(done)
+		}()
+	}
+	return k.stored
 }
 
 // What anyone may ask of any coordinator, whether or not one leads.

@@ -19,7 +19,7 @@ import (
 )
 
 // A node needs the membership in its data directory's label before it speaks to anybody. It keeps a copy beside node.toml,
-// and starts from that if the directory's disk hangs or fails. The directory then counts as a failed disk until it answers.
+// and starts from that if the directory's disk hangs, fails or is not mounted. The directory then counts as a failed disk until it answers.
 
 const (
 	labelCopyDir = "label-copy"
@@ -39,7 +39,7 @@ type dataDirOpening struct {
 	taken chan struct{} // Closed once a node that started without the directory has acted on those.
 }
 
-// openDataDir waits until the volume of the data directory is mounted. One that has only been emptied is a lost disk.
+// openDataDir waits until the volume of the data directory is mounted, unless the node can do without it. One that has only been emptied is a lost disk.
 func (p *process) openDataDir(ctx context.Context) (err error) {
 	if p.known, err = openKnown(p.config, p.log); err != nil {
 		return err
@@ -50,13 +50,13 @@ func (p *process) openDataDir(ctx context.Context) (err error) {
 	dispensable := p.canStartFromLabelCopy()
 	o := &dataDirOpening{answered: wait.NewSignal(), checked: make(chan struct{}), taken: make(chan struct{})}
 	go func() {
-		o.label, o.err = p.checkDataDir(ctx, o.answered)
+		o.label, o.err = p.checkDataDir(ctx, o.answered, dispensable)
 		close(o.checked)
 		o.answered.Notify()
 	}()
 	if o.hangs() {
 		if dispensable {
-			return p.startFromLabelCopy(o, errors.New("it does not answer"))
+			return p.startFromLabelCopy(o, errors.New("it does not answer, or is not mounted"))
 		}
 		p.log.Warn("waiting for a disk that does not answer", "data_dir", p.config.DataDir, "disks", p.config.Disks)
 		if !wait.For(ctx, o.checked) {
@@ -81,14 +81,16 @@ func (o *dataDirOpening) hangs() bool {
 	return !wait.Closed(o.checked)
 }
 
-func (p *process) checkDataDir(ctx context.Context, answered wait.Signal) (*labelKeeper, error) {
+func (p *process) checkDataDir(ctx context.Context, answered wait.Signal, dispensable bool) (*labelKeeper, error) {
 	had := p.known.current().Disks // Others may be listed by the time that the directory answers.
 	if err := p.prepareMigration(ctx); err != nil {
 		return nil, err
 	}
 	dir, warned := filepath.Clean(p.config.DataDir), time.Time{}
 	for err := p.known.checkDisk(dir, true); err != nil; err = p.known.checkDisk(dir, true) {
-		answered.Notify()
+		if !dispensable || !p.config.hasDisksWithoutDataDir() { // Otherwise the node goes on, as if it hung.
+			answered.Notify()
+		}
 		if time.Since(warned) > warnEvery {
 			p.log.Warn("waiting for the data directory", "dir", dir, "reason", err)
 			warned = time.Now()
@@ -123,6 +125,14 @@ func (c *Config) labelCopyDir() string { return filepath.Join(filepath.Dir(c.pat
 // canDoWithoutDataDir reports whether the node has no state there, or has other disks too.
 func (c *Config) canDoWithoutDataDir() bool {
 	return !c.Has(admin.Coordinator) && (!c.Has(admin.Extent) || len(c.Disks) > 0)
+}
+
+// hasDisksWithoutDataDir reports whether the node needs no disk, or one of its others is mounted and none would come with that directory.
+func (c *Config) hasDisksWithoutDataDir() bool {
+	dataDir := filepath.Clean(c.DataDir)
+	listed := c.listedDirs(dataDir)
+	return !c.Has(admin.Extent) || slices.ContainsFunc(listed, func(dir string) bool { return !lacksLabel(dir) }) &&
+		!slices.ContainsFunc(listed, func(dir string) bool { return strings.HasPrefix(dir, dataDir+"/") })
 }
 
 // copyLabel keeps the copy up to date.

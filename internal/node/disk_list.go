@@ -114,6 +114,7 @@ func (k *diskKeeper) follow(ctx context.Context, seen time.Time) {
 		k.applied.Store(nil)
 	}
 	for range wait.Ticks(ctx, configCheckInterval) {
+		k.noteDisksInUse()
 		at := modifiedAt(k.config.path)
 		touched, behind := !at.Equal(seen), k.behind.Swap(false)
 		if !touched && !behind {
@@ -165,6 +166,14 @@ func hasMoved(dir string, added []string) bool {
 	})
 }
 
+// isSeenToHaveMoved is hasMoved for a disk that may have only just begun to hang.
+func isSeenToHaveMoved(dir string, added []string) bool {
+	answer := make(chan bool, 1)
+	go func() { answer <- hasMoved(dir, added) }()
+	moved, _ := wait.Within(context.Background(), answer, dataDirHungAfter)
+	return moved
+}
+
 // update empties and lets go of the disks that are no longer listed, opens those that are new, and reports whether all that are to go have gone.
 // A disk that cannot be emptied goes first: a new disk may hold the same replicas, and would lose them as duplicates.
 // Emptying comes last, or the node would offer no room until the new disks were open.
@@ -187,7 +196,7 @@ func (k *diskKeeper) update(config *Config, asked bool) (finished bool) {
 		switch {
 		case slices.Contains(wanted, d.Name):
 			k.node.Keep(d.Name, config.isLogDisk(k.config.DataDir, d.Name))
-		case k.node.CanDrain(d.Name) && (d.Hung || !hasMoved(d.Name, added)):
+		case k.node.CanDrain(d.Name) && (d.Hung || !isSeenToHaveMoved(d.Name, added)):
 			leaving = append(leaving, d.Name)
 		default:
 			letGo(d.Name)
@@ -195,8 +204,11 @@ func (k *diskKeeper) update(config *Config, asked bool) (finished bool) {
 	}
 	for _, dir := range wanted {
 		stays := slices.ContainsFunc(known, func(d stream.DiskStatus) bool { return d.Name == dir && (d.Failure == "" || !asked) })
-		if !stays && k.release(dir) && k.node.Attach(k.openDisk(dir, config, true), leaving...) == nil {
-			k.log.Info("a disk is in service", "disk", dir)
+		if !stays && k.release(dir) {
+			k.attach(dir, config, leaving)
+		} else if slices.Contains(added, dir) {
+			finished = false
+			k.behind.Store(true)
 		}
 	}
 	for _, dir := range leaving {
@@ -214,5 +226,14 @@ func (k *diskKeeper) update(config *Config, asked bool) (finished bool) {
 		k.node.Detach(dir)
 		k.log.Info("a disk is no longer used", "disk", dir)
 	}
+	k.noteDisksInUse()
 	return finished
+}
+
+func (k *diskKeeper) attach(dir string, config *Config, leaving []string) {
+	d := k.openDisk(dir, config, true)
+	k.noteDisksInUse(dir)
+	if k.node.Attach(d, leaving...) == nil {
+		k.log.Info("a disk is in service", "disk", dir)
+	}
 }

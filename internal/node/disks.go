@@ -50,13 +50,12 @@ func (p *process) addExtentNode() (err error) {
 		LogCacheBytes: p.config.logCacheMemory(), Log: p.log.With("role", admin.Extent), OnEncoded: p.outside.onEncoded,
 	}
 	loadedAt := modifiedAt(p.config.path)
-	for _, dir := range k.diskDirs(p.config) {
-		config.Disks = append(config.Disks, extent.Disk{Name: dir, Prepare: func() extent.Disk { return k.openDisk(dir, p.config, false) }})
-	}
+	config.Disks = k.disksAtStart()
 	if k.node, err = extent.Open(config); err != nil {
 		k.closeAll()
 		return err
 	}
+	k.resumeEmptying(config.Disks)
 	p.sources.Extents = k.node.Stats
 	p.parts = append(p.parts, part{name: "extent node", run: func(ctx context.Context) error {
 		defer k.closeAll()

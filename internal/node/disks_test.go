@@ -142,3 +142,16 @@ func TestARunningNodeListsItsDisksWithoutLookingIntoItsDataDirectory(t *testing.
 		t.Errorf("the node wants the disks %v", dirs)
 	}
 }
+
+func TestOnlyTheFolderThatUsedADiskGoesOnToEmptyIt(t *testing.T) {
+	k, _ := runDisks(t, t.TempDir())
+	k.noteDisksInUse()
+	k.known, k.config.Disks = must.Get(openKnown(k.config, k.log)), []string{"new"}
+	if disks := k.disksAtStart(); len(disks) != 2 || !disks[0].Added || !disks[1].Unlisted {
+		t.Errorf("the node would open %+v", disks)
+	}
+	k.config.path = filepath.Join(t.TempDir(), "node.toml")
+	if disks := k.disksAtStart(); len(disks) != 1 {
+		t.Errorf("a copy of its folder would open %+v", disks)
+	}
+}

@@ -14,7 +14,7 @@ func (p *process) addFormat() error {
 	p.parts = append(p.parts, part{name: "format", run: infallible(func(ctx context.Context) {
 		for version := format.V7; version <= format.Newest && wait.For(ctx, p.format.Reached(version)); version++ {
 			version = p.format.Version()
-			p.membership.Hear(coordinator.Membership{Format: version})
+			p.membership.Adopt(coordinator.Membership{Format: version})
 			for _, label := range p.diskLabels.Range {
 				go label.(*labelKeeper).raiseFormat(version) // One disk may hang.
 			}

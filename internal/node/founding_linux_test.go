@@ -1,8 +1,11 @@
 package node
 
 import (
+	"context"
 	"testing"
 	"time"
+
+	"strake/internal/format"
 )
 
 // The node would keep the stale disk's incarnation for good, and refuse its own disk when that answered.
@@ -21,5 +24,21 @@ func TestANodeTakesNoFoundingFromAStaleDiskWhileItsOwnHangs(t *testing.T) {
 	case <-time.After(7 * time.Second): // Longer than a node waits for a disk that it can do without.
 		answer()
 		m.wantRefusal(<-opened, "different foundings")
+	}
+}
+
+func TestANodeWithOtherDisksStartsThoughItsDataDirectoryIsNotMounted(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	m.config.Coordinators.Format = format.Newest
+	unmount, _ := m.mountable(m.config.DataDir)
+	m.join(7)
+	unmount()
+	ctx, cancel := context.WithTimeout(t.Context(), 6*dataDirHungAfter)
+	defer cancel()
+	k, disks, err := m.start(ctx)
+	m.ok(append(disks, err)...)
+	if !k.lacksDataDir() || !lacksLabel(m.config.DataDir) {
+		t.Error("it uses the mount point")
 	}
 }

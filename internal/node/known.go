@@ -42,6 +42,8 @@ type known struct {
 
 	// Uncleared names the directories that have not been opened since the node left a branch, each with that branch.
 	Uncleared map[string]membership.Lineage `json:"uncleared,omitempty"`
+
+	InUse *disksInUse `json:"in_use,omitempty"` // It begins with format 8.
 }
 
 func (k known) checksum() uint32 {
@@ -51,6 +53,9 @@ func (k known) checksum() uint32 {
 	}
 	for _, dir := range slices.Sorted(maps.Keys(k.Uncleared)) {
 		input = append(fmt.Appendln(input, dir), wire.Marshal(k.Uncleared[dir])...)
+	}
+	if k.InUse != nil {
+		input = fmt.Appendln(input, k.InUse.Folder, k.InUse.Dirs)
 	}
 	return crc32.ChecksumIEEE(input)
 }

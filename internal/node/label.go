@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"strake/internal/admin"
@@ -54,6 +55,8 @@ type labelKeeper struct {
 	dir   string
 	marks bool
 	log   *slog.Logger
+
+	stamped atomic.Bool // The label has an incarnation. Unlike mu, which is held across writes, this cannot hang with the disk.
 
 	mu     sync.Mutex
 	label  label
@@ -211,7 +214,7 @@ func (k *labelKeeper) create() error {
 
 // stamp gives the label an incarnation, if it has none.
 func (k *labelKeeper) stamp(incarnation uint64) {
-	if incarnation != 0 && k.current().Incarnation == 0 {
+	if incarnation != 0 && !k.stamped.Load() && k.current().Incarnation == 0 {
 		k.update(func(l *label) { l.Incarnation = incarnation })
 	}
 }
@@ -261,6 +264,7 @@ func (k *labelKeeper) rewrite(change func(*label)) error {
 }
 
 func (k *labelKeeper) storeLocked() error {
+	k.stamped.Store(k.label.Incarnation != 0)
 	k.label.Format = k.label.Membership.Format
 	k.label.Checksum, k.label.SecondChecksum = k.label.checksum(), k.label.secondChecksum()
 	err := writeJSON(filepath.Join(k.dir, labelFile), k.label)

@@ -28,8 +28,10 @@ const (
 
 // addMembership keeps the node's idea of its cluster up to date.
 func (p *process) addMembership() error {
-	coordinator.TellMembership.Serve(p.endpoint, func(_ context.Context, membership coordinator.Membership) (coordinator.Membership, error) {
-		p.membership.Hear(membership)
+	coordinator.TellMembership.Serve(p.endpoint, func(ctx context.Context, membership coordinator.Membership) (coordinator.Membership, error) {
+		if !wait.For(ctx, p.membership.Adopt(membership)) {
+			return coordinator.Membership{}, ctx.Err()
+		}
 		return p.membership.Current(), nil
 	})
 	coordinator.AskFounded.Serve(p.endpoint, p.serveFounded)
@@ -69,6 +71,7 @@ func checkMembership(membership coordinator.Membership, id string) error {
 func (p *process) enforceMembership(ctx context.Context) error {
 	for wait.For(ctx, p.membershipChanged) {
 		if err := checkMembership(p.membership.Current(), p.config.ID); err != nil {
+			wait.Within(ctx, p.membership.Adopt(coordinator.Membership{}), dataDirHungAfter) // So that it does not start again.
 			return err
 		}
 	}
@@ -112,7 +115,7 @@ func (p *process) gossip(ctx context.Context) error {
 		attempt, cancel := context.WithTimeout(ctx, gossipTimeout)
 		condition, err := coordinator.Hello.Call(attempt, member.Peer(p.endpoint), membership)
 		cancel()
-		p.membership.Hear(condition.Membership)
+		p.membership.Adopt(condition.Membership)
 		delete(refusing, member.ID)
 		if certs.RefusedAsRevoked(err) {
 			refusing[member.ID] = true

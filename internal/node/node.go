@@ -150,10 +150,12 @@ func newProcess(ctx context.Context, platform Platform, config *Config, log *slo
 		log.Info("the roster has changed", "coordinators", membership.Addrs(), "format", membership.Format, "removed_nodes", len(membership.Removed))
 		p.format.Hear(membership.Format)
 		p.leader.SetCoordinators(membership.Addrs())
-		p.endpoint.HangUp(p.hasRevokedPeer) // Before the label, whose disk may hang.
+		p.endpoint.HangUp(p.hasRevokedPeer)
 		p.copyLabel(membership)
-		p.label.Load().update(func(l *label) { l.Membership = membership })
 		p.membershipChanged.Notify()
+	})
+	p.membership.StoreWith(func() {
+		p.label.Load().update(func(l *label) { l.Membership = p.membership.Current() })
 	})
 	if p.lateDataDir != nil {
 		go p.takeLateDataDir()

@@ -508,3 +508,4 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [lone-tail-stalls-failover](lone-tail-stalls-failover.md) | A range can stay closed for as long as its old owner's link loses large packets. | **open** |
 | [deputy-misjudges-room](deputy-misjudges-room.md) | While no coordinator leads, the largest account can take the last of the space. | **open** |
 | [old-owner-makes-holes](old-owner-makes-holes.md) | A restore during a rolling upgrade can succeed with zeros in place of a blob's blocks. | **open** |
+| [hung-label-keeps-old-keys](hung-label-keeps-old-keys.md) | A node whose `data_dir` hung went on accepting the keys of removed nodes. | fixed |

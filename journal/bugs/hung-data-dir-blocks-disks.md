@@ -10,7 +10,7 @@ A dump of the node's stacks had `diskKeeper.follow` in the `exists` of `diskDirs
 
 ## Fix
 
-The node notes at its start whether `data_dir` holds extents, and does not look again.
+The node notes at its start whether `data_dir` holds extents, and does not look again. It looks whether a disk that is taken off the list has been moved, but waits only 5 s for that.
 
 ## Tests
 
@@ -19,7 +19,3 @@ The node notes at its start whether `data_dir` holds extents, and does not look 
 ## Cost
 
 A `data_dir` that is not on the list, and loses its files while the node runs, stays a disk until it has been listed and taken off, or the node restarts.
-
-## Left
-
-By reading, a disk that is taken off the list in the few seconds before its hang has been noticed holds up the list in the same way, in `hasMoved`. A restart ends that.

@@ -15,12 +15,12 @@ Such a disk cannot be released, since its recovery may yet go on. When that ends
 
 The label in `data_dir` has the roster, which a node needs before it speaks to anybody. From format 8 on the node keeps a copy beside `node.toml`, and writes that first.
 If `data_dir` leaves a call unanswered for 5 s at a start, or its label cannot be read, the node starts from the copy. It cannot know whether the directory holds extents, so it reports it as a failed disk, and nothing else touches it.
-If it answers later, its label is checked as at any start, and it is put into service. A node still waits for a `data_dir` that is not mounted.
+If it answers later, its label is checked as at any start, and it is put into service. A `data_dir` that is not mounted is treated alike, if another disk is mounted and none lies within it.
 
 ## Tests
 
 `TestANodeStartsWithoutADiskThatHangs` and `TestANodeWaitsForItsOnlyDisk`, in `internal/stream/extent`.
-For `data_dir`, `TestANodeStartsWhicheverOfItsDisksHangs` in `internal/node`, and `TestANodeStartsWithoutADataDirectoryThatHangs` in `test/operations`.
+For `data_dir`, `TestANodeStartsWhicheverOfItsDisksHangs` and `TestANodeWithOtherDisksStartsThoughItsDataDirectoryIsNotMounted` in `internal/node`, and `TestANodeStartsWithoutADataDirectoryThatHangs` in `test/operations`.
 
 ## Cost
 

@@ -17,25 +17,28 @@ So the node never judges whether a replica can be spared. Each one leaves the di
 
 A disk that has been renamed, or copied by hand, and is listed under its new path is let go of at once, as before. The node knows a copy by its having a replica of the original's.
 
+A node records in `known.json` which disks it uses. At a start it also opens those that are no longer listed, and empties them.
+It leaves one alone if the node's folder is a copy, if a newly listed disk has one of its replicas, or if it is of an abandoned branch. It gives up one that fails or hangs.
+
 ## Tests
 
+For a restart, `TestDisksAreEmptiedThoughTheirNodesRestart` in `test/operations`, `TestOnlyTheFolderThatUsedADiskGoesOnToEmptyIt` in `internal/node`, and `TestAnUnlistedDiskIsLeftOutIfItHangsOrHasBeenCopied` in `internal/stream/extent`.
 In `test/operations`, `TestDisksThatAreTakenOffEveryListAtOnceAreEmptiedFirst`. In `internal/stream/manager`, `TestDisksThatLeaveTogetherTakeNoReplicaWithThem`, `TestDisksThatLeaveTogetherTakeNoFragmentWithThem`, `TestDisksThatLeaveTogetherLeaveAWholeMirror` and `TestADiskStaysWhileItsReplicasHaveNowhereToGo`.
 In `internal/node`, `TestAnUndoneSwapIsUnfinishedWhileTheNewDiskHasReplicas` and `TestADiskThatIsGivenAnotherPathKeepsItsReplicas`. The last, and that of the mirror, each failed with their part of the fix taken out.
 
 ## Cost
 
 A field in the heartbeat, from format 8 on. While a disk is being emptied its node is `unready`, and a drain or a removal of another node waits. Each removal of a disk may cost a snapshot of the metadata.
+A disk that is to keep its files must now be unmounted or renamed. One that hangs delays the start that gives it up by 5 s.
 
 ## Tried and failed
 
 A first version was undone. An independent test found [undone-disk-swap](undone-disk-swap.md) in it, which lost data with no fault, and [swap-drops-mirror](swap-drops-mirror.md) and [emptying-looks-critical](emptying-looks-critical.md).
 By reading, it also deleted the replicas of a disk that had been copied by hand, as duplicates. All four are mended.
 
-Going on with a disk after a restart was rejected on paper. The node would open, and delete from, a directory that its configuration does not name. That may be the original of a folder that has been copied, or a disk that the operator has set aside to keep.
+A second version gave the disk up at a restart, so as never to open a directory that the configuration does not name. An edit and a restart in three racks then left extents with no copy in service.
 
 ## Limits
-
-A node opens only the disks that are listed when it starts. So a restart gives up a disk that is being emptied, and what is left on it is repaired like the replicas of a failed disk. The manual therefore still has one node changed at a time. The files stay, and count again if the disk is listed again.
 
 A disk stays while its replicas have [nowhere to go](emptying-fills-node.md), or while it has some that no record explains. The verdict reports both.
 

@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -122,6 +123,39 @@ func TestDisksThatAreTakenOffEveryListAtOnceAreEmptiedFirst(t *testing.T) {
 	c.AwaitVerified()
 }
 
+func TestDisksAreEmptiedThoughTheirNodesRestart(t *testing.T) {
+	t.Parallel()
+	c := cluster.Start(t, cluster.Options{Racks: 3, Flags: []string{"--disks", "2"}})
+	ledger := cluster.NewLedger(c)
+	ledger.Record()
+	nodes := c.Admin.Cluster.With(admin.Extent)
+	c.Kill(nodes[0].ID) // It learns of the edit only as it starts.
+	for _, n := range nodes {
+		editDisks(t, n, "new")
+	}
+	c.AwaitStatus("the others to have their new disks", func(s *admin.Status) bool {
+		return !slices.ContainsFunc(nodes[1:], func(n admin.Node) bool {
+			return !slices.ContainsFunc(s.Node(n.ID).Disks, func(d admin.DiskStatus) bool { return filepath.Base(d.Path) == "new" })
+		})
+	})
+	c.Kill(nodes[1].ID, nodes[2].ID)
+	for _, n := range nodes[1:] {
+		editDisks(t, n, "newer")
+	}
+	c.StartNodes(c.IDs(admin.Extent)...)
+	awaitHealthy(c)
+	for _, n := range nodes {
+		if disks := c.Status().Node(n.ID).Disks; len(disks) != 1 {
+			t.Errorf("the verdict is healthy, and %s has the disks %+v", n.ID, disks)
+		}
+		for _, dir := range n.Disks {
+			must.Succeed(t, os.RemoveAll(dir))
+		}
+	}
+	ledger.Check(t)
+	c.AwaitVerified()
+}
+
 func TestANodeStartsWithoutADataDirectoryThatHangs(t *testing.T) {
 	t.Parallel()
 	c := cluster.Start(t, cluster.Options{Racks: 3})
@@ -148,4 +182,29 @@ func TestANodeStartsWithoutADataDirectoryThatHangs(t *testing.T) {
 	awaitHealthy(c)
 	ledger.Check(t)
 	c.AwaitVerified()
+}
+
+func TestANodeWhoseLabelHangsHearsOfEveryRemovalAndTakesANewDisk(t *testing.T) {
+	t.Parallel()
+	c := start(t, "a", "b", "c")
+	n, _ := c.Node("an1")
+	label := filepath.Join(n.DataDir, "label.json")
+	must.Succeed(t, syscall.Mkfifo(label+".hung", 0o600)) // Opening it hangs until it has a writer.
+	must.Succeed(t, os.Rename(label+".hung", label))
+	for _, rack := range []string{"d", "e"} {
+		removed := addNode(c, rack)
+		c.JSON(nil, "node", "remove", removed.ID)
+		c.Await("the node to hear of the removal of "+removed.ID, func() error {
+			copied, err := os.ReadFile(filepath.Join(c.Dir, n.ID, "label-copy", "label.json"))
+			if err == nil && !strings.Contains(string(copied), removed.KeyID) {
+				err = errors.New("it still accepts that key")
+			}
+			return err
+		})
+	}
+	c.Reload()
+	editDisks(t, n, "../other")
+	if disks := c.AwaitHealthy().Node(n.ID).Disks; len(disks) != 2 {
+		t.Errorf("the node has the disks %+v", disks)
+	}
 }

@@ -19,6 +19,10 @@ type Disk struct {
 
 	// Prepare, if not nil, gives the disk in full, and only Name is needed here. It is for Open, and for work that may hang with the disk.
 	Prepare func() Disk
+
+	// These are for Open too. An Unlisted disk is opened only to be emptied, and must come after the others.
+	// It is left out if it fails or hangs, or if a disk that has been Added since the last run may be a copy of it.
+	Unlisted, Added bool
 }
 
 var errReleased = errors.New("it has been taken out of service")
@@ -65,13 +69,19 @@ func (n *Node) Release(name string) error {
 	defer n.changing.Release()
 	if s := n.storeNamed(name); s != nil {
 		return s.release()
+	} else if n.leftOpening[name] {
+		return errUnanswered(name)
 	}
 	return nil
 }
 
+func errUnanswered(name string) error {
+	return fmt.Errorf("%s cannot be released while calls to it are unanswered", name)
+}
+
 func (s *store) release() error {
 	if s.stuck || s.status().Hung {
-		return fmt.Errorf("%s cannot be released while calls to it are unanswered", s.name)
+		return errUnanswered(s.name)
 	}
 	s.health.release()
 	s.stop()

@@ -61,8 +61,12 @@ func (s *store) leavingReplicas() []stream.ExtentID {
 // and a restart would leave the node with neither's. It needs changing.
 func (n *Node) releaseOriginals(s *store, names []string) {
 	for _, name := range names {
-		if other := n.storeNamed(name); other != nil && slices.ContainsFunc(s.table.ids(), other.table.has) {
+		if other := n.storeNamed(name); other != nil && s.mayBeCopyOf(other) {
 			_ = other.release() // One that hangs gives up its duplicates instead.
 		}
 	}
+}
+
+func (s *store) mayBeCopyOf(other *store) bool {
+	return slices.ContainsFunc(s.table.ids(), other.table.has)
 }

@@ -93,6 +93,8 @@ type Node struct {
 	changing      wait.Slots                          // Has one, held while a disk is attached or detached, and while the stores start or stop.
 	started       bool
 
+	leftOpening map[string]bool // The unlisted disks that hung as they were opened, and have yet to answer. It needs changing.
+
 	// placing is held from choosing a store for an extent until that store has it, or is copying it.
 	// So an extent is never made on two disks at once.
 	placing sync.Mutex

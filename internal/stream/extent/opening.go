@@ -34,6 +34,12 @@ func (o *opening) run(node *Config) {
 	close(o.done)
 }
 
+// discard closes a disk that is done, and is not to be used.
+func (o *opening) discard() {
+	o.store.stop()
+	o.store.close()
+}
+
 // hung is to be called at each maintenanceInterval. A recovery that is long, but gets its answers, is not hung.
 func (o *opening) hung() bool {
 	o.ticks++
@@ -83,14 +89,25 @@ func (n *Node) openDisks() error {
 		go func() { o.run(&n.config); progress.Notify() }()
 	}
 	awaitOpenings(openings, progress)
-	stores, failures := make([]*store, len(openings)), make([]error, len(openings))
-	for i, o := range openings {
-		if wait.Closed(o.done) {
-			stores[i], failures[i] = o.store, o.err
-			dropDuplicates(o.store, stores[:i])
-		} else {
-			stores[i], failures[i] = openStore(&n.config, Disk{Name: o.disk.Name, Err: errStuck})
-			stores[i].stuck, late = true, append(late, o)
+	var stores, added []*store
+	var failures []error
+	n.leftOpening = map[string]bool{}
+	for _, o := range openings {
+		switch done := wait.Closed(o.done); {
+		case !done && o.disk.Unlisted:
+			n.leftOpening[o.disk.Name], late = true, append(late, o)
+		case !done:
+			s, err := openStore(&n.config, Disk{Name: o.disk.Name, Err: errStuck})
+			s.stuck = true
+			stores, failures, late = append(stores, s), append(failures, err), append(late, o)
+		case o.disk.Unlisted && (o.err != nil || slices.ContainsFunc(added, func(s *store) bool { return s.mayBeCopyOf(o.store) })):
+			o.discard()
+		default:
+			dropDuplicates(o.store, stores)
+			stores, failures = append(stores, o.store), append(failures, o.err)
+			if o.disk.Added {
+				added = append(added, o.store)
+			}
 		}
 	}
 	if !slices.Contains(failures, nil) {
@@ -107,9 +124,9 @@ func (n *Node) attachLate(o *opening) {
 	<-o.done
 	n.changing.Take()
 	defer n.changing.Release()
-	if n.ctx.Err() != nil {
-		o.store.stop()
-		o.store.close()
+	if n.ctx.Err() != nil || o.disk.Unlisted {
+		o.discard()
+		delete(n.leftOpening, o.disk.Name)
 		return
 	}
 	o.store.log.Info("the disk is answering again")

@@ -65,6 +65,48 @@ func TestANodeStartsWithoutADiskThatHangs(t *testing.T) {
 	}
 }
 
+func TestAnUnlistedDiskIsLeftOutIfItHangsOrHasBeenCopied(t *testing.T) {
+	const outage = time.Minute
+	for name, tc := range map[string]struct {
+		hangs, copied bool
+		wantDisks     int
+	}{
+		"sound":  {wantDisks: 2},
+		"hung":   {hangs: true, wantDisks: 1},
+		"copied": {copied: true, wantDisks: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, 1, func(r *rig) {
+				r.create(stream.Blobs, 1)
+				stored := r.grow(1, nil, 100)
+				r.stop()
+				fresh := disktest.NewMemory(2)
+				if tc.copied {
+					fresh.Restore(r.disk.Snapshot())
+				}
+				added, unlisted := r.mounted("new", fresh), r.mounted("old", r.disk)
+				added.Added, unlisted.Unlisted = true, true
+				if tc.hangs {
+					r.disk.Stall(outage)
+				}
+				r.restartWith(added, unlisted)
+				if disks := r.node.Disks(); len(disks) != tc.wantDisks {
+					r.t.Errorf("the node has the disks %+v", disks)
+				}
+				if !tc.hangs {
+					r.wantFence(1, stream.Restarted, len(stored))
+				} else if r.node.Release("old") == nil {
+					r.t.Error("the node has let go of a disk that is still being opened")
+				}
+				time.Sleep(2 * outage)
+				if disks := r.node.Disks(); len(disks) != tc.wantDisks || r.node.Release("old") != nil {
+					r.t.Errorf("later the node has the disks %+v, or cannot let go of the old one", disks)
+				}
+			})
+		})
+	}
+}
+
 func TestANodeWaitsForItsOnlyDisk(t *testing.T) {
 	withRig(t, 1, func(r *rig) {
 		r.stop()
