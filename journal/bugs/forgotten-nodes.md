@@ -91,7 +91,9 @@ Taking the nodes from the metadata that the rebuild finds would not do: an old m
   **Broke, and left:** two replacements can have one generation, as is told below.
 - The label's checksum covers the two new fields only where they are present. Real disks of format 5 were refused for their format, and left as they were. `TestALabelOfAnotherFormatIsRefusedAndNotReplaced` fixes what it covers.
 
-## Left
+## What the first fix left
+
+Both cases have [since been fixed](#fix).
 
 ### A replacement by a clock that has gone back
 
