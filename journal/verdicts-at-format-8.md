@@ -8,8 +8,8 @@ An issue that was open at e58a640f counts as a broken promise, and so does a nar
 
 | rests on | meaning | kept | broken |
 | --- | --- | --- | --- |
-| e58a640f | The second check's runs. | 77 | 3 |
-| both | The recorder's part was repeated at e58a640f. The rest of the evidence is from a246c4dd. | 15 | 0 |
+| e58a640f | The second check's runs. | 76 | 3 |
+| both | The recorder's part was repeated at e58a640f. The rest of the evidence is from a246c4dd. | 16 | 0 |
 | a246c4dd or d144e7a3 | **Only the earlier runs.** They were not repeated, though 96 commits lie between a246c4dd and e58a640f. | 120 | 1 |
 | no run | An open issue that the second check did not try to show. The row says what else passed. | 0 | 21 |
 
@@ -46,7 +46,7 @@ Each step ran once. Gaps are not counted during `havoc`, a rebuild or a kill of 
 Eleven scripted steps also ran once, and all passed: `idle-then-rack`, three of `one-wrong-clock`, two of `log-that-blocks`, two of `frozen-disk`, `remove-dead-node`, `delete-that-failed` and `lapsed-lease-read`.
 
 **Power cuts** were emulated. Each node's data was on an ext4 image, which was shut down without a flush. That loses the kernel's cache, but not a drive's, and it spared the files beside `node.toml`.
-One script cut all nodes eight times, in six of them just after a write that was in doubt had been read, and searched the disks for each write's bytes. The recorder also ran with every kill a power cut: `crash` 730101, and `havoc` 730102 on seven racks. Both passed.
+One script cut all nodes eight times, in six of them just after a write that was in doubt had been read, and searched the disks for each write's bytes. The recorder also ran with every kill a power cut: `crash` 730101, `havoc` 730102 on seven racks, `rebuild` 730103 and `journal` 730104. All four passed.
 
 Fourteen scripts that had shown bugs ran once each, and all passed. The other evidence comes from new scripts, most of which ran once.
 
@@ -122,7 +122,7 @@ The manual at e58a640f also promises these things, which it did not at 4ec3250f.
 | D3 | Snapshots and copies outlive their source | kept | Recorded: `copies`; `strake chaos` with versions. | e58a640f |
 | D4 | A download keeps its extents | kept | A deleted blob of 64 MiB was read over a minute, cut off from the coordinators. | a246c4dd |
 | D5 | An uncertain seal waits for an operator | kept | With one old replica left, `seal-waiting` showed and reads got 503. | a246c4dd |
-| D6 | Seals are safe with one old disk | kept | Recorded: plan `disks`; `strake chaos` with old disks. | e58a640f |
+| D6 | Seals are safe with one old disk | kept | Recorded: plan `disks`; `strake chaos` with old disks. | both |
 | D7 | A missing record deletes nothing | kept | After a forced recovery, 50 extents and fragments from after the survivor's copy were all there minutes later. | a246c4dd |
 | D8 | Only unused extents are deleted | kept | Recorded: nothing was missing after collections. | e58a640f |
 | D9 | No answer rests on an undurable write | kept | After eight power cuts, all 1,914 writes that had been acknowledged or read were on three racks' disks. Of those, 24 had been read but never acknowledged. | e58a640f |
