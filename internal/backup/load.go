@@ -239,6 +239,7 @@ func (l *loader) load(ctx context.Context, m mapping, within keys.Interval) erro
 	}
 	renamed := slices.Clone(m.To)
 	err := l.snapshot.Scan(ctx, within, migrate.Rows(func(key []byte, row partition.Row) error {
+		key = events.AsEntry(key)
 		if partition.IsEntryKey(key) && (!l.events || !slices.Contains(events.Channels(), partition.Entry{Key: key}.Channel())) {
 			return nil
 		}

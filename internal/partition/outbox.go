@@ -37,6 +37,11 @@ func AppendEntryRow(dst []byte, channel Channel, stamp base.Ticks) []byte {
 	return binary.BigEndian.AppendUint64(append(keys.AppendRow(dst, ""), entryMark, byte(channel)), uint64(stamp))
 }
 
+// EntryKeys are those of a partition key's entries, on one channel and from a stamp on.
+func EntryKeys(boundary []byte, channel Channel, from base.Ticks) keys.Interval {
+	return keys.Interval{Start: AppendEntryRow(bytes.Clone(boundary), channel, from), End: AppendEntryRow(bytes.Clone(boundary), channel+1, 0)}
+}
+
 // IsEntryKey reports whether a row is an outbox entry.
 func IsEntryKey(key []byte) bool {
 	row := len(key) - entryRowBytes

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"strake/internal/base"
 	"strake/internal/format"
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -74,8 +75,11 @@ type Tx interface {
 	Put(key []byte, row Row)
 	Delete(key []byte)
 
-	// Emit adds an entry to the outbox of a partition key, if the command commits. No Cursor shows it.
+	// Emit adds an entry to the outbox of a partition key, if the command commits. No Scan shows it.
 	Emit(boundary []byte, channel Channel, value []byte)
+
+	// Entries returns a cursor over those in a partition key's outbox, on one channel and from a stamp on.
+	Entries(boundary []byte, channel Channel, from base.Ticks) Cursor
 
 	// HasEntries reports whether an outbox entry may lie within an interval. No Discard may cover one.
 	HasEntries(within keys.Interval) bool

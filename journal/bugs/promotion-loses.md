@@ -20,14 +20,18 @@ Replicating the waiting events was rejected on paper. The secondary cannot tell 
 
 ## Cost
 
-In an account that has had a subscription or a feed, each range logs two more small records every 3 s. Its Last Sync Time is some seconds later, and stands still while a destination takes nothing.
+In an account that has had a subscription or a feed, each range logs two more small records every 3 s. Its Last Sync Time is some seconds later. Before format 8 it stands still while a destination takes nothing.
 
 ## Attempts to break it
 
 An independent test promoted a site after five rebuilds and a planned failover. Every write from before the Last Sync Time had its event in the queue and in the change feed.
 
-## Left
+## A destination that takes nothing
 
-One stuck destination stops the Last Sync Time of its whole account, as the first test above shows. Changes are replicated all the same, and the verdict says `events-delayed`. A waiting event exists only at the primary, so any later time would vouch for an event that a promotion loses.
+The first fix let one stuck subscription stop the Last Sync Time of its whole account. From format 8, the leader has the entries that wait in each subscription's spool copied to ordinary rows every 3 s, and those are replicated (`internal/object/events/copies.go`). The Last Sync Time waits for the copies, and no longer for the destination. A promotion without the primary turns them into entries again, and so does a restore. A copy is dropped once its event has been delivered, and the secondary has the message.
 
-Only replicating the subscriptions' spools would lift that. The secondary would have to hold their entries without delivering them, and follow each delete. That has not been built.
+Copying each event as it is spooled would miss those from before the link, and would send every event of a sound subscription twice. The change feed gets no copies, since nothing outside the cluster can hold it up.
+
+The first test above demanded that the time stand still. It now demands that it go on, and that the promoted site deliver the events. `TestCopiesBecomeTheEventsThatStillWaited` is in `internal/object/events`.
+
+A backlog now takes twice its room at the primary, and once at the secondary. A promoted site may repeat events that were delivered in the last seconds.

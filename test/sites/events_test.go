@@ -1,6 +1,8 @@
 package sites_test
 
 import (
+	"encoding/base64"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,20 +15,23 @@ func TestTheLastSyncTimePassesNoWriteWhoseEventAPromotionWouldLose(t *testing.T)
 		ctx, audit := p.Context(), own(p.primary).Queues.NewQueueClient("audit")
 		must.Get(audit.Create(ctx, nil))
 		must.Get(p.From.Accounts.Subscribe(ctx, p.Account, "https://scans.example", account.Subscription{Name: "audit", Container: "scans", Queue: "audit"}))
+		must.Get(audit.Delete(ctx, nil)) // The events wait.
+		must.Succeed(p, p.put(own(p.primary), "before-the-link", nil))
 		p.link()
-		must.Get(audit.Delete(ctx, nil)) // The event waits.
-		must.Succeed(p, p.put(own(p.primary), "a", nil))
-		written := time.Now()
-		time.Sleep(15 * time.Second)
-		if last := must.Get(secondaryName(p.secondary).Blobs.ServiceClient().GetStatistics(ctx, nil)).GeoReplication.LastSyncTime; last.After(written) {
-			p.Errorf("the Last Sync Time is %s after the write", last.Sub(written))
-		}
-		must.Get(audit.Create(ctx, nil))
+		must.Succeed(p, p.put(own(p.primary), "after-the-link", nil))
 		p.awaitSync()
 		p.cut()
 		must.Succeed(p, p.To.Seize(ctx, p.Account))
-		if len(must.Get(own(p.secondary).Queues.NewQueueClient("audit").PeekMessage(ctx, nil)).Messages) == 0 {
-			p.Error("the event has been lost")
+		audit = own(p.secondary).Queues.NewQueueClient("audit")
+		must.Get(audit.Create(ctx, nil))
+		var heard string
+		for began := time.Now(); !strings.Contains(heard, "before-the-link") || !strings.Contains(heard, "after-the-link"); time.Sleep(100 * time.Millisecond) {
+			if time.Since(began) > 30*time.Second {
+				p.Fatalf("an event has been lost: %s", heard)
+			}
+			for _, m := range must.Get(audit.DequeueMessage(ctx, nil)).Messages {
+				heard += string(must.Get(base64.StdEncoding.DecodeString(*m.MessageText)))
+			}
 		}
 	})
 }

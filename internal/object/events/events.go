@@ -35,12 +35,12 @@ import (
 // The outbox channels of spools.
 const (
 	subscriptionChannel partition.Channel = 2
-	feedChannel         partition.Channel = 3
+	FeedChannel         partition.Channel = 3 // Its entries get no copies, since the feed must not repeat them.
 )
 
 // Channels are all those in which events wait.
 func Channels() []partition.Channel {
-	return []partition.Channel{blob.ChangeChannel, subscriptionChannel, feedChannel}
+	return []partition.Channel{blob.ChangeChannel, subscriptionChannel, FeedChannel}
 }
 
 // Drains implements partition.Application.Drains.
@@ -98,7 +98,7 @@ func (s *Service) Consumers() map[partition.Channel]partition.Consumer {
 		// With few entries waiting, a checkpoint can name each, and a next owner scans no rows for them.
 		blob.ChangeChannel:  {BatchEntries: 1024, BatchBytes: batchBytes, Linger: linger, EnoughEntries: 64, Deliver: s.forward},
 		subscriptionChannel: {PerKey: true, BatchEntries: 1024, BatchBytes: batchBytes, Linger: linger, Deliver: s.notify},
-		feedChannel:         {PerKey: true, BatchEntries: 4096, BatchBytes: batchBytes, Linger: feedInterval, Deliver: s.publish},
+		FeedChannel:         {PerKey: true, BatchEntries: 4096, BatchBytes: batchBytes, Linger: feedInterval, Deliver: s.publish},
 	}
 }
 

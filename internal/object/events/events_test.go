@@ -184,7 +184,7 @@ func TestEachDestinationHearsOfTheChangesThatItAskedFor(t *testing.T) {
 	w.put("in/elsewhere")
 
 	w.drain(w.notify, w.spooled(subscriptionChannel))
-	w.drain(w.publish, w.spooled(feedChannel))
+	w.drain(w.publish, w.spooled(FeedChannel))
 	both := []string{"BlobDeleted DeleteBlob in/a", "BlobCreated UndeleteBlob in/a", "BlobCreated Flush in/a", "BlobCreated CopyBlob in/a", "BlobDeleted DeleteBlob in/before"}
 	w.expect(summarize(w.messages("jobs")...), slices.Concat([]string{"BlobCreated PutBlob in/a"}, both)...)
 	w.expect(w.readFeed(), slices.Concat([]string{
@@ -230,7 +230,7 @@ func TestASpoolThatIsDownDoesNotFloodTheOthers(t *testing.T) {
 		}
 		w.store.Advance(2 * repeatWindow)
 	}
-	if got := w.store.TakeEntries(feedChannel); len(got) != 1 {
+	if got := w.store.TakeEntries(FeedChannel); len(got) != 1 {
 		t.Errorf("the feed has got the change %d times", len(got))
 	}
 }
@@ -354,7 +354,7 @@ func TestRivalPublishersWriteEachEventOnce(t *testing.T) {
 			want = append(want, fmt.Sprint("BlobCreated PutBlob ", i))
 			w.store.Advance(time.Duration(random.IntN(20)) * time.Minute)
 		}
-		entries, done, depth := w.spooled(feedChannel), 0, 0
+		entries, done, depth := w.spooled(FeedChannel), 0, 0
 		publishSome := func() {
 			from := random.IntN(done + 1) // An earlier owner has not seen the later deletes.
 			if random.IntN(2) == 0 {
@@ -402,10 +402,10 @@ func TestTheFeedsContainerGoesOnlyWhileTheFeedIsOff(t *testing.T) {
 	}
 	w.setFeed(false)
 	must.Succeed(t, w.feedContainer().Delete(t.Context(), blob.Conditions{}))
-	w.drain(w.publish, w.spooled(feedChannel))
+	w.drain(w.publish, w.spooled(FeedChannel))
 	w.setFeed(true)
 	w.put("b")
-	w.drain(w.publish, w.spooled(feedChannel))
+	w.drain(w.publish, w.spooled(FeedChannel))
 	w.expect(w.readFeed(), "BlobCreated PutBlob b")
 }
 
@@ -419,7 +419,7 @@ func TestTheLongestEventFitsInAMessage(t *testing.T) {
 	name := strings.Repeat("😀", 1024)
 	must.Get(blob.Ref{Container: w.scans, Name: name}.Put(t.Context(), creation))
 	w.drain(w.notify, w.spooled(subscriptionChannel))
-	w.drain(w.publish, w.spooled(feedChannel))
+	w.drain(w.publish, w.spooled(FeedChannel))
 	if length := base64.StdEncoding.EncodedLen(len(w.messages("jobs")[0])); length > 64<<10 {
 		t.Errorf("the message has %d bytes", length)
 	}

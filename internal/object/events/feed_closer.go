@@ -87,7 +87,7 @@ func runCloseSegment(tx partition.Tx, request partition.Request) ([]byte, error)
 	tx.Lock(boundary)
 	cursor, err := loadCursor(tx, boundary)
 	isDue := cursor != feedCursor{} && !cursor.file.endsSegment() && cursor.file.segment < segmentOf(tx.Now())
-	if err == nil && isDue && !tx.Watermark(string(keys.Tenant(boundary)), feedChannel).Before(tx.Now()) {
+	if err == nil && isDue && !tx.Watermark(string(keys.Tenant(boundary)), FeedChannel).Before(tx.Now()) {
 		cursor.file.index = maxFilesInSegment - 1
 		storeCursor(tx, boundary, cursor)
 	}

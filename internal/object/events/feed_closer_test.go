@@ -81,7 +81,7 @@ func TestASegmentBecomesConsumableOnceItCanGainNoFile(t *testing.T) {
 			want = append(want, fmt.Sprint("BlobCreated PutBlob ", len(want)))
 			w.store.Advance(time.Duration(random.IntN(50)) * time.Minute)
 		}
-		forward := func() { spool.entries = append(spool.entries, w.spooled(feedChannel)...) }
+		forward := func() { spool.entries = append(spool.entries, w.spooled(FeedChannel)...) }
 		readOn := func() {
 			if again, _ := w.consumableFiles(readUntil); !slices.Equal(again, read) {
 				t.Fatalf("seed %d: the files before %s were %q, and are now %q", seed, readUntil.timeText(), read, again)

@@ -62,7 +62,7 @@ func TestTheFeedHasChangesToSnapshotsAlone(t *testing.T) {
 	w.subscribe(account.Subscription{Queue: "jobs"})
 	only := &blob.Deletion{Sweep: blob.OnlySnapshots}
 	must.Succeed(t, errors.Join(a.Delete(ctx, only), a.Purge(ctx, first, blob.Conditions{}), a.Undelete(ctx)))
-	w.drain(w.publish, w.spooled(feedChannel))
+	w.drain(w.publish, w.spooled(FeedChannel))
 	w.drain(w.notify, w.spooled(subscriptionChannel))
 	w.expect(w.readFeed(), append(slices.Repeat([]string{"BlobDeleted DeleteBlob a"}, 3), "BlobCreated UndeleteBlob a")...)
 	w.expect(summarize(w.messages("jobs")...))

@@ -20,6 +20,7 @@ const (
 	cursorRow  = "c" // How far a change feed has been published.
 	horizonRow = "h" // The stamp below which the seen rows have been discarded.
 	seenRows   = "s" // And a change's stamp, and a hash of its blob's name.
+	copyRows   = "w" // And the stamp of an entry that waits.
 )
 
 const (
@@ -53,7 +54,7 @@ func (s Spool) Boundary() []byte { return keys.AppendEscaped(Prefix(s.Account), 
 
 // Commands are those that run at a spool's owner.
 func Commands() []*partition.Command {
-	return []*partition.Command{spoolCommand, readCursorCommand, advanceCursorCommand, closeSegmentCommand}
+	return []*partition.Command{spoolCommand, readCursorCommand, advanceCursorCommand, closeSegmentCommand, listSpoolsCommand, copyCommand, takeCopiesCommand}
 }
 
 // A change has been acknowledged, so its event must go on even if the cluster is full.
@@ -62,7 +63,7 @@ var spoolCommand = &partition.Command{Op: 0xa0, Name: "events.spool", Effect: pa
 func runSpool(tx partition.Tx, request partition.Request) ([]byte, error) {
 	boundary, channel := keys.Boundary(request.Key), subscriptionChannel
 	if SpoolOf(string(boundary)).Destination == blob.FeedContainer {
-		channel = feedChannel
+		channel = FeedChannel
 	}
 	tx.Lock(boundary)
 	horizon, expires, err := readHorizon(tx, boundary)
@@ -141,5 +142,9 @@ func parseSpooled(entries []partition.Entry) (Spool, []blob.ChangeRecord, error)
 // IsLocalRow reports whether a row is a spool's, and means nothing to the account's other site.
 func IsLocalRow(key []byte) bool {
 	boundary, row := keys.Split(key)
-	return bytes.HasPrefix(boundary[len(keys.Tenant(boundary)):], []byte(service)) && string(row) != cursorRow
+	return isSpool(boundary) && string(row) != cursorRow && !bytes.HasPrefix(row, []byte(copyRows))
+}
+
+func isSpool(boundary []byte) bool {
+	return bytes.HasPrefix(boundary[len(keys.Tenant(boundary)):], []byte(service))
 }

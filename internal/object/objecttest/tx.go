@@ -206,7 +206,15 @@ func (t *tx) Scan(within keys.Interval) partition.Cursor {
 	return c
 }
 
+func (t *tx) Entries(boundary []byte, channel partition.Channel, from base.Ticks) partition.Cursor {
+	c := t.Scan(partition.EntryKeys(boundary, channel, from)).(*cursor)
+	c.showsEntries = true
+	return c
+}
+
 type cursor struct {
+	showsEntries bool
+
 	store  *Store
 	within keys.Interval
 	next   int
@@ -231,7 +239,7 @@ func (c *cursor) Next() bool {
 	for c.next < len(c.store.order) && c.within.EndsAfter([]byte(c.store.order[c.next])) {
 		c.next++
 		c.store.work.Walked++
-		if _, live := c.store.rows[c.store.order[c.next-1]]; live && !partition.IsEntryKey(c.Key()) {
+		if _, live := c.store.rows[c.store.order[c.next-1]]; live && partition.IsEntryKey(c.Key()) == c.showsEntries {
 			return true
 		}
 	}

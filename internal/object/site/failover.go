@@ -126,7 +126,7 @@ func (s Site) promote(ctx context.Context, name string, link account.Link, term 
 		return err
 	}
 	if role == partition.Alone {
-		if err := s.allowForLoss(ctx, name, accounts.Format()); err != nil {
+		if err := s.allowForLoss(ctx, name, link.Standing, accounts.Format()); err != nil {
 			return err
 		}
 	}
@@ -139,7 +139,7 @@ func (s Site) promote(ctx context.Context, name string, link account.Link, term 
 }
 
 // allowForLoss mends what spans partition keys, each of which may have lost more or less of its history.
-func (s Site) allowForLoss(ctx context.Context, name string, version format.Version) error {
+func (s Site) allowForLoss(ctx context.Context, name string, standing partition.Standing, version format.Version) error {
 	executor := s.Accounts.Executor
 	err := cmp.Or(catalog.New(catalog.Containers, executor).Leap(ctx, name), catalog.New(catalog.Tables, executor).Leap(ctx, name))
 	for left := catalog.Containers.EntryKeys(name); err == nil && !isOver(left); {
@@ -148,7 +148,7 @@ func (s Site) allowForLoss(ctx context.Context, name string, version format.Vers
 	if err != nil || version < format.V8 {
 		return err
 	}
-	return queue.Client{Executor: executor}.Leap(ctx, name)
+	return cmp.Or(queue.Client{Executor: executor}.Leap(ctx, name), events.TakeCopies(ctx, executor, name, standing))
 }
 
 var errMayLackWrites = errors.New("since the link was made, this site has had a rebuild of its coordinators, a forced recovery or a forced seal, " +

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"strake/internal/base"
+	"strake/internal/format"
 	"strake/internal/object/blob"
 	"strake/internal/object/events"
 	"strake/internal/partition"
@@ -15,11 +16,12 @@ import (
 // since a range may be ahead of the calendar. It is stored only once the secondary has found that it is not in the future.
 //
 // An event that waits in an outbox is not replicated, so a promotion loses it. The Last Sync Time therefore passes a write
-// only once its events have been delivered, and the secondary has the messages and the feed's files that hold them.
+// only once the secondary has the messages, the feed's files or the copies that hold its events, or a webhook has taken them.
 
 // syncState is what one leader knows on the way to that.
 type syncState struct {
 	changes, spools, replicas stage // Events pass through them in this order.
+	copies                    map[events.Spool]*spoolCopies
 
 	proposed base.Ticks    // The secondary has yet to accept it.
 	offset   time.Duration // The calendar's, when it was last read.
@@ -83,8 +85,15 @@ func (k *keeper) followEvents(ctx context.Context) (arrived base.Ticks, err erro
 	if err != nil {
 		return k.synced.spools.passed, err
 	}
-	isChanges := func(c partition.Channel) bool { return c == blob.ChangeChannel }
-	spools, err := takeWatermark(ctx, k.Executor, k.name, slices.DeleteFunc(events.Channels(), isChanges)...)
+	awaited, copied := slices.DeleteFunc(events.Channels(), func(c partition.Channel) bool { return c == blob.ChangeChannel }), true
+	if k.known.Format() >= format.V8 {
+		awaited = []partition.Channel{events.FeedChannel}
+		copied, err = k.copySpools(ctx)
+	}
+	if !copied {
+		return k.synced.spools.passed, err
+	}
+	spools, err := takeWatermark(ctx, k.Executor, k.name, awaited...)
 	if err == nil {
 		k.synced.spools.advance(k.synced.changes.advance(present, changes), spools)
 	}
@@ -94,6 +103,9 @@ func (k *keeper) followEvents(ctx context.Context) (arrived base.Ticks, err erro
 // propose keeps to a time until that has been accepted, or a secondary whose calendar is behind would accept none.
 // The time is not above any stamp that waits either, since the secondary knows a repeat by it.
 func (s *syncState) propose(arrived base.Ticks, replicas Watermark) {
+	for _, c := range s.copies {
+		c.deliveries.advance(c.Oldest, replicas)
+	}
 	if passed := s.replicas.advance(arrived, replicas); s.proposed == 0 {
 		s.proposed = min(passed, replicas.whole().delivered)
 	}

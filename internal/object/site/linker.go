@@ -15,6 +15,7 @@ import (
 	"strake/internal/object/access"
 	"strake/internal/object/account"
 	"strake/internal/object/catalog"
+	"strake/internal/object/events"
 	"strake/internal/object/withdrawal"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -98,6 +99,11 @@ func (k *keeper) step(ctx context.Context) error {
 	if standing := k.link.Standing; standing != k.inForce || k.link.Skew != k.skew { // The operator's command may have been interrupted.
 		if err := k.link.PutInForce(ctx, k.Executor, k.name); err != nil {
 			return err
+		}
+		if standing.Role == partition.Alone && k.hasEvents() && k.known.Format() >= format.V8 {
+			if err := events.TakeCopies(ctx, k.Executor, k.name, standing); err != nil {
+				return err
+			}
 		}
 		if standing.Term != k.inForce.Term {
 			k.seedGoal, k.synced, k.markedAt = seedGoal{}, syncState{}, time.Time{}

@@ -7,7 +7,7 @@
 // Invariants:
 //  1. In each term, only one site takes clients' writes. The secondary applies only the replicas of its own term.
 //  2. Once it is seeded, each partition key at the secondary shows a prefix of its history at the primary.
-//  3. The secondary has every write that the primary acknowledged before the Last Sync Time, and every change to the account. Their events have been delivered.
+//  3. The secondary has every write that the primary acknowledged before the Last Sync Time, and every change to the account. Their events have been delivered or copied.
 //  4. A site is promoted only after all its ranges have stopped applying replicas, and the time of each has passed every stamp that it applied.
 //  5. In a planned failover, the primary stops serving, with an empty outbox, before the secondary is promoted.
 //  6. A site changes only from one account.State to one that may follow it, and never serves part of an account.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"strake/internal/base"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/lsm"
@@ -24,14 +25,32 @@ type cursor struct {
 	end   []byte
 	onRow bool
 
+	showsEntries bool
+
 	// The cursor fails on coming to the first key of an unconfirmed tail, or past it, if there is one.
 	unconfirmed      []byte
 	meetsUnconfirmed bool
 }
 
+// Entries starts at the oldest of the lane, so as not to walk the tombstones of those that have been delivered.
+func (t *tx) Entries(boundary []byte, channel partition.Channel, from base.Ticks) partition.Cursor {
+	t.view()
+	within := partition.EntryKeys(boundary, channel, from)
+	var oldest base.Ticks
+	t.r.commits.atLogEnd(func(uint64) { oldest = base.Ticks(t.r.outbox.oldestBeside(within.Start)) }) // The outbox then knows all that the view has.
+	if oldest == 0 {
+		within.Start = within.End
+	} else if oldest > from {
+		within = partition.EntryKeys(boundary, channel, oldest)
+	}
+	entries := t.Scan(within)
+	t.usage.scan.showsEntries = true
+	return entries
+}
+
 func (c *cursor) Next() bool {
 	c.onRow = c.Iterator.Next()
-	for hidden := 0; c.onRow && partition.IsEntryKey(c.Key()); hidden++ {
+	for hidden := 0; c.onRow && !c.showsEntries && partition.IsEntryKey(c.Key()); hidden++ {
 		if hidden > 0 { // A partition key's outbox entries are its last rows. Most have at most one, which is not worth a seek.
 			c.Iterator.SkipTo(keys.AfterPartition(c.Key()))
 		}

@@ -338,3 +338,13 @@ func (o *outbox) oldest(tenant string, channels []partition.Channel) (stamp tick
 	}
 	return stamp
 }
+
+// oldestBeside is lane.oldest for the lane of an entry's key.
+func (o *outbox) oldestBeside(key []byte) ticks {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if l := o.lanes[o.laneOf(key)]; l != nil {
+		return l.oldest()
+	}
+	return 0
+}
