@@ -46,7 +46,7 @@ type Config struct {
 	TLS      *tls.Config       // Nil for plain HTTP.
 
 	// CheckAccounts is as in auth.Config.
-	CheckAccounts func(context.Context, account.Snapshot) error
+	CheckAccounts func(context.Context, account.Snapshot) ([]account.Account, error)
 
 	// Withdrawals keeps, across restarts, what the front-end knows of withdrawn policies and public access.
 	Withdrawals withdrawal.File

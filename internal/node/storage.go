@@ -135,7 +135,7 @@ func (p *process) addFrontend(streams *client.Client, routes *router.Router) err
 		config.Accounts = append(config.Accounts, decoded)
 	}
 	memory, withdrawals := p.addAccessMemory(account.Registry{Executor: routes, Configured: config.Accounts})
-	config.CheckAccounts, config.Withdrawals = memory.Check, withdrawals
+	config.CheckAccounts, config.Withdrawals = memory.Admit, withdrawals
 	clients := p.config.Network.ForClients()
 	blob, blobErr := p.listen(clients, clients.BlobPort)
 	queue, queueErr := p.listen(clients, clients.QueuePort)

@@ -24,11 +24,15 @@ A link remembers the configured keys that it has replaced, and sends one again o
 
 It needs format 8. A front-end that joins or leaves the list stores the row once before it serves. If a listed front-end is gone for good, no edit brings back a key from before its own. A new key still takes effect.
 
-## Left
+## With no copy in the row
 
-An old file at every front-end is the same as an edit of every file, and takes effect. In a cluster with one front-end, that is one start. A key that was replaced before format 8 is not remembered, and counts as new.
+Without a restore or a failover, each front-end used to admit whatever its own file said. Now the row keeps the same history from the first edit on, with no key in it (`internal/object/account/old_files.go`). A front-end that starts with an earlier key admits nobody by it while another is listed with a later one. One that has yet to be edited goes on as before, so a slip at one node stays there. It counts as such if it has been running, or if it had that key at its last start and another such node is listed.
 
-Without a restore or a failover the row has no copy, and each front-end admits what its own file says.
+The first two tests above have these cases. An edited front-end stores the row once before it serves. While an edit is being undone in all files, those that have gone back admit neither key, until the last has.
+
+## Limits
+
+A key that every front-end's file names is the account's key, whatever came before. The starts with keys 1, 2 and 1 are the same whether the second was a slip or the third is an old file, and [refusing the third](key-edit-not-undone.md) shut all clients out. `strake account rotate` ends a key for good. A key that was replaced before format 8 is not remembered, and counts as new.
 
 ## Attempts to break it
 

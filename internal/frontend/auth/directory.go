@@ -39,7 +39,7 @@ type directory struct {
 	clock      *clock.Deadline
 	log        *slog.Logger
 	format6    Format6
-	check      func(context.Context, account.Snapshot) error
+	check      func(context.Context, account.Snapshot) ([]account.Account, error)
 
 	current atomic.Pointer[view]
 	asks    atomic.Uint64 // How many views have been asked for.
@@ -145,12 +145,13 @@ func (d *directory) load(ctx context.Context) error {
 		return errJumped
 	}
 	if old.accounts == nil || fresh.snapshot.Version != old.snapshot.Version || fresh.finalized != old.finalized {
+		configured := d.configured
 		if d.check != nil {
-			if err := d.check(ctx, fresh.snapshot); err != nil {
+			if configured, err = d.check(ctx, fresh.snapshot); err != nil {
 				return err
 			}
 		}
-		fresh.reindex(d.configured)
+		fresh.reindex(configured)
 	}
 	d.contact.note()
 	d.current.Store(fresh)

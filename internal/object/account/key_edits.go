@@ -45,7 +45,6 @@ func (r record) editsOf(slot int, own fingerprint) keyEdits {
 	edits, stored, none := r.KeyEdits[slot], keyFingerprint(slot, r.Keys[slot]), keyFingerprint(slot, nil)
 	switch {
 	case edits.Filler == stored && own != stored, len(edits.History) > 0 && edits.current() == stored:
-		edits.Holders = slices.Clone(edits.Holders)
 		return edits
 	case own == none && edits.Rotated != stored && (r.ImportedBy != "" || r.FollowedTerm != 0): // A restore or a link has filled the slot.
 		return keyEdits{History: []fingerprint{none}, Filler: stored}
@@ -55,17 +54,29 @@ func (r record) editsOf(slot int, own fingerprint) keyEdits {
 
 func (e keyEdits) current() fingerprint { return e.History[len(e.History)-1] }
 
+// takeHolder takes a node off the list, and returns the key that it was listed with, if any.
+func (e *keyEdits) takeHolder(node string) (listed fingerprint) {
+	e.Holders = slices.Clone(e.Holders)
+	if i := slices.IndexFunc(e.Holders, func(h keyHolder) bool { return h.Node == node }); i >= 0 {
+		listed = e.Holders[i].Key
+		e.Holders = slices.Delete(e.Holders, i, i+1)
+	}
+	return listed
+}
+
+func (e *keyEdits) makeCurrent(key fingerprint) {
+	earlier := slices.DeleteFunc(slices.Clone(e.History), func(f fingerprint) bool { return f == key })
+	e.History = append(earlier[max(0, len(earlier)+1-maxHistory):], key)
+	e.Holders = slices.DeleteFunc(slices.Clone(e.Holders), func(h keyHolder) bool { return !slices.Contains(e.History, h.Key) })
+}
+
 // followEdit brings one key of a record, and what that says of this node, into line with the node's configuration.
 // It gives a reason if it has replaced the key.
 func (m *Memory) followEdit(r *record, slot int) (changed bool, reason string) {
 	known, key := m.Known[r.Name], keyAmong(m.Registry.Configured, r.Name, slot)
 	own := keyFingerprint(slot, key)
 	edits := r.editsOf(slot, own)
-	var listed fingerprint
-	if i := slices.IndexFunc(edits.Holders, func(h keyHolder) bool { return h.Node == m.Node }); i >= 0 {
-		listed = edits.Holders[i].Key
-		edits.Holders = slices.Delete(edits.Holders, i, i+1)
-	}
+	listed := edits.takeHolder(m.Node)
 
 	had, place := cmp.Or(listed, known.Configured[slot]), slices.Index(edits.History, own)
 	isEarlier := place >= 0 || slices.Contains(known.Former[slot], own)
@@ -75,9 +86,7 @@ func (m *Memory) followEdit(r *record, slot int) (changed bool, reason string) {
 	case place < 0 && len(key) > 0 && slices.Contains(known.Overridden[slot], own): // No edit undoes a rotation.
 	case isEarlier && edits.holdersOf(edits.History[place+1:]...) > 0:
 	default:
-		earlier := slices.DeleteFunc(slices.Clone(edits.History), func(f fingerprint) bool { return f == own })
-		edits.History = append(earlier[max(0, len(earlier)+1-maxHistory):], own)
-		edits.Holders = slices.DeleteFunc(edits.Holders, func(h keyHolder) bool { return !slices.Contains(edits.History, h.Key) })
+		edits.makeCurrent(own)
 		r.Keys[slot], edits.Filler, reason = key, 0, "a key that has changed in this node's configuration is replaced for the whole cluster"
 		if len(key) == 0 {
 			r.Keys[slot] = freshKey()

@@ -27,6 +27,7 @@ func (f frontends) start(node, key string) string {
 		f.byNode[node] = newMemory(f.registry)
 	}
 	m := f.byNode[node]
+	m.isServing = false
 	m.Node, m.Registry.Configured = node, []Account{{Name: "acme", Keys: [][]byte{[]byte(strings.Trim(key, "-"))}}}
 	if served := admitted(f.T, m, "acme").Keys[0]; len(served) == 1 {
 		return string(served)
@@ -59,12 +60,23 @@ func TestAnOldConfigurationBringsBackNoKey(t *testing.T) {
 		"a key that is added":                 "a-- b-- restore a11 b11 a-1",
 		"a key that is removed and added":     "a11 b11 restore a-- b-- a1- b22",
 		"a new key after an old file":         "a11 b11 restore a22 b22 a12 a33",
+
+		"an old file, and no copy in the row": "a11 b11 c11 a22 b22 c22 a1- a1- b22 a22",
+		"an old file and no memory":           "a11 b11 a22 b22 forget a1- a1- d1-",
+		"a node that was down for the edit":   "a11 b11 c11 a22 b22 c1- c22",
+		"a restart before the node is edited": "a11 b11 c11 a22 reload b11 b22 c11 c22 c1-",
+		"an old file beside an unedited node": "a11 b11 c11 a22 reload b22 a1- a1- d1- d1-",
+		"a slip, and no copy in the row":      "a11 b11 a99 reload b11 a11 b11 a9-",
+		"a removed key, and no copy":          "a-- b-- c-- a11 b11 c11 a-- b-- a1-",
+		"all files go back, with no copy":     "a11 b11 a22 b22 a1- b11 a11",
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFrontends(t)
 			for step := range strings.FieldsSeq(steps) {
 				if step == "restore" {
 					f.restore("a")
+				} else if step == "reload" {
+					f.reloadAll()
 				} else if step == "forget" {
 					delete(f.byNode, "a")
 				} else if got := f.start(step[:1], step[1:2]); got != step[2:] {
@@ -77,7 +89,7 @@ func TestAnOldConfigurationBringsBackNoKey(t *testing.T) {
 
 func TestTheKeyOfAllFilesIsServedWhateverCameBefore(t *testing.T) {
 	const nodes, keys = maxHolders + 2, 4
-	for seed := range uint64(8) {
+	for seed := range uint64(16) {
 		f, random := newFrontends(t), rand.New(rand.NewPCG(seed, 0))
 		start := func(node, key int) string {
 			defer f.reloadAll()
@@ -90,13 +102,17 @@ func TestTheKeyOfAllFilesIsServedWhateverCameBefore(t *testing.T) {
 			return served
 		}
 		startAll(0)
-		f.restore("0")
+		hasCopy := seed < 8
+		if hasCopy {
+			f.restore("0")
+		}
 		for range 4 {
 			for range random.IntN(8) {
 				start(random.IntN(nodes), random.IntN(keys))
 			}
 			key := 1 + random.IntN(keys-1)
-			if all, old := startAll(key), start(random.IntN(nodes), 0); all != strconv.Itoa(key) || old != all {
+			all, old := startAll(key), start(random.IntN(nodes), 0)
+			if all != strconv.Itoa(key) || hasCopy && old != all || !hasCopy && old != "-" {
 				t.Fatalf("seed %d: with %d in all files the key is %s, and %s after a start with the first file", seed, key, all, old)
 			}
 		}

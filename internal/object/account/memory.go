@@ -25,6 +25,8 @@ type Memory struct {
 	// Known is replaced, and never changed. Save is given each new one, and must not block.
 	Known map[string]Remembered
 	Save  func(map[string]Remembered)
+
+	isServing bool // Admit has succeeded since the node started.
 }
 
 // Remembered describes one record, and holds no secret.
@@ -87,9 +89,9 @@ func (m *Memory) remember(r record) Remembered {
 		}
 		known.Configured[slot] = key
 		known.Overridden[slot] = slices.DeleteFunc(slices.Clone(known.Overridden[slot]), func(f fingerprint) bool { return f == key })
-		if len(r.Keys[slot]) > 0 && keyFingerprint(slot, r.Keys[slot]) != key {
+		if m.isOverridden(r, slot, key) {
 			known.Overridden[slot] = append(known.Overridden[slot], key)
-			if edited && len(keyAmong(m.Registry.Configured, r.Name, slot)) > 0 {
+			if (edited || len(r.Keys[slot]) == 0 && !m.isServing) && len(keyAmong(m.Registry.Configured, r.Name, slot)) > 0 {
 				m.Log.Warn("a key in this node's configuration admits nobody, since the cluster has another; strake account keys shows that", "account", r.Name, "key", KeyName(slot))
 			}
 		}
@@ -147,7 +149,12 @@ func (m *Memory) correct(s Snapshot, r record) (_ record, changed bool, reason s
 		r, changed, reason = m.withdrawAgain(s, r), true, "an account has gone back to an earlier state; what had been withdrawn since is withdrawn again, and strake account keys shows its keys"
 	}
 	for slot, key := range r.Keys {
-		if len(key) > 0 && includes(m.Registry.Configured, r.Name) {
+		switch {
+		case !includes(m.Registry.Configured, r.Name):
+		case len(key) == 0:
+			edited, _ := m.noteEdit(&r, slot)
+			changed = changed || edited
+		default:
 			edited, why := m.followEdit(&r, slot)
 			changed, reason = changed || edited, cmp.Or(why, reason)
 		}

@@ -24,8 +24,7 @@ func admitted(t *testing.T, m *Memory, name string) Account {
 	if errors.Is(m.Check(t.Context(), s), ErrCorrected) {
 		s = must.Get(Load(t.Context(), m.Registry.Executor, Snapshot{}))
 	}
-	expect(t, m.Check(t.Context(), s), "")
-	a, _ := s.Find(name, m.Registry.Configured)
+	a, _ := s.Find(name, must.Get(m.Admit(t.Context(), s)))
 	return a
 }
 
