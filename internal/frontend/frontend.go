@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -85,6 +86,7 @@ type Frontend struct {
 	packer   *objectblob.Packer
 
 	withdrawals *withdrawal.Memory
+	settled     sync.Map // As in site.Receiver.
 }
 
 // New makes a front-end.

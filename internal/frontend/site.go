@@ -84,7 +84,7 @@ func (f *Frontend) receiveFromSite(w *rest.Response, r *rest.Request, accounts a
 	}
 	ctx := r.Context()
 	ctx.Done() // Its commands run side by side, so it leaves the loops.
-	receiver := objectsite.Receiver{Accounts: accounts, Format: f.config.Format, Reload: func() (*account.Link, error) {
+	receiver := objectsite.Receiver{Accounts: accounts, Format: f.config.Format, Settled: &f.settled, Reload: func() (*account.Link, error) {
 		err := f.auth.Refresh(ctx)
 		return f.auth.Link(r.Account), err
 	}}

@@ -254,3 +254,29 @@ func TestAMembersNewTokenWorksWhileTheAccountsAreOutOfReach(t *testing.T) {
 		s.expect(http.StatusOK, read, "", "Authorization", "Bearer "+member(issuer, "clerks"))
 	})
 }
+
+func TestATokenEndsAMembershipThatItsFrontEndHasYetToHearOf(t *testing.T) {
+	for _, usedBefore := range []bool{false, true} {
+		atSite(t, func(s *site) {
+			issuer, read := s.trust(), "GET "+blobURL+"box/z?"
+			s.grant("clerks", access.BlobReader, "")
+			s.grant("guests", access.BlobReader, "")
+			s.delegate(issuer.Token("bob", map[string]any{"groups": "clerks"}), "r")
+			joined, left := member(issuer, "clerks"), member(issuer, "guests")
+			time.Sleep(5 * time.Second)
+			showElsewhere := func() {
+				s.stale, s.changer = s.changer, s.stale
+				s.expect(http.StatusOK, read, "", "Authorization", "Bearer "+left)
+				s.stale, s.changer = s.changer, s.stale
+			}
+			if usedBefore {
+				showElsewhere()
+			}
+			signed := s.delegate(joined, "r")
+			if showElsewhere(); usedBefore {
+				time.Sleep(4 * time.Second)
+			}
+			s.expect(http.StatusForbidden, read+signed, "")
+		})
+	}
+}

@@ -497,9 +497,9 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [rename-restored-in-parts](rename-restored-in-parts.md) | A rename between two containers stayed unfinished if they were restored one after the other. | fixed |
 | [older-copy-keeps-both](older-copy-keeps-both.md) | A file that a rename copied before format 8 could keep both its names after a restore. | fixed |
 | [log-disk-counts-as-room](log-disk-counts-as-room.md) | Emptying a disk filled a node that had a log disk, and writes got 503. | fixed |
-| [token-misses-new-note](token-misses-new-note.md) | A token that lacks a group does not take it from a delegation key that is under 3 s old. | **open** |
-| [later-promotion-exposes-primary](later-promotion-exposes-primary.md) | `site link --discard` wipes the last primary if that has since been promoted over a third site. | **open** |
-| [both-rebooted-end-timers](both-rebooted-end-timers.md) | Leases can end early at a secondary that is promoted just after both sites have rebooted. | **open** |
+| [token-misses-new-note](token-misses-new-note.md) | A token that lacks a group does not take it from a delegation key that is under 3 s old. | fixed |
+| [later-promotion-exposes-primary](later-promotion-exposes-primary.md) | `site link --discard` wipes the last primary if that has since been promoted over a third site. | fixed |
+| [both-rebooted-end-timers](both-rebooted-end-timers.md) | Leases can end early at a secondary that is promoted just after both sites have rebooted. | fixed |
 | [changing-disks-called-down](changing-disks-called-down.md) | The verdict was `nodes-down` while a node only emptied a disk. | fixed |
 | [link-takes-earlier-key](link-takes-earlier-key.md) | A link can take a key that was replaced before the upgrade from one front-end's old file. | **open** |
 | [rename-keeps-creation](rename-keeps-creation.md) | A file that is renamed onto another gets that one's creation time. | **open** |

@@ -13,12 +13,14 @@ The promoted site took a write without the lease after about 3 s, in 3 runs of 3
 
 ## Fix
 
-It is open.
+A front-end asks all the ranges for their leads at each reading, until it has once seen none. It may have outlived the outage, or a range may not answer. So a promotion without the primary also sets the account's run time back by the greatest lead of its ranges, in the step that ends the link. A planned failover is refused while there is a lead, as before.
+
+Asking all ranges at every reading, for good, was rejected. Every server sends such readings, and one range that was down would stop the whole link.
 
 ## Tests
 
-`test/known/scripts/calls/both-rebooted-end-timers.py`.
+`TestAPromotionAllowsForARangeThatIsAhead`, in `internal/object/site`.
 
 ## Cost
 
-Nothing has been changed.
+If the skew had allowed for the lead already, timers end late by up to twice the lead.

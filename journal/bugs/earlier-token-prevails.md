@@ -23,9 +23,7 @@ Every later token moves the note's time on. If that is all its news, the request
 
 The account's row is written once for each new token of a holder whose groups it has noted.
 
-## Left
-
-A token that agrees with the note, and is used only while the accounts' range is out of reach, leaves no trace.
+A token that is used only while the accounts' range is out of reach [is noted afterwards](token-misses-new-note.md#fix).
 
 ## Attempts to break it
 

@@ -25,3 +25,7 @@ The newest file and manifest outlive `--keep`. The last of each thousand files w
 ## Attempts to break it
 
 An independent test of quotas and timers kept the feed for 20 s, on real processes. In one run a reader that polled every 2 s for 36 s went on with its token after every process had been killed, and got the five later changes. In another, a reader stayed away for longer than the feed was kept, while changes were made. Its token then gave nothing, and no error, though a new reader found eleven changes.
+
+## Limits
+
+No server can give that second reader an error. Its token never leaves the client, which lists the segments and files as a new reader does, and passes over all of them in its search for a name that has gone. That was read in the source of Python's reader. The reference says what such a reader should do.

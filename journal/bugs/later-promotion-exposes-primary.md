@@ -13,12 +13,12 @@ East's `Past` is now `WasPromoted`, which says nothing of its link with west. `w
 
 ## Fix
 
-It is open.
+A site whose last link ended with its promotion is always spared, whichever site it took over from.
 
 ## Tests
 
-`test/known/scripts/calls/later-promotion-exposes-primary.py`.
+`TestDiscardSparesALastPrimaryThatHasSinceBeenPromotedOverAThirdSite`, in `internal/object/site`.
 
 ## Cost
 
-Nothing has been changed.
+Wiping such a site always needs `--discard-primary`.

@@ -23,3 +23,4 @@ It needs format 8 at both sites, for the link's field `SpareSecret`. A front-end
 ## Attempts to break it
 
 In an independent test on real processes at 50d49dc3, the link was renewed from the other side, after a failover and a removal. In one run both sites refused the old secret some seconds later. In another, which asked at once, a front-end still took an empty message with it. No message with rows was tried.
+The ranges check the secret of one with rows, and an empty one reaches none. A front-end now reads the link afresh for that, as `TestAnEmptyMessageWithAReplacedSecretIsRefused` shows.

@@ -15,12 +15,12 @@ In one further run, a later token that had the group left no trace either. An ea
 
 ## Fix
 
-It is open.
+A token's first request at a front-end waits for a fresh copy of the accounts, for at most 250 ms. Every token with a `groups` claim is also reviewed again with the next copy after its use, until its news has been stored (`internal/frontend/auth/memberships_again.go`). So one that was in use before the key was taken counts within 3 s, and one that is shown while the accounts are out of reach counts once they are back.
 
 ## Tests
 
-`test/known/scripts/access/token-misses-new-note.py`.
+`TestATokenEndsAMembershipThatItsFrontEndHasYetToHearOf`, in `internal/frontend`.
 
 ## Cost
 
-Nothing has been changed.
+That first request takes one more read, and may wait 50 ms for it. Later ones take a shared lock. Neither was timed. A front-end keeps up to 4,096 tokens for the second review, in memory.

@@ -84,6 +84,8 @@ type Authorizer struct {
 	fetcher   keyFetcher
 	noting    *semaphore.Weighted // Held by the request that is storing memberships.
 
+	unreviewed unreviewed
+
 	// Anonymous callers have a cache of their own, so that they cannot crowd out signed requests.
 	policies, public *recent.Cache[Resource, Rules]
 
@@ -115,6 +117,7 @@ func (a *Authorizer) Run(ctx context.Context) {
 	defer running.Wait()
 	running.Go(func() { a.fetcher.run(ctx) })
 	running.Go(func() { a.storeKeyUseRegularly(ctx) })
+	running.Go(func() { reviewAgain(ctx, a) })
 	a.directory.run(ctx)
 }
 

@@ -43,9 +43,13 @@ func (a *Authorizer) noteGroupsOf(r *rest.Request, k delegationKey, who *princip
 	})
 }
 
-// reviewMemberships comes before any answer to a request with a token. It costs one look-up unless that has news.
+// reviewMemberships comes before any answer to a request with a token. After the token's first, it costs one look-up unless that has news.
 func (a *Authorizer) reviewMemberships(r *rest.Request, who *principal) error {
 	name := r.Account
+	if who.Groups == nil || !a.directory.format.AtLeast(format.V8) {
+		return nil
+	}
+	allowForNewNotes(a, r, who)
 	shown, changes := newsIn(a, name, who)
 	if len(shown) == 0 || !mayNote(a, name) {
 		return nil
@@ -59,7 +63,6 @@ func (a *Authorizer) reviewMemberships(r *rest.Request, who *principal) error {
 		return a.noteMemberships(r.Context(), name, news)
 	}
 	// Only the token's time is new. That keeps earlier tokens from counting, but is not worth a refusal or a long wait.
-	const briefWait = 250 * time.Millisecond
 	if who.beingNoted.CompareAndSwap(false, true) {
 		brief, noted := context.WithTimeout(context.Background(), briefWait)
 		go func() {
@@ -67,7 +70,7 @@ func (a *Authorizer) reviewMemberships(r *rest.Request, who *principal) error {
 			defer noted()
 			ctx, cancel := context.WithTimeout(context.Background(), partition.MaxLife)
 			defer cancel()
-			_ = a.noteMemberships(ctx, name, news) // Otherwise the token's next request tries again.
+			_ = a.noteMemberships(ctx, name, news) // Otherwise reviewAgain does.
 		}()
 		<-brief.Done()
 	}

@@ -34,6 +34,7 @@ type principal struct {
 	found atomic.Pointer[foundAssignments]
 
 	beingNoted atomic.Bool // See reviewMemberships.
+	hasWaited  atomic.Bool // See allowForNewNotes.
 }
 
 // foundAssignments spares a token that has many groups a look-up of each in every request.

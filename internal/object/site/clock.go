@@ -33,13 +33,15 @@ func runReadClock(tx partition.Tx, _ partition.Request) ([]byte, error) {
 	return wire.AppendInt(nil, tx.LeastRunTime().UnixNano()), nil
 }
 
-// runCompareClock takes a reading of the primary's, and perhaps the greatest Lead here. It replies with the version of a new skew, if one is needed.
+// runCompareClock takes a reading of the primary's, and any readings of the greatest Lead here. It replies with the version of a new skew, if one is needed.
 func runCompareClock(tx partition.Tx, request partition.Request) ([]byte, error) {
 	reading, name := wire.NewReader(request.Args), string(keys.Tenant(request.Key))
 	lead := tx.TimerStart().Sub(time.Unix(0, reading.Int()))
-	if reading.Len() > 0 {
-		lead += max(0, time.Duration(reading.Int())-partition.Lead(tx))
+	most := partition.Lead(tx)
+	for reading.Len() > 0 && reading.Err() == nil {
+		most = max(most, time.Duration(reading.Int()))
 	}
+	lead += most - partition.Lead(tx)
 	if reading.Err() != nil || -maxClockLag <= lead && lead <= maxClockLead {
 		return nil, reading.Err()
 	}
@@ -71,6 +73,21 @@ func followClock(ctx context.Context, accounts account.Registry, name string, te
 		return nil
 	})
 	return err
+}
+
+// withLead adds the greatest Lead here to a reading, since the range that compares that may be in step while another is ahead.
+// A range that does not answer holds up no other's changes. A promotion asks again.
+func (v Receiver) withLead(ctx context.Context, name string, reading []byte) []byte {
+	if _, settled := v.Settled.Load(name); settled {
+		return reading
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxClockLag/2)
+	defer cancel()
+	most, err := Lead(ctx, v.Accounts.Executor, name)
+	if err == nil && most == 0 {
+		v.Settled.Store(name, true)
+	}
+	return wire.AppendInt(slices.Clip(reading), int64(most))
 }
 
 type clockTold struct {

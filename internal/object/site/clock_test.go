@@ -11,7 +11,12 @@ import (
 )
 
 func TestNoRangeOfASecondaryIsSetAheadOfThePrimary(t *testing.T) {
-	const outage, lead = time.Minute, 20 * time.Second
+	expectNoRangeAheadAfter(t, time.Minute)
+	expectNoRangeAheadAfter(t, 0) // Both sites have had the same.
+}
+
+func expectNoRangeAheadAfter(t *testing.T, outage time.Duration) {
+	const lead = 20 * time.Second
 	withLinkedSites(t, func(ctx context.Context, w *twoSites) {
 		w.rows[1].Intercept = func(command *partition.Command, run func() ([]byte, error)) ([]byte, error) {
 			if command == readLeadCommand { // Another range than the one that compares the times has it.
@@ -20,8 +25,19 @@ func TestNoRangeOfASecondaryIsSetAheadOfThePrimary(t *testing.T) {
 			return run()
 		}
 		reading := wire.AppendInt(nil, w.rows[1].RunTime().Add(outage).UnixNano())
-		must.Succeed(w, followClock(ctx, w.sites[1].Accounts, acme, w.link(1).Standing.Term, reading))
+		must.Succeed(w, w.keeper(0).post(ctx, append(newMessage(clockMessage, *w.link(0)), reading...)))
 		if ahead := w.link(1).Skew.By + lead - outage; ahead > 0 || ahead < -maxClockLag {
+			w.Errorf("the busiest range is %s ahead of the primary", ahead)
+		}
+	})
+}
+
+func TestAPromotionAllowsForARangeThatIsAhead(t *testing.T) {
+	const lead = 20 * time.Second
+	withLinkedSites(t, func(ctx context.Context, w *twoSites) {
+		w.rows[1].Lead.Store(int64(lead))
+		must.Succeed(w, w.sites[1].Seize(ctx, acme))
+		if ahead := w.link(1).Skew.By + lead; ahead > 0 || ahead < -maxClockLag {
 			w.Errorf("the busiest range is %s ahead of the primary", ahead)
 		}
 	})

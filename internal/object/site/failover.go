@@ -108,8 +108,19 @@ func (p Pair) checkCanFailOver(ctx context.Context) error {
 
 // promote first has every range stop applying the replicas of the last term.
 func (s Site) promote(ctx context.Context, name string, link account.Link, term uint32, role partition.Role) error {
-	link, err := s.change(ctx, name, link, func(l *account.Link) {
+	accounts, err := account.Load(ctx, s.Accounts.Executor, account.Snapshot{})
+	var lead time.Duration
+	if err == nil && role == partition.Alone && accounts.Format() >= format.V8 {
+		lead, err = Lead(ctx, s.Accounts.Executor, name)
+	}
+	if err != nil {
+		return err
+	}
+	link, err = s.change(ctx, name, link, func(l *account.Link) {
 		if role == partition.Alone && l.State() != account.Seizing {
+			if lead > 0 { // The skew may not allow for it yet, and timers would then end early.
+				l.Skew = l.Skew.Then(l.Skew.By - lead)
+			}
 			l.Outrank()
 			l.Part(term, true)
 		}
@@ -118,7 +129,7 @@ func (s Site) promote(ctx context.Context, name string, link account.Link, term 
 	if err != nil {
 		return err
 	}
-	accounts, err := account.Load(ctx, s.Accounts.Executor, account.Snapshot{})
+	accounts, err = account.Load(ctx, s.Accounts.Executor, accounts)
 	if err == nil && accounts.Format() >= format.V8 {
 		err = passStamps(ctx, s.Accounts.Executor, name)
 	}

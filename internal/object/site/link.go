@@ -140,7 +140,7 @@ func wasPrimaryAfter(l, other account.Link) bool {
 		return !other.Outranks(l.Secret)
 	case pastOf(l) == account.WasPrimary: // It yields only to a site that was promoted out of its last link, and before that ended.
 		return pastOf(other) != account.WasPromoted || !other.Outranks(l.EndedSecret) || l.EndedAt < other.EndedAt
-	case pastOf(l) == account.WasPromoted && pastOf(other) == account.WasPrimary:
+	case pastOf(l) == account.WasPromoted: // No site has been promoted over it since, whichever it took over from.
 		return true
 	}
 	return pastOf(other) == account.WasDeposed

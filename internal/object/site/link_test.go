@@ -274,6 +274,25 @@ func TestAWipeEndsTheNotesOfWhatItDeletes(t *testing.T) {
 	}
 }
 
+func TestDiscardSparesALastPrimaryThatHasSinceBeenPromotedOverAThirdSite(t *testing.T) {
+	withLinkedSites(t, func(ctx context.Context, w *twoSites) {
+		first, second, later := w.sites[0], w.sites[1], newTwoSites(w.T)
+		must.Succeed(w, errors.Join(first.Unlink(ctx, acme), second.Seize(ctx, acme), second.Unlink(ctx, acme)))
+		later.rows[0], later.sites[0] = w.rows[0], first
+		must.Succeed(w, errors.Join(later.pair(0).Link(ctx, false), later.endSeed(0), later.pair(0).FailOver(ctx), first.Seize(ctx, acme), first.Unlink(ctx, acme)))
+		w.expectRefusal(w.pair(1).Link(ctx, true), "--discard-primary")
+	})
+}
+
+func TestAnEmptyMessageWithAReplacedSecretIsRefused(t *testing.T) {
+	withLinkedSites(t, func(ctx context.Context, w *twoSites) {
+		old := w.link(1)
+		must.Succeed(w, w.pair(0).Link(ctx, false))
+		stale := Receiver{Accounts: w.sites[1].Accounts, Reload: func() (*account.Link, error) { return w.link(1), nil }}
+		w.expectRefusal(stale.Receive(ctx, acme, old, old.Secret, newMessage(itemsMessage, *old)), ErrNoSuchLink.Code)
+	})
+}
+
 func TestDiscardSparesALastPrimaryThatHasSinceHadAThirdSite(t *testing.T) {
 	withLinkedSites(t, func(ctx context.Context, w *twoSites) {
 		first, second, third := w.sites[0], w.sites[1], Site{Accounts: newTwoSites(w.T).sites[1].Accounts}

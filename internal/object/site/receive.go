@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sort"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +27,9 @@ type Receiver struct {
 
 	// Reload returns the link as it is now.
 	Reload func() (*account.Link, error)
+
+	// Settled has the accounts that this process has seen with no range ahead. Only an outage puts one ahead again.
+	Settled *sync.Map
 }
 
 // Receive takes a message whose sender has shown a secret of the link, which may be an old copy. It is safe to repeat.
@@ -59,11 +63,11 @@ func (v Receiver) Receive(ctx context.Context, name string, link *account.Link, 
 		case kind == accountMessage:
 			return v.follow(ctx, name, term, content)
 		case kind == clockMessage:
-			return followClock(ctx, v.Accounts, name, term, content)
+			return followClock(ctx, v.Accounts, name, term, v.withLead(ctx, name, content))
 		}
 		return wire.ErrMalformed
 	}
-	if kind == itemsMessage { // The ranges say whether the copy is too old.
+	if kind == itemsMessage && len(content) > 0 { // The ranges say whether the copy is too old.
 		if err := take(); !is(err, errOtherTerm) {
 			return err
 		}

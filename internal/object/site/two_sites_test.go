@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 
@@ -66,7 +67,7 @@ func (w *twoSites) holdsData(i int) bool {
 // RoundTrip stands for a front-end.
 func (w *twoSites) RoundTrip(request *http.Request) (*http.Response, error) {
 	i := must.Get(strconv.Atoi(request.URL.Host))
-	receiver := Receiver{Accounts: w.sites[i].Accounts, Format: w.rows[i].Format, Reload: func() (*account.Link, error) { return w.link(i), nil }}
+	receiver := Receiver{Accounts: w.sites[i].Accounts, Format: w.rows[i].Format, Settled: new(sync.Map), Reload: func() (*account.Link, error) { return w.link(i), nil }}
 	secret := must.Get(base64.StdEncoding.DecodeString(request.Header.Get(SecretHeader)))
 	err := receiver.Receive(request.Context(), acme, w.link(i), secret, must.Get(io.ReadAll(request.Body)))
 	response := &http.Response{StatusCode: http.StatusNoContent, Header: http.Header{}, Body: http.NoBody}
