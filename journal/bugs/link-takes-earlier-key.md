@@ -12,12 +12,12 @@ No front-end remembers a key from before this release. `withoutOldFiles`, in `in
 
 ## Fix
 
-It is open.
+Among keys that nobody knows to have been replaced, a link and the commands take those that most front-ends have.
 
 ## Tests
 
-`test/known/scripts/calls/link-takes-earlier-key.py`.
+`TestANewLinkTakesNoKeyFromAnOldFile`, in `internal/object/account`.
 
 ## Cost
 
-Nothing has been changed.
+There is none.

@@ -23,7 +23,6 @@ var Scripts = []Script{
 	{Path: "calls/merge-refuses-held-file.py", Long: true},
 	{Path: "calls/rename-keeps-creation.py", Long: true},
 	{Path: "calls/flood-passes-budget.py", Long: true},
-	{Path: "calls/link-takes-earlier-key.py", Long: true},
 	{Path: "calls/lone-tail-stalls-failover.py", Long: true},
 	{Path: "calls/deputy-misjudges-room.py", Long: true},
 	{Path: "calls/old-owner-makes-holes.py", Long: true},

@@ -56,7 +56,8 @@ func AskConfigured(ctx context.Context, frontends []rpc.Caller) []Account {
 }
 
 // withoutOldFiles takes each front-end's answer. It leaves out an account that has a key which any of
-// them has replaced, or for which wasReplaced says so, unless most of them have the same keys.
+// them has replaced, or for which wasReplaced says so, unless most of them have the same keys. Of the rest it
+// keeps the most common, since nobody remembers a key that was replaced before format 8.
 func withoutOldFiles(answers [][]Account, wasReplaced func(Account) bool) (left [][]Account) {
 	former, holders := map[string][]fingerprint{}, map[fingerprint]int{}
 	for _, a := range slices.Concat(answers...) {
@@ -70,8 +71,13 @@ func withoutOldFiles(answers [][]Account, wasReplaced func(Account) bool) (left 
 		}
 		return replaced && 2*holders[fingerprintOf(a.Name, a.Keys)] <= len(answers)
 	}
+	most := map[string]int{}
+	for _, a := range slices.DeleteFunc(slices.Concat(answers...), isOld) {
+		most[a.Name] = max(most[a.Name], holders[fingerprintOf(a.Name, a.Keys)])
+	}
+	isOutvoted := func(a Account) bool { return isOld(a) || holders[fingerprintOf(a.Name, a.Keys)] < most[a.Name] }
 	for _, configured := range answers {
-		left = append(left, slices.DeleteFunc(slices.Clone(configured), isOld))
+		left = append(left, slices.DeleteFunc(slices.Clone(configured), isOutvoted))
 	}
 	return left
 }

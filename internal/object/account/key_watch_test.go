@@ -46,10 +46,15 @@ func (r restarted) Call(context.Context, rpc.Method, []byte, []byte) ([]byte, er
 }
 
 func TestANewLinkTakesNoKeyFromAnOldFile(t *testing.T) {
+	expectLinkIgnoresOldFile(t, "1")
+	expectLinkIgnoresOldFile(t, "2") // The key was replaced before format 8.
+}
+
+func expectLinkIgnoresOldFile(t *testing.T, firstRemembered string) {
 	f, ctx := newFrontends(t), t.Context()
 	var callers []rpc.Caller
 	for _, node := range []string{"a", "b", "c"} {
-		f.start(node, "1")
+		f.start(node, firstRemembered)
 		f.start(node, "2")
 		callers = append(callers, restarted{f.byNode[node]})
 	}
