@@ -264,11 +264,7 @@ func TestATokenEndsAMembershipThatItsFrontEndHasYetToHearOf(t *testing.T) {
 			s.delegate(issuer.Token("bob", map[string]any{"groups": "clerks"}), "r")
 			joined, left := member(issuer, "clerks"), member(issuer, "guests")
 			time.Sleep(5 * time.Second)
-			showElsewhere := func() {
-				s.stale, s.changer = s.changer, s.stale
-				s.expect(http.StatusOK, read, "", "Authorization", "Bearer "+left)
-				s.stale, s.changer = s.changer, s.stale
-			}
+			showElsewhere := func() { s.expect(http.StatusOK, read, "", "Authorization", "Bearer "+left) }
 			if usedBefore {
 				showElsewhere()
 			}
