@@ -107,6 +107,14 @@ func (c *conn) BeforeWaiting(read, write func() (waited bool)) {
 	c.reading.beforeWaiting, c.writing.beforeWaiting = read, write
 }
 
+func (c *conn) limitUnsent(bytes int) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if !c.closed.Load() {
+		_ = unix.SetsockoptInt(c.fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) // The connection works without it.
+	}
+}
+
 // call makes a system call that cannot block.
 func (c *conn) call(trap uintptr, argument unsafe.Pointer, count, flags int) (int, error) {
 	c.mu.RLock()

@@ -35,6 +35,14 @@ type Suspender interface {
 	BeforeWaiting(read, write func() (waited bool))
 }
 
+// LimitUnsent has a write wait while the kernel holds so many bytes that it has yet to send, if conn allows.
+// What is on its way does not count, so a long link stays full. Zero lifts the limit.
+func LimitUnsent(conn net.Conn, bytes int) {
+	if limiter, ok := conn.(interface{ limitUnsent(int) }); ok {
+		limiter.limitUnsent(bytes)
+	}
+}
+
 // WriteAll writes the buffers, in one system call if conn allows. It changes the
 // list, but not the bytes.
 func WriteAll(conn net.Conn, buffers net.Buffers) (written int, err error) {

@@ -509,3 +509,4 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [deputy-misjudges-room](deputy-misjudges-room.md) | While no coordinator leads, the largest account can take the last of the space. | **open** |
 | [old-owner-makes-holes](old-owner-makes-holes.md) | A restore during a rolling upgrade can succeed with zeros in place of a blob's blocks. | **open** |
 | [hung-label-keeps-old-keys](hung-label-keeps-old-keys.md) | A node whose `data_dir` hung went on accepting the keys of removed nodes. | fixed |
+| [slow-downloads-fill-kernel](slow-downloads-fill-kernel.md) | Thousands of slow downloads used up the kernel's memory for TCP, and delayed small uploads. | fixed |

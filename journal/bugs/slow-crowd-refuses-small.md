@@ -29,3 +29,6 @@ An account with requests of several sizes may hold up to seven eighths of the pl
 
 An independent test at e174f2e4 sent 16 kinds of small request to a front-end of 400 MiB, beside 3,000 slow transfers, for 10 s at a time. None failed beside slow appends, table batches, block lists, or blocks mixed with downloads, in one round each.
 Of four rounds beside downloads alone, one had an upload of 256 KiB that took 2.3 s, and a peak of 426 MiB. In each of the other three, 2 of the 38 small reads of the crowd's own blob got 503, and no other request did. No control was run.
+
+The slow upload was [slow-downloads-fill-kernel](slow-downloads-fill-kernel.md). The 503s came again in two runs of two, but only in the second in which 3,000 requests for that blob arrived, and most of those were refused too. That is the shedding of the heaviest key.
+With the same crowd begun over 8 s, no small request was refused, in two runs of two.

@@ -81,6 +81,7 @@ func (x *Exchange) write(head []byte, a *Answer, length int64) error {
 	stay := x.conn.caller.stay
 	if length > maxLoopAnswerBytes || a.Download != nil {
 		stay.Leave()
+		defer x.shareKernelMemory()()
 	}
 	if length > maxJoinedBytes || length > 0 && a.Download != nil {
 		defer buffer.Put(head)

@@ -16,6 +16,20 @@ import (
 // together. A client that has stopped reading keeps that buffer, so a server has only maxGatherings of them.
 const gatherBytes, maxGatherings = 120 << 10, 16
 
+// A slow download fills its socket's buffer, which Linux lets grow to socketBytes. Thousands would use up the memory that the kernel
+// has for TCP, and every connection of the machine would then lose packets. So each begins with an equal share of unsentBytes.
+const unsentBytes, socketBytes = 64 << 20, 4 << 20
+
+// shareKernelMemory limits a download's unsent bytes, if it is one of a crowd, until lift is called.
+func (x *Exchange) shareKernelMemory() (lift func()) {
+	share := unsentBytes / max(1, int(x.server.longTransfers.Load()))
+	if share >= socketBytes {
+		return func() {}
+	}
+	socket.LimitUnsent(x.conn.out.Conn, max(share, SmallAnswerBytes))
+	return func() { socket.LimitUnsent(x.conn.out.Conn, 0) }
+}
+
 var errWrongLength = errors.New("a download is not of the length that was promised")
 
 // download sends a long response, for as long as the client keeps up.

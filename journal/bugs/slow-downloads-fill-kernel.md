@@ -1,0 +1,23 @@
+# slow-downloads-fill-kernel: thousands of slow downloads delayed small uploads by seconds
+
+## How it showed
+
+Thousands of slow transfers are promised to delay no request of up to 256 KiB. An independent test of [slow-crowd-refuses-small](slow-crowd-refuses-small.md) once saw such an upload take 2.3 s beside slow downloads.
+That was followed up with 3,000 downloads of 16 MiB at 4 kB/s, begun over 8 s at a front-end of 400 MiB. Uploads of 256 KiB took up to 4.4 s, and 18 ended in 20 s. Beside 100 downloads the slowest took 22 ms. That was one run of each.
+
+## Cause
+
+Each download filled its socket's buffer, which the kernel had let grow to 3.7 MiB. That makes 10 GiB for the 2,838 that were admitted, where the machine's `tcp_mem` begins to hold all its connections back at 8. A smaller machine gets there with a few hundred.
+
+## Fix
+
+A download that begins beside more than 16 long transfers limits its unsent bytes, with `TCP_NOTSENT_LOWAT`, to an equal share of 64 MiB, and at least 32 KiB.
+The same crowd then took 0.5 GiB of the kernel's memory, and the slowest of 343 uploads took 28 ms (one run).
+
+## Tests
+
+`TestOneOfThousandsOfSlowDownloadsTakesLittleOfTheKernelsMemory`, in `internal/frontend/httpd`, failed before.
+
+## Cost
+
+Such a download makes two more system calls, and is woken more often. That was not timed. Bytes on their way do not count, so a long link still fills.
