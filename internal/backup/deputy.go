@@ -69,7 +69,5 @@ func (d *Deputy) seeTo(ctx context.Context, halted partition.Halt) {
 	} else if err != nil {
 		d.log.Warn("could not take the snapshots for a backup that has stalled", "account", halted.Tenant, "error", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
-	defer cancel()
 	h.release(ctx, halted.Number, keys.Interval{Start: []byte(halted.At), End: []byte(halted.At + "\x00")}, err)
 }

@@ -103,6 +103,9 @@ func (h halting) replace(ctx context.Context, s *survey, a *accountState) error 
 // advance sees the open halt or a new one to its end, or waits a little for whoever is doing that.
 func (h halting) advance(ctx context.Context, record halt.Record, withEvents bool) (err error) {
 	if !record.Open {
+		if err := outwaitOutages(ctx, h.Leader); err != nil {
+			return err
+		}
 		record, err = persistFor(ctx, func(ctx context.Context) (halt.Record, error) { return h.Begin(ctx, withEvents) })
 	}
 	if err != nil {
@@ -111,22 +114,37 @@ func (h halting) advance(ctx context.Context, record halt.Record, withEvents boo
 	if err = h.finish(ctx, record.Number); errors.Is(err, errClaimed) {
 		return wait.Sleep(ctx, retryPause)
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reachTimeout)
-	defer cancel()
-	h.release(ctx, record.Number, haltedKeys(h.Account, record.WithEvents), err)
+	h.release(context.WithoutCancel(ctx), record.Number, haltedKeys(h.Account, record.WithEvents), err)
+	if err == errOutage { // No range takes that halt up again, so another must follow.
+		return persist(ctx, func(ctx context.Context) error { return h.End(ctx, record.Number, halt.Result{}) })
+	}
 	return err
 }
 
 // release lifts a halt that has been finished, or has failed. A Deputy sees to any range that it misses.
 func (h halting) release(ctx context.Context, number uint64, within keys.Interval, failure error) {
 	if failure != nil {
-		_ = h.End(ctx, number, halt.Result{})
+		ending, cancel := context.WithTimeout(ctx, reachTimeout)
+		defer cancel()
+		_ = h.End(ending, number, halt.Result{})
 	}
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
 	_ = h.Lift(ctx, number, within)
 }
 
-// finish takes a halt's snapshots, and ends it with those as its result. It does nothing if that has ended, and may fail with errClaimed.
+// finish takes a halt's snapshots, and ends it with those as its result. It does nothing if that has ended, and may fail with errClaimed or errOutage.
 func (h halting) finish(ctx context.Context, number uint64) error {
+	ctx, stop := untilOutage(ctx, h.Leader)
+	defer stop()
+	err := h.claimAndFinish(ctx, number)
+	if err != nil && context.Cause(ctx) == errOutage {
+		return errOutage
+	}
+	return err
+}
+
+func (h halting) claimAndFinish(ctx context.Context, number uint64) error {
 	taker := rand.Uint64()
 	claim := func(ctx context.Context) (halt.Record, error) { return h.Claim(ctx, number, taker) }
 	record, err := persistFor(ctx, claim)

@@ -27,7 +27,7 @@ type pauser struct {
 func (s *survey) keepPaused(ctx context.Context, tenants []string, renew bool, drain time.Duration) (resume func()) {
 	var renewing sync.WaitGroup
 	p := &pauser{endpoint: s.endpoint, leader: s.leader, id: rand.Uint64(), tenants: tenants}
-	paused, stop := context.WithCancel(ctx)
+	paused, stop := untilOutage(ctx, s.leader)
 	p.tell(ctx, false)
 	if renew {
 		renewing.Go(func() {

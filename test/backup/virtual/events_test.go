@@ -18,11 +18,13 @@ import (
 
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azqueue"
 
+	"strake/internal/admin"
 	"strake/internal/backup"
 	"strake/internal/object/account"
 	"strake/internal/object/blob"
 	"strake/internal/partition"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 	"strake/internal/wire"
 	"strake/test/harness"
 	"strake/test/must"
@@ -124,4 +126,33 @@ func (l lateAfterListing) Execute(ctx context.Context, command *partition.Comman
 		defer l.late.begin()
 	}
 	return l.Executor.Execute(ctx, command, request)
+}
+
+func TestEventsDoNotWaitForABackupThatHasLostItsLeader(t *testing.T) {
+	harness.Run(t, harness.Options{Racks: 3}, func(t *testing.T, c *harness.Cluster) {
+		ctx, clients, backups, paused := t.Context(), c.Clients(), c.Backups(nil), make(chan struct{})
+		must.Get(clients.Blobs.CreateContainer(ctx, "scans", nil))
+		must.Get(clients.Queues.CreateQueue(ctx, "work", nil))
+		must.Get(backups.Accounts.Subscribe(ctx, c.Account, "http://strake", account.Subscription{Name: "all", Container: "scans", Queue: "work"}))
+		backups = stall(backups, func(name string) time.Duration {
+			if name != "catalog.list" || wait.Closed(paused) {
+				return 0
+			}
+			close(paused)
+			return time.Second
+		})
+		var creating sync.WaitGroup
+		defer creating.Wait()
+		creating.Go(func() { must.Get(backups.Create(t)) })
+		<-paused
+		c.Kill(c.IDs(admin.Coordinator)...)
+		must.Get(clients.Blobs.UploadBuffer(ctx, "scans", "label", nil, nil))
+		time.Sleep(25 * time.Second) // The time is virtual.
+		if len(must.Get(clients.Queues.NewQueueClient("work").PeekMessage(ctx, nil)).Messages) == 0 {
+			t.Error("the event has not come")
+		}
+		for _, id := range c.IDs(admin.Coordinator) {
+			c.Start(id)
+		}
+	})
 }

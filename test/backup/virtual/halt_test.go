@@ -220,3 +220,24 @@ func TestAHaltOutlastsARestartOfEveryNode(t *testing.T) {
 		l.expectFiles(must.Get(await()))
 	})
 }
+
+func TestAHaltDoesNotWaitForALeaderToComeBack(t *testing.T) {
+	for _, stalls := range []time.Duration{time.Second, 30 * time.Second} { // In the second case a node takes the halt over.
+		harness.Run(t, harness.Options{Racks: 3}, func(t *testing.T, c *harness.Cluster) {
+			l := newLake(t, c)
+			await := l.haltAndStall(stalls)
+			c.Kill(c.IDs(admin.Coordinator)...)
+			status := 0
+			for began := time.Now(); status != http.StatusCreated && time.Since(began) < 25*time.Second; {
+				status = l.tryRename("lake/z0", "lake/y0")
+			}
+			if status != http.StatusCreated {
+				t.Errorf("a rename still gets %d", status)
+			}
+			for _, id := range c.IDs(admin.Coordinator) {
+				c.Start(id)
+			}
+			l.expectFiles(must.Get(await()))
+		})
+	}
+}
