@@ -12,12 +12,14 @@ In an independent test of features in pairs, the source released a hold and dele
 
 ## Fix
 
-It is open.
+When a delete or an overwrite is refused for a hold or an unlocked policy that the source lacks, the pass now says so, and offers its release.
+
+The test showed a second cause. A front-end that had not yet seen the offer asked the catalog to take the name from the import, and that did so without looking at the offer. It now decides by the kind of the write.
 
 ## Tests
 
-`test/known/scripts/calls/import-blames-release.py`.
+`TestImportFromThisBuild/gone`.
 
 ## Cost
 
-Nothing has been changed.
+None.

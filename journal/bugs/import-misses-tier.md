@@ -24,4 +24,4 @@ Such a blob's tier is then no longer reported as inferred.
 
 ## Attempts to break it
 
-An independent test on real processes archived one imported blob whose original then gained a snapshot, cooled another, and archived a snapshot of a third. In its one run, a pass named all three, and `--overwrite` mended both blobs. The snapshot stayed archived, and the final pass failed for it.
+An independent test on real processes archived one imported blob whose original then gained a snapshot, cooled another, and archived a snapshot of a third. In its one run, a pass named all three, and `--overwrite` mended both blobs. The snapshot stayed archived, and the final pass failed for it: see [import-keeps-archived-snapshot](import-keeps-archived-snapshot.md).

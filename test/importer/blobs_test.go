@@ -1,11 +1,13 @@
 package importer
 
 import (
+	"cmp"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/container"
@@ -43,6 +45,53 @@ func (m *move) undoesAClientsTier() {
 	m.fails("a client has changed it", only)
 	m.succeeds(finished, only, "--overwrite", "--final")
 	must.Get(m.to.scans().NewBlobClient("tiered").DownloadBuffer(m.Context(), make([]byte, 10), nil))
+}
+
+func (m *move) undoesTheArchivingOfASnapshot() {
+	const only = "--prefix=blob/scans/tiered"
+	ctx, theirs := m.Context(), m.from.put("tiered", 1, 10)
+	for seed := range 2 {
+		must.Get(theirs.CreateSnapshot(ctx, nil))
+		m.from.put("tiered", 2+seed, 10)
+	}
+	m.succeeds("0 skipped", only)
+	states := func() (all []*blob.Client) {
+		listing := &container.ListBlobsFlatOptions{Prefix: new("tiered"), Include: container.ListBlobsInclude{Snapshots: true}}
+		for _, item := range must.Get(m.to.scans().NewListBlobsFlatPager(listing).NextPage(ctx)).Segment.BlobItems {
+			all = append(all, must.Get(m.to.scans().NewBlobClient("tiered").WithSnapshot(*cmp.Or(item.Snapshot, new("")))))
+		}
+		return all
+	}
+	must.Get(states()[0].SetTier(ctx, blob.AccessTierArchive, nil))
+	m.fails("a client has changed it", only)
+	m.succeeds(finished, only, "--overwrite", "--final")
+	for i, state := range states()[:3] {
+		if got := must.Get(io.ReadAll(must.Get(state.DownloadStream(ctx, nil)).Body)); !slices.Equal(got, must.Get(io.ReadAll(noise(1+i, 10)))) {
+			m.Errorf("state %d has other bytes", i)
+		}
+	}
+}
+
+func (m *move) asksForTheReleaseOfWhatHasGone() {
+	const only = "--prefix=blob/scans/held"
+	ctx := m.Context()
+	for name, takeAway := range map[string]func(name string){
+		"held-deleted":  func(name string) { must.Get(m.from.scans().NewBlobClient(name).Delete(ctx, nil)) },
+		"held-replaced": func(name string) { m.from.put(name, 2, 10) },
+	} {
+		theirs, ours := m.from.put(name, 1, 10), m.to.scans().NewBlobClient(name)
+		must.Get(theirs.SetLegalHold(ctx, true, nil))
+		must.Get(theirs.SetImmutabilityPolicy(ctx, time.Now().Add(time.Hour), nil))
+		m.succeeds("0 skipped", only)
+		must.Get(theirs.SetLegalHold(ctx, false, nil))
+		must.Get(theirs.DeleteImmutabilityPolicy(ctx, nil))
+		takeAway(name)
+		m.fails("release it here", only)
+		must.Get(ours.SetLegalHold(ctx, false, nil))
+		m.fails("delete that policy here", only)
+		must.Get(ours.DeleteImmutabilityPolicy(ctx, nil))
+		m.succeeds("0 skipped", only)
+	}
 }
 
 func (m *move) protectSource(flags ...string) {

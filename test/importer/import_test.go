@@ -135,6 +135,7 @@ func TestImportFromThisBuild(t *testing.T) {
 		"unreadable": (*move).skipsWhatTheSourceCannotShow, "appends": (*move).usesFewAppendedBlocks,
 		"stale": (*move).keepsAStalePassOutOfItsCheck, "disturbed": (*move).failsACheckThatAnotherPassDisturbs,
 		"halfway": (*move).leavesAnUnfinishedCopyThatAClientHasWritten, "tier": (*move).undoesAClientsTier,
+		"coldsnapshot": (*move).undoesTheArchivingOfASnapshot, "gone": (*move).asksForTheReleaseOfWhatHasGone,
 		"order": (*move).keepsUndeletedSnapshotsInOrder, "lone": (*move).namesASnapshotWithoutABlob,
 		"settled":  (*move).namesSettingsThatChangeAfterAPartHasFinished,
 		"blocks":   (*move).leavesAContainerWithAClientsBlocks,
@@ -269,7 +270,7 @@ func (m *move) keepsProtection() {
 
 	must.Get(scans.NewBlobClient("whole").SetLegalHold(ctx, false, nil))
 	must.Get(scans.NewBlobClient("whole").Delete(ctx, nil))
-	m.fails("BlobImmutableDueToLegalHold")
+	m.fails("it has a legal hold here and none at the source")
 	m.cluster.JSON(nil, "account", "retain", m.name, "scans", "--for", "1d")
 	m.from.put("late", 1, 1)
 	before := m.to.contents()

@@ -276,7 +276,7 @@ func (p *Place) AdmitWrite(ctx context.Context, key []byte, kind Remedy) error {
 func (p *Place) takeFromImport(ctx context.Context, key string, kind Remedy) (err error) {
 	c := p.catalog
 	if p.claim.mustBeTaken(key, kind) {
-		_, err = c.RunAndEnforce(ctx, p.account, p.Name, take, []byte(key))
+		_, err = c.RunAndEnforce(ctx, p.account, p.Name, take, append([]byte{byte(kind)}, key...))
 		c.forget(p.account, p.Name)
 		err = cmp.Or(err, error(errClaimChanged))
 	} else if !p.claimInForce.Load() { // Whoever changed it may have been interrupted.
@@ -289,11 +289,14 @@ func (p *Place) takeFromImport(ctx context.Context, key string, kind Remedy) (er
 	return rpc.Errorf(rpc.Unavailable, "an import cannot be kept from undoing the write: %v", err)
 }
 
+// The arguments of take are the kind of the write and its key. The sender may not have seen an offer yet.
 var take = EntryCommand(0x94, "catalog.take", partition.Deletes, func(_ partition.Tx, e *Entry, args []byte) ([]byte, error) {
-	if e.Claim != nil {
-		e.Claim.take(string(args))
+	r := wire.NewReader(args)
+	kind, key := Remedy(r.Byte()), string(r.Rest())
+	if e.Claim != nil && e.Claim.mustBeTaken(key, kind) {
+		e.Claim.take(key)
 	}
-	return nil, nil
+	return nil, r.Err()
 })
 
 // Amend has an import edit an entry's Claim, Access and Properties, and puts that in force. It calls edit again

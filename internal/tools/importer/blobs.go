@@ -123,12 +123,13 @@ func (b *blobCopy) explainMissingBlob(ctx context.Context) error {
 }
 
 // takeMisplaced takes out the copies of snapshots that must be made again, to come after the copy of an older one. An undelete at the source leads to that.
+// So does one that has been archived only here, since no snapshot can leave that tier.
 func (b *blobCopy) takeMisplaced(snapshots map[string]*state) (misplaced []*state) {
 	var latest blob.Ticks
 	inOrder := true
 	for _, theirs := range b.theirs[:len(b.theirs)-1] {
 		s := snapshots[theirs.Address.Snapshot]
-		inOrder = inOrder && s != nil && s.snapshot > latest
+		inOrder = inOrder && s != nil && s.snapshot > latest && (s.tier != blob.Archive || blob.Tier(theirs.Properties.AccessTier) == blob.Archive)
 		if inOrder {
 			latest = s.snapshot
 		} else if s != nil {
@@ -223,8 +224,35 @@ func (b *blobCopy) drop(ctx context.Context, s *state) error {
 	})
 	if err == nil {
 		b.pass.Counts.Deleted.Add(1)
+	} else if isImmutable(err) {
+		return cmp.Or(b.protectedOnlyHere(s), err)
 	}
 	return err
+}
+
+func isImmutable(err error) bool {
+	return refusedWith(err, "BlobImmutableDueToLegalHold") || refusedWith(err, "BlobImmutableDueToPolicy")
+}
+
+// protectedOnlyHere names any protection of a state that the operator can end, and that the source does not give to what it has in that place.
+func (b *blobCopy) protectedOnlyHere(s *state) error {
+	theirs := new(source.Blob)
+	for _, listed := range b.theirs {
+		if s.snapshot == 0 && listed.Address.Snapshot == "" || s.snapshot != 0 && listed.Address.Snapshot == s.from.Snapshot {
+			theirs = listed
+		}
+	}
+	return s.protectedBeyond(theirs)
+}
+
+func (s *state) protectedBeyond(theirs *source.Blob) error {
+	switch p, has := &theirs.Properties, s.immutability; {
+	case has.Hold == blob.Held && !p.LegalHold:
+		return errHeldOnlyHere
+	case !has.Locked && has.Until > max(blob.TicksOf(p.PolicyUntil.Time), blob.TicksOf(time.Now())):
+		return errPolicyOnlyHere
+	}
+	return nil
 }
 
 // ifStill demands an ETag or, for zero, that there be no blob.
@@ -270,12 +298,11 @@ func (b *blobCopy) copy(ctx context.Context, theirs *source.Blob, attributes blo
 		return b.snapshotOf(ctx, *current, theirs.Address.Snapshot, attributes.Metadata)
 	}
 	t := &transfer{pass: b.pass, ref: b.ref.Importing(), theirs: theirs, kind: types[theirs.Properties.Type], attributes: attributes}
-	if b.ours.current != nil {
-		t.modified = b.ours.current.modified
-	}
+	old := cmp.Or(b.ours.current, new(state))
+	t.modified = old.modified
 	b.ours.current, err = t.run(ctx)
-	if refusedWith(err, "BlobImmutableDueToLegalHold") || refusedWith(err, "BlobImmutableDueToPolicy") {
-		return nil, errProtected
+	if isImmutable(err) {
+		return nil, cmp.Or[error](b.protectedOnlyHere(old), errProtected)
 	}
 	if err != nil {
 		return nil, err
@@ -328,13 +355,5 @@ func (b *blobCopy) relabel(ctx context.Context, theirs *source.Blob, attributes 
 	mendIf(p.PolicyUntil.After(time.Now()) && (until > has.Until || locked && !has.Locked), func(ctx context.Context) error {
 		return b.ref.SetImmutabilityPolicy(ctx, ours.snapshot, max(until, has.Until), locked || has.Locked, k)
 	})
-	switch {
-	case err != nil:
-		return err
-	case has.Hold == blob.Held && !p.LegalHold:
-		return errHeldOnlyHere
-	case !has.Locked && has.Until > max(until, blob.TicksOf(time.Now())):
-		return errPolicyOnlyHere
-	}
-	return nil
+	return cmp.Or(err, ours.protectedBeyond(theirs))
 }

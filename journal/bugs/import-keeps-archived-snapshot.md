@@ -1,0 +1,21 @@
+# import-keeps-archived-snapshot: `--overwrite` could not undo the archiving of a snapshot
+
+## How it showed
+
+An independent test of the fix for [import-misses-tier](import-misses-tier.md) archived the copy of a snapshot. It stayed archived after `--overwrite`, and the final pass failed for it.
+
+## Cause
+
+The pass tried to set its tier, but no snapshot can leave the archive.
+
+## Fix
+
+The pass copies that snapshot again, with all later ones so that they keep their order, and then deletes the old copies.
+
+## Tests
+
+`TestImportFromThisBuild/coldsnapshot`.
+
+## Cost
+
+Those snapshots get new names.
