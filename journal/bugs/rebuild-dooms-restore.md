@@ -22,7 +22,7 @@ A queue that is already in service stops a restore that starts over. It goes on 
 
 ## Tests
 
-`TestARestoreThatStartsOverUndoesNothingThatFollowedItsFirstRun` and `TestARestoreEndsThoughANameThatHadAppearedIsDeleted`.
+`TestARestoreThatStartsOverUndoesNothingThatFollowedItsFirstRun`, `TestARestoreThatStartsOverLoadsAQueueOnceThatHasBeenDeleted` and `TestARestoreEndsThoughANameThatHadAppearedIsDeleted`.
 
 ## Cost
 
@@ -30,4 +30,4 @@ The state file has two more fields.
 
 ## Attempts to break it
 
-An independent test on real processes killed a restore once 38 containers had appeared, wrote to one, linked an account that had only a queue, and rebuilt the coordinators. The write stayed. The resumed restore asked for the queue to be deleted, as documented, but said that a client had made it, which none had. A second run, which deletes the queue, was stopped before it had a verdict.
+An independent test on real processes killed a restore once 38 containers had appeared, wrote to one, linked an account that had only a queue, and rebuilt the coordinators. The write stayed. The resumed restore asked for the queue to be deleted, as documented, but said that a client had made it, which none had. The message now names both causes. A second run, which deletes the queue, was stopped before it had a verdict.

@@ -25,3 +25,4 @@ The restore reads the cluster's status four times a second while the watermark s
 ## Attempts to break it
 
 An independent test on real processes made three copies of a blob of 50,000 blocks in a linked account, and then ran a backup and a restore of its container there. Those had not ended when the test was stopped about two minutes later, so it gives no verdict.
+The first script was then run once, on a machine with twice as much load as processors. The restore was still waiting, with no error, when it was stopped after 13 minutes. The link was slow but not stuck: the Last Sync Time rose ten times or so, and the backlog fell from 3,112 changes to 2,347 in about a minute. Those blobs have 300,000 blocks of eight bytes, and a message to the other site carries 64 spans.

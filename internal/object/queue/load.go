@@ -57,7 +57,7 @@ func AsLoading(tx partition.Tx, key []byte, row partition.Row, scope string) (pa
 	if present, exists, err := tx.Get(key); err != nil {
 		return row, err
 	} else if exists && !IsLoading(key, present) {
-		return row, rpc.Errorf(rpc.Invalid, "a client has made %s during the restore; save its messages, delete it, and run the restore again",
+		return row, rpc.Errorf(rpc.Invalid, "%s is in service, since a client has made it or an earlier run has finished it; save its messages, delete it, and run the restore again",
 			keys.Boundary(key))
 	}
 	var h header

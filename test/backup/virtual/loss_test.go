@@ -103,6 +103,30 @@ func TestARestoreEndsThoughANameThatHadAppearedIsDeleted(t *testing.T) {
 	})
 }
 
+func TestARestoreThatStartsOverLoadsAQueueOnceThatHasBeenDeleted(t *testing.T) {
+	harness.Run(t, harness.Options{Racks: 3}, func(t *testing.T, c *harness.Cluster) {
+		ctx, work, least, refuses := t.Context(), c.Clients().Queues.NewQueueClient("work"), new(atomic.Uint64), new(atomic.Bool)
+		least.Store(1)
+		backups := c.Backups(func(e partition.Executor) partition.Executor { return halfPublishing{forgetful{e, least}, refuses} })
+		must.Get(c.Clients().Blobs.CreateContainer(ctx, "second", nil))
+		must.Get(work.Create(ctx, nil))
+		must.Get(work.EnqueueMessage(ctx, "job", nil))
+		a := must.Get(backups.Create(t))
+		must.Get(c.Clients().Blobs.DeleteContainer(ctx, "second", nil))
+		must.Get(work.Delete(ctx, nil))
+		refuses.Store(true)
+		wantError(t, "interrupted", backups.Restore(ctx, a, backup.Selection{}))
+		refuses.Store(false)
+		least.Add(1)
+		wantError(t, "an earlier run has finished it", backups.Restore(ctx, a, backup.Selection{}))
+		must.Get(work.Delete(ctx, nil))
+		must.Succeed(t, backups.Restore(ctx, a, backup.Selection{}))
+		if got := must.Get(work.DequeueMessage(ctx, nil)).Messages; len(got) != 1 {
+			t.Errorf("the queue has %d messages", len(got))
+		}
+	})
+}
+
 func wantError(t *testing.T, want string, err error) {
 	t.Helper()
 	if err == nil || !strings.Contains(err.Error(), want) {
