@@ -505,8 +505,15 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [rename-keeps-creation](rename-keeps-creation.md) | A file that is renamed onto another gets that one's creation time. | **open** |
 | [merge-refuses-held-file](merge-refuses-held-file.md) | With versioning, a directory's rename is refused if it would replace a file that has a legal hold. | **open** |
 | [import-blames-release](import-blames-release.md) | An import needs `--overwrite` to delete a blob that had a legal hold. | **open** |
+| [link-takes-earlier-key](link-takes-earlier-key.md) | A link can take a key that was replaced before the upgrade from one front-end's old file. | **open** |
+| [rename-keeps-creation](rename-keeps-creation.md) | A file that is renamed onto another gets that one's creation time. | fixed |
+| [merge-refuses-held-file](merge-refuses-held-file.md) | With versioning, a directory's rename is refused if it would replace a file that has a legal hold. | fixed |
+| [import-blames-release](import-blames-release.md) | An import needs `--overwrite` to delete a blob that had a legal hold. | fixed |
 | [lone-tail-stalls-failover](lone-tail-stalls-failover.md) | A range can stay closed for as long as its old owner's link loses large packets. | **open** |
 | [deputy-misjudges-room](deputy-misjudges-room.md) | While no coordinator leads, the largest account can take the last of the space. | **open** |
 | [old-owner-makes-holes](old-owner-makes-holes.md) | A restore during a rolling upgrade can succeed with zeros in place of a blob's blocks. | **open** |
 | [hung-label-keeps-old-keys](hung-label-keeps-old-keys.md) | A node whose `data_dir` hung went on accepting the keys of removed nodes. | fixed |
 | [slow-downloads-fill-kernel](slow-downloads-fill-kernel.md) | Thousands of slow downloads used up the kernel's memory for TCP, and delayed small uploads. | fixed |
+| [backup-spreads-outage](backup-spreads-outage.md) | A backup held up renames and events for minutes while no coordinator led, or a range was down. | fixed |
+| [import-keeps-archived-snapshot](import-keeps-archived-snapshot.md) | `import --overwrite` could not undo the archiving of a snapshot. | fixed |
+| [first-lookup-refused](first-lookup-refused.md) | The first look-ups of a directory behind millions of deleted files get 503. | **open** |

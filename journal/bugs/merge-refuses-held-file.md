@@ -12,12 +12,12 @@ An independent test compared random requests with a model, and four renames of d
 
 ## Fix
 
-It is open.
+From format 8 the merge asks the owner whether the file could be replaced, by the rule that the copy will meet. Of the destination's mark it checks only the request's conditions and the lease.
 
 ## Tests
 
-`test/known/scripts/calls/merge-refuses-held-file.py`.
+`TestAMergeIsRefusedOnlyForWhatItCannotReplace`.
 
 ## Cost
 
-Nothing has been changed.
+There is one more command, `blob.replaceable`.

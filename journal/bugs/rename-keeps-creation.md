@@ -10,12 +10,12 @@ A renamed file "gets a new ETag and creation time" (`docs/reference/data-lake.md
 
 ## Fix
 
-It is open.
+A rename's copy always gets a new creation time.
 
 ## Tests
 
-`test/known/scripts/calls/rename-keeps-creation.py`.
+`TestAFileThatIsRenamedOntoAnotherGetsANewCreationTime`.
 
 ## Cost
 
-Nothing has been changed.
+None.

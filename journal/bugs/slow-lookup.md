@@ -29,4 +29,4 @@ An independent test undeleted a file, staged a block and committed it at nine pl
 
 ## Left
 
-A new owner remembers nothing. Behind millions of deleted files the first requests still get 503, though each now goes on from where the last one stopped.
+The first look-up under each owner still reads every deleted name: see [first-lookup-refused](first-lookup-refused.md).

@@ -19,9 +19,6 @@ func (s Script) Bug() string { return strings.TrimSuffix(path.Base(s.Path), ".py
 
 // Scripts lists those of all the open bugs that have no test in Go.
 var Scripts = []Script{
-	{Path: "calls/import-blames-release.py", Long: true},
-	{Path: "calls/merge-refuses-held-file.py", Long: true},
-	{Path: "calls/rename-keeps-creation.py", Long: true},
 	{Path: "calls/flood-passes-budget.py", Long: true},
 	{Path: "calls/lone-tail-stalls-failover.py", Long: true},
 	{Path: "calls/deputy-misjudges-room.py", Long: true},

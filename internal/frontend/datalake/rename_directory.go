@@ -3,7 +3,9 @@ package datalake
 import (
 	"cmp"
 	"net/http"
+	"slices"
 
+	"strake/internal/format"
 	blobapi "strake/internal/frontend/blob"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
@@ -126,7 +128,7 @@ func (n *renaming) prepareDestination(source *intentLock, attributes blob.Attrib
 	existing, err := n.checkDestination(directory)
 	n.merging = existing.kind != absent
 	if err == nil && n.merging {
-		err = cmp.Or(n.checkDirectory(n.path, existing, n.Target), n.checkUnchanged(existing.Properties))
+		err = cmp.Or(n.checkTargetConditions(existing), n.checkUnchanged(existing.Properties))
 	}
 	if err == nil {
 		err = source.survey(n.checkArrival)
@@ -161,6 +163,15 @@ func (n *renaming) prepareDestination(source *intentLock, attributes blob.Attrib
 		err = cmp.Or(source.target.take(), n.confirm(directory, receipt, nil))
 	}
 	return n.answer(http.StatusCreated, receipt, err)
+}
+
+// checkTargetConditions is for a merge, which leaves its destination's blob as it is, so nothing that protects that is in its way.
+func (n *renaming) checkTargetConditions(existing found) error {
+	err := n.checkDirectory(n.path, existing, n.Target)
+	if slices.Contains([]string{"SnapshotsPresent", "BlobImmutableDueToLegalHold", blob.ImmutableByPolicy}, rest.CodeOf(err)) {
+		return nil // The conditions come first.
+	}
+	return err
 }
 
 // checkRoom is for a merge, which begins without any write that a quota or a full cluster refuses.
@@ -206,13 +217,20 @@ func (n *renaming) checkArrival(path blob.Ref, seen sighting) error {
 	return n.checkMutable(to, &existing.Properties)
 }
 
-// checkMutable refuses to replace a file that is immutable.
+// checkMutable refuses to replace a file that is immutable, unless that would stay as a version.
 func (n *renaming) checkMutable(path blob.Ref, p *blob.Properties) error {
-	err := n.checkFree(path, sighting{kind: file, pinned: p.Immutability.Restricts()})
-	if rest.CodeOf(err) == "SnapshotsPresent" { // They stay when it is replaced.
-		return nil
+	ctx := n.life.Context()
+	policy, err := path.Container.CachedPolicy(ctx)
+	if err != nil || !p.Immutability.Restricts() && policy.Retention == 0 {
+		return err
 	}
-	return err
+	if n.blobs.Format.AtLeast(format.V8) {
+		return asUnapplied(unlessMissing(blob.CheckReplaceable(ctx, path)))
+	}
+	if _, err := path.Deletable(ctx, blob.Conditions{}); rest.CodeOf(err) != "SnapshotsPresent" { // They stay when it is replaced.
+		return unlessMissing(err)
+	}
+	return nil
 }
 
 // checkDelivered refuses to replace a file, unless an earlier try of the rename has copied path there, as it is now.

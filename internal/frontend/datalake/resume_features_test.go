@@ -260,3 +260,29 @@ func TestEveryWriteThatFinishesARenameMayPassTheQuota(t *testing.T) {
 		w.has("new/", "new/a")
 	})
 }
+
+func TestAMergeIsRefusedOnlyForWhatItCannotReplace(t *testing.T) {
+	for versioned, want := range map[bool]int{false: http.StatusConflict, true: http.StatusCreated} {
+		inWorld(t, func(w *world) {
+			w.lake.Protection.Versioning = versioned
+			w.fill("old/a", "new/", "new/a")
+			must.Get(blob.Ref{Container: w.lake, Name: "new"}.Snapshot(w.Context(), nil, blob.Conditions{}))
+			for _, name := range []string{"new", "new/a"} {
+				must.Succeed(w, blob.Ref{Container: w.lake, Name: name}.SetLegalHold(w.Context(), 0, blob.Held, blob.Conditions{}))
+			}
+			w.expect(want, "PUT new", "", from("old")...)
+		})
+	}
+}
+
+func TestAFileThatIsRenamedOntoAnotherGetsANewCreationTime(t *testing.T) {
+	for source, destination := range map[string]string{"old": "new", "old/a": "new/a"} {
+		inWorld(t, func(w *world) {
+			w.fill("old/a", "new/a")
+			w.expect(http.StatusCreated, "PUT "+destination, "", from(source)...)
+			if got := must.Get(blob.Ref{Container: w.lake, Name: "new/a"}.Stat(w.Context(), 0, blob.Conditions{})); got.Created != got.Modified {
+				w.Errorf("after the rename of %s, it is %d and not %d", source, got.Created, got.Modified)
+			}
+		})
+	}
+}

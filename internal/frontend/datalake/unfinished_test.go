@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"strake/internal/limits"
 	"strake/internal/object/blob"
+	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -68,23 +70,48 @@ func TestASuspendedRenameLeavesItsFileToOneThatHasBegunSince(t *testing.T) {
 	})
 }
 
-// Each command of a listing is slowed, and so stands for a million names.
+func (w *world) hideBehindDeletedFiles() {
+	w.lake.Protection.KeepBlobs = time.Hour
+	for i := range 30_001 {
+		name := fmt.Sprint("dir/", i)
+		w.putBlob(name, "")
+		must.Succeed(w, blob.Ref{Container: w.lake, Name: name}.Delete(w.Context(), &blob.Deletion{}))
+	}
+	w.fill("dir/last")
+}
+
+// slowListings has each of their commands stand for a million names.
+func (w *world) slowListings() {
+	w.intercept(func(command string) error {
+		if command == "blob.list" {
+			time.Sleep(3 * time.Second)
+		}
+		return nil
+	})
+}
+
+func TestTheFirstLookUpBehindAnyNumberOfDeletedFilesIsAnsweredInTime(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.hideBehindDeletedFiles()
+		w.slowListings()
+		var symptom error
+		began := time.Now()
+		switch status := w.send("HEAD dir?action=getStatus", "").status; {
+		case status == http.StatusServiceUnavailable:
+			symptom = fmt.Errorf("it gets %d", status)
+		case status != http.StatusOK || time.Since(began) > limits.AnswerTime:
+			w.Errorf("it gets %d after %s", status, time.Since(began))
+		}
+		known.Bug(w, "first-lookup-refused", symptom)
+		w.expect(http.StatusOK, "HEAD dir?action=getStatus", "")
+	})
+}
+
 func TestADirectoryIsFoundBehindAnyNumberOfDeletedFiles(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.lake.Protection.KeepBlobs = time.Hour
-		for i := range 30_001 {
-			name := fmt.Sprint("dir/", i)
-			w.putBlob(name, "")
-			must.Succeed(w, blob.Ref{Container: w.lake, Name: name}.Delete(w.Context(), &blob.Deletion{}))
-		}
-		w.fill("dir/last")
+		w.hideBehindDeletedFiles()
 		w.expect(http.StatusOK, "HEAD dir?action=getStatus", "")
-		w.intercept(func(command string) error {
-			if command == "blob.list" {
-				time.Sleep(3 * time.Second)
-			}
-			return nil
-		})
+		w.slowListings()
 		w.expect(http.StatusOK, "HEAD dir?action=getStatus", "")
 		w.expect(http.StatusAccepted, "DELETE dir/last", "")
 		w.expect(http.StatusNotFound, "HEAD dir?action=getStatus", "")

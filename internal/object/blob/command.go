@@ -22,7 +22,7 @@ func Commands() []*partition.Command {
 		putPagesCommand, pageRangesCommand,
 		snapshotCommand, copyCommand, putCopyCommand, putPartedCopyCommand, noteAbsenceCommand, lockCommand, unlockCommand, unlockedCommand, movableCommand, movableWholeCommand,
 		receivePartCommand, commitTransferCommand, abortTransferCommand, importBlockCommand, importBlockListCommand,
-		putRenameCommand, dropRenameCommand, dueRenamesCommand, takeRenameCommand, listRenamesCommand, restoreRenameCommand, suspendRenameCommand, crossedCommand, getRenameCommand, lockPastCommand, claimCommand, claimsCommand,
+		putRenameCommand, dropRenameCommand, dueRenamesCommand, takeRenameCommand, listRenamesCommand, restoreRenameCommand, suspendRenameCommand, crossedCommand, replaceableCommand, getRenameCommand, lockPastCommand, claimCommand, claimsCommand,
 		deleteContainerCommand, setContainerMetadataCommand, setContainerAccessCommand, leaseContainerCommand,
 		setLegalHoldCommand, setPolicyCommand, retainCommand, inspectCommand, completeImportCommand,
 		checkCommand, beginBuildCommand, finishBuildCommand, findDeadCommand, turnCommand,

@@ -208,7 +208,10 @@ func (b *rows) replaceWith(old *head, p Properties, l layout) (_ Receipt, err er
 		h.TierChanged = b.now
 	}
 	if old != nil {
-		h.Created, h.Lease = old.Created, old.Lease
+		h.Lease = old.Lease
+	}
+	if renamed := p.Origin.Delivery != "" && p.Origin.Delivery != importedMark; old != nil && !renamed {
+		h.Created = old.Created
 	}
 	b.noteDeparture(old)
 	if err := b.supersede(old); err != nil {

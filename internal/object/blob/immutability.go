@@ -100,6 +100,21 @@ func (b *rows) admitChange(h *head, kind change) error {
 	return nil
 }
 
+// CheckReplaceable fails if a hold, a policy or a retention keeps another blob from taking this one's name. It needs format 8.
+func CheckReplaceable(ctx context.Context, r Ref) error {
+	return r.call(ctx, replaceableCommand, &none{}, nil, &none{})
+}
+
+// It writes nothing, but a read could carry an old copy of the account's Protection.
+var replaceableCommand = define(partition.Command{Op: 0xbf, Name: "blob.replaceable", Effect: partition.Deletes},
+	func(b *rows, _ *none) (none, error) {
+		h, err := b.head(0)
+		if err != nil {
+			return none{}, err
+		}
+		return none{}, b.admitChange(h, replacing)
+	})
+
 // immutabilityOfNew returns what the request has asked for a blob that it makes.
 func (b *rows) immutabilityOfNew() (Immutability, error) {
 	asked := b.trailer.immutability
