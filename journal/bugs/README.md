@@ -502,10 +502,6 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [both-rebooted-end-timers](both-rebooted-end-timers.md) | Leases can end early at a secondary that is promoted just after both sites have rebooted. | fixed |
 | [changing-disks-called-down](changing-disks-called-down.md) | The verdict was `nodes-down` while a node only emptied a disk. | fixed |
 | [link-takes-earlier-key](link-takes-earlier-key.md) | A link can take a key that was replaced before the upgrade from one front-end's old file. | fixed |
-| [rename-keeps-creation](rename-keeps-creation.md) | A file that is renamed onto another gets that one's creation time. | **open** |
-| [merge-refuses-held-file](merge-refuses-held-file.md) | With versioning, a directory's rename is refused if it would replace a file that has a legal hold. | **open** |
-| [import-blames-release](import-blames-release.md) | An import needs `--overwrite` to delete a blob that had a legal hold. | **open** |
-| [link-takes-earlier-key](link-takes-earlier-key.md) | A link can take a key that was replaced before the upgrade from one front-end's old file. | **open** |
 | [rename-keeps-creation](rename-keeps-creation.md) | A file that is renamed onto another gets that one's creation time. | fixed |
 | [merge-refuses-held-file](merge-refuses-held-file.md) | With versioning, a directory's rename is refused if it would replace a file that has a legal hold. | fixed |
 | [import-blames-release](import-blames-release.md) | An import needs `--overwrite` to delete a blob that had a legal hold. | fixed |
