@@ -18,6 +18,21 @@ The old owner still answers, since a report is small. Its replica has appends th
 
 By reading, `truncateTail` would give the tail up once the node counts as down. But it fences all three replicas again, hears the same two first, and so finds the same length. In the recorded run it succeeded after 9.5 s, and the new owner's read of the old one then took 3.6 s more to fail.
 
+## Fix
+
+While a tail's only copy is on a node that is suspect or limping, as that of such a failover is, a fence waits up to a second for the sound replicas. For any other tail with one copy it waits 50 ms. With all three reports, the seal has two copies.
+The fence before a truncation leaves out the nodes that are down, so that it finds a length which can be read.
+
 ## Tests
 
-`test/known/scripts/calls/lone-tail-stalls-failover.py` shows it.
+`TestNoSealKeepsATailThatOnlyAnAilingNodeHas`, in `internal/stream/manager`, has a case for each. In the script's runs with the fix, no failover of nine took over 2.4 s.
+
+## Cost
+
+A takeover from an ailing node can take a second longer, and any other 45 ms, if two replicas differ and the third has stalled unnoticed.
+
+## Tried and failed
+
+Mending only the truncation left a gap of 14.7 s in one run. By reading, it waits for a repair that began before the node counted as down. That wait remains if a second replica's node stalls at the same moment.
+
+Waiting a second for every tail with one copy failed the story `doubtful_tail`, in which a takeover has 200 ms.

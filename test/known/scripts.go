@@ -20,7 +20,6 @@ func (s Script) Bug() string { return strings.TrimSuffix(path.Base(s.Path), ".py
 // Scripts lists those of all the open bugs that have no test in Go.
 var Scripts = []Script{
 	{Path: "calls/flood-passes-budget.py", Long: true},
-	{Path: "calls/lone-tail-stalls-failover.py", Long: true},
 	{Path: "calls/deputy-misjudges-room.py", Long: true},
 	{Path: "calls/old-owner-makes-holes.py", Long: true},
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"strake/internal/coordinator/liveness"
+	"strake/internal/health"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -18,6 +19,7 @@ const (
 	// not Certain, they are the only defence against a second old disk. If it is, they could only
 	// trim an unacknowledged tail. That is worth a little while the tail rests on one report, and
 	// next to nothing after two: the third may be the fail-slow node that the takeover is to escape.
+	// But if only such a node has the tail, perhaps nobody can read it. A sound node is then worth the longest wait.
 	uncertainGrace = time.Second
 	secondGrace    = 50 * time.Millisecond
 	thirdGrace     = 5 * time.Millisecond
@@ -29,6 +31,7 @@ type fencing struct {
 	evidence map[stream.ExtentID]*evidence
 	pending  map[string]fenceCall // By node ID.
 	failed   []string             // The nodes whose calls ended with no report.
+	ailing   map[string]bool      // The nodes that may answer a fence, and yet serve no read.
 }
 
 // evidence is what the replicas of one extent have said.
@@ -67,7 +70,7 @@ func (sl *sealer) fence(ctx context.Context, extents []stream.Extent) *fencing {
 		}()
 	}
 	var graceOver <-chan time.Time
-	shortest := fenceTimeout
+	running := fenceTimeout
 	for len(f.pending) > 0 {
 		select {
 		case answer := <-answers:
@@ -79,8 +82,8 @@ func (sl *sealer) fence(ctx context.Context, extents []stream.Extent) *fencing {
 		if grace == 0 {
 			break
 		}
-		if grace < shortest {
-			shortest, graceOver = grace, time.After(grace)
+		if grace != running && grace < fenceTimeout {
+			running, graceOver = grace, time.After(grace)
 		}
 	}
 	return f
@@ -89,13 +92,15 @@ func (sl *sealer) fence(ctx context.Context, extents []stream.Extent) *fencing {
 func (sl *sealer) newFencing(extents []stream.Extent) *fencing {
 	sl.mu.Lock()
 	defer sl.mu.Unlock()
-	f := &fencing{extents: extents, evidence: map[stream.ExtentID]*evidence{}, pending: map[string]fenceCall{}}
+	f := &fencing{extents: extents, evidence: map[stream.ExtentID]*evidence{}, pending: map[string]fenceCall{}, ailing: map[string]bool{}}
 	for _, e := range extents {
 		f.evidence[e.ID] = &evidence{}
 		for _, member := range e.Replicas {
-			if n := sl.meta.nodesByID[member.ID]; !n.foreign {
+			// A sealed extent is fenced to find a length that can be read. A node that is down may still get a report through.
+			if n := sl.meta.nodesByID[member.ID]; !n.foreign && (!e.Sealed || n.reachable()) {
 				asked := append(f.pending[n.ID].extents, e.ID)
 				f.pending[n.ID] = fenceCall{node: n.Node, extents: asked, responsive: n.state == liveness.Up}
+				f.ailing[n.ID] = n.state != liveness.Up || n.health >= health.FailSlow
 			}
 		}
 	}
@@ -126,9 +131,9 @@ func (f *fencing) grace() (grace time.Duration) {
 			switch r, ok := SealRule(f.evidence[id].reports); {
 			case !ok:
 				return fenceTimeout
-			case !r.Certain:
+			case !r.Certain, r.lone && !f.ailing[call.node.ID] && f.restsOnAiling(f.evidence[id], r.Length):
 				grace = uncertainGrace
-			case call.responsive && len(f.evidence[id].reports) == 1:
+			case call.responsive && (r.lone || len(f.evidence[id].reports) == 1):
 				grace = max(grace, secondGrace)
 			case call.responsive:
 				grace = max(grace, thirdGrace)
@@ -136,4 +141,14 @@ func (f *fencing) grace() (grace time.Duration) {
 		}
 	}
 	return grace
+}
+
+// restsOnAiling reports whether no sound node is known to have so much of an extent.
+func (f *fencing) restsOnAiling(heard *evidence, length int64) bool {
+	for i, report := range heard.reports {
+		if covers(report, length) && !f.ailing[heard.from[i]] {
+			return false
+		}
+	}
+	return true
 }

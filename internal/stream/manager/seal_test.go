@@ -190,6 +190,36 @@ func TestTheManagerClosesWhatAnIdleWriterCannotUse(t *testing.T) {
 }
 
 // Two racks lose power and the third is then lost for good, which the promises cover.
+// The node still answers a fence, as one does that loses only its large packets, and sooner than the third replica.
+func TestNoSealKeepsATailThatOnlyAnAilingNodeHas(t *testing.T) {
+	for name, tc := range map[string]struct{ ailingFor, thirdHeld, allowed time.Duration }{
+		"the third is distant":          {},
+		"the third is very late":        {ailingFor: livenessLimits.SuspectAfter + 2*tickInterval, thirdHeld: uncertainGrace / 2},
+		"the third misses the takeover": {thirdHeld: 2 * uncertainGrace, allowed: 7 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 4, 1, func(c *cluster) {
+				log, _ := c.openLog()
+				c.append(log, 2, c.nodes["a1"].Node)
+				for _, other := range []string{"b1", "c1", "d1"} {
+					c.network.Cut(other, "a1")
+				}
+				c.network.SetLatency(func(from, _ string) time.Duration {
+					return map[string]time.Duration{"c1": 20 * time.Millisecond}[from]
+				})
+				c.nodes["a1"].mute.Store(true)
+				time.Sleep(tc.ailingFor)
+				c.network.Hold(tc.thirdHeld, func(_, to string) bool { return to == "c1" })
+				c.takeOver()
+				time.Sleep(tc.allowed)
+				if length := c.locate(log.ID).Length; length != 2*piece {
+					c.Errorf("the log ends at %d, and only %d can be read", length, 2*piece)
+				}
+			})
+		})
+	}
+}
+
 func TestNoSealRestsOnATailThatCannotBeCopied(t *testing.T) {
 	withCluster(t, 3, 1, func(c *cluster) {
 		log, _ := c.openLog()
