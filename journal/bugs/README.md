@@ -505,10 +505,6 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [rename-keeps-creation](rename-keeps-creation.md) | A file that is renamed onto another gets that one's creation time. | fixed |
 | [merge-refuses-held-file](merge-refuses-held-file.md) | With versioning, a directory's rename is refused if it would replace a file that has a legal hold. | fixed |
 | [import-blames-release](import-blames-release.md) | An import needs `--overwrite` to delete a blob that had a legal hold. | fixed |
-| [lone-tail-stalls-failover](lone-tail-stalls-failover.md) | A range can stay closed for as long as its old owner's link loses large packets. | **open** |
-| [rename-keeps-creation](rename-keeps-creation.md) | A file that is renamed onto another gets that one's creation time. | **open** |
-| [merge-refuses-held-file](merge-refuses-held-file.md) | With versioning, a directory's rename is refused if it would replace a file that has a legal hold. | **open** |
-| [import-blames-release](import-blames-release.md) | An import needs `--overwrite` to delete a blob that had a legal hold. | **open** |
 | [lone-tail-stalls-failover](lone-tail-stalls-failover.md) | A range can stay closed for as long as its old owner's link loses large packets. | fixed |
 | [deputy-misjudges-room](deputy-misjudges-room.md) | While no coordinator leads, the largest account can take the last of the space. | **open** |
 | [old-owner-makes-holes](old-owner-makes-holes.md) | A restore during a rolling upgrade can succeed with zeros in place of a blob's blocks. | **open** |
