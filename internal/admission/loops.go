@@ -17,7 +17,8 @@ const (
 // Follow ties the rounds to the loops too, in whose queue a backlog would likewise delay everything alike.
 func (c *Controller) Follow(loops *loop.Group) {
 	f := &follower{controller: c, loops: loops, reached: wait.NewSignal()}
-	f.marker.Init(loops, loop.Intake, loop.Func(func(time.Time) { f.reached.Notify() }))
+	f.workMarker.Init(loops, loop.Work, loop.Func(func(time.Time) { f.intakeMarker.Wake() }))
+	f.intakeMarker.Init(loops, loop.Intake, loop.Func(func(time.Time) { f.reached.Notify() }))
 	f.feeder.Init(loops, loop.Receive, loop.Func(f.feed))
 	c.follower.Store(f)
 }
@@ -27,8 +28,9 @@ type follower struct {
 	controller *Controller
 	loops      *loop.Group
 
-	marker  loop.Task
-	reached wait.Signal
+	// A pass that runs long leaves a part of each stage to the next, so each needs a marker of its own.
+	workMarker, intakeMarker loop.Task
+	reached                  wait.Signal
 
 	feeder     loop.Task
 	processors host.Processors // The feeder's own,
@@ -39,7 +41,7 @@ type follower struct {
 func (f *follower) awaitTurnover() {
 	if f != nil {
 		f.feeder.Wake()
-		f.marker.Wake()
+		f.workMarker.Wake()
 		<-f.reached
 	}
 }

@@ -1,7 +1,9 @@
 package admission
 
 import (
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,5 +27,29 @@ func TestAControllerThatFollowsLoopsLeavesNoWorkUndecided(t *testing.T) {
 	callers.Wait()
 	if c.backlogged[Request].Load() || c.oldest.Load() != nil {
 		t.Error("the controller reports a backlog, and no work waits")
+	}
+}
+
+// Otherwise commands that cost more than their estimate pile up on the loops, where a light account waits behind them all.
+func TestNoRoundIsHandedOutWhileTheLoopsHaveABacklogOfCommands(t *testing.T) {
+	c, loops := New(), loop.New()
+	c.Follow(loops)
+	var begun atomic.Int64
+	var ended sync.WaitGroup
+	defer ended.Wait()
+	commands := make([]loop.Task, 2000)
+	ended.Add(len(commands))
+	for i := range commands {
+		commands[i].Init(loops, loop.Work, loop.Func(func(now time.Time) {
+			defer ended.Done()
+			for begun.Add(1); time.Since(now) < 100*time.Microsecond; {
+				runtime.Gosched()
+			}
+		}))
+		commands[i].Wake()
+	}
+	c.follower.Load().awaitTurnover()
+	if n := begun.Load(); int(n) < len(commands)/2 { // Each loop may hold a batch that it has yet to begin.
+		t.Errorf("the next round was due after %d commands of %d", n, len(commands))
 	}
 }

@@ -513,3 +513,4 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [backup-spreads-outage](backup-spreads-outage.md) | A backup held up renames and events for minutes while no coordinator led, or a range was down. | fixed |
 | [import-keeps-archived-snapshot](import-keeps-archived-snapshot.md) | `import --overwrite` could not undo the archiving of a snapshot. | fixed |
 | [first-lookup-refused](first-lookup-refused.md) | The first look-ups of a directory behind millions of deleted files get 503. | **open** |
+| [commands-pass-fair-queue](commands-pass-fair-queue.md) | One account's costly queries made another's write time out. | fixed |
