@@ -21,6 +21,9 @@ type Tx interface {
 	// Bounds are the range's. Keys outside them can be neither read nor written.
 	Bounds() keys.Interval
 
+	// Assignment names this ownership of the range.
+	Assignment() Assignment
+
 	// Lock excludes other commands that lock any of the same names, and then
 	// takes the snapshot. A command that writes calls it once, before any read.
 	// Locks are held while the command runs, not while its writes become durable.

@@ -13,12 +13,13 @@ It is the owner that marks a blob as being loaded, and that heeds the mark. An o
 
 ## Fix
 
-It is open.
+Only a blob that has a row which can expire, and that takes several batches, is at risk. Those batches now go by a new command, which an old owner refuses. Before format 8 its reply names the range's epoch, and the blob is loaded again if that changes, since an old owner may have come between.
+The restore then stops with its containers hidden, and says to upgrade the storage nodes and run it again. A check of the nodes' releases beforehand would have missed one that comes back later.
 
 ## Tests
 
-`test/known/scripts/calls/old-owner-makes-holes.py`.
+`TestNoEarlierReleaseCanOwnHalfABlobThatExpires`.
 
 ## Cost
 
-Nothing has been changed.
+A container with soft-deleted blobs or uncommitted blocks may not be restored until all storage nodes have been upgraded. The earlier command still has the fault while its own release owns the range.

@@ -21,5 +21,4 @@ func (s Script) Bug() string { return strings.TrimSuffix(path.Base(s.Path), ".py
 var Scripts = []Script{
 	{Path: "calls/flood-passes-budget.py", Long: true},
 	{Path: "calls/deputy-misjudges-room.py", Long: true},
-	{Path: "calls/old-owner-makes-holes.py", Long: true},
 }

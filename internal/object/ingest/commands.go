@@ -26,7 +26,9 @@ import (
 )
 
 // Commands are those that run at an owner.
-func Commands() []*partition.Command { return []*partition.Command{write, release, fence, share} }
+func Commands() []*partition.Command {
+	return []*partition.Command{write, writeDivided, release, fence, share}
+}
 
 var (
 	write   = &partition.Command{Op: 0x80, Name: "ingest.write", Effect: partition.Writes, Bulk: true, Run: runWrite}
@@ -139,13 +141,15 @@ func (b *batch) putRows(tx partition.Tx, fresh map[uint64]stream.Span) (err erro
 		if err != nil {
 			return err
 		}
-		if r.ExpiresAt != 0 && blob.MayHaveSpans(r.Key) {
+		if r.isExpiringBlobRow() {
 			expiring = append(expiring, boundary)
 		}
 	}
 	blob.MarkLoading(tx, b.Scope, slices.CompactFunc(expiring, bytes.Equal)) // This comes last, to replace any mark that the backup has.
 	return nil
 }
+
+func (r *row) isExpiringBlobRow() bool { return r.ExpiresAt != 0 && blob.MayHaveSpans(r.Key) }
 
 // before returns the chunks and the rows that lie before end, or all if that is empty.
 func (b *batch) before(end []byte) ([]chunk, []row) {

@@ -32,6 +32,7 @@ type Work struct {
 // Store is a partition.Executor. Goroutines may share one.
 type Store struct {
 	LeastVersion     atomic.Uint64 // As in partition.Tx.
+	Epoch            atomic.Uint64 // Of every range.
 	ClockUncertainty atomic.Int64  // As in partition.Tx.Present.
 	MayLag           atomic.Int64  // How much later than RunTime a timer starts.
 	Lead             atomic.Int64  // As partition.Lead gives it.

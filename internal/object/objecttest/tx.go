@@ -166,6 +166,10 @@ func (t *tx) Admits(guard partition.Guard) bool {
 	return guard.Version >= t.in.minVersions[guard.Scope]
 }
 
+func (t *tx) Assignment() partition.Assignment {
+	return partition.Assignment{Epoch: stream.Epoch(t.store.Epoch.Load())}
+}
+
 func (t *tx) Format() *format.Gate { return t.store.Format }
 
 func (t *tx) LeastVersion() uint64 { return t.store.LeastVersion.Load() }

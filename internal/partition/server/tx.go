@@ -288,6 +288,8 @@ func (t *tx) Emit(boundary []byte, channel partition.Channel, value []byte) {
 	}
 }
 
+func (t *tx) Assignment() partition.Assignment { return t.r.assignment }
+
 func (t *tx) HasEntries(within keys.Interval) bool { return t.r.outbox.overlaps(within) }
 
 func (t *tx) mayWrite(key []byte) bool {
