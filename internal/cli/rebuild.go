@@ -12,7 +12,9 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/coordinator"
+	"strake/internal/format"
 	"strake/internal/object/site"
+	"strake/internal/object/withdrawal"
 	rangemanager "strake/internal/partition/manager"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -99,9 +101,10 @@ func rebuild(ctx context.Context, client *admin.Client, r *rebuildReport, found 
 	return nil
 }
 
-// keepLinks acts only if every node has been read. Otherwise one old disk could have hidden a loss, and two sites would differ unseen.
+// keepLinks also lets access rules go on without the front-ends that are down. It keeps the links themselves only
+// if every node has been read. Otherwise one old disk could have hidden a loss, and two sites would differ unseen.
 func keepLinks(ctx context.Context, client *admin.Client, found mirror.Finding, lastRecovery uint64) error {
-	if len(found.Unread) > 0 || !client.Endpoint.Format().Finalized() {
+	if !client.Endpoint.Format().Finalized() {
 		return nil
 	}
 	ordered, err := rangemanager.LeastVersionIn(found.State)
@@ -113,8 +116,15 @@ func keepLinks(ctx context.Context, client *admin.Client, found mirror.Finding, 
 	defer cancel()
 	before, after := max(ordered, lastRecovery*coordinator.RecoveryStride), found.Order.Number*coordinator.RecoveryStride
 	for executor := client.Executor(ctx); ; {
-		if err := site.KeepLinks(ctx, executor, before, after); err == nil || wait.Sleep(ctx, time.Second) != nil {
-			return err
+		var linksErr, rulesErr error
+		if len(found.Unread) == 0 {
+			linksErr = site.KeepLinks(ctx, executor, before, after)
+		}
+		if client.Endpoint.Format().AtLeast(format.V8) {
+			rulesErr = withdrawal.SkipRollCall(ctx, executor, before, after) // If it fails for good, the front-ends log whom they wait for.
+		}
+		if linksErr == nil && rulesErr == nil || wait.Sleep(ctx, time.Second) != nil {
+			return linksErr
 		}
 	}
 }

@@ -514,3 +514,4 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [import-keeps-archived-snapshot](import-keeps-archived-snapshot.md) | `import --overwrite` could not undo the archiving of a snapshot. | fixed |
 | [first-lookup-refused](first-lookup-refused.md) | The first look-ups of a directory behind millions of deleted files get 503. | **open** |
 | [commands-pass-fair-queue](commands-pass-fair-queue.md) | One account's costly queries made another's write time out. | fixed |
+| [forgotten-withdrawal](forgotten-withdrawal.md) | A forced recovery brings withdrawn access back if no front-end remembers it. | **open** |

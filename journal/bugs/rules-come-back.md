@@ -26,9 +26,16 @@ It needs format 8. Setting rules takes three to six more reads and one more writ
 
 After a recovery, a front-end admits nobody by such rules until it has reached the accounts' range once.
 
-## Left
+## When the notes may be incomplete
 
-Notes are kept for the 1,000 of an account's resources whose rules changed last. A note is lost if its row goes back and no front-end that had it keeps its file. Until one that has it is up, a front-end that lacks it admits by the old rules.
+The first fix admitted by old rules in two cases: if 1,000 later notes had displaced theirs, and while every front-end that had it was down. Both now fail closed.
+
+- Before old notes are dropped, all the account's ranges log how far that goes. A range that lacks this mark after a loss has gone back further than the notes reach, and loses all its rules (`horizon.go`). A recovery that has lost nothing still changes nothing. Keeping every note would have no bound.
+- After a loss, earlier rules admit nobody, with 503, until each front-end that keeps notes has stored them again or has been removed (`roll_call.go`). Rules that are set afterwards admit at once. A rebuild that needs no `--accept-data-loss` skips the wait.
+
+`TestRulesStayWithdrawnOnceTheirNoteHasBeenDropped` and `TestEarlierRulesWaitForTheFrontEndThatMayKnowBetter` show these. The wait takes some seconds even if all front-ends are up, and a container with such rules takes no new metadata meanwhile. What is left is [forgotten-withdrawal](forgotten-withdrawal.md).
+
+## Limits
 
 A policy that was changed in a lost write is removed, even if the change had widened it. Until the stored rules are mended, which takes 3 s for every 128 notes, their owner still sees the old ones. A secondary goes on showing them. CORS rules admit nobody by themselves, and still go back.
 

@@ -112,12 +112,20 @@ func (s *Store) Rewrite(shift time.Duration, rewrite func([]byte, partition.Row,
 func (s *Store) Save() (goBack func(within keys.Interval)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	saved := maps.Clone(s.rows)
+	saved, versions := maps.Clone(s.rows), map[*keyRange]map[string]uint64{}
+	for _, r := range s.ranges {
+		versions[r] = maps.Clone(r.minVersions)
+	}
 	return func(within keys.Interval) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.LeastVersion.Add(1 << 40)
 		s.discarded = nil
+		for r, earlier := range versions {
+			if r.bounds.Overlaps(within) {
+				r.minVersions = maps.Clone(earlier)
+			}
+		}
 		maps.DeleteFunc(s.rows, func(key string, _ partition.Row) bool { return within.Contains([]byte(key)) })
 		for key, row := range saved {
 			if within.Contains([]byte(key)) {

@@ -1,6 +1,7 @@
 package withdrawal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -38,8 +39,11 @@ type Config struct {
 	File
 }
 
-// File carries a Memory across restarts. Both fields may be nil.
+// File carries a Memory across restarts, and says whose it is. Any field may be left out.
 type File struct {
+	Node      string
+	IsRemoved func(node string) bool
+
 	Saved map[string][]Note       // By account.
 	Save  func(map[string][]Note) // It must not block.
 }
@@ -53,11 +57,14 @@ type Memory struct {
 	loaded    versions
 	unstored  map[string]bool   // The accounts whose rows may lack some.
 	unchecked map[Resource]bool // Those whose stored rules may have gone back.
+	untended  map[string]bool   // The accounts that are due for keepHorizon.
+
+	warnedAt base.Ticks // Only Run uses it.
 }
 
 // NewMemory makes one, which is kept current while Run runs.
 func NewMemory(config Config) *Memory {
-	m := &Memory{config: config, notes: map[string][]Note{}, unstored: map[string]bool{}, unchecked: map[Resource]bool{}}
+	m := &Memory{config: config, notes: map[string][]Note{}, unstored: map[string]bool{}, unchecked: map[Resource]bool{}, untended: map[string]bool{}}
 	for account, notes := range config.Saved {
 		m.notes[account], m.unstored[account] = notes, true
 	}
@@ -80,13 +87,16 @@ func (m *Memory) refresh(ctx context.Context) error {
 	if err := m.load(ctx); err != nil {
 		return err
 	}
-	store := func(account string) error {
-		m.mu.Lock()
-		notes := m.notes[account]
-		m.mu.Unlock()
-		return Add(ctx, m.config.Executor, account, notes)
+	m.mu.Lock()
+	least, accounts, unstored := m.loaded.least, len(m.notes), len(m.unstored)
+	m.mu.Unlock()
+	err := workOff(&m.mu, m.unstored, func(account string) error { return Add(ctx, m.config.Executor, account, m.notesOf(account)) })
+	if err == nil && accounts > 0 && unstored <= checksPerRefresh {
+		m.answerRollCall(ctx, base.Ticks(least))
 	}
-	return errors.Join(workOff(&m.mu, m.unstored, store), workOff(&m.mu, m.unchecked, func(r Resource) error { return m.mend(ctx, r) }))
+	return errors.Join(err,
+		workOff(&m.mu, m.unchecked, func(r Resource) error { return m.mend(ctx, r) }),
+		workOff(&m.mu, m.untended, func(account string) error { return m.keepHorizon(ctx, account) }))
 }
 
 // workOff takes some items, at random, from a set that mu guards. Those for which do fails are put back.
@@ -143,6 +153,9 @@ func (m *Memory) load(ctx context.Context) error {
 			m.checkLaterLocked(account, stored, m.notes[account])
 		}
 		m.notes[account], m.unstored[account] = merge(m.notes[account], stored), true
+		if len(m.notes[account]) > trimAbove && account != rollAccount {
+			m.untended[account] = true
+		}
 		if reflect.DeepEqual(m.notes[account], stored) {
 			delete(m.unstored, account)
 		}
@@ -154,12 +167,17 @@ func (m *Memory) load(ctx context.Context) error {
 }
 
 func (m *Memory) checkLaterLocked(account string, notes, except []Note) {
+	if account == rollAccount {
+		return
+	}
 	ranks := map[Resource]base.Ticks{}
 	for _, n := range except {
 		ranks[Resource{n.Service, account, n.Name}] = n.Rank
 	}
 	for _, n := range notes {
-		if of := (Resource{n.Service, account, n.Name}); n.Rank > ranks[of] {
+		if of := (Resource{n.Service, account, n.Name}); n.Rank > ranks[of] && n.voidsEarlier() {
+			m.untended[account] = true
+		} else if n.Rank > ranks[of] {
 			m.unchecked[of] = true
 		}
 	}
@@ -172,9 +190,7 @@ func (m *Memory) saveLocked() {
 }
 
 func (m *Memory) find(r Resource) (_ Note, found bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	notes := m.notes[r.Account]
+	notes := m.notesOf(r.Account)
 	if i := slices.IndexFunc(notes, func(n Note) bool { return n.Name == r.Name && n.Service == r.Service }); i >= 0 {
 		return notes[i], true
 	}
@@ -183,10 +199,14 @@ func (m *Memory) find(r Resource) (_ Note, found bool) {
 
 // add cannot fail, so that access can be withdrawn while the accounts' range is out of reach.
 func (m *Memory) add(ctx context.Context, account string, n Note) {
-	m.mu.Lock()
-	if earlier := m.notes[account]; len(earlier) > 0 { // The range's term may have gone back.
-		n.Term = max(n.Term, earlier[0].Term)
+	if earlier := m.notesOf(account); len(earlier) > 0 { // The range's term may have gone back, and its time be behind the horizon.
+		n.Term, n.Rank = max(n.Term, earlier[0].Term), max(n.Rank, earlier[0].Rank+1)
 	}
+	m.store(ctx, account, n)
+}
+
+func (m *Memory) store(ctx context.Context, account string, n Note) {
+	m.mu.Lock()
 	m.notes[account], m.unstored[account] = merge(m.notes[account], []Note{n}), true
 	m.saveLocked()
 	m.mu.Unlock()
@@ -200,18 +220,14 @@ func (m *Memory) Narrow(ctx context.Context, executor partition.Executor, r Reso
 	if !rules.Grants() || !m.config.Format.AtLeast(format.V8) {
 		return rules, nil
 	}
-	state, err := r.readRange(ctx, executor)
-	m.mu.Lock()
-	isBehind := state.least > m.loaded.least
-	m.mu.Unlock()
-	if err == nil && isBehind {
-		err = m.load(ctx)
+	kept, state, err := m.limitOf(ctx, executor, r)
+	if note, _ := m.find(r); err == nil && state.inDoubt && note.Least < state.least {
+		return access.Rules{}, errUnheard
 	}
-	note, found := m.find(r)
-	if err != nil || !found || state.least == 0 {
+	if err != nil || kept == nil {
 		return rules, err
 	}
-	left, narrowed := note.Kept.Narrow(rules, setAt)
+	left, narrowed := kept.Narrow(rules, setAt)
 	if narrowed {
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -220,19 +236,44 @@ func (m *Memory) Narrow(ctx context.Context, executor partition.Executor, r Reso
 	return left, nil
 }
 
+// limitOf returns what a resource's earlier rules may still grant, or nil if they cannot have come back.
+func (m *Memory) limitOf(ctx context.Context, executor partition.Executor, r Resource) (*access.Kept, rangeState, error) {
+	for {
+		horizon := horizonOf(m.notesOf(r.Account))
+		state, err := r.readRange(ctx, executor)
+		m.mu.Lock()
+		isBehind := state.least > m.loaded.least
+		m.mu.Unlock()
+		if err == nil && isBehind {
+			err = m.load(ctx)
+		}
+		state.inDoubt = len(m.unheard(state.least)) > 0
+		switch note, found := m.find(r); {
+		case err != nil || state.least == 0:
+		case state.predates(horizon):
+			return &access.Kept{At: state.now}, state, nil
+		case horizonOf(m.notesOf(r.Account)) != horizon:
+			continue
+		case found:
+			return &note.Kept, state, nil
+		}
+		return nil, state, err
+	}
+}
+
 // mend withdraws again from the stored rules what has come back.
 func (m *Memory) mend(ctx context.Context, r Resource) error {
 	note, found := m.find(r)
-	if !found {
+	if !found && horizonOf(m.notesOf(r.Account)) == 0 {
 		return nil
 	}
-	state, err := r.readRange(ctx, m.config.Executor)
+	kept, state, err := m.limitOf(ctx, m.config.Executor, r)
 	if err != nil {
 		return err
 	}
 	rules, setAt, err := r.read(ctx, m.config.Executor)
-	if _, narrowed := note.Kept.Narrow(rules, setAt); narrowed && state.least > 0 {
-		if err := r.narrow(ctx, m.config.Executor, note.Kept); err != nil {
+	if _, narrowed := cmp.Or(kept, new(access.Kept)).Narrow(rules, setAt); narrowed && kept != nil {
+		if err := r.narrow(ctx, m.config.Executor, *kept); err != nil {
 			return err
 		}
 		m.config.Log.Warn("access rules have gone back to an earlier state; what had been withdrawn since is withdrawn again", "account", r.Account, "service", r.Service, "name", r.Name)
@@ -264,8 +305,11 @@ func (m *Memory) Around(ctx context.Context, r Resource, change Change, run func
 	if err == nil {
 		_, err = m.Narrow(ctx, m.config.Executor, r, before, setAt) // It loads the notes, if they may be behind.
 	}
-	if err == nil {
+	if err == nil || err == errUnheard && change != Redates {
 		err = m.mend(ctx, r) // Rules that have come back would seem new afterwards.
+	}
+	if err == nil && change != Redates {
+		err = m.awaitHorizon(ctx, r)
 	}
 	if _, refused := errors.AsType[*partition.Refusal](err); refused {
 		return err
@@ -291,6 +335,11 @@ func (m *Memory) Around(ctx context.Context, r Resource, change Change, run func
 	if err := errors.Join(rangeErr, err); err != nil {
 		return rpc.Errorf(rpc.Unknown, "%s has been changed, but a recovery would not know of that: %v", r.Name, err)
 	}
-	m.add(ctx, r.Account, Note{r.Service, r.Name, after.KeptAt(state.now), state.term, max(state.now, earlier.Rank+1)})
+	if notes := m.notesOf(r.Account); len(notes) > 0 && state.now <= notes[0].Rank { // Only the other notes can give it its rank.
+		brief, cancel := context.WithTimeout(ctx, storeTimeout)
+		defer cancel()
+		_ = m.load(brief)
+	}
+	m.add(ctx, r.Account, Note{r.Service, r.Name, after.KeptAt(state.now), state.term, state.now, state.least})
 	return outcome
 }

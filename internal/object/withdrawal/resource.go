@@ -52,14 +52,20 @@ var readRangeCommand = &partition.Command{Op: 0xd7, Name: "withdrawal.read-range
 
 func runReadRange(tx partition.Tx, request partition.Request) ([]byte, error) {
 	reply := wire.AppendUint(wire.AppendInt(nil, int64(base.TicksOf(tx.Now()))), tx.LeastVersion())
-	return wire.AppendUint(reply, uint64(tx.Standing(string(request.Args)).Term)), nil
+	account := string(request.Args)
+	reply = wire.AppendUint(wire.AppendUint(reply, uint64(tx.Standing(account).Term)), tx.MinVersion(horizonScope(account)))
+	return append(reply, tx.Bounds().End...), nil
 }
 
 // rangeState describes the range that has a resource's rules.
 type rangeState struct {
-	now   base.Ticks
-	least uint64 // As partition.Tx.LeastVersion gives it.
-	term  uint32
+	now     base.Ticks
+	least   uint64 // As partition.Tx.LeastVersion gives it.
+	term    uint32
+	horizon base.Ticks
+	end     []byte
+
+	inDoubt bool // The roll call has not ended.
 }
 
 func (r Resource) readRange(ctx context.Context, executor partition.Executor) (rangeState, error) {
@@ -67,7 +73,11 @@ func (r Resource) readRange(ctx context.Context, executor partition.Executor) (r
 	if service, found := catalogs[r.Service]; found {
 		home = service.RulesScope(r.Account, r.Name).Home
 	}
-	reply, err := executor.Execute(ctx, readRangeCommand, partition.Request{Key: home, Args: []byte(r.Account)})
+	return readRangeAt(ctx, executor, r.Account, home)
+}
+
+func readRangeAt(ctx context.Context, executor partition.Executor, account string, key []byte) (rangeState, error) {
+	reply, err := executor.Execute(ctx, readRangeCommand, partition.Request{Key: key, Args: []byte(account)})
 	in := wire.NewReader(reply)
-	return rangeState{base.Ticks(in.Int()), in.Uint(), uint32(in.Uint())}, err
+	return rangeState{base.Ticks(in.Int()), in.Uint(), uint32(in.Uint()), base.Ticks(in.Uint()), in.Rest(), false}, err
 }

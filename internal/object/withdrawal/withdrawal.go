@@ -7,6 +7,7 @@
 // Invariants:
 //  1. A note takes nothing from rules that were set after it was made, so a recovery that has lost nothing changes nothing.
 //  2. Lists of notes come to the same, in whatever order and however often they are merged.
+//  3. A note is dropped only once a range that loses its change can tell so.
 package withdrawal
 
 import (
@@ -24,8 +25,8 @@ import (
 )
 
 const (
-	// maxNotes is the number of an account's resources, those that were changed last, for which a note is kept.
-	maxNotes = 1000
+	// An account's notes are cut back to the latest keptNotes once there are over trimAbove. At maxNotes, changes wait for that.
+	keptNotes, trimAbove, maxNotes = 1000, 1250, 4000
 
 	// These rows share the accounts' partition key, which no backup holds.
 	noteRows    = "w" // And the account.
@@ -35,15 +36,17 @@ const (
 	pageBytes = 1 << 20
 )
 
-// Note says what one of an account's resources was left to grant. One with no Service voids all those of earlier terms.
+// Note says what one of an account's resources was left to grant. One with no Service voids all those that it outranks.
 type Note struct {
 	Service string      `cbor:"Service" json:"service"`
 	Name    string      `cbor:"Name" json:"name"`
 	Kept    access.Kept `cbor:"Kept" json:"kept"`
 
-	// The higher prevails. Term is that of the account's partition.Standing. Rank is Kept.At, unless the range's timestamps have gone back.
+	// The higher prevails. Term is that of the account's partition.Standing. Rank is Kept.At, unless that is below an earlier note's.
 	Term uint32     `cbor:"Term,omitempty" json:"term,omitempty"`
 	Rank base.Ticks `cbor:"Rank" json:"rank"`
+
+	Least uint64 `cbor:"Least,omitempty" json:"least,omitempty"` // The range's partition.Tx.LeastVersion, if it was made at this site.
 }
 
 // merge returns the notes that prevail, the latest first.
@@ -62,7 +65,7 @@ func merge(a, b []Note) []Note {
 	if i := slices.IndexFunc(all, Note.voidsEarlier); i >= 0 {
 		all = all[:i+1]
 	}
-	return all[:min(len(all), maxNotes)]
+	return all
 }
 
 func (n Note) voidsEarlier() bool { return n.Service == "" }
@@ -75,6 +78,9 @@ func Discard(ctx context.Context, executor partition.Executor, account string, t
 // Shared returns the notes that the account's other site is to have too.
 func Shared(ctx context.Context, executor partition.Executor, account string) ([]Note, error) {
 	notes, err := parseNotes(executor.Execute(ctx, getCommand, partition.Request{Key: rowKey(noteRows + account)}))
+	for i := range notes {
+		notes[i].Least = 0
+	}
 	return slices.DeleteFunc(notes, Note.voidsEarlier), err
 }
 

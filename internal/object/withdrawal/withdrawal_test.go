@@ -1,6 +1,7 @@
 package withdrawal
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 	"strake/internal/object/objecttest"
 	"strake/internal/object/queue"
 	"strake/internal/partition/keys"
+	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -34,7 +36,7 @@ func newWorld(t *testing.T) *world {
 }
 
 func (w *world) start() *Memory {
-	return NewMemory(Config{Executor: w.rows, Log: slog.New(slog.DiscardHandler), File: File{w.saved, func(notes map[string][]Note) { w.saved = notes }}})
+	return NewMemory(Config{Executor: w.rows, Log: slog.New(slog.DiscardHandler), File: File{Saved: w.saved, Save: func(notes map[string][]Note) { w.saved = notes }}})
 }
 
 // set gives the queue a policy for each letter. With no Memory it is like an import, which makes no note.
@@ -90,14 +92,14 @@ func TestNotesComeToTheSameInAnyOrder(t *testing.T) {
 		random, rows := rand.New(rand.NewPCG(seed, 0)), objecttest.NewStore()
 		var lists [3][]Note
 		var all []Note
-		for n := range 2 * maxNotes {
-			note := Note{"blob", fmt.Sprint(random.IntN(2 * maxNotes)), access.Kept{Policies: []uint64{random.Uint64()}}, random.Uint32N(3), base.Ticks(random.IntN(50))}
+		for n := range 2 * keptNotes {
+			note := Note{"blob", fmt.Sprint(random.IntN(2 * keptNotes)), access.Kept{Policies: []uint64{random.Uint64()}}, random.Uint32N(3), base.Ticks(random.IntN(50)), 0}
 			lists[n%3], all = append(lists[n%3], note), append(all, note)
 		}
 		for _, n := range random.Perm(2 * len(lists)) {
 			must.Succeed(t, Add(t.Context(), rows, "acme", lists[n%3]))
 		}
-		if got := must.Get(Shared(t.Context(), rows, "acme")); len(got) != maxNotes || !reflect.DeepEqual(got, merge(all, nil)) {
+		if got := must.Get(Shared(t.Context(), rows, "acme")); len(got) < keptNotes || !reflect.DeepEqual(got, merge(all, nil)) {
 			t.Errorf("seed %d: the %d stored notes are not those that prevail", seed, len(got))
 		}
 	}
@@ -125,4 +127,93 @@ func TestANoteOfADiscardedCopyTakesNothingFromTheNextOne(t *testing.T) {
 	w.set(w.start(), "")
 	seed(access.AccountKeys("acme"))
 	w.expectAfterRestart("")
+}
+
+func TestRulesStayWithdrawnOnceTheirNoteHasBeenDropped(t *testing.T) {
+	for _, lost := range []keys.Interval{{}, access.AccountKeys("acme")} {
+		w, ctx := newWorld(t), t.Context()
+		w.rows.Split([]byte("acme/queue"))
+		w.set(nil, "ab")
+		goBack := w.rows.Save()
+		w.set(w.start(), "b")
+		var later []Note
+		for n := range trimAbove {
+			w.rows.Advance(time.Second)
+			later = append(later, Note{Service: "blob", Name: fmt.Sprint(n), Rank: base.TicksOf(w.rows.Now())})
+		}
+		must.Succeed(t, Add(ctx, w.rows, "acme", later))
+		w.expectAfterRestart("b")
+		if stored := must.Get(Shared(ctx, w.rows, "acme")); len(stored) > keptNotes {
+			t.Errorf("%d notes are kept", len(stored))
+		}
+		w.rows.Save()(lost)
+		w.expectAfterRestart("b")
+
+		goBack(lost)
+		if w.admits(w.start()) {
+			t.Error("the rules have come back")
+		}
+		w.expectAfterRestart("")
+		w.set(w.start(), "c")
+		w.expectAfterRestart("c")
+	}
+}
+
+func (w *world) admits(m *Memory) bool {
+	rules, setAt, err := jobs.read(w.Context(), w.rows)
+	must.Succeed(w, err)
+	rules, err = m.Narrow(w.Context(), w.rows, jobs, rules, setAt)
+	return err == nil && rules.Grants()
+}
+
+// afterAMissedWithdrawal returns two front-ends, of which one was down for a withdrawal that the rows have since lost.
+func afterAMissedWithdrawal(t *testing.T) (w *world, witness, absent *Memory) {
+	w = newWorld(t)
+	witness, absent = w.start(), w.start()
+	witness.config.Node, absent.config.Node = "witness", "absent"
+	w.set(witness, "a")
+	must.Succeed(t, errors.Join(witness.refresh(t.Context()), absent.refresh(t.Context())))
+	goBack := w.rows.Save()
+	w.set(witness, "")
+	goBack(keys.Interval{})
+	must.Succeed(t, absent.refresh(t.Context()))
+	return w, witness, absent
+}
+
+func TestEarlierRulesWaitForTheFrontEndThatMayKnowBetter(t *testing.T) {
+	w, witness, absent := afterAMissedWithdrawal(t)
+	if w.admits(absent) {
+		t.Error("the rules are back while their witness is down")
+	}
+	must.Succeed(t, errors.Join(witness.refresh(t.Context()), absent.refresh(t.Context())))
+	if w.admits(absent) {
+		t.Error("the rules are back though their witness is up")
+	}
+	if w.set(nil, "b"); !w.admits(absent) {
+		t.Error("rules still wait")
+	}
+}
+
+func TestNoRulesWaitThatAreNewOrHaveOutlivedOnlyARebuild(t *testing.T) {
+	w, witness, absent := afterAMissedWithdrawal(t)
+	if w.set(absent, "b"); !w.admits(absent) {
+		t.Error("new rules wait")
+	}
+	must.Succeed(t, witness.refresh(t.Context()))
+	before := w.rows.LeastVersion.Load()
+	w.rows.Save()(keys.Interval{})
+	must.Succeed(t, SkipRollCall(t.Context(), w.rows, before, w.rows.LeastVersion.Load()))
+	if !w.admits(absent) {
+		t.Error("rules wait after a rebuild")
+	}
+}
+
+func TestAWithdrawalOutlivesEveryFrontEndThatKnewOfIt(t *testing.T) {
+	w, _, absent := afterAMissedWithdrawal(t)
+	absent.config.IsRemoved = func(node string) bool { return node == "witness" }
+	var symptom error
+	if w.admits(absent) {
+		symptom = errors.New("the withdrawn policy admits again")
+	}
+	known.Bug(t, "forgotten-withdrawal", symptom)
 }
