@@ -41,3 +41,15 @@ The test of an account's share fails on 17 shapes of 200. Eight of those have un
 | Both, and the turn is kept even if the budget has room. | 5 | One slow key would then hold every other account that has a queue to its own pace. |
 
 The five have 300 routers or more. They need a window of less than one request, and so an owner that calls on routers, which is a new protocol.
+
+Requests are refused late on 5 shapes of 200, each with 40 routers and about 3 MB/s. A router there gets two answers a second, unevenly, and forgets the owner's pace after a second with none.
+Keeping the pace for eight of its usual intervals, or at most 3 s, still left 3. It would also take a stalled owner for a busy one for that long, so it was not kept.
+
+Jitter of 2 to 60 ms makes requests wait for 1 to 4.2 s on 12 shapes of 200. An owner allows for jitter, but measures it only while little is in flight. With large requests even the least budget is more than that.
+
+| change | shapes that fail | why it was not kept |
+| --- | --- | --- |
+| Jitter is measured at up to twice the least budget. | 5 | It mends neither marked shape, and an overload then overfills the link of seed 21. |
+| Its estimate rises four times as fast. | 7 | It leaves most. |
+| Both. | 1 | The owner takes its own queue for jitter. `TestOnlyBusyProcessorsExcuseLongerRoundTrips` fails, and 4 shapes of 60 are refused late, where 1 was. |
+| It is also measured whenever the delay and the bytes in flight move in opposite ways. | 12 | It gained nothing. |
