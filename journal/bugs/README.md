@@ -515,3 +515,4 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [first-lookup-refused](first-lookup-refused.md) | The first look-ups of a directory behind millions of deleted files get 503. | **open** |
 | [commands-pass-fair-queue](commands-pass-fair-queue.md) | One account's costly queries made another's write time out. | fixed |
 | [forgotten-withdrawal](forgotten-withdrawal.md) | A forced recovery brings withdrawn access back if no front-end remembers it. | **open** |
+| [drains-at-once-lose-quorum](drains-at-once-lose-quorum.md) | Two coordinators of three that are drained at once are both called safe to restart. | **open** |

@@ -19,3 +19,7 @@ It is reported as `removal-unfinished`, with a next step of its own.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+**Held:** At db34b539 an independent test on real processes polled the verdict while one node or all three changed disks, with too little room, with a hung disk, and across the leader's death. No verdict in those three runs had `nodes-down` for a node that ran. A coordinator that changes disks was not tried.

@@ -19,3 +19,7 @@ Every partition server keeps a range map from its start. By reading, one that fi
 ## Cost
 
 A partition server that is no front-end now watches the map and connects to the other owners, as one with both roles always has.
+
+## Attempts to break it
+
+**Held:** At db34b539 an independent test on real processes added a node with only the partition role, moved the accounts' range to it as soon as it could, and killed every coordinator. In the one run writes got 403 about 7 s after the quota was passed.

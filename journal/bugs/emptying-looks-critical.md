@@ -20,3 +20,7 @@ Both now count a node as serving if its note is about its list of disks, which i
 ## Cost
 
 None.
+
+## Attempts to break it
+
+**Held:** At db34b539 an independent test on real processes swapped the disks of all three nodes several times under writes, and killed the leader meanwhile. No verdict that it polled in the one run was critical.

@@ -19,3 +19,7 @@ A verification stores the damage that it has found before it answers.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+**Held:** At db34b539 an independent test on real processes damaged two replicas of one extent in folders that took no renames. As soon as `strake verify` had reported it, the test stopped every process, wiped the coordinators' disks and rebuilt them. In the one run the verdict was degraded until the repair, and a second verification found nothing.

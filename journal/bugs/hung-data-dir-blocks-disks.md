@@ -19,3 +19,7 @@ The node notes at its start whether `data_dir` holds extents, and does not look 
 ## Cost
 
 A `data_dir` that is not on the list, and loses its files while the node runs, stays a disk until it has been listed and taken off, or the node restarts.
+
+## Attempts to break it
+
+**Held:** At db34b539 an independent test on real processes took a hung `data_dir` off the list, added two disks and had another emptied, in one run under writes. Four writes got 500, the longest time without a success was 7 s, and all 803 blobs were read back. In one run at 04a6f96e it took another disk off the list at the moment when that began to hang, and the new disk was in service after 7 s.

@@ -48,6 +48,8 @@ A label whose reading failed was passed over, so a node took a stale disk's foun
 
 An independent test of maintenance hung a running node's `data_dir` with FUSE at 52c4c11c, replaced a coordinator, restarted the node, and rebuilt the coordinators. The directory then answered. In one run the cluster was healthy 10 s later, and all 2,998 blobs read well. It also found [hung-data-dir-blocks-disks](hung-data-dir-blocks-disks.md).
 
+**Held:** At 04a6f96e an independent test on real processes twice started a node whose `data_dir` was not mounted, and touched `node.toml`. In the one run the node served, left nothing in the mount point, and took the disk back when it was mounted. It also started while a disk that was off its list hung. All 65 blobs were read back.
+
 ## Left
 
 Two cases still break the promise that a node goes on without a failed disk. Nothing is lost: to the others the node is down, and its replicas are repaired.

@@ -21,3 +21,7 @@ A log disk on a shared volume also lowered its node's share of the cluster's roo
 ## Cost
 
 An optional field in the heartbeat, from format 8 on.
+
+## Attempts to break it
+
+**Held:** At db34b539 an independent test on real processes changed one node's lists five times in one run, under writes of up to 2 MiB. It took off the large disk and the log disk together, listed the log disk again, made it a data disk, took it off while adding a new log disk, and left only that one. The verdict said why a disk stayed whenever room was short. No write failed, and all 183 blobs were read back.

@@ -26,3 +26,7 @@ A type of record and a field in the node list, from format 8 on.
 To list the name as shut out was rejected on paper. If the new coordinator were later given the extent role, a rebuild could pass over it without a warning.
 
 A first version retired the node in the background, and the script still failed, since it stopped the coordinators as soon as the removal had ended. A second waited for the node to count as down, and so missed one that had only just died.
+
+## Attempts to break it
+
+**Held:** At db34b539 an independent test on real processes replaced a coordinator that stored, and killed the leader 0.5 s after starting its removal, under writes. A rebuild with one rack down succeeded, and so did a later dry run with another down. The new coordinator was then given the extent role, was undrained and took replicas, and a second rebuild with a rack down succeeded too. All 348 blobs of the one run were read back.

@@ -24,3 +24,7 @@ Two procedures, and a small record for each front-end that has been removed. If 
 ## Tried and failed
 
 The first fix kept the announcements in the leader's memory, for a minute. After a change of leader the test's second removal succeeded.
+
+## Attempts to break it
+
+**Held:** At db34b539 an independent test on real processes started two removals for each of three front-ends at once, and killed the leader 0.12 s later. In the one run two front-ends went, and the third served. Once a fourth had been added the third could be removed, and the fourth could not.

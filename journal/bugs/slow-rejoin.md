@@ -19,3 +19,7 @@ The minute now bounds each step: the preparation of the image, and each chunk of
 ## Cost
 
 A donor that is very slow, and still answers, is no longer given up after a minute.
+
+## Attempts to break it
+
+No copy that takes over a minute was set up on real processes, so the fix itself was not tried. At 04a6f96e an independent test wiped a follower three times, and paused the leader for 4 s just after each start. The verdict was healthy within a second of each pause's end.

@@ -23,3 +23,7 @@ The mirror's replicas keep a disk like any others, and a disk that is being empt
 ## Cost
 
 A snapshot of the metadata for each disk that is removed while it has a part of the mirror.
+
+## Attempts to break it
+
+**Held:** At db34b539 an independent test on real processes swapped the disks of all three nodes under writes. At the first healthy verdict it killed them, and wiped the old disks and those of the coordinators. In the one run the rebuild succeeded, all 701 blobs were read back, and `strake verify` found nothing.

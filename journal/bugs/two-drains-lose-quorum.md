@@ -19,3 +19,7 @@ A coordinator that has been drained no longer counts as staying.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+**Broke:** At db34b539 an independent test on real processes ran the two drains at once, and both succeeded four times of four: see [drains-at-once-lose-quorum](drains-at-once-lose-quorum.md). When they ran in turn, with the leader killed in between, the second was refused 20 times of 20.

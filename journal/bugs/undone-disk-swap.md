@@ -23,3 +23,7 @@ It also records that `data_dir` is listed without waiting for the end of the cha
 ## Cost
 
 None.
+
+## Attempts to break it
+
+**Held:** At db34b539 an independent test on real processes listed a second disk in place of the first on three nodes, then a third halfway, and then the first again as it killed the leader. After the first healthy verdict it killed the nodes and wiped the other two disks. All 457 blobs of the one run were read back.

@@ -48,3 +48,7 @@ A cluster that is over nine tenths full makes no third copy for a node that is o
 
 At 4aa87e34, on real processes, an independent test made 92 rounds of random swaps under a checked load of blobs and rows, and wiped each disk once the verdict was healthy. Two runs changed several nodes at once, in three racks and in seven with fragments. They undid swaps, killed the leader, paused nodes and moved ranges meanwhile. A third changed one node at a time, and also killed nodes. Each ended with a rebuild of the coordinators, and nothing was lost.
 Nor was anything when the disk had the last copies, or damaged ones, in one run each. It found [emptying-fills-node](emptying-fills-node.md).
+
+**Held:** At 04a6f96e an independent test on real processes swapped the disks of three stopped nodes, and killed all three six times during the emptying, once with the lists put back. The old disks were wiped after the healthy verdict, and all 651 blobs of the one run were read back.
+It also copied each disk by hand, wrote to the copies, and listed the stale originals again. With a restart no blob was lost, in one run with the nodes in turn and one with all at once.
+When all three running nodes were so changed at once, which the manual advises against, 20 of 60 blobs got 503 until the newer disks were listed again. By reading, `releaseOriginals` takes the stale disk for a copy, and lets the newer go unemptied.

@@ -21,4 +21,5 @@ func (s Script) Bug() string { return strings.TrimSuffix(path.Base(s.Path), ".py
 var Scripts = []Script{
 	{Path: "calls/flood-passes-budget.py", Long: true},
 	{Path: "calls/deputy-misjudges-room.py", Long: true},
+	{Path: "maintenance/drains-at-once-lose-quorum.py", Long: true},
 }
