@@ -516,3 +516,4 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [commands-pass-fair-queue](commands-pass-fair-queue.md) | One account's costly queries made another's write time out. | fixed |
 | [forgotten-withdrawal](forgotten-withdrawal.md) | A forced recovery brings withdrawn access back if no front-end remembers it. | **open** |
 | [drains-at-once-lose-quorum](drains-at-once-lose-quorum.md) | Two coordinators of three that are drained at once are both called safe to restart. | **open** |
+| [import-drops-ended-policy](import-drops-ended-policy.md) | An import left out an immutability policy that had ended. | fixed |

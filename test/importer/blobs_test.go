@@ -12,6 +12,7 @@ import (
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/container"
 
+	"strake/internal/limits"
 	"strake/test/must"
 )
 
@@ -91,6 +92,18 @@ func (m *move) asksForTheReleaseOfWhatHasGone() {
 		m.fails("delete that policy here", only)
 		must.Get(ours.DeleteImmutabilityPolicy(ctx, nil))
 		m.succeeds("0 skipped", only)
+	}
+}
+
+func (m *move) keepsAPolicyThatHasEnded() {
+	const only = "--prefix=blob/scans/ended"
+	ctx, theirs := m.Context(), m.from.put("ended", 1, 10)
+	until := time.Now().Add(limits.AnswerTime).Truncate(time.Second)
+	must.Get(theirs.SetImmutabilityPolicy(ctx, until, nil))
+	time.Sleep(time.Until(until) + time.Second)
+	m.succeeds(finished, only, "--final")
+	if _, err := m.to.scans().NewBlobClient("ended").SetMetadata(ctx, nil, nil); err == nil || !strings.Contains(err.Error(), "BlobImmutableDueToPolicy") {
+		m.Errorf("a change of its metadata gives %v", err)
 	}
 }
 

@@ -135,7 +135,7 @@ func TestImportFromThisBuild(t *testing.T) {
 		"unreadable": (*move).skipsWhatTheSourceCannotShow, "appends": (*move).usesFewAppendedBlocks,
 		"stale": (*move).keepsAStalePassOutOfItsCheck, "disturbed": (*move).failsACheckThatAnotherPassDisturbs,
 		"halfway": (*move).leavesAnUnfinishedCopyThatAClientHasWritten, "tier": (*move).undoesAClientsTier,
-		"coldsnapshot": (*move).undoesTheArchivingOfASnapshot, "gone": (*move).asksForTheReleaseOfWhatHasGone,
+		"coldsnapshot": (*move).undoesTheArchivingOfASnapshot, "gone": (*move).asksForTheReleaseOfWhatHasGone, "ended": (*move).keepsAPolicyThatHasEnded,
 		"order": (*move).keepsUndeletedSnapshotsInOrder, "lone": (*move).namesASnapshotWithoutABlob,
 		"settled":  (*move).namesSettingsThatChangeAfterAPartHasFinished,
 		"blocks":   (*move).leavesAContainerWithAClientsBlocks,

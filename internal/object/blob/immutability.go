@@ -143,7 +143,7 @@ func (r Ref) SetLegalHold(ctx context.Context, snapshot Ticks, hold LegalHold, k
 	return r.MakingImmutable(Immutability{Hold: hold}).call(ctx, setLegalHoldCommand, &target{k, snapshot}, nil, &none{})
 }
 
-var setLegalHoldCommand = defineOnImmutability(0x55, "blob.set-legal-hold", func(_ partition.Tx, m *Immutability, asked Immutability) error {
+var setLegalHoldCommand = defineOnImmutability(0x55, "blob.set-legal-hold", func(_ *rows, m *Immutability, asked Immutability) error {
 	m.Hold = asked.Hold
 	return nil
 })
@@ -154,12 +154,16 @@ func (r Ref) SetImmutabilityPolicy(ctx context.Context, snapshot, until Ticks, l
 	return r.MakingImmutable(Immutability{Until: until, Locked: locked}).call(ctx, setPolicyCommand, &target{k, snapshot}, nil, &none{})
 }
 
-var setPolicyCommand = defineOnImmutability(0x56, "blob.set-immutability-policy", func(tx partition.Tx, m *Immutability, asked Immutability) error {
-	return m.setPolicy(tx, asked.Until, asked.Locked)
+var setPolicyCommand = defineOnImmutability(0x56, "blob.set-immutability-policy", func(b *rows, m *Immutability, asked Immutability) error {
+	if b.trailer.delivery == importedMark && m.Until < asked.Until && asked.Until <= earliestPresent(b.tx) && !m.policyRuns(b.tx) {
+		m.Until, m.Locked, m.ends = asked.Until, asked.Locked, b.run // Its original has ended, and still forbids some changes.
+		return nil
+	}
+	return m.setPolicy(b.tx, asked.Until, asked.Locked)
 })
 
 // defineOnImmutability makes a command that counts among the deletes, so that whatever a full cluster can delete it can also protect.
-func defineOnImmutability(op partition.Op, name string, edit func(tx partition.Tx, m *Immutability, asked Immutability) error) *partition.Command {
+func defineOnImmutability(op partition.Op, name string, edit func(b *rows, m *Immutability, asked Immutability) error) *partition.Command {
 	return define(partition.Command{Op: op, Name: name, Effect: partition.Deletes}, func(b *rows, t *target) (none, error) {
 		b.lock()
 		h, err := b.head(t.snapshot)
@@ -169,7 +173,7 @@ func defineOnImmutability(op partition.Op, name string, edit func(tx partition.T
 		if err := cmp.Or(t.check(h.Modified, h.Tags), h.Lease.admit(t.LeaseID, false, onBlob, b.run)); err != nil {
 			return none{}, err
 		}
-		if err := cmp.Or(edit(b.tx, &h.Immutability, b.trailer.immutability), b.admitRestriction(b.trailer.immutability)); err != nil {
+		if err := cmp.Or(edit(b, &h.Immutability, b.trailer.immutability), b.admitRestriction(b.trailer.immutability)); err != nil {
 			return none{}, err
 		}
 		b.save(h)

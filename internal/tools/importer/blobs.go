@@ -352,8 +352,8 @@ func (b *blobCopy) relabel(ctx context.Context, theirs *source.Blob, attributes 
 	p, has := &theirs.Properties, ours.immutability
 	mendIf(p.LegalHold && has.Hold != blob.Held, func(ctx context.Context) error { return b.ref.SetLegalHold(ctx, ours.snapshot, blob.Held, k) })
 	until, locked := blob.TicksOf(p.PolicyUntil.Time), strings.EqualFold(p.PolicyMode, "locked")
-	mendIf(p.PolicyUntil.After(time.Now()) && (until > has.Until || locked && !has.Locked), func(ctx context.Context) error {
-		return b.ref.SetImmutabilityPolicy(ctx, ours.snapshot, max(until, has.Until), locked || has.Locked, k)
+	mendIf(!p.PolicyUntil.IsZero() && until > has.Until || p.PolicyUntil.After(time.Now()) && locked && !has.Locked, func(ctx context.Context) error {
+		return b.ref.Importing().SetImmutabilityPolicy(ctx, ours.snapshot, max(until, has.Until), locked || has.Locked, k)
 	})
 	return cmp.Or(err, ours.protectedBeyond(theirs))
 }
