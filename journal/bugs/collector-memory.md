@@ -27,3 +27,10 @@ In `internal/partition/collector`, `TestAScanOfALargeRangeOfSmallBlobsFitsTheLea
 
 Each round of an evacuation scans the rows once more, to plan. A count that takes several passes takes that much longer, and [a quota lags](late-quota.md#left) by it.
 The two passes above took 9 s without the reading of rows, in one run on a busy machine. The earlier scan was not timed.
+
+## Attempts to break it
+
+**Held:** an independent test on real processes at 6291365c gave four nodes 128 MiB each, and one range 22,000 small blobs. Clients wrote block, page and append blobs, snapshots, versions, copies, uncommitted blocks and slow uploads.
+Meanwhile ranges were rewritten and collected, across five splits, four merges, four moves and eight kills or pauses. After a restart of every node, all 24,132 objects had the right bytes.
+Another run had 708,451 appended blocks of 130 bytes, on nodes of 16 MiB. It copied half the blobs, deleted the others, collected the range and killed the storage nodes. All 256 blobs were right.
+Each ran once. A scan of several passes was not shown to occur: in a build that records coverage, the second case took only one.

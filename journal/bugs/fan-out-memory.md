@@ -19,3 +19,7 @@ Both now go through `rest.Spread`, which takes each further goroutine from a cou
 ## Cost
 
 Searches and walks have less parallelism while a crowd of them runs.
+
+## Attempts to break it
+
+**Held:** an independent test on real processes at 6291365c had 600 clients search 300 empty containers by ten tags, on nodes of 128 MiB. The peak was 108 MiB, in one run.

@@ -19,3 +19,7 @@ Every storage node gets the budget, and sets the limit. A node that is also a co
 ## Cost
 
 Such nodes collect garbage more often. In a new cluster they also count among those that share a machine's memory.
+
+## Attempts to break it
+
+**Held:** an independent test on real processes at 6291365c gave seven nodes one role and 128 MiB each, and had 128 clients read and write blobs of 8 MiB for 7 s. The highest peak was 111 MiB, in one run.

@@ -30,3 +30,7 @@ A range whose read meets corruption reports it in its server's heartbeats, and t
 ## Cost
 
 The flush after such an outage writes the values once more. Heartbeats have a new field, which is sent from format 8.
+
+## Attempts to break it
+
+An independent test at 6291365c could not set the case up, for want of 10 GB of disk.

@@ -19,3 +19,7 @@ Each round of a search's lookups waits for its account's turn at a processor, as
 ## Cost
 
 Searches are slower on a busy node, and their pages may be shorter.
+
+## Attempts to break it
+
+**Held:** an independent test on real processes at 6291365c had 1,000 clients search 300 empty containers by ten tags for 20 s, on nodes of 256 MiB. All 177 writes of another account succeeded, at most 0.2 s apart, in one run.

@@ -37,3 +37,7 @@ At a42ac517 the fetch named its destination in a header, and Get Blob said in an
 **Held:** an independent test on real processes at e58a640f made 128 copies through a proxy that led to another front-end. They were Copy Blob, Copy Blob From URL and Put Blob From URL, of all three types of blob and of a Data Lake file. The sources had a backslash, and some had the `-secondary` name or a leading slash too.
 All 96 that met a delete after an undelete, the same for the container, or a change of tags got 503, and no blob came back. The 32 that met nothing succeeded. That was one run, without versioning.
 That was the fix of a42ac517.
+
+**Broke:** an independent test on real processes at 6291365c made 411 copies through a proxy that passed every header, weakened the `ETag`, or dropped it and `Last-Modified`. Tags that changed and changed back were [undone](self-copy-undoes-tags.md).
+No copy undid a delete, a put, a change of metadata, a rename of the file or its directory, or a directory's delete, with versioning or without. Without versioning, none undid a delete after an undelete, and the notes of failed copies showed in no List Blobs.
+A race in the test's proxy spoiled the cases in which an absent blob was to come and then go after the source's headers, and perhaps the case after each. The cases of Set Blob Expiry showed nothing, since that request got 400.

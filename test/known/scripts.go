@@ -19,6 +19,7 @@ func (s Script) Bug() string { return strings.TrimSuffix(path.Base(s.Path), ".py
 
 // Scripts lists those of all the open bugs that have no test in Go.
 var Scripts = []Script{
+	{Path: "calls/self-copy-undoes-tags.py"},
 	{Path: "calls/flood-passes-budget.py", Long: true},
 	{Path: "calls/deputy-misjudges-room.py", Long: true},
 	{Path: "maintenance/drains-at-once-lose-quorum.py", Long: true},
