@@ -484,7 +484,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [two-drains-lose-quorum](two-drains-lose-quorum.md) | Two of three coordinators were both drained and called safe to restart. | fixed |
 | [deputy-lacks-map](deputy-lacks-map.md) | No quota held without a leader, if the accounts' range had just moved. | fixed |
 | [busy-owner-limps](busy-owner-limps.md) | A sound owner whose link one key fills is called `limping`. | **open** |
-| [busy-links](busy-links.md) | Writes wait for over 10 s when all links are nearly full. | **open** |
+| [busy-links](busy-links.md) | Writes wait for over 10 s when all links are nearly full. | **a part is open** |
 | [sync-time-stays-ahead](sync-time-stays-ahead.md) | The Last Sync Time covered a missing write after both calendars had been set back. | fixed |
 | [rebuild-wants-removed-node](rebuild-wants-removed-node.md) | A rebuild asked for a removed node that had been a coordinator too. | fixed |
 | [escaped-signature-logged](escaped-signature-logged.md) | The access log held a signature that had been escaped twice. | fixed |

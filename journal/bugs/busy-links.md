@@ -17,19 +17,51 @@ Failovers were counted in the first run at each rate, and no live node had one.
 
 `make lab` ran `together` on 20 nodes and eight cores, at a246c4dd. Seed 1, at 482 requests/s, had a gap of 8.1 s. Seeds 2 and 3 had 23.6 and 8.1 s, and were void, since their host was 85% busy. At a1dc3ef9, seed 1 at 741 requests/s had 7.2 s, and was void too.
 
-## Cause
+## Causes
 
-Twelve such nodes do not keep up with that load even with no fault, so a backlog grows. Neither the failover nor the repair is needed for it. A write that has waited for 7 s is refused, and its retry goes behind the backlog.
-Some runs keep up, so the load is probably divided unevenly in the others. Whether the waits on 600 nodes had this cause is not known.
+The bytes on each link were counted. Logs and flushes take about 55% of what the twelve links receive. Once compactions begin, they take 70 to 85%, and one link or another is always full.
+
+1. A flush yielded to the queue of such a link, since its window cannot tell that from its own. Its least share was a part of its node's traffic, which falls as the range stops or its writes are paced.
+   So a last flush of 1 or 2 MB took over 2 s and was given up, sometimes by two owners in a row, and a paced range served 4 writes a second.
+2. The balancer knows nothing of what a node carries as a replica. A range with a backlog may go to a node whose link is full, take seconds to open there, and then be stopped again for a split or another move.
+
+A write that has waited for 7 s is refused, and its retry goes behind the backlog. Whether the waits on 600 nodes had these causes is not known.
 
 ## Fix
 
-It is open, and no fix was tried. No wait is bounded under a load that the links cannot carry, though a more even division might raise that load.
+For the first cause, a flush or a replay that requests wait for keeps to three quarters of the rate that its node has lately carried, whatever the queue at its peer.
+It has at most 256 KiB in flight by that rule, and backs off at a round trip of 200 ms.
+
+| | runs with a wait of over 10 s | longest wait: median, and worst |
+| --- | --- | --- |
+| before | 10 of 11 | 15.8 s, 32.9 s |
+| now | 4 of 12 | 4.6 s, 15.8 s |
+
+The second cause is open.
+
+## Tried and failed
+
+| change, without the fix | longest wait of each run, s | why it was not kept |
+| --- | --- | --- |
+| Such a transfer always has 256 KiB in flight. | 2.2, 2.6, 4.3, 5.4 | It fills its own link, and [needless-move](needless-move.md) came back in three runs of three. |
+| That, and no node is called `limping`. | 3.3, 5.5, 6.7, 12.4 | It gained nothing more. |
+| Such transfers have their share of 160 KiB. | 5.4, 13.2, 13.8 | It is not enough. |
+| That, and other flushes have theirs of 80 KiB. | 4.4, 13.5, 14.0 | Nor is this. |
+| All flushes go by the node's recent peak, and its mean round trip. | 6.5, 20.0, 24.9 | It gained nothing. |
+| That, and compactions wait for 12 runs while pings meet a queue. | 7.8, 13.0, 22.2 | Nor did this. |
+| Compactions wait for 20 runs, with the 160 KiB. | 3.3, 4.2, 7.4 | It puts them off until the test is over. A run of 90 s that put them off likewise had 20.8 s. |
+| Values may stay in the log from 256 KiB/s. | 13.8, 19.0 | It gained nothing. |
+| The balancer is turned off before the fault. | 12.4, 47.5 | The lost rack's ranges stay where they land. |
+
+## Left
+
+There was no time to have nodes report their links' traffic, and the balancer go by it. That would raise the load that is served in time, and no wait is bounded under one that the links cannot carry.
 
 ## Tests
 
-`TestWritesAreServedInTimeThoughARackIsLostFromBusyLinks` is expected to fail, and did in two runs of three.
+`TestATransferThatRequestsWaitForDoesNotYieldToABusyPeer` failed before, and `TestWhatAnAwaitedTransferMayHaveInFlight` holds the bounds. Both are in `internal/stream/window`.
+`TestWritesAreServedInTimeThoughARackIsLostFromBusyLinks` keeps its mark.
 
 ## Cost
 
-Nothing has been changed.
+While requests wait for a flush, it takes more of a busy peer's link from that peer's other callers, and from its own node's other flushes. That was not timed on real processes.

@@ -55,6 +55,9 @@ The first case of `TestARangeThatHasJustMovedLeavesAnyFaultyOwner` failed before
 A range still stays out its rest at an owner that serves over 30% of what another did, if its load has risen too. So does one at a third faulty owner in a row, if that has never served it well, or if its log has over 16 MiB.
 It also stays while over a third of the owners have queues, or their machine is full.
 
+Two of those limits were taken out in turn: that on a load that has risen, and that on many queues. The manager's tests of queues passed without each, and without the first a key that swamps its owner still moved at most once, in ten simulated runs.
+Neither change was kept, since there was no time to try it under a cluster-wide overload. There [sound owners are called `limping`](busy-owner-limps.md) too, and [repeated moves](busy-links.md) are among the causes of the longest waits.
+
 ## Attempts to break it
 
 An independent test narrowed the link of a busy range's owner to 0.5 MB/s, and then that of its next owner. The range moved after 2.4 s and 3.9 s, and no read was wrong. With a limit of 0.2 MB/s on each connection instead, the key that it watched kept its owner for the 20 s of each fault, as it did in 4ec3250f.

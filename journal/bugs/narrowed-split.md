@@ -41,3 +41,6 @@ The balancer was then told that the split was owed, so that it acted after 0.5 s
 ## Left
 
 The retry of a write that has timed out goes behind the backlog, and nothing keeps the two within 10 s. So that test keeps its mark.
+
+Waking requests by their age [was tried](#tried-and-failed). A retry could also be given the place of the write that it repeats, as [an upload is](starved-upload.md). That was not tried, for want of time and of a run that still shows the wait.
+An upload's place is kept by its owner. These writes wait at front-ends, a retry may reach another, and the range changes owners meanwhile, so it would need a new protocol.

@@ -111,11 +111,14 @@ A wait of 3 s for a monitor's first answer still left 5 such runs in 210, and wa
 
 A server that starts under that delay opens no range until the delay ends. A leader knows that only of a server that it saw restart.
 
+For those last two, a heartbeat was given twice the round trip of the one before, up to 3 s, and a monitor's report 3 s. The failover after two restarts was then in time in three runs of three.
+One that met one or two changes of leader still took 16.2 and 22.9 s, and the tests that keep passing the lead still failed. It was not kept: it only moves the limit to a delay of 1.5 s, and a lost heartbeat would silence a sound server for longer.
+
 The rest of this section is from before the third fix.
 
 With 0.9 s each way on the links of whoever leads, but for Raft's, the lead goes round about every 5 s. Each new leader calls live owners down, and gives way before their failovers end.
 On real processes, with a split and a killed owner in each run, the longest gap was 41 to 69 s in four runs at b99002f, and 34 to 66 s in seven at 39cbdc1. Before the split it was up to 19 s and 39 s.
-Three more runs at b99002f ended early, since `strake locate` timed out. Ranges serve again once the delay ends. These runs checked no answers, and no fix has been tried.
+Three more runs at b99002f ended early, since `strake locate` timed out. Ranges serve again once the delay ends. These runs checked no answers.
 `strake locate` timed out at 39cbdc1 too. Called again and again for 100 s of that delay, it failed 11 times in 31 there, and 13 in 22 at 5740a06. The lead changed about 19 and 24 times.
 That is three runs of each, side by side, at load averages of 130 to 210. In a fourth pair the machine stalled.
 `TestAFailoverEndsInTimeThoughADelayFollowsTheLeadRound` shows a dead owner's range stopped for as long as the delay lasts, and is expected to fail. It passes the lead by hand, and the gap is over 30 s under one leader too.

@@ -54,3 +54,5 @@ Two more ways were weighed once the manager did the fencing:
 - **Seal at the shorter of the two replicas,** since a write that one lacks was never acknowledged. That was tried. The bug's test still showed it, because its second replica has restarted and so proves nothing.
   And `TestARolledBackMachineShortensNoSealWhereAnotherAnswers` failed. It would not help the usual case either, in which both have the tail.
 - **Record the tail with the coordinators.** Their quorum is in the same two racks, so that adds disks and no rack. It was not built.
+
+So no fix is possible while a write is acknowledged after one round of syncs. The two racks that are left hold the same bytes whether or not the third had the write. [A second round](#tried-and-failed) has not been tried.

@@ -7,6 +7,7 @@
 // Invariants:
 //  1. A transfer may always have one piece in flight, so none waits for another and none is starved.
 //  2. When other traffic fills the link, flushes keep a third of it.
+//  3. A transfer that requests wait for does not yield to the queue of a busy peer (awaited.go).
 package window
 
 import (
@@ -46,7 +47,9 @@ type Window struct {
 
 	mu          sync.Mutex
 	control     control
-	totalWeight int64    // Of the transfers that have begun and not ended.
+	totalWeight int64 // Of the transfers that have begun and not ended.
+	awaited     int64 // How many of those requests wait for.
+	peak        peak
 	pieces      []*Piece // In flight.
 	paths       map[string]*path
 	leastBase   time.Duration
@@ -95,8 +98,9 @@ type Transfer struct {
 	window *Window
 
 	// The window's lock guards these.
-	share    share
-	inFlight int64
+	share        share
+	inFlight     int64
+	awaitedBytes int64 // Its least allowance while requests wait for it.
 }
 
 // Begin starts a transfer, which must be ended.
@@ -132,6 +136,7 @@ func (t *Transfer) setShare(s share) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.totalWeight += s.weight - t.share.weight
+	w.awaited += s.awaited() - t.share.awaited()
 	t.share = s
 }
 
@@ -140,7 +145,7 @@ func (t *Transfer) Allowance() int64 {
 	w := t.window
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.control.allowance(t.share, w.totalWeight)
+	return max(w.control.allowance(t.share, w.totalWeight), t.share.awaited()*t.awaitedBytes)
 }
 
 // Piece is part of a transfer that is in flight.
@@ -232,6 +237,8 @@ func (p *Piece) Done(err error) {
 		slowest.base = slowest.shortestPing // The peer is further away than the others.
 	}
 	w.control.observe(s)
+	w.peak.observe(w.control.traffic, now)
+	p.transfer.awaitedBytes = w.peak.awaitedBytes(s, w.awaited)
 	w.usedAt = now
 	if w.control.seenFull {
 		w.limitBytesPerSecond.Store(min(max(int64(w.control.bytesPerSecond)/copiesOnLink, MinBytes), presumedBytesPerSecond))

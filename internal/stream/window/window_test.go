@@ -2,6 +2,7 @@ package window
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -20,6 +21,7 @@ import (
 const (
 	ms            = time.Millisecond
 	maxPieceBytes = 1 << 20
+	farCallers    = 3
 	runTime       = 2 * time.Second
 )
 
@@ -37,6 +39,7 @@ type trial struct {
 	reads           bool
 	classes         []admission.Class // One transfer for each.
 	otherBytes      int               // Other traffic keeps this much in flight.
+	farBytes        int               // Other nodes come to keep this much in flight to the peer, whose link is as narrow.
 	nearPeerIsKnown bool
 	jitter          time.Duration // For a part of the time, packets take this much longer.
 	neverFull       bool          // The window must not find the link full.
@@ -75,14 +78,26 @@ func (tr trial) run(t *testing.T) (parts []float64, p95 time.Duration, rate int6
 		for i, class := range tr.classes {
 			running.Go(func() { tr.transfer(ctx, w.Begin(class), peer, &moved[i]) })
 		}
-		for range tr.otherBytes / MinBytes {
-			running.Go(func() {
-				for ctx.Err() == nil {
-					_, _ = peer.Call(ctx, small, nil, zeros[:MinBytes])
-				}
-			})
+		keepInFlight := func(peer *rpc.Peer, bytes int) {
+			for range bytes / MinBytes {
+				running.Go(func() {
+					for ctx.Err() == nil {
+						_, _ = peer.Call(ctx, small, nil, zeros[:MinBytes])
+					}
+				})
+			}
 		}
+		keepInFlight(peer, tr.otherBytes)
 		time.Sleep(runTime)
+		if tr.farBytes > 0 {
+			network.SetBandwidth("far", tr.linkRate)
+			for i := range farCallers {
+				caller := network.Endpoint(t, fmt.Sprint("caller", i))
+				defer caller.Close()
+				keepInFlight(caller.Peer("far"), tr.farBytes/farCallers)
+			}
+			time.Sleep(runTime)
+		}
 		for i := range moved {
 			moved[i].Store(0)
 		}
@@ -185,6 +200,32 @@ func TestAFlushKeepsItsShare(t *testing.T) {
 		parts, _, _ := trial{linkRate: 20 << 20, latency: ms / 2, classes: classes, otherBytes: otherBytes}.run(t)
 		if parts[0] < leastPart || slices.Min(parts) == 0 {
 			t.Errorf("beside %d bytes of other traffic, the parts of the link are %.2f", otherBytes, parts)
+		}
+	}
+}
+
+func TestATransferThatRequestsWaitForDoesNotYieldToABusyPeer(t *testing.T) {
+	for leastPart, classes := range map[float64][]admission.Class{0.4: {admission.Command}, 0.35: {admission.Command, admission.Flush, admission.Flush}} {
+		parts, _, _ := trial{linkRate: 4 << 20, latency: ms / 2, classes: classes, farBytes: 96 << 10}.run(t)
+		if parts[0] < leastPart || slices.Min(parts) == 0 {
+			t.Errorf("the parts of the peer's link are %.2f", parts)
+		}
+	}
+}
+
+func TestWhatAnAwaitedTransferMayHaveInFlight(t *testing.T) {
+	for name, tc := range map[string]struct {
+		sample
+		transfers, want int64
+	}{
+		"a part of the peak":         {sample{inFlight: 100_000, roundTrip: 50 * ms}, 1, 150_000},
+		"two share that":             {sample{inFlight: 100_000, roundTrip: 50 * ms}, 2, 75_000},
+		"it at most doubles":         {sample{inFlight: 20_000, roundTrip: 50 * ms}, 1, 40_000},
+		"it is bounded":              {sample{inFlight: 200_000, roundTrip: 100 * ms}, 1, blamelessBytes},
+		"a narrowed link shrinks it": {sample{inFlight: 80_000, roundTrip: 400 * ms}, 1, 40_000},
+	} {
+		if got := (peak{bytesPerSecond: 4e6}).awaitedBytes(tc.sample, tc.transfers); got != tc.want {
+			t.Errorf("%s: got %d, want %d", name, got, tc.want)
 		}
 	}
 }
