@@ -22,3 +22,8 @@ A read now recycles those as it ends, and later ones as they come. Hedged reads 
 ## Cost
 
 A small node makes fewer such reads at once. The crowd got 8,976 answers in 24 s, against 12,781 with the second bound alone, on a busy machine.
+
+## Attempts to break it
+
+**Held:** an independent test on real processes at 6291365c had 500 clients download coded blobs of 3 MiB from a node of 128 MiB, and paused four of the 16 nodes. The peak was 132 MiB, in one run on a busy machine.
+Only seven downloads ended in those 24 s. That was not looked into.

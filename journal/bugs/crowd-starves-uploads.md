@@ -52,3 +52,7 @@ An upload of over 16 KiB looks up its range once more. That was not timed.
 
 Turns are kept by partition key, so clients that upload to the same blob share one, and any one of them may be refused many times.
 A crowded front-end divides uploads into small chunks, and one refused chunk wastes the others. That is probably why a crowd of 500 completes a quarter as many uploads as one of 16. It completed as few in 4ec3250f.
+
+## Attempts to break it
+
+**Held:** an independent test on real processes at 6291365c had 500 clients stage blocks of 1 MiB, each for a new blob, on disks that took 0.1 s to sync. All 17 of the other client's uploads succeeded, and the longest took 1.0 s, in one run.

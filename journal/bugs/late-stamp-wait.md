@@ -19,3 +19,7 @@ The wait ends at the request's deadline, and the read is then refused. It also l
 ## Cost
 
 A read is sent twice if a stamp trails the other answers by over 250 ms.
+
+## Attempts to break it
+
+**Held:** an independent test on real processes at 6291365c ran only the case that first showed the bug. All three reads succeeded within 9 s.
