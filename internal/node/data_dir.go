@@ -122,9 +122,9 @@ func (p *process) checkDataDir(ctx context.Context, answered wait.Signal, dispen
 
 func (c *Config) labelCopyDir() string { return filepath.Join(filepath.Dir(c.path), labelCopyDir) }
 
-// canDoWithoutDataDir reports whether the node has no state there, or has other disks too.
+// canDoWithoutDataDir reports whether the node has a role that needs no disk, or has other disks too. A coordinator's own role waits.
 func (c *Config) canDoWithoutDataDir() bool {
-	return !c.Has(admin.Coordinator) && (!c.Has(admin.Extent) || len(c.Disks) > 0)
+	return c.storesOrServes() && (!c.Has(admin.Extent) || len(c.Disks) > 0)
 }
 
 // hasDisksWithoutDataDir reports whether the node needs no disk, or one of its others is mounted and none would come with that directory.
@@ -137,7 +137,7 @@ func (c *Config) hasDisksWithoutDataDir() bool {
 
 // copyLabel keeps the copy up to date.
 func (p *process) copyLabel(membership coordinator.Membership) {
-	if membership.Format < format.V8 || p.config.Has(admin.Coordinator) {
+	if membership.Format < format.V8 || !p.config.storesOrServes() {
 		return
 	}
 	k := labelKeeper{dir: p.config.labelCopyDir(), log: p.log, label: label{Cluster: p.config.Cluster, Node: p.config.ID, Membership: membership}}

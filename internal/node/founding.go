@@ -103,6 +103,9 @@ func (c *Config) storesOrServes() bool {
 
 // reopenDataDir checks the data directory of a running node, which may have been emptied, unmounted or mounted since.
 func (p *process) reopenDataDir() error {
+	if p.lacksDataDir() {
+		return errors.New("the data directory hangs, cannot be read or is not mounted")
+	}
 	dir := filepath.Clean(p.config.DataDir)
 	if err := p.known.checkDisk(dir, true); err != nil {
 		return err

@@ -16,11 +16,12 @@ Such a disk cannot be released, since its recovery may yet go on. When that ends
 The label in `data_dir` has the roster, which a node needs before it speaks to anybody. From format 8 on the node keeps a copy beside `node.toml`, and writes that first.
 If `data_dir` leaves a call unanswered for 5 s at a start, or its label cannot be read, the node starts from the copy. It cannot know whether the directory holds extents, so it reports it as a failed disk, and nothing else touches it.
 If it answers later, its label is checked as at any start, and it is put into service. A `data_dir` that is not mounted is treated alike, if another disk is mounted and none lies within it.
+On a node that is also a coordinator the other roles start, and the coordinator has no say until the directory answers.
 
 ## Tests
 
 `TestANodeStartsWithoutADiskThatHangs` and `TestANodeWaitsForItsOnlyDisk`, in `internal/stream/extent`.
-For `data_dir`, `TestANodeStartsWhicheverOfItsDisksHangs` and `TestANodeWithOtherDisksStartsThoughItsDataDirectoryIsNotMounted` in `internal/node`, and `TestANodeStartsWithoutADataDirectoryThatHangs` in `test/operations`.
+For `data_dir`, `TestANodeStartsWhicheverOfItsDisksHangs` and `TestANodeWithOtherDisksStartsThoughItsDataDirectoryIsNotMounted` in `internal/node`, and `TestANodeStartsWithoutADataDirectoryThatHangs` and `TestACoordinatorsOtherRolesStartWithoutADataDirectoryThatHangs` in `test/operations`.
 
 ## Cost
 
@@ -52,9 +53,8 @@ An independent test of maintenance hung a running node's `data_dir` with FUSE at
 
 ## Left
 
-Two cases still break the promise that a node goes on without a failed disk. Nothing is lost: to the others the node is down, and its replicas are repaired.
-`TestANodeStartsWhicheverOfItsDisksHangs` shows the second, and is expected to fail.
+One case still breaks the promise that a node goes on without a failed disk. Nothing is lost: to the others the node is down, and its replicas are repaired.
+`TestANodeStartsWhicheverOfItsDisksHangs` shows it, and is expected to fail.
 
-- A coordinator waits for a hung `data_dir`, which holds its etcd. If its process has other roles, those wait too. No fix was tried: a role cannot be added to a running process.
-- A node that knows no founding waits for every listed disk: a new one, or one that has lost `known.json`. The hung disk may be the only one that names its founding, and another may name a stale one.
+A node that knows no founding waits for every listed disk: a new one, or one that has lost `known.json`. The hung disk may be the only one that names its founding, and another may name a stale one.
   To start without it could put the node into [an empty cluster](empty-cluster.md), and waiting is the lesser harm. For the same reason it refuses to start if reading a listed disk's label fails.

@@ -11,6 +11,7 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/node"
+	"strake/internal/stream"
 	"strake/test/cluster"
 	"strake/test/must"
 )
@@ -207,4 +208,35 @@ func TestANodeWhoseLabelHangsHearsOfEveryRemovalAndTakesANewDisk(t *testing.T) {
 	if disks := c.AwaitHealthy().Node(n.ID).Disks; len(disks) != 2 {
 		t.Errorf("the node has the disks %+v", disks)
 	}
+}
+
+func TestACoordinatorsOtherRolesStartWithoutADataDirectoryThatHangs(t *testing.T) {
+	t.Parallel()
+	c := cluster.Init(t, []string{"a", "b", "c"})
+	n, _ := c.Node("c3")
+	path := n.Command[len(n.Command)-1]
+	config := must.Get(node.ReadConfig(path))
+	config.Roles, config.Disks = append(config.Roles, admin.Extent), []string{"../other"}
+	must.Succeed(t, node.WriteFile(path, config.Encode()))
+	c.StartNodes(c.IDs("")...)
+	stores := func(s *admin.Status) bool {
+		return slices.ContainsFunc(s.Streams.Nodes, func(other stream.NodeStatus) bool { return other.Node.ID == n.ID && other.Up })
+	}
+	c.AwaitStatus("the coordinator to store", stores)
+	awaitHealthy(c)
+
+	c.Kill(n.ID)
+	c.AwaitStatus("it to be missed", func(s *admin.Status) bool { return !stores(s) })
+	label := filepath.Join(n.DataDir, "label.json")
+	must.Succeed(t, os.Rename(label, label+".sound"))
+	must.Succeed(t, syscall.Mkfifo(label, 0o600)) // Opening it hangs until it has a writer.
+	c.StartNodes(n.ID)
+	if status := c.AwaitStatus("it to store again", stores); status.Node(n.ID).State == admin.Up {
+		t.Errorf("it counts as a coordinator without its disk: %+v", status.Node(n.ID))
+	}
+
+	writer := must.Get(os.OpenFile(label, os.O_RDWR, 0))
+	must.Succeed(t, os.Rename(label+".sound", label))
+	must.Succeed(t, writer.Close())
+	awaitHealthy(c)
 }

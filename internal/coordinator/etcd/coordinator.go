@@ -118,7 +118,7 @@ func New(config Config) (*Coordinator, error) {
 	if err := c.checkMember(); err != nil {
 		return nil, err
 	}
-	c.untidy = c.disk.tidy()
+	c.untidy = c.tidyOwnDisk()
 	c.setWaiting(askingOthers)
 	c.links = links.NewMonitor(links.Config{
 		ID: config.ID, Endpoint: config.Endpoint, Membership: config.Membership, Standing: c.standing, Nodes: config.Nodes, Backlog: config.Backlog,

@@ -201,8 +201,16 @@ func (c *Coordinator) finishTidying() error {
 	}
 	c.diskMu.Lock()
 	defer c.diskMu.Unlock()
-	c.untidy = c.disk.tidy()
+	c.untidy = c.tidyOwnDisk()
 	return c.untidy
+}
+
+// tidyOwnDisk does not touch a directory that the node has started without.
+func (c *Coordinator) tidyOwnDisk() error {
+	if err := c.config.Memory.CheckDisk(); err != nil {
+		return err
+	}
+	return c.disk.tidy()
 }
 
 // prepareDisk allows for files that have vanished while no member ran.

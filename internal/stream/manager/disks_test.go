@@ -92,6 +92,17 @@ func TestADiskStaysWhileItsReplicasHaveNowhereToGo(t *testing.T) {
 	})
 }
 
+func TestADiskThatIsBeingEmptiedTakesWritesOnceItsRackIsNeeded(t *testing.T) {
+	withCluster(t, 4, 1, func(c *cluster) {
+		c.write(stream.Blobs, "a1", "b1", "c1")
+		n := c.nodes["a1"].node
+		c.await("the node to offer no room", time.Minute, func() bool { return n.Drain("") && c.nodeStatus("a1").Full })
+		c.kill("d1")
+		c.await("the node to offer room again", 5*time.Second, func() bool { return n.Drain("") && !c.nodeStatus("a1").Full })
+		c.write(stream.Blobs)
+	})
+}
+
 func TestALogDiskIsNoRoomForTheReplicasOfAnother(t *testing.T) {
 	withCluster(t, 3, 1, func(c *cluster) {
 		c.write(stream.Blobs, "a1", "b1", "c1")
