@@ -29,6 +29,15 @@ Each row is one run of the script, at a load average of about 60.
 
 Neither was kept. The least sizes of the front-end's and the owner's pools add up to more than the 84 MiB that the heap may take. They would have to draw on one budget, since [smaller pools](memory.md#tried-and-failed) shut out large requests.
 
+A third attempt had the other shares give way once the cache could give no more. Each row adds to the one above. Without any, two runs peaked at 232 and 236 MiB, and wrote 33,000 and 47,000 rows.
+
+| change | highest peak of each run, MiB |
+| --- | --- |
+| The memtables cede up to half, bodies count up to four times, and no buffers of over 8 KiB are kept. | 134, 181 |
+| The owner's credit shrinks to an eighth, and a request with such a body takes up to four places. | 118, 119 |
+
+The last wrote 17,000 to 20,000 rows. With rows of 420 kB it still reached 150 and 126 MiB, and 123 once those took more places too. It has not been merged, since it has yet to pass the other tests of overload.
+
 ## Cost
 
 Nothing has been changed.

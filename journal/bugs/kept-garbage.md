@@ -61,7 +61,8 @@ Segments that are nearly empty are cleared after 10 s, and not 20. What that doe
 ## Tried and failed
 
 With no assumption after a failover either, a reader whose owner died lost its blob: `TestAReaderThatStallsBeforeItsFirstHoldKeepsItsBlob` failed.
-A dead owner's notes could be known only if each were stored elsewhere before its read was answered. That would make a read wait for a write, and has not been tried.
+A dead owner's notes could be known only if each were stored elsewhere before its read was answered. That was tried: the owner placed a hold with the manager before it named an extent, and its successor assumed nothing.
+The garbage then went soon after a failover, but reads needed a leader, and `TestAReaderWithoutAManagerTriesWhereItIsToldThatAnExtentIs` failed. It was not kept.
 
 A new leader was made to wait only 4 s, in which running readers renew their holds. The garbage then went in time, but a stalled reader lost its blob: `TestAReaderKeepsItsBlobThroughHandovers` failed for a move and a new leader. That was not kept.
 Ending a hold with its download needs a message to the owner for each download, and holds that the manager keeps by reader. Neither has been built.
