@@ -36,4 +36,6 @@ A key that every front-end's file names is the account's key, whatever came befo
 
 ## Attempts to break it
 
+**Broke:** at 4f49ac8c, an independent test on real processes found [moved-key-refused](moved-key-refused.md) and [removed-node-holds-key](removed-node-holds-key.md). Rolling edits and `account rotate` worked, and old files revived no key.
+
 In an independent test on real processes at 50d49dc3, a key was replaced in every file after a failover and back. Two front-ends of three then started with the old file, one of them without its `access.json`. Both sites kept the new key, in one run. An old file from before the link showed [link-takes-old-file](link-takes-old-file.md).

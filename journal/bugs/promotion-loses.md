@@ -24,6 +24,8 @@ In an account that has had a subscription or a feed, each range logs two more sm
 
 ## Attempts to break it
 
+**Held:** at 4f49ac8c, an independent test on real processes killed nodes and promoted the secondary, in one run. None of 9,801 events was missing or out of order, in three queues and a webhook. Backups of both sites restored their events.
+
 An independent test promoted a site after five rebuilds and a planned failover. Every write from before the Last Sync Time had its event in the queue and in the change feed.
 
 ## A destination that takes nothing

@@ -50,7 +50,7 @@ var objectMutations = []mutation{
 		one("object/blob/pack.go", "within.From < shared", "within.From < shared*0")},
 
 	{11, "rows expire by the calendar alone",
-		one("object/account/row_rules.go", "now.Add(offset), ", "")},
+		one("object/account/row_rules.go", "now.Add(offset), ", "now.Add(0*offset), ")},
 
 	{12, "a stalled leader deletes rows by a rule that has been removed",
 		one("object/account/row_rules.go", "s.known.Version < place.Settings", "false")},
