@@ -13,12 +13,16 @@ At 6291365c that happened to 24 copies of 24, by Copy Blob From URL and Put Blob
 
 ## Fix
 
-There is none yet. The copy could be refused if the source may be the destination, and the fetched tags are not those that it relies on.
+From format 8 a blob records when its tags or its tier last changed, and each change now moves that time on, even within one tick. If a copy of tags may have its destination for its source, and that time has moved during the fetch, the copy begins again or gets 503.
 
 ## Tests
 
-`test/known/scripts/calls/self-copy-undoes-tags.py` showed it in two runs of two, and its control passed twice.
+`OutsideSelfCopies`, in `test/blob`, changes a tag and changes it back around the fetch, and failed before. It also copies the tags onto another blob, through proxies that drop headers.
 
 ## Cost
 
-Nothing yet.
+The fix needs format 8, and stores no new field. Such a copy may get 503 if its destination's tags are set meanwhile, even to what they were.
+
+## Tried and failed
+
+A first fix refused the copy if the fetched tags were not the destination's. But another blob can pass for the destination, behind a proxy that drops the `ETag` or in a cluster that was restored from this one. Its tags could then never have been copied.

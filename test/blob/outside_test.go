@@ -195,6 +195,7 @@ func keepOnly(kept string) func(http.Header) {
 func testACopyOntoItselfThroughAListedHostUndoesNoWrite(f *fixture) {
 	for _, filter := range proxyFilters {
 		copyOntoItselfThrough(f, filter)
+		copyOntoItselfWhileRetagged(f, filter)
 	}
 }
 
@@ -268,4 +269,42 @@ func copyOntoItselfWhileUndeleted(f *fixture, filter func(http.Header)) {
 		f.Errorf("a read of the deleted blob got %s", answer.Status)
 	}
 	copyFrom(f, http.StatusAccepted, proxy.URL+"/any/name", "b", "")
+}
+
+func copyOntoItselfWhileRetagged(f *fixture, filter func(http.Header)) {
+	client := f.container.NewBlobClient("tagged")
+	own := must.Get(client.GetSASURL(sas.BlobPermissions{Read: true, Tag: true}, time.Now().Add(time.Hour), nil))
+	tag := func(state string) { must.Get(client.SetTags(f.Context(), map[string]string{"state": state}, nil)) }
+	var retags, tagsBack atomic.Bool
+	proxy := &outsider{Server: httptest.NewServer(&httputil.ReverseProxy{
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.Out.URL = must.Get(url.Parse(own + "&" + r.In.URL.RawQuery))
+			if retags.Swap(false) {
+				tag("brief")
+				tagsBack.Store(true)
+			}
+		},
+		ModifyResponse: func(r *http.Response) error {
+			if tagsBack.Swap(false) {
+				tag("final")
+			}
+			filter(r.Header)
+			return nil
+		},
+	})}
+	defer proxy.Close()
+	proxy.allow(f, "--add")
+	copyTags := func(name string) {
+		copyFrom(f, http.StatusAccepted, proxy.URL+"/any/name", name, "", "x-ms-copy-source-tag-option", "COPY")
+		if got := must.Get(f.container.NewBlobClient(name).GetTags(f.Context(), nil)).BlobTagSet; len(got) != 1 || *got[0].Value != "final" {
+			f.Errorf("the copy to %q lacks the source's last tags", name)
+		}
+	}
+	f.put("tagged", []byte("content"))
+	tag("final")
+	retags.Store(true)
+	copyTags("tagged")
+
+	f.put("other", []byte("content")) // Without an ETag, the source may pass for this blob.
+	copyTags("other")
 }

@@ -56,6 +56,9 @@ func (o *outsideSource) relyIfOwnSource(source http.Header) error {
 	case after.Created != before.Created || after.absence != before.absence:
 		return errOvertaken
 	case before.Modified != 0 && latest >= min(before.Modified, after.Modified) && earliest <= max(before.Modified, after.Modified):
+		if o.withTags && after.ChangedAt() != before.ChangedAt() { // Tags change without the ETag, and may have changed back.
+			return errOvertaken
+		}
 		o.ref = o.ref.IfUnchanged(&before.Properties)
 	}
 	return nil

@@ -243,10 +243,10 @@ func (b *rows) touch(p *Properties) {
 	p.Modified, p.modifiedOffset, p.relabelledAfter = b.now, b.now-b.timerStart(), 0
 }
 
-// noteRelabelled follows a change that leaves the ETag alone.
+// noteRelabelled follows a change that leaves the ETag alone. Each moves ChangedAt on, even within one tick.
 func (b *rows) noteRelabelled(p *Properties) {
 	if b.tx.Format().AtLeast(format.V8) {
-		p.relabelledAfter = max(0, b.run-p.WrittenAt())
+		p.relabelledAfter = max(p.relabelledAfter+1, b.run-p.WrittenAt())
 	}
 }
 
