@@ -517,7 +517,6 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [forgotten-withdrawal](forgotten-withdrawal.md) | A forced recovery brings withdrawn access back if no front-end remembers it. | **open** |
 | [drains-at-once-lose-quorum](drains-at-once-lose-quorum.md) | Two coordinators of three that are drained at once are both called safe to restart. | **open** |
 | [import-drops-ended-policy](import-drops-ended-policy.md) | An import left out an immutability policy that had ended. | fixed |
-| [self-copy-undoes-tags](self-copy-undoes-tags.md) | A copy of a blob onto itself through a listed host can undo a write that set its earlier tags again. | **open** |
+| [self-copy-undoes-tags](self-copy-undoes-tags.md) | A copy of a blob onto itself through a listed host can undo a write that set its earlier tags again. | fixed |
 | [removed-node-holds-key](removed-node-holds-key.md) | No key admits anybody if an edit of `node.toml` is undone after a node's removal. | open |
 | [moved-key-refused](moved-key-refused.md) | A configured key that changes its place in `node.toml` can be refused until every front-end has restarted. | open |
-| [self-copy-undoes-tags](self-copy-undoes-tags.md) | A copy of a blob onto itself through a listed host can undo a write that set its earlier tags again. | fixed |
