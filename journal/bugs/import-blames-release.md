@@ -23,3 +23,7 @@ The test showed a second cause. A front-end that had not yet seen the offer aske
 ## Cost
 
 None.
+
+## Attempts to break it
+
+**Held:** in one independent run on real processes at 2b0e7ce8, the source ended a policy and deleted its blob, released a blob and overwrote it, released a snapshot and deleted it, and ended both a hold and a policy and deleted their blob. Each pass named what to end here, and the passes after that needed no `--overwrite`. The last blob took two rounds, one for each protection.

@@ -19,3 +19,8 @@ An import may set one, where no policy is running.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+**Broke:** an independent test on real processes at 2b0e7ce8 found that a final pass [overlooks an ended policy that the source has deleted](import-keeps-ended-policy.md), and that a pass [locks a policy that follows an ended, locked one](import-locks-policy.md).
+In its one run, ended policies were copied for all three types of blob and for a snapshot, whether locked or not. Such blobs could then be overwritten, deleted, given a snapshot or given a later policy at the source, and the next pass followed.

@@ -19,3 +19,7 @@ The pass copies that snapshot again, with all later ones so that they keep their
 ## Cost
 
 Those snapshots get new names.
+
+## Attempts to break it
+
+**Held:** one independent run on real processes at 2b0e7ce8 archived the first of three snapshots, the second, one of three that equal their blob, and the last together with its blob. Plain passes skipped all four blobs, `--overwrite` mended them, and the final pass succeeded. Content, order, metadata, tags and tiers were then the source's. No pass was interrupted.

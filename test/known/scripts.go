@@ -21,6 +21,8 @@ func (s Script) Bug() string { return strings.TrimSuffix(path.Base(s.Path), ".py
 var Scripts = []Script{
 	{Path: "calls/moved-key-refused.py", Long: true},
 	{Path: "calls/removed-node-holds-key.py", Long: true},
+	{Path: "calls/import-locks-policy.py"},
+	{Path: "calls/import-keeps-ended-policy.py"},
 	{Path: "calls/flood-passes-budget.py", Long: true},
 	{Path: "calls/deputy-misjudges-room.py", Long: true},
 	{Path: "maintenance/drains-at-once-lose-quorum.py", Long: true},

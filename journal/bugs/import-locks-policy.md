@@ -1,0 +1,23 @@
+# import-locks-policy: an import locks a policy that is unlocked at the source
+
+## How it showed
+
+An import keeps immutability policies, and a final pass succeeds only if it finds no difference (`docs/operations/import.md`).
+
+In an independent test of imports, a blob was copied with a locked policy. That ended, and the source gave the blob an unlocked one for a year. The final pass succeeded. The policy could then be deleted at the source, but was locked here. It showed in 2 runs of 2 at 2b0e7ce8. In the control the first policy is unlocked, and that passed its one run.
+
+## Cause
+
+`relabel`, in `internal/tools/importer/blobs.go`, sets `locked || has.Locked`, even if the policy here has ended. `protectedBeyond` then overlooks the difference.
+
+## Fix
+
+It is open.
+
+## Tests
+
+`test/known/scripts/calls/import-locks-policy.py`.
+
+## Cost
+
+Nothing has been changed.
