@@ -522,3 +522,4 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [moved-key-refused](moved-key-refused.md) | A configured key that changes its place in `node.toml` can be refused until every front-end has restarted. | open |
 | [import-locks-policy](import-locks-policy.md) | An import locks a blob's new policy if its earlier one was locked. | **open** |
 | [import-keeps-ended-policy](import-keeps-ended-policy.md) | A final import succeeds though a blob has an ended policy that the source has deleted, and refuses appends. | **open** |
+| [checker-ignores-missing-items](checker-ignores-missing-items.md) | The checker of `strake chaos` passed reads from which an item had been cut. | fixed |

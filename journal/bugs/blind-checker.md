@@ -30,4 +30,4 @@ Timers are still allowed 500 ms, where the promise is 250 ms and a heartbeat's r
 
 **Held:** an independent test at 6291365c recorded 20 s of `strake chaos`, with a kill and a pause, and spoiled one record at a time. A last read showed an absence or a value that nobody wrote, or the write that it showed got 503.
 The checker failed all 21 such histories, of rows, blobs, leases, files, copies, appends and pages, and passed the unspoiled one. Late writes, retention and frozen front-ends were not tried.
-When an item was cut out of a read, and not marked absent, two histories failed, four passed, and the one of blobs made the checker exit with 2.
+When an item was cut out of a read, and not marked absent, two histories failed, four passed, and the one of blobs made the checker exit with 2. See [checker-ignores-missing-items](checker-ignores-missing-items.md).

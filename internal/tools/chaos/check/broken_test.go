@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -79,5 +80,22 @@ func TestBrokenPromisesAreNoticed(t *testing.T) {
 			}
 			t.Error("no check failed")
 		})
+	}
+}
+
+func TestAnItemThatIsCutOutOfAReadIsNoticed(t *testing.T) {
+	for _, name := range []string{"rows get", "rows page", "rows final", "blobs get", "leases final", "lapses held", "copies final", "pages final"} {
+		for cut, item := range honestStory().op(name).Items {
+			s := honestStory()
+			op := s.op(name)
+			for _, asked := range op.Items {
+				op.Steps = append(op.Steps, Step{Key: asked.Key})
+			}
+			op.Items = slices.Delete(op.Items, cut, cut+1)
+			noticed := slices.Contains(notPassed(&s.History, options), string(op.Family)+" "+string(Failed))
+			if noticed != (item.Value != history.Absent) {
+				t.Errorf("%s without %+v: noticed is %t", name, item, noticed)
+			}
+		}
 	}
 }

@@ -107,7 +107,7 @@ type Op struct {
 	Final  bool          `json:"final,omitempty"` // Made after the load and the faults had ended.
 	Large  bool          `json:"large,omitempty"` // It may take its time.
 
-	Steps []Step        `json:"steps,omitempty"` // All of them apply, or none.
+	Steps []Step        `json:"steps,omitempty"` // All of them apply, or none. A read's name the keys that its answer tells of.
 	Page  *Page         `json:"page,omitempty"`
 	Want  int           `json:"want,omitempty"` // How many messages to receive,
 	Hide  time.Duration `json:"hide,omitempty"` // and for how long.

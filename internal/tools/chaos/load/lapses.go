@@ -68,7 +68,9 @@ func (t *task) writeThroughLapse(holder history.Value, aWriteTakes time.Duration
 
 // readLease shows the blob and the state of its lease, which no other can have held.
 func (t *task) readLease(holder history.Value) {
-	t.attempt(readOfBlob(), func(ctx context.Context, f *frontend) ([]history.Item, error) {
+	op := readOfBlob()
+	op.Steps = append(op.Steps, history.Step{Key: history.HolderKey})
+	t.attempt(op, func(ctx context.Context, f *frontend) ([]history.Item, error) {
 		got, err := t.blockBlob(f).GetProperties(ctx, nil)
 		shown := history.Item{Key: history.HolderKey, Value: history.Garbled}
 		switch orZero(got.LeaseState) {

@@ -226,7 +226,7 @@ func (l *Load) ReadBack(ctx context.Context) {
 		}
 	}
 	for slot := range l.Slots {
-		read(l.newTask(ctx, uint64(slot), history.Rows, slot, probeGeneration), insisting((*task).readPartition))
+		read(l.newTask(ctx, uint64(slot), history.Rows, slot, probeGeneration), (*task).readWholePartition)
 		read(l.newTask(ctx, uint64(slot), history.Blobs, slot, probeGeneration), insisting((*task).getBlob))
 	}
 	for i, object := range l.kept.objects {

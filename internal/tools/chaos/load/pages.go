@@ -67,7 +67,11 @@ func (t pageTask) changePages(first, end int, erase bool) history.Op {
 }
 
 func (t pageTask) readPageBlob() history.Op {
-	return t.attempt(readOfBlob(), func(ctx context.Context, f *frontend) ([]history.Item, error) {
+	op := readOfBlob()
+	for run := range pageRuns {
+		op.Steps = append(op.Steps, history.Step{Key: strconv.Itoa(run)})
+	}
+	return t.attempt(op, func(ctx context.Context, f *frontend) ([]history.Item, error) {
 		got, err := t.pageBlob(f).DownloadStream(ctx, nil)
 		whole := exchangeOf(ctx).body
 		if len(whole) != pageRuns*pageRunBytes {

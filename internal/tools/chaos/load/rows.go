@@ -14,6 +14,7 @@ import (
 	"github.com/Azure/azure-sdk-for-go/sdk/data/aztables"
 
 	"strake/internal/tools/chaos/history"
+	"strake/internal/wait"
 )
 
 var rowKeys = []string{"a", "b", "c", "d"}
@@ -92,23 +93,39 @@ func (t *task) getRow(key string) history.Op {
 	})
 }
 
-// readPartition reads one page, and so learns of every row, present or not.
+// readPartition reads one page, and so learns of every row that it reaches, present or not.
 func (t *task) readPartition() history.Op {
-	return t.attempt(history.Op{Verb: history.Read}, func(ctx context.Context, f *frontend) (items []history.Item, err error) {
+	place := history.Page{Began: t.Recorder.Now()}
+	op := t.unrecorded(history.Op{Verb: history.Read, Page: &place}, func(ctx context.Context, f *frontend) (items []history.Item, err error) {
 		filter := fmt.Sprintf("PartitionKey eq '%s'", t.object)
 		page, err := t.table(f).NewListEntitiesPager(&aztables.ListEntitiesOptions{Filter: &filter}).NextPage(ctx)
 		for _, encoded := range page.Entities {
 			e := decodeEntity(encoded)
 			items = append(items, rowItem(e.RowKey, identifyText(&e.Body), e.ETag))
 		}
+		place.Last = err == nil && page.NextPartitionKey == nil
 		for _, key := range rowKeys {
-			reached := page.NextPartitionKey == nil || slices.ContainsFunc(items, func(item history.Item) bool { return item.Key > key })
+			reached := place.Last || slices.ContainsFunc(items, func(item history.Item) bool { return item.Key > key })
 			if reached && !slices.ContainsFunc(items, func(item history.Item) bool { return item.Key == key }) {
 				items = append(items, history.Item{Key: key})
 			}
 		}
 		return items, err
 	})
+	for _, item := range op.Items {
+		op.Steps = append(op.Steps, history.Step{Key: item.Key})
+	}
+	t.Recorder.Op(op)
+	return op
+}
+
+// readWholePartition asks until one page has all of it.
+func (t *task) readWholePartition() {
+	for {
+		if op := t.insist(t.readPartition); op.Outcome != history.OK || op.Page.Last || wait.Sleep(t.ctx, insistPause) != nil {
+			return
+		}
+	}
 }
 
 func (t *task) upsertRow(key string) history.Op {

@@ -27,7 +27,7 @@ func newWorkloads(slotCount int) []*workload {
 	return []*workload{
 		{
 			family: history.Rows, share: 120, cost: 2, run: (*task).useRows,
-			slots: slots(slotCount), tasksAtOnce: 5, tasksPerObject: 1000, readBack: insisting((*task).readPartition),
+			slots: slots(slotCount), tasksAtOnce: 5, tasksPerObject: 1000, readBack: (*task).readWholePartition,
 		},
 		{
 			family: history.Blobs, share: 40, cost: 2, run: (*task).useBlob,
