@@ -205,7 +205,7 @@ func (k *diskKeeper) update(config *Config, asked bool) (finished bool) {
 	for _, dir := range wanted {
 		stays := slices.ContainsFunc(known, func(d stream.DiskStatus) bool { return d.Name == dir && (d.Failure == "" || !asked) })
 		if !stays && k.release(dir) {
-			k.attach(dir, config, leaving)
+			k.attach(dir, config)
 		} else if slices.Contains(added, dir) {
 			finished = false
 			k.behind.Store(true)
@@ -230,10 +230,10 @@ func (k *diskKeeper) update(config *Config, asked bool) (finished bool) {
 	return finished
 }
 
-func (k *diskKeeper) attach(dir string, config *Config, leaving []string) {
+func (k *diskKeeper) attach(dir string, config *Config) {
 	d := k.openDisk(dir, config, true)
 	k.noteDisksInUse(dir)
-	if k.node.Attach(d, leaving...) == nil {
+	if k.node.Attach(d) == nil {
 		k.log.Info("a disk is in service", "disk", dir)
 	}
 }

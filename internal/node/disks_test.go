@@ -41,22 +41,28 @@ func runDisks(t *testing.T, disks ...string) (*diskKeeper, *rpc.Peer) {
 }
 
 func TestADiskThatIsGivenAnotherPathKeepsItsReplicas(t *testing.T) {
-	for name, transfer := range map[string]func(from, to string) error{
-		"copied":  func(from, to string) error { return os.CopyFS(to, os.DirFS(from)) },
-		"renamed": os.Rename,
-	} {
-		t.Run(name, func(t *testing.T) {
-			k, peer := runDisks(t, "old")
-			from, to := filepath.Join(k.config.DataDir, "old"), filepath.Join(k.config.DataDir, "new")
-			must.Get(stream.Create.Call(t.Context(), peer, stream.CreateRequest{Kind: stream.Log, Extents: []stream.ExtentID{1}}))
+	k, peer := runDisks(t, "old")
+	from, to := filepath.Join(k.config.DataDir, "old"), filepath.Join(k.config.DataDir, "new")
+	must.Get(stream.Create.Call(t.Context(), peer, stream.CreateRequest{Kind: stream.Log, Extents: []stream.ExtentID{1}}))
 
-			must.Succeed(t, transfer(from, to))
-			k.update(&Config{Disks: []string{"new"}}, true)
-			held, err := stream.Inventory.Call(t.Context(), peer, 0)
-			if disks := k.node.Disks(); len(held) != 1 || held[0].Damaged || len(disks) != 1 || disks[0].Name != to {
-				t.Errorf("the node holds %+v on %+v: %v", held, disks, err)
-			}
-		})
+	must.Succeed(t, os.Rename(from, to))
+	k.update(&Config{Disks: []string{"new"}}, true)
+	held, err := stream.Inventory.Call(t.Context(), peer, 0)
+	if disks := k.node.Disks(); len(held) != 1 || held[0].Damaged || len(disks) != 1 || disks[0].Name != to {
+		t.Errorf("the node holds %+v on %+v: %v", held, disks, err)
+	}
+}
+
+func TestADiskIsEmptiedThoughAnOldCopyOfItIsListed(t *testing.T) {
+	k, peer := runDisks(t, "old")
+	must.Get(stream.Create.Call(t.Context(), peer, stream.CreateRequest{Kind: stream.Log, Extents: []stream.ExtentID{1}}))
+	must.Succeed(t, os.CopyFS(filepath.Join(k.config.DataDir, "copy"), os.DirFS(filepath.Join(k.config.DataDir, "old"))))
+	must.Get(stream.Create.Call(t.Context(), peer, stream.CreateRequest{Kind: stream.Log, Extents: []stream.ExtentID{2}}))
+
+	finished := k.update(&Config{Disks: []string{"copy"}}, true)
+	held := must.Get(stream.Inventory.Call(t.Context(), peer, 0))
+	if finished || len(held) != 2 || !held[0].Writable || !held[1].Writable {
+		t.Errorf("the node holds %+v on %+v; finished: %t", held, k.node.Disks(), finished)
 	}
 }
 

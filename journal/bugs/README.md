@@ -523,3 +523,4 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [import-locks-policy](import-locks-policy.md) | An import locks a blob's new policy if its earlier one was locked. | **open** |
 | [import-keeps-ended-policy](import-keeps-ended-policy.md) | A final import succeeds though a blob has an ended policy that the source has deleted, and refuses appends. | **open** |
 | [checker-ignores-missing-items](checker-ignores-missing-items.md) | The checker of `strake chaos` passed reads from which an item had been cut. | fixed |
+| [stale-copy-drops-disk](stale-copy-drops-disk.md) | A disk was let go unemptied when an old copy of it was listed in its place. | fixed |

@@ -15,10 +15,10 @@ If they name a replica of the mirror, the leader writes a new snapshot, and only
 
 So the node never judges whether a replica can be spared. Each one leaves the disk by the manager's order, or because a whole copy has just been made on another disk of the node.
 
-A disk that has been renamed, or copied by hand, and is listed under its new path is let go of at once, as before. The node knows a copy by its having a replica of the original's.
+A disk that has been renamed, and is listed under its new path, is let go of at once, as before.
 
 A node records in `known.json` which disks it uses. At a start it also opens those that are no longer listed, and empties them.
-It leaves one alone if the node's folder is a copy, if a newly listed disk has one of its replicas, or if it is of an abandoned branch. It gives up one that fails or hangs.
+It leaves one alone if the node's folder is a copy, if a newly listed disk has all of its replicas, or if it is of an abandoned branch. It gives up one that fails or hangs.
 
 ## Tests
 
@@ -51,4 +51,4 @@ Nor was anything when the disk had the last copies, or damaged ones, in one run 
 
 **Held:** At 04a6f96e an independent test on real processes swapped the disks of three stopped nodes, and killed all three six times during the emptying, once with the lists put back. The old disks were wiped after the healthy verdict, and all 651 blobs of the one run were read back.
 It also copied each disk by hand, wrote to the copies, and listed the stale originals again. With a restart no blob was lost, in one run with the nodes in turn and one with all at once.
-When all three running nodes were so changed at once, which the manual advises against, 20 of 60 blobs got 503 until the newer disks were listed again. By reading, `releaseOriginals` takes the stale disk for a copy, and lets the newer go unemptied.
+When all three running nodes were so changed at once, which the manual advises against, 20 of 60 blobs got 503 until the newer disks were listed again. That was [stale-copy-drops-disk](stale-copy-drops-disk.md).

@@ -21,7 +21,7 @@ type Disk struct {
 	Prepare func() Disk
 
 	// These are for Open too. An Unlisted disk is opened only to be emptied, and must come after the others.
-	// It is left out if it fails or hangs, or if a disk that has been Added since the last run may be a copy of it.
+	// It is left out if it fails or hangs, or if a disk that has been Added since the last run is a whole copy of it.
 	Unlisted, Added bool
 }
 
@@ -30,15 +30,14 @@ var errReleased = errors.New("it has been taken out of service")
 func (n *Node) stores() []*store { return *n.attached.Load() }
 
 // Attach brings a disk into service while the node runs, in place of any of that name, which must
-// have been released. If it cannot be opened, it is reported as failed. Of the unlisted disks, it releases any that it may be a copy of.
-func (n *Node) Attach(d Disk, unlisted ...string) error {
+// have been released. If it cannot be opened, it is reported as failed.
+func (n *Node) Attach(d Disk) error {
 	n.changing.Take()
 	defer n.changing.Release()
 	if n.ctx.Err() != nil {
 		return errClosed
 	}
 	s, err := openStore(&n.config, d)
-	n.releaseOriginals(s, unlisted)
 	n.attachLocked(s)
 	return err
 }
@@ -63,7 +62,7 @@ func (n *Node) attachLocked(s *store) {
 	n.attached.Store(new(slices.Insert(others, at, s)))
 }
 
-// Release stops using a disk, which counts as failed from then on. Its FS may then be closed.
+// Release stops using a disk, which counts as failed from then on unless it has been emptied. Its FS may then be closed.
 func (n *Node) Release(name string) error {
 	n.changing.Take()
 	defer n.changing.Release()
@@ -83,7 +82,9 @@ func (s *store) release() error {
 	if s.stuck || s.status().Hung {
 		return errUnanswered(s.name)
 	}
-	s.health.release()
+	if !s.isEmptied() {
+		s.health.release()
+	}
 	s.stop()
 	s.close()
 	return nil

@@ -206,3 +206,16 @@ func TestAJournalDoesNotBelieveThePagesOfAnotherDisk(t *testing.T) {
 		r.wantFence(1, stream.Missing, 0)
 	})
 }
+
+func TestADiskThatHasBeenEmptiedIsNeverReportedAsFailed(t *testing.T) {
+	withRig(t, 1, func(r *rig) {
+		r.attach("second", disktest.NewMemory(2))
+		if r.node.Drain("") {
+			r.t.Fatal("an empty disk must stay")
+		}
+		r.ok(r.node.Release(""))
+		if got := r.node.report(); slices.ContainsFunc(got.Disks, func(d stream.DiskStatus) bool { return d.Failure != "" }) {
+			r.t.Errorf("before it is detached the node reports %+v", got.Disks)
+		}
+	})
+}

@@ -57,16 +57,18 @@ func (s *store) leavingReplicas() []stream.ExtentID {
 	return s.table.ids()
 }
 
-// releaseOriginals releases those of the named disks that s may be a copy of. Else s would lose its replicas as duplicates,
-// and a restart would leave the node with neither's. It needs changing.
-func (n *Node) releaseOriginals(s *store, names []string) {
-	for _, name := range names {
-		if other := n.storeNamed(name); other != nil && s.mayBeCopyOf(other) {
-			_ = other.release() // One that hangs gives up its duplicates instead.
-		}
-	}
-}
+// isEmptied reports whether the node has lost nothing if it loses the disk.
+func (s *store) isEmptied() bool { return s.leaving.Load() && len(s.table.ids()) == 0 }
 
-func (s *store) mayBeCopyOf(other *store) bool {
-	return slices.ContainsFunc(s.table.ids(), other.table.has)
+// isWholeCopyOf reports whether s has all of another's replicas, each as good and as long. Neither store may have been started.
+func (s *store) isWholeCopyOf(other *store) bool {
+	copies := map[stream.ExtentID]stream.ReplicaState{}
+	for _, r := range s.inventory() {
+		copies[r.Extent] = r
+	}
+	originals := other.table.states()
+	return len(originals) > 0 && !slices.ContainsFunc(originals, func(original stream.ReplicaState) bool {
+		copied, has := copies[original.Extent]
+		return !has || copied.Length < original.Length || compareWorth(copied, original) < 0
+	})
 }

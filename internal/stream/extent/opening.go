@@ -100,7 +100,7 @@ func (n *Node) openDisks() error {
 			s, err := openStore(&n.config, Disk{Name: o.disk.Name, Err: errStuck})
 			s.stuck = true
 			stores, failures, late = append(stores, s), append(failures, err), append(late, o)
-		case o.disk.Unlisted && (o.err != nil || slices.ContainsFunc(added, func(s *store) bool { return s.mayBeCopyOf(o.store) })):
+		case o.disk.Unlisted && (o.err != nil || slices.ContainsFunc(added, func(s *store) bool { return s.isWholeCopyOf(o.store) })):
 			o.discard()
 		default:
 			dropDuplicates(o.store, stores)

@@ -69,21 +69,30 @@ func TestAnUnlistedDiskIsLeftOutIfItHangsOrHasBeenCopied(t *testing.T) {
 	const outage = time.Minute
 	for name, tc := range map[string]struct {
 		hangs, copied bool
+		later         stream.ExtentID // It is written after the copy was made.
 		wantDisks     int
 	}{
 		"sound":  {wantDisks: 2},
 		"hung":   {hangs: true, wantDisks: 1},
 		"copied": {copied: true, wantDisks: 1},
+
+		"copied before an append": {copied: true, later: 1, wantDisks: 2},
+		"copied before an extent": {copied: true, later: 2, wantDisks: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withRig(t, 1, func(r *rig) {
 				r.create(stream.Blobs, 1)
 				stored := r.grow(1, nil, 100)
-				r.stop()
 				fresh := disktest.NewMemory(2)
 				if tc.copied {
 					fresh.Restore(r.disk.Snapshot())
 				}
+				if tc.later == 1 {
+					stored = r.grow(1, stored, 100)
+				} else if tc.later != 0 {
+					r.create(stream.Blobs, tc.later)
+				}
+				r.stop()
 				added, unlisted := r.mounted("new", fresh), r.mounted("old", r.disk)
 				added.Added, unlisted.Unlisted = true, true
 				if tc.hangs {
