@@ -103,9 +103,13 @@ func (c chosen) tellDisks(ctx context.Context, procedure rpc.Procedure[stream.Se
 	return err
 }
 
-// vacate goes to the stream manager first, and takes that back if the partition manager refuses. It asks
+// assign goes to the stream manager first, and takes that back if the partition manager refuses. It asks
 // all servers at once, so that none is handed the ranges of another.
-func (c chosen) vacate(ctx context.Context, disks rpc.Procedure[stream.Selection, rpc.None], untilRestart bool) error {
+func (c chosen) assign(ctx context.Context, state stream.AdminState) error {
+	disks, untilRestart := stream.Remove, state == stream.Draining
+	if untilRestart {
+		disks = stream.Drain
+	}
 	if err := c.tellDisks(ctx, disks); err != nil {
 		return err
 	}
@@ -163,6 +167,9 @@ func (c chosen) checkAQuorumStays(status *admin.Status) error {
 		all++
 		if slices.Contains(c.ids, n.ID) {
 			leaving++
+			if !slices.Contains(n.Roles, admin.Partition) && !slices.Contains(n.Roles, admin.Extent) { // No manager could record its drain.
+				return rpc.Errorf(rpc.Invalid, "%s has no ranges or extents to drain, and is a coordinator: restart it while all the others vote", n.ID)
+			}
 		} else if n.State == admin.Up && n.AdminState != stream.Draining.String() {
 			staying++
 		}
@@ -177,10 +184,7 @@ func drain(ctx context.Context, c chosen) error {
 	if err := c.checkAQuorumStays(c.status); err != nil {
 		return err
 	}
-	if err := c.vacate(ctx, stream.Drain, true); err != nil {
-		return err
-	}
-	return c.await(ctx, "extents that are open, or short of copies elsewhere", func(n stream.NodeStatus) (int64, bool) {
+	return c.vacate(ctx, stream.Draining, "extents that are open, or short of copies elsewhere", func(n stream.NodeStatus) (int64, bool) {
 		left := n.OpenReplicas + n.NeededReplicas
 		return left, left == 0
 	})

@@ -26,9 +26,14 @@ type remainder struct {
 	done, draining bool
 }
 
-// await shows how much is left on the chosen disks until each is done, and the cluster can still do without them.
-// The manager carries on if we are interrupted.
-func (c chosen) await(ctx context.Context, what string, measure func(stream.NodeStatus) (left int64, done bool)) error {
+// vacate gives the chosen nodes an administrative state, which is Draining or Leaving. It then shows how much is left on their disks until
+// each is done, and the cluster can still do without them. The manager carries on if we are interrupted.
+//
+// That is judged by a status which is read after the state has been stored. So of two commands that overlap, one sees the other's.
+func (c chosen) vacate(ctx context.Context, state stream.AdminState, what string, measure func(stream.NodeStatus) (left int64, done bool)) error {
+	if err := c.assign(ctx, state); err != nil {
+		return err
+	}
 	heard, hadRoom := time.Now(), time.Now()
 	for pause := time.Duration(0); wait.Sleep(ctx, pause) == nil; pause = progressInterval {
 		status, err := c.client.Status(ctx)
@@ -39,7 +44,7 @@ func (c chosen) await(ctx context.Context, what string, measure func(stream.Node
 			continue
 		}
 		heard = time.Now()
-		r, err := c.remainderIn(status, measure)
+		r, err := c.remainderIn(status, state, measure)
 		if err != nil {
 			return err
 		}
@@ -60,7 +65,14 @@ func (c chosen) await(ctx context.Context, what string, measure func(stream.Node
 	return ctx.Err()
 }
 
-func (c chosen) remainderIn(status *admin.Status, measure func(stream.NodeStatus) (int64, bool)) (r remainder, err error) {
+func (c chosen) remainderIn(status *admin.Status, state stream.AdminState, measure func(stream.NodeStatus) (int64, bool)) (r remainder, err error) {
+	const putBack = "%s has restarted or been put back in service meanwhile"
+	for _, server := range status.Partitions.Servers {
+		if slices.Contains(c.servers, server.Node.ID) && !server.Drained {
+			return r, fmt.Errorf(putBack, server.Node.ID)
+		}
+	}
+	r.draining = state == stream.Draining
 	r.done = !slices.ContainsFunc(status.Nodes, func(n admin.NodeStatus) bool {
 		return n.Note == admin.DisksAreChanging && !slices.Contains(c.ids, n.ID)
 	})
@@ -68,10 +80,12 @@ func (c chosen) remainderIn(status *admin.Status, measure func(stream.NodeStatus
 		if !slices.Contains(c.ids, n.Node.ID) {
 			continue
 		} else if n.AdminState == stream.Serving {
-			return r, fmt.Errorf("%s has restarted or been put back in service meanwhile", n.Node.ID)
+			return r, fmt.Errorf(putBack, n.Node.ID)
+		} else if r.draining != (n.AdminState == stream.Draining) {
+			return r, fmt.Errorf("%s is now %v, by another command", n.Node.ID, n.AdminState)
 		}
 		left, done := measure(n)
-		r = remainder{r.left + left, r.done && done, n.AdminState == stream.Draining}
+		r.left, r.done = r.left+left, r.done && done
 	}
 	return r, nil
 }

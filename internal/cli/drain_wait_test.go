@@ -39,3 +39,23 @@ func TestADrainEndsWhenTheManagerNoLongerAllowsIt(t *testing.T) {
 		t.Errorf("finished: %t, with %v; put back: %t", finished, err, undrained.Load())
 	}
 }
+
+func TestACommandEndsOnceAnotherHasChangedItsNodesState(t *testing.T) {
+	a1 := rpc.Node{ID: "a1"}
+	for name, tc := range map[string]struct {
+		state   stream.AdminState
+		disks   []stream.NodeStatus
+		servers []partition.ServerStatus
+	}{
+		"a drained server is put back": {state: stream.Draining, servers: []partition.ServerStatus{{Node: a1}}},
+		"a leaving server is put back": {state: stream.Leaving, servers: []partition.ServerStatus{{Node: a1}}},
+		"a drained node is to go":      {state: stream.Draining, disks: []stream.NodeStatus{{Node: a1, AdminState: stream.Leaving}}},
+		"a leaving node is to restart": {state: stream.Leaving, disks: []stream.NodeStatus{{Node: a1, AdminState: stream.Draining}}},
+	} {
+		c := chosen{selection: stream.Selection{Node: a1.ID}, client: &admin.Client{Cluster: new(admin.Cluster)}}
+		c.choose(admin.Describe(nil, coordinator.Membership{}, stream.ClusterStatus{Nodes: tc.disks}, partition.ClusterStatus{Servers: tc.servers}))
+		if r, err := c.remainderIn(c.status, tc.state, func(stream.NodeStatus) (int64, bool) { return 0, true }); err == nil {
+			t.Errorf("%s: it goes on, with %+v", name, r)
+		}
+	}
+}

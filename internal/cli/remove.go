@@ -97,7 +97,9 @@ func (c chosen) checkRoleStays(status *admin.Status, role admin.Role, refusal st
 	for _, n := range status.Nodes {
 		if slices.Contains(n.Roles, role) && n.State != admin.Down {
 			leaves := slices.Contains(c.ids, n.ID)
-			serves, stays = serves || leaves, stays || !leaves && n.AdminState != stream.Leaving.String() && !n.IsRemoved()
+			// A server with no extents shows as drained while it is being removed.
+			mayLeave := n.AdminState == stream.Leaving.String() || role == admin.Partition && n.AdminState == stream.Draining.String()
+			serves, stays = serves || leaves, stays || !leaves && !mayLeave && !n.IsRemoved()
 		}
 	}
 	if serves && !stays {
@@ -122,10 +124,7 @@ func remove(ctx context.Context, c chosen) error {
 	if err != nil {
 		return err
 	}
-	if err := c.vacate(ctx, stream.Remove, false); err != nil {
-		return err
-	}
-	if err := c.await(ctx, "replicas", func(n stream.NodeStatus) (int64, bool) { return n.Replicas, n.AdminState == stream.Removed }); err != nil {
+	if err := c.vacate(ctx, stream.Leaving, "replicas", func(n stream.NodeStatus) (int64, bool) { return n.Replicas, n.AdminState == stream.Removed }); err != nil {
 		return err
 	}
 	if err := c.checkOtherRemovals(ctx); err != nil {

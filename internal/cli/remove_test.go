@@ -51,6 +51,7 @@ func TestTheLastRunningNodeOfARoleIsNotShutOut(t *testing.T) {
 			"stays":         {admin.Up, stream.Serving, false},
 			"has died":      {admin.Down, stream.Serving, true},
 			"is going, too": {admin.Up, stream.Leaving, true},
+			"is drained":    {admin.Up, stream.Draining, role == admin.Partition},
 		} {
 			c, status := statusOf(role, "a", "b")
 			status.Nodes[0].AdminState = stream.Removed.String()
@@ -64,6 +65,11 @@ func TestTheLastRunningNodeOfARoleIsNotShutOut(t *testing.T) {
 
 func TestACoordinatorThatTheQuorumNeedsIsNotDrained(t *testing.T) {
 	c, status := statusOf(admin.Coordinator, "c1", "c2", "c3")
+	status.Nodes[0].Roles = append(status.Nodes[0].Roles, admin.Frontend)
+	if c.checkAQuorumStays(status) == nil {
+		t.Error("a coordinator is drained though no other command could learn of that")
+	}
+	status.Nodes[0].Roles = append(status.Nodes[0].Roles, admin.Partition)
 	must.Succeed(t, c.checkAQuorumStays(status))
 	status.Nodes[1].AdminState = stream.Draining.String()
 	if c.checkAQuorumStays(status) == nil {

@@ -1,4 +1,4 @@
-# drains-at-once-lose-quorum: two coordinators of three that are drained at once are both called safe to restart
+# drains-at-once-lose-quorum: two coordinators of three that are drained at once were both called safe to restart
 
 ## How it showed
 
@@ -7,16 +7,25 @@ Each was called "safe to restart", and nobody led once both had stopped, in 2 ru
 
 ## Cause
 
-`drain`, in `internal/cli/drain.go`, calls `checkAQuorumStays` only with the status that it read at its start. Neither command has marked its node by then, and neither looks again.
+Neither command had marked its node when it read its first status. The check was repeated after the mark, but the command took its own kind from the state of the node's extents. A node with none so got the checks of a removal.
 
 ## Fix
 
-It is open.
+One function, `vacate`, is told which state the nodes are to have, has the managers store it, and then makes that state's checks on a status which it reads afterwards. Of two commands that overlap, one therefore sees the other's mark, and takes its own back.
+The check is not in the partition manager, because a node that is told to stop uses the same call to hand its ranges over, and must not be refused.
+
+The same mistake had three more forms.
+
+- A command did not notice that a node with no extents had been put back in service meanwhile, or that another command had turned a drain into a removal, or the reverse. It now fails.
+- A server with no extents that was being removed counted as staying for another removal. A drained server no longer does.
+- No manager can record the drain of a coordinator whose only other role is the front-end's. That drain did nothing, and is now refused.
+
+`coordinator replace` needs no such check, since it takes only the seat of a coordinator that has stopped.
 
 ## Tests
 
-`test/known/scripts/maintenance/drains-at-once-lose-quorum.py`.
+`TestTwoCoordinatorsOfThreeAreNotBothDrainedAtOnce`, in `test/operations`. In `internal/cli`, `TestACommandEndsOnceAnotherHasChangedItsNodesState`, `TestTheLastRunningNodeOfARoleIsNotShutOut` and `TestACoordinatorThatTheQuorumNeedsIsNotDrained`.
 
 ## Cost
 
-Nothing has been changed.
+Two drains at the same moment may both be refused.

@@ -25,5 +25,4 @@ var Scripts = []Script{
 	{Path: "calls/import-keeps-ended-policy.py"},
 	{Path: "calls/flood-passes-budget.py", Long: true},
 	{Path: "calls/deputy-misjudges-room.py", Long: true},
-	{Path: "maintenance/drains-at-once-lose-quorum.py", Long: true},
 }

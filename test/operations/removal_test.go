@@ -8,9 +8,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"strake/internal/admin"
+	"strake/internal/node"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -209,4 +211,38 @@ func TestAFrontEndIsNotRemovedWhileAnotherCommandRemovesTheOther(t *testing.T) {
 	}
 	c.JSON(nil, "node", "undrain", frontends[0])
 	c.JSON(nil, "node", "remove", frontends[1])
+}
+
+func TestTwoCoordinatorsOfThreeAreNotBothDrainedAtOnce(t *testing.T) {
+	t.Parallel()
+	c := cluster.Init(t, []string{"a", "b", "c"})
+	ids := []string{"c2", "c3"}
+	for _, id := range ids {
+		n, _ := c.Node(id)
+		path := n.Command[len(n.Command)-1]
+		config := must.Get(node.ReadConfig(path))
+		config.Roles = append(config.Roles, admin.Partition)
+		must.Succeed(t, node.WriteFile(path, config.Encode()))
+	}
+	c.StartNodes(c.IDs("")...)
+	c.AwaitStatus("both to serve partitions", func(s *admin.Status) bool {
+		return !slices.ContainsFunc(ids, func(id string) bool { return !s.Node(id).IsStorage() })
+	})
+	awaitHealthy(c)
+
+	refusals := make([]error, len(ids))
+	var draining sync.WaitGroup
+	for i, id := range ids {
+		draining.Go(func() { _, refusals[i] = c.Run("node", "drain", id) })
+	}
+	draining.Wait()
+	if refusals[0] == nil && refusals[1] == nil {
+		t.Fatal("both are called safe to restart")
+	}
+	status := c.Status()
+	for i, id := range ids {
+		if duty := status.Node(id).AdminState; (duty == stream.Draining.String()) != (refusals[i] == nil) {
+			t.Errorf("%s is %s, and its drain ended with %v", id, duty, refusals[i])
+		}
+	}
 }
