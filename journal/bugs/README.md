@@ -524,3 +524,4 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [import-keeps-ended-policy](import-keeps-ended-policy.md) | A final import succeeds though a blob has an ended policy that the source has deleted, and refuses appends. | **open** |
 | [checker-ignores-missing-items](checker-ignores-missing-items.md) | The checker of `strake chaos` passed reads from which an item had been cut. | fixed |
 | [stale-copy-drops-disk](stale-copy-drops-disk.md) | A disk was let go unemptied when an old copy of it was listed in its place. | fixed |
+| [retaining-flush-drops-append](retaining-flush-drops-append.md) | Past a file's 50,000 blocks, a flush that is to retain an acknowledged append can drop it. | **open** |

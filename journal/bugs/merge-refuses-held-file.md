@@ -21,3 +21,7 @@ From format 8 the merge asks the owner whether the file could be replaced, by th
 ## Cost
 
 There is one more command, `blob.replaceable`.
+
+## Attempts to break it
+
+**Held:** an independent test on real processes at 2b0e7ce8 ran 20 kinds of merge between two containers, each without versioning, with it, and with files from before it was turned on. They had holds, running and ended policies, retention periods, snapshots, leases, tiers and unflushed appends, on files and on marks. Each of the 60 either moved everything and kept the held versions, or was refused with nothing moved. A lease on a held mark, or a failed condition, still refused it. None was interrupted.

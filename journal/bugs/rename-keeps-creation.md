@@ -19,3 +19,7 @@ A rename's copy always gets a new creation time.
 ## Cost
 
 None.
+
+## Attempts to break it
+
+**Held:** in one independent run on real processes at 2b0e7ce8, a file got a new creation time from its own rename onto another, and from a merge, whose destination's mark kept its own. Copy Blob from a renamed file onto an older blob, onto itself or from its snapshot kept the destination's creation time, as Put Blob did.

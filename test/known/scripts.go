@@ -23,6 +23,7 @@ var Scripts = []Script{
 	{Path: "calls/removed-node-holds-key.py", Long: true},
 	{Path: "calls/import-locks-policy.py"},
 	{Path: "calls/import-keeps-ended-policy.py"},
+	{Path: "calls/retaining-flush-drops-append.py"},
 	{Path: "calls/flood-passes-budget.py", Long: true},
 	{Path: "calls/deputy-misjudges-room.py", Long: true},
 }

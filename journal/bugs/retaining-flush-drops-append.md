@@ -1,0 +1,24 @@
+# retaining-flush-drops-append: past a file's limit, a flush drops an append that it was to retain
+
+## How it showed
+
+An append that was acknowledged can be flushed within seven days (`docs/reference/data-lake.md`).
+
+An independent test of the fix for [append-never-flushed](append-never-flushed.md) gave a file of 49,996 blocks four appends with gaps, and then filled those. Two flushes with `retainUncommittedData` took seven of the eight. The last was then gone, and its flush got 400 `InvalidFlushPosition`. It showed in 2 runs of 2 at 2b0e7ce8. In the control the file is ten blocks shorter, and that passed its one run.
+In one other run, an append with `flush=true` and `retainUncommittedData` succeeded past the limit, and its repeat got that 400 too.
+
+## Cause
+
+`flush`, in `internal/object/blob/file.go`, clears the ID of a block that lies past the limit. `unstage` then deletes by that ID, so the row stays while the stage's count falls. A later flush counts the row again, takes the stage for used up, and drops it. `admitRepeat` needs the cleared ID and sum too.
+
+## Fix
+
+It is open.
+
+## Tests
+
+`test/known/scripts/calls/retaining-flush-drops-append.py`.
+
+## Cost
+
+Nothing has been changed.
