@@ -118,7 +118,7 @@ func (a accounts) show(cmd *cobra.Command, shown account.Account, use *keyUse) e
 	var keys []keyReport
 	known := cmp.Or(use, new(keyUse))
 	for slot, key := range shown.Keys {
-		if len(key) > 0 {
+		if len(key) > 0 && !shown.Refuses(slot) {
 			value := base64.StdEncoding.EncodeToString(key)
 			keys = append(keys, keyReport{account.KeyName(slot), value, a.connectionString(shown.Name, value), known.last[slot]})
 		}

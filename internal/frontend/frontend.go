@@ -46,8 +46,9 @@ type Config struct {
 	Accounts []account.Account // Those from the node's configuration.
 	TLS      *tls.Config       // Nil for plain HTTP.
 
-	// CheckAccounts is as in auth.Config.
+	// These two are as in auth.Config.
 	CheckAccounts func(context.Context, account.Snapshot) ([]account.Account, error)
+	IsCheckDue    func(account.Snapshot) bool
 
 	// Withdrawals keeps, across restarts, what the front-end knows of withdrawn policies and public access.
 	Withdrawals withdrawal.File
@@ -103,7 +104,7 @@ func New(config Config) *Frontend {
 	f.withdrawals = withdrawal.NewMemory(withdrawal.Config{Executor: f.router, Format: config.Format, Log: config.Log, File: config.Withdrawals})
 	f.auth = auth.New(auth.Config{
 		Executor: executor, Accounts: config.Accounts, CheckAccounts: config.CheckAccounts, Rules: newRulesReader(executor, f.withdrawals).read, Withdrawals: f.withdrawals,
-		Format: config.Format, Clock: config.Clock, Log: config.Log, Format6: config.Format6.Format6,
+		Format: config.Format, Clock: config.Clock, Log: config.Log, Format6: config.Format6.Format6, IsCheckDue: config.IsCheckDue,
 	})
 	executor.auth = f.auth
 	f.server.Meter, f.server.Spans = traffic.NewMeter(f.auth.HasSeen), config.Spans

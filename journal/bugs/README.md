@@ -518,8 +518,8 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [drains-at-once-lose-quorum](drains-at-once-lose-quorum.md) | Two coordinators of three that are drained at once were both called safe to restart. | fixed |
 | [import-drops-ended-policy](import-drops-ended-policy.md) | An import left out an immutability policy that had ended. | fixed |
 | [self-copy-undoes-tags](self-copy-undoes-tags.md) | A copy of a blob onto itself through a listed host can undo a write that set its earlier tags again. | fixed |
-| [removed-node-holds-key](removed-node-holds-key.md) | No key admits anybody if an edit of `node.toml` is undone after a node's removal. | open |
-| [moved-key-refused](moved-key-refused.md) | A configured key that changes its place in `node.toml` can be refused until every front-end has restarted. | open |
+| [removed-node-holds-key](removed-node-holds-key.md) | No key admits anybody if an edit of `node.toml` is undone after a node's removal. | fixed |
+| [moved-key-refused](moved-key-refused.md) | A configured key that changes its place in `node.toml` can be refused until every front-end has restarted. | fixed |
 | [import-locks-policy](import-locks-policy.md) | An import locks a blob's new policy if its earlier one was locked. | **open** |
 | [import-keeps-ended-policy](import-keeps-ended-policy.md) | A final import succeeds though a blob has an ended policy that the source has deleted, and refuses appends. | **open** |
 | [checker-ignores-missing-items](checker-ignores-missing-items.md) | The checker of `strake chaos` passed reads from which an item had been cut. | fixed |

@@ -6,16 +6,22 @@ An independent test on real processes put a new key before the clients' key in e
 
 ## Cause
 
-The fix of [old-file-revives-key](old-file-revives-key.md) at 02360fd3 caused it. By the code, `noteEdit` keeps a history for each of the two places, so a key that moves counts as replaced.
+The fix of [old-file-revives-key](old-file-revives-key.md) at 02360fd3 caused it. `noteEdit` keeps a history for each of the two places, so a key that moves counted as replaced.
+
+Where the row has a copy of the keys, a key could be lost too. One edit gave its place to a new key and moved it back to the other, where it counted as an earlier one.
 
 ## Fix
 
-It is open, and there has been no time for an attempt. The earlier fix stays, since a withdrawn key that admits again is worse.
+A front-end is listed with both its keys, and does not count against one that it has in the other place. It does if a rotation has replaced the key there. In the row's copy, a key that loses one place takes the other if the file has it there.
 
 ## Tests
 
-`test/known/scripts/calls/moved-key-refused.py`.
+`TestAKeyThatChangesItsPlaceStaysGood`, `TestAnOldFileUndoesNoRotationOfAKeyThatHadMoved` and `TestConfiguredKeysFollowTheirRules`, in `internal/object/account`. Each failed with its part of the fix taken out. The script that first showed the bug passed its one run.
 
 ## Cost
 
-Nothing has been changed.
+A listed front-end has one more field in the row, which is part of format 8.
+
+## Limits
+
+To put a key in a place where it has never been is a new edit, and no old file. That front-end admits it, even if it had been replaced in the other place.

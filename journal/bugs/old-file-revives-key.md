@@ -22,7 +22,7 @@ A link remembers the configured keys that it has replaced, and sends one again o
 
 ## Cost
 
-It needs format 8. A front-end that joins or leaves the list stores the row once before it serves. If a listed front-end is gone for good, no edit brings back a key from before its own. A new key still takes effect.
+It needs format 8. A front-end that joins or leaves the list stores the row once before it serves. If a listed front-end is gone for good, no edit brings back a key from before its own until it has been [removed](removed-node-holds-key.md). A new key still takes effect.
 
 ## With no copy in the row
 

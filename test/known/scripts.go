@@ -19,8 +19,6 @@ func (s Script) Bug() string { return strings.TrimSuffix(path.Base(s.Path), ".py
 
 // Scripts lists those of all the open bugs that have no test in Go.
 var Scripts = []Script{
-	{Path: "calls/moved-key-refused.py", Long: true},
-	{Path: "calls/removed-node-holds-key.py", Long: true},
 	{Path: "calls/import-locks-policy.py"},
 	{Path: "calls/import-keeps-ended-policy.py"},
 	{Path: "calls/retaining-flush-drops-append.py"},

@@ -65,6 +65,8 @@ type Config struct {
 
 	// CheckAccounts, if set, must succeed before anybody is admitted by a snapshot. What it returns takes the place of Accounts.
 	CheckAccounts func(context.Context, account.Snapshot) ([]account.Account, error)
+	// IsCheckDue, if set, says when that must be done again for accounts that have not changed.
+	IsCheckDue func(account.Snapshot) bool
 
 	// Rules looks up a resource's rules. One that does not exist has none. An anonymous look-up is not charged to the account.
 	Rules func(ctx context.Context, of Resource, anonymous bool) (Rules, error)

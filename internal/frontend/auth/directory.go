@@ -40,6 +40,7 @@ type directory struct {
 	log        *slog.Logger
 	format6    Format6
 	check      func(context.Context, account.Snapshot) ([]account.Account, error)
+	isCheckDue func(account.Snapshot) bool
 
 	current atomic.Pointer[view]
 	asks    atomic.Uint64 // How many views have been asked for.
@@ -90,7 +91,7 @@ type keyring struct {
 func newDirectory(config Config) *directory {
 	d := &directory{
 		executor: config.Executor, configured: config.Accounts, format: config.Format, clock: config.Clock, log: config.Log,
-		format6: config.Format6, check: config.CheckAccounts, wanted: make(chan struct{}, 1),
+		format6: config.Format6, check: config.CheckAccounts, isCheckDue: config.IsCheckDue, wanted: make(chan struct{}, 1),
 	}
 	d.current.Store(&view{replaced: make(chan struct{})})
 	return d
@@ -144,7 +145,7 @@ func (d *directory) load(ctx context.Context) error {
 	if d.clock.Jumped()-fresh.jumped > partition.JumpTolerance { // The snapshot's time may or may not include the jump.
 		return errJumped
 	}
-	if old.accounts == nil || fresh.snapshot.Version != old.snapshot.Version || fresh.finalized != old.finalized {
+	if old.accounts == nil || fresh.snapshot.Version != old.snapshot.Version || fresh.finalized != old.finalized || d.isCheckDue != nil && d.isCheckDue(fresh.snapshot) {
 		configured := d.configured
 		if d.check != nil {
 			if configured, err = d.check(ctx, fresh.snapshot); err != nil {

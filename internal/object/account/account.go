@@ -58,6 +58,8 @@ type Account struct {
 
 	// FormerKeys are those that a front-end's configuration has had and lost, even if it has them again. Only its own answer has any, from format 8.
 	FormerKeys []fingerprint `cbor:"FormerKeys,omitempty"`
+	// RefusedKeys are those of its configuration by which it admits nobody, since another has replaced them. The same goes for these.
+	RefusedKeys []fingerprint `cbor:"RefusedKeys,omitempty"`
 
 	Grantors []Grantor `cbor:"Grantors,omitempty"` // It needs format 8.
 	Offsets  Offsets   `cbor:"Offsets,omitempty"`  // Of all its rows. Only a backup and the other site are given them, from format 8.

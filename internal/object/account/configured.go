@@ -19,9 +19,9 @@ var (
 )
 
 // ServeFrontend has a front-end tell which accounts its configuration names, and read the rows again or store the uses of keys when it is asked to.
-func ServeFrontend(endpoint *rpc.Endpoint, configured []Account, reload, storeKeyUse func(context.Context) error) {
+func ServeFrontend(endpoint *rpc.Endpoint, configured func() []Account, reload, storeKeyUse func(context.Context) error) {
 	askForKeyUse.Serve(endpoint, func(ctx context.Context, _ rpc.None) (rpc.None, error) { return rpc.None{}, storeKeyUse(ctx) })
-	askConfigured.Serve(endpoint, func(context.Context, rpc.None) ([]Account, error) { return configured, nil })
+	askConfigured.Serve(endpoint, func(context.Context, rpc.None) ([]Account, error) { return configured(), nil })
 	askToReload.Serve(endpoint, func(ctx context.Context, _ rpc.None) (rpc.None, error) { return rpc.None{}, reload(ctx) })
 }
 
@@ -52,21 +52,29 @@ func askAll(ctx context.Context, procedure rpc.Procedure[rpc.None, rpc.None], ti
 // AskConfigured returns the configured accounts of those front-ends that answer. Where they differ, the first prevails that is from no old file.
 func AskConfigured(ctx context.Context, frontends []rpc.Caller) []Account {
 	answers := askEachConfigured(ctx, frontends)
-	return Union(slices.Concat(withoutOldFiles(answers, func(Account) bool { return false }), answers)...)
+	all := slices.Concat(answers...)
+	slices.SortStableFunc(all, func(a, b Account) int { return len(a.RefusedKeys) - len(b.RefusedKeys) })
+	return Union(append(withoutOldFiles(answers, func(Account) bool { return false }), all)...)
 }
 
-// withoutOldFiles takes each front-end's answer. It leaves out an account that has a key which any of
-// them has replaced, or for which wasReplaced says so, unless most of them have the same keys. Of the rest it
+// withoutOldFiles takes each front-end's answer. It leaves out an account that has a key which any of them refuses. So it does
+// if any has replaced the key, or wasReplaced says so, unless most of them have the same keys. Of the rest it
 // keeps the most common, since nobody remembers a key that was replaced before format 8.
 func withoutOldFiles(answers [][]Account, wasReplaced func(Account) bool) (left [][]Account) {
-	former, holders := map[string][]fingerprint{}, map[fingerprint]int{}
+	former, refused, holders := map[string][]fingerprint{}, map[string][]fingerprint{}, map[fingerprint]int{}
 	for _, a := range slices.Concat(answers...) {
-		former[a.Name] = append(former[a.Name], a.FormerKeys...)
+		if len(a.RefusedKeys) == 0 { // An old file replaces nothing.
+			former[a.Name] = append(former[a.Name], a.FormerKeys...)
+		}
+		refused[a.Name] = append(refused[a.Name], a.RefusedKeys...)
 		holders[fingerprintOf(a.Name, a.Keys)]++
 	}
 	isOld := func(a Account) bool {
 		replaced := wasReplaced(a)
 		for slot, key := range a.Keys {
+			if slices.Contains(refused[a.Name], keyFingerprint(slot, key)) {
+				return true
+			}
 			replaced = replaced || len(key) > 0 && slices.Contains(former[a.Name], keyFingerprint(slot, key))
 		}
 		return replaced && 2*holders[fingerprintOf(a.Name, a.Keys)] <= len(answers)

@@ -13,7 +13,7 @@ import (
 // WithoutKeys returns the account as a backup has it. That has no grants either, since any may be revoked before it is restored.
 func (a Account) WithoutKeys() Account {
 	a.Keys, a.Assignments, a.DelegationSecret, a.Events = nil, nil, nil, a.Events.withoutURLs()
-	a.Link, a.Memberships, a.FormerKeys = nil, nil, nil
+	a.Link, a.Memberships, a.FormerKeys, a.RefusedKeys = nil, nil, nil, nil
 	return a
 }
 

@@ -65,10 +65,11 @@ func (w *KeyWatch) Confirm(ctx context.Context, executor partition.Executor, s S
 	return err
 }
 
-// keysIn returns the keys that each front-end has for the account, or nil if it does not say. A slot that is not in use gets a key that no client has.
+// keysIn returns the keys that each front-end has for the account, or nil if it does not say or refuses one. A slot that is not in use gets a key that no client has.
 func (l *Link) keysIn(answers [][]Account, name string) [][][]byte {
 	keys := make([][][]byte, len(answers))
 	for i, configured := range answers {
+		configured = slices.DeleteFunc(slices.Clone(configured), func(a Account) bool { return len(a.RefusedKeys) > 0 })
 		for slot := 0; slot < KeyCount && includes(configured, name); slot++ {
 			key := keyAmong(configured, name, slot)
 			if len(key) == 0 {

@@ -42,7 +42,7 @@ func TestTheSharedKeyIsOneThatAFrontEndStillHas(t *testing.T) {
 type restarted struct{ *Memory }
 
 func (r restarted) Call(context.Context, rpc.Method, []byte, []byte) ([]byte, error) {
-	return wire.Marshal(r.Configured()), nil
+	return wire.Marshal(r.Answerer()()), nil
 }
 
 func TestANewLinkTakesNoKeyFromAnOldFile(t *testing.T) {

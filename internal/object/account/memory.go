@@ -9,6 +9,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"sync/atomic"
 
 	"strake/internal/format"
 	"strake/internal/object/catalog"
@@ -22,11 +23,15 @@ type Memory struct {
 	Node     string // The front-end's ID.
 	Log      *slog.Logger
 
+	IsRemoved func(node string) bool // It may be nil.
+
 	// Known is replaced, and never changed. Save is given each new one, and must not block.
 	Known map[string]Remembered
 	Save  func(map[string]Remembered)
 
 	isServing bool // Admit has succeeded since the node started.
+
+	refused atomic.Pointer[map[string][]fingerprint] // Each account's RefusedKeys.
 }
 
 // Remembered describes one record, and holds no secret.
@@ -99,8 +104,8 @@ func (m *Memory) remember(r record) Remembered {
 	return known
 }
 
-// Configured returns the node's accounts with their FormerKeys. It is for the time before the first Check.
-func (m *Memory) Configured() []Account {
+// withFormerKeys returns the node's accounts.
+func (m *Memory) withFormerKeys() []Account {
 	accounts := slices.Clone(m.Registry.Configured)
 	for i, a := range accounts {
 		known := m.Known[a.Name]
@@ -148,16 +153,10 @@ func (m *Memory) correct(s Snapshot, r record) (_ record, changed bool, reason s
 	case r.AccessVersion < m.Known[r.Name].AccessVersion:
 		r, changed, reason = m.withdrawAgain(s, r), true, "an account has gone back to an earlier state; what had been withdrawn since is withdrawn again, and strake account keys shows its keys"
 	}
-	for slot, key := range r.Keys {
-		switch {
-		case !includes(m.Registry.Configured, r.Name):
-		case len(key) == 0:
-			edited, _ := m.noteEdit(&r, slot)
-			changed = changed || edited
-		default:
-			edited, why := m.followEdit(&r, slot)
-			changed, reason = changed || edited, cmp.Or(why, reason)
-		}
+	changed = m.dropLeavers(&r, s.now) || changed
+	if includes(m.Registry.Configured, r.Name) {
+		edited, why := m.followEdits(&r)
+		changed, reason = changed || edited, cmp.Or(why, reason)
 	}
 	return r, changed, reason
 }
