@@ -22,6 +22,7 @@ import (
 	"strake/internal/partition/router"
 	"strake/internal/partition/server"
 	"strake/internal/stream/client"
+	streammanager "strake/internal/stream/manager"
 )
 
 // addMonitor has the node probe its peers, and answer their probes. Coordinators serve no requests, and take no part.
@@ -93,6 +94,11 @@ func (p *process) addPartitionServer(streams *client.Client, executor *router.Ro
 	warden := account.Warden{Scales: account.Scales{Endpoint: p.endpoint, Leader: p.leader}, Executor: executor, Log: p.log.With("role", "warden")}
 	quotas := &account.Deputy{
 		Warden: warden, Has: s.Has, Routes: func() []partition.Route { return router.Routes(executor) }, FreeCapacityBytes: streams.FreeCapacityBytes,
+		MeasureRoom: func(ctx context.Context) (bytes int64, known, complete bool) {
+			reports, complete := client.AskReports(ctx, streams)
+			bytes, known = streammanager.FreeCapacityOf(reports)
+			return bytes, known, complete
+		},
 	}
 	p.parts = append(p.parts, part{name: "warden's deputy", run: infallible(quotas.Run)})
 }

@@ -153,6 +153,9 @@ var (
 
 	// Inspect reads replicas from disk and checks every block.
 	Inspect = rpc.Procedure[[]ExtentID, []Inspection]{ID: 0x0215, Name: "extent.inspect", Lane: rpc.Bulk}
+
+	// AskReport asks a node for what it would tell the manager. It needs format 8.
+	AskReport = rpc.Procedure[rpc.None, NodeReport]{ID: 0x0231, Name: "extent.report", Lane: rpc.Bulk}
 )
 
 // ListMirror asks a node, which needs no manager to answer, for its replicas from FirstMirrorID on.

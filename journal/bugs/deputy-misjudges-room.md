@@ -11,6 +11,16 @@ In the control the coordinators stay up. The account got 403 after 420 and 425 M
 With no leader, the disks filled unevenly: in one run the nodes held 371, 353, 214 and 180 MiB. Once two were full, no three racks could take a blob, and the next leader reported room for 2 MiB.
 By reading, `Deputy.roomLeft`, in `internal/object/account`, only takes what the accounts have gained off the room that the last leader reported. That figure assumes even filling, so the deputy still counted about 100 MiB.
 
+## Fix
+
+The deputy asks the extent nodes for their free space every 3 s, and works out the room as a leader does. It goes by that or by its earlier estimate, whichever is less.
+A node that does not answer is left out only if answers are missing twice in a row, since one late answer could otherwise stop an account that has room.
+
 ## Tests
 
-`test/known/scripts/calls/deputy-misjudges-room.py` shows it.
+`TestWithoutALeaderTheRoomIsWhatTheNodesHave`, in `internal/frontend/auth`, fails without the fix. `TestTheReportedRoomIsWhatThreeRacksCanTake` is in `internal/stream/manager`.
+The script that first showed the bug passed its one run: the account got 403 after 345 MiB, and the other could write.
+
+## Cost
+
+It needs format 8, for the call `extent.report`. While no coordinator leads a cluster of several accounts, one server calls every extent node each 3 s.

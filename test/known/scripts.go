@@ -23,5 +23,4 @@ var Scripts = []Script{
 	{Path: "calls/import-keeps-ended-policy.py"},
 	{Path: "calls/retaining-flush-drops-append.py"},
 	{Path: "calls/flood-passes-budget.py", Long: true},
-	{Path: "calls/deputy-misjudges-room.py", Long: true},
 }

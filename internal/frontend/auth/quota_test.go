@@ -31,7 +31,7 @@ func (c whileLed) Call(ctx context.Context, method rpc.Method, head, body []byte
 }
 
 // runWarden watches a cluster that has so much room, and in which the development account holds so much.
-func (w *world) runWarden(capacityBytes int64, held *atomic.Int64) {
+func (w *world) runWarden(capacityBytes int64, held *atomic.Int64, adjust ...func(*account.Deputy)) {
 	endpoint := rpc.NewEndpoint("leader", rpctest.NewNetwork().Host("leader"), nil)
 	term := new(coordinatortest.Memory).Begin(w.t.Context())
 	account.NewRegisterService(endpoint).Standby().Lead(term, term.Sync)
@@ -53,6 +53,9 @@ func (w *world) runWarden(capacityBytes int64, held *atomic.Int64) {
 	deputy := account.Deputy{
 		Warden: warden, Has: func([]byte) bool { return true }, FreeCapacityBytes: func() int64 { return capacityBytes },
 		Routes: func() []partition.Route { return []partition.Route{{Addr: "leader"}} },
+	}
+	for _, f := range adjust {
+		f(&deputy)
 	}
 	go deputy.Run(w.t.Context())
 }
@@ -79,6 +82,45 @@ func TestAnAccountThatPassesItsLimitIsStoppedWithoutALeader(t *testing.T) {
 				w.leaderless.Store(false)
 				if time.Sleep(lag); !w.Full()[development.Name] {
 					t.Error("it is not stopped though a leader is back")
+				}
+			})
+		})
+	}
+}
+
+func TestWithoutALeaderTheRoomIsWhatTheNodesHave(t *testing.T) {
+	const capacityBytes, lag = 100, 20 * time.Second
+	for story, tc := range map[string]struct {
+		answers func(round int) (bytes int64, known, complete bool)
+		stopped bool
+	}{
+		"the disks have filled unevenly": {func(int) (int64, bool, bool) { return 10, true, true }, true},
+		"they have, and a node is down":  {func(int) (int64, bool, bool) { return 10, true, false }, true},
+		"too few racks answer":           {func(int) (int64, bool, bool) { return 0, false, false }, false},
+		"the emptiest node is often late": {func(round int) (int64, bool, bool) {
+			return []int64{10, capacityBytes}[round%2], true, round%2 == 1
+		}, false},
+	} {
+		t.Run(story, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				var held atomic.Int64
+				held.Store(3 * capacityBytes)
+				must.Get(w.registry.Create(t.Context(), "other"))
+				w.leaderless.Store(true)
+				round := 0
+				w.runWarden(capacityBytes, &held, func(d *account.Deputy) {
+					d.MeasureRoom = func(context.Context) (int64, bool, bool) {
+						round++
+						return tc.answers(round)
+					}
+				})
+				wasStopped := false
+				for range lag / time.Second {
+					time.Sleep(time.Second)
+					wasStopped = wasStopped || w.Full()[development.Name]
+				}
+				if wasStopped != tc.stopped {
+					t.Errorf("that the account was stopped is %t", wasStopped)
 				}
 			})
 		})

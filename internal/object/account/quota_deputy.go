@@ -3,6 +3,7 @@ package account
 import (
 	"context"
 
+	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/wait"
@@ -18,15 +19,21 @@ type Deputy struct {
 	Routes            func() []partition.Route
 	FreeCapacityBytes func() int64 // Zero if that is not known.
 
+	// MeasureRoom, if set, asks the extent nodes themselves, whose disks may fill unevenly with no leader. It needs format 8.
+	// Known is false unless three racks have answered, and complete unless all the nodes have.
+	MeasureRoom func(context.Context) (bytes int64, known, complete bool)
+
 	known Snapshot
 	base  *int64 // What all accounts held when they were first weighed without a leader.
+
+	partial *int64 // The last measurement, if it was not complete.
 }
 
 // Run acts every few seconds, until ctx ends.
 func (d *Deputy) Run(ctx context.Context) {
 	for wait.Sleep(ctx, wait.UntilTick(reviewInterval)) == nil {
 		if !d.Endpoint.Format().Finalized() || !d.Has(rowKey(versionRow)) {
-			d.known, d.base = Snapshot{}, nil
+			d.known, d.base, d.partial = Snapshot{}, nil, nil
 		} else if err := d.standIn(ctx); err != nil {
 			d.Log.Debug("the accounts' sizes could not be reviewed", "error", err)
 		}
@@ -42,7 +49,7 @@ func (d *Deputy) standIn(ctx context.Context) error {
 	}
 	d.known = s
 	if !s.hasQuotas() && !s.shared() || d.isLed(ctx) {
-		d.base = nil
+		d.base, d.partial = nil, nil
 		return nil
 	}
 	var ranges []partition.RangeStatus
@@ -50,7 +57,28 @@ func (d *Deputy) standIn(ctx context.Context) error {
 		ranges = append(ranges, partition.RangeStatus{Range: partition.Range{ID: r.Assignment.Range, Epoch: r.Assignment.Epoch, Bounds: r.Bounds, Owner: rpc.Node{Addr: r.Addr}}})
 	}
 	found := d.weighAgainstLimits(ctx, s, ranges, d.FreeCapacityBytes())
-	return d.mark(ctx, s, found, d.roomLeft(found))
+	room := d.roomLeft(found)
+	if d.MeasureRoom != nil && s.shared() && s.Format() >= format.V8 {
+		if measured, known := d.measure(ctx); known && (room == 0 || measured < room) {
+			room = max(1, measured)
+		}
+	}
+	return d.mark(ctx, s, found, room)
+}
+
+// measure leaves a node out only if answers are missing twice in a row, so that one late answer stops no account.
+func (d *Deputy) measure(ctx context.Context) (bytes int64, known bool) {
+	bytes, known, complete := d.MeasureRoom(ctx)
+	earlier := d.partial
+	d.partial = nil
+	if !known || complete {
+		return bytes, known
+	}
+	d.partial = new(bytes)
+	if earlier == nil {
+		return 0, false
+	}
+	return max(bytes, *earlier), true
 }
 
 func (d *Deputy) isLed(ctx context.Context) bool {

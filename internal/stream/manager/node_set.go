@@ -57,6 +57,19 @@ func (nodes nodeSet) freeCapacity(width int) (bytes int64, known bool) {
 	return freeCapacityIn(slices.Sorted(maps.Values(free)), width), true
 }
 
+// FreeCapacityOf is how much more the reporting nodes could store. It is not known unless they are in three racks.
+func FreeCapacityOf(reports []stream.NodeReport) (bytes int64, known bool) {
+	var nodes nodeSet
+	for _, r := range reports {
+		nodes = append(nodes, &node{Node: r.Node, usedBytes: r.UsedBytes, freeBytes: r.FreeBytes, disks: r.Disks})
+	}
+	free := slices.Sorted(maps.Values(nodes.roomByRack(func(*node) bool { return true })))
+	if len(free) < stream.Replicas {
+		return 0, false
+	}
+	return freeCapacityIn(free, stream.Replicas), true
+}
+
 // roomByRack adds up what the chosen nodes can take before they are full.
 func (nodes nodeSet) roomByRack(chosen func(*node) bool) map[string]int64 {
 	var counted []*node
