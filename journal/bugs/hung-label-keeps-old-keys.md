@@ -20,3 +20,8 @@ A change takes effect at once, and the label is written behind it. Only those wh
 ## Cost
 
 None.
+
+## Attempts to break it
+
+**Held:** In one run of an independent test on real processes at 2b0e7ce8, the labels of two storage nodes and one coordinator hung under a load of writes, while two other nodes were removed. One of the two storage nodes was then removed too, and stopped by itself. The other stopped on SIGTERM in 0.1 s. The leader was killed as well. All 1,711 acknowledged blobs were read back, and the longest wait was 6.5 s. No call was made with a removed node's key.
+`strake coordinator list` called the coordinator with the hung label down, while the verdict was healthy.

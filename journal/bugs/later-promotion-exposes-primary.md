@@ -22,3 +22,7 @@ A site whose last link ended with its promotion is always spared, whichever site
 ## Cost
 
 Wiping such a site always needs `--discard-primary`.
+
+## Attempts to break it
+
+**Broke:** In one run of an independent test on real processes at 2b0e7ce8, a site that had been promoted over a live third site was spared, both before it was unlinked and after that and a restart of all its nodes. Once the third site had been promoted over it, it was wiped. That is [third-promotion-exposes-primary](third-promotion-exposes-primary.md).

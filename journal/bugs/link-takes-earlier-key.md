@@ -21,3 +21,7 @@ Among keys that nobody knows to have been replaced, a link and the commands take
 ## Cost
 
 There is none.
+
+## Attempts to break it
+
+**Broke:** In an independent test on real processes at 2b0e7ce8, one front-end of four had its old file and another was down during the link. The new primary had the right key, in one run. Two old files of four showed [tie-takes-earlier-key](tie-takes-earlier-key.md). A first run with three racks did not set the case up, since the link failed while a node was down.

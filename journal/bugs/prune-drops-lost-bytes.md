@@ -26,3 +26,6 @@ A prune that removes a backup reads a later one's rows of blobs, and those of bo
 ## Attempts to break it
 
 **Held:** At e58a640f, in one run of an independent test on real processes, a forced seal cut the bytes that a page blob's snapshot shared with a copy in another container. There were two whole backups, from before those bytes were written, and three with the loss. `--keep 2` and then `--keep 1` left the later whole one and named it, and it restored. An earlier run damaged bytes that had already been backed up. That ended in `extents-lost`, so it did not set the case up.
+
+**Held:** In one run of an independent test on real processes at 2b0e7ce8, a page blob with pages that a restore had marked as lost took further writes. Its later backup replaced the earlier. After a second loss in that blob, and again after both had been restored in place, `--keep 1` left and named the last backup from before it. The case of a container that gets the same generation twice was not set up.
+A first run stopped because Snapshot Blob gets 500 for a restored blob with lost bytes. So do Get Page Ranges and Get Block List, though all three succeed before the restore.

@@ -48,3 +48,6 @@ In an independent test on real processes at 50d49dc3, a recovery at a secondary 
 ## Attempts to break it
 
 An independent test found [discarded-note-ends-access](discarded-note-ends-access.md). It also saw, by reading, that a delete left no note if its first attempt failed after taking effect, and its retry got 404. Such a retry now makes one, and the test in `internal/frontend` has that case.
+
+**Broke:** The two parts that fail closed were tried in an independent test on real processes at 2b0e7ce8. The roll call held in one run. A rebuild that lost nothing, with one front-end removed and another down, left a container public within 3 s. After a recovery, that container got 503 until the missing front-end had been removed, and 200 within 2 s of that. One whose delete had been undone admitted nobody throughout.
+The horizon showed [one-lost-write-ends-all-rules](one-lost-write-ends-all-rules.md) and [secondary-misses-notes](secondary-misses-notes.md).

@@ -25,3 +25,7 @@ The second part needs format 8. Showing the time takes one more read, and each l
 ## Limits
 
 The Last Sync Time is a reading of the calendars. While both are wrong, it is as wrong as the dates of the writes that it is compared with.
+
+## Attempts to break it
+
+**Broke:** In an independent test on real processes at 2b0e7ce8, both sites were 45 s ahead, and the link stayed down until the calendar had reached the wrong time. That time stayed hidden across a restart of all the secondary's processes, in one run. It came back after a reboot, which is [reboot-revives-sync-time](reboot-revives-sync-time.md).

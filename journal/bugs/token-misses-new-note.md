@@ -24,3 +24,7 @@ A token's first request at a front-end waits for a fresh copy of the accounts, f
 ## Cost
 
 That first request takes one more read, and may wait 50 ms for it. Later ones take a shared lock. Neither was timed. A front-end keeps up to 4,096 tokens for the second review, in memory.
+
+## Attempts to break it
+
+**Broke:** In one run of an independent test on real processes at 2b0e7ce8, three tokens ended their memberships, also at the other site after a failover. One had been in use before the key was taken, one went to a front-end that was killed at once, and one had no groups and was refused by the queue service. A fourth, sent during the failover, showed [failover-forgets-token](failover-forgets-token.md).

@@ -40,3 +40,7 @@ An independent test of timers wrote to three ranges of a linked account with a c
 Reading showed one more comparison across ranges. A seed could leave out a replaced blob with lost bytes if its entry was no later than the latest stamp of any range. With one range far ahead, that held even after the seed had ended, so the secondary could lack the blob for a moment. With even stamps, a later entry of such a blob could never be left out.
 
 No stamps are compared now. A shipper counts each omission first, and the leader ends the seed only by closing a count that has not moved since its last watermark (`internal/object/site/seed_end.go`). `TestASeedPassesLostBytesOnceTheirRowHasGone` fails without that. It needs format 8, and until then a seed leaves nothing out.
+
+## Attempts to break the end of a seed
+
+**Held:** In one run of an independent test on real processes at 2b0e7ce8, six blobs in two ranges had lost their bytes, and a third range had taken a write while the calendar was an hour ahead. The account was linked, and the six were replaced one by one while the seed waited. The secondary's disks were slow, and the primary's leader was killed twice. A reader at the secondary never got 404 for one of the six, and all twelve blobs were right after a failover.

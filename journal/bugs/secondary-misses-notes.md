@@ -1,0 +1,23 @@
+# secondary-misses-notes: a recovery at a secondary brought back a deleted public container
+
+## How it showed
+
+After a recovery, "stored access policies and public access are withdrawn again" (`docs/reference/recovery.md`).
+
+In an independent test on real processes, a public container was deleted while the secondary's storage nodes were down, and 1,260 public containers were then created. The secondary caught up, and refused anonymous reads. A recovery there gave up those writes. Anonymous reads then got 200 at every front-end, also after a promotion, in 2 runs of 2 at 2b0e7ce8. No front-end had been removed or had lost a file. The control creates 900 containers, and got 403 in its one run.
+
+## Cause
+
+`Shared`, in `internal/object/withdrawal`, sends the secondary the latest notes but not the horizon. The secondary so never hears of the notes that were dropped while the link was down, and has too few to set a horizon of its own.
+
+## Fix
+
+It is open.
+
+## Tests
+
+`test/known/scripts/access/secondary-misses-notes.py`.
+
+## Cost
+
+Nothing has been changed.
