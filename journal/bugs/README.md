@@ -531,3 +531,4 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [reboot-revives-sync-time](reboot-revives-sync-time.md) | The Last Sync Time can cover a missing write if the secondary's clocks are mended by a reboot. | **open** |
 | [failover-forgets-token](failover-forgets-token.md) | A token that lacks a group ends no membership if it is sent during a planned failover. | **open** |
 | [tie-takes-earlier-key](tie-takes-earlier-key.md) | A link can take a key that was replaced before the upgrade if half the front-ends have old files. | **open** |
+| [restored-halves-revive-file](restored-halves-revive-file.md) | A rename that is restored in parts can bring back a deleted file, if the calendar is set back in between. | **open** |

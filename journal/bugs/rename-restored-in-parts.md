@@ -20,3 +20,8 @@ The restore of the other container finds it, stores the rename's own record with
 ## Cost
 
 A half stays until the other container is restored or its own is gone for good. Until then it costs a small write about every 15 s, and its account keeps the small rows that note the removal of a renamed file.
+
+## Attempts to break it
+
+**Broke:** an independent test on real processes at 2b0e7ce8 found that a step of the calendar between the two restores [brings back a deleted file](restored-halves-revive-file.md).
+Its one run killed the front-end of a merge of 1,200 files, and restored the containers under new names, in both orders, into the same cluster and into another. Clients wrote, replaced, deleted and renamed files in the first container meanwhile. Every name and content was right, except in the other cluster with the destination first, where the nodes had been restarted with more uptime in between.

@@ -22,6 +22,7 @@ var Scripts = []Script{
 	{Path: "calls/import-locks-policy.py"},
 	{Path: "calls/import-keeps-ended-policy.py"},
 	{Path: "calls/retaining-flush-drops-append.py"},
+	{Path: "calls/restored-halves-revive-file.py", Long: true},
 	{Path: "calls/flood-passes-budget.py", Long: true},
 	{Path: "access/one-lost-write-ends-all-rules.py", Long: true},
 	{Path: "access/secondary-misses-notes.py", Long: true},

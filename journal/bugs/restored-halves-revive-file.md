@@ -1,0 +1,23 @@
+# restored-halves-revive-file: a rename that is restored in parts brings back a deleted file after a step of the calendar
+
+## How it showed
+
+If a file had both names, and the new one has been deleted, whoever finishes its rename "leaves the file at its old name" (`docs/reference/data-lake.md`).
+
+An independent test of the fix for [rename-restored-in-parts](rename-restored-in-parts.md) restored a rename's destination into another cluster, and deleted such a file there. It set the calendar back by 40 s, and restored the source. The rename was finished, and the file was back under its new name. It showed in 2 runs of 2 at 2b0e7ce8. In the control the calendar stays as it is, and that passed its one run.
+
+## Cause
+
+`resumeRename`, in `internal/backup/rename_records.go`, moves the record's `MovesUpTo` by the shift of the source's restore. `admitResumed` compares that with the run times of the destination's departures. So if the source's shift is the greater, a delete that followed the first restore seems to be from before the rename.
+
+## Fix
+
+It is open.
+
+## Tests
+
+`test/known/scripts/calls/restored-halves-revive-file.py`.
+
+## Cost
+
+Nothing has been changed.
