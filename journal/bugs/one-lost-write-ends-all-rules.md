@@ -4,7 +4,7 @@
 
 A range may lose all an account's rules only if it "goes back past changes to the rules of over 1,000" of its resources (`docs/reference/recovery.md`).
 
-An independent test on real processes created 1,250 public containers, stopped one coordinator, and created one more. A recovery from that coordinator gave up only the last. The other 1,250 were there, but all were private. That was so in 2 runs of 2 that set the case up, at 2b0e7ce8. The control has 1,200 containers, which stayed public in its one such run.
+An independent test on real processes created 1,250 public containers, stopped one coordinator, and created one more. A recovery from that coordinator gave up only the last. The other 1,250 were there, but all were private. That was so in 2 runs of 2 that set the case up, at 2b0e7ce8. The control has 1,200 containers, which stayed public in 2 runs of 2. In one more run, on a busy machine, 467 were private after 20 s.
 With an earlier form of the script, one run also lost 490 containers, and in two others reads kept getting 503 after the recovery. One of those two was a control, and their cause was not examined.
 
 ## Cause
