@@ -23,9 +23,15 @@ By reading, `truncateTail` would give the tail up once the node counts as down. 
 While a tail's only copy is on a node that is suspect or limping, as that of such a failover is, a fence waits up to a second for the sound replicas. For any other tail with one copy it waits 50 ms. With all three reports, the seal has two copies.
 The fence before a truncation leaves out the nodes that are down, so that it finds a length which can be read.
 
+If the third replica is away for longer than that second, the tail is given up once its node counts as down. That no longer waits for a copy in flight, whose result is discarded if the extent has become shorter.
+It also takes only one other replica, if the seal rule can rule on that alone, as it would have had the ailing node not answered the first fence. The model has always allowed both.
+
 ## Tests
 
 `TestNoSealKeepsATailThatOnlyAnAilingNodeHas`, in `internal/stream/manager`, has a case for each. In the script's runs with the fix, no failover of nine took over 2.4 s.
+
+`TestAnOwnerLosesItsLargePacketsWhileAnotherReplicaIsAway`, in the simulation, cuts the third replica off for 3 s, 6 s or a minute. Without the second part of the fix the gap was 13.5 s in the first two cases, and no write had succeeded 10 s into the third. With it the gap is 5.4 s in each.
+`TestACopyThatOutlastsATruncationDoesNotCount`, in `internal/stream/manager`, has the late copy.
 
 ## Cost
 
@@ -33,6 +39,6 @@ A takeover from an ailing node can take a second longer, and any other 45 ms, if
 
 ## Tried and failed
 
-Mending only the truncation left a gap of 14.7 s in one run. By reading, it waits for a repair that began before the node counted as down. That wait remains if a second replica's node stalls at the same moment.
+Mending only the truncation left a gap of 14.7 s in one run. By reading, it waited for a repair that began before the node counted as down.
 
 Waiting a second for every tail with one copy failed the story `doubtful_tail`, in which a takeover has 200 ms.

@@ -68,3 +68,35 @@ func TestANodeThatOnlyTheLeaderCannotHearIsNotRepaired(t *testing.T) {
 		c.checkRepair()
 	})
 }
+
+// The old owner still answers the fence, and has a tail that nobody can fetch. The third replica is not there to outvote it.
+func TestAnOwnerLosesItsLargePacketsWhileAnotherReplicaIsAway(t *testing.T) {
+	for _, away := range []time.Duration{3 * time.Second, 6 * time.Second, time.Minute} {
+		t.Run(away.String(), func(t *testing.T) {
+			scenario(t, 6, func(c *cluster) {
+				large := order{Padding: 2 * smallPacketBytes}
+				c.mustWriteWith(0, large)
+				owner, second := c.owner(0), c.logReplicas(c.rangeOf(ledgerKey(0)))[0]
+				var began time.Time
+				pending := c.amidWrite(c.sendingOnce(0), large, func() {
+					began = time.Now()
+					c.network.Block(partialCuts(owner.addr)["large packets from it"])
+					c.network.Isolate(second.addr)
+					time.AfterFunc(away, func() {
+						c.network.Mend(second.addr, rpctest.Anywhere)
+						c.network.Mend(rpctest.Anywhere, second.addr)
+					})
+				})
+				c.mustWriteWith(0, large)
+				if gap := time.Since(began); gap > maxGap {
+					c.Errorf("the range took no write for %v", gap)
+				}
+				_ = pending() // It may have taken its place or not.
+				time.Sleep(away)
+				c.heal()
+				c.checkService()
+				c.checkRepair()
+			})
+		})
+	}
+}

@@ -85,6 +85,9 @@ func (rp *repairer) copy(errand *errand, plan copyPlan, arrival arrival, peer *r
 	rp.locked(func() {
 		errand.end()
 		arrival.end(err == nil, rp.now)
+		if err == nil && plan.extent.length != length { // The inventory that follows finds what the target has now.
+			err = rpc.Errorf(rpc.Unknown, "the extent was truncated meanwhile")
+		}
 		rp.finishCopy(plan, err)
 	})
 	if !rp.awaitMirror() {

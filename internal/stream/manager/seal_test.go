@@ -6,6 +6,7 @@ import (
 
 	"strake/internal/disk/disktest"
 	"strake/internal/rpc"
+	"strake/internal/rpc/rpctest"
 	"strake/internal/stream"
 	"strake/internal/stream/stamps"
 )
@@ -218,6 +219,35 @@ func TestNoSealKeepsATailThatOnlyAnAilingNodeHas(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestACopyThatOutlastsATruncationDoesNotCount(t *testing.T) {
+	withCluster(t, 3, 1, func(c *cluster) {
+		log, _ := c.openLog()
+		c.append(log, 2, c.nodes["a1"].Node)
+		c.network.Block(rpctest.Filter{From: "a1", To: rpctest.Anywhere, OverBytes: int(piece)})
+		c.nodes["a1"].mute.Store(true)
+		c.network.Hold(2*uncertainGrace, func(_, to string) bool { return to == "c1" })
+		c.takeOver()
+		c.await("the truncation", 7*time.Second, func() bool { return c.locate(log.ID).Length == 2*piece })
+		time.Sleep(time.Second) // The nodes hear of it.
+		c.manager.locked(func() {
+			if c.manager.repairer.copyTarget(c.manager.meta.extents[log.ID]) == nil {
+				c.Error("no copy is in flight")
+			}
+		})
+		c.network.Heal()
+		time.Sleep(time.Minute)
+		for _, id := range []string{"b1", "c1"} {
+			held, err := stream.Inventory.Call(c.Context(), c.client.Peer(id), 0)
+			c.must(err)
+			for _, r := range held {
+				if r.Extent == log.ID && r.Length != 2*piece {
+					c.Errorf("%s has %+v", id, r)
+				}
+			}
+		}
+	})
 }
 
 func TestNoSealRestsOnATailThatCannotBeCopied(t *testing.T) {

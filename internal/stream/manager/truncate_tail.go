@@ -20,18 +20,18 @@ func (sl *sealer) confirmTails() {
 }
 
 // tailMayBeLost reports whether an unconfirmed extent has no whole replica within
-// reach, and enough others for the seal rule to be tried again.
+// reach, and another with which the seal rule can be tried again.
 func (e *extent) tailMayBeLost() bool {
-	return e.unconfirmed && !e.readable() && len(e.sources()) >= 2
+	return e.unconfirmed && !e.readable() && len(e.sources()) > 0
 }
 
 // truncateTail cuts a sealed extent back to what the seal rule makes of the
 // replicas that are left, unless they lack bytes that are known to have been
 // acknowledged: then both disks are old, and only the absent replica can help.
-// A copy in flight would be of the old length.
+// It does not wait for a copy in flight, which may be waiting for that replica.
 func (sl *sealer) truncateTail(e *extent, evidence *evidence) {
 	r, ok := SealRule(evidence.reports)
-	if !ok || r.Length >= e.length || r.Length < e.acknowledged || sl.repairer.copyTarget(e) != nil {
+	if !ok || r.Length >= e.length || r.Length < e.acknowledged {
 		return
 	}
 	sl.announce("extent %d has lost the only copy of %d bytes that were never acknowledged, and now ends before them", e.id, e.length-r.Length)
