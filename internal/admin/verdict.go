@@ -127,7 +127,7 @@ func recoveryWaiting(s *Status) string {
 }
 
 func joinWaiting(s *Status) string {
-	const advice = " cannot store the list of nodes, and new nodes join only once two racks have." +
+	const advice = " cannot store the list of nodes, and new nodes join only once three racks have, or two of three." +
 		" Bring those back or, if their disks are gone for good, see strake node write-off --help."
 	return sentence(s.Streams.JoiningAwaits, "Node %s"+advice, "Nodes %s"+advice)
 }

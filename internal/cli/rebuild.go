@@ -44,7 +44,7 @@ If it is interrupted, run it again.
 
 No acknowledged write is lost if the nodes that cannot be read are all in one rack, and no other has
 an old copy of a disk. This goes on only with --accept-data-loss if they are in more racks, or if
-only two racks can be read and a node there has restarted, since nothing can show that its disk is not old.
+only two racks can be read in full and a node has restarted, since nothing can show that its disk is not old.
 Once every node is up, strake status then says writes-forgotten if any writes were.
 
 Two recoveries that knew nothing of each other leave the nodes on two branches. This command then
@@ -166,7 +166,7 @@ func doubtAboutState(found mirror.Finding) string {
 	}
 	// Two racks may have taken the latest changes, or the news of other nodes that have those.
 	if len(found.Unread) > 0 && len(found.ReadRacks) < stream.Replicas && len(found.Restarted) > 0 {
-		return fmt.Sprintf("only %d racks could be read, so the latest changes may be missing if %s has come back with an old copy of a disk",
+		return fmt.Sprintf("only %d racks could be read in full, so the latest changes may be missing if %s has come back with an old copy of a disk",
 			len(found.ReadRacks), strings.Join(memberIDs(found.Restarted), " or "))
 	}
 	return ""

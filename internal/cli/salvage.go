@@ -99,10 +99,10 @@ run this.
 If they are off, this loses nothing, and they may be started again later. If they are running, a
 range may have two owners until they are heard again, and what the old one acknowledges is lost.
 
-New nodes join only once earlier ones in two racks have stored a list that names them. If only one
-rack is left, strake status says join-waiting. Run this only if the disks of the other nodes will
-never be used again. They know nothing of the new nodes, so a rebuild from them, with an old copy
-of this directory, could go back to before now without a warning.`,
+New nodes join only once earlier ones in three racks, or in two of a cluster's three, have stored a
+list that names them. If fewer are left, strake status says join-waiting. Run this only if the
+disks of the other nodes will never be used again. They know nothing of the new nodes, so a rebuild
+from them, with an old copy of this directory, could go back to before now without a warning.`,
 	}
 	return onLeader(cmd, dangerous(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		nodes, err := stream.WriteOff.Call(cmd.Context(), client.Leader, rpc.None{})

@@ -14,7 +14,7 @@ Each command wrote back the description that it had loaded at its start, with no
 
 The [first fix](#the-first-fix) left two cases, and gave a proof that one had no fix. That proof assumed that a cluster must replace two racks without their knowledge. Consensus protocols forbid that, and format 7 does too.
 
-- A new node gets no extent and no mirror until members in three racks have synced a node list that names it, or in two if no third is up. With one rack left it waits for `strake node write-off`.
+- A new node gets no extent and no mirror until members in three racks have synced a node list that names it, or in two if the cluster has only three. With fewer left it waits for `strake node write-off`.
 - After a forced recovery the manager reads each node's list before it replaces it, and records the nodes that it had forgotten. A takeover then waits for them as for any other. That ends the second owner on nodes that joined later.
 - A coordinator has one valid key: that of the replacement which no other names. Two that knew nothing of each other are both void until a third names both. Generations and their clock are only read.
 
@@ -29,16 +29,22 @@ These were the choices.
 - **A deadlock that I nearly built.** After a full stop nobody joins until the mirror has been checked. That check may wait for the removal of dead nodes, which needs three racks. So a node that is ready to join counts for a removal then.
 - **The calls by which nodes introduce themselves** were to go. They stay, since nodes that joined at format 6 have no such guarantee.
 
-The cost is that a cluster with one rack left does not repair itself onto new nodes until an operator acts.
+The cost is that a cluster with one rack left, or two of four or more, does not repair itself onto new nodes until an operator acts.
 
 `TestARebuildDoubtsAMirrorThatOnlyNodesInNoListHavePassed` now passes, and `TestTwoReplacementsThatKnewNothingOfEachOtherAreVoidUntilAThirdNamesBoth` replaces the two expected failures about clocks.
 Those of `joining_test.go`, in `internal/stream/manager`, are new.
 
-These limits remain, by reading.
+### Two racks of many
 
-- A node that joined while only two racks were up is known to just those, until the others hear a heartbeat's answer. A rebuild misses it if one of the two is unread and the other has an old disk.
-  A forced recovery misses it if both are cut off, and three other racks that have been down since it joined are up.
-- A disk that returns after it was written off for a join can lead a rebuild back in time, if the new nodes are down and the directory is old.
+At first two racks sufficed whenever no third was up. A node that joined then was known to just those. If both were cut off with it, a forced recovery among three other racks missed it, and let takeovers go on while an old owner could have a log in three racks.
+`TestNoNodeJoinsThatARecoveryCouldMiss` showed that with five racks, in virtual time. A rebuild could miss the node too, if one of the two was unread and the other had an old disk.
+
+Two racks now suffice only where they are a majority. A larger cluster gives its third rack the whole 3 s of the call: `TestALargerClusterWaitsForASlowThirdRack`. The other way was to have every recovery wait for two absent racks, but a rebuild is promised to do without two.
+
+In a cluster of three, [the rebuild asks](rebuild-misses-node.md) in that case. It did not if the unread node's rack had another node that answered. Only a rack that has been read in full now counts: `TestARackWithAnUnreadNodeDoesNotCountAsRead`.
+So after a full stop of three racks, one lost node makes a rebuild ask for `--accept-data-loss`, as one lost rack did.
+
+A disk that returns after it was written off for a join can still [lead a rebuild back in time](written-off-disk.md), if the new nodes are down and the directory is old. The operator has then declared, with `--accept-data-loss`, that it would never be used again.
 
 ## The first fix
 

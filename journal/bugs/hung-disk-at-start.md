@@ -37,6 +37,9 @@ A node that has lost `known.json` asks its disks for its founding. Two ways to s
   They kept the old founding for good, and refused their own disks even after a restart with those sound. A rebuild asked for `--accept-data-loss`, and a blob was then read with the old cluster's content.
   A node that waits sees both foundings, and refuses to start: `TestANodeTakesNoFoundingFromAStaleDiskWhileItsOwnHangs`, in `internal/node`.
 
+A third way was worked out, and not built: to open no disk until a leader has named its founding, and then go on without the hung one. That keeps stale disks out of a rebuild. But a new node and a reinstalled one whose only labelled disk hangs
+have the same folder, and the same disks that answer. To start the first is therefore to let the second join a wrong founding, as in the first attempt. Only a founding that `strake node add` writes into the folder could tell them apart.
+
 ## Attempts to break it
 
 A FUSE file system that never answers was mounted over the `data_dir` of a real node, so that every call hung. Without the fix the node had not started after 30 s. With it the node was up in 11 s, took writes and a new disk, and the cluster was healthy once the mount was gone.

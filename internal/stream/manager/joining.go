@@ -12,14 +12,14 @@ import (
 )
 
 // A new node gets no extent and no part of the mirror until the node list that names it is on the disks of earlier members
-// in three racks, or in two if no third is up. A rebuild that misses at most one rack of the nodes that it knows
-// then meets that list, however old its own is. So does a forced recovery, which must fence the new node too.
+// in three racks, or in two of a cluster's three. A rebuild that has no doubt then meets that list, however old its own is.
+// So does a forced recovery, which must fence the new node too: the racks that lack the list can neither take a write nor let a node join.
 
 const (
 	syncListTimeout = 3 * time.Second
 	joinRetryPause  = 500 * time.Millisecond
 
-	// Once two racks have stored the list, a third that takes longer than this counts as not up. The new node may be its relief.
+	// Once two racks of three have stored the list, a third that takes longer than this counts as not up. The new node may be its relief.
 	thirdRackGrace = 500 * time.Millisecond
 
 	leastKeeperRacks = 2
@@ -65,13 +65,16 @@ func (n *node) isReadyToJoin() bool {
 }
 
 // neededRacks is in how many racks the list must be stored before a node joins.
-// Fewer than two do only while the cluster has no more, or once the others have been written off.
+// Fewer than leastRacks do only once the others have been written off.
 func neededRacks(withMembers, up int, waitWaived bool) int {
 	if waitWaived {
 		return min(up, stream.Replicas)
 	}
-	return min(max(up, min(withMembers, leastKeeperRacks)), stream.Replicas)
+	return min(max(up, leastRacks(withMembers)), stream.Replicas)
 }
+
+// leastRacks is a majority, or else as many as a recovery waits for.
+func leastRacks(withMembers int) int { return min(withMembers, withMembers/2+1, stream.Replicas) }
 
 // listKeepers are the members that may be asked to store the node list.
 type listKeepers []*node
@@ -167,7 +170,11 @@ func (jc *joinController) spreadList(joiners []*node) (await func() (synced int)
 			outcomes <- listOutcome{n, err == nil}
 		}()
 	}
-	return func() int { return jc.awaitLists(asked, outcomes) }
+	grace := thirdRackGrace
+	if withMembers, _ := jc.listKeepers().racks(); leastRacks(withMembers) > leastKeeperRacks {
+		grace = syncListTimeout
+	}
+	return func() int { return jc.awaitLists(asked, outcomes, grace) }
 }
 
 type listOutcome struct {
@@ -176,7 +183,7 @@ type listOutcome struct {
 }
 
 // awaitLists returns in how many racks the list has been stored, and notes which members could not store it in time.
-func (jc *joinController) awaitLists(asked []*node, outcomes <-chan listOutcome) (synced int) {
+func (jc *joinController) awaitLists(asked []*node, outcomes <-chan listOutcome, grace time.Duration) (synced int) {
 	late := slices.Clone(asked)
 	var graceOver <-chan time.Time
 	for synced < stream.Replicas && jc.mayYetStore(late, synced) {
@@ -188,7 +195,7 @@ func (jc *joinController) awaitLists(asked []*node, outcomes <-chan listOutcome)
 				synced++
 			}
 			if synced == leastKeeperRacks && graceOver == nil {
-				graceOver = time.After(thirdRackGrace)
+				graceOver = time.After(grace)
 			}
 		case <-graceOver:
 			jc.locked(func() {

@@ -22,7 +22,9 @@ func TestInHowManyRacksTheListMustBeStored(t *testing.T) {
 		"the second rack":       {1, 1, false, 1},
 		"the only rack is down": {1, 0, false, 1},
 		"all are up":            {20, 20, false, 3},
-		"no third is up":        {5, 2, false, 2},
+		"no third is up":        {3, 2, false, 2},
+		"two are no majority":   {4, 2, false, 3},
+		"but are all there is":  {4, 2, true, 2},
 		"one is left":           {3, 1, false, 2},
 		"they are written off":  {3, 1, true, 1},
 		"and have come back":    {3, 3, true, 3},
@@ -174,6 +176,59 @@ func TestARecoveryWaitsForNodesThatJoinedAfterItsSurvivorsTime(t *testing.T) {
 		}
 		c.network.Heal()
 		c.await("takeovers to go on", 10*time.Second, c.manager.Writable)
+	})
+}
+
+// The racks that were down never hear of the new node. After the recovery they are all that can be reached.
+func TestNoNodeJoinsThatARecoveryCouldMiss(t *testing.T) {
+	withCluster(t, 5, 1, func(c *cluster) {
+		recoverFrom, away := c.store.Survivor(), []string{"c1", "d1", "e1"}
+		c.kill(away...)
+		c.add(member(5, 0))
+		time.Sleep(time.Minute)
+		status := c.status()
+		hasJoined := slices.Contains(status.Mirror.Nodes, "f1")
+		if !hasJoined && !slices.Equal(status.JoiningAwaits, away) {
+			c.Errorf("it waits for %v", status.JoiningAwaits)
+		}
+		for _, id := range []string{"a1", "b1", "f1"} {
+			c.network.Isolate(id)
+		}
+		recoverFrom()
+		c.newTerm()
+		c.start(away...)
+		time.Sleep(10 * time.Second)
+		if hasJoined && c.manager.Writable() {
+			c.Error("takeovers go on, though an old owner may have a log in three racks")
+		}
+		c.network.Heal()
+		c.awaitUp(6)
+	})
+}
+
+// Its other node may have been the rack's only one to store the list, or the latest changes.
+func TestARackWithAnUnreadNodeDoesNotCountAsRead(t *testing.T) {
+	withCluster(t, 3, 2, func(c *cluster) {
+		c.kill("a1")
+		found, err := mirror.Read(c.Context(), c.client, []rpc.Node{member(1, 0)})
+		if err != nil || len(found.ReadRacks) != 2 {
+			c.Errorf("the racks %v count as read: %v", found.ReadRacks, err)
+		}
+	})
+}
+
+func TestALargerClusterWaitsForASlowThirdRack(t *testing.T) {
+	withCluster(t, 4, 1, func(c *cluster) {
+		c.kill("d1")
+		c.nodes["c1"].disk.SetLatency(thirdRackGrace)
+		c.add(member(4, 0))
+		c.await("it to join", 20*time.Second, func() bool {
+			return slices.ContainsFunc(c.status().Nodes, func(n stream.NodeStatus) bool { return n.Node.ID == "e1" && n.Up })
+		})
+		if racks := c.racksThatList("e1", "a1", "b1", "c1"); racks != stream.Replicas {
+			c.Errorf("%d racks know of it", racks)
+		}
+		c.nodes["c1"].disk.SetLatency(0)
 	})
 }
 

@@ -30,7 +30,7 @@ type Finding struct {
 	// Unread are the nodes that did not answer, have no data, or could not give all that they hold of the
 	// mirror. If they are in one rack, and the mirror has no Gap, it holds every change that was acted on.
 	Unread []rpc.Node
-	// ReadRacks are those of the other nodes. Restarted are those among them that may have come back with an old disk, since no manager is known to have used them.
+	// ReadRacks are those with no such node. Restarted are the nodes that were read, but may have come back with an old disk, since no manager is known to have used them.
 	ReadRacks []string
 	Restarted []rpc.Node
 	// UnknownNodes belong to another incarnation. They are also Unread.
@@ -83,7 +83,8 @@ func ReadBranch(ctx context.Context, endpoint *rpc.Endpoint, nodes []rpc.Node, i
 		}
 	}
 	f.Order, f.Abandoned = orderFor(reports, chosen, others), others
-	f.Recovery, f.ReadRacks = f.Order.Number, racksOf(read)
+	unreadRacks := f.UnreadRacks()
+	f.Recovery, f.ReadRacks = f.Order.Number, slices.DeleteFunc(racksOf(read), func(rack string) bool { return slices.Contains(unreadRacks, rack) })
 	var recoveries uint64
 	f.State, recoveries, f.Gap, err = found.assemble()
 	if len(chosen.Lineage) == 0 {
