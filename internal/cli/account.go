@@ -48,6 +48,8 @@ func onAccounts(use, short string, act func(*cobra.Command, accounts, []string) 
 		if err != nil {
 			return err
 		}
+		registry, finish := registry.Remembering(ctx, frontendsOf(client))
+		defer finish()
 		return act(cmd, accounts{registry, client.Cluster, account.Scales{Endpoint: client.Endpoint, Leader: client.Leader}, client}, args)
 	})
 }

@@ -29,40 +29,64 @@ func (s storedAccess) checksum() uint32 {
 }
 
 // addAccessMemory starts afresh if the file is damaged or another cluster's. No request waits for its disk.
-func (p *process) addAccessMemory(accounts account.Registry) (*account.Memory, withdrawal.File) {
+func (p *process) addAccessMemory(accounts account.Registry) (_ *account.Memory, _ withdrawal.File, awaitSaved func(context.Context) error) {
 	path := filepath.Join(filepath.Dir(p.config.path), accessFile)
 	var stored storedAccess
 	encoded, _ := os.ReadFile(path)
 	if json.Unmarshal(encoded, &stored) != nil || stored.Checksum != stored.checksum() || stored.Cluster != p.config.Cluster {
 		stored = storedAccess{Cluster: p.config.Cluster}
 	}
-	unsaved := make(chan storedAccess, 1)
+	var mu sync.Mutex
+	changed, flushes := make(chan struct{}, 1), make(chan chan struct{})
+	write := func() {
+		mu.Lock()
+		latest := stored
+		mu.Unlock()
+		latest.Checksum = latest.checksum()
+		if err := writeJSON(path, latest); err != nil {
+			p.log.Error("cannot store what the node knows of the accounts' credentials", "file", path, "error", err)
+		}
+	}
 	p.parts = append(p.parts, part{name: "memory of access", run: infallible(func(ctx context.Context) {
 		for {
 			select {
 			case <-ctx.Done():
 				return
-			case latest := <-unsaved:
-				latest.Checksum = latest.checksum()
-				if err := writeJSON(path, latest); err != nil {
-					p.log.Error("cannot store what the node knows of the accounts' credentials", "file", path, "error", err)
+			case <-changed:
+				write()
+			case done := <-flushes:
+				if len(changed) > 0 {
+					<-changed
+					write()
 				}
+				close(done)
 			}
 		}
 	})})
-	var mu sync.Mutex
+	awaitSaved = func(ctx context.Context) error {
+		done := make(chan struct{})
+		select {
+		case flushes <- done:
+		case <-ctx.Done():
+		}
+		select {
+		case <-done:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 	save := func(change func()) {
 		mu.Lock()
 		defer mu.Unlock()
 		change()
 		select {
-		case <-unsaved:
+		case changed <- struct{}{}:
 		default:
 		}
-		unsaved <- stored
 	}
 	saveAccounts := func(known map[string]account.Remembered) { save(func() { stored.Accounts = known }) }
 	saveNotes := func(notes map[string][]withdrawal.Note) { save(func() { stored.Withdrawals = notes }) }
 	isRemoved := func(node string) bool { return p.membership.Current().Removes(node) }
-	return &account.Memory{Registry: accounts, Node: p.config.ID, Log: p.log, IsRemoved: isRemoved, Known: stored.Accounts, Save: saveAccounts}, withdrawal.File{Node: p.config.ID, IsRemoved: isRemoved, Saved: stored.Withdrawals, Save: saveNotes}
+	return &account.Memory{Registry: accounts, Node: p.config.ID, Log: p.log, IsRemoved: isRemoved, Known: stored.Accounts, Save: saveAccounts}, withdrawal.File{Node: p.config.ID, IsRemoved: isRemoved, Saved: stored.Withdrawals, Save: saveNotes}, awaitSaved
 }

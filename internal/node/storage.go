@@ -140,7 +140,7 @@ func (p *process) addFrontend(streams *client.Client, routes *router.Router) err
 		}
 		config.Accounts = append(config.Accounts, decoded)
 	}
-	memory, withdrawals := p.addAccessMemory(account.Registry{Executor: routes, Configured: config.Accounts})
+	memory, withdrawals, awaitSaved := p.addAccessMemory(account.Registry{Executor: routes, Configured: config.Accounts})
 	config.CheckAccounts, config.IsCheckDue, config.Withdrawals = memory.Admit, memory.IsDue, withdrawals
 	clients := p.config.Network.ForClients()
 	blob, blobErr := p.listen(clients, clients.BlobPort)
@@ -150,7 +150,7 @@ func (p *process) addFrontend(streams *client.Client, routes *router.Router) err
 		return err
 	}
 	f := frontend.New(config)
-	account.ServeFrontend(p.endpoint, memory.Answerer(), f.ReloadAccounts, f.StoreKeyUse)
+	account.ServeFrontend(p.endpoint, memory.Answerer(), f.ReloadAccounts, f.StoreKeyUse, awaitSaved)
 	admin.ServeTraffic(p.endpoint, f.Meter())
 	p.sources.Router, p.sources.Traffic, p.traffic = routes.Stats, f.Meter().Totals, f.Stats
 	serve := func(ctx context.Context) error {

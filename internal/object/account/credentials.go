@@ -81,6 +81,20 @@ func (r record) credentials() (all []fingerprint) {
 	return all
 }
 
+func hasFingerprint(sorted []fingerprint, f fingerprint) bool {
+	_, found := slices.BinarySearch(sorted, f)
+	return found
+}
+
+// endsCredentialOf reports whether a Memory must know of r. Old is zero if there was no row. It is false before format 8.
+func (r record) endsCredentialOf(old record) bool {
+	if r.AccessVersion == old.AccessVersion || old.Name == "" && !r.Amends {
+		return false
+	}
+	kept := r.credentials()
+	return slices.ContainsFunc(old.credentials(), func(f fingerprint) bool { return !hasFingerprint(kept, f) })
+}
+
 // accessVersionOf returns the AccessVersion with which r is to replace old.
 func (s Snapshot) accessVersionOf(r, old record) uint64 {
 	if r.AccessVersion > old.AccessVersion || s.Format() < format.V8 || slices.Equal(r.credentials(), old.credentials()) {

@@ -123,10 +123,7 @@ func (m *Memory) withFormerKeys() []Account {
 // withdrawAgain is for a record that has gone back.
 func (m *Memory) withdrawAgain(s Snapshot, r record) record {
 	known := m.Known[r.Name]
-	isKnown := func(f fingerprint) bool {
-		_, found := slices.BinarySearch(known.Credentials, f)
-		return found
-	}
+	isKnown := func(f fingerprint) bool { return hasFingerprint(known.Credentials, f) }
 	for slot, key := range r.Keys { // The row may have been given its own copy of a configured key since.
 		if configured := keyAmong(m.Registry.Configured, r.Name, slot); len(key) == 0 && isKnown(keyFingerprint(slot, configured)) {
 			r.Keys[slot] = configured

@@ -33,7 +33,8 @@ type Registry struct {
 	Served     []Account // As the front-ends' own configuration has them. Only a restore needs that.
 	Random     io.Reader // The source of keys: crypto/rand's Reader.
 
-	latest *Snapshot // If not nil, the rows as its last change left them.
+	onWithdrawal func()    // See Remembering.
+	latest       *Snapshot // If not nil, the rows as its last change left them.
 }
 
 // ForManyChanges returns a Registry for one goroutine, which reads all the accounts only when another has changed them.
@@ -171,6 +172,9 @@ func (g Registry) change(ctx context.Context, name string, decide func(Snapshot)
 		}
 		if err == nil {
 			*latest = s.after(r)
+		}
+		if err == nil && g.onWithdrawal != nil && r.endsCredentialOf(old) {
+			g.onWithdrawal()
 		}
 		if err == nil && r.withdrawsAccessOf(old) {
 			err = catalog.FinishRevocation(ctx, g.Executor, KeyScope(name))
