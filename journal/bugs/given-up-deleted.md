@@ -30,6 +30,10 @@ Such an extent is never coded, and every node gives a new inventory when it is s
 
 Two ways with a late disk remain, as [moved-log](moved-log.md#limits) says. In one the operator has taken the disk off the list, and so has said that it is gone.
 The other could be closed by giving no copy to a node with a failed disk. In a small cluster that would leave live data at two copies for the sake of bytes that were given up, so it was not done.
+Nor can the node keep the longer of the two by itself. It does not know which lengths were forced, and would otherwise give up a sound replica for a damaged one.
+
+Neither way breaks a promise. An operator has given those bytes up with `--accept-data-loss`, no command serves them again, and the deletion follows the record of that seal or of a drop.
+[The runbook](../../docs/reference/runbook.md#seal-waiting) offers to keep them only within these limits.
 
 ## Attempts to break it
 
