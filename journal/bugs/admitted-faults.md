@@ -56,7 +56,7 @@ These were in the documents and the journal, or were noted in passing by those w
 
 | what | outcome |
 | --- | --- |
-| Losing the first range while no coordinator leads stops every front-end. | Open: [first-range](first-range.md) |
+| Losing the first range while no coordinator leads stops every front-end. | Fixed: [first-range](first-range.md) |
 | A root can outgrow one call. | Fixed: [large-root](large-root.md) |
 | A large copy into another range needs a leader. | Open: [small-hangs](small-hangs.md) |
 | A download broke off after a short stall of its front-end. | Fixed: [small-hangs](small-hangs.md) |
@@ -65,8 +65,8 @@ These were in the documents and the journal, or were noted in passing by those w
 | A node that had never started could not be removed. | Fixed: [revocation](revocation.md) |
 | One hung disk kept its node from starting. | Fixed, but for its first start and a coordinator's `data_dir`: [hung-disk-at-start](hung-disk-at-start.md#left) |
 | Two stalls, of 25 and 63 s, with a hung disk on a busy machine whose disks may have been full. | Not reproduced, and so not explained. With [hung-read](hung-read.md) fixed, five disks hung in turn for 14 s on ext4, and five on XFS, at load averages of 58 to 90 on 32 cores. No write waited over 1.5 s. Those disks were not full. In two more runs five disks that were 77 to 93% full hung in turn for 20 s, by the fault file, and no write waited over 0.2 s. |
-| On 200 small machines a hot depot took its range out of service. | Open: [crowded-owner](crowded-owner.md). It was reproduced with 200 nodes in virtual time, and not on those machines. |
-| 600 starved nodes once had a gap of 19.9 s. | Open: [many-nodes](many-nodes.md). That gap was probably [slow-open](slow-open.md), but four runs of eight since had gaps of 11 to 14 s, and one on a slower machine had 33 s. Nothing was lost. |
+| On 200 small machines a hot depot took its range out of service. | Fixed: [crowded-owner](crowded-owner.md). It was reproduced with 200 nodes in virtual time, and not on those machines. |
+| 600 starved nodes once had a gap of 19.9 s. | Fixed: [many-nodes](many-nodes.md). That gap was probably [slow-open](slow-open.md). Before the fix, four runs of eight had gaps of 11 to 14 s, and one on a slower machine had 33 s. Nothing was lost. |
 | On a starved machine, small requests were answered after more than 10 s. | Fixed: [late-answer](late-answer.md) |
 | After several changes of leader, a narrow link may move nothing. | Fixed in part: [patient-leader](patient-leader.md) |
 | With 2 Mbit/s between pairs of racks, requests waited over 10 s. | Fixed: [unreachable-owner](unreachable-owner.md). In one more run of 50 s, at a load average of 100, the longest gap through one front-end was 1.7 s. |

@@ -36,7 +36,25 @@ A third attempt had the other shares give way once the cache could give no more.
 | The memtables cede up to half, bodies count up to four times, and no buffers of over 8 KiB are kept. | 134, 181 |
 | The owner's credit shrinks to an eighth, and a request with such a body takes up to four places. | 118, 119 |
 
-The last wrote 17,000 to 20,000 rows. With rows of 420 kB it still reached 150 and 126 MiB, and 123 once those took more places too. It has not been merged, since it has yet to pass the other tests of overload.
+The last wrote 17,000 to 20,000 rows. With rows of 420 kB it still reached 150 and 126 MiB, and 123 once those took more places too.
+
+That draft was then measured with `strake bench rows`, for 8 s on four nodes of 128 MiB with one processor each, writing rows of 30 kB to 300 partition keys. Each figure is one run, at load averages of about 30, and the last two rows at 45 to 65.
+
+| program | clients | highest peak, MiB | rows a second | longest gap, s | retries |
+| --- | --- | --- | --- | --- | --- |
+| unchanged | 300 | 115 | 3,783 | 0.8 | 0 |
+| the draft | 300 | 113 | 2,932 | 0.9 | 476 |
+| unchanged | 2,000 | 196 | 2,654 | 3.6 | 1,085 |
+| the draft | 2,000 | 114 | 799 | 9.7 | 49,165 |
+| unchanged | 3,000 | 197 | 875 | 9.2 | 15,435 |
+| a second draft | 3,000 | 118 and 120 | 305 and 298 | 13.9 and 14.7 | 27,006 and 25,169 |
+
+So the draft refused writes that had fitted. The second takes no more places, and gives way only once the heap has four fifths of its limit. It kept the budget too, but writes waited for over 10 s where they had not, so neither was merged.
+With 3,000 clients and eight ranges, a write took about 4 ms of a processor, against 1.6. The likely reason is that 550 waiting requests, with their buffers and stacks, help to keep about 60 MiB of the heap's 84 live, so that Go collects ten to twenty times a second.
+
+Counting bodies up to sixteen times did not help. Counting bodies alone, with no change at the owner, left a single owner at 163 MiB. A fix would have to make a waiting request cheaper first.
+
+The unchanged program also reached 155 MiB in one run with 2,000 senders of queue messages of 40 kB. With as many writers of blobs of 30 kB it reached 115.
 
 ## Cost
 
