@@ -167,9 +167,9 @@ func hasMoved(dir string, added []string) bool {
 }
 
 // isSeenToHaveMoved is hasMoved for a disk that may have only just begun to hang.
-func isSeenToHaveMoved(dir string, added []string) bool {
+func (k *diskKeeper) isSeenToHaveMoved(dir string, added []string) bool {
 	answer := make(chan bool, 1)
-	go func() { answer <- hasMoved(dir, added) }()
+	go func() { answer <- k.hasMoved(dir, added) }()
 	moved, _ := wait.Within(context.Background(), answer, dataDirHungAfter)
 	return moved
 }
@@ -196,7 +196,7 @@ func (k *diskKeeper) update(config *Config, asked bool) (finished bool) {
 		switch {
 		case slices.Contains(wanted, d.Name):
 			k.node.Keep(d.Name, config.isLogDisk(k.config.DataDir, d.Name))
-		case k.node.CanDrain(d.Name) && (d.Hung || !isSeenToHaveMoved(d.Name, added)):
+		case k.node.CanDrain(d.Name) && (d.Hung || !k.isSeenToHaveMoved(d.Name, added)):
 			leaving = append(leaving, d.Name)
 		default:
 			letGo(d.Name)

@@ -23,7 +23,8 @@ const extentsDir = "extents"
 // diskKeeper opens a node's disks for its extent node, and follows changes to their list.
 type diskKeeper struct {
 	*process
-	node *extent.Node
+	node     *extent.Node
+	hasMoved func(dir string, added []string) bool // No test can make a real one hang.
 
 	reading sync.Mutex             // Held from reading the file until applied allows for it.
 	applied atomic.Pointer[Config] // The one whose list of disks has been carried out, or nil during a change.
@@ -42,7 +43,7 @@ func (p *process) addExtentNode() (err error) {
 	if !p.config.Has(admin.Extent) {
 		return nil
 	}
-	k := &diskKeeper{process: p, open: map[string]openDisk{}}
+	k := &diskKeeper{process: p, hasMoved: hasMoved, open: map[string]openDisk{}}
 	k.applied.Store(p.config)
 	p.disks = k
 	config := extent.Config{

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"strake/internal/admin"
 	"strake/internal/coordinator"
@@ -14,6 +15,7 @@ import (
 	"strake/internal/rpc/rpctest"
 	"strake/internal/stream"
 	"strake/internal/stream/extent"
+	"strake/internal/wait"
 	"strake/test/must"
 )
 
@@ -21,7 +23,7 @@ import (
 func runDisks(t *testing.T, disks ...string) (*diskKeeper, *rpc.Peer) {
 	config := &Config{ID: "a", DataDir: t.TempDir(), Disks: disks}
 	config.path = filepath.Join(t.TempDir(), "node.toml")
-	k := &diskKeeper{open: map[string]openDisk{}, process: &process{
+	k := &diskKeeper{hasMoved: hasMoved, open: map[string]openDisk{}, process: &process{
 		platform: osPlatform{}, config: config, log: slog.New(slog.DiscardHandler), outside: surroundings{disk: func(real disk.FS) disk.FS { return real }},
 	}}
 	must.Succeed(t, k.openDataDir(t.Context()))
@@ -62,6 +64,23 @@ func TestADiskIsEmptiedThoughAnOldCopyOfItIsListed(t *testing.T) {
 	finished := k.update(&Config{Disks: []string{"copy"}}, true)
 	held := must.Get(stream.Inventory.Call(t.Context(), peer, 0))
 	if finished || len(held) != 2 || !held[0].Writable || !held[1].Writable {
+		t.Errorf("the node holds %+v on %+v; finished: %t", held, k.node.Disks(), finished)
+	}
+}
+
+func TestADiskThatBeginsToHangAsItLeavesTheListIsNeitherAwaitedNorGivenUp(t *testing.T) {
+	t.Parallel()
+	k, peer := runDisks(t, "old")
+	must.Get(stream.Create.Call(t.Context(), peer, stream.CreateRequest{Kind: stream.Log, Extents: []stream.ExtentID{1}}))
+	k.hasMoved = func(string, []string) bool { <-t.Context().Done(); return true }
+
+	updated := make(chan bool, 1)
+	go func() { updated <- k.update(&Config{Disks: []string{"new"}}, true) }()
+	finished, returned := wait.Within(t.Context(), updated, dataDirHungAfter+20*time.Second)
+	if !returned {
+		t.Fatal("the change still waits for the disk")
+	}
+	if held := must.Get(stream.Inventory.Call(t.Context(), peer, 0)); finished || len(held) != 1 || len(k.node.Disks()) != 2 {
 		t.Errorf("the node holds %+v on %+v; finished: %t", held, k.node.Disks(), finished)
 	}
 }

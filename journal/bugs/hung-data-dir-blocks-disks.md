@@ -14,7 +14,7 @@ The node notes at its start whether `data_dir` holds extents, and does not look 
 
 ## Tests
 
-`TestARunningNodeListsItsDisksWithoutLookingIntoItsDataDirectory`, in `internal/node`. The script that showed the bug passed in its one run with the fix.
+`TestARunningNodeListsItsDisksWithoutLookingIntoItsDataDirectory`, in `internal/node`. `TestADiskThatBeginsToHangAsItLeavesTheListIsNeitherAwaitedNorGivenUp` fails without the bound of 5 s. The script that showed the bug passed in its one run with the fix.
 
 ## Cost
 
