@@ -50,6 +50,30 @@ func (a *accountState) renamesIn(only Selection) []blob.Rename {
 	})
 }
 
+// storeStandIns comes before any row is loaded, so that the collector keeps what the renames need however long the restore stalls.
+func (r *restore) storeStandIns(ctx context.Context) error {
+	return r.eachStandIn(ctx, func(ctx context.Context, standIn blob.Rename) error {
+		return r.renameLog().Restore(ctx, standIn, r.shiftOf(standIn.Account))
+	})
+}
+
+func (r *restore) dropStandIns(ctx context.Context) error {
+	return r.eachStandIn(ctx, func(ctx context.Context, standIn blob.Rename) error { return r.renameLog().Drop(ctx, standIn.ID) })
+}
+
+func (r *restore) eachStandIn(ctx context.Context, do func(context.Context, blob.Rename) error) (err error) {
+	for i, staged := range r.stagings() {
+		n := r.names[i]
+		for _, record := range r.renames {
+			fills := n.service == catalog.Containers && n.account == record.Account && n.entry.Name == record.Destination.Container
+			if err == nil && fills && record.Kind != blob.MoreReplaced {
+				err = persist(ctx, func(ctx context.Context) error { return do(ctx, record.StandInFor(staged)) })
+			}
+		}
+	}
+	return err
+}
+
 // resumeRenames follows publish, since front-ends drop the record of a rename whose containers are missing.
 func (r *restore) resumeRenames(ctx context.Context) error {
 	err := r.storeHalves(ctx)

@@ -148,8 +148,8 @@ func Restore(ctx context.Context, c Cluster, a *Archive, options RestoreOptions)
 		return Restored{}, errors.Join(err, r.letGo(ctx))
 	}
 	for _, step := range []func(context.Context) error{
-		r.checkLinks, r.startOverAfterLoss, r.forgetDeletes, r.stage, r.inheritOffsets, r.load, r.fence, r.awaitSecondaries,
-		r.checkLinks, r.checkNoLoss, r.publish, r.checkNoLoss, r.resumeRenames, r.conclude,
+		r.checkLinks, r.startOverAfterLoss, r.forgetDeletes, r.stage, r.inheritOffsets, r.storeStandIns, r.load, r.fence, r.awaitSecondaries,
+		r.checkLinks, r.checkNoLoss, r.publish, r.checkNoLoss, r.resumeRenames, r.dropStandIns, r.conclude,
 	} {
 		if err == nil {
 			err = step(ctx)

@@ -17,6 +17,7 @@ import (
 	"strake/internal/frontend/httpd"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
+	"strake/internal/object/catalog"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/wait"
@@ -111,6 +112,9 @@ func (s *Service) finish(life *background, id string, log *slog.Logger) {
 // isNeeded is for a record that moves nothing by itself.
 func (s *Service) isNeeded(ctx context.Context, record *blob.Rename) (bool, error) {
 	if record.IsHalf() {
+		if _, _, err := s.blobs.Catalog.FindStaged(ctx, record.Restored()); err != catalog.ErrNotStaged {
+			return true, err
+		}
 		return s.blobs.Catalog.IsPublished(ctx, record.Restored())
 	}
 	whole, err := s.renames.Get(ctx, record.WholeID())

@@ -24,7 +24,7 @@ const (
 type departure struct {
 	at Ticks // In run time.
 
-	// unneeded says that the last look found no such rename. It takes two, since a restore stores the records after the rows.
+	// unneeded says that the last look found no such rename. It takes two, since a reading may be old, or miss a record that replaces another.
 	unneeded bool
 }
 

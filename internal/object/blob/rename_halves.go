@@ -24,6 +24,12 @@ func (r Rename) HalfIn(container string, restored catalog.Staging) Rename {
 	return half
 }
 
+// StandInFor returns a half that no other complements. It keeps the departures in a staging of the rename's destination until the restore has stored the record.
+func (r Rename) StandInFor(staged catalog.Staging) Rename {
+	r.ID = "stand-in" + copySeparator + r.ID
+	return r.HalfIn(r.Source.Container, staged)
+}
+
 // IsHalf reports whether HalfIn has made the record.
 func (r *Rename) IsHalf() bool { return r.Kind == SourceHalf || r.Kind == DestinationHalf }
 

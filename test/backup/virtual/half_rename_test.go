@@ -13,6 +13,7 @@ import (
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
+	"strake/internal/partition"
 	"strake/test/harness"
 	"strake/test/must"
 )
@@ -171,5 +172,52 @@ func TestARestoredRenameKnowsACopyFromBeforeFormat8(t *testing.T) {
 		awaitNoRecord(t, c)
 		must.Succeed(t, checkRenamed(t, c, "lake"))
 		must.Succeed(t, checkRenamed(t, c, "copy"))
+	})
+}
+
+// dyingAfter sends no command after the first of a name.
+type dyingAfter struct {
+	partition.Executor
+	name string
+	kill func()
+}
+
+func (d dyingAfter) Execute(ctx context.Context, command *partition.Command, request partition.Request) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if command.Name == d.name {
+		defer d.kill()
+	}
+	return d.Executor.Execute(ctx, command, request)
+}
+
+// The collector removes the note that a copy was deleted after two days, unless its account has the record of an earlier rename.
+func TestAStalledRestoreHasARecordForTheNotesOfDeletedCopies(t *testing.T) {
+	harness.Run(t, harness.Options{Racks: 3}, func(t *testing.T, c *harness.Cluster) {
+		backups := c.Backups(nil)
+		copyFile(t, beginRename(t, c, backups), "lake", format.V8)
+		must.Get(c.Clients().Blobs.DeleteBlob(t.Context(), "lake", "new/file", nil))
+		deleted := blob.TicksOf(time.Now())
+		a := must.Get(backups.Create(t))
+		awaitNoRecord(t, c)
+
+		log := blob.RenameLog{Executor: backups.Accounts.Executor}
+		for _, step := range []string{"ingest.fence", "catalog.publish"} {
+			running, kill := context.WithCancel(t.Context())
+			dying := backups
+			dying.Accounts.Executor = dyingAfter{backups.Accounts.Executor, step, kill}
+			only := backup.Selection{Service: catalog.Containers, Account: c.Account, Name: "lake", As: "copy"}
+			if dying.Restore(running, a, only) == nil {
+				t.Fatalf("the restore has not stopped at %s", step)
+			}
+			time.Sleep(3 * blob.RenameGrace) // The time is virtual.
+			if !slices.ContainsFunc(must.Get(log.All(t.Context())), func(r blob.Rename) bool { return r.Account == c.Account && r.MovesUpTo < deleted }) {
+				t.Errorf("there is none after %s", step)
+			}
+		}
+		must.Succeed(t, backups.Restore(t.Context(), a, backup.Selection{Service: catalog.Containers, Account: c.Account, Name: "lake", As: "copy"}))
+		awaitNoRecord(t, c)
+		must.Succeed(t, checkNames(t, c, "copy", "new", "old/file"))
 	})
 }
