@@ -42,7 +42,7 @@ import (
 
 // Application returns all that a partition server runs. Its collector reads other ranges through executor.
 func Application(executor partition.Executor) partition.Application {
-	departures := &blob.Departures{Renames: blob.RenameLog{Executor: executor}}
+	departures := &blob.Departures{Renames: blob.RenameLog{Executor: executor}, MayResume: site.MayResume(executor)}
 	return partition.Application{
 		Commands: slices.Concat(
 			account.Commands(), settings.Commands(), catalog.Commands(), table.Commands(), queue.Commands(), blob.Commands(), ingest.Commands(),

@@ -12,6 +12,7 @@ import (
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
 	"strake/test/cluster"
+	"strake/test/harness"
 	"strake/test/must"
 )
 
@@ -73,4 +74,46 @@ func TestARestoredRenameDeletesNoFileWhoseCopyTheOtherSiteLacks(t *testing.T) {
 		p.primary.Heal()
 		p.awaitNames(secondaryName(p.secondary), "again", "new", "new/a")
 	})
+}
+
+func TestAPromotionFinishesASuspendedRename(t *testing.T) {
+	withPair(t, func(p *pair) {
+		leased := func(c *harness.Cluster) *lease.BlobClient {
+			return must.Get(lease.NewBlobClient(c.Clients().Blobs.ServiceClient().NewContainerClient("scans").NewBlobClient("old/a"), nil))
+		}
+		must.Succeed(p, p.put(own(p.primary), "old/a", noise(10)))
+		must.Get(leased(p.primary).AcquireLease(p.Context(), -1, nil))
+		p.interruptRename(true)
+		p.link()
+		p.cut()
+		must.Succeed(p, p.To.Seize(p.Context(), p.Account))
+		must.Succeed(p, p.put(own(p.secondary), "old/later", noise(10)))
+		must.Get(leased(p.secondary).BreakLease(p.Context(), nil))
+		p.awaitNames(own(p.secondary), "scans", "new", "new/a", "old/later")
+	})
+}
+
+func TestAPromotionFinishesARestoredRenameOnlyIfThatHasNotEnded(t *testing.T) {
+	for _, ended := range []bool{false, true} {
+		withPair(t, func(p *pair) {
+			backups := p.primary.Backups(nil)
+			must.Succeed(p, p.put(own(p.primary), "old/a", noise(10)))
+			p.interruptRename(false)
+			a := must.Get(backups.Create(p.T))
+			p.link()
+			must.Succeed(p, backups.Restore(p.Context(), a, p.scansAs("again")))
+			p.awaitSync()
+			if ended {
+				p.awaitNames(secondaryName(p.secondary), "again", "new", "new/a")
+				time.Sleep(blob.RenameGrace) // The time is virtual.
+				p.awaitSync()
+			}
+			p.cut()
+			must.Succeed(p, p.To.Seize(p.Context(), p.Account))
+			if records := must.Get(blob.RenameLog{Executor: p.To.Accounts.Executor}.All(p.Context())); ended != (len(records) == 0) {
+				p.Errorf("the promoted site has the records %+v", records)
+			}
+			p.awaitNames(own(p.secondary), "again", "new", "new/a")
+		})
+	}
 }

@@ -11,7 +11,9 @@ import (
 
 	"strake/internal/frontend/rest"
 	"strake/internal/object/account"
+	"strake/internal/object/access"
 	"strake/internal/object/blob"
+	"strake/internal/object/catalog"
 	"strake/internal/object/objecttest"
 	"strake/internal/partition"
 	"strake/internal/rpc"
@@ -93,6 +95,30 @@ func TestACopyThatWasDeletedLongAgoIsNotMadeAgain(t *testing.T) {
 		passDays(2, nil)
 		if after := w.store.Count(w.lake.Account + "/blob/lake/"); after != 2 {
 			w.Errorf("two blobs had %d rows, and have %d two days after the rename", before, after)
+		}
+	})
+}
+
+func TestTheNoteOfADeletedCopyStaysWhileTheOtherSiteMayNeedIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.fill("old/a")
+		w.expect(http.StatusCreated, "PUT new", "", from("old")...)
+		w.expect(http.StatusAccepted, "DELETE new/a", "")
+		w.settle()
+		linked := partition.Standing{Term: 1, Role: partition.Primary}.Guard(w.lake.Account)
+		must.Succeed(w, catalog.RaiseMinVersion(w.Context(), w.store, linked, access.AccountKeys(w.lake.Account)))
+		rowsAfterThreeDays := func(resumes bool) int {
+			for range 3 {
+				departures := &blob.Departures{Renames: blob.RenameLog{Executor: objecttest.NewStore()}}
+				departures.MayResume = func(context.Context, string, uint32, time.Time) bool { return resumes }
+				w.store.Advance(25 * time.Hour)
+				must.Succeed(w, w.store.Collect(blob.Expire, func() bool { return false }))
+				must.Succeed(w, w.store.Collect(departures.Expire, func() bool { return false }))
+			}
+			return w.store.Count(w.lake.Account + "/blob/lake/")
+		}
+		if kept, later := rowsAfterThreeDays(true), rowsAfterThreeDays(false); kept != later+1 {
+			w.Errorf("there are %d rows while it may, and %d afterwards", kept, later)
 		}
 	})
 }

@@ -62,21 +62,27 @@ func IsDeparture(key []byte) bool {
 type Departures struct {
 	Renames RenameLog
 
+	// MayResume reports whether a linked account's other site may still have a rename to finish, if it is promoted.
+	// It may say no only if this site keeps no record for it now, and it has heard all that was written before a calendar time.
+	MayResume func(ctx context.Context, account string, term uint32, heard time.Time) bool
+
 	mu       sync.Mutex
 	readAt   time.Time
 	earliest map[string]Ticks // The least MovesUpTo of each account's renames. It is nil if the last reading failed.
+	resumes  map[string]bool  // What MayResume has said since then.
 }
 
 // Expire renews or removes a departure that is due.
 func (s *Departures) Expire(tx partition.Tx, key []byte) error {
-	earliest := s.readRenames(tx) // This comes first, so that no client's write waits for it.
+	account := string(keys.Tenant(key))
+	earliest, resumes := s.readRenames(tx), s.askOtherSite(tx, account) // These come first, so that no client's write waits for them.
 	b, _, err := lockIfDue(tx, key)
 	if b == nil {
 		return err
 	}
 	d, err := b.loadDeparture()
-	began, found := earliest[string(keys.Tenant(key))]
-	switch needed := earliest == nil || found && began < d.at; {
+	began, found := earliest[account]
+	switch needed := earliest == nil || found && began < d.at || resumes; {
 	case err != nil:
 	case d.unneeded && !needed, !tx.Format().AtLeast(format.V8):
 		b.delete(key)
@@ -95,7 +101,7 @@ func (s *Departures) readRenames(tx partition.Tx) map[string]Ticks {
 	ctx, cancel := context.WithTimeout(tx.Context(), renameReadingTime)
 	defer cancel()
 	records, err := s.Renames.All(ctx)
-	s.readAt, s.earliest = time.Now(), nil
+	s.readAt, s.earliest, s.resumes = time.Now(), nil, map[string]bool{}
 	if err == nil {
 		s.earliest = map[string]Ticks{}
 	}
@@ -105,4 +111,25 @@ func (s *Departures) readRenames(tx partition.Tx) map[string]Ticks {
 		}
 	}
 	return s.earliest
+}
+
+// askOtherSite follows readRenames. By the second of two looks, that site must have heard all that the first saw.
+func (s *Departures) askOtherSite(tx partition.Tx, account string) bool {
+	standing := tx.Standing(account)
+	if standing.Role == partition.Alone || !tx.Format().AtLeast(format.V8) {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	resumes, asked := s.resumes[account]
+	if !asked {
+		ctx, cancel := context.WithTimeout(tx.Context(), renameReadingTime)
+		defer cancel()
+		present, _ := tx.Present()
+		resumes = s.MayResume(ctx, account, standing.Term, present.Add(-departureLife/2))
+	}
+	if s.resumes != nil { // The format may have risen since readRenames looked at it.
+		s.resumes[account] = resumes
+	}
+	return resumes
 }

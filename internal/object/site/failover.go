@@ -159,7 +159,7 @@ func (s Site) allowForLoss(ctx context.Context, name string, standing partition.
 	if err != nil || version < format.V8 {
 		return err
 	}
-	return cmp.Or(queue.Client{Executor: executor}.Leap(ctx, name), events.TakeCopies(ctx, executor, name, standing))
+	return cmp.Or(queue.Client{Executor: executor}.Leap(ctx, name), events.TakeCopies(ctx, executor, name, standing), takeRenameCopies(ctx, executor, name))
 }
 
 var errMayLackWrites = errors.New("since the link was made, this site has had a rebuild of its coordinators, a forced recovery or a forced seal, " +

@@ -22,6 +22,7 @@ import (
 type syncState struct {
 	changes, spools, replicas stage // Events pass through them in this order.
 	copies                    map[events.Spool]*spoolCopies
+	endedRenames              map[string]Watermark // By the keys of their copies.
 
 	proposed base.Ticks    // The secondary has yet to accept it.
 	offset   time.Duration // The calendar's, when it was last read.

@@ -105,6 +105,11 @@ func (k *keeper) step(ctx context.Context) error {
 				return err
 			}
 		}
+		if standing.Role == partition.Alone && k.known.Format() >= format.V8 {
+			if err := k.discardRenameCopies(ctx); err != nil {
+				return err
+			}
+		}
 		if standing.Term != k.inForce.Term {
 			k.seedGoal, k.synced, k.markedAt = seedGoal{}, syncState{}, time.Time{}
 		}
@@ -146,7 +151,11 @@ func (k *keeper) reload(ctx context.Context) error {
 func (k *keeper) sync(ctx context.Context) error {
 	progress, readErr := ReadProgress(ctx, k.Executor, k.name, k.inForce.Term)
 	arrived, eventsErr := k.followEvents(ctx)
+	ended, copyErr := k.copyRenames(ctx)
 	mark, markErr := takeWatermark(ctx, k.Executor, k.name, partition.ReplicaChannel)
+	if markErr = cmp.Or(markErr, copyErr); markErr == nil {
+		markErr = k.dropRenameCopies(ctx, ended, mark)
+	}
 	if markErr == nil && !k.link.Seeding {
 		k.synced.propose(arrived, mark)
 	}

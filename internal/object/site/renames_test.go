@@ -1,10 +1,13 @@
 package site
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"strake/internal/base"
 	"strake/internal/object/blob"
 	"strake/test/must"
 )
@@ -23,5 +26,28 @@ func TestASeedEndsOnlyAfterTheAccountsRenames(t *testing.T) {
 		if progress.SeededAt == 0 {
 			t.Error("the seed does not end")
 		}
+	})
+}
+
+func TestTheOtherSiteMayResumeARenameUntilItHasHeardOfItsEnd(t *testing.T) {
+	withLinkedSites(t, func(ctx context.Context, w *twoSites) {
+		k, now := w.keeper(0), w.rows[0].Now()
+		expect := func(want bool, heard time.Time, when string) {
+			if MayResume(w.rows[0])(ctx, acme, k.inForce.Term, heard) != want {
+				t.Errorf("%s, it says %t", when, !want)
+			}
+		}
+		must.Succeed(t, errors.Join(k.reload(ctx), Progress{Term: k.inForce.Term, LastSync: base.TicksOf(now)}.write(ctx, w.rows[0], acme)))
+		expect(false, now.Add(-time.Hour), "with no copy")
+		expect(true, now.Add(time.Hour), "while the link lags")
+
+		log := blob.RenameLog{Executor: w.rows[0]}
+		must.Succeed(t, log.Put(ctx, &blob.Rename{ID: "id", Account: acme}))
+		must.Get(k.copyRenames(ctx))
+		must.Succeed(t, log.Drop(ctx, "id"))
+		must.Succeed(t, k.dropRenameCopies(ctx, must.Get(k.copyRenames(ctx)), Watermark{{delivered: 1, latest: 2}}))
+		expect(true, now.Add(-time.Hour), "until the rename's deletes have crossed")
+		must.Succeed(t, k.dropRenameCopies(ctx, must.Get(k.copyRenames(ctx)), Watermark{{delivered: 2, latest: 3}}))
+		expect(false, now.Add(-time.Hour), "after that")
 	})
 }

@@ -28,7 +28,7 @@ import (
 // Commands are those that run at an owner.
 func Commands() []*partition.Command {
 	return []*partition.Command{applyCommand, listCommand, seedCommand, wipeCommand, distrustIndexesCommand, watermarkCommand, readProgressCommand, writeProgressCommand, leastVersionCommand,
-		readClockCommand, compareClockCommand, readLeadCommand, readDatesCommand, passStampsCommand, omissionsCommand}
+		readClockCommand, compareClockCommand, readLeadCommand, readDatesCommand, passStampsCommand, omissionsCommand, writeRenameCopyCommand}
 }
 
 // divide cuts an interval where its ranges are thought to start.
