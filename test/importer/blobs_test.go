@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/container"
+	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/sas"
 
 	"strake/internal/limits"
 	"strake/test/must"
@@ -100,10 +102,61 @@ func (m *move) keepsAPolicyThatHasEnded() {
 	ctx, theirs := m.Context(), m.from.put("ended", 1, 10)
 	until := time.Now().Add(limits.AnswerTime).Truncate(time.Second)
 	must.Get(theirs.SetImmutabilityPolicy(ctx, until, nil))
+	deleted := m.from.put("ended-deleted", 1, 10)
+	must.Get(deleted.SetImmutabilityPolicy(ctx, until, nil))
 	time.Sleep(time.Until(until) + time.Second)
+	m.succeeds("0 skipped", only)
+	must.Get(deleted.DeleteImmutabilityPolicy(ctx, nil))
+	m.fails("delete that policy here", only, "--final")
+	must.Get(m.to.scans().NewBlobClient("ended-deleted").DeleteImmutabilityPolicy(ctx, nil))
 	m.succeeds(finished, only, "--final")
 	if _, err := m.to.scans().NewBlobClient("ended").SetMetadata(ctx, nil, nil); err == nil || !strings.Contains(err.Error(), "BlobImmutableDueToPolicy") {
 		m.Errorf("a change of its metadata gives %v", err)
+	}
+}
+
+func (m *move) locksNoPolicyBeyondTheSources() {
+	const only = "--prefix=blob/scans/policy"
+	ctx, renewed, shortened := m.Context(), m.from.put("policy-renewed", 1, 10), m.from.put("policy-shortened", 1, 10)
+	soon, locked := time.Now().Add(limits.AnswerTime).Truncate(time.Second), &blob.SetImmutabilityPolicyOptions{Mode: new(blob.ImmutabilityPolicySettingLocked)}
+	must.Get(renewed.SetImmutabilityPolicy(ctx, soon, locked))
+	must.Get(shortened.SetImmutabilityPolicy(ctx, soon.Add(2*time.Hour), nil))
+	m.succeeds("0 skipped", only)
+	time.Sleep(time.Until(soon) + time.Second)
+	must.Get(renewed.SetImmutabilityPolicy(ctx, soon.Add(time.Hour), nil))
+	must.Get(shortened.SetImmutabilityPolicy(ctx, soon.Add(time.Hour), locked))
+	m.fails("delete that policy here", only)
+	for _, name := range []string{"policy-renewed", "policy-shortened"} {
+		if _, err := m.to.scans().NewBlobClient(name).DeleteImmutabilityPolicy(ctx, nil); err != nil {
+			m.Errorf("deleting the policy of %s gives %v", name, err)
+		}
+	}
+}
+
+// status sends a request for a path in "scans", which is taken as it is written.
+func (a account) status(method, path, query, body string) int {
+	at := must.Get(url.Parse(must.Get(a.scans().GetSASURL(sas.ContainerPermissions{Read: true, Write: true}, time.Now().Add(time.Hour), nil))))
+	at.Path, at.RawQuery = at.Path+"/"+path, at.RawQuery+query
+	answer := must.Get(http.DefaultClient.Do(must.Get(http.NewRequestWithContext(a.t.Context(), method, at.String(), strings.NewReader(body)))))
+	answer.Body.Close()
+	return answer.StatusCode
+}
+
+func (m *move) keepsTheOtherNamesOfFiles() {
+	m.from.status(http.MethodPut, "lake/empty", "&resource=file", "")
+	m.from.status(http.MethodPut, "lake/full", "&resource=file", "")
+	m.from.status(http.MethodPatch, "lake/full", "&action=append&position=0&flush=true", "x")
+	m.from.status(http.MethodPut, "lake/no-blocks", "&comp=blocklist", "<BlockList></BlockList>")
+	m.from.status(http.MethodPut, "lake/blocks", "&comp=block&blockid=AAAAAAAAAAA%3D", "x")
+	m.from.status(http.MethodPut, "lake/blocks", "&comp=blocklist", "<BlockList><Latest>AAAAAAAAAAA=</Latest></BlockList>")
+	m.succeeds(finished, "--prefix=blob/scans/lake", "--final")
+	for name, want := range map[string]int{
+		"/lake": http.StatusOK, "/lake/empty": http.StatusOK, "/lake/full": http.StatusOK,
+		"lake/no-blocks": http.StatusOK, "/lake/no-blocks": http.StatusNotFound, "lake/blocks": http.StatusOK, "/lake/blocks": http.StatusNotFound,
+	} {
+		if theirs, ours := m.from.status(http.MethodGet, name, "", ""), m.to.status(http.MethodGet, name, "", ""); theirs != want || ours != want {
+			m.Errorf("%s gets %d at the source and %d here, want %d", name, theirs, ours, want)
+		}
 	}
 }
 

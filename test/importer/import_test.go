@@ -136,6 +136,7 @@ func TestImportFromThisBuild(t *testing.T) {
 		"stale": (*move).keepsAStalePassOutOfItsCheck, "disturbed": (*move).failsACheckThatAnotherPassDisturbs,
 		"halfway": (*move).leavesAnUnfinishedCopyThatAClientHasWritten, "tier": (*move).undoesAClientsTier,
 		"coldsnapshot": (*move).undoesTheArchivingOfASnapshot, "gone": (*move).asksForTheReleaseOfWhatHasGone, "ended": (*move).keepsAPolicyThatHasEnded,
+		"files": (*move).keepsTheOtherNamesOfFiles, "unlocked": (*move).locksNoPolicyBeyondTheSources,
 		"order": (*move).keepsUndeletedSnapshotsInOrder, "lone": (*move).namesASnapshotWithoutABlob,
 		"settled":  (*move).namesSettingsThatChangeAfterAPartHasFinished,
 		"blocks":   (*move).leavesAContainerWithAClientsBlocks,

@@ -36,7 +36,8 @@ func (c *call) followAlias() error {
 	return err
 }
 
-// HasAlias reports whether a blob has been flushed to, or is as the Data Lake API creates one. Put Blob always stores an MD5.
+// HasAlias reports whether the Data Lake API has written a blob. One from before format 8 does not say,
+// and counts if it has been flushed to, or is as that API creates one. Put Blob always stores an MD5.
 func HasAlias(p *blob.Properties) bool {
-	return p.Type == blob.BlockBlob && !p.NoFile && (p.Blocks > 0 || p.Size == 0 && len(p.ContentMD5) == 0)
+	return p.Type == blob.BlockBlob && !p.NoFile && (p.File || p.Blocks > 0 || p.Size == 0 && len(p.ContentMD5) == 0)
 }

@@ -1,10 +1,13 @@
 package datalake
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 
+	"strake/internal/format"
 	"strake/internal/object/access"
+	"strake/test/known"
 	"strake/test/must"
 )
 
@@ -116,5 +119,36 @@ func TestNoBlobThatOnlyTheBlobAPIHasWrittenAnswersToAnotherName(t *testing.T) {
 		for _, name := range []string{"/empty", "/moved", "/file"} {
 			w.expect(http.StatusOK, "GET "+name, "")
 		}
+	})
+}
+
+func TestAnEmptyFileThatIsGivenAnMD5KeepsItsOtherName(t *testing.T) {
+	const sum = "1B2M2Y8AsgTpgAmY7PhCfg=="
+	inWorld(t, func(w *world) {
+		w.expect(http.StatusCreated, "PUT set?resource=file", "")
+		w.expect(http.StatusOK, "PUT /set?comp=properties", "", "x-ms-blob-content-md5", sum)
+		w.expect(http.StatusOK, "GET /set", "")
+		w.expect(http.StatusCreated, "PUT flushed", "", "x-ms-blob-type", "BlockBlob")
+		w.expect(http.StatusOK, "PATCH flushed?action=flush&position=0", "", "x-ms-content-md5", sum)
+		w.expect(http.StatusOK, "GET /flushed", "")
+	})
+}
+
+func TestNoPlainBlobFromBeforeFormat8AnswersToAnotherName(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.store.Format = format.NewGate(format.V7)
+		w.expect(http.StatusCreated, "PUT list?comp=blocklist", "<BlockList></BlockList>")
+		w.expect(http.StatusCreated, "PUT file?resource=file", "")
+		w.store.Format.Hear(format.V8)
+		w.expect(http.StatusOK, "GET /file", "")
+		var symptom error
+		switch status := w.send("GET /list", "").status; status {
+		case http.StatusOK:
+			symptom = errors.New("an empty block list can be read as /list")
+		case http.StatusNotFound:
+		default:
+			w.Errorf("it gets %d", status)
+		}
+		known.Bug(w, "old-blob-has-alias", symptom)
 	})
 }

@@ -77,22 +77,21 @@ func (b *rows) flush(h *head, a *Flush, last block) (Receipt, error) {
 		return Receipt{}, err
 	case !ok:
 		return Receipt{}, errFlushPosition
-	case flushed+int64(len(added)) > maxAppends, last != nil && !a.Retain && flushed+int64(len(added)) > MaxBlocks:
+	case flushed+int64(len(added)) > maxAppends, last != nil && flushed+int64(len(added)) > MaxBlocks:
 		return Receipt{}, errTooManyBlocks
 	}
 	if err := b.branch(h); err != nil {
 		return Receipt{}, err
 	}
 	for i, k := range added {
-		position := positionOf(k)
-		h.Blocks = flushed + int64(i) + 1
-		if h.Blocks > MaxBlocks { // It becomes a part of the last block.
-			k[0].blockID, k[0].sum = nil, 0
+		h.Blocks, h.tail = flushed+int64(i)+1, appendMoved(h.tail, k, positionOf(k))
+		if first := &h.tail[len(h.tail)-len(k)]; h.Blocks > MaxBlocks { // It becomes a part of the last block.
+			first.blockID, first.sum = nil, 0
 		}
-		h.tail = appendMoved(h.tail, k, position)
 	}
 	b.layouts.setTail(&h.layout, h.tail)
 	h.Size, h.Headers, h.NoFile = a.Length, a.Headers.over(h.Headers), false
+	h.File = b.tx.Format().AtLeast(format.V8)
 	h.Origin.forgetCopy()
 	if a.Retain && used < s.blocks {
 		err = b.stages.unstage(s, staged[:used], a.Length)

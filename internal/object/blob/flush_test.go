@@ -84,3 +84,20 @@ func TestAppendsBeyondGapsCanBeFlushedAtAFilesLimit(t *testing.T) {
 		t.Errorf("the file ends in %q, and has %d blocks", got, len(blocks))
 	}
 }
+
+func TestFlushesPastAFilesLimitRetainEveryLaterAppend(t *testing.T) {
+	const size = MaxBlocks - 4
+	f := newCopyOfBlocks(t, size)
+	for _, i := range []int64{1, 3, 5, 7, 0, 2, 4} {
+		f.ok(nil, f.appendAt(size+i, "01234567"[i:i+1]))
+	}
+	both := &FileAppend{ThenFlush: true, Flush: Flush{Retain: true}, Position: size + 6, Body: Body{Last: []byte("6")}}
+	f.refused(failure(f.ref.AppendToFile(t.Context(), both)), errTooManyBlocks) // Its repeat could not be recognised.
+	f.ok(nil, f.appendAt(size+6, "6"))
+	for _, length := range []int64{5, 7, 8} {
+		f.ok(f.ref.Flush(t.Context(), &Flush{Length: size + length, Retain: true}))
+	}
+	if got := f.contentOf(f.ref)[size:]; got != "01234567" {
+		t.Errorf("the file ends in %q", got)
+	}
+}

@@ -163,6 +163,9 @@ type Properties struct {
 	// NoFile is set on a block blob that the Blob API has made, if it could pass for one of the Data Lake API's. It needs format 8.
 	NoFile bool
 
+	// File is set on one that the Data Lake API has created or flushed, here or where it was imported from. It needs format 8, and NoFile overrides it.
+	File bool
+
 	// modifiedOffset is how far Modified is ahead of the run time from which the blob's age counts.
 	modifiedOffset Ticks
 
@@ -176,7 +179,9 @@ const (
 	immutabilityFollows Type = 1 << 5
 	relabellingFollows  Type = 1 << 4
 
-	noFile Type = 1 << 3 // Nothing follows this one.
+	// Nothing follows these.
+	noFile Type = 1 << 3
+	isFile Type = 1 << 2
 )
 
 func (p *Properties) codeType(c *codec) {
@@ -193,9 +198,13 @@ func (p *Properties) codeType(c *codec) {
 	if p.NoFile {
 		stored |= noFile
 	}
+	if p.File {
+		stored |= isFile
+	}
 	number(c, &stored)
 	if c.decoding {
-		p.Type, p.NoFile = stored&^(offsetFollows|immutabilityFollows|relabellingFollows|noFile), stored&noFile != 0
+		p.Type = stored &^ (offsetFollows | immutabilityFollows | relabellingFollows | noFile | isFile)
+		p.NoFile, p.File = stored&noFile != 0, stored&isFile != 0
 		p.modifiedOffset, p.Immutability, p.relabelledAfter = 0, Immutability{}, 0
 	}
 	if stored&immutabilityFollows != 0 {

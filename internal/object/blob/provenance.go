@@ -106,14 +106,28 @@ type Completion struct {
 	// AsSnapshot says that the blob is complete already, and that a new snapshot of it, with that metadata, is to have the provenance.
 	AsSnapshot bool
 	Metadata   []byte
+
+	File bool // The original answers to its name with a slash before it. This needs format 8.
 }
+
+// The bits of a Completion's flags.
+const completesSnapshot, completesFile = 1, 2
 
 func (a *Completion) code(c *codec) {
 	a.Conditions.code(c)
 	a.From.code(c)
 	number(c, &a.Created)
 	number(c, &a.Modified)
-	c.flag(&a.AsSnapshot)
+	var flags uint8
+	if a.AsSnapshot {
+		flags |= completesSnapshot
+	}
+	if a.File {
+		flags |= completesFile
+	}
+	if number(c, &flags); c.decoding {
+		a.AsSnapshot, a.File = flags&completesSnapshot != 0, flags&completesFile != 0
+	}
 	c.bytes(&a.Metadata)
 }
 
@@ -142,7 +156,7 @@ func completeImport(b *rows, a *Completion) (Receipt, error) {
 	// The fraction of a second keeps apart the ETags of two states that the original had within one second.
 	h.Modified = min(b.now, max(1, a.Modified+b.now%base.TicksPerSecond))
 	h.Created = min(h.Modified, max(1, a.Created))
-	h.NoFile = b.marksAsNoFile(&h.Properties) // The source does not say which API has made it.
+	h.NoFile, h.File = !a.File && b.marksAsNoFile(&h.Properties), a.File
 	a.From.modified = h.Modified
 	h.Origin.Delivery = importedMark + string(encode(&a.From))
 	b.announce(PropertiesUpdated, "SetBlobProperties", h)

@@ -54,7 +54,9 @@ func put(b *rows, a *Creation) (_ Receipt, err error) {
 	}
 	p := Properties{Attributes: a.Attributes, Type: a.Type, Size: max(a.Size, sizeOf(pieces)), Sequence: a.Sequence}
 	p.Origin.Delivery, b.creation = b.trailer.delivery, "PutBlob"
-	p.NoFile = len(p.ContentMD5) > 0 && b.marksAsNoFile(&p) // Put Blob always stores an MD5, but that may be cleared.
+	if b.marksAsNoFile(&p) { // Put Blob always stores an MD5, and a file is created with none. Either may change.
+		p.NoFile, p.File = len(p.ContentMD5) > 0, len(p.ContentMD5) == 0
+	}
 	return b.replace(old, p, pieces)
 }
 

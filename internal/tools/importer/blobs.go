@@ -249,7 +249,7 @@ func (s *state) protectedBeyond(theirs *source.Blob) error {
 	switch p, has := &theirs.Properties, s.immutability; {
 	case has.Hold == blob.Held && !p.LegalHold:
 		return errHeldOnlyHere
-	case !has.Locked && has.Until > max(blob.TicksOf(p.PolicyUntil.Time), blob.TicksOf(time.Now())):
+	case has.Until > max(0, blob.TicksOf(p.PolicyUntil.Time)) && (!has.Locked || has.Until <= blob.TicksOf(time.Now())): // One that has ended still forbids some changes.
 		return errPolicyOnlyHere
 	}
 	return nil
@@ -352,8 +352,8 @@ func (b *blobCopy) relabel(ctx context.Context, theirs *source.Blob, attributes 
 	p, has := &theirs.Properties, ours.immutability
 	mendIf(p.LegalHold && has.Hold != blob.Held, func(ctx context.Context) error { return b.ref.SetLegalHold(ctx, ours.snapshot, blob.Held, k) })
 	until, locked := blob.TicksOf(p.PolicyUntil.Time), strings.EqualFold(p.PolicyMode, "locked")
-	mendIf(!p.PolicyUntil.IsZero() && until > has.Until || p.PolicyUntil.After(time.Now()) && locked && !has.Locked, func(ctx context.Context) error {
-		return b.ref.Importing().SetImmutabilityPolicy(ctx, ours.snapshot, max(until, has.Until), locked || has.Locked, k)
+	mendIf(!p.PolicyUntil.IsZero() && until > has.Until || until == has.Until && p.PolicyUntil.After(time.Now()) && locked && !has.Locked, func(ctx context.Context) error {
+		return b.ref.Importing().SetImmutabilityPolicy(ctx, ours.snapshot, until, locked, k)
 	})
 	return cmp.Or(err, ours.protectedBeyond(theirs))
 }

@@ -27,7 +27,11 @@ type transfer struct {
 
 func (t *transfer) run(ctx context.Context) (*state, error) {
 	p := &t.theirs.Properties
-	sum, err := t.writeContent(ctx)
+	sum, blocks, err := t.writeContent(ctx)
+	if err != nil {
+		return nil, err
+	}
+	file, err := t.pass.Source.IsFile(ctx, t.theirs, blocks)
 	if err != nil {
 		return nil, err
 	}
@@ -39,15 +43,14 @@ func (t *transfer) run(ctx context.Context) (*state, error) {
 	from := blob.Provenance{ETag: p.ETag, Snapshot: t.theirs.Address.Snapshot, Sum: sum}
 	err = t.write(ctx, func(ctx context.Context, k blob.Conditions) (blob.Receipt, error) {
 		return t.ref.CompleteImport(ctx, &blob.Completion{
-			Conditions: k, From: from, Created: blob.TicksOf(cmp.Or(p.Created, p.Modified).Time), Modified: blob.TicksOf(p.Modified.Time),
+			Conditions: k, From: from, Created: blob.TicksOf(cmp.Or(p.Created, p.Modified).Time), Modified: blob.TicksOf(p.Modified.Time), File: file,
 		})
 	})
 	return &state{modified: t.modified, kind: t.kind, size: p.Size, tags: t.attributes.Tags, tier: t.attributes.Tier, imported: true, from: from}, err
 }
 
-func (t *transfer) writeContent(ctx context.Context) (sum uint64, err error) {
+func (t *transfer) writeContent(ctx context.Context) (sum uint64, blocks []source.Block, err error) {
 	ranges := []blob.Range{{To: t.theirs.Properties.Size}}
-	var blocks []source.Block
 	switch {
 	case t.theirs.Properties.Size == 0:
 	case t.kind == blob.PageBlob:
@@ -56,14 +59,14 @@ func (t *transfer) writeContent(ctx context.Context) (sum uint64, err error) {
 		blocks, err = t.pass.Source.Blocks(ctx, t.theirs)
 	}
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	fetch := func(ctx context.Context, within blob.Range) ([]byte, error) {
 		data, err := t.pass.Source.Read(ctx, t.theirs, within)
 		t.pass.Counts.Bytes.Add(int64(len(data)))
 		return data, err
 	}
-	return t.pass.withContent(ctx, ranges, fetch, func(c *content) error {
+	sum, err = t.pass.withContent(ctx, ranges, fetch, func(c *content) error {
 		switch {
 		case t.kind == blob.PageBlob:
 			return t.writePages(ctx, c, ranges)
@@ -74,6 +77,7 @@ func (t *transfer) writeContent(ctx context.Context) (sum uint64, err error) {
 		}
 		return t.writeWhole(ctx, c)
 	})
+	return sum, blocks, err
 }
 
 func (t *transfer) pageRanges(ctx context.Context) ([]blob.Range, error) {

@@ -218,6 +218,24 @@ func (a *Account) Blocks(ctx context.Context, b *Blob) ([]Block, error) {
 	return list.Blocks, nil
 }
 
+// IsFile reports whether a blob with those committed blocks answers to its name with a slash before it, as a Data Lake path does.
+// It asks only about one that is empty, or ends with what may be an append.
+func (a *Account) IsFile(ctx context.Context, b *Blob, blocks []Block) (bool, error) {
+	appended := false
+	if len(blocks) > 0 {
+		id, _ := blob.ParseBlockID(blocks[len(blocks)-1].Name)
+		appended = len(id) == len(blob.PositionID(0))
+	}
+	if b.Properties.Type != "BlockBlob" || b.Address.Snapshot != "" || b.Properties.Size > 0 && !appended {
+		return false, nil
+	}
+	etag, err := a.ETag(ctx, Address{Container: b.Address.Container, Name: "/" + b.Address.Name})
+	if _, refused := errors.AsType[*Refusal](err); refused { // It takes no such name.
+		return false, nil
+	}
+	return etag == b.Properties.ETag, err
+}
+
 // PageRanges returns the parts of a page blob that have been written. It joins those that touch.
 func (a *Account) PageRanges(ctx context.Context, b *Blob) (written []blob.Range, err error) {
 	r := b.Address.request("pagelist")
