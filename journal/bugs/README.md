@@ -520,8 +520,8 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [self-copy-undoes-tags](self-copy-undoes-tags.md) | A copy of a blob onto itself through a listed host can undo a write that set its earlier tags again. | fixed |
 | [removed-node-holds-key](removed-node-holds-key.md) | No key admits anybody if an edit of `node.toml` is undone after a node's removal. | fixed |
 | [moved-key-refused](moved-key-refused.md) | A configured key that changes its place in `node.toml` can be refused until every front-end has restarted. | fixed |
-| [import-locks-policy](import-locks-policy.md) | An import locks a blob's new policy if its earlier one was locked. | **open** |
-| [import-keeps-ended-policy](import-keeps-ended-policy.md) | A final import succeeds though a blob has an ended policy that the source has deleted, and refuses appends. | **open** |
+| [import-locks-policy](import-locks-policy.md) | An import locked a policy that was unlocked at the source. | fixed |
+| [import-keeps-ended-policy](import-keeps-ended-policy.md) | A final import overlooked an ended policy that the source had deleted. | fixed |
 | [checker-ignores-missing-items](checker-ignores-missing-items.md) | The checker of `strake chaos` passed reads from which an item had been cut. | fixed |
 | [stale-copy-drops-disk](stale-copy-drops-disk.md) | A disk was let go unemptied when an old copy of it was listed in its place. | fixed |
 | [retaining-flush-drops-append](retaining-flush-drops-append.md) | Past a file's 50,000 blocks, a flush that is to retain an acknowledged append can drop it. | **open** |
@@ -532,3 +532,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [failover-forgets-token](failover-forgets-token.md) | A token that lacks a group ends no membership if it is sent during a planned failover. | **open** |
 | [tie-takes-earlier-key](tie-takes-earlier-key.md) | A link can take a key that was replaced before the upgrade if half the front-ends have old files. | **open** |
 | [restored-halves-revive-file](restored-halves-revive-file.md) | A rename that is restored in parts can bring back a deleted file, if the calendar is set back in between. | **open** |
+| [retaining-flush-drops-append](retaining-flush-drops-append.md) | Past a file's limit, a flush dropped an append that it was to retain. | fixed |
+| [promotion-ends-rename](promotion-ends-rename.md) | A promotion of the secondary left a rename unfinished. | fixed |
+| [file-loses-alias](file-loses-alias.md) | A Data Lake path no longer answered to `/NAME` after an import, or with an MD5. | fixed |
+| [old-blob-has-alias](old-blob-has-alias.md) | Requests for `/a` can take a plain blob `a` from before format 8. | **open** |

@@ -28,4 +28,4 @@ An independent test on real processes copied an empty blob from a listed host in
 
 ## Left
 
-Such blobs from before format 8 are stored just as files are, so nothing can tell them apart.
+Such blobs from before format 8 are stored just as files are, so nothing can tell them apart: see [old-blob-has-alias](old-blob-has-alias.md).

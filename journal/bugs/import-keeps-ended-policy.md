@@ -1,4 +1,4 @@
-# import-keeps-ended-policy: a final import overlooks an ended policy that the source has deleted
+# import-keeps-ended-policy: a final import overlooked an ended policy that the source had deleted
 
 ## How it showed
 
@@ -12,12 +12,12 @@ In an independent test of the fix for [import-drops-ended-policy](import-drops-e
 
 ## Fix
 
-It is open.
+A pass names any policy here that outlasts the source's and that the operator can delete, whether or not it has ended.
 
 ## Tests
 
-`test/known/scripts/calls/import-keeps-ended-policy.py`.
+`TestImportFromThisBuild/ended`.
 
 ## Cost
 
-Nothing has been changed.
+None.

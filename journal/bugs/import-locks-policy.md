@@ -1,4 +1,4 @@
-# import-locks-policy: an import locks a policy that is unlocked at the source
+# import-locks-policy: an import locked a policy that was unlocked at the source
 
 ## How it showed
 
@@ -12,12 +12,12 @@ In an independent test of imports, a blob was copied with a locked policy. That 
 
 ## Fix
 
-It is open.
+An import sets a policy only as the source has it. It also locked a longer policy here when the source had shortened and then locked its own. It now names that blob, and leaves the policy unlocked.
 
 ## Tests
 
-`test/known/scripts/calls/import-locks-policy.py`.
+`TestImportFromThisBuild/unlocked`.
 
 ## Cost
 
-Nothing has been changed.
+None.

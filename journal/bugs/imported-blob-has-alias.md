@@ -20,9 +20,9 @@ An import marks each empty block blob when it completes it.
 
 ## Cost
 
-An empty Data Lake file that has been imported answers to the Blob API only under its exact name.
+Imported Data Lake paths at first [lost their other names](file-loses-alias.md).
 
 ## Attempts to break it
 
 **Held:** an independent test on real processes at e58a640f imported an empty blob with no MD5, an empty block list, and a blob that was emptied between two passes. None answered to `/NAME`, even after a change of its metadata and properties, a copy from its own snapshot, or an undelete. That was one run.
-The cost is wider than stated above. An imported directory, and an imported Data Lake file with content, also got 404 for `/NAME` where the source gave 200.
+An imported directory, and an imported Data Lake file with content, also got 404 for `/NAME` where the source gave 200.

@@ -13,21 +13,19 @@ An independent test of features in pairs showed it with a script, in 2 runs of 2
 ## Fix
 
 The removal of a rename's copy leaves its row whatever the copy's age. When that row falls due, the collector reads the renames' records, and renews the row if the account has an earlier rename or the records cannot be read.
-It removes the row only after two looks, a day apart, have found none, since a restore stores the records after the rows.
+It removes the row only after two looks, a day apart, have found none.
+
+A restore can store the records only once their containers are visible, so one that stalled for two days lost the row. It now first stores a stand-in for each, which moves nothing and lasts as long as the staged container.
 
 A row that never expired was rejected, since it would stay for every moved file that is ever deleted. Giving up on old renames would leave their directories divided.
 
 ## Tests
 
-`TestAnOldCopyThatIsDeletedIsNotMadeAgain` and `TestACopyThatWasDeletedLongAgoIsNotMadeAgain`, in `internal/frontend/datalake`.
+`TestAnOldCopyThatIsDeletedIsNotMadeAgain` and `TestACopyThatWasDeletedLongAgoIsNotMadeAgain`, in `internal/frontend/datalake`. `TestAStalledRestoreHasARecordForTheNotesOfDeletedCopies`, in `test/backup/virtual`.
 
 ## Cost
 
-Deleting or replacing a file that a directory's rename once moved writes one more small row, which stays for two days and is written twice. A server that has such rows due reads the records once a minute. The renewed row needs format 8.
-
-## Limits
-
-A restore that stops for over a day between making its containers visible and storing the records can still lose the row.
+Deleting or replacing a file that a directory's rename once moved writes one more small row, which stays for two days and is written twice. A server that has such rows due reads the records once a minute. The renewed row needs format 8. A restore writes and removes one more record for each rename.
 
 ## Attempts to break it
 

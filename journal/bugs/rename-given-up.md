@@ -36,6 +36,5 @@ A suspended rename costs a write of its record and a listing of its source about
 An independent test on real processes at f3ff9bbe stopped five renames of 1,501 files with leases, and restarted the nodes with 4,000 s more uptime, in one run. One was finished once its lease had gone. Three rightly moved nothing more: their source was deleted and made anew, the rest of it was renamed elsewhere, or their destination was renamed and made anew.
 **Broke:** the fifth [cancelled a merge into its source](suspended-rename-cancels-merge.md).
 
-## Limits
-
-Records do not cross the link, so a promotion of the secondary ends a rename where it stood there. That rename was never acknowledged, and each file has one of its names or both. The promoted account takes renames, so it can be sent again.
+Another test's seed had not ended 90 s after three such renames were suspended. Its added uptime had put the primary's calendar 4,000 s ahead of the secondary's, and the seed waited just the same without any rename. With both sites moved alike it ended in 6 s.
+A promotion [ended such a rename](promotion-ends-rename.md).

@@ -1,4 +1,4 @@
-# retaining-flush-drops-append: past a file's limit, a flush drops an append that it was to retain
+# retaining-flush-drops-append: past a file's limit, a flush dropped an append that it was to retain
 
 ## How it showed
 
@@ -13,12 +13,12 @@ In one other run, an append with `flush=true` and `retainUncommittedData` succee
 
 ## Fix
 
-It is open.
+The ID is cleared only in the file's own copy of the piece. An append with `flush=true` is refused past the limit even if it retains the others, since its repeat could not be recognised. The same append and flush succeed as two requests.
 
 ## Tests
 
-`test/known/scripts/calls/retaining-flush-drops-append.py`.
+`TestFlushesPastAFilesLimitRetainEveryLaterAppend`.
 
 ## Cost
 
-Nothing has been changed.
+None.

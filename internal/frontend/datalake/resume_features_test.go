@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"strake/internal/frontend/rest"
-	"strake/internal/object/account"
 	"strake/internal/object/access"
+	"strake/internal/object/account"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
 	"strake/internal/object/objecttest"
