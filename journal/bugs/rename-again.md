@@ -16,6 +16,7 @@ The removal of a rename's copy leaves its row whatever the copy's age. When that
 It removes the row only after two looks, a day apart, have found none.
 
 A restore can store the records only once their containers are visible, so one that stalled for two days lost the row. It now first stores a stand-in for each, which moves nothing and lasts as long as the staged container.
+On real processes, a restore stopped at a dead secondary, and was resumed after three restarts of 25 hours each. The deleted name came back without the stand-in, and stayed away with it, in one run each.
 
 A row that never expired was rejected, since it would stay for every moved file that is ever deleted. Giving up on old renames would leave their directories divided.
 
