@@ -125,7 +125,8 @@ func (a *Completion) code(c *codec) {
 	if a.File {
 		flags |= completesFile
 	}
-	if number(c, &flags); c.decoding {
+	number(c, &flags)
+	if c.decoding {
 		a.AsSnapshot, a.File = flags&completesSnapshot != 0, flags&completesFile != 0
 	}
 	c.bytes(&a.Metadata)
