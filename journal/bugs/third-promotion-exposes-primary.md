@@ -8,16 +8,22 @@ In an independent test on real processes, east was unlinked, and west was then p
 
 ## Cause
 
-This is the twin of [later-promotion-exposes-primary](later-promotion-exposes-primary.md). `wasPrimaryAfter`, in `internal/object/site/link.go`, spares no site whose `Past` is `WasDeposed`, and does not ask who deposed it.
+This is the twin of [later-promotion-exposes-primary](later-promotion-exposes-primary.md). `wasPrimaryAfter`, in `internal/object/site/link.go`, spared no site whose `Past` is `WasDeposed`, and did not ask who deposed it.
 
 ## Fix
 
-It is open.
+The check listed the sites to spare, and each fix had added one. `isCopyFor` now lists those that may be deleted. A site that has taken writes is one only if its last link was with the very site that links to it, which the link's secret shows, and if that link ended in the other's favour. A deposed site keeps that secret when it is unlinked.
+
+That also spares two more: a detached copy of a third site that has been promoted, and a site that was unlinked before format 8.
 
 ## Tests
 
-`test/known/scripts/calls/third-promotion-exposes-primary.py`.
+`TestDiscardSparesASiteWhoseLastLinkWasWithAThird` and `TestDiscardSparesASiteThatWasUnlinkedBeforeFormat8`, in `internal/object/site`. The script that showed the bug passed its one run.
 
 ## Cost
 
-Nothing has been changed.
+An old primary needs `--discard-primary` if it is linked from any site but the one that took over from it.
+
+## Limits
+
+An old primary that has been unlinked to read its lost writes may take new ones. A link from the site that was promoted over it deletes those too, as the manual says.

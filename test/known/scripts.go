@@ -23,7 +23,6 @@ var Scripts = []Script{
 	{Path: "calls/flood-passes-budget.py", Long: true},
 	{Path: "access/one-lost-write-ends-all-rules.py", Long: true},
 	{Path: "access/secondary-misses-notes.py", Long: true},
-	{Path: "calls/third-promotion-exposes-primary.py", Long: true},
 	{Path: "calls/reboot-revives-sync-time.py", Long: true},
 	{Path: "access/failover-forgets-token.py", Long: true},
 	{Path: "calls/tie-takes-earlier-key.py", Long: true},

@@ -55,7 +55,7 @@ type LinkFormat8 struct {
 	// These outlast the link.
 	Skew        partition.Skew `cbor:"Skew,omitzero"`
 	EndedAt     int64          `cbor:"EndedAt,omitempty"`     // When this site last ended one or was promoted, in Unix nanoseconds by the operator's clock.
-	EndedSecret []byte         `cbor:"EndedSecret,omitempty"` // That link's.
+	EndedSecret []byte         `cbor:"EndedSecret,omitempty"` // That link's, or that of a later one in which it was deposed.
 	Past        Past           `cbor:"Past,omitempty"`
 	Partings    []Parting      `cbor:"Partings,omitempty"` // The latest comes first.
 	WipedIn     uint32         `cbor:"WipedIn,omitempty"`  // The term in which a link last deleted the account's rows at this site.

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -90,18 +91,22 @@ func (p Pair) checkCanLink(ctx context.Context, from, to account.Link, discard b
 
 // checkCanWipe fails with account.ErrNotEmpty if the second site holds anything that may not be deleted.
 func (p Pair) checkCanWipe(ctx context.Context, from, to account.Link, discard bool) error {
+	second, err := account.Load(ctx, p.To.Accounts.Executor, account.Snapshot{})
+	if err != nil {
+		return err
+	}
 	var objection string
 	switch {
 	case to.Lineage == "" || to.Lineage != from.Lineage: // What it holds may be the only copy, and under retention.
 		objection = "that site has never been linked with the first"
-	case wasPrimaryAfter(to, from) && !p.DiscardPrimary:
-		objection = "that site was the primary last, so --discard does not delete it; if the two are the right way round, give --discard-primary"
+	case !isCopyFor(to, second.Format(), from) && !p.DiscardPrimary:
+		objection = "that site may have been the primary last, so --discard does not delete it; if the two are the right way round, give --discard-primary"
 	case !discard:
 		objection = "give --discard to delete all that"
 	default:
 		return nil
 	}
-	err := p.To.Accounts.CheckAccountIsEmpty(ctx, p.Account)
+	err = p.To.Accounts.CheckAccountIsEmpty(ctx, p.Account)
 	if errors.Is(err, account.ErrNotEmpty) {
 		return fmt.Errorf("at the second site, %w; %s", err, objection)
 	}
@@ -131,19 +136,23 @@ func (s Site) checkNoRestore(ctx context.Context, name string) error {
 	return nil
 }
 
-// wasPrimaryAfter reports whether, of two sites of one lineage, the first may hold the account, and the other only an earlier copy of it.
-func wasPrimaryAfter(l, other account.Link) bool {
-	switch {
-	case l.State().IsCopy() || pastOf(l) == account.WasDeposed:
-		return false
-	case l.State().Sends():
-		return !other.Outranks(l.Secret)
-	case pastOf(l) == account.WasPrimary: // It yields only to a site that was promoted out of its last link, and before that ended.
-		return pastOf(other) != account.WasPromoted || !other.Outranks(l.EndedSecret) || l.EndedAt < other.EndedAt
-	case pastOf(l) == account.WasPromoted: // No site has been promoted over it since, whichever it took over from.
+// isCopyFor reports whether a site, which has the given format, is known to hold no later state of the account than the other of its lineage.
+// One that has taken writes is so only by how its last link ended, and only for the other site of that link.
+func isCopyFor(l account.Link, version format.Version, other account.Link) bool {
+	otherEndedIt := pastOf(other) == account.WasPrimary && len(l.EndedSecret) > 0 && bytes.Equal(l.EndedSecret, other.EndedSecret)
+	switch state, past := l.State(), pastOf(l); {
+	case state.IsCopy():
 		return true
+	case !state.IsAlone() && state != account.Claimed:
+		return other.Outranks(l.Secret)
+	case past == account.WasPromoted:
+		return false
+	case past == account.WasPrimary: // The other must have been promoted before this one ended the link.
+		return pastOf(other) == account.WasPromoted && other.Outranks(l.EndedSecret) && other.EndedAt <= l.EndedAt
+	case past == account.WasDeposed:
+		return other.Outranks(l.EndedSecret) || otherEndedIt
 	}
-	return pastOf(other) == account.WasDeposed
+	return otherEndedIt || version < format.V8 // That keeps no past.
 }
 
 // claim shuts clients out of the second site. It then repeats the checks that a client, or a link in the other direction, may have overtaken.

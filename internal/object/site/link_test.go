@@ -301,3 +301,42 @@ func TestDiscardSparesALastPrimaryThatHasSinceHadAThirdSite(t *testing.T) {
 		w.expectRefusal(w.pair(1).Link(ctx, true), "--discard-primary")
 	})
 }
+
+func TestDiscardSparesASiteWhoseLastLinkWasWithAThird(t *testing.T) {
+	for name, steps := range map[string]string{
+		"it was deposed":                       "link0 promote1 meet unlink0",
+		"it was promoted once it was detached": "link0 failover0 unlink1 meet promote0 unlink0",
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLinkedSites(t, func(ctx context.Context, w *twoSites) {
+				first, second, later := w.sites[0], w.sites[1], newTwoSites(w.T)
+				later.rows[0], later.sites[0] = w.rows[0], first
+				must.Succeed(w, errors.Join(first.Unlink(ctx, acme), second.Seize(ctx, acme), second.Unlink(ctx, acme)))
+				for step := range strings.FieldsSeq(steps) {
+					must.Succeed(w, map[string]func() error{
+						"link0":     func() error { return errors.Join(later.pair(0).Link(ctx, false), later.endSeed(0)) },
+						"failover0": func() error { return later.pair(0).FailOver(ctx) },
+						"unlink0":   func() error { return first.Unlink(ctx, acme) },
+						"unlink1":   func() error { return later.sites[1].Unlink(ctx, acme) },
+						"promote0":  func() error { return first.Seize(ctx, acme) },
+						"promote1":  func() error { return later.sites[1].Seize(ctx, acme) },
+						"meet":      func() error { later.meet(0); return nil },
+					}[step]())
+				}
+				w.expectRefusal(w.pair(1).Link(ctx, true), "--discard-primary")
+				must.Succeed(w, later.pair(1).Link(ctx, true))
+			})
+		})
+	}
+}
+
+func TestDiscardSparesASiteThatWasUnlinkedBeforeFormat8(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, w := t.Context(), newTwoSites(t)
+		w.rows[0].Format, w.rows[1].Format = format.NewGate(format.V7), format.NewGate(format.V7)
+		must.Succeed(w, errors.Join(w.pair(0).Link(ctx, false), w.endSeed(0), w.sites[0].Unlink(ctx, acme), w.sites[1].Seize(ctx, acme)))
+		must.Succeed(w, w.pair(1).checkCanWipe(ctx, *w.link(1), *w.link(0), true))
+		w.rows[0].Format, w.rows[1].Format = nil, nil
+		w.expectRefusal(w.pair(1).Link(ctx, true), "--discard-primary")
+	})
+}

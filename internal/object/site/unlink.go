@@ -68,6 +68,8 @@ func end(l *account.Link) {
 	term := l.Standing.Term + 1
 	if l.State().Sends() {
 		l.Part(term, false)
+	} else if l.State() == account.Deposed {
+		l.EndedSecret = l.Secret
 	}
 	l.Past = pastOf(*l)
 	*l = l.Next(partition.Standing{Term: term})
