@@ -21,3 +21,8 @@ Three other cases were only read. A halt's commands count as deletes, so a full 
 ## Cost
 
 An outage during a backup can still hold up renames and events for about 20 s. Each halt reads the status once a second.
+
+## Attempts to break it
+
+**Held:** At 2b0e7ce8 an independent test on real processes killed all five coordinators during a backup's halt, under four renamers and a subscription. Renames and events stood still for 16 s, which is within the cost above though over the 10 s that a range may refuse requests, and then went on with no leader.
+The backup ended once the coordinators were back. All 635 events came, and the restored copy had each file under one name. That was one run. In an earlier one, both faults missed the halt.

@@ -24,3 +24,8 @@ Asking all ranges at every reading, for good, was rejected. Every server sends s
 ## Cost
 
 If the skew had allowed for the lead already, timers end late by up to twice the lead.
+
+## Attempts to break it
+
+**Held:** At 2b0e7ce8 an independent test on real processes repeated the case with a lease, a hidden message and a message's lifetime, each of 20 s. It also killed and restarted the busy range's owner just before the promotion.
+In the one run all three ended after 56 s. That is late by twice the lead of 18 s, as the cost says.

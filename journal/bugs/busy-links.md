@@ -65,3 +65,8 @@ There was no time to have nodes report their links' traffic, and the balancer go
 ## Cost
 
 While requests wait for a flush, it takes more of a busy peer's link from that peer's other callers, and from its own node's other flushes. That was not timed on real processes.
+
+## Attempts to break it
+
+**Held:** At 2b0e7ce8 an independent test on real processes offered about 60 rows of 29 KB a second to five nodes with links of 4 MiB/s. It narrowed the owner's link to a quarter during a move, and no write took over 1.3 s. In the 25 s after the next owner was killed, none that ended took over 0.5 s.
+One that ended later took 12 s, at a load average of 35. Its cause was not examined, and may be what is left of this bug. All 2,979 rows were read back. That was one run.

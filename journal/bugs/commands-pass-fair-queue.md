@@ -21,3 +21,8 @@ The controller waits for a marker in each of the two stages. The confined test t
 ## Cost
 
 Each round takes one more task. An owner that has a backlog of commands refuses some that it used to serve late. Neither was timed.
+
+## Attempts to break it
+
+**Held:** At 2b0e7ce8 an independent test on real processes confined an owner to one processor. One account then sent it filtered scans of a table, listings of blobs, and scans of single partition keys, from 600 connections for 15 s each.
+The first two were mostly refused with 503. In the one run all 676 writes of another account at that owner succeeded, the slowest in 0.17 s.

@@ -54,6 +54,9 @@ An independent test of maintenance hung a running node's `data_dir` with FUSE at
 
 **Held:** At 04a6f96e an independent test on real processes twice started a node whose `data_dir` was not mounted, and touched `node.toml`. In the one run the node served, left nothing in the mount point, and took the disk back when it was mounted. It also started while a disk that was off its list hung. All 65 blobs were read back.
 
+**Held:** At 2b0e7ce8 an independent test on real processes gave three coordinators all roles. One started while its `data_dir` hung, served reads after 10 s, and stopped in 4 s when told to. All three then started twice with it unmounted, and left nothing in the mount points.
+Meanwhile their front-ends served nothing, `coordinator found` was still waiting after 8 s, and a rebuild asked for `--accept-data-loss`. The cluster was healthy 3 s after the mounts, and all 753 blobs were read back. An earlier run had the same outcome, but its probes of those front-ends used the wrong scheme.
+
 ## Left
 
 One case still breaks the promise that a node goes on without a failed disk. Nothing is lost: to the others the node is down, and its replicas are repaired.

@@ -42,3 +42,9 @@ A takeover from an ailing node can take a second longer, and any other 45 ms, if
 Mending only the truncation left a gap of 14.7 s in one run. By reading, it waited for a repair that began before the node counted as down.
 
 Waiting a second for every tail with one copy failed the story `doubtful_tail`, in which a takeover has 200 ms.
+
+## Attempts to break it
+
+**Broke:** At 2b0e7ce8 an independent test on real processes narrowed the owner's link, and found [narrow-owner-keeps-tail](narrow-owner-keeps-tail.md).
+The loss of large packets held in 12 failovers: with a replica 30 or 150 ms away, with it paused for 3 s, and during a move. The 2,305 acknowledged rows of the run that counted them were all read back.
+One of those failovers still sealed a lone tail, and took 7.9 s. By reading, the stream manager learns a node's health only at its next tick, which can come after the fence. A thirteenth, with the leader killed, was void, since its client used the faulty node's front-end.

@@ -116,6 +116,9 @@ The case that first showed 6 was run twice more with its seed, before those two 
 By reading alone: a deposed manager cannot answer where an extent is, since it first confirms its term. An answer that comes late is put right in the next turn, or by a read that finds no replica.
 A hold that begins as the last one ends either keeps the place, or notes it again afterwards.
 
+**Held:** For 8, at 2b0e7ce8, an independent test on real processes killed the coordinators of four nodes, wrote 70 MiB of blobs to one range, killed a node, and wrote 40 MiB more. It did so for each node but the owner, once with overwrites for the collector.
+No write was refused, none after a kill took over 0.07 s, and all 238 blobs were read back. That was one run.
+
 ## Left
 
 Nothing is lost in any of these. Writes get 503, or 500 if they are in a log when it stops.

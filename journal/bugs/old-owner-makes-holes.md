@@ -23,3 +23,8 @@ The restore then stops with its containers hidden, and says to upgrade the stora
 ## Cost
 
 A container with soft-deleted blobs or uncommitted blocks may not be restored until all storage nodes have been upgraded. The earlier command still has the fault while its own release owns the range.
+
+## Attempts to break it
+
+**Held:** At 2b0e7ce8 an independent test on real processes left one storage node of three at 4ec3250f, and moved ranges among all three while a blob of 4,000 blocks was restored. The restore stopped, and said to upgrade. The container's range was then given to the old node for 6 s.
+After that node's upgrade the restore was run again, and the blob read back whole, as did three other restored copies. That was one run. Three earlier ones could not be set up: one by a mistake in the script, and two because restores of three such blobs outlasted its limits of 200 s, with slow syncs, and 25 s.

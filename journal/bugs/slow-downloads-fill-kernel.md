@@ -21,3 +21,9 @@ The same crowd then took 0.5 GiB of the kernel's memory, and the slowest of 343 
 ## Cost
 
 Such a download makes two more system calls, and is woken more often. That was not timed. Bytes on their way do not count, so a long link still fills.
+
+## Attempts to break it
+
+**Held:** At 2b0e7ce8 an independent test on real processes began 1,500 slow downloads of 16 MiB. Each had 265 KiB queued in the kernel, and no upload of 256 KiB took over 34 ms, with loopback's MTU or one of 1,500.
+But downloads of 2 MiB escape the limit over loopback, as from a proxy on the same machine: 500 had 939 MiB queued. By reading, each fits into its socket's buffer and ends at once, so there are never 16. With an MTU of 1,500 they had 124 MiB. Each was one run.
+About 4,000 would reach this machine's `tcp_mem`. That was not tried, since others shared the machine, so no delay was seen.
