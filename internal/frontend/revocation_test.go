@@ -256,6 +256,7 @@ func expectRevoked(t *testing.T, grant func(*site) (query string), revoke func(*
 			query := grant(s)
 			s.expect(p.status, p.line+query, p.body, p.headers...)
 			revoke(s)
+			synctest.Wait() // A front-end stores notes in the background.
 			s.store.TakeWork()
 			s.expect(http.StatusForbidden, p.line+query, p.body, p.headers...)
 			if writes := s.store.TakeWork().Writes; writes != 0 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,9 +16,11 @@ import (
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/service"
 
 	"strake/internal/object/access"
+	"strake/internal/object/account"
 	"strake/internal/object/catalog"
 	"strake/internal/oidc"
 	"strake/internal/oidc/oidctest"
+	"strake/internal/partition"
 	"strake/test/known"
 	"strake/test/must"
 )
@@ -209,6 +212,32 @@ func TestADelegationKeyLosesAGroupThatALaterTokenLacks(t *testing.T) {
 			s.expect(step.ofAdas, read+signed, "")
 			s.expect(step.ofAdas, read+s.delegate(joined, "r"), "")
 			s.expect(http.StatusOK, read+others, "")
+		}
+	})
+}
+
+func TestNoNewsOfAGroupIsDroppedDuringAFailover(t *testing.T) {
+	atSite(t, func(s *site) {
+		issuer, read := s.trust(), "GET "+blobURL+"box/z?"
+		s.grant("clerks", access.BlobReader, "")
+		s.grant("all", access.BlobReader, "")
+		joined, left := member(issuer, "all", "clerks"), member(issuer, "all")
+		s.delegate(joined, "r")
+		become := func(role partition.Role) {
+			must.Get(s.registry.ChangeLink(s.Context(), "acme", func(l *account.Link) error {
+				l.Standing, l.Secret = l.Standing.Then(role), []byte("secret")
+				return nil
+			}))
+			time.Sleep(5 * time.Second)
+		}
+		become(partition.Draining)
+		s.expect(http.StatusOK, read, "", "Authorization", "Bearer "+joined)
+		s.expect(http.StatusServiceUnavailable, read, "", "Authorization", "Bearer "+left)
+		become(partition.Primary) // It is called off.
+		time.Sleep(5 * time.Second)
+		acme, _ := must.Get(account.Load(s.Context(), s.registry.Executor, account.Snapshot{})).Find("acme", nil)
+		if !slices.ContainsFunc(acme.Memberships, func(m account.Membership) bool { return m.Left }) {
+			s.Errorf("the memberships are %+v", acme.Memberships)
 		}
 	})
 }

@@ -12,12 +12,13 @@ In an independent test on real processes, a member took a user delegation key. A
 
 ## Fix
 
-It is open.
+The primary keeps trying to store such news while a failover has stopped its writes. The request gets 503, as it does while the accounts are out of reach, so its client sends the token again to whichever site is then the primary. If the failover is called off, the news is stored anyway.
+By the code, a user delegation key could be handed out then with no note of its groups. That request gets 503 too.
 
 ## Tests
 
-`test/known/scripts/access/failover-forgets-token.py`.
+`TestNoNewsOfAGroupIsDroppedDuringAFailover`, in `internal/frontend`, fails without the fix. The script that first showed the bug passed its one run.
 
 ## Cost
 
-Nothing has been changed.
+During a planned failover, reads get 503 too if their token is the first to show that its holder has left or rejoined a noted group.

@@ -13,12 +13,16 @@ The fix of [rules-come-back](rules-come-back.md) at 222d57c1 caused it. `keepHor
 
 ## Fix
 
-It is open.
+The ranges log a mark after every 250 notes, and notes are dropped up to a mark only once 1,000 more have followed it. So a range that lacks the horizon has gone back past that many changes.
+A mark that a range has lost is logged again. The first draft did that only as the notes were dropped, and its test failed after two losses.
+A change ranks above the marks that its range had before it, so a range cannot keep the mark that stands for a change and lose the change.
+
+Two more ways to hide a loss were closed by reading, and have no test. No mark is made while a front-end has yet to answer the roll call, since it may know of a later horizon. Rules that are waiting to be compared with a note are mended before that is dropped.
 
 ## Tests
 
-`test/known/scripts/access/one-lost-write-ends-all-rules.py`.
+`TestALossOfFewChangesEndsNoOtherRules` and `TestAChangeOutranksTheMarksThatCameBeforeIt`, in `internal/object/withdrawal`. Each failed with its part of the fix taken out. The script that first showed the bug passed its one run.
 
 ## Cost
 
-Nothing has been changed.
+Marks are notes of format 8, and `withdrawal.read-range` also gives the range's role. An account's ranges log two small records for every 250 changes of rules, where they logged one. After a burst, more than 1,250 notes are kept. While a front-end is awaited after a recovery, an account with 4,000 notes takes no change of rules.

@@ -30,7 +30,7 @@ After a recovery, a front-end admits nobody by such rules until it has reached t
 
 The first fix admitted by old rules in two cases: if 1,000 later notes had displaced theirs, and while every front-end that had it was down. Both now fail closed.
 
-- Before old notes are dropped, all the account's ranges log how far that goes. A range that lacks this mark after a loss has gone back further than the notes reach, and loses all its rules (`horizon.go`). A recovery that has lost nothing still changes nothing. Keeping every note would have no bound.
+- Before old notes are dropped, all the account's ranges log how far that goes, [1,000 notes ahead](one-lost-write-ends-all-rules.md). A range that lacks this mark after a loss has gone back further than the notes reach, and loses all its rules (`horizon.go`). A recovery that has lost nothing still changes nothing. Keeping every note would have no bound.
 - After a loss, earlier rules admit nobody, with 503, until each front-end that keeps notes has stored them again or has been removed (`roll_call.go`). Rules that are set afterwards admit at once. A rebuild that needs no `--accept-data-loss` skips the wait.
 
 `TestRulesStayWithdrawnOnceTheirNoteHasBeenDropped` and `TestEarlierRulesWaitForTheFrontEndThatMayKnowBetter` show these. The wait takes some seconds even if all front-ends are up, and a container with such rules takes no new metadata meanwhile. What is left is [forgotten-withdrawal](forgotten-withdrawal.md).

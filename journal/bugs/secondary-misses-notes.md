@@ -12,12 +12,12 @@ In an independent test on real processes, a public container was deleted while t
 
 ## Fix
 
-It is open.
+The primary sends its marks and its horizon too. The secondary takes each only as far as the Last Sync Time, since its notes may be ahead of its rows, and has its ranges log it before it accepts that time (`Follow`, in `internal/object/withdrawal/horizon.go`). It makes no marks of its own, and logs none once it has diverged.
 
 ## Tests
 
-`test/known/scripts/access/secondary-misses-notes.py`.
+`TestASecondaryKeepsRulesWithdrawnWhoseNoteItHasMissed`, in `internal/object/withdrawal`, fails if the horizon is not sent. The script that first showed the bug passed its one run.
 
 ## Cost
 
-Nothing has been changed.
+The secondary reads the account's notes with each of its primary's updates, if that has any. A secondary that was over 1,000 changes behind logs the horizon just after it has caught up. A recovery that takes it back to before that moment withdraws all its rules.

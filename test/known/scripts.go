@@ -22,9 +22,6 @@ var Scripts = []Script{
 	{Path: "calls/narrow-owner-keeps-tail.py", Long: true},
 	{Path: "calls/restored-halves-revive-file.py", Long: true},
 	{Path: "calls/flood-passes-budget.py", Long: true},
-	{Path: "access/one-lost-write-ends-all-rules.py", Long: true},
-	{Path: "access/secondary-misses-notes.py", Long: true},
 	{Path: "calls/reboot-revives-sync-time.py", Long: true},
-	{Path: "access/failover-forgets-token.py", Long: true},
 	{Path: "calls/tie-takes-earlier-key.py", Long: true},
 }

@@ -51,7 +51,7 @@ func (a *Authorizer) reviewMemberships(r *rest.Request, who *principal) error {
 	}
 	allowForNewNotes(a, r, who)
 	shown, changes := newsIn(a, name, who)
-	if len(shown) == 0 || !mayNote(a, name) {
+	if len(shown) == 0 || !keepsNotes(a, name) {
 		return nil
 	}
 	r.LeaveLoops()
@@ -89,14 +89,14 @@ func newsIn(a *Authorizer, name string, who *principal) (news []account.Membersh
 	return news, changes
 }
 
-func mayNote(a *Authorizer, name string) bool {
-	link := a.Link(name)
-	return a.directory.format.AtLeast(format.V8) && (link == nil || link.Standing.Role.TakesWrites())
+// keepsNotes is true at the account's primary, even while a failover has stopped its writes. News then fails to be stored.
+func keepsNotes(a *Authorizer, name string) bool {
+	return a.directory.format.AtLeast(format.V8) && a.Link(name).ServesClients(false)
 }
 
-// noteMemberships stores the news, if there is any and this site may. A front-end's requests take turns, and so each piece is stored once.
+// noteMemberships stores the news, if there is any and this site keeps it. A front-end's requests take turns, and so each piece is stored once.
 func (a *Authorizer) noteMemberships(ctx context.Context, name string, news func() []account.Membership) error {
-	if len(news()) == 0 || !mayNote(a, name) {
+	if len(news()) == 0 || !keepsNotes(a, name) {
 		return nil
 	}
 	err := a.noting.Acquire(ctx, 1)

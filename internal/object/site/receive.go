@@ -61,7 +61,7 @@ func (v Receiver) Receive(ctx context.Context, name string, link *account.Link, 
 		case kind == itemsMessage:
 			return v.takeItems(ctx, name, *link, term, date, content)
 		case kind == accountMessage:
-			return v.follow(ctx, name, term, content)
+			return v.follow(ctx, name, *link, term, content)
 		case kind == clockMessage:
 			return followClock(ctx, v.Accounts, name, term, v.withLead(ctx, name, content))
 		}
@@ -90,7 +90,7 @@ func (v Receiver) takeItems(ctx context.Context, name string, link account.Link,
 	return v.apply(ctx, name, append(wire.AppendUint(args, link.Standing.Guard(name).Version), date...), items)
 }
 
-func (v Receiver) follow(ctx context.Context, name string, term uint32, content []byte) error {
+func (v Receiver) follow(ctx context.Context, name string, link account.Link, term uint32, content []byte) error {
 	var update accountUpdate
 	if err := wire.Unmarshal(content, &update); err != nil {
 		return err
@@ -99,7 +99,7 @@ func (v Receiver) follow(ctx context.Context, name string, term uint32, content 
 	if err := v.Accounts.Follow(ctx, update.Account, term, update.Version, update.Seeding); err != nil {
 		return err
 	}
-	if err := withdrawal.Add(ctx, v.Accounts.Executor, name, update.Withdrawals); err != nil || update.LastSync == 0 {
+	if err := withdrawal.Follow(ctx, v.Accounts.Executor, name, update.Withdrawals, update.LastSync, link.LeastVersion); err != nil || update.LastSync == 0 {
 		return err
 	}
 	return checkIsPast(ctx, v.Accounts.Executor, name, update.LastSync)

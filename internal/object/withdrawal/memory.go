@@ -153,7 +153,7 @@ func (m *Memory) load(ctx context.Context) error {
 			m.checkLaterLocked(account, stored, m.notes[account])
 		}
 		m.notes[account], m.unstored[account] = merge(m.notes[account], stored), true
-		if len(m.notes[account]) > trimAbove && account != rollAccount {
+		if account != rollAccount && needsTending(m.notes[account]) {
 			m.untended[account] = true
 		}
 		if reflect.DeepEqual(m.notes[account], stored) {
@@ -175,7 +175,7 @@ func (m *Memory) checkLaterLocked(account string, notes, except []Note) {
 		ranks[Resource{n.Service, account, n.Name}] = n.Rank
 	}
 	for _, n := range notes {
-		if of := (Resource{n.Service, account, n.Name}); n.Rank > ranks[of] && n.voidsEarlier() {
+		if of := (Resource{n.Service, account, n.Name}); n.Rank > ranks[of] && (n.voidsEarlier() || n.isMark()) {
 			m.untended[account] = true
 		} else if n.Rank > ranks[of] {
 			m.unchecked[of] = true
@@ -340,6 +340,6 @@ func (m *Memory) Around(ctx context.Context, r Resource, change Change, run func
 		defer cancel()
 		_ = m.load(brief)
 	}
-	m.add(ctx, r.Account, Note{r.Service, r.Name, after.KeptAt(state.now), state.term, state.now, state.least})
+	m.add(ctx, r.Account, Note{r.Service, r.Name, after.KeptAt(state.now), state.term, max(state.now, state.mark+1), state.least}) // A mark that came first must not stand for this change.
 	return outcome
 }

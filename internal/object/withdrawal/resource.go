@@ -53,17 +53,19 @@ var readRangeCommand = &partition.Command{Op: 0xd7, Name: "withdrawal.read-range
 func runReadRange(tx partition.Tx, request partition.Request) ([]byte, error) {
 	reply := wire.AppendUint(wire.AppendInt(nil, int64(base.TicksOf(tx.Now()))), tx.LeastVersion())
 	account := string(request.Args)
-	reply = wire.AppendUint(wire.AppendUint(reply, uint64(tx.Standing(account).Term)), tx.MinVersion(horizonScope(account)))
+	standing := tx.Standing(account)
+	reply = wire.AppendUint(wire.AppendUint(wire.AppendUint(reply, uint64(standing.Term)), uint64(standing.Role)), tx.MinVersion(markScope(account)))
 	return append(reply, tx.Bounds().End...), nil
 }
 
 // rangeState describes the range that has a resource's rules.
 type rangeState struct {
-	now     base.Ticks
-	least   uint64 // As partition.Tx.LeastVersion gives it.
-	term    uint32
-	horizon base.Ticks
-	end     []byte
+	now   base.Ticks
+	least uint64 // As partition.Tx.LeastVersion gives it.
+	term  uint32
+	role  partition.Role
+	mark  base.Ticks // The highest that it has logged.
+	end   []byte
 
 	inDoubt bool // The roll call has not ended.
 }
@@ -79,5 +81,5 @@ func (r Resource) readRange(ctx context.Context, executor partition.Executor) (r
 func readRangeAt(ctx context.Context, executor partition.Executor, account string, key []byte) (rangeState, error) {
 	reply, err := executor.Execute(ctx, readRangeCommand, partition.Request{Key: key, Args: []byte(account)})
 	in := wire.NewReader(reply)
-	return rangeState{base.Ticks(in.Int()), in.Uint(), uint32(in.Uint()), base.Ticks(in.Uint()), in.Rest(), false}, err
+	return rangeState{base.Ticks(in.Int()), in.Uint(), uint32(in.Uint()), partition.Role(in.Uint()), base.Ticks(in.Uint()), in.Rest(), false}, err
 }

@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	// An account's notes are cut back to the latest keptNotes once there are over trimAbove. At maxNotes, changes wait for that.
-	keptNotes, trimAbove, maxNotes = 1000, 1250, 4000
+	// An account's notes get a mark after every markEvery, and are cut back to one that keptNotes have followed. At maxNotes, changes wait for that.
+	keptNotes, markEvery, maxNotes = 1000, 250, 4000
 
 	// These rows share the accounts' partition key, which no backup holds.
 	noteRows    = "w" // And the account.
@@ -36,7 +36,7 @@ const (
 	pageBytes = 1 << 20
 )
 
-// Note says what one of an account's resources was left to grant. One with no Service voids all those that it outranks.
+// Note says what one of an account's resources was left to grant. One with no Service voids all those that it outranks. See also markService.
 type Note struct {
 	Service string      `cbor:"Service" json:"service"`
 	Name    string      `cbor:"Name" json:"name"`
@@ -75,13 +75,17 @@ func Discard(ctx context.Context, executor partition.Executor, account string, t
 	return Add(ctx, executor, account, []Note{{Term: term}})
 }
 
-// Shared returns the notes that the account's other site is to have too.
+func get(ctx context.Context, executor partition.Executor, account string) ([]Note, error) {
+	return parseNotes(executor.Execute(ctx, getCommand, partition.Request{Key: rowKey(noteRows + account)}))
+}
+
+// Shared returns the notes that the account's other site is to Follow.
 func Shared(ctx context.Context, executor partition.Executor, account string) ([]Note, error) {
-	notes, err := parseNotes(executor.Execute(ctx, getCommand, partition.Request{Key: rowKey(noteRows + account)}))
+	notes, err := get(ctx, executor, account)
 	for i := range notes {
 		notes[i].Least = 0
 	}
-	return slices.DeleteFunc(notes, Note.voidsEarlier), err
+	return slices.DeleteFunc(notes, func(n Note) bool { return n.voidsEarlier() && n.Rank == 0 }), err
 }
 
 // Commands are those that run at an owner.

@@ -6,14 +6,17 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"strake/internal/base"
 	"strake/internal/object/access"
+	"strake/internal/object/catalog"
 	"strake/internal/object/objecttest"
 	"strake/internal/object/queue"
+	"strake/internal/partition"
 	"strake/internal/partition/keys"
 	"strake/test/known"
 	"strake/test/must"
@@ -136,14 +139,11 @@ func TestRulesStayWithdrawnOnceTheirNoteHasBeenDropped(t *testing.T) {
 		w.set(nil, "ab")
 		goBack := w.rows.Save()
 		w.set(w.start(), "b")
-		var later []Note
-		for n := range trimAbove {
-			w.rows.Advance(time.Second)
-			later = append(later, Note{Service: "blob", Name: fmt.Sprint(n), Rank: base.TicksOf(w.rows.Now())})
-		}
-		must.Succeed(t, Add(ctx, w.rows, "acme", later))
+		w.changeOthers(markEvery)
+		w.changeOthers(keptNotes + 1)
 		w.expectAfterRestart("b")
-		if stored := must.Get(Shared(ctx, w.rows, "acme")); len(stored) > keptNotes {
+		stored := slices.DeleteFunc(must.Get(Shared(ctx, w.rows, "acme")), func(n Note) bool { return n.isMark() || n.voidsEarlier() })
+		if len(stored) > keptNotes+1 {
 			t.Errorf("%d notes are kept", len(stored))
 		}
 		w.rows.Save()(lost)
@@ -156,6 +156,75 @@ func TestRulesStayWithdrawnOnceTheirNoteHasBeenDropped(t *testing.T) {
 		w.expectAfterRestart("")
 		w.set(w.start(), "c")
 		w.expectAfterRestart("c")
+	}
+}
+
+// changeOthers makes notes of other resources, and has a front-end see them.
+func (w *world) changeOthers(count int) {
+	w.noteOthers(count)
+	must.Succeed(w, w.start().refresh(w.Context()))
+}
+
+func (w *world) noteOthers(count int) {
+	var notes []Note
+	for range count {
+		w.rows.Advance(time.Second)
+		notes = append(notes, Note{Service: "blob", Name: fmt.Sprint(w.rows.Now().Unix()), Rank: base.TicksOf(w.rows.Now())})
+	}
+	must.Succeed(w, Add(w.Context(), w.rows, "acme", notes))
+}
+
+func TestALossOfFewChangesEndsNoOtherRules(t *testing.T) {
+	for _, burst := range []int{markEvery + 1, keptNotes, 2 * keptNotes} {
+		w := newWorld(t)
+		w.set(w.start(), "a")
+		for range 3 * keptNotes / burst {
+			w.noteOthers(burst - 1)
+			goBack := w.rows.Save()
+			w.changeOthers(1)
+			goBack(access.AccountKeys("acme"))
+			w.expectAfterRestart("a")
+		}
+		if notes := w.saved["acme"]; len(notes) > keptNotes+2*burst {
+			t.Errorf("%d notes are kept after bursts of %d", len(notes), burst)
+		}
+	}
+}
+
+func TestAChangeOutranksTheMarksThatCameBeforeIt(t *testing.T) {
+	w := newWorld(t)
+	mark := base.TicksOf(w.rows.Now().Add(time.Minute)) // From a range that is ahead.
+	must.Succeed(t, logMark(t.Context(), w.rows, "acme", mark))
+	if w.set(w.start(), ""); w.saved["acme"][0].Rank <= mark {
+		t.Error("the note would be dropped, though its range can lose the change and keep the mark")
+	}
+}
+
+func TestASecondaryKeepsRulesWithdrawnWhoseNoteItHasMissed(t *testing.T) {
+	primary, secondary, ctx := newWorld(t), newWorld(t), t.Context()
+	follow := func(lastSync base.Ticks) {
+		must.Succeed(t, Follow(ctx, secondary.rows, "acme", must.Get(Shared(ctx, primary.rows, "acme")), lastSync, 0))
+		must.Succeed(t, secondary.start().refresh(ctx))
+	}
+	secondary.set(nil, "a")
+	standing := partition.Standing{Role: partition.Secondary}
+	must.Succeed(t, catalog.RaiseMinVersion(ctx, secondary.rows, standing.Guard("acme"), access.AccountKeys("acme")))
+	primary.set(primary.start(), "")
+	primary.changeOthers(markEvery)
+	primary.changeOthers(keptNotes + 1)
+
+	follow(0) // The notes are ahead of the rows.
+	if mark := must.Get(survey(ctx, secondary.rows, "acme")).mark; mark != 0 {
+		t.Errorf("the secondary has the mark %d without its changes", mark)
+	}
+	goBack := secondary.rows.Save()
+	follow(base.TicksOf(primary.rows.Now()))
+	if secondary.rows.Save()(keys.Interval{}); !secondary.admits(secondary.start()) {
+		t.Error("a recovery that has lost nothing ends the rules")
+	}
+	goBack(access.AccountKeys("acme"))
+	if secondary.admits(secondary.start()) {
+		t.Error("the rules have come back")
 	}
 }
 
