@@ -65,6 +65,7 @@ func (b *Budget) NewAccounts() *Accounts {
 	accounts := new(Accounts)
 	for class := range accounts {
 		accounts[class] = Account{class: Class(class), limit: newLimit(serviceTolerance, b.limit.most), backlogs: map[uint32]backlog{}}
+		accounts[class].limit.unloaded = serviceTolerance // The first answer brings this down. From zero it could not rise.
 	}
 	accounts[LongReads].limit.bytes = b.limit.most
 	accounts[Uploads].turns = keptTurns{}

@@ -44,6 +44,8 @@ type world struct {
 
 	// elsewhere is how long an upload's body spends on others' links and disks, on each of its two ways. It may be nil.
 	elsewhere func() time.Duration
+
+	missIsAdmitted bool // A check has missed its bound, but by no more than the known issues say.
 }
 
 type event struct {
