@@ -12,14 +12,17 @@ import (
 )
 
 func TestWritesAreServedInTimeThoughARackIsLostFromBusyLinks(t *testing.T) {
-	const link, bytes, perSecond = 4 << 20, 40_000, 130
+	const link, bytes, perSecond, admitted = 4 << 20, 40_000, 130, 40 * time.Second
 	simulate(t, shape{Racks: 5, NodesPerRack: 3, MemoryBytes: 1 << 30, FullJournals: true, Latency: scenarioLatency}, 1, func(c *cluster) {
 		c.narrowLinks(link)
 		fronts := c.newFronts(10)
 		c.longestWaitUnder(fronts, 3, bytes, 3*time.Second)
 		c.longestWaitUnder(fronts, perSecond, bytes, 15*time.Second)
 		load := later(func() (view, error) {
-			if longest := c.longestWaitUnder(fronts, perSecond+1, bytes, 35*time.Second); longest > maxGap {
+			longest := c.longestWaitUnder(fronts, perSecond+1, bytes, 35*time.Second)
+			if longest > admitted {
+				c.Errorf("a write waited for %v, which is more than the known issue admits", longest)
+			} else if longest > maxGap {
 				return view{}, fmt.Errorf("a write waited for %v", longest)
 			}
 			return view{}, nil
@@ -69,9 +72,16 @@ func TestASoundOwnerWhoseLinkOneKeyFillsIsNotCalledLimping(t *testing.T) {
 			c.Error("the range was failed over, or passed round")
 		}
 		var symptom error
+		hasOwned := map[string]bool{first.Owner.ID: true}
 		for _, event := range c.leaders.ranges.Load().Status().Events {
+			for _, r := range event.To {
+				hasOwned[r.Owner.ID] = true
+			}
 			if event.Kind == partition.EventServerFailSlow {
 				symptom = fmt.Errorf("%s is called limping: %s", event.Server, event.Reason)
+				if !hasOwned[event.Server] {
+					c.Errorf("though it has not owned the range, %v", symptom)
+				}
 			}
 		}
 		known.Bug(c.T, "busy-owner-limps", symptom)

@@ -16,6 +16,7 @@ import (
 	"strake/internal/object/catalog"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
+	"strake/internal/rpc"
 	"strake/test/known"
 )
 
@@ -477,6 +478,9 @@ func TestAKeyIsLocatedThoughADelayFollowsTheLeadRound(t *testing.T) {
 		}
 		var symptom error
 		c.leadRound(func() { symptom = locate() })
+		if symptom != nil && rpc.CodeOf(symptom) != rpc.Unavailable {
+			c.Errorf("it failed for another reason than a stopped range: %v", symptom)
+		}
 		c.await("it is located once the delay has ended", maxGap, locate)
 		known.Bug(c.T, "patient-leader", symptom)
 	})

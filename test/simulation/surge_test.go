@@ -51,15 +51,15 @@ func (c *cluster) longestWaitUnder(fronts []*front, perSecond, bytes int, length
 
 // The range is offered twice what one link carries. The race detector would take minutes over that.
 func TestASurgeIsServedInTimeThoughItsOwnersLinkNarrowsDuringTheSplit(t *testing.T) {
-	const link, bytes, capacity, admitted = 4 << 20, 40_000, 34, 3 * maxGap
+	const link, bytes, capacity, admitted = 4 << 20, 40_000, 34, 25 * time.Second
 	var symptom error
-	for at := 1500 * time.Millisecond; at > time.Second && symptom == nil; at -= 200 * time.Millisecond {
+	for _, at := range []time.Duration{1500, 1300, 1100, 650} {
 		simulate(t, shape{Racks: 5, NodesPerRack: 3, MemoryBytes: 1 << 30, FullJournals: true, Latency: scenarioLatency}, 1, func(c *cluster) {
 			c.narrowLinks(link)
 			fronts := c.newFronts(10)
 			c.longestWaitUnder(fronts, capacity/10, bytes, 6*time.Second)
 			owner := c.ranges()[0].Owner
-			time.AfterFunc(at, func() { c.network.SetBandwidth(owner.Addr, link/20) })
+			time.AfterFunc(at*time.Millisecond, func() { c.network.SetBandwidth(owner.Addr, link/20) })
 			longest := c.longestWaitUnder(fronts, 2*capacity+capacity/10, bytes, 15*time.Second)
 			if longest > maxGap {
 				symptom = fmt.Errorf("a write waited for %v", longest)

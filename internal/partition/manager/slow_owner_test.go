@@ -175,7 +175,7 @@ func TestARangeThatHasJustMovedLeavesAnyFaultyOwner(t *testing.T) {
 				}
 				last, began := c.rangeAt("k"), time.Now()
 				c.weaken(last.Owner.ID, tc.lastCapacity)
-				c.awaitDeparture(3*time.Minute, last)
+				c.awaitDeparture(2*time.Minute, last) // The known issue admits no more.
 				var symptom error
 				if stayed := time.Since(began); stayed > 8*time.Second {
 					symptom = fmt.Errorf("the range stayed for %v", stayed)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"strake/internal/admission"
 	"strake/internal/partition"
 	"strake/internal/stream"
 	"strake/internal/wait"
@@ -93,6 +94,31 @@ func TestWritesGoOnInTimeAfterAFlushThatWasStuck(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Those flushes would otherwise yield to all other traffic, while the range's writes are refused.
+func TestFlushesThatHoldUpAPacedRangeAreHurried(t *testing.T) {
+	withBench(t, 0, trueTime, func(b *bench) {
+		b.must(b.streams.Relink(nil, []stream.SetID{2}))
+		r, other := b.open(), b.openRange(partition.Range{ID: 2, Epoch: 1})
+		expect := func(when string, want admission.Class) {
+			if time.Sleep(2 * tickInterval); other.maintenance.flushClass() != want {
+				b.Errorf("%s, another range flushes in the class %v", when, other.maintenance.flushClass())
+			}
+		}
+		for range maxFlushes {
+			b.must(b.server.flushing.Acquire(b.Context()))
+		}
+		b.must(r.send([]byte("row"), 2*minFlushBytes))
+		r.commits.flushWanted.Notify()
+		expect("while the range only waits for a slot", admission.Flush)
+		r.maintenance.shortening.Add(1)
+		expect("while its writes are paced too", admission.Command)
+		for range maxFlushes {
+			b.server.flushing.Release()
+		}
+		expect("once it has flushed", admission.Flush)
+	})
 }
 
 // Another range's small flushes must not earn this one's writes the room that is meant for the time of its flush.

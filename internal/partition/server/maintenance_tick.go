@@ -33,6 +33,7 @@ func (s *Server) maintenanceTick() {
 	var memtables, logs []rangeSize
 	var compactions []wantedCompaction
 	var active, frozen, tables int64
+	var flushesAwaited bool
 	now := s.clock.uptime()
 	ranges := s.allRanges()
 	totals := serverTotals{ranges: len(ranges), loggedBytes: s.counters.loggedBytes.Load()}
@@ -54,11 +55,13 @@ func (s *Server) maintenanceTick() {
 			frozen += stats.FrozenBytes
 			tables += stats.TableBytes
 			r.maintenance.tick(now, totals)
+			flushesAwaited = flushesAwaited || r.writes.isPacing() && r.maintenance.checkpoints.awaitsSlot.Load()
 			if wanted := r.maintenance.compactions.next(now); wanted.urgency > 0 {
 				compactions = append(compactions, wanted)
 			}
 		}
 	}
+	s.flushesAwaited.Store(flushesAwaited)
 	standing := s.standbyBytes()
 	s.memtableBytes.Store(active + frozen + standing)
 	s.compactionLag.Store(lagOf(compactions, tables, s.budget))

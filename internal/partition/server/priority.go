@@ -13,7 +13,7 @@ const restsPerSlice = 3
 
 // backlog is what the priority of a range's flushes and compactions depends on.
 type backlog struct {
-	awaited     bool  // The range is changing hands, the manager is about to have it do so, or its writes are paced.
+	awaited     bool  // The range is changing hands, the manager is about to have it do so, or writes are paced until it has flushed.
 	activeBytes int64 // Of its memtable.
 
 	// Of the whole server, whose ranges take turns.
@@ -39,7 +39,7 @@ func prioritize(b backlog, limits budget) priorities {
 
 // priorities is asked for in inner loops, so it must not contend with writes for the commit pipeline's lock.
 func (c *maintenanceConfig) priorities() priorities {
-	s, awaited := c.shared, c.life.isChangingHands() || c.writes.isPacing()
+	s, awaited := c.shared, c.life.isChangingHands() || c.writes.isPacing() || c.shared.flushesAwaited.Load()
 	limits := s.budget
 	limits.flushBytes = s.logBound.Load().flush
 	return prioritize(backlog{awaited, c.tree.Stats().ActiveBytes, s.memtableBytes.Load(), s.compactionLag.Load()}, limits)

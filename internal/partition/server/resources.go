@@ -24,6 +24,7 @@ type resources struct {
 	compactionLag   atomic.Int32             // As of the last maintenance tick.
 	logBound        atomic.Pointer[logBound] // Likewise.
 	valuesNearLimit atomic.Bool              // Flushes will soon have no memory to leave values in the log.
+	flushesAwaited  atomic.Bool              // A range whose writes are paced waits for a slot, as of the last maintenance tick.
 	flushProgress   flushProgress
 	tickNow         wait.Signal // Asks for a maintenance tick ahead of its time.
 }
