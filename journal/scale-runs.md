@@ -19,7 +19,7 @@ p99 was about 11 ms before the hot depot, and at most 56 in any second of it. Th
 Only owners that had been stopped lost their ranges. Clients that had sent requests to the lost rack waited their 4 s.
 
 **With far too few processors**, offered 100,000/s on 26 cores, the checker's longest gaps in three runs were **19.9**, 6.1 and 5.3 s. [The journal](probe-storms.md) has why such a cluster used to collapse, and what is known of the first.
-At 5740a06 five more runs had 8.5 to 14.3 s, and three of them passed 10 s. At 04685cd three had 6.7 to 12.5 s, and a fourth 32.9 s while a quarter of the machine was taken away. [That bug is open](bugs/many-nodes.md).
+At 5740a06 five more runs had 8.5 to 14.3 s, and three of them passed 10 s. At 04685cd three had 6.7 to 12.5 s, and a fourth 32.9 s while a quarter of the machine was taken away. [The refusals behind most of those gaps have been mended since](bugs/many-nodes.md).
 
 ## The three failures
 

@@ -56,7 +56,7 @@ These were in the documents and the journal, or were noted in passing by those w
 
 | what | outcome |
 | --- | --- |
-| Losing the first range while no coordinator leads stops every front-end. | Fixed: [first-range](first-range.md) |
+| Losing the first range while no coordinator leads stops every front-end. | Fixed: [first-range](first-range.md). What needs that range itself [gets 503 meanwhile](first-range.md#left), as the promises allow. |
 | A root can outgrow one call. | Fixed: [large-root](large-root.md) |
 | A large copy into another range needs a leader. | Open: [small-hangs](small-hangs.md) |
 | A download broke off after a short stall of its front-end. | Fixed: [small-hangs](small-hangs.md) |
@@ -65,8 +65,8 @@ These were in the documents and the journal, or were noted in passing by those w
 | A node that had never started could not be removed. | Fixed: [revocation](revocation.md) |
 | One hung disk kept its node from starting. | Fixed, but for its first start and a coordinator's `data_dir`: [hung-disk-at-start](hung-disk-at-start.md#left) |
 | Two stalls, of 25 and 63 s, with a hung disk on a busy machine whose disks may have been full. | Not reproduced, and so not explained. With [hung-read](hung-read.md) fixed, five disks hung in turn for 14 s on ext4, and five on XFS, at load averages of 58 to 90 on 32 cores. No write waited over 1.5 s. Those disks were not full. In two more runs five disks that were 77 to 93% full hung in turn for 20 s, by the fault file, and no write waited over 0.2 s. |
-| On 200 small machines a hot depot took its range out of service. | Fixed: [crowded-owner](crowded-owner.md). It was reproduced with 200 nodes in virtual time, and not on those machines. |
-| 600 starved nodes once had a gap of 19.9 s. | Fixed: [many-nodes](many-nodes.md). That gap was probably [slow-open](slow-open.md). Before the fix, four runs of eight had gaps of 11 to 14 s, and one on a slower machine had 33 s. Nothing was lost. |
+| On 200 small machines a hot depot took its range out of service. | Fixed: [crowded-owner](crowded-owner.md). The latest run of a hot depot on 200 machines had a gap of 3.9 s. Waits on links that are all nearly full are open, as [busy-links](busy-links.md). |
+| 600 starved nodes once had a gap of 19.9 s. | Fixed: [many-nodes](many-nodes.md). That gap was probably [slow-open](slow-open.md), and later ones of 11 to 14 s came mostly of refusals by lot. The run on one machine was not repeated, and no deadline holds for [processes that get no processor](many-nodes.md#left). |
 | On a starved machine, small requests were answered after more than 10 s. | Fixed: [late-answer](late-answer.md) |
 | After several changes of leader, a narrow link may move nothing. | Fixed in part: [patient-leader](patient-leader.md) |
 | With 2 Mbit/s between pairs of racks, requests waited over 10 s. | Fixed: [unreachable-owner](unreachable-owner.md). In one more run of 50 s, at a load average of 100, the longest gap through one front-end was 1.7 s. |
@@ -78,9 +78,9 @@ These were in the documents and the journal, or were noted in passing by those w
 | A delay of over 1.6 s moves the lead round. | Open: [patient-leader](patient-leader.md#left), with `TestAFailoverEndsInTimeThoughADelayFollowsTheLeadRound`. It was seen with 0.9 s each way on the links of whoever led, but for Raft's. The lead moved every 3 to 7 s, live nodes were called down, and ranges stopped for up to 41 s, until the delay ended. With 0.45 s the fifth leader stayed, and a failover took 11.6 s. |
 | A leader that the quorum needs may be able to send only small packets. | Fixed in part: [small-quorum](small-quorum.md) |
 | Hadoop's continuation of a rename can get 500 without `If-None-Match: *`. | Refuted for Hadoop, which by its source sends that header with every continuation. A client with its `User-Agent` and without the header is taken to merge, which costs more lookups for each file. With listings of a second each it outlived its 9 s, and got a 500 that said the rename was partly done. |
-| An owner that limps under load is excused. | Fixed: [excused-owner](excused-owner.md) |
+| An owner that limps under load is excused. | Fixed in part: [excused-owner](excused-owner.md#limits) |
 | A sick owner loses its range within 1 s, but requests wait for about 4 s. | Limit: those are sent to its own front-end, over its narrowed link, by a generator that ignores `/readyz`. |
-| The model of credit misses a bound in seeds 12, 21, 26 and 39 of 40. | Reproduced by `-seeds 40`. The tests run twelve. |
+| The model of credit misses a bound in seeds 12, 21, 26 and 39 of 40. | Open: [uneven-credit](uneven-credit.md) |
 | Two ranges failed over during a repair of fragments. | Not examined: that run of the lab was void. |
 | With over 32 racks, a cut between an owner and two of them may go uncondemned. | Refuted as a cause of long gaps: the owner stays, and requests [go round the cut](unreachable-owner.md). With 50 racks in virtual time the gap was 1.6 s. `TestAmongFortyEightRacksACutFromTwoStopsNoRange` |
 | Without a leader, writes stop as spares run out. | Open: [no-leader](no-leader.md#left) |

@@ -53,6 +53,24 @@ The second cause is open.
 | Values may stay in the log from 256 KiB/s. | 13.8, 19.0 | It gained nothing. |
 | The balancer is turned off before the fault. | 12.4, 47.5 | The lost rack's ranges stay where they land. |
 
+## The second fix
+
+Traces of the long waits showed a third cause. A server runs two flushes at a time, and a range whose writes were paced waited for its turn behind flushes that yielded to all other traffic. Those took up to 7 s for a megabyte, and one wait for a turn took 5.5 s.
+While a paced range waits for its turn, all of its server's flushes now count as awaited. `TestFlushesThatHoldUpAPacedRangeAreHurried` failed before.
+
+That does not end the long waits. Five of the six that were traced began with a move that had no flush: the next owner replayed 2.5 MB for 2 s, and then paced its writes while it flushed them. Two ways of moving less were tried too.
+
+| | runs with a wait of over 10 s | the longest |
+| --- | --- | --- |
+| before | 5 of 13 | 24.6 s |
+| with [a fix of credit](uneven-credit.md#a-ranges-limit-did-not-learn-its-unloaded-delay) | 10 of 27 | 17.8 s |
+| with that and this fix, as now | 4 of 13 | 12.9 s |
+| with both, and a range tries another owner only if its requests wait for 2 s | 3 of 18 | 27.8 s |
+| without this fix, and no range moves for a queue or a fall in what is served | 1 of 8 | 13.1 s |
+
+So few runs cannot tell these apart. The last two were not kept: waits of over 10 s remain, and both leave a range longer with [a faulty owner](excused-owner.md).
+In the run of 27.8 s a split's last flush was given up by two owners in a row, which is the rule that [narrowed-split](narrowed-split.md) needs.
+
 ## Left
 
 There was no time to have nodes report their links' traffic, and the balancer go by it. That would raise the load that is served in time, and no wait is bounded under one that the links cannot carry.
@@ -60,11 +78,12 @@ There was no time to have nodes report their links' traffic, and the balancer go
 ## Tests
 
 `TestATransferThatRequestsWaitForDoesNotYieldToABusyPeer` failed before, and `TestWhatAnAwaitedTransferMayHaveInFlight` holds the bounds. Both are in `internal/stream/window`.
-`TestWritesAreServedInTimeThoughARackIsLostFromBusyLinks` keeps its mark.
+`TestWritesAreServedInTimeThoughARackIsLostFromBusyLinks` keeps its mark, which excuses a wait of up to 40 s.
 
 ## Cost
 
-While requests wait for a flush, it takes more of a busy peer's link from that peer's other callers, and from its own node's other flushes. That was not timed on real processes.
+While requests wait for a flush, it takes more of a busy peer's link from that peer's other callers, and from its own node's other flushes. While it waits for its turn, the flushes ahead of it take processors and disks as requests do.
+Neither was timed on real processes.
 
 ## Attempts to break it
 

@@ -29,9 +29,14 @@ Each node reported how many bytes its link carried. The failure detector then wi
 A faulty owner of the only busy key also carries more than any other node. So the rule kept the range there, and named nobody, which is [excused-owner](excused-owner.md) again.
 A few large requests fill a link without queueing for credit, so the narrower rule mended nothing. Neither was kept.
 
+The least that an owner admits was cut from four requests to one, so that its link would have less of a queue. It was still called `limping` in three runs of three, since one row and its copies hold a probe up for 20 ms.
+In the model of credit, overloads of large writes then used only 66 to 83% of the link on six shapes.
+
+A delay could be excused if the bytes in flight explain it at the rate that the node's peers carry. But an idle peer does not know its own link's rate. There was no time to build a test of bandwidth for that.
+
 ## Tests
 
-`TestASoundOwnerWhoseLinkOneKeyFillsIsNotCalledLimping` is expected to fail.
+`TestASoundOwnerWhoseLinkOneKeyFillsIsNotCalledLimping` is expected to fail. Its mark excuses that verdict only of a node that has owned the range, and no failover or third move.
 
 ## Cost
 

@@ -44,4 +44,6 @@ Each was one run of the third row.
 
 ## Left
 
-There is no credit until an upgrade has been finalized. The run on 200 machines has not been repeated.
+There is no credit until an upgrade from format 6 has been finalized.
+
+The hot depot has since been [run on 600 nodes](../full-size.md). On 200 machines its gap was 3.9 s. On 100, whose links were nearly full, requests waited for up to 24 s, which is listed with [busy-links](busy-links.md).

@@ -58,9 +58,11 @@ It also stays while over a third of the owners have queues, or their machine is 
 Two of those limits were taken out in turn: that on a load that has risen, and that on many queues. The manager's tests of queues passed without each, and without the first a key that swamps its owner still moved at most once, in ten simulated runs.
 Neither change was kept, since there was no time to try it under a cluster-wide overload. There [sound owners are called `limping`](busy-owner-limps.md) too, and [repeated moves](busy-links.md) are among the causes of the longest waits.
 
+Nothing further was tried. Later traces of [busy links](busy-links.md#the-second-fix) showed that most long waits there begin with such a move, so a rule that moves sooner would trade this bug for that one.
+
 ## Attempts to break it
 
 An independent test narrowed the link of a busy range's owner to 0.5 MB/s, and then that of its next owner. The range moved after 2.4 s and 3.9 s, and no read was wrong. With a limit of 0.2 MB/s on each connection instead, the key that it watched kept its owner for the 20 s of each fault, as it did in 4ec3250f.
 
-The second case of `TestARangeThatHasJustMovedLeavesAnyFaultyOwner` is marked as an open bug: the range stays for 60 s at a third faulty owner.
+The second case of `TestARangeThatHasJustMovedLeavesAnyFaultyOwner` is marked as an open bug: the range stays for 60 s at a third faulty owner, and the mark excuses up to two minutes.
 No rule of the manager can pass both that and `TestARangeThatCripplesEveryOwnerCutsOnlyOneRestShort`. In each it sees three owners in a row turn slow, serve a fiftieth, and recover as the range leaves. One demands a third move within 8 s, and the other forbids it for a minute.

@@ -68,7 +68,10 @@ Once many keys are overdue, their group is as much of a lottery. Nor can it help
 
 ## Left
 
-The run on 600 nodes has not been repeated. A crowd that would take over 7 s to serve in turn is still partly refused, and a client's retry does not say that it is one.
+The run of 600 nodes on one machine has not been repeated. [Runs on many machines](../full-size.md) had long waits only while their links were nearly full, and the known issues list those with [busy-links](busy-links.md).
+The slow failovers and the collapse were of processes that got next to no processor time, for which no deadline is promised.
+
+A crowd that would take over 7 s to serve in turn is still partly refused, and a client's retry does not say that it is one.
 
 With still less processor time, the cluster fell apart. In the fourth run the machine's host took away a quarter of its time, and a compiler ran beside it. It had ten leaders, and at the end 452 nodes were called down.
 Five answers took 10 to 11 s, and one rename got a 503 for want of a leader, which the checker does not allow.

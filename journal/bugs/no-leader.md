@@ -144,3 +144,5 @@ It need not: a block is checked against its extent and offset, so any node's cop
 It also searches for the fragments of an extent that it knows to be coded: `TestAReaderFindsFragmentsThatMovedJustBeforeTheManagerWent` failed before. A front-end with no other role could not get the node list, and now asks the fragments' holders too.
 One that has only heard of an extent's replicas [looks for fragments too](copy-of-open-extent.md). If it knew the extent as open, it finds their length by bisection: `TestAReaderWithNoManagerFindsTheFragmentsOfWhatItKnewAsOpen` failed before.
 A place that a full cache forgets is unknown until the owner next hears of it. A server fills its cache by serving downloads from 131,072 extents.
+
+There was no time for a further attempt at the three bounds, each of which needs a new protocol. Their marks excuse only writes that are refused beyond doubt: after 500 MiB of blobs, after three quarters of the bound on rows, or once nodes have restarted.

@@ -58,6 +58,8 @@ The test's steps were also run with the kernel dropping the leader's Raft packet
 
 Segments of 88 bytes were not kept. Every cluster would send about seven times as many packets for a long message, for the sake of a link that loses even those of 576 bytes. The marked test would still fail, since its fault ignores the size of segments.
 
+Nothing further was tried, since no way is known to commit an entry that cannot reach a quorum. The mark excuses only the want of a leader while the fault lasts, and the change must commit once it has ended.
+
 Off Linux a very slow stream is still dropped, as by etcd's own listener.
 
 ## Attempts to break it

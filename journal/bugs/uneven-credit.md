@@ -32,7 +32,7 @@ Starting the places at two mended the four shapes, but made others queue on the 
 
 ## Tried and failed
 
-The test of an account's share fails on 17 shapes of 200. Eight of those have under 20 routers, and get 22 to 32%, so hundreds of routers are not the only cause.
+These figures are from before [the fix below](#a-ranges-limit-did-not-learn-its-unloaded-delay). The test of an account's share failed on 17 shapes of 200. Eight of those have under 20 routers, and get 22 to 32%, so hundreds of routers are not the only cause.
 
 | change | shapes that fail | why it was not kept |
 | --- | --- | --- |
@@ -53,3 +53,45 @@ Jitter of 2 to 60 ms makes requests wait for 1 to 4.2 s on 12 shapes of 200. An 
 | Its estimate rises four times as fast. | 7 | It leaves most. |
 | Both. | 1 | The owner takes its own queue for jitter. `TestOnlyBusyProcessorsExcuseLongerRoundTrips` fails, and 4 shapes of 60 are refused late, where 1 was. |
 | It is also measured whenever the delay and the bytes in flight move in opposite ways. | 12 | It gained nothing. |
+
+## A range's limit did not learn its unloaded delay
+
+`TestAnOverloadFillsTheLinkAndNotItsQueue` failed on seed 53, where 89% of the link was used. A range's limit allows its unloaded delay and 100 ms more. That delay began at zero, and rose only if the limit fell to its least.
+So large writes, which took much of the 100 ms by themselves, never had more than a few in flight. The delay now begins at 100 ms, and the first answer brings it down.
+
+| test | shapes | fail before | fail now |
+| --- | --- | --- | --- |
+| An overload of writes fills the link. | those of 1,000 with requests of 16 KB or more | 5 | 0 |
+| An account gets its share. | 200 | 17 | 12 |
+| Jitter starves nobody. | 200 | 12 | 11 |
+| A neighbour of an overload waits for under 0.3 s. | 200, in five cases | 2, with 0.33 s | 5, with up to 0.41 s |
+
+The last row is the cost. So is that a range whose first answer is slow may keep requests at its owner for 200 ms and not 100, until it has seen a quicker one. Nothing was timed on real processes.
+The eleven cases that were mended are always drawn, and failed before.
+
+## Overloads of large reads
+
+Ten of those 1,000 shapes still fail the test of an overload. All are of reads, and the six that were looked at have answers of over 40 KB and 70 routers or more. Packets wait for up to 0.66 s, or as little as 67% of the link is used.
+Few routers send again soon enough to echo a grant, so the owner guesses how fast its answers leave. At the least budget that guess is a little faster than the link. A queue grows until the owner takes it for the unloaded delay, and the link then idles.
+
+| change, with the fix above | shapes that fail | why it was not kept |
+| --- | --- | --- |
+| An answer is taken to stay for three times the target delay, and not twice. | 8 | Queues are shorter, but seven shapes leave the link idle. |
+| That, and the guess stands still after a cut, for half of the excess delay. | 7 | It mends some shapes and breaks others. |
+| That, and the budget hardly grows while no echo comes. | 6 | One shape uses 63% of its link. |
+| The last two without the first. | 7 | One shape uses 32%. |
+
+The owner would have to measure its link's rate, for which an echo lacks the time of its arrival. There was no time to change the protocol.
+
+## What the marks excuse
+
+Every shape of the first 200 on which a test fails is marked, and always run. A mark excuses no more than this:
+
+| symptom | shapes of 200 | at worst |
+| --- | --- | --- |
+| An account gets under 35% of the link. | 12 | 1% |
+| Requests are refused late, or the link is not full meanwhile. | 7 | 55% of the refusals, and 85% of the link |
+| Jitter holds up a load that fits. | 11 | waits of 4.5 s, and a fifth of the link. That shape refuses some requests too. |
+| Large reads overfill the link, or leave it idle. | 2, and seed 774 | 0.7 s, and 65% |
+| A neighbour waits for over 0.3 s. | 3 | 0.45 s |
+| The owner misjudges its demand, with about 400 routers or more. | 3 | by a factor of two, or a queue of 0.2 s under a load that fits |
