@@ -26,4 +26,5 @@ A small node makes fewer such reads at once. The crowd got 8,976 answers in 24 s
 ## Attempts to break it
 
 **Held:** an independent test on real processes at 6291365c had 500 clients download coded blobs of 3 MiB from a node of 128 MiB, and paused four of the 16 nodes. The peak was 132 MiB, in one run on a busy machine.
-Only seven downloads ended in those 24 s. That was not looked into.
+Only seven downloads ended in those 24 s. That did not show again in one run of the same kind at a4c328c9, with the four racks of a 12+4 code paused.
+475 downloads ended in 24 s, against 261 in 10 s before the pause, and none failed. Four clients then made 382 in 8 s. The cause of the first figure is not known.

@@ -25,13 +25,16 @@ The fence before a truncation leaves out the nodes that are down, so that it fin
 
 If the third replica is away for longer than that second, the tail is given up once its node counts as down. That no longer waits for a copy in flight, whose result is discarded if the extent has become shorter.
 It also takes only one other replica, if the seal rule can rule on that alone, as it would have had the ailing node not answered the first fence. The model has always allowed both.
+A replay that is waiting for an unconfirmed tail asks the manager four times a second whether it has been given up, and then abandons that read.
 
 ## Tests
 
 `TestNoSealKeepsATailThatOnlyAnAilingNodeHas`, in `internal/stream/manager`, has a case for each. In the script's runs with the fix, no failover of nine took over 2.4 s.
 
-`TestAnOwnerLosesItsLargePacketsWhileAnotherReplicaIsAway`, in the simulation, cuts the third replica off for 3 s, 6 s or a minute. Without the second part of the fix the gap was 13.5 s in the first two cases, and no write had succeeded 10 s into the third. With it the gap is 5.4 s in each.
+`TestAnOwnerLosesItsLargePacketsWhileAnotherReplicaIsAway`, in the simulation, cuts the third replica off for 3 s, 6 s or a minute. Without the second part of the fix the gap was 13.5 s in the first two cases, and no write had succeeded 10 s into the third. With it the gap was 5.4 s in each.
 `TestACopyThatOutlastsATruncationDoesNotCount`, in `internal/stream/manager`, has the late copy.
+
+On real processes, with the third replica's node paused, 2 failovers of 7 still took 11 s. By reading, the replay's read ran to its timeout twice. Once it was abandoned, the longest of 24 took 7.7 s: `TestAReplayStopsReadingATailOnceItHasBeenGivenUp`, in the simulation.
 
 ## Cost
 

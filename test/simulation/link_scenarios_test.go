@@ -100,3 +100,32 @@ func TestAnOwnerLosesItsLargePacketsWhileAnotherReplicaIsAway(t *testing.T) {
 		})
 	}
 }
+
+// The replay's read of the tail would otherwise run to its timeout, and then to that of one more try.
+func TestAReplayStopsReadingATailOnceItHasBeenGivenUp(t *testing.T) {
+	scenario(t, 6, func(c *cluster) {
+		large := order{Padding: 2 * smallPacketBytes}
+		c.mustWriteWith(0, large)
+		old := c.rangeOf(ledgerKey(0))
+		log, second := must(ask(c, stream.OpenLogs, stream.SetID(old.ID)))[0].ID, c.logReplicas(old)[0]
+		pending := c.amidWrite(c.sendingOnce(0), large, func() {
+			c.network.Block(partialCuts(old.Owner.Addr)["large packets from it"])
+			c.network.Isolate(second.addr)
+		})
+		for began, longest := time.Now(), int64(0); ; time.Sleep(10 * time.Millisecond) {
+			length := must(ask(c, stream.Locate, []stream.ExtentID{log}))[0].Length
+			if length < longest {
+				break
+			} else if longest = length; time.Since(began) > maxGap {
+				c.Fatal("the tail was not given up")
+			}
+		}
+		truncated := time.Now()
+		c.mustWriteWith(0, large)
+		if took := time.Since(truncated); took > 500*time.Millisecond {
+			c.Errorf("the range took no write for %v more", took)
+		}
+		_ = pending() // It may have taken its place or not.
+		c.heal()
+	})
+}

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"strake/internal/coordinator"
 	"strake/internal/rpc"
 	"strake/internal/stream"
+	"strake/internal/wait"
 	"strake/internal/wire"
 )
 
@@ -161,6 +163,11 @@ func (s *Set) readPart(id stream.ExtentID, offset int64, limit func(stream.Exten
 	end := limit(extent)
 	transfer := s.client.config.Window.Begin(admission.Append)
 	defer transfer.End()
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	if extent.Unconfirmed && end > max(offset, extent.Acknowledged) {
+		go s.watchTail(ctx, extent, cancel)
+	}
 	appends := appendReader{at: stream.Position{Extent: id, Offset: offset}, wholeUntil: offset}
 	if s.replayPiece.extent != id { // The last may have been on this node's own disk.
 		s.replayPiece = replayPiece{extent: id}
@@ -169,7 +176,7 @@ func (s *Set) readPart(id stream.ExtentID, offset int64, limit func(stream.Exten
 		wanted, began := min(replayReadBytes, end-appends.at.Offset), time.Now()
 		length := max(s.client.pieceBytes(transfer, id, wanted), min(s.replayPiece.bytes, wanted))
 		request := stream.ReadRequest{Extent: id, Offset: appends.at.Offset, Length: length}
-		err := s.client.readStored(s.ctx, transfer, request, func(stored []byte) error { return appends.take(stored, request.Offset+length == end) })
+		err := s.client.readStored(ctx, transfer, request, func(stored []byte) error { return appends.take(stored, request.Offset+length == end) })
 		if err != nil && extent.Unconfirmed {
 			_ = s.Refresh([]stream.ExtentID{id}) // Its tail may have been given up, in time for the next try.
 		}
@@ -183,6 +190,17 @@ func (s *Set) readPart(id stream.ExtentID, offset int64, limit func(stream.Exten
 		return replayPart{}, rpc.Errorf(rpc.Corrupt, "log extent %d has no whole append at %d", id, offset)
 	}
 	return replayPart{appends.payloads, appends.wholeUntil - offset}, decompress(appends.payloads)
+}
+
+// watchTail calls givenUp if the manager truncates the extent. A read of the tail would wait in vain for its only holder.
+func (s *Set) watchTail(ctx context.Context, extent stream.Extent, givenUp func()) {
+	const interval = 250 * time.Millisecond
+	for wait.Sleep(ctx, interval) == nil {
+		now, err := stream.Locate.CallWithin(ctx, slowManagerTimeout, s.client.config.Leader, []stream.ExtentID{extent.ID})
+		if err == nil && len(now) == 1 && now[0].Sealed && now[0].Length < extent.Length {
+			givenUp()
+		}
+	}
 }
 
 // replayPiece is the least that a replay reads at once. The window alone takes the jitter of a wide link for a queue,
