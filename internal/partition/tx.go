@@ -54,6 +54,9 @@ type Tx interface {
 	// far most machines' clocks are ahead of it, or zero if they agree with it. It includes a pause that the server's time may have missed.
 	Present() (now time.Time, uncertainty time.Duration)
 
+	// LastGap names the last span of time that run time may have missed, such as an outage. It is zero until format 8.
+	LastGap() int64
+
 	// DependOn says that the answer depends on whether RunTime has reached a moment, such as the end of a lease.
 	// If it has, no write that went by an earlier time can appear after the answer, under any owner. The zero time is never reached.
 	DependOn(moment time.Time)

@@ -528,7 +528,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [one-lost-write-ends-all-rules](one-lost-write-ends-all-rules.md) | A recovery that loses one change to an account's rules can remove all its public access and stored policies. | fixed |
 | [secondary-misses-notes](secondary-misses-notes.md) | A recovery at a secondary brings withdrawn access back if many rules changed while the link was down. | fixed |
 | [third-promotion-exposes-primary](third-promotion-exposes-primary.md) | `site link --discard` wipes the last primary if a third site has since been promoted over it. | fixed |
-| [reboot-revives-sync-time](reboot-revives-sync-time.md) | The Last Sync Time can cover a missing write if the secondary's clocks are mended by a reboot. | **open** |
+| [reboot-revives-sync-time](reboot-revives-sync-time.md) | The Last Sync Time can cover a missing write if the secondary's clocks are mended by a reboot. | fixed |
 | [failover-forgets-token](failover-forgets-token.md) | A token that lacks a group ends no membership if it is sent during a planned failover. | fixed |
 | [tie-takes-earlier-key](tie-takes-earlier-key.md) | A link can take a key that was replaced before the upgrade if half the front-ends have old files. | **open** |
 | [restored-halves-revive-file](restored-halves-revive-file.md) | A rename that is restored in parts can bring back a deleted file, if the calendar is set back in between. | **open** |

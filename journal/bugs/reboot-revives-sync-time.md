@@ -9,16 +9,22 @@ In one more run, the secondary was mended first, and hid the time. Its leader wa
 
 ## Cause
 
-The fix of [sync-time-stays-ahead](sync-time-stays-ahead.md) tells a step back by run time, which does not count such an outage. Its leader stores the finding only if it runs for up to 3 s while the step can be seen (`internal/object/site/step_back.go`).
+The fix of [sync-time-stays-ahead](sync-time-stays-ahead.md) told a step back only by run time, which does not count such an outage. Its leader stored the finding only if it ran for up to 3 s while the step could be seen (`internal/object/site/step_back.go`).
 
 ## Fix
 
-It is open.
+A site whose machines have all rebooted without synchronised clocks cannot tell a short outage from a long one in which its clocks were set back. Comparing the calendar's offset would miss a step that is as long as the outage.
+
+So the keeper of the cluster's time now names each gap that run time may have missed, and stores that before it tells any time. A gap is such an outage, a time that a minority has accepted, or a founding, as after a rebuild. A site shows no Last Sync Time after a new gap until its leader has made the stored one void. The next that the link brings is shown.
 
 ## Tests
 
-`test/known/scripts/calls/reboot-revives-sync-time.py`.
+`TestNoLastSyncTimeOutlastsAGapInRunTime`, in `internal/object/site`, and `TestOnlyTimeThatMayHaveGoneUncountedIsAGap`, in `internal/partition/clustertime`. The script that showed the bug passed its one run.
 
 ## Cost
 
-Nothing has been changed.
+It needs format 8, and adds a field to the record of the time and to the answer to a heartbeat. A secondary that has had such an outage shows no Last Sync Time while its primary is out of reach, even if all clocks were right.
+
+## Limits
+
+A time that was on its way when the link broke arrives after the gap, and only the primary's run time can show it to be wrong. By the code, it could be shown until the next arrives, if the primary's clocks were also mended in an outage that was not counted. That has not been tried.

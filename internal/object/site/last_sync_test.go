@@ -151,3 +151,21 @@ func TestALastSyncTimeFromTheFutureStaysVoid(t *testing.T) {
 		}
 	}
 }
+
+func TestNoLastSyncTimeOutlastsAGapInRunTime(t *testing.T) {
+	withLinkedSites(t, func(ctx context.Context, w *twoSites) {
+		isShown := func() bool { return must.Get(LastSync(ctx, w.rows[1], acme, *w.link(1))) != 0 }
+		for _, gap := range []int64{7, 3} {
+			w.rows[1].Advance(syncInterval)
+			must.Succeed(w, Progress{Term: w.link(1).Standing.Term, LastSync: base.TicksOf(w.rows[1].Now())}.write(ctx, w.rows[1], acme))
+			must.Succeed(w, w.keeper(1).step(ctx))
+			before := isShown()
+			w.rows[1].LastGap.Store(gap)
+			atOnce := isShown()
+			must.Succeed(w, w.keeper(1).step(ctx))
+			if !before || atOnce || isShown() {
+				w.Errorf("it is shown before gap %d: %t, after it: %t, and once the leader has run: %t", gap, before, atOnce, isShown())
+			}
+		}
+	})
+}

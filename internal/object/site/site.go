@@ -64,7 +64,8 @@ var leastVersionCommand = &partition.Command{Op: 0xae, Name: "site.least-version
 func runLeastVersion(tx partition.Tx, request partition.Request) ([]byte, error) {
 	present, uncertainty := tx.Present()
 	reply := wire.AppendInt(wire.AppendUint(nil, tx.LeastVersion()), present.Add(max(0, uncertainty)).UnixNano())
-	return wire.AppendUint(wire.AppendInt(reply, tx.LeastRunTime().UnixNano()), tx.MinVersion(string(request.Args))), nil
+	reply = wire.AppendUint(wire.AppendInt(reply, tx.LeastRunTime().UnixNano()), tx.MinVersion(string(request.Args)))
+	return wire.AppendInt(reply, newGap(tx, string(request.Key))), nil
 }
 
 // LeastVersion is partition.Tx.LeastVersion in the first range of an account.

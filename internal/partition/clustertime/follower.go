@@ -113,7 +113,7 @@ func (f *Follower) Hear(told *Reading, asked, now Instant) {
 	if prompt || !s.isDatedAnew(told) {
 		s.BootedAt = told.BootedAt
 	}
-	s.known = true
+	s.known, s.Gap = true, told.Gap
 	s.jumpedAtReading, s.jumpedAtAttempt, s.waitEnds = now.Jumped, now.Jumped, 0
 }
 

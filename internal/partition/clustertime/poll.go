@@ -61,6 +61,7 @@ type Cluster struct {
 	HasLeft  func(id string) bool // Reports whether a server has been removed for good.
 	Writable bool                 // There are enough nodes for a range to take a write.
 	Format6  bool                 // The upgrade from format 6 has not been finalized.
+	Format8  bool
 }
 
 // Member is a partition server.

@@ -25,7 +25,7 @@ func (k *Keeper) settle(c Cluster, p poll, now time.Duration) bool {
 		k.heardFrom = now // The wait is for the other machines, once the first have come.
 	}
 	if !k.founded {
-		return k.found(p, now-k.heardFrom >= VoteTimeout, now)
+		return k.found(c, p, now-k.heardFrom >= VoteTimeout, now)
 	}
 	// Half of the machines include one that no minority's fault has touched, so the earliest of their uptimes is not ahead.
 	// Without this rule, a cluster with two machines could lose neither.
@@ -56,7 +56,29 @@ func (k *Keeper) settle(c Cluster, p poll, now time.Duration) bool {
 		k.forgetDates()
 	}
 	k.start(run, now)
+	if !confirmed && !p.bearingOut(run).hasMajority() {
+		k.noteGap(c)
+	}
 	return true
+}
+
+// bearingOut returns the machines that bear out a run time. A wall clock that is not synchronised needs an uptime beside it.
+func (p poll) bearingOut(run time.Duration) poll {
+	hasUptime := len(p.dated().votes) > 0
+	return p.where(func(v vote) bool {
+		says := v.run
+		if !v.dated {
+			says = v.wall.plus(-v.stored.WallOffset)
+		}
+		return (hasUptime || v.synchronised && v.stored.Synchronised) && (says.nearest(run)-run).Abs() <= Tolerance
+	})
+}
+
+// noteGap gives a name that no earlier gap has had, even if the stored time was lost.
+func (k *Keeper) noteGap(c Cluster) {
+	if c.Format8 {
+		k.gap = max(k.gap+1, int64(k.run))
+	}
 }
 
 func (k *Keeper) start(run, now time.Duration) {
@@ -72,13 +94,14 @@ func (k *Keeper) forgetDates() {
 }
 
 // found gives a new cluster its time. Only the wall clocks know it.
-func (k *Keeper) found(p poll, waited bool, now time.Duration) bool {
+func (k *Keeper) found(c Cluster, p poll, waited bool, now time.Duration) bool {
 	calendar, agreed := p.agreedCalendar()
 	if !p.hasMajority() || !agreed && !p.isComplete() || !waited && len(p.votes) < minFounders {
 		return false
 	}
 	k.calendar.provisional = true
 	k.start(calendar, now)
+	k.noteGap(c)
 	return true
 }
 
@@ -130,6 +153,7 @@ func (k *Keeper) Accept(c Cluster, now time.Duration, mayExpire bool) (step time
 			k.run = calendar
 		}
 		k.start(k.run, now)
+		k.noteGap(c)
 		k.forgetDates()
 	}
 	step = k.calendar.set(calendar - k.run)

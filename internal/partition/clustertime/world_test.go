@@ -80,7 +80,7 @@ func (w *world) outage(length, clockError time.Duration) {
 }
 
 func (w *world) cluster() Cluster {
-	c := Cluster{HasLeft: func(string) bool { return false }, Writable: true, Format6: w.format6}
+	c := Cluster{HasLeft: func(string) bool { return false }, Writable: true, Format6: w.format6, Format8: !w.format6}
 	for _, m := range w.machines {
 		c.Servers = append(c.Servers, Member{m.id, m.id, m.up})
 	}

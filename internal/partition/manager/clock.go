@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
+	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/partition/clustertime"
 	"strake/internal/rpc"
@@ -31,7 +32,7 @@ func machineOf(node rpc.Node) string {
 
 // voters describes the servers to the keeper of the cluster's time.
 func (m *Manager) voters() clustertime.Cluster {
-	c := clustertime.Cluster{HasLeft: m.servers.hasLeft, Writable: m.streams.Writable(), Format6: !m.Format.Finalized()}
+	c := clustertime.Cluster{HasLeft: m.servers.hasLeft, Writable: m.streams.Writable(), Format6: !m.Format.Finalized(), Format8: m.Format.AtLeast(format.V8)}
 	for _, s := range m.servers.all {
 		c.Servers = append(c.Servers, clustertime.Member{ID: s.member.ID, Machine: machineOf(s.member), Up: s.isUp()})
 	}

@@ -35,7 +35,7 @@ func (m *Manager) heartbeat(report partition.ServerReport) (partition.ServerOrde
 		s.calendar.sent = m.accepts
 	}
 	orders := partition.ServerOrders{
-		Manager: m.term.Epoch(), RunTime: told.Run, CalendarOffset: told.Offset, ClockUncertainty: told.Uncertainty, LeastVersion: m.least,
+		Manager: m.term.Epoch(), RunTime: told.Run, CalendarOffset: told.Offset, ClockUncertainty: told.Uncertainty, Gap: told.Gap, LeastVersion: m.least,
 	}
 	if m.Format.Finalized() {
 		orders.BootedAt = told.BootedAt

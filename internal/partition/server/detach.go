@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"math/rand/v2"
 
 	"strake/internal/trace"
 )
@@ -17,13 +16,6 @@ func (t *tx) detach() error { return t.note(t.job.ticket.Detach()) }
 func (t *tx) detachForDisk() error {
 	t.job.enterStage(trace.Disk)
 	return t.detach()
-}
-
-// detachAtRandom is for Config.DetachOneIn.
-func (t *tx) detachAtRandom() {
-	if odds := t.r.server.config.DetachOneIn; odds > 0 && rand.IntN(odds) == 0 {
-		_ = t.detach() // The tx keeps its failure.
-	}
 }
 
 // txContext is the context of a command's snapshot. It implements wait.Wary.

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -136,7 +137,9 @@ func (t *tx) Lock(names ...[]byte) {
 // view takes the snapshot when first needed. A command that may write must see
 // the writes before it, durable or not; its answer then waits for them.
 func (t *tx) view() *lsm.Snapshot {
-	t.detachAtRandom()
+	if odds := t.r.server.config.DetachOneIn; odds > 0 && rand.IntN(odds) == 0 {
+		_ = t.detach() // The tx keeps its failure.
+	}
 	if !t.viewing {
 		ctx := &txContext{t.r.life.ctx, t}
 		if t.job.command.Effect == partition.Reads && !t.job.seesLatest {
@@ -177,6 +180,8 @@ func (t *tx) Present() (time.Time, time.Duration) {
 	cluster := t.r.server.clock.read()
 	return time.Unix(0, cluster.Calendar()).UTC(), cluster.Uncertainty + missed
 }
+
+func (t *tx) LastGap() int64 { return t.r.server.clock.read().Gap }
 
 // now gives each command that may write a time of its own.
 func (t *tx) now() moment {
