@@ -1,12 +1,14 @@
 package frontend
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
 	"strake/internal/partition"
+	"strake/test/known"
 )
 
 func TestAnAnonymousRefusalTakesAsLongWhetherOrNotTheAccountExists(t *testing.T) {
@@ -31,4 +33,24 @@ func TestAnAnonymousRefusalTakesAsLongWhetherOrNotTheAccountExists(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestASlowRangeShowsNoAnonymousCallerThatItsAccountExists(t *testing.T) {
+	atSite(t, func(s *site) {
+		s.beforeStaleSends.Store(new(func(request partition.Request) {
+			if strings.HasPrefix(string(request.Key), "acme/") {
+				time.Sleep(2 * refusalStep)
+			}
+		}))
+		timeOf := func(name string) time.Duration {
+			began := time.Now()
+			s.expect(http.StatusForbidden, "GET http://blob/"+name+"/box/a", "")
+			return time.Since(began)
+		}
+		var symptom error
+		if ofAccount, ofNone := timeOf("acme"), timeOf("none"); ofAccount != ofNone {
+			symptom = fmt.Errorf("the refusals took %v and %v", ofAccount, ofNone)
+		}
+		known.Bug(s.T, "account-probe", symptom)
+	})
 }

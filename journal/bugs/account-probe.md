@@ -27,8 +27,9 @@ Such a refusal takes 150 ms, or 300 ms with an `Origin`, where it took 5 to 100 
 
 ## Left
 
-The names of accounts are still no secrets, and in Azure they are in the DNS. An account shows itself by its CORS rules, its default version or its role at a secondary.
-It also shows when a look-up outlasts the step or gets 503, as in a failover or a flood.
+The names of accounts are still no secrets, and in Azure they are in the DNS. An account shows itself by its CORS rules, its default version or its role at a secondary. The interface demands each: a browser's preflight has no credential and must be answered by the rules, and a secondary is promised to answer 503 for the account's own name. Leaving the default version out of refusals was built and undone, since `test/auth` demands it there, as released.
+It also shows when a look-up outlasts the step or gets 503, as in a failover or a flood. To hide that, an unused name would have to wait for ranges too, which [was tried](#tried-and-failed), or every refusal would have to take a request's whole 10 s.
+`TestASlowRangeShowsNoAnonymousCallerThatItsAccountExists` shows it, and is expected to fail.
 
 ## Attempts to break it
 

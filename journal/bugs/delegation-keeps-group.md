@@ -21,7 +21,9 @@ Someone who shows no later token keeps the group until their key expires. No ser
 
 Ending a group's roles with the token that showed it would end every honest signature of a group's member within about an hour, though the manual offers seven days. OpenID Connect has no general call that asks for present memberships.
 
-Nothing is noted before format 8, at a site that takes no writes, or beyond 4,000 memberships of one account.
+Nothing is noted before format 8, at a secondary, or beyond 4,000 memberships of one account. A token that was sent [during a failover](failover-forgets-token.md) is no longer dropped.
+
+Those three were weighed on paper, and not built. A key from before format 8 left no record of its holder. A secondary has no way to change its primary's row, and refusing such a token there would stop its reads just when the primary is lost. Refusing keys beyond 4,000 memberships would stop accounts that work today. None would stop someone who has left, since they need only send no later token.
 
 ## Tests
 

@@ -10,14 +10,24 @@ Once the rows have gone back, only the front-ends' `access.json` records a withd
 
 ## Fix
 
-It is open. Waiting for all front-ends was built for rules. The same wait for keys was rejected on paper, since one dead machine would then keep every client out after a disaster.
+One part is fixed. A front-end used to learn of a withdrawn key, grant or issuer up to 3 s after its command had ended, so a power cut in that time left no record at all. The command now has every front-end store it first, and passes over one that takes more than 2 s.
 
-When no record of the withdrawal is left, the cluster is as it would be had there been none. Only ending all keys and rules would close that case, also after a recovery that has lost nothing.
+## Tried and failed
+
+A build made keys and grants wait for the roll call as rules do. On real processes, in one run, a cluster of four racks lost one node and most coordinators, and was recovered from one that had missed no write. Every read with the account's key got 503 until the node had been removed. Without the wait it got 200. Two earlier runs had no public container, and so no roll call to wait for.
+
+It was dropped. It shuts all clients out after any disaster that takes one front-end, and the only way on is to remove that node, which forgets the withdrawal just the same. That removal is also refused while the node has an only copy, and the manual advises against it until the loss is known.
+
+## Left
+
+If every front-end that knew has been removed or has lost its file, no fix is possible. Take two runs, of which only one had the withdrawal, and in which the same disks survive. They hold the same bytes, so the cluster must act alike in both. It could only end all keys and rules, also in the run in which nothing had been withdrawn.
+
+While those front-ends are merely down, a key or a grant admits until one of them starts.
 
 ## Tests
 
-`TestAWithdrawalOutlivesEveryFrontEndThatKnewOfIt`, in `internal/object/withdrawal`, is expected to fail.
+`TestAFrontEndHasStoredAWithdrawalWhenItsCommandEnds`, in `test/operations`, failed without the fix for 8 rotations of 8. `TestAWithdrawalOutlivesEveryFrontEndThatKnewOfIt`, in `internal/object/withdrawal`, is expected to fail.
 
 ## Cost
 
-Nothing has been changed.
+It needs format 8, for the call `accounts.remember`. A command that withdraws a credential takes up to 2 s longer.

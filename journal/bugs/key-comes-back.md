@@ -14,7 +14,7 @@ Each account's row has the version at which its credentials last changed. Each f
 
 Suspending all credentials after every recovery would have stopped the clients of a recovery that lost nothing.
 
-This does not cover a withdrawal that no surviving front-end had loaded, which takes up to 3 s. A front-end that remembers nothing admits the old key until one that does has loaded the accounts. Stored access policies and public access are rows of the account, and went back with its data until [rules-come-back](rules-come-back.md).
+This does not cover a withdrawal that no surviving front-end had loaded, which took up to 3 s [until commands waited for it](forgotten-withdrawal.md). A front-end that remembers nothing admits the old key until one that does has loaded the accounts. Stored access policies and public access are rows of the account, and went back with its data until [rules-come-back](rules-come-back.md).
 
 ## Tests
 

@@ -16,7 +16,7 @@ Replicating the waiting events was rejected on paper. The secondary cannot tell 
 
 ## Tests
 
-`TestTheLastSyncTimePassesNoWriteWhoseEventAPromotionWouldLose` in `test/sites`, and `TestBothSitesMatchAModelAfterEachChangeOfPrimary`. Both fail without the fix.
+`TestTheLastSyncTimePassesNoWriteWhoseEventAPromotionWouldLose` in `test/sites`, and `TestBothSitesMatchAModelAfterEachChangeOfPrimary`. Both fail without the fix. That was checked again once the first had been rewritten, with a build whose `followEvents` returns the present at once. The first lost its events, and the second found records missing from the change feed, in one run each.
 
 ## Cost
 
@@ -37,3 +37,18 @@ Copying each event as it is spooled would miss those from before the link, and w
 The first test above demanded that the time stand still. It now demands that it go on, and that the promoted site deliver the events. `TestCopiesBecomeTheEventsThatStillWaited` is in `internal/object/events`.
 
 A backlog now takes twice its room at the primary, and once at the secondary. A promoted site may repeat events that were delivered in the last seconds.
+
+## A backup at a secondary
+
+A backup of a half-upgraded secondary was once seen to lack five records of the change feed. Six backups were then made at a secondary on real processes, in one run, with ten writes a second at the primary. Each was restored, and had every blob from before the Last Sync Time.
+
+| primary | secondary | blobs | with no record | of those, from before the Last Sync Time |
+| --- | --- | --- | --- | --- |
+| 4ec3250f | 4ec3250f | 114 | 20 | 9 |
+| 4ec3250f | half upgraded | 365 | 36 | 0 |
+| 4ec3250f, idle for 20 s | half upgraded | 373 | 0 | 0 |
+| coordinators and one node upgraded | half upgraded | 646 | 19 | 0 |
+| the same | half upgraded | 685 | 11 | 0 |
+| upgraded, not finalized | half upgraded | 915 | 43 | 0 |
+
+So the secondary's upgrade plays no part. Its backup is what a promotion would keep: a blob arrives some seconds before its record. Records from before the Last Sync Time were missing only while the primary's leader lacked this fix. The first sighting's script was not kept, so it is not known which of the two it saw.
