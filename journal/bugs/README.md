@@ -530,7 +530,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [third-promotion-exposes-primary](third-promotion-exposes-primary.md) | `site link --discard` wipes the last primary if a third site has since been promoted over it. | fixed |
 | [reboot-revives-sync-time](reboot-revives-sync-time.md) | The Last Sync Time can cover a missing write if the secondary's clocks are mended by a reboot. | fixed |
 | [failover-forgets-token](failover-forgets-token.md) | A token that lacks a group ends no membership if it is sent during a planned failover. | fixed |
-| [tie-takes-earlier-key](tie-takes-earlier-key.md) | A link can take a key that was replaced before the upgrade if half the front-ends have old files. | **open** |
+| [tie-takes-earlier-key](tie-takes-earlier-key.md) | A link can take a key that was replaced before the upgrade if half the front-ends have old files. | fixed |
 | [restored-halves-revive-file](restored-halves-revive-file.md) | A rename that is restored in parts can bring back a deleted file, if the calendar is set back in between. | **open** |
 | [promotion-ends-rename](promotion-ends-rename.md) | A promotion of the secondary left a rename unfinished. | fixed |
 | [file-loses-alias](file-loses-alias.md) | A Data Lake path no longer answered to `/NAME` after an import, or with an MD5. | fixed |

@@ -8,16 +8,16 @@ An independent test on real processes replaced a key at all four front-ends of 4
 
 ## Cause
 
-The fix of [link-takes-earlier-key](link-takes-earlier-key.md) goes by a majority, since no front-end remembers a key from before this release. Where the files do not show which key is the later, `KeyWatch.Confirm` still takes one, and neither `link` nor `failover` says that the front-ends disagree.
+The fix of [link-takes-earlier-key](link-takes-earlier-key.md) went by a majority, since no front-end remembers a key from before this release. Where the files do not show which key is the later, `KeyWatch.Confirm` still took one, and neither `link` nor `failover` said that the front-ends disagreed.
 
 ## Fix
 
-It is open.
+A file from before the upgrade looks just like an edit that is under way, so any majority is a guess. A new link and a planned failover are now refused, and change nothing, while the front-ends that answer admit the account by different keys. A front-end that already refuses its old key does not count, nor does a key that has been rotated. The leader notes no first keys for a link until they agree either.
 
 ## Tests
 
-`test/known/scripts/calls/tie-takes-earlier-key.py`.
+`TestNoKeyIsChosenWhileTheFilesDiffer`, in `internal/object/account`. `TestANewLinkTakesNoKeyFromAnOldFile` now expects the refusal where it expected the majority's key, and that key once the file has been mended. The script that showed the bug passed its one run.
 
 ## Cost
 
-Nothing has been changed.
+An edit of the keys must reach every running front-end before a link or a planned failover. A promotion asks nobody, and keeps the keys that the link had.

@@ -22,5 +22,4 @@ var Scripts = []Script{
 	{Path: "calls/narrow-owner-keeps-tail.py", Long: true},
 	{Path: "calls/restored-halves-revive-file.py", Long: true},
 	{Path: "calls/flood-passes-budget.py", Long: true},
-	{Path: "calls/tie-takes-earlier-key.py", Long: true},
 }

@@ -41,6 +41,11 @@ func (w *KeyWatch) Confirm(ctx context.Context, executor partition.Executor, s S
 		w.holder = frontends[i : i+1]
 		return nil
 	}
+	if link.ConfiguredKeys == nil {
+		if err := r.checkKeysAgree(name, configured); err != nil {
+			return err
+		}
+	}
 	wasNoted := func(a Account) bool {
 		return slices.Contains(link.FormerKeys, fingerprintOf(link.keysIn([][]Account{{a}}, name)[0]))
 	}
@@ -63,6 +68,35 @@ func (w *KeyWatch) Confirm(ctx context.Context, executor partition.Executor, s S
 		return r, nil
 	})
 	return err
+}
+
+// CheckKeysAgree fails if the front-ends that answer admit an account by different keys of their files. An old file can look just
+// like an edit that is under way, so only the operator knows which keys another site is to have.
+func CheckKeysAgree(ctx context.Context, frontends []rpc.Caller, s Snapshot, name string) error {
+	r, found := s.find(name)
+	if found && !r.Amends {
+		return nil
+	}
+	return r.checkKeysAgree(name, askEachConfigured(ctx, frontends))
+}
+
+func (r record) checkKeysAgree(name string, answers [][]Account) error {
+	distinct := map[fingerprint]bool{}
+	for _, keys := range new(Link).keysIn(answers, name) {
+		for slot := range keys {
+			if len(r.Keys[slot]) > 0 {
+				keys[slot] = r.Keys[slot]
+			}
+		}
+		slices.SortFunc(keys, bytes.Compare)
+		if keys != nil {
+			distinct[fingerprintOf(keys)] = true
+		}
+	}
+	if len(distinct) > 1 {
+		return fmt.Errorf("the front-ends have different keys for %s; start them all with the same keys in node.toml first", name)
+	}
+	return nil
 }
 
 // keysIn returns the keys that each front-end has for the account, or nil if it does not say or refuses one. A slot that is not in use gets a key that no client has.

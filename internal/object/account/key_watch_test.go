@@ -62,9 +62,38 @@ func expectLinkIgnoresOldFile(t *testing.T, firstRemembered string) {
 	g := f.byNode["a"].Registry
 	must.Get(g.ChangeLink(ctx, "acme", func(*Link) error { return nil }))
 	watch := KeyWatch{Frontends: func(context.Context) []rpc.Caller { return callers }}
+	asked := AskConfigured(ctx, callers)[0]
+	if firstRemembered == "2" { // Nothing shows which key is the later.
+		expect(t, watch.Confirm(ctx, g.Executor, must.Get(Load(ctx, g.Executor, Snapshot{})), "acme"), "different keys")
+		f.start("a", "2")
+		callers[0] = restarted{f.byNode["a"]}
+	}
 	expect(t, watch.Confirm(ctx, g.Executor, must.Get(Load(ctx, g.Executor, Snapshot{})), "acme"), "")
-	shared, asked := must.Get(Load(ctx, g.Executor, Snapshot{})).Shared("acme"), AskConfigured(ctx, callers)[0]
+	shared := must.Get(Load(ctx, g.Executor, Snapshot{})).Shared("acme")
 	if string(shared.Keys[0]) != "2" || string(asked.Keys[0]) != "2" {
 		t.Errorf("the other site gets the key %s, and commands %s", shared.Keys[0], asked.Keys[0])
+	}
+}
+
+func TestNoKeyIsChosenWhileTheFilesDiffer(t *testing.T) {
+	for oldFiles := 1; oldFiles < 4; oldFiles++ {
+		f, ctx, nodes := newFleet(t), t.Context(), []string{"a", "b", "c", "d"}
+		load := func() Snapshot { return must.Get(Load(ctx, f.rows, Snapshot{})) }
+		f.startAll("B", nodes...)
+		f.startAll("A", nodes[:oldFiles]...) // It was replaced before format 8.
+		must.Get(f.nodes["a"].Registry.ChangeLink(ctx, "acme", func(*Link) error { return nil }))
+		watch := KeyWatch{Frontends: f.callers}
+		expect(t, CheckKeysAgree(ctx, f.callers(ctx), load(), "acme"), "different keys")
+		expect(t, watch.Confirm(ctx, f.rows, load(), "acme"), "different keys")
+
+		f.startAll("B", nodes[:oldFiles]...)
+		expect(t, errors.Join(CheckKeysAgree(ctx, f.callers(ctx), load(), "acme"), watch.Confirm(ctx, f.rows, load(), "acme")), "")
+		if shared := lettersOf(load().Shared("acme")); shared != "B" {
+			t.Errorf("once %d files have been mended, the other site gets %q", oldFiles, shared)
+		}
+
+		f.start("d", "C")
+		must.Get(f.nodes["a"].Registry.Rotate(ctx, "acme", 0))
+		expect(t, CheckKeysAgree(ctx, f.callers(ctx), load(), "acme"), "")
 	}
 }

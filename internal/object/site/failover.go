@@ -93,6 +93,9 @@ func (p Pair) checkCanFailOver(ctx context.Context) error {
 	if err := cmp.Or(err, checkFormats(first.Format(), second.Format()), checkFormats(second.Format(), first.Format())); err != nil {
 		return err
 	}
+	if err := account.CheckKeysAgree(ctx, p.From.Frontends, first, p.Account); err != nil {
+		return err
+	}
 	if len(p.From.Frontends) > 0 {
 		keys := account.KeyWatch{Frontends: func(context.Context) []rpc.Caller { return p.From.Frontends }}
 		if err := keys.Confirm(ctx, p.From.Accounts.Executor, first, p.Account); err != nil {

@@ -74,6 +74,9 @@ func (p Pair) checkCanLink(ctx context.Context, from, to account.Link, discard b
 	if err := cmp.Or(err, checkFormats(first.Format(), second.Format())); err != nil {
 		return err
 	}
+	if err := account.CheckKeysAgree(ctx, p.From.Frontends, first, p.Account); err != nil {
+		return err
+	}
 	original, exists := first.Find(p.Account, p.From.Accounts.Configured)
 	switch present, copyExists := second.Find(p.Account, p.To.Accounts.Configured); {
 	case !exists:

@@ -29,7 +29,7 @@ type Site struct {
 	Endpoints   []string     // Of the account's Blob service, for the other site to use.
 	Authority   []byte       // The certificates by which to trust those,
 	RevokedKeys []string     // and the keys not to.
-	Frontends   []rpc.Caller // If there are any, they are asked for their configured keys before a failover.
+	Frontends   []rpc.Caller // If there are any, they are asked for their configured keys before a link or a failover.
 
 	// AcceptDataLoss lets a secondary be promoted that may have forgotten writes from before the Last Sync Time.
 	AcceptDataLoss bool
