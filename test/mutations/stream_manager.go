@@ -25,7 +25,7 @@ var streamManagerMutations = []mutation{
 		one("stream/manager/sealrule.go", "case stream.Continuous:", "case stream.Continuous, stream.Missing:")},
 
 	{5, "a lost tail is never given up",
-		one("stream/manager/truncate_tail.go", "return e.unconfirmed && ", "return false && ")},
+		one("stream/manager/truncate_tail.go", "if !e.unconfirmed {", "if true {")},
 
 	{8, "the stream manager answers before it syncs", []edit{
 		{"stream/manager/leadership.go", "return l.term.Sync(ctx)", "return ctx.Err()"},

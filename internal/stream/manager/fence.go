@@ -29,15 +29,16 @@ const (
 type fencing struct {
 	extents  []stream.Extent
 	evidence map[stream.ExtentID]*evidence
-	pending  map[string]fenceCall // By node ID.
-	failed   []string             // The nodes whose calls ended with no report.
-	ailing   map[string]bool      // The nodes that may answer a fence, and yet serve no read.
+	pending  map[string]fenceCall    // By node ID.
+	failed   []string                // The nodes whose calls ended with no report.
+	health   map[string]health.State // A node that is not healthy may answer a fence, and yet serve no read.
 }
 
 // evidence is what the replicas of one extent have said.
 type evidence struct {
 	reports []stream.FenceReport
 	from    []string // The node of each report.
+	sealed  bool     // It is fenced again because its tail has not been copied.
 }
 
 type fenceCall struct {
@@ -92,15 +93,19 @@ func (sl *sealer) fence(ctx context.Context, extents []stream.Extent) *fencing {
 func (sl *sealer) newFencing(extents []stream.Extent) *fencing {
 	sl.mu.Lock()
 	defer sl.mu.Unlock()
-	f := &fencing{extents: extents, evidence: map[stream.ExtentID]*evidence{}, pending: map[string]fenceCall{}, ailing: map[string]bool{}}
+	f := &fencing{extents: extents, evidence: map[stream.ExtentID]*evidence{}, pending: map[string]fenceCall{}, health: map[string]health.State{}}
 	for _, e := range extents {
-		f.evidence[e.ID] = &evidence{}
+		f.evidence[e.ID] = &evidence{sealed: e.Sealed}
+		recorded := sl.meta.extents[e.ID]
 		for _, member := range e.Replicas {
-			// A sealed extent is fenced to find a length that can be read. A node that is down may still get a report through.
-			if n := sl.meta.nodesByID[member.ID]; !n.foreign && (!e.Sealed || n.reachable()) {
+			// A sealed extent is fenced to find a length that can be read.
+			if n := sl.meta.nodesByID[member.ID]; !n.foreign && (!e.Sealed || recorded != nil && recorded.hasSayInTruncation(n)) {
 				asked := append(f.pending[n.ID].extents, e.ID)
 				f.pending[n.ID] = fenceCall{node: n.Node, extents: asked, responsive: n.state == liveness.Up}
-				f.ailing[n.ID] = n.state != liveness.Up || n.health >= health.FailSlow
+				f.health[n.ID] = n.health
+				if n.state != liveness.Up {
+					f.health[n.ID] = health.Unreachable
+				}
 			}
 		}
 	}
@@ -131,7 +136,7 @@ func (f *fencing) grace() (grace time.Duration) {
 			switch r, ok := SealRule(f.evidence[id].reports); {
 			case !ok:
 				return fenceTimeout
-			case !r.Certain, r.lone && !f.ailing[call.node.ID] && f.restsOnAiling(f.evidence[id], r.Length):
+			case !r.Certain, r.lone && f.health[call.node.ID] < health.FailSlow && (f.evidence[id].sealed || f.restsOnAiling(f.evidence[id], r.Length)):
 				grace = uncertainGrace
 			case call.responsive && (r.lone || len(f.evidence[id].reports) == 1):
 				grace = max(grace, secondGrace)
@@ -146,7 +151,7 @@ func (f *fencing) grace() (grace time.Duration) {
 // restsOnAiling reports whether no sound node is known to have so much of an extent.
 func (f *fencing) restsOnAiling(heard *evidence, length int64) bool {
 	for i, report := range heard.reports {
-		if covers(report, length) && !f.ailing[heard.from[i]] {
+		if covers(report, length) && f.health[heard.from[i]] == health.Healthy {
 			return false
 		}
 	}

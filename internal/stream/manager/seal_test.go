@@ -221,6 +221,25 @@ func TestNoSealKeepsATailThatOnlyAnAilingNodeHas(t *testing.T) {
 	}
 }
 
+// The holder's link is so narrow that no copy ends, and yet nothing is held against it.
+func TestALoneTailIsGivenUpThoughItsHolderSeemsSound(t *testing.T) {
+	withCluster(t, 4, 1, func(c *cluster) {
+		log, _ := c.openLog()
+		c.append(log, 2, c.nodes["a1"].Node)
+		for _, other := range []string{"b1", "c1", "d1"} {
+			c.network.Cut(other, "a1")
+		}
+		c.network.SetLatency(func(from, _ string) time.Duration {
+			return map[string]time.Duration{"c1": 2 * secondGrace}[from]
+		})
+		c.takeOver()
+		if length := c.locate(log.ID).Length; length != 3*piece {
+			c.Fatalf("the takeover has sealed the log at %d", length)
+		}
+		c.await("the truncation", 2*sealDelay, func() bool { return c.locate(log.ID).Length == 2*piece })
+	})
+}
+
 func TestACopyThatOutlastsATruncationDoesNotCount(t *testing.T) {
 	withCluster(t, 3, 1, func(c *cluster) {
 		log, _ := c.openLog()

@@ -1,5 +1,11 @@
 package manager
 
+import (
+	"slices"
+
+	"strake/internal/health"
+)
+
 // An unconfirmed tail may have one copy, and that copy may be lost before repair or
 // the next owner has made more. The extent could then be neither replayed nor
 // repaired, ever, though all that was acknowledged is still on two replicas. So
@@ -19,10 +25,21 @@ func (sl *sealer) confirmTails() {
 	}
 }
 
-// tailMayBeLost reports whether an unconfirmed extent has no whole replica within
-// reach, and another with which the seal rule can be tried again.
+// tailMayBeLost reports whether an unconfirmed extent has at most one whole replica within reach, and another with which
+// the seal rule can be tried again. If that lasts for sealDelay, the one may be too slow to be read, however sound it seems.
 func (e *extent) tailMayBeLost() bool {
-	return e.unconfirmed && !e.readable() && len(e.sources()) > 0
+	if !e.unconfirmed {
+		return false
+	}
+	sources := e.sources()
+	whole := slices.DeleteFunc(slices.Clone(sources), func(n *node) bool { return e.broken[e.slot(n)] })
+	return len(whole) < len(sources) && (len(whole) == 1 || !e.readable())
+}
+
+// hasSayInTruncation is false for a node that may get a report through, and yet cannot be relied on to give the tail.
+func (e *extent) hasSayInTruncation(n *node) bool {
+	slot := e.slot(n)
+	return n.reachable() && (n.health < health.FailSlow || slot < 0 || e.broken[slot])
 }
 
 // truncateTail cuts a sealed extent back to what the seal rule makes of the
