@@ -535,4 +535,5 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [promotion-ends-rename](promotion-ends-rename.md) | A promotion of the secondary left a rename unfinished. | fixed |
 | [file-loses-alias](file-loses-alias.md) | A Data Lake path no longer answered to `/NAME` after an import, or with an MD5. | fixed |
 | [old-blob-has-alias](old-blob-has-alias.md) | Requests for `/a` can take a plain blob `a` from before format 8. | **open** |
-| [narrow-owner-keeps-tail](narrow-owner-keeps-tail.md) | A range can stay closed for over 20 s after it has left an owner whose link is very narrow. | **open** |
+| [narrow-owner-keeps-tail](narrow-owner-keeps-tail.md) | A range stayed closed for over 20 s after it had left an owner whose link was very narrow. | fixed |
+| [narrow-owner-stays](narrow-owner-stays.md) | A range can take no write for over 10 s before it leaves an owner whose link is very narrow. | **open** |

@@ -1,4 +1,4 @@
-# narrow-owner-keeps-tail: a range stays closed after it has left an owner whose link is very narrow
+# narrow-owner-keeps-tail: a range stayed closed after it had left an owner whose link was very narrow
 
 ## How it showed
 
@@ -19,8 +19,14 @@ The node then alternates between `limping` and `unreachable`. It never counts as
 
 ## Fix
 
-There is none yet. A takeover could count the deposed owner as ailing, whatever its health, if that can be squared with the story `doubtful_tail`.
+The manager no longer judges whether a tail's only holder can be read. If the tail has not been copied in 2 s, it fences the extent again, waits up to a second for the third replica, and seals it by the usual rule.
+The holder has its say in that unless it is limping or down. A first fence also waits for the third replica if the holder is only `recovering`.
 
 ## Tests
 
-`test/known/scripts/calls/narrow-owner-keeps-tail.py`.
+`TestALoneTailIsGivenUpThoughItsHolderSeemsSound`, in `internal/stream/manager`. In the two such failovers whose logs were read after the fix, the new owner served 2.5 and 2.8 s after the failover.
+The script still shows gaps of over 10 s, since the failover itself may come late: see [narrow-owner-stays](narrow-owner-stays.md).
+
+## Cost
+
+A write that was never acknowledged, and that one replica has, is dropped more often. That decides nothing which a client has seen.

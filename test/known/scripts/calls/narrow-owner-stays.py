@@ -1,7 +1,7 @@
 """An owner's connections narrow to 12 kB/s under large writes. Its range fails over, and must take writes within 10 s.
 
 Two other nodes are 40 ms from the coordinators. In the control the owner's link is cut, and not narrowed.
-It shows only if the owner is replaced before it is called limping or down, so several clusters are tried in turn.
+It shows only if the owner is not called limping or down, so several clusters are tried in turn.
 """
 from stage import *
 

@@ -1,0 +1,19 @@
+# narrow-owner-stays: a range is slow to leave an owner whose link is very narrow
+
+## How it showed
+
+A range is promised to refuse requests for at most 10 s. The script of [narrow-owner-keeps-tail](narrow-owner-keeps-tail.md) narrows each of an owner's connections to 12 kB/s, while rows of 30 KB are written.
+With that bug fixed, 3 of 13 tries still had gaps of 10.8 to 12.5 s between writes. In the longest, the failover came 12.5 s after the fault, and the new owner served 2.5 s later. In another try it came after 15.4 s, and the longest gap was 9.2 s.
+
+## Cause
+
+By reading, a log says that it is stuck only once its oldest batch has waited for 3 s, and each batch that gets through starts that afresh. The manager then waits for 2 s without progress.
+A trickle of batches so keeps the owner in place, though their clients have long since given up. The owner was called `slow-disk` or nothing at all, and neither moves its ranges.
+
+## Fix
+
+There is none. Counting a trickle as no progress would also move ranges off owners that are only overloaded, and there was no time to test that against the scenarios of overload.
+
+## Tests
+
+`test/known/scripts/calls/narrow-owner-stays.py`.
