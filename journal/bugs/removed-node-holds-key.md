@@ -31,3 +31,5 @@ A listed front-end has two more fields in the row, and a front-end's answer has 
 ## Limits
 
 With over five front-ends, one that is down may not be listed. It then keeps no earlier key out.
+
+By reading, if all front-ends are down and the first to start has a new key, the others refuse their own until that file or theirs has been mended. They cannot tell that from having been down for an edit.

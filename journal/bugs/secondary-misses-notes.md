@@ -21,3 +21,7 @@ The primary sends its marks and its horizon too. The secondary takes each only a
 ## Cost
 
 The secondary reads the account's notes with each of its primary's updates, if that has any. A secondary that was over 1,000 changes behind logs the horizon just after it has caught up. A recovery that takes it back to before that moment withdraws all its rules.
+
+## Limits
+
+By reading, a note's rank can be ahead of the Last Sync Time that covers its change, as after the primary's calendar has been set back. If the secondary has missed that note, the horizon covers it only once that time has caught up.
