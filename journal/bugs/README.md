@@ -537,3 +537,4 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [old-blob-has-alias](old-blob-has-alias.md) | Requests for `/a` can take a plain blob `a` from before format 8. | **open** |
 | [narrow-owner-keeps-tail](narrow-owner-keeps-tail.md) | A range stayed closed for over 20 s after it had left an owner whose link was very narrow. | fixed |
 | [narrow-owner-stays](narrow-owner-stays.md) | A range can take no write for over 10 s before it leaves an owner whose link is very narrow. | **open** |
+| [prefix-missed-across-ranges](prefix-missed-across-ranges.md) | A listing or a look-up can miss a prefix whose blobs are replaced while it is searched. | **open** |
