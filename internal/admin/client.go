@@ -116,6 +116,25 @@ func (c *Client) Coordinators(ctx context.Context) []CoordinatorState {
 	return states
 }
 
+// DescribeCoordinators is Coordinators for display. It tells one that is down from one that only cannot store the membership.
+func (c *Client) DescribeCoordinators(ctx context.Context) []CoordinatorState {
+	states := c.Coordinators(ctx)
+	var asking sync.WaitGroup
+	for i, state := range states {
+		if state.Err == nil {
+			continue
+		}
+		asking.Go(func() {
+			if condition, err := coordinator.Hello.CallWithin(ctx, probeTimeout, state.Member.Peer(c.Endpoint), coordinator.Membership{}); err == nil {
+				condition.Trouble = cmp.Or(condition.Unready(), "it was slow to confirm the membership; if that lasts, check the disk of its data_dir")
+				states[i] = CoordinatorState{state.Member, condition, nil}
+			}
+		})
+	}
+	asking.Wait()
+	return states
+}
+
 // ShutOut adds nodes that hold nothing any more to the membership's removals. They stop, and the others refuse their keys.
 func (c *Client) ShutOut(ctx context.Context, leaving []Node) error {
 	membership := c.Membership.Current()

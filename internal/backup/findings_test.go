@@ -81,6 +81,10 @@ func TestOnlyTheLostPagesOfARestoredPageBlobFailToRead(t *testing.T) {
 		if read(size) == nil {
 			t.Error("the lost pages can be read")
 		}
+		listed := must.Get(blobs.ServiceClient().NewContainerClient("again").NewPageBlobClient("disk").NewGetPageRangesPager(nil).NextPage(ctx))
+		if n := len(listed.PageRange); n == 0 || *listed.PageRange[n-1].End != 2*size-1 || len(listed.ClearRange) > 0 {
+			t.Errorf("the lost pages are not listed as written, among %d ranges", n)
+		}
 		write("again", size)
 		must.Succeed(t, read(size))
 	})

@@ -28,7 +28,7 @@ func listCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list", Short: "Show what each coordinator is doing; works without a majority", Args: cobra.NoArgs}
 	return onCluster(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		var rows []coordinatorRow
-		for _, c := range client.Coordinators(cmd.Context()) {
+		for _, c := range client.DescribeCoordinators(cmd.Context()) {
 			row := coordinatorRow{c.Member.ID, c.Member.Addr, "waiting", cmp.Or(c.Condition.Trouble, c.Condition.Waiting)}
 			switch {
 			case c.Err != nil:

@@ -24,7 +24,7 @@ A cluster of format 7 cannot store the mark, so there the name is still left out
 
 ## Cost
 
-A piece has one more state, from format 8. Get Page Ranges and snapshots fail too while they would cover a lost page.
+A piece has one more state, from format 8. Snapshots fail too while they would cover a lost page.
 
 ## Attempts to break it
 

@@ -2,6 +2,7 @@ package operations_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -208,6 +209,28 @@ func TestANodeWhoseLabelHangsHearsOfEveryRemovalAndTakesANewDisk(t *testing.T) {
 	if disks := c.AwaitHealthy().Node(n.ID).Disks; len(disks) != 2 {
 		t.Errorf("the node has the disks %+v", disks)
 	}
+}
+
+func TestACoordinatorWhoseLabelHangsIsNotListedAsDown(t *testing.T) {
+	t.Parallel()
+	c := start(t, "a", "b", "c")
+	n, _ := c.Node("c3")
+	label := filepath.Join(n.DataDir, "label.json")
+	must.Succeed(t, syscall.Mkfifo(label+".hung", 0o600)) // Opening it hangs until it has a writer.
+	must.Succeed(t, os.Rename(label+".hung", label))
+	c.JSON(nil, "node", "remove", addNode(c, "d").ID)
+	c.Await("the list to say what is wrong", func() error {
+		var listed struct {
+			Coordinators []struct{ ID, State, Note string }
+		}
+		c.JSON(&listed, "coordinator", "list")
+		for _, row := range listed.Coordinators {
+			if row.ID == n.ID && row.State != "down" && strings.Contains(row.Note, "membership") {
+				return nil
+			}
+		}
+		return fmt.Errorf("it has %+v", listed.Coordinators)
+	})
 }
 
 func TestACoordinatorsOtherRolesStartWithoutADataDirectoryThatHangs(t *testing.T) {

@@ -244,7 +244,9 @@ func (c *Coordinator) checkMember() error {
 }
 
 func (c *Coordinator) serveHello(_ context.Context, membership coordinator.Membership) (coordinator.Condition, error) {
-	c.config.Membership.Hear(membership)
+	if stored := c.config.Membership.Adopt(membership); len(membership.Members) > 0 { // One who only asks need not wait for the disk.
+		<-stored
+	}
 	condition := c.Condition()
 	if c.member.Load() == nil && c.diskMu.TryLock() {
 		defer c.diskMu.Unlock()

@@ -112,6 +112,15 @@ func (b *layouts) eachSegment(l *layout, from, to int64, visit func(bound int64,
 // somePieces returns the content from from up to reached, which is to unless
 // that would take many more than limit pieces.
 func (b *layouts) somePieces(h *head, from, to int64, limit int) (pieces []Piece, reached int64, err error) {
+	pieces, reached, err = b.storedPieces(h, from, to, limit)
+	if err == nil && !h.Type.isWhole(pieces, min(reached, h.Size)-from) {
+		err = errIncomplete
+	}
+	return pieces, reached, err
+}
+
+// storedPieces is somePieces for a caller that needs no bytes, so some may have been lost.
+func (b *layouts) storedPieces(h *head, from, to int64, limit int) (pieces []Piece, reached int64, err error) {
 	var noRoom error
 	err = b.eachSegment(&h.layout, from, to, func(bound int64, segment []Piece) bool {
 		had := len(pieces)
@@ -119,9 +128,6 @@ func (b *layouts) somePieces(h *head, from, to int64, limit int) (pieces []Piece
 		noRoom = b.reservePieces(len(pieces) - had)
 		return noRoom == nil && len(pieces) <= limit
 	})
-	if err == nil && !h.Type.isWhole(pieces, min(reached, h.Size)-from) {
-		err = errIncomplete
-	}
 	return pieces, reached, cmp.Or(err, noRoom)
 }
 

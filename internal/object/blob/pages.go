@@ -127,11 +127,11 @@ func pageRanges(b *rows, a *pageRangesArgs) (PageList, error) {
 	if err != nil {
 		return PageList{}, err
 	}
-	before, reached, err := b.layouts.somePieces(base, within.From, within.To, maxListedPieces)
+	before, reached, err := b.layouts.storedPieces(base, within.From, within.To, maxListedPieces)
 	if err != nil {
 		return PageList{}, err
 	}
-	after, reached, err := b.layouts.somePieces(h, within.From, reached, maxListedPieces)
+	after, reached, err := b.layouts.storedPieces(h, within.From, reached, maxListedPieces)
 	if a.previous == 0 {
 		after = withoutCleared(after)
 	}
@@ -171,7 +171,7 @@ func changedPages(before, after []Piece) []PageRange {
 	for at := int64(0); len(before) > 0 || len(after) > 0; {
 		was, wasUntil := writtenAt(before, at)
 		is, isUntil := writtenAt(after, at)
-		run := PageRange{Range{at, min(wasUntil, isUntil)}, is == 0 || after[0].cleared}
+		run := PageRange{Range{at, min(wasUntil, isUntil)}, is == 0 || after[0].isZeros()}
 		switch last := len(runs) - 1; {
 		case was == is:
 		case last >= 0 && runs[last].To == at && lastWritten == is:

@@ -42,6 +42,8 @@ func (p Piece) asLost() Piece {
 
 func (p Piece) isLost() bool { return p.cleared && p.Skip != 0 }
 
+func (p Piece) isZeros() bool { return p.cleared && !p.isLost() }
+
 // Within returns the part of the piece from from up to to, which must overlap it.
 // That part refers only to the blocks that it needs, so that the rest can be collected.
 func (p Piece) Within(from, to int64) Piece {
@@ -103,7 +105,7 @@ func appendMoved(dst, pieces []Piece, offset int64) []Piece {
 }
 
 func withoutCleared(pieces []Piece) []Piece {
-	return slices.DeleteFunc(pieces, func(p Piece) bool { return p.cleared })
+	return slices.DeleteFunc(pieces, Piece.isZeros)
 }
 
 // sizeOf is the offset past the last piece.
