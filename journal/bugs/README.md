@@ -538,6 +538,5 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [narrow-owner-keeps-tail](narrow-owner-keeps-tail.md) | A range stayed closed for over 20 s after it had left an owner whose link was very narrow. | fixed |
 | [narrow-owner-stays](narrow-owner-stays.md) | A range can take no write for over 10 s before it leaves an owner whose link is very narrow. | **open** |
 | [prefix-missed-across-ranges](prefix-missed-across-ranges.md) | A listing or a look-up can miss a prefix whose blobs are replaced while it is searched. | **open** |
-| [narrow-owner-keeps-tail](narrow-owner-keeps-tail.md) | A range can stay closed for over 20 s after it has left an owner whose link is very narrow. | **open** |
 | [lost-pages-fail-listing](lost-pages-fail-listing.md) | Get Page Ranges got 500 for a restored blob with lost pages. | fixed |
 | [hung-label-looks-down](hung-label-looks-down.md) | `coordinator list` called a working coordinator down if its label hung. | fixed |
