@@ -22,4 +22,5 @@ Those snapshots get new names.
 
 ## Attempts to break it
 
-**Held:** one independent run on real processes at 2b0e7ce8 archived the first of three snapshots, the second, one of three that equal their blob, and the last together with its blob. Plain passes skipped all four blobs, `--overwrite` mended them, and the final pass succeeded. Content, order, metadata, tags and tiers were then the source's. No pass was interrupted.
+**Held:** one independent run on real processes at 2b0e7ce8 archived the first of three snapshots, the second, one of three that equal their blob, and the last together with its blob. Plain passes skipped all four blobs, `--overwrite` mended them, and the final pass succeeded. Content, order, metadata, tags and tiers were then the source's.
+In another run, Python's SDKs wrote 60 Data Lake files with four snapshots each, and archived a random snapshot of every copy, three times over. The account had versioning and soft delete. Four passes were killed meanwhile, and three nodes. After the final pass all 306 blobs and snapshots equalled the source's.

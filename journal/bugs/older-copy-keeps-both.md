@@ -19,3 +19,7 @@ A restored record carries the first names of its containers and the sum of all s
 ## Cost
 
 A restored record has three more fields, which need format 8.
+
+## Attempts to break it
+
+**Held:** in one independent run on real processes, 4ec3250f lost the front-end of a rename between two containers, and a lease kept one file under both names. The cluster was upgraded to 2b0e7ce8, finalized and backed up. The containers were restored one by one under new names, those copies likewise into a second cluster, and that one whole into a third, each with another uptime. In all three, and in the original, the old name went once its lease had been released.

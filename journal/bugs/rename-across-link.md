@@ -34,3 +34,5 @@ In a linked account, the files of such a rename have both names for about 15 s, 
 ## Attempts to break it
 
 In one independent run on real processes at 8517c60a, an account was linked while a lease held up a rename. The seed waited, and the last move's events named `RenameFile`. A backup with that rename was then restored under another name. The secondary's first listing had all 608 blobs, and both sites agreed once that rename had been finished too.
+
+**Held:** in one independent run on two real sites at 2b0e7ce8, the leases that had suspended three renames were released with the secondary down. The first one's file kept both names for the 35 s of that outage, and had only the new one at both sites afterwards. A planned failover came between the copy and the delete of the other two. The new primary finished one, and left the file of the other, whose copy a client had deleted, at its old name. No promotion came between a copy and its delete.

@@ -38,3 +38,5 @@ An independent test on real processes at f3ff9bbe stopped five renames of 1,501 
 
 Another test's seed had not ended 90 s after three such renames were suspended. Its added uptime had put the primary's calendar 4,000 s ahead of the secondary's, and the seed waited just the same without any rename. With both sites moved alike it ended in 6 s.
 A promotion [ended such a rename](promotion-ends-rename.md).
+
+**Held:** in one independent run on two real sites at 2b0e7ce8, seven renames were suspended behind leases, and the seed of a later link ended. One was finished after a planned failover, as was a merge, and one after a failover and back. The last file kept its unflushed append, and files that had been written to the source since stayed there. After a promotion a rename stood still, and it did not wake once the first site had been wiped and made the primary again.
