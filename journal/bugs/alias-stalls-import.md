@@ -1,0 +1,19 @@
+# alias-stalls-import: an import takes a Data Lake path for a deleted blob, and never finishes
+
+## How it showed
+
+An import deletes what the source has deleted, and a final pass of a source that has no writers finishes it (`docs/operations/import.md`).
+
+In an independent test of the fix for [file-loses-alias](file-loses-alias.md), a pass copied the blob `/a`. The source then deleted that, and created the Data Lake file `a`. Three final passes failed, each advising to stop the source's writers, and `/a` stayed here. It showed in 2 runs of 2 at 7120567e. In the control Put Blob makes `a`, and that passed its one run.
+
+## Cause
+
+`dropIfGone`, in `internal/tools/importer/blobs.go`, asks the source for a blob that its listing lacks. The source answers for `/a` with the ETag of `a`, so the blob seems to have changed, in every pass. That fix did not change this.
+
+## Fix
+
+There is none yet.
+
+## Tests
+
+`test/known/scripts/calls/alias-stalls-import.py`.

@@ -1,0 +1,20 @@
+# import-loses-appended-alias: a blob that the Data Lake API has extended does not answer to `/NAME` after an import
+
+## How it showed
+
+An import keeps a Data Lake path's other name (`docs/reference/import.md`).
+
+An independent test of the fix for [file-loses-alias](file-loses-alias.md) made a blob with Put Blob, and appended to it through the Data Lake API. After a successful final pass, `/a` got 200 at the source and 404 here. It showed in 2 runs of 2 at 7120567e. In the control the Data Lake API creates the file, and that passed its one run.
+In one other run, the same happened to two blobs that had only been flushed at their own length.
+
+## Cause
+
+`IsFile`, in `internal/tools/importer/source/blobs.go`, asks the source only about a blob that is empty, or whose list of blocks ends with an ID of eight bytes. Any flush makes a blob a file, whatever that list shows.
+
+## Fix
+
+There is none yet.
+
+## Tests
+
+`test/known/scripts/calls/import-loses-appended-alias.py`.
