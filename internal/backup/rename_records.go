@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"strake/internal/format"
 	"strake/internal/object/blob"
@@ -116,20 +117,21 @@ func (r *restore) resumeRename(ctx context.Context, record blob.Rename) (err err
 	source, destination := cmp.Or(r.Only.As, record.Source.Container), cmp.Or(r.Only.As, record.Destination.Container)
 	shift, log := r.shiftOf(record.Account), r.renameLog()
 	var joined []string
+	var apart time.Duration
 	if half := r.halfOf(record); half != nil {
 		other, err := r.findOtherHalf(ctx, half)
 		if other == nil {
 			return err
 		} else if other.Kind == blob.SourceHalf {
-			source, shift = other.Source.Container, other.Shift()
+			source, shift, apart = other.Source.Container, other.Shift(), shift-other.Shift()
 		} else {
-			destination = other.Destination.Container
+			destination, apart = other.Destination.Container, other.Shift()-shift
 		}
 		joined = []string{half.ID, other.ID} // A later attempt needs the second.
 	}
 	for _, part := range r.renames {
 		if err == nil && part.WholeID() == record.ID {
-			err = log.Restore(ctx, part.Between(source, destination), shift)
+			err = log.Restore(ctx, part.Between(source, destination, apart), shift)
 		}
 	}
 	for i := 0; i < len(joined) && err == nil; i++ {

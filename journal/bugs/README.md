@@ -531,7 +531,7 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [reboot-revives-sync-time](reboot-revives-sync-time.md) | The Last Sync Time can cover a missing write if the secondary's clocks are mended by a reboot. | fixed |
 | [failover-forgets-token](failover-forgets-token.md) | A token that lacks a group ends no membership if it is sent during a planned failover. | fixed |
 | [tie-takes-earlier-key](tie-takes-earlier-key.md) | A link can take a key that was replaced before the upgrade if half the front-ends have old files. | fixed |
-| [restored-halves-revive-file](restored-halves-revive-file.md) | A rename that is restored in parts can bring back a deleted file, if the calendar is set back in between. | **open** |
+| [restored-halves-revive-file](restored-halves-revive-file.md) | A rename that was restored in parts brought back a deleted file after a step of the calendar. | fixed |
 | [promotion-ends-rename](promotion-ends-rename.md) | A promotion of the secondary left a rename unfinished. | fixed |
 | [file-loses-alias](file-loses-alias.md) | A Data Lake path no longer answered to `/NAME` after an import, or with an MD5. | fixed |
 | [old-blob-has-alias](old-blob-has-alias.md) | Requests for `/a` can take a plain blob `a` from before format 8. | **open** |

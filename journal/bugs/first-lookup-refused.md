@@ -17,6 +17,7 @@ It is open.
 The look-up was freed from its request's deadline. It then gave the right answer after 12 s in the test, and so broke the promise of an answer within 10 s instead.
 
 Storing what an owner remembers would spare only later owners, and reading in parallel would only move the bound, so neither was built. A fix needs an index of the live names, or deleted blobs under keys of their own. Either must rewrite the rows that released versions have stored.
+A note in each sorted table of where its live blobs lie was considered too. It would help only once compaction had merged the deletes with the rows that they hide, so it was not built.
 
 ## Tests
 

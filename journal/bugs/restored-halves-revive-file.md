@@ -1,4 +1,4 @@
-# restored-halves-revive-file: a rename that is restored in parts brings back a deleted file after a step of the calendar
+# restored-halves-revive-file: a rename that was restored in parts brought back a deleted file after a step of the calendar
 
 ## How it showed
 
@@ -12,12 +12,12 @@ An independent test of the fix for [rename-restored-in-parts](rename-restored-in
 
 ## Fix
 
-It is open.
+A restored record also says how much further its destination's run times have been moved than its source's. Whatever is compared with the destination's rows allows for that.
 
 ## Tests
 
-`test/known/scripts/calls/restored-halves-revive-file.py`.
+`TestARenameThatIsRestoredInPartsWithTwoShiftsRevivesNoFile`, in `test/backup/virtual`.
 
 ## Cost
 
-Nothing has been changed.
+A restored record has one more number.

@@ -22,6 +22,5 @@ var Scripts = []Script{
 	{Path: "calls/import-loses-appended-alias.py"},
 	{Path: "calls/alias-stalls-import.py"},
 	{Path: "calls/narrow-owner-stays.py", Long: true},
-	{Path: "calls/restored-halves-revive-file.py", Long: true},
 	{Path: "calls/flood-passes-budget.py", Long: true},
 }

@@ -117,7 +117,7 @@ func (n *renaming) receiveBeneath(m *mover, clashes bool) error {
 func (n *renaming) replaceBeneath(m *mover, existing found, clashes bool) error {
 	to := m.to.IfSame(&existing.Properties)
 	if n.resumed != nil {
-		to = to.IfUnchanged(&existing.Properties).Resuming(n.resumed.MovesUpTo)
+		to = to.IfUnchanged(&existing.Properties).Resuming(n.resumed.BeganAtDestination())
 	}
 	k := blob.Conditions{CreateOnly: kindOf(&m.Properties) == file && (m.onlyCreates || n.Target.CreateOnly || n.Target.IfNoneMatch == "*")}
 	receipt, err := n.receive(to, m, k)

@@ -60,7 +60,7 @@ func (n *renaming) isObstructed(name string, is kind) bool {
 		return isObstacle(unlessMissing(err))
 	}
 	existing, err := n.lookUpBeneath(n.placeOf(path), !n.resumed.Clashes)
-	if existing.kind == file && existing.ChangedAt() > n.resumed.MovesUpTo { // It is the blob's copy, or else is not to be replaced.
+	if existing.kind == file && existing.ChangedAt() > n.resumed.BeganAtDestination() { // It is the blob's copy, or else is not to be replaced.
 		return false
 	}
 	if err == errConflict || is == file && (existing.kind == directory || existing.Lease.State(existing.Now).Locked()) {

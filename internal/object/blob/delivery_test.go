@@ -32,7 +32,7 @@ func TestADeliveryOutlastsAnUpgradeAndARestore(t *testing.T) {
 	if !delivery(h.Properties, "copy", format.V8).Is(after.Digest) {
 		t.Error("a restore has changed the digest")
 	}
-	displaced = Displacement{"lake", "lake", Ticks(time.Hour / tick)}
+	displaced = Displacement{"lake", "lake", Ticks(time.Hour / tick), 0}
 	if !delivery(h.Properties, "copy", format.V8).Is(before.Digest) {
 		t.Error("a restored rename does not know a digest from before format 8")
 	}
@@ -48,10 +48,11 @@ func TestARestoredRecordKeepsItsFirstNamesAndTheSumOfItsShifts(t *testing.T) {
 		record := want
 		want.Displaced = Displacement{Source: "lake", Destination: "pond"}
 		for range 20 {
-			shift := Ticks(random.Int64N(1<<40) - 1<<39)
+			shift, apart := Ticks(random.Int64N(1<<40)-1<<39), Ticks(random.Int64N(1<<40)-1<<39)
+			want.Displaced.Apart += apart
 			want.Source.Container, want.Destination.Container = fmt.Sprint(random.Int()), fmt.Sprint(random.Int())
 			want.MovesUpTo, want.Displaced.Shift = want.MovesUpTo+shift, want.Displaced.Shift+shift
-			must.Succeed(t, log.Restore(t.Context(), record.Between(want.Source.Container, want.Destination.Container), time.Duration(shift)*tick))
+			must.Succeed(t, log.Restore(t.Context(), record.Between(want.Source.Container, want.Destination.Container, time.Duration(apart)*tick), time.Duration(shift)*tick))
 			must.Succeed(t, record.UnmarshalBinary(must.Get(must.Get(log.All(t.Context()))[0].MarshalBinary())))
 			must.Succeed(t, log.Drop(t.Context(), "id"))
 			if !reflect.DeepEqual(record, want) {

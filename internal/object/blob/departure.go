@@ -68,7 +68,7 @@ type Departures struct {
 
 	mu       sync.Mutex
 	readAt   time.Time
-	earliest map[string]Ticks // The least MovesUpTo of each account's renames. It is nil if the last reading failed.
+	earliest map[string]Ticks // The least BeganAtDestination of each account's renames. It is nil if the last reading failed.
 	resumes  map[string]bool  // What MayResume has said since then.
 }
 
@@ -106,8 +106,8 @@ func (s *Departures) readRenames(tx partition.Tx) map[string]Ticks {
 		s.earliest = map[string]Ticks{}
 	}
 	for _, r := range records {
-		if began, found := s.earliest[r.Account]; !found || r.MovesUpTo < began {
-			s.earliest[r.Account] = r.MovesUpTo
+		if began, found := s.earliest[r.Account]; !found || r.BeganAtDestination() < began {
+			s.earliest[r.Account] = r.BeganAtDestination()
 		}
 	}
 	return s.earliest

@@ -63,17 +63,23 @@ func (r *Rename) FirstID() string { return r.ID[strings.LastIndex(r.ID, copySepa
 type Displacement struct {
 	Source      string `cbor:"Source"` // The names that its containers had when it began.
 	Destination string `cbor:"Destination"`
-	Shift       Ticks  `cbor:"Shift"` // How far the source's run times have been moved since.
+	Shift       Ticks  `cbor:"Shift"`           // How far the source's run times have been moved since.
+	Apart       Ticks  `cbor:"Apart,omitempty"` // How much further the destination's have.
 }
 
 func (d *Displacement) code(c *codec) {
 	text(c, &d.Source)
 	text(c, &d.Destination)
 	number(c, &d.Shift)
+	number(c, &d.Apart)
 }
 
-// Between returns the record for containers that have been restored under those names.
-func (r Rename) Between(source, destination string) Rename {
+// BeganAtDestination is MovesUpTo in the run times of the destination's rows.
+func (r *Rename) BeganAtDestination() Ticks { return r.MovesUpTo + r.Displaced.Apart }
+
+// Between returns the record for containers that have been restored under those names, with the destination's run times moved so much further.
+func (r Rename) Between(source, destination string, apart time.Duration) Rename {
+	r.Displaced.Apart += Ticks(apart / tick)
 	if r.Displaced.Source == "" {
 		r.Displaced.Source, r.Displaced.Destination = r.Source.Container, r.Destination.Container
 	}

@@ -116,8 +116,8 @@ func TestEachRenameThatIsDueIsTakenOnce(t *testing.T) {
 func TestTheStoredBytesOfARenameAndATransfer(t *testing.T) {
 	rename := Rename{"i", "a", Path{"b", "c"}, Path{"d", "e"}, DirectoryMerge, "l", 4, 5, []uint64{8, 9}, true, Displacement{}, false}
 	for want, m := range map[string]message{
-		"016901610162016301640165016c030405020809010607":           &loggedRename{rename, 6, 7},
-		"016901610178016301790165016c4301620164000405020809010607": &loggedRename{rename.Between("x", "y"), 6, 7},
+		"016901610162016301640165016c030405020809010607":             &loggedRename{rename, 6, 7},
+		"016901610178016301790165016c430162016400000405020809010607": &loggedRename{rename.Between("x", "y", 0), 6, 7},
 		"01020304050607": &transferred{1, layout{id: 2, tailFrom: 3}, stage{4, 5, 6, 7, 0}},
 		"0405060708":     &stage{4, 5, 6, 7, 8},
 	} {

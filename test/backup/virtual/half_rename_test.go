@@ -221,3 +221,18 @@ func TestAStalledRestoreHasARecordForTheNotesOfDeletedCopies(t *testing.T) {
 		must.Succeed(t, checkNames(t, c, "copy", "new", "old/file"))
 	})
 }
+
+func TestARenameThatIsRestoredInPartsWithTwoShiftsRevivesNoFile(t *testing.T) {
+	harness.Run(t, harness.Options{Racks: 3}, func(t *testing.T, c *harness.Cluster) {
+		restore, log := backUpRenameIntoPond(t, c), blob.RenameLog{Executor: c.Admin.Executor(t.Context())}
+		restore("lake", "lake2")
+		half := must.Get(log.All(t.Context()))[0]
+		must.Succeed(t, log.Drop(t.Context(), half.ID))
+		must.Succeed(t, log.Restore(t.Context(), half, time.Hour)) // The calendar was so far behind during that restore.
+		restore("pond", "pond2")
+		must.Get(c.Clients().Blobs.DeleteBlob(t.Context(), "pond2", "new/file", nil))
+		awaitNoRecord(t, c)
+		must.Succeed(t, checkNames(t, c, "pond2", "new"))
+		must.Succeed(t, checkNames(t, c, "lake2", "old/file"))
+	})
+}
