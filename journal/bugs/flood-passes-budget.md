@@ -52,7 +52,7 @@ That draft was then measured with `strake bench rows`, for 8 s on four nodes of 
 So the draft refused writes that had fitted. The second takes no more places, and gives way only once the heap has four fifths of its limit. It kept the budget too, but writes waited for over 10 s where they had not, so neither was merged.
 With 3,000 clients and eight ranges, a write took about 4 ms of a processor, against 1.6. The likely reason is that 550 waiting requests, with their buffers and stacks, help to keep about 60 MiB of the heap's 84 live, so that Go collects ten to twenty times a second.
 
-Counting bodies up to sixteen times did not help. Counting bodies alone, with no change at the owner, left a single owner at 163 MiB. A fix would have to make a waiting request cheaper first.
+Counting bodies up to sixteen times did not help. Without the smaller credit, at a load average of 65, writes to one owner fell to between 40 and 160 a second, and 2,134 failed in one run of three. Counting bodies alone, with no change at the owner, left a single owner at 163 MiB. A fix would have to make a waiting request cheaper first.
 
 The unchanged program also reached 155 MiB in one run with 2,000 senders of queue messages of 40 kB. With as many writers of blobs of 30 kB it reached 115.
 

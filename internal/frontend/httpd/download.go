@@ -16,17 +16,15 @@ import (
 // together. A client that has stopped reading keeps that buffer, so a server has only maxGatherings of them.
 const gatherBytes, maxGatherings = 120 << 10, 16
 
-// A slow download fills its socket's buffer, which Linux lets grow to socketBytes. Thousands would use up the memory that the kernel
+// A slow download fills its socket's buffer, which Linux lets grow to 4 MiB. Thousands would use up the memory that the kernel
 // has for TCP, and every connection of the machine would then lose packets. So each begins with an equal share of unsentBytes.
-const unsentBytes, socketBytes = 64 << 20, 4 << 20
+// That is at most maxUnsentBytes, since a download that fitted into its socket would end at once, and not count among the crowd.
+const unsentBytes, maxUnsentBytes = 64 << 20, 512 << 10
 
-// shareKernelMemory limits a download's unsent bytes, if it is one of a crowd, until lift is called.
+// shareKernelMemory limits a download's unsent bytes until lift is called.
 func (x *Exchange) shareKernelMemory() (lift func()) {
 	share := unsentBytes / max(1, int(x.server.longTransfers.Load()))
-	if share >= socketBytes {
-		return func() {}
-	}
-	socket.LimitUnsent(x.conn.out.Conn, max(share, SmallAnswerBytes))
+	socket.LimitUnsent(x.conn.out.Conn, min(max(share, SmallAnswerBytes), maxUnsentBytes))
 	return func() { socket.LimitUnsent(x.conn.out.Conn, 0) }
 }
 

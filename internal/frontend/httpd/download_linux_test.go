@@ -23,8 +23,15 @@ func (e endless) WriteTo(w io.Writer) (_ int64, err error) {
 
 // Linux gives each connection up to 4 MiB, and holds up all of a machine's once they have a sixteenth of its memory.
 func TestOneOfThousandsOfSlowDownloadsTakesLittleOfTheKernelsMemory(t *testing.T) {
+	if queued := queuedForAStalledDownload(t, 3000); queued > 512<<10 {
+		t.Errorf("the kernel holds %d KiB", queued>>10)
+	}
+}
+
+// queuedForAStalledDownload includes the client's own buffer.
+func queuedForAStalledDownload(t *testing.T, otherTransfers int64) (bytes int64) {
 	s, listener := newServer(nil), must.Get(net.Listen("tcp", "127.0.0.1:0"))
-	s.longTransfers.Store(3000)
+	s.longTransfers.Store(otherTransfers)
 	var taken atomic.Int64
 	go s.Serve(t.Context(), listener, func(x *Exchange) {
 		_, _ = x.Send(Answer{Status: http.StatusOK, Download: endless{&taken}, Length: 1 << 30})
@@ -35,8 +42,14 @@ func TestOneOfThousandsOfSlowDownloadsTakesLittleOfTheKernelsMemory(t *testing.T
 	for seen := int64(0); seen == 0 || seen != taken.Load(); time.Sleep(100 * time.Millisecond) {
 		seen = taken.Load()
 	}
-	if taken.Load() > 512<<10 { // The client's own buffer is a part of that.
-		t.Errorf("the kernel holds %d KiB", taken.Load()>>10)
-	}
+	bytes = taken.Load()
 	must.Get(io.CopyN(io.Discard, conn, 8<<20))
+	return bytes
+}
+
+// One that fitted into its socket's buffer would end at once, so a crowd of them would never be counted as one.
+func TestALoneSlowDownloadDoesNotVanishIntoTheKernel(t *testing.T) {
+	if queued := queuedForAStalledDownload(t, 0); queued > 1<<20 {
+		t.Errorf("the kernel holds %d KiB", queued>>10)
+	}
 }
