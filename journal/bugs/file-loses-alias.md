@@ -19,4 +19,4 @@ From format 8, a file says in its properties that the Data Lake API has created 
 
 ## Cost
 
-One more bit of a blob's stored type has a meaning. An import sends one more request for each block blob that is empty, or whose last block has an ID of eight bytes.
+One more bit of a blob's stored type has a meaning. An import sends one more request for each block blob that it copies.

@@ -149,9 +149,14 @@ func (m *move) keepsTheOtherNamesOfFiles() {
 	m.from.status(http.MethodPut, "lake/no-blocks", "&comp=blocklist", "<BlockList></BlockList>")
 	m.from.status(http.MethodPut, "lake/blocks", "&comp=block&blockid=AAAAAAAAAAA%3D", "x")
 	m.from.status(http.MethodPut, "lake/blocks", "&comp=blocklist", "<BlockList><Latest>AAAAAAAAAAA=</Latest></BlockList>")
-	m.succeeds(finished, "--prefix=blob/scans/lake", "--final")
+	m.from.put("lake/grown", 1, 10)
+	m.from.status(http.MethodPatch, "lake/grown", "&action=append&position=10&flush=true", "x")
+	m.from.status(http.MethodPut, "/lake/full", "&comp=blocklist", "<BlockList></BlockList>")
+	m.succeeds("0 skipped", "--prefix=blob/scans/")
+	must.Get(m.from.scans().NewBlobClient("/lake/full").Delete(m.Context(), &blob.DeleteOptions{DeleteSnapshots: new(blob.DeleteSnapshotsOptionTypeInclude)}))
+	m.succeeds(finished, "--prefix=blob/scans/", "--final")
 	for name, want := range map[string]int{
-		"/lake": http.StatusOK, "/lake/empty": http.StatusOK, "/lake/full": http.StatusOK,
+		"/lake": http.StatusOK, "/lake/empty": http.StatusOK, "/lake/full": http.StatusOK, "/lake/grown": http.StatusOK,
 		"lake/no-blocks": http.StatusOK, "/lake/no-blocks": http.StatusNotFound, "lake/blocks": http.StatusOK, "/lake/blocks": http.StatusNotFound,
 	} {
 		if theirs, ours := m.from.status(http.MethodGet, name, "", ""), m.to.status(http.MethodGet, name, "", ""); theirs != want || ours != want {

@@ -213,9 +213,21 @@ func (b *blobCopy) dropIfGone(ctx context.Context, s *state) error {
 	case etag == "":
 		return b.drop(ctx, s)
 	case etag != s.from.ETag || at.Snapshot != s.from.Snapshot:
-		return source.ErrChanged
+		return b.dropIfAlias(ctx, s, etag)
 	}
 	return nil
+}
+
+// dropIfAlias is for a name that has answered with another ETag. If it is /a, that may have been the Data Lake path a.
+func (b *blobCopy) dropIfAlias(ctx context.Context, s *state, answered string) error {
+	path := strings.TrimLeft(b.ref.Name, "/")
+	if path == b.ref.Name || path == "" || s.snapshot != 0 {
+		return source.ErrChanged
+	}
+	if etag, err := b.pass.Source.ETag(ctx, source.Address{Container: b.ref.Container.Name, Name: path}); err != nil || etag != answered {
+		return cmp.Or(err, source.ErrChanged)
+	}
+	return b.drop(ctx, s)
 }
 
 func (b *blobCopy) drop(ctx context.Context, s *state) error {

@@ -27,11 +27,11 @@ type transfer struct {
 
 func (t *transfer) run(ctx context.Context) (*state, error) {
 	p := &t.theirs.Properties
-	sum, blocks, err := t.writeContent(ctx)
+	sum, err := t.writeContent(ctx)
 	if err != nil {
 		return nil, err
 	}
-	file, err := t.pass.Source.IsFile(ctx, t.theirs, blocks)
+	file, err := t.pass.Source.IsFile(ctx, t.theirs)
 	if err != nil {
 		return nil, err
 	}
@@ -49,8 +49,9 @@ func (t *transfer) run(ctx context.Context) (*state, error) {
 	return &state{modified: t.modified, kind: t.kind, size: p.Size, tags: t.attributes.Tags, tier: t.attributes.Tier, imported: true, from: from}, err
 }
 
-func (t *transfer) writeContent(ctx context.Context) (sum uint64, blocks []source.Block, err error) {
+func (t *transfer) writeContent(ctx context.Context) (sum uint64, err error) {
 	ranges := []blob.Range{{To: t.theirs.Properties.Size}}
+	var blocks []source.Block
 	switch {
 	case t.theirs.Properties.Size == 0:
 	case t.kind == blob.PageBlob:
@@ -59,14 +60,14 @@ func (t *transfer) writeContent(ctx context.Context) (sum uint64, blocks []sourc
 		blocks, err = t.pass.Source.Blocks(ctx, t.theirs)
 	}
 	if err != nil {
-		return 0, nil, err
+		return 0, err
 	}
 	fetch := func(ctx context.Context, within blob.Range) ([]byte, error) {
 		data, err := t.pass.Source.Read(ctx, t.theirs, within)
 		t.pass.Counts.Bytes.Add(int64(len(data)))
 		return data, err
 	}
-	sum, err = t.pass.withContent(ctx, ranges, fetch, func(c *content) error {
+	return t.pass.withContent(ctx, ranges, fetch, func(c *content) error {
 		switch {
 		case t.kind == blob.PageBlob:
 			return t.writePages(ctx, c, ranges)
@@ -77,7 +78,6 @@ func (t *transfer) writeContent(ctx context.Context) (sum uint64, blocks []sourc
 		}
 		return t.writeWhole(ctx, c)
 	})
-	return sum, blocks, err
 }
 
 func (t *transfer) pageRanges(ctx context.Context) ([]blob.Range, error) {

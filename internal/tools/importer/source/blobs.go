@@ -218,15 +218,9 @@ func (a *Account) Blocks(ctx context.Context, b *Blob) ([]Block, error) {
 	return list.Blocks, nil
 }
 
-// IsFile reports whether a blob with those committed blocks answers to its name with a slash before it, as a Data Lake path does.
-// It asks only about one that is empty, or ends with what may be an append.
-func (a *Account) IsFile(ctx context.Context, b *Blob, blocks []Block) (bool, error) {
-	appended := false
-	if len(blocks) > 0 {
-		id, _ := blob.ParseBlockID(blocks[len(blocks)-1].Name)
-		appended = len(id) == len(blob.PositionID(0))
-	}
-	if b.Properties.Type != "BlockBlob" || b.Address.Snapshot != "" || b.Properties.Size > 0 && !appended {
+// IsFile reports whether a blob answers to its name with a slash before it, as a Data Lake path does.
+func (a *Account) IsFile(ctx context.Context, b *Blob) (bool, error) {
+	if b.Properties.Type != "BlockBlob" || b.Address.Snapshot != "" {
 		return false, nil
 	}
 	etag, err := a.ETag(ctx, Address{Container: b.Address.Container, Name: "/" + b.Address.Name})
