@@ -540,5 +540,5 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [prefix-missed-across-ranges](prefix-missed-across-ranges.md) | A listing or a look-up can miss a prefix whose blobs are replaced while it is searched. | **open** |
 | [lost-pages-fail-listing](lost-pages-fail-listing.md) | Get Page Ranges got 500 for a restored blob with lost pages. | fixed |
 | [hung-label-looks-down](hung-label-looks-down.md) | `coordinator list` called a working coordinator down if its label hung. | fixed |
-| [import-loses-appended-alias](import-loses-appended-alias.md) | A blob that the Blob API made and the Data Lake API flushed can get 404 for `/NAME` after an import. | **open** |
-| [alias-stalls-import](alias-stalls-import.md) | An import does not finish if the source deletes the blob `/a` and has a Data Lake path `a`. | **open** |
+| [import-loses-appended-alias](import-loses-appended-alias.md) | An imported blob that the Data Lake API had only added to lost its other name. | fixed |
+| [alias-stalls-import](alias-stalls-import.md) | A final import never succeeded once the source had deleted `/a` beside the Data Lake path `a`. | fixed |

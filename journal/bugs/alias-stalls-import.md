@@ -1,4 +1,4 @@
-# alias-stalls-import: an import takes a Data Lake path for a deleted blob, and never finishes
+# alias-stalls-import: a final import never succeeded once the source had deleted `/a` beside the Data Lake path `a`
 
 ## How it showed
 
@@ -12,8 +12,12 @@ In an independent test of the fix for [file-loses-alias](file-loses-alias.md), a
 
 ## Fix
 
-There is none yet.
+A name with a slash before it counts as gone if it answers with the ETag of the name without.
 
 ## Tests
 
-`test/known/scripts/calls/alias-stalls-import.py`.
+`TestImportFromThisBuild/files`.
+
+## Cost
+
+None.

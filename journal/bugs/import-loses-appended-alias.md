@@ -1,4 +1,4 @@
-# import-loses-appended-alias: a blob that the Data Lake API has extended does not answer to `/NAME` after an import
+# import-loses-appended-alias: an imported blob that the Data Lake API had only added to lost its other name
 
 ## How it showed
 
@@ -13,8 +13,12 @@ In one other run, the same happened to two blobs that had only been flushed at t
 
 ## Fix
 
-There is none yet.
+An import asks the source about every block blob. If another blob has the name `/NAME`, it asks with more slashes.
 
 ## Tests
 
-`test/known/scripts/calls/import-loses-appended-alias.py`.
+`TestImportFromThisBuild/files`.
+
+## Cost
+
+An import sends one more request for each block blob that it copies.

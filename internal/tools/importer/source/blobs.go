@@ -24,6 +24,9 @@ const MaxReadBytes = 4 << 20
 // Azure lists at most mostListed entries in a page.
 const listedAtOnce, mostListed = 2000, 5000
 
+// maxSlashes ends the search for the other name of a file that has changed, and so answers to each with a new ETag.
+const maxSlashes = 16
+
 // Address names a blob, or one of its snapshots.
 type Address struct{ Container, Name, Snapshot string }
 
@@ -223,11 +226,15 @@ func (a *Account) IsFile(ctx context.Context, b *Blob) (bool, error) {
 	if b.Properties.Type != "BlockBlob" || b.Address.Snapshot != "" {
 		return false, nil
 	}
-	etag, err := a.ETag(ctx, Address{Container: b.Address.Container, Name: "/" + b.Address.Name})
-	if _, refused := errors.AsType[*Refusal](err); refused { // It takes no such name.
-		return false, nil
+	for slashes := "/"; len(slashes) <= maxSlashes; slashes += "/" { // Another blob may have the name, and any number of slashes will do.
+		etag, err := a.ETag(ctx, Address{Container: b.Address.Container, Name: slashes + b.Address.Name})
+		if _, refused := errors.AsType[*Refusal](err); refused { // It takes no such name.
+			return false, nil
+		} else if etag == "" || etag == b.Properties.ETag {
+			return etag != "", err
+		}
 	}
-	return etag == b.Properties.ETag, err
+	return false, ErrChanged
 }
 
 // PageRanges returns the parts of a page blob that have been written. It joins those that touch.
