@@ -255,6 +255,7 @@ func expectRevoked(t *testing.T, grant func(*site) (query string), revoke func(*
 		atSite(t, func(s *site) {
 			query := grant(s)
 			s.expect(p.status, p.line+query, p.body, p.headers...)
+			synctest.Wait() // Otherwise a front-end's first refresh might learn of the change.
 			revoke(s)
 			synctest.Wait() // A front-end stores notes in the background.
 			s.store.TakeWork()

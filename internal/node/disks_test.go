@@ -63,7 +63,7 @@ func TestADiskIsEmptiedThoughAnOldCopyOfItIsListed(t *testing.T) {
 
 	finished := k.update(&Config{Disks: []string{"copy"}}, true)
 	held := must.Get(stream.Inventory.Call(t.Context(), peer, 0))
-	if finished || len(held) != 2 || !held[0].Writable || !held[1].Writable {
+	if finished || len(held) != 2 || !held[0].Writable || !held[1].Writable || held[0].Damaged || held[1].Damaged {
 		t.Errorf("the node holds %+v on %+v; finished: %t", held, k.node.Disks(), finished)
 	}
 }

@@ -56,6 +56,8 @@ const (
 type Options struct {
 	Racks int    // By default, four.
 	Seed  uint64 // Of the network's delays, and of what a power cut does to unsynced writes.
+
+	Format format.Version // By default, the newest.
 }
 
 // Cluster is a running cluster. Only the test's own goroutine may stop and start its nodes.
@@ -129,7 +131,7 @@ func randomLatency(seed uint64) func(from, to string) time.Duration {
 // describe lays the cluster out, and writes each node's configuration.
 func (c *Cluster) describe(options Options) {
 	c.Cluster = &admin.Cluster{ID: fmt.Sprint("harness", c.firstHost), Account: "harness", AdminToken: "harness", Dir: c.t.TempDir()}
-	c.Coordinators = coordinator.Membership{Version: 1, Format: format.Newest}
+	c.Coordinators = coordinator.Membership{Version: 1, Format: cmp.Or(options.Format, format.Newest)}
 	var networks []node.Network
 	add := func(id, rack string, roles ...admin.Role) {
 		host := fmt.Sprintf(hostFormat, c.firstHost+1+len(c.Nodes))

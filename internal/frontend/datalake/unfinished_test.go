@@ -81,10 +81,13 @@ func (w *world) hideBehindDeletedFiles() {
 }
 
 // slowListings has each of their commands stand for a million names.
+// slowListing passes even if the request's deadline comes first.
+const slowListing = 3 * time.Second
+
 func (w *world) slowListings() {
 	w.intercept(func(command string) error {
 		if command == "blob.list" {
-			time.Sleep(3 * time.Second)
+			time.Sleep(slowListing)
 		}
 		return nil
 	})
@@ -97,7 +100,7 @@ func TestTheFirstLookUpBehindAnyNumberOfDeletedFilesIsAnsweredInTime(t *testing.
 		var symptom error
 		began := time.Now()
 		switch status := w.send("HEAD dir?action=getStatus", "").status; {
-		case status == http.StatusServiceUnavailable:
+		case status == http.StatusServiceUnavailable && time.Since(began) <= limits.AnswerTime+slowListing:
 			symptom = fmt.Errorf("it gets %d", status)
 		case status != http.StatusOK || time.Since(began) > limits.AnswerTime:
 			w.Errorf("it gets %d after %s", status, time.Since(began))

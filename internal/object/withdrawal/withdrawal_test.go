@@ -95,14 +95,15 @@ func TestNotesComeToTheSameInAnyOrder(t *testing.T) {
 		random, rows := rand.New(rand.NewPCG(seed, 0)), objecttest.NewStore()
 		var lists [3][]Note
 		var all []Note
+		names := map[string]bool{}
 		for n := range 2 * keptNotes {
 			note := Note{"blob", fmt.Sprint(random.IntN(2 * keptNotes)), access.Kept{Policies: []uint64{random.Uint64()}}, random.Uint32N(3), base.Ticks(random.IntN(50)), 0}
-			lists[n%3], all = append(lists[n%3], note), append(all, note)
+			lists[n%3], all, names[note.Name] = append(lists[n%3], note), append(all, note), true
 		}
 		for _, n := range random.Perm(2 * len(lists)) {
 			must.Succeed(t, Add(t.Context(), rows, "acme", lists[n%3]))
 		}
-		if got := must.Get(Shared(t.Context(), rows, "acme")); len(got) < keptNotes || !reflect.DeepEqual(got, merge(all, nil)) {
+		if got := must.Get(Shared(t.Context(), rows, "acme")); len(got) != len(names) || !reflect.DeepEqual(got, merge(all, nil)) {
 			t.Errorf("seed %d: the %d stored notes are not those that prevail", seed, len(got))
 		}
 	}
@@ -142,9 +143,10 @@ func TestRulesStayWithdrawnOnceTheirNoteHasBeenDropped(t *testing.T) {
 		w.changeOthers(markEvery)
 		w.changeOthers(keptNotes + 1)
 		w.expectAfterRestart("b")
-		stored := slices.DeleteFunc(must.Get(Shared(ctx, w.rows, "acme")), func(n Note) bool { return n.isMark() || n.voidsEarlier() })
-		if len(stored) > keptNotes+1 {
-			t.Errorf("%d notes are kept", len(stored))
+		stored := must.Get(Shared(ctx, w.rows, "acme"))
+		ofChanges := slices.DeleteFunc(slices.Clone(stored), func(n Note) bool { return n.isMark() || n.voidsEarlier() })
+		if len(ofChanges) != keptNotes+1 || len(stored) > len(ofChanges)+3 { // The others are two marks and the horizon.
+			t.Errorf("%d notes are kept, and %d are of changes", len(stored), len(ofChanges))
 		}
 		w.rows.Save()(lost)
 		w.expectAfterRestart("b")

@@ -84,5 +84,11 @@ func TestNoMoreIsReservedThanThereIsRoomFor(t *testing.T) {
 		if time.Sleep(partition.TransferTime(size) + time.Second); len(reserved) < 2*room {
 			t.Errorf("uploads that never came left room for only %d", len(reserved)-room)
 		}
+		c.lock()
+		defer c.mu.Unlock()
+		// The server's limit grows while it sees no delay. The range's has not, since nothing was served, and always leaves room for two.
+		if now := len(c.reservations); now < room || now > max(room, 2) {
+			t.Errorf("once some have lapsed, %d uploads have room, and %d had at first", now, room)
+		}
 	})
 }

@@ -24,6 +24,7 @@ func TestInHowManyRacksTheListMustBeStored(t *testing.T) {
 		"all are up":            {20, 20, false, 3},
 		"no third is up":        {3, 2, false, 2},
 		"two are no majority":   {4, 2, false, 3},
+		"nor are two of five":   {5, 2, false, 3},
 		"but are all there is":  {4, 2, true, 2},
 		"one is left":           {3, 1, false, 2},
 		"they are written off":  {3, 1, true, 1},

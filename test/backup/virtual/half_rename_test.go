@@ -2,6 +2,7 @@ package virtual_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -169,9 +170,10 @@ func TestARestoredRenameKnowsACopyFromBeforeFormat8(t *testing.T) {
 		copyFile(t, beginRename(t, c, backups), "lake", format.V7)
 		only := backup.Selection{Service: catalog.Containers, Account: c.Account, Name: "lake", As: "copy"}
 		must.Succeed(t, backups.Restore(t.Context(), must.Get(backups.Create(t)), only))
+		time.Sleep(blob.RenameGrace + time.Minute) // The time is virtual.
+		must.Succeed(t, errors.Join(checkRenamed(t, c, "lake"), checkRenamed(t, c, "copy")))
 		awaitNoRecord(t, c)
-		must.Succeed(t, checkRenamed(t, c, "lake"))
-		must.Succeed(t, checkRenamed(t, c, "copy"))
+		must.Succeed(t, errors.Join(checkRenamed(t, c, "lake"), checkRenamed(t, c, "copy")))
 	})
 }
 
