@@ -58,7 +58,7 @@ We meant to let a retry with `If-None-Match: *` join the rename and answer 201. 
 ## Limits
 
 - That row at first expired after a day, which was [a bug](bugs/rename-again.md).
-- Backups do not read the records. A restore may have a directory under two names, and does not finish the rename.
+- Backups at first did not read the records, which was [a bug](bugs/restored-half-rename.md) too.
 
 ## Tests
 

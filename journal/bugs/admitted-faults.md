@@ -91,6 +91,8 @@ These were in the documents and the journal, or were noted in passing by those w
 | Four servers with full windows on one node may be refused. | Fixed: [full-windows](full-windows.md) |
 | A failover gives 500 if a checkpoint comes between a write and the question. | Limit: [promises](../../docs/guarantees.md#the-life-of-a-write) |
 | A backup's snapshots held up other flushes. | Fixed: [upkeep-stall](upkeep-stall.md) |
+| The restore of a blob of 50,000 blocks into a linked account had not ended after 13 minutes. | Not reproduced, in one run: with blocks of 128 bytes it took 82 s, nearly all of it loading, and the secondary had the right bytes. By reading, an owner stores such blocks one after another, and no timeout starts the blob again. |
+| 149 racing requests for directories got 500. | Not reproduced as a fault, in one run: of 2,701 racing creates, renames and deletes, seven got the 500 that [says a conflict arose halfway](../../docs/reference/data-lake.md#what-is-not-atomic). None took over 10 s, and no name was left both a file and a directory. |
 | Quotas lag by 10 to 20 s. | Limit: [operations](../../docs/operations/maintain.md#set-a-quota) |
 | A blob is limited to a few hundred GiB. | Limit: [compatibility](../../docs/reference/api.md#blob) |
 | `strake status --json` once printed nothing. | Not reproduced. By reading, it prints one line on standard error and fails if most coordinators are silent for 3 s, none leads for 12 s, or the managers do not answer in 10 s. None of its numbers can be one that JSON lacks. |

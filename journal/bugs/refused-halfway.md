@@ -50,7 +50,7 @@ From format 8 a recursive delete also leaves a note on its directory, from befor
 That costs each recursive delete of a directory with contents two small writes. A directory with no mark cannot be told from a later one of its name, whose delete may then get 500 in place of a refusal.
 `TestARetryThatMeetsAnObstacleSaysThatItsDeleteHasBegun` and `TestAnInterruptedDeleteSaysNothingOfALaterDirectory` show it.
 
-A client that may not replace files gets 403 if the source of a copied file has changed since, or the copy has a new ETag or has been undeleted. So it does if the collector has moved the file's unflushed appends, and for the retry of a single file's rename that left both names. It can delete the name that it does not want.
+A client that may not replace files gets 403 if the source of a copied file has changed since, or the copy has a new ETag or has been undeleted. So it does if the collector has moved the file's unflushed appends, and for [the retry of a single file's rename](create-only-retry-refused.md) that left both names. It can delete the name that it does not want.
 Tags, a tier or blocks that the copy alone has been given count as coming after the rename, and stay.
 
 ## Attempts to break it

@@ -1,0 +1,21 @@
+# create-only-retry-refused: the retry of a file's rename gets 403, though the rename has begun
+
+## How it showed
+
+Sending a rename again is promised to finish it, and a 4xx to mean that it has not begun. The fix for [refused-halfway](refused-halfway.md) left this case. In virtual time, a front-end died once it had copied a file, under a signature with `c` and no `w`. The retry got 403, and another front-end then finished the rename.
+
+## Cause
+
+The retry takes its own copy for a file that it may not replace. Only a directory's rename looks for an earlier try's copies before it refuses.
+
+## Fix
+
+It is open, and none has been tried.
+
+## Tests
+
+`TestTheRetryOfAFilesRenameNeedsNoRightToReplace`, which is expected to fail.
+
+## Cost
+
+None.
