@@ -29,3 +29,8 @@ The same mistake had three more forms.
 ## Cost
 
 Two drains at the same moment may both be refused.
+
+## Attempts to break it
+
+**Held:** An independent test on real processes drained two or three coordinators at once. At aea4fa2c, with three coordinators, at most one command passed in each of 12 tries, and none in 7 of them. At b710d358, with five, at most two passed in each of 6.
+At b710d358 these also succeeded under load, once each: a drain and a removal as the leader was killed, the removal of a drained node that restarted meanwhile, and the drain and removal of a dead node. All 701 acknowledged blobs were read back.

@@ -97,6 +97,9 @@ Taking the nodes from the metadata that the rebuild finds would not do: an old m
   **Broke, and left:** two replacements can have one generation, as is told below.
 - The label's checksum covers the two new fields only where they are present. Real disks of format 5 were refused for their format, and left as they were. `TestALabelOfAnotherFormatIsRefusedAndNotReplaced` fixes what it covers.
 
+**Held:** At b710d358 an independent test on real processes added a node with three racks of five up, and it joined. With two of six up the next waited, the status said `join-waiting`, and it joined once a third rack was back.
+After a full stop of three racks of two nodes, with one node left down, a rebuild asked for `--accept-data-loss`. No blob was lost in either case, which ran once each. A forced recovery was not tried.
+
 ## What the first fix left
 
 Both cases have [since been fixed](#fix).

@@ -51,3 +51,6 @@ Waiting a second for every tail with one copy failed the story `doubtful_tail`, 
 **Broke:** At 2b0e7ce8 an independent test on real processes narrowed the owner's link, and found [narrow-owner-keeps-tail](narrow-owner-keeps-tail.md).
 The loss of large packets held in 12 failovers: with a replica 30 or 150 ms away, with it paused for 3 s, and during a move. The 2,305 acknowledged rows of the run that counted them were all read back.
 One of those failovers still sealed a lone tail, and took 7.9 s. By reading, the stream manager learns a node's health only at its next tick, which can come after the fence. A thirteenth, with the leader killed, was void, since its client used the faulty node's front-end.
+
+**Held:** An independent test on real processes dropped an owner's large packets while another replica's node was paused, killed or wiped, in 6 rounds at b710d358. Some also killed the leader. The leader logged two truncations, and all 2,599 acknowledged rows were read back, as was every row that an earlier scan had shown.
+Five gaps took at most 7.0 s. The sixth, in which the last sound replica's node was also restarted, lasted until the faults ended after 12 s. Six more rounds at aea4fa2c had gaps of at most 4.3 s, and lost nothing.

@@ -30,3 +30,8 @@ The script still shows gaps of over 10 s, since the failover itself may come lat
 ## Cost
 
 A write that was never acknowledged, and that one replica has, is dropped more often. That decides nothing which a client has seen.
+
+## Attempts to break it
+
+**Held:** At aea4fa2c an independent test on real processes narrowed an owner's link to 12 kB/s in 6 rounds, while another replica's node was paused, killed or wiped. The range's owner was restarted after each round, unless it was the client's front-end, and no acknowledged row was lost. No truncation was logged, so these rounds do not show that this fix's own truncation is safe.
+Three had gaps of 10.8, 11.4 and 15.1 s, at a load average of 34 to 37 on 32 cores. Their cause was not looked into, and may be [narrow-owner-stays](narrow-owner-stays.md).

@@ -26,3 +26,8 @@ The script lost no blob in one run of each kind, with the newer disks wiped afte
 ## Cost
 
 Copying a running node's disk by hand saves nothing: the copy's duplicates are deleted, and made again as the original is emptied.
+
+## Attempts to break it
+
+**Held:** At b710d358 an independent test on real processes listed a copy in place of the disk on all three nodes at once, in seven ways, once each. A stale copy was listed on running nodes, on stopped ones, on nodes that were killed 0.7 s later, beside the original at first, and with the edit taken back after 0.7 s.
+A whole copy was listed on killed nodes, with and without one large file cut in half. After each healthy verdict the nodes were killed and the unlisted disks deleted. All acknowledged blobs, 1,428 in the end, were read back each time.
