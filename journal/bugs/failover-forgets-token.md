@@ -22,3 +22,7 @@ By the code, a user delegation key could be handed out then with no note of its 
 ## Cost
 
 During a planned failover, reads get 503 too if their token is the first to show that its holder has left or rejoined a noted group.
+
+## Attempts to break it
+
+**Held:** In an independent test on real processes at b710d358, the script that showed the bug passed. No other case with tokens was run, and a failover that is called off was only read.

@@ -31,3 +31,7 @@ While those front-ends are merely down, a key or a grant admits until one of the
 ## Cost
 
 It needs format 8, for the call `accounts.remember`. A command that withdraws a credential takes up to 2 s longer.
+
+## Attempts to break it
+
+**Held:** This is of the part that is fixed. In an independent test on real processes at b710d358, a grant was revoked, and a stored and a configured key were rotated, all at once while one coordinator was behind. Every node was killed as soon as the commands had ended, and the cluster was recovered from that coordinator. All three got 403 at every front-end, in the one run that reached its end. It did not check that the rows had gone back, and a kill loses nothing from the kernel's cache. An earlier run failed from a mistake in its script.

@@ -25,3 +25,7 @@ A listed front-end has one more field in the row, which is part of format 8.
 ## Limits
 
 To put a key in a place where it has never been is a new edit, and no old file. That front-end admits it, even if it had been replaced in the other place.
+
+## Attempts to break it
+
+**Held:** In an independent test on real processes at b710d358, the script that showed the bug passed. A new key was added second at four front-ends, moved first, and left alone. It got 200 at all of them after each restart of the last two edits. Two old files brought the earlier key back nowhere. After a failover, a rotation, a failover back and a full restart, only the rotated key admitted, though two files had the moved key in its other place.

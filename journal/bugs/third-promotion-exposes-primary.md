@@ -27,3 +27,7 @@ An old primary needs `--discard-primary` if it is linked from any site but the o
 ## Limits
 
 An old primary that has been unlinked to read its lost writes may take new ones. A link from the site that was promoted over it deletes those too, as the manual says.
+
+## Attempts to break it
+
+**Held:** In an independent test on real processes at b710d358, the script that showed the bug passed. The manual's steps after a lost primary worked with plain `--discard`, also where the old primary had been deposed before its upgrade was finalized. So did a new link after a drill in which the primary had unlinked first. Each time, the link in the wrong direction was refused.

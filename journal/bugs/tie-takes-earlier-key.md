@@ -21,3 +21,7 @@ A file from before the upgrade looks just like an edit that is under way, so any
 ## Cost
 
 An edit of the keys must reach every running front-end before a link or a planned failover. A promotion asks nobody, and keeps the keys that the link had.
+
+## Attempts to break it
+
+**Held:** In an independent test on real processes at b710d358, the script that showed the bug passed. A link and a planned failover were refused in the middle of an edit, and worked once it had reached every front-end. Two front-ends that refused their old files' key held up neither, and the other site got the later key. A planned failover also worked in the middle of a rolling upgrade from 4ec3250f. A link while the only front-ends with the later key are down was not tried.

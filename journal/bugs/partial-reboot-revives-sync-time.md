@@ -1,0 +1,21 @@
+# partial-reboot-revives-sync-time: the Last Sync Time can cover a missing write if the secondary's clocks are mended while only some of its machines reboot
+
+## How it showed
+
+The secondary "has all that was acknowledged before the Last Sync Time" (`docs/operations/sites.md`).
+
+An independent test on real processes set both sites 25 s ahead, and stopped the secondary. It mended the primary's calendar, wrote a blob, and stopped the primary. After 35 s the secondary started with right clocks, which were accepted. Two of its three storage machines had rebooted. The blob got 404, and the Last Sync Time was 18 s after its write, in 2 runs of 2 at b710d358. In the control all three reboot, and no time was shown in its one run.
+
+## Cause
+
+The fix of [reboot-revives-sync-time](reboot-revives-sync-time.md) has left it. By the code, the two mended wall clocks are a majority, and make run time short by their step. `bearingOut`, in `internal/partition/clustertime/settle.go`, lets them bear that time out if any machine has an uptime, even one which says that more has passed. So no gap is noted.
+
+Also by the code, no gap is noted if all machines reboot and their kernels call the clocks synchronised both before and after they are mended. That has not been tried.
+
+## Fix
+
+There is none yet.
+
+## Tests
+
+`test/known/scripts/calls/partial-reboot-revives-sync-time.py` shows it.
