@@ -152,7 +152,7 @@ func (m *move) keepsTheOtherNamesOfFiles() {
 	m.from.put("lake/grown", 1, 10)
 	m.from.status(http.MethodPatch, "lake/grown", "&action=append&position=10&flush=true", "x")
 	m.from.status(http.MethodPut, "/lake/full", "&comp=blocklist", "<BlockList></BlockList>")
-	m.succeeds("0 skipped", "--prefix=blob/scans/")
+	m.succeeds("0 changing, 0 skipped", "--prefix=blob/scans/")
 	must.Get(m.from.scans().NewBlobClient("/lake/full").Delete(m.Context(), &blob.DeleteOptions{DeleteSnapshots: new(blob.DeleteSnapshotsOptionTypeInclude)}))
 	m.succeeds(finished, "--prefix=blob/scans/", "--final")
 	for name, want := range map[string]int{

@@ -223,7 +223,7 @@ func (a *Account) Blocks(ctx context.Context, b *Blob) ([]Block, error) {
 
 // IsFile reports whether a blob answers to its name with a slash before it, as a Data Lake path does.
 func (a *Account) IsFile(ctx context.Context, b *Blob) (bool, error) {
-	if b.Properties.Type != "BlockBlob" || b.Address.Snapshot != "" {
+	if b.Properties.Type != "BlockBlob" || b.Address.Snapshot != "" || strings.HasPrefix(b.Address.Name, "/") { // No path starts so.
 		return false, nil
 	}
 	for slashes := "/"; len(slashes) <= maxSlashes; slashes += "/" { // Another blob may have the name, and any number of slashes will do.
