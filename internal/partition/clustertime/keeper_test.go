@@ -318,6 +318,12 @@ func TestOnlyTimeThatMayHaveGoneUncountedIsAGap(t *testing.T) {
 		"other clocks do not":                {gap: true, story: func(w *world) { w.outage(time.Hour, 0) }},
 		"the clocks are set back as far":     {gap: true, story: func(w *world) { w.outage(time.Hour, -time.Hour) }},
 		"a rebuild has lost the stored time": {gap: true, story: func(w *world) { w.stored = Record{}; w.elect() }},
+		"most are set back, against an uptime": {gap: true, story: func(w *world) {
+			w.now += time.Hour
+			w.boot(w.machines[:2]...)
+			w.machines[0].wall, w.machines[1].wall = -time.Hour, -time.Hour
+			w.elect()
+		}},
 	} {
 		w := newWorld(t, 3, tc.timeService)
 		w.run(5 * time.Second)

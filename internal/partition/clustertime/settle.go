@@ -3,6 +3,7 @@ package clustertime
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -63,14 +64,14 @@ func (k *Keeper) settle(c Cluster, p poll, now time.Duration) bool {
 }
 
 // bearingOut returns the machines that bear out a run time. A wall clock that is not synchronised needs an uptime beside it.
+// None does if an uptime disagrees, since the wall clocks may all have been set back.
 func (p poll) bearingOut(run time.Duration) poll {
-	hasUptime := len(p.dated().votes) > 0
+	agrees := func(says bounds) bool { return (says.nearest(run) - run).Abs() <= Tolerance }
+	uptimes := p.dated().votes
+	disputed := slices.ContainsFunc(uptimes, func(v vote) bool { return !agrees(v.run) })
 	return p.where(func(v vote) bool {
-		says := v.run
-		if !v.dated {
-			says = v.wall.plus(-v.stored.WallOffset)
-		}
-		return (hasUptime || v.synchronised && v.stored.Synchronised) && (says.nearest(run)-run).Abs() <= Tolerance
+		trusted := len(uptimes) > 0 || v.synchronised && v.stored.Synchronised
+		return !disputed && (v.dated || trusted && agrees(v.wall.plus(-v.stored.WallOffset)))
 	})
 }
 
