@@ -26,7 +26,7 @@ func TestSamplesOfEveryFormatCanBeRead(t *testing.T) {
 	if *writeSample {
 		makeSample(t, path(format.Newest), rounds)
 	}
-	for _, version := range []format.Version{2, 6, 7} {
+	for _, version := range []format.Version{2, 6, 7, 8} {
 		sample := must.Get(zip.OpenReader(path(version)))
 		defer sample.Close()
 		c, restored := cluster.Start(t, cluster.Options{Racks: 3, From: sample}), cluster.Start(t, cluster.Options{Racks: 3})
