@@ -543,5 +543,5 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [import-loses-appended-alias](import-loses-appended-alias.md) | An imported blob that the Data Lake API had only added to lost its other name. | fixed |
 | [alias-stalls-import](alias-stalls-import.md) | A final import never succeeded once the source had deleted `/a` beside the Data Lake path `a`. | fixed |
 | [create-only-retry-refused](create-only-retry-refused.md) | The retry of a file's rename gets 403 if its signature may not replace files, though the rename has begun. | **open** |
-| [partial-reboot-revives-sync-time](partial-reboot-revives-sync-time.md) | The Last Sync Time can cover a missing write if the secondary's clocks are mended while only some of its machines reboot. | **open** |
+| [partial-reboot-revives-sync-time](partial-reboot-revives-sync-time.md) | The Last Sync Time can cover a missing write if the secondary's clocks are mended while only some of its machines reboot. | fixed |
 | [alias-blocks-import](alias-blocks-import.md) | An import never copied the blob `/a` beside the Data Lake path `a`. | fixed |

@@ -8,14 +8,20 @@ An independent test on real processes set both sites 25 s ahead, and stopped the
 
 ## Cause
 
-The fix of [reboot-revives-sync-time](reboot-revives-sync-time.md) has left it. By the code, the two mended wall clocks are a majority, and make run time short by their step. `bearingOut`, in `internal/partition/clustertime/settle.go`, lets them bear that time out if any machine has an uptime, even one which says that more has passed. So no gap is noted.
-
-Also by the code, no gap is noted if all machines reboot and their kernels call the clocks synchronised both before and after they are mended. That has not been tried.
+The fix of [reboot-revives-sync-time](reboot-revives-sync-time.md) left it. By the code, the two mended wall clocks are a majority, and make run time short by their step. `bearingOut`, in `internal/partition/clustertime/settle.go`, let them bear that time out if any machine had an uptime, even one which said that more had passed. So no gap was noted.
 
 ## Fix
 
-There is none yet.
+No machine bears a run time out if an uptime disagrees with it, so a gap is noted.
 
 ## Tests
 
-`test/known/scripts/calls/partial-reboot-revives-sync-time.py` shows it.
+The case "most are set back, against an uptime" of `TestOnlyTimeThatMayHaveGoneUncountedIsAGap` failed without the fix. The script that showed the bug passed its one run.
+
+## Cost
+
+One wrong uptime can hide the Last Sync Time after most machines have rebooted, until the link brings the next.
+
+## Limits
+
+By the code, no gap is noted if all machines reboot and their kernels call the clocks synchronised both before and after they are mended. Nothing then tells the step from a shorter outage. That has not been tried.

@@ -17,8 +17,6 @@ A site whose machines have all rebooted without synchronised clocks cannot tell 
 
 So the keeper of the cluster's time now names each gap that run time may have missed, and stores that before it tells any time. A gap is such an outage, a time that a minority has accepted, or a founding, as after a rebuild. A site shows no Last Sync Time after a new gap until its leader has made the stored one void. The next that the link brings is shown.
 
-At first any uptime vouched for the wall clocks beside it, whatever it said. An independent test of that fix left one of the secondary's three machines running, and the Last Sync Time was 18 s after a missing write. An uptime that disagrees now makes a gap. That test's script then passed its one run.
-
 ## Tests
 
 `TestNoLastSyncTimeOutlastsAGapInRunTime`, in `internal/object/site`, and `TestOnlyTimeThatMayHaveGoneUncountedIsAGap`, in `internal/partition/clustertime`. The script that showed the bug passed its one run.
