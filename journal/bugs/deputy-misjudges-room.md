@@ -24,3 +24,8 @@ The script that first showed the bug passed its one run: the account got 403 aft
 ## Cost
 
 It needs format 8, for the call `extent.report`. While no coordinator leads a cluster of several accounts, one server calls every extent node each 3 s.
+
+## Attempts to break it
+
+**Broke:** At aea4fa2c an independent test on real processes used disks of two sizes, and found [full-disk-stops-leaderless-writes](full-disk-stops-leaderless-writes.md).
+Two more runs also paused a node. In one, at b710d358, both accounts got 503. In the other the large account got 403, but 6 s later so did one that held 116 bytes, presumably because the deputy measured no room.

@@ -9,7 +9,7 @@ About 50 other failovers, with various rates and delays, took under 10 s. All th
 The control cuts the owner's link, and its 20 failovers took at most 1.2 s. Two earlier controls failed, and their logs were not kept.
 
 - One narrowed the link with no node distant. Ten failovers took at most 7.4 s, and the eleventh 10.4 s. So the detection of such an owner may be too slow by itself.
-- One cut the link. Eleven failovers took at most 0.8 s. The twelfth try had a gap of 20.2 s, and five failovers for `its owner is down`. The script could then choose the cut node's front-end, which would explain the gap but not those failovers.
+- One cut the link. Eleven failovers took at most 0.8 s. The twelfth try had a gap of 20.2 s, and five failovers for `its owner is down`. The script could then choose the cut node's front-end, which would explain the gap. A later test at aea4fa2c ran 14 cuts, with no gap over 0.9 s. Where it saw five failovers, they were of five ranges that the owner had split off.
 
 ## Cause
 
