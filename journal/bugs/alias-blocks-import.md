@@ -19,3 +19,7 @@ A name that starts with a slash is never a path's, so the import does not ask ab
 ## Cost
 
 None.
+
+## Attempts to break it
+
+**Held:** At 60ea8d72 the script that showed it passed. Then an independent test on real processes sent 600 random writes, deletes and snapshots, through both APIs, to 20 names with up to two leading slashes, and ran a pass after every 20. After each pass both sides listed the same names and answered alike, and the final one succeeded.

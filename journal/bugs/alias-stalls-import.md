@@ -21,3 +21,7 @@ A name with a slash before it counts as gone if it answers with the ETag of the 
 ## Cost
 
 None.
+
+## Attempts to break it
+
+**Held:** At 933d727c the script that showed it passed. So did the random test under [alias-blocks-import](alias-blocks-import.md#attempts-to-break-it), which deletes such blobs between passes.

@@ -25,3 +25,7 @@ Nothing.
 ## Limits
 
 One spoiled history that passed lacked a message in a receive, and two lacked the item in the last read of a write-once blob. They were not traced. By reading, a receive may hide a message without showing it if the message comes again, and reads of a write-once blob are compared only with each other, while it is protected.
+
+## Attempts to break it
+
+**Held:** At 933d727c an independent run of `strake chaos` for 45 s, with versioning, a kill, pauses, cuts and changes of ranges, passed. One item was then cut out of each of 46 reads, in 12 families, and the checker failed 42 of those histories. The other four were reads of rows that expire, which are recorded as succeeding only if the row is present.

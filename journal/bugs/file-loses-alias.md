@@ -20,3 +20,7 @@ From format 8, a file says in its properties that the Data Lake API has created 
 ## Cost
 
 One more bit of a blob's stored type has a meaning. An import sends one more request for each block blob that it copies.
+
+## Attempts to break it
+
+**Broke:** At 7120567e an independent test on real processes imported 37 blobs that had been made, flushed, copied, renamed or overwritten in different ways. It found [import-loses-appended-alias](import-loses-appended-alias.md) and [alias-stalls-import](alias-stalls-import.md). At 60ea8d72 all answered to `/NAME` as at the source.

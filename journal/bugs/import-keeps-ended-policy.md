@@ -21,3 +21,7 @@ A pass names any policy here that outlasts the source's and that the operator ca
 ## Cost
 
 None.
+
+## Attempts to break it
+
+**Held:** At 7120567e and 60ea8d72 an independent test on real processes let a locked and an unlocked policy end after they had been copied, and deleted them at the source. A pass named both, and each could be deleted here. Blobs that were deleted or made again after a locked policy had ended were imported right. The script that showed it passed at 7120567e.

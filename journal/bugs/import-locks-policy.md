@@ -21,3 +21,7 @@ An import sets a policy only as the source has it. It also locked a longer polic
 ## Cost
 
 None.
+
+## Attempts to break it
+
+**Held:** At 7120567e and 60ea8d72 an independent test on real processes gave the source's blobs policies that were then shortened, locked, extended, or replaced after they had ended. A pass named the two that had been shortened, and locked neither. Once those had been deleted here, both sides had the same dates and modes. The script that showed it passed at 7120567e.

@@ -22,3 +22,7 @@ An import asks the source about every block blob. If another blob has the name `
 ## Cost
 
 An import sends one more request for each block blob that it copies.
+
+## Attempts to break it
+
+**Broke:** At 933d727c the script that showed it passed, but an independent test on real processes found that the fix had caused [alias-blocks-import](alias-blocks-import.md).

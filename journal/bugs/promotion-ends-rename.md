@@ -23,3 +23,8 @@ In one more run of the case above, the renames were finished 14 s after the prom
 ## Cost
 
 The leader lists the records and the copies every 3 s for each linked account. The copies and their command need format 8.
+
+## Attempts to break it
+
+**Held:** At 7120567e an independent test on real processes linked an account with five suspended renames, among them a merge and one between containers. One was then cancelled and one finished, and clients wrote beneath the sources and deleted moved files. One run had a planned failover, and then promoted the first site again just after its leader had been killed. Another ended the link before the promotion. Each finished the other three renames, and undid no client's change.
+Three earlier runs never finished their seed, since the test had put only the primary's time two hours ahead.

@@ -31,3 +31,5 @@ Deleting or replacing a file that a directory's rename once moved writes one mor
 ## Attempts to break it
 
 An independent test killed the front-end and the leader early in a merge that was to replace 20,600 files. All of them had been replaced 24 s later.
+
+**Held:** At 7120567e a further test on real processes killed a restore under another name before its container was visible, and resumed it after three restarts of 25 hours each. A copy that had been deleted before the backup stayed deleted, in one run. Each restart was given 12 s, and the test did not check that the collector had looked at the note.

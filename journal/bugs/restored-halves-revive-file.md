@@ -21,3 +21,7 @@ A restored record also says how much further its destination's run times have be
 ## Cost
 
 A restored record has one more number.
+
+## Attempts to break it
+
+**Held:** At 933d727c the script that showed it passed. At 60ea8d72 it also passed with the calendar set an hour forward, after one run in which no file had both names. Nothing else was tried.

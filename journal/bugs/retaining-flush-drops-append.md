@@ -22,3 +22,7 @@ The ID is cleared only in the file's own copy of the piece. An append with `flus
 ## Cost
 
 None.
+
+## Attempts to break it
+
+**Held:** At 7120567e the script that showed it passed. Then an independent test on real processes sent 2,800 random appends and retaining flushes to 40 files of 49,990 to 50,000 blocks, with renames, snapshots and kills of the range's owner. Every acknowledged append without a gap before it could be flushed, and read back right.

@@ -26,3 +26,7 @@ The fix needs format 8, and stores no new field. Such a copy may get 503 if its 
 ## Tried and failed
 
 A first fix refused the copy if the fetched tags were not the destination's. But another blob can pass for the destination, behind a proxy that drops the `ETag` or in a cluster that was restored from this one. Its tags could then never have been copied.
+
+## Attempts to break it
+
+**Held:** At 7120567e the script that showed it passed. Then an independent test on real processes made 270 copies by Copy Blob From URL and Put Blob From URL, with versioning and without, through proxies that dropped `ETag` or `Last-Modified` too. It changed the tags and changed them back around different fetches, also to none, or followed by an undelete or a change of tier. Some sources named the current version. Of those copies 108 got 503, and none undid a change.

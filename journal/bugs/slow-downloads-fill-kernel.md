@@ -28,3 +28,5 @@ Such a download makes two more system calls, and is woken more often. Four clien
 But downloads of 2 MiB escape the limit over loopback, as from a proxy on the same machine: 500 had 939 MiB queued. By reading, each fits into its socket's buffer and ends at once, so there are never 16. With an MTU of 1,500 they had 124 MiB. Each was one run.
 About 4,000 would reach this machine's `tcp_mem`. That was not tried, since others shared the machine, so no delay was seen.
 That is mended, since no download now goes without a limit. In one run each, 500 such downloads had 151 MiB queued, against 939, and all were then read whole.
+
+**Held:** At 60ea8d72 a further test began 200 downloads of 2 MiB over loopback, and read nothing for 3 s. They had 93 MiB queued. Each was then read whole, as was a second on the same connection.
