@@ -546,3 +546,4 @@ The ratios are much as before, and what the later fixes add is within the noise.
 | [partial-reboot-revives-sync-time](partial-reboot-revives-sync-time.md) | The Last Sync Time can cover a missing write if the secondary's clocks are mended while only some of its machines reboot. | fixed |
 | [alias-blocks-import](alias-blocks-import.md) | An import never copied the blob `/a` beside the Data Lake path `a`. | fixed |
 | [full-disk-stops-leaderless-writes](full-disk-stops-leaderless-writes.md) | While no coordinator leads, one account can fill a disk and stop the others' writes. | **open** |
+| [unlisted-holder-admits-old-key](unlisted-holder-admits-old-key.md) | A replaced key can return while a front-end that has the later one is down. | **open** |

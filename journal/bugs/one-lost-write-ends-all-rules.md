@@ -26,3 +26,7 @@ Two more ways to hide a loss were closed by reading, and have no test. No mark i
 ## Cost
 
 Marks are notes of format 8, and `withdrawal.read-range` also gives the range's role. An account's ranges log two small records for every 250 changes of rules, where they logged one. After a burst, more than 1,250 notes are kept. While a front-end is awaited after a recovery, an account with 4,000 notes takes no change of rules.
+
+## Attempts to break it
+
+**Held:** In an independent test on real processes at b710d358, the script that showed the bug passed. Two linked sites that had been upgraded from 4ec3250f took 1,600 new public containers, a planned failover, 600 more and a failover back. All stayed public. That run had no recovery, and two losses in a row were not tried.

@@ -33,3 +33,8 @@ A listed front-end has two more fields in the row, and a front-end's answer has 
 With over five front-ends, one that is down may not be listed. It then keeps no earlier key out.
 
 By reading, if all front-ends are down and the first to start has a new key, the others refuse their own until that file or theirs has been mended. They cannot tell that from having been down for an edit.
+
+## Attempts to break it
+
+**Held:** In an independent test on real processes at b710d358, the script that showed the bug passed. With two old files among four front-ends, one holder of the later key was removed. The earlier key still got 403 everywhere 17 s later, and `strake account keys` and a new link took the later one.
+The limit above does break a rule, and is listed as [unlisted-holder-admits-old-key](unlisted-holder-admits-old-key.md).

@@ -25,3 +25,7 @@ The secondary reads the account's notes with each of its primary's updates, if t
 ## Limits
 
 By reading, a note's rank can be ahead of the Last Sync Time that covers its change, as after the primary's calendar has been set back. If the secondary has missed that note, the horizon covers it only once that time has caught up.
+
+## Attempts to break it
+
+**Held:** In an independent test on real processes at b710d358, the script that showed the bug passed. The Last Sync Time kept advancing after bursts of 1,600 and 600 new public containers, one in each direction of a link, and both planned failovers worked. No other recovery at a secondary was tried.
