@@ -1,0 +1,23 @@
+# small-blocks-fail-import: a final import fails on a blob of very many small blocks
+
+## How it showed
+
+A blob may have 50,000 blocks, and an import keeps them. A final pass finishes the import of a source that has no writers, and such a blob is not among what it may skip (`docs/reference/import.md`).
+
+An independent test on real processes imported one blob of 50,000 blocks of 20 bytes. Get Blob returned the right content. The final pass skipped it after 150 s, with "reading it back: locating extent 2: streams.locate: context deadline exceeded", and failed. That was at 5633e1b8, while the load average of the machine's 32 cores rose to 65. A run with blocks of one byte, a few commits earlier, also skipped its blob after 150 s, and ended at a load average of 12. In the control the megabyte is in 5,000 blocks, and the final pass took over 3 s and succeeded, in its one run.
+
+## Cause
+
+`readStored`, in `internal/tools/importer/content.go`, reads a chunk of up to 4 MiB piece by piece, with one call to an extent node after another. The whole chunk has one `commandTimeout` of 30 s, and each retry begins again. So a chunk of 50,000 pieces fails if a call takes over 0.6 ms. By that sum, a chunk of 4 KiB blocks fails with a round trip of 30 ms, which was not tried. The error names the look-up that follows the read which ran out of time.
+
+## Fix
+
+It is open, and none has been tried. A download reads 16 pieces in each window, and gives each window a time limit of its own.
+
+## Tests
+
+`test/known/scripts/calls/small-blocks-fail-import.py`, which is expected to fail. A fast machine may pass it.
+
+## Cost
+
+None.
