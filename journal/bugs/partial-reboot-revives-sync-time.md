@@ -25,3 +25,7 @@ One wrong uptime can hide the Last Sync Time after most machines have rebooted, 
 ## Limits
 
 By the code, no gap is noted if all machines reboot and their kernels call the clocks synchronised both before and after they are mended. Nothing then tells the step from a shorter outage. That has not been tried.
+
+## Attempts to break it
+
+**Held:** An independent test on real processes at 238668fc varied the case twice, with one run each. In one, the machine that had not rebooted started 6 s after the others. In the other, only one machine of three rebooted. Neither showed a Last Sync Time. Synchronised clocks were not tried, since no fault setting gives them.

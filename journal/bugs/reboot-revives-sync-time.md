@@ -35,4 +35,4 @@ A time that was on its way when the link broke arrives after the gap, and only t
 With right clocks, the time advanced again after a reboot of either site and `strake clock accept`. While the primary was down, it outlasted a restart of the secondary's processes, was hidden after a reboot, and stayed so across one more restart. It returned with the primary.
 One run rebooted both sites and never accepted their clocks, which the manual asks for. Four waits of 40 s for the time to pass the present then failed, and once none was shown after a restart of the processes. The calendars were presumably behind, which was not checked.
 
-The script that first showed the bug passed at that commit.
+The script that first showed the bug passed at that commit. The fix of the partial reboot [held](partial-reboot-revives-sync-time.md#attempts-to-break-it) in two further cases.
