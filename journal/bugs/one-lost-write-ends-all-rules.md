@@ -6,6 +6,7 @@ A range may lose all an account's rules only if it "goes back past changes to th
 
 An independent test on real processes created 1,250 public containers, stopped one coordinator, and created one more. A recovery from that coordinator gave up only the last. The other 1,250 were there, but all were private. That was so in 2 runs of 2 that set the case up, at 2b0e7ce8. The control has 1,200 containers, which stayed public in 2 runs of 2. In one more run, on a busy machine, 467 were private after 20 s.
 With an earlier form of the script, one run also lost 490 containers, and in two others reads kept getting 503 after the recovery. One of those two was a control, and their cause was not examined.
+A later independent test made four such recoveries on real processes, each with a forced seal, and met both effects within what `docs/reference/recovery.md` allows for data that "has since been compacted or collected". Two runs lost 679 and 1,089 containers, and one lost none. What remained was a prefix of the writes, all of it public, and the verdict said `writes-forgotten`. The fourth waited 45 s before the recovery. Its requests still got 503 two minutes after that, with `extents-lost` for the ranges' tables. The runbook's advice for that verdict is to bring back nodes that are down, though none was.
 
 ## Cause
 

@@ -35,6 +35,8 @@ A promotion passes the wrong dates on to the new primary's ranges, and so to oth
 
 An independent test of timers wrote to three ranges of a linked account with a change feed, on real processes at 52c4c11c. It set the primary an hour ahead, killed its leader, and undid the step. It then killed a node at each site, split a range at the secondary, failed over and back, and promoted the secondary once that had caught up. In one run the Last Sync Time was never in the future, and the secondary had each of over 2,000 blobs when that time passed it. None of 2,239 blobs was lost, no ETag went back, and a lease, a hidden message and rows under a rule all lasted.
 
+**Held:** Another independent test on real processes failed over to a site whose calendar was an hour ahead. Replication stopped, and the secondary showed no Last Sync Time. In one run the primary's verdict said `site-lagging` with `ClockBehind` once the lag had passed a minute, as the runbook says. In a second, at 5633e1b8, a failover back was called off. Once the calendar had been mended, the link went on, and a failover kept all three blobs. There was no control with right clocks.
+
 ## The end of a seed
 
 Reading showed one more comparison across ranges. A seed could leave out a replaced blob with lost bytes if its entry was no later than the latest stamp of any range. With one range far ahead, that held even after the seed had ended, so the secondary could lack the blob for a moment. With even stamps, a later entry of such a blob could never be left out.
