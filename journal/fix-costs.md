@@ -21,11 +21,39 @@ Each bug's file has its own cost. This table has those that a user could notice.
 | [Refusals in even time](bugs/account-probe.md) | An anonymous request's refusal takes at least 150 ms. | Nothing changes. | None changes. |
 | [Links after a wrong step](bugs/undone-step-stalls-link.md) | A busy account's Last Sync Time is up to 3 s older. | A Last Sync Time that lies in the future is not shown. | It needs format 8. |
 | [Emptying a disk](bugs/undrained-disk.md) | Nothing changes. | A drain or a removal waits while another node empties a disk. | It needs format 8. |
+| [Reserves for a time with no leader](bugs/no-leader.md), and [the deputy's measure of room](bugs/deputy-misjudges-room.md) | With no leader, one server calls every extent node each 3 s. | With no leader, garbage waits in the extents that a range cannot do without. | The call needs format 8. |
+| [Lone tails](bugs/lone-tail-stalls-failover.md) | A takeover from an ailing node can take a second longer. | A write that was never acknowledged is dropped more often. | None changes. |
+| [Joins and rebuilds](bugs/forgotten-nodes.md) | Nothing changes. | With two of four or more racks up, no node joins until an operator acts. After a full stop of three racks, one lost node makes a rebuild ask for `--accept-data-loss`. | None changes. |
+| [Checks of drains](bugs/drains-at-once-lose-quorum.md) | Nothing changes. | Two drains at the same moment may both be refused. | None changes. |
+| [Configured keys](bugs/old-file-revives-key.md), and [links while they differ](bugs/tie-takes-earlier-key.md) | A front-end may store its account's row before it serves. | An earlier key returns only once no front-end has a later one. A link or a planned failover is refused while the front-ends' keys differ. | Accounts have new fields. |
+| [Front-ends' memory of withdrawals](bugs/forgotten-withdrawal.md) | A command that withdraws a credential takes up to 2 s longer. | After a forced recovery, earlier public access gets 503 while a front-end is down. | The call needs format 8. |
+| [Gaps in run time](bugs/reboot-revives-sync-time.md) | Showing the Last Sync Time takes one more read. | After an outage that was not counted, a secondary shows no Last Sync Time until the link brings the next. | The record of the time has a new field. |
+| [What `--discard` deletes](bugs/third-promotion-exposes-primary.md) | Nothing changes. | More sites need `--discard-primary`. | A deposed site keeps its link's secret. |
+| [Other names of imported files](bugs/file-loses-alias.md) | An import sends one more request for each block blob. | Nothing changes. | A blob's type has one more bit. |
+| [Copies onto themselves](bugs/self-copy-passes-undelete.md) | A copy from outside reads its destination twice. | It gets 503 if its destination changes meanwhile and may be its source. | The command needs format 8. |
+| [Unsent bytes of downloads](bugs/slow-downloads-fill-kernel.md) | Four clients got 115 to 190 blobs of 8 MB a second, against 171 to 197 before the limit, on a busy machine. | A large download gets 503 while long transfers have taken a front-end's places. | None changes. |
+| [Flushes that requests wait for](bugs/busy-links.md), and [limits of credit](bugs/uneven-credit.md) | Such a flush takes more of a busy link. In the model of credit, five neighbours in 1,000 miss their bound, where two did. | Nothing changes. | None changes. |
 
 ## Measurements
 
-Speed was measured only for the fixes together, at 6f1c8e60, on one machine with 32 cores and three storage nodes in three racks. The two commits took turns, with three runs each on new clusters.
+Speed was measured only for the fixes together, on one machine with 32 cores and three storage nodes in three racks. The two commits took turns, with three runs each on new clusters.
 Each run was `strake bench depots --rate 30000 --duration 15s`, and then `strake bench rows --reads 1 --duration 8s --warmup 2s`. No answer was wrong, and no request failed. These are medians, with the range in brackets.
+
+| | 4ec3250f | 60ea8d72 |
+| --- | --- | --- |
+| `depots`: a row read's median, ms | 1.38 (1.38 to 1.44) | 1.41 (1.38 to 1.44) |
+| a row write's median | 3.71 (3.52 to 3.78) | 4.35 (4.10 to 4.48) |
+| p99 of all requests | 9.5 (6.7 to 13.3) | 8.7 (8.1 to 11.8) |
+| the servers' CPU a request, µs | 259 (243 to 273) | 261 (248 to 263) |
+| `rows`: reads/s | 161,000 (126,000 to 163,000) | 157,000 (147,000 to 160,000) |
+| the servers' CPU a request, µs | 102 (98 to 102) | 104 (99 to 105) |
+
+A write's median rose by about 0.6 ms, or a sixth, which fits its extra round trip. The other ranges overlap, so no other difference is established. Both commits met the latency targets of `depots` at this rate in every run.
+[The targets that were missed](../docs/performance.md) stay missed, and were not measured again.
+
+### Earlier comparisons
+
+These had the same method, and no wrong answer. The machine's host was unsteady in the first two.
 
 | | 4ec3250f | 6f1c8e60 |
 | --- | --- | --- |
@@ -51,4 +79,3 @@ The same was run again at d711be07, where every write takes one more round trip,
 
 In the steadier runs, a write's median rose by about 0.4 ms, or a tenth. 4ec3250f missed the latency targets of `depots` in two runs, and d711be07 in one.
 A third comparison, at 83fd6e92, gave these medians of three runs, with those of 4ec3250f first: 3.58 and 4.35 ms for a write, 261 and 280 µs of CPU for a request of `depots`, and 146,000 and 145,000 reads/s. Its ranges were not kept.
-[The targets that were missed](../docs/performance.md) stay missed, and were not measured again.
