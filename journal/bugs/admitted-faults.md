@@ -40,7 +40,7 @@ These were in the documents and the journal, or were noted in passing by those w
 | `strake range reopen` could show a mixture, since a root's tables could be ahead of its log. | Fixed: [tables-ahead](tables-ahead.md) |
 | Losing a rack and two more nodes often loses data in a large cluster. | Limit, beyond the promise: [placement](../repair-and-placement.md) |
 | A cluster over nine tenths full stays at two copies until absent nodes are removed. | Limit: [operations](../../docs/operations/maintain.md#restart-a-node). A last copy does get that room, as `TestALastCopyFillsANodeOnlyIfNoOtherWillDo` shows. |
-| A disk that is taken off the list is not drained first. | Limit: [operations](../../docs/operations/maintain.md#add-replace-or-remove-a-disk). It counts as a lost disk. |
+| A disk that is taken off the list is not drained first. | Fixed: [undrained-disk](undrained-disk.md) |
 | A disk that was not mounted was replaced by its mount point. | Fixed: [empty-mount-point](empty-mount-point.md) |
 | `strake up` dropped disks that had been listed by hand. | Fixed: [dropped-disks](dropped-disks.md) |
 | The status was healthy while an empty, open extent lacked a replica. | Fixed: [swapped-disk](swapped-disk.md). That is the cause that was suspected; the seed was not replayed. |

@@ -15,7 +15,7 @@ The deputy counts the room of any three racks, though no extent can be placed th
 
 ## Fix
 
-There is none yet.
+It is open, and there was no time to try a fix.
 
 ## Tests
 

@@ -16,8 +16,14 @@ The other two still fail and change nothing, as `docs/reference/backups.md` now 
 
 ## Tests
 
-`TestOnlyTheLostPagesOfARestoredPageBlobFailToRead`. The case was not run again on real processes.
+`TestOnlyTheLostPagesOfARestoredPageBlobFailToRead`. The case has since been [run on real processes](#attempts-to-break-it).
 
 ## Cost
 
 There is none.
+
+## Attempts to break it
+
+**Held:** In one run of an independent test on real processes at 41ea7073, a sparse page blob with cleared pages and a snapshot lost over 5 MiB to two lost disks and a bad block. It was backed up, and restored into a new cluster.
+Get Page Ranges named exactly the written pages: whole, one range at a time, within a window, for the snapshot, and as a difference from it. It still did after some lost pages had been cleared or written, and after all storage nodes had been killed.
+No read gave wrong bytes. Once the lost pages had all been written again, the blob read in full and took a snapshot.

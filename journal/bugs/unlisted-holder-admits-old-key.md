@@ -12,7 +12,7 @@ The account's row lists only five holders of a key (`maxHolders`, in `internal/o
 
 ## Fix
 
-There is none yet.
+It is open, and there was no time to try a fix.
 
 ## Tests
 
