@@ -19,3 +19,8 @@ The list asks one that has not answered again, with no membership. It shows the 
 ## Cost
 
 The list takes up to a second longer if a coordinator is silent.
+
+## Attempts to break it
+
+**Held:** In one run of an independent test on real processes at 41ea7073, the labels of the leader and of one other coordinator hung. `strake node remove` failed after about 33 s, saying that too few coordinators had heard of the change. The list showed the two as leading and voting, with the note.
+It called a coordinator down only while that was paused or dead, whether or not its label hung. It showed the new leader once the old one had been killed, and the last survivor as waiting. No list took over 2.2 s.
