@@ -54,7 +54,7 @@ var frontendMutations = []mutation{
 		one("frontend/datalake/resumption.go", " || r.isNew(m, existing)", "")},
 
 	{14, "finishing a rename drops later appends",
-		one("frontend/datalake/move.go", ".Resuming(n.resumed.MovesUpTo)", "")},
+		one("frontend/datalake/move.go", ".Resuming(n.resumed.BeganAtDestination())", "")},
 
 	{14, "finishing a rename brings back a copy that was deleted",
 		one("object/blob/put.go", "b.noteDeparture(h)", "")},
