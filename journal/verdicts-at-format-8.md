@@ -1,22 +1,21 @@
 # Verdicts at format 8
 
 An independent check listed 239 promises of the brief and the manual at 4ec3250f, and held a246c4dd against them. A second one repeated a part of that at e58a640f, and a third at 60ea8d72, which is the final program.
-These verdicts are about 60ea8d72, where 211 promises count as kept, 26 as broken, and 2 were not checked.
+These verdicts are about 60ea8d72, where 210 promises count as kept, 27 as broken, and 2 were not checked.
 
 *Kept* means only that the runs named tried the promise, or the part that is named, and did not break it. Many rest on one short run.
-Each of the 23 [known issues](../docs/known-issues.md) counts as a broken promise. Each row says what its verdict rests on.
+Each of the 26 [known issues](../docs/known-issues.md) counts as a broken promise. Each row says what its verdict rests on.
 
 | rests on | meaning | kept | broken |
 | --- | --- | --- | --- |
 | 60ea8d72 | The runs of the final program. | 143 | 0 |
 | 60ea8d72 and another commit | A part, usually the recorder's, ran on the final program. The rest of the evidence is from the other commit. | 15 | 0 |
-| e58a640f | **Only the second check.** It was not repeated, though 113 commits have followed. | 1 | 0 |
 | a246c4dd | **Only the first check.** It was not repeated, though 209 commits have followed. | 52 | 0 |
-| open bug | A known issue, which this check did not try to show. The row says what else passed, at 60ea8d72 unless it names another commit. | 0 | 26 |
+| open bug | A known issue, which this check did not try to show. The row says what else passed, at 60ea8d72 unless it names another commit. | 0 | 27 |
 
 ## The runs at 60ea8d72
 
-All ran the unchanged program as separate processes, four tests at a time, on one machine of 32 cores. The project's own tests shared it at first, and its load average was 19 to 177.
+All ran the unchanged program as separate processes, up to four tests at a time, on one machine of 32 cores. Other tests shared it, and its load average was 10 to 180.
 
 *The recorder* shares no code with Strake. It sends about 1,000 requests a second through 130 s of faults, while ranges split, merge and move, and then judges the record. The tables name its plans and checks. The steps `chaos` run `strake chaos`, beside `strake bench depots`.
 Each step ran once. Gaps are not counted during `havoc`, a rebuild or a kill of all nodes, with two racks or full disks, or while a storage node fails with no leader.
@@ -33,8 +32,10 @@ Each step ran once. Gaps are not counted during `havoc`, a rebuild or a kill of 
 | `chaos` 750007 | 106,676 | 1.2 s | 84 | passed |
 | `chaos` 750008 | 109,167 | 3.1 s | 145 | passed |
 | `chaos` 750009 | 93,425 | 28.3 s | 123 | passed |
+| `crash` 750010 | 187,639 | 1.5 s | 27 | passed |
 | `journal` 750011 | 281,079 | 2.4 s | 71 | passed |
 | `leaderless` 750012 | 148,627 | 1.3 s | 135 | passed |
+| `links` 750013 | 163,924 | 1.0 s | 11 | passed |
 | `disks` 750014 | 149,744 | 1.8 s | 50 | passed |
 | `two-racks` 750015 | 169,168 | 3.8 s | 71 | passed |
 | `havoc` 750016 | 80,306 | 1.6 s | 53 | passed |
@@ -42,22 +43,25 @@ Each step ran once. Gaps are not counted during `havoc`, a rebuild or a kill of 
 | `havoc` 750018 | 129,206 | 0.3 s | 89 | passed |
 | `crash` 750019 | 145,955 | 1.7 s | 91 | passed |
 
-2 of the 20 runs had not ended when this was written, so the rows that name their plans rest on the second check.
 Eleven scripted steps also ran once, and all passed: `idle-then-rack`, three of `one-wrong-clock`, two of `log-that-blocks`, two of `frozen-disk`, `remove-dead-node`, `delete-that-failed` and `lapsed-lease-read`.
 
-The scripts that had shown these bugs ran once each, and passed: [deputy-misjudges-room](bugs/deputy-misjudges-room.md), [removals-take-both-front-ends](bugs/removals-take-both-front-ends.md), [rebuild-wants-removed-node](bugs/rebuild-wants-removed-node.md), [log-disk-counts-as-room](bugs/log-disk-counts-as-room.md), [sync-time-stays-ahead](bugs/sync-time-stays-ahead.md), [lone-tail-stalls-failover](bugs/lone-tail-stalls-failover.md), [restored-rename-keeps-both](bugs/restored-rename-keeps-both.md), [link-takes-old-file](bugs/link-takes-old-file.md).
-The other evidence comes from 12 short scripts, which ran once and passed, and from the power cuts below.
+The scripts that had shown these bugs ran once each, and passed: [deputy-misjudges-room](bugs/deputy-misjudges-room.md), [removals-take-both-front-ends](bugs/removals-take-both-front-ends.md), [rebuild-wants-removed-node](bugs/rebuild-wants-removed-node.md), [log-disk-counts-as-room](bugs/log-disk-counts-as-room.md), [sync-time-stays-ahead](bugs/sync-time-stays-ahead.md), [lone-tail-stalls-failover](bugs/lone-tail-stalls-failover.md), [restored-rename-keeps-both](bugs/restored-rename-keeps-both.md), [link-takes-old-file](bugs/link-takes-old-file.md), [discarded-note-ends-access](bugs/discarded-note-ends-access.md), [restored-copy-half-renamed](bugs/restored-copy-half-renamed.md), [partial-reboot-revives-sync-time](bugs/partial-reboot-revives-sync-time.md).
+The other evidence comes from 13 short scripts, which ran once and passed, and from the power cuts below.
+
+The gap of `chaos` 750009 came on three racks, while one was cut off and then another could not sync. That step allows 30 s, since writes need three racks.
+`depots` got no wrong answer and no failure beside any step `chaos`. Its longest waits there were 2.2, 11.3, 11.5 and 33.6 s, in the order of the seeds. The steps do not judge those, and the two of about 11 s were not examined.
 
 ### The main job
 
 `strake bench depots` ran for 30 s at 1,000 requests a second, on five racks. After 12 s the storage node with the most ranges was killed, and stayed dead. **None of the 30,000 requests failed, and none got a wrong answer.**
 It missed its targets for latency, and its longest wait was 11.5 s, which is over the promised 10 s. The load average was then about 90. The answers were prompt for five seconds after the kill, and fell behind in the last seven.
+To tell whether the machine was the cause, it ran once more, at a load average of about 16. Again none of 30,000 failed or was wrong, every target was met, and the longest wait was 0.13 s.
 
 ### Failed runs
 
 - `chaos` with seed 750006 passed all its own checks, but its step fails on any panic in a log. Etcd panicked on the leader, 0.7 s after bits of its files had been flipped. That coordinator started afresh, and voted again 1.3 s later, as [etcd-exit](bugs/etcd-exit.md) intends.
-- The script of [power cuts](#the-second-check-at-e58a640f) failed. All 2,061 writes were read back right after its eight cuts, but its search of the disks found 60 small ones on no disk at all. That search cannot see into the log's compressed batches, which is the likely cause.
-  With values that do not compress, all 1,917 writes of eight more cuts were found on three racks.
+- The script of [power cuts](#the-second-check-at-e58a640f) failed. All 2,061 writes were read back right after its eight cuts, but its search of the disks found 60 small ones on no disk at all. That search cannot see into the log's compressed batches.
+  With values that do not compress, all 1,917 writes of another run were found on three racks. A third run unpacked only the batches that had a Huffman code, and failed with 4 writes unfound. Two more unpacked every kind, and passed: all 4,314 writes were on three racks, 15 of which the plain search had missed. No run lost a write.
 - Four new scripts were first tried on a build from shortly before 60ea8d72, in five runs, of which three failed by the checks' own mistakes. That of S16 used a host name that is allowed, that of I4 wanted 401 where the refusal was 403, that of G4 looked for a key that did not exist, and that of U6 twice expected plain bytes in a backup that has no key.
 
 ## The second check, at e58a640f
@@ -111,8 +115,8 @@ The manual at e58a640f also promised these things, which it did not at 4ec3250f.
 
 | id | promise | verdict | evidence | rests on |
 | --- | --- | --- | --- | --- |
-| B1 | A success is on three racks | kept | Recorded: `replicas`, `two-racks`. After power cuts, each write's bytes were on three racks' disks. | 60ea8d72 |
-| B2 | It survives any crash | kept | Recorded: read-backs after kills and power cuts of any or all nodes. | 60ea8d72 |
+| B1 | A success is on three racks | kept | Recorded: `replicas`, `two-racks`; and as D9. | 60ea8d72 |
+| B2 | It survives any crash | kept | Recorded: read-backs after kills of any or all nodes; and after D9's power cuts. | 60ea8d72 |
 | B3 | It survives a lost rack | kept | Recorded: plans `crash`, `cold`, `journal`, `two-racks`. | 60ea8d72 |
 | B4 | Each object is linearizable | kept | Recorded: `rows`, `blobs`, `pages`, `leases`, `queues`, `names`; and as C12. | 60ea8d72 |
 | B5 | Each batch is linearizable | kept | Recorded: `rows`. | 60ea8d72 |
@@ -142,7 +146,7 @@ The manual at e58a640f also promised these things, which it did not at 4ec3250f.
 | D6 | Seals are safe with one old disk | kept | Recorded: plan `disks`; `strake chaos` with old disks. | 60ea8d72, a246c4dd |
 | D7 | A missing record deletes nothing | kept | After a forced recovery, 50 extents and fragments from after the survivor's copy were all there minutes later. | a246c4dd |
 | D8 | Only unused extents are deleted | kept | Recorded: nothing was missing after collections. | 60ea8d72 |
-| D9 | No answer rests on an undurable write | kept | After eight power cuts, all 1,917 writes that had been acknowledged or read were on three racks' disks. Of those, 16 had been read but never acknowledged. The first such run [failed](#failed-runs). | 60ea8d72 |
+| D9 | No answer rests on an undurable write | kept | In three runs of eight power cuts, all 6,231 writes that had been acknowledged or read were on three racks' disks. Two more [failed](#failed-runs), as their search missed compressed writes. | 60ea8d72 |
 | D10 | Repair starts by itself | kept | Recorded: `nodes`; its times were not checked. | 60ea8d72 |
 | D11 | Missing replicas are found in ten minutes | kept | A removed file was back after 21 s; the scrub was not checked. | a246c4dd |
 | D12 | `verify` finds and repairs damage | kept | Six overwritten bytes were found and repaired; resuming was not tried. | 60ea8d72 |
@@ -194,7 +198,7 @@ The manual at e58a640f also promised these things, which it did not at 4ec3250f.
 | A4 | A small request is answered in 10 s | kept | Recorded: `answer-time`, which excuses a frozen front-end; at most 9.7 s in the flood. | 60ea8d72, a246c4dd |
 | A5 | A node rejoins without help | **broken** | Open: [hung-disk-at-start](bugs/hung-disk-at-start.md). The recorder's `nodes` passed. | open bug |
 | A6 | Maintenance fails no request | kept | Recorded: plan `ops`. Restarts, an addition and a removal failed no write. The script of [removals-take-both-front-ends](bugs/removals-take-both-front-ends.md) passed. | 60ea8d72 |
-| A7 | Ranges serve without coordinators | **broken** | Open: [no-leader](bugs/no-leader.md), [small-hangs](bugs/small-hangs.md). The plan `leaderless` passed. | open bug |
+| A7 | Ranges serve without coordinators | **broken** | Open: [no-leader](bugs/no-leader.md), [small-hangs](bugs/small-hangs.md), [full-disk-stops-leaderless-writes](bugs/full-disk-stops-leaderless-writes.md). The plan `leaderless` passed. | open bug |
 | A8 | Front-ends outlive the accounts' range | kept | No write failed in 45 s without it or a leader. | a246c4dd |
 | A9 | A front-end gets round a cut link | kept | Recorded: plan `links`; as A2, at every front-end. | 60ea8d72, a246c4dd |
 | A10 | An unreachable owner loses its ranges | kept | Recorded: plan `links`, with busy owners only. | 60ea8d72 |
@@ -216,9 +220,9 @@ The manual at e58a640f also promised these things, which it did not at 4ec3250f.
 | O7 | Overwrites take bounded disk | **broken** | Open: [kept-garbage](bugs/kept-garbage.md). At a246c4dd, plain overwrites took 943 MiB of the 978 allowed. | open bug |
 | O8 | A full cluster reads and deletes | **broken** | Open: [full-cluster](bugs/full-cluster.md). At a246c4dd, plain reads and deletes passed. | open bug |
 | O9 | A quota stops writes in 20 s | kept | Recorded: `quota`. It also held under moves, under kills and with no leader. | 60ea8d72 |
-| O10 | The last tenth is left to others | kept | With no leader, the largest account got 403 while another could write. The script of [deputy-misjudges-room](bugs/deputy-misjudges-room.md) passed too. | 60ea8d72 |
+| O10 | The last tenth is left to others | **broken** | Open: [full-disk-stops-leaderless-writes](bugs/full-disk-stops-leaderless-writes.md). With equal disks and no leader, the largest account got 403 while another could write. The script of [deputy-misjudges-room](bugs/deputy-misjudges-room.md) passed. | open bug |
 | O11 | Overload queues, or refuses at once | **broken** | Open: [uneven-credit](bugs/uneven-credit.md). At a246c4dd, the flood's median 503 took 0.14 s or less. | open bug |
-| O12 | Repair leaves a tenth free; queues are bounded | kept | Four racks were 71% full, and one died. Repair stopped with a fifth of each disk free, and said so. The bounds of queues were not checked. | e58a640f |
+| O12 | Repair leaves a tenth free; queues are bounded | kept | Four racks were over 70% full, and one died. Repair left a tenth of each disk free. The bounds of queues were not checked. | 60ea8d72 |
 
 ## T: Time
 
@@ -281,7 +285,7 @@ The manual at e58a640f also promised these things, which it did not at 4ec3250f.
 | id | promise | verdict | evidence | rests on |
 | --- | --- | --- | --- | --- |
 | P1 | Microsoft's SDKs and other tools work | kept | Only a block upload and a download by Python's SDK, with checksums. | 60ea8d72 |
-| P2 | Operations work as in Azure | **broken** | Open: [old-blob-has-alias](bugs/old-blob-has-alias.md). New blobs had no alias, and retaining flushes were exact. | open bug |
+| P2 | Operations work as in Azure | **broken** | Open: [old-blob-has-alias](bugs/old-blob-has-alias.md), [lost-bytes-refuse-upload](bugs/lost-bytes-refuse-upload.md). New blobs had no alias, and retaining flushes were exact. | open bug |
 | P3 | No length gets 411 | kept | Put Blob. | 60ea8d72 |
 | P4 | Bad metadata and names get 400 | kept | Two requests. | 60ea8d72 |
 | P5 | A part never stands for the whole | kept | An empty `snapshot` and an empty `versionid`. | 60ea8d72 |
@@ -299,8 +303,8 @@ The manual at e58a640f also promised these things, which it did not at 4ec3250f.
 | --- | --- | --- | --- | --- |
 | S1 | Each request needs a credential | **broken** | Open: [account-probe](bugs/account-probe.md). The recorder's `tenants` passed. | open bug |
 | S2 | Accounts are kept apart | kept | Recorded: `tenants`, for writes. | 60ea8d72 |
-| S3 | A replaced key stops at once | **broken** | Open: [forgotten-withdrawal](bugs/forgotten-withdrawal.md). The recorder's `revocation` passed. A forced recovery with its front-ends up revived no key. The script of [link-takes-old-file](bugs/link-takes-old-file.md) passed. | open bug |
-| S4 | So do policies, public access and CORS | **broken** | Open: [forgotten-withdrawal](bugs/forgotten-withdrawal.md). The recorder's `revocation` passed. A forced recovery with its front-ends up revived no public access. | open bug |
+| S3 | A replaced key stops at once | **broken** | Open: [forgotten-withdrawal](bugs/forgotten-withdrawal.md), [unlisted-holder-admits-old-key](bugs/unlisted-holder-admits-old-key.md). The recorder's `revocation` passed. A forced recovery with its front-ends up revived no key. The script of [link-takes-old-file](bugs/link-takes-old-file.md) passed. | open bug |
+| S4 | So do policies, public access and CORS | **broken** | Open: [forgotten-withdrawal](bugs/forgotten-withdrawal.md). The recorder's `revocation` passed. A forced recovery with its front-ends up revived no public access. The script of [discarded-note-ends-access](bugs/discarded-note-ends-access.md) passed. | open bug |
 | S5 | Transfers under way stop | kept | An upload, at a rotation. | 60ea8d72 |
 | S6 | A new key works at once | kept | Recorded: `grants`. | 60ea8d72 |
 | S7 | A failed rotation finishes by itself | kept | All three kinds of change failed while a range's nodes were stopped. Each took hold once those woke, though the leader and the front-end had been killed. | 60ea8d72 |
@@ -362,7 +366,7 @@ The manual at e58a640f also promised these things, which it did not at 4ec3250f.
 | --- | --- | --- | --- | --- |
 | G1 | No write waits for the link | kept | Writes waited at most 0.04 s through a seed and a stall of 5 s. | 60ea8d72 |
 | G2 | The secondary shows a prefix | kept | 124 scans of one partition, while nodes were killed and stalled, and ranges moved. The case of [undone-step-stalls-link](bugs/undone-step-stalls-link.md), which is fixed, was not tried again. | 60ea8d72 |
-| G3 | The Last Sync Time is true | **broken** | Open: [partial-reboot-revives-sync-time](bugs/partial-reboot-revives-sync-time.md). It was true in G2's scans. The script of [sync-time-stays-ahead](bugs/sync-time-stays-ahead.md) passed. | open bug |
+| G3 | The Last Sync Time is true | kept | It was true in G2's scans. The script of [sync-time-stays-ahead](bugs/sync-time-stays-ahead.md) passed. The script of [partial-reboot-revives-sync-time](bugs/partial-reboot-revives-sync-time.md) passed. | 60ea8d72 |
 | G4 | It covers settings and keys | kept | A hold and a replaced key. | 60ea8d72 |
 | G5 | The secondary only reads | kept | 403 and 503. | 60ea8d72 |
 | G6 | A planned failover loses nothing | kept | One, under 742 writes. | 60ea8d72 |
@@ -409,7 +413,7 @@ The manual at e58a640f also promised these things, which it did not at 4ec3250f.
 | --- | --- | --- | --- | --- |
 | M1 | Each run makes the sides equal | kept | The sides were equal after random changes of blobs, killed passes and killed nodes; no tables. | 60ea8d72 |
 | M2 | Properties and snapshots are kept | kept | In that run; holds and times were not compared. | 60ea8d72 |
-| M3 | `--final` proves agreement | kept | It failed after a client's changes, and succeeded once the sides were equal. | 60ea8d72 |
+| M3 | `--final` proves agreement | **broken** | Open: [small-blocks-fail-import](bugs/small-blocks-fail-import.md). It failed after a client's changes, and succeeded once the sides were equal. | open bug |
 | M4 | Messages move safely, in order | kept | Three overlapping passes moved 1,500 messages in order. | 60ea8d72 |
 | M5 | Whatever is skipped is named | kept | All five blobs that a client had changed were named. | 60ea8d72 |
 | M6 | Clients' writes are left alone | kept | `--overwrite` left a client's put and append. | 60ea8d72 |
@@ -444,4 +448,4 @@ The manual at e58a640f also promised these things, which it did not at 4ec3250f.
 | N10 | `strake up` restarts its nodes | kept | It came back with its data, and restarted a killed node; no copied directory was tried. | a246c4dd |
 | N11 | The balancer keeps clients' addresses | kept | `sip` told two clients apart at three front-ends, also after one was killed, and each access log had the client. With `--masquerade` both had the balancer's address. | 60ea8d72 |
 | N12 | Only an empty account is deleted | kept | One with a container was refused. | 60ea8d72 |
-| N13 | No open bug loses data or answers wrongly | **broken** | Open: [forgotten-withdrawal](bugs/forgotten-withdrawal.md), [partial-reboot-revives-sync-time](bugs/partial-reboot-revives-sync-time.md), [prefix-missed-across-ranges](bugs/prefix-missed-across-ranges.md), [delegation-keeps-group](bugs/delegation-keeps-group.md), [old-blob-has-alias](bugs/old-blob-has-alias.md), [create-only-retry-refused](bugs/create-only-retry-refused.md), [account-probe](bugs/account-probe.md). | open bug |
+| N13 | No open bug loses data or answers wrongly | **broken** | Open: [forgotten-withdrawal](bugs/forgotten-withdrawal.md), [unlisted-holder-admits-old-key](bugs/unlisted-holder-admits-old-key.md), [prefix-missed-across-ranges](bugs/prefix-missed-across-ranges.md), [delegation-keeps-group](bugs/delegation-keeps-group.md), [old-blob-has-alias](bugs/old-blob-has-alias.md), [create-only-retry-refused](bugs/create-only-retry-refused.md), [account-probe](bugs/account-probe.md). | open bug |
