@@ -8,6 +8,9 @@ often. Those numbers vary between runs. An empty cell means that nothing of that
 At 6245c02 a whole run was too slow for a busy machine, and was stopped after 14. Each of the 83 was then tried only until one check noticed it, and one went unnoticed: a log that is refused takes new extents without a pause.
 Its test had a busy node, which a log [no longer leaves](bugs/full-windows.md). The test now has another refusal too, and notices it again.
 
+Since 4ec3250f the rules have been run one at a time, until one check noticed. Rules 4 to 24 ran at 3ab27b36, and rules 1 to 3 at 2b0e7ce8. All were noticed, but one had first to be fitted to the code again.
+Rule 9 ran again at 7120567e, where one of its 20 went unnoticed: the collector overlooks writes since its snapshot. The scenario that had noticed it depends on timing. `TestAnExtentStaysIfAWriteRefersToItDuringTheScan` now places that write exactly, and notices it.
+
 | rule | broken so that | random runs, of 50 | scenarios and model | the package's own tests |
 | --- | --- | --- | --- | --- |
 | 1 | two syncs acknowledge a record | 46, *writes resume* | `TestAFrontEndGoesRoundItsCutLinkToAnOwner` and 6 more | `TestStories` |
