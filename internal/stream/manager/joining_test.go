@@ -210,9 +210,12 @@ func TestNoNodeJoinsThatARecoveryCouldMiss(t *testing.T) {
 // Its other node may have been the rack's only one to store the list, or the latest changes.
 func TestARackWithAnUnreadNodeDoesNotCountAsRead(t *testing.T) {
 	withCluster(t, 3, 2, func(c *cluster) {
+		for id := range c.nodes { // The first nodes start together, and learn of each other only from a later heartbeat.
+			c.await("b1 to know of "+id, 20*time.Second, func() bool { return c.racksThatList(id, "b1") == 1 })
+		}
 		c.kill("a1")
 		found, err := mirror.Read(c.Context(), c.client, []rpc.Node{member(1, 0)})
-		if err != nil || len(found.ReadRacks) != 2 {
+		if err != nil || !slices.Equal(found.ReadRacks, []string{"b", "c"}) {
 			c.Errorf("the racks %v count as read: %v", found.ReadRacks, err)
 		}
 	})
