@@ -31,6 +31,7 @@ func TestAnExtentStaysIfAWriteRefersToItDuringTheScan(t *testing.T) {
 		ended, end := context.WithCancel(t.Context())
 		end() // The set then commits nothing, and needs no manager.
 		set := client.New(client.Config{Endpoint: rpc.NewEndpoint("owner", rpctest.NewNetwork().Host("owner"), nil)}).Adopt(ended, stream.Owner{}, stream.SetState{Extents: extents, ReadersKnown: true})
+		synctest.Wait() // Its task of commits must see that before there is a drop to commit.
 
 		var c *Collector
 		write := func() { must.Succeed(t, c.Admit(Write{Extents: []stream.ExtentID{wanted}})) }
