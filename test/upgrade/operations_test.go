@@ -79,6 +79,12 @@ func TestGoingBackAfterAForcedRecovery(t *testing.T) {
 		written = append(written, path)
 		c.Wipe("c2", "c3")
 		c.StartNodes("c2", "c3")
+		c.Await("c1 to notice that it has lost the others", func() error { // Until then a recovery is refused.
+			if c1 := c.Admin.Coordinators(t.Context())[0]; c1.Err != nil || c1.Condition.Voting {
+				return fmt.Errorf("it votes, or is silent: %v", c1.Err)
+			}
+			return nil
+		})
 		runRelease(t, binary, c, "coordinator", "recover", "--accept-data-loss")
 		runRelease(t, binary, c, "status", "--wait", "60s")
 	}
