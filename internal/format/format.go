@@ -23,7 +23,8 @@ const (
 	Oldest Version = 6
 	V7     Version = 7
 	V8     Version = 8
-	Newest Version = 8
+	V9     Version = 9
+	Newest Version = 9
 )
 
 // Check fails unless this build can take part in a cluster with that format.

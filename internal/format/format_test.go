@@ -57,7 +57,7 @@ func TestAGateRisesOnlyToWhatItHears(t *testing.T) {
 
 func TestCheckAcceptsOnlyKnownFormats(t *testing.T) {
 	for v := range format.Newest + 2 {
-		if known := v == 6 || v == 7 || v == 8; (v.Check() == nil) != known {
+		if known := v == 6 || v == 7 || v == 8 || v == 9; (v.Check() == nil) != known {
 			t.Errorf("format %d: %v", v, v.Check())
 		}
 	}
