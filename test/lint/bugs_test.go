@@ -12,6 +12,8 @@ import (
 	"strake/test/must"
 )
 
+var knownIssuesSection = regexp.MustCompile(`(?s)\n## Known issues\n.*?\n## `)
+
 // testSources returns the text of every test file.
 func testSources(t *testing.T) string {
 	var text strings.Builder
