@@ -17,15 +17,11 @@ func clockCommand() *cobra.Command {
 
 The calendar dates writes and decides whether signatures are valid. Timeouts, leases and expiry
 do not go by it, so the command deletes nothing. After a step back, timestamps stay ahead until
-the calendar has caught up with them.
-
-Until an upgrade from format 6 is finalized the cluster has only one time. A step forward
-would then age everything by as much, so one of over 2 s is refused. Finalize first.`,
+the calendar has caught up with them.`,
 	}
-	mayExpire := accept.Flags().Bool("accept-data-loss", false, "at format 6, step forward even though that can expire data")
 	return group("clock", "Settle the cluster's time when it is in doubt", onLeader(accept, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		noteOffset(cmd.Context(), client)
-		step, err := partition.AcceptClocks.Call(cmd.Context(), client.Leader, partition.AcceptRequest{MayExpire: *mayExpire})
+		step, err := partition.AcceptClocks.Call(cmd.Context(), client.Leader, partition.AcceptRequest{})
 		if err != nil {
 			return err
 		}

@@ -46,9 +46,7 @@ var (
 )
 
 // AcceptRequest is the argument of AcceptClocks.
-type AcceptRequest struct {
-	MayExpire bool `cbor:"MayExpire,omitempty"` // At format 6, a step forward may end timers early.
-}
+type AcceptRequest struct{}
 
 // SplitRequest is the argument of Split.
 type SplitRequest struct {

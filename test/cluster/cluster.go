@@ -84,7 +84,7 @@ func StartWith(t testing.TB, binary string, options Options) *Cluster {
 	c.launch(binary)
 	if options.From != nil { // It may have been stopped for longer than the clocks' word is taken for.
 		c.Await("the clocks to be accepted", func() error {
-			_, err := c.Run("clock", "accept", "--accept-data-loss")
+			_, err := c.Run("clock", "accept")
 			return err
 		})
 	}

@@ -140,9 +140,6 @@ func (k *Keeper) Tick(c Cluster, now time.Duration) *Update {
 	}
 	stepped := k.calendar.follow(p, k.run, now)
 	k.dateBoots(c, p, !wasSettled)
-	if c.Format6 {
-		k.keepOneTime()
-	}
 	if awaited := !wasSettled || stepped; awaited || k.needsStoring(now) {
 		return k.update(now, awaited)
 	}
@@ -189,9 +186,7 @@ func (k *Keeper) dateBoots(c Cluster, p poll, justSettled bool) {
 			if k.needsDate(member.ID, p, justSettled) {
 				boot.ID, boot.BootedAt = s.latest.Boot, int64(k.run-s.sample.uptime.most)
 			}
-			if !c.Format6 {
-				boot.noteWallClock(s.sample, k.run)
-			}
+			boot.noteWallClock(s.sample, k.run)
 		}
 		if boot != k.boots[member.ID] {
 			k.boots[member.ID], k.changed = boot, true

@@ -3,7 +3,6 @@ package clustertime
 import (
 	"fmt"
 	"math/rand/v2"
-	"reflect"
 	"testing"
 	"time"
 )
@@ -129,24 +128,20 @@ func TestAPausedLeaderSetsNoServerBack(t *testing.T) {
 	w.expect(0, 0)
 }
 
-// At format 6 the next leader would make up for lost time by the wall clocks, and so end timers early.
 func TestHeartbeatsThatWaitedForAnElectionLoseNoTime(t *testing.T) {
-	for _, format6 := range []bool{false, true} {
-		for machines := 3; machines <= 8; machines++ {
-			for late := 1; late <= machines; late++ {
-				w := newWorld(t, machines, false)
-				w.format6 = format6
-				w.run(2 * time.Second)
-				w.keeper = nil
-				w.run(time.Second)
-				for _, m := range w.machines[:late] {
-					m.delay = 800 * time.Millisecond
-				}
-				w.elect()
-				w.run(2 * time.Second)
-				if lost := w.now - time.Duration(w.machines[0].told.Run); lost != 0 {
-					t.Errorf("with %d of %d late, and format 6 %t, run time has lost %v", late, machines, format6, lost)
-				}
+	for machines := 3; machines <= 8; machines++ {
+		for late := 1; late <= machines; late++ {
+			w := newWorld(t, machines, false)
+			w.run(2 * time.Second)
+			w.keeper = nil
+			w.run(time.Second)
+			for _, m := range w.machines[:late] {
+				m.delay = 800 * time.Millisecond
+			}
+			w.elect()
+			w.run(2 * time.Second)
+			if lost := w.now - time.Duration(w.machines[0].told.Run); lost != 0 {
+				t.Errorf("with %d of %d late, run time has lost %v", late, machines, lost)
 			}
 		}
 	}
@@ -201,37 +196,6 @@ func TestNoTimeIsPublishedBeforeItIsDurable(t *testing.T) {
 	w.store(update)
 	w.run(step)
 	w.expect(0, 0)
-}
-
-func TestFormat6HasOneTimeAndItsOwnRecord(t *testing.T) {
-	w := newWorld(t, 3, true)
-	w.format6 = true
-	w.onTold = func(m *machine, _, _ time.Duration) {
-		if m.told.Offset != 0 || !reflect.DeepEqual(w.stored, Record{Time: w.stored.Time, Servers: w.stored.Servers}) {
-			t.Fatalf("told %+v, and stored %+v", m.told, w.stored)
-		}
-	}
-	w.run(2 * time.Second)
-	w.outage(day, 0)
-	w.run(2 * time.Second)
-	w.expect(0, 0)
-
-	w.outage(time.Hour, time.Minute)
-	w.run(2 * time.Second)
-	w.setClocks(0)
-	w.run(2 * time.Second)
-	w.expect(-time.Hour-2*time.Second, -time.Hour-2*time.Second) // A step would end timers early.
-
-	w.acceptsLoss = true
-	w.acceptClocksAt(time.Minute)
-	w.elect()
-	w.run(2 * time.Second)
-	w.expect(time.Minute, time.Minute)
-
-	w.format6, w.onTold = false, nil
-	w.acceptClocksAt(day)
-	w.run(time.Second)
-	w.expect(day, time.Minute)
 }
 
 // A timer ends early only if run time gains on the true time. With one kind of fault, any number of wall clocks are

@@ -62,24 +62,3 @@ func TestRunTimeNeverStepsForwardOnceSlowHeartbeatsHaveSetAServerBack(t *testing
 	w.run(5 * time.Minute)
 	w.expect(0, -delay)
 }
-
-func TestInFormat6TheCalendarIsNotSteppedForward(t *testing.T) {
-	w := newWorld(t, 3, false)
-	w.format6 = true
-	w.run(time.Minute)
-	for _, m := range w.machines {
-		m.wall = 8 * day
-	}
-	w.run(time.Second)
-	if w.accept() == nil {
-		t.Error("the step was accepted")
-	}
-	w.run(time.Second)
-	w.expect(0, 0)
-	w.format6 = false
-	if err := w.accept(); err != nil {
-		t.Error(err)
-	}
-	w.run(time.Second)
-	w.expect(8*day, 0)
-}

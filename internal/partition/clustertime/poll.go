@@ -60,8 +60,6 @@ type Cluster struct {
 	Servers  []Member             // Those that this term has heard from or expects.
 	HasLeft  func(id string) bool // Reports whether a server has been removed for good.
 	Writable bool                 // There are enough nodes for a range to take a write.
-	Format6  bool                 // The upgrade from format 6 has not been finalized.
-	Format8  bool
 }
 
 // Member is a partition server.

@@ -15,8 +15,6 @@ var (
 	ErrNoAgreement = errors.New("most of the machines must be up, with clocks that agree")
 	ErrImplausible = errors.New("most of the machines are down, and the clocks of the others disagree with their uptimes or with the stored time;" +
 		" mend the clocks, or start or remove the machines that are down")
-	ErrWouldExpire = errors.New("until the upgrade from format 6 is finalized, a step forward would end timers early and so delete data;" +
-		" run strake upgrade finalize first, or give --accept-data-loss")
 )
 
 // settle decides what time it is, at the start of a term or after a gap in the leader's calls.
@@ -26,7 +24,7 @@ func (k *Keeper) settle(c Cluster, p poll, now time.Duration) bool {
 		k.heardFrom = now // The wait is for the other machines, once the first have come.
 	}
 	if !k.founded {
-		return k.found(c, p, now-k.heardFrom >= VoteTimeout, now)
+		return k.found(p, now-k.heardFrom >= VoteTimeout, now)
 	}
 	// Half of the machines include one that no minority's fault has touched, so the earliest of their uptimes is not ahead.
 	// Without this rule, a cluster with two machines could lose neither.
@@ -58,7 +56,7 @@ func (k *Keeper) settle(c Cluster, p poll, now time.Duration) bool {
 	}
 	k.start(run, now)
 	if !confirmed && !p.bearingOut(run).hasMajority() {
-		k.noteGap(c)
+		k.noteGap()
 	}
 	return true
 }
@@ -76,11 +74,7 @@ func (p poll) bearingOut(run time.Duration) poll {
 }
 
 // noteGap gives a name that no earlier gap has had, even if the stored time was lost.
-func (k *Keeper) noteGap(c Cluster) {
-	if c.Format8 {
-		k.gap = max(k.gap+1, int64(k.run))
-	}
-}
+func (k *Keeper) noteGap() { k.gap = max(k.gap+1, int64(k.run)) }
 
 func (k *Keeper) start(run, now time.Duration) {
 	k.run, k.founded, k.settled, k.calendar.trimmedAt = run, true, true, now
@@ -95,14 +89,14 @@ func (k *Keeper) forgetDates() {
 }
 
 // found gives a new cluster its time. Only the wall clocks know it.
-func (k *Keeper) found(c Cluster, p poll, waited bool, now time.Duration) bool {
+func (k *Keeper) found(p poll, waited bool, now time.Duration) bool {
 	calendar, agreed := p.agreedCalendar()
 	if !p.hasMajority() || !agreed && !p.isComplete() || !waited && len(p.votes) < minFounders {
 		return false
 	}
 	k.calendar.provisional = true
 	k.start(calendar, now)
-	k.noteGap(c)
+	k.noteGap()
 	return true
 }
 
@@ -133,8 +127,7 @@ func (k *Keeper) evidence(p poll) func(vote) bounds {
 
 // Accept sets the calendar to what the wall clocks say, on an operator's word, and returns by how much it moved.
 // If the time is not known, since most machines are down, run time goes on from the least that it can be.
-// At format 6 a step forward moves timers too, and is refused without mayExpire.
-func (k *Keeper) Accept(c Cluster, now time.Duration, mayExpire bool) (step time.Duration, update *Update, err error) {
+func (k *Keeper) Accept(c Cluster, now time.Duration) (step time.Duration, update *Update, err error) {
 	k.advance(now)
 	p, wasSettled := k.takePoll(c), k.settled
 	byMinority := !wasSettled && !p.hasMajority() && now-k.heardFrom >= VoteTimeout
@@ -147,21 +140,16 @@ func (k *Keeper) Accept(c Cluster, now time.Duration, mayExpire bool) (step time
 		return 0, nil, ErrNoAgreement
 	case byMinority && !k.isPlausible(p, calendar):
 		return 0, nil, ErrImplausible
-	case c.Format6 && k.founded && calendar-k.run > Tolerance && !mayExpire:
-		return 0, nil, ErrWouldExpire
 	case byMinority:
 		if !k.founded {
 			k.run = calendar
 		}
 		k.start(k.run, now)
-		k.noteGap(c)
+		k.noteGap()
 		k.forgetDates()
 	}
 	step = k.calendar.set(calendar - k.run)
 	k.dateBoots(c, p, !wasSettled)
-	if c.Format6 {
-		k.keepOneTime()
-	}
 	return step, k.update(now, true), nil
 }
 

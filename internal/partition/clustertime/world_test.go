@@ -31,9 +31,6 @@ type world struct {
 	*testing.T
 	now      time.Duration // The true time.
 	machines []*machine
-	format6  bool
-
-	acceptsLoss bool // The operator does, when accepting the clocks.
 
 	keeper *Keeper       // Nil while there is no leader.
 	leader time.Duration // How far its clock is from the true time.
@@ -80,7 +77,7 @@ func (w *world) outage(length, clockError time.Duration) {
 }
 
 func (w *world) cluster() Cluster {
-	c := Cluster{HasLeft: func(string) bool { return false }, Writable: true, Format6: w.format6, Format8: !w.format6}
+	c := Cluster{HasLeft: func(string) bool { return false }, Writable: true}
 	for _, m := range w.machines {
 		c.Servers = append(c.Servers, Member{m.id, m.id, m.up})
 	}
@@ -126,7 +123,7 @@ func (w *world) store(update *Update) {
 }
 
 func (w *world) accept() error {
-	_, update, err := w.keeper.Accept(w.cluster(), w.now+w.leader, w.acceptsLoss)
+	_, update, err := w.keeper.Accept(w.cluster(), w.now+w.leader)
 	w.store(update)
 	return err
 }

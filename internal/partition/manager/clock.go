@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
-	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/partition/clustertime"
 	"strake/internal/rpc"
@@ -32,7 +31,7 @@ func machineOf(node rpc.Node) string {
 
 // voters describes the servers to the keeper of the cluster's time.
 func (m *Manager) voters() clustertime.Cluster {
-	c := clustertime.Cluster{HasLeft: m.servers.hasLeft, Writable: m.streams.Writable(), Format6: !m.Format.Finalized(), Format8: m.Format.AtLeast(format.V8)}
+	c := clustertime.Cluster{HasLeft: m.servers.hasLeft, Writable: m.streams.Writable()}
 	for _, s := range m.servers.all {
 		c.Servers = append(c.Servers, clustertime.Member{ID: s.member.ID, Machine: machineOf(s.member), Up: s.isUp()})
 	}
@@ -58,7 +57,7 @@ func (m *Manager) storeTime(update *clustertime.Update) <-chan error {
 	return outcome
 }
 
-func (m *Manager) acceptClocks(ctx context.Context, request partition.AcceptRequest) (step time.Duration, err error) {
+func (m *Manager) acceptClocks(ctx context.Context, _ partition.AcceptRequest) (step time.Duration, err error) {
 	if err := m.awaitFirstHeartbeats(ctx); err != nil {
 		return 0, err
 	}
@@ -66,7 +65,7 @@ func (m *Manager) acceptClocks(ctx context.Context, request partition.AcceptRequ
 	var accepts uint64
 	m.locked(func() {
 		var update *clustertime.Update
-		step, update, err = m.clock.Accept(m.voters(), time.Since(m.began), request.MayExpire)
+		step, update, err = m.clock.Accept(m.voters(), time.Since(m.began))
 		if err == nil {
 			m.accepts++
 			stored, accepts = m.storeTime(update), m.accepts

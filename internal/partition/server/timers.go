@@ -24,9 +24,6 @@ type timerStart struct {
 }
 
 func (s *Server) startTimer() (timerStart, error) {
-	if !s.config.Format.Finalized() { // A row of format 6 has no room for a timer's start apart from its timestamp.
-		return timerStart{}, nil
-	}
 	jumped := s.clock.jumped()
 	lag, ok := s.clock.follower.MayLag(jumped)
 	if lag > clustertime.MaxJump || !ok {
