@@ -109,6 +109,13 @@ ALL_SUITES = SUITES | HOSTED_SUITES | AZURE_DOMAIN_SUITES
 GROUPS = (SUITES, []), (HOSTED_SUITES, ["--tls", "--domain", DOMAIN]), (AZURE_DOMAIN_SUITES, ["--tls", "--domain", "core.windows.net"])
 
 
+def language_of(suite):
+    """Returns the language of the SDKs that a suite tests, or None if it tests some other client."""
+    if suite in ("javascript", "live-go-blob"):
+        return "go" if suite == "live-go-blob" else suite
+    return "python" if suite in ("python", "events", "readme") or suite.startswith(("live-", "tokens-")) else None
+
+
 @contextlib.contextmanager
 def started_cluster(port, flags):
     """Runs `strake up` in a temporary folder, which it yields."""
@@ -180,9 +187,9 @@ def known_failures(suite):
     return {line for line in lines if line and not line.startswith("#")}
 
 
-def run_suite(suite, selection, variables):
+def run_suite(suite, label, selection, variables):
     """Runs one suite, prints its result, and returns whether that was as expected."""
-    report, log = LOGS / f"{suite}.xml", LOGS / f"{suite}.log"
+    report, log = LOGS / f"{label}.xml", LOGS / f"{label}.log"
     report.unlink(missing_ok=True)
     command, folder, additions = ALL_SUITES[suite](report, selection)
     start = time.monotonic()
@@ -191,7 +198,7 @@ def run_suite(suite, selection, variables):
     results = outcomes(report) if report.exists() else {}
     known, counts = known_failures(suite), Counter(results.values())
     surprises = [name for name, outcome in results.items() if (outcome == "failed") != (name in known) and f"? {name}" not in known]
-    print(f"{suite}: {counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped",
+    print(f"{label}: {counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped",
           f"in {time.monotonic() - start:.0f} s", flush=True)
     for name in surprises:
         print(f"  unexpectedly {results[name]}: {name}")
@@ -200,22 +207,45 @@ def run_suite(suite, selection, variables):
     return bool(results) and not surprises
 
 
+def run_suites(suites, suffix, options):
+    """Runs each group of suites against a cluster of its own, and returns whether each suite went as expected."""
+    expected = []
+    for group, flags in GROUPS:
+        if not (chosen := [suite for suite in suites if suite in group]):
+            continue
+        with contextlib.nullcontext(options.cluster) if options.cluster else started_cluster(options.port, flags) as folder:
+            expected += [run_suite(suite, suite + suffix, options.k, environment(folder, hosted=bool(flags))) for suite in chosen]
+    return expected
+
+
+def take_newest(suites, even_if_pinned):
+    """Switches the suites' SDKs to their newest releases, and returns the suites that are to be run with those."""
+    languages = set()
+    for language in sorted({language_of(suite) for suite in suites} - {None}):
+        tools.release[language] = tools.newest_release(language)
+        newer = sorted(set(tools.release[language].split()) - set(tools.PINNED[language].split()))
+        print(f"newest for {language}: {', '.join(newer) or 'as pinned'}", flush=True)
+        if newer or even_if_pinned:
+            languages.add(language)
+    return [suite for suite in suites if language_of(suite) in languages]
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("suites", nargs="*", metavar="SUITE", help=f"any of {', '.join(ALL_SUITES)}; by default all")
     parser.add_argument("--cluster", metavar="DIR", help="use the cluster that is running in DIR, and start none")
     parser.add_argument("--port", type=int, default=19500, help="the first port of the cluster that is started")
+    parser.add_argument("--sdks", choices=("pinned", "newest", "both"), default="both", help="which releases of the SDKs to run; by default both")
     parser.add_argument("-k", default="", metavar="TEXT", help="run only the tests whose names contain TEXT")
     options = parser.parse_args()
     if unknown := set(options.suites) - set(ALL_SUITES):
         parser.error(f"no such suite: {', '.join(sorted(unknown))}")
     LOGS.mkdir(parents=True, exist_ok=True)
-    expected = []
-    for group, flags in GROUPS:
-        if not (chosen := [suite for suite in options.suites or group if suite in group]):
-            continue
-        with contextlib.nullcontext(options.cluster) if options.cluster else started_cluster(options.port, flags) as folder:
-            expected += [run_suite(suite, options.k, environment(folder, hosted=bool(flags))) for suite in chosen]
+    suites, expected = options.suites or list(ALL_SUITES), []
+    if options.sdks != "newest":
+        expected += run_suites(suites, "", options)
+    if options.sdks != "pinned":
+        expected += run_suites(take_newest(suites, even_if_pinned=options.sdks == "newest"), "-newest", options)
     sys.exit(0 if all(expected) else 1)
 
 

@@ -1,8 +1,10 @@
 """Installs the clients that the suites need into a cache, each on first use."""
 
+import functools
 import hashlib
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -19,6 +21,32 @@ RCLONE = "github.com/rclone/rclone@v1.76.1"
 AZBLOB = "github.com/Azure/azure-sdk-for-go/sdk/storage/azblob@v1.8.4"
 AZURITE = "azurite@3.35.0"
 JAVASCRIPT_SDKS = ["@azure/data-tables@13.3.2", "@azure/storage-blob@12.32.0", "@azure/storage-queue@12.30.0"]
+PINNED = {"python": REQUIREMENTS, "javascript": " ".join(JAVASCRIPT_SDKS), "go": AZBLOB}
+
+# What is installed of each language's SDKs. A run puts newest_release here for its second pass.
+release = dict(PINNED)
+
+
+def _output(*command):
+    return subprocess.check_output(command, text=True).strip()
+
+
+def _newest_of_python(pin):
+    name, version = pin.groups()
+    betas = ["--pre"] if "b" in version else []  # Some SDKs have had no other release.
+    listing = _output(sys.executable, "-m", "pip", "index", "versions", "--disable-pip-version-check", *betas, name)
+    return name + "==" + re.match(r"\S+ \((.+)\)", listing)[1]
+
+
+@functools.cache
+def newest_release(language):
+    """Returns what PINNED would hold if each of a language's SDKs were at the newest release that its registry has."""
+    if language == "python":
+        return re.sub(r"^(azure-\S+)==(\S+)$", _newest_of_python, REQUIREMENTS, flags=re.MULTILINE)
+    names = [pin.rpartition("@")[0] for pin in PINNED[language].split()]
+    if language == "javascript":
+        return " ".join(f"{name}@{_output('npm', 'view', name, 'version')}" for name in names)
+    return _output("go", "list", "-m", "-f", "{{.Path}}@{{.Version}}", f"{names[0]}@latest")
 
 
 def _cached(name, recipe, install):
@@ -49,7 +77,7 @@ def _virtual_environment(name, requirements):
 
 def python():
     """Returns an interpreter that has the Python SDKs and pytest."""
-    return _virtual_environment("python", REQUIREMENTS) / "python"
+    return _virtual_environment("python", release["python"]) / "python"
 
 
 def az():
@@ -66,9 +94,9 @@ def rclone():
 
 def azblob_tests():
     """Returns the Go Blob SDK's source, and a folder with the test program of each of its public packages."""
-    source = Path(json.loads(subprocess.check_output(["go", "mod", "download", "-json", AZBLOB]))["Dir"])
+    source = Path(json.loads(subprocess.check_output(["go", "mod", "download", "-json", release["go"]]))["Dir"])
     packages = [".", "./appendblob", "./blob", "./blockblob", "./container", "./lease", "./pageblob", "./service"]
-    return source, _cached("azblob", AZBLOB, lambda folder: _run("go", "test", "-c", "-o", f"{folder}/", *packages, cwd=source))
+    return source, _cached("azblob", release["go"], lambda folder: _run("go", "test", "-c", "-o", f"{folder}/", *packages, cwd=source))
 
 
 def _node_packages(name, packages):
@@ -77,7 +105,7 @@ def _node_packages(name, packages):
 
 def javascript():
     """Returns a folder in which scripts can import the JavaScript SDKs."""
-    return _node_packages("javascript", JAVASCRIPT_SDKS)
+    return _node_packages("javascript", release["javascript"].split())
 
 
 def azurite():
@@ -86,7 +114,7 @@ def azurite():
 
 def sdk_tests(package):
     """Returns the tests folder of a Python SDK's source distribution."""
-    pinned = next(line for line in REQUIREMENTS.splitlines() if line.startswith(package + "=="))
+    pinned = next(line for line in release["python"].splitlines() if line.startswith(package + "=="))
 
     def install(folder):
         _run(python(), "-m", "pip", "download", "-q", "--disable-pip-version-check", "--no-deps",
