@@ -3,6 +3,7 @@ package blob
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -29,15 +30,20 @@ const (
 )
 
 // newFetchClient makes the client for outside hosts. It follows no redirect, since that could lead to any host.
-func newFetchClient() *http.Client {
-	return &http.Client{
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport: &http.Transport{
-			Proxy: http.ProxyFromEnvironment, DisableCompression: true, MaxResponseHeaderBytes: maxFetchedHeaderBytes,
-			DialContext: (&net.Dialer{Timeout: fetchAnswerTime}).DialContext, TLSHandshakeTimeout: fetchAnswerTime,
-			MaxIdleConns: idleFetchConnections, MaxIdleConnsPerHost: idleFetchConnections, IdleConnTimeout: time.Minute,
-		},
+func newFetchClient(proxyFor func(*http.Request) (*url.URL, error), trust *tls.Config) *http.Client {
+	dialer := &secureDialer{net.Dialer{Timeout: fetchAnswerTime}, proxyFor, trust}
+	transport := &http.Transport{
+		DialContext: tapping(dialer.DialContext), DialTLSContext: tapping(dialer.dial),
+		DisableCompression: true, MaxResponseHeaderBytes: maxFetchedHeaderBytes,
+		MaxIdleConns: idleFetchConnections, MaxIdleConnsPerHost: idleFetchConnections, IdleConnTimeout: time.Minute,
 	}
+	transport.Proxy = func(r *http.Request) (*url.URL, error) {
+		if r.URL.Scheme == "https" { // The dialer goes through the proxy.
+			return nil, nil
+		}
+		return proxyFor(r)
+	}
+	return &http.Client{Transport: caseKeeper{transport}, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }
 
 // fetched is an outside host's answer. Reading it keeps the copy's request alive for as long as it makes progress.

@@ -163,9 +163,9 @@ func propertiesIn(header http.Header, tags []blob.Tag) (p blob.Properties, err e
 		p.ContentMD5 = sum
 	}
 	var metadata []rest.Field
-	for name, values := range header { // Package http has not kept the names' case.
-		if name, found := strings.CutPrefix(strings.ToLower(name), "x-ms-meta-"); found {
-			metadata = append(metadata, rest.Field{Name: name, Value: strings.Join(values, ",")})
+	for name, values := range header { // A caseKeeper has spelled these names as the source did.
+		if rest.HasPrefixFold(name, rest.MetadataPrefix) {
+			metadata = append(metadata, rest.Field{Name: name[len(rest.MetadataPrefix):], Value: strings.Join(values, ",")})
 		}
 	}
 	p.Metadata, err = rest.NewMetadata(metadata)

@@ -13,6 +13,7 @@ package blob
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"net/http"
 	"strings"
 	"unicode/utf8"
@@ -58,7 +59,7 @@ type Service struct {
 
 // New returns the Blob service.
 func New(config Config) *Service {
-	client := newFetchClient()
+	client := newFetchClient(http.ProxyFromEnvironment, new(tls.Config))
 	client.Transport = cmp.Or(config.Outside, client.Transport)
 	return &Service{config, client}
 }

@@ -8,10 +8,10 @@ import (
 	"strake/internal/wire"
 )
 
-const (
-	metadataPrefix   = "x-ms-meta-"
-	maxMetadataBytes = 8 << 10
-)
+// MetadataPrefix starts the name of each header of metadata.
+const MetadataPrefix = "x-ms-meta-"
+
+const maxMetadataBytes = 8 << 10
 
 // Metadata is a client's names and values in the form that is stored: encoded
 // in pairs, in the order of their names without regard to case.
@@ -21,8 +21,8 @@ type Metadata []byte
 func (r *Request) Metadata() (Metadata, error) {
 	var fields []Field
 	for _, h := range r.Headers {
-		if HasPrefixFold(h.Name, metadataPrefix) {
-			fields = append(fields, Field{h.Name[len(metadataPrefix):], h.Value})
+		if HasPrefixFold(h.Name, MetadataPrefix) {
+			fields = append(fields, Field{h.Name[len(MetadataPrefix):], h.Value})
 		}
 	}
 	return NewMetadata(fields)
@@ -102,7 +102,7 @@ func (m Metadata) Equal(other Metadata) bool {
 // SetMetadata adds an x-ms-meta- header for each name.
 func (w *Response) SetMetadata(m Metadata) {
 	for name, value := range m.All() {
-		w.SetHeader(metadataPrefix+name, value)
+		w.SetHeader(MetadataPrefix+name, value)
 	}
 }
 

@@ -91,7 +91,7 @@ func FuzzRequest(f *testing.F) {
 		}
 		if metadata, err := r.Metadata(); err == nil {
 			for name, value := range metadata.All() {
-				if r.Header(metadataPrefix+name) != value {
+				if r.Header(MetadataPrefix+name) != value {
 					t.Fatalf("metadata %q is %q", name, value)
 				}
 			}
