@@ -12,11 +12,15 @@ An independent test on real processes imported one blob of 50,000 blocks of 20 b
 
 ## Fix
 
-It is open, and none has been tried. A download reads 16 pieces in each window, and gives each window a time limit of its own.
+The importer reads through the download's reader, which has four windows of 16 pieces under way. That alone would only move the limit by a factor of four.
+A time limit for each window was the first plan, but the importer's loop of retries has a limit for a whole attempt too. So `readSteadily` keeps what an attempt has read, and the next locates and reads only the rest. It fails only when attempts bring nothing.
+
+The other callers of `blob.Gather` were checked. An owner reads at most 8 pieces, a short download or a window 16, and a pack 256. A pack that runs out of time changes nothing.
+`Ref.Carry` also reads piece after piece, and only while no coordinator leads. Its limit is that of [small-hangs](small-hangs.md#left).
 
 ## Tests
 
-`test/known/scripts/calls/small-blocks-fail-import.py`, which is expected to fail. A fast machine may pass it.
+`TestABlobOfVeryManyBlocksIsReadBackOverASlowLink` reads 50,000 pieces at 30 ms each, in virtual time. That takes about a dozen attempts.
 
 ## Cost
 

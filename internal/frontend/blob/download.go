@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"bytes"
 	"context"
 	"io"
 
@@ -28,7 +29,7 @@ const (
 // download reads a blob's content from extent nodes. It holds the extents
 // meanwhile, so nothing that happens to the blob can change what it reads.
 type download struct {
-	streams      Streams
+	read         ReadFunc
 	freshContext func() context.Context
 	progressed   func()
 	recheck      func() error
@@ -95,15 +96,29 @@ func newDownload(c *call, content *blob.Content) *download {
 		return &download{ready: content.Data, release: func() {}}
 	}
 	if isSmall(content) { // Its owner has just confirmed the request's credentials.
-		ctx := c.r.Context()
-		return &download{
-			streams: c.Streams, freshContext: func() context.Context { return ctx }, progressed: func() {}, recheck: func() error { return nil },
-			release: c.Hold(content), unasked: content.Range, pieces: content.Pieces,
-		}
+		return plainDownload(c.r.Context(), content, c.Streams.Read, c.Hold(content))
 	}
 	return &download{
-		streams: c.Streams, freshContext: c.r.FreshContext, progressed: c.r.CountAsArrival, recheck: c.Auth.GuardDownload(c.r, content.Range.Len()),
+		read: c.Streams.Read, freshContext: c.r.FreshContext, progressed: c.r.CountAsArrival, recheck: c.Auth.GuardDownload(c.r, content.Range.Len()),
 		release: c.Hold(content), unasked: content.Range, pieces: content.Pieces,
+	}
+}
+
+// ReadFunc appends to dst the length bytes at offset in span.
+type ReadFunc func(ctx context.Context, dst []byte, span stream.Span, offset, length int64) ([]byte, error)
+
+// NewReader reads content for a caller that is no request. It holds no extent, and so may fail if the blob changes or moves.
+func NewReader(ctx context.Context, content *blob.Content, read ReadFunc) io.Reader {
+	if content.Served() {
+		return bytes.NewReader(content.Data)
+	}
+	return plainDownload(ctx, content, read, func() {})
+}
+
+func plainDownload(ctx context.Context, content *blob.Content, read ReadFunc, release func()) *download {
+	return &download{
+		read: read, freshContext: func() context.Context { return ctx }, progressed: func() {}, recheck: func() error { return nil },
+		release: release, unasked: content.Range, pieces: content.Pieces,
 	}
 }
 
@@ -174,7 +189,7 @@ func (d *download) claimWindow() (bytes int64, _ admission.Permit) {
 func (d *download) fetch(ctx context.Context, pieces []blob.Piece, within blob.Range) (w window) {
 	defer httpd.ContainPanic(&w.err)
 	w.data, w.err = blob.Gather(pieces, within, func(dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
-		return d.streams.Read(ctx, dst, span, offset, length)
+		return d.read(ctx, dst, span, offset, length)
 	})
 	return w
 }

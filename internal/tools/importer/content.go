@@ -1,6 +1,8 @@
 package importer
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -8,8 +10,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	blobfrontend "strake/internal/frontend/blob"
 	"strake/internal/object/blob"
-	"strake/internal/stream"
 	"strake/internal/tools/importer/source"
 )
 
@@ -106,7 +108,7 @@ func (b *blobCopy) readsBack(ctx context.Context, s *state) (bool, error) {
 		return false, err
 	}
 	fetch := func(ctx context.Context, within blob.Range) ([]byte, error) {
-		return obtain(ctx, func(ctx context.Context) ([]byte, error) { return b.readStored(ctx, s, within) })
+		return readSteadily(ctx, within, b.locator(s), b.pass.Streams.Read)
 	}
 	sum, err := b.pass.withContent(ctx, ranges, fetch, func(c *content) error {
 		_, err := io.Copy(io.Discard, c)
@@ -136,23 +138,40 @@ func (b *blobCopy) storedRanges(ctx context.Context, s *state) (ranges []blob.Ra
 	}
 }
 
-// readStored pins no extent. If the collector moves one meanwhile, the next attempt finds the bytes where they have gone.
-func (b *blobCopy) readStored(ctx context.Context, s *state, within blob.Range) ([]byte, error) {
-	read := b.ref.Read
-	if s.tier == blob.Archive {
-		read = func(ctx context.Context, snapshot blob.Ticks, within blob.Range, k blob.Conditions) (*blob.Content, error) {
-			return blob.LocatePart(ctx, b.ref, snapshot, within, k)
+// locator asks the owner for a part of a blob, or for where that lies.
+type locator func(context.Context, blob.Range) (*blob.Content, error)
+
+func (b *blobCopy) locator(s *state) locator {
+	return func(ctx context.Context, within blob.Range) (found *blob.Content, err error) {
+		if s.tier == blob.Archive {
+			found, err = blob.LocatePart(ctx, b.ref, s.snapshot, within, ifStill(s.modified))
+		} else {
+			found, err = b.ref.Read(ctx, s.snapshot, within, ifStill(s.modified))
 		}
+		if err == nil {
+			b.pass.Streams.Learn(found.Extents)
+		}
+		return found, err
 	}
-	found, err := read(ctx, s.snapshot, within, ifStill(s.modified))
-	if err != nil {
-		return nil, err
+}
+
+// readSteadily goes on for as long as its attempts bring bytes, since a range may have more pieces than one has time for.
+// It pins no extent. If the collector moves one meanwhile, the next attempt finds the bytes where they have gone.
+func readSteadily(ctx context.Context, within blob.Range, locate locator, read blobfrontend.ReadFunc) (_ []byte, err error) {
+	data := bytes.NewBuffer(make([]byte, 0, within.Len()+bytes.MinRead))
+	for within.Len() > 0 && err == nil {
+		err = persist(ctx, func(ctx context.Context) error {
+			found, err := locate(ctx, within)
+			if err != nil {
+				return err
+			}
+			n, err := data.ReadFrom(blobfrontend.NewReader(ctx, found, read))
+			within.From += n
+			if n > 0 {
+				return nil
+			}
+			return cmp.Or(err, io.ErrUnexpectedEOF)
+		})
 	}
-	if found.Served() {
-		return found.Data, nil
-	}
-	b.pass.Streams.Learn(found.Extents)
-	return blob.Gather(found.Pieces, found.Range, func(dst []byte, span stream.Span, offset, length int64) ([]byte, error) {
-		return b.pass.Streams.Read(ctx, dst, span, offset, length)
-	})
+	return data.Bytes(), err
 }
