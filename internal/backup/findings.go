@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"strake/internal/format"
 	"strake/internal/object/blob"
 	"strake/internal/partition"
 	"strake/internal/partition/keys"
@@ -63,7 +62,7 @@ func (l *loader) noteHollow(key []byte) {
 	l.reply.Findings.addHollow(string(keys.Tenant(key)) + "/" + blob.PathOf(key))
 }
 
-// salvage returns one of a blob's rows without the bytes that the backup lacks. It notes a blob that must be left out instead.
+// salvage returns one of a blob's rows without the bytes that the backup lacks.
 func (l *loader) salvage(key []byte, row partition.Row) (partition.Row, error) {
 	if !slices.ContainsFunc(row.Spans, l.files.lacks) {
 		return row, nil
@@ -71,9 +70,5 @@ func (l *loader) salvage(key []byte, row partition.Row) (partition.Row, error) {
 	if !blob.IsUnacknowledged(key) {
 		l.noteHollow(key)
 	}
-	row, needsFormat8, err := blob.WithoutLost(key, row, l.files.lacks)
-	if needsFormat8 && !l.format.AtLeast(format.V8) {
-		l.leftOut[string(keys.Boundary(key))] = true
-	}
-	return row, err
+	return blob.WithoutLost(key, row, l.files.lacks)
 }

@@ -90,6 +90,37 @@ func TestOnlyTheLostPagesOfARestoredPageBlobFailToRead(t *testing.T) {
 	})
 }
 
+func TestARestoredBlobThatLacksBytesCanBeUploadedAgainInBlocks(t *testing.T) {
+	const size = 128 << 10
+	harness.Run(t, harness.Options{Racks: 3}, func(t *testing.T, c *harness.Cluster) {
+		ctx, blobs, backups, content := t.Context(), c.ClientsVia("n2", cluster.NoRetries).Blobs, c.Backups(nil), bytes.Repeat([]byte("p"), size)
+		upload := func(container string, ids ...string) {
+			scan := blobs.ServiceClient().NewContainerClient(container).NewBlockBlobClient("scan")
+			for _, id := range ids {
+				must.Get(scan.StageBlock(ctx, id, streaming.NopCloser(bytes.NewReader(content)), nil))
+			}
+			must.Get(scan.CommitBlockList(ctx, []string{"AAAA", "AAAB"}, nil))
+		}
+		must.Get(blobs.CreateContainer(ctx, "scans", nil))
+		upload("scans", "AAAA", "AAAB")
+		a := must.Get(backups.Create(t))
+		must.Succeed(t, a.EditLatest(ctx, func(length int64) int64 { return length - size/2 }, func(*catalog.Entry) {}))
+
+		err := backups.Restore(ctx, a, backup.Selection{Service: catalog.Containers, Account: c.Account, Name: "scans", As: "again"})
+		if err == nil || !strings.Contains(err.Error(), "/scans/scan") {
+			t.Fatalf("the restore gives %v", err)
+		}
+		got := make([]byte, 2*size)
+		if _, err := blobs.DownloadBuffer(ctx, "again", "scan", got, nil); err == nil {
+			t.Error("the lost block can be read")
+		}
+		upload("again", "AAAA", "AAAB")
+		if must.Get(blobs.DownloadBuffer(ctx, "again", "scan", got, nil)); !bytes.Equal(got, bytes.Repeat(content, 2)) {
+			t.Error("the blob has other bytes")
+		}
+	})
+}
+
 func TestAPruneLeavesTheLastBackupFromBeforeEachLoss(t *testing.T) {
 	harness.Run(t, harness.Options{Racks: 3}, func(t *testing.T, c *harness.Cluster) {
 		ctx, blobs, backups := t.Context(), c.Clients().Blobs, c.Backups(nil)

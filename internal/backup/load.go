@@ -129,7 +129,7 @@ func (w *Worker) loadRows(ctx context.Context, request loadRequest) (reply loadR
 func (w *Worker) newLoader(a *Archive, request *loadRequest) (l *loader, err error) {
 	l = &loader{
 		Worker: w, files: a.extentFiles(request.Range), scope: request.Scope, weigh: request.Weigh, shift: request.TimerShift,
-		events: request.WithEvents, pools: byExtent(request.Pools...), leftOut: map[string]bool{},
+		events: request.WithEvents, pools: byExtent(request.Pools...),
 	}
 	l.snapshot, err = server.OpenSnapshot(request.Range.Root, request.Range.Bounds, l.files)
 	return l, err
@@ -206,7 +206,6 @@ type loader struct {
 	shared   ingest.Shared
 	pools    map[stream.ExtentID]ingest.Pool
 	usage    usage
-	leftOut  map[string]bool // By their boundaries.
 	until    time.Time
 	boundary []byte // Of the last row.
 	reply    loadReply
@@ -251,7 +250,7 @@ func (l *loader) load(ctx context.Context, m mapping, within keys.Interval) erro
 			l.boundary = append(l.boundary[:0], boundary...)
 		}
 		row, err := l.salvage(key, row)
-		if err != nil || l.leftOut[string(l.boundary)] {
+		if err != nil {
 			return err
 		}
 		row, _, err = queue.TakeAccess(key, row)

@@ -14,12 +14,25 @@ In one more run a list of new blocks that were named as `Latest` got 500 too. Pu
 
 ## Fix
 
-It is open, and none has been tried. A list that takes no committed block need not read them.
+Two options were weighed.
+
+- **Read the committed blocks only if the list names one.** Most SDKs name every block as `Latest`, so this needs a second rule. It also leaves Snapshot Blob, Get Block List and renames failing.
+- **Keep a mark for each lost piece, with its block's ID,** as a restore already did for pages. This was chosen. Only the command that reads checks for marks.
+
+The marks need no new format. By its code, release 0.8.0 takes one for a piece of an empty span, whose read gets 500. That was read, and not run.
+
+Rows from earlier restores have gaps. A list of blocks reads them as marks of a second kind, which says that the IDs are gone too. The first plan was to treat them like the others.
+That would have been a wrong answer: a piece without an ID belongs to the block before it, so that block would have been listed, and committed, with its lost neighbours' length.
+So Get Block List still fails for such a blob, and Put Block List does not know the block before a gap. These marks are never stored.
+A first version let snapshots and renames carry such gaps too. `TestAMissingSegmentIsNeverTakenForZeros` failed, and rightly: a gap cannot be told from a segment's row that is missing. So those still refuse a gap.
+
+Reading the code showed a second fault. A restore also dropped the lost pieces of uncommitted blocks. One that had lost all of them had no first piece, where its ID is looked for, and one that had lost its end would have been committed short.
+Marks mend both. An old row with no first piece now counts as a block that was never put.
 
 ## Tests
 
-`test/known/scripts/calls/lost-bytes-refuse-upload.py`, which is expected to fail.
+`TestOnlyAReadOfLostBlocksFails` and `TestAStagedBlockThatWasLostIsNeverReadAsAnother` try both kinds of row. `TestARestoredBlobThatLacksBytesCanBeUploadedAgainInBlocks` goes through a backup.
 
 ## Cost
 
-None.
+Each write of a row passes over its pieces once more.

@@ -22,7 +22,5 @@ var Scripts = []Script{
 	{Path: "calls/unlisted-holder-admits-old-key.py", Long: true},
 	{Path: "calls/full-disk-stops-leaderless-writes.py", Long: true},
 	{Path: "calls/narrow-owner-stays.py", Long: true},
-	{Path: "calls/lost-bytes-refuse-upload.py", Long: true},
-	{Path: "calls/small-blocks-fail-import.py", Long: true},
 	{Path: "calls/flood-passes-budget.py", Long: true},
 }

@@ -116,7 +116,9 @@ func (b *stages) stagedBlocks(s stage) ([]block, error) {
 		if err != nil {
 			return nil, err
 		}
-		blocks = append(blocks, pieces)
+		if len(pieces) > 0 && len(pieces[0].blockID) > 0 { // A restore by release 0.8.0 or earlier dropped lost pieces. The block must be put again.
+			blocks = append(blocks, pieces)
+		}
 	}
 	return blocks, cursor.Err()
 }
@@ -126,17 +128,23 @@ func (b *rows) committedBlocks(h *head) ([]block, error) {
 	if h == nil {
 		return nil, nil
 	}
-	pieces, err := b.layouts.pieces(h, 0, h.Size)
-	return blocksOf(pieces), err
+	pieces, reached, err := b.layouts.storedPieces(h, 0, h.Size, maxPieces)
+	if err == nil && reached < h.Size {
+		return nil, errTooFragmented
+	}
+	return blocksOf(withGapsAsLost(pieces, 0, h.Size)), err
 }
 
 // block is the pieces of one block, of which the first has its ID.
 type block []Piece
 
+// hasUnknownEnd reports whether a block may be several, of which only the first, if any, has kept its ID.
+func (k block) hasUnknownEnd() bool { return slices.ContainsFunc(k, Piece.hasLostIDs) }
+
 // blocksOf divides a blob into its blocks. One that was put whole has none.
 func blocksOf(pieces []Piece) []block {
 	var blocks []block
-	for len(pieces) > 0 && len(pieces[0].blockID) > 0 {
+	for len(pieces) > 0 && (len(pieces[0].blockID) > 0 || pieces[0].hasLostIDs()) {
 		n := 1
 		for n < len(pieces) && len(pieces[n].blockID) == 0 {
 			n++

@@ -18,7 +18,7 @@ func (f *fixture) gapsWithout(lost int) (found []Gap, spans int) {
 		for cursor := tx.Scan(within); err == nil && cursor.Next(); spans += len(cursor.Row().Spans) {
 			row := cursor.Row()
 			if i := lost - spans; 0 <= i && i < len(row.Spans) {
-				row, _, err = WithoutLost(cursor.Key(), row, func(span stream.Span) bool { return span == cursor.Row().Spans[i] })
+				row, err = WithoutLost(cursor.Key(), row, func(span stream.Span) bool { return span == cursor.Row().Spans[i] })
 			}
 			found = append(found, gaps.In(cursor.Key(), row)...)
 		}

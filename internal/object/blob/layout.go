@@ -3,7 +3,6 @@ package blob
 import (
 	"cmp"
 	"math"
-	"slices"
 
 	"strake/internal/partition/keys"
 	"strake/internal/rpc"
@@ -32,7 +31,7 @@ type layout struct {
 	tail     []Piece
 }
 
-// errIncomplete keeps rows that are missing from being read, or copied, as zeros.
+// errIncomplete keeps rows that are missing from being read or copied as zeros, and bytes that are lost from being read.
 var errIncomplete = rpc.Errorf(rpc.Corrupt, "a part of the blob is missing")
 
 // maxLayouts is how many one command makes: for a snapshot, and for the version that follows it.
@@ -110,16 +109,16 @@ func (b *layouts) eachSegment(l *layout, from, to int64, visit func(bound int64,
 }
 
 // somePieces returns the content from from up to reached, which is to unless
-// that would take many more than limit pieces.
+// that would take many more than limit pieces. Some may stand for bytes that are lost.
 func (b *layouts) somePieces(h *head, from, to int64, limit int) (pieces []Piece, reached int64, err error) {
 	pieces, reached, err = b.storedPieces(h, from, to, limit)
-	if err == nil && !h.Type.isWhole(pieces, min(reached, h.Size)-from) {
+	if err == nil && h.Type != PageBlob && lengthOf(pieces) < min(reached, h.Size)-from {
 		err = errIncomplete
 	}
 	return pieces, reached, err
 }
 
-// storedPieces is somePieces for a caller that needs no bytes, so some may have been lost.
+// storedPieces is somePieces for a caller that passes none on, and so can bear gaps.
 func (b *layouts) storedPieces(h *head, from, to int64, limit int) (pieces []Piece, reached int64, err error) {
 	var noRoom error
 	err = b.eachSegment(&h.layout, from, to, func(bound int64, segment []Piece) bool {
@@ -129,14 +128,6 @@ func (b *layouts) storedPieces(h *head, from, to int64, limit int) (pieces []Pie
 		return noRoom == nil && len(pieces) <= limit
 	})
 	return pieces, reached, cmp.Or(err, noRoom)
-}
-
-// isWhole reports whether pieces have all the bytes of a stretch of a blob.
-func (t Type) isWhole(pieces []Piece, length int64) bool {
-	if t == PageBlob {
-		return !slices.ContainsFunc(pieces, Piece.isLost)
-	}
-	return lengthOf(pieces) >= length
 }
 
 func (b *rowStore) reservePieces(n int) error { return b.tx.Reserve(n * gatheredPieceBytes) }

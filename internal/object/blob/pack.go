@@ -119,7 +119,7 @@ func planPack(b *rows, e *packExtent) (plan packPlan, err error) {
 	}
 	for len(pieces) > 0 {
 		n := 0
-		for n < min(len(pieces), maxRunPieces) && pieces[n].Length < smallPieceBytes && pieces[n].Offset-pieces[0].Offset < maxRunBytes {
+		for n < min(len(pieces), maxRunPieces) && pieces[n].isWorthPacking() && pieces[n].Offset-pieces[0].Offset < maxRunBytes {
 			n++
 		}
 		if n >= minRunPieces {
@@ -129,6 +129,8 @@ func planPack(b *rows, e *packExtent) (plan packPlan, err error) {
 	}
 	return plan, err
 }
+
+func (p Piece) isWorthPacking() bool { return p.Length < smallPieceBytes && !p.isLost() }
 
 var packCommand = define(partition.Command{Op: 0x6f, Name: "blob.pack", Effect: partition.Writes, Bulk: true}, pack)
 

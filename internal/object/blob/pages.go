@@ -127,11 +127,11 @@ func pageRanges(b *rows, a *pageRangesArgs) (PageList, error) {
 	if err != nil {
 		return PageList{}, err
 	}
-	before, reached, err := b.layouts.storedPieces(base, within.From, within.To, maxListedPieces)
+	before, reached, err := b.layouts.somePieces(base, within.From, within.To, maxListedPieces)
 	if err != nil {
 		return PageList{}, err
 	}
-	after, reached, err := b.layouts.storedPieces(h, within.From, reached, maxListedPieces)
+	after, reached, err := b.layouts.somePieces(h, within.From, reached, maxListedPieces)
 	if a.previous == 0 {
 		after = withoutCleared(after)
 	}

@@ -19,7 +19,7 @@ type Piece struct {
 	blockID []byte // Set on the first piece of each block of a block blob.
 	sum     uint64 // Beside the ID of a block that was appended to a file, the checksum of the whole block.
 	written Ticks  // In a page blob, when. Spans move, so they cannot tell pages apart.
-	cleared bool   // It has no bytes, and only records when pages were cleared or, with a Skip, that they are lost.
+	cleared bool   // It has no bytes, and only records when pages were cleared or, with a Skip, that bytes are lost.
 }
 
 const (
@@ -35,10 +35,34 @@ func (p Piece) End() int64 { return p.Offset + p.Length }
 
 func (p Piece) hasSpan() bool { return len(p.Inline) == 0 && !p.cleared }
 
-// asLost returns what stands for pages whose bytes a backup lacked. It needs format 8.
+// The Skip of a piece that stands for lost bytes.
+const (
+	lostBytes  = 1
+	lostBlocks = 2 // The IDs of any blocks that began among them are lost too. A row has a gap in its place.
+)
+
+// asLost returns what stands for bytes that a backup lacked.
 func (p Piece) asLost() Piece {
-	return Piece{Offset: p.Offset, Length: p.Length, Skip: 1, written: p.written, cleared: true}
+	p.Span, p.Skip, p.cleared = stream.Span{}, lostBytes, true
+	return p
 }
+
+// withGapsAsLost returns the pieces from from up to to of a blob that should have no gaps. A restore by release 0.8.0 or earlier left those.
+func withGapsAsLost(pieces []Piece, from, to int64) []Piece {
+	if lengthOf(pieces) >= to-from {
+		return pieces
+	}
+	var marked []Piece
+	for _, p := range append(pieces, Piece{Offset: to}) {
+		if p.Offset > from {
+			marked = append(marked, Piece{Offset: from, Length: p.Offset - from, Skip: lostBlocks, cleared: true})
+		}
+		marked, from = append(marked, p), p.End()
+	}
+	return marked[:len(marked)-1]
+}
+
+func (p Piece) hasLostIDs() bool { return p.cleared && p.Skip == lostBlocks }
 
 func (p Piece) isLost() bool { return p.cleared && p.Skip != 0 }
 

@@ -3,6 +3,7 @@ package blob
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 
 	"strake/internal/buffer"
 	"strake/internal/partition"
@@ -181,6 +182,9 @@ func read(tx partition.Tx, request partition.Request) ([]byte, error) {
 	pieces, err := b.layouts.pieces(h, within.From, within.To)
 	if err != nil {
 		return nil, err
+	}
+	if slices.ContainsFunc(pieces, Piece.isLost) {
+		return nil, errIncomplete
 	}
 	pieces = withoutCleared(pieces)
 	content := Content{Status: Status{h.Properties, b.run}, Range: within}

@@ -2,7 +2,7 @@ package blob
 
 import (
 	"bytes"
-	"slices"
+	"cmp"
 
 	"strake/internal/object/catalog"
 	"strake/internal/object/tagindex"
@@ -11,25 +11,24 @@ import (
 	"strake/internal/stream"
 )
 
-// WithoutLost returns one of a blob's rows without the pieces whose bytes a forced seal or recovery has given up. Reading
-// those then fails, as it did before. A page blob's gaps read as zeros, so its row needs a mark in their place.
-func WithoutLost(key []byte, row partition.Row, isLost func(stream.Span) bool) (_ partition.Row, needsFormat8 bool, err error) {
+// WithoutLost returns one of a blob's rows with a mark in the place of each piece whose bytes a forced seal or recovery
+// has given up. Reading those then fails, as it did before, and all else works.
+func WithoutLost(key []byte, row partition.Row, isLost func(stream.Span) bool) (partition.Row, error) {
 	var fields message = &none{}
 	if isAnyHeadKey(key) {
 		fields = new(head)
 	}
 	pieces, err := parseRow(row, fields)
 	for i, p := range pieces {
-		if p.written != 0 && p.hasSpan() && isLost(p.Span) {
-			pieces[i], needsFormat8 = p.asLost(), true
+		if p.hasSpan() && isLost(p.Span) {
+			pieces[i] = p.asLost()
 		}
 	}
-	pieces = slices.DeleteFunc(pieces, func(p Piece) bool { return p.hasSpan() && isLost(p.Span) })
 	row.Value, row.Spans = appendEncoded([]byte{formatVersion}, &record{fields, pieces}), spansOf(pieces)
-	return row, needsFormat8, err
+	return row, err
 }
 
-// Gaps finds the rows that WithoutLost has taken pieces from, in an earlier restore. Its zero value is ready.
+// Gaps finds the rows that an earlier restore has left without some of their bytes. Its zero value is ready.
 type Gaps struct {
 	boundary []byte
 	uses     map[Ticks]layoutUse // By the layouts' IDs. A blob's heads come before its segments.
@@ -52,13 +51,14 @@ type Gap struct {
 
 // gaps returns what pieces lack of a stretch.
 func (u layoutUse) gaps(pieces []Piece, from, to int64) (gaps []Gap) {
-	for _, p := range append(appendWithin(nil, pieces, from, to), Piece{Offset: to}) {
+	pieces = appendWithin(nil, pieces, from, to)
+	if u.kind != PageBlob {
+		pieces = withGapsAsLost(pieces, from, to)
+	}
+	for _, p := range pieces {
 		if p.isLost() {
-			gaps = append(gaps, Gap{p.Offset, p.End(), p.written})
-		} else if u.kind != PageBlob && p.Offset > from {
-			gaps = append(gaps, Gap{from, p.Offset, u.born})
+			gaps = append(gaps, Gap{p.Offset, p.End(), cmp.Or(p.written, u.born)})
 		}
-		from = p.End()
 	}
 	return gaps
 }
