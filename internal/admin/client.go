@@ -86,7 +86,7 @@ func (c *Client) Close() { c.Endpoint.Close() }
 
 // Executor sends commands to the owners of their keys, until ctx ends.
 func (c *Client) Executor(ctx context.Context) partition.Executor {
-	routes := router.New(router.Config{Endpoint: c.Endpoint, Format: c.Endpoint.Format(), Leader: c.Leader, Log: slog.New(slog.DiscardHandler)})
+	routes := router.New(router.Config{Endpoint: c.Endpoint, Leader: c.Leader, Log: slog.New(slog.DiscardHandler)})
 	go routes.Run(ctx)
 	return routes
 }

@@ -69,7 +69,7 @@ type Config struct {
 	Spans     rest.SpanExporter // May be nil.
 	Log       *slog.Logger
 
-	Format6 Format6
+	Announce account.Announcer
 }
 
 // Listeners are where the services are served.
@@ -92,7 +92,6 @@ type Frontend struct {
 
 // New makes a front-end.
 func New(config Config) *Frontend {
-	config.Format6.setDefaults()
 	f := &Frontend{config: config, router: config.Executor, server: rest.NewServer(httpd.NewServer(config.TLS, config.MemoryBytes, config.Admission), config.Log)}
 	f.server.AccessLog, f.server.TrustedProxies = config.AccessLog, config.TrustedProxies
 	executor := &executor{router: config.Executor}
@@ -104,7 +103,7 @@ func New(config Config) *Frontend {
 	f.withdrawals = withdrawal.NewMemory(withdrawal.Config{Executor: f.router, Format: config.Format, Log: config.Log, File: config.Withdrawals})
 	f.auth = auth.New(auth.Config{
 		Executor: executor, Accounts: config.Accounts, CheckAccounts: config.CheckAccounts, Rules: newRulesReader(executor, f.withdrawals).read, Withdrawals: f.withdrawals,
-		Format: config.Format, Clock: config.Clock, Log: config.Log, Format6: config.Format6.Format6, IsCheckDue: config.IsCheckDue,
+		Format: config.Format, Clock: config.Clock, Log: config.Log, Format6: auth.Format6{Announce: config.Announce}, IsCheckDue: config.IsCheckDue,
 	})
 	executor.auth = f.auth
 	f.server.Meter, f.server.Spans = traffic.NewMeter(f.auth.HasSeen), config.Spans
@@ -171,7 +170,7 @@ func (f *Frontend) Meter() *traffic.Meter { return f.server.Meter }
 
 // withCommonParts adds to a service what is the same in all three.
 func (f *Frontend) withCommonParts(service rest.Service) rest.Service {
-	accounts := account.Registry{Executor: f.config.Executor, Announce: f.config.Format6.Announce, Configured: f.config.Accounts}
+	accounts := account.Registry{Executor: f.config.Executor, Announce: f.config.Announce, Configured: f.config.Accounts}
 	common, own := properties.New(service.Kind, accounts, f.auth), service.Handle
 	service.Finish = finishingEvenly(common.AddCORSHeaders)
 	handle := func(w *rest.Response, r *rest.Request) error {
@@ -189,7 +188,7 @@ func (f *Frontend) withCommonParts(service rest.Service) rest.Service {
 		return err
 	}
 	accounts.Executor = f.router // A secondary takes what its primary has acknowledged, whatever the quota.
-	service.Handle = f.mindingSites(f.confirmingCredentials(f.mindingPauses(handle, service.Codes), service.Codes), service.Codes, accounts)
+	service.Handle = f.mindingSites(f.confirmingCredentials(handle, service.Codes), service.Codes, accounts)
 	service.Handle = refusingEvenly(service.Handle, service.Codes)
 	return service
 }

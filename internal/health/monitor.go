@@ -250,18 +250,14 @@ func (m *Monitor) advanceLocked(now time.Duration) (due []dueProbe) {
 	return append(due, m.prober.due(now)...)
 }
 
-// isAllAtRestLocked reports whether this node and all that it watches have long been idle. Nodes of format 6 never say so.
+// isAllAtRestLocked reports whether this node and all that it watches have long been idle.
 func (m *Monitor) isAllAtRestLocked(now time.Duration) bool {
 	return m.resting.Load() && !m.prober.isAmiss(now) && m.prober.watchesOnlyResting()
 }
 
 // endIntervalLocked compares the peers, and has a report sent if it is time or there is anything to tell.
 func (m *Monitor) endIntervalLocked(number int, now time.Duration) {
-	reportEvery := intervalsPerReport
-	if !m.config.Endpoint.Format().Finalized() {
-		reportEvery = intervalsPerReportFormat6
-	}
-	isRegular := number%reportEvery == 0
+	isRegular := number%intervalsPerReport == 0
 	isIdle := m.noteActivityLocked(now)
 	m.measureBacklogLocked(!m.resting.Load() && (isRegular || !isIdle || m.overloads != 0 || m.worstLateness >= closeInterval))
 	m.cutOff.Store(m.isCutOffLocked())
@@ -291,7 +287,7 @@ func (m *Monitor) noteActivityLocked(now time.Duration) (isIdle bool) {
 	if !isIdle {
 		m.busyAt = now
 	}
-	m.resting.Store(m.config.RestAfter > 0 && now-m.busyAt >= m.config.RestAfter && m.config.Endpoint.Format().Finalized())
+	m.resting.Store(m.config.RestAfter > 0 && now-m.busyAt >= m.config.RestAfter)
 	return isIdle
 }
 

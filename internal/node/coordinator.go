@@ -28,7 +28,7 @@ func (p *process) addCoordinator() error {
 	detector := health.NewDetector(p.endpoint, p.log.With("role", "health"))
 	ranges := rangemanager.NewService(rangemanager.Config{Endpoint: p.endpoint, Format: p.format, Health: detector, WallClock: p.outside.wallClock, Log: p.log.With("role", "partition-manager")})
 	streams := streammanager.NewService(streammanager.Config{
-		Endpoint: p.endpoint, Format: p.format, Health: detector, Log: p.log.With("role", "stream-manager"),
+		Endpoint: p.endpoint, Health: detector, Log: p.log.With("role", "stream-manager"),
 		ShutOut:    func(id string) bool { return p.membership.Current().Removes(id) },
 		Replaced:   func(id string) bool { return len(p.membership.Current().Predecessors(id)) > 0 },
 		BeforeLoss: ranges.RaiseLeastVersion,

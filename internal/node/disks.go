@@ -47,7 +47,7 @@ func (p *process) addExtentNode() (err error) {
 	k.applied.Store(p.config)
 	p.disks = k
 	config := extent.Config{
-		Self: p.self, Endpoint: p.endpoint, Format: p.format, Leader: p.leader, Window: p.window, Lineage: p.lineage.current,
+		Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Window: p.window, Lineage: p.lineage.current,
 		LogCacheBytes: p.config.logCacheMemory(), Log: p.log.With("role", admin.Extent), OnEncoded: p.outside.onEncoded,
 	}
 	loadedAt := modifiedAt(p.config.path)

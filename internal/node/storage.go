@@ -9,7 +9,6 @@ import (
 	"strake/internal/admission"
 	"strake/internal/backup"
 	"strake/internal/frontend"
-	"strake/internal/frontend/auth"
 	"strake/internal/frontend/rest"
 	"strake/internal/health"
 	"strake/internal/host"
@@ -49,14 +48,14 @@ func (p *process) addServing() error {
 		return nil
 	}
 	streams := client.New(client.Config{
-		Self: p.self, Endpoint: p.endpoint, Format: p.format, Leader: p.leader, Health: p.monitor, Window: p.window,
+		Self: p.self, Endpoint: p.endpoint, Leader: p.leader, Health: p.monitor, Window: p.window,
 		DecodeBytes: p.config.memoryBudget() / decodeDivisor, Log: p.log.With("role", "stream-client"),
 	})
 	p.sources.Streams = streams.Stats
 	p.parts = append(p.parts, part{name: "stream client", run: infallible(streams.Run)})
 	routes := router.New(router.Config{
-		Endpoint: p.endpoint, Format: p.format, Leader: p.leader, Health: p.monitor, NoForwarding: p.outside.noForwarding, Log: p.log.With("role", admin.Frontend),
-		WallClock: p.outside.wallClock, Missed: streams.Missed, HearClockPeer: streams.HearClockPeer,
+		Endpoint: p.endpoint, Leader: p.leader, Health: p.monitor, NoForwarding: p.outside.noForwarding, Log: p.log.With("role", admin.Frontend),
+		WallClock: p.outside.wallClock,
 	})
 	if p.config.Has(admin.Partition) {
 		p.addPartitionServer(streams, routes)
@@ -121,11 +120,8 @@ func (p *process) addFrontend(streams *client.Client, routes *router.Router) err
 	(&backup.Worker{Streams: streams, Executor: routes, Requests: p.countRequests}).Serve(p.endpoint)
 	config := frontend.Config{
 		Executor: routes, Format: p.format, Clock: p.endpoint.Clock(), Streams: streams, Admission: p.admission,
-		Format6: frontend.Format6{
-			Format6:           auth.Format6{Announce: account.AnnounceTo(p.leader, p.format), Missed: routes.Missed, ReadClocks: routes.ReadClocks},
-			WithoutClockPeers: streams.WithoutClockPeers,
-		},
-		TLS: p.admission.Handshakes(p.publicTLS, admission.Anonymous), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, AccessLog: p.accessLog, Log: log,
+		Announce: account.AnnounceTo(p.leader, p.format),
+		TLS:      p.admission.Handshakes(p.publicTLS, admission.Anonymous), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, AccessLog: p.accessLog, Log: log,
 	}
 	config.AskBlobHosts = dashboard.AskBlobHosts(p.leader, p.format)
 	proxies, err := rest.ParseTrustedProxies(p.config.TrustedProxies)

@@ -35,7 +35,7 @@ func TestWhatAServerForwards(t *testing.T) {
 				t.Errorf("%s got code %d, want %d", what, got, want)
 			}
 		}
-		expect("a manager's order", send("owner", rpc.Method(partition.Release), 0), rpc.Invalid)
+		expect("a manager's order", send("owner", rpc.Method(partition.Yield), 0), rpc.Invalid)
 		expect("a request for a dead owner", send("nobody", partition.Execute, rpc.MaxBodyBytes), rpc.Unreachable)
 		for range 2 {
 			large := send("owner", partition.Execute, rpc.MaxBodyBytes)

@@ -16,9 +16,6 @@ const (
 	// seconds that clients are promised.
 	MaxLife = limits.WriteLife
 
-	// maxReadDelay is how late a client's read may reach its owner. No router waits for longer.
-	maxReadDelay = limits.Command
-
 	// Any two monotonic clocks are taken to run at the same rate, to within one part in clockDrift.
 	clockDrift = limits.ClockDrift
 )
@@ -64,30 +61,18 @@ type ClockReading struct {
 
 // ClockReport is the answer to ReadClock.
 type ClockReport struct {
-	Reading     ClockReading `cbor:"Reading"`
-	ClusterTime int64        `cbor:"ClusterTime"` // Run time in Unix nanoseconds, or zero if the server has yet to hear it. A router can tell by it that it was paused.
+	Reading ClockReading `cbor:"Reading"`
 
 	// ReplicaRoundTrip is how far the clocks of its logs' replicas may lag, and so how much of a pause they may not show.
 	ReplicaRoundTrip time.Duration `cbor:"ReplicaRoundTrip,omitempty"`
 }
 
-// ReadClock asks a server what its deadline clock says. The request, unless it is zero, is the least that the caller expects.
-var ReadClock = rpc.Procedure[ClockReading, ClockReport]{ID: 0x0404, Name: "range.read-clock", Lane: rpc.Data}
+// ReadClock asks a server what its deadline clock says.
+var ReadClock = rpc.Procedure[rpc.None, ClockReport]{ID: 0x0404, Name: "range.read-clock", Lane: rpc.Data}
 
 // ServeClock answers ReadClock at once, however busy the server is.
-func ServeClock(endpoint *rpc.Endpoint, read func(expected ClockReading) ClockReport) {
-	endpoint.Handle(rpc.Method(ReadClock), func(call rpc.Call, body []byte) {
-		var expected ClockReading
-		if wire.Unmarshal(body, &expected) != nil { // A router that only tests its way sends nothing.
-			expected = ClockReading{}
-		}
-		call.Reply(wire.Marshal(read(expected)))
-	})
-}
-
-// After is the least that the clock says when the reading came age ago, unless it has stood still.
-func (c ClockReading) After(age time.Duration) ClockReading {
-	return ClockReading{c.ProcessIncarnation, c.Uptime + age - age/clockDrift}
+func ServeClock(endpoint *rpc.Endpoint, read func() ClockReport) {
+	endpoint.Handle(rpc.Method(ReadClock), func(call rpc.Call, _ []byte) { call.Reply(wire.Marshal(read())) })
 }
 
 // Attempt is one sending of a request, and says how long it lives.
@@ -96,11 +81,10 @@ func (c ClockReading) After(age time.Duration) ClockReading {
 // wall clocks cannot be trusted to agree. It is therefore a time on the deadline clock of the
 // owner itself. That also makes it indifferent to the path that the request takes.
 //
-// A read that comes late does no harm, so its Timeout is counted from its receipt. But one that seems to
-// have been sent long ago may come from a front-end that has been paused, and let it in by keys as old.
+// A read that comes late does no harm, so its Timeout is counted from its receipt.
 type Attempt struct {
 	ID      AttemptID    // Zero for a read.
-	Sent    ClockReading // An estimate. Zero for a read that no client has asked for.
+	Sent    ClockReading // An estimate. Zero for a read.
 	Timeout time.Duration
 }
 
@@ -132,8 +116,6 @@ func (c ClockReading) Attempt(age, life time.Duration) Attempt {
 // Deadline returns the uptime at which the attempt expires, for a server that receives it now.
 func (a Attempt) Deadline(effect Effect, now ClockReading) time.Duration {
 	switch {
-	case effect == Reads && a.Sent != (ClockReading{}) && (a.Sent.ProcessIncarnation != now.ProcessIncarnation || now.Uptime-a.Sent.Uptime > maxReadDelay):
-		return 0
 	case effect == Reads:
 		return now.Uptime + a.Timeout
 	case a.Sent.ProcessIncarnation != now.ProcessIncarnation:

@@ -2,7 +2,7 @@ package partition
 
 import "strake/internal/rpc"
 
-// WeighForQuota is Weigh for a caller that must know how far off the weights may be. It needs format 8.
+// WeighForQuota is Weigh for a caller that must know how far off the weights may be.
 var WeighForQuota = rpc.Procedure[QuotaRequest, Weighing]{ID: 0x0468, Name: "range.weigh-for-quota"}
 
 // QuotaRequest is the argument of WeighForQuota.

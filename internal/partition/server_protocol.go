@@ -47,10 +47,10 @@ type Envelope struct {
 	Attempt     Attempt
 	Reservation Reservation
 	Request     Request
-	Demand      credit.Demand // It must be zero before format 7. If it is not, the answer has a credit.Grant.
+	Demand      credit.Demand // Unless it is zero, the request waits for credit, and the answer has a credit.Grant.
 }
 
-// The flags of an encoded Envelope. Format 6 has only the first. Format 7's routers may set 1 << 2, which is ignored.
+// The flags of an encoded Envelope. 1 << 2 is retired.
 const (
 	flagAnonymous   = 1 << 0
 	flagCredentials = 1 << 1 // They follow the guard.
@@ -134,9 +134,6 @@ var (
 	// A server that is overloaded leaves that work to the Yield, if the log is short enough.
 	Checkpoint = rpc.Procedure[Order, rpc.None]{ID: 0x0411, Name: "range.checkpoint"}
 
-	// Release is format 6's Yield with Flush, in which the owner makes its last commit itself.
-	Release = rpc.Procedure[Order, rpc.None]{ID: 0x0412, Name: "range.release"}
-
 	// Yield stops serving a range, even if it fails. It flushes the log and releases the stream set, or else seals a short log
 	// for the next owner to replay. The answer is the owner's last commit, which the manager makes together with the next
 	// assignment. It is nil if the owner has made it. It is no Release if the flush was too slow, even though the order asked for one.
@@ -187,7 +184,7 @@ type Order struct {
 	// Flush says that the range is to be split or merged, so it must leave no log. Checkpoint then allocates the last tables.
 	Flush bool `cbor:"Flush,omitempty"`
 
-	// Merge has Checkpoint refuse while the range is ahead of the cluster's run time. It needs format 8.
+	// Merge has Checkpoint refuse while the range is ahead of the cluster's run time.
 	Merge bool `cbor:"Merge,omitempty"`
 
 	// NoFlush has Yield leave a log of any length to the next owner, which can replay it sooner than this one could flush it.

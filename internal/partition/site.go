@@ -47,7 +47,7 @@ var ErrNotPrimary = &Refusal{Code: "ServerBusy", Detail: "This site is not the a
 var ErrDiverged = &Refusal{Code: "Diverged", Detail: "Since the link was made, this site has had a rebuild of its coordinators, a forced recovery " +
 	"or a forced seal, so the sites are no longer known to agree. Unlink the account at the primary, and link it again with --discard."}
 
-// DivergenceScope, followed by a tenant's name, has the least Tx.LeastVersion at which its secondary reports ErrDiverged. It needs format 8.
+// DivergenceScope, followed by a tenant's name, has the least Tx.LeastVersion at which its secondary reports ErrDiverged.
 const DivergenceScope = "$diverged/"
 
 // Standing is a tenant's role at one site. Ranges keep it as a minimum version, so it only moves forward, and splits and merges inherit it.

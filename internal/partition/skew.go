@@ -5,7 +5,7 @@ import "time"
 // Skew is how far a tenant's run time is ahead of its cluster's. Rows hold their timers in run time, and reach a second site
 // unchanged. So that site gives the tenant the run time of the first, and keeps the skew when it is promoted.
 //
-// Ranges keep it as a minimum version, so a later one prevails, and splits and merges inherit it. It needs format 8.
+// Ranges keep it as a minimum version, so a later one prevails, and splits and merges inherit it.
 type Skew struct {
 	Change uint32        `cbor:"Change"` // It rises with each new skew.
 	By     time.Duration `cbor:"By"`     // In whole steps.

@@ -33,7 +33,7 @@ type Tx interface {
 	// After Lock it is above the Now of every earlier write to these keys, under any owner.
 	Now() time.Time
 
-	// DateAfter moves Now past a time, for a command that writes, and so for all that follow it in the range. It needs format 7.
+	// DateAfter moves Now past a time, for a command that writes, and so for all that follow it in the range.
 	DateAfter(time.Time)
 
 	// RunTime is the instant of Now in run time, which never steps. A timer has ended once RunTime has reached its end.
@@ -54,7 +54,7 @@ type Tx interface {
 	// far most machines' clocks are ahead of it, or zero if they agree with it. It includes a pause that the server's time may have missed.
 	Present() (now time.Time, uncertainty time.Duration)
 
-	// LastGap names the last span of time that run time may have missed, such as an outage. It is zero until format 8.
+	// LastGap names the last span of time that run time may have missed, such as an outage.
 	LastGap() int64
 
 	// DependOn says that the answer depends on whether RunTime has reached a moment, such as the end of a lease.

@@ -12,10 +12,13 @@ func (e *Endpoint) SetClock(c *clock.Deadline) { e.clock = c }
 // IsNode is false for a program that only calls. It has no deadlines to keep, and must not move the cluster's.
 func (e *Endpoint) IsNode() bool { return e.addr != "" }
 
-// observe takes the clock of a frame. Only a node that has heard of "strake upgrade finalize" sends one.
+// observe takes the clock of a frame. Only nodes send one.
 func (e *Endpoint) observe(f frame) {
 	if f.hasClock {
-		e.Format().Finalize()
 		e.clock.Observe(f.clock)
 	}
 }
+
+// isFromNode reports whether a request shows that its caller is a node. One of 0.8.0 that starts with a label or a
+// configuration from before an upgrade sends its clock as the body of a ping, until an answer has brought it ours.
+func (f *frame) isFromNode() bool { return f.hasClock || f.tag == pingTag && len(f.body) == clockBytes }

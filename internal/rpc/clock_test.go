@@ -5,7 +5,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
 )
@@ -13,72 +12,35 @@ import (
 var tell = rpc.Method{ID: 0x7001, Name: "tell", Lane: rpc.Data}
 
 func TestTheClockHasCaughtUpBeforeAHandlerOrACallbackRuns(t *testing.T) {
-	for _, version := range []format.Version{format.Oldest, format.Newest} {
-		synctest.Test(t, func(t *testing.T) {
-			network := rpctest.NewNetwork()
-			a, b := network.Endpoint(t, "a"), network.Endpoint(t, "b")
-			a.SetFormat(format.NewGate(version))
-			b.SetFormat(format.NewGate(version))
-			b.Handle(tell, func(call rpc.Call, _ []byte) {
-				if now := b.Clock().Now(); now < a.Clock().Now() {
-					t.Errorf("format %d: the handler ran at %v", version, now)
-				}
-				call.Fail(rpc.Errorf(rpc.Refused, "a failure carries the clock too"))
-			})
-			for turn, ahead := range []*rpc.Endpoint{a, b} {
-				want := time.Duration(1+turn) * time.Hour
-				ahead.Clock().Observe(want)
-				_, _ = a.Peer("b").Call(t.Context(), tell, nil, nil)
-				if a.Clock().Now() != want || b.Clock().Now() != want {
-					t.Errorf("format %d: the clocks say %v and %v, want %v", version, a.Clock().Now(), b.Clock().Now(), want)
-				}
-				time.Sleep(time.Second)
+	synctest.Test(t, func(t *testing.T) {
+		network := rpctest.NewNetwork()
+		a, b := network.Endpoint(t, "a"), network.Endpoint(t, "b")
+		b.Handle(tell, func(call rpc.Call, _ []byte) {
+			if now := b.Clock().Now(); now < a.Clock().Now() {
+				t.Errorf("the handler ran at %v", now)
 			}
-			if a.Format().Version() != version || b.Format().Version() != version {
-				t.Errorf("format %d did not last", version)
-			}
+			call.Fail(rpc.Errorf(rpc.Refused, "a failure carries the clock too"))
 		})
-	}
-}
-
-func TestAFrameWithAClockProvesThatTheUpgradeIsFinal(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network := rpctest.NewNetwork()
-		a, b := network.Endpoint(t, "a"), network.Endpoint(t, "b")
-		a.SetFormat(format.NewGate(format.Oldest))
-		b.SetFormat(format.NewGate(format.Oldest))
-		finalized := make(chan bool, 1)
-		b.Handle(tell, func(call rpc.Call, _ []byte) { finalized <- b.Format().Finalized(); call.Reply(nil) })
-		for _, want := range []bool{false, true} {
-			if _, err := a.Peer("b").Call(t.Context(), tell, nil, nil); err != nil || <-finalized != want {
-				t.Errorf("the handler should have found finalized %t; error %v", want, err)
+		for turn, ahead := range []*rpc.Endpoint{a, b} {
+			want := time.Duration(1+turn) * time.Hour
+			ahead.Clock().Observe(want)
+			_, _ = a.Peer("b").Call(t.Context(), tell, nil, nil)
+			if a.Clock().Now() != want || b.Clock().Now() != want {
+				t.Errorf("the clocks say %v and %v, want %v", a.Clock().Now(), b.Clock().Now(), want)
 			}
-			a.Format().Finalize()
+			time.Sleep(time.Second)
 		}
 	})
 }
 
-func TestACallerThatHasNotHeardOfFinalizeLearnsItFromTheReply(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network := rpctest.NewNetwork()
-		a, b := network.Endpoint(t, "a"), network.Endpoint(t, "b")
-		a.SetFormat(format.NewGate(format.Oldest))
-		b.Handle(tell, func(call rpc.Call, _ []byte) { b.Clock().Observe(time.Hour); call.Reply(nil) })
-		if _, err := a.Peer("b").Call(t.Context(), tell, nil, nil); err != nil || !a.Format().Finalized() || a.Clock().Now() != time.Hour {
-			t.Errorf("got %v, format %d and a clock of %v", err, a.Format().Version(), a.Clock().Now())
-		}
-	})
-}
-
-func TestAProgramThatOnlyCallsMovesNeitherClockNorFormat(t *testing.T) {
+func TestAProgramThatOnlyCallsMovesNoClock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := rpctest.NewNetwork()
 		command, node := network.Endpoint(t, ""), network.Endpoint(t, "node")
-		node.SetFormat(format.NewGate(format.Oldest))
 		node.Handle(tell, func(call rpc.Call, _ []byte) { call.Reply(nil) })
 		command.Clock().Observe(time.Hour)
-		if _, err := command.Peer("node").Call(t.Context(), tell, nil, nil); err != nil || node.Clock().Jumped() != 0 || node.Format().Finalized() {
-			t.Errorf("got %v, a jump of %v and format %d", err, node.Clock().Jumped(), node.Format().Version())
+		if _, err := command.Peer("node").Call(t.Context(), tell, nil, nil); err != nil || node.Clock().Jumped() != 0 {
+			t.Errorf("got %v and a jump of %v", err, node.Clock().Jumped())
 		}
 	})
 }

@@ -188,7 +188,7 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 	var named string
 	var branch Branch
 	known := unannouncedFormat
-	readsClocks, clocked := false, false // The caller has sent a clock; replies carry one.
+	fromNode := false
 	c := &connection{out: out, traffic: &e.traffic, serves: true}
 	c.receive = func(f frame) {
 		if e.Identity().admit(caller) != nil { // We have learnt our incarnation since the greeting.
@@ -196,9 +196,8 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 			return
 		}
 		e.observe(f)
-		readsClocks = readsClocks || f.hasClock || f.tag == pingTag && len(f.body) == clockBytes
-		if !clocked && readsClocks && e.Format().Finalized() {
-			clocked = true
+		if !fromNode && f.isFromNode() {
+			fromNode = true
 			out.carry(e.clock)
 		}
 		call := Call{out: out, id: f.id}
@@ -207,7 +206,7 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 		}
 		switch {
 		case f.tag == pingTag:
-			call.Reply(e.observePing(f.body))
+			call.Reply(nil)
 		case f.tag == nameTag:
 			named = string(f.body)
 		case f.tag == branchTag:
@@ -216,7 +215,7 @@ func (e *Endpoint) serve(conn net.Conn, greeted func()) {
 			known = format.Version(f.body[0])
 		case e.isTooOld(known, f.tag&^nameTag):
 			call.Fail(e.errTooOld())
-		case readsClocks && branch != e.ownBranch() && !e.crossesBranches(f.tag&^nameTag): // Only nodes send their clocks.
+		case fromNode && branch != e.ownBranch() && !e.crossesBranches(f.tag&^nameTag):
 			call.Fail(Errorf(Unreachable, "the node at %s follows another recovery of the coordinators than its caller", e.addr))
 		case f.tag&nameTag != 0 && e.checkName(named) != nil:
 			call.Fail(e.checkName(named))

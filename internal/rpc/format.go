@@ -12,11 +12,14 @@ func (e *Endpoint) Format() *format.Gate { return e.format.Load() }
 // So a caller says which formats it knows before its first request on a connection, and one that knows too few is refused.
 
 // unannouncedFormat is the newest that a caller may know if it does not say.
-const unannouncedFormat = format.V7
+const unannouncedFormat = format.Version(7)
 
 // newCallersOutbox returns an outbox whose first frame announces the newest format of this build.
-func newCallersOutbox() *outbox {
+func (e *Endpoint) newCallersOutbox() *outbox {
 	out := new(outbox)
+	if e.IsNode() {
+		out.carry(e.clock)
+	}
 	out.push(0, formatTag, []byte{byte(format.Newest)}, nil, false)
 	return out
 }

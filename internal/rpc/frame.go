@@ -36,7 +36,7 @@ const (
 	nameTag = 0x8000
 
 	// In place of a method, branchTag says that the body is the caller's Branch from now on, and asks for no reply.
-	// Only a recovery at format 7 gives a node one.
+	// Only a recovery of the coordinators gives a node one.
 	branchTag = 0x7fff
 
 	// In place of a method, formatTag says that the body is the newest format that the caller knows. It asks for no

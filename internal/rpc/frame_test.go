@@ -18,7 +18,7 @@ func clockAt(now *time.Duration) *clock.Deadline {
 
 func TestTheBytesOfAFrame(t *testing.T) {
 	out := new(outbox)
-	out.pushAnswer(1, 0x0203, remarks{timing: 1}, []byte("h"), []byte("b"), false) // Format 6 has no place for that.
+	out.push(1, 0x0203, []byte("h"), []byte("b"), false)
 	out.carry(clockAt(new(time.Duration(0x0405))))
 	out.push(1, 0x0203, []byte("h"), []byte("b"), false)
 	out.pushAnswer(1, 0x0203, remarks{credit: 0x0607}, []byte("h"), []byte("b"), false)

@@ -13,7 +13,6 @@ func TestEncodedBytes(t *testing.T) {
 		"SyncNodeListRequest":  SyncNodeListRequest{},
 		"NodeList":             NodeList{},
 		"NodeTenure":           NodeTenure{},
-		"ClockReading":         ClockReading{},
 		"ClusterStatus":        ClusterStatus{},
 		"CommitRequest":        CommitRequest{},
 		"Coding":               Coding{},

@@ -183,7 +183,7 @@ type NodeReport struct {
 	// Rest is how much later than usual the next heartbeat may be. See coordinator.Pacer.
 	Rest time.Duration `cbor:"Rest,omitempty"`
 
-	// Leaving names the first replicas of the disks that are being emptied, from format 8 on. The manager moves them.
+	// Leaving names the first replicas of the disks that are being emptied. The manager moves them.
 	Leaving []ExtentID `cbor:"Leaving,omitempty"`
 }
 
@@ -200,10 +200,10 @@ type DiskStatus struct {
 
 	Volume uint64 `cbor:"Volume,omitempty"` // Disks of any nodes that have the same one share their free space, unless it is zero.
 
-	// Unlisted means that the disk is to be emptied, once the manager finds room for that. It begins with format 8.
+	// Unlisted means that the disk is to be emptied, once the manager finds room for that.
 	Unlisted bool `cbor:"Unlisted,omitempty"`
 
-	// ForLogs means that it takes blobs only if no other disk of its node works. It begins with format 8.
+	// ForLogs means that it takes blobs only if no other disk of its node works.
 	ForLogs bool `cbor:"ForLogs,omitempty"`
 }
 

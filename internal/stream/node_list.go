@@ -16,7 +16,7 @@ type NodeList struct {
 
 	Recoveries uint64 `cbor:"Recoveries,omitempty"` // The forced recoveries and rebuilds before it was taken.
 
-	// Tenures has the nodes that have ever retired, from format 8 on. Nodes lacks those that have not come back.
+	// Tenures has the nodes that have ever retired. Nodes lacks those that have not come back.
 	Tenures []NodeTenure `cbor:"Tenures,omitempty"`
 }
 

@@ -2,7 +2,6 @@ package stream
 
 import (
 	"encoding/binary"
-	"time"
 
 	"strake/internal/admission"
 	"strake/internal/coordinator"
@@ -124,10 +123,6 @@ type ConfirmOwnerRequest struct {
 // ConfirmOwnerResponse answers ConfirmOwner.
 type ConfirmOwnerResponse struct {
 	Stamp stamps.Stamp `cbor:"Stamp"` // At which the replica was writable.
-
-	// For format 6, as in ClockReading.
-	ProcessIncarnation uint64        `cbor:"Boot"`
-	Uptime             time.Duration `cbor:"Uptime"`
 }
 
 // What the manager commands of extent nodes. A node answers Fenced to a manager
@@ -154,7 +149,7 @@ var (
 	// Inspect reads replicas from disk and checks every block.
 	Inspect = rpc.Procedure[[]ExtentID, []Inspection]{ID: 0x0215, Name: "extent.inspect", Lane: rpc.Bulk}
 
-	// AskReport asks a node for what it would tell the manager. It needs format 8.
+	// AskReport asks a node for what it would tell the manager.
 	AskReport = rpc.Procedure[rpc.None, NodeReport]{ID: 0x0231, Name: "extent.report", Lane: rpc.Bulk}
 )
 

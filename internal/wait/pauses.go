@@ -79,13 +79,6 @@ func (p *Pauses) Since(t time.Time) (missed time.Duration) {
 	return missed
 }
 
-// Note counts a pause that another machine's clock has shown.
-func (p *Pauses) Note(length time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.noteLocked(length)
-}
-
 func (p *Pauses) noteLocked(length time.Duration) {
 	now := time.Now()
 	recent := slices.DeleteFunc(slices.Clone(*p.recent.Load()), func(old pause) bool { return now.Sub(old.noticed) > pauseMemory })

@@ -15,7 +15,7 @@ var frontendMutations = []mutation{
 		one("frontend/auth/directory_format6.go", "highest == old.snapshot.Version", "highest >= old.snapshot.Version")},
 
 	{17, "a front-end needs the accounts' range",
-		one("frontend/auth/directory_format6.go", "return !d.format.Finalized() && (d.pausedSince", "return (d.pausedSince")},
+		one("frontend/auth/directory_format6.go", "return !d.format.Finalized() && max(", "return max(")},
 
 	{12, "a command carries no credentials",
 		one("frontend/credential/checker.go", "request.Credentials = append(request.Credentials, version.guard())", "")},

@@ -29,7 +29,7 @@ var logMutations = []mutation{
 	{14, "frames do not move the deadline clock",
 		one("rpc/clock.go", "e.clock.Observe(f.clock)", "")},
 	{14, "a write does not age by the deadline clock's jumps",
-		one("partition/router/age.go", "return max(missed, jumped)", "return max(missed, 0*jumped)")},
+		one("partition/router/age.go", "return max(jumped, r.pauses", "return max(0*jumped, r.pauses")},
 	{14, "the margin does not grow with the replicas' round trip",
 		one("partition/router/clock.go", "unseenPause + report.ReplicaRoundTrip", "unseenPause")},
 	{14, "a read is answered though a pause may have ended its signature",

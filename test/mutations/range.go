@@ -58,6 +58,4 @@ var rangeMutations = []mutation{
 		one("partition/server/confirm.go", "j.ownership.unclocked = true", "")},
 	{14, "a read overtakes an overdue write",
 		one("partition/server/pending.go", "case !j.seesLatest && e.overdue.bearsOn(e.spansKeys):", "case false:")},
-	{14, "deadlines that witnesses checked outlast finalize",
-		one("partition/server/witnesses_format6.go", "^s.incarnation", "s.incarnation")},
 }

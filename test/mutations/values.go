@@ -23,9 +23,4 @@ var valueMutations = []mutation{
 
 	{15, "a retained segment that has vanished is not missed",
 		one("stream/extent/file_check.go", "s.table.distrustLocked(r, pieces[0].offset, err)", "_ = pieces")},
-
-	{22, "values are left in the log at format 6",
-		one("partition/server/open.go", "r.server.config.Format.Finalized() && r.server.values", "r.server.values")},
-	{22, "segments are retained at format 6",
-		one("stream/extent/retain.go", " || !c.format.Finalized()", "")},
 }

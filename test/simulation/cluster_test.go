@@ -29,7 +29,7 @@ type shape struct {
 	MemoryBytes         int64         // Of each partition server.
 	FullJournals        bool          // Extent nodes have journals of the usual size.
 	Latency             time.Duration // The most that a healthy hop or sync takes.
-	Format6             bool          // The cluster has yet to be finalized.
+	Upgrading           bool          // The cluster has the format before the newest, until it is finalized.
 	Outbox              bool          // Every write to a ledger emits an outbox entry.
 }
 

@@ -40,8 +40,8 @@ type front struct {
 func (c *cluster) newFront(addr string, mapLag time.Duration) *front {
 	endpoint, log := c.listen(c.ctx, addr), c.log.With("node", addr)
 	leader := coordinator.NewLeader(endpoint, coordinatorAddrs)
-	routes := router.New(router.Config{Endpoint: endpoint, Format: endpoint.Format(), Leader: lateCaller{leader, c.dice, mapLag}, Log: log})
-	streams := client.New(client.Config{Self: rpc.Node{ID: addr, Addr: addr}, Endpoint: endpoint, Format: endpoint.Format(), Leader: leader, Log: log})
+	routes := router.New(router.Config{Endpoint: endpoint, Leader: lateCaller{leader, c.dice, mapLag}, Log: log})
+	streams := client.New(client.Config{Self: rpc.Node{ID: addr, Addr: addr}, Endpoint: endpoint, Leader: leader, Log: log})
 	go routes.Run(c.ctx)
 	go streams.Run(c.ctx)
 	return &front{c, endpoint, leader, routes, streams, catalog.New(catalog.Tables, routes), new(atomic.Uint64)}
@@ -63,7 +63,7 @@ func (l lateCaller) Call(ctx context.Context, method rpc.Method, head, body []by
 // stuckOn returns a front-end that sends everything, once, to one claim.
 func (f *front) stuckOn(r partition.Range) *front {
 	stuck := *f
-	clock, err := call(f.c, f.c.operator.endpoint.Peer(r.Owner.Addr), partition.ReadClock, partition.ClockReading{})
+	clock, err := call(f.c, f.c.operator.endpoint.Peer(r.Owner.Addr), partition.ReadClock, rpc.None{})
 	if err != nil {
 		f.c.Errorf("reading the clock of %s: %v", r.Owner.ID, err)
 	}

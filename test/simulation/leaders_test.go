@@ -59,7 +59,7 @@ func (c *cluster) elect(lastLingers time.Duration) {
 	endpoint, log := c.listen(ctx, l.addr()), c.log.With("node", l.addr())
 	detector := health.NewDetector(endpoint, log)
 	detector.Start(term)
-	streamStandby := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Format: endpoint.Format(), Health: detector, Log: log}).Standby()
+	streamStandby := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Health: detector, Log: log}).Standby()
 	rangeStandby := rangemanager.NewService(rangemanager.Config{Endpoint: endpoint, Format: endpoint.Format(), Health: detector, WallClock: c.hosts[l.addr()].wallClock, Log: log}).Standby()
 	var streams *streammanager.Manager
 	var ranges *rangemanager.Manager

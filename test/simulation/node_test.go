@@ -106,7 +106,7 @@ func (n *node) run(ctx context.Context, p *process, disks []extent.Disk) {
 		limits, values = extent.Limits{}, server.ValueLimits{}
 	}
 	background := window.New(p.endpoint)
-	extents, err := extent.Open(extent.Config{Self: n.member, Disks: disks, Endpoint: p.endpoint, Format: p.endpoint.Format(), Leader: leader, Window: background, Log: log, LogCacheBytes: 256 << 10, OnEncoded: n.onEncoded, Limits: limits})
+	extents, err := extent.Open(extent.Config{Self: n.member, Disks: disks, Endpoint: p.endpoint, Leader: leader, Window: background, Log: log, LogCacheBytes: 256 << 10, OnEncoded: n.onEncoded, Limits: limits})
 	if err != nil {
 		log.Error("the process exits", "error", err)
 		p.exited.Store(true)
@@ -115,7 +115,7 @@ func (n *node) run(ctx context.Context, p *process, disks []extent.Disk) {
 	}
 	monitor := health.NewMonitor(health.Config{Self: n.member, Endpoint: p.endpoint, Leader: leader})
 	go monitor.Run(ctx)
-	p.streams = client.New(client.Config{Self: n.member, Endpoint: p.endpoint, Format: p.endpoint.Format(), Leader: leader, Health: monitor, Window: background, Log: log})
+	p.streams = client.New(client.Config{Self: n.member, Endpoint: p.endpoint, Leader: leader, Health: monitor, Window: background, Log: log})
 	ranges := server.New(server.Config{
 		Admission: admission.New(), Self: n.member, Endpoint: p.endpoint, Format: p.endpoint.Format(), Leader: leader, Streams: p.streams, Application: n.c.application(),
 		Health: monitor, MemoryBytes: n.c.MemoryBytes, Values: values, WallClock: n.wallClock, Uptime: p.uptime, Log: log,

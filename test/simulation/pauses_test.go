@@ -53,7 +53,7 @@ func (s *stopwatch) jump(by time.Duration) {
 // wake, the two hear only each other. No other machine may be paused so meanwhile, since the guarantees need one that ran.
 func (b *blow) pauseWithClocks(n *node) (undo func()) {
 	n.disk.Stall(b.lasts)
-	if b.clocksStopped || !b.isFinalized() { // Format 6's witnesses compare virtual time, which never stops.
+	if b.clocksStopped {
 		return b.isolate(n.addr)
 	}
 	b.clocksStopped = true

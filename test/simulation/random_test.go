@@ -47,7 +47,7 @@ func TestOneSeed(t *testing.T) {
 	s.MemoryBytes = oneOf[int64](random, 256<<10, 1<<20, 16<<20)
 	s.Latency = oneOf(random, 200*time.Microsecond, 2*time.Millisecond, 8*time.Millisecond)
 	s.MoreDisks = []int{0, 0, 2}[*oneSeed%3]
-	s.Format6 = *oneSeed%5 == 4
+	s.Upgrading = *oneSeed%5 == 4
 	traffic := load{MaxBlobBytes: oneOf(random, 100, 10<<10, 10<<10, 100<<10), MaxPadding: oneOf(random, 100, 2000)}
 	faults, ruinous := drawFaults(random), random.IntN(8) == 0
 	if *oneSeed == sureCodedSeed {
@@ -58,10 +58,10 @@ func TestOneSeed(t *testing.T) {
 	}
 	coded := *oneSeed >= firstCodedSeed
 	if coded {
-		s.Racks, s.NodesPerRack, s.Format6 = oneOf(random, 6, 7), 1, false
+		s.Racks, s.NodesPerRack, s.Upgrading = oneOf(random, 6, 7), 1, false
 		faults = append(faults, codingFaults(slices.Clone(faults))...)
 	}
-	s.Outbox = !s.Format6
+	s.Outbox = true
 	simulate(t, s, *oneSeed, func(c *cluster) {
 		if coded {
 			c.codeEagerly(random)
@@ -70,7 +70,7 @@ func TestOneSeed(t *testing.T) {
 		stopLoad := traffic.start(c, *oneSeed)
 		defer stopLoad()
 		storm := newStorm(c, random, faults)
-		if s.Format6 {
+		if s.Upgrading {
 			storm.planFinalize(random)
 		}
 		storm.rage()

@@ -45,7 +45,6 @@ type world struct {
 	cutOff     atomic.Bool  // The accounts' range is out of reach.
 	isolated   atomic.Bool  // So is every other.
 	leaderless atomic.Bool
-	missed     atomic.Int64 // What an owner has shown of pauses.
 	announce   account.Announcer
 	rules      access.Rules // Of everything named "box".
 }
@@ -60,7 +59,7 @@ func inWorldOf(t *testing.T, version format.Version, test func(*testing.T, *worl
 		w.registry = account.Registry{Executor: w.store, Announce: w.announce, Configured: []account.Account{development}, Random: rand.Reader}
 		w.Authorizer = New(Config{
 			Executor: w, Accounts: w.registry.Configured, Rules: w.lookUp, Format: w.gate, Clock: w.clock, Log: slog.New(slog.DiscardHandler),
-			Format6: Format6{Announce: w.confirm, Missed: func() time.Duration { return time.Duration(w.missed.Load()) }},
+			Format6: Format6{Announce: w.confirm},
 		})
 		go w.Run(t.Context())
 		synctest.Wait()

@@ -91,8 +91,7 @@ type Authorizer struct {
 	// Anonymous callers have a cache of their own, so that they cannot crowd out signed requests.
 	policies, public *recent.Cache[Resource, Rules]
 
-	pausedCaches pausedCaches
-	withdrawals  *withdrawal.Memory
+	withdrawals *withdrawal.Memory
 }
 
 // New makes an Authorizer.

@@ -114,8 +114,5 @@ func (a *Authorizer) GuardDownload(r *rest.Request, length int64) (recheck func(
 			return a.checker.ConfirmAgain(credentials)
 		})
 	}
-	if !a.Finalized() {
-		return a.recheckMindingPauses(r, length)
-	}
 	return r.Recheck
 }

@@ -87,7 +87,6 @@ func (g *ruling) cache() *recent.Cache[Resource, Rules] {
 // LookUp implements credential.Source. It refuses only by fresh rules, since a copy may lack a new policy.
 func (g *ruling) LookUp(ctx context.Context, old credential.Version, fresh bool) (credential.Version, error) {
 	if !fresh {
-		g.authorizer.forgetRulesIfPaused()
 		rules, isFresh, err := g.cache().Get(ctx, g.of)
 		if err != nil && g.mayGoOnUnseen(old) {
 			return old, nil

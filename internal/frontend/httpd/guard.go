@@ -25,9 +25,6 @@ func (x *Exchange) Guard(check func() error) { x.guards.checks = append(x.guards
 // Recheck asks the guards, unless they were asked a moment ago. Only the handler's goroutine may call it.
 func (x *Exchange) Recheck() error { return x.guards.recheck() }
 
-// HastenRecheck has the next Recheck ask the guards, however lately they were asked.
-func (x *Exchange) HastenRecheck() { x.guards.asked = time.Time{} }
-
 func (g *guards) recheck() error {
 	if g == nil || len(g.checks) == 0 {
 		return nil

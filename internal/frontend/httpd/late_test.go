@@ -45,7 +45,7 @@ func TestASmallRequestIsForgivenOnlyItsClientsDelays(t *testing.T) {
 func TestNoGuardHoldsUpAnAnswerThatIsReady(t *testing.T) {
 	c := serve(t, func(x *Exchange) {
 		x.Guard(func() error { t.Error("the guard was asked"); return nil })
-		x.HastenRecheck()
+		x.guards.asked = time.Time{} // They are due.
 		_, _ = x.Send(Answer{Status: http.StatusServiceUnavailable})
 	})
 	c.ask(http.MethodPut, "/acct/c", "", strings.Repeat("x", SmallBodyBytes+1))

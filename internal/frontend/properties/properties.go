@@ -39,7 +39,6 @@ func New(kind rest.Kind, accounts account.Registry, authorizer *auth.Authorizer)
 	s := &Service{kind: kind, executor: accounts.Executor, accounts: accounts, auth: authorizer}
 	s.cors = recent.New(s.loadCORS, func(account string) string { return account })
 	s.cors.Lasting = func(c corsCopy) bool { return c.version.Scope != nil }
-	authorizer.ClearAfterPauses(s.cors.Clear)
 	s.defaultVersions = recent.New(s.loadDefaultVersion, func(account string) string { return account })
 	s.defaultVersions.Lasting = func(string) bool { return true }
 	return s

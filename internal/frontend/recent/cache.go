@@ -240,12 +240,3 @@ func (c *Cache[K, V]) Forget(key K) {
 	defer c.mu.Unlock()
 	delete(c.shareLocked(key, time.Now()).entries, key)
 }
-
-// Clear makes the next Get of every key ask again.
-func (c *Cache[K, V]) Clear() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, s := range c.accounts {
-		clear(s.entries)
-	}
-}

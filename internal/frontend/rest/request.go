@@ -271,8 +271,5 @@ func (r *Request) OnlyReads() bool {
 // Guard is httpd.Exchange.Guard, for a request that MayLast.
 func (r *Request) Guard(check func() error) { r.exchange.Guard(check) }
 
-// HastenRecheck is httpd.Exchange.HastenRecheck.
-func (r *Request) HastenRecheck() { r.exchange.HastenRecheck() }
-
 // Recheck is httpd.Exchange.Recheck.
 func (r *Request) Recheck() error { return r.exchange.Recheck() }

@@ -89,9 +89,6 @@ func (c *Claim) IsWaiting() bool { return c.waiting != nil }
 // IsAdmitted reports whether the claim holds credit.
 func (c *Claim) IsAdmitted() bool { return c.cost != 0 }
 
-// InFlightFor is how long ago an admitted claim was admitted.
-func (c *Claim) InFlightFor(now time.Duration) time.Duration { return now - c.admittedAt }
-
 // windowCost is what a request takes of a window. The owner itself paces the bodies that ask, so their size is capped.
 func (c *Claim) windowCost() int64 { return int64(min(c.Size, MaxUnaskedBytes)) + overheadBytes }
 
@@ -125,9 +122,6 @@ type Demand struct {
 	// It tells the owner how long a round trip takes, and how far its answers have been delivered.
 	Echo Grant
 }
-
-// LoneDemand is what a router would report that had no other request.
-func (c *Claim) LoneDemand() Demand { return Demand{Arrived: c.windowCost(), InFlight: c.windowCost()} }
 
 // AppendTo encodes the demand.
 func (d Demand) AppendTo(b []byte) []byte {

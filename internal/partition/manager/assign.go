@@ -76,12 +76,10 @@ func (m *Manager) launch(run []*entry, successors []stream.Successor, predecesso
 // open tells the routers and the owner of an assignment, once it is durable. If it can, it first shuts out the
 // earlier owners and gets the new one a log, so that the owner need not ask the coordinators for anything.
 func (m *Manager) open(ctx context.Context, r *entry, successor stream.Successor, request partition.OpenRequest, staged uint64) error {
-	if m.Format.Finalized() {
-		if state, err := m.streams.Admit(ctx, successor); err == nil {
-			request.Set = &state
-			if !slices.ContainsFunc(state.Extents, func(e stream.Extent) bool { return !e.Sealed && e.ID != state.FirstLog }) {
-				request.Predecessor = nil // It has been fenced after all.
-			}
+	if state, err := m.streams.Admit(ctx, successor); err == nil {
+		request.Set = &state
+		if !slices.ContainsFunc(state.Extents, func(e stream.Extent) bool { return !e.Sealed && e.ID != state.FirstLog }) {
+			request.Predecessor = nil // It has been fenced after all.
 		}
 	}
 	if request.Set == nil {

@@ -321,7 +321,6 @@ func (c *cluster) startOn(self rpc.Node, clockSkew time.Duration, bootedAt time.
 		return rpc.None{}, nil
 	})
 	partition.Checkpoint.Serve(endpoint, s.checkpoint)
-	partition.Release.Serve(endpoint, s.release)
 	partition.Yield.Serve(endpoint, func(ctx context.Context, order partition.Order) (*stream.CommitRequest, error) {
 		_, err := s.release(ctx, order)
 		var last *stream.CommitRequest
@@ -338,7 +337,7 @@ func (c *cluster) startOn(self rpc.Node, clockSkew time.Duration, bootedAt time.
 	})
 	endpoint.Handle(partition.Execute, s.execute)
 	partitiontest.ConfirmReads(endpoint)
-	partition.ServeClock(endpoint, func(partition.ClockReading) partition.ClockReport {
+	partition.ServeClock(endpoint, func() partition.ClockReport {
 		return partition.ClockReport{Reading: partition.ClockReading{ProcessIncarnation: s.incarnation}}
 	})
 	leader := coordinator.NewLeader(endpoint, coordinators)

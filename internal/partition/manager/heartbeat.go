@@ -36,9 +36,7 @@ func (m *Manager) heartbeat(report partition.ServerReport) (partition.ServerOrde
 	}
 	orders := partition.ServerOrders{
 		Manager: m.term.Epoch(), RunTime: told.Run, CalendarOffset: told.Offset, ClockUncertainty: told.Uncertainty, Gap: told.Gap, LeastVersion: m.least,
-	}
-	if m.Format.Finalized() {
-		orders.BootedAt = told.BootedAt
+		BootedAt: told.BootedAt,
 	}
 	var standing time.Duration
 	var latest, usual throughput

@@ -32,21 +32,13 @@ func (r *Router) jumpedSinceJoining() time.Duration {
 }
 
 // missedBy is how much older a write may be than the monotonic clock says, because this machine has been paused.
-func (r *Router) missedBy(e *execution) (missed time.Duration) {
+func (r *Router) missedBy(e *execution) time.Duration {
 	since := e.agesFrom()
-	if !e.finalized {
-		missed = r.missedByPeersSince(since)
-	} else {
-		missed = r.pauses.Since(since) // If every machine was paused, only wall clocks may show that.
-	}
-	if !r.config.Format.Finalized() { // Any answer may have changed that.
-		return missed
-	}
 	jumped := r.config.Endpoint.Clock().JumpedSince(since)
 	if j := r.joined.Load(); jumped > 0 && (e.caller == nil || j != nil && !e.began.Before(j.at)) {
 		jumped = min(jumped, r.jumpedSinceJoining())
 	}
-	return max(missed, jumped)
+	return max(jumped, r.pauses.Since(since)) // If every machine was paused, only wall clocks may show that.
 }
 
 // agesFrom is the time from which pauses count against a write. A client that was seen just before a pause is
@@ -66,7 +58,7 @@ func (e *execution) agesFrom() time.Time {
 
 // credentialSlack is how far the deadline clock may yet jump before a request's credential must be checked again.
 func (r *Router) credentialSlack(e *execution) (time.Duration, error) {
-	if !e.request.Expiry.Ends() || !r.config.Format.Finalized() {
+	if !e.request.Expiry.Ends() {
 		return requestTimeout, nil
 	}
 	slack := e.request.Expiry.Slack(r.config.Endpoint.Clock())

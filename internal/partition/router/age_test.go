@@ -2,19 +2,18 @@ package router_test
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/partition/partitiontest"
 	"strake/internal/partition/router"
 	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
+	"strake/internal/wire"
 	"strake/test/must"
 )
 
@@ -40,8 +39,8 @@ func clockedOwner(t *testing.T, network *rpctest.Network, addr string, apply fun
 	now := func() partition.ClockReading {
 		return partition.ClockReading{ProcessIncarnation: 1, Uptime: endpoint.Clock().Now()}
 	}
-	partition.ServeClock(endpoint, func(partition.ClockReading) partition.ClockReport {
-		return partition.ClockReport{Reading: now(), ClusterTime: time.Now().UnixNano()}
+	partition.ServeClock(endpoint, func() partition.ClockReport {
+		return partition.ClockReport{Reading: now()}
 	})
 	endpoint.Handle(partition.Execute, func(call rpc.Call, body []byte) {
 		switch envelope := must.Get(partition.ParseEnvelope(body)); {
@@ -78,33 +77,31 @@ func TestAWriteAgesByWhatItsOwnersClockShows(t *testing.T) {
 		"one whose body comes later":         {time.Minute, 0, 4 * time.Second, rpc.Expired},
 		"one that comes later":               {time.Minute, 4 * time.Second, 4 * time.Second, rpc.OK},
 	} {
-		for _, version := range []format.Version{format.Oldest, format.Newest} {
-			t.Run(fmt.Sprintf("%s/the router has heard of format %d", name, version), func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
-					defer time.Sleep(time.Minute)
-					var applied atomic.Int64
-					network, began := rpctest.NewNetwork(), time.Now()
-					next := clockedOwner(t, network, "new", func(partition.Envelope) { applied.Add(1) })
-					front := network.WithFormat(version).Endpoint(t, "front")
-					newOwner(t, network, "old", failWith(rpc.NotOwner))
-					r, manager := start(t, front)
-					manager <- ownedBy("old", 1)
-					time.AfterFunc(pausedAt, func() {
-						runAhead(tc.pause, next)
-						manager <- ownedBy("new", 2)
-						_, _ = r.Execute(t.Context(), read, partition.Request{}) // Somebody else's request shows the pause.
-					})
-					time.Sleep(tc.arrives)
-					caller := slowCaller{patientCaller{time.Now()}, began.Add(tc.letIn)}
-					_, err := r.Execute(partition.WithCaller(t.Context(), caller), write, partition.Request{})
-					if rpc.CodeOf(err) != tc.want || (applied.Load() > 0) != (tc.want == rpc.OK) {
-						t.Errorf("it got %v, and was applied %d times", err, applied.Load())
-					}
-					time.Sleep(2 * time.Second)
-					must.Get(r.Execute(partition.WithCaller(t.Context(), patientCaller{time.Now()}), write, partition.Request{}))
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				defer time.Sleep(time.Minute)
+				var applied atomic.Int64
+				network, began := rpctest.NewNetwork(), time.Now()
+				next := clockedOwner(t, network, "new", func(partition.Envelope) { applied.Add(1) })
+				front := network.Endpoint(t, "front")
+				newOwner(t, network, "old", failWith(rpc.NotOwner))
+				r, manager := start(t, front)
+				manager <- ownedBy("old", 1)
+				time.AfterFunc(pausedAt, func() {
+					runAhead(tc.pause, next)
+					manager <- ownedBy("new", 2)
+					_, _ = r.Execute(t.Context(), read, partition.Request{}) // Somebody else's request shows the pause.
 				})
+				time.Sleep(tc.arrives)
+				caller := slowCaller{patientCaller{time.Now()}, began.Add(tc.letIn)}
+				_, err := r.Execute(partition.WithCaller(t.Context(), caller), write, partition.Request{})
+				if rpc.CodeOf(err) != tc.want || (applied.Load() > 0) != (tc.want == rpc.OK) {
+					t.Errorf("it got %v, and was applied %d times", err, applied.Load())
+				}
+				time.Sleep(2 * time.Second)
+				must.Get(r.Execute(partition.WithCaller(t.Context(), patientCaller{time.Now()}), write, partition.Request{}))
 			})
-		}
+		})
 	}
 }
 
@@ -172,7 +169,7 @@ func TestAWriteIsDeadWellBeforeItsOutcomeIsCalledUnknown(t *testing.T) {
 						deadline.Store(int64(envelope.Attempt.Deadline(partition.Writes, now)))
 					}
 				})
-				partition.ServeClock(owner, func(partition.ClockReading) partition.ClockReport {
+				partition.ServeClock(owner, func() partition.ClockReport {
 					return partition.ClockReport{Reading: partition.ClockReading{ProcessIncarnation: 1, Uptime: time.Since(started)}, ReplicaRoundTrip: tc.replicaRoundTrip}
 				})
 				r, manager := start(t, network.Endpoint(t, "front"))
@@ -246,4 +243,70 @@ func TestAWriteAgesByAStepOfTheWallClock(t *testing.T) {
 			must.Get(r.Execute(partition.WithCaller(t.Context(), patientCaller{time.Now()}), write, partition.Request{}))
 		})
 	}
+}
+
+// reservingIf answers partition.Reserve for a write that is in time by the owner's clock.
+func reservingIf(now func() partition.ClockReading) rpc.Handler {
+	return func(call rpc.Call, body []byte) {
+		request, clock := wire.NewReader(body), now()
+		_, _ = request.Uint(), request.Int()
+		if must.Get(partition.ParseEnvelope(request.Rest())).Attempt.Deadline(partition.Writes, clock) <= clock.Uptime {
+			failWith(rpc.Expired)(call, nil)
+		} else {
+			granting(call).Reply(wire.AppendUint(nil, 1))
+		}
+	}
+}
+
+func sendLargeWrite(t *testing.T, r *router.Router) error {
+	_, err := r.Execute(partition.WithCaller(t.Context(), patientCaller{time.Now()}), write, partition.Request{Args: make([]byte, 2*partition.SmallRequestBytes)})
+	return err
+}
+
+// A pause of the owner, or its restart, voids the router's reading. A large write hears of that as it reserves its memory.
+func TestALargeWriteGetsPastAVoidReadingOfItsOwnersClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		var boot atomic.Uint64
+		network := rpctest.NewNetwork()
+		owner := newOwner(t, network, "owner", succeed)
+		now := func() partition.ClockReading {
+			return partition.ClockReading{ProcessIncarnation: boot.Load(), Uptime: owner.Clock().Now()}
+		}
+		partition.ServeClock(owner, func() partition.ClockReport { return partition.ClockReport{Reading: now()} })
+		owner.Handle(partition.Reserve, reservingIf(now))
+		r, manager := start(t, network.Endpoint(t, "front"))
+		manager <- ownedBy("owner", 1)
+		for range 2 {
+			boot.Add(1)
+			if err := sendLargeWrite(t, r); err != nil {
+				t.Errorf("in run %d of the owner's clock, it got %v", boot.Load(), err)
+			}
+		}
+	})
+}
+
+// All the router's clocks stand still while a large write asks for its memory.
+func TestANewReadingGivesALargeWriteNoNewLife(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		var applied, asked atomic.Int64
+		network := rpctest.NewNetwork()
+		owner := clockedOwner(t, network, "owner", func(partition.Envelope) { applied.Add(1) })
+		owner.Handle(partition.Reserve, reservingIf(func() partition.ClockReading {
+			if asked.Add(1) == 1 {
+				runAhead(time.Minute, owner)
+			}
+			return partition.ClockReading{ProcessIncarnation: 1, Uptime: owner.Clock().Now()}
+		}))
+		r, manager := start(t, network.Endpoint(t, "front"))
+		manager <- ownedBy("owner", 1)
+		if err := sendLargeWrite(t, r); rpc.CodeOf(err) != rpc.Expired || applied.Load() > 0 {
+			t.Errorf("it got %v, and was applied %d times", err, applied.Load())
+		}
+		time.Sleep(2 * time.Second)
+		if err := sendLargeWrite(t, r); err != nil {
+			t.Errorf("a new one got %v", err)
+		}
+	})
 }

@@ -2,7 +2,6 @@ package router_test
 
 import (
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,7 +29,7 @@ func TestANewOwnerGetsTheBacklogInPartsAndOtherKeysAtOnce(t *testing.T) {
 					mu.Lock()
 					inHand--
 					mu.Unlock()
-					succeed(call.WithCredit(uint64(credit.NewGrant(64<<10, false))), nil)
+					call.WithCredit(uint64(credit.NewGrant(64<<10, false))).Reply(nil)
 				})
 			}))
 			r, manager := start(t, network.Endpoint(t, "front"))
@@ -63,34 +62,6 @@ func TestANewOwnerGetsTheBacklogInPartsAndOtherKeysAtOnce(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAnOwnerThatGrantsNothingGetsNoMoreThanAFixedWindow(t *testing.T) {
-	const waiting, windowRequests = 4000, 1024
-	synctest.Test(t, func(t *testing.T) {
-		network := rpctest.NewNetwork()
-		var inHand atomic.Int64
-		newOwner(t, network, "owner", func(call rpc.Call, _ []byte) {
-			if n := inHand.Add(1); n == windowRequests+1 {
-				t.Errorf("the owner has %d at once", n)
-			}
-			time.AfterFunc(5*time.Millisecond, func() {
-				inHand.Add(-1)
-				succeed(call, nil)
-			})
-		})
-		r, manager := start(t, network.Endpoint(t, "front"))
-		manager <- ownedBy("owner", 1)
-		var clients sync.WaitGroup
-		for range waiting {
-			clients.Go(func() {
-				if _, err := r.Execute(t.Context(), write, partition.Request{Key: []byte("k")}); err != nil {
-					t.Error(err)
-				}
-			})
-		}
-		clients.Wait()
-	})
 }
 
 func TestASlowOwnerIsNotDialledOnlyToBeTested(t *testing.T) {

@@ -20,7 +20,6 @@ const (
 // ownerClock is what a router knows of one server's clock, in which it states the deadlines of writes.
 type ownerClock struct {
 	latest atomic.Pointer[reading]
-	said   word // Guarded by pauses.mu.
 
 	mu       sync.Mutex
 	fetching *clockFetch
@@ -30,21 +29,19 @@ type reading struct {
 	partition.ClockReading
 	received time.Time
 	margin   time.Duration // How long before it is given up on a client's write must be dead.
-	compared bool          // At format 6 it needs the cluster's time, or a later one would have nothing to be compared with.
 }
 
 // clockFetch is one call of partition.ReadClock, which all who need it share.
 type clockFetch struct {
-	way   *way
-	asked time.Time
-	done  chan struct{}
-	err   error
+	way  *way
+	done chan struct{}
+	err  error
 }
 
 // readClock returns a recent reading, and the time now. It never fails with rpc.Unknown.
 func (r *Router) readClock(e *execution, route *route, l *link) (*reading, time.Time, error) {
 	c := &l.clock
-	if latest, now := c.latest.Load(), e.stay.Now(); latest != nil && latest.compared && now.Sub(latest.received) < maxClockAge {
+	if latest, now := c.latest.Load(), e.stay.Now(); latest != nil && now.Sub(latest.received) < maxClockAge {
 		if now.Sub(latest.received) > refreshClockAfter {
 			r.refreshClock(l)
 		}
@@ -72,32 +69,24 @@ func (r *Router) readClock(e *execution, route *route, l *link) (*reading, time.
 
 // refreshClock asks for a new reading, unless one is coming by the link's present way.
 func (r *Router) refreshClock(l *link) *clockFetch {
-	c, w, asked := &l.clock, l.way.Load(), time.Now()
+	c, w := &l.clock, l.way.Load()
 	c.mu.Lock()
 	if fetch := c.fetching; fetch != nil && fetch.way == w {
 		c.mu.Unlock()
 		return fetch
 	}
-	fetch := &clockFetch{way: w, asked: asked, done: make(chan struct{})}
+	fetch := &clockFetch{way: w, done: make(chan struct{})}
 	c.fetching = fetch
 	c.mu.Unlock()
 
-	var expected partition.ClockReading
-	finalized := r.config.Format.Finalized()
-	if !finalized {
-		expected = c.expected(asked)
-	}
-	w.send(rpc.Method(partition.ReadClock), 0, wire.Marshal(expected), nil, func(reply rpc.Reply, err error) {
+	w.send(rpc.Method(partition.ReadClock), 0, nil, nil, func(reply rpc.Reply, err error) {
 		var report partition.ClockReport
 		received := time.Now()
 		if err == nil {
 			err = wire.Unmarshal(reply.Body, &report)
 		}
-		if err == nil && !finalized {
-			r.pauses.compare(word{report.ClusterTime, asked, received}, &c.said) // First, or a write could use the reading and not know of the pause.
-		}
 		if err == nil {
-			c.latest.Store(&reading{report.Reading, received, unseenPause + report.ReplicaRoundTrip, finalized || report.ClusterTime != 0})
+			c.latest.Store(&reading{report.Reading, received, unseenPause + report.ReplicaRoundTrip})
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()

@@ -216,9 +216,6 @@ func (r *Router) mustAsk(e *execution) bool {
 
 // demand is what a request tells the owner of its window.
 func (r *Router) demand(e *execution, now time.Duration) credit.Demand {
-	if !e.finalized {
-		return credit.Demand{}
-	}
 	w := e.place.window
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -243,9 +240,6 @@ func (r *Router) hear(e *execution, way *way, o outcome) (shut bool) {
 		}
 		w.shutBy = o.err
 		w.credit.Shut(now)
-	case code == rpc.OK || code == rpc.Refused:
-		w.shutBy = nil
-		w.credit.Hear(grantInFormat6(e.place.claim.InFlightFor(now)), false, now)
 	}
 	return shut
 }

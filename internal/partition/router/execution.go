@@ -29,7 +29,6 @@ type execution struct {
 	request partition.Request
 	caller  partition.Caller // Nil for a read, and for a write that no client is waiting for.
 
-	finalized     bool // The cluster was at format 7 when the request began.
 	ownerConfirms bool // It is a read whose stamps have failed it once.
 
 	began    time.Time
@@ -45,7 +44,7 @@ type execution struct {
 func (r *Router) begin(e *execution) {
 	ctx := e.ctx
 	e.stay = loop.StayOf(ctx)
-	e.began, e.finalized = e.stay.Now(), r.config.Format.Finalized()
+	e.began = e.stay.Now()
 	e.watch.Start(trace.Client, e.began.Sub(r.started))
 	limit := r.deadlines.From(e.began)
 	e.expired = limit.Done()
@@ -81,7 +80,7 @@ func (e *execution) writes() bool { return e.command.Effect != partition.Reads }
 
 func (e *execution) inquires() bool { return e.command == partition.Resolve }
 
-func (e *execution) readsByStamps() bool { return e.finalized && !e.writes() && !e.inquires() }
+func (e *execution) readsByStamps() bool { return !e.writes() && !e.inquires() }
 
 func (e *execution) isOver() bool { return e.ctx.Err() != nil || wait.Closed(e.expired) }
 
@@ -97,11 +96,8 @@ func (e *execution) callerLeaving() <-chan struct{} {
 func (r *Router) envelope(e *execution, route *route, l *link) (envelope partition.Envelope, deadAt time.Time, err error) {
 	envelope = partition.Envelope{Assignment: route.Assignment, Op: e.command.Op, Request: e.request}
 	if !e.writes() {
-		if !e.finalized {
-			envelope.Attempt.Sent, err = r.dateRead(e, route, l)
-		}
 		envelope.Attempt.Timeout = e.timeLeft()
-		return envelope, e.deadline, err
+		return envelope, e.deadline, nil
 	}
 	reading, now, err := r.readClock(e, route, l)
 	if err != nil {

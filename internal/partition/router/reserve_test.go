@@ -17,7 +17,7 @@ func TestALargeBodyWaitsForItsOwnerToAgree(t *testing.T) {
 	const reservation = 7
 	grantAfter := func(d time.Duration) rpc.Handler {
 		return func(call rpc.Call, _ []byte) {
-			time.AfterFunc(d, func() { call.Reply(wire.AppendUint(nil, reservation)) })
+			time.AfterFunc(d, func() { granting(call).Reply(wire.AppendUint(nil, reservation)) })
 		}
 	}
 	for name, tc := range map[string]struct {
@@ -38,7 +38,7 @@ func TestALargeBodyWaitsForItsOwnerToAgree(t *testing.T) {
 					t.Errorf("%s: a body came with the reservation %d", name, envelope.Reservation)
 				}
 				bodies.Add(1)
-				call.Reply(nil)
+				granting(call).Reply(nil)
 			}).Handle(partition.Reserve, tc.reserve)
 			r, manager := start(t, network.Endpoint(t, "front"))
 			manager <- ownedBy("owner", 1)
@@ -58,7 +58,7 @@ func TestABodyThatWasTurnedAwayAsksBeforeItComesAgain(t *testing.T) {
 			if time.Now().Before(opensAt) {
 				call.Fail(rpc.Errorf(rpc.Unavailable, "the range is still opening"))
 			} else {
-				call.Reply(wire.AppendUint(nil, 0))
+				granting(call).Reply(wire.AppendUint(nil, 0))
 			}
 		}
 		newOwner(t, network, "owner", func(call rpc.Call, body []byte) { bodies.Add(1); onceOpen(call, body) }).Handle(partition.Reserve, onceOpen)
@@ -84,7 +84,7 @@ func TestACrowdIsKeptFromAnOwnerThatRefusesIt(t *testing.T) {
 			var late atomic.Int64
 			newOwner(t, network, "owner", func(call rpc.Call, _ []byte) {
 				if elapsed := time.Since(began); elapsed >= lasting {
-					call.Reply(nil)
+					granting(call).Reply(nil)
 					return
 				} else if elapsed >= lasting/2 {
 					late.Add(1)

@@ -48,7 +48,7 @@ func (r *Router) settle(e *execution, d inDoubt) outcome {
 	defer stop()
 	inquiry := &execution{
 		ctx: ctx, command: partition.Resolve, request: partition.Request{Key: bytes.Clone(e.request.Key), Args: d.Encode()},
-		began: e.began, deadline: e.deadline, expired: e.expired, finalized: e.finalized, counted: true,
+		began: e.began, deadline: e.deadline, expired: e.expired, counted: true,
 	}
 	resolved := make(chan outcome, 1)
 	go func() { resolved <- r.inquire(inquiry, d.Assignment) }()
@@ -97,7 +97,7 @@ func (r *Router) inquire(inquiry *execution, sentTo partition.Assignment) outcom
 // mayHaveStartedStaleTimers reports whether a pause has come to light since a write began. Its owner may have shared the
 // pause, and started a timer that will end early. That owner would not call the write a success, but its successor cannot tell.
 func (r *Router) mayHaveStartedStaleTimers(e *execution) bool {
-	return r.config.Format.Finalized() && r.config.Endpoint.Clock().JumpedSince(e.began) > limits.JumpTolerance
+	return r.config.Endpoint.Clock().JumpedSince(e.began) > limits.JumpTolerance
 }
 
 // outcomeOf reads the reply of partition.Resolve.

@@ -13,6 +13,7 @@ import (
 	"strake/internal/loop"
 	"strake/internal/loop/looptest"
 	"strake/internal/partition"
+	"strake/internal/partition/credit"
 	"strake/internal/partition/keys"
 	"strake/internal/partition/partitiontest"
 	"strake/internal/partition/router"
@@ -44,7 +45,7 @@ func ownedBy(addr string, epoch stream.Epoch) []partition.Route {
 
 func start(t testing.TB, endpoint *rpc.Endpoint) (*router.Router, maps) {
 	manager := make(maps)
-	r := router.New(router.Config{Endpoint: endpoint, Format: endpoint.Format(), Leader: manager, Log: slog.New(slog.DiscardHandler)})
+	r := router.New(router.Config{Endpoint: endpoint, Leader: manager, Log: slog.New(slog.DiscardHandler)})
 	go r.Run(t.Context())
 	return r, manager
 }
@@ -52,15 +53,18 @@ func start(t testing.TB, endpoint *rpc.Endpoint) (*router.Router, maps) {
 // newOwner is an endpoint that tells the time, and executes with the given handler.
 func newOwner(t testing.TB, network *rpctest.Network, addr string, execute rpc.Handler) *rpc.Endpoint {
 	endpoint, started := network.Endpoint(t, addr), time.Now()
-	partition.ServeClock(endpoint, func(partition.ClockReading) partition.ClockReport {
-		return partition.ClockReport{Reading: partition.ClockReading{ProcessIncarnation: 1, Uptime: time.Since(started)}, ClusterTime: time.Now().UnixNano()}
+	partition.ServeClock(endpoint, func() partition.ClockReport {
+		return partition.ClockReport{Reading: partition.ClockReading{ProcessIncarnation: 1, Uptime: time.Since(started)}}
 	})
 	endpoint.Handle(partition.Execute, execute)
 	partitiontest.ConfirmReads(endpoint)
 	return endpoint
 }
 
-func succeed(call rpc.Call, _ []byte) { call.Reply(nil) }
+// granting gives an answer the grant of an owner at which nothing waits.
+func granting(call rpc.Call) rpc.Call { return call.WithCredit(uint64(credit.NewGrant(1<<20, false))) }
+
+func succeed(call rpc.Call, _ []byte) { granting(call).Reply(nil) }
 func ignore(rpc.Call, []byte)         {}
 
 func failWith(code rpc.Code) rpc.Handler {

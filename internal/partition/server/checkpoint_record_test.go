@@ -55,8 +55,7 @@ func TestARangeRefusesRowsBeforeItsRootIsTooLargeAndDeletesMakeRoom(t *testing.T
 		if rpc.CodeOf(refusal) != rpc.Full {
 			t.Fatalf("after %d rows a write got %v", rows, refusal)
 		}
-		_, err := r.release(b.Context())
-		b.must(err)
+		b.release(r)
 		r = b.openRange(partition.Range{ID: firstRange.ID, Epoch: firstRange.Epoch + 1})
 		if time.Sleep(time.Second); rpc.CodeOf(r.add(rows, rows+1)) != rpc.Full {
 			t.Fatal("its next owner takes more")

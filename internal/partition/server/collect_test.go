@@ -180,8 +180,7 @@ func TestANewOwnerOfManyBlobsSoonCollects(t *testing.T) {
 				return err
 			}))
 		}
-		_, err := r.release(b.Context())
-		b.must(err)
+		b.release(r)
 
 		next := firstRange
 		next.Epoch++

@@ -47,7 +47,7 @@ func (o *ownership) isProven() bool { return o.proof != 0 || o.confirmed }
 // start gives a client's job to the scheduler. A read first gets its proof of ownership. It never blocks.
 func (j *job) start() {
 	r := j.r
-	if j.command.Effect != partition.Reads || j.format6.applies {
+	if j.command.Effect != partition.Reads {
 		j.ticket.Start(j)
 		return
 	}
@@ -90,8 +90,6 @@ func (j *job) answerIfOwner() {
 	switch {
 	case !j.r.clock.hasStored(j.dependsOn):
 		go j.answerOnceStored()
-	case j.format6.applies:
-		j.confirmInFormat6()
 	case j.ownership.isProven():
 		j.succeed()
 	default:
@@ -112,11 +110,7 @@ func (j *job) runAfterReplicas() {
 	j.r.server.counters.waitedWrites.Add(1)
 	w := &waitingWrite{j, j.r.server.clock.uptime()}
 	j.watch.Enter(trace.Log, w.since)
-	if j.format6.applies {
-		w.awaitClockPeers()
-	} else {
-		j.r.log.AwaitReplicas(w)
-	}
+	j.r.log.AwaitReplicas(w)
 }
 
 // waitingWrite implements client.ReplicaWaiter.

@@ -157,9 +157,9 @@ func (s *Server) queues() (queues []partition.RangeQueue) {
 	return queues
 }
 
-// awaitCredit has a job begin once it has credit. After format 6, a sender that reports no demand takes none.
+// awaitCredit has a job begin once it has credit. A sender that reports no demand takes none.
 func (j *job) awaitCredit(demand credit.Demand) {
-	if demand.Router == 0 && !j.format6.applies && j.reservation == 0 {
+	if demand.Router == 0 && j.reservation == 0 {
 		j.begin()
 		return
 	}
@@ -167,7 +167,6 @@ func (j *job) awaitCredit(demand credit.Demand) {
 	now := s.clock.uptime()
 	j.watch.Start(trace.Credit, now)
 	j.claim, j.takesCredit = j.request.Claim(now, now+j.deadline-s.deadlines.Now()), true
-	demand = j.demandInFormat6(demand)
 	if s.credit.redeem(j.reservation, &j.claim, demand) {
 		j.begin()
 	} else {
@@ -211,9 +210,6 @@ func (j *job) returnCredit(err error) {
 	j.watch.Enter(trace.Owner, now)
 	j.watch.Explain(trace.Log, j.logTiming)
 	grant := j.r.server.credit.leave(&j.claim, outcome, len(j.reply), now)
-	if j.format6.takesNoGrant {
-		return
-	}
 	j.call = j.call.WithTiming(j.watch.Timing())
 	// If the next request would fail too, the answer has no grant, and the router shuts its window.
 	if err == nil || j.r.life.serves(j.command) && (code != rpc.Unavailable || j.hasRun || j.command.Effect == partition.Reads) {

@@ -92,7 +92,7 @@ func (t *tx) commit() (disposition, error) {
 		fallthrough
 	case reads:
 		return r.commits.commitRead(j, &t.effects)
-	case (t.spansKeys || t.readsBeyond) && j.active.active && !j.active.spanning && !j.format6.applies:
+	case (t.spansKeys || t.readsBeyond) && j.active.active && !j.active.spanning:
 		return answerNow, errSpansKeys
 	}
 	if !j.isInternal() && !j.active.heard {

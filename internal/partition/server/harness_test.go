@@ -13,7 +13,6 @@ import (
 	"strake/internal/clock"
 	"strake/internal/coordinator/coordinatortest"
 	"strake/internal/disk/disktest"
-	"strake/internal/format"
 	"strake/internal/partition"
 	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
@@ -48,19 +47,12 @@ type bench struct {
 	calendarOffset atomic.Int64 // What heartbeats are answered with.
 
 	noMirror bool
-	checks
 
 	// Virtual time is the monotonic clock of the server's machine.
 	leads     map[string]*atomic.Int64 // By address: how far that machine's clocks are ahead of virtual time.
 	suspended atomic.Int64             // What the server's machine has missed, by its kernel's count and by its wall clock.
 	stepped   atomic.Int64             // What only its wall clock shows.
 	endpoints map[string]*rpc.Endpoint
-	gates     []*format.Gate
-}
-
-// checks says how a bench's owner guards against overdue writes.
-type checks struct {
-	format6 bool
 }
 
 func trueTime() int64 { return time.Now().UnixNano() }
@@ -101,11 +93,7 @@ func (b *bench) listen(ctx context.Context, addr string) *rpc.Endpoint {
 	started, lead := time.Now(), new(atomic.Int64)
 	b.leads[addr], b.endpoints[addr] = lead, endpoint
 	source := clock.Source{Monotonic: func() time.Duration { return time.Since(started) + time.Duration(lead.Load()) }}
-	if b.format6 { // Its deadline clock stands still, as if the others had none.
-		source = clock.Source{}
-		b.gates = append(b.gates, format.NewGate(format.Oldest))
-		endpoint.SetFormat(b.gates[len(b.gates)-1])
-	} else if addr == serverAddr {
+	if addr == serverAddr {
 		source.Suspended = func() time.Duration { return time.Duration(b.suspended.Load()) }
 	}
 	endpoint.SetClock(clock.NewDeadline(source))
@@ -114,7 +102,7 @@ func (b *bench) listen(ctx context.Context, addr string) *rpc.Endpoint {
 
 func (b *bench) startCoordinator(ctx context.Context, clusterTime func() int64) {
 	endpoint := b.listen(ctx, coordinatorAddr)
-	service, store := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Format: endpoint.Format(), Log: quiet, NoMirror: b.noMirror}), new(coordinatortest.Memory)
+	service, store := streammanager.NewService(streammanager.Config{Endpoint: endpoint, Log: quiet, NoMirror: b.noMirror}), new(coordinatortest.Memory)
 	b.newTerm = func() {
 		term, standby := store.Begin(ctx), service.Standby()
 		b.must(store.Load(standby))
@@ -136,10 +124,8 @@ func (b *bench) startExtentNode(ctx context.Context, self rpc.Node) {
 	fs, err := memory.Mount()
 	b.must(err)
 	endpoint := b.listen(ctx, self.Addr)
-	started, lead := time.Now(), b.leads[self.Addr]
 	node, err := extent.Open(extent.Config{
-		Self: self, Disks: []extent.Disk{{FS: fs}}, Endpoint: endpoint, Format: endpoint.Format(), Leader: endpoint.Peer(coordinatorAddr), Log: quiet,
-		Uptime: func() time.Duration { return time.Since(started) + time.Duration(lead.Load()) },
+		Self: self, Disks: []extent.Disk{{FS: fs}}, Endpoint: endpoint, Leader: endpoint.Peer(coordinatorAddr), Log: quiet,
 	})
 	b.must(err)
 	go node.Run(ctx)
@@ -154,7 +140,7 @@ func (b *bench) slowDisks(latency time.Duration) {
 func (b *bench) startServer(ctx context.Context, skew time.Duration, adjust ...func(*Server)) {
 	self, endpoint := rpc.Node{ID: serverAddr, Rack: "a", Addr: serverAddr}, b.listen(ctx, serverAddr)
 	leader := endpoint.Peer(coordinatorAddr)
-	streams := client.New(client.Config{Self: self, Endpoint: endpoint, Format: endpoint.Format(), Leader: leader, Log: quiet})
+	streams := client.New(client.Config{Self: self, Endpoint: endpoint, Leader: leader, Log: quiet})
 	b.server = New(Config{
 		Self: self, Endpoint: endpoint, Format: endpoint.Format(), Leader: leader, Streams: streams, Admission: admission.New(), MemoryBytes: 4 << 30, Log: quiet,
 		WallClock: func() time.Time { return time.Now().Add(skew + time.Duration(b.suspended.Load()+b.stepped.Load())) },
@@ -182,4 +168,15 @@ func (r *Range) write(change func(partition.Tx)) error {
 		change(tx)
 		return nil
 	})
+}
+
+// release leaves all of a range in its tables, as for a split, and makes its last commit as the manager would.
+func (b *bench) release(r *Range) {
+	last, err := r.yield(partition.Order{Flush: true})
+	b.must(err)
+	if !last.Release {
+		b.Fatal("the range has left a log")
+	}
+	_, err = stream.Commit.Call(b.Context(), b.server.config.Leader, *last)
+	b.must(err)
 }

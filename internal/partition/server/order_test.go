@@ -126,7 +126,7 @@ func TestNoOverdueWriteTakesEffectBehindALaterRequestToItsKey(t *testing.T) {
 				}
 				t.Run(fmt.Sprintf("%s/%s/away=%v", where, what, away), func(t *testing.T) {
 					t.Parallel()
-					withStoppedClocks(t, deadlineClocks, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
+					withStoppedClocks(t, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
 						try(b, r, pause, old, later, away)
 					})
 				})
@@ -143,7 +143,7 @@ func TestAnOwnerWhoseClockIsEjectedTakesNoOverdueWriteBehindALaterRequest(t *tes
 	} {
 		for where, pending := range map[string]bool{"pending": true, "in a socket": false} {
 			t.Run(where+"/"+what, func(t *testing.T) {
-				withStoppedClocks(t, deadlineClocks, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
+				withStoppedClocks(t, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
 					b.server.deadlines.Eject(true)
 					b.leads[serverAddr].Add(int64(time.Hour))
 					b.must(b.putAs(r, b.server.readClock()))

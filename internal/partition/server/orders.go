@@ -17,7 +17,6 @@ func (s *Server) serveOrders(endpoint *rpc.Endpoint) {
 		prepare := func(r *Range, ctx context.Context) (rpc.None, error) { return rpc.None{}, r.prepareToYield(ctx, order) }
 		return onRangeForManager(s, prepare)(ctx, order)
 	})
-	partition.Release.Serve(endpoint, onRangeForManager(s, (*Range).release))
 	partition.Yield.Serve(endpoint, func(ctx context.Context, order partition.Order) (*stream.CommitRequest, error) {
 		yield := func(r *Range, _ context.Context) (*stream.CommitRequest, error) { return r.yield(order) }
 		return onRangeForManager(s, yield)(ctx, order)

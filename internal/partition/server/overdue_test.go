@@ -15,7 +15,7 @@ func TestAPausedOwnerTakesNoOverdueWrite(t *testing.T) {
 	for _, running := range [][]string{{"b", "c"}, {"b"}, {"c"}} {
 		for _, apart := range []time.Duration{0, time.Microsecond, 10 * time.Millisecond, 100 * time.Millisecond} {
 			t.Run(fmt.Sprint(running, apart), func(t *testing.T) {
-				withStoppedClocks(t, deadlineClocks, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
+				withStoppedClocks(t, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
 					b.slowDisks(25 * time.Millisecond)
 					put := b.putterAs(r, b.server.readClock())
 					pause(time.Minute, running...)
@@ -41,7 +41,7 @@ func TestAPausedOwnerTakesNoOverdueWrite(t *testing.T) {
 
 // The later write comes through a front-end that was paused with the owner, so it brings no time.
 func TestNoOverdueWriteFollowsALaterOneToAnotherKey(t *testing.T) {
-	withStoppedClocks(t, everyCheck, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
+	withStoppedClocks(t, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
 		b.slowDisks(25 * time.Millisecond)
 		sent := b.server.readClock()
 		pause(time.Minute, "b", "c")
@@ -55,7 +55,7 @@ func TestNoOverdueWriteFollowsALaterOneToAnotherKey(t *testing.T) {
 
 // Every machine was paused, and only the owner's wall clock shows it.
 func TestAStepOfAnOwnersWallClockEndsTheAttemptsFromBefore(t *testing.T) {
-	withStoppedClocks(t, everyCheck, func(b *bench, r *Range, _ func(time.Duration, ...string)) {
+	withStoppedClocks(t, func(b *bench, r *Range, _ func(time.Duration, ...string)) {
 		sent := b.server.readClock()
 		b.stepped.Add(int64(time.Minute))
 		if err := b.putAs(r, sent); rpc.CodeOf(err) != rpc.Expired {

@@ -11,41 +11,28 @@ import (
 	"strake/test/must"
 )
 
-var (
-	deadlineClocks = map[string]checks{"deadline clocks": {}}
-	everyCheck     = map[string]checks{"deadline clocks": {}}
-)
-
 // withSuspensions gives a test a function that suspends the server's machine. Its monotonic clock misses that, but its kernel does not.
 func withSuspensions(t *testing.T, test func(b *bench, r *Range, pause func())) {
-	for name, checks := range everyCheck {
-		t.Run(name, func(t *testing.T) {
-			(&bench{checks: checks}).run(t, 0, trueTime, func(b *bench) {
-				r := b.open()
-				b.must(r.write(func(tx partition.Tx) { tx.Delete(leithRow) })) // The log has an extent.
-				test(b, r, func() { b.suspended.Add(int64(time.Minute)) })
-			})
-		})
-	}
+	withBench(t, 0, trueTime, func(b *bench) {
+		r := b.open()
+		b.must(r.write(func(tx partition.Tx) { tx.Delete(leithRow) })) // The log has an extent.
+		test(b, r, func() { b.suspended.Add(int64(time.Minute)) })
+	})
 }
 
 // withStoppedClocks gives a test a function that pauses every machine with all its clocks, except those at some addresses.
-func withStoppedClocks(t *testing.T, each map[string]checks, test func(b *bench, r *Range, pause func(by time.Duration, running ...string))) {
-	for name, checks := range each {
-		t.Run(name, func(t *testing.T) {
-			var missed atomic.Int64
-			(&bench{checks: checks}).run(t, 0, func() int64 { return trueTime() + missed.Load() }, func(b *bench) {
-				r := b.open()
-				b.must(b.putAs(r, b.server.readClock()))
-				test(b, r, func(by time.Duration, running ...string) {
-					missed.Add(int64(by))
-					for _, addr := range running {
-						b.leads[addr].Add(int64(by))
-					}
-				})
-			})
+func withStoppedClocks(t *testing.T, test func(b *bench, r *Range, pause func(by time.Duration, running ...string))) {
+	var missed atomic.Int64
+	withBench(t, 0, func() int64 { return trueTime() + missed.Load() }, func(b *bench) {
+		r := b.open()
+		b.must(b.putAs(r, b.server.readClock()))
+		test(b, r, func(by time.Duration, running ...string) {
+			missed.Add(int64(by))
+			for _, addr := range running {
+				b.leads[addr].Add(int64(by))
+			}
 		})
-	}
+	})
 }
 
 // putAs sends a write that lives for a second from the given reading.
@@ -112,12 +99,10 @@ func TestAnOwnerWhoseClocksBothStoodStillTakesNoWriteFromBefore(t *testing.T) {
 		"briefly, after a quiet spell": {10 * time.Minute, 300 * time.Millisecond, []string{"b", "c"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withStoppedClocks(t, everyCheck, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
+			withStoppedClocks(t, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
 				time.Sleep(tc.idle)
 				sent := b.server.readClock()
-				if !b.format6 { // There any pause voids a deadline. Here it must outlast what is left of the write's second.
-					time.Sleep(time.Second - tc.pause + 50*time.Millisecond)
-				}
+				time.Sleep(time.Second - tc.pause + 50*time.Millisecond) // The pause must outlast what is left of the write's second.
 				pause(tc.pause, tc.running...)
 				if err := b.putAs(r, sent); rpc.CodeOf(err) != rpc.Expired {
 					b.Errorf("it got %v", err)
@@ -129,7 +114,7 @@ func TestAnOwnerWhoseClocksBothStoodStillTakesNoWriteFromBefore(t *testing.T) {
 }
 
 func TestAReadAfterAPauseOfAllClocksOvertakesNoPendingWrite(t *testing.T) {
-	withStoppedClocks(t, everyCheck, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
+	withStoppedClocks(t, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
 		b.slowDisks(500 * time.Millisecond)
 		written := b.start(r, partition.Writes, hullRow, time.Second, putting(hullRow))
 		time.Sleep(10 * time.Millisecond)
@@ -151,7 +136,7 @@ func TestNoOverdueWriteFollowsANewerOne(t *testing.T) {
 	for name, silent := range map[string][]string{"the quicker replica was paused too": {"c"}, "none is in reach": {"b", "c"}} {
 		for where, wasRunning := range map[string]bool{"it lay in a socket": false, "it was running": true} {
 			t.Run(name+"/"+where, func(t *testing.T) {
-				withStoppedClocks(t, everyCheck, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
+				withStoppedClocks(t, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
 					sendOld := func() func() (string, error) {
 						defer time.Sleep(time.Millisecond)
 						return b.start(r, partition.Writes, leithRow, time.Second, func(tx partition.Tx) string {
@@ -193,7 +178,7 @@ func TestNoOverdueWriteFollowsANewerOne(t *testing.T) {
 func TestAPausedOwnerTakesNotEvenOneWriteBeforeTwoRacksHaveBeenHeard(t *testing.T) {
 	for name, silent := range map[string][]string{"the quicker replica was paused too": {"c"}, "none is in reach": {"b", "c"}} {
 		t.Run(name, func(t *testing.T) {
-			withStoppedClocks(t, everyCheck, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
+			withStoppedClocks(t, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
 				pause(time.Minute, silent...)
 				for _, node := range silent {
 					b.network.Isolate(node)
@@ -214,7 +199,7 @@ func TestAPausedOwnerWhoseReplicasAreAwayHidesNoWriteThatShowsLater(t *testing.T
 	for name, silent := range map[string][]string{"one is in reach": {"c"}, "none is": {"b", "c"}} {
 		for where, runsFor := range map[string]time.Duration{"it was pending": 0, "it was running": 300 * time.Millisecond} {
 			t.Run(name+"/"+where, func(t *testing.T) {
-				withStoppedClocks(t, everyCheck, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
+				withStoppedClocks(t, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
 					b.slowDisks(50 * time.Millisecond)
 					written := b.start(r, partition.Writes, hullRow, time.Second, func(tx partition.Tx) string {
 						time.Sleep(runsFor)
@@ -243,7 +228,7 @@ func TestAPausedOwnerWhoseReplicasAreAwayHidesNoWriteThatShowsLater(t *testing.T
 
 // The replicas have answered before the pause, and the write hears them after it. The manager confirms the read between.
 func TestAPausedOwnerHidesNoWriteWhoseAnswersWereOnTheirWay(t *testing.T) {
-	withStoppedClocks(t, everyCheck, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
+	withStoppedClocks(t, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
 		read := func() (string, error) {
 			return b.start(r, partition.Reads, hullRow, time.Minute, getting(hullRow, time.Time{}))()
 		}
@@ -268,7 +253,7 @@ func TestAPausedOwnerHidesNoWriteWhoseAnswersWereOnTheirWay(t *testing.T) {
 }
 
 func TestTheManagerAloneConfirmsReadsOnceNoWriteIsInTime(t *testing.T) {
-	withStoppedClocks(t, everyCheck, func(b *bench, r *Range, _ func(time.Duration, ...string)) {
+	withStoppedClocks(t, func(b *bench, r *Range, _ func(time.Duration, ...string)) {
 		b.network.Isolate("b")
 		b.network.Isolate("c")
 		for range 100 { // They never stop.
@@ -281,25 +266,10 @@ func TestTheManagerAloneConfirmsReadsOnceNoWriteIsInTime(t *testing.T) {
 	})
 }
 
-func TestAReadFromAFrontEndThatWasPausedIsTurnedBack(t *testing.T) {
-	withBench(t, 0, trueTime, func(b *bench) {
-		r, sent := b.open(), b.server.readClock()
-		get := &partition.Command{Op: 0x7f, Effect: partition.Reads, Run: func(partition.Tx, partition.Request) ([]byte, error) { return nil, nil }}
-		b.server.commands[get.Op] = get
-		envelope := partition.Envelope{Assignment: r.assignment, Op: get.Op, Attempt: partition.Attempt{Sent: sent, Timeout: time.Second}, Request: partition.Request{Key: leithRow}}
-		for _, want := range []rpc.Code{rpc.OK, rpc.Expired} {
-			time.Sleep(5 * time.Second)
-			if _, err := b.server.config.Endpoint.Peer(serverAddr).Call(b.Context(), partition.Execute, envelope.AppendHead(nil), nil); rpc.CodeOf(err) != want {
-				b.Errorf("got %v, and not code %d", err, want)
-			}
-		}
-	})
-}
-
 // No write goes ahead until two racks have been heard, the first time that one is away or the second.
 // The manager moves a range away from a cut link only if its log is stuck.
 func TestALogIsFoundToBeStuckThoughNoWriteMayGoAhead(t *testing.T) {
-	withStoppedClocks(t, everyCheck, func(b *bench, r *Range, _ func(time.Duration, ...string)) {
+	withStoppedClocks(t, func(b *bench, r *Range, _ func(time.Duration, ...string)) {
 		put := func() error { return b.putAs(r, b.server.readClock()) }
 		b.must(put())
 		b.network.Isolate("c")
@@ -326,9 +296,9 @@ func TestALogIsFoundToBeStuckThoughNoWriteMayGoAhead(t *testing.T) {
 // A router has a write dead a margin before it gives up on it. The write hears the replicas with a moment to live.
 func TestAnOwnerThatWasPausedBrieflyTakesNoWriteThatWasGivenUpOn(t *testing.T) {
 	const margin, moment = 250 * time.Millisecond, 30 * time.Millisecond
-	for latency, each := range map[time.Duration]map[string]checks{35 * time.Millisecond: everyCheck, 200 * time.Millisecond: deadlineClocks} {
+	for _, latency := range []time.Duration{35 * time.Millisecond, 200 * time.Millisecond} {
 		t.Run(fmt.Sprint("a round trip takes ", 2*latency), func(t *testing.T) {
-			withStoppedClocks(t, each, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
+			withStoppedClocks(t, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
 				b.network.SetLatency(func(from, to string) time.Duration {
 					if from == "b" || from == "c" || to == "b" || to == "c" {
 						return latency
@@ -336,7 +306,7 @@ func TestAnOwnerThatWasPausedBrieflyTakesNoWriteThatWasGivenUpOn(t *testing.T) {
 					return 0
 				})
 				time.Sleep(time.Minute + time.Second)
-				report := b.server.reportClock(partition.ClockReading{})
+				report := b.server.reportClock()
 				time.Sleep(time.Second - 2*latency - moment)
 				pause(margin+report.ReplicaRoundTrip+moment, "b", "c")
 				if err := b.putAs(r, report.Reading); rpc.CodeOf(err) != rpc.Expired {
@@ -352,14 +322,14 @@ func TestAnOwnerThatWasPausedBrieflyTakesNoWriteThatWasGivenUpOn(t *testing.T) {
 func TestOnlyAPauseOfEveryMachineThatAWriteMeetsGoesUnseen(t *testing.T) {
 	for _, heard := range []string{"", "front", coordinatorAddr, "a", "b", "c"} {
 		t.Run("running: "+heard, func(t *testing.T) {
-			withStoppedClocks(t, deadlineClocks, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
+			withStoppedClocks(t, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
 				b.listen(b.Context(), "front")
 				sent, want := b.server.readClock(), rpc.OK
 				if heard == "" {
 					pause(time.Minute)
 				} else {
 					pause(time.Minute, heard)
-					must.Get(partition.ReadClock.Call(b.Context(), b.endpoints[heard].Peer(serverAddr), partition.ClockReading{}))
+					must.Get(partition.ReadClock.Call(b.Context(), b.endpoints[heard].Peer(serverAddr), rpc.None{}))
 					want = rpc.Expired
 				}
 				if err := b.putAs(r, sent); rpc.CodeOf(err) != want {
@@ -373,7 +343,7 @@ func TestOnlyAPauseOfEveryMachineThatAWriteMeetsGoesUnseen(t *testing.T) {
 
 // Front-ends judge signatures by the time that the accounts' owner tells them, and they may have run through its pause.
 func TestAPausedOwnerSaysHowFarItsTimeMayBeBehind(t *testing.T) {
-	withStoppedClocks(t, deadlineClocks, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
+	withStoppedClocks(t, func(b *bench, r *Range, pause func(time.Duration, ...string)) {
 		expect := func(when string, behind, uncertainty time.Duration) {
 			_, err := b.start(r, partition.Reads, leithRow, time.Hour, func(tx partition.Tx) string {
 				present, got := tx.Present()

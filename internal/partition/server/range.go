@@ -40,7 +40,6 @@ type Range struct {
 	accounts *credit.Accounts // Guarded by the server's creditor.
 	latches  latches
 	load     loadMeter
-	format6  rangeFormat6
 
 	replaying       atomic.Pointer[client.Set] // For heartbeats, which report the progress of a replay.
 	inheritedExpiry ticks                      // No row that the range inherited expires earlier. Only the opening uses it.

@@ -25,7 +25,7 @@ func (s *Server) receiveReserve(call rpc.Call, body []byte) {
 	now := s.clock.uptime()
 	j.claim, j.takesCredit = j.request.Claim(now, now+timeout), true
 	j.claim.Size, j.claim.Asks = bytes, true
-	j.enterBudget((*ask)(j), j.demandInFormat6(envelope.Demand))
+	j.enterBudget((*ask)(j), envelope.Demand)
 }
 
 func (a *ask) creditDecided() {
@@ -44,10 +44,7 @@ func (a *ask) creditDecided() {
 		return
 	}
 	id, grant := j.r.server.credit.reserve(&j.claim)
-	if !j.format6.takesNoGrant {
-		j.call = j.call.WithCredit(uint64(grant))
-	}
-	j.call.Reply(wire.AppendUint(nil, uint64(id)))
+	j.call.WithCredit(uint64(grant)).Reply(wire.AppendUint(nil, uint64(id)))
 }
 
 func (s *Server) receiveCancel(call rpc.Call, body []byte) {

@@ -60,9 +60,6 @@ func beginTx(j *job, now time.Duration) *tx {
 		return t
 	}
 	t.standings = j.r.versions.standings.Load()
-	if j.format6.applies {
-		j.beginInFormat6(j.r.server.readClock().Uptime)
-	}
 	return t
 }
 
@@ -71,9 +68,6 @@ func (t *tx) beginRead() {
 	r, j := t.r, t.job
 	now := r.server.readClock()
 	j.ownership.ranAt = now.Uptime
-	if j.format6.applies {
-		j.beginInFormat6(now.Uptime)
-	}
 	if j.ownership.unclocked {
 		t.inTime = r.active.inTime(j.request.Key, now.Uptime)
 	}

@@ -26,14 +26,6 @@ func (b *bench) withFlushedRows(t *testing.T, test func(r *Range, logs []stream.
 	}, func(s *Server) { s.values.limits.BusyBytesPerSecond = 100 })
 }
 
-func TestNoValueIsLeftInTheLogAtFormat6(t *testing.T) {
-	(&bench{checks: checks{format6: true}}).withFlushedRows(t, func(r *Range, _ []stream.Extent) {
-		if retained := r.tree.Stats().RetainedBytes; retained > 0 {
-			t.Errorf("tables point into %d bytes of log", retained)
-		}
-	})
-}
-
 func TestARetainedLogLastsAsLongAsAReadThatMayNeedIt(t *testing.T) {
 	b := new(bench)
 	b.withFlushedRows(t, func(r *Range, logs []stream.Extent) {

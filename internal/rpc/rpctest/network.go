@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/loop"
 	"strake/internal/rpc"
 	"strake/internal/wait"
@@ -33,31 +32,19 @@ type Network struct {
 	handshakes map[string]time.Duration
 	links      map[string]*link // Those that are narrow.
 	latency    func(from, to string) time.Duration
-	format     format.Version
 }
 
 type route struct{ from, to string }
 
 // NewNetwork makes a network without faults.
 func NewNetwork() *Network {
-	return &Network{listeners: map[string]*listener{}, handshakes: map[string]time.Duration{}, links: map[string]*link{}, mended: make(chan struct{}), format: format.Newest}
-}
-
-// WithFormat gives each endpoint that is made from now on a gate of its own, which begins at that format.
-func (n *Network) WithFormat(version format.Version) *Network {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.format = version
-	return n
+	return &Network{listeners: map[string]*listener{}, handshakes: map[string]time.Duration{}, links: map[string]*link{}, mended: make(chan struct{})}
 }
 
 // Endpoint makes an endpoint that listens at addr, in place of any earlier one,
 // until it is closed or the test ends.
 func (n *Network) Endpoint(t testing.TB, addr string, beforeListening ...func(*rpc.Endpoint)) *rpc.Endpoint {
 	endpoint := rpc.NewEndpoint(addr, host{n, addr}, slog.New(slog.DiscardHandler))
-	n.mu.Lock()
-	endpoint.SetFormat(format.NewGate(n.format))
-	n.mu.Unlock()
 	for _, setUp := range beforeListening {
 		setUp(endpoint)
 	}

@@ -23,7 +23,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/health"
 	"strake/internal/loop"
 	"strake/internal/rpc"
@@ -45,7 +44,6 @@ const (
 type Config struct {
 	Self     rpc.Node
 	Endpoint *rpc.Endpoint
-	Format   *format.Gate // Nil for the newest.
 	Leader   rpc.Caller
 	Health   *health.Monitor // If nil, the client knows only what its own failed calls show.
 	Window   *window.Window  // The node's. If nil, the client has one of its own.
@@ -75,7 +73,6 @@ type Client struct {
 	locationHint locations // What Learn was last told, where that differs. Either may be the older.
 	sets         sync.Map  // Its keys are the *Set that have not ended.
 	clockPeers   sync.Map  // From rpc.Node to *clockPeer.
-	pauses       pauses
 	nodeStamps   nodeStamps
 	suspects     suspects
 	rounds       rounds

@@ -36,7 +36,6 @@ type clockPeer struct {
 	client     *Client
 	peer       *rpc.Peer
 	node, rack string
-	clockPeer  comparedClock
 
 	mu                  sync.Mutex
 	dueAt, measuredAt   time.Duration // As Client.uptime.
@@ -57,10 +56,6 @@ func (c *Client) clockPeerOn(node rpc.Node) *clockPeer {
 
 // exchangeIfDue tells the node this process's clock, and times the call.
 func (p *clockPeer) exchangeIfDue() {
-	if !p.client.config.Format.Finalized() {
-		p.askClockPeerIfDue()
-		return
-	}
 	asked := p.client.uptime()
 	p.mu.Lock()
 	due := asked >= p.dueAt

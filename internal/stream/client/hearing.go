@@ -22,8 +22,8 @@ type hearing struct {
 	racks []string
 }
 
-// ask calls p by the given means, unless it has been asked already.
-func (h *hearing) ask(p *clockPeer, call func(*clockPeer, *hearing)) {
+// ask calls p on the control lane, unless it has been asked already.
+func (h *hearing) ask(p *clockPeer) {
 	h.mu.Lock()
 	isNew := !slices.Contains(h.asked, p)
 	if isNew {
@@ -31,7 +31,7 @@ func (h *hearing) ask(p *clockPeer, call func(*clockPeer, *hearing)) {
 	}
 	h.mu.Unlock()
 	if isNew {
-		call(p, h)
+		p.hearBy(readClock, h)
 	}
 }
 
@@ -54,8 +54,6 @@ func (h *hearing) hasEnough() bool {
 	return len(h.racks) >= h.wanted
 }
 
-func (p *clockPeer) hear(h *hearing) { p.hearBy(readClock, h) }
-
 // hearWithData costs no packet of its own while there are requests or appends for the node, but may wait behind them.
 func (p *clockPeer) hearWithData(h *hearing) { p.hearBy(stream.ReadStamp, h) }
 
@@ -64,12 +62,12 @@ func (p *clockPeer) hearBy(method rpc.Method, h *hearing) {
 }
 
 // HearAnotherRack reports whether any node in another rack that has held one of this client's logs
-// has answered, within maxConfirmWait. It needs format 7.
+// has answered, within maxConfirmWait.
 func (c *Client) HearAnotherRack(ctx context.Context) bool {
 	news := wait.NewSignal()
 	h := &hearing{wanted: 1, enough: news.Notify}
 	for _, p := range c.clockPeers.Range {
-		h.ask(p.(*clockPeer), (*clockPeer).hear)
+		h.ask(p.(*clockPeer))
 	}
 	_, heard := wait.Within(ctx, news, maxConfirmWait)
 	return heard
@@ -85,9 +83,19 @@ type ReplicaWaiter interface {
 	HeardReplicas()
 }
 
-// AwaitReplicas begins a wait, and returns at once. It needs format 7.
+// AwaitReplicas begins a wait, and returns at once.
 func (l *Log) AwaitReplicas(waiter ReplicaWaiter) {
-	l.awaitRacks(&l.replicaWaits, (*clockPeer).hearWithData, (*clockPeer).hear, waiter)
+	g := &l.replicaWaits
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.wait == nil {
+		w := &replicaWait{log: l, gathering: g}
+		w.wanted, w.enough, w.racks = clockRacks, w.task.Wake, w.fewRacks[:0]
+		w.task.Init(l.set.client.config.Endpoint.Loops(), loop.Receive, w)
+		w.task.WakeIn(loop.Commit)
+		g.wait = w
+	}
+	g.wait.waiters = append(g.wait.waiters, waiter)
 }
 
 // gatheringWait holds the wait that has yet to make its calls. Only that one may be
@@ -102,25 +110,11 @@ type replicaWait struct {
 	hearing
 	task loop.Task
 
-	log             *Log
-	gathering       *gatheringWait // Nil once the calls have been made.
-	call, callAgain func(*clockPeer, *hearing)
-	waiters         []ReplicaWaiter // Less those that have been told.
-	began           time.Time
-	fewRacks        [clockRacks]string
-}
-
-func (l *Log) awaitRacks(g *gatheringWait, call, callAgain func(*clockPeer, *hearing), waiter ReplicaWaiter) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.wait == nil {
-		w := &replicaWait{log: l, gathering: g, call: call, callAgain: callAgain}
-		w.wanted, w.enough, w.racks = clockRacks, w.task.Wake, w.fewRacks[:0]
-		w.task.Init(l.set.client.config.Endpoint.Loops(), loop.Receive, w)
-		w.task.WakeIn(loop.Commit)
-		g.wait = w
-	}
-	g.wait.waiters = append(g.wait.waiters, waiter)
+	log       *Log
+	gathering *gatheringWait  // Nil once the calls have been made.
+	waiters   []ReplicaWaiter // Less those that have been told.
+	began     time.Time
+	fewRacks  [clockRacks]string
 }
 
 func (w *replicaWait) begin(now time.Time) {
@@ -137,9 +131,9 @@ func (w *replicaWait) callAll(again bool, now time.Time) {
 	var few [stream.Replicas]*clockPeer
 	for _, p := range w.log.clockPeers(few[:0], again) {
 		if again {
-			w.ask(p, w.callAgain)
+			w.ask(p)
 		} else {
-			w.call(p, &w.hearing)
+			p.hearWithData(&w.hearing)
 		}
 	}
 }

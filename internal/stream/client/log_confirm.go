@@ -142,15 +142,12 @@ func (c *confirmation) pollTail(delay time.Duration) (promising bool) {
 	e.announced = e.acknowledged
 	l.mu.Unlock()
 
-	head, asked := wire.Marshal(request), l.set.client.trueUptime()
+	head := wire.Marshal(request)
 	for i, replica := range e.replicas {
 		replica.peer.Send(rpc.Method(stream.ConfirmOwner), head, nil, func(reply rpc.Reply, err error) {
 			var response stream.ConfirmOwnerResponse
 			if err == nil {
 				err = wire.Unmarshal(reply.Body, &response)
-			}
-			if err == nil {
-				replica.clock.compareAsClockPeer(response.Reading(), asked) // First, so that the reader finds it in Missed.
 			}
 			c.answered(p, i, response.Stamp, err)
 		})
@@ -200,6 +197,5 @@ func (c *confirmation) askManager() {
 		c.askingManager.Store(false)
 		return
 	}
-	set.client.noteNoClockPeers() // First, so that the reader finds it.
 	c.confirmed.Store(true)
 }

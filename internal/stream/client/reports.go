@@ -9,7 +9,7 @@ import (
 	"strake/internal/stream"
 )
 
-// AskReports returns those of the extent nodes that answer, and whether all did. It needs format 8, and no manager.
+// AskReports returns those of the extent nodes that answer, and whether all did. It needs no manager.
 func AskReports(ctx context.Context, c *Client) (_ []stream.NodeReport, complete bool) {
 	nodes := c.recallNodes(ctx, new(location))
 	reports := make([]stream.NodeReport, len(nodes))

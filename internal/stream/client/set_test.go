@@ -67,7 +67,8 @@ func TestASetThatHasBeenHandedBackKeepsNothingMore(t *testing.T) {
 		"released": func(set *Set, log *Log, blobs *BlobWriter) error {
 			log.Close()
 			blobs.Close()
-			return set.Release([]byte("root"), nil)
+			_, err := set.HandBack([]byte("root"), nil)
+			return err
 		},
 	} {
 		withOwner(t, func(c *cluster, _ *machine, set *Set) {

@@ -58,10 +58,7 @@ func (c *staleCheck) isStale(l *location) bool {
 func (c *staleCheck) refuses(id stream.ExtentID, r replica) bool {
 	ctx, cancel := context.WithTimeout(c.set.ctx, staleCheckTimeout)
 	defer cancel()
-	var stamp stamps.Stamp
-	if client := c.set.client; client.config.Format.Finalized() {
-		stamp = client.nodeStamps.recent(ctx, r, maxStampAge)
-	}
+	stamp := c.set.client.nodeStamps.recent(ctx, r, maxStampAge)
 	key := replicaOn{id, r.node}
 	if stamp == 0 || stamp != c.before[key] {
 		if _, err := stream.Acknowledged.Call(ctx, r.peer, id); err != nil {

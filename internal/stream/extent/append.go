@@ -122,8 +122,7 @@ func (n *Node) confirmOwner(call rpc.Call, body []byte) {
 		call.Fail(err)
 		return
 	}
-	clock := n.clockReading()
-	call.Reply(wire.Marshal(stream.ConfirmOwnerResponse{Stamp: stamp, ProcessIncarnation: clock.ProcessIncarnation, Uptime: clock.Uptime}))
+	call.Reply(wire.Marshal(stream.ConfirmOwnerResponse{Stamp: stamp}))
 }
 
 func (s *store) confirmOwner(request stream.ConfirmOwnerRequest) (stamps.Stamp, error) {

@@ -12,7 +12,6 @@ import (
 
 	"strake/internal/disk"
 	"strake/internal/disk/disktest"
-	"strake/internal/format"
 	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
 	"strake/internal/stream"
@@ -36,7 +35,6 @@ type rig struct {
 	endpoint *rpc.Endpoint
 	random   *rand.Rand
 	limits   Limits
-	format   *format.Gate
 	node     *Node
 	stop     func() // Stops the node, if it runs, with the power still on.
 
@@ -80,7 +78,7 @@ func (r *rig) start() {
 	r.t.Helper()
 	tree, err := r.disk.Mount()
 	r.ok(err)
-	node, err := Open(Config{Self: r.self, Disks: []Disk{{FS: tree}}, Endpoint: r.endpoint, Leader: r, Log: quiet, ProcessIncarnation: r.random.Uint64(), Limits: r.limits, Format: r.format})
+	node, err := Open(Config{Self: r.self, Disks: []Disk{{FS: tree}}, Endpoint: r.endpoint, Leader: r, Log: quiet, ProcessIncarnation: r.random.Uint64(), Limits: r.limits})
 	r.ok(err)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

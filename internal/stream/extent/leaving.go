@@ -3,7 +3,6 @@ package extent
 import (
 	"slices"
 
-	"strake/internal/format"
 	"strake/internal/stream"
 )
 
@@ -14,7 +13,7 @@ import (
 // CanDrain reports whether a disk can be emptied. One that has failed cannot, but one that hangs may answer again.
 func (n *Node) CanDrain(name string) bool {
 	s := n.storeNamed(name)
-	return s != nil && !s.health.hasFailed() && n.config.Format.AtLeast(format.V8)
+	return s != nil && !s.health.hasFailed()
 }
 
 // Drain has a disk emptied if it can be, and reports whether it must stay for that. It is to be called until the disk may go.

@@ -34,10 +34,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"strake/internal/coordinator"
-	"strake/internal/format"
 	"strake/internal/health"
 	"strake/internal/loop"
 	"strake/internal/membership"
@@ -52,7 +50,6 @@ type Config struct {
 	Self     rpc.Node
 	Disks    []Disk
 	Endpoint *rpc.Endpoint
-	Format   *format.Gate // Nil for the newest.
 	Leader   rpc.Caller
 	Window   *window.Window // The node's. If nil, the extent node has one of its own.
 	Log      *slog.Logger
@@ -68,8 +65,6 @@ type Config struct {
 
 	// Limits left at zero have their defaults. They apply to each disk.
 	Limits Limits
-
-	Uptime func() time.Duration // The clock that writers read at format 6. If nil, it is the monotonic one.
 
 	// OnEncoded, if not nil, is given each payload of a fragment before its checksums are made. Fault checkers spoil it.
 	OnEncoded func(payload []byte)
@@ -117,15 +112,11 @@ type Node struct {
 func Open(config Config) (*Node, error) {
 	config.ProcessIncarnation = cmp.Or(config.ProcessIncarnation, rand.Uint64())
 	config.Log = cmp.Or(config.Log, slog.Default())
-	if config.Uptime == nil {
-		opened := time.Now()
-		config.Uptime = func() time.Duration { return time.Since(opened) }
-	}
 	if config.Window == nil {
 		config.Window = window.New(config.Endpoint)
 	}
 	config.stamp = newStamp()
-	config.pacer = coordinator.NewPacer(stream.HeartbeatInterval, config.Leader, config.Format)
+	config.pacer = coordinator.NewPacer(stream.HeartbeatInterval, config.Leader, config.Endpoint.Format())
 	n := &Node{config: config, nodeListChanged: wait.NewSignal(), changing: wait.NewSlots(1), fetchingNodeList: wait.NewSlots(1)}
 	n.config.stats = n.Stats
 	n.proving = wait.NewSlots(maxRunningProofs)
@@ -148,7 +139,6 @@ func (n *Node) register() {
 	endpoint.Handle(rpc.Method(stream.ConfirmOwner), n.confirmOwner)
 	endpoint.Handle(stream.ReadCached, n.receiveCachedRead)
 	endpoint.Handle(stream.ReadStamp, n.config.stamp.serve)
-	endpoint.Handle(rpc.Method(stream.ReadClock), n.readClock)
 	endpoint.Handle(health.SyncProbe, n.answerSyncProbe)
 	serve(n, stream.Acknowledged, n.acknowledged)
 	serve(n, stream.Suspect, n.suspect)

@@ -10,7 +10,6 @@ import (
 
 	"strake/internal/admission"
 	"strake/internal/disk"
-	"strake/internal/format"
 	"strake/internal/stream/extent/journal"
 	"strake/internal/wait"
 )
@@ -39,7 +38,6 @@ type reclaimer struct {
 	health *diskHealth
 	space  *diskSpace
 	limits Limits
-	format *format.Gate
 	log    *slog.Logger
 
 	// table.mu guards this.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"strake/internal/admission"
-	"strake/internal/format"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -197,7 +196,7 @@ func (s *store) status() stream.DiskStatus {
 	status := stream.DiskStatus{
 		Name: s.name, Volume: s.volume, Opening: s.opening, Mendings: s.table.mendings, ScrubbedAt: s.scrubber.scrubbedAt.Load(),
 		Unlisted: s.unlisted.Load(), UsedBytes: s.table.fileBytes + journalBytes, FreeBytes: max(0, s.space.freeBytes-s.limits.ReserveBytes),
-		ForLogs: s.forLogs.Load() && s.node.Format.AtLeast(format.V8),
+		ForLogs: s.forLogs.Load(),
 	}
 	if s.leaving.Load() {
 		status.FreeBytes = 0

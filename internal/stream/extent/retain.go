@@ -81,7 +81,7 @@ func (p retention) mustMove(l journaledLog, below uint64) []piece {
 // planRetention decides about the retained segments, and those of filled with numbers below the given one.
 func (c *reclaimer) planRetention(filled []journal.Segment, below uint64) retention {
 	retained := c.io.journal.Retained()
-	leaving := slices.DeleteFunc(slices.Clone(filled), func(s journal.Segment) bool { return s.Number >= below || !c.format.Finalized() })
+	leaving := slices.DeleteFunc(slices.Clone(filled), func(s journal.Segment) bool { return s.Number >= below })
 	if len(retained)+len(leaving) == 0 {
 		return retention{}
 	}

@@ -10,7 +10,7 @@ import (
 
 func TestTheScrubFindsDamageInARetainedLog(t *testing.T) {
 	for _, appends := range []int{1000, 1100} {
-		withRetention(t, 1, nil, func(r *rig, want logs) {
+		withRetention(t, 1, func(r *rig, want logs) {
 			r.stop()
 			r.limits.JournalBytes = 64 << 20
 			r.start()
@@ -32,7 +32,7 @@ func TestTheScrubFindsDamageInARetainedLog(t *testing.T) {
 }
 
 func TestARetainedSegmentThatVanishesIsNoticed(t *testing.T) {
-	withRetention(t, 1, nil, func(r *rig, want logs) {
+	withRetention(t, 1, func(r *rig, want logs) {
 		r.writeLogs(want, 1)
 		time.Sleep(2 * smallLimits.JournalAge)
 		files, err := r.tree.List("journal")

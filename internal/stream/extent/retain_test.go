@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"strake/internal/disk"
-	"strake/internal/format"
 	"strake/internal/stream"
 	"strake/internal/stream/extent/journal"
 )
@@ -17,10 +16,10 @@ import (
 // logs is what each of a node's logs should hold.
 type logs map[stream.ExtentID][]byte
 
-func withRetention(t *testing.T, seed uint64, gate *format.Gate, test func(r *rig, want logs)) {
+func withRetention(t *testing.T, seed uint64, test func(r *rig, want logs)) {
 	withRig(t, seed, func(r *rig) {
 		r.stop()
-		r.limits.RetainedShare, r.format = 0, gate
+		r.limits.RetainedShare = 0
 		r.start()
 		test(r, logs{})
 	})
@@ -55,7 +54,7 @@ func (r *rig) wantLogs(want logs) {
 }
 
 func TestSealedLogsAreNotWrittenAgain(t *testing.T) {
-	withRetention(t, 1, nil, func(r *rig, want logs) {
+	withRetention(t, 1, func(r *rig, want logs) {
 		r.writeLogs(want, 1, 2)
 		time.Sleep(2 * smallLimits.JournalAge)
 		if stats := r.node.Stats(); stats.RetainedBytes == 0 || stats.SpilledBytes > 10_000 {
@@ -77,7 +76,7 @@ func TestSealedLogsAreNotWrittenAgain(t *testing.T) {
 }
 
 func TestALogThatLastsBecomesAFile(t *testing.T) {
-	withRetention(t, 1, nil, func(r *rig, want logs) {
+	withRetention(t, 1, func(r *rig, want logs) {
 		r.writeLogs(want, 1)
 		time.Sleep(2 * retainedAgeFactor * smallLimits.JournalAge)
 		if stats := r.node.Stats(); stats.RetainedBytes > 0 || stats.SpilledBytes == 0 {
@@ -88,18 +87,8 @@ func TestALogThatLastsBecomesAFile(t *testing.T) {
 	})
 }
 
-func TestNoSegmentIsRetainedAtFormat6(t *testing.T) {
-	withRetention(t, 1, format.NewGate(format.Oldest), func(r *rig, want logs) {
-		r.writeLogs(want, 1)
-		time.Sleep(2 * smallLimits.JournalAge)
-		if retained := r.node.Stats().RetainedBytes; retained > 0 {
-			t.Fatalf("%d bytes are retained", retained)
-		}
-	})
-}
-
 func TestADamagedIndexIsDamageToItsLogs(t *testing.T) {
-	withRetention(t, 1, nil, func(r *rig, want logs) {
+	withRetention(t, 1, func(r *rig, want logs) {
 		r.writeLogs(want, 1)
 		time.Sleep(2 * smallLimits.JournalAge)
 		r.tamper(func(tree disk.FS) {
@@ -117,7 +106,7 @@ func TestADamagedIndexIsDamageToItsLogs(t *testing.T) {
 
 // Until the spill has been noted, a restart looks for the log in the segments.
 func TestPowerIsCutAsSparseSegmentsAreDiscarded(t *testing.T) {
-	withRetention(t, 1, nil, func(r *rig, want logs) {
+	withRetention(t, 1, func(r *rig, want logs) {
 		var ids []stream.ExtentID
 		for id := range stream.ExtentID(20) {
 			ids = append(ids, 1+id)
@@ -139,7 +128,7 @@ func TestPowerIsCutAsSparseSegmentsAreDiscarded(t *testing.T) {
 
 func TestPowerCutsWhileSegmentsAreRetainedAndRecycled(t *testing.T) {
 	for seed := range uint64(20) {
-		withRetention(t, seed, nil, func(r *rig, want logs) {
+		withRetention(t, seed, func(r *rig, want logs) {
 			for round := range stream.ExtentID(8) {
 				r.disk.SetLatency(5 * time.Millisecond)
 				open := 100 + round

@@ -160,7 +160,6 @@ func (s *store) connect(j *journal.Journal) {
 	s.reader = newReader(s.life, s.io, s.table, s.scrubber.queueCheck)
 	s.reclaimer = &reclaimer{
 		life: s.life, fs: s.fs, io: s.io, writer: s.journalWriter, table: s.table, health: s.health, space: s.space, limits: s.limits, log: s.log,
-		format: s.node.Format,
 	}
 	s.copier = &copier{
 		self: s.node.Self.ID, endpoint: s.node.Endpoint, window: s.node.Window, life: s.life, fs: s.fs, io: s.io, table: s.table, health: s.health, space: s.space, log: s.log,

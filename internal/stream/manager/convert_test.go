@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"strake/internal/disk/disktest"
-	"strake/internal/format"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 )
@@ -78,18 +77,16 @@ func TestTooFewRacksAreRefused(t *testing.T) {
 	})
 }
 
+// A cluster that was founded at format 6 has sets, and no record of a policy.
 func TestAnUpgradedClusterWaitsToBeTold(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		o, gate := newLeaderState(t), format.NewGate(format.Oldest)
+		o := newLeaderState(t)
 		t.Cleanup(func() { o.client.Close(); o.endpoint.Close(); time.Sleep(time.Minute) })
-		o.service.config.Format, o.service.config.NoMirror = gate, true
-		o.newTerm()
-		o.must(o.manager.Relink(nil, []stream.SetID{firstSet}))
-		if _, err := try(o, stream.SetErasure, stream.NewErasurePolicy(stream.ErasureOn, 0)); !strings.Contains(fmt.Sprint(err), "strake upgrade finalize") {
-			t.Errorf("got %v", err)
-		}
-		call(o, stream.SetErasure, stream.NewErasurePolicy(stream.ErasureOff, 0))
-		gate.Finalize()
+		o.service.config.NoMirror = true
+		term := o.store.Begin(t.Context())
+		founded := &set{id: firstSet}
+		term.Submit(founded.op(), founded.rootsOp(), founded.linksOp())
+		o.must(term.Sync(t.Context()))
 		if o.newTerm(); o.status().Erasure.Policy != (stream.ErasurePolicy{}) {
 			t.Errorf("it has recorded %+v", o.status().Erasure.Policy)
 		}

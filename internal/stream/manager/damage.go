@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"strake/internal/format"
 	"strake/internal/stream"
 )
 
@@ -16,7 +15,7 @@ const maxStoredDamage = 4096
 
 // storeDamage brings the list in a node's record up to date.
 func (nt *nodeTracker) storeDamage(n *node) {
-	if len(n.damaged)+len(n.storedDamage) == 0 || !nt.format.AtLeast(format.V8) {
+	if len(n.damaged)+len(n.storedDamage) == 0 {
 		return
 	}
 	ids := slices.Sorted(maps.Keys(n.damaged))

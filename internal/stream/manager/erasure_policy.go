@@ -10,7 +10,7 @@ import (
 
 // setDefaultPolicy records the policy of a new cluster. One that was founded at format 6 waits to be told.
 func (cv *converter) setDefaultPolicy() {
-	if len(cv.meta.nodes)+len(cv.meta.sets) == 0 && cv.meta.policy == (stream.ErasurePolicy{}) && cv.format.Finalized() {
+	if len(cv.meta.nodes)+len(cv.meta.sets) == 0 && cv.meta.policy == (stream.ErasurePolicy{}) {
 		cv.meta.policy = stream.NewErasurePolicy(stream.ErasureAuto, stream.DefaultErasureAfter)
 		cv.term.Submit(policyOp(cv.meta.policy))
 	}
@@ -24,8 +24,6 @@ func (cv *converter) setPolicy(ctx context.Context, policy stream.ErasurePolicy)
 		switch off := policy.Mode == stream.ErasureOff; {
 		case policy == cv.meta.policy || off && cv.meta.policy == stream.ErasurePolicy{}:
 			return nil
-		case !cv.format.Finalized():
-			return rpc.Errorf(rpc.Invalid, "the previous release cannot read coded extents; run strake upgrade finalize first")
 		case policy.Mode == stream.ErasureOn && policy.Mode.CodeFor(cv.racks()) == stream.NoCode:
 			return rpc.Errorf(rpc.Invalid, "erasure coding needs at least %d racks, and the cluster has %d: on fewer, no code is as durable as three copies",
 				stream.Code3Plus3.Width(), cv.racks())

@@ -114,7 +114,7 @@ func (rc *reconciler) admit(n *node, held []stream.ReplicaState) {
 			})
 		} else if !n.admitted {
 			joining = true
-			if rc.format.Finalized() && !rc.noMirror { // At format 6 a node joins with its record.
+			if !rc.noMirror {
 				n.stage = pending
 			}
 			rc.term.Submit(n.op())

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"strake/internal/coordinator"
-	"strake/internal/format"
 	"strake/internal/rpc"
 	"strake/internal/stream"
 	"strake/internal/stream/mirror"
@@ -28,7 +27,6 @@ type leadership struct {
 	mirror   *mirror.Mirror
 	endpoint *rpc.Endpoint
 	shutOut  func(id string) bool
-	format   *format.Gate
 	noMirror bool
 	log      *slog.Logger
 

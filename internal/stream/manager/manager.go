@@ -71,7 +71,7 @@ type Manager struct {
 }
 
 func newManager(config Config, meta *metadata) *Manager {
-	l := &leadership{endpoint: config.Endpoint, shutOut: config.ShutOut, format: config.Format, noMirror: config.NoMirror, log: config.Log}
+	l := &leadership{endpoint: config.Endpoint, shutOut: config.ShutOut, noMirror: config.NoMirror, log: config.Log}
 	m := &Manager{leadership: l, meta: meta, pulse: make(chan struct{}), healthChanged: wait.NewSignal()}
 	m.assessor = &assessor{meta: meta, onAssessed: m.queueWork, behind: wait.NewSignal()}
 	m.tracker = newNodeTracker(l, meta, m.assessor, cmp.Or(config.Health, new(health.Detector)))

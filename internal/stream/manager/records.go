@@ -37,7 +37,7 @@ const (
 	idsRecord     = "7-ids"
 	pinRecord     = "8-pin"
 	erasureRecord = "9-erasure"
-	tenureRecord  = "a-tenure" // It needs format 8.
+	tenureRecord  = "a-tenure"
 )
 
 func recordKey[Number ~uint64](recordType string, number Number) string {
@@ -66,7 +66,7 @@ func (n *node) op() coordinator.Op {
 	if n.stage == pending || len(n.storedDamage) > 0 {
 		b = wire.AppendBool(b, n.stage == pending)
 	}
-	for _, id := range n.storedDamage { // These need format 8.
+	for _, id := range n.storedDamage {
 		b = wire.AppendUint(b, uint64(id))
 	}
 	return coordinator.Op{Key: recordKey(nodeRecord, n.number), Value: b}

@@ -98,7 +98,7 @@ func nodeIDs(nodes []*node) (ids []string) {
 func (rc *reconciler) recallForgotten(ctx context.Context, n *node, peer *rpc.Peer) error {
 	var needed bool
 	rc.locked(func() {
-		needed = !n.listRead && rc.forgottenBelow() > 0 && rc.format.Finalized() && rc.somePredatesRecovery()
+		needed = !n.listRead && rc.forgottenBelow() > 0 && rc.somePredatesRecovery()
 		n.listRead = !needed
 	})
 	if !needed {

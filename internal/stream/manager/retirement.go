@@ -3,7 +3,6 @@ package manager
 import (
 	"slices"
 
-	"strake/internal/format"
 	"strake/internal/stream"
 )
 
@@ -22,7 +21,7 @@ func (jc *joinController) retireReplaced() {
 }
 
 func (jc *joinController) isToRetire(n *node) bool {
-	return n.adminState == stream.Removed && n.admitted && !n.tenure.IsOver() && jc.replaced(n.ID) && jc.format.AtLeast(format.V8)
+	return n.adminState == stream.Removed && n.admitted && !n.tenure.IsOver() && jc.replaced(n.ID)
 }
 
 // shownAdminState has a removal last until a rebuild would know of it.

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 
 	"strake/internal/coordinator"
-	"strake/internal/format"
 	"strake/internal/health"
 	"strake/internal/rpc"
 	"strake/internal/stream"
@@ -14,7 +13,6 @@ import (
 // Config is what a Service needs.
 type Config struct {
 	Endpoint *rpc.Endpoint
-	Format   *format.Gate     // Nil for the newest.
 	Health   *health.Detector // Started for each term before the manager is. If nil, only heartbeats count.
 	Log      *slog.Logger
 
@@ -61,7 +59,6 @@ func NewService(config Config) *Service {
 	salvagerOf := func(m *Manager) *salvager { return m.salvager }
 	reconcilerOf := func(m *Manager) *reconciler { return m.reconciler }
 	coordinator.Serve(endpoint, leaderState, stream.Acquire, ifLatest((*Manager).acquire))
-	coordinator.Serve(endpoint, leaderState, stream.BeginAcquire, ifLatest((*Manager).acquire)) // For format 6.
 	coordinator.Serve(endpoint, leaderState, stream.Preview, (*Manager).preview)
 	coordinator.Serve(endpoint, leaderState, stream.Allocate, ifLatest((*Manager).allocate))
 	coordinator.Serve(endpoint, leaderState, stream.Commit, ifLatest((*Manager).commit))

@@ -35,7 +35,7 @@ const (
 	chunkEntry  entryKind = 2
 	endEntry    entryKind = 3 // All chunks of a snapshot are durable.
 
-	// branchEntry begins each replica that is made after a recovery at format 7. Its Ops are that recovery's ID.
+	// branchEntry begins each replica that is made after a recovery that is in the lineage. Its Ops are that recovery's ID.
 	branchEntry entryKind = 4
 )
 

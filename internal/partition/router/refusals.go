@@ -4,22 +4,11 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
-
-	"strake/internal/partition/credit"
 )
 
-// In format 6 an owner sends no grants. One of an earlier release has no credit either, and refuses what it cannot carry.
-
-// grantInFormat6 is taken to come with each answer. Only the time that this took shows whether requests wait at the owner.
-func grantInFormat6(took time.Duration) credit.Grant {
-	const queueShowsAfter = 250 * time.Millisecond
-	if took >= queueShowsAfter {
-		return credit.NewGrant(0, true)
-	}
-	return credit.NewGrant(1<<20, false)
-}
-
-// An owner's refusal is held for up to half as long as it has been refusing. A front-end paces only
+// Most refusals by an owner bring a smaller grant, and the request then waits for its turn again. The rest go to the
+// client: those of a large body that asked for its turn, and those of a range that is opening or of a full link.
+// Each is held for up to half as long as the route has been refusing. A front-end paces only
 // the crowd that it sees, and hundreds that each see a few would together overload the owner.
 const maxShedPause = time.Second
 
@@ -34,7 +23,7 @@ func (s *shedding) note(now time.Time) time.Duration {
 	return max(0, time.Duration(now.UnixNano()-s.since.Load()))
 }
 
-func (r *Router) holdRefusalInFormat6(e *execution, route *route, refusal error) {
+func (r *Router) holdRefusal(e *execution, route *route, refusal error) {
 	r.leave(e, false)
 	longest := min(route.shedding.note(time.Now())/2, maxShedPause)
 	_ = r.hold(e, route, longest-rand.N(longest/2+1), refusal) // However that ends, the answer is the same.
