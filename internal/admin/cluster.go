@@ -68,9 +68,6 @@ type Cluster struct {
 	Coordinators coordinator.Membership `json:"coordinators"`
 	Nodes        []Node                 `json:"nodes"`
 
-	// Recoveries is the highest number that a rebuild or a forced recovery at format 6 has been given from this directory.
-	Recoveries uint64 `json:"recoveries,omitempty"`
-
 	Dir string `json:"-"` // Where it was loaded from, which need not be where it was made.
 }
 

@@ -32,7 +32,7 @@ type Health struct {
 	Rack         string                      `cbor:"Rack"`
 	Roles        []Role                      `cbor:"Roles"`
 	Version      string                      `cbor:"Version"`
-	NewestFormat format.Version              `cbor:"NewestFormat"`
+	NewestFormat format.Version              `cbor:"Knows,omitempty"`
 	State        health.State                `cbor:"State"`   // As its callers find it.
 	Waiting      string                      `cbor:"Waiting"` // What some role has yet to do before it serves.
 	Traffic      map[rest.Kind]traffic.Stats `cbor:"Traffic"` // Nil but on a front-end.
@@ -40,6 +40,10 @@ type Health struct {
 	CertificateExpiry int64 `cbor:"CertificateExpiry"` // Of the first of its certificates, in Unix seconds; or 0 without TLS.
 
 	Dashboard string `cbor:"Dashboard,omitempty"` // The URL of its admin port.
+
+	// CommonFormat is the newest format that 0.8.0 and the node both know. That release's finalize goes by it, and so
+	// cannot raise a cluster to format 9 without the steps that this needs. Its own nodes give no NewestFormat.
+	CommonFormat format.Version `cbor:"NewestFormat"`
 }
 
 // Ready reports whether a load balancer should send the node requests.
@@ -59,7 +63,7 @@ func (c *Client) probe(ctx context.Context, nodes []NodeStatus) {
 					return
 				}
 				n.Rack, n.Roles, n.Version, n.Traffic = health.Rack, health.Roles, health.Version, health.Traffic
-				n.Dashboard, n.NewestFormat, n.CertificateExpiry = health.Dashboard, health.NewestFormat, timeOrZero(health.CertificateExpiry)
+				n.Dashboard, n.NewestFormat, n.CertificateExpiry = health.Dashboard, max(health.NewestFormat, health.CommonFormat), timeOrZero(health.CertificateExpiry)
 				if health.Waiting != "" {
 					n.State, n.Note, n.presumed = Unready, health.Waiting, false
 				}

@@ -7,7 +7,7 @@ import (
 	"strake/internal/rpc"
 )
 
-// What the leader knows besides its managers' accounts. A leader of the previous release knows neither procedure.
+// What the leader knows besides its managers' accounts.
 var (
 	// AskNotes answers from memory.
 	AskNotes = rpc.Procedure[rpc.None, Notes]{ID: 0x0614, Name: "dashboard.notes"}
@@ -39,13 +39,13 @@ func (c *Client) NoteBackup(ctx context.Context, id string, took time.Duration) 
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	_, err := ask(ctx, c, NoteGoodBackup, GoodBackup{id, took})
-	return c.unlessOldLeader(err)
+	return err
 }
 
 func (c *Client) notes(ctx context.Context) (Notes, error) {
 	notes, err := ask(ctx, c, AskNotes, rpc.None{})
 	notes.LastBackup.Began = notes.LastBackup.Began.UTC()
-	return notes, c.unlessOldLeader(err)
+	return notes, err
 }
 
 // notices are what an operator should know of, though the cluster itself is none the worse for it.

@@ -37,15 +37,12 @@ func (c *Client) ReadMirrorOfBranch(ctx context.Context, id string) (mirror.Find
 
 // NextRecovery describes a recovery that follows every one that an extent node that answers has seen.
 // The coordinators that took part in the last one may all have lost their disks since.
-func (c *Client) NextRecovery(ctx context.Context) (order membership.Order, sure bool, err error) {
+func (c *Client) NextRecovery(ctx context.Context) (membership.Order, error) {
 	return mirror.NextRecovery(ctx, c.Endpoint, c.extentNodes(ctx))
 }
 
 // AllowRecovery has those coordinators go on from the best log that they can reach.
 func (c *Client) AllowRecovery(ctx context.Context, members []coordinator.Member, order membership.Order) error {
-	if !c.Endpoint.Format().Finalized() {
-		return tellEach(ctx, c, members, coordinator.ForceRecovery, order.Number)
-	}
 	return tellEach(ctx, c, members, coordinator.AllowRecovery, order)
 }
 

@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 
-	"strake/internal/format"
 	"strake/internal/rpc"
 )
 
@@ -17,21 +16,18 @@ var (
 	WithdrawRemoval = rpc.Procedure[[]string, rpc.None]{ID: 0x061c, Name: "dashboard.withdraw-removal"}
 )
 
-// AnnounceRemoval calls that procedure, if the cluster has it.
+// AnnounceRemoval calls that procedure.
 func (c *Client) AnnounceRemoval(ctx context.Context, ids []string) (earlier []string, err error) {
 	return askOfRemoval(ctx, c, AnnounceRemoval, ids)
 }
 
-// WithdrawRemoval calls that procedure, if the cluster has it.
+// WithdrawRemoval calls that procedure.
 func (c *Client) WithdrawRemoval(ctx context.Context, ids []string) error {
 	_, err := askOfRemoval(ctx, c, WithdrawRemoval, ids)
 	return err
 }
 
-func askOfRemoval[Response any](ctx context.Context, c *Client, p rpc.Procedure[[]string, Response], ids []string) (none Response, err error) {
-	if !c.Endpoint.Format().AtLeast(format.V8) {
-		return none, nil
-	}
+func askOfRemoval[Response any](ctx context.Context, c *Client, p rpc.Procedure[[]string, Response], ids []string) (Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	return ask(ctx, c, p, ids)

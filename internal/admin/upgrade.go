@@ -44,17 +44,16 @@ func (c *Client) Upgrade(ctx context.Context) (Upgrade, error) {
 	if err := c.AwaitLeader(ctx); err != nil {
 		return Upgrade{}, err
 	}
-	recorded, listErr := ListNodesWithoutExtents.CallWithin(ctx, statusTimeout, c.Leader, rpc.None{})
+	recorded, err := ListNodesWithoutExtents.CallWithin(ctx, statusTimeout, c.Leader, rpc.None{})
+	if err != nil {
+		return Upgrade{}, fmt.Errorf("asking the leader which nodes there are: %w", err)
+	}
 	status, err := c.withNodes(recorded).Status(ctx)
 	if err != nil {
 		return Upgrade{}, err
 	}
 	c.Coordinators(ctx) // For their memberships.
-	u := describeUpgrade(c.Membership.Current().Format, status.Nodes)
-	if listErr != nil && u.Next != 0 { // A leader of the previous release does not know the question, but then there is no Next.
-		return Upgrade{}, fmt.Errorf("asking the leader which nodes there are: %w", listErr)
-	}
-	return u, nil
+	return describeUpgrade(c.Membership.Current().Format, status.Nodes), nil
 }
 
 // withNodes returns a client whose description also lists these nodes. They are listed as front-ends, which Status always probes for their true roles.

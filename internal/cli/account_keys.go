@@ -23,9 +23,6 @@ func showKeys(cmd *cobra.Command, a accounts, args []string) error {
 	if err != nil {
 		return err
 	}
-	if a.requireFinalized(cmd) != nil { // No use is stored until then.
-		return a.show(cmd, found, nil)
-	}
 	use := &keyUse{silent: account.GatherKeyUse(cmd.Context(), frontendsOf(a.client))}
 	for slot, key := range found.Keys {
 		if use.last[slot], err = account.LastUse(cmd.Context(), a.Executor, account.DigestOf(found.Name, key)); err != nil {
@@ -65,9 +62,6 @@ func rotateKey(cmd *cobra.Command, a accounts, args []string) error {
 }
 
 func revokeDelegationKeys(cmd *cobra.Command, a accounts, name string) error {
-	if err := a.requireFinalized(cmd); err != nil {
-		return err
-	}
 	if err := a.withServed(cmd).RevokeDelegationKeys(cmd.Context(), name); err != nil {
 		return err
 	}

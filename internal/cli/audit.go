@@ -85,6 +85,10 @@ func openCluster(ctx context.Context, dir string) (client *admin.Client, done fu
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := checkRunningFormat(ctx, client); err != nil {
+		client.Close()
+		return nil, nil, err
+	}
 	cmd := ctx.Value(runningCommand{}).(*cobra.Command)
 	told := audit(cmd, client, cmd.Flags().Args())
 	return client, func() {

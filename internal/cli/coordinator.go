@@ -128,7 +128,7 @@ Either way epochs and IDs jump, so that none is used twice.`,
 	}
 	return onCluster(cmd, dangerous(cmd, func(cmd *cobra.Command, client *admin.Client, _ []string) error {
 		// This comes first, since it may wait for nodes that are down, and the coordinators may find a leader meanwhile.
-		order, sure, err := client.NextRecovery(cmd.Context())
+		order, err := client.NextRecovery(cmd.Context())
 		if err != nil {
 			return err
 		}
@@ -143,9 +143,6 @@ Either way epochs and IDs jump, so that none is used twice.`,
 		}
 		if quorum := client.Membership.Current().Quorum(); len(waiting) < quorum {
 			return fmt.Errorf("%d coordinators must be running, with empty disks if need be, and %d are", quorum, len(waiting))
-		}
-		if err := numberAtFormat6(client, &order, sure); err != nil {
-			return err
 		}
 		client.TellOfCoordinators(cmd.Context())
 		if err := client.AllowRecovery(cmd.Context(), waiting, order); err != nil {

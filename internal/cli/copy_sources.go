@@ -46,8 +46,5 @@ func (a accounts) changeCopySources(cmd *cobra.Command, name string, add, remove
 	if len(add)+len(remove) == 0 {
 		return a.find(cmd, name)
 	}
-	if err := a.requireFinalized(cmd); err != nil {
-		return account.Account{}, err
-	}
 	return a.ChangeCopySources(cmd.Context(), name, add, remove)
 }

@@ -34,7 +34,7 @@ func onAssignment(verb, short string, change func(account.Registry, context.Cont
 		if err == nil && cmd.Flags().Changed("scope") { // An empty one must not become the whole account.
 			assignment.Scope, err = strings.ToLower(scope), checkScope(assignment.Role, scope)
 		}
-		if err := cmp.Or(err, a.requireFinalized(cmd)); err != nil {
+		if err != nil {
 			return err
 		}
 		changed, err := change(a.withServed(cmd).Registry, cmd.Context(), args[0], assignment)
@@ -80,9 +80,6 @@ func accessCommand() *cobra.Command {
 		if !cmd.Flags().Changed("shared-keys") {
 			found, err := a.find(cmd, args[0])
 			return showAccess(cmd, found, err)
-		}
-		if err := a.requireFinalized(cmd); err != nil {
-			return err
 		}
 		changed, err := a.RefuseKeys(cmd.Context(), args[0], !sharedKeys)
 		return showAccess(cmd, changed, err)

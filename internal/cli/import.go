@@ -13,7 +13,6 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"strake/internal/format"
 	streamclient "strake/internal/stream/client"
 	"strake/internal/tools/importer"
 	"strake/internal/tools/importer/source"
@@ -74,7 +73,7 @@ func (a accounts) importConfig(cmd *cobra.Command, name, prefix string) (config 
 	config.Streams = streamclient.New(streamclient.Config{Endpoint: a.client.Endpoint, Leader: a.client.Leader, Log: slog.New(slog.DiscardHandler)})
 	go config.Streams.Run(cmd.Context())
 	_, err = a.find(cmd, name)
-	return config, cmp.Or(err, a.requireFormat(cmd, format.V8))
+	return config, err
 }
 
 // tellOfImport prints a line at once. In JSON too, since there may be millions.

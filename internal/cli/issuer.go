@@ -25,7 +25,7 @@ func addIssuerCommand() *cobra.Command {
 	var keysFile string
 	cmd := onAccounts("add NAME", "Accept an issuer's tokens, to which strake account grant can then give roles", func(cmd *cobra.Command, a accounts, args []string) (err error) {
 		issuer.Name = args[0]
-		if err := cmp.Or(issuer.Check(), a.requireFinalized(cmd)); err != nil {
+		if err := issuer.Check(); err != nil {
 			return err
 		}
 		if cmd.Flags().Changed("jwks-file") {

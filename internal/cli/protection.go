@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -100,7 +99,7 @@ A table and a container can share a name, so only --rows-after ever means a tabl
 
 func (a accounts) expireRows(cmd *cobra.Command, owner, table string, age time.Duration) error {
 	_, err := a.find(cmd, owner)
-	if err := cmp.Or(err, a.requireFinalized(cmd)); err != nil {
+	if err != nil {
 		return err
 	}
 	if age > 0 {

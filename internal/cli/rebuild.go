@@ -12,7 +12,6 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/coordinator"
-	"strake/internal/format"
 	"strake/internal/object/site"
 	"strake/internal/object/withdrawal"
 	rangemanager "strake/internal/partition/manager"
@@ -86,9 +85,6 @@ func rebuild(ctx context.Context, client *admin.Client, r *rebuildReport, found 
 	for _, c := range client.Coordinators(ctx) {
 		found.Order.Number = max(found.Order.Number, c.Condition.Recoveries+1)
 	}
-	if err := numberAtFormat6(client, &found.Order, sure); err != nil {
-		return err
-	}
 	client.TellOfCoordinators(ctx)
 	if err := client.Rebuild(ctx, found); err != nil {
 		return err
@@ -104,9 +100,6 @@ func rebuild(ctx context.Context, client *admin.Client, r *rebuildReport, found 
 // keepLinks also lets access rules go on without the front-ends that are down. It keeps the links themselves only
 // if every node has been read. Otherwise one old disk could have hidden a loss, and two sites would differ unseen.
 func keepLinks(ctx context.Context, client *admin.Client, found mirror.Finding, lastRecovery uint64) error {
-	if !client.Endpoint.Format().Finalized() {
-		return nil
-	}
 	ordered, err := rangemanager.LeastVersionIn(found.State)
 	if err != nil {
 		return err
@@ -116,13 +109,11 @@ func keepLinks(ctx context.Context, client *admin.Client, found mirror.Finding, 
 	defer cancel()
 	before, after := max(ordered, lastRecovery*coordinator.RecoveryStride), found.Order.Number*coordinator.RecoveryStride
 	for executor := client.Executor(ctx); ; {
-		var linksErr, rulesErr error
+		var linksErr error
 		if len(found.Unread) == 0 {
 			linksErr = site.KeepLinks(ctx, executor, before, after)
 		}
-		if client.Endpoint.Format().AtLeast(format.V8) {
-			rulesErr = withdrawal.SkipRollCall(ctx, executor, before, after) // If it fails for good, the front-ends log whom they wait for.
-		}
+		rulesErr := withdrawal.SkipRollCall(ctx, executor, before, after) // If it fails for good, the front-ends log whom they wait for.
 		if linksErr == nil && rulesErr == nil || wait.Sleep(ctx, time.Second) != nil {
 			return linksErr
 		}

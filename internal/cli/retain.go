@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"strake/internal/format"
 	"strake/internal/object/blob"
 	"strake/internal/object/catalog"
 	"strake/internal/partition"
@@ -59,23 +58,9 @@ func (a accounts) retain(cmd *cobra.Command, container blob.Container, change bl
 		status, err := container.Stat(cmd.Context(), "")
 		return status.Policy, err
 	}
-	if err := a.requireFinalized(cmd); err != nil {
-		return blob.ContainerPolicy{}, err
-	}
 	policy, err := container.Retain(cmd.Context(), change)
 	if refusal, refused := errors.AsType[*partition.Refusal](err); refused && refusal.Detail != "" {
 		err = fmt.Errorf("nothing has been changed. %s", refusal.Detail)
 	}
 	return policy, err
-}
-
-// requireFinalized refuses a change that a node of the previous release would not honour.
-func (a accounts) requireFinalized(cmd *cobra.Command) error { return a.requireFormat(cmd, format.V7) }
-
-func (a accounts) requireFormat(cmd *cobra.Command, least format.Version) error {
-	a.client.LearnFormat(cmd.Context())
-	if !a.client.Endpoint.Format().AtLeast(least) {
-		return errors.New("that needs the cluster's upgrade to be over: run strake upgrade finalize first")
-	}
-	return nil
 }

@@ -30,9 +30,6 @@ func siteCommand() *cobra.Command {
 // siteOf describes a cluster whose leader has answered.
 func siteOf(ctx context.Context, client *admin.Client, name string) (site.Site, error) {
 	client.LearnFormat(ctx)
-	if !client.Endpoint.Format().Finalized() {
-		return site.Site{}, fmt.Errorf("the upgrade of the cluster in %s is not over: run strake upgrade finalize first", client.Cluster.Dir)
-	}
 	registry, err := client.Accounts(ctx)
 	if err != nil {
 		return site.Site{}, err

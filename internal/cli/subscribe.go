@@ -107,7 +107,7 @@ func (a accounts) checkQueue(cmd *cobra.Command, name queue.Name) error {
 // prepareEvents checks that an account can have events, and returns the endpoint that they are to name and its settings so far.
 func (a accounts) prepareEvents(cmd *cobra.Command, name string) (endpoint string, _ account.Events, err error) {
 	found, err := a.find(cmd, name)
-	if err := cmp.Or(err, a.requireFinalized(cmd)); err != nil {
+	if err != nil {
 		return "", found.Events, err
 	}
 	given := cmd.Flag(blobEndpointFlag).Value.String()

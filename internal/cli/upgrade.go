@@ -2,19 +2,34 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"strake/internal/admin"
 	"strake/internal/local"
+	"strake/internal/migrate"
 )
 
 func upgradeCommand() *cobra.Command {
 	return group("upgrade", "See which builds the nodes run, and raise the cluster's format once all are new",
 		onCluster(&cobra.Command{Use: "status", Short: "Show each node's build, and the cluster's format", Args: cobra.NoArgs}, showUpgrade),
 		onCluster(&cobra.Command{Use: "finalize", Short: "Use the newest format that every node knows; there is no way back", Args: cobra.NoArgs}, finalizeUpgrade))
+}
+
+// checkRunningFormat keeps this build's commands away from a cluster that runs at a format which they would not keep to.
+func checkRunningFormat(ctx context.Context, client *admin.Client) error {
+	if !migrate.IsNeeded(client.Cluster.Coordinators.Format) {
+		return nil
+	}
+	answered := slices.ContainsFunc(client.Coordinators(ctx), func(c admin.CoordinatorState) bool { return c.Err == nil })
+	if running := client.Membership.Current().Format; answered && migrate.IsNeeded(running) {
+		return fmt.Errorf("%w; until then, use the commands of the version that it runs", migrate.ErrRunning(running))
+	}
+	return nil
 }
 
 func showUpgrade(cmd *cobra.Command, client *admin.Client, _ []string) error {

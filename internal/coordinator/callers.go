@@ -22,26 +22,18 @@ const (
 // rebuild finds those that run, though every list that it can read may be older than they are.
 // That can be so for nodes that joined at format 6, or after a write-off of disks that have come back all the same.
 var (
-	// Introduce tells a coordinator of the caller.
-	Introduce = rpc.Procedure[rpc.Node, rpc.None]{ID: 0x010a, Name: "coordinator.introduce"}
-
-	// introduceAndAsk is Introduce and askIfLeading in one call, since a node makes both of every coordinator. Format 6 lacks it.
-	introduceAndAsk = rpc.Procedure[rpc.Node, Epoch]{ID: 0x01f0, Name: "coordinator.introduce-and-ask"}
+	// introduce tells a coordinator of the caller, and answers as askIfLeading does, since a node has both to do with every coordinator.
+	introduce = rpc.Procedure[rpc.Node, Epoch]{ID: 0x01f0, Name: "coordinator.introduce-and-ask"}
 
 	// Callers asks a coordinator who has called since it started. One that has just done so first gives them time to.
 	Callers = rpc.Procedure[rpc.None, []rpc.Node]{ID: 0x010b, Name: "coordinator.callers"}
 )
 
-// ServeCallers serves Introduce and Callers.
+// ServeCallers serves introductions and Callers.
 func ServeCallers(endpoint *rpc.Endpoint) {
 	var callers sync.Map                  // ID to rpc.Node.
 	firstCall := sync.OnceValue(time.Now) // The port may open long after this.
-	Introduce.Serve(endpoint, func(_ context.Context, caller rpc.Node) (rpc.None, error) {
-		firstCall()
-		callers.Store(caller.ID, caller)
-		return rpc.None{}, nil
-	})
-	introduceAndAsk.Serve(endpoint, func(ctx context.Context, caller rpc.Node) (Epoch, error) {
+	introduce.Serve(endpoint, func(ctx context.Context, caller rpc.Node) (Epoch, error) {
 		firstCall()
 		callers.Store(caller.ID, caller)
 		return askIfLeading.Call(ctx, endpoint.Peer(endpoint.Addr()), rpc.None{})
@@ -87,17 +79,13 @@ func (l *Leader) IntroduceToAll(ctx context.Context, self rpc.Node, members []Me
 	}()
 }
 
-// Introduce tells a coordinator of this node, and learns whether that one leads, which format 6 does not say.
+// Introduce tells a coordinator of this node, and learns whether that one leads.
 // It replaces the Leader's own checks for an IntroduceInterval. A failure is left to the next call.
 func (l *Leader) Introduce(ctx context.Context, self rpc.Node, coordinator Member) (leads bool) {
-	if !l.endpoint.Format().Finalized() {
-		_, _ = Introduce.CallWithin(ctx, IntroduceInterval, coordinator.Peer(l.endpoint), self)
-		return false
-	}
 	l.mu.Lock()
 	l.introducedAt = time.Now()
 	l.mu.Unlock()
-	epoch, err := introduceAndAsk.CallWithin(ctx, IntroduceInterval, coordinator.Peer(l.endpoint), self)
+	epoch, err := introduce.CallWithin(ctx, IntroduceInterval, coordinator.Peer(l.endpoint), self)
 	if err == nil {
 		l.note(l.endpoint.Peer(coordinator.Addr), epoch)
 	}

@@ -9,7 +9,6 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/coordinatortest"
-	"strake/internal/format"
 	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
 	"strake/test/must"
@@ -31,7 +30,6 @@ func TestStandbysAreSparedIntroductionsOnlyWhileTheLeaderAnswers(t *testing.T) {
 			members = append(members, member)
 		}
 		endpoint := network.Endpoint(t, "node")
-		endpoint.SetFormat(format.NewGate(format.Newest))
 		leader := coordinator.NewLeader(endpoint, nil)
 		round := func(name string, sparing bool, wantStandbys int) {
 			self, standbys := rpc.Node{ID: name}, 0

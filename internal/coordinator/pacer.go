@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"strake/internal/format"
 	"strake/internal/rpc"
 	"strake/internal/wait"
 )
@@ -22,7 +21,6 @@ const (
 // so the manager's timeouts stay short for a node that is in use. Only Wake may be called concurrently.
 type Pacer struct {
 	interval time.Duration
-	format   *format.Gate
 	leader   *Leader // Nil if the heartbeats go through something else.
 
 	sentAt  time.Time // Of the last heartbeat.
@@ -33,8 +31,8 @@ type Pacer struct {
 }
 
 // NewPacer takes the interval of a node that is in use.
-func NewPacer(interval time.Duration, leader rpc.Caller, gate *format.Gate) *Pacer {
-	p := &Pacer{interval: interval, format: gate, eventAt: time.Now(), woken: wait.NewSignal()}
+func NewPacer(interval time.Duration, leader rpc.Caller) *Pacer {
+	p := &Pacer{interval: interval, eventAt: time.Now(), woken: wait.NewSignal()}
 	if l, ok := leader.(*Leader); ok {
 		p.leader = l
 		l.hasHeartbeats.Store(true)
@@ -43,7 +41,6 @@ func NewPacer(interval time.Duration, leader rpc.Caller, gate *format.Gate) *Pac
 }
 
 // Promise comes before each heartbeat, and returns how much later than usual the next may be.
-// A manager of format 6 would not allow for that.
 func (p *Pacer) Promise(isCalm bool) (rest time.Duration) {
 	p.sentAt = time.Now()
 	if !isCalm || wait.Closed(p.changed) {
@@ -52,7 +49,7 @@ func (p *Pacer) Promise(isCalm bool) (rest time.Duration) {
 	if p.leader != nil {
 		p.changed = p.leader.NextChange()
 	}
-	p.resting.Store(time.Since(p.eventAt) >= restAfter && p.format.Finalized())
+	p.resting.Store(time.Since(p.eventAt) >= restAfter)
 	if !p.resting.Load() {
 		return 0
 	}

@@ -8,7 +8,6 @@ import (
 
 	"strake/internal/coordinator"
 	"strake/internal/coordinator/coordinatortest"
-	"strake/internal/format"
 	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
 )
@@ -28,17 +27,15 @@ func beatFor(t *testing.T, p *coordinator.Pacer, length time.Duration, isCalm, a
 
 func TestHeartbeatsSlowOnlyWhileNothingHappens(t *testing.T) {
 	for name, tc := range map[string]struct {
-		gate                 *format.Gate
 		isCalm, answerIsCalm bool
 		want                 int
 	}{
-		"idle":             {nil, true, true, 10},
-		"in use":           {nil, false, true, 40},
-		"unanswered":       {nil, true, false, 40},
-		"idle at format 6": {format.NewGate(format.Oldest), true, true, 40},
+		"idle":       {true, true, 10},
+		"in use":     {false, true, 40},
+		"unanswered": {true, false, 40},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			p := coordinator.NewPacer(heartbeatInterval, nil, tc.gate)
+			p := coordinator.NewPacer(heartbeatInterval, nil)
 			beatFor(t, p, 5*time.Second, true, true)
 			if beats := beatFor(t, p, 10*time.Second, tc.isCalm, tc.answerIsCalm); beats != tc.want {
 				t.Errorf("%s: %d heartbeats in 10 s, want %d", name, beats, tc.want)
@@ -53,7 +50,7 @@ func TestLoadOrANewLeaderEndsARestAtOnce(t *testing.T) {
 		var state coordinatortest.Memory
 		coordinator.Announce(network.Endpoint(t, "leading"), state.Begin(t.Context()))
 		leader := coordinator.NewLeader(network.Endpoint(t, "node"), []string{"leading"})
-		p := coordinator.NewPacer(heartbeatInterval, leader, nil)
+		p := coordinator.NewPacer(heartbeatInterval, leader)
 		findLeader := func() { _, _ = coordinator.AskIfLeading.Call(context.Background(), leader, rpc.None{}) }
 		for _, event := range []func(){p.Wake, findLeader} {
 			beatFor(t, p, 5*time.Second, true, true)

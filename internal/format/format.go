@@ -30,7 +30,7 @@ const (
 // Check fails unless this build can take part in a cluster with that format.
 func (v Version) Check() error {
 	if v < Oldest || v > Newest {
-		return fmt.Errorf("has format %d, and this version of strake knows %d to %d", v, Oldest, Newest)
+		return fmt.Errorf("has format %d, which this version of strake cannot open, since its own is %d", v, Newest)
 	}
 	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"net"
 
 	"strake/internal/admin"
-	"strake/internal/format"
 	"strake/internal/node"
 	"strake/internal/object/account"
 )
@@ -68,9 +67,7 @@ func (p *plan) open(a Access, earlier *admin.Cluster) error {
 	}
 	p.domain = cmp.Or(p.domain, DefaultDomain)
 	authority, err := loadAuthority(p.dir)
-	if errors.Is(err, fs.ErrNotExist) && earlier.Coordinators.Format == format.Oldest {
-		authority, err = p.newSingleAuthority()
-	} else if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) {
 		authority, err = p.newAuthority()
 	}
 	if err != nil {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"strake/internal/admin"
-	"strake/internal/format"
 	"strake/internal/partition"
 )
 
@@ -30,7 +29,7 @@ func catchUpCalendar(ctx context.Context, cluster *admin.Cluster, log *slog.Logg
 	switch {
 	case behind == 0:
 		return nil
-	case behind < 0 || behind > maxCatchUp || formatOf(cluster) < format.V7: // Before that, a step of the calendar ends timers too.
+	case behind < 0 || behind > maxCatchUp:
 		log.Warn("the cluster's calendar differs from this machine's clock: if the clock is right, run strake clock accept", "behind", behind.Round(time.Second))
 		return nil
 	}

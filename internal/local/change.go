@@ -14,7 +14,6 @@ import (
 	"strake/internal/admin"
 	"strake/internal/certs"
 	"strake/internal/coordinator"
-	"strake/internal/format"
 	"strake/internal/node"
 	"strake/internal/object/account"
 	"strake/internal/stream"
@@ -164,17 +163,11 @@ func replaceCoordinator(cluster *admin.Cluster, id string, site Site, running []
 	}
 	predecessors := membership.Predecessors(id)
 	succession := certs.Succession{Replaces: predecessors[max(0, len(predecessors)-maxCertifiedPredecessors):]}
-	if membership.Format < format.V7 {
-		succession = nextGeneration(membership, id)
-	}
 	if err := settle(cluster, config, site, succession); err != nil {
 		return admin.Node{}, err
 	}
 	membership.Version, membership.Members = membership.Version+1, slices.Clone(membership.Members)
 	membership.Members[member] = memberOf(config)
-	if membership.Format < format.V7 {
-		return record(cluster, config, withGeneration(membership, id, oldKey, succession.Generation))
-	}
 	replacement := coordinator.Replacement{Member: memberOf(config), KeyID: rand.Text(), Replaces: predecessors}
 	if config.TLS != nil {
 		cert, err := certs.Read(filepath.Join(cluster.Dir, id, nodeCertFile))

@@ -169,7 +169,6 @@ func layOut(options Options) (*admin.Cluster, error) {
 			return nil, err
 		}
 	}
-	cluster.Recoveries = earlier.Recoveries
 	return cluster, node.WriteFile(filepath.Join(p.dir, admin.LayoutFile), cluster.Encode())
 }
 

@@ -12,7 +12,6 @@ import (
 	"strake/internal/admin"
 	"strake/internal/certs"
 	"strake/internal/coordinator"
-	"strake/internal/format"
 	"strake/internal/node"
 	"strake/test/must"
 )
@@ -102,37 +101,23 @@ func TestAReplacementRevokesTheSeatsEarlierCertificatesAndNoOthers(t *testing.T)
 	}
 }
 
-func atFormat(t *testing.T, dir string, version format.Version) string {
-	c := must.Get(admin.Load(dir))
-	must.Succeed(t, Update(c, func() error { c.Coordinators.Format = version; return nil }))
-	return dir
-}
-
-// replaceUnaware replaces each of the first in turn at format 6, and then the second from the description as it was before.
-// It returns the two memberships, and whom the last certificate of each is for.
-func replaceUnaware(t *testing.T, lead time.Duration, first []string, second string) (memberships [2]coordinator.Membership, holders [2]certs.Holder) {
-	dir := atFormat(t, initThreeRacks(t), format.Oldest)
-	old, c := must.Get(admin.Load(dir)), must.Get(admin.Load(dir))
-	holder := func(id string) certs.Holder {
-		return certs.HolderOf(must.Get(certs.Read(filepath.Join(dir, id, nodeCertFile))))
-	}
-	for _, id := range first {
-		must.Get(ReplaceCoordinator(c, c.Coordinators, id, Site{Host: "first-" + id}))
-		holders[0] = holder(id)
-	}
-	holders[0].Generation += lead.Milliseconds() // How far the clock was ahead for those.
-	for i := range c.Coordinators.Removed {
-		c.Coordinators.Removed[i].Generation += lead.Milliseconds()
-	}
-	must.Succeed(t, save(old))
-	must.Get(ReplaceCoordinator(old, old.Coordinators, second, Site{Host: "second"}))
-	holders[1] = holder(second)
-	return [2]coordinator.Membership{c.Coordinators, old.Coordinators}, holders
+// replacedAtFormat6 returns the membership and the certificate that a replacement at that format left, by a clock that read now.
+func replacedAtFormat6(membership coordinator.Membership, id, host string, now time.Time) (coordinator.Membership, certs.Holder) {
+	generation := max(membership.Generation(id)+1, now.UnixMilli())
+	membership.Version, membership.Members = membership.Version+1, slices.Clone(membership.Members)
+	membership.Members[membership.Index(id)] = coordinator.Member{ID: id, Addr: host + ":1", RaftAddr: host + ":2"}
+	membership.Removed = append(slices.Clip(membership.Removed), coordinator.Removal{KeyID: "before " + host, MemberID: id, Generation: generation})
+	return membership, certs.Holder{Name: id, KeyID: host, Succession: certs.Succession{Generation: generation}}
 }
 
 func TestEachSeatIsWhereItsLastReplacementPutIt(t *testing.T) {
 	for name, first := range map[string][]string{"of that seat": {"c1"}, "of another": {"c2"}, "of several": {"c1", "c2", "c1"}} {
-		memberships, _ := replaceUnaware(t, -time.Hour, first, "c1")
+		original := must.Get(admin.Load(initThreeRacks(t))).Coordinators
+		memberships := [2]coordinator.Membership{original}
+		for _, id := range first {
+			memberships[0], _ = replacedAtFormat6(memberships[0], id, "first-"+id, time.Now().Add(-time.Hour))
+		}
+		memberships[1], _ = replacedAtFormat6(original, "c1", "second", time.Now())
 		want := slices.Concat(memberships[1].Members[:1], memberships[0].Members[1:])
 		for i, membership := range memberships {
 			merged, _ := membership.Merge(memberships[1-i])
@@ -144,20 +129,6 @@ func TestEachSeatIsWhereItsLastReplacementPutIt(t *testing.T) {
 					t.Errorf("after a forgotten replacement %s, %+v goes back to %+v", name, merged, again)
 				}
 			}
-		}
-	}
-}
-
-func TestASeatHasAGenerationWithoutTLSToo(t *testing.T) {
-	hosts := filepath.Join(t.TempDir(), "hosts")
-	must.Succeed(t, os.WriteFile(hosts, []byte("h1 a\nh2 b\nh3 c"), 0o600))
-	c := must.Get(admin.Load(must.Get(Init(InitOptions{Dir: t.TempDir(), HostsFile: hosts, Account: "first", Port: DefaultPort, NoTLS: true})).Dir))
-	c = must.Get(admin.Load(atFormat(t, c.Dir, format.Oldest)))
-	for range 2 {
-		last := c.Coordinators.Generation("c1")
-		must.Get(ReplaceCoordinator(c, c.Coordinators, "c1", Site{Host: "next"}))
-		if c.Coordinators.Generation("c1") <= last {
-			t.Errorf("the roster is %+v", c.Coordinators)
 		}
 	}
 }
@@ -174,15 +145,13 @@ func replaceFrom(t *testing.T, description *admin.Cluster, host string) (*admin.
 
 func TestTwoReplacementsThatKnewNothingOfEachOtherAreVoidUntilAThirdNamesBoth(t *testing.T) {
 	aheadAtFormat6 := func(c *admin.Cluster, host string) (*admin.Cluster, certs.Holder) {
-		old := *c
-		old.Coordinators.Format = format.Oldest
-		next, holder := replaceFrom(t, &old, host)
-		holder.Generation += time.Hour.Milliseconds()
-		next.Coordinators.Removed[0].Generation, next.Coordinators.Format = holder.Generation, format.Newest
-		return next, holder
+		next := *c
+		var holder certs.Holder
+		next.Coordinators, holder = replacedAtFormat6(c.Coordinators, "c1", host, time.Now().Add(time.Hour))
+		return &next, holder
 	}
 	for name, tc := range map[string]struct{ earlierAhead, forgottenAhead bool }{
-		"both are at format 7":                {},
+		"neither was at format 6":             {},
 		"an earlier one's clock was ahead":    {earlierAhead: true},
 		"the forgotten one's clock was ahead": {forgottenAhead: true},
 	} {
@@ -212,28 +181,6 @@ func TestTwoReplacementsThatKnewNothingOfEachOtherAreVoidUntilAThirdNamesBoth(t 
 		if config := must.Get(node.ReadConfig(filepath.Join(third.Dir, "c1", ConfigFile))); !reflect.DeepEqual(config.Coordinators, third.Coordinators) {
 			t.Errorf("%s: node.toml has %+v", name, config.Coordinators)
 		}
-	}
-}
-
-// Each draw is from the same old copy of the directory, while no node answers.
-func TestARecoveryThatIsUnsureOfItsNumberPassesThoseThatWereSure(t *testing.T) {
-	cluster := must.Get(admin.Load(initThreeRacks(t)))
-	for range 10 {
-		must.Succeed(t, Update(cluster, func() error { cluster.Recoveries = 0; return nil }))
-		if number := must.Get(NumberRecovery(cluster, 1, false)); number <= 64 {
-			t.Fatalf("it drew %d, which one that was sure of its number may have had", number)
-		}
-	}
-}
-
-func TestARecoveryNumberThatWouldWrapAroundIsRefused(t *testing.T) {
-	cluster := must.Get(admin.Load(initThreeRacks(t)))
-	if number, err := NumberRecovery(cluster, coordinator.MaxRecovery-1, false); err == nil {
-		t.Errorf("it drew %d", number)
-	}
-	must.Get(NumberRecovery(cluster, coordinator.MaxRecovery, true)) // The refusal has used up none.
-	if number, err := NumberRecovery(cluster, 1, true); err == nil {
-		t.Errorf("it drew %d", number)
 	}
 }
 

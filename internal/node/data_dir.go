@@ -14,7 +14,6 @@ import (
 	"strake/internal/admin"
 	"strake/internal/coordinator"
 	"strake/internal/disk"
-	"strake/internal/format"
 	"strake/internal/wait"
 )
 
@@ -83,7 +82,7 @@ func (o *dataDirOpening) hangs() bool {
 
 func (p *process) checkDataDir(ctx context.Context, answered wait.Signal, dispensable bool) (*labelKeeper, error) {
 	had := p.known.current().Disks // Others may be listed by the time that the directory answers.
-	if err := p.prepareMigration(ctx); err != nil {
+	if err := p.prepareMigration(ctx, answered); err != nil {
 		return nil, err
 	}
 	dir, warned := filepath.Clean(p.config.DataDir), time.Time{}
@@ -137,7 +136,7 @@ func (c *Config) hasDisksWithoutDataDir() bool {
 
 // copyLabel keeps the copy up to date.
 func (p *process) copyLabel(membership coordinator.Membership) {
-	if membership.Format < format.V8 || !p.config.storesOrServes() {
+	if !p.config.storesOrServes() {
 		return
 	}
 	k := labelKeeper{dir: p.config.labelCopyDir(), log: p.log, label: label{Cluster: p.config.Cluster, Node: p.config.ID, Membership: membership}}

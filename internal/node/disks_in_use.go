@@ -5,12 +5,11 @@ import (
 	"path/filepath"
 	"slices"
 
-	"strake/internal/format"
 	"strake/internal/stream"
 	"strake/internal/stream/extent"
 )
 
-// From format 8 on a node records which disks it uses. If the list lacks one of them at its next start,
+// A node records which disks it uses. If the list lacks one of them at its next start,
 // it opens that disk all the same, and empties it as it would have done while it ran.
 
 // disksInUse is that record.
@@ -21,9 +20,6 @@ type disksInUse struct {
 
 // noteDisksInUse records those that have not failed, and those that are about to be attached.
 func (k *diskKeeper) noteDisksInUse(coming ...string) {
-	if !k.format.AtLeast(format.V8) {
-		return
-	}
 	inUse := &disksInUse{Folder: filepath.Dir(k.config.path), Dirs: slices.Clone(coming)}
 	for _, d := range k.node.Disks() {
 		if d.Failure == "" || d.Hung {

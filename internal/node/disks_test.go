@@ -11,6 +11,7 @@ import (
 	"strake/internal/admin"
 	"strake/internal/coordinator"
 	"strake/internal/disk"
+	"strake/internal/format"
 	"strake/internal/rpc"
 	"strake/internal/rpc/rpctest"
 	"strake/internal/stream"
@@ -21,7 +22,7 @@ import (
 
 // runDisks runs an extent node, and returns its keeper and a way to call it.
 func runDisks(t *testing.T, disks ...string) (*diskKeeper, *rpc.Peer) {
-	config := &Config{ID: "a", DataDir: t.TempDir(), Disks: disks}
+	config := &Config{ID: "a", DataDir: t.TempDir(), Disks: disks, Coordinators: coordinator.Membership{Format: format.Newest}}
 	config.path = filepath.Join(t.TempDir(), "node.toml")
 	k := &diskKeeper{hasMoved: hasMoved, open: map[string]openDisk{}, process: &process{
 		platform: osPlatform{}, config: config, log: slog.New(slog.DiscardHandler), outside: surroundings{disk: func(real disk.FS) disk.FS { return real }},

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"strake/internal/format"
 	"strake/test/must"
 )
 
@@ -16,7 +15,6 @@ import (
 // another disk cannot be read. It is exported because this package has a known of its own.
 func StartsWithAHungLabel(t *testing.T, joined, inDataDir bool, timeout time.Duration) (started bool) {
 	m := newMachine(t)
-	m.config.Coordinators.Format = format.Newest
 	if joined {
 		m.join(7)
 	}

@@ -3,20 +3,16 @@ package node
 import (
 	"context"
 
-	"strake/internal/coordinator"
 	"strake/internal/format"
 	"strake/internal/wait"
 )
 
-// addFormat records a finalized upgrade in the membership and on every disk, however the node has heard of it.
-// An earlier release then refuses each of those disks.
+// addFormat records a finalized upgrade on every disk. An earlier release then refuses each of them.
 func (p *process) addFormat() error {
 	p.parts = append(p.parts, part{name: "format", run: infallible(func(ctx context.Context) {
-		for version := format.V7; version <= format.Newest && wait.For(ctx, p.format.Reached(version)); version++ {
-			version = p.format.Version()
-			p.membership.Adopt(coordinator.Membership{Format: version})
+		if wait.For(ctx, p.format.Reached(format.Newest)) {
 			for _, label := range p.diskLabels.Range {
-				go label.(*labelKeeper).raiseFormat(version) // One disk may hang.
+				go label.(*labelKeeper).raiseFormat(format.Newest) // One disk may hang.
 			}
 		}
 		<-ctx.Done()

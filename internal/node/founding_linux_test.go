@@ -4,8 +4,6 @@ import (
 	"context"
 	"testing"
 	"time"
-
-	"strake/internal/format"
 )
 
 // The node would keep the stale disk's incarnation for good, and refuse its own disk when that answered.
@@ -30,7 +28,6 @@ func TestANodeTakesNoFoundingFromAStaleDiskWhileItsOwnHangs(t *testing.T) {
 func TestANodeWithOtherDisksStartsThoughItsDataDirectoryIsNotMounted(t *testing.T) {
 	t.Parallel()
 	m := newMachine(t)
-	m.config.Coordinators.Format = format.Newest
 	unmount, _ := m.mountable(m.config.DataDir)
 	m.join(7)
 	unmount()

@@ -13,7 +13,9 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"strake/internal/admin"
+	"strake/internal/coordinator"
 	"strake/internal/disk"
+	"strake/internal/format"
 )
 
 // machine has a node's folder, its data directory, and two more disks.
@@ -25,7 +27,8 @@ type machine struct {
 func newMachine(t *testing.T) machine {
 	top := t.TempDir()
 	return machine{t, &Config{
-		Cluster: "c", ID: "n", Roles: []admin.Role{admin.Extent}, path: filepath.Join(top, "node.toml"),
+		Coordinators: coordinator.Membership{Format: format.Newest},
+		Cluster:      "c", ID: "n", Roles: []admin.Role{admin.Extent}, path: filepath.Join(top, "node.toml"),
 		DataDir: filepath.Join(top, "data"), Disks: []string{filepath.Join(top, "a"), filepath.Join(top, "b")},
 	}}
 }

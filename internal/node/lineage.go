@@ -12,7 +12,6 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/coordinator"
-	"strake/internal/format"
 	"strake/internal/membership"
 	"strake/internal/rpc"
 	"strake/internal/stream/extent"
@@ -82,9 +81,6 @@ func (p *process) announceLineage() {
 
 // trackLineage follows the leader's lineage until ctx ends.
 func (p *process) trackLineage(ctx context.Context) {
-	if !wait.For(ctx, p.format.Reached(format.V7)) {
-		return
-	}
 	for ctx.Err() == nil {
 		newTerm := p.leader.NextChange()
 		lineage, err := p.askForLineage(ctx)

@@ -1,18 +1,14 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
-	"slices"
-	"sync"
+	"time"
 
 	"strake/internal/admin"
-	"strake/internal/coordinator"
-	"strake/internal/format"
 	"strake/internal/migrate"
 	"strake/internal/rpc"
+	"strake/internal/wait"
 )
 
 // CheckFormat fails if a directory has a sound label of a format that this build cannot open. It changes nothing.
@@ -24,46 +20,39 @@ func CheckFormat(dir string) error {
 	return l.checkFormat(dir)
 }
 
-// prepareMigration comes before the node changes any disk.
-func (p *process) prepareMigration(ctx context.Context) error {
-	l, _ := readLabelFile(p.config.DataDir, p.config) // Without a label the configuration tells the format.
+// prepareMigration comes before the node changes any disk. It notifies alive while it waits for other nodes.
+func (p *process) prepareMigration(ctx context.Context, alive wait.Signal) error {
+	l, _ := readLabelFile(p.config.DataDir, p.config) // Without a label the configuration tells the format, if it names one.
 	configured := p.config.Coordinators.Format
 	p.migrated.Store(l.Format == migrate.From || configured == migrate.From)
-	if cmp.Or(l.Format, configured) != migrate.From {
+	copied, _ := readLabelFile(p.config.labelCopyDir(), p.config)
+	if stored := max(l.Format, copied.Format, configured); stored != 0 && !migrate.IsNeeded(stored) {
 		return nil
 	}
-	return p.checkEarlierReleaseHasStopped(ctx, slices.Concat(l.Membership.Addrs(), p.config.Coordinators.Addrs()))
+	if err := CheckFormat(p.config.DataDir); err != nil {
+		return err
+	}
+	known, _ := p.config.Coordinators.Merge(l.Membership)
+	var network rpc.TCP
+	if p.credentials != nil {
+		network.TLS = p.credentials.own.Mutual(p.credentials.authority, known.Refuses)
+	}
+	endpoint := rpc.NewEndpoint("", network, slog.New(slog.DiscardHandler))
+	defer awaitPorts(p.config)
+	defer endpoint.Close()
+	endpoint.Identify(rpc.Identity{Cluster: admin.WireID(p.config.Cluster + p.config.Move)})
+	warnAt := time.Now().Add(dataDirHungAfter)
+	return migrate.AwaitStop(ctx, endpoint, p.config.Network.bind(p.config.Network.RPCPort), p.config.ID, known, func(silent []string) {
+		alive.Notify()
+		if time.Now().After(warnAt) {
+			p.log.Warn(`this node may have an earlier format, and waits until most coordinators run this version; see "Upgrade with every node stopped" in docs/operations/upgrade.md`, "silent", silent)
+			warnAt = time.Now().Add(warnEvery)
+		}
+	})
 }
 
 // predatesIncarnations is true of format 2, which recorded the incarnation only in the data directory's label.
 func (l *label) predatesIncarnations() bool { return l.Format == migrate.From }
-
-// checkEarlierReleaseHasStopped asks the coordinators at addrs. A node that has been migrated tells
-// the others of its format, which would stop all those of the earlier release while they serve.
-func (p *process) checkEarlierReleaseHasStopped(ctx context.Context, addrs []string) error {
-	var network rpc.TCP
-	if p.credentials != nil {
-		network.TLS = p.credentials.own.Mutual(p.credentials.authority, p.config.Coordinators.Refuses)
-	}
-	endpoint := rpc.NewEndpoint("", network, slog.New(slog.DiscardHandler))
-	defer endpoint.Close()
-	endpoint.SetFormat(format.NewGate(migrate.From))
-	endpoint.Identify(rpc.Identity{Cluster: admin.WireID(p.config.Cluster + p.config.Move)})
-	formats := make([]format.Version, len(addrs))
-	var asking sync.WaitGroup
-	for i, addr := range addrs {
-		asking.Go(func() {
-			condition, _ := coordinator.Hello.CallWithin(ctx, gossipTimeout, endpoint.Peer(addr), coordinator.Membership{}) // Most are down.
-			formats[i] = condition.Membership.Format
-		})
-	}
-	asking.Wait()
-	if i := slices.Index(formats, migrate.From); i >= 0 {
-		return fmt.Errorf("the coordinator at %s runs a release with format %d, which cannot be upgraded node by node; "+
-			"nothing was changed: stop every node, and then start them all with this version", addrs[i], migrate.From)
-	}
-	return nil
-}
 
 // awaitMigration keeps a front-end from serving until its cluster's rows have been rewritten. It fails only if ctx ends.
 func (p *process) awaitMigration(ctx context.Context) error {

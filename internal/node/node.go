@@ -62,7 +62,7 @@ type process struct {
 	publicTLS   *tls.Config
 	outside     surroundings
 	format      *format.Gate
-	migrated    atomic.Bool // Its cluster has had the format that migrate reads.
+	migrated    atomic.Bool // Its cluster has had the format whose rows migrate rewrites.
 	endpoint    *rpc.Endpoint
 	leader      *coordinator.Leader
 	membership  *coordinator.MembershipKeeper

@@ -123,7 +123,7 @@ func (p *process) addFrontend(streams *client.Client, routes *router.Router) err
 		Announce: account.AnnounceTo(p.leader, p.format),
 		TLS:      p.admission.Handshakes(p.publicTLS, admission.Anonymous), MemoryBytes: p.config.serverMemory(), BlobHosts: p.config.BlobHosts, AccessLog: p.accessLog, Log: log,
 	}
-	config.AskBlobHosts = dashboard.AskBlobHosts(p.leader, p.format)
+	config.AskBlobHosts = dashboard.AskBlobHosts(p.leader)
 	proxies, err := rest.ParseTrustedProxies(p.config.TrustedProxies)
 	if err != nil {
 		return err

@@ -22,6 +22,7 @@ const (
 	Format2 Release = "ee19a51"
 	Format6 Release = "38e9842"
 	Format7 Release = "4ec3250f"
+	Format8 Release = "82e5cbd1" // Version 0.8.0.
 )
 
 var releaseBuilds sync.Mutex

@@ -187,31 +187,3 @@ func TestARecoveryAfterARebuildThatItsSurvivorMissed(t *testing.T) {
 func allStorageUp(s *admin.Status) bool {
 	return !slices.ContainsFunc(s.Streams.Nodes, func(n stream.NodeStatus) bool { return !n.Up })
 }
-
-// The first rebuild skips numbers and begins at a random place, as only one at format 6 does.
-func TestAClusterThatWasRebuiltAtFormat6IsFinalizedAndRebuiltAgain(t *testing.T) {
-	t.Parallel()
-	c := startAtFormat6(t, "a", "b", "c", "d")
-	ledger := cluster.NewLedger(c)
-	ledger.Record()
-	awaitMirror(c)
-	for round, recoveries := range []int{0, 1} {
-		loseCoordinators(c)
-		if round == 0 {
-			c.Kill("cn1", "dn1")
-		}
-		c.JSON(nil, "coordinator", "rebuild", "--accept-data-loss")
-		if round == 0 {
-			c.StartNodes("cn1", "dn1")
-			c.AwaitHealthy()
-			c.JSON(nil, "upgrade", "finalize")
-			c.Restart(c.IDs("")...)
-		}
-		epoch := c.AwaitHealthy().Streams.Manager
-		ledger.Check(t)
-		ledger.Record()
-		if lineage := must.Get(coordinator.Lineage.Call(t.Context(), c.Admin.Leader, rpc.None{})); len(lineage) != recoveries || epoch.Recovery() <= coordinator.RecoverySkip {
-			t.Errorf("after rebuild %d the epoch is %d, and the lineage %v", round+1, epoch, lineage)
-		}
-	}
-}

@@ -11,31 +11,42 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/coordinator"
-	"strake/internal/format"
 	"strake/internal/local"
 	"strake/internal/node"
+	"strake/internal/rpc"
 	"strake/test/cluster"
 	"strake/test/must"
 )
 
-// startAtFormat6 runs this build as a cluster whose upgrade has not been finalized.
+// forceRecoveryAtFormat6 is how the commands of that format allowed a recovery with some number.
+var forceRecoveryAtFormat6 = rpc.Procedure[uint64, rpc.None]{ID: 0x0103, Name: "coordinator.force-recovery"}
+
+// startAtFormat6 runs version 0.8.0 as a cluster whose upgrade has not been finalized.
 func startAtFormat6(t *testing.T, racks ...string) *cluster.Cluster {
-	c := cluster.Init(t, racks, "--no-tls")
-	must.Succeed(t, local.Update(c.Cluster, func() error { c.Coordinators.Format = format.Oldest; return nil }))
+	c := cluster.InitWith(t, cluster.Format8.Binary(t), racks, "--no-tls")
+	must.Succeed(t, local.Update(c.Cluster, func() error { c.Coordinators.Format = 6; return nil }))
 	for _, n := range c.Nodes {
 		path := filepath.Join(c.Dir, n.ID, local.ConfigFile)
 		config := must.Get(node.ReadConfig(path))
-		config.Coordinators.Format = format.Oldest
+		config.Coordinators.Format = 6
 		must.Succeed(t, node.WriteFile(path, config.Encode()))
 	}
 	c.Reload()
 	c.StartNodes(c.IDs("")...)
+	must.Get(cluster.RunWith(cluster.Format8.Binary(t), "coordinator", "found", "--dir", c.Dir))
 	c.AwaitHealthy()
 	return c
 }
 
-// recoverTwice has two recoveries from one survivor, with these numbers, each reach one half of the storage nodes.
-// It leaves the second running, and the first's nodes down.
+// upgrade stops every node, and starts some with this build.
+func upgrade(t *testing.T, c *cluster.Cluster, ids ...string) {
+	c.Kill(c.IDs("")...)
+	c.Install(cluster.Binary(t), c.IDs("")...)
+	c.StartNodes(ids...)
+}
+
+// recoverTwice has two recoveries from one survivor, with these numbers, each reach one half of the storage nodes at format 6.
+// It leaves the second upgraded and running, and the first's nodes down.
 func recoverTwice(t *testing.T, numbers ...uint64) (c *cluster.Cluster, halves [][]string, epochs []coordinator.Epoch) {
 	c = startAtFormat6(t, "a", "b", "c", "d")
 	coordinators, storage := c.IDs(admin.Coordinator), c.IDs(admin.Extent)
@@ -52,7 +63,7 @@ func recoverTwice(t *testing.T, numbers ...uint64) (c *cluster.Cluster, halves [
 		c.Reload()
 		c.Await("the coordinators to be told", func() (err error) {
 			for _, member := range c.Coordinators.Members {
-				_, refusal := coordinator.ForceRecovery.CallWithin(t.Context(), cluster.Timeout, member.Peer(c.Admin.Endpoint), number)
+				_, refusal := forceRecoveryAtFormat6.CallWithin(t.Context(), cluster.Timeout, member.Peer(c.Admin.Endpoint), number)
 				err = errors.Join(err, refusal)
 			}
 			return err
@@ -60,6 +71,8 @@ func recoverTwice(t *testing.T, numbers ...uint64) (c *cluster.Cluster, halves [
 		status := c.AwaitStatus("a mirror on both nodes", func(s *admin.Status) bool { return len(s.Streams.Mirror.Nodes) == 2 })
 		epochs = append(epochs, status.Streams.Manager)
 	}
+	upgrade(t, c, slices.Concat(coordinators, halves[1])...)
+	c.AwaitStatus("a mirror on both nodes", func(s *admin.Status) bool { return len(s.Streams.Mirror.Nodes) == 2 })
 	return c, halves, epochs
 }
 
@@ -116,41 +129,4 @@ func TestTwoRecoveriesWithTheSameNumberAreKeptApart(t *testing.T) {
 	c.JSON(nil, "coordinator", "rebuild", "--accept-data-loss")
 	c.StartNodes(halves[0]...)
 	c.AwaitStatus("every node to be up", (*admin.Status).AllUp)
-}
-
-// One coordinator misses a rebuild, and is later the only one with a disk. Either the storage nodes or the
-// operator's directory must then tell of that rebuild, or the recovery must allow for it.
-func TestARecoveryAfterARebuildUsesNoEpochTwice(t *testing.T) {
-	t.Parallel()
-	for name, tc := range map[string]struct{ nodesDown, oldDirectory bool }{
-		"the storage nodes are down": {nodesDown: true}, "the directory is old": {oldDirectory: true}, "both": {true, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := startAtFormat6(t, "a", "b", "c")
-			c.Kill("c3")
-			c.Wipe("c1", "c2")
-			c.StartNodes("c1", "c2")
-			c.Reload()
-			c.Await("the rebuild", func() error { _, err := c.Run("coordinator", "rebuild"); return err })
-			used := c.AwaitStatus("new owners", func(s *admin.Status) bool {
-				return s.Serving() && !slices.ContainsFunc(s.Ranges, func(r admin.RangeStatus) bool { return r.Epoch < coordinator.RecoveryStride })
-			}).Streams.Manager
-
-			c.Wipe("c1", "c2")
-			if tc.nodesDown {
-				c.Kill(c.IDs(admin.Extent)...)
-			}
-			if tc.oldDirectory {
-				described := must.Get(admin.Load(c.Dir))
-				must.Succeed(t, local.Update(described, func() error { described.Recoveries = 0; return nil }))
-			}
-			c.StartNodes("c1", "c2", "c3")
-			c.Reload()
-			checkWaiting(t, c, "have lost their disks")
-			c.JSON(nil, "coordinator", "recover", "--accept-data-loss")
-			if now := c.Status().Streams.Manager; now.RecoveryBase() <= used.RecoveryBase() {
-				t.Errorf("the managers had epoch %d, and now have %d", used, now)
-			}
-		})
-	}
 }

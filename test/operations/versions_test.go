@@ -30,12 +30,12 @@ func TestOtherFormatsAreRefused(t *testing.T) {
 	must.Succeed(t, os.WriteFile(config, []byte(later), 0o600))
 	wantNodeToRefuse(t, c.Nodes[0].Command, "format is 2, and this version of strake knows only 1")
 
-	for _, version := range []format.Version{1, 3, 4, 5, 9} {
+	for _, version := range []format.Version{1, 3, 4, 5, format.Newest + 1} {
 		n := c.Nodes[1]
 		label := cluster.Label(version, c.ID, n.ID)
 		must.Succeed(t, os.MkdirAll(n.DataDir, 0o700))
 		must.Succeed(t, os.WriteFile(filepath.Join(n.DataDir, "label.json"), label, 0o600))
-		wantNodeToRefuse(t, n.Command, fmt.Sprintf("has format %d, and this version of strake knows 6 to 8", version))
+		wantNodeToRefuse(t, n.Command, fmt.Sprintf("has format %d, which this version of strake cannot open", version))
 		if files, _ := os.ReadDir(n.DataDir); len(files) != 1 || readFile(t, filepath.Join(n.DataDir, "label.json")) != string(label) {
 			t.Error("the disk has been changed")
 		}

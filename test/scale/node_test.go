@@ -94,7 +94,7 @@ type healthReport struct {
 }
 
 func (n *node) sendHeartbeats(interval time.Duration, beat func(ctx context.Context, rest time.Duration) error) {
-	pacer := coordinator.NewPacer(interval, n.leader, nil)
+	pacer := coordinator.NewPacer(interval, n.leader)
 	for due := true; due; {
 		n.fleet.outwaitHush()
 		ctx, cancel := context.WithTimeout(n.ctx, time.Second)

@@ -5,20 +5,15 @@ import (
 	"maps"
 	"slices"
 
-	"strake/internal/format"
 	"strake/internal/rpc"
 )
 
 var askBlobHosts = rpc.Procedure[rpc.None, []string]{ID: 0x0612, Name: "dashboard.blob-hosts"}
 
 // AskBlobHosts returns a function that asks the leader for the host and port of every front-end's Blob endpoint.
-func AskBlobHosts(leader rpc.Caller, gate *format.Gate) func(context.Context) ([]string, error) {
+func AskBlobHosts(leader rpc.Caller) func(context.Context) ([]string, error) {
 	return func(ctx context.Context) ([]string, error) {
-		hosts, err := askBlobHosts.Call(ctx, leader, rpc.None{})
-		if err != nil && !gate.Finalized() { // A leader of the previous release does not know the question.
-			return nil, nil
-		}
-		return hosts, err
+		return askBlobHosts.Call(ctx, leader, rpc.None{})
 	}
 }
 

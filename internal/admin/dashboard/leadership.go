@@ -79,7 +79,7 @@ func (r *Recorder) recordElection(self string) {
 		})
 	}
 	asking.Wait()
-	r.notebook.write(r.term, r.client.Endpoint.Format(), func(n *notes) {
+	r.notebook.write(r.term, func(n *notes) {
 		if n.Leader == self {
 			election.Text += " again"
 		} else if n.Leader != "" {

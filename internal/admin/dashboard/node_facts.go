@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"strake/internal/coordinator"
-	"strake/internal/format"
 )
 
 const nodeFactFormat = 1
@@ -17,15 +16,13 @@ const nodeFactFormat = 1
 // that a new leader knows that of a node which is down.
 type nodeFacts struct {
 	prefix string
-	since  format.Version // Earlier formats have no record for them.
 
 	mu     sync.Mutex
 	byNode map[string]string
-	stored map[string]bool
 }
 
-func newNodeFacts(prefix string, since format.Version) *nodeFacts {
-	return &nodeFacts{prefix: prefix, since: since, byNode: map[string]string{}, stored: map[string]bool{}}
+func newNodeFacts(prefix string) *nodeFacts {
+	return &nodeFacts{prefix: prefix, byNode: map[string]string{}}
 }
 
 func (f *nodeFacts) apply(op coordinator.Op) error {
@@ -34,36 +31,33 @@ func (f *nodeFacts) apply(op coordinator.Op) error {
 	case !ours:
 	case op.Value == nil:
 		delete(f.byNode, id)
-		delete(f.stored, id)
 	case len(op.Value) == 0 || op.Value[0] != nodeFactFormat:
 		return fmt.Errorf("%s is in a format that this version does not know", op.Key)
 	default:
-		f.byNode[id], f.stored[id] = string(op.Value[1:]), true
+		f.byNode[id] = string(op.Value[1:])
 	}
 	return nil
 }
 
 // note records a node's fact, which is empty if it has none.
-func (f *nodeFacts) note(term coordinator.Term, gate *format.Gate, id, fact string) {
+func (f *nodeFacts) note(term coordinator.Term, id, fact string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if fact == "" {
 		f.forget(term, id)
 		return
 	}
-	if gate.AtLeast(f.since) && (!f.stored[id] || f.byNode[id] != fact) {
+	if f.byNode[id] != fact {
 		term.Submit(coordinator.Op{Key: f.prefix + id, Value: append([]byte{nodeFactFormat}, fact...)})
-		f.stored[id] = true
 	}
 	f.byNode[id] = fact
 }
 
 func (f *nodeFacts) forget(term coordinator.Term, id string) {
-	if f.stored[id] {
+	if _, stored := f.byNode[id]; stored {
 		term.Submit(coordinator.Op{Key: f.prefix + id})
 	}
 	delete(f.byNode, id)
-	delete(f.stored, id)
 }
 
 func (f *nodeFacts) of(id string) string {

@@ -12,7 +12,6 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/coordinator"
-	"strake/internal/format"
 	"strake/internal/rpc"
 	"strake/internal/wait"
 	"strake/internal/wire"
@@ -63,7 +62,7 @@ type NodeRecords struct {
 func NewNodeRecords() *NodeRecords {
 	return &NodeRecords{
 		known: map[string]introduction{}, heard: map[string]bool{},
-		blobHosts: newNodeFacts("blob-hosts/", format.V7), roles: newNodeFacts("roles/", format.V8), removals: newNodeFacts("removals/", format.V8),
+		blobHosts: newNodeFacts("blob-hosts/"), roles: newNodeFacts("roles/"), removals: newNodeFacts("removals/"),
 	}
 }
 
@@ -89,7 +88,7 @@ func (a *NodeRecords) Apply(op coordinator.Op) error {
 }
 
 // meet does not wait for the term. If the change is lost, the node's next call makes it again.
-func (a *NodeRecords) meet(term coordinator.Term, gate *format.Gate, caller introduction) {
+func (a *NodeRecords) meet(term coordinator.Term, caller introduction) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	id := caller.Node.ID
@@ -97,8 +96,8 @@ func (a *NodeRecords) meet(term coordinator.Term, gate *format.Gate, caller intr
 	for _, role := range caller.Roles {
 		roles = append(roles, string(role))
 	}
-	a.roles.note(term, gate, id, strings.Join(roles, " "))
-	a.blobHosts.note(term, gate, id, caller.BlobHost)
+	a.roles.note(term, id, strings.Join(roles, " "))
+	a.blobHosts.note(term, id, caller.BlobHost)
 	if slices.Contains(caller.Roles, admin.Extent) {
 		a.forget(term, id) // It may have gained that role.
 		return

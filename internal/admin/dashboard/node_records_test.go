@@ -6,7 +6,6 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/coordinator"
-	"strake/internal/format"
 	"strake/internal/rpc"
 	"strake/test/must"
 )
@@ -22,7 +21,7 @@ func (j *journalTerm) Submit(ops ...coordinator.Op) { j.ops = append(j.ops, ops.
 func TestANodeThatIsDownKeepsItsRoles(t *testing.T) {
 	first, next, term := NewNodeRecords(), NewNodeRecords(), new(journalTerm)
 	roles := []admin.Role{admin.Frontend, admin.Partition, admin.Extent}
-	first.meet(term, format.NewGate(format.Newest), introduction{Node: rpc.Node{ID: "r1n1"}, Roles: roles})
+	first.meet(term, introduction{Node: rpc.Node{ID: "r1n1"}, Roles: roles})
 	for _, op := range term.ops {
 		must.Succeed(t, next.Apply(op))
 	}

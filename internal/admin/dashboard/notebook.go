@@ -9,7 +9,6 @@ import (
 
 	"strake/internal/admin"
 	"strake/internal/coordinator"
-	"strake/internal/format"
 	"strake/internal/rpc"
 	"strake/internal/wire"
 )
@@ -50,19 +49,17 @@ func (n *Notebook) read() notes {
 	return n.notes
 }
 
-// write changes the notes. Format 6 has no record for them, so until then they last only for the term.
-func (n *Notebook) write(term coordinator.Term, gate *format.Gate, change func(*notes)) {
+// write changes the notes.
+func (n *Notebook) write(term coordinator.Term, change func(*notes)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	change(&n.notes)
-	if gate.Finalized() {
-		term.Submit(coordinator.Op{Key: notebookKey, Value: append([]byte{notebookFormat}, wire.Marshal(n.notes)...)})
-	}
+	term.Submit(coordinator.Op{Key: notebookKey, Value: append([]byte{notebookFormat}, wire.Marshal(n.notes)...)})
 }
 
 func (r *Recorder) noteBackup(ctx context.Context, backup admin.GoodBackup) (rpc.None, error) {
 	now := time.Now()
-	r.notebook.write(r.term, r.client.Endpoint.Format(), func(n *notes) {
+	r.notebook.write(r.term, func(n *notes) {
 		// A date in the future is from a clock that was wrong, and must not hide every later backup.
 		if began := now.Add(-backup.Took); !began.Before(n.LastBackup.Began) || n.LastBackup.Began.After(now) {
 			n.LastBackup = admin.Backup{ID: backup.ID, Began: began}

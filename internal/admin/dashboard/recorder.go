@@ -161,7 +161,7 @@ func (r *Recorder) fetchUsage(ctx context.Context, _ rpc.None) ([]byte, error) {
 }
 
 func (r *Recorder) meet(_ context.Context, caller introduction) (rpc.None, error) {
-	r.nodes.meet(r.term, r.client.Endpoint.Format(), caller)
+	r.nodes.meet(r.term, caller)
 	return rpc.None{}, nil
 }
 

@@ -22,7 +22,7 @@ func (r *Recorder) noteRemovals(ids []string, fact string) (earlier []string) {
 	defer r.nodes.mu.Unlock()
 	earlier = r.nodes.removals.nodes()
 	for _, id := range ids {
-		r.nodes.removals.note(r.term, r.client.Endpoint.Format(), id, fact)
+		r.nodes.removals.note(r.term, id, fact)
 	}
 	return earlier
 }

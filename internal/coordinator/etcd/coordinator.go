@@ -125,7 +125,6 @@ func New(config Config) (*Coordinator, error) {
 		FrameBytes: func() int { return links.FrameBytes(c.self.Addr) },
 	})
 	coordinator.Hello.Serve(config.Endpoint, c.serveHello)
-	coordinator.ForceRecovery.Serve(config.Endpoint, c.permits.serveForceRecovery)
 	coordinator.AllowRecovery.Serve(config.Endpoint, c.permits.serveAllowRecovery)
 	coordinator.Lineage.Serve(config.Endpoint, c.serveLineage)
 	coordinator.AllowFounding.Serve(config.Endpoint, c.permits.serveAllowFounding)

@@ -97,7 +97,7 @@ func (c *Coordinator) noteEnd(ctx context.Context, m *member, cause error) {
 // beginTerm claims a term and starts the managers. It returns nil if that fails.
 func (c *Coordinator) beginTerm(ctx context.Context, m *member) *term {
 	began := time.Now()
-	t := claim(ctx, m, c.config.Endpoint.Format(), &c.permits)
+	t := claim(ctx, m, &c.permits)
 	if t.ctx.Err() == nil {
 		c.startManagers(t)
 	}

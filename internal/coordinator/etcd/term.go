@@ -13,7 +13,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"strake/internal/coordinator"
-	"strake/internal/format"
 	"strake/internal/rpc"
 	"strake/internal/wait"
 )
@@ -62,7 +61,7 @@ type change struct {
 }
 
 // claim begins the next term. If it cannot, the term that it returns has ended.
-func claim(ctx context.Context, m *member, gate *format.Gate, allowed *permits) *term {
+func claim(ctx context.Context, m *member, allowed *permits) *term {
 	t := &term{member: m, wake: wait.NewSignal(), snapshotDue: wait.NewSignal()}
 	t.ctx, t.cancel = context.WithCancelCause(ctx)
 	ctx, cancel := context.WithTimeoutCause(t.ctx, claimTimeout, errNoCommit)
@@ -76,10 +75,8 @@ func claim(ctx context.Context, m *member, gate *format.Gate, allowed *permits) 
 			t.incarnation = rand.Uint64() | 1 // Never zero, which would match any.
 		}
 		var first change
-		if number := t.epoch.Recovery(); number > last.Epoch.Recovery() && gate.Finalized() {
+		if number := t.epoch.Recovery(); number > last.Epoch.Recovery() {
 			first.ops = []coordinator.Op{recordRecovery(allowed.order(number))}
-		} else if number > last.Epoch.Recovery() {
-			t.beginFormat6Recovery()
 		}
 		err = t.commit(ctx, first)
 	}

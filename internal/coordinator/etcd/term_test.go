@@ -54,7 +54,7 @@ func TestSupersededTermIsFenced(t *testing.T) {
 		var stale *term
 		g.await("a rival's claim", func() bool {
 			stale = g.term()
-			rival := claim(t.Context(), stale.member, nil, new(permits))
+			rival := claim(t.Context(), stale.member, new(permits))
 			defer rival.end(errors.New("it has made its point"))
 			return rival.ctx.Err() == nil
 		})

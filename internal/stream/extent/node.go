@@ -116,7 +116,7 @@ func Open(config Config) (*Node, error) {
 		config.Window = window.New(config.Endpoint)
 	}
 	config.stamp = newStamp()
-	config.pacer = coordinator.NewPacer(stream.HeartbeatInterval, config.Leader, config.Endpoint.Format())
+	config.pacer = coordinator.NewPacer(stream.HeartbeatInterval, config.Leader)
 	n := &Node{config: config, nodeListChanged: wait.NewSignal(), changing: wait.NewSlots(1), fetchingNodeList: wait.NewSlots(1)}
 	n.config.stats = n.Stats
 	n.proving = wait.NewSlots(maxRunningProofs)

@@ -49,7 +49,7 @@ func TestBranchesThatShareEveryNumberAreToldApart(t *testing.T) {
 				c.Errorf("reading the branch %q: %v", id, err)
 			}
 		}
-		if _, _, err := NextRecovery(c.Context(), c.endpoint, c.members); err == nil {
+		if _, err := NextRecovery(c.Context(), c.endpoint, c.members); err == nil {
 			c.Error("a recovery chose a branch unasked")
 		}
 		for i, lineage := range lineages {

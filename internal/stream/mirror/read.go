@@ -94,17 +94,10 @@ func ReadBranch(ctx context.Context, endpoint *rpc.Endpoint, nodes []rpc.Node, i
 }
 
 // NextRecovery returns the Order that Read would find. It needs no mirror to be there.
-// It is sure if the nodes that did not answer, or have no data, are all in one rack.
-func NextRecovery(ctx context.Context, endpoint *rpc.Endpoint, nodes []rpc.Node) (order membership.Order, sure bool, err error) {
-	nodes, reports, whole := survey(ctx, endpoint, nodes)
-	var unread []rpc.Node
-	for i, n := range nodes {
-		if !whole[i] {
-			unread = append(unread, n)
-		}
-	}
+func NextRecovery(ctx context.Context, endpoint *rpc.Endpoint, nodes []rpc.Node) (membership.Order, error) {
+	nodes, reports, _ := survey(ctx, endpoint, nodes)
 	chosen, _, err := choose(branchesOf(nodes, reports, incarnationOf(reports)), "")
-	return orderFor(reports, chosen, nil), len(racksOf(unread)) <= 1, err
+	return orderFor(reports, chosen, nil), err
 }
 
 func forEach(nodes []rpc.Node, visit func(int, rpc.Node)) {

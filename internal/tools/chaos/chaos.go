@@ -152,23 +152,13 @@ func (r *Run) prepare(ctx context.Context) (err error) {
 		config.CreateUnindexed = r.createUnindexed
 	}
 	if o.WriteOnce && o.Admin != nil {
-		o.Admin.LearnFormat(ctx)
-		config.WriteOnce = o.Admin.Endpoint.Format().Finalized()
-		if config.WriteOnce {
-			config.Retain, config.ExpireBlobs = r.retain, r.expireBlobs
-		}
+		config.Retain, config.ExpireBlobs = r.retain, r.expireBlobs
 	}
 	if o.Expiry && o.Admin != nil {
-		o.Admin.LearnFormat(ctx)
-		if o.Admin.Endpoint.Format().Finalized() {
-			config.Expire, config.CalendarSteps = r.expire, slices.Contains(o.Faults, nemesis.AllClocks)
-		}
+		config.Expire, config.CalendarSteps = r.expire, slices.Contains(o.Faults, nemesis.AllClocks)
 	}
 	if o.Events && o.Admin != nil {
-		o.Admin.LearnFormat(ctx)
-		if o.Admin.Endpoint.Format().Finalized() {
-			config.Events = &subscriber{Run: r}
-		}
+		config.Events = &subscriber{Run: r}
 	}
 	if o.Protection != (blob.Protection{}) {
 		if err := r.protect(ctx); err != nil {

@@ -42,9 +42,6 @@ func (n *Nemesis) Racks() []string {
 
 // Code is the one that CodeEagerly would bring into use, if any. There must be a rack to spare, or a lost one could not be repaired.
 func (n *Nemesis) Code() stream.Code {
-	if !n.Admin.Endpoint.Format().Finalized() {
-		return stream.NoCode
-	}
 	return eagerCoding.Mode.CodeFor(len(n.Racks()))
 }
 
