@@ -1,18 +1,6 @@
-# End-to-end tests start a dozen processes each, so few run at once on a small machine.
-CORES    := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-PACKAGES := $(shell echo $$(( $(CORES) >= 8 ? $(CORES) / 4 : 1 )))
-TESTS    := $(shell echo $$(( $(CORES) >= 8 ? 4 : 2 )))
-# A large machine runs the simulation beside the other stages of make test.
-STAGES   := $(shell echo $$(( $(CORES) >= 16 ? 3 : $(CORES) >= 8 ? 2 : 1 )))
-# The fault tests mostly wait, and would be the last to end.
-FAULT_TESTS := $(shell echo $$(( $(CORES) >= 24 ? 6 : $(TESTS) )))
-SIMULATIONS := $(shell echo $$(( $(CORES) >= 24 ? 6 : $(CORES) >= 8 ? 4 : $(CORES) >= 2 ? 2 : 1 )))
+CORES := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
-# Go's race detector can crash when several threads run timers in virtual time (golang/go#78156).
-VIRTUAL_TIME = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | grep -e testing/synctest -e strake/test/harness | cut -d' ' -f1)
-REAL_TIME    = $(filter-out $(VIRTUAL_TIME),$(shell go list ./...))
-
-.PHONY: build run check check-packages test test-simulation test-packages test-packages-then-faults test-virtual test-faults test-race-server test-slow test-root test-open-bugs test-open-bugs-long lint conformance models simulate mutations browser scale lab fleet reference bench release
+.PHONY: build run lint quick check check-packages test repeat test-slow test-root test-open-bugs test-open-bugs-long conformance models simulate mutations browser scale lab fleet reference bench release
 
 build: ## Leave one static binary at bin/strake.
 	CGO_ENABLED=0 go build -o bin/strake ./cmd/strake
@@ -27,7 +15,7 @@ lint: ## Check the format, and run the linters.
 
 # These packages take longest, so each runs as three processes, which share its tests by the length of their names, modulo three.
 SHARDED    := strake/internal/coordinator/etcd strake/internal/stream/manager
-IN_PROCESS  = $(shell go list ./... | grep -v ^strake/test/) strake/test/harness strake/test/known strake/test/lab/... strake/test/model strake/test/monitoring strake/test/mutations
+IN_PROCESS  = $(shell go list ./... | grep -v ^strake/test/) strake/test/harness strake/test/known strake/test/lab/... strake/test/model strake/test/monitoring strake/test/mutations strake/test/runner
 
 check: ## Lint, and run the tests that need no cluster. Results are cached, and there is no race detector.
 	@$(MAKE) --no-print-directory -j lint check-packages check-shard-0 check-shard-1 check-shard-2
@@ -40,75 +28,30 @@ check-packages:
 check-shard-%:
 	@go test -run '^(...)*.{$*}$$' $(SHARDED)
 
-# The tests of open bugs say here whether those showed. With STRAKE_FAIL_ON_KNOWN_BUGS=1 they fail in earnest.
-KNOWN_BUGS = $(CURDIR)/bin/known-bugs.txt
+# test/runner/suites.go says how each package's tests are compiled and run. FLAGS=-help lists the runner's settings.
+RUNNER = go run ./test/runner $(FLAGS)
 
-RACE_TEST = STRAKE_BINARY=$(CURDIR)/bin/strake go test -race -count=1 -timeout 60m
+quick: ## Test the packages that differ from main, or those in PACKAGES, and a cluster in one process. There is no race detector.
+	@$(RUNNER) -suites quick $(or $(PACKAGES),-edited) ./test/harness
 
-# All is compiled first, so that no compiler runs beside the tests that have deadlines.
-test: lint build ## Lint, run every test with the race detector, and the model, the simulation and the search of prunes in full without it.
-	go list -race -test -export ./... >/dev/null
-	go test -race -count=1 -run TestEarlierReleasesCanBeBuilt ./test/upgrade
-	@: >$(KNOWN_BUGS)
-	STRAKE_KNOWN_BUGS_REPORT=$(KNOWN_BUGS) $(MAKE) --no-print-directory -j $(STAGES) test-simulation test-packages-then-faults
-	$(MAKE) --no-print-directory test-race-server
-	@sort -u $(KNOWN_BUGS)
+test: ## Run make lint and every test that needs neither root nor a quiet machine, as one queue. ALSO names further suites.
+	$(RUNNER) -lint -suites 'default $(ALSO)' $(PACKAGES)
 
-# These take longest on one thread, so they are shared out as for make check.
-SHARDED_VIRTUAL := strake/internal/partition/manager strake/internal/partition/server strake/internal/stream/manager strake/test/sites
+repeat: ## Run the tests that match RUN in PACKAGES 50 times, or COUNT, side by side and as make test runs them.
+	@test -n '$(RUN)' -a -n '$(PACKAGES)' || { echo "usage: make repeat RUN=TestName PACKAGES=./internal/rpc"; exit 2; }
+	@$(RUNNER) -suites 'default $(ALSO)' -count $(or $(COUNT),50) -run '$(value RUN)' $(PACKAGES)
 
-test-virtual:
-	$(RACE_TEST) -cpu 1 $(filter-out strake/test/simulation $(SHARDED_VIRTUAL),$(VIRTUAL_TIME))
+test-slow: ## Run the tests that are timed, or take minutes or gigabytes. They need a quiet machine.
+	$(RUNNER) -suites slow
 
-test-shard-%:
-	nice env $(RACE_TEST) -cpu 1 -run '^(...)*.{$*}$$' $(SHARDED_VIRTUAL)
+test-root: ## Run the tests that need root: those that have the kernel drop chosen packets, and a small lab.
+	$(RUNNER) -suites root
 
-test-packages:
-	go test -count=1 ./internal/host
-	$(MAKE) --no-print-directory -j $(TESTS) test-virtual test-shard-0 test-shard-1 test-shard-2
-	$(RACE_TEST) -p $(PACKAGES) -parallel $(TESTS) $(filter-out strake/test/faults,$(REAL_TIME))
-
-# The fault tests time their clients' requests, so they wait until the other packages have left them processors.
-test-packages-then-faults: test-packages
-	$(MAKE) --no-print-directory test-faults
-
-test-faults:
-	$(RACE_TEST) -parallel $(FAULT_TESTS) ./test/faults
-
-# Elsewhere the detector checks only a test's own process. Here each node writes a file for any race that it finds.
-RACES = $(CURDIR)/bin/races
-
-test-race-server:
-	go build -race -o bin/strake-race ./cmd/strake
-	rm -rf $(RACES) && mkdir $(RACES)
-	GORACE="log_path=$(RACES)/race atexit_sleep_ms=0" STRAKE_BINARY=$(CURDIR)/bin/strake-race \
-		go test -count=1 -timeout 30m -p $(STAGES) -parallel $(TESTS) ./test/table ./test/queue ./test/datalake ./test/auth ./test/blob; \
-		failed=$$?; test -z "$$(ls $(RACES))" || { cat $(RACES)/*; exit 1; }; exit $$failed
-
-test-slow: build ## Run the tests that are timed, or take minutes or gigabytes. They need a quiet machine.
-	STRAKE_BINARY=$(CURDIR)/bin/strake go test -tags slow -count=1 -timeout 60m -v -parallel $(TESTS) ./test/slow
-
-# Recent kernels let only root put a filter on a TCP socket.
-test-root: build ## Run the tests that need root: those that have the kernel drop chosen packets, and a small lab.
-	$(RACE_TEST) -cpu 1 -tags root ./internal/frontend/httpd
-	$(RACE_TEST) -tags root ./test/lab
-
-OPEN_BUGS = STRAKE_BINARY=$(CURDIR)/bin/strake go test -tags scripts -count=1 -timeout 0 -v -run TestOpenBugs ./test/known
-
-test-open-bugs: build ## Run the quick scripts that show open bugs. They need root and Python, and install Microsoft's SDKs in .cache/.
-	$(OPEN_BUGS) -parallel $(FAULT_TESTS)
+test-open-bugs: ## Run the quick scripts that show open bugs. They need root and Python, and install Microsoft's SDKs in .cache/.
+	$(RUNNER) -suites open-bugs
 
 test-open-bugs-long: build ## Run the other scripts of open bugs, which take minutes or gigabytes.
-	$(OPEN_BUGS) -parallel 1 -long
-
-# A simulation has one thread, so each of the tests gets a process. They have no deadlines, and give way to those that have.
-test-simulation:
-	nice go test -race -c -o bin/test/simulation ./test/simulation
-	bin/test/simulation -test.list . >bin/test/simulation.list
-	nice xargs -P $(SIMULATIONS) -I NAME bin/test/simulation -test.timeout 60m -test.run '^NAME$$' <bin/test/simulation.list >bin/test/simulation.log 2>&1 || \
-		{ grep -vx PASS bin/test/simulation.log; exit 1; }
-	@echo "ok  	strake/test/simulation	$$(grep -cx PASS bin/test/simulation.log) tests with the race detector"
-	nice go test -count=1 -timeout 60m -p 1 -tags invariants ./internal/backup ./test/model/... ./test/simulation
+	STRAKE_BINARY=$(CURDIR)/bin/strake go test -tags scripts -count=1 -timeout 0 -v -run TestOpenBugs ./test/known -parallel 1 -long
 
 models: ## Search the largest worlds of the models of reads and deadlines. Each takes up to 3 GiB.
 	go test -count=1 -timeout 0 -v -parallel 4 ./test/model/confirm -full

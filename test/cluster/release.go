@@ -28,7 +28,7 @@ const (
 var releaseBuilds sync.Mutex
 
 // Binary returns the path of the release's strake. That is strake-COMMIT in $STRAKE_RELEASES, or else
-// it is built from the repository's history, once, and kept in bin/test.
+// it is built from the repository's history, once, and kept in the user's cache, where every clone finds it.
 func (r Release) Binary(t testing.TB) string {
 	t.Helper()
 	name := "strake-" + string(r)
@@ -41,7 +41,11 @@ func (r Release) Binary(t testing.TB) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	path := filepath.Join(root, "bin", "test", name)
+	cache, err := os.UserCacheDir()
+	if err != nil || os.MkdirAll(filepath.Join(cache, "strake"), 0o755) != nil {
+		cache = filepath.Join(root, ".cache")
+	}
+	path := filepath.Join(cache, "strake", name)
 	if _, err := os.Stat(path); err == nil {
 		return path
 	}

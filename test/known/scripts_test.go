@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -23,15 +24,16 @@ var long = flag.Bool("long", false, "run the long scripts, and not the quick one
 const scriptTimeout = 15 * time.Minute
 
 func TestOpenBugs(t *testing.T) {
+	scripts := slices.DeleteFunc(slices.Clone(known.Scripts), func(script known.Script) bool { return script.Long != *long })
+	if len(scripts) == 0 {
+		t.Skip("no open bug has a script of this kind")
+	}
 	python, strake := pythonWithSDKs(t), cluster.Binary(t)
 	environment := append(os.Environ(), "PYTHONDONTWRITEBYTECODE=1", "no_proxy=*", "NO_PROXY=*")
 	for _, release := range []cluster.Release{cluster.Format2, cluster.Format6, cluster.Format7} {
 		environment = append(environment, "STRAKE_"+strings.ToUpper(string(release))+"="+release.Binary(t))
 	}
-	for _, script := range known.Scripts {
-		if script.Long != *long {
-			continue
-		}
+	for _, script := range scripts {
 		t.Run(script.Bug(), func(t *testing.T) {
 			t.Parallel()
 			ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
