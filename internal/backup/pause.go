@@ -58,20 +58,11 @@ func (p *pauser) tell(ctx context.Context, end bool) {
 	defer cancel()
 	var telling sync.WaitGroup
 	for _, tenant := range p.tenants {
-		send := func(server rpc.Node, claim partition.Assignment) {
-			telling.Go(func() {
-				_, _ = partition.PauseMoves.Call(ctx, server.Peer(p.endpoint), partition.Pause{Assignment: claim, Tenant: tenant, ID: p.id, End: end})
-			})
-		}
 		for _, server := range p.status.Servers {
 			if server.Up || server.Presumed || server.Ranges > 0 {
-				send(server.Node, partition.Assignment{})
-			}
-		}
-		blobs := blobsOf(tenant)
-		for _, r := range p.status.Ranges { // A server that has yet to be upgraded must be told of each range.
-			if r.Bounds.Overlaps(blobs) {
-				send(r.Owner, r.Assignment())
+				telling.Go(func() {
+					_, _ = partition.PauseMoves.Call(ctx, server.Node.Peer(p.endpoint), partition.Pause{Tenant: tenant, ID: p.id, End: end})
+				})
 			}
 		}
 	}

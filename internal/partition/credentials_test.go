@@ -14,7 +14,7 @@ func TestTheBytesOfAnEnvelope(t *testing.T) {
 	}
 	const start = "010203" + "0000000000000000" + "000000" + "04"
 	if got := hex.EncodeToString(e.AppendHead(nil)); got != start+"01016b016705"+"060161" {
-		t.Errorf("as format 6 has it: %s", got)
+		t.Errorf("without a credential: %s", got)
 	}
 	e.Request.Credentials = []Guard{{"c", 7}}
 	if got := hex.EncodeToString(e.AppendHead(nil)); got != start+"03016b016705"+"01016307"+"060161" {

@@ -46,10 +46,9 @@ var Secrets = keys.Prefixed([]byte("$accounts"))
 
 // Pause is the argument of PauseMoves.
 type Pause struct {
-	Assignment Assignment `cbor:"Claim"` // Only a server of an earlier release reads it, and pauses no other range.
-	Tenant     string     `cbor:"Tenant"`
-	ID         uint64     `cbor:"ID"` // Each backup has its own, and so ends no other's pause.
-	End        bool       `cbor:"End"`
+	Tenant string `cbor:"Tenant"`
+	ID     uint64 `cbor:"ID"` // Each backup has its own, and so ends no other's pause.
+	End    bool   `cbor:"End"`
 }
 
 // Halt is like a Pause, but is stored, and does not lapse. A range that has one also puts off all its deliveries, but for replicas.

@@ -13,7 +13,7 @@ var (
 	Prove = rpc.Procedure[ProveRequest, Proof]{ID: 0x0240, Name: "extent.prove"}
 
 	// SetErasure is an operator's order to the stream manager. Turning coding on fails with Invalid
-	// if there are too few racks, or an upgrade has yet to be finalized.
+	// if there are too few racks.
 	SetErasure = rpc.Procedure[ErasurePolicy, rpc.None]{ID: 0x0340, Name: "streams.set-erasure"}
 )
 

@@ -10,7 +10,7 @@ import (
 const maxLoggedPieceBytes = 32 << 10
 
 // A log that cannot roll grows without bound. A flush copies the values out of an extent that is beyond these limits,
-// since format 7 reads no pointer into one, and heldValues counts in 32 bits.
+// since heldValues counts in 32 bits.
 const (
 	maxSourceBytes  = math.MaxInt32 // Of the extent, and of its values, which are more if it is compressed.
 	maxSourceValues = 1 << 24

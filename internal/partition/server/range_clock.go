@@ -143,7 +143,7 @@ func (c *rangeClock) nextLocked(cluster clustertime.Reading) moment {
 }
 
 // momentLocked gives a run time its offset. A range that is ahead of the cluster's run time takes less of
-// the cluster's offset, so that its timestamps are right. It makes none of its own, which format 6 could not store.
+// the cluster's offset, so that its timestamps are right. It makes none of its own.
 func (c *rangeClock) momentLocked(run ticks, cluster clustertime.Reading) moment {
 	offset, ahead := int64(cluster.Offset/tick), max(0, int64(run)-cluster.Run/int64(tick))
 	return c.newest.next(run, max(offset-ahead, min(offset, 0)))

@@ -12,7 +12,7 @@ func TestAPauseOfMovesIsOneBackupsAndOneTenants(t *testing.T) {
 	withBench(t, 0, trueTime, func(b *bench) {
 		r := b.open()
 		tell := func(id uint64, end bool) {
-			must.Get(r.server.pauseMoves(b.Context(), partition.Pause{Assignment: r.assignment, Tenant: "acme", ID: id, End: end}))
+			must.Get(r.server.pauseMoves(b.Context(), partition.Pause{Tenant: "acme", ID: id, End: end}))
 		}
 		expect := func(when, key string, paused bool) {
 			ran, outcome := false, make(chan error, 1)
@@ -50,7 +50,7 @@ func TestRenamesThatWaitForABackupAreNoLoad(t *testing.T) {
 		move := &partition.Command{Op: 1, Effect: partition.Reads, BeginsMove: true, Run: func(partition.Tx, partition.Request) ([]byte, error) { return nil, nil }}
 		b.server.commands[move.Op] = move
 		b.must(b.send(r, move, time.Second))
-		must.Get(r.server.pauseMoves(b.Context(), partition.Pause{Assignment: r.assignment, Tenant: "account"}))
+		must.Get(r.server.pauseMoves(b.Context(), partition.Pause{Tenant: "account"}))
 		err := b.send(r, move, time.Second)
 		r.load.mu.Lock()
 		defer r.load.mu.Unlock()
