@@ -23,3 +23,7 @@ At a path-style address, a Data Lake client must use the exact name to delete a 
 ## Attempts to break it
 
 An independent test made `a` in several ways. Blobs whose content was put whole or in blocks were safe, but [some others were not](alias-takes-plain-blob.md).
+
+## Since
+
+That rule is gone, since [`Accept` no longer chooses the API](json-delete-misrouted.md).

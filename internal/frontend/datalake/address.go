@@ -73,12 +73,6 @@ func withoutLeadingSlashes(ctx context.Context, literal blob.Ref) (blob.Ref, err
 	return literal, err
 }
 
-// mayMeanAnotherBlob reports whether a delete could as well be the Blob API's, in which its path would have another name.
-func (c *call) mayMeanAnotherBlob() bool {
-	_, name, _ := strings.Cut(c.r.Path, "/")
-	return name != c.path.Name && rest.DataLakeByAccept(c.r)
-}
-
 // unlessNoFileSystem leaves that refusal to the operation, which first checks its permissions.
 func unlessNoFileSystem(err error) error {
 	if isNoFileSystem(err) {

@@ -86,17 +86,15 @@ func TestHeadersThatAskForNothingAreNoFeature(t *testing.T) {
 	})
 }
 
-// A Blob client may accept JSON too. It must lose only what it could have read by that name.
+// A Blob client may accept JSON too. It must lose only what it has named.
 func TestADeleteThatMayBeTheBlobAPIsTakesNoBlobOfAnotherName(t *testing.T) {
 	inWorld(t, func(w *world) {
-		for _, name := range []string{"a", "b/c"} {
-			w.expect(http.StatusCreated, "PUT "+name, "the only copy", "x-ms-blob-type", "BlockBlob")
-		}
+		w.expect(http.StatusCreated, "PUT a", "the only copy", "x-ms-blob-type", "BlockBlob")
 		w.expect(http.StatusCreated, "PUT file?resource=file", "")
-		for path, status := range map[string]int{"/a": http.StatusNotFound, "b%5Cc": http.StatusNotFound, "/file": http.StatusOK} {
-			w.expect(status, "DELETE "+path, "", "Accept", "application/json")
+		for _, path := range []string{"/a", "/file"} {
+			w.expect(http.StatusNotFound, "DELETE "+path, "", "Accept", "application/json")
 		}
-		w.has("a", "b/c")
+		w.has("a", "file")
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 
-	blobapi "strake/internal/frontend/blob"
 	"strake/internal/frontend/rest"
 	"strake/internal/object/blob"
 )
@@ -42,10 +41,6 @@ func (c *call) deleteIfAlone(k blob.Conditions, recursive bool) (hasContents boo
 		return existing.implicit, err
 	case existing.kind == absent:
 		return false, errNotFound
-	case c.mayMeanAnotherBlob() && !blobapi.HasAlias(&existing.Properties):
-		return false, errNotFound
-	case c.mayMeanAnotherBlob() && existing.kind == file:
-		return false, c.path.IfUnchanged(&existing.Properties).Delete(ctx, &blob.Deletion{Conditions: k})
 	case existing.kind == file:
 		if recursive {
 			if err := checkChildless(ctx, c.path); err != nil {

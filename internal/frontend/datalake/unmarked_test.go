@@ -93,16 +93,21 @@ func TestAPutBlobOverAMarkNeverMakesAWalkLeaveItsFiles(t *testing.T) {
 	}
 }
 
-func TestADeleteOfAFileIsToldFromDeleteBlob(t *testing.T) {
+// JavaScript's Blob SDK accepts JSON, and takes only 202 for a success and only BlobNotFound for a missing blob.
+func TestDeleteBlobIsAnsweredAsSuchWhateverItAccepts(t *testing.T) {
 	inWorld(t, func(w *world) {
 		const json = "application/json"
 		w.expect(http.StatusCreated, "PUT dir/a?resource=file", "")
-		w.putBlob("dir/a/", "")
-		w.expect(http.StatusConflict, "DELETE dir", "", "Accept", json)
-		w.expect(http.StatusAccepted, "DELETE dir/a/", "", "Accept", json)
-		w.has("dir/", "dir/a")
-		w.expect(http.StatusAccepted, "DELETE dir", "", "Accept", "application/xml") // As a tool does that empties a container.
-		w.expect(http.StatusOK, "DELETE dir/a", "", "Accept", json)
-		w.has()
+		w.fill("plain", "prefix/blob")
+		w.expect(http.StatusAccepted, "DELETE plain", "", "Accept", json)
+		for _, name := range []string{"missing", "prefix"} {
+			if code := w.expect(http.StatusNotFound, "DELETE "+name, "", "Accept", json).Get("x-ms-error-code"); code != "BlobNotFound" {
+				w.Errorf("the delete of %s gets %s", name, code)
+			}
+		}
+		w.expect(http.StatusConflict, "DELETE dir?paginated=false", "", "Accept", json)
+		w.expect(http.StatusAccepted, "DELETE dir", "", "Accept", json) // As a tool does that empties a container.
+		w.expect(http.StatusOK, "DELETE /dir/a?paginated=false", "", "Accept", json)
+		w.has("prefix/blob")
 	})
 }

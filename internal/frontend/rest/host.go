@@ -35,12 +35,8 @@ func serviceNamed(label string) Kind {
 
 // speaksDataLake tells the Blob service's two APIs apart. The form of a request decides, since a
 // path-style address has one host for both. The host decides the forms that both have.
-func (r *Request) speaksDataLake() bool { return hasDataLakeForm(r, true) }
-
-// DataLakeByAccept reports whether a request belongs to the Data Lake API only by its Accept header.
-func DataLakeByAccept(r *Request) bool { return r.DataLake && !hasDataLakeForm(r, false) }
-
-func hasDataLakeForm(r *Request, byAccept bool) bool {
+// Accept decides nothing: it says what a client can read, and SDKs change it between releases.
+func (r *Request) speaksDataLake() bool {
 	dataLake := r.Method == http.MethodPatch
 	for _, p := range r.Params {
 		switch p.Name {
@@ -48,23 +44,16 @@ func hasDataLakeForm(r *Request, byAccept bool) bool {
 			return false
 		case "resource", "action", "recursive":
 			dataLake = true
+		case "paginated", "continuation":
+			dataLake = dataLake || r.Method == http.MethodDelete
 		}
 	}
-	_, label := cutHost(r.Header("Host"))
 	switch r.Method {
 	case http.MethodPut:
 		return dataLake || r.Header("x-ms-rename-source") != ""
 	case http.MethodPost:
 		return dataLake || r.Header("x-ms-lease-action") != ""
-	case http.MethodDelete:
-		dataLake = dataLake || byAccept && label != string(Blob) && r.deletesPath()
 	}
+	_, label := cutHost(r.Header("Host"))
 	return dataLake || label == dataLakeLabel
-}
-
-// deletesPath tells a delete of a file from Delete Blob where the host does not. The Blob SDKs ask for XML.
-// What the two APIs would read differently is left to the Blob API.
-func (r *Request) deletesPath() bool {
-	return r.Header("Accept") == "application/json" && strings.Contains(r.Path, "/") && strings.TrimRight(r.Path, `/\`) == r.Path &&
-		r.RefuseParams("snapshot", "versionid", "deletetype") == nil && r.RefuseHeaders("x-ms-delete-snapshots", "x-ms-access-tier-if-") == nil
 }

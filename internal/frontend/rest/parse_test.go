@@ -43,11 +43,24 @@ func TestAHostMayNameTheAccount(t *testing.T) {
 	}
 }
 
-func TestADeleteAtABlobHostIsDeleteBlobWhateverItAccepts(t *testing.T) {
-	for host, want := range map[string]bool{"acme.blob.example.com": false, "acme.dfs.example.com": true, "127.0.0.1:10000": true} {
-		r, err := NewRequest(t.Context(), Blob, "DELETE", "/first/second/third", Field{"Host", host}, Field{"Accept", "application/json"})
-		if err != nil || r.DataLake != want {
-			t.Errorf("%s: got %t, %v", host, r.DataLake, err)
+func TestADeleteIsTheDataLakesOnlyByItsHostOrItsParameters(t *testing.T) {
+	for _, tc := range []struct {
+		host, query string
+		want        bool
+	}{
+		{"acme.blob.example.com", "", false},
+		{"acme.dfs.example.com", "", true},
+		{"127.0.0.1:10000", "", false},
+		{"127.0.0.1:10000", "?timeout=30", false},
+		{"127.0.0.1:10000", "?recursive=false", true},
+		{"127.0.0.1:10000", "?paginated=false", true},
+		{"127.0.0.1:10000", "?continuation=x", true},
+	} {
+		for _, accept := range []string{"application/json", "application/xml"} {
+			r, err := NewRequest(t.Context(), Blob, "DELETE", "/first/second/third"+tc.query, Field{"Host", tc.host}, Field{"Accept", accept})
+			if err != nil || r.DataLake != tc.want {
+				t.Errorf("%+v, accepting %s: got %t, %v", tc, accept, r.DataLake, err)
+			}
 		}
 	}
 }
